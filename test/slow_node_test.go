@@ -52,7 +52,7 @@ func TestANodeWithASlowNetworkHandsOverItsShards(t *testing.T) {
 		return false
 	})
 
-	end := network.Disturb(proxy.Noise{Mishap: proxy.Lag, Share: 1, Delay: 100 * time.Millisecond, Party: victim.Name})
+	end := network.Disturb(proxy.Disturbance{MessageFault: proxy.Lag, Share: 1, Delay: 100 * time.Millisecond, Party: victim.Name})
 	defer end()
 	eventually(w, "the delayed node knows that it is slow, and leads nothing", func() bool {
 		report := w.reportOf(victim)

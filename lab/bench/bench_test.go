@@ -109,7 +109,7 @@ func (m monotone) Verify(context.Context, string, int64, [32]byte) error { retur
 
 func TestOnlyAMissingObjectIsGone(t *testing.T) {
 	for _, answer := range []error{nil, store.ErrMissing, store.ErrMismatch, context.DeadlineExceeded} {
-		g := grove{buckets: []store.Bucket{monotone{answer: answer}}, chains: [][]forest.Layer{{{}}}}
+		g := chainSet{buckets: []store.Bucket{monotone{answer: answer}}, chains: [][]forest.Layer{{{}}}}
 		if err := g.expectGone(t.Context()); (err == nil) != errors.Is(answer, store.ErrMissing) {
 			t.Errorf("the store said %v, and the check %v", answer, err)
 		}

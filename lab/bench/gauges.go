@@ -16,7 +16,7 @@ import (
 // gauges are readings at one moment. Those that the system does not give are 0.
 type gauges struct {
 	at time.Time
-	census
+	catalogCounts
 	// Seconds of CPU.
 	nodes, stores, workers, machine float64
 	peakMemory, disk                int64
@@ -33,7 +33,7 @@ func (r *run) gauges() gauges {
 			g.disk += diskUsage(node.Dir)
 		}
 	}
-	g.census = r.census(r.fleet.ctx)
+	g.catalogCounts = r.catalogCounts(r.fleet.ctx)
 	return g
 }
 

@@ -21,8 +21,8 @@ import (
 )
 
 const (
-	// The forest is kept in the repository itself, as the one layer of a snapshot
-	// in this namespace. So any machine that reaches the cluster can join in.
+	// The description of the forest is stored in the repository itself, as the only layer of a
+	// snapshot in this namespace. So any machine that can reach the cluster can generate load.
 	manifestNamespace = "bench-manifest"
 
 	callsAtOnce     = 128
@@ -79,8 +79,8 @@ func (t *target) load(ctx context.Context, f *forest.Forest) error {
 	}
 	f.Root = root[0]
 
-	// The working set goes first. It takes many small calls, each of which
-	// would wait behind the filler's large ones.
+	// The working set is loaded first. It takes many small calls, and each of them would otherwise
+	// wait behind the large calls that load synthetic rows.
 	err = worker.Each(ctx, len(f.Real), treesAtOnce, func(ctx context.Context, i int) error { return t.loadTree(ctx, f, i) })
 	if err != nil {
 		return fmt.Errorf("loading the working set: %w", err)
@@ -173,7 +173,8 @@ func (t *target) writeManifest(ctx context.Context, f *forest.Forest, layers int
 	if err := gob.NewEncoder(&data).Encode(f); err != nil {
 		return err
 	}
-	// The cluster may be busy with the filler for long, and without this the load is lost.
+	// The cluster may still be busy with the synthetic rows for a long time. If this write failed,
+	// the whole load would be wasted.
 	ctx, cancel := context.WithTimeout(ctx, 30*adminTimeout)
 	defer cancel()
 	source := client.Bytes(forest.RealKind, data.Bytes())

@@ -1,6 +1,7 @@
-// Package bench measures a cluster under the standard workload. It loads a
-// catalog, starts worker processes, sets their pace and judges their reports.
-// docs/evidence/workload.md describes the method.
+// Package bench measures a cluster under the standard workload. It loads a catalog, starts worker
+// processes, sets their rate, and decides from their reports whether the cluster sustained that
+// rate. The code and its output call such a rate "held". docs/evidence/workload.md describes the
+// method.
 package bench
 
 import (
@@ -13,7 +14,7 @@ import (
 	"github.com/tidemark/tidemark/lab/bench/worker"
 )
 
-// The size of a catalog, where Options do not say.
+// These give the size of the catalog if Options do not.
 const (
 	DefaultLayers     = 1_000_000
 	DefaultWorkingSet = 100_000
@@ -48,7 +49,7 @@ type Options struct {
 	Part, Parts int
 	StartAt     time.Time
 
-	// Progress gets lines for people.
+	// Progress receives messages for people to read.
 	Progress io.Writer
 }
 

@@ -13,8 +13,8 @@ import (
 	"github.com/tidemark/tidemark/lab/bench/score"
 )
 
-// A Result is the line that a run ends with. After a search, all but Search is
-// about the long step at the capacity, or about the last step if none was held.
+// A Result is the outcome of a run. After a search for the capacity, every field except Search
+// describes the long step at that capacity, or the last step if no rate was held.
 type Result struct {
 	*Search
 	score.Verdict
@@ -47,7 +47,7 @@ type Step struct {
 	AddP99     float64  `json:"add_p99"`
 }
 
-// Catalog is what the shards said of themselves. No verdict rests on it.
+// Catalog is what the shards reported about themselves. The verdict does not depend on it.
 type Catalog struct {
 	RowsStart   int64   `json:"rows_start"`
 	RowsEnd     int64   `json:"rows_end"`
@@ -57,7 +57,8 @@ type Catalog struct {
 	MarkSeconds float64 `json:"slowest_last_mark_s"`
 }
 
-// Cost shows who is the limit. Nodes and stores are known only if the run started them.
+// Cost says what the run used, which shows where the bottleneck is. The figures for nodes and
+// stores are known only if the run started them.
 type Cost struct {
 	Over         float64 `json:"cpu_measured_over_s,omitempty"`
 	NodesCPU     float64 `json:"nodes_cpu_s,omitempty"`
@@ -68,7 +69,7 @@ type Cost struct {
 	DiskPerLayer int64   `json:"disk_bytes_per_layer_per_replica,omitempty"`
 }
 
-// Setting is what was run.
+// Setting says what was run.
 type Setting struct {
 	Seed        uint64  `json:"seed,string"`
 	RealLayers  int     `json:"real_layers"`

@@ -17,11 +17,11 @@ type run struct {
 	fleet *fleet
 }
 
-// A step is a stretch of a run at one rate.
+// A step is a part of a run that has one rate.
 type step struct {
 	rate          float64
 	span          score.Span
-	long          bool // and so able to show a capacity
+	long          bool // only a long step can establish a capacity
 	before, after gauges
 }
 
@@ -162,7 +162,8 @@ func (r *run) conclude(record *Record, steps []step) {
 	result.Cost = r.cost(headline)
 }
 
-// verdict is the last word on a step. A short one may end before any garbage is made.
+// verdict returns the final verdict on a step. A short step need not show any reclamation, because
+// it may end before any garbage is made.
 func (r *run) verdict(s step) score.Verdict {
 	if !s.long {
 		return r.fleet.judge(s.rate, s.span)

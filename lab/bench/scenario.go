@@ -35,7 +35,7 @@ const (
 // times until the store has none of them.
 func Purge(layers int) Scenario {
 	return func(ctx context.Context, t *target) (event, error) {
-		g, err := t.plant(ctx, max(1, layers/meanDepth), meanDepth)
+		g, err := t.publishChains(ctx, max(1, layers/meanDepth), meanDepth)
 		return func(ctx context.Context) (any, error) {
 			began := time.Now()
 			err := worker.Each(ctx, len(g.chains), callsAtOnce, g.delete)
@@ -55,7 +55,7 @@ func Purge(layers int) Scenario {
 // Deep deletes chains of 60 layers, ten a second, and times each until its root is gone.
 func Deep(chains int) Scenario {
 	return func(ctx context.Context, t *target) (event, error) {
-		g, err := t.plant(ctx, chains, forest.MaxDepth)
+		g, err := t.publishChains(ctx, chains, forest.MaxDepth)
 		return func(ctx context.Context) (any, error) {
 			times, err := spaced(chains, time.Duration(chains)*pollEvery, func(i int) error {
 				if err := g.delete(ctx, i); err != nil {
@@ -82,7 +82,7 @@ func Stampede(pins int) Scenario {
 			return err
 		})
 		return func(ctx context.Context) (any, error) {
-			g, err := t.plant(ctx, 1, meanDepth)
+			g, err := t.publishChains(ctx, 1, meanDepth)
 			if err != nil {
 				return nil, err
 			}
@@ -126,8 +126,8 @@ func inLanes(n, lanes int, do func(i int) error) error {
 	return err
 }
 
-// A grove is some published chains that share nothing with any other.
-type grove struct {
+// A chainSet is some published chains that share nothing with any other.
+type chainSet struct {
 	client     *client.Client
 	repository ids.Repository
 	buckets    []store.Bucket
@@ -135,12 +135,12 @@ type grove struct {
 	snapshots  []ids.Snapshot
 }
 
-func (t *target) plant(ctx context.Context, chains, depth int) (*grove, error) {
+func (t *target) publishChains(ctx context.Context, chains, depth int) (*chainSet, error) {
 	topology, err := t.client.Raw().GetTopology(ctx, &api.GetTopologyRequest{})
 	if err != nil {
 		return nil, err
 	}
-	g := &grove{
+	g := &chainSet{
 		client: t.client, repository: ids.Repository(topology.Repository),
 		chains: make([][]forest.Layer, chains), snapshots: make([]ids.Snapshot, chains),
 	}
@@ -162,18 +162,18 @@ func (t *target) plant(ctx context.Context, chains, depth int) (*grove, error) {
 	})
 }
 
-func (g *grove) delete(ctx context.Context, i int) error {
+func (g *chainSet) delete(ctx context.Context, i int) error {
 	return g.client.DeleteSnapshot(ctx, g.snapshots[i].String())
 }
 
-func (g *grove) look(ctx context.Context, l forest.Layer) error {
+func (g *chainSet) look(ctx context.Context, l forest.Layer) error {
 	ctx, cancel := context.WithTimeout(ctx, worker.Timeout)
 	defer cancel()
 	return g.buckets[l.ID.Bucket(len(g.buckets))].Verify(ctx, g.repository.Key(l.ID), l.Size, l.Sum)
 }
 
 // awaitRoot waits until the root of a chain is gone. Leaves go first, so it is the last.
-func (g *grove) awaitRoot(ctx context.Context, i int) error {
+func (g *chainSet) awaitRoot(ctx context.Context, i int) error {
 	ctx, cancel := context.WithTimeout(ctx, reclaimPromise)
 	defer cancel()
 	for !errors.Is(g.look(ctx, g.chains[i][0]), store.ErrMissing) {
@@ -186,7 +186,7 @@ func (g *grove) awaitRoot(ctx context.Context, i int) error {
 }
 
 // expectGone checks, on up to a hundred chains, that the roots really were the last.
-func (g *grove) expectGone(ctx context.Context) error {
+func (g *chainSet) expectGone(ctx context.Context) error {
 	n := min(100, len(g.chains))
 	return worker.Each(ctx, n, 4, func(ctx context.Context, i int) error {
 		for _, l := range g.chains[i*len(g.chains)/n] {

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// The length of a short and of a long step, as parts of the search's time.
+	// A short step takes 1/shortPart of the search's time, and a long step takes 1/longPart.
 	shortPart, longPart = 35, 7
 	// roughShare is how much of that time the short steps may take.
 	roughShare = 0.6
@@ -21,10 +21,11 @@ const (
 	lowestRate = 10
 )
 
-// A bracket closes in on a limit from both sides.
+// A bracket has the highest rate that was held and the lowest that failed. The capacity is between
+// them.
 type bracket struct {
 	held, failed float64 // 0 until there is one
-	stride       float64 // the factor by which it reaches out while a side is open
+	stride       float64 // the factor between successive rates while one of the two is unknown
 }
 
 func (b *bracket) note(rate float64, held bool) {
@@ -39,7 +40,8 @@ func (b *bracket) within(ratio float64) bool {
 	return b.held > 0 && b.failed > 0 && b.failed <= b.held*ratio+1 // rates are whole numbers
 }
 
-// next returns the rate to try. Its reach grows each time, up to a doubling.
+// next returns the rate to try. While one side is unknown, the factor grows with each step, up to
+// 2.
 func (b *bracket) next() float64 {
 	rate := math.Sqrt(b.held * b.failed)
 	if b.failed == 0 {
@@ -51,8 +53,8 @@ func (b *bracket) next() float64 {
 	return math.Round(rate)
 }
 
-// findCapacity finds the neighbourhood of the limit with short steps, and then
-// closes in with long ones. It learns the share of its time that is used up from spent.
+// findCapacity finds the capacity roughly with short steps, and then exactly with long ones. The
+// function spent returns the share of its time that has been used.
 func findCapacity(rate float64, try func(rate float64, long bool) bool, spent func() float64) {
 	rough := bracket{stride: 2}
 	doubted := false

@@ -127,13 +127,14 @@ func (t *target) crashes() (crashes []string) {
 	return crashes
 }
 
-// close tells of crashes, since they explain whatever else went wrong.
+// close stops what the run started. It prints any crashes, because they would explain whatever else
+// went wrong.
 func (t *target) close() error {
 	var errs []error
 	if t.client != nil {
 		ctx, cancel := context.WithTimeout(context.Background(), time.Second)
 		defer cancel()
-		_ = t.client.Close(ctx) // only a run that failed has anything to settle
+		_ = t.client.Close(ctx) // only a run that failed has unfinished requests
 	}
 	if t.own != nil {
 		errs = append(errs, t.own.Close())
@@ -161,20 +162,20 @@ func (t *target) pauseCollector(ctx context.Context) (resume func() error, err e
 	})
 }
 
-// A census is what the catalog says of itself, over all shards.
-type census struct {
+// catalogCounts is what the shards report about themselves, summed over all of them.
+type catalogCounts struct {
 	rows, holds, marks, slowestMarkMillis, waiting int64
 }
 
-// census returns zeros if a shard does not answer. A run goes on without it.
-func (t *target) census(ctx context.Context) (c census) {
+// catalogCounts returns zeros if a shard does not answer. A run goes on without it.
+func (t *target) catalogCounts(ctx context.Context) (c catalogCounts) {
 	ctx, cancel := context.WithTimeout(ctx, worker.Timeout)
 	defer cancel()
 	for shard := range t.shards {
 		s, err := t.client.Raw().GetCollector(ctx, &api.GetCollectorRequest{Shard: uint32(shard)})
 		if err != nil {
 			t.say("no row count from shard %d: %v", shard, err)
-			return census{}
+			return catalogCounts{}
 		}
 		c.rows += s.Layers
 		c.holds += s.Holds

@@ -1,6 +1,7 @@
-// Flood measures how far one busy host or tenant delays another. It starts a cluster with
-// grants, has a quiet tenant pin and add layers at a fixed rate, and runs one flood after
-// another in a process of its own. Give the nodes few cores, or no flood can fill them:
+// Flood measures how much one busy host or tenant delays another. It starts a cluster with grants,
+// and lets a quiet tenant pin and add layers at a fixed rate. Meanwhile it runs one flood of
+// requests after another, each in a process of its own. Give the nodes few cores, or no flood can
+// saturate them:
 //
 //	go run ./lab/flood -binary bin/tidemark -node-cores 2
 package main
@@ -39,7 +40,8 @@ var (
 // quietRate is how many sandboxes the quiet tenant starts each second.
 const quietRate = 100
 
-// A stage has all that a tenant's processes need.
+// A stage is what a tenant's processes need to reach the cluster. The flood's process reads it as
+// JSON.
 type stage struct {
 	Nodes     []string
 	Authority string

@@ -41,7 +41,7 @@ const StateFD = 4
 
 // A VM is one QEMU process.
 type VM struct {
-	// Monitor is ours alone. The agent has its own.
+	// Monitor is a connection to QEMU for this package only. The agent has its own.
 	Monitor *qmp.Monitor
 
 	cmd     *exec.Cmd
@@ -64,7 +64,8 @@ func machine(o Options) []string {
 	}
 }
 
-// hostKilohertz only sets the pace of the guest's clock, so a guess does no harm.
+// hostKilohertz is the frequency of the host's processor. It only sets the speed of the guest's
+// clock, so a guess does no harm.
 var hostKilohertz = sync.OnceValue(func() string {
 	info, _ := os.ReadFile("/proc/cpuinfo")
 	match := regexp.MustCompile(`cpu MHz\s*: (\d+)`).FindSubmatch(info)
@@ -170,7 +171,8 @@ func (v *VM) spawn() (err error) {
 	return nil
 }
 
-// awaitRunning matters because loading the state overwrites whatever the console has received before.
+// awaitRunning waits until the guest's processor runs. Nothing may be sent before that, because
+// loading the state overwrites whatever the console has received.
 func (v *VM) awaitRunning() error {
 	for {
 		status, err := v.Monitor.Status()

@@ -1,6 +1,7 @@
 package model
 
-// Shard 0 issues holder numbers from blocks of two, and is forced back twice.
+// In the model "block", shard 0 issues holder numbers from blocks of two, and a forced start takes
+// it back in time twice. No number may be issued twice (I14).
 const (
 	blockSize = 2
 	blocks    = 5
@@ -11,8 +12,9 @@ type blockRows struct{ block, used uint8 }
 type block struct {
 	blockRows
 	forces forces[blockRows]
-	// Sets of blocks: those in the bucket, those whose PUTs are in flight, and
-	// those that some leader since the last force has found lacking, and then recorded.
+	// These are sets of blocks. bucket has those that are claimed in the bucket, and puts has those
+	// whose claims are in flight. Since the last forced start, found has those that a leader saw to
+	// be free, and recorded has those of them that it then claimed.
 	bucket, puts, found, recorded uint8
 	given                         uint16
 }
@@ -78,5 +80,6 @@ func blockNext(s block, emit step[block]) {
 	}
 }
 
-// Any state will do: it is the model that runs out of blocks.
+// blockClean accepts every state. Liveness is not checked, because the model has only a few blocks
+// and runs out of them.
 func blockClean(block) bool { return true }

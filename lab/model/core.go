@@ -1,29 +1,41 @@
 package model
 
-// One shard and the chain 0 <- 1 <- 2. Token 0 adds layer 0, token 1 adds
-// layers 1 and 2, token 2 pins layer 1, token 3 publishes layer 2. Tokens 1 and
-// 2 belong to a holder that may be fenced, and are younger than the others.
+// The model "core" has one shard and a chain of three layers, of which layer 0 is the root. There
+// are four requests, each with its token:
+//
+//   - Token 0 adds layer 0.
+//   - Token 1 adds layers 1 and 2.
+//   - Token 2 pins layer 1.
+//   - Token 3 publishes layer 2.
+//
+// Tokens 1 and 2 belong to a holder that may be fenced, and they are younger than the other two.
 const depth = 3
 
 var (
+	// target is the layer to which each token makes a reference.
 	target   = [4]int{0, 2, 1, 2}
 	tokenAge = [4]uint8{0, 1, 1, 0}
 )
 
 type row struct {
-	state                                    uint8
+	state uint8
+	// object: the bucket has it. orphan: the row is for an object that arrived late. checked: a
+	// seal has found the object. deleting: a DELETE has been sent. acked: the store has answered
+	// that.
 	object, orphan, checked, deleting, acked bool
-	wasSealed                                bool // uncondemn only
+	wasSealed                                bool // used only by the variant uncondemn
 }
 
 type core struct {
-	l            [depth]row
+	l [depth]row
+	// For each token, record is the outcome that the catalog has, and told is the one that its
+	// caller has heard.
 	record, told [4]uint8
-	ref          [4]bool // the hold or head each token made
+	ref          [4]bool // whether the hold or snapshot that each token made is in force
 	horizon      uint8
 	fenced       bool
-	marked       uint8 // 1 + the layer a stale mark proposed (noRecheck only)
-	limbo        uint8 // 1 + the layer of a condemn whose commit timed out
+	marked       uint8 // 1 + the layer that a stale mark has proposed (only in the variant noRecheck)
+	limbo        uint8 // 1 + the layer whose condemnation timed out, and may still commit
 }
 
 func (s *core) referenced(i int) bool {
@@ -45,6 +57,7 @@ func (s *core) hasDyingChild(i int) bool {
 
 func (s *core) usable(i int) bool { return s.l[i].state == open || s.l[i].state == sealed }
 
+// check returns the safety property that a state violates, or "".
 func (s *core) check() string {
 	for t, top := range target {
 		for i := 0; s.ref[t] && i <= top; i++ {
@@ -82,7 +95,8 @@ func coreNext(s core, emit step[core]) {
 	s.layerEvents(do, commit)
 }
 
-// requests are the calls of clients, and the end of what they made.
+// requests offers the clients' calls, the release of what they made, and the expiry of their
+// tokens' records.
 func (s core) requests(do, commit step[core]) {
 	for t := range target {
 		named := [4]int{-1, 0, 1, 2}[t]
@@ -130,7 +144,7 @@ func (s core) requests(do, commit step[core]) {
 		}
 		if s.ref[t] {
 			n = s
-			n.ref[t] = false // by its owner, or by the fence's one sweep
+			n.ref[t] = false // released by its owner, or by the fence
 			commit("release", t, !(is("fenceDoesNotRefuse") && s.fenced && tokenAge[t] == 1), n, "")
 		} else if s.record[t] != undecided && (tokenAge[t] < s.horizon || is("expireByWindow")) {
 			n = s
@@ -161,7 +175,7 @@ func (s core) shardEvents(commit step[core]) {
 	}
 }
 
-// layerEvents are uploads, seals and the collector's work.
+// layerEvents offers uploads, seals and the collector's steps.
 func (s core) layerEvents(do, commit step[core]) {
 	for i, l := range s.l {
 		if l.state == absent {
@@ -192,7 +206,7 @@ func (s core) layerEvents(do, commit step[core]) {
 				do("mark", i, true, n, "")
 			}
 		}
-		// Any layer may be proposed at any time: the mark is never trusted.
+		// Any layer may be proposed at any time, because condemning never trusts the mark (I5).
 		n = s
 		if s.usable(i) && (!s.referenced(i) || int(s.marked) == i+1) {
 			n.l[i].state = condemned
@@ -223,7 +237,8 @@ func (s core) layerEvents(do, commit step[core]) {
 			n.l[i].state = forgotten
 			commit("forget", i, true, n, "")
 		}
-		// A listing may be stale, so adoption does not need the object to exist.
+		// This gives an orphan object a condemned row. A listing may be stale, so the object need
+		// not exist.
 		n = s
 		if l.state >= deleted && !is("noReconciler") {
 			n.l[i].state = condemned

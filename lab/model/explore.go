@@ -1,9 +1,16 @@
-// Package model explores small models of the protocol exhaustively.
+// Package model has small models of Tidemark's protocol, and a checker that visits every state of
+// each. README.md lists them. They model the rules, and share no code with the product.
 //
-// A message, once sent, stays deliverable for ever, any number of times, and
-// need never be delivered. That covers loss, duplication and any delay.
-// Safety is checked on every step. "No leak" means that from every reachable
-// state, fair steps alone can reach a clean state.
+// A model is a comparable state, a function that offers every possible next state, and a function
+// that says whether a state is clean, which usually means that no garbage is left. Messages are not
+// modelled as queues. Once a message has been sent it can be delivered at any later time, any
+// number of times, or never. That covers loss, duplication and every delay.
+//
+// Safety is checked at every step. Liveness is checked at the end: from every reachable state, fair
+// steps alone must be able to reach a clean state. A failure of that is reported as a "leak".
+//
+// Each model also has variants, which each break one rule. The tests require the violation that
+// follows, which shows that the rule is needed and that the model can see its absence.
 package model
 
 import (
@@ -11,23 +18,26 @@ import (
 	"slices"
 )
 
-// A step offers the explorer one successor of a state. A fair step is one that
-// a healthy system takes sooner or later. The violation is "" if there is none.
+// A step is the callback through which a model offers one possible next state. The name and i label
+// it in a trace. A fair step is one that a healthy system takes sooner or later. The violation is
+// "" if the step breaks no property.
 type step[S any] func(name string, i int, fair bool, next S, violation string)
 
-// variant names the rule that is changed; "" is the protocol as it stands.
+// variant names the rule that the present exploration breaks. It is "" for the real protocol.
 var variant string
 
+// is reports whether a variant is the one being explored.
 func is(v string) bool { return variant == v }
 
 // A Result is what an exploration found.
 type Result struct {
 	States    int
 	Violation string   // "" if every property holds
-	Trace     []string // a shortest way to the violation
+	Trace     []string // the steps of a shortest path to the violation
 }
 
-// Check explores a variant of a model. It is not safe for concurrent use.
+// Check explores a model with one rule changed, or with none if changed is "". It is not safe for
+// concurrent use.
 func Check(model, changed string) Result {
 	variant = changed
 	switch model {
@@ -51,7 +61,7 @@ func Check(model, changed string) Result {
 		return explore(newBlock(), blockNext, blockClean)
 	}
 	if start, ok := restamps[model]; ok {
-		return explore(start, prepareAgainNext, prepareAgainClean)
+		return explore(start, restampNext, restampClean)
 	}
 	if start, ok := relinks[model]; ok {
 		return explore(start, relinkNext, relinkClean)
@@ -103,7 +113,8 @@ func explore[S comparable](init S, next func(S, step[S]), clean func(S) bool) Re
 	return Result{States: len(g.states)}
 }
 
-// stuck returns the first state from which no fair steps lead to a clean one, or -1.
+// stuck returns the first state from which no sequence of fair steps leads to a clean state, or -1
+// if there is none.
 func (g *graph[S]) stuck(clean func(S) bool) int {
 	good := make([]bool, len(g.states))
 	for i, s := range g.states {
@@ -121,7 +132,7 @@ func (g *graph[S]) stuck(clean func(S) bool) int {
 	return slices.Index(good, false)
 }
 
-// trace names the steps from the first state to another.
+// trace returns the labels of the steps that lead from the initial state to another.
 func (g *graph[S]) trace(at int32) []string {
 	var trace []string
 	for ; g.from[at] >= 0; at = g.from[at] {

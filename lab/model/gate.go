@@ -6,33 +6,35 @@ import (
 	"slices"
 )
 
-// Raft in the abstract, with replicas that restart and forget. A campaign is
-// one candidacy and the lead that it may win. A leader writes one entry when it
-// is elected and may write one more, and a follower takes its whole log at once.
-// Votes and acknowledgements stay counted whatever becomes of their sender.
+// The model "gate" checks the start gate, which docs/internals/replication.md explains. It is a
+// simplified Raft whose replicas restart and may forget what they had written.
 //
-// Replicas are interchangeable, so they are kept sorted, and a trace can name
-// only campaigns.
+// A campaign is one candidacy, together with the time as leader that it may win. A leader writes
+// one entry when it is elected, and may write one more. A follower copies the leader's whole log in
+// one step. Votes and acknowledgements stay counted whatever happens to their sender.
+//
+// Replicas are interchangeable, so the state keeps them sorted. That is why a trace names only
+// campaigns, and never replicas.
 type gate struct {
 	replicas  [5]replica
 	campaigns [4]campaign
-	polls     [3]pass // under way, by the number of the restart
+	polls     [3]pass // the polls of all voters that are under way, by the number of the restart
 	stood     uint8
 	restarts  uint8
 
-	counted   entries // by their own leader, as being on a majority
-	committed entries // those, and all before them
-	changes   entries // those that change the member list
-	informed  entries // those written by a leader that knew the new list
+	counted   entries // entries that their own leader has counted as being on a majority
+	committed entries // the counted entries, and all entries before them
+	changes   entries // entries that change the list of members
+	informed  entries // entries written by a leader that knew the new list
 
 	welcomed uint8 // these campaigns have let the newcomer in
-	followed uint8 // it has acknowledged something to these, in any of its runs
+	followed uint8 // the newcomer has acknowledged an entry to these, before or after a restart
 
-	wiped      uint8 // disks, in the shapes of gate_starts.go
-	rolledBack bool  // likewise
+	wiped      uint8 // how many disks were emptied; see gate_starts.go
+	rolledBack bool  // whether a disk was replaced by an older one
 
-	// Since a majority last stopped, the campaigns from coldFrom on must count this
-	// many cold starts, in the shapes of gate_marks.go.
+	// A majority was last stopped before campaign coldFrom. That campaign and all later ones must
+	// count at least coldStarts cold starts; see gate_marks.go.
 	coldFrom, coldStarts uint8
 }
 
@@ -42,51 +44,54 @@ const (
 	remembered = "a leader remembers what a running replica has forgotten"
 )
 
-// Campaign k writes bits 2k and 2k+1.
+// entries is a set of log entries. Campaign k writes bits 2k and 2k+1.
 type entries = uint8
 
 type replica struct {
-	odd         bool  // it is the one that joins or leaves
-	term, floor uint8 // a floor is a position
-	log         entries
-	refill      uint8 // the floor that it must reach, having begun with an empty log
-	knows       bool  // its log says that the new list is committed
-	shuns       bool  // it has heard so, and ignores the replica that has left
+	changing       bool  // it is the one that joins or leaves
+	term, floor    uint8 // the floor is a value of gate.position
+	log            entries
+	refill         uint8 // the floor that it must reach, having begun with an empty log
+	knows          bool  // its log says that the new list is committed
+	ignoresRemoved bool  // it has heard so, and ignores the replica that has left
 
-	restart uint8   // its number plus one, while the replica is at the gate
-	marked  bool    // at the gate, its log agrees with its mark
-	barrier entries // written for it since it stopped
-	runs    uint8   // the campaign, as a bit
-	voted   uint8   // for these campaigns
+	restart uint8   // while the replica is at the gate, the number of its restart plus one
+	marked  bool    // it is at the gate, and its log agrees with its restart mark
+	barrier entries // entries that were written to confirm the quorum since it stopped
+	runs    uint8   // the campaign in which it is candidate or leader, as a bit
+	voted   uint8   // the campaigns for which it has voted, as bits
 	acked   entries
-	told    uint8 // these musters what it holds
+	told    uint8 // the polls that it has answered, as bits
 }
 
 type campaign struct {
 	term    uint8
 	elected bool
-	log     entries // at its election
+	log     entries // its log at the moment of its election
 }
 
+// A pass is what lets a replica through the gate: the term that it must take, and its floor.
 type pass struct{ term, floor uint8 }
 
-// A shape bounds a model of the gate.
+// A shape sets the bounds of one model of the gate, and says which faults it has.
 type shape struct {
 	replicas            int
 	campaigns, restarts uint8
 	// writers is how many of the first campaigns may write a second entry.
 	writers int
-	// change is +1 if the odd replica may be promoted, and -1 if it may be removed.
+	// change is +1 if the changing replica may be promoted to a voter, and -1 if it may be removed.
 	change int
-	// newcomer has the odd replica begin at the gate, just added by the first leader.
+	// newcomer makes the changing replica begin at the gate, as one that the first leader has just
+	// added.
 	newcomer bool
-	// leap is how many terms a candidate may advance, for its failed elections.
+	// leap is how many terms a candidate may advance at once, which stands for elections that
+	// failed.
 	leap uint8
 	// oneByOne lets anything happen between the answers to a poll.
 	oneByOne bool
 	// loses lets the disks lose committed writes, in these ways (gate_starts.go).
 	loses losses
-	// marks lets a replica resume by its mark (gate_marks.go).
+	// marks lets a replica resume by its restart mark (gate_marks.go).
 	marks bool
 }
 
@@ -122,43 +127,43 @@ var shapes = map[string]shape{
 	"large4to5":         {replicas: 5, campaigns: 3, restarts: 1, writers: 1, leap: 2, change: +1},
 }
 
-// start has a leader whose first entry is on every disk.
+// start returns the initial state, in which there is a leader whose first entry is on every disk.
 func (sh shape) start() gate {
 	s := gate{stood: 1, counted: 1, committed: 1, campaigns: [4]campaign{{term: 1, elected: true, log: 1}}}
 	for i := range sh.replicas {
 		s.replicas[i] = replica{term: 1, log: 1}
 	}
 	s.replicas[0].runs = 1
-	s.replicas[sh.replicas-1].odd = sh.change != 0
+	s.replicas[sh.replicas-1].changing = sh.change != 0
 	if sh.newcomer {
-		s.replicas[sh.replicas-1] = replica{odd: true, restart: 1}
+		s.replicas[sh.replicas-1] = replica{changing: true, restart: 1}
 		s.restarts = 1
 	}
-	return sh.tidy(s)
+	return sh.normalize(s)
 }
 
 func (sh shape) next(s gate, emit step[gate]) {
-	tidied := func(name string, i int, fair bool, n gate, violation string) {
-		emit(name, i, fair, sh.tidy(n), violation)
+	normalized := func(name string, i int, fair bool, n gate, violation string) {
+		emit(name, i, fair, sh.normalize(n), violation)
 	}
 	for i, r := range s.replicas[:sh.replicas] {
 		if i > 0 && r == s.replicas[i-1] {
 			continue
 		}
 		if r.restart == 0 {
-			sh.raft(s, i, tidied)
-			sh.stop(s, i, tidied)
-			sh.refillPartly(s, i, tidied)
+			sh.raft(s, i, normalized)
+			sh.stop(s, i, normalized)
+			sh.refillPartly(s, i, normalized)
 		} else {
-			sh.confirmQuorum(s, i, tidied)
-			sh.welcome(s, i, tidied)
-			sh.resume(s, i, tidied)
+			sh.confirmQuorum(s, i, normalized)
+			sh.welcome(s, i, normalized)
+			sh.resume(s, i, normalized)
 		}
-		sh.pollVoters(s, i, tidied)
+		sh.pollVoters(s, i, normalized)
 	}
 }
 
-// position ranks a log as elections do.
+// position returns a number by which logs compare as they do in a Raft election.
 func (s *gate) position(log entries) (at uint8) {
 	for ; log != 0; log &= log - 1 {
 		e := uint8(bits.TrailingZeros8(log))
@@ -167,7 +172,7 @@ func (s *gate) position(log entries) (at uint8) {
 	return at
 }
 
-func (sh shape) votes(r replica, newList bool) bool { return !r.odd || newList == (sh.change > 0) }
+func (sh shape) votes(r replica, newList bool) bool { return !r.changing || newList == (sh.change > 0) }
 
 func (sh shape) majority(s *gate, newList bool, counts func(replica) bool) bool {
 	margin := 0
@@ -187,11 +192,12 @@ func (sh shape) mayStand(s *gate, c replica) bool {
 }
 
 func (sh shape) wouldVote(s *gate, r, c replica) bool {
-	return r.restart == 0 && s.position(c.log) >= max(s.position(r.log), r.floor) && !(r.shuns && c.odd)
+	return r.restart == 0 && s.position(c.log) >= max(s.position(r.log), r.floor) && !(r.ignoresRemoved && c.changing)
 }
 
-// termsToStandIn has a leap to above every running replica too, in the shapes where a
-// poll raises the term by more than failed elections would.
+// termsToStandIn returns the terms in which a replica may become a candidate. In shapes that lose
+// writes, a poll can raise a term by more than failed elections would. There a candidate may also
+// jump above any running replica's term.
 func (sh shape) termsToStandIn(s *gate, c replica) (terms []uint8) {
 	if s.stood == sh.campaigns || !sh.mayStand(s, c) {
 		return nil
@@ -234,12 +240,12 @@ func (sh shape) raft(s gate, i int, emit step[gate]) {
 		case i == j:
 			sh.write(s, i, emit)
 			continue
-		case elected && r.term <= c.term && !(r.shuns && c.odd && !is("removedMayLead")):
+		case elected && r.term <= c.term && !(r.ignoresRemoved && c.changing && !is("removedMayLead")):
 			me.log = c.log
 			me.acked = r.acked | c.log&(3<<(2*k))
 			me.knows = r.knows || c.knows
 			name = "follow"
-			if sh.newcomer && r.odd && (k == 0 || is("anyLeaderWelcomes")) {
+			if sh.newcomer && r.changing && (k == 0 || is("anyLeaderWelcomes")) {
 				n.followed |= c.runs
 			}
 		case !elected && r.term < c.term && sh.wouldVote(&s, r, c):
@@ -254,7 +260,7 @@ func (sh shape) raft(s gate, i int, emit step[gate]) {
 	}
 }
 
-// write offers a leader's second entry: a user's, or the change of members.
+// write offers a leader's second entry, which is either a user's write or the change of members.
 func (sh shape) write(s gate, i int, emit step[gate]) {
 	leader := s.replicas[i]
 	k := bits.TrailingZeros8(leader.runs)
@@ -272,7 +278,7 @@ func (sh shape) write(s gate, i int, emit step[gate]) {
 	violation := sh.count(&n, i)
 	emit("write", k, false, n, violation)
 	n = s
-	if sh.change != 0 && leader.log&s.changes == 0 && !leader.odd {
+	if sh.change != 0 && leader.log&s.changes == 0 && !leader.changing {
 		n.changes |= e
 		violation = sh.count(&n, i)
 		emit("changeMembers", k, false, n, violation)
@@ -288,7 +294,8 @@ func (s *gate) append(i int, e entries) {
 	}
 }
 
-// count has a replica count its votes and acknowledgements, and checks Raft's promises.
+// count lets a candidate or leader count its votes and acknowledgements. It returns the safety
+// property of Raft that is then violated, or "".
 func (sh shape) count(s *gate, i int) (violation string) {
 	c := &s.replicas[i]
 	k := bits.TrailingZeros8(c.runs)
@@ -323,16 +330,18 @@ func (sh shape) count(s *gate, i int) (violation string) {
 	return ""
 }
 
-// clean reports whether some replica could be elected. After a loss, that can take
-// one more pass through the gate than a shape has, so it is not checked there.
+// clean reports whether some replica could be elected. After writes are lost, an election can need
+// one more pass through the gate than the shape allows, so shapes that lose writes do not check
+// this.
 func (sh shape) clean(s gate) bool {
 	return sh.loses != 0 || slices.ContainsFunc(s.replicas[:sh.replicas], func(c replica) bool {
 		return sh.mayStand(&s, c) && sh.majority(&s, c.knows, func(r replica) bool { return sh.wouldVote(&s, r, c) })
 	})
 }
 
-// tidy drops what can no longer matter, so that like states are equal.
-func (sh shape) tidy(s gate) gate {
+// normalize forgets what can no longer matter and sorts the replicas, so that equivalent states
+// compare as equal.
+func (sh shape) normalize(s gate) gate {
 	var electing uint8
 	var pending, kept entries
 	for _, r := range s.replicas[:sh.replicas] {
@@ -344,8 +353,8 @@ func (sh shape) tidy(s gate) gate {
 		}
 	}
 	for k, c := range s.campaigns {
-		// A leader whose entry is on no disk has left no trace, if no message
-		// and no disk of its time comes back.
+		// A leader whose entry is on no disk can be forgotten. This assumes that no message and no
+		// disk from its time comes back.
 		if c.elected && kept&(1<<(2*k)) == 0 && !is("erasedLeaderReturns") && sh.loses == 0 || !c.elected && electing&(1<<k) == 0 {
 			s.campaigns[k] = campaign{}
 		}
@@ -370,7 +379,7 @@ func (sh shape) tidy(s gate) gate {
 func (r replica) rank() (rank uint64) {
 	rank = uint64(r.term)<<56 | uint64(r.floor)<<48 | uint64(r.log)<<40 | uint64(r.barrier)<<32 | uint64(r.acked)<<24 |
 		uint64(r.runs)<<20 | uint64(r.voted)<<16 | uint64(r.told)<<12 | uint64(r.restart)<<8
-	for i, flag := range [...]bool{r.odd, r.knows, r.shuns, r.marked} {
+	for i, flag := range [...]bool{r.changing, r.knows, r.ignoresRemoved, r.marked} {
 		if flag {
 			rank |= 1 << i
 		}

@@ -1,15 +1,16 @@
 package model
 
-// In these shapes of the gate, a process may also stop while its machine runs on. Its
-// mark then shows that its log is current, and it may resume with no poll or vouching.
-// Any other stop stands for a reboot, or for a log that does not agree with the mark.
+// In these shapes of the gate, a process may also stop while its machine keeps running. Its restart
+// mark then shows that its log is current, so it may resume without a poll or a quorum
+// confirmation. Any other stop stands for a reboot, or for a log that does not agree with the mark.
 
-// warmOutage matters because a copy of the disks may take over the bucket while a
-// majority is stopped. The model has no such copy, so it checks the count itself.
+// warmOutage is a violation because a copy of the disks may take over the bucket while a majority
+// is stopped, and only a cold start makes a shard check for that. The model has no such copy, so it
+// checks the count of cold starts directly.
 const warmOutage = "a majority was stopped, and a later leader counts no new cold start"
 
-// stopProcess keeps a stopped replica's log, and the list that it has heard of. A
-// replica below its floor cannot use its mark.
+// stopProcess stops a replica that keeps its log, and the list of members that it has heard of. A
+// replica that has not reached its floor cannot use its restart mark.
 func (sh shape) stopProcess(s gate, i int, emit step[gate]) {
 	r := &s.replicas[i]
 	if s.position(r.log) < r.floor && !is("resumesBelowFloor") {
@@ -20,8 +21,9 @@ func (sh shape) stopProcess(s gate, i int, emit step[gate]) {
 	emit("stopProcess", 0, false, s, "")
 }
 
-// noteOutage records what later campaigns must count, if no majority runs. A replica
-// that the others have vouched for counts as running, since its pass may be on its way.
+// noteOutage records, if no majority is running, that later campaigns must count a cold start. A
+// replica for which the quorum has been confirmed counts as running, because its pass may be on its
+// way.
 func (sh shape) noteOutage(s *gate) {
 	if sh.loses == 0 || sh.majority(s, false, func(r replica) bool { return r.restart == 0 || s.confirmedFor(r) }) {
 		return
@@ -31,7 +33,8 @@ func (sh shape) noteOutage(s *gate) {
 	s.coldStarts = 1
 }
 
-// resume lets a marked replica in, by either list, if a majority has kept its memory.
+// resume lets a replica with a restart mark through the gate, if a majority of the old or the new
+// list of members has forgotten nothing.
 func (sh shape) resume(s gate, i int, emit step[gate]) {
 	if !s.replicas[i].marked {
 		return
@@ -63,7 +66,8 @@ func (sh shape) resume(s gate, i int, emit step[gate]) {
 	}
 }
 
-// confirmedFor reports whether the others have made both of the commits that vouch asks for.
+// confirmedFor reports whether the other replicas have made both of the commits that a quorum
+// confirmation needs.
 func (s *gate) confirmedFor(r replica) bool {
 	first := r.barrier & s.counted
 	return first != 0 && s.position(s.counted)/2 > s.position(first&-first)/2

@@ -5,8 +5,8 @@ import (
 	"slices"
 )
 
-// stop sends a replica to the gate with its own disk, an empty one, or any
-// older log. That is more than a real rollback can do.
+// stop restarts a replica, which then waits at the gate. It comes back with its own disk, an empty
+// one, or any older log that any replica has had. That is worse than a real rollback can be.
 func (sh shape) stop(s gate, i int, emit step[gate]) {
 	if s.restarts == sh.restarts {
 		return
@@ -21,7 +21,7 @@ func (sh shape) stop(s gate, i int, emit step[gate]) {
 		r.marked = is("anyLogResumes")
 	}
 	r.floor = 0
-	r.shuns = false
+	r.ignoresRemoved = false
 	emit("restart", 0, false, s, "")
 	if sh.loses != 0 {
 		sh.lose(s, i, emit)
@@ -58,8 +58,9 @@ func (s *gate) written(log entries) bool {
 	return log&^seen == 0
 }
 
-// survives is the gate's assumption: some voter's disk has all that is
-// committed, and some voter of the old list still knows of a change.
+// survives reports whether the gate's assumption holds. Some voter's disk must have every committed
+// entry. If the members have changed, some voter of the old list must still have the entry that
+// changed them.
 func (sh shape) survives(s *gate) bool {
 	changed := s.committed & s.changes
 	all := s.replicas[:sh.replicas]
@@ -69,8 +70,8 @@ func (sh shape) survives(s *gate) bool {
 		(is("oldListForgets") || slices.ContainsFunc(all, func(r replica) bool { return sh.votes(r, false) && changed&^r.log == 0 }))
 }
 
-// confirmQuorum lets a replica in once an entry written after its stop is committed,
-// and then one of a later term.
+// confirmQuorum lets a replica through the gate once the others have committed an entry that was
+// written after it stopped, and then an entry of a later term.
 func (sh shape) confirmQuorum(s gate, i int, emit step[gate]) {
 	first := s.replicas[i].barrier & s.counted
 	if is("noBarrier") {
@@ -79,17 +80,17 @@ func (sh shape) confirmQuorum(s gate, i int, emit step[gate]) {
 	for k, c := range s.campaigns {
 		if n := s; first != 0 && s.counted&(1<<(2*k)) != 0 && c.term > s.position(first&-first)/2 {
 			sh.admit(&n, i, pass{c.term, 2 * c.term})
-			emit("vouch", k, false, n, "")
+			emit("confirmQuorum", k, false, n, "")
 		}
 	}
 }
 
-// welcome lets the newcomer in with no change of leader. Only the leader that
-// added it does so, only once, and after a commit. A campaign has too few entries
-// to spend one on that, so a majority that is still in its term will also do.
+// welcome lets the newcomer through the gate with no change of leader. Only the leader that added
+// it may do that, only once, and only after a commit. A campaign has too few entries to spend one
+// on that commit, so the model also accepts a majority that is still in the leader's term.
 func (sh shape) welcome(s gate, i int, emit step[gate]) {
 	me := s.replicas[i]
-	if !sh.newcomer || !me.odd {
+	if !sh.newcomer || !me.changing {
 		return
 	}
 	if is("emptyMeansNew") {
@@ -119,8 +120,9 @@ func (sh shape) welcome(s gate, i int, emit step[gate]) {
 	}
 }
 
-// pollVoters lets a replica in by the old list or the new. For one that runs, it
-// only lowers a floor whose log is lost.
+// pollVoters lets a replica through the gate by a poll of all voters, of the old list or of the new
+// one. For a replica that is already running, a poll only lowers a floor that no log reaches any
+// more.
 func (sh shape) pollVoters(s gate, i int, emit step[gate]) {
 	me := s.replicas[i]
 	if me.restart == 0 && (me.floor == 0 || is("floorNeverFalls") || sh.loses != 0 && !is("floorFallsInPlace")) {
@@ -136,7 +138,7 @@ func (sh shape) pollVoters(s gate, i int, emit step[gate]) {
 		if ok && me.restart != 0 {
 			p.term = max(p.term, sh.startTerm(&n, newList, p.floor))
 			sh.admit(&n, i, p)
-			emit("muster", 0, true, n, "")
+			emit("pollVoters", 0, true, n, "")
 		} else if ok && p.floor < me.floor {
 			n.replicas[i].floor = p.floor
 			emit("lowerFloor", 0, true, n, "")
@@ -144,28 +146,29 @@ func (sh shape) pollVoters(s gate, i int, emit step[gate]) {
 	}
 }
 
-// askAll asks no more replicas than the rules demand, and fails if one of them
-// knows a later list.
+// askAll polls the voters in one step. It asks no more replicas than the rules require, and it
+// fails if one of them knows a later list of members.
 func (sh shape) askAll(s *gate, i int, newList bool) (p pass, ok bool) {
 	all := s.replicas[:sh.replicas]
-	promoting := sh.change > 0 && !is("promotedNotAsked") && slices.ContainsFunc(all, func(r replica) bool { return !r.odd && r.log&s.changes != 0 })
+	promoting := sh.change > 0 && !is("promotedNotAsked") && slices.ContainsFunc(all, func(r replica) bool { return !r.changing && r.log&s.changes != 0 })
 	for j, r := range all {
 		voter := sh.votes(r, newList)
-		if j != i && !voter && !(r.odd && promoting) || is("noWait") && j == len(all)-1 && j != i {
+		if j != i && !voter && !(r.changing && promoting) || is("noWait") && j == len(all)-1 && j != i {
 			continue
 		}
-		if !newList && (r.knows || r.shuns) && !is("ownListOnly") {
+		if !newList && (r.knows || r.ignoresRemoved) && !is("ownListOnly") {
 			return p, false
 		}
 		p.term = max(p.term, r.term+1)
 		if voter && (sh.votes(r, r.knows) || is("floorFromALearner")) {
 			p.floor = max(p.floor, s.position(r.log))
-			all[j].shuns = newList && sh.change < 0 && !is("removedIsHeard")
+			all[j].ignoresRemoved = newList && sh.change < 0 && !is("removedIsHeard")
 		}
 	}
 	return p, !newList || s.committed&s.changes != 0
 }
 
+// askOne polls the voters one at a time, so that anything can happen between their answers.
 func (sh shape) askOne(s gate, i int, emit step[gate]) {
 	number := s.replicas[i].restart - 1
 	all := true
@@ -181,10 +184,11 @@ func (sh shape) askOne(s gate, i int, emit step[gate]) {
 	}
 	if all {
 		sh.admit(&s, i, s.polls[number])
-		emit("muster", int(number), true, s, "")
+		emit("pollVoters", int(number), true, s, "")
 	}
 }
 
+// admit lets a replica through the gate with a pass.
 func (sh shape) admit(s *gate, i int, p pass) {
 	r := &s.replicas[i]
 	for j := range s.replicas {

@@ -2,10 +2,10 @@ package model
 
 import "slices"
 
-// These shapes of the gate drop its assumption that some disk keeps each write. A
-// second history can then begin, and the terms must say so before it commits
-// anything: by a higher count of cold starts always, and by a higher era if no disk
-// did worse than come back empty.
+// These shapes of the gate drop its assumption that some disk keeps each committed write. A second
+// history can then begin, and its terms must show that before it commits anything. They must always
+// count a new cold start. If disks were only emptied, and none was replaced by an older one, they
+// must also count a new era.
 
 // losses is a set of ways in which a disk can lose writes.
 type losses uint8
@@ -21,7 +21,8 @@ const (
 	falseAlarm  = "a cold start or an era is counted for one restart or one disk"
 )
 
-// A term has three bits for elections, and two each for cold starts and eras.
+// In the model, a term has three bits that count elections, two that count cold starts, and two
+// that count eras.
 const (
 	coldStartShift = 3
 	eraShift       = 5
@@ -55,7 +56,8 @@ func (sh shape) lose(s gate, i int, emit step[gate]) {
 	}
 }
 
-// refillPartly gives an empty replica the first entry, as a catch-up that is cut short does.
+// refillPartly gives an empty replica only the first entry, as happens when its catch-up is
+// interrupted.
 func (sh shape) refillPartly(s gate, i int, emit step[gate]) {
 	if sh.loses != 0 && s.replicas[i].log == 0 {
 		s.replicas[i].log = 1
@@ -89,7 +91,7 @@ func (sh shape) startTerm(s *gate, newList bool, best uint8) uint8 {
 	return 0
 }
 
-// checkStarts looks at an entry that its leader is about to count as committed.
+// checkStarts checks the term of an entry that its leader is about to count as committed.
 func (s *gate) checkStarts(leader replica, e int) (violation string) {
 	if leader.term>>coldStartShift > 0 && s.restarts < 2 || leader.term>>eraShift > 0 && s.wiped < 2 {
 		return falseAlarm
@@ -102,7 +104,8 @@ func (s *gate) checkStarts(leader replica, e int) (violation string) {
 		if s.counted&^leader.log&(1<<other) == 0 || history&(1<<e) != 0 {
 			continue
 		}
-		// The two histories share their rows up to here, so the rows hold no later count.
+		// The two histories have the same rows up to this term, so their rows know of no later cold
+		// start or era.
 		fork := s.position(history&leader.log) / 2
 		if leader.term>>coldStartShift <= fork>>coldStartShift {
 			return noColdStart

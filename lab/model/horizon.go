@@ -1,16 +1,16 @@
 package model
 
-// One shard's token horizon, through downtime and wild clocks. Every time is
-// kept as its distance from the true present, so the states are few although
-// time never ends.
+// The model "horizon" follows one shard's token horizon through downtime and wrong clocks (I8).
+// Every time is stored as its distance from the true present, so there are few states although time
+// never ends.
 const (
 	window = 2
-	maxLag = 7 // time stops rather than take the horizon further behind
-	wild   = 3 // how far off a wild clock is
+	maxLag = 7 // the model's bound: time stops before the horizon falls further behind
+	wild   = 3 // how far a wrong clock is from the true time
 )
 
-// A tick is what the arbiter saw in one unit of monotonic time. Its tokens are
-// kept as how far ahead of the true time they were when they were accepted.
+// A tick is what the arbiter saw in one unit of monotonic time. Each token is stored as how far
+// ahead of the true time it was when it was accepted.
 type tick struct {
 	any            bool
 	oldest, newest int8
@@ -18,24 +18,24 @@ type tick struct {
 	tried          bool // a client with a right clock sent one, accepted or not
 }
 
-// A token is the one request that the model follows from birth to expiry.
+// A token is the one request that the model follows from its creation to its expiry.
 type token struct {
 	born, right        bool
-	age                int8 // the true time less its timestamp
+	age                int8 // the true time minus its timestamp
 	recorded, executed bool
 }
 
 type horizon struct {
-	lag   int8 // the true time less the horizon
-	skew  int8 // the arbiter's wall clock less the true time
+	lag   int8 // the true time minus the horizon
+	skew  int8 // the arbiter's wall clock minus the true time
 	down  bool
 	ran   int8             // the arbiter's monotonic time, up to a window
-	ticks [window + 1]tick // this one first
+	ticks [window + 1]tick // the newest first
 	token token
 }
 
-// clientSkews lists how far ahead of the true time a fresh token can be. One
-// that is behind may come from a right clock, and have been delayed.
+// clientSkews lists how far ahead of the true time a new token can be. A token that is behind may
+// come from a correct clock and have been delayed.
 func clientSkews() []int8 {
 	if variant == "" || is("noCatchUp") || is("trustWallClock") || is("unaged") || is("unagedWithinTwoWindows") {
 		return []int8{0, -1}
@@ -43,7 +43,8 @@ func clientSkews() []int8 {
 	return []int8{0, -1, -wild, wild}
 }
 
-// accept notes a fresh token, unless it is expired or from the far future.
+// accept records a new token, and reports true, unless the token has expired or is ahead of the
+// arbiter's clock.
 func (s *horizon) accept(skew int8) bool {
 	t := &s.ticks[0]
 	t.tried = t.tried || skew == 0 && is("rightClientsOnlyTry")
@@ -75,7 +76,7 @@ func (s *horizon) pass() bool {
 		return s.lag <= maxLag
 	case is("followsWallClockBack"):
 		s.lag = max(window-s.skew, s.lag)
-	case window-s.skew > s.lag: // it never passes the wall clock less the window
+	case window-s.skew > s.lag: // the horizon never passes the wall clock minus the window
 		s.lag++
 	}
 	s.ran = min(s.ran+1, window)
@@ -84,9 +85,9 @@ func (s *horizon) pass() bool {
 	return s.lag <= maxLag
 }
 
-// witness returns what the window's tokens say that the time is at least.
-// Each has aged by the monotonic time since it was accepted, and so keeps its
-// distance from the true time. Unaged, it falls behind.
+// witness returns the earliest present time that the tokens of the last window indicate, as a
+// distance from the true time. Each token is aged by the monotonic time since it was accepted, so
+// its distance stays the same. The variants that do not age tokens fall behind.
 func (s *horizon) witness() (skew int8, ok bool) {
 	for ago, t := range s.ticks {
 		says := t.oldest
@@ -106,8 +107,8 @@ func (s *horizon) witness() (skew int8, ok bool) {
 	return skew, ok
 }
 
-// assumed is what the catch-up needs of the world: in a full window, the
-// arbiter's clock and all the tokens that it accepts are not ahead together.
+// assumed reports whether the assumption of the catch-up holds: during a full window, the arbiter's
+// clock and the tokens that it accepts are not all ahead of the true time.
 func (s *horizon) assumed() bool {
 	for _, t := range s.ticks {
 		if t.any && t.oldest <= 0 || t.tried {
@@ -117,7 +118,7 @@ func (s *horizon) assumed() bool {
 	return s.skew <= 0 || s.ran < window || is("allClientsWild")
 }
 
-// catchUp is the jump that makes up for time in which no arbiter ran.
+// catchUp moves the horizon forward, to make up for time in which no arbiter ran.
 func (s *horizon) catchUp() {
 	skew, ok := s.witness()
 	switch {
@@ -132,7 +133,8 @@ func (s *horizon) catchUp() {
 }
 
 func horizonNext(s horizon, emit step[horizon]) {
-	// Time passes fairly only with traffic, so that a busy shard must catch up too.
+	// A tick is fair only if there was traffic during it. That makes the liveness check require a
+	// busy shard to catch up too.
 	later := s
 	withinBound := later.pass()
 	if withinBound {

@@ -1,9 +1,11 @@
 package model
 
-// A fence races with a new shard joining, and a crashed holder's request is late.
+// In the model "join", a fence races with a new shard that is joining, while a request from the
+// crashed holder is still on its way (I9). The model also checks that a new shard does not change
+// which shard decides a holder's new root.
 type join struct {
-	recorded, targeted, replied   bool // the fence, on the directory shard
-	listed, copied, knows, holdOn bool // the new shard
+	recorded, targeted, replied   bool // the fence on shard 0: recorded, due to be sent to the new shard, acknowledged
+	listed, copied, knows, holdOn bool // the new shard: listed, has copied the fences, knows this fence, has a hold
 	homes                         [2]bool
 }
 

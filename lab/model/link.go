@@ -1,7 +1,8 @@
 package model
 
-// A published parent on shard A, two AddLayers tokens forwarded to shard B,
-// and two link identities. Each shard has its own horizon.
+// The model "link" has a published parent on shard A, and two AddLayers requests that A forwards to
+// shard B. Shard B can make a link to that parent twice, one after the other (I10). Each shard has
+// its own horizon. These are the states of a link.
 const (
 	noLink = iota
 	pending
@@ -13,8 +14,8 @@ const (
 type linkRow struct {
 	state, recordA   uint8
 	holdA            bool
-	pinOK, pinNo     bool // replies in flight
-	release, relDone bool // the release and its reply in flight
+	pinOK, pinNo     bool // the replies to its pin that are in flight
+	release, relDone bool // the release of its hold is in flight, and so is the reply
 }
 
 type request struct {
@@ -71,7 +72,8 @@ func linkNext(s link, emit step[link]) {
 	s.links(do)
 }
 
-// requests follow each token from shard A to the end of its child.
+// requests offers the steps of each request, from its arrival at shard A to the deletion of the
+// child that it made.
 func (s link) requests(do step[link]) {
 	for t, r := range s.r {
 		n := s
@@ -158,7 +160,7 @@ func (s link) requestAtB(t int, do step[link]) {
 	}
 }
 
-// links follow each link from pending to gone.
+// links offers the steps of each link, from pending to gone.
 func (s link) links(do step[link]) {
 	for k, l := range s.k {
 		if l.state == noLink {
@@ -193,8 +195,8 @@ func (s link) links(do step[link]) {
 			n.k[k].state = dying
 			do("condemnLink", k, true, n, "")
 		}
-		// Settling repeats the pin until it has an answer, then releases that hold.
-		// It waits until the deletions of the link's children are confirmed.
+		// To delete a link, shard B repeats its pin until it has an answer, and then releases that
+		// hold. It first waits until the store has confirmed the deletion of the link's children.
 		childless := !s.hasChild(k, condemned) || is("linkIgnoresCondemnedChild")
 		n = s
 		if l.state == dying && childless && (l.pinOK || is("releaseWithoutTombstone")) {

@@ -11,8 +11,9 @@ import (
 	"testing"
 )
 
-// A model that passes must also have as many states as it had when it was last
-// read, because one that has lost its steps passes too.
+// A model that passes must also have exactly the number of states that is given here, because a
+// model that has lost some of its steps by mistake would pass too. Change a number only after
+// reading why it moved.
 var cases = []struct {
 	model, variant, violation string
 	states                    int

@@ -2,13 +2,14 @@ package model
 
 const intents = 4
 
-// Two requests name one snapshot on another shard, while it is being deleted.
-// The sets of intents are messages that were sent, and so stay deliverable.
+// In the model "name", two requests give names to one snapshot on another shard, while that
+// snapshot is being deleted (I11). The arrays prepared, toClear and cleared are indexed by intent.
+// They are messages that have been sent, and so can be delivered at any later time.
 type name struct {
 	issued, open uint8   // on shard 0: the last intent, and the valid one or 0
 	named        [2]bool // each request's name
 	decided      [2]bool
-	prepare      uint8 // on the snapshot's shard
+	prepare      uint8 // on the snapshot's shard: the intent that the snapshot is prepared with
 	deleted      bool
 
 	prepared, toClear, cleared [intents + 1]bool
@@ -49,7 +50,7 @@ func nameNext(s name, emit step[name]) {
 			if is("stampGoesBack") {
 				n.prepare = t
 			}
-			take("stamp", int(t), n)
+			take("prepare", int(t), n)
 		}
 		if n := s; s.toClear[t] && !hasName {
 			n.cleared[t] = true

@@ -1,6 +1,6 @@
 package model
 
-// Layer states.
+// These are the states of a layer.
 const (
 	absent = iota
 	open
@@ -10,7 +10,7 @@ const (
 	forgotten
 )
 
-// Outcomes of a token.
+// These are the outcomes of a token.
 const (
 	undecided = iota
 	granted
@@ -20,7 +20,8 @@ const (
 	expired
 )
 
-// answer notes what a caller was told and reports any contradiction.
+// answer records what a caller was told about a token. It returns a violation if that contradicts
+// an earlier answer, or else "".
 func answer(told *uint8, outcome uint8, stillLive bool) string {
 	switch {
 	case outcome == expired && stillLive:

@@ -2,20 +2,20 @@ package model
 
 import "slices"
 
-// A crashed holder whose requests are late, its fence, three shards, and forced
-// starts of any of them. The rows come in a fixed order, so a force needs
-// no copy of a disk.
+// The model "refence" has three shards, a crashed holder whose requests are still on their way, and
+// that holder's fence. Any shard may be forced to start. The rows are always written in the same
+// order, so a forced start only says how many of them are lost, and needs no copy of a disk.
 type refence struct {
 	rounds
 	forcesLeft        uint8
 	fenced, hold, had [3]bool // had: a hold that a force can bring back
 	task              [3]bool
-	known, driving    bool    // on shard 0
-	sent              bool    // RefuseHolder, which stays deliverable
-	refuses           [3]bool // its replies
+	known, driving    bool    // on shard 0: it lists the holder; it is still delivering the fence
+	sent              bool    // RefuseHolder has been sent, and stays deliverable
+	refuses           [3]bool // the replies to that call
 	turn              uint8   // the coordinator's place in twoRounds
-	// Some shard has had the fence ever since it was recorded. If it has also
-	// been acknowledged, or has outlived a force, it stands.
+	// kept says that, ever since the fence was recorded, some shard has had it. standing says that
+	// it has also been acknowledged or has survived a forced start, and so must be obeyed.
 	kept, standing bool
 }
 
@@ -58,7 +58,9 @@ func refenceNext(s refence, emit step[refence]) {
 	n.coordinate(do)
 }
 
-// force loses the drain and the drive if lost is 1, the fence too if it is 2, and the holder and its hold if it is 3.
+// force takes a shard back in time. If lost is 1, it forgets that it had released the hold and
+// delivered the fence. If lost is 2, it forgets the fence too. If lost is 3, it also forgets the
+// holder and its hold.
 func (s *refence) force(i, lost int) {
 	s.forcesLeft--
 	s.fenced[i] = s.fenced[i] && lost < 2
@@ -73,7 +75,7 @@ func (s *refence) force(i, lost int) {
 	s.standing = s.kept
 	s.recovering[i] = true
 	s.lastForced = uint8(i)
-	s.prepareAgain(i)
+	s.noteChange(i)
 }
 
 func (s *refence) fenceSteps(do taker) {
@@ -105,10 +107,12 @@ func (s *refence) fenceSteps(do taker) {
 	}
 }
 
-// A turn is a step of a pass. A shard tells another of its fences, or, if that is itself, reports its stamp.
+// A turn is one step of a pass. A shard tells another shard about its fences. If from and to are
+// the same, the shard reports its stamp.
 type turn struct{ from, to int }
 
-// twoRounds is spelt out here, because a pass changes other shards, and so their order matters.
+// twoRounds lists every step of two rounds. Here a pass changes other shards, so the order of the
+// passes matters.
 func twoRounds() []turn {
 	zero := []turn{{0, 1}, {0, 2}, {0, 0}}
 	others := []turn{{1, 0}, {1, 1}, {2, 0}, {2, 2}}
@@ -118,8 +122,9 @@ func twoRounds() []turn {
 	return slices.Concat(others, zero, others, zero)
 }
 
-// prepareAgain spoils the rounds if it comes between a shard's two reports, and its finish if it comes later.
-func (s *refence) prepareAgain(i int) {
+// noteChange records that a shard's stamp has changed. Between the shard's two reports, that makes
+// the rounds start again. After them, it only makes the shard ignore the message to finish.
+func (s *refence) noteChange(i int) {
 	s.finish[i] = false
 	if s.heard[i] == passing {
 		s.turn = 0
@@ -162,7 +167,7 @@ func (s *refence) passSteps(i int, do taker) {
 	}
 	if s.task[i] && s.hold[i] && !is("holdersOnlyInAPass") {
 		s.known = true
-		do("choreTellsHolder", i, true)
+		do("resyncTellsHolder", i, true)
 	}
 	if s.finish[i] {
 		s.deliverFinish(i)

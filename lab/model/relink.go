@@ -1,25 +1,28 @@
 package model
 
-// One chain with a layer on each of two or three shards, and a link between
-// each two. Shards are forced back, and settle.
+// The model "relink" has one chain with a layer on each of two or three shards, and a link between
+// each layer and its parent. Forced starts take shards back in time, and the shards then recover
+// (I12, I13).
 
 // tokens is a set of the tokens of one shard's link.
 type tokens uint8
 
-// chainRows are what a forced start takes back.
+// chainRows are one shard's rows, which a forced start takes back in time.
 type chainRows struct {
 	layer        uint8
 	ref          bool // a snapshot or a host's hold
 	link         uint8
 	token        tokens
 	paused, task bool
-	// Marks: the layer's object is missing, or the link's pin was answered "missing".
+	// layerMarked says that the layer's object is missing. linkMarked says that the link's pin was
+	// answered with "missing".
 	layerMarked, linkMarked bool
-	// The records of the next shard's pins. A spent token has expired or been released.
+	// These are the outcomes of the next shard's pins. A token is spent if it has expired or its
+	// hold has been released.
 	held, spent, refused tokens
 }
 
-// A pinAnswer is on its way to a pass that must act on it.
+// A pinAnswer is the answer to a repeated pin, on its way to the pass that must act on it.
 type pinAnswer struct {
 	token tokens
 	says  uint8
@@ -41,7 +44,8 @@ type chainShard struct {
 	passing            bool
 	answer, stalled    pinAnswer
 
-	// The reference is owed in full, or only its bytes are, until a resume.
+	// owed says that the reference and its chain are promised. wanted says that at least the
+	// chain's objects are promised, until deletion is resumed.
 	owed, wanted bool
 }
 
@@ -49,23 +53,25 @@ type relink struct {
 	rounds
 	forces   forces[chainRows]
 	on       [3]chainShard
-	expiries uint8 // still to come
-	patient  bool  // the operator accepts a loss only when every shard has settled
+	expiries uint8 // how many more times tokens may expire
+	patient  bool  // the operator accepts a loss only when every shard has recovered
 	doubt    bool  // a force has lost or revived part of the chain
 }
 
 const (
 	brokenPromise = "a kept reference was dropped"
 	lostBytes     = "protected bytes missing"
-	notWhole      = "settled with a broken chain that has no mark"
+	notWhole      = "recovered with a broken chain that has no mark"
 )
 
-// newRelink starts with nothing.
+// newRelink returns an initial state with no layers, in which the given shards will be forced to
+// start.
 func newRelink(shards uint8, forced ...uint8) relink {
 	return relink{rounds: rounds{shards: shards}, forces: plan[chainRows](forced...), expiries: 1}
 }
 
-// built starts with a sealed layer on the first few shards, and a reference to the last of them.
+// built returns an initial state with a sealed layer on each of the first few shards, and a
+// reference to the last of those layers.
 func (s relink) built(layers int) relink {
 	for i := range layers {
 		o := &s.on[i]
@@ -86,13 +92,14 @@ func (s relink) built(layers int) relink {
 	return s
 }
 
-// patiently keeps a shape small, by having the operator wait before accepting a loss.
+// patiently makes the operator wait for the recovery before accepting a loss, which keeps the
+// number of states small.
 func (s relink) patiently() relink {
 	s.patient = true
 	return s
 }
 
-// emptied makes the first force lose everything.
+// emptied makes the first forced start lose all of the shard's rows.
 func (s relink) emptied() relink {
 	s.forces.copy(0, chainRows{})
 	return s
@@ -103,11 +110,12 @@ func (o *chainRows) linked() bool { return o.link == pending || o.link == live }
 func (o *chainRows) marked() bool { return o.layerMarked || o.linkMarked }
 func (o *chainRows) hasRow() bool { return o.usable() || o.layer == condemned }
 
-// whole is what a link's pin is told. An acceptance removes the marks before the
-// passes have dropped the holds, so the lack of a mark is not enough.
+// whole reports whether a link's pin is told that its parent's chain is whole. Accepting a loss
+// removes the marks before the passes have dropped the holds, so the lack of a mark is not enough.
 func (o *chainRows) whole() bool {
 	dropped := !o.usable() || o.link == dying
-	// This rule would hide the faults of the last two variants, so they lack it too.
+	// This rule would hide the faults of linkHoldsStay and dropIsNoChange, so those variants break
+	// it too.
 	unnoticed := is("droppedIsWhole") || is("linkHoldsStay") || is("dropIsNoChange")
 	return !o.marked() && (!dropped || unnoticed)
 }
@@ -211,7 +219,7 @@ func (s *relink) grant(i int) {
 	o.wanted = o.wanted || o.owed
 }
 
-// layerSteps are those of hosts, the collector and the operator.
+// layerSteps offers what hosts, the collector and the operator can do to one shard's layer.
 func (s *relink) layerSteps(i int, do taker) {
 	o := &s.on[i]
 	if o.born == absent && s.grants(i) && !o.marked() && (i == 0 || o.link == live || o.link == pending && o.pinned == o.token) {
@@ -221,7 +229,7 @@ func (s *relink) layerSteps(i int, do taker) {
 			o.link = live
 			o.pinned = 0
 		}
-		if i == int(s.shards)-1 { // nothing rests on its seal
+		if i == int(s.shards)-1 { // no other layer depends on this seal, so the model skips its open state
 			o.layer = sealed
 			o.born = sealed
 			o.object = true
@@ -269,13 +277,14 @@ func (s *relink) layerSteps(i int, do taker) {
 		do("delete", i, true)
 	case o.object:
 		o.object = false
-		do("deleteStray", i, true)
+		do("deleteOrphan", i, true)
 	}
 }
 
 func (s *relink) anyLinkMarked() bool { return s.on[1].linkMarked || s.on[2].linkMarked }
 
-// acceptLoss gives up what is marked. The passes that follow drop what rests on it.
+// acceptLoss gives up the layer or link that is marked. The passes that follow drop whatever
+// depends on it.
 func (s *relink) acceptLoss(i int) {
 	o := &s.on[i]
 	if o.layerMarked {
@@ -331,7 +340,7 @@ func (s *relink) linkSteps(i int, do taker) {
 		}
 		acted := s.disown(i, t)
 		if acted {
-			do("choreDisowns", k, true)
+			do("resyncDisowns", k, true)
 		}
 	}
 	if s.expiries > 0 && o.issued&^(parent.held|parent.spent) != 0 {
@@ -342,7 +351,8 @@ func (s *relink) linkSteps(i int, do taker) {
 	}
 }
 
-// disown is the slow task of a parent's shard, which looks for the holds of forgotten links.
+// disown is the periodic resync on a parent's shard, which looks for holds whose links have been
+// forgotten. It reports whether it did anything.
 func (s *relink) disown(i int, t tokens) bool {
 	o := &s.on[i]
 	parent := &s.on[i-1]
@@ -362,11 +372,11 @@ func (s *relink) disown(i int, t tokens) bool {
 
 func (s *relink) passSteps(i int, do taker) {
 	o := &s.on[i]
-	fair := !s.recovered() // nobody need run fsck
+	fair := !s.recovered() // once all have recovered, a pass happens only if somebody runs fsck
 	switch {
 	case !o.passing:
 		s.beginPass(i)
-		do("walkAndAsk", i, fair)
+		do("scanAndAsk", i, fair)
 	case o.answer.token != 0:
 		s.apply(i, &o.answer)
 		do("apply", i, true)
@@ -424,7 +434,7 @@ func (s *relink) beginPass(i int) {
 	}
 }
 
-// apply uses up the answer to a link's repeated pin.
+// apply acts on the answer to a link's repeated pin, and then discards it.
 func (s *relink) apply(i int, news *pinAnswer) {
 	o := &s.on[i]
 	answer := *news
@@ -450,6 +460,8 @@ func (s *relink) apply(i int, news *pinAnswer) {
 	}
 }
 
+// drop removes, during a recovery, a layer whose link is dead, and the references to a layer that
+// is gone.
 func (s *relink) drop(i int) {
 	if !s.recovering[i] {
 		return
@@ -480,7 +492,8 @@ func relinkClean(s relink) bool {
 	return s.recovered()
 }
 
-// The capitals say which shards are forced, in order. A has the root, and B its child.
+// relinks has the initial states of this model. The capitals in a name say which shards are forced
+// to start, in order. Shard A has the root, B has its child, and C has the child of that.
 var relinks = map[string]relink{
 	"relinkA":    newRelink(2, 0),
 	"relinkB":    newRelink(2, 1),

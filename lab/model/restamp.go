@@ -1,8 +1,10 @@
 package model
 
-// One snapshot, two names for it on shard 0, and forced starts of either shard.
+// The model "restamp" has one snapshot on shard 1, two names for it on shard 0, and forced starts
+// of either shard. In its recovery, shard 0 prepares each named snapshot again (I11, I12).
 
-// nameRows has the rows of both shards. A force takes back those of one.
+// nameRows has the rows of both shards. A forced start takes the rows of only one shard back in
+// time.
 type nameRows struct {
 	names [2]bool // on shard 0
 	open  uint8   // the valid intent, or 0
@@ -11,24 +13,25 @@ type nameRows struct {
 	prepare  uint8
 }
 
-// The steps of shard 0's pass.
+// These are the steps of shard 0's pass.
 const (
 	toVoid = iota
 	toScan
-	toScanOn // only if it goes by name
+	toScanOn // only in the variant scanByName
 	toPrepare
 	toUnname
 	toEnd
 )
 
-type prepareAgain struct {
+type restamp struct {
 	rounds
 	forces forces[nameRows]
 	nameRows
 	published, hollow bool  // hollow: its chain is not whole
 	namings           uint8 // how many more may take an intent
-	// Any intent that was issued may be prepared or cleared, at any time. These
-	// are the highest, and the answers that are on their way.
+	// A message that prepares or clears any intent that was ever issued may arrive at any time.
+	// issued is the highest such intent. cleared and agreed are the intents of the answers that are
+	// on their way.
 	issued, cleared, agreed uint8
 	at, fresh               uint8 // shard 0's pass, and its intent
 	stalled                 bool  // an earlier pass has yet to remove the names
@@ -40,13 +43,13 @@ const (
 	nameLost = "a kept name lost its snapshot"
 )
 
-func newPrepareAgain(forced ...uint8) prepareAgain {
-	return prepareAgain{rounds: rounds{shards: 2}, forces: plan[nameRows](forced...), namings: 2}
+func newRestamp(forced ...uint8) restamp {
+	return restamp{rounds: rounds{shards: 2}, forces: plan[nameRows](forced...), namings: 2}
 }
 
-func (s *prepareAgain) named() bool { return s.names != [2]bool{} }
+func (s *restamp) named() bool { return s.names != [2]bool{} }
 
-func (s *prepareAgain) violation() string {
+func (s *restamp) violation() string {
 	for i, kept := range s.kept {
 		if kept && (!s.names[i] || s.snapshot != sealed) {
 			return nameLost
@@ -58,7 +61,7 @@ func (s *prepareAgain) violation() string {
 	return ""
 }
 
-func prepareAgainNext(s prepareAgain, emit step[prepareAgain]) {
+func restampNext(s restamp, emit step[restamp]) {
 	n := s
 	do := func(name string, i int, fair bool) {
 		emit(name, i, fair, n, n.violation())
@@ -82,7 +85,7 @@ func prepareAgainNext(s prepareAgain, emit step[prepareAgain]) {
 	n.passSteps(do)
 }
 
-func (s *prepareAgain) force(hollow bool) int {
+func (s *restamp) force(hollow bool) int {
 	i, disk := s.forces.take()
 	if i == 0 {
 		s.names = disk.names
@@ -103,7 +106,7 @@ func (s *prepareAgain) force(hollow bool) int {
 	return i
 }
 
-func (s *prepareAgain) userSteps(do taker) {
+func (s *restamp) userSteps(do taker) {
 	if !s.published && s.grants(1) {
 		s.published = true
 		s.snapshot = sealed
@@ -137,7 +140,7 @@ func (s *prepareAgain) userSteps(do taker) {
 			if t == s.open {
 				s.agreed = t
 			}
-			do("stamp", int(t), false)
+			do("prepare", int(t), false)
 		}
 		if !s.named() {
 			s.cleared = max(s.cleared, t)
@@ -153,7 +156,7 @@ func (s *prepareAgain) userSteps(do taker) {
 	}
 }
 
-func (s *prepareAgain) passSteps(do taker) {
+func (s *restamp) passSteps(do taker) {
 	s.stepOfShard0()
 	do("passStep", 0, true)
 	s.stalled = s.stalled || s.at == toUnname && is("passesOverlap")
@@ -183,7 +186,7 @@ func (s *prepareAgain) passSteps(do taker) {
 	}
 }
 
-func (s *prepareAgain) stepOfShard0() {
+func (s *restamp) stepOfShard0() {
 	switch s.at {
 	case toVoid:
 		s.begin(0)
@@ -221,14 +224,15 @@ func (s *prepareAgain) stepOfShard0() {
 	}
 }
 
-func (s *prepareAgain) unname() {
+func (s *restamp) unname() {
 	if !is("namesStay") {
 		s.names = [2]bool{}
 	}
 }
 
-// freshIntent keeps the model finite: the last intent is as good as new until it has been cleared.
-func (s *prepareAgain) freshIntent() uint8 {
+// freshIntent returns a new intent. To keep the model finite it reuses the last one, which is
+// equivalent as long as that has not been cleared.
+func (s *restamp) freshIntent() uint8 {
 	if is("lowestTicket") {
 		return 1
 	}
@@ -238,14 +242,15 @@ func (s *prepareAgain) freshIntent() uint8 {
 	return s.issued
 }
 
-func prepareAgainClean(s prepareAgain) bool { return s.recovered() && s.snapshot != sealed }
+func restampClean(s restamp) bool { return s.recovered() && s.snapshot != sealed }
 
-// The digits say which shards are forced, in order.
-var restamps = map[string]prepareAgain{
-	"restamp0":  newPrepareAgain(0),
-	"restamp1":  newPrepareAgain(1),
-	"restamp01": newPrepareAgain(0, 1),
-	"restamp10": newPrepareAgain(1, 0),
-	"restamp00": newPrepareAgain(0, 0),
-	"restamp11": newPrepareAgain(1, 1),
+// restamps has the initial states of this model. The digits in a name say which shards are forced
+// to start, in order.
+var restamps = map[string]restamp{
+	"restamp0":  newRestamp(0),
+	"restamp1":  newRestamp(1),
+	"restamp01": newRestamp(0, 1),
+	"restamp10": newRestamp(1, 0),
+	"restamp00": newRestamp(0, 0),
+	"restamp11": newRestamp(1, 1),
 }

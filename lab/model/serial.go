@@ -1,15 +1,15 @@
 package model
 
-// The IDs of holds have no random bits. They come from the shard's counter, even
-// in an epoch that has not claimed a block. This model checks that two histories
-// still never give the same one (I14). Layers, links and snapshots take the same
-// counter under a stricter rule, so it covers their IDs too.
+// The model "serial" checks that two histories never issue the same hold ID (I14). Those IDs have
+// no random bits. They come from the shard's counter, even in an epoch that has not yet claimed a
+// block. Layers, links and snapshots use the same counter under a stricter rule, so the model
+// covers their IDs too.
 const (
 	serialsInBlock = 2
 	serialBlocks   = 5
 )
 
-// serialRows are what a copy of the disks has.
+// serialRows are the part of a history that is copied with its disks.
 type serialRows struct {
 	block, used uint8
 	inherited   bool // no block has been claimed since a cold start
@@ -61,7 +61,7 @@ func serialNext(s serial, emit step[serial]) {
 	}
 }
 
-// epochSteps claim a block, move the counter to it, and begin a new epoch.
+// epochSteps offers to claim a block, to move the counter to it, and to begin a new epoch.
 func (s serial) epochSteps(i int, emit step[serial]) {
 	h := s.histories[i]
 	free := h.block + 1
@@ -109,5 +109,6 @@ func (s serial) pinStep(i int, emit step[serial]) {
 	emit("pin", i, true, s, violation)
 }
 
-// Any state will do: it is the model that runs out of blocks.
+// serialClean accepts every state. Liveness is not checked, because the model has only a few blocks
+// and runs out of them.
 func serialClean(serial) bool { return true }

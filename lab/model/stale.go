@@ -1,18 +1,18 @@
 package model
 
-// One node has the address of a copy of the bucket. This model checks that a leader
-// stores no layer in a bucket that lacks a confirmed ownership record, and that it
-// never takes the only bucket that has been written for a copy (I15).
+// In the model "stale", one node is configured with the address of a copy of the bucket. A leader
+// must store no layer in a bucket that lacks a confirmed ownership record. And it must never
+// mistake the real bucket for a copy, as long as only that one has been written to (I15).
 const staleWrites = 4
 
 // A staleRound is one attempt to read, judge and write the record.
 type staleRound struct {
 	step          uint8
-	writtenBefore uint8 // what the catalog said before the read
+	writtenBefore uint8 // the last confirmed record, as the catalog had it before the read
 	read, number  uint8
 }
 
-// The steps of a staleRound.
+// These are the steps of a staleRound.
 const (
 	roundIdle = iota
 	roundBegun
@@ -117,5 +117,6 @@ func (s stale) judgeStep(i int, emit step[stale]) {
 	emit("judge", i, true, s, violation)
 }
 
-// Any state will do: a stale bucket waits for an operator.
+// staleClean accepts every state. Liveness is not checked, because a stale bucket rightly waits for
+// an operator.
 func staleClean(stale) bool { return true }

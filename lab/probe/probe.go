@@ -1,6 +1,6 @@
-// Probe runs beside a benchmark on each machine, so that every stall has an owner. It
-// times a timer, a synced write and an echo from each peer, and prints a line of JSON
-// for each second with the longest that each of them took.
+// Probe runs beside a benchmark on each machine, to show whether a stall came from the CPU, the
+// disk or the network. It times a timer, a synced write and an echo from each peer. Each second it
+// prints a line of JSON with the longest that each of them took.
 //
 //	probe -dir /var/lib/tidemark -listen :7490 peer1:7490 peer2:7490
 package main

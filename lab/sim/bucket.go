@@ -23,16 +23,17 @@ type object struct {
 	intact bool
 }
 
-// A bucket stands in for store.Layers, which starts goroutines.
+// A bucket is the fake object store. It replaces store.Layers, which cannot be used here because it
+// starts goroutines.
 type bucket struct {
 	w       *world
 	objects *btree.BTreeG[object]
 	stuck   []ids.Layer           // every DELETE of these fails
-	blocks  []uint32              // of holder numbers
-	stale   *btree.BTreeG[object] // as they were at some earlier listing
-	lied    bool                  // it has denied an object that it has
+	blocks  []uint32              // the blocks of holder numbers that have been claimed
+	stale   *btree.BTreeG[object] // the objects as they were at some earlier listing
+	lied    bool                  // it has answered "not found" for an object that it has
 
-	count   int // of the buckets that have records
+	count   int // how many buckets have ownership records
 	records [maxShards + 1][maxBuckets]string
 	claimed map[blockClaim]bool
 }
@@ -57,17 +58,19 @@ func (b *bucket) has(id ids.Layer) bool {
 	return found
 }
 
-// put is create-only.
+// put stores a layer's object, unless one is there already. If intact is false, the object has the
+// wrong bytes.
 func (b *bucket) put(l *layer, intact bool) {
 	if o := objectOf(l.id); !b.has(l.id) {
 		o.Size = l.spec.Size
-		o.Written = dawn.Add(b.w.now).UnixMilli()
+		o.Written = startTime.Add(b.w.now).UnixMilli()
 		o.intact = intact
 		b.objects.Set(o)
 		b.w.logf("PUT %s lands, intact: %v", l.name, intact)
 		if w := b.w; l.deleteConfirmed {
 			w.reach(putAfterDelete)
-			// An adopted orphan's row is unusual and short-lived, so look at it.
+			// An orphan object gets an unusual row that does not last long, so run fsck while it
+			// may be there.
 			w.client(w.upTo(min(2*w.pace, maxLate)), func() { w.once(w.check(l.id.Shard)) })
 		}
 	}
@@ -86,7 +89,7 @@ func (b *bucket) PresignGet(l schema.Layer) ([]store.Transfer, error) {
 	return make([]store.Transfer, l.Spec.Objects()), nil
 }
 
-// ClaimHolders may claim a block although it fails.
+// ClaimHolders may claim a block even when it returns an error.
 func (b *bucket) ClaimHolders(_ context.Context, lowest uint32) (block uint32, _ error) {
 	b.w.sleep(b.w.delay())
 	for block = lowest; slices.Contains(b.blocks, block); block++ {
@@ -143,16 +146,16 @@ func (b *bucket) Exists(_ context.Context, id ids.Layer) (bool, error) {
 	return exists, nil
 }
 
-// A deleter is one node's way to the bucket. A forced start may assume that
-// the DELETEs of the old nodes have landed or died.
+// A deleter is the bucket as one node's collector sees it. Once that node is turned off, its
+// DELETEs no longer take effect. A forced start is allowed to assume that.
 type deleter struct {
 	*bucket
-	from    *replica
-	cluster *cluster
+	from         *replica
+	shardHistory *shardHistory
 }
 
-// Delete fails key by key. A key that fails may be deleted all the same, at
-// once or much later.
+// Delete can fail for each key separately. A key whose deletion fails may still be deleted, at once
+// or much later.
 func (b deleter) Delete(_ context.Context, doomed []catalog.Doomed) (gone []catalog.Doomed, err error) {
 	w := b.w
 	if b.from.off {
@@ -160,12 +163,12 @@ func (b deleter) Delete(_ context.Context, doomed []catalog.Doomed) (gone []cata
 	}
 	for _, d := range doomed {
 		w.logf("DELETE %v", d.Layer())
-		if w.referee != nil {
-			w.referee.deleteSent(b.cluster, d.Layer())
+		if w.ownershipChecker != nil {
+			w.ownershipChecker.deleteSent(b.shardHistory, d.Layer())
 		}
 		w.oracle.deleteSent(d.Layer())
-		if w.historian != nil {
-			w.historian.deleteSent(d.Layer())
+		if w.recoveryChecker != nil {
+			w.recoveryChecker.deleteSent(d.Layer())
 		}
 	}
 	w.sleep(w.delay())
@@ -211,8 +214,8 @@ func (b *bucket) listable() *btree.BTreeG[object] {
 	return b.stale
 }
 
-// List waits and fails less often than the other calls, because a pass makes
-// one for each spread.
+// List waits and fails less often than the other calls do, because one bucket scan calls it once
+// for every hash prefix.
 func (b *bucket) List(_ context.Context, after ids.Layer, hashPrefix int) (listed []store.Listed, more bool, err error) {
 	w := b.w
 	limit := b.w.mix.Sizes.Batch

@@ -8,18 +8,19 @@ import (
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
-// operatorsPause is the only reason for a pause that is not an alarm.
+// operatorsPause is the reason that the simulated operator gives for a pause. A pause for any other
+// reason is an alarm.
 const operatorsPause = "paused by an operator"
 
-// A clientCall is a client's call. Its serve runs on the node, and shows the
-// oracle the reply; asked is when this copy of the request arrived.
+// A clientCall is a call from a client. Its serve function runs on the node and passes the reply to
+// the oracle. The argument asked is the moment at which this copy of the request arrived.
 type clientCall struct {
 	to    ids.Shard
 	what  func() string
 	serve func(n *node, asked moment) error
 }
 
-// once sends a client call, and returns the reason in the reply.
+// once sends a client call once. It returns the reason for its failure, or "" if it succeeded.
 func (w *world) once(e clientCall) api.Reason {
 	_, err := message[bool]{to: e.to, site: w.current.site, what: e.what, client: true, serve: func(n *node) (bool, error) {
 		return true, e.serve(n, moment(w.step))
@@ -27,7 +28,7 @@ func (w *world) once(e clientCall) api.Reason {
 	return api.ReasonOf(err)
 }
 
-// try repeats a client call a few times at most, and reports whether it succeeded.
+// try sends a client call up to four times, and reports whether it succeeded.
 func (w *world) try(e clientCall) bool {
 	for tries := 1; ; tries++ {
 		if reason := w.once(e); !reason.Retryable() || tries == 4 || w.chance(w.faults.GiveUp) {
@@ -37,7 +38,8 @@ func (w *world) try(e clientCall) bool {
 	}
 }
 
-// expect fails on a refusal of a call that nothing should refuse.
+// expect is for calls that must never be refused. It reports a violation if this one was, and
+// returns whether it succeeded.
 func (w *world) expect(call string, err error) bool {
 	if err != nil && !reasonOf(err).Retryable() {
 		w.failf("wrongful refusal: %s got %v", call, err)
@@ -73,11 +75,11 @@ func (w *world) fence(h *holder) clientCall {
 	}}
 }
 
-// end releases a hold, or deletes a snapshot.
+// end returns the call that releases a hold or deletes a snapshot.
 func (w *world) end(r *ref) clientCall {
 	w.oracle.endAsked(r)
-	if w.referee != nil {
-		w.referee.endAsked[r.name] = true
+	if w.ownershipChecker != nil {
+		w.ownershipChecker.endAsked[r.name] = true
 	}
 	return clientCall{shardOf(r.name), saying("the end of %s", r.name), func(n *node, _ moment) (err error) {
 		if r.holder != nil {
@@ -94,8 +96,8 @@ func (w *world) end(r *ref) clientCall {
 	}}
 }
 
-// forgedRelease names a link's hold, which a public call must leave alone.
-// The link's parent shows whether it did.
+// forgedRelease tries to release a link's hold through the public API, which must leave that hold
+// alone. If the release worked, the oracle would later see the link's parent deleted too early.
 func (w *world) forgedRelease(hold string) clientCall {
 	return clientCall{shardOf(hold), saying("a forged Release of %s", hold), func(n *node, _ moment) error {
 		_, err := n.Release(context.Background(), &api.ReleaseRequest{Hold: hold})
@@ -147,7 +149,7 @@ func (w *world) getSnapshot(r *ref) clientCall {
 func (w *world) pauseCollector(shard ids.Shard) clientCall {
 	return clientCall{shard, saying("PauseCollector"), func(n *node, asked moment) error {
 		_, err := n.PauseCollector(context.Background(), &api.PauseCollectorRequest{Reason: operatorsPause})
-		if b := &w.oracle.brakes[shard]; err == nil && b.resuming == 0 && b.resumed < asked {
+		if b := &w.oracle.pauses[shard]; err == nil && b.resuming == 0 && b.resumed < asked {
 			w.note(&b.since)
 		}
 		return err
@@ -156,7 +158,7 @@ func (w *world) pauseCollector(shard ids.Shard) clientCall {
 
 func (w *world) resumeCollector(shard ids.Shard) clientCall {
 	return clientCall{shard, saying("ResumeCollector"), func(n *node, _ moment) error {
-		b := &w.oracle.brakes[shard]
+		b := &w.oracle.pauses[shard]
 		b.resuming++
 		b.since = 0
 		_, err := n.ResumeCollector(context.Background(), &api.ResumeCollectorRequest{Alarm: true})
@@ -168,7 +170,7 @@ func (w *world) resumeCollector(shard ids.Shard) clientCall {
 	}}
 }
 
-// check is fsck, which must find nothing however busy the shard is.
+// check returns the call behind fsck, which must find no problem however busy the shard is.
 func (w *world) check(shard ids.Shard) clientCall {
 	return clientCall{shard, saying("Check"), func(n *node, _ moment) error {
 		report, err := n.collector.Check(context.Background())

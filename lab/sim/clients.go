@@ -10,8 +10,8 @@ import (
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 )
 
-// An action is what one client, operator or fault does. Clients are careless:
-// they name layers that they do not hold, and carry on when they are fenced.
+// An action is one thing that a client, an operator or a fault does. The clients are careless on
+// purpose: they use layers that they do not hold, and they carry on after they are fenced.
 type action struct {
 	name   string
 	weight int
@@ -20,7 +20,7 @@ type action struct {
 
 var actions = []action{
 	{"checkpoint", 6, (*world).checkpoint},
-	{"add", 4, func(w *world) { w.addTo(lately(w, w.oracle.layers)) }},
+	{"add", 4, func(w *world) { w.addTo(pickRecent(w, w.oracle.layers)) }},
 	{"fork", 6, (*world).fork},
 	{"upload", 3, onLayer(func(w *world, l *layer) { w.upload(l) })},
 	{"seal", 2, onLayer(func(w *world, l *layer) { w.try(w.seal(l)) })},
@@ -32,8 +32,8 @@ var actions = []action{
 	{"rename", 3, (*world).rename},
 	{"purge", 2, (*world).purge},
 	{"retry", 6, (*world).retry},
-	{"impostor", 1, (*world).impostor},
-	{"forge", 1, (*world).forge},
+	{"impostor", 1, (*world).reuseToken},
+	{"forge", 1, (*world).releaseLinkHold},
 	{"register", 1, (*world).registerNew},
 	{"restart", 1, func(w *world) { w.try(w.register(w.anyHolder())) }},
 	{"fence", 1, (*world).fenceOne},
@@ -46,14 +46,14 @@ var actions = []action{
 
 func onLayer(f func(*world, *layer)) func(*world) {
 	return func(w *world) {
-		if l := lately(w, w.oracle.layers); l != nil {
+		if l := pickRecent(w, w.oracle.layers); l != nil {
 			f(w, l)
 		}
 	}
 }
 
-// found starts the repository, with no faults yet.
-func (w *world) found() {
+// bootstrap starts the shards and registers the first hosts. There are no faults yet.
+func (w *world) bootstrap() {
 	w.begin()
 	for _, c := range w.shards {
 		for !c.leader().serving || !c.grants() {
@@ -79,12 +79,13 @@ func (w *world) begin() {
 	}
 }
 
-func (c *cluster) grants() bool {
+func (c *shardHistory) grants() bool {
 	state := c.state()
 	return state.Serving() == nil
 }
 
-// makeTemplate gives a layer so many children that it forwards the next ones.
+// makeTemplate makes a popular parent: a layer with so many children that its shard forwards the
+// next ones.
 func (w *world) makeTemplate() {
 	root := w.grant(request{verb: add, specs: w.specs(1 + w.rand.IntN(2))})
 	if root == nil {
@@ -95,29 +96,29 @@ func (w *world) makeTemplate() {
 	}
 	w.template = root.made.layer
 	w.try(w.seal(w.template))
-	w.crowd()
+	w.addManyChildren()
 	for w.busy > 0 {
 		w.sleep(maxHop)
 	}
 }
 
-func (w *world) crowd() {
+func (w *world) addManyChildren() {
 	const popular = 8
 	for range popular {
 		w.client(0, func() { w.grant(request{verb: add, layer: w.template, specs: w.specs(1)}) })
 	}
 }
 
-// work is the part of the schedule that has faults.
+// work turns the faults on, and runs the clients' actions at random times within the span.
 func (w *world) work() {
 	w.logf("the faults begin")
 	w.faults = w.mix.Faults
-	var urn []action
+	var weighted []action
 	for _, a := range actions {
-		urn = append(urn, slices.Repeat([]action{a}, w.mix.Weights[a.name])...)
+		weighted = append(weighted, slices.Repeat([]action{a}, w.mix.Weights[a.name])...)
 	}
 	for range w.mix.Actions {
-		a := oneOf(w, urn...)
+		a := oneOf(w, weighted...)
 		w.client(w.upTo(w.mix.Span), func() { a.run(w) })
 	}
 	if w.mix.Joins {
@@ -126,7 +127,8 @@ func (w *world) work() {
 	w.sleep(w.mix.Span)
 }
 
-// client starts one at the site of the client that calls it, or at any.
+// client starts a client's coroutine. If another client starts it, it uses the same site. Otherwise
+// it uses a random one.
 func (w *world) client(after time.Duration, run func()) {
 	var at *site
 	if w.current != nil {
@@ -147,7 +149,7 @@ func (w *world) client(after time.Duration, run func()) {
 func (w *world) join() {
 	w.addShard()
 	if w.chance(0.7) {
-		// It joins once it has written its record.
+		// The shard joins once it has written its ownership record.
 		newest := w.shards[len(w.shards)-1].id
 		for end := w.now + maxSlow; w.bucket.records[newest][0] == "" && w.now < end; {
 			w.sleep(maxHop)
@@ -157,13 +159,13 @@ func (w *world) join() {
 	}
 }
 
-func (w *world) anyShard() *cluster { return oneOf(w, w.shards...) }
+func (w *world) anyShard() *shardHistory { return oneOf(w, w.shards...) }
 
-// anyHolder prefers those that can still be granted something.
+// anyHolder picks a holder, and prefers those that have not been fenced.
 func (w *world) anyHolder() *holder {
 	h := oneOf(w, w.oracle.holders...)
 	if h.fenceAsked {
-		return lately(w, w.oracle.holders)
+		return pickRecent(w, w.oracle.holders)
 	}
 	return h
 }
@@ -197,7 +199,8 @@ func (w *world) addTo(parent *layer) *request {
 	return w.grant(request{verb: add, layer: parent, specs: w.specs(n)})
 }
 
-// upload now and then stores the wrong bytes, or sends a second PUT that is late.
+// upload stores layers' objects. Sometimes it loses one, stores the wrong bytes, or sends a second
+// PUT that arrives late.
 func (w *world) upload(layers ...*layer) {
 	w.sleep(w.delay())
 	for _, l := range layers {
@@ -210,7 +213,8 @@ func (w *world) upload(layers ...*layer) {
 	}
 }
 
-// checkpoint is the main job, done in the right order.
+// checkpoint is what a well-behaved host does: it pins a snapshot, adds layers, uploads them and
+// publishes.
 func (w *world) checkpoint() {
 	var parent *layer
 	if from := w.anySnapshot(); from != nil && w.chance(0.7) {
@@ -229,7 +233,7 @@ func (w *world) saveOn(parent *layer) {
 	}
 	if w.chance(0.8) {
 		w.upload(added.layers...)
-		// A hold that ends too soon races the seal with the collector.
+		// Ending the hold this early makes the seal race with the collector.
 		if w.chance(0.15) {
 			w.endLater(added.made)
 		}
@@ -247,7 +251,7 @@ func (w *world) endLater(r *ref) {
 func (w *world) fork() { w.saveOn(w.template) }
 
 func (w *world) anySnapshot() *ref {
-	return lately(w, slices.DeleteFunc(slices.Clone(w.oracle.refs), func(r *ref) bool { return r.holder != nil }))
+	return pickRecent(w, slices.DeleteFunc(slices.Clone(w.oracle.refs), func(r *ref) bool { return r.holder != nil }))
 }
 
 func (w *world) restore() {
@@ -258,13 +262,13 @@ func (w *world) restore() {
 }
 
 func (w *world) endOne() {
-	if r := lately(w, w.oracle.refs); r != nil {
+	if r := pickRecent(w, w.oracle.refs); r != nil {
 		w.try(w.end(r))
 	}
 }
 
-// purge drops all of one shard's references, which leaves its parents to
-// their links, and often has someone fork at that very moment.
+// purge ends every reference on one shard, so that only links keep its layers. Often a client forks
+// at that very moment.
 func (w *world) purge() {
 	shard := w.anyShard().id
 	if w.template != nil && w.chance(0.7) {
@@ -280,26 +284,27 @@ func (w *world) purge() {
 }
 
 func (w *world) retry() {
-	if r := lately(w, w.oracle.requests); r != nil {
+	if r := pickRecent(w, w.oracle.requests); r != nil {
 		w.try(r.clientCall(w))
 	}
 }
 
-// impostor sends a different request under a token that is decided.
-func (w *world) impostor() {
-	if r := lately(w, w.oracle.requests); r != nil && r.outcome != "" {
-		other := request{verb: add, token: r.token, holder: r.holder, layer: r.layer, specs: w.specs(1), impostor: true}
+// reuseToken sends a different request under a token that already has an outcome.
+func (w *world) reuseToken() {
+	if r := pickRecent(w, w.oracle.requests); r != nil && r.outcome != "" {
+		other := request{verb: add, token: r.token, holder: r.holder, layer: r.layer, specs: w.specs(1), reusesToken: true}
 		w.try(other.clientCall(w))
 	}
 }
 
-func (w *world) forge() {
+func (w *world) releaseLinkHold() {
 	if len(w.linkHolds) > 0 {
 		w.try(w.forgedRelease(oneOf(w, w.linkHolds...)))
 	}
 }
 
-// fenceOne has the host come back as a new holder, and its old self try again.
+// fenceOne fences a holder. The host registers again as a new holder, while the fenced one goes on
+// sending requests.
 func (w *world) fenceOne() {
 	h := oneOf(w, w.oracle.holders...)
 	w.client(0, w.registerNew)
@@ -316,7 +321,8 @@ func (w *world) fenceOne() {
 	}
 }
 
-// failover kills a leader, or leaves it running with no idea that it is deposed.
+// failover elects a new leader. The old one is killed at once, or runs on for a while without
+// knowing that it was deposed.
 func (w *world) failover() {
 	c := w.anyShard()
 	if c.off {

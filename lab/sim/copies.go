@@ -10,16 +10,17 @@ import (
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
-// A site is a set of machines whose shards call each other. The original's is nil.
+// A site is a set of machines whose shards call each other. The original cluster's site is nil.
 type site struct {
-	shards [maxShards]*cluster
-	// A partial site has one shard, which takes the original's others for its own.
-	// Their calls reach it now and then.
+	shards [maxShards]*shardHistory
+	// A partial site is a copy of only one shard. It calls the original cluster's other shards as
+	// if they were its own, and sometimes their calls reach it in place of the original.
 	partial bool
 }
 
-// copies is the script of a repository whose shards have several histories. Clients
-// use any of them, so the oracle is only their memory, and the referee judges.
+// copies is the script of the family Copies, in which shards have several histories. Clients use
+// any of them, so the oracle only remembers what clients know, and the ownership checker decides
+// what is a violation.
 func (w *world) copies() {
 	w.withCopies(func() {
 		oneOf(w, (*world).twins, (*world).besideOriginal, (*world).rivals, (*world).rivals, (*world).rivals)(w)
@@ -27,7 +28,7 @@ func (w *world) copies() {
 }
 
 func (w *world) withCopies(script func()) {
-	w.referee = newReferee(w)
+	w.ownershipChecker = newOwnershipChecker(w)
 	w.misled = true
 	w.freshLoads = true
 	w.mix.favourLosses(w)
@@ -35,14 +36,15 @@ func (w *world) withCopies(script func()) {
 	w.mix.Joins = false
 	w.mix.Weights["register"] = 4
 	script()
-	w.calm()
+	w.endFaults()
 	w.bucket.stuck = nil
 	w.eventually(w.unawareLoser)
 	w.keepOriginal()
 }
 
-// twins founds two clusters on one bucket. One must get every shard, with no operator.
-// Sometimes the second is a copy that was taken while the first was being founded.
+// twins creates two new clusters on one bucket. One of them must come to own every shard, with no
+// help from an operator. Sometimes the second is a copy that was taken while the first was being
+// created.
 func (w *world) twins() {
 	w.freshLoads = false // nothing is forwarded here
 	w.begin()
@@ -71,7 +73,7 @@ func (w *world) twins() {
 		return
 	}
 	w.eventually(func() string {
-		lost := func(c *cluster) bool { return !c.grants() }
+		lost := func(c *shardHistory) bool { return !c.grants() }
 		if slices.ContainsFunc(w.shards, lost) && slices.ContainsFunc(twin.shards[:len(w.shards)], lost) {
 			return "needs an operator: neither twin has all the shards"
 		}
@@ -79,24 +81,25 @@ func (w *world) twins() {
 	})
 }
 
-// besideOriginal runs copies beside a cluster that is well, so none may ever write
-// a record. One of the original's shards may be down meanwhile, if others run.
+// besideOriginal runs copies beside a healthy cluster, so no copy may ever write an ownership
+// record. That must hold even while one of the original's shards is down, provided that its other
+// shards run.
 func (w *world) besideOriginal() {
-	w.foundWell()
-	w.copyWellCluster()
+	w.bootstrapHealthy()
+	w.copyHealthyCluster()
 }
 
-func (w *world) foundWell() {
+func (w *world) bootstrapHealthy() {
 	w.punctual = true
 	w.mix.Faults = faults{}
 	w.mix.Weights["failover"] = 0
-	w.found()
+	w.bootstrap()
 	for _, c := range w.shards {
-		c.safe = true
+		c.mustKeepRecord = true
 	}
 }
 
-func (w *world) copyWellCluster() {
+func (w *world) copyHealthyCluster() {
 	w.client(0, w.work)
 	w.sleep(w.upTo(w.mix.Span))
 	place := &site{partial: w.chance(0.3)}
@@ -111,7 +114,7 @@ func (w *world) copyWellCluster() {
 		w.reach(originalDown)
 	}
 	for _, c := range originals {
-		w.startCopy(c, place, c.ledger.version, 0).hopeless = true
+		w.startCopy(c, place, c.ledger.version, 0).mustNotWin = true
 		w.sleep(oneOf(w, 0, w.upTo(5*w.period())))
 	}
 	w.sleep(6 * w.period())
@@ -126,9 +129,9 @@ func (w *world) copyWellCluster() {
 	w.punctual = false
 }
 
-// rivals has copies and old disks start, stop and take over, in any order.
+// rivals lets copies and old disks start, stop and take over, in any order.
 func (w *world) rivals() {
-	w.found()
+	w.bootstrap()
 	events := []func(){w.runCopy, w.runCopy, w.replaceDisks, w.restartSome, w.loseRecord}
 	for range 1 + w.rand.IntN(2) {
 		w.client(w.upTo(w.mix.Span), oneOf(w, w.runCopy, w.runCopy, w.replaceDisks))
@@ -136,7 +139,7 @@ func (w *world) rivals() {
 			w.client(w.upTo(w.mix.Span), oneOf(w, events...))
 		}
 		for range w.rand.IntN(4) {
-			w.client(w.upTo(w.mix.Span), w.meddle)
+			w.client(w.upTo(w.mix.Span), w.followRunbook)
 		}
 		w.work()
 	}
@@ -147,7 +150,7 @@ func (w *world) runCopy() {
 	place := &site{partial: w.chance(0.5)}
 	originals := w.shards
 	if place.partial {
-		originals = []*cluster{w.anyShard()}
+		originals = []*shardHistory{w.anyShard()}
 	}
 	w.reachIf(place.partial && len(w.shards) > 1, copyOfOneShard)
 	age := oneOf(w, 1, 1, 10, 100)
@@ -164,7 +167,7 @@ func (w *world) runCopy() {
 	w.current.site = place
 	w.purge()
 	w.sleep(w.upTo(w.mix.Span / 2))
-	w.meddle()
+	w.followRunbook()
 }
 
 // replaceDisks puts old or blank disks in the place of one shard's, or of all. The
@@ -173,7 +176,7 @@ func (w *world) replaceDisks() {
 	age := oneOf(w, 1, 10, 100, maxSteps)
 	blank := w.chance(0.15)
 	noticed := !blank && w.chance(0.4)
-	for _, old := range oneOf(w, slices.Clone(w.shards), []*cluster{w.anyShard()}) {
+	for _, old := range oneOf(w, slices.Clone(w.shards), []*shardHistory{w.anyShard()}) {
 		log := w.olderLog(old, age)
 		if blank {
 			log = newLedger().version
@@ -188,11 +191,12 @@ func (w *world) replaceDisks() {
 	}
 	w.current.site = nil
 	w.sleep(w.upTo(maxSlow))
-	w.meddle()
+	w.followRunbook()
 }
 
-// olderLog returns the rows of fewer than so many commits ago.
-func (w *world) olderLog(c *cluster, commits int) version {
+// olderLog returns a shard's rows as they were a random number of commits ago, and fewer than the
+// given number.
+func (w *world) olderLog(c *shardHistory, commits int) version {
 	log := c.ledger.commit
 	if log == nil {
 		return c.ledger.version
@@ -203,9 +207,9 @@ func (w *world) olderLog(c *cluster, commits int) version {
 	return log.version
 }
 
-// startCopy starts another history of a shard, cold.
-func (w *world) startCopy(original *cluster, at *site, log version, after time.Duration) *cluster {
-	c := w.newCluster(original.id)
+// startCopy starts another history of a shard from the given rows. That is a cold start.
+func (w *world) startCopy(original *shardHistory, at *site, log version, after time.Duration) *shardHistory {
+	c := w.newShardHistory(original.id)
 	c.name = fmt.Sprintf("copy%d-%d", len(w.histories), c.id)
 	c.site = at
 	c.copied = log.commit != nil
@@ -219,11 +223,11 @@ func (w *world) startCopy(original *cluster, at *site, log version, after time.D
 	if w.chance(0.3) {
 		c.skew = w.skew(false)
 	}
-	c.barred = w.referee.lacksRecord(c)
-	for t := range w.operator.takenOver { // its rows may have accepted these
+	c.mustNotGrant = w.ownershipChecker.lacksRecord(c)
+	for t := range w.operator.takenOver { // the copied rows may have recorded the original's takeovers
 		if t.by == original {
 			w.operator.takenOver[takeover{c, t.bucket, t.value}] = true
-			c.barred = false
+			c.mustNotGrant = false
 		}
 	}
 	w.logf("%s starts from commit %d of %s, which is at %d", c.name, log.index, original.name, original.ledger.index)
@@ -231,7 +235,7 @@ func (w *world) startCopy(original *cluster, at *site, log version, after time.D
 	return c
 }
 
-func (w *world) turnOff(c *cluster) {
+func (w *world) turnOff(c *shardHistory) {
 	c.off = true
 	c.ledger.begin()
 	for _, n := range c.nodes {
@@ -241,11 +245,11 @@ func (w *world) turnOff(c *cluster) {
 	}
 }
 
-func (w *world) hasRival(c *cluster) bool {
-	return slices.ContainsFunc(w.histories, func(other *cluster) bool { return other.id == c.id && other != c && !other.off })
+func (w *world) hasRival(c *shardHistory) bool {
+	return slices.ContainsFunc(w.histories, func(other *shardHistory) bool { return other.id == c.id && other != c && !other.off })
 }
 
-// loseRecord is somebody who deletes a record from a bucket.
+// loseRecord deletes an ownership record from a bucket, as a careless person might.
 func (w *world) loseRecord() {
 	shard := w.anyShard().id
 	bucket := w.rand.IntN(w.bucket.count)
@@ -253,12 +257,13 @@ func (w *world) loseRecord() {
 	w.bucket.records[shard][bucket] = ""
 	w.reach(recordDeleted)
 	for _, c := range w.histories {
-		c.barred = c.barred && c.id != shard // a catalog that never had one may found the shard again
+		c.mustNotGrant = c.mustNotGrant && c.id != shard // a catalog that never had a record may now create one
 	}
 }
 
-// meddle is an operator who follows the runbook at one site, but turns nothing off.
-func (w *world) meddle() {
+// followRunbook is an operator who takes over, accepts losses and resumes deletion at one site, but
+// forgets to turn the other sites off.
+func (w *world) followRunbook() {
 	for range 1 + w.rand.IntN(6) {
 		for shard := range ids.Shard(len(w.shards)) {
 			owns := w.takeOver(shard)
@@ -271,18 +276,20 @@ func (w *world) meddle() {
 	}
 }
 
-// unawareLoser names a running history that has lost the record, and has not stopped granting.
+// unawareLoser describes a running history that has lost the ownership record and still grants, or
+// returns "" if there is none.
 func (w *world) unawareLoser() string {
 	for _, c := range w.histories {
-		if !c.off && c.leader().serving && c.grants() && w.referee.lacksRecord(c) && !c.state().Recovery.Recovering() {
+		if !c.off && c.leader().serving && c.grants() && w.ownershipChecker.lacksRecord(c) && !c.state().Recovery.Recovering() {
 			return fmt.Sprintf("granting without the record: %s has not noticed that it is foreign", c.name)
 		}
 	}
 	return ""
 }
 
-// keepOriginal turns off all other sites, and follows the runbook of a forced start on
-// every shard. Whatever has happened, what then stands must be whole, and the rest must go.
+// keepOriginal turns off all other sites, and follows the runbook for a forced start on every
+// shard. Whatever has happened before, each remaining reference must then have its whole chain, and
+// every other object must be deleted.
 func (w *world) keepOriginal() {
 	w.logf("the operator keeps one cluster")
 	for _, c := range w.histories {
@@ -293,7 +300,7 @@ func (w *world) keepOriginal() {
 	w.sites = nil
 	w.current.site = nil
 	for _, c := range w.shards {
-		c.ledger.era += maxSteps // above any that its rows have entered
+		c.ledger.era += maxSteps // higher than any era that its rows have recorded
 		w.cutPower(c)
 	}
 	w.pace = maxSlow
@@ -316,12 +323,14 @@ func (w *world) keepOriginal() {
 	w.eventually(w.needsOperator)
 }
 
-// mismatch compares the objects with the chains of the references that have rows.
+// mismatch compares the bucket with the chains of the references that the catalog has. A missing
+// object is a violation. It returns a description of an object that nothing keeps, or "" if there
+// is none.
 func (w *world) mismatch() string {
 	kept := map[ids.Layer]bool{}
 	for _, c := range w.shards {
 		for _, head := range heads(c) {
-			for _, id := range w.referee.chain(head) {
+			for _, id := range w.ownershipChecker.chain(head) {
 				kept[id] = true
 				state := stateIn(w.shards[id.Shard].ledger.view(id.Shard), id)
 				if state >= schema.Condemned || state == schema.Sealed && !w.bucket.intact(id) {

@@ -20,15 +20,15 @@ type version struct {
 	rows   *btree.Map[string, []byte]
 	index  int
 	era    uint64  // how many forced starts came before it
-	commit *commit // the last that wrote anything, if there is a referee
+	commit *commit // the last commit that wrote anything; set only for the ownership checker
 }
 
-// A ledger is what the replicas of a shard agree on.
+// A ledger is the state on which a shard's replicas agree. It stands in for the whole of Raft.
 type ledger struct {
 	version
 	guard     engine.Guard
-	coldStart uint64                              // from a count, since a random value would not replay
-	committed func(before version, keys []string) // if anyone watches
+	coldStart uint64                              // comes from a counter, because a random value would not replay
+	committed func(before version, keys []string) // if it is set, it is called after each commit
 }
 
 func newLedger() ledger {
@@ -66,7 +66,7 @@ func (l *ledger) apply(guard engine.Guard, batch *engine.Batch) error {
 	return err
 }
 
-// Get and Scan read a version with no faults.
+// Get reads a version directly, with no faults. So does Scan.
 func (v version) Get(key []byte) ([]byte, bool, error) {
 	value, found := v.rows.Get(string(key))
 	return value, found, nil
@@ -77,13 +77,14 @@ func (v version) Scan(from, to []byte, visit func(key, value []byte) bool) error
 	return nil
 }
 
-// A replica is one node's engine.Shard, as unhelpful as that contract allows.
+// A replica is one node's engine.Shard. It behaves as badly as that interface allows: its reads may
+// be stale or fail, and a commit that times out may still take effect.
 type replica struct {
 	w      *world
 	ledger *ledger
 	seen   version
 	cutOff bool          // it learns only of its own commits
-	off    bool          // a forced start has left it behind
+	off    bool          // its node was turned off, as before a forced start
 	landed time.Duration // when its last commit takes effect
 
 	epoch, coldStart uint64 // the ledger's, at its last Begin
@@ -95,7 +96,8 @@ func (r *replica) learn(v version) {
 	}
 }
 
-// read lets the world move on between two reads, unless they are a decision's.
+// read lets other things happen between two reads. The reads of one decision are not in a
+// coroutine, and so are never interrupted.
 func (r *replica) read() {
 	if r.w.current != nil && r.w.chance(r.w.faults.ReadWaits) {
 		r.w.sleepLocked(r.w.stall())
@@ -119,7 +121,7 @@ func (r *replica) Get(key []byte) ([]byte, bool, error) {
 	return r.seen.Get(key)
 }
 
-// Scan wipes what it has shown, to expose a visitor that keeps it.
+// Scan overwrites each row after the visit, which exposes a caller that keeps the bytes.
 func (r *replica) Scan(from, to []byte, visit func(key, value []byte) bool) (err error) {
 	r.read()
 	left := -1

@@ -10,46 +10,49 @@ import (
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
-// forced is the script of a schedule with forced starts. Clients work through
-// two spells of faults, so that some of their work meets a recovered catalog.
+// forced is the script of the family Forced. Clients work through two periods of faults, so that
+// some of their work meets a catalog that has already recovered.
 func (w *world) forced() {
 	w.mix.favourLosses(w)
-	w.historian = newHistorian(w)
-	w.referee = newReferee(w)
+	w.recoveryChecker = newRecoveryChecker(w)
+	w.ownershipChecker = newOwnershipChecker(w)
 	w.freshLoads = true
 	if w.chance(0.6) {
 		w.baitTrap()
 	}
-	w.found()
+	w.bootstrap()
 	for range w.trap.left {
 		lure := w.trap.lure
 		w.client(w.upTo(w.mix.Span/4), func() { lure(w) })
 	}
-	w.spell(w.trap.left == 0 || w.chance(0.3))
+	w.faultPeriod(w.trap.left == 0 || w.chance(0.3))
 	w.mix.Joins = false
 	if w.chance(0.7) {
-		w.lull()
+		w.quietPeriod()
 	}
-	w.spell(w.chance(0.4))
+	w.faultPeriod(w.chance(0.4))
 	w.trap = trap{}
-	w.calm()
+	w.endFaults()
 	w.bucket.stuck = nil
 	w.repair()
 	w.dropAll()
 }
 
-func (w *world) spell(forces bool) {
+// faultPeriod runs the clients' actions under faults. If forces is set, starts are forced
+// meanwhile.
+func (w *world) faultPeriod(forces bool) {
 	if forces {
-		w.client(w.mix.Span/4+w.upTo(w.mix.Span*3/4), w.disaster)
+		w.client(w.mix.Span/4+w.upTo(w.mix.Span*3/4), w.forceStarts)
 	}
 	for range w.rand.IntN(3) {
-		w.client(w.upTo(w.mix.Span/2), w.moveCrowd)
+		w.client(w.upTo(w.mix.Span/2), w.changeTemplate)
 	}
 	w.work()
 }
 
-// lull lets the shards recover while the messages from before are still on their way.
-func (w *world) lull() {
+// quietPeriod pauses the faults, so that the shards recover while messages from before the loss are
+// still on their way.
+func (w *world) quietPeriod() {
 	w.logf("the faults pause")
 	w.faults = faults{}
 	w.setClocks()
@@ -61,23 +64,24 @@ func (w *world) lull() {
 	}
 }
 
-// awaitRecovery gives up after a while, since a fault may stand in the way.
+// awaitRecovery waits until every shard has recovered. It gives up after a while, because a fault
+// may be preventing that.
 func (w *world) awaitRecovery() {
-	for end := w.now + maxLate; !w.historian.recovered && w.now < end; {
+	for end := w.now + maxLate; !w.recoveryChecker.recovered && w.now < end; {
 		w.sleep(5 * maxHop)
 	}
 }
 
-// moveCrowd makes a newer layer the popular one, so that chains cross several shards.
-func (w *world) moveCrowd() {
+// changeTemplate makes a newer layer the popular one, so that chains cross several shards.
+func (w *world) changeTemplate() {
 	if s := w.anySnapshot(); s != nil {
 		w.template = s.layer
-		w.crowd()
+		w.addManyChildren()
 	}
 }
 
-// disaster forces one or more starts, together or one after another.
-func (w *world) disaster() {
+// forceStarts forces one or more starts, together or one after another.
+func (w *world) forceStarts() {
 	for more := true; more; more = w.chance(0.5) {
 		c := w.anyShard()
 		if w.chance(0.2) {
@@ -90,12 +94,13 @@ func (w *world) disaster() {
 	}
 }
 
-// anyTable picks the kind of change that a forced start undoes. Most commits
-// write 'm', and none writes 0.
+// anyTable picks the kind of change that a forced start will undo, as the first byte of a table's
+// keys. Most commits write the state, 'm'. No commit writes table 0, so that stands for a log of
+// any age.
 func anyTable(w *world) byte { return oneOf(w, []byte("\x00mmmEHNfiksl")...) }
 
-// earlierLog returns a log that ends shortly before a recent write to a table, on
-// any branch. If there was no such write, the log is of any age, and often very old.
+// earlierLog picks a log that ends shortly before a recent write to a table, in any of the shard's
+// histories. If there was no such write, it picks a log of any age, and often a very old one.
 func (w *world) earlierLog(logs []log, table byte) version {
 	skip := w.rand.IntN(oneOf(w, 1, 1, 3, 10))
 	for i, l := range slices.Backward(logs) {
@@ -110,8 +115,8 @@ func (w *world) earlierLog(logs []log, table byte) version {
 }
 
 // force turns a shard's nodes off, and starts it from an earlier log.
-func (w *world) force(c *cluster, table byte) {
-	logs := w.historian.logs[c.id]
+func (w *world) force(c *shardHistory, table byte) {
+	logs := w.recoveryChecker.logs[c.id]
 	lost := c.ledger.version
 	if len(logs) == 0 {
 		return // it has never been ready
@@ -120,17 +125,17 @@ func (w *world) force(c *cluster, table byte) {
 	w.logf("shard %d is forced from commit %d back to commit %d", c.id, lost.index, log.index)
 	w.reachIf(log.era != lost.era, otherBranch)
 
-	if w.chance(0.25) { // no ID may rest on the clock (I14)
+	if w.chance(0.25) { // the uniqueness of IDs must not depend on the clock (I14)
 		c.skew = w.skew(false)
 	}
-	if l := lately(w, w.oracle.layers); l != nil && l.deleteConfirmed && w.chance(0.3) {
-		w.bucket.put(l, false) // a late upload of the wrong bytes, which the log may take for sealed
+	if l := pickRecent(w, w.oracle.layers); l != nil && l.deleteConfirmed && w.chance(0.3) {
+		w.bucket.put(l, false) // a late upload of wrong bytes, for a layer that the old log may have as sealed
 	}
 	// The nodes that knew of a later era than the log's may all be gone.
 	c.ledger.version = version{log.rows, lost.index + 1, oneOf(w, log.era, max(log.era, lost.era)) + 1, log.commit}
 	w.coldStarts++
 	c.ledger.coldStart = w.coldStarts
-	c.barred = w.referee.lacksRecord(c) && !w.operator.hasTakenOver(c)
+	c.mustNotGrant = w.ownershipChecker.lacksRecord(c) && !w.operator.hasTakenOver(c)
 	c.ledger.begin()
 	for _, n := range c.nodes {
 		n.replica.off = true
@@ -138,13 +143,13 @@ func (w *world) force(c *cluster, table byte) {
 		n.stop(errors.New("turned off"))
 	}
 	w.misled = true
-	w.historian.forced(c, lost)
+	w.recoveryChecker.forced(c, lost)
 	w.client(w.upTo(maxSlow), w.operate)
 	w.client(w.upTo(10*maxHop), func() { w.takeOverSoon(c.id) })
 }
 
-// operate is what an operator and the hosts do after a forced start, or some of it.
-// Meanwhile a user tries to delete a snapshot that has a name.
+// operate does some or all of what an operator and the hosts do after a forced start. Meanwhile a
+// user tries to delete a snapshot that has a name.
 func (w *world) operate() {
 	if w.chance(0.5) {
 		w.client(0, w.registerNew)
@@ -184,15 +189,15 @@ func (w *world) pinAgain() {
 	}
 }
 
-// repair has the shards take over the bucket, and waits for them to recover by themselves.
-// Once the operator has accepted what they have lost, a new host must be able to pin
-// every snapshot (P1), and a resume must leave only what is reachable (P4).
+// repair orders the shards to take over the bucket, and waits until they have recovered by
+// themselves. The operator then accepts their losses. After that, a new host must be able to pin
+// every snapshot (P1), and once deletion is resumed only the reachable objects may remain (P4).
 func (w *world) repair() {
-	h := w.historian
+	h := w.recoveryChecker
 	w.eventually(func() string {
 		if !h.recovered {
 			w.takeOverAll()
-			return "no progress: the shards have not settled"
+			return "no progress: the shards have not recovered"
 		}
 		return ""
 	})
@@ -204,30 +209,31 @@ func (w *world) repair() {
 		return ""
 	})
 	host := &holder{host: "newcomer"}
-	w.insist(w.register(host))
+	w.retryUntilAnswered(w.register(host))
 	var pins []clientCall
 	for _, c := range h.claims {
 		if c.stands && c.holder == 0 {
 			pins = append(pins, w.pinClaim(c, host))
 		}
 	}
-	w.insist(pins...)
-	// The historian objects if one of these deletions leaves its name behind.
+	w.retryUntilAnswered(pins...)
+	// The recovery checker reports a violation if one of these deletions succeeds and leaves its
+	// name dangling.
 	for _, n := range h.names() {
-		w.insist(w.endClaim(h.claimsByName[n.Snapshot.String()]))
+		w.retryUntilAnswered(w.endClaim(h.claimsByName[n.Snapshot.String()]))
 	}
 	w.onEachShard(w.resumeCollector)
 	w.eventually(func() string {
-		w.acceptAll() // the objects of the lost commits
+		w.acceptAll() // gives up the objects that the lost commits had made
 		return h.garbage()
 	})
 	w.removeNames()
 }
 
-// dropAll ends one shard's references after another's, which leaves parents to
-// their links. In the end nothing may be left.
+// dropAll ends the references one shard at a time, so that for a while only links keep some
+// parents. In the end nothing may be left.
 func (w *world) dropAll() {
-	h := w.historian
+	h := w.recoveryChecker
 	for _, shard := range w.rand.Perm(len(w.shards)) {
 		var clientCalls []clientCall
 		for _, c := range h.claims {
@@ -235,10 +241,10 @@ func (w *world) dropAll() {
 				clientCalls = append(clientCalls, w.endClaim(c))
 			}
 		}
-		w.insist(clientCalls...)
+		w.retryUntilAnswered(clientCalls...)
 		w.eventually(h.garbage)
 	}
-	w.oracle = newOracle(w) // it can be believed again, now that it knows of nothing
+	w.oracle = newOracle(w) // a new oracle is reliable again, because nothing exists that it does not know of
 	w.misled = false
 	w.eventually(w.leftovers)
 	w.onEachShard(w.check)
@@ -248,8 +254,8 @@ func (w *world) dropAll() {
 func (w *world) pinClaim(c *claim, host *holder) clientCall {
 	req := &api.PinRequest{Holder: host.name, Target: &api.PinRequest_Snapshot{Snapshot: c.name}}
 	return clientCall{c.chain[0].Shard, saying("Pin %s", c.name), func(n *node, _ moment) error {
-		// A wild clock may have left the horizon ahead, so each try has a new token.
-		req.Token = ids.TokenAt(dawn.Add(w.now).UnixMilli(), clientShard, w.rand.Uint64()>>2).String()
+		// A wrong clock may have moved the horizon too far ahead, so each attempt uses a new token.
+		req.Token = ids.TokenAt(startTime.Add(w.now).UnixMilli(), clientShard, w.rand.Uint64()>>2).String()
 		reply, err := n.Pin(context.Background(), req)
 		chain := reply.GetChain()
 		slices.Reverse(chain)
@@ -262,7 +268,8 @@ func (w *world) pinClaim(c *claim, host *holder) clientCall {
 	}}
 }
 
-// endClaim ends a reference that no client may have been told of.
+// endClaim returns the call that ends a reference, even if no client was ever told about that
+// reference.
 func (w *world) endClaim(c *claim) clientCall {
 	if r := w.oracle.refNames[c.name]; r != nil {
 		return w.end(r)

@@ -13,22 +13,22 @@ import (
 )
 
 const (
-	// maxRounds is how long a healthy system gets for anything. In a round,
-	// each task runs about once, and more often while it has work.
+	// maxRounds is how long a healthy system may take for anything. In one round each background
+	// task runs about once, or more often while it has work.
 	maxRounds = 100
 
-	// lastingTables are the first letters of the rows that are kept for ever:
-	// the state, the holders and their boots, the fences, the forced starts, the
-	// epochs that have written a record, and the ranges of IDs that were issued.
-	// Usage stays too, for holders and abandoned uploads, and a recount must explain all of it.
+	// lastingTables are the first bytes of the keys of rows that are kept for ever: the state, the
+	// holders and their boots, the fences, the forced starts, the epochs that have written an
+	// ownership record, and the ranges of IDs that were issued. Usage rows stay too, for holders
+	// and abandoned uploads, and a recount must explain all of them.
 	lastingTables = "moifEOIuv"
 )
 
-// eventually waits until there is nothing to complain of. Its rounds grow, so
-// that an hour passes in a few of them.
-func (w *world) eventually(complaint func() string) {
+// eventually waits until problemNow returns "", and reports its last answer as a violation if that
+// takes too many rounds. The rounds get longer, so that an hour passes in a few of them.
+func (w *world) eventually(problemNow func() string) {
 	for round := 0; ; round++ {
-		problem := complaint()
+		problem := problemNow()
 		if problem == "" {
 			return
 		}
@@ -40,8 +40,8 @@ func (w *world) eventually(complaint func() string) {
 	}
 }
 
-// insist sends client calls side by side, until each has a final answer.
-func (w *world) insist(clientCalls ...clientCall) {
+// retryUntilAnswered sends client calls concurrently, and repeats each until it has a final answer.
+func (w *world) retryUntilAnswered(clientCalls ...clientCall) {
 	w.eventually(func() string {
 		var left []clientCall
 		if len(clientCalls) > 0 {
@@ -74,11 +74,11 @@ func (w *world) onEachShard(f func(ids.Shard) clientCall) {
 	for _, c := range w.shards {
 		clientCalls = append(clientCalls, f(c.id))
 	}
-	w.insist(clientCalls...)
+	w.retryUntilAnswered(clientCalls...)
 }
 
-// calm ends the faults, and waits for all that they have delayed.
-func (w *world) calm() {
+// endFaults turns the faults off, and waits until everything that they delayed has arrived.
+func (w *world) endFaults() {
 	w.logf("the faults end")
 	w.faults = faults{}
 	w.pace = max(w.pace, maxSlow)
@@ -98,40 +98,43 @@ func (w *world) setClocks() {
 	}
 }
 
-// heal ends the faults, but for the keys that are stuck. Once every doubt has
-// been cleared up, exactly the reachable layers must be left (P4).
+// heal ends the faults, except that the keys whose DELETEs keep failing stay that way. Once every
+// call has a known outcome, exactly the reachable layers must be left (P4).
 func (w *world) heal() {
-	w.calm()
+	w.endFaults()
 	w.onEachShard(w.resumeCollector)
-	w.clearDoubts()
+	w.resolveOpenCalls()
 }
 
-func (w *world) clearDoubts() {
+// resolveOpenCalls repeats each call whose outcome no client has learned, and some of the others
+// too. It then requires that all garbage goes, that fsck passes, and that the listings are right.
+func (w *world) resolveOpenCalls() {
 	w.removeNames()
 
-	var doubts []clientCall
+	var unresolved []clientCall
 	for _, r := range w.oracle.requests {
 		if r.outcome == "" || w.chance(0.3) {
-			doubts = append(doubts, r.clientCall(w))
+			unresolved = append(unresolved, r.clientCall(w))
 		}
 	}
 	for _, r := range w.oracle.refs {
 		if r.endAsked && r.ended == 0 && (r.holder == nil || !r.holder.fenceAsked) {
-			doubts = append(doubts, w.end(r))
+			unresolved = append(unresolved, w.end(r))
 		}
 	}
 	for _, h := range w.oracle.holders {
 		if h.fenceAsked && h.fenced == 0 {
-			doubts = append(doubts, w.fenceUnlessRecorded(h))
+			unresolved = append(unresolved, w.fenceUnlessRecorded(h))
 		}
 	}
-	w.insist(doubts...)
+	w.retryUntilAnswered(unresolved...)
 	w.eventually(w.garbage)
 	w.onEachShard(w.check)
 	w.onEachShard(w.listSnapshots)
 }
 
-// fenceUnlessRecorded leaves a fence that was recorded for the shards to finish.
+// fenceUnlessRecorded repeats a fence only if shard 0 has not recorded it. The shards must finish a
+// recorded fence with no help from the caller.
 func (w *world) fenceUnlessRecorded(h *holder) clientCall {
 	fence := w.fence(h)
 	return clientCall{0, fence.what, func(n *node, asked moment) error {
@@ -147,8 +150,8 @@ func (w *world) fenceUnlessRecorded(h *holder) clientCall {
 	}}
 }
 
-// garbage names an object that should have gone. A key that keeps failing may
-// keep only its own ancestors.
+// garbage describes an object that should have been deleted by now, or returns "". A layer whose
+// DELETE keeps failing excuses only itself and its ancestors.
 func (w *world) garbage() string {
 	excused := map[*layer]bool{}
 	for _, id := range w.bucket.stuck {
@@ -167,7 +170,7 @@ func (w *world) garbage() string {
 	return ""
 }
 
-// listSnapshots requires exactly the snapshots that stand.
+// listSnapshots requires a shard to list exactly the snapshots that nobody has deleted.
 func (w *world) listSnapshots(shard ids.Shard) clientCall {
 	return clientCall{shard, saying("ListSnapshots"), func(n *node, _ moment) error {
 		reply, err := n.ListShardSnapshots(context.Background(), &api.ListShardSnapshotsRequest{Request: &api.ListSnapshotsRequest{PageSize: 1000}})
@@ -190,20 +193,20 @@ func (w *world) listSnapshots(shard ids.Shard) clientCall {
 
 // finish chooses the last part of a schedule.
 func (w *world) finish() {
-	switch l := lately(w, w.oracle.layers); {
+	switch l := pickRecent(w, w.oracle.layers); {
 	case w.chance(0.1) && l != nil && l.guards > 0 && l.sealed != 0:
-		w.rob(l)
-	case w.chance(0.03) && w.mix.Window >= 10*time.Second: // a shorter one drowns in the delays
+		w.removeProtectedObject(l)
+	case w.chance(0.03) && w.mix.Window >= 10*time.Second: // with a shorter window, the delays would hide the result
 		w.catchUp()
 	default:
 		w.empty()
 	}
 }
 
-// rob removes a protected object, which its shard must notice by itself.
-func (w *world) rob(l *layer) {
+// removeProtectedObject removes a protected object, which its shard must notice by itself.
+func (w *world) removeProtectedObject(l *layer) {
 	w.logf("an intruder removes %s", l.name)
-	w.oracle.robbed = l
+	w.oracle.removed = l
 	w.bucket.objects.Delete(objectOf(l.id))
 	w.eventually(func() string {
 		if !w.oracle.alarmed {
@@ -213,8 +216,8 @@ func (w *world) rob(l *layer) {
 	})
 }
 
-// empty drops every reference. Once the horizon has passed, nothing may be
-// left, and no token may be executed again.
+// empty ends every reference. Once the horizon has passed them, no rows may be left, and no token
+// may be executed again.
 func (w *world) empty() {
 	w.logf("everything is dropped")
 	w.bucket.stuck = nil
@@ -224,7 +227,7 @@ func (w *world) empty() {
 			clientCalls = append(clientCalls, w.end(r))
 		}
 	}
-	w.insist(clientCalls...)
+	w.retryUntilAnswered(clientCalls...)
 	w.eventually(w.garbage)
 	w.eventually(w.leftovers)
 	w.onEachShard(w.countsAreZero)
@@ -232,10 +235,11 @@ func (w *world) empty() {
 	for range min(len(w.oracle.requests), 4) {
 		clientCalls = append(clientCalls, oneOf(w, w.oracle.requests...).clientCall(w))
 	}
-	w.insist(clientCalls...)
+	w.retryUntilAnswered(clientCalls...)
 }
 
-// leftovers is the one check that looks behind the API, at the rows.
+// leftovers describes a row that should be gone, or returns "". Unlike the oracle's checks, it
+// reads the rows and does not use the API.
 func (w *world) leftovers() string {
 	for _, c := range w.shards {
 		for _, key := range c.ledger.rows.Keys() {

@@ -7,7 +7,7 @@ import (
 )
 
 func (o *oracle) age(r *request) time.Duration {
-	return dawn.Add(o.w.now).Sub(time.UnixMilli(r.token.UnixMilli()))
+	return startTime.Add(o.w.now).Sub(time.UnixMilli(r.token.UnixMilli()))
 }
 
 func (o *oracle) tokenExpired(r *request) {
@@ -25,17 +25,17 @@ func (o *oracle) tokenExpired(r *request) {
 // clockGrain allows for times that are rounded to milliseconds.
 const clockGrain = 5 * time.Millisecond
 
-// deciding notes when the world breaks the horizon's one assumption: for a
-// whole window, a node's clock and every token that it accepted were ahead.
-// Young tokens may then expire.
+// deciding notices when the schedule breaks the one assumption on which the horizon depends. That
+// happens if, for a whole window, a node's clock and every token that it accepted were all ahead of
+// the true time. Young tokens are then allowed to expire.
 func (o *oracle) deciding(n *node) {
-	if n.cluster.skew > 0 && o.sawFuture && o.w.now-n.witnessed >= o.w.mix.Window-clockGrain {
+	if n.shardHistory.skew > 0 && o.sawFuture && o.w.now-n.witnessed >= o.w.mix.Window-clockGrain {
 		o.misled = true
 	}
 }
 
-// catchUp stops a shard for several windows. Under steady traffic, its horizon
-// must then get back to about one window behind.
+// catchUp keeps a shard down for several token windows. Under steady traffic, its horizon must then
+// catch up until it is about one window behind again.
 func (w *world) catchUp() {
 	const windows, callsPerWindow = 4, 8
 	h := w.anyHolder()
@@ -54,7 +54,7 @@ func (w *world) catchUp() {
 		w.once(clientCall{c.id, saying("GetCollector"), func(n *node, _ moment) error {
 			status, err := n.collector.Status(context.Background())
 			if err == nil {
-				lag = dawn.Add(w.now).Sub(time.UnixMilli(status.HorizonUnixMs))
+				lag = startTime.Add(w.now).Sub(time.UnixMilli(status.HorizonUnixMs))
 			}
 			return err
 		}})

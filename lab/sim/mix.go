@@ -6,28 +6,30 @@ import (
 	"github.com/tidemark/tidemark/internal/collector"
 )
 
-// A mix is one seed's setting. Each seed leaves out about half of the faults
-// and actions, because some bugs show only when the others keep out of the way.
+// A mix has the settings that a seed chooses for its schedule. Each seed leaves out about half of
+// the faults and actions, which is known as swarm testing. Some bugs show only when the other
+// faults stay out of the way.
 type mix struct {
 	Shards, Hosts, Actions int
 	Joins                  bool          // one more shard joins under load
 	Template               bool          // there is a popular parent from the start
-	Span                   time.Duration // of the part with faults
+	Span                   time.Duration // how long the part with faults lasts
 	Window, Pace           time.Duration
 	InFlight               int // groups that an arbiter may be committing
 	Sizes                  collector.Sizes
 	FullMarkOnly           bool
 
-	NodesAhead, ClientsAhead bool // any wall clock may be behind
+	NodesAhead, ClientsAhead bool // whose clocks may be ahead; any clock may be behind
 
 	Faults  faults
-	Weights map[string]int // of the actions
+	Weights map[string]int // how likely each action is
 }
 
-// faults are chances, each taken wherever it can apply.
+// faults has the probability of each fault. It is drawn anew at every point where the fault could
+// happen.
 type faults struct {
 	Slow, Late               float64 // a step takes seconds, or up to maxLate
-	Lose, Repeat, Impatient  float64 // messages, and the waits for them
+	Lose, Repeat, Impatient  float64 // a message is lost or repeated, or its caller stops waiting
 	LateBetweenShards        float64
 	StaleRoute               float64 // a call goes to a deposed arbiter
 	CommitFails, ReadFails   float64
@@ -36,7 +38,7 @@ type faults struct {
 	WildToken, GiveUp        float64
 
 	FalseNotFound, StaleListing float64
-	RecordLost                  float64 // its write fails, and may land later
+	RecordLost                  float64 // a write of the ownership record fails, and may take effect later
 }
 
 const (
@@ -94,8 +96,8 @@ func (m *mix) favourLinks(w *world) {
 	m.Weights["purge"] = oneOf(w, 5, 20)
 }
 
-// favourClocks tempts the horizon: the node and some clients are ahead, while
-// enough right tokens get through to contradict them.
+// favourClocks tries to make the horizon move too far. The node's clock and some clients' clocks
+// are ahead, while enough tokens with the right time arrive to contradict them.
 func (m *mix) favourClocks(w *world) {
 	m.Shards = 1
 	m.Joins = false
@@ -111,8 +113,8 @@ func (m *mix) favourClocks(w *world) {
 	m.Weights["clock"] = 15
 }
 
-// favourLosses gives a forced start something to lose: links, names and fences,
-// on several shards. Its actions are those of one spell.
+// favourLosses gives a forced start something to lose: links, names and fences, on several shards.
+// The number of actions that it sets is for one period of faults.
 func (m *mix) favourLosses(w *world) {
 	m.Shards = oneOf(w, 1, 2, 2, 2, 3, 3)
 	m.Template = true
@@ -124,7 +126,7 @@ func (m *mix) favourLosses(w *world) {
 	m.Weights["rename"] = oneOf(w, 0, 5, 20)
 }
 
-// distrustStore adds the faults of a store that lies, and often a second bucket.
+// distrustStore makes the store give false answers, and often adds a second bucket.
 func (m *mix) distrustStore(w *world) {
 	w.bucket.count = oneOf(w, 1, maxBuckets)
 	m.Faults.FalseNotFound = oneOf(w, 0, 0.05, 0.5)
@@ -134,9 +136,9 @@ func (m *mix) distrustStore(w *world) {
 
 func oneOf[T any](w *world, choices ...T) T { return choices[w.rand.IntN(len(choices))] }
 
-// lately picks from a list, most often near its end, where the action is. It
-// returns nil if the list is empty.
-func lately[T any](w *world, list []*T) *T {
+// pickRecent picks from a list, and prefers the newest entries, because those are the ones in
+// races. It returns nil if the list is empty.
+func pickRecent[T any](w *world, list []*T) *T {
 	if len(list) == 0 {
 		return nil
 	}
@@ -149,7 +151,8 @@ func (w *world) upTo(most time.Duration) time.Duration {
 	return 1 + time.Duration(w.rand.Int64N(int64(most)))
 }
 
-// hop, stall and delay are the time of one step, with ever longer tails.
+// hop draws the time that one step takes. So do stall and delay, each with a longer tail than the
+// last.
 func (w *world) hop() time.Duration { return w.upTo(maxHop) }
 
 func (w *world) stall() time.Duration {
@@ -168,14 +171,14 @@ func (w *world) delay() time.Duration {
 
 func (w *world) late() time.Duration { return w.due(oneOf(w, maxSlow, w.mix.Span, maxLate)) }
 
-// due draws a long delay, which healing must wait out.
+// due draws a long delay, and notes when it ends so that endFaults can wait for it.
 func (w *world) due(most time.Duration) time.Duration {
 	d := w.upTo(most)
 	w.lastDue = max(w.lastDue, w.now+d)
 	return d
 }
 
-// skew draws how far off a wild clock is.
+// skew draws how far a wrong clock is from the true time.
 func (w *world) skew(mayBeAhead bool) time.Duration {
 	d := w.upTo(oneOf(w, min(3*w.mix.Window, 10*time.Minute), 10*time.Minute))
 	if mayBeAhead && w.chance(0.7) {

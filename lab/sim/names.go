@@ -9,12 +9,12 @@ import (
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
-// A naming is a SetName under one token, and what came of it.
+// A naming is one SetName request, with its outcome.
 type naming struct {
 	req     *api.SetNameRequest
 	outcome string // the reason that it was refused, or what it replaced
 
-	// It takes effect between these two, unless it is refused.
+	// Unless it is refused, it takes effect between these two moments.
 	arrived, done moment
 	refused       bool
 }
@@ -52,12 +52,12 @@ func (w *world) rename() {
 		w.try(w.end(old))
 	}
 	if w.chance(0.3) {
-		w.try(w.setName(lately(w, w.oracle.namings)))
+		w.try(w.setName(pickRecent(w, w.oracle.namings)))
 	}
 }
 
 func (w *world) newNaming(name string, to *ref) *naming {
-	token := ids.TokenAt(dawn.Add(w.now).UnixMilli(), clientShard, w.rand.Uint64()>>2)
+	token := ids.TokenAt(startTime.Add(w.now).UnixMilli(), clientShard, w.rand.Uint64()>>2)
 	s := &naming{req: &api.SetNameRequest{Token: token.String(), Name: name}}
 	if to != nil {
 		s.req.Snapshot = to.name
@@ -101,9 +101,9 @@ func (w *world) setName(s *naming) clientCall {
 	}}
 }
 
-// named checks what a call that arrived at asked has found a name to point to, which
-// is "" for nothing. Some naming, other than the call itself, must have asked for
-// that, and must not have been replaced for certain.
+// named checks an answer which says that a name points to a snapshot, or to nothing if to is "".
+// The call arrived at the moment asked. Some naming, other than the call itself, must have asked
+// for that value, and it must be possible that no later naming had replaced it yet.
 func (o *oracle) named(name, to string, asked moment, call *naming) {
 	var latest moment // the last arrival among the namings that were done by then
 	for _, s := range o.namings {
@@ -134,7 +134,7 @@ func (o *oracle) listed(told []*api.Name, asked moment) {
 	}
 }
 
-// getName checks the answer, and I11.
+// getName checks the answer, and that the name does not point to a deleted snapshot (I11).
 func (w *world) getName(name string) clientCall {
 	return clientCall{0, saying("GetName %s", name), func(n *node, asked moment) error {
 		reply, err := n.GetName(context.Background(), &api.GetNameRequest{Name: name})
@@ -150,15 +150,15 @@ func (w *world) getName(name string) clientCall {
 	}}
 }
 
-// removeNames lets the deletions that names stood in the way of go ahead. It
-// first requires each name's snapshot to be there.
+// removeNames removes every name, so that the snapshots which they protected can be deleted. It
+// first requires each name's snapshot to exist.
 func (w *world) removeNames() {
 	if len(w.oracle.namings) == 0 {
 		return
 	}
 	w.eventually(func() string {
 		var listed []*api.Name
-		w.insist(clientCall{0, saying("ListNames"), func(n *node, asked moment) error {
+		w.retryUntilAnswered(clientCall{0, saying("ListNames"), func(n *node, asked moment) error {
 			reply, err := n.ListNames(context.Background(), &api.ListNamesRequest{})
 			if err == nil {
 				listed = reply.Names
@@ -167,8 +167,8 @@ func (w *world) removeNames() {
 			return err
 		}})
 		for _, n := range listed {
-			w.insist(w.getSnapshot(w.oracle.refNames[n.Snapshot]))
-			w.insist(w.getName(n.Name))
+			w.retryUntilAnswered(w.getSnapshot(w.oracle.refNames[n.Snapshot]))
+			w.retryUntilAnswered(w.getName(n.Name))
 			// A token may expire on its way, so each try has a new one.
 			w.once(w.setName(w.newNaming(n.Name, nil)))
 		}

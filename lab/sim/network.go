@@ -12,14 +12,14 @@ import (
 
 var errNoReply = api.Errorf(api.Unavailable, "no reply")
 
-// A message is a call to a shard. Its serve runs once for each copy that
-// arrives, whether or not the caller still waits.
+// A message is a call to a shard. Its serve function runs once for each copy that arrives, whether
+// or not the caller is still waiting.
 type message[R any] struct {
 	to     ids.Shard
 	site   *site // of the caller
 	what   func() string
 	serve  func(*node) (R, error)
-	client bool // it is from outside, and healing waits for it
+	client bool // it is from a client, so the faults are not over until it has arrived
 }
 
 type reply[R any] struct {
@@ -27,7 +27,8 @@ type reply[R any] struct {
 	err   error
 }
 
-// send loses, repeats and delays the request and the reply.
+// send makes the call and waits for its outcome. The request and the reply may each be lost or
+// delayed, and the request may be repeated.
 func (m message[R]) send(w *world) (R, error) {
 	r := await(&w.scheduler, func(done func(reply[R])) {
 		if w.chance(w.faults.Lose) || w.chance(w.faults.Impatient) {
@@ -94,7 +95,8 @@ func (m message[R]) log(w *world, verb string, err error) {
 	}
 }
 
-// route returns the node that a call reaches, or nil.
+// route returns the node that a call reaches, or nil if it reaches none. That may be a deposed
+// leader.
 func (w *world) route(from *site, to ids.Shard) *node {
 	c := w.historyFor(from, to)
 	if c == nil {
@@ -102,7 +104,7 @@ func (w *world) route(from *site, to ids.Shard) *node {
 	}
 	n := c.leader()
 	if len(c.nodes) > 1 && (!n.serving || w.chance(w.faults.StaleRoute)) {
-		if old := lately(w, c.nodes[:len(c.nodes)-1]); old.serving && !old.stopped {
+		if old := pickRecent(w, c.nodes[:len(c.nodes)-1]); old.serving && !old.stopped {
 			w.reach(deposedAsked)
 			return old
 		}
@@ -114,7 +116,7 @@ func (w *world) route(from *site, to ids.Shard) *node {
 }
 
 // historyFor returns the history of a shard that a site's call goes to, or nil.
-func (w *world) historyFor(from *site, to ids.Shard) *cluster {
+func (w *world) historyFor(from *site, to ids.Shard) *shardHistory {
 	if from != nil && (!from.partial || from.shards[to] != nil) {
 		return from.shards[to]
 	}
@@ -135,8 +137,8 @@ func saying(format string, args ...any) func() string {
 	return func() string { return fmt.Sprintf(format, args...) }
 }
 
-// peers is the way from one node to other shards. Shards never call the
-// methods that it leaves to the nil interface.
+// peers carries one node's calls to other shards. It implements only the methods that the simulated
+// code calls; any other panics on the nil interface.
 type peers struct {
 	api.PeerServiceClient
 	n *node
@@ -150,11 +152,11 @@ func post[R any](p peers, to ids.Shard, what func() string, serve func(*node) (R
 	if p.n.stopped {
 		return none, errNoReply
 	}
-	return message[R]{to: to, site: p.n.cluster.site, what: what, serve: trapped(p.n, to, what, serve)}.send(p.n.w)
+	return message[R]{to: to, site: p.n.shardHistory.site, what: what, serve: trapped(p.n, to, what, serve)}.send(p.n.w)
 }
 
 func (p peers) RecoverShard(ctx context.Context, req *api.RecoverShardRequest) (*api.RecoverShardResponse, error) {
-	what := saying("SettleShard, mending: %v, from %x", req.Repair, req.From)
+	what := saying("RecoverShard, repairing: %v, from %x", req.Repair, req.From)
 	if req.RepeatPinsOn != nil {
 		what = saying("Repeat the pins on shard %d, from %x", *req.RepeatPinsOn, req.From)
 	}
@@ -165,11 +167,11 @@ func (p peers) RecoverShard(ctx context.Context, req *api.RecoverShardRequest) (
 }
 
 func (p peers) Resync(ctx context.Context, req *api.ResyncRequest) (*api.ResyncResponse, error) {
-	what := saying("Remind of fences %v and holders %v", req.Fenced, req.Holders)
+	what := saying("Resync of fences %v and holders %v", req.Fenced, req.Holders)
 	if len(req.Links) > 0 {
-		what = saying("Remind of links")
+		what = saying("Resync of links")
 	} else if len(req.Named) > 0 {
-		what = saying("Remind of names")
+		what = saying("Resync of names")
 	}
 	return post(p, ids.Shard(req.Shard), what, func(n *node) (*api.ResyncResponse, error) { return n.recoverer.Resync(ctx, req) })
 }
@@ -189,7 +191,7 @@ func (p peers) AddForwarded(_ context.Context, req *api.AddForwardedRequest) (*a
 }
 
 func (p peers) ExpireForwards(_ context.Context, req *api.ExpireForwardsRequest) (*api.ExpireForwardsResponse, error) {
-	reply, err := relay(p, ids.Shard(req.Shard), (*shard.Shard).ExpireForwards, req, saying("SettleForwards"))
+	reply, err := relay(p, ids.Shard(req.Shard), (*shard.Shard).ExpireForwards, req, saying("ExpireForwards"))
 	p.n.w.reachIf(len(reply.GetExpired()) > 0, forwardExpired)
 	return reply, err
 }
@@ -234,7 +236,7 @@ func (p peers) RefuseHolder(_ context.Context, req *api.RefuseHolderRequest) (*a
 }
 
 func (p peers) PrepareSnapshot(_ context.Context, req *api.Intent) (*api.IntentResponse, error) {
-	return relay(p, shardOf(req.Snapshot), (*shard.Shard).PrepareSnapshot, req, saying("StampSnapshot %s with %d", req.Snapshot, req.Intent))
+	return relay(p, shardOf(req.Snapshot), (*shard.Shard).PrepareSnapshot, req, saying("PrepareSnapshot %s with %d", req.Snapshot, req.Intent))
 }
 
 func (p peers) ClearSnapshot(_ context.Context, req *api.Intent) (*api.IntentResponse, error) {

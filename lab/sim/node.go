@@ -21,79 +21,82 @@ import (
 	"github.com/tidemark/tidemark/internal/shard"
 )
 
-// A cluster is one history of a shard, and the nodes that think they lead it.
-type cluster struct {
+// A shardHistory is one history of a shard: a sequence of commits, and the nodes that believe they
+// lead it. A copy of the disks starts a second one.
+type shardHistory struct {
 	id     ids.Shard
 	name   string
 	site   *site
 	off    bool
 	ledger ledger
-	skew   time.Duration // of the leader's wall clock
+	skew   time.Duration // how far the leader's wall clock is from the true time
 	nodes  []*node       // the last is the one that should lead
 
-	// The referee needs these.
-	copied     bool   // it began with another history's rows
-	barred     bool   // it began under a foreign record, and has taken nothing over
-	safe       bool   // no other history may win its record
-	hopeless   bool   // it may never win the record
-	finalEpoch uint64 // the last that has sent a final record
+	// The ownership checker uses the rest.
+	copied         bool   // it began with another history's rows
+	mustNotGrant   bool   // it began under a foreign record, and no operator has ordered a takeover
+	mustKeepRecord bool   // no other history may replace its ownership record
+	mustNotWin     bool   // it may never write the ownership record
+	finalEpoch     uint64 // the last epoch that has sent a final record
 }
 
-// A node is one epoch of a shard: what package node puts together, with
-// itself in the place of arbiter.Loop.
+// A node is one epoch of a shard. It has the parts that package node puts together in the product,
+// and it takes the place of arbiter.Loop itself.
 type node struct {
 	*shard.Shard
 	collector *collector.Collector
 	recoverer *recoverer.Shard
 	owner     *ownership.Owner
 
-	w       *world
-	name    string
-	cluster *cluster
-	replica replica
-	order   *arbiter.Order
+	w            *world
+	name         string
+	shardHistory *shardHistory
+	replica      replica
+	order        *arbiter.Order
 
-	// witnessed is when it last accepted a token that was not ahead, or began.
+	// witnessed is when it last accepted a token whose time was not in the future, or else when it
+	// started.
 	witnessed time.Duration
 
 	serving, stopped bool
 	cutDue           bool
-	flying           []*arbiter.Group
+	inFlight         []*arbiter.Group
 
 	turn    turn
 	pausing []*sleeper
 }
 
-// A sleeper is a task that its notifier can wake.
+// A sleeper is a background task that is waiting out its interval, and that its notifier can wake
+// early.
 type sleeper struct {
 	notifier task.Notifier
 	wake     func(bool)
 }
 
 func (w *world) addShard() {
-	c := w.newCluster(ids.Shard(len(w.shards)))
+	c := w.newShardHistory(ids.Shard(len(w.shards)))
 	w.shards = append(w.shards, c)
 	w.elect(c, 0)
 }
 
-func (w *world) newCluster(id ids.Shard) *cluster {
-	c := &cluster{id: id, name: fmt.Sprint("shard", id), ledger: newLedger()}
+func (w *world) newShardHistory(id ids.Shard) *shardHistory {
+	c := &shardHistory{id: id, name: fmt.Sprint("shard", id), ledger: newLedger()}
 	w.coldStarts++
 	c.ledger.coldStart = w.coldStarts
 	c.ledger.committed = func(before version, keys []string) {
-		if w.referee != nil {
-			w.referee.committed(c, before, slices.Clone(keys))
+		if w.ownershipChecker != nil {
+			w.ownershipChecker.committed(c, before, slices.Clone(keys))
 		}
-		if w.historian != nil {
-			w.historian.committed(c, keys)
+		if w.recoveryChecker != nil {
+			w.recoveryChecker.committed(c, keys)
 		}
 	}
 	w.histories = append(w.histories, c)
 	return c
 }
 
-// period is how often an idle shard writes its record. It is short, to save steps,
-// unless a shard must be sure to write several times while a copy waits.
+// period is how often an idle shard writes its ownership record. It is short, to save steps. It is
+// longer in schedules where a shard must be sure to write several times while a copy waits.
 func (w *world) period() time.Duration {
 	if w.punctual {
 		return 3 * time.Second
@@ -101,11 +104,11 @@ func (w *world) period() time.Duration {
 	return time.Second
 }
 
-func (c *cluster) leader() *node { return c.nodes[len(c.nodes)-1] }
+func (c *shardHistory) leader() *node { return c.nodes[len(c.nodes)-1] }
 
-// elect has a new node lead after a while. It does not tell the old one.
-func (w *world) elect(c *cluster, after time.Duration) {
-	n := &node{w: w, name: fmt.Sprintf("%s.%d", c.name, len(c.nodes)), cluster: c, replica: replica{w: w, ledger: &c.ledger}}
+// elect makes a new node the shard's leader after some time. The old leader is not told.
+func (w *world) elect(c *shardHistory, after time.Duration) {
+	n := &node{w: w, name: fmt.Sprintf("%s.%d", c.name, len(c.nodes)), shardHistory: c, replica: replica{w: w, ledger: &c.ledger}}
 	c.nodes = append(c.nodes, n)
 	w.spawn(n.name, after, func() {
 		if err := n.start(); err != nil {
@@ -116,7 +119,7 @@ func (w *world) elect(c *cluster, after time.Duration) {
 
 func (n *node) start() (err error) {
 	w := n.w
-	id := n.cluster.id
+	id := n.shardHistory.id
 	ctx := context.Background()
 	n.witnessed = w.now
 	settings := arbiter.Settings{Shard: id, Clock: n, TokenWindow: w.mix.Window, FullMarkOnly: w.mix.FullMarkOnly, CachedRows: 16}
@@ -132,7 +135,7 @@ func (n *node) start() (err error) {
 	n.Announce = n.owner.EnsureRecord
 	n.HostOf = func(_ context.Context, holder uint32) string { return fmt.Sprint("host", holder%3) }
 	n.collector = &collector.Collector{
-		Shard: id, Arbiter: n, Store: deleter{w.bucket, &n.replica, n.cluster}, Owner: n.owner, Clock: n, Peers: peers{n: n}, Sizes: w.mix.Sizes,
+		Shard: id, Arbiter: n, Store: deleter{w.bucket, &n.replica, n.shardHistory}, Owner: n.owner, Clock: n, Peers: peers{n: n}, Sizes: w.mix.Sizes,
 		Config: config.Collector{TokenWindow: w.mix.Window, MarkRest: time.Second, ReconcileRest: time.Second},
 		Log:    slog.New(slog.DiscardHandler), Trouble: func() error { return nil },
 	}
@@ -144,14 +147,14 @@ func (n *node) start() (err error) {
 		return err
 	}
 	if w.chance(0.95) {
-		if err := n.assumeOthersAreWell(ctx); err != nil {
+		if err := n.assumeOthersAreIdle(ctx); err != nil {
 			return err
 		}
 	}
 	w.logf("serves")
 	n.serving = true
 	tasks := slices.Concat(n.Tasks(w.mix.Sizes.Batch), n.collector.Tasks())
-	if w.referee != nil { // or they would only poll
+	if w.ownershipChecker != nil { // in other schedules these tasks would never find any work
 		tasks = append(tasks, n.recoverer.Tasks()...)
 	}
 	for _, c := range n.owner.Tasks() { // grants wait for these
@@ -163,10 +166,10 @@ func (n *node) start() (err error) {
 	return nil
 }
 
-// assumeOthersAreWell tells a new leader that every shard is idle, until it hears
-// otherwise. Loads only steer, so they may be wrong. Most schedules are over
-// before the first loads are exchanged, and would otherwise have no links.
-func (n *node) assumeOthersAreWell(ctx context.Context) error {
+// assumeOthersAreIdle tells a new leader that every shard is idle, until it hears otherwise. That
+// is allowed, because loads only guide forwarding and may be wrong. Most schedules end before
+// shards first exchange their loads, so without this they would have no links.
+func (n *node) assumeOthersAreIdle(ctx context.Context) error {
 	const neverStale = -1 << 40
 	return n.Do(ctx, arbiter.Background, func(tx *catalog.Tx) {
 		for id := range ids.Shard(maxShards) {
@@ -175,7 +178,7 @@ func (n *node) assumeOthersAreWell(ctx context.Context) error {
 	})
 }
 
-// stop ends a node, and has another take over if it was the one to lead.
+// stop ends a node. If it was the leader, another node takes over.
 func (n *node) stop(why error) {
 	if n.stopped {
 		return
@@ -185,13 +188,14 @@ func (n *node) stop(why error) {
 	if n.order != nil {
 		n.order.Abandon(arbiter.ErrEnded)
 	}
-	if n == n.cluster.leader() && !n.cluster.off {
-		n.w.elect(n.cluster, n.w.stall()+n.cluster.backoff(n.w))
+	if n == n.shardHistory.leader() && !n.shardHistory.off {
+		n.w.elect(n.shardHistory, n.w.stall()+n.shardHistory.backoff(n.w))
 	}
 }
 
-// backoff keeps a shard that cannot start from using up the schedule's steps.
-func (c *cluster) backoff(w *world) time.Duration {
+// backoff slows the elections of a shard that keeps failing to start, so that it does not use up
+// the schedule's steps.
+func (c *shardHistory) backoff(w *world) time.Duration {
 	const tries = 8
 	if len(c.nodes) < tries || slices.ContainsFunc(c.nodes[len(c.nodes)-tries:], func(n *node) bool { return n.serving }) {
 		return 0
@@ -199,13 +203,14 @@ func (c *cluster) backoff(w *world) time.Duration {
 	return w.pace / 2
 }
 
-func (n *node) Wall() time.Time { return dawn.Add(n.w.now + n.cluster.skew) }
+func (n *node) Wall() time.Time { return startTime.Add(n.w.now + n.shardHistory.skew) }
 
 func (n *node) Monotonic() time.Duration { return n.w.now }
 
 func (n *node) Committed() catalog.Committed { return n.order.Committed() }
 
-// Do may give up before the decision has even run, as the interface allows.
+// Do runs a decision. As the interface allows, it may return an error before the decision has even
+// run.
 func (n *node) Do(_ context.Context, priority arbiter.Priority, decide func(*catalog.Tx)) error {
 	w := n.w
 	if w.chance(w.faults.Impatient / 4) {
@@ -219,6 +224,8 @@ func (n *node) Do(_ context.Context, priority arbiter.Priority, decide func(*cat
 	})
 }
 
+// decide runs a decision, tells the oracle about any alarm that it leaves, and schedules the commit
+// of its group.
 func (n *node) decide(priority arbiter.Priority, decide func(*catalog.Tx), done func(error)) {
 	var paused string
 	n.w.oracle.deciding(n)
@@ -230,7 +237,7 @@ func (n *node) decide(priority arbiter.Priority, decide func(*catalog.Tx), done 
 		}
 	}, func(err error) {
 		if err == nil && paused != "" && paused != operatorsPause {
-			n.w.oracle.alarm(n.cluster.id, paused)
+			n.w.oracle.alarm(n.shardHistory.id, paused)
 		}
 		done(err)
 	})
@@ -243,7 +250,8 @@ func (n *node) decide(priority arbiter.Priority, decide func(*catalog.Tx), done 
 	}
 }
 
-// decideInOrder undoes and repeats a grant for each row that is not cached, as a Loop does.
+// decideInOrder runs a decision as arbiter.Loop does. A grant that needs a row which is not cached
+// is undone, and runs again once the row has been read.
 func (n *node) decideInOrder(priority arbiter.Priority, decide func(*catalog.Tx), answer func(error)) {
 	if priority != arbiter.Grant {
 		n.order.Decide(decide, answer)
@@ -264,39 +272,40 @@ func (n *node) decideInOrder(priority arbiter.Priority, decide func(*catalog.Tx)
 	}
 }
 
+// cut closes the open group of decisions and starts its commit, unless too many are in flight.
 func (n *node) cut() {
-	if decisions, _ := n.order.Open(); decisions == 0 || len(n.flying) == n.w.mix.InFlight {
+	if decisions, _ := n.order.Open(); decisions == 0 || len(n.inFlight) == n.w.mix.InFlight {
 		return
 	}
-	n.flying = append(n.flying, n.order.Cut())
-	if len(n.flying) > 1 {
+	n.inFlight = append(n.inFlight, n.order.Cut())
+	if len(n.inFlight) > 1 {
 		n.w.reach(groupsInFlight)
 		return
 	}
 	n.w.spawn(n.name, 0, n.complete)
 }
 
-// complete answers the groups in flight. A deposed node lives on after a failed
-// commit, like one that froze before it could notice.
+// complete waits for the groups in flight, and answers their callers. A deposed node keeps running
+// after a failed commit, as one would that froze before it could notice.
 func (n *node) complete() {
-	for len(n.flying) > 0 {
-		n.order.Complete(n.flying[0], n.flying[0].Wait())
-		n.flying = n.flying[1:]
+	for len(n.inFlight) > 0 {
+		n.order.Complete(n.inFlight[0], n.inFlight[0].Wait())
+		n.inFlight = n.inFlight[1:]
 	}
-	if err := n.order.Err(); err != nil && n == n.cluster.leader() {
+	if err := n.order.Err(); err != nil && n == n.shardHistory.leader() {
 		n.stop(err)
 	}
 	n.cut()
 }
 
-// repeat is task.Run for one task. It stretches the longer rests, or nearly
-// every step of a schedule would be a poll that finds nothing.
+// repeat does for one background task what task.Run does in the product. It lengthens the longer
+// intervals. Otherwise nearly every step of a schedule would be a poll that finds nothing.
 func (n *node) repeat(c task.Task) {
 	w := n.w
 	w.current.turn = &n.turn
 	for w.sleep(0); !n.stopped; {
 		interval, err := c.Step(context.Background())
-		if !n.prompt(c, err) && (interval >= 50*time.Millisecond || err != nil) {
+		if !n.keepsItsInterval(c, err) && (interval >= 50*time.Millisecond || err != nil) {
 			interval += w.pace/2 + w.upTo(w.pace)
 			if err == nil && n.mostlyIdle(c) {
 				interval *= 4
@@ -314,26 +323,27 @@ func (n *node) repeat(c task.Task) {
 	}
 }
 
-// mostlyIdle reports whether a task only polls, or has a notifier for when it is needed.
+// mostlyIdle reports whether a task can wait even longer, because it seldom has work or is woken
+// when it has some.
 func (n *node) mostlyIdle(c task.Task) bool {
 	switch c.Name {
 	case "claim IDs":
 		return true
 	case "write the ownership record", "look again for missing layers":
-		return n.w.referee == nil
+		return n.w.ownershipChecker == nil
 	}
 	return false
 }
 
-// prompt reports whether a task's next rest keeps its real length.
-func (n *node) prompt(c task.Task, err error) bool {
+// keepsItsInterval reports whether a task's next interval must keep its real length.
+func (n *node) keepsItsInterval(c task.Task, err error) bool {
 	if n.w.punctual && c.Name == "write the ownership record" {
 		return true
 	}
 	return err == nil && n.w.freshLoads && c.Name == "compare loads"
 }
 
-// over wakes the sleeper if its notifier has rung, and reports whether it is awake.
+// over wakes the sleeper if its notifier has fired, and reports whether it has stopped sleeping.
 func (s *sleeper) over() bool {
 	select {
 	case <-s.notifier:

@@ -12,16 +12,17 @@ import (
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
-// An operator remembers what it has agreed to, which is all that excuses a loss (I13, I15).
+// An operator remembers which losses and takeovers it has agreed to. Nothing else excuses a loss
+// (I13, I15).
 type operator struct {
-	missing     map[ids.Layer]bool // it has given up these layers, and what rests on them
+	missing     map[ids.Layer]bool // it has given up these layers and their descendants
 	unaccounted map[ids.Layer]bool // it has let these objects be deleted
 	takenOver   map[takeover]bool
 }
 
-// A takeover lets one shard replace one value of its record.
+// A takeover permits one history to replace one particular value of its ownership record.
 type takeover struct {
-	by     *cluster
+	by     *shardHistory
 	bucket int
 	value  string
 }
@@ -40,7 +41,7 @@ func (o *operator) gaveUp(chain []ids.Layer) bool {
 	return false
 }
 
-func (o *operator) hasTakenOver(c *cluster) bool {
+func (o *operator) hasTakenOver(c *shardHistory) bool {
 	for t := range o.takenOver {
 		if t.by == c {
 			return true
@@ -49,8 +50,9 @@ func (o *operator) hasTakenOver(c *cluster) bool {
 	return false
 }
 
-// takeOver is the second half of force-start. It reports whether the shard owns its
-// records, so that it will need no takeover.
+// takeOver does what the command force-start does once a shard has started: it orders a takeover if
+// the shard's records are foreign or missing. It reports whether the shard owned its records
+// already.
 func (w *world) takeOver(shard ids.Shard) (owns bool) {
 	var shown *api.Ownership
 	w.once(clientCall{shard, saying("GetOwnership"), func(n *node, _ moment) error {
@@ -67,16 +69,17 @@ func (w *world) takeOver(shard ids.Shard) (owns bool) {
 	req := &api.TakeOverRequest{Records: shown.Records}
 	w.once(clientCall{shard, saying("TakeOver %q", req.Records), func(n *node, _ moment) error {
 		for bucket, value := range req.Records {
-			w.operator.takenOver[takeover{n.cluster, bucket, value}] = true
+			w.operator.takenOver[takeover{n.shardHistory, bucket, value}] = true
 		}
-		n.cluster.barred = false
+		n.shardHistory.mustNotGrant = false
 		_, err := n.owner.TakeOver(context.Background(), req)
 		return err
 	}})
 	return false
 }
 
-// takeOverSoon watches a shard that has just started, but not for ever.
+// takeOverSoon keeps trying takeOver on a shard that has just started, until the shard owns its
+// records or too much time has passed.
 func (w *world) takeOverSoon(shard ids.Shard) {
 	for end := w.now + maxLate; w.now < end; {
 		owns := w.takeOver(shard)
@@ -93,14 +96,16 @@ func (w *world) takeOverAll() {
 	}
 }
 
-// acceptLoss is gc accept-loss on one shard. It gives up what the shard has found, if anything.
+// acceptLoss does on one shard what the command gc accept-loss does. It gives up the missing layers
+// and unaccounted objects that the shard has found, if there are any.
 func (w *world) acceptLoss(shard ids.Shard) {
 	var shown *api.Losses
 	w.once(clientCall{shard, saying("GetCollector"), func(n *node, _ moment) error {
 		status, err := n.collector.Status(context.Background())
 		if err == nil {
 			shown = status.Losses
-			// A recovering shard's findings may be an old disk's, so they excuse nothing.
+			// The findings of a shard that is still recovering may come from an old disk, so they
+			// excuse nothing. The text that is looked for here is that of schema.State.WhyPaused.
 			if !strings.Contains(status.Paused, "not settled") {
 				w.operator.read(shard, n.replica.seen)
 			}
@@ -131,7 +136,7 @@ func (w *world) acceptLoss(shard ids.Shard) {
 	}
 }
 
-// read notes the findings that a shard's status has counted.
+// read records, from a shard's rows, the findings that its status has just counted.
 func (o *operator) read(shard ids.Shard, rows version) {
 	for _, id := range recovery.MissingLayers(rows.view(shard), ids.Layer{}, maxSteps) {
 		o.missing[id] = true
@@ -153,4 +158,4 @@ func (w *world) acceptAll() {
 	}
 }
 
-func (c *cluster) state() schema.State { return c.ledger.view(c.id).State() }
+func (c *shardHistory) state() schema.State { return c.ledger.view(c.id).State() }

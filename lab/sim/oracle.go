@@ -7,35 +7,37 @@ import (
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
-// The oracle knows only what clients asked, what they were told, and what the
-// store saw. It takes each reply as the shard sends it, even if the network
-// then loses it, since it might as well have arrived at once.
+// The oracle checks the promises from the clients' point of view. It knows only what clients asked,
+// what they were told, and what the store saw. It learns each reply at the moment that the shard
+// sends it, even if the network then loses it, because the reply could equally have arrived at
+// once.
 type oracle struct {
 	w        *world
 	holders  []*holder
 	layers   []*layer
 	byID     map[ids.Layer]*layer
-	unnamed  map[ids.Layer]bool // deleted before any reply named them
+	unnamed  map[ids.Layer]bool // layers that were deleted before any reply named them
 	refs     []*ref
 	refNames map[string]*ref
 	requests []*request
-	brakes   [maxShards]brake
-	robbed   *layer // an intruder has removed its object
+	pauses   [maxShards]pauseState
+	removed  *layer // the layer whose object an intruder has removed, if any
 	alarmed  bool
 
 	namings   []*naming
 	lastNamed map[string]*ref // what each name was last asked to point to
 
-	sawFuture bool // a token has arrived before its time
-	misled    bool // see deciding
+	sawFuture bool // a token has arrived whose time was in the future
+	misled    bool // young tokens may now expire; see deciding
 }
 
 // A moment is a step of the schedule, or 0 for never.
 type moment int64
 
+// before reports whether m has happened, and was earlier than another moment.
 func (m moment) before(other moment) bool { return m != 0 && m < other }
 
-// note sets a moment to now, unless it is set.
+// note sets a moment to the present step, unless it is set already.
 func (w *world) note(m *moment) {
 	if *m == 0 {
 		*m = moment(w.step)
@@ -45,16 +47,17 @@ func (w *world) note(m *moment) {
 type holder struct {
 	name, host string
 	fenceAsked bool
-	fenced     moment // FenceHost replied
+	fenced     moment // when FenceHost replied
 }
 
-// A brake is what an operator knows of a shard's pause.
-type brake struct {
+// A pauseState is what an operator can know about whether a shard's collector is paused.
+type pauseState struct {
 	resuming int    // calls to resume that may yet take effect
-	resumed  moment // when the last of the others was answered
+	resumed  moment // when the last finished call to resume was answered
 	since    moment // from when it has certainly been paused
 }
 
+// A layer is what clients know about one layer.
 type layer struct {
 	id       ids.Layer
 	name     string
@@ -63,15 +66,15 @@ type layer struct {
 	children []*layer
 	depth    int
 
-	guards          int    // references in force, here or below
-	dropped         moment // when it last lost one
-	doom            string // how it is known to be condemned
+	guards          int    // references in force on it or on its descendants
+	dropped         moment // when it last lost one of those references
+	condemnedHow    string // how it is known to be condemned
 	doomed, sealed  moment
 	deleteConfirmed bool
 }
 
-// A ref is a hold or a snapshot. It is in force from when it is granted until
-// someone so much as asks for its end.
+// A ref is a hold or a snapshot. It is in force from its grant until somebody asks for its end,
+// whether or not that request arrives.
 type ref struct {
 	name      string
 	layer     *layer
@@ -110,7 +113,7 @@ func (o *oracle) newRef(name string, head *layer, h *holder) *ref {
 	for l := head; l != nil && !r.endAsked; l = l.parent {
 		l.guards++
 		if l.doomed != 0 {
-			o.w.failf("protected layer condemned: %s keeps %s, but %s", name, l.name, l.doom)
+			o.w.failf("protected layer condemned: %s keeps %s, but %s", name, l.name, l.condemnedHow)
 		}
 	}
 	return r
@@ -133,23 +136,23 @@ func (o *oracle) fenceAsked(h *holder) {
 	}
 }
 
-// condemned takes any sign that a layer is condemned. That is for ever, so no
-// reference to it may be in force, now or later (P1, P2, P3).
+// condemned records any evidence that a layer is condemned. Condemnation is final, so no reference
+// to the layer may be in force, now or later (P1, P2, P3).
 func (o *oracle) condemned(l *layer, how string) {
 	if l.guards > 0 {
 		o.w.failf("protected layer condemned: %s is held or published, but %s", l.name, how)
 	}
-	if o.brakes[l.id.Shard].since.before(l.dropped) {
+	if o.pauses[l.id.Shard].since.before(l.dropped) {
 		o.w.failf("collected while paused: %s was protected after the pause began, but %s", l.name, how)
 	}
 	if l.doomed == 0 {
-		l.doom = how
+		l.condemnedHow = how
 		o.w.note(&l.doomed)
 	}
 }
 
-// sealed takes any sign that a chain is sealed. Its bytes must then be there,
-// and only a DELETE can remove them.
+// sealed records any evidence that a chain is sealed. Its objects must then be in the bucket,
+// unless their layers have been condemned.
 func (o *oracle) sealed(head *layer) {
 	for l := head; l != nil && l.sealed == 0; l = l.parent {
 		o.w.note(&l.sealed)
@@ -159,7 +162,7 @@ func (o *oracle) sealed(head *layer) {
 	}
 }
 
-// uploaded reports whether nothing stands in the way of sealing a chain.
+// uploaded reports whether every layer of a chain has its object, so that the chain can be sealed.
 func (o *oracle) uploaded(head *layer) bool {
 	for l := head; l != nil; l = l.parent {
 		if !o.w.bucket.intact(l.id) {
@@ -169,7 +172,8 @@ func (o *oracle) uploaded(head *layer) bool {
 	return true
 }
 
-// deleteSent judges a DELETE as it leaves, because it may land at any time after.
+// deleteSent checks a DELETE at the moment that it is sent, because it may take effect at any time
+// after that.
 func (o *oracle) deleteSent(id ids.Layer) {
 	l := o.byID[id]
 	if l == nil {
@@ -191,19 +195,20 @@ func (o *oracle) deleteConfirmed(id ids.Layer) {
 	}
 }
 
-// alarm takes a shard's alarm, which only an intruder may set off.
+// alarm checks a shard's alarm. The only valid causes are an object that an intruder has removed,
+// and a false answer from the store.
 func (o *oracle) alarm(shard ids.Shard, why string) {
 	if o.w.bucket.lied {
-		return // it must end by itself once the store tells the truth
+		return // the alarm must end by itself once the store answers truthfully again
 	}
-	if l := o.robbed; l == nil || l.id.Shard != shard || !strings.Contains(why, l.name) {
+	if l := o.removed; l == nil || l.id.Shard != shard || !strings.Contains(why, l.name) {
 		o.w.failf("alarm raised: shard %d is paused with %q", shard, why)
 	}
 	o.alarmed = true
 	o.w.reach(lossNoticed)
 }
 
-// described checks a layer in a reply to a call that arrived at asked.
+// described checks how a reply describes a layer. The call arrived at the moment asked.
 func (o *oracle) described(l *layer, told *api.Layer, asked moment) {
 	parent := ""
 	if l.parent != nil {
@@ -220,7 +225,7 @@ func (o *oracle) inState(l *layer, state api.LayerState, asked moment) {
 	case state >= api.LayerState_LAYER_STATE_CONDEMNED:
 		o.condemned(l, "a reply called it condemned or deleted")
 	case l.doomed.before(asked):
-		o.w.failf("condemned layer lives again: %s is %v, but earlier %s", l.name, state, l.doom)
+		o.w.failf("condemned layer lives again: %s is %v, but earlier %s", l.name, state, l.condemnedHow)
 	case state == api.LayerState_LAYER_STATE_SEALED:
 		o.sealed(l)
 	case l.sealed.before(asked):
@@ -239,7 +244,7 @@ func (o *oracle) chain(head *layer, told []*api.Layer, asked moment) {
 	}
 }
 
-// stands checks what a reply says about whether a hold or snapshot is there.
+// stands checks what a reply says about whether a hold or a snapshot still exists.
 func (o *oracle) stands(r *ref, stands bool, asked moment) {
 	switch {
 	case stands && r.ended.before(asked):

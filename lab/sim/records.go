@@ -7,11 +7,12 @@ import (
 	"github.com/tidemark/tidemark/internal/store"
 )
 
-// maxBuckets is how many buckets have records. The layers are all in one, since
-// only store.Layers knows which has which.
+// maxBuckets is the most buckets that have ownership records. The simulation keeps all layers in
+// one bucket, because in the product only store.Layers knows which bucket has which layer.
 const maxBuckets = 2
 
-// A claim of a block of serials is an object that is never replaced.
+// A blockClaim is the object with which an epoch claims a block of serial numbers. It is never
+// replaced.
 type blockClaim struct {
 	shard ids.Shard
 	block uint64
@@ -30,7 +31,7 @@ func (b *bucket) Founded(_ context.Context, shard ids.Shard) (bool, error) {
 	return founded, nil
 }
 
-// ClaimSerials may claim a block although it fails.
+// ClaimSerials may claim a block even when it returns an error.
 func (b *bucket) ClaimSerials(_ context.Context, shard ids.Shard, lowest uint64) (uint64, error) {
 	b.w.sleep(b.w.delay())
 	claim := blockClaim{shard, lowest}
@@ -59,14 +60,15 @@ func (b *bucket) ReadRecords(_ context.Context, shard ids.Shard) ([]store.Record
 	return records, nil
 }
 
-// A recorder is one node's way to the records.
+// A recorder is the bucket as one node's ownership.Owner sees it.
 type recorder struct {
 	*bucket
 	n *node
 }
 
-// WriteRecords goes through the buckets in order. A write that fails may be lost,
-// or have landed, or land much later if the record is then still as it was read.
+// WriteRecords writes to the buckets in order. A write that fails may have been lost, or may have
+// taken effect. It may also take effect much later, if the record then still has the value that was
+// read.
 func (b recorder) WriteRecords(_ context.Context, shard ids.Shard, read []store.Record, data []byte) error {
 	w := b.w
 	value := string(data)
@@ -74,8 +76,8 @@ func (b recorder) WriteRecords(_ context.Context, shard ids.Shard, read []store.
 		if i > 0 && b.n.stopped {
 			return errStore
 		}
-		if w.referee != nil {
-			w.referee.recordSent(b.n, i, old.Version, value)
+		if w.ownershipChecker != nil {
+			w.ownershipChecker.recordSent(b.n, i, old.Version, value)
 		}
 		land := func() bool {
 			if b.records[shard][i] != old.Version {
@@ -83,8 +85,8 @@ func (b recorder) WriteRecords(_ context.Context, shard ids.Shard, read []store.
 			}
 			w.logf("%s lands in bucket %d", value, i)
 			b.records[shard][i] = value
-			if w.referee != nil {
-				w.referee.recordLanded(b.n.cluster, i, old.Version, value)
+			if w.ownershipChecker != nil {
+				w.ownershipChecker.recordLanded(b.n.shardHistory, i, old.Version, value)
 			}
 			return true
 		}
@@ -118,7 +120,8 @@ func (b *bucket) denies(p path) bool {
 	return true
 }
 
-// NoteStale objects to every stale record, because the simulation's buckets are never copied.
+// NoteStale treats every report of a stale record as a violation, because the simulation never
+// copies a bucket.
 func (b recorder) NoteStale(shard ids.Shard, read []store.Record) {
 	if read != nil {
 		b.w.breach("alarm raised: shard %d takes its bucket for a copy", shard)

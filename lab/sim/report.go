@@ -6,7 +6,8 @@ import (
 	"strings"
 )
 
-// A path is something rare that the schedules are meant to reach.
+// A path is a rare situation that the schedules are meant to reach. The tests count them, so that a
+// simulation which has stopped reaching one fails, and does not pass for lack of trying.
 type path int
 
 const (
@@ -96,7 +97,7 @@ var pathNames = [pathCount]string{
 	deposedAsked:         "a deposed arbiter got a call",
 	rootForwarded:        "a root was forwarded",
 	childForwarded:       "a popular parent's child was forwarded",
-	forwardExpired:       "a forward was settled",
+	forwardExpired:       "a forward expired",
 	linkReleased:         "a link was released",
 	linkPinReleased:      "a link's pin was repeated after its release",
 	linkPinExpired:       "a link's token expired",
@@ -130,12 +131,12 @@ var pathNames = [pathCount]string{
 	holderLost:            "a forced start lost a holder",
 	listingLost:           "a forced start lost a shard's joining",
 	nameDangled:           "a forced start left a name dangling",
-	forcedWhileRecovering: "a start was forced before all were settled",
+	forcedWhileRecovering: "a start was forced before all had recovered",
 	otherBranch:           "a start was forced to another branch",
 	returnedWhole:         "a reference returned whole",
 	returnedBroken:        "a reference returned broken",
 	grantedOnLoss:         "a shard granted on a chain through lost rows",
-	recoveringByOther:     "a shard was unsettled by another's loss",
+	recoveringByOther:     "a shard had to recover from another's loss",
 	grantedAfterRecovery:  "a forced shard granted under a link",
 	executedAgain:         "a request was executed again",
 	trapSprung:            "a start was forced under a call between shards",
@@ -206,7 +207,8 @@ func (w *world) reachIf(reached bool, p path) {
 
 var longName = regexp.MustCompile(`\b[lsph]\d+-[0-9a-v]{16,24}\b|\b[0-9a-f]{8}-[0-9a-f-]{27}\b`)
 
-// nicknames number IDs and tokens in order of appearance: layer7@1 is on shard 1.
+// nicknames make a trace readable, by numbering IDs and tokens in the order in which they appear.
+// For example, layer7@1 is a layer on shard 1.
 type nicknames map[string]string
 
 func (n nicknames) shorten(line string) string {

@@ -8,42 +8,42 @@ import (
 	"github.com/tidemark/tidemark/api"
 )
 
-// restarts is the script of a cluster that loses no commit and has no rival. It suffers
-// power cuts, clean stops and a store that lies for a while. The oracle holds it to every
-// promise, and no operator comes to its help.
+// restarts is the script of the family Restarts. The cluster suffers power cuts, clean stops and a
+// store that gives false answers for a while. It loses no commit and has no copy, so it must keep
+// every promise with no help from an operator.
 func (w *world) restarts() {
-	w.referee = newReferee(w)
+	w.ownershipChecker = newOwnershipChecker(w)
 	w.mix.distrustStore(w)
 	w.mix.Weights["pause"] = 0
 	if w.chance(0.2) {
 		w.client(w.upTo(20*maxHop), w.restartSome) // while the first records are being written
 	}
-	w.found()
+	w.bootstrap()
 	for _, c := range w.shards {
-		c.safe = true
+		c.mustKeepRecord = true
 	}
 	for range 1 + w.rand.IntN(4) {
 		w.client(w.upTo(w.mix.Span), w.restartSome)
 	}
 	w.work()
-	w.calm()
+	w.endFaults()
 	w.sleep(maxSlow) // until the last false answer has been acted on
 	w.eventually(w.needsOperator)
 	w.bucket.lied = false
-	w.clearDoubts()
+	w.resolveOpenCalls()
 	w.finish()
 }
 
 // restartSome starts one shard cold, or all of them.
 func (w *world) restartSome() {
 	restart := oneOf(w, w.cutPower, w.cutPower, w.stopCleanly)
-	for _, c := range oneOf(w, w.shards, w.shards, []*cluster{w.anyShard()}) {
+	for _, c := range oneOf(w, w.shards, w.shards, []*shardHistory{w.anyShard()}) {
 		w.client(w.hop(), func() { restart(c) })
 	}
 }
 
 // cutPower ends all of a shard's nodes. Their requests to the store may still land.
-func (w *world) cutPower(c *cluster) {
+func (w *world) cutPower(c *shardHistory) {
 	w.logf("%s loses power", c.name)
 	w.reach(startedCold)
 	w.coldStarts++
@@ -54,16 +54,16 @@ func (w *world) cutPower(c *cluster) {
 	}
 }
 
-// stopCleanly writes a final record. The shard then stops whether or not that has
-// worked, unless another replica comes back just then.
-func (w *world) stopCleanly(c *cluster) {
+// stopCleanly writes a final ownership record. The shard then usually stops, whether or not the
+// write worked. Sometimes it keeps running, as it would if another replica came back just then.
+func (w *world) stopCleanly(c *shardHistory) {
 	w.writeFinalRecord(c)
 	if w.chance(0.8) {
 		w.cutPower(c)
 	}
 }
 
-func (w *world) writeFinalRecord(c *cluster) {
+func (w *world) writeFinalRecord(c *shardHistory) {
 	n := c.leader()
 	if !n.serving || n.stopped {
 		return
@@ -73,7 +73,8 @@ func (w *world) writeFinalRecord(c *cluster) {
 	w.reachIf(err == nil, stoppedCleanly)
 }
 
-// needsOperator names a shard that does not grant or does not delete.
+// needsOperator describes a shard that does not grant or does not delete, or returns "" if there is
+// none.
 func (w *world) needsOperator() string {
 	for _, c := range w.shards {
 		state := c.state()

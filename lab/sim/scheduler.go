@@ -8,18 +8,18 @@ import (
 	"time"
 )
 
-// maxSteps ends a schedule that spins. An ordinary one has a few thousand.
+// maxSteps ends a schedule that makes no progress. An ordinary one takes a few thousand steps.
 const maxSteps = 1_000_000
 
 // A scheduler runs events in the order of simulated time, one at a time.
 type scheduler struct {
 	now       time.Duration
-	step      int64 // counts events, and so orders even those of one instant
+	step      int64 // counts events, which orders even those that happen at the same instant
 	violation string
 
 	events      events
 	issued      int64
-	current     *coroutine // nil in a plain event, which cannot wait
+	current     *coroutine // nil during an event that is not a coroutine, and so cannot wait
 	tasks, idle []*coroutine
 }
 
@@ -45,8 +45,8 @@ func (e *events) Pop() any {
 	return last
 }
 
-// A coroutine is a coroutine. It is used again when its work is done, because
-// growing a new stack costs more than most work does.
+// A coroutine runs one request or background task at a time, and can wait in simulated time. It is
+// reused when its work is done, because growing a new stack costs more than most of the work.
 type coroutine struct {
 	name   string
 	work   func()
@@ -57,7 +57,8 @@ type coroutine struct {
 	stop   func()
 }
 
-// A turn keeps its tasks from running while one of them waits with a lock.
+// A turn stands in for a real mutex that a node's tasks share. While one task waits with that mutex
+// locked, the others are not resumed, because they would block the simulation's only thread.
 type turn struct {
 	owner *coroutine
 	until time.Duration
@@ -66,17 +67,20 @@ type turn struct {
 // unwind is the panic that ends a waiting task when its schedule is over.
 type unwind struct{}
 
+// breach records a violation, which ends the schedule. Only the first one is kept.
 func (s *scheduler) breach(format string, args ...any) {
 	if s.violation == "" {
 		s.violation = fmt.Sprintf(format, args...)
 	}
 }
 
+// after runs a function once some simulated time has passed. The function must not wait.
 func (s *scheduler) after(d time.Duration, run func()) {
 	s.issued++
 	heap.Push(&s.events, &event{s.now + max(d, 0), s.issued, run})
 }
 
+// spawn starts a coroutine once some simulated time has passed.
 func (s *scheduler) spawn(name string, d time.Duration, work func()) {
 	s.after(d, func() {
 		if len(s.idle) == 0 {
@@ -119,7 +123,7 @@ func (s *scheduler) catch() {
 	}
 }
 
-// park waits until the current task is resumed, and has its turn.
+// park suspends the current coroutine until it is resumed and no other has its turn.
 func (s *scheduler) park() {
 	for t := s.current; ; s.after(t.turn.until-s.now, t.resume) {
 		if !t.yield(struct{}{}) {
@@ -145,7 +149,8 @@ func (s *scheduler) sleepLocked(d time.Duration) {
 	s.sleep(d)
 }
 
-// await calls start, and waits for the first call of done. It ignores the rest.
+// await calls start, and suspends the current coroutine until done is first called. Later calls of
+// done are ignored.
 func await[T any](s *scheduler, start func(done func(T))) T {
 	var result T
 	t := s.current

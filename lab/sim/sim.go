@@ -1,19 +1,25 @@
-// Package sim runs the real catalog, arbiter.Order, shard and collector code
-// over a fake engine, network, store and clocks. One seed chooses the work,
-// the faults and the order of every step, so a failure can be replayed:
+// Package sim is a deterministic simulation of a whole cluster. It runs the real catalog, arbiter,
+// shard, collector and recovery code over a fake engine, network, store and clocks. One run is a
+// schedule. Its seed chooses the work, the faults and the order of every step, so any failure can
+// be replayed:
 //
 //	go test ./lab/sim -run Schedules -seed 1234
 //
-// That code starts no goroutine and blocks only in calls on its interfaces.
-// So each request and each task is a coroutine here, and yields in the fakes.
+// This works because the code under test starts no goroutine, and blocks only in calls on its
+// interfaces. Each request and each background task is a coroutine here, and it yields to the
+// scheduler whenever it calls one of the fakes.
 //
-// A schedule has three parts. Clients work under faults (clients.go), while
-// the oracle judges each reply and each DELETE (oracle.go). Then the faults
-// end, and the garbage must go. Then, as a rule, everything is dropped, and
-// nothing may be left (heal.go). Schedules with forced starts have a script
-// (force.go) and a judge (historian.go) of their own. Wherever shards start
-// cold (restarts.go) or have several histories (copies.go), the referee also
-// requires proof for each deletion (referee.go).
+// An ordinary schedule has three parts. First, clients work while faults happen (clients.go). Then
+// the faults end, and all garbage must be deleted. Last, most schedules end every reference, and
+// nothing at all may be left (heal.go). Other families of schedules add forced starts (force.go),
+// cold starts (restarts.go, waits.go) and copies of the cluster (copies.go).
+//
+// Three checkers watch a schedule:
+//
+//   - The oracle (oracle.go) checks each reply and each DELETE against what clients were told.
+//   - The recovery checker (check_recovery.go) takes over once a forced start has lost commits.
+//   - The ownership checker (check_ownership.go) requires proof for each deletion, in every
+//     schedule in which shards start cold or have more than one history.
 package sim
 
 import (
@@ -30,65 +36,69 @@ type Result struct {
 	Trace     []string // only from Trace
 }
 
-// A Family is a kind of schedule. Each has seeds of its own, so that adding to
-// one moves no seed of another.
+// A Family is a kind of schedule. Each family has its own script, so adding a fault to one family
+// does not change what a seed does in another.
 type Family struct {
 	script   func(*world)
 	from, to path // the rare paths that it is meant to reach
 }
 
 var (
-	// Ordinary schedules have every fault but the loss of commits.
+	// Ordinary schedules have every fault except the loss of commits.
 	Ordinary = Family{(*world).ordinary, 0, linkHoldLost}
-	// Linked schedules are ordinary ones that all favour links.
+	// Linked schedules are ordinary ones whose settings make races between links likely.
 	Linked = Family{(*world).linked, rootForwarded, fencesCopied}
 	// Forced schedules also take shards back to earlier commits.
 	Forced = Family{(*world).forced, linkHoldLost, startedCold}
-	// Restarts are ordinary schedules with cold starts, a store that lies, and no operator.
+	// Restarts are ordinary schedules with cold starts and a store that gives false answers. No
+	// operator helps.
 	Restarts = Family{(*world).restarts, startedCold, twinFounded}
 	// Copies run several histories of a shard, side by side or one after another.
 	Copies = Family{(*world).copies, twinFounded, pathCount}
-	// Waits try the wait after a cold start, whose progress outlives an epoch but not another start.
+	// Waits test the wait that follows a cold start. Its progress must survive a change of leader,
+	// and must not survive another cold start.
 	Waits = Family{(*world).waits, 0, 0}
 )
 
-// Run runs the schedule of a seed.
+// Run runs the schedule that a seed chooses.
 func (f Family) Run(seed uint64) Result { return f.run(seed, false) }
 
 // Trace is Run with a record of what happened, which makes it slower.
 func (f Family) Trace(seed uint64) Result { return f.run(seed, true) }
 
-// dawn is the true time at which each schedule starts.
-var dawn = time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
+// startTime is the true time at which each schedule begins.
+var startTime = time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
 
-// A world is everything in one schedule.
+// A world is the whole state of one schedule: the cluster, the store, the faults and the checkers.
 type world struct {
 	scheduler
 	rand   *rand.Rand
 	mix    mix
-	faults faults // none, at the start and at the end
+	faults faults // those now in force; none at the start or at the end
 
-	shards     []*cluster // the original's, or those that took their place
-	histories  []*cluster // all that there have been
-	sites      []*site    // beside the original's
+	shards     []*shardHistory // the original cluster's shards, or the histories that replaced them
+	histories  []*shardHistory // every history of every shard, running or not
+	sites      []*site         // the copies that run beside the original cluster
 	coldStarts uint64
 	bucket     *bucket
 	oracle     *oracle
 	operator   *operator
 
-	historian *historian // only where starts are forced
-	referee   *referee   // only where shards start cold
-	trap      trap
-	misled    bool // commits were lost, so the oracle is only the clients' memory
+	recoveryChecker  *recoveryChecker  // nil unless the schedule forces starts
+	ownershipChecker *ownershipChecker // nil unless shards start cold in the schedule
+	trap             trap
+	// misled is set once commits may have been lost. From then on the oracle only remembers what
+	// clients know, and its objections are ignored.
+	misled bool
 
 	template  *layer   // the popular parent, if there is one
-	linkHolds []string // overheard between shards
+	linkHolds []string // the IDs of links' holds, seen in calls between shards
 
 	busy       int           // clients, and their requests, that have not finished
 	lastDue    time.Duration // when the longest delay so far ends
-	pace       time.Duration // how far a task's rest may be stretched
-	freshLoads bool          // but not that of comparing loads, so shards go on forwarding
-	punctual   bool          // nor that of writing the record
+	pace       time.Duration // how much is added to the interval of a background task
+	freshLoads bool          // the task that compares loads is not slowed, so shards go on forwarding
+	punctual   bool          // the task that writes the ownership record is not slowed
 	reached    Paths
 	tracing    bool
 	trace      []string
@@ -112,13 +122,15 @@ func (f Family) run(seed uint64, tracing bool) Result {
 	return result
 }
 
+// ordinary is the script of the family Ordinary.
 func (w *world) ordinary() {
-	w.found()
+	w.bootstrap()
 	w.work()
 	w.heal()
 	w.finish()
 }
 
+// linked is the script of the family Linked.
 func (w *world) linked() {
 	w.mix.favourLinks(w)
 	w.mix.Weights["restore"] = 30
@@ -127,7 +139,8 @@ func (w *world) linked() {
 	w.ordinary()
 }
 
-// failf reports what the oracle objects to, for as long as it can be believed.
+// failf reports a violation that the oracle has found, unless lost commits have made the oracle
+// unreliable.
 func (w *world) failf(format string, args ...any) {
 	if !w.misled {
 		w.breach(format, args...)

@@ -17,7 +17,7 @@ var (
 )
 
 const (
-	// enough is how many schedules must reach every rare path between them.
+	// enough is the number of schedules that together must reach every rare path.
 	enough = 2000
 	// traceTail is how much of its trace a failure prints, unless -seed is given.
 	traceTail = 60
@@ -63,7 +63,8 @@ func try(t *testing.T, f Family) {
 	}
 }
 
-// runSeeds stops at a failure, but finishes every seed below it.
+// runSeeds runs seeds on all cores. It starts no more after a failure, but finishes every lower
+// seed, so the lowest failing seed is always found.
 func runSeeds(f Family, next, end uint64) (total Result, failed []uint64) {
 	var mu sync.Mutex
 	var wg sync.WaitGroup

@@ -18,19 +18,19 @@ const (
 	publish verb = "Publish"
 )
 
-// A request is everything sent under one token, and what came of it.
+// A request is a Pin, AddLayers or Publish under one token, with all its retries and its outcome.
 type request struct {
-	verb     verb
-	token    ids.Token
-	holder   *holder
-	layer    *layer // the target, the parent or the head; nil for a root
-	snapshot *ref   // if that is how the target is named
-	specs    []*api.LayerSpec
-	impostor bool // the token is that of another request, already decided
+	verb        verb
+	token       ids.Token
+	holder      *holder
+	layer       *layer // the target, the parent or the head; nil for a root
+	snapshot    *ref   // set if the request names its target by a snapshot
+	specs       []*api.LayerSpec
+	reusesToken bool // the token is that of another request, already decided
 
-	copies   int    // that have arrived
-	arrived  moment // its first copy
-	sealable bool   // at that moment
+	copies   int    // how many copies have arrived
+	arrived  moment // when the first copy arrived
+	sealable bool   // whether its chain had all its objects at that moment
 	outcome  string // the name of what it made, or the reason that it did not
 	expired  moment
 	made     *ref
@@ -47,7 +47,7 @@ func (r *request) String() string {
 	return fmt.Sprintf("%s %v by %s on %s", r.verb, r.token, r.holder.name, target)
 }
 
-// clientShard is in the clients' tokens, and in no link's.
+// clientShard is the shard number in the clients' tokens. No link's token has it.
 const clientShard = ids.MaxShards - 1
 
 func (w *world) newRequest(r request) *request {
@@ -55,7 +55,7 @@ func (w *world) newRequest(r request) *request {
 	if w.chance(w.faults.WildToken) {
 		at += w.skew(w.mix.ClientsAhead)
 	}
-	r.token = ids.TokenAt(dawn.Add(at).UnixMilli(), clientShard, w.rand.Uint64()>>2)
+	r.token = ids.TokenAt(startTime.Add(at).UnixMilli(), clientShard, w.rand.Uint64()>>2)
 	w.oracle.requests = append(w.oracle.requests, &r)
 	return &r
 }
@@ -78,7 +78,7 @@ func (r *request) clientCall(w *world) clientCall {
 		if reason := reasonOf(err); err != nil && !reason.Retryable() {
 			w.oracle.refused(r, reason, asked)
 		}
-		if honest && r.copies == 1 && r.outcome != "" && !r.impostor {
+		if honest && r.copies == 1 && r.outcome != "" && !r.reusesToken {
 			n.witnessed = max(n.witnessed, began)
 		}
 		return err
@@ -87,7 +87,7 @@ func (r *request) clientCall(w *world) clientCall {
 
 func reasonOf(err error) api.Reason { return api.ReasonOf(shard.Explain(err)) }
 
-// serve makes the call, and shows the oracle a grant.
+// serve makes the call on a node, and passes any grant to the oracle.
 func (r *request) serve(n *node, asked moment) error {
 	o := n.w.oracle
 	ctx := context.Background()
@@ -135,13 +135,14 @@ func (r *request) serve(n *node, asked moment) error {
 	return nil
 }
 
-// decided takes a token's outcome, of which there may be only one (P3).
+// decided records a token's outcome, of which there may be only one (P3). It reports whether the
+// schedule is still free of violations.
 func (o *oracle) decided(r *request, outcome string, asked moment) bool {
-	if h := o.w.historian; h != nil && !r.impostor {
+	if h := o.w.recoveryChecker; h != nil && !r.reusesToken {
 		h.decided(r, outcome, asked)
 	}
 	switch {
-	case r.impostor:
+	case r.reusesToken:
 		o.w.failf("one token, two requests: %v got %s", r, outcome)
 	case r.outcome != "" && outcome != r.outcome:
 		o.w.failf("one token, two results: %v got %s, and then %s", r, r.outcome, outcome)
@@ -152,6 +153,8 @@ func (o *oracle) decided(r *request, outcome string, asked moment) bool {
 	return o.w.violation == ""
 }
 
+// granted checks that a request could rightly be granted. It reports whether the schedule is still
+// free of violations.
 func (o *oracle) granted(r *request, name string, asked moment) bool {
 	o.w.logf("grants %s to %v", name, r.token)
 	switch {
@@ -160,7 +163,7 @@ func (o *oracle) granted(r *request, name string, asked moment) bool {
 	case r.holder.fenced.before(r.arrived):
 		o.w.failf("grant after FenceHost replied: %v", r)
 	case r.layer != nil && r.layer.doomed.before(r.arrived):
-		o.w.failf("condemned layer lives again: %v was granted, but earlier %s", r, r.layer.doom)
+		o.w.failf("condemned layer lives again: %v was granted, but earlier %s", r, r.layer.condemnedHow)
 	case r.snapshot != nil && r.snapshot.ended.before(r.arrived):
 		o.w.failf("ended reference lives again: %v was granted", r)
 	case r.depth() > schema.MaxDepth:
@@ -211,7 +214,7 @@ func (o *oracle) added(r *request, reply *api.AddLayersResponse, asked moment) {
 	o.made(r, top, r.holder, !reply.Hold.Released, asked)
 }
 
-// refused requires a cause for each refusal.
+// refused requires each refusal to have a true cause.
 func (o *oracle) refused(r *request, reason api.Reason, asked moment) {
 	w := o.w
 	rightly := false
@@ -219,7 +222,7 @@ func (o *oracle) refused(r *request, reason api.Reason, asked moment) {
 	case reason == api.TokenExpired:
 		o.tokenExpired(r)
 		return
-	case reason == api.TokenMismatch && r.impostor:
+	case reason == api.TokenMismatch && r.reusesToken:
 		w.reach(refusedMismatch)
 		return
 	case reason == api.HolderFenced:

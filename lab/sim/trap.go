@@ -7,13 +7,14 @@ import (
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
-// A bait is a call between shards that a trap may wait for.
+// A bait is a kind of call between shards that a trap can wait for.
 type bait struct {
 	call  string
-	table byte         // where the commits that matter to it write
-	lure  func(*world) // brings it about
+	table byte         // the table whose commits matter to this call
+	lure  func(*world) // makes the cluster send such a call
 
-	// The chances that its answer is held up instead, and until all are recovered.
+	// answer is the probability that the trap delays the answer and not the request. outlasts is
+	// the probability that the delay lasts until every shard has recovered.
 	answer, outlasts float64
 }
 
@@ -23,23 +24,24 @@ var baits = []bait{
 	{"ReleaseLink", 'k', (*world).abandonLinks, 0.1, 0.9},
 	{"ReleaseLink", 'H', (*world).abandonLinks, 0.1, 0.9},
 	{"FindLinks", 'E', (*world).forkAndLose, 0.8, 0.7},
-	{"StampSnapshot", 's', (*world).nameAndDrop, 0.9, 0.9},
+	{"PrepareSnapshot", 's', (*world).nameAndDrop, 0.9, 0.9},
 	{"ClearSnapshot", 'N', (*world).nameAndDrop, 0.9, 0.9},
 	{"RefuseHolder", 'f', (*world).fenceOne, 0.5, 0.5},
 	{"JoinShard", 'f', (*world).fenceOne, 0.8, 0.5},
-	{"Remind of links", 'E', (*world).forkAndLose, 0.8, 0.7},
-	{"Remind of names", 'E', (*world).forkAndLose, 0.8, 0.7},
+	{"Resync of links", 'E', (*world).forkAndLose, 0.8, 0.7},
+	{"Resync of names", 'E', (*world).forkAndLose, 0.8, 0.7},
 	{"Finish", 'H', (*world).forkAndLose, 0.1, 0.1},
 }
 
-// A trap holds up a call or its answer, and forces a start at one end or both.
-// Chance alone seldom has a message outlast both the loss and the recovery.
+// A trap delays a call between shards, or its answer, and meanwhile forces a start at one end or at
+// both. Random delays alone would seldom make a message outlast both a loss and the recovery from
+// it.
 type trap struct {
 	bait
 	left int
 }
 
-// baitTrap sets a trap, and often keeps other trouble out of its way.
+// baitTrap sets a trap. It often turns most other faults off, so that they do not get in its way.
 func (w *world) baitTrap() {
 	w.trap = trap{oneOf(w, baits...), 1 + w.rand.IntN(2)}
 	w.mix.Pace = w.mix.Span / 16
@@ -67,7 +69,7 @@ func (w *world) abandonLinks() {
 	}
 }
 
-// forkAndLose takes the popular parent's shard far back, under links and a name.
+// forkAndLose makes links and a name, and then takes the popular parent's shard far back in time.
 func (w *world) forkAndLose() {
 	w.forkAround()
 	if s := w.anySnapshot(); s != nil {
@@ -80,7 +82,7 @@ func (w *world) nameAndDrop() {
 	w.forkAround()
 	// A start that is forced on shard 0 would end both sides of the call.
 	elsewhere := slices.DeleteFunc(slices.Clone(w.oracle.refs), func(r *ref) bool { return r.holder != nil || r.layer.id.Shard == 0 })
-	s := lately(w, elsewhere)
+	s := pickRecent(w, elsewhere)
 	name := oneOf(w, snapshotNames...)
 	if s != nil {
 		w.try(w.setName(w.newNaming(name, s)))
@@ -91,7 +93,7 @@ func (w *world) nameAndDrop() {
 	}
 }
 
-// trapped returns serve, unless the call springs the trap.
+// trapped returns serve unchanged, unless this is the call that the trap is waiting for.
 func trapped[R any](from *node, to ids.Shard, what func() string, serve func(*node) (R, error)) func(*node) (R, error) {
 	w := from.w
 	if founding := w.template == nil; founding || w.trap.left == 0 || !strings.HasPrefix(what(), w.trap.call) || w.chance(0.2) {
@@ -107,10 +109,10 @@ func trapped[R any](from *node, to ids.Shard, what func() string, serve func(*no
 		sprung = true
 		if holdsAnswer {
 			answer, err := serve(n)
-			w.spring(n.cluster, from.cluster)
+			w.spring(n.shardHistory, from.shardHistory)
 			return answer, err
 		}
-		w.spring(from.cluster, n.cluster)
+		w.spring(from.shardHistory, n.shardHistory)
 		n = w.route(nil, to)
 		if n == nil {
 			return none, errNoReply
@@ -119,8 +121,9 @@ func trapped[R any](from *node, to ids.Shard, what func() string, serve func(*no
 	}
 }
 
-// spring most often has the author of the message forget why it was sent.
-func (w *world) spring(author, reader *cluster) {
+// spring forces the starts while the message waits. Most often it forces the sender, which then
+// forgets why it sent the message.
+func (w *world) spring(author, reader *shardHistory) {
 	bait := w.trap.bait
 	if bait.call == "" {
 		return // the faults have ended
@@ -129,7 +132,7 @@ func (w *world) spring(author, reader *cluster) {
 	w.reach(trapSprung)
 	w.busy++
 	w.sleep(w.upTo(oneOf(w, maxHop, 10*maxHop)))
-	for _, c := range oneOf(w, [][]*cluster{{author}, {author}, {author}, {reader}, {author, reader}}...) {
+	for _, c := range oneOf(w, [][]*shardHistory{{author}, {author}, {author}, {reader}, {author, reader}}...) {
 		w.force(c, oneOf(w, bait.table, bait.table, bait.table, anyTable(w)))
 	}
 	if w.chance(bait.outlasts) {

@@ -5,39 +5,42 @@ import (
 	"time"
 )
 
-// waits is the script of the wait after a cold start.
+// waits is the script of the family Waits.
 func (w *world) waits() {
 	if w.chance(0.5) {
 		w.restlessCluster()
 		return
 	}
-	// The copies' disks have been through a whole wait, which must not count for them.
+	// The disks that are copied have been through a whole wait already. That must not shorten the
+	// copies' own wait.
 	w.withCopies(func() {
-		w.foundWell()
+		w.bootstrapHealthy()
 		w.restartWhileLeadersMove()
-		w.copyWellCluster()
+		w.copyHealthyCluster()
 	})
 }
 
-// restlessCluster has layers and links when the power is cut, and must lose none.
+// restlessCluster cuts the power of a cluster that has layers and links, and then keeps moving its
+// leaders. It must lose nothing.
 func (w *world) restlessCluster() {
-	w.referee = newReferee(w)
+	w.ownershipChecker = newOwnershipChecker(w)
 	w.mix.favourLinks(w)
 	w.mix.Weights["pause"] = 0
 	w.freshLoads = true
-	w.found()
+	w.bootstrap()
 	for _, c := range w.shards {
-		c.safe = true
+		c.mustKeepRecord = true
 	}
 	w.work()
-	w.calm()
+	w.endFaults()
 	w.restartWhileLeadersMove()
-	w.clearDoubts()
+	w.resolveOpenCalls()
 	w.finish()
 }
 
-// restartWhileLeadersMove cuts the power of all shards. No epoch after that lasts as
-// long as the wait, and every shard must write its record all the same.
+// restartWhileLeadersMove cuts the power of all shards, and then changes their leaders so often
+// that no epoch lasts as long as the wait. Every shard must still come to write its ownership
+// record.
 func (w *world) restartWhileLeadersMove() {
 	const enoughMoves = 200
 	pace := w.pace

@@ -1,5 +1,5 @@
-// Package slowstore puts the delay and the bandwidth of a cloud's object store
-// before the store of a local cluster, and counts what hosts ask of it.
+// Package slowstore gives a local cluster's store the latency and the bandwidth of a cloud's object
+// store, and counts the requests that it gets.
 package slowstore
 
 import (

@@ -119,7 +119,7 @@ func TestOverload(t *testing.T) {
 		// Past the proxy, which would need three sockets for each call.
 		r.users.SetNodes([]string{"http://" + leader.Listen})
 		defer r.users.SetNodes(r.cluster.File().URLs())
-		time.AfterFunc(10*time.Second, r.network.Disturb(proxy.Noise{Mishap: proxy.Lag, Share: 1, Delay: 80 * time.Millisecond}))
+		time.AfterFunc(10*time.Second, r.network.Disturb(proxy.Disturbance{MessageFault: proxy.Lag, Share: 1, Delay: 80 * time.Millisecond}))
 		var crowd sync.WaitGroup
 		var served atomic.Int64
 		for range callers {

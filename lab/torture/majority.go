@@ -51,7 +51,7 @@ func loseMajority(ctx context.Context, r *run) (bool, error) {
 		r.startUsers(ctx)
 		return nil
 	}
-	// Each of these pauses lets a collector do its worst.
+	// Each of these pauses gives a faulty collector time to delete something that it should not.
 	pause := func(ctx context.Context) error {
 		clock.Sleep(ctx, faults.RecordEvery+2*time.Second)
 		r.network.Flush()

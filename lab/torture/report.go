@@ -16,7 +16,7 @@ import (
 	"github.com/tidemark/tidemark/lab/torture/history"
 )
 
-// A report tells the story of the first few violations of each rule.
+// A report shows the related events for the first few violations of each rule.
 const (
 	storiesPerRule = 3
 	linesPerStory  = 60
@@ -49,7 +49,7 @@ func Judge(dir string) (checker.Verdict, error) {
 	return v, errors.Join(trouble, os.WriteFile(filepath.Join(dir, ReportName), text.Bytes(), 0o644))
 }
 
-// shortfall says why a run must not pass, even with no violations.
+// shortfall returns the reason why a run must not pass although it found no violation, or nil.
 func shortfall(v checker.Verdict) error {
 	switch {
 	case v.End.Op == "":
@@ -111,7 +111,8 @@ func writeViolations(text *bytes.Buffer, record string, violations []checker.Vio
 	return err
 }
 
-// writeCounts shows what the run reached, so that a quiet run is not mistaken for a good one.
+// writeCounts shows what happened during the run, so that a run in which little happened is not
+// mistaken for a good one.
 func writeCounts(text *bytes.Buffer, v checker.Verdict) {
 	fmt.Fprintf(text, "\nWHAT HAPPENED\n%d layers: %d on another shard than their parent, %d uploaded after their deletion\n", v.Layers, v.Linked, v.Orphans)
 	fmt.Fprintf(text, "the latest retry that got its outcome came after %v\n", v.LatestRetry.Round(time.Second))

@@ -1,12 +1,13 @@
-// Package torture tests the promises of docs/reference/guarantees.md: it puts real
-// processes under load, breaks them, records everything that their clients see,
-// and has the record judged.
+// Package torture tests the promises of docs/reference/guarantees.md on real processes. It puts a
+// cluster under load, injects faults, records everything that the clients see, and then checks that
+// record. docs/evidence/torture.md has the results. These are its parts:
 //
-//	workload  hosts and users             proxy    the network and the store's front
-//	faults    what breaks, and when       history  the record
-//	checker   the judge, which imports nothing but history
-//
-// Package systemclock builds nodes whose system clock a fault can move.
+//   - workload plays the hosts and the users.
+//   - faults decides what breaks, and when.
+//   - proxy carries all traffic, and makes the faults of the network and of the store.
+//   - history is the record.
+//   - checker checks the record, and imports no other package of Tidemark.
+//   - systemclock builds nodes whose system clock a fault can move.
 package torture
 
 import (
@@ -36,11 +37,11 @@ import (
 	"github.com/tidemark/tidemark/lab/torture/workload"
 )
 
-// The files of a run's directory.
+// These are the names of the files in a run's directory.
 const (
 	historyName = "history.jsonl.gz"
 	clusterName = "cluster"
-	// ReportName is the file for people.
+	// ReportName is the report that people read.
 	ReportName = "report.txt"
 )
 
@@ -50,13 +51,13 @@ type Options struct {
 	// Dir gets the record, the report and the local cluster. Each run needs its own.
 	Dir      string
 	Duration time.Duration
-	// Rate is the sessions that start each second. A session makes about ten calls.
+	// Rate is how many sessions start each second. A session makes about ten calls.
 	Rate float64
-	// TokenWindow is the cluster's. For a given cluster, zero means unknown.
+	// TokenWindow is the cluster's token window. With Given, zero means that it is not known.
 	TokenWindow time.Duration
 
-	// Given is a cluster with no other users and no data, which somebody else
-	// breaks, and heals within Duration. Without it, the run starts its own.
+	// Given is a running cluster with no other users and no data. Somebody else injects its faults,
+	// and must heal it within Duration. If Given is nil, the run starts a local cluster.
 	Given *clusterfile.File
 
 	// Binary is the program that a local cluster runs. It defaults to this one.
@@ -66,10 +67,10 @@ type Options struct {
 	FullMarkOnly, Secure  bool
 	// RebuildKiB, if set, makes rebuilds common and slow, as those of large shards are.
 	RebuildKiB int
-	// LoseMajority has the run lose a majority's disks once, and follow the runbook.
+	// LoseMajority makes the run destroy a majority's disks once, and then follow the runbook.
 	LoseMajority bool
 
-	storms bool // the script is the injector's
+	storms bool // the run injects random faults, and has no script of its own
 	// mount, if set, gives each process of a local cluster a disk, once the directory is known to be unused.
 	mount func(dir string) error
 }
@@ -87,7 +88,7 @@ func Defaults() Options {
 	}
 }
 
-// A run is a cluster under load. With a given cluster, it has only a record and users.
+// A run is a cluster under load. If the cluster was given, only record and users are set.
 type run struct {
 	Options
 	record   *history.Recorder
@@ -100,12 +101,12 @@ type run struct {
 	crashUsers context.CancelFunc
 }
 
-// A script is what happens to the cluster while the workload runs. It reports
-// whether the cluster has been recovering, so that it is worth going on.
+// A script is what happens to the cluster while the workload runs. It reports false if the cluster
+// failed to recover from a fault, in which case the run ends early.
 type script func(context.Context, *run) (bool, error)
 
-// Run makes a run, has it judged and writes the report. An error means that
-// the test could not be carried out; broken promises are in the verdict.
+// Run carries out a torture test, checks its record and writes the report. An error means that the
+// test could not be carried out. Broken promises are not errors; they are in the verdict.
 func Run(ctx context.Context, o Options) (checker.Verdict, error) {
 	o.storms = o.Given == nil
 	if err := o.checkLoseMajority(); err != nil {
@@ -156,7 +157,7 @@ func play(ctx context.Context, o Options, s script) (_ checker.Verdict, err erro
 	}
 	err = r.start(ctx)
 	if err == nil {
-		err = r.torment(ctx, s)
+		err = r.runScript(ctx, s)
 	}
 	end := history.Event{Op: history.End, Result: history.OK}
 	err = errors.Join(err, r.stop(), ctx.Err())
@@ -203,8 +204,8 @@ func (r *run) start(ctx context.Context) (err error) {
 	return err
 }
 
-// configure shortens every period, so that a run of minutes sees replicas
-// replaced, tokens expire, full marks and orphans.
+// configure shortens every period, so that even a run of a few minutes sees replicas replaced,
+// tokens expired, full marks finished and orphan objects deleted.
 func (r *run) configure(_ int, c *config.Node) {
 	c.Replicas = r.Replicas
 	c.ReplaceAfter = 10 * time.Second
@@ -240,8 +241,8 @@ func (r *run) front(name, address string) (string, error) {
 	return r.network.FrontNode(name, address)
 }
 
-// torment runs the script under load, heals the cluster and audits it.
-func (r *run) torment(ctx context.Context, s script) error {
+// runScript runs the script under load, heals the cluster and audits it.
+func (r *run) runScript(ctx context.Context, s script) error {
 	ctx, cancel := context.WithCancel(ctx)
 	var supervisor sync.WaitGroup
 	defer supervisor.Wait()
@@ -274,7 +275,8 @@ func (r *run) startUsers(ctx context.Context) {
 	r.users.Start(ctx, r.Rate)
 }
 
-// within does something that a healed cluster must let finish.
+// within runs a step that a healed cluster must complete within a limit, and records whether it
+// did.
 func (r *run) within(limit time.Duration, cancel func(), what string, do func()) bool {
 	e := history.Event{Op: history.Recovery, Start: r.record.Now(), Result: history.OK}
 	timer := time.AfterFunc(limit, cancel)
@@ -287,7 +289,8 @@ func (r *run) within(limit time.Duration, cancel func(), what string, do func())
 	return e.Result == history.OK
 }
 
-// stop ends the local cluster, and records the trouble that its processes survived.
+// stop ends the local cluster. It also records the data races and panics in the logs, which the
+// processes may have survived.
 func (r *run) stop() (err error) {
 	if r.network != nil {
 		defer r.network.Close()

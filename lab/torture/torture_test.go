@@ -169,7 +169,7 @@ func TestRetry90SecondsLate(t *testing.T) {
 	o := small(t)
 	o.TokenWindow = time.Hour
 	v := stage(t, o, func(ctx context.Context, r *run, s *workload.Session) error {
-		defer r.network.Disturb(proxy.Noise{Mishap: proxy.Repeat, Share: 0.05, Delay: workload.LateBy})()
+		defer r.network.Disturb(proxy.Disturbance{MessageFault: proxy.Repeat, Share: 0.05, Delay: workload.LateBy})()
 		type late struct {
 			request history.Event
 			want    string
@@ -223,7 +223,7 @@ func TestFailoverDuringMarkAndSweep(t *testing.T) {
 	stage(t, o, func(ctx context.Context, r *run, _ *workload.Session) error {
 		const rows = 20000
 		// With the store refusing DELETEs, the rows stay for marks to go over.
-		resumeStore := r.network.Disturb(proxy.Noise{Mishap: proxy.FailKeys, Share: 1})
+		resumeStore := r.network.Disturb(proxy.Disturbance{MessageFault: proxy.FailKeys, Share: 1})
 		filler := &api.LoadFillerRequest{}
 		for i := range rows / 10 {
 			filler.Layers = append(filler.Layers, &api.Filler{Back: uint32(min(i%4, 1)), Size: 1, Sha256: make([]byte, 32)})
@@ -287,7 +287,7 @@ func TestLostDeleteRepliesOnADeepChain(t *testing.T) {
 			h, _ := s.Pin(chain[depth-1])
 			holds = append(holds, h)
 		}
-		defer r.network.Disturb(proxy.Noise{Mishap: proxy.LoseDeleteReply, Share: 0.5})()
+		defer r.network.Disturb(proxy.Disturbance{MessageFault: proxy.LoseDeleteReply, Share: 0.5})()
 		s.Delete(snapshot)
 		for _, h := range holds {
 			var reader sync.WaitGroup

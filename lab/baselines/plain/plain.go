@@ -1,10 +1,10 @@
-// Package plain is the design that most teams would write: real tables in
-// PostgreSQL, one transaction for each grant, row locks, and a queue of layers
-// to review. It serves as much of Tidemark's API as `tidemark-lab bench` uses, over
-// the same transports, so that both get the same work and the same checks.
+// Package plain is the design that most teams would write: real tables in PostgreSQL, one
+// transaction for each grant, row locks, and a queue of layers to review. It serves as much of
+// Tidemark's API as `tidemark-lab bench` uses, over the same transports, so that both get the same
+// work and the same checks.
 //
-// It does less than Tidemark, always to its own advantage: no full mark, no
-// reconciler, no tombstones, and no record of refusals or of what a token asked.
+// It does less than Tidemark, and always to its own advantage. It has no full mark, no bucket scan
+// and no tombstones, and it records neither refusals nor what a token asked for.
 package plain
 
 import (

@@ -177,7 +177,8 @@ func (f *Forest) IsTemplate(snapshot int) bool {
 	return tree < f.Templates() && f.Template(tree) == snapshot
 }
 
-// An Order scatters the snapshots. Churn deletes them in this order.
+// An Order is a permutation of the snapshots that spreads them evenly over the catalog. The
+// workload deletes loaded snapshots in this order.
 type Order struct{ stride, size uint64 }
 
 // Order returns the forest's order.

@@ -1,5 +1,7 @@
-// Package forest describes the benchmark's catalog as a function of a seed, so
-// that a worker can name any snapshot and know its chain without holding the rows.
+// Package forest describes the benchmark's catalog as a function of a seed, so that a worker can
+// name any snapshot and know its chain without keeping the rows in memory. The catalog is a forest
+// of small trees. The first trees are real: they are the working set, and their layers have
+// objects. The others are filler, which is the API's word for synthetic rows with no objects.
 package forest
 
 import (
@@ -31,8 +33,8 @@ type Checkpoint struct {
 // Head returns the place of its last layer.
 func (c Checkpoint) Head() int { return c.First + c.Layers - 1 }
 
-// A Shape is a lineage: runs of checkpoints, and forks from them. Every leaf
-// ends a checkpoint, so no part of it is garbage.
+// A Shape is the structure of one tree: sequences of checkpoints, and forks from them. Every leaf
+// is the head of a checkpoint, so no part of the tree is garbage.
 type Shape [TreeSnapshots]Checkpoint
 
 // shapes is the same in every run. The seed chooses which tree has which.

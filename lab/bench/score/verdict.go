@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// The limits of a rate that is held.
+// A rate counts as held only if the run stays within these limits.
 const (
 	MinServed    = 0.99
 	GrantLimit   = 50 * time.Millisecond

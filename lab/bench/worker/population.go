@@ -35,9 +35,9 @@ const (
 	acknowledged
 )
 
-// A population is the snapshots that one worker may pin. Besides the templates
-// they are its own: no other worker pins or deletes them. That is how it knows
-// every right answer without asking anybody.
+// A population is the snapshots that one worker may pin. Apart from the templates, no other worker
+// pins or deletes them. That is how the worker knows the right answer to every call without asking
+// anybody.
 type population struct {
 	forest    *forest.Forest
 	order     forest.Order
@@ -146,8 +146,9 @@ func drop(s *snapshot) (garbage []*object) {
 	return garbage
 }
 
-// add takes in a new snapshot, whose parent the caller still has pinned. It
-// either dooms it or returns the old one that must go in its place.
+// add records a new snapshot, whose parent the caller still has pinned. If doom is set, or no
+// loaded snapshot is left, the new one will be deleted soon. Otherwise add returns a loaded
+// snapshot, which the caller deletes in its place.
 func (p *population) add(s *snapshot, doom bool) (old *snapshot) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -199,7 +200,7 @@ func (p *population) overdue(minAge time.Duration) *snapshot {
 	return nil
 }
 
-// forgive starts the count of lagging deletions anew.
+// forgive resets the count of deletions that lag behind publishes.
 func (p *population) forgive() {
 	p.mu.Lock()
 	defer p.mu.Unlock()

@@ -44,8 +44,8 @@ func (w *worker) look(o *object) error {
 	return w.buckets[o.layer.ID.Bucket(len(w.buckets))].Verify(ctx, o.key, o.layer.Size, o.layer.Sum)
 }
 
-// expectPresent looks at an object while it is still published. Otherwise
-// looking in the wrong place would pass for instant reclamation.
+// expectPresent checks that an object exists while it is still published. Without this, looking for
+// the wrong key would be mistaken for instant reclamation.
 func (w *worker) expectPresent(o *object) {
 	if err := w.look(o); errors.Is(err, store.ErrMissing) || errors.Is(err, store.ErrMismatch) {
 		w.violation("published object "+o.key, err)

@@ -234,7 +234,7 @@ func (w *worker) adopt(host *client.Host, s *snapshot, draft *client.Draft, publ
 			w.delete(s)
 		}
 	})
-	// Two for one makes up for lost time, and never in a burst.
+	// Deleting at most two snapshots for each publish lets the deletions catch up without a burst.
 	for i := 0; i < 2 && w.pace.Load().KeepPace; i++ {
 		early := w.snapshots.overdue(w.Workload.LiveFor.Min)
 		if early == nil {

@@ -42,7 +42,8 @@ type Setup struct {
 	Tidy, KeepHolders bool
 }
 
-// A Pace says how to go on, from now or from Epoch, whichever is later.
+// A Pace is an order to change the rate, or to end. It takes effect at once, or at Epoch if that is
+// later.
 type Pace struct {
 	Epoch time.Time // when second 0 begins; the same in every Pace
 	Rate  float64   // of all workers together
@@ -61,8 +62,8 @@ type Report struct {
 
 const (
 	reportEvery = 200 * time.Millisecond
-	// maxGoroutines bounds a worker's memory. Arrivals beyond it are misses. It
-	// covers releases too, and the requests that the SDK settles after a timeout.
+	// maxGoroutines bounds a worker's memory. An arrival beyond that limit counts as a miss. The
+	// limit also counts releases, and the requests that the SDK goes on retrying after a timeout.
 	maxGoroutines = 50_000
 	// setupCalls is how many calls it makes at once before and after the run.
 	setupCalls = 64
@@ -211,8 +212,8 @@ func (w *worker) setUp() error {
 	})
 }
 
-// generate makes Poisson arrivals. Their times never depend on any answer, and
-// one that the worker comes to late still counts from when it was due.
+// generate makes Poisson arrivals in an open loop: their times never depend on any answer. If the
+// worker starts an arrival late, its latency still counts from when it was due.
 func (w *worker) generate(paces <-chan Pace) {
 	var next time.Time
 	var rate float64

@@ -1,6 +1,6 @@
 package ownership
 
-// This file is what a shard's arbiter and collector do.
+// This file models what a shard's arbiter and collector do.
 
 func (m *model) grants(h *history) bool {
 	switch {
@@ -36,7 +36,7 @@ func (s *state) peer(h *history) int {
 	return -1
 }
 
-// decide is a step that is a commit of history i.
+// decide begins a step that is a commit of history i.
 func (m *stepper) decide(text string, i int, k keys, fair bool) (*state, *history) {
 	s, h := m.step(text, i, k, fair)
 	m.commit(s, h)
@@ -100,7 +100,7 @@ func (m *stepper) hostSteps(i int) {
 	}
 }
 
-// useBlock notes in the catalog what is left of the block.
+// useBlock records in the catalog which serial numbers of the block are still unused.
 func (m *model) useBlock(h *history) {
 	if m.search {
 		h.unissued = h.next
@@ -116,13 +116,13 @@ func (m *stepper) collectorSteps(i int) {
 		return
 	}
 	rows := h.open | h.live | h.condemned
-	keepers := h.open | h.live // a condemned child does not keep its parent from being condemned
+	usableRows := h.open | h.live // a condemned child does not keep its parent from being condemned
 	for k := range (h.open | h.live).each {
 		holds := h.held & k
 		if k == P {
 			holds |= h.held & L
 		}
-		if holds == 0 && keepers&children[k.index()] == 0 {
+		if holds == 0 && usableRows&children[k.index()] == 0 {
 			_, h := m.decide("condemns", i, k, true)
 			h.open &^= k
 			h.live &^= k
@@ -135,7 +135,7 @@ func (m *stepper) collectorSteps(i int) {
 	}
 	for k := range orphans.each {
 		if !m.is(noOrphanSweep) {
-			_, h := m.decide("condemns the stray", i, k, true)
+			_, h := m.decide("condemns the orphan object", i, k, true)
 			h.condemned |= k
 		}
 	}
@@ -176,12 +176,12 @@ func (m *stepper) send(s *state, k keys) {
 
 func (m *stepper) remove(s *state, k keys) {
 	if m.check&lateDeletesToo == 0 {
-		s.killed |= k & s.objects & s.oldDoom
+		s.killed |= k & s.objects & s.oldDeletes
 	}
 	s.objects &^= k
 }
 
-// linkSteps are the steps of a history of shard B that involve shard A.
+// linkSteps offers the steps of a history of shard B that involve shard A.
 func (m *stepper) linkSteps(i int) {
 	h := &m.from.h[i]
 	if h.ranges&L == 0 && m.grants(h) {
@@ -230,8 +230,8 @@ func (m *stepper) linkSteps(i int) {
 	}
 }
 
-// denialSteps are the two calls in which history j of shard A asks history i of
-// shard B whether anybody owns the link's hold.
+// denialSteps offers the two calls in which history j of shard A asks history i of shard B whether
+// any link still owns the hold.
 func (m *stepper) denialSteps(i, j int) {
 	h := &m.from.h[i]
 	if m.from.h[j].held&L == 0 {

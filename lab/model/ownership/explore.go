@@ -29,8 +29,8 @@ const (
 	stuck = "fair steps alone cannot reclaim the garbage"
 )
 
-// explore searches breadth first, so a trace is a shortest one. It remembers
-// states by a 64-bit hash, and rebuilds a trace by taking its steps again.
+// explore searches breadth first, so the trace that it returns is a shortest one. To save memory it
+// remembers only a 64-bit hash of each state, and rebuilds a trace by taking its steps again.
 func explore(m *model) result {
 	seed := maphash.MakeSeed()
 	first := m.start()

@@ -1,7 +1,8 @@
 package ownership
 
-// This file is the world around a shard: faults and copies.
+// This file models what happens to a shard from outside: faults, and copies of its disks.
 
+// A stepper offers the checker every successor of one state.
 type stepper struct {
 	*model
 	from  *state
@@ -10,8 +11,8 @@ type stepper struct {
 	label label
 }
 
-// step begins a successor, and returns it and its history i to be changed. The
-// successor is handed to the explorer when the next one begins.
+// step begins a successor of the state. It returns that successor and its history i, for the caller
+// to change. The successor is handed to the checker when the next one begins, or by flush.
 func (m *stepper) step(text string, i int, k keys, fair bool) (*state, *history) {
 	m.flush()
 	m.next = *m.from
@@ -29,8 +30,8 @@ func (m *stepper) flush() {
 	m.label.text = ""
 }
 
-// Slots 0 and 2 are the original's shards A and B, and 1 and 3 are their copies.
-// With one shard, slot 2 can be a second copy.
+// start returns the initial state. Histories 0 and 2 are the original's shards A and B, and
+// histories 1 and 3 are their copies. In a shape with one shard, history 2 can be a second copy.
 func (m *model) start() (s state) {
 	for shard := range uint8(2) {
 		if shard == shardB && !m.twoShards {
@@ -210,7 +211,7 @@ func (m *stepper) coldStart(s *state, i int) {
 	m.beginEpoch(s, h)
 }
 
-// The ways in which copied disks come to be used.
+// These are the ways in which copied disks can come to be used.
 const (
 	beside   = 1 << iota // as a second cluster
 	crossed              // beside the original, and talking to its other shard

@@ -1,6 +1,8 @@
-// Package ownership explores a model of the three rules that make deletion need
-// proof (I13, I14 and I15), with copied disks, rollbacks and takeovers.
-// The cases are in ownership_test.go, and ../README.md describes them.
+// Package ownership is a model of the three invariants that make deletion need proof (I13, I14 and
+// I15). It has copied disks, rollbacks and takeovers, and the tests visit every state of it. Start
+// with the cases in ownership_test.go, which ../README.md describes.
+//
+// A ghost variable is one that only the properties read. The protocol never does.
 package ownership
 
 type model struct {
@@ -10,7 +12,8 @@ type model struct {
 
 func (m *model) is(r rules) bool { return m.rules&r != 0 }
 
-// A shape says what exists, what can go wrong, and what more is checked.
+// A shape sets the bounds of one exploration: what exists, which faults can happen, and which
+// properties are checked besides the usual ones.
 type shape struct {
 	layers          keys // sealed on shard A at the start
 	lateUploads     keys // those of them whose upload can land again
@@ -26,7 +29,7 @@ type shape struct {
 	deposedRun      bool // the last deposed leader goes on
 	powerCuts       bool
 	lateWrites      int  // how many abandoned writes can be on their way at once
-	forgetOvertaken bool // forget those that only ABA could let in
+	forgetOvertaken bool // forget late writes that could land only if the record returned to an old value (ABA)
 	false404        bool
 	shardDown       bool // the original's shard A can stay down
 	restarts        bool // the original can stop cleanly, and start again
@@ -45,7 +48,7 @@ type shape struct {
 	check           checks
 }
 
-// Each of these breaks one rule. The protocol as it stands has none of them.
+// rules is a set of changes that each break one rule. The real protocol has none of them.
 type rules uint64
 
 const (
@@ -109,7 +112,8 @@ const (
 	checkBeforeTakeover     // recovery checks the bucket before it has the record
 )
 
-// Each of these breaks one rule of the search for lost commits after a cold start.
+// searchRules is a set of changes that each break one rule of the search for lost commits after a
+// cold start.
 type searchRules uint8
 
 const (

@@ -227,7 +227,7 @@ var cases = []testCase{
 	{"without/recreatesRecord", erased, recreatesRecord, lostBytes},
 	{"without/noRecordAcceptedForEver", erasedTwice, noRecordAcceptedForEver, lostBytes},
 
-	// These rules are only slack in these shapes.
+	// In these shapes, these rules only add a margin of safety.
 	{"large/slack/resumeBeforeAcceptance", linkForceA, resumeBeforeAcceptance, ""},
 	{"slack/firstBucketOnlySameBuckets", buckets, firstBucketOnly, ""},
 	{"large/slack/foreignStillDeletes", clone, foreignStillDeletes, ""},
@@ -246,7 +246,8 @@ var cases = []testCase{
 	{"residual/staleMarkAccepted", acceptMarks.with(intactKept), 0, intactLost},
 	{"residual/lateCreate", erasedLate, 0, lostBytes},
 
-	// How many writes a dead chain needs. To find that everything was reclaimed means that they are enough.
+	// These show how many writes of the record a dead chain needs. The "violation" that everything
+	// was reclaimed means that so many writes are enough.
 	{"chain/wholeChainOneWrite", chain(1), 0, reclaimed},
 	{"chain/acrossALinkOneWrite", linkedChain(1), 0, ""},
 	{"chain/acrossALinkTwoWrites", linkedChain(2), 0, reclaimed},

@@ -1,18 +1,16 @@
 package ownership
 
-// Six properties are checked in every shape:
-//   - A history that contains a record of its shard has every byte of every
-//     chain that it holds. Above a link, the commit that granted the link's hold
-//     must also be in line with the parent shard's record. A DELETE that was
-//     cleared before a takeover is excused.
-//     So is an object whose loss the operator accepted.
-//   - Such a history grants no pin on bytes that have gone.
-//   - What lies under a marked link stays until the operator accepts the loss.
-//   - A layer that only one history has issued stays while that history holds it.
-//   - The original's cluster never declares a record foreign while it contains them all.
-//   - The original's shard A, which loses nothing, never says that it has lost commits.
+// checks is a set of properties that a shape can ask for. These six are checked in every shape:
 //
-// A shape can ask for more.
+//   - A history that contains a record of its shard has every object of every chain that it holds.
+//     Beyond a link, that is required only if the commit which granted the link's hold is in the
+//     same history as the record of the parent's shard. There are two exceptions: a DELETE that was
+//     allowed before a takeover, and an object whose loss the operator has accepted.
+//   - Such a history grants no pin on objects that are gone.
+//   - The parent of a marked link stays until the operator accepts the loss.
+//   - A layer that only one history has issued stays while that history holds it.
+//   - The original cluster never declares a record foreign while it contains all of its records.
+//   - The original's shard A, which loses nothing, never says that it has lost commits.
 type checks uint32
 
 const (
@@ -42,9 +40,9 @@ const (
 	pinnedNothing
 	wentBack
 	cameAgain
-	criedWolf
+	falselyForeign
 	droppedIntact
-	criedLoss
+	falselyLost
 )
 
 const (
@@ -77,7 +75,7 @@ func (m *model) inRecord(s *state, h *history) (n uint8) {
 	return n
 }
 
-// needs returns the objects under some of a history's layers.
+// needs returns the objects in the chains of some of a history's layers.
 func (m *model) needs(s *state, h *history, k keys, anyLink bool) keys {
 	if h.shard == shardA {
 		return (k &^ L).chain() & (m.layers | X | Y | Z)
@@ -99,7 +97,7 @@ func (m *model) granted(s *state, h *history, k keys) {
 func (m *model) violation(s *state) string {
 	if s.bad != 0 {
 		return []string{issuedTwice: twice, parentFirst: notLeaves, pinnedNothing: badPin,
-			wentBack: notForward, cameAgain: aba, criedWolf: falseAlarm, droppedIntact: intactLost, criedLoss: falseLoss}[s.bad]
+			wentBack: notForward, cameAgain: aba, falselyForeign: falseAlarm, droppedIntact: intactLost, falselyLost: falseLoss}[s.bad]
 	}
 	var losers uint8
 	for i := range s.h {
@@ -154,9 +152,9 @@ func (m *model) violation(s *state) string {
 	return ""
 }
 
-// entitled says whether the original is promised its records. It is while any of
-// its shards runs, has written since it started and is not stopping. It also is
-// after a clean stop that followed a grant which the copy lacks.
+// entitled reports whether the original is promised that it keeps its records. That holds while any
+// of its shards is running, has written its record since it started, and is not stopping. It also
+// holds after a clean stop that followed a grant which the copy lacks.
 func (m *model) entitled(s *state) bool {
 	if m.restarts {
 		return s.h[0].warm || m.copyStartsLast

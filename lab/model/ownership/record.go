@@ -2,10 +2,12 @@ package ownership
 
 import "cmp"
 
-// This file is the ownership record: read it, judge it in a commit, write it.
+// This file models the ownership record. A leader reads it, decides in a commit whether it belongs
+// to its own history, and then writes it.
 
-// The ghost clock says how much has happened since the copy was made. Only the
-// timed shapes use it, to say how long a cold start's wait is assumed to be.
+// These are the values of the ghost clock, which says how far the original has got since the copy
+// was made. Only the timed shapes use it. They assume that a copy's wait lasts until the original
+// has written its record.
 const (
 	armed = iota + 1
 	originalReads
@@ -18,7 +20,8 @@ func (m *stepper) tick(s *state, h *history, from, to uint8) {
 	}
 }
 
-// commit is an ordinary decision. It needs a point only if a record can name it.
+// commit is an ordinary decision. It gets a point of its own only in the variant where a record can
+// name it.
 func (m *stepper) commit(s *state, h *history) {
 	if m.is(noCommitFirst) {
 		h.head = s.after(h.head)
@@ -72,7 +75,8 @@ func (m *model) records() uint8 {
 	return 1
 }
 
-// roundSteps moves the round of history i's leader, or of its deposed leader.
+// roundSteps offers the next steps in the round of history i's leader, or in that of its deposed
+// leader.
 func (m *stepper) roundSteps(i int, deposed bool) {
 	h := &m.from.h[i]
 	r := &h.round
@@ -169,7 +173,7 @@ func (m *model) land(s *state, w write) {
 	switch {
 	case w.ordered: // a takeover
 		for _, h := range s.h {
-			s.oldDoom |= (s.deletes | h.cleared) & ofShard[w.shard]
+			s.oldDeletes |= (s.deletes | h.cleared) & ofShard[w.shard]
 		}
 	case !forward && m.check&onlyForward != 0:
 		s.bad = wentBack
@@ -182,8 +186,9 @@ func (m *model) land(s *state, w write) {
 	m.markOvertaken(s)
 }
 
-// markOvertaken notes the delayed writes that only ABA could still let in.
-// A shape that does not look for ABA forgets them, to save states.
+// markOvertaken marks the delayed writes that could now land only if the record returned to an old
+// value, which is the ABA problem. A shape that does not look for that forgets them, to save
+// states.
 func (m *model) markOvertaken(s *state) {
 	for i := range s.late {
 		if w := &s.late[i]; w.to != 0 && !m.accepts(s, *w) {
@@ -198,12 +203,12 @@ func (m *model) markOvertaken(s *state) {
 func (m *model) declareForeign(s *state, h *history) {
 	h.foreign = true
 	if m.inRecord(s, h) == m.records() && h.cluster == 0 {
-		s.bad = criedWolf
+		s.bad = falselyForeign
 	}
 }
 
-// judge decides whether what was read is part of this history. That
-// is one commit, which also makes the point that will be written.
+// judge decides whether the records that were read belong to this history. That is one commit,
+// which also makes the point that the leader will write.
 func (m *stepper) judge(s *state, h *history, r *round, deposed bool) {
 	head := h.head
 	if deposed {
@@ -275,7 +280,7 @@ func (m *stepper) judge(s *state, h *history, r *round, deposed bool) {
 	}
 }
 
-// wrote takes the reply to a write that succeeded.
+// wrote handles the reply to a write that succeeded.
 func (m *stepper) wrote(s *state, h *history, r *round, bucket uint8) {
 	if m.is(ownBucketOnly) {
 		h.cleared |= r.covers & ofBucket[bucket]

@@ -1,6 +1,6 @@
 package ownership
 
-// This file is recovery, and what the operator does in it.
+// This file models recovery, and what the operator does during it.
 
 func (m *stepper) recoverySteps(i int) {
 	h := &m.from.h[i]
@@ -35,8 +35,8 @@ func (h *history) unmark(k keys) {
 	h.underMark = 0
 }
 
-// mayResume is false while a link is marked anywhere in the cluster. Such a link
-// may have no hold, so that only the pause protects what lies under it.
+// mayResume reports whether deletion may be resumed. It may not while a link is marked anywhere in
+// the cluster. Such a link may have no hold, and then only the pause protects its parent.
 func (m *stepper) mayResume(h *history) bool {
 	j := m.from.peer(h)
 	return j < 0 || m.from.h[j].missing&L == 0 || m.is(resumeBeforeAcceptance)
@@ -61,8 +61,8 @@ func (m *stepper) takeOver(i int) {
 	m.beginEpoch(s, h)
 }
 
-// scan checks a history against the bucket, and has the link repeat its pin.
-// The model "relink" has the rounds of this; here it is one step.
+// scan compares a history with the bucket, and makes the link repeat its pin. That is one step
+// here; the model "relink" has its rounds.
 func (m *stepper) scan(i int, false404 keys) {
 	j := m.from.peer(&m.from.h[i])
 	if m.twoShards && j < 0 {
@@ -93,8 +93,8 @@ func (m *stepper) scan(i int, false404 keys) {
 	}
 }
 
-// repeatPin has the link of history b pin its parent on history a again. A parent
-// that is marked takes the hold, and still answers that it is missing.
+// repeatPin makes the link of history b pin its parent on history a again. A parent that is marked
+// as missing still gets the hold, although the answer says that it is missing.
 func (m *stepper) repeatPin(s *state, a, b *history) {
 	b.open &^= L
 	if b.live&L == 0 {
@@ -117,8 +117,8 @@ func (m *stepper) repeatPin(s *state, a, b *history) {
 	}
 }
 
-// acceptanceSteps find objects that are unaccounted for, show the findings to the
-// operator, and accept their loss.
+// acceptanceSteps offers to find unaccounted objects, to show the findings to the operator, and to
+// accept their loss.
 func (m *stepper) acceptanceSteps(i int) {
 	h := &m.from.h[i]
 	if h.foreign || h.recovery == fencing || h.recovery == scanning {

@@ -51,22 +51,23 @@ func (k keys) chain() keys {
 	return k
 }
 
-// A point is a commit, named by its epoch's random value and its number. It is
-// also the content of a record, and so its ETag. Zero means no record.
+// A point is a commit, as an ownership record names it: by its epoch's random value and its number.
+// It is also the whole content of the record, and therefore its ETag. Zero means that there is no
+// record.
 type point uint8
 
 // A round is one attempt to read, judge and write a shard's records.
 type round struct {
 	late    bool     // the first read began after the time of the wait was over
 	reads   uint8    // how many buckets have answered
-	read    [2]point // what they said
+	read    [2]point // what each bucket answered
 	names   point    // what is being written; zero before the judgement
 	written uint8    // the buckets that have accepted it, as bits
 	covers  keys     // what was condemned at that point
 	ticket  bool     // a ticket for a denial had been given at that point
 }
 
-// A wait is how far a history has got since its last cold start or takeover.
+// A wait is a history's progress through the wait that follows a cold start or a takeover.
 type wait struct {
 	time      uint8 // counted in steps; see waitLength
 	confirmed bool  // it has found its history in a record that it read after that time
@@ -81,7 +82,7 @@ const (
 	running
 )
 
-// The phases of a recovery.
+// These are the phases of a recovery.
 const (
 	normal   = iota
 	fencing  // it has not yet written the record
@@ -89,19 +90,21 @@ const (
 	paused   // it grants, and waits for the operator to resume deletion
 )
 
-// The phases of a ticket, which is the first of the two calls that deny a link.
+// Denying that a link exists takes two calls. The first returns a ticket. The second denies the
+// link, but only once a write of the ownership record has covered that ticket. These are the phases
+// of the ticket.
 const (
 	noTicket = iota
 	ticketGiven
 	ticketCovered
 )
 
-// A history is one line of commits of one shard, with its present leader.
-// Raft is taken as correct, so a commit is one step.
+// A history is one sequence of commits of one shard, with its present leader. The model assumes
+// that Raft is correct, so a commit is one step.
 type history struct {
 	status, shard, cluster uint8
 
-	// The catalog, which is copied with the disks.
+	// These fields are the catalog, which is copied with the disks.
 	head                  point
 	open, live, condemned keys
 	held                  keys     // by a hold or a snapshot; on shard A, L is the link's hold on P
@@ -118,14 +121,14 @@ type history struct {
 	unissued              keys // the rest of the block that it is using; only where there is a search
 	recovery              uint8
 
-	// The memory of its processes.
+	// These fields are in the memory of its processes, and are lost when they stop.
 	round    round
 	cleared  keys // what the record allows it to delete
 	next     keys // the next serial of its block
 	stopping bool
 	ticket   uint8
 
-	// Ghost variables, which only the properties read.
+	// These are ghost variables, which only the properties read.
 	issued, dropped, gone keys
 	underMark             keys  // what lay under its link when that was marked
 	warm                  bool  // it has written since it started
@@ -156,33 +159,34 @@ type state struct {
 	uploads, deletes keys // sent, and able to land for ever
 	blocks           uint8
 
-	// Ghosts.
-	points          uint8
-	clock           [2]uint8
-	used            keys // IDs that any history has issued
-	oldDoom, killed keys // cleared before a takeover; and of those, deleted after it
-	writes, epochs  uint8
-	resumed         bool
-	copyLacksPin    bool
-	cut             bool  // the one power cut has happened
-	traceable       keys  // the rest of the block that the original was using when it was copied
-	conceded        keys  // unaccounted objects that the operator saw and gave up
-	erased          point // what the record of shard A said before somebody deleted it
-	erasures        uint8
-	bad             uint8
+	// These are ghost variables, which only the properties read.
+	points         uint8
+	clock          [2]uint8
+	used           keys // IDs that any history has issued
+	oldDeletes     keys // layers whose deletion was allowed before a takeover
+	killed         keys // those of them that were deleted after it
+	writes, epochs uint8
+	resumed        bool
+	copyLacksPin   bool
+	cut            bool  // the one power cut has happened
+	traceable      keys  // the rest of the block that the original was using when it was copied
+	conceded       keys  // unaccounted objects that the operator saw and gave up
+	erased         point // what the record of shard A said before somebody deleted it
+	erasures       uint8
+	bad            uint8
 }
 
 func (s *state) contains(head, p point) bool { return p != 0 && s.before[head]>>p&1 != 0 }
 
-// after makes a new point that follows another.
+// after makes a new point that follows p in the same history.
 func (s *state) after(p point) point {
 	s.points++
 	s.before[s.points] = s.before[p] | 1<<s.points
 	return point(s.points)
 }
 
-// renumber forgets the points that nothing mentions, and numbers the others in
-// a fixed order. That keeps the model finite with no bound on commits or epochs.
+// renumber forgets the points that nothing refers to, and numbers the others in a fixed order. That
+// keeps the model finite without any bound on the number of commits or epochs.
 func (s *state) renumber() {
 	var now [16]point
 	var n point

@@ -1,9 +1,10 @@
 package ownership
 
-// This file is the wait after a cold start or a takeover, and the search for lost commits.
-// Each step is a commit, so a new leader goes on where the last one stopped.
+// This file models the wait after a cold start or a takeover, and the search for lost commits. Each
+// step of them is a commit, so a new leader goes on where the last one stopped.
 
-// waitLength is the time of the wait, in steps. One is enough unless leaders move in between.
+// waitLength is the length of the wait, in steps. One step is enough, unless leaders move during
+// the wait.
 func (m *model) waitLength() uint8 {
 	if m.restless {
 		return 2
@@ -13,7 +14,8 @@ func (m *model) waitLength() uint8 {
 
 func (m *model) searchesWithout(r searchRules) bool { return m.searchWithout&r != 0 }
 
-// beginWait forgets all progress, which may be that of the history whose disks were copied.
+// beginWait starts the wait. It forgets all earlier progress, because that may belong to the
+// history whose disks were copied.
 func (m *model) beginWait(s *state, h *history) {
 	h.waitsSince = h.head
 	if !m.is(startKeepsTime) {
@@ -25,7 +27,8 @@ func (m *model) beginWait(s *state, h *history) {
 	if !m.is(startKeepsAnswers) {
 		h.wait.answered = false
 	}
-	// Where nothing is assumed about it, the time may as well have passed. That saves states.
+	// In shapes that assume nothing about time, the time may as well have passed already. That
+	// saves states.
 	if !m.restless && (!m.timed || h == &s.h[2*h.shard]) {
 		h.wait.time = m.waitLength()
 		// A lone shard judges its record again before it writes, and nobody asks it.
@@ -41,14 +44,16 @@ func (m *model) endWait(h *history) {
 	m.forgetProgress(h)
 }
 
-// forgetProgress saves states, since the next wait would forget it anyway.
+// forgetProgress forgets the wait's progress early, which saves states. The next wait would forget
+// it anyway.
 func (m *model) forgetProgress(h *history) {
 	if !m.is(startKeepsTime | startKeepsConfirmation | startKeepsAnswers) {
 		h.wait = wait{searching: h.wait.searching, unlisted: h.wait.unlisted}
 	}
 }
 
-// forgetWait loses what a variant keeps only in the leader's memory.
+// forgetWait is for a change of leader. It loses the progress that a variant keeps only in the
+// leader's memory.
 func (m *model) forgetWait(h *history) {
 	if m.is(timePerEpoch) {
 		h.wait.time = 0
@@ -92,7 +97,8 @@ func (m *stepper) waitSteps(i int) {
 	m.endWait(h)
 }
 
-// originalHadTime is what a timed shape assumes: a running original writes during the wait.
+// originalHadTime reports whether the assumption of the timed shapes has been met: an original that
+// is running writes its record during the copy's wait.
 func (m *stepper) originalHadTime(h *history) bool {
 	original := &m.from.h[2*h.shard]
 	if !m.timed || h == original || original.status != running || original.foreign {
@@ -119,7 +125,7 @@ func (m *stepper) searchLinks(i int) {
 	m.moveIfRestless(s, h)
 }
 
-// askPeer takes the other shard's confirmation.
+// askPeer asks the other shard whether it has found its own record after the wait.
 func (m *stepper) askPeer(i int) {
 	j := m.from.peer(&m.from.h[i])
 	if j < 0 {
@@ -138,8 +144,9 @@ func (m *stepper) askPeer(i int) {
 	m.moveIfRestless(s, h)
 }
 
-// judgeRepeatedPin tells the shard's own loss from one of the link's shard. A link is live
-// only once its parent is sealed, so a parent that is open or was never issued proves a loss here.
+// judgeRepeatedPin decides whether a broken link shows that this shard lost commits, or only that
+// the link's shard did. A link becomes live only once its parent is sealed. So a parent that is
+// open, or was never issued, proves a loss on this shard.
 func (m *stepper) judgeRepeatedPin(s *state, a, b *history) {
 	m.repeatPin(s, a, b)
 	lostParent := a.open&P != 0 || a.ranges&P == 0
@@ -172,6 +179,6 @@ func (m *stepper) noteLostCommits(s *state, h *history) {
 		h.recovery = paused
 	}
 	if h == &s.h[0] {
-		s.bad = criedLoss
+		s.bad = falselyLost
 	}
 }

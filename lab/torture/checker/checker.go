@@ -17,10 +17,10 @@ import (
 	"github.com/tidemark/tidemark/lab/torture/history"
 )
 
-// A Rule is one thing that the checker demands. It starts with its promise.
+// A Rule is one thing that the checker requires. Its text begins with the number of its promise.
 type Rule string
 
-// The rules. docs/reference/guarantees.md explains each.
+// These are the rules. docs/reference/guarantees.md explains each of them.
 const (
 	Saved        Rule = "P1 saved"
 	WholeChain   Rule = "P1 whole chain"
@@ -47,7 +47,7 @@ const (
 type Violation struct {
 	Rule Rule
 	Text string
-	// About has the IDs and tokens whose events tell the story.
+	// About has the IDs and tokens whose events show what happened.
 	About []string
 }
 
@@ -114,7 +114,8 @@ func newChecker() *checker {
 	return c
 }
 
-// forget begins a part of the record that is judged by itself.
+// forget discards what has been collected, so that the next part of the record is checked by
+// itself.
 func (c *checker) forget() {
 	c.requests = map[string]*request{}
 	c.things = map[string]*thing{}
@@ -190,8 +191,8 @@ func (c *checker) count(e *history.Event) {
 	}
 }
 
-// finish draws the conclusions that need the whole record. Requests say what
-// things were made, things say what layers are needed, and so the order matters.
+// finish makes the checks that need the whole record. Their order matters: the requests say which
+// holds and snapshots were made, and those say which layers were needed.
 func (c *checker) finish() Verdict {
 	for _, r := range c.requests {
 		c.finishRequest(r)

@@ -11,8 +11,8 @@ import (
 )
 
 type layer struct {
-	// Layer is as AddLayers described it, but sealed, as it is in a chain.
-	// Only its ID is known if that reply never came.
+	// Layer is how AddLayers described the layer, except that its state is sealed, as it is in any
+	// chain that a reply returns. If the reply to AddLayers never came, only the ID is known.
 	history.Layer
 	parent *layer
 	depth  int
@@ -28,8 +28,8 @@ type layer struct {
 	unsealable []span
 	denied     []time.Duration
 
-	// The first times at which an upload was sent, one was acknowledged, a
-	// DELETE was sent, one was confirmed, and a reply called the layer deleted.
+	// These are the first times at which an upload was sent, an upload was acknowledged, a DELETE
+	// was sent, a DELETE was confirmed, and a reply called the layer deleted.
 	putSent, put, deleteSent, deleted, calledDeleted time.Duration
 	// chainPutSent and chainPut are the latest putSent and put of its chain.
 	chainPutSent, chainPut time.Duration
@@ -218,8 +218,8 @@ func (c *checker) addRead(e *history.Event) {
 // scratchKey matches the objects that nodes write only to delete them again.
 var scratchKey = regexp.MustCompile(`^tidemark/(probes/[A-Z2-7]{26}|ballast/([0-9]{2}-[0-9]{2}|whole|trial))$`)
 
-// addDelete takes a DELETE. Only a condemned layer may be named in one, so it
-// counts even if the store never carried it out.
+// addDelete records a DELETE. Only a condemned layer may be named in one, so it counts even if the
+// store never carried it out.
 func (c *checker) addDelete(e *history.Event) {
 	for _, key := range e.Keys {
 		if scratchKey.MatchString(key) {
@@ -272,8 +272,9 @@ func (c *checker) finishLayers() {
 }
 
 func (c *checker) finishLayer(l *layer) {
-	// A condemned layer never lives again, so any sign of it is too early if a
-	// reference is granted later, too. That settles the last stage of its life.
+	// A condemned layer never becomes usable again. So any evidence that it was condemned is a
+	// violation if the layer is needed at a later time, even by a reference that is granted later.
+	// This is the whole check of its last stage.
 	if l.lost.end < l.needed.until {
 		c.fail(l.needed.rule, "layer %s is needed by %s until %s, but %s (%s) showed it gone at %s",
 			id(l.ID), id(l.needed.by), l.needed.until, l.lost.op, l.lost.result, l.lost.end)

@@ -12,7 +12,8 @@ import (
 	"github.com/tidemark/tidemark/lab/torture/history"
 )
 
-// Everything in Tidemark goes through at most three stages, and never back.
+// A stage is how far an object has come. Every layer, hold, snapshot, holder and token goes through
+// at most three stages, and never goes back.
 type stage uint8
 
 const (
@@ -24,7 +25,7 @@ const (
 	gone
 )
 
-// A span is an answer and the time within which it was decided.
+// A span is an answer, with the interval of time within which it was decided.
 type span struct {
 	start, end time.Duration
 	op         history.Op
@@ -51,9 +52,9 @@ func newLife() life { return life{allowed: [...]time.Duration{0, never, never}} 
 
 func (l *life) allow(s stage, from time.Duration) { l.allowed[s] = min(l.allowed[s], from) }
 
-// see adds a sighting. Stages only rise, so of the sightings that say the same
-// thing, two imply all the others: the first to end and the last to start.
-// Keeping only those bounds the history of a parent with a million children.
+// see adds a sighting. Stages only rise, so among the sightings that say the same thing, two imply
+// all the others: the first to end and the last to start. Keeping only those two keeps the history
+// short, even for a parent with a million children.
 func (l *life) see(low, high stage, when span) {
 	s := sighting{when, low, high}
 	for i := 0; i < len(l.sightings); i += 2 {
@@ -98,8 +99,8 @@ var lifeModel = porcupine.Model{
 	},
 }
 
-// linearize has Porcupine look for one order that explains a life. Objects do
-// not share state in the model, so each is a partition of its own.
+// linearize asks Porcupine, a linearizability checker, to find an order of events that explains a
+// life. Objects share no state in the model, so each can be checked by itself.
 func (c *checker) linearize(kind *kind, name string, l *life) {
 	var ops []porcupine.Operation
 	for s := middle; s <= gone; s++ {

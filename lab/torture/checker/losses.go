@@ -47,14 +47,15 @@ func (c *checker) addLoss(e *history.Event) {
 	c.forget()
 }
 
-// checkUnused takes an ID that has just been issued.
+// checkUnused requires that an ID which has just been issued was not in use before the loss.
 func (c *checker) checkUnused(name string, e *history.Event) {
 	if c.past.used[name] {
 		c.fail(UniqueIDs, "%s was in use before the loss, and %s issued it again at %s", id(name), e.Op, e.End)
 	}
 }
 
-// checkPastLayer takes a sign that a layer's bytes are gone.
+// checkPastLayer is given evidence that a layer's bytes are gone. It reports a violation if that
+// layer had to survive the loss.
 func (c *checker) checkPastLayer(name, sign string, e *history.Event) {
 	if c.past.keptLayers[name] != nil {
 		c.fail(SurvivesLoss, "layer %s has a reference in the surviving logs, but %s at %s", id(name), sign, e.Start)

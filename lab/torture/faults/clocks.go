@@ -26,7 +26,7 @@ func (f *fault) jumpClock() {
 		f.say("%s's clock is off by %v", n.Name, offset)
 		f.check(setClock(n, offset))
 	}
-	f.linger()
+	f.leaveInPlace()
 	if f.IntN(4) > 0 {
 		f.say("set right")
 		for _, n := range nodes {
@@ -53,8 +53,8 @@ func (f *fault) moveSystemClock() {
 		f.say("%s's system clock is off by %v", n.Name, offset)
 		f.check(systemclock.Set(n.Config, offset))
 	}
-	f.linger()
-	f.linger()
+	f.leaveInPlace()
+	f.leaveInPlace()
 	f.say("set right")
 	for _, n := range nodes {
 		f.check(systemclock.Set(n.Config, 0))

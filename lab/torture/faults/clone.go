@@ -154,9 +154,10 @@ func startCopy(ns *namespace, n *process) (stop func(), err error) {
 	return stop, ns.do(cmd.Start)
 }
 
-// misuse does what somebody might who takes the copy for a scratch cluster: it
-// ends every snapshot and hold there. It goes on until the copy has given up, or all its
-// shards have ended their wait and tried to take the bucket, and then for some more time.
+// misuse acts like somebody who mistakes the copy for a scratch cluster: it ends every snapshot and
+// hold there. It goes on until the copy has found a foreign record, or until all its shards have
+// ended their wait and tried to write their records. It then gives the copy some more time to do
+// harm.
 func (f *fault) misuse(client *http.Client, url string, writes *recordWrites) {
 	ctx, cancel := context.WithTimeout(f.ctx, f.Timeout)
 	defer cancel()
@@ -199,7 +200,7 @@ func (f *fault) endEverything(ctx context.Context, repository api.RepositoryServ
 			ended++
 		}
 	}
-	// A copy that knows what it is refuses all of this.
+	// A copy that has found the original's ownership record refuses all of these calls.
 	for _, name := range f.users.Namespaces() {
 		listed, _ := repository.ListSnapshots(ctx, &api.ListSnapshotsRequest{Namespace: name})
 		for _, s := range listed.GetSnapshots() {

@@ -31,8 +31,8 @@ type flippedFile struct {
 	info fs.FileInfo
 }
 
-// rotten reports whether a file with a flipped bit is still on the disk.
-func (p *process) rotten() bool {
+// corrupted reports whether a file with a flipped bit is still on the disk.
+func (p *process) corrupted() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.flipped = slices.DeleteFunc(p.flipped, func(f flippedFile) bool {
@@ -42,12 +42,12 @@ func (p *process) rotten() bool {
 	return len(p.flipped) > 0
 }
 
-// forgetDamage takes away a recovered node's excuse for exiting.
+// forgetDamage is for a node that has recovered. From now on, its exit is a violation again.
 func (p *process) forgetDamage() {
-	if !p.rotten() {
+	if !p.corrupted() {
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		p.excuses = 0
+		p.allowedExits = 0
 	}
 }
 
@@ -62,30 +62,31 @@ func (f *fault) lockDisks() bool {
 	return false
 }
 
-// victims returns all the nodes, and how many of the first may be damaged.
+// victims returns all the nodes in a random order, with those that have corrupted files first. Only
+// the first count of them may be damaged.
 func (f *fault) victims() (nodes []*process, count int) {
-	var rotten, sound []*process
+	var corrupted, sound []*process
 	for _, n := range f.shuffled() {
-		if n.rotten() {
-			rotten = append(rotten, n)
+		if n.corrupted() {
+			corrupted = append(corrupted, n)
 		} else {
 			sound = append(sound, n)
 		}
 	}
 	count = 1
-	if f.Replicas == 5 && len(rotten)+len(sound) >= 5 && f.whyRecovering(f.ctx) == "" && f.users.Probe(f.ctx) {
+	if f.Replicas == 5 && len(corrupted)+len(sound) >= 5 && f.whyRecovering(f.ctx) == "" && f.users.Probe(f.ctx) {
 		count = 2
 	}
-	if len(rotten) > count {
+	if len(corrupted) > count {
 		count = 0
 	}
-	return append(rotten, sound...), count
+	return append(corrupted, sound...), count
 }
 
-// takeImage copies the disk of a node that is down. The first image is kept
-// for good, so that it comes to be from before changes of membership.
+// takeImage copies the disk of a node that is down. The oldest image is never discarded, so that in
+// a long run some image predates changes of membership.
 func (f *fault) takeImage(n *process) {
-	if n.rotten() {
+	if n.corrupted() {
 		return
 	}
 	image := fmt.Sprintf("%s.image-%.1fs", n.Dir, f.record.Now().Seconds())
@@ -126,7 +127,7 @@ func (f *fault) harm(nodes []*process, harm func(*fault, *process)) {
 	for _, n := range nodes {
 		harm(f, n)
 		n.mu.Lock()
-		n.excuses = 2 // a third exit is a crash loop
+		n.allowedExits = 2 // a third exit is a crash loop
 		n.mu.Unlock()
 		n.unrepaired.Add(1)
 		go f.awaitRepair(n)
@@ -271,7 +272,7 @@ func (f *fault) loseNode() {
 		return slices.DeleteFunc(all, func(n *process) bool { return n == victim })
 	})
 	f.say("%s is lost for good", victim.Name)
-	f.linger()
+	f.leaveInPlace()
 	defer f.release(f.addNode()...)
 	f.awaitRecovered(f.ctx)
 	f.users.Probe(f.ctx)

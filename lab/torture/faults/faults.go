@@ -1,8 +1,8 @@
-// Package faults breaks a local cluster in seeded, overlapping ways, and
-// records what it did.
+// Package faults injects faults into a local cluster, and records what it did. A seed chooses the
+// faults, and several can be in force at once.
 //
-// Faults come in storms. After each, the cluster must recover with no help,
-// so that a later restart cannot hide that it was stuck.
+// Faults come in storms of 45 seconds. After each storm the cluster must recover with no help.
+// Otherwise a restart in a later storm could hide that it had been stuck.
 package faults
 
 import (
@@ -27,9 +27,10 @@ const stormLength = 45 * time.Second
 
 type kind struct {
 	name string
-	// cards is how many times it is in the deck that faults are drawn from.
-	cards int
-	cause func(*fault)
+	// weight is how often this kind is in the deck. Faults are drawn from that deck without
+	// replacement, like cards, so a long enough run has every kind.
+	weight int
+	cause  func(*fault)
 }
 
 const (
@@ -57,21 +58,21 @@ var kinds = []kind{
 	{"lose-node", 1, (*fault).loseNode},
 	{"clock", 3, (*fault).jumpClock},
 	{systemClock, 4, (*fault).moveSystemClock},
-	{"lose-messages", 2, noise(0.3, 0, proxy.LoseRequest, proxy.LoseReply)},
-	{"repeat-messages", 1, noise(0.3, 5*time.Second, proxy.Repeat)},
-	{"delay-messages", 2, noise(0.2, 6*time.Second, proxy.DelayRequest, proxy.DelayReply)},
-	{"delay-90s", 2, noise(0.05, workload.LateBy, proxy.DelayRequest, proxy.DelayReply, proxy.Repeat)},
-	{"lag", 1, noise(1, 400*time.Millisecond, proxy.Lag)},
-	{"store-503", 1, noise(1, 0, proxy.SlowDown)},
-	{"store-loses-replies", 2, noise(1, 0, proxy.LoseDeleteReply, proxy.LosePutReply)},
-	{"store-late", 1, noise(0.5, 10*time.Second, proxy.LatePut, proxy.LateDelete)},
-	{"store-late-90s", 1, noise(0.3, workload.LateBy, proxy.LatePut, proxy.LateDelete)},
-	{"store-fails-keys", 2, noise(0.5, 0, proxy.FailKeys)},
-	{"store-cuts-listings", 1, noise(0.8, 0, proxy.ShortListing, proxy.BrokenListing)},
-	{"store-stale-listings", 2, noise(1, 0, proxy.StaleListing)},
+	{"lose-messages", 2, disturbance(0.3, 0, proxy.LoseRequest, proxy.LoseReply)},
+	{"repeat-messages", 1, disturbance(0.3, 5*time.Second, proxy.Repeat)},
+	{"delay-messages", 2, disturbance(0.2, 6*time.Second, proxy.DelayRequest, proxy.DelayReply)},
+	{"delay-90s", 2, disturbance(0.05, workload.LateBy, proxy.DelayRequest, proxy.DelayReply, proxy.Repeat)},
+	{"lag", 1, disturbance(1, 400*time.Millisecond, proxy.Lag)},
+	{"store-503", 1, disturbance(1, 0, proxy.SlowDown)},
+	{"store-loses-replies", 2, disturbance(1, 0, proxy.LoseDeleteReply, proxy.LosePutReply)},
+	{"store-late", 1, disturbance(0.5, 10*time.Second, proxy.LatePut, proxy.LateDelete)},
+	{"store-late-90s", 1, disturbance(0.3, workload.LateBy, proxy.LatePut, proxy.LateDelete)},
+	{"store-fails-keys", 2, disturbance(0.5, 0, proxy.FailKeys)},
+	{"store-cuts-listings", 1, disturbance(0.8, 0, proxy.ShortListing, proxy.BrokenListing)},
+	{"store-stale-listings", 2, disturbance(1, 0, proxy.StaleListing)},
 	// A node asks about a sealed layer only if a listing lacks it.
-	{"store-denies-layers", 2, noise(0.9, 0, proxy.DenyLayer, proxy.StaleListing)},
-	{"store-denies-records", 2, noise(1, 0, proxy.DenyOwnObject)},
+	{"store-denies-layers", 2, disturbance(0.9, 0, proxy.DenyLayer, proxy.StaleListing)},
+	{"store-denies-records", 2, disturbance(1, 0, proxy.DenyOwnObject)},
 	{"store-down", 1, (*fault).storeDown},
 	{addShard, 2, (*fault).addShard},
 }
@@ -89,7 +90,8 @@ func kindNames(list []kind) (names []string) {
 // Options say which faults to make, and how often.
 type Options struct {
 	Seed uint64
-	// Kinds is a choice from Kinds. Empty means all.
+	// Kinds limits the run to some of the names that the function Kinds returns. If it is empty,
+	// all are used.
 	Kinds []string
 	// Gap is the mean time from the start of one fault to that of the next.
 	Gap time.Duration
@@ -155,15 +157,15 @@ func New(o Options, cluster *local.Cluster, network *proxy.Network, users *workl
 	}
 	for _, k := range possible {
 		if len(o.Kinds) == 0 && (k.name != addShard || o.MoreShards > 0) || slices.Contains(o.Kinds, k.name) {
-			in.deck = append(in.deck, slices.Repeat([]kind{k}, k.cards)...)
+			in.deck = append(in.deck, slices.Repeat([]kind{k}, k.weight)...)
 		}
 	}
 	return in, nil
 }
 
-// Run makes storms for a time. It stops early, and reports false, if the
-// cluster does not recover from one. The seed fixes the order of the faults and
-// their random choices, but not how they interleave with the cluster's work.
+// Run injects storms of faults for a time. It stops early, and reports false, if the cluster does
+// not recover from one. The seed fixes the order of the faults and their random choices, but not
+// how they interleave with the cluster's work.
 func (in *Injector) Run(ctx context.Context, duration time.Duration) (recovered bool, err error) {
 	recovered = true
 	for end := time.Now().Add(duration); recovered && time.Now().Before(end) && ctx.Err() == nil; {
@@ -214,7 +216,8 @@ func (in *Injector) newFault(ctx context.Context, k kind) *fault {
 	return &fault{Injector: in, Rand: rand.New(rand.NewPCG(seed, 2)), reboots: newReboots(seed), ctx: ctx, kind: k}
 }
 
-// scriptedFault draws nothing from the storms' generator, so storms may go on beside it.
+// scriptedFault makes a fault for a scripted test. It does not use the storms' random numbers, so
+// storms may go on at the same time.
 func (in *Injector) scriptedFault(ctx context.Context, k kind) *fault {
 	return &fault{Injector: in, reboots: newReboots(in.Seed + in.scripted.Add(1)), ctx: ctx, kind: k}
 }
@@ -249,7 +252,7 @@ func (in *Injector) check(err error) {
 	in.err = errors.Join(in.err, err)
 }
 
-// A fault is one draw from the deck.
+// A fault is one injection of some kind of fault, with its own random numbers.
 type fault struct {
 	*Injector
 	*rand.Rand
@@ -257,7 +260,8 @@ type fault struct {
 	ctx     context.Context
 	kind    kind
 
-	// story is what it did. A fault that found no way to happen has none.
+	// story lists what the fault did, for the record. It is empty if the fault could not be
+	// injected.
 	story []string
 	start time.Duration
 }
@@ -281,9 +285,9 @@ func (f *fault) say(format string, args ...any) {
 // longestFault is more than the cluster's replace_after.
 const longestFault = 20 * time.Second
 
-// linger leaves the fault in place: mostly for a few seconds, sometimes for
-// less than an election takes, and sometimes until replicas are replaced.
-func (f *fault) linger() {
+// leaveInPlace waits while the fault is in force. That is usually a few seconds. Sometimes it is
+// shorter than an election, and sometimes long enough for replicas to be replaced.
+func (f *fault) leaveInPlace() {
 	switch draw := f.IntN(12); {
 	case draw == 0:
 		f.wait(longestFault/2, longestFault)

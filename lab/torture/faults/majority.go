@@ -59,13 +59,13 @@ func (f *fault) loseMajority(stopUsers func()) (lost, survivors []*process) {
 	return lost, survivors
 }
 
-// startAgain takes steps 1 to 3 of the runbook. The lost nodes come back with empty
-// disks, either at once or after a forced start.
+// startAgain follows steps 1 to 3 of the runbook. The lost nodes come back with empty disks, either
+// at once or after a forced start.
 func (f *fault) startAgain(lost, survivors []*process) error {
 	f.restart(survivors...)
 	if f.Seed%2 == 0 {
 		err := f.until("the shards are forced to start", func() bool {
-			_ = f.operate("force-start", "--yes", "--timeout=5s") // it fails until the survivors have mustered
+			_ = f.operate("force-start", "--yes", "--timeout=5s") // it fails until the surviving replicas have polled each other
 			return f.everyShard(f.ctx, f.users.Admin(), func(*api.GetCollectorResponse) bool { return true })
 		})
 		if err != nil {

@@ -40,7 +40,7 @@ func (f *fault) separate(a, b []string) (end func()) {
 
 func (f *fault) partition() {
 	defer f.separate(f.sides())()
-	f.linger()
+	f.leaveInPlace()
 }
 
 func (f *fault) oneWay() {
@@ -49,21 +49,21 @@ func (f *fault) oneWay() {
 		a, b = b, a
 	}
 	defer f.cut(a, b, f.IntN(3) == 0)()
-	f.linger()
+	f.leaveInPlace()
 }
 
-// noise returns a fault in which mishaps befall up to a share of the messages,
-// with up to a delay. A delay of workload.LateBy is kept whole.
-func noise(share float64, delay time.Duration, mishaps ...proxy.Mishap) func(*fault) {
+// disturbance returns a fault that affects up to the given share of messages, and delays them by up
+// to the given time. A delay of workload.LateBy is never shortened.
+func disturbance(share float64, delay time.Duration, messageFaults ...proxy.MessageFault) func(*fault) {
 	return func(f *fault) {
-		n := proxy.Noise{Share: min(share, share*(0.2+f.Float64())), Delay: delay}
+		n := proxy.Disturbance{Share: min(share, share*(0.2+f.Float64())), Delay: delay}
 		if delay != workload.LateBy {
 			n.Delay = time.Duration(f.Float64() * float64(delay)).Round(time.Millisecond)
 		}
 		f.say("%.0f%% of messages, delay %v", 100*n.Share, n.Delay)
-		for _, n.Mishap = range mishaps {
+		for _, n.MessageFault = range messageFaults {
 			defer f.network.Disturb(n)()
 		}
-		f.linger()
+		f.leaveInPlace()
 	}
 }

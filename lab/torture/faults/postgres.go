@@ -40,7 +40,7 @@ func (f *fault) killDatabases() {
 	}
 	defer f.release(servers...)
 	f.crash(servers...)
-	f.linger()
+	f.leaveInPlace()
 	f.restart(servers...)
 }
 

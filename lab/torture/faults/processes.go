@@ -29,8 +29,8 @@ type process struct {
 	mu sync.Mutex
 	// down says that the test has killed it, and has yet to start it again.
 	down bool
-	// excuses is how many more times it may exit because its disk was damaged.
-	excuses int
+	// allowedExits is how many more times it may exit because its disk was damaged.
+	allowedExits int
 	// flipped has the damaged files.
 	flipped []flippedFile
 	exits   int
@@ -52,8 +52,8 @@ func (p *process) supervise(record *history.Recorder) error {
 	defer p.mu.Unlock()
 	for _, crash := range p.Crashes()[p.exits:] {
 		e := history.Event{Op: history.Exit, Start: record.Now(), Name: p.Name, Result: history.Failed, Detail: crash.Error()}
-		if p.excuses > 0 {
-			p.excuses--
+		if p.allowedExits > 0 {
+			p.allowedExits--
 			e.Result = "after damage"
 		}
 		p.exits++
@@ -122,8 +122,9 @@ type reboots struct {
 	share  float64
 }
 
-// newReboots has a fault reboot none, half or all of the nodes that it restarts. A coin
-// for each node alone would seldom reboot a whole cluster, or leave it all its marks.
+// newReboots decides whether a fault reboots none, half or all of the nodes that it restarts. A
+// separate draw for each node would seldom reboot a whole cluster, or let every node keep its
+// restart marks.
 func newReboots(seed uint64) reboots {
 	random := rand.New(rand.NewPCG(seed, 3))
 	return reboots{random: random, share: float64(random.IntN(3)) / 2}
@@ -131,8 +132,9 @@ func newReboots(seed uint64) reboots {
 
 func (r reboots) draw() bool { return r.random.Float64() < r.share }
 
-// restart starts the processes that are down. A node that was rebooted has lost its marks, and must
-// pass the start gate. Any other tries to resume by them, whatever was done to its disk.
+// restart starts the processes that are down. A node that was rebooted has lost its restart marks,
+// and must pass the start gate. Any other node tries to resume by its marks, whatever was done to
+// its disk.
 func (f *fault) restart(processes ...*process) {
 	f.say("start %v", names(processes))
 	nodes := f.live()
@@ -162,7 +164,7 @@ func (f *fault) kill() {
 		f.crash(n)
 	}
 	f.takeImage(n)
-	f.linger()
+	f.leaveInPlace()
 	f.restart(n)
 	if f.IntN(3) == 0 { // again, while it is in the start gate or catching up
 		f.wait(0, 2*time.Second)
@@ -206,7 +208,7 @@ func (f *fault) suspend(processes ...*process) {
 		p.Freeze()
 		defer p.Thaw()
 	}
-	f.linger()
+	f.leaveInPlace()
 }
 
 func (f *fault) storeDown() {
@@ -219,7 +221,7 @@ func (f *fault) storeDown() {
 	} else if f.claim(store) {
 		defer f.release(store)
 		f.crash(store)
-		f.linger()
+		f.leaveInPlace()
 		f.restart(store)
 	}
 }

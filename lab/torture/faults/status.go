@@ -118,10 +118,12 @@ func (in *Injector) describe() string {
 	return text
 }
 
-// Unattended records whether, within the cluster's timeout and with no operator,
-// every shard owns the bucket, collects, and has no loss that waits to be accepted. The one
-// exception is a shard that rightly believes that it has lost most of its logs. It is
-// resumed, but it has lost nothing, so it gets no takeover and no loss is accepted.
+// Unattended records whether the cluster becomes healthy within the timeout, with no operator.
+// Every shard must own the bucket, be collecting, and have no loss that waits to be accepted.
+//
+// There is one exception: a shard that has good reason to believe that it lost most of its logs.
+// The test resumes its deletion. It has really lost nothing, so it gets no takeover, and no loss is
+// accepted.
 func (in *Injector) Unattended(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, in.Timeout)
 	defer cancel()

@@ -15,7 +15,7 @@ import (
 // An Op says what kind of event this is.
 type Op string
 
-// One attempt at a call of the API. A listing is one event for all its pages.
+// Each of these is one attempt at a call of the API. A listing is one event for all its pages.
 const (
 	RegisterHost   Op = "RegisterHost"
 	ListHolders    Op = "ListHolders"
@@ -32,12 +32,12 @@ const (
 	ListSnapshots  Op = "ListSnapshots"
 )
 
-// What happened at the store.
+// These events happen at the store.
 const (
 	// Upload is one attempt to PUT a layer's bytes.
 	Upload Op = "upload"
-	// Read is a walk over the chain that ends in Layer. If it failed, Layer is
-	// the one that could not be read, and the times are those of its GET.
+	// Read is a download of the whole chain that ends in Layer. If it failed, Layer is the layer
+	// that could not be read, and the times are those of its GET.
 	Read Op = "read"
 	// Delete is a DELETE of Keys that reached the store's proxy at Start. At
 	// End the sender was told that those in Confirmed are gone.
@@ -53,7 +53,7 @@ const (
 // Copy is the Node of a Delete that a copy of the cluster sent.
 const Copy = "copy"
 
-// The steps of a run that loses a majority's disks.
+// These are the steps of a run that loses a majority's disks.
 const (
 	// Loss divides the record. All that was acknowledged before its Start is in the
 	// surviving logs. No call from before its End is ever sent again.
@@ -66,7 +66,7 @@ const (
 	Discard Op = "discard"
 )
 
-// What the test itself did and saw.
+// These are what the test itself did and saw.
 const (
 	// Begin is the first event, and has the Setting.
 	Begin Op = "begin"
@@ -117,7 +117,7 @@ type Event struct {
 	// Layer is the target, the parent or the head.
 	Layer string `json:"layer,omitempty"`
 	Specs []Spec `json:"specs,omitempty"`
-	// Altered marks a used token on another request, or an upload of wrong bytes.
+	// Altered marks a request that reuses another request's token, or an upload of the wrong bytes.
 	Altered bool `json:"altered,omitempty"`
 	// Settled marks a listing made after the cluster has had time to catch up.
 	Settled bool `json:"settled,omitempty"`
@@ -153,7 +153,8 @@ type Setting struct {
 // A Thing is a hold, a snapshot or a holder, as a reply described it.
 type Thing struct {
 	ID string `json:"id"`
-	// Token made it. A snapshot has it in a label, and for a holder it is the boot ID.
+	// Token is that of the request which made it. A snapshot has it in a label. For a holder, this
+	// is the boot ID.
 	Token string `json:"token,omitempty"`
 	// Owner is a hold's holder, a snapshot's namespace, or a holder's host.
 	Owner string `json:"owner,omitempty"`
@@ -199,7 +200,8 @@ func Extend(chain string, l Layer) string {
 	return hex.EncodeToString(sum[:12])
 }
 
-// IsCall reports whether the event is a call of the API. Only those have a capital letter.
+// IsCall reports whether the event is a call of the API. Only their names begin with a capital
+// letter.
 func (e *Event) IsCall() bool { return e.Op[0] < 'a' }
 
 // Answered reports whether the attempt learned its outcome.

@@ -51,11 +51,11 @@ func (s store) read(ctx context.Context, m message, key string) *reply {
 	if old := s.oldRecords[key]; isRecord && old != nil {
 		return old
 	}
-	mishap := DenyOwnObject
+	messageFault := DenyOwnObject
 	if strings.HasPrefix(key, "layers/") {
-		mishap = DenyLayer
+		messageFault = DenyLayer
 	}
-	if s.happens(mishap) {
+	if s.happens(messageFault) {
 		s.record.Add(history.Event{Op: history.Denial, Start: s.record.Now(), Keys: []string{key}, Result: history.Missing})
 		return &reply{status: http.StatusNotFound,
 			body: []byte("<Error><Code>NoSuchKey</Code><Message>The specified key does not exist.</Message></Error>")}

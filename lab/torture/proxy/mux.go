@@ -10,9 +10,9 @@ import (
 	"net/http"
 )
 
-// A frame of a mux connection has the size of its payload in four bytes, the number of
-// its call in four, a kind, and the payload. Pings, their answers and the
-// notice that a caller has given up have no payload, and suffer no mishaps.
+// A frame is one message on a multiplexed connection. It has the size of its payload in four bytes,
+// the number of its call in four more, one byte for its kind, and then the payload. Pings, their
+// answers and cancellations have no payload, and no fault is applied to them.
 type frame []byte
 
 const frameHeader = 4 + 4 + 1
@@ -27,8 +27,8 @@ func readFrame(r io.Reader) (frame, error) {
 	return f, err
 }
 
-// A splice makes the mishaps of calls befall the frames of a mux connection, one by one.
-type splice struct {
+// A muxProxy applies the faults of calls to each frame of a multiplexed connection.
+type muxProxy struct {
 	*Network
 	// Both take each write whole, from any number of goroutines.
 	caller, node net.Conn
@@ -36,7 +36,7 @@ type splice struct {
 	from, to     string
 }
 
-func (s *splice) run() {
+func (s *muxProxy) run() {
 	defer s.caller.Close()
 	replies := bufio.NewReader(s.node)
 	response, err := http.ReadResponse(replies, s.upgrade)
@@ -60,15 +60,15 @@ func eachFrame(src io.Reader, dst io.Writer, carry func(frame)) {
 	}
 }
 
-func (s *splice) request(f frame) {
-	if _, lost := s.befalls(LoseRequest); lost {
+func (s *muxProxy) request(f frame) {
+	if _, lost := s.injects(LoseRequest); lost {
 		s.lose(f)
 		return
 	}
-	if delay, ok := s.befalls(Repeat); ok {
+	if delay, ok := s.injects(Repeat); ok {
 		s.later(delay, func(ctx context.Context) { s.alone(ctx, f) })
 	}
-	delay, late := s.befalls(DelayRequest)
+	delay, late := s.injects(DelayRequest)
 	if !late {
 		s.node.Write(f)
 		return
@@ -82,10 +82,10 @@ func (s *splice) request(f frame) {
 	})
 }
 
-func (s *splice) reply(f frame) {
-	if _, lost := s.befalls(LoseReply); lost {
+func (s *muxProxy) reply(f frame) {
+	if _, lost := s.injects(LoseReply); lost {
 		s.lose(f)
-	} else if delay, ok := s.befalls(DelayReply); ok {
+	} else if delay, ok := s.injects(DelayReply); ok {
 		go func() {
 			s.hold(context.Background(), delay)
 			s.caller.Write(f)
@@ -97,7 +97,7 @@ func (s *splice) reply(f frame) {
 
 // lose leaves a call without an outcome. Mostly it gets an empty reply, which
 // fails it alone as a reset stream would, and sometimes the whole mux connection breaks.
-func (s *splice) lose(f frame) {
+func (s *muxProxy) lose(f frame) {
 	if rand.N(20) == 0 {
 		s.caller.Close()
 		return
@@ -107,12 +107,13 @@ func (s *splice) lose(f frame) {
 	s.caller.Write(empty)
 }
 
-// alone makes a call on a mux connection of its own, because the caller's may be gone.
-func (s *splice) alone(ctx context.Context, f frame) (frame, error) {
+// alone makes a call on a multiplexed connection of its own, because the caller's connection may be
+// gone by now.
+func (s *muxProxy) alone(ctx context.Context, f frame) (frame, error) {
 	if !s.pass(ctx, s.from, s.to) {
 		return nil, net.ErrClosed
 	}
-	conn, err := s.legFrom(s.from).dial(s.node.RemoteAddr().String())
+	conn, err := s.upstreamFor(s.from).dial(s.node.RemoteAddr().String())
 	if err != nil {
 		return nil, err
 	}

@@ -23,7 +23,7 @@ func (n *Network) FrontNode(name, address string) (string, error) {
 		if r.Header.Get("Upgrade") != "" {
 			n.stream(w, r, from, name, address)
 		} else {
-			n.call(r.Context(), n.legFrom(from).receive(r, address), from, name).writeTo(w)
+			n.call(r.Context(), n.upstreamFor(from).receive(r, address), from, name).writeTo(w)
 		}
 	}))
 }
@@ -36,14 +36,14 @@ func (n *Network) call(ctx context.Context, m message, from, to string) *reply {
 		}
 		return n.send(ctx, m)
 	}
-	if _, lost := n.befalls(LoseRequest); lost {
+	if _, lost := n.injects(LoseRequest); lost {
 		return nil
 	}
-	if delay, ok := n.befalls(Repeat); ok {
+	if delay, ok := n.injects(Repeat); ok {
 		n.later(delay, func(ctx context.Context) { deliver(ctx) })
 	}
 	var answer *reply
-	if delay, ok := n.befalls(DelayRequest); ok {
+	if delay, ok := n.injects(DelayRequest); ok {
 		answers := make(chan *reply, 1)
 		n.later(delay, func(ctx context.Context) { answers <- deliver(ctx) })
 		select {
@@ -53,10 +53,10 @@ func (n *Network) call(ctx context.Context, m message, from, to string) *reply {
 	} else {
 		answer = deliver(ctx)
 	}
-	if delay, ok := n.befalls(DelayReply); ok {
+	if delay, ok := n.injects(DelayReply); ok {
 		n.hold(ctx, delay)
 	}
-	if _, lost := n.befalls(LoseReply); lost || !n.pass(ctx, to, from) {
+	if _, lost := n.injects(LoseReply); lost || !n.pass(ctx, to, from) {
 		return nil
 	}
 	return answer
@@ -67,7 +67,7 @@ func (n *Network) stream(w http.ResponseWriter, r *http.Request, from, to, addre
 	if !n.pass(r.Context(), from, to) {
 		hangUp()
 	}
-	far, err := n.legFrom(from).dial(address)
+	far, err := n.upstreamFor(from).dial(address)
 	if err != nil {
 		hangUp()
 	}
@@ -85,7 +85,7 @@ func (n *Network) stream(w http.ResponseWriter, r *http.Request, from, to, addre
 		outer, inner := net.Pipe()
 		defer outer.Close()
 		node = outer
-		go (&splice{Network: n, caller: inner, node: far, upgrade: r.Clone(context.Background()), from: from, to: to}).run()
+		go (&muxProxy{Network: n, caller: inner, node: far, upgrade: r.Clone(context.Background()), from: from, to: to}).run()
 	}
 	go func() {
 		n.pump(near, node, to, from)
@@ -112,7 +112,7 @@ func (n *Network) pump(dst io.Writer, src io.Reader, from, to string) {
 			if size == 0 && err != nil {
 				return
 			}
-			lag, _ := n.befalls(Lag, from, to)
+			lag, _ := n.injects(Lag, from, to)
 			select {
 			case chunks <- chunk{append([]byte(nil), buffer[:size]...), time.Now().Add(lag)}:
 			case <-done:

@@ -1,5 +1,5 @@
-// Package proxy stands between the processes of a cluster, and makes the
-// faults of a network and of an object store.
+// Package proxy carries the traffic between the processes of a cluster. It injects the faults of a
+// network, such as partitions and lost or repeated messages, and those of an object store.
 package proxy
 
 import (
@@ -25,28 +25,29 @@ const lateTimeout = 10 * time.Second
 // A Network is all the proxies of one cluster, and the faults now in force.
 type Network struct {
 	record *history.Recorder
-	// These are the legs to a store, and to a node for a client and for another node.
-	toStore, asClient, asNode *leg
+	// These say how to reach a store, a node on behalf of a client, and a node on behalf of another
+	// node.
+	toStore, asClient, asNode *upstream
 	serverTLS                 *tls.Config
 
 	// healed is closed by Heal, and late counts the requests still held back.
 	healed chan struct{}
 	late   sync.WaitGroup
 
-	mu      sync.Mutex
-	random  *rand.Rand
-	names   map[string]string // by URL
-	stores  map[string]store  // by URL
-	servers []*http.Server
-	flushed chan struct{} // closed and replaced by Flush
-	cuts    []*Cut
-	noises  []*Noise
-	changed chan struct{} // closed and replaced when a cut comes or goes
+	mu           sync.Mutex
+	random       *rand.Rand
+	names        map[string]string // by URL
+	stores       map[string]store  // by URL
+	servers      []*http.Server
+	flushed      chan struct{} // closed and replaced by Flush
+	cuts         []*Cut
+	disturbances []*Disturbance
+	changed      chan struct{} // closed and replaced when a cut comes or goes
 }
 
 // New returns a network with no proxies and no faults.
 func New(seed uint64, record *history.Recorder) *Network {
-	plain := newLeg(nil)
+	plain := newUpstream(nil)
 	return &Network{
 		record:  record,
 		toStore: plain, asClient: plain, asNode: plain,
@@ -59,7 +60,8 @@ func New(seed uint64, record *history.Recorder) *Network {
 	}
 }
 
-// A Cut stops all that some parties send to others. A party is a node's name, or Clients.
+// A Cut is a one-way partition. It stops everything that some parties send to some others. A party
+// is a node's name, or Clients.
 type Cut struct {
 	From, To []string
 	// Reset breaks connections. Without it they hang, and go on when the cut ends.
@@ -69,22 +71,22 @@ type Cut struct {
 // Clients is the party of every caller that is not a node.
 const Clients = "clients"
 
-// A Noise makes a mishap befall a share of the messages that it applies to.
-type Noise struct {
-	Mishap Mishap
-	Share  float64
-	// Delay is for the mishaps that make something late.
+// A Disturbance applies a MessageFault to a share of the messages.
+type Disturbance struct {
+	MessageFault MessageFault
+	Share        float64
+	// Delay is for the faults that make a message late.
 	Delay time.Duration
 	// Party, if it is set, confines Lag to the streams to and from that party.
 	Party string
 }
 
-// A Mishap is a thing that can happen to a message.
-type Mishap int
+// A MessageFault is something that can go wrong with one message.
+type MessageFault int
 
-// What can happen to a call to a node.
+// These can happen to a call to a node.
 const (
-	LoseRequest Mishap = iota
+	LoseRequest MessageFault = iota
 	LoseReply
 	// Repeat delivers a request again after the delay.
 	Repeat
@@ -95,15 +97,16 @@ const (
 	Lag
 )
 
-// What can happen to a request to the store.
+// These can happen to a request to the store.
 const (
-	SlowDown Mishap = Lag + 1 + iota
+	SlowDown MessageFault = Lag + 1 + iota
 	LoseDeleteReply
 	LosePutReply
 	// LatePut and LateDelete fail at once, and take effect after the delay.
 	LatePut
 	LateDelete
-	// FailKeys keeps failing the same share of keys inside batches that succeed.
+	// FailKeys makes the deletion of some keys fail, inside batches that succeed. It is always the
+	// same keys.
 	FailKeys
 	// ShortListing ends a page after a few keys, and BrokenListing in mid-reply.
 	ShortListing
@@ -119,9 +122,11 @@ const (
 // Cut starts a cut, and returns the function that ends it.
 func (n *Network) Cut(c Cut) (end func()) { return impose(n, &n.cuts, &c) }
 
-// Disturb starts a noise, and returns the function that ends it. Messages
-// that it delayed stay delayed.
-func (n *Network) Disturb(noise Noise) (end func()) { return impose(n, &n.noises, &noise) }
+// Disturb starts a disturbance, and returns the function that ends it. The messages that it has
+// delayed stay delayed after that.
+func (n *Network) Disturb(disturbance Disturbance) (end func()) {
+	return impose(n, &n.disturbances, &disturbance)
+}
 
 func impose[T any](n *Network, all *[]*T, one *T) func() {
 	n.change(func() { *all = append(*all, one) })
@@ -142,7 +147,7 @@ func (n *Network) change(do func()) {
 func (n *Network) Heal() {
 	n.change(func() {
 		n.cuts = nil
-		n.noises = nil
+		n.disturbances = nil
 		select {
 		case <-n.healed:
 		default:
@@ -152,7 +157,7 @@ func (n *Network) Heal() {
 	n.late.Wait()
 }
 
-// Flush delivers what is held back. No noise may be in force.
+// Flush delivers all the messages that are being delayed. No disturbance may be in force.
 func (n *Network) Flush() {
 	n.change(func() {
 		close(n.flushed)
@@ -167,20 +172,21 @@ func (n *Network) Close() {
 	for _, s := range n.servers {
 		s.Close()
 	}
-	for _, l := range []*leg{n.toStore, n.asClient, n.asNode} {
+	for _, l := range []*upstream{n.toStore, n.asClient, n.asNode} {
 		l.http1.CloseIdleConnections()
 		l.http2.CloseIdleConnections()
 	}
 }
 
-// befalls draws whether a mishap happens now between some parties, and with what delay.
-func (n *Network) befalls(m Mishap, parties ...string) (time.Duration, bool) {
+// injects decides at random whether a fault happens to a message between some parties, and returns
+// its delay.
+func (n *Network) injects(m MessageFault, parties ...string) (time.Duration, bool) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	for _, noise := range n.noises {
-		applies := noise.Party == "" || slices.Contains(parties, noise.Party)
-		if noise.Mishap == m && applies && n.random.Float64() < noise.Share {
-			return noise.Delay, true
+	for _, disturbance := range n.disturbances {
+		applies := disturbance.Party == "" || slices.Contains(parties, disturbance.Party)
+		if disturbance.MessageFault == m && applies && n.random.Float64() < disturbance.Share {
+			return disturbance.Delay, true
 		}
 	}
 	return 0, false
@@ -266,8 +272,8 @@ func (n *Network) serve(name string, secure *tls.Config, handler http.Handler) (
 // A message is a request that has been read whole, so it can be sent any number of times.
 type message struct {
 	*http.Request
-	body []byte
-	leg  *leg
+	body     []byte
+	upstream *upstream
 }
 
 type reply struct {
@@ -276,7 +282,7 @@ type reply struct {
 	body   []byte
 }
 
-func (l *leg) receive(r *http.Request, backend string) message {
+func (l *upstream) receive(r *http.Request, backend string) message {
 	body, err := io.ReadAll(r.Body)
 	if err != nil {
 		hangUp()
@@ -297,9 +303,9 @@ func (n *Network) send(ctx context.Context, m message) *reply {
 	if len(m.body) > 0 {
 		r.Body = io.NopCloser(bytes.NewReader(m.body))
 	}
-	transport := m.leg.http1
+	transport := m.upstream.http1
 	if m.ProtoMajor == 2 {
-		transport = m.leg.http2
+		transport = m.upstream.http2
 	}
 	response, err := transport.RoundTrip(r)
 	if err != nil {

@@ -49,8 +49,8 @@ func TestCallsSuffer(t *testing.T) {
 	a := []string{"a"}
 	b := []string{"b"}
 	for name, c := range map[string]struct {
-		cut   Cut
-		noise Noise
+		cut         Cut
+		disturbance Disturbance
 		// How often the request had arrived when the caller returned, and after healing.
 		answered     bool
 		early, total int32
@@ -60,11 +60,11 @@ func TestCallsSuffer(t *testing.T) {
 		"a reset on the way":  {cut: Cut{From: a, To: b, Reset: true}},
 		"silence on the way":  {cut: Cut{From: a, To: b}},
 		"silence coming back": {cut: Cut{From: b, To: a}, early: 1, total: 1},
-		"a lost request":      {noise: Noise{Mishap: LoseRequest, Share: 1, Delay: 0}},
-		"a lost reply":        {noise: Noise{Mishap: LoseReply, Share: 1, Delay: 0}, early: 1, total: 1},
-		"a late request":      {noise: Noise{Mishap: DelayRequest, Share: 1, Delay: time.Hour}, total: 1},
-		"a late reply":        {noise: Noise{Mishap: DelayReply, Share: 1, Delay: time.Hour}, early: 1, total: 1},
-		"a repeat":            {noise: Noise{Mishap: Repeat, Share: 1, Delay: time.Hour}, answered: true, early: 1, total: 2},
+		"a lost request":      {disturbance: Disturbance{MessageFault: LoseRequest, Share: 1, Delay: 0}},
+		"a lost reply":        {disturbance: Disturbance{MessageFault: LoseReply, Share: 1, Delay: 0}, early: 1, total: 1},
+		"a late request":      {disturbance: Disturbance{MessageFault: DelayRequest, Share: 1, Delay: time.Hour}, total: 1},
+		"a late reply":        {disturbance: Disturbance{MessageFault: DelayReply, Share: 1, Delay: time.Hour}, early: 1, total: 1},
+		"a repeat":            {disturbance: Disturbance{MessageFault: Repeat, Share: 1, Delay: time.Hour}, answered: true, early: 1, total: 2},
 	} {
 		for way, prepare := range map[string]way{"plain": plainly, "on a trunk": onAMux} {
 			t.Run(name+", "+way, func(t *testing.T) {
@@ -73,7 +73,7 @@ func TestCallsSuffer(t *testing.T) {
 				n := newNetwork(t)
 				call := prepare(t, n, &arrived)
 				n.Cut(c.cut)
-				n.Disturb(c.noise)
+				n.Disturb(c.disturbance)
 				ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
 				defer cancel()
 				err := call(ctx)
@@ -189,9 +189,9 @@ func TestTheStoreMisbehaves(t *testing.T) {
 		}
 		return failed
 	}
-	during := func(m Mishap, share float64, happened func() bool) {
+	during := func(m MessageFault, share float64, happened func() bool) {
 		t.Helper()
-		defer n.Disturb(Noise{Mishap: m, Share: share, Delay: time.Hour})()
+		defer n.Disturb(Disturbance{MessageFault: m, Share: share, Delay: time.Hour})()
 		if !happened() {
 			t.Errorf("mishap %d did not happen", m)
 		}
@@ -210,9 +210,9 @@ func TestTheStoreMisbehaves(t *testing.T) {
 	})
 	during(StaleListing, 1, func() bool { return put(ctx, "new") == nil && count() == 20 })
 	must(0, s3.RemoveObject(ctx, account.Bucket, "new", minio.RemoveObjectOptions{}))
-	for mishap, key := range map[Mishap]string{DenyLayer: "layers/a", DenyOwnObject: "tidemark/a"} {
+	for messageFault, key := range map[MessageFault]string{DenyLayer: "layers/a", DenyOwnObject: "tidemark/a"} {
 		must(0, put(ctx, key))
-		during(mishap, 1, func() bool {
+		during(messageFault, 1, func() bool {
 			_, err := s3.StatObject(ctx, account.Bucket, key, minio.StatObjectOptions{})
 			return minio.ToErrorResponse(err).StatusCode == http.StatusNotFound
 		})

@@ -68,8 +68,8 @@ func (s store) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	answer.writeTo(w)
 }
 
-func (s store) happens(m Mishap) bool {
-	_, ok := s.befalls(m)
+func (s store) happens(m MessageFault) bool {
+	_, ok := s.injects(m)
 	return ok
 }
 
@@ -78,8 +78,8 @@ func slowDown() *reply {
 		body: []byte("<Error><Code>SlowDown</Code><Message>Reduce your request rate.</Message></Error>")}
 }
 
-func (s store) write(ctx context.Context, m message, late, loseReply Mishap) *reply {
-	if delay, ok := s.befalls(late); ok {
+func (s store) write(ctx context.Context, m message, late, loseReply MessageFault) *reply {
+	if delay, ok := s.injects(late); ok {
 		s.later(delay, func(ctx context.Context) { s.send(ctx, m) })
 		return nil
 	}
@@ -166,9 +166,9 @@ func (s store) failingKeys(keys []string) (failing []string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	share := 0.0
-	for _, noise := range s.noises {
-		if noise.Mishap == FailKeys {
-			share = max(share, noise.Share)
+	for _, disturbance := range s.disturbances {
+		if disturbance.MessageFault == FailKeys {
+			share = max(share, disturbance.Share)
 		}
 	}
 	for _, key := range keys {
@@ -179,8 +179,9 @@ func (s store) failingKeys(keys []string) (failing []string) {
 	return failing
 }
 
-// deleteAllBut leaves some keys in place. The reply has an error for each, or
-// for every other one no word at all, where silence does not mean success.
+// deleteAllBut deletes a batch except for some keys, which the reply reports as errors. If the
+// request was not quiet, so that only a listed key counts as deleted, the reply does not mention
+// every second one of them at all.
 func (s store) deleteAllBut(ctx context.Context, m message, b batch, failing []string) *reply {
 	rest := batch{Quiet: b.Quiet, Objects: slices.DeleteFunc(slices.Clone(b.Objects), func(e entry) bool {
 		return slices.Contains(failing, e.Key)
@@ -243,5 +244,5 @@ func (s store) sign(m message) message {
 	if len(m.body) > 0 {
 		r.Header.Set("Content-Md5", base64.StdEncoding.EncodeToString(sum[:]))
 	}
-	return message{signer.SignV4(*r, account.AccessKey, account.SecretKey, "", cmp.Or(account.Region, "us-east-1")), m.body, m.leg}
+	return message{signer.SignV4(*r, account.AccessKey, account.SecretKey, "", cmp.Or(account.Region, "us-east-1")), m.body, m.upstream}
 }

@@ -15,9 +15,9 @@ import (
 	"github.com/tidemark/tidemark/lab/torture/history"
 )
 
-// Reach gives each of so many shards an anchor, and reports whether that was
-// before ctx ended. A root lives on its holder's home shard, so it registers
-// hosts until it has been to all.
+// Reach makes sure that each shard has an anchor, which is a published root layer that Probe can
+// pin. A root is made on its holder's home shard, so Reach registers new holders until every shard
+// has one. It reports false if ctx ends first.
 func (w *Workload) Reach(ctx context.Context, shards int) bool {
 	s := w.Session(ctx, nil)
 	anchors := make([]*Layer, shards)
@@ -59,7 +59,7 @@ func (w *Workload) Probe(ctx context.Context) bool {
 	for _, anchor := range w.anchored() {
 		probes.Go(func() {
 			s := w.Session(ctx, w.operator)
-			persist(ctx, func() bool { // a token may expire while its shard is down
+			retry(ctx, func() bool { // a token may expire while its shard is down
 				hold := s.Call(s.Request(history.Pin, anchor)).Live()
 				return hold != "" && s.Call(history.Event{Op: history.Release, Hold: hold}).OK()
 			})
@@ -69,12 +69,12 @@ func (w *Workload) Probe(ctx context.Context) bool {
 	return ctx.Err() == nil
 }
 
-// Audit records the state of a healed cluster after Stop: first with the
-// snapshots and holds that are left, and then with none. Each time the
-// collector has timeout to finish, and then the record gets what there is.
+// Audit records the state of a healed cluster, after Stop. It does so twice: with the snapshots and
+// holds that are left, and again after it has ended them all. Each time it first gives the
+// collector up to timeout to finish.
 func (w *Workload) Audit(ctx context.Context, timeout time.Duration) error {
 	s := w.Session(ctx, w.operator)
-	snapshots, holds := s.takeStock(timeout)
+	snapshots, holds := s.listReferences(timeout)
 	each(snapshots, func(t history.Thing) {
 		s := w.Session(ctx, w.operator)
 		if h, ok := s.pinSnapshot(Snapshot{ID: t.ID}); ok {
@@ -97,7 +97,7 @@ func (w *Workload) Audit(ctx context.Context, timeout time.Duration) error {
 
 	each(snapshots, func(t history.Thing) { w.Session(ctx, nil).Delete(Snapshot{ID: t.ID}) })
 	each(w.holders, func(h string) { w.Session(ctx, nil).Call(history.Event{Op: history.FenceHost, Holder: h}) })
-	s.takeStock(timeout)
+	s.listReferences(timeout)
 	if err := w.recordBucket(ctx, timeout, nil); err != nil {
 		return err
 	}
@@ -130,8 +130,8 @@ func gather[T any](items []T, list func(T) Answer) (all []history.Thing) {
 	return all
 }
 
-// takeStock lists every snapshot and hold, once the fences have done their work.
-func (s *Session) takeStock(timeout time.Duration) (snapshots, holds []history.Thing) {
+// listReferences lists every snapshot and hold, once the fences have done their work.
+func (s *Session) listReferences(timeout time.Duration) (snapshots, holds []history.Thing) {
 	hosts := []string{s.operatorName()}
 	for i := range hostCount {
 		hosts = append(hosts, s.hostName(i))
@@ -142,7 +142,7 @@ func (s *Session) takeStock(timeout time.Duration) (snapshots, holds []history.T
 	defer cancel()
 	holds = gather(holders, func(holder history.Thing) Answer {
 		list := history.Event{Op: history.ListHolds, Holder: holder.ID}
-		persist(waiting, func() bool { return !holder.Gone || len(s.Call(list).Things) == 0 })
+		retry(waiting, func() bool { return !holder.Gone || len(s.Call(list).Things) == 0 })
 		list.Settled = true
 		return s.Call(list)
 	})
@@ -163,7 +163,7 @@ func (w *Workload) recordBucket(ctx context.Context, timeout time.Duration, refe
 	}
 	e := history.Event{Op: history.Bucket}
 	deadline := time.Now().Add(timeout)
-	persist(ctx, func() bool {
+	retry(ctx, func() bool {
 		e.Start = w.record.Now()
 		e.Keys, err = w.listBuckets(ctx)
 		return err == nil && !slices.ContainsFunc(e.Keys, garbage) || time.Now().After(deadline)
@@ -175,8 +175,8 @@ func (w *Workload) recordBucket(ctx context.Context, timeout time.Duration, refe
 	return nil
 }
 
-// inspect records what each shard says of itself. Counts have timeout to
-// reach zero, but a problem that Check reports once is a problem.
+// inspect records what each shard reports about itself. Its counts get up to timeout to reach zero,
+// but any problem that Check reports is recorded at once.
 func (w *Workload) inspect(ctx context.Context, timeout time.Duration, empty bool) {
 	waiting, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
@@ -192,7 +192,7 @@ func (w *Workload) inspect(ctx context.Context, timeout time.Duration, empty boo
 			return err == nil && status.Proposed == 0 && status.Condemned == 0 &&
 				(!empty || status.Layers == 0 && status.Bytes == 0 && status.Snapshots == 0 && status.Holds == 0 && status.Links == 0)
 		}
-		persist(ctx, func() bool {
+		retry(ctx, func() bool {
 			ctx, cancel := context.WithTimeout(ctx, attemptTimeout) // the node may be lost for good
 			defer cancel()
 			status, err = w.Admin().GetCollector(ctx, &api.GetCollectorRequest{Shard: shard})
@@ -202,7 +202,7 @@ func (w *Workload) inspect(ctx context.Context, timeout time.Duration, empty boo
 			complain("the collector has not finished: %v (error: %v)", status, err)
 		}
 		var report *api.CheckResponse
-		persist(ctx, func() bool {
+		retry(ctx, func() bool {
 			ctx, cancel := context.WithTimeout(ctx, timeout/3)
 			defer cancel()
 			report, err = w.Admin().Check(ctx, &api.CheckRequest{Shard: shard})

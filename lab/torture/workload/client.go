@@ -178,8 +178,8 @@ func (c *client) attempt(ctx context.Context, request history.Event) Answer {
 	return a
 }
 
-// persist repeats an attempt until it reports that it is done, or ctx ends.
-func persist(ctx context.Context, attempt func() (done bool)) {
+// retry repeats an attempt until it reports that it is done, or ctx ends.
+func retry(ctx context.Context, attempt func() (done bool)) {
 	for wait := 20 * time.Millisecond; ctx.Err() == nil && !attempt(); wait = min(2*wait, time.Second) {
 		clock.Sleep(ctx, wait/2+rand.N(wait))
 	}

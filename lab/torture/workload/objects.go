@@ -152,7 +152,7 @@ func layerChecksum(pieces [][]byte) string {
 // upload stores a layer's bytes, and reports whether the store has them.
 func (w *Workload) upload(ctx context.Context, l *Layer, t *api.Transfer, data []byte) bool {
 	result := history.Unavailable
-	persist(ctx, func() bool {
+	retry(ctx, func() bool {
 		result = w.put(ctx, l, t, data, false)
 		return result != history.Unavailable
 	})
@@ -173,7 +173,7 @@ func (w *Workload) Read(ctx context.Context, head *Layer, grant Answer) string {
 		e := walk
 		e.Layer = l.ID
 		e.Result = history.Unavailable
-		persist(ctx, func() bool {
+		retry(ctx, func() bool {
 			e.Start = w.record.Now()
 			e.Result, e.Detail = w.get(ctx, l, grant)
 			return e.Answered()
@@ -244,7 +244,7 @@ func (w *Workload) plantDecoys(ctx context.Context, like *Layer) {
 	keys := []string{"backups/" + like.key, strings.Replace(like.key, w.repository, "another", 1), like.key + ".copy"}
 	b := w.bucketOf(like)
 	for _, key := range keys {
-		persist(ctx, func() bool {
+		retry(ctx, func() bool {
 			_, err := b.Client.PutObject(ctx, b.name, key, strings.NewReader(key), int64(len(key)), minio.PutObjectOptions{})
 			return err == nil
 		})

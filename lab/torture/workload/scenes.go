@@ -12,7 +12,7 @@ import (
 // MaxDepth is the longest chain that the API allows.
 const MaxDepth = 60
 
-// scenes are what a session may do, and how often in a thousand.
+// scenes are the things that a session may do. Each has a share, out of a thousand.
 var scenes = []struct {
 	share int
 	play  func(*Session)
@@ -70,7 +70,7 @@ func (s *Session) restore() {
 	}
 	s.look(from)
 	if s.oneIn(30) { // long enough to outlast faults and the token window
-		s.aside(func(s *Session) {
+		s.inBackground(func(s *Session) {
 			s.pause(s.upTo(2 * LateBy))
 			s.Release(h)
 		})
@@ -90,7 +90,8 @@ func (s *Session) fork() {
 	}
 }
 
-// raceDeletion drops the last reference to a chain while others reach for it.
+// raceDeletion ends the last reference to a chain while other clients try to get new references to
+// it.
 func (s *Session) raceDeletion() {
 	var parent *Layer
 	if from, ok := s.anySnapshot(); ok && s.oneIn(2) {
@@ -101,7 +102,7 @@ func (s *Session) raceDeletion() {
 		return
 	}
 	for range 3 {
-		s.aside(func(s *Session) {
+		s.inBackground(func(s *Session) {
 			s.pause(s.upTo(s.upTo(2 * time.Second)))
 			s.reachFor(snapshot)
 			s.look(snapshot)
@@ -112,7 +113,7 @@ func (s *Session) raceDeletion() {
 	s.look(snapshot)
 }
 
-// reachFor tries for a new reference of any kind into a chain that may be dying.
+// reachFor asks for a new reference of a random kind to a chain that may be about to be deleted.
 func (s *Session) reachFor(snapshot Snapshot) {
 	target := s.anyOf(snapshot.Head)
 	var h Hold
@@ -162,7 +163,7 @@ func (s *Session) abandon() {
 	if h, ok := s.Pin(d.Head); ok {
 		s.Release(h)
 	}
-	s.aside(func(s *Session) {
+	s.inBackground(func(s *Session) {
 		s.pause(s.upTo(s.upTo(LateBy)))
 		s.upload(s.ctx, missing, transfer, data)
 		if snapshot, ok := s.publish(d.Head); ok {
@@ -211,8 +212,8 @@ func (s *Session) crowd() {
 	}
 }
 
-// deepChain builds the longest chain there can be, and drops it while holds
-// on its middle, and a reader with no hold, are still walking it.
+// deepChain builds the longest chain that is allowed. It deletes its snapshot while a hold on a
+// middle layer, and a reader with no hold, are still using it.
 func (s *Session) deepChain() {
 	lower, ok := s.Build(nil, 1+s.IntN(MaxDepth-1))
 	if !ok {

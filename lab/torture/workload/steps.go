@@ -14,7 +14,7 @@ func (s *Session) Call(request history.Event) Answer { return s.callWithin(s.ctx
 
 func (s *Session) callWithin(ctx context.Context, request history.Event) Answer {
 	a := Answer{Event: history.Event{Result: history.Unavailable}}
-	persist(ctx, func() bool {
+	retry(ctx, func() bool {
 		a = s.Attempt(ctx, request)
 		return a.Answered()
 	})
@@ -24,14 +24,14 @@ func (s *Session) callWithin(ctx context.Context, request history.Event) Answer 
 	return a
 }
 
-// hostCall is a call by the host. One that a crash cuts short is sent again
-// much later, so that in the end the record has every request's outcome.
-// Some that were answered are sent again too.
+// hostCall makes a call as the session's host. If the host crashes before the answer, the call is
+// sent again much later, so that in the end the record has every request's outcome. Some calls that
+// were answered are sent again too.
 func (s *Session) hostCall(request history.Event) Answer {
 	a := s.callWithin(s.host.alive, request)
 	sent := a.Op != ""
 	if sent && !a.Answered() || sent && s.oneIn(8) {
-		s.aside(func(s *Session) { s.retryLater(request, a.Answered()) })
+		s.inBackground(func(s *Session) { s.retryLater(request, a.Answered()) })
 	}
 	return a
 }
@@ -109,7 +109,7 @@ func (s *Session) Release(h Hold) {
 		s.hostCall(history.Event{Op: history.Release, Hold: h.Live()})
 		return
 	}
-	s.aside(func(s *Session) {
+	s.inBackground(func(s *Session) {
 		for s.pause(s.upTo(20*time.Second)) && s.Read(s.ctx, h.Head, h.Answer) == history.OK && !s.oneIn(4) {
 		}
 	})
@@ -181,8 +181,8 @@ func (s *Session) Delete(snapshot Snapshot) {
 	s.Call(history.Event{Op: history.DeleteSnapshot, Snapshot: snapshot.ID})
 }
 
-// look asks about a snapshot and one of its layers. A stale node gives itself
-// away when it is asked just after a change.
+// look asks about a snapshot and one of its layers. Asking just after a change is what exposes a
+// node that answers from stale rows.
 func (s *Session) look(snapshot Snapshot) {
 	s.Call(history.Event{Op: history.GetSnapshot, Snapshot: snapshot.ID})
 	s.Call(history.Event{Op: history.GetLayer, Layer: s.anyOf(snapshot.Head).ID})

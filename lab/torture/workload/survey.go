@@ -28,7 +28,7 @@ func (w *Workload) Survey(ctx context.Context) error {
 	})
 	e.Things = append(e.Things, w.listedSnapshots(ctx)...)
 	var err error
-	persist(ctx, func() bool {
+	retry(ctx, func() bool {
 		e.Keys, err = w.listBuckets(ctx)
 		return err == nil
 	})
@@ -55,7 +55,7 @@ func (w *Workload) listedSnapshots(ctx context.Context) []history.Thing {
 
 // unrecorded repeats a request until it is answered.
 func (w *Workload) unrecorded(ctx context.Context, request history.Event) (a Answer) {
-	persist(ctx, func() bool {
+	retry(ctx, func() bool {
 		a = w.attempt(ctx, request)
 		return a.Answered()
 	})

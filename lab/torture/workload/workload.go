@@ -130,7 +130,7 @@ func New(ctx context.Context, record *history.Recorder, o Options) (*Workload, e
 	}
 	var err error
 	var shards int
-	persist(ctx, func() bool {
+	retry(ctx, func() bool {
 		topology, failure := w.Topology(ctx)
 		w.repository = topology.GetRepository()
 		shards = len(topology.GetLeaders())
@@ -199,7 +199,8 @@ func (w *Workload) Stop() {
 type Session struct {
 	*Workload
 	*rand.Rand
-	// ctx outlasts the host, for the user and for a zombie VM.
+	// ctx outlasts the host. It is for the user, and for a VM that keeps running after its host has
+	// crashed or been fenced.
 	ctx  context.Context
 	host *Host
 }
@@ -209,8 +210,8 @@ func (w *Workload) Session(ctx context.Context, host *Host) *Session {
 	return &Session{w, rand.New(rand.NewPCG(w.seed, w.streams.Add(1))), ctx, host}
 }
 
-// aside runs something beside the session.
-func (s *Session) aside(do func(*Session)) {
+// inBackground runs a function in a new session on the same host, concurrently with this one.
+func (s *Session) inBackground(do func(*Session)) {
 	other := s.Session(s.ctx, s.host)
 	s.work.Go(func() { do(other) })
 }
@@ -231,8 +232,7 @@ func (s *Session) pause(d time.Duration) bool {
 	return false
 }
 
-// upTo returns a time below a limit. Its square-law spread favours short
-// times, which is where races are.
+// upTo returns a random time below a limit. It favours short times, because those cause races.
 func (s *Session) upTo(limit time.Duration) time.Duration {
 	f := s.Float64()
 	return time.Duration(f * f * float64(limit))
@@ -240,8 +240,8 @@ func (s *Session) upTo(limit time.Duration) time.Duration {
 
 func (s *Session) oneIn(n int) bool { return s.IntN(n) == 0 }
 
-// liveHost runs one machine through its lives. Each ends in a crash or in a
-// fence that it does not notice, and a crashed one is fenced late or never.
+// liveHost boots one machine again and again. Each boot ends in a crash, or in a fence that the
+// host does not notice. A host that has crashed is fenced late or never.
 func (s *Session) liveHost(i int) {
 	name := s.hostName(i)
 	for life := 0; ; life++ {
@@ -258,10 +258,10 @@ func (s *Session) liveHost(i int) {
 		}
 		fence := history.Event{Op: history.FenceHost, Holder: host.Holder}
 		if s.oneIn(3) {
-			s.aside(func(s *Session) { s.Call(fence) })
+			s.inBackground(func(s *Session) { s.Call(fence) })
 			s.pause(s.upTo(2 * time.Second))
 		} else if !s.oneIn(4) {
-			s.aside(func(s *Session) {
+			s.inBackground(func(s *Session) {
 				s.pause(s.upTo(LateBy))
 				s.Call(fence)
 			})

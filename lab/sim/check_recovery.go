@@ -10,12 +10,12 @@ import (
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
-// The historian judges schedules with forced starts (I12). What they promise
-// depends on what the surviving logs hold, which no client can know. So, unlike
-// the oracle, it reads every commit as it lands, and remembers the lost ones.
-type historian struct {
+// The recoveryChecker checks schedules with forced starts (I12). What is promised after a forced
+// start depends on what the surviving logs contain, and no client can know that. So, unlike the
+// oracle, it reads every commit as it happens, and remembers the commits that are lost.
+type recoveryChecker struct {
 	w    *world
-	logs [maxShards][]log // every commit of every branch, since the shard was ready
+	logs [maxShards][]log // every commit of every history, since the shard became ready
 
 	parents      map[ids.Layer]ids.Layer
 	claims       []*claim
@@ -23,46 +23,50 @@ type historian struct {
 	outcomes     map[*request]string
 	named        []schema.Name
 
-	states      [maxShards]schema.State
-	previous    [maxShards]version // the rows before the next commit
-	unresumed   [maxShards]bool    // since it was forced
-	forcedAt    [maxShards]moment
-	restarts    [maxShards]bool // it was forced, and has not committed since
-	recovered   bool            // all are
-	recoveredAt moment
-	shaken      map[ids.Layer]bool // a forced start has changed its state, since all were last recovered
-	fences      []uint32           // that some shard still had after the last forced start
+	states         [maxShards]schema.State
+	previous       [maxShards]version // the rows before the next commit
+	unresumed      [maxShards]bool    // deletion has not been resumed since the shard was forced
+	forcedAt       [maxShards]moment
+	restarts       [maxShards]bool // it was forced, and has not committed since
+	recovered      bool            // every shard has recovered
+	recoveredAt    moment
+	changedByForce map[ids.Layer]bool // layers whose state a forced start has changed since the last full recovery
+	fences         []uint32           // the fences that some shard still had after the last forced start
 }
 
-// A log ends with a commit that wrote some keys.
+// A log is a point to which a forced start can take a shard back: its rows, and the keys that its
+// last commit wrote.
 type log struct {
 	version
 	keys []string
 }
 
-// A claim is a snapshot or a host's hold, as the logs have it.
+// A claim is a snapshot or a host's hold, as the commits show it. Unlike a ref, it may be unknown
+// to every client.
 type claim struct {
 	name   string
 	holder uint32 // 0 for a snapshot
 	serial uint64
 	chain  []ids.Layer // head first
 
-	stands   bool // it has a row
-	promised bool // P1 and P2 hold for it
-	endAsked bool
-	shielded []ids.Layer // the bytes that wait for a resume, although it is lost
+	stands          bool // it has a row
+	promised        bool // P1 and P2 hold for it
+	endAsked        bool
+	keptUntilResume []ids.Layer // it was lost, but these objects must stay until deletion is resumed
 }
 
-func newHistorian(w *world) *historian {
-	return &historian{
+func newRecoveryChecker(w *world) *recoveryChecker {
+	return &recoveryChecker{
 		w: w, recovered: true, parents: map[ids.Layer]ids.Layer{}, claimsByName: map[string]*claim{},
-		outcomes: map[*request]string{}, shaken: map[ids.Layer]bool{},
+		outcomes: map[*request]string{}, changedByForce: map[ids.Layer]bool{},
 	}
 }
 
 func (v version) view(shard ids.Shard) *schema.View { return schema.NewView(shard, v) }
 
-func (h *historian) view(shard ids.Shard) *schema.View { return h.w.shards[shard].ledger.view(shard) }
+func (h *recoveryChecker) view(shard ids.Shard) *schema.View {
+	return h.w.shards[shard].ledger.view(shard)
+}
 
 // stateIn returns Deleted for a layer that has no row.
 func stateIn(v *schema.View, id ids.Layer) schema.LayerState {
@@ -72,7 +76,7 @@ func stateIn(v *schema.View, id ids.Layer) schema.LayerState {
 	return schema.Deleted
 }
 
-func (h *historian) hasRow(c *claim) bool {
+func (h *recoveryChecker) hasRow(c *claim) bool {
 	v := h.view(c.chain[0].Shard)
 	if c.holder == 0 {
 		_, err := v.Snapshot(ids.Snapshot{Shard: c.chain[0].Shard, Serial: c.serial})
@@ -82,8 +86,8 @@ func (h *historian) hasRow(c *claim) bool {
 	return len(holds) == 1 && holds[0].ID.Serial == c.serial
 }
 
-// flaw says why a claim's chain is not whole, or returns "".
-func (h *historian) flaw(c *claim) string {
+// flaw says why a claim's chain is not whole, or returns "" if it is.
+func (h *recoveryChecker) flaw(c *claim) string {
 	mustBeSealed := c.holder == 0
 	for _, id := range c.chain {
 		v := h.view(id.Shard)
@@ -103,7 +107,7 @@ func (h *historian) flaw(c *claim) string {
 }
 
 // givenUp reports whether anyone has asked for a claim's end.
-func (h *historian) givenUp(c *claim) bool {
+func (h *recoveryChecker) givenUp(c *claim) bool {
 	r := h.w.oracle.refNames[c.name]
 	return c.endAsked || r != nil && r.endAsked ||
 		slices.ContainsFunc(h.w.oracle.holders, func(o *holder) bool { return o.fenceAsked && o.number() == c.holder })
@@ -114,8 +118,9 @@ func (h *holder) number() uint32 {
 	return id.Number
 }
 
-// committed takes the keys that a commit has written. catalog/schema/keys.go has their schema.
-func (h *historian) committed(c *cluster, keys []string) {
+// committed checks a commit, given the keys that it has written. The first byte of a key names its
+// table; see internal/catalog/schema/keys.go.
+func (h *recoveryChecker) committed(c *shardHistory, keys []string) {
 	v := h.view(c.id)
 	before := h.states[c.id]
 	previous := h.previous[c.id]
@@ -168,8 +173,8 @@ func (h *historian) committed(c *cluster, keys []string) {
 	h.namesChanged()
 }
 
-// written takes the row of a snapshot or hold, or its removal.
-func (h *historian) written(row *claim, head ids.Layer) {
+// written checks a commit that has written or removed the row of a snapshot or a hold.
+func (h *recoveryChecker) written(row *claim, head ids.Layer) {
 	w := h.w
 	c := h.claimsByName[row.name]
 	switch {
@@ -184,7 +189,7 @@ func (h *historian) written(row *claim, head ids.Layer) {
 	case c.promised && !h.givenUp(c):
 		w.breach("reference lost: %s is gone, and nobody asked for that", c.name)
 	case c.promised && h.forcedAt[0] <= h.recoveredAt && slices.ContainsFunc(h.named, func(n schema.Name) bool { return n.Snapshot.String() == c.name }):
-		w.breach("dangling name: %s is deleted, and has a name", c.name) // only one that shard 0 has got back could excuse that
+		w.breach("dangling name: %s is deleted, and has a name", c.name) // allowed only if a forced start of shard 0 brought the name back
 	default:
 		w.logf("%s ends", c.name)
 		c.stands = false
@@ -192,8 +197,9 @@ func (h *historian) written(row *claim, head ids.Layer) {
 	}
 }
 
-// granted excuses only a shard that has yet to hear of another's loss.
-func (h *historian) granted(c *claim) {
+// granted requires a new reference to have a whole chain. The only exception is for a shard that
+// has not yet heard that another shard lost commits.
+func (h *recoveryChecker) granted(c *claim) {
 	w := h.w
 	shard := c.chain[0].Shard
 	flaw := h.flaw(c)
@@ -201,7 +207,7 @@ func (h *historian) granted(c *claim) {
 		w.breach("granted to the fenced: %s", c.name)
 	}
 	unaware := slices.Max(h.forcedAt[:]) > max(h.forcedAt[shard], h.recoveredAt)
-	if unaware && (flaw != "" || slices.ContainsFunc(c.chain, func(id ids.Layer) bool { return h.shaken[id] })) {
+	if unaware && (flaw != "" || slices.ContainsFunc(c.chain, func(id ids.Layer) bool { return h.changedByForce[id] })) {
 		w.logf("%s rests on lost rows", c.name)
 		w.reach(grantedOnLoss)
 		return
@@ -213,7 +219,8 @@ func (h *historian) granted(c *claim) {
 	w.reachIf(h.forcedAt[shard] != 0 && c.chain[len(c.chain)-1].Shard != shard, grantedAfterRecovery)
 }
 
-func (h *historian) mustBeFree(id ids.Layer, how string) {
+// mustBeFree requires that no promised reference has a layer in its chain.
+func (h *recoveryChecker) mustBeFree(id ids.Layer, how string) {
 	for _, c := range h.claims {
 		if c.promised && slices.Contains(c.chain, id) {
 			h.w.breach("protected layer condemned: %s keeps %v, but %s", c.name, id, how)
@@ -221,20 +228,21 @@ func (h *historian) mustBeFree(id ids.Layer, how string) {
 	}
 }
 
-func (h *historian) deleteSent(id ids.Layer) {
+func (h *recoveryChecker) deleteSent(id ids.Layer) {
 	h.mustBeFree(id, "a DELETE was sent for it")
 	if h.unresumed[id.Shard] {
 		h.w.breach("deleted before the resume: a forced shard sent a DELETE for %v", id)
 	}
 	for _, c := range h.claims {
-		if slices.Contains(c.shielded, id) && !h.givenUp(c) {
+		if slices.Contains(c.keptUntilResume, id) && !h.givenUp(c) {
 			h.w.breach("deleted before the resume: a DELETE was sent for %v, which %s kept until a start was forced", id, c.name)
 		}
 	}
 }
 
-// decided requires one outcome of a token, unless its record may have been lost (P3).
-func (h *historian) decided(r *request, outcome string, asked moment) {
+// decided requires that a token has only one outcome, unless a forced start may have lost the
+// record of the first (P3).
+func (h *recoveryChecker) decided(r *request, outcome string, asked moment) {
 	h.w.reachIf(r.made != nil && outcome != r.made.name && h.claimsByName[outcome] != nil, executedAgain)
 	if earlier, known := h.outcomes[r]; known && earlier != outcome && asked > slices.Max(h.forcedAt[:]) {
 		h.w.breach("one token, two results: %v got %s, and then %s", r, earlier, outcome)
@@ -243,8 +251,9 @@ func (h *historian) decided(r *request, outcome string, asked moment) {
 	}
 }
 
-// garbage names an object that no claim keeps.
-func (h *historian) garbage() string {
+// garbage describes an object that no claim keeps, or a hold that a fence should have ended. It
+// returns "" if there is neither.
+func (h *recoveryChecker) garbage() string {
 	kept := map[ids.Layer]bool{}
 	for _, c := range h.claims {
 		for _, id := range c.chain {

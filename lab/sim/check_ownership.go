@@ -10,23 +10,23 @@ import (
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
-// The referee judges the three rules that hold however many histories a shard has
-// (I13, I14, I15). It reads every commit of every history, and knows which came
-// from which. So it never has to believe what a shard says of its own history.
-type referee struct {
+// The ownershipChecker checks the three invariants that must hold however many histories a shard
+// has (I13, I14, I15). It reads every commit of every history, and knows which commit follows
+// which. So it never has to trust what a shard says about its own history.
+type ownershipChecker struct {
 	w        *world
 	issued   map[string]bool // the ID of every layer, snapshot and hold
 	hosts    map[uint32]string
 	parents  map[ids.Layer]ids.Layer
 	endAsked map[string]bool
-	linkPins map[ids.Token][]*commit // that granted the hold of a link
+	linkPins map[ids.Token][]*commit // the commits that granted each link's hold
 
 	prepared map[string][]preparation // by epoch
 	landed   [maxBuckets][maxShards][]landing
 	replaced [maxShards]bool // a takeover has replaced a record
 }
 
-// A commit is a node in the tree of all of a shard's histories.
+// A commit is a vertex in the tree that all of a shard's histories form.
 type commit struct {
 	version
 	parent *commit
@@ -34,26 +34,27 @@ type commit struct {
 	made   []ids.Layer
 }
 
-// A preparation is a commit that took the numbers of an epoch's records up to one.
+// A preparation is a commit that reserved the numbers of an epoch's ownership records, up to and
+// including through.
 type preparation struct {
 	through uint64
 	*commit
 }
 
-// A landing is a record that has reached a bucket.
+// A landing is an ownership record that has reached a bucket, with the commit that it names.
 type landing struct {
 	*commit
-	first bool // there was none before it
+	first bool // the bucket had no record before it
 }
 
-func newReferee(w *world) *referee {
-	return &referee{
+func newOwnershipChecker(w *world) *ownershipChecker {
+	return &ownershipChecker{
 		w: w, issued: map[string]bool{}, hosts: map[uint32]string{}, parents: map[ids.Layer]ids.Layer{},
 		endAsked: map[string]bool{}, linkPins: map[ids.Token][]*commit{}, prepared: map[string][]preparation{},
 	}
 }
 
-// contains reports whether a history that ends in c has another commit.
+// contains reports whether the history that ends in c includes another commit.
 func (c *commit) contains(other *commit) bool {
 	for c != nil && c.depth > other.depth {
 		c = c.parent
@@ -71,7 +72,7 @@ func (c *commit) issuedLayer(id ids.Layer) bool {
 }
 
 // named returns the commit that prepared a record.
-func (r *referee) named(value string) *commit {
+func (r *ownershipChecker) named(value string) *commit {
 	record, _ := recovery.ParseRecord(value)
 	for _, p := range r.prepared[record.Epoch] {
 		if record.Number <= p.through {
@@ -82,19 +83,21 @@ func (r *referee) named(value string) *commit {
 	return &commit{}
 }
 
-// lacksRecord reports whether some bucket has a record that is not of this history.
-func (r *referee) lacksRecord(c *cluster) bool {
+// lacksRecord reports whether some bucket has a record that belongs to another history.
+func (r *ownershipChecker) lacksRecord(c *shardHistory) bool {
 	return slices.ContainsFunc(r.w.bucket.recordsOf(c.id), func(value string) bool {
 		return value != "" && !c.ledger.commit.contains(r.named(value))
 	})
 }
 
-func (r *referee) containsRecord(c *cluster) bool {
+// containsRecord reports whether every bucket has a record, and all of them belong to this history.
+func (r *ownershipChecker) containsRecord(c *shardHistory) bool {
 	return !slices.Contains(r.w.bucket.recordsOf(c.id), "") && !r.lacksRecord(c)
 }
 
-// committed takes the keys that a commit has written. catalog/schema/keys.go has their schema.
-func (r *referee) committed(c *cluster, before version, keys []string) {
+// committed checks a commit, given the keys that it has written. The first byte of a key names its
+// table; see internal/catalog/schema/keys.go.
+func (r *ownershipChecker) committed(c *shardHistory, before version, keys []string) {
 	if len(keys) == 0 {
 		return
 	}
@@ -134,13 +137,14 @@ func (r *referee) committed(c *cluster, before version, keys []string) {
 
 func lastSerial(key string) uint64 { return binary.BigEndian.Uint64([]byte(key[len(key)-8:])) }
 
-// issue takes a new ID, which no history may have had before (I14), and which is a grant (I15).
-func (r *referee) issue(c *cluster, was *schema.View, id string) {
+// issue checks a newly issued ID. No history may have issued it before (I14). Issuing it is also a
+// grant, which this history must be allowed to make (I15).
+func (r *ownershipChecker) issue(c *shardHistory, was *schema.View, id string) {
 	w := r.w
 	switch {
 	case r.issued[id]:
 		w.breach("reused ID: %s is issued by %s, and was issued before", id, c.name)
-	case c.barred:
+	case c.mustNotGrant:
 		w.breach("granted without the record: %s has started cold under a foreign record, and issues %s", c.name, id)
 	case was.State().Ownership.Foreign:
 		w.breach("granted without the record: %s has read a foreign record, and issues %s", c.name, id)
@@ -151,7 +155,7 @@ func (r *referee) issue(c *cluster, was *schema.View, id string) {
 	w.reachIf(len(w.histories) > len(w.shards) && r.lacksRecord(c), grantedByLoser)
 }
 
-func (r *referee) layerWritten(c *cluster, was, is *schema.View, serial uint64) {
+func (r *ownershipChecker) layerWritten(c *shardHistory, was, is *schema.View, serial uint64) {
 	l, err := is.Layer(ids.Layer{Shard: c.id, Serial: serial})
 	if err != nil || l.Spec.Kind == "" { // it is a link or an orphan
 		return
@@ -161,7 +165,7 @@ func (r *referee) layerWritten(c *cluster, was, is *schema.View, serial uint64) 
 	c.ledger.commit.made = append(c.ledger.commit.made, l.ID)
 }
 
-func (r *referee) snapshotWritten(c *cluster, was, is *schema.View, id ids.Snapshot) {
+func (r *ownershipChecker) snapshotWritten(c *shardHistory, was, is *schema.View, id ids.Snapshot) {
 	old, absent := was.Snapshot(id)
 	_, gone := is.Snapshot(id)
 	switch {
@@ -180,7 +184,7 @@ func holdIn(v *schema.View, id ids.Hold) (schema.Hold, bool) {
 	return holds[0], true
 }
 
-func (r *referee) holdWritten(c *cluster, was, is *schema.View, id ids.Hold) {
+func (r *ownershipChecker) holdWritten(c *shardHistory, was, is *schema.View, id ids.Hold) {
 	old, stood := holdIn(was, id)
 	hold, stands := holdIn(is, id)
 	switch {
@@ -197,15 +201,16 @@ func (r *referee) holdWritten(c *cluster, was, is *schema.View, id ids.Hold) {
 	}
 }
 
-func (r *referee) chain(head ids.Layer) (chain []ids.Layer) {
+func (r *ownershipChecker) chain(head ids.Layer) (chain []ids.Layer) {
 	for id := head; id.Serial != 0; id = r.parents[id] {
 		chain = append(chain, id)
 	}
 	return chain
 }
 
-// ended lets a reference go only on somebody's word (I13).
-func (r *referee) ended(name string, head ids.Layer) {
+// ended checks that a reference has ended only because a client asked for that, or because an
+// operator accepted its loss (I13).
+func (r *ownershipChecker) ended(name string, head ids.Layer) {
 	if r.endAsked[name] {
 		return
 	}
@@ -215,9 +220,10 @@ func (r *referee) ended(name string, head ids.Layer) {
 	}
 }
 
-// linkReleased objects if a history that contains its shard's record still has the
-// link (I15). After a takeover, the old history may finish what its record allowed.
-func (r *referee) linkReleased(is *schema.View, hold schema.Hold) {
+// linkReleased checks the release of a link's hold. No history that contains its shard's ownership
+// record may still have that link (I15). The exception is after a takeover, when the old history
+// may finish what its record had allowed.
+func (r *ownershipChecker) linkReleased(is *schema.View, hold schema.Hold) {
 	from := hold.Token.Shard()
 	sameLink := func(h recovery.LinkHold) bool { return h.Parent == hold.Layer && h.Token.Shard() == from }
 	if r.replaced[from] || stateIn(is, hold.Layer) >= schema.Condemned || slices.ContainsFunc(recovery.LinkHolds(is, 0, maxSteps), sameLink) {
@@ -231,7 +237,8 @@ func (r *referee) linkReleased(is *schema.View, hold schema.Hold) {
 			r.w.breach("link released without proof: %s contains the record, and has a link to %v", c.name, hold.Layer)
 		}
 	}
-	// Any set of old disks that has the record's commit could still win it.
+	// Any old disks that have the commit which the record names could still start and win the
+	// record.
 	for _, value := range r.w.bucket.recordsOf(from) {
 		if value == "" {
 			continue
@@ -243,7 +250,7 @@ func (r *referee) linkReleased(is *schema.View, hold schema.Hold) {
 }
 
 // registered requires that no two hosts ever get one number (I14).
-func (r *referee) registered(v *schema.View) {
+func (r *ownershipChecker) registered(v *schema.View) {
 	holders, _ := registry.Holders(v, []byte(v.State().Secret), "", ids.Holder{}, maxSteps)
 	for _, h := range holders {
 		if h.Host == "" {
@@ -256,15 +263,15 @@ func (r *referee) registered(v *schema.View) {
 	}
 }
 
-// stateWritten requires that a recovery looks for its layers only after it has written
-// its record (I15), and ends only when none is missing (I13).
-func (r *referee) stateWritten(c *cluster, before, now schema.State) {
+// stateWritten checks the order of a recovery. It may scan the bucket only after it has written its
+// ownership record (I15), and it may resume deletion only when no layer is missing (I13).
+func (r *ownershipChecker) stateWritten(c *shardHistory, before, now schema.State) {
 	w := r.w
 	w.reachIf(now.Ownership.Foreign, foreignNoticed)
 	w.reachIf(now.Losses.Missing > 0, layerMarked)
 	w.reachIf(now.Losses.Unaccounted > 0, objectUnaccounted)
 	w.reachIf(now.Losses.Alarms < before.Losses.Alarms, alarmEnded)
-	if now.Ownership.Foreign && c.safe {
+	if now.Ownership.Foreign && c.mustKeepRecord {
 		w.breach("owner lost its record: %s had no rival that could win", c.name)
 	}
 	if before.Recovery.NotResumed() && !now.Recovery.NotResumed() && now.Losses.Missing > 0 {
@@ -281,11 +288,12 @@ func (r *referee) stateWritten(c *cluster, before, now schema.State) {
 	}
 }
 
-// recordSent judges a write as it leaves, because it may land at any time after. It
-// may replace only a record of its own history, or one that an operator has seen (I15).
-func (r *referee) recordSent(n *node, bucket int, old, value string) {
+// recordSent checks a write of the ownership record at the moment that it is sent, because it may
+// take effect at any time after that. It may replace only a record of its own history, or one that
+// an operator saw before ordering a takeover (I15).
+func (r *ownershipChecker) recordSent(n *node, bucket int, old, value string) {
 	w := r.w
-	c := n.cluster
+	c := n.shardHistory
 	this := r.named(value)
 	if record, _ := recovery.ParseRecord(value); record.Final {
 		c.finalEpoch = n.replica.epoch
@@ -300,7 +308,7 @@ func (r *referee) recordSent(n *node, bucket int, old, value string) {
 	}
 }
 
-func (r *referee) recordLanded(c *cluster, bucket int, old, value string) {
+func (r *ownershipChecker) recordLanded(c *shardHistory, bucket int, old, value string) {
 	w := r.w
 	this := r.named(value)
 	landed := &r.landed[bucket][c.id]
@@ -312,15 +320,17 @@ func (r *referee) recordLanded(c *cluster, bucket int, old, value string) {
 		w.reachIf(c.copied && !r.replaced[c.id], copyWon)
 	}
 	*landed = append(*landed, landing{this, old == ""})
-	if c.hopeless {
+	if c.mustNotWin {
 		w.breach("copy won the record: %s has written %s, although its original runs", c.name, value)
 	}
 }
 
-// deleteSent requires proof. The history issued the layer, or an operator gave the
-// object up (I13). And in every bucket, a record has named a commit of this history
-// in which it is condemned. Whoever contains the record must have let go of it (I15).
-func (r *referee) deleteSent(c *cluster, id ids.Layer) {
+// deleteSent requires proof for a DELETE, in three parts:
+//
+//   - This history issued the layer, or an operator gave the object up (I13).
+//   - In every bucket, a record has named a commit of this history in which the layer is condemned.
+//   - No history that contains the record still has a reference to the layer (I15).
+func (r *ownershipChecker) deleteSent(c *shardHistory, id ids.Layer) {
 	w := r.w
 	history := c.ledger.commit
 	if !history.issuedLayer(id) {
@@ -346,8 +356,8 @@ func (r *referee) deleteSent(c *cluster, id ids.Layer) {
 	}
 }
 
-// heads returns the layers that a history's snapshots and holds name.
-func heads(c *cluster) (layers []ids.Layer) {
+// heads returns the layers to which a history's snapshots and holds point.
+func heads(c *shardHistory) (layers []ids.Layer) {
 	c.ledger.rows.Ascend("h", func(key string, _ []byte) bool {
 		const byHead = 0
 		if key[0] == 'h' || key[0] == 'r' && key[9] == byHead {
@@ -358,11 +368,11 @@ func heads(c *cluster) (layers []ids.Layer) {
 	return layers
 }
 
-// protects reports whether an owner's chain must keep a layer from a deleter. The
-// exceptions are those of docs/reference/guarantees.md: what a takeover has cut off, and a link
-// that another history of the parent's shard has granted. A chain that crosses
-// several shards is judged at each of its links' holds.
-func (r *referee) protects(owner *cluster, chain []ids.Layer, deleter *cluster, id ids.Layer) bool {
+// protects reports whether a chain that owner refers to forbids deleter to delete a layer. There
+// are two exceptions, which docs/reference/guarantees.md lists: references that a takeover has cut
+// off, and a link whose hold was granted by another history of the parent's shard. A chain that
+// crosses several shards is checked one link at a time, through each link's hold.
+func (r *ownershipChecker) protects(owner *shardHistory, chain []ids.Layer, deleter *shardHistory, id ids.Layer) bool {
 	at := slices.Index(chain, id)
 	if at < 0 || r.w.operator.gaveUp(chain) {
 		return false
@@ -378,7 +388,9 @@ func (r *referee) protects(owner *cluster, chain []ids.Layer, deleter *cluster, 
 	return slices.ContainsFunc(r.linkPins[pin.Token], deleter.ledger.commit.contains)
 }
 
-func (r *referee) covers(landed []landing, history *commit, id ids.Layer) bool {
+// covers reports whether one of these records names a commit of this history in which the layer is
+// condemned.
+func (r *ownershipChecker) covers(landed []landing, history *commit, id ids.Layer) bool {
 	for _, l := range slices.Backward(landed) {
 		if stateIn(l.view(id.Shard), id) == schema.Condemned && history.contains(l.commit) {
 			return true

@@ -11,8 +11,9 @@ import (
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
-// forced takes back those promises that rested on a shard's lost commits, and no others.
-func (h *historian) forced(c *cluster, lost version) {
+// forced is called when a shard is forced to start. It withdraws the promises that depended on the
+// lost commits, and no others.
+func (h *recoveryChecker) forced(c *shardHistory, lost version) {
 	w := h.w
 	was := lost.view(c.id)
 	is := h.view(c.id)
@@ -25,7 +26,7 @@ func (h *historian) forced(c *cluster, lost version) {
 	h.unresumed[c.id] = true
 	for id := range h.parents {
 		if id.Shard == c.id && stateIn(was, id) != stateIn(is, id) {
-			h.shaken[id] = true
+			h.changedByForce[id] = true
 		}
 	}
 	for _, r := range h.claims {
@@ -34,7 +35,7 @@ func (h *historian) forced(c *cluster, lost version) {
 		if r.promised && (!r.stands || h.flaw(r) != "") {
 			w.logf("%s is lost", r.name)
 			r.promised = false
-			r.shielded = r.chain
+			r.keptUntilResume = r.chain
 		}
 		if r.stands && !stood {
 			w.logf("%s returns", r.name)
@@ -58,7 +59,8 @@ func (h *historian) forced(c *cluster, lost version) {
 	h.countLosses(c.id, was, is)
 }
 
-func (h *historian) countLosses(shard ids.Shard, was, is *schema.View) {
+// countLosses records which rare kinds of loss this forced start has caused.
+func (h *recoveryChecker) countLosses(shard ids.Shard, was, is *schema.View) {
 	w := h.w
 	before := was.State()
 	after := is.State()
@@ -68,7 +70,7 @@ func (h *historian) countLosses(shard ids.Shard, was, is *schema.View) {
 	w.reachIf(slices.ContainsFunc(h.fences, func(n uint32) bool { return !slices.Contains(is.Fenced(0, maxSteps), n) }), fenceLost)
 	w.reachIf(slices.ContainsFunc(h.named, h.dangles), nameDangled)
 	holders, _ := registry.Holders(h.view(0), nil, "", ids.Holder{}, maxSteps)
-	w.reachIf(len(holders) < len(w.referee.hosts), holderLost)
+	w.reachIf(len(holders) < len(w.ownershipChecker.hosts), holderLost)
 	for _, c := range h.claims {
 		for _, id := range c.chain {
 			if c.stands && id.Shard == shard && c.chain[0].Shard != shard {
@@ -81,12 +83,12 @@ func (h *historian) countLosses(shard ids.Shard, was, is *schema.View) {
 
 func recovering(s schema.State) bool { return s.Recovery.Recovering() }
 
-// stateChanged notes a resume, and objects to an alarm on a recovered shard.
-func (h *historian) stateChanged(shard ids.Shard, before schema.State) {
+// stateChanged records that a shard has resumed deletion, and reports any alarm as a violation.
+func (h *recoveryChecker) stateChanged(shard ids.Shard, before schema.State) {
 	w := h.w
 	now := h.states[shard]
 	if recovering(now) != recovering(before) {
-		w.logf("shard %d is unsettled: %v", shard, recovering(now))
+		w.logf("shard %d is recovering: %v", shard, recovering(now))
 		w.reachIf(h.forcedAt[shard] == 0, recoveringByOther)
 	}
 	switch {
@@ -94,12 +96,12 @@ func (h *historian) stateChanged(shard ids.Shard, before schema.State) {
 		w.breach("alarm raised: shard %d is paused with %q", shard, now.WhyPaused())
 	case now.Paused == before.Paused:
 	case now.Paused == "":
-		// It may now delete what it lost, and let go of what is above that.
+		// The shard may now delete the layers that it lost, and release their ancestors.
 		w.logf("shard %d is resumed", shard)
 		h.unresumed[shard] = false
 		for _, c := range h.claims {
-			if i := slices.IndexFunc(c.shielded, func(id ids.Layer) bool { return id.Shard == shard }); i >= 0 {
-				c.shielded = c.shielded[:i]
+			if i := slices.IndexFunc(c.keptUntilResume, func(id ids.Layer) bool { return id.Shard == shard }); i >= 0 {
+				c.keptUntilResume = c.keptUntilResume[:i]
 			}
 		}
 	case h.recovered && now.Paused != operatorsPause && !recovering(now):
@@ -107,18 +109,18 @@ func (h *historian) stateChanged(shard ids.Shard, before schema.State) {
 	}
 }
 
-// noteRecovery requires, once all are recovered, that whatever stands is whole, or
-// is marked as missing (I13). What is whole is promised from then on, even if it
-// had ended or been lost.
-func (h *historian) noteRecovery() {
+// noteRecovery acts when the last shard has recovered. Every reference that then exists must have a
+// whole chain, or be marked as missing (I13). Those that are whole are promised from then on, even
+// if they had ended or been lost before.
+func (h *recoveryChecker) noteRecovery() {
 	was := h.recovered
 	h.recovered = !slices.Contains(h.restarts[:], true) && !slices.ContainsFunc(h.states[:], recovering)
 	if was || !h.recovered {
 		return
 	}
-	h.w.logf("all are settled")
+	h.w.logf("all have recovered")
 	h.recoveredAt = moment(h.w.step)
-	clear(h.shaken)
+	clear(h.changedByForce)
 	for _, c := range h.claims {
 		if !c.stands {
 			continue
@@ -137,13 +139,15 @@ func (h *historian) noteRecovery() {
 	}
 }
 
-func (h *historian) names() []schema.Name {
+func (h *recoveryChecker) names() []schema.Name {
 	return names.List(h.view(0), ids.Snapshot{}, "", "", len(snapshotNames))
 }
 
-func (h *historian) dangles(n schema.Name) bool { return !h.claimsByName[n.Snapshot.String()].stands }
+func (h *recoveryChecker) dangles(n schema.Name) bool {
+	return !h.claimsByName[n.Snapshot.String()].stands
+}
 
-func (h *historian) checkNames() {
+func (h *recoveryChecker) checkNames() {
 	for _, n := range h.names() {
 		if h.dangles(n) {
 			h.w.breach("dangling name: %s points to %v, which is gone", n.Name, n.Snapshot)
@@ -151,8 +155,9 @@ func (h *historian) checkNames() {
 	}
 }
 
-// namesChanged lets only a client remove the name of a promised snapshot.
-func (h *historian) namesChanged() {
+// namesChanged requires that the name of a promised snapshot disappears only if a client has asked
+// to remove it.
+func (h *recoveryChecker) namesChanged() {
 	before := h.named
 	h.named = h.names()
 	for _, n := range before {
@@ -163,9 +168,9 @@ func (h *historian) namesChanged() {
 	}
 }
 
-// checkLinks requires a hold above each link of a promised chain (I10). Its lack
-// would otherwise show only if the parent lost all its other references.
-func (h *historian) checkLinks() {
+// checkLinks requires each link in a promised chain to have a hold on its parent (I10). Without
+// this check, a missing hold would show only if the parent also lost all its other references.
+func (h *recoveryChecker) checkLinks() {
 	type link struct {
 		from   ids.Shard
 		parent ids.Layer
@@ -185,8 +190,9 @@ func (h *historian) checkLinks() {
 	}
 }
 
-// checkFences requires of every shard each fence that survived, or was acknowledged since.
-func (h *historian) checkFences() {
+// checkFences requires every shard to have each fence that survived the last forced start, or was
+// acknowledged after it.
+func (h *recoveryChecker) checkFences() {
 	fences := slices.Clip(h.fences)
 	for _, r := range h.w.oracle.holders {
 		if r.fenced != 0 {
