@@ -111,6 +111,7 @@ Entries describe the system as it was when they were written. For what is true n
 
 - [The product, the lab, and the field's words](product-and-lab.md)
 - [The simulation](simulation.md)
+- [What the lab's tools share](lab-plumbing.md)
 - [The torture test](torture.md)
 - [Earlier runs of the torture test](torture-runs.md)
 - [The grid of faults on one machine](grid-of-faults.md)
@@ -139,6 +140,7 @@ Entries describe the system as it was when they were written. For what is true n
 | memo; ledger (the SDK's file) | cache; `internal/base/kvfile` |
 | `tidemark bench`, `tidemark torture` | `tidemark-lab bench`, `tidemark-lab torture` |
 | `internal/bench`, `internal/torture`, `internal/sim`, `test/audit`, `test/mutants`, `model` | the folders of the same names in `lab/` |
+| historian; referee (in the simulation) | recovery checker; ownership checker |
 | `peers` | `lab/baselines` |
 | `internal/access`, `internal/insight` | `internal/server/auth`, `internal/server/status` |
 | `internal/watch`, `internal/settle`, `internal/cluster` | `internal/hosts`, `internal/recoverer`, `internal/engine/raft/cluster` |

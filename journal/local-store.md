@@ -130,6 +130,27 @@ test requires the same URLs from both. On a very busy machine a PUT's URL took 5
 4.2, 4.5 and 4.2 µs at 99f8a5b. The HEAD before a seal uses such a URL too. No gain shows in the nodes' total CPU in
 the runs above. A profile of versitygw was flat, with signatures at 16%, so it was left alone, as was the batch DELETE.
 
+## The clients that come with versitygw
+
+versitygw brings clients for LDAP, Vault, Kafka, NATS and RabbitMQ into the product, although the local store configures none of them.
+We looked for a way to leave them out of version 1.8.0, and found no clean one. These are plain builds for linux/amd64 on 2027-01-05:
+
+| | Binary, MB | With gzip, MB | Modules | Under MPL-2.0 |
+|---|--:|--:|--:|--:|
+| **As it is** | **74.7** | **32.4** | **112** | **5** |
+| A private copy of versitygw, with those clients' six files replaced by stubs | 71.9 | 31.1 | 96 | 0 |
+| No local store at all, which bounds what any rewrite could save | 59.9 | 25.9 | 78 | 0 |
+
+- **Import less of it.** Its S3 server needs the package `auth`, which has the LDAP and Vault clients, and the package `s3event`, which has the other three.
+  No build tag leaves them out. Its signature check is in an internal package, so we cannot call that alone.
+- **Replace it with a copy, or replace the clients with empty modules.** That saves 4% of the binary. But `go install` refuses a module with a `replace`
+  directive, and we would have to carry the change through each of versitygw's security fixes.
+- **Write the S3 protocol ourselves.** That could save up to 20%. We would have to write signature checks, chunked uploads and bucket policies. Worse, our own
+  code would then check the signatures that our own code makes, and a mistake common to both would pass every test that uses the local store.
+- **Put the local store in a second program.** Then `tidemark up` would no longer work from one file.
+
+So they stay. If versitygw ever puts them behind build tags, use those. The second row was only built, and no test was run on it.
+
 ## What we chose not to do
 
 - **Promise that a DELETE is durable.** It waits for its record, but succeeds without one on a full disk. An object that comes back is a stray, which the reconciler removes.
