@@ -31,9 +31,3 @@ All the tools that run real processes already started them with `internal/local`
   `lab/faults` works in the kernel, with cgroups and network namespaces, because a proxy would add to the latency that it measures.
   The simulation's faults are random draws inside its fakes.
 - **The tests' loops that poll for a condition.** Each is six lines, with the interval and the timeout of its own package.
-
-## What this turned up
-
-`make power-cut` had been failing for the local store since 7983766, before it cut any power. That commit made a new cluster refuse a directory
-that already has a store's files, and the test mounted its disk there first. `make test` only compiles that test, so nobody saw it.
-The test now mounts the disk after that check.
