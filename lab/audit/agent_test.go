@@ -120,6 +120,19 @@ func (m *machine) killAgent() {
 	}
 }
 
+// reboot kills the agent, and starts it under a new boot ID, which only its namespace sees.
+func (m *machine) reboot() {
+	e := m.begin(event{Op: "fault", Name: "reboot a host", Holder: m.name})
+	m.killAgent()
+	id := token()
+	path := filepath.Join(m.home, id)
+	m.local(os.WriteFile(path, []byte(id+"\n"), 0o600))
+	target := strconv.Itoa(m.anchor.Process.Pid)
+	m.local(exec.Command("nsenter", "--mount", "--target", target, "mount", "--bind", path, "/proc/sys/kernel/random/boot_id").Run())
+	m.startAgent()
+	m.end(e)
+}
+
 // path returns how a file of the mount is reached from outside the namespace.
 func (m *machine) path(name string) string {
 	return filepath.Join(fmt.Sprintf("/proc/%d/root", m.anchor.Process.Pid), m.home, "mount", name)
@@ -186,7 +199,7 @@ func (m *machine) spoilCache() {
 	})
 }
 
-// breakAgent makes each fault of docs/how-to/agent.md in turn, but for the reboot.
+// breakAgent makes each fault of docs/agent.md in turn that volumes outlive.
 func (m *machine) breakAgent(stream uint64) {
 	random := rand.New(rand.NewPCG(*seed, stream))
 	faults := []struct {

@@ -487,7 +487,9 @@ func (j *job) abandon() {
 	}
 	to := draft.Layers[0].Transfer
 	status, _ := j.send(plain, 5*time.Second, http.MethodPut, to.URL, to.Headers, []byte(strings.ToUpper(contents[0])))
-	j.note(event{Op: "wrong bytes", Layer: head.id, Want: "false", Got: fmt.Sprint(status == http.StatusOK)})
+	if j.ceph == nil { // Ceph 16 takes any bytes, and then it is for the seal to refuse them
+		j.note(event{Op: "wrong bytes", Layer: head.id, Want: "false", Got: fmt.Sprint(status == http.StatusOK)})
+	}
 	j.save(head, unsent)
 	j.release(draft.Hold.ID)
 	j.later(func() { j.upload(draft, contents) })

@@ -188,6 +188,11 @@ func (f *fleet) tryGrants(ours, theirs, host, thief *caller) {
 	theirs.expect(refused, "a deletion of another tenant's", "DeleteSnapshot", fields{"snapshot": own}, nil)
 	theirs.expect(refused, "an expiry of another tenant's", "TenantService/SetExpiry", fields{"token": token(), "snapshot": own, "ttlMs": 1}, nil)
 	theirs.expect(refused, "a rule for another tenant", "TenantService/SetRetention", fields{"token": token(), "namespace": "ours", "rule": fields{"olderThanMs": 1}}, nil)
+	var visible struct{ Namespaces []struct{ Name string } }
+	theirs.require("TenantService/ListNamespaces", fields{}, &visible)
+	for _, n := range visible.Namespaces {
+		f.note(event{Op: "granting", Name: "a user lists only their own namespaces", Got: n.Name, Want: "theirs"})
+	}
 
 	terms := fields{"host": host.name, "snapshot": own, "namespace": "ours", "labels": fields{"sandbox": "1"}}
 	pin := pinning(host, scheduler.secret, own, terms)

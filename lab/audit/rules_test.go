@@ -55,6 +55,7 @@ var rules = []struct {
 	{"files fail only when the mount is lost", filesFailOnlyWithTheMount},
 	{"a checkpoint is one instant, on any host", checkpointsResume},
 	{"a token has one checkpoint", asWanted("checkpoint again", "checkpoints left")},
+	{"a reboot loses only unsaved writes", asWanted("rebooted")},
 	{"checkpoints grow younger", checkpointsGrowYounger},
 	{"grants and keys give what they say", asWanted("granting")},
 	{"secrets stay hidden", asWanted("secret")},

@@ -58,6 +58,7 @@ var lies = map[string]map[string]record{
 		"a repeat gets another": inTurn(event{Op: "checkpoint again", Got: "s", Want: "t"}),
 		"one that nobody made":  inTurn(event{Op: "checkpoints left", Got: "extra s"}),
 	},
+	"a reboot loses only unsaved writes": {"an earlier snapshot": inTurn(event{Op: "rebooted", Got: "s", Want: "t"})},
 	"checkpoints grow younger":           {"the same age": inTurn(aCheckpoint, aCheckpoint)},
 	"grants and keys give what they say": {"a forgery works": inTurn(event{Op: "granting", Got: "ok", Want: "refused"})},
 	"secrets stay hidden":                {"a guest's bytes": inTurn(event{Op: "secret", Got: "layers/1"})},

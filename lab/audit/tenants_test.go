@@ -13,6 +13,8 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -54,6 +56,7 @@ func TestTenants(t *testing.T) {
 	f.machines = []*machine{f.newMachine(t, "vm-host-1"), f.newMachine(t, "vm-host-2")}
 	dying := f.newMachine(t, "vm-host-dying")
 	zombie := f.newMachine(t, "vm-host-zombie")
+	rebooting := f.newMachine(t, "vm-host-rebooting")
 	fresh := f.newMachine(t, "vm-host-fresh")
 	ours := f.newKey(fields{"write": []string{"ours"}}).enrol("laptop")
 	theirs := f.newKey(fields{"write": []string{"theirs"}}).enrol("laptop")
@@ -67,6 +70,8 @@ func TestTenants(t *testing.T) {
 	t.Logf("the load began at %v", time.Now())
 	boxes := f.startSandboxes(*sandboxes)
 	var orphan *sandbox
+	var rebooted *sandbox
+	f.users.Go(func() { rebooted = f.rebootHost(rebooting) })
 	f.users.Go(func() { orphan = f.loseHost(dying, zombie) })
 	for range 3 {
 		f.repeat(100*time.Millisecond, func() { f.tryGrants(ours, theirs, host, thief) })
@@ -84,11 +89,12 @@ func TestTenants(t *testing.T) {
 	if f.cluster != nil {
 		f.users.Go(f.breakNodesAndDisks)
 		f.users.Go(f.breakStore)
+		f.users.Go(f.rotateKeys)
 	}
 	f.users.Wait()
 	f.heal()
 
-	for _, s := range append(boxes, orphan) {
+	for _, s := range append(boxes, orphan, rebooted) {
 		f.users.Go(func() { s.finish(fresh) })
 	}
 	for _, a := range accounts {
@@ -98,6 +104,7 @@ func TestTenants(t *testing.T) {
 	f.users.Wait()
 	f.seekInBucket()
 	f.seekOnNodes()
+	f.readDenials(host, thief, theirs)
 	for shard := range f.status().Shards {
 		var reply struct{ Problems []string }
 		f.must("AdminService/Check", fields{"shard": shard}, &reply)
@@ -107,9 +114,9 @@ func TestTenants(t *testing.T) {
 	for _, namespace := range []string{keptBoxes, ruledBoxes, retained} {
 		each(list[snapshot](f.audit, "ListSnapshots", "snapshots", fields{"namespace": namespace}), func(s snapshot) { f.remove(s.ID) })
 	}
-	f.awaitMatch("the catalog has nothing", f.unlikeCounts(0, 0, 0, 0))
-	f.awaitMatch("the bucket has no layer", f.unlikeBucket(nil))
-	f.judge(t, "checkpoint", "resume", "volume read", "zombie", "granting", "use", "quota", "gone", "secret")
+	f.settle("the catalog has nothing", f.unlikeCounts(0, 0, 0, 0))
+	f.settle("the bucket has no layer", f.unlikeBucket(nil))
+	f.judge(t, "checkpoint", "resume", "volume read", "zombie", "rebooted", "granting", "use", "quota", "gone", "secret")
 }
 
 func startFleet(t *testing.T) *fleet {
@@ -117,7 +124,8 @@ func startFleet(t *testing.T) *fleet {
 	if *elsewhere == "" {
 		f.start(t, local.Options{Engine: *engine, Secure: true, Configure: func(_ int, c *config.Node) {
 			c.Collector.RetentionRest = time.Second
-			if *duration <= shortRun { // the usual wait after a cold start would take most of its time
+			c.Hosts.SuspectAfter = 2 * silence // a rebooted agent waits for half of that
+			if *duration <= shortRun {         // the usual wait after a cold start would take most of its time
 				c.Testing.RecordEvery = 2 * time.Second
 			}
 		}})
@@ -206,4 +214,55 @@ func (f *fleet) seekOnNodes() {
 		}
 	}
 	f.end(e)
+}
+
+// rotateKeys follows the steps of docs/encryption.md for a key that has leaked, but revokes nothing.
+func (f *fleet) rotateKeys() {
+	path := f.cluster.MasterKey()
+	withBucket := func(verb string) {
+		f.await("keys "+verb+" succeeds", func() bool {
+			_, failure := f.command(nil, "keys", verb, "--config", f.cluster.Nodes()[0].Config)
+			return failure == ""
+		})
+	}
+	for time.Sleep(f.storms / 4); f.stormy(); time.Sleep(f.storms / 4) {
+		e := f.begin(event{Op: "fault", Name: "rotate the master key, and add a root key"})
+		f.mustRun("keys", "add", path)
+		withBucket("rotate")
+		f.await("no node reports keyring_mismatch", func() bool {
+			time.Sleep(3 * time.Second) // for nodes to read the file and the keyring
+			out, _ := f.command(nil, "status")
+			return f.status().ailments() == "" && !strings.Contains(out, "keyring")
+		})
+		text, err := os.ReadFile(path)
+		f.local(err)
+		lines := strings.Split(strings.TrimSpace(string(text)), "\n")
+		f.local(os.WriteFile(path+".new", []byte(lines[len(lines)-1]+"\n"), 0o600))
+		f.local(os.Rename(path+".new", path))
+		withBucket("add-root")
+		f.end(e)
+	}
+}
+
+// readDenials requires that the record of denials blames nobody but those who were denied.
+func (f *fleet) readDenials(trespassers ...*caller) {
+	for _, node := range f.nodes {
+		var reply struct {
+			Denials []struct {
+				Who  struct{ Credential, Name string }
+				Call string
+			}
+		}
+		e := f.begin(event{Op: "granting", Name: "only those who were denied are on record"})
+		f.until(func() bool {
+			return f.try(f.https, 5*time.Second, node, "AccessService/ListDenials", fields{}, &reply) == ""
+		})
+		for _, d := range reply.Denials {
+			known := slices.ContainsFunc(trespassers, func(c *caller) bool { return c.name == d.Who.Name })
+			if !known && !strings.HasPrefix(d.Who.Credential, "key-") && !strings.HasPrefix(d.Who.Name, "vm-host") {
+				e.Got = fmt.Sprint(d)
+			}
+		}
+		f.end(e)
+	}
 }

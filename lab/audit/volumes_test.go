@@ -58,21 +58,25 @@ func (s *sandbox) use(name string, flags int, step func(fd int) error) {
 }
 
 func (s *sandbox) readFile(name string) (content []byte) {
-	s.use(name, syscall.O_RDONLY, func(fd int) error {
-		content = nil
-		if rand.N(2) == 0 {
-			_ = unix.Fadvise(fd, 0, 0, unix.FADV_DONTNEED) // at worst the kernel answers, and not the agent
-		}
-		piece := make([]byte, 128<<10)
-		for {
-			n, err := syscall.Pread(fd, piece, int64(len(content)))
-			if n <= 0 {
-				return err
-			}
-			content = append(content, piece[:n]...)
-		}
+	s.use(name, syscall.O_RDONLY, func(fd int) (err error) {
+		content, err = readAll(fd)
+		return err
 	})
 	return content
+}
+
+func readAll(fd int) (content []byte, err error) {
+	if rand.N(2) == 0 {
+		_ = unix.Fadvise(fd, 0, 0, unix.FADV_DONTNEED) // at worst the kernel answers, and not the agent
+	}
+	piece := make([]byte, 128<<10)
+	for {
+		n, err := syscall.Pread(fd, piece, int64(len(content)))
+		if n <= 0 {
+			return content, err
+		}
+		content = append(content, piece[:n]...)
+	}
 }
 
 func (s *sandbox) compare(name string, want []byte) {
@@ -234,6 +238,7 @@ func (s *sandbox) repeatCheckpoint() {
 // move resumes the sandbox on some host. Its snapshots may all be deleted before a byte is read.
 func (s *sandbox) move(to *machine) {
 	s.checkpoint(rand.N(2) == 0)
+	defer s.keepMemoryOpen()()
 	s.close()
 	if !s.open(to, s.latest) {
 		return
@@ -245,6 +250,28 @@ func (s *sandbox) move(to *machine) {
 		time.Sleep(rand.N(500 * time.Millisecond))
 	}
 	s.resume(s.latest)
+}
+
+// keepMemoryOpen opens the memory file, and returns a step that reads it once its volume is long closed.
+func (s *sandbox) keepMemoryOpen() (read func()) {
+	e := s.begin(event{Op: "file error", Holder: s.host.name, Name: s.volume + "/memory", Want: digest(s.memory)})
+	fd, opening := syscall.Open(s.host.path(e.Name), syscall.O_RDONLY|syscall.O_CLOEXEC, 0)
+	return func() {
+		var content []byte
+		err := opening
+		if err == nil {
+			content, err = readAll(fd)
+			_ = syscall.Close(fd) // it was only read
+		}
+		e.Err = message(err)
+		if err == nil {
+			e.Op = "volume read"
+			e.Got = digest(content)
+		}
+		if err != syscall.EINTR {
+			s.end(e)
+		}
+	}
 }
 
 // fork reads a new checkpoint through another volume on the same host, which needs no grant.
@@ -354,6 +381,36 @@ func (f *fleet) loseHost(dying, zombie *machine) *sandbox {
 	}
 	if s.open(zombie, s.latest) {
 		s.resume(s.latest)
+	}
+	return s
+}
+
+// rebootHost has a sandbox lose its unsaved writes again and again. Only the agent fences its earlier lives.
+func (f *fleet) rebootHost(host *machine) *sandbox {
+	s := f.newSandbox("rebooted", keptBoxes, host)
+	for round := 0; round == 0 || f.stormy(); round++ {
+		for range 10 {
+			s.live(true)
+		}
+		s.checkpoint(false)
+		s.change(true)
+		host.reboot()
+		var reply struct {
+			Volumes []struct{ Name, Snapshot, Error string }
+		}
+		e := f.begin(event{Op: "rebooted", Name: s.volume, Want: fmt.Sprint(s.volume, s.latest, true)})
+		f.until(func() bool { return host.status().Holder != "" })
+		host.require("ListVolumes", fields{}, &reply)
+		for _, v := range reply.Volumes {
+			e.Got += fmt.Sprint(v.Name, v.Snapshot, v.Error != "")
+		}
+		f.end(e)
+		s.close()
+		if !s.open(host, s.latest) {
+			break
+		}
+		s.resume(s.latest)
+		time.Sleep(2 * time.Second)
 	}
 	return s
 }
