@@ -139,6 +139,7 @@ func TestGrants(t *testing.T) {
 		"a host publishes only as granted":  hostPublishesOnlyAsGranted,
 		"lapsing stops only writing":        lapsingStopsOnlyWriting,
 		"failed seals are paid for":         failedSealsArePaidFor,
+		"a fenced host is told so":          fencedHostIsToldSo,
 		"retries":                           retriesNeedNoGrant,
 		"forwarded requests":                forwardedRequestsAreChecked,
 		"a user stays within a key's scope": userStaysInScope,
@@ -410,6 +411,21 @@ func forwardedRequestsAreChecked(w *world) {
 	if again := ask(w, m.sdk.Raw().AddLayers, draft.Request()); again.Hold.Id != draft.ID() {
 		w.Errorf("a retry whose cited hold has ended got %v", again)
 	}
+}
+
+// A fence ends the holds that a host cites, but a new grant would not help it.
+func fencedHostIsToldSo(w *world) {
+	ada := w.newTenant()
+	m := w.newMachine()
+	hold, host := w.schedule(ada, m, w.publishAs(ada))
+	w.check(m.sdk.Fence(w.ctx, m.Host.ID(), "by mistake"))
+	eventually(w, "the fence has ended the hold", func() bool {
+		return ask(w, m.sdk.Raw().GetHold, &api.GetHoldRequest{Hold: hold.ID()}).Hold.Released
+	})
+	w.wantErrors(api.HolderFenced, map[string]error{
+		"Pin":       failure(host.PinLayer(w.ctx, hold.Head())),
+		"AddLayers": failure(host.AddLayers(w.ctx, hold.Head(), randomLayers(1)...)),
+	})
 }
 
 func userStaysInScope(w *world) {

@@ -32,9 +32,10 @@ type holds struct {
 	journal     *client.Journal
 	journalOpen chan struct{} // closed once journal is set
 
-	mu        sync.Mutex
-	problem   error                      // why the journal cannot be opened or recovered
-	releasing map[chan struct{}]struct{} // each is closed when its release has ended
+	mu          sync.Mutex
+	problem     error                      // why the journal cannot be opened or recovered
+	releasing   map[chan struct{}]struct{} // each is closed when its release has ended
+	redemptions map[string]*redemption     // by owner
 }
 
 func newHolds(host *client.Host, cache *cache.Cache, tasks *tasks, log *slog.Logger) *holds {
@@ -42,6 +43,7 @@ func newHolds(host *client.Host, cache *cache.Cache, tasks *tasks, log *slog.Log
 		cache: cache, tasks: tasks, log: log,
 		journalOpen: make(chan struct{}),
 		releasing:   map[chan struct{}]struct{}{},
+		redemptions: map[string]*redemption{},
 	}
 	h.host.Store(host)
 	return h
@@ -53,12 +55,17 @@ func (h *holds) recover(path string, adopted map[string]*chain) {
 	ctx := h.tasks.ctx
 	var pause backoff.Backoff
 	found := map[string]bool{}
+	unclaimed := h.inheritRedemptions(path, adopted)
+	running := func(owner string) bool { return adopted[owner] != nil || unclaimed[owner] != nil }
 	for {
-		kept, err := h.recoverSome(ctx, path, adopted)
+		kept, err := h.recoverSome(ctx, path, running)
 		for _, k := range kept {
 			switch {
 			case k.Lost:
-			case k.Foreign || found[k.Owner] || headOfKept(k) != adopted[k.Owner].head():
+			case unclaimed[k.Owner] != nil && !k.Foreign:
+				h.answer(k.Owner, unclaimed[k.Owner], k, nil)
+				delete(unclaimed, k.Owner)
+			case k.Foreign || found[k.Owner] || adopted[k.Owner] == nil || headOfKept(k) != adopted[k.Owner].head():
 				h.releaseUseless(k)
 			default:
 				found[k.Owner] = true
@@ -76,6 +83,9 @@ func (h *holds) recover(path string, adopted map[string]*chain) {
 		}
 		h.log.Warn("the holds of the volumes are not recovered yet", "error", err)
 	}
+	for owner, r := range unclaimed {
+		h.answer(owner, r, client.Kept{}, client.ErrGrantUsed)
+	}
 	for owner, c := range adopted {
 		if !found[owner] {
 			c.inherit(client.Kept{Lost: true})
@@ -84,7 +94,7 @@ func (h *holds) recover(path string, adopted map[string]*chain) {
 	}
 }
 
-func (h *holds) recoverSome(ctx context.Context, path string, adopted map[string]*chain) ([]client.Kept, error) {
+func (h *holds) recoverSome(ctx context.Context, path string, running func(owner string) bool) ([]client.Kept, error) {
 	ctx, cancel := context.WithTimeout(ctx, recoveryRound)
 	defer cancel()
 	if h.journal == nil {
@@ -95,7 +105,7 @@ func (h *holds) recoverSome(ctx context.Context, path string, adopted map[string
 		h.journal = journal
 		close(h.journalOpen)
 	}
-	return h.journal.Recover(ctx, func(owner string) bool { return adopted[owner] != nil })
+	return h.journal.Recover(ctx, running)
 }
 
 func headOfKept(k client.Kept) string {
@@ -165,6 +175,11 @@ func (h *holds) holdChain(ctx context.Context, pin func(*client.Host) (*client.H
 	if err != nil {
 		return nil, err
 	}
+	return h.openHeld(ctx, owner, hold)
+}
+
+// openHeld opens the chain of a new hold, and releases that if it cannot.
+func (h *holds) openHeld(ctx context.Context, owner string, hold *client.Hold) (*chain, error) {
 	c := h.newChain(chainRecord{Owner: owner, Layers: withoutURLs(hold.Chain()), Key: hold.EncryptionKey(), Sizes: map[string]int64{}})
 	c.inherit(client.Kept{Hold: hold})
 	opened, err := c.open(ctx)

@@ -2,7 +2,6 @@ package volume
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"slices"
@@ -146,25 +145,11 @@ func (c *chain) terms() *api.Terms {
 
 // redeem makes the hold of a grant. Its chain is only for citing, and is never read.
 func (h *holds) redeem(ctx context.Context, grant string) (*chain, error) {
-	g, err := client.ParseGrant(grant)
+	kept, err := h.claim(ctx, grant)
 	if err != nil {
 		return nil, err
 	}
-	owner := rand.Text()
-	host, err := h.journalled(ctx, owner)
-	if err != nil {
-		return nil, err
-	}
-	var kept client.Kept
-	if g.Snapshot == "" {
-		kept.Draft, err = host.WithGrant(grant).Begin(ctx)
-	} else {
-		kept.Hold, err = host.WithGrant(grant).Pin(ctx, g.Snapshot)
-	}
-	if err != nil {
-		return nil, err
-	}
-	c := h.newChain(chainRecord{Owner: owner, Layers: []*api.Layer{{Id: headOfKept(kept)}}})
+	c := h.newChain(chainRecord{Owner: kept.Owner, Layers: []*api.Layer{{Id: headOfKept(kept)}}})
 	c.inherit(kept)
 	return c, nil
 }
@@ -187,11 +172,31 @@ func (h *holds) pin(ctx context.Context, snapshot string, o OpenOptions) (*chain
 	}
 	ctx, cancel := within(ctx, h.tasks.ctx)
 	defer cancel()
-	c, err := h.holdChain(ctx, func(host *client.Host) (*client.Hold, error) {
-		return host.Citing(cited...).WithGrant(o.Grant).Pin(ctx, snapshot)
-	})
+	var c *chain
+	var err error
+	if o.Grant != "" {
+		c, err = h.pinOnGrant(ctx, snapshot, o.Grant)
+	} else {
+		c, err = h.holdChain(ctx, func(host *client.Host) (*client.Hold, error) { return host.Citing(cited...).Pin(ctx, snapshot) })
+	}
 	if err != nil {
 		return nil, "", err
 	}
 	return c, c.hold.Load().Snapshot(), nil
+}
+
+// pinOnGrant opens the chain of a grant's snapshot. If the caller names a snapshot too, it must be the same.
+func (h *holds) pinOnGrant(ctx context.Context, snapshot, grant string) (*chain, error) {
+	g, err := client.ParseGrant(grant)
+	if err != nil {
+		return nil, err
+	}
+	if g.Snapshot == "" || snapshot != "" && snapshot != g.Snapshot {
+		return nil, fmt.Errorf("%w: the grant is for the snapshot %q, and not for %q", api.InvalidArgument, g.Snapshot, snapshot)
+	}
+	kept, err := h.claim(ctx, grant)
+	if err != nil {
+		return nil, err
+	}
+	return h.openHeld(ctx, kept.Owner, kept.Hold)
 }

@@ -1,6 +1,7 @@
 package agent_test
 
 import (
+	"context"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -128,4 +129,34 @@ func TestANewGrantRescuesAVolumeWhoseHoldsAreLost(t *testing.T) {
 	_, err = s.host.ExtendVolume(w.ctx, &api.ExtendVolumeRequest{Name: "vm", Grant: s.grant(template, "2")})
 	w.check(err)
 	s.checkpoint("vm", "2", content)
+}
+
+// The catalog gives a grant one hold, so the next server must keep that for the call's repeat.
+func TestAGrantOutlivesTheServerThatWasUsingIt(t *testing.T) {
+	s := newScheduler(t)
+	w := s.w
+	h := s.host
+	content := files{"disk": noise(mib)}
+	template := w.push(content)
+	open := &api.OpenVolumeRequest{Name: "vm", Grant: s.grant(template, "1")}
+	extend := &api.ExtendVolumeRequest{Name: "vm", Grant: s.grant("", "2")}
+	create := &api.CreateVolumeRequest{Name: "new", Grant: s.grant("", "3")}
+	node := w.cluster.Nodes()[0]
+	for _, call := range []func(context.Context) error{
+		func(ctx context.Context) error { _, err := h.OpenVolume(ctx, open); return err },
+		func(ctx context.Context) error { _, err := h.ExtendVolume(ctx, extend); return err },
+		func(ctx context.Context) error { _, err := h.CreateVolume(ctx, create); return err },
+	} {
+		node.Freeze()
+		if call(w.within(moment)) == nil {
+			t.Fatal("a grant was used while the catalog was frozen")
+		}
+		h.KillServer()
+		node.Thaw()
+		w.check(call(w.ctx))
+	}
+	s.checkpoint("vm", "2", content)
+	h.close("vm")
+	h.close("new")
+	w.eventually("all holds are released", func() bool { return w.holds(h.Status().Holder) == 0 })
 }

@@ -199,7 +199,7 @@ func (m *machine) spoilCache() {
 	})
 }
 
-// breakAgent makes each fault of docs/agent.md in turn that volumes outlive.
+// breakAgent makes in turn each fault of docs/how-to/agent.md that volumes outlive.
 func (m *machine) breakAgent(stream uint64) {
 	random := rand.New(rand.NewPCG(*seed, stream))
 	faults := []struct {

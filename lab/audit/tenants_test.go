@@ -114,8 +114,8 @@ func TestTenants(t *testing.T) {
 	for _, namespace := range []string{keptBoxes, ruledBoxes, retained} {
 		each(list[snapshot](f.audit, "ListSnapshots", "snapshots", fields{"namespace": namespace}), func(s snapshot) { f.remove(s.ID) })
 	}
-	f.settle("the catalog has nothing", f.unlikeCounts(0, 0, 0, 0))
-	f.settle("the bucket has no layer", f.unlikeBucket(nil))
+	f.awaitMatch("the catalog has nothing", f.unlikeCounts(0, 0, 0, 0))
+	f.awaitMatch("the bucket has no layer", f.unlikeBucket(nil))
 	f.judge(t, "checkpoint", "resume", "volume read", "zombie", "rebooted", "granting", "use", "quota", "gone", "secret")
 }
 
@@ -216,7 +216,7 @@ func (f *fleet) seekOnNodes() {
 	f.end(e)
 }
 
-// rotateKeys follows the steps of docs/encryption.md for a key that has leaked, but revokes nothing.
+// rotateKeys follows the steps of docs/how-to/encryption.md for a key that has leaked, but revokes nothing.
 func (f *fleet) rotateKeys() {
 	path := f.cluster.MasterKey()
 	withBucket := func(verb string) {

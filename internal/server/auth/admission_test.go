@@ -95,3 +95,15 @@ func TestAFloodOfDenialsHidesNobodyAndOutlivesARestart(t *testing.T) {
 		t.Errorf("%d entries have the counts %v", len(entries), counts)
 	}
 }
+
+func TestANodeIsNotBlamedForADenialThatItRelays(t *testing.T) {
+	g := &Guard{denials: newDenials(t.TempDir(), slog.New(slog.DiscardHandler))}
+	node := caller(certs.Node, "node")
+	visit{guard: g, who: node, call: api.RepositoryServicePinProcedure}.end(api.Errorf(api.NotGranted, "no"))
+	visit{guard: g, who: node, call: api.PeerServiceAddForwardedProcedure}.end(api.Errorf(api.GrantLapsed, "no"))
+	visit{guard: g, who: node, call: api.RepositoryServiceDeleteSnapshotProcedure}.end(api.Errorf(api.PermissionDenied, "no"))
+	visit{guard: g, who: node, call: api.RepositoryServiceSealProcedure}.end(api.Errorf(api.Unauthenticated, "revoked"))
+	if entries := g.denials.pending(false); len(entries) != 1 || entries[0].Call != "Seal" {
+		t.Errorf("the record has %v", entries)
+	}
+}
