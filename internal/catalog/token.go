@@ -84,6 +84,8 @@ func (tx *Tx) DecideOnce(req Request, decide func() (schema.TokenRecord, error))
 	err := req.Denied
 	if err == nil {
 		rec, err = decide()
+	} else if errors.Is(tx.AdmitHolder(req.Holder), schema.HolderFenced) {
+		err = schema.HolderFenced // a fence ends the holds that the request cites, and is the true reason
 	}
 	if refusal, ok := errors.AsType[schema.Refusal](err); ok {
 		rec = schema.TokenRecord{Outcome: schema.OutcomeRefused, Refusal: refusal}

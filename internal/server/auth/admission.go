@@ -131,7 +131,9 @@ func expectedSize(req *http.Request) int {
 func (v visit) end(err error) {
 	switch api.ReasonOf(err) {
 	case api.Unauthenticated, api.PermissionDenied, api.NotGranted, api.GrantLapsed:
-		v.guard.denials.add(v, err)
+		if !v.relayed(err) {
+			v.guard.denials.add(v, err)
+		}
 	case api.Overloaded:
 		if v.who != nil && v.who.Role == certs.Host {
 			v.turn.EndAfter(penaltyTurn)
@@ -140,4 +142,16 @@ func (v visit) end(err error) {
 	default:
 		v.turn.End()
 	}
+}
+
+// relayed reports whether a denial is that of a caller whom another node speaks for, and which that node records.
+func (v visit) relayed(denial error) bool {
+	if v.who == nil || v.who.Role != certs.Node {
+		return false
+	}
+	reason := api.ReasonOf(denial)
+	if reason == api.PermissionDenied { // a shard says so only of a user's deletion
+		return v.call == api.RepositoryServiceDeleteSnapshotProcedure
+	}
+	return reason == api.NotGranted || reason == api.GrantLapsed
 }
