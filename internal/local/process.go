@@ -15,6 +15,8 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/prometheus/procfs"
+
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/engine/raft/marks"
 	"github.com/tidemark/tidemark/internal/local/clusterfile"
@@ -23,6 +25,9 @@ import (
 
 // stopGrace is how long Stop waits before it kills.
 const stopGrace = 5 * time.Second
+
+// freezeGrace is the longest that Freeze waits, since somebody may have thawed the process meanwhile.
+const freezeGrace = 2 * time.Second
 
 // A Process is a node, a store or a database server, through all its restarts. Its methods are
 // safe for concurrent use, and those that signal do nothing while it is down.
@@ -169,8 +174,24 @@ func (p *Process) LoseMarks() error {
 	return marks.Remove(marks.DefaultBase(), p.Dir)
 }
 
-// Freeze suspends the process. Its sockets stay open and nothing answers.
-func (p *Process) Freeze() { p.current().signal(syscall.SIGSTOP) }
+// Freeze suspends the process. Its sockets stay open and nothing answers. On a busy
+// machine its threads run on for a while after the signal, so Freeze waits for them.
+func (p *Process) Freeze() {
+	r := p.current()
+	r.signal(syscall.SIGSTOP)
+	for began := time.Now(); r.alive() && r.hasRunningThread() && time.Since(began) < freezeGrace; {
+		time.Sleep(time.Millisecond)
+	}
+}
+
+func (r *run) hasRunningThread() bool {
+	threads, _ := procfs.AllThreads(r.Pid) // a process that has ended has none
+	return slices.ContainsFunc(threads, func(thread procfs.Proc) bool {
+		stat, err := thread.Stat()
+		// A thread that waits for a disk stops before it runs any more of the program.
+		return err == nil && (stat.State == "R" || stat.State == "S")
+	})
+}
 
 // Thaw lets a frozen process go on.
 func (p *Process) Thaw() { p.current().signal(syscall.SIGCONT) }
