@@ -65,7 +65,10 @@ func (h *holds) recover(path string, adopted map[string]*chain) {
 			case unclaimed[k.Owner] != nil && !k.Foreign:
 				h.answer(k.Owner, unclaimed[k.Owner], k, nil)
 				delete(unclaimed, k.Owner)
-			case k.Foreign || found[k.Owner] || adopted[k.Owner] == nil || headOfKept(k) != adopted[k.Owner].head():
+			case found[k.Owner] || adopted[k.Owner] == nil || headOfKept(k) != adopted[k.Owner].head():
+				h.releaseUseless(k)
+			case k.Foreign:
+				adopted[k.Owner].foreignHold = grantedHoldOf(k)
 				h.releaseUseless(k)
 			default:
 				found[k.Owner] = true
@@ -113,6 +116,17 @@ func headOfKept(k client.Kept) string {
 		return k.Draft.Head()
 	}
 	return k.Hold.Head()
+}
+
+// grantedHoldOf returns the ID of a hold if that has a grant's terms, and otherwise "".
+func grantedHoldOf(k client.Kept) string {
+	switch {
+	case k.Draft != nil && k.Draft.Terms() != nil:
+		return k.Draft.ID()
+	case k.Hold != nil && k.Hold.Terms() != nil:
+		return k.Hold.ID()
+	}
+	return ""
 }
 
 // releaseUseless ends a hold whose chain has another, as when it was being pinned

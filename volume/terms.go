@@ -129,7 +129,7 @@ func (c *chain) holdID() string {
 	if c.draft != nil {
 		return c.draft.ID()
 	}
-	return ""
+	return c.foreignHold
 }
 
 // terms returns those of a chain that this process has just made.

@@ -2,6 +2,8 @@ package agent_test
 
 import (
 	"context"
+	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -159,4 +161,59 @@ func TestAGrantOutlivesTheServerThatWasUsingIt(t *testing.T) {
 	h.close("vm")
 	h.close("new")
 	w.eventually("all holds are released", func() bool { return w.holds(h.Status().Holder) == 0 })
+}
+
+// The catalog still has the volume's hold in each of these cases. A host that cites nothing
+// may pin nothing, and the snapshot is gone, so the unsaved writes depend on that hold.
+func TestAVolumeFindsItsHoldAgain(t *testing.T) {
+	for name, mishap := range map[string]func(scheduler){
+		"a restore while the agent is stopped": func(s scheduler) {
+			s.host.KillAll()
+			s.w.restore(s.w.backUp())
+		},
+		"a move of the state directory to another disk": func(s scheduler) {
+			s.host.KillAll()
+			old := filepath.Join(s.w.TempDir(), "state")
+			s.w.check(os.Rename(s.host.State, old))
+			s.w.check(exec.Command("cp", "-a", old, s.host.State).Run())
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScheduler(t)
+			w := s.w
+			h := s.host
+			content := files{"disk": noise(mib), "memory": noise(mib)}
+			template := w.push(content)
+			// Other sandboxes have holds on the same layer, with terms that are not this volume's.
+			for _, sandbox := range []string{"0", "1", "2"} {
+				_, err := h.OpenVolume(w.ctx, &api.OpenVolumeRequest{Name: "vm" + sandbox, Grant: s.grant(template, sandbox)})
+				w.check(err)
+			}
+			w.check(w.sdk.DeleteSnapshot(w.ctx, template))
+			w.writeAt(h.Path("vm1", "disk"), content["disk"], noise(page), 4*page)
+
+			mishap(s)
+			w.check(os.RemoveAll(filepath.Join(h.State, "cache")))
+			h.start()
+			w.wantFile(h.Path("vm1", "disk"), content["disk"])
+			w.wantFile(h.Path("vm1", "memory"), content["memory"])
+			s.checkpoint("vm1", "1", content)
+		})
+	}
+}
+
+// A fork inherits its original's labels, so a rule takes the two for one sandbox until the fork has its own grant.
+func TestAForkIsToldToGetLabelsOfItsOwn(t *testing.T) {
+	s := newScheduler(t)
+	w := s.w
+	content := files{"disk": noise(mib)}
+	_, err := s.host.OpenVolume(w.ctx, &api.OpenVolumeRequest{Name: "vm", Grant: s.grant(w.push(content), "1")})
+	w.check(err)
+	s.checkpoint("vm", "1", content)
+	output := s.host.volume("open", "fork", "--fork-of", "vm")
+	if !strings.Contains(output, "sandbox=1") || !strings.Contains(output, "volume extend") {
+		t.Errorf("opening a fork printed only: %s", output)
+	}
+	s.host.volume("extend", "fork", s.grant("", "2"))
+	s.checkpoint("fork", "2", content)
 }
