@@ -96,7 +96,7 @@ func cliSession(w *world) {
 	fence := []string{"fence", w.host.ID(), "--reason", "test"}
 	for _, reply := range []string{"", "\n", "no\n"} {
 		w.wantText(answer(reply, 1, "snapshot", "delete", snapshot), snapshot, "2 layers", "--yes")
-		w.wantText(answer(reply, 1, fence...), "its 1 hold.", "--yes")
+		w.wantText(answer(reply, 1, fence...), "its 1 hold.", "It is the host ", "--yes")
 	}
 	w.cli(0, "pin", snapshot)
 	answer("y\n", 0, "snapshot", "delete", snapshot)

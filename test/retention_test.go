@@ -137,6 +137,18 @@ func ruleByAge(w *world) {
 	w.waitUntilListed()
 }
 
+// Whoever says "never" wants to keep the snapshot, but without its expiry the rule deletes it.
+func neverUnderARule(w *world) {
+	yearly := w.checkpointWith(365*24*time.Hour, nil)
+	newest := w.checkpointWith(0, nil)
+	w.check(w.sdk.SetRetention(w.ctx, w.namespace(), &api.RetentionRule{KeepLast: 1}))
+	w.wantText(w.cli(1, "snapshot", "expire", yearly.Id, "--never"), "keep the last 1", "give it a name", "nothing was changed")
+	letRetentionRun()
+	w.wantOnly(yearly, newest)
+	w.cli(0, "snapshot", "expire", yearly.Id, "--never", "--yes")
+	w.waitUntilListed(newest)
+}
+
 func expiryAndSquash(w *world) {
 	original := w.pushText(w.pushText("", "1").Id, "2")
 	w.setExpiry(original.Id, time.Hour)

@@ -46,6 +46,7 @@ func TestTenants(t *testing.T) {
 				{"SnapshotsExpire", snapshotsExpire},
 				{"RuleByLastOfALabel", ruleByLastOfALabel},
 				{"RuleByAge", ruleByAge},
+				{"NeverUnderARule", neverUnderARule},
 				{"ExpiryAndSquash", expiryAndSquash},
 				{"PruneBesideExpiries", pruneBesideExpiries},
 				{"RetentionWaitsForTheCollector", retentionWaitsForTheCollector},

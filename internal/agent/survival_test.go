@@ -230,6 +230,7 @@ func TestASecondAgentIsRefused(t *testing.T) {
 	for words, flags := range map[string][]string{
 		"in use by another agent": {"--state", h.State, "--mount", h.Mount + "2"},
 		"mount of another agent":  {"--state", h.State + "2", "--mount", h.Mount},
+		"cannot be the cache":     {"--state", h.State + "2", "--cache", h.State + "2", "--mount", h.Mount + "2"},
 		"inside the mount":        {"--state", h.Mount + "/state", "--mount", h.Mount},
 	} {
 		output, err := w.tidemark(append([]string{"agent"}, flags...)...)

@@ -128,6 +128,9 @@ func (f *agentFlags) resolvePaths() error {
 			return fmt.Errorf("%s cannot be inside the mount", path)
 		}
 	}
+	if strings.HasPrefix(f.State+"/", f.Cache+"/") {
+		return errors.New("--state cannot be the cache or inside it, because the cache may be deleted at any time, and the state has unsaved writes")
+	}
 	if len(filepath.Join(f.State, agentclient.SocketName)) > maxSocketPath {
 		return fmt.Errorf("%s is too long a path to have a socket in it", f.State)
 	}

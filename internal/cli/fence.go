@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
@@ -33,6 +34,9 @@ know that this life of the host can no longer run its VMs. It cannot be undone.`
 			holds++
 		}
 		plan := fmt.Sprintf("This fences %s for good and ends its %s. If it still runs VMs, their layers can be deleted under them.", args[0], english.Plural(holds, "hold", ""))
+		if !r.yes {
+			plan += r.identify(ctx, args[0])
+		}
 		return r.confirmed(cmd, plan, func(ctx context.Context) error {
 			if err := r.Fence(ctx, args[0], reason); err != nil {
 				return err
@@ -45,4 +49,24 @@ know that this life of the host can no longer run its VMs. It cannot be undone.`
 	cmd.Flags().StringVar(&reason, "reason", "", "how you know that it is dead")
 	cobra.CheckErr(cmd.MarkFlagRequired("reason"))
 	root.AddCommand(cmd)
+}
+
+// identify says whose a holder is and when it was last heard, since one ID looks much like another.
+// It returns "" if it cannot find out.
+func (r *remote) identify(ctx context.Context, holder string) string {
+	for h, err := range r.Holders(ctx, "") {
+		if err != nil {
+			break
+		}
+		if h.Id != holder {
+			continue
+		}
+		text := fmt.Sprintf("\nIt is the host %s, with the boot ID %s.", h.Host, h.BootId)
+		if h.Watched && !h.Suspect {
+			unheard := (time.Duration(h.UnheardMs) * time.Millisecond).Round(time.Second)
+			text += fmt.Sprintf(" It is NOT a suspect, and has been unheard for only %v. Its volumes' unsaved writes could no longer be saved.", unheard)
+		}
+		return text
+	}
+	return ""
 }

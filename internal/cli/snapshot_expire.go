@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/tenancy/retention"
 )
 
 func init() {
@@ -17,7 +18,8 @@ func init() {
 		Short: "Change when the cluster deletes a snapshot",
 		Long: `An expired snapshot is deleted as soon as it has no name. Holds on its chain stay.
 While a snapshot has an expiry, the retention rule of its namespace ignores it. With
---never, that rule applies to it again; a name keeps it in either case.`,
+--never, that rule applies to it again and may delete it at once, so the command asks
+first. To keep a snapshot for good, give it a name.`,
 		Example: `  tidemark snapshot expire $SNAPSHOT --ttl 7d
   tidemark snapshot expire $SNAPSHOT --never`,
 		Args: cobra.ExactArgs(1),
@@ -26,18 +28,47 @@ While a snapshot has an expiry, the retention rule of its namespace ignores it. 
 	never := cmd.Flags().Bool("never", false, "remove its expiry")
 	cmd.MarkFlagsOneRequired("ttl", "never")
 	cmd.MarkFlagsMutuallyExclusive("ttl", "never")
-	newRemote(cmd, shortTimeout, func(ctx context.Context, r *remote, args []string) error {
+	r := newRemote(cmd, shortTimeout, func(ctx context.Context, r *remote, args []string) error {
 		if ttl == 0 && !*never {
 			return fmt.Errorf("%w: give a --ttl above 0, or --never; tidemark rm deletes a snapshot now", ErrUsage)
 		}
-		s, err := r.SetExpiry(ctx, args[0], time.Duration(ttl))
-		if err != nil {
-			return err
+		if *never {
+			return r.removeExpiry(ctx, cmd, args[0])
 		}
-		r.row(s.Id + " " + describeExpiry(s))
-		return r.object(&api.SetExpiryResponse{Snapshot: s}, nil)
+		return r.setExpiry(ctx, args[0], time.Duration(ttl))
 	})
+	r.addYesFlag(cmd)
 	snapshotGroup.AddCommand(cmd)
+}
+
+func (r *remote) setExpiry(ctx context.Context, snapshot string, ttl time.Duration) error {
+	s, err := r.SetExpiry(ctx, snapshot, ttl)
+	if err != nil {
+		return err
+	}
+	r.row(s.Id + " " + describeExpiry(s))
+	return r.object(&api.SetExpiryResponse{Snapshot: s}, nil)
+}
+
+// removeExpiry asks first if a rule would take over, because whoever says "never" wants to keep the snapshot.
+func (r *remote) removeExpiry(ctx context.Context, cmd *cobra.Command, snapshot string) error {
+	s, _, err := r.Snapshot(ctx, snapshot)
+	if err != nil {
+		return err
+	}
+	namespace, err := r.Namespace(ctx, s.Namespace)
+	if err != nil {
+		return err
+	}
+	remove := func(ctx context.Context) error { return r.setExpiry(ctx, s.Id, 0) }
+	rule := namespace.GetRetention()
+	if rule == nil || !retention.Covers(rule, s) {
+		return remove(ctx)
+	}
+	plan := fmt.Sprintf("With no expiry, %s falls under the retention rule of %s, which is to %s.\n"+
+		"That rule may delete it at once. To keep it for good, first give it a name with `tidemark name set`.",
+		s.Id, s.Namespace, describeRule(rule))
+	return r.confirmed(cmd, plan, remove)
 }
 
 func describeExpiry(s *api.Snapshot) string {

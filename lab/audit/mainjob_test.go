@@ -68,6 +68,7 @@ func (a *audit) mainJob(t *testing.T, c *churn) {
 	c.reckon()
 	if *calm > 0 {
 		span := a.begin(event{Op: "calm"})
+		t.Logf("the calm began at Unix time %d", time.Now().Unix())
 		c.run(func() bool { return time.Since(a.began) < span.Start+*calm })
 		span = a.end(span)
 		r := a.soFar()

@@ -35,7 +35,8 @@ func NewSelector(rule *api.RetentionRule, now int64) *Selector {
 // Add takes a snapshot, and returns those that are now known to be due. They may have names.
 // It also returns those that it will not remember, whether they are due or not.
 func (s *Selector) Add(snapshot *api.Snapshot) (due, forgotten []*api.Snapshot) {
-	if !s.covers(snapshot) {
+	// One that cannot be restored must not take the place of one that can.
+	if snapshot.Missing || !Covers(s.rule, snapshot) {
 		return nil, []*api.Snapshot{snapshot}
 	}
 	forgotten = s.rank(snapshot)
@@ -47,15 +48,15 @@ func (s *Selector) Add(snapshot *api.Snapshot) (due, forgotten []*api.Snapshot) 
 	return due, forgotten
 }
 
-func (s *Selector) covers(snapshot *api.Snapshot) bool {
-	for name, value := range s.rule.Labels {
+// Covers reports whether a snapshot has the labels to which a rule applies.
+func Covers(rule *api.RetentionRule, snapshot *api.Snapshot) bool {
+	for name, value := range rule.Labels {
 		if has, found := snapshot.Labels[name]; !found || has != value {
 			return false
 		}
 	}
-	_, grouped := snapshot.Labels[s.rule.PerLabel]
-	// One that cannot be restored must not take the place of one that can.
-	return !snapshot.Missing && (grouped || s.rule.PerLabel == "")
+	_, grouped := snapshot.Labels[rule.PerLabel]
+	return grouped || rule.PerLabel == ""
 }
 
 // rank puts a snapshot among the newest of its group, and returns the generation that drops out.
