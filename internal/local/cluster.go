@@ -48,6 +48,8 @@ type Options struct {
 
 	// Configure may change the configuration of Nodes()[i] before it is written.
 	Configure func(i int, c *config.Node)
+	// NodeCores, if set, lists the cores on which the nodes run, as taskset takes them.
+	NodeCores string
 	// NodeEnvironment, if set, is the nodes' whole environment.
 	NodeEnvironment []string
 	// Front may put a proxy before a process. It is given the process's name
@@ -227,6 +229,9 @@ func (c *Cluster) configureNode(i int, join []string) error {
 	}
 	if c.options.NodeBinary != nil {
 		p.Command[0] = c.options.NodeBinary(settings)
+	}
+	if c.options.NodeCores != "" {
+		p.Command = append([]string{"taskset", "--cpu-list", c.options.NodeCores}, p.Command...)
 	}
 	return settings.Save(p.Config)
 }

@@ -99,6 +99,7 @@ func (f *benchFlags) declare(cmd *cobra.Command) {
 	flags.StringVar(&f.ClusterFile, "cluster", "", "the cluster.json of a running cluster, instead of starting one")
 	flags.StringVar(&f.Local.Dir, "dir", "", "keep the cluster in this directory, or resume it (default a temporary one)")
 	flags.IntVar(&f.Local.Nodes, "nodes", 0, "how many nodes to start (default 3)")
+	flags.StringVar(&f.Local.NodeCores, "node-cores", "", "confine the nodes to these cores, such as 0-5, so that they are the limit")
 	flags.IntVar(&f.Local.Shards, "shards", 0, "how many shards (default 4)")
 	flags.IntVar(&f.Local.Stores, "stores", 0, "how many object stores (default 1)")
 	flags.Float64Var(&f.tap.LostDeletes, "lost-deletes", 0, "the share of DELETE replies that a proxy before our own stores loses in silence")
