@@ -1,11 +1,14 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/tls"
 	"encoding/json"
 	"fmt"
+	"io"
+	"net/http"
 	"os"
 	"strings"
 	"sync"
@@ -15,7 +18,6 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
-	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/transport/mux"
 )
 
@@ -31,7 +33,8 @@ type attacker struct {
 	user  api.RepositoryServiceClient
 	rules api.TenantServiceClient
 	// large is a hold whose terms are as large as a grant allows.
-	large *client.Hold
+	large              *client.Hold
+	asHost, asStranger *http.Client
 }
 
 type flood struct {
@@ -59,13 +62,30 @@ var floods = map[string]flood{
 	"labels":     {1, 200, attacker.publishLargeLabels},
 	"terms":      {1, 500, attacker.keepLargeTerms},
 	"rules":      {1, 100, attacker.setRule},
+	"fences":     {1, 100, attacker.registerAndFence},
+	"heartbeats": {1, 500, attacker.heartbeat},
+	"holders":    {1, 100, attacker.listHolders},
+	"renewals":   {1, 200, attacker.renew},
+	"unknown":    {1, 500, attacker.releaseUnknown},
+	"layers":     {1, 500, attacker.getLayer},
+	"snapshots":  {1, 200, attacker.getSnapshot},
+	"resolves":   {1, 200, attacker.getName},
+	"renames":    {1, 200, attacker.setName},
+	"deletions":  {1, 200, attacker.publishAndDelete},
+	"expiries":   {1, 200, attacker.setExpiry},
+	"usage":      {1, 200, attacker.getFreshUsage},
+	"namespaces": {1, 100, attacker.listNamespaces},
+	"large":      {1, 20, attacker.sendLargeRequest},
+	"metrics":    {1, 100, attacker.scrape},
+	"readyz":     {1, 200, attacker.askIfReady},
+	"console":    {1, 200, attacker.loadConsole},
 	"tenant":     {20, 200, func(a attacker, ctx context.Context) error { return a.pin(ctx, a.mux) }},
 }
 
 // pin asks for the largest reply, with a URL for each layer.
 func (a attacker) pin(ctx context.Context, node api.RepositoryServiceClient) error {
 	pinned, err := node.Pin(ctx, &api.PinRequest{
-		Token: ids.NewToken().String(), Holder: a.ID(), Target: &api.PinRequest_Layer{Layer: a.hold.Head()},
+		Token: newToken(), Holder: a.ID(), Target: &api.PinRequest_Layer{Layer: a.hold.Head()},
 		CitedHolds: []string{a.hold.ID()}, Presign: true,
 	})
 	if err == nil {
@@ -75,7 +95,7 @@ func (a attacker) pin(ctx context.Context, node api.RepositoryServiceClient) err
 }
 
 func (a attacker) addMany(ctx context.Context) error {
-	req := &api.AddLayersRequest{Token: ids.NewToken().String(), Holder: a.ID(), CitedHolds: []string{a.hold.ID()}, Presign: true}
+	req := &api.AddLayersRequest{Token: newToken(), Holder: a.ID(), CitedHolds: []string{a.hold.ID()}, Presign: true}
 	for _, source := range layers(60) {
 		req.Layers = append(req.Layers, source.Spec)
 	}
@@ -98,7 +118,7 @@ func (a attacker) delete(ctx context.Context) error {
 }
 
 func (a attacker) pinWithNoGrant(ctx context.Context) error {
-	_, err := a.mux.Pin(ctx, &api.PinRequest{Token: ids.NewToken().String(), Holder: a.ID(), Target: &api.PinRequest_Snapshot{Snapshot: a.Snapshot}})
+	_, err := a.mux.Pin(ctx, &api.PinRequest{Token: newToken(), Holder: a.ID(), Target: &api.PinRequest_Snapshot{Snapshot: a.Snapshot}})
 	return err
 }
 
@@ -140,7 +160,7 @@ func (a attacker) listNames(ctx context.Context) error {
 // publishLargeLabels sends small requests, whose snapshots get large labels from the terms.
 func (a attacker) publishLargeLabels(ctx context.Context) error {
 	_, err := a.mux.Publish(ctx, &api.PublishRequest{
-		Token: ids.NewToken().String(), Holder: a.ID(), Head: a.large.Head(), CitedHolds: []string{a.large.ID()},
+		Token: newToken(), Holder: a.ID(), Head: a.large.Head(), CitedHolds: []string{a.large.ID()},
 	})
 	return err
 }
@@ -148,7 +168,7 @@ func (a attacker) publishLargeLabels(ctx context.Context) error {
 // keepLargeTerms makes holds that inherit large terms, and never releases them.
 func (a attacker) keepLargeTerms(ctx context.Context) error {
 	_, err := a.mux.Pin(ctx, &api.PinRequest{
-		Token: ids.NewToken().String(), Holder: a.ID(), Target: &api.PinRequest_Layer{Layer: a.large.Head()}, CitedHolds: []string{a.large.ID()},
+		Token: newToken(), Holder: a.ID(), Target: &api.PinRequest_Layer{Layer: a.large.Head()}, CitedHolds: []string{a.large.ID()},
 	})
 	return err
 }
@@ -176,7 +196,7 @@ func (a attacker) shakeHands(ctx context.Context) error {
 
 func (a attacker) setRule(ctx context.Context) error {
 	rule := &api.RetentionRule{OlderThanMs: time.Hour.Milliseconds()}
-	_, err := a.rules.SetRetention(ctx, &api.SetRetentionRequest{Token: ids.NewToken().String(), Namespace: a.Namespace, Rule: rule})
+	_, err := a.rules.SetRetention(ctx, &api.SetRetentionRequest{Token: newToken(), Namespace: a.Namespace, Rule: rule})
 	return err
 }
 
@@ -218,12 +238,14 @@ func (s stage) newAttackers(ctx context.Context) ([]attacker, error) {
 	if err != nil {
 		return nil, err
 	}
+	asStranger := &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{InsecureSkipVerify: true}, ForceAttemptHTTP2: true}}
 	var attackers []attacker
 	for _, url := range s.Nodes {
 		a := attacker{
 			machine: m, stage: s, node: url, hold: hold, draft: draft, mux: mux.NewClient(url, asHost),
 			json: api.NewRepositoryServiceClient(asHost, url, connect.WithProtoJSON()),
 			user: api.NewRepositoryServiceClient(asUser, url), rules: api.NewTenantServiceClient(asUser, url), large: large,
+			asHost: asHost, asStranger: asStranger,
 		}
 		_ = a.topology(ctx) // this opens the mux connection
 		attackers = append(attackers, a)
@@ -231,51 +253,66 @@ func (s stage) newAttackers(ctx context.Context) ([]attacker, error) {
 	return attackers, nil
 }
 
-// runFlood prints how many answers of each kind it got in a second.
+// runFlood runs the floods that are joined by "+". It prints a line when they begin, and ends them when its
+// input does. Then it prints how many answers of each kind they got in a second.
 func runFlood(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, *duration)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var s stage
 	if err := json.NewDecoder(os.Stdin).Decode(&s); err != nil {
 		return err
 	}
-	f, known := floods[*child]
-	if !known {
-		return fmt.Errorf("there is no flood called %q", *child)
-	}
-	var attackers []attacker
-	for range f.machines {
-		more, err := s.newAttackers(ctx)
-		if err != nil {
-			return err
-		}
-		attackers = append(attackers, more...)
+	calls, err := s.prepareCalls(ctx, strings.Split(*child, "+"))
+	if err != nil {
+		return err
 	}
 	time.Sleep(200 * time.Millisecond) // for the mux connections
 	var mu sync.Mutex
 	answers := map[api.Reason]int{}
 	var callers sync.WaitGroup
 	began := time.Now()
-	for _, a := range attackers {
-		for range f.atOnce {
-			callers.Go(func() {
-				for err := f.call(a, ctx); ctx.Err() == nil; err = f.call(a, ctx) {
-					mu.Lock()
-					answers[api.ReasonOf(err)]++
-					mu.Unlock()
-				}
-			})
-		}
+	for _, call := range calls {
+		callers.Go(func() {
+			for err := call(); ctx.Err() == nil; err = call() {
+				mu.Lock()
+				answers[api.ReasonOf(err)]++
+				mu.Unlock()
+			}
+		})
 	}
-	<-ctx.Done()
+	fmt.Println("flooding")
+	_, _ = io.Copy(io.Discard, os.Stdin) // an error ends the flood too
+	cancel()
 	seconds := time.Since(began).Seconds()
 	callers.Wait()
 	for reason, count := range answers {
-		if reason == "" {
-			reason = "ok"
-		}
-		fmt.Printf("%s %.0f  ", string(reason), float64(count)/seconds)
+		fmt.Printf("%s %.0f  ", string(cmp.Or(reason, "ok")), float64(count)/seconds)
 	}
 	fmt.Println()
 	return nil
+}
+
+// prepareCalls returns a function for each call that some floods keep in progress. The floods share their machines.
+func (s stage) prepareCalls(ctx context.Context, names []string) (calls []func() error, err error) {
+	var attackers []attacker
+	for _, name := range names {
+		f, known := floods[name]
+		if !known {
+			return nil, fmt.Errorf("there is no flood called %q", name)
+		}
+		needed := f.machines * len(s.Nodes)
+		for len(attackers) < needed {
+			more, err := s.newAttackers(ctx)
+			if err != nil {
+				return nil, err
+			}
+			attackers = append(attackers, more...)
+		}
+		for _, a := range attackers[:needed] {
+			for range f.atOnce {
+				calls = append(calls, func() error { return f.call(a, ctx) })
+			}
+		}
+	}
+	return calls, nil
 }

@@ -4,15 +4,20 @@
 // saturate them:
 //
 //	go run ./lab/flood -binary bin/tidemark -node-cores 2
+//
+// Each row has the quiet tenant's times, the longest stall of the machine itself, and the cores that
+// the nodes used.
 package main
 
 import (
+	"bufio"
 	"context"
 	"encoding/json"
 	"errors"
 	"flag"
 	"fmt"
 	"log"
+	"maps"
 	"os"
 	"os/exec"
 	"os/signal"
@@ -29,16 +34,15 @@ import (
 )
 
 var (
-	binary    = flag.String("binary", "bin/tidemark", "the nodes' program")
-	nodeCores = flag.String("node-cores", "2", "GOMAXPROCS for each node")
-	duration  = flag.Duration("duration", 5*time.Second, "how long to measure beside each flood")
-	names     = flag.String("floods", "none,pins,json,adds,seals,refused,ungranted,topology,listings,names,pages,plans,labels,terms,holds,handshakes,rules,tenant,none", "the floods to run")
-	ownHost   = flag.Bool("own-host", false, "flood from a host that has a sandbox of the quiet tenant")
-	child     = flag.String("child", "", "run this flood, on the stage that is on standard input")
+	binary     = flag.String("binary", "bin/tidemark", "the nodes' program")
+	nodeCores  = flag.String("node-cores", "2", "GOMAXPROCS for each node")
+	floodCores = flag.String("flood-cores", "4", "GOMAXPROCS for the flood")
+	duration   = flag.Duration("duration", 5*time.Second, "how long to measure beside each flood")
+	names      = flag.String("floods", strings.Join(slices.Sorted(maps.Keys(floods)), ","), "the floods to run in turn; join those to run at once with +")
+	quietRate  = flag.Int("quiet-rate", 100, "how many sandboxes the quiet tenant starts each second, on a host for each hundred")
+	ownHost    = flag.Bool("own-host", false, "flood from a host that has a sandbox of the quiet tenant")
+	child      = flag.String("child", "", "run this flood, on the stage that is on standard input")
 )
-
-// quietRate is how many sandboxes the quiet tenant starts each second.
-const quietRate = 100
 
 // A stage is what a tenant's processes need to reach the cluster. The flood's process reads it as
 // JSON.
@@ -86,16 +90,19 @@ func measureAll(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	host, err := quiet.newHost(ctx)
-	if err != nil {
-		return err
+	hosts := make([]machine, max(*quietRate/100, 1))
+	for i := range hosts {
+		hosts[i], err = quiet.newHost(ctx)
+		if err != nil {
+			return err
+		}
 	}
 	if *ownHost {
 		busy = quiet
 	}
-	fmt.Printf("%-10s %9s %9s %7s  %s\n", "flood", "p50 ms", "p99 ms", "failed", "the flood's answers each second")
+	fmt.Printf("%-10s %7s %7s %7s %7s %8s %6s  %s\n", "flood", "p50 ms", "p99 ms", "max ms", "failed", "stall ms", "cores", "the flood's answers each second")
 	for name := range strings.SplitSeq(*names, ",") {
-		if err := measureBeside(ctx, name, busy, quiet, host); err != nil {
+		if err := measureBeside(ctx, name, cluster, busy, quiet, hosts); err != nil {
 			return err
 		}
 	}
@@ -186,35 +193,64 @@ func (s stage) schedule(ctx context.Context, m machine, labels map[string]string
 	return m.WithGrant(grant).Pin(ctx, s.Snapshot)
 }
 
-func measureBeside(ctx context.Context, name string, busy, quiet stage, host machine) error {
-	const rampUp = 2 * time.Second
-	setting, err := json.Marshal(busy)
+func measureBeside(ctx context.Context, name string, cluster *local.Cluster, busy, quiet stage, hosts []machine) error {
+	const rampUp = time.Second
+	stopFlood, err := startFlood(ctx, name, busy)
 	if err != nil {
 		return err
 	}
-	var answers strings.Builder
-	flood := exec.CommandContext(ctx, os.Args[0], "-child", name, "-duration", (rampUp + *duration).String())
-	flood.Env = append(os.Environ(), "GOMAXPROCS=4")
-	flood.Stdin = strings.NewReader(string(setting))
-	flood.Stdout = &answers
-	flood.Stderr = os.Stderr
-	if err := flood.Start(); err != nil {
-		return err
-	}
 	time.Sleep(rampUp)
-	calls := quiet.measure(ctx, host)
-	if err := flood.Wait(); err != nil {
-		return err
+	stopProbe := probeMachine(quiet.Dir)
+	cpuBefore := cpuSeconds(cluster.Nodes())
+	began := time.Now()
+	calls := quiet.measure(ctx, hosts)
+	cores := (cpuSeconds(cluster.Nodes()) - cpuBefore) / time.Since(began).Seconds()
+	stall, probeErr := stopProbe()
+	answers, err := stopFlood()
+	fmt.Printf("%-10s %7.1f %7.1f %7.1f %7d %8d %6.1f  %s", name,
+		calls.Times.Millis(0.5), calls.Times.Millis(0.99), calls.Times.Millis(1), calls.Failures, stall.Milliseconds(), cores, answers)
+	return errors.Join(err, probeErr)
+}
+
+// startFlood returns once the flood has begun. Stopping it returns its count of answers.
+func startFlood(ctx context.Context, name string, s stage) (stop func() (string, error), err error) {
+	flood := exec.CommandContext(ctx, os.Args[0], "-child", name)
+	flood.Env = append(os.Environ(), "GOMAXPROCS="+*floodCores)
+	flood.Stderr = os.Stderr
+	input, err := flood.StdinPipe()
+	if err != nil {
+		return nil, err
 	}
-	fmt.Printf("%-10s %9.1f %9.1f %7d  %s", name, calls.Times.Millis(0.5), calls.Times.Millis(0.99), calls.Failures, &answers)
-	return nil
+	output, err := flood.StdoutPipe()
+	if err != nil {
+		return nil, err
+	}
+	if err := flood.Start(); err != nil {
+		return nil, err
+	}
+	lines := bufio.NewReader(output)
+	stop = func() (string, error) {
+		input.Close()
+		answers, err := lines.ReadString('\n')
+		return answers, errors.Join(err, flood.Wait())
+	}
+	err = json.NewEncoder(input).Encode(s)
+	if err == nil {
+		_, err = lines.ReadString('\n')
+	}
+	if err != nil {
+		_, stopErr := stop()
+		return nil, errors.Join(err, stopErr)
+	}
+	return stop, nil
 }
 
 // measure starts sandboxes at a fixed rate, and times each one's Pin and AddLayers.
-func (s stage) measure(ctx context.Context, m machine) *latency.Recorder {
+func (s stage) measure(ctx context.Context, hosts []machine) *latency.Recorder {
 	var calls latency.Recorder
-	sandboxes := int(duration.Seconds() * quietRate)
-	latency.OpenLoop(sandboxes, *duration, func(_ int, due time.Time) {
+	sandboxes := int(duration.Seconds() * float64(*quietRate))
+	latency.OpenLoop(sandboxes, *duration, func(i int, due time.Time) {
+		m := hosts[i%len(hosts)]
 		ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
 		defer cancel()
 		hold, err := s.schedule(ctx, m, nil)

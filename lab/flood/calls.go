@@ -1,0 +1,132 @@
+package main
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"io"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// This file has a flood for each remaining call that a host, a user or a stranger can make.
+
+func newToken() string { return ids.NewToken().String() }
+
+func (a attacker) register(ctx context.Context) (*api.RegisterHostResponse, error) {
+	return a.json.RegisterHost(ctx, &api.RegisterHostRequest{Host: a.name + "/flood", BootId: rand.Text()})
+}
+
+// registerAndFence makes shard 0 deliver fences to every shard, until the host has no holders left.
+func (a attacker) registerAndFence(ctx context.Context) error {
+	registered, err := a.register(ctx)
+	if err == nil {
+		_, err = a.json.FenceHost(ctx, &api.FenceHostRequest{Holder: registered.Holder, Reason: "flood"})
+	}
+	return err
+}
+
+func (a attacker) heartbeat(ctx context.Context) error {
+	_, err := a.mux.Heartbeat(ctx, &api.HeartbeatRequest{Holder: a.ID()})
+	return err
+}
+
+func (a attacker) listHolders(ctx context.Context) error {
+	_, err := a.json.ListHolders(ctx, &api.ListHoldersRequest{Host: a.name, PageSize: 1000})
+	return err
+}
+
+// renew asks for 58 URLs in JSON.
+func (a attacker) renew(ctx context.Context) error {
+	_, err := a.json.GetHold(ctx, &api.GetHoldRequest{Hold: a.hold.ID(), CountShared: true})
+	return err
+}
+
+// releaseUnknown names a holder that was never issued, which makes a node ask shard 0.
+func (a attacker) releaseUnknown(ctx context.Context) error {
+	_, err := a.mux.Release(ctx, &api.ReleaseRequest{Hold: ids.Hold{Holder: 1 << 30, Serial: 1}.String()})
+	return err
+}
+
+func (a attacker) getLayer(ctx context.Context) error {
+	_, err := a.mux.GetLayer(ctx, &api.GetLayerRequest{Layer: a.hold.Head(), CitedHolds: []string{a.hold.ID()}})
+	return err
+}
+
+func (a attacker) getSnapshot(ctx context.Context) error {
+	_, err := a.user.GetSnapshot(ctx, &api.GetSnapshotRequest{Snapshot: a.Snapshot})
+	return err
+}
+
+func (a attacker) getName(ctx context.Context) error {
+	_, err := a.user.GetName(ctx, &api.GetNameRequest{Name: a.Namespace + "/app:0"})
+	return err
+}
+
+// setName takes three commits on two shards.
+func (a attacker) setName(ctx context.Context) error {
+	name := a.Namespace + "/moved:" + rand.Text()[:2]
+	_, err := a.user.SetName(ctx, &api.SetNameRequest{Token: newToken(), Name: name, Snapshot: a.Snapshot})
+	return err
+}
+
+func (a attacker) publishAndDelete(ctx context.Context) error {
+	published, err := a.mux.Publish(ctx, &api.PublishRequest{Token: newToken(), Holder: a.ID(), Head: a.hold.Head(), CitedHolds: []string{a.hold.ID()}})
+	if err == nil {
+		_, err = a.user.DeleteSnapshot(ctx, &api.DeleteSnapshotRequest{Snapshot: published.Snapshot.Id})
+	}
+	return err
+}
+
+func (a attacker) setExpiry(ctx context.Context) error {
+	_, err := a.rules.SetExpiry(ctx, &api.SetExpiryRequest{Token: newToken(), Snapshot: a.Snapshot, TtlMs: time.Hour.Milliseconds()})
+	return err
+}
+
+// getFreshUsage has every shard report to shard 0.
+func (a attacker) getFreshUsage(ctx context.Context) error {
+	_, err := a.rules.GetNamespace(ctx, &api.GetNamespaceRequest{Namespace: a.Namespace, Fresh: true})
+	return err
+}
+
+func (a attacker) listNamespaces(ctx context.Context) error {
+	_, err := a.rules.ListNamespaces(ctx, &api.ListNamespacesRequest{PageSize: 1000})
+	return err
+}
+
+var largeText = strings.Repeat("x", 900<<10)
+
+func (a attacker) sendLargeRequest(ctx context.Context) error {
+	_, err := a.json.Pin(ctx, &api.PinRequest{Token: newToken(), Holder: a.ID(), Grant: largeText})
+	return err
+}
+
+func (a attacker) scrape(ctx context.Context) error { return get(ctx, a.asHost, a.node+"/metrics") }
+
+func (a attacker) askIfReady(ctx context.Context) error {
+	return get(ctx, a.asStranger, a.node+"/readyz")
+}
+
+// loadConsole needs no credential, and the node keeps its connection open.
+func (a attacker) loadConsole(ctx context.Context) error { return get(ctx, a.asStranger, a.node+"/") }
+
+func get(ctx context.Context, over *http.Client, url string) error {
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return err
+	}
+	resp, err := over.Do(req)
+	if err != nil {
+		return err
+	}
+	defer resp.Body.Close()
+	_, err = io.Copy(io.Discard, resp.Body)
+	if resp.StatusCode != http.StatusOK {
+		return errors.New(resp.Status)
+	}
+	return err
+}
