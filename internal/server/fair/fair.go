@@ -1,17 +1,14 @@
 // Package fair keeps one busy caller from delaying the others. Each caller has a fixed number of
-// places, which are the units of a semaphore. A call's turn is the time for which it has some of
-// them, and a call that finds them all taken waits behind that caller's own calls. So another
-// caller's call finds only a few of them ahead of it in the scheduler or in an arbiter's queue,
-// however many were sent.
+// places. A call's turn is the time for which it has some of them, and a call that finds them all
+// taken waits behind that caller's own calls. So another caller's call finds only a few of them
+// ahead of it in the scheduler or in an arbiter's queue, however many were sent.
 package fair
 
 import (
 	"context"
+	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/semaphore"
 
 	"github.com/tidemark/tidemark/api"
 )
@@ -36,26 +33,19 @@ type Queue struct {
 	shares map[string]*share
 }
 
-// A share is one caller's places. It exists while any call has one or waits for one.
-type share struct {
-	name   string
-	places *semaphore.Weighted
-	calls  int // guarded by Queue.mu
-}
-
 // NewQueue returns an empty queue. The governor may be nil.
 func NewQueue(limits Limits, governor *Governor) *Queue {
 	return &Queue{limits: limits, governor: governor, shares: map[string]*share{}}
 }
 
-// A Turn is the places that one call has. A nil Turn has none.
+// A Turn is the places that one call has, or waits for. A nil Turn has none.
 type Turn struct {
-	queue *Queue
 	share *share
-	cost  int64
-	began time.Time
-	timer *time.Timer
-	freed atomic.Bool
+	cost  int
+	// The turn has its places from began until ends. Both are guarded by Queue.mu.
+	began, ends time.Time
+	// ready is closed when a turn that has waited begins.
+	ready chan struct{}
 }
 
 // Enter waits until cost of the caller's places are free, and takes them. A caller with no name has no limit.
@@ -64,62 +54,67 @@ func (q *Queue) Enter(ctx context.Context, caller string, cost int) (*Turn, erro
 		return nil, nil
 	}
 	cost = q.governor.weigh(caller, cost)
-	s := q.join(caller)
-	if s == nil {
+	turn := q.join(caller, min(cost, q.limits.Places))
+	if turn == nil {
 		return nil, api.Errorf(api.Overloaded, "too many calls of %.64s are waiting; back off and retry with the same token", caller)
 	}
-	turn := &Turn{queue: q, share: s, cost: int64(min(cost, q.limits.Places))}
-	if err := s.places.Acquire(ctx, turn.cost); err != nil {
-		q.leave(s)
-		return nil, api.Errorf(api.Overloaded, "the call was waiting behind others of %.64s: %v", caller, err)
+	if turn.ready == nil {
+		return turn, nil
 	}
-	turn.began = time.Now()
-	turn.timer = time.AfterFunc(q.limits.LongestTurn, turn.free)
-	return turn, nil
+	select {
+	case <-turn.ready:
+		return turn, nil
+	case <-ctx.Done():
+		turn.giveUp()
+		return nil, api.Errorf(api.Overloaded, "the call was waiting behind others of %.64s: %v", caller, ctx.Err())
+	}
 }
 
-// join counts a call in its caller's share. It returns nil if the caller has too many calls.
-func (q *Queue) join(caller string) *share {
+// join returns a turn that has begun or is waiting, or nil if the caller has too many calls.
+func (q *Queue) join(caller string, cost int) *Turn {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	s := q.shares[caller]
 	if s == nil {
-		s = &share{name: caller, places: semaphore.NewWeighted(int64(q.limits.Places))}
+		s = newShare(q, caller)
 		q.shares[caller] = s
 	}
-	if s.calls >= q.limits.MaxCalls {
-		return nil
-	}
-	s.calls++
-	return s
+	return s.add(cost, time.Now())
 }
 
-func (q *Queue) leave(s *share) {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	s.calls--
-	if s.calls == 0 {
-		delete(q.shares, s.name)
-	}
+func (t *Turn) giveUp() {
+	s := t.share
+	s.queue.mu.Lock()
+	defer s.queue.mu.Unlock()
+	t.ends = time.Time{} // it may have begun meanwhile
+	s.waiting = slices.DeleteFunc(s.waiting, func(other *Turn) bool { return other == t })
+	s.advance(time.Now())
 }
 
 // End says that the call is done. It may be called again, or never.
 func (t *Turn) End() {
-	if t == nil {
-		return
+	if t != nil {
+		t.endAt(t.began.Add(t.share.queue.limits.ShortestTurn))
 	}
-	if left := t.queue.limits.ShortestTurn - time.Since(t.began); left > 0 {
-		t.timer.Reset(left)
-		return
-	}
-	t.timer.Stop()
-	t.free()
 }
 
 // EndAfter is End for a call that is to keep its places for a while, unless it has lost them already.
 func (t *Turn) EndAfter(d time.Duration) {
 	if t != nil {
-		t.timer.Reset(d)
+		t.endAt(time.Now().Add(d))
+	}
+}
+
+func (t *Turn) endAt(when time.Time) {
+	s := t.share
+	s.queue.mu.Lock()
+	defer s.queue.mu.Unlock()
+	now := time.Now()
+	if t.ends.After(now) {
+		t.ends = when
+	}
+	if len(s.waiting) > 0 {
+		s.advance(now)
 	}
 }
 
@@ -132,13 +127,5 @@ func (t *Turn) EndWithInterval() {
 	)
 	if t != nil {
 		t.EndAfter(min(pauseFactor*time.Since(t.began), longestInterval))
-	}
-}
-
-func (t *Turn) free() {
-	alreadyFreed := t.freed.Swap(true)
-	if !alreadyFreed {
-		t.share.places.Release(t.cost)
-		t.queue.leave(t.share)
 	}
 }

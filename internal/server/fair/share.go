@@ -1,0 +1,94 @@
+package fair
+
+import (
+	"slices"
+	"time"
+)
+
+// forgetEvery is how often a share with no waiting call is removed if it is idle.
+const forgetEvery = 5 * time.Second
+
+// A share is one caller's places. Its methods need Queue.mu.
+//
+// A turn ends at a time, and has no timer of its own. Most callers never run out of places, and a
+// timer for each of their calls cost as much as checking their grants. So the places of turns
+// that have ended are taken back only when they are needed.
+type share struct {
+	queue *Queue
+	name  string
+	// begun may include turns that have ended, and taken is the sum of their costs.
+	begun   []*Turn
+	taken   int
+	waiting []*Turn
+	timer   *time.Timer
+}
+
+func newShare(q *Queue, name string) *share {
+	s := &share{queue: q, name: name}
+	s.timer = time.AfterFunc(forgetEvery, s.onTimer)
+	return s
+}
+
+// add returns a turn that has begun or is waiting, or nil if there are too many.
+func (s *share) add(cost int, now time.Time) *Turn {
+	if !s.fits(cost) {
+		s.takeBack(now)
+	}
+	if len(s.begun)+len(s.waiting) >= s.queue.limits.MaxCalls {
+		return nil
+	}
+	turn := &Turn{share: s, cost: cost}
+	if len(s.waiting) == 0 && s.fits(cost) {
+		s.begin(turn, now)
+		return turn
+	}
+	turn.ready = make(chan struct{})
+	s.waiting = append(s.waiting, turn)
+	s.advance(now)
+	return turn
+}
+
+func (s *share) fits(cost int) bool { return s.taken+cost <= s.queue.limits.Places }
+
+func (s *share) begin(turn *Turn, now time.Time) {
+	turn.began = now
+	turn.ends = now.Add(s.queue.limits.LongestTurn)
+	s.begun = append(s.begun, turn)
+	s.taken += turn.cost
+}
+
+// takeBack frees the places of the turns that have ended.
+func (s *share) takeBack(now time.Time) {
+	s.begun = slices.DeleteFunc(s.begun, func(turn *Turn) bool { return !turn.ends.After(now) })
+	s.taken = 0
+	for _, turn := range s.begun {
+		s.taken += turn.cost
+	}
+}
+
+// advance begins the waiting turns that fit, in order. If any are left, it sets the timer for the next turn that ends.
+func (s *share) advance(now time.Time) {
+	s.takeBack(now)
+	for len(s.waiting) > 0 && s.fits(s.waiting[0].cost) {
+		s.begin(s.waiting[0], now)
+		close(s.waiting[0].ready)
+		s.waiting = s.waiting[1:]
+	}
+	if len(s.waiting) > 0 {
+		next := slices.MinFunc(s.begun, func(a, b *Turn) int { return a.ends.Compare(b.ends) })
+		s.timer.Reset(next.ends.Sub(now))
+	}
+}
+
+func (s *share) onTimer() {
+	s.queue.mu.Lock()
+	defer s.queue.mu.Unlock()
+	s.advance(time.Now())
+	switch {
+	case len(s.waiting) > 0: // advance has set the timer
+	case len(s.begun) > 0:
+		s.timer.Reset(forgetEvery)
+	case s.queue.shares[s.name] == s: // a timer that was reset as it fired runs twice
+		delete(s.queue.shares, s.name)
+	}
+}
