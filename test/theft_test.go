@@ -9,6 +9,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -32,6 +34,7 @@ func TestTheft(t *testing.T) {
 		"names in page tokens":          namesInPageTokens,
 		"pages of large labels":         pagesOfLargeLabels,
 		"pages of large terms":          pagesOfLargeTerms,
+		"holds without end":             holdsWithoutEnd,
 	} {
 		t.Run(name, func(t *testing.T) { run(enter(t, cluster)) })
 	}
@@ -137,16 +140,71 @@ func pagesOfLargeLabels(w *world) {
 	}
 }
 
+// largeTerms gives a grant 5 KiB of labels, which every hold under it carries.
+func largeTerms(g *client.Grant) {
+	g.Labels = map[string]string{}
+	for i := range 5 {
+		g.Labels[strconv.Itoa(i)] = strings.Repeat("x", 1024)
+	}
+}
+
+// holdsWithoutEnd has a host make holds from one grant, under two holders, and release none.
+func holdsWithoutEnd(w *world) {
+	const most = (16 << 20) / (5 << 10)
+	mallory := w.newTenant()
+	stolen := w.newMachine()
+	snapshot := w.publishAs(mallory)
+	hold, _ := w.schedule(mallory, stolen, snapshot, largeTerms)
+	second, err := stolen.sdk.Register(w.ctx, stolen.Name+"/second", "1")
+	w.check(err)
+	holders := []string{stolen.Host.ID(), second.ID()}
+	newPin := func(i int) *api.PinRequest {
+		return &api.PinRequest{Token: token(), Holder: holders[i%2], Target: &api.PinRequest_Layer{Layer: hold.Head()}, CitedHolds: []string{hold.ID()}}
+	}
+	node := api.NewRepositoryServiceClient(stolen.http, w.cluster.Nodes()[0].URL) // unlike the SDK, it does not retry
+	isOverLimit := func(err error) bool {
+		return api.ReasonOf(err) == api.Overloaded && strings.Contains(err.Error(), "too many holds")
+	}
+
+	first := newPin(0)
+	firstHold := ask(w, node.Pin, first).Hold
+	var made atomic.Int64
+	var flood sync.WaitGroup
+	for i := range 8 {
+		flood.Go(func() {
+			for made.Load() < 2*most && w.ctx.Err() == nil {
+				_, err := node.Pin(w.ctx, newPin(i))
+				if isOverLimit(err) {
+					return
+				}
+				if err == nil {
+					made.Add(1)
+				}
+			}
+		})
+	}
+	flood.Wait()
+	if made.Load() < most*8/10 || made.Load() > most {
+		w.Fatalf("the host made %d holds, and its limit is about %d", made.Load(), most)
+	}
+
+	// Nothing else is refused: a retry, the same tenant on another host, or a release, which makes room again.
+	w.expect(ask(w, node.Pin, first).Hold.Id == firstHold.Id, "a retry to get its first answer")
+	w.schedule(mallory, w.newMachine(), snapshot)
+	var waiting *api.PinRequest
+	eventually(w, "the host is at its limit", func() bool {
+		waiting = newPin(0)
+		return isOverLimit(failure(node.Pin(w.ctx, waiting)))
+	})
+	ask(w, node.Release, &api.ReleaseRequest{Hold: firstHold.Id})
+	eventually(w, "the pin is granted under the same token", func() bool { return failure(node.Pin(w.ctx, waiting)) == nil })
+}
+
 func pagesOfLargeTerms(w *world) {
 	const holds = 300
 	mallory := w.newTenant()
 	stolen := w.newMachine()
-	hold, _ := w.schedule(mallory, stolen, w.publishAs(mallory), func(g *client.Grant) {
-		g.Labels = map[string]string{}
-		for i := range 5 {
-			g.Labels[strconv.Itoa(i)] = strings.Repeat("x", 1024)
-		}
-	})
+	hold, _ := w.schedule(mallory, stolen, w.publishAs(mallory), largeTerms)
 	for range holds - 1 {
 		ask(w, stolen.sdk.Raw().Pin, &api.PinRequest{
 			Token: token(), Holder: stolen.Host.ID(), Target: &api.PinRequest_Layer{Layer: hold.Head()}, CitedHolds: []string{hold.ID()},

@@ -21,6 +21,7 @@ type Admission struct {
 	verifying *fair.Queue
 	// listing gives each tenant one page of snapshots at a time, through however many nodes it asks.
 	listing *fair.Queue
+	holds   *holdLimit
 }
 
 // NewAdmission returns the queues for one shard. The governor is the node's.
@@ -33,6 +34,7 @@ func NewAdmission(governor *fair.Governor) Admission {
 		tenants:   fair.NewQueue(fair.Limits{Places: 256, MaxCalls: 1024, LongestTurn: 100 * time.Millisecond}, governor),
 		verifying: fair.NewQueue(fair.Limits{Places: 64, MaxCalls: 512, LongestTurn: verifyTimeout}, nil),
 		listing:   fair.NewQueue(fair.Limits{Places: 1, MaxCalls: 512, LongestTurn: time.Minute}, nil),
+		holds:     newHoldLimit(maxHoldBytes),
 	}
 }
 

@@ -34,6 +34,7 @@ func (s *Shard) Pin(ctx context.Context, req *api.PinRequest) (*api.PinResponse,
 		return nil, err
 	}
 	defer turn.end()
+	s.limitHolds(req.Caller, &pin.Request)
 	return s.pin(ctx, req, func(tx *catalog.Tx) (schema.Hold, error) { return tx.Pin(pin) })
 }
 

@@ -39,6 +39,7 @@ func (s *Shard) AddLayers(ctx context.Context, req *api.AddLayersRequest) (*api.
 		return nil, err
 	}
 	defer turn.end()
+	s.limitHolds(req.Caller, &add.Request)
 	added, err := decideWithinQuota(ctx, s, func(tx *catalog.Tx) (catalog.Added, error) { return tx.Add(add) })
 	if err != nil {
 		return nil, err

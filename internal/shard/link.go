@@ -26,6 +26,7 @@ func (s *Shard) AddForwarded(ctx context.Context, req *api.AddForwardedRequest) 
 		return nil, err
 	}
 	defer turn.end()
+	s.limitHolds(req.Request.Caller, &add.Request)
 	added, err := linking(ctx, s, func(tx *catalog.Tx, answer catalog.LinkAnswer) (catalog.Added, error) {
 		return tx.AddForwarded(add, answer)
 	})
