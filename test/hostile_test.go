@@ -11,6 +11,8 @@ import (
 	"net/http"
 	"os"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -19,6 +21,8 @@ import (
 	"github.com/tidemark/tidemark/internal/local/localtest"
 	"github.com/tidemark/tidemark/internal/security/certs"
 )
+
+const http2Preface = "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\x00\x00\x00\x04\x00\x00\x00\x00\x00"
 
 // TestHostileCallers waits out the node's real timeouts, for all its callers at once.
 func TestHostileCallers(t *testing.T) {
@@ -30,7 +34,6 @@ func TestHostileCallers(t *testing.T) {
 	doomed := w.issue(certs.Order{Role: certs.Host, Name: "b"})
 	const upgrade = "GET /trunk HTTP/1.1\r\nHost: x\r\nConnection: Upgrade\r\nUpgrade: tidemark-trunk/4\r\n\r\n"
 	const stalledPost = "POST " + api.RepositoryServiceGetNameProcedure + " HTTP/1.1\r\nHost: x\r\nContent-Type: application/json\r\nContent-Length: 1048576\r\n\r\n"
-	const http2Preface = "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\x00\x00\x00\x04\x00\x00\x00\x00\x00"
 	stranger := &tls.Config{RootCAs: host.ClientTLS().RootCAs}
 	strangerOverHTTP2 := &tls.Config{RootCAs: stranger.RootCAs, NextProtos: []string{"h2"}}
 
@@ -79,6 +82,40 @@ func TestHostileCallers(t *testing.T) {
 	}
 	if endsWithin(idleMux, time.Second) {
 		w.Error("the node has hung up on a host's idle trunk")
+	}
+}
+
+// Pings of HTTP/2 reach no handler, so no admission of calls can limit them.
+func TestAFloodOfPingsIsReadSlowly(t *testing.T) {
+	t.Parallel()
+	const (
+		ping           = "\x00\x00\x08\x06\x00\x00\x00\x00\x00flooding"
+		bytesPerSecond = 1 << 20
+	)
+	w := enter(t, localtest.Start(t, local.Options{Nodes: 1, Shards: 1, Secure: true}))
+	host := w.issue(certs.Order{Role: certs.Host, Name: "a"})
+	stranger := &tls.Config{RootCAs: host.ClientTLS().RootCAs, NextProtos: []string{"h2"}}
+	pings := strings.Repeat(ping, 100)
+	began := time.Now()
+	var answered atomic.Int64
+	var flood sync.WaitGroup
+	for range 8 {
+		conn := w.say(w.cluster.Nodes()[0], stranger, http2Preface)
+		flood.Go(func() {
+			for answered.Load() < 3*bytesPerSecond {
+				_, writeErr := io.WriteString(conn, pings)
+				n, readErr := io.CopyN(io.Discard, conn, int64(len(pings)))
+				if err := errors.Join(writeErr, readErr); err != nil {
+					t.Errorf("after %d bytes of pings: %v", answered.Load(), err)
+					return
+				}
+				answered.Add(n)
+			}
+		})
+	}
+	flood.Wait()
+	if took := time.Since(began); took < 2500*time.Millisecond {
+		t.Errorf("the node answered %d bytes of pings in only %v", answered.Load(), took)
 	}
 }
 

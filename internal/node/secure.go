@@ -36,6 +36,7 @@ func (n *node) secure(ctx context.Context, s *http.Server) (serve func(net.Liste
 		return context.WithValue(connContext(ctx, c), acceptedKey{}, time.Now())
 	}
 	s.TLSConfig = n.credential.ServerTLS()
+	s.TLSConfig.GetConfigForClient = n.guard.AdmitHandshake
 	return func(listener net.Listener) error {
 		go n.guard.Run(ctx)
 		go n.governor.Run(ctx)

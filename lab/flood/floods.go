@@ -73,12 +73,13 @@ var floods = map[string]flood{
 	"renames":    {1, 200, attacker.setName},
 	"deletions":  {1, 200, attacker.publishAndDelete},
 	"expiries":   {1, 200, attacker.setExpiry},
-	"usage":      {1, 200, attacker.getFreshUsage},
+	"usage":      {1, 200, attacker.getUsage},
 	"namespaces": {1, 100, attacker.listNamespaces},
 	"large":      {1, 20, attacker.sendLargeRequest},
 	"metrics":    {1, 100, attacker.scrape},
 	"readyz":     {1, 200, attacker.askIfReady},
 	"console":    {1, 200, attacker.loadConsole},
+	"pings":      {1, 20, attacker.ping},
 	"tenant":     {20, 200, func(a attacker, ctx context.Context) error { return a.pin(ctx, a.mux) }},
 }
 

@@ -2,7 +2,10 @@ package auth
 
 import (
 	"context"
+	"crypto/tls"
+	"net"
 	"net/http"
+	"runtime"
 	"slices"
 	"strings"
 	"time"
@@ -10,6 +13,7 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/security/certs"
 	"github.com/tidemark/tidemark/internal/server/fair"
+	"github.com/tidemark/tidemark/internal/transport/limit"
 )
 
 // Each host and each user has a fixed number of places on a node (see package fair), and a call
@@ -24,10 +28,36 @@ var (
 	listingLimits = fair.Limits{Places: 4, MaxCalls: 256, LongestTurn: time.Minute}
 )
 
+// handshakeLimits allow each address 256 TLS handshakes a second for each core, which is about a tenth
+// of the node. They grow with the node, because a whole fleet may be behind one address.
+func handshakeLimits() fair.Limits {
+	const turn = 125 * time.Millisecond
+	return fair.Limits{Places: 32 * runtime.GOMAXPROCS(0), MaxCalls: 8192, ShortestTurn: turn, LongestTurn: turn}
+}
+
+// AdmitHandshake is for tls.Config.GetConfigForClient, which runs before the costly part of a handshake.
+// It also limits the rate at which a connection with HTTP/2 is read.
+func (g *Guard) AdmitHandshake(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+	if slices.Contains(hello.SupportedProtos, "h2") {
+		limit.Pace(hello.Conn)
+	}
+	return nil, g.admitHandshake(hello.Context(), hello.Conn)
+}
+
+func (g *Guard) admitHandshake(ctx context.Context, conn net.Conn) error {
+	ctx, cancel := context.WithTimeout(ctx, handshakeWait)
+	defer cancel()
+	_, err := g.handshakeQueue.Enter(ctx, shareOfAddress(conn.RemoteAddr().String()), 1)
+	return err
+}
+
 // penaltyTurn is how long a host's call keeps its places after it was told to back off. Without it,
 // when a tenant has too many calls waiting, its many hosts could keep a small node busy just
 // refusing them.
 const penaltyTurn = time.Second
+
+// handshakeWait is as long as the server allows for a whole handshake.
+const handshakeWait = 10 * time.Second
 
 // The costs of a call, in places.
 const (
@@ -43,7 +73,7 @@ const (
 func shareOf(who *certs.Identity) string {
 	switch {
 	case who == nil:
-		return "" // a caller with no credential is disconnected after one request
+		return "" // a caller with no credential has the share of its address
 	case who.Role == certs.Host:
 		return "the host " + who.Name
 	case who.Role != certs.User:
@@ -54,6 +84,11 @@ func shareOf(who *certs.Identity) string {
 	// Users with the same namespaces share their places, so that a tenant cannot get more by making
 	// more keys.
 	return "the users of " + strings.Join(who.Namespaces, ",")
+}
+
+func shareOfAddress(hostAndPort string) string {
+	host, _, _ := net.SplitHostPort(hostAndPort) // without it, all strangers have one share
+	return "the address " + host
 }
 
 // ShareOf returns whose places the caller of a plain request uses, or "" if it needs none.
@@ -104,6 +139,9 @@ func listingPlaces(call string) int {
 func (g *Guard) admitRequest(req *http.Request, who *certs.Identity) (_ visit, listing *fair.Turn, err error) {
 	v := visit{guard: g, who: who, address: req.RemoteAddr, call: req.URL.Path}
 	share := shareOf(who)
+	if who == nil {
+		share = shareOfAddress(req.RemoteAddr)
+	}
 	v, err = g.admit(req.Context(), v, share, plainCallCost, expectedSize(req))
 	if places := listingPlaces(v.call); places > 0 && err == nil {
 		listing, err = g.listingQueue.Enter(req.Context(), share, places)

@@ -3,6 +3,9 @@ package auth
 import (
 	"fmt"
 	"log/slog"
+	"net"
+	"net/http"
+	"net/http/httptest"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -106,4 +109,38 @@ func TestANodeIsNotBlamedForADenialThatItRelays(t *testing.T) {
 	if entries := g.denials.pending(false); len(entries) != 1 || entries[0].Call != "Seal" {
 		t.Errorf("the record has %v", entries)
 	}
+}
+
+// remote is a connection of which only the caller's address is asked.
+type remote struct {
+	net.Conn
+	address net.Addr
+}
+
+func (r remote) RemoteAddr() net.Addr { return r.address }
+
+func TestStrangersHaveTheShareOfTheirAddress(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := New(Options{Dir: t.TempDir(), Log: slog.Default()})
+		request := func(from *net.TCPAddr) error {
+			req := httptest.NewRequest(http.MethodGet, "/readyz", nil)
+			req.RemoteAddr = from.String()
+			_, _, err := g.admitRequest(req, nil)
+			return err
+		}
+		handshake := func(from *net.TCPAddr) error { return g.admitHandshake(t.Context(), remote{address: from}) }
+		for name, try := range map[string]func(*net.TCPAddr) error{"requests": request, "handshakes": handshake} {
+			began := time.Now()
+			for port := range 4 * handshakeLimits().Places {
+				if err := try(&net.TCPAddr{IP: net.IPv4(10, 0, 0, 1), Port: port}); err != nil {
+					t.Fatal(err)
+				}
+			}
+			flooded := time.Since(began)
+			err := try(&net.TCPAddr{IP: net.IPv4(10, 0, 0, 2)})
+			if flooded < 300*time.Millisecond || err != nil || time.Since(began) != flooded {
+				t.Errorf("a flood of %s took %v, and another address waited %v and got %v", name, flooded, time.Since(began)-flooded, err)
+			}
+		}
+	})
 }

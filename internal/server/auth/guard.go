@@ -52,7 +52,7 @@ type Guard struct {
 	denials *denials
 	log     *slog.Logger
 
-	hostQueue, userQueue, listingQueue *fair.Queue
+	hostQueue, userQueue, listingQueue, handshakeQueue *fair.Queue
 }
 
 // Options are what a Guard needs.
@@ -71,12 +71,13 @@ type Options struct {
 func New(o Options) *Guard {
 	g := &Guard{
 		catalog: o.Catalog, bucket: o.Bucket, ring: o.Ring, log: o.Log,
-		hosts:        newHosts(o.Catalog),
-		revoked:      openRevocations(o.Bucket, o.Dir),
-		hostQueue:    fair.NewQueue(hostLimits, nil),
-		userQueue:    fair.NewQueue(userLimits, nil),
-		listingQueue: fair.NewQueue(listingLimits, nil),
-		denials:      newDenials(o.Dir, o.Log),
+		hosts:          newHosts(o.Catalog),
+		revoked:        openRevocations(o.Bucket, o.Dir),
+		hostQueue:      fair.NewQueue(hostLimits, nil),
+		userQueue:      fair.NewQueue(userLimits, nil),
+		listingQueue:   fair.NewQueue(listingLimits, nil),
+		handshakeQueue: fair.NewQueue(handshakeLimits(), nil),
+		denials:        newDenials(o.Dir, o.Log),
 	}
 	g.Grants = &grants.Checker{Required: o.Grants, Keys: apikey.NewVerifier(g.rootKey), Revoked: g.revoked.contains, Now: time.Now}
 	return g

@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"golang.org/x/time/rate"
 )
 
 const (
@@ -52,7 +54,8 @@ type group struct {
 	Caller
 	conns   list.List // of *conn, oldest first
 	account *Account
-	check   func() error // if not nil, it returns an error once the credential is no longer valid
+	check   func() error  // if not nil, it returns an error once the credential is no longer valid
+	pace    *rate.Limiter // nil if there is no limit
 }
 
 // A pool is the groups of the strangers, or those of all other callers.
@@ -220,7 +223,7 @@ func (l *Listener) add(c *conn, who Caller, check func() error) {
 	p := l.poolOf(who)
 	g := p.groups[who]
 	if g == nil {
-		g = &group{Caller: who, check: check, account: l.accounts.open(who)}
+		g = &group{Caller: who, check: check, account: l.accounts.open(who), pace: newPace(who)}
 		p.groups[who] = g
 	}
 	p.conns++
@@ -228,6 +231,7 @@ func (l *Listener) add(c *conn, who Caller, check func() error) {
 	c.place = g.conns.PushBack(c)
 	c.joined = time.Now()
 	c.account.Store(g.account)
+	c.pace.Store(g.pace)
 }
 
 func (l *Listener) remove(c *conn) {
@@ -263,6 +267,9 @@ type conn struct {
 	listener *Listener
 	address  string
 	account  atomic.Pointer[Account] // nil for a stranger
+	// pace is the group's, and applies only if paced is set.
+	pace  atomic.Pointer[rate.Limiter]
+	paced atomic.Bool
 
 	// The listener's mutex guards these.
 	group  *group
