@@ -8,7 +8,7 @@ import (
 	"github.com/tidemark/tidemark/volume/overlay"
 )
 
-// An adoption takes up what an earlier Manager left in the directory.
+// An adoption loads the volumes and images that an earlier Manager left in the directory.
 type adoption struct {
 	m      *Manager
 	chains map[string]*chain // by the owner of their hold
@@ -55,8 +55,8 @@ func (m *Manager) adopt(journal string) error {
 	return nil
 }
 
-// chain returns the one chain of all the records that name an owner. The adoption
-// is its user until all are loaded.
+// chain returns the chain for a record. All records that name the same owner share one chain. The
+// adoption counts as a user of it until all records are loaded.
 func (a *adoption) chain(record chainRecord) *chain {
 	if record.Owner == "" {
 		return a.m.holds.empty()
@@ -67,8 +67,9 @@ func (a *adoption) chain(record chainRecord) *chain {
 	return a.chains[record.Owner]
 }
 
-// unreadable reports whether an error says nothing of a file's content, as when the
-// process has too many files open. Adopting must then fail, and drop nothing.
+// unreadable reports whether an error comes from the system and says nothing about a file's
+// content, as when the process has too many files open. Adoption must then fail without dropping
+// anything.
 func unreadable(err error) bool {
 	_, ofSystem := errors.AsType[*fs.PathError](err)
 	return ofSystem && !errors.Is(err, fs.ErrNotExist)
@@ -97,7 +98,7 @@ func (a *adoption) volume(id uint64) error {
 	case unreadable(err):
 		return err
 	case errors.Is(err, fs.ErrNotExist):
-		return m.disk.remove(volumesDir, id) // it was being made or closed
+		return m.disk.remove(volumesDir, id) // it was in the middle of being created or closed
 	case err != nil:
 		a.broken(id, volumeRecord{}, fmt.Errorf("%w: its record cannot be read: %w", ErrDamaged, err))
 	case record.Boot == m.options.BootID:
@@ -151,14 +152,14 @@ func (a *adoption) intact(id uint64, record volumeRecord) error {
 	return nil
 }
 
-// broken lists a volume that can only be closed. Its files stay until then, for
-// whoever wants to salvage them, but its holds go.
+// broken registers a volume that cannot be used, and can only be closed. Its files stay until then,
+// for whoever wants to salvage them, but its holds are released.
 func (a *adoption) broken(id uint64, record volumeRecord, why error) {
 	if record.Name == "" || a.m.volumes[record.Name] != nil {
 		record.Name = fmt.Sprintf("damaged-%d", id)
 	}
 	if record.Next != nil {
-		// That checkpoint may even have been confirmed, if the disk was full.
+		// If the disk was full, that checkpoint may even have been confirmed to its caller.
 		why = fmt.Errorf("%w; it was publishing layer %s, so its last snapshot is the one with that head if there is one, and otherwise %q",
 			why, headOf(record.Next.Chain.Layers), record.Snapshot)
 		record.Snapshot = ""

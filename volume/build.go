@@ -11,7 +11,7 @@ import (
 	"github.com/tidemark/tidemark/volume/overlay"
 )
 
-// A layer has leastTime to be built and stored, and a second more for each slowestRate bytes.
+// Building and storing a layer may take leastTime, plus a second for each slowestRate bytes.
 const (
 	leastTime   = 15 * time.Minute
 	slowestRate = 256 << 10
@@ -20,9 +20,9 @@ const (
 // errNoRoomForIndex refuses a chain that no reader could open.
 var errNoRoomForIndex = fmt.Errorf("with its new layer: %w", layer.ErrIndexTooLarge)
 
-// A parent is the chain on which a checkpoint's layer will lie. It has the same
-// files as the first layers of the volume's base, as many as covers says: it is
-// the base itself, or a merged copy of the base as it was earlier.
+// A parent is the chain on which a checkpoint's layer will lie. It is either the volume's base, or
+// a merged copy of the base as it was earlier. Its files are the same as those of the base's first
+// layers, and covers is the number of those layers.
 type parent struct {
 	chain  *chain
 	covers int
@@ -68,9 +68,10 @@ func (v *Volume) uploadOn(ctx context.Context, p parent, view *overlay.View) (*c
 
 // A newLayer describes the layer of a checkpoint or of a merge.
 type newLayer struct {
-	namespace string   // which pays for it
+	namespace string   // the namespace that pays for it
 	cited     []string // the holds that allow it
-	// The layer lies on the first layers of relative, as many as above says.
+	// The layer lies on the first layers of the chain relative, and above is the number of those
+	// layers.
 	relative  *chain
 	above     int
 	sizes     map[string]int64 // of the new chain's files

@@ -19,15 +19,15 @@ type chain struct {
 	holds  *holds
 	record chainRecord
 	users  atomic.Int64
-	// rescued marks a checkpoint that a new grant has allowed after the base's hold was
-	// lost. No hold reaches the base, so the checkpoint cannot say that it follows that.
+	// rescued marks a checkpoint that a new grant has allowed after the base's hold was lost. No
+	// hold covers the base any more, so the checkpoint may not name it in PublishOptions.Follows.
 	rescued bool
 
 	// inherited is closed once draft and hold say what became of the chain's hold.
 	inherited chan struct{}
 	draft     *client.Draft // the hold as AddLayers granted it, or nil
 	hold      atomic.Pointer[client.Hold]
-	holding   turn // for changing hold, and for draftLost
+	holding   turn // the lock for changing hold, and for draftLost
 	draftLost bool
 	unheld    atomic.Pointer[error] // why the chain has no hold, or nil
 	// foreignHold is the hold that the chain had before its directory was copied or moved. Where
@@ -38,7 +38,7 @@ type chain struct {
 	opening turn
 }
 
-// newChain returns a chain with one user, which is of no use before inherit.
+// newChain returns a chain with one user. It cannot be read until inherit has been called.
 func (h *holds) newChain(record chainRecord) *chain {
 	c := &chain{holds: h, record: record, inherited: make(chan struct{}), holding: newTurn(), opening: newTurn()}
 	c.users.Store(1)
@@ -84,17 +84,17 @@ func (c *chain) endHold(ctx context.Context) error {
 	return nil
 }
 
-// connect gets a hold to read from before any read needs one. That replaces a hold
-// which is lost, and lets reads go on through an outage of the catalog.
+// connect gets a hold to read from, in the background, before any read needs one. That replaces a
+// hold which has been lost, and lets reads continue through a later outage of the catalog.
 func (c *chain) connect() {
 	c.holds.tasks.start(func() {
 		_, _ = c.reader(c.holds.tasks.ctx, nil) // a read will try again, and report the error
 	})
 }
 
-// reader returns a hold to read from, other than one that the caller has found
-// ended. A hold that an operator or a forced start has taken away is
-// replaced, which works as long as the layers are there and the host is not fenced.
+// reader returns a hold to read from. If the caller has found that a hold has ended, it passes that
+// one as ended. A hold that an operator or a forced start has taken away is replaced, which works
+// as long as the layers are there and the host is not fenced.
 func (c *chain) reader(ctx context.Context, ended *client.Hold) (*client.Hold, error) {
 	if hold := c.hold.Load(); hold != nil && hold != ended {
 		return hold, nil
@@ -143,7 +143,7 @@ func (c *chain) pinAgain(ctx context.Context) (*client.Hold, error) {
 	if err != nil {
 		return nil, err
 	}
-	cited, err := holdsOf(ctx, c) // that hold may only be in doubt
+	cited, err := holdsOf(ctx, c) // the old hold may still be in force
 	if err != nil {
 		return nil, err
 	}
@@ -167,13 +167,13 @@ func (c *chain) problem() error {
 	return nil
 }
 
-// Chain is that of layer.Source.
+// Chain implements layer.Source.
 func (c *chain) Chain() []*api.Layer { return c.record.Layers }
 
-// EncryptionKey is that of layer.KeyedSource.
+// EncryptionKey implements layer.KeyedSource.
 func (c *chain) EncryptionKey() []byte { return c.record.Key }
 
-// ReadRange is that of layer.Source.
+// ReadRange implements layer.Source.
 func (c *chain) ReadRange(ctx context.Context, i int, p []byte, offset int64) error {
 	var ended *client.Hold
 	for {
@@ -233,10 +233,10 @@ func (c *chain) seed(ctx context.Context, relative *chain, object *layer.Object)
 	}
 }
 
-// Sizes is that of overlay.Base.
+// Sizes implements overlay.Base.
 func (c *chain) Sizes() map[string]int64 { return c.record.Sizes }
 
-// ReadAt is that of overlay.Base.
+// ReadAt implements overlay.Base.
 func (c *chain) ReadAt(ctx context.Context, name string, p []byte, offset int64) error {
 	opened, err := c.open(ctx)
 	if err != nil {

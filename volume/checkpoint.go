@@ -15,7 +15,7 @@ import (
 	"github.com/tidemark/tidemark/volume/overlay"
 )
 
-// errEnded is the answer of a Checkpoint after Publish or Discard.
+// errEnded is returned by a Checkpoint's methods after Publish or Discard.
 var errEnded = errors.New("the checkpoint has been published or discarded")
 
 // A Checkpoint is the state of all of a volume's files at one instant. Checkpoints
@@ -28,7 +28,7 @@ type Checkpoint struct {
 
 	mu      sync.Mutex // held while something is added
 	ended   bool
-	failure error // of an addition
+	failure error // the first error from adding to it
 }
 
 // Freeze begins a checkpoint, which has every write that has returned and none
@@ -136,8 +136,8 @@ type PublishOptions struct {
 	// Last says that the volume is about to leave this host. A merge in the background
 	// would come too late, so the checkpoint merges first if the chain needs it.
 	Last bool
-	// Token, if set, makes a checkpoint safe to repeat. If one of the volume's last 16
-	// had it too, Publish returns that one's snapshot and acts like Discard.
+	// Token, if set, makes a checkpoint safe to repeat. If one of the volume's last 16 checkpoints
+	// had the same token, Publish returns that one's snapshot and acts like Discard.
 	Token string
 }
 
@@ -217,7 +217,7 @@ func (c *Checkpoint) letNextGo() {
 	}()
 }
 
-// foldThrough makes one generation of those that failed checkpoints have left.
+// foldThrough combines the overlay generations that failed checkpoints have left into one.
 func (v *Volume) foldThrough(generation uint64) {
 	if err := v.m.tasks.begin(); err != nil {
 		return
@@ -227,7 +227,8 @@ func (v *Volume) foldThrough(generation uint64) {
 		return
 	}
 	defer v.publishing.give()
-	// Those of a checkpoint that may yet be published must stay apart from later ones.
+	// Leave out the generations of a checkpoint that may yet be published. They must stay separate
+	// from later ones.
 	taken := v.record.Base.Generation
 	if v.next != nil {
 		taken = v.next.generation

@@ -7,8 +7,8 @@ import (
 	"github.com/tidemark/tidemark/volume/overlay"
 )
 
-// A difference is what may set a view's files apart from a parent's: all changes in
-// the overlay, and all that the base's layers decide above those which the parent covers.
+// A difference describes where a view's files may differ from a parent's. That is all changes in
+// the overlay, and everything that is set by the base's layers above those that the parent covers.
 type difference struct {
 	view         *overlay.View
 	base, parent *layer.Chain // nil if they have no layers
@@ -39,7 +39,7 @@ func (d difference) inputs(ctx context.Context) (inputs []layer.Input) {
 	return inputs
 }
 
-// extents returns the blocks of a file that the parent may get wrong.
+// extents returns the blocks of a file that may differ from the parent's.
 func (d difference) extents(name string, size int64) []layer.Extent {
 	list := extentList{size: size}
 	for piece := range d.view.Pieces(name, 0, size) {
@@ -64,8 +64,8 @@ type extentList struct {
 	extents []layer.Extent
 }
 
-// add notes a range. A block that it covers only in part has other sources too, as
-// where a file was once cut, and so must be read even if the range is zeros.
+// add notes a range. A block that it covers only in part has other sources too, as where a file was
+// once truncated, and so must be read even if the range is zeros.
 func (l *extentList) add(from, to int64, zero bool) {
 	if to == l.size {
 		to = layer.RoundUp(to)

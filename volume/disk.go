@@ -39,10 +39,10 @@ const (
 
 // A chainRecord has all that is needed to serve a chain's cached bytes with no catalog.
 type chainRecord struct {
-	Owner  string           `json:"owner,omitempty"` // of its hold, in the journal
+	Owner  string           `json:"owner,omitempty"` // the owner of its hold, in the journal
 	Layers []*api.Layer     `json:"layers,omitempty"`
-	Sizes  map[string]int64 `json:"sizes,omitempty"` // of its files
-	Key    []byte           `json:"key,omitempty"`   // of its last layer, if that is encrypted
+	Sizes  map[string]int64 `json:"sizes,omitempty"` // the sizes of its files
+	Key    []byte           `json:"key,omitempty"`   // the key of its last layer, if that is encrypted
 }
 
 type imageRecord struct {
@@ -65,7 +65,7 @@ type receipt struct {
 	Snapshot *api.Snapshot `json:"snapshot"`
 }
 
-// keptReceipts is how many a volume remembers.
+// keptReceipts is how many receipts a volume remembers.
 const keptReceipts = 16
 
 type volumeRecord struct {
@@ -79,7 +79,8 @@ type volumeRecord struct {
 	Next     *position `json:"next,omitempty"`
 	Receipts []receipt `json:"receipts,omitempty"` // oldest first
 
-	// Terms are those of the volume's latest grant, for Status. The nodes go by its holds.
+	// Terms are those of the volume's latest grant. They are kept only for Status, since the nodes
+	// use the terms of its holds.
 	Terms *api.Terms `json:"terms,omitempty"`
 	// Extension has the hold of a grant that no checkpoint has used yet; see terms.go.
 	Extension *chainRecord `json:"extension,omitempty"`
@@ -99,7 +100,8 @@ type disk struct {
 }
 
 func openDisk(dir string, fault overlay.Fault) (*disk, error) {
-	// Inode numbers come from IDs, so two agents on one machine must not count from the same one.
+	// Inode numbers come from IDs, so two agents on one machine must not start counting at the same
+	// ID.
 	d := &disk{dir: dir, fault: fault, nextID: 1 + rand.Uint64N(1<<48)}
 	if err := os.RemoveAll(filepath.Join(dir, scratchDir)); err != nil {
 		return nil, err
@@ -181,8 +183,8 @@ func (d *disk) write(kind string, id uint64, record any) error {
 	return os.Rename(path+".new", path)
 }
 
-// syncVolume makes a volume's record outlast a power cut. It also syncs the list of
-// volumes, or one that had the same name before could come back in its place.
+// syncVolume makes a volume's record outlast a power cut. It also syncs the directory of volumes.
+// Otherwise an earlier volume with the same name could come back in its place.
 func (d *disk) syncVolume(id uint64) error {
 	dir := d.path(volumesDir, id)
 	for _, path := range []string{filepath.Join(dir, recordFile), dir, filepath.Dir(dir)} {
@@ -231,7 +233,7 @@ func (s *scratch) add() (layer.Scratch, error) {
 	return file, os.Remove(file.Name())
 }
 
-// close does not wait, because freeing a file's pages takes a while.
+// close closes the files in the background, because freeing a file's pages takes a while.
 func (s *scratch) close() {
 	for _, file := range s.files {
 		go file.Close()

@@ -116,7 +116,7 @@ func (f *File) PunchHole(ctx context.Context, offset, length int64) error {
 	return f.v.overlay.PunchHole(ctx, f.name, offset, length)
 }
 
-// Sync reports whether the local disk has lost any write. It neither uploads nor
-// flushes: every write already outlives the process, and only a checkpoint outlives
-// the machine, whose volumes are not used again after a reboot.
+// Sync reports whether the local disk has lost any write. It neither uploads nor flushes. Every
+// write already survives a crash of the process. Flushing would not make it survive a crash of the
+// machine, because volumes are not used again after a reboot; only a checkpoint does that.
 func (f *File) Sync() error { return f.v.overlay.Check() }

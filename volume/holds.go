@@ -118,7 +118,7 @@ func headOfKept(k client.Kept) string {
 	return k.Hold.Head()
 }
 
-// grantedHoldOf returns the ID of a hold if that has a grant's terms, and otherwise "".
+// grantedHoldOf returns the ID of a hold if it was made from a grant, and otherwise "".
 func grantedHoldOf(k client.Kept) string {
 	switch {
 	case k.Draft != nil && k.Draft.Terms() != nil:
@@ -129,11 +129,11 @@ func grantedHoldOf(k client.Kept) string {
 	return ""
 }
 
-// releaseUseless ends a hold whose chain has another, as when it was being pinned
-// again, or that is on another layer. A catalog that has been restored, and has
-// forgotten an AddLayers, makes a new layer when the request is repeated. A hold from
-// a copied directory is useless too, because the original may end it. The SDK refuses
-// to release that one, so it is only let go of.
+// releaseUseless releases a recovered hold that no chain can use. There are three cases. Its chain
+// may already have another hold, as when it was being pinned again. It may be on a different layer,
+// because a restored catalog that has forgotten an AddLayers makes a new layer when the request is
+// repeated. Or it may come from a copied directory, whose original may release it at any time. The
+// SDK refuses to release that last kind, so we only stop using it.
 func (h *holds) releaseUseless(k client.Kept) {
 	c := h.newChain(chainRecord{Owner: k.Owner})
 	c.inherit(k)
@@ -154,16 +154,18 @@ func (h *holds) journalled(ctx context.Context, owner string) (*client.Host, err
 	return h.host.Load().Journalled(h.journal, owner), nil
 }
 
-// pinSurvivors holds as many of the first of a chain's layers as the catalog has, and opens them.
-// With an extension, only the layers that the cited holds reach count.
+// pinSurvivors pins and opens the longest prefix of a chain that the catalog still has. If the
+// volume has an extension (see terms.go), only the layers that the cited holds reach count.
 func (h *holds) pinSurvivors(ctx context.Context, of *chain, cited []string, extended bool) (*chain, error) {
-	// The indexes have the layers' keys. The catalog has none for a layer that only children keep.
+	// Take the layers' keys from the indexes. The catalog has no key for a layer that only its
+	// children keep.
 	indexes, err := of.indexes(ctx)
 	if err != nil {
 		return nil, err
 	}
 	for i, l := range slices.Backward(of.record.Layers) {
-		// A refused pin would not say whether the layer or the holder is unknown.
+		// Ask before pinning, because a refused pin would not say whether it is the layer or the
+		// holder that is unknown.
 		answer, err := h.host.Load().Client().Raw().GetLayer(ctx, &api.GetLayerRequest{Layer: l.Id, CitedHolds: cited})
 		absent := errors.Is(err, api.NotFound) || extended && errors.Is(err, api.NotGranted)
 		if err != nil && !absent {

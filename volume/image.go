@@ -42,7 +42,7 @@ func (i *Image) Head() string { return i.chain.head() }
 // Chain returns the Image's chain, or nil if it has none or that cannot be opened.
 // After a restart it may have to wait for the store.
 func (i *Image) Chain() *cache.Chain {
-	opened, _ := i.chain.open(i.m.tasks.ctx) // ReadAt reports the error
+	opened, _ := i.chain.open(i.m.tasks.ctx) // ReadAt will report the error
 	return opened
 }
 
@@ -73,8 +73,8 @@ func (i *Image) fill(ctx context.Context, p []byte, offset int64) error {
 	return opened.ReadAt(ctx, i.file, p, offset)
 }
 
-// Retain keeps the Image and its hold until Release, even if its volumes are
-// closed. It returns false if that comes too late, and then needs no Release.
+// Retain keeps the Image and its hold until Release, even if its volumes are closed. It returns
+// false if the Image is already gone, and then Release must not be called.
 func (i *Image) Retain() bool {
 	i.m.mu.Lock()
 	defer i.m.mu.Unlock()
@@ -136,7 +136,7 @@ func (m *Manager) retainImage(c *chain, file string, size int64) (*Image, error)
 	}
 	err = m.disk.write(imagesDir, id, imageRecord{Boot: m.options.BootID, File: file, Size: size, Chain: c.record})
 	if err != nil {
-		_ = m.disk.remove(imagesDir, id) // it has no record, so the next Manager would
+		_ = m.disk.remove(imagesDir, id) // if this fails, the next Manager removes it, since it has no record
 		return nil, err
 	}
 	c.Retain()

@@ -1,9 +1,9 @@
-// Package volume makes the files of a snapshot readable on demand and writable,
-// and publishes their state as new snapshots. docs/internals/volumes.md says what it promises.
+// Package volume makes the files of a snapshot readable on demand and writable, and publishes their
+// state as new snapshots. docs/internals/volumes.md says what it promises.
 //
-// A Volume is a held chain of layers below a writable overlay. A Manager keeps a
-// host's volumes in one directory, from which the next Manager adopts them however
-// the last one ended. The package knows nothing of FUSE or of virtual machines.
+// A Volume is a held chain of layers below a writable overlay. A Manager keeps a host's volumes in
+// one directory, from which the next Manager adopts them, no matter how the last one ended. The
+// package knows nothing of FUSE or of virtual machines.
 package volume
 
 import (
@@ -32,7 +32,7 @@ import (
 var (
 	// ErrExists refuses a name that another volume has.
 	ErrExists = errors.New("a volume of that name exists")
-	// ErrClosed is the answer of a Volume, or a Manager, that has been closed.
+	// ErrClosed is returned by a Volume or a Manager that has been closed.
 	ErrClosed = overlay.ErrClosed
 	// ErrDamaged is the state of a volume whose local files cannot be trusted.
 	ErrDamaged = overlay.ErrDamaged
@@ -42,7 +42,7 @@ var (
 	ErrFenced = errors.New("this host has been fenced, so its volumes can no longer be read or saved; stop its VMs")
 )
 
-// explain puts ErrFenced before a node's word for it.
+// explain adds ErrFenced to an error in which a node says that the holder is fenced.
 func explain(err error) error {
 	if errors.Is(err, api.HolderFenced) && !errors.Is(err, ErrFenced) {
 		return fmt.Errorf("%w: %w", ErrFenced, err)
@@ -62,7 +62,7 @@ type Options struct {
 	// MemoryBytes bounds what checkpoints and merges use together, by making
 	// them wait their turn. The Cache has bounds of its own.
 	MemoryBytes int64
-	// NoEncryption stores new layers in the clear, unless they lie on encrypted ones.
+	// NoEncryption stores new layers unencrypted, unless they lie on encrypted ones.
 	NoEncryption bool
 	// KeepImage, if set, is asked about each Image that an earlier Manager left.
 	// One that it keeps is adopted with one Retain, even if its volumes are gone.
@@ -163,7 +163,7 @@ func (m *Manager) Create(ctx context.Context, name string, sizes map[string]int6
 		if o.Grant == "" {
 			return m.newVolume(volumeRecord{Name: name}, m.holds.empty(), sizes, o)
 		}
-		extension, err := m.holds.redeem(ctx, o.Grant)
+		extension, err := m.holds.useGrant(ctx, o.Grant)
 		if err != nil {
 			return nil, err
 		}
@@ -177,7 +177,7 @@ func (m *Manager) Create(ctx context.Context, name string, sizes map[string]int6
 	})
 }
 
-// add keeps a name free while a volume is made for it.
+// add reserves a name while a volume is made for it.
 func (m *Manager) add(name string, makeVolume func() (*Volume, error)) (*Volume, error) {
 	if err := layer.CheckName(name); err != nil {
 		return nil, fmt.Errorf("%w: %w", api.InvalidArgument, err)

@@ -42,8 +42,8 @@ func (p pool) take(ctx context.Context, bytes int64) (release func(), err error)
 	return func() { p.free.Release(bytes) }, nil
 }
 
-// memory is Options.MemoryBytes. Merges in the background have a pool of their
-// own, so that a long one never keeps a checkpoint waiting.
+// memory divides Options.MemoryBytes into two pools. Background merges have a pool of their own, so
+// that a long one never keeps a checkpoint waiting.
 type memory struct{ checkpoints, merges pool }
 
 func newMemory(bytes int64) *memory {

@@ -12,11 +12,11 @@ import (
 // maxDepth is the most layers that a repository allows in a chain.
 const maxDepth = 60
 
-// A merge replaces the top layers of a volume's base by one layer. Its result is
-// held and sealed, but is no snapshot: the next checkpoint takes it as its parent.
-// No record names its hold, so a merge that a restart interrupts is made again.
+// A merge replaces the top layers of a volume's base by one layer. Its result is held and sealed,
+// but is not a snapshot: the next checkpoint takes it as its parent. No record names its hold, so a
+// merge that a restart interrupts is made again.
 //
-// The methods of Volume in this file are for the holder of its publishing turn.
+// The caller of any method of Volume in this file must hold the lock Volume.publishing.
 type merge struct {
 	covers int // the depth of the base when it began
 	cancel context.CancelFunc
@@ -60,7 +60,8 @@ func (m *Manager) merge(ctx context.Context, namespace string, extension, base *
 	}
 	shared, err := base.sharedLayers(ctx)
 	if err != nil && urgency != layer.Forced {
-		return nil, fmt.Errorf("asking which layers are shared: %w", err) // a guess could copy a whole template
+		// Do not guess, because a wrong guess could copy a whole template.
+		return nil, fmt.Errorf("asking which layers are shared: %w", err)
 	}
 	from, worthwhile := layer.PlanMerge(indexes, shared, urgency)
 	if !worthwhile {
@@ -90,7 +91,7 @@ func (m *Manager) merge(ctx context.Context, namespace string, extension, base *
 	if err != nil {
 		return nil, err
 	}
-	// Sealing it now spares the next checkpoint that, and lets its bytes be read.
+	// Seal it now. That saves the next checkpoint the work, and lets its bytes be read.
 	if err := merged.draft.Seal(ctx); err != nil {
 		merged.Release()
 		return nil, err
@@ -134,12 +135,13 @@ func (v *Volume) mergeInBackground() {
 func (v *Volume) chooseParent(ctx context.Context, urgency layer.Urgency) (parent, error) {
 	switch {
 	case urgency == layer.Forced:
-		v.dropMerge() // it has not made enough room, or has not been of use yet
+		v.dropMerge() // any earlier merge has not made enough room, or has not been used
 		return v.mergeOrFail(ctx)
 	case v.base.depth() >= maxDepth:
 		return v.mergeOrFail(ctx)
 	case urgency == layer.Leaving:
-		// The checkpoint matters more than the merge, so it keeps half of its time.
+		// The checkpoint matters more than the merge, so the merge gets only half of the remaining
+		// time.
 		ctx, cancel := withHalfTheTime(ctx)
 		defer cancel()
 		_ = v.awaitMerge(ctx, layer.Leaving) // a failure is logged, and the next host tries again

@@ -23,10 +23,10 @@ import (
 //     Manager would repeat it under its token, and learn the one outcome.
 //  4. Record it as the volume's base, and drop the generations that it includes.
 //
-// The record is synced before the caller hears of the snapshot, so that the volume
-// never names an earlier one after a reboot.
+// The record is synced before the caller hears of the snapshot, so that the volume never names an
+// earlier one after a reboot.
 //
-// All functions in this file are for the holder of Volume.publishing.
+// The caller of any function in this file must hold the lock Volume.publishing.
 
 // An uploaded is a checkpoint between steps 2 and 4.
 type uploaded struct {
@@ -34,7 +34,7 @@ type uploaded struct {
 	generation uint64
 }
 
-// finishRound bounds each try at step 3 that nobody waits for.
+// finishRound is the timeout of each background try at step 3.
 const finishRound = 5 * time.Second
 
 func (v *Volume) publish(ctx context.Context, generation uint64, o PublishOptions) (*api.Snapshot, error) {
@@ -84,7 +84,8 @@ func (v *Volume) publish(ctx context.Context, generation uint64, o PublishOption
 // chargeTo makes a namespace pay for the layers that the volume adds from now on.
 func (v *Volume) chargeTo(namespace string) {
 	if namespace != v.namespace {
-		v.dropMerge() // the earlier namespace would pay for a layer that only this one uses
+		// otherwise the earlier namespace would pay for a layer that only this one uses
+		v.dropMerge()
 		v.namespace = namespace
 	}
 }
@@ -182,9 +183,9 @@ func (v *Volume) abandonNext() error {
 	return nil
 }
 
-// finishEarlier finds the outcome of a checkpoint whose caller gave up or died in
-// step 3. Going on without it would be safe for the bytes, but if it was published
-// it could then count as younger than its successor, and be kept in its place.
+// finishEarlier finds the outcome of a checkpoint whose caller gave up or died in step 3. The data
+// would be safe without that outcome. But if the checkpoint was published, it could end up dated
+// after its successor, and retention would then keep the wrong one.
 func (v *Volume) finishEarlier(ctx context.Context) error {
 	if v.next == nil {
 		return nil
@@ -205,7 +206,8 @@ func (v *Volume) finishEarlier(ctx context.Context) error {
 	return nil
 }
 
-// finishInBackground calls finishEarlier until it works, taking its own turns.
+// finishInBackground calls finishEarlier until it succeeds. It takes the lock Volume.publishing
+// itself for each try.
 func (v *Volume) finishInBackground() {
 	v.m.tasks.start(func() {
 		var pause backoff.Backoff
@@ -234,7 +236,8 @@ func (v *Volume) upload(ctx context.Context, generation uint64, last bool) (*cha
 	defer view.Release()
 	if v.base.problem() == nil {
 		next, err := v.uploadOnHeldChain(ctx, view, last)
-		// Where callers must cite holds, a lost one is refused before its layer is looked for.
+		// NotGranted can also mean that the base is lost, because a request that cites a lost hold
+		// is refused before its layer is looked up.
 		if !errors.Is(err, api.NotGranted) && !errors.Is(err, api.NotFound) && !errors.Is(err, api.LayerCondemned) {
 			return next, err
 		}

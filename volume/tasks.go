@@ -5,7 +5,7 @@ import (
 	"sync"
 )
 
-// tasks counts the work that a Manager must see ended before it lets go of its directory.
+// tasks counts the work that must end before a Manager unlocks its directory.
 type tasks struct {
 	ctx    context.Context // ends when the Manager is closed
 	cancel context.CancelCauseFunc

@@ -47,11 +47,12 @@ func (v *Volume) Extend(ctx context.Context, grant string) error {
 	case present != nil && present.Namespace != g.Namespace:
 		return fmt.Errorf("%w: the grant is for the namespace %q, and the volume's is %q", api.InvalidArgument, g.Namespace, present.Namespace)
 	}
-	// A checkpoint that ended later would release the extension without having used it.
+	// Finish any earlier checkpoint first. If it finished later, it would release the extension
+	// without having used it.
 	if err := v.finishEarlier(ctx); err != nil {
 		return fmt.Errorf("the last checkpoint has no outcome yet: %w", err)
 	}
-	extension, err := v.m.holds.redeem(ctx, grant)
+	extension, err := v.m.holds.useGrant(ctx, grant)
 	if err != nil {
 		return explain(err)
 	}
@@ -77,8 +78,8 @@ func (v *Volume) setExtension(extension *chain) {
 	}
 }
 
-// citations returns the holds for a request to cite: first the one with the volume's
-// terms, then the base's, and then those of other chains. It is for the holder of Volume.publishing.
+// citations returns the holds for a request to cite: first the one with the volume's terms, then
+// the base's, and then those of other chains. The caller must hold the lock Volume.publishing.
 func (v *Volume) citations(ctx context.Context, others ...*chain) ([]string, error) {
 	return holdsOf(ctx, append([]*chain{v.extension, v.base}, others...)...)
 }
@@ -132,7 +133,7 @@ func (c *chain) holdID() string {
 	return c.foreignHold
 }
 
-// terms returns those of a chain that this process has just made.
+// terms returns the terms of a chain that this process has just made.
 func (c *chain) terms() *api.Terms {
 	if hold := c.hold.Load(); hold != nil {
 		return hold.Terms()
@@ -143,8 +144,9 @@ func (c *chain) terms() *api.Terms {
 	return nil
 }
 
-// redeem makes the hold of a grant. Its chain is only for citing, and is never read.
-func (h *holds) redeem(ctx context.Context, grant string) (*chain, error) {
+// useGrant makes the hold that a grant allows. The chain that it returns is only for citing, and is
+// never read.
+func (h *holds) useGrant(ctx context.Context, grant string) (*chain, error) {
 	kept, err := h.claim(ctx, grant)
 	if err != nil {
 		return nil, err

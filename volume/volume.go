@@ -62,7 +62,7 @@ func (m *Manager) newVolume(record volumeRecord, base *chain, newFiles map[strin
 	v.base = base
 	base.Retain()
 	if err := v.setUp(newFiles, o); err != nil {
-		_ = m.disk.remove(volumesDir, id) // it has no record, so the next Manager would
+		_ = m.disk.remove(volumesDir, id) // if this fails, the next Manager removes it, since it has no record
 		v.letGo()
 		return nil, err
 	}
@@ -92,7 +92,8 @@ func (v *Volume) setUp(newFiles map[string]int64, o OpenOptions) (err error) {
 	return v.m.disk.write(volumesDir, v.id, v.record)
 }
 
-// prefetchSums fetches what checkpoints need to tell which blocks have really changed.
+// prefetchSums fetches the blocks' sums, which checkpoints need to tell which blocks have really
+// changed.
 func (v *Volume) prefetchSums(base *chain) {
 	base.Retain()
 	v.m.tasks.start(func() {
@@ -134,7 +135,7 @@ type Status struct {
 	Err error
 }
 
-// Status makes no request.
+// Status describes the volume. It makes no request.
 func (v *Volume) Status() Status {
 	v.mu.Lock()
 	status := Status{Origin: v.record.Origin, Snapshot: v.record.Snapshot, Err: cmp.Or(v.failure, v.m.holds.recoveryProblem())}
@@ -224,7 +225,7 @@ func (v *Volume) Close(ctx context.Context) error {
 }
 
 func (v *Volume) remove() error {
-	_ = v.publishing.take(context.Background()) // whoever has it has been cancelled
+	_ = v.publishing.take(context.Background()) // whoever holds the lock has been cancelled
 	defer v.publishing.give()
 	if v.closed {
 		return nil

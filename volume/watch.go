@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// defaultCheckEvery is how often the catalog is asked whether the holds still stand.
+	// defaultCheckEvery is how often the catalog is asked whether the holds are still in force.
 	defaultCheckEvery = 5 * time.Minute
 	// checkTimeout is how long a shard has to confirm a hold.
 	checkTimeout = 5 * time.Second
@@ -25,7 +25,7 @@ func (m *Manager) watchHolds() {
 	}
 }
 
-// checkHolds checks all chains side by side, so a shard that is down delays only its own.
+// checkHolds checks all chains in parallel, so a shard that is down delays only its own.
 func (m *Manager) checkHolds() {
 	chains := map[*chain]bool{}
 	for _, image := range m.Images() {
@@ -43,7 +43,8 @@ func (m *Manager) checkHolds() {
 	}
 }
 
-// checkHold may be called on a chain that has been released meanwhile, and then pins nothing.
+// checkHold replaces the chain's hold if it has been lost. If the chain has been released
+// meanwhile, it pins nothing.
 func (c *chain) checkHold(ctx context.Context) {
 	hold, err := c.reader(ctx, nil)
 	if err != nil {
@@ -54,7 +55,8 @@ func (c *chain) checkHold(ctx context.Context) {
 	answer, err := c.holds.host.Load().Client().Raw().GetHold(asking, &api.GetHoldRequest{Hold: hold.ID()})
 	switch {
 	case err != nil:
-		// A shard that has lost a hold does not say so until deletion is resumed, which is too late.
+		// Treat an error as doubt. A shard that has lost a hold does not say so until deletion is
+		// resumed, which is too late.
 		c.replaceDoubtful(ctx, hold)
 	case answer.Hold.GetReleased():
 		_, _ = c.reader(ctx, hold) // it notes a refusal for Status

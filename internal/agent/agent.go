@@ -1,9 +1,9 @@
-// Package agent is a host's one daemon. It is the host's holder, serves its volumes
-// as files, and answers the calls of api/agent.proto. docs/how-to/agent.md is its guide.
+// Package agent is a host's one daemon. It is the host's holder, serves its volumes as files, and
+// answers the calls of api/agent.proto. docs/how-to/agent.md is its guide.
 //
-// Two processes make up an agent: a supervisor, and the server that Serve runs. The
-// server has no orderly shutdown to speak of. It leaves on disk whatever the next one
-// needs, at all times, so that an upgrade and a crash take the same path.
+// Two processes make up an agent: a supervisor, and the server that Serve runs. The server does
+// almost nothing to shut down. At all times it keeps on disk whatever the next server needs, so
+// that an upgrade and a crash take the same path.
 package agent
 
 import (
@@ -57,7 +57,7 @@ type Options struct {
 	Host string
 	// Group is the ID of the group that may enter the mount, beside the agent's user.
 	Group uint32
-	// NoEncryption stores new layers in the clear, unless they lie on encrypted ones.
+	// NoEncryption stores new layers unencrypted, unless they lie on encrypted ones.
 	NoEncryption bool
 	// NoResend makes the server behave as on a kernel before 6.9.
 	NoResend bool
@@ -72,7 +72,7 @@ type agent struct {
 	health   health.Registry
 	locks    keyedLocks
 	captures *vmm.Allowance
-	kinds    atomic.Pointer[[]string] // of the problems, for heartbeats
+	kinds    atomic.Pointer[[]string] // the kinds of the present problems, for heartbeats
 
 	// ready is closed once the fields below it are set.
 	ready      chan struct{}
@@ -85,8 +85,8 @@ type agent struct {
 	prefetcher *resume.Prefetcher
 }
 
-// Serve runs a server until ctx ends, the mount ends, or the host needs a new life.
-// The process must then exit, which releases what the next server waits for.
+// Serve runs a server until ctx ends, the mount ends, or the host needs a new holder. The process
+// must then exit, which releases what the next server waits for.
 func Serve(ctx context.Context, from supervisor.Inheritance, o Options) error {
 	// The heap leaves room for captured pages, and for the program's code, its threads' stacks and FUSE's buffers.
 	captureBytes := (o.MemoryBytes - MinMemoryBytes) / 3
@@ -125,7 +125,7 @@ func Serve(ctx context.Context, from supervisor.Inheritance, o Options) error {
 
 	select {
 	case <-ctx.Done():
-	case <-a.lifeIsSpent(ctx):
+	case <-a.fencedAndIdle(ctx):
 		err = a.life.Forget()
 	case err = <-a.fuse.Ended():
 		if errors.Is(err, syscall.ENODEV) { // it was unmounted
@@ -238,9 +238,9 @@ func (a *agent) followHolder(ctx context.Context) {
 	}
 }
 
-// lifeIsSpent returns a channel that is closed once the host has been fenced and
-// nothing is left of what it had open. The next server then begins a new life.
-func (a *agent) lifeIsSpent(ctx context.Context) <-chan struct{} {
+// fencedAndIdle returns a channel that is closed once the host has been fenced and all its volumes
+// and images are gone. The next server then registers a new holder.
+func (a *agent) fencedAndIdle(ctx context.Context) <-chan struct{} {
 	spent := make(chan struct{})
 	go func() {
 		for clock.Sleep(ctx, 200*time.Millisecond) {

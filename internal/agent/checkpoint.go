@@ -28,7 +28,7 @@ func (a *agent) CheckpointVolume(ctx context.Context, req *api.CheckpointVolumeR
 		return nil, volume.ErrFenced
 	}
 	if req.Token != "" {
-		// A repeat may overtake the end of the call that it repeats.
+		// A retry may arrive while the original call is still running, so make it wait.
 		unlock, err := a.locks.lock(ctx, fmt.Sprint("token/", v.ID(), "/", req.Token))
 		if err != nil {
 			return nil, err
@@ -57,8 +57,8 @@ func (a *agent) CheckpointVolume(ctx context.Context, req *api.CheckpointVolumeR
 	return &api.CheckpointVolumeResponse{Snapshot: snapshot, PauseUs: stats.Pause.Microseconds(), DirtyMemoryBytes: stats.DirtyBytes}, nil
 }
 
-// capture fixes what a checkpoint will have, and returns for how long that paused
-// the VM. A volume has one capture at a time, though uploads may overlap them.
+// capture freezes the content of a checkpoint, and returns for how long that paused the VM. A
+// volume has one capture at a time, though the uploads of earlier ones may overlap it.
 func (a *agent) capture(ctx context.Context, v *volume.Volume, req *api.CheckpointVolumeRequest) (*volume.Checkpoint, vmm.Stats, error) {
 	unlock, err := a.lockCapture(ctx, v)
 	if err != nil {

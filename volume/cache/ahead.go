@@ -8,26 +8,26 @@ import (
 	"github.com/tidemark/tidemark/layer"
 )
 
-// A stream is a run of reads that follow one another.
+// A stream is a series of sequential reads.
 type stream struct {
-	read    int64 // bytes so far
-	end     int64 // of the furthest read
+	read    int64 // the bytes read so far
+	end     int64 // the end of the furthest read
 	fetched int64 // how far the read-ahead has got
 }
 
-// streams are a file's latest ones, the newest first. A guest reads several
-// files at once, which to its disk are several streams.
+// streams are a file's most recent streams, the newest first. When a guest reads several of its own
+// files at once, its disk sees several streams.
 type streams struct {
 	sync.Mutex
 	recent [8]stream
 }
 
-// disorder is by how many reads one may be early or late, since reads that
-// were sent in order run side by side.
+// disorder is how many reads away from a stream's end a read may be and still belong to it. Reads
+// that were sent in order run in parallel, and so can arrive out of order.
 const disorder = 8
 
-// follow moves the stream that a read belongs to, or a new one, to the front.
-// It also reports whether the read has taken an old stream further.
+// follow moves the stream that a read belongs to, or a new one, to the front. It also reports
+// whether the read has advanced an existing stream.
 func (s *streams) follow(offset, length int64) (_ *stream, advanced bool) {
 	i := slices.IndexFunc(s.recent[:], func(r stream) bool {
 		return r.read > 0 && max(offset-r.end, r.end-offset) <= disorder*min(length, r.read)
@@ -39,7 +39,7 @@ func (s *streams) follow(offset, length int64) (_ *stream, advanced bool) {
 	}
 	r := s.recent[i]
 	copy(s.recent[1:], s.recent[:i])
-	// Reading the same bytes again, as forks do, takes a stream no further.
+	// Reading the same bytes again, as forks do, does not advance a stream.
 	end := max(r.end, offset+length)
 	s.recent[0] = stream{r.read + end - r.end, end, r.fetched}
 	return &s.recent[0], !isNew && end > r.end
@@ -62,7 +62,7 @@ func (c *Chain) readAhead(f *file, offset, length int64) {
 	if !advanced || ahead <= 0 || to-from < ahead/4 {
 		return
 	}
-	// Deep chains can take a whole chunk for each block, so the chunks' bytes are counted too.
+	// In a deep chain each block can need a different chunk, so limit the bytes of the chunks too.
 	chunks := map[*layer.Chunk]bool{}
 	var stored int64
 	for piece := range f.image.Pieces(from, to-from) {
@@ -84,7 +84,7 @@ func (c *Chain) readAhead(f *file, offset, length int64) {
 	s.fetched = to
 	go func() {
 		defer func() { <-c.cache.readingAhead }()
-		// A guess that fails is left to the read that needs its bytes.
+		// If the read-ahead fails, the read that needs these bytes will fetch them itself.
 		_ = c.request(c.cache.fetcher.ctx, layer.SortChunks(slices.Collect(maps.Keys(chunks))), Soon)
 	}()
 }

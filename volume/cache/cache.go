@@ -1,20 +1,19 @@
-// Package cache reads the files of held chains on demand, through one bounded
-// cache for the whole host. docs/internals/cache.md describes it.
+// Package cache reads the files of held chains on demand, through one bounded cache for the whole
+// host. docs/internals/cache.md describes it.
 //
 //	c, err := cache.Open("/var/cache/tidemark", cache.Options{})
 //	hold, err := host.Pin(ctx, id)
 //	chain, err := c.OpenChain(ctx, hold)
 //	err = chain.ReadAt(ctx, "disk", p, offset)
 //
-// The cache keeps ranges of layers as the store has them, compressed and perhaps
-// encrypted. It trusts them no more than it trusts the store: package layer
-// verifies every byte on its way out, and wrong bytes are fetched again. So the
-// directory needs no locks and no syncs, and any number of processes may share it.
+// The cache keeps ranges of layers as the store has them, compressed and perhaps encrypted. It
+// trusts them no more than it trusts the store: package layer verifies every byte on its way out,
+// and wrong bytes are fetched again. So the directory needs no locks and no syncs, and any number
+// of processes may share it.
 //
-// A read waits for as long as the store is away or gives wrong answers, because
-// a guest bears a slow disk better than a failing one. If the holder is fenced,
-// reads give the right bytes for as long as those can be had, and then
-// client.ErrReleased.
+// A read waits for as long as the store is unreachable or gives wrong answers, because a guest
+// tolerates a slow disk better than a failing one. If the holder is fenced, reads give the right
+// bytes for as long as those can be fetched, and then fail with client.ErrReleased.
 package cache
 
 import (
@@ -34,7 +33,7 @@ const (
 	DefaultReadAhead   = 16 << 20
 )
 
-// Options has sizes in bytes, of which zero means the default.
+// Options configure a Cache. Sizes are in bytes, and zero means the default.
 type Options struct {
 	// DiskBytes bounds the directory, which remembers it. The default is the last
 	// bound that the directory was given, or else DefaultDiskBytes.
@@ -50,7 +49,7 @@ type Options struct {
 	// GiveUpAfter fails a read whose bytes the store has denied, or given wrong,
 	// for this long. With zero, only the end of the hold fails a read.
 	GiveUpAfter time.Duration
-	// NoHedging keeps a slow request from being made a second time.
+	// NoHedging turns off hedging, which sends a second request when the first is slow.
 	NoHedging bool
 	Log       *slog.Logger
 }
@@ -141,7 +140,8 @@ func (c *Cache) SeedIndex(l *api.Layer, built *layer.Object) {
 	}
 }
 
-// seedEnd ignores errors, because whatever it leaves out will be fetched.
+// seedEnd stores the last length bytes of a layer. It ignores errors, because whatever it leaves
+// out will be fetched.
 func (c *Cache) seedEnd(l *api.Layer, built *layer.Object, length int64) {
 	id := objectIDOf(l)
 	start := max(0, built.Size-length) / pageSize * pageSize

@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// A read that misses fetches the aligned window around it. That takes an eighth longer
-	// than fetching one chunk, and spared a real guest three requests in four.
+	// A read that misses fetches the whole aligned window around it. That takes an eighth longer
+	// than fetching one chunk, and in a test it saved a real guest three requests in four.
 	window = 256 << 10
 	// A layer's sums are fetched along with its index, if they take no more than this.
 	fewSums = 64 << 10
@@ -106,10 +106,10 @@ func (s *source) ReadRange(ctx context.Context, i int, p []byte, offset int64) e
 
 // ReadVerified implements layer.RetryingSource.
 func (s *source) ReadVerified(ctx context.Context, i int, p []byte, offset int64, verify func() error) error {
-	return s.cache.persist(ctx, s.want(i, span{offset, offset + int64(len(p))}, needed), p, verify)
+	return s.cache.getWithRetries(ctx, s.want(i, span{offset, offset + int64(len(p))}, needed), p, verify)
 }
 
-// want describes a wish for some bytes of layer i.
+// want describes a request for some bytes of layer i.
 func (s *source) want(i int, wanted span, priority Priority) want {
 	w := want{object: &s.objects[i], span: wanted, priority: priority, timeout: firstTimeout}
 	if priority != needed {
@@ -117,7 +117,8 @@ func (s *source) want(i int, wanted span, priority Priority) want {
 	}
 	size := w.object.size
 	w.around = span{wanted.start / window * window, min(size, (wanted.end+window-1)/window*window)}
-	// The index of a small layer brings all of the layer with it. That of a large one brings no chunks.
+	// Reading the index of a small layer fetches all of the layer with it. For a large layer it
+	// fetches no chunks.
 	if wanted.end == size && size > window {
 		w.around = wanted
 		sums, tail := layer.Sections(s.Chain()[i].Spec)

@@ -30,7 +30,8 @@ const (
 	segmentSize = headerSize * pageSize
 	pageWritten = 1
 
-	// touchEvery is how often a file that is being read has its time renewed. The oldest files are evicted first.
+	// touchEvery is how often a file that is being read has its modification time updated. The
+	// oldest files are evicted first.
 	touchEvery = time.Minute
 	// limitFile remembers the directory's bound, for the other processes that use it.
 	limitFile = "limit"
@@ -50,8 +51,8 @@ type disk struct {
 	// space is held while room is made, which can take a while.
 	space     sync.Mutex
 	scanned   bool
-	used      int64 // as of the last scan, and what this process has added since
-	sinceScan int64 // what this process has added
+	used      int64 // the size at the last scan, plus what this process has added since
+	sinceScan int64 // what this process has added since the last scan
 	writing   int64 // what has been given room, and may not be in the files yet
 	unlisted  int64 // the size of the ring, which a scan does not see
 
@@ -131,8 +132,9 @@ func (d *disk) read(id objectID, s span, p []byte) []byte {
 	return marks
 }
 
-// readSegment reads the marks before the bytes, which were written in the other
-// order. It bypasses package os, which makes five more system calls to open a file.
+// readSegment reads the page marks before the bytes. They were written in the opposite order, so a
+// marked page is always complete. It bypasses package os, which makes five more system calls to
+// open a file.
 func readSegment(path string, offset int64, marks, p []byte) error {
 	fd, err := unix.Open(path, unix.O_RDONLY|unix.O_CLOEXEC, 0)
 	if err != nil {

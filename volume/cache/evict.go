@@ -23,8 +23,8 @@ const maxKeptFree = 2 << 30
 
 // reserve makes room for a write. The caller must call finishWrite, even after an error.
 //
-// Other processes write to the directory too. Each looks at it again after it has
-// added an eighth of the bound, so each can take it that far above the bound.
+// Other processes write to the directory too. Each scans it again after adding an eighth of the
+// limit, so each can exceed the limit by that much.
 func (d *disk) reserve(size int64) error {
 	d.space.Lock()
 	defer d.space.Unlock()
@@ -64,7 +64,7 @@ func (d *disk) reserveUnlisted(size int64) error {
 	return err
 }
 
-// finishWrite returns about how many bytes the directory has.
+// finishWrite ends a reservation, and returns about how many bytes the directory has.
 func (d *disk) finishWrite(size int64) int64 {
 	d.space.Lock()
 	defer d.space.Unlock()

@@ -12,8 +12,8 @@ import (
 	"github.com/tidemark/tidemark/layer"
 )
 
-// requestSize is the most that one request asks for. With 20 ms to the store
-// and 100 MB/s a stream, it takes half as long again as the smallest request.
+// requestSize is the most that one request asks for. With 20 ms to the store and 100 MB/s a stream,
+// such a request takes 1.5 times as long as the smallest.
 const requestSize = 1 << 20
 
 // errStalled ends a request that has taken too long, since a connection can stall without breaking.
@@ -24,20 +24,21 @@ type object struct {
 	id    objectID
 	size  int64
 	hold  layer.Source
-	place int // in the hold's chain
+	place int // its position in the hold's chain
 }
 
-// A want is a reader's wish for some bytes.
+// A want is a reader's request to the cache for some bytes.
 type want struct {
 	object *object
 	span
-	// around, if set, contains the span. A request that the span causes also takes what is missing of this beside it.
+	// around, if set, is a wider span. If the store has to be asked for the wanted bytes, the same
+	// request also fetches the missing pages of around that are next to them.
 	around   span
 	priority Priority
-	timeout  time.Duration // of the requests that it causes
-	// fresh refuses the bytes that are already here, because they have proved wrong.
+	timeout  time.Duration // the timeout of the requests that it causes
+	// fresh means not to use the bytes that are already cached, because they have proved wrong.
 	fresh bool
-	// alone refuses to wait for another chain's request, because one of those has failed.
+	// alone means not to wait for another chain's request, because one of those has failed.
 	alone bool
 }
 
@@ -114,7 +115,7 @@ func (f *fetcher) get(ctx context.Context, w want, p []byte) error {
 			return err
 		}
 		if winner.err != nil && winner.object != w.object {
-			// The cause may be that chain's hold, so it says nothing about this one.
+			// The failure may be due to the other chain's hold, so it says nothing about ours.
 			return fmt.Errorf("%w: %v", errOtherChain, winner.err)
 		}
 		if winner.err != nil {
@@ -143,13 +144,13 @@ func (f *fetcher) begin(ctx context.Context, w want, p []byte) ([]*fetch, error)
 	}
 	defer f.slots.add(-slotsFor(w.span))
 	if w.priority != needed && !w.fresh {
-		marks = f.disk.read(w.object.id, w.span, p) // the wait may have been long
+		marks = f.disk.read(w.object.id, w.span, p) // look again, because the wait may have been long
 	}
 	if w.around.size() == 0 || w.fresh {
 		return f.claim(w, w.firstPage(), marks)
 	}
 	wider := f.disk.read(w.object.id, w.around, nil)
-	copy(wider[w.firstPage()-w.around.firstPage():], marks) // which say what is in p
+	copy(wider[w.firstPage()-w.around.firstPage():], marks) // keep the earlier marks, which say what is in p
 	return f.claim(w, w.around.firstPage(), wider)
 }
 
@@ -222,7 +223,8 @@ func (f *fetcher) start(w want, firstPage, pages int64) *fetch {
 func (f *fetcher) run(r *fetch, w want) {
 	defer f.retire(r)
 	data := make([]byte, r.size())
-	// Another fetch may have come and gone since the reader looked at the disk. None can now.
+	// Look at the disk again, because another fetch may have finished since the reader looked. From
+	// now on, other readers wait for this fetch instead.
 	lacking := r.span
 	if !w.fresh {
 		lacking = r.trim(f.disk.read(r.object.id, r.span, data))
@@ -240,7 +242,7 @@ func (f *fetcher) run(r *fetch, w want) {
 	}
 }
 
-// trim returns a span of whole pages without those at its ends that the disk has.
+// trim shortens a span of whole pages by dropping the pages at either end that the disk has.
 func (s span) trim(marks []byte) span {
 	first := slices.IndexFunc(marks, isMissing)
 	if first < 0 {

@@ -9,8 +9,8 @@ const (
 	// A request is hedged once it has taken this many times as long as is usual for its size, and at least minHedgeDelay.
 	hedgeFactor   = 4
 	minHedgeDelay = 100 * time.Millisecond
-	// Hedges may add a twentieth to the bytes that are fetched, so that they cannot
-	// swamp a store that is slow for everybody. Credit is kept up to a limit.
+	// Hedged requests may add a twentieth to the bytes that are fetched, so that they cannot swamp
+	// a store that is slow for everybody. Unused allowance is saved up as credit, to a limit.
 	hedgeShare       = 20
 	firstHedgeCredit = 256 << 10
 	maxHedgeCredit   = 8 * requestSize
@@ -36,12 +36,14 @@ func (h *hedging) observe(size int64, took time.Duration) {
 		*average = max(1, took)
 		return
 	}
-	// One straggler must not hide the next.
+	// Cap the sample, so that one very slow request does not raise the average enough to hide the
+	// next.
 	took = min(took, max(minHedgeDelay, hedgeFactor**average))
 	*average += (took - *average) / 8
 }
 
-// due reports whether a request for size bytes is worth making, after so long a wait for another.
+// due reports whether to send a hedged request for size bytes, given how long we have waited for
+// the first.
 func (h *hedging) due(size int64, waited time.Duration) bool {
 	usual := h.small
 	if size > smallRequest || usual == 0 {
@@ -50,9 +52,9 @@ func (h *hedging) due(size int64, waited time.Duration) bool {
 	return usual > 0 && waited >= max(minHedgeDelay, hedgeFactor*usual) && size <= h.credit
 }
 
-// await returns a finished fetch that has what w wants of first, or that has failed.
-// If first is slow, that part alone is asked for again, through w's own hold. So a
-// fault that finds its page in a slow prefetch does not wait for all of that.
+// await waits for the fetch first, and returns a finished fetch that has either failed or has the
+// part of first that w wants. If first is slow, only that part is requested again, through w's own
+// hold. So a page fault whose page is in a slow prefetch does not wait for the whole prefetch.
 func (f *fetcher) await(ctx context.Context, first *fetch, w want) (*fetch, error) {
 	var second *fetch
 	var secondDone chan struct{}
@@ -77,7 +79,8 @@ func (f *fetcher) await(ctx context.Context, first *fetch, w want) (*fetch, erro
 	}
 }
 
-// hedge returns a second fetch of what w wants of first, or nil if it is not time for one.
+// hedge returns a second fetch for the part of first that w wants, or nil if it is too early for
+// one.
 func (f *fetcher) hedge(first *fetch, w want) *fetch {
 	f.mu.Lock()
 	defer f.mu.Unlock()

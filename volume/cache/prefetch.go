@@ -11,8 +11,9 @@ import (
 	"github.com/tidemark/tidemark/layer"
 )
 
-// prefetchStreams is how many requests one prefetch waits for at once. The host's slots bound the large ones.
-// Hot pages that many generations have rewritten lie in many small ranges, which must not take many round trips.
+// prefetchStreams is how many requests one prefetch waits for at once. It is high because hot pages
+// that many checkpoints have rewritten lie in many small ranges, which must not take many round
+// trips. Large requests are limited by the cache's slots instead.
 var prefetchStreams = [...]int{Soon: 256, Background: 32}
 
 // Prefetch returns once the stored bytes of some ranges of a file have been
@@ -70,7 +71,7 @@ func (c *Chain) prefetch(ctx context.Context, wants []want, priority Priority) e
 		if fetching.Err() != nil || priority == Background && !c.cache.disk.usable() {
 			break
 		}
-		group.Go(func() error { return c.cache.persist(fetching, w, nil, nil) })
+		group.Go(func() error { return c.cache.getWithRetries(fetching, w, nil, nil) })
 	}
 	return cmp.Or(group.Wait(), context.Cause(ctx))
 }

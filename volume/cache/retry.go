@@ -21,8 +21,9 @@ const (
 // errOtherChain is the failure of a request that was made through another chain's hold.
 var errOtherChain = errors.New("another chain's request failed")
 
-// persist gets the wanted bytes until verify accepts them. Both p and verify may be nil.
-func (c *Cache) persist(ctx context.Context, w want, p []byte, verify func() error) error {
+// getWithRetries fetches the wanted bytes, again and again if necessary, until verify accepts them.
+// Both p and verify may be nil.
+func (c *Cache) getWithRetries(ctx context.Context, w want, p []byte, verify func() error) error {
 	retries := retrier{options: &c.options}
 	for {
 		err := c.fetcher.get(ctx, w, p)
@@ -32,7 +33,7 @@ func (c *Cache) persist(ctx context.Context, w want, p []byte, verify func() err
 				c.wrongReads.Add(1)
 			}
 			if err != nil && !w.fresh {
-				w.fresh = true // so far only the cache is suspected
+				w.fresh = true // the cached copy may be wrong, so try the store at once
 				continue
 			}
 		}
@@ -52,9 +53,9 @@ func (c *Cache) persist(ctx context.Context, w want, p []byte, verify func() err
 	}
 }
 
-// A retrier paces the tries of one read. Whatever the store says about a held
-// layer may be a passing fault: a gateway with no backend says 404, and a proxy
-// may send any bytes. So only the catalog's word, that the hold is gone, is final.
+// A retrier paces the tries of one read. Whatever the store says about a held layer may be a
+// temporary fault: a gateway with no backend says 404, and a proxy may send any bytes. So a read
+// fails for good only when the catalog says that the hold is gone.
 type retrier struct {
 	options *Options
 	began   time.Time // the first failure

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// ringShare is the part of the directory's bound that the ring may take, as a divisor.
+	// The ring may take up to 1/ringShare of the directory's limit.
 	ringShare = 3
 	// ringStep is how much the ring grows by.
 	ringStep = 4 << 20
@@ -20,15 +20,15 @@ const (
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
-// A ring keeps decoded chunks in a file, and overwrites the oldest when it is full.
-// Decoding and verifying a chunk costs fifty times as much as reading one block of
-// a file, and a guest's disk is too large to be kept decoded in the process's memory.
+// A ring keeps decoded chunks in a file, and overwrites the oldest when it is full. Decoding and
+// verifying a chunk costs fifty times as much as reading one block of a file, and a guest's disk is
+// too large to be kept decoded in the process's memory.
 //
-// The file has no name, so it goes with the process. Memory has a checksum of each
-// block, which catches a faulty disk. It is no guard against reading another chunk's
-// bytes, because a guest can give its blocks any checksum. So a chunk is listed only
-// once it is written, and a read counts only if the chunk still has its place afterwards.
-// A nil ring has nothing, and keeps nothing.
+// The file has no name, so it disappears with the process. We keep a checksum of each block in
+// memory, which catches a faulty disk. That does not protect against reading another chunk's bytes,
+// because a guest can give its blocks any checksum. So a chunk is listed only once it is written,
+// and a read counts only if the chunk still has its place afterwards. A nil ring has nothing, and
+// keeps nothing.
 type ring struct {
 	disk *disk
 
@@ -49,7 +49,7 @@ type ringChunk struct {
 	offset int64
 	sums   []uint32 // of each block
 
-	written atomic.Bool // its write has ended, well or not
+	written atomic.Bool // its write has ended, successfully or not
 	evicted atomic.Bool // its place may have been given to another
 }
 
@@ -173,7 +173,7 @@ func (r *ring) forget(chunk *ringChunk) {
 	}
 }
 
-// grow takes more of the directory's bound, if it can.
+// grow enlarges the ring, if the directory has room.
 func (r *ring) grow() {
 	if r.size+ringStep > r.disk.limit/ringShare {
 		return
@@ -183,7 +183,7 @@ func (r *ring) grow() {
 		if err != nil {
 			return
 		}
-		_ = os.Remove(file.Name()) // it is only a name too many
+		_ = os.Remove(file.Name()) // if this fails, only an extra name is left behind
 		r.file = file
 	}
 	if err := r.disk.reserveUnlisted(ringStep); err == nil {

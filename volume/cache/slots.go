@@ -18,9 +18,9 @@ const (
 	needed
 )
 
-// admitBelow says, for each priority, how few slots must be taken, by requests of any
-// priority, for another request to start. So reads never wait for prefetches to end, and
-// background work starts only while the more urgent work leaves room.
+// admitBelow gives, for each priority, the number of taken slots below which a request of that
+// priority may start. Slots taken by any priority count. So reads never wait for prefetches to end,
+// and background work starts only while the more urgent work leaves room.
 var admitBelow = [...]int{Background: 128, Soon: 256, needed: 1024}
 
 // slotsFor returns how many slots a request takes. A large one takes several, so
@@ -35,7 +35,7 @@ type slotWaiter struct {
 	granted chan struct{}
 }
 
-// slots counts the requests of a whole Cache.
+// slots limits the concurrent requests of a whole Cache, by priority.
 type slots struct {
 	mu      sync.Mutex
 	taken   int

@@ -24,9 +24,9 @@ const (
 // A header is what a delta says about its file as a whole.
 type header struct {
 	Size int64
-	// Inherits is the least size that the file has had in this generation. Blocks
-	// that are not written read as zeros from there on, so that the bytes which
-	// a truncation cut off never come back.
+	// Inherits is the smallest size that the file has had in this generation. Blocks that are not
+	// written read as zeros from there on, so that the bytes which a truncation cut off never come
+	// back.
 	Inherits int64
 	Removed  bool
 }
@@ -64,8 +64,8 @@ type delta struct {
 	mapFile *os.File
 	fault   Fault
 
-	// changing is held through each change. Its holder may read header and blocks
-	// without mu, so readers never wait for the disk to take a write.
+	// changing is held through each change. Whoever holds it may read header and blocks without mu,
+	// so readers never wait for the disk to take a write.
 	changing sync.Mutex
 	untidy   bool // there may be data or marked blocks past the file's end
 
@@ -97,7 +97,7 @@ func createDelta(path, name string, h header, fault Fault) (*delta, error) {
 }
 
 func openFiles(path string, flags int, fault Fault) (*delta, error) {
-	// Reading would otherwise dirty the inode after every write.
+	// Without O_NOATIME, a read would dirty the inode after every write.
 	flags |= os.O_RDWR | unix.O_NOATIME
 	data, err := os.OpenFile(path+dataSuffix, flags, 0o600)
 	if err != nil {
@@ -213,7 +213,7 @@ func (d *delta) resize(size int64, removed bool) error {
 	return nil
 }
 
-// tidy forgets what is past the file's end.
+// tidy discards the data and the block marks that lie past the file's end.
 func (d *delta) tidy() error {
 	if !d.untidy {
 		return nil
@@ -254,8 +254,9 @@ func (d *delta) readData(p []byte, offset int64) error {
 	return err
 }
 
-// A missingBlock error is the offset of a block that a change covers in part, and
-// whose other bytes have to be fetched from below. The change has not begun.
+// A missingBlock is an error that has the offset of a block. A change covers only part of that
+// block, so its other bytes must first be fetched from the generations or the base below. Nothing
+// has been changed yet.
 type missingBlock int64
 
 func (missingBlock) Error() string { return "a block must be fetched first" }
@@ -348,7 +349,7 @@ func (d *delta) punch(from, to int64, below fetched) error {
 	if err := d.mark(wholeFrom/blockSize, wholeTo/blockSize, Zeros); err != nil {
 		return err
 	}
-	// This only frees space, so a file system that cannot do it is no worse for that.
+	// This only frees space, so it does not matter if the file system cannot do it.
 	_ = unix.Fallocate(int(d.data.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, wholeFrom, wholeTo-wholeFrom)
 	return nil
 }

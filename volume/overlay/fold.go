@@ -26,11 +26,12 @@ func (o *Overlay) Fold(ctx context.Context, first, last uint64) error {
 			continue
 		}
 		for _, d := range g.all() {
-			if err := o.WriterOf(oldest.number).repeat(ctx, d); err != nil {
+			if err := o.WriterOf(oldest.number).replay(ctx, d); err != nil {
 				return err
 			}
 		}
-		// If it stayed on disk, it would hide what is copied below it from later generations.
+		// Remove it from the disk now. If it stayed, it would hide the changes from later
+		// generations that are copied into the oldest next.
 		if err := g.remove(); err != nil {
 			return err
 		}
@@ -44,8 +45,8 @@ func (o *Overlay) Fold(ctx context.Context, first, last uint64) error {
 	return nil
 }
 
-// repeat makes the changes that a delta of the next generation has.
-func (w Writer) repeat(ctx context.Context, d *delta) error {
+// replay applies the changes of a delta from the next generation.
+func (w Writer) replay(ctx context.Context, d *delta) error {
 	h := d.currentHeader()
 	if h.Removed {
 		if err := w.Remove(d.name); !errors.Is(err, fs.ErrNotExist) {
@@ -64,7 +65,7 @@ func (w Writer) repeat(ctx context.Context, d *delta) error {
 	buffer := make([]byte, 256<<10)
 	for from := int64(0); from < h.Size; {
 		piece := d.pieceAt(from, h.Size)
-		if err := w.repeatPiece(ctx, d, piece, buffer); err != nil {
+		if err := w.replayPiece(ctx, d, piece, buffer); err != nil {
 			return err
 		}
 		from = piece.To
@@ -72,7 +73,7 @@ func (w Writer) repeat(ctx context.Context, d *delta) error {
 	return nil
 }
 
-func (w Writer) repeatPiece(ctx context.Context, d *delta, piece Piece, buffer []byte) error {
+func (w Writer) replayPiece(ctx context.Context, d *delta, piece Piece, buffer []byte) error {
 	if piece.Kind == Zeros && piece.From < d.currentHeader().Inherits {
 		return w.PunchHole(ctx, d.name, piece.From, piece.To-piece.From)
 	}

@@ -131,8 +131,8 @@ func loadGenerations(dir string, after uint64, fault Fault) ([]*generation, erro
 	return generations, nil
 }
 
-// remove deletes the files of a generation that is no longer needed. Those who have
-// them open read on. The map files go first, so what is left can always be loaded.
+// remove deletes the files of a generation that is no longer needed. Readers that have them open
+// can continue. The map files go first, so what is left can always be loaded.
 func (g *generation) remove() error {
 	for _, d := range g.all() {
 		if err := g.fault("remove a delta"); err != nil {

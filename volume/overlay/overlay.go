@@ -1,12 +1,11 @@
-// Package overlay makes read-only files writable, by keeping the changes to them
-// in a local directory. It knows nothing of the catalog or the store.
+// Package overlay makes read-only files writable, by keeping the changes to them in a local
+// directory. It knows nothing of the catalog or the store.
 //
-// Changes go to the newest of a stack of generations. Freeze starts a new one, so
-// that the older ones can be read at leisure, and Rebase drops those that a new
-// base includes.
+// Changes go to the newest of a stack of generations. Freeze starts a new one, so that the older
+// ones can be read without changing meanwhile, and Rebase drops those that a new base includes.
 //
-// A change has reached the kernel before its call returns, so it outlives the
-// process. Nothing is synced, so a directory must not be opened after a reboot.
+// A change has reached the kernel before its call returns, so it outlives the process. Nothing is
+// synced, so a directory must not be opened after a reboot.
 package overlay
 
 import (
@@ -20,7 +19,7 @@ import (
 )
 
 var (
-	// ErrClosed is the answer to every call after Close.
+	// ErrClosed is returned by every call after Close.
 	ErrClosed = errors.New("the volume is closed")
 	// ErrDamaged means that the local disk has lost some of the changes.
 	ErrDamaged = errors.New("the volume's local files are damaged; close it, and open its last snapshot")
@@ -49,8 +48,8 @@ type Overlay struct {
 	dir   string
 	fault Fault
 
-	// freezing is shared by changes while they are made, so that each falls on
-	// one side of a freeze. Nobody waits for the base while holding it.
+	// freezing is read-locked during each change, so that the change falls wholly on one side of a
+	// freeze. Nobody waits for the base while holding it.
 	freezing sync.RWMutex
 
 	// checking is held by Check, because the kernel reports each failure only once.
@@ -61,18 +60,19 @@ type Overlay struct {
 	damage  error
 }
 
-// Options say how far an Overlay's earlier life had come. Both numbers are 0 for a new one.
+// Options say how far the Overlay had got when the directory was last used. Both numbers are 0 for
+// a new one.
 type Options struct {
 	// Included is the last generation that the base includes.
 	Included uint64
-	// Frozen is the last generation that the caller may yet pass to Rebase. One with
-	// no changes leaves no trace in the directory, and its number must not be used again.
+	// Frozen is the last generation that the caller may yet pass to Rebase. A generation with no
+	// changes leaves no trace in the directory, and its number must not be used again.
 	Frozen uint64
 	Fault  Fault
 }
 
-// Open takes up the changes in a directory, which must exist. They stay frozen,
-// below a new generation.
+// Open loads the changes in a directory, which must exist. They stay frozen, below a new
+// generation.
 func Open(dir string, base Base, options Options) (*Overlay, error) {
 	generations, err := loadGenerations(dir, options.Included, options.Fault)
 	if err != nil {
@@ -91,7 +91,7 @@ func Open(dir string, base Base, options Options) (*Overlay, error) {
 // Newest stands for whichever generation is the newest.
 const Newest = math.MaxUint64
 
-// View returns the files as they are up to and with a generation. The caller must release it.
+// View returns the files as they are up to and including a generation. The caller must release it.
 func (o *Overlay) View(through uint64) (*View, error) {
 	o.mu.RLock()
 	defer o.mu.RUnlock()
@@ -116,7 +116,7 @@ func (v *View) countThrough(number uint64) int {
 	return sort.Search(len(v.generations), func(i int) bool { return v.generations[i].number > number })
 }
 
-// replace makes a View of the current one, and puts it in its place.
+// replace replaces the current View with one that next derives from it.
 func (o *Overlay) replace(next func(*View) *View) error {
 	o.mu.Lock()
 	old := o.current
@@ -131,8 +131,8 @@ func (o *Overlay) replace(next func(*View) *View) error {
 	return nil
 }
 
-// Freeze ends the newest generation, in all files at once, and returns its number.
-// It waits for the changes that the kernel is taking, and does no I/O itself.
+// Freeze ends the newest generation, in all files at once, and returns its number. It waits for the
+// changes that are in progress, and does no I/O itself.
 func (o *Overlay) Freeze() (number uint64, err error) {
 	o.freezing.Lock()
 	defer o.freezing.Unlock()

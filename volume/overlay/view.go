@@ -87,8 +87,8 @@ func (v *View) Pieces(name string, from, to int64) iter.Seq[Piece] {
 	}
 }
 
-// resolve asks the newest generation that has changed the file, and the older
-// ones for what that inherits. It returns false once yield has.
+// resolve asks the newest generation that has changed the file, and the older ones for what that
+// inherits. It returns false as soon as yield returns false.
 func resolve(generations []*generation, name string, from, to int64, yield func(Piece) bool) bool {
 	var d *delta
 	for d == nil && len(generations) > 0 {

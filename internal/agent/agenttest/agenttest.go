@@ -53,7 +53,7 @@ func Main(m *testing.M) {
 		errUnusable = fmt.Errorf("cannot make a mount namespace: %w", err)
 		os.Exit(m.Run())
 	}
-	_ = cmd.Wait() // the exit code tells
+	_ = cmd.Wait() // the exit code is passed on below
 	os.Exit(cmd.ProcessState.ExitCode())
 }
 

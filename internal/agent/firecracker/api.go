@@ -86,7 +86,8 @@ type instance struct {
 	Version string `json:"vmm_version"`
 }
 
-// inspect refuses a Firecracker whose diffs cannot be trusted.
+// inspect asks Firecracker for its state and version. It refuses a Firecracker whose diffs cannot
+// be trusted.
 func (p process) inspect(ctx context.Context) (instance, error) {
 	var info instance
 	err := p.call(ctx, http.MethodGet, "/", nil, &info)

@@ -24,7 +24,7 @@ import (
 // stateFile is the volume's file for the state of the devices and processors.
 const stateFile = "state"
 
-// resumeTimeout is long, because Firecracker first finishes the call before.
+// resumeTimeout is long, because Firecracker first finishes any earlier call.
 const resumeTimeout = 5 * time.Minute
 
 // A Capturer captures the VMs of one agent. Its calls for one volume must not overlap.
@@ -43,13 +43,15 @@ type Capture struct {
 	Version    string // Firecracker's
 }
 
-// pausedNote exists, with the path of the socket in it, while the agent has a VM paused.
+// pausedNote returns the path of a file that exists while the agent has a VM paused. The file has
+// the path of the VM's socket.
 func (c Capturer) pausedNote(v *volume.Volume) string {
 	return filepath.Join(c.Dir, fmt.Sprint(v.ID(), ".paused"))
 }
 
-// lostNote exists if Firecracker has written a diff that did not reach the volume.
-// Writing a diff clears its record of dirty pages, so only a full snapshot repairs that.
+// lostNote returns the path of a file that exists if Firecracker has written a diff that did not
+// reach the volume. Writing a diff clears Firecracker's record of dirty pages, so only a full
+// snapshot repairs that.
 func (c Capturer) lostNote(v *volume.Volume) string {
 	return filepath.Join(c.Dir, fmt.Sprint(v.ID(), ".lost"))
 }
@@ -87,7 +89,8 @@ func (c Capturer) Capture(ctx context.Context, v *volume.Volume, socket, directo
 		return Capture{}, err
 	}
 	start := time.Now()
-	// Once it is sent, a pause must be answered before the VM is resumed.
+	// Do not cancel the request to pause. Once it is sent, we must have its answer before we resume
+	// the VM.
 	err = p.setState(context.WithoutCancel(ctx), "Paused")
 	if err == nil {
 		capture.Checkpoint, err = c.snapshot(context.WithoutCancel(ctx), v, p, directory)
@@ -116,7 +119,8 @@ func (c Capturer) snapshot(ctx context.Context, v *volume.Volume, p process, dir
 	if err != nil {
 		return nil, err
 	}
-	// Firecracker's last step is to sync the file that it has written.
+	// Firecracker's last step is to sync the file that it has written. If we saw no sync, it wrote
+	// somewhere else.
 	if c.FS.DiffSyncs(v) == syncsBefore {
 		err = fmt.Errorf("the snapshot went to %s, which for this Firecracker is not volume %s; the next checkpoint will read all memory", directory, v.Name())
 		return nil, errors.Join(err, os.MkdirAll(c.Dir, 0o700), os.WriteFile(c.lostNote(v), nil, 0o600))
