@@ -51,7 +51,7 @@ func (a *agent) listen() (stop func(), err error) {
 	}, nil
 }
 
-// withReasons gives each error the reason that a node would give it.
+// withReasons gives each error the same api.Reason that a node would give it.
 func withReasons(call connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, req connect.AnyRequest) (connect.AnyResponse, error) {
 		resp, err := call(ctx, req)

@@ -5,7 +5,7 @@ import (
 	"sync"
 )
 
-// keyedLocks has a lock for every string. Its zero value is ready.
+// keyedLocks is a set of mutexes, one for each string key. Its zero value is ready to use.
 type keyedLocks struct {
 	mu   sync.Mutex
 	held map[string]chan struct{} // each is closed when its lock is released

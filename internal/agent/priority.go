@@ -11,7 +11,8 @@ import (
 // setNice gives every thread of this process a nice value. A VM that faults waits for the
 // agent, so on a busy host the agent must not wait its turn behind all the VMs that are running.
 func setNice(nice int) error {
-	// Linux keeps the value for each thread. A new thread inherits it, but may come from one that has not had its turn.
+	// Linux keeps a nice value for each thread. A new thread inherits it, but may be started by a
+	// thread that we have not changed yet. So we repeat until a pass finds no new thread.
 	done := map[string]bool{}
 	for before := -1; before != len(done); {
 		before = len(done)

@@ -21,10 +21,12 @@ import (
 	"github.com/tidemark/tidemark/volume"
 )
 
-// qemuWorkDir has captured pages, notes of paused VMs, and a qemuDir for some volumes.
+// qemuWorkDir returns the directory that holds captured pages, the notes that mark paused VMs, and
+// the qemuDir of each volume that has one.
 func (a *agent) qemuWorkDir() string { return filepath.Join(a.State, "qemu") }
 
-// qemuDir exists once a volume has been prepared for QEMU. Unlike the socket in it, it outlives QEMU.
+// qemuDir returns a directory that exists once a volume has been prepared for QEMU. Unlike the
+// socket in it, the directory remains after QEMU exits.
 func (a *agent) qemuDir(v *volume.Volume) string {
 	return filepath.Join(a.qemuWorkDir(), fmt.Sprint(v.ID()))
 }
@@ -45,7 +47,8 @@ func (a *agent) PrepareQemu(ctx context.Context, req *api.PrepareQemuRequest) (*
 	if image == nil {
 		return nil, api.Errorf(api.InvalidArgument, "volume %s has no memory file", req.Name)
 	}
-	// A second QEMU would take the socket away from the first before it failed.
+	// We refuse to prepare for a second QEMU, because it would replace the first one's socket
+	// before it failed to start.
 	conn, err := net.Dial("unix", a.qemuSocket(v))
 	if err == nil {
 		_ = conn.Close()
@@ -72,13 +75,15 @@ func (a *agent) PrepareQemu(ctx context.Context, req *api.PrepareQemuRequest) (*
 	return resp, os.MkdirAll(a.qemuDir(v), 0o700)
 }
 
-// isAsOpened reports whether a volume's files still belong with its mapped memory, which never changes.
+// isAsOpened reports whether a volume is unchanged since it was opened. Only then do its disks
+// still match its mapped memory file, which never changes.
 func isAsOpened(v *volume.Volume) bool {
 	status := v.Status()
 	return v.Mapped() != nil && status.DirtyBytes == 0 && status.Head == v.Mapped().Head()
 }
 
-// checkFit refuses a volume whose saved VM does not fit this host, or the VMM if one is named.
+// checkFit returns an error if a volume's saved VM cannot be resumed on this host, or by the VMM if
+// one is named.
 func checkFit(ctx context.Context, v *volume.Volume, name string, force bool) error {
 	here, err := vmm.Describe(name)
 	if err != nil {
@@ -100,7 +105,8 @@ func checkFit(ctx context.Context, v *volume.Volume, name string, force bool) er
 
 // refuseMisfit closes a volume that has just been opened, if its VM cannot be resumed here.
 func (a *agent) refuseMisfit(ctx context.Context, v *volume.Volume, req *api.OpenVolumeRequest) error {
-	// The request may be a late repeat, and the volume in use.
+	// If the volume has changed, this request is a late retry and the volume is in use, so it must
+	// stay open.
 	if !isAsOpened(v) {
 		return nil
 	}
@@ -115,7 +121,7 @@ func (a *agent) refuseMisfit(ctx context.Context, v *volume.Volume, req *api.Ope
 	return misfit
 }
 
-// captureUnnamed is the capture of a request that names no VMM.
+// captureUnnamed takes the checkpoint for a request that does not name a VMM.
 func (a *agent) captureUnnamed(ctx context.Context, v *volume.Volume) (*volume.Checkpoint, vmm.Stats, error) {
 	_, err := os.Stat(a.qemuDir(v))
 	if err == nil {
@@ -144,7 +150,8 @@ func (a *agent) captureQEMU(ctx context.Context, v *volume.Volume, socket string
 	return checkpoint, stats, err
 }
 
-// captureWithoutVM takes the disks alone. The memory stays, but means nothing without the state.
+// captureWithoutVM takes a checkpoint of the disks alone. The memory file stays in it, but cannot
+// be resumed without the state file.
 func captureWithoutVM(v *volume.Volume) (*volume.Checkpoint, vmm.Stats, error) {
 	checkpoint, err := v.Freeze()
 	if err != nil {
@@ -158,7 +165,8 @@ func captureWithoutVM(v *volume.Volume) (*volume.Checkpoint, vmm.Stats, error) {
 	return checkpoint, vmm.Stats{}, nil
 }
 
-// filesOf says how to recognise the files of a volume that has a memory file in another process.
+// filesOf returns the device and inode numbers by which a volume's files can be recognised in
+// another process. The volume must have a memory file.
 func (a *agent) filesOf(v *volume.Volume) (vmm.Files, error) {
 	device, err := a.mountDevice()
 	return vmm.Files{Device: device, Memory: volumefs.ImageInode(v.Mapped()), MemorySize: v.Mapped().Size(), Others: volumefs.FileInodes(v)}, err
@@ -183,7 +191,7 @@ func (a *agent) mountDevice() (device uint64, err error) {
 	return device, nil
 }
 
-// resumeInterrupted lets the VMs go on that an earlier server had stopped when it died.
+// resumeInterrupted resumes the VMs that an earlier server had paused when it died.
 func (a *agent) resumeInterrupted(ctx context.Context) error {
 	err := os.MkdirAll(a.qemuWorkDir(), 0o700)
 	if err != nil {

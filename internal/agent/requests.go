@@ -8,8 +8,8 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
-// A requestLog has, for each volume's name, the request that opened it. That tells a
-// repeat from another request for the same name, also after a restart. It needs no
+// A requestLog records, for each volume's name, the request that opened the volume. That lets the
+// agent tell a retry from a different request for the same name, even after a restart. It needs no
 // sync, because no volume can be used after a reboot.
 type requestLog struct{ dir string }
 

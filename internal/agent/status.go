@@ -23,7 +23,7 @@ import (
 // lowDiskBytes is the free space below which writes to volumes are about to fail.
 const lowDiskBytes = 256 << 20
 
-// noteInterval is how often the agent looks for problems to tell the catalog of.
+// noteInterval is how often the agent checks for problems to report to the catalog.
 const noteInterval = 2 * time.Second
 
 // GetAgentStatus answers at once, even while the server is starting.
@@ -105,8 +105,9 @@ func (a *agent) problems() []*api.Problem {
 	return problems
 }
 
-// noteKinds looks for problems on behalf of the heartbeats. Looking can hang with a
-// disk, and a heartbeat must not, or the host could be fenced for it.
+// noteKinds checks for problems in the background, and saves their kinds for the heartbeats to
+// send. A check can hang on a failing disk. A heartbeat must not hang with it, or the host could be
+// fenced.
 func (a *agent) noteKinds(ctx context.Context) {
 	for clock.Sleep(ctx, noteInterval) {
 		kinds := a.kindsToReport()
@@ -126,7 +127,7 @@ func (a *agent) lastKinds() []string {
 func (a *agent) kindsToReport() []string {
 	var kinds []string
 	for _, p := range a.problems() {
-		// This one is over if the report arrives.
+		// If the report reaches the catalog, this problem is over, so we leave it out.
 		if p.Kind != "agent_catalog_unreachable" {
 			kinds = append(kinds, p.Kind)
 		}
@@ -135,7 +136,7 @@ func (a *agent) kindsToReport() []string {
 	return slices.Compact(kinds)
 }
 
-// lacks says what this kernel cannot do.
+// lacks describes the features that this kernel is missing.
 func (a *agent) lacks() []string {
 	var lacks []string
 	if !a.fuse.Resends() {

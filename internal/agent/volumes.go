@@ -84,7 +84,7 @@ func (a *agent) ExtendVolume(ctx context.Context, req *api.ExtendVolumeRequest) 
 	return &api.ExtendVolumeResponse{Volume: a.describe(v)}, nil
 }
 
-// lockName keeps other opens and closes of a name waiting.
+// lockName locks a volume's name, so that other opens and closes of that name wait.
 func (a *agent) lockName(ctx context.Context, name string) (unlock func(), err error) {
 	err = layer.CheckName(name)
 	if err != nil {
@@ -97,7 +97,8 @@ func (a *agent) lockName(ctx context.Context, name string) (unlock func(), err e
 	return a.locks.lock(ctx, "name/"+name)
 }
 
-// addVolume makes a volume and shows it in the mount, unless req has already done so.
+// addVolume makes a volume and shows it in the mount. If req is a retry, it returns the volume that
+// the first try made.
 func (a *agent) addVolume(ctx context.Context, name string, req proto.Message, memory *string,
 	makeVolume func(volume.OpenOptions) (*volume.Volume, error),
 ) (*volume.Volume, error) {
@@ -145,7 +146,7 @@ func (a *agent) checkRepeat(v *volume.Volume, req proto.Message) error {
 	return nil
 }
 
-// checkMemory refuses a volume whose memory file cannot be shown as it was asked for.
+// checkMemory returns an error if a volume's memory file cannot be mapped as the request asked.
 func checkMemory(v *volume.Volume, memory string) error {
 	if v.Mapped() == nil && memory != "" && memory != defaultMemory {
 		return api.Errorf(api.InvalidArgument, "there is no file %q to map as memory", memory)

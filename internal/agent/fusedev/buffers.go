@@ -9,18 +9,18 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// A bufferStack has a bounded number of buffers to read requests into. It hands
-// out the one that was used last, so that a quiet mount allocates few.
+// A bufferStack is a bounded pool of buffers to read requests into. It hands out the most recently
+// used buffer first, so that a quiet mount allocates few.
 type bufferStack struct {
-	places chan struct{} // has an element for each buffer in use
+	slots chan struct{} // has an element for each buffer in use
 
 	mu   sync.Mutex
 	free [][]byte
 }
 
-// take waits for a buffer.
+// take returns a buffer, and waits if all of them are in use.
 func (b *bufferStack) take() []byte {
-	b.places <- struct{}{}
+	b.slots <- struct{}{}
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if len(b.free) == 0 {
@@ -36,7 +36,7 @@ func (b *bufferStack) put(buffer []byte) {
 	b.mu.Lock()
 	b.free = append(b.free, buffer)
 	b.mu.Unlock()
-	<-b.places
+	<-b.slots
 }
 
 const (
@@ -45,8 +45,9 @@ const (
 	slabSize = 4 * hugePageSize
 )
 
-// newBuffers returns some buffers in huge pages. The kernel looks up each page of a buffer as it copies
-// a request there, which with small pages took a seventh of the time of a large write.
+// newBuffers allocates a slab of buffers in huge pages. The kernel looks up each page of a buffer
+// as it copies a request into it. With small pages, those lookups took a seventh of the time of a
+// large write.
 func newBuffers() [][]byte {
 	slab, err := unix.Mmap(-1, 0, slabSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
 	if err != nil {
@@ -54,7 +55,8 @@ func newBuffers() [][]byte {
 	}
 	_ = unix.Madvise(slab, unix.MADV_HUGEPAGE) // small pages work too
 	makeResident(slab)
-	// The data of a write begins where a page does, so that whole pages are copied.
+	// Each buffer is offset so that the data of a write request starts on a page boundary. The
+	// kernel then copies whole pages.
 	skip := os.Getpagesize() - int(unsafe.Sizeof(fuse.WriteIn{}))
 	stride := maxTransfer + 2*os.Getpagesize()
 	var buffers [][]byte
@@ -64,8 +66,9 @@ func newBuffers() [][]byte {
 	return buffers
 }
 
-// makeResident makes all pages present. If the kernel has to fault a page in for a process that
-// is being killed, it fails the request with EIO, and does not leave it for the next server.
+// makeResident touches and locks every page of memory. If the kernel has to fault a page in for a
+// process that is being killed, it fails the request with EIO instead of leaving it for the next
+// server.
 func makeResident(memory []byte) {
 	for i := 0; i < len(memory); i += os.Getpagesize() {
 		memory[i] = 1

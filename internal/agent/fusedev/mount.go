@@ -1,10 +1,10 @@
-// Package fusedev works with the kernel's FUSE device in such a way that the
-// process which serves a mount can be killed and replaced.
+// Package fusedev works with the kernel's FUSE device in such a way that the process which serves a
+// mount can be killed and replaced.
 //
-// The mount lives for as long as any process has its descriptor. go-fuse decodes
-// the requests and encodes the replies. Reading and writing the device is done
-// here, because go-fuse's own server expects to see the mount from its start to
-// its end. journal/surviving-the-agent.md has the reasons.
+// The mount lives for as long as any process has its descriptor open. go-fuse decodes the requests
+// and encodes the replies. Reading and writing the device is done here, because go-fuse's own
+// server expects to see the mount from its start to its end. journal/surviving-the-agent.md has the
+// reasons.
 package fusedev
 
 import (
@@ -31,11 +31,11 @@ func options() *fuse.MountOptions {
 	return &fuse.MountOptions{
 		Name:     "tidemark",
 		MaxWrite: maxTransfer,
-		// A page fault must ask for its own page only. Its neighbours are often in
-		// other layers, and the VM would wait for all of them.
+		// A page fault must read only its own page. The neighbouring pages are often in other
+		// layers, and the VM would wait for all of them.
 		MaxReadAhead: os.Getpagesize(),
-		// Each stalled page fault takes one of these places, and when they run out
-		// every volume stops.
+		// Each stalled page fault counts against this limit. If it were reached, every volume would
+		// stop.
 		MaxBackground:       math.MaxUint16,
 		CongestionThreshold: math.MaxUint16,
 		// The kernel must never drop cached pages because a file's times look different.
@@ -47,8 +47,8 @@ func options() *fuse.MountOptions {
 	}
 }
 
-// Mount mounts a file system at dir and returns its device. Whoever uses the
-// mount waits until a Server answers.
+// Mount mounts a file system at dir and returns its device. Any process that uses the mount blocks
+// until a Server answers.
 func Mount(dir string) (*os.File, error) {
 	fd, err := unix.Open(devicePath, unix.O_RDWR|unix.O_CLOEXEC, 0)
 	if err != nil {
@@ -70,7 +70,7 @@ func Mount(dir string) (*os.File, error) {
 	return device, nil
 }
 
-// answerInit answers the kernel's first request, which agrees on the options.
+// answerInit answers the kernel's first request, FUSE_INIT, which negotiates the options.
 func answerInit(fd int) error {
 	request := make([]byte, requestBufferSize)
 	n, err := unix.Read(fd, request)

@@ -14,21 +14,21 @@ import (
 
 const pushThreads = 8
 
-// A Pusher puts bytes into the kernel's page cache before anybody asks for them.
+// A Pusher puts bytes into the kernel's page cache before any process asks for them.
 //
-// A push waits, even through SIGKILL, while one of its pages is locked by a read
-// that has no answer yet. If the server is killed at that moment, only the next
-// server can end the wait, and it needs the locks on the state directory first. So
-// pushes run on threads that have a descriptor table of their own, with no lock in
-// it. The locks are then released as soon as all other threads are gone.
+// A push blocks, even through SIGKILL, while one of its pages is locked by an unanswered read. If
+// the server is killed at that moment, only the next server can unblock the push, but that server
+// must first take the file locks on the state directory. So pushes run on threads with a private
+// descriptor table, which does not include the lock files. The locks are then released as soon as
+// all the other threads have exited.
 type Pusher struct {
 	device int
 	jobs   chan func()
 }
 
-// NewPusher starts the threads of a Pusher, which last as long as the process.
-// Call it before the process opens anything that it would not want duplicated for
-// a moment.
+// NewPusher starts the threads of a Pusher, which last as long as the process. Each thread briefly
+// holds a copy of every open descriptor, so call NewPusher before opening anything that must not be
+// duplicated.
 func NewPusher(device int) (*Pusher, error) {
 	p := &Pusher{device: device, jobs: make(chan func())}
 	for range pushThreads {
@@ -45,8 +45,9 @@ func NewPusher(device int) (*Pusher, error) {
 func (p *Pusher) run(started chan<- error) {
 	runtime.LockOSThread()
 	if unix.Gettid() == os.Getpid() {
-		// /proc/self/fd shows the main thread's table, which must stay the shared one.
-		// While this goroutine occupies that thread, the next gets another.
+		// /proc/self/fd shows the main thread's table, so that thread must keep the shared table.
+		// While this goroutine stays locked to the main thread, a new goroutine is sure to get a
+		// different one.
 		next := make(chan error)
 		go p.run(next)
 		started <- <-next
@@ -63,8 +64,8 @@ func (p *Pusher) run(started chan<- error) {
 	}
 }
 
-// keepOnly gives this thread its own descriptor table. That has the device, and
-// what Go's runtime uses on any thread: standard error and the poller.
+// keepOnly gives this thread a private descriptor table. It keeps only the device and the
+// descriptors that Go's runtime uses on any thread, which are standard error and the poller.
 func keepOnly(device int) error {
 	// Opening a file first also makes the runtime create its poller.
 	entries, err := os.ReadDir("/proc/self/fd")
@@ -86,15 +87,15 @@ func keepOnly(device int) error {
 	return nil
 }
 
-// Pages are some whole pages of a file, which follow one another.
+// Pages is a run of consecutive whole pages of a file.
 type Pages struct {
 	Offset int64
 	Data   []byte
 }
 
-// Push stores runs of pages among a file's cached pages. The kernel takes pages
-// only for a file that it has looked up, so path must be a name of the node.
-// The caller must hold no lock that a read of the file needs.
+// Push stores runs of pages in a file's page cache. The kernel accepts pages only for a file that
+// it has looked up, so path must be a path to the node, which Push looks up if necessary. The
+// caller must not hold any lock that a read of the file needs.
 func (p *Pusher) Push(node uint64, path string, runs ...Pages) error {
 	done := make(chan error, 1)
 	p.jobs <- func() { done <- p.storeAll(node, path, runs) }

@@ -33,8 +33,8 @@ const (
 const (
 	requestBufferSize = maxTransfer + 4096
 	smallReplySize    = 512
-	// A transfer of up to smallTransfer bytes, such as a page fault, never waits for
-	// memory. Larger ones share largeTransferBytes.
+	// A transfer of up to smallTransfer bytes, such as a page fault, never waits for a buffer.
+	// Larger transfers share a budget of largeTransferBytes.
 	smallTransfer      = 32 << 10
 	largeTransferBytes = 64 << 20
 	// maxIdleReaders bounds the threads that wait for a request.
@@ -80,14 +80,15 @@ func Serve(device int, fs fuse.RawFileSystem, tryResend bool) (*Server, error) {
 	s := &Server{
 		fd:             device,
 		protocol:       fuse.NewProtocolServer(fs, o),
-		requestBuffers: bufferStack{places: make(chan struct{}, largeTransferBytes/maxTransfer)},
+		requestBuffers: bufferStack{slots: make(chan struct{}, largeTransferBytes/maxTransfer)},
 		largeReads:     semaphore.NewWeighted(largeTransferBytes / maxTransfer),
 		ended:          make(chan error, 1),
 	}
 	s.resends = tryResend && notify(device, fuse.NOTIFY_RESEND) == nil
 	if !s.resends {
-		// The requests that were read from a clone fail when the clone is closed. If
-		// they were read from the device, their callers would hang for ever.
+		// Without resends, we read from a clone of the device, because requests that were read from
+		// a clone fail when it is closed. If they had been read from the device itself, their
+		// callers would hang for ever after a crash.
 		clone, err := cloneDevice(device)
 		if err != nil {
 			return nil, fmt.Errorf("cloning %s: %w", devicePath, err)
@@ -115,7 +116,7 @@ func cloneDevice(device int) (int, error) {
 	return clone, nil
 }
 
-// notify sends the kernel a message that answers no request.
+// notify sends the kernel a notification, which is a message that is not the reply to a request.
 func notify(device int, code int32, parts ...[]byte) error {
 	length := outHeaderLen
 	for _, part := range parts {
@@ -140,8 +141,9 @@ func (s *Server) startReader() {
 	s.readers.Go(s.read)
 }
 
-// read answers requests itself, which is faster than handing them to another
-// goroutine. It first makes sure that some other reader is waiting for the next.
+// read is the loop of one reader. It answers each request itself, which is faster than handing it
+// to another goroutine. Before it does, it makes sure that another reader is waiting for the next
+// request.
 func (s *Server) read() {
 	smallRequest := make([]byte, 0, 4096)
 	var smallReply []byte
@@ -198,8 +200,8 @@ func (s *Server) answer(request []byte, scratch *[]byte) {
 	size := smallReplySize
 	switch header.Opcode {
 	case opInterrupt:
-		// Any signal to the caller causes this, and VMMs signal their threads all the
-		// time. The request goes on.
+		// The kernel sends this whenever the caller gets a signal, and VMMs signal their threads
+		// all the time. We ignore it and let the request continue.
 		return
 	case opRead, opReadDir:
 		size += int((*fuse.ReadIn)(unsafe.Pointer(&request[0])).Size)
@@ -250,8 +252,8 @@ func (s *Server) Drain(ctx context.Context) {
 	}
 }
 
-// wakeThreads makes each thread that is blocked in a read start it again, so that
-// it notices that the device no longer blocks. Go ignores a spare SIGURG.
+// wakeThreads signals every thread, so that each one that is blocked in a read restarts it and
+// finds that the device is now non-blocking. Go's runtime ignores an extra SIGURG.
 func wakeThreads() {
 	tasks, _ := os.ReadDir("/proc/self/task")
 	for _, task := range tasks {

@@ -13,20 +13,20 @@ import (
 )
 
 const (
-	// silentIntervals is how many heartbeats an earlier life must have missed.
+	// silentIntervals is how many heartbeats an earlier life must have missed to count as silent.
 	silentIntervals = 3
-	// A life that is not found silent in this many looks, one for each interval, is
-	// running on another machine. A failover also restarts the count of silence, so
-	// one look is not enough.
+	// We check an earlier life once in each heartbeat interval. If this many checks find it still
+	// sending heartbeats, it is running on another machine. One check is not enough, because a
+	// failover of the catalog also resets the time since a holder was last heard from.
 	looksToProveAlive = 12
 )
 
-// FenceEarlier fences the recorded lives that are over, and returns when none is
-// left or ctx has ended.
+// FenceEarlier fences the holders of earlier lives that have ended, and returns when none is left
+// or ctx has ended.
 //
-// A record from another boot may have come with a copied state directory or a cloned
-// disk, and its life may be running VMs elsewhere. So a life is fenced only if it was
-// on this very hardware, and the catalog too has stopped hearing from it.
+// A record from another boot may have come with a copied state directory or a cloned disk, and its
+// life may still be running VMs elsewhere. So a life is fenced only if it ran on this same hardware
+// and the catalog has also stopped hearing from it.
 func (l *Life) FenceEarlier(ctx context.Context) {
 	l.mu.Lock()
 	earlier := slices.Clone(l.record.Earlier)
@@ -42,7 +42,8 @@ func (l *Life) FenceEarlier(ctx context.Context) {
 	group.Wait()
 }
 
-// resolve reports true once an earlier life is fenced, or is seen to be another machine's.
+// resolve waits until an earlier life is fenced or turns out to be running on another machine, and
+// then returns true. It returns false if ctx ends first.
 func (l *Life) resolve(ctx context.Context, old identity) bool {
 	defer l.o.Health.Clear(old.Holder)
 	sameMachine := old.Machine.provablySame(l.identity().Machine)
@@ -69,7 +70,7 @@ func (l *Life) resolve(ctx context.Context, old identity) bool {
 	return true
 }
 
-// find returns nil if the catalog does not know the life.
+// find returns the holder of an earlier life, or nil if the catalog does not know it.
 func (l *Life) find(ctx context.Context, old identity) (*api.Holder, error) {
 	for holder, err := range l.o.Client.Holders(ctx, old.Host) {
 		if err != nil || holder.Id == old.Holder {

@@ -28,7 +28,8 @@ func (l *Life) KeepAlive(ctx context.Context) {
 		l.reportContact(err)
 		wait := retryInterval
 		if err == nil {
-			// The jitter spreads out a fleet that an outage has brought into step.
+			// The jitter spreads out the heartbeats of a fleet after an outage has synchronised
+			// them.
 			wait = l.heartbeatInterval()
 			wait -= rand.N(wait / 5)
 		}

@@ -1,6 +1,6 @@
-// Package life keeps the agent's identity in the catalog. A life is one boot of one
-// machine, and has one holder. The package sends that holder's heartbeats, and fences
-// the machine's earlier lives when it is sure that they are over.
+// Package life manages the agent's identity in the catalog. A life is one boot of one machine, and
+// has one holder. The package sends that holder's heartbeats, and fences the holders of the
+// machine's earlier boots once it is sure that they have ended.
 package life
 
 import (
@@ -36,7 +36,8 @@ type Options struct {
 	// Host is the name under which a new life is registered.
 	Host   string
 	Health *health.Registry
-	// Problems returns the kinds of the agent's present problems, which each heartbeat carries. It must not wait.
+	// Problems returns the kinds of the agent's current problems, which are sent with each
+	// heartbeat. It must not block.
 	Problems func() []string
 	Log      *slog.Logger
 }
@@ -47,18 +48,18 @@ type identity struct {
 	Boot    string  `json:"boot"`
 	Holder  string  `json:"holder"`
 	Machine machine `json:"machine"`
-	// Repository and Name say where the life registered, and under which boot ID.
+	// Repository is where the life registered, and Name is the boot ID that it registered under.
 	Repository string `json:"repository"`
 	Name       string `json:"name"`
 }
 
 type record struct {
 	Current *identity `json:"current,omitempty"`
-	// Earlier has the lives that may still have holds.
+	// Earlier lists the earlier lives that may still have holds.
 	Earlier []identity `json:"earlier,omitempty"`
 }
 
-// A Life is the present one. It is safe for concurrent use.
+// A Life is the agent's identity for the current boot. It is safe for concurrent use.
 type Life struct {
 	o       Options
 	renewed chan struct{}
@@ -70,8 +71,9 @@ type Life struct {
 	ended    error
 }
 
-// Begin returns this boot's life. If the file has it, Begin makes no request, so an
-// agent can restart while the catalog is away. Otherwise it waits for the catalog.
+// Begin returns this boot's life. If the life is already recorded in the file, Begin makes no
+// request, so an agent can restart while the catalog is unreachable. Otherwise it waits for the
+// catalog.
 func Begin(ctx context.Context, o Options) (*Life, error) {
 	boot := kvfile.BootID()
 	if boot == "" {
@@ -95,8 +97,9 @@ func Begin(ctx context.Context, o Options) (*Life, error) {
 	return l, l.save()
 }
 
-// load carries on without a damaged file. Registering again gives the same holder
-// within one boot, and the earlier lives are then left to an operator.
+// load reads the file of lives, and ignores it if it is damaged. That is safe because registering
+// again within one boot gives the same holder. The earlier lives are then left for an operator to
+// fence.
 func (l *Life) load() {
 	text, err := os.ReadFile(l.o.Path)
 	if err == nil {
@@ -130,8 +133,9 @@ func (l *Life) awaitHolder(ctx context.Context, boot string) (identity, error) {
 	}
 }
 
-// register returns a holder that has sent a heartbeat, so that its silence will mean
-// something. If this boot's holder has been fenced, it numbers a new one.
+// register registers a holder and sends its first heartbeat, so that the catalog will notice if it
+// goes silent. If this boot's holder has been fenced, it registers a new one, with a number added
+// to the boot ID.
 func (l *Life) register(ctx context.Context, boot string) (identity, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
@@ -155,15 +159,17 @@ func (l *Life) register(ctx context.Context, boot string) (identity, error) {
 	}
 }
 
-// renew registers the same life again, because a restore of the catalog voids every
-// holder's ID. The new ID has the holds that the backup has, and its fence if it has one.
+// renew registers the same life again after the catalog was restored from a backup, which
+// invalidates every holder's ID. The new ID has the holds that were in the backup, and is fenced if
+// the old one was fenced there.
 func (l *Life) renew(ctx context.Context) error {
 	old := l.identity()
 	topology, err := l.o.Client.Raw().GetTopology(ctx, &api.GetTopologyRequest{})
 	if err != nil {
 		return err
 	}
-	// The volumes' data must not be saved in a repository that was named by mistake.
+	// If the nodes' addresses were changed by mistake, the volumes' data must not be saved in the
+	// wrong repository.
 	if topology.Repository != old.Repository {
 		return fmt.Errorf("%w: it belongs to repository %s, and the nodes are those of %s", api.NotFound, old.Repository, topology.Repository)
 	}
@@ -201,14 +207,15 @@ func (l *Life) identity() identity {
 // Host returns the life's holder.
 func (l *Life) Host() *client.Host { return l.o.Client.Host(l.identity().Holder) }
 
-// Ended returns the catalog's refusal if the holder has been fenced, or belongs to another repository.
+// Ended returns the catalog's error if the holder has been fenced or belongs to another repository,
+// and otherwise nil.
 func (l *Life) Ended() error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.ended
 }
 
-// Forget makes the next Begin register a new life. It is for one that has ended.
+// Forget makes the next Begin register a new life. Call it after this life has ended.
 func (l *Life) Forget() error {
 	l.mu.Lock()
 	defer l.mu.Unlock()

@@ -7,12 +7,13 @@ import (
 	"strings"
 )
 
-// A machine is what tells one computer from another across reboots.
+// A machine has the facts that identify one computer across reboots.
 type machine struct {
-	// A cloned disk may bring Name and ID with it.
+	// Name and ID are stored on disk, so a cloned disk may copy them to another machine.
 	Name string `json:"name"`
 	ID   string `json:"id"`
-	// Hardware has the firmware's UUID and the network cards' addresses, which are on no disk.
+	// Hardware has the firmware's UUID and the network cards' addresses, which are not stored on
+	// disk.
 	Hardware []string `json:"hardware"`
 }
 
@@ -22,7 +23,7 @@ func thisMachine() machine {
 	if uuid := readWord("/sys/class/dmi/id/product_uuid"); uuid != "" {
 		m.Hardware = append(m.Hardware, uuid)
 	}
-	// Bridges and taps come and go, and have no device.
+	// We skip bridges and taps, which come and go. Only real cards have a device entry.
 	cards, _ := filepath.Glob("/sys/class/net/*/device")
 	for _, card := range cards {
 		if address := readWord(filepath.Join(filepath.Dir(card), "address")); address != "" {
@@ -38,7 +39,7 @@ func (m machine) provablySame(other machine) bool {
 		len(m.Hardware) > 0 && slices.Equal(m.Hardware, other.Hardware)
 }
 
-// readWord returns "" for a file that this machine lacks.
+// readWord returns the trimmed contents of a file, or "" if this machine lacks the file.
 func readWord(path string) string {
 	text, _ := os.ReadFile(path)
 	return strings.TrimSpace(string(text))

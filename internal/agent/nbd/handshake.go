@@ -30,7 +30,8 @@ const (
 	repInvalid     = 1<<31 | 3
 	repUnknown     = 1<<31 | 6
 
-	// There are flags, the export is read-only, and it may be opened many times.
+	// These flags say that the flags field is valid, that the export is read-only, and that it
+	// allows several connections.
 	exportFlags uint16 = 1<<0 | 1<<1 | 1<<8
 
 	maxOption = 64 << 10
@@ -110,12 +111,13 @@ func (c *connection) describe(option uint32, data []byte) Export {
 	}
 	const infoExport, infoBlockSize uint16 = 0, 3
 	c.answer(option, repInfo, infoExport, export.Size(), exportFlags)
-	c.answer(option, repInfo, infoBlockSize, [...]uint32{1, 4096, maxRead}) // least, best, most
+	c.answer(option, repInfo, infoBlockSize, [...]uint32{1, 4096, maxRead}) // minimum, preferred, maximum
 	c.answer(option, repAck)
 	return export
 }
 
-// find takes the empty name to mean the only export, if there is just one.
+// find returns the export with a name, or nil. If there is only one export, the empty name also
+// selects it.
 func (c *connection) find(name string) Export {
 	if name == "" && len(c.exports) == 1 {
 		for _, export := range c.exports {
@@ -134,7 +136,7 @@ func (c *connection) answer(option, kind uint32, fields ...any) {
 	c.put(fields...)
 }
 
-// ask sends what was put, and reads the client's next message.
+// ask flushes the buffered output, and reads the client's next message.
 func (c *connection) ask(message any) error {
 	if err := c.out.Flush(); err != nil {
 		return err

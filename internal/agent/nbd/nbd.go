@@ -1,6 +1,6 @@
-// Package nbd serves read-only images over the Network Block Device protocol,
-// with the fixed newstyle handshake and simple replies. The reads of one
-// connection run side by side, because each may wait for a distant store.
+// Package nbd serves read-only images over the Network Block Device protocol, with the fixed
+// newstyle handshake and simple replies. The reads of one connection run concurrently, because each
+// may wait for a distant store.
 package nbd
 
 import (
@@ -34,8 +34,8 @@ const (
 	errIO         uint32 = 5
 	errInvalid    uint32 = 22
 
-	// maxRead is what the protocol asks every server to take. A connection has
-	// that many bytes, or maxReads reads, in flight at most.
+	// maxRead is the size of read that the protocol asks every server to accept. A connection has
+	// at most that many bytes, and at most maxReads reads, in flight.
 	maxRead  = 32 << 20
 	maxReads = 64
 )
@@ -80,7 +80,7 @@ type connection struct {
 	out      *bufio.Writer
 }
 
-// put writes fields of fixed size. An error sticks, and Flush returns it.
+// put buffers fields of fixed size. The writer remembers any error, and Flush returns it.
 func (c *connection) put(fields ...any) {
 	for _, field := range fields {
 		_ = binary.Write(c.out, binary.BigEndian, field)
@@ -129,7 +129,8 @@ func (c *connection) transmit(ctx context.Context, export Export) error {
 	}
 }
 
-// read sends all the bytes or none: a simple reply cannot take anything back.
+// read answers one read request. It reads all the bytes before it sends any, because a simple reply
+// cannot report an error once it has begun.
 func (c *connection) read(export Export, req request) {
 	data := make([]byte, req.Length)
 	if n, err := export.ReadAt(data, int64(req.Offset)); n < len(data) {

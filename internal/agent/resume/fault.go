@@ -7,12 +7,14 @@ import (
 )
 
 const (
-	// maxFollowing bounds the goroutines that follow up reads. A read that finds no room is not followed up.
+	// maxFollowing limits the goroutines that prefetch in response to reads. If the limit is
+	// reached, a read triggers no prefetch.
 	maxFollowing = 256
-	// pushReach is how far from a fault the pages of its chunk are looked for.
+	// pushReach is how far on each side of a fault we look for other pages of the same chunk.
 	pushReach = 256 << 10
-	// A region of memory is pushed whole after so many faults in it. Pushing it costs about as
-	// much of the processor as the larger number of faults do, so a busy host waits for those.
+	// A whole region of memory is pushed after this many faults in it, on an idle and on a busy
+	// host. Pushing a region costs about as much CPU as busyFaults faults do, so a busy host waits
+	// for that many.
 	idleFaults = 4
 	busyFaults = 16
 )
@@ -20,12 +22,13 @@ const (
 const (
 	// regionSize is the unit in which files are fetched ahead.
 	regionSize = 2 << 20
-	// An area is so many aligned regions. That of a disk is filled once busyRegions of them have been read.
+	// An area is an aligned group of areaRegions regions. A whole area of a disk is fetched into
+	// the cache once busyRegions of its regions have been read.
 	areaRegions = 16
 	busyRegions = 2
 )
 
-// A region is an aligned part of a file, by its number.
+// A region identifies one aligned range of regionSize bytes in a file.
 type region struct {
 	file   string
 	number int64
@@ -44,16 +47,16 @@ func (r region) area() []region {
 	return regions
 }
 
-// Reading tells of a read that is about to begin, of the memory file or of another
-// file of a volume that maps it. A guest allocates both pages and blocks in runs, so the
-// rest of the read's region is fetched too. Reading does not wait for that.
+// Reading is called before a read of the memory file, or of another file of a volume that maps it.
+// A guest allocates both pages and disk blocks in runs, so Reading starts to fetch the rest of the
+// read's region. It does not wait for the fetch.
 func (p *Prefetcher) Reading(image *volume.Image, file string, offset int64) {
 	m := p.readable(image)
 	r := region{file, offset / regionSize}
 	if m == nil || m.chain.Layers().Image(file) == nil {
 		return
 	}
-	// A VM that has overtaken its working set must not put guesses in front of that.
+	// While the working set is still loading, speculative fetches must not compete with it.
 	if file == image.Name() && m.isLoading() {
 		return
 	}
@@ -69,7 +72,8 @@ func (p *Prefetcher) Reading(image *volume.Image, file string, offset int64) {
 	}
 }
 
-// claim reports whether this is the first call for a region, and if so, for how many regions of its area there have been calls.
+// claim marks a region as fetched. It reports whether this is the first call for the region, and if
+// so, how many regions of its area are now marked.
 func (m *memory) claim(r region) (isFirst bool, inArea int) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -85,10 +89,11 @@ func (m *memory) claim(r region) (isFirst bool, inArea int) {
 	return true, inArea
 }
 
-// Faulted tells of a page of the memory file that has just been read. The rest of its
-// chunk has been decoded with it, and is pushed, which spares the VM those faults.
-// This is what brings pages back after the kernel has evicted them. A VM that keeps faulting
-// in one region is likely to go through all of it, and gets that pushed. Faulted does not wait.
+// Faulted is called after a page of the memory file has been read. The rest of the page's chunk was
+// decoded with it, so Faulted pushes those pages too, which saves the VM their faults. This is also
+// how pages return after the kernel has evicted them. A VM that keeps faulting in one region is
+// likely to touch all of it, so then the whole region is pushed. Faulted does not wait for the
+// pushes.
 func (p *Prefetcher) Faulted(image *volume.Image, offset int64) {
 	m := p.readable(image)
 	if m == nil {
@@ -100,7 +105,7 @@ func (p *Prefetcher) Faulted(image *volume.Image, offset int64) {
 	})
 }
 
-// pushRegionIfDue counts a fault, and pushes its region if that has had enough of them.
+// pushRegionIfDue counts a fault, and pushes its region once the region has had enough faults.
 func (m *memory) pushRegionIfDue(offset int64) error {
 	r := region{m.image.Name(), offset / regionSize}
 	isDue := m.countFault(r)
@@ -113,10 +118,11 @@ func (m *memory) pushRegionIfDue(offset int64) error {
 	return m.push([]layer.Extent{{Offset: offset, Length: start + regionSize - offset}, {Offset: start, Length: offset - start}})
 }
 
-// beingPushed stands for the count of a region's faults until forgetFaults.
+// beingPushed replaces a region's count of faults while the region is being pushed. forgetFaults
+// clears it.
 const beingPushed = -1
 
-// countFault reports whether the caller must push the region.
+// countFault counts a fault in a region, and reports whether the caller must now push the region.
 func (m *memory) countFault(r region) bool {
 	enough := idleFaults
 	if m.cores.isBusy() {
@@ -124,7 +130,8 @@ func (m *memory) countFault(r region) bool {
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	// A VM that has overtaken its working set is about to get those pages anyway.
+	// Faults are not counted while the working set is loading, because the VM is about to get those
+	// pages anyway.
 	if m.loading || m.faults[r] == beingPushed {
 		return false
 	}
@@ -155,8 +162,9 @@ func (p *Prefetcher) follow(work func()) {
 	}()
 }
 
-// A neighbourhood is the pages that are pushed after a fault: those of one chunk
-// that lie near the fault, or if the page was zeros, the zeros in a range of a chunk's size.
+// A neighbourhood identifies the pages that are pushed after a fault. They are the nearby pages of
+// the same chunk. If the faulting page was zeros, they are the zero pages in the chunk-sized range
+// around it.
 type neighbourhood struct {
 	chunk *layer.Chunk
 	zeros int64 // where that range begins

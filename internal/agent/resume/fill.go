@@ -13,17 +13,20 @@ import (
 )
 
 const (
-	// fillStep is how much of a file the fill asks for at a time, and fillSteps how many such steps it has under way.
+	// fillStep is how much of a file the background fill requests at a time, and fillSteps is how
+	// many such steps run at once.
 	fillStep  = 16 << 20
 	fillSteps = 4
-	// maxPostponement is how long a fill gives way to a busy host. One that is always busy still gets filled.
+	// maxPostponement is how long a fill waits for a busy host to become idle. After that it runs
+	// anyway, so that a host that is always busy still gets its cache filled.
 	maxPostponement = 15 * time.Second
 )
 
-// burstSeconds is for how long an idle host saves up its budget, so that a lone resume fills at full speed.
+// burstSeconds is how many seconds of unused budget a host can save up, so that a single resume
+// fills at full speed.
 const burstSeconds = 4
 
-// A budget paces the fills of a whole host. A nil budget allows none.
+// A budget limits the rate of all background fills on a host. A nil budget allows no fills.
 type budget struct{ limiter *rate.Limiter }
 
 func newBudget(bytesPerSecond int64) *budget {
@@ -33,7 +36,7 @@ func newBudget(bytesPerSecond int64) *budget {
 	return &budget{rate.NewLimiter(rate.Limit(bytesPerSecond), int(burstSeconds*bytesPerSecond))}
 }
 
-// spend waits until so many bytes may be fetched.
+// spend waits until the budget allows this many bytes to be fetched.
 func (b *budget) spend(ctx context.Context, bytes int64) error {
 	for bytes > 0 {
 		part := min(bytes, int64(b.limiter.Burst()))

@@ -12,16 +12,18 @@ import (
 )
 
 const (
-	// idleInterval is the least time over which idleness is measured. The kernel counts in steps of 10 ms.
+	// idleInterval is the shortest period over which idleness is measured. The kernel counts in
+	// steps of 10 ms.
 	idleInterval = 100 * time.Millisecond
-	// minIdle is the share of the cores that must be idle for work that may prove needless.
+	// minIdle is the fraction of CPU time that must be idle before we do speculative work.
 	minIdle = 0.2
 )
 
-// An idleMeter tells whether the host has cores to spare. If it has none, fetching
-// ahead only slows the VMs: while one of them waits for the store, another runs.
+// An idleMeter tells whether the host has spare CPU time. If it has none, prefetching only slows
+// the VMs down, because the time that one VM spends waiting for the store is already used by
+// another.
 type idleMeter struct {
-	// read returns the seconds that the cores have spent idle, and in all.
+	// read returns the idle seconds and the total seconds of the cores.
 	read func() (idle, total float64)
 
 	mu          sync.Mutex
@@ -30,7 +32,8 @@ type idleMeter struct {
 	wasBusy     bool
 }
 
-// isBusy reports on the time since the call before, or repeats its last answer if that was too short.
+// isBusy reports whether the host has been busy since the last measurement. If that was less than
+// idleInterval ago, it repeats its last answer.
 func (m *idleMeter) isBusy() bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -52,8 +55,8 @@ func (m *idleMeter) await(ctx context.Context, deadline time.Time) {
 	}
 }
 
-// readCores counts the cores on which this process may run. After an error both
-// numbers are zero, and the host counts as idle.
+// readCores returns the idle and total seconds of the cores on which this process may run. After an
+// error both numbers are zero, and the host counts as idle.
 func readCores() (idle, total float64) {
 	var allowed unix.CPUSet
 	err := unix.SchedGetaffinity(0, &allowed)

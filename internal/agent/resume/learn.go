@@ -14,9 +14,10 @@ import (
 )
 
 const (
-	// minInterval is the least time between two scans of a VMM's page tables, which tell the order of first touch.
+	// minInterval is the shortest time between two scans of a VMM's page tables. Comparing the
+	// scans shows the order in which the VM first touched its pages.
 	minInterval = 20 * time.Millisecond
-	// After watchFor they are read only at a checkpoint.
+	// After watchFor, the page tables are scanned only when a checkpoint is taken.
 	watchFor = time.Minute
 	// mapWithin is how long after opening a volume's file a process may take to map its memory.
 	mapWithin = 10 * time.Second
@@ -24,9 +25,9 @@ const (
 	maxCandidates = 4
 )
 
-// A learner finds out which pages the VM of one volume touches. Pushed pages cause
-// no faults that the agent would see, so it reads the VMM's page tables. Forks share a
-// memory file and not a learner, so that no checkpoint tells what another's VM has done.
+// A learner finds out which pages the VM of one volume touches. Pushed pages cause no faults that
+// the agent would see, so it reads the VMM's page tables. Forks share a memory file, but each has
+// its own learner, so that a checkpoint never reveals what another fork's VM has done.
 type learner struct {
 	memory *memory
 	ctx    context.Context // ends when the volume is closed
@@ -52,7 +53,7 @@ func (p *Prefetcher) learnerOf(v *volume.Volume) *learner {
 	return p.learners[v]
 }
 
-// Forget ends the learning from a volume that is being closed.
+// Forget stops learning from a volume that is being closed.
 func (p *Prefetcher) Forget(v *volume.Volume) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -63,8 +64,8 @@ func (p *Prefetcher) Forget(v *volume.Volume) {
 	}
 }
 
-// Opened tells of a process that has opened one of a volume's own files, such as its
-// state or a disk. Any VMM does that, so none needs to be named. Opened does not wait.
+// Opened is called when a process opens one of a volume's own files, such as its state or a disk.
+// Every VMM does that, so this finds the VMM without the user naming it. Opened does not block.
 func (p *Prefetcher) Opened(v *volume.Volume, pid int) {
 	l := p.learnerOf(v)
 	if l == nil || pid == 0 {
@@ -78,7 +79,8 @@ func (p *Prefetcher) Opened(v *volume.Volume, pid int) {
 	}
 }
 
-// watch reads a process's page tables until it proves to be no VMM, or has shown enough.
+// watch scans a process's page tables until the process turns out not to be the VMM, or enough
+// pages have been seen.
 func (l *learner) watch(pid int) {
 	defer l.dropCandidate(pid)
 	began := time.Now()
@@ -110,7 +112,8 @@ func (l *learner) dropCandidate(pid int) {
 	delete(l.candidates, pid)
 }
 
-// add notes the pages that a process has touched, and reports whether more are wanted of it.
+// add records the pages that a process has touched, and reports whether to keep scanning that
+// process.
 func (l *learner) add(pid int, pages []uint32) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -127,9 +130,9 @@ func (l *learner) add(pid int, pages []uint32) bool {
 	return len(l.touched) < maxPages
 }
 
-// Record gives a checkpoint a new working set, if the one that it inherits has gone
-// stale. The new one has the pages that the volume's VM has touched, in that order,
-// mixed with those that earlier generations touched. Record waits for no request.
+// Record writes a new working set into a checkpoint, if the inherited one is out of date. The new
+// set has the pages that the volume's VM has touched, in that order, interleaved with the pages of
+// the inherited set. Record makes no network request.
 func (p *Prefetcher) Record(checkpoint *volume.Checkpoint) error {
 	l := p.learnerOf(checkpoint.Volume())
 	if l == nil || !isClosed(l.memory.listed) || !l.memory.hasData() {
@@ -137,7 +140,9 @@ func (p *Prefetcher) Record(checkpoint *volume.Checkpoint) error {
 	}
 	for _, pid := range l.toScan() {
 		pages, err := l.scan(pid)
-		if err == nil { // otherwise it is no VMM, or it has ended and the earlier scans must do
+		// A scan fails if the process is not the VMM or has exited. We then rely on the earlier
+		// scans.
+		if err == nil {
 			l.add(pid, pages)
 		}
 	}
@@ -149,7 +154,7 @@ func (p *Prefetcher) Record(checkpoint *volume.Checkpoint) error {
 		inherited = l.memory.set
 	}
 	learnt := l.touched.mergedWith(l.memory.set)
-	if inherited.servesAs(learnt) {
+	if inherited.isNearlyAsGoodAs(learnt) {
 		return nil
 	}
 	err := checkpoint.SetFile(ListFile, learnt.encode())
@@ -159,7 +164,8 @@ func (p *Prefetcher) Record(checkpoint *volume.Checkpoint) error {
 	return err
 }
 
-// toScan returns the VMM if more pages are wanted of it, or if none is known yet, the processes that may be it.
+// toScan returns the processes to scan at a checkpoint. That is the VMM, or all the candidates if
+// the VMM is not known yet. It returns none if the working set is full.
 func (l *learner) toScan() []int {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -172,8 +178,8 @@ func (l *learner) toScan() []int {
 	return slices.Collect(maps.Keys(l.candidates))
 }
 
-// hasData tells a VM that was resumed from one that booted, on a memory file of
-// zeros. What a boot touches says nothing about what a resume needs.
+// hasData reports whether the memory file has any stored data. If not, the VM was booted and not
+// resumed, and the pages that a boot touches say nothing about what a resume needs.
 func (m *memory) hasData() bool {
 	if m.chain == nil {
 		return false

@@ -15,17 +15,18 @@ import (
 )
 
 const (
-	// smallFile is the size up to which a file is taken for the state of the VM's devices.
+	// A file of up to smallFile bytes is assumed to be the state of the VM's devices.
 	smallFile = 8 << 20
-	// maxSmallFiles bounds how many of those are fetched ahead.
+	// maxSmallFiles limits how many small files are prefetched.
 	maxSmallFiles = 8
 	// maxRun is the most bytes that are fetched and decoded in one step. They fit in one request.
 	maxRun = 1000 << 10
-	// streams is how many of those steps one working set has under way.
+	// streams is how many such steps run at once for one working set.
 	streams = 128
 )
 
-// maxPushDelay is how long a busy host puts off pushing the second stage. The VMs need the cores to wake up meanwhile.
+// maxPushDelay is how long a busy host delays pushing the second stage, to leave the cores to the
+// VMs that are starting.
 const maxPushDelay = time.Second
 
 // open opens the chain, and reads the working set's list.
@@ -105,8 +106,10 @@ func (m *memory) load() {
 	}
 }
 
-// loadStage fetches a stage at once, which is cheap and spares the VM its waits for the store. Decoding
-// and pushing cost four times as much, so a busy host puts that off for the second stage, and leaves the last to faults.
+// loadStage loads one stage of the working set. It always fetches the stage right away, which is
+// cheap and saves the VM from waiting for the store. Decoding and pushing cost four times as much,
+// so a busy host delays them for the second stage, and skips them for the last, whose pages are
+// then read on faults.
 func (m *memory) loadStage(stage int, ranges []layer.Extent) error {
 	leave := m.stages.enter(stage)
 	defer leave()
@@ -138,7 +141,8 @@ func (m *memory) push(ranges []layer.Extent) error {
 // A plan says where some pages of a memory file are stored.
 type plan struct {
 	pieces map[*layer.Chunk][]layer.Piece
-	// places has, for each chunk, the place of the first of its pages among those that were asked for.
+	// places has, for each chunk, the index of the first requested range that needs it. A lower
+	// index is more urgent.
 	places map[*layer.Chunk]int
 	zeros  []layer.Piece
 }
@@ -162,7 +166,8 @@ func (m *memory) plan(ranges []layer.Extent) *plan {
 	return p
 }
 
-// runs groups the chunks into those that one request fetches, the most urgent first.
+// runs groups the chunks into runs that can each be fetched with one request, and returns the most
+// urgent run first.
 func (p *plan) runs() [][]*layer.Chunk {
 	chunks := layer.SortChunks(slices.Collect(maps.Keys(p.pieces)))
 	runs := slices.Collect(layer.Runs(chunks, maxRun, layer.SmallGap))
@@ -193,7 +198,8 @@ func (m *memory) loadRun(ctx context.Context, p *plan, run []*layer.Chunk) error
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	}
-	// A damaged chunk is waited for without end, and must not keep other volumes from decoding.
+	// The read of a damaged chunk retries for ever, so we give up our decoding slot after a while.
+	// Otherwise the read would keep other volumes from decoding.
 	giveBack := sync.OnceFunc(func() { <-m.decoding })
 	defer giveBack()
 	timer := time.AfterFunc(maxYield, giveBack)

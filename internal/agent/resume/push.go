@@ -20,7 +20,7 @@ type batch struct {
 
 var buffers = sync.Pool{New: func() any { return new([layer.MaxChunkSize]byte) }}
 
-// pushBatch pushes all that collect adds to a batch.
+// pushBatch calls collect to fill a batch, and pushes all the pages that it adds.
 func (m *memory) pushBatch(collect func(*batch) error) error {
 	b := &batch{memory: m, buffer: buffers.Get().(*[layer.MaxChunkSize]byte)}
 	defer buffers.Put(b.buffer)
@@ -31,8 +31,9 @@ func (m *memory) pushBatch(collect func(*batch) error) error {
 	return b.flush()
 }
 
-// add has read supply the whole pages within a range of the memory file. Where a
-// file was once cut within a page, that page lies in two ranges, and is left to a fault.
+// add adds the whole pages within a range of the memory file, and calls read to get their bytes. If
+// the file was once truncated in the middle of a page, that page spans two ranges. It is skipped,
+// and is read when the VM faults on it.
 func (b *batch) add(offset, length int64, read func(p []byte, offset int64) error) error {
 	start := (offset + hostPageSize - 1) / hostPageSize * hostPageSize
 	end := (offset + length) / hostPageSize * hostPageSize

@@ -1,9 +1,9 @@
-// Package resume gets a VM's memory to the host before the VM asks for it. Without
-// that, each page fault of a cold resume would wait for the store, one after another.
-// docs/internals/resume.md describes it for operators, and journal/working-sets.md says why it works this way.
+// Package resume gets a VM's memory to the host before the VM asks for it. Without that, each page
+// fault of a cold resume would wait for the store, one after another. docs/internals/resume.md
+// describes it for operators, and journal/working-sets.md says why it works this way.
 //
-// Nothing here is needed for a right answer. Every byte that it pushes is read and
-// verified through the mapped file's own chain, and a fault never waits for it.
+// Nothing here is needed for correctness. Every byte that the package pushes is read and verified
+// through the mapped file's own chain, and a fault never waits for it.
 package resume
 
 import (
@@ -20,7 +20,7 @@ import (
 	"github.com/tidemark/tidemark/volume/cache"
 )
 
-// reloadAfter is how long a working set that has been pushed is taken to be in the page cache still.
+// reloadAfter is how long we assume that a pushed working set stays in the page cache.
 const reloadAfter = 10 * time.Second
 
 // Options configure a Prefetcher.
@@ -43,8 +43,8 @@ type Prefetcher struct {
 	stages *stages
 	budget *budget
 	cores  *idleMeter
-	// These have an element for each goroutine that is decoding a working set, and
-	// for each that is following up a fault.
+	// These are semaphores. decoding limits the goroutines that decode working sets, and following
+	// limits those that prefetch after a read or a fault.
 	decoding, following chan struct{}
 
 	mu       sync.Mutex
@@ -59,15 +59,16 @@ type memory struct {
 	ctx    context.Context // ends when the image is released
 	cancel context.CancelFunc
 
-	// opened is closed once chain is set. That is nil if there is nothing to read.
+	// opened is closed once chain has been assigned. chain is nil if there is nothing to read.
 	opened chan struct{}
 	chain  *cache.Chain
-	// listed is closed once set is set.
+	// listed is closed once the working set has been read into set.
 	listed chan struct{}
 	set    workingSet
-	// pushing has each neighbourhood that is being pushed.
+	// pushing is the set of neighbourhoods that are being pushed.
 	pushing sync.Map
-	// filled counts the bytes that fills have asked for, of the memory and of the disks beside it.
+	// filled counts the bytes that background fills have requested, for the memory file and for the
+	// disks of the same snapshot.
 	filled atomic.Int64
 
 	mu       sync.Mutex
@@ -105,7 +106,7 @@ func (p *Prefetcher) Start(v *volume.Volume) {
 		return
 	}
 	go func() {
-		p.cores.isBusy() // so that the next answer is about the time since now
+		p.cores.isBusy() // this starts a new measuring period
 		if isNew {
 			m.open()
 		}
@@ -116,8 +117,8 @@ func (p *Prefetcher) Start(v *volume.Volume) {
 	}()
 }
 
-// Adopt is Start for a memory file that an earlier server has left. Its VMs are
-// running already, so only the fill goes on. They are not learnt from, because the
+// Adopt is like Start, for a memory file that an earlier server had open. Its VMs are already
+// running, so only the background fill continues. No working set is learnt from them, because the
 // order in which they touched their pages is lost.
 func (p *Prefetcher) Adopt(image *volume.Image) {
 	p.mu.Lock()
@@ -131,7 +132,8 @@ func (p *Prefetcher) Adopt(image *volume.Image) {
 	}
 }
 
-// memoryOf returns the state of an image. The caller holds p.mu, and must open a new one.
+// memoryOf returns the state of an image, and creates it if necessary. The caller must hold p.mu,
+// and must call open if the state is new.
 func (p *Prefetcher) memoryOf(image *volume.Image) (m *memory, isNew bool) {
 	m = p.images[image]
 	if m != nil {
@@ -169,7 +171,8 @@ func (p *Prefetcher) readable(image *volume.Image) *memory {
 	return m
 }
 
-// report logs why some work was given up. The VM only gets slower, and its own reads report a lasting fault.
+// report logs why some prefetching was abandoned. The VM only runs slower, and if the failure
+// persists, the VM's own reads report it.
 func (m *memory) report(work string, err error) {
 	if err != nil && m.ctx.Err() == nil && !errors.Is(err, volume.ErrClosed) {
 		m.o.Log.Warn("gave up "+work, "head", m.image.Head(), "error", err)

@@ -6,13 +6,15 @@ import (
 	"time"
 )
 
-// stageEnds divides a working set into stages, by the places of its pages. The first
-// 24 MiB are about what a VM needs to wake up, and the first 48 MiB what it needs for a command.
+// stageEnds divides a working set into stages, by the index at which each stage ends. The first 24
+// MiB are about what a VM needs to wake up, and the first 48 MiB are what it needs to run a
+// command.
 var stageEnds = [...]int{6144, 12288, maxPages}
 
 const (
 	lastStage = len(stageEnds) - 1
-	// fillStage comes after those of the working sets.
+	// fillStage is the stage of the background fill, which comes after all stages of the working
+	// sets.
 	fillStage = len(stageEnds)
 )
 
@@ -25,8 +27,8 @@ func stageOf(place int) int {
 	return fillStage
 }
 
-// maxYield is how long one step gives way to more urgent work. That work may be
-// waiting for a layer that is lost, and must not hold up all other volumes for ever.
+// maxYield is the longest that one step waits for more urgent work. That work may be stuck on a
+// lost layer, and must not hold up all other volumes for ever.
 const maxYield = time.Second
 
 // stages makes the whole host do the most urgent work first. When many VMs are
@@ -70,7 +72,8 @@ func (s *stages) yield(ctx context.Context, stage int) {
 	}
 }
 
-// earlierWork returns nil if there is none, and otherwise a channel that tells when to ask again.
+// earlierWork returns nil if no working set is in an earlier stage. Otherwise it returns a channel
+// that is closed when that may have changed.
 func (s *stages) earlierWork(stage int) <-chan struct{} {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -38,8 +38,8 @@ func (w workingSet) encode() []byte {
 	return data
 }
 
-// decodeWorkingSet returns the pages up to the first thing that is wrong with
-// the list, which a hostile host or a dying agent may have written.
+// decodeWorkingSet decodes a list, and stops at the first invalid entry. The list is not trusted,
+// because a hostile host or a dying agent may have written it.
 func decodeWorkingSet(data []byte, memorySize int64) workingSet {
 	if len(data) < len(listMagic) || string(data[:len(listMagic)]) != listMagic {
 		return nil
@@ -67,7 +67,7 @@ func decodeWorkingSet(data []byte, memorySize int64) workingSet {
 	return workingSet(nil).followedBy(listed)
 }
 
-// followedBy returns w, and then those pages of later that it lacks and has room for.
+// followedBy returns w followed by the pages of later that are not in w, up to maxPages in all.
 func (w workingSet) followedBy(later []uint32) workingSet {
 	joined := slices.Clone(w)
 	has := make(map[uint32]bool, len(w))
@@ -86,9 +86,10 @@ func (w workingSet) followedBy(later []uint32) workingSet {
 	return joined
 }
 
-// mergedWith returns the set that follows from w, the pages that a VM has touched, and from the set that it
-// inherited. What a VM needs first varies from one resume to the next, so an inherited page that this VM
-// needed late or never does not go to the end. It moves back to about twice its place in each generation.
+// mergedWith merges w, the pages that a VM has touched, with the working set that the VM inherited.
+// What a VM needs first varies from one resume to the next, so an inherited page that this VM
+// needed late or never does not drop to the end. Instead its index roughly doubles in each
+// generation.
 func (w workingSet) mergedWith(inherited workingSet) workingSet {
 	var merged workingSet
 	for place, page := range w {
@@ -101,10 +102,11 @@ func (w workingSet) mergedWith(inherited workingSet) workingSet {
 	return workingSet(nil).followedBy(append(merged, inherited...))
 }
 
-// servesAs reports whether w is nearly as good as a newer set. It is, if few of
-// that one's pages are missing from w or come much later in it.
-func (w workingSet) servesAs(newer workingSet) bool {
-	// A page that is missing costs a round trip to the store, and a new list only some kilobytes.
+// isNearlyAsGoodAs reports whether w is nearly as good as a newer set. That is so if few of the newer set's
+// pages are missing from w or come much later in it.
+func (w workingSet) isNearlyAsGoodAs(newer workingSet) bool {
+	// The tolerance is low because a missing page costs a round trip to the store, while a new list
+	// costs only a few kilobytes.
 	const toleratedPages = 64
 	places := make(map[uint32]int, len(w))
 	for place, page := range w {
@@ -120,7 +122,7 @@ func (w workingSet) servesAs(newer workingSet) bool {
 	return late <= min(toleratedPages, len(newer)/16)
 }
 
-// runsOf joins the pages that follow one another, and keeps their order.
+// runsOf merges consecutive pages into extents, and keeps their order.
 func runsOf(pages []uint32) []layer.Extent {
 	var runs []layer.Extent
 	for _, page := range pages {
@@ -135,7 +137,8 @@ func runsOf(pages []uint32) []layer.Extent {
 	return runs
 }
 
-// regionsByHeat returns the regions of a memory file that have pages of w, those with the most first.
+// regionsByHeat returns the regions of a memory file that contain pages of w, starting with the
+// region that contains the most.
 func (w workingSet) regionsByHeat() []int64 {
 	heat := map[int64]int{}
 	var regions []int64

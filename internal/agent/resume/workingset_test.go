@@ -79,11 +79,11 @@ func TestWhenASetIsStale(t *testing.T) {
 		{"many new pages", pagesFrom(50000, 500), false},
 		{"late pages that are now needed first", pagesFrom(15000, 500), false},
 	} {
-		if old.servesAs(c.touched.followedBy(old)) != c.serves {
+		if old.isNearlyAsGoodAs(c.touched.followedBy(old)) != c.serves {
 			t.Errorf("with %s, the old set should serve: %t", c.name, c.serves)
 		}
 	}
-	if workingSet(nil).servesAs(workingSet{1}) {
+	if workingSet(nil).isNearlyAsGoodAs(workingSet{1}) {
 		t.Error("no set at all is as good as a small one")
 	}
 }

@@ -29,16 +29,17 @@ func Inherit() (Inheritance, bool) {
 	if id == "" {
 		return Inheritance{}, false
 	}
-	// The programs that the server runs must not look like a living server.
+	// Programs that the server runs must not inherit these descriptors, or they would make a dead
+	// server look alive.
 	syscall.CloseOnExec(deviceFD)
 	syscall.CloseOnExec(aliveFD)
 	os.Unsetenv(mountIDVariable)
 	return Inheritance{Device: deviceFD, MountID: id}, true
 }
 
-// BecomeServer asks any earlier server to stop, and waits until no thread of it can
-// read a request or write to the state directory. The lock that proves this is kept
-// until this process dies, and tells a later supervisor where to find the device.
+// BecomeServer asks any earlier server to stop, and waits until no thread of it can read a request
+// or write to the state directory. It does so by taking a file lock, which this process holds until
+// it dies. The lock also tells a later supervisor which process has the device.
 func BecomeServer(state string) error {
 	// This must come first: closing any descriptor of the file would drop our own lock.
 	if pid := runningServer(state); pid > 0 {

@@ -30,11 +30,11 @@ const (
 	unmountInterval = 100 * time.Millisecond
 )
 
-// Options has absolute paths.
+// Options configure Run. All paths must be absolute.
 type Options struct {
 	Mount, State string
-	// Program and Args start a server, which calls Inherit. The program is looked up
-	// again for each start, so that one can be upgraded.
+	// Program and Args start a server, which calls Inherit. The program is looked up again for each
+	// start, so that it can be upgraded in place.
 	Program string
 	Args    []string
 	Log     *slog.Logger
@@ -44,7 +44,8 @@ type supervisor struct {
 	Options
 	device  *os.File
 	mountID string
-	// stored means that systemd has the device too, and gives it to the next supervisor.
+	// stored is true if systemd holds a copy of the device, which it will pass to the next
+	// supervisor.
 	stored bool
 
 	server  *os.Process   // nil between servers
@@ -132,13 +133,14 @@ func (s *supervisor) nextDelay() time.Duration {
 	return s.delay
 }
 
-// startServer sets s.died even if it fails, so that the start is tried again.
+// startServer starts a server. It sets s.died even if it fails, so that the start is tried again.
 func (s *supervisor) startServer() {
 	died := make(chan struct{})
 	s.died = died
 	s.started = time.Now()
-	// The server's death is seen as the end of a pipe. Waiting for its exit could take
-	// for ever: a thread that was pushing pages may be waiting for the next server.
+	// We detect the server's death by the closing of a pipe. Waiting for the process to exit could
+	// take for ever, because a thread that was pushing pages may be blocked until the next server
+	// starts.
 	alive, childEnd, err := os.Pipe()
 	if err != nil {
 		s.Log.Error("cannot start a server", "error", err)

@@ -31,8 +31,8 @@ func storedWithSystemd() *os.File {
 	return device
 }
 
-// storeWithSystemd gives systemd a copy of the device, and reports whether the unit
-// has a store to keep it in. systemd drops the copy by itself when the mount ends.
+// storeWithSystemd gives systemd a copy of the device, and reports whether the unit has a file
+// descriptor store to keep it in. systemd drops the copy by itself when the mount ends.
 func storeWithSystemd(device *os.File) bool {
 	err := notifySystemd("FDSTORE=1\nFDNAME="+storedName, unix.UnixRights(int(device.Fd())))
 	// systemd sets FDSTORE itself from version 254 on. Our unit sets it for older ones.

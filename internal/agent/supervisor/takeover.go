@@ -45,7 +45,7 @@ func (s *supervisor) obtainMount() error {
 	}
 }
 
-// The mount record has the ID and the path of the state directory's latest mount.
+// recordPath returns the file that has the ID and the path of the state directory's latest mount.
 func (s *supervisor) recordPath() string { return filepath.Join(s.State, "mount") }
 
 func (s *supervisor) mount() error {
@@ -62,7 +62,7 @@ func (s *supervisor) mount() error {
 	return err
 }
 
-// adopt carries on with the mount that s.device belongs to.
+// adopt takes over the existing mount that s.device belongs to.
 func (s *supervisor) adopt(from string) error {
 	record, err := os.ReadFile(s.recordPath())
 	if err != nil {
@@ -108,8 +108,8 @@ func takeOverError(pid int, err error) error {
 	return fmt.Errorf("process %d still serves the mount, and cannot be taken over: %w; that needs Linux 5.6 and CAP_SYS_PTRACE", pid, err)
 }
 
-// mountPointIsFree reports whether no agent's file system is at the mount point.
-// It detaches one whose processes have all died, which nothing can revive.
+// mountPointIsFree reports whether no agent's file system is at the mount point. If it finds a
+// mount whose processes have all died, it detaches it, because nothing can revive such a mount.
 func (s *supervisor) mountPointIsFree() bool {
 	mounts, _ := procfs.GetMounts() // without the table, mounting on top is the best guess
 	mounted := false
@@ -120,14 +120,14 @@ func (s *supervisor) mountPointIsFree() bool {
 	if !mounted {
 		return true
 	}
-	// While a mount lives and has no server, asking it blocks.
+	// Statfs blocks on a mount that is alive but has no server, so we call it with a timeout.
 	answer := make(chan error, 1)
 	go func() { answer <- unix.Statfs(s.Mount, new(unix.Statfs_t)) }()
 	select {
 	case err := <-answer:
 		if err == unix.ENOTCONN || err == unix.ECONNABORTED {
 			s.Log.Warn("replacing a dead mount; the VMs that used it must be restarted", "mount", s.Mount)
-			_ = unix.Unmount(s.Mount, unix.MNT_DETACH) // the next turn sees whether it worked
+			_ = unix.Unmount(s.Mount, unix.MNT_DETACH) // the caller's next try shows whether it worked
 		}
 	case <-time.After(200 * time.Millisecond):
 	}

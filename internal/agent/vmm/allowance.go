@@ -8,25 +8,27 @@ import (
 	"golang.org/x/sync/semaphore"
 )
 
-// maxTurnWait is how long a capture waits for its turn. The one before it may be
-// waiting for a VM whose disk waits for the store, and must not stop all others.
+// maxTurnWait is the longest that a capture waits for its turn. The capture before it may be stuck
+// on a VM whose disk is waiting for the store, and that must not stop all other captures.
 const maxTurnWait = 2 * time.Second
 
-// An Allowance bounds the captured pages that a process has mapped, and that count in
-// its resident size. Captures take turns while their VMs still run. What does not fit is
-// mapped piece by piece during the pause, which is slower. A nil Allowance bounds nothing.
+// An Allowance limits how many bytes of captured pages the agent keeps mapped, because those count
+// towards its resident size. Captures wait for their share before they pause their VMs. Pages that
+// do not fit are mapped piece by piece during the pause, which is slower. A nil Allowance has no
+// limit.
 type Allowance struct {
 	limit int64
 	bytes *semaphore.Weighted
 }
 
-// NewAllowance returns an Allowance of about so many bytes.
+// NewAllowance returns an Allowance of about limit bytes.
 func NewAllowance(limit int64) *Allowance {
 	limit -= limit % int64(os.Getpagesize())
 	return &Allowance{limit: limit, bytes: semaphore.NewWeighted(limit)}
 }
 
-// take returns how many of the wanted bytes the caller may keep mapped, until it gives them back.
+// take reserves up to wanted bytes, and returns how many it reserved. The caller may keep that many
+// mapped until it calls give.
 func (a *Allowance) take(wanted int64) int64 {
 	if a == nil {
 		return wanted

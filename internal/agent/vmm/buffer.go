@@ -13,8 +13,8 @@ import (
 	"github.com/tidemark/tidemark/layer"
 )
 
-// A buffer holds captured pages, one after another, in a file with no name. It
-// is page cache that the kernel can write out, and none of the agent's own memory.
+// A buffer holds captured pages, one after another, in an unlinked file. The pages are then in the
+// page cache, which the kernel can write out, and not in the agent's own memory.
 type buffer struct {
 	file    *os.File
 	window  []byte // the file, mapped until the pages are in it
@@ -25,8 +25,8 @@ type buffer struct {
 	allowance *Allowance
 }
 
-// newBuffer returns a buffer for up to capacity bytes. The first prepared bytes
-// get their pages now, so that the VM does not wait for that.
+// newBuffer returns a buffer for up to capacity bytes. It allocates the pages for the first
+// prepared bytes now, so that the paused VM does not have to wait for that.
 func newBuffer(dir string, capacity, prepared int64, allowance *Allowance) (*buffer, error) {
 	file, err := os.CreateTemp(dir, "pages-")
 	if err != nil {
@@ -50,7 +50,7 @@ func (b *buffer) prepare(capacity, prepared int64) error {
 	if err != nil {
 		return err
 	}
-	// Writing finds a full disk while the VM still runs.
+	// Writing zeros now detects a full disk before the VM is paused.
 	zeros := make([]byte, 1<<20)
 	for offset := int64(0); offset < prepared; offset += int64(len(zeros)) {
 		_, err = b.file.WriteAt(zeros, offset)
@@ -63,7 +63,7 @@ func (b *buffer) prepare(capacity, prepared int64) error {
 		return err
 	}
 	b.resident = b.allowance.take(prepared)
-	// Without this, as before Linux 5.14, the copy takes the page faults.
+	// If this fails, as it does before Linux 5.14, the page faults happen during the copy instead.
 	_ = unix.Madvise(b.window[:b.resident], unix.MADV_POPULATE_WRITE)
 	return nil
 }
@@ -110,7 +110,8 @@ func (b *buffer) fill(m *mapping, extents []layer.Extent) error {
 	return copies.Wait()
 }
 
-// dropUnlessResident takes a range that has been filled out of the page tables. Its bytes stay in the file.
+// dropUnlessResident removes a filled range from the page tables, except for the part that the
+// allowance covers. The bytes stay in the file.
 func (b *buffer) dropUnlessResident(start, end int64) {
 	if end > b.resident {
 		_ = unix.Madvise(b.window[max(start, b.resident):end], unix.MADV_DONTNEED) // if it fails, unmap does it

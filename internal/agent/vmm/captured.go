@@ -9,13 +9,13 @@ import (
 	"github.com/tidemark/tidemark/volume"
 )
 
-// capturedFile lists the pages in which a volume's memory may differ from the
-// file that its VM maps. When such a page is no longer dirty, as after
-// MADV_DONTNEED, the VM sees the mapped file's bytes again, and that is a change.
+// capturedFile lists the pages in which a volume's memory may differ from the file that its VM
+// maps. If such a page stops being dirty, as after MADV_DONTNEED, the VM sees the mapped file's
+// bytes again, and the next checkpoint must record that as a change.
 //
-// The list is a file of the volume, so that it survives all that the captured
-// pages survive. It has the head of the mapped chain, a newline, a pageSet, and
-// a checksum of those. A fork inherits it, but maps another head.
+// The list is a file of the volume, so that it lasts exactly as long as the captured pages do. It
+// contains the head of the mapped chain, a newline, a pageSet, and a checksum of those. A fork
+// inherits the list but ignores it, because the fork maps a different head.
 const capturedFile = ".tidemark.captured"
 
 func readCaptured(ctx context.Context, v *volume.Volume) (pageSet, error) {
@@ -38,7 +38,7 @@ func readCaptured(ctx context.Context, v *volume.Volume) (pageSet, error) {
 	case intact && len(pages) == len(set):
 		return pages, nil
 	default:
-		// The agent was killed while it wrote the list. To take every page is slow, but right.
+		// The agent was killed while it wrote the list. Capturing every page is slow, but correct.
 		set.add(0, image.Size())
 		return set, nil
 	}

@@ -17,9 +17,9 @@ import (
 
 // devices saves the state of a stopped QEMU, apart from its main memory.
 //
-// QEMU's migration takes a privately mapped memory along, so we use the command
-// xen-save-devices-state, which needs no Xen. Its output lacks two things that
-// a resume needs: the machine's type, and the firmware, which writes to itself.
+// QEMU's normal migration would include privately mapped memory, so we use the command
+// xen-save-devices-state, which works without Xen. Its output lacks two things that a resume needs,
+// so we add them: the machine's type, and the firmware's memory, which the firmware modifies.
 type devices struct {
 	monitor *qmp.Monitor
 	pid     int
@@ -34,7 +34,8 @@ type devices struct {
 
 const firmwareBlock = "pc.bios"
 
-// openDevices does all that can be done while the VM runs.
+// openDevices prepares to save the devices. It does all the work that does not need the VM to be
+// paused.
 func openDevices(monitor *qmp.Monitor, pid int, memorySize int64) (*devices, error) {
 	d := &devices{monitor: monitor, pid: pid}
 	var migration struct {
@@ -59,7 +60,8 @@ func openDevices(monitor *qmp.Monitor, pid int, memorySize int64) (*devices, err
 	return d, d.passOutput()
 }
 
-// findFirmware also refuses a VM with any other memory that a checkpoint would leave out.
+// findFirmware locates the firmware in QEMU's address space. It also returns an error if the VM has
+// any other memory that a checkpoint would leave out.
 func (d *devices) findFirmware(memorySize int64) error {
 	table, err := d.monitor.Human("info ramblock")
 	if err != nil {
@@ -111,14 +113,15 @@ func firmwareSize(table string, memorySize int64) (int64, error) {
 	return firmware, nil
 }
 
-// passOutput gives QEMU a file in memory, so that it needs no path and no rights of its own.
+// passOutput gives QEMU an in-memory file to save to, so that QEMU needs no path or permission of
+// its own.
 func (d *devices) passOutput() error {
 	fd, err := unix.MemfdCreate("device-state", unix.MFD_CLOEXEC)
 	if err != nil {
 		return os.NewSyscallError("memfd_create", err)
 	}
 	output := os.NewFile(uintptr(fd), "device-state")
-	// QEMU takes only a descriptor whose mode is the one that it asks for.
+	// QEMU accepts a descriptor only if its access mode is exactly the one that QEMU wants.
 	writeOnly, err := os.OpenFile(fmt.Sprintf("/proc/self/fd/%d", fd), os.O_WRONLY, 0)
 	if err != nil {
 		return errors.Join(err, output.Close())
@@ -138,7 +141,7 @@ func (d *devices) passOutput() error {
 
 // save must be called once, while the VM is stopped.
 func (d *devices) save() error {
-	// With "live", QEMU would give up its disks, as if the VM had left.
+	// With "live", QEMU would release its disks, as if the VM had migrated away.
 	err := d.monitor.Run("xen-save-devices-state", qmp.Arguments{"filename": fmt.Sprintf("/dev/fdset/%d", d.fdset), "live": false}, nil)
 	if err != nil || d.firmware == nil {
 		return err

@@ -35,7 +35,8 @@ type Description struct {
 	CPU      CPU  `json:"cpu"`
 }
 
-// A CPU is a host's processor, as the processor itself tells it, whatever the kernel's version.
+// A CPU describes a host's processor. It comes from CPUID, so it does not depend on the kernel's
+// version.
 type CPU struct {
 	Architecture string   `json:"architecture"`
 	Vendor       string   `json:"vendor"`
@@ -78,8 +79,8 @@ func release(version string) string {
 	return regexp.MustCompile(`^[0-9]+\.[0-9]+`).FindString(version)
 }
 
-// Check returns an error with every reason why a VM that was saved on one host
-// may fail on another. It leaves the VMM out if here names none.
+// Check returns an error with every reason why a VM that was saved on one host may fail on another.
+// It does not compare the VMMs if here does not name one.
 func Check(saved, here Description) error {
 	var reasons []string
 	if here.VMM != "" && (saved.VMM != here.VMM || release(saved.Version) != release(here.Version)) {

@@ -89,7 +89,8 @@ func refuseHugePages(length int64) error {
 	if err != nil {
 		return err
 	}
-	// The filter is no sandbox, so it must not turn on the mitigations that come with one.
+	// This filter is not a sandbox, so it must not turn on the speculation mitigations that seccomp
+	// normally enables.
 	_, _, errno := unix.Syscall(unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER, unix.SECCOMP_FILTER_FLAG_SPEC_ALLOW, uintptr(unsafe.Pointer(&program)))
 	if errno != 0 {
 		return errno

@@ -25,8 +25,8 @@ type mapping struct {
 	withoutScan bool
 }
 
-// Files tells a volume's files from all others by their inodes. Paths would not do:
-// a VMM may have a mount namespace of its own, and the agent must never look at its own mount.
+// Files identifies a volume's files by their device and inode numbers. Paths would not work,
+// because a VMM may have its own mount namespace, and the agent must never access its own mount.
 type Files struct {
 	Device     uint64 // of the mount
 	Memory     uint64 // the inode of the mapped memory file
@@ -34,8 +34,9 @@ type Files struct {
 	Others     []uint64
 }
 
-// findMapping requires that the process maps the whole memory file, privately and in
-// one piece. The kernel may have split that piece into several areas.
+// findMapping finds the memory file in a process's address space. The process must map the whole
+// file, privately and contiguously, although the kernel may have split the mapping into several
+// areas.
 func findMapping(pid int, files Files) (*mapping, error) {
 	process, err := procfs.NewProc(pid)
 	if err != nil {
@@ -80,7 +81,8 @@ const (
 	pageIsSwapped = 1 << 4
 )
 
-// A pageFilter selects the pages that are in one of some categories and in none of others.
+// A pageFilter selects the pages that are in at least one category of anyOf and in no category of
+// noneOf.
 type pageFilter struct{ anyOf, noneOf uint64 }
 
 var (
@@ -122,8 +124,8 @@ func (m *mapping) pages(filter pageFilter) (pageSet, error) {
 func (m *mapping) scan(filter pageFilter) (pageSet, error) {
 	const pagemapScan = 0xc0606610
 	type region struct{ start, end, categories uint64 }
-	// The kernel's own buffer has 512 regions. When it must refill that within one
-	// call, some versions leave walk_end behind, and report regions twice.
+	// The kernel's own buffer has 512 regions. When it must refill that within one call, some
+	// versions do not advance walk_end, and so report regions twice.
 	regions := make([]region, 512)
 	var pinner runtime.Pinner
 	pinner.Pin(&regions[0])
@@ -154,7 +156,8 @@ func (m *mapping) scan(filter pageFilter) (pageSet, error) {
 		for _, r := range regions[:count] {
 			set.add(int64(r.start)-m.start, int64(r.end-r.start))
 		}
-		// A scan whose buffer is full stops with no error, and only walk_end tells.
+		// When its buffer is full, a scan stops early without an error. walk_end says where it
+		// stopped.
 		request.start = request.walkEnd
 	}
 	return set, nil

@@ -15,12 +15,12 @@ import (
 	"github.com/tidemark/tidemark/internal/agent/vmm/qmp"
 )
 
-// A pauseNote is a file that exists while we have a VM stopped. If the agent is
-// killed then, its next life finds the note and lets the VM go on. The note
-// needs no sync, because the VM does not outlive the kernel.
+// A pauseNote is a file that exists while we have a VM paused. If the agent is killed during the
+// pause, the next server finds the note and resumes the VM. The note needs no sync, because the VM
+// does not outlive the kernel.
 type pauseNote struct {
 	QMP string
-	// A process is known by both, because IDs are used again.
+	// PID and StartTime together identify the process, because process IDs are reused.
 	PID       int
 	StartTime uint64
 }
@@ -50,8 +50,8 @@ func writePauseNote(dir, socket string, pid int) (path string, err error) {
 	return path, os.WriteFile(path, text, 0o600)
 }
 
-// whileStopped stops the VM, calls capture, and lets the VM go on whatever has
-// failed. A VM that somebody else has paused stays paused. It returns for how long the VM stood still.
+// whileStopped pauses the VM, calls capture, and resumes the VM even if capture fails. A VM that
+// somebody else has paused stays paused. It returns how long the VM was paused.
 func whileStopped(monitor *qmp.Monitor, pid int, o QEMUOptions, capture func() error) (pause time.Duration, err error) {
 	status, err := monitor.Status()
 	if err != nil {
@@ -85,10 +85,11 @@ func whileStopped(monitor *qmp.Monitor, pid int, o QEMUOptions, capture func() e
 	return 0, capture()
 }
 
-// An Interruption is a VM that an earlier life of the agent may have left stopped.
+// An Interruption is a VM that an earlier server may have left paused.
 type Interruption struct{ path string }
 
-// Interruptions lists them. Call it before the first capture that uses the directory.
+// Interruptions lists the VMs that have a pauseNote in workDir. Call it before the first capture
+// that uses the directory.
 func Interruptions(workDir string) ([]Interruption, error) {
 	paths, err := filepath.Glob(filepath.Join(workDir, pauseNotePattern))
 	var found []Interruption
@@ -98,8 +99,8 @@ func Interruptions(workDir string) ([]Interruption, error) {
 	return found, err
 }
 
-// Resume lets the VM go on, if it still exists. QEMU may be waiting for its
-// disk, so the volumes must be served meanwhile.
+// Resume resumes the VM, if it still exists. QEMU may be waiting for its disk, so the volumes must
+// be served meanwhile.
 func (i Interruption) Resume(ctx context.Context) error {
 	text, err := os.ReadFile(i.path)
 	if errors.Is(err, fs.ErrNotExist) {

@@ -31,15 +31,15 @@ type Stats struct {
 	DirtyBytes int64         // all that the VM has written to its memory since it was started
 }
 
-// ErrNotRunning is the error of a capture whose socket has no QEMU behind it.
+// ErrNotRunning is returned by a capture if no QEMU is listening on the socket.
 var ErrNotRunning = errors.New("no QEMU is running")
 
 // monitorTimeout bounds the wait for a monitor that another program is using.
 const monitorTimeout = 30 * time.Second
 
-// CaptureQEMU stops a VM, takes its devices, its dirty pages and its disks at
-// that one moment, and lets it go on. The caller must publish or discard the
-// checkpoint, and must not run two captures of one volume at once.
+// CaptureQEMU pauses a VM, captures its devices, its dirty pages and its disks as of that moment,
+// and resumes it. The caller must publish or discard the checkpoint, and must not run two captures
+// of one volume at once.
 func CaptureQEMU(ctx context.Context, v *volume.Volume, o QEMUOptions) (*volume.Checkpoint, Stats, error) {
 	if v.Mapped() == nil {
 		return nil, Stats{}, fmt.Errorf("volume %s has no memory file", v.Name())
@@ -85,7 +85,8 @@ type capture struct {
 	checkpoint *volume.Checkpoint
 }
 
-// prepare does all that needs no pause, and finds most reasons to fail.
+// prepare does all the work that does not need the VM to be paused. Most failures are found here,
+// before the pause.
 func (c *capture) prepare(ctx context.Context) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, monitorTimeout)
 	defer cancel()
@@ -141,16 +142,19 @@ func (c *capture) take() (err error) {
 	if err != nil {
 		return err
 	}
-	// The guest writes to its disk within milliseconds of going on.
+	// The disks must be frozen during the pause, because the guest writes to them within
+	// milliseconds of resuming.
 	c.checkpoint, err = c.volume.Freeze()
 	return err
 }
 
-// addToCheckpoint adds every dirty page, even one that equals the mapped file
-// or was captured before. Only the volume knows what the new layer's parent has.
+// addToCheckpoint adds the captured state to the checkpoint. It adds every dirty page, even one
+// that equals the mapped file or was captured before, because only the volume knows what the new
+// layer's parent contains.
 func (c *capture) addToCheckpoint(ctx context.Context, before pageSet) error {
 	image := c.volume.Mapped()
-	// Whenever the agent dies, the list must cover the pages that were added.
+	// We write the list first, so that it covers all the added pages even if the agent dies partway
+	// through.
 	err := writeCaptured(c.checkpoint, image, before.union(c.dirty))
 	if err != nil {
 		return err
@@ -217,8 +221,9 @@ func describeRunning(monitor *qmp.Monitor) (Description, error) {
 	return description, err
 }
 
-// checkDisks refuses a VM that runs on another volume. Forks map one memory
-// file, so the mapping does not tell, and one fork's memory with another's disk is corrupt.
+// checkDisks returns an error if the VM is running on another volume's disks. Forks map the same
+// memory file, so the mapping does not identify the volume, and a checkpoint of one fork's memory
+// with another's disk would be corrupt.
 func checkDisks(pid int, files Files) error {
 	dir := fmt.Sprintf("/proc/%d/fd", pid)
 	descriptors, err := os.ReadDir(dir)
@@ -227,7 +232,8 @@ func checkDisks(pid int, files Files) error {
 	}
 	usesOthers := false
 	for _, descriptor := range descriptors {
-		// With this flag, the kernel asks no FUSE server. An error means that the file was just closed.
+		// With this flag, the kernel sends no request to a FUSE server. An error means that the
+		// file was just closed.
 		var stat unix.Statx_t
 		err := unix.Statx(unix.AT_FDCWD, filepath.Join(dir, descriptor.Name()), unix.AT_STATX_DONT_SYNC, unix.STATX_INO, &stat)
 		if err != nil || unix.Mkdev(stat.Dev_major, stat.Dev_minor) != files.Device || stat.Ino == files.Memory {

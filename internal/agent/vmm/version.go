@@ -33,8 +33,8 @@ func RememberedQEMUVersion(ctx context.Context, program string) (string, error) 
 	return version, err
 }
 
-// identifyBinary returns a text that changes whenever the program is replaced. It
-// is empty for a script, which may run another QEMU each time.
+// identifyBinary returns a string that changes whenever the program is replaced. It is empty for a
+// script, which may run another QEMU each time.
 func identifyBinary(program string) string {
 	file, err := os.Open(program)
 	if err != nil {

@@ -59,12 +59,12 @@ func processOf(thread uint32) int {
 	return pid
 }
 
-// killCheckInterval is how often a waiting request looks whether its caller is being killed.
+// killCheckInterval is how often a waiting request checks whether its caller is being killed.
 const killCheckInterval = 250 * time.Millisecond
 
-// A callerContext ends when the thread that made a request is being killed. The
-// kernel keeps that thread until it has an answer, so without this an outage of the
-// store would make a VMM unkillable. It costs nothing until somebody waits on it.
+// A callerContext ends when the thread that made a request is being killed. That thread cannot exit
+// until its request is answered, so without this an outage of the store would make a VMM
+// unkillable. It costs nothing until somebody waits on it.
 type callerContext struct {
 	context.Context
 	thread uint32
@@ -82,10 +82,10 @@ func newCallerContext(thread uint32) *callerContext {
 	return &callerContext{Context: context.Background(), thread: thread}
 }
 
-// newReaderContext returns the context of a read. The kernel fills its page cache in
-// the background, so such a read can outlive its thread, and it keeps the file open
-// until it has an answer. It is safe to fail it then, because the kernel reads the page
-// again for any other thread that wants it. It does not repeat a direct read.
+// newReaderContext returns the context of a read. The kernel fills its page cache in the
+// background, so a buffered read can outlive its thread, and it keeps the file open until it is
+// answered. It is safe to fail such a read once its thread has exited, because the kernel reads the
+// page again for any other thread that wants it. That is not true of an O_DIRECT read.
 func newReaderContext(in *fuse.ReadIn) *callerContext {
 	c := newCallerContext(in.Pid)
 	c.endsWithThread = in.Flags&syscall.O_DIRECT == 0
@@ -160,6 +160,6 @@ func hasExited(thread uint32) bool {
 	if err == syscall.ESRCH {
 		return true
 	}
-	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", thread)) // if it fails, the next check tells
+	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", thread)) // if this fails, the next check decides
 	return strings.Contains(string(status), "\nState:\tZ")
 }

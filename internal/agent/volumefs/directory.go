@@ -27,8 +27,8 @@ const (
 // IsHidden reports whether a file is one of Tidemark's own, which the mount does not show.
 func IsHidden(name string) bool { return strings.HasPrefix(name, layer.HiddenPrefix) }
 
-// Lookup tells the kernel to ask again each time, except for a mapped memory file.
-// That is why the agent never has to invalidate a name, which could block it.
+// Lookup finds a name in a directory. It tells the kernel not to cache the result, except for a
+// mapped memory file. So the agent never has to invalidate a name, which could block it.
 func (fs *FS) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
 	node := fs.child(header.NodeId, name)
 	if node == nil {
@@ -102,7 +102,7 @@ func (fs *FS) names(id uint64) []string {
 
 // describe fills in a node's attributes, and returns how long they stay true.
 //
-// Only the mount's root keeps users out. Whoever is given a volume's directory, as
+// Access is restricted only at the mount's root. Any process that is given a volume's directory, as
 // a jailed VMM is by a bind mount, may use it under any user ID.
 func (fs *FS) describe(node any, attr *fuse.Attr) time.Duration {
 	*attr = fuse.Attr{Nlink: 1, Mtime: uint64(fs.started.Unix()), Blksize: preferredTransfer}
@@ -172,8 +172,9 @@ func (fs *FS) ReadDir(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList
 	return fuse.OK
 }
 
-// Create succeeds if the file exists. The kernel has just found that it does not,
-// so an earlier server made it for this same request.
+// Create creates a file, and also succeeds if the file already exists. The kernel sends this
+// request only after a lookup found nothing, so an existing file was made by an earlier server for
+// this same request.
 func (fs *FS) Create(_ <-chan struct{}, in *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
 	d, status := fs.directoryToChange(in.NodeId, name)
 	if !status.Ok() {
@@ -235,7 +236,7 @@ func (fs *FS) directoryToChange(id uint64, name string) (*directory, fuse.Status
 	return d, fuse.OK
 }
 
-// StatFs reports the room on the disk that takes the writes.
+// StatFs reports the free space of the local disk that holds the volumes' writes.
 func (fs *FS) StatFs(_ <-chan struct{}, _ *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
 	var disk syscall.Statfs_t
 	err := syscall.Statfs(fs.o.Disk, &disk)

@@ -13,10 +13,10 @@ import (
 	"github.com/tidemark/tidemark/volume"
 )
 
-// openFlags lets the kernel keep a file's pages, as it would a local file's, unless the
-// caller asks for O_DIRECT. Each write still reaches the volume before it returns, so
-// a checkpoint has it. Files that also change in other ways than through the kernel
-// are never cached. journal/disks-through-fuse.md has the measurements.
+// openFlags returns the flags for opening a file. They let the kernel cache the file's pages, as it
+// would a local file's, unless the caller asks for O_DIRECT. Each write still reaches the volume
+// before it returns, so a checkpoint includes it. Files that can change without the kernel's
+// knowledge are never cached. journal/disks-through-fuse.md has the measurements.
 func (fs *FS) openFlags(f *file) uint32 {
 	if f.isDiff || f.name == fs.o.Uncached {
 		return fuse.FOPEN_DIRECT_IO | fuse.FOPEN_NOFLUSH
@@ -24,7 +24,7 @@ func (fs *FS) openFlags(f *file) uint32 {
 	return fuse.FOPEN_KEEP_CACHE | fuse.FOPEN_NOFLUSH
 }
 
-// stale is the answer about a file that was removed, or whose volume was closed.
+// stale is the status for a file that was removed, or whose volume was closed.
 const stale = fuse.Status(unix.ESTALE)
 
 func (fs *FS) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
@@ -117,9 +117,10 @@ func (fs *FS) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *fuse.Attr
 	return fs.GetAttr(cancel, &fuse.GetAttrIn{InHeader: in.InHeader}, out)
 }
 
-// truncate never changes a diff. A program that empties one and restores its size
-// is starting a sparse file in which a hole means "unchanged", and that is already
-// what an unwritten page of the diff means. Any other size is that of another VM.
+// truncate resizes a file, unless it is a memory diff. A program that empties a diff and then
+// restores its size is starting a sparse file in which a hole means "unchanged". An unwritten page
+// of the diff already means that, so both steps succeed and do nothing. Any other size belongs to a
+// different VM, and is refused.
 func (fs *FS) truncate(f *file, size int64) fuse.Status {
 	switch {
 	case size == f.content.Size():
@@ -133,7 +134,8 @@ func (fs *FS) truncate(f *file, size int64) fuse.Status {
 	return fuse.EINVAL
 }
 
-// Fallocate reserves no room, so a later write can still find the disk full.
+// Fallocate punches holes and extends files. It does not reserve space, so a later write can still
+// find the disk full.
 func (fs *FS) Fallocate(_ <-chan struct{}, in *fuse.FallocateIn) fuse.Status {
 	const zeroing = unix.FALLOC_FL_PUNCH_HOLE | unix.FALLOC_FL_ZERO_RANGE
 	f, status := fs.writable(&in.InHeader, "fallocate")
@@ -157,7 +159,8 @@ func (fs *FS) Fallocate(_ <-chan struct{}, in *fuse.FallocateIn) fuse.Status {
 	return fs.fileStatus(f, err)
 }
 
-// Fsync never uploads: a VMM syncs its disks while its VM is paused.
+// Fsync syncs a file to the local disk. It never uploads, because a VMM syncs its disks while its
+// VM is paused.
 func (fs *FS) Fsync(_ <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
 	switch node := fs.node(in.NodeId).(type) {
 	case *file:
@@ -175,8 +178,8 @@ func (fs *FS) fileStatus(f *file, err error) fuse.Status {
 	return fs.statusOf(f.directory, f.name, err)
 }
 
-// statusOf turns a volume's error into an error number. It logs those for which the
-// number says too little.
+// statusOf turns a volume's error into an error number. It logs the errors that the number alone
+// would not explain.
 func (fs *FS) statusOf(d *directory, name string, err error) fuse.Status {
 	switch {
 	case err == nil:

@@ -32,7 +32,7 @@ type Options struct {
 	Mount string
 	// Group is the ID of the group that may enter the mount, beside the agent's user.
 	Group uint32
-	// Disk is a directory on the disk that takes the writes, for `df`.
+	// Disk is a directory on the disk that holds the volumes' writes, for `df`.
 	Disk string
 	// Uncached names a file that checkpoints replace without going through the mount.
 	Uncached string
@@ -44,13 +44,13 @@ type Options struct {
 
 // An Observer is told how volumes are used. Its methods must return at once.
 type Observer interface {
-	// Opened tells of a process that has opened a writable file of a volume.
+	// Opened is called when a process opens a writable file of a volume.
 	Opened(v *volume.Volume, pid int)
-	// Reading tells of a read that is about to begin: of an image, or of a file of a volume that has it.
+	// Reading is called before a read of an image, or of a file of a volume that maps the image.
 	Reading(image *volume.Image, file string, offset int64)
-	// Faulted tells of a read of an image whose bytes are ready.
+	// Faulted is called when the bytes for a read of an image are ready.
 	Faulted(image *volume.Image, offset int64)
-	// Release tells of an image that no volume or process uses any more.
+	// Release is called when no volume or process uses an image any more.
 	Release(image *volume.Image)
 }
 
@@ -67,7 +67,7 @@ type FS struct {
 	directories map[string]*directory // by name
 }
 
-// A directory is a volume's.
+// A directory is the node of one volume.
 type directory struct {
 	id     uint64
 	volume *volume.Volume
@@ -110,11 +110,11 @@ func New(manager *volume.Manager, o Options) *FS {
 
 func (fs *FS) String() string { return "tidemark" }
 
-// nodeID gives the same number in every server. The owner is a volume or an image,
-// whose IDs are never reused, and name is empty for the owner itself.
+// nodeID computes a node's ID, which is the same in every server. The owner is a volume or an
+// image, whose IDs are never reused, and name is empty for the owner itself.
 func nodeID(owner uint64, name string) uint64 {
 	sum := sha256.Sum256(fmt.Appendf(nil, "%d/%s", owner, name))
-	// This keeps clear of the root's ID, and of the highest, which go-fuse reserves.
+	// This avoids the root's ID, and the highest ID, which go-fuse reserves.
 	return binary.LittleEndian.Uint64(sum[:])>>2 | 1<<62
 }
 
@@ -177,7 +177,7 @@ func (fs *FS) fileNode(d *directory, content *volume.File) *file {
 
 func (f *file) touch() { f.modified.Store(time.Now().Unix()) }
 
-// node returns nil for a node whose volume has been closed or whose file was removed.
+// node returns the node with an ID, or nil if its volume has been closed or its file was removed.
 func (fs *FS) node(id uint64) any {
 	node, _ := fs.nodes.Load(id)
 	return node

@@ -70,7 +70,7 @@ func (h *Handles) remember(image, handle uint64) {
 	h.open[image][handle] = true
 }
 
-// add needs no sync, because no mount outlives the machine.
+// add records an open handle. It needs no sync, because no mount survives a reboot.
 func (h *Handles) add(image, handle uint64) error {
 	err := os.WriteFile(h.path(image, handle), nil, 0o600)
 	if err == nil {

@@ -19,9 +19,9 @@ import (
 // readRetryInterval is the time between tries at a read of memory that has failed.
 const readRetryInterval = 250 * time.Millisecond
 
-// An image is a mapped memory file. It is one node for all the volumes that share
-// it, so their VMs share its pages. It lasts while a volume or an open file uses it,
-// and has one Retain of its content for that long.
+// An image is the node of a mapped memory file. All the volumes that share the file use one node,
+// so their VMs share its pages. The node lasts while a volume or an open file uses it, and holds
+// one reference to its content (see Retain) for that long.
 type image struct {
 	id      uint64
 	content *volume.Image
@@ -44,7 +44,8 @@ func (fs *FS) retainImage(content *volume.Image) *image {
 	return node
 }
 
-// releaseIfUnused lets go of an image's chain if nothing can read it any more. The caller holds fs.mu.
+// releaseIfUnused releases an image's chain if nothing can read it any more. The caller holds
+// fs.mu.
 func (fs *FS) releaseIfUnused(i *image) {
 	if len(i.paths) > 0 || fs.o.Handles.Uses(i.content.ID()) {
 		return
@@ -94,9 +95,9 @@ func (fs *FS) refuse(i *image, header *fuse.InHeader, change string) fuse.Status
 	return fuse.EROFS
 }
 
-// readImage returns all the bytes that were asked for, however long that takes. A
-// failure would kill the VM, and after a short read the kernel would take the file
-// to have shrunk, and discard the guest's own writes beyond that point.
+// readImage returns all the bytes that were asked for, however long that takes. A failure would
+// kill the VM, and after a short read the kernel would assume that the file had shrunk, and discard
+// the guest's own writes beyond that point.
 func (fs *FS) readImage(ctx context.Context, i *image, buffer []byte, offset int64) (fuse.ReadResult, fuse.Status) {
 	length := min(int64(len(buffer)), max(i.content.Size()-offset, 0))
 	buffer = buffer[:length]
@@ -110,7 +111,8 @@ func (fs *FS) readImage(ctx context.Context, i *image, buffer []byte, offset int
 		fs.warnings.Do(func() {
 			fs.o.Log.Warn("a read of memory is waiting", "head", i.content.Head(), "offset", offset, "error", err)
 		})
-		// The kernel reads the page again for any other process that waits for it.
+		// If the caller is being killed, we can give up. The kernel reads the page again for any
+		// other process that waits for it.
 		if !clock.Sleep(ctx, readRetryInterval) {
 			return nil, fuse.EINTR
 		}
@@ -133,7 +135,8 @@ func (fs *FS) Push(content *volume.Image, runs []fusedev.Pages) error {
 	if !exists {
 		return volume.ErrClosed
 	}
-	// With no path, a process has the file open, so the kernel knows it.
+	// If the image has no path left, some process still has it open, so the kernel already knows
+	// the node.
 	var path string
 	fs.mu.Lock()
 	if len(i.paths) > 0 {

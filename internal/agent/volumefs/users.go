@@ -9,9 +9,9 @@ import (
 	"github.com/tidemark/tidemark/volume"
 )
 
-// The agent must not open its own mount: if it were killed while it waited for itself,
-// it could not exit, and its successor could not start. So it finds out how a VMM
-// uses a volume in the ways below.
+// The agent must not open its own mount: if it were killed while it waited for itself, it could not
+// exit, and its successor could not start. The functions in this file find out how a VMM uses a
+// volume without touching the mount.
 
 // DiffSyncs returns how often this server has seen a volume's memory diff synced.
 func (fs *FS) DiffSyncs(v *volume.Volume) int64 {

@@ -18,8 +18,8 @@ type Arguments = map[string]any
 
 // A Monitor is a connection to QEMU. It is not safe for concurrent use.
 //
-// Commands have no deadline. QEMU drops the commands of a connection that is
-// closed, so a caller that gave up on "stop" could not be sure of its "cont".
+// Commands have no deadline. QEMU drops the pending commands of a closed connection, so a caller
+// that timed out on "stop" could not be sure that its "cont" would run.
 type Monitor struct {
 	conn    *net.UnixConn
 	replies *json.Decoder
