@@ -50,6 +50,8 @@ type Options struct {
 	Configure func(i int, c *config.Node)
 	// NodeCores, if set, lists the cores on which the nodes run, as taskset takes them.
 	NodeCores string
+	// SaveNode, if set, writes a node's configuration file in place of config.Node.Save.
+	SaveNode func(c config.Node, path string) error
 	// NodeEnvironment, if set, is the nodes' whole environment.
 	NodeEnvironment []string
 	// Front may put a proxy before a process. It is given the process's name
@@ -232,6 +234,9 @@ func (c *Cluster) configureNode(i int, join []string) error {
 	}
 	if c.options.NodeCores != "" {
 		p.Command = append([]string{"taskset", "--cpu-list", c.options.NodeCores}, p.Command...)
+	}
+	if c.options.SaveNode != nil {
+		return c.options.SaveNode(settings, p.Config)
 	}
 	return settings.Save(p.Config)
 }

@@ -103,16 +103,18 @@ func build(pkg string) (string, error) {
 }
 
 // Start starts a cluster that ends with the test, filling in Binary and Dir.
-// A node runs the product, or tidemark-lab if it has [testing] settings.
+// Unless NodeBinary is set, a node runs the product, or tidemark-lab if it has [testing] settings.
 // The test fails if a process crashes or reports a data race.
 func Start(t testing.TB, o local.Options) *local.Cluster {
 	t.Helper()
 	o.Binary = Binary(t)
-	o.NodeBinary = func(c config.Node) string {
-		if c.Testing != (config.Testing{}) {
-			return LabBinary(t)
+	if o.NodeBinary == nil {
+		o.NodeBinary = func(c config.Node) string {
+			if c.Testing != (config.Testing{}) {
+				return LabBinary(t)
+			}
+			return Binary(t)
 		}
-		return Binary(t)
 	}
 	if o.Dir == "" {
 		o.Dir = t.TempDir()

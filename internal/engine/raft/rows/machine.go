@@ -2,7 +2,6 @@ package rows
 
 import (
 	"encoding/binary"
-	"errors"
 	"fmt"
 
 	"github.com/tidemark/tidemark/internal/engine"
@@ -50,7 +49,7 @@ func Begun(result Result) (epoch, coldStart uint64) {
 // begin applies a Begin entry, and returns its result.
 func (r *Rows) begin(args []byte, own *engine.Batch) ([]byte, error) {
 	if len(args) != 16 {
-		return nil, errors.New("it is from an older version of Tidemark, whose files this one cannot read")
+		return nil, fmt.Errorf("it begins an epoch with %d bytes of arguments instead of 16", len(args))
 	}
 	latest, found, err := r.Get(coldStartKey)
 	if err != nil {

@@ -1,0 +1,263 @@
+package test
+
+import (
+	"fmt"
+	"iter"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/BurntSushi/toml"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/config"
+	"github.com/tidemark/tidemark/internal/local"
+	"github.com/tidemark/tidemark/internal/local/localtest"
+)
+
+// previousSource is the source code of the version from which clusters must be able to
+// upgrade. "Changing a format" in CONTRIBUTING.md says when to replace it.
+const previousSource = "testdata/previous-version.tar.gz"
+
+// TestUpgrade starts a cluster of the previous version, fills it, and replaces its nodes one at
+// a time under load. No request may fail, and nothing that was stored may change.
+func TestUpgrade(t *testing.T) {
+	t.Parallel()
+	previous := buildPrevious(t)
+	for _, engine := range []string{config.EngineRaft, config.EnginePostgres} {
+		t.Run(engine, func(t *testing.T) {
+			cluster := localtest.Start(t, local.Options{
+				Nodes: 3, Shards: 3, Secure: true, Engine: engine,
+				NodeBinary: func(config.Node) string { return previous },
+				SaveNode:   saveWithoutDefaults,
+				Configure: func(_ int, c *config.Node) {
+					c.CacheMiB = 32
+					c.Collector.MarkRest = 200 * time.Millisecond
+					c.Collector.ReconcileRest = time.Second
+				},
+			})
+			u := &upgrade{world: enter(t, cluster), previous: previous}
+			u.keepMarks = true
+			u.fillBeforeUpgrade()
+			u.replaceNodesUnderLoad()
+			u.checkWhatWasStored()
+			u.checkCollection()
+			u.checkTheOldBackup()
+		})
+	}
+}
+
+func buildPrevious(t *testing.T) (binary string) {
+	dir := t.TempDir()
+	binary = filepath.Join(dir, "tidemark-previous")
+	for _, cmd := range []*exec.Cmd{
+		exec.Command("tar", "-xzf", previousSource, "-C", dir),
+		exec.Command("go", "build", "-C", dir, "-buildvcs=false", "-o", binary, "./cmd/tidemark"),
+	} {
+		output, err := cmd.CombinedOutput()
+		if err != nil {
+			t.Fatalf("%s: %v\n%s", cmd, err, output)
+		}
+	}
+	return binary
+}
+
+// saveWithoutDefaults leaves out the settings that have their default values, because the
+// previous version would refuse a file that names a newer setting.
+func saveWithoutDefaults(c config.Node, path string) error {
+	settings, err := asTable(c)
+	if err != nil {
+		return err
+	}
+	defaults, err := asTable(config.Default())
+	if err != nil {
+		return err
+	}
+	removeDefaults(settings, defaults)
+	text, err := toml.Marshal(settings)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, text, 0o600)
+}
+
+func asTable(c config.Node) (table map[string]any, err error) {
+	text, err := toml.Marshal(c)
+	if err != nil {
+		return nil, err
+	}
+	err = toml.Unmarshal(text, &table)
+	return table, err
+}
+
+func removeDefaults(settings, defaults map[string]any) {
+	for key, value := range settings {
+		table, isTable := value.(map[string]any)
+		if reflect.DeepEqual(value, defaults[key]) {
+			delete(settings, key)
+		} else if isTable {
+			tableDefaults, _ := defaults[key].(map[string]any)
+			removeDefaults(table, tableDefaults)
+		}
+	}
+}
+
+// An upgrade remembers what the previous version has stored.
+type upgrade struct {
+	*world
+	previous string // the program
+
+	tenant   *tenant
+	listings []proto.Message // of the tenant's namespace, and of the fenced host
+
+	linked []saved // a popular root, its children, and a last child on another shard
+	files  string  // a snapshot that the previous version's command line has pushed
+	disk   []byte  // its one file
+
+	held      saved // it is deleted, so only the hold keeps its layers
+	hold      *client.Hold
+	draft     *client.Draft // its layers are still open
+	granted   *client.Host  // it cites a hold that was made under a grant
+	grantedOn saved
+	fenced    *client.Host
+
+	pinRequest *api.PinRequest // it is repeated after the upgrade
+	pinned     *api.Hold
+
+	backup string
+}
+
+func (u *upgrade) previousCLI(args ...string) string {
+	u.Helper()
+	return u.run(u.command(u.previous, args...), 0)
+}
+
+// fillBeforeUpgrade has the previous version store every kind of thing that users can make.
+func (u *upgrade) fillBeforeUpgrade() {
+	u.linked = u.popularOn(1)
+	u.linked = append(u.linked, u.publishOn(2, u.linked[0].Head))
+
+	u.disk = noise(300_000)
+	base := u.previousCLI("push", "disk="+u.file(u.disk))
+	copy(u.disk[100_000:], noise(5000))
+	u.files = u.previousCLI("push", "--parent", base, "disk="+u.file(u.disk))
+
+	u.held = u.publish("", 2)
+	u.hold = u.pin(u.held.Id)
+	u.delete(u.held)
+	u.draft = u.add("", randomLayers(2)...)
+
+	u.pinRequest = &api.PinRequest{Token: token(), Holder: u.host.ID(), Target: &api.PinRequest_Snapshot{Snapshot: u.files}}
+	reply, err := u.sdk.Raw().Pin(u.ctx, u.pinRequest)
+	u.check(err)
+	u.pinned = reply.Hold
+
+	u.fenced = u.register("fenced-host", "first")
+	u.check(u.sdk.Fence(u.ctx, u.fenced.ID(), "it was powered off"))
+
+	u.tenant = u.newTenant()
+	u.grantedOn, err = u.checkpoint(u.tenant.host, "", client.PublishOptions{Labels: map[string]string{"sandbox": "42"}, TTL: 24 * time.Hour})
+	u.check(err)
+	u.name(u.tenant.namespace+"/template:latest", u.grantedOn)
+	_, u.granted = u.schedule(u.tenant, u.newMachine(), u.grantedOn)
+	u.setQuota(client.NamespaceScope(u.tenant.namespace), &api.Quota{Bytes: new(int64(1 << 30)), Snapshots: new(int64(77))})
+	u.check(u.sdk.SetRetention(u.ctx, u.tenant.namespace, &api.RetentionRule{KeepLast: 5, PerLabel: "sandbox"}))
+
+	u.listings = u.list()
+	u.backup = u.previousCLI("backup", "take")
+}
+
+// list returns what the cluster says about things that the load does not touch.
+func (u *upgrade) list() []proto.Message {
+	namespace, err := u.sdk.Raw().GetNamespace(u.ctx, &api.GetNamespaceRequest{Namespace: u.tenant.namespace, Fresh: true})
+	u.check(err)
+	return slices.Concat(
+		[]proto.Message{namespace.Namespace},
+		exactlyOne(u.world, u.sdk.Snapshots(u.ctx, u.tenant.namespace)),
+		exactlyOne(u.world, u.sdk.Names(u.ctx, u.tenant.namespace, "")),
+		exactlyOne(u.world, u.sdk.Holders(u.ctx, "fenced-host")),
+		exactlyOne(u.world, u.granted.Holds(u.ctx)),
+	)
+}
+
+func exactlyOne[T proto.Message](w *world, listing iter.Seq2[T, error]) (all []proto.Message) {
+	w.Helper()
+	for item, err := range listing {
+		w.check(err)
+		all = append(all, item)
+	}
+	w.expect(len(all) == 1, all)
+	return all
+}
+
+func (u *upgrade) replaceNodesUnderLoad() {
+	var l load
+	stop := l.start(u.world, u.publishOnEveryShard())
+	l.waitForProgress(u.world, "before the upgrade")
+	for _, node := range u.cluster.Nodes() {
+		node.Stop()
+		node.Command[0] = localtest.Binary(u)
+		u.restart(node)
+		l.waitForProgress(u.world, "with "+node.Name+" upgraded")
+	}
+	stop()
+	for _, s := range l.kept {
+		u.restore(s)
+	}
+}
+
+func (u *upgrade) checkWhatWasStored() {
+	u.waitForMarks()
+	for i, now := range u.list() {
+		if !proto.Equal(now, u.listings[i]) {
+			u.Fatalf("the upgrade has changed {%v} to {%v}", u.listings[i], now)
+		}
+	}
+	for _, s := range u.linked {
+		u.restore(s)
+	}
+	u.wantFiles(u.files, map[string][]byte{"disk": u.disk})
+	u.check(readAll(u.ctx, u.hold))
+
+	reply, err := u.sdk.Raw().Pin(u.ctx, u.pinRequest)
+	u.check(err)
+	u.expect(proto.Equal(reply.Hold, u.pinned), fmt.Sprint("a retry to get another hold: ", reply.Hold))
+	_, err = u.fenced.Pin(u.ctx, u.files)
+	u.wantError(err, api.HolderFenced)
+
+	// Work that began before the upgrade can be finished, and old keys and grants still count.
+	snapshot, err := u.draft.Publish(u.ctx, u.namespace(), nil)
+	u.check(err)
+	u.restore(saved{snapshot, u.draft.Layers()})
+	u.publishAs(u.tenant)
+	_, err = u.checkpoint(u.granted, u.grantedOn.Head, client.PublishOptions{})
+	u.check(err)
+
+	// Hosts may be upgraded later than the nodes.
+	dir := u.TempDir()
+	u.previousCLI("restore", u.files, dir)
+	u.wantDir(dir, map[string][]byte{"disk": u.disk})
+	u.cli(0, "fsck")
+}
+
+// checkCollection ends references that the previous version made, and waits for their layers to go.
+func (u *upgrade) checkCollection() {
+	u.check(u.hold.Release(u.ctx))
+	u.waitUntilGone(u.held.layers...)
+	u.delete(u.linked...)
+	for _, s := range u.linked {
+		u.waitUntilGone(s.layers...)
+	}
+}
+
+func (u *upgrade) checkTheOldBackup() {
+	u.restoreFrom(u.backup)
+	u.host = u.register(u.Name(), "after the restore")
+	u.wantFiles(u.files, map[string][]byte{"disk": u.disk})
+}
