@@ -32,6 +32,7 @@ func TestUpgrade(t *testing.T) {
 	previous := buildPrevious(t)
 	for _, engine := range []string{config.EngineRaft, config.EnginePostgres} {
 		t.Run(engine, func(t *testing.T) {
+			t.Parallel()
 			cluster := localtest.Start(t, local.Options{
 				Nodes: 3, Shards: 3, Secure: true, Engine: engine,
 				NodeBinary: func(config.Node) string { return previous },
