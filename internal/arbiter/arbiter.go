@@ -11,38 +11,45 @@ import (
 type Priority int
 
 const (
-	// Grant is for callers that are waiting.
+	// Grant is the priority of decisions for which a caller is waiting.
 	Grant Priority = iota
-	// Background is for the collector. Each decision must be of bounded size.
+	// Background is the priority of the collector and other background tasks. Each of their
+	// decisions must be of bounded size, because grants wait while it runs.
 	Background
 )
 
-// ErrOverloaded means that a decision was not even queued.
+// ErrOverloaded means that the queue was full, so the decision has not run and never will.
 var ErrOverloaded = errors.New("too many requests are waiting for this shard; back off and retry with the same token")
 
 // ErrEnded means that the epoch is over, and the next arbiter must be asked.
 var ErrEnded = errors.New("the shard is changing its arbiter")
 
-// An Arbiter is one epoch of a shard, as its users see it.
+// An Arbiter runs the decisions of one shard, for one epoch.
 type Arbiter interface {
-	// Do runs a decision in the shard's order, and waits for its commit. After
-	// an error the outcome is unknown, and decide may still be running. But
-	// it never runs after a later call of the same priority. A grant may be
-	// undone and run again, so it must change nothing but tx and its own results.
+	// Do runs a decision in the shard's order, and waits for its commit. After an error, the caller
+	// cannot know whether the decision was committed, and decide may still be running. However, it
+	// never runs after the decision of a later call with the same priority.
+	//
+	// A decision with the priority Grant may be undone and run again, so it must change nothing
+	// except tx and its own results.
 	Do(ctx context.Context, priority Priority, decide func(*catalog.Tx)) error
 
-	// Committed returns a view outside the order.
+	// Committed returns a view of the committed rows. Reading it takes no turn in the order, so
+	// what it shows may be out of date.
 	Committed() catalog.Committed
 }
 
-// Decide is Do for a decision with a result, which it hands over only once it
-// is committed.
+// Decide is Do for a decision that has a result. It returns the result only after the decision has
+// been committed (I2).
 func Decide[T any](ctx context.Context, a Arbiter, priority Priority, decide func(*catalog.Tx) (T, error)) (T, error) {
 	var result struct {
 		value T
 		err   error
 	}
-	if err := a.Do(ctx, priority, func(tx *catalog.Tx) { result.value, result.err = decide(tx) }); err != nil {
+	err := a.Do(ctx, priority, func(tx *catalog.Tx) {
+		result.value, result.err = decide(tx)
+	})
+	if err != nil {
 		var none T
 		return none, err
 	}

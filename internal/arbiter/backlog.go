@@ -2,16 +2,16 @@ package arbiter
 
 import "time"
 
-// A backlog is how many decisions wait for their commit. It grows both with
-// a shard's work and with the slowness of its machines.
+// A backlog counts the decisions that are waiting for their commit. It measures a shard's load,
+// because it grows both when the shard has more work and when its machines are slower.
 type backlog struct {
-	now     int
-	changed time.Duration
-	mean    float64 // over about the last second
+	now     int           // the present count
+	changed time.Duration // when the count last changed
+	mean    float64       // the average count over about the last second
 }
 
 func (b *backlog) add(n int, at time.Duration) {
 	b.mean += (float64(b.now) - b.mean) * min((at-b.changed).Seconds(), 1)
-	b.now = b.now + n
+	b.now += n
 	b.changed = at
 }

@@ -11,24 +11,27 @@ import (
 	"github.com/tidemark/tidemark/internal/engine"
 )
 
-// A cache is an engine's shard that remembers the rows it has lately read or
-// committed (journal/hot-shard.md). That is sound for one epoch, in which nobody
-// else can commit. A row is never older in the cache than in the engine, because
-// its slot is out of use from before its commit starts until that is known to
-// have landed.
+// A cache wraps an engine's shard, and remembers the rows that were recently read or committed
+// (journal/hot-shard.md). It lasts for one epoch, during which nobody else can commit.
+//
+// Each key has one slot, which it shares with other keys. The cache never has an older row than the
+// engine, because a slot is not used from just before a commit writes to one of its keys until that
+// commit is known to have succeeded.
 type cache struct {
 	engine.Shard
-	tables [256][]atomic.Pointer[cached] // by a key's first byte
-	// keepsWrites says which tables keep the rows that are committed, and not only those that are read.
+	tables [256][]atomic.Pointer[cached] // the slots of each table, by a key's first byte
+	// keepsWrites says which tables also cache the rows that are committed. The others cache only
+	// the rows that are read.
 	keepsWrites [256]bool
 }
 
-// A cached is a row, or with no key the mark of a commit in flight. A slot
-// never has the same one twice.
+// A cached is the content of a slot. It is a row or, if it has no key, a placeholder that keeps the
+// slot out of use during a commit. A slot never gets the same pointer twice, so a successful
+// compare-and-swap shows that the slot has not changed in between.
 type cached struct {
-	data  []byte // the key and then the value; one object less for the garbage collector
-	split int
-	found bool
+	data  []byte // the key followed by the value, which saves an allocation
+	split int    // the length of the key
+	found bool   // false if the engine has no such row
 }
 
 func newCached(key, value []byte, found bool) *cached {
@@ -57,7 +60,7 @@ func (c *cache) slot(key []byte) *atomic.Pointer[cached] {
 // has reports whether a row of a cached table is in its slot.
 func (c *cache) has(key []byte) bool { return c.slot(key).Load().isOf(key) }
 
-// Get shares its values, which callers only read.
+// Get reads a row, from the cache if possible. The caller must not modify the value.
 func (c *cache) Get(key []byte) ([]byte, bool, error) {
 	slot := c.slot(key)
 	if slot == nil {
@@ -69,12 +72,14 @@ func (c *cache) Get(key []byte) ([]byte, bool, error) {
 	}
 	value, found, err := c.Shard.Get(key)
 	if err == nil && (before == nil || before.split > 0) {
-		slot.CompareAndSwap(before, newCached(key, value, found)) // fails if a commit has begun since
+		// The swap fails if a commit has taken the slot since it was loaded.
+		slot.CompareAndSwap(before, newCached(key, value, found))
 	}
 	return value, found, err
 }
 
-// Commit expects what an Order writes: each key once.
+// Commit starts a commit, and keeps the slots of its rows out of use until it has succeeded. The
+// batch must have each key only once, as those of an Order do.
 func (c *cache) Commit(guard engine.Guard, batch *engine.Batch) func() error {
 	inFlight := new(cached)
 	c.eachRow(batch, func(_ engine.Op, key, _ []byte) { c.slot(key).Store(inFlight) })
@@ -83,20 +88,22 @@ func (c *cache) Commit(guard engine.Guard, batch *engine.Batch) func() error {
 		if err := wait(); err != nil {
 			return err
 		}
-		vacant := newCached([]byte{0}, nil, false) // no table has this key
+		vacant := newCached([]byte{0}, nil, false) // No table has this key.
 		c.eachRow(batch, func(op engine.Op, key, value []byte) {
 			row := vacant
 			if c.keepsWrites[key[0]] {
 				row = newCached(key, value, op == engine.Put)
 			}
-			c.slot(key).CompareAndSwap(inFlight, row) // fails if a later commit has begun
+			c.slot(key).CompareAndSwap(inFlight, row) // This fails if a later commit has taken the slot.
 		})
 		return nil
 	}
 }
 
+// eachRow visits those rows of a batch whose tables are cached.
 func (c *cache) eachRow(batch *engine.Batch, visit func(op engine.Op, key, value []byte)) {
-	_ = batch.Each(func(op engine.Op, key, value []byte) error { // the engine refuses a corrupt batch
+	// The only possible error is a corrupt batch, and the engine refuses that.
+	_ = batch.Each(func(op engine.Op, key, value []byte) error {
 		if c.tables[key[0]] != nil {
 			visit(op, key, value)
 		}

@@ -5,13 +5,13 @@ import (
 	"slices"
 )
 
-// Decisions run one at a time, so one that waits for the disk holds up all the others.
-// A leader with a cold cache could then decide only a few hundred requests a second, and
-// never caught up. So a grant that needs a row which is not cached is undone. Its caller
-// reads the row, beside all other callers, and the grant is tried again
-// (journal/cold-rows.md).
+// Decisions run one at a time, so one that waits for the disk delays all the others. A new leader,
+// whose cache is empty, could then decide only a few hundred requests a second, and would never
+// catch up. So a grant that needs a row which is not cached is undone. Its caller reads the row, in
+// parallel with the other callers, and the grant is tried again (journal/cold-rows.md).
 
-// mostFetches is how often one grant is sent back. Reading a chain takes about so many rows.
+// mostFetches is how many times one grant may be undone in this way. Reading a chain takes about
+// that many rows.
 const mostFetches = 10
 
 // A ColdRow is the error of a decision that was undone because a row was not cached.
@@ -25,15 +25,17 @@ func (c *ColdRow) Error() string { return fmt.Sprintf("row %q is not cached", c.
 // Fetched has the keys of the rows that have been read for one grant.
 type Fetched []string
 
-// Fetch reads the row, from any goroutine, and adds it to the earlier ones. If the
-// read fails, the decision will meet that failure itself.
+// Fetch reads the row into the cache, and appends its key to those that were fetched earlier. It
+// may be called from any goroutine. It ignores a failed read, because the decision will repeat the
+// read and report the failure.
 func (c *ColdRow) Fetch(earlier Fetched) Fetched {
 	_, _, _ = c.rows.Get([]byte(c.key))
 	return append(earlier, c.key)
 }
 
-// warmRows reads only those rows of the large tables that are cached or have been
-// fetched. A fetched row may have left this cache again, but the engine's still has it.
+// warmRows is a reader that returns a *ColdRow instead of waiting for the disk. That applies to the
+// rows of the large tables, unless they are cached or have been fetched. A fetched row may have
+// been evicted from this cache again, but the engine's own cache still has it.
 type warmRows struct {
 	*cache
 	fetched Fetched

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// maxQueued bounds the grants that wait for a turn, and so their delay.
+	// maxQueued bounds the number of grants that wait for their turn, and so bounds their delay.
 	maxQueued = 4096
 	// A group takes no more grants once it has this many decisions or writes.
 	maxDecisions, maxWrites = 2048, 16384
@@ -21,19 +21,22 @@ const (
 	grantsAtOnce = 32
 )
 
-// gap is how long after the cut of a group the next may be cut. Most of a
-// commit's cost is fixed, so a busy shard waits for larger groups: in the end, for
-// a time in proportion to its rate. A lone caller never waits (journal/log-sync.md).
+// gap returns how long the next group must wait after a group of this many decisions was cut. Most
+// of the cost of a commit does not depend on its size, so a busy shard saves work by waiting for
+// larger groups. The square root makes the wait tend to a time that is proportional to the rate
+// of requests. A single caller never waits (journal/log-sync.md).
 func gap(decisions int) time.Duration {
 	const scale, longest = 750 * time.Microsecond, 8 * time.Millisecond
-	// A node has several shards, each too quiet for the square root to matter.
-	// Their commits were two fifths of its work (journal/cost-of-a-call.md).
+	// A node usually has several shards, each of which is too quiet for the square root to matter.
+	// Without this second rule, their commits were two fifths of the node's work
+	// (journal/cost-of-a-call.md).
 	const step, usual = 2500 * time.Microsecond, 6 * time.Millisecond
 	others := time.Duration(decisions - 1)
 	busy := time.Duration(math.Sqrt(float64(others)) * float64(scale))
 	return min(max(min(others*step, usual), busy), longest)
 }
 
+// A call is a decision that waits for its turn.
 type call struct {
 	ctx    context.Context
 	decide func(*catalog.Tx)
@@ -43,22 +46,24 @@ type call struct {
 	fetched  Fetched
 }
 
+// A result is the outcome of a group's commit.
 type result struct {
 	group *Group
 	err   error
 }
 
-// A Loop is an Arbiter. While one group commits it decides the next, so
-// groups grow with the load.
+// A Loop is an Arbiter for concurrent callers. While one group is being committed, it decides the
+// next one, so the groups grow with the load.
 type Loop struct {
 	order              *Order
 	grants, background chan call
-	// fetched has the grants that come back with a row. They have waited once, and go first.
+	// fetched has the grants that are tried again after a row was read for them. They have already
+	// waited once, so they go first.
 	fetched chan call
 	stopped chan struct{}
 
-	inFlight bool
-	share    int // background decisions in the open group
+	inFlight bool // whether a group is being committed
+	share    int  // how many background decisions the open group has
 }
 
 // NewLoop returns a loop that decides nothing until Run.
@@ -89,7 +94,8 @@ func (l *Loop) Do(ctx context.Context, priority Priority, decide func(*catalog.T
 	}
 }
 
-// submit waits for one try of a decision. A grant goes into the given queue.
+// submit queues one attempt at a decision, and waits for its outcome. A grant goes into the given
+// queue, and is refused if that is full. A background decision waits for room.
 func (l *Loop) submit(c call, queue chan call) error {
 	ctx := c.ctx
 	if c.priority == Grant {
@@ -137,8 +143,8 @@ func (l *Loop) Run(ctx context.Context) error {
 			grants = nil
 			fetched = nil
 		}
-		// Grants go first, but the collector may compete for one turn in each
-		// group, so that it is never starved.
+		// Grants go first, but a background decision may compete with them for one turn in each
+		// group, so that the collector is never starved.
 		if l.share == backgroundShare || l.share > 0 && len(grants) > 0 {
 			background = nil
 		}
@@ -153,15 +159,18 @@ func (l *Loop) Run(ctx context.Context) error {
 			l.decide(c)
 		case r := <-results:
 			l.inFlight = false
-			// Waking a large group's callers takes as long as deciding for them did.
-			go l.order.Finish(r.group, r.err)()
+			// Waking the callers of a large group takes as long as deciding it did, so another
+			// goroutine does that.
+			answer := l.order.Finish(r.group, r.err)
+			go answer()
 		case <-pausing:
 			pausing = nil
 		case <-ctx.Done():
 			l.order.Abandon(ErrEnded)
 		}
 		if decisions, _ := l.order.Open(); decisions == 0 {
-			l.share = 0 // decisions that failed are in no group, so no cut would free their share
+			// Decisions that failed are in no group, so no cut would give their share back.
+			l.share = 0
 		} else if !l.inFlight && (pausing == nil || l.full()) {
 			l.decideQueued(maxQueued)
 			decisions, _ = l.order.Open()
@@ -176,7 +185,7 @@ func (l *Loop) Run(ctx context.Context) error {
 	return l.order.Err()
 }
 
-// decideQueued decides some of the grants that wait, without the cost of a select for each.
+// decideQueued decides some of the queued grants, without the cost of a select for each one.
 func (l *Loop) decideQueued(most int) {
 	for _, queue := range []chan call{l.fetched, l.grants} {
 		for n := min(len(queue), most); n > 0 && !l.full(); n-- {
@@ -192,7 +201,7 @@ func (l *Loop) full() bool {
 
 func (l *Loop) decide(c call) {
 	if err := c.ctx.Err(); err != nil {
-		c.done <- err // its caller has gone, so spare the work
+		c.done <- err // The caller has gone, so the decision need not run.
 		return
 	}
 	answer := func(err error) { c.done <- err }
@@ -203,7 +212,7 @@ func (l *Loop) decide(c call) {
 	}
 }
 
-// decideOrAbort has the order undo a decision that panics, as it undoes one that
+// decideOrAbort runs the decision. If that panics, the order undoes it, just as it undoes one that
 // cannot read a row. The other decisions of its group are committed as usual.
 func (c call) decideOrAbort(tx *catalog.Tx) {
 	defer func() {

@@ -1,6 +1,9 @@
-// Package arbiter puts a shard's decisions in one order, and commits them in
-// groups. Order is the logic, with no goroutine in it, so that a simulation
-// can step it. Loop runs an Order for concurrent callers.
+// Package arbiter puts a shard's decisions in one order, and commits them in groups (I1, I2). A
+// decision is one run of a rule of package catalog. New decisions join the open group. To cut that
+// group is to start its commit and open the next one.
+//
+// [Order] has the logic and starts no goroutine, so that the simulation can run it step by step.
+// [Loop] runs an Order for concurrent callers.
 package arbiter
 
 import (
@@ -21,27 +24,27 @@ type Settings struct {
 	Clock        clock.Clock
 	TokenWindow  time.Duration
 	FullMarkOnly bool
-	CachedRows   int // of each table; at least one, which suits tests
+	CachedRows   int // how many rows of each table to cache; 0 means one, which suits tests
 }
 
-// An Order is one epoch of a shard's arbiter. It is not safe for concurrent
-// use. Once a commit has failed it is finished: the commit may yet land, so
-// only a new epoch can say what the rows are (I1).
+// An Order is the arbiter of one shard, for one epoch. It is not safe for concurrent use. Once a
+// commit has failed, the Order refuses all further decisions. That commit may still take effect, so
+// only a new epoch can find out what the rows are (I1).
 type Order struct {
 	settings Settings
 	shard    *cache
-	warm     warmRows // kept here to spare each grant an allocation
+	warm     warmRows // reused, which saves each grant an allocation
 	epoch    uint64
 	began    time.Duration
 
 	rows         overlay
-	state, saved schema.State
+	state, saved schema.State // as it is now, and as it was at the last cut
 	open         *Group
 	failed       error
 	backlog      backlog
 }
 
-// A Group is the decisions that one commit carries.
+// A Group has the decisions that are committed together.
 type Group struct {
 	seq     uint64
 	keys    []string
@@ -49,8 +52,8 @@ type Group struct {
 	wait    func() error
 }
 
-// Begin takes a new epoch, which shuts out every earlier arbiter, and only
-// then reads the shard's state.
+// Begin takes a new epoch, after which the engine refuses the commits of every earlier arbiter.
+// Only then does it read the shard's state.
 func Begin(ctx context.Context, shard engine.Shard, settings Settings) (*Order, error) {
 	epoch, err := shard.Begin(ctx)
 	if err != nil {
@@ -67,15 +70,16 @@ func Begin(ctx context.Context, shard engine.Shard, settings Settings) (*Order, 
 	}, nil
 }
 
-// Decide runs a decision after all earlier ones. It calls answer with nil only
-// when the decision's group is committed, even if it wrote nothing: that
-// commit is the proof that what it read was current (I2).
+// Decide runs a decision after all earlier ones. It calls answer with nil only when the decision's
+// group has been committed. That is so even if the decision wrote nothing, because the commit
+// proves that what it read was current (I2).
 func (o *Order) Decide(decide func(*catalog.Tx), answer func(error)) {
 	if o.failed != nil {
 		answer(o.failed)
 		return
 	}
-	before, uptime := o.state, o.uptime()
+	before := o.state
+	uptime := o.uptime()
 	tx := catalog.NewTx(&o.rows, &o.state, schema.Env{
 		Shard:        o.settings.Shard,
 		Now:          o.settings.Clock.Wall().UnixMilli(),
@@ -110,7 +114,7 @@ func (o *Order) uptime() time.Duration { return o.settings.Clock.Monotonic() - o
 // Open returns how many decisions and writes are waiting for Cut.
 func (o *Order) Open() (decisions, writes int) { return len(o.open.answers), len(o.open.keys) }
 
-// Cut starts to commit the decisions so far. Later ones go in the next group.
+// Cut starts to commit the open group. Later decisions go into the next one.
 func (o *Order) Cut() *Group {
 	g := o.open
 	var batch engine.Batch
@@ -127,9 +131,12 @@ func (o *Order) Cut() *Group {
 // Wait waits for the group's commit. It may be called from any goroutine, once.
 func (g *Group) Wait() error { return g.wait() }
 
-// Complete answers a group's decisions, given what Wait returned. Groups must
-// be settled in the order of their cuts.
-func (o *Order) Complete(g *Group, err error) { o.Finish(g, err)() }
+// Complete answers a group's decisions, given what Wait returned. Groups must be completed in the
+// order in which they were cut.
+func (o *Order) Complete(g *Group, err error) {
+	answer := o.Finish(g, err)
+	answer()
+}
 
 // Finish is Complete, but leaves the answering to a function that any goroutine may call.
 func (o *Order) Finish(g *Group, err error) (answer func()) {
@@ -162,6 +169,6 @@ func (g *Group) answer(err error) {
 	g.answers = nil
 }
 
-// Committed returns a view that needs no turn in the order, and proves
-// nothing to be current. It may be called from any goroutine.
+// Committed returns a view of the committed rows. Reading it takes no turn in the order, so what it
+// shows may be out of date. It may be called from any goroutine.
 func (o *Order) Committed() catalog.Committed { return catalog.NewCommitted(o.settings.Shard, o.shard) }

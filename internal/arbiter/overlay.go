@@ -12,10 +12,11 @@ import (
 type write struct {
 	value   []byte
 	deleted bool
-	seq     uint64 // of its group
+	seq     uint64 // the number of its group
 }
 
-// largeGroup is more writes than a group has unless the shard is overloaded or being loaded.
+// largeGroup is a number of writes that a group exceeds only if the shard is overloaded, or is
+// being filled in bulk.
 const largeGroup = 4096
 
 // An undo restores one key if its decision fails half way.
@@ -25,17 +26,17 @@ type undo struct {
 	had    bool
 }
 
-// An overlay shows the engine's rows with the uncommitted writes on top, so
-// that a decision can follow from the last without waiting for its commit.
+// An overlay shows the engine's rows with the uncommitted writes on top, so that a decision can
+// build on earlier ones without waiting for their commit.
 type overlay struct {
 	committed engine.Reader
 	// writes has a map for each table, so that a scan need not go through the others.
 	writes [256]map[string]write
-	// sorted has the keys of writes, in the tables that were scanned since the last
-	// cut. Most writes go to tables that are seldom scanned, and need no order.
+	// sorted has the keys of the writes in order, for the tables that were scanned since the last
+	// cut. Most writes go to tables that are seldom scanned, and need no sorting.
 	sorted map[byte]*btree.Set[string]
-	seq    uint64
-	undos  []undo // of the decision under way
+	seq    uint64 // the number of the open group
+	undos  []undo // how to undo the decision that is running
 }
 
 func (o *overlay) Get(key []byte) ([]byte, bool, error) {
@@ -45,6 +46,7 @@ func (o *overlay) Get(key []byte) ([]byte, bool, error) {
 	return o.committed.Get(key)
 }
 
+// Scan merges the committed rows with the uncommitted writes, in the order of their keys.
 func (o *overlay) Scan(from, to []byte, visit func(key, value []byte) bool) error {
 	if string(from) >= string(to) {
 		return nil
@@ -78,7 +80,7 @@ func (o *overlay) Scan(from, to []byte, visit func(key, value []byte) bool) erro
 	return err
 }
 
-// keysIn returns keys of writes, among them all in [from, to).
+// keysIn returns the keys of all writes in [from, to), and perhaps of others too.
 func (o *overlay) keysIn(from, to []byte) *btree.Set[string] {
 	keys := new(btree.Set[string])
 	oneTable := len(from) > 0 && (to[0] == from[0] || len(to) == 1 && to[0] == from[0]+1)
@@ -125,7 +127,8 @@ func (o *overlay) drop(key string) {
 	}
 }
 
-// keep ends a decision, and appends to keys those that are new to its group.
+// keep ends a decision that has succeeded. It appends to keys each key that the decision was the
+// first in its group to write.
 func (o *overlay) keep(keys []string) []string {
 	for _, u := range o.undos {
 		if !u.had || u.before.seq != o.seq {
@@ -148,8 +151,7 @@ func (o *overlay) rollBack() {
 	o.undos = o.undos[:0]
 }
 
-// cut adds the last write to each of the open group's keys to a batch, and
-// opens the next group.
+// cut adds the latest write to each of the open group's keys to a batch, and opens the next group.
 func (o *overlay) cut(keys []string, batch *engine.Batch) {
 	for _, key := range keys {
 		if w := o.writes[key[0]][key]; w.deleted {
@@ -162,7 +164,7 @@ func (o *overlay) cut(keys []string, batch *engine.Batch) {
 	clear(o.sorted)
 }
 
-// forget drops the writes of a committed group, unless a later one has
+// forget drops the writes of a group that has been committed, except where a later group has
 // written the same key.
 func (o *overlay) forget(keys []string, seq uint64) {
 	for _, key := range keys {
@@ -170,7 +172,8 @@ func (o *overlay) forget(keys []string, seq uint64) {
 			o.drop(key)
 		}
 	}
-	// A map never shrinks, and going through one takes as long as when it was largest.
+	// A Go map never shrinks, and iterating over one takes as long as when it was largest. So the
+	// maps are made anew after a large group.
 	if len(keys) > largeGroup {
 		for table, writes := range o.writes {
 			o.writes[table] = maps.Collect(maps.All(writes))

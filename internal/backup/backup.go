@@ -5,10 +5,10 @@
 //
 //	backups/ID/3/SHA256   a part of shard 3: some rows as an engine.Batch, compressed
 //	backups/ID/3.manifest the list of its parts, in compressed JSON, written after them
-//	backups/done/ID       that of shard 0, which is read and written last
+//	backups/done/ID       the manifest of shard 0, which marks the backup as complete
 //
-// Shard 0 comes last so that it knows every holder, fence and shard that the
-// others mention.
+// Shard 0 is copied last, so that its copy has every holder, fence and shard that the other shards'
+// copies mention.
 package backup
 
 import (
@@ -30,13 +30,13 @@ import (
 const idFormat = "20060102T150405.000Z"
 
 func began(id string) time.Time {
-	t, _ := time.Parse(idFormat, id) // see validID
+	t, _ := time.Parse(idFormat, id) // validID rejects an ID that cannot be parsed.
 	return t
 }
 
 func validID(id string) bool { return began(id).Format(idFormat) == id }
 
-// atOnce is how many shards are worked on side by side.
+// atOnce is how many shards are copied or verified in parallel.
 const atOnce = 4
 
 // Store is the part of store.Layers that backups use. It cannot delete.
@@ -48,7 +48,7 @@ type Store interface {
 
 // A Manifest describes one shard of a backup.
 type Manifest struct {
-	Shards int    `json:"shards"` // exact in that of shard 0
+	Shards int    `json:"shards"` // how many shards there are; exact only in shard 0's manifest
 	Rows   int64  `json:"rows"`
 	Bytes  int64  `json:"bytes"`
 	State  []byte `json:"state"`
@@ -76,11 +76,12 @@ func partName(id string, shard ids.Shard, p part) string {
 	return fmt.Sprintf("%s%s/%d/%s", prefix, id, shard, p.SHA256)
 }
 
-// ReadManifest fails with store.ErrMissing if the backup lacks that shard.
+// ReadManifest reads the manifest of one shard. It fails with store.ErrMissing if the backup lacks
+// that shard.
 func ReadManifest(ctx context.Context, s Store, id string, shard ids.Shard) (m Manifest, err error) {
 	text, err := s.ReadOwn(ctx, manifestName(id, shard))
 	if err == nil {
-		text, err = unseal(text)
+		text, err = decompress(text)
 	}
 	if err != nil {
 		return m, fmt.Errorf("shard %d of backup %s: %w", shard, id, err)
@@ -123,10 +124,15 @@ func onOtherShards(ctx context.Context, shards int, f func(context.Context, uint
 // storeTimeout bounds one request to the store.
 const storeTimeout = time.Minute
 
-// create tries more than once, because one failure would cost the whole shard.
-// An object that exists is a part with the same bytes, or a manifest as good as this one.
+// create stores an object. It tries more than once, because one failure would waste the copy of a
+// whole shard. An object that already exists counts as success: a part with that name has the same
+// bytes, and a manifest with that name is as good as this one.
 func create(ctx context.Context, s Store, name string, data []byte) (err error) {
-	for interval := time.Duration(0); interval < 4*time.Second && clock.Sleep(ctx, interval); interval = 2*interval + 200*time.Millisecond {
+	for interval := time.Duration(0); interval < 4*time.Second; interval = 2*interval + 200*time.Millisecond {
+		slept := clock.Sleep(ctx, interval)
+		if !slept {
+			break
+		}
 		attempt, cancel := context.WithTimeout(ctx, storeTimeout)
 		err = s.CreateOwn(attempt, name, data)
 		cancel()

@@ -22,9 +22,9 @@ type Source interface {
 	RestoredFrom(ctx context.Context) (store.Restore, error)
 }
 
-// Load fills a shard of a restored repository, unless that has been done. It
-// comes before the shard's first arbiter. The state is written last, so a load
-// that is cut short goes on under the next leader.
+// Load fills a shard of a restored repository from its backup, unless that has been done. It must
+// run before the shard's first arbiter. The shard's state is written last, so if a load is cut
+// short, the next leader sees no state and continues it.
 func Load(ctx context.Context, from Source, id ids.Shard, rows engine.Shard) error {
 	view := schema.NewView(id, rows)
 	if from.Generation() == 0 || view.HasState() {
@@ -34,7 +34,8 @@ func Load(ctx context.Context, from Source, id ids.Shard, rows engine.Shard) err
 	if err != nil {
 		return err
 	}
-	if view.HasState() || view.Err() != nil { // only now is the read current
+	// Look again, because a read is certain to be current only after Begin.
+	if view.HasState() || view.Err() != nil {
 		return view.Err()
 	}
 	l := loader{from: from, id: id, rows: rows, view: view, guard: engine.Guard{Epoch: epoch}}
@@ -55,7 +56,7 @@ func Load(ctx context.Context, from Source, id ids.Shard, rows engine.Shard) err
 type loader struct {
 	from    Source
 	backup  string
-	records []string // that the shard may take over
+	records []string // the ownership records that the shard may replace
 	id      ids.Shard
 	rows    engine.Shard
 	view    *schema.View
@@ -63,7 +64,7 @@ type loader struct {
 	batch   engine.Batch
 }
 
-// load leaves the state in the batch.
+// load commits the backup's rows, and adds the shard's state to the batch for the caller to commit.
 func (l *loader) load(ctx context.Context) error {
 	m, err := ReadManifest(ctx, l.from, l.backup, 0)
 	if err != nil {
@@ -114,7 +115,7 @@ func readPart(ctx context.Context, s Store, id string, shard ids.Shard, p part) 
 	if sum(data) != p.SHA256 {
 		return nil, fmt.Errorf("%s is damaged", name)
 	}
-	return unseal(data)
+	return decompress(data)
 }
 
 func (l *loader) loadPart(ctx context.Context, p part) error {
@@ -122,13 +123,14 @@ func (l *loader) loadPart(ctx context.Context, p part) error {
 	if err != nil {
 		return err
 	}
-	if err := engine.BatchOf(data).Each(func(_ engine.Op, key, value []byte) error {
+	err = engine.BatchOf(data).Each(func(_ engine.Op, key, value []byte) error {
 		recovery.Import(&l.batch, key, value)
 		if len(l.batch.Bytes()) < commitSize {
 			return nil
 		}
 		return l.commit()
-	}); err != nil {
+	})
+	if err != nil {
 		return err
 	}
 	return l.commit()
@@ -136,8 +138,9 @@ func (l *loader) loadPart(ctx context.Context, p part) error {
 
 func (l *loader) commit() error {
 	batch := l.batch
-	err := l.rows.Commit(l.guard, &batch)()
-	l.guard.Seq = l.guard.Seq + 1
+	wait := l.rows.Commit(l.guard, &batch)
+	err := wait()
+	l.guard.Seq++
 	l.batch = engine.Batch{}
 	return err
 }

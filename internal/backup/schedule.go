@@ -18,11 +18,11 @@ type Archive interface {
 	DeleteBackups(ctx context.Context, names []string) error
 }
 
-// A Schedule takes a backup whenever the bucket has no recent one, so it needs
-// no memory across failovers.
+// A Schedule takes a backup whenever the bucket has no recent one. It goes by the bucket alone, so
+// nothing needs to be remembered across a failover.
 type Schedule struct {
 	Every  time.Duration
-	Keep   int // how many; 0 is all
+	Keep   int // how many backups to keep; 0 keeps all
 	Store  Archive
 	Admin  api.AdminServiceClient
 	Shards func() int
@@ -37,8 +37,13 @@ func (s *Schedule) Newest() int64 { return s.newest.Load() }
 
 // Run works until ctx ends.
 func (s *Schedule) Run(ctx context.Context) {
-	for interval := time.Second; clock.Sleep(ctx, interval); interval = max(s.Every/20, time.Second) {
-		if err := s.takeIfDue(ctx); err != nil && ctx.Err() == nil {
+	for interval := time.Second; ; interval = max(s.Every/20, time.Second) {
+		slept := clock.Sleep(ctx, interval)
+		if !slept {
+			return
+		}
+		err := s.takeIfDue(ctx)
+		if err != nil && ctx.Err() == nil {
 			s.Log.Error("the backup schedule has failed, and will try again", "error", err)
 		}
 	}
@@ -51,7 +56,8 @@ func (s *Schedule) takeIfDue(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	// One from the future, by a wild clock, must neither put off the others nor push them out.
+	// A wrong clock can date a backup in the future. Such a backup is ignored, so that it neither
+	// postpones new backups nor causes good ones to be pruned.
 	done = slices.DeleteFunc(done, func(id string) bool { return !validID(id) || time.Until(began(id)) > s.Every })
 	if len(done) > 0 {
 		newest := began(done[len(done)-1])
@@ -73,17 +79,20 @@ func (s *Schedule) takeIfDue(ctx context.Context) error {
 	return s.prune(ctx, done[len(done)-s.Keep])
 }
 
-// prune deletes the backups that began before one, and the remains of those that failed.
+// prune deletes the backups that began before the given one, including the remains of those that
+// failed.
 func (s *Schedule) prune(ctx context.Context, before string) error {
 	ctx, cancel := context.WithTimeout(ctx, 10*storeTimeout)
 	defer cancel()
-	// After an alarm or a restore, the operator may want an old one.
+	// Nothing is pruned while any collector is paused. After an alarm or a restore, the operator
+	// may need an old backup.
 	for shard := range uint32(s.Shards()) {
 		if c, err := s.Admin.GetCollector(ctx, &api.GetCollectorRequest{Shard: shard}); err != nil || c.Paused != "" {
 			return err
 		}
 	}
-	// Every shard that a restored cluster adds reads the backup that it came from.
+	// The backup from which the cluster was restored is kept, because every shard that is added
+	// later reads it.
 	origin := ""
 	if s.Store.Generation() > 0 {
 		restore, err := s.Store.RestoredFrom(ctx)
@@ -92,7 +101,7 @@ func (s *Schedule) prune(ctx context.Context, before string) error {
 		}
 		origin = restore.Backup
 	}
-	// The marks go first, so that a backup that is listed is whole.
+	// Shard 0's manifests are deleted first, so that every backup that is listed is complete.
 	for _, under := range []string{donePrefix, prefix} {
 		names, err := s.Store.ListOwn(ctx, under)
 		if err != nil {

@@ -24,8 +24,8 @@ import (
 // PartSize is how many bytes of rows make a part. One part is in memory at a time.
 const PartSize = 8 << 20
 
-// Parts and manifests are zstd frames, which have checksums. With valid options
-// these cannot fail.
+// Parts and manifests are zstd frames, which have checksums. The two constructors fail only if
+// their options are invalid.
 var (
 	encoder = sync.OnceValue(func() *zstd.Encoder {
 		e, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(atOnce))
@@ -37,9 +37,9 @@ var (
 	})
 )
 
-func seal(data []byte) []byte            { return encoder().EncodeAll(data, nil) }
-func unseal(data []byte) ([]byte, error) { return decoder().DecodeAll(data, nil) }
-func sum(data []byte) string             { return fmt.Sprintf("%x", sha256.Sum256(data)) }
+func compress(data []byte) []byte            { return encoder().EncodeAll(data, nil) }
+func decompress(data []byte) ([]byte, error) { return decoder().DecodeAll(data, nil) }
+func sum(data []byte) string                 { return fmt.Sprintf("%x", sha256.Sum256(data)) }
 
 // A Shard does one shard's share of backing up, for one epoch.
 type Shard struct {
@@ -48,18 +48,20 @@ type Shard struct {
 	Store    Store
 	Log      *slog.Logger
 	PartSize int
-	// Epoch ends with the arbiter's. A scan keeps the replica's files open, so it must end then too.
+	// Epoch ends when the arbiter's epoch does. A scan keeps the replica's files open, so it must
+	// end then too.
 	Epoch context.Context
 }
 
-// BackUpShard copies the rows from one moment, while the shard serves.
+// BackUpShard copies the rows as they were at one moment, while the shard goes on serving.
 func (s *Shard) BackUpShard(ctx context.Context, req *api.BackUpShardRequest) (*api.BackUpShardResponse, error) {
 	if !validID(req.Backup) {
 		return nil, api.Errorf(api.InvalidArgument, "backup: give the present time in UTC, like %s", idFormat)
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	defer context.AfterFunc(s.Epoch, cancel)()
+	stop := context.AfterFunc(s.Epoch, cancel)
+	defer stop()
 	m, err := s.backUp(ctx, req.Backup)
 	if err != nil && s.Epoch.Err() != nil {
 		err = arbiter.ErrEnded
@@ -68,7 +70,8 @@ func (s *Shard) BackUpShard(ctx context.Context, req *api.BackUpShardRequest) (*
 }
 
 func (s *Shard) backUp(ctx context.Context, id string) (Manifest, error) {
-	// This commit proves that the scan has all that was acknowledged before it.
+	// Reading the state takes a commit. Its success proves that the scan below sees everything that
+	// was acknowledged before the backup began.
 	before, err := s.state(ctx)
 	if err != nil {
 		return Manifest{}, err
@@ -76,16 +79,20 @@ func (s *Shard) backUp(ctx context.Context, id string) (Manifest, error) {
 	if err := before.Recovery.Err(); err != nil {
 		return Manifest{}, api.Errorf(api.InvalidArgument, "%v", err)
 	}
-	// The backup of a copy would pass for the newest, and push the original's out.
+	// A shard that may be a copy takes no backup. Its backups would look like the newest ones, and
+	// the original's would be pruned.
 	if err := before.Serving(); err != nil {
 		return Manifest{}, err
-	} else if before.Ownership.Waiting {
+	}
+	if before.Ownership.Waiting {
 		return Manifest{}, recovery.ErrMustWait
 	}
 	for other := 1; s.ID == 0 && other < before.Shards; other++ {
-		if _, err := ReadManifest(ctx, s.Store, id, ids.Shard(other)); errors.Is(err, store.ErrMissing) {
+		_, err := ReadManifest(ctx, s.Store, id, ids.Shard(other))
+		if errors.Is(err, store.ErrMissing) {
 			return Manifest{}, api.Errorf(api.InvalidArgument, "shard 0 goes last, and the backup lacks shard %d; take a new one", other)
-		} else if err != nil {
+		}
+		if err != nil {
 			return Manifest{}, err
 		}
 	}
@@ -97,17 +104,17 @@ func (s *Shard) backUp(ctx context.Context, id string) (Manifest, error) {
 		return m, errors.New("a shard was added during the backup")
 	}
 	text, _ := json.Marshal(m)
-	return m, create(ctx, s.Store, manifestName(id, s.ID), seal(text))
+	return m, create(ctx, s.Store, manifestName(id, s.ID), compress(text))
 }
 
 func (s *Shard) writeParts(ctx context.Context, id string) (m Manifest, err error) {
 	var rows engine.Batch
 	var last []byte
 	flush := func() error {
-		data := seal(rows.Bytes())
+		data := compress(rows.Bytes())
 		p := part{SHA256: sum(data), LastKey: last}
 		m.Parts = append(m.Parts, p)
-		m.Bytes = m.Bytes + int64(len(data))
+		m.Bytes += int64(len(data))
 		rows = *engine.BatchOf(rows.Bytes()[:0])
 		last = nil
 		return create(ctx, s.Store, partName(id, s.ID, p), data)
@@ -115,7 +122,8 @@ func (s *Shard) writeParts(ctx context.Context, id string) (m Manifest, err erro
 	view := s.Arbiter.Committed()
 	stored, state := recovery.Export(view, func(key, value []byte) error {
 		rows.Add(engine.Put, key, value)
-		m.Rows, last = m.Rows+1, append(last[:0], key...)
+		m.Rows++
+		last = append(last[:0], key...)
 		if len(rows.Bytes()) < s.PartSize {
 			return nil
 		}

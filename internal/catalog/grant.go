@@ -104,7 +104,8 @@ func (tx *Tx) Release(id ids.Hold) {
 // which the layer counts as garbage are only for reports.
 func (tx *Tx) ReleaseHold(id ids.Hold, why schema.Reason, since int64) {
 	h := schema.Hold{ID: id}
-	if !tx.Get(schema.HoldKey(id), &h) {
+	found := tx.Get(schema.HoldKey(id), &h)
+	if !found {
 		return
 	}
 	tx.DeleteRow(schema.HoldKey(id))

@@ -20,7 +20,8 @@ func TestListingsThatRunOutOfSeeks(t *testing.T) {
 		for i := range 9000 {
 			words := []string{"publish", fmt.Sprint("s", i), "A", []string{"even=1", "odd=1"}[i%2]}
 			if i%2053 == 0 {
-				words, want = append(words[:3], "even=1", "odd=1"), append(want, words[1])
+				want = append(want, words[1])
+				words = append(words[:3], "even=1", "odd=1")
 			}
 			if _, err := s.command(tx, words); err != nil {
 				t.Fatal(err)

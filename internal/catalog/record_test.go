@@ -45,7 +45,8 @@ func TestRecordOfDeletions(t *testing.T) {
 	var all []int64
 	for minute := range int64(9) {
 		s.play(fmt.Sprintf("add t%d - L%[1]d; release t%[1]d; propose; condemn; delete; confirm", minute))
-		all, s.wall = append(all, minute), s.wall.Add(time.Minute)
+		all = append(all, minute)
+		s.wall = s.wall.Add(time.Minute)
 		if minute%3 == 2 {
 			s.monotonic += time.Second
 			s.decide((*catalog.Tx).AdvanceHorizon)

@@ -9,8 +9,8 @@ import (
 	"github.com/tidemark/tidemark/internal/catalog/recovery"
 )
 
-// Brake returns the task that turns the engine's alarm, which is only in memory,
-// into a pause.
+// Brake returns the task that pauses deletion when the engine raises an alarm. The alarm is only in
+// memory, whereas the pause is committed.
 func (c *Collector) Brake() task.Task {
 	return task.Task{Name: "heed alarms", Step: func(ctx context.Context) (time.Duration, error) {
 		if c.Trouble() == nil {
@@ -20,8 +20,9 @@ func (c *Collector) Brake() task.Task {
 	}}
 }
 
-// heed comes first in every decision that condemns. It asks inside the order, so
-// that an alarm which has ended cannot undo a resume.
+// heed pauses deletion if the engine has raised an alarm. It comes first in every decision that
+// condemns. It asks the engine during the decision, so an alarm that has already ended cannot pause
+// a collector that an operator has just resumed.
 func (c *Collector) heed(tx *catalog.Tx) {
 	if trouble := c.Trouble(); trouble != nil {
 		recovery.Pause(tx, "alarm: "+trouble.Error())

@@ -35,8 +35,10 @@ func (c *Collector) Check(ctx context.Context) (*api.CheckResponse, error) {
 // has already repeated each failed request, with pauses.
 const maxFailures = 20
 
+// checkObjects scans the whole bucket, and adds what it finds to the report.
 func (c *Collector) checkObjects(ctx context.Context, report *api.CheckResponse) error {
-	// A layer that is found again must not be reported, nor go on refusing pins.
+	// Ask about the missing layers first. One that is back in the bucket must not be reported, and
+	// its pins must no longer be refused.
 	for after := (ids.Layer{}); ; {
 		next, err := c.recheck(ctx, after)
 		if err != nil {
@@ -53,8 +55,9 @@ func (c *Collector) checkObjects(ctx context.Context, report *api.CheckResponse)
 		return err
 	}
 	failures := 0
-	for w := newBucketScan(c, 0, state); ctx.Err() == nil; {
-		page, err := w.next(ctx)
+	scan := newBucketScan(c, 0, state)
+	for ctx.Err() == nil {
+		page, err := scan.next(ctx)
 		if err != nil {
 			failures++
 			if failures == maxFailures || errors.Is(err, arbiter.ErrEnded) {
@@ -64,7 +67,7 @@ func (c *Collector) checkObjects(ctx context.Context, report *api.CheckResponse)
 		}
 		failures = 0
 		report.Layers += int64(page.layers)
-		report.Filler += int64(page.filler)
+		report.Filler += int64(page.synthetic)
 		report.Objects += int64(page.objects)
 		report.Strays += int64(page.orphans)
 		report.Unaccounted += int64(page.unaccounted)
@@ -91,7 +94,8 @@ func (c *Collector) noteMissing(report *api.CheckResponse) error {
 	return view.Err()
 }
 
-// checkUsage pauses nothing, because no deletion rests on a count.
+// checkUsage counts the tenants' usage again, and reports any difference. It does not pause the
+// collector, because no deletion depends on a count.
 func (c *Collector) checkUsage(report *api.CheckResponse) error {
 	view := c.Arbiter.Committed()
 	problems := inspect.RecountUsage(view.View)
@@ -104,6 +108,9 @@ func (c *Collector) checkUsage(report *api.CheckResponse) error {
 	return nil
 }
 
+// checkRows looks for rows that contradict each other, and pauses the collector if it finds one.
+// Rows that are read at different moments can seem to do that, so each suspect is checked again in
+// a decision.
 func (c *Collector) checkRows(ctx context.Context, report *api.CheckResponse) error {
 	view := c.Arbiter.Committed()
 	for after := []byte(nil); ctx.Err() == nil; {

@@ -1,7 +1,12 @@
-// Package collector reclaims one shard's garbage: it marks, has the arbiter
-// condemn, deletes, and reconciles the bucket with the rows. It decides
-// nothing itself, and all its progress is in the catalog, so a collector that
-// dies loses nothing and one that is deposed can do no harm.
+// Package collector reclaims one shard's garbage. It marks layers, asks the arbiter to condemn
+// them, and deletes their objects (mark.go, sweep.go, link.go). It also compares the bucket with
+// the rows (scan.go, missing.go), and reads layers back to check them (scrub.go).
+//
+// The collector decides nothing itself, and all its progress is stored in the catalog. So a
+// collector that dies loses nothing, and one whose node is no longer the leader can do no harm.
+//
+// Its work is divided into tasks. Each step of a task does a bounded amount of work, and returns
+// how long to wait before the next step.
 package collector
 
 import (
@@ -30,22 +35,22 @@ type Store interface {
 
 // An Owner keeps the shard's ownership record, as package ownership does.
 type Owner interface {
-	// Covered returns the proof of the latest write.
+	// Covered returns the proof that comes from the latest record.
 	Covered() catalog.Covered
-	// Ask has the record written soon.
+	// Ask requests that the record be written soon.
 	Ask()
 }
 
 // Sizes bound each step of the collector's work.
 type Sizes struct {
-	Batch int // things in one decision, which grants may have to wait for
-	Page  int // rows in one read outside the order
+	Batch int // how many items one decision handles, while grants may be waiting
+	Page  int // how many rows are read at once outside a decision
 }
 
 // DefaultSizes keep a decision to about a millisecond.
 var DefaultSizes = Sizes{Batch: 128, Page: 1024}
 
-// A Collector works for one epoch of one shard.
+// A Collector collects the garbage of one shard, for one epoch.
 type Collector struct {
 	Shard   ids.Shard
 	Arbiter arbiter.Arbiter
@@ -62,16 +67,15 @@ type Collector struct {
 }
 
 const (
-	// pollInterval lets work gather into batches, and is the most that it waits
-	// to be noticed.
+	// pollInterval is how often a task looks for new work. The wait lets work gather into batches.
 	pollInterval = 50 * time.Millisecond
-	// pageInterval keeps a pass over all rows to about 100,000 layers a second,
-	// which is a twentieth of a core.
+	// pageInterval limits a pass over all rows to about 100,000 layers a second, which takes a
+	// twentieth of a core.
 	pageInterval = 8 * time.Millisecond
 	slowInterval = time.Second
 	// sweepers is how many batches of DELETEs may be under way.
 	sweepers = 8
-	// idleInterval is that of a task which is woken when it has work.
+	// idleInterval is the wait of a task that is notified when it has work.
 	idleInterval = time.Minute
 )
 
@@ -101,19 +105,20 @@ func (c *Collector) do(ctx context.Context, decide func(*catalog.Tx)) error {
 	return c.Arbiter.Do(ctx, arbiter.Background, decide)
 }
 
-// ask is do for a decision with a yes or no for an answer.
+// ask is like do, for a decision whose result is yes or no.
 func (c *Collector) ask(ctx context.Context, decide func(*catalog.Tx) bool) (bool, error) {
 	return arbiter.Decide(ctx, c.Arbiter, arbiter.Background, func(tx *catalog.Tx) (bool, error) { return decide(tx), nil })
 }
 
-// pauseAfterPage returns how long a pass over all rows rests after a page that took so long
-// to read. Where the disk or the processors are busy, it thus leaves them to the grants.
+// pauseAfterPage returns how long a pass over all rows waits after a page, given how long the page
+// took to read. So if the disk or the processors are busy, the pass slows down and leaves them to
+// the grants.
 func pauseAfterPage(took time.Duration) time.Duration {
 	const factor, longest = 8, 250 * time.Millisecond
 	return min(max(pageInterval, factor*took), longest)
 }
 
-// pauseUnless returns no rest if there is more to do.
+// pauseUnless returns the interval, or 0 if there is more to do.
 func pauseUnless(more bool, interval time.Duration) time.Duration {
 	if more {
 		return 0

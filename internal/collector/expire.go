@@ -9,7 +9,7 @@ import (
 	"github.com/tidemark/tidemark/internal/store"
 )
 
-// advance moves the horizon.
+// advance moves the horizon, and updates which layers count as recent.
 func (c *Collector) advance(ctx context.Context) (time.Duration, error) {
 	return slowInterval / 4, c.do(ctx, func(tx *catalog.Tx) {
 		tx.AdvanceHorizon()
@@ -19,7 +19,7 @@ func (c *Collector) advance(ctx context.Context) (time.Duration, error) {
 
 // expire drops the token records and tombstones that the horizon has passed.
 func (c *Collector) expire(ctx context.Context) (time.Duration, error) {
-	// It takes a page of tokens for each commit, or it could not keep up with a hot shard.
+	// Each commit expires a whole page of tokens, or it could not keep up with a busy shard.
 	c.Arbiter.Committed().PrefetchExpiry(c.Sizes.Page)
 	expiry.PrefetchTombstones(c.Arbiter.Committed(), c.Sizes.Batch, c.Config.KeepDeletions.Milliseconds())
 	more, err := c.ask(ctx, func(tx *catalog.Tx) bool {

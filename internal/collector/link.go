@@ -12,14 +12,15 @@ import (
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
-// unlink is the sweep for links. It passes over their queue again and again.
+// unlink does for links what sweep does for layers. It passes over the queue of dying links again
+// and again, and releases their holds.
 type unlink struct {
 	*Collector
 	after uint64
 	down  []ids.Shard // shards that have failed in this pass
 
-	// failedAt has the place of the link at which each shard last failed. The next
-	// pass starts after it, in case the fault is that link's and not the shard's.
+	// failedAt has the place in the queue at which each shard last failed. The next pass skips that
+	// shard's links up to there, in case the fault was with the link and not with the shard.
 	failedAt map[ids.Shard]uint64
 }
 
@@ -60,8 +61,8 @@ func (u *unlink) step(ctx context.Context) (time.Duration, error) {
 	})
 }
 
-// noteFailure gives up on a link's shard for this pass, unless the shard has
-// answered, and has refused only this link.
+// noteFailure skips a link's shard for the remainder of this pass, unless the shard has answered
+// and has refused only this link.
 func (u *unlink) noteFailure(link catalog.DyingLink, err error) {
 	if api.ReasonOf(err).Retryable() {
 		u.down = append(u.down, link.Parent.Shard)
@@ -77,14 +78,16 @@ func (u *unlink) release(ctx context.Context, pin catalog.DyingLink) error {
 	case "":
 		age := u.Clock.Wall().UnixMilli() - pin.Since()
 		_, err = u.Peers.ReleaseLink(ctx, &api.ReleaseLinkRequest{Hold: pinned.Hold.Id, GarbageMs: age})
-	case api.LayerCondemned, api.NotFound, api.TokenExpired, api.LayerNotSealed: // the last only after a restore or a forced start
+	case api.LayerCondemned, api.NotFound, api.TokenExpired, api.LayerNotSealed:
+		// The link has no hold. LayerNotSealed is possible only after a restore or a forced start.
 		return nil
 	}
 	return err
 }
 
-// forwardExpirer drops the records of forwards. One that went while the other shard
-// could still answer for its token would give that token two results (I8).
+// forwardExpirer drops the token records of forwarded requests. It first asks the shard to which
+// each was forwarded. If a record were dropped while that shard could still answer for the token,
+// the token could get two results (I8).
 type forwardExpirer struct {
 	*Collector
 	after ids.Token

@@ -11,22 +11,24 @@ import (
 	"github.com/tidemark/tidemark/internal/catalog/inspect"
 )
 
-// checkpointEvery is how many pages a new leader may have to read again.
+// checkpointEvery is after how many pages a pass saves its position. A new leader may have to read
+// that many again.
 const checkpointEvery = 32
 
-// mark is the full mark: the backstop that finds what no proposal named.
+// mark is the full mark. It reads all of the shard's layers, and finds any garbage that was not
+// proposed when it lost its last reference.
 type mark struct {
 	*Collector
-	resumed bool
-	after   uint64
-	unsaved int    // layers seen since the last checkpoint
-	queued  uint64 // the place of its last proposal
+	resumed bool   // whether the saved position has been read
+	after   uint64 // the last serial seen
+	unsaved int    // how many layers were seen since the position was saved
+	queued  uint64 // the place in the queue of its last proposal
 }
 
 func (m *mark) step(ctx context.Context) (time.Duration, error) {
 	view := m.Arbiter.Committed()
-	// A leaf stays a leaf until its recheck. A mark that ran ahead of the rechecks
-	// would fill their queue with copies, in front of the proposals that matter.
+	// Wait until Condemn has dealt with the last proposals. Until then, each pass would find the
+	// same leaves again, and fill the queue with duplicates that delay the proposals that matter.
 	if view.StillProposed(m.queued) {
 		return pollInterval, nil
 	}
@@ -35,7 +37,7 @@ func (m *mark) step(ctx context.Context) (time.Duration, error) {
 	}
 	began := m.Clock.Monotonic()
 	page := view.Mark(m.after, m.Sizes.Page)
-	rest := pauseAfterPage(m.Clock.Monotonic() - began)
+	pause := pauseAfterPage(m.Clock.Monotonic() - began)
 	if view.Err() != nil {
 		return 0, view.Err()
 	}
@@ -51,7 +53,7 @@ func (m *mark) step(ctx context.Context) (time.Duration, error) {
 	seen := m.unsaved + page.Seen
 	if page.Seen < m.Sizes.Page {
 		next = 0
-		rest = max(m.Config.MarkRest, pollInterval)
+		pause = max(m.Config.MarkRest, pollInterval)
 	}
 	if m.after == 0 || next == 0 || seen >= checkpointEvery*m.Sizes.Page {
 		if err := m.do(ctx, func(tx *catalog.Tx) { tx.Checkpoint(&tx.State.Mark, next, seen) }); err != nil {
@@ -61,13 +63,13 @@ func (m *mark) step(ctx context.Context) (time.Duration, error) {
 	}
 	m.after = next
 	m.unsaved = seen
-	return rest, nil
+	return pause, nil
 }
 
 // examples is how many findings a report names.
 const examples = 100
 
-// DryRun marks every page, changes nothing, and says what would be reclaimed.
+// DryRun runs a full mark that changes nothing, and reports what would be reclaimed.
 func (c *Collector) DryRun(ctx context.Context) (*api.DryRunMarkResponse, error) {
 	report := &api.DryRunMarkResponse{}
 	garbage := inspect.Garbage{}

@@ -13,17 +13,17 @@ import (
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
-// lookAtOnce is how many layers the store is asked about side by side.
+// lookAtOnce is how many layers the store is asked about in parallel.
 const lookAtOnce = 256
 
-// lookForLayers is the first part of a recovery (I12). The lost commits may have
-// deleted any layer, and a listing may still show it, so the store is asked about
-// each one. Its progress outlasts errors and failovers.
+// lookForLayers is the first part of a recovery (I12). The lost commits may have deleted any layer,
+// and a listing may still show a deleted object, so the store is asked about each layer. The
+// position is committed after each page, so it survives errors and failovers.
 type lookForLayers struct {
 	*Collector
-	unasked []schema.Layer // of the present page
-	through uint64         // the end of that page, or 0 if it is the last
-	inPage  bool
+	unasked []schema.Layer // the layers of the present page that have no answer yet
+	through uint64         // the last serial of that page, or 0 if it is the last page
+	inPage  bool           // whether there is a present page
 }
 
 func (l *lookForLayers) step(ctx context.Context) (time.Duration, error) {
@@ -31,7 +31,7 @@ func (l *lookForLayers) step(ctx context.Context) (time.Duration, error) {
 		view := l.Arbiter.Committed()
 		state := view.State()
 		if state.Recovery.Scanned() {
-			return time.Hour, view.Err() // the next recovery has an epoch of its own
+			return time.Hour, view.Err() // Another recovery can only begin with another epoch.
 		}
 		if !recovery.MayScan(&state) {
 			return pollInterval, nil
@@ -51,7 +51,7 @@ func (l *lookForLayers) step(ctx context.Context) (time.Duration, error) {
 	through := l.through
 	return 0, l.do(ctx, func(tx *catalog.Tx) {
 		if tx.State.Recovery.Scanned() || !recovery.MayScan(tx.State) {
-			return // this is a repetition, or an operator's takeover has begun another recovery
+			return // This step is being repeated, or a takeover has begun another recovery.
 		}
 		tx.Checkpoint(&tx.State.Reconcile, through, 0)
 		if through == 0 {
@@ -60,7 +60,8 @@ func (l *lookForLayers) step(ctx context.Context) (time.Duration, error) {
 	})
 }
 
-// askSome keeps the layers that the store gave no answer about, for the next step.
+// askSome asks the store about some of the page's layers. Those that get no answer are left for the
+// next step.
 func (l *lookForLayers) askSome(ctx context.Context) error {
 	some := l.unasked[:min(len(l.unasked), lookAtOnce)]
 	verdicts, err := l.Store.Present(ctx, some)
@@ -77,8 +78,9 @@ func (l *lookForLayers) askSome(ctx context.Context) error {
 	return err
 }
 
-// reportMissing takes layers that were seen sealed. One is missing if the store has
-// since denied it, and the arbiter then still has it as sealed.
+// reportMissing records as missing the layers whose objects the store did not find. The layers must
+// have been seen as sealed before the store was asked. One counts as missing only if it is still
+// sealed, because otherwise it may simply have been deleted.
 func (c *Collector) reportMissing(ctx context.Context, layers []schema.Layer, verdicts catalog.Verdicts) error {
 	var denied []ids.Layer
 	for _, l := range layers {
@@ -91,7 +93,8 @@ func (c *Collector) reportMissing(ctx context.Context, layers []schema.Layer, ve
 	}
 	missing, err := arbiter.Decide(ctx, c.Arbiter, arbiter.Background, func(tx *catalog.Tx) (missing []ids.Layer, _ error) {
 		for _, id := range denied {
-			if recovery.ReportMissing(tx, id) {
+			stillSealed := recovery.ReportMissing(tx, id)
+			if stillSealed {
 				missing = append(missing, id)
 			}
 		}
@@ -103,14 +106,14 @@ func (c *Collector) reportMissing(ctx context.Context, layers []schema.Layer, ve
 	return err
 }
 
-// lookAgain asks about the missing layers over and over, because a store's word that
-// an object is not there may be false (I13). It rests for longer after each pass.
+// lookAgain asks about the missing layers over and over, because a store can be wrong when it says
+// that an object is not there (I13). It waits for longer after each pass, until the losses change.
 type lookAgain struct {
 	*Collector
 	after    ids.Layer
 	known    schema.Losses
 	interval time.Duration
-	due      time.Duration // what is left of that rest
+	due      time.Duration // how much of the present wait is left
 }
 
 func (l *lookAgain) step(ctx context.Context) (time.Duration, error) {
@@ -138,8 +141,8 @@ func (l *lookAgain) step(ctx context.Context) (time.Duration, error) {
 	return slowInterval, err
 }
 
-// recheck asks about one page of the missing layers. It returns where to go on, which
-// is zero at the end. Package recoverer asks about those of other shards.
+// recheck asks the store about one page of the missing layers. It returns where the next page
+// begins, or zero at the end. It leaves parents on other shards to package recoverer.
 func (c *Collector) recheck(ctx context.Context, after ids.Layer) (next ids.Layer, _ error) {
 	view := c.Arbiter.Committed()
 	missing := recovery.MissingLayers(view.View, after, lookAtOnce)
@@ -155,7 +158,7 @@ func (c *Collector) recheck(ctx context.Context, after ids.Layer) (next ids.Laye
 	if len(own) == 0 || view.Err() != nil {
 		return next, view.Err()
 	}
-	verdicts, _ := c.Store.Present(ctx, own) // a layer that gets no answer stays missing
+	verdicts, _ := c.Store.Present(ctx, own) // A layer that gets no answer stays missing.
 	return next, c.do(ctx, func(tx *catalog.Tx) {
 		for _, l := range own {
 			if verdicts[l.ID] {
@@ -165,7 +168,8 @@ func (c *Collector) recheck(ctx context.Context, after ids.Layer) (next ids.Laye
 	})
 }
 
-// AcceptLoss gives up one page of what an operator was shown.
+// AcceptLoss gives up one page of the missing layers and unaccounted objects that an operator has
+// been shown.
 func (c *Collector) AcceptLoss(ctx context.Context, req *api.AcceptLossRequest) (*api.AcceptLossResponse, error) {
 	// An object may have been put back since the operator was shown it.
 	if after, missing := recovery.MissingAfter(req.From); missing {

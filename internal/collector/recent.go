@@ -5,13 +5,14 @@ import (
 	"time"
 )
 
-// recentPasses is how many passes over the recent layers fit in the rest between two
-// passes over the whole bucket.
+// recentPasses is how many passes over the recent layers fit in the pause between two passes over
+// the whole bucket.
 const recentPasses = 5
 
-// reconcileRecent is reconcile for the layers whose upload URLs may still work. An upload
-// that lands after its layer was deleted is nearly always among them, and a pass over the
-// whole of a big bucket takes far longer than the hour in which it should go (P4).
+// reconcileRecent is like reconcile, but only for the layers whose upload URLs may still work.
+// Nearly every upload that arrives after its layer was deleted is for one of those. Such an object
+// should be deleted within an hour (P4), and a pass over the whole of a big bucket takes far
+// longer.
 type reconcileRecent struct {
 	*Collector
 	bucketScan *bucketScan

@@ -7,9 +7,9 @@ import (
 	"github.com/tidemark/tidemark/internal/catalog"
 )
 
-// reconcile compares the rows with the bucket, over and over. It has orphans adopted,
-// such as a PUT that landed after its layer was deleted, and it finds the objects
-// that are unaccounted for and the layers that are missing (I13).
+// reconcile compares the rows with the bucket, over and over. It finds orphan objects, such as an
+// upload that arrived after its layer was deleted, and queues them for deletion. It also finds
+// objects that are unaccounted for, and layers that are missing (I13).
 type reconcile struct {
 	*Collector
 	bucketScan *bucketScan
@@ -40,13 +40,13 @@ func (r *reconcile) step(ctx context.Context) (time.Duration, error) {
 	}
 	after := r.bucketScan.after
 	seen := r.seen
-	rest := page.interval
+	pause := page.interval
 	r.seen = 0
 	if page.last {
 		r.bucketScan = nil
 		r.pages = 0
 		after = 0
-		rest = max(r.Config.ReconcileRest, pollInterval)
+		pause = max(r.Config.ReconcileRest, pollInterval)
 	}
-	return rest, r.do(ctx, func(tx *catalog.Tx) { tx.Checkpoint(&tx.State.Reconcile, after, seen) })
+	return pause, r.do(ctx, func(tx *catalog.Tx) { tx.Checkpoint(&tx.State.Reconcile, after, seen) })
 }

@@ -16,16 +16,18 @@ import (
 	"github.com/tidemark/tidemark/internal/store"
 )
 
-// A bucketScan compares a shard's rows with its objects. Under each spread the keys
-// sort by serial, so it merges one listing for each with the rows, and holds
-// only a page of each. Listings and rows are of different moments, and a
-// listing may be cut short, so a difference is only a reason to ask again.
+// A bucketScan compares a shard's rows with its objects. Under each hash prefix, the keys sort by
+// serial. So the scan merges one listing for each prefix with the rows, and keeps only a page of
+// each in memory.
+//
+// The listings and the rows are read at different moments, and a listing may be cut short. So a
+// difference proves nothing, and is only a reason to ask the store about that object.
 type bucketScan struct {
 	*Collector
 	after uint64
-	// The serials from skipFrom to skipTo are those that the shard was yet to issue
-	// from its block, which the walk could chase for ever. Any beyond them are of
-	// later blocks, and perhaps of another history.
+	// The serials from skipFrom to skipTo are those of the shard's block that it had not yet issued
+	// when the scan began. The scan skips them, or it might never catch up with a busy shard. Any
+	// serials beyond them are in later blocks, and may belong to another history.
 	skipFrom, skipTo uint64
 	hashPrefixes     [ids.HashPrefixes]struct {
 		listed []store.Listed
@@ -36,19 +38,20 @@ type bucketScan struct {
 // lastSerial is above every serial.
 const lastSerial = math.MaxInt64
 
-// refillBelow makes the listings that will soon run out be refilled together.
+// refillBelow is the length below which a listing is refilled whenever another one has run out, so
+// that their requests go out together.
 const refillBelow = 500
 
 // maxRowless is how many objects with no row a page may have. Each costs a
 // request, and a page that runs out of time starts again.
 const maxRowless = 128
 
-// findings are those of one page.
+// findings are what the scan has found in one page.
 type findings struct {
-	layers, filler, objects int
-	orphans, unaccounted    int
-	last                    bool
-	interval                time.Duration // before the next page, for a walk that is in no hurry
+	layers, synthetic, objects int
+	orphans, unaccounted       int
+	last                       bool
+	interval                   time.Duration // how long a background scan should wait before the next page
 }
 
 func newBucketScan(c *Collector, after uint64, state schema.State) *bucketScan {
@@ -56,16 +59,16 @@ func newBucketScan(c *Collector, after uint64, state schema.State) *bucketScan {
 }
 
 // next compares the next page. After an error it can be called again.
-func (w *bucketScan) next(ctx context.Context) (findings, error) {
-	w.skip()
-	bound, err := w.list(ctx)
+func (b *bucketScan) next(ctx context.Context) (findings, error) {
+	b.skip()
+	bound, err := b.list(ctx)
 	if err != nil {
 		return findings{}, err
 	}
-	view := w.Arbiter.Committed()
-	began := w.Clock.Monotonic()
-	layers, last := view.Layers(w.after, w.Sizes.Page)
-	rest := pauseAfterPage(w.Clock.Monotonic() - began)
+	view := b.Arbiter.Committed()
+	began := b.Clock.Monotonic()
+	layers, last := view.Layers(b.after, b.Sizes.Page)
+	pause := pauseAfterPage(b.Clock.Monotonic() - began)
 	if view.Err() != nil {
 		return findings{}, view.Err()
 	}
@@ -73,48 +76,48 @@ func (w *bucketScan) next(ctx context.Context) (findings, error) {
 		bound = min(bound, last)
 	}
 	layers = slices.DeleteFunc(layers, func(l schema.Layer) bool { return l.State == schema.Deleted })
-	bound = w.shorten(bound, layers)
+	bound = b.shorten(bound, layers)
 	objects := map[uint64]store.Listed{}
 	var used [ids.HashPrefixes]int
-	for i, hashPrefix := range w.hashPrefixes {
+	for i, hashPrefix := range b.hashPrefixes {
 		for ; used[i] < len(hashPrefix.listed) && hashPrefix.listed[used[i]].ID.Serial <= bound; used[i]++ {
 			objects[hashPrefix.listed[used[i]].ID.Serial] = hashPrefix.listed[used[i]]
 		}
 	}
 	layers = slices.DeleteFunc(layers, func(l schema.Layer) bool { return l.ID.Serial > bound })
-	found, err := w.compare(ctx, layers, objects)
+	found, err := b.compare(ctx, layers, objects)
 	if err != nil {
 		return findings{}, err
 	}
-	for i := range w.hashPrefixes {
-		w.hashPrefixes[i].listed = w.hashPrefixes[i].listed[used[i]:]
+	for i := range b.hashPrefixes {
+		b.hashPrefixes[i].listed = b.hashPrefixes[i].listed[used[i]:]
 	}
-	w.after = bound
+	b.after = bound
 	found.last = bound == lastSerial
-	found.interval = rest
+	found.interval = pause
 	return found, nil
 }
 
-// skip passes over the serials that were yet to be issued, once the walk has come to them.
-func (w *bucketScan) skip() {
-	if w.after+1 < w.skipFrom || w.after >= w.skipTo {
+// skip passes over the serials that had not been issued, once the scan has reached them.
+func (b *bucketScan) skip() {
+	if b.after+1 < b.skipFrom || b.after >= b.skipTo {
 		return
 	}
-	w.after = w.skipTo
-	for i := range w.hashPrefixes {
-		s := &w.hashPrefixes[i]
-		s.listed = slices.DeleteFunc(s.listed, func(o store.Listed) bool { return o.ID.Serial <= w.skipTo })
+	b.after = b.skipTo
+	for i := range b.hashPrefixes {
+		s := &b.hashPrefixes[i]
+		s.listed = slices.DeleteFunc(s.listed, func(o store.Listed) bool { return o.ID.Serial <= b.skipTo })
 	}
 }
 
-// shorten ends a page early if it has too many objects that none of its layers has.
-func (w *bucketScan) shorten(bound uint64, layers []schema.Layer) uint64 {
+// shorten lowers the last serial of a page, if the page would have too many objects with no row.
+func (b *bucketScan) shorten(bound uint64, layers []schema.Layer) uint64 {
 	hasRow := func(serial uint64) bool {
 		_, found := slices.BinarySearchFunc(layers, serial, func(l schema.Layer, serial uint64) int { return cmp.Compare(l.ID.Serial, serial) })
 		return found
 	}
 	var rowless []uint64
-	for _, hashPrefix := range w.hashPrefixes {
+	for _, hashPrefix := range b.hashPrefixes {
 		for _, o := range hashPrefix.listed {
 			if o.ID.Serial > bound {
 				break
@@ -130,16 +133,16 @@ func (w *bucketScan) shorten(bound uint64, layers []schema.Layer) uint64 {
 	return bound
 }
 
-// list refills the listings, and returns the serial that all have reached.
-func (w *bucketScan) list(ctx context.Context) (uint64, error) {
-	if err := w.refill(ctx); err != nil {
+// list refills the listings, and returns the highest serial up to which all of them are complete.
+func (b *bucketScan) list(ctx context.Context) (uint64, error) {
+	if err := b.refill(ctx); err != nil {
 		return 0, err
 	}
 	bound := uint64(lastSerial)
-	if w.after+1 < w.skipFrom {
-		bound = w.skipFrom - 1
+	if b.after+1 < b.skipFrom {
+		bound = b.skipFrom - 1
 	}
-	for _, s := range w.hashPrefixes {
+	for _, s := range b.hashPrefixes {
 		if !s.ended {
 			bound = min(bound, s.listed[len(s.listed)-1].ID.Serial)
 		}
@@ -147,16 +150,16 @@ func (w *bucketScan) list(ctx context.Context) (uint64, error) {
 	return bound, nil
 }
 
-// refill lists the hash prefixes side by side, if any has run out. It keeps the pages that
-// it got even if others failed.
-func (w *bucketScan) refill(ctx context.Context) error {
+// refill lists the hash prefixes in parallel, if any listing has run out. It keeps the pages that
+// arrive even if others fail.
+func (b *bucketScan) refill(ctx context.Context) error {
 	var from []store.Cursor
 	runOut := false
-	for i, s := range w.hashPrefixes {
+	for i, s := range b.hashPrefixes {
 		if s.ended || len(s.listed) >= refillBelow {
 			continue
 		}
-		after := ids.Layer{Shard: w.Shard, Serial: w.after}
+		after := ids.Layer{Shard: b.Shard, Serial: b.after}
 		if len(s.listed) > 0 {
 			after = s.listed[len(s.listed)-1].ID
 		}
@@ -167,50 +170,52 @@ func (w *bucketScan) refill(ctx context.Context) error {
 		return nil
 	}
 	var failed error
-	for i, page := range w.Store.ListEach(ctx, from) {
+	for i, page := range b.Store.ListEach(ctx, from) {
 		if page.Err != nil {
 			failed = page.Err
 			continue
 		}
-		s := &w.hashPrefixes[from[i].HashPrefix]
+		s := &b.hashPrefixes[from[i].HashPrefix]
 		s.listed = append(s.listed, page.Listed...)
 		s.ended = !page.More || len(page.Listed) == 0
 	}
 	return failed
 }
 
-// compare takes the layers and the objects in one range of serials.
-func (w *bucketScan) compare(ctx context.Context, layers []schema.Layer, objects map[uint64]store.Listed) (findings, error) {
+// compare compares the layers and the objects of one range of serials, and reports the differences
+// to the arbiter.
+func (b *bucketScan) compare(ctx context.Context, layers []schema.Layer, objects map[uint64]store.Listed) (findings, error) {
 	found := findings{layers: len(layers), objects: len(objects)}
 	var doubtful []schema.Layer
 	for _, l := range layers {
 		o, listed := objects[l.ID.Serial]
 		delete(objects, l.ID.Serial)
 		if l.Synthetic {
-			found.filler++
+			found.synthetic++
 		} else if l.State == schema.Sealed && (!listed || o.Size != l.Spec.Size) {
 			doubtful = append(doubtful, l)
 		}
 	}
-	if err := w.noteRowless(ctx, objects, &found); err != nil {
+	if err := b.noteRowless(ctx, objects, &found); err != nil {
 		return found, err
 	}
 	for some := range slices.Chunk(doubtful, lookAtOnce) {
-		verdicts, err := w.Store.Present(ctx, some)
+		verdicts, err := b.Store.Present(ctx, some)
 		if err != nil {
 			return found, err
 		}
-		if err := w.reportMissing(ctx, some, verdicts); err != nil {
+		if err := b.reportMissing(ctx, some, verdicts); err != nil {
 			return found, err
 		}
 	}
 	return found, nil
 }
 
-// noteRowless tells the arbiter of the objects that had no row.
-func (w *bucketScan) noteRowless(ctx context.Context, objects map[uint64]store.Listed, found *findings) error {
+// noteRowless reports to the arbiter the objects that had no row. The arbiter decides whether each
+// is an orphan or is unaccounted for.
+func (b *bucketScan) noteRowless(ctx context.Context, objects map[uint64]store.Listed, found *findings) error {
 	var rowless []store.Listed
-	view := w.Arbiter.Committed()
+	view := b.Arbiter.Committed()
 	for _, serial := range slices.Sorted(maps.Keys(objects)) {
 		o := objects[serial]
 		if recovery.Unaccounted(view.View, o.ID) {
@@ -218,7 +223,7 @@ func (w *bucketScan) noteRowless(ctx context.Context, objects map[uint64]store.L
 			continue
 		}
 		// Most of these were simply deleted after they were listed.
-		exists, err := w.Store.Exists(ctx, o.ID)
+		exists, err := b.Store.Exists(ctx, o.ID)
 		if err != nil {
 			return err
 		}
@@ -226,11 +231,12 @@ func (w *bucketScan) noteRowless(ctx context.Context, objects map[uint64]store.L
 			rowless = append(rowless, o)
 		}
 	}
-	for some := range slices.Chunk(rowless, w.Sizes.Batch) {
-		unaccounted, err := arbiter.Decide(ctx, w.Arbiter, arbiter.Background, func(tx *catalog.Tx) (count int, _ error) {
-			w.heed(tx)
+	for some := range slices.Chunk(rowless, b.Sizes.Batch) {
+		unaccounted, err := arbiter.Decide(ctx, b.Arbiter, arbiter.Background, func(tx *catalog.Tx) (count int, _ error) {
+			b.heed(tx)
 			for _, o := range some {
-				if recovery.NoteObject(tx, o.ID, o.Size) {
+				isUnaccounted := recovery.NoteObject(tx, o.ID, o.Size)
+				if isUnaccounted {
 					count++
 				}
 			}

@@ -13,25 +13,28 @@ import (
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 )
 
-// deleteTimeout frees a sweeper whose batch gets no reply.
+// deleteTimeout bounds how long a sweeper waits for the store's reply to a batch.
 const deleteTimeout = 15 * time.Second
 
-// sweep takes a layer from proposed to deleted. A dead chain is condemned from its
-// leaf upwards, waits once for the ownership record, and is then deleted in the same
-// order, as fast as commits and DELETEs allow.
+// sweep takes layers from proposed to deleted. One task condemns them, several tasks called
+// sweepers delete them, and one more retries the deletions that have failed.
+//
+// A dead chain is condemned from its leaf upwards. It then waits once for the ownership record to
+// be written, and is deleted in the same order, as fast as commits and DELETEs allow.
 type sweep struct {
 	*Collector
 	condemned task.Notifier
-	checked   uint64 // the last place in the queue of proposals
+	checked   uint64 // the last place in the queue of proposals that has been dealt with
 
 	mu      sync.Mutex
 	taken   uint64           // the last place in the delete queue that a sweeper has taken
 	deleted []catalog.Doomed // layers whose parents may be waiting for a sweeper
 
-	again schema.Span // what deleteAgain has left of its pass
-	aged  uint64      // taken, as it was when that pass began
+	again schema.Span // the part of the delete queue that deleteAgain has yet to visit in this pass
+	aged  uint64      // the value of taken when that pass began
 }
 
+// condemn passes the next batch of proposals to the arbiter.
 func (s *sweep) condemn(ctx context.Context) (time.Duration, error) {
 	view := s.Arbiter.Committed()
 	proposals := view.Proposals(schema.From(s.checked), s.Sizes.Batch)
@@ -63,21 +66,24 @@ func (s *sweep) deleteNext(ctx context.Context) (time.Duration, error) {
 	switch {
 	case len(doomed) > 0:
 	case page.Last != 0:
-		return 0, nil // they all wait for their children
+		return 0, nil // Every entry of this page is waiting for its children.
 	case page.Uncovered:
 		return pollInterval, nil
 	default:
 		return idleInterval, view.Err()
 	}
-	// A lost reply would cost each layer of a deep chain seconds in deleteAgain.
-	if s.delete(ctx, doomed) == nil {
+	// Try twice. If a lost reply were left to deleteAgain, it would delay the whole of a deep chain
+	// by seconds.
+	err := s.delete(ctx, doomed)
+	if err == nil {
 		return 0, nil
 	}
 	return 0, s.delete(ctx, doomed)
 }
 
-// take returns the parents of the layers that have just been deleted or, if there are
-// none, the next entries of the queue. A deep chain thus climbs in small, quick batches.
+// take returns the parents of the layers that have just been deleted or, if there are none, the
+// next entries of the queue. So a deep chain is deleted in small batches that follow each other
+// quickly.
 func (s *sweep) take(view catalog.Committed) ([]catalog.Doomed, catalog.DoomedPage) {
 	covered := s.Owner.Covered()
 	s.mu.Lock()
@@ -90,21 +96,22 @@ func (s *sweep) take(view catalog.Committed) ([]catalog.Doomed, catalog.DoomedPa
 		page = view.Doomed(covered, schema.From(s.taken), s.Sizes.Batch)
 		s.taken = max(s.taken, page.Last)
 		if page.Uncovered {
-			// Otherwise each look would wade through all the entries that earlier epochs have deleted.
+			// Skip ahead, or each read would again pass over all the entries that earlier epochs
+			// have deleted.
 			s.taken = page.Next - 1
 		}
 		doomed = page.Doomed
 	}
 	if len(doomed) > 0 || len(s.deleted) > 0 {
-		s.condemned.Notify() // there may be work for another sweeper
+		s.condemned.Notify() // There may be work for another sweeper.
 	}
 	// Siblings name the same parent, and a batch that repeats a key can crash Ceph's gateway.
 	slices.SortFunc(doomed, func(a, b catalog.Doomed) int { return cmp.Compare(a.Place(), b.Place()) })
 	return slices.CompactFunc(doomed, func(a, b catalog.Doomed) bool { return a.Place() == b.Place() }), page
 }
 
-// deleteAgain goes over the entries that are still there a while after they
-// were taken. A key that keeps failing is thus out of everyone else's way.
+// deleteAgain retries the entries that are still in the queue a while after a sweeper took them. So
+// an object whose deletion keeps failing does not delay any other.
 func (s *sweep) deleteAgain(ctx context.Context) (time.Duration, error) {
 	view := s.Arbiter.Committed()
 	page := view.Doomed(s.Owner.Covered(), s.again, s.Sizes.Batch)
@@ -113,19 +120,19 @@ func (s *sweep) deleteAgain(ctx context.Context) (time.Duration, error) {
 		s.again = schema.Span{Through: s.aged}
 		s.aged = s.taken
 		s.mu.Unlock()
-		s.condemned.Notify() // in case a pause has ended, or an orphan was adopted
+		s.condemned.Notify() // A pause may have ended, or an orphan object may have been queued.
 		return slowInterval, view.Err()
 	}
 	s.again.After = page.Last
 	if len(page.Doomed) == 0 {
 		return 0, nil
 	}
-	defer s.condemned.Notify() // for their parents
+	defer s.condemned.Notify() // Their parents may be ready now.
 	return 0, s.delete(ctx, page.Doomed)
 }
 
-// delete fails only if the whole batch does, so that one bad key cannot make
-// a sweeper rest.
+// delete deletes the layers' objects, and confirms the layers that are gone. It fails only if the
+// whole batch does, so that one bad key cannot make a sweeper back off.
 func (s *sweep) delete(ctx context.Context, doomed []catalog.Doomed) error {
 	if err := s.Trouble(); err != nil {
 		return err

@@ -1,8 +1,8 @@
 // Package ids defines the names of things: IDs, tokens and object keys.
 //
 // An ID is a letter for its kind, its shard in decimal, a dash, and a body in
-// base 32, as in "l3-001mbq4t0c01a7hs". The body ends in a check, so that a
-// mistyped ID is refused instead of naming its neighbour.
+// base 32, as in "l3-001mbq4t0c01a7hs". The body ends in a checksum, so that a
+// mistyped ID is refused instead of naming something else.
 package ids
 
 import (
@@ -28,7 +28,7 @@ type Layer struct {
 	Serial uint64
 }
 
-// A Snapshot names a published head.
+// A Snapshot names a snapshot.
 type Snapshot struct {
 	Shard  Shard
 	Serial uint64
@@ -42,8 +42,8 @@ type Hold struct {
 	Serial uint64
 }
 
-// A Holder names one life of one host. Its signature lets any shard tell that
-// it was really issued, without asking shard 0.
+// A Holder names one boot of one host. Its signature lets any shard check that the ID was really
+// issued, without asking shard 0.
 type Holder struct {
 	Home      Shard
 	Number    uint32
@@ -59,8 +59,8 @@ var (
 	be         = binary.BigEndian
 )
 
-// The size of each kind's body, before its two-byte check. With the check
-// they fill whole base-32 groups, so an ID has only one spelling.
+// These are the sizes of the bodies, without their two-byte checksum. With the checksum they fill
+// whole base-32 groups, so an ID has only one spelling.
 const (
 	shortBody = 8
 	longBody  = 13
@@ -68,7 +68,7 @@ const (
 
 func (l Layer) String() string { return string(l.Append(make([]byte, 0, longest))) }
 
-// Append appends String to b.
+// Append appends the ID's text to b.
 func (l Layer) Append(b []byte) []byte {
 	var body [shortBody]byte
 	be.PutUint64(body[:], l.Serial)
@@ -153,8 +153,9 @@ func Check(id string) (Shard, error) {
 	return shard, err
 }
 
-// check is crc32.Update, which would move body to the heap.
-func check(kind byte, shard Shard, body []byte) uint16 {
+// checksum computes the low 16 bits of a CRC-32C. It does not call crc32.Update, because that would
+// move body to the heap.
+func checksum(kind byte, shard Shard, body []byte) uint16 {
 	crc := ^(uint32(kind)<<16 | uint32(shard))
 	for _, b := range body {
 		crc = castagnoli[byte(crc)^b] ^ crc>>8
@@ -171,8 +172,12 @@ func format(kind byte, shard Shard, body []byte) string {
 
 func appendID(b []byte, kind byte, shard Shard, body []byte) []byte {
 	var raw [longBody + 2]byte
-	b = append(strconv.AppendUint(append(b, kind), uint64(shard), 10), '-')
-	return encoding.AppendEncode(b, be.AppendUint16(append(raw[:0], body...), check(kind, shard, body)))
+	checked := append(raw[:0], body...)
+	checked = be.AppendUint16(checked, checksum(kind, shard, body))
+	b = append(b, kind)
+	b = strconv.AppendUint(b, uint64(shard), 10)
+	b = append(b, '-')
+	return encoding.AppendEncode(b, checked)
 }
 
 func parse(s string, kind byte, name string, size int) (Shard, [longBody + 2]byte, error) {
@@ -183,7 +188,7 @@ func parse(s string, kind byte, name string, size int) (Shard, [longBody + 2]byt
 		return 0, raw, malformed(s, name)
 	}
 	n, err := encoding.Decode(raw[:], []byte(text))
-	if err != nil || n != size+2 || be.Uint16(raw[size:]) != check(kind, shard, raw[:size]) {
+	if err != nil || n != size+2 || be.Uint16(raw[size:]) != checksum(kind, shard, raw[:size]) {
 		return 0, raw, malformed(s, name)
 	}
 	return shard, raw, nil

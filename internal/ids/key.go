@@ -15,7 +15,7 @@ const HashPrefixes = len(alphabet)
 
 // HashPrefix returns which of its shard's prefixes the layer's object is under.
 func (l Layer) HashPrefix() int {
-	const goldenRatio = 0x9e3779b97f4a7c15 // scatters consecutive serials evenly
+	const goldenRatio = 0x9e3779b97f4a7c15 // Multiplying by this scatters consecutive serials evenly.
 	return int(l.Serial * goldenRatio >> 59)
 }
 
@@ -23,12 +23,15 @@ func (l Layer) HashPrefix() int {
 func (r Repository) ShardPrefix(shard Shard) string { return string(r.appendShard(nil, shard)) }
 
 func (r Repository) appendShard(b []byte, shard Shard) []byte {
-	b = append(append(append(b, "layers/"...), r...), '/')
-	return append(strconv.AppendUint(b, uint64(shard), 10), '/')
+	b = append(b, "layers/"...)
+	b = append(b, r...)
+	b = append(b, '/')
+	b = strconv.AppendUint(b, uint64(shard), 10)
+	return append(b, '/')
 }
 
-// Prefix returns the start of the keys of one shard and spread. Under it,
-// keys sort by serial.
+// Prefix returns the start of the keys of one shard and one hash prefix. Under it, the keys sort by
+// serial.
 func (r Repository) Prefix(shard Shard, hashPrefix int) string {
 	return string(r.AppendPrefix(nil, shard, hashPrefix))
 }
@@ -38,7 +41,7 @@ func (r Repository) AppendPrefix(b []byte, shard Shard, hashPrefix int) []byte {
 	return append(r.appendShard(b, shard), alphabet[hashPrefix], '/')
 }
 
-// Key returns the key of the layer's first object, which for most is the only one.
+// Key returns the key of the layer's first object. Most layers have only that one.
 func (r Repository) Key(l Layer) string {
 	return string(l.Append(r.AppendPrefix(make([]byte, 0, 64), l.Shard, l.HashPrefix())))
 }
@@ -50,7 +53,7 @@ const MaxParts = 512
 // keys of a layer sort next to each other, in the order of its bytes.
 func (r Repository) PartKey(l Layer, n int) string { return KeyOfPart(r.Key(l), n) }
 
-// KeyOfPart is PartKey for those who have the layer's key.
+// KeyOfPart is PartKey for a caller that has the key of the layer's first object.
 func KeyOfPart(key string, n int) string {
 	if n == 0 {
 		return key
@@ -62,7 +65,7 @@ func KeyOfPart(key string, n int) string {
 func (r Repository) ParseKey(key string) (Layer, bool) {
 	name, suffix, _ := strings.Cut(key[strings.LastIndexByte(key, '/')+1:], ".")
 	l, err := ParseLayer(name)
-	n, _ := strconv.Atoi(suffix) // a key with a bad number differs from the one made below
+	n, _ := strconv.Atoi(suffix) // If the number is malformed, the comparison below fails.
 	return l, err == nil && n >= 0 && n < MaxParts && r.PartKey(l, n) == key
 }
 

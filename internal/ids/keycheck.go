@@ -11,7 +11,7 @@ const EncryptionKeySize = 32
 
 // A KeyCheck recognises a layer's encryption key and reveals nothing about it. The
 // kind of an encrypted layer ends with one, so a node can refuse a wrong key without
-// reading the layer. The empty KeyCheck is that of a layer in the clear.
+// reading the layer. A layer that is not encrypted has the empty KeyCheck.
 type KeyCheck string
 
 const (

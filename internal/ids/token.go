@@ -13,8 +13,8 @@ type Token [16]byte
 // NewToken returns a fresh token for the present time.
 func NewToken() Token { return Token(uuid.Must(uuid.NewV7())) }
 
-// The UUID's version keeps two kinds of token apart. A link's token is easy to
-// predict, so a caller that could send one could use it up before the link does.
+// The UUID's version keeps the tokens of callers and of links apart. A link's token is easy to
+// predict. If a caller were allowed to send one, it could use the token up before the link does.
 const (
 	callerVersion = 7
 	linkVersion   = 8

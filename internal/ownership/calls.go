@@ -14,7 +14,8 @@ import (
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 )
 
-// GetOwnership says whether this history owns the shard. It answers in every state.
+// GetOwnership says whether this history owns the shard. It answers even if the shard grants
+// nothing.
 func (o *Owner) GetOwnership(ctx context.Context, _ *api.GetOwnershipRequest) (*api.Ownership, error) {
 	state, err := decide(ctx, o, func(tx *catalog.Tx) (schema.State, error) { return *tx.State, nil })
 	if err != nil {
@@ -42,8 +43,8 @@ func (o *Owner) GetOwnership(ctx context.Context, _ *api.GetOwnershipRequest) (*
 	return reply, nil
 }
 
-// problem returns what an operator should know, or nil. One false answer of the
-// store is not worth mentioning, and neither is the wait after a cold start.
+// problem returns what an operator should know, or nil. It reports neither a single failure of the
+// store nor the normal wait after a cold start.
 func (o *Owner) problem(state api.OwnershipState, wait schema.Wait) *api.Problem {
 	const takeOver = "run tidemark force-start, which takes the bucket over (docs/how-to/operations.md, \"Another history owns the bucket\")"
 	unwritten := (o.Clock.Monotonic() - o.writtenAt).Round(time.Second)
@@ -97,8 +98,9 @@ func (o *Owner) reason() error {
 	return o.failure
 }
 
-// EnsureRecord returns once the buckets have a record of this shard, whichever history's
-// it is. It does not wait for one that has gone missing, which only a takeover can repair.
+// EnsureRecord succeeds if the buckets have a record of this shard, whichever history wrote it. It
+// also succeeds if a record has gone missing, because only a takeover can repair that, and waiting
+// would not help.
 func (o *Owner) EnsureRecord(ctx context.Context) error {
 	err := o.round(ctx)
 	if errors.Is(err, recovery.ErrMustWait) || errors.Is(err, schema.ErrForeign) || errors.Is(err, recovery.ErrRecordMissing) {
@@ -107,8 +109,8 @@ func (o *Owner) EnsureRecord(ctx context.Context) error {
 	return err
 }
 
-// NeedsTakeover reports whether a shard may not replace the records that it has read,
-// unless an operator says so.
+// NeedsTakeover reports whether a shard in this state needs an operator's order before it may
+// replace its records.
 func NeedsTakeover(state api.OwnershipState) bool {
 	switch state {
 	case api.OwnershipState_OWNERSHIP_STATE_FOREIGN, api.OwnershipState_OWNERSHIP_STATE_MISSING, api.OwnershipState_OWNERSHIP_STATE_STALE:
@@ -135,7 +137,8 @@ func (o *Owner) TakeOver(ctx context.Context, req *api.TakeOverRequest) (*api.Ta
 	if !slices.Equal(req.Records, now.Records) || strings.Contains(strings.Join(req.Records, ""), "\n") {
 		return nil, api.Errorf(api.InvalidArgument, "the records have changed, so the other history is still running; turn it off, and run the command again")
 	}
-	// Whatever the outcome, all that this epoch has in memory may be from before the takeover.
+	// The epoch ends whatever the outcome, because everything that it has in memory may be from
+	// before the takeover.
 	defer o.EndEpoch(errTakenOver)
 	o.Log.Warn("taking over the bucket, on an operator's word", "records", req.Records)
 	return decide(ctx, o, func(tx *catalog.Tx) (*api.TakeOverResponse, error) {
@@ -144,9 +147,9 @@ func (o *Owner) TakeOver(ctx context.Context, req *api.TakeOverRequest) (*api.Ta
 	})
 }
 
-// WriteFinalRecord comes before a clean stop that takes the shard's majority away. The
-// shard stops granting, so the record covers all that it has granted, and whoever
-// starts from these disks need not wait for a running original.
+// WriteFinalRecord is called before a clean stop that will leave the shard without a majority. The
+// shard first stops granting, so the record covers everything that it has granted. A shard that
+// later starts from these disks then knows that no original is still running, and need not wait.
 func (o *Owner) WriteFinalRecord(ctx context.Context, _ *api.WriteFinalRecordRequest) (*api.WriteFinalRecordResponse, error) {
 	o.mu.Lock()
 	if !o.stopped {
@@ -154,7 +157,7 @@ func (o *Owner) WriteFinalRecord(ctx context.Context, _ *api.WriteFinalRecordReq
 		o.stoppedAt = o.Clock.Monotonic()
 	}
 	o.mu.Unlock()
-	o.Ask() // so that the task notices if the shard runs on
+	o.Ask() // This wakes keepRecord, which notices if the shard does not stop after all.
 	reply, err := decide(ctx, o, func(tx *catalog.Tx) (*api.WriteFinalRecordResponse, error) {
 		recovery.StopGranting(tx)
 		return &api.WriteFinalRecordResponse{}, nil
@@ -162,8 +165,8 @@ func (o *Owner) WriteFinalRecord(ctx context.Context, _ *api.WriteFinalRecordReq
 	if err != nil {
 		return nil, err
 	}
-	// Another round may get between this one's read and its write. Every node that
-	// stops makes this call, so that round has often written a final record itself.
+	// Another round may replace the records between this round's read and its write. Every node
+	// that stops makes this call, so that other round has often written a final record itself.
 	const attempts = 3
 	for range attempts {
 		err = o.round(ctx)

@@ -11,14 +11,15 @@ import (
 	"github.com/tidemark/tidemark/internal/store"
 )
 
-// claim gets the shard a block of serials, and shard 0 one of holder numbers,
-// whenever they are due (I14).
+// claim claims a new block of serials in the buckets whenever the shard needs one. On shard 0 it
+// also claims blocks of holder numbers (I14).
 func (o *Owner) claim(ctx context.Context) (time.Duration, error) {
 	const interval = 200 * time.Millisecond
 	if !o.rightBuckets.Load() {
-		return interval, nil // without a block, the epoch puts no layer in a copy of the bucket
+		// The bucket may be a copy. An epoch that has no block can put no layer there.
+		return interval, nil
 	}
-	// A request that hangs is given up before the callers who wait for it do.
+	// A request that hangs must time out sooner than the callers who are waiting for the block.
 	ctx, cancel := context.WithTimeout(ctx, DefaultPeriod)
 	defer cancel()
 	view := o.Arbiter.Committed()
@@ -51,8 +52,8 @@ func (o *Owner) claimSerials(ctx context.Context, lowest uint64, recovering bool
 	return err
 }
 
-// aboveAllObjects returns the first block from lowest on that is above every listed
-// layer. The claims make that needless, unless somebody has deleted them.
+// aboveAllObjects returns the first block, from lowest on, that is above every layer in the bucket.
+// Normally the stored claims already ensure that, so it matters only if somebody has deleted them.
 func (o *Owner) aboveAllObjects(ctx context.Context, lowest uint64) (uint64, error) {
 	for {
 		from := make([]store.Cursor, ids.HashPrefixes)

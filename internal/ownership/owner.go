@@ -1,8 +1,12 @@
-// Package ownership keeps a shard's ownership records in the buckets, and claims
-// its blocks of IDs there. That is what keeps a copy of the catalog, or an old one,
-// from deleting live data (I14, I15). The rules are in catalog/recovery (ownership.go and
-// blocks.go); this package carries out their reads and writes. It starts no
-// goroutine and never sleeps, so the simulation can run it.
+// Package ownership keeps a shard's ownership records in the buckets, and claims its blocks of IDs
+// there. That is what keeps a copy of the catalog, or an old catalog, from deleting live data (I14,
+// I15).
+//
+// The rules are in package catalog/recovery (ownership.go, wait.go and blocks.go), and this package
+// carries out their reads and writes. It works in rounds. A round reads the record in every bucket,
+// decides in a commit whether they belong to this history, and then replaces them.
+//
+// The package starts no goroutine and never sleeps, so the simulation can run it.
 package ownership
 
 import (
@@ -31,9 +35,9 @@ const (
 	// A shard writes at most this many times in a period, because some stores
 	// allow only one write a second to a key.
 	writesPerPeriod = 10
-	// After a cold start, a shard waits for this many periods before it replaces
-	// a record. A running original writes in the first, and the copy's shards
-	// read that in the second.
+	// After a cold start, a shard waits for this many periods before it replaces a record. If the
+	// shard is a copy and its original is still running, the original writes its record in the
+	// first period, and the copy reads that record in the second.
 	periodsToWait = 3
 )
 
@@ -61,30 +65,30 @@ type Options struct {
 	FirstBlock uint64
 	// Epoch is a random value that no other epoch of any history has.
 	Epoch string
-	// EndEpoch has the shard begin a new epoch. It must not block.
+	// EndEpoch makes the shard begin a new epoch. It must not block.
 	EndEpoch func(why error)
 }
 
-// An Owner works for one epoch of one shard.
+// An Owner keeps the records and claims the blocks of one shard, for one epoch.
 type Owner struct {
 	Options
 	asked, claims, polls task.Notifier
-	hasBlock             bool        // it belongs to the task that claims
+	hasBlock             bool        // this epoch has claimed a block; only claim uses this field
 	wroteFinal           atomic.Bool // a final record of this epoch is in every bucket
 	rightBuckets         atomic.Bool // the records have been read in this epoch, and were not stale
 
 	mu        sync.Mutex
 	covered   catalog.Covered
-	wanted    bool          // somebody waits for the next write
+	wanted    bool          // somebody is waiting for the next write
 	triedAt   time.Duration // when the last round began, if tried
 	tried     bool
 	writtenAt time.Duration // when a write last succeeded, or the epoch began
 	stoppedAt time.Duration // when the epoch stopped granting, if stopped
 	stopped   bool
 	values    []string      // what the buckets last said
-	failure   error         // of the last round
+	failure   error         // the error of the last round
 	wait      uint64        // the number of the wait that waitBegan is for
-	waitBegan time.Duration // as if all of its time had been in this epoch
+	waitBegan time.Duration // when it would have begun, had all of it been in this epoch
 }
 
 // New returns an owner that does nothing until its tasks run.
@@ -103,14 +107,14 @@ func (o *Owner) Tasks() []task.Task {
 	}
 }
 
-// Covered returns the proof of this epoch's latest write.
+// Covered returns the proof that comes from the latest record that this epoch has written.
 func (o *Owner) Covered() catalog.Covered {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	return o.covered
 }
 
-// Ask has the record written soon, so that it covers all that is committed now.
+// Ask requests that the record be written soon, so that it covers everything that is committed now.
 func (o *Owner) Ask() {
 	o.mu.Lock()
 	o.wanted = true
@@ -120,24 +124,26 @@ func (o *Owner) Ask() {
 
 var errNotStopped = errors.New("the shard wrote a final record, and then did not stop")
 
-// keepRecord makes a round when one is due.
+// keepRecord runs a round when one is due.
 func (o *Owner) keepRecord(ctx context.Context) (time.Duration, error) {
 	if o.outlivedStop() {
 		o.EndEpoch(errNotStopped)
 		return o.Period, nil
 	}
-	if rest := o.untilRound(); rest > 0 {
-		return rest, nil
+	remaining := o.beginRoundIfDue()
+	if remaining > 0 {
+		return remaining, nil
 	}
 	err := o.round(ctx)
 	if errors.Is(err, recovery.ErrMustWait) || errors.Is(err, schema.ErrForeign) {
-		err = nil // both last for a while, and GetOwnership reports them
+		err = nil // These states last for a while, and GetOwnership reports them.
 	}
 	return o.Period / writesPerPeriod, err
 }
 
-// untilRound returns how long to rest, or else notes that a round begins.
-func (o *Owner) untilRound() time.Duration {
+// beginRoundIfDue returns the time until the next round. If one is due now, it notes that the round
+// begins, and returns 0.
+func (o *Owner) beginRoundIfDue() time.Duration {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	now := o.Clock.Monotonic()
@@ -145,8 +151,8 @@ func (o *Owner) untilRound() time.Duration {
 	if o.wanted || o.failure != nil && !errors.Is(o.failure, schema.ErrForeign) {
 		interval = o.Period / writesPerPeriod
 	}
-	if rest := o.triedAt + interval - now; o.tried && rest > 0 {
-		return rest
+	if remaining := o.triedAt + interval - now; o.tried && remaining > 0 {
+		return remaining
 	}
 	o.tried = true
 	o.triedAt = now
@@ -154,8 +160,8 @@ func (o *Owner) untilRound() time.Duration {
 	return 0
 }
 
-// outlivedStop reports whether the shard runs on after its final record, as it does
-// if another replica came back just as one stopped.
+// outlivedStop reports whether the shard is still running well after its final record. That happens
+// if another replica came back just as one stopped, so that the majority was never lost.
 func (o *Owner) outlivedStop() bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
@@ -203,7 +209,7 @@ func (o *Owner) replaceRecords(ctx context.Context) (catalog.Covered, error) {
 	if errors.Is(err, recovery.ErrMustWait) {
 		o.polls.Notify()
 	}
-	o.claims.Notify() // a claim waits for this verdict
+	o.claims.Notify() // A claim may be waiting for this verdict.
 	if err != nil {
 		return catalog.Covered{}, err
 	}
@@ -213,12 +219,13 @@ func (o *Owner) replaceRecords(ctx context.Context) (catalog.Covered, error) {
 	if write.Final {
 		o.wroteFinal.Store(true)
 	}
-	defer o.claims.Notify() // and at founding, for the write
+	defer o.claims.Notify() // The first claim of a new shard also waits for the write.
 	return decide(ctx, o, func(tx *catalog.Tx) (catalog.Covered, error) { return recovery.RecordWritten(tx, write), nil })
 }
 
-// noteStaleness acts on a verdict. The other nodes may have the right buckets, so a stale
-// record is this node's problem and is not kept in the catalog.
+// noteStaleness remembers whether the verdict on the records showed a bucket to be a copy. The
+// other nodes may be configured with the right buckets, so that is this node's problem, and is not
+// stored in the catalog.
 func (o *Owner) noteStaleness(read []store.Record, verdict error) {
 	switch {
 	case errors.Is(verdict, recovery.ErrRecordStale):
@@ -228,7 +235,8 @@ func (o *Owner) noteStaleness(read []store.Record, verdict error) {
 		o.rightBuckets.Store(true)
 		o.Store.NoteStale(o.Shard, nil)
 	default:
-		o.rightBuckets.Store(true) // a record that is gone or damaged says nothing of its bucket's age
+		// A record that is missing or damaged does not show that its bucket is a copy.
+		o.rightBuckets.Store(true)
 	}
 }
 
@@ -241,8 +249,9 @@ func Values(records []store.Record) []string {
 	return values
 }
 
-// timeWaited adds this epoch's time to what earlier epochs have committed. They do not
-// overlap, since each counts from after its first commit until before its last.
+// timeWaited returns how long the shard has waited since its cold start. It adds this epoch's time
+// to the time that earlier epochs have committed. No time is counted twice, because each epoch
+// counts only from after its first commit until before its last.
 func (o *Owner) timeWaited(wait schema.Wait) time.Duration {
 	o.mu.Lock()
 	defer o.mu.Unlock()
@@ -254,7 +263,7 @@ func (o *Owner) timeWaited(wait schema.Wait) time.Duration {
 	return now - o.waitBegan
 }
 
-// decide goes before the collector's work, because grants may be waiting for it.
+// decide runs a decision ahead of the collector's, because grants may be waiting for its result.
 func decide[T any](ctx context.Context, o *Owner, f func(*catalog.Tx) (T, error)) (T, error) {
 	return arbiter.Decide(ctx, o.Arbiter, arbiter.Grant, f)
 }

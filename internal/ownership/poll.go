@@ -13,9 +13,11 @@ import (
 	"github.com/tidemark/tidemark/internal/store"
 )
 
-// poll asks each other shard, once, whether it is confirmed (catalog/recovery/wait.go). It stays
-// with a shard until that says so, because one that does not answer may be the one that would not.
-// After a cold start, the search comes first.
+// poll takes one step of the work that follows a cold start (catalog/recovery/wait.go). It first
+// searches for lost commits. It then asks each other shard in turn whether that shard is confirmed,
+// which means that it has found its own record after the wait. It does not move on until a shard
+// says yes, because a shard that does not answer may be the one that has found another history's
+// record.
 func (o *Owner) poll(ctx context.Context) (time.Duration, error) {
 	view := o.Arbiter.Committed()
 	state := view.State()
@@ -25,7 +27,7 @@ func (o *Owner) poll(ctx context.Context) (time.Duration, error) {
 	case view.Err() != nil:
 		return 0, view.Err()
 	case !own.Waiting:
-		return time.Hour, nil // the next wait has an epoch of its own
+		return time.Hour, nil // Another wait can only begin with another epoch.
 	case own.Wait.Poll.Done, own.MustSearch() && state.Serving() != nil:
 		return soon, nil
 	case own.MustSearch():
@@ -44,12 +46,13 @@ func (o *Owner) poll(ctx context.Context) (time.Duration, error) {
 	return 0, o.Arbiter.Do(ctx, arbiter.Grant, func(tx *catalog.Tx) { recovery.AdvancePoll(tx, own, nil, answer.Shards) })
 }
 
-// search takes one step in looking for traces of lost commits. Old disks that lack only
-// the commits since the last record win that record, and would then delete what those
-// commits keep (I15). A lost layer shows in the bucket. A lost link shows on its own shard,
-// which repeats its pin, and so gets its hold back if the parent is still there.
+// search takes one step in looking for traces of lost commits. If old disks lack only the commits
+// since the last record, then that record looks like their own, and the shard would go on to delete
+// what the lost commits keep (I15). A lost layer can be found as an object in the bucket. A lost
+// hold of a link is found by the link's shard, which repeats its pin, and so gets the hold back if
+// the parent is still there.
 //
-// It runs during the wait and not after it, because nothing is condemned until it ends.
+// The search runs during the wait and not after it, because nothing is condemned until it ends.
 func (o *Owner) search(ctx context.Context, own schema.Ownership) error {
 	if own.Unissued != 0 {
 		return o.listBucket(ctx, own.Unissued)
@@ -70,8 +73,9 @@ func (o *Owner) search(ctx context.Context, own schema.Ownership) error {
 	})
 }
 
-// listBucket looks only at the block that the shard was using. Objects of later blocks
-// may be those of a copy, and that must not cost the original an operator.
+// listBucket looks for objects that have serials which the shard does not remember issuing. It
+// looks only at the block that the shard was using. Objects in later blocks may have been made by a
+// copy, and those must not make the original pause and wait for an operator.
 func (o *Owner) listBucket(ctx context.Context, unissued uint64) error {
 	lowest, err := o.firstListed(ctx, unissued)
 	if err != nil {
@@ -81,7 +85,8 @@ func (o *Owner) listBucket(ctx context.Context, unissued uint64) error {
 	return o.Arbiter.Do(ctx, arbiter.Background, func(tx *catalog.Tx) { recovery.NoteListing(tx, unissued, found) })
 }
 
-// firstListed returns the lowest serial, from one on, that has an object in a listing, or 0.
+// firstListed returns the lowest serial, not below from, for which the bucket lists an object. It
+// returns 0 if there is none.
 func (o *Owner) firstListed(ctx context.Context, from uint64) (lowest uint64, _ error) {
 	cursors := make([]store.Cursor, ids.HashPrefixes)
 	for hashPrefix := range cursors {

@@ -12,10 +12,11 @@ import (
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
-// repeatPins repeats one page of this shard's pins on a shard that has started cold, and
-// may have forgotten them (I15). It changes nothing if that shard has forgotten nothing.
+// repeatPins repeats one page of the pins that this shard's links have made on another shard. That
+// shard has started cold, and may have forgotten them (I15). If it has forgotten nothing, then
+// nothing changes.
 func (s *Shard) repeatPins(ctx context.Context, on ids.Shard, from []byte) (*api.RecoverShardResponse, error) {
-	// A link whose token gets no hold is given another, which must be sent too.
+	// A link whose token gets no hold is given a new token, and its pin must then be sent again.
 	const attempts = 4
 	var sent []catalog.LinkPin
 	for range attempts {
@@ -34,7 +35,8 @@ func (s *Shard) repeatPins(ctx context.Context, on ids.Shard, from []byte) (*api
 			return nil, err
 		}
 		page.Links = slices.DeleteFunc(page.Links, func(pin catalog.LinkPin) bool { return slices.Contains(sent, pin) })
-		// Links that are made meanwhile have just been pinned, and must not keep this going.
+		// Links that were made during this call have only just been pinned. They are left out, so
+		// that the loop ends.
 		if sent != nil {
 			page.Links = slices.DeleteFunc(page.Links, func(pin catalog.LinkPin) bool { return !hasParent(sent, pin.Parent) })
 		}
@@ -49,10 +51,12 @@ func (s *Shard) repeatPins(ctx context.Context, on ids.Shard, from []byte) (*api
 	return nil, errors.New("the links' new tokens get no holds; check the nodes' clocks")
 }
 
-// resyncOne is remind for a page that is all for one shard. After a power cut every shard
-// asks at the same moment, and their pages share no link, so they need not take turns.
+// resyncOne is resync for a page whose links all have their parents on one shard. After a power
+// cut, every shard asks for its page at the same moment. Those pages have no link in common, so
+// they need not take turns.
 func (s *Shard) resyncOne(ctx context.Context, on ids.Shard, page recovery.RepairPage) error {
-	if !s.repairing.TryRLock() {
+	locked := s.repairing.TryRLock()
+	if !locked {
 		return errBusy
 	}
 	defer s.repairing.RUnlock()

@@ -119,7 +119,9 @@ func TestAShardThatLostNothingDoesNotSayThatItHas(t *testing.T) {
 	p.oldDisks()()
 	force()
 	p.repeatPins()
-	if own, forced := p.state(0), p.state(1); own.Ownership.Searching || own.Paused != "" || forced.Losses.Missing != 1 {
+	own := p.state(0)
+	forced := p.state(1)
+	if own.Ownership.Searching || own.Paused != "" || forced.Losses.Missing != 1 {
 		t.Errorf("the unforced shard is paused with %q, and the forced one misses %d parents", own.Paused, forced.Losses.Missing)
 	}
 }

@@ -1,6 +1,10 @@
-// Package recoverer makes the shards agree with each other again, after a restore
-// or a forced start has taken some back in time (I12). The rules are in
-// catalog/recovery; this package carries their messages. It starts no goroutine.
+// Package recoverer makes the shards agree with each other again, after a restore or a forced start
+// has taken some of them back in time (I12). The rules are in package catalog/recovery, and this
+// package carries their messages. It starts no goroutine.
+//
+// In a pass, one shard repairs its rows a page at a time. After each page it resyncs: it repeats to
+// the other shards the pins, names and fences that they may have forgotten. A round is one pass on
+// every shard, and rounds are repeated until one changes nothing.
 package recoverer
 
 import (
@@ -11,7 +15,8 @@ import (
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 )
 
-// A loss takes three rounds to cross a link, and a chain has few of those.
+// maxRounds is how many rounds may pass before an error is reported. The news of a loss takes three
+// rounds to cross a link, and a chain has at most one link for each layer.
 const maxRounds = 4 * schema.MaxDepth
 
 // Result fails until every shard has recovered. It then returns what each has dropped,
@@ -42,15 +47,15 @@ func askAll(ctx context.Context, peers api.PeerServiceClient) (shards []*api.Rec
 	return shards, nil
 }
 
-// rounds has every shard make passes, until a whole round changes nothing. Any
-// number may run at once. Shard 0 goes last, so that it passes on the others'
-// fences, and says how many shards the next round must have.
+// rounds asks every shard for one pass after another, until a whole round changes nothing. It is
+// safe for several of them to run at once. Shard 0 goes last in each round, so that it passes on
+// the fences that the others have reported, and says how many shards the next round must have.
 type rounds struct {
 	peers       api.PeerServiceClient
-	last, round []*api.RecoverShardResponse // from the end of each shard's pass
-	shard       uint32
-	next        []byte
-	count       int
+	last, round []*api.RecoverShardResponse // each shard's final reply in the last round, and in this one
+	shard       uint32                      // the shard whose pass is under way
+	next        []byte                      // where its next page begins
+	count       int                         // how many rounds have ended
 }
 
 // step repairs one page. After an error it can be called again.
@@ -68,27 +73,30 @@ func (r *rounds) step(ctx context.Context) (done bool, err error) {
 		r.shard--
 		return false, nil
 	}
-	// The stamps are durable, so a change shows even if its page was repeated, or was somebody else's.
+	// A shard commits a new version with every change. So a change shows here even if its page was
+	// repeated, or was asked for by another caller.
 	same := slices.EqualFunc(r.last, r.round, func(a, b *api.RecoverShardResponse) bool { return a.Version == b.Version })
 	r.last = r.round
 	r.round = nil
 	r.shard = reply.Shards - 1
-	r.count = r.count + 1
+	r.count++
 	if same && len(r.last) == int(reply.Shards) {
 		return r.finish(ctx)
-	} else if r.count%maxRounds == 0 {
+	}
+	if r.count%maxRounds == 0 {
 		err = api.Errorf(api.InvalidArgument, "the shards do not come to agree; check the nodes' clocks")
 	}
 	return false, err
 }
 
+// finish ends the recovery of each shard, unless the shard has changed since its last pass.
 func (r *rounds) finish(ctx context.Context) (done bool, err error) {
 	for shard, seen := range r.last {
 		if !seen.Recovering {
 			continue
 		}
 		reply, err := r.peers.RecoverShard(ctx, &api.RecoverShardRequest{Shard: uint32(shard), FinishAt: seen.Version})
-		if err != nil || reply.Recovering { // it has changed since its pass
+		if err != nil || reply.Recovering {
 			return false, err
 		}
 	}

@@ -139,7 +139,8 @@ func (p *pair) start(id int, rows *memory.Shard, era uint64) {
 	p.elapsed += time.Second
 	loop := arbiter.NewLoop(must(arbiter.Begin(p.t.Context(), rows, arbiter.Settings{Shard: ids.Shard(id), Clock: p, TokenWindow: time.Hour})))
 	go loop.Run(p.t.Context())
-	p.rows[id], p.shards[id] = rows, &shard.Shard{ID: ids.Shard(id), Arbiter: loop, Store: &p.bucket, Peers: p}
+	p.rows[id] = rows
+	p.shards[id] = &shard.Shard{ID: ids.Shard(id), Arbiter: loop, Store: &p.bucket, Peers: p}
 	log := slog.New(slog.DiscardHandler)
 	owner := ownership.New(ownership.Options{
 		Shard: ids.Shard(id), Arbiter: loop, Store: &p.bucket, Peers: p, Clock: p, Log: log,
@@ -395,7 +396,9 @@ func TestAForgottenLinkKeepsItsParentUntilTheResume(t *testing.T) {
 	p.recoverShards()
 	before := p.collect()
 	p.resume()
-	if after, holds := p.collect(), p.state(0).Counts.Holds; before != 0 || after != 1 || holds != 1 {
+	after := p.collect()
+	holds := p.state(0).Counts.Holds
+	if before != 0 || after != 1 || holds != 1 {
 		t.Errorf("%d parents were condemned before the resume, and %d after it; the one link left has %d holds", before, after, holds)
 	}
 }

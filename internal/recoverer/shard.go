@@ -34,19 +34,21 @@ type Shard struct {
 	Owner   *ownership.Owner
 	Peers   api.PeerServiceClient
 	Config  config.Collector
-	Batch   int // things in one decision
+	Batch   int // how many items one decision handles
 	Log     *slog.Logger
 	// EngineShards returns how many shards the engine knows of. It may be nil.
 	EngineShards func() int
 
-	// repairing keeps pages in order. An answer that was taken after a later page's
-	// could be from before another forced start, and drop what has come back.
+	// repairing keeps the pages in order. If an answer were applied after that of a later page, it
+	// could be from before another forced start, and would then drop what that start has brought
+	// back.
 	repairing sync.RWMutex
-	// resyncing has the shards for which a reader of repairing has a page under way.
+	// resyncing has the shards for which resyncOne is running. That takes only the read lock of
+	// repairing.
 	resyncing sync.Map
 }
 
-// decide takes no step for a history that may not own the shard (I15).
+// decide runs a decision, unless this history may not own the shard (I15).
 func decide[T any](ctx context.Context, s *Shard, f func(*catalog.Tx) (T, error)) (T, error) {
 	return arbiter.Decide(ctx, s.Arbiter, arbiter.Background, func(tx *catalog.Tx) (none T, _ error) {
 		if err := tx.State.Serving(); err != nil {
@@ -56,7 +58,8 @@ func decide[T any](ctx context.Context, s *Shard, f func(*catalog.Tx) (T, error)
 	})
 }
 
-// RecoverShard repairs a page, or repeats some pins, or finishes the shard, or only says how it stands.
+// RecoverShard takes the step that the request asks for: it repeats some pins, repairs a page, or
+// ends the recovery. If the request asks for none, it only reports the shard's progress.
 func (s *Shard) RecoverShard(ctx context.Context, req *api.RecoverShardRequest) (_ *api.RecoverShardResponse, err error) {
 	if req.RepeatPinsOn != nil {
 		return s.repeatPins(ctx, ids.Shard(*req.RepeatPinsOn), req.From)
@@ -83,8 +86,11 @@ func (s *Shard) RecoverShard(ctx context.Context, req *api.RecoverShardRequest) 
 
 var errBusy = errors.New("another pass is under way")
 
+// repair repairs one page of rows and resyncs it. It returns where the next page begins, or nothing
+// at the end of the pass.
 func (s *Shard) repair(ctx context.Context, from []byte) (next []byte, err error) {
-	if !s.repairing.TryLock() {
+	locked := s.repairing.TryLock()
+	if !locked {
 		return nil, errBusy
 	}
 	defer s.repairing.Unlock()
@@ -108,7 +114,7 @@ func (s *Shard) repair(ctx context.Context, from []byte) (next []byte, err error
 	return page.Next, s.resync(ctx, page, shards)
 }
 
-// resync tells other shards what a page has for them. The caller holds repairing.
+// resync sends each other shard its part of a page. The caller must have locked repairing.
 func (s *Shard) resync(ctx context.Context, page recovery.RepairPage, shards int) error {
 	resyncs := s.resyncs(page, shards)
 	for _, to := range slices.Sorted(maps.Keys(resyncs)) {
@@ -119,8 +125,9 @@ func (s *Shard) resync(ctx context.Context, page recovery.RepairPage, shards int
 	return nil
 }
 
-// countShards asks the engine and the bucket too as shard 0 begins a pass, since its list
-// may have gone back. Any one of them is enough to show that a shard exists (I13).
+// countShards returns how many shards there are. Shard 0's list of them may have gone back in time,
+// so at the start of a pass it also asks the engine and the bucket. Any one of the three is enough
+// to show that a shard exists (I13).
 func (s *Shard) countShards(ctx context.Context, first bool) (int, error) {
 	view := s.Arbiter.Committed()
 	n := view.State().Shards
@@ -137,7 +144,7 @@ func (s *Shard) countShards(ctx context.Context, first bool) (int, error) {
 	}
 }
 
-// resyncs sorts a page by the shards that must hear of it.
+// resyncs divides a page into one request for each shard that it concerns.
 func (s *Shard) resyncs(page recovery.RepairPage, shards int) map[ids.Shard]*api.ResyncRequest {
 	all := map[ids.Shard]*api.ResyncRequest{}
 	to := func(shard ids.Shard) *api.ResyncRequest {
@@ -161,7 +168,7 @@ func (s *Shard) resyncs(page recovery.RepairPage, shards int) map[ids.Shard]*api
 	return all
 }
 
-// send reminds another shard, and acts on its answer.
+// send sends a resync to another shard, and applies the answer to this shard's links and names.
 func (s *Shard) send(ctx context.Context, req *api.ResyncRequest) error {
 	reply, err := s.Peers.Resync(ctx, req)
 	if err != nil || len(req.Links)+len(reply.Gone) == 0 {
@@ -187,22 +194,25 @@ func (s *Shard) send(ctx context.Context, req *api.ResyncRequest) error {
 	return err
 }
 
-// Resync takes again what another shard counts on this one for.
+// Resync repeats, on this shard, the pins, prepares and fences that another shard relies on. It
+// reports those that are no longer possible.
 func (s *Shard) Resync(ctx context.Context, req *api.ResyncRequest) (*api.ResyncResponse, error) {
 	return decide(ctx, s, func(tx *catalog.Tx) (*api.ResyncResponse, error) {
 		reply := &api.ResyncResponse{}
 		for _, link := range req.Links {
-			switch hold, err := tx.PinForLink(linkPin(link)); {
+			hold, err := tx.PinForLink(linkPin(link))
+			switch {
 			case errors.Is(err, schema.TokenExpired), hold.Released:
 				reply.Unheld = append(reply.Unheld, link)
-			case err != nil: // the parent is unknown or condemned, or has lost its seal
+			case err != nil: // The parent is unknown, is condemned, or is no longer sealed.
 				reply.Broken = append(reply.Broken, link)
 			case !tx.Whole(tx.State, hold.Layer):
 				reply.Broken = append(reply.Broken, link)
 			}
 		}
 		for _, serial := range req.Named {
-			if names.Prepare(tx, ids.Snapshot{Shard: s.ID, Serial: serial}, req.Intent) != nil {
+			err := names.Prepare(tx, ids.Snapshot{Shard: s.ID, Serial: serial}, req.Intent)
+			if err != nil {
 				reply.Gone = append(reply.Gone, serial)
 			}
 		}

@@ -16,7 +16,8 @@ import (
 
 const idleInterval = time.Second
 
-// Tasks returns the work that makes going back in time safe.
+// Tasks returns the shard's background tasks. They are idle unless some shard has gone back in time
+// or has missing layers.
 func (s *Shard) Tasks() []task.Task {
 	return []task.Task{
 		{Name: "settle", Step: (&recoverer{Shard: s}).step},
@@ -25,8 +26,8 @@ func (s *Shard) Tasks() []task.Task {
 	}
 }
 
-// askAgain repeats the pins of the links whose parents were not whole, since their
-// missing layers may have been found (I13).
+// askAgain repeats the pins of the links whose parents' chains had a missing layer, because that
+// layer may have been found since (I13).
 type askAgain struct {
 	*Shard
 	after ids.Layer
@@ -35,11 +36,12 @@ type askAgain struct {
 func (a *askAgain) step(ctx context.Context) (time.Duration, error) {
 	view := a.Arbiter.Committed()
 	state := view.State()
-	// The rounds ask for a recovering shard.
+	// While the shard is recovering, the rounds repeat these pins.
 	if state.Losses.Missing == 0 || state.Recovery.Recovering() || view.Err() != nil {
 		return idleInterval, view.Err()
 	}
-	if !a.repairing.TryLock() {
+	locked := a.repairing.TryLock()
+	if !locked {
 		return idleInterval, nil
 	}
 	defer a.repairing.Unlock()
@@ -71,7 +73,7 @@ func (s *recoverer) step(ctx context.Context) (time.Duration, error) {
 		return idleInterval, view.Err()
 	}
 	if s.rounds == nil {
-		// The lowest such shard does the work for all.
+		// The recovering shard with the lowest number runs the rounds for all of them.
 		for lower := range uint32(s.ID) {
 			if reply, err := s.Peers.RecoverShard(ctx, &api.RecoverShardRequest{Shard: lower}); err != nil || reply.Recovering {
 				return idleInterval, err
@@ -83,14 +85,14 @@ func (s *recoverer) step(ctx context.Context) (time.Duration, error) {
 	return 0, err
 }
 
-// orphanHoldSweeper finds the holds that nobody would end, because another shard has
-// forgotten their link or their holder. Once begun it never ends: such a link's
-// pin may arrive at any time, and such a holder may go on taking holds.
+// orphanHoldSweeper finds the holds that nobody would ever end, because another shard has forgotten
+// their link or their holder. Once it has begun, it runs for ever. The delayed pin of a forgotten
+// link may arrive at any time, and a forgotten holder may go on taking holds.
 type orphanHoldSweeper struct {
 	*Shard
 	afterLink   uint64
 	afterHolder uint32
-	open        []question // of the last page
+	open        []question // the questions of the last page that have no answer yet
 }
 
 // A question asks one shard what has become of the links that made some holds.
@@ -140,8 +142,9 @@ func questions(holds []recovery.LinkHold) (all []question) {
 	return all
 }
 
-// askOpen asks each open question, and keeps those that got an intent and no answer.
-// A shard that does not answer at all is asked again in the next pass.
+// askOpen asks each open question. If the reply is a challenge instead of an answer, the question
+// stays open, and is asked again with that challenge. A shard that does not reply at all is asked
+// again in the next pass.
 func (g *orphanHoldSweeper) askOpen(ctx context.Context) (time.Duration, error) {
 	asked := g.open
 	g.open = nil
@@ -154,11 +157,12 @@ func (g *orphanHoldSweeper) askOpen(ctx context.Context) (time.Duration, error) 
 		if len(reply.GetPresent()) != len(q.holds) {
 			continue
 		}
-		if err := g.Arbiter.Do(ctx, arbiter.Background, func(tx *catalog.Tx) {
+		err := g.Arbiter.Do(ctx, arbiter.Background, func(tx *catalog.Tx) {
 			for i, present := range reply.Present {
 				recovery.Supersede(tx, q.holds[i], linkPin(present))
 			}
-		}); err != nil {
+		})
+		if err != nil {
 			return 0, err
 		}
 	}
@@ -168,15 +172,17 @@ func (g *orphanHoldSweeper) askOpen(ctx context.Context) (time.Duration, error) 
 	return 0, nil
 }
 
-// FindLinks says what has become of some of this shard's links. To deny a link lets its
-// parent be deleted, so the shard first proves, by a write of its record that comes
-// after the question, that no other history has made that link (I15).
+// FindLinks says what has become of some of this shard's links. Denying that a link exists lets its
+// parent be deleted, so the shard must first prove that no other history has made that link (I15).
+// It does so by writing its ownership record after it was asked. Until then it replies with a
+// challenge, which names the moment of the question, and which the caller sends back with its next
+// attempt.
 func (s *Shard) FindLinks(ctx context.Context, req *api.FindLinksRequest) (*api.FindLinksResponse, error) {
-	intent := req.Challenge
-	if intent.GetEpoch() != s.Owner.Epoch {
-		intent = nil
+	challenge := req.Challenge
+	if challenge.GetEpoch() != s.Owner.Epoch {
+		challenge = nil
 	}
-	proven := intent != nil && s.Owner.Covered().Covers(intent.Place)
+	proven := challenge != nil && s.Owner.Covered().Covers(challenge.Place)
 	reply, err := decide(ctx, s, func(tx *catalog.Tx) (*api.FindLinksResponse, error) {
 		var present []*api.Link
 		denies := false
@@ -188,8 +194,8 @@ func (s *Shard) FindLinks(ctx context.Context, req *api.FindLinksRequest) (*api.
 		switch {
 		case proven || !denies:
 			return &api.FindLinksResponse{Present: present}, nil
-		case intent != nil:
-			return &api.FindLinksResponse{Challenge: intent}, nil
+		case challenge != nil:
+			return &api.FindLinksResponse{Challenge: challenge}, nil
 		}
 		return &api.FindLinksResponse{Challenge: &api.RecordChallenge{Epoch: s.Owner.Epoch, Place: recovery.NewPlace(tx)}}, nil
 	})

@@ -50,19 +50,22 @@ func check(v *schema.View, k schema.Key, data []byte) string {
 	switch k[0] {
 	case schema.TableLayer:
 		l := schema.Layer{ID: v.LayerID(k.LastSerial())}
-		if !schema.Decode(data, &l) {
+		decoded := schema.Decode(data, &l)
+		if !decoded {
 			return "the layer is damaged"
 		}
 		return checkLayer(v, l)
 	case schema.TableSnapshot:
 		s := schema.Snapshot{ID: ids.Snapshot{Shard: v.Shard, Serial: k.LastSerial()}}
-		if !schema.Decode(data, &s) {
+		decoded := schema.Decode(data, &s)
+		if !decoded {
 			return "the snapshot is damaged"
 		}
 		return checkSnapshot(v, s)
 	case schema.TableHold:
 		h := schema.Hold{ID: ids.Hold{Shard: v.Shard, Holder: k.HolderAt(1), Serial: k.LastSerial()}}
-		if !schema.Decode(data, &h) {
+		decoded := schema.Decode(data, &h)
+		if !decoded {
 			return "the hold is damaged"
 		}
 		return checkHold(v, h)
@@ -183,7 +186,8 @@ func checkKey(v *schema.View, reference fmt.Stringer, layer ids.Layer, wrapped s
 
 func checkName(v *schema.View, k schema.Key, data []byte) string {
 	n := schema.Name{Name: k.TextAt(1)}
-	if !schema.Decode(data, &n) || !v.Has(schema.NamedKey(n.Snapshot).Text(n.Name)) {
+	decoded := schema.Decode(data, &n)
+	if !decoded || !v.Has(schema.NamedKey(n.Snapshot).Text(n.Name)) {
 		return fmt.Sprintf("the name %q does not keep its snapshot", n.Name)
 	}
 	return ""

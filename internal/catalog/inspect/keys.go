@@ -18,7 +18,8 @@ func StoredKeys(v *schema.View, after uint64, limit int) (found []StoredKey, nex
 	var snapshots []schema.Snapshot
 	v.Scan(schema.SnapshotKey(after+1), schema.Table(schema.TableSnapshot).End(), limit, func(k schema.Key, data []byte) {
 		s := schema.Snapshot{ID: ids.Snapshot{Shard: v.Shard, Serial: k.LastSerial()}}
-		if !schema.Decode(data, &s) {
+		decoded := schema.Decode(data, &s)
+		if !decoded {
 			s.Key = "" // CheckPage reports the damage.
 		}
 		snapshots = append(snapshots, s)

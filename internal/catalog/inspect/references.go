@@ -69,7 +69,11 @@ func FindHolds(v *schema.View, serials []uint64) (found []schema.Hold) {
 	serials = slices.Sorted(slices.Values(serials))
 	v.Scan(schema.Table(schema.TableHold), schema.Table(schema.TableHold).End(), math.MaxInt, func(k schema.Key, data []byte) {
 		h := schema.Hold{ID: ids.Hold{Shard: v.Shard, Holder: k.HolderAt(1), Serial: k.LastSerial()}}
-		if _, wanted := slices.BinarySearch(serials, h.ID.Serial); wanted && v.DecodeRow(k, data, &h) {
+		if _, wanted := slices.BinarySearch(serials, h.ID.Serial); !wanted {
+			return
+		}
+		decoded := v.DecodeRow(k, data, &h)
+		if decoded {
 			found = append(found, h)
 		}
 	})

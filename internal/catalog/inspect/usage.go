@@ -38,7 +38,8 @@ func recountRow(v *schema.View, recount *tenants.Recount, k schema.Key, data []b
 	switch k[0] {
 	case schema.TableLayer:
 		l := schema.Layer{ID: v.LayerID(k.LastSerial())}
-		if schema.Decode(data, &l) && !l.IsLink && !l.Orphan && l.State != schema.Deleted {
+		decoded := schema.Decode(data, &l)
+		if decoded && !l.IsLink && !l.Orphan && l.State != schema.Deleted {
 			for _, a := range l.Payer.Accounts() {
 				recount.Count(a, policy.LayerCharge(&l))
 			}
@@ -46,14 +47,16 @@ func recountRow(v *schema.View, recount *tenants.Recount, k schema.Key, data []b
 		}
 	case schema.TableSnapshot:
 		s := schema.Snapshot{ID: ids.Snapshot{Shard: v.Shard, Serial: k.LastSerial()}}
-		if schema.Decode(data, &s) && !s.Deleted {
+		decoded := schema.Decode(data, &s)
+		if decoded && !s.Deleted {
 			recount.Count(tenants.Namespace(s.Namespace), policy.OneSnapshot)
 		}
 	case schema.TableName:
 		recount.Count(tenants.OwnerOfName(k.TextAt(1)), policy.OneName)
 	case schema.TableHolder:
 		var h schema.Holder
-		if schema.Decode(data, &h) && !h.Fenced && h.Host != "" {
+		decoded := schema.Decode(data, &h)
+		if decoded && !h.Fenced && h.Host != "" {
 			recount.Count(tenants.Host(h.Host), policy.OneHolder)
 		}
 	}

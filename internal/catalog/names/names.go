@@ -94,7 +94,8 @@ func commitIntent(tx *catalog.Tx, req Request, prepared Prepared) error {
 		return prepared.Refusal
 	}
 	var t schema.Intent
-	if !tx.Get(k, &t) {
+	found := tx.Get(k, &t)
+	if !found {
 		t = schema.Intent{Serial: tx.NewSerial(), Born: req.Token.UnixMilli()}
 		tx.PutRow(k, &t)
 	}
@@ -122,7 +123,8 @@ func Clear(tx *catalog.Tx, id ids.Snapshot, upTo uint64) error {
 		return schema.SnapshotNamed
 	}
 	var t schema.Intent
-	if tx.Get(schema.IntentKey(id), &t) && t.Serial <= upTo {
+	found := tx.Get(schema.IntentKey(id), &t)
+	if found && t.Serial <= upTo {
 		tx.DeleteRow(schema.IntentKey(id))
 	}
 	return nil
@@ -152,7 +154,8 @@ func named(v *schema.View, id ids.Snapshot) bool { return v.Count(schema.NamedKe
 // Get reads a name.
 func Get(v *schema.View, name string) (schema.Name, error) {
 	n := schema.Name{Name: name}
-	if !v.Get(schema.NameKey(name), &n) {
+	found := v.Get(schema.NameKey(name), &n)
+	if !found {
 		return schema.Name{}, schema.UnknownName
 	}
 	return n, nil

@@ -61,11 +61,15 @@ func keyOnReference(v *schema.View, layer ids.Layer) string {
 	var hold schema.Hold
 	held := schema.Table(schema.TableHeld).Serial(layer.Serial)
 	v.Fail(v.Reader.Scan(held, held.End(), func(k, data []byte) bool {
+		if len(data) == 0 {
+			return true
+		}
 		var holder schema.Pointer
-		if len(data) > 0 && v.DecodeRow(k, data, &holder) {
+		decoded := v.DecodeRow(k, data, &holder)
+		if decoded {
 			hold.ID = ids.Hold{Shard: v.Shard, Holder: uint32(holder.To), Serial: schema.Key(k).LastSerial()}
 		}
-		return len(data) == 0
+		return false
 	}))
 	if hold.ID.Serial != 0 {
 		v.Get(schema.HoldKey(hold.ID), &hold)

@@ -9,7 +9,7 @@ import (
 )
 
 // This file tells package tenants what the rules have added and removed. A quota can
-// only refuse a new layer, snapshot, name or holder, so no invariant rests on any of it.
+// only refuse a new layer, snapshot, name or holder, so no invariant depends on any of it.
 
 // WithinQuota returns a refusal, or a *tenants.NeedRoom that leaves the request undecided, or nil.
 func WithinQuota(tx *schema.Tx, asked tenants.Amounts, accounts ...tenants.Account) error {

@@ -16,7 +16,10 @@ func Export(c catalog.Committed, visit func(key, value []byte) error) (stored []
 	c.Scan(schema.Key(" "), schema.Key("\x7f"), math.MaxInt, func(k schema.Key, data []byte) {
 		if k[0] != schema.TableState {
 			c.Fail(visit(k, data))
-		} else if c.DecodeRow(k, data, &s) {
+			return
+		}
+		decoded := c.DecodeRow(k, data, &s)
+		if decoded {
 			stored = append(stored, data...)
 		}
 	})

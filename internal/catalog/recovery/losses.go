@@ -66,7 +66,8 @@ func report(tx *catalog.Tx, id ids.Layer, f schema.Finding) bool {
 
 func markMissing(tx *catalog.Tx, id ids.Layer, f schema.Finding) {
 	var known schema.Finding
-	if tx.Get(schema.MissingKey(id), &known) {
+	found := tx.Get(schema.MissingKey(id), &known)
+	if found {
 		// What recovery has found stays as it is. If the object comes back with
 		// wrong bytes, the scrub raises an alarm then.
 		if !known.Alarm || f.Alarm && (known.Damaged || !f.Damaged) {
@@ -118,7 +119,8 @@ func dismissAlarms(tx *catalog.Tx) {
 		}
 		for _, id := range missing {
 			var f schema.Finding
-			if tx.Get(schema.MissingKey(id), &f) && f.Alarm {
+			found := tx.Get(schema.MissingKey(id), &f)
+			if found && f.Alarm {
 				tx.UnmarkMissing(id)
 			}
 		}
@@ -157,7 +159,8 @@ func AcceptLoss(tx *catalog.Tx, before uint64, from []byte, limit int) (next []b
 	keys := tx.Keys(from, schema.Table(table).End(), limit)
 	for _, k := range keys {
 		var f schema.Finding
-		if !tx.Get(k, &f) || f.FoundAt >= before {
+		found := tx.Get(k, &f)
+		if !found || f.FoundAt >= before {
 			continue
 		}
 		if table == schema.TableMissing {
@@ -189,7 +192,7 @@ func MissingAfter(from []byte) (after ids.Layer, missing bool) {
 }
 
 // giveUp drops a missing layer, or the link to it. The shard grants nothing until
-// its passes have dropped what rests on that, and deletes nothing until it is resumed.
+// its passes have dropped what depends on that, and deletes nothing until it is resumed.
 func giveUp(tx *catalog.Tx, id ids.Layer) {
 	tx.UnmarkMissing(id)
 	if !tx.State.Recovery.Recovering() {

@@ -22,7 +22,8 @@ func HolderID(tx *catalog.Tx, number uint32) ids.Holder {
 func Register(tx *catalog.Tx, host, bootID string) (ids.Holder, error) {
 	boot := schema.Table(schema.TableBoot).Text(host).Text(bootID)
 	var known schema.Pointer
-	if tx.Get(boot, &known) {
+	found := tx.Get(boot, &known)
+	if found {
 		return tx.HolderRow(uint32(known.To)).ID, nil
 	}
 	if _, due := tx.State.WantsHolders(); due {

@@ -30,7 +30,9 @@ func (tx *Tx) HolderRow(number uint32) Holder {
 // secret.
 func (v *View) SignedHolder(secret []byte, number uint32) Holder {
 	var h Holder
-	if k := Table(TableHolder).Holder(number); !v.Get(k, &h) {
+	k := Table(TableHolder).Holder(number)
+	found := v.Get(k, &h)
+	if !found {
 		v.FailDamaged(k)
 	}
 	h.ID = ids.SignHolder(secret, h.ID.Home, number)

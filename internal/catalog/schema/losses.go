@@ -55,8 +55,12 @@ func (l *Losses) CountOf(f Finding) *int64 {
 
 // UnmarkMissing removes the finding that a layer is missing, if there is one.
 func (tx *Tx) UnmarkMissing(id ids.Layer) {
+	if tx.State.Losses.Missing+tx.State.Losses.Alarms <= 0 {
+		return
+	}
 	var f Finding
-	if tx.State.Losses.Missing+tx.State.Losses.Alarms > 0 && tx.Get(MissingKey(id), &f) {
+	found := tx.Get(MissingKey(id), &f)
+	if found {
 		tx.DeleteRow(MissingKey(id))
 		*tx.State.Losses.CountOf(f)--
 	}
@@ -74,8 +78,12 @@ func (v *View) Whole(s *State, head ids.Layer) bool {
 		if l.IsLink {
 			id = l.Parent
 		}
+		if !found || !l.State.Usable() {
+			return false
+		}
 		var f Finding
-		if !found || !l.State.Usable() || v.Get(MissingKey(id), &f) && !f.Alarm {
+		missing := v.Get(MissingKey(id), &f)
+		if missing && !f.Alarm {
 			return false
 		}
 		serial = l.ParentRow

@@ -10,7 +10,7 @@ import (
 )
 
 // Recent says which layers are new enough that an upload of them may still be on its way.
-// It only tells the collector where to look more often, so no promise rests on it.
+// It only tells the collector where to look more often, so no promise depends on it.
 type Recent struct {
 	// From is a serial from between one and two lives of an upload's URL ago. It is 0
 	// until the shard is that old.
@@ -82,7 +82,7 @@ type Pass struct {
 	LastMillis int64 // how long the last one took
 }
 
-// Counts are for people, metrics and placement. No promise rests on them.
+// Counts are for people, metrics and placement. No promise depends on them.
 type Counts struct {
 	Layers, Bytes               int64 // not yet deleted; only sealed layers have bytes
 	DeletedLayers, DeletedBytes int64

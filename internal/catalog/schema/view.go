@@ -58,7 +58,8 @@ func (v *View) Get(k Key, r row) bool {
 
 // DecodeRow decodes a row that a scan has found. If the row is damaged, the view fails.
 func (v *View) DecodeRow(k Key, data []byte, r row) bool {
-	if !Decode(data, r) {
+	decoded := Decode(data, r)
+	if !decoded {
 		v.FailDamaged(k)
 	}
 	return v.err == nil
@@ -126,8 +127,9 @@ func (v *View) Unsealed(head ids.Layer) []Layer {
 // Snapshot reads a snapshot that is not deleted.
 func (v *View) Snapshot(id ids.Snapshot) (Snapshot, error) {
 	s := Snapshot{ID: id}
+	found := v.Get(SnapshotKey(id.Serial), &s)
 	switch {
-	case !v.Get(SnapshotKey(id.Serial), &s):
+	case !found:
 		return s, UnknownSnapshot
 	case s.Deleted:
 		return s, SnapshotDeleted
@@ -173,7 +175,8 @@ const MaxPageBytes = 512 << 10
 // LinkTo reads the pending or live link to a parent on another shard.
 func (v *View) LinkTo(parent ids.Layer) (Layer, bool) {
 	var link Pointer
-	if !v.Get(LinkToKey(parent), &link) {
+	found := v.Get(LinkToKey(parent), &link)
+	if !found {
 		return Layer{}, false
 	}
 	return v.LayerOrLink(link.To)

@@ -20,7 +20,8 @@ const (
 	namespacePrefix = "n"
 	hostPrefix      = "h"
 
-	// These two use nothing. Their limits are inherited by all others of their kind.
+	// These two accounts use nothing. They have the default limits, which all other accounts of
+	// their kind inherit.
 	NamespaceDefault Account = "N"
 	HostDefault      Account = "H"
 )
@@ -78,7 +79,8 @@ const (
 	resources // how many there are
 )
 
-// onlyOnShard0 reports whether one shard's balance is all that there is of a resource.
+// onlyOnShard0 reports whether a resource exists only on shard 0, so that one balance is its whole
+// usage.
 func (r Resource) onlyOnShard0() bool { return r == Names || r == Holders }
 
 func (r Resource) String() string {
@@ -201,7 +203,7 @@ func (l limits) quota() *api.Quota {
 	return q
 }
 
-// binding leaves out the limits that allow anything.
+// binding returns only the limits that restrict something.
 func (l limits) binding() limits {
 	for r := range l {
 		if !l[r].binds() {

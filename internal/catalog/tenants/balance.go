@@ -22,7 +22,8 @@ func (p *policy) fields(c *codec) {
 // A balance is one shard's row for an account.
 type balance struct {
 	used Amounts
-	// counted is never more than shard 0 has set aside for this shard.
+	// counted is the usage that shard 0 is known to count for this shard. It is never more than
+	// shard 0 has set aside.
 	counted Amounts
 	// full has a bit for each resource whose total was at its limit when shard 0 last answered.
 	full   uint64
@@ -36,8 +37,8 @@ func (b *balance) fields(c *codec) {
 	b.policy.fields(c)
 }
 
-// Every checkpoint reads and writes several balances, in the shard's order. So these functions
-// do without the interface row, which would put both the row and its codec on the heap.
+// Every checkpoint reads and writes several balances, inside its decisions. So these functions
+// avoid the interface type row, which would move both the row and its codec to the heap.
 
 func (v View) balance(a Account) balance { return v.balanceAt(balanceKey(a)) }
 
@@ -54,7 +55,7 @@ func (v View) balanceAt(key []byte) (b balance) {
 	return b
 }
 
-// changeBalance writes a balance if a function changes it.
+// changeBalance applies a function to a balance, and writes the balance if it has changed.
 func (tx Tx) changeBalance(a Account, change func(b balance) balance) {
 	key := balanceKey(a)
 	before := tx.balanceAt(key)
@@ -183,7 +184,7 @@ func (tx Tx) fits(a Account, asked Amounts) (bool, error) {
 // long as an upload's URL works. Without it, adding and abandoning in a loop would have no limit.
 const LingerFor = time.Hour
 
-// lingering is usage whose cause has gone.
+// lingering is usage that still counts, although the upload or holder that caused it has gone.
 type lingering struct {
 	amounts Amounts
 	account string
@@ -194,9 +195,10 @@ func (l *lingering) fields(c *codec) {
 	c.rest(&l.account)
 }
 
-// Linger takes amounts off an account after LingerFor.
+// Linger subtracts amounts from an account once LingerFor has passed.
 func (tx Tx) Linger(a Account, amounts Amounts) {
-	// A horizon that lags may catch up at any moment. The lag is capped because the clock may be wild.
+	// A horizon that lags may catch up at any moment, so the lag is added. It is capped because the
+	// clock may be wrong.
 	life := LingerFor.Milliseconds()
 	ends := tx.Horizon + life + min(max(tx.Lag, 0), life)
 	key := binary.BigEndian.AppendUint64(serialKey(partLingering, uint64(ends)), tx.writes.NewSerial())

@@ -155,7 +155,8 @@ func (tx Tx) recordShare(shard ids.Shard, report *api.AccountReport) *api.Accoun
 	return reply
 }
 
-// answer grants all that is asked or nothing, so that a request which is refused keeps no room from others.
+// answer reserves either all the room that is asked for or none of it, so that a refused request
+// keeps no room from others.
 func (l limits) answer(taken, asked Amounts) *api.WantAnswer {
 	for r := range l {
 		if l[r].binds() && asked[r] > 0 && taken[r]+asked[r] > l[r].most {

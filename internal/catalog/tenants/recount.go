@@ -58,7 +58,9 @@ func (r *Recount) Row(key, value []byte) {
 func (r *Recount) Problems() (problems []string) {
 	for _, a := range differing(r.counted, r.balances) {
 		for resource := range resources {
-			if found, said := r.counted[a][resource], r.balances[a][resource]; found != said {
+			found := r.counted[a][resource]
+			said := r.balances[a][resource]
+			if found != said {
 				problems = append(problems, fmt.Sprintf("%v has %d %v, and is charged for %d", a, found, resource, said))
 			}
 		}

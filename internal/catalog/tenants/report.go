@@ -115,8 +115,9 @@ func (r *Reporter) enqueueListed(accounts []string) (after *string) {
 	return &accounts[len(accounts)-1]
 }
 
-// giveBack returns what an account uses, and stops counting on any more than that.
-// It must be committed before shard 0 hears of it, and gives that room to another shard.
+// giveBack returns what an account uses, and gives up the room that this shard had reserved beyond
+// that. This must be committed before shard 0 hears of it, because shard 0 may then give that room
+// to another shard.
 func (tx Tx) giveBack(a Account) []int64 {
 	var used Amounts
 	tx.changeBalance(a, func(b balance) balance {
@@ -129,7 +130,7 @@ func (tx Tx) giveBack(a Account) []int64 {
 	return used[:]
 }
 
-// An Outcome is what came of a round.
+// An Outcome is the result of a round.
 type Outcome struct {
 	// Denied has an entry for each want, which is nil if its room is reserved. The room
 	// stays reserved until the account is next reported.
