@@ -82,6 +82,8 @@ type volumeRecord struct {
 	// Terms are those of the volume's latest grant. They are kept only for Status, since the nodes
 	// use the terms of its holds.
 	Terms *api.Terms `json:"terms,omitempty"`
+	// Borrowed says that the terms are those of the volume from which this one was forked.
+	Borrowed bool `json:"borrowed,omitempty"`
 	// Extension has the hold of a grant that no checkpoint has used yet; see terms.go.
 	Extension *chainRecord `json:"extension,omitempty"`
 }

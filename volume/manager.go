@@ -148,7 +148,8 @@ func (m *Manager) Open(ctx context.Context, name, snapshot string, o OpenOptions
 			return nil, err
 		}
 		defer base.Release()
-		v, err := m.newVolume(volumeRecord{Name: name, Origin: snapshot, Snapshot: id, Terms: base.terms()}, base, nil, o)
+		record := volumeRecord{Name: name, Origin: snapshot, Snapshot: id, Terms: base.terms(), Borrowed: o.ForkOf != nil}
+		v, err := m.newVolume(record, base, nil, o)
 		if err != nil {
 			return nil, err
 		}

@@ -44,6 +44,9 @@ func (v *Volume) publish(ctx context.Context, generation uint64, o PublishOption
 	if earlier := v.Published(o.Token); earlier != nil {
 		return earlier, nil
 	}
+	if err := v.checkLabels(o.Labels); err != nil {
+		return nil, err
+	}
 	v.chargeTo(o.Namespace)
 	next, err := v.upload(ctx, generation, o.Last)
 	if err != nil {

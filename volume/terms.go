@@ -59,12 +59,25 @@ func (v *Volume) Extend(ctx context.Context, grant string) error {
 	record := v.record
 	record.Extension = &extension.record
 	record.Terms = extension.terms()
+	record.Borrowed = false
 	if err := v.save(record); err != nil {
 		extension.Release()
 		return err
 	}
 	v.setExtension(extension)
 	return nil
+}
+
+// checkLabels refuses a fork's checkpoint that would have only its original's labels. A retention
+// rule would take the two for one sandbox, and delete the last checkpoint of one in favour of the other's.
+func (v *Volume) checkLabels(labels map[string]string) error {
+	inherited := v.record.Terms.GetLabels()
+	if !v.record.Borrowed || len(inherited) == 0 || len(labels) > 0 {
+		return nil
+	}
+	return fmt.Errorf("%w: it is a fork, and would have only its original's labels %v, so retention could delete the original's checkpoints "+
+		"in its favour; extend it with a grant of its own, or give the checkpoint labels (the same ones, if it replaces the original)",
+		api.InvalidArgument, inherited)
 }
 
 // setExtension takes over the caller's use of a chain, which may be nil, and releases the one before.

@@ -24,8 +24,9 @@ func (a *agent) CheckpointVolume(ctx context.Context, req *api.CheckpointVolumeR
 	if v == nil {
 		return nil, api.Errorf(api.NotFound, "no volume %q is open", req.Name)
 	}
-	if a.life.Ended() != nil {
-		return nil, volume.ErrFenced
+	err = a.checkLife()
+	if err != nil {
+		return nil, err
 	}
 	if req.Token != "" {
 		// A retry may arrive while the original call is still running, so make it wait.

@@ -39,10 +39,15 @@ func (s scheduler) grant(snapshot, sandbox string) string {
 }
 
 // checkpoint changes a volume's disk, and checks where the snapshot goes and what it has.
-func (s scheduler) checkpoint(name, sandbox string, content files) string {
+// The request has no labels but those that it is told to repeat.
+func (s scheduler) checkpoint(name, sandbox string, content files, repeated ...string) string {
 	s.w.Helper()
 	s.w.writeAt(s.host.Path(name, "disk"), content["disk"], noise(page), page)
-	resp, err := s.host.CheckpointVolume(s.w.ctx, &api.CheckpointVolumeRequest{Name: name})
+	labels := map[string]string{}
+	for _, label := range repeated {
+		labels[label] = sandbox
+	}
+	resp, err := s.host.CheckpointVolume(s.w.ctx, &api.CheckpointVolumeRequest{Name: name, Labels: labels})
 	s.w.check(err)
 	if resp.Snapshot.Namespace != "ml" || resp.Snapshot.Labels["sandbox"] != sandbox {
 		s.w.Fatalf("the checkpoint of sandbox %s is %v", sandbox, resp.Snapshot)
@@ -81,11 +86,11 @@ func TestAVolumeInheritsItsGrantsTerms(t *testing.T) {
 		t.Errorf("the chain has %d layers, so no merge was allowed", fork.Volume.Depth)
 	}
 	h.close("vm")
-	s.checkpoint("fork", "1", content)
+	s.checkpoint("fork", "1", content, "sandbox")
 
 	w.run("grant", "revoke", "grant-"+fork.Volume.Terms.Token, "--yes")
 	w.writeAt(h.Path("fork", "disk"), content["disk"], noise(page), 8*page)
-	_, err = h.CheckpointVolume(w.ctx, &api.CheckpointVolumeRequest{Name: "fork"})
+	_, err = h.CheckpointVolume(w.ctx, &api.CheckpointVolumeRequest{Name: "fork", Labels: map[string]string{"sandbox": "1"}})
 	w.wantError("a checkpoint under a revoked grant", err, api.GrantLapsed)
 	w.wantFile(h.Path("fork", "disk"), content["disk"])
 
@@ -202,18 +207,17 @@ func TestAVolumeFindsItsHoldAgain(t *testing.T) {
 	}
 }
 
-// A fork inherits its original's labels, so a rule takes the two for one sandbox until the fork has its own grant.
-func TestAForkIsToldToGetLabelsOfItsOwn(t *testing.T) {
+// A fork inherits its original's labels, so a rule that keeps the last checkpoint of each sandbox would keep only one of theirs.
+func TestAForkDoesNotTakeItsOriginalsPlaceUnasked(t *testing.T) {
 	s := newScheduler(t)
 	w := s.w
 	content := files{"disk": noise(mib)}
 	_, err := s.host.OpenVolume(w.ctx, &api.OpenVolumeRequest{Name: "vm", Grant: s.grant(w.push(content), "1")})
 	w.check(err)
 	s.checkpoint("vm", "1", content)
-	output := s.host.volume("open", "fork", "--fork-of", "vm")
-	if !strings.Contains(output, "sandbox=1") || !strings.Contains(output, "volume extend") {
-		t.Errorf("opening a fork printed only: %s", output)
-	}
+	s.host.volume("open", "fork", "--fork-of", "vm")
+	s.host.KillServer()
+	s.host.wantRefusal(2, "only its original's labels", "checkpoint", "fork")
 	s.host.volume("extend", "fork", s.grant("", "2"))
 	s.checkpoint("fork", "2", content)
 }

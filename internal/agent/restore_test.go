@@ -155,7 +155,8 @@ func TestAnAgentSavesNothingInAnotherRepository(t *testing.T) {
 	moved := host{agenttest.New(t, other), w}
 	w.check(exec.Command("cp", "-a", h.State, moved.State).Run())
 	moved.start()
-	moved.awaitProblem("agent_fenced")
+	moved.awaitProblem("agent_wrong_repository")
+	moved.wantRefusal(3, "the nodes of another repository", "checkpoint", "vm")
 }
 
 // Only a fork keeps the layer that is left, so the catalog has no key for it, and the volume must bring one.

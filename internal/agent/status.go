@@ -98,7 +98,7 @@ func (a *agent) problems() []*api.Problem {
 				Kind: "agent_volume_failed",
 				What: fmt.Sprintf("volume %s: %v", v.Name(), err),
 				Advice: "If a checkpoint failed or a layer cannot be pinned again, take a checkpoint, and do so before deletion is resumed. " +
-					"If the problem stays, close the volume and open its last snapshot.",
+					"Mend the agent's other problems first. Only if this one stays, copy out what you need, close the volume, which drops its unsaved writes, and open its last snapshot.",
 			})
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/agent/life"
 	"github.com/tidemark/tidemark/internal/agent/volumefs"
 	"github.com/tidemark/tidemark/layer"
 	"github.com/tidemark/tidemark/volume"
@@ -107,8 +108,9 @@ func (a *agent) addVolume(ctx context.Context, name string, req proto.Message, m
 		return nil, err
 	}
 	defer unlock()
-	if a.life.Ended() != nil {
-		return nil, volume.ErrFenced
+	err = a.checkLife()
+	if err != nil {
+		return nil, err
 	}
 	if v := a.manager.Volume(name); v != nil {
 		return v, a.checkRepeat(v, req)
@@ -133,6 +135,15 @@ func (a *agent) addVolume(ctx context.Context, name string, req proto.Message, m
 	a.fs.Add(v)
 	a.prefetcher.Start(v)
 	return v, nil
+}
+
+// checkLife returns the reason if the host can save nothing.
+func (a *agent) checkLife() error {
+	cause := a.life.Ended()
+	if cause == nil || errors.Is(cause, life.ErrWrongRepository) {
+		return cause
+	}
+	return volume.ErrFenced
 }
 
 func (a *agent) checkRepeat(v *volume.Volume, req proto.Message) error {
@@ -222,9 +233,7 @@ func (a *agent) describe(v *volume.Volume) *api.Volume {
 	if image := v.Mapped(); image != nil {
 		described.Memory = image.Name()
 	}
-	if a.life.Ended() != nil {
-		status.Err = volume.ErrFenced
-	}
+	status.Err = cmp.Or(a.checkLife(), status.Err)
 	if status.Err != nil {
 		described.Error = strings.ToValidUTF8(status.Err.Error(), "?")
 	}

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"fmt"
 
 	"github.com/spf13/cobra"
 
@@ -40,11 +39,6 @@ Where hosts need grants, give --grant or --fork-of. Either says which snapshot t
 		resp, err := a.OpenVolume(ctx, req)
 		if err != nil {
 			return err
-		}
-		if labels := resp.Volume.GetTerms().GetLabels(); *forkOf != "" && len(labels) > 0 {
-			fmt.Fprintln(cmd.ErrOrStderr(), escapeLine(fmt.Sprintf("The checkpoints of %s will have the labels of %s (%s), so a retention rule would delete "+
-				"those of one in favour of the other's. To keep both, first give it a grant of its own with `tidemark volume extend`.",
-				args[0], *forkOf, labelList(labels))))
 		}
 		a.row(resp.Volume.Path)
 		return a.object(resp, nil)

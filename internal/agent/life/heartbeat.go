@@ -74,8 +74,17 @@ func (l *Life) end(cause error) {
 	l.ended = cause
 	l.mu.Unlock()
 	l.reportContact(nil)
+	if errors.Is(cause, ErrWrongRepository) {
+		l.o.Log.Error("this agent can save nothing until it is given its own nodes again", "cause", cause)
+		l.o.Health.Set("ended", health.Problem{
+			Kind:   "agent_wrong_repository",
+			What:   cause.Error(),
+			Advice: "Start the agent again with its own nodes, and nothing is lost. Close its volumes only if you mean to move this host, since that drops their unsaved writes.",
+		})
+		return
+	}
 	l.o.Log.Error("this host has lost its holds; stop its VMs and close its volumes", "holder", l.identity().Holder, "cause", cause)
-	l.o.Health.Set("fenced", health.Problem{
+	l.o.Health.Set("ended", health.Problem{
 		Kind:   "agent_fenced",
 		What:   fmt.Sprintf("holder %s has lost its holds: %v", l.identity().Holder, cause),
 		Advice: "Stop this host's VMs, copy out any file that you need, and close its volumes. The agent then registers as a new holder.",

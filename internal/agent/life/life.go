@@ -28,6 +28,9 @@ const (
 	retryInterval = time.Second
 )
 
+// ErrWrongRepository ends a life whose agent was started with the nodes of another repository.
+var ErrWrongRepository = errors.New("this agent has been given the nodes of another repository")
+
 // Options describe a machine.
 type Options struct {
 	// Path is the file in which the lives are recorded.
@@ -171,7 +174,7 @@ func (l *Life) renew(ctx context.Context) error {
 	// If the nodes' addresses were changed by mistake, the volumes' data must not be saved in the
 	// wrong repository.
 	if topology.Repository != old.Repository {
-		return fmt.Errorf("%w: it belongs to repository %s, and the nodes are those of %s", api.NotFound, old.Repository, topology.Repository)
+		return fmt.Errorf("%w: %w: it belongs to %s, and they to %s", api.NotFound, ErrWrongRepository, old.Repository, topology.Repository)
 	}
 	host, err := l.o.Client.Register(ctx, old.Host, old.Name)
 	if err != nil {

@@ -187,6 +187,7 @@ func (c *Cache) refresh(ctx context.Context) error {
 	mine := c.ring.all()
 	stored, version, err := read(ctx, c.Bucket)
 	if errors.Is(err, store.ErrMissing) {
+		c.forgetLostMaster()
 		return c.putBack(ctx, "")
 	}
 	if err != nil {
@@ -250,4 +251,18 @@ func describe(d document) []string {
 		names = append(names, w.Master)
 	}
 	return names
+}
+
+// forgetLostMaster is for a key that left the file before the keyring had been rotated away from it.
+// The node moves to the newest key in the file that also wraps its own copy, if there is one.
+func (c *Cache) forgetLostMaster() {
+	masters, err := loadMasters(c.MasterFile)
+	if err != nil || slices.Contains(masters, c.master) {
+		return
+	}
+	for _, master := range masters {
+		if slices.Contains(c.saved, masterName(master)) {
+			c.master = master
+		}
+	}
 }

@@ -334,6 +334,23 @@ func TestRotation(t *testing.T) {
 	}
 }
 
+// The operator skips the rotation itself, throws the old key away, and then deletes the object, as the guide says.
+func TestAKeyringIsPutBackUnderAKeyThatIsLeft(t *testing.T) {
+	bucket := &fakeBucket{}
+	old := newKey()
+	fresh := newKey()
+	file := masterFile(t, old)
+	running := start(t, newNode(t, bucket, file))
+	setMasters(t, file, old, fresh)
+	must(t, running.refresh(t.Context()))
+	setMasters(t, file, fresh)
+	wantError(t, running.refresh(t.Context()), ErrWrongMaster)
+
+	bucket.data = nil
+	must(t, running.refresh(t.Context()))
+	wantSameKeys(t, start(t, newNode(t, bucket, file)), running)
+}
+
 func TestAClusterGetsItsFirstMasterKey(t *testing.T) {
 	bucket := &fakeBucket{}
 	o := newNode(t, bucket, "")
