@@ -102,3 +102,17 @@ func TestAHostLooksBeyondItsPreferredNodesOnlyAfterASilence(t *testing.T) {
 		t.Error("it stays with nodes that are gone")
 	}
 }
+
+func TestAHostDoesNotProbeWhileEveryCallIsSlow(t *testing.T) {
+	const waited = 2 * probeAfter
+	now := time.Now()
+	for average, wantProbe := range map[time.Duration]bool{waited / 10: true, waited: false} {
+		r := routerOf(3)
+		r.average = average
+		r.nodes[0].probing = true // so that no probe is really sent
+		r.waiting.PushBack(&attempt{node: r.nodes[0], started: now.Add(-waited), timeout: firstTimeout, cancel: func(error) {}})
+		if stalled, _ := r.inspect(now); (stalled != nil) != wantProbe {
+			t.Errorf("with calls that take %v, one that has waited %v counts as stalled: %v", average, waited, stalled != nil)
+		}
+	}
+}

@@ -41,6 +41,7 @@ type Router struct {
 	leaders map[int]*node
 	waiting list.List // the attempts in progress (*attempt), oldest first
 
+	average    time.Duration // of the latest attempts that succeeded, among those that need only the catalog
 	watchTimer *time.Timer
 	watching   bool      // the timer is set for the attempts, and not only for the next refresh
 	refreshed  time.Time // when a node was last asked who leads
@@ -275,6 +276,9 @@ func (r *Router) end(a *attempt, succeeded, refused, cut bool) {
 	case !cut:
 		a.node.down = true
 		a.node.mismatch = a.mismatch
+	}
+	if a.lane == mostCalls && succeeded && !a.long {
+		r.average += (now.Sub(a.started) - r.average) / averageOver
 	}
 	if a.lane == mostCalls && now.Sub(a.started) > slowCall {
 		r.avoidRelay(a.node)

@@ -18,6 +18,11 @@ const (
 	// The watchdog ignores an attempt until it has waited this long, because no election is quicker
 	// than that.
 	probeAfter = 100 * time.Millisecond
+	// It also ignores an attempt that has waited less than lateFactor times the average, up to
+	// probeRarely. When every call is slow, probes would only add to the overload.
+	lateFactor = 3
+	// The average follows about this many of the latest calls.
+	averageOver = 8
 	// A node is probed at most this often.
 	probeEvery = 100 * time.Millisecond
 	// The interval between probes is the time for which the trouble has lasted, divided by
@@ -56,7 +61,9 @@ func (r *Router) watch() {
 	}
 	now := time.Now()
 	stalled, waited := r.inspect(now)
-	if stalled != nil && now.Sub(r.refreshed) >= probeGap(waited) || now.Sub(r.refreshed) >= refreshEvery {
+	// A node that answers its probes says itself who leads, so for a while no other need be asked.
+	inDoubt := stalled != nil && (stalled.silent(now) || waited > frozenAfter)
+	if inDoubt && now.Sub(r.refreshed) >= probeGap(waited) || now.Sub(r.refreshed) >= refreshEvery {
 		r.refreshed = now
 		r.probe(r.other(rand.N(len(r.preferred())), stalled, now), now)
 		r.closeIdle(now)
@@ -79,11 +86,12 @@ func (r *Router) inspect(now time.Time) (stalled *node, waited time.Duration) {
 			heard = n.heard
 		}
 	}
+	late := min(max(probeAfter, lateFactor*r.average), probeRarely)
 	for e := r.waiting.Front(); e != nil; e = e.Next() {
 		a := e.Value.(*attempt)
 		n := a.node
 		age := now.Sub(a.started)
-		if age < probeAfter {
+		if age < late {
 			break
 		}
 		if stalled == nil {
@@ -110,6 +118,11 @@ func (r *Router) inspect(now time.Time) (stalled *node, waited time.Duration) {
 		}
 	}
 	return stalled, waited
+}
+
+// silent reports whether the node is down, or has left a probe of an earlier tick unanswered.
+func (n *node) silent(now time.Time) bool {
+	return n.down || n.probing && n.probed.Before(now)
 }
 
 func (a *attempt) allowedSilence() time.Duration {

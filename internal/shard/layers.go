@@ -28,7 +28,7 @@ func (s *Shard) AddLayers(ctx context.Context, req *api.AddLayersRequest) (*api.
 		return s.renewUploads(ctx, req, add)
 	}
 	if add.Parent.Serial != 0 {
-		add.FewSiblings = !policy.HasManyChildren(s.Arbiter.Committed().View, add.Parent)
+		add.FewSiblings = !s.isBusyParent(add.Parent)
 		_, _ = s.Arbiter.Committed().Layer(add.Parent) // prefetch the row, so that the arbiter does not wait for it
 	}
 	permit, denied := s.Grants.AddLayers(ctx, lookUps{s}, req)
@@ -133,4 +133,11 @@ func (s *Shard) GetLayer(ctx context.Context, req *api.GetLayerRequest) (*api.Ge
 		return nil, err
 	}
 	return &api.GetLayerResponse{Layer: s.layerReply(layer)}, nil
+}
+
+// isBusyParent reports whether a layer has many children, and has lately been given another.
+// Most parents get only one or two, and counting those would cost a cold read each time.
+func (s *Shard) isBusyParent(parent ids.Layer) bool {
+	previous := schema.Slot(s.recentParents[:], parent.Serial).Swap(parent.Serial)
+	return previous == parent.Serial && policy.HasManyChildren(s.Arbiter.Committed().View, parent)
 }

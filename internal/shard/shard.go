@@ -6,6 +6,7 @@ package shard
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidemark/tidemark/api"
@@ -57,6 +58,8 @@ type Shard struct {
 	Reserver Reserver
 
 	recent recentChains
+	// recentParents has the serials of layers that were lately given a child.
+	recentParents [1 << 13]atomic.Uint64
 }
 
 // decide runs f as a decision of the arbiter. It refuses every call, even a read, unless this

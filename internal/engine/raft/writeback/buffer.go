@@ -25,7 +25,16 @@ const (
 type write struct {
 	key, value []byte
 	deleted    bool
+	// undoesPut marks a deletion that replaced a put in the same buffer. Such a row may never have reached the disk.
+	undoesPut bool
 }
+
+// In an arena, a write's kind comes first.
+const (
+	kindPut byte = iota
+	kindDelete
+	kindUndoPut
+)
 
 // An entry is a write's item in a tree. It has no pointers, because with them Go's garbage
 // collection cycles became long enough to determine the p99 latency of grants.
@@ -53,7 +62,7 @@ func (a *arena) add(w write) entry {
 	if known := a.chunks.Load(); known != nil {
 		chunks = *known
 	}
-	if most := len(w.key) + len(w.value) + 2*binary.MaxVarintLen32; most > len(a.free) {
+	if most := len(w.key) + len(w.value) + 1 + 2*binary.MaxVarintLen32; most > len(a.free) {
 		a.free = make([]byte, max(most, min(a.size, chunkSize)))
 		grown := append(chunks, a.free)
 		a.chunks.Store(&grown)
@@ -62,23 +71,29 @@ func (a *arena) add(w write) entry {
 	e := firstAt(w.key)
 	e.chunk = uint32(len(chunks))
 	e.offset = uint32(len(chunks[len(chunks)-1]) - len(a.free))
-	size := uint64(len(w.value) + 1)
+	kind := kindPut
 	if w.deleted {
-		size = 0
+		kind = kindDelete
 	}
-	added := binary.AppendUvarint(binary.AppendUvarint(a.free[:0], uint64(len(w.key))), size)
+	added := append(a.free[:0], kind)
+	added = binary.AppendUvarint(added, uint64(len(w.key)))
+	added = binary.AppendUvarint(added, uint64(len(w.value)))
 	added = append(append(added, w.key...), w.value...)
 	a.free = a.free[len(added):]
 	a.size = a.size + len(added)
 	return e
 }
 
+func (a *arena) bytesAt(e entry) []byte { return (*a.chunks.Load())[e.chunk-1][e.offset:] }
+
 func (a *arena) read(e entry) write {
-	data := (*a.chunks.Load())[e.chunk-1][e.offset:]
+	data := a.bytesAt(e)
+	kind := data[0]
+	data = data[1:]
 	split, n := binary.Uvarint(data)
 	size, m := binary.Uvarint(data[n:])
 	data = data[n+m:]
-	return write{key: data[:split:split], value: data[split:][:max(size, 1)-1], deleted: size == 0}
+	return write{key: data[:split:split], value: data[split:][:size], deleted: kind != kindPut, undoesPut: kind == kindUndoPut}
 }
 
 // before orders the entries of one table.
@@ -113,8 +128,12 @@ func (b *buffer) set(w write, hint *btree.PathHint) {
 	if *table == nil {
 		*table = btree.NewBTreeGOptions(b.arena.before, btree.Options{NoLocks: true})
 	}
-	if _, replaced := (*table).SetHint(b.arena.add(w), hint); !replaced {
+	added := b.arena.add(w)
+	old, replaced := (*table).SetHint(added, hint)
+	if !replaced {
 		b.entries++
+	} else if w.deleted && b.arena.bytesAt(old)[0] != kindDelete {
+		b.arena.bytesAt(added)[0] = kindUndoPut // no reader has seen it yet
 	}
 }
 

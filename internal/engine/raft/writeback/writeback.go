@@ -73,7 +73,7 @@ func (db *DB) Write(batches ...*engine.Batch) error {
 			if op == engine.Delete && db.beyond(key) {
 				db.active.forget(key)
 			} else {
-				db.active.set(write{key, value, op == engine.Delete}, &db.hints[key[0]])
+				db.active.set(write{key: key, value: value, deleted: op == engine.Delete}, &db.hints[key[0]])
 			}
 			return nil
 		})
@@ -172,8 +172,9 @@ func (db *DB) spill(frozen *buffer) error {
 	return db.wait(flushed)
 }
 
-// fill copies the frozen buffer into a batch. It leaves out the deletions of rows that were never
-// on disk.
+// fill copies a frozen buffer into a batch. It leaves out the deletions of rows that were never on
+// disk, but checks that only for rows that were also put in this buffer. Any other row is almost
+// surely on disk, and finding it there would cost every replica a cold read.
 func (db *DB) fill(batch *pebble.Batch, frozen *buffer) error {
 	disk, err := db.disk.NewIter(nil)
 	if err != nil {
@@ -188,6 +189,10 @@ func (db *DB) fill(batch *pebble.Batch, frozen *buffer) error {
 		w := c.write()
 		if !w.deleted {
 			err = batch.Set(w.key, w.value, nil)
+			continue
+		}
+		if !w.undoesPut {
+			err = batch.Delete(w.key, nil)
 			continue
 		}
 		if bytes.Compare(next, w.key) < 0 && disk.SeekGE(w.key) {
