@@ -51,7 +51,8 @@ func (cfg Config) tls() (*tls.Config, error) {
 		return nil, fmt.Errorf("authority: %w", err)
 	}
 	roots := x509.NewCertPool()
-	if !roots.AppendCertsFromPEM(text) {
+	found := roots.AppendCertsFromPEM(text)
+	if !found {
 		return nil, fmt.Errorf("authority: %s has no certificate; give the %s that `tidemark certs init` made", cfg.Authority, certs.PublicFile)
 	}
 	return &tls.Config{MinVersion: tls.VersionTLS13, RootCAs: roots}, nil

@@ -24,7 +24,8 @@ func grant[Req any, Resp granted](ctx context.Context, c *Client, n *note, send 
 	if err := ctx.Err(); err != nil {
 		return none, err
 	}
-	if !c.startPending() {
+	started := c.startPending()
+	if !started {
 		return none, ErrClosed
 	}
 	if err := n.sending(req); err != nil {
@@ -83,7 +84,8 @@ func (c *Client) release(ctx context.Context, n *note, hold string) error {
 		return ErrForeignHold
 	}
 	n.unwanted()
-	if !c.startPending() {
+	started := c.startPending()
+	if !started {
 		return ErrClosed
 	}
 	err := c.sendRelease(ctx, n, hold)

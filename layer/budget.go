@@ -33,7 +33,8 @@ type budget struct {
 }
 
 func (b *budget) charge(bytes int64) error {
-	if b.spent.Add(bytes) > b.limit {
+	spent := b.spent.Add(bytes)
+	if spent > b.limit {
 		return fmt.Errorf("%w: more than %d MiB", ErrIndexTooLarge, b.limit>>20)
 	}
 	return nil

@@ -71,8 +71,11 @@ func (o *Object) ReadAt(p []byte, offset int64) (n int, err error) {
 		part := p[n:][:min(int64(len(p)-n), s.size-skip)]
 		if s.in == nil {
 			_, err = s.scratch.ReadAt(part, s.at+skip)
-		} else if err = s.reread(part, skip); err != nil {
-			err = fmt.Errorf("%s: %w", s.in.Name, err)
+		} else {
+			err = s.reread(part, skip)
+			if err != nil {
+				err = fmt.Errorf("%s: %w", s.in.Name, err)
+			}
 		}
 		if err != nil {
 			return n, err

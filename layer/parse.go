@@ -26,7 +26,8 @@ func (p *parser) require(ok bool, what string) bool {
 
 func (p *parser) number(what string, least, most int64) int64 {
 	n, size := binary.Uvarint(p.rest)
-	if !p.require(size > 0 && int64(n) >= least && int64(n) <= most, what) {
+	valid := p.require(size > 0 && int64(n) >= least && int64(n) <= most, what)
+	if !valid {
 		return 0
 	}
 	p.rest = p.rest[size:]
@@ -34,7 +35,8 @@ func (p *parser) number(what string, least, most int64) int64 {
 }
 
 func (p *parser) bytes(what string, n int64) []byte {
-	if !p.require(n <= int64(len(p.rest)), what) {
+	valid := p.require(n <= int64(len(p.rest)), what)
+	if !valid {
 		return nil
 	}
 	b := p.rest[:n]
@@ -79,7 +81,8 @@ func (p *parser) ancestors(x *index) {
 
 func (p *parser) chunks(x *index) {
 	count := p.number("count of chunks", 0, int64(len(p.rest)/sumSize))
-	if !p.afford(count * chunkCost) {
+	withinBudget := p.afford(count * chunkCost)
+	if !withinBudget {
 		return
 	}
 	x.chunks = make([]Chunk, count)
@@ -98,7 +101,8 @@ func (p *parser) chunks(x *index) {
 
 func (p *parser) pageSums(x *index) {
 	raw := p.bytes("count of sums", x.pages()*sumSize)
-	if !p.afford(int64(len(raw))) {
+	withinBudget := p.afford(int64(len(raw)))
+	if !withinBudget {
 		return
 	}
 	x.pageSums = make([]Sum, x.pages())
@@ -114,7 +118,8 @@ func (p *parser) version(x *index) *version {
 	v.size = p.number("file size", 0, maxFileSize)
 	p.require(v.mode != modeRemoved || v.size == 0, "file size")
 	count := p.number("count of extents", 0, int64(len(p.rest)/2))
-	if !p.afford(fileCost + count*extentCost) {
+	withinBudget := p.afford(fileCost + count*extentCost)
+	if !withinBudget {
 		return v
 	}
 	v.extents = make([]extent, 0, count)

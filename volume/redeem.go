@@ -50,7 +50,8 @@ func (h *holds) claim(ctx context.Context, grant string) (client.Kept, error) {
 	if err := await(ctx, r.answered); err != nil {
 		return client.Kept{}, fmt.Errorf("%w: the catalog has not answered the grant yet: %w", api.Unavailable, err)
 	}
-	if !h.take(owner, r) {
+	isFirst := h.take(owner, r)
+	if !isFirst {
 		return client.Kept{}, client.ErrGrantUsed
 	}
 	return r.kept, r.err
@@ -94,7 +95,8 @@ func (h *holds) answer(owner string, r *redemption, kept client.Kept, err error)
 	r.err = err
 	close(r.answered)
 	time.AfterFunc(claimWait, func() {
-		if h.take(owner, r) && err == nil {
+		isFirst := h.take(owner, r)
+		if isFirst && err == nil {
 			h.releaseUseless(r.kept)
 		}
 	})

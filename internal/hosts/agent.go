@@ -95,7 +95,8 @@ func (w webhook) post(ctx context.Context, s Suspect) (string, error) {
 		Fenced   bool   `json:"fenced"`
 		Evidence string `json:"evidence"`
 	}
-	if resp.StatusCode != http.StatusOK || json.Unmarshal(text, &answer) != nil || !answer.Fenced {
+	err = json.Unmarshal(text, &answer)
+	if resp.StatusCode != http.StatusOK || err != nil || !answer.Fenced {
 		return "", fmt.Errorf(`wanted 200 and {"fenced": true}, and got %s: %.512s`, resp.Status, text)
 	}
 	return answer.Evidence, nil

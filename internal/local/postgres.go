@@ -47,7 +47,8 @@ func (c *Cluster) DatabaseURL(server *Process) string {
 // signalFamily signals a server and its children, as if to a whole machine.
 // PostgreSQL puts each child in a session of its own, so no group has them all.
 func (r *run) signalFamily(s syscall.Signal) {
-	if r.Signal(syscall.SIGSTOP) != nil { // so that it starts no more children
+	err := r.Signal(syscall.SIGSTOP) // so that it starts no more children
+	if err != nil {
 		return
 	}
 	children := r.children()

@@ -210,7 +210,8 @@ func (e *examination) harmless(ctx context.Context, c config.Store) error {
 			return fmt.Errorf("trying to %s with their key: %w", verb, err)
 		}
 	}
-	if hosts.Delete(ctx, []string{e.key})[0] == nil {
+	deleteErrs := hosts.Delete(ctx, []string{e.key})
+	if deleteErrs[0] == nil {
 		return errors.New("their key could delete in a batch; apply the policy in docs/how-to/security.md")
 	}
 	return nil

@@ -238,7 +238,8 @@ func (m *monitor) keepBallast(ctx context.Context) {
 		if time.Since(tried) > probeEvery && m.suspectQuota(step) {
 			tried = time.Now()
 		}
-		if m.tendBallast(step, time.Since(refilled) > probeEvery) {
+		didRefill := m.tendBallast(step, time.Since(refilled) > probeEvery)
+		if didRefill {
 			refilled = time.Now()
 		}
 		cancel()

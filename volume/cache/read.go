@@ -70,7 +70,8 @@ func (c *Chain) fill(ctx context.Context, image *layer.Image, b batch) error {
 			clear(b.target(piece))
 			continue
 		}
-		if b.ring.read(c.idOf(piece.Chunk), b.target(piece), piece.Skip) {
+		hit := b.ring.read(c.idOf(piece.Chunk), b.target(piece), piece.Skip)
+		if hit {
 			continue
 		}
 		data := c.cache.decoded.get(c.idOf(piece.Chunk))
@@ -102,7 +103,8 @@ func (c *Chain) decode(ctx context.Context, b batch) error {
 		for _, piece := range b.pieces[chunk] {
 			copied += copy(b.target(piece), data[piece.Skip:])
 		}
-		if b.ring.add(c.idOf(chunk), data) {
+		added := b.ring.add(c.idOf(chunk), data)
+		if added {
 			return nil
 		}
 		// A reader who took all of a chunk is unlikely to come back for it soon.

@@ -47,8 +47,11 @@ func (c *Cache) getWithRetries(ctx context.Context, w want, p []byte, verify fun
 		case errors.Is(err, errStalled):
 			c.options.Log.Warn("a read is still waiting for the store, or for a new URL", "error", err)
 			w.timeout = min(2*w.timeout, maxTimeout)
-		case !retries.wait(ctx, err):
-			return err
+		default:
+			tryAgain := retries.wait(ctx, err)
+			if !tryAgain {
+				return err
+			}
 		}
 	}
 }

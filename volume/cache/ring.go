@@ -132,12 +132,17 @@ func (r *ring) place(chunk *ringChunk, size int64) bool {
 		r.grow()
 	}
 	if r.next+size > r.size {
-		if size > r.size || !r.evict(r.size) {
+		if size > r.size {
+			return false
+		}
+		evicted := r.evict(r.size)
+		if !evicted {
 			return false
 		}
 		r.next = 0
 	}
-	if !r.evict(r.next + size) {
+	evicted := r.evict(r.next + size)
+	if !evicted {
 		return false
 	}
 	chunk.offset = r.next

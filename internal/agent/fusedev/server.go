@@ -155,7 +155,8 @@ func (s *Server) read() {
 			s.end(err)
 			return
 		}
-		if s.idle.Add(-1) == 0 {
+		idle := s.idle.Add(-1)
+		if idle == 0 {
 			s.startReader()
 		}
 		if n <= smallTransfer {
@@ -167,7 +168,8 @@ func (s *Server) read() {
 			s.answer(buffer[:n], &smallReply)
 			s.requestBuffers.put(buffer)
 		}
-		if s.idle.Add(1) > maxIdleReaders {
+		idle = s.idle.Add(1)
+		if idle > maxIdleReaders {
 			s.idle.Add(-1)
 			return
 		}

@@ -34,7 +34,8 @@ func (l *Life) FenceEarlier(ctx context.Context) {
 	var group sync.WaitGroup
 	for _, old := range earlier {
 		group.Go(func() {
-			if l.resolve(ctx, old) {
+			resolved := l.resolve(ctx, old)
+			if resolved {
 				l.forgetEarlier(old)
 			}
 		})

@@ -74,7 +74,11 @@ func (m *memory) fill(name string, regions []region) {
 		m.cores.await(ctx, deadline)
 		missing := m.chain.Missing(name, step)
 		filled := m.filled.Add(missing)
-		if filled > m.o.FillLimit || ctx.Err() != nil || m.budget.spend(ctx, missing) != nil {
+		if filled > m.o.FillLimit || ctx.Err() != nil {
+			break
+		}
+		err := m.budget.spend(ctx, missing)
+		if err != nil {
 			break
 		}
 		if missing > 0 {

@@ -102,7 +102,8 @@ func (p *Prefetcher) Start(v *volume.Volume) {
 	defer p.mu.Unlock()
 	m, isNew := p.memoryOf(v.Mapped())
 	p.learners[v] = newLearner(m)
-	if !m.beginLoad() {
+	mustLoad := m.beginLoad()
+	if !mustLoad {
 		return
 	}
 	go func() {

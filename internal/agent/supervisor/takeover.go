@@ -35,8 +35,11 @@ func (s *supervisor) obtainMount() error {
 			if !errors.Is(err, errServerEnding) {
 				return err
 			}
-		} else if s.mountPointIsFree() {
-			return s.mount()
+		} else {
+			isFree := s.clearMountPoint()
+			if isFree {
+				return s.mount()
+			}
 		}
 		if time.Now().After(deadline) {
 			return fmt.Errorf("%s is the mount of another agent, or of one that is still stopping; stop that one or choose another directory", s.Mount)
@@ -108,9 +111,9 @@ func takeOverError(pid int, err error) error {
 	return fmt.Errorf("process %d still serves the mount, and cannot be taken over: %w; that needs Linux 5.6 and CAP_SYS_PTRACE", pid, err)
 }
 
-// mountPointIsFree reports whether no agent's file system is at the mount point. If it finds a
+// clearMountPoint reports whether no agent's file system is at the mount point. If it finds a
 // mount whose processes have all died, it detaches it, because nothing can revive such a mount.
-func (s *supervisor) mountPointIsFree() bool {
+func (s *supervisor) clearMountPoint() bool {
 	mounts, _ := procfs.GetMounts() // without the table, mounting on top is the best guess
 	mounted := false
 	for _, m := range mounts {

@@ -147,7 +147,11 @@ func (r *replica) step(m *pb.Message) { _ = r.node.Step(m) }
 // receive takes a message from another replica.
 func (r *replica) receive(m *pb.Message) {
 	r.drive(func() {
-		if m.GetTo() == r.id && r.allow(m) {
+		if m.GetTo() != r.id {
+			return
+		}
+		allowed := r.allow(m)
+		if allowed {
 			r.quiet = m.GetType() == pb.MsgAppResp && !m.GetReject()
 			leader, term := r.follows()
 			r.step(m)
@@ -253,7 +257,11 @@ func (r *replica) release() {
 }
 
 func (r *replica) send(m *pb.Message) {
-	if r.quiet && m.GetType() == pb.MsgApp && len(m.GetEntries()) == 0 || !r.allow(m) {
+	if r.quiet && m.GetType() == pb.MsgApp && len(m.GetEntries()) == 0 {
+		return
+	}
+	allowed := r.allow(m)
+	if !allowed {
 		return
 	}
 	url := r.urlOf(m.GetTo())
@@ -382,7 +390,8 @@ func (r *replica) propose(term uint64, entry *pb.Entry) (<-chan rows.Result, err
 func (r *replica) appendEntry(t task) {
 	last, _ := r.log.LastIndex() // it cannot fail
 	_, term := r.follows()
-	if r.node.Step(&pb.Message{Type: pb.MsgProp.Enum(), From: &r.id, Entries: []*pb.Entry{t.entry}}) != nil {
+	err := r.node.Step(&pb.Message{Type: pb.MsgProp.Enum(), From: &r.id, Entries: []*pb.Entry{t.entry}})
+	if err != nil {
 		t.done <- rows.Result{}
 		return
 	}
@@ -433,7 +442,8 @@ func (r *replica) assumeCommitted(members cluster.Members) {
 }
 
 func (r *replica) noteLeadership(now leadership) {
-	if *r.leader.Swap(&now) == now {
+	previous := r.leader.Swap(&now)
+	if *previous == now {
 		return
 	}
 	r.hadQuorum = time.Now()

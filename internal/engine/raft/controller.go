@@ -54,7 +54,8 @@ func (st *leaderController) work(view cluster.View) {
 		return
 	}
 	stopping := st.k.e.stopping.Load()
-	if st.resign.Swap(0) == s.term {
+	resignTerm := st.resign.Swap(0)
+	if resignTerm == s.term {
 		why := "a replica is at the start gate"
 		if stopping {
 			why = "the node is stopping"
@@ -65,8 +66,11 @@ func (st *leaderController) work(view cluster.View) {
 	if stopping {
 		return
 	}
-	if st.diskHangs() && st.leaveHungDisk(s, view) {
-		return
+	if st.diskHangs() {
+		leaving := st.leaveHungDisk(s, view)
+		if leaving {
+			return
+		}
 	}
 	if st.k.shard == 0 {
 		st.bootstrapConfig(s, view)
@@ -74,8 +78,11 @@ func (st *leaderController) work(view cluster.View) {
 	if time.Since(s.began) < awaitBalance {
 		return
 	}
-	if view.MustHandOver(st.k.shard, self) && st.handOver(s, view.Leaders()[st.k.shard], unfitRetry, view.Fitness(self).Why) {
-		return
+	if view.MustHandOver(st.k.shard, self) {
+		handingOver := st.handOver(s, view.Leaders()[st.k.shard], unfitRetry, view.Fitness(self).Why)
+		if handingOver {
+			return
+		}
 	}
 	if time.Since(st.planned) < planEvery {
 		return
@@ -88,7 +95,8 @@ func (st *leaderController) work(view cluster.View) {
 	case changing:
 		st.change(s, view.Members[st.k.shard].Version, change)
 	default:
-		if st.handOver(s, view.Leaders()[st.k.shard], balanceRetry, "balance") {
+		handingOver := st.handOver(s, view.Leaders()[st.k.shard], balanceRetry, "balance")
+		if handingOver {
 			return
 		}
 	}
@@ -172,8 +180,12 @@ func (st *leaderController) bootstrapConfig(s *shard, view cluster.View) {
 			return
 		}
 		result, err := s.do(rows.BootstrapConfig(shard, proposed))
+		if err != nil {
+			return
+		}
 		var stored cluster.Members
-		if err != nil || json.Unmarshal(result.Data, &stored) != nil {
+		err = json.Unmarshal(result.Data, &stored)
+		if err != nil {
 			return
 		}
 		st.k.e.peers.Learn(shard, stored)

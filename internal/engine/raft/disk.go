@@ -192,7 +192,8 @@ func (e *Engine) measureRoom() {
 	} else if free < reserve {
 		room = low
 	}
-	if e.room.Swap(room) != room {
+	previous := e.room.Swap(room)
+	if previous != room {
 		e.opts.Log.Warn("disk space", "free_mib", free>>20, "reserve_mib", reserve>>20, "accepts_writes", room == ample)
 		e.peers.Announce()
 	}

@@ -45,7 +45,8 @@ func (r *replica) watchForHang(elapsed time.Duration) bool {
 	if max(h.waited, r.k.e.wal.WriteTakes()) > r.k.e.tuning.hangAfter {
 		cause = &errHung
 	}
-	if h.cause.Swap(cause) != cause {
+	previous := h.cause.Swap(cause)
+	if previous != cause {
 		r.k.e.peers.Announce()
 	}
 	return cause != nil

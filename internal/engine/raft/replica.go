@@ -141,14 +141,17 @@ func (r *replica) tend(ctx context.Context, since time.Time) error {
 		}
 		view := r.k.e.peers.View()
 		now := time.Now()
-		if r.heardLeader.Swap(false) || r.leading.Load() != nil {
+		heardLeader := r.heardLeader.Swap(false)
+		if heardLeader || r.leading.Load() != nil {
 			heard = now
 		}
 		belowFloor := r.log.Status().BelowFloor
 		if belowFloor || now.Sub(heard) > readyAfter || r.lags(view) {
 			behind = now
 		}
-		if ready := now.Sub(behind) > readyAfter; r.ready.Swap(ready) != ready {
+		ready := now.Sub(behind) > readyAfter
+		wasReady := r.ready.Swap(ready)
+		if ready != wasReady {
 			r.k.e.peers.Announce()
 		}
 		r.meter.note(now, r.log.Written(), r.ready.Load())

@@ -67,7 +67,8 @@ func (k *supervisor) replicaDir(id uint64) string { return k.dir(fmt.Sprintf(rep
 
 func (k *supervisor) enter(next phase) {
 	next.id = k.id
-	if *k.phase.Swap(&next) != next {
+	previous := k.phase.Swap(&next)
+	if *previous != next {
 		k.e.peers.Announce()
 	}
 }

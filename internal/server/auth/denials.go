@@ -183,7 +183,8 @@ func readDenials(name string, each func(*api.Denial)) error {
 	lines := bufio.NewScanner(file)
 	for lines.Scan() {
 		e := &api.Denial{}
-		if protojson.Unmarshal(lines.Bytes(), e) == nil {
+		err := protojson.Unmarshal(lines.Bytes(), e)
+		if err == nil {
 			each(e)
 		}
 	}

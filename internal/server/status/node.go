@@ -65,7 +65,8 @@ func grants(latency *prometheus.HistogramVec) (sum []*api.LatencyBucket) {
 	}()
 	for s := range series {
 		var m dto.Metric
-		if s.Write(&m) != nil || !slices.ContainsFunc(m.Label, namesGrant) {
+		err := s.Write(&m)
+		if err != nil || !slices.ContainsFunc(m.Label, namesGrant) {
 			continue
 		}
 		buckets := append(m.Histogram.Bucket, &dto.Bucket{CumulativeCount: m.Histogram.SampleCount})

@@ -35,8 +35,10 @@ func (f *files) runCheckpoints(ctx context.Context) {
 	for stopping := false; !stopping; {
 		var err error
 		stopping = ctx.Err() != nil
-		switch ended := f.log.ended(segmentAge); {
-		case stopping || f.sawDiskFull.Swap(false) || len(ended) >= maxSegments-1:
+		ended := f.log.ended(segmentAge)
+		sawDiskFull := f.sawDiskFull.Swap(false)
+		switch {
+		case stopping || sawDiskFull || len(ended) >= maxSegments-1:
 			err = f.checkpointAll()
 		case len(ended) > maxWaitingSegments || len(ended) > 0 && time.Since(ended[0].ended) >= grace:
 			// Take a little less time than the segment took to write, so that checkpoints keep up.

@@ -37,7 +37,8 @@ type realDisk struct {
 func diskOf(root *os.File) realDisk {
 	var system unix.Statfs_t
 	var stat unix.Stat_t
-	if errors.Join(unix.Fstatfs(int(root.Fd()), &system), unix.Fstat(int(root.Fd()), &stat)) != nil || system.Type != unix.EXT4_SUPER_MAGIC {
+	err := errors.Join(unix.Fstatfs(int(root.Fd()), &system), unix.Fstat(int(root.Fd()), &stat))
+	if err != nil || system.Type != unix.EXT4_SUPER_MAGIC {
 		return realDisk{root: root}
 	}
 	device, _ := os.Readlink(fmt.Sprintf("/sys/dev/block/%d:%d", unix.Major(stat.Dev), unix.Minor(stat.Dev)))

@@ -524,7 +524,11 @@ func (f *files) remove(keys ...string) []error {
 	// A full disk must not make deletions fail, since they free space. If the log record could not
 	// be written, the object may come back after a power cut, which is allowed.
 	for _, c := range commits {
-		if c != nil && diskFull(c.wait()) {
+		if c == nil {
+			continue
+		}
+		err := c.wait()
+		if diskFull(err) {
 			f.sawDiskFull.Store(true)
 		}
 	}

@@ -113,7 +113,11 @@ func (l *log) shred(path string, rest func(time.Duration)) {
 	}
 	l.disk.disown(file)
 	size, _ := file.Seek(0, io.SeekEnd)
-	for size -= step; size > 0 && file.Truncate(size) == nil; size -= step {
+	for size -= step; size > 0; size -= step {
+		err = file.Truncate(size)
+		if err != nil {
+			return
+		}
 		rest(10 * time.Millisecond)
 	}
 }
@@ -267,7 +271,8 @@ func (l *log) mentions(key string) bool {
 func (l *log) retire(rest func(time.Duration)) error {
 	l.shred(l.spare(), rest)
 	oldest := l.list()[0].path
-	if os.Rename(oldest, l.spare()) != nil { // as on a full disk
+	err := os.Rename(oldest, l.spare())
+	if err != nil { // as on a full disk
 		if err := os.RemoveAll(oldest); err != nil {
 			return err
 		}

@@ -44,7 +44,8 @@ func (q *quota) write(key string, size int64, put func() error) error {
 	if q == nil {
 		return put()
 	}
-	if !q.reserve(size) {
+	reserved := q.reserve(size)
+	if !reserved {
 		return errQuota
 	}
 	err := put()

@@ -148,7 +148,8 @@ func call[Req, Reply any](ctx context.Context, c *Client, method byte, req *Req,
 		return nil, ctx.Err()
 	}
 	number, answer := t.expect()
-	if t.send(number, method, nil, any(req).(proto.Message)) != nil {
+	err := t.send(number, method, nil, any(req).(proto.Message))
+	if err != nil {
 		t.forget(number)
 		return plain(ctx, req) // the plain call will say what is wrong with the request
 	}
@@ -339,7 +340,8 @@ func (t *mux) watch() {
 	if !waiting {
 		return
 	}
-	if t.quiet.Add(1) > maxQuiet {
+	quiet := t.quiet.Add(1)
+	if quiet > maxQuiet {
 		t.end(errSilent)
 		return
 	}

@@ -243,7 +243,8 @@ func (s *session) receiveCall(f frame, size int) error {
 	}
 	if refusal != nil {
 		ended(refusal)
-		if s.reply(f.call, "", nil, refusal) {
+		mustFlush := s.reply(f.call, "", nil, refusal)
+		if mustFlush {
 			go s.flush(true)
 		}
 		_, err := s.reader.Discard(size)
@@ -321,7 +322,8 @@ func (s *session) finish(j job) {
 func (s *session) answer(j job) {
 	reply, leader, err := s.run(j)
 	j.ended(err)
-	if s.reply(j.call, leader, reply, err) {
+	mustFlush := s.reply(j.call, leader, reply, err)
+	if mustFlush {
 		s.flush(s.busy())
 	}
 }

@@ -17,7 +17,8 @@ const (
 func tune(fd uintptr) {
 	_ = syscall.SetsockoptInt(int(fd), syscall.IPPROTO_TCP, tcpRTOMinMicros, minRTOMicros)
 	for _, name := range []string{"cubic", "reno"} {
-		if syscall.SetsockoptString(int(fd), syscall.IPPROTO_TCP, syscall.TCP_CONGESTION, name) == nil {
+		err := syscall.SetsockoptString(int(fd), syscall.IPPROTO_TCP, syscall.TCP_CONGESTION, name)
+		if err == nil {
 			return
 		}
 	}

@@ -40,7 +40,8 @@ func New(ctx context.Context, conn *net.UnixConn) (*Monitor, error) {
 	m := &Monitor{conn: conn, replies: json.NewDecoder(conn)}
 	keepOpen := context.AfterFunc(ctx, m.Close)
 	err := m.Run("qmp_capabilities", nil, nil)
-	if !keepOpen() {
+	stillOpen := keepOpen()
+	if !stillOpen {
 		err = fmt.Errorf("QEMU's monitor did not answer; is another program connected to it? %w", ctx.Err())
 	}
 	if err != nil {

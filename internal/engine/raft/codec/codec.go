@@ -162,7 +162,8 @@ func (r *Reader) Message() *pb.Message {
 	}
 	if snapshot := r.bytes(); snapshot != nil {
 		m.Snapshot = new(pb.Snapshot)
-		if proto.Unmarshal(snapshot, m.Snapshot) != nil {
+		err := proto.Unmarshal(snapshot, m.Snapshot)
+		if err != nil {
 			r.fail()
 		}
 	}

@@ -155,7 +155,8 @@ func (r *Rows) use() (*database, error) {
 func (db *database) release() { db.users.Add(-1) }
 
 func (db *database) close() error {
-	if db.closing.Swap(true) {
+	alreadyClosing := db.closing.Swap(true)
+	if alreadyClosing {
 		return nil
 	}
 	for db.users.Load() > 0 {

@@ -242,7 +242,8 @@ func (w *WAL) tendFiles() {
 // writes, so it holds on to a few files at most.
 func (w *WAL) retire(f *file) {
 	for s := range f.users {
-		if s.copyOut(true) == nil {
+		err := s.copyOut(true)
+		if err == nil {
 			delete(f.users, s)
 		}
 	}

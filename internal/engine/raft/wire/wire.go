@@ -104,15 +104,23 @@ func (l *Link) run(ctx context.Context) {
 }
 
 func (l *Link) deliver(ctx context.Context, frame []byte) {
-	if l.out != nil && l.write(frame) {
-		return
+	if l.out != nil {
+		sent := l.write(frame)
+		if sent {
+			return
+		}
 	}
 	if time.Since(l.failed) < redialAfter {
 		return
 	}
 	var err error
 	l.out, err = l.dialer.Dial(ctx, l.url, linkTimeout)
-	if err != nil || !l.write(frame) {
+	if err != nil {
+		l.failed = time.Now()
+		return
+	}
+	sent := l.write(frame)
+	if !sent {
 		l.failed = time.Now()
 	}
 }

@@ -200,7 +200,8 @@ func (db *DB) fill(batch *pebble.Batch, frozen *buffer) error {
 		} else if !disk.Valid() {
 			next = nil
 		}
-		if err = disk.Error(); bytes.Equal(next, w.key) {
+		err = disk.Error()
+		if bytes.Equal(next, w.key) {
 			err = batch.Delete(w.key, nil)
 		}
 	}

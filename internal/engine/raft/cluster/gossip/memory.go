@@ -40,7 +40,9 @@ func (p *Peers) recall() error {
 		return err
 	}
 	var m memory
-	if line, _, _ := bytes.Cut(data, []byte("\n")); !bytes.Equal(withChecksum(line), data) || json.Unmarshal(line, &m) != nil {
+	line, _, _ := bytes.Cut(data, []byte("\n"))
+	err = json.Unmarshal(line, &m)
+	if err != nil || !bytes.Equal(withChecksum(line), data) {
 		p.opts.Log.Warn("ignoring a damaged file; the logs and the other nodes have the same facts", "file", p.opts.File)
 		return nil
 	}
