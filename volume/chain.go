@@ -30,8 +30,9 @@ type chain struct {
 	holding   turn // the lock for changing hold, and for draftLost
 	draftLost bool
 	unheld    atomic.Pointer[error] // why the chain has no hold, or nil
-	// foreignHold is the hold that the chain had before its directory was copied or moved. Where
-	// hosts need grants, the chain cites it to get one of its own. It is set before inherited is closed.
+	// foreignHold is the ID of the hold that the chain had before its directory was copied or
+	// moved. If hosts need grants, the chain cites that hold to get one of its own. It is set
+	// before inherited is closed.
 	foreignHold string
 
 	opened  atomic.Pointer[cache.Chain]

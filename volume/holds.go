@@ -32,18 +32,18 @@ type holds struct {
 	journal     *client.Journal
 	journalOpen chan struct{} // closed once journal is set
 
-	mu          sync.Mutex
-	problem     error                      // why the journal cannot be opened or recovered
-	releasing   map[chan struct{}]struct{} // each is closed when its release has ended
-	redemptions map[string]*redemption     // by owner
+	mu            sync.Mutex
+	problem       error                      // why the journal cannot be opened or recovered
+	releasing     map[chan struct{}]struct{} // each is closed when its release has ended
+	grantRequests map[string]*grantRequest   // by owner
 }
 
 func newHolds(host *client.Host, cache *cache.Cache, tasks *tasks, log *slog.Logger) *holds {
 	h := &holds{
 		cache: cache, tasks: tasks, log: log,
-		journalOpen: make(chan struct{}),
-		releasing:   map[chan struct{}]struct{}{},
-		redemptions: map[string]*redemption{},
+		journalOpen:   make(chan struct{}),
+		releasing:     map[chan struct{}]struct{}{},
+		grantRequests: map[string]*grantRequest{},
 	}
 	h.host.Store(host)
 	return h
@@ -55,7 +55,7 @@ func (h *holds) recover(path string, adopted map[string]*chain) {
 	ctx := h.tasks.ctx
 	var pause backoff.Backoff
 	found := map[string]bool{}
-	unclaimed := h.inheritRedemptions(path, adopted)
+	unclaimed := h.inheritGrantRequests(path, adopted)
 	running := func(owner string) bool { return adopted[owner] != nil || unclaimed[owner] != nil }
 	for {
 		kept, err := h.recoverSome(ctx, path, running)
@@ -194,7 +194,7 @@ func (h *holds) holdChain(ctx context.Context, pin func(*client.Host) (*client.H
 	return h.openHeld(ctx, owner, hold)
 }
 
-// openHeld opens the chain of a new hold, and releases that if it cannot.
+// openHeld opens the chain of a new hold, and releases the hold if that fails.
 func (h *holds) openHeld(ctx context.Context, owner string, hold *client.Hold) (*chain, error) {
 	c := h.newChain(chainRecord{Owner: owner, Layers: withoutURLs(hold.Chain()), Key: hold.EncryptionKey(), Sizes: map[string]int64{}})
 	c.inherit(client.Kept{Hold: hold})

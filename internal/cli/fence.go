@@ -51,8 +51,8 @@ know that this life of the host can no longer run its VMs. It cannot be undone.`
 	root.AddCommand(cmd)
 }
 
-// identify says whose a holder is and when it was last heard, since one ID looks much like another.
-// It returns "" if it cannot find out.
+// identify describes which host a holder belongs to and when it was last heard from, because one ID
+// looks much like another. It returns "" if it cannot find out.
 func (r *remote) identify(ctx context.Context, holder string) string {
 	for h, err := range r.Holders(ctx, "") {
 		if err != nil {

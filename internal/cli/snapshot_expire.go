@@ -50,7 +50,8 @@ func (r *remote) setExpiry(ctx context.Context, snapshot string, ttl time.Durati
 	return r.object(&api.SetExpiryResponse{Snapshot: s}, nil)
 }
 
-// removeExpiry asks first if a rule would take over, because whoever says "never" wants to keep the snapshot.
+// removeExpiry removes a snapshot's expiry. It asks for confirmation if a retention rule would then
+// apply, because a user who says "never" wants to keep the snapshot.
 func (r *remote) removeExpiry(ctx context.Context, cmd *cobra.Command, snapshot string) error {
 	s, _, err := r.Snapshot(ctx, snapshot)
 	if err != nil {

@@ -10,16 +10,18 @@ import (
 )
 
 const (
-	// maxHoldBytes bounds the live holds of one host or one API key on one shard. That is room for about
-	// 45,000 with ordinary terms. It protects the catalog's disks, and no tenant's usage counts towards it.
+	// maxHoldBytes limits the total size of the live holds of one host or one API key on one shard.
+	// That is room for about 45,000 holds with ordinary terms. The limit protects the catalog's
+	// disks, and is separate from the tenants' quotas.
 	maxHoldBytes = 16 << 20
-	// holdOverhead stands for the rows of a hold, apart from its terms.
+	// holdOverhead approximates the size of a hold's rows, apart from its terms.
 	holdOverhead = 256
 )
 
-// A holdLimit keeps a caller from making holds without end. An exact count would cost every pin and release
-// another row. So it adds up the holds that a caller asks for, in memory, and counts those that are still
-// live only when that sum reaches the limit. A new leader starts from nothing. See journal/bounding-holds.md.
+// A holdLimit keeps a caller from making an unlimited number of holds. An exact count would add a
+// row write to every pin and release. Instead it sums, in memory, the sizes of the holds that a
+// caller asks for, and counts the holds that are still live only when that sum reaches the limit. A
+// new leader starts from zero. See journal/bounding-holds.md.
 type holdLimit struct {
 	maxBytes int
 	tallies  sync.Map // the caller's name → *holdTally
@@ -28,17 +30,18 @@ type holdLimit struct {
 // A holdTally is what a shard knows of one caller's holds.
 type holdTally struct {
 	mu sync.Mutex
-	// bytes are those of the holds that were last counted, and of all that were asked for since.
+	// bytes is the size of the holds at the last count, plus that of all holds requested since.
 	bytes int
-	// holders are those of the same holds, in order.
+	// holders lists the holders of those holds, in ascending order.
 	holders   []uint32
 	nextCount time.Time
 }
 
 func newHoldLimit(maxBytes int) *holdLimit { return &holdLimit{maxBytes: maxBytes} }
 
-// limitHolds denies a request for a hold if its caller has too many. The denial is no refusal, so
-// the token stays undecided, and a token that was decided before still gets its answer (I8).
+// limitHolds denies a request for a hold if its caller has too many. Unlike a refusal, a denial is
+// not recorded under the token. So the token stays undecided, and a token that was decided earlier
+// still gets its answer (I8).
 func (s *Shard) limitHolds(caller *api.Caller, req *catalog.Request) {
 	name := limitedName(caller)
 	if s.Admission.holds == nil || name == "" || req.Denied != nil {
@@ -72,9 +75,11 @@ func (l *holdLimit) admit(caller string, holder uint32, size int, count func(hol
 	return nil
 }
 
-// recount replaces the sum with what is live, and forgets the holders that have nothing, apart from the one that is asking.
+// recount replaces the sum with the size of the live holds. It forgets the holders that have no
+// holds, apart from the one that is asking.
 func (t *holdTally) recount(count func(holder uint32) (int, error), asking uint32) error {
-	// A caller who stays at the limit must not keep the shard counting.
+	// Pause between counts, so that a caller who stays at the limit cannot keep the shard busy
+	// counting.
 	const (
 		pauseFactor  = 50
 		longestPause = 5 * time.Second
@@ -98,7 +103,8 @@ func (t *holdTally) recount(count func(holder uint32) (int, error), asking uint3
 	return nil
 }
 
-// bytesOfHolds reads a holder's committed holds, outside the order.
+// bytesOfHolds returns the total size of a holder's committed holds. It reads them without going
+// through the arbiter's queue.
 func (s *Shard) bytesOfHolds(holder uint32) (int, error) {
 	const pageSize = 256
 	view := s.Arbiter.Committed()

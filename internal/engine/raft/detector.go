@@ -22,8 +22,9 @@ const (
 
 	// A pre-vote is repeated after this long, and then less and less often.
 	firstPreVoteRetry = 75 * time.Millisecond
-	// An election gets between this long and twice as long, for two syncs and a round trip.
-	// From the third in a row, each gets twice as long as the last, or slow disks would never finish one.
+	// An election is given between this long and twice as long, which is enough for two syncs and a
+	// round trip. From the third election in a row, each gets twice as long as the one before.
+	// Otherwise slow disks would never finish one.
 	electionTimeout = 300 * time.Millisecond
 	mostDoublings   = 4
 	// If the timer fires this late, it was this process that was paused, and not the leader. The
@@ -45,7 +46,7 @@ type detector struct {
 	notBefore time.Time
 	retry     time.Duration
 	ownTerm   uint64
-	elections int // since the last that had a winner
+	elections int // since the last election that had a winner
 }
 
 func newDetector(now time.Time, term uint64) *detector {
@@ -75,7 +76,8 @@ func (d *detector) heard(now time.Time, leader, term uint64) {
 	d.elections = 0
 }
 
-// leads notes that the replica is the leader itself. Once it has stepped down, it leaves the others time to elect one.
+// leads records that this replica is the leader. After it steps down, it then gives the others time
+// to elect a new one.
 func (d *detector) leads(now time.Time, term uint64) {
 	d.mu.Lock()
 	defer d.mu.Unlock()

@@ -28,15 +28,17 @@ var (
 	listingLimits = fair.Limits{Places: 4, MaxCalls: 256, LongestTurn: time.Minute}
 )
 
-// handshakeLimits allow each address 256 TLS handshakes a second for each core, which is about a tenth
-// of the node. They grow with the node, because a whole fleet may be behind one address.
+// handshakeLimits allow each address 256 TLS handshakes a second for each core, which takes about a
+// tenth of the node's CPU. The limits grow with the number of cores, because a whole fleet may be
+// behind one address.
 func handshakeLimits() fair.Limits {
 	const turn = 125 * time.Millisecond
 	return fair.Limits{Places: 32 * runtime.GOMAXPROCS(0), MaxCalls: 8192, ShortestTurn: turn, LongestTurn: turn}
 }
 
-// AdmitHandshake is for tls.Config.GetConfigForClient, which runs before the costly part of a handshake.
-// It also limits the rate at which a connection with HTTP/2 is read.
+// AdmitHandshake limits the rate of TLS handshakes. Use it as tls.Config.GetConfigForClient, which
+// runs before the expensive part of a handshake. It also limits the rate at which an HTTP/2
+// connection is read.
 func (g *Guard) AdmitHandshake(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 	if slices.Contains(hello.SupportedProtos, "h2") {
 		limit.Pace(hello.Conn)
@@ -182,7 +184,8 @@ func (v visit) end(err error) {
 	}
 }
 
-// relayed reports whether a denial is that of a caller whom another node speaks for, and which that node records.
+// relayed reports whether a denial concerns a call that another node relayed for its caller. That
+// node records the denial, so this one does not.
 func (v visit) relayed(denial error) bool {
 	if v.who == nil || v.who.Role != certs.Node {
 		return false

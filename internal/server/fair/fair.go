@@ -1,7 +1,8 @@
 // Package fair keeps one busy caller from delaying the others. Each caller has a fixed number of
-// places. A call's turn is the time for which it has some of them, and a call that finds them all
-// taken waits behind that caller's own calls. So another caller's call finds only a few of them
-// ahead of it in the scheduler or in an arbiter's queue, however many were sent.
+// places, which work like the slots of a semaphore. A call occupies some of them for a period
+// called its turn. If they are all taken, the call waits behind the same caller's other calls. So
+// however many calls one caller sends, only a few of them are ahead of another caller's call in the
+// scheduler or in an arbiter's queue.
 package fair
 
 import (
@@ -13,7 +14,7 @@ import (
 	"github.com/tidemark/tidemark/api"
 )
 
-// Limits are those of each caller in a Queue.
+// Limits apply to each caller in a Queue separately.
 type Limits struct {
 	Places int
 	// MaxCalls limits a caller's calls, including those that wait. Any more are refused.
@@ -38,11 +39,11 @@ func NewQueue(limits Limits, governor *Governor) *Queue {
 	return &Queue{limits: limits, governor: governor, shares: map[string]*share{}}
 }
 
-// A Turn is the places that one call has, or waits for. A nil Turn has none.
+// A Turn represents the places that one call occupies or is waiting for. A nil Turn has none.
 type Turn struct {
 	share *share
 	cost  int
-	// The turn has its places from began until ends. Both are guarded by Queue.mu.
+	// The turn occupies its places from began until ends. Both fields are guarded by Queue.mu.
 	began, ends time.Time
 	// ready is closed when a turn that has waited begins.
 	ready chan struct{}

@@ -5,18 +5,19 @@ import (
 	"time"
 )
 
-// forgetEvery is how often a share with no waiting call is removed if it is idle.
+// forgetEvery is how often we check whether a share is idle and can be removed.
 const forgetEvery = 5 * time.Second
 
-// A share is one caller's places. Its methods need Queue.mu.
+// A share is the state of one caller's places. Its methods must be called with Queue.mu held.
 //
-// A turn ends at a time, and has no timer of its own. Most callers never run out of places, and a
-// timer for each of their calls cost as much as checking their grants. So the places of turns
-// that have ended are taken back only when they are needed.
+// A turn only records the time at which it ends, and has no timer of its own. Most callers never
+// run out of places, and a timer for each of their calls cost as much as checking their grants. So
+// the places of turns that have ended are reclaimed only when they are needed.
 type share struct {
 	queue *Queue
 	name  string
-	// begun may include turns that have ended, and taken is the sum of their costs.
+	// begun lists the turns that have begun, including ended ones that takeBack has not removed
+	// yet. taken is the sum of their costs.
 	begun   []*Turn
 	taken   int
 	waiting []*Turn
@@ -88,7 +89,9 @@ func (s *share) onTimer() {
 	case len(s.waiting) > 0: // advance has set the timer
 	case len(s.begun) > 0:
 		s.timer.Reset(forgetEvery)
-	case s.queue.shares[s.name] == s: // a timer that was reset as it fired runs twice
+	// If the timer was reset just as it fired, this runs twice, and the share may already have been
+	// replaced.
+	case s.queue.shares[s.name] == s:
 		delete(s.queue.shares, s.name)
 	}
 }

@@ -267,7 +267,7 @@ type conn struct {
 	listener *Listener
 	address  string
 	account  atomic.Pointer[Account] // nil for a stranger
-	// pace is the group's, and applies only if paced is set.
+	// pace is the rate limiter of the connection's group. It applies only if paced is set.
 	pace  atomic.Pointer[rate.Limiter]
 	paced atomic.Bool
 

@@ -8,8 +8,9 @@ import (
 	"golang.org/x/time/rate"
 )
 
-// Frames of HTTP/2, such as pings, are handled before any call is admitted, and cost a node far more than
-// their sender. So a node reads them at a limited rate, which all of a caller's connections share.
+// HTTP/2 frames, such as pings, are handled before any call is admitted, and cost a node far more
+// than they cost their sender. So a node reads them at a limited rate, which all of a caller's
+// connections share.
 const (
 	pacedBytesPerSecond = 1 << 20
 	pacedBurst          = 64 << 10
@@ -19,20 +20,22 @@ const (
 
 var errTooFast = errors.New("the caller sends far more than it may")
 
-// Pace limits the rate at which a connection of a Listener is read, unless it turns out to be an admin's or a peer's.
+// Pace limits the rate at which a connection of a Listener is read, unless the caller turns out to
+// be an admin or a peer.
 func Pace(accepted net.Conn) {
 	if c, ok := accepted.(*conn); ok {
 		c.paced.Store(true)
 	}
 }
 
-// newPace returns nil for a caller whose rate has no limit.
+// newPace returns a caller's rate limiter, or nil if the caller has no limit.
 func newPace(who Caller) *rate.Limiter {
 	if who.Rank >= Admin {
 		return nil
 	}
 	pace := rate.NewLimiter(pacedBytesPerSecond, pacedBurst)
-	pace.AllowN(time.Now(), pacedBurst) // it starts empty, or a caller could connect again for a new burst
+	// The limiter starts empty. Otherwise a caller could reconnect to get a new burst.
+	pace.AllowN(time.Now(), pacedBurst)
 	return pace
 }
 

@@ -10,26 +10,29 @@ import (
 	"github.com/tidemark/tidemark/client"
 )
 
-// A grant makes only one hold. If that were released whenever a call is cut short, repeating the
-// call would find its grant used up. So the request for it outlives its caller, and through the
-// journal its Manager too, and the hold waits a while for a repeat to claim it.
+// A grant can make only one hold. If that hold were released whenever a call is cut short, a retry
+// of the call would find its grant used up. So the request for the hold continues after its caller
+// has gone, and the journal carries it across a restart of the Manager. The hold then waits a while
+// for a retry to claim it.
 
 const (
-	// grantOwnerPrefix begins Grant.ID, under which a grant's hold is journalled.
+	// grantOwnerPrefix is the prefix of every Grant.ID, which is the owner under which a grant's
+	// hold is journalled.
 	grantOwnerPrefix = "grant-"
 	// claimWait is how long a grant's hold waits to be claimed before it is released.
 	claimWait = 30 * time.Second
 )
 
-// A redemption is the request for a grant's hold, until somebody has claimed its outcome.
-type redemption struct {
+// A grantRequest is the request for a grant's hold. It exists until a caller has claimed its
+// outcome.
+type grantRequest struct {
 	answered chan struct{} // closed once the other fields are set
 	kept     client.Kept
 	err      error
 }
 
-// claim returns the hold of a grant, and asks for it unless an earlier call has. The
-// hold is on the grant's snapshot, or else on an empty layer.
+// claim returns the hold of a grant, and requests it unless an earlier call already has. The hold
+// is on the grant's snapshot, or on an empty layer if the grant names none.
 func (h *holds) claim(ctx context.Context, grant string) (client.Kept, error) {
 	g, err := client.ParseGrant(grant)
 	if err != nil {
@@ -40,7 +43,7 @@ func (h *holds) claim(ctx context.Context, grant string) (client.Kept, error) {
 	if err != nil {
 		return client.Kept{}, err
 	}
-	r, isNew := h.redemptionOf(owner)
+	r, isNew := h.grantRequestOf(owner)
 	if isNew {
 		go func() {
 			kept, err := askForHold(context.WithoutCancel(ctx), host.WithGrant(grant), g.Snapshot) // closing the Client ends it
@@ -66,30 +69,31 @@ func askForHold(ctx context.Context, host *client.Host, snapshot string) (kept c
 	return kept, err
 }
 
-func (h *holds) redemptionOf(owner string) (r *redemption, isNew bool) {
+func (h *holds) grantRequestOf(owner string) (r *grantRequest, isNew bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if r := h.redemptions[owner]; r != nil {
+	if r := h.grantRequests[owner]; r != nil {
 		return r, false
 	}
-	r = &redemption{answered: make(chan struct{})}
-	h.redemptions[owner] = r
+	r = &grantRequest{answered: make(chan struct{})}
+	h.grantRequests[owner] = r
 	return r, true
 }
 
-// take reports whether the caller is the first to want a redemption's outcome.
-func (h *holds) take(owner string, r *redemption) bool {
+// take removes a grantRequest, and reports whether the caller is the first to claim its outcome.
+func (h *holds) take(owner string, r *grantRequest) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if h.redemptions[owner] != r {
+	if h.grantRequests[owner] != r {
 		return false
 	}
-	delete(h.redemptions, owner)
+	delete(h.grantRequests, owner)
 	return true
 }
 
-// answer gives a redemption its outcome. A hold that is unclaimed when the Manager closes is left to the next.
-func (h *holds) answer(owner string, r *redemption, kept client.Kept, err error) {
+// answer records the outcome of a grantRequest. A hold that is still unclaimed when the Manager
+// closes is left for the next Manager.
+func (h *holds) answer(owner string, r *grantRequest, kept client.Kept, err error) {
 	r.kept = kept
 	r.kept.Owner = owner
 	r.err = err
@@ -102,13 +106,14 @@ func (h *holds) answer(owner string, r *redemption, kept client.Kept, err error)
 	})
 }
 
-// inheritRedemptions makes repeats wait for the grants that an earlier Manager was using for no volume yet.
-func (h *holds) inheritRedemptions(path string, adopted map[string]*chain) map[string]*redemption {
+// inheritGrantRequests finds the grants that an earlier Manager had begun to use, but that no
+// volume has claimed yet. Retries then wait for those requests instead of sending new ones.
+func (h *holds) inheritGrantRequests(path string, adopted map[string]*chain) map[string]*grantRequest {
 	owners, _ := client.JournalOwners(path) // without them, their holds are released like any others
-	inherited := map[string]*redemption{}
+	inherited := map[string]*grantRequest{}
 	for _, owner := range owners {
 		if strings.HasPrefix(owner, grantOwnerPrefix) && adopted[owner] == nil {
-			inherited[owner], _ = h.redemptionOf(owner)
+			inherited[owner], _ = h.grantRequestOf(owner)
 		}
 	}
 	return inherited
