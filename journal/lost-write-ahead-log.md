@@ -19,7 +19,23 @@ served without its last acknowledged writes, and the engine said nothing.
 A run that lacks its file counts as a lost disk until it has caught up, by the means that an emptied disk already uses. So one of three costs nothing, and a majority begins a new era.
 The second kind of file came later, when `e2fsck` deleted a file of batches and the loss of 24 commits again went unnoticed.
 
-**Not closed:** an older copy of `wal` from the same run, and a flipped bit in the last batch of a file, which looks like a torn write.
+## A log that had lost its end looked whole too
+
+That left two faults: an older copy of `wal` from the same run, and damage in the last batch of a file, which looks like a torn write. On one replica of three
+the start gate covers both. On a majority, or on a lone replica, a test showed the shard serving without an acknowledged write, and with no new era.
+
+| Option | |
+|---|---|
+| Doubt every faulty last batch | A power cut of all nodes under load tears a majority's, so a healthy cluster would need an operator. |
+| Sync a second record after each batch | It is exact, and doubles the syncs that a commit waits for. |
+| Compare `wal` with the replicas' own files | It misses a replica that was idle when the copy was made, and the last quarter of a second. |
+| **The number of the last synced batch, in a file outside `wal`** | Built. It is written after each sync and before any reply, and is itself synced four times a second. |
+
+After a crash of the process that number is exact. After a power cut it may lag, so two smaller rules cover the gap. A batch that is wrong in exactly one bit was
+not torn, since a cut leaves whole sectors unwritten, and the CRC can tell. And a full file ends with an empty batch, so that its last writes are never its end.
+A torn chunk passes for a flipped one with a chance of its bits in 2³², which is 1 in 8,000 for 64 KiB. That costs only a needless doubt of one node.
+
+**Not closed:** damage of more than one bit in the last batch, or a copy of `wal`, from the moment before a power cut in which `last-sync` was not yet synced.
 
 ## A forced start from rows that are ahead of their log
 

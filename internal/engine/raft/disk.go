@@ -22,6 +22,7 @@ import (
 // The engine's directory holds:
 //
 //	members                    the member lists that the node has heard of
+//	last-sync                  how far wal must reach
 //	wal                        the last seconds of all replicas' logs; empty after a clean stop
 //	shard-3/replica-2/log      a replica's log
 //	shard-3/replica-2/rows     and its rows
@@ -30,12 +31,13 @@ import (
 //	shard-3/aside              a damaged or removed replica, until the shard has a leader
 //	shard-3/given-up-7-912     a replica from before a forced start, by the end of its log
 const (
-	walDir      = "wal"
-	shardDir    = "shard-%d"
-	replicaDir  = "replica-%d"
-	differsFile = "differs"
-	asideDir    = "aside"
-	givenUpDir  = "given-up-%d-%d"
+	walDir       = "wal"
+	lastSyncFile = "last-sync"
+	shardDir     = "shard-%d"
+	replicaDir   = "replica-%d"
+	differsFile  = "differs"
+	asideDir     = "aside"
+	givenUpDir   = "given-up-%d-%d"
 )
 
 // findReplicas gives each shard on disk a supervisor, before the node can be asked
@@ -54,7 +56,9 @@ func (e *Engine) findReplicas() error {
 		k := e.addSupervisor(ids.Shard(shard), slices.Max(append(replicas, 0)))
 		streams = append(streams, raftlog.StreamDir(k.replicaDir(k.id)))
 	}
-	e.wal, err = wal.Open(wal.Options{Dir: filepath.Join(e.opts.Dir, walDir), Streams: streams, Log: e.opts.Log})
+	e.wal, err = wal.Open(wal.Options{
+		Dir: filepath.Join(e.opts.Dir, walDir), LastSync: filepath.Join(e.opts.Dir, lastSyncFile), Streams: streams, Log: e.opts.Log,
+	})
 	return err
 }
 

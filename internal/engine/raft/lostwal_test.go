@@ -27,6 +27,10 @@ func crashAfterWrite(t *testing.T, replicas int) *testCluster {
 			c.must(err)
 			sizes[path] = info.Size()
 		}
+		resume := n.hangLog()
+		err := os.CopyFS(n.oldWAL(), os.DirFS(filepath.Join(n.dir, walDir)))
+		resume()
+		c.must(err)
 	}
 	c.write(0, "k", "acknowledged")
 	c.crashAll()
@@ -72,6 +76,74 @@ func (n *testNode) awaitInSegments(text string) {
 }
 
 func (n *testNode) deleteWAL() { n.c.must(os.RemoveAll(filepath.Join(n.dir, walDir))) }
+
+// oldWAL is where crashAfterWrite leaves a copy of the write-ahead log from before the write.
+func (n *testNode) oldWAL() string { return n.dir + "-old-wal" }
+
+func (n *testNode) putBackOldWAL() {
+	n.deleteWAL()
+	n.c.must(os.Rename(n.oldWAL(), filepath.Join(n.dir, walDir)))
+}
+
+// flipBitInWAL damages the write, if the node has it, and makes its batch the last.
+func (n *testNode) flipBitInWAL() {
+	const blockSize = 4096
+	paths, err := filepath.Glob(filepath.Join(n.dir, walDir, "[0-9a-f]*.wal"))
+	n.c.must(err)
+	for _, path := range paths {
+		data, err := os.ReadFile(path)
+		n.c.must(err)
+		at := bytes.Index(data, []byte("acknowledged"))
+		if at >= 0 {
+			data[at] ^= 1
+			n.c.must(os.WriteFile(path, data[:(at/blockSize+1)*blockSize], 0o600))
+		}
+	}
+}
+
+// The power cut has also lost the note of the last sync.
+func (n *testNode) flipBitInWALAndLoseLastSync() {
+	n.flipBitInWAL()
+	n.c.must(os.Remove(filepath.Join(n.dir, lastSyncFile)))
+}
+
+var waysToLoseTheEnd = map[string]func(*testNode){
+	"an old copy is put back":       (*testNode).putBackOldWAL,
+	"a bit flips":                   (*testNode).flipBitInWAL,
+	"a bit flips after a power cut": (*testNode).flipBitInWALAndLoseLastSync,
+}
+
+func TestOneWriteAheadLogOfThreeLosesItsEndAndNothingIsLost(t *testing.T) {
+	t.Parallel()
+	for name, fault := range waysToLoseTheEnd {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := crashAfterWrite(t, 3)
+			fault(c.nodes[0])
+			c.start(c.nodes...)
+			c.want(0, "k", "acknowledged")
+			c.wantEra(false)
+		})
+	}
+}
+
+func TestWriteAheadLogsThatHaveLostTheirEndsBeginAnEra(t *testing.T) {
+	t.Parallel()
+	for name, fault := range waysToLoseTheEnd {
+		for _, replicas := range []int{1, 3} {
+			t.Run(fmt.Sprint(name, "/", replicas), func(t *testing.T) {
+				t.Parallel()
+				c := crashAfterWrite(t, replicas)
+				for _, n := range c.nodes {
+					fault(n)
+				}
+				c.start(c.nodes...)
+				c.want(0, "k", "old")
+				c.wantEra(true)
+			})
+		}
+	}
+}
 
 func TestAWriteThatOnlyTheWriteAheadLogHasIsKept(t *testing.T) {
 	t.Parallel()

@@ -45,7 +45,7 @@ func (l *testLog) must(err error) {
 func newLog(t *testing.T) *testLog {
 	l := &testLog{T: t, dir: t.TempDir(), loaded: make(chan struct{}, 1), state: State{Term: 1}}
 	var err error
-	l.wal, err = wal.Open(wal.Options{Dir: t.TempDir(), Log: slog.Default()})
+	l.wal, err = wal.Open(wal.Options{Dir: t.TempDir(), LastSync: filepath.Join(t.TempDir(), "last-sync"), Log: slog.Default()})
 	l.must(err)
 	t.Cleanup(l.wal.Close)
 	l.must(l.open(0))

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -31,6 +32,7 @@ type file struct {
 	salt   uint64
 	handle *os.File // nil for a file from an earlier run of the node
 	size   int64    // the bytes written in this use
+	last   uint64   // the number of its last intact batch
 	failed bool
 	users  map[*Stream]bool
 }
@@ -56,6 +58,19 @@ func (w *WAL) keptRunPath(run uint64) string {
 // dropRun must come before the removal of the files that have the run's chunks.
 func (w *WAL) dropRun(run uint64) {
 	w.removePath(w.keptRunPath(run))
+}
+
+// stopExpecting must come before a file is removed or used again.
+func (w *WAL) stopExpecting(f *file) {
+	w.forgetBatches(f.last)
+	w.removePath(w.expectedPath(f.salt))
+}
+
+// forgetBatches may fail. The next start then doubts streams that are whole, which is safe.
+func (w *WAL) forgetBatches(upTo uint64) {
+	if err := w.lastSync.forget(upTo); err != nil {
+		w.opts.Log.Warn("cannot note that the write-ahead log has dropped its last batch", "error", err)
+	}
 }
 
 func newFile() *file { return &file{salt: rand.Uint64(), users: map[*Stream]bool{}} }
@@ -101,7 +116,7 @@ func (w *WAL) recycle(old *file) {
 	}
 	f := newFile()
 	f.handle = old.handle
-	w.removePath(w.expectedPath(old.salt))
+	w.stopExpecting(old)
 	if err := os.Rename(w.path(old), w.path(f)); err != nil {
 		w.remove(old)
 		return
@@ -117,7 +132,7 @@ func (w *WAL) remove(f *file) {
 	if f.handle != nil {
 		f.handle.Close() // all that matters has been synced
 	}
-	w.removePath(w.expectedPath(f.salt))
+	w.stopExpecting(f)
 	w.removePath(w.path(f))
 }
 
@@ -133,7 +148,11 @@ func (w *WAL) removePath(path string) {
 // recover hands each chunk on disk to the stream whose run wrote it. Those streams
 // keep them in memory, and write them out when their directories are opened.
 func (w *WAL) recover() error {
-	keptRuns, err := w.keptRuns()
+	files, err := w.readFiles()
+	if err != nil {
+		return err
+	}
+	keptRuns, err := w.keptRuns(files)
 	if err != nil {
 		return err
 	}
@@ -158,10 +177,7 @@ func (w *WAL) recover() error {
 			w.dropRun(run)
 		}
 	}
-	batches, unreadableBefore, err := w.readFiles(runs)
-	if err != nil {
-		return err
-	}
+	batches, unreadableBefore := w.keepFiles(files, runs)
 	// If a damaged chunk is followed by an intact one of the same stream, the stream's own files
 	// will show whether they have the damaged part. If it was the stream's last chunk, nothing
 	// would show that the stream has lost its end, so the stream counts as damaged.
@@ -189,42 +205,67 @@ func (w *WAL) recover() error {
 }
 
 // keptRuns returns the runs for which the log still has every chunk that their streams may lack. If
-// a file of the log has been lost, it returns none.
-func (w *WAL) keptRuns() ([]uint64, error) {
+// the log has lost a file or its end, it returns none.
+func (w *WAL) keptRuns(files map[uint64]contents) ([]uint64, error) {
 	runs, runsErr := numberedFiles(w.opts.Dir, keptRunName)
-	salts, saltsErr := numberedFiles(w.opts.Dir, fileName)
 	expected, expectedErr := numberedFiles(w.opts.Dir, expectedName)
-	if err := errors.Join(runsErr, saltsErr, expectedErr); err != nil {
+	if err := errors.Join(runsErr, expectedErr, w.lastSync.read()); err != nil {
 		return nil, err
 	}
-	for _, salt := range expected {
-		if slices.Contains(salts, salt) {
-			continue
-		}
-		w.opts.Log.Warn("a file of the write-ahead log is missing", "file", fmt.Sprintf(fileName, salt))
-		for _, run := range runs {
-			w.dropRun(run)
-		}
-		runs = nil
+	missing := slices.DeleteFunc(expected, func(salt uint64) bool {
+		_, found := files[salt]
+		return found
+	})
+	var last uint64
+	flipped := false
+	for _, found := range files {
+		last = max(last, found.last())
+		flipped = flipped || found.flipped
+	}
+	switch {
+	case len(missing) > 0:
+		w.opts.Log.Warn("a file of the write-ahead log is missing", "file", fmt.Sprintf(fileName, missing[0]))
+	case last < w.lastSync.number:
+		w.opts.Log.Warn("the write-ahead log has lost its end, or is an old copy", "last_batch", last, "last_synced", w.lastSync.number)
+	case flipped:
+		w.opts.Log.Warn("a bit has flipped in the last batch of the write-ahead log")
+	default:
+		return runs, nil
+	}
+	// The runs go before the evidence does, so that the verdict outlasts a crash.
+	for _, run := range runs {
+		w.dropRun(run)
+	}
+	for _, salt := range missing {
 		w.removePath(w.expectedPath(salt))
 	}
-	return runs, nil
+	w.forgetBatches(math.MaxUint64)
+	return nil, nil
 }
 
-// readFiles returns all batches in order, and keeps the files that a stream needs.
-func (w *WAL) readFiles(runs map[uint64][]*Stream) (batches []batch, unreadableBefore uint64, err error) {
+// readFiles returns what each file has, by its salt.
+func (w *WAL) readFiles() (map[uint64]contents, error) {
 	salts, err := numberedFiles(w.opts.Dir, fileName)
 	if err != nil {
-		return nil, 0, err
+		return nil, err
 	}
+	files := map[uint64]contents{}
 	for _, salt := range salts {
+		data, err := os.ReadFile(w.path(&file{salt: salt}))
+		if err != nil {
+			return nil, err
+		}
+		files[salt] = decodeFile(data, salt)
+	}
+	return files, nil
+}
+
+// keepFiles returns all batches in order, and removes the files that no stream needs.
+func (w *WAL) keepFiles(files map[uint64]contents, runs map[uint64][]*Stream) (batches []batch, unreadableBefore uint64) {
+	for salt, found := range files {
 		f := newFile()
 		f.salt = salt
-		data, err := os.ReadFile(w.path(f))
-		if err != nil {
-			return nil, 0, err
-		}
-		found := decodeFile(data, salt)
+		f.last = found.last()
 		batches = append(batches, found.batches...)
 		unreadableBefore = max(unreadableBefore, found.unreadableBefore)
 		for _, s := range w.streams {
@@ -246,7 +287,7 @@ func (w *WAL) readFiles(runs map[uint64][]*Stream) (batches []batch, unreadableB
 		}
 	}
 	slices.SortFunc(batches, func(a, b batch) int { return cmp.Compare(a.number, b.number) })
-	return batches, unreadableBefore, nil
+	return batches, unreadableBefore
 }
 
 // numberedFiles returns, in order, the numbers of the files in dir whose names fit a format.

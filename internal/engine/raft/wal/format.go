@@ -34,6 +34,7 @@ type chunk struct {
 	position uint64
 	data     []byte
 	damaged  bool // it was read back with a wrong checksum
+	flipped  bool // one flipped bit explains that
 }
 
 func (c chunk) end() uint64 { return c.position + uint64(len(c.data)) }
@@ -95,6 +96,7 @@ func decodeBatch(data []byte, salt uint64) (b batch, size int) {
 		if end <= len(data) {
 			c.data = data[size:end:end]
 			c.damaged = crc32.Checksum(c.data, castagnoli) != be.Uint32(row[28:])
+			c.flipped = c.damaged && offByOneBit(c.data, be.Uint32(row[28:]))
 		}
 		b.chunks = append(b.chunks, c)
 		size = end
@@ -107,6 +109,16 @@ type contents struct {
 	batches []batch
 	// unreadableBefore is the number of the last batch that follows one whose table is damaged, or 0.
 	unreadableBefore uint64
+	// flipped says that the faulty batch at the end was written whole, and so may have been synced.
+	flipped bool
+}
+
+// last returns the number of the last intact batch, or 0.
+func (c contents) last() uint64 {
+	if len(c.batches) == 0 {
+		return 0
+	}
+	return c.batches[len(c.batches)-1].number
 }
 
 // decodeFile reads a file's batches, and distinguishes a torn last write from damage. A batch is
@@ -115,6 +127,7 @@ type contents struct {
 // and so is damaged.
 func decodeFile(data []byte, salt uint64) (found contents) {
 	skipped := false
+	end := 0 // of the last batch with an intact table
 	for offset := 0; offset < len(data); {
 		b, size := decodeBatch(data[offset:], salt)
 		if size == 0 {
@@ -128,9 +141,12 @@ func decodeFile(data []byte, salt uint64) (found contents) {
 		}
 		found.batches = append(found.batches, b)
 		offset += size
+		end = min(offset, len(data))
 	}
+	found.flipped = tableHasFlipped(data[end:], salt)
 	last := len(found.batches) - 1
 	if last >= 0 && found.batches[last].damaged() {
+		found.flipped = found.flipped || slices.ContainsFunc(found.batches[last].chunks, func(c chunk) bool { return c.flipped })
 		found.batches = found.batches[:last]
 	}
 	return found

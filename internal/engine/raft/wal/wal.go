@@ -41,6 +41,8 @@ const (
 // Options configure a WAL.
 type Options struct {
 	Dir string
+	// LastSync is a file outside Dir, by which the log notices that it has lost its end.
+	LastSync string
 	// Streams has the directory of every stream that exists. Whatever the log has for any other is dropped.
 	Streams []string
 	Log     *slog.Logger
@@ -58,6 +60,7 @@ type WAL struct {
 	workers sync.WaitGroup
 
 	writeBegan atomic.Pointer[time.Time] // nil between writes
+	lastSync   lastSync
 
 	// writing is held from taking a batch until its streams have heard the outcome.
 	writing sync.Mutex
@@ -72,13 +75,13 @@ type WAL struct {
 	kept []*file
 }
 
-// Open reads what the last run has left. It writes nothing, so it works on a full disk.
+// Open reads what the last run has left. It needs no free space, so it works on a full disk.
 func Open(opts Options) (*WAL, error) {
 	if opts.fileBytes == 0 {
 		opts.fileBytes = defaultFileBytes
 	}
 	w := &WAL{
-		opts: opts, streams: map[string]*Stream{},
+		opts: opts, streams: map[string]*Stream{}, lastSync: lastSync{path: opts.LastSync},
 		work: make(chan struct{}, 1), closing: make(chan struct{}), full: make(chan *file, maxFullFiles), spare: make(chan *file, 1),
 	}
 	if err := w.recover(); err != nil {
@@ -98,6 +101,7 @@ func (w *WAL) Close() {
 		w.remove(f)
 	default:
 	}
+	w.lastSync.close()
 }
 
 // WriteTakes returns for how long the present write has been under way, or 0.
@@ -164,9 +168,11 @@ func (w *WAL) writeBatch() {
 			p.stream.saved(p.chunks)
 		}
 	}
-	// After a failed batch, switch files. If another batch followed it in the same file, it would
-	// look like damage.
-	if err != nil || w.current.size >= w.opts.fileBytes {
+	if err != nil {
+		w.leaveFile() // nothing may follow a batch that failed, or it would look like damage
+	} else if w.current.size >= w.opts.fileBytes {
+		// With an empty batch behind it, damage to the file's last writes does not look like a torn end.
+		_ = w.write(nil)
 		w.leaveFile()
 	}
 }
@@ -205,7 +211,11 @@ func (w *WAL) write(parts []part) error {
 		w.buffer = buffer
 	}
 	b.encode(buffer, w.current.salt)
-	return w.current.append(buffer)
+	if err := w.current.append(buffer); err != nil {
+		return err
+	}
+	w.current.last = b.number
+	return w.lastSync.set(b.number)
 }
 
 func (w *WAL) leaveFile() {
@@ -233,6 +243,7 @@ func (w *WAL) tendFiles() {
 			for _, s := range streams {
 				_ = s.copyOut(false) // the stream's owner is told of a failure
 			}
+			_ = w.lastSync.sync() // an earlier number is true too
 		}
 	}
 }

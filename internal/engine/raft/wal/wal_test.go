@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -34,7 +35,9 @@ const streams = 3
 
 func start(t *testing.T, root string, fileBytes int64) *node {
 	n := &node{T: t, root: root}
-	opts := Options{Dir: filepath.Join(root, "wal"), Log: slog.New(slog.DiscardHandler), fileBytes: fileBytes}
+	opts := Options{
+		Dir: filepath.Join(root, "wal"), LastSync: filepath.Join(root, "last-sync"), Log: slog.New(slog.DiscardHandler), fileBytes: fileBytes,
+	}
 	for i := range streams {
 		opts.Streams = append(opts.Streams, n.dir(i))
 	}
@@ -83,6 +86,7 @@ type writer struct {
 	*Stream
 	data     []byte
 	outcomes chan error
+	doubted  bool // it was found separated
 }
 
 func (n *node) open(stream int) (*writer, error) {
@@ -97,6 +101,7 @@ func (n *node) open(stream int) (*writer, error) {
 	if err != nil {
 		return nil, err
 	}
+	w.doubted = w.Separated()
 	var last Segment
 	for _, last = range segments {
 		data, err := w.Read(last, math.MaxUint64)
@@ -142,6 +147,9 @@ func TestEverySavedByteOutlastsAPowerCut(t *testing.T) {
 			if !bytes.Equal(writers[i].data, want[i]) {
 				t.Fatalf("round %d: stream %d has lost or changed bytes", round, i)
 			}
+			if writers[i].doubted {
+				t.Fatalf("round %d: stream %d is doubted after a mere power cut", round, i)
+			}
 		}
 		for step := range 1 + random.IntN(40) {
 			i := random.IntN(streams)
@@ -182,6 +190,9 @@ func TestTheLogStaysSmallAndIsEmptyAfterACleanStop(t *testing.T) {
 		must(t, busy.write("again", false))
 		if count := len(n.files()); count > maxFullFiles+4 {
 			t.Fatalf("the log has %d files", count)
+		}
+		if count := len(n.glob("*")); count > 2*(maxFullFiles+4)+streams {
+			t.Fatalf("the log has %d files, with the empty ones", count)
 		}
 	}
 	must(t, errors.Join(idle.Close(), busy.Close()))
@@ -233,6 +244,7 @@ func TestATornEndIsDroppedAndDamageBeforeItIsRefused(t *testing.T) {
 			start(t, disk.root, 0).Close()
 			n := start(t, disk.root, 0)
 			defer n.Close()
+			opened := 0
 			for i, want := range test.want {
 				w, err := n.open(i)
 				if want == damaged {
@@ -244,13 +256,18 @@ func TestATornEndIsDroppedAndDamageBeforeItIsRefused(t *testing.T) {
 					continue
 				}
 				must(t, err)
+				opened++
 				// Whatever the segment had of a batch that was never synced is for its owner to judge.
 				if got := string(bytes.TrimRight(w.data, "\x00")); got != want {
 					t.Errorf("stream %d has %q, want %q", i, got, want)
 				}
 			}
-			if files := n.files(); len(files) > 0 {
+			// Only the files of the runs that have just begun may be there.
+			if files := slices.Concat(n.files(), n.glob("expect-*")); len(files) > 0 {
 				t.Errorf("%v are left", files)
+			}
+			if runs := n.glob("run-*"); len(runs) != opened {
+				t.Errorf("%d streams are open, and the log keeps the runs %v", opened, runs)
 			}
 		})
 	}

@@ -1,0 +1,126 @@
+package wal
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+)
+
+// In the log that crashed leaves, the last batch begins here, and has two bytes of data.
+const (
+	lastBatch     = 5 * blockSize
+	lastBatchSize = headerSize + rowSize + 2
+)
+
+func (n *node) editFile(path string, edit func([]byte) []byte) {
+	content, err := os.ReadFile(path)
+	must(n.T, err)
+	must(n.T, os.WriteFile(path, edit(content), 0o600))
+}
+
+// setLastSync leaves that file as a power cut may, when it has not been synced since an earlier batch.
+func (n *node) setLastSync(number uint64) {
+	l := lastSync{path: filepath.Join(n.root, "last-sync")}
+	defer l.close()
+	must(n.T, l.set(number))
+}
+
+// wantDoubt starts twice, because the verdict must outlast a restart.
+func (n *node) wantDoubt(stream int, want bool) {
+	n.Helper()
+	start(n.T, n.root, 0).Close()
+	n = start(n.T, n.root, 0)
+	defer n.Close()
+	w, err := n.open(stream)
+	if !errors.Is(err, ErrDamaged) {
+		must(n.T, err)
+	}
+	if got := err != nil || w.doubted; got != want {
+		n.Fatalf("whether the stream is doubted is %v, want %v", got, want)
+	}
+}
+
+func TestAFaultyLastBatchIsATornEndOnlyIfItWasNotSynced(t *testing.T) {
+	for name, fault := range map[string]func([]byte) []byte{
+		"it is cut off":      func(b []byte) []byte { return b[:lastBatch] },
+		"it is cut short":    func(b []byte) []byte { return b[:lastBatch+lastBatchSize-1] },
+		"it is zeros":        func(b []byte) []byte { clear(b[lastBatch:]); return b },
+		"its table is zeros": func(b []byte) []byte { clear(b[lastBatch+headerSize:]); return b },
+		"its data is zeros":  func(b []byte) []byte { clear(b[lastBatch+headerSize+rowSize:]); return b },
+	} {
+		t.Run(name, func(t *testing.T) {
+			synced := crashed(t)
+			synced.editFile(synced.files()[0], fault)
+			synced.wantDoubt(1, true)
+
+			torn := crashed(t)
+			torn.editFile(torn.files()[0], fault)
+			torn.setLastSync(5)
+			torn.wantDoubt(1, false)
+		})
+	}
+}
+
+func TestNoFlippedBitPassesForATornEnd(t *testing.T) {
+	disk := crashed(t)
+	salts, err := numberedFiles(filepath.Join(disk.root, "wal"), fileName)
+	must(t, err)
+	disk.editFile(disk.files()[0], func(content []byte) []byte {
+		for bit := range 8 * lastBatchSize {
+			content[lastBatch+bit/8] ^= 1 << (bit % 8)
+			if !decodeFile(content, salts[0]).flipped {
+				t.Errorf("bit %d passes for a torn end", bit)
+			}
+			content[lastBatch+bit/8] ^= 1 << (bit % 8)
+		}
+		content[lastBatch+lastBatchSize-1] ^= 1
+		return content
+	})
+	disk.setLastSync(5)
+	disk.wantDoubt(1, true)
+}
+
+func TestDamageAtTheEndOfAFullFileIsNoticed(t *testing.T) {
+	n := start(t, t.TempDir(), 2*blockSize)
+	defer n.Close()
+	first := n.mustOpen(0)
+	second := n.mustOpen(1)
+	must(t, first.write("early", false))
+	full := filepath.Base(n.files()[0])
+	first.files.Lock() // the full file stays until this stream has been synced
+	must(t, errors.Join(first.write("last in its file", false), second.write("in the next file", false)))
+	disk := &node{T: t, root: t.TempDir()}
+	err := os.CopyFS(disk.root, os.DirFS(n.root))
+	first.files.Unlock()
+	must(t, err)
+	disk.editFile(filepath.Join(disk.root, "wal", full), func(b []byte) []byte { clear(b[blockSize : 2*blockSize]); return b })
+	disk.wantDoubt(0, true)
+}
+
+func TestAnOldCopyOfTheLogIsNoticed(t *testing.T) {
+	for name, fileBytes := range map[string]int64{"of the same file": 0, "of an earlier file": 4 * blockSize} {
+		t.Run(name, func(t *testing.T) {
+			n := start(t, t.TempDir(), fileBytes)
+			defer n.Close()
+			w := n.mustOpen(0)
+			must(t, w.write("old", false))
+			old := n.powerCut(w)
+			for range 5 {
+				must(t, w.write("new", false))
+			}
+			disk := &node{T: t, root: n.powerCut(w)}
+			dir := filepath.Join(disk.root, "wal")
+			must(t, errors.Join(os.RemoveAll(dir), os.Rename(filepath.Join(old, "wal"), dir)))
+			disk.wantDoubt(0, true)
+		})
+	}
+}
+
+func TestALastBatchThatWasDroppedOnPurposeIsNotMissed(t *testing.T) {
+	n := start(t, t.TempDir(), blockSize)
+	w := n.mustOpen(0)
+	must(t, w.write("fills its file", false))
+	n.Close() // the file is used again, and the stream's run goes on
+	n.wantDoubt(0, false)
+}
