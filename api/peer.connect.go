@@ -84,6 +84,8 @@ const (
 	PeerServiceWeighHoldersProcedure = "/tidemark.v1.PeerService/WeighHolders"
 	// PeerServiceLookUpAgeProcedure is the fully-qualified name of the PeerService's LookUpAge RPC.
 	PeerServiceLookUpAgeProcedure = "/tidemark.v1.PeerService/LookUpAge"
+	// PeerServiceCheckCopyProcedure is the fully-qualified name of the PeerService's CheckCopy RPC.
+	PeerServiceCheckCopyProcedure = "/tidemark.v1.PeerService/CheckCopy"
 	// PeerServiceLookUpHoldProcedure is the fully-qualified name of the PeerService's LookUpHold RPC.
 	PeerServiceLookUpHoldProcedure = "/tidemark.v1.PeerService/LookUpHold"
 	// PeerServicePrepareSnapshotProcedure is the fully-qualified name of the PeerService's
@@ -138,6 +140,7 @@ type PeerServiceClient interface {
 	ReadHolders(context.Context, *ReadHoldersRequest) (*ReadHoldersResponse, error)
 	WeighHolders(context.Context, *WeighHoldersRequest) (*ListSuspectsResponse, error)
 	LookUpAge(context.Context, *LookUpAgeRequest) (*Snapshot, error)
+	CheckCopy(context.Context, *CheckCopyRequest) (*Snapshot, error)
 	LookUpHold(context.Context, *LookUpHoldRequest) (*LookUpHoldResponse, error)
 	PrepareSnapshot(context.Context, *Intent) (*IntentResponse, error)
 	ClearSnapshot(context.Context, *Intent) (*IntentResponse, error)
@@ -283,6 +286,12 @@ func NewPeerServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(peerServiceMethods.ByName("LookUpAge")),
 			connect.WithClientOptions(opts...),
 		),
+		checkCopy: connect.NewClient[CheckCopyRequest, Snapshot](
+			httpClient,
+			baseURL+PeerServiceCheckCopyProcedure,
+			connect.WithSchema(peerServiceMethods.ByName("CheckCopy")),
+			connect.WithClientOptions(opts...),
+		),
 		lookUpHold: connect.NewClient[LookUpHoldRequest, LookUpHoldResponse](
 			httpClient,
 			baseURL+PeerServiceLookUpHoldProcedure,
@@ -380,6 +389,7 @@ type peerServiceClient struct {
 	readHolders        *connect.Client[ReadHoldersRequest, ReadHoldersResponse]
 	weighHolders       *connect.Client[WeighHoldersRequest, ListSuspectsResponse]
 	lookUpAge          *connect.Client[LookUpAgeRequest, Snapshot]
+	checkCopy          *connect.Client[CheckCopyRequest, Snapshot]
 	lookUpHold         *connect.Client[LookUpHoldRequest, LookUpHoldResponse]
 	prepareSnapshot    *connect.Client[Intent, IntentResponse]
 	clearSnapshot      *connect.Client[Intent, IntentResponse]
@@ -574,6 +584,15 @@ func (c *peerServiceClient) LookUpAge(ctx context.Context, req *LookUpAgeRequest
 	return nil, err
 }
 
+// CheckCopy calls tidemark.v1.PeerService.CheckCopy.
+func (c *peerServiceClient) CheckCopy(ctx context.Context, req *CheckCopyRequest) (*Snapshot, error) {
+	response, err := c.checkCopy.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // LookUpHold calls tidemark.v1.PeerService.LookUpHold.
 func (c *peerServiceClient) LookUpHold(ctx context.Context, req *LookUpHoldRequest) (*LookUpHoldResponse, error) {
 	response, err := c.lookUpHold.CallUnary(ctx, connect.NewRequest(req))
@@ -704,6 +723,7 @@ type PeerServiceHandler interface {
 	ReadHolders(context.Context, *ReadHoldersRequest) (*ReadHoldersResponse, error)
 	WeighHolders(context.Context, *WeighHoldersRequest) (*ListSuspectsResponse, error)
 	LookUpAge(context.Context, *LookUpAgeRequest) (*Snapshot, error)
+	CheckCopy(context.Context, *CheckCopyRequest) (*Snapshot, error)
 	LookUpHold(context.Context, *LookUpHoldRequest) (*LookUpHoldResponse, error)
 	PrepareSnapshot(context.Context, *Intent) (*IntentResponse, error)
 	ClearSnapshot(context.Context, *Intent) (*IntentResponse, error)
@@ -845,6 +865,12 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(peerServiceMethods.ByName("LookUpAge")),
 		connect.WithHandlerOptions(opts...),
 	)
+	peerServiceCheckCopyHandler := connect.NewUnaryHandlerSimple(
+		PeerServiceCheckCopyProcedure,
+		svc.CheckCopy,
+		connect.WithSchema(peerServiceMethods.ByName("CheckCopy")),
+		connect.WithHandlerOptions(opts...),
+	)
 	peerServiceLookUpHoldHandler := connect.NewUnaryHandlerSimple(
 		PeerServiceLookUpHoldProcedure,
 		svc.LookUpHold,
@@ -959,6 +985,8 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 			peerServiceWeighHoldersHandler.ServeHTTP(w, r)
 		case PeerServiceLookUpAgeProcedure:
 			peerServiceLookUpAgeHandler.ServeHTTP(w, r)
+		case PeerServiceCheckCopyProcedure:
+			peerServiceCheckCopyHandler.ServeHTTP(w, r)
 		case PeerServiceLookUpHoldProcedure:
 			peerServiceLookUpHoldHandler.ServeHTTP(w, r)
 		case PeerServicePrepareSnapshotProcedure:
@@ -1070,6 +1098,10 @@ func (UnimplementedPeerServiceHandler) WeighHolders(context.Context, *WeighHolde
 
 func (UnimplementedPeerServiceHandler) LookUpAge(context.Context, *LookUpAgeRequest) (*Snapshot, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.LookUpAge is not implemented"))
+}
+
+func (UnimplementedPeerServiceHandler) CheckCopy(context.Context, *CheckCopyRequest) (*Snapshot, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.CheckCopy is not implemented"))
 }
 
 func (UnimplementedPeerServiceHandler) LookUpHold(context.Context, *LookUpHoldRequest) (*LookUpHoldResponse, error) {

@@ -2709,10 +2709,12 @@ func (x *PublishResponse) GetSnapshot() *Snapshot {
 // Idempotent, also once the snapshot is forgotten. It succeeds while the chain is held, and
 // those holds stay in force. It is refused while the snapshot has a name.
 type DeleteSnapshotRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Snapshot      string                 `protobuf:"bytes,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
-	ReplacedBy    string                 `protobuf:"bytes,2,opt,name=replaced_by,json=replacedBy,proto3" json:"replaced_by,omitempty"` // the ID of a copy that takes its place, as in a squash
-	Caller        *Caller                `protobuf:"bytes,22,opt,name=caller,proto3" json:"caller,omitempty"`                          // set by nodes
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Snapshot string                 `protobuf:"bytes,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	// The ID of a copy that takes its place, as in a squash. The request is refused unless that has the
+	// same namespace, age and expiry, is not deleted, and has its objects in the bucket and a key that opens.
+	ReplacedBy    string  `protobuf:"bytes,2,opt,name=replaced_by,json=replacedBy,proto3" json:"replaced_by,omitempty"`
+	Caller        *Caller `protobuf:"bytes,22,opt,name=caller,proto3" json:"caller,omitempty"` // set by nodes
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

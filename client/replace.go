@@ -33,7 +33,8 @@ func (c *Client) Replace(ctx context.Context, old, replacement string) error {
 	if deleted.ReplacedBy != "" {
 		lost = fmt.Errorf("%w: %s was replaced by %s meanwhile", api.SnapshotDeleted, old, deleted.ReplacedBy)
 	}
-	// If somebody else's copy replaced the snapshot first, record that it replaces ours too.
+	// If somebody else's copy replaced the snapshot first, record that it replaces ours too. If theirs
+	// has been deleted since, ours may be the last, and the node refuses.
 	_, err = c.rpc.DeleteSnapshot(ctx, &api.DeleteSnapshotRequest{Snapshot: replacement, ReplacedBy: deleted.ReplacedBy})
 	if err != nil {
 		return fmt.Errorf("%w, but its copy %s is still there: %w", lost, replacement, err)
@@ -50,10 +51,6 @@ func (c *Client) moveNamesAndDelete(ctx context.Context, old, replacement string
 			return nil, err
 		}
 	}
-	// Check that the replacement still exists. Somebody may have seen two snapshots that look
-	// alike, and deleted the new one.
-	if _, _, err := c.Snapshot(ctx, replacement); err != nil {
-		return nil, err
-	}
+	// Somebody may have seen two snapshots that look alike, and deleted the new one. The node then refuses.
 	return c.rpc.DeleteSnapshot(ctx, &api.DeleteSnapshotRequest{Snapshot: old, ReplacedBy: replacement})
 }

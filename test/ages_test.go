@@ -26,6 +26,7 @@ func TestSnapshotLife(t *testing.T) {
 		{"CopiesAreChecked", copiesAreChecked},
 		{"DeletedDuringSquash", deletedDuringSquash},
 		{"DeletedBeforeReplacement", deletedBeforeReplacement},
+		{"OnlyARestorableCopyReplaces", onlyARestorableCopyReplaces},
 		{"DeletingWhatWasSquashed", deletingWhatWasSquashed},
 		{"SquashesAndPrunesUnderLoad", squashesAndPrunesUnderLoad},
 		{"EmptyVariables", emptyVariables},
@@ -156,6 +157,14 @@ func deletedBeforeReplacement(w *world) {
 	w.wantError(w.sdk.Replace(w.ctx, kept, squashed), api.SnapshotDeleted)
 	w.wantListed(kept)
 
+	// The node checks that, since the request may be a retry from before the copy was deleted.
+	unknown := ids.Snapshot{Shard: 0, Serial: 1}.String()
+	for replacement, reason := range map[string]api.Reason{squashed: api.SnapshotDeleted, unknown: api.NotFound} {
+		_, err := w.sdk.Raw().DeleteSnapshot(w.ctx, &api.DeleteSnapshotRequest{Snapshot: kept, ReplacedBy: replacement})
+		w.wantError(err, reason)
+	}
+	w.wantListed(kept)
+
 	// A copy that has a name by then stays too.
 	old, named := pair()
 	w.check(w.sdk.MoveName(w.ctx, "moved:early", "", named))
@@ -168,6 +177,42 @@ func deletedBeforeReplacement(w *world) {
 	w.check(w.sdk.Replace(w.ctx, old, squashed))
 	w.check(w.sdk.Replace(w.ctx, old, squashed))
 	w.wantListed(kept, named, squashed)
+
+	// Of two squashes, the loser keeps its copy if the winner's has been deleted.
+	s := w.pushText("", "data")
+	winner, err := w.copyOf(s, nil)
+	w.check(err)
+	loser, err := w.copyOf(s, nil)
+	w.check(err)
+	w.check(w.sdk.Replace(w.ctx, s.Id, winner.Id))
+	w.check(w.sdk.DeleteSnapshot(w.ctx, winner.Id))
+	w.wantError(w.sdk.Replace(w.ctx, s.Id, loser.Id), api.SnapshotDeleted)
+	w.wantListed(kept, named, squashed, loser.Id)
+}
+
+// The client here checks nothing, as a faulty one might.
+func onlyARestorableCopyReplaces(w *world) {
+	original := w.pushText("", "data")
+	replaceBy := func(replacement string) error {
+		_, err := w.sdk.Raw().DeleteSnapshot(w.ctx, &api.DeleteSnapshotRequest{Snapshot: original.Id, ReplacedBy: replacement})
+		return err
+	}
+	unrelated := w.pushText(original.Id, "other data")
+	w.wantError(replaceBy(unrelated.Id), api.InvalidArgument)
+
+	squashed, err := w.copyOf(original, nil)
+	w.check(err)
+	_, chain, err := w.sdk.Snapshot(w.ctx, squashed.Id)
+	w.check(err)
+	object := objectPath(w.store, chain[0].Key)
+	w.check(os.Rename(object, object+".away"))
+	refusal := replaceBy(squashed.Id)
+	w.check(os.Rename(object+".away", object))
+	w.wantError(refusal, api.InvalidArgument)
+	w.wantListed(original.Id, unrelated.Id, squashed.Id)
+
+	w.check(replaceBy(squashed.Id))
+	w.wantListed(unrelated.Id, squashed.Id)
 }
 
 func deletingWhatWasSquashed(w *world) {

@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -294,6 +295,14 @@ func fsckFindsAKeyThatDoesNotOpen(w *world) {
 	snapshot := w.pushFile(files.PushOptions{}, "disk", want["disk"])
 
 	restartWith(early)
+	eventually(w, "status says so before anybody has asked for the snapshot", func() bool {
+		status, _ := w.command(localtest.Binary(w), "status").CombinedOutput() // it fails if there is a problem
+		return bytes.Contains(status, []byte("cannot decrypt snapshot "+snapshot.Id))
+	})
+	status, _ := w.command(localtest.Binary(w), "status").CombinedOutput()
+	w.expect(!bytes.Contains(status, []byte("All is well")), "status says that all is well")
+	w.wantText(string(status), "keep every copy of keyring.json")
+	w.expect(w.metrics()["tidemark_shard_problem"] == 1, "the alert has nothing to fire on")
 	w.wantText(w.cli(5, "fsck"), snapshot.Id+" cannot be decrypted")
 
 	// The older snapshot is now the only one that can be restored, and must not give way to the other.
@@ -477,5 +486,43 @@ func TestALeakedRootKeySignsNothingOnceItIsRevoked(t *testing.T) {
 		_, err = files.Restore(w.ctx, h, dir, files.RestoreOptions{})
 		w.check(err)
 		w.wantDir(dir, want)
+	}
+}
+
+// The keyring goes back while the cluster is off, and is given another second root key. Only one node still has the earlier one.
+func TestANodeWithOtherRootKeysStoresNoKey(t *testing.T) {
+	t.Parallel()
+	w := enter(t, startCluster(t, 3, 3, time.Hour))
+	nodes := w.cluster.Nodes()
+	odd := nodes[0]
+	keyring := w.keyringPath()
+	first, err := os.ReadFile(keyring)
+	w.check(err)
+	before := rootsIn(odd.Dir)
+	w.cli(0, "keys", "add-root", "--config", odd.Config)
+	eventually(w, "the node has the second root key", func() bool { return !bytes.Equal(rootsIn(odd.Dir), before) })
+	for _, node := range nodes {
+		node.Stop()
+	}
+	w.check(os.WriteFile(keyring, first, 0o600))
+	w.cli(0, "keys", "add-root", "--config", odd.Config)
+	for _, node := range nodes[1:] {
+		w.check(os.Remove(filepath.Join(node.Dir, "keyring.json")))
+	}
+	for _, node := range nodes {
+		w.start(node)
+	}
+
+	saved := map[string][]byte{}
+	for range 20 {
+		data := noise(block)
+		saved[w.pushFile(files.PushOptions{}, "disk", data).Id] = data
+	}
+	eventually(w, "the other nodes lead every shard", func() bool {
+		leaders := w.topology().Leaders
+		return !slices.Contains(leaders, odd.URL) && !slices.Contains(leaders, "")
+	})
+	for id, data := range saved {
+		w.wantFiles(id, map[string][]byte{"disk": data})
 	}
 }

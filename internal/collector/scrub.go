@@ -11,6 +11,7 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/base/task"
 	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/inspect"
 	"github.com/tidemark/tidemark/internal/catalog/recovery"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
@@ -267,10 +268,8 @@ func (s *scrub) step(ctx context.Context) (time.Duration, error) {
 
 func (s *scrub) turnPage() (time.Duration, error) {
 	if !s.begun {
-		// A pass can take months. Each epoch begins at a random place, so that
-		// changes of leader do not keep it among the oldest layers.
-		state := s.Arbiter.Committed().State()
-		s.after = rand.Uint64N(max(state.NextSerial(), 1))
+		view := s.Arbiter.Committed()
+		s.after = inspect.RandomSerial(view.View, schema.Table(schema.TableLayer), view.State(), rand.Uint64N)
 		s.begun = true
 	}
 	if s.ending {

@@ -49,6 +49,9 @@ func (n *node) impairment() (cluster.Impairment, string) {
 	if n.keys.Behind() {
 		return cluster.NoStore, "it cannot open the newest root key"
 	}
+	if err := n.keys.Ring().CheckShared(); err != nil {
+		return cluster.NoStore, err.Error()
+	}
 	return cluster.Unimpaired, ""
 }
 

@@ -175,6 +175,10 @@ func (c calls) LookUpAge(ctx context.Context, req *api.LookUpAgeRequest) (*api.S
 	return via((*Local).LookUpAge, (*peer).LookUpAge).byID(ctx, c, "id", req.Id, req)
 }
 
+func (c calls) CheckCopy(ctx context.Context, req *api.CheckCopyRequest) (*api.Snapshot, error) {
+	return via((*Local).CheckCopy, (*peer).CheckCopy).byID(ctx, c, "snapshot", req.Snapshot, req)
+}
+
 func (c calls) LookUpHold(ctx context.Context, req *api.LookUpHoldRequest) (*api.LookUpHoldResponse, error) {
 	return via((*Local).LookUpHold, (*peer).LookUpHold).byID(ctx, c, "cited_holds", req.Hold, req)
 }
@@ -226,6 +230,7 @@ func (l *Local) GetCollector(ctx context.Context, _ *api.GetCollectorRequest) (*
 		status.Problems = append(status.Problems, status.Ownership.Problem)
 	}
 	status.Problems = append(status.Problems, l.Scrubber.Problems()...)
+	status.Problems = append(status.Problems, l.KeyProblems()...)
 	status.Problems = append(status.Problems, l.Accountant.Problems()...)
 	status.Problems = append(status.Problems, l.Retention.Problems()...)
 	if l.Detector != nil {

@@ -22,6 +22,8 @@ type Admission struct {
 	// listing gives each tenant one page of snapshots at a time, through however many nodes it asks.
 	listing *fair.Queue
 	holds   *holdLimit
+	// replacing bounds the deletions that wait for the store to confirm a copy, so that they never crowd out pins.
+	replacing *fair.Queue
 }
 
 // NewAdmission returns the queues for one shard. The governor is the node's.
@@ -35,6 +37,7 @@ func NewAdmission(governor *fair.Governor) Admission {
 		verifying: fair.NewQueue(fair.Limits{Places: 64, MaxCalls: 512, LongestTurn: verifyTimeout}, nil),
 		listing:   fair.NewQueue(fair.Limits{Places: 1, MaxCalls: 512, LongestTurn: time.Minute}, nil),
 		holds:     newHoldLimit(maxHoldBytes),
+		replacing: fair.NewQueue(fair.Limits{Places: 32, MaxCalls: 128, LongestTurn: verifyTimeout}, nil),
 	}
 }
 

@@ -33,6 +33,9 @@ func (s *Shard) reveal(hold schema.Hold) ([]byte, error) {
 		return nil, nil
 	}
 	key, err := s.Keys.Unwrap([]byte(hold.Key))
+	if err != nil {
+		s.noteUndecryptable(hold.Snapshot)
+	}
 	if errors.Is(err, keyring.ErrBadWrap) {
 		// Return the hold without a key, instead of an error. No retry could help, and a holder
 		// that never learnt of its hold could not release it. The holder finds that it has no key,
@@ -50,6 +53,7 @@ func (s *Shard) checkUnwraps(snapshot schema.Snapshot) error {
 	}
 	_, err := s.Keys.Unwrap([]byte(snapshot.Key))
 	if err != nil {
+		s.noteUndecryptable(snapshot.ID.Serial)
 		return api.Errorf(api.InvalidArgument, "snapshot %v cannot be decrypted (%v); run tidemark fsck", snapshot.ID, err)
 	}
 	return nil
@@ -63,11 +67,8 @@ func (s *Shard) CheckKeys(ctx context.Context, report func(problem string)) erro
 	for after := uint64(0); ctx.Err() == nil; {
 		stored, next := inspect.StoredKeys(view.View, after, page)
 		for _, k := range stored {
-			key, err := s.Keys.Unwrap([]byte(k.Wrapped))
-			if err == nil && ids.CheckOfKey(key) != k.Check {
-				err = errors.New("its key is another layer's")
-			}
-			if err != nil {
+			if err := s.checkStoredKey(k); err != nil {
+				s.noteUndecryptable(k.Snapshot.Serial)
 				report(fmt.Sprintf("snapshot %v cannot be decrypted: %v", k.Snapshot, err))
 			}
 		}
@@ -77,4 +78,12 @@ func (s *Shard) CheckKeys(ctx context.Context, report func(problem string)) erro
 		after = next
 	}
 	return ctx.Err()
+}
+
+func (s *Shard) checkStoredKey(k inspect.StoredKey) error {
+	key, err := s.Keys.Unwrap([]byte(k.Wrapped))
+	if err == nil && ids.CheckOfKey(key) != k.Check {
+		return errors.New("its key is another layer's")
+	}
+	return err
 }

@@ -36,6 +36,10 @@ func (fullStore) PresignGet(l schema.Layer) ([]store.Transfer, error) {
 	return make([]store.Transfer, l.Spec.Objects()), nil
 }
 
+func (s fullStore) Present(ctx context.Context, layers []schema.Layer) (catalog.Verdicts, error) {
+	return s.Verify(ctx, layers)
+}
+
 func (fullStore) Verify(_ context.Context, layers []schema.Layer) (catalog.Verdicts, error) {
 	verdicts := catalog.Verdicts{}
 	for _, l := range layers {

@@ -85,28 +85,6 @@ func (s *Shard) SetExpiry(ctx context.Context, req *api.SetExpiryRequest) (*api.
 	return &api.SetExpiryResponse{Snapshot: snapshotReply(snapshot)}, nil
 }
 
-// sameExpiry returns a check, for the decision that deletes a snapshot in favour of a copy. The
-// copy took the snapshot's expiry when it was published. If the user has postponed that expiry
-// since, the copy would expire too soon, so the check fails.
-func (s *Shard) sameExpiry(ctx context.Context, id ids.Snapshot, replacement string) func(*catalog.Tx) error {
-	if replacement == "" {
-		return func(*catalog.Tx) error { return nil }
-	}
-	found, failure := s.askForAge(ctx, replacement)
-	return func(tx *catalog.Tx) error {
-		original, gone := tx.Snapshot(id)
-		switch {
-		case gone != nil || api.ReasonOf(failure) == api.NotFound:
-			return nil
-		case failure != nil:
-			return fmt.Errorf("asking the shard of the copy: %v", failure)
-		case found.ExpiresUnixMs != original.Expires:
-			return api.Errorf(api.InvalidArgument, "replaced_by: the copy has another expiry than the snapshot; delete the copy, and make it again")
-		}
-		return nil
-	}
-}
-
 // ReadRetention returns what a pass over a namespace needs to know. It runs on shard 0.
 func (s *Shard) ReadRetention(ctx context.Context, req *api.ReadRetentionRequest) (*api.ReadRetentionResponse, error) {
 	f := newForm("get")

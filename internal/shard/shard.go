@@ -27,6 +27,7 @@ type Store interface {
 	PresignGet(layer schema.Layer) ([]store.Transfer, error)
 	RenewAfter() time.Duration
 	Verify(ctx context.Context, layers []schema.Layer) (catalog.Verdicts, error)
+	Present(ctx context.Context, layers []schema.Layer) (catalog.Verdicts, error)
 }
 
 // A Shard works for one epoch. Its methods have the names and meanings of the API's calls, and
@@ -60,6 +61,7 @@ type Shard struct {
 	recent recentChains
 	// recentParents has the serials of layers that were lately given a child.
 	recentParents [1 << 13]atomic.Uint64
+	keyScan       keyScan
 }
 
 // decide runs f as a decision of the arbiter. It refuses every call, even a read, unless this

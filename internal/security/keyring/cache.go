@@ -60,6 +60,12 @@ type Cache struct {
 // ErrMasterFile means that the file of master keys cannot be used.
 var ErrMasterFile = errors.New("the master key cannot be read")
 
+// These and ErrConflict are the reasons why a node wraps no key.
+var (
+	errNotCompared = errors.New("its root keys have not been compared with the bucket's since it started")
+	errNotStored   = errors.New("the bucket's keyring lacks its newest root key")
+)
+
 // Open loads the root keys from the node's disk or, failing that, from the bucket.
 // It makes the first root key only for a repository that has never been used.
 // The caller should repeat it after any error that is not Fatal.
@@ -79,6 +85,9 @@ func Open(ctx context.Context, o Options) (*Cache, error) {
 			c.ring.set(roots)
 			c.master = master
 			c.saved = describe(cached)
+			if len(roots) > 1 { // a repository has only one first root key, but a later one may have been added twice
+				c.ring.doubt.Store(&errNotCompared)
+			}
 			return c, nil
 		}
 		if errors.Is(err, errDamaged) {
@@ -164,7 +173,7 @@ func (c *Cache) Behind() bool { return c.behind.Load() }
 // what is wrong with them. It never removes a key from the ring.
 func (c *Cache) Run(ctx context.Context, problems *health.Registry) {
 	const kind = "keyring_mismatch"
-	for clock.Sleep(ctx, refreshEvery) {
+	for going := true; going; going = clock.Sleep(ctx, refreshEvery) {
 		step, cancel := context.WithTimeout(ctx, refreshTimeout)
 		err := c.refresh(step)
 		cancel()
@@ -172,9 +181,13 @@ func (c *Cache) Run(ctx context.Context, problems *health.Registry) {
 		case err == nil:
 			problems.Clear(kind)
 		case Fatal(err) || errors.Is(err, errDamaged):
+			advice := "This node runs on its own copy of the root keys."
+			if c.ring.CheckShared() != nil {
+				advice = "This node takes no new encrypted layer, and hands its shards over if it can."
+			}
 			problems.Set(kind, health.Problem{
 				Kind: kind, What: err.Error(),
-				Advice: "This node runs on its own copy of the root keys. Keep its directory and every master key, and see docs/how-to/encryption.md.",
+				Advice: advice + " Keep its directory and every master key, and see docs/how-to/encryption.md.",
 			})
 		default: // the bucket's and the disk's failures are reported by their own monitors
 			c.Log.Debug("the keyring could not be refreshed", "error", err)
@@ -194,7 +207,13 @@ func (c *Cache) refresh(ctx context.Context) error {
 		return err
 	}
 	if !agree(stored.Roots, fingerprints(mine)) {
+		c.ring.doubt.Store(&ErrConflict)
 		return ErrConflict
+	}
+	if len(stored.Roots) < len(mine) {
+		c.ring.doubt.Store(&errNotStored)
+	} else {
+		c.ring.doubt.Store(nil)
 	}
 	masters, err := loadMasters(c.MasterFile)
 	if err != nil {
@@ -222,6 +241,7 @@ func (c *Cache) refresh(ctx context.Context) error {
 func (c *Cache) putBack(ctx context.Context, version string) error {
 	err := c.Bucket.WriteKeyring(ctx, encode(c.Bucket.Repository(), c.ring.all(), c.master), version)
 	if err == nil {
+		c.ring.doubt.Store(nil)
 		c.Log.Warn("the bucket had lost root keys, and this node has put them back; look for a lifecycle rule that expires objects")
 	}
 	return err

@@ -388,3 +388,56 @@ func TestSubkeysDifferByPurposeAndVersion(t *testing.T) {
 		wantError(t, err, ErrUnknownVersion)
 	}
 }
+
+func TestNothingIsWrappedUnderARootKeyThatTheBucketLacks(t *testing.T) {
+	bucket := &fakeBucket{}
+	file := masterFile(t, newKey())
+	o := newNode(t, bucket, file)
+	running := start(t, o)
+	first := bucket.data
+	must(t, AddRoot(t.Context(), bucket, file))
+	must(t, running.refresh(t.Context()))
+	own := bucket.data
+	bucket.data = first
+	must(t, AddRoot(t.Context(), bucket, file))
+
+	restarted := start(t, o)
+	_, err := restarted.Ring().Wrap([]byte("key"))
+	wantError(t, err, errNotCompared)
+	for _, node := range []*Cache{running, restarted} {
+		wantError(t, node.refresh(t.Context()), ErrConflict)
+		_, err = node.Ring().Wrap([]byte("key"))
+		wantError(t, err, ErrConflict)
+	}
+
+	bucket.data = own
+	must(t, restarted.refresh(t.Context()))
+	_, err = restarted.Ring().Wrap([]byte("key"))
+	must(t, err)
+}
+
+func TestNothingIsWrappedUnderARootKeyThatCannotBePutBack(t *testing.T) {
+	bucket := &fakeBucket{}
+	file := masterFile(t, newKey())
+	running := start(t, newNode(t, bucket, file))
+	first := bucket.data
+	must(t, AddRoot(t.Context(), bucket, file))
+	must(t, running.refresh(t.Context()))
+
+	bucket.data = first
+	running.Bucket = readOnlyBucket{bucket}
+	wantError(t, running.refresh(t.Context()), errReadOnly)
+	_, err := running.Ring().Wrap([]byte("key"))
+	wantError(t, err, errNotStored)
+
+	running.Bucket = bucket
+	must(t, running.refresh(t.Context()))
+	_, err = running.Ring().Wrap([]byte("key"))
+	must(t, err)
+}
+
+var errReadOnly = errors.New("the bucket takes no writes")
+
+type readOnlyBucket struct{ *fakeBucket }
+
+func (readOnlyBucket) WriteKeyring(context.Context, []byte, string) error { return errReadOnly }

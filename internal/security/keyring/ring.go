@@ -63,6 +63,8 @@ type Ring struct {
 	roots atomic.Pointer[[]Key] // it only grows
 	// wrappers has the cipher for layers' keys of each Version that has been used.
 	wrappers sync.Map
+	// doubt, if it is set, says why the other nodes may not have the current root key.
+	doubt atomic.Pointer[error]
 }
 
 // NewRing returns a ring with the given root keys, the oldest first. A node gets
@@ -76,6 +78,14 @@ func NewRing(first Key, later ...Key) *Ring {
 func (r *Ring) set(roots []Key) { r.roots.Store(&roots) }
 
 func (r *Ring) all() []Key { return *r.roots.Load() }
+
+// CheckShared fails if the other nodes may not have the current root key, and could not get it.
+func (r *Ring) CheckShared() error {
+	if doubt := r.doubt.Load(); doubt != nil {
+		return *doubt
+	}
+	return nil
+}
 
 // Current returns the version to use for whatever is made now. Store it with that
 // thing, because the current version can rise at any time.

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"math"
 
 	"golang.org/x/crypto/chacha20poly1305"
@@ -31,8 +32,12 @@ func (r *Ring) layerAEAD(version Version) (cipher.AEAD, error) {
 }
 
 // Wrap encrypts a layer's key for the catalog. The result has the version of the
-// current root key, a nonce, and the ciphertext with its tag.
+// current root key, a nonce, and the ciphertext with its tag. It fails as CheckShared
+// does, because the next leader must be able to unwrap the key.
 func (r *Ring) Wrap(key []byte) ([]byte, error) {
+	if err := r.CheckShared(); err != nil {
+		return nil, fmt.Errorf("this node takes no layer's key: %w", err)
+	}
 	version := r.Current()
 	aead, err := r.layerAEAD(version)
 	if err != nil {

@@ -107,6 +107,10 @@ func (fullStore) Repository() ids.Repository { return "repository" }
 
 func (fullStore) PresignGet(schema.Layer) ([]store.Transfer, error) { return nil, nil }
 
+func (s fullStore) Present(ctx context.Context, layers []schema.Layer) (catalog.Verdicts, error) {
+	return s.Verify(ctx, layers)
+}
+
 func (fullStore) Verify(_ context.Context, layers []schema.Layer) (catalog.Verdicts, error) {
 	verdicts := catalog.Verdicts{}
 	for _, l := range layers {
@@ -229,6 +233,11 @@ func (c *testCluster) PinForLink(ctx context.Context, req *api.PinForLinkRequest
 
 func (c *testCluster) LookUpAge(ctx context.Context, req *api.LookUpAgeRequest) (*api.Snapshot, error) {
 	reply, err := c.nodeOf(req.Id).LookUpAge(ctx, req)
+	return reply, shard.Explain(err)
+}
+
+func (c *testCluster) CheckCopy(ctx context.Context, req *api.CheckCopyRequest) (*api.Snapshot, error) {
+	reply, err := c.nodeOf(req.Snapshot).CheckCopy(ctx, req)
 	return reply, shard.Explain(err)
 }
 

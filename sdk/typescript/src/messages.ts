@@ -175,7 +175,8 @@ export interface CreateVolumeResponse {
  * those holds stay in force. It is refused while the snapshot has a name. */
 export interface DeleteSnapshotRequest {
   snapshot: string;
-  /** the ID of a copy that takes its place, as in a squash */
+  /** The ID of a copy that takes its place, as in a squash. The request is refused unless that has the
+   * same namespace, age and expiry, is not deleted, and has its objects in the bucket and a key that opens. */
   replacedBy: string;
   /** set by nodes */
   caller?: Caller;

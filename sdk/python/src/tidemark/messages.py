@@ -174,7 +174,8 @@ class DeleteSnapshotRequest:
     those holds stay in force. It is refused while the snapshot has a name."""
     snapshot: str = ""
     replaced_by: str = ""
-    """the ID of a copy that takes its place, as in a squash"""
+    """The ID of a copy that takes its place, as in a squash. The request is refused unless that has the
+    same namespace, age and expiry, is not deleted, and has its objects in the bucket and a key that opens."""
     caller: Caller | None = None
     """set by nodes"""
 
