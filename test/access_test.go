@@ -93,7 +93,9 @@ type cast struct {
 	*world
 	callers map[string]*http.Client
 	owner   *bearer // the host
-	fields  map[string]string
+	// grants says that hosts need grants. They have none, so only the refusals of mayCall still hold for them.
+	grants bool
+	fields map[string]string
 }
 
 func newCast(w *world) *cast {
@@ -123,7 +125,11 @@ func newCast(w *world) *cast {
 
 // furnish makes new things for the fields of a request.
 func (c *cast) furnish() {
-	host, err := c.owner.sdk.Register(c.ctx, "a/agent", rand.Text())
+	maker := c.owner.sdk
+	if c.grants {
+		maker = c.sdk
+	}
+	host, err := maker.Register(c.ctx, "a/agent", rand.Text())
 	c.check(err)
 	draft, err := host.AddLayers(c.ctx, "", randomLayers(1)...)
 	c.check(err)
@@ -199,6 +205,28 @@ func TestAccess(t *testing.T) {
 	}
 }
 
+// Hosts need grants by default. That must open no call to anybody, and close none but to hosts.
+func TestAccessWithGrants(t *testing.T) {
+	t.Parallel()
+	cluster := localtest.Start(t, local.Options{Nodes: 3, Shards: 2, Secure: true, Configure: func(_ int, c *config.Node) {
+		c.CacheMiB = 32
+		c.Testing.Filler = true
+		c.Access.Grants = true
+	}})
+	c := newCast(enter(t, cluster))
+	c.grants = true
+	everyCall(c)
+	everyMuxCall(c)
+	everyPage(c)
+}
+
+// agrees reports whether a caller got the refusal that a row of mayCall asks for, or none.
+func (c *cast) agrees(got api.Reason, caller, allowed string) bool {
+	want := wantRefusal(caller, allowed)
+	needsGrant := c.grants && want == "" && strings.HasSuffix(caller, "host")
+	return got == want || needsGrant && got == api.PermissionDenied
+}
+
 func everyCall(c *cast) {
 	tried := 0
 	protoregistry.GlobalFiles.RangeFilesByPackage("tidemark.v1", func(file protoreflect.FileDescriptor) bool {
@@ -245,7 +273,8 @@ func (c *cast) tryCall(method protoreflect.MethodDescriptor) {
 		if caller != "node" {
 			header = []string{"Tidemark-From", c.cluster.Nodes()[0].URL} // if believed, ask waits in vain for a relay
 		}
-		if got, text := c.ask(c.callers[caller], "POST", url, string(body), header...); got != wantRefusal(caller, allowed) {
+		got, text := c.ask(c.callers[caller], "POST", url, string(body), header...)
+		if !c.agrees(got, caller, allowed) {
 			c.Errorf("%s by %s: got %.200s, want the refusal %q", method.FullName(), caller, text, wantRefusal(caller, allowed))
 		}
 	}
@@ -300,8 +329,8 @@ func everyMuxCall(c *cast) {
 			"PinForLink":     onMux(w, t.PinForLink, &api.PinForLinkRequest{}),
 			"ReleaseLink":    onMux(w, t.ReleaseLink, &api.ReleaseLinkRequest{}),
 		} {
-			if want := wantRefusal(caller, mayCall[name]); got != want {
-				c.Errorf("%s by %s: got the refusal %q, want %q", name, caller, got, want)
+			if !c.agrees(got, caller, mayCall[name]) {
+				c.Errorf("%s by %s: got the refusal %q, want %q", name, caller, got, wantRefusal(caller, mayCall[name]))
 			}
 		}
 	}

@@ -177,7 +177,8 @@ func (y tenancy) withAPIKey() {
 	page.signIn(key)
 	page.waitFor("#caller", `ada\s*\(user\)`)
 	page.waitFor("#tenants td:first-child", `^templates\nacme$`)
-	y.expect(!strings.Contains(page.text("header"), "Cluster") && page.text("#cluster") == "", "the operator's page")
+	header := page.text("header")
+	y.expect(header != "" && !strings.Contains(header, "Cluster") && page.text("#cluster") == "", "the operator's page")
 
 	page.click("#tenants a", "acme")
 	page.waitForRows("#snapshots", 7)

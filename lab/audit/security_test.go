@@ -143,6 +143,12 @@ func (a *audit) tryRoles(t *testing.T) {
 		{"ListNames", fields{"prefix": "ml/"}, "ada"},
 		{"ListNames", fields{"prefix": "ml"}, ""},
 		{"ListNames", fields{"prefix": "m/", "snapshot": id}, "ada"},
+		{"TenantService/GetNamespace", fields{"namespace": "ml"}, "ada"},
+		{"TenantService/ListNamespaces", fields{}, "ada bob"},
+		{"TenantService/PlanRetention", fields{"namespace": "ml"}, "ada"},
+		{"TenantService/SetRetention", fields{"token": token(), "namespace": "ml"}, "ada"},
+		{"TenantService/SetExpiry", fields{"token": token(), "snapshot": id}, "ada"},
+		{"AccessService/GetCaller", fields{}, everyone},
 		{"DeleteSnapshot", fields{"snapshot": doomed}, "ada"},
 		{"GetTopology", fields{}, everyone},
 	} {
@@ -157,10 +163,15 @@ func (a *audit) tryRoles(t *testing.T) {
 			for _, node := range a.nodes {
 				a.expect("trespass", what, a.answer(bearers[who].https, node, row.method, row.req), want)
 			}
-			a.expect("trespass", what+" on a trunk", a.onMux(bearers[who].sdk, row.method, row.req, nil), want)
+			if !strings.Contains(row.method, "/") { // only the calls of RepositoryService travel that way
+				a.expect("trespass", what+" on a trunk", a.onMux(bearers[who].sdk, row.method, row.req, nil), want)
+			}
 		}
 		a.expect("trespass", "nobody calls "+row.method, a.answer(nobody, a.nodes[0], row.method, row.req), unauthenticated)
 	}
+	var theirs fields
+	a.try(bearers["bob"].https, 5*time.Second, a.nodes[0], "TenantService/ListNamespaces", fields{"namespaces": []string{"ml"}}, &theirs)
+	a.expect("trespass", "a user lists another's namespace", theirs["namespaces"], nil)
 	a.tryForgeries(bearers["vm2"], bearers["bob"], kept.Hold, holder)
 	a.tryOtherDoors(map[string]*http.Client{"nobody": nobody, "a host": bearers["vm"].https, "a user": bearers["ada"].https, "an admin": a.https})
 
@@ -211,7 +222,8 @@ func (a *audit) tryOtherDoors(callers map[string]*http.Client) {
 	const anyone, bearers, admins = "nobody, a host, a user, an admin", "a host, a user, an admin", "an admin"
 	doors := map[string]string{
 		"GET /healthz": anyone, "GET /readyz": anyone, "GET /metrics": bearers,
-		"GET /": anyone, "GET /debug/pprof/": admins, "GET /debug/pprof/heap": admins, "GET /cluster/status": admins, "POST /cluster/force/99": admins,
+		"GET /": anyone, "POST /": admins, "GET /unheard-of": admins,
+		"GET /debug/pprof/": admins, "GET /debug/pprof/heap": admins, "GET /cluster/status": admins, "POST /cluster/force/99": admins,
 		"GET /cluster/report": "", "GET /cluster/raft/0": "", "POST /cluster/vouch/0": "",
 	}
 	protoregistry.GlobalFiles.RangeFilesByPackage("tidemark.v1", func(f protoreflect.FileDescriptor) bool {
@@ -224,6 +236,7 @@ func (a *audit) tryOtherDoors(callers map[string]*http.Client) {
 		return true
 	})
 	// A user's other calls of TenantService mean the namespace "default" here, which is not theirs.
+	// tryRoles has the rows that say which user may make these.
 	doors["POST /tidemark.v1.TenantService/ListNamespaces"] = "a user, an admin"
 	doors["POST /tidemark.v1.TenantService/SetExpiry"] = "a user, an admin"
 	doors["POST /tidemark.v1.AccessService/GetCaller"] = bearers
