@@ -489,7 +489,7 @@ func TestALeakedRootKeySignsNothingOnceItIsRevoked(t *testing.T) {
 	}
 }
 
-// The keyring goes back while the cluster is off, and is given another second root key. Only one node still has the earlier one.
+// The bucket's second root key is replaced by another. The operator gives that to two nodes, and forgets the third.
 func TestANodeWithOtherRootKeysStoresNoKey(t *testing.T) {
 	t.Parallel()
 	w := enter(t, startCluster(t, 3, 3, time.Hour))
@@ -498,31 +498,61 @@ func TestANodeWithOtherRootKeysStoresNoKey(t *testing.T) {
 	keyring := w.keyringPath()
 	first, err := os.ReadFile(keyring)
 	w.check(err)
-	before := rootsIn(odd.Dir)
-	w.cli(0, "keys", "add-root", "--config", odd.Config)
-	eventually(w, "the node has the second root key", func() bool { return !bytes.Equal(rootsIn(odd.Dir), before) })
 	for _, node := range nodes {
 		node.Stop()
 	}
-	w.check(os.WriteFile(keyring, first, 0o600))
-	w.cli(0, "keys", "add-root", "--config", odd.Config)
-	for _, node := range nodes[1:] {
-		w.check(os.Remove(filepath.Join(node.Dir, "keyring.json")))
+	withSecondRoot := func() []byte {
+		w.check(os.WriteFile(keyring, first, 0o600))
+		w.cli(0, "keys", "add-root", "--config", odd.Config)
+		text, err := os.ReadFile(keyring)
+		w.check(err)
+		return text
 	}
+	other := withSecondRoot()
+	withSecondRoot()
+	before := rootsIn(odd.Dir)
 	for _, node := range nodes {
 		w.start(node)
 	}
+	for _, node := range nodes {
+		eventually(w, "the node has the second root key", func() bool { return !bytes.Equal(rootsIn(node.Dir), before) })
+	}
+	eventually(w, "the third node leads a shard", func() bool { return slices.Contains(w.topology().Leaders, odd.URL) })
 
-	saved := map[string][]byte{}
-	for range 20 {
-		data := noise(block)
-		saved[w.pushFile(files.PushOptions{}, "disk", data).Id] = data
+	w.check(os.WriteFile(keyring, other, 0o600))
+	eventually(w, "every node has seen the conflict", func() bool {
+		status, _ := w.command(localtest.Binary(w), "status").CombinedOutput() // it fails if there is a problem
+		return bytes.Count(status, []byte("takes no new encrypted layer")) == len(nodes)
+	})
+	contents := make([][]byte, 20)
+	saved := make([]*api.Snapshot, len(contents))
+	failures := make([]error, len(contents))
+	var pushes sync.WaitGroup
+	defer pushes.Wait()
+	for i := range contents {
+		contents[i] = noise(block)
+		disk := []files.File{{Name: "disk", Path: w.file(contents[i])}}
+		pushes.Go(func() { saved[i], failures[i] = files.Push(w.ctx, w.host, files.PushOptions{Files: disk}) })
+	}
+	time.Sleep(2 * time.Second) // a node that took their keys would have done so by now
+
+	for _, node := range nodes[1:] {
+		node.Stop()
+		w.check(os.Remove(filepath.Join(node.Dir, "keyring.json")))
+		w.start(node)
+		eventually(w, "every replica is back", func() bool {
+			status, _ := w.command(localtest.Binary(w), "status").CombinedOutput()
+			return bytes.Count(status, []byte("3 of 3")) == len(nodes)
+		})
 	}
 	eventually(w, "the other nodes lead every shard", func() bool {
 		leaders := w.topology().Leaders
 		return !slices.Contains(leaders, odd.URL) && !slices.Contains(leaders, "")
 	})
-	for id, data := range saved {
-		w.wantFiles(id, map[string][]byte{"disk": data})
+	odd.Kill()
+	pushes.Wait()
+	for i, data := range contents {
+		w.check(failures[i])
+		w.wantFiles(saved[i].Id, map[string][]byte{"disk": data})
 	}
 }

@@ -45,12 +45,20 @@ func TestTrespass(t *testing.T) {
 		}}
 	}})
 	a.beat(a.register("silent", "1"))
-	a.tryRoles(t)
+	a.tryRoles(t, false)
 	a.tryHandshakes(t)
 	a.tryTheStore()
 	a.tryRevokedNode(t)
 	a.tryRevoked(t)
 	a.seekSecrets()
+	a.judge(t, "trespass")
+}
+
+// TestTrespassWithGrants goes through the same table with the default settings, in which hosts need grants.
+func TestTrespassWithGrants(t *testing.T) {
+	a := &audit{}
+	a.start(t, local.Options{Engine: *engine, Secure: true})
+	a.tryRoles(t, true)
 	a.judge(t, "trespass")
 }
 
@@ -95,7 +103,7 @@ func (a *audit) answer(via *http.Client, node, method string, req fields) (reaso
 
 // tryRoles goes through the guide's table, on every node and on a mux connection. The
 // things named belong to the host "vm" and to the namespace "ml".
-func (a *audit) tryRoles(t *testing.T) {
+func (a *audit) tryRoles(t *testing.T, hostsNeedGrants bool) {
 	bearers := map[string]bearer{
 		"vm": a.issue(t, "host", "vm"), "vm2": a.issue(t, "host", "vm2"), "v": a.issue(t, "host", "v"), "ml": a.issue(t, "host", "ml"),
 		"ada": a.issue(t, "user", "ada", "--namespace=ml"), "bob": a.issue(t, "user", "vm", "--namespace=m,ml2,default"),
@@ -159,6 +167,9 @@ func (a *audit) tryRoles(t *testing.T) {
 			want := denied
 			if slices.Contains(may, who) {
 				want = ""
+			}
+			if want == "" && hostsNeedGrants && slices.Contains(strings.Fields(hosts), who) {
+				continue // it has no grant, so it may be refused too
 			}
 			for _, node := range a.nodes {
 				a.expect("trespass", what, a.answer(bearers[who].https, node, row.method, row.req), want)
