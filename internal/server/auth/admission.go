@@ -191,7 +191,7 @@ func (v visit) relayed(denial error) bool {
 		return false
 	}
 	reason := api.ReasonOf(denial)
-	if reason == api.PermissionDenied { // a shard says so only of a user's deletion
+	if reason == api.PermissionDenied { // a shard returns this reason only for a user's deletion
 		return v.call == api.RepositoryServiceDeleteSnapshotProcedure
 	}
 	return reason == api.NotGranted || reason == api.GrantLapsed

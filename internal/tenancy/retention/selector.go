@@ -35,7 +35,7 @@ func NewSelector(rule *api.RetentionRule, now int64) *Selector {
 // Add takes a snapshot, and returns those that are now known to be due. They may have names.
 // It also returns those that it will not remember, whether they are due or not.
 func (s *Selector) Add(snapshot *api.Snapshot) (due, forgotten []*api.Snapshot) {
-	// One that cannot be restored must not take the place of one that can.
+	// A snapshot that cannot be restored must not be kept in place of one that can.
 	if snapshot.Missing || !Covers(s.rule, snapshot) {
 		return nil, []*api.Snapshot{snapshot}
 	}
