@@ -89,7 +89,11 @@ func (r *Router) preferred() []*node {
 // choose returns the node to which to send a call. leader is nil if the shard's leader is unknown,
 // and failed is the node on which the call's last try failed, if any.
 func (r *Router) choose(leader, failed *node, now time.Time) *node {
-	if leader != nil && leader.countCall(now) {
+	if leader == nil {
+		return r.other(r.relay, failed, now)
+	}
+	direct := leader.countCall(now)
+	if direct {
 		if !leader.down && leader != failed {
 			return leader
 		}

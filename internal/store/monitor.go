@@ -235,8 +235,11 @@ func (m *monitor) keepBallast(ctx context.Context) {
 			continue
 		}
 		step, cancel := context.WithTimeout(ctx, ballastTimeout)
-		if time.Since(tried) > probeEvery && m.suspectQuota(step) {
-			tried = time.Now()
+		if time.Since(tried) > probeEvery {
+			didTry := m.suspectQuota(step)
+			if didTry {
+				tried = time.Now()
+			}
 		}
 		didRefill := m.tendBallast(step, time.Since(refilled) > probeEvery)
 		if didRefill {

@@ -40,10 +40,15 @@ func (e *Engine) handOverAll(ctx context.Context, lost []ids.Shard) {
 	ctx, cancel := context.WithTimeout(ctx, resignTimeout)
 	defer cancel()
 	began := time.Now()
-	if !e.resign(1, lost) {
+	resigning := e.resign(1, lost)
+	if !resigning {
 		return
 	}
-	for limit := 1; clock.Sleep(ctx, handOverStep) && e.resign(limit, lost); {
+	for limit := 1; clock.Sleep(ctx, handOverStep); {
+		resigning = e.resign(limit, lost)
+		if !resigning {
+			break
+		}
 		if time.Since(began) > resignTimeout/2 {
 			limit = ids.MaxShards
 		}

@@ -47,7 +47,11 @@ func initPrimary(ctx context.Context, s config.LocalPostgres, bin, data string) 
 }
 
 func copyPrimary(ctx context.Context, s config.LocalPostgres, bin, data string) error {
-	for makeSlot(ctx, s) != nil { // the primary starts at the same time
+	for {
+		err := makeSlot(ctx, s) // it fails until the primary has started
+		if err == nil {
+			break
+		}
 		if !clock.Sleep(ctx, 100*time.Millisecond) {
 			return ctx.Err()
 		}

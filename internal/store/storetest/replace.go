@@ -22,7 +22,8 @@ func (t trial) replace() {
 	first := t.version(key)
 	t.want("replace", t.Replace(t.ctx, key, []byte("second"), first), nil)
 	for _, stale := range []string{first, ""} {
-		if t.Replace(t.ctx, key, []byte("third"), stale) == nil {
+		err := t.Replace(t.ctx, key, []byte("third"), stale)
+		if err == nil {
 			t.Fatalf("a write with the stale version %q succeeded", stale)
 		}
 	}
@@ -30,7 +31,8 @@ func (t trial) replace() {
 
 	second := t.version(key)
 	t.want("delete", t.Delete(t.ctx, []string{key})[0], nil)
-	if t.Replace(t.ctx, key, []byte("fourth"), second) == nil {
+	err = t.Replace(t.ctx, key, []byte("fourth"), second)
+	if err == nil {
 		t.Fatal("a deleted object was replaced")
 	}
 	t.wantMissing(key)
@@ -46,7 +48,8 @@ func (t trial) replaceRace() {
 		for racer := range cap(winners) {
 			racers.Go(func() {
 				data := fmt.Append(nil, round, racer)
-				if t.Replace(t.ctx, key, data, version) == nil {
+				err := t.Replace(t.ctx, key, data, version)
+				if err == nil {
 					winners <- data
 				}
 			})
