@@ -111,6 +111,7 @@ Entries describe the system as it was when they were written. For what is true n
 
 - [The product, the lab, and the field's words](product-and-lab.md)
 - [The simulation](simulation.md)
+- [Testing upgrades](testing-upgrades.md)
 - [What the lab's tools share](lab-plumbing.md)
 - [The torture test](torture.md)
 - [Earlier runs of the torture test](torture-runs.md)

@@ -46,6 +46,28 @@ func TestALeaderWhoseDiskHangsCommitsAndHandsOver(t *testing.T) {
 	c.want(0, "k", "v")
 }
 
+func TestALeaderThatIsElectedAgainStaysOnASlowDiskButNotOnAHungOne(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 1, 3)
+	c.start(c.nodes...)
+	c.awaitBalance(3)
+	hung := c.others(c.write(0, "k", "v"))[0]
+	hung.hangLog()
+	c.write(0, "k", "later")
+	st := leaderController{replica: hung.engine.Load().running(0), leftDisk: time.Now()}
+	laterTerm := &shard{began: st.leftDisk.Add(time.Millisecond)}
+	c.eventually(func() error {
+		hangs := st.diskHangs(laterTerm)
+		if !hangs {
+			return errors.New("it stays on a disk that hangs")
+		}
+		return nil
+	})
+	if takes := hung.engine.Load().wal.WriteTakes(); takes < hungLogTimeout {
+		t.Errorf("it left again after only %v", takes)
+	}
+}
+
 // slowLog has the node's log finish one write in each period, until stop is called.
 func (n *testNode) slowLog(period time.Duration) (stop func()) {
 	log := n.engine.Load().wal

@@ -30,6 +30,10 @@ const (
 	// hungLogTimeout, unless no commit has got through for stillAfter.
 	hungLogTimeout = 5 * time.Second
 	stillAfter     = 300 * time.Millisecond
+	// If a replica has handed over because its disk hung, and has won an election since, then its
+	// disk is only slow. For this long, it hands over again only after hungLogTimeout. Otherwise a
+	// shard whose disks are all slow would spend its time in elections.
+	slowDiskMemory = time.Minute
 
 	changeTimeout = time.Second
 	planEvery     = 500 * time.Millisecond
@@ -41,6 +45,8 @@ const (
 type leaderController struct {
 	*replica
 	handedOver time.Time
+	balanced   time.Time // when it last began a handover for balance, in any term
+	leftDisk   time.Time // when it last began a handover because its disk hung
 	planned    time.Time
 	digested   time.Time
 	applied    uint64
@@ -66,7 +72,7 @@ func (st *leaderController) work(view cluster.View) {
 	if stopping {
 		return
 	}
-	if st.diskHangs() {
+	if st.diskHangs(s) {
 		leaving := st.leaveHungDisk(s, view)
 		if leaving {
 			return
@@ -95,7 +101,7 @@ func (st *leaderController) work(view cluster.View) {
 	case changing:
 		st.change(s, view.Members[st.k.shard].Version, change)
 	default:
-		handingOver := st.handOver(s, view.Leaders()[st.k.shard], balanceRetry, "balance")
+		handingOver := st.balance(s, view.Leaders()[st.k.shard])
 		if handingOver {
 			return
 		}
@@ -107,24 +113,47 @@ func (st *leaderController) work(view cluster.View) {
 	}
 }
 
+// balance hands over for the sake of balance, unless this replica has tried that recently. A try in
+// an earlier term counts too. If the other voter's disk is too slow to win the election, this
+// replica is elected again, and would otherwise interrupt the shard again a second later.
+func (st *leaderController) balance(s *shard, to string) bool {
+	if time.Since(st.balanced) < balanceRetry {
+		return false
+	}
+	handingOver := st.handOver(s, to, balanceRetry, "balance")
+	if handingOver {
+		st.balanced = time.Now()
+	}
+	return handingOver
+}
+
 // diskHangs reports whether the node's log hangs badly enough to hand over. That is when it has
 // hung for long, or when the shard makes no progress, as happens if reads hang too. In other cases
 // a move would only cost a busy shard its cache.
-func (st *leaderController) diskHangs() bool {
+func (st *leaderController) diskHangs(s *shard) bool {
 	if applied := st.rows.Applied(); applied != st.applied {
 		st.applied = applied
 		st.appliedAt = time.Now()
 	}
 	takes := st.k.e.wal.WriteTakes()
-	return takes > hungLogTimeout || takes > diskTimeout && time.Since(st.appliedAt) > stillAfter
+	standsStill := takes > diskTimeout && time.Since(st.appliedAt) > stillAfter
+	onlySlow := st.leftDisk.Before(s.began) && time.Since(st.leftDisk) < slowDiskMemory
+	return takes > hungLogTimeout || standsStill && !onlySlow
 }
 
-// leaveHungDisk hands over to a voter that has synced the whole log. If the disks are
-// slow everywhere there is none, and a new leader would do no better.
+// leaveHungDisk hands over to a voter that has synced the whole log. If the disks hang everywhere
+// there is none, and a new leader would do no better.
 func (st *leaderController) leaveHungDisk(s *shard, view cluster.View) bool {
 	to := view.Successor(st.k.shard, st.k.e.self.URL)
 	id := st.k.members().At(to)
-	return id != 0 && st.progress(id).acked.Load() >= st.log.Status().Log.Index && st.handOver(s, to, resignRetry, "its disk hangs")
+	if id == 0 || st.progress(id).acked.Load() < st.log.Status().Log.Index {
+		return false
+	}
+	handingOver := st.handOver(s, to, resignRetry, "its disk hangs")
+	if handingOver {
+		st.leftDisk = time.Now()
+	}
+	return handingOver
 }
 
 // handOver asks another voter to lead, unless this term's last try was recent.

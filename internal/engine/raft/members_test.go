@@ -206,6 +206,34 @@ func TestNoHandoverToAReplicaThatHasFallenSilent(t *testing.T) {
 	}
 }
 
+func TestALeaderThatIsElectedAgainDoesNotRepeatItsHandoverForBalance(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 1, 3)
+	c.start(c.nodes...)
+	c.awaitBalance(3)
+	var st leaderController
+	// Each call is made as if in a new term of the present leader.
+	balance := func() bool {
+		leader := c.write(0, "k", "v")
+		st.replica = leader.engine.Load().running(0)
+		return st.balance(&shard{began: time.Now()}, c.others(leader)[0].url)
+	}
+	c.eventually(func() error {
+		handingOver := balance()
+		if !handingOver {
+			return errors.New("the first handover has not begun")
+		}
+		return nil
+	})
+	first := st.handedOver
+	for range 20 {
+		balance()
+		if gap := st.handedOver.Sub(first); gap > 0 && gap < balanceRetry {
+			t.Fatalf("it handed over again after %v", gap)
+		}
+	}
+}
+
 func TestTheLeaderDiesAsARemovalCommits(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, 1, 3)
