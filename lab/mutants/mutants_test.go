@@ -198,16 +198,22 @@ func plantAll(t *testing.T, all []*mutant) {
 			})
 		}
 	})
-	for _, m := range all {
-		if name := m.pkg + " " + m.test; !controlled[name] {
+	t.Run("control", func(t *testing.T) {
+		for _, m := range all {
+			name := m.pkg + " " + m.test
+			if controlled[name] {
+				continue
+			}
 			controlled[name] = true
-			t.Run("control", func(t *testing.T) {
-				if passed, output := m.run(t, nil); !passed {
+			t.Run(m.test, func(t *testing.T) {
+				t.Parallel()
+				passed, output := m.run(t, nil)
+				if !passed {
 					t.Errorf("%s fails with no bug planted:\n%s", name, output)
 				}
 			})
 		}
-	}
+	})
 	const marker = "<!-- make mutants writes the rest -->\n"
 	page, _, _ := strings.Cut(read(t, table), marker)
 	page += marker
