@@ -3549,14 +3549,14 @@ const file_peer_proto_rawDesc = "" +
 	"\tfrom_copy\x18\x02 \x01(\bR\bfromCopy\"=\n" +
 	"\x11ListHostsResponse\x12\x14\n" +
 	"\x05hosts\x18\x01 \x03(\tR\x05hosts\x12\x12\n" +
-	"\x04more\x18\x02 \x01(\bR\x04more\"\xb8\x01\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\"\xb2\x01\n" +
 	"\x13RecoverShardRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06repair\x18\x03 \x01(\bR\x06repair\x12\x12\n" +
 	"\x04from\x18\x04 \x01(\fR\x04from\x12\x1b\n" +
 	"\tfinish_at\x18\x05 \x01(\x04R\bfinishAt\x12)\n" +
 	"\x0erepeat_pins_on\x18\x06 \x01(\rH\x00R\frepeatPinsOn\x88\x01\x01B\x11\n" +
-	"\x0f_repeat_pins_onJ\x04\b\x02\x10\x03\"\x9a\x02\n" +
+	"\x0f_repeat_pins_on\"\x8e\x02\n" +
 	"\x14RecoverShardResponse\x12\x1e\n" +
 	"\n" +
 	"recovering\x18\x01 \x01(\bR\n" +
@@ -3567,8 +3567,7 @@ const file_peer_proto_rawDesc = "" +
 	"\tunder_way\x18\x06 \x01(\bR\bunderWay\x12\x18\n" +
 	"\amissing\x18\t \x01(\x03R\amissing\x12\x18\n" +
 	"\aversion\x18\b \x01(\x04R\aversion\x12)\n" +
-	"\x06broken\x183 \x03(\v2\x11.tidemark.v1.LinkR\x06brokenJ\x04\b\x03\x10\x04J\x04\b\n" +
-	"\x10\v\"d\n" +
+	"\x06broken\x183 \x03(\v2\x11.tidemark.v1.LinkR\x06broken\"d\n" +
 	"\x04Link\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\fR\x05token\x12!\n" +
 	"\fparent_shard\x18\x02 \x01(\rR\vparentShard\x12#\n" +

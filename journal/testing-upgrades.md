@@ -10,6 +10,7 @@
 - **The old version's source is committed as one compressed archive,** of 0.9 MB, and the test builds it. Old and new nodes then really run side by side.
 
 No format has changed since the archive was made, so for now both versions have format 8. Four planted changes of format show that the test can fail.
+It also passed a trial in which the new version wrote format 9 and read both, so a real change of format can pass it.
 
 **What the test found.** Its first runs were on a machine so overloaded that a sync took over half a second. It failed in two runs of three there, because a shard
 hardly answered for a minute. The logs showed no fault of the upgrade. They showed a leader that handed over for balance, was elected again, and handed over again a second later.
