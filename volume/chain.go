@@ -202,6 +202,7 @@ func (c *chain) open(ctx context.Context) (*cache.Chain, error) {
 	if opened := c.opened.Load(); opened != nil {
 		return opened, nil
 	}
+	go c.holds.cache.RequestHidden(ctx, c)
 	opened, err := c.holds.cache.OpenChain(ctx, c)
 	if err != nil {
 		return nil, err

@@ -4,8 +4,10 @@ import (
 	"context"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/agent/resume"
 	"github.com/tidemark/tidemark/lab/guest"
 	"github.com/tidemark/tidemark/lab/testbed"
+	"github.com/tidemark/tidemark/layer"
 )
 
 const (
@@ -19,15 +21,20 @@ const (
 // newest. Then it compares cold resumes of that one and of the snapshot that it began with.
 func (b *bench) age(ctx context.Context) error {
 	last := b.snapshot
+	before := b.Store.Counts()
 	for range b.checkpoints / checkpointsPerHost {
 		err := b.OnNewHost(ctx, func(h *testbed.Host) (err error) {
 			last, err = b.visit(ctx, h, last)
 			return err
 		})
+		if err == nil {
+			err = b.measureChain(ctx, last)
+		}
 		if err != nil {
 			return err
 		}
 	}
+	b.results.add("aged, uploaded MiB for a checkpoint", mebibytes(b.Store.Counts().Since(before).Uploaded)/float64(b.checkpoints))
 	for round := range b.rounds {
 		var young, old timing
 		resume := func(snapshot string, t *timing) func() error {
@@ -78,10 +85,43 @@ func (b *bench) visit(ctx context.Context, h *testbed.Host, last string) (string
 		}
 		last = saved.Snapshot.Id
 	}
-	list, err := h.Agent.ListVolumes(ctx, &api.ListVolumesRequest{})
-	for _, v := range list.GetVolumes() {
-		b.results.add("aged, depth", float64(v.Depth))
-		b.results.add("aged, chain stored over readable", float64(v.StoredBytes)/float64(v.VisibleBytes))
+	return last, nil
+}
+
+// measureChain records what an aged snapshot stores beside the layers of the snapshot that it began with.
+func (b *bench) measureChain(ctx context.Context, snapshot string) error {
+	sdk, err := b.NewClient()
+	if err != nil {
+		return err
 	}
-	return last, err
+	defer sdk.Close(ctx)
+	_, shared, err := sdk.Snapshot(ctx, b.snapshot)
+	if err != nil {
+		return err
+	}
+	host, err := sdk.Register(ctx, "benchmark", "boot")
+	if err != nil {
+		return err
+	}
+	hold, err := host.Pin(ctx, snapshot)
+	if err != nil {
+		return err
+	}
+	defer hold.Release(ctx)
+	chain, err := layer.Open(ctx, hold)
+	if err != nil {
+		return err
+	}
+	var own layer.Usage
+	for i, usage := range chain.Usage() {
+		if i >= len(shared) || shared[i].Id != hold.Chain()[i].Id {
+			own.Stored += usage.Stored
+			own.Visible += usage.Visible
+		}
+	}
+	b.results.add("aged, depth", float64(chain.Depth()))
+	b.results.add("aged, own layers MiB", mebibytes(own.Stored))
+	b.results.add("aged, own layers stored over readable", float64(own.Stored)/float64(own.Visible))
+	b.results.add("aged, working set KiB", float64(chain.Image(resume.ListFile).Size)/1024)
+	return nil
 }

@@ -97,8 +97,9 @@ func (b *bench) unrelatedSandboxes(ctx context.Context) ([]string, error) {
 			if err != nil {
 				break
 			}
-			err = b.OnNewHost(ctx, func(h *testbed.Host) (err error) {
-				snapshots[i], err = live(ctx, h, volume, snapshots[i], b.seed+2*i+generation)
+			err = b.OnNewHost(ctx, func(h *testbed.Host) error {
+				saved, err := live(ctx, h, volume, snapshots[i], b.seed+2*i+generation)
+				snapshots[i] = saved.GetSnapshot().GetId()
 				return err
 			})
 		}
@@ -127,6 +128,11 @@ func (b *bench) crowdRound(ctx context.Context, round int, snapshots []string, f
 		return b.OnNewHost(ctx, func(h *testbed.Host) (err error) {
 			var vms []*guest.VM
 			vms, cold, err = resumeAll(count, func(i int) (*guest.VM, error) { return h.Run(ctx, volumeName(i), snapshots[i]) })
+			if err != nil {
+				return err
+			}
+			seconds, err := h.ServerSeconds(ctx)
+			b.results.add("crowd's agent, processor s", seconds)
 			if err == nil && round == b.rounds-1 {
 				err = b.agentMemory(ctx, h, vms)
 			}

@@ -36,14 +36,31 @@ func (b *bench) others(ctx context.Context) error {
 	tools := []tool{b.push(ctx), restic, zstd}
 	for round := range b.rounds + 1 {
 		err := b.othersRound(ctx, tools, round > 0)
-		if err == nil {
-			err = b.advance(ctx)
+		if err == nil && round < b.rounds {
+			err = b.advanceAndCount(ctx)
 		}
 		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// advanceAndCount is advance, and records what the agent's checkpoint cost. The other tools save the same generation next.
+func (b *bench) advanceAndCount(ctx context.Context) error {
+	before := b.Store.Counts()
+	err := b.OnNewHost(ctx, func(h *testbed.Host) error {
+		saved, err := live(ctx, h, volume, b.snapshot, b.nextSeed())
+		if err != nil {
+			return err
+		}
+		b.snapshot = saved.Snapshot.Id
+		b.results.add("agent, pause ms", float64(saved.PauseUs)/1000)
+		b.AwaitQuiet(ctx) // a merge counts too
+		return nil
+	})
+	b.results.add("agent, uploaded MiB", mebibytes(b.Store.Counts().Since(before).Uploaded))
+	return err
 }
 
 func (b *bench) othersRound(ctx context.Context, tools []tool, counted bool) error {

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/lab/guest"
 	"github.com/tidemark/tidemark/lab/testbed"
 )
@@ -71,25 +72,25 @@ func (b *bench) nextSeed() int {
 
 // advance gives the sandbox one more generation, on a new host.
 func (b *bench) advance(ctx context.Context) error {
-	return b.OnNewHost(ctx, func(h *testbed.Host) (err error) {
-		b.snapshot, err = live(ctx, h, volume, b.snapshot, b.nextSeed())
+	return b.OnNewHost(ctx, func(h *testbed.Host) error {
+		saved, err := live(ctx, h, volume, b.snapshot, b.nextSeed())
+		b.snapshot = saved.GetSnapshot().GetId()
 		return err
 	})
 }
 
 // live resumes a snapshot, lets the VM work, and returns its next checkpoint.
-func live(ctx context.Context, h *testbed.Host, volume, snapshot string, seed int) (string, error) {
+func live(ctx context.Context, h *testbed.Host, volume, snapshot string, seed int) (*api.CheckpointVolumeResponse, error) {
 	vm, _, err := timeResume(func() (*guest.VM, error) { return h.Run(ctx, volume, snapshot) }, seenCommand)
 	if err != nil {
-		return "", err
+		return nil, err
 	}
 	defer vm.Kill()
 	_, err = vm.Ask("work", seed)
 	if err != nil {
-		return "", err
+		return nil, err
 	}
-	saved, err := h.Checkpoint(ctx, volume)
-	return saved.GetSnapshot().GetId(), err
+	return h.Checkpoint(ctx, volume)
 }
 
 // A timing is that of one resume, in seconds since it was asked for.

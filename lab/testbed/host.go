@@ -12,6 +12,8 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/prometheus/procfs"
+
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client/agentclient"
 	"github.com/tidemark/tidemark/lab/guest"
@@ -119,6 +121,20 @@ func (h *Host) Checkpoint(ctx context.Context, volume string) (*api.CheckpointVo
 func (h *Host) ServerPID(ctx context.Context) (int, error) {
 	status, err := h.Agent.GetAgentStatus(ctx, &api.GetAgentStatusRequest{})
 	return int(status.GetServerPid()), err
+}
+
+// ServerSeconds returns the processor time that the agent's server has used.
+func (h *Host) ServerSeconds(ctx context.Context) (float64, error) {
+	pid, err := h.ServerPID(ctx)
+	if err != nil {
+		return 0, err
+	}
+	process, err := procfs.NewProc(pid)
+	if err != nil {
+		return 0, err
+	}
+	stat, err := process.Stat()
+	return stat.CPUTime(), err
 }
 
 // CloseVolumes kills the host's VMs, and closes its volumes.

@@ -64,6 +64,21 @@ func (c *Chain) PrefetchSums(ctx context.Context, priority Priority) error {
 	return c.prefetch(ctx, wants, priority)
 }
 
+// hiddenBytes is enough for the hidden files of a layer, such as the list of a working set.
+const hiddenBytes = 32 << 10
+
+// RequestHidden starts to fetch the beginning of each layer, where its hidden files are stored, and does not
+// wait for that. If it is called before OpenChain, reading those files takes no round trip of its own.
+func (c *Cache) RequestHidden(ctx context.Context, hold layer.Source) {
+	s := c.newSource(hold)
+	for i, o := range s.objects {
+		// A smaller layer comes whole with its index.
+		if o.size > window {
+			_, _ = c.fetcher.begin(ctx, s.want(i, span{0, hiddenBytes}, Soon), nil) // a read fetches what is missing
+		}
+	}
+}
+
 func (c *Chain) prefetch(ctx context.Context, wants []want, priority Priority) error {
 	group, fetching := errgroup.WithContext(ctx)
 	group.SetLimit(prefetchStreams[priority])

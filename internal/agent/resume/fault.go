@@ -99,6 +99,7 @@ func (p *Prefetcher) Faulted(image *volume.Image, offset int64) {
 	if m == nil {
 		return
 	}
+	m.pushed.faulted(offset)
 	p.follow(func() {
 		m.report("pushing around a fault", m.pushAround(offset))
 		m.report("pushing the region of a fault", m.pushRegionIfDue(offset))
@@ -191,14 +192,15 @@ func (m *memory) pushAround(offset int64) error {
 		return err
 	}
 	return m.pushBatch(func(b *batch) error {
-		for piece := range m.file().Pieces(near.Offset, near.Length) {
-			isTheFault := piece.Offset == offset && piece.Length == pageSize
-			if piece.Chunk != n.chunk || isTheFault {
-				continue
-			}
-			err := b.add(piece.Offset, piece.Length, read)
-			if err != nil {
-				return err
+		for _, missing := range m.pushed.missing(near) {
+			for piece := range m.file().Pieces(missing.Offset, missing.Length) {
+				if piece.Chunk != n.chunk {
+					continue
+				}
+				err := b.add(piece.Offset, piece.Length, read)
+				if err != nil {
+					return err
+				}
 			}
 		}
 		return nil

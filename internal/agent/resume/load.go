@@ -91,6 +91,7 @@ func (m *memory) endLoad() {
 func (m *memory) load() {
 	defer m.endLoad()
 	<-m.listed
+	m.pushed.forgetAll() // an earlier load may have been long ago
 	start := 0
 	for stage, end := range stageEnds {
 		end = min(end, len(m.set))
@@ -125,8 +126,9 @@ func (m *memory) loadStage(stage int, ranges []layer.Extent) error {
 }
 
 // push fetches some ranges of the memory file, the earlier ones first, and puts them into the page cache.
+// It leaves out the pages that are there already.
 func (m *memory) push(ranges []layer.Extent) error {
-	plan := m.plan(ranges)
+	plan := m.plan(m.pushed.missing(ranges...))
 	group, ctx := errgroup.WithContext(m.ctx)
 	group.SetLimit(streams)
 	group.Go(func() error {

@@ -62,6 +62,11 @@ func (b *batch) flush() error {
 		return nil
 	}
 	err := b.memory.o.Push(b.memory.image, b.runs)
+	if err == nil {
+		for _, run := range b.runs {
+			b.memory.pushed.add(run.Offset, int64(len(run.Data)))
+		}
+	}
 	b.runs = b.runs[:0]
 	b.used = 0
 	return err

@@ -67,6 +67,7 @@ type memory struct {
 	set    workingSet
 	// pushing is the set of neighbourhoods that are being pushed.
 	pushing sync.Map
+	pushed  pushedPages
 	// filled counts the bytes that background fills have requested, for the memory file and for the
 	// disks of the same snapshot.
 	filled atomic.Int64

@@ -126,14 +126,18 @@ func (w workingSet) isNearlyAsGoodAs(newer workingSet) bool {
 func runsOf(pages []uint32) []layer.Extent {
 	var runs []layer.Extent
 	for _, page := range pages {
-		offset := int64(page) * pageSize
-		last := len(runs) - 1
-		if last >= 0 && runs[last].Offset+runs[last].Length == offset {
-			runs[last].Length += pageSize
-		} else {
-			runs = append(runs, layer.Extent{Offset: offset, Length: pageSize})
-		}
+		runs = appendPage(runs, int64(page)*pageSize)
 	}
+	return runs
+}
+
+// appendPage adds a page to the last run if it follows that, and otherwise as a new run.
+func appendPage(runs []layer.Extent, offset int64) []layer.Extent {
+	last := len(runs) - 1
+	if last < 0 || runs[last].Offset+runs[last].Length != offset {
+		return append(runs, layer.Extent{Offset: offset, Length: pageSize})
+	}
+	runs[last].Length += pageSize
 	return runs
 }
 
