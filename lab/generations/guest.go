@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/agent/resume"
 	"github.com/tidemark/tidemark/layer"
 	"github.com/tidemark/tidemark/volume"
 )
@@ -29,6 +30,8 @@ const (
 	metadataBlocks = 16 * blocksPerMiB
 	userStart      = 160 * blocksPerMiB
 	diskBlocks     = 512 * blocksPerMiB
+
+	workingSetBytes = 48 << 10
 )
 
 var fileSizes = map[string]int64{"memory": memoryPages * block, "disk": diskBlocks * block}
@@ -197,10 +200,23 @@ func (g *guest) checkpoint(ctx context.Context, v *volume.Volume, last bool) (*a
 		return nil, c, err
 	}
 	clear(g.memory.dirty)
+	if err := checkpoint.SetFile(resume.ListFile, g.workingSet()); err != nil {
+		return nil, c, err
+	}
 	began := time.Now()
 	snapshot, err := checkpoint.Publish(ctx, volume.PublishOptions{Last: last})
 	c.took = time.Since(began)
 	return snapshot, c, err
+}
+
+// workingSet stands for the list that an agent adds to a checkpoint, at its worst: it
+// is as long as a real guest's ever was, it is new each time, and it does not compress.
+func (g *guest) workingSet() []byte {
+	list := make([]byte, 0, workingSetBytes)
+	for len(list) < workingSetBytes {
+		list = binary.LittleEndian.AppendUint64(list, g.random.Uint64())
+	}
+	return list
 }
 
 func (g *guest) writeDisk(ctx context.Context, disk *volume.File) (err error) {

@@ -65,7 +65,7 @@ func (c *Chain) PrefetchSums(ctx context.Context, priority Priority) error {
 }
 
 // hiddenBytes is enough for the hidden files of a layer, such as the list of a working set.
-const hiddenBytes = 32 << 10
+const hiddenBytes = 64 << 10
 
 // RequestHidden starts to fetch the beginning of each layer, where its hidden files are stored, and does not
 // wait for that. If it is called before OpenChain, reading those files takes no round trip of its own.
