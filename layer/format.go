@@ -155,7 +155,7 @@ func RoundDown(offset int64) int64 { return offset &^ (BlockSize - 1) }
 func RoundUp(offset int64) int64 { return RoundDown(offset + BlockSize - 1) }
 
 // cores returns how many cores to use. It is capped because each busy core needs memory.
-func cores() int { return min(runtime.GOMAXPROCS(0), 32) }
+func cores() int { return min(runtime.GOMAXPROCS(0), runtime.NumCPU(), 32) }
 
 // The options are constant and valid, so neither constructor can fail. A zstd frame has a checksum
 // of the decoded bytes, which would reveal a bug in the compressor.

@@ -55,7 +55,7 @@ func newMemory(bytes int64) *memory {
 // plan says on how many workers to build a layer of so much data, and how many bytes that takes.
 func (p pool) plan(data, perWorker int64) (workers int, bytes int64) {
 	bytes = data/indexShare + uploadBuffer*min(1+data/client.DefaultPartSize, partsInFlight)
-	useful := min(1+data/dataPerWorker, maxWorkers, int64(runtime.GOMAXPROCS(0)))
+	useful := min(1+data/dataPerWorker, maxWorkers, int64(runtime.GOMAXPROCS(0)), int64(runtime.NumCPU()))
 	fitting := max(1, (p.size-bytes)/perWorker)
 	workers = int(min(useful, fitting))
 	return workers, bytes + int64(workers)*perWorker

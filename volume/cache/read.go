@@ -34,6 +34,27 @@ func (c *Chain) ReadAndKeep(ctx context.Context, name string, p []byte, offset i
 	return c.read(ctx, name, batch{p: p, offset: offset, ring: c.cache.ring})
 }
 
+// Keep decodes a range of a file as ReadAndKeep would, so that a later read need not.
+func (c *Chain) Keep(ctx context.Context, name string, offset, length int64) error {
+	f, err := c.find(name)
+	if err != nil || !c.cache.disk.usable() {
+		return err
+	}
+	var chunks []*layer.Chunk
+	for piece := range f.image.Pieces(offset, length) {
+		if piece.Chunk != nil && !c.cache.ring.has(c.idOf(piece.Chunk)) {
+			chunks = append(chunks, piece.Chunk)
+		}
+	}
+	return c.layers.Read(ctx, layer.SortChunks(chunks), func(chunk *layer.Chunk, data []byte) error {
+		// A reader may have overtaken this loop.
+		if !c.cache.ring.has(c.idOf(chunk)) {
+			c.cache.ring.add(c.idOf(chunk), data)
+		}
+		return nil
+	})
+}
+
 func (c *Chain) read(ctx context.Context, name string, b batch) error {
 	f, err := c.find(name)
 	if err != nil {

@@ -60,6 +60,12 @@ func newRing(d *disk) *ring {
 	return &ring{disk: d, chunks: map[chunkID]*ringChunk{}}
 }
 
+func (r *ring) has(id chunkID) bool {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return r.chunks[id] != nil
+}
+
 // read fills p from a chunk, after its first skip bytes, and reports whether it could.
 func (r *ring) read(id chunkID, p []byte, skip int64) bool {
 	if r == nil {

@@ -41,6 +41,9 @@ const (
 	maxIdleReaders = 8
 )
 
+// WaitingThreads is how many threads a Server and a Pusher may have waiting in the kernel.
+const WaitingThreads = maxIdleReaders + pushThreads
+
 // A Server answers the requests of one mount. Each runs in a goroutine of its
 // own, so one that waits for the store delays no other.
 type Server struct {

@@ -60,6 +60,9 @@ func (p *Prefetcher) Reading(image *volume.Image, file string, offset int64) {
 	if file == image.Name() && m.isLoading() {
 		return
 	}
+	if file != image.Name() {
+		m.decodeRegionIfDue(r)
+	}
 	isFirst, regionsRead := m.claim(r)
 	if !isFirst {
 		return
@@ -70,6 +73,24 @@ func (p *Prefetcher) Reading(image *volume.Image, file string, offset int64) {
 	if file != image.Name() && regionsRead == busyRegions {
 		go m.fill(file, r.area())
 	}
+}
+
+// decodeRegionIfDue counts a read of a disk. After a few reads in one region, a host with idle cores
+// decodes the whole region into the cache, so that later reads do not wait for that. The region is not
+// pushed into the page cache, because a push could overwrite what the guest has just written.
+func (m *memory) decodeRegionIfDue(r region) {
+	m.mu.Lock()
+	m.reads[r]++
+	isDue := m.reads[r] == idleFaults
+	m.mu.Unlock()
+	if !isDue {
+		return
+	}
+	m.follow(func() {
+		if !m.cores.isBusy() {
+			m.report("decoding around a read", m.chain.Keep(m.ctx, r.file, r.extent().Offset, regionSize))
+		}
+	})
 }
 
 // claim marks a region as fetched. It reports whether this is the first call for the region, and if

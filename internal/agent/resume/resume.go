@@ -77,6 +77,7 @@ type memory struct {
 	loadedAt time.Time
 	fetched  map[region]bool
 	faults   map[region]int // since the region was last pushed
+	reads    map[region]int // of disks
 }
 
 // New returns a Prefetcher that has nothing to do yet.
@@ -86,7 +87,7 @@ func New(o Options) *Prefetcher {
 		stages:    newStages(),
 		budget:    newBudget(o.FillRate),
 		cores:     &idleMeter{read: readCores},
-		decoding:  make(chan struct{}, runtime.GOMAXPROCS(0)),
+		decoding:  make(chan struct{}, min(runtime.GOMAXPROCS(0), runtime.NumCPU())),
 		following: make(chan struct{}, maxFollowing),
 		images:    map[*volume.Image]*memory{},
 		learners:  map[*volume.Volume]*learner{},
@@ -144,7 +145,7 @@ func (p *Prefetcher) memoryOf(image *volume.Image) (m *memory, isNew bool) {
 	m = &memory{
 		Prefetcher: p, image: image,
 		opened: make(chan struct{}), listed: make(chan struct{}),
-		fetched: map[region]bool{}, faults: map[region]int{},
+		fetched: map[region]bool{}, faults: map[region]int{}, reads: map[region]int{},
 	}
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	p.images[image] = m

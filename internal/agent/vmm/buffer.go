@@ -75,7 +75,7 @@ func (b *buffer) fill(m *mapping, extents []layer.Extent) error {
 		batchRuns  = 1024 // the most that one system call takes
 	)
 	var copies errgroup.Group
-	copies.SetLimit(min(runtime.GOMAXPROCS(0), 8))
+	copies.SetLimit(min(runtime.NumCPU(), 8))
 	var runs []unix.RemoteIovec
 	var batchStart, end int64
 	send := func() {
