@@ -92,8 +92,8 @@ func Serve(ctx context.Context, from supervisor.Inheritance, o Options) error {
 	// The heap leaves room for captured pages, and for the program's code, its threads' stacks and FUSE's buffers.
 	captureBytes := (o.MemoryBytes - MinMemoryBytes) / 3
 	debug.SetMemoryLimit(o.MemoryBytes - captureBytes - 128<<20)
-	// A thread that waits in the kernel keeps its place in Go's scheduler for a while. Without spare
-	// places, a page fault would queue behind such threads, and behind those that decode ahead.
+	// A thread that waits in the kernel counts against GOMAXPROCS for a while. Without this allowance,
+	// a page fault would queue behind such threads, and behind the goroutines that decode ahead of it.
 	runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + fusedev.WaitingThreads)
 	if o.Nice != 0 {
 		err := setNice(o.Nice)

@@ -370,3 +370,25 @@ func stallUntilClose(t *testing.T, o Options) {
 		}
 	})
 }
+
+func TestHiddenFilesArriveWithTheIndexes(t *testing.T) {
+	s := &store{want: make([]byte, mib)}
+	_, _ = rand.NewChaCha8([32]byte{}).Read(s.want)
+	const hidden, hiddenSize = layer.HiddenPrefix + "list", 40 << 10
+	object, err := layer.Builder{NewScratch: scratchIn(t)}.Build(t.Context(),
+		layer.Input{Name: "memory", Size: mib, Data: bytes.NewReader(s.want), Whole: true, Extents: []layer.Extent{{Length: mib}}},
+		layer.Input{Name: hidden, Size: hiddenSize, Data: bytes.NewReader(s.want[1:]), Whole: true, Extents: []layer.Extent{{Length: hiddenSize}}})
+	check(t, err)
+	s.add(t, object)
+	got := make([]byte, hiddenSize)
+	trips := s.roundTrips(t, func(t *testing.T) {
+		c := newCache(t, "", Options{})
+		c.RequestHidden(t.Context(), s)
+		chain, err := c.OpenChain(t.Context(), s)
+		check(t, err)
+		check(t, chain.ReadAt(t.Context(), hidden, got, 0))
+	})
+	if trips != 1 || !bytes.Equal(got, s.want[1:][:hiddenSize]) {
+		t.Errorf("the hidden file is wrong, or took %d round trips in a row", trips)
+	}
+}

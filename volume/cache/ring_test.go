@@ -48,7 +48,8 @@ func TestWhatTheRingHasIsNotDecodedAgain(t *testing.T) {
 	chain, err := c.OpenChain(t.Context(), s)
 	check(t, err)
 	got := make([]byte, len(s.want))
-	check(t, chain.ReadAndKeep(t.Context(), "disk", got, 0))
+	check(t, chain.ReadAndKeep(t.Context(), "disk", got[:mib], 0))
+	check(t, chain.Keep(t.Context(), "disk", mib, mib))
 	chain.layers = nil // decoding would now panic
 	clear(got)
 	check(t, chain.ReadAndKeep(t.Context(), "disk", got, 0))

@@ -9,20 +9,20 @@ import (
 const regionPages = regionSize / pageSize
 
 // pushedPages remembers which pages of a memory file the kernel has been given, so that
-// they are not decoded and pushed again. The kernel may evict them without a word, so
-// this is only a guess. A wrong one costs a fault, and that fault corrects it.
+// they are not decoded and pushed again. The kernel evicts pages without telling the
+// agent, so this is only a guess. A wrong guess costs one fault, which corrects it.
 type pushedPages struct {
 	mu      sync.Mutex
 	regions map[int64]*[regionPages]bool
 }
 
-// has needs the lock.
+// has reports whether a page is marked as pushed. The caller holds p.mu.
 func (p *pushedPages) has(offset int64) bool {
 	pages := p.regions[offset/regionSize]
 	return pages != nil && pages[offset%regionSize/pageSize]
 }
 
-// add notes some whole pages.
+// add marks a range of whole pages as pushed.
 func (p *pushedPages) add(offset, length int64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -37,8 +37,8 @@ func (p *pushedPages) add(offset, length int64) {
 	}
 }
 
-// faulted notes a page that the kernel has asked for. If it had that page before,
-// it has evicted it, and probably its neighbours too.
+// faulted marks a page that the kernel has just read. If the page was marked already, the kernel must
+// have evicted it, and probably its neighbours too, so the marks of its region are cleared first.
 func (p *pushedPages) faulted(offset int64) {
 	p.mu.Lock()
 	if p.has(offset) {
