@@ -50,6 +50,7 @@ type Stopwatch struct {
 	began   time.Time // zero unless a round is being timed
 	awaited uint64
 	rounds  Rounds
+	last    time.Duration
 }
 
 // Start begins to time the work with this number, unless earlier work is being timed.
@@ -67,9 +68,17 @@ func (s *Stopwatch) Done(number uint64, now time.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if !s.began.IsZero() && number >= s.awaited {
-		s.rounds.Add(now.Sub(s.began))
+		s.last = now.Sub(s.began)
+		s.rounds.Add(s.last)
 		s.began = time.Time{}
 	}
+}
+
+// Last returns how long the last finished round took.
+func (s *Stopwatch) Last() time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.last
 }
 
 // Read returns the rounds since the last Read. They include the one that is under

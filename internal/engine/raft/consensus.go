@@ -61,6 +61,7 @@ type consensus struct {
 type heldMessages struct {
 	end      uint64
 	messages []*pb.Message
+	since    time.Time // set only if they are part of an election
 }
 
 // A proposal is an entry whose result somebody waits for.
@@ -229,13 +230,20 @@ func (r *replica) save(m *pb.Message, votes []*pb.Message) {
 		}
 	}
 	if len(held) > 0 {
-		r.held = append(r.held, heldMessages{end, held})
+		waiting := heldMessages{end: end, messages: held}
+		if slices.ContainsFunc(held, isVote) {
+			waiting.since = time.Now()
+		}
+		r.held = append(r.held, waiting)
 	}
 	if m.Commit != nil {
 		r.commit = m.GetCommit()
 		r.updateMembers()
 	}
 }
+
+// isVote reports whether a message is a replica's vote, for itself or for another.
+func isVote(m *pb.Message) bool { return m.GetType() == pb.MsgVoteResp && !m.GetReject() }
 
 // release sends the held messages whose writes have become durable.
 func (r *replica) release() {
@@ -245,6 +253,10 @@ func (r *replica) release() {
 	durable := r.log.Durable()
 	count := 0
 	for ; count < len(r.held) && r.held[count].end <= durable; count++ {
+		// The other voters' disks may be as slow as this one, so leave them time to finish the election.
+		if since := r.held[count].since; !since.IsZero() {
+			r.detector.postpone(time.Now().Add(timeForSyncs(time.Since(since))))
+		}
 		for _, m := range r.held[count].messages {
 			if m.GetTo() == r.id {
 				r.step(m)
@@ -404,6 +416,7 @@ func (r *replica) appendEntry(t task) {
 type handover struct {
 	to      uint64
 	began   time.Time
+	syncs   time.Duration // what that voter needs for its disk, during which it is silent
 	waiting []task
 }
 
@@ -411,7 +424,7 @@ type handover struct {
 func (r *replica) transfer(to uint64) {
 	r.drive(func() {
 		if leader, _ := r.follows(); leader == r.id && r.handover == nil {
-			r.handover = &handover{to: to, began: time.Now()}
+			r.handover = &handover{to: to, began: time.Now(), syncs: timeForSyncs(r.progress(to).acks.Last())}
 			r.node.TransferLeader(to)
 		}
 	})
@@ -421,7 +434,7 @@ func (r *replica) transfer(to uint64) {
 // silent, and later if it is only slow.
 func (r *replica) checkHandover(now time.Time) {
 	h := r.handover
-	if h == nil || now.Sub(h.began) < handoverTimeout && r.progress(h.to).silence() < targetHeard {
+	if h == nil || now.Sub(h.began) < handoverTimeout+h.syncs && r.progress(h.to).silence() < targetHeard+h.syncs {
 		return
 	}
 	r.handover = nil

@@ -99,6 +99,49 @@ func TestDisksThatAreSlowerThanTheElectionTimeoutElectALeader(t *testing.T) {
 	c.write(0, "k", "later")
 }
 
+// The new leader says nothing until its vote is on disk. If the old one took that for a failure and
+// appended more, the new one would lose its election, and the next handover would go the same way.
+func TestAHandoverSucceedsOnSlowDisks(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 1, 3)
+	c.start(c.nodes...)
+	c.awaitBalance(3)
+	for _, n := range c.nodes {
+		defer n.slowLog(2 * targetHeard)()
+	}
+	ctx, stop := context.WithCancel(t.Context())
+	var writer sync.WaitGroup
+	defer writer.Wait()
+	defer stop()
+	writer.Go(func() { c.count(ctx, 0) })
+
+	const wanted = 4
+	inARow := 0
+	c.eventually(func() error {
+		time.Sleep(8 * targetHeard) // for a few commits
+		lead := c.leading(0)
+		if lead == nil {
+			return errors.New("the shard has no leader")
+		}
+		target := c.others(lead.node)[0]
+		r := lead.node.engine.Load().running(0)
+		r.transfer(target.hosted(0).ID)
+		next := lead
+		for began := time.Now(); (next == nil || next == lead) && time.Since(began) < 5*time.Second; time.Sleep(tick) {
+			next = c.leading(0)
+		}
+		inARow++
+		if next == nil || next.node != target {
+			inARow = 0
+		}
+		t.Logf("%d handovers in a row have succeeded", inARow)
+		if inARow < wanted {
+			return errors.New("handovers fail")
+		}
+		return nil
+	})
+}
+
 func TestNoCommitCountsAWriteThatIsNotDurable(t *testing.T) {
 	t.Parallel()
 	for _, withLeader := range []bool{true, false} {

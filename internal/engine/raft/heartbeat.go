@@ -2,6 +2,7 @@ package raft
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -25,9 +26,13 @@ const (
 
 	// A leader that has heard no majority for this long steps down.
 	quorumTimeout = 750 * time.Millisecond
-	// A handover holds up commits, and is given up after this long at most.
+	// A handover holds up commits, and is given up after this long, and the time for its syncs.
 	handoverTimeout = 500 * time.Millisecond
 )
+
+// timeForSyncs returns what a step of an election needs on disks whose last write took this long.
+// A write may have to wait for the one before it, and some take longer than others.
+func timeForSyncs(last time.Duration) time.Duration { return min(3*last, time.Second) }
 
 // A heartbeat is a sign of life from a leader to a follower, or the other way.
 type heartbeat struct {
@@ -226,7 +231,11 @@ func (r *replica) standIfDue(now time.Time) {
 	if overdue >= 0 && overdue < wait && r.k.members().FirstToStand(r.k.shard, leader) != r.id {
 		return
 	}
-	if r.detector.untilStanding(now, term) == 0 {
+	if r.detector.untilStanding(now, term) > 0 {
+		return
+	}
+	// An election that waits for this replica's own disk is not over.
+	if !slices.ContainsFunc(r.held, func(h heldMessages) bool { return !h.since.IsZero() }) {
 		r.stand()
 	}
 }
