@@ -29,6 +29,7 @@ type held struct {
 	asking chan struct{}
 
 	renewTimer      *time.Timer
+	renewedEarly    time.Time
 	renewalsStopped bool // set once no more renewals should be scheduled
 
 	// Only the caller that set asking may use these two fields.

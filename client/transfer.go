@@ -78,6 +78,7 @@ func (h *held) move(ctx context.Context, i int, sign signer, m mover) error {
 				return fmt.Errorf("%w: the transfer was stopped (%w)", api.Unavailable, ctx.Err())
 			}
 			stale = nil
+			h.renewEarly()
 			if ended := pause.Wait(ctx); ended != nil {
 				return fmt.Errorf("%w: gave up on the store (%w); the last try said: %v", api.Unavailable, ended, err.error)
 			}

@@ -60,6 +60,22 @@ func TestURLsAreRenewedAheadWithoutARead(t *testing.T) {
 	}
 }
 
+// The store has moved, so the old URLs get no answer at all, and are not due for renewal for a long time.
+func TestAReadFollowsAStoreThatHasMoved(t *testing.T) {
+	f, _, host := start(t)
+	f.with(func() { f.renewAfter = time.Hour })
+	hold, err := host.Pin(patient(t), snapshot)
+	check(t, err)
+	old := f.store
+	moved := f.listen(t, -1, http.HandlerFunc(f.serveStore))
+	f.with(func() { f.store = moved })
+	old.Close()
+	wantContent(t, hold)
+	if f.count("GetHold") != 1 {
+		t.Fatalf("the URLs were renewed %d times", f.count("GetHold"))
+	}
+}
+
 func TestRenewingALostHoldMakesNoOther(t *testing.T) {
 	f, hold := pinned(t)
 	f.with(func() {

@@ -182,6 +182,24 @@ func (h *Hold) renewAhead() {
 	h.scheduleRenewal()
 }
 
+// earlyRenewalEvery limits the renewals that an outage of the store causes.
+const earlyRenewalEvery = 30 * time.Second
+
+// renewEarly brings the next background renewal forward. A store that does not answer
+// may have moved, and then the nodes sign URLs with its new address.
+func (h *held) renewEarly() {
+	h.signing.Lock()
+	defer h.signing.Unlock()
+	if h.renewTimer == nil || time.Since(h.renewedEarly) < earlyRenewalEvery {
+		return
+	}
+	wasWaiting := h.renewTimer.Stop()
+	if wasWaiting {
+		h.renewedEarly = time.Now()
+		h.renewTimer.Reset(0)
+	}
+}
+
 // stopRenewing ends the background renewals, once this process has finished with the hold.
 func (h *held) stopRenewing() {
 	h.signing.Lock()

@@ -148,3 +148,16 @@ or 200 ms after a start. In the next two runs of nine shards on three nodes, no 
 so its votes always came for a term that it had left. A longer fixed timeout would make every split vote cost more. A timeout that follows the node's own syncs would
 not see the voter's disk. So the first two elections get the same time as before, and each further one twice as long as the last, up to sixteen times.
 With one write in 0.9 s on both surviving disks, the old code had no leader after a minute in five runs of five. The new code committed again in all five, which took 25 to 29 s with the cluster's start, on an overloaded machine.
+
+## Slow disks never finished a handover
+
+The audit ran on a machine whose syncs took 130 to 220 ms. With no fault, its three shards changed their leaders 51 times in four minutes, mostly for balance, and the
+intended leader seldom won. The new leader is silent while it syncs its vote. After 120 ms the old one gave up and appended more entries, so nobody could vote for the new one.
+
+| With one write in 240 ms on all three disks, and commits all the time | Handovers that succeeded |
+|---|--:|
+| As it was | 2 of 68 |
+| The old leader waits longer by three times the other's last acknowledgement, and a voter waits three times its own sync before it stands | 26 of 39 |
+| And no replica stands while its own vote is on its way to the disk | 24 of 24 |
+
+Each wait is at most 1 s, and a few milliseconds on a healthy disk. The price is that a handover to a slow voter which then freezes holds up commits for up to 1.1 s.

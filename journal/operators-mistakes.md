@@ -81,3 +81,25 @@ the bucket's copy, which also saves the later root keys.
 - Two prunes and two squashes that raced with a VM's pushes, while nodes were killed.
 - A copy of a running agent's state directory, which checkpointed and closed its volume.
 - A copy of the catalog with a fence agent and an old suspect. All hosts are silent to a copy, so it fences nobody. A fleet of one was not tried.
+
+## A later review, of the agent and the tenants
+
+A fifth reviewer followed the guides literally, with agents and grants. The first two of these lost a snapshot that had been confirmed.
+
+- **A fork took its original's place.** A fork on the same host inherits the grant's labels. Under the rule that the guide recommends, which keeps the last checkpoint of each
+  sandbox, the fork's first checkpoint had the original's only one deleted. A warning would reach no caller of the SDKs. A hidden label for each fork would put a special case into every rule, and
+  a host cannot read the rule to see whether it matters. So the agent refuses such a checkpoint until the caller gives a grant or labels. It cannot tell whether those are the right ones.
+- **`snapshot expire --never` had a snapshot deleted.** An expiry takes a snapshot out of the namespace's rule, and removing it put the snapshot back. The command now asks. The API does not.
+- **Moving the agent's state directory to a larger disk** made its holds foreign. With grants it could pin nothing again, so disks gave `EIO`, and the unsaved writes
+  of a volume whose snapshot was gone could not be saved. It now cites the foreign hold.
+- **An agent with the nodes of another repository** said that it was fenced, and advised closing its volumes. That would have dropped writes which the right address saves.
+- **A rotation whose third step was skipped** passed the check of the fourth. Once the old key was gone, deleting the keyring, as the guide says, had a node put it back under that same key.
+- **After a move to another store,** a running VM's reads waited for the next renewal of its URLs, up to 20 minutes. They are now renewed when the store does not answer.
+- `fence` asked about an ID, and did not say whose it was or that the host had just been heard. `--cache` could name the state directory, although the cache may be deleted at any time.
+- Step 6 of a restore said to stop the VMs whose pins are refused, although step 8 can save those only while they run.
+
+**Not closed:** if somebody deletes a generation or a map file from the state directory, the next server serves the older bytes with no error. A fold removes such files
+too, so their absence proves nothing. The agent keeps the directory locked, which `systemd-tmpfiles` is documented to respect.
+
+These held: twelve disks emptied in a row under writes, waiting only for `/readyz`; a move from http to TLS under a volume with unsaved writes; a restore with grants while the agent was stopped;
+an agent with another host's credential; and `node remove` of the only replica, which never says that the directory may go.
