@@ -162,3 +162,11 @@ Two faults showed only at this size.
 - **After all nodes were killed and started, nothing was deleted until the load ended,** five minutes later. It then recovered by itself within a minute. The wait after a cold start ends when all shards have confirmed their
   records at once, each after 30 s under one leader, and they are asked one by one. Under load some leader of the 180 had probably always just moved, or the round took too long. This is safe, and **not fixed**: remembering a
   confirmation changes the protocol, which has to go through the model first.
+
+## A node that led every shard kept them all
+
+On a starved machine, `TestALeaderWithoutTheStoreHandsOver` left one node with all three shards. It was busy, so it measured both followers as 50 to 60 ms late. No other leader
+contradicted it, and nobody measured the node itself. Both followers therefore counted as slow, and got no shard for as long as the load lasted.
+A node that nobody measures now takes the delay that its quickest follower reports. All then look equally late, none counts as slow, and balancing moves a shard, which gives a second opinion.
+Ignoring a lone leader's measurements would also have done that, but an overloaded leader would then look slow beside followers with no delay, and shed all its shards at once.
+The simulation of slow machines gives the same figures as before.

@@ -66,7 +66,11 @@ type SpeedHistory struct {
 
 // Observe completes the Speed of the node self, whose Acks, Own and Stays are given.
 func (h *SpeedHistory) Observe(now time.Time, v View, self string, measured Speed) Speed {
-	measured.Delay = max(measured.Own, v.ackDelay(self))
+	acks := v.ackDelay(self)
+	if acks == 0 {
+		acks = v.leastDelay(measured.Acks)
+	}
+	measured.Delay = max(measured.Own, acks)
 	typical := v.typicalDelay(self)
 	limit := max(slowDelay, slowFactor*typical)
 	if typical > slowDelay {
@@ -147,6 +151,20 @@ func (v View) ackDelay(url string) time.Duration {
 		}
 	}
 	return lowerMedian(delays)
+}
+
+// leastDelay returns the delay of a leader's quickest follower, or 0 if it has fewer than two. It
+// stands in for the ackDelay of a node that leads every shard, and which nobody therefore measures.
+// If all its followers seem late, it may well be the cause, and must not look quicker than they do.
+func (v View) leastDelay(followers map[string]time.Duration) time.Duration {
+	if len(followers) < 2 {
+		return 0
+	}
+	var delays []time.Duration
+	for url := range followers {
+		delays = append(delays, v.Nodes[url].Speed.Delay)
+	}
+	return slices.Min(delays)
 }
 
 // typicalDelay returns the median delay of the other nodes that have been measured.

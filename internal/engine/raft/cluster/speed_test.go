@@ -70,6 +70,27 @@ func TestASlowLeaderDoesNotMakeItsFollowersSlow(t *testing.T) {
 	}
 }
 
+func TestABusyNodeThatLeadsEveryShardGivesOneAway(t *testing.T) {
+	v := seated("abc:10", "abc:10", "abc:10")
+	measured := map[string]Speed{"a": {Own: 2 * ms, Acks: map[string]time.Duration{"b": 53 * ms, "c": 60 * ms}}}
+	histories := map[string]*SpeedHistory{"a": {}, "b": {}, "c": {}}
+	now := time.Now()
+	for range 5 {
+		now = now.Add(time.Second)
+		for _, url := range []string{"b", "c", "a"} {
+			v.setSpeed(url, histories[url].Observe(now, v, url, measured[url]))
+		}
+	}
+	for url, node := range v.Nodes {
+		if node.Speed.Slow || node.Speed.OnProbation {
+			t.Errorf("%s has %+v", url, node.Speed)
+		}
+	}
+	if got := planned(v); got != "baa" {
+		t.Errorf("the leaders are to be %s", got)
+	}
+}
+
 func TestTheOnlyNodeIsNotSlowerThanOthers(t *testing.T) {
 	v := View{Nodes: map[string]Node{"a": {Live: true}}}
 	if got := new(SpeedHistory).Observe(time.Now(), v, "a", Speed{Own: 50 * ms}); got.Slow {
