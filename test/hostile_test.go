@@ -66,9 +66,16 @@ func TestHostileCallers(t *testing.T) {
 	}
 
 	// One user fills its share of the memory with requests that never end.
-	for range 140 {
-		w.say(node, user.ClientTLS(), stalledPost+strings.Repeat(" ", 600<<10))
+	// They are sent side by side, because the node ends each of them after 20 s.
+	var senders sync.WaitGroup
+	for range 14 {
+		senders.Go(func() {
+			for range 10 {
+				w.say(node, user.ClientTLS(), stalledPost+strings.Repeat(" ", 600<<10))
+			}
+		})
 	}
+	senders.Wait()
 	eventually(w, "status names the user", func() bool {
 		status, _ := w.command(localtest.Binary(w), "status").CombinedOutput() // it fails if there is a problem
 		return bytes.Contains(status, []byte(user.ID))

@@ -97,9 +97,11 @@ func TestCertificatesRenewWithoutARestart(t *testing.T) {
 	host := certs.Order{Role: certs.Host, Name: m.Name}
 	oldNode := w.shownBy(w.cluster.Nodes()[0], m.bearer)
 	progress, stop := w.runSandboxes(ada, m, w.publishAs(ada))
+	began := time.Now()
 	progress()
 
-	const brief = 8 * time.Second
+	// The next call of progress must end before these certificates do, or the test never renews them.
+	brief := max(8*time.Second, 4*time.Since(began))
 	node.Valid = brief
 	host.Valid = brief
 	expiry := time.Now().Add(brief)
