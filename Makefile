@@ -61,26 +61,29 @@ quick: ## Run gofmt, the fast unit tests, the scripted races, a short simulation
 	go test ./lab/sim -run Schedules -schedules 200
 	go test -count=1 ./test -run TestImports
 
-# The steps of a stage run side by side if there are four cores for each.
-SIDE_BY_SIDE = --no-print-directory --output-sync -j$(shell echo $$((($$(nproc 2>/dev/null || echo 1) + 3) / 4)))
+CORES := $(shell nproc 2>/dev/null || echo 1)
+# Steps run side by side if there are four cores for each.
+SIDE_BY_SIDE = --no-print-directory --output-sync -j$(shell echo $$((($(CORES) + 3) / 4)))
 
-# The first stage only computes. It is kept apart from the other two, whose clusters have elections and timeouts.
+# The audit and the torture mostly wait, so the steps that only compute run beside them.
 test: system-packages ## Run the linters, the models, 16,000 simulated schedules, the tests with the race detector, and a short torture and audit
-	@$(MAKE) $(SIDE_BY_SIDE) lint sdk model-relink model-others test-schedules test-simulations
+	@$(MAKE) $(SIDE_BY_SIDE) lint sdk test-audit test-torture model-relink model-others test-schedules test-simulations test-baselines
 	@$(MAKE) --no-print-directory test-race
-	@$(MAKE) $(SIDE_BY_SIDE) test-torture test-audit test-baselines
 
 .PHONY: test-schedules test-simulations test-race test-torture test-audit test-baselines
 test-schedules:
-	go test -timeout 30m ./lab/sim -run Schedules -schedules 8000
+	nice go test -timeout 30m ./lab/sim -run Schedules -schedules 8000
 
 test-simulations:
-	go test -timeout 30m -skip 'Schedules' ./lab/sim ./internal/engine/raft/cluster
+	nice go test -timeout 30m -skip 'Schedules' ./lab/sim ./internal/engine/raft/cluster
 
-# Tests start the binary, which Go's test cache cannot see; hence -count=1. Many packages start
-# clusters, and if all ran at once their disks could not finish an election. The longest starts first.
+# Tests start the binary, which Go's test cache cannot see; hence -count=1. Many of them start a
+# cluster, which takes about a core under the race detector. With Go's default of one test for each
+# core in each package, the clusters starve each other. The longest packages start first.
+LONGEST := ./test ./internal/agent/... ./internal/engine/... ./test/sdk ./internal/store ./internal/tenancy/retention ./lab/bench ./volume/...
 test-race:
-	go test -race -count=1 -timeout 30m -p 5 $$(go list ./test ./... | grep -Ev '/(sim|torture|audit)$$')
+	go test -race -count=1 -timeout 60m -p $$((2 + $(CORES) / 10)) -parallel $$((2 + $(CORES) / 3)) \
+		$$(go list $(LONGEST) ./... | grep -Ev '/(sim|torture|audit)$$')
 
 # These run five clusters, too many for the race detector on two cores.
 test-torture:
@@ -133,9 +136,9 @@ model: ## Check the protocol's models exhaustively; V=1 prints the traces, and L
 # A process explores one model at a time, and relink takes as long as all the others.
 .PHONY: model-relink model-others
 model-relink:
-	go test $(if $(V),-v) -timeout 0 -run 'TestModels/[Rr]elink' ./lab/model $(if $(LARGE),-large)
+	nice go test $(if $(V),-v) -timeout 0 -run 'TestModels/[Rr]elink' ./lab/model $(if $(LARGE),-large)
 model-others:
-	go test $(if $(V),-v) -timeout 0 -skip 'TestModels/[Rr]elink' ./lab/model/... $(if $(LARGE),-large)
+	nice go test $(if $(V),-v) -timeout 0 -skip 'TestModels/[Rr]elink' ./lab/model/... $(if $(LARGE),-large)
 
 power-cut: ## Cut the power under the local store, a volume and the Raft engine, on loop devices (5 minutes; needs root and e2fsprogs)
 	go test -tags powercut -count=1 -timeout 30m -v -run PowerCut ./internal/store/localstore ./volume ./internal/engine/raft
