@@ -21,7 +21,7 @@ const (
 // A holdLimit keeps a caller from making an unlimited number of holds. An exact count would add a
 // row write to every pin and release. Instead it sums, in memory, the sizes of the holds that a
 // caller asks for, and counts the holds that are still live only when that sum reaches the limit. A
-// new leader starts from zero. See journal/bounding-holds.md.
+// new leader starts from zero.
 type holdLimit struct {
 	maxBytes int
 	tallies  sync.Map // the caller's name → *holdTally
