@@ -51,8 +51,8 @@ var lies = map[string]map[string]record{
 		"in another host's fault": {{Op: "fault", Name: killBoth, Holder: "g", End: 9}, {Op: "file error", Holder: "h", Start: 1, End: 2}},
 	},
 	"a checkpoint is one instant, on any host": {
-		"bytes of no instant": inTurn(aCheckpoint, event{Op: "resume", Snapshot: "s", Got: "c"}),
-		"two instants":        inTurn(aCheckpoint, event{Op: "resume", Snapshot: "s", Got: "a"}, event{Op: "resume", Snapshot: "s", Got: "b"}),
+		"bytes of no instant": inTurn(aCheckpoint, event{Op: "volume resume", Snapshot: "s", Got: "c"}),
+		"two instants":        inTurn(aCheckpoint, event{Op: "volume resume", Snapshot: "s", Got: "a"}, event{Op: "volume resume", Snapshot: "s", Got: "b"}),
 	},
 	"a token has one checkpoint": {
 		"a repeat gets another": inTurn(event{Op: "checkpoint again", Got: "s", Want: "t"}),

@@ -25,7 +25,7 @@ func checkpointsResume(r record) record {
 	for _, e := range r.of("checkpoint") {
 		instants[e.Snapshot] = e.List
 	}
-	return r.of("resume").where(func(e event) bool {
+	return r.of("volume resume").where(func(e event) bool {
 		if !slices.Contains(instants[e.Snapshot], e.Got) {
 			return true
 		}

@@ -116,7 +116,7 @@ func TestTenants(t *testing.T) {
 	}
 	f.awaitMatch("the catalog has nothing", f.unlikeCounts(0, 0, 0, 0))
 	f.awaitMatch("the bucket has no layer", f.unlikeBucket(nil))
-	f.judge(t, "checkpoint", "resume", "volume read", "zombie", "rebooted", "granting", "use", "quota", "gone", "secret")
+	f.judge(t, "checkpoint", "volume resume", "volume read", "zombie", "rebooted", "granting", "use", "quota", "gone", "secret")
 }
 
 func startFleet(t *testing.T) *fleet {

@@ -173,7 +173,7 @@ func (s *sandbox) open(host *machine, snapshot string) bool {
 
 // resume reads all of a volume that has just been opened, and goes on from what it finds.
 func (s *sandbox) resume(snapshot string) {
-	e := s.begin(event{Op: "resume", Holder: s.host.name, Name: s.volume, Snapshot: snapshot})
+	e := s.begin(event{Op: "volume resume", Holder: s.host.name, Name: s.volume, Snapshot: snapshot})
 	s.disk = s.readFile("disk")
 	s.memory = s.readFile("memory")
 	s.diff = bytes.Clone(s.memory)
