@@ -101,5 +101,8 @@ A fifth reviewer followed the guides literally, with agents and grants. The firs
 **Not closed:** if somebody deletes a generation or a map file from the state directory, the next server serves the older bytes with no error. A fold removes such files
 too, so their absence proves nothing. The agent keeps the directory locked, which `systemd-tmpfiles` is documented to respect.
 
+Nor is this, which was found by reading: a checkpoint that names no VMM pairs old memory with a newer disk if its VM was resumed from a pushed snapshot, which has no description of a VMM.
+Files called `memory` and `state` do not prove that there is a VM, so the guides only warn of it.
+
 These held: twelve disks emptied in a row under writes, waiting only for `/readyz`; a move from http to TLS under a volume with unsaved writes; a restore with grants while the agent was stopped;
 an agent with another host's credential; and `node remove` of the only replica, which never says that the directory may go.
