@@ -1,11 +1,14 @@
 package catalog_test
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/catalogtest"
 	"github.com/tidemark/tidemark/internal/catalog/recovery"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
+	"github.com/tidemark/tidemark/internal/ids"
 )
 
 // The message that ends a recovery may be delayed. If the shard has gone back in time
@@ -33,4 +36,35 @@ func TestALateFinishDoesNotEndALaterRecovery(t *testing.T) {
 	if !finishes(second) {
 		t.Error("the second recovery's own finish did not end it")
 	}
+}
+
+// A chain with a missing layer must keep the links that it has, and must get no new one (I13).
+func TestAChainWithAMissingLayerGetsNoNewLink(t *testing.T) {
+	s := newScript(t)
+	s.play("add t1 - Root Head; publish t2 Head")
+	s.decide(func(tx *catalog.Tx) {
+		pin := func(link uint64) catalog.LinkPin {
+			return catalog.LinkPin{Parent: s.layers["Head"], Token: ids.LinkTokenAt(tx.Env.Now, 1, link)}
+		}
+		_, err := tx.PinForNewLink(pin(1))
+		if err != nil {
+			t.Errorf("while the chain was whole, a new link was refused: %v", err)
+		}
+		recovery.EnterEra(tx, 1)
+		catalogtest.Own(tx)
+		recovery.ReportMissing(tx, s.layers["Root"])
+		recovery.FinishScan(tx)
+		recovery.FinishRepair(tx, tx.State.Recovery.Version)
+
+		_, err = tx.PinForNewLink(pin(2))
+		if err == nil {
+			t.Error("a new link got a hold")
+		} else if !errors.Is(err, schema.ErrMissing) {
+			t.Errorf("a new link was refused for the wrong reason: %v", err)
+		}
+		_, err = tx.PinForLink(pin(3))
+		if err != nil {
+			t.Errorf("an existing link could not repeat its pin: %v", err)
+		}
+	})
 }

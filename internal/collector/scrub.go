@@ -36,15 +36,15 @@ type Scrubber struct {
 type readFunc func(context.Context, []schema.Layer) (catalog.Verdicts, error)
 
 const (
-	// denialsForLoss is how often in a row the store must deny a layer before
-	// it is reported, and denialInterval how long the scrub waits in between.
+	// denialsForLoss is how many times the store must say that a layer is missing or wrong before
+	// that is reported. denialInterval is how long the scrub waits between those tries.
 	denialsForLoss = 3
 	denialInterval = 2 * time.Second
-	// maxUnanswered is how many tries in a row may get nowhere before a layer is passed over.
+	// maxUnanswered is how many tries in a row may make no progress before a layer is skipped.
 	maxUnanswered = 10
-	// readTimeout ends one try. The store keeps the progress of a long read.
+	// readTimeout bounds one try. The next try of a long read continues where this one stopped.
 	readTimeout = 30 * time.Second
-	// sampleBatch is how many layers of a sample are read side by side.
+	// sampleBatch is how many layers of a sample are read in parallel.
 	sampleBatch = 32
 )
 
@@ -54,7 +54,7 @@ type probe struct {
 	intact     bool
 	denials    int
 	unanswered int
-	err        error // of the last try that got no answer
+	err        error // the error of the last try that got no answer
 }
 
 func (p *probe) lost() bool       { return p.denials >= denialsForLoss }
@@ -86,7 +86,9 @@ func try(ctx context.Context, read readFunc, probes []*probe) {
 	}
 }
 
-// reportLost returns false if the layer has been condemned since it was chosen.
+// reportLost records that a layer's bytes are missing or damaged. It returns false, and records
+// nothing, if the layer has been condemned since it was chosen or a recovery is scanning the
+// bucket.
 func (s *Scrubber) reportLost(ctx context.Context, id ids.Layer) (bool, error) {
 	lost, err := s.ask(ctx, func(tx *catalog.Tx) bool {
 		// After a restore, missing layers are expected, and recovery deals with them.
@@ -174,8 +176,8 @@ func (s *Scrubber) readBatch(ctx context.Context, read readFunc, batch []*probe,
 	return nil
 }
 
-// Tasks returns the two passes of the background scrub. Reading the ends of
-// objects is cheap, so that pass comes round far sooner than the other.
+// Tasks returns the tasks of the background scrub. One pass reads only the ends of objects, and
+// another reads whole layers. The first is cheap, so it reaches every layer far sooner.
 func (s *Scrubber) Tasks() []task.Task {
 	tasks := []task.Task{
 		{Name: "read damaged layers again", Step: (&reread{Scrubber: s}).step},
@@ -194,8 +196,8 @@ func (s *Scrubber) Tasks() []task.Task {
 	return tasks
 }
 
-// reread goes round the layers that were reported lost. The store's denials may have
-// been false, or an operator may have put the objects back (I13).
+// reread keeps reading the layers that were reported as damaged. The store's answers may have been
+// wrong, or an operator may have put the objects back (I13).
 type reread struct {
 	*Scrubber
 	after ids.Layer
@@ -225,11 +227,11 @@ func (r *reread) step(ctx context.Context) (time.Duration, error) {
 	return 0, r.do(ctx, func(tx *catalog.Tx) { recovery.ReportIntact(tx, id) })
 }
 
-// A scrub goes round a shard's layers, one at a time.
+// A scrub reads a shard's layers one at a time, over and over. It starts at a random layer.
 type scrub struct {
 	*Scrubber
 	read readFunc
-	cost func(schema.Layer) (seconds float64) // how long to rest after a layer
+	cost func(schema.Layer) (seconds float64) // how long to wait after a layer
 
 	begun   bool
 	after   uint64         // where the next page begins

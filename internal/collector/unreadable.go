@@ -14,8 +14,8 @@ import (
 // maxUnreadable bounds the list. While the whole store is down, every layer would join it.
 const maxUnreadable = 16
 
-// unreadable lists the layers that the store would neither send nor deny. That
-// proves no loss, but a restore would fail too, so the operator must hear of it.
+// unreadable lists the layers whose reads keep failing, although the store does not say that they
+// are missing. That proves no loss, but a restore would fail too, so the operator must be told.
 type unreadable struct {
 	mu     sync.Mutex
 	layers []unreadableLayer
@@ -23,7 +23,7 @@ type unreadable struct {
 
 type unreadableLayer struct {
 	probe
-	read readFunc // the way in which it could not be read
+	read readFunc // the kind of read that failed
 }
 
 func (u *unreadable) add(p probe, read readFunc) {
@@ -44,7 +44,8 @@ func (u *unreadable) first() (l unreadableLayer, found bool) {
 	return u.layers[0], true
 }
 
-// next takes the first layer off the list, and puts l at the end if it is to stay.
+// next removes the first layer from the list. If stays is set, it appends l, which is that layer's
+// new state.
 func (u *unreadable) next(l unreadableLayer, stays bool) {
 	u.mu.Lock()
 	defer u.mu.Unlock()

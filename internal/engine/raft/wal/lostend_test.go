@@ -81,7 +81,9 @@ func TestNoFlippedBitPassesForATornEnd(t *testing.T) {
 	disk.wantDoubt(1, true)
 }
 
-func TestDamageAtTheEndOfAFullFileIsNoticed(t *testing.T) {
+// twoFiles returns a copy of a log that has two files, and the path of the first. Only that file
+// has the writes of stream 0.
+func twoFiles(t *testing.T) (disk *node, firstFile string) {
 	n := start(t, t.TempDir(), 2*blockSize)
 	defer n.Close()
 	first := n.mustOpen(0)
@@ -90,11 +92,26 @@ func TestDamageAtTheEndOfAFullFileIsNoticed(t *testing.T) {
 	full := filepath.Base(n.files()[0])
 	first.files.Lock() // the full file stays until this stream has been synced
 	must(t, errors.Join(first.write("last in its file", false), second.write("in the next file", false)))
-	disk := &node{T: t, root: t.TempDir()}
+	disk = &node{T: t, root: t.TempDir()}
 	err := os.CopyFS(disk.root, os.DirFS(n.root))
 	first.files.Unlock()
 	must(t, err)
-	disk.editFile(filepath.Join(disk.root, "wal", full), func(b []byte) []byte { clear(b[blockSize : 2*blockSize]); return b })
+	return disk, filepath.Join(disk.root, "wal", full)
+}
+
+func TestDamageAtTheEndOfAFullFileIsNoticed(t *testing.T) {
+	disk, full := twoFiles(t)
+	disk.editFile(full, func(b []byte) []byte {
+		clear(b[blockSize : 2*blockSize])
+		return b
+	})
+	disk.wantDoubt(0, true)
+}
+
+// The log's last batch is still there, so only the note that the file must exist shows the loss.
+func TestALostFileIsNoticedThoughALaterOneIsThere(t *testing.T) {
+	disk, full := twoFiles(t)
+	must(t, os.Remove(full))
 	disk.wantDoubt(0, true)
 }
 
