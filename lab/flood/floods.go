@@ -263,7 +263,7 @@ func runFlood(ctx context.Context) error {
 	if err := json.NewDecoder(os.Stdin).Decode(&s); err != nil {
 		return err
 	}
-	calls, err := s.prepareCalls(ctx, strings.Split(*child, "+"))
+	calls, err := s.prepareCalls(ctx, floodsOf(*child))
 	if err != nil {
 		return err
 	}
@@ -291,6 +291,19 @@ func runFlood(ctx context.Context) error {
 	}
 	fmt.Println()
 	return nil
+}
+
+// floodsOf takes names that are joined by "+". The name "thief" stands for all floods that need only one machine.
+func floodsOf(joined string) (names []string) {
+	if joined != "thief" {
+		return strings.Split(joined, "+")
+	}
+	for name, f := range floods {
+		if f.machines == 1 {
+			names = append(names, name)
+		}
+	}
+	return names
 }
 
 // prepareCalls returns a function for each call that some floods keep in progress. The floods share their machines.

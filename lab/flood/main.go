@@ -38,7 +38,7 @@ var (
 	nodeCores  = flag.String("node-cores", "2", "GOMAXPROCS for each node")
 	floodCores = flag.String("flood-cores", "4", "GOMAXPROCS for the flood")
 	duration   = flag.Duration("duration", 5*time.Second, "how long to measure beside each flood")
-	names      = flag.String("floods", strings.Join(slices.Sorted(maps.Keys(floods)), ","), "the floods to run in turn; join those to run at once with +")
+	names      = flag.String("floods", strings.Join(slices.Sorted(maps.Keys(floods)), ","), "the floods to run in turn; join those to run at once with +, or say thief for all of one machine")
 	quietRate  = flag.Int("quiet-rate", 100, "how many sandboxes the quiet tenant starts each second, on a host for each hundred")
 	ownHost    = flag.Bool("own-host", false, "flood from a host that has a sandbox of the quiet tenant")
 	child      = flag.String("child", "", "run this flood, on the stage that is on standard input")
