@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/security/certs"
@@ -58,12 +59,15 @@ func pester(w *world, node *local.Process, revoked *bearer) (stop func()) {
 // refusing a credential that was revoked in its absence, the last with no disk.
 func TestCredentialsThroughFaults(t *testing.T) {
 	t.Parallel()
-	w := enter(t, startSecureCluster(t, 2))
-	var err error
-	w.host, err = w.issue(certs.Order{Role: certs.Host, Name: "worker"}).sdk.Register(w.ctx, "worker", "1")
-	w.check(err)
-	var l load
-	stopLoad := l.start(w, w.publishOnEveryShard())
+	w := enter(t, startClusterWithGrants(t, 2))
+	bases := w.publishOnEveryShard()
+	worker := w.newMachine()
+	w.host = worker.Host
+	ada := w.newTenant("--read", bases[0].Namespace, "--write", w.namespace())
+	l := load{grant: func(snapshot string) (string, error) {
+		return ada.Sign(client.Grant{Host: worker.Name, Snapshot: snapshot, Namespace: w.namespace(), Deadline: time.Now().Add(time.Hour)})
+	}}
+	stopLoad := l.start(w, bases)
 	var revoked *bearer
 	for i, node := range w.cluster.Nodes() {
 		name := rand.Text()
@@ -98,6 +102,9 @@ func TestCredentialsThroughFaults(t *testing.T) {
 	stop()
 	w.restart(store)
 	for _, s := range l.kept {
+		grant, err := l.grant(s.Id)
+		w.check(err)
+		w.host = worker.WithGrant(grant)
 		w.restore(s)
 	}
 	if _, err := os.Stat(filepath.Join(node.Dir, "catalog", "members")); err != nil {
@@ -111,7 +118,7 @@ func TestCredentialsThroughFaults(t *testing.T) {
 // The leader of a shard is revoked under load, and runs on as a thief's would.
 func TestRevokingANode(t *testing.T) {
 	t.Parallel()
-	cluster := startSecureCluster(t, 3)
+	cluster := startClusterWithGrants(t, 3)
 	w := enter(t, cluster)
 	node := cluster.Nodes()[2]
 	renew := func() *bearer {

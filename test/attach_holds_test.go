@@ -192,13 +192,13 @@ func TestReadsOutlastTheShardAndTheStore(t *testing.T) {
 // A node that has restarted alone knows neither the hold nor whose holder has it.
 func TestAHostRenewsOnProofUnlessItIsRevoked(t *testing.T) {
 	t.Parallel()
-	w := enter(t, startSecureCluster(t, 1))
+	w := enter(t, startClusterWithGrants(t, 1))
 	s := w.publish("", 2)
+	ada := w.newTenant("--read", w.namespace())
 	request := func(b *bearer, name string) *api.GetHoldRequest {
 		host, err := b.sdk.Register(w.ctx, name, "boot")
 		w.check(err)
-		hold, err := host.Pin(w.ctx, s.Id)
-		w.check(err)
+		hold, _ := w.schedule(ada, machine{host, b}, s)
 		req := &api.GetHoldRequest{Hold: hold.ID()}
 		req.Proof = ask(w, b.sdk.Raw().GetHold, req).Renewal.Proof
 		return req

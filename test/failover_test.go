@@ -15,17 +15,41 @@ import (
 // A load runs the main job without a break, and records what was acknowledged.
 // The SDK's retries must hide every fault, so any error fails the test.
 type load struct {
+	// grant signs one for a snapshot. It is nil if the host needs none.
+	grant func(snapshot string) (string, error)
+
 	mu     sync.Mutex
 	rounds []int // finished, on each shard
 	kept   []saved
 }
 
+func (l *load) pin(ctx context.Context, w *world, snapshot string) (*client.Hold, error) {
+	if l.grant == nil {
+		return w.host.Pin(ctx, snapshot)
+	}
+	grant, err := l.grant(snapshot)
+	if err != nil {
+		return nil, err
+	}
+	return w.host.WithGrant(grant).Pin(ctx, snapshot)
+}
+
 // round forks a snapshot, deletes the fork while it is held, and forks that.
 // The second fork is kept, and so are the layers of the first.
-func (l *load) round(ctx context.Context, w *world, base saved) error {
+func (l *load) round(ctx context.Context, w *world, base saved) (err error) {
+	onBase := w.host
+	if l.grant != nil {
+		hold, pinErr := l.pin(ctx, w, base.Id)
+		if pinErr != nil {
+			return pinErr
+		}
+		defer func() { err = errors.Join(err, hold.Release(ctx)) }()
+		onBase = w.host.Citing(hold.ID())
+	}
+	host := onBase
 	parent := base.Head
 	for _, keep := range []bool{false, true} {
-		draft, err := w.host.AddLayers(ctx, parent, randomLayers(2)...)
+		draft, err := host.AddLayers(ctx, parent, randomLayers(2)...)
 		if err != nil {
 			return err
 		}
@@ -40,7 +64,7 @@ func (l *load) round(ctx context.Context, w *world, base saved) error {
 			l.mu.Unlock()
 			break
 		}
-		hold, err := w.host.Pin(ctx, snapshot.Id)
+		hold, err := l.pin(ctx, w, snapshot.Id)
 		if err != nil {
 			return err
 		}
@@ -52,10 +76,11 @@ func (l *load) round(ctx context.Context, w *world, base saved) error {
 		if err := w.sdk.DeleteSnapshot(ctx, snapshot.Id); err != nil {
 			return err
 		}
+		host = w.host.Citing(hold.ID())
 		parent = hold.Head()
 	}
 	// And some garbage, so that the collector is at work.
-	draft, err := w.host.AddLayers(ctx, base.Head, randomLayers(2)...)
+	draft, err := onBase.AddLayers(ctx, base.Head, randomLayers(2)...)
 	if err != nil {
 		return err
 	}

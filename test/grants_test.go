@@ -20,8 +20,8 @@ import (
 	"github.com/tidemark/tidemark/internal/security/certs"
 )
 
-func startClusterWithGrants(t *testing.T) *local.Cluster {
-	return localtest.Start(t, local.Options{Nodes: 3, Shards: 2, Secure: true, Configure: func(_ int, c *config.Node) {
+func startClusterWithGrants(t *testing.T, shards int) *local.Cluster {
+	return localtest.Start(t, local.Options{Nodes: 3, Shards: shards, Secure: true, Configure: func(_ int, c *config.Node) {
 		c.CacheMiB = 32
 		c.Collector.MarkRest = 200 * time.Millisecond
 	}})
@@ -131,7 +131,7 @@ func (w *world) wantErrors(want error, got map[string]error) {
 
 func TestGrants(t *testing.T) {
 	t.Parallel()
-	cluster := startClusterWithGrants(t)
+	cluster := startClusterWithGrants(t, 2)
 	for name, run := range map[string]func(*world){
 		"a sandbox's life":                  sandboxUnderAGrant,
 		"a host reaches nothing else":       hostReachesNothingElse,

@@ -3,7 +3,6 @@ package test
 import (
 	"context"
 	"encoding/json"
-	"fmt"
 	"net/http"
 	"os"
 	"slices"
@@ -14,6 +13,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/engine/raft"
 	"github.com/tidemark/tidemark/internal/local"
@@ -220,23 +220,18 @@ func TestOtherShardsGoOnWithoutShardZero(t *testing.T) {
 	t.Parallel()
 	w := enter(t, localtest.Start(t, local.Options{Nodes: 5, Shards: 2, Secure: true, Configure: func(_ int, c *config.Node) {
 		c.CacheMiB = 32
-		c.Access.Grants = false
 	}}))
-	var worker *bearer
-	var machines int
+	var worker machine
 	eventually(w, "a holder is at home on shard 1", func() bool {
-		machines++ // all the holders of one machine have the same home
-		name := fmt.Sprint("worker-", machines)
-		worker = w.issue(certs.Order{Role: certs.Host, Name: name})
-		var err error
-		w.host, err = worker.sdk.Register(w.ctx, name, "1")
-		w.check(err)
-		return shardOf(w.host.ID()) == 1
+		worker = w.newMachine() // all the holders of one machine have the same home
+		return shardOf(worker.Host.ID()) == 1
 	})
+	ada := w.newTenant("--read", w.namespace())
 	base := w.publishOnShard(1)
 	pinOn := func(node *local.Process) {
 		service := api.NewRepositoryServiceClient(worker.http, node.URL)
-		req := &api.PinRequest{Token: token(), Holder: w.host.ID(), Target: &api.PinRequest_Snapshot{Snapshot: base.Id}}
+		req := &api.PinRequest{Token: token(), Holder: worker.Host.ID(), Target: &api.PinRequest_Snapshot{Snapshot: base.Id}}
+		req.Grant = w.grant(ada, worker, base.Id, func(g *client.Grant) { g.Token = req.Token })
 		eventually(w, node.Name+" grants a pin", func() bool {
 			_, err := service.Pin(w.ctx, req)
 			return err == nil
@@ -254,7 +249,7 @@ func TestOtherShardsGoOnWithoutShardZero(t *testing.T) {
 		pinOn(node)
 	}
 	for range 30 {
-		draft, err := w.host.AddLayers(w.within(timeout/4), "", randomLayers(1)...)
+		draft, err := worker.WithGrant(w.grant(ada, worker, "")).AddLayers(w.within(timeout/4), "", randomLayers(1)...)
 		w.check(err)
 		w.check(draft.Release(w.ctx))
 	}

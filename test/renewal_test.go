@@ -89,7 +89,7 @@ func (w *world) runSandboxes(t *tenant, m machine, s saved) (progress func(), st
 // Every connection is opened with the old certificates, which then expire or are revoked under load.
 func TestCertificatesRenewWithoutARestart(t *testing.T) {
 	t.Parallel()
-	w := enter(t, startClusterWithGrants(t))
+	w := enter(t, startClusterWithGrants(t, 2))
 	ada := w.newTenant()
 	m := w.newMachine()
 	nodeFile := local.Credential(filepath.Dir(w.cluster.Path()), certs.Node)
@@ -143,7 +143,7 @@ func TestCertificatesRenewWithoutARestart(t *testing.T) {
 // No failover may turn a request that is granted into a refusal, which would be final.
 func TestGrantsThroughFailovers(t *testing.T) {
 	t.Parallel()
-	w := enter(t, startClusterWithGrants(t))
+	w := enter(t, startClusterWithGrants(t, 2))
 	ada := w.newTenant()
 	revoked := w.newTenant()
 	m := w.newMachine()

@@ -28,7 +28,7 @@ import (
 // TestTheft has the attacks that once worked for somebody with one host's credential and one tenant's key.
 func TestTheft(t *testing.T) {
 	t.Parallel()
-	cluster := startClusterWithGrants(t)
+	cluster := startClusterWithGrants(t, 2)
 	for name, run := range map[string]func(*world){
 		"a proof with a short deadline": proofWithAShortDeadline,
 		"names in page tokens":          namesInPageTokens,

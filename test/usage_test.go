@@ -319,7 +319,7 @@ func TestQuotasWithoutShardZero(t *testing.T) {
 
 func TestTenantsSeeAndSpendOnlyTheirOwn(t *testing.T) {
 	t.Parallel()
-	w := enter(t, startClusterWithGrants(t))
+	w := enter(t, startClusterWithGrants(t, 2))
 	ada := w.newTenant()
 	victim := w.newTenant()
 	theirs := w.publishAs(victim)
