@@ -29,6 +29,7 @@ import (
 	"github.com/tidemark/tidemark/internal/server"
 	"github.com/tidemark/tidemark/internal/server/auth"
 	"github.com/tidemark/tidemark/internal/server/fair"
+	"github.com/tidemark/tidemark/internal/shard"
 	"github.com/tidemark/tidemark/internal/store"
 	"github.com/tidemark/tidemark/internal/transport/socket"
 )
@@ -96,7 +97,7 @@ func Run(ctx context.Context, c config.Node, log *slog.Logger) error {
 		n.guard = auth.New(auth.Options{
 			Catalog: n.router.Catalog(), Bucket: n.layers, Ring: n.keys.Ring(), Dir: c.Dir, Grants: c.Access.Grants, Log: log,
 		})
-		n.governor = fair.NewGovernor()
+		n.governor = fair.NewGovernor(shard.TenantAllowance)
 		n.guard.Proofs = n.router.Proofs
 		n.credential.Vet = n.guard.Vet
 		n.guard.Start(ctx)

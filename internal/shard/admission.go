@@ -26,6 +26,9 @@ type Admission struct {
 	replacing *fair.Queue
 }
 
+// TenantAllowance is for the governor that a node's shards share.
+var TenantAllowance = fair.Allowance{PlacesPerSecond: 500}
+
 // NewAdmission returns the queues for one shard. The governor is the node's.
 func NewAdmission(governor *fair.Governor) Admission {
 	return Admission{

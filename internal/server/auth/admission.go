@@ -28,6 +28,10 @@ var (
 	listingLimits = fair.Limits{Places: 4, MaxCalls: 256, LongestTurn: time.Minute}
 )
 
+// callerAllowance is what a caller keeps while its node is short of CPU. The fixed limits above are
+// for a large node, and one caller could fill a small one within them.
+var callerAllowance = fair.Allowance{PlacesPerSecond: 1000, Share: 0.2}
+
 // handshakeLimits allow each address 256 TLS handshakes a second for each core, which takes about a
 // tenth of the node's CPU. The limits grow with the number of cores, because a whole fleet may be
 // behind one address.

@@ -53,6 +53,7 @@ type Guard struct {
 	log     *slog.Logger
 
 	hostQueue, userQueue, listingQueue, handshakeQueue *fair.Queue
+	governor                                           *fair.Governor
 }
 
 // Options are what a Guard needs.
@@ -69,12 +70,14 @@ type Options struct {
 
 // New returns a guard. Call Start and Run next.
 func New(o Options) *Guard {
+	governor := fair.NewGovernor(callerAllowance)
 	g := &Guard{
 		catalog: o.Catalog, bucket: o.Bucket, ring: o.Ring, log: o.Log,
+		governor:       governor,
 		hosts:          newHosts(o.Catalog),
 		revoked:        openRevocations(o.Bucket, o.Dir),
-		hostQueue:      fair.NewQueue(hostLimits, nil),
-		userQueue:      fair.NewQueue(userLimits, nil),
+		hostQueue:      fair.NewQueue(hostLimits, governor),
+		userQueue:      fair.NewQueue(userLimits, governor),
 		listingQueue:   fair.NewQueue(listingLimits, nil),
 		handshakeQueue: fair.NewQueue(handshakeLimits(), nil),
 		denials:        newDenials(o.Dir, o.Log),
@@ -98,6 +101,7 @@ func (g *Guard) Vet(node *certs.Identity) error { return g.authenticate(node) }
 
 // Run keeps the guard's knowledge fresh until ctx ends.
 func (g *Guard) Run(ctx context.Context) {
+	go g.governor.Run(ctx)
 	task.Run(ctx, g.log, []task.Task{
 		{Name: "list revoked credentials", Step: g.revoked.refresh},
 		{Name: "learn of new holders", Step: g.hosts.follow},

@@ -2,6 +2,7 @@ package fair
 
 import (
 	"context"
+	"strconv"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -94,7 +95,7 @@ func TestTheGovernorSlowsOnlyAHeavyCallerThatDelaysALightOne(t *testing.T) {
 		"alone":                            {true, 0, false},
 		"beside its equal":                 {true, 1000, false},
 	} {
-		g := NewGovernor()
+		g := NewGovernor(Allowance{PlacesPerSecond: 500})
 		for range 10 {
 			g.weigh("busy", 1000)
 			if c.other > 0 {
@@ -113,6 +114,23 @@ func TestTheGovernorSlowsOnlyAHeavyCallerThatDelaysALightOne(t *testing.T) {
 		}
 		if len(g.use) > 0 || g.weigh("busy", 1000) != 1000 {
 			t.Errorf("%s: it has not returned to rest", name)
+		}
+	}
+}
+
+// A scheduler makes more calls than any one host, and must not be slowed when the fleet as a whole fills a node.
+func TestTheGovernorSparesACallerWithinItsShare(t *testing.T) {
+	for hosts, wantSlowed := range map[int]bool{10: true, 1000: false} {
+		g := NewGovernor(Allowance{PlacesPerSecond: 500, Share: 0.2})
+		for range 10 {
+			g.weigh("scheduler", 1000)
+			for host := range hosts {
+				g.weigh(strconv.Itoa(host), 10)
+			}
+			g.step(true)
+		}
+		if slowed := g.weigh("scheduler", 1) > 1; slowed != wantSlowed {
+			t.Errorf("beside %d hosts, slowed is %v", hosts, slowed)
 		}
 	}
 }

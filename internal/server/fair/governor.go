@@ -19,18 +19,26 @@ const (
 	// Recent use loses a quarter of its weight at each step, and is forgotten within about a second.
 	decay     = 0.75
 	forgotten = 0.01
-	// A caller whose recent use is below this never counts as heavy. It corresponds to about 500
-	// places a second.
-	leastHeavy = 100
+	// usePerRate is the recent use of a caller who steadily takes one place a second.
+	usePerRate = float64(probesPerStep*probeEvery) / float64(time.Second) / (1 - decay)
 
 	maxFactor = 64
 )
+
+// An Allowance is what any caller may use without counting as heavy: the larger of its two fields.
+type Allowance struct {
+	PlacesPerSecond float64
+	// Share is a fraction of what all callers use together.
+	Share float64
+}
 
 // A Governor makes the calls of a node's heaviest callers cost more places while the node is
 // short of CPU and lighter callers are using it. So a tenant may have the whole node while
 // that delays nobody, and a slow disk or network takes no places from anybody.
 // It is safe for concurrent use. A nil Governor changes nothing.
 type Governor struct {
+	allowance Allowance
+
 	mu     sync.Mutex
 	use    map[string]float64 // recent costs, by caller
 	heavy  float64            // the use from which a caller is heavy
@@ -38,7 +46,9 @@ type Governor struct {
 }
 
 // NewGovernor returns a Governor. It does nothing without Run.
-func NewGovernor() *Governor { return &Governor{use: map[string]float64{}, factor: 1} }
+func NewGovernor(allowance Allowance) *Governor {
+	return &Governor{allowance: allowance, use: map[string]float64{}, factor: 1}
+}
 
 // weigh records a call, and returns its cost, which is multiplied if the caller is heavy.
 func (g *Governor) weigh(caller string, cost int) int {
@@ -75,15 +85,17 @@ func (g *Governor) Run(ctx context.Context) {
 func (g *Governor) step(congested bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	var most float64
+	var most, total float64
 	for caller, use := range g.use {
 		most = max(most, use)
+		total += use
 		if use < forgotten {
 			delete(g.use, caller)
 		} else {
 			g.use[caller] = use * decay
 		}
 	}
+	leastHeavy := max(g.allowance.PlacesPerSecond*usePerRate, g.allowance.Share*total)
 	g.heavy = max(most*decay/2, leastHeavy)
 	someoneIsLight := false
 	for _, use := range g.use {
