@@ -97,7 +97,7 @@ func Run(ctx context.Context, c config.Node, log *slog.Logger) error {
 		n.guard = auth.New(auth.Options{
 			Catalog: n.router.Catalog(), Bucket: n.layers, Ring: n.keys.Ring(), Dir: c.Dir, Grants: c.Access.Grants, Log: log,
 		})
-		n.governor = fair.NewGovernor(shard.TenantAllowance)
+		n.governor = fair.NewGovernor(shard.TenantAllowance())
 		n.guard.Proofs = n.router.Proofs
 		n.credential.Vet = n.guard.Vet
 		n.guard.Start(ctx)

@@ -3,6 +3,7 @@ package shard
 import (
 	"cmp"
 	"context"
+	"runtime"
 	"time"
 
 	"github.com/tidemark/tidemark/api"
@@ -26,8 +27,11 @@ type Admission struct {
 	replacing *fair.Queue
 }
 
-// TenantAllowance is for the governor that a node's shards share.
-var TenantAllowance = fair.Allowance{PlacesPerSecond: 500}
+// TenantAllowance is for the governor that a node's shards share. It is about a quarter of what the
+// node can serve. With less, a thief who keeps a node busy could have an honest tenant slowed.
+func TenantAllowance() fair.Allowance {
+	return fair.Allowance{PlacesPerSecond: 1000 * float64(runtime.GOMAXPROCS(0))}
+}
 
 // NewAdmission returns the queues for one shard. The governor is the node's.
 func NewAdmission(governor *fair.Governor) Admission {
