@@ -192,3 +192,10 @@ Two weak spots were found by reading, and are not fixed:
 `arbiter.Loop`, `store.Layers`, routing, the real engine and the SDK; filler, dry runs, presigning and
 `ListHolds`; the engine's `Trouble`, and how it notices a cold start; the scrub, full buckets, and claims that are deleted. Two thousand schedules run 86% of the
 statements of `catalog`, `arbiter`, `shard` and `collector`.
+
+## A record that really went back
+
+Seed 2612 of `TestCopies` failed with "shard 1 takes its bucket for a copy". The store had falsely denied the shard's record, so the shard sent a write that could only create it.
+That write was delayed. The shard wrote a newer record, somebody deleted it, and the delayed write then landed. The bucket now had an older record than one that it had confirmed.
+The shard stopped and asked for a takeover, which is what I15 demands. The simulation's check was wrong to assume that only a copy of a bucket can look like that.
+Seed 7167 was the same, except that the first record had really been deleted. The check now excuses exactly the records that land in this way, and its operator takes over from a stale record, as `tidemark force-start` does.

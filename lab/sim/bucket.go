@@ -36,6 +36,12 @@ type bucket struct {
 	count   int // how many buckets have ownership records
 	records [maxShards + 1][maxBuckets]string
 	claimed map[blockClaim]bool
+
+	// The writes of records are numbered in the order of their sending. revived has the records
+	// that landed after a later one had been deleted.
+	writesSent int
+	lastLanded [maxShards + 1][maxBuckets]int
+	revived    []string
 }
 
 func newBucket(w *world) *bucket {

@@ -10,6 +10,7 @@ import (
 	"github.com/tidemark/tidemark/internal/catalog/recovery"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/ownership"
 )
 
 // An operator remembers which losses and takeovers it has agreed to. Nothing else excuses a loss
@@ -51,8 +52,8 @@ func (o *operator) hasTakenOver(c *shardHistory) bool {
 }
 
 // takeOver does what the command force-start does once a shard has started: it orders a takeover if
-// the shard's records are foreign or missing. It reports whether the shard owned its records
-// already.
+// the shard's records are foreign, missing or stale. It reports whether the shard owned its
+// records already.
 func (w *world) takeOver(shard ids.Shard) (owns bool) {
 	var shown *api.Ownership
 	w.once(clientCall{shard, saying("GetOwnership"), func(n *node, _ moment) error {
@@ -63,7 +64,7 @@ func (w *world) takeOver(shard ids.Shard) (owns bool) {
 		return err
 	}})
 	state := shown.GetState()
-	if state != api.OwnershipState_OWNERSHIP_STATE_FOREIGN && state != api.OwnershipState_OWNERSHIP_STATE_MISSING {
+	if !ownership.NeedsTakeover(state) {
 		return state == api.OwnershipState_OWNERSHIP_STATE_OWNER
 	}
 	req := &api.TakeOverRequest{Records: shown.Records}

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"slices"
 
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/store"
@@ -79,12 +80,18 @@ func (b recorder) WriteRecords(_ context.Context, shard ids.Shard, read []store.
 		if w.ownershipChecker != nil {
 			w.ownershipChecker.recordSent(b.n, i, old.Version, value)
 		}
+		b.writesSent++
+		sent := b.writesSent
 		land := func() bool {
 			if b.records[shard][i] != old.Version {
 				return false
 			}
 			w.logf("%s lands in bucket %d", value, i)
 			b.records[shard][i] = value
+			if old.Version == "" && sent < b.lastLanded[shard][i] {
+				b.revived = append(b.revived, value)
+			}
+			b.lastLanded[shard][i] = max(b.lastLanded[shard][i], sent)
 			if w.ownershipChecker != nil {
 				w.ownershipChecker.recordLanded(b.n.shardHistory, i, old.Version, value)
 			}
@@ -120,10 +127,13 @@ func (b *bucket) denies(p path) bool {
 	return true
 }
 
-// NoteStale treats every report of a stale record as a violation, because the simulation never
-// copies a bucket.
+// NoteStale treats a report of a stale record as a violation, because the simulation never copies a
+// bucket. The exception is a record that really has gone back. A shard that finds no record sends a
+// write that may only create one. If that write is delayed until a newer record has landed and
+// somebody has deleted it, then it lands, and the bucket looks just like an old copy.
 func (b recorder) NoteStale(shard ids.Shard, read []store.Record) {
-	if read != nil {
+	wentBack := slices.ContainsFunc(read, func(r store.Record) bool { return slices.Contains(b.revived, string(r.Data)) })
+	if read != nil && !wentBack {
 		b.w.breach("alarm raised: shard %d takes its bucket for a copy", shard)
 	}
 }
