@@ -81,6 +81,7 @@ Entries describe the system as it was when they were written. For what is true n
 - [Checkpoints of a volume, through crashes and merges](checkpoints.md)
 - [When to merge, and what](merge-policy.md)
 - [Working sets: a list of pages, and no copy of them](working-sets.md)
+- [Where a cold resume spends its time](cold-resumes.md)
 - [Checkpointing a stock QEMU](qemu-checkpoints.md)
 - [Should the kernel cache a volume's disks?](disks-through-fuse.md)
 - [VMs must outlive the agent](surviving-the-agent.md)
