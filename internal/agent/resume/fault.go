@@ -51,9 +51,20 @@ func (r region) area() []region {
 // A guest allocates both pages and disk blocks in runs, so Reading starts to fetch the rest of the
 // read's region. It does not wait for the fetch.
 func (p *Prefetcher) Reading(image *volume.Image, file string, offset int64) {
-	m := p.readable(image)
+	m := p.stateOf(image)
+	if m == nil {
+		return
+	}
+	if !isClosed(m.opened) {
+		// The first reads can come before the chain is open, and they count like any others.
+		p.follow(func() {
+			<-m.opened
+			p.Reading(image, file, offset)
+		})
+		return
+	}
 	r := region{file, offset / regionSize}
-	if m == nil || m.chain.Layers().Image(file) == nil {
+	if m.chain == nil || m.chain.Layers().Image(file) == nil {
 		return
 	}
 	// While the working set is still loading, speculative fetches must not compete with it.

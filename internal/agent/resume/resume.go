@@ -163,11 +163,16 @@ func (p *Prefetcher) Release(image *volume.Image) {
 	}
 }
 
+// stateOf returns the state of an image, or nil if it has none.
+func (p *Prefetcher) stateOf(image *volume.Image) *memory {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.images[image]
+}
+
 // readable returns the state of an image whose chain is open, or nil.
 func (p *Prefetcher) readable(image *volume.Image) *memory {
-	p.mu.Lock()
-	m := p.images[image]
-	p.mu.Unlock()
+	m := p.stateOf(image)
 	if m == nil || !isClosed(m.opened) || m.chain == nil {
 		return nil
 	}
