@@ -67,10 +67,10 @@ SIDE_BY_SIDE = --no-print-directory --output-sync -j$(shell echo $$((($(CORES) +
 
 # The audit and the torture mostly wait, so the steps that only compute run beside them.
 test: system-packages ## Run the linters, the models, 16,000 simulated schedules, the tests with the race detector, and a short torture and audit
-	@$(MAKE) $(SIDE_BY_SIDE) lint sdk test-audit test-torture model-relink model-others test-schedules test-simulations test-baselines
+	@$(MAKE) $(SIDE_BY_SIDE) lint sdk test-audit test-torture model-relink model-others test-schedules test-simulations test-baselines test-memory
 	@$(MAKE) --no-print-directory test-race
 
-.PHONY: test-schedules test-simulations test-race test-torture test-audit test-baselines
+.PHONY: test-schedules test-simulations test-race test-torture test-audit test-baselines test-memory
 test-schedules:
 	nice go test -timeout 30m ./lab/sim -run Schedules -schedules 8000
 
@@ -91,6 +91,9 @@ test-torture:
 
 test-audit:
 	go test -count=1 -timeout 30m -run 'Test(Audit|MainJob|Tenants|Trespass|StuckKeys|EveryRule)' ./lab/audit
+
+test-memory:
+	go test -count=1 -run HostileIndexesCost ./test
 
 test-baselines:
 	go test -C lab/baselines -count=1 ./...

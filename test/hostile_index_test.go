@@ -1,3 +1,7 @@
+// The race detector multiplies a program's memory, so make test runs this file without it.
+
+//go:build !race
+
 package test
 
 import (
