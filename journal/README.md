@@ -104,6 +104,7 @@ Entries describe the system as it was when they were written. For what is true n
 - [What one stolen host and one tenant's key could do](stealing-from-a-tenant.md)
 - [Guarding against empty variables, hostile layers and our own tools](untrusted-input-and-tools.md)
 - [Fair admission](fair-admission.md)
+- [Bounding a caller's holds](bounding-holds.md)
 - [Usage and quotas](quotas.md)
 - [Retention inside the cluster](retention.md)
 - [Letting tenants into the console](console-for-tenants.md)

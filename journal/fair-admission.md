@@ -53,7 +53,27 @@ now have places of their own, which they keep until they are done.
 A stolen host could also fill the queue of a tenant whose sandbox it runs, and delay that tenant's other hosts. Each caller now has 16
 places on a shard before it joins its namespace's queue. With `-own-host`, the p99 was 5 to 29 ms in five runs, and 60 in one.
 
+## 4. What comes before a call
+
+A second reviewer wrote a flood for every call, and for what needs no credential. [The results](../docs/evidence/tenants.md) have the figures.
+`lab/flood` now also times a sleep and a sync of its own, so that a stall of the machine can be told from one of the nodes.
+
+**Pings stopped the cluster.** Sixty connections that sent HTTP/2 pings took all six cores, and the quiet tenant's calls timed out. No handler ever sees such
+a frame. A node now reads a caller's HTTP/2 connections at 1 MiB a second in all. We thought of giving bytes back for each admitted call, but the
+attacker would earn those too. Strangers' requests and handshakes now have places, by their address. The price is that whoever shares an address
+with a flood waits behind it for new connections.
+
+**A thief could fill a small node within its fixed rates,** by making every call at once. The governor knew only of pins, new layers and publishes. Each node
+now has a second one, for the callers' own places. It spares a caller with under a fifth of all calls, or a fleet that fills a node would have its scheduler slowed.
+
+**The governor can be turned against an honest tenant.** It slows the heaviest namespace whenever the node is short of CPU, whoever has caused that. Beside a thief,
+a tenant with 600 sandboxes a second sometimes had a median of over a second. We take this to be the cause, and did not trace it. A namespace now keeps
+1,000 places a second for each core, where it had 500 in all. That lets a flood by many hosts take more, too.
+
+**A timer for each turn** took 1% of a node's CPU to start, and most of them then woke a goroutine. A turn now has only a time at which it ends, and its places
+are taken back when another call needs them. The machine was too busy to measure the gain.
+
 ## What is not limited
 
-TLS handshakes and the frames of HTTP/2 come before a caller is known. The collector's work for a tenant that adds and
+Floods from many addresses, and requests that are sent in tiny TLS records. The collector's work for a tenant that adds and
 abandons layers is bounded only by its quota of open uploads.

@@ -68,9 +68,8 @@ node as well. The p99 was then 6 ms. A flood of 4,000 TLS handshakes a second, w
 
 ## What remains
 
-Holds have no limit. With `go run ./lab/flood -floods terms`, one host made 3,949 holds a second, each with 5 KB of terms, and none
-was refused. A limit would have to refuse a pin, which no quota may do. Storing the terms once for each grant would not help against a tenant
-who can sign grants.
+Holds had no limit, and [now have one](bounding-holds.md). With `go run ./lab/flood -floods terms`, one host made 3,949 holds a second, each with 5 KB of terms, and none
+was refused.
 
 Pins under a grant that is only for reading count against the key that signed it, which may be every tenant's scheduler. One host
 has at most 16 of that key's 256 places on a shard, but its flood can make the key count as heavy on a node that is short of CPU.

@@ -34,6 +34,7 @@ func TestTheft(t *testing.T) {
 		"names in page tokens":          namesInPageTokens,
 		"pages of large labels":         pagesOfLargeLabels,
 		"pages of large terms":          pagesOfLargeTerms,
+		"the built-in quotas":           builtInQuotas,
 		"holds without end":             holdsWithoutEnd,
 	} {
 		t.Run(name, func(t *testing.T) { run(enter(t, cluster)) })
@@ -137,6 +138,52 @@ func pagesOfLargeLabels(w *world) {
 	}
 	if len(listed) != snapshots || len(slices.Compact(listed)) != snapshots {
 		w.Errorf("the pages have %q, want %d different snapshots", listed, snapshots)
+	}
+}
+
+// builtInQuotas has one host and one key ask for holders, uploads and names until they are refused.
+func builtInQuotas(w *world) {
+	mallory := w.newTenant()
+	stolen := w.newMachine()
+	snapshot := w.publishAs(mallory)
+	hold, _ := w.schedule(mallory, stolen, snapshot)
+	raw := stolen.sdk.Raw()
+	var chain []*api.LayerSpec
+	for _, source := range randomLayers(60) {
+		chain = append(chain, source.Spec)
+	}
+	for _, c := range []struct {
+		what    string
+		most    int64 // requests, allowing for the overshoot of uploads
+		request func() error
+	}{
+		{"holders", 1000, func() error {
+			return failure(raw.RegisterHost(w.ctx, &api.RegisterHostRequest{Host: stolen.Name + "/" + token(), BootId: "1"}))
+		}},
+		{"chains of uploads", 22_000 / 60, func() error {
+			return failure(raw.AddLayers(w.ctx, &api.AddLayersRequest{Token: token(), Holder: stolen.Host.ID(), Layers: chain, CitedHolds: []string{hold.ID()}}))
+		}},
+		{"names", 10_000, func() error {
+			return failure(mallory.sdk.SetName(w.ctx, mallory.namespace+"/"+token()+":1", snapshot.Id))
+		}},
+	} {
+		var granted atomic.Int64
+		var flood sync.WaitGroup
+		for range 64 {
+			flood.Go(func() {
+				for granted.Load() <= c.most {
+					if err := c.request(); err != nil {
+						w.wantErrors(api.QuotaExceeded, map[string]error{c.what: err})
+						return
+					}
+					granted.Add(1)
+				}
+			})
+		}
+		flood.Wait()
+		if granted.Load() > c.most || granted.Load() < c.most/2 {
+			w.Errorf("the thief got %d %s, and the limit is about %d", granted.Load(), c.what, c.most)
+		}
 	}
 }
 
