@@ -18,6 +18,8 @@ import (
 // journal/fair-admission.md has the reasons for the numbers.
 type Admission struct {
 	callers, tenants *fair.Queue
+	// present counts all of a tenant's calls, also those that wait in callers. No call waits in it.
+	present *fair.Queue
 	// verifying bounds the requests that one caller's seals and publishes send to the store.
 	verifying *fair.Queue
 	// listing gives each tenant one page of snapshots at a time, through however many nodes it asks.
@@ -35,11 +37,14 @@ func TenantAllowance() fair.Allowance {
 
 // NewAdmission returns the queues for one shard. The governor is the node's.
 func NewAdmission(governor *fair.Governor) Admission {
+	// Without this limit, a tenant's many hosts could have enough calls waiting to reach the server's
+	// limit for the shard, and the calls of all other tenants would be refused.
+	const maxPresent = 2048
 	return Admission{
+		present: fair.NewQueue(fair.Limits{Places: maxPresent, MaxCalls: maxPresent, LongestTurn: time.Minute}, nil),
 		// This limit ensures that one host has only a few calls ahead of its tenant's other hosts.
 		callers: fair.NewQueue(fair.Limits{Places: 16, MaxCalls: 512, LongestTurn: time.Second}, nil),
-		// 256 places are enough for 25,000 requests a second if a commit takes 10 ms. The calls
-		// that wait must fit well within the server's limit for a shard.
+		// 256 places are enough for 25,000 requests a second if a commit takes 10 ms.
 		tenants:   fair.NewQueue(fair.Limits{Places: 256, MaxCalls: 1024, LongestTurn: 100 * time.Millisecond}, governor),
 		verifying: fair.NewQueue(fair.Limits{Places: 64, MaxCalls: 512, LongestTurn: verifyTimeout}, nil),
 		listing:   fair.NewQueue(fair.Limits{Places: 1, MaxCalls: 512, LongestTurn: time.Minute}, nil),
@@ -48,21 +53,28 @@ func NewAdmission(governor *fair.Governor) Admission {
 	}
 }
 
-// turns are the turns that one request has in the two queues.
-type turns struct{ caller, tenant *fair.Turn }
+// turns are the turns that one request has in the queues.
+type turns struct{ present, caller, tenant *fair.Turn }
 
 func (t turns) end() {
 	t.tenant.End()
 	t.caller.End()
+	t.present.End()
 }
 
 // admit waits for the turn of a request that has been authorised, or denied. A new layer costs one place.
 func (a Admission) admit(ctx context.Context, caller *api.Caller, permit grants.Permit, denied error, cost int) (t turns, err error) {
-	t.caller, err = a.callers.Enter(ctx, limitedName(caller), cost)
-	if err != nil || denied != nil {
-		return t, err
+	var tenant string // a denied request counts against none
+	if denied == nil {
+		tenant = tenantOf(caller, permit)
 	}
-	t.tenant, err = a.tenants.Enter(ctx, tenantOf(caller, permit), cost)
+	t.present, err = a.present.Enter(ctx, tenant, 1)
+	if err == nil {
+		t.caller, err = a.callers.Enter(ctx, limitedName(caller), cost)
+	}
+	if err == nil {
+		t.tenant, err = a.tenants.Enter(ctx, tenant, cost)
+	}
 	if err != nil {
 		t.end()
 	}

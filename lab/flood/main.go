@@ -37,6 +37,7 @@ var (
 	binary     = flag.String("binary", "bin/tidemark", "the nodes' program")
 	nodeCores  = flag.String("node-cores", "2", "GOMAXPROCS for each node")
 	floodCores = flag.String("flood-cores", "4", "GOMAXPROCS for the flood")
+	shards     = flag.Int("shards", 4, "how many shards; with 1, the tenants always share theirs")
 	duration   = flag.Duration("duration", 5*time.Second, "how long to measure beside each flood")
 	names      = flag.String("floods", strings.Join(slices.Sorted(maps.Keys(floods)), ","), "the floods to run in turn; join those to run at once with +, or say thief for all of one machine")
 	quietRate  = flag.Int("quiet-rate", 100, "how many sandboxes the quiet tenant starts each second, on a host for each hundred")
@@ -77,7 +78,7 @@ func measureAll(ctx context.Context) (err error) {
 	}
 	defer os.RemoveAll(dir)
 	os.Setenv("GOMAXPROCS", *nodeCores)
-	cluster, err := local.Start(ctx, local.Options{Binary: *binary, Dir: dir, Nodes: 3, Shards: 4, Secure: true})
+	cluster, err := local.Start(ctx, local.Options{Binary: *binary, Dir: dir, Nodes: 3, Shards: *shards, Secure: true})
 	if err != nil {
 		return err
 	}
