@@ -19,7 +19,7 @@ The machine was shared, with a load average of 30 to 130 on 32 cores. With no fl
 | Seals of 60 layers that were never uploaded | all failed | | over 5,000, twice | 59, 33 |
 | Twenty hosts of one tenant pin | 140 | 168 | 61, 56, 69, 24, 29 | 17, **2,375**, 29, 16, 14, 25 |
 
-The one run at 2,375 ms is not explained. The machine's disk was stalling at about that time.
+We blamed the run at 2,375 ms on the machine's disk. It was very likely [a bug](#5-calls-that-wait).
 
 ## 1. A fixed number of calls in progress
 
@@ -72,6 +72,15 @@ a tenant with 600 sandboxes a second sometimes had a median of over a second. We
 
 **A timer for each turn** took 1% of a node's CPU to start, and most of them then woke a goroutine. A turn now has only a time at which it ends, and its places
 are taken back when another call needs them. The machine was too busy to measure the gain.
+
+## 5. Calls that wait
+
+The flood by twenty hosts did no harm in most clusters, and stopped the quiet tenant in about one of four, with the nodes' cores mostly idle. Those were the clusters in which the
+two tenants' snapshots shared a shard: with `-shards 1` it happened every time. Each host could have 512 calls waiting for its places there, before
+they counted against its tenant. Twenty hosts so passed the server's limit of about 5,400 calls for a shard, which refuses anybody's. A tenant may now have 2,048 calls on a shard, waiting or not.
+Three such tenants together could still reach the server's limit.
+
+We also tried penalties of random length, in case the hosts' calls came in waves. On a busy machine that made no clear difference, so it was not kept.
 
 ## What is not limited
 
