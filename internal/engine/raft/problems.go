@@ -27,14 +27,25 @@ func (k *supervisor) countStoppedTime(elapsed time.Duration) {
 	hung := now.replica != nil && now.replica.watchForHang(elapsed)
 	switch {
 	case now.id == 0 || now.replica != nil && now.replica.ready.Load() && !hung:
-		k.stopped.Store(0)
-		k.failure.Store(nil)
+		k.forgetTrouble()
 	case now.stopped() && k.e.Leader(k.shard) != "":
 		stopped := time.Duration(k.stopped.Add(int64(elapsed)))
-		if stopped >= k.e.opts.Config.ReplaceAfter {
+		status := cluster.Replica{Stopped: stopped, Starting: k.starting(now)}
+		if status.Overdue(k.e.opts.Config.ReplaceAfter) {
 			k.e.lastFailing.Store(new(time.Now()))
 		}
 	}
+}
+
+// starting reports whether the replica is on its way to running, and nothing has gone wrong.
+func (k *supervisor) starting(now *phase) bool {
+	return now.state != cluster.Running && k.failure.Load() == nil && k.e.room.Load() != exhausted
+}
+
+// forgetTrouble is called when the replica is ready or has been removed.
+func (k *supervisor) forgetTrouble() {
+	k.stopped.Store(0)
+	k.failure.Store(nil)
 }
 
 // failing reports whether the node should be given no replica for now. Having lost

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 )
@@ -92,4 +93,29 @@ func TestAReplicaWhoseDiskHangsIsRebuiltElsewhere(t *testing.T) {
 	hung.awaitReplacement()
 	c.nodes[3].awaitRow("k", "v")
 	release()
+}
+
+// Its replacement would start no faster, so the shard would never get its third replica.
+func TestAReplicaThatIsSlowToStartIsKept(t *testing.T) {
+	t.Parallel()
+	c := withASpare(t)
+	spare := c.nodes[3]
+	resume := sync.OnceFunc(spare.engine.Load().wal.Pause())
+	defer resume()
+	c.nodes[0].stop()
+	var first uint64
+	c.eventually(func() error {
+		status := spare.hosted(0)
+		first = status.ID
+		if status.Stopped < 2*c.config.ReplaceAfter {
+			return fmt.Errorf("the new replica is %+v", status)
+		}
+		return nil
+	})
+	resume()
+	c.awaitBalance(3)
+	if id := spare.hosted(0).ID; id != first {
+		t.Errorf("replica %d was dropped for replica %d", first, id)
+	}
+	spare.awaitRow("k", "v")
 }

@@ -95,6 +95,7 @@ func (k *supervisor) status() (status cluster.Replica) {
 	status.Heard = heard
 	if now.stopped() {
 		status.Stopped = time.Duration(k.stopped.Load())
+		status.Starting = k.starting(now)
 		status.Why = k.whyStopped(now)
 	}
 	return status
@@ -198,6 +199,7 @@ func (k *supervisor) live(ctx context.Context, lead engine.Lead, since time.Time
 			k.log.Info("the replica was removed from this node")
 			k.id = 0
 			k.enter(phase{})
+			k.forgetTrouble() // the node may already have been given the next replica
 			return nil
 		}
 		d, err = k.openDisk(k.id)

@@ -112,6 +112,9 @@ type Replica struct {
 	// Stopped is the total time for which it has not run while its shard had a leader, since it was
 	// last ready. It is 0 while it runs, unless its disk hangs.
 	Stopped time.Duration `json:",omitempty"`
+	// Starting says that it does not run yet, although nothing has failed. It is opening its files,
+	// or passing the start gate.
+	Starting bool `json:",omitempty"`
 
 	Term    uint64
 	Log     Position

@@ -32,6 +32,19 @@ type Change struct {
 // it gets its share of them.
 const bootstrapConfigTimeout = 10 * time.Second
 
+// startTimeout is the least time that a replica gets to start. A start takes dozens of syncs, and a
+// replacement would need as many. So on slow disks, a short replace_after would otherwise drop one
+// new replica after another.
+const startTimeout = time.Minute
+
+// Overdue reports whether the replica has been stopped for long enough to replace it.
+func (r Replica) Overdue(replaceAfter time.Duration) bool {
+	if r.Starting {
+		return r.Stopped >= max(replaceAfter, startTimeout)
+	}
+	return r.Stopped >= replaceAfter
+}
+
 // fewestVoters is how many voters must remain for one to be removed without a replacement.
 const fewestVoters = 3
 
@@ -160,8 +173,11 @@ func (p planner) down(shard ids.Shard, url string) time.Duration {
 // gone reports whether a node's replica has been down for long enough to replace it. It does not
 // wait at all for a node that is leaving anyway.
 func (p planner) gone(shard ids.Shard, url string) bool {
-	down := p.down(shard, url)
-	return down >= p.replaceAfter || down > 0 && p.leaving(url)
+	if p.leaving(url) {
+		return p.down(shard, url) > 0
+	}
+	replica := p.replica(shard, p.Members[shard].At(url), url)
+	return p.Nodes[url].Silent >= p.replaceAfter || replica.Overdue(p.replaceAfter)
 }
 
 func (p planner) allReady(shard ids.Shard) bool {

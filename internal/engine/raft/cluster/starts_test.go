@@ -55,3 +55,14 @@ func TestAStoppedReplicaIsReplacedButNotOnAFailingNode(t *testing.T) {
 		}
 	}
 }
+
+func TestAReplicaThatNeverFinishesStartingIsReplaced(t *testing.T) {
+	ready := Replica{State: Running, Ready: true}
+	for stopped, want := range map[time.Duration]string{startTimeout / 2: "", startTimeout: "d"} {
+		v := shardOn("a b c", map[string]Replica{"a": ready, "b": ready, "c": {State: Opening, Starting: true, Stopped: stopped}})
+		v.Nodes["d"] = Node{Live: true, Report: Report{Replicas: 3}}
+		if change := v.Changes(time.Second)[0]; change.URL != want {
+			t.Errorf("after %v, the change is %+v", stopped, change)
+		}
+	}
+}
