@@ -40,6 +40,7 @@ func run(ctx context.Context, binary string, pace time.Duration, out io.Writer) 
 	defer os.RemoveAll(dir)
 
 	fmt.Fprintf(out, "Starting an S3 store and %d nodes with %d shards, each a process of its own.\n", local.DefaultNodes, local.DefaultShards)
+	fmt.Fprintln(out, "Lines that begin with \"bucket\" show each layer: ■ is in the bucket, and · has been deleted.")
 	cluster, err := local.Start(ctx, local.Options{Binary: binary, Dir: dir})
 	if err != nil {
 		return err

@@ -47,11 +47,10 @@ func (c Committed) Proposals(span schema.Span, limit int) []Proposal {
 	return proposals
 }
 
-// Condemn is the fence. It checks again that each proposed layer has no
-// reference, and condemns it in the same decision: a grant that came before
-// has protected it, and one that comes after is refused (I5). While the
-// collector is paused, or the shard is still searching for lost commits, it does
-// nothing, and returns false.
+// Condemn checks again that each proposed layer has no reference, and condemns it in the same
+// decision. So a grant that came before has protected the layer, and UsableLayer refuses one that
+// comes after (I3, I5). While the collector is paused, or the shard is still searching for lost
+// commits (I15), Condemn does nothing, and returns false.
 func (tx *Tx) Condemn(proposals []Proposal) bool {
 	if tx.State.Ownership.Searching {
 		return false
@@ -115,9 +114,9 @@ type DoomedPage struct {
 	Next      uint64
 }
 
-// Doomed reads the delete queue, and returns the layers that may be deleted now: those whose
-// condemnation is covered, and whose children are gone. It returns none while the collector is
-// paused, or if a read fails.
+// Doomed reads the delete queue, and returns the layers that may be deleted now. Their children are
+// gone, and their condemnation is covered, which means that this catalog has written its ownership
+// records since (I7, I15). It returns none while the collector is paused, or if a read fails.
 func (c Committed) Doomed(covered Covered, span schema.Span, limit int) (page DoomedPage) {
 	entries := c.Queue(schema.TableCondemned, span, limit)
 	if len(entries) == 0 || c.paused() {

@@ -7,7 +7,8 @@ import (
 )
 
 // UsableLayer reads a layer that may get a new reference, and refuses one that is condemned. This
-// is the half of the fence that grants see; Condemn is the other half (I3, I5).
+// check stops a grant that comes after Condemn, and Condemn's own check sees a grant that came
+// before it (I3, I5).
 func (tx *Tx) UsableLayer(id ids.Layer) (schema.Layer, error) {
 	l, err := tx.Layer(id)
 	if err == nil && !l.State.Usable() {
@@ -61,7 +62,8 @@ func (tx *Tx) Pin(req Pin) (schema.Hold, error) {
 	return tx.holdOf(req.Token, rec, err)
 }
 
-// holdWhole grants a hold, unless a layer of the chain is known to be missing.
+// holdWhole grants a hold if the chain is whole, which means that none of its layers is known to
+// be missing from the bucket.
 func (tx *Tx) holdWhole(req Request, layer ids.Layer, snapshot uint64) (schema.TokenRecord, error) {
 	if err := tx.requireWhole(layer); err != nil {
 		return schema.TokenRecord{}, err

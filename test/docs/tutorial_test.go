@@ -12,7 +12,11 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/tidemark/tidemark/internal/agent/agenttest"
 )
+
+func TestMain(m *testing.M) { agenttest.Main(m) }
 
 var withVM = flag.Bool("vm", false, "also run the part of the tutorial that boots a VM, which needs root")
 
@@ -43,6 +47,14 @@ func TestWholeTutorial(t *testing.T) {
 	if resumedAt <= 5 {
 		t.Errorf("the first VM had counted to 5, but the second began at %d", resumedAt)
 	}
+}
+
+func TestTryingTheSDKs(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it builds the program and starts a cluster")
+	}
+	agenttest.NeedFUSE(t)
+	follow(t, read(t, "docs/how-to/sdks.md"))
 }
 
 // follow runs the "sh" blocks of a text as one script, under the given wrapper command if there
