@@ -667,7 +667,11 @@ type CheckpointVolumeRequest struct {
 	//	*CheckpointVolumeRequest_Firecracker
 	//	*CheckpointVolumeRequest_Qemu
 	//	*CheckpointVolumeRequest_NoVm
-	Vmm           isCheckpointVolumeRequest_Vmm `protobuf_oneof:"vmm"`
+	Vmm isCheckpointVolumeRequest_Vmm `protobuf_oneof:"vmm"`
+	// A volume with a memory file and a file `state` is taken to have a saved VM, so a checkpoint
+	// with no VMM is refused. This field says that the caller has made the files match by itself,
+	// or that they are no VM's. It does not apply to a VM that an agent has captured.
+	AsIs          bool `protobuf:"varint,41,opt,name=as_is,json=asIs,proto3" json:"as_is,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -776,6 +780,13 @@ func (x *CheckpointVolumeRequest) GetNoVm() *NoVm {
 		}
 	}
 	return nil
+}
+
+func (x *CheckpointVolumeRequest) GetAsIs() bool {
+	if x != nil {
+		return x.AsIs
+	}
+	return false
 }
 
 type isCheckpointVolumeRequest_Vmm interface {
@@ -1370,7 +1381,7 @@ const file_agent_proto_rawDesc = "" +
 	"\x06memory\x18\x01 \x01(\tR\x06memory\x12!\n" +
 	"\fmemory_bytes\x18\x02 \x01(\x03R\vmemoryBytes\x12\x16\n" +
 	"\x06socket\x18\x03 \x01(\tR\x06socket\x12\x14\n" +
-	"\x05state\x18\x04 \x01(\tR\x05state\"\xa9\x03\n" +
+	"\x05state\x18\x04 \x01(\tR\x05state\"\xbe\x03\n" +
 	"\x17CheckpointVolumeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12\x1c\n" +
@@ -1380,7 +1391,8 @@ const file_agent_proto_rawDesc = "" +
 	"\x06ttl_ms\x18( \x01(\x03R\x05ttlMs\x12<\n" +
 	"\vfirecracker\x18\x06 \x01(\v2\x18.tidemark.v1.FirecrackerH\x00R\vfirecracker\x12'\n" +
 	"\x04qemu\x18\a \x01(\v2\x11.tidemark.v1.QemuH\x00R\x04qemu\x12(\n" +
-	"\x05no_vm\x18\b \x01(\v2\x11.tidemark.v1.NoVmH\x00R\x04noVm\x1a9\n" +
+	"\x05no_vm\x18\b \x01(\v2\x11.tidemark.v1.NoVmH\x00R\x04noVm\x12\x13\n" +
+	"\x05as_is\x18) \x01(\bR\x04asIs\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x05\n" +

@@ -2713,6 +2713,7 @@ type DeleteSnapshotRequest struct {
 	Snapshot string                 `protobuf:"bytes,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	// The ID of a copy that takes its place, as in a squash. The request is refused unless that has the
 	// same namespace, age and expiry, is not deleted, and has its objects in the bucket and a key that opens.
+	// It is answered with `unavailable` while the copy is being replaced itself.
 	ReplacedBy    string  `protobuf:"bytes,2,opt,name=replaced_by,json=replacedBy,proto3" json:"replaced_by,omitempty"`
 	Caller        *Caller `protobuf:"bytes,22,opt,name=caller,proto3" json:"caller,omitempty"` // set by nodes
 	unknownFields protoimpl.UnknownFields

@@ -1114,13 +1114,18 @@ func (x *PlanRetentionResponse) GetIncomplete() bool {
 }
 
 // Changes when a snapshot expires. An expired snapshot is deleted as soon as it has no name.
+//
+// A namespace's retention rule ignores a snapshot while it has an expiry, and may delete it at once
+// when the expiry is removed. So if the rule covers the snapshot, the removal is refused with
+// `invalid_argument`, unless `accept_retention` is set. To keep a snapshot for good, give it a name.
 type SetExpiryRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Token         string                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
-	Snapshot      string                 `protobuf:"bytes,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
-	TtlMs         int64                  `protobuf:"varint,3,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"` // from now; 0 removes the expiry
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Token           string                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
+	Snapshot        string                 `protobuf:"bytes,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	TtlMs           int64                  `protobuf:"varint,3,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`                               // from now; 0 removes the expiry
+	AcceptRetention bool                   `protobuf:"varint,4,opt,name=accept_retention,json=acceptRetention,proto3" json:"accept_retention,omitempty"` // remove the expiry even if the namespace's rule may then delete the snapshot
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *SetExpiryRequest) Reset() {
@@ -1172,6 +1177,13 @@ func (x *SetExpiryRequest) GetTtlMs() int64 {
 		return x.TtlMs
 	}
 	return 0
+}
+
+func (x *SetExpiryRequest) GetAcceptRetention() bool {
+	if x != nil {
+		return x.AcceptRetention
+	}
+	return false
 }
 
 type SetExpiryResponse struct {
@@ -1309,11 +1321,12 @@ const file_tenants_proto_rawDesc = "" +
 	"\tsnapshots\x18\x05 \x03(\v2\x15.tidemark.v1.SnapshotR\tsnapshots\x12\x1e\n" +
 	"\n" +
 	"incomplete\x18\x06 \x01(\bR\n" +
-	"incomplete\"[\n" +
+	"incomplete\"\x86\x01\n" +
 	"\x10SetExpiryRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\tR\bsnapshot\x12\x15\n" +
-	"\x06ttl_ms\x18\x03 \x01(\x03R\x05ttlMs\"F\n" +
+	"\x06ttl_ms\x18\x03 \x01(\x03R\x05ttlMs\x12)\n" +
+	"\x10accept_retention\x18\x04 \x01(\bR\x0facceptRetention\"F\n" +
 	"\x11SetExpiryResponse\x121\n" +
 	"\bsnapshot\x18\x01 \x01(\v2\x15.tidemark.v1.SnapshotR\bsnapshot2\xca\x04\n" +
 	"\rTenantService\x12Y\n" +

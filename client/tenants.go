@@ -71,6 +71,9 @@ func (c *Client) PlanRetention(ctx context.Context, namespace string, rule *api.
 
 // SetExpiry makes a snapshot expire after ttl from now, or never if ttl is 0. It takes an ID
 // or a name. An expired snapshot is deleted once it has no name, and holds on its chain stay.
+//
+// A ttl of 0 fails with api.InvalidArgument if the namespace's retention rule could then delete the
+// snapshot. To keep a snapshot for good, give it a name.
 func (c *Client) SetExpiry(ctx context.Context, snapshot string, ttl time.Duration) (*api.Snapshot, error) {
 	resp, err := following(ctx, c, snapshot, nil, func(id string) (*api.SetExpiryResponse, error) {
 		return c.rpc.SetExpiry(ctx, &api.SetExpiryRequest{Token: ids.NewToken().String(), Snapshot: id, TtlMs: milliseconds(ttl)})

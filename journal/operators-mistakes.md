@@ -89,7 +89,7 @@ A fifth reviewer followed the guides literally, with agents and grants. The firs
 - **A fork took its original's place.** A fork on the same host inherits the grant's labels. Under the rule that the guide recommends, which keeps the last checkpoint of each
   sandbox, the fork's first checkpoint had the original's only one deleted. A warning would reach no caller of the SDKs. A hidden label for each fork would put a special case into every rule, and
   a host cannot read the rule to see whether it matters. So the agent refuses such a checkpoint until the caller gives a grant or labels. It cannot tell whether those are the right ones.
-- **`snapshot expire --never` had a snapshot deleted.** An expiry takes a snapshot out of the namespace's rule, and removing it put the snapshot back. The command now asks. The API does not.
+- **`snapshot expire --never` had a snapshot deleted.** An expiry takes a snapshot out of the namespace's rule, and removing it put the snapshot back. The command now asks, and the API refuses unless the request sets `accept_retention`.
 - **Moving the agent's state directory to a larger disk** made its holds foreign. With grants it could pin nothing again, so disks gave `EIO`, and the unsaved writes
   of a volume whose snapshot was gone could not be saved. It now cites the foreign hold.
 - **An agent with the nodes of another repository** said that it was fenced, and advised closing its volumes. That would have dropped writes which the right address saves.
@@ -98,11 +98,16 @@ A fifth reviewer followed the guides literally, with agents and grants. The firs
 - `fence` asked about an ID, and did not say whose it was or that the host had just been heard. `--cache` could name the state directory, although the cache may be deleted at any time.
 - Step 6 of a restore said to stop the VMs whose pins are refused, although step 8 can save those only while they run.
 
-**Not closed:** if somebody deletes a generation or a map file from the state directory, the next server serves the older bytes with no error. A fold removes such files
-too, so their absence proves nothing. The agent keeps the directory locked, which `systemd-tmpfiles` is documented to respect.
+Three more were closed later.
 
-Nor is this, which was found by reading: a checkpoint that names no VMM pairs old memory with a newer disk if its VM was resumed from a pushed snapshot, which has no description of a VMM.
-Files called `memory` and `state` do not prove that there is a VM, so the guides only warn of it.
+- **Deleting a generation or a map file** from the state directory made the next server serve the older bytes with no error. A fold removes such files too, so their absence
+  proved nothing. Each overlay now has an inventory of its files. That costs one small write and a rename for each file that a generation changes, and for each generation that is folded.
+  It was not measured. A volume that the previous version opened has no inventory until its next write.
+- **A checkpoint that named no VMM** paired old memory with a newer disk if its VM was resumed from a pushed snapshot, which has no description of a VMM.
+  Files called `memory` and `state` do not prove that there is a VM, but a wrong refusal costs only a flag, `--as-is`, and a wrong guess the other way corrupts a guest.
+- **Two requests that replaced two snapshots by each other** deleted both, since each found its copy alive. Ordering the snapshots would prevent that, but a copy has its
+  original's age, IDs of two shards have no order in time, and tokens have the hosts' clocks. A count of copies in each row needs a new row format. So a leader
+  lists the snapshots that it is replacing in memory, and confirms none of those as a copy. Both requests may be told to try again, and the first to do so wins.
 
 These held: twelve disks emptied in a row under writes, waiting only for `/readyz`; a move from http to TLS under a volume with unsaved writes; a restore with grants while the agent was stopped;
 an agent with another host's credential; and `node remove` of the only replica, which never says that the directory may go.

@@ -27,6 +27,7 @@ func TestSnapshotLife(t *testing.T) {
 		{"DeletedDuringSquash", deletedDuringSquash},
 		{"DeletedBeforeReplacement", deletedBeforeReplacement},
 		{"OnlyARestorableCopyReplaces", onlyARestorableCopyReplaces},
+		{"ReplacingInACycle", replacingInACycle},
 		{"DeletingWhatWasSquashed", deletingWhatWasSquashed},
 		{"SquashesAndPrunesUnderLoad", squashesAndPrunesUnderLoad},
 		{"EmptyVariables", emptyVariables},
@@ -188,6 +189,38 @@ func deletedBeforeReplacement(w *world) {
 	w.check(w.sdk.DeleteSnapshot(w.ctx, winner.Id))
 	w.wantError(w.sdk.Replace(w.ctx, s.Id, loser.Id), api.SnapshotDeleted)
 	w.wantListed(kept, named, squashed, loser.Id)
+}
+
+// Each of two or three snapshots is replaced by the next, all at once. One of them must stay.
+func replacingInACycle(w *world) {
+	for round := range 20 {
+		original := w.pushText("", "data")
+		cycle := []string{original.Id}
+		for range 1 + round%2 {
+			made, err := w.copyOf(original, nil)
+			w.check(err)
+			cycle = append(cycle, made.Id)
+		}
+		failures := make([]error, len(cycle))
+		var group sync.WaitGroup
+		for i, id := range cycle {
+			req := &api.DeleteSnapshotRequest{Snapshot: id, ReplacedBy: cycle[(i+1)%len(cycle)]}
+			group.Go(func() { _, failures[i] = w.sdk.Raw().DeleteSnapshot(w.ctx, req) })
+		}
+		group.Wait()
+		var refused []string
+		for i, err := range failures {
+			if err != nil {
+				w.wantError(err, api.SnapshotDeleted)
+				refused = append(refused, cycle[i])
+			}
+		}
+		w.expect(len(refused) > 0, "every snapshot of a cycle to be deleted")
+		w.wantListed(refused...)
+		for _, id := range refused {
+			w.check(w.sdk.DeleteSnapshot(w.ctx, id))
+		}
+	}
 }
 
 // The client here checks nothing, as a faulty one might.

@@ -143,6 +143,8 @@ func neverUnderARule(w *world) {
 	newest := w.checkpointWith(0, nil)
 	w.check(w.sdk.SetRetention(w.ctx, w.namespace(), &api.RetentionRule{KeepLast: 1}))
 	w.wantText(w.cli(1, "snapshot", "expire", yearly.Id, "--never"), "keep the last 1", "give it a name", "nothing was changed")
+	_, err := w.sdk.SetExpiry(w.ctx, yearly.Id, 0)
+	w.wantError(err, api.InvalidArgument)
 	letRetentionRun()
 	w.wantOnly(yearly, newest)
 	w.cli(0, "snapshot", "expire", yearly.Id, "--never", "--yes")

@@ -119,7 +119,7 @@ func (a *adoption) intact(id uint64, record volumeRecord) error {
 		a.broken(id, record, fmt.Errorf("%w: the record of its memory image is gone", ErrDamaged))
 		return nil
 	}
-	options := overlay.Options{Included: record.Base.Generation, Fault: m.options.fault}
+	options := overlay.Options{Included: record.Base.Generation, HasInventory: record.HasInventory, Fault: m.options.fault}
 	if record.Next != nil {
 		options.Frozen = record.Next.Generation
 	}

@@ -19,12 +19,13 @@ import (
 
 // A Manager's directory has:
 //
-//	holds               the SDK's journal, in which each hold has an owner
-//	ids                 the first ID that has not been claimed
-//	images/ID/record    an imageRecord
-//	volumes/ID/record   a volumeRecord
-//	volumes/ID/N/       generation N of the volume's overlay
-//	scratch/            layers that are being built, in files with no name
+//	holds                  the SDK's journal, in which each hold has an owner
+//	ids                    the first ID that has not been claimed
+//	images/ID/record       an imageRecord
+//	volumes/ID/record      a volumeRecord
+//	volumes/ID/inventory   the files that the volume's overlay must have
+//	volumes/ID/N/          generation N of the volume's overlay
+//	scratch/               layers that are being built, in files with no name
 //
 // A volume or an image exists exactly while its record does, and a hold is kept
 // exactly while a record names its owner. So a hold is taken before the record
@@ -78,6 +79,8 @@ type volumeRecord struct {
 	// Next is a checkpoint that is uploaded, and whose Publish may have been sent.
 	Next     *position `json:"next,omitempty"`
 	Receipts []receipt `json:"receipts,omitempty"` // oldest first
+	// HasInventory is false in a volume that the previous version opened.
+	HasInventory bool `json:"has_inventory,omitempty"`
 
 	// Terms are those of the volume's latest grant. They are kept only for Status, since the nodes
 	// use the terms of its holds.

@@ -58,6 +58,7 @@ func (m *Manager) newVolume(record volumeRecord, base *chain, newFiles map[strin
 	}
 	record.Boot = m.options.BootID
 	record.Base.Chain = base.record
+	record.HasInventory = true
 	v := m.blankVolume(id, record)
 	v.base = base
 	base.Retain()
@@ -70,7 +71,11 @@ func (m *Manager) newVolume(record volumeRecord, base *chain, newFiles map[strin
 }
 
 func (v *Volume) setUp(newFiles map[string]int64, o OpenOptions) (err error) {
-	v.overlay, err = overlay.Open(v.m.disk.path(volumesDir, v.id), v.base, overlay.Options{Fault: v.m.options.fault})
+	dir := v.m.disk.path(volumesDir, v.id)
+	if err := overlay.Init(dir, v.m.options.fault); err != nil {
+		return err
+	}
+	v.overlay, err = overlay.Open(dir, v.base, overlay.Options{HasInventory: true, Fault: v.m.options.fault})
 	if err != nil {
 		return err
 	}

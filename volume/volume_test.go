@@ -43,6 +43,7 @@ func TestVolumes(t *testing.T) {
 		"ARebootLeavesNothingToServe":                 aRebootLeavesNothingToServe,
 		"ARebootShowsNoEarlierSnapshot":               aRebootShowsNoEarlierSnapshot,
 		"DamageStaysWithItsVolume":                    damageStaysWithItsVolume,
+		"DeletedFilesAreAClearError":                  deletedFilesAreAClearError,
 		"AFenceIsAClearError":                         aFenceIsAClearError,
 		"AHoldThatWasTakenAwayIsReplaced":             aHoldThatWasTakenAwayIsReplaced,
 		"AMergeThatWasTakenAwayStopsNoCheckpoint":     aMergeThatWasTakenAwayStopsNoCheckpoint,
@@ -412,6 +413,40 @@ func damageStaysWithItsVolume(t *testing.T, h *host) {
 	for _, v := range h.Volumes() {
 		if err := v.Status().Err; errors.Is(err, volume.ErrDamaged) == (v.Name() == "whole") {
 			t.Errorf("the state of %s is %v", v.Name(), err)
+		}
+		must(t, v.Close(h.ctx()))
+	}
+	h.awaitClean()
+}
+
+func deletedFilesAreAClearError(t *testing.T, h *host) {
+	deletions := map[string][]string{
+		"map":    {"2/0.map"},
+		"data":   {"2/0.data"},
+		"oldest": {"1"},
+		"newest": {"2"},
+		"all":    {"1", "2", "inventory"},
+	}
+	for name := range deletions {
+		write(t, create(t, h, name, map[string]int64{"disk": 0}), "disk", []byte("older"), 0)
+	}
+	h.restart() // this starts the second generation
+	var paths []string
+	for name, deleted := range deletions {
+		write(t, h.Volume(name), "disk", []byte("newer"), 0)
+		for _, file := range deleted {
+			paths = append(paths, filepath.Join(h.dir, "state", "volumes", fmt.Sprint(h.Volume(name).ID()), file))
+		}
+	}
+	h.kill()
+	for _, path := range paths {
+		must(t, os.RemoveAll(path))
+	}
+	h.start()
+	for name := range deletions {
+		v := h.Volume(name)
+		if err := v.Status().Err; !errors.Is(err, volume.ErrDamaged) {
+			t.Errorf("the state of %s is %v", name, err)
 		}
 		must(t, v.Close(h.ctx()))
 	}

@@ -70,7 +70,7 @@ func (a *agent) capture(ctx context.Context, v *volume.Volume, req *api.Checkpoi
 	case *api.CheckpointVolumeRequest_Firecracker:
 		return a.captureFirecracker(ctx, v, req.GetFirecracker())
 	case nil:
-		return a.captureUnnamed(ctx, v)
+		return a.captureUnnamed(ctx, v, req.AsIs)
 	case *api.CheckpointVolumeRequest_Qemu:
 		return a.captureQEMU(ctx, v, req.GetQemu().GetSocket())
 	case *api.CheckpointVolumeRequest_NoVm:

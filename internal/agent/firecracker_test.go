@@ -217,3 +217,22 @@ func TestFirecrackerRunsDuringTheUploadAndAfterAKill(t *testing.T) {
 	w.check(checkpoint.await())
 	w.wantSnapshot(string(checkpoint.data), want)
 }
+
+// A pushed snapshot has no description of its VMM, but its memory grows old like any other.
+func TestAPushedVMIsNotCheckpointedWithoutItsVMM(t *testing.T) {
+	w := newWorld(t, 1)
+	content := files{"memory": noise(mib), "state": noise(100), "disk": noise(mib)}
+	pushed := w.push(content)
+	h := w.startHost()
+	h.open("vm", pushed)
+	h.volume("open", "unmapped", pushed, "--memory", "")
+	w.writeAt(h.Path("vm", "disk"), content["disk"], noise(page), 0)
+	for _, name := range []string{"vm", "unmapped"} {
+		h.wantRefusal(2, "older than its disks", "checkpoint", name)
+	}
+	if listed := w.snapshots(); len(listed) != 1 {
+		t.Fatalf("the catalog has %d snapshots after the refusals", len(listed))
+	}
+	w.wantSnapshot(h.volume("checkpoint", "vm", "--as-is"), content)
+	w.wantSnapshot(h.volume("checkpoint", "vm", "--no-vm"), files{"memory": content["memory"], "disk": content["disk"]})
+}

@@ -122,7 +122,7 @@ func (a *agent) refuseMisfit(ctx context.Context, v *volume.Volume, req *api.Ope
 }
 
 // captureUnnamed takes the checkpoint for a request that does not name a VMM.
-func (a *agent) captureUnnamed(ctx context.Context, v *volume.Volume) (*volume.Checkpoint, vmm.Stats, error) {
+func (a *agent) captureUnnamed(ctx context.Context, v *volume.Volume, asIs bool) (*volume.Checkpoint, vmm.Stats, error) {
 	_, err := os.Stat(a.qemuDir(v))
 	if err == nil {
 		return a.captureQEMU(ctx, v, a.qemuSocket(v))
@@ -131,8 +131,20 @@ func (a *agent) captureUnnamed(ctx context.Context, v *volume.Volume) (*volume.C
 		return nil, vmm.Stats{}, api.Errorf(api.InvalidArgument,
 			"volume %s has the memory of a VM, which must be saved with its disks; name its VMM, or leave the VM out with --no-vm", v.Name())
 	}
+	if hasMemoryAndState(v) && !asIs {
+		return nil, vmm.Stats{}, api.Errorf(api.InvalidArgument,
+			"volume %s has the memory and the state of a saved VM, which would be older than its disks; "+
+				"name its VMM with --firecracker or --qmp, leave the VM out with --no-vm, or give --as-is if you have made the files match", v.Name())
+	}
 	checkpoint, err := v.Freeze()
 	return checkpoint, vmm.Stats{}, err
+}
+
+// hasMemoryAndState reports whether a VM can be resumed from a volume. A snapshot that was pushed
+// has no description of its VMM, so the names of its files are the only sign.
+func hasMemoryAndState(v *volume.Volume) bool {
+	hasMemory := v.Mapped() != nil || v.File(defaultMemory) != nil
+	return hasMemory && v.File(vmm.StateFile) != nil
 }
 
 func (a *agent) captureQEMU(ctx context.Context, v *volume.Volume, socket string) (*volume.Checkpoint, vmm.Stats, error) {

@@ -236,7 +236,7 @@ func (f files) clone() files {
 
 // checkpoint also deletes the oldest snapshot, from under whoever has opened it.
 func (s *sandbox) checkpoint() error {
-	resp, err := s.h.CheckpointVolume(s.h.w.ctx, &api.CheckpointVolumeRequest{Name: s.name, Last: s.random.IntN(10) == 0})
+	resp, err := s.h.CheckpointVolume(s.h.w.ctx, &api.CheckpointVolumeRequest{Name: s.name, AsIs: true, Last: s.random.IntN(10) == 0})
 	if err != nil {
 		return err
 	}

@@ -51,7 +51,7 @@ func (h host) learn(snapshot string, offsets ...int) string {
 	defer h.close("learner")
 	defer vm.unmap()
 	vm.touch(offsets...)
-	return h.checkpoint("learner")
+	return h.volume("checkpoint", "learner", "--as-is")
 }
 
 func TestAWorkingSetIsInheritedAndPushesThePresentBytes(t *testing.T) {
@@ -72,7 +72,7 @@ func TestAWorkingSetIsInheritedAndPushesThePresentBytes(t *testing.T) {
 	for offset := 14 * mib; offset < 15*mib; offset += page {
 		later = append(later, offset)
 	}
-	last := first.learn(first.checkpoint("editor"), later...)
+	last := first.learn(first.volume("checkpoint", "editor", "--as-is"), later...)
 
 	vm := w.startHost(noFill).resumeVM("vm", last)
 	w.eventually("the working set is in the page cache, with no fault", func() bool { return vm.isCached(slices.Concat(hot, later)...) })
@@ -92,7 +92,7 @@ func TestAWorkingSetThatStillServesIsNotStoredAgain(t *testing.T) {
 	// may map those as well, and the VM would then have pages that the set lacks.
 	w.eventually("the working set is in the page cache", func() bool { return vm.isCached(mib, 5*mib) })
 	vm.touch(5 * mib) // a new list would have another order, and so other bytes
-	again := second.checkpoint("vm")
+	again := second.volume("checkpoint", "vm", "--as-is")
 	hold, err := w.sdk.Host(h.Status().Holder).Pin(w.ctx, again)
 	w.check(err)
 	chain, err := layer.Open(w.ctx, hold)
@@ -114,7 +114,7 @@ func TestOneForkDoesNotTeachAnother(t *testing.T) {
 	h := w.startHost(noFill)
 	h.open("idle", template)
 	h.resumeVM("busy", template).touch(7 * mib)
-	vm := w.startHost(noFill).resumeVM("vm", h.checkpoint("idle"))
+	vm := w.startHost(noFill).resumeVM("vm", h.volume("checkpoint", "idle", "--as-is"))
 	time.Sleep(moment)
 	if vm.isCached(7 * mib) {
 		t.Error("the checkpoint of one fork tells what another has touched")
@@ -187,7 +187,7 @@ func TestPushesUnderFaultsNeverChangeAByte(t *testing.T) {
 		for range 100 {
 			w.writeAt(h.Path("editor", "memory.diff"), memory, noise(page), rand.IntN(len(memory)/page)*page)
 		}
-		snapshot = h.checkpoint("editor")
+		snapshot = h.volume("checkpoint", "editor", "--as-is")
 		h.close("editor")
 
 		cold := w.startHost()

@@ -8,7 +8,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tidemark/tidemark/api"
-	"github.com/tidemark/tidemark/internal/tenancy/retention"
+	"github.com/tidemark/tidemark/internal/catalog/expiry"
+	"github.com/tidemark/tidemark/internal/ids"
 )
 
 func init() {
@@ -46,6 +47,10 @@ func (r *remote) setExpiry(ctx context.Context, snapshot string, ttl time.Durati
 	if err != nil {
 		return err
 	}
+	return r.printExpiry(s)
+}
+
+func (r *remote) printExpiry(s *api.Snapshot) error {
 	r.row(s.Id + " " + describeExpiry(s))
 	return r.object(&api.SetExpiryResponse{Snapshot: s}, nil)
 }
@@ -61,15 +66,20 @@ func (r *remote) removeExpiry(ctx context.Context, cmd *cobra.Command, snapshot 
 	if err != nil {
 		return err
 	}
-	remove := func(ctx context.Context) error { return r.setExpiry(ctx, s.Id, 0) }
 	rule := namespace.GetRetention()
-	if rule == nil || !retention.Covers(rule, s) {
-		return remove(ctx)
+	if rule == nil || !expiry.Covers(rule, s) {
+		return r.setExpiry(ctx, s.Id, 0)
 	}
 	plan := fmt.Sprintf("With no expiry, %s falls under the retention rule of %s, which is to %s.\n"+
 		"That rule may delete it at once. To keep it for good, first give it a name with `tidemark name set`.",
 		s.Id, s.Namespace, describeRule(rule))
-	return r.confirmed(cmd, plan, remove)
+	return r.confirmed(cmd, plan, func(ctx context.Context) error {
+		resp, err := r.Raw().SetExpiry(ctx, &api.SetExpiryRequest{Token: ids.NewToken().String(), Snapshot: s.Id, AcceptRetention: true})
+		if err != nil {
+			return err
+		}
+		return r.printExpiry(resp.Snapshot)
+	})
 }
 
 func describeExpiry(s *api.Snapshot) string {

@@ -25,6 +25,7 @@ lost: the next one has the same changes.`,
 	flags := cmd.Flags()
 	qmp := flags.String("qmp", "", "capture the QEMU at this `socket`; one that \"volume qemu\" has started is captured anyway")
 	noVM := flags.Bool("no-vm", false, "leave the VM out, so that the snapshot is one to boot from")
+	flags.BoolVar(&req.AsIs, "as-is", false, "take the files memory and state as they are, because you have made them match the disks")
 	flags.StringVar(&req.Namespace, "namespace", "", `where to list it (default "default")`)
 	flags.StringToStringVar(&req.Labels, "label", nil, "a `NAME=VALUE` to attach; repeat it for more")
 	flags.BoolVar(&req.Last, "last", false, "the volume is about to leave this host, so merge its layers first if they need it")
@@ -33,7 +34,7 @@ lost: the next one has the same changes.`,
 	firecracker := &api.Firecracker{}
 	flags.StringVar(&firecracker.Socket, "firecracker", "", "pause the Firecracker at this API `socket`, take a diff, and resume it before the upload")
 	flags.StringVar(&firecracker.Directory, "firecracker-dir", "", "the `directory` in which a jailed Firecracker sees the volume")
-	cmd.MarkFlagsMutuallyExclusive("qmp", "no-vm", "firecracker")
+	cmd.MarkFlagsMutuallyExclusive("qmp", "no-vm", "firecracker", "as-is")
 	callsAgent(cmd, untilDone, func(ctx context.Context, a *localAgent, args []string) error {
 		req.Name = args[0]
 		req.TtlMs = ttl.milliseconds()

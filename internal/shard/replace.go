@@ -2,6 +2,7 @@ package shard
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/tidemark/tidemark/api"
@@ -13,16 +14,21 @@ import (
 // copyCanReplace returns a check, for the decision that deletes a snapshot in favour of a copy.
 // The caller's word is not enough. It may have named the wrong snapshot, or its request may be
 // a late retry, from before the copy was deleted or lost.
-func (s *Shard) copyCanReplace(ctx context.Context, id, replacement ids.Snapshot) func(*catalog.Tx) error {
+//
+// The snapshot counts as being replaced until done is called, and the check fails after that.
+func (s *Shard) copyCanReplace(ctx context.Context, id, replacement ids.Snapshot) (check func(*catalog.Tx) error, done func()) {
 	if replacement.Serial == 0 {
-		return func(*catalog.Tx) error { return nil }
+		return func(*catalog.Tx) error { return nil }, func() {}
 	}
+	attempt := s.replacements.begin(id)
 	found, failure := s.askAboutCopy(ctx, replacement)
-	return func(tx *catalog.Tx) error {
+	check = func(tx *catalog.Tx) error {
 		original, gone := tx.Snapshot(id)
 		switch reason := api.ReasonOf(failure); {
 		case gone != nil:
 			return nil
+		case attempt.ended.Load(): // the caller has left, and the decision runs late
+			return errors.New("the replacement was given up")
 		case reason == api.NotFound || reason == api.SnapshotDeleted || reason == api.InvalidArgument:
 			return api.Errorf(reason, "replaced_by: %v stays, since %v cannot take its place: %v", id, replacement, failure)
 		case failure != nil:
@@ -35,6 +41,7 @@ func (s *Shard) copyCanReplace(ctx context.Context, id, replacement ids.Snapshot
 		}
 		return nil
 	}
+	return check, func() { s.replacements.end(attempt) }
 }
 
 func (s *Shard) askAboutCopy(ctx context.Context, id ids.Snapshot) (*api.Snapshot, error) {
@@ -48,8 +55,8 @@ func (s *Shard) askAboutCopy(ctx context.Context, id ids.Snapshot) (*api.Snapsho
 	return s.Peers.CheckCopy(ctx, &api.CheckCopyRequest{Snapshot: id.String()})
 }
 
-// CheckCopy returns a snapshot if it can be restored: it is not deleted, its key opens, and
-// the bucket has every object of its chain now. A false 404 only keeps the original (I13).
+// CheckCopy returns a snapshot if it can be restored: it is not deleted or being replaced, its key opens,
+// and the bucket has every object of its chain now. A false 404 only keeps the original (I13).
 func (s *Shard) CheckCopy(ctx context.Context, req *api.CheckCopyRequest) (*api.Snapshot, error) {
 	f := newForm("copy")
 	id := field(f, "snapshot", req.Snapshot, ids.ParseSnapshot)
@@ -76,6 +83,10 @@ func (s *Shard) CheckCopy(ctx context.Context, req *api.CheckCopyRequest) (*api.
 		return nil, err
 	}
 	verdicts, storeErr := s.Store.Present(ctx, layers)
+	// This comes before the last read, which then sees the deletion of an attempt that has ended.
+	if s.replacements.has(id) {
+		return nil, fmt.Errorf("snapshot %v is being replaced itself", id)
+	}
 	// The store may have been slow, and the snapshot deleted meanwhile.
 	reply, err := look(ctx, s, read)
 	if err != nil {

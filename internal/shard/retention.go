@@ -78,11 +78,35 @@ func (s *Shard) SetExpiry(ctx context.Context, req *api.SetExpiryRequest) (*api.
 	if f.err != nil {
 		return nil, f.err
 	}
-	snapshot, err := decide(ctx, s, func(tx *catalog.Tx) (schema.Snapshot, error) { return expiry.SetExpiry(tx, request, id, ttl) })
+	var mustStay error
+	if ttl == 0 && !req.AcceptRetention {
+		mustStay = s.checkNoRuleCovers(ctx, id)
+	}
+	snapshot, err := decide(ctx, s, func(tx *catalog.Tx) (schema.Snapshot, error) { return expiry.SetExpiry(tx, request, id, ttl, mustStay) })
 	if err != nil {
 		return nil, err
 	}
 	return &api.SetExpiryResponse{Snapshot: snapshotReply(snapshot)}, nil
+}
+
+// checkNoRuleCovers fails if a retention rule would apply to a snapshot once it has no expiry.
+// Whoever removes an expiry wants to keep the snapshot, and the rule might delete it at once.
+func (s *Shard) checkNoRuleCovers(ctx context.Context, id ids.Snapshot) error {
+	snapshot, err := decide(ctx, s, func(tx *catalog.Tx) (schema.Snapshot, error) { return tx.Snapshot(id) })
+	if err != nil {
+		return fmt.Errorf("reading the snapshot: %v", err)
+	}
+	ctx, cancel := context.WithTimeout(ctx, verifyTimeout)
+	defer cancel()
+	retention, err := s.Peers.ReadRetention(ctx, &api.ReadRetentionRequest{Namespace: snapshot.Namespace})
+	if err != nil {
+		return fmt.Errorf("asking shard 0 for the namespace's retention rule: %v", err)
+	}
+	if retention.Rule == nil || !expiry.Covers(retention.Rule, snapshotReply(snapshot)) {
+		return nil
+	}
+	return api.Errorf(api.InvalidArgument, "ttl_ms: with no expiry, the retention rule of %s may delete %v at once, so its expiry stays; "+
+		"to keep it, give it a name or a later expiry; to leave it to the rule, set accept_retention", snapshot.Namespace, id)
 }
 
 // ReadRetention returns what a pass over a namespace needs to know. It runs on shard 0.

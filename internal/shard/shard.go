@@ -62,6 +62,7 @@ type Shard struct {
 	// recentParents has the serials of layers that were lately given a child.
 	recentParents [1 << 13]atomic.Uint64
 	keyScan       keyScan
+	replacements  replacements
 }
 
 // decide runs f as a decision of the arbiter. It refuses every call, even a read, unless this

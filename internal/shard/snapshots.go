@@ -101,7 +101,7 @@ func (s *Shard) DeleteSnapshot(ctx context.Context, req *api.DeleteSnapshotReque
 	var last uint64
 	for range raceAttempts {
 		cleared := last
-		checkCopy := s.copyCanReplace(ctx, id, replacement) // again each time, since shard 0 may have been slow
+		checkCopy, done := s.copyCanReplace(ctx, id, replacement) // again each time, since shard 0 may have been slow
 		intent, err := decide(ctx, s, func(tx *catalog.Tx) (uint64, error) {
 			if err := tx.State.Recovery.Err(); err != nil { // the shard may have lost the record that the snapshot is named
 				return 0, err
@@ -112,6 +112,7 @@ func (s *Shard) DeleteSnapshot(ctx context.Context, req *api.DeleteSnapshotReque
 			tx.Actor = actorOf(req.Caller)
 			return tx.ReplaceSnapshot(id, replacement, cleared), nil
 		})
+		done()
 		if err != nil {
 			return nil, err
 		}

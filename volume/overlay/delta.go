@@ -74,8 +74,8 @@ type delta struct {
 	blocks blockMap
 }
 
-// createDelta makes the two files. The delta exists once its header is written.
-func createDelta(path, name string, h header, fault Fault) (*delta, error) {
+// createDelta makes the two files, and calls list. The delta exists once its header is written.
+func createDelta(path, name string, h header, fault Fault, list func() error) (*delta, error) {
 	if err := fault("create a delta"); err != nil {
 		return nil, err
 	}
@@ -86,6 +86,9 @@ func createDelta(path, name string, h header, fault Fault) (*delta, error) {
 	d.name = name
 	d.blocks = blockMap{}
 	err = d.data.Truncate(h.Size)
+	if err == nil {
+		err = list()
+	}
 	if err == nil {
 		err = d.setHeader(h)
 	}

@@ -30,6 +30,9 @@ func (o *Overlay) Fold(ctx context.Context, first, last uint64) error {
 				return err
 			}
 		}
+		if err := o.inventory.remove(g.number); err != nil {
+			return err
+		}
 		// Remove it from the disk now. If it stayed, it would hide the changes from later
 		// generations that are copied into the oldest next.
 		if err := g.remove(); err != nil {

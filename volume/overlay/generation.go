@@ -27,8 +27,12 @@ type generation struct {
 	deltas   atomic.Pointer[map[string]*delta] // replaced, never changed
 }
 
+func generationDir(parent string, number uint64) string {
+	return filepath.Join(parent, strconv.FormatUint(number, 10))
+}
+
 func newGeneration(parent string, number uint64, fault Fault) *generation {
-	g := &generation{number: number, dir: filepath.Join(parent, strconv.FormatUint(number, 10)), fault: fault}
+	g := &generation{number: number, dir: generationDir(parent, number), fault: fault}
 	g.deltas.Store(&map[string]*delta{})
 	return g
 }
@@ -36,7 +40,7 @@ func newGeneration(parent string, number uint64, fault Fault) *generation {
 func (g *generation) all() map[string]*delta { return *g.deltas.Load() }
 
 // deltaFor returns a file's delta, and makes one with this header if it has none.
-func (g *generation) deltaFor(name string, h header) (*delta, error) {
+func (g *generation) deltaFor(name string, h header, list *inventory) (*delta, error) {
 	g.creating.Lock()
 	defer g.creating.Unlock()
 	if d := g.all()[name]; d != nil {
@@ -48,7 +52,8 @@ func (g *generation) deltaFor(name string, h header) (*delta, error) {
 	if err := os.Mkdir(g.dir, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
 		return nil, err
 	}
-	d, err := createDelta(filepath.Join(g.dir, strconv.Itoa(g.nextFile)), name, h, g.fault)
+	stem := strconv.Itoa(g.nextFile)
+	d, err := createDelta(filepath.Join(g.dir, stem), name, h, g.fault, func() error { return list.add(g.number, stem+mapSuffix) })
 	if err != nil {
 		return nil, err
 	}

@@ -45,8 +45,9 @@ type Fault func(step string) error
 type Overlay struct {
 	Writer
 
-	dir   string
-	fault Fault
+	dir       string
+	fault     Fault
+	inventory *inventory
 
 	// freezing is read-locked during each change, so that the change falls wholly on one side of a
 	// freeze. Nobody waits for the base while holding it.
@@ -68,12 +69,18 @@ type Options struct {
 	// Frozen is the last generation that the caller may yet pass to Rebase. A generation with no
 	// changes leaves no trace in the directory, and its number must not be used again.
 	Frozen uint64
-	Fault  Fault
+	// HasInventory says that Init has prepared the directory. The previous version did not do that.
+	HasInventory bool
+	Fault        Fault
 }
 
 // Open loads the changes in a directory, which must exist. They stay frozen, below a new
 // generation.
 func Open(dir string, base Base, options Options) (*Overlay, error) {
+	list := &inventory{dir: dir, fault: options.Fault, files: fileNames{}}
+	if err := list.check(options); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
 	generations, err := loadGenerations(dir, options.Included, options.Fault)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
@@ -82,7 +89,10 @@ func Open(dir string, base Base, options Options) (*Overlay, error) {
 	if len(generations) > 0 {
 		last = max(last, generations[len(generations)-1].number)
 	}
-	o := &Overlay{dir: dir, fault: options.Fault}
+	for _, g := range generations {
+		list.note(g)
+	}
+	o := &Overlay{dir: dir, fault: options.Fault, inventory: list}
 	o.Writer = o.WriterOf(Newest)
 	o.current = newView(base, append(generations, newGeneration(dir, last+1, o.fault)))
 	return o, nil
@@ -155,6 +165,7 @@ func (o *Overlay) Rebase(base Base, included uint64) error {
 		}
 		return newView(base, slices.Clone(v.generations[n:]))
 	})
+	o.inventory.forgetThrough(included)
 	for _, g := range dropped {
 		_ = g.remove() // this is quick while its files are open, and the next Open repeats it
 		g.release()

@@ -103,7 +103,7 @@ func (w Writer) change(ctx context.Context, c change) error {
 		if v.top() != fetchedFor {
 			below = nil // there has been a freeze, so what is below may have changed
 		}
-		err = v.try(c, below)
+		err = v.try(c, below, w.overlay.inventory)
 		w.overlay.freezing.RUnlock()
 
 		missing, mustFetch := errors.AsType[missingBlock](err)
@@ -119,7 +119,7 @@ func (w Writer) change(ctx context.Context, c change) error {
 }
 
 // try makes a change in the View's last generation. It waits only for the local disk.
-func (v *View) try(c change, below fetched) error {
+func (v *View) try(c change, below fetched, list *inventory) error {
 	d := v.top().all()[c.name]
 	if d == nil {
 		size, exists := v.below().Size(c.name)
@@ -127,7 +127,7 @@ func (v *View) try(c change, below fetched) error {
 			return notFound(c.name)
 		}
 		var err error
-		d, err = v.top().deltaFor(c.name, header{Size: size, Inherits: size, Removed: !exists})
+		d, err = v.top().deltaFor(c.name, header{Size: size, Inherits: size, Removed: !exists}, list)
 		if err != nil {
 			return err
 		}

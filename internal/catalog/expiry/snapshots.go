@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/policy"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
@@ -15,12 +16,16 @@ import (
 // must be checked again in the decision that deletes. See journal/retention.md.
 
 // SetExpiry makes a snapshot expire so many milliseconds from now, or never if that is 0.
-// It returns the snapshot as it is today.
-func SetExpiry(tx *catalog.Tx, req catalog.Request, id ids.Snapshot, ttl int64) (schema.Snapshot, error) {
+// It returns the snapshot as it is today. If mustStay is not nil, a snapshot that has an expiry
+// keeps it, and that is the error. A retry still gets its first answer (I8).
+func SetExpiry(tx *catalog.Tx, req catalog.Request, id ids.Snapshot, ttl int64, mustStay error) (schema.Snapshot, error) {
 	err := tx.ChangeOnce(req, func() error {
 		s, err := tx.Snapshot(id)
 		if err != nil {
 			return err
+		}
+		if s.Expires != 0 && mustStay != nil {
+			return mustStay
 		}
 		policy.UnindexExpiry(&tx.Tx, &s)
 		s.Expires = policy.ExpiryAfter(&tx.Tx, req.Token, ttl)
@@ -34,6 +39,17 @@ func SetExpiry(tx *catalog.Tx, req catalog.Request, id ids.Snapshot, ttl int64) 
 	today, gone := tx.Snapshot(id)
 	today.Deleted = gone != nil
 	return today, nil
+}
+
+// Covers reports whether a snapshot has the labels to which a rule applies.
+func Covers(rule *api.RetentionRule, snapshot *api.Snapshot) bool {
+	for name, value := range rule.Labels {
+		if has, found := snapshot.Labels[name]; !found || has != value {
+			return false
+		}
+	}
+	_, grouped := snapshot.Labels[rule.PerLabel]
+	return grouped || rule.PerLabel == ""
 }
 
 // A Position is a place in the list of snapshots by their expiry. The zero value is its start.

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/catalog/expiry"
 )
 
 // A Selector applies a rule to snapshots that come in any order. It remembers only those
@@ -36,7 +37,7 @@ func NewSelector(rule *api.RetentionRule, now int64) *Selector {
 // It also returns those that it will not remember, whether they are due or not.
 func (s *Selector) Add(snapshot *api.Snapshot) (due, forgotten []*api.Snapshot) {
 	// A snapshot that cannot be restored must not be kept in place of one that can.
-	if snapshot.Missing || !Covers(s.rule, snapshot) {
+	if snapshot.Missing || !expiry.Covers(s.rule, snapshot) {
 		return nil, []*api.Snapshot{snapshot}
 	}
 	forgotten = s.rank(snapshot)
@@ -46,17 +47,6 @@ func (s *Selector) Add(snapshot *api.Snapshot) (due, forgotten []*api.Snapshot) 
 		}
 	}
 	return due, forgotten
-}
-
-// Covers reports whether a snapshot has the labels to which a rule applies.
-func Covers(rule *api.RetentionRule, snapshot *api.Snapshot) bool {
-	for name, value := range rule.Labels {
-		if has, found := snapshot.Labels[name]; !found || has != value {
-			return false
-		}
-	}
-	_, grouped := snapshot.Labels[rule.PerLabel]
-	return grouped || rule.PerLabel == ""
 }
 
 // rank puts a snapshot among the newest of its group, and returns the generation that drops out.

@@ -119,7 +119,7 @@ func (s *simulation) checkpoint() {
 }
 
 func (s *simulation) setExpiry(k *known) {
-	req := &api.SetExpiryRequest{Token: s.token(s.hostSkew), Snapshot: k.Id}
+	req := &api.SetExpiryRequest{Token: s.token(s.hostSkew), Snapshot: k.Id, AcceptRetention: true}
 	var expires int64
 	if s.chance(60) {
 		req.TtlMs, expires = s.ttl()

@@ -109,7 +109,11 @@ export class Cluster {
     return this.repository.deleteSnapshot({ snapshot: id }, options);
   }
 
-  /** Has the cluster delete a snapshot once this time has passed and it has no name. Null means never. */
+  /**
+   * Has the cluster delete a snapshot once this time has passed and it has no name. Null means never.
+   * Null is refused with `invalid_argument` if the namespace's retention rule could then delete the snapshot.
+   * To keep a snapshot for good, give it a name.
+   */
   async setExpiry(id: string, ttlMs: number | null, options: TokenOptions = {}): Promise<messages.Snapshot> {
     const request = { token: options.token ?? newToken(), snapshot: id, ttlMs: milliseconds(ttlMs) };
     return present((await this.tenants.setExpiry(request, options)).snapshot);

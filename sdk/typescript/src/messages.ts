@@ -122,6 +122,10 @@ export interface CheckpointVolumeRequest {
   firecracker?: Firecracker;
   qemu?: Qemu;
   noVm?: NoVm;
+  /** A volume with a memory file and a file `state` is taken to have a saved VM, so a checkpoint
+   * with no VMM is refused. This field says that the caller has made the files match by itself,
+   * or that they are no VM's. It does not apply to a VM that an agent has captured. */
+  asIs: boolean;
 }
 
 export interface CheckpointVolumeResponse {
@@ -176,7 +180,8 @@ export interface CreateVolumeResponse {
 export interface DeleteSnapshotRequest {
   snapshot: string;
   /** The ID of a copy that takes its place, as in a squash. The request is refused unless that has the
-   * same namespace, age and expiry, is not deleted, and has its objects in the bucket and a key that opens. */
+   * same namespace, age and expiry, is not deleted, and has its objects in the bucket and a key that opens.
+   * It is answered with `unavailable` while the copy is being replaced itself. */
   replacedBy: string;
   /** set by nodes */
   caller?: Caller;
@@ -832,12 +837,18 @@ export interface SealRequest {
 export interface SealResponse {
 }
 
-/** Changes when a snapshot expires. An expired snapshot is deleted as soon as it has no name. */
+/** Changes when a snapshot expires. An expired snapshot is deleted as soon as it has no name.
+ * 
+ * A namespace's retention rule ignores a snapshot while it has an expiry, and may delete it at once
+ * when the expiry is removed. So if the rule covers the snapshot, the removal is refused with
+ * `invalid_argument`, unless `accept_retention` is set. To keep a snapshot for good, give it a name. */
 export interface SetExpiryRequest {
   token: string;
   snapshot: string;
   /** from now; 0 removes the expiry */
   ttlMs: number;
+  /** remove the expiry even if the namespace's rule may then delete the snapshot */
+  acceptRetention: boolean;
 }
 
 export interface SetExpiryResponse {

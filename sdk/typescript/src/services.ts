@@ -234,6 +234,7 @@ const schema: Schema = {
     firecracker: { type: "Firecracker", shape: "optional" },
     qemu: { type: "Qemu", shape: "optional" },
     noVm: { type: "NoVm", shape: "optional" },
+    asIs: { type: "boolean" },
   },
   CheckpointVolumeResponse: {
     snapshot: { type: "Snapshot", shape: "optional" },
@@ -653,6 +654,7 @@ const schema: Schema = {
     token: { type: "string" },
     snapshot: { type: "string" },
     ttlMs: { type: "number" },
+    acceptRetention: { type: "boolean" },
   },
   SetExpiryResponse: {
     snapshot: { type: "Snapshot", shape: "optional" },

@@ -94,13 +94,15 @@ class Volume:
         ttl: timedelta | None = None,
         last: bool = False,
         vmm: messages.Firecracker | messages.Qemu | messages.NoVm | None = None,
+        as_is: bool = False,
         token: str | None = None,
     ) -> messages.Snapshot:
         """Publishes the files as they are at one instant, and returns once that is durable.
 
         Under a grant, the namespace is the grant's. `last` says that the volume is about to
         leave this host. `vmm` is the VMM to pause and capture, if it is not a QEMU that
-        `tidemark volume qemu` has started.
+        `tidemark volume qemu` has started. With no VMM, a volume that has the files `memory` and
+        `state` is refused, unless `as_is` says that you have made them match the disks.
         """
         request = messages.CheckpointVolumeRequest(
             name=self.name,
@@ -112,6 +114,7 @@ class Volume:
             firecracker=vmm if isinstance(vmm, messages.Firecracker) else None,
             qemu=vmm if isinstance(vmm, messages.Qemu) else None,
             no_vm=vmm if isinstance(vmm, messages.NoVm) else None,
+            as_is=as_is,
         )
         return present(self._service.checkpoint_volume(request).snapshot)
 

@@ -106,7 +106,11 @@ class Cluster:
         return self.repository.delete_snapshot(messages.DeleteSnapshotRequest(snapshot=snapshot_id))
 
     def set_expiry(self, snapshot_id: str, ttl: timedelta | None, *, token: str | None = None) -> messages.Snapshot:
-        """Has the cluster delete a snapshot once `ttl` has passed and it has no name. None means never."""
+        """Has the cluster delete a snapshot once `ttl` has passed and it has no name. None means never.
+
+        None is refused with `invalid_argument` if the namespace's retention rule could then delete the snapshot.
+        To keep a snapshot for good, give it a name.
+        """
         request = messages.SetExpiryRequest(token=token or new_token(), snapshot=snapshot_id, ttl_ms=milliseconds(ttl))
         return present(self.tenants.set_expiry(request).snapshot)
 

@@ -112,6 +112,10 @@ class CheckpointVolumeRequest:
     firecracker: Firecracker | None = None
     qemu: Qemu | None = None
     no_vm: NoVm | None = None
+    as_is: bool = False
+    """A volume with a memory file and a file `state` is taken to have a saved VM, so a checkpoint
+    with no VMM is refused. This field says that the caller has made the files match by itself,
+    or that they are no VM's. It does not apply to a VM that an agent has captured."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -175,7 +179,8 @@ class DeleteSnapshotRequest:
     snapshot: str = ""
     replaced_by: str = ""
     """The ID of a copy that takes its place, as in a squash. The request is refused unless that has the
-    same namespace, age and expiry, is not deleted, and has its objects in the bucket and a key that opens."""
+    same namespace, age and expiry, is not deleted, and has its objects in the bucket and a key that opens.
+    It is answered with `unavailable` while the copy is being replaced itself."""
     caller: Caller | None = None
     """set by nodes"""
 
@@ -916,11 +921,17 @@ class SealResponse:
 
 @dataclass(frozen=True, kw_only=True)
 class SetExpiryRequest:
-    """Changes when a snapshot expires. An expired snapshot is deleted as soon as it has no name."""
+    """Changes when a snapshot expires. An expired snapshot is deleted as soon as it has no name.
+    
+    A namespace's retention rule ignores a snapshot while it has an expiry, and may delete it at once
+    when the expiry is removed. So if the rule covers the snapshot, the removal is refused with
+    `invalid_argument`, unless `accept_retention` is set. To keep a snapshot for good, give it a name."""
     token: str = ""
     snapshot: str = ""
     ttl_ms: int = 0
     """from now; 0 removes the expiry"""
+    accept_retention: bool = False
+    """remove the expiry even if the namespace's rule may then delete the snapshot"""
 
 
 @dataclass(frozen=True, kw_only=True)

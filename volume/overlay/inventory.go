@@ -1,0 +1,121 @@
+package overlay
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+)
+
+const inventoryFile = "inventory"
+
+// An inventory lists the map files that a directory must have. Without it, a file that somebody has
+// deleted would look like one that was never made, and reads would return older bytes.
+//
+// A file is listed after it is made and before it has a change. It is taken off the list before a
+// fold removes it. So a process that dies never leaves a file listed that does not exist.
+type inventory struct {
+	dir   string
+	fault Fault
+
+	mu    sync.Mutex
+	files fileNames
+}
+
+// fileNames has the names of map files, by the number of their generation.
+type fileNames map[uint64][]string
+
+// Init prepares a new directory, so that every Open of it can set Options.HasInventory.
+func Init(dir string, fault Fault) error {
+	empty := inventory{dir: dir, fault: fault}
+	return empty.write(fileNames{})
+}
+
+// check returns an error if a file is missing from a generation that the base does not include.
+func (i *inventory) check(options Options) error {
+	path := filepath.Join(i.dir, inventoryFile)
+	text, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) && !options.HasInventory {
+		return nil
+	}
+	if err != nil {
+		return fmt.Errorf("the list of its files cannot be read: %w", err)
+	}
+	var listed fileNames
+	if err := json.Unmarshal(text, &listed); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	for number, names := range listed {
+		if number <= options.Included {
+			continue
+		}
+		for _, name := range names {
+			if _, err := os.Stat(filepath.Join(generationDir(i.dir, number), name)); err != nil {
+				return fmt.Errorf("a file with changes that are in no checkpoint is gone: %w", err)
+			}
+		}
+	}
+	return nil
+}
+
+// note lists the files of a generation that has been loaded. It writes nothing, so that a directory
+// can be opened on a full disk.
+func (i *inventory) note(g *generation) {
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	for _, d := range g.all() {
+		i.files[g.number] = append(i.files[g.number], filepath.Base(d.mapFile.Name()))
+	}
+}
+
+// add lists a new map file.
+func (i *inventory) add(number uint64, name string) error {
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	next := maps.Clone(i.files)
+	if !slices.Contains(next[number], name) {
+		next[number] = append(slices.Clip(next[number]), name)
+	}
+	return i.write(next)
+}
+
+// remove takes a generation off the list.
+func (i *inventory) remove(number uint64) error {
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	next := maps.Clone(i.files)
+	delete(next, number)
+	return i.write(next)
+}
+
+// forgetThrough drops the generations that the base includes. It need not write, since check skips those.
+func (i *inventory) forgetThrough(included uint64) {
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	maps.DeleteFunc(i.files, func(number uint64, _ []string) bool { return number <= included })
+}
+
+// write replaces the list in one step, on the disk and then in memory.
+func (i *inventory) write(files fileNames) error {
+	if err := i.fault("write the inventory"); err != nil {
+		return err
+	}
+	text, err := json.Marshal(files)
+	if err != nil {
+		return err
+	}
+	path := filepath.Join(i.dir, inventoryFile)
+	if err := os.WriteFile(path+".new", text, 0o600); err != nil {
+		return err
+	}
+	if err := os.Rename(path+".new", path); err != nil {
+		return err
+	}
+	i.files = files
+	return nil
+}
