@@ -34,6 +34,7 @@ func TestSnapshotLife(t *testing.T) {
 		{"PushOnAHeldChain", pushOnAHeldChain},
 		{"PushWithinTheIndexBudget", pushWithinTheIndexBudget},
 		{"HostileText", hostileText},
+		{"ReplacingInACycleWhileLeadersDie", replacingInACycleWhileLeadersDie},
 	})
 }
 
@@ -192,35 +193,59 @@ func deletedBeforeReplacement(w *world) {
 }
 
 // Each of two or three snapshots is replaced by the next, all at once. One of them must stay.
-func replacingInACycle(w *world) {
-	for round := range 20 {
+func replacingInACycle(w *world) { w.replaceInCycles(20, func() {}) }
+
+func replacingInACycleWhileLeadersDie(w *world) {
+	w.replaceInCycles(150, func() {
+		for shard := range 2 {
+			time.Sleep(200 * time.Millisecond)
+			leader := w.leadingNode(shard)
+			leader.Kill()
+			w.restart(leader)
+		}
+	})
+}
+
+// replaceInCycles starts a cycle of replacements every 20 ms, and calls meanwhile. Exactly the
+// snapshots whose deletion was refused must be left, and each cycle must have one.
+func (w *world) replaceInCycles(count int, meanwhile func()) {
+	cycles := make([][]string, count)
+	for n := range cycles {
 		original := w.pushText("", "data")
-		cycle := []string{original.Id}
-		for range 1 + round%2 {
+		cycles[n] = []string{original.Id}
+		for range 1 + n%2 {
 			made, err := w.copyOf(original, nil)
 			w.check(err)
-			cycle = append(cycle, made.Id)
+			cycles[n] = append(cycles[n], made.Id)
 		}
-		failures := make([]error, len(cycle))
-		var group sync.WaitGroup
+	}
+	failures := make([][]error, count)
+	var group sync.WaitGroup
+	defer group.Wait()
+	for n, cycle := range cycles {
+		failures[n] = make([]error, len(cycle))
 		for i, id := range cycle {
 			req := &api.DeleteSnapshotRequest{Snapshot: id, ReplacedBy: cycle[(i+1)%len(cycle)]}
-			group.Go(func() { _, failures[i] = w.sdk.Raw().DeleteSnapshot(w.ctx, req) })
+			group.Go(func() {
+				time.Sleep(time.Duration(n) * 20 * time.Millisecond)
+				_, failures[n][i] = w.sdk.Raw().DeleteSnapshot(w.ctx, req)
+			})
 		}
-		group.Wait()
-		var refused []string
-		for i, err := range failures {
+	}
+	meanwhile()
+	group.Wait()
+	var refused []string
+	for n, cycle := range cycles {
+		before := len(refused)
+		for i, err := range failures[n] {
 			if err != nil {
 				w.wantError(err, api.SnapshotDeleted)
 				refused = append(refused, cycle[i])
 			}
 		}
-		w.expect(len(refused) > 0, "every snapshot of a cycle to be deleted")
-		w.wantListed(refused...)
-		for _, id := range refused {
-			w.check(w.sdk.DeleteSnapshot(w.ctx, id))
-		}
+		w.expect(len(refused) > before, "every snapshot of a cycle to be deleted")
 	}
+	w.wantListed(refused...)
 }
 
 // The client here checks nothing, as a faulty one might.
