@@ -27,6 +27,8 @@ Against fake nodes, a call leaves a frozen node after 0.9 to 1.1 s and a deposed
 
 At first they were exempt from everything, and that was a hang. At 52f2800, `fsck` of 3 million rows took 12 s. With a leader frozen in mid-check it had not ended after 60 s, though the shard had a new leader. A frozen node's kernel answers TCP's keep-alives, so it never would have. Now a long call leaves a node that has been silent for 10 s while others answer, and begins again. A change of leader alone does not end it, since the old leader still has the rows and may be nearly done.
 
+Rule 1 had a race. When all nodes had stood still together, the first to answer was evidence against the rest, and a call was repeated just as the cluster came back. On two starved cores, `TestSlowClusterGetsNoRepeats` failed 7 to 15 times in 200. Now the 600 ms begin again at such an answer.
+
 Rule 2 has since lost its 500 ms ([failover.md](failover.md)).
 
 The first tests of rules 1 and 2 could not fail. With either rule switched off they still passed, because rule 3 rescued the call. They now read from the error which rule made the cut, and each fails without its rule.

@@ -75,7 +75,7 @@ func TestASilentNodeIsLeftSoonerAsARelayThanAsALeader(t *testing.T) {
 	now := began.Add(frozenAfter / 2)
 	silent.probing = true
 	silent.probed = began.Add(probeAfter)
-	answering.heard = now
+	r.hear(answering, now, now)
 	for leader, want := range map[*node]error{silent: nil, r.nodes[59]: errFrozen} {
 		var cut error
 		r.leaders = map[int]*node{0: leader}
@@ -114,5 +114,28 @@ func TestAHostDoesNotProbeWhileEveryCallIsSlow(t *testing.T) {
 		if stalled, _ := r.inspect(now); (stalled != nil) != wantProbe {
 			t.Errorf("with calls that take %v, one that has waited %v counts as stalled: %v", average, waited, stalled != nil)
 		}
+	}
+}
+
+func TestTheFirstAnswerAfterAStallCutsNoOtherAttempt(t *testing.T) {
+	r := routerOf(3)
+	slower := r.nodes[0]
+	began := time.Now()
+	slower.probing = true
+	slower.probed = began.Add(probeAfter)
+	var cut error
+	r.waiting.PushBack(&attempt{node: slower, started: began, timeout: firstTimeout, cancel: func(err error) { cut = err }})
+
+	now := began.Add(2 * frozenAfter)
+	r.hear(r.nodes[1], slower.probed, now)
+	r.inspect(now)
+	if cut != nil {
+		t.Errorf("the attempt was cut short by %v, although all nodes were silent until now", cut)
+	}
+	now = now.Add(frozenAfter + tick)
+	r.hear(r.nodes[1], now, now)
+	r.inspect(now)
+	if cut != errFrozen {
+		t.Errorf("a node that stayed silent afterwards had its attempt cut by %v", cut)
 	}
 }

@@ -45,6 +45,8 @@ type Router struct {
 	watchTimer *time.Timer
 	watching   bool      // the timer is set for the attempts, and not only for the next refresh
 	refreshed  time.Time // when a node was last asked who leads
+	heard      time.Time // when any node last answered
+	resumed    time.Time // when the first answer came after all nodes had been silent
 
 	reconnected time.Time
 	listed      time.Time // when the whole topology last came
@@ -271,7 +273,7 @@ func (r *Router) end(a *attempt, succeeded, refused, cut bool) {
 	switch {
 	case a.unencodable:
 	case succeeded || refused:
-		a.node.heard = now
+		r.hear(a.node, a.started, now)
 		a.node.down = false
 	case !cut:
 		a.node.down = true

@@ -80,12 +80,6 @@ func (r *Router) watch() {
 // that should be retried. It returns the node and the age of the oldest, so that the caller can ask
 // a different node who leads.
 func (r *Router) inspect(now time.Time) (stalled *node, waited time.Duration) {
-	var heard time.Time
-	for _, n := range r.nodes {
-		if n.heard.After(heard) {
-			heard = n.heard
-		}
-	}
 	late := min(max(probeAfter, lateFactor*r.average), probeRarely)
 	for e := r.waiting.Front(); e != nil; e = e.Next() {
 		a := e.Value.(*attempt)
@@ -103,12 +97,10 @@ func (r *Router) inspect(now time.Time) (stalled *node, waited time.Duration) {
 		}
 		switch {
 		case a.long:
-			if n.down && age > goneAfter && heard.Sub(n.heard) > goneAfter {
+			if n.down && age > goneAfter && r.heard.Sub(n.heard) > goneAfter {
 				a.cancel(errFrozen)
 			}
-		// Another node must have answered well after this one was probed. That rules out the case
-		// in which our own process was paused, when all nodes would seem silent.
-		case n.probing && n.heard.Before(n.probed) && heard.Sub(n.probed) > a.allowedSilence():
+		case r.silentAlone(n) > a.allowedSilence():
 			n.down = true
 			a.cancel(errFrozen)
 		case a.leader != nil && a.leader != r.leaders[a.shard]:
@@ -118,6 +110,25 @@ func (r *Router) inspect(now time.Time) (stalled *node, waited time.Duration) {
 		}
 	}
 	return stalled, waited
+}
+
+// hear notes a node's answer to a request that was sent at the time asked.
+func (r *Router) hear(n *node, asked, now time.Time) {
+	if min(now.Sub(asked), now.Sub(r.heard)) > frozenAfter {
+		r.resumed = now
+	}
+	r.heard = now
+	n.heard = now
+}
+
+// silentAlone returns for how long a node has left a probe unanswered while others answered. Time
+// in which all were silent does not count. When a stall of the cluster, the network or our own
+// process ends, one node has to answer first, and that says nothing against the others.
+func (r *Router) silentAlone(n *node) time.Duration {
+	if !n.probing || !n.heard.Before(n.probed) {
+		return 0
+	}
+	return min(r.heard.Sub(n.probed), r.heard.Sub(r.resumed))
 }
 
 // silent reports whether the node is down, or has left a probe of an earlier tick unanswered.
@@ -161,7 +172,7 @@ func (r *Router) probe(n *node, now time.Time) {
 		defer r.mu.Unlock()
 		n.probing = false
 		if err == nil || stated {
-			n.heard = time.Now()
+			r.hear(n, now, time.Now())
 		}
 		n.down = n.heard.Before(now)
 		n.mismatch, _ = errors.AsType[*mismatch](err)
