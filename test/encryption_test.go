@@ -549,8 +549,8 @@ func TestANodeWithOtherRootKeysStoresNoKey(t *testing.T) {
 		leaders := w.topology().Leaders
 		return !slices.Contains(leaders, odd.URL) && !slices.Contains(leaders, "")
 	})
+	pushes.Wait() // they must succeed although the third node still runs
 	odd.Kill()
-	pushes.Wait()
 	for i, data := range contents {
 		w.check(failures[i])
 		w.wantFiles(saved[i].Id, map[string][]byte{"disk": data})

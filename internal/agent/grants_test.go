@@ -32,7 +32,7 @@ func newScheduler(t *testing.T) scheduler {
 
 func (s scheduler) grant(snapshot, sandbox string) string {
 	grant, err := s.signer.Sign(client.Grant{
-		Host: "web-17", Snapshot: snapshot, Namespace: "ml", Labels: map[string]string{"sandbox": sandbox}, Deadline: time.Now().Add(time.Hour),
+		Host: "web-17", Snapshot: snapshot, Namespace: "ml", Labels: map[string]string{"sandbox": sandbox, "session": sandbox}, Deadline: time.Now().Add(time.Hour),
 	})
 	s.w.check(err)
 	return grant
@@ -86,7 +86,7 @@ func TestAVolumeInheritsItsGrantsTerms(t *testing.T) {
 		t.Errorf("the chain has %d layers, so no merge was allowed", fork.Volume.Depth)
 	}
 	h.close("vm")
-	s.checkpoint("fork", "1", content, "sandbox")
+	s.checkpoint("fork", "1", content, "session") // the label "sandbox" must still be inherited
 
 	w.run("grant", "revoke", "grant-"+fork.Volume.Terms.Token, "--yes")
 	w.writeAt(h.Path("fork", "disk"), content["disk"], noise(page), 8*page)

@@ -37,11 +37,11 @@ type bucket struct {
 	records [maxShards + 1][maxBuckets]string
 	claimed map[blockClaim]bool
 
-	// The writes of records are numbered in the order of their sending. revived has the records
-	// that landed after a later one had been deleted.
+	// The writes of records are numbered in the order of their sending. revived has each bucket's
+	// last record that landed after a later one had been deleted.
 	writesSent int
 	lastLanded [maxShards + 1][maxBuckets]int
-	revived    []string
+	revived    [maxShards + 1][maxBuckets]string
 }
 
 func newBucket(w *world) *bucket {

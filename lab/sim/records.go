@@ -2,7 +2,6 @@ package sim
 
 import (
 	"context"
-	"slices"
 
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/store"
@@ -89,7 +88,7 @@ func (b recorder) WriteRecords(_ context.Context, shard ids.Shard, read []store.
 			w.logf("%s lands in bucket %d", value, i)
 			b.records[shard][i] = value
 			if old.Version == "" && sent < b.lastLanded[shard][i] {
-				b.revived = append(b.revived, value)
+				b.revived[shard][i] = value
 			}
 			b.lastLanded[shard][i] = max(b.lastLanded[shard][i], sent)
 			if w.ownershipChecker != nil {
@@ -132,7 +131,11 @@ func (b *bucket) denies(p path) bool {
 // write that may only create one. If that write is delayed until a newer record has landed and
 // somebody has deleted it, then it lands, and the bucket looks just like an old copy.
 func (b recorder) NoteStale(shard ids.Shard, read []store.Record) {
-	wentBack := slices.ContainsFunc(read, func(r store.Record) bool { return slices.Contains(b.revived, string(r.Data)) })
+	wentBack := false
+	for i, r := range read {
+		revived := b.revived[shard][i]
+		wentBack = wentBack || revived != "" && revived == string(r.Data)
+	}
 	if read != nil && !wentBack {
 		b.w.breach("alarm raised: shard %d takes its bucket for a copy", shard)
 	}
