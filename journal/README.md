@@ -53,6 +53,8 @@ Entries describe the system as it was when they were written. For what is true n
 - [What a reference costs, and one hot snapshot](cost-of-a-call.md)
 - [One hot shard](hot-shard.md)
 - [The arbiter never waits for the disk](cold-rows.md)
+- [A new leader's cold cache, and Pebble without cgo](cache-without-cgo.md)
+- [The benchmarks of earlier commits](earlier-benchmarks.md)
 - [The disk, on one machine](log-sync.md)
 - [Young rows stay in memory](write-back.md)
 - [Compaction, and what else a node spends its time on](compaction.md)

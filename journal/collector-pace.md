@@ -39,7 +39,7 @@ One decision now condemns a layer together with the ancestors that only it kept 
 so a chain costs one commit instead of one for each layer. Keeping several batches in flight was not built.
 
 **Measured, the collector is slower than it was.** The two versions took turns on one 32-core machine, at 8,000 references a second
-([commands and latencies](../docs/evidence/benchmarks.md#a8be79c-against-8dea747)).
+([commands and latencies](earlier-benchmarks.md#a8be79c-against-8dea747)).
 
 | | 8dea747 | a8be79c |
 |---|--:|--:|

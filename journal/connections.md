@@ -41,3 +41,13 @@ A call that found no leader, or a shard in its cold start, tried again every 20 
 CPU after a crash. A signal from each possible cause would have touched both engines and the ownership code, and a missed one would be a stall. Instead the
 calls of one shard queue up (`server/wait.go`). One at a time looks, every 3 ms, and the first that is answered wakes the rest, as does a
 local arbiter that starts. So the cost of waiting no longer grows with the number of calls, and a change is seen sooner than before.
+
+## At sixty nodes
+
+With 20,000 clients and ten preferred nodes each, the load machines collapsed while they were still connecting. They opened 1.4 million connections, and TCP sent 2.5 million packets again. Three things fed that, and all were changed before the next run, so their shares are not known.
+
+- **Ten nodes are too many when five calls in six are relayed anyway.** A host now prefers a hundred divided by the number of nodes, and at least three. It looks further only after all of them have been silent for a second.
+- **A host's first call went by plain HTTP while its multiplexed connection was being made,** so every pair had two handshakes or more. The first calls now wait for that connection, for up to 250 ms. I first let them wait without a limit, which would have cost 3 s behind a proxy that swallows the upgrade.
+- **A probe fetched the whole topology.** It now asks only about the shards that calls are waiting for.
+
+[The benchmarks](../docs/evidence/benchmarks.md#sixty-machines) have the result.

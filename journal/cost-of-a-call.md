@@ -52,4 +52,4 @@ Expiry took 128 tokens for each commit, which cannot keep up with 40,000 pins a 
 
 A pin by name is still two calls, the first on shard 0. Its row is now cached, and it travels on the trunk.
 
-[docs/evidence/benchmarks.md](../docs/evidence/benchmarks.md#one-snapshot-and-the-cost-of-a-reference) has the results.
+[docs/evidence/benchmarks.md](earlier-benchmarks.md#one-snapshot-and-the-cost-of-a-reference) has the results.

@@ -54,7 +54,7 @@ are idle. That gives 76 and 297.
 
 ## What it gave
 
-At 12c5768, twelve machines held 52,000 a second and groups of three a mean of 15,125, which is 3.4 times ([benchmarks](../docs/evidence/benchmarks.md#more-machines)). Adds were 5 to 10 ms behind
+At 12c5768, twelve machines held 52,000 a second and groups of three a mean of 15,125, which is 3.4 times ([benchmarks](earlier-benchmarks.md#more-machines)). Adds were 5 to 10 ms behind
 pins, where they had been 13 to 15. **How much of that is this rule is not known.** The machines were other ones, leaders were by then balanced by load, and there were twice the stores and generators.
 
 That last may matter most. With the earlier four of each, on slower machines, 40,000 a second overwhelmed the stores and the generators while the catalog's nodes used under half their cores.
