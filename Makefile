@@ -232,7 +232,7 @@ renewal: ## Grow from three nodes to five and back three times, in storms of fau
 race-torture: ## Run the short torture tests with the race detector (needs 8 cores)
 	go test -race -count=1 -parallel 2 -timeout 30m -v ./lab/torture
 
-console: ## Test the console in headless Chromium; SCREENSHOTS=DIR saves pictures, such as those in docs/images
+console: ## Test the console in headless Chromium; SCREENSHOTS=DIR saves pictures, such as those in docs/images, in a directory that must exist
 	@(for program in chromium certutil openssl; do command -v $$program || exit; done) >/dev/null \
 		|| { apt-get update && apt-get install -y --no-install-recommends chromium fonts-dejavu-core libnss3-tools openssl; }
 	go test -tags browser -count=1 -run Console ./test $(if $(SCREENSHOTS),-screenshots $(abspath $(SCREENSHOTS)))

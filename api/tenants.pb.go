@@ -115,8 +115,8 @@ func (x *Usage) GetHolders() int64 {
 }
 
 // Limits on usage. A limit that is absent is inherited from the default, and -1 means no limit.
-// A request that would pass one is refused with `quota_exceeded`. Pins, releases, seals and
-// deletions are never refused. Usage can pass a limit by at most a tenth; names and holders are exact.
+// A request that would pass one is refused with `quota_exceeded`. No quota refuses a pin, a release,
+// a seal or a deletion. Usage can pass a limit by at most a tenth; names and holders never pass it.
 type Quota struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Bytes         *int64                 `protobuf:"varint,1,opt,name=bytes,proto3,oneof" json:"bytes,omitempty"`         // limits stored_bytes and open_upload_bytes together

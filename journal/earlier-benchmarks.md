@@ -207,7 +207,7 @@ fixed cost of that many replicas on a node, and that every node polls every othe
 These are short runs on one 32-core machine, alternating with 8dea747, which was given the benchmark's new flags. [The journal](cost-of-a-call.md) has the profile and the options.
 
 Six nodes with 18 shards and 5 million layers served 8,000 references a second from 2,000 clients, for 7 s in each run. The newer build was 8d5845d but for two
-details: its wait between commits had no ramp, and it did not yet have what others landed in the quarter of an hour before.
+details: its wait between commits had no ramp, and it did not yet have the other commits of the quarter of an hour before.
 
 | | The nodes' cores | Pin p99, in ms | The generator's cores |
 |---|---|---|---|

@@ -73,7 +73,7 @@ reads its log for it between commits. And on a starved machine, before ties were
 round of election is still possible, and can pass a second.
 
 **A slow disk.** Each node's file system was frozen in turn, at 1,000 a second (one run each, on a busy machine,
-just before 75cd6bf landed). Six freezes of 400 ms began no new epoch on either side. Six of 700 ms began 19 before and
+just before 75cd6bf). Six freezes of 400 ms began no new epoch on either side. Six of 700 ms began 19 before and
 none after. A disk that hung for 3 s lost its leaders on both. With all six disks frozen together four times, for somewhat
 over 400 and 700 ms, there were 20 and 50 before, and 10 and 35 after.
 

@@ -55,7 +55,7 @@ On 4-core machines about half of the CPU went to costs that are fixed for a comm
 wake-ups, and the tunnel. Two changes followed.
 
 **A follower hears of a commit with the next entries**, and not in a message of its own, which it would also answer. That
-halves Raft's packets. With the arbiter's cache, which landed beside it, three machines at 9,000 a second went from 6.4 and 6.1
+halves Raft's packets. With the arbiter's cache, which was added at the same time, three machines at 9,000 a second went from 6.4 and 6.1
 cores to 5.7 and 5.5. The two were not timed apart.
 
 **A busy shard waits between commits.** Twelve 4-core machines at 33,000 a second, 20 s each, on builds just before 714df69:

@@ -17,7 +17,7 @@ the node loads the chain anew, in the background, when half of a session has pas
 without a pause for twelve seconds made no request with an expired session. Upload URLs are not renewed ahead; a late upload is refused once, and signed again.
 
 **A first try refused to sign with a session that had expired.** The reasoning was that a failed pin is retried on another node, where a dead URL ends a
-restore. It was dropped before it landed. It stops pins that need no bytes, it trusts a clock, and AWS documents that it honours an instance's
+restore. It was dropped before it was merged. It stops pins that need no bytes, it trusts a clock, and AWS documents that it honours an instance's
 expired credentials while it cannot issue new ones. Now the store decides. The SDK goes on asking for URLs for as long as the answer is `ExpiredToken`,
 where it used to give up at the second, and the node hands its shards over once the store has refused it for 5 s.
 

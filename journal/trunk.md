@@ -16,7 +16,7 @@ as many cores as the nodes.
 | A Connect or gRPC stream | The library's way, but on the HTTP/2 that had just measured worst. Not built, so this is a judgement and not a result. |
 | **Frames on an upgraded HTTP/1.1 connection** | `internal/transport/mux`. The same messages and the same door. A client that is refused makes plain calls. |
 
-With the copies of ancestors ([key-layout.md](key-layout.md)), which landed beside it, capacity on one
+With the copies of ancestors ([key-layout.md](key-layout.md)), which were added at the same time, capacity on one
 32-core machine with 3 million layers went from 5,245, 6,440 and 5,563 a second (294d02c) to 9,307,
 6,472 and 8,768 (a1d94dc). The generator's CPU for a reference fell from about 950 µs to 520 µs. The two
 changes were not timed apart.
@@ -30,7 +30,7 @@ save the headers, but not the system calls.
 
 A 20-layer chain is about 3.8 kB and 140 allocations on each side, mostly IDs and keys that follow from
 a shard and a serial. It now travels as columns, in about a quarter of that, and the SDK spells it out
-in one buffer. It landed with other changes, and was not timed alone.
+in one buffer. It came with other changes, and was not timed alone.
 
 ## BBR
 
@@ -40,7 +40,7 @@ guess was a retransmission timeout. Then `sysctl` showed BBR, which by design cu
 packets for 200 ms every ten seconds; with all calls on one connection, all of them wait. Our sockets
 now ask for CUBIC.
 
-This is an inference, not a proof: it landed together with packed chains. Spikes on one generator
+This is an inference, not a proof: it came together with packed chains. Spikes on one generator
 alone became rare but did not vanish (two in the next four runs), and twice a single shard stalled for
 half a second with nothing slow on its node. A watchdog that dumps stacks was added for the next run,
 and the stall did not come back. The 30-minute run on 12 machines had 24 seconds with a p99 over

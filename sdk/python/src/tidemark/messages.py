@@ -815,8 +815,8 @@ class Qemu:
 @dataclass(frozen=True, kw_only=True)
 class Quota:
     """Limits on usage. A limit that is absent is inherited from the default, and -1 means no limit.
-    A request that would pass one is refused with `quota_exceeded`. Pins, releases, seals and
-    deletions are never refused. Usage can pass a limit by at most a tenth; names and holders are exact."""
+    A request that would pass one is refused with `quota_exceeded`. No quota refuses a pin, a release,
+    a seal or a deletion. Usage can pass a limit by at most a tenth; names and holders never pass it."""
     bytes: int | None = None
     """limits stored_bytes and open_upload_bytes together"""
     snapshots: int | None = None
