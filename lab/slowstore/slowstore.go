@@ -23,7 +23,7 @@ type Counts struct {
 	Requests     int64 // by hosts, which use presigned URLs
 	NodeRequests int64 // by nodes, about layers, apart from deletions and listings
 	Downloaded   int64 // bytes, by anyone
-	Uploaded     int64
+	Uploaded     int64 // bytes, apart from the ballast, which the nodes enlarge whenever they see fit
 }
 
 // Since returns what was counted after an earlier reading.
@@ -65,7 +65,11 @@ func (p *Proxy) serve(w http.ResponseWriter, r *http.Request, store http.Handler
 		p.add(&p.counts.NodeRequests, 1)
 	}
 	time.Sleep(Delay)
-	r.Body = p.pace(r.Body, &p.counts.Uploaded)
+	uploaded := &p.counts.Uploaded
+	if strings.Contains(r.URL.Path, "/ballast/") {
+		uploaded = new(int64)
+	}
+	r.Body = p.pace(r.Body, uploaded)
 	store.ServeHTTP(w, r)
 }
 
