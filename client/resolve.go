@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/client/route"
 )
 
 // Holds never expire, so a hold that nobody knows about keeps its chain until the host is fenced.
@@ -39,7 +40,8 @@ func grant[Req any, Resp granted](ctx context.Context, c *Client, n *note, send 
 		go func() {
 			defer c.finishPending()
 			ctx := context.WithoutCancel(ctx) // closing the Client ends the retries
-			if resp, err := send(ctx, withoutUploadURLs(req)); err == nil && !resp.GetHold().GetReleased() {
+			resp, err := send(route.Abandoned(ctx), withoutUploadURLs(req))
+			if err == nil && !resp.GetHold().GetReleased() {
 				_ = c.sendRelease(ctx, n, resp.GetHold().GetId())
 			} else if err == nil || grantedNothing(err) {
 				n.end()

@@ -244,6 +244,33 @@ func TestCallsThatMeetOverloadAreNotPassedByNewerOnes(t *testing.T) {
 	})
 }
 
+func TestAbandonedPinsAreRepeatedOneAtATime(t *testing.T) {
+	t.Parallel()
+	f, _, host := start(t)
+	thaw := make(chan struct{})
+	defer close(thaw)
+	f.inject(func(r request) bool {
+		if r.name == "Pin" {
+			<-thaw
+		}
+		return false
+	})
+	const calls = 20
+	ctx, giveUp := context.WithCancel(t.Context())
+	var group sync.WaitGroup
+	for range calls {
+		group.Go(func() { _, _ = host.Pin(ctx, snapshot) })
+	}
+	eventually(t, "all are sent", func() bool { return f.count("Pin") >= calls })
+	giveUp()
+	group.Wait()
+	eventually(t, "one is repeated", func() bool { return f.count("Pin") > calls })
+	time.Sleep(300 * time.Millisecond)
+	if repeats := f.count("Pin") - calls; repeats > calls/4 {
+		t.Errorf("%d of %d abandoned pins were repeated while none was answered", repeats, calls)
+	}
+}
+
 func TestOverloadHoldsUpNoHeartbeatOrFence(t *testing.T) {
 	f, c, _ := start(t)
 	f.inject(func(r request) bool { return r.name == "Pin" && r.refuse(api.Overloaded) })

@@ -21,12 +21,29 @@ const (
 	fences          // they wait for every shard, and must get through an overload
 	heartbeats      // a host whose heartbeats wait may be fenced
 	renewals        // they are answered even while the other calls wait for their shard
+	abandoned       // nobody waits for them; see Abandoned
 )
+
+type abandonedKey struct{}
+
+// Abandoned marks the calls of a context as repeats of requests whose callers have given up. They
+// are sent one at a time for each shard. An overload makes such requests faster than it answers
+// them, so if all were retried at once, the overload would outlast its cause.
+func Abandoned(ctx context.Context) context.Context {
+	return context.WithValue(ctx, abandonedKey{}, true)
+}
+
+func (l lane) width() int64 {
+	if l == abandoned {
+		return 1
+	}
+	return laneWidth
+}
 
 func (r *Router) lane(to target) *semaphore.Weighted {
 	lane, found := r.lanes.Load(to)
 	if !found {
-		lane, _ = r.lanes.LoadOrStore(to, semaphore.NewWeighted(laneWidth))
+		lane, _ = r.lanes.LoadOrStore(to, semaphore.NewWeighted(to.lane.width()))
 	}
 	return lane.(*semaphore.Weighted)
 }

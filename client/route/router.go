@@ -166,6 +166,9 @@ func call[Req, Resp any](ctx context.Context, r *Router, to target, send method[
 	var last error
 	var reconnections int
 	timeout := firstTimeout
+	if ctx.Value(abandonedKey{}) != nil {
+		to.lane = abandoned
+	}
 	slot := laneSlot{lane: r.lane(to)}
 	defer slot.leave()
 	for {
@@ -212,13 +215,20 @@ func call[Req, Resp any](ctx context.Context, r *Router, to target, send method[
 			pause.Lengthen()
 		} else {
 			failed = a.node
-			slot.leave()
+			if to.lane != abandoned {
+				slot.leave()
+			}
 		}
 		if cut == errDeposed {
 			continue // the new leader is known, so there is nothing to wait for
 		}
 		if err := pause.Wait(ctx); err != nil {
 			return nil, unanswered(err, last)
+		}
+		// An abandoned call keeps its slot while it pauses, which paces the whole lane. Then it
+		// goes to the back, since it may be refused until one of the others has been released.
+		if to.lane == abandoned {
+			slot.leave()
 		}
 	}
 }
