@@ -14,13 +14,12 @@ stamp = $(foreach tool,$(1),.tools/stamps/$(tool))
 .PHONY: bench plots build bench-baselines demo demo-vm torture race-torture hardship renewal test lint model simulate mutants fuzz power-cut seaweedfs large-layer throughput generate system-packages clean help
 .PHONY: conformance alerts console release dist/tidemark
 
-# Without cgo, a node recovers from a cold cache sooner (journal/cache-without-cgo.md).
 build: ## Build bin/tidemark
-	CGO_ENABLED=0 go build -o bin/tidemark ./cmd/tidemark
+	go build -o bin/tidemark ./cmd/tidemark
 
 .PHONY: lab
 lab: ## Build bin/tidemark-lab: the product with bench, torture and the [testing] settings
-	CGO_ENABLED=0 go build -o bin/tidemark-lab ./lab/tidemark-lab
+	go build -o bin/tidemark-lab ./lab/tidemark-lab
 
 demo: build ## Start a cluster, run the main job where one can watch it, and clean up
 	go run ./examples/demo
@@ -284,9 +283,10 @@ sdk-tools:
 VERSION ?= $(shell git describe --tags --match 'v*' --dirty 2>/dev/null || echo v0.0.0-g$$(git rev-parse --short HEAD))
 GOARCH ?= $(shell go env GOARCH)
 
+# Without cgo, the cache of rows would be on Go's heap, which lengthens the p99 (journal/cache-without-cgo.md).
 dist/tidemark:
 	rm -rf dist
-	CGO_ENABLED=0 go build -trimpath -ldflags '-X github.com/tidemark/tidemark/internal/base/version.release=$(VERSION)' -o $@ ./cmd/tidemark
+	CGO_ENABLED=1 go build -trimpath -ldflags '-X github.com/tidemark/tidemark/internal/base/version.release=$(VERSION)' -o $@ ./cmd/tidemark
 
 release: dist/tidemark $(call stamp,$(NFPM)) ## Make an archive, a .deb and an .rpm in dist/, for this machine's architecture, and the SDKs' packages
 	for shell in bash zsh fish; do dist/tidemark completion $$shell > dist/completion.$$shell || exit; done

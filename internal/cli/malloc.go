@@ -1,7 +1,6 @@
 package cli
 
-// A binary that is built with cgo, as the race detector needs, has Pebble's cache in C's heap.
-// glibc gives each thread an arena, and each
+// Pebble keeps its cache in C's heap. glibc gives each thread an arena, and each
 // arena keeps the most that it ever held: 2.2 GB in all, for a cache of 512 MB
 // (journal/compaction.md). This must run before Go starts its threads.
 
@@ -13,5 +12,3 @@ __attribute__((constructor)) static void limit_arenas(void) { mallopt(M_ARENA_MA
 #endif
 */
 import "C"
-
-const pebbleUsesGoHeap = false

@@ -35,8 +35,6 @@ func init() {
 			rowsMiB := c.CacheMiB / 2
 			if c.Engine == config.EnginePostgres {
 				rowsMiB = c.CacheMiB // its whole cache is on the heap
-			} else if pebbleUsesGoHeap {
-				rowsMiB += c.CacheMiB / 2 * 7 / 4 // the other half, and room for the blocks that it evicts
 			}
 			if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
 				go heap.Keep(cmd.Context(), uint64(768+rowsMiB)<<20)

@@ -421,7 +421,7 @@ func TestNothingOutlivesClose(t *testing.T) {
 	}
 	eventually(t, "the goroutines to end", func() bool {
 		stacks := make([]byte, 1<<20)
-		return !strings.Contains(string(stacks[:runtime.Stack(stacks, true)]), "trunk.(*")
+		return !strings.Contains(string(stacks[:runtime.Stack(stacks, true)]), "mux.(*")
 	})
 }
 
