@@ -32,7 +32,7 @@ test-demo-vm: system-packages .tools/vm/disk ## Show that the checks of demo-vm 
 	go test -tags large -count=1 -v ./examples/vm
 
 .PHONY: bench-vm
-bench-vm: build system-packages .tools/vm/disk ## Measure resumes and checkpoints of a real VM (45 minutes; needs root, 64 GiB of memory and 60 GiB in TMPDIR); ARGS="-rounds 1 resume" runs a part
+bench-vm: build system-packages .tools/vm/disk ## Measure resumes and checkpoints of a real VM (about an hour; needs root, 64 GiB of memory and 60 GiB in TMPDIR); ARGS="-rounds 1 resume" runs a part
 	@(for program in restic zstd; do command -v $$program || exit; done) >/dev/null \
 		|| { apt-get update && apt-get install -y --no-install-recommends restic zstd; }
 	go build -o bin/benchvm ./lab/benchvm

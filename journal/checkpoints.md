@@ -61,7 +61,7 @@ average of 65 on 32). The heap includes the cache's, which may take 64 MiB.
 
 ## 2,500 checkpoints
 
-[The results](../docs/evidence/generations.md) are with the documents. The targets were stored bytes within twice the readable ones,
+[The present results](../docs/evidence/generations.md) are with the documents. This is about the first runs, at commit f37f86e, on a machine whose load average was 90 to 700. The targets were stored bytes within twice the readable ones,
 uploads within five times the dirty bytes, and a last resume within 1.5 times the first. The aims were 1.5, 3 and 1.1.
 
 - **Stored bytes** met the target, and the aim at the median. The worst moments were at 1.6, because a merge starts at 1.5.
@@ -70,8 +70,8 @@ uploads within five times the dirty bytes, and a last resume within 1.5 times th
   of compression.
 - **The last resume** met the target for opening. Reading hot memory missed it in three runs of six, at up to 1.9 times. Hot pages
   are rewritten one by one, so each layer's chunks keep a few that are live, and all of those chunks must be fetched. The run that
-  ended just after a large merge had 1.0. Merging more often would cost uploads, which are already above their aim. A working
-  set is stored in one piece to avoid this, and these runs have none.
+  ended just after a large merge had 1.0. Merging more often would cost uploads, which are already above their aim. Later runs
+  on a quiet machine, with the same policy, gave 1.1 to 1.4.
 - **Depth** reached 43 on one host, against 18 when moving. With no time between checkpoints, twenty or more are taken during one
   large merge. A guest that checkpoints faster still would reach 60 and wait.
 

@@ -16,7 +16,8 @@ At commit 531ac97, `make bench-vm` missed two targets on a quiet machine, and ba
 
 Some tuning followed without a measurement: pushing whole regions, filling the used areas of disks, a nice value of -10, huge pages for FUSE's
 buffers, and a bound on mapped captures. A short run on a quiet machine then showed that this tuning had already brought a new command to about + 0.5 s, and the
-disk-heavy one to + 3.2 s. So most of the gain in [the present results](../docs/evidence/vm-benchmark.md) is due to it, and not to the changes below.
+disk-heavy one to + 3.2 s. Those were five and four rounds.
+[The present results](../docs/evidence/vm-benchmark.md), from 25 rounds, are + 0.71 and + 2.3 s, and their runs differ by more than 0.5 s. So we cannot show that the changes below made a new command any faster.
 
 ## Method
 
@@ -56,3 +57,8 @@ The rest of that command's cost is a round trip through FUSE for each read, beca
   the disk while the VM is paused. Answering before the overlay has the bytes would lose writes when the agent is killed. We built none of these.
 - **An old sandbox's working set lies in more chunks.** After about 350 checkpoints of the real guest, at depth 22, the first stage took 107 requests and 16 MiB, against 67 and 14 MiB at depth 7.
   The requests run at once, so this did not justify storing a copy of the pages.
+
+## A mistake in the count of uploads
+
+At commit c9eb123 the agent seemed to upload 7.6 MiB for a generation (1.8 to 41), where `push` uploaded 6.7 (1.8 to 15), restic 37 and zstd 379. One checkpoint in each run had 20 to 28 MiB too many.
+The proxy was counting the bucket's ballast, which the nodes enlarged at about that moment. It now leaves the ballast out, and the two upload the same.
