@@ -234,6 +234,7 @@ race-torture: ## Run the short torture tests with the race detector (needs 8 cor
 console: ## Test the console in headless Chromium; SCREENSHOTS=DIR saves pictures, such as those in docs/images, in a directory that must exist
 	@(for program in chromium certutil openssl; do command -v $$program || exit; done) >/dev/null \
 		|| { apt-get update && apt-get install -y --no-install-recommends chromium fonts-dejavu-core libnss3-tools openssl; }
+	$(if $(SCREENSHOTS),mkdir -p $(SCREENSHOTS))
 	go test -tags browser -count=1 -run Console ./test $(if $(SCREENSHOTS),-screenshots $(abspath $(SCREENSHOTS)))
 
 alerts: ## Test the alert rules with promtool, which it installs from Debian

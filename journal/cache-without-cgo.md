@@ -19,16 +19,28 @@ Each figure is one crash of all nodes at 20,000 references a second, on the same
 |---|--:|--:|--:|
 | cgo with two arenas, as it was | 25 s; and once **never**, in 200 s | 77,000; millions | 2.2 to 2.4 GB |
 | cgo with sixteen arenas | 30 s | 88,000 | 2.4 to 2.6 GB after a minute, and it would grow |
-| **No cgo, so the cache is on Go's heap** | 5 s; under 10 s | 8,000; about 1,000 | 2.6 to 2.7 GB |
+| No cgo, so the cache is on Go's heap | 5 s; under 10 s | 8,000; about 1,000 | 2.6 to 2.7 GB |
 
-The hosts took up to two cores from some machines, and unevenly, so two runs against three are evidence and not proof. The cost is 0.4 GB more memory, and a larger heap for Go to collect.
-`make` now builds without cgo, which also makes the binary static. A plain `go build` still uses cgo and works as before, as it did up to 77ea4ef.
+The hosts took up to two cores from some machines, and unevenly. I took these five runs for evidence, and made `make` build without cgo (527849f).
 
-## What it does not cure
+**That was wrong.** I had not compared the two in a calm. A run of all the faults without cgo had a p99 of 75 to 180 ms even between faults, where cgo had had 25 to 60 an hour before. So I switched between them under one load of 18,000 a second:
 
-The run that never recovered was then restarted twice more under the same load, once without cgo, and stayed at a tenth to a third of its rate until the load ended. The load machines were
-by then 0.1 to 1.5 s late themselves, and the hottest shard had 86,000 holds waiting for their release. A pin that times out must be repeated and released, so an overload adds to its own demand.
-**Nothing yet sheds new pins so that those releases get through.** That is the next thing to build.
+| | Pin p99 in a calm | Calls that missed after a crash of all nodes |
+|---|--:|--:|
+| Without cgo | 155 ms, and 211 after the crash | 40,000, over 25 s |
+| With cgo | 55 ms, and 104 after the crash | 20,000, over 15 s |
+
+The hosts took more from the machines during the first calm than the second, so this is not clean either. But the gain did not repeat, and the loss showed three times. I put it down to Go collecting a heap that is twice as large. So cgo is back (ffa6397),
+and **the queue behind the cache's locks is still there.** What is left to try is an allocator with per-thread caches, or a cache that allocates outside its locks.
+
+## An overload that outlasted its cause
+
+The run that never recovered stayed at a tenth to a third of its rate through two more restarts. The run of all faults fell into the same state, and was still in it **four minutes after its load had stopped**.
+The hottest shard committed nothing, the nodes refused 75,000 pins a second, and one had 13,000 goroutines queued for the lock of a connection that relayed them. Its heartbeats were late by a second, so it kept losing the lead.
+
+The demand was our own. A pin whose caller gives up must be repeated until its answer is final, so that its hold can be released. The SDK did that for all such pins at once, so every second of overload added to the retries for good.
+A host now repeats them one at a time for each shard (`route.Abandoned`). Both crashes in the table above had that change, and both recovered. That is two runs, and I did not bring back the lasting overload to see it cured.
+A node still serves less than its capacity while it is offered much more, since nothing sheds calls before they have a goroutine.
 
 ## Three smaller changes from the same profile
 

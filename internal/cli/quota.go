@@ -103,7 +103,7 @@ func init() {
 "none" for no limit, or "default" to inherit it again.
 
 A request that would pass a limit is refused with quota_exceeded. Usage can pass it
-by at most a tenth. Pins, releases and deletions are never refused, and lowering
+by at most a tenth. No quota refuses a pin, a release or a deletion, and lowering
 a limit deletes nothing.`,
 		Example: `  tidemark quota set --namespace-default --bytes 1TiB --snapshots 100000
   tidemark quota set --namespace ci --bytes 20TiB --snapshots none

@@ -33,6 +33,16 @@ set output "slow.svg"
 set xlabel "seconds: 40 ms at 53, disk 98, CPU 143, 20% loss 188, 10 ms 233, killed 278, frozen 308, cut off 338, restarts 368"
 plot "slow.tsv" skip 1 using 1:2 with lines title "p99", 50 with lines dashtype 2 linecolor "black" notitle
 
+set output "six-faults.svg"
+set xlabel "seconds: disk 65, delay 115, CPU 160, loss 205, cut off 250, frozen 285, killed 320, restarts 355, all killed 425"
+plot "six-faults.tsv" skip 1 using 1:3 with lines title "p99", "" skip 1 using 1:2 with lines title "median", \
+     50 with lines dashtype 2 linecolor "black" notitle
+
+set output "six-failovers.svg"
+set xlabel "seconds: clean restarts at 73 and 98, cut off at 123, killed at 153"
+plot "six-failovers.tsv" skip 1 using 1:3 with lines title "p99", "" skip 1 using 1:2 with lines title "median", \
+     50 with lines dashtype 2 linecolor "black" notitle
+
 set output "machines.svg"
 unset logscale y
 set xlabel "catalog machines, 4 cores each"
