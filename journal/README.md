@@ -119,6 +119,7 @@ Entries describe the system as it was when they were written. For what is true n
 - [What the lab's tools share](lab-plumbing.md)
 - [The torture test](torture.md)
 - [Earlier runs of the torture test](torture-runs.md)
+- [Earlier runs of the audit](earlier-audits.md)
 - [The grid of faults on one machine](grid-of-faults.md)
 - [How the benchmark measures](benchmark-method.md)
 - [Documents that a newcomer can use](documents.md)

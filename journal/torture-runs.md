@@ -25,8 +25,8 @@ The runs below were all on 2027-01-04. The latest of them were made by a reviewe
 | cc98723 | `make power-cut`, and nine fuzzers for 15 s each | | | 0 |
 
 None of those runs at 7aed4f9 failed, and none was repeated. `make hardship`, `make power-cut` and the fuzzers were not among them.
-**[On separate machines](../docs/evidence/audit.md#on-separate-machines), one of the audit's two runs at 7aed4f9 failed: it missed P5,** with a p99 of 353 ms for `Pin`. No other rule broke in their 626,444 events.
-[The audit](../docs/evidence/audit.md#the-runs) was repeated at all seven commits. **Earlier, it found three ways for P1 and P2 to break [after a forced start](../docs/evidence/audit.md#the-findings),** a leak, and a fault that stopped the fence agent. They are fixed and that path is redesigned, but there may be more. These earlier runs, at d8288f5, had machines of their own:
+**[On separate machines](earlier-audits.md#on-separate-machines), one of the audit's two runs at 7aed4f9 failed: it missed P5,** with a p99 of 353 ms for `Pin`. No other rule broke in their 626,444 events.
+[The audit](earlier-audits.md#on-one-machine-up-to-7aed4f9) was repeated at all seven commits. **Earlier, it found three ways for P1 and P2 to break [after a forced start](../docs/evidence/audit.md#the-findings),** a leak, and a fault that stopped the fence agent. They are fixed and that path is redesigned, but there may be more. These earlier runs, at d8288f5, had machines of their own:
 
 | Run | Faults | Acknowledged calls | Violations or leaks |
 |---|--:|--:|--:|
