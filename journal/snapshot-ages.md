@@ -58,3 +58,20 @@ original just because its names had moved.
 
 Two cases remain. A squash that is killed between publishing and deleting leaves both snapshots. And a user who finds
 the copy in a listing, and deletes it in the instant between the squash's last look and its deletion, loses both.
+
+## A publish that arrives late
+
+This problem is open. A review lost confirmed data under `--keep-last 1 --per-label sandbox`. Host A's checkpoint timed
+out, and A was frozen but not fenced. Host B opened the snapshot before it, and confirmed two checkpoints. Then A thawed
+and repeated its publish in the background. That snapshot was dated on arrival, so the rule kept it and deleted both of
+B's. Descent does not help, because the two hosts' snapshots are on different branches. We reasoned through these options,
+and built none.
+
+| Option | Why not |
+|---|---|
+| Date a snapshot by the time at which its head was added | A layer's row has no such time, so the stored format would change. |
+| Date it by its token, but not before its parent | An old token looks the same as a slow clock. If B's clock were slow, its checkpoints would rank below an earlier one of A's, and one wrong clock would lose data. |
+| Let a snapshot displace only those that are older than its token | It deletes nothing more than today, and is the most promising. But listings do not have the token's time, a squash's copy has a new token, and a slow host's snapshots would be pruned late. |
+| Never repeat a publish in the background | A host that is frozen during the call, or a request that is delayed, does the same harm. And the volume would not learn of a publish whose reply was lost until its next checkpoint. |
+
+So the guides say to fence the old host before its sandbox is opened elsewhere. The catalog refuses a fenced holder's publish.
