@@ -111,3 +111,17 @@ Three more were closed later.
 
 These held: twelve disks emptied in a row under writes, waiting only for `/readyz`; a move from http to TLS under a volume with unsaved writes; a restore with grants while the agent was stopped;
 an agent with another host's credential; and `node remove` of the only replica, which never says that the directory may go.
+
+## The last review
+
+A reviewer who had seen none of the code had twenty minutes with ad0b50d, and again succeeded.
+
+| What they did | What happened | Now |
+|---|---|---|
+| Copied the agent's state directory over an older copy of it, after failed checkpoints | A generation that had been folded came back, and hid newer bytes | The inventory remembers folded generations. |
+| Emptied a map file | Older bytes were served | It is a clear error. |
+| Gave the agent a lifetime of 585 years | It overflowed to 3 s | It is refused. |
+| Deleted a volume's `record` file | Its unsaved writes vanished without a word | Not changed. The guide warns against it. |
+| Thawed a host whose checkpoint had failed, after another host had moved on | The late snapshot outranked newer ones under a retention rule | See [snapshot-ages.md](snapshot-ages.md). |
+
+No review has yet failed to find such a fault, so expect more, above all in the agent's state directory.

@@ -3,6 +3,7 @@ package agent
 import (
 	"context"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/tidemark/tidemark/api"
@@ -19,6 +20,9 @@ func (a *agent) CheckpointVolume(ctx context.Context, req *api.CheckpointVolumeR
 	err := a.awaitReady(ctx)
 	if err != nil {
 		return nil, err
+	}
+	if req.TtlMs < 0 || req.TtlMs > math.MaxInt64/int64(time.Millisecond) {
+		return nil, api.Errorf(api.InvalidArgument, "ttl_ms: use 0 for none, or up to 200 years in milliseconds")
 	}
 	v := a.manager.Volume(req.Name)
 	if v == nil {

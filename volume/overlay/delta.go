@@ -74,18 +74,23 @@ type delta struct {
 	blocks blockMap
 }
 
+// unfinishedMapSize is the size of a map file that has no header yet. It is not zero, so that a
+// listed file which somebody has emptied can be told from one whose creation was cut short.
+const unfinishedMapSize = 1
+
 // createDelta makes the two files, and calls list. The delta exists once its header is written.
 func createDelta(path, name string, h header, fault Fault, list func() error) (*delta, error) {
 	if err := fault("create a delta"); err != nil {
 		return nil, err
 	}
-	d, err := openFiles(path, os.O_CREATE|os.O_TRUNC, fault)
+	d, err := openFiles(path, os.O_CREATE, fault)
 	if err != nil {
 		return nil, err
 	}
 	d.name = name
 	d.blocks = blockMap{}
-	err = d.data.Truncate(h.Size)
+	// An earlier try may have left the files behind.
+	err = errors.Join(d.mapFile.Truncate(unfinishedMapSize), d.data.Truncate(0), d.data.Truncate(h.Size))
 	if err == nil {
 		err = list()
 	}

@@ -25,7 +25,8 @@ func (o *Overlay) Fold(ctx context.Context, first, last uint64) error {
 			oldest = g
 			continue
 		}
-		for _, d := range g.all() {
+		deltas := g.all()
+		for _, d := range deltas {
 			if err := o.WriterOf(oldest.number).replay(ctx, d); err != nil {
 				return err
 			}
@@ -43,6 +44,12 @@ func (o *Overlay) Fold(ctx context.Context, first, last uint64) error {
 		})
 		if err != nil {
 			return err
+		}
+		// An empty generation has no directory that could come back.
+		if len(deltas) > 0 {
+			if err := o.inventory.markFolded(g.number); err != nil {
+				return err
+			}
 		}
 	}
 	return nil

@@ -65,7 +65,7 @@ func (g *generation) deltaFor(name string, h header, list *inventory) (*delta, e
 }
 
 // load opens the deltas that an earlier process made. It skips one whose map
-// file is empty, because its creation was cut short.
+// file has no header, because its creation was cut short.
 func (g *generation) load() error {
 	entries, err := os.ReadDir(g.dir)
 	if err != nil {
@@ -85,7 +85,7 @@ func (g *generation) load() error {
 		if err != nil {
 			return err
 		}
-		if info.Size() == 0 {
+		if info.Size() <= unfinishedMapSize {
 			continue
 		}
 		d, err := loadDelta(filepath.Join(g.dir, stem), g.fault)
@@ -112,8 +112,8 @@ func listGenerations(dir string) ([]uint64, error) {
 }
 
 // loadGenerations returns the generations in a directory that come after a
-// number, oldest first, and removes the others.
-func loadGenerations(dir string, after uint64, fault Fault) ([]*generation, error) {
+// number and were not folded, oldest first. It removes the others.
+func loadGenerations(dir string, after uint64, list *inventory, fault Fault) ([]*generation, error) {
 	numbers, err := listGenerations(dir)
 	if err != nil {
 		return nil, err
@@ -121,7 +121,7 @@ func loadGenerations(dir string, after uint64, fault Fault) ([]*generation, erro
 	var generations []*generation
 	for _, number := range numbers {
 		g := newGeneration(dir, number, fault)
-		if number <= after {
+		if number <= after || list.wasFolded(number) {
 			_ = g.remove() // it is never read, so it only takes space
 			continue
 		}

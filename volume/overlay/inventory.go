@@ -19,6 +19,9 @@ const inventoryFile = "inventory"
 //
 // A file is listed after it is made and before it has a change. It is taken off the list before a
 // fold removes it. So a process that dies never leaves a file listed that does not exist.
+//
+// A generation that has been folded and removed is listed again, with no files. If it comes back,
+// as it does when a directory is copied over an older copy, it would otherwise hide newer bytes.
 type inventory struct {
 	dir   string
 	fault Fault
@@ -37,6 +40,7 @@ func Init(dir string, fault Fault) error {
 }
 
 // check returns an error if a file is missing from a generation that the base does not include.
+// It also learns which generations were folded.
 func (i *inventory) check(options Options) error {
 	path := filepath.Join(i.dir, inventoryFile)
 	text, err := os.ReadFile(path)
@@ -54,9 +58,17 @@ func (i *inventory) check(options Options) error {
 		if number <= options.Included {
 			continue
 		}
+		if len(names) == 0 {
+			i.files[number] = nil
+		}
 		for _, name := range names {
-			if _, err := os.Stat(filepath.Join(generationDir(i.dir, number), name)); err != nil {
+			path := filepath.Join(generationDir(i.dir, number), name)
+			info, err := os.Stat(path)
+			if err != nil {
 				return fmt.Errorf("a file with changes that are in no checkpoint is gone: %w", err)
+			}
+			if info.Size() == 0 {
+				return fmt.Errorf("%s had changes that are in no checkpoint, and has been emptied", path)
 			}
 		}
 	}
@@ -91,6 +103,34 @@ func (i *inventory) remove(number uint64) error {
 	next := maps.Clone(i.files)
 	delete(next, number)
 	return i.write(next)
+}
+
+// markFolded records that a generation has been folded into another, and removed.
+func (i *inventory) markFolded(number uint64) error {
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	next := maps.Clone(i.files)
+	next[number] = nil
+	return i.write(next)
+}
+
+func (i *inventory) wasFolded(number uint64) bool {
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	names, listed := i.files[number]
+	return listed && len(names) == 0
+}
+
+// lastFolded returns the highest number of a folded generation, which must not be used again, or 0.
+func (i *inventory) lastFolded() (last uint64) {
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	for number, names := range i.files {
+		if len(names) == 0 {
+			last = max(last, number)
+		}
+	}
+	return last
 }
 
 // forgetThrough drops the generations that the base includes. It need not write, since check skips those.

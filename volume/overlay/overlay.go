@@ -81,11 +81,11 @@ func Open(dir string, base Base, options Options) (*Overlay, error) {
 	if err := list.check(options); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
-	generations, err := loadGenerations(dir, options.Included, options.Fault)
+	generations, err := loadGenerations(dir, options.Included, list, options.Fault)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
-	last := max(options.Included, options.Frozen)
+	last := max(options.Included, options.Frozen, list.lastFolded())
 	if len(generations) > 0 {
 		last = max(last, generations[len(generations)-1].number)
 	}

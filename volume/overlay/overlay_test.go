@@ -3,7 +3,10 @@ package overlay
 import (
 	"bytes"
 	"context"
+	"errors"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"testing"
 )
 
@@ -81,5 +84,57 @@ func TestAWindowAcrossTwoPagesOfTheMapEqualsAnArray(t *testing.T) {
 		if err != nil || !bytes.Equal(got, want) {
 			t.Fatalf("after step %d the window is wrong (%v)", step, err)
 		}
+	}
+}
+
+// writeGenerations makes a directory with one generation for each text, all written at the same place.
+func writeGenerations(t *testing.T, texts ...string) (dir string, options Options) {
+	dir = t.TempDir()
+	options = Options{Fault: func(string) error { return nil }, HasInventory: true}
+	must(t, Init(dir, options.Fault))
+	for _, text := range texts {
+		o, err := Open(dir, ones{}, options)
+		must(t, err)
+		must(t, o.WriteAt(t.Context(), "disk", []byte(text), 0))
+		o.Close()
+	}
+	return dir, options
+}
+
+func TestAFoldedGenerationThatComesBackHidesNothing(t *testing.T) {
+	dir, options := writeGenerations(t, "v1", "v2", "v3")
+	saved := filepath.Join(t.TempDir(), "saved")
+	must(t, os.Mkdir(saved, 0o700))
+	for _, name := range []string{"0.map", "0.data"} { // links, since the data file is huge and sparse
+		must(t, os.Link(filepath.Join(generationDir(dir, 2), name), filepath.Join(saved, name)))
+	}
+	o, err := Open(dir, ones{}, options)
+	must(t, err)
+	must(t, o.Fold(t.Context(), 1, 3))
+	o.Close()
+	must(t, os.Rename(saved, generationDir(dir, 2)))
+
+	for _, want := range []string{"v3", "v4"} {
+		o, err = Open(dir, ones{}, options)
+		must(t, err)
+		view, err := o.View(Newest)
+		must(t, err)
+		got := make([]byte, len(want))
+		_, err = view.ReadAt(t.Context(), "disk", got, 0)
+		must(t, err)
+		view.Release()
+		if string(got) != want {
+			t.Errorf("read %q, want %q", got, want)
+		}
+		must(t, o.WriteAt(t.Context(), "disk", []byte("v4"), 0))
+		o.Close()
+	}
+}
+
+func TestAnEmptiedMapIsAClearError(t *testing.T) {
+	dir, options := writeGenerations(t, "v1", "v2")
+	must(t, os.Truncate(filepath.Join(generationDir(dir, 2), "0"+mapSuffix), 0))
+	if _, err := Open(dir, ones{}, options); !errors.Is(err, ErrDamaged) {
+		t.Errorf("opening it: %v", err)
 	}
 }
