@@ -43,6 +43,16 @@ set xlabel "seconds: clean restarts at 73 and 98, cut off at 123, killed at 153"
 plot "six-failovers.tsv" skip 1 using 1:3 with lines title "p99", "" skip 1 using 1:2 with lines title "median", \
      50 with lines dashtype 2 linecolor "black" notitle
 
+set output "six-final.svg"
+set xlabel "seconds: disk 40, delay 75, CPU 110, loss 145, cut off 180, frozen 205, a clean restart 230"
+plot "six-final.tsv" skip 1 using 1:3 with lines title "p99", "" skip 1 using 1:2 with lines title "median", \
+     50 with lines dashtype 2 linecolor "black" notitle
+
+set output "six-lost.svg"
+set xlabel "seconds at 21,000 a second: a node is killed for good at 40, and rebuilds begin at 66"
+plot "six-lost.tsv" skip 1 using 1:3 with lines title "p99", "" skip 1 using 1:2 with lines title "median", \
+     50 with lines dashtype 2 linecolor "black" notitle
+
 set output "machines.svg"
 unset logscale y
 set xlabel "catalog machines, 4 cores each"
