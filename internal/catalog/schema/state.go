@@ -35,9 +35,12 @@ func (tx *Tx) AgeRecent(life int64) {
 	}
 }
 
-// FormatVersion must be raised with every change to how rows are stored. Formats up to 7 were
-// never released, so nothing reads or upgrades them.
-const FormatVersion = 8
+// FormatVersion must be raised with every change to how rows are stored, and with every rule that
+// an older leader would break.
+const FormatVersion = 9
+
+// oldestFormat is the oldest format that is read. Those before it were never released.
+const oldestFormat = 8
 
 // State is a shard's one row of settings, cursors and counters. The arbiter
 // keeps it in memory, and writes it with every commit that changes it.
@@ -170,7 +173,7 @@ func (s *State) Decode(data []byte) error {
 	switch {
 	case s.Version > FormatVersion:
 		return fmt.Errorf("%w: it has format %d, and this binary reads %d; run the version that wrote it", ErrFormat, s.Version, FormatVersion)
-	case s.Version < FormatVersion:
+	case s.Version < oldestFormat:
 		return fmt.Errorf("%w: format %d was never released, and cannot be upgraded to %d; start a new repository in an empty bucket", ErrFormat, s.Version, FormatVersion)
 	case !intact:
 		return errors.New("the row with the shard's state is damaged")

@@ -27,9 +27,11 @@ func loadStored(t *testing.T, stored []byte) error {
 	return err
 }
 
-func TestOnlyThePresentFormatIsRead(t *testing.T) {
-	if err := loadStored(t, Encode(&State{Version: FormatVersion})); err != nil {
-		t.Fatal(err)
+func TestOnlyThePresentAndThePreviousFormatAreRead(t *testing.T) {
+	for _, version := range []int{8, FormatVersion} {
+		if err := loadStored(t, Encode(&State{Version: version})); err != nil {
+			t.Fatal(err)
+		}
 	}
 	for version, advice := range map[int]string{
 		1:                 "start a new repository",
