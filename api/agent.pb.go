@@ -158,8 +158,8 @@ func (x *Volume) GetTerms() *Terms {
 }
 
 // Makes a snapshot's files appear under the name. Their bytes are fetched as they are read. If a
-// request with the same fields has already opened the name, the reply is that volume as it is now.
-// If a different request has, the error is `already_exists`.
+// request with the same token and fields has already opened the name, the reply is that volume as it
+// is now. If a different request has, the error is `already_exists`.
 type OpenVolumeRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Name     string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -175,7 +175,11 @@ type OpenVolumeRequest struct {
 	// Where hosts need grants, give one of these two; see docs/how-to/grants.md.
 	Grant string `protobuf:"bytes,20,opt,name=grant,proto3" json:"grant,omitempty"` // it names the snapshot, so `snapshot` may be left out
 	// An open volume, whose terms this one inherits. The snapshot must be in its chain, and is by default its latest.
-	ForkOf        string `protobuf:"bytes,21,opt,name=fork_of,json=forkOf,proto3" json:"fork_of,omitempty"`
+	ForkOf   string `protobuf:"bytes,21,opt,name=fork_of,json=forkOf,proto3" json:"fork_of,omitempty"`
+	ForkOfId uint64 `protobuf:"varint,22,opt,name=fork_of_id,json=forkOfId,proto3" json:"fork_of_id,omitempty"` // if set, a later volume with the name `fork_of` is not forked
+	// Any string that is new for each call, and the same in its repeats. The SDKs and the command line
+	// always send one. Without it, a new call cannot be told from a repeat of an earlier one.
+	Token         string `protobuf:"bytes,23,opt,name=token,proto3" json:"token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -259,6 +263,20 @@ func (x *OpenVolumeRequest) GetForkOf() string {
 	return ""
 }
 
+func (x *OpenVolumeRequest) GetForkOfId() uint64 {
+	if x != nil {
+		return x.ForkOfId
+	}
+	return 0
+}
+
+func (x *OpenVolumeRequest) GetToken() string {
+	if x != nil {
+		return x.Token
+	}
+	return ""
+}
+
 type OpenVolumeResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Volume        *Volume                `protobuf:"bytes,1,opt,name=volume,proto3" json:"volume,omitempty"`
@@ -310,6 +328,7 @@ type CreateVolumeRequest struct {
 	Files         map[string]int64       `protobuf:"bytes,2,rep,name=files,proto3" json:"files,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // their sizes, by name
 	Memory        *string                `protobuf:"bytes,3,opt,name=memory,proto3,oneof" json:"memory,omitempty"`
 	Grant         string                 `protobuf:"bytes,20,opt,name=grant,proto3" json:"grant,omitempty"` // a grant that names a namespace, and no snapshot
+	Token         string                 `protobuf:"bytes,23,opt,name=token,proto3" json:"token,omitempty"` // as in OpenVolumeRequest
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -372,6 +391,13 @@ func (x *CreateVolumeRequest) GetGrant() string {
 	return ""
 }
 
+func (x *CreateVolumeRequest) GetToken() string {
+	if x != nil {
+		return x.Token
+	}
+	return ""
+}
+
 type CreateVolumeResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Volume        *Volume                `protobuf:"bytes,1,opt,name=volume,proto3" json:"volume,omitempty"`
@@ -422,6 +448,7 @@ type ExtendVolumeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Grant         string                 `protobuf:"bytes,2,opt,name=grant,proto3" json:"grant,omitempty"`
+	Id            uint64                 `protobuf:"varint,3,opt,name=id,proto3" json:"id,omitempty"` // as in CheckpointVolumeRequest
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -468,6 +495,13 @@ func (x *ExtendVolumeRequest) GetGrant() string {
 		return x.Grant
 	}
 	return ""
+}
+
+func (x *ExtendVolumeRequest) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
 }
 
 type ExtendVolumeResponse struct {
@@ -650,9 +684,11 @@ func (x *PrepareQemuResponse) GetState() string {
 type CheckpointVolumeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	// Any string of up to 128 bytes that is new for this volume. A repeat with the same token gets
-	// the same snapshot, unless 16 later checkpoints have been made since. Without a token, each call
-	// makes a snapshot.
+	Id    uint64                 `protobuf:"varint,42,opt,name=id,proto3" json:"id,omitempty"` // if set, a later volume of the same name is left alone, and the error is `not_found`
+	// Any string of up to 128 bytes that is new for this volume. Once it has made a snapshot, a repeat
+	// gets that snapshot, or `snapshot_deleted` if it is gone, or `token_mismatch` if it states another
+	// namespace, other labels or another lifetime. A volume remembers a token for at least a day and at
+	// least 1,024 checkpoints. Without a token, each call makes a snapshot.
 	Token     string            `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
 	Namespace string            `protobuf:"bytes,3,opt,name=namespace,proto3" json:"namespace,omitempty"`
 	Labels    map[string]string `protobuf:"bytes,4,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
@@ -711,6 +747,13 @@ func (x *CheckpointVolumeRequest) GetName() string {
 		return x.Name
 	}
 	return ""
+}
+
+func (x *CheckpointVolumeRequest) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
 }
 
 func (x *CheckpointVolumeRequest) GetToken() string {
@@ -1344,7 +1387,7 @@ const file_agent_proto_rawDesc = "" +
 	"\n" +
 	"FilesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xc2\x01\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xf6\x01\n" +
 	"\x11OpenVolumeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\tR\bsnapshot\x12\x1b\n" +
@@ -1352,25 +1395,30 @@ const file_agent_proto_rawDesc = "" +
 	"\x03vmm\x18\x04 \x01(\tR\x03vmm\x12\x14\n" +
 	"\x05force\x18\x05 \x01(\bR\x05force\x12\x14\n" +
 	"\x05grant\x18\x14 \x01(\tR\x05grant\x12\x17\n" +
-	"\afork_of\x18\x15 \x01(\tR\x06forkOfB\t\n" +
+	"\afork_of\x18\x15 \x01(\tR\x06forkOf\x12\x1c\n" +
+	"\n" +
+	"fork_of_id\x18\x16 \x01(\x04R\bforkOfId\x12\x14\n" +
+	"\x05token\x18\x17 \x01(\tR\x05tokenB\t\n" +
 	"\a_memory\"A\n" +
 	"\x12OpenVolumeResponse\x12+\n" +
-	"\x06volume\x18\x01 \x01(\v2\x13.tidemark.v1.VolumeR\x06volume\"\xe4\x01\n" +
+	"\x06volume\x18\x01 \x01(\v2\x13.tidemark.v1.VolumeR\x06volume\"\xfa\x01\n" +
 	"\x13CreateVolumeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12A\n" +
 	"\x05files\x18\x02 \x03(\v2+.tidemark.v1.CreateVolumeRequest.FilesEntryR\x05files\x12\x1b\n" +
 	"\x06memory\x18\x03 \x01(\tH\x00R\x06memory\x88\x01\x01\x12\x14\n" +
-	"\x05grant\x18\x14 \x01(\tR\x05grant\x1a8\n" +
+	"\x05grant\x18\x14 \x01(\tR\x05grant\x12\x14\n" +
+	"\x05token\x18\x17 \x01(\tR\x05token\x1a8\n" +
 	"\n" +
 	"FilesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01B\t\n" +
 	"\a_memory\"C\n" +
 	"\x14CreateVolumeResponse\x12+\n" +
-	"\x06volume\x18\x01 \x01(\v2\x13.tidemark.v1.VolumeR\x06volume\"?\n" +
+	"\x06volume\x18\x01 \x01(\v2\x13.tidemark.v1.VolumeR\x06volume\"O\n" +
 	"\x13ExtendVolumeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05grant\x18\x02 \x01(\tR\x05grant\"C\n" +
+	"\x05grant\x18\x02 \x01(\tR\x05grant\x12\x0e\n" +
+	"\x02id\x18\x03 \x01(\x04R\x02id\"C\n" +
 	"\x14ExtendVolumeResponse\x12+\n" +
 	"\x06volume\x18\x01 \x01(\v2\x13.tidemark.v1.VolumeR\x06volume\"X\n" +
 	"\x12PrepareQemuRequest\x12\x12\n" +
@@ -1381,9 +1429,10 @@ const file_agent_proto_rawDesc = "" +
 	"\x06memory\x18\x01 \x01(\tR\x06memory\x12!\n" +
 	"\fmemory_bytes\x18\x02 \x01(\x03R\vmemoryBytes\x12\x16\n" +
 	"\x06socket\x18\x03 \x01(\tR\x06socket\x12\x14\n" +
-	"\x05state\x18\x04 \x01(\tR\x05state\"\xbe\x03\n" +
+	"\x05state\x18\x04 \x01(\tR\x05state\"\xce\x03\n" +
 	"\x17CheckpointVolumeRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
+	"\x02id\x18* \x01(\x04R\x02id\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12\x1c\n" +
 	"\tnamespace\x18\x03 \x01(\tR\tnamespace\x12H\n" +
 	"\x06labels\x18\x04 \x03(\v20.tidemark.v1.CheckpointVolumeRequest.LabelsEntryR\x06labels\x12\x12\n" +

@@ -54,6 +54,10 @@ func hostAgent(path, snapshot string) error {
 	if err != nil {
 		return err
 	}
+	// The kill may land when no VM has a hold. This one makes sure that there is something to recover.
+	if _, err := host.Journalled(journal, "ends").Pin(ctx, snapshot); err != nil {
+		return err
+	}
 	for _, k := range kept {
 		fmt.Print(k.Hold.ID(), " ")
 	}

@@ -136,8 +136,8 @@ type PublishOptions struct {
 	// Last says that the volume is about to leave this host. A merge in the background
 	// would come too late, so the checkpoint merges first if the chain needs it.
 	Last bool
-	// Token, if set, makes a checkpoint safe to repeat. If one of the volume's last 16 checkpoints
-	// had the same token, Publish returns that one's snapshot and acts like Discard.
+	// Token, if set, makes a checkpoint safe to repeat. If an earlier checkpoint with the same token
+	// has made a snapshot, Publish answers as Volume.Published does, and acts like Discard.
 	Token string
 }
 

@@ -24,6 +24,7 @@ import (
 //	images/ID/record       an imageRecord
 //	volumes/ID/record      a volumeRecord
 //	volumes/ID/inventory   the files that the volume's overlay must have
+//	volumes/ID/receipts/   a receipt for each checkpoint that had a token
 //	volumes/ID/N/          generation N of the volume's overlay
 //	scratch/               layers that are being built, in files with no name
 //
@@ -31,11 +32,12 @@ import (
 // exactly while a record names its owner. So a hold is taken before the record
 // that names it is written, and released after that record is replaced.
 const (
-	imagesDir  = "images"
-	volumesDir = "volumes"
-	scratchDir = "scratch"
-	recordFile = "record"
-	idsFile    = "ids"
+	imagesDir   = "images"
+	volumesDir  = "volumes"
+	scratchDir  = "scratch"
+	recordFile  = "record"
+	receiptsDir = "receipts"
+	idsFile     = "ids"
 )
 
 // A chainRecord has all that is needed to serve a chain's cached bytes with no catalog.
@@ -60,15 +62,6 @@ type position struct {
 	Token      string      `json:"token,omitempty"` // as in PublishOptions
 }
 
-// A receipt is the outcome of a checkpoint that had a token.
-type receipt struct {
-	Token    string        `json:"token"`
-	Snapshot *api.Snapshot `json:"snapshot"`
-}
-
-// keptReceipts is how many receipts a volume remembers.
-const keptReceipts = 16
-
 type volumeRecord struct {
 	Boot     string   `json:"boot"`
 	Name     string   `json:"name"`
@@ -78,7 +71,7 @@ type volumeRecord struct {
 	Base     position `json:"base"`
 	// Next is a checkpoint that is uploaded, and whose Publish may have been sent.
 	Next     *position `json:"next,omitempty"`
-	Receipts []receipt `json:"receipts,omitempty"` // oldest first
+	Receipts []receipt `json:"receipts,omitempty"` // only the previous version wrote them here
 	// HasInventory is false in a volume that the previous version opened.
 	HasInventory bool `json:"has_inventory,omitempty"`
 
@@ -181,7 +174,11 @@ func (d *disk) write(kind string, id uint64, record any) error {
 	if err != nil {
 		return err
 	}
-	path := filepath.Join(d.path(kind, id), recordFile)
+	return replaceFile(filepath.Join(d.path(kind, id), recordFile), text)
+}
+
+// replaceFile makes or replaces a file in one step, and does not sync it.
+func replaceFile(path string, text []byte) error {
 	if err := os.WriteFile(path+".new", text, 0o600); err != nil {
 		return err
 	}

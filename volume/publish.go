@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/tidemark/tidemark/api"
@@ -41,8 +40,8 @@ func (v *Volume) publish(ctx context.Context, generation uint64, o PublishOption
 	if err := v.finishEarlier(ctx); err != nil {
 		return nil, fmt.Errorf("the checkpoint before has no outcome yet: %w", err)
 	}
-	if earlier := v.Published(o.Token); earlier != nil {
-		return earlier, nil
+	if earlier, err := v.Published(ctx, o); earlier != nil || err != nil {
+		return earlier, err
 	}
 	if err := v.checkLabels(o.Labels); err != nil {
 		return nil, err
@@ -131,7 +130,7 @@ func (v *Volume) finish(ctx context.Context, o client.PublishOptions) (*api.Snap
 		return snapshot, v.advance(snapshot)
 	case errors.Is(err, client.ErrDeleted):
 		// Somebody has deleted it already, but its chain is ours to build on.
-		return nil, errors.Join(err, v.advance(nil))
+		return nil, errors.Join(fmt.Errorf("%w: %w", api.SnapshotDeleted, err), v.advance(nil))
 	case refused(err):
 		return nil, errors.Join(err, v.abandonNext())
 	}
@@ -149,9 +148,10 @@ func (v *Volume) advance(snapshot *api.Snapshot) error {
 	next := v.next
 	record := v.record
 	record.Snapshot = snapshot.GetId()
-	if token := record.Next.Token; token != "" && snapshot != nil {
-		forgotten := max(0, len(record.Receipts)+1-keptReceipts)
-		record.Receipts = append(slices.Clone(record.Receipts[forgotten:]), receipt{token, snapshot})
+	if token := record.Next.Token; token != "" {
+		if err := v.writeReceipt(token, next.chain.draft.PublishRequest(), snapshot); err != nil {
+			return err
+		}
 	}
 	record.Base = *record.Next
 	record.Next = nil

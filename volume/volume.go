@@ -32,6 +32,8 @@ type Volume struct {
 	merge      *merge    // the one that is running or waits to be used, or nil
 	namespace  string    // of the latest checkpoint
 	closed     bool
+	// receiptsWritten counts this process's calls of writeReceipt.
+	receiptsWritten int
 
 	mu        sync.Mutex
 	record    volumeRecord
@@ -185,19 +187,6 @@ func (c *chain) status() []LayerStatus {
 		}
 	}
 	return layers
-}
-
-// Published returns the snapshot of a recent checkpoint that had this token, or nil.
-// It also knows of one whose Publish was finished after its caller gave up or died.
-func (v *Volume) Published(token string) *api.Snapshot {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	for _, r := range v.record.Receipts {
-		if r.Token == token {
-			return r.Snapshot
-		}
-	}
-	return nil
 }
 
 // view returns the files as they are now. The caller must release it.

@@ -5,6 +5,7 @@
 package agentclient
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -16,6 +17,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/base/clock"
@@ -53,13 +55,46 @@ func New(path string) *Client {
 	return &Client{AgentServiceClient: api.NewAgentServiceClient(client, "http://agent", retries), http: client}
 }
 
-// CheckpointVolume gives the request a token if it has none, so that the repeats
-// of this call make one snapshot.
+// OpenVolume sends a new token if the request has none, so that only the repeats of this call find
+// the volume that it has opened.
+func (c *Client) OpenVolume(ctx context.Context, req *api.OpenVolumeRequest) (*api.OpenVolumeResponse, error) {
+	req = proto.CloneOf(req)
+	req.Token = cmp.Or(req.Token, rand.Text())
+	return c.AgentServiceClient.OpenVolume(ctx, req)
+}
+
+// CreateVolume sends a token as OpenVolume does.
+func (c *Client) CreateVolume(ctx context.Context, req *api.CreateVolumeRequest) (*api.CreateVolumeResponse, error) {
+	req = proto.CloneOf(req)
+	req.Token = cmp.Or(req.Token, rand.Text())
+	return c.AgentServiceClient.CreateVolume(ctx, req)
+}
+
+// CheckpointVolume sends a new token if the request has none, so that the repeats of this call make
+// one snapshot. The caller's request stays as it is, and so makes another when it is sent again.
 func (c *Client) CheckpointVolume(ctx context.Context, req *api.CheckpointVolumeRequest) (*api.CheckpointVolumeResponse, error) {
-	if req.Token == "" {
-		req.Token = rand.Text()
-	}
+	req = proto.CloneOf(req)
+	req.Token = cmp.Or(req.Token, rand.Text())
 	return c.AgentServiceClient.CheckpointVolume(ctx, req)
+}
+
+// CloseVolume looks the volume's ID up if the request has none, so that a repeat of this call cannot
+// close a later volume of the same name.
+func (c *Client) CloseVolume(ctx context.Context, req *api.CloseVolumeRequest) (*api.CloseVolumeResponse, error) {
+	if req.Id != 0 {
+		return c.AgentServiceClient.CloseVolume(ctx, req)
+	}
+	listed, err := c.ListVolumes(ctx, &api.ListVolumesRequest{})
+	if err != nil {
+		return nil, err
+	}
+	req = proto.CloneOf(req)
+	for _, v := range listed.Volumes {
+		if v.Name == req.Name {
+			req.Id = v.Id
+		}
+	}
+	return c.AgentServiceClient.CloseVolume(ctx, req)
 }
 
 // Close closes the client's idle connections. Volumes stay open.

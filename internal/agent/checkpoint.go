@@ -24,9 +24,9 @@ func (a *agent) CheckpointVolume(ctx context.Context, req *api.CheckpointVolumeR
 	if req.TtlMs < 0 || req.TtlMs > math.MaxInt64/int64(time.Millisecond) {
 		return nil, api.Errorf(api.InvalidArgument, "ttl_ms: use 0 for none, or up to 200 years in milliseconds")
 	}
-	v := a.manager.Volume(req.Name)
-	if v == nil {
-		return nil, api.Errorf(api.NotFound, "no volume %q is open", req.Name)
+	v, err := a.findVolume(req.Name, req.Id)
+	if err != nil {
+		return nil, err
 	}
 	err = a.checkLife()
 	if err != nil {
@@ -40,8 +40,16 @@ func (a *agent) CheckpointVolume(ctx context.Context, req *api.CheckpointVolumeR
 		}
 		defer unlock()
 	}
-	if snapshot := v.Published(req.Token); snapshot != nil {
-		return &api.CheckpointVolumeResponse{Snapshot: snapshot}, nil
+	options := volume.PublishOptions{
+		Namespace: req.Namespace, Labels: req.Labels, Last: req.Last, Token: req.Token,
+		TTL: time.Duration(req.TtlMs) * time.Millisecond,
+	}
+	earlier, err := v.Published(ctx, options)
+	if err != nil {
+		return nil, err
+	}
+	if earlier != nil {
+		return &api.CheckpointVolumeResponse{Snapshot: earlier}, nil
 	}
 	checkpoint, stats, err := a.capture(ctx, v, req)
 	if err != nil {
@@ -52,10 +60,7 @@ func (a *agent) CheckpointVolume(ctx context.Context, req *api.CheckpointVolumeR
 	if err != nil {
 		return nil, err
 	}
-	snapshot, err := checkpoint.Publish(ctx, volume.PublishOptions{
-		Namespace: req.Namespace, Labels: req.Labels, Last: req.Last, Token: req.Token,
-		TTL: time.Duration(req.TtlMs) * time.Millisecond,
-	})
+	snapshot, err := checkpoint.Publish(ctx, options)
 	if err != nil {
 		return nil, err
 	}

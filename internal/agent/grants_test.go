@@ -65,7 +65,7 @@ func TestAVolumeInheritsItsGrantsTerms(t *testing.T) {
 	_, err := h.OpenVolume(w.ctx, &api.OpenVolumeRequest{Name: "vm", Snapshot: template})
 	w.wantError("opening with no grant", err, api.NotGranted)
 
-	open := &api.OpenVolumeRequest{Name: "vm", Grant: s.grant(template, "1")}
+	open := &api.OpenVolumeRequest{Name: "vm", Grant: s.grant(template, "1"), Token: "once"}
 	for range 2 { // the second is a repeat
 		_, err = h.OpenVolume(w.ctx, open)
 		w.check(err)

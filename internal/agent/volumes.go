@@ -37,11 +37,12 @@ func (a *agent) OpenVolume(ctx context.Context, req *api.OpenVolumeRequest) (*ap
 		if req.ForkOf == "" {
 			return a.manager.Open(ctx, req.Name, req.Snapshot, o)
 		}
-		o.ForkOf = a.manager.Volume(req.ForkOf)
-		if o.ForkOf == nil {
-			return nil, api.Errorf(api.NotFound, "no volume %q is open", req.ForkOf)
+		original, err := a.findVolume(req.ForkOf, req.ForkOfId)
+		if err != nil {
+			return nil, err
 		}
-		return a.manager.Open(ctx, req.Name, cmp.Or(req.Snapshot, o.ForkOf.Status().Snapshot), o)
+		o.ForkOf = original
+		return a.manager.Open(ctx, req.Name, cmp.Or(req.Snapshot, original.Status().Snapshot), o)
 	})
 	if err != nil {
 		return nil, err
@@ -74,15 +75,28 @@ func (a *agent) ExtendVolume(ctx context.Context, req *api.ExtendVolumeRequest) 
 	if err != nil {
 		return nil, err
 	}
-	v := a.manager.Volume(req.Name)
-	if v == nil {
-		return nil, api.Errorf(api.NotFound, "no volume %q is open", req.Name)
+	v, err := a.findVolume(req.Name, req.Id)
+	if err != nil {
+		return nil, err
 	}
 	err = v.Extend(ctx, req.Grant)
 	if err != nil {
 		return nil, err
 	}
 	return &api.ExtendVolumeResponse{Volume: a.describe(v)}, nil
+}
+
+// findVolume returns the open volume with a name. If id is not 0, it must have that ID too, so that
+// a call for a closed volume cannot reach a later one of the same name.
+func (a *agent) findVolume(name string, id uint64) (*volume.Volume, error) {
+	v := a.manager.Volume(name)
+	if v == nil {
+		return nil, api.Errorf(api.NotFound, "no volume %q is open", name)
+	}
+	if id != 0 && id != v.ID() {
+		return nil, api.Errorf(api.NotFound, "the volume %q with the ID %d has been closed, and another volume has its name now", name, id)
+	}
+	return v, nil
 }
 
 // lockName locks a volume's name, so that other opens and closes of that name wait.
@@ -175,8 +189,8 @@ func (a *agent) CloseVolume(ctx context.Context, req *api.CloseVolumeRequest) (*
 		return nil, err
 	}
 	defer unlock()
-	v := a.manager.Volume(req.Name)
-	if v == nil || req.Id != 0 && req.Id != v.ID() {
+	v, err := a.findVolume(req.Name, req.Id)
+	if err != nil {
 		return &api.CloseVolumeResponse{}, nil
 	}
 	return &api.CloseVolumeResponse{WasOpen: true}, a.removeVolume(ctx, v)

@@ -86,7 +86,12 @@ func TestCallsAreSafeToRepeat(t *testing.T) {
 	content := files{"disk": noise(mib)}
 	snapshot := w.push(content)
 	h := w.startHost()
-	first := h.open("vm", snapshot)
+	open := func() *api.Volume {
+		resp, err := h.OpenVolume(w.ctx, &api.OpenVolumeRequest{Name: "vm", Snapshot: snapshot, Token: "once"})
+		w.check(err)
+		return resp.Volume
+	}
+	first := open()
 	w.writeAt(h.Path("vm", "disk"), content["disk"], noise(page), 0)
 	request := &api.CheckpointVolumeRequest{Name: "vm", Token: "once"}
 	checkpoint := func() ([]byte, error) {
@@ -102,7 +107,7 @@ func TestCallsAreSafeToRepeat(t *testing.T) {
 	if len(w.snapshots()) != 2 {
 		t.Fatalf("one token made several snapshots: %v", w.snapshots())
 	}
-	if h.open("vm", snapshot).Id != first.Id {
+	if open().Id != first.Id {
 		t.Fatal("a repeated open made another volume")
 	}
 	w.wantFile(h.Path("vm", "disk"), content["disk"])

@@ -46,6 +46,11 @@ func callsAgent(cmd *cobra.Command, timeout time.Duration, run func(ctx context.
 	}
 }
 
+// addRepeatFlag gives cmd the flag --token, for a command that opens a volume.
+func addRepeatFlag(cmd *cobra.Command) *string {
+	return cmd.Flags().String("token", "", "any new `string`; running the command again with it prints the same volume, where it would otherwise be refused")
+}
+
 // addMemoryFlag gives cmd the flag --memory. The function returns nil if it was not given.
 func addMemoryFlag(cmd *cobra.Command) func() *string {
 	name := cmd.Flags().String("memory", "memory", "the `file` that a VM will map, which is read-only; \"\" makes every file writable")

@@ -21,13 +21,14 @@ can be made in its directory later. A file called "memory" is treated as by open
 		Args: cobra.MinimumNArgs(1),
 	}
 	memory := addMemoryFlag(cmd)
+	token := addRepeatFlag(cmd)
 	grant := cmd.Flags().String("grant", "", "the `GRANT` from a scheduler, where hosts need one")
 	callsAgent(cmd, shortTimeout, func(ctx context.Context, a *localAgent, args []string) error {
 		files, err := parseSizes(args[1:])
 		if err != nil {
 			return fmt.Errorf("%w: %w", ErrUsage, err)
 		}
-		resp, err := a.CreateVolume(ctx, &api.CreateVolumeRequest{Name: args[0], Files: files, Memory: memory(), Grant: *grant})
+		resp, err := a.CreateVolume(ctx, &api.CreateVolumeRequest{Name: args[0], Files: files, Memory: memory(), Grant: *grant, Token: *token})
 		if err != nil {
 			return err
 		}

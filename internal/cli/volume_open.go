@@ -27,12 +27,13 @@ Where hosts need grants, give --grant or --fork-of. Either says which snapshot t
 		Args: cobra.RangeArgs(1, 2),
 	}
 	memory := addMemoryFlag(cmd)
+	token := addRepeatFlag(cmd)
 	vmm := cmd.Flags().String("vmm", "", "refuse a VM that was not saved by this release of a VMM, given as `NAME/VERSION`")
 	force := cmd.Flags().Bool("force", false, "open it even if its VM does not fit this host's CPU")
 	grant := cmd.Flags().String("grant", "", "the `GRANT` from a scheduler")
 	forkOf := cmd.Flags().String("fork-of", "", "inherit the terms of this open `VOLUME`, and by default open its latest snapshot")
 	callsAgent(cmd, shortTimeout, func(ctx context.Context, a *localAgent, args []string) error {
-		req := &api.OpenVolumeRequest{Name: args[0], Memory: memory(), Vmm: *vmm, Force: *force, Grant: *grant, ForkOf: *forkOf}
+		req := &api.OpenVolumeRequest{Name: args[0], Memory: memory(), Vmm: *vmm, Force: *force, Grant: *grant, ForkOf: *forkOf, Token: *token}
 		if len(args) > 1 {
 			req.Snapshot = args[1]
 		}

@@ -17,9 +17,9 @@ export interface AgentOptions {
   timeoutMs?: number;
 }
 
-export type CreateVolumeOptions = CallOptions & Init<Omit<messages.CreateVolumeRequest, "name">>;
-export type OpenVolumeOptions = CallOptions & Init<Omit<messages.OpenVolumeRequest, "name">>;
-export type CheckpointOptions = TokenOptions & Init<Omit<messages.CheckpointVolumeRequest, "name" | "token">>;
+export type CreateVolumeOptions = TokenOptions & Init<Omit<messages.CreateVolumeRequest, "name" | "token">>;
+export type OpenVolumeOptions = TokenOptions & Init<Omit<messages.OpenVolumeRequest, "name" | "token">>;
+export type CheckpointOptions = TokenOptions & Init<Omit<messages.CheckpointVolumeRequest, "name" | "id" | "token">>;
 
 // A restart takes much less, so after this time the agent is not running.
 const maxAbsenceMs = 10_000;
@@ -41,14 +41,14 @@ export class Agent {
   }
 
   /** Makes a volume of files that have the given sizes, and are full of zeros. */
-  async createVolume(name: string, { timeoutMs, signal, ...request }: CreateVolumeOptions = {}): Promise<Volume> {
-    const reply = await this.service.createVolume({ ...request, name }, { timeoutMs, signal });
+  async createVolume(name: string, { timeoutMs, signal, token = newToken(), ...request }: CreateVolumeOptions = {}): Promise<Volume> {
+    const reply = await this.service.createVolume({ ...request, name, token }, { timeoutMs, signal });
     return new Volume(this.service, present(reply.volume));
   }
 
-  /** Makes the files of a snapshot appear. Give the snapshot, or a grant that names it. */
-  async openVolume(name: string, { timeoutMs, signal, ...request }: OpenVolumeOptions): Promise<Volume> {
-    const reply = await this.service.openVolume({ ...request, name }, { timeoutMs, signal });
+  /** Makes the files of a snapshot appear. Give the snapshot, or a grant that names it. A name that is already open is refused, unless `token` repeats the call that opened it. */
+  async openVolume(name: string, { timeoutMs, signal, token = newToken(), ...request }: OpenVolumeOptions): Promise<Volume> {
+    const reply = await this.service.openVolume({ ...request, name, token }, { timeoutMs, signal });
     return new Volume(this.service, present(reply.volume));
   }
 
@@ -85,7 +85,7 @@ export class Volume {
 
   /** Publishes the files as they are at one instant, and resolves once that is durable. Under a grant, the namespace is the grant's. */
   async checkpoint({ timeoutMs, signal, token = newToken(), ttlMs, ...request }: CheckpointOptions = {}): Promise<messages.Snapshot> {
-    const whole = { ...request, name: this.name, token, ttlMs: milliseconds(ttlMs) };
+    const whole = { ...request, name: this.name, id: this.info.id, token, ttlMs: milliseconds(ttlMs) };
     return present((await this.#service.checkpointVolume(whole, { timeoutMs, signal })).snapshot);
   }
 
@@ -94,14 +94,15 @@ export class Volume {
    * An older checkpoint may have been merged out of the volume's chain. It is then
    * refused with "not_granted", and takes Agent.openVolume and a grant of its own.
    */
-  async fork(name: string, snapshot: string, options?: CallOptions): Promise<Volume> {
-    const reply = await this.#service.openVolume({ name, snapshot, forkOf: this.name, memory: this.info.memory }, options);
+  async fork(name: string, snapshot: string, { token = newToken(), ...options }: TokenOptions = {}): Promise<Volume> {
+    const request = { name, snapshot, token, forkOf: this.name, forkOfId: this.info.id, memory: this.info.memory };
+    const reply = await this.#service.openVolume(request, options);
     return new Volume(this.#service, present(reply.volume));
   }
 
   /** Gives the volume the deadline and labels of a new grant, which names its namespace and no snapshot. */
   async extend(grant: string, options?: CallOptions): Promise<void> {
-    this.info = present((await this.#service.extendVolume({ name: this.name, grant }, options)).volume);
+    this.info = present((await this.#service.extendVolume({ name: this.name, id: this.info.id, grant }, options)).volume);
   }
 
   /** Drops the volume, with all that was written since its last checkpoint. A later volume of the same name is left alone. */

@@ -109,9 +109,12 @@ export interface Caller {
  * snapshot is durable. After a failure nothing is lost: the next checkpoint has the same changes. */
 export interface CheckpointVolumeRequest {
   name: string;
-  /** Any string of up to 128 bytes that is new for this volume. A repeat with the same token gets
-   * the same snapshot, unless 16 later checkpoints have been made since. Without a token, each call
-   * makes a snapshot. */
+  /** if set, a later volume of the same name is left alone, and the error is `not_found` */
+  id: bigint;
+  /** Any string of up to 128 bytes that is new for this volume. Once it has made a snapshot, a repeat
+   * gets that snapshot, or `snapshot_deleted` if it is gone, or `token_mismatch` if it states another
+   * namespace, other labels or another lifetime. A volume remembers a token for at least a day and at
+   * least 1,024 checkpoints. Without a token, each call makes a snapshot. */
   token: string;
   namespace: string;
   labels: Record<string, string>;
@@ -169,6 +172,8 @@ export interface CreateVolumeRequest {
   memory?: string;
   /** a grant that names a namespace, and no snapshot */
   grant: string;
+  /** as in OpenVolumeRequest */
+  token: string;
 }
 
 export interface CreateVolumeResponse {
@@ -211,6 +216,8 @@ export interface Denial {
 export interface ExtendVolumeRequest {
   name: string;
   grant: string;
+  /** as in CheckpointVolumeRequest */
+  id: bigint;
 }
 
 export interface ExtendVolumeResponse {
@@ -571,8 +578,8 @@ export interface NoVm {
 }
 
 /** Makes a snapshot's files appear under the name. Their bytes are fetched as they are read. If a
- * request with the same fields has already opened the name, the reply is that volume as it is now.
- * If a different request has, the error is `already_exists`. */
+ * request with the same token and fields has already opened the name, the reply is that volume as it
+ * is now. If a different request has, the error is `already_exists`. */
 export interface OpenVolumeRequest {
   name: string;
   /** an ID or a name */
@@ -591,6 +598,11 @@ export interface OpenVolumeRequest {
   grant: string;
   /** An open volume, whose terms this one inherits. The snapshot must be in its chain, and is by default its latest. */
   forkOf: string;
+  /** if set, a later volume with the name `fork_of` is not forked */
+  forkOfId: bigint;
+  /** Any string that is new for each call, and the same in its repeats. The SDKs and the command line
+   * always send one. Without it, a new call cannot be told from a repeat of an earlier one. */
+  token: string;
 }
 
 export interface OpenVolumeResponse {

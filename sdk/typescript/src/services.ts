@@ -226,6 +226,7 @@ const schema: Schema = {
   },
   CheckpointVolumeRequest: {
     name: { type: "string" },
+    id: { type: "bigint" },
     token: { type: "string" },
     namespace: { type: "string" },
     labels: { type: "string", shape: "map" },
@@ -260,6 +261,7 @@ const schema: Schema = {
     files: { type: "number", shape: "map" },
     memory: { type: "string", shape: "optional" },
     grant: { type: "string" },
+    token: { type: "string" },
   },
   CreateVolumeResponse: {
     volume: { type: "Volume", shape: "optional" },
@@ -283,6 +285,7 @@ const schema: Schema = {
   ExtendVolumeRequest: {
     name: { type: "string" },
     grant: { type: "string" },
+    id: { type: "bigint" },
   },
   ExtendVolumeResponse: {
     volume: { type: "Volume", shape: "optional" },
@@ -515,6 +518,8 @@ const schema: Schema = {
     force: { type: "boolean" },
     grant: { type: "string" },
     forkOf: { type: "string" },
+    forkOfId: { type: "bigint" },
+    token: { type: "string" },
   },
   OpenVolumeResponse: {
     volume: { type: "Volume", shape: "optional" },

@@ -42,22 +42,35 @@ class Agent:
     def __exit__(self, *_: object) -> None:
         self.close()
 
-    def create_volume(self, name: str, files: Mapping[str, int] | None = None, *, grant: str = "", memory: str | None = None) -> Volume:
+    def create_volume(
+        self, name: str, files: Mapping[str, int] | None = None, *, grant: str = "", memory: str | None = None, token: str | None = None
+    ) -> Volume:
         """Makes a volume of files that have these sizes, and are full of zeros.
 
         `memory` names the read-only file that a VM will map. It is "memory" by default, and "" means none.
         """
-        request = messages.CreateVolumeRequest(name=name, files=dict(files or {}), grant=grant, memory=memory)
+        request = messages.CreateVolumeRequest(name=name, files=dict(files or {}), grant=grant, memory=memory, token=token or new_token())
         return Volume(self.service, present(self.service.create_volume(request).volume))
 
     def open_volume(
-        self, name: str, snapshot: str = "", *, grant: str = "", memory: str | None = None, vmm: str = "", force: bool = False
+        self,
+        name: str,
+        snapshot: str = "",
+        *,
+        grant: str = "",
+        memory: str | None = None,
+        vmm: str = "",
+        force: bool = False,
+        token: str | None = None,
     ) -> Volume:
         """Makes the files of a snapshot appear. With a grant, which names it, `snapshot` may be left out.
 
         A VM that does not fit this CPU, or a `vmm` such as "firecracker/1.15.0", is refused unless `force` is set.
+        A name that is already open is refused, unless this call repeats the one that opened it, with its `token`.
         """
-        request = messages.OpenVolumeRequest(name=name, snapshot=snapshot, grant=grant, memory=memory, vmm=vmm, force=force)
+        request = messages.OpenVolumeRequest(
+            name=name, snapshot=snapshot, grant=grant, memory=memory, vmm=vmm, force=force, token=token or new_token()
+        )
         return Volume(self.service, present(self.service.open_volume(request).volume))
 
     def list_volumes(self) -> list[Volume]:
@@ -106,6 +119,7 @@ class Volume:
         """
         request = messages.CheckpointVolumeRequest(
             name=self.name,
+            id=self.info.id,
             token=token or new_token(),
             namespace=namespace,
             labels=dict(labels or {}),
@@ -118,18 +132,20 @@ class Volume:
         )
         return present(self._service.checkpoint_volume(request).snapshot)
 
-    def fork(self, name: str, snapshot_id: str) -> Volume:
+    def fork(self, name: str, snapshot_id: str, *, token: str | None = None) -> Volume:
         """Opens this volume's latest checkpoint as a new volume on this host, under this volume's grant.
 
         An older checkpoint may have been merged out of the volume's chain. It is then
         refused with NotGrantedError, and takes `Agent.open_volume` and a grant of its own.
         """
-        request = messages.OpenVolumeRequest(name=name, snapshot=snapshot_id, fork_of=self.name, memory=self.info.memory)
+        request = messages.OpenVolumeRequest(
+            name=name, snapshot=snapshot_id, fork_of=self.name, fork_of_id=self.info.id, memory=self.info.memory, token=token or new_token()
+        )
         return Volume(self._service, present(self._service.open_volume(request).volume))
 
     def extend(self, grant: str) -> None:
         """Gives the volume the deadline and labels of a new grant, which names its namespace and no snapshot."""
-        self.info = present(self._service.extend_volume(messages.ExtendVolumeRequest(name=self.name, grant=grant)).volume)
+        self.info = present(self._service.extend_volume(messages.ExtendVolumeRequest(name=self.name, id=self.info.id, grant=grant)).volume)
 
     def close(self) -> None:
         """Drops the volume, with all that was written since its last checkpoint. A later volume of the same name is left alone."""

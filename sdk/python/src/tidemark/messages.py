@@ -99,10 +99,13 @@ class CheckpointVolumeRequest:
     """Publishes a volume's files as they are at one instant during the call. The reply comes when the
     snapshot is durable. After a failure nothing is lost: the next checkpoint has the same changes."""
     name: str = ""
+    id: int = 0
+    """if set, a later volume of the same name is left alone, and the error is `not_found`"""
     token: str = ""
-    """Any string of up to 128 bytes that is new for this volume. A repeat with the same token gets
-    the same snapshot, unless 16 later checkpoints have been made since. Without a token, each call
-    makes a snapshot."""
+    """Any string of up to 128 bytes that is new for this volume. Once it has made a snapshot, a repeat
+    gets that snapshot, or `snapshot_deleted` if it is gone, or `token_mismatch` if it states another
+    namespace, other labels or another lifetime. A volume remembers a token for at least a day and at
+    least 1,024 checkpoints. Without a token, each call makes a snapshot."""
     namespace: str = ""
     labels: dict[str, str] = field(default_factory=dict)
     last: bool = False
@@ -165,6 +168,8 @@ class CreateVolumeRequest:
     memory: str | None = None
     grant: str = ""
     """a grant that names a namespace, and no snapshot"""
+    token: str = ""
+    """as in OpenVolumeRequest"""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -212,6 +217,8 @@ class ExtendVolumeRequest:
     that the volume has been writing to, and does not have to name a snapshot."""
     name: str = ""
     grant: str = ""
+    id: int = 0
+    """as in CheckpointVolumeRequest"""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -626,8 +633,8 @@ class NoVm:
 @dataclass(frozen=True, kw_only=True)
 class OpenVolumeRequest:
     """Makes a snapshot's files appear under the name. Their bytes are fetched as they are read. If a
-    request with the same fields has already opened the name, the reply is that volume as it is now.
-    If a different request has, the error is `already_exists`."""
+    request with the same token and fields has already opened the name, the reply is that volume as it
+    is now. If a different request has, the error is `already_exists`."""
     name: str = ""
     snapshot: str = ""
     """an ID or a name"""
@@ -645,6 +652,11 @@ class OpenVolumeRequest:
     it names the snapshot, so `snapshot` may be left out"""
     fork_of: str = ""
     """An open volume, whose terms this one inherits. The snapshot must be in its chain, and is by default its latest."""
+    fork_of_id: int = 0
+    """if set, a later volume with the name `fork_of` is not forked"""
+    token: str = ""
+    """Any string that is new for each call, and the same in its repeats. The SDKs and the command line
+    always send one. Without it, a new call cannot be told from a repeat of an earlier one."""
 
 
 @dataclass(frozen=True, kw_only=True)

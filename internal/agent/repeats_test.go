@@ -1,0 +1,125 @@
+package agent_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/tidemark/tidemark/api"
+)
+
+// A caller closes its volume once a checkpoint is confirmed, so a repeat must tell if the snapshot is gone.
+func TestARepeatedTokenDoesNotConfirmADeletedSnapshot(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.startHost()
+	content := files{"disk": make([]byte, mib)}
+	h.create("vm", map[string]int64{"disk": mib})
+	w.writeAt(h.Path("vm", "disk"), content["disk"], noise(page), 0)
+	first := h.volume("checkpoint", "vm", "--token", "turn-17")
+	w.check(w.sdk.DeleteSnapshot(w.ctx, first))
+
+	for range 2 {
+		_, err := h.CheckpointVolume(w.ctx, &api.CheckpointVolumeRequest{Name: "vm", Token: "turn-17"})
+		w.wantError("the repeat of a deleted checkpoint", err, api.SnapshotDeleted)
+		h.KillServer()
+	}
+	w.wantSnapshot(h.volume("checkpoint", "vm", "--token", "turn-18"), content)
+}
+
+func TestALateRepeatMakesNoSecondSnapshot(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.startHost()
+	disk := make([]byte, mib)
+	h.create("vm", map[string]int64{"disk": mib})
+	request := func(step int) *api.CheckpointVolumeRequest {
+		return &api.CheckpointVolumeRequest{Name: "vm", Token: fmt.Sprint("step-", step), Labels: map[string]string{"step": fmt.Sprint(step)}}
+	}
+	var made []string
+	for step := range 20 {
+		w.writeAt(h.Path("vm", "disk"), disk, noise(page), step*page)
+		resp, err := h.CheckpointVolume(w.ctx, request(step))
+		w.check(err)
+		made = append(made, resp.Snapshot.Id)
+	}
+	for step, first := range made {
+		resp, err := h.CheckpointVolume(w.ctx, request(step))
+		w.check(err)
+		if resp.Snapshot.Id != first {
+			t.Fatalf("the token of %s has also made %s", first, resp.Snapshot.Id)
+		}
+	}
+	reused := request(0)
+	reused.Labels["step"] = "20"
+	_, err := h.CheckpointVolume(w.ctx, reused)
+	w.wantError("an old token with new labels", err, api.TokenMismatch)
+}
+
+// After a merge, the volume's holds no longer let its host look up the earlier snapshots.
+func TestRepeatsAreAnsweredAfterAMergeWhereHostsNeedGrants(t *testing.T) {
+	s := newScheduler(t)
+	w := s.w
+	disk := make([]byte, mib)
+	_, err := s.host.CreateVolume(w.ctx, &api.CreateVolumeRequest{Name: "vm", Files: map[string]int64{"disk": mib}, Grant: s.grant("", "1")})
+	w.check(err)
+	checkpoint := func(step int) (string, error) {
+		resp, err := s.host.CheckpointVolume(w.ctx, &api.CheckpointVolumeRequest{Name: "vm", Token: fmt.Sprint(step)})
+		return resp.GetSnapshot().GetId(), err
+	}
+	var made []string
+	for step := range 62 { // no chain has more than 60 layers
+		w.writeAt(s.host.Path("vm", "disk"), disk, noise(page), 0)
+		id, err := checkpoint(step)
+		w.check(err)
+		made = append(made, id)
+	}
+	for step, first := range made {
+		repeated, err := checkpoint(step)
+		if err != nil || repeated != first {
+			t.Fatalf("the repeat of %s gave %q and %v", first, repeated, err)
+		}
+		w.check(w.sdk.DeleteSnapshot(w.ctx, first))
+		_, err = checkpoint(step)
+		w.wantError("the repeat of a deleted checkpoint", err, api.SnapshotDeleted)
+	}
+}
+
+func TestANewOpenIsNotTakenForARepeat(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.startHost()
+	snapshot := w.push(files{"disk": noise(mib)})
+	for _, command := range [][]string{{"open", "opened", snapshot}, {"create", "created", "disk=1MiB"}} {
+		repeatable := append(command, "--token", "once")
+		if h.volume(repeatable...) != h.volume(repeatable...) {
+			t.Errorf("a repeat of %v gave another volume", repeatable)
+		}
+	}
+	open := &api.OpenVolumeRequest{Name: "a", Snapshot: snapshot}
+	create := &api.CreateVolumeRequest{Name: "b"}
+	_, err := h.OpenVolume(w.ctx, open)
+	w.check(err)
+	_, err = h.CreateVolume(w.ctx, create)
+	w.check(err)
+	_, err = h.OpenVolume(w.ctx, open)
+	w.wantError("a second open", err, api.AlreadyExists)
+	_, err = h.CreateVolume(w.ctx, create)
+	w.wantError("a second create", err, api.AlreadyExists)
+}
+
+func TestACallForAClosedVolumeReachesNoOther(t *testing.T) {
+	s := newScheduler(t)
+	w := s.w
+	h := s.host
+	template := w.push(files{"disk": noise(mib)})
+	closed, err := h.OpenVolume(w.ctx, &api.OpenVolumeRequest{Name: "slot", Grant: s.grant(template, "1")})
+	w.check(err)
+	h.close("slot")
+	_, err = h.OpenVolume(w.ctx, &api.OpenVolumeRequest{Name: "slot", Grant: s.grant(template, "2")})
+	w.check(err)
+
+	id := closed.Volume.Id
+	_, err = h.CheckpointVolume(w.ctx, &api.CheckpointVolumeRequest{Name: "slot", Id: id})
+	w.wantError("a checkpoint", err, api.NotFound)
+	_, err = h.ExtendVolume(w.ctx, &api.ExtendVolumeRequest{Name: "slot", Id: id, Grant: s.grant("", "1")})
+	w.wantError("an extension", err, api.NotFound)
+	_, err = h.OpenVolume(w.ctx, &api.OpenVolumeRequest{Name: "fork", ForkOf: "slot", ForkOfId: id})
+	w.wantError("a fork", err, api.NotFound)
+}

@@ -1,0 +1,18 @@
+# The test of a killed host assumed that a VM had a hold
+
+- **Bugs:** new
+- **Status:** fixed
+- **Tests:** `KilledHostAgent` in `test`
+- **Cost:** None.
+
+## How it showed
+
+On a busy machine the test failed in 12 of 75 runs, with "did not expect the agent to leave nothing behind".
+
+## What caused it
+
+That line is a precondition. The stand-in's 16 goroutines share their commits and so move in step, and the kill could land when all had released their holds.
+
+## How it was fixed
+
+The stand-in takes one more hold, which it never releases, before it says that it has started. No assertion has changed.

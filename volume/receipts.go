@@ -1,0 +1,175 @@
+package volume
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/client"
+)
+
+// A receipt says that a checkpoint with a token has made a snapshot, so that the token makes no
+// second one. Whether that snapshot still exists is for the catalog to say, at each repeat.
+type receipt struct {
+	Token string `json:"token"`
+	// Snapshot is nil if it was deleted before the volume heard of it.
+	Snapshot *api.Snapshot `json:"snapshot"`
+	// Request is the one that made the snapshot, without its key. The previous version kept none.
+	Request *api.PublishRequest `json:"request,omitempty"`
+}
+
+// A receipt is dropped only when it is older than receiptLife and there are keptReceipts later
+// ones, so neither quick checkpoints nor a wrong clock can end it early.
+const (
+	receiptLife  = 24 * time.Hour
+	keptReceipts = 1024
+)
+
+// Published returns the snapshot that an earlier checkpoint with o's token has made, or nil if there
+// was none. It also knows of one whose Publish was finished after its caller gave up or died.
+//
+// It fails with api.SnapshotDeleted if that snapshot is gone, and with api.TokenMismatch if o states
+// another namespace, other labels or another lifetime than the earlier checkpoint.
+func (v *Volume) Published(ctx context.Context, o PublishOptions) (*api.Snapshot, error) {
+	r, err := v.findReceipt(o.Token)
+	if r == nil {
+		return nil, err
+	}
+	if r.Request != nil && o.contradicts(r.Request) {
+		return nil, fmt.Errorf("%w: the token %q has made a snapshot with another namespace, other labels or another lifetime; use a new token",
+			api.TokenMismatch, o.Token)
+	}
+	if r.Snapshot == nil {
+		return nil, deletedSince(o.Token, "a snapshot")
+	}
+	snapshot, err := v.lookUp(ctx, r)
+	switch {
+	case snapshot.GetDeleted(), errors.Is(err, api.SnapshotDeleted), errors.Is(err, api.NotFound), errors.Is(err, api.TokenExpired):
+		// The catalog keeps a token's record for as long as its snapshot exists (I8).
+		return nil, deletedSince(o.Token, "the snapshot "+r.Snapshot.Id)
+	case err != nil:
+		return nil, fmt.Errorf("the token %q has made the snapshot %s, but the catalog does not confirm that it still exists: %w", o.Token, r.Snapshot.Id, err)
+	case snapshot.Missing:
+		return nil, fmt.Errorf("the token %q has made the snapshot %s; keep the volume open, and run tidemark fsck: %w", o.Token, snapshot.Id, client.ErrMissing)
+	}
+	return snapshot, nil
+}
+
+func deletedSince(token, snapshot string) error {
+	return fmt.Errorf("%w: the token %q has made %s, which has since been deleted; to save the volume, take a checkpoint with a new token",
+		api.SnapshotDeleted, token, snapshot)
+}
+
+// contradicts reports whether the options state anything else than a request did.
+func (o PublishOptions) contradicts(req *api.PublishRequest) bool {
+	return o.Namespace != "" && o.Namespace != req.Namespace ||
+		len(o.Labels) > 0 && !maps.Equal(o.Labels, req.Labels) ||
+		o.TTL != 0 && (o.TTL-time.Duration(req.TtlMs)*time.Millisecond).Abs() >= time.Millisecond
+}
+
+// lookUp asks the catalog for a receipt's snapshot.
+func (v *Volume) lookUp(ctx context.Context, r *receipt) (*api.Snapshot, error) {
+	chains, _ := v.retainChains() // a volume that is broken or closed has no holds to cite
+	for _, c := range chains {
+		defer c.Release()
+	}
+	cited, err := holdsOf(ctx, chains...)
+	if err != nil {
+		return nil, err
+	}
+	host := v.m.holds.host.Load()
+	snapshot, _, err := host.Citing(cited...).Snapshot(ctx, r.Snapshot.Id)
+	forbidden := errors.Is(err, api.NotGranted) || errors.Is(err, api.GrantLapsed) || errors.Is(err, api.PermissionDenied)
+	if !forbidden || r.Request == nil {
+		return snapshot, err
+	}
+	// Where hosts need grants, they may not look up a snapshot from before a merge. But the retry
+	// of a request needs no grant, and is answered from the snapshot's present row.
+	resp, err := host.Client().Raw().Publish(ctx, r.Request)
+	return resp.GetSnapshot(), err
+}
+
+// findReceipt returns the receipt of a token, or nil.
+func (v *Volume) findReceipt(token string) (*receipt, error) {
+	if token == "" {
+		return nil, nil
+	}
+	v.mu.Lock()
+	inherited := v.record.Receipts
+	v.mu.Unlock()
+	if i := slices.IndexFunc(inherited, func(r receipt) bool { return r.Token == token }); i >= 0 {
+		return &inherited[i], nil
+	}
+	text, err := os.ReadFile(v.receiptPath(token))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	r := &receipt{}
+	if err == nil {
+		err = json.Unmarshal(text, r)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("the outcome of the token %q cannot be read, so use a new token: %w", token, err)
+	}
+	return r, nil
+}
+
+func (v *Volume) receiptPath(token string) string {
+	sum := sha256.Sum256([]byte(token))
+	return filepath.Join(v.m.disk.path(volumesDir, v.id), receiptsDir, hex.EncodeToString(sum[:16]))
+}
+
+// writeReceipt records the outcome of a token. It does not sync, because a volume takes no more
+// checkpoints after a reboot. The caller must hold the lock Volume.publishing.
+func (v *Volume) writeReceipt(token string, sent *api.PublishRequest, snapshot *api.Snapshot) error {
+	if err := v.m.disk.fault("write a receipt"); err != nil {
+		return err
+	}
+	r := receipt{Token: token, Snapshot: snapshot, Request: proto.CloneOf(sent)}
+	r.Request.EncryptionKey = nil
+	text, err := json.Marshal(r)
+	if err != nil {
+		return err
+	}
+	path := v.receiptPath(token)
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return err
+	}
+	if v.receiptsWritten%keptReceipts == 0 {
+		dropOldReceipts(filepath.Dir(path), time.Now())
+	}
+	v.receiptsWritten++
+	return replaceFile(path, text)
+}
+
+// dropOldReceipts ignores errors, since a receipt that stays does no harm.
+func dropOldReceipts(dir string, now time.Time) {
+	entries, _ := os.ReadDir(dir)
+	if len(entries) <= keptReceipts {
+		return
+	}
+	var files []fs.FileInfo
+	for _, entry := range entries {
+		if info, err := entry.Info(); err == nil {
+			files = append(files, info)
+		}
+	}
+	slices.SortFunc(files, func(a, b fs.FileInfo) int { return b.ModTime().Compare(a.ModTime()) })
+	for _, file := range files[min(keptReceipts, len(files)):] {
+		if now.Sub(file.ModTime()) > receiptLife {
+			_ = os.Remove(filepath.Join(dir, file.Name()))
+		}
+	}
+}

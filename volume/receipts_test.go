@@ -1,0 +1,43 @@
+package volume_test
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/volume"
+)
+
+// The process dies once the catalog has the snapshot, the user deletes that, and the caller repeats its token.
+func TestATokenWhoseSnapshotWasDeletedUnseenMakesNoOther(t *testing.T) {
+	t.Parallel()
+	r := startRepository(t, 1, 1)
+	h := newHost(t, r)
+	o := volume.PublishOptions{Namespace: "token", Token: "once"}
+	listed := func() (ids []string) {
+		for snapshot, err := range r.sdk.Snapshots(t.Context(), o.Namespace) {
+			must(t, err)
+			ids = append(ids, snapshot.Id)
+		}
+		return ids
+	}
+	v := create(t, h, "sandbox", map[string]int64{"disk": 1})
+	write(t, v, "disk", []byte{1}, 0)
+	dieOnceItIsPublished(t, h, v, o)
+	first := listed()
+	if len(first) != 1 {
+		t.Fatalf("the first try has made the snapshots %v", first)
+	}
+	must(t, r.sdk.DeleteSnapshot(t.Context(), first[0]))
+
+	for range 2 {
+		h.restart()
+		checkpoint, err := h.Volume("sandbox").Freeze()
+		must(t, err)
+		_, err = checkpoint.Publish(h.ctx(), o)
+		if second := listed(); len(second) > 0 || !errors.Is(err, api.SnapshotDeleted) {
+			t.Fatalf("the token of the deleted %s has made %v, with the error %v", first[0], second, err)
+		}
+	}
+	expectSnapshot(t, r, publish(t, h, h.Volume("sandbox")), files{"disk": {1}})
+}
