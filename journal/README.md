@@ -5,6 +5,8 @@ Entries describe the system as it was when they were written. For what is true n
 
 **Older entries use older names.** Packages have moved since, and many words have been replaced. [The table at the end](#older-names) translates them.
 
+Each bug has a file in [a folder of its own](bugs/), and [one table](../docs/evidence/bugs.md) lists them all.
+
 ## Deleting safely
 
 - [Two-phase deletion](two-phase-deletion.md)
