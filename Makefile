@@ -221,6 +221,12 @@ volumes: ## Compare volumes with byte arrays through 40 long random runs, with d
 audit: ## Break clusters under users of every kind for half an hour, and check their record; see docs/evidence/audit.md
 	go test -count=1 -timeout 0 -v ./lab/audit $(AUDIT)
 
+.PHONY: promises
+promises: system-packages ## Break clusters under load, and check the record against docs/evidence/promises.md; SEED=n varies it (needs root and /dev/fuse)
+	@(for program in setpriv unshare nsenter mount ip mkfs.ext4; do command -v $$program || exit; done) >/dev/null \
+		|| { apt-get update && apt-get install -y --no-install-recommends util-linux mount iproute2 e2fsprogs; }
+	lab/promises/all $(or $(SEED),1) $(ARGS)
+
 hardship: race-torture ## Test full disks, overload, pauses and wild callers on real processes, after race-torture (needs root)
 	go test -tags hardship -count=1 -parallel 1 -timeout 30m -v -run 'FullDisks|Overload|Pause|Future|SystemClock' ./lab/torture ./lab/torture/systemclock
 	go test -tags hardship -count=1 -v -run SlowSystemClock ./test
