@@ -1,0 +1,143 @@
+"""Real file systems under the nodes, the store and the agents, which fill up, fail and lose power."""
+import contextlib, errno, fcntl, os, signal, struct, time
+from world import Faults, sh
+
+EXT4_IOC_SHUTDOWN, WITHOUT_FLUSHING_THE_JOURNAL = 0x8004587D, 2
+
+
+class Disk:
+    """An ext4 file system on a loop device. Its image is in the run's own tmpfs, so the device goes when the run ends."""
+
+    def __init__(self, run, name):
+        self.path = "/run/disks/" + name  # mounts under /run reach the agents' namespaces too, and so do unmounts
+        os.makedirs(self.path)
+        sh(f"mkfs.ext4 -q -m 0 -E lazy_itable_init=0 -N 100000 {self.path}.image 4G")
+        self.mount()
+        os.mkdir(self.path + "/data", 0o700)
+        sh(f"sync -f {self.path}")
+        os.symlink(self.path + "/data", run.path(name))
+
+    def mount(self):
+        sh(f"mount -o loop,discard {self.path}.image {self.path}")
+
+    def fail(self):
+        """From now on every call gets EIO, and whatever was not synced never reaches the disk."""
+        fd = os.open(self.path, os.O_RDONLY)
+        fcntl.ioctl(fd, EXT4_IOC_SHUTDOWN, struct.pack("I", WITHOUT_FLUSHING_THE_JOURNAL))
+        os.close(fd)
+
+    def remount(self):
+        # A process that is being started holds its parent's descriptors for a moment.
+        sh(f"for try in 1 2 3 4 5; do umount {self.path} && exit; sleep 1; done; exit 1")
+        self.mount()
+
+    def fill(self):
+        """Takes all the room that is free, and returns at once if there is none."""
+        fd = os.open(self.path + "/filler", os.O_WRONLY | os.O_CREAT)
+        for size in (1 << 30, 1 << 24, 1 << 18, 1 << 12):
+            try:
+                while True:
+                    os.posix_fallocate(fd, os.fstat(fd).st_size, size)
+            except OSError as e:
+                if e.errno != errno.ENOSPC:
+                    raise
+        os.close(fd)
+
+    def empty(self):
+        os.unlink(self.path + "/filler")
+
+
+class DiskFaults(Faults):
+    """No disk loses what it has synced, so nothing may be lost, and no operator may be needed but to end the pause after a cold start."""
+
+    OF_NODES = "kill freeze isolate power_cut power_cut power_cut_two power_cut_all failing_disk failing_disk two_failing_disks full_disk full_disk all_disks_full".split()
+    OF_REPLICAS = []
+    OF_OTHERS = "store_power_cut store_power_cut failing_store full_store full_agent full_agent full_agent lose_replies late_requests kill_server kill_server upgrade_agent".split()
+
+    @staticmethod
+    def prepare(world):
+        world.disks = {name: Disk(world.run, name) for name in ["store", *world.nodes, *world.run.hosts]}
+
+    def reboot_from_disk(self, name):
+        self.w.disks[name].remount()
+        if name in self.w.nodes:
+            self.forget_marks(name)
+
+    def cut_power(self, names):
+        for name in names:
+            self.w.procs[name].send_signal(signal.SIGSTOP)
+        for name in names:
+            self.w.disks[name].fail()
+        self.down(names, meanwhile=self.reboot_from_disk)
+
+    def fail_disks(self, names):
+        """The processes run on, and get EIO, until their machines are rebooted. They may exit meanwhile."""
+        for name in names:
+            self.w.disks[name].fail()
+            self.run.note("Impaired", name=name)
+        time.sleep(self.time + 1)
+        self.down(names, meanwhile=self.reboot_from_disk)
+
+    @contextlib.contextmanager
+    def filled(self, names):
+        for name in names:
+            self.run.note("Impaired", name=name)
+            self.w.disks[name].fill()
+        yield
+        for name in names:
+            self.w.disks[name].empty()
+
+    def fill_disks(self, names):
+        with self.filled(names):
+            for _ in range(int(self.time * 5) + 10):
+                time.sleep(0.2)
+                for name in names:
+                    self.w.disks[name].fill()
+
+    def power_cut(self):
+        self.cut_power([self.node])
+
+    def power_cut_two(self):
+        self.cut_power([self.node, self.other])
+
+    def power_cut_all(self):
+        self.cut_power(self.w.nodes)
+
+    def failing_disk(self):
+        self.fail_disks([self.node])
+
+    def two_failing_disks(self):
+        """One node is down, and so lags, when the disks of the other two fail for a while. It must not become the truth."""
+        if not self.w.wait_until_well():
+            return
+        self.w.kill(self.node)
+        time.sleep(2)
+        for name in [self.other, *self.rest]:
+            self.w.disks[name].fail()
+            self.run.note("Impaired", name=name)
+        self.w.start(self.node)
+        time.sleep(self.time + 3)
+        self.down([self.other, *self.rest], meanwhile=self.reboot_from_disk)
+        self.w.wait_until_well()
+
+    def full_disk(self):
+        if self.w.wait_until_well():
+            self.fill_disks([self.node])
+            self.w.wait_until_well()
+
+    def all_disks_full(self):
+        if self.w.wait_until_well():
+            self.fill_disks(self.w.nodes)
+            self.w.wait_until_well()
+
+    def store_power_cut(self):
+        self.cut_power(["store"])
+
+    def failing_store(self):
+        self.fail_disks(["store"])
+
+    def full_store(self):
+        self.fill_disks(["store"])
+
+    def full_agent(self):
+        self.fill_disks([self.host])

@@ -1,0 +1,166 @@
+"""Hosts and sandboxes that live through restores and forced starts, and do their part of the runbooks."""
+import os, random, sys, time
+from client import Agent, Client, Run, now, token
+from host import NS, Host, keys
+from sandbox import Sandbox
+
+run = Run(sys.argv[1], "recovery")
+user = Client(run, "user", key=run.scheduler)
+
+
+def over():
+    """The load goes on until the last runbook has ended, which may be long after the last fault has begun."""
+    return os.path.exists(run.path("calm"))
+
+
+class Machine:
+    """A host that keeps some snapshots for good, and runs VMs on chains that only its holds keep."""
+
+    def __init__(self, name):
+        self.name = name
+        self.host = Host(run, name)
+        self.kept, self.waiting, self.running, self.steps = [], [], [], []
+
+    def publish(self):
+        parent = random.choice(self.kept)["head"] if self.kept and random.random() < 0.7 else ""
+        return self.host.publish(self.host.add(parent, random.choice([1, 2])))
+
+    def keep(self):
+        snapshot = self.publish()
+        self.kept.append(snapshot)
+        if random.random() < 0.3:
+            user.call("SetName", {"token": token(), "name": f"{NS}/{snapshot['id']}:kept", "snapshot": snapshot["id"]})
+
+    def churn(self):
+        user.call("DeleteSnapshot", {"snapshot": self.publish()["id"]})
+
+    def prepare_vm(self):
+        """Its snapshot is deleted once it is pinned. That is some steps later, so a loss can take the pin and leave the layers."""
+        self.waiting.append(self.publish()["id"])
+
+    def start_vm(self):
+        if len(self.waiting) > 5:
+            snapshot = self.waiting.pop(0)
+            self.running.append(self.host.pin(snapshot))
+            user.call("DeleteSnapshot", {"snapshot": snapshot})
+
+    def read_and_stop_vm(self):
+        if self.running:
+            pinned = random.choice(self.running)
+            stops = len(self.running) > 40 and self.forget(pinned)
+            try:
+                self.host.read(pinned)
+            finally:
+                if stops:
+                    self.host.release(pinned)
+
+    def forget(self, pinned):
+        """Returns whether the VM was still running."""
+        try:
+            self.running.remove(pinned)
+        except ValueError:
+            return False
+        return True
+
+    def look(self):
+        if self.kept:
+            snapshot = random.choice(self.kept)
+            user.attempt("GetName", {"name": f"{NS}/{snapshot['id']}:kept"})
+            user.attempt("GetSnapshot", {"snapshot": snapshot["id"]})
+
+    def work(self):
+        while not over():
+            step = random.choice([self.keep, self.churn, self.prepare_vm, self.start_vm, self.read_and_stop_vm, self.look])
+            self.steps.append(run.spawn(step))
+            self.steps[-1].join(5)  # a call on a missing layer waits until the loss is accepted
+            time.sleep(random.uniform(0, 0.1))
+
+    def pin_again(self):
+        """Registers again, and replaces every hold. A pin of a missing layer waits until the loss is accepted."""
+        self.host = Host(run, self.name)
+        t0 = now()
+        pins = [run.spawn(self.replace_hold, pinned) for pinned in list(self.running) if self.forget(pinned)]
+        self.steps += pins
+        for pin in pins:
+            pin.join(max(0, t0 + 5 - now()))
+
+    def replace_hold(self, pinned):
+        """A VM whose pin is refused is stopped."""
+        layer = pinned["hold"]["layer"]
+        key = {"encryptionKey": keys[layer]} if layer in keys else {}
+        try:
+            self.running.append(self.host.c.call("Pin", self.host.request(layer=layer, presign=True, **key)))
+        finally:
+            self.steps.append(run.spawn(self.host.release, pinned))
+
+    def finish(self):
+        """Looks at all that must have survived. The fence ends the holds that a recovery has brought back."""
+        for step in self.steps:
+            step.join()
+        for snapshot in self.kept:
+            user.attempt("GetSnapshot", {"snapshot": snapshot["id"]})
+            user.attempt("GetName", {"name": f"{NS}/{snapshot['id']}:kept"})
+        for pinned in self.running:
+            run.spawn(self.host.read, pinned).join()
+            self.host.release(pinned)
+        self.host.c.call("FenceHost", {"holder": self.host.id, "reason": "promise-check"})
+
+
+class Survivor(Sandbox):
+    """A sandbox that stays on its host whatever happens to the catalog, and must keep all its writes."""
+
+    def __init__(self, agent):
+        super().__init__(user, "agent, through recoveries", "vols")
+        self.saved_since = 0  # when its last confirmed checkpoint began
+        self.open(agent)
+        saved = self.save()
+        self.close()
+        self.open(agent, *saved)
+
+    def live(self):
+        while not over():
+            t0 = now()
+            if self.work():
+                self.saved_since = t0
+            if random.random() < 0.1:
+                run.note("Dropping", line=self.line, below=self.seq - 3)
+                run.spawn(self.drop_before, self.seq - 3)
+            time.sleep(0.3)
+        self.save()
+        self.compare()
+        user.look("vols", self.line)
+        self.close()
+
+    def drop_before(self, seq):
+        for snapshot in user.listing("ListSnapshots", "snapshots", namespace="vols", labels={"line": self.line}):
+            if int(snapshot["labels"]["seq"]) < seq:
+                user.attempt("DeleteSnapshot", {"snapshot": snapshot["id"]})
+
+
+def pin_again():
+    for machine in machines:
+        machine.pin_again()
+
+
+def checkpoint():
+    t0 = now()
+    while any(box.saved_since < t0 for box in boxes) and not over():
+        time.sleep(0.2)
+
+
+def follow_runbooks():
+    while not over():
+        for name, step in (("pin again", pin_again), ("checkpoint", checkpoint)):
+            if os.path.exists(run.path("please " + name)):
+                step()
+                os.unlink(run.path("please " + name))
+        time.sleep(0.2)
+
+
+machines = [Machine(f"m{i}") for i in range(4)]
+boxes = [Survivor(Agent(run, host)) for host in run.hosts * 2]
+run.threads += [run.spawn(work) for work in [follow_runbooks, *[m.work for m in machines], *[box.live for box in boxes]]]
+run.finish()
+for machine in machines:
+    machine.finish()
+os._exit(0)

@@ -1,0 +1,73 @@
+"""The operator, who does what docs/how-to/operations.md and `tidemark status` say, and nothing else."""
+import subprocess, threading, time
+from client import now
+
+
+class Operator:
+    def __init__(self, world):
+        self.world = world
+        self.run = world.run
+        self.busy = threading.Lock()  # held during a runbook, whose own last step ends every pause
+
+    def command(self, *args, remote=True):
+        """Runs a command as an admin, and returns it with its errors among its output."""
+        run, t0 = self.run, now()
+        options = [word for url in run.urls for word in ("--node", url)] if remote else []
+        if remote and run.secure:
+            options += ["--credential", run.path("certs", "admin.pem")]
+        done = subprocess.run([run.binary, *args, *options], stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, env={})
+        run.note("Operator", t0, args=args, code=done.returncode, text=done.stdout[-1500:])
+        return done
+
+    def insist(self, *args, codes=(0,), limit=180, remote=True):
+        """Repeats a command until it has one of the exit codes."""
+        t0 = now()
+        while True:
+            done = self.command(*args, remote=remote)
+            if done.returncode in codes or now() > t0 + limit:
+                break
+            time.sleep(1)
+        self.world.waited(t0, f"`{' '.join(args)}` to succeed", done.returncode in codes, done.stdout[-600:])
+        return done
+
+    def watch(self):
+        """Notes which replicas are ready, and ends the pause after a cold start at once, so that deletion still meets faults."""
+        while True:
+            t0, status = now(), self.world.status() or {}
+            ready = {}
+            for node in status.get("nodes", []):
+                for replica in node.get("replicas", []):
+                    if replica.get("ready"):
+                        ready.setdefault(replica.get("shard", 0), []).append(self.world.node_at(node["url"]))
+            self.run.note("Ready", t0, shards=list(ready.items()))
+            paused = [i for i, shard in enumerate(status.get("shards", [])) if shard.get("collector", {}).get("uncleanStop")]
+            if paused and self.busy.acquire(blocking=False):
+                self.run.note("ColdPause", t0, shards=paused)
+                self.command("gc", "resume", "--unclean-stop", "--timeout", "5s")
+                self.busy.release()
+            time.sleep(0.5)
+
+    def is_told_to_force_start(self):
+        return "force-start" in self.command("status", "--timeout", "10s").stdout
+
+    def force_start(self, limit=180):
+        """Forces the start of shards, and takes their records over, for as long as `status` says to and a shard does not answer."""
+        t0 = now()
+        while not self.world.all_shards_answer() and now() < t0 + limit:
+            if self.is_told_to_force_start():
+                self.command("force-start", "--yes")
+            time.sleep(1)
+        self.world.waited(t0, "every shard to answer, with a forced start if `status` asks for one", self.world.all_shards_answer())
+
+    def find_losses(self):
+        """Runs fsck, which waits for the recovery, and exits with 5 if layers are missing."""
+        return self.insist("fsck", "--timeout", "3m", codes=(0, 5))
+
+    def accept_losses(self):
+        self.insist("gc", "accept-loss", "--yes", "--timeout", "2m")
+
+    def resume(self, *flags):
+        self.insist("gc", "resume", "--alarm", "--yes", *flags)
+
+    def dismiss_alarms(self):
+        self.command("gc", "resume", "--alarm", "--yes", "--timeout", "5s")
