@@ -566,10 +566,15 @@ type Snapshot struct {
 	ExpiresUnixMs int64 `protobuf:"varint,40,opt,name=expires_unix_ms,json=expiresUnixMs,proto3" json:"expires_unix_ms,omitempty"` // the cluster deletes it after this time, unless it has a name; 0 is never
 	// Set only if the clocks disagreed when it was published: the latest time at which that may
 	// have been. Retention counts its age from this.
-	LatestCreatedUnixMs int64  `protobuf:"varint,41,opt,name=latest_created_unix_ms,json=latestCreatedUnixMs,proto3" json:"latest_created_unix_ms,omitempty"`
-	PublishedBy         *Actor `protobuf:"bytes,20,opt,name=published_by,json=publishedBy,proto3" json:"published_by,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	LatestCreatedUnixMs int64 `protobuf:"varint,41,opt,name=latest_created_unix_ms,json=latestCreatedUnixMs,proto3" json:"latest_created_unix_ms,omitempty"`
+	// The earliest time at which its writer may have begun; see PublishRequest. To resume a sandbox, take the
+	// last snapshot of the writer that began last. It is 0 if an earlier version of Tidemark published it.
+	BeganUnixMs   int64  `protobuf:"varint,42,opt,name=began_unix_ms,json=beganUnixMs,proto3" json:"began_unix_ms,omitempty"`
+	Writer        string `protobuf:"bytes,43,opt,name=writer,proto3" json:"writer,omitempty"` // the same in all snapshots of one writer; empty if the request named none
+	Step          int64  `protobuf:"varint,44,opt,name=step,proto3" json:"step,omitempty"`    // as in PublishRequest
+	PublishedBy   *Actor `protobuf:"bytes,20,opt,name=published_by,json=publishedBy,proto3" json:"published_by,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Snapshot) Reset() {
@@ -675,6 +680,27 @@ func (x *Snapshot) GetExpiresUnixMs() int64 {
 func (x *Snapshot) GetLatestCreatedUnixMs() int64 {
 	if x != nil {
 		return x.LatestCreatedUnixMs
+	}
+	return 0
+}
+
+func (x *Snapshot) GetBeganUnixMs() int64 {
+	if x != nil {
+		return x.BeganUnixMs
+	}
+	return 0
+}
+
+func (x *Snapshot) GetWriter() string {
+	if x != nil {
+		return x.Writer
+	}
+	return ""
+}
+
+func (x *Snapshot) GetStep() int64 {
+	if x != nil {
+		return x.Step
 	}
 	return 0
 }
@@ -2547,6 +2573,14 @@ type PublishRequest struct {
 	// its age. If it has been deleted, the request is refused with snapshot_deleted.
 	CopyOf string `protobuf:"bytes,7,opt,name=copy_of,json=copyOf,proto3" json:"copy_of,omitempty"`
 	TtlMs  int64  `protobuf:"varint,40,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"` // the snapshot expires after this long; 0 is never. A copy keeps the expiry of its original.
+	// When the snapshot's writer began, by the clock that made the token. A writer is one push, or a volume from its
+	// opening to its closing. Take the time before you choose the parent or read any data. Retention counts the snapshot as
+	// newer only than those that were published before then, and than its own writer's earlier steps.
+	// The default is the time in the token of the holder's hold on `head`.
+	// This and the next two are not compared when the token is retried, and a copy has those of its original.
+	BeganUnixMs int64  `protobuf:"varint,42,opt,name=began_unix_ms,json=beganUnixMs,proto3" json:"began_unix_ms,omitempty"`
+	Writer      string `protobuf:"bytes,43,opt,name=writer,proto3" json:"writer,omitempty"` // a name for a writer that publishes more than once; it must be unique among the holder's
+	Step        int64  `protobuf:"varint,44,opt,name=step,proto3" json:"step,omitempty"`    // it rises with each snapshot of that writer
 	// As in PinRequest. Under a grant, `namespace` and `labels` may be left out, and are those of the terms.
 	CitedHolds    []string `protobuf:"bytes,21,rep,name=cited_holds,json=citedHolds,proto3" json:"cited_holds,omitempty"`
 	Caller        *Caller  `protobuf:"bytes,22,opt,name=caller,proto3" json:"caller,omitempty"`                                    // set by nodes
@@ -2637,6 +2671,27 @@ func (x *PublishRequest) GetCopyOf() string {
 func (x *PublishRequest) GetTtlMs() int64 {
 	if x != nil {
 		return x.TtlMs
+	}
+	return 0
+}
+
+func (x *PublishRequest) GetBeganUnixMs() int64 {
+	if x != nil {
+		return x.BeganUnixMs
+	}
+	return 0
+}
+
+func (x *PublishRequest) GetWriter() string {
+	if x != nil {
+		return x.Writer
+	}
+	return ""
+}
+
+func (x *PublishRequest) GetStep() int64 {
+	if x != nil {
+		return x.Step
 	}
 	return 0
 }
@@ -3682,7 +3737,7 @@ const file_repository_proto_rawDesc = "" +
 	"\x05layer\x18\x03 \x01(\tR\x05layer\x12\x14\n" +
 	"\x05token\x18\x04 \x01(\tR\x05token\x12\x1a\n" +
 	"\breleased\x18\x05 \x01(\bR\breleased\x12(\n" +
-	"\x05terms\x18\x14 \x01(\v2\x12.tidemark.v1.TermsR\x05terms\"\xdc\x03\n" +
+	"\x05terms\x18\x14 \x01(\v2\x12.tidemark.v1.TermsR\x05terms\"\xac\x04\n" +
 	"\bSnapshot\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\tR\x04head\x12\x1c\n" +
@@ -3694,7 +3749,10 @@ const file_repository_proto_rawDesc = "" +
 	"\x05depth\x18\b \x01(\x05R\x05depth\x12\x18\n" +
 	"\amissing\x18\x0f \x01(\bR\amissing\x12&\n" +
 	"\x0fexpires_unix_ms\x18( \x01(\x03R\rexpiresUnixMs\x123\n" +
-	"\x16latest_created_unix_ms\x18) \x01(\x03R\x13latestCreatedUnixMs\x125\n" +
+	"\x16latest_created_unix_ms\x18) \x01(\x03R\x13latestCreatedUnixMs\x12\"\n" +
+	"\rbegan_unix_ms\x18* \x01(\x03R\vbeganUnixMs\x12\x16\n" +
+	"\x06writer\x18+ \x01(\tR\x06writer\x12\x12\n" +
+	"\x04step\x18, \x01(\x03R\x04step\x125\n" +
 	"\fpublished_by\x18\x14 \x01(\v2\x12.tidemark.v1.ActorR\vpublishedBy\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -3848,7 +3906,7 @@ const file_repository_proto_rawDesc = "" +
 	"\vcited_holds\x18\x15 \x03(\tR\n" +
 	"citedHolds\"<\n" +
 	"\x10GetLayerResponse\x12(\n" +
-	"\x05layer\x18\x01 \x01(\v2\x12.tidemark.v1.LayerR\x05layer\"\xab\x03\n" +
+	"\x05layer\x18\x01 \x01(\v2\x12.tidemark.v1.LayerR\x05layer\"\xfb\x03\n" +
 	"\x0ePublishRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12\x12\n" +
@@ -3857,7 +3915,10 @@ const file_repository_proto_rawDesc = "" +
 	"\x06labels\x18\x05 \x03(\v2'.tidemark.v1.PublishRequest.LabelsEntryR\x06labels\x12\x18\n" +
 	"\afollows\x18\x06 \x01(\tR\afollows\x12\x17\n" +
 	"\acopy_of\x18\a \x01(\tR\x06copyOf\x12\x15\n" +
-	"\x06ttl_ms\x18( \x01(\x03R\x05ttlMs\x12\x1f\n" +
+	"\x06ttl_ms\x18( \x01(\x03R\x05ttlMs\x12\"\n" +
+	"\rbegan_unix_ms\x18* \x01(\x03R\vbeganUnixMs\x12\x16\n" +
+	"\x06writer\x18+ \x01(\tR\x06writer\x12\x12\n" +
+	"\x04step\x18, \x01(\x03R\x04step\x12\x1f\n" +
 	"\vcited_holds\x18\x15 \x03(\tR\n" +
 	"citedHolds\x12+\n" +
 	"\x06caller\x18\x16 \x01(\v2\x13.tidemark.v1.CallerR\x06caller\x12%\n" +

@@ -200,7 +200,9 @@ type RetentionRule struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Labels      map[string]string      `protobuf:"bytes,1,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // only snapshots that have all of these
 	OlderThanMs int64                  `protobuf:"varint,2,opt,name=older_than_ms,json=olderThanMs,proto3" json:"older_than_ms,omitempty"`
-	KeepLast    int32                  `protobuf:"varint,3,opt,name=keep_last,json=keepLast,proto3" json:"keep_last,omitempty"` // snapshots of the same age, such as one and its squashed copy, count as one
+	// A snapshot stays until this many are certainly newer, so writers that overlap each keep their own.
+	// Snapshots of the same age, such as one and its squashed copy, count as one.
+	KeepLast int32 `protobuf:"varint,3,opt,name=keep_last,json=keepLast,proto3" json:"keep_last,omitempty"`
 	// The name of a label, such as "sandbox". Then `keep_last` counts for each of its values,
 	// and snapshots without that label are left alone.
 	PerLabel      string `protobuf:"bytes,4,opt,name=per_label,json=perLabel,proto3" json:"per_label,omitempty"`

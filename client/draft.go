@@ -159,8 +159,16 @@ type PublishOptions struct {
 	CopyOf string
 	// TTL, if set, has the cluster delete the snapshot after this long, unless it has a name.
 	TTL time.Duration
+	// Began is when the snapshot's writer began, before it chose the parent or read any data. Retention counts
+	// the snapshot as newer only than those that were published before then. The default is the time of AddLayers.
+	Began time.Time
+	// A writer that publishes more than once names itself, and gives each snapshot a higher Step. A
+	// snapshot then also counts as newer than those of its Writer's earlier steps.
+	Writer string
+	Step   int64
 }
 
+// describes compares the fields that a node compares when a token is retried.
 func (o PublishOptions) describes(req *api.PublishRequest) bool {
 	return req.Namespace == o.Namespace && maps.Equal(req.Labels, o.Labels) &&
 		req.Follows == o.Follows && req.CopyOf == o.CopyOf && req.TtlMs == milliseconds(o.TTL)
@@ -175,6 +183,14 @@ func milliseconds(d time.Duration) int64 {
 	return (d + time.Millisecond - 1).Milliseconds()
 }
 
+func (d *Draft) began(o PublishOptions) int64 {
+	if !o.Began.IsZero() {
+		return max(o.Began.UnixMilli(), 1)
+	}
+	token, _ := ids.ParseToken(d.req.Token) // a node has accepted it
+	return token.UnixMilli()
+}
+
 // PublishWith is Publish with all of its options.
 func (d *Draft) PublishWith(ctx context.Context, o PublishOptions) (*api.Snapshot, error) {
 	if err := d.Upload(ctx); err != nil {
@@ -186,6 +202,7 @@ func (d *Draft) PublishWith(ctx context.Context, o PublishOptions) (*api.Snapsho
 		req = &api.PublishRequest{
 			Token: ids.NewToken().String(), Holder: d.req.Holder, Head: d.Head(), EncryptionKey: d.key,
 			Namespace: o.Namespace, Labels: maps.Clone(o.Labels), Follows: o.Follows, CopyOf: o.CopyOf, TtlMs: milliseconds(o.TTL),
+			BeganUnixMs: d.began(o), Writer: o.Writer, Step: o.Step,
 		}
 		req.CitedHolds = []string{d.ID()}
 		if o.Follows != "" || o.CopyOf != "" { // the cited holds cover that snapshot's chain

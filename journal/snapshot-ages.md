@@ -30,8 +30,8 @@ can backdate its snapshots by as much as the horizon lags.
 
 ## Descent outranks clocks
 
-The row of a head layer remembers the time of its latest snapshot. A publish looks up its chain for the nearest such
-row, which is usually the parent, and comes at least a millisecond later. The layer outlives its snapshot, so deletion
+The row of a head layer remembers the time of its latest snapshot. A publish looks up its chain for the latest such
+time, which is usually the parent's, and comes at least a millisecond later. The layer outlives its snapshot, so deletion
 changes nothing. A forwarded `AddLayers` carries the time to the link. We first thought of asking the parent's shard
 at the publish, but that would make every fork depend on a second shard. The price is that a parent which is published
 only after its child was forwarded is ordered by the clocks alone. A time in the future spreads only to descendants,
@@ -61,11 +61,11 @@ the copy in a listing, and deletes it in the instant between the squash's last l
 
 ## A publish that arrives late
 
-This problem is open. A review lost confirmed data under `--keep-last 1 --per-label sandbox`. Host A's checkpoint timed
+A review lost confirmed data under `--keep-last 1 --per-label sandbox`. Host A's checkpoint timed
 out, and A was frozen but not fenced. Host B opened the snapshot before it, and confirmed two checkpoints. Then A thawed
 and repeated its publish in the background. That snapshot was dated on arrival, so the rule kept it and deleted both of
 B's. Descent does not help, because the two hosts' snapshots are on different branches. We reasoned through these options,
-and built none.
+and rejected them.
 
 | Option | Why not |
 |---|---|
@@ -74,4 +74,8 @@ and built none.
 | Let a snapshot displace only those that are older than its token | It deletes nothing more than today, and is the most promising. But listings do not have the token's time, a squash's copy has a new token, and a slow host's snapshots would be pruned late. |
 | Never repeat a publish in the background | A host that is frozen during the call, or a request that is delayed, does the same harm. And the volume would not learn of a publish whose reply was lost until its next checkpoint. |
 
-So the guides say to fence the old host before its sandbox is opened elsewhere. The catalog refuses a fenced holder's publish.
+They all force snapshots into one order, and some pairs have none. So a snapshot now records its writer, and when that began, and it counts only against
+those that it is [certainly newer](../docs/how-to/files.md#which-snapshot-is-newer) than. A model tried every interleaving of two writers with one wrong clock.
+The rule lost nothing, except with a host whose clock was fast while the writers overlapped. The node corrects for that as far as the token shows it.
+The publish's own token will not do as the beginning, because it is made after the upload. Nor will descent alone, because builds from one template
+are siblings, and would never be pruned.

@@ -73,7 +73,9 @@ func (w *world) prune(args ...string) {
 func (w *world) publishAt(skew time.Duration, head string) *api.Snapshot {
 	w.Helper()
 	token := ids.TokenAt(time.Now().Add(skew).UnixMilli(), 0, uint64(time.Now().UnixNano()))
-	resp, err := w.sdk.Raw().Publish(w.ctx, &api.PublishRequest{Token: token.String(), Holder: w.host.ID(), Head: head, Namespace: w.namespace()})
+	resp, err := w.sdk.Raw().Publish(w.ctx, &api.PublishRequest{
+		Token: token.String(), Holder: w.host.ID(), Head: head, Namespace: w.namespace(), BeganUnixMs: token.UnixMilli(),
+	})
 	w.check(err)
 	return resp.Snapshot
 }
@@ -105,12 +107,23 @@ func pruneAfterSquash(w *world) {
 	w.wantListed(third.Id, twin)
 }
 
+// A host's clock does not decide a date. But an old token may as well be a late request, and a token from
+// the future may be right, so neither snapshot is deleted until another is certainly newer.
 func pruneByHostClock(w *world) {
-	w.publishAt(4*time.Minute, w.sealedRoot())
-	time.Sleep(5 * time.Millisecond) // times are in milliseconds
-	newest := w.publishAt(-20*time.Second, w.sealedRoot())
+	publish := func(skew time.Duration) *api.Snapshot {
+		time.Sleep(5 * time.Millisecond) // times are in milliseconds
+		return w.publishAt(skew, w.sealedRoot())
+	}
+	right := publish(0)
+	slow := publish(-20 * time.Second)
 	w.prune("--keep-last", "1")
-	w.wantListed(newest.Id)
+	w.wantListed(right.Id, slow.Id)
+
+	fast := publish(4 * time.Minute)
+	newest := publish(0)
+	w.expect(right.CreatedUnixMs < slow.CreatedUnixMs && fast.CreatedUnixMs < newest.CreatedUnixMs, "a host's clock to decide a date")
+	w.prune("--keep-last", "1")
+	w.wantListed(fast.Id, newest.Id)
 }
 
 func copiesAreChecked(w *world) {

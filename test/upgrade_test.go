@@ -48,6 +48,7 @@ func TestUpgrade(t *testing.T) {
 			u.fillBeforeUpgrade()
 			u.replaceNodesUnderLoad()
 			u.checkWhatWasStored()
+			u.checkRetention()
 			u.checkCollection()
 			u.checkTheOldBackup()
 		})
@@ -131,6 +132,8 @@ type upgrade struct {
 	pinRequest *api.PinRequest // it is repeated after the upgrade
 	pinned     *api.Hold
 
+	checkpoints []string // of one sandbox, by the previous version's command line
+
 	backup string
 }
 
@@ -148,6 +151,8 @@ func (u *upgrade) fillBeforeUpgrade() {
 	base := u.previousCLI("push", "disk="+u.file(u.disk))
 	copy(u.disk[100_000:], noise(5000))
 	u.files = u.previousCLI("push", "--parent", base, "disk="+u.file(u.disk))
+
+	u.checkpoints = []string{u.pushCheckpoint(u.previous), u.pushCheckpoint(u.previous)}
 
 	u.held = u.publish("", 2)
 	u.hold = u.pin(u.held.Id)
@@ -245,6 +250,30 @@ func (u *upgrade) checkWhatWasStored() {
 	u.previousCLI("restore", u.files, dir)
 	u.wantDir(dir, map[string][]byte{"disk": u.disk})
 	u.cli(0, "fsck")
+}
+
+// pushCheckpoint pushes with one version's command line, into a namespace that has nothing else.
+func (u *upgrade) pushCheckpoint(program string) string {
+	return u.run(u.command(program, "push", "--namespace", "sandbox", "disk="+u.file(noise(100))), 0)
+}
+
+// checkRetention wants snapshots whose writers are unknown to be kept until one is certainly newer.
+func (u *upgrade) checkRetention() {
+	pruneLeaves := func(want ...string) {
+		u.Helper()
+		u.cli(0, "prune", "--yes", "--namespace", "sandbox", "--keep-last", "1")
+		var left []string
+		for s, err := range u.sdk.Snapshots(u.ctx, "sandbox") {
+			u.check(err)
+			left = append(left, s.Id)
+		}
+		slices.Sort(left)
+		slices.Sort(want)
+		u.expect(slices.Equal(left, want), fmt.Sprint("the snapshots ", left, " instead of ", want))
+	}
+	pruneLeaves(u.checkpoints...)
+	pruneLeaves(u.pushCheckpoint(u.previous)) // its host has not been upgraded yet
+	pruneLeaves(u.pushCheckpoint(localtest.Binary(u)))
 }
 
 // checkCollection ends references that the previous version made, and waits for their layers to go.

@@ -72,6 +72,8 @@ type volumeRecord struct {
 	// Next is a checkpoint that is uploaded, and whose Publish may have been sent.
 	Next     *position `json:"next,omitempty"`
 	Receipts []receipt `json:"receipts,omitempty"` // only the previous version wrote them here
+	// Writer is zero in a volume that the previous version opened, until it is adopted.
+	Writer writerRecord `json:"writer,omitzero"`
 	// HasInventory is false in a volume that the previous version opened.
 	HasInventory bool `json:"has_inventory,omitempty"`
 

@@ -143,12 +143,13 @@ type OpenOptions struct {
 // fetches the chain's indexes, and nothing else before it returns.
 func (m *Manager) Open(ctx context.Context, name, snapshot string, o OpenOptions) (*Volume, error) {
 	return m.add(name, func() (*Volume, error) {
+		writer := beginWriter() // before the snapshot's name is resolved
 		base, id, err := m.holds.pin(ctx, snapshot, o)
 		if err != nil {
 			return nil, err
 		}
 		defer base.Release()
-		record := volumeRecord{Name: name, Origin: snapshot, Snapshot: id, Terms: base.terms(), Borrowed: o.ForkOf != nil}
+		record := volumeRecord{Name: name, Origin: snapshot, Snapshot: id, Terms: base.terms(), Borrowed: o.ForkOf != nil, Writer: writer}
 		v, err := m.newVolume(record, base, nil, o)
 		if err != nil {
 			return nil, err
@@ -161,14 +162,17 @@ func (m *Manager) Open(ctx context.Context, name, snapshot string, o OpenOptions
 // Create makes a volume of files that are all zeros. Without a grant it needs no catalog.
 func (m *Manager) Create(ctx context.Context, name string, sizes map[string]int64, o OpenOptions) (*Volume, error) {
 	return m.add(name, func() (*Volume, error) {
+		record := volumeRecord{Name: name, Writer: beginWriter()}
 		if o.Grant == "" {
-			return m.newVolume(volumeRecord{Name: name}, m.holds.empty(), sizes, o)
+			return m.newVolume(record, m.holds.empty(), sizes, o)
 		}
 		extension, err := m.holds.useGrant(ctx, o.Grant)
 		if err != nil {
 			return nil, err
 		}
-		v, err := m.newVolume(volumeRecord{Name: name, Terms: extension.terms(), Extension: &extension.record}, m.holds.empty(), sizes, o)
+		record.Terms = extension.terms()
+		record.Extension = &extension.record
+		v, err := m.newVolume(record, m.holds.empty(), sizes, o)
 		if err != nil {
 			extension.Release()
 			return nil, err

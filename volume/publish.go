@@ -53,6 +53,7 @@ func (v *Volume) publish(ctx context.Context, generation uint64, o PublishOption
 	}
 	record := v.record
 	record.Next = &position{Chain: next.record, Generation: generation, Token: o.Token}
+	record.Writer = record.Writer.under(next.draft.Request().Holder)
 	if err := v.save(record); err != nil {
 		next.Release()
 		return nil, err
@@ -60,6 +61,7 @@ func (v *Volume) publish(ctx context.Context, generation uint64, o PublishOption
 	v.next = &uploaded{chain: next, generation: generation}
 
 	options := client.PublishOptions{Namespace: o.Namespace, Labels: o.Labels, TTL: o.TTL}
+	v.describeWriter(&options, generation)
 	if !v.extendsBase(next) && !next.rescued {
 		options.Follows = v.base.head()
 	}
@@ -148,6 +150,7 @@ func (v *Volume) advance(snapshot *api.Snapshot) error {
 	next := v.next
 	record := v.record
 	record.Snapshot = snapshot.GetId()
+	record.Writer.notePublished(snapshot)
 	if token := record.Next.Token; token != "" {
 		if err := v.writeReceipt(token, next.chain.draft.PublishRequest(), snapshot); err != nil {
 			return err

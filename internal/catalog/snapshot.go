@@ -15,6 +15,8 @@ type Publish struct {
 	Namespace string
 	Labels    []schema.Label
 	TTL       int64 // in milliseconds; 0 if it does not expire
+	// Origin is what the caller claims.
+	Origin schema.Origin
 	// Confined says that the caller has no authority outside this namespace.
 	Confined bool
 
@@ -39,7 +41,7 @@ func (tx *Tx) Publish(req Publish, verdicts Verdicts) (schema.Snapshot, error) {
 		}
 		publication := policy.Publication{
 			Token: req.Token, Key: req.Key, Namespace: req.Namespace, Confined: req.Confined,
-			TTL: req.TTL, After: req.After, CopyOf: req.CopyOf,
+			TTL: req.TTL, After: req.After, Origin: req.Origin, CopyOf: req.CopyOf,
 		}
 		if err := policy.AdmitSnapshot(&tx.Tx, &s, publication); err != nil {
 			return schema.TokenRecord{}, err
@@ -64,6 +66,7 @@ func (tx *Tx) Publish(req Publish, verdicts Verdicts) (schema.Snapshot, error) {
 	s.Created = today.Created
 	s.Expires = today.Expires
 	s.LatestCreated = today.LatestCreated
+	s.Origin = today.Origin
 	return s, nil
 }
 

@@ -25,6 +25,9 @@ func init() {
 		if s.PublishedBy != nil {
 			r.row("published by " + describeActor(s.PublishedBy))
 		}
+		if s.BeganUnixMs > 1 {
+			r.row("Its writer began at " + timeOf(s.BeganUnixMs) + ".")
+		}
 		if s.ExpiresUnixMs != 0 {
 			r.row("It " + describeExpiry(s) + ", unless it has a name.")
 		}

@@ -2,7 +2,10 @@ package shard
 
 import (
 	"context"
+	"crypto/sha256"
+	"encoding/binary"
 	"maps"
+	"strconv"
 	"time"
 
 	"github.com/tidemark/tidemark/api"
@@ -79,5 +82,45 @@ func (s *Shard) original(ctx context.Context, copyOf, namespace string, labels m
 	case found.Namespace != namespace || !maps.Equal(found.Labels, labels):
 		return nil, api.Errorf(api.InvalidArgument, "copy_of: a copy must have the namespace and the labels of its original")
 	}
-	return &policy.Original{Created: found.CreatedUnixMs, Expires: found.ExpiresUnixMs, LatestCreated: found.LatestCreatedUnixMs}, nil
+	writer, _ := strconv.ParseUint(found.Writer, 16, 64) // it is 0 for none
+	return &policy.Original{
+		Created: found.CreatedUnixMs, Expires: found.ExpiresUnixMs, LatestCreated: found.LatestCreatedUnixMs,
+		Origin: schema.Origin{Began: found.BeganUnixMs, Writer: writer, Step: found.Step},
+	}, nil
+}
+
+// origin checks what a publish says about its writer. It adds nothing to the fingerprint, because a
+// node of the previous version may have decided the first try, and ignored these fields.
+func (f *form) origin(req *api.PublishRequest) schema.Origin {
+	if req.BeganUnixMs < 0 {
+		f.reject("began_unix_ms", "give a time in milliseconds since 1970, or 0 for the default")
+	}
+	if req.Step < 0 || req.Step != 0 && req.Writer == "" {
+		f.reject("step", "it needs a writer, and cannot be negative")
+	}
+	origin := schema.Origin{Began: req.BeganUnixMs, Step: req.Step}
+	if req.Writer != "" {
+		// A writer that is copied to another machine gets another holder, and so becomes another writer.
+		sum := sha256.Sum256([]byte(req.Holder + " " + req.Writer))
+		origin.Writer = binary.BigEndian.Uint64(sum[:])
+	}
+	return origin
+}
+
+func formatWriter(writer uint64) string {
+	if writer == 0 {
+		return ""
+	}
+	return strconv.FormatUint(writer, 16)
+}
+
+// dateWriter fills in when a writer began, for a caller that has not said so. The publish's own token
+// would not do, since that is made after an upload that may have stalled.
+func (s *Shard) dateWriter(publish *catalog.Publish) error {
+	view := s.Arbiter.Committed()
+	if publish.Origin.Began == 0 {
+		publish.Origin.Began = policy.HeldSince(view.View, publish.Holder, publish.Head)
+	}
+	_ = policy.LastPublished(view.View, publish.Head) // prefetch the chain, so that the arbiter does not wait for it
+	return view.Err()
 }

@@ -112,6 +112,9 @@ func snapshotReply(s schema.Snapshot) *api.Snapshot {
 	reply := &api.Snapshot{Id: s.ID.String(), Head: s.Head.String(), Namespace: s.Namespace, Deleted: s.Deleted, CreatedUnixMs: s.Created}
 	reply.ExpiresUnixMs = s.Expires
 	reply.LatestCreatedUnixMs = s.LatestCreated
+	reply.BeganUnixMs = s.Origin.Began
+	reply.Writer = formatWriter(s.Origin.Writer)
+	reply.Step = s.Origin.Step
 	reply.PublishedBy = stored[api.Actor](s.PublishedBy)
 	if len(s.Labels) > 0 {
 		reply.Labels = make(map[string]string, len(s.Labels))

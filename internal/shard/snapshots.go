@@ -22,6 +22,7 @@ func (s *Shard) Publish(ctx context.Context, req *api.PublishRequest) (*api.Publ
 		Namespace: f.namespace(req.Namespace),
 		Labels:    f.labels(req.Labels),
 		TTL:       f.lifetime("ttl_ms", req.TtlMs),
+		Origin:    f.origin(req),
 	}
 	optional(f, "follows", req.Follows, parseFollows)
 	optional(f, "copy_of", req.CopyOf, ids.ParseSnapshot)
@@ -70,6 +71,9 @@ func (s *Shard) completePublish(ctx context.Context, publish *catalog.Publish, c
 	publish.Confined = permit.Confined
 	if f.err != nil {
 		return f.err
+	}
+	if err := s.dateWriter(publish); err != nil {
+		return err
 	}
 	publish.CopyOf, err = s.original(ctx, copyOf, publish.Namespace, permit.Labels)
 	publish.After = s.timeToFollow(ctx, permit.Follows)

@@ -1,6 +1,8 @@
 package policy
 
 import (
+	"cmp"
+
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/catalog/tenants"
 	"github.com/tidemark/tidemark/internal/ids"
@@ -9,16 +11,21 @@ import (
 // Users delete snapshots by their age, so a wrong age loses data. A snapshot's
 // time of creation is the shard's idea of the present, which no single clock
 // decides, raised to come strictly after the snapshots that it follows. A copy
-// keeps the time of its original. See journal/snapshot-ages.md.
+// keeps the time of its original. That is only the best guess, so retention goes by two bounds
+// instead: the snapshot's writer began no earlier than Origin.Began, and it was published no later
+// than LatestCreated. See journal/snapshot-ages.md.
 
 // clockTolerance is how far apart, in milliseconds, two clocks may be and still agree.
 const clockTolerance = 1000
 
-// CompareClocks remembers the time if a caller's clock confirms the node's.
+// CompareClocks remembers the time if a caller's clock confirms the node's. A request that is as
+// late as the node is slow seems to do so too, so the remembered time never takes a big step back.
 func CompareClocks(tx *schema.Tx, token ids.Token) {
 	apart := tx.Env.Now - token.UnixMilli()
-	if -clockTolerance <= apart && apart <= clockTolerance {
-		tx.State.Cache.ConfirmedStart = tx.Env.Now - tx.Env.Uptime
+	agree := -clockTolerance <= apart && apart <= clockTolerance
+	start := tx.Env.Now - tx.Env.Uptime
+	if agree && start >= tx.State.Cache.ConfirmedStart-clockTolerance {
+		tx.State.Cache.ConfirmedStart = start
 	}
 }
 
@@ -38,20 +45,39 @@ func present(tx *schema.Tx, token ids.Token) int64 {
 			return caller
 		}
 	}
-	return max(min(node, caller), min(max(node, caller), carried))
+	median := max(min(node, caller), min(max(node, caller), carried))
+	// A node that is slow by less than the tolerance has set the carried time too, and so has two votes.
+	if median < caller && caller <= median+clockTolerance {
+		return caller
+	}
+	return median
 }
 
-// LastPublished returns the creation time of the latest snapshot of a layer or,
-// if it has had none, of its nearest ancestor that has. Deleted snapshots count.
+// LastPublished returns the creation time of the latest snapshot of a layer or of any of its
+// ancestors, since an ancestor can be published again. Deleted snapshots count.
 // It returns 0 if there is no such snapshot.
 func LastPublished(v *schema.View, id ids.Layer) int64 {
+	var last int64
 	serial := id.Serial
 	for depth := 0; serial != 0 && depth <= schema.MaxDepth; depth++ {
-		l, found := v.LayerOrLink(serial)
-		if !found || l.Published != 0 {
-			return l.Published
-		}
+		l, _ := v.LayerOrLink(serial)
+		last = max(last, l.Published)
 		serial = l.ParentRow
+	}
+	return last
+}
+
+// HeldSince returns the time in the token of a holder's oldest hold on a layer, or 0 if it finds
+// none. For a new layer, that is when its upload began.
+func HeldSince(v *schema.View, holder ids.Holder, layer ids.Layer) int64 {
+	const mostHolds = 16 // a new layer has one, and a template may have thousands
+	holds := schema.Table(schema.TableHeld).Serial(layer.Serial)
+	for _, key := range v.Keys(holds, holds.End(), mostHolds) {
+		hold := schema.Hold{ID: ids.Hold{Shard: v.Shard, Holder: holder.Number, Serial: key.LastSerial()}}
+		found := v.Get(schema.HoldKey(hold.ID), &hold)
+		if found {
+			return hold.Token.UnixMilli()
+		}
 	}
 	return 0
 }
@@ -78,7 +104,9 @@ type Original struct {
 	Created int64          // 0 if that shard has not answered
 	Refusal schema.Refusal // if the snapshot is gone
 
-	Expires, LatestCreated int64 // as in Snapshot
+	// These are as in Snapshot.
+	Expires, LatestCreated int64
+	Origin                 schema.Origin
 }
 
 // creationTime decides the time of a new snapshot.
@@ -119,10 +147,23 @@ func setLifetime(tx *schema.Tx, s *schema.Snapshot, req Publication) {
 	if req.CopyOf != nil {
 		s.Expires = req.CopyOf.Expires
 		s.LatestCreated = req.CopyOf.LatestCreated
+		s.Origin = req.CopyOf.Origin
 		return
 	}
 	s.Expires = ExpiryAfter(tx, req.Token, req.TTL)
-	if latest := latestPresent(tx, req.Token); latest > s.Created+clockTolerance {
+	if latest := max(latestPresent(tx, req.Token), req.Token.UnixMilli()); latest > s.Created {
 		s.LatestCreated = latest
 	}
+	s.Origin = req.Origin
+	s.Origin.Began = earliestBeginning(tx, req.Token, req.Origin.Began)
+}
+
+// earliestBeginning returns a time that is not after a writer's beginning, given what its caller
+// claims, which is 0 for nothing. The result is never 0.
+func earliestBeginning(tx *schema.Tx, token ids.Token, claimed int64) int64 {
+	sent := token.UnixMilli()
+	began := min(cmp.Or(claimed, sent), sent)
+	// A token from the future shows that the caller's clock is fast by at least that much.
+	fastBy := max(sent-present(tx, token), 0)
+	return max(began-fastBy, 1)
 }

@@ -14,6 +14,7 @@ type Publication struct {
 	Confined  bool
 	TTL       int64
 	After     int64
+	Origin    schema.Origin
 	CopyOf    *Original
 }
 

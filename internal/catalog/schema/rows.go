@@ -166,6 +166,14 @@ type Label struct {
 	Name, Value string
 }
 
+// An Origin says who wrote a snapshot's data, and since when. Retention orders snapshots by it,
+// because a publish can arrive at any time. It is zero in the rows of format 8. See policy/age.go.
+type Origin struct {
+	Began  int64  // Unix milliseconds
+	Writer uint64 // 0 for a writer that publishes only once
+	Step   int64
+}
+
 // A Snapshot is a published head, or its tombstone.
 type Snapshot struct {
 	ID        ids.Snapshot
@@ -178,6 +186,7 @@ type Snapshot struct {
 	// Expires is 0 for never. LatestCreated is set only if Created may be too early. See policy/age.go.
 	Expires, LatestCreated int64
 	Deleter                Deleter
+	Origin                 Origin
 
 	// ReplacedBy is the copy in favour of which it was deleted, if any.
 	ReplacedBy ids.Snapshot
@@ -199,7 +208,13 @@ func (s *Snapshot) fields(c *codec) {
 	hasActors := s.PublishedBy != "" || s.DeletedBy != ""
 	retained := s.Expires != 0 || s.LatestCreated != 0 || s.Deleter != byCaller
 	hasKey := s.Key != ""
-	c.flags(&s.Deleted, &isLate, &prepared, &replaced, &hasActors, &hasKey, &retained)
+	hasOrigin := s.Origin != Origin{}
+	c.flags(&s.Deleted, &isLate, &prepared, &replaced, &hasActors, &hasKey, &retained, &hasOrigin)
+	if hasOrigin {
+		number(c, &s.Origin.Began)
+		number(c, &s.Origin.Writer)
+		number(c, &s.Origin.Step)
+	}
 	if hasKey {
 		c.text(&s.Key)
 	}

@@ -152,6 +152,15 @@ func (c *testCluster) nodeOf(id string) *testNode {
 
 // publish puts a layer on any parent on a shard, and publishes it.
 func (c *testCluster) publish(n *testNode, parent string, skew int64, req *api.PublishRequest) (*api.Snapshot, error) {
+	if err := c.upload(n, parent, skew, req); err != nil {
+		return nil, err
+	}
+	reply, err := n.Publish(c.t.Context(), req)
+	return reply.GetSnapshot(), err
+}
+
+// upload is the first half of publish. It completes the request, and does not send it.
+func (c *testCluster) upload(n *testNode, parent string, skew int64, req *api.PublishRequest) error {
 	ctx := c.t.Context()
 	spec := &api.LayerSpec{Kind: "disk", Size: 1, Sha256: strings.Repeat("0", 64)}
 	add := &api.AddLayersRequest{Token: c.token(skew), Holder: c.holder, Parent: parent, Layers: []*api.LayerSpec{spec}}
@@ -163,13 +172,12 @@ func (c *testCluster) publish(n *testNode, parent string, skew int64, req *api.P
 		added, err = n.AddForwarded(ctx, &api.AddForwardedRequest{Request: add})
 	}
 	if err != nil {
-		return nil, err
+		return err
 	}
 	req.Token = c.token(skew)
 	req.Holder = c.holder
 	req.Head = added.Hold.Layer
-	reply, err := n.Publish(ctx, req)
-	return reply.GetSnapshot(), err
+	return nil
 }
 
 // live lists the snapshots of the default namespace, behind the back of any fault.

@@ -2,12 +2,12 @@ package retention
 
 import (
 	"context"
+	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
-
-	"github.com/cespare/xxhash/v2"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/tidemark/tidemark/api"
 )
@@ -54,7 +54,7 @@ type listing struct {
 type visitor interface {
 	// begin comes first, and comes again if the listing has to start over.
 	begin()
-	// visit is told of each snapshot once, and of those that it has made due.
+	// visit is told of each listed snapshot once, and of each that is due. Either may be nil.
 	visit(ctx context.Context, selector *Selector, listed *api.Snapshot, due []*api.Snapshot) error
 	// flush comes before a selector is thrown away.
 	flush(ctx context.Context, selector *Selector) error
@@ -73,7 +73,7 @@ func (l *listing) run(ctx context.Context, v visitor) error {
 		var err error
 		for part := uint64(0); part < parts && err == nil; part++ {
 			err = l.runPart(ctx, v, func(s *api.Snapshot) bool {
-				return parts == 1 || xxhash.Sum64String(s.Labels[l.rule.PerLabel])%parts == part
+				return parts == 1 || l.hash(s.Labels[l.rule.PerLabel])%parts == part
 			})
 		}
 		if !errors.Is(err, errTooMany) || l.rule.PerLabel == "" || parts == mostParts {
@@ -82,38 +82,50 @@ func (l *listing) run(ctx context.Context, v visitor) error {
 	}
 }
 
+// hash differs from one pass to the next, so that nobody can choose values that no division separates.
+func (l *listing) hash(value string) uint64 {
+	sum := sha256.Sum256(fmt.Append(nil, l.now, " ", value))
+	return binary.BigEndian.Uint64(sum[:])
+}
+
 func (l *listing) runPart(ctx context.Context, v visitor, inPart func(*api.Snapshot) bool) error {
-	selector := NewSelector(l.rule, l.now)
-	memory := 0
+	selector := NewSelector(l.rule, l.now, l.sizes.Memory)
+	visitDue := func(due []*api.Snapshot) error {
+		for batch := range slices.Chunk(due, l.sizes.Batch) {
+			if err := v.visit(ctx, selector, nil, batch); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
 	take := func(s *api.Snapshot) error {
 		if !inPart(s) {
 			return nil
 		}
+		if err := v.visit(ctx, selector, s, nil); err != nil {
+			return err
+		}
 		// A snapshot with its own expiry is deleted by that expiry, not by the rule. It also does
 		// not count as one of the newest, because it is about to be deleted.
 		if l.rule == nil || s.ExpiresUnixMs != 0 {
-			return v.visit(ctx, selector, s, nil)
+			return nil
 		}
-		due, forgotten := selector.Add(s)
-		memory += weight(s)
-		for _, f := range forgotten {
-			memory -= weight(f)
-		}
-		if memory > l.sizes.Memory {
+		due := selector.Add(s)
+		if selector.Full() {
 			return errTooMany
 		}
-		return v.visit(ctx, selector, s, due)
+		return visitDue(due)
 	}
 	for _, shard := range l.shards {
 		if err := l.listShard(ctx, v, shard, take); err != nil {
 			return err
 		}
 	}
+	if err := visitDue(selector.Finish()); err != nil {
+		return err
+	}
 	return v.flush(ctx, selector)
 }
-
-// weight is about how much memory a snapshot takes.
-func weight(s *api.Snapshot) int { return 512 + 64*len(s.Labels) + proto.Size(s) }
 
 func (l *listing) listShard(ctx context.Context, v visitor, shard uint32, take func(*api.Snapshot) error) error {
 	for token := ""; ; {

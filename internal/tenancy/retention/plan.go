@@ -67,9 +67,11 @@ func (p *plan) begin() {
 func (p *plan) shardFailed(err error) error { return err }
 
 func (p *plan) visit(ctx context.Context, selector *Selector, listed *api.Snapshot, due []*api.Snapshot) error {
-	p.reply.Examined++
+	if listed != nil {
+		p.reply.Examined++
+	}
 	p.due = append(p.due, due...)
-	if listed.ExpiresUnixMs != 0 && listed.ExpiresUnixMs < p.question.Now {
+	if listed.GetExpiresUnixMs() != 0 && listed.ExpiresUnixMs < p.question.Now {
 		p.due = append(p.due, listed)
 	}
 	switch {

@@ -9,23 +9,23 @@ import (
 // Prunable returns those of some snapshots that a rule makes due, newest first. Unlike a
 // namespace's rule, it also chooses snapshots that have an expiry. But a snapshot is never deleted
 // in favour of a newer one that expires before it, since neither would be left in the end.
+// The rule must have no per_label.
 func Prunable(rule *api.RetentionRule, now int64, snapshots []*api.Snapshot) (due []*api.Snapshot) {
-	snapshots = slices.Clone(snapshots)
-	SortNewestFirst(snapshots)
-	amongLasting := NewSelector(rule, now)
-	amongAll := NewSelector(rule, now)
-	for _, s := range snapshots {
-		// In this order, the only snapshot that can become due is the one that is added.
-		chosen, _ := amongAll.Add(s)
-		switch {
-		case s.ExpiresUnixMs == 0:
-			chosen, _ = amongLasting.Add(s)
-		case outlastsAny(s, amongAll.Newer(s)):
-			continue
-		}
-		due = append(due, chosen...)
+	all := slices.DeleteFunc(slices.Clone(snapshots), func(s *api.Snapshot) bool { return !counts(rule, s) })
+	SortNewestFirst(all)
+	if rule.KeepLast == 0 {
+		return oldEnough(rule, now, all)
 	}
-	return due
+	lasting := slices.DeleteFunc(slices.Clone(all), func(s *api.Snapshot) bool { return s.ExpiresUnixMs != 0 })
+	_, due, _ = divide(lasting, int(rule.KeepLast), now)
+	_, displaced, amongAll := divide(all, int(rule.KeepLast), now)
+	for _, s := range displaced {
+		if s.ExpiresUnixMs != 0 && !outlastsAny(s, amongAll.newer(s)) {
+			due = append(due, s)
+		}
+	}
+	SortNewestFirst(due)
+	return oldEnough(rule, now, due)
 }
 
 // outlastsAny reports whether all of some generation expires before a snapshot does.

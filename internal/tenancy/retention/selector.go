@@ -1,90 +1,134 @@
 // Package retention deletes the snapshots that have expired, or that a namespace's rule no
 // longer keeps. It only proposes: the snapshot's shard checks again in the decision that
-// deletes, in catalog/expiry. The command prune shares its Selector.
+// deletes, in catalog/expiry. The command prune shares its order of snapshots.
 package retention
 
 import (
-	"cmp"
+	"maps"
 	"slices"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/catalog/expiry"
 )
 
-// A Selector applies a rule to snapshots that come in any order. It remembers only those
-// that the rule keeps as the newest, so a namespace need not fit in memory.
+// A Selector applies a rule to snapshots that come in any order. It remembers at most about twice
+// as many as the rule keeps, so a namespace need not fit in memory.
 //
-// A snapshot is due only once enough newer ones have been seen. So a listing that is
+// A snapshot is due only once enough have been seen that are certainly newer. So a listing that is
 // partial can make fewer snapshots due, and never more.
 type Selector struct {
 	rule   *api.RetentionRule
 	now    int64
-	newest map[string][]Generation // for each value of the rule's per_label, newest first
+	memory int               // the bytes that it may use
+	used   int               // the weight of all groups
+	groups map[string]*group // for each value of the rule's per_label
 }
 
-// A Generation is the snapshots that have one time of creation. They count as one, so chance
-// never chooses between them, and a squash's copy does not take the place of another checkpoint.
-type Generation []*api.Snapshot
-
-func (g Generation) created() int64 { return g[0].CreatedUnixMs }
+// A group is the snapshots that count against each other, and are not known to be displaced.
+type group struct {
+	snapshots []*api.Snapshot
+	weight    int
+	ranked    int // how many were left when it was last ranked
+	ranking   ranking
+}
 
 // NewSelector returns a selector for a rule. now must be a time that has certainly been reached.
-func NewSelector(rule *api.RetentionRule, now int64) *Selector {
-	return &Selector{rule: rule, now: now, newest: map[string][]Generation{}}
+func NewSelector(rule *api.RetentionRule, now int64, memory int) *Selector {
+	return &Selector{rule: rule, now: now, memory: memory, groups: map[string]*group{}}
 }
 
-// Add takes a snapshot, and returns those that are now known to be due. They may have names.
-// It also returns those that it will not remember, whether they are due or not.
-func (s *Selector) Add(snapshot *api.Snapshot) (due, forgotten []*api.Snapshot) {
-	// A snapshot that cannot be restored must not be kept in place of one that can.
-	if snapshot.Missing || !expiry.Covers(s.rule, snapshot) {
-		return nil, []*api.Snapshot{snapshot}
-	}
-	forgotten = s.rank(snapshot)
-	for _, old := range forgotten {
-		if s.oldEnough(old) {
-			due = append(due, old)
-		}
-	}
-	return due, forgotten
-}
-
-// rank puts a snapshot among the newest of its group, and returns the generation that drops out.
-func (s *Selector) rank(snapshot *api.Snapshot) Generation {
-	if s.rule.KeepLast == 0 {
-		return Generation{snapshot}
-	}
-	group := snapshot.Labels[s.rule.PerLabel]
-	newest := s.newest[group]
-	at, tied := slices.BinarySearchFunc(newest, snapshot.CreatedUnixMs, func(g Generation, created int64) int {
-		return cmp.Compare(created, g.created())
-	})
-	if tied {
-		newest[at] = append(newest[at], snapshot)
+// Add takes a snapshot, and returns some that are now known to be due. They may have names.
+func (s *Selector) Add(snapshot *api.Snapshot) (due []*api.Snapshot) {
+	if !counts(s.rule, snapshot) {
 		return nil
 	}
-	newest = slices.Insert(newest, at, Generation{snapshot})
-	var dropped Generation
-	if len(newest) > int(s.rule.KeepLast) {
-		dropped = newest[len(newest)-1]
-		newest = slices.Delete(newest, len(newest)-1, len(newest))
+	if s.rule.KeepLast == 0 {
+		return oldEnough(s.rule, s.now, []*api.Snapshot{snapshot})
 	}
-	s.newest[group] = newest
-	return dropped
+	value := snapshot.Labels[s.rule.PerLabel]
+	g := s.groups[value]
+	if g == nil {
+		g = &group{}
+		s.groups[value] = g
+	}
+	s.remember(g, snapshot)
+	// Ranking a group only once it has doubled bounds the work for each snapshot.
+	if len(g.snapshots) <= 2*g.ranked && g.weight <= s.memory/2 {
+		return nil
+	}
+	return s.rankGroup(g)
 }
 
-// oldEnough reports whether a snapshot is old enough to delete. It uses the latest time at which
-// the snapshot may have been created.
-func (s *Selector) oldEnough(snapshot *api.Snapshot) bool {
-	created := max(snapshot.CreatedUnixMs, snapshot.LatestCreatedUnixMs)
-	if newer := s.Newer(snapshot); len(newer) > 0 && created >= newer[len(newer)-1].created() {
-		return false
+// Finish returns the rest of those that are due, once all snapshots have been added.
+func (s *Selector) Finish() (due []*api.Snapshot) {
+	for _, value := range slices.Sorted(maps.Keys(s.groups)) {
+		if g := s.groups[value]; len(g.snapshots) > g.ranked {
+			due = append(due, s.rankGroup(g)...)
+		}
 	}
-	return s.rule.OlderThanMs == 0 || created < s.now-s.rule.OlderThanMs
+	return due
 }
 
-// Newer returns the generations because of which a snapshot is due. It may be deleted only
-// while each of them has a snapshot that can be restored.
+// Full reports whether the selector uses more memory than it may. One group alone never makes it full
+// with the default sizes, so it always helps to divide the groups between several selectors.
+func (s *Selector) Full() bool { return s.used > s.memory }
+
+// Newer returns the generations because of which a snapshot is due. It may be deleted only while each of
+// them has a snapshot that can be restored. If they are no longer known, it returns one that is empty.
 func (s *Selector) Newer(due *api.Snapshot) []Generation {
-	return s.newest[due.Labels[s.rule.PerLabel]]
+	if s.rule.KeepLast == 0 {
+		return nil
+	}
+	newer := s.groups[due.Labels[s.rule.PerLabel]].ranking.newer(due)
+	if newer == nil {
+		return []Generation{{}}
+	}
+	return newer
+}
+
+func (s *Selector) remember(g *group, snapshot *api.Snapshot) {
+	w := weight(snapshot)
+	g.snapshots = append(g.snapshots, snapshot)
+	g.weight += w
+	s.used += w
+}
+
+// rankGroup drops a group's displaced snapshots, and returns those of them that are due. Anybody can
+// publish any number that displace nothing, so a group that has a quarter of the memory forgets all
+// others but one of each of its newest generations. A snapshot that is forgotten is not deleted in this pass.
+func (s *Selector) rankGroup(g *group) (due []*api.Snapshot) {
+	keepLast := int(s.rule.KeepLast)
+	kept, displaced, ranking := divide(g.snapshots, keepLast, s.now)
+	s.used -= g.weight
+	*g = group{ranking: ranking}
+	for i, generation := range generations(kept) {
+		for j, snapshot := range generation {
+			if g.weight < s.memory/4 || i < keepLast && j == 0 {
+				s.remember(g, snapshot)
+			}
+		}
+	}
+	g.ranked = len(g.snapshots)
+	if g.ranked < len(kept) {
+		g.ranking = rank(g.snapshots, keepLast, s.now)
+	}
+	return oldEnough(s.rule, s.now, displaced)
+}
+
+// weight is about how much memory a snapshot takes.
+func weight(s *api.Snapshot) int { return 512 + 64*len(s.Labels) + proto.Size(s) }
+
+// counts reports whether a rule is about a snapshot. One that cannot be restored must not be
+// kept in place of one that can.
+func counts(rule *api.RetentionRule, s *api.Snapshot) bool {
+	return !s.Missing && expiry.Covers(rule, s)
+}
+
+// oldEnough removes from a list the snapshots that may be too young for a rule to delete.
+func oldEnough(rule *api.RetentionRule, now int64, snapshots []*api.Snapshot) []*api.Snapshot {
+	return slices.DeleteFunc(snapshots, func(s *api.Snapshot) bool {
+		return rule.OlderThanMs != 0 && published(s) >= now-rule.OlderThanMs
+	})
 }

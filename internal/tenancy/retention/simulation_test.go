@@ -34,6 +34,9 @@ type simulation struct {
 	late     []func() error // calls whose callers have given up
 	squashes [][2]*known    // originals and their copies
 
+	// overlapping is nil unless the schedule has writers that overlap; see writers_test.go.
+	overlapping *overlapping
+
 	snapshots []*known
 	names     map[string]*known
 	// rules has the last rule that reached every shard, and all that were set after it.
@@ -50,6 +53,7 @@ type known struct {
 	*api.Snapshot
 	published, expires int64
 	layers             []string
+	origin             origin
 	// failedAt is the moment at which it was last deleted, damaged or given an expiry, or 0 while none of these holds.
 	failedAt         int
 	deleted, damaged bool
@@ -82,6 +86,7 @@ func (s *simulation) update(k *known) {
 
 func (s *simulation) remember(snapshot *api.Snapshot, parent *known, published, expires int64) *known {
 	k := &known{Snapshot: snapshot, published: published, expires: expires, layers: []string{snapshot.Head}}
+	k.origin = origin{began: published, arrived: published}
 	if parent != nil {
 		k.layers = append(k.layers, parent.layers...)
 		k.damaged = parent.damaged
@@ -90,6 +95,12 @@ func (s *simulation) remember(snapshot *api.Snapshot, parent *known, published, 
 		k.failedAt = -1 // it never counted
 	}
 	s.snapshots = append(s.snapshots, k)
+	return k
+}
+
+func (s *simulation) rememberCopy(snapshot *api.Snapshot, original *known) *known {
+	k := s.remember(snapshot, nil, original.published, original.expires)
+	k.origin = original.origin
 	return k
 }
 
@@ -163,9 +174,9 @@ func (s *simulation) squash(k *known) {
 			s.stats["replaced"]++
 		}
 	} else if snapshot, err := s.publish(s.anyNode(), "", 0, &api.PublishRequest{Labels: k.Labels, CopyOf: k.Id}); err == nil && !s.wentBack {
-		s.squashes = append(s.squashes, [2]*known{k, s.remember(snapshot, nil, k.published, k.expires)})
+		s.squashes = append(s.squashes, [2]*known{k, s.rememberCopy(snapshot, k)})
 	} else if err == nil {
-		s.remember(snapshot, nil, k.published, k.expires)
+		s.rememberCopy(snapshot, k)
 	}
 }
 
@@ -239,6 +250,8 @@ func (s *simulation) act() {
 	k := s.anySnapshot()
 	n := s.anyNode()
 	switch roll := s.random.IntN(200); {
+	case roll < 65 && s.overlapping != nil:
+		s.actAsWriter()
 	case roll < 80 || k == nil:
 		s.checkpoint()
 	case roll < 105:
@@ -353,7 +366,7 @@ func (s *simulation) whyRuleKeeps(rule *api.RetentionRule, k *known, checkedAt i
 	newer := map[int64]bool{}
 	for _, other := range s.snapshots {
 		restorable := other.failedAt == 0 || other.failedAt > checkedAt
-		if restorable && covered(other) && other.Labels[rule.PerLabel] == k.Labels[rule.PerLabel] && other.published > k.published {
+		if restorable && covered(other) && other.Labels[rule.PerLabel] == k.Labels[rule.PerLabel] && other.supersedes(k) {
 			newer[other.published] = true
 		}
 	}
@@ -379,14 +392,19 @@ func (s *simulation) runWorkers(sizes Sizes) (err error) {
 	return err
 }
 
-func simulate(t *testing.T, seed uint64, stats map[string]int) {
-	s := &simulation{
+func simulate(t *testing.T, seed uint64, stats map[string]int) { newSimulation(t, seed, stats).run() }
+
+func newSimulation(t *testing.T, seed uint64, stats map[string]int) *simulation {
+	return &simulation{
 		testCluster: newTestCluster(t, 3), seed: seed, random: rand.New(rand.NewPCG(seed, 0)), stats: stats, moment: 1,
 		down: map[*testNode]bool{}, backups: map[*testNode]*memory.Shard{}, names: map[string]*known{},
 	}
+}
+
+func (s *simulation) run() {
 	// At most one clock is wrong.
 	const year = 365 * 24 * 3_600_000
-	switch seed % 5 {
+	switch s.seed % 5 {
 	case 1:
 		s.anyNode().skew = []int64{year, 10 * 60_000}[s.random.IntN(2)]
 	case 2:
@@ -411,7 +429,7 @@ func simulate(t *testing.T, seed uint64, stats map[string]int) {
 			_ = call()
 		}
 	}
-	if seed%15 == 0 { // nothing is damaged, and all clocks are right
+	if s.seed%15 == 0 { // nothing is damaged, and all clocks are right
 		s.finish()
 	}
 }
@@ -430,6 +448,9 @@ func (s *simulation) finish() {
 	s.judge(s.moment)
 	if deleted := int64(before - len(s.live())); deleted != plan.ByRule+plan.ByExpiry {
 		s.t.Fatalf("seed %d: the dry run is wrong: %d were deleted after %v", s.seed, deleted, plan)
+	}
+	for _, k := range s.snapshots {
+		k.published = k.origin.arrived // the cluster cannot know that it was older
 	}
 	for _, k := range s.snapshots {
 		if !k.deleted && s.whyKept(k, s.moment) == "" {

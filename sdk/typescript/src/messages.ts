@@ -739,6 +739,16 @@ export interface PublishRequest {
   copyOf: string;
   /** the snapshot expires after this long; 0 is never. A copy keeps the expiry of its original. */
   ttlMs: number;
+  /** When the snapshot's writer began, by the clock that made the token. A writer is one push, or a volume from its
+   * opening to its closing. Take the time before you choose the parent or read any data. Retention counts the snapshot as
+   * newer only than those that were published before then, and than its own writer's earlier steps.
+   * The default is the time in the token of the holder's hold on `head`.
+   * This and the next two are not compared when the token is retried, and a copy has those of its original. */
+  beganUnixMs: number;
+  /** a name for a writer that publishes more than once; it must be unique among the holder's */
+  writer: string;
+  /** it rises with each snapshot of that writer */
+  step: number;
   /** As in PinRequest. Under a grant, `namespace` and `labels` may be left out, and are those of the terms. */
   citedHolds: string[];
   /** set by nodes */
@@ -817,7 +827,8 @@ export interface RetentionRule {
   /** only snapshots that have all of these */
   labels: Record<string, string>;
   olderThanMs: number;
-  /** snapshots of the same age, such as one and its squashed copy, count as one */
+  /** A snapshot stays until this many are certainly newer, so writers that overlap each keep their own.
+   * Snapshots of the same age, such as one and its squashed copy, count as one. */
   keepLast: number;
   /** The name of a label, such as "sandbox". Then `keep_last` counts for each of its values,
    * and snapshots without that label are left alone. */
@@ -928,6 +939,13 @@ export interface Snapshot {
   /** Set only if the clocks disagreed when it was published: the latest time at which that may
    * have been. Retention counts its age from this. */
   latestCreatedUnixMs: number;
+  /** The earliest time at which its writer may have begun; see PublishRequest. To resume a sandbox, take the
+   * last snapshot of the writer that began last. It is 0 if an earlier version of Tidemark published it. */
+  beganUnixMs: number;
+  /** the same in all snapshots of one writer; empty if the request named none */
+  writer: string;
+  /** as in PublishRequest */
+  step: number;
   publishedBy?: Actor;
 }
 

@@ -804,6 +804,16 @@ class PublishRequest:
     its age. If it has been deleted, the request is refused with snapshot_deleted."""
     ttl_ms: int = 0
     """the snapshot expires after this long; 0 is never. A copy keeps the expiry of its original."""
+    began_unix_ms: int = 0
+    """When the snapshot's writer began, by the clock that made the token. A writer is one push, or a volume from its
+    opening to its closing. Take the time before you choose the parent or read any data. Retention counts the snapshot as
+    newer only than those that were published before then, and than its own writer's earlier steps.
+    The default is the time in the token of the holder's hold on `head`.
+    This and the next two are not compared when the token is retried, and a copy has those of its original."""
+    writer: str = ""
+    """a name for a writer that publishes more than once; it must be unique among the holder's"""
+    step: int = 0
+    """it rises with each snapshot of that writer"""
     cited_holds: list[str] = field(default_factory=list)
     """As in PinRequest. Under a grant, `namespace` and `labels` may be left out, and are those of the terms."""
     caller: Caller | None = None
@@ -894,7 +904,8 @@ class RetentionRule:
     """only snapshots that have all of these"""
     older_than_ms: int = 0
     keep_last: int = 0
-    """snapshots of the same age, such as one and its squashed copy, count as one"""
+    """A snapshot stays until this many are certainly newer, so writers that overlap each keep their own.
+    Snapshots of the same age, such as one and its squashed copy, count as one."""
     per_label: str = ""
     """The name of a label, such as "sandbox". Then `keep_last` counts for each of its values,
     and snapshots without that label are left alone."""
@@ -1020,6 +1031,13 @@ class Snapshot:
     latest_created_unix_ms: int = 0
     """Set only if the clocks disagreed when it was published: the latest time at which that may
     have been. Retention counts its age from this."""
+    began_unix_ms: int = 0
+    """The earliest time at which its writer may have begun; see PublishRequest. To resume a sandbox, take the
+    last snapshot of the writer that began last. It is 0 if an earlier version of Tidemark published it."""
+    writer: str = ""
+    """the same in all snapshots of one writer; empty if the request named none"""
+    step: int = 0
+    """as in PublishRequest"""
     published_by: Actor | None = None
 
 

@@ -1,0 +1,244 @@
+package retention
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidemark/tidemark/api"
+)
+
+// An origin is the truth about a snapshot's writer. If its publish was late, known.published is
+// the time at which its data was read.
+type origin struct {
+	writer               string
+	step, began, arrived int64
+}
+
+func (k *known) supersedes(other *known) bool {
+	laterStep := k.origin.writer != "" && k.origin.writer == other.origin.writer && k.origin.step > other.origin.step
+	return k.published > other.published && (laterStep || k.origin.began >= other.published)
+}
+
+// overlapping has a simulation's open volumes, and its publishes that are on their way.
+type overlapping struct {
+	volumes []*simulatedVolume
+	delayed []func()
+}
+
+type simulatedVolume struct {
+	origin
+	sandbox string
+	skew    int64
+}
+
+// actAsWriter opens a volume, saves one, or lets a publish arrive. No volume is ever closed, so each is
+// like that of a host which goes on after its sandbox has moved.
+func (s *simulation) actAsWriter() {
+	o := s.overlapping
+	switch roll := s.random.IntN(10); {
+	case roll < 2 || len(o.volumes) == 0:
+		v := &simulatedVolume{sandbox: fmt.Sprint(s.random.IntN(3)), skew: s.hostSkew * s.random.Int64N(2)}
+		v.origin = origin{writer: fmt.Sprint(len(o.volumes)), began: s.now}
+		o.volumes = append(o.volumes, v)
+	case roll < 4 && len(o.delayed) > 0:
+		i := s.random.IntN(len(o.delayed))
+		arrive := o.delayed[i]
+		o.delayed = slices.Delete(o.delayed, i, i+1)
+		arrive()
+		s.stats["arrived late"]++
+	default:
+		s.save(o.volumes[s.random.IntN(len(o.volumes))])
+	}
+	s.pass(2 * time.Millisecond)
+}
+
+func (s *simulation) save(v *simulatedVolume) {
+	v.step++
+	truth := v.origin
+	read := s.now
+	req := &api.PublishRequest{Labels: map[string]string{"sandbox": v.sandbox}}
+	if s.chance(75) {
+		req.BeganUnixMs = v.began + v.skew
+		req.Writer = v.writer
+		req.Step = v.step
+	} else { // a caller that says nothing about its writer
+		truth = origin{began: read}
+	}
+	n := s.anyNode()
+	if err := s.upload(n, "", v.skew, req); err != nil {
+		return
+	}
+	arrive := func() {
+		if s.chance(50) { // it was the upload that stalled, and not the publish
+			req.Token = s.token(v.skew)
+		}
+		reply, err := n.Publish(s.t.Context(), req)
+		if err == nil {
+			truth.arrived = s.now
+			s.remember(reply.Snapshot, nil, read, 0).origin = truth
+		}
+	}
+	if s.chance(30) {
+		s.overlapping.delayed = append(s.overlapping.delayed, arrive)
+	} else {
+		arrive()
+	}
+}
+
+func TestRetentionWithWritersThatOverlapAndPublishLate(t *testing.T) {
+	stats := map[string]int{}
+	for seed := range *seeds {
+		s := newSimulation(t, seed, stats)
+		s.overlapping = &overlapping{}
+		s.run()
+	}
+	if stats["arrived late"] == 0 || stats["deleted by rule"] == 0 {
+		t.Errorf("the schedules had only %v", stats)
+	}
+}
+
+// A rule and prune delete a snapshot only in favour of those that are certainly newer.
+func TestWhatCountsAsNewer(t *testing.T) {
+	const now = 1 << 40
+	type s = api.Snapshot
+	longAgo := now - upgradeGrace.Milliseconds() - 100
+	for name, c := range map[string]struct {
+		keepLast  int32
+		snapshots []*s
+		wantDue   string
+	}{
+		"one writer": {1, []*s{
+			{Id: "a", CreatedUnixMs: 10, BeganUnixMs: 1, Writer: "A", Step: 1},
+			{Id: "b", CreatedUnixMs: 20, BeganUnixMs: 1, Writer: "A", Step: 2},
+		}, "a"},
+		"a late publish": {1, []*s{
+			{Id: "a", CreatedUnixMs: 10, BeganUnixMs: 1, Writer: "A", Step: 1},
+			{Id: "b", CreatedUnixMs: 30, BeganUnixMs: 20, Writer: "B", Step: 1},
+			{Id: "c", CreatedUnixMs: 40, BeganUnixMs: 20, Writer: "B", Step: 2},
+			{Id: "d", CreatedUnixMs: 50, BeganUnixMs: 1, Writer: "A", Step: 2},
+		}, "ba"},
+		"a step that was overtaken": {1, []*s{
+			{Id: "a", CreatedUnixMs: 10, BeganUnixMs: 1, Writer: "A", Step: 2},
+			{Id: "b", CreatedUnixMs: 20, BeganUnixMs: 1, Writer: "A", Step: 1},
+		}, ""},
+		"a date that may be too early": {1, []*s{
+			{Id: "a", CreatedUnixMs: 10, LatestCreatedUnixMs: 30, BeganUnixMs: 9},
+			{Id: "b", CreatedUnixMs: 20, BeganUnixMs: 19},
+		}, ""},
+		"a copy counts with its original": {2, []*s{
+			{Id: "a", CreatedUnixMs: 10, BeganUnixMs: 9},
+			{Id: "b", CreatedUnixMs: 20, BeganUnixMs: 19},
+			{Id: "c", CreatedUnixMs: 20, BeganUnixMs: 19},
+		}, ""},
+		"newer for both reasons counts once": {2, []*s{
+			{Id: "a", CreatedUnixMs: 10, BeganUnixMs: 9, Writer: "A", Step: 1},
+			{Id: "b", CreatedUnixMs: 20, BeganUnixMs: 19, Writer: "A", Step: 2},
+		}, ""},
+		"the previous version's displace nothing at first": {1, []*s{
+			{Id: "a", CreatedUnixMs: now - 30},
+			{Id: "b", CreatedUnixMs: now - 20},
+		}, ""},
+		"the previous version's are displaced": {1, []*s{
+			{Id: "a", CreatedUnixMs: now - 30},
+			{Id: "b", CreatedUnixMs: now - 20},
+			{Id: "c", CreatedUnixMs: now - 10, BeganUnixMs: now - 11},
+		}, "ba"},
+		"the previous version's are not kept for ever": {1, []*s{
+			{Id: "a", CreatedUnixMs: longAgo},
+			{Id: "b", CreatedUnixMs: longAgo + 10},
+		}, "a"},
+	} {
+		rule := &api.RetentionRule{KeepLast: c.keepLast}
+		check := func(by string, due []*s) {
+			SortNewestFirst(due)
+			var got string
+			for _, snapshot := range due {
+				got += snapshot.Id
+			}
+			if got != c.wantDue {
+				t.Errorf("%s: %s would delete %q, want %q", name, by, got, c.wantDue)
+			}
+		}
+		for range 2 {
+			check("prune", Prunable(rule, now, c.snapshots))
+			selector := NewSelector(rule, now, DefaultSizes.Memory)
+			var due []*s
+			for _, snapshot := range c.snapshots {
+				due = append(due, selector.Add(snapshot)...)
+			}
+			check("a rule", append(due, selector.Finish()...))
+			slices.Reverse(c.snapshots)
+		}
+	}
+}
+
+// A host whose clock is fast claims to have begun later than it did. Its token shows by how much.
+func TestAStalledUploadFromAFastHostDisplacesNothing(t *testing.T) {
+	const fast = 4 * 60_000
+	c := newTestCluster(t, 1)
+	n := c.nodes[0]
+	stalled := &api.PublishRequest{BeganUnixMs: c.now + fast}
+	must(0, c.upload(n, "", fast, stalled))
+	c.pass(time.Second)
+	confirmed := must(c.publish(n, "", 0, &api.PublishRequest{}))
+	c.pass(time.Second)
+	stalled.Token = c.token(fast)
+	must(n.Publish(t.Context(), stalled))
+	c.setRule(&api.RetentionRule{KeepLast: 1})
+	c.retain(DefaultSizes)
+	if _, found := c.live()[confirmed.Id]; !found {
+		t.Fatal("a confirmed snapshot was deleted in favour of older data")
+	}
+}
+
+// Any tenant can make more snapshots than fit in memory, of which none displaces another. If the
+// pass then listed the namespace again and again, other tenants' rules would never have their turn.
+func TestSnapshotsThatDisplaceNothingHoldUpNoPass(t *testing.T) {
+	for _, kind := range []string{"copies", "writers that overlap"} {
+		c := newTestCluster(t, 1)
+		n := c.nodes[0]
+		large := map[string]string{"sandbox": "large", "filler": strings.Repeat("x", 1000)}
+		ordinary := map[string]string{"sandbox": "ordinary"}
+		publish := func(req *api.PublishRequest) string {
+			c.pass(time.Millisecond)
+			return must(c.publish(n, "", 0, req)).Id
+		}
+		original := publish(&api.PublishRequest{Labels: large})
+		for range 100 {
+			if kind == "copies" {
+				publish(&api.PublishRequest{Labels: large, CopyOf: original})
+			} else {
+				publish(&api.PublishRequest{Labels: large, BeganUnixMs: 1})
+			}
+		}
+		publish(&api.PublishRequest{Labels: ordinary})
+		want := []string{publish(&api.PublishRequest{Labels: ordinary})}
+		c.setRule(&api.RetentionRule{KeepLast: 1, PerLabel: "sandbox"})
+		var listings int
+		c.around = func(_ *testNode, name string, call func() error) error {
+			if name == "ListShardSnapshots" {
+				listings++
+			}
+			return call()
+		}
+		small := Sizes{Page: 1000, Batch: 16, Memory: 40_000}
+		c.retain(small)
+		if left := len(c.live()); listings != 1 || left != 102 {
+			t.Fatalf("%s: the pass listed the namespace %d times, and left %d snapshots", kind, listings, left)
+		}
+
+		// They all go once a snapshot is certainly newer, although no pass remembers them all.
+		want = append(want, publish(&api.PublishRequest{Labels: large}))
+		for range 20 {
+			c.retain(small)
+		}
+		slices.Sort(want)
+		if left := slices.Sorted(maps.Keys(c.live())); !slices.Equal(left, want) {
+			t.Fatalf("%s: %v are left, want %v", kind, left, want)
+		}
+	}
+}
