@@ -3,7 +3,8 @@
 //
 // Each snapshot adds one layer, in the format of package layer. Errors match
 // layer.ErrCorrupt or client.ErrCorrupt for damaged objects, layer.ErrChanged
-// for a file that was written to, and syscall.ENOSPC for a full disk.
+// for a file that was written to, layer.ErrScratchDamaged for a failing disk,
+// and syscall.ENOSPC for a full one.
 package files
 
 import (

@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"slices"
 	"sort"
+	"sync"
 )
 
 // An Object is the bytes of a new layer, which it puts together as they are
@@ -27,13 +29,15 @@ type Object struct {
 // that did not compress is not copied there, and is read again from its input file.
 type segment struct {
 	offset, size int64
+	// crc is taken while the bytes are in memory, and checked at every read. The layer's own checksum
+	// is computed from what these reads return, so it would vouch for whatever the disk gave back.
+	crc uint32
 
 	scratch io.ReaderAt
 	at      int64
 
 	in     *Input
 	blocks []extent
-	crc    uint32 // detects whether the file's blocks have changed since they were hashed
 }
 
 func (o *Object) add(segments ...segment) {
@@ -50,13 +54,14 @@ func (o *Object) addTail() error {
 	if len(tail) > maxTail {
 		return fmt.Errorf("the index needs %d bytes, and may have %d; store fewer files in one layer", len(tail), maxTail)
 	}
-	o.add(segment{size: int64(len(tail)), scratch: bytes.NewReader(tail)})
+	o.add(segmentInScratch(bytes.NewReader(tail), 0, tail))
 	o.Kind = o.index.kind()
 	o.IndexCost = o.index.cost()
 	return nil
 }
 
-// ReadAt implements io.ReaderAt. Its error is ErrChanged if a file has changed.
+// ReadAt implements io.ReaderAt. Its error is ErrChanged if a file has changed, and
+// ErrScratchDamaged if a scratch file has.
 func (o *Object) ReadAt(p []byte, offset int64) (n int, err error) {
 	if offset < 0 {
 		return 0, fmt.Errorf("reading at byte %d", offset)
@@ -69,15 +74,7 @@ func (o *Object) ReadAt(p []byte, offset int64) (n int, err error) {
 		s := &o.segments[i]
 		skip := offset + int64(n) - s.offset
 		part := p[n:][:min(int64(len(p)-n), s.size-skip)]
-		if s.in == nil {
-			_, err = s.scratch.ReadAt(part, s.at+skip)
-		} else {
-			err = s.reread(part, skip)
-			if err != nil {
-				err = fmt.Errorf("%s: %w", s.in.Name, err)
-			}
-		}
-		if err != nil {
+		if err := s.read(part, skip); err != nil {
 			return n, err
 		}
 		n += len(part)
@@ -85,14 +82,46 @@ func (o *Object) ReadAt(p []byte, offset int64) (n int, err error) {
 	return n, nil
 }
 
-func (s *segment) reread(p []byte, skip int64) error {
-	if int64(len(p)) < s.size {
-		buf := chunkBuffers.Get().(*chunkBuffer)
-		defer chunkBuffers.Put(buf)
-		err := s.reread(buf[:s.size], 0)
-		copy(p, buf[skip:])
+// segmentBuffers grow to the size of a segment, which may have several chunks.
+var segmentBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// read fills p with the segment's bytes from skip on. Only the whole segment can be checked.
+func (s *segment) read(p []byte, skip int64) error {
+	if int64(len(p)) == s.size {
+		return s.readWhole(p)
+	}
+	if tail, inMemory := s.scratch.(*bytes.Reader); inMemory {
+		_, err := tail.ReadAt(p, skip) // an index is too large to be read again for each part of it
 		return err
 	}
+	buffer := segmentBuffers.Get().(*[]byte)
+	defer segmentBuffers.Put(buffer)
+	*buffer = slices.Grow((*buffer)[:0], int(s.size))[:s.size]
+	if err := s.readWhole(*buffer); err != nil {
+		return err
+	}
+	copy(p, (*buffer)[skip:])
+	return nil
+}
+
+func (s *segment) readWhole(p []byte) error {
+	if s.in != nil {
+		if err := s.reread(p); err != nil {
+			return fmt.Errorf("%s: %w", s.in.Name, err)
+		}
+		return nil
+	}
+	n, err := s.scratch.ReadAt(p, s.at)
+	if err != nil && err != io.EOF {
+		return err
+	}
+	if n < len(p) || crc32.ChecksumIEEE(p) != s.crc {
+		return ErrScratchDamaged
+	}
+	return nil
+}
+
+func (s *segment) reread(p []byte) error {
 	rest := p
 	for _, e := range s.blocks {
 		if err := s.in.read(rest[:e.end-e.start], e.start); err != nil {
