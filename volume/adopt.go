@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
+	"syscall"
 
 	"github.com/tidemark/tidemark/volume/overlay"
 )
@@ -30,7 +32,9 @@ func (m *Manager) adopt(journal string) error {
 			return err
 		}
 	}
-	for _, id := range volumes {
+	// The newest comes first. If a volume that was closed has come back, its successor keeps the name.
+	slices.Sort(volumes)
+	for _, id := range slices.Backward(volumes) {
 		if err := a.volume(id); err != nil {
 			return err
 		}
@@ -67,12 +71,22 @@ func (a *adoption) chain(record chainRecord) *chain {
 	return a.chains[record.Owner]
 }
 
-// unreadable reports whether an error comes from the system and says nothing about a file's
-// content, as when the process has too many files open. Adoption must then fail without dropping
-// anything.
+// unreadable reports whether an error comes from the system and says nothing about one file, as
+// when the process has too many files open. Adoption must then fail without dropping anything.
 func unreadable(err error) bool {
 	_, ofSystem := errors.AsType[*fs.PathError](err)
-	return ofSystem && !errors.Is(err, fs.ErrNotExist)
+	return ofSystem && !errors.Is(err, fs.ErrNotExist) && !damagedFile(err)
+}
+
+// damagedFile reports whether the system says that one file cannot be read, or is not of the kind
+// that it should be. That breaks only its volume, and only for this Manager: the next one tries again.
+func damagedFile(err error) bool {
+	number, _ := errors.AsType[syscall.Errno](err)
+	switch number {
+	case syscall.EIO, syscall.EUCLEAN, syscall.EBADMSG, syscall.ESTALE, syscall.ENODATA, syscall.EISDIR, syscall.ENOTDIR, syscall.ELOOP, syscall.EINVAL:
+		return true
+	}
+	return false
 }
 
 func (a *adoption) image(id uint64) error {
@@ -81,13 +95,27 @@ func (a *adoption) image(id uint64) error {
 	if unreadable(err) {
 		return err
 	}
+	if damagedFile(err) {
+		a.m.log.Error("the record of a memory image cannot be read", "image", id, "error", err)
+		return nil
+	}
 	if err != nil || record.Boot != a.m.options.BootID {
-		return a.m.disk.remove(imagesDir, id)
+		return a.remove(imagesDir, id)
 	}
 	c := a.chain(record.Chain)
 	c.Retain()
 	a.m.images[id] = &Image{m: a.m, id: id, file: record.File, size: record.Size, chain: c, users: 1}
 	return nil
+}
+
+// remove removes a directory that is no longer needed, unless it is damaged.
+func (a *adoption) remove(kind string, id uint64) error {
+	err := a.m.disk.remove(kind, id)
+	if damagedFile(err) {
+		a.m.log.Warn("a directory that is no longer needed cannot be removed", "error", err)
+		return nil
+	}
+	return err
 }
 
 func (a *adoption) volume(id uint64) error {
@@ -97,8 +125,8 @@ func (a *adoption) volume(id uint64) error {
 	switch {
 	case unreadable(err):
 		return err
-	case errors.Is(err, fs.ErrNotExist):
-		return m.disk.remove(volumesDir, id) // it was in the middle of being created or closed
+	case err == errUnused:
+		return a.remove(volumesDir, id)
 	case err != nil:
 		a.broken(id, volumeRecord{}, fmt.Errorf("%w: its record cannot be read: %w", ErrDamaged, err))
 	case record.Boot == m.options.BootID:
@@ -107,13 +135,17 @@ func (a *adoption) volume(id uint64) error {
 		a.broken(id, record, ErrRebooted)
 	default:
 		m.log.Info("dropped a volume of an earlier boot", "volume", record.Name, "snapshot", record.Snapshot)
-		return m.disk.remove(volumesDir, id)
+		return a.remove(volumesDir, id)
 	}
 	return nil
 }
 
 func (a *adoption) intact(id uint64, record volumeRecord) error {
 	m := a.m
+	if m.volumes[record.Name] != nil {
+		a.broken(id, record, fmt.Errorf("%w: a later volume is named %s, so this one had been closed", ErrDamaged, record.Name))
+		return nil
+	}
 	image := m.images[record.Image]
 	if image == nil && record.Image != 0 {
 		a.broken(id, record, fmt.Errorf("%w: the record of its memory image is gone", ErrDamaged))
@@ -148,12 +180,13 @@ func (a *adoption) intact(id uint64, record volumeRecord) error {
 		v.extension = a.chain(*record.Extension)
 		v.extension.Retain()
 	}
+	m.disk.markUsed(volumesDir, id)
 	m.volumes[record.Name] = v
 	return nil
 }
 
 // broken registers a volume that cannot be used, and can only be closed. Its files stay until then,
-// for whoever wants to salvage them, but its holds are released.
+// for whoever wants to salvage them.
 func (a *adoption) broken(id uint64, record volumeRecord, why error) {
 	if record.Name == "" || a.m.volumes[record.Name] != nil {
 		record.Name = fmt.Sprintf("damaged-%d", id)
@@ -167,5 +200,29 @@ func (a *adoption) broken(id uint64, record volumeRecord, why error) {
 	a.m.log.Error("a volume cannot be used", "volume", record.Name, "snapshot", record.Snapshot, "error", why)
 	v := a.m.blankVolume(id, record)
 	v.broken = why
+	if record.Boot == a.m.options.BootID {
+		a.keepHolds(v)
+	}
 	a.m.volumes[record.Name] = v
+}
+
+// keepHolds keeps a broken volume's chains and image until it is closed. Its holds may be all that
+// protects its layers, and the next Manager may find that its files can be read again.
+func (a *adoption) keepHolds(v *Volume) {
+	records := []chainRecord{v.record.Base.Chain}
+	if v.record.Next != nil {
+		records = append(records, v.record.Next.Chain)
+	}
+	if v.record.Extension != nil {
+		records = append(records, *v.record.Extension)
+	}
+	for _, record := range records {
+		c := a.chain(record)
+		c.Retain()
+		v.kept = append(v.kept, c.Release)
+	}
+	if image := a.m.images[v.record.Image]; image != nil {
+		image.Retain()
+		v.kept = append(v.kept, image.Release)
+	}
 }

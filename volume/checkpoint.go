@@ -157,6 +157,7 @@ func (c *Checkpoint) Publish(ctx context.Context, o PublishOptions) (*api.Snapsh
 	}
 	c.v.mu.Lock()
 	defer c.v.mu.Unlock()
+	err = c.v.explainDamage(err, c.v.record.Snapshot)
 	c.v.failure = err
 	return snapshot, err
 }

@@ -3,7 +3,6 @@ package volume
 import (
 	"encoding/json"
 	"errors"
-	"fmt"
 	"io/fs"
 	"math/rand/v2"
 	"os"
@@ -25,12 +24,17 @@ import (
 //	volumes/ID/record      a volumeRecord
 //	volumes/ID/inventory   the files that the volume's overlay must have
 //	volumes/ID/receipts/   a receipt for each checkpoint that had a token
+//	volumes/ID/damaged     a link that says why the volume is damaged, if it is
+//	volumes/ID/unused      a mark that the volume is being created or closed
 //	volumes/ID/N/          generation N of the volume's overlay
 //	scratch/               layers that are being built, in files with no name
 //
 // A volume or an image exists exactly while its record does, and a hold is kept
 // exactly while a record names its owner. So a hold is taken before the record
 // that names it is written, and released after that record is replaced.
+//
+// A directory that is being made or removed has the mark unusedFile in place of its record. One with
+// files but neither of these has lost its record.
 const (
 	imagesDir   = "images"
 	volumesDir  = "volumes"
@@ -38,6 +42,7 @@ const (
 	recordFile  = "record"
 	receiptsDir = "receipts"
 	idsFile     = "ids"
+	unusedFile  = "unused"
 )
 
 // A chainRecord has all that is needed to serve a chain's cached bytes with no catalog.
@@ -112,11 +117,12 @@ func openDisk(dir string, fault overlay.Fault) (*disk, error) {
 		}
 	}
 	text, err := os.ReadFile(filepath.Join(dir, idsFile))
-	if err == nil {
-		d.nextID, err = strconv.ParseUint(string(text), 10, 64)
+	if unreadable(err) {
+		return nil, err
 	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("reading %s: %w", filepath.Join(dir, idsFile), err)
+	// If the file is lost or damaged, the IDs start afresh above those that are in use.
+	if claimed, err := strconv.ParseUint(string(text), 10, 64); err == nil {
+		d.nextID = claimed
 	}
 	return d, nil
 }
@@ -137,7 +143,19 @@ func (d *disk) create(kind string) (uint64, error) {
 	}
 	id := d.nextID
 	d.nextID++
-	return id, os.Mkdir(d.path(kind, id), 0o700)
+	if err := os.Mkdir(d.path(kind, id), 0o700); err != nil {
+		return 0, err
+	}
+	if err := os.WriteFile(filepath.Join(d.path(kind, id), unusedFile), nil, 0o600); err != nil {
+		_ = os.RemoveAll(d.path(kind, id)) // the next Manager removes what is left
+		return 0, err
+	}
+	return id, nil
+}
+
+// markUsed is called once a directory has a record.
+func (d *disk) markUsed(kind string, id uint64) {
+	_ = os.Remove(filepath.Join(d.path(kind, id), unusedFile)) // a record outranks the mark
 }
 
 func (d *disk) path(kind string, id uint64) string {
@@ -158,8 +176,23 @@ func (d *disk) list(kind string) ([]uint64, error) {
 	return ids, err
 }
 
+// errUnused says that a directory has no record because it was being made or removed.
+var errUnused = errors.New("the directory is not in use")
+
+// isUnused reports whether a directory with no record has the mark, or has nothing at all.
+func isUnused(dir string) bool {
+	if _, err := os.Lstat(filepath.Join(dir, unusedFile)); err == nil {
+		return true
+	}
+	entries, err := os.ReadDir(dir)
+	return err == nil && len(entries) == 0
+}
+
 func (d *disk) read(kind string, id uint64, record any) error {
 	text, err := os.ReadFile(filepath.Join(d.path(kind, id), recordFile))
+	if errors.Is(err, fs.ErrNotExist) && isUnused(d.path(kind, id)) {
+		return errUnused
+	}
 	if err != nil {
 		return err
 	}
@@ -176,7 +209,11 @@ func (d *disk) write(kind string, id uint64, record any) error {
 	if err != nil {
 		return err
 	}
-	return replaceFile(filepath.Join(d.path(kind, id), recordFile), text)
+	if err := replaceFile(filepath.Join(d.path(kind, id), recordFile), text); err != nil {
+		return err
+	}
+	d.markUsed(kind, id)
+	return nil
 }
 
 // replaceFile makes or replaces a file in one step, and does not sync it.
@@ -204,14 +241,29 @@ func (d *disk) remove(kind string, id uint64) error {
 	if err := d.fault("remove a record"); err != nil {
 		return err
 	}
-	err := os.Remove(filepath.Join(d.path(kind, id), recordFile))
+	dir := d.path(kind, id)
+	err := os.Rename(filepath.Join(dir, recordFile), filepath.Join(dir, unusedFile))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	if err := d.fault("remove a directory"); err == nil {
-		_ = os.RemoveAll(d.path(kind, id)) // the next Manager removes what is left
+		_ = removeUnused(dir) // the next Manager removes what is left
 	}
 	return nil
+}
+
+// removeUnused removes a directory, and its mark last of all.
+func removeUnused(dir string) error {
+	entries, err := os.ReadDir(dir)
+	for _, entry := range entries {
+		if entry.Name() != unusedFile {
+			err = errors.Join(err, os.RemoveAll(filepath.Join(dir, entry.Name())))
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return os.RemoveAll(dir)
 }
 
 // scratch is the temporary files of one layer.

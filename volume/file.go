@@ -13,14 +13,13 @@ type File struct {
 	name string
 }
 
-// File returns the file of that name, or nil.
+// File returns the file of that name, or nil. A volume that is found to be damaged keeps the names
+// and sizes of its files, so that their readers get its error. A broken one has none; see Broken.
 func (v *Volume) File(name string) *File {
-	view, err := v.view()
-	if err != nil {
+	if v.broken != nil {
 		return nil
 	}
-	defer view.Release()
-	if _, exists := view.Size(name); !exists {
+	if _, exists := v.overlay.Size(name); !exists {
 		return nil
 	}
 	return &File{v, name}
@@ -28,13 +27,11 @@ func (v *Volume) File(name string) *File {
 
 // Files returns all files, Tidemark's own too, sorted by name.
 func (v *Volume) Files() []*File {
-	view, err := v.view()
-	if err != nil {
+	if v.broken != nil {
 		return nil
 	}
-	defer view.Release()
 	var files []*File
-	for _, name := range slices.Sorted(maps.Keys(view.Sizes())) {
+	for _, name := range slices.Sorted(maps.Keys(v.overlay.Sizes())) {
 		files = append(files, &File{v, name})
 	}
 	return files
@@ -64,12 +61,7 @@ func (f *File) Name() string { return f.name }
 
 // Size returns the file's size, or 0 if the file or its volume is gone.
 func (f *File) Size() int64 {
-	view, err := f.v.view()
-	if err != nil {
-		return 0
-	}
-	defer view.Release()
-	size, _ := view.Size(f.name)
+	size, _ := f.v.overlay.Size(f.name)
 	return size
 }
 
@@ -81,22 +73,6 @@ func (f *File) ReadAt(ctx context.Context, p []byte, offset int64) (int, error) 
 	}
 	defer view.Release()
 	return view.ReadAt(ctx, f.name, p, offset)
-}
-
-// Local returns the descriptor of a local file that has all of a range, at the same
-// offset, so that the caller can splice from it. It is valid until release is called.
-// If there is no such file, ok is false, and the caller must use ReadAt.
-func (f *File) Local(offset, length int64) (fd int, release func(), ok bool) {
-	view, err := f.v.view()
-	if err != nil {
-		return 0, nil, false
-	}
-	fd, ok = view.Local(f.name, offset, length)
-	if !ok {
-		view.Release()
-		return 0, nil, false
-	}
-	return fd, view.Release, true
 }
 
 // WriteAt is as in io.WriterAt. The bytes have reached a local file when it returns.
@@ -116,7 +92,24 @@ func (f *File) PunchHole(ctx context.Context, offset, length int64) error {
 	return f.v.overlay.PunchHole(ctx, f.name, offset, length)
 }
 
-// Sync reports whether the local disk has lost any write. It neither uploads nor flushes. Every
-// write already survives a crash of the process. Flushing would not make it survive a crash of the
-// machine, because volumes are not used again after a reboot; only a checkpoint does that.
-func (f *File) Sync() error { return f.v.overlay.Check() }
+// Sync reports whether the local disk has lost any write. It neither uploads nor flushes the data.
+// Every write already survives a crash of the process. Flushing would not make it survive a crash of
+// the machine, because volumes are not used again after a reboot; only a checkpoint does that.
+//
+// It does make durable that there are unsaved writes, so that their loss is reported after a reboot.
+// That takes one flush for each checkpoint.
+func (f *File) Sync() error {
+	v := f.v
+	if err := v.overlay.Check(); err != nil {
+		return err
+	}
+	changed := v.overlay.LastChanged()
+	if changed <= v.synced.Load() {
+		return nil
+	}
+	if err := v.m.disk.syncVolume(v.id); err != nil {
+		return err
+	}
+	v.synced.Store(changed)
+	return nil
+}

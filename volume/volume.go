@@ -3,8 +3,10 @@ package volume
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidemark/tidemark/api"
@@ -21,6 +23,8 @@ type Volume struct {
 	image   *Image           // may be nil
 	overlay *overlay.Overlay // nil if it is broken
 	broken  error            // why it could not be adopted
+	kept    []func()         // each releases a chain or an image that a broken volume keeps
+	synced  atomic.Uint64    // a generation whose directory is known to outlast a power cut
 
 	ctx    context.Context // ends when the volume or its Manager is closed
 	cancel context.CancelCauseFunc
@@ -154,7 +158,7 @@ func (v *Volume) Status() Status {
 	v.mu.Unlock()
 	view, err := v.view()
 	if err != nil {
-		status.Err = err
+		status.Err = v.explainDamage(err, status.Snapshot)
 		return status
 	}
 	defer view.Release()
@@ -190,6 +194,26 @@ func (c *chain) status() []LayerStatus {
 		}
 	}
 	return layers
+}
+
+// Broken returns why the volume could not be adopted from an earlier Manager, or nil. A broken volume
+// does not know its files, and can only be closed.
+func (v *Volume) Broken() error { return v.broken }
+
+// MarkDamaged is for a caller who knows that the volume lacks a write which has been acknowledged.
+// Its reads, changes and checkpoints fail with ErrDamaged from then on, also after a restart.
+func (v *Volume) MarkDamaged(why error) {
+	if v.broken == nil {
+		v.overlay.MarkDamaged(why)
+	}
+}
+
+// explainDamage adds to ErrDamaged what is left of the volume.
+func (v *Volume) explainDamage(err error, snapshot string) error {
+	if !errors.Is(err, ErrDamaged) || snapshot == "" {
+		return err
+	}
+	return fmt.Errorf("%w; what was written to %s since snapshot %s cannot be saved", err, v.name, snapshot)
 }
 
 // view returns the files as they are now. The caller must release it.
@@ -258,5 +282,8 @@ func (v *Volume) letGo() {
 	}
 	if v.image != nil {
 		v.image.Release()
+	}
+	for _, release := range v.kept {
+		release()
 	}
 }

@@ -1,4 +1,4 @@
-// Package loopdisk gives the power-cut tests an ext4 file system on a loop device. The
+// Package loopdisk gives tests an ext4 file system on a loop device. The
 // device's image file has what the kernel has written to the disk, and nothing that is only
 // in the page cache. So a copy of that file is the disk as a power cut would leave it.
 //

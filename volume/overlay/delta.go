@@ -1,6 +1,7 @@
 package overlay
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -62,7 +63,10 @@ type delta struct {
 	name    string
 	data    *os.File
 	mapFile *os.File
-	fault   Fault
+	dir     *directory
+
+	// asking is held while the kernel is asked for a failed writeback, of which it tells only once.
+	asking sync.Mutex
 
 	// changing is held through each change. Whoever holds it may read header and blocks without mu,
 	// so readers never wait for the disk to take a write.
@@ -79,11 +83,11 @@ type delta struct {
 const unfinishedMapSize = 1
 
 // createDelta makes the two files, and calls list. The delta exists once its header is written.
-func createDelta(path, name string, h header, fault Fault, list func() error) (*delta, error) {
-	if err := fault("create a delta"); err != nil {
+func createDelta(path, name string, h header, dir *directory, list func() error) (*delta, error) {
+	if err := dir.fault("create a delta"); err != nil {
 		return nil, err
 	}
-	d, err := openFiles(path, os.O_CREATE, fault)
+	d, err := openFiles(path, os.O_CREATE, dir)
 	if err != nil {
 		return nil, err
 	}
@@ -104,7 +108,7 @@ func createDelta(path, name string, h header, fault Fault, list func() error) (*
 	return d, nil
 }
 
-func openFiles(path string, flags int, fault Fault) (*delta, error) {
+func openFiles(path string, flags int, dir *directory) (*delta, error) {
 	// Without O_NOATIME, a read would dirty the inode after every write.
 	flags |= os.O_RDWR | unix.O_NOATIME
 	data, err := os.OpenFile(path+dataSuffix, flags, 0o600)
@@ -115,12 +119,12 @@ func openFiles(path string, flags int, fault Fault) (*delta, error) {
 	if err != nil {
 		return nil, errors.Join(err, data.Close())
 	}
-	return &delta{data: data, mapFile: mapFile, fault: fault}, nil
+	return &delta{data: data, mapFile: mapFile, dir: dir}, nil
 }
 
 // loadDelta opens a delta that an earlier process made.
-func loadDelta(path string, fault Fault) (*delta, error) {
-	d, err := openFiles(path, 0, fault)
+func loadDelta(path string, dir *directory) (*delta, error) {
+	d, err := openFiles(path, 0, dir)
 	if err != nil {
 		return nil, err
 	}
@@ -164,7 +168,7 @@ func (d *delta) currentHeader() header {
 }
 
 func (d *delta) setHeader(h header) error {
-	if err := d.fault("write a header"); err != nil {
+	if err := d.dir.fault("write a header"); err != nil {
 		return err
 	}
 	if _, err := d.mapFile.WriteAt(h.encode(d.name), 0); err != nil {
@@ -187,7 +191,7 @@ func (d *delta) mark(from, to int64, kind Kind) error {
 		}
 		end = min(to, from-from%blocksPerPage+blocksPerPage)
 		edited, offset := d.blocks.edit(from, end, kind)
-		if err := d.fault("mark blocks"); err != nil {
+		if err := d.dir.fault("mark blocks"); err != nil {
 			return err
 		}
 		if _, err := d.mapFile.WriteAt(edited, headerSize+offset); err != nil {
@@ -237,14 +241,14 @@ func (d *delta) tidy() error {
 }
 
 func (d *delta) truncateData(size int64) error {
-	if err := d.fault("truncate data"); err != nil {
+	if err := d.dir.fault("truncate data"); err != nil {
 		return err
 	}
 	return d.data.Truncate(size)
 }
 
 func (d *delta) writeData(p []byte, offset int64) error {
-	if err := d.fault("write data"); err != nil {
+	if err := d.dir.fault("write data"); err != nil {
 		return err
 	}
 	_, err := d.data.WriteAt(p, offset)
@@ -257,9 +261,9 @@ func (d *delta) readData(p []byte, offset int64) error {
 	n, err := d.data.ReadAt(p, offset)
 	if err == io.EOF {
 		clear(p[n:])
-		return nil
+		err = nil
 	}
-	return err
+	return cmp.Or(d.checkWriteback(d.data), err)
 }
 
 // A missingBlock is an error that has the offset of a block. A change covers only part of that
@@ -382,14 +386,16 @@ func (d *delta) pieceAt(from, to int64) Piece {
 	return piece
 }
 
-// writebackError asks the kernel whether it has failed to write some of the delta
-// to the disk, in which case it may have dropped those bytes. It starts no write.
-func (d *delta) writebackError() error {
-	for _, file := range []*os.File{d.data, d.mapFile} {
+// checkWriteback asks the kernel whether it has failed to write some of the delta's files to the
+// disk, in which case it may have dropped those bytes. It starts no write.
+func (d *delta) checkWriteback(files ...*os.File) error {
+	d.asking.Lock()
+	defer d.asking.Unlock()
+	for _, file := range files {
 		err := unix.SyncFileRange(int(file.Fd()), 0, 1, unix.SYNC_FILE_RANGE_WAIT_BEFORE)
 		if errors.Is(err, unix.EIO) || errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT) {
-			return fmt.Errorf("%s: %w", file.Name(), err)
+			return d.dir.markDamaged(fmt.Errorf("%s could not be written to the disk: %w", file.Name(), err))
 		}
 	}
-	return nil
+	return d.dir.damage() // the kernel may have told another caller
 }

@@ -5,54 +5,118 @@ import (
 	"errors"
 	"io/fs"
 	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sys/unix"
 )
 
 // Fold makes one generation of the frozen ones whose numbers lie between two, both
 // included. It keeps a long run of failed checkpoints from filling the disk with
 // copies of the same blocks. Nobody may need a View through any of them again.
 //
-// Each generation is copied into the oldest, and then removed. Until then it hides
+// Each generation is copied into the oldest, and then dropped. Until then it hides
 // all that the copy changes, so Fold can fail or be killed at any point.
 func (o *Overlay) Fold(ctx context.Context, first, last uint64) error {
 	v, err := o.View(last)
 	if err != nil {
 		return err
 	}
-	defer v.Release()
+	// Keep no View of a generation that has been dropped, since its files take space while they are open.
+	generations := v.generations[v.countThrough(first-1):]
+	v.Release()
 	var oldest *generation
-	for _, g := range v.generations[v.countThrough(first-1):] {
+	for _, g := range generations {
 		if oldest == nil && len(g.all()) > 0 {
 			oldest = g
 			continue
 		}
-		deltas := g.all()
-		for _, d := range deltas {
-			if err := o.WriterOf(oldest.number).replay(ctx, d); err != nil {
-				return err
-			}
-		}
-		if err := o.inventory.remove(g.number); err != nil {
+		err := o.foldInto(ctx, oldest, g)
+		if err == errNoRoomToFold {
+			oldest = g // later generations are still folded, or they would fill the disk
+		} else if err != nil {
 			return err
-		}
-		// Remove it from the disk now. If it stayed, it would hide the changes from later
-		// generations that are copied into the oldest next.
-		if err := g.remove(); err != nil {
-			return err
-		}
-		err := o.replace(func(v *View) *View {
-			return newView(v.base, slices.DeleteFunc(slices.Clone(v.generations), func(other *generation) bool { return other == g }))
-		})
-		if err != nil {
-			return err
-		}
-		// An empty generation has no directory that could come back.
-		if len(deltas) > 0 {
-			if err := o.inventory.markFolded(g.number); err != nil {
-				return err
-			}
 		}
 	}
 	return nil
+}
+
+// foldInto copies a generation into the one below it, and drops it.
+func (o *Overlay) foldInto(ctx context.Context, below, g *generation) error {
+	v, err := o.View(g.number)
+	if err != nil {
+		return err
+	}
+	defer v.Release()
+	if len(g.all()) == 0 {
+		return o.drop(g, o.inventory.remove) // it has no changes that could come back
+	}
+	release, err := o.dir.reserve(growth(below, g))
+	if err != nil {
+		return err
+	}
+	defer release()
+	for _, d := range g.all() {
+		if err := o.WriterOf(below.number).replay(ctx, d); err != nil {
+			return err
+		}
+	}
+	return o.drop(g, o.inventory.markFolded)
+}
+
+// drop ends a generation in one step, which is unlist. Until that has succeeded the generation is
+// whole on the disk, and may be copied again. Afterwards neither this process nor the next reads it.
+func (o *Overlay) drop(g *generation, unlist func(number uint64) error) error {
+	if err := unlist(g.number); err != nil {
+		return err
+	}
+	err := o.replace(func(v *View) *View {
+		return newView(v.base, slices.DeleteFunc(slices.Clone(v.generations), func(other *generation) bool { return other == g }))
+	})
+	if err != nil {
+		return err
+	}
+	_ = g.remove() // the next Open repeats it
+	return nil
+}
+
+// growth returns how many bytes a generation has written that the one below it has not.
+func growth(below, g *generation) (bytes int64) {
+	for name, d := range g.all() {
+		resolve([]*generation{g}, name, 0, d.currentHeader().Size, func(piece Piece) bool {
+			if piece.Kind != Written {
+				return true
+			}
+			return resolve([]*generation{below}, name, piece.From, piece.To, func(older Piece) bool {
+				if older.Kind != Written {
+					bytes += older.To - older.From
+				}
+				return true
+			})
+		})
+	}
+	return bytes
+}
+
+var errNoRoomToFold = errors.New("the disk has too little room for a fold")
+
+// reserved is how many bytes the folds of this process may yet add to the disk. After an outage of
+// the store, the checkpoints of many volumes fail at the same time.
+var reserved atomic.Int64
+
+// reserve lets all folds together take at most half of the disk's free space. A fold frees nothing
+// until its copy is complete, so one that filled the disk would leave it full.
+func (d *directory) reserve(bytes int64) (release func(), err error) {
+	var disk unix.Statfs_t
+	if err := unix.Statfs(d.path, &disk); err != nil {
+		return nil, err
+	}
+	release = func() { reserved.Add(-bytes) }
+	total := reserved.Add(bytes)
+	if bytes > 0 && total > int64(disk.Bavail)*disk.Bsize/2 {
+		release()
+		return nil, errNoRoomToFold
+	}
+	return release, nil
 }
 
 // replay applies the changes of a delta from the next generation.

@@ -19,7 +19,7 @@ import (
 type generation struct {
 	number uint64
 	dir    string
-	fault  Fault
+	parent *directory
 	views  atomic.Int64 // its files stay open while a View has it
 
 	creating sync.Mutex
@@ -31,8 +31,8 @@ func generationDir(parent string, number uint64) string {
 	return filepath.Join(parent, strconv.FormatUint(number, 10))
 }
 
-func newGeneration(parent string, number uint64, fault Fault) *generation {
-	g := &generation{number: number, dir: generationDir(parent, number), fault: fault}
+func newGeneration(parent *directory, number uint64) *generation {
+	g := &generation{number: number, dir: generationDir(parent.path, number), parent: parent}
 	g.deltas.Store(&map[string]*delta{})
 	return g
 }
@@ -46,14 +46,14 @@ func (g *generation) deltaFor(name string, h header, list *inventory) (*delta, e
 	if d := g.all()[name]; d != nil {
 		return d, nil
 	}
-	if err := g.fault("make a generation"); err != nil {
+	if err := g.parent.fault("make a generation"); err != nil {
 		return nil, err
 	}
 	if err := os.Mkdir(g.dir, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
 		return nil, err
 	}
 	stem := strconv.Itoa(g.nextFile)
-	d, err := createDelta(filepath.Join(g.dir, stem), name, h, g.fault, func() error { return list.add(g.number, stem+mapSuffix) })
+	d, err := createDelta(filepath.Join(g.dir, stem), name, h, g.parent, func() error { return list.add(g.number, stem+mapSuffix) })
 	if err != nil {
 		return nil, err
 	}
@@ -88,7 +88,7 @@ func (g *generation) load() error {
 		if info.Size() <= unfinishedMapSize {
 			continue
 		}
-		d, err := loadDelta(filepath.Join(g.dir, stem), g.fault)
+		d, err := loadDelta(filepath.Join(g.dir, stem), g.parent)
 		if err != nil {
 			return err
 		}
@@ -113,14 +113,14 @@ func listGenerations(dir string) ([]uint64, error) {
 
 // loadGenerations returns the generations in a directory that come after a
 // number and were not folded, oldest first. It removes the others.
-func loadGenerations(dir string, after uint64, list *inventory, fault Fault) ([]*generation, error) {
-	numbers, err := listGenerations(dir)
+func loadGenerations(dir *directory, after uint64, list *inventory) ([]*generation, error) {
+	numbers, err := listGenerations(dir.path)
 	if err != nil {
 		return nil, err
 	}
 	var generations []*generation
 	for _, number := range numbers {
-		g := newGeneration(dir, number, fault)
+		g := newGeneration(dir, number)
 		if number <= after || list.wasFolded(number) {
 			_ = g.remove() // it is never read, so it only takes space
 			continue
@@ -140,14 +140,14 @@ func loadGenerations(dir string, after uint64, list *inventory, fault Fault) ([]
 // can continue. The map files go first, so what is left can always be loaded.
 func (g *generation) remove() error {
 	for _, d := range g.all() {
-		if err := g.fault("remove a delta"); err != nil {
+		if err := g.parent.fault("remove a delta"); err != nil {
 			return err
 		}
 		if err := os.Remove(d.mapFile.Name()); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}
-	if err := g.fault("remove a generation"); err != nil {
+	if err := g.parent.fault("remove a generation"); err != nil {
 		return err
 	}
 	return os.RemoveAll(g.dir)

@@ -20,11 +20,10 @@ const inventoryFile = "inventory"
 // A file is listed after it is made and before it has a change. It is taken off the list before a
 // fold removes it. So a process that dies never leaves a file listed that does not exist.
 //
-// A generation that has been folded and removed is listed again, with no files. If it comes back,
+// A generation that has been folded stays listed, with no files. If it comes back,
 // as it does when a directory is copied over an older copy, it would otherwise hide newer bytes.
 type inventory struct {
-	dir   string
-	fault Fault
+	dir *directory
 
 	mu    sync.Mutex
 	files fileNames
@@ -35,14 +34,14 @@ type fileNames map[uint64][]string
 
 // Init prepares a new directory, so that every Open of it can set Options.HasInventory.
 func Init(dir string, fault Fault) error {
-	empty := inventory{dir: dir, fault: fault}
+	empty := inventory{dir: &directory{path: dir, fault: fault}}
 	return empty.write(fileNames{})
 }
 
 // check returns an error if a file is missing from a generation that the base does not include.
 // It also learns which generations were folded.
 func (i *inventory) check(options Options) error {
-	path := filepath.Join(i.dir, inventoryFile)
+	path := filepath.Join(i.dir.path, inventoryFile)
 	text, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) && !options.HasInventory {
 		return nil
@@ -62,7 +61,7 @@ func (i *inventory) check(options Options) error {
 			i.files[number] = nil
 		}
 		for _, name := range names {
-			path := filepath.Join(generationDir(i.dir, number), name)
+			path := filepath.Join(generationDir(i.dir.path, number), name)
 			info, err := os.Stat(path)
 			if err != nil {
 				return fmt.Errorf("a file with changes that are in no checkpoint is gone: %w", err)
@@ -105,7 +104,7 @@ func (i *inventory) remove(number uint64) error {
 	return i.write(next)
 }
 
-// markFolded records that a generation has been folded into another, and removed.
+// markFolded records that a generation has been folded into another. It is never loaded again.
 func (i *inventory) markFolded(number uint64) error {
 	i.mu.Lock()
 	defer i.mu.Unlock()
@@ -142,14 +141,14 @@ func (i *inventory) forgetThrough(included uint64) {
 
 // write replaces the list in one step, on the disk and then in memory.
 func (i *inventory) write(files fileNames) error {
-	if err := i.fault("write the inventory"); err != nil {
+	if err := i.dir.fault("write the inventory"); err != nil {
 		return err
 	}
 	text, err := json.Marshal(files)
 	if err != nil {
 		return err
 	}
-	path := filepath.Join(i.dir, inventoryFile)
+	path := filepath.Join(i.dir.path, inventoryFile)
 	if err := os.WriteFile(path+".new", text, 0o600); err != nil {
 		return err
 	}

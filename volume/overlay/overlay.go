@@ -45,20 +45,15 @@ type Fault func(step string) error
 type Overlay struct {
 	Writer
 
-	dir       string
-	fault     Fault
+	dir       *directory
 	inventory *inventory
 
 	// freezing is read-locked during each change, so that the change falls wholly on one side of a
 	// freeze. Nobody waits for the base while holding it.
 	freezing sync.RWMutex
 
-	// checking is held by Check, because the kernel reports each failure only once.
-	checking sync.Mutex
-
 	mu      sync.RWMutex
 	current *View // nil once closed
-	damage  error
 }
 
 // Options say how far the Overlay had got when the directory was last used. Both numbers are 0 for
@@ -76,12 +71,16 @@ type Options struct {
 
 // Open loads the changes in a directory, which must exist. They stay frozen, below a new
 // generation.
-func Open(dir string, base Base, options Options) (*Overlay, error) {
-	list := &inventory{dir: dir, fault: options.Fault, files: fileNames{}}
+func Open(path string, base Base, options Options) (*Overlay, error) {
+	if err := checkDamageMark(path); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	dir := &directory{path: path, fault: options.Fault}
+	list := &inventory{dir: dir, files: fileNames{}}
 	if err := list.check(options); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
-	generations, err := loadGenerations(dir, options.Included, list, options.Fault)
+	generations, err := loadGenerations(dir, options.Included, list)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
@@ -92,9 +91,14 @@ func Open(dir string, base Base, options Options) (*Overlay, error) {
 	for _, g := range generations {
 		list.note(g)
 	}
-	o := &Overlay{dir: dir, fault: options.Fault, inventory: list}
+	o := &Overlay{dir: dir, inventory: list}
 	o.Writer = o.WriterOf(Newest)
-	o.current = newView(base, append(generations, newGeneration(dir, last+1, o.fault)))
+	o.current = newView(base, append(generations, newGeneration(dir, last+1)))
+	// The kernel tells a new descriptor of a failure of which it has told nobody yet.
+	if err := o.Check(); err != nil {
+		o.Close()
+		return nil, err
+	}
 	return o, nil
 }
 
@@ -103,13 +107,44 @@ const Newest = math.MaxUint64
 
 // View returns the files as they are up to and including a generation. The caller must release it.
 func (o *Overlay) View(through uint64) (*View, error) {
+	v, err := o.view(through)
+	if err != nil {
+		return nil, err
+	}
+	if err := o.dir.damage(); err != nil {
+		v.Release()
+		return nil, err
+	}
+	return v, nil
+}
+
+// Size returns a file's size, and whether it exists. It answers for a damaged Overlay too, because
+// a file that seemed empty would give its readers an end of file in place of the error.
+func (o *Overlay) Size(name string) (size int64, exists bool) {
+	v, err := o.view(Newest)
+	if err != nil {
+		return 0, false
+	}
+	defer v.Release()
+	return v.Size(name)
+}
+
+// Sizes is Size for all files.
+func (o *Overlay) Sizes() map[string]int64 {
+	v, err := o.view(Newest)
+	if err != nil {
+		return nil
+	}
+	defer v.Release()
+	return v.Sizes()
+}
+
+func (o *Overlay) view(through uint64) (*View, error) {
 	o.mu.RLock()
 	defer o.mu.RUnlock()
 	switch {
 	case o.current == nil:
 		return nil, ErrClosed
-	case o.damage != nil:
-		return nil, o.damage
 	case through == Newest:
 		o.current.users.Add(1)
 		return o.current, nil
@@ -148,7 +183,7 @@ func (o *Overlay) Freeze() (number uint64, err error) {
 	defer o.freezing.Unlock()
 	err = o.replace(func(v *View) *View {
 		number = v.top().number
-		return newView(v.base, append(slices.Clip(v.generations), newGeneration(o.dir, number+1, o.fault)))
+		return newView(v.base, append(slices.Clip(v.generations), newGeneration(o.dir, number+1)))
 	})
 	return number, err
 }
@@ -176,8 +211,6 @@ func (o *Overlay) Rebase(base Base, included uint64) error {
 // Check returns ErrDamaged, as all later calls will, if the kernel has failed to
 // write some change to the disk. A read could otherwise return older bytes.
 func (o *Overlay) Check() error {
-	o.checking.Lock()
-	defer o.checking.Unlock()
 	v, err := o.View(Newest)
 	if err != nil {
 		return err
@@ -185,15 +218,31 @@ func (o *Overlay) Check() error {
 	defer v.Release()
 	for _, g := range v.generations {
 		for _, d := range g.all() {
-			if err := d.writebackError(); err != nil {
-				o.mu.Lock()
-				defer o.mu.Unlock()
-				o.damage = fmt.Errorf("%w: %w", ErrDamaged, err)
-				return o.damage
+			if err := d.checkWriteback(d.data, d.mapFile); err != nil {
+				return err
 			}
 		}
 	}
 	return nil
+}
+
+// MarkDamaged is for a caller who knows that a change has been lost. All reads and changes fail with
+// ErrDamaged from then on, and so does the next Open.
+func (o *Overlay) MarkDamaged(why error) { _ = o.dir.markDamaged(why) }
+
+// LastChanged returns the number of the newest generation that has changes, or 0.
+func (o *Overlay) LastChanged() uint64 {
+	v, err := o.view(Newest)
+	if err != nil {
+		return 0
+	}
+	defer v.Release()
+	for _, g := range slices.Backward(v.generations) {
+		if len(g.all()) > 0 {
+			return g.number
+		}
+	}
+	return 0
 }
 
 // Close leaves the directory as it is. No change is under way once it returns.
@@ -203,8 +252,8 @@ func (o *Overlay) Close() {
 	_ = o.replace(func(*View) *View { return nil }) // it may be closed already
 }
 
-// HasChanges reports whether a directory may have a generation after the given one.
+// HasChanges reports whether a directory may have a generation after the given one, or has lost a change.
 func HasChanges(dir string, included uint64) bool {
 	numbers, err := listGenerations(dir)
-	return err != nil || len(numbers) > 0 && slices.Max(numbers) > included
+	return err != nil || checkDamageMark(dir) != nil || len(numbers) > 0 && slices.Max(numbers) > included
 }

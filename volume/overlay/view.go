@@ -164,18 +164,6 @@ func (v *View) fill(ctx context.Context, name string, p []byte, offset int64) er
 	return nil
 }
 
-// Local returns the descriptor of a local file that has all of a range, at the
-// same offset. It is valid until the View is released.
-func (v *View) Local(name string, offset, length int64) (fd int, ok bool) {
-	for piece := range v.Pieces(name, offset, offset+length) {
-		if piece.Kind == Written && piece.To == offset+length {
-			return int(piece.delta.data.Fd()), true
-		}
-		break
-	}
-	return 0, false
-}
-
 // WrittenBytes returns how many bytes of the files are in no layer.
 func (v *View) WrittenBytes() int64 {
 	var total int64

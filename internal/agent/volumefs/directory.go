@@ -30,11 +30,23 @@ func IsHidden(name string) bool { return strings.HasPrefix(name, layer.HiddenPre
 // Lookup finds a name in a directory. It tells the kernel not to cache the result, except for a
 // mapped memory file. So the agent never has to invalidate a name, which could block it.
 func (fs *FS) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+	if status := fs.checkListable(header.NodeId); !status.Ok() {
+		return status
+	}
 	node := fs.child(header.NodeId, name)
 	if node == nil {
 		return fuse.ENOENT
 	}
 	fs.describeEntry(node, out)
+	return fuse.OK
+}
+
+// checkListable fails for the directory of a broken volume. If that seemed empty, a copy of it would
+// succeed and have nothing.
+func (fs *FS) checkListable(id uint64) fuse.Status {
+	if d, isDirectory := fs.node(id).(*directory); isDirectory && d.volume.Broken() != nil {
+		return fuse.EIO
+	}
 	return fuse.OK
 }
 
@@ -149,6 +161,9 @@ func (fs *FS) FsyncDir(<-chan struct{}, *fuse.FsyncIn) fuse.Status { return fuse
 // ReadDir lists in the order of the names' hashes, and uses those as positions. A
 // listing that takes several requests then skips nothing while other names come and go.
 func (fs *FS) ReadDir(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
+	if status := fs.checkListable(in.NodeId); !status.Ok() {
+		return status
+	}
 	byPosition := map[uint64]string{}
 	for _, name := range fs.names(in.NodeId) {
 		byPosition[nodeID(0, name)] = name

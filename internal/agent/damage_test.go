@@ -1,0 +1,53 @@
+package agent_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/lab/loopdisk"
+)
+
+// A volume whose disk has lost writes gives its guest EIO. It never gives zeros, an end of file or an
+// empty directory, and it is not saved, also after a restart.
+func TestADamagedVolumeGivesErrorsAndIsNotSaved(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.newHost("--cache", t.TempDir())
+	w.check(os.MkdirAll(h.State, 0o700))
+	device := loopdisk.MountThin(t, h.State)
+	t.Cleanup(h.KillAll)
+	h.start()
+	content := noise(8 * mib)
+	h.open("vm", w.push(files{"disk": content}))
+	path := h.Path("vm", "disk")
+	disk, err := os.OpenFile(path, os.O_RDWR, 0)
+	w.check(err)
+	defer disk.Close()
+	w.writeAt(path, content, noise(page), 0)
+	device.Lose(filepath.Join(h.State, "volumes", "volumes", "*", "*", "*.data"), func() { w.writeAt(path, content, noise(4*mib), 0) })
+
+	w.dropCachedPages(path)
+	_, err = disk.ReadAt(make([]byte, page), mib)
+	w.wantError("a read of a lost block", err, unix.EIO)
+	w.wantError("a sync", disk.Sync(), unix.EIO)
+	info, err := disk.Stat()
+	w.check(err)
+	if info.Size() != 8*mib {
+		t.Errorf("a disk of 8 MiB is said to have %d bytes", info.Size())
+	}
+	_, err = disk.ReadAt(make([]byte, page), 6*mib)
+	w.wantError("a read after a stat", err, unix.EIO)
+
+	h.KillServer()
+	h.awaitProblem("agent_volume_failed")
+	_, err = os.ReadDir(filepath.Dir(path))
+	w.wantError("a listing after a restart", err, unix.EIO)
+	_, err = h.CheckpointVolume(w.within(30*time.Second), &api.CheckpointVolumeRequest{Name: "vm"})
+	if err == nil {
+		t.Error("a checkpoint of lost writes is confirmed")
+	}
+}

@@ -1,0 +1,26 @@
+# A restart dropped a damaged volume in silence, or refused to serve any
+
+- **Bugs:** V6, K27, V20, V10
+- **Status:** fixed
+- **Tests:** `TestAVolumeWhoseRecordIsDeletedIsListedAsDamaged` in `volume`, `TestADamagedInodeStopsNoOtherVolume` in `volume`, `TestAPowerCutHidesNoSyncedWrite` in `volume`
+- **Cost:** The first `fsync` after each checkpoint flushes the volume's directory, which may fall into a VM's pause. A damaged volume keeps its holds until it is closed.
+
+## How it showed
+
+With its record deleted, a volume's unsaved writes were removed without a word. With one damaged inode, no volume of the host was served.
+After a power cut, a volume that had lost a synced write was dropped as if it had lost nothing.
+
+## What caused it
+
+Adoption took a missing record for a close, and every error of the system for a passing one. Nothing synced a generation's directory,
+which is the only sign of unsaved writes.
+
+## How it was fixed
+
+A directory that is being made or removed has a mark in place of its record, and one with neither is damaged.
+An error that is about one file breaks that file's volume. That is not recorded, and the volume keeps its holds, so the next start tries again.
+The first `Sync` in each generation syncs the volume's directory.
+
+## What is left
+
+A volume whose first writes came in the last seconds before a power cut, and were never synced, may still be dropped without an error.
