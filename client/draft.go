@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -15,6 +16,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/base/backoff"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
@@ -52,6 +54,8 @@ type Draft struct {
 	mu       sync.Mutex
 	uploaded []bool
 	publish  *api.PublishRequest
+	// notSealed is a request that was refused with LayerNotSealed, so the next try needs a new token.
+	notSealed *api.PublishRequest
 }
 
 // Layers returns the new layers, in order, as they were granted. The caller
@@ -123,8 +127,27 @@ func (d *Draft) Seal(ctx context.Context) error {
 	if err := d.Upload(ctx); err != nil {
 		return err
 	}
-	_, err := d.c.rpc.Seal(ctx, &api.SealRequest{Layer: d.Head(), CitedHolds: []string{d.ID()}})
-	return err
+	return outlastDenials(ctx, func() error {
+		_, err := d.c.rpc.Seal(ctx, &api.SealRequest{Layer: d.Head(), CitedHolds: []string{d.ID()}})
+		return err
+	})
+}
+
+// outlastDenials repeats a call for some seconds while a node refuses it with LayerNotSealed. The
+// store has confirmed the upload, which the node cannot know, so the store may only be lagging.
+func outlastDenials(ctx context.Context, call func() error) error {
+	const patience = 5 * time.Second
+	var pause backoff.Backoff
+	for began := time.Now(); ; {
+		last := time.Since(began) > patience
+		err := call()
+		if last || !errors.Is(err, api.LayerNotSealed) {
+			return err
+		}
+		if pause.Wait(ctx) != nil {
+			return err
+		}
+	}
 }
 
 // Open returns the Draft's own hold as a Hold, from which the whole chain can be read once it is
@@ -192,13 +215,21 @@ func (d *Draft) began(o PublishOptions) int64 {
 }
 
 // PublishWith is Publish with all of its options.
-func (d *Draft) PublishWith(ctx context.Context, o PublishOptions) (*api.Snapshot, error) {
+func (d *Draft) PublishWith(ctx context.Context, o PublishOptions) (snapshot *api.Snapshot, err error) {
 	if err := d.Upload(ctx); err != nil {
 		return nil, err
 	}
+	err = outlastDenials(ctx, func() (err error) {
+		snapshot, err = d.sendPublish(ctx, o)
+		return err
+	})
+	return snapshot, err
+}
+
+func (d *Draft) sendPublish(ctx context.Context, o PublishOptions) (*api.Snapshot, error) {
 	d.mu.Lock()
 	req := d.publish
-	if req == nil || !o.describes(req) {
+	if req == nil || req == d.notSealed || !o.describes(req) {
 		req = &api.PublishRequest{
 			Token: ids.NewToken().String(), Holder: d.req.Holder, Head: d.Head(), EncryptionKey: d.key,
 			Namespace: o.Namespace, Labels: maps.Clone(o.Labels), Follows: o.Follows, CopyOf: o.CopyOf, TtlMs: milliseconds(o.TTL),
@@ -215,6 +246,11 @@ func (d *Draft) PublishWith(ctx context.Context, o PublishOptions) (*api.Snapsho
 		return nil, err
 	}
 	resp, err := d.c.rpc.Publish(ctx, req)
+	if errors.Is(err, api.LayerNotSealed) {
+		d.mu.Lock()
+		d.notSealed = req
+		d.mu.Unlock()
+	}
 	if resp.GetSnapshot().GetDeleted() {
 		return nil, fmt.Errorf("%s: %w", resp.Snapshot.Id, ErrDeleted)
 	}

@@ -48,6 +48,10 @@ func (*littered) Exists(context.Context, ids.Layer) (bool, error) { return true,
 
 func (*littered) Present(context.Context, []schema.Layer) (catalog.Verdicts, error) { return nil, nil }
 
+func (*littered) ReadTails(context.Context, []schema.Layer) (catalog.Verdicts, error) {
+	return nil, nil
+}
+
 // A promptOwner writes the record whenever it is asked what that covers.
 type promptOwner struct {
 	t       *testing.T

@@ -31,6 +31,7 @@ type Store interface {
 	ListEach(ctx context.Context, from []store.Cursor) []store.Listing
 	Exists(ctx context.Context, id ids.Layer) (bool, error)
 	Present(ctx context.Context, layers []schema.Layer) (catalog.Verdicts, error)
+	ReadTails(ctx context.Context, layers []schema.Layer) (catalog.Verdicts, error)
 }
 
 // An Owner keeps the shard's ownership record, as package ownership does.

@@ -200,7 +200,7 @@ func (b *bucketScan) compare(ctx context.Context, layers []schema.Layer, objects
 		return found, err
 	}
 	for some := range slices.Chunk(doubtful, lookAtOnce) {
-		verdicts, err := b.Store.Present(ctx, some)
+		verdicts, err := b.confirmedVerdicts(ctx, some)
 		if err != nil {
 			return found, err
 		}
@@ -209,6 +209,17 @@ func (b *bucketScan) compare(ctx context.Context, layers []schema.Layer, objects
 		}
 	}
 	return found, nil
+}
+
+// confirmedVerdicts asks the store about some layers. It asks more thoroughly about those that are
+// denied, because a missing layer raises the alarm.
+func (b *bucketScan) confirmedVerdicts(ctx context.Context, layers []schema.Layer) (catalog.Verdicts, error) {
+	verdicts, err := b.Store.Present(ctx, layers)
+	denied := slices.DeleteFunc(slices.Clone(layers), func(l schema.Layer) bool { return verdicts[l.ID] })
+	if err != nil || len(denied) == 0 {
+		return verdicts, err
+	}
+	return b.Store.ReadTails(ctx, denied)
 }
 
 // noteRowless reports to the arbiter the objects that had no row. The arbiter decides whether each

@@ -252,12 +252,12 @@ func (l *Local) ResumeCollector(ctx context.Context, req *api.ResumeCollectorReq
 	return l.Shard.ResumeCollector(ctx, req)
 }
 
-// ListShardSnapshots refuses a listing with OnlyIfIntact while the store fails to send one of the
-// shard's layers. Such a failure raises no alarm, but it is how some stores answer for an object
-// that they have lost.
+// ListShardSnapshots makes a listing with OnlyIfIntact wait while the store fails to send one of the
+// shard's layers. That may be an outage, but it is also how some stores answer for an object that
+// they have lost.
 func (l *Local) ListShardSnapshots(ctx context.Context, req *api.ListShardSnapshotsRequest) (*api.ListSnapshotsResponse, error) {
 	if req.Request.GetOnlyIfIntact() && len(l.Scrubber.Problems()) > 0 {
-		return nil, api.Errorf(api.InvalidArgument, "shard %d has layers that cannot be read, so the newest snapshots may not be restorable; run tidemark fsck", l.ID)
+		return nil, api.Errorf(api.Unavailable, "shard %d has layers that cannot be read, so the newest snapshots may not be restorable; run tidemark fsck", l.ID)
 	}
 	return l.Shard.ListShardSnapshots(ctx, req)
 }

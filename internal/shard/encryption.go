@@ -33,7 +33,7 @@ func (s *Shard) reveal(hold schema.Hold) ([]byte, error) {
 		return nil, nil
 	}
 	key, err := s.Keys.Unwrap([]byte(hold.Key))
-	if err != nil {
+	if err != nil && !keyring.MayYetOpen(err) {
 		s.noteUndecryptable(hold.Snapshot)
 	}
 	if errors.Is(err, keyring.ErrBadWrap) {
@@ -46,12 +46,16 @@ func (s *Shard) reveal(hold schema.Hold) ([]byte, error) {
 }
 
 // checkUnwraps fails if this node cannot unwrap a snapshot's key, as after the loss of a root
-// key. Such a snapshot cannot be restored, so no older one may be deleted in its favour.
+// key. Such a snapshot cannot be restored, so no older one may be deleted in its favour. The
+// error is final only if it is certain.
 func (s *Shard) checkUnwraps(snapshot schema.Snapshot) error {
 	if snapshot.Key == "" {
 		return nil
 	}
 	_, err := s.Keys.Unwrap([]byte(snapshot.Key))
+	if keyring.MayYetOpen(err) {
+		return fmt.Errorf("snapshot %v cannot be decrypted until this node has read the keyring again: %v", snapshot.ID, err)
+	}
 	if err != nil {
 		s.noteUndecryptable(snapshot.ID.Serial)
 		return api.Errorf(api.InvalidArgument, "snapshot %v cannot be decrypted (%v); run tidemark fsck", snapshot.ID, err)
@@ -60,14 +64,18 @@ func (s *Shard) checkUnwraps(snapshot schema.Snapshot) error {
 }
 
 // CheckKeys reports each snapshot whose key this node cannot unwrap, or whose key does not match
-// its head.
+// its head. It fails, and may be repeated, if this node has yet to look for a root key in the bucket.
 func (s *Shard) CheckKeys(ctx context.Context, report func(problem string)) error {
 	const page = 1000
 	view := s.Arbiter.Committed()
 	for after := uint64(0); ctx.Err() == nil; {
 		stored, next := inspect.StoredKeys(view.View, after, page)
 		for _, k := range stored {
-			if err := s.checkStoredKey(k); err != nil {
+			err := s.checkStoredKey(k)
+			if keyring.MayYetOpen(err) {
+				return fmt.Errorf("snapshot %v cannot be checked until this node has read the keyring again: %v", k.Snapshot, err)
+			}
+			if err != nil {
 				s.noteUndecryptable(k.Snapshot.Serial)
 				report(fmt.Sprintf("snapshot %v cannot be decrypted: %v", k.Snapshot, err))
 			}

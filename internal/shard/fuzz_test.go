@@ -36,7 +36,7 @@ func (fullStore) PresignGet(l schema.Layer) ([]store.Transfer, error) {
 	return make([]store.Transfer, l.Spec.Objects()), nil
 }
 
-func (s fullStore) Present(ctx context.Context, layers []schema.Layer) (catalog.Verdicts, error) {
+func (s fullStore) ReadTails(ctx context.Context, layers []schema.Layer) (catalog.Verdicts, error) {
 	return s.Verify(ctx, layers)
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/tidemark/tidemark/internal/catalog/inspect"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/security/keyring"
 )
 
 // The scan reads one page of snapshots, and one sample, after each interval.
@@ -59,7 +60,12 @@ func (s *Shard) scanKeys(context.Context) (time.Duration, error) {
 	scan.after = next
 	var found uint64
 	for _, k := range slices.Concat(page, sample) {
-		if s.checkStoredKey(k) != nil {
+		err := s.checkStoredKey(k)
+		if keyring.MayYetOpen(err) {
+			scan.after = k.Snapshot.Serial - 1 // look at it again
+			break
+		}
+		if err != nil {
 			found = k.Snapshot.Serial
 			break
 		}

@@ -82,7 +82,7 @@ func (s *Shard) CheckCopy(ctx context.Context, req *api.CheckCopyRequest) (*api.
 	if _, err := look(ctx, s, read); err != nil {
 		return nil, err
 	}
-	verdicts, storeErr := s.Store.Present(ctx, layers)
+	verdicts, storeErr := s.Store.ReadTails(ctx, layers)
 	// This comes before the last read, which then sees the deletion of an attempt that has ended.
 	if s.replacements.has(id) {
 		return nil, fmt.Errorf("snapshot %v is being replaced itself", id)

@@ -27,7 +27,7 @@ type Store interface {
 	PresignGet(layer schema.Layer) ([]store.Transfer, error)
 	RenewAfter() time.Duration
 	Verify(ctx context.Context, layers []schema.Layer) (catalog.Verdicts, error)
-	Present(ctx context.Context, layers []schema.Layer) (catalog.Verdicts, error)
+	ReadTails(ctx context.Context, layers []schema.Layer) (catalog.Verdicts, error)
 }
 
 // A Shard works for one epoch. Its methods have the names and meanings of the API's calls, and

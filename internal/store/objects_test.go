@@ -14,6 +14,8 @@ import (
 	"sync"
 	"testing"
 	"testing/iotest"
+	"testing/synctest"
+	"time"
 
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
@@ -62,6 +64,8 @@ func (m *meagre) List(_ context.Context, prefix, after string) (objects []Object
 	}
 	return objects[:min(len(objects), m.page)], len(objects) >= m.page, nil
 }
+
+func (*meagre) ClockOffset() time.Duration { return 0 }
 
 func meagreLayers() (*Layers, *meagre) {
 	m := &meagre{objects: map[string][]byte{}, page: 3, perRead: 100}
@@ -163,6 +167,10 @@ func TestEveryObjectOfALayerCounts(t *testing.T) {
 }
 
 func TestReadTailsFindsWhatAHeadMisses(t *testing.T) {
+	synctest.Test(t, readTailsFindsWhatAHeadMisses) // a denial takes seconds to confirm
+}
+
+func readTailsFindsWhatAHeadMisses(t *testing.T) {
 	layers, bucket := meagreLayers()
 	bucket.perRead = tailSize
 	whole := bucket.add(1, 3000)

@@ -146,14 +146,13 @@ func (l *Layers) readObject(ctx context.Context, id ids.Layer, n int, size int64
 		return err
 	}
 	defer l.readings.streams.Release(1)
-	key := l.repository.PartKey(id, n)
-	body, etag, err := l.bucket(id).OpenFrom(ctx, key, o.done)
+	body, etag, err := l.openFrom(ctx, id, n, o.done)
 	if err != nil {
 		return err
 	}
 	defer body.Close()
 	if etag != o.etag {
-		return fmt.Errorf("%s has changed while it was read", key)
+		return fmt.Errorf("%s has changed while it was read", l.repository.PartKey(id, n))
 	}
 	read, err := io.CopyN(o.hash, body, size-o.done)
 	o.done += read

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
+	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/store/parts"
 )
 
@@ -25,6 +26,9 @@ const (
 //
 // If the store keeps no checksums, Verify reads the bytes. When it is cut short,
 // the next call for the same layer goes on where this one stopped.
+//
+// A layer whose object the bucket lists as just uploaded is never called missing, however long
+// the store denies it, because the refusal of a seal is final.
 func (l *Layers) Verify(ctx context.Context, layers []schema.Layer) (catalog.Verdicts, error) {
 	return l.verify(ctx, layers, false)
 }
@@ -36,34 +40,43 @@ func (l *Layers) ReadAll(ctx context.Context, layers []schema.Layer) (catalog.Ve
 
 // Present is like Verify, but never reads a layer's bytes. It compares the
 // size of each object, and the checksum if the store keeps one.
+//
+// Unlike the others, it believes the first denial. So a layer that it calls missing may be
+// recorded and looked for again, but that is no ground for an alarm or for a final answer.
 func (l *Layers) Present(ctx context.Context, layers []schema.Layer) (catalog.Verdicts, error) {
-	_, answers := l.heads(ctx, layers)
+	_, answers := l.heads(ctx, layers, l.headOnce)
 	return judge(layers, answers)
 }
 
 // ReadTails is like Present, and also reads the last bytes of each object. Ceph
 // keeps the start of an object with its name, and can lose the rest unnoticed.
 func (l *Layers) ReadTails(ctx context.Context, layers []schema.Layer) (catalog.Verdicts, error) {
-	_, answers := l.heads(ctx, layers)
-	eachObject(layers, answers, func(i, n int) error {
-		size := layers[i].Spec.ObjectSize(n)
-		if size == 0 {
-			return nil
-		}
-		id := layers[i].ID
-		body, _, err := l.bucket(id).OpenFrom(ctx, l.repository.PartKey(id, n), max(size-tailSize, 0))
-		if err != nil {
-			return err
-		}
-		defer body.Close()
-		_, err = io.CopyN(io.Discard, body, min(size, tailSize))
-		return err
-	})
+	_, answers := l.heads(ctx, layers, l.headAndTail)
 	return judge(layers, answers)
 }
 
+// headAndTail is the headFunc that also reads the object's end. Each object's requests follow each
+// other, so an object that hangs does not use up the time of the others.
+func (l *Layers) headAndTail(ctx context.Context, id ids.Layer, n int) (Head, error) {
+	head, err := l.head(ctx, id, n)
+	if err != nil {
+		return head, err
+	}
+	size := head.Size
+	if size == 0 {
+		return head, nil
+	}
+	body, _, err := l.openFrom(ctx, id, n, max(size-tailSize, 0))
+	if err != nil {
+		return head, err
+	}
+	defer body.Close()
+	_, err = io.CopyN(io.Discard, body, min(size, tailSize))
+	return head, err
+}
+
 func (l *Layers) verify(ctx context.Context, layers []schema.Layer, always bool) (catalog.Verdicts, error) {
-	heads, answers := l.heads(ctx, layers)
+	heads, answers := l.heads(ctx, layers, l.head)
 	var read []int // indexes of the layers whose bytes must be read
 	for i, layer := range layers {
 		_, stored := storedChecksum(layer.Spec, heads[i])
@@ -75,6 +88,11 @@ func (l *Layers) verify(ctx context.Context, layers []schema.Layer, always bool)
 		i := read[k]
 		answers[i] = l.read(ctx, layers[i], heads[i])
 	})
+	for i, answer := range answers {
+		if !always && errors.Is(answer, errNewAndMissing) {
+			answers[i] = errors.New(answer.Error())
+		}
+	}
 	verdicts, err := judge(layers, answers)
 	// Sealing needs all its verdicts at once, so a layer that has been read is
 	// remembered until the others have been too.
@@ -88,15 +106,14 @@ func (l *Layers) verify(ctx context.Context, layers []schema.Layer, always bool)
 
 // heads asks about every object of the layers. A layer's answer is nil if all
 // that the store says agrees with its row.
-func (l *Layers) heads(ctx context.Context, layers []schema.Layer) (heads [][]Head, answers []error) {
+func (l *Layers) heads(ctx context.Context, layers []schema.Layer, head headFunc) (heads [][]Head, answers []error) {
 	heads = make([][]Head, len(layers))
 	for i, layer := range layers {
 		heads[i] = make([]Head, layer.Spec.Objects())
 	}
 	answers = make([]error, len(layers))
 	eachObject(layers, answers, func(i, n int) (err error) {
-		id := layers[i].ID
-		heads[i][n], err = l.bucket(id).Head(ctx, l.repository.PartKey(id, n))
+		heads[i][n], err = head(ctx, layers[i].ID, n)
 		if err == nil && heads[i][n].Size != layers[i].Spec.ObjectSize(n) {
 			return ErrMismatch
 		}

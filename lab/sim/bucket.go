@@ -118,6 +118,11 @@ func (b *bucket) Present(ctx context.Context, layers []schema.Layer) (catalog.Ve
 	return verdicts, err
 }
 
+// ReadTails can be misled too, by a denial that outlasts its tries.
+func (b *bucket) ReadTails(ctx context.Context, layers []schema.Layer) (catalog.Verdicts, error) {
+	return b.Present(ctx, layers)
+}
+
 func (b *bucket) ListEach(ctx context.Context, from []store.Cursor) []store.Listing {
 	pages := make([]store.Listing, len(from))
 	for i, cursor := range from {

@@ -198,6 +198,7 @@ func (c *Cache) Run(ctx context.Context, problems *health.Registry) {
 // refresh learns new root keys from the bucket, and writes back any that the bucket has lost.
 func (c *Cache) refresh(ctx context.Context) error {
 	mine := c.ring.all()
+	number := c.ring.readsBegun.Add(1)
 	stored, version, err := read(ctx, c.Bucket)
 	if errors.Is(err, store.ErrMissing) {
 		c.forgetLostMaster()
@@ -208,7 +209,11 @@ func (c *Cache) refresh(ctx context.Context) error {
 	}
 	if !agree(stored.Roots, fingerprints(mine)) {
 		c.ring.doubt.Store(&ErrConflict)
+		c.ring.lastRead.Store(number)
 		return ErrConflict
+	}
+	if len(stored.Roots) <= len(mine) {
+		c.ring.lastRead.Store(number)
 	}
 	if len(stored.Roots) < len(mine) {
 		c.ring.doubt.Store(&errNotStored)

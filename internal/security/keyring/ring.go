@@ -58,6 +58,10 @@ const (
 // node may have learnt of a new one a few seconds earlier, so it is worth a retry.
 var ErrUnknownVersion = errors.New("this node does not have that root key")
 
+// ErrLostVersion is an ErrUnknownVersion that is no longer worth a retry: the bucket's keyring has
+// been read since the version was first wanted, and does not have it either.
+var ErrLostVersion = fmt.Errorf("%w, nor has the bucket", ErrUnknownVersion)
+
 // A Ring holds the root keys in memory. It is safe for concurrent use.
 type Ring struct {
 	roots atomic.Pointer[[]Key] // it only grows
@@ -65,6 +69,11 @@ type Ring struct {
 	wrappers sync.Map
 	// doubt, if it is set, says why the other nodes may not have the current root key.
 	doubt atomic.Pointer[error]
+	// readsBegun numbers the reads of the bucket's keyring. lastRead is the number of the last one
+	// that found no root key for the ring to learn.
+	readsBegun, lastRead atomic.Uint64
+	// missed has, for each Version that was wanted and unknown, the value of readsBegun at that time.
+	missed sync.Map
 }
 
 // NewRing returns a ring with the given root keys, the oldest first. A node gets

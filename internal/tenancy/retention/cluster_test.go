@@ -107,7 +107,7 @@ func (fullStore) Repository() ids.Repository { return "repository" }
 
 func (fullStore) PresignGet(schema.Layer) ([]store.Transfer, error) { return nil, nil }
 
-func (s fullStore) Present(ctx context.Context, layers []schema.Layer) (catalog.Verdicts, error) {
+func (s fullStore) ReadTails(ctx context.Context, layers []schema.Layer) (catalog.Verdicts, error) {
 	return s.Verify(ctx, layers)
 }
 

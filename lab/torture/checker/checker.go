@@ -164,7 +164,7 @@ func (c *checker) add(e *history.Event) {
 	case history.Delete:
 		c.addDelete(e)
 	case history.Denial:
-		c.addDenial(e)
+		// A false 404 excuses nothing.
 	case history.Loss:
 		c.addLoss(e)
 	case history.Survey:

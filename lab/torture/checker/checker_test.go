@@ -164,7 +164,6 @@ var allowed = map[string]func(story){
 	},
 	"a zombie that finds its layer gone":   func(s story) { s.again("read", 55).Result = h.Missing },
 	"a DELETE that is repeated much later": func(s story) { s.again("sweep leaf", 75) },
-	"a seal that fails on a false 404":     func(s story) { s.refuseSeal(9.1) },
 	"a loss that keeps everything":         func(s story) { s.lose(22) },
 	"a forgotten snapshot that goes after the resume": func(s story) {
 		s.lose(3)
@@ -298,6 +297,7 @@ var forbidden = map[Rule]map[string]func(story){
 	},
 	RightAnswer: {
 		"an uploaded chain cannot be sealed": func(s story) { s.at(9, "seal", h.Event{Op: h.Seal, Layer: "leaf", Result: layerNotSealed}) },
+		"a seal fails on a false 404":        func(s story) { s.refuseSeal(9.1) },
 		"a false 404 is remembered":          func(s story) { s.refuseSeal(8.7) },
 		"a short chain is too deep":          func(s story) { refuse(s.again("add", 5), chainTooDeep).Token = token(8) },
 		"a release is refused":               func(s story) { s["release"].Result = notFound },

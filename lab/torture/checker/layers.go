@@ -23,10 +23,8 @@ type layer struct {
 	needed need
 	// lost is the first sign that it was condemned or deleted.
 	lost span
-	// unsealable has the refusals to seal it, and denied the times at which the
-	// store told a node that it does not exist.
+	// unsealable has the refusals to seal it.
 	unsealable []span
-	denied     []time.Duration
 
 	// These are the first times at which an upload was sent, an upload was acknowledged, a DELETE
 	// was sent, a DELETE was confirmed, and a reply called the layer deleted.
@@ -79,23 +77,6 @@ func (l *layer) sawGone(when span) {
 }
 
 func (l *layer) sawUnsealable(when span) { l.unsealable = append(l.unsealable, when) }
-
-func (c *checker) addDenial(e *history.Event) {
-	if c.isLayerKey(e.Keys[0]) {
-		l := c.layer(history.LayerOf(e.Keys[0]))
-		l.denied = append(l.denied, e.Start)
-	}
-}
-
-// deniedDuring reports whether the store denied a layer of the chain during a call.
-func (l *layer) deniedDuring(call span) bool {
-	for ; l != nil; l = l.parent {
-		if slices.ContainsFunc(l.denied, func(t time.Duration) bool { return call.start <= t && t <= call.end }) {
-			return true
-		}
-	}
-	return false
-}
 
 // makeLayers takes the first reply to an AddLayers, and returns its last layer.
 func (c *checker) makeLayers(e *history.Event) string {
@@ -282,7 +263,7 @@ func (c *checker) finishLayer(l *layer) {
 	l.life.allow(middle, l.chainPutSent)
 	c.linearize(layerKind, l.ID, &l.life)
 	for _, u := range l.unsealable {
-		if l.chainPut < u.start && u.end < l.needed.until && !l.deniedDuring(u) {
+		if l.chainPut < u.start && u.end < l.needed.until {
 			c.fail(RightAnswer, "%s at %s called %s not sealed, but its chain was uploaded by %s", u.op, u.start, id(l.ID), l.chainPut)
 		}
 	}

@@ -1,0 +1,89 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/base/clock"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// A store can say that an object does not exist although it does (I13). This file decides when
+// such a denial is believed.
+
+const (
+	denialPause = 100 * time.Millisecond
+	// A denial is believed after so many tries if the bucket's listing lacks the object too.
+	triesIfUnlisted = 2
+	// It takes more if the listing shows the object. But the tries must end, because a listing
+	// may be stale, and some stores go on listing an object that they have lost.
+	triesIfListed = 50
+	// newFor is how long an object counts as just uploaded.
+	newFor = 10 * time.Minute
+)
+
+// errNewAndMissing is an ErrMissing for an object that the listing shows as just uploaded.
+var errNewAndMissing = fmt.Errorf("%w, although the bucket lists it as just uploaded", ErrMissing)
+
+// confirmDenial sends a request about one object of a layer, and repeats it while the store says
+// that the object is missing. It returns ErrMissing only once that is to be believed.
+func (l *Layers) confirmDenial(ctx context.Context, id ids.Layer, key string, request func() error) error {
+	denial := request()
+	if !errors.Is(denial, ErrMissing) {
+		return denial
+	}
+	bucket := l.bucket(id)
+	objects, _, err := bucket.List(ctx, key, "")
+	if err != nil {
+		return fmt.Errorf("%v, and the listing does not confirm that: %v", denial, err)
+	}
+	listed := len(objects) > 0 && objects[0].Key == key
+	tries := triesIfUnlisted
+	if listed {
+		tries = triesIfListed
+	}
+	for range tries - 1 {
+		if !clock.Sleep(ctx, denialPause) {
+			return fmt.Errorf("%v, which is not confirmed yet: %w", denial, ctx.Err())
+		}
+		denial = request()
+		if !errors.Is(denial, ErrMissing) {
+			return denial
+		}
+	}
+	if listed && time.Since(time.UnixMilli(objects[0].Written))-bucket.ClockOffset() < newFor {
+		return fmt.Errorf("%s: %w", key, errNewAndMissing)
+	}
+	return denial
+}
+
+// A headFunc describes object n of a layer.
+type headFunc func(ctx context.Context, id ids.Layer, n int) (Head, error)
+
+// headOnce is the headFunc that believes the first denial.
+func (l *Layers) headOnce(ctx context.Context, id ids.Layer, n int) (Head, error) {
+	return l.bucket(id).Head(ctx, l.repository.PartKey(id, n))
+}
+
+// head is the headFunc that confirms a denial.
+func (l *Layers) head(ctx context.Context, id ids.Layer, n int) (head Head, err error) {
+	key := l.repository.PartKey(id, n)
+	err = l.confirmDenial(ctx, id, key, func() (err error) {
+		head, err = l.bucket(id).Head(ctx, key)
+		return err
+	})
+	return head, err
+}
+
+// openFrom reads object n of a layer from an offset, and confirms a denial.
+func (l *Layers) openFrom(ctx context.Context, id ids.Layer, n int, offset int64) (body io.ReadCloser, etag string, err error) {
+	key := l.repository.PartKey(id, n)
+	err = l.confirmDenial(ctx, id, key, func() (err error) {
+		body, etag, err = l.bucket(id).OpenFrom(ctx, key, offset)
+		return err
+	})
+	return body, etag, err
+}
