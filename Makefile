@@ -66,9 +66,12 @@ CORES := $(shell nproc 2>/dev/null || echo 1)
 SIDE_BY_SIDE = --no-print-directory --output-sync -j$(shell echo $$((($(CORES) + 3) / 4)))
 
 # The audit and the torture mostly wait, so the steps that only compute run beside them.
+test: export TIDEMARK_TEST_REPORT := $(CURDIR)/.tools/test-report
 test: system-packages ## Run the linters, the models, 16,000 simulated schedules, the tests with the race detector, and a short torture and audit
+	@mkdir -p .tools && : > $(TIDEMARK_TEST_REPORT)
 	@$(MAKE) $(SIDE_BY_SIDE) lint sdk test-audit test-torture model-relink model-others test-schedules test-simulations test-baselines test-memory
 	@$(MAKE) --no-print-directory test-race
+	@sort -u $(TIDEMARK_TEST_REPORT)
 
 .PHONY: test-schedules test-simulations test-race test-torture test-audit test-baselines test-memory
 test-schedules:

@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/base/testreport"
 )
 
 func (h host) volume(args ...string) string {
@@ -228,7 +229,7 @@ func TestAJailedUserReachesOnlyItsVolume(t *testing.T) {
 		return cmd.Run()
 	}
 	if asUser("true") != nil {
-		t.Skip("this test needs to become another user")
+		testreport.CannotRun(t, "this test needs to become another user")
 	}
 	w.check(asUser("cd " + jail + "; cat memory > disk; echo saved > state"))
 	if asUser("cat "+h.Path("vm", "state")) == nil {

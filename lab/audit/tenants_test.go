@@ -21,6 +21,7 @@ import (
 
 	"github.com/minio/minio-go/v7"
 
+	"github.com/tidemark/tidemark/internal/base/testreport"
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/local"
 )
@@ -50,7 +51,7 @@ type fleet struct {
 // TestTenants checks the promises of the agent, volumes, grants, API keys, encryption, quotas and retention.
 func TestTenants(t *testing.T) {
 	if _, err := os.Stat("/dev/fuse"); err != nil || os.Geteuid() != 0 {
-		t.Skip("the agent needs root and /dev/fuse")
+		testreport.CannotRun(t, "the agent needs root and /dev/fuse")
 	}
 	f := startFleet(t)
 	f.machines = []*machine{f.newMachine(t, "vm-host-1"), f.newMachine(t, "vm-host-2")}

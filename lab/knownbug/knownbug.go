@@ -17,16 +17,12 @@ import (
 	"os"
 	"sync/atomic"
 	"testing"
+
+	"github.com/tidemark/tidemark/internal/base/testreport"
 )
 
-const (
-	// strictVariable names the environment variable that makes the marked assertions fail their tests.
-	strictVariable = "TIDEMARK_FAIL_ON_KNOWN_BUGS"
-
-	// reportVariable names the environment variable with the file to which each marked test adds
-	// a line, since "go test" hides the output of a test that does not fail.
-	reportVariable = "TIDEMARK_TEST_REPORT"
-)
+// strictVariable names the environment variable that makes the marked assertions fail their tests.
+const strictVariable = "TIDEMARK_FAIL_ON_KNOWN_BUGS"
 
 // A Bug is an open bug that one test is expected to show.
 type Bug struct {
@@ -69,17 +65,5 @@ func (b *Bug) Fatalf(format string, args ...any) {
 }
 
 func (b *Bug) report(outcome string) {
-	line := fmt.Sprintf("known bug %s: %s %s", b.id, b.t.Name(), outcome)
-	b.t.Log(line)
-	path := os.Getenv(reportVariable)
-	if path == "" {
-		return
-	}
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o644)
-	if err != nil {
-		b.t.Error(err)
-		return
-	}
-	defer file.Close()
-	fmt.Fprintln(file, line)
+	testreport.Add(b.t, fmt.Sprintf("known bug %s: %s %s", b.id, b.t.Name(), outcome))
 }

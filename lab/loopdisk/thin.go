@@ -8,18 +8,20 @@ import (
 	"testing"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/tidemark/tidemark/internal/base/testreport"
 )
 
 // Need skips a test on a machine that cannot mount a loop device.
 func Need(t testing.TB) {
 	t.Helper()
 	if _, err := exec.LookPath("mkfs.ext4"); err != nil {
-		t.Skip("this test needs e2fsprogs: ", err)
+		testreport.CannotRun(t, "this test needs e2fsprogs: ", err)
 	}
 	dir := t.TempDir()
 	output, err := exec.Command("mount", "-o", "loop", Create(t, "4M"), dir).CombinedOutput()
 	if err != nil {
-		t.Skipf("this test needs root and a loop device: %v\n%s", err, output)
+		testreport.CannotRun(t, "this test needs root and a loop device: ", err, ": ", string(output))
 	}
 	_ = unix.Unmount(dir, unix.MNT_DETACH)
 }

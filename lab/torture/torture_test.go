@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/base/testreport"
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/local"
@@ -123,7 +124,7 @@ func TestShortTortureOnPostgres(t *testing.T) {
 // The copy reads stale records, so it grants and condemns, and only its writes can stop it.
 func TestACopyRunsBesideTheOriginal(t *testing.T) {
 	if err := faults.CanClone(); err != nil {
-		t.Skip(err)
+		testreport.CannotRun(t, err)
 	}
 	o := small(t)
 	o.Duration = 3 * time.Second

@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/tidemark/tidemark/internal/base/testreport"
 )
 
 // small is a base with one empty file.
@@ -94,7 +96,7 @@ func foldTwice(t *testing.T, failAt, dieAt int) (failed, died bool) {
 func mountTmpfs(t *testing.T, bytes int) string {
 	dir := t.TempDir()
 	if err := unix.Mount("none", dir, "tmpfs", 0, fmt.Sprint("size=", bytes)); err != nil {
-		t.Skip("this test needs to mount a tmpfs: ", err)
+		testreport.CannotRun(t, "this test needs to mount a tmpfs: ", err)
 	}
 	t.Cleanup(func() { _ = unix.Unmount(dir, unix.MNT_DETACH) })
 	return dir

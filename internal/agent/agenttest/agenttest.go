@@ -17,6 +17,7 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client/agentclient"
 	"github.com/tidemark/tidemark/internal/agent/fusedev"
+	"github.com/tidemark/tidemark/internal/base/testreport"
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/local/localtest"
 )
@@ -74,7 +75,7 @@ func tryMount() error {
 func NeedFUSE(t testing.TB) {
 	t.Helper()
 	if errUnusable != nil {
-		t.Skip("FUSE cannot be used here: ", errUnusable)
+		testreport.CannotRun(t, "FUSE cannot be used here: ", errUnusable)
 	}
 }
 

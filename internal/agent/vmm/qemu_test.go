@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tidemark/tidemark/internal/agent/vmm/qmp"
+	"github.com/tidemark/tidemark/internal/base/testreport"
 )
 
 func noise(pages int) []byte {
@@ -250,7 +251,7 @@ func startQEMU(t *testing.T, o QEMUOptions, resume bool, more ...string) *qmp.Mo
 	const program = "qemu-system-x86_64"
 	_, err := exec.LookPath(program)
 	if err != nil || runtime.GOARCH != "amd64" {
-		t.Skip("this needs", program)
+		testreport.CannotRun(t, "this needs ", program)
 	}
 	launch := Launch{Memory: filepath.Join(o.WorkDir, "memory"), MemorySize: 16 << 20, QMP: o.QMP}
 	cmd := exec.CommandContext(t.Context(), program, "-accel", "tcg", "-nodefaults", "-display", "none", "-qmp", "unix:"+o.QMP+"2,server=on,wait=off")
