@@ -264,3 +264,41 @@ func TestTheClusterHearsOfAnAgentsProblemUntilItIsOver(t *testing.T) {
 	h.KillServer()
 	w.eventually("the problem is over", func() bool { return !isReported() })
 }
+
+// The agent answers every request, also one that it does not support and that allows a large reply.
+func TestARequestWithALargeReplyIsAnswered(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.startHost()
+	h.open("vm", w.push(files{"memory": noise(mib)}))
+	for name, call := range map[string]string{
+		// This is BTRFS_IOC_INO_LOOKUP, with which tools ask whether a file is in a subvolume.
+		"ioctl":     `libc.ioctl(fd, ctypes.c_ulong(0xd0009412), buffer)`,
+		"listxattr": `libc.flistxattr(fd, buffer, ctypes.c_size_t(1024))`,
+		"getxattr":  `libc.fgetxattr(fd, b"user.name", buffer, ctypes.c_size_t(4096))`,
+	} {
+		const opens = "import ctypes, os, sys; libc = ctypes.CDLL(None); buffer = ctypes.create_string_buffer(4096); fd = os.open(sys.argv[1], os.O_RDONLY)"
+		w.check(w.startReader(name, "python3", "-c", opens+"; assert "+call+" == -1", h.Path("vm", "memory")).exit.await())
+	}
+	h.close("vm")
+	w.eventually("the hold is released", func() bool { return w.holds(h.Status().Holder) == 0 })
+}
+
+// A failed cache only slows reads, also for a server that starts after the failure.
+func TestAServerStartsWithoutItsCache(t *testing.T) {
+	w := newWorld(t, 1)
+	content := files{"disk": noise(mib)}
+	cacheDisk := filepath.Join(t.TempDir(), "disk")
+	w.smallDisk(cacheDisk)
+	h := w.startHost("--cache", filepath.Join(cacheDisk, "cache"))
+	h.open("vm", w.push(content))
+
+	// An empty, read-only file system stands for the disk that has failed.
+	w.check(unix.Mount("none", cacheDisk, "tmpfs", unix.MS_RDONLY, ""))
+	defer func() { w.check(unix.Unmount(cacheDisk, unix.MNT_DETACH)) }()
+	old := h.Status().ServerPid
+	h.Signal(syscall.SIGHUP)
+	h.AwaitSuccessor(old)
+	w.wantFile(h.Path("vm", "disk"), content["disk"])
+	h.awaitProblem("agent_cache_unwritable")
+	w.wantSnapshot(h.checkpoint("vm"), content)
+}

@@ -257,3 +257,47 @@ func TestMissingFUSEIsExplained(t *testing.T) {
 	_, err := h.ListVolumes(w.within(moment), &api.ListVolumesRequest{})
 	w.wantError("a call with no agent", err, api.Unavailable)
 }
+
+// An upgrade stops no server unless the next one can start.
+func TestTheServerStaysIfItsSuccessorCannotReadTheClusterFile(t *testing.T) {
+	w := newWorld(t, 1)
+	copied := filepath.Join(t.TempDir(), "cluster")
+	w.check(exec.Command("cp", w.cluster.Path(), copied).Run())
+	h := w.startHost("--cluster", copied)
+	old := h.Status().ServerPid
+	w.check(os.Remove(copied))
+	h.Signal(syscall.SIGHUP)
+	h.wantInLog("the server stays")
+	if h.Status().ServerPid != old {
+		t.Fatal("the server was replaced")
+	}
+}
+
+// The agent may run as `tidemark agent 2>&1 | logger`, and the end of that program must harm no VM.
+func TestVMsOutliveTheReaderOfTheAgentsLog(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.newHost()
+	pipe := filepath.Join(filepath.Dir(h.State), "pipe")
+	w.check(syscall.Mkfifo(pipe, 0o600))
+	logger, err := os.OpenFile(pipe, os.O_RDWR, 0)
+	w.check(err)
+	go func() { _, _ = io.Copy(io.Discard, logger) }()
+	h.Command = slices.Concat([]string{"sh", "-c", `exec "$@" 2>` + pipe, "sh"}, h.Command)
+	h.start()
+	h.create("vm", map[string]int64{"memory": mib, "disk": mib})
+	disk, err := os.OpenFile(h.Path("vm", "disk"), os.O_RDWR, 0)
+	w.check(err)
+	defer disk.Close()
+	server := h.Status().ServerPid
+
+	w.check(logger.Close())
+	// The server logs this refusal, and the supervisor logs the kill.
+	_, err = os.OpenFile(h.Path("vm", "memory"), os.O_WRONLY, 0)
+	w.wantError("opening the memory for writing", err, syscall.EROFS)
+	if h.Status().ServerPid != server {
+		t.Fatal("the server has died of its log")
+	}
+	h.KillServer()
+	_, err = disk.WriteAt(noise(page), 0)
+	w.check(err)
+}

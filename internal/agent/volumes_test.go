@@ -269,3 +269,18 @@ func TestFioVerifiesADiskThroughKills(t *testing.T) {
 	h.open("fork", snapshot)
 	fio("fork", "--verify_only").want(nil)
 }
+
+// Without a token, each call makes a snapshot, even if the caller sends one request again and again.
+func TestAReusedRequestSavesTheNewWrites(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.startHost()
+	disk := make([]byte, mib)
+	h.create("vm", map[string]int64{"disk": mib})
+	request := &api.CheckpointVolumeRequest{Name: "vm"}
+	for turn := range 3 {
+		w.writeAt(h.Path("vm", "disk"), disk, noise(page), turn*page)
+		resp, err := h.CheckpointVolume(w.ctx, request)
+		w.check(err)
+		w.wantSnapshot(resp.Snapshot.Id, files{"disk": disk})
+	}
+}

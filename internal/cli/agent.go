@@ -44,9 +44,10 @@ as no process uses the mount. docs/how-to/agent.md is the guide.`,
 // agentFlags are read by both of the agent's processes, which run the same command line.
 type agentFlags struct {
 	agent.Options
-	cluster  remote
-	group    string
-	jsonLogs bool
+	cluster   remote
+	group     string
+	jsonLogs  bool
+	checkOnly bool
 }
 
 func init() {
@@ -63,6 +64,8 @@ func init() {
 	flags.StringVar(&f.group, "group", "", "let this `group` enter the mount, and so use every volume")
 	flags.BoolVar(&f.jsonLogs, "json", false, "log JSON, one object on each line")
 	flags.BoolVar(&f.NoResend, "no-resend", false, "behave as on a kernel before 6.9, to try out what that means")
+	flags.BoolVar(&f.checkOnly, supervisor.CheckFlag, false, "only check the flags and the files that they name")
+	cobra.CheckErr(flags.MarkHidden(supervisor.CheckFlag))
 	addNoEncryptionFlag(agentCommand, &f.NoEncryption)
 	f.cluster.addClusterFlags(agentCommand)
 	cobra.CheckErr(agentCommand.MarkFlagRequired("mount"))
@@ -72,10 +75,14 @@ func init() {
 }
 
 func (f *agentFlags) run(cmd *cobra.Command, _ []string) error {
+	outliveLogReader()
 	inherited, isServer := supervisor.Inherit()
 	err := f.complete()
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrUsage, err)
+	}
+	if f.checkOnly {
+		return nil
 	}
 	if isServer {
 		// A terminal sends these to both processes, and only the supervisor should act on them.

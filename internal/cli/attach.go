@@ -72,6 +72,7 @@ only you can enter.`,
 		Args: cobra.MinimumNArgs(1),
 	}
 	a.remote = newRemote(cmd, shortTimeout, func(ctx context.Context, _ *remote, args []string) error {
+		outliveLogReader()
 		// The heap is mostly the cache, which Go's default would let double.
 		debug.SetGCPercent(25)
 		return a.run(ctx, cmd.Context(), args[0], args[1:])

@@ -34,3 +34,10 @@ func Main() {
 	stop()
 	os.Exit(reportExit(cmd, err))
 }
+
+// outliveLogReader keeps a daemon running when the program that reads its output ends. By default,
+// Go ends a process that writes to a closed pipe on standard output or standard error.
+func outliveLogReader() {
+	// Unlike signal.Ignore, this does not pass on to the programs that the daemon runs.
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
+}

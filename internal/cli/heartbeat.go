@@ -17,6 +17,7 @@ with 4 if the holder is fenced, and the host should then stop its VMs.`,
 		Args:    cobra.NoArgs,
 	}
 	r := newRemote(cmd, untilDone, func(ctx context.Context, r *remote, _ []string) error {
+		outliveLogReader()
 		if err := r.host().KeepAlive(ctx); ctx.Err() == nil {
 			return err
 		}

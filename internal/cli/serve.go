@@ -21,6 +21,7 @@ func init() {
 		Example: "  tidemark serve --config /etc/tidemark/node.toml",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			outliveLogReader()
 			c, err := loadConfig(path)
 			if err != nil {
 				return err

@@ -29,6 +29,7 @@ With host_access_key and host_secret_key, it has a second key that can only read
 With quota_kib, it refuses any PUT that does not fit beside the objects that it has.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			outliveLogReader()
 			settings, err := config.LoadLocalStore(path)
 			if err != nil {
 				return err

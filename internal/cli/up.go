@@ -32,6 +32,7 @@ starts it again.`,
   tidemark up --dir big --nodes 5 --shards 16 --stores 4 --port 7500`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			outliveLogReader()
 			for name, value := range map[string]*int{"nodes": &o.Nodes, "shards": &o.Shards, "stores": &o.Stores, "port": &o.Port} {
 				if !cmd.Flags().Changed(name) && local.Exists(o.Dir) {
 					*value = 0 // keep what the cluster was made with

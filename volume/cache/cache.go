@@ -80,11 +80,7 @@ func Open(dir string, o Options) (*Cache, error) {
 		fetchedBytes = o.MemoryBytes * 3 / 4
 		o.ReadAhead = min(o.ReadAhead, o.MemoryBytes/4)
 	} else {
-		var err error
-		c.disk, err = openDisk(dir, o.DiskBytes, o.Log)
-		if err != nil {
-			return nil, err
-		}
+		c.disk = openDisk(dir, o.DiskBytes, o.Log)
 	}
 	c.options = o
 	c.fetcher = newFetcher(c.disk, fetchedBytes, !o.NoHedging)

@@ -62,10 +62,12 @@ type disk struct {
 	failedAt time.Time
 }
 
-func openDisk(dir string, limit int64, log *slog.Logger) (*disk, error) {
+// openDisk succeeds even if the directory cannot be made. Reads then go to the store, and each
+// write to the cache reports the failure and tries to make the directory again.
+func openDisk(dir string, limit int64, log *slog.Logger) *disk {
 	err := os.MkdirAll(dir, 0o700)
-	if err != nil && !errors.Is(err, unix.ENOSPC) {
-		return nil, fmt.Errorf("creating the cache: %w", err)
+	if err != nil {
+		log.Warn("cannot create the cache, so reads go to the store", "error", err)
 	}
 	// Without this file the default applies, so errors here are no reason to stop.
 	path := filepath.Join(dir, limitFile)
@@ -79,7 +81,7 @@ func openDisk(dir string, limit int64, log *slog.Logger) (*disk, error) {
 	case limit <= 0:
 		limit = DefaultDiskBytes
 	}
-	return &disk{dir: dir, limit: limit, log: log}, nil
+	return &disk{dir: dir, limit: limit, log: log}
 }
 
 func (d *disk) path(id objectID, offset int64) string {

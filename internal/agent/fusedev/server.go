@@ -225,7 +225,12 @@ func (s *Server) answer(request []byte, scratch *[]byte) {
 		defer s.replyBuffers.Put(large)
 		reply = *large
 	}
-	n, _ := s.protocol.HandleRequest([][]byte{request}, [][]byte{reply})
+	n, status := s.protocol.HandleRequest([][]byte{request}, [][]byte{reply})
+	if !status.Ok() {
+		// The request allows a larger reply than we have room for, as an ioctl or a listxattr may.
+		// We support none of those, but without an answer its caller could not even be killed.
+		n = encodeError(reply, header, unix.ENOSYS)
+	}
 	if n == 0 { // the request needs no reply
 		return
 	}
@@ -233,6 +238,14 @@ func (s *Server) answer(request []byte, scratch *[]byte) {
 	if err != nil && err != unix.ENOENT && err != unix.ENODEV {
 		slog.Error("the kernel refused a reply", "opcode", header.Opcode, "error", err)
 	}
+}
+
+// encodeError puts the reply that fails a request into reply, and returns its length.
+func encodeError(reply []byte, request *fuse.InHeader, cause unix.Errno) int {
+	binary.NativeEndian.PutUint32(reply, outHeaderLen)
+	binary.NativeEndian.PutUint32(reply[4:], uint32(-int32(cause)))
+	binary.NativeEndian.PutUint64(reply[8:], request.Unique)
+	return outHeaderLen
 }
 
 // Drain stops taking requests, and returns when those that were taken have been

@@ -30,6 +30,10 @@ const (
 	unmountInterval = 100 * time.Millisecond
 )
 
+// CheckFlag makes the program exit as soon as it knows whether a server could start with its other
+// flags, and with the credential and the cluster file as they are now.
+const CheckFlag = "check"
+
 // Options configure Run. All paths must be absolute.
 type Options struct {
 	Mount, State string
@@ -173,7 +177,7 @@ func (s *supervisor) startServer() {
 
 // replaceServer stops the server, unless the program that would replace it cannot run.
 func (s *supervisor) replaceServer() {
-	output, err := exec.Command(s.Program, append(s.Args, "--help")...).CombinedOutput()
+	output, err := exec.Command(s.Program, append(s.Args, "--"+CheckFlag)...).CombinedOutput()
 	if err != nil {
 		s.Log.Error("the server stays, because the new program does not run with these flags", "error", err, "output", string(output))
 		return

@@ -1,0 +1,22 @@
+# No server started without its cache
+
+- **Bugs:** A12
+- **Status:** fixed
+- **Tests:** `TestAServerStartsWithoutItsCache`, `TestTheServerStaysIfItsSuccessorCannotReadTheClusterFile` in `internal/agent`
+- **Cost:** `SIGHUP` no longer replaces the server with a program from before this fix.
+
+## How it showed
+
+The cache's disk failed, and the server was then replaced. Each new server exited at once, so every VM hung and nothing gave a status.
+
+## What caused it
+
+Opening the cache failed if its directory could not be made. An unreadable credential or cluster file had the same effect, because the supervisor tried the new program only with `--help`.
+
+## How it was fixed
+
+The cache opens without its directory, and the agent reports `agent_cache_unwritable`. Before an upgrade, the supervisor has the new program read all its settings.
+
+## What is left
+
+A server that crashes while its credential or cluster file is unreadable has no successor until the file is back. The log says why.
