@@ -81,6 +81,8 @@ type agent struct {
 	layers     *cache.Cache
 	manager    *volume.Manager
 	requests   *requestLog
+	device     uint64 // of the mount, or 0 if it is not known
+	notes      *volumefs.Notes
 	fs         *volumefs.FS
 	fuse       *fusedev.Server
 	prefetcher *resume.Prefetcher
@@ -169,11 +171,19 @@ func (a *agent) start(ctx context.Context, from supervisor.Inheritance, pusher *
 	if err != nil {
 		return err
 	}
+	a.notes, err = volumefs.LoadNotes(filepath.Join(a.State, "files"), a.manager.Volumes())
+	if err != nil {
+		return err
+	}
+	a.device, err = a.findDevice(from.MountID)
+	if err != nil {
+		a.Log.Warn("cannot find the mount's device, so no QEMU can be captured", "error", err)
+	}
 	go a.followHolder(ctx)
 	a.prefetcher = a.newPrefetcher()
 	a.fs = volumefs.New(a.manager, volumefs.Options{
-		Mount: a.Mount, Group: a.Group, Disk: a.State, Uncached: vmm.StateFile,
-		Handles: handles, Pusher: pusher, Observer: a.prefetcher, Log: a.Log,
+		Mount: a.Mount, Device: a.device, Group: a.Group, Disk: a.State, Uncached: vmm.StateFile,
+		Handles: handles, Notes: a.notes, Pusher: pusher, Observer: a.prefetcher, Log: a.Log,
 	})
 	for _, image := range a.manager.Images() {
 		a.prefetcher.Adopt(image)

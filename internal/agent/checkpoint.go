@@ -83,7 +83,7 @@ func (a *agent) capture(ctx context.Context, v *volume.Volume, req *api.Checkpoi
 	case *api.CheckpointVolumeRequest_Qemu:
 		return a.captureQEMU(ctx, v, req.GetQemu().GetSocket())
 	case *api.CheckpointVolumeRequest_NoVm:
-		return captureWithoutVM(v)
+		return a.captureWithoutVM(ctx, v)
 	}
 	return nil, vmm.Stats{}, api.Errorf(api.InvalidArgument, "this agent cannot capture that VMM")
 }

@@ -2,6 +2,7 @@ package agent_test
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -15,13 +16,15 @@ import (
 )
 
 // smallDisk mounts a disk of 16 MiB at dir. The function fills it, or makes room again.
-func (w *world) smallDisk(dir string) (setFull func(bool)) {
-	w.check(errors.Join(os.MkdirAll(dir, 0o700), unix.Mount("none", dir, "tmpfs", 0, "size=16m")))
+func (w *world) smallDisk(dir string) (setFull func(bool)) { return w.diskOfSize(dir, 16*mib) }
+
+func (w *world) diskOfSize(dir string, size int) (setFull func(bool)) {
+	w.check(errors.Join(os.MkdirAll(dir, 0o700), unix.Mount("none", dir, "tmpfs", 0, fmt.Sprint("size=", size))))
 	w.Cleanup(func() { w.check(unix.Unmount(dir, unix.MNT_DETACH)) })
 	filler := filepath.Join(dir, "filler")
 	return func(full bool) {
 		if full {
-			w.wantError("filling the disk", os.WriteFile(filler, make([]byte, 17*mib), 0o600), syscall.ENOSPC)
+			w.wantError("filling the disk", os.WriteFile(filler, make([]byte, size+mib), 0o600), syscall.ENOSPC)
 		} else {
 			w.check(os.Remove(filler))
 		}

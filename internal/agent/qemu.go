@@ -7,14 +7,11 @@ import (
 	"net"
 	"os"
 	"path/filepath"
-	"strings"
 	"time"
 
-	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
 	"github.com/tidemark/tidemark/api"
-	"github.com/tidemark/tidemark/internal/agent/fusedev"
 	"github.com/tidemark/tidemark/internal/agent/vmm"
 	"github.com/tidemark/tidemark/internal/agent/volumefs"
 	"github.com/tidemark/tidemark/internal/base/clock"
@@ -136,7 +133,7 @@ func (a *agent) captureUnnamed(ctx context.Context, v *volume.Volume, asIs bool)
 			"volume %s has the memory and the state of a saved VM, which would be older than its disks; "+
 				"name its VMM with --firecracker or --qmp, leave the VM out with --no-vm, or give --as-is if you have made the files match", v.Name())
 	}
-	checkpoint, err := v.Freeze()
+	checkpoint, err := a.fs.Freeze(ctx, v)
 	return checkpoint, vmm.Stats{}, err
 }
 
@@ -151,11 +148,16 @@ func (a *agent) captureQEMU(ctx context.Context, v *volume.Volume, socket string
 	if v.Mapped() == nil || !filepath.IsAbs(socket) {
 		return nil, vmm.Stats{}, api.Errorf(api.InvalidArgument, "capturing QEMU takes a volume with a memory file, and the absolute path of a socket")
 	}
-	files, err := a.filesOf(v)
+	if a.device == 0 {
+		return nil, vmm.Stats{}, fmt.Errorf("%s is not mounted", a.Mount)
+	}
+	watch, err := a.fs.Watch(v)
 	if err != nil {
 		return nil, vmm.Stats{}, err
 	}
-	checkpoint, stats, err := vmm.CaptureQEMU(ctx, v, vmm.QEMUOptions{QMP: socket, Files: files, WorkDir: a.qemuWorkDir(), Allowance: a.captures})
+	checkpoint, stats, err := vmm.CaptureQEMU(ctx, v, vmm.QEMUOptions{
+		QMP: socket, Files: a.filesOf(v), WorkDir: a.qemuWorkDir(), Allowance: a.captures, Freeze: watch.Freeze,
+	})
 	if errors.Is(err, vmm.ErrNotRunning) {
 		return nil, vmm.Stats{}, fmt.Errorf("%w; --no-vm saves the disks without the VM", err)
 	}
@@ -164,8 +166,8 @@ func (a *agent) captureQEMU(ctx context.Context, v *volume.Volume, socket string
 
 // captureWithoutVM takes a checkpoint of the disks alone. The memory file stays in it, but cannot
 // be resumed without the state file.
-func captureWithoutVM(v *volume.Volume) (*volume.Checkpoint, vmm.Stats, error) {
-	checkpoint, err := v.Freeze()
+func (a *agent) captureWithoutVM(ctx context.Context, v *volume.Volume) (*volume.Checkpoint, vmm.Stats, error) {
+	checkpoint, err := a.fs.Freeze(ctx, v)
 	if err != nil {
 		return nil, vmm.Stats{}, err
 	}
@@ -179,28 +181,8 @@ func captureWithoutVM(v *volume.Volume) (*volume.Checkpoint, vmm.Stats, error) {
 
 // filesOf returns the device and inode numbers by which a volume's files can be recognised in
 // another process. The volume must have a memory file.
-func (a *agent) filesOf(v *volume.Volume) (vmm.Files, error) {
-	device, err := a.mountDevice()
-	return vmm.Files{Device: device, Memory: volumefs.ImageInode(v.Mapped()), MemorySize: v.Mapped().Size(), Others: volumefs.FileInodes(v)}, err
-}
-
-// mountDevice returns the device number of the agent's mount, without looking at the mount itself.
-func (a *agent) mountDevice() (device uint64, err error) {
-	mounts, err := procfs.GetMounts()
-	if err != nil {
-		return 0, err
-	}
-	for _, mount := range mounts {
-		if mount.FSType == fusedev.Type && strings.ReplaceAll(mount.MountPoint, `\040`, " ") == a.Mount {
-			var major, minor uint32
-			_, err = fmt.Sscanf(mount.MajorMinorVer, "%d:%d", &major, &minor)
-			device = unix.Mkdev(major, minor)
-		}
-	}
-	if device == 0 {
-		return 0, errors.Join(fmt.Errorf("%s is not mounted", a.Mount), err)
-	}
-	return device, nil
+func (a *agent) filesOf(v *volume.Volume) vmm.Files {
+	return vmm.Files{Device: a.device, Memory: volumefs.ImageInode(v.Mapped()), MemorySize: v.Mapped().Size(), Others: a.fs.FileInodes(v)}
 }
 
 // resumeInterrupted resumes the VMs that an earlier server had paused when it died.

@@ -3,12 +3,14 @@ package agent_test
 import (
 	"bufio"
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -54,7 +56,13 @@ func (h host) qemuCommand(volume string) (cmd *exec.Cmd, dir string) {
 }
 
 func (h host) startQEMU(volume string) *qemu {
-	cmd, dir := h.qemuCommand(volume)
+	q := h.launchQEMU(h.qemuCommand(volume))
+	q.awaitRunning()
+	return q
+}
+
+// launchQEMU starts a command from qemuCommand, and connects to its monitor.
+func (h host) launchQEMU(cmd *exec.Cmd, dir string) *qemu {
 	q := &qemu{w: h.w, cmd: cmd, events: dir + "/events"}
 	cmd.Stderr = h.w.Output()
 	h.w.check(cmd.Start())
@@ -64,8 +72,27 @@ func (h host) startQEMU(volume string) *qemu {
 		return q.Monitor != nil
 	})
 	h.w.Cleanup(q.Close)
-	q.awaitRunning()
 	return q
+}
+
+// diskOption returns the argument of a command from qemuCommand that describes the VM's disk.
+func diskOption(cmd *exec.Cmd) *string {
+	return &cmd.Args[slices.IndexFunc(cmd.Args, func(arg string) bool { return strings.HasPrefix(arg, "id=disk,") })]
+}
+
+// io runs a command of qemu-io, such as `disk "write 0 4k"`, as if the guest had asked for it.
+func (q *qemu) io(command string) {
+	q.w.Helper()
+	_, err := q.Human("qemu-io " + command)
+	q.w.check(err)
+}
+
+// beginCheckpoint starts a checkpoint, whose data is the snapshot's ID.
+func (h host) beginCheckpoint(volume string) *pending {
+	return h.w.begin("the checkpoint", func() ([]byte, error) {
+		resp, err := h.CheckpointVolume(h.w.ctx, &api.CheckpointVolumeRequest{Name: volume})
+		return []byte(resp.GetSnapshot().GetId()), err
+	})
 }
 
 func (h host) wantQEMURefused(volume, reason string) {
@@ -217,4 +244,84 @@ func TestAResumeThatDoesNotFitIsRefused(t *testing.T) {
 	_, err = os.Stat(h.Path("fork", "memory"))
 	w.wantError("a volume that was refused", err, os.ErrNotExist)
 	h.volume("open", "fork", snapshot, "--vmm", "firecracker/1.15.2")
+}
+
+// QEMU keeps the tables of a qcow2 disk in its own memory. It writes them when it saves its VM, and
+// reports no failure of that. No checkpoint may have the VM without a write that it has seen succeed.
+func TestACaptureFailsIfQEMUCannotFlushItsDisk(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.newHost("--cache", filepath.Join(t.TempDir(), "cache"))
+	setFull := w.diskOfSize(h.State, 64*mib)
+	h.start()
+	h.create("vm", map[string]int64{"memory": qemuMemory, "disk": mib})
+	w.check(exec.Command(needProgram(t, "qemu-img"), "create", "-f", "qcow2", h.Path("vm", "disk"), "16M").Run())
+	cmd, dir := h.qemuCommand("vm")
+	*diskOption(cmd) = strings.Replace(*diskOption(cmd), "format=raw", "format=qcow2", 1)
+	cmd.Args = append(cmd.Args, "-device", "virtio-blk-device,drive=disk")
+	q := h.launchQEMU(cmd, dir)
+	q.awaitRunning()
+	q.io(`disk "write -q -P 0x44 0 64k"`)
+	h.checkpoint("vm")
+	q.io(`disk "write -q -P 0x55 1M 64k"`)
+	setFull(true)
+	w.check(q.Run("stop", nil, nil)) // its flush fails, so the tables stay in QEMU
+	setFull(false)
+	failures := func() int {
+		log, err := os.ReadFile(h.Log)
+		w.check(err)
+		return strings.Count(string(log), "no space left")
+	}
+
+	// QEMU waits a second for the slow drive before it flushes the disk, and a second after. The
+	// state directory is full in between.
+	q.io(`slow "aio_write -q 0 4k"`)
+	before := failures()
+	checkpoint := h.beginCheckpoint("vm")
+	time.Sleep(moment)
+	setFull(true)
+	w.eventually("a write fails", func() bool { return failures() > before || checkpoint.isDone() })
+	time.Sleep(moment / 2)
+	setFull(false)
+	err := checkpoint.await()
+	snapshot := string(checkpoint.data)
+	if err != nil {
+		t.Log("the checkpoint was refused:", err)
+		snapshot = h.checkpoint("vm")
+	}
+	w.run("restore", snapshot, dir, "disk")
+	output, err := exec.Command(needProgram(t, "qemu-io"), "-r", "-f", "qcow2", "-c", "read -q -P 0x55 1M 64k", dir+"/disk").CombinedOutput()
+	if err != nil {
+		t.Fatalf("the confirmed checkpoint's disk lacks a write that had succeeded: %s", output)
+	}
+}
+
+// After SIGTERM the agent waits for its VMs, so it must still save them. That includes a jailed VM,
+// whose copy of the mount is then the only one.
+func TestAStoppingAgentStillSavesAJailedVM(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.startHost()
+	h.create("vm", map[string]int64{"memory": qemuMemory, "disk": mib})
+	// A jail gets a copy of every test's mount, and would keep the other tests' agents from stopping.
+	const jail = `own=$1; shift; for m in $(findmnt -rn -t fuse.tidemark -o TARGET); do [ "$m" = "$own" ] || umount -lc "$m"; done; exec "$@"`
+	cmd, dir := h.qemuCommand("vm")
+	cmd.Path = needProgram(t, "sh")
+	cmd.Args = slices.Concat([]string{"sh", "-c", jail, "sh", h.Mount}, cmd.Args)
+	cmd.SysProcAttr = &syscall.SysProcAttr{Unshareflags: syscall.CLONE_NEWNS}
+	q := h.launchQEMU(cmd, dir)
+	q.awaitRunning()
+
+	h.Signal(syscall.SIGTERM)
+	w.eventually("the agent has unmounted", func() bool {
+		_, err := os.Stat(h.Path("vm", ""))
+		return err != nil
+	})
+	q.wantCheckpoint(h, "vm")
+	h.KillServer()
+
+	// A mapping in the jail has no path by which the server could have it written back.
+	disk := make([]byte, mib)
+	copy(w.mapShared(fmt.Sprintf("/proc/%d/root%s", cmd.Process.Pid, h.Path("vm", "disk"))), "stored")
+	copy(disk, "stored")
+	w.run("restore", q.wantCheckpoint(h, "vm"), dir, "disk")
+	w.wantFile(dir+"/disk", disk)
 }

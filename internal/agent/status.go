@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -93,7 +94,7 @@ func (a *agent) problems() []*api.Problem {
 		})
 	}
 	for _, v := range a.manager.Volumes() {
-		if err := v.Status().Err; err != nil {
+		if err := cmp.Or(a.fs.Loss(v), v.Status().Err); err != nil {
 			problems = append(problems, &api.Problem{
 				Kind: "agent_volume_failed",
 				What: fmt.Sprintf("volume %s: %v", v.Name(), err),

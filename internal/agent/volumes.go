@@ -204,6 +204,7 @@ func (a *agent) removeVolume(ctx context.Context, v *volume.Volume) error {
 	err := v.Close(ctx)
 	if err == nil {
 		a.requests.forget(v.Name())
+		a.notes.Forget(v)
 		a.firecrackers().Forget(v)
 		err = os.RemoveAll(a.qemuDir(v))
 	}
@@ -247,7 +248,7 @@ func (a *agent) describe(v *volume.Volume) *api.Volume {
 	if image := v.Mapped(); image != nil {
 		described.Memory = image.Name()
 	}
-	status.Err = cmp.Or(a.checkLife(), status.Err)
+	status.Err = cmp.Or(a.checkLife(), a.fs.Loss(v), status.Err)
 	if status.Err != nil {
 		described.Error = strings.ToValidUTF8(status.Err.Error(), "?")
 	}

@@ -93,7 +93,7 @@ func (c Capturer) Capture(ctx context.Context, v *volume.Volume, socket, directo
 	// the VM.
 	err = p.setState(context.WithoutCancel(ctx), "Paused")
 	if err == nil {
-		capture.Checkpoint, err = c.snapshot(context.WithoutCancel(ctx), v, p, directory)
+		capture.Checkpoint, err = c.snapshot(ctx, v, p, directory)
 	}
 	err = errors.Join(err, c.ResumeInterrupted(v))
 	capture.Pause = time.Since(start)
@@ -110,8 +110,12 @@ func (c Capturer) snapshot(ctx context.Context, v *volume.Volume, p process, dir
 	if err == nil {
 		kind = "Full"
 	}
-	syncsBefore := c.FS.DiffSyncs(v)
-	err = p.call(ctx, http.MethodPut, "/snapshot/create", map[string]string{
+	watch, err := c.FS.Watch(v)
+	if err != nil {
+		return nil, err
+	}
+	// Like the request to pause, this one must have its answer before we resume the VM.
+	err = p.call(context.WithoutCancel(ctx), http.MethodPut, "/snapshot/create", map[string]string{
 		"snapshot_type": kind,
 		"snapshot_path": path.Join(directory, stateFile),
 		"mem_file_path": path.Join(directory, v.Mapped().Name()+volumefs.DiffSuffix),
@@ -121,12 +125,12 @@ func (c Capturer) snapshot(ctx context.Context, v *volume.Volume, p process, dir
 	}
 	// Firecracker's last step is to sync the file that it has written. If we saw no sync, it wrote
 	// somewhere else.
-	if c.FS.DiffSyncs(v) == syncsBefore {
+	if !watch.DiffSynced() {
 		err = fmt.Errorf("the snapshot went to %s, which for this Firecracker is not volume %s; the next checkpoint will read all memory", directory, v.Name())
 		return nil, errors.Join(err, os.MkdirAll(c.Dir, 0o700), os.WriteFile(c.lostNote(v), nil, 0o600))
 	}
 	_ = os.Remove(c.lostNote(v)) // if it stays, the next snapshot is full too
-	return v.Freeze()
+	return watch.Freeze(ctx)
 }
 
 // ResumeInterrupted lets a volume's VM go on if an agent has left it paused.

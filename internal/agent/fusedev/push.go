@@ -4,9 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"os"
-	"runtime"
-	"strconv"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -16,25 +13,18 @@ const pushThreads = 8
 
 // A Pusher puts bytes into the kernel's page cache before any process asks for them.
 //
-// A push blocks, even through SIGKILL, while one of its pages is locked by an unanswered read. If
-// the server is killed at that moment, only the next server can unblock the push, but that server
-// must first take the file locks on the state directory. So pushes run on threads with a private
-// descriptor table, which does not include the lock files. The locks are then released as soon as
-// all the other threads have exited.
+// A push blocks while one of its pages is locked by an unanswered read, so pushes run on isolated
+// threads (see startIsolated).
 type Pusher struct {
 	device int
 	jobs   chan func()
 }
 
-// NewPusher starts the threads of a Pusher, which last as long as the process. Each thread briefly
-// holds a copy of every open descriptor, so call NewPusher before opening anything that must not be
-// duplicated.
+// NewPusher starts the threads of a Pusher, which last as long as the process.
 func NewPusher(device int) (*Pusher, error) {
 	p := &Pusher{device: device, jobs: make(chan func())}
 	for range pushThreads {
-		started := make(chan error)
-		go p.run(started)
-		err := <-started
+		err := startIsolated(device, p.run)
 		if err != nil {
 			return nil, fmt.Errorf("starting a thread to push pages: %w", err)
 		}
@@ -42,49 +32,10 @@ func NewPusher(device int) (*Pusher, error) {
 	return p, nil
 }
 
-func (p *Pusher) run(started chan<- error) {
-	runtime.LockOSThread()
-	if unix.Gettid() == os.Getpid() {
-		// /proc/self/fd shows the main thread's table, so that thread must keep the shared table.
-		// While this goroutine stays locked to the main thread, a new goroutine is sure to get a
-		// different one.
-		next := make(chan error)
-		go p.run(next)
-		started <- <-next
-		runtime.UnlockOSThread()
-		return
-	}
-	err := keepOnly(p.device)
-	started <- err
-	if err != nil {
-		return
-	}
+func (p *Pusher) run() {
 	for job := range p.jobs {
 		job()
 	}
-}
-
-// keepOnly gives this thread a private descriptor table. It keeps only the device and the
-// descriptors that Go's runtime uses on any thread, which are standard error and the poller.
-func keepOnly(device int) error {
-	// Opening a file first also makes the runtime create its poller.
-	entries, err := os.ReadDir("/proc/self/fd")
-	if err != nil {
-		return err
-	}
-	err = unix.Unshare(unix.CLONE_FILES)
-	if err != nil {
-		return err
-	}
-	for _, entry := range entries {
-		fd, _ := strconv.Atoi(entry.Name())
-		target, _ := os.Readlink("/proc/thread-self/fd/" + entry.Name())
-		isPoller := target == "anon_inode:[eventpoll]" || target == "anon_inode:[eventfd]"
-		if fd != unix.Stderr && fd != device && !isPoller {
-			unix.Close(fd)
-		}
-	}
-	return nil
 }
 
 // Pages is a run of consecutive whole pages of a file.
@@ -125,7 +76,8 @@ func (p *Pusher) store(node uint64, offset int64, data []byte) error {
 }
 
 // Invalidate drops a range of a file's cached pages, and closes the channel when it has.
-// Like a push, it waits for any page that is locked.
+// It writes back those that are dirty. Like a push, it waits for any page that is locked. A length
+// of 0 means the rest of the file.
 func (p *Pusher) Invalidate(node uint64, offset, length int64) <-chan struct{} {
 	var message [24]byte // struct fuse_notify_inval_inode_out
 	binary.NativeEndian.PutUint64(message[0:], node)

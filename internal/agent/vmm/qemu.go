@@ -22,6 +22,8 @@ type QEMUOptions struct {
 	WorkDir string // a local directory for captured pages, which must outlive the agent's process
 	// Allowance is shared by all of the agent's captures.
 	Allowance *Allowance
+	// Freeze begins the volume's checkpoint. It is called while the VM is stopped.
+	Freeze func(context.Context) (*volume.Checkpoint, error)
 }
 
 // Stats describe one capture.
@@ -54,7 +56,7 @@ func CaptureQEMU(ctx context.Context, v *volume.Volume, o QEMUOptions) (*volume.
 	if err != nil {
 		return nil, Stats{}, err
 	}
-	pause, err := whileStopped(c.monitor, c.mapping.pid, o, c.take)
+	pause, err := whileStopped(c.monitor, c.mapping.pid, o, func() error { return c.take(ctx) })
 	c.pages.unmap()
 	if err == nil {
 		err = c.addToCheckpoint(ctx, before)
@@ -128,7 +130,7 @@ func (c *capture) prepare(ctx context.Context) (err error) {
 }
 
 // take runs while the VM is stopped, and waits for neither the store nor the catalog.
-func (c *capture) take() (err error) {
+func (c *capture) take(ctx context.Context) (err error) {
 	// Saving a device may write to the guest's memory, so that comes first.
 	err = c.devices.save()
 	if err != nil {
@@ -144,7 +146,7 @@ func (c *capture) take() (err error) {
 	}
 	// The disks must be frozen during the pause, because the guest writes to them within
 	// milliseconds of resuming.
-	c.checkpoint, err = c.volume.Freeze()
+	c.checkpoint, err = c.options.Freeze(ctx)
 	return err
 }
 

@@ -1,6 +1,7 @@
 package vmm
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"net"
@@ -106,7 +107,11 @@ func copyOut(t *testing.T, v *volume.Volume) QEMUOptions {
 	sockets, err := os.MkdirTemp("", "qmp")
 	must(t, err)
 	t.Cleanup(func() { _ = os.RemoveAll(sockets) })
-	return QEMUOptions{QMP: filepath.Join(sockets, "qmp"), Files: filesIn(t, dir), WorkDir: dir}
+	return QEMUOptions{QMP: filepath.Join(sockets, "qmp"), Files: filesIn(t, dir), WorkDir: dir, Freeze: freezerOf(v)}
+}
+
+func freezerOf(v *volume.Volume) func(context.Context) (*volume.Checkpoint, error) {
+	return func(context.Context) (*volume.Checkpoint, error) { return v.Freeze() }
 }
 
 func filesIn(t *testing.T, dir string) Files {
@@ -240,7 +245,9 @@ func (s *standIn) page(number int) []byte {
 }
 
 func (s *standIn) capture(t *testing.T) (*volume.Checkpoint, error) {
-	checkpoint, _, err := CaptureQEMU(t.Context(), s.host.Volume(s.volume), s.options)
+	v := s.host.Volume(s.volume) // a restart of the host replaces it
+	s.options.Freeze = freezerOf(v)
+	checkpoint, _, err := CaptureQEMU(t.Context(), v, s.options)
 	return checkpoint, err
 }
 

@@ -1,6 +1,7 @@
 package volumefs
 
 import (
+	"crypto/rand"
 	"errors"
 	iofs "io/fs"
 	"maps"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/agent/fusedev"
 	"github.com/tidemark/tidemark/layer"
+	"github.com/tidemark/tidemark/volume"
 )
 
 const (
@@ -198,8 +200,8 @@ func (fs *FS) Create(_ <-chan struct{}, in *fuse.CreateIn, name string, out *fus
 	if layer.CheckName(name) != nil || !utf8.ValidString(name) {
 		return fuse.EINVAL
 	}
-	_, err := d.volume.CreateFile(name)
-	if err != nil && !errors.Is(err, iofs.ErrExist) {
+	err := fs.createFile(d, name)
+	if err != nil {
 		return fs.statusOf(d, name, err)
 	}
 	f, exists := fs.child(in.NodeId, name).(*file)
@@ -208,11 +210,38 @@ func (fs *FS) Create(_ <-chan struct{}, in *fuse.CreateIn, name string, out *fus
 	}
 	fs.describeEntry(f, &out.EntryOut)
 	out.OpenFlags = fs.openFlags(f)
+	f.opened(in.Flags)
 	return fuse.OK
 }
 
+// createFile makes a file unless it exists. The file gets a node ID that no earlier file of its
+// name has had, so that their descriptors and cached pages do not reach it.
+func (fs *FS) createFile(d *directory, name string) error {
+	if d.volume.File(name) != nil {
+		return nil
+	}
+	err := fs.renew(d, name)
+	if err != nil {
+		return err
+	}
+	_, err = d.volume.CreateFile(name)
+	if errors.Is(err, iofs.ErrExist) { // a checkpoint has just made it
+		return nil
+	}
+	if err != nil {
+		fs.o.Notes.remove(incarnationKey(d.volume, name))
+	}
+	return err
+}
+
+// renew chooses a new node ID for the next file of a name.
+func (fs *FS) renew(d *directory, name string) error {
+	// No name has a slash, so the name and the incarnation together are no other file's name.
+	return fs.o.Notes.replace(incarnationKey(d.volume, name), "/"+rand.Text())
+}
+
 func (fs *FS) Unlink(_ <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
-	d, status := fs.directoryToChange(header.NodeId, name)
+	_, status := fs.directoryToChange(header.NodeId, name)
 	if !status.Ok() {
 		return status
 	}
@@ -223,12 +252,41 @@ func (fs *FS) Unlink(_ <-chan struct{}, header *fuse.InHeader, name string) fuse
 		}
 		return fuse.ENOENT
 	}
-	err := d.volume.RemoveFile(name)
-	if err != nil {
-		return fs.statusOf(d, name, err)
+	return fs.fileStatus(f, fs.removeFile(f))
+}
+
+// RemoveFile removes a file of a volume, if it exists, as a process would through the mount.
+func (fs *FS) RemoveFile(v *volume.Volume, name string) error {
+	d := fs.directoryOf(v)
+	content := v.File(name)
+	if d == nil || content == nil {
+		return nil
 	}
+	return fs.removeFile(fs.fileNode(d, content))
+}
+
+func (fs *FS) removeFile(f *file) error {
+	d := f.directory
+	f.removing.Lock()
+	defer f.removing.Unlock()
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	f.droppingPages()
+	err := d.volume.RemoveFile(f.name)
+	if err != nil {
+		return err
+	}
+	delete(d.files, f.name)
 	fs.nodes.Delete(f.id)
-	return fuse.OK
+	fs.o.Notes.remove(lossKey(f))
+	if f.name == fs.o.Uncached {
+		// A checkpoint may make this file again, and that does not go through createFile. The file
+		// is gone either way, so a failure is not this request's.
+		_ = fs.renew(d, f.name)
+	} else {
+		fs.o.Notes.remove(incarnationKey(d.volume, f.name))
+	}
+	return nil
 }
 
 // Rename answers as if the names were on different disks, so that `mv` copies.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	iofs "io/fs"
+	"os"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -27,16 +28,40 @@ func (fs *FS) openFlags(f *file) uint32 {
 // stale is the status for a file that was removed, or whose volume was closed.
 const stale = fuse.Status(unix.ESTALE)
 
+// ownHandle is the handle of a file that the server has opened itself, to have it written back.
+const ownHandle = 1
+
 func (fs *FS) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
 	switch node := fs.node(in.NodeId).(type) {
 	case *file:
-		fs.o.Observer.Opened(node.directory.volume, processOf(in.Pid))
 		out.OpenFlags = fs.openFlags(node)
+		pid := processOf(in.Pid)
+		if pid == os.Getpid() {
+			out.Fh = ownHandle
+			return fuse.OK
+		}
+		fs.o.Observer.Opened(node.directory.volume, pid)
+		node.opened(in.Flags)
 		return fuse.OK
 	case *image:
 		return fs.openImage(node, in, out)
 	}
 	return stale
+}
+
+// opened notes the flags with which a process has opened the file.
+func (f *file) opened(flags uint32) {
+	if flags&unix.O_ACCMODE == unix.O_RDWR {
+		f.mappable.Store(true)
+	}
+}
+
+// droppingPages must be called for a request that makes the kernel drop some of the file's pages
+// without writing them back.
+func (f *file) droppingPages() {
+	if f.mappable.Load() {
+		f.directory.writebacks.Add(1)
+	}
 }
 
 func (fs *FS) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
@@ -68,6 +93,7 @@ func (fs *FS) writable(header *fuse.InHeader, change string) (*file, fuse.Status
 	switch node := fs.node(header.NodeId).(type) {
 	case *file:
 		node.touch()
+		node.changes.Add(1)
 		return node, fuse.OK
 	case *image:
 		return nil, fs.refuse(node, header, change)
@@ -85,11 +111,27 @@ func (fs *FS) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, f
 	}
 	ctx := newCallerContext(in.Pid)
 	defer ctx.finish()
-	n, err := f.content.WriteAt(ctx, data, int64(in.Offset))
-	if err != nil {
+	n, err := fs.writeAt(ctx, f, data, int64(in.Offset))
+	status = fs.fileStatus(f, err)
+	if in.WriteFlags&fuse.WRITE_CACHE != 0 { // these are pages of a shared mapping
+		if !status.Ok() {
+			fs.recordLoss(f, unix.Errno(status))
+		}
+		f.directory.writebacks.Add(1)
+	} else if !status.Ok() {
 		fs.undoInPageCache(f, int64(in.Offset), int64(len(data)))
 	}
-	return uint32(n), fs.fileStatus(f, err)
+	return uint32(n), status
+}
+
+// writeAt writes to a file, unless it has been removed.
+func (fs *FS) writeAt(ctx context.Context, f *file, data []byte, offset int64) (int, error) {
+	f.removing.RLock()
+	defer f.removing.RUnlock()
+	if fs.node(f.id) != f {
+		return 0, iofs.ErrNotExist
+	}
+	return f.content.WriteAt(ctx, data, offset)
 }
 
 // undoInPageCache keeps readers from seeing the bytes of a write that has failed, which
@@ -122,6 +164,9 @@ func (fs *FS) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *fuse.Attr
 // of the diff already means that, so both steps succeed and do nothing. Any other size belongs to a
 // different VM, and is refused.
 func (fs *FS) truncate(f *file, size int64) fuse.Status {
+	if size < f.content.Size() {
+		f.droppingPages()
+	}
 	switch {
 	case size == f.content.Size():
 		return fuse.OK
@@ -164,8 +209,11 @@ func (fs *FS) Fallocate(_ <-chan struct{}, in *fuse.FallocateIn) fuse.Status {
 func (fs *FS) Fsync(_ <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
 	switch node := fs.node(in.NodeId).(type) {
 	case *file:
+		if in.Fh == ownHandle {
+			return fuse.OK
+		}
 		if node.isDiff {
-			node.directory.diffSyncs.Add(1)
+			node.directory.recordDiffSync()
 		}
 		return fs.fileStatus(node, node.content.Sync())
 	case *image:
@@ -189,6 +237,7 @@ func (fs *FS) statusOf(d *directory, name string, err error) fuse.Status {
 	case errors.Is(err, context.Canceled):
 		return fuse.EINTR
 	}
+	d.failures.Add(1)
 	fs.warnings.Do(func() {
 		fs.o.Log.Warn("a request failed", "volume", d.volume.Name(), "file", name, "error", err)
 	})

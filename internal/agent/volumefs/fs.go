@@ -11,7 +11,9 @@ import (
 	"encoding/binary"
 	"fmt"
 	"log/slog"
+	"maps"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -30,6 +32,8 @@ const DiffSuffix = ".diff"
 type Options struct {
 	// Mount is the path of the mount.
 	Mount string
+	// Device is the device number of the mount.
+	Device uint64
 	// Group is the ID of the group that may enter the mount, beside the agent's user.
 	Group uint32
 	// Disk is a directory on the disk that holds the volumes' writes, for `df`.
@@ -37,6 +41,7 @@ type Options struct {
 	// Uncached names a file that checkpoints replace without going through the mount.
 	Uncached string
 	Handles  *Handles
+	Notes    *Notes
 	Pusher   *fusedev.Pusher
 	Observer Observer
 	Log      *slog.Logger
@@ -58,6 +63,7 @@ type Observer interface {
 type FS struct {
 	fuse.RawFileSystem // answers ENOSYS
 	o                  Options
+	syncer             *fusedev.Syncer
 	started            time.Time
 	warnings           rate.Sometimes // a guest can cause thousands a second
 
@@ -72,8 +78,19 @@ type directory struct {
 	id     uint64
 	volume *volume.Volume
 	image  *image // or nil
-	// diffSyncs counts the syncs of the memory file's writable view.
-	diffSyncs atomic.Int64
+
+	// writebacks counts the requests that may have taken a dirty page from the kernel. A request is
+	// counted before it is answered.
+	writebacks atomic.Int64
+	// failures counts the requests that have failed.
+	failures atomic.Int64
+	// diffSync is the last sync of the memory file's writable view, or nil.
+	diffSync atomic.Pointer[diffSync]
+	// syncing has an element while the server syncs a file, so a volume takes at most one thread.
+	syncing chan struct{}
+
+	mu    sync.Mutex
+	files map[string]*file // by name
 }
 
 // A file is a writable file of a volume.
@@ -84,6 +101,13 @@ type file struct {
 	content   *volume.File
 	isDiff    bool         // it is the writable view of the mapped memory file
 	modified  atomic.Int64 // Unix time in seconds
+	// changes counts the requests to change the file. A request is counted before it is carried out.
+	changes atomic.Int64
+	// mappable says that a process may have a writable, shared mapping of the file.
+	mappable atomic.Bool
+	// removing is read-locked during a write. The volume knows a file only by its name, so a write
+	// that outlasted the file could reach the next one of that name.
+	removing sync.RWMutex
 }
 
 // New returns the file system of a Manager's volumes. The Manager must have been
@@ -92,6 +116,7 @@ func New(manager *volume.Manager, o Options) *FS {
 	fs := &FS{
 		RawFileSystem: fuse.NewDefaultRawFileSystem(),
 		o:             o,
+		syncer:        fusedev.NewSyncer(),
 		started:       time.Now(),
 		warnings:      rate.Sometimes{First: 10, Interval: time.Second},
 		directories:   map[string]*directory{},
@@ -104,6 +129,10 @@ func New(manager *volume.Manager, o Options) *FS {
 	}
 	for _, v := range manager.Volumes() {
 		fs.Add(v)
+		// We do not know what processes have opened through an earlier server.
+		for _, f := range fs.directoryOf(v).allFiles() {
+			f.mappable.Store(!IsHidden(f.name))
+		}
 	}
 	return fs
 }
@@ -122,7 +151,7 @@ func nodeID(owner uint64, name string) uint64 {
 func (fs *FS) Add(v *volume.Volume) {
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
-	d := &directory{id: nodeID(v.ID(), ""), volume: v}
+	d := &directory{id: nodeID(v.ID(), ""), volume: v, syncing: make(chan struct{}, 1), files: map[string]*file{}}
 	if content := v.Mapped(); content != nil {
 		d.image = fs.retainImage(content)
 		d.image.paths = append(d.image.paths, fs.imagePath(d))
@@ -146,10 +175,8 @@ func (fs *FS) Remove(v *volume.Volume) {
 	}
 	delete(fs.directories, v.Name())
 	fs.nodes.Delete(d.id)
-	for id, node := range fs.nodes.Range {
-		if f, isFile := node.(*file); isFile && f.directory == d {
-			fs.nodes.Delete(id)
-		}
+	for _, f := range d.allFiles() {
+		fs.nodes.Delete(f.id)
 	}
 	if d.image != nil {
 		d.image.removePath(fs.imagePath(d))
@@ -161,18 +188,38 @@ func (fs *FS) imagePath(d *directory) string {
 	return filepath.Join(fs.o.Mount, d.volume.Name(), d.image.content.Name())
 }
 
+// directoryOf returns the node of a volume, or nil if the volume is not shown.
+func (fs *FS) directoryOf(v *volume.Volume) *directory {
+	d, _ := fs.node(nodeID(v.ID(), "")).(*directory)
+	return d
+}
+
 // fileNode returns the node of a file, which it makes if need be.
 func (fs *FS) fileNode(d *directory, content *volume.File) *file {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	name := content.Name()
+	if f := d.files[name]; f != nil {
+		return f
+	}
 	f := &file{
-		id:        nodeID(d.volume.ID(), content.Name()),
+		id:        nodeID(d.volume.ID(), name+fs.o.Notes.get(incarnationKey(d.volume, name))),
 		directory: d,
-		name:      content.Name(),
+		name:      name,
 		content:   content,
-		isDiff:    d.image != nil && content.Name() == d.image.content.Name(),
+		isDiff:    d.image != nil && name == d.image.content.Name(),
 	}
 	f.touch()
-	node, _ := fs.nodes.LoadOrStore(f.id, f)
-	return node.(*file)
+	d.files[name] = f
+	fs.nodes.Store(f.id, f)
+	return f
+}
+
+// allFiles returns the nodes of all the files that the kernel may know.
+func (d *directory) allFiles() []*file {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return slices.Collect(maps.Values(d.files))
 }
 
 func (f *file) touch() { f.modified.Store(time.Now().Unix()) }

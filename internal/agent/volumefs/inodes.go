@@ -5,11 +5,16 @@ import "github.com/tidemark/tidemark/volume"
 // ImageInode returns the inode number of a mapped memory file.
 func ImageInode(image *volume.Image) uint64 { return nodeID(image.ID(), "") }
 
-// FileInodes returns the inode numbers of a volume's writable files.
-func FileInodes(v *volume.Volume) []uint64 {
+// FileInodes returns the inode numbers of those writable files of a volume that a process may have
+// open.
+func (fs *FS) FileInodes(v *volume.Volume) []uint64 {
+	d := fs.directoryOf(v)
+	if d == nil {
+		return nil
+	}
 	var inodes []uint64
-	for _, file := range v.Files() {
-		inodes = append(inodes, nodeID(v.ID(), file.Name()))
+	for _, f := range d.allFiles() {
+		inodes = append(inodes, f.id)
 	}
 	return inodes
 }

@@ -9,18 +9,8 @@ import (
 	"github.com/tidemark/tidemark/volume"
 )
 
-// The agent must not open its own mount: if it were killed while it waited for itself, it could not
-// exit, and its successor could not start. The functions in this file find out how a VMM uses a
-// volume without touching the mount.
-
-// DiffSyncs returns how often this server has seen a volume's memory diff synced.
-func (fs *FS) DiffSyncs(v *volume.Volume) int64 {
-	d, exists := fs.node(nodeID(v.ID(), "")).(*directory)
-	if !exists {
-		return 0
-	}
-	return d.diffSyncs.Load()
-}
+// The functions in this file find out how a VMM uses a volume without touching the mount, for
+// which the server would have to wait on an isolated thread.
 
 // VolumesOpenIn returns the volumes of which a process has a writable file open.
 // It is empty if the process cannot be inspected.

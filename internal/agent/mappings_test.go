@@ -1,0 +1,189 @@
+package agent_test
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tidemark/tidemark/api"
+)
+
+// mapShared returns a writable, shared mapping of a whole file, which ends with the test.
+func (w *world) mapShared(path string) []byte {
+	w.Helper()
+	file, err := os.OpenFile(path, os.O_RDWR, 0)
+	w.check(err)
+	defer file.Close()
+	info, err := file.Stat()
+	w.check(err)
+	pages, err := unix.Mmap(int(file.Fd()), 0, int(info.Size()), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	w.check(err)
+	w.Cleanup(func() { w.check(unix.Munmap(pages)) })
+	return pages
+}
+
+// A checkpoint has all that was stored through a shared mapping, with no msync or munmap.
+func TestACheckpointHasTheStoresOfASharedMapping(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.startHost()
+	h.create("vm", map[string]int64{"memory": mib, "disk": mib})
+	w.check(os.WriteFile(h.Path("vm", "new"), make([]byte, page+100), 0o600))
+	mapped := files{
+		"memory": w.mapShared(h.Path("vm", "memory.diff")),
+		"disk":   w.mapShared(h.Path("vm", "disk")),
+		"new":    w.mapShared(h.Path("vm", "new")),
+	}
+	store := func() files {
+		stored := files{}
+		for name, pages := range mapped {
+			stored[name] = noise(len(pages))
+			copy(pages, stored[name])
+		}
+		return stored
+	}
+	stored := store()
+	w.wantSnapshot(h.checkpoint("vm"), stored)
+	stored = store()
+	w.wantSnapshot(h.volume("checkpoint", "vm", "--no-vm"), stored)
+	// The next server has not seen the files being opened.
+	stored = store()
+	h.KillServer()
+	w.wantSnapshot(h.checkpoint("vm"), stored)
+}
+
+// A VM's checkpoint has those stores too.
+func TestACaptureHasTheStoresOfASharedMapping(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.startHost()
+	h.create("qemu", map[string]int64{"memory": qemuMemory, "disk": mib})
+	h.startQEMU("qemu")
+	h.create("fc", map[string]int64{"memory": mib, "disk": mib})
+	f := w.startFirecracker(filepath.Dir(h.State), make([]byte, mib))
+	for _, args := range [][]string{{"qemu"}, {"fc", "--firecracker", f.socket}} {
+		stored := noise(mib)
+		copy(w.mapShared(h.Path(args[0], "disk")), stored)
+		dir := t.TempDir()
+		w.run("restore", h.volume(slices.Concat([]string{"checkpoint"}, args)...), dir, "disk")
+		w.wantFile(dir+"/disk", stored)
+	}
+}
+
+// storeAndLog stores each number through a mapping, and then logs it with write(2).
+const storeAndLog = `
+import mmap, os, struct, sys, time
+disk = memoryview(mmap.mmap(os.open(sys.argv[1], os.O_RDWR), 0)).cast("Q")
+log = os.open(sys.argv[2], os.O_RDWR)
+for n in range(1, 1 << 60):
+    disk[0] = n
+    os.pwrite(log, struct.pack("Q", n), 0)
+    time.sleep(0.001)
+`
+
+// While a process goes on storing, a checkpoint is of one instant, or says to pause that process.
+func TestABusyMappingTearsNoCheckpoint(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.startHost()
+	h.create("vm", map[string]int64{"disk": page, "log": page})
+	writer := w.startReader("the disk", "python3", "-c", storeAndLog, h.Path("vm", "disk"), h.Path("vm", "log"))
+	defer writer.kill()
+	number := func(volume, file string) uint64 {
+		data, err := os.ReadFile(h.Path(volume, file))
+		w.check(err)
+		return binary.NativeEndian.Uint64(data)
+	}
+	wantOneInstant := func(snapshot string) {
+		h.open("copy", snapshot)
+		stored := number("copy", "disk")
+		logged := number("copy", "log")
+		if stored != logged && stored != logged+1 {
+			t.Fatalf("the checkpoint's log says that %d was stored, and its disk has %d", logged, stored)
+		}
+		h.close("copy")
+	}
+	w.eventually("the program counts", func() bool { return number("vm", "log") > 0 })
+	for range 100 {
+		resp, err := h.CheckpointVolume(w.ctx, &api.CheckpointVolumeRequest{Name: "vm"})
+		if errors.Is(err, api.Unavailable) && strings.Contains(err.Error(), "pause the writer") {
+			continue
+		}
+		w.check(err)
+		wantOneInstant(resp.Snapshot.Id)
+	}
+
+	w.check(writer.process.Signal(unix.SIGSTOP))
+	w.eventually("the writer has stopped", func() bool {
+		status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", writer.process.Pid))
+		w.check(err)
+		return strings.Contains(string(status), "(stopped)")
+	})
+	wantOneInstant(h.checkpoint("vm"))
+}
+
+// The kernel does not write a page back twice, and tells nobody who does not ask. So a volume that
+// has lost such a page must refuse checkpoints, under every server, until the file is removed.
+func TestAMappedPageThatCouldNotBeWrittenFailsLaterCheckpoints(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.newHost("--cache", filepath.Join(t.TempDir(), "cache"))
+	setFull := w.smallDisk(h.State)
+	h.start()
+	h.create("vm", map[string]int64{"disk": mib, "other": page})
+	h.create("neighbour", map[string]int64{"disk": mib})
+	other := make([]byte, page)
+	w.writeAt(h.Path("vm", "other"), other, noise(page), 0)
+	pages := w.mapShared(h.Path("vm", "disk"))
+	copy(pages, noise(page))
+
+	setFull(true)
+	w.wantError("writing the page back", unix.Msync(pages, unix.MS_SYNC), unix.ENOSPC)
+	h.KillServer()
+	setFull(false)
+	for range 2 {
+		h.wantRefusal(1, "has lost what was stored", "checkpoint", "vm")
+		h.wantRefusal(1, "has lost what was stored", "checkpoint", "vm", "--no-vm")
+		h.awaitProblem("agent_volume_failed")
+		h.KillServer()
+	}
+	h.checkpoint("neighbour")
+
+	w.check(os.Remove(h.Path("vm", "disk")))
+	w.wantSnapshot(h.checkpoint("vm"), files{"other": other})
+}
+
+// A descriptor or a mapping of a removed file never reaches the next file of that name.
+func TestAnOldDescriptorDoesNotReachANewFile(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.startHost()
+	h.create("vm", map[string]int64{"disk": mib})
+	path := h.Path("vm", "disk")
+	var old []*os.File
+	for range 3 {
+		current, err := os.OpenFile(path, os.O_RDWR, 0)
+		w.check(err)
+		defer current.Close()
+		h.KillServer()
+		_, err = current.WriteAt([]byte("the file outlives a server"), 0)
+		w.check(err)
+		old = append(old, current)
+		copy(w.mapShared(path), "a dirty page of the old disk")
+
+		fresh := noise(mib)
+		w.check(os.WriteFile(path+".new", fresh, 0o600))
+		w.check(exec.Command("mv", path+".new", path).Run())
+		for range 2 {
+			for _, file := range old {
+				_, err = file.WriteAt([]byte("meant for an old disk"), 0)
+				w.wantError("a write to a removed file", err, unix.ESTALE)
+			}
+			h.KillServer()
+		}
+		w.wantSnapshot(h.checkpoint("vm"), files{"disk": fresh})
+	}
+}

@@ -1,0 +1,18 @@
+# A stopping agent could not save a jailed VM
+
+- **Bugs:** A18
+- **Status:** fixed
+- **Tests:** `TestAStoppingAgentStillSavesAJailedVM` in `internal/agent`
+- **Cost:** None.
+
+## How it showed
+
+After `SIGTERM`, the agent waited for a QEMU in another mount namespace, and refused every checkpoint of it with "is not mounted".
+
+## What caused it
+
+The supervisor unmounts at once if only a copy of the mount is in use. Each capture looked up the mount's device number in the table of mounts.
+
+## How it was fixed
+
+The first server of a mount records the number in the state directory, and later servers read it there.

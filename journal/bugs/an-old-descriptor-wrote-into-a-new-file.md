@@ -1,0 +1,18 @@
+# An old descriptor wrote into a new file
+
+- **Bugs:** A21
+- **Status:** fixed
+- **Tests:** `TestAnOldDescriptorDoesNotReachANewFile` in `internal/agent`
+- **Cost:** Each file that is made through the mount takes a symbolic link in the state directory, and removing a file waits for the writes to it that are under way.
+
+## How it showed
+
+A file was replaced with `mv` while a program had it open. That program's next write landed in the new file, and a checkpoint confirmed it.
+
+## What caused it
+
+A file's node ID was computed from its volume and its name alone.
+
+## How it was fixed
+
+The ID also covers a random value that is chosen, and recorded for later servers, before the file is made. A descriptor of an earlier file gets `ESTALE`. Files that came with the volume, or that an earlier release made, have no such value and keep their IDs.
