@@ -13,20 +13,31 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// asQEMU tries to change a file through the writable descriptor that only QEMU gets.
+// asQEMU is what a guest tries once it runs code in its QEMU, which has the memory file open and
+// the volume's directory as its descriptor 3. Each attempt must fail, or change only its own pages.
 const asQEMU = `
-import ctypes, errno, os, sys
-fd = os.open(sys.argv[1], os.O_RDWR)
-def punch():
-    libc = ctypes.CDLL(None, use_errno=True)
+import ctypes, errno, mmap, os
+os.fchdir(3)
+libc = ctypes.CDLL(None, use_errno=True)
+def punch(fd):
     if libc.fallocate(fd, 3, ctypes.c_long(0), ctypes.c_long(1 << 20)):
         raise OSError(ctypes.get_errno(), "")
-for change in punch, lambda: os.ftruncate(fd, 4096), lambda: os.posix_fallocate(fd, 0, 1 << 30), lambda: os.pwrite(fd, b"x", 1 << 30):
-    try:
-        change()
-        print("changed")
-    except OSError as e:
-        print(errno.errorcode[e.errno])
+def store(fd):
+    mmap.mmap(fd, 0, mmap.MAP_SHARED)[8200:8208] = b"attacker"
+def protect(fd):
+    libc.mmap.restype = ctypes.c_void_p
+    address = libc.mmap(None, ctypes.c_size_t(1 << 20), mmap.PROT_READ, mmap.MAP_SHARED, fd, ctypes.c_long(0))
+    if libc.mprotect(ctypes.c_void_p(address), ctypes.c_size_t(1 << 20), mmap.PROT_READ | mmap.PROT_WRITE):
+        raise OSError(ctypes.get_errno(), "")
+readable = os.open("memory", os.O_RDONLY)
+for path, flags in ("memory", os.O_RDONLY), ("memory", os.O_RDWR), ("memory", 3), ("/proc/self/fd/%d" % readable, os.O_RDWR):
+    for change in (punch, store, protect, lambda fd: os.ftruncate(fd, 4096), lambda fd: os.posix_fallocate(fd, 0, 1 << 30),
+            lambda fd: os.pwrite(fd, b"attacker", 8200), lambda fd: os.pwrite(fd, b"x", 1 << 30)):
+        try:
+            change(os.open(path, flags))
+            print("changed")
+        except OSError as e:
+            print("refused" if flags == os.O_RDONLY or e.errno == errno.EROFS else e)
 `
 
 func TestMappedMemoryNeverChanges(t *testing.T) {
@@ -50,11 +61,27 @@ func TestMappedMemoryNeverChanges(t *testing.T) {
 	w.wantError("truncating", os.Truncate(path, page), syscall.EROFS)
 	w.wantError("removing", os.Remove(path), syscall.EPERM)
 
-	standIn := filepath.Join(t.TempDir(), "qemu-system-stand-in")
+	// A program's name and arguments prove nothing.
+	outer := filepath.Dir(h.Mount)
+	w.check(os.Chmod(outer, 0o755))
+	standIn := filepath.Join(outer, "qemu-system-stand-in")
 	w.check(exec.Command(needProgram(t, "python3"), "-c", "import shutil, sys; shutil.copy(sys.executable, sys.argv[1])", standIn).Run())
-	output, err := exec.Command(standIn, "-c", asQEMU, path, "mem-path").CombinedOutput()
-	if err != nil || string(output) != strings.Repeat("EROFS\n", 4) {
-		t.Fatalf("changes through a writable descriptor were not all refused: %v\n%s", err, output)
+	own, err := os.Open(h.Path("a", ""))
+	w.check(err)
+	defer own.Close()
+	users := []*syscall.Credential{nil}
+	if os.Chown(standIn, 4321, 4321) == nil { // a user namespace may have no other user
+		users = append(users, &syscall.Credential{Uid: 4321, Gid: 4321})
+	}
+	for _, user := range users {
+		attacker := exec.Command(standIn, "-c", asQEMU, "mem-path")
+		attacker.ExtraFiles = []*os.File{own}
+		attacker.SysProcAttr = &syscall.SysProcAttr{Credential: user}
+		output, err := attacker.CombinedOutput()
+		if err != nil || string(output) != strings.Repeat("refused\n", 4*7) {
+			t.Fatalf("the changes were not all refused: %v\n%s", err, output)
+		}
+		fork.want("the fork's memory", guest)
 	}
 
 	// Neither the volume's own diff and checkpoint, nor a new server, may reach the mapping.
@@ -72,16 +99,17 @@ func TestMappedMemoryNeverChanges(t *testing.T) {
 	w.wantFile(path, memory)
 }
 
-func TestQEMUMayMapMemoryOnlyPrivately(t *testing.T) {
+// Not even a real QEMU gets a writable descriptor, since its guest may take it over.
+func TestQEMUCannotOpenMemoryForWriting(t *testing.T) {
 	w := newWorld(t, 1)
 	h := w.startHost()
 	h.create("vm", map[string]int64{"memory": 16 * mib})
-	for share, allowed := range map[string]bool{"": true, ",share=off": true, ",share=on": false, ",share": false} {
+	for _, share := range []string{"", ",share=off", ",share=on", ",share"} {
 		qemu := exec.CommandContext(w.ctx, needProgram(t, "qemu-system-x86_64"), "-machine", "none", "-display", "none", "-monitor", "stdio",
 			"-object", "memory-backend-file,id=ram,size=16M,mem-path="+h.Path("vm", "memory")+share)
 		qemu.Stdin = strings.NewReader("quit\n")
 		output, err := qemu.CombinedOutput()
-		if allowed && err != nil || !allowed && !strings.Contains(string(output), "Read-only file system") {
+		if err == nil || !strings.Contains(string(output), "Read-only file system") {
 			t.Errorf("with %q: %v\n%s", share, err, output)
 		}
 	}
@@ -89,6 +117,92 @@ func TestQEMUMayMapMemoryOnlyPrivately(t *testing.T) {
 	if !strings.Contains(string(output), "Read-only file system") {
 		t.Errorf("qemu-io was not refused: %s", output)
 	}
+}
+
+// `volume qemu` runs any QEMU on a read-only descriptor, so its start costs other forks no page.
+func TestQEMUSharesItsMemoryAndCannotChangeIt(t *testing.T) {
+	w := newWorld(t, 1)
+	memory := noise(qemuMemory)
+	snapshot := w.push(files{"memory": memory, "disk": noise(mib)})
+	h := w.startHost()
+	h.open("vm", snapshot)
+	h.open("neighbour", snapshot)
+	neighbour := w.mapMemory(h.Path("neighbour", "memory"))
+	neighbour.want("the neighbour's memory", memory)
+
+	q := h.startQEMU("vm")
+	resident := make([]byte, qemuMemory/page)
+	w.check(mincore(neighbour.pages, resident))
+	if slices.Contains(resident, 0) {
+		t.Error("QEMU's start has dropped pages that it shares")
+	}
+	process := fmt.Sprint("/proc/", q.cmd.Process.Pid)
+	descriptors, err := filepath.Glob(process + "/fd/*")
+	w.check(err)
+	var modes []os.FileMode
+	for _, descriptor := range descriptors {
+		if target, _ := os.Readlink(descriptor); filepath.Base(target) == "memory" {
+			link, err := os.Lstat(descriptor)
+			w.check(err)
+			modes = append(modes, link.Mode()&0o600)
+		}
+	}
+	if !slices.Equal(modes, []os.FileMode{0o400}) {
+		t.Errorf("QEMU's descriptors of its memory have the modes %v", modes)
+	}
+	q.wantCheckpoint(h, "vm")
+	neighbour.want("the neighbour's memory", memory)
+
+	// Nothing that was started for QEMU outlives it.
+	isHelped := func() bool {
+		commands, _ := filepath.Glob("/proc/*/cmdline")
+		return slices.ContainsFunc(commands, func(path string) bool {
+			command, _ := os.ReadFile(path)
+			return strings.Contains(string(command), h.Path("vm", "memory"))
+		})
+	}
+	q.kill()
+	w.eventually("the opener has exited", func() bool { return !isHelped() })
+}
+
+// An earlier release let QEMU open its memory for writing, and nothing can take a descriptor back.
+func TestAnUpgradedHostSaysWhoseMemoryIsStillExposed(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.startHost()
+	holder := h.Status().Holder
+	snapshot := w.push(files{"memory": noise(mib)})
+	h.open("old", snapshot)
+	old := w.mapMemory(h.Path("old", "memory"))
+	exposure := func() string {
+		for _, problem := range h.Status().Problems {
+			if problem.Kind == "agent_memory_exposed" {
+				return problem.What
+			}
+		}
+		return ""
+	}
+	h.KillServer()
+	if said := exposure(); said != "" {
+		t.Fatalf("with only read-only descriptors, the status says: %s", said)
+	}
+
+	// This is how that release recorded an open file.
+	handles, err := filepath.Glob(filepath.Join(h.State, "open", "*", "*"))
+	w.check(err)
+	for _, handle := range handles {
+		w.check(os.Rename(handle, strings.TrimSuffix(handle, "-ro")))
+	}
+	h.KillServer()
+	h.open("fork", snapshot)
+	if said := exposure(); !strings.HasSuffix(said, "fork, old") {
+		t.Fatalf("the status says %q", said)
+	}
+	old.unmap()
+	w.eventually("the problem is over", func() bool { return exposure() == "" })
+	h.KillServer()
+	h.close("old")
+	h.close("fork")
+	w.eventually("the holds are released", func() bool { return w.holds(holder) == 0 })
 }
 
 func TestForksShareOneMemoryFile(t *testing.T) {

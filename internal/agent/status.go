@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -91,6 +92,14 @@ func (a *agent) problems() []*api.Problem {
 			Kind:   "agent_cache_unwritable",
 			What:   fmt.Sprint("the cache cannot be written, so reads go to the store more often: ", err),
 			Advice: "Make room on the cache's disk, or lower --cache-size.",
+		})
+	}
+	if exposed := a.fs.ExposedVolumes(); len(exposed) > 0 {
+		problems = append(problems, &api.Problem{
+			Kind: "agent_memory_exposed",
+			What: "a VMM that was started before the agent's upgrade may be able to change the memory of the VMs in these volumes: " + strings.Join(exposed, ", "),
+			Advice: "Checkpoint and end each VM that was started before the upgrade, and resume it in a new volume. " +
+				"Until then, open no other tenant's fork of their snapshots on this host.",
 		})
 	}
 	for _, v := range a.manager.Volumes() {

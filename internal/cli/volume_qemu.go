@@ -10,6 +10,15 @@ import (
 	"github.com/tidemark/tidemark/internal/agent/vmm"
 )
 
+// qemuOpener is the process that `volume qemu` leaves beside a QEMU before 8.2.
+var qemuOpener = &cobra.Command{
+	Use:    "qemu-opener MEMORY",
+	Short:  "Open a memory file for an old QEMU",
+	Hidden: true,
+	Args:   cobra.ExactArgs(1),
+	RunE:   func(_ *cobra.Command, args []string) error { return vmm.RunOpener(args[0]) },
+}
+
 func init() {
 	req := &api.PrepareQemuRequest{}
 	cmd := &cobra.Command{
@@ -41,8 +50,11 @@ memory file sets the size. docs/how-to/qemu.md is the guide.`,
 		if err != nil {
 			return err
 		}
-		launch := vmm.Launch{Memory: resp.Memory, MemorySize: resp.MemoryBytes, QMP: resp.Socket, State: resp.State}
+		launch := vmm.Launch{
+			Memory: resp.Memory, MemorySize: resp.MemoryBytes, QMP: resp.Socket, State: resp.State,
+			Version: req.Version, Opener: []string{"/proc/self/exe", "volume", qemuOpener.Name(), resp.Memory},
+		}
 		return launch.Exec(program, args[2:])
 	})
-	volumeGroup.AddCommand(cmd)
+	volumeGroup.AddCommand(cmd, qemuOpener)
 }

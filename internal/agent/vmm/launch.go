@@ -6,7 +6,6 @@ import (
 	"runtime"
 	"strings"
 	"syscall"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -20,6 +19,17 @@ type Launch struct {
 	MemorySize int64
 	QMP        string // where QEMU is to listen for the agent
 	State      string // the path of the state to resume from, or "" to boot
+	// Version is QEMU's, such as "8.2.1". Without it, QEMU counts as older than 8.2.
+	Version string
+	// Opener is a command that calls RunOpener with Memory. Exec needs it for a QEMU before 8.2.
+	Opener []string
+}
+
+// opensReadOnly reports whether QEMU can be told to map a read-only file as the VM's memory.
+func (l Launch) opensReadOnly() bool {
+	var major, minor int
+	_, _ = fmt.Sscanf(l.Version, "%d.%d", &major, &minor) // an unreadable version counts as old
+	return major > 8 || major == 8 && minor >= 2
 }
 
 // Arguments returns what QEMU needs besides the description of its machine. If
@@ -27,9 +37,13 @@ type Launch struct {
 func (l Launch) Arguments(stateFD int) []string {
 	// In QEMU's options, a comma that is part of a value is doubled.
 	escape := strings.NewReplacer(",", ",,").Replace
+	backend := fmt.Sprintf("memory-backend-file,id=tidemark-memory,share=off,size=%d,mem-path=%s", l.MemorySize, escape(l.Memory))
+	if l.opensReadOnly() {
+		backend += ",readonly=on,rom=off"
+	}
 	arguments := []string{
 		"-m", fmt.Sprintf("%dB", l.MemorySize),
-		"-object", fmt.Sprintf("memory-backend-file,id=tidemark-memory,share=off,size=%d,mem-path=%s", l.MemorySize, escape(l.Memory)),
+		"-object", backend,
 		"-machine", "memory-backend=tidemark-memory",
 		"-qmp", "unix:" + escape(l.QMP) + ",server=on,wait=off",
 	}
@@ -56,6 +70,12 @@ func (l Launch) Exec(program string, arguments []string) error {
 	if err != nil {
 		return fmt.Errorf("installing the filter for MADV_HUGEPAGE: %w", err)
 	}
+	if !l.opensReadOnly() {
+		err = startOpener(l.Opener)
+		if err != nil {
+			return fmt.Errorf("starting the process that opens the memory file for a QEMU before 8.2: %w", err)
+		}
+	}
 	argv := append([]string{program}, arguments...)
 	return syscall.Exec(program, append(argv, l.Arguments(stateFD)...), os.Environ())
 }
@@ -65,35 +85,10 @@ func (l Launch) Exec(program string, arguments []string) error {
 // On a file, the advice makes the kernel read 4 MiB for each page fault, whatever
 // the read-ahead. QEMU's other memory, such as its translated code, keeps its huge pages.
 func refuseHugePages(length int64) error {
-	// These are offsets in struct seccomp_data, on a little-endian machine.
-	const number, lengthLow, lengthHigh, advice = 0, 24, 28, 32
-	conditions := []struct{ offset, value uint32 }{
-		{number, unix.SYS_MADVISE},
-		{advice, unix.MADV_HUGEPAGE},
-		{lengthLow, uint32(length)},
-		{lengthHigh, uint32(length >> 32)},
-	}
-	var filter []unix.SockFilter
-	for i, condition := range conditions {
-		toAllow := uint8(2*(len(conditions)-i) - 1)
-		filter = append(filter,
-			unix.SockFilter{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS, K: condition.offset},
-			unix.SockFilter{Code: unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, K: condition.value, Jf: toAllow})
-	}
-	filter = append(filter,
-		unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K, K: unix.SECCOMP_RET_ERRNO | uint32(unix.EINVAL)},
-		unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K, K: unix.SECCOMP_RET_ALLOW})
-	program := unix.SockFprog{Len: uint16(len(filter)), Filter: &filter[0]}
-
-	err := unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0)
-	if err != nil {
-		return err
-	}
-	// This filter is not a sandbox, so it must not turn on the speculation mitigations that seccomp
-	// normally enables.
-	_, _, errno := unix.Syscall(unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER, unix.SECCOMP_FILTER_FLAG_SPEC_ALLOW, uintptr(unsafe.Pointer(&program)))
-	if errno != 0 {
-		return errno
-	}
-	return nil
+	_, err := installFilter(unix.SECCOMP_RET_ERRNO|uint32(unix.EINVAL), 0,
+		condition{offset: syscallNumber, value: unix.SYS_MADVISE},
+		condition{offset: thirdArgument, value: unix.MADV_HUGEPAGE},
+		condition{offset: secondArgument, value: uint32(length)},
+		condition{offset: secondArgument + 4, value: uint32(length >> 32)})
+	return err
 }

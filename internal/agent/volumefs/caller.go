@@ -4,8 +4,6 @@ import (
 	"context"
 	"fmt"
 	"os"
-	"path/filepath"
-	"regexp"
 	"strconv"
 	"strings"
 	"sync"
@@ -14,41 +12,6 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 )
-
-var (
-	qemuProgram = regexp.MustCompile(`^qemu-(system|kvm)`)
-	// shareOption matches "share" in either of QEMU's syntaxes, unless its value is off.
-	shareOption = regexp.MustCompile(`,share(,|$)|[,"]share"?\s*[=:]\s*(on|yes|y|true)\b`)
-)
-
-// mayOpenWritable reports whether a thread may open a mapped memory file with O_RDWR.
-//
-// A writable descriptor is a danger to every fork: the kernel changes the shared page
-// cache first and asks the file system afterwards, both for write and for a shared
-// mapping. But QEMU before 8.2 cannot open its memory in any other way, even to map
-// it privately. So QEMU may. This guards against mistakes, and not against an attacker.
-func mayOpenWritable(thread uint32) bool {
-	program, err := os.Readlink(fmt.Sprintf("/proc/%d/exe", thread))
-	if err != nil || !qemuProgram.MatchString(filepath.Base(program)) {
-		return false
-	}
-	commandLine, err := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", thread))
-	return err == nil && mapsPrivately(strings.Split(string(commandLine), "\x00"))
-}
-
-// mapsPrivately reports whether QEMU's arguments map a file as memory, and none shared.
-func mapsPrivately(args []string) bool {
-	maps := false
-	for _, arg := range args {
-		if strings.Contains(arg, "mem-path") {
-			if shareOption.MatchString(arg) {
-				return false
-			}
-			maps = true
-		}
-	}
-	return maps
-}
 
 // processOf returns the process that a thread belongs to, or 0 if it cannot be seen from here.
 func processOf(thread uint32) int {

@@ -134,7 +134,7 @@ func (fs *FS) describe(node any, attr *fuse.Attr) time.Duration {
 		valid = 0 // a checkpoint can replace a file behind the kernel's back
 	case *image:
 		attr.Ino = node.id
-		attr.Mode = fuse.S_IFREG | 0o666 // see mayOpenWritable
+		attr.Mode = fuse.S_IFREG | 0o666 // so that any user's write gets EROFS, and a warning in the log
 		attr.Size = uint64(node.content.Size())
 		valid = forever
 	default:

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 )
 
@@ -16,13 +17,17 @@ type Handles struct {
 	dir string
 
 	mu   sync.Mutex
-	open map[uint64]map[uint64]bool // by image, then by handle
+	open map[uint64]map[uint64]string // the names of the files, by image and then by handle
 }
+
+// readOnlySuffix ends the name of each handle's file. An earlier release, which allowed writable
+// handles, did not add it.
+const readOnlySuffix = "-ro"
 
 // LoadHandles returns the handles of a mount, which it keeps under dir. It removes
 // those of earlier mounts, which can no longer be read from.
 func LoadHandles(dir, mountID string) (*Handles, error) {
-	h := &Handles{dir: filepath.Join(dir, mountID), open: map[uint64]map[uint64]bool{}}
+	h := &Handles{dir: filepath.Join(dir, mountID), open: map[uint64]map[uint64]string{}}
 	err := os.MkdirAll(h.dir, 0o700)
 	if err != nil {
 		return nil, err
@@ -44,7 +49,7 @@ func LoadHandles(dir, mountID string) (*Handles, error) {
 		var image, handle uint64
 		_, err := fmt.Sscanf(entry.Name(), "%d-%d", &image, &handle)
 		if err == nil {
-			h.remember(image, handle)
+			h.remember(image, handle, entry.Name())
 		}
 	}
 	return h, nil
@@ -57,36 +62,66 @@ func (h *Handles) Uses(image uint64) bool {
 	return len(h.open[image]) > 0
 }
 
-func (h *Handles) path(image, handle uint64) string {
-	return filepath.Join(h.dir, fmt.Sprintf("%d-%d", image, handle))
+// mayBeWritable reports whether a handle is open, and is not known to be read-only.
+func (h *Handles) mayBeWritable(image, handle uint64) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	name, isOpen := h.open[image][handle]
+	return isOpen && !isReadOnly(name)
 }
 
-func (h *Handles) remember(image, handle uint64) {
+// exposedImages returns the images that have a handle that is not known to be read-only.
+func (h *Handles) exposedImages() []uint64 {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	var images []uint64
+	for image, names := range h.open {
+		for _, name := range names {
+			if !isReadOnly(name) {
+				images = append(images, image)
+				break
+			}
+		}
+	}
+	return images
+}
+
+func isReadOnly(name string) bool { return strings.HasSuffix(name, readOnlySuffix) }
+
+func (h *Handles) remember(image, handle uint64, name string) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.open[image] == nil {
-		h.open[image] = map[uint64]bool{}
+		h.open[image] = map[uint64]string{}
 	}
-	h.open[image][handle] = true
+	h.open[image][handle] = name
 }
 
 // add records an open handle. It needs no sync, because no mount survives a reboot.
 func (h *Handles) add(image, handle uint64) error {
-	err := os.WriteFile(h.path(image, handle), nil, 0o600)
+	if h.mayBeWritable(image, handle) { // an earlier release recorded it, and died before it answered
+		_ = h.remove(image, handle) // if its file stays, the next server keeps the image for too long
+	}
+	name := fmt.Sprintf("%d-%d%s", image, handle, readOnlySuffix)
+	err := os.WriteFile(filepath.Join(h.dir, name), nil, 0o600)
 	if err == nil {
-		h.remember(image, handle)
+		h.remember(image, handle, name)
 	}
 	return err
 }
 
 func (h *Handles) remove(image, handle uint64) error {
 	h.mu.Lock()
+	name, isOpen := h.open[image][handle]
 	delete(h.open[image], handle)
 	if len(h.open[image]) == 0 {
 		delete(h.open, image)
 	}
 	h.mu.Unlock()
-	err := os.Remove(h.path(image, handle))
+	if !isOpen {
+		return nil
+	}
+	err := os.Remove(filepath.Join(h.dir, name))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}

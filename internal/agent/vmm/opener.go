@@ -1,0 +1,154 @@
+package vmm
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"strconv"
+	"syscall"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// The agent lets nobody open a mapped memory file for writing, because the kernel would let that
+// process change the pages that all forks share. But QEMU before 8.2 always opens its memory with
+// O_RDWR, although a read-only descriptor is enough for its private mapping.
+//
+// So a seccomp filter passes such calls to another process, the opener, which answers the one for
+// the memory file with a read-only descriptor. The opener is a convenience and not a guard: without
+// it, QEMU's call fails.
+
+// listenerFD is the opener's descriptor of the filter's listener.
+const listenerFD = 3
+
+// largeFileFlag is the kernel's O_LARGEFILE on x86-64, which musl adds to every open.
+const largeFileFlag = 0x8000
+
+// startOpener installs the filter on this thread, and starts the opener with the given command.
+func startOpener(command []string) error {
+	listener, err := installFilter(unix.SECCOMP_RET_USER_NOTIF, unix.SECCOMP_FILTER_FLAG_NEW_LISTENER,
+		condition{offset: syscallNumber, value: unix.SYS_OPENAT},
+		// QEMU adds O_CLOEXEC for nearly all its other files, so few calls reach the opener.
+		condition{offset: thirdArgument, value: unix.O_RDWR, ignored: largeFileFlag})
+	if err != nil {
+		return fmt.Errorf("installing a filter, which needs Linux 5.9 and no other seccomp listener: %w", err)
+	}
+	file := os.NewFile(listener, "seccomp listener")
+	defer file.Close()
+	cmd := exec.Command(command[0], command[1:]...)
+	cmd.ExtraFiles = []*os.File{file}
+	// The opener must keep no mount busy, and must get none of a terminal's signals.
+	cmd.Dir = "/"
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+	// Another goroutine has another thread. If the opener inherited the filter, it would never see
+	// the filter's last user exit.
+	started := make(chan error)
+	go func() { started <- cmd.Start() }()
+	err = <-started
+	if err != nil {
+		return err
+	}
+	// With Yama, the opener may read a path from its parent's memory only by permission. Without
+	// Yama this fails, and is not needed.
+	_ = unix.Prctl(unix.PR_SET_PTRACER, uintptr(cmd.Process.Pid), 0, 0, 0)
+	return nil
+}
+
+// These are from the kernel's include/uapi/linux/seccomp.h.
+type (
+	seccompNotification struct {
+		id                 uint64
+		pid, flags         uint32
+		number, arch       uint32
+		instructionPointer uint64
+		arguments          [6]uint64
+	}
+	seccompResponse struct {
+		id    uint64
+		value int64
+		errno int32 // negated
+		flags uint32
+	}
+	seccompAddFD struct {
+		id                                 uint64
+		flags, source, target, targetFlags uint32
+	}
+)
+
+// RunOpener is the process that Launch.Opener starts. It returns once QEMU has exited.
+func RunOpener(memory string) error {
+	closeInherited()
+	for {
+		fds := []unix.PollFd{{Fd: listenerFD, Events: unix.POLLIN}}
+		_, err := unix.Poll(fds, -1)
+		if err == unix.EINTR {
+			continue
+		}
+		if err != nil || fds[0].Revents&unix.POLLIN == 0 {
+			return err
+		}
+		var call seccompNotification
+		_, err = controlListener(unix.SECCOMP_IOCTL_NOTIF_RECV, unsafe.Pointer(&call))
+		if err == unix.EINTR || err == unix.ENOENT { // ENOENT means that the caller has given up
+			continue
+		}
+		if err != nil {
+			return err
+		}
+		response := answerOpen(call, memory)
+		_, _ = controlListener(unix.SECCOMP_IOCTL_NOTIF_SEND, unsafe.Pointer(&response)) // the caller may have given up
+	}
+}
+
+// closeInherited closes the descriptors that were meant for QEMU, such as that of its saved state.
+// Go opens its own with O_CLOEXEC.
+func closeInherited() {
+	entries, _ := os.ReadDir("/proc/self/fd") // if this fails, they stay open until QEMU exits
+	for _, entry := range entries {
+		fd, _ := strconv.Atoi(entry.Name())
+		flags, err := unix.FcntlInt(uintptr(fd), unix.F_GETFD, 0)
+		if err == nil && fd > listenerFD && flags&unix.FD_CLOEXEC == 0 {
+			unix.Close(fd)
+		}
+	}
+}
+
+// answerOpen opens the memory file for a call that names it, and lets any other call go on.
+func answerOpen(call seccompNotification, memory string) seccompResponse {
+	path := make([]byte, len(memory)+1)
+	err := readProcess(int(call.pid), path, []unix.RemoteIovec{{Base: uintptr(call.arguments[1]), Len: len(path)}})
+	if err != nil || string(path) != memory+"\x00" {
+		return seccompResponse{id: call.id, flags: unix.SECCOMP_USER_NOTIF_FLAG_CONTINUE}
+	}
+	fd, err := passReadOnly(call, memory)
+	if errno, failed := errors.AsType[unix.Errno](err); failed {
+		return seccompResponse{id: call.id, errno: -int32(errno)}
+	}
+	return seccompResponse{id: call.id, value: int64(fd)}
+}
+
+// passReadOnly gives a caller a read-only descriptor of a file, and returns its number there.
+func passReadOnly(call seccompNotification, path string) (uintptr, error) {
+	fd, err := unix.Open(path, unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return 0, err
+	}
+	defer unix.Close(fd)
+	request := seccompAddFD{id: call.id, source: uint32(fd)}
+	for {
+		number, err := controlListener(unix.SECCOMP_IOCTL_NOTIF_ADDFD, unsafe.Pointer(&request))
+		if err != unix.EINTR {
+			return number, err
+		}
+	}
+}
+
+func controlListener(request uintptr, argument unsafe.Pointer) (uintptr, error) {
+	result, _, errno := unix.Syscall(unix.SYS_IOCTL, listenerFD, request, uintptr(argument))
+	if errno != 0 {
+		return 0, errno
+	}
+	return result, nil
+}
