@@ -56,7 +56,8 @@ type job struct {
 	onHold   func(*client.Hold) // may be nil; see PushOptions
 	cache    *cache.Cache       // may be nil
 
-	open []*os.File
+	open   []*os.File
+	inputs []*watchedFile
 }
 
 // close closes the files in parallel, because freeing a scratch file's pages takes a while.
@@ -130,9 +131,9 @@ func checkKeys(below []*api.Layer, objects []*layer.Object) error {
 	return nil
 }
 
-// publish uploads objects on top of some layers, and makes a snapshot of them. It calls ready
-// before and after the upload, and stops if that returns an error.
-func (j *job) publish(ctx context.Context, below []*api.Layer, objects []*layer.Object, o client.PublishOptions, ready func() error) (_ *api.Snapshot, err error) {
+// publish uploads objects on top of some layers, and makes a snapshot of them. It stops if an
+// input has changed.
+func (j *job) publish(ctx context.Context, below []*api.Layer, objects []*layer.Object, o client.PublishOptions) (_ *api.Snapshot, err error) {
 	if err := checkKeys(below, objects); err != nil {
 		return nil, err
 	}
@@ -140,8 +141,11 @@ func (j *job) publish(ctx context.Context, below []*api.Layer, objects []*layer.
 	if len(below) > 0 {
 		parent = below[len(below)-1].Id
 	}
+	for _, input := range j.inputs {
+		input.endFirstReading()
+	}
 	sources, err := j.sources(ctx, objects)
-	if err := cmp.Or(ready(), err); err != nil {
+	if err := cmp.Or(j.checkInputs((*watchedFile).checkAttributes), err); err != nil {
 		return nil, err
 	}
 	draft, err := j.host.AddLayersIn(ctx, o.Namespace, parent, sources...)
@@ -151,7 +155,10 @@ func (j *job) publish(ctx context.Context, below []*api.Layer, objects []*layer.
 	defer func() { err = errors.Join(err, draft.Release(ctx)) }()
 	err = draft.Upload(ctx)
 	// A changed file explains a failed upload better than the store does.
-	if err := cmp.Or(ready(), err); err != nil {
+	if err := cmp.Or(j.checkInputs((*watchedFile).checkAttributes), err); err != nil {
+		return nil, err
+	}
+	if err := j.checkInputs(func(input *watchedFile) error { return input.checkContent(ctx) }); err != nil {
 		return nil, err
 	}
 	snapshot, err := draft.PublishWith(ctx, o)

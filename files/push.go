@@ -5,7 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
+	"hash/maphash"
 	"os"
 	"time"
 
@@ -71,7 +71,7 @@ func Push(ctx context.Context, host *client.Host, o PushOptions) (_ *api.Snapsho
 	began := time.Now()
 	j := &job{host: host, encrypt: !o.NoEncryption, tempDir: o.TempDir, partSize: o.PartSize, progress: o.Progress, onHold: o.OnHold, cache: o.Cache}
 	defer j.close()
-	inputs, unchanged, err := j.openAll(o.Files)
+	inputs, err := j.openAll(o.Files)
 	if err != nil {
 		return nil, err
 	}
@@ -82,7 +82,7 @@ func Push(ctx context.Context, host *client.Host, o PushOptions) (_ *api.Snapsho
 		if err != nil {
 			return nil, err
 		}
-		return j.publish(ctx, nil, []*layer.Object{object}, publish, unchanged)
+		return j.publish(ctx, nil, []*layer.Object{object}, publish)
 	}
 	hold, err := host.PinAny(ctx, o.Parent)
 	if err != nil {
@@ -97,7 +97,7 @@ func Push(ctx context.Context, host *client.Host, o PushOptions) (_ *api.Snapsho
 	if kept < len(hold.Chain()) {
 		publish.Follows = hold.Head()
 	}
-	return j.publish(ctx, hold.Chain()[:kept], objects, publish, unchanged)
+	return j.publish(ctx, hold.Chain()[:kept], objects, publish)
 }
 
 func (o PushOptions) indexBudget() int64 { return cmp.Or(o.IndexBudget, layer.DefaultIndexBudget) }
@@ -175,48 +175,34 @@ func (j *job) openChain(ctx context.Context, hold *client.Hold, o layer.OpenOpti
 	return chain.Layers(), nil
 }
 
-// openAll opens the files as inputs for a layer. It also returns a function that checks that none
-// of them has been written to since.
-func (j *job) openAll(files []File) (inputs []layer.Input, unchanged func() error, err error) {
-	var opened []*os.File
-	var before []fs.FileInfo
+// openAll opens the files as inputs for a layer, and begins to watch them for changes.
+func (j *job) openAll(files []File) (inputs []layer.Input, err error) {
 	for _, f := range files {
-		if err := layer.CheckName(f.Name); err != nil {
-			return nil, nil, err
+		if err := layer.CheckNewName(f.Name); err != nil {
+			return nil, err
 		}
 		// Without O_NONBLOCK, a pipe would hang here instead of being refused.
 		file, err := os.OpenFile(f.Path, os.O_RDONLY|unix.O_NONBLOCK, 0)
 		if err != nil {
-			return nil, nil, err
+			return nil, err
 		}
 		j.open = append(j.open, file)
 		info, err := file.Stat()
 		if err != nil {
-			return nil, nil, err
+			return nil, err
 		}
 		if !info.Mode().IsRegular() {
-			return nil, nil, fmt.Errorf("%s is not a regular file", f.Path)
+			return nil, fmt.Errorf("%s is not a regular file", f.Path)
 		}
 		extents, err := extentsOf(file, info.Size(), f.Diff)
 		if err != nil {
-			return nil, nil, err
+			return nil, err
 		}
-		opened = append(opened, file)
-		before = append(before, info)
-		inputs = append(inputs, layer.Input{Name: f.Name, Size: info.Size(), Data: file, Extents: extents, Whole: !f.Diff})
+		watched := &watchedFile{file: file, before: info, extents: extents, seed: maphash.MakeSeed()}
+		j.inputs = append(j.inputs, watched)
+		inputs = append(inputs, layer.Input{Name: f.Name, Size: info.Size(), Data: watched, Extents: extents, Whole: !f.Diff})
 	}
-	return inputs, func() error {
-		for i, file := range opened {
-			now, err := file.Stat()
-			if err != nil {
-				return err
-			}
-			if now.Size() != before[i].Size() || !now.ModTime().Equal(before[i].ModTime()) {
-				return fmt.Errorf("%s: %w", file.Name(), layer.ErrChanged)
-			}
-		}
-		return nil
-	}, nil
+	return inputs, nil
 }
 
 // extentsOf asks the file system where a file has data. Its holes become

@@ -50,5 +50,5 @@ func Squash(ctx context.Context, host *client.Host, hold *client.Hold, old *api.
 		return nil, fmt.Errorf("%w after the squash; merge more of its layers", layer.ErrIndexTooLarge)
 	}
 	publish := client.PublishOptions{Namespace: old.Namespace, Labels: old.Labels, CopyOf: old.Id}
-	return j.publish(ctx, hold.Chain()[:kept], []*layer.Object{merged}, publish, func() error { return nil })
+	return j.publish(ctx, hold.Chain()[:kept], []*layer.Object{merged}, publish)
 }

@@ -14,6 +14,7 @@ import (
 	"runtime"
 	"strings"
 	"sync"
+	"unicode/utf8"
 
 	"github.com/klauspost/compress/zstd"
 
@@ -146,6 +147,15 @@ func CheckName(name string) error {
 		return fmt.Errorf("%q cannot name a file: it needs 1 to %d bytes, and no slashes", name, maxName)
 	}
 	return nil
+}
+
+// CheckNewName is CheckName for a name that is not stored yet, which must also be UTF-8. The API and
+// a volume's records can carry no other. Layers with other names stay readable.
+func CheckNewName(name string) error {
+	if !utf8.ValidString(name) {
+		return fmt.Errorf("%q cannot name a file: it is not UTF-8", name)
+	}
+	return CheckName(name)
 }
 
 // RoundDown returns the last block boundary at or before offset.

@@ -28,6 +28,7 @@ func TestFiles(t *testing.T) {
 		{"SquashOverACut", squashOverACut},
 		{"DamagedObjects", damagedObjects},
 		{"AFileChanges", aFileChanges},
+		{"AMappedFileChanges", aMappedFileChanges},
 		{"NoRoom", noRoom},
 		{"Interrupted", interrupted},
 		{"SharedLayers", sharedLayers},
@@ -231,6 +232,35 @@ func during(step string, f func()) files.Progress {
 			}
 		}
 	}
+}
+
+// A store through a mapping, as of a running VM, moves no modification time. A paused VM has its file
+// mapped too, and its push succeeds.
+func aMappedFileChanges(w *world) {
+	const size = 4 << 20
+	path := w.file(noise(size / 2))
+	w.check(os.Truncate(path, size))
+	file, err := os.OpenFile(path, os.O_RDWR, 0)
+	w.check(err)
+	defer file.Close()
+	memory, err := syscall.Mmap(int(file.Fd()), 0, size, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_SHARED)
+	w.check(err)
+	defer syscall.Munmap(memory)
+	push := func(change func()) error {
+		w.check(os.Chtimes(path, time.Time{}, time.Unix(1, 0)))
+		_, err := files.Push(w.ctx, w.host, files.PushOptions{
+			Files: []files.File{{Name: "memory", Path: path}}, Namespace: w.namespace(),
+			Progress: during("pack", func() {
+				change()
+				_ = os.Chtimes(path, time.Time{}, time.Unix(1, 0)) // some file systems move it at a page's first store
+			}),
+		})
+		return err
+	}
+	w.wantError(push(func() { copy(memory, noise(size/2)) }), layer.ErrChanged)
+	w.wantError(push(func() { memory[size-1] = 1 }), layer.ErrChanged) // this was a hole
+	w.wantNoTrace()
+	w.check(push(func() {}))
 }
 
 func aFileChanges(w *world) {

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/layer"
 	"github.com/tidemark/tidemark/volume/overlay"
@@ -34,6 +35,9 @@ func (v *Volume) uploadOn(ctx context.Context, p parent, view *overlay.View) (*c
 	if err != nil {
 		return nil, err
 	}
+	if err := checkRecordedFiles(base, v.base.Sizes()); err != nil {
+		return nil, err
+	}
 	below, err := p.chain.indexes(ctx)
 	if err != nil {
 		return nil, err
@@ -54,9 +58,14 @@ func (v *Volume) uploadOn(ctx context.Context, p parent, view *overlay.View) (*c
 		perWorker: buildWorkerMemory,
 		build: func(ctx context.Context, b layer.Builder) (*layer.Object, error) {
 			b.Parent = below
+			// The layer may have the data of encrypted layers that the catalog has lost.
+			b.Encrypt = b.Encrypt || len(v.base.record.Key) > 0
 			object, err := b.Build(ctx, difference.inputs(ctx)...)
 			if err != nil {
 				return nil, err
+			}
+			if below == nil && object.IndexCost > layer.DefaultIndexBudget {
+				return nil, fmt.Errorf("its only layer: %w", layer.ErrIndexTooLarge)
 			}
 			if below != nil && below.IndexCost(below.Depth())+object.IndexCost > layer.DefaultIndexBudget {
 				return nil, errNoRoomForIndex
@@ -64,6 +73,20 @@ func (v *Volume) uploadOn(ctx context.Context, p parent, view *overlay.View) (*c
 			return object, v.overlay.Check()
 		},
 	})
+}
+
+// checkRecordedFiles returns an error unless a chain has the files that its record says. The previous
+// version garbled names that are not UTF-8, and a checkpoint would save zeros in place of such a file.
+func checkRecordedFiles(c *layer.Chain, recorded map[string]int64) error {
+	if c == nil {
+		return nil
+	}
+	for _, image := range c.Images() {
+		if size, known := recorded[image.Name]; !known || size != image.Size {
+			return fmt.Errorf("%w: the volume's record is wrong about the file %q; copy out what you need, and close it", api.InvalidArgument, image.Name)
+		}
+	}
+	return nil
 }
 
 // A newLayer describes the layer of a checkpoint or of a merge.

@@ -149,6 +149,9 @@ func (m *Manager) Open(ctx context.Context, name, snapshot string, o OpenOptions
 			return nil, err
 		}
 		defer base.Release()
+		if err := checkFiles(base.Sizes()); err != nil {
+			return nil, fmt.Errorf("%w: snapshot %s can be restored, but cannot be a volume: %w", api.InvalidArgument, id, err)
+		}
 		record := volumeRecord{Name: name, Origin: snapshot, Snapshot: id, Terms: base.terms(), Borrowed: o.ForkOf != nil, Writer: writer}
 		v, err := m.newVolume(record, base, nil, o)
 		if err != nil {
@@ -157,6 +160,19 @@ func (m *Manager) Open(ctx context.Context, name, snapshot string, o OpenOptions
 		v.prefetchSums(base)
 		return v, nil
 	})
+}
+
+// checkFiles refuses the files that a snapshot may have and a volume may not.
+func checkFiles(sizes map[string]int64) error {
+	for name, size := range sizes {
+		if err := layer.CheckNewName(name); err != nil {
+			return err
+		}
+		if size > overlay.MaxFileSize {
+			return fmt.Errorf("%s has more than %d TiB", name, overlay.MaxFileSize>>40)
+		}
+	}
+	return nil
 }
 
 // Create makes a volume of files that are all zeros. Without a grant it needs no catalog.
@@ -184,7 +200,7 @@ func (m *Manager) Create(ctx context.Context, name string, sizes map[string]int6
 
 // add reserves a name while a volume is made for it.
 func (m *Manager) add(name string, makeVolume func() (*Volume, error)) (*Volume, error) {
-	if err := layer.CheckName(name); err != nil {
+	if err := layer.CheckNewName(name); err != nil {
 		return nil, fmt.Errorf("%w: %w", api.InvalidArgument, err)
 	}
 	if err := m.tasks.begin(); err != nil {

@@ -116,7 +116,7 @@ func parseFiles(whole, diffs []string) (all []files.File, err error) {
 		if !ok || path == "" {
 			return nil, fmt.Errorf("%q is not like disk=rootfs.img", arg)
 		}
-		if err := layer.CheckName(name); err != nil {
+		if err := layer.CheckNewName(name); err != nil {
 			return nil, err
 		}
 		if slices.ContainsFunc(all, func(f files.File) bool { return f.Name == name }) {

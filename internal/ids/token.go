@@ -2,6 +2,7 @@ package ids
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/google/uuid"
 )
@@ -10,8 +11,18 @@ import (
 // Tokens sort by the time at which they were made.
 type Token [16]byte
 
-// NewToken returns a fresh token for the present time.
-func NewToken() Token { return Token(uuid.Must(uuid.NewV7())) }
+// NewToken returns a fresh token for the present time. Unlike uuid.NewV7 it follows the clock
+// backwards too, or a clock that was ahead for a moment would spoil all later tokens of the process.
+func NewToken() Token {
+	now := time.Now()
+	fraction := uint64(now.Nanosecond()%1e6) >> 8 // this orders the tokens of one millisecond
+	t := Token(uuid.New())
+	be.PutUint64(t[:], uint64(now.UnixMilli())<<16|callerVersion<<12|fraction)
+	return t
+}
+
+// FutureToken is in the text of a node's answer to a token that is too far ahead to be run yet.
+const FutureToken = "the token is from the future"
 
 // The UUID's version keeps the tokens of callers and of links apart. A link's token is easy to
 // predict. If a caller were allowed to send one, it could use the token up before the link does.

@@ -336,12 +336,8 @@ func (d *delta) overwrite(p []byte, offset int64, partial fetched) error {
 	return d.mark(offset/blockSize, layer.RoundUp(offset+int64(len(p)))/blockSize, Written)
 }
 
-// punch makes a range read as zeros. It does not change the file's size.
+// punch makes a range that lies within the file read as zeros.
 func (d *delta) punch(from, to int64, below fetched) error {
-	to = min(to, d.header.Size)
-	if from >= to {
-		return nil
-	}
 	if _, err := d.partialBlocks(from, to, below); err != nil {
 		return err
 	}

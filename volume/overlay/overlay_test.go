@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"math"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 )
 
@@ -136,5 +138,28 @@ func TestAnEmptiedMapIsAClearError(t *testing.T) {
 	must(t, os.Truncate(filepath.Join(generationDir(dir, 2), "0"+mapSuffix), 0))
 	if _, err := Open(dir, ones{}, options); !errors.Is(err, ErrDamaged) {
 		t.Errorf("opening it: %v", err)
+	}
+}
+
+// oversized is a base with a larger file than can be written to. The previous version opened those.
+type oversized struct{ ones }
+
+func (oversized) Sizes() map[string]int64 { return map[string]int64{"disk": MaxFileSize + hugeSize} }
+
+func TestAHoleIsPunchedWhereItWasAskedForOrRefused(t *testing.T) {
+	o, err := Open(t.TempDir(), oversized{}, Options{Fault: func(string) error { return nil }})
+	must(t, err)
+	defer o.Close()
+	if err := o.PunchHole(t.Context(), "disk", MaxFileSize+1<<30, blockSize); !errors.Is(err, syscall.EFBIG) {
+		t.Errorf("a hole beyond the limit: %v", err)
+	}
+	must(t, o.PunchHole(t.Context(), "disk", MaxFileSize+hugeSize, math.MaxInt64))
+	view, err := o.View(Newest)
+	must(t, err)
+	defer view.Release()
+	for piece := range view.Pieces("disk", 0, MaxFileSize+hugeSize) {
+		if piece.Kind != Inherited {
+			t.Errorf("bytes %d to %d have changed", piece.From, piece.To)
+		}
 	}
 }

@@ -83,7 +83,18 @@ type Piece struct {
 // Pieces describes a range of a file, in order and without gaps.
 func (v *View) Pieces(name string, from, to int64) iter.Seq[Piece] {
 	return func(yield func(Piece) bool) {
-		resolve(v.generations, name, from, to, yield)
+		// A generation can inherit more than the base has, if a checkpoint has cut or removed the
+		// file below it. Those bytes were zeros before the base included that checkpoint too.
+		baseSize := v.base.Sizes()[name]
+		resolve(v.generations, name, from, to, func(piece Piece) bool {
+			if piece.Kind != Inherited || piece.To <= baseSize {
+				return yield(piece)
+			}
+			if piece.From < baseSize && !yield(Piece{From: piece.From, To: baseSize, Kind: Inherited}) {
+				return false
+			}
+			return yield(Piece{From: max(piece.From, baseSize), To: piece.To, Kind: Zeros})
+		})
 	}
 }
 
@@ -133,7 +144,7 @@ func (v *View) ReadAt(ctx context.Context, name string, p []byte, offset int64) 
 	return n, nil
 }
 
-// fill reads a range that lies within a file. It asks the base once, for all that
+// fill reads a range, with zeros past the end of the file. It asks the base once, for all that
 // lies between the first and the last inherited byte, so that scattered writes do
 // not turn one wait for the store into many.
 func (v *View) fill(ctx context.Context, name string, p []byte, offset int64) error {

@@ -4,15 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"syscall"
 
 	"github.com/tidemark/tidemark/layer"
 )
 
-// maxFileSize bounds a block map at 512 MiB. It is also about the most that ext4 allows.
-const maxFileSize = 8 << 40
+// MaxFileSize bounds a block map at 512 MiB. It is also about the most that ext4 allows.
+const MaxFileSize = 8 << 40
 
 // A Writer changes the files in one generation. A change that fails may have been
 // made in part, as on any disk, but it touches no byte outside its range.
@@ -41,9 +40,15 @@ func (w Writer) PunchHole(ctx context.Context, name string, offset, length int64
 	if offset < 0 || length < 0 {
 		return checkRange(offset, length)
 	}
-	offset = min(offset, maxFileSize)
 	return w.change(ctx, change{name: name, apply: func(d *delta, below fetched) error {
-		return d.punch(offset, offset+min(length, maxFileSize), below)
+		within := min(length, d.header.Size-offset)
+		if within <= 0 {
+			return nil
+		}
+		if err := checkRange(offset, within); err != nil {
+			return err
+		}
+		return d.punch(offset, offset+within, below)
 	}})
 }
 
@@ -57,7 +62,7 @@ func (w Writer) Truncate(name string, size int64) error {
 
 // Create makes an empty file, or fails with fs.ErrExist.
 func (w Writer) Create(name string) error {
-	if err := layer.CheckName(name); err != nil {
+	if err := layer.CheckNewName(name); err != nil {
 		return fmt.Errorf("%w: %w", syscall.EINVAL, err)
 	}
 	return w.resize(change{name: name, creates: true}, 0, false)
@@ -75,8 +80,8 @@ func checkRange(offset, length int64) error {
 	switch {
 	case offset < 0 || length < 0:
 		return fmt.Errorf("%w: a negative offset or length", syscall.EINVAL)
-	case length > maxFileSize-offset:
-		return fmt.Errorf("%w: a file can have %d TiB at most", syscall.EFBIG, maxFileSize>>40)
+	case length > MaxFileSize-offset:
+		return fmt.Errorf("%w: a file can have %d TiB at most", syscall.EFBIG, MaxFileSize>>40)
 	}
 	return nil
 }
@@ -151,7 +156,7 @@ func (v *View) below() *View {
 // fetchBelow adds a block, as it was before the View's last generation, to those fetched.
 func (v *View) fetchBelow(ctx context.Context, name string, offset int64, blocks fetched) (fetched, error) {
 	block := make([]byte, blockSize)
-	if _, err := v.below().ReadAt(ctx, name, block, offset); err != nil && err != io.EOF {
+	if err := v.below().fill(ctx, name, block, offset); err != nil {
 		return nil, err
 	}
 	if blocks == nil {

@@ -123,7 +123,7 @@ func (c *connection) transmit(ctx context.Context, export Export) error {
 			}
 			reads.Go(func() {
 				defer room.Release(weight)
-				c.read(export, req)
+				c.read(ctx, export, req)
 			})
 		}
 	}
@@ -131,9 +131,12 @@ func (c *connection) transmit(ctx context.Context, export Export) error {
 
 // read answers one read request. It reads all the bytes before it sends any, because a simple reply
 // cannot report an error once it has begun.
-func (c *connection) read(export Export, req request) {
+func (c *connection) read(ctx context.Context, export Export, req request) {
 	data := make([]byte, req.Length)
 	if n, err := export.ReadAt(data, int64(req.Offset)); n < len(data) {
+		if ctx.Err() != nil {
+			return // a client repeats an unanswered read after it has reconnected, but passes an error on
+		}
 		slog.Error("a read failed, and its client gets an I/O error", "offset", req.Offset, "error", err)
 		c.reply(req, errIO, nil)
 		return

@@ -101,6 +101,23 @@ func TestAFailedReadSendsNoBytes(t *testing.T) {
 	p.expect(3, 0, "ebb")
 }
 
+// A client repeats a read after it has reconnected, but would give an error to its guest.
+func TestAReadThatAShutdownEndsIsNotAnswered(t *testing.T) {
+	ctx, shutDown := context.WithCancel(t.Context())
+	var requests, replies bytes.Buffer
+	if err := binary.Write(&requests, binary.BigEndian, request{Magic: requestMagic, Length: 3}); err != nil {
+		t.Fatal(err)
+	}
+	c := &connection{in: bufio.NewReader(&requests), out: bufio.NewWriter(&replies)}
+	_ = c.transmit(ctx, exportFunc(func([]byte, int64) (int, error) {
+		shutDown()
+		return 0, ctx.Err()
+	}))
+	if ctx.Err() == nil || replies.Len() > 0 {
+		t.Errorf("the context says %v, and the client has got %q", ctx.Err(), replies.Bytes())
+	}
+}
+
 func TestASlowReadHoldsUpNoOther(t *testing.T) {
 	slow, finish := context.WithCancel(t.Context())
 	defer finish()

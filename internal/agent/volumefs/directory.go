@@ -10,7 +10,6 @@ import (
 	"strings"
 	"syscall"
 	"time"
-	"unicode/utf8"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -197,7 +196,7 @@ func (fs *FS) Create(_ <-chan struct{}, in *fuse.CreateIn, name string, out *fus
 	if !status.Ok() {
 		return status
 	}
-	if layer.CheckName(name) != nil || !utf8.ValidString(name) {
+	if layer.CheckNewName(name) != nil {
 		return fuse.EINVAL
 	}
 	err := fs.createFile(d, name)

@@ -1,0 +1,21 @@
+# A checkpoint assumed too much of its base
+
+- **Bugs:** new
+- **Status:** fixed
+- **Tests:** `TestAFileThatACheckpointCutsBelowAWriteStaysReadable` in `volume`, `TestTheDataOfLostLayersStaysEncrypted` in `volume`
+- **Cost:** None.
+
+## How it showed
+
+These were found by reading. If a program wrote to a file in place while a checkpoint replaced or removed it, reads failed once that checkpoint was published.
+With `--no-encryption`, a checkpoint whose encrypted layers had all been lost stored their data in the clear.
+A volume's first layer could have a larger index than any reader accepts; that one has no test, since it takes an index of hundreds of megabytes.
+
+## What caused it
+
+A generation remembers how much of a file it inherits, and the new base was shorter. Encryption and the budget for indexes were taken from the parent, and there was none.
+
+## How it was fixed
+
+What a generation inherits past the end of the base is zeros, as it was before the checkpoint was published.
+A layer is encrypted if the volume's base is, and a first layer is held to the budget too.

@@ -1,0 +1,18 @@
+# Restarting attach gave the guest I/O errors
+
+- **Bugs:** V8
+- **Status:** fixed
+- **Tests:** `TestAReadThatAShutdownEndsIsNotAnswered` in `internal/agent/nbd`
+- **Cost:** None.
+
+## How it showed
+
+Reads that were waiting for the store got `EIO` when `attach` was stopped, in 8 of 30 restarts.
+
+## What caused it
+
+The reply to a cancelled read raced with the closing of its socket.
+
+## How it was fixed
+
+A read that fails after the server has begun to stop gets no reply. The client repeats it after it has reconnected.
