@@ -20,6 +20,7 @@ func TestAFollowerThatCannotApplyStopsTakingEntries(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, 1, 3)
 	c.tuning.checkpointBytes = 256 << 10
+	c.steadyLeaders()
 	c.start(c.nodes...)
 	c.awaitBalance(3)
 	slow := c.others(c.write(0, "k", "v"))[0]

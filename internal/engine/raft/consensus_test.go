@@ -104,6 +104,7 @@ func TestDisksThatAreSlowerThanTheElectionTimeoutElectALeader(t *testing.T) {
 func TestAHandoverSucceedsOnSlowDisks(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, 1, 3)
+	c.steadyLeaders()
 	c.start(c.nodes...)
 	c.awaitBalance(3)
 	for _, n := range c.nodes {
@@ -172,6 +173,7 @@ func TestNoCommitCountsAWriteThatIsNotDurable(t *testing.T) {
 func TestNoVoteIsGivenBeforeItIsDurable(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, 1, 3)
+	c.steadyLeaders()
 	c.start(c.nodes...)
 	c.awaitBalance(3)
 	leader := c.write(0, "k", "v")
@@ -187,6 +189,7 @@ func TestNoVoteIsGivenBeforeItIsDurable(t *testing.T) {
 func TestNoVoteIsAskedForBeforeTheTermIsDurable(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, 1, 3)
+	c.steadyLeaders()
 	c.start(c.nodes...)
 	c.awaitBalance(3)
 	c.eventually(func() error {
@@ -282,6 +285,7 @@ func TestOneShardsDirectoryCanBeRemovedOrPutBackAfterACrash(t *testing.T) {
 func TestAHandoverThatFailsOnlyDelaysCommits(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, 1, 3)
+	c.steadyLeaders()
 	c.start(c.nodes...)
 	c.awaitBalance(3)
 	gone := c.others(c.write(0, "k", "v"))[0]

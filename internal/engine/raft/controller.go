@@ -136,7 +136,7 @@ func (st *leaderController) diskHangs(s *shard) bool {
 		st.appliedAt = time.Now()
 	}
 	takes := st.k.e.wal.WriteTakes()
-	standsStill := takes > diskTimeout && time.Since(st.appliedAt) > stillAfter
+	standsStill := takes > st.k.e.tuning.diskTimeout && time.Since(st.appliedAt) > stillAfter
 	onlySlow := st.leftDisk.Before(s.began) && time.Since(st.leftDisk) < slowDiskMemory
 	return takes > hungLogTimeout || standsStill && !onlySlow
 }

@@ -145,6 +145,7 @@ func TestACertainLossWaitsForTheOperator(t *testing.T) {
 func TestAPanicInRaftStopsOnlyItsReplica(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, 2, 3)
+	c.steadyLeaders()
 	c.start(c.nodes...)
 	c.awaitBalance(3)
 	leader := c.write(0, "k", "before")

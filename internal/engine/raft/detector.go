@@ -32,10 +32,15 @@ const (
 	ownPause = 30 * time.Millisecond
 )
 
+// silenceBounds limit how long a follower waits for a silent leader.
+type silenceBounds struct{ shortest, longest time.Duration }
+
 // A detector decides when a follower asks for pre-votes. Raft's own clock would have to
 // tick for every shard, and could not adapt. A mistake here costs little, because a
 // leader is deposed only if a majority suspects it.
 type detector struct {
+	bounds silenceBounds
+
 	mu           sync.Mutex
 	leader, term uint64
 	lastSign     time.Time
@@ -49,8 +54,8 @@ type detector struct {
 	elections int // since the last election that had a winner
 }
 
-func newDetector(now time.Time, term uint64) *detector {
-	return &detector{lastSign: now, retry: firstPreVoteRetry, ownTerm: term}
+func newDetector(now time.Time, term uint64, bounds silenceBounds) *detector {
+	return &detector{bounds: bounds, lastSign: now, retry: firstPreVoteRetry, ownTerm: term}
 }
 
 // heard notes a sign of life from a leader.
@@ -62,7 +67,7 @@ func (d *detector) heard(now time.Time, leader, term uint64) {
 	}
 	// A much longer gap was an outage, and says nothing of how busy the machines are.
 	gap := now.Sub(d.lastSign)
-	usual := term == d.term && !d.hungUp && gap < 2*longestSilence
+	usual := term == d.term && !d.hungUp && gap < 2*d.bounds.longest
 	if usual && (gap > d.longestGap || now.Sub(d.longestGapAt) > silenceMemory) {
 		d.longestGap = gap
 		d.longestGapAt = now
@@ -99,7 +104,7 @@ func (d *detector) timeout() time.Duration {
 	if d.hungUp {
 		return 0
 	}
-	return min(max(2*d.longestGap, shortestSilence), longestSilence)
+	return min(max(2*d.longestGap, d.bounds.shortest), d.bounds.longest)
 }
 
 // suspects reports whether the replica would grant another's pre-vote. It does so a little before

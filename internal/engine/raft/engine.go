@@ -61,6 +61,9 @@ type tuning struct {
 	space       func(dir string) (free, total uint64, err error)
 	// A write that takes hangAfter counts as hung.
 	hangAfter time.Duration
+	// The rest stand in for the constants of the same names.
+	silence                                                 silenceBounds
+	quorumTimeout, diskTimeout, commitTimeout, leaveTimeout time.Duration
 	// marksUnder is a directory on a tmpfs.
 	marksUnder string
 }
@@ -71,6 +74,12 @@ var defaults = tuning{
 	space:       diskSpace,
 	hangAfter:   10 * time.Second,
 	marksUnder:  marks.DefaultBase(),
+
+	silence:       silenceBounds{shortestSilence, longestSilence},
+	quorumTimeout: quorumTimeout,
+	diskTimeout:   diskTimeout,
+	commitTimeout: commitTimeout,
+	leaveTimeout:  leaveTimeout,
 }
 
 func (t tuning) checkpoint() raftlog.Size {

@@ -18,6 +18,7 @@ func TestConformance(t *testing.T) {
 		t.Run(fmt.Sprint(nodes, "nodes"), func(t *testing.T) {
 			t.Parallel()
 			c := newCluster(t, nodes, 9, 3)
+			c.steadyLeaders()
 			c.start(c.nodes...)
 			c.awaitBalance(nodes)
 			next := ids.Shard(0)
@@ -46,6 +47,7 @@ func TestALoneNodeRestarts(t *testing.T) {
 func TestLeadersSpreadFailOverAndDriftBack(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 5, 5, 3)
+	c.steadyLeaders()
 	c.start(c.nodes...)
 	c.awaitBalance(3)
 	victim := c.write(2, "a", "1")
@@ -74,6 +76,7 @@ func TestLeadersSpreadFailOverAndDriftBack(t *testing.T) {
 func TestALeaderThatIsCutOffStopsLeading(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, 1, 3)
+	c.steadyLeaders()
 	c.start(c.nodes...)
 	c.awaitBalance(3)
 	old := c.leading(0)

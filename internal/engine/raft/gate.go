@@ -28,6 +28,7 @@ func (k *supervisor) awaitPass(ctx context.Context, d *disk, since time.Time) (c
 	}
 	began := time.Now()
 	complained := time.Now()
+	var confirmation confirmationProgress // it says nothing of what a later run may forget
 	for ctx.Err() == nil && !k.removed() {
 		_, waiting.marked = k.recall(d)
 		k.enter(waiting)
@@ -44,7 +45,7 @@ func (k *supervisor) awaitPass(ctx context.Context, d *disk, since time.Time) (c
 			k.damage = nil
 			break
 		}
-		pass, err := k.tryPass(ctx, d, since, time.Since(began) < confirmQuorumTimeout)
+		pass, err := k.tryPass(ctx, d, since, &confirmation, time.Since(began) < confirmQuorumTimeout)
 		if err == nil {
 			return pass, nil
 		}
@@ -58,7 +59,7 @@ func (k *supervisor) awaitPass(ctx context.Context, d *disk, since time.Time) (c
 	return cluster.Pass{}, errRestart
 }
 
-func (k *supervisor) tryPass(ctx context.Context, d *disk, since time.Time, gently bool) (cluster.Pass, error) {
+func (k *supervisor) tryPass(ctx context.Context, d *disk, since time.Time, confirmation *confirmationProgress, gently bool) (cluster.Pass, error) {
 	if k.e.room.Load() == exhausted {
 		return cluster.Pass{}, ErrFull
 	}
@@ -80,7 +81,7 @@ func (k *supervisor) tryPass(ctx context.Context, d *disk, since time.Time, gent
 		}
 	}
 	if view := k.e.peers.View(); view.Quorate(k.shard) && len(view.Members[k.shard].Voters) > 1 {
-		if pass, err := k.askQuorum(ctx); err == nil || gently {
+		if pass, err := k.askQuorum(ctx, confirmation); err == nil || gently {
 			return pass, err
 		}
 	}
@@ -175,39 +176,51 @@ type quorumConfirmation struct {
 	Welcome bool `json:",omitempty"`
 }
 
+// A confirmationProgress is how far a quorum confirmation has got. It lasts for one stay at the
+// gate, so that a replica deposes only one leader, however slow the steps are.
+type confirmationProgress struct {
+	first uint64 // the term of the first commit, or 0
+}
+
 // askQuorum gets a pass by quorum confirmation. It asks the other replicas to commit an entry,
 // change their leader, and commit again. After the first commit, nothing depends on what this
 // replica may have forgotten. After the change, no leader remembers what it had acknowledged
 // either. A new replica (see Welcome) needs no change of leader, since there is nothing to
 // remember.
-func (k *supervisor) askQuorum(ctx context.Context) (cluster.Pass, error) {
-	ctx, cancel := context.WithTimeout(ctx, confirmQuorumTimeout)
-	defer cancel()
-	var first uint64
+func (k *supervisor) askQuorum(ctx context.Context, progress *confirmationProgress) (cluster.Pass, error) {
 	err := errors.New("the shard has no leader")
-	for ctx.Err() == nil {
+	for began := time.Now(); ctx.Err() == nil && time.Since(began) < confirmQuorumTimeout; {
 		changed := k.e.peers.Changed()
 		if leader := k.e.Leader(k.shard); leader != "" {
 			var v quorumConfirmation
-			url := fmt.Sprintf("%s%s%d?replica=%d&resign=%d", leader, confirmQuorumPath, k.shard, k.id, first)
-			err = k.e.self.Call(ctx, http.MethodPost, url, &v)
+			v, err = k.askLeader(ctx, leader, progress.first)
 			if err == nil {
 				k.e.peers.Learn(k.shard, v.Members)
 				switch {
 				case k.removed() || cluster.Forced(v.Term) < k.members().Forced:
 					return cluster.Pass{}, errors.New("the member list has changed")
-				case v.Welcome || first != 0 && v.Term > first:
+				case v.Welcome || progress.first != 0 && v.Term > progress.first:
 					return cluster.Pass{Term: v.Term, Floor: cluster.Position{Term: v.Term}}, nil
-				case first == 0:
-					first = v.Term
-					continue
 				}
 				err = errors.New("the leader has not changed")
+				if progress.first == 0 {
+					progress.first = v.Term
+					continue
+				}
 			}
 		}
 		pause(ctx, changed)
 	}
 	return cluster.Pass{}, err
+}
+
+// askLeader calls confirmQuorum on another node. It waits for as long as that node's commit may take.
+func (k *supervisor) askLeader(ctx context.Context, leader string, resign uint64) (v quorumConfirmation, err error) {
+	ctx, cancel := context.WithTimeout(ctx, commitTimeout+time.Second)
+	defer cancel()
+	url := fmt.Sprintf("%s%s%d?replica=%d&resign=%d", leader, confirmQuorumPath, k.shard, k.id, resign)
+	err = k.e.self.Call(ctx, http.MethodPost, url, &v)
+	return v, err
 }
 
 // confirmQuorum commits an entry for a replica at the start gate. If this replica leads in the term

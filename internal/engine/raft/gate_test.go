@@ -1,11 +1,13 @@
 package raft
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"maps"
 	"path/filepath"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -219,6 +221,7 @@ func TestARemovedReplicaGetsNoAnswer(t *testing.T) {
 func TestAFloorFallsWhenItsLogIsLost(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, 1, 3)
+	c.steadyLeaders()
 	c.start(c.nodes...)
 	best := c.write(0, "k", "v")
 	others := c.others(best)
@@ -328,4 +331,29 @@ func TestForceStartOfALoneSurvivorThatKeptRunning(t *testing.T) {
 		return Force(t.Context(), nil, status.Repository, status.Stalled[0])
 	})
 	c.want(0, "k", "v")
+}
+
+// Five replicas survive a restart beside a dead node. On these disks, two commits and the handover
+// between them take longer than confirmQuorumTimeout.
+func TestARestartOnSlowDisksGetsInBesideADeadNode(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 5, 1, 5)
+	c.start(c.nodes...)
+	c.awaitBalance(5)
+	witness := c.write(0, "k", "v")
+	dead := c.others(witness)[0]
+	restarted := c.others(witness)[1]
+	c.stop(dead, restarted)
+	for _, n := range c.up() {
+		defer n.slowLog(350 * time.Millisecond)()
+	}
+	ctx, stop := context.WithCancel(t.Context())
+	var load sync.WaitGroup
+	defer load.Wait()
+	defer stop()
+	load.Go(func() { c.count(ctx, 0) })
+	time.Sleep(3 * time.Second) // for the leader to learn how slow its followers are
+
+	restarted.start()
+	restarted.awaitState(cluster.Running)
 }

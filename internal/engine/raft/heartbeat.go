@@ -148,6 +148,7 @@ func (r *replica) beatAsLeader(b *beat, term uint64) {
 		r.hadQuorum = b.now // the answers may be waiting to be read
 	}
 	commit := r.node.BasicStatus().GetCommit()
+	halfTimeout := r.k.e.tuning.quorumTimeout / 2
 	voters := 0
 	heard := 0
 	r.node.WithProgress(func(id uint64, kind raft.ProgressType, p tracker.Progress) {
@@ -158,7 +159,7 @@ func (r *replica) beatAsLeader(b *beat, term uint64) {
 			return
 		}
 		voters++
-		if id == r.id || r.progress(id).silence() < quorumTimeout/2 {
+		if id == r.id || r.progress(id).silence() < halfTimeout {
 			heard++
 		}
 	})
@@ -168,7 +169,7 @@ func (r *replica) beatAsLeader(b *beat, term uint64) {
 	if !b.late {
 		r.checkHandover(b.now)
 	}
-	if b.now.Sub(r.hadQuorum) > quorumTimeout/2 {
+	if b.now.Sub(r.hadQuorum) > halfTimeout {
 		// Make Raft step down. The first check clears its record of which followers are active, so
 		// the second finds no quorum.
 		r.stepOwn(pb.MsgCheckQuorum)
@@ -245,7 +246,7 @@ func (r *replica) standIfDue(now time.Time) {
 // only voter of an outdated member list, it needs no message to win.
 func (r *replica) stand() {
 	status := r.log.Status()
-	if !status.Learner && !status.BelowFloor && r.k.e.wal.WriteTakes() < diskTimeout {
+	if !status.Learner && !status.BelowFloor && r.k.e.wal.WriteTakes() < r.k.e.tuning.diskTimeout {
 		_ = r.node.Campaign() // it cannot fail
 	}
 }

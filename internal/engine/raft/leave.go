@@ -24,7 +24,7 @@ const (
 func (e *Engine) Leave(ctx context.Context) []ids.Shard {
 	e.stopping.Store(true)
 	e.peers.Announce()
-	poll, cancel := context.WithTimeout(ctx, leaveTimeout)
+	poll, cancel := context.WithTimeout(ctx, e.tuning.leaveTimeout)
 	defer cancel()
 	lost := e.peers.Poll(poll).StoppedBy(e.self.URL)
 	e.handOverAll(ctx, lost)

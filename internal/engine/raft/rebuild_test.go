@@ -27,6 +27,7 @@ func newCrawlingCluster(t *testing.T) *testCluster {
 	c := newCluster(t, 3, 1, 3)
 	c.shortLog()
 	c.tuning.rebuildRate = crawl
+	c.steadyLeaders()
 	c.start(c.nodes...)
 	return c
 }

@@ -109,7 +109,7 @@ func (s *shard) propose(entry *pb.Entry) (wait func(abandon <-chan struct{}) (ro
 	if err != nil {
 		return func(<-chan struct{}) (rows.Result, error) { return rows.Result{}, err }
 	}
-	deadline := time.Now().Add(commitTimeout)
+	deadline := time.Now().Add(s.r.k.e.tuning.commitTimeout)
 	return func(abandon <-chan struct{}) (rows.Result, error) {
 		timeout := time.NewTimer(max(time.Until(deadline), time.Millisecond))
 		defer timeout.Stop()

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/tidemark/tidemark/internal/engine"
 	"github.com/tidemark/tidemark/internal/engine/enginetest"
@@ -197,6 +198,7 @@ func TestALogFromTheFoundingIsNoFoundingOnceTheShardHasServed(t *testing.T) {
 func TestLeave(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, 2, 3)
+	c.tuning.leaveTimeout = time.Minute // a node that is down refuses at once
 	c.start(c.nodes...)
 	c.awaitBalance(3)
 	both := []ids.Shard{0, 1}
