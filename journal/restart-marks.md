@@ -1,5 +1,7 @@
 # Restarting beside a dead node
 
+**The marks have been removed.** They let an old disk skip the start gate, and [no repair closed that](bugs/restart-marks-let-an-old-disk-skip-the-gate.md). The rest of this page is history.
+
 ## The problem
 
 With one of three nodes dead, a clean restart of another stopped their shards until the dead one came back. Two nodes ran with

@@ -239,7 +239,6 @@ func theKeyringIsLost(w *world) {
 	hold := w.pin(snapshot.Id)
 
 	// The node starts from its own copy. Being the only one, it grants nothing until it has read its ownership records.
-	w.keepMarks = true
 	node.Kill()
 	bucket.Kill()
 	w.start(node)
@@ -394,7 +393,6 @@ func keysWithTheBucketDown(w *world) {
 	key := w.pin(snapshot.Id).EncryptionKey()
 	bucket := w.cluster.Stores()[0]
 	bucket.Kill()
-	w.keepMarks = true
 	for _, node := range w.cluster.Nodes() {
 		node.Kill()
 		w.restart(node)

@@ -106,22 +106,9 @@ func (w *world) publishMany(n int) (all []saved) {
 // outlastTheWait gives a shard that has started cold time to do its worst.
 func outlastTheWait() { time.Sleep(6 * recordEvery) }
 
-// withAndWithoutMarks runs a test once with reboots, and once with restarts of the processes.
-func withAndWithoutMarks(t *testing.T, test func(t *testing.T, keepMarks bool)) {
+func TestACopyOfTheCatalogDeletesNothing(t *testing.T) {
 	t.Parallel()
-	for name, keepMarks := range map[string]bool{"Reboots": false, "Restarts": true} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			test(t, keepMarks)
-		})
-	}
-}
-
-func TestACopyOfTheCatalogDeletesNothing(t *testing.T) { withAndWithoutMarks(t, aCopyDeletesNothing) }
-
-func aCopyDeletesNothing(t *testing.T, keepMarks bool) {
 	w, _ := startOwned(t, local.Options{Nodes: 3, Shards: 2})
-	w.keepMarks = keepMarks
 	held := w.publishOnEveryShard()
 	w.killAll()
 	w.copyDirs(".copy")
@@ -346,12 +333,8 @@ func TestADeletedRecordStopsDeletionUntilATakeover(t *testing.T) {
 
 // The wait is as long as in production here, so a shard that waited would be seen to.
 func TestOnlyAnUncleanStopIsFollowedByTheWait(t *testing.T) {
-	withAndWithoutMarks(t, onlyAnUncleanStopWaits)
-}
-
-func onlyAnUncleanStopWaits(t *testing.T, keepMarks bool) {
+	t.Parallel()
 	w := enter(t, startCluster(t, 3, 2, time.Hour))
-	w.keepMarks = keepMarks
 	garbage := w.publishOnEveryShard()
 	for _, node := range w.cluster.Nodes() {
 		node.Stop()

@@ -44,7 +44,6 @@ func TestUpgrade(t *testing.T) {
 				},
 			})
 			u := &upgrade{world: enter(t, cluster), previous: previous}
-			u.keepMarks = true
 			u.fillBeforeUpgrade()
 			u.replaceNodesUnderLoad()
 			u.checkWhatWasStored()

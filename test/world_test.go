@@ -33,9 +33,6 @@ type world struct {
 	store   clusterfile.Store
 	sdk     *client.Client
 	host    *client.Host
-
-	// keepMarks has a restart be one of the process, after which the node may resume without the start gate.
-	keepMarks bool
 }
 
 // startCluster starts a cluster whose background passes run all the time.
@@ -278,12 +275,8 @@ func (w *world) waitUntilEmpty() {
 	})
 }
 
-// start starts a process. A node comes back as from a reboot, unless the test has set keepMarks.
 func (w *world) start(p *local.Process) {
 	w.Helper()
-	if !w.keepMarks {
-		w.check(p.LoseMarks())
-	}
 	w.check(p.Start())
 }
 

@@ -18,7 +18,6 @@ import (
 	"github.com/prometheus/procfs"
 
 	"github.com/tidemark/tidemark/internal/config"
-	"github.com/tidemark/tidemark/internal/engine/raft/marks"
 	"github.com/tidemark/tidemark/internal/local/clusterfile"
 	"github.com/tidemark/tidemark/internal/security/certs"
 )
@@ -162,17 +161,6 @@ func (p *Process) Kill() { p.end(syscall.SIGKILL) }
 
 // Stop asks the process to end, kills it if it does not, and returns when it is gone.
 func (p *Process) Stop() { p.end(syscall.SIGTERM) }
-
-// LoseMarks does to a stopped node what a reboot of its machine would, so that its replicas
-// must pass the start gate. It does nothing to a running node, or to any other process.
-func (p *Process) LoseMarks() error {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.last.alive() {
-		return nil
-	}
-	return marks.Remove(marks.DefaultBase(), p.Dir)
-}
 
 // Freeze suspends the process. Its sockets stay open and nothing answers. On a busy
 // machine its threads run on for a while after the signal, so Freeze waits for them.

@@ -49,7 +49,7 @@ func (a *audit) breakNodesAndDisks() {
 		old := target{"a node", some, []harm{{"outvote with the old disk of", a.outvote, a.startAll}}}
 		targets = append(targets, old, target{"a node", some, []harm{{"empty the disk of", emptyDisk, (*local.Process).Start}}})
 		time.Sleep(time.Second)
-		a.strike(random, old, false) // no run is without it
+		a.strike(random, old) // no run is without it
 	}
 	a.storm(random, targets...)
 }
@@ -70,7 +70,6 @@ func (a *audit) outvote(b *local.Process) error {
 	others[1].Kill()
 	time.Sleep(2 * time.Second)
 	others[0].Kill()
-	err = errors.Join(err, others[0].LoseMarks()) // or A and C would resume later, and not muster
 	err = errors.Join(err, emptyDisk(b), os.Rename(old, b.Dir), b.Start(), others[1].Start())
 	time.Sleep(2 * time.Second)
 	return err
@@ -105,12 +104,10 @@ func (a *audit) firstLeader() (leader []*local.Process) {
 }
 
 // storm harms one target at a time. Some faults, and some gaps between them,
-// are longer than the silence that makes a suspect. Every second fault reboots the nodes that it stops.
+// are longer than the silence that makes a suspect.
 func (a *audit) storm(random *rand.Rand, targets ...target) {
-	reboot := true
 	for time.Sleep(time.Second); a.stormy(); time.Sleep(spell(random)) {
-		a.strike(random, targets[random.IntN(len(targets))], reboot)
-		reboot = !reboot
+		a.strike(random, targets[random.IntN(len(targets))])
 	}
 }
 
@@ -119,7 +116,7 @@ func spell(random *rand.Rand) time.Duration {
 	return time.Duration(f * f * float64(2*silence))
 }
 
-func (a *audit) strike(random *rand.Rand, t target, reboot bool) {
+func (a *audit) strike(random *rand.Rand, t target) {
 	h := t.harms[random.IntN(len(t.harms))]
 	e := a.begin(event{Op: "fault", Name: h.name + " " + t.name})
 	processes := t.processes()
@@ -132,9 +129,6 @@ func (a *audit) strike(random *rand.Rand, t target, reboot bool) {
 	}
 	all(h.do)
 	time.Sleep(spell(random))
-	if reboot {
-		all((*local.Process).LoseMarks)
-	}
 	all(h.undo)
 	all(func(p *local.Process) error { return p.Ready(a.ctx) })
 	a.end(e)

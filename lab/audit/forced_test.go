@@ -55,7 +55,7 @@ func TestForcedStart(t *testing.T) {
 		for _, p := range []*local.Process{nodes[0], nodes[2]} {
 			f.mustRun("node", "remove", p.URL, "--node", living[0].URL)
 		}
-		f.strike(f.random, target{"all nodes", func() []*local.Process { return living }, harms[:1]}, true) // the pause must not come back
+		f.strike(f.random, target{"all nodes", func() []*local.Process { return living }, harms[:1]}) // the pause must not come back
 	})
 }
 
@@ -339,7 +339,7 @@ func (f *forcing) crash(nodes []*local.Process) {
 	for range 3 {
 		time.Sleep(time.Duration(f.random.IntN(1200)) * time.Millisecond)
 		some := nodes[f.random.IntN(len(nodes)):][:1]
-		f.strike(f.random, target{"a node", func() []*local.Process { return some }, harms[:1]}, true)
+		f.strike(f.random, target{"a node", func() []*local.Process { return some }, harms[:1]})
 	}
 }
 
@@ -349,7 +349,7 @@ func (f *forcing) storm(nodes []*local.Process, forced []string) {
 	targets := []target{{"a node", func() []*local.Process { return nodes[f.random.IntN(len(nodes)):][:1] }, harms},
 		{"all nodes", func() []*local.Process { return nodes }, harms}, {"the store", f.cluster.Stores, harms}}
 	for i, began := 0, time.Now(); i < len(targets) || time.Since(began) < min(*duration, time.Minute); i++ {
-		f.strike(f.random, targets[i%len(targets)], i%2 == 1)
+		f.strike(f.random, targets[i%len(targets)])
 		var paused []string
 		f.await("every shard answers", func() (all bool) { paused, all = f.status().forced(); return all })
 		f.expect("forced", "the shards that say why they are paused", paused, forced)

@@ -6,7 +6,6 @@ import json
 import os
 import secrets
 import signal
-import tempfile
 import threading
 import time
 import urllib.request
@@ -112,14 +111,11 @@ class Cluster:
         self.nodes = [Node(number, args.binary, directory) for number in range(1, args.nodes + 1)]
         self.others = []  # the stores and the probes
         self.isolated = isolated
-        # A node keeps files in memory for its restart. They must go when the run ends.
-        self.runtime = tempfile.TemporaryDirectory(prefix="grid-runtime-", dir="/dev/shm")
         # These say why the faults of a kind cannot be injected, or are None.
         self.no_network = "it takes root, to make namespaces"
         self.no_disks = self.no_network
 
     def start(self):
-        os.environ["RUNTIME_DIRECTORY"] = self.runtime.name
         for node in self.nodes:
             os.mkdir(node.disk)
         if self.isolated:
@@ -214,4 +210,3 @@ class Cluster:
         for node in self.nodes:
             if os.path.ismount(node.disk):
                 run("umount", node.disk)
-        self.runtime.cleanup()

@@ -34,7 +34,7 @@ type gate struct {
 	rolledBack bool  // whether a disk was replaced by an older one
 
 	// A majority was last stopped before campaign coldFrom. That campaign and all later ones must
-	// count at least coldStarts cold starts; see gate_marks.go.
+	// count at least coldStarts cold starts; see gate_starts.go.
 	coldFrom, coldStarts uint8
 }
 
@@ -56,7 +56,6 @@ type replica struct {
 	ignoresRemoved bool  // it has heard so, and ignores the replica that has left
 
 	restart uint8   // while the replica is at the gate, the number of its restart plus one
-	marked  bool    // it is at the gate, and its log agrees with its restart mark
 	barrier entries // entries that were written to confirm the quorum since it stopped
 	runs    uint8   // the campaign in which it is candidate or leader, as a bit
 	voted   uint8   // the campaigns for which it has voted, as bits
@@ -91,40 +90,35 @@ type shape struct {
 	oneByOne bool
 	// loses lets the disks lose committed writes, in these ways (gate_starts.go).
 	loses losses
-	// marks lets a replica resume by its restart mark (gate_marks.go).
-	marks bool
+	// outages checks that a stop of a majority is followed by a cold start (gate_starts.go).
+	outages bool
 }
 
 var shapes = map[string]shape{
-	"gate3":             {replicas: 3, campaigns: 3, restarts: 2, writers: 1, leap: 2},
-	"gate3busy":         {replicas: 3, campaigns: 3, restarts: 1, writers: 3, leap: 2},
-	"gate5":             {replicas: 5, campaigns: 3, restarts: 1, writers: 1, leap: 2},
-	"gate1to2":          {replicas: 2, campaigns: 3, restarts: 2, writers: 3, leap: 1, change: +1},
-	"gate3to4":          {replicas: 4, campaigns: 2, restarts: 2, writers: 1, leap: 1, change: +1},
-	"gate4to3":          {replicas: 4, campaigns: 3, restarts: 1, writers: 1, leap: 2, change: -1},
-	"gateNew3":          {replicas: 3, campaigns: 3, restarts: 2, writers: 1, leap: 2, change: +1, newcomer: true},
-	"gateNew4":          {replicas: 4, campaigns: 2, restarts: 2, writers: 2, leap: 1, change: +1, newcomer: true},
-	"starts3":           {replicas: 3, campaigns: 3, restarts: 3, writers: 1, leap: 1, loses: emptyDisks},
-	"starts3old":        {replicas: 3, campaigns: 3, restarts: 2, writers: 1, leap: 1, loses: emptyDisks | oldDisks},
-	"largeStarts4to3":   {replicas: 4, campaigns: 3, restarts: 2, writers: 1, leap: 1, change: -1, loses: emptyDisks},
-	"largeStarts3to4":   {replicas: 4, campaigns: 2, restarts: 2, writers: 2, leap: 1, change: +1, loses: emptyDisks | oldDisks},
-	"starts5":           {replicas: 5, campaigns: 2, restarts: 3, writers: 1, leap: 1, loses: emptyDisks},
-	"marks3":            {replicas: 3, campaigns: 3, restarts: 2, writers: 1, leap: 1, marks: true},
-	"marksStarts3":      {replicas: 3, campaigns: 2, restarts: 3, writers: 1, leap: 1, loses: emptyDisks | oldDisks, marks: true},
-	"largeMarks3":       {replicas: 3, campaigns: 3, restarts: 3, writers: 1, leap: 1, marks: true},
-	"largeMarks5":       {replicas: 5, campaigns: 2, restarts: 3, writers: 1, leap: 1, marks: true},
-	"largeMarks3to4":    {replicas: 4, campaigns: 2, restarts: 2, writers: 1, leap: 1, change: +1, marks: true},
-	"largeMarks4to3":    {replicas: 4, campaigns: 3, restarts: 2, writers: 1, leap: 1, change: -1, marks: true},
-	"largeMarksStarts3": {replicas: 3, campaigns: 3, restarts: 3, writers: 1, leap: 1, loses: emptyDisks | oldDisks, marks: true},
-	"largeNew4":         {replicas: 4, campaigns: 3, restarts: 2, writers: 2, leap: 1, change: +1, newcomer: true},
-	"large3":            {replicas: 3, campaigns: 3, restarts: 3, writers: 3, leap: 1},
-	"large3slow":        {replicas: 3, campaigns: 3, restarts: 2, writers: 1, leap: 1, oneByOne: true},
-	"large5":            {replicas: 5, campaigns: 3, restarts: 2, writers: 1, leap: 2},
-	"large5terms":       {replicas: 5, campaigns: 4, restarts: 1, writers: 1, leap: 1},
-	"large3to4":         {replicas: 4, campaigns: 3, restarts: 2, writers: 1, leap: 1, change: +1},
-	"large3to4terms":    {replicas: 4, campaigns: 3, restarts: 1, writers: 1, leap: 2, change: +1},
-	"large4to3":         {replicas: 4, campaigns: 3, restarts: 2, writers: 1, leap: 1, change: -1},
-	"large4to5":         {replicas: 5, campaigns: 3, restarts: 1, writers: 1, leap: 2, change: +1},
+	"gate3":           {replicas: 3, campaigns: 3, restarts: 2, writers: 1, leap: 2},
+	"gate3busy":       {replicas: 3, campaigns: 3, restarts: 1, writers: 3, leap: 2},
+	"gate5":           {replicas: 5, campaigns: 3, restarts: 1, writers: 1, leap: 2},
+	"gate1to2":        {replicas: 2, campaigns: 3, restarts: 2, writers: 3, leap: 1, change: +1},
+	"gate3to4":        {replicas: 4, campaigns: 2, restarts: 2, writers: 1, leap: 1, change: +1},
+	"gate4to3":        {replicas: 4, campaigns: 3, restarts: 1, writers: 1, leap: 2, change: -1},
+	"gateNew3":        {replicas: 3, campaigns: 3, restarts: 2, writers: 1, leap: 2, change: +1, newcomer: true},
+	"gateNew4":        {replicas: 4, campaigns: 2, restarts: 2, writers: 2, leap: 1, change: +1, newcomer: true},
+	"starts3":         {replicas: 3, campaigns: 3, restarts: 3, writers: 1, leap: 1, loses: emptyDisks},
+	"starts3old":      {replicas: 3, campaigns: 3, restarts: 2, writers: 1, leap: 1, loses: emptyDisks | oldDisks},
+	"largeStarts4to3": {replicas: 4, campaigns: 3, restarts: 2, writers: 1, leap: 1, change: -1, loses: emptyDisks},
+	"largeStarts3to4": {replicas: 4, campaigns: 2, restarts: 2, writers: 2, leap: 1, change: +1, loses: emptyDisks | oldDisks},
+	"starts5":         {replicas: 5, campaigns: 2, restarts: 3, writers: 1, leap: 1, loses: emptyDisks},
+	"outages3":        {replicas: 3, campaigns: 2, restarts: 3, writers: 1, leap: 1, loses: emptyDisks | oldDisks, outages: true},
+	"largeOutages3":   {replicas: 3, campaigns: 3, restarts: 3, writers: 1, leap: 1, loses: emptyDisks | oldDisks, outages: true},
+	"largeNew4":       {replicas: 4, campaigns: 3, restarts: 2, writers: 2, leap: 1, change: +1, newcomer: true},
+	"large3":          {replicas: 3, campaigns: 3, restarts: 3, writers: 3, leap: 1},
+	"large3slow":      {replicas: 3, campaigns: 3, restarts: 2, writers: 1, leap: 1, oneByOne: true},
+	"large5":          {replicas: 5, campaigns: 3, restarts: 2, writers: 1, leap: 2},
+	"large5terms":     {replicas: 5, campaigns: 4, restarts: 1, writers: 1, leap: 1},
+	"large3to4":       {replicas: 4, campaigns: 3, restarts: 2, writers: 1, leap: 1, change: +1},
+	"large3to4terms":  {replicas: 4, campaigns: 3, restarts: 1, writers: 1, leap: 2, change: +1},
+	"large4to3":       {replicas: 4, campaigns: 3, restarts: 2, writers: 1, leap: 1, change: -1},
+	"large4to5":       {replicas: 5, campaigns: 3, restarts: 1, writers: 1, leap: 2, change: +1},
 }
 
 // start returns the initial state, in which there is a leader whose first entry is on every disk.
@@ -157,7 +151,6 @@ func (sh shape) next(s gate, emit step[gate]) {
 		} else {
 			sh.confirmQuorum(s, i, normalized)
 			sh.welcome(s, i, normalized)
-			sh.resume(s, i, normalized)
 		}
 		sh.pollVoters(s, i, normalized)
 	}
@@ -379,7 +372,7 @@ func (sh shape) normalize(s gate) gate {
 func (r replica) rank() (rank uint64) {
 	rank = uint64(r.term)<<56 | uint64(r.floor)<<48 | uint64(r.log)<<40 | uint64(r.barrier)<<32 | uint64(r.acked)<<24 |
 		uint64(r.runs)<<20 | uint64(r.voted)<<16 | uint64(r.told)<<12 | uint64(r.restart)<<8
-	for i, flag := range [...]bool{r.changing, r.knows, r.ignoresRemoved, r.marked} {
+	for i, flag := range [...]bool{r.changing, r.knows, r.ignoresRemoved} {
 		if flag {
 			rank |= 1 << i
 		}

@@ -15,10 +15,8 @@ func (sh shape) stop(s gate, i int, emit step[gate]) {
 	s.restarts++
 	r.restart = s.restarts
 	r.runs = 0
-	if sh.marks {
+	if sh.outages {
 		sh.noteOutage(&s)
-		sh.stopProcess(s, i, emit)
-		r.marked = is("anyLogResumes")
 	}
 	r.floor = 0
 	r.ignoresRemoved = false
@@ -197,7 +195,6 @@ func (sh shape) admit(s *gate, i int, p pass) {
 	s.polls[r.restart-1] = pass{}
 	r.restart = 0
 	r.barrier = 0
-	r.marked = false
 	if sh.loses != 0 && (r.log == 0 || r.refill != 0) && !is("partLogCounts") {
 		r.refill = p.floor
 	}

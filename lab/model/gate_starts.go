@@ -19,6 +19,9 @@ const (
 	noColdStart = "a second history commits with no new cold start"
 	noEra       = "lost disks lose a write with no new era"
 	falseAlarm  = "a cold start or an era is counted for one restart or one disk"
+	// A copy of the disks may take over the bucket while a majority is stopped, and only a cold start
+	// makes a shard check for that. The model has no such copy, so it checks the count directly.
+	warmOutage = "a majority was stopped, and a later leader counts no new cold start"
 )
 
 // In the model, a term has three bits that count elections, two that count cold starts, and two
@@ -115,4 +118,23 @@ func (s *gate) checkStarts(leader replica, e int) (violation string) {
 		}
 	}
 	return ""
+}
+
+// noteOutage records, if no majority is running, that later campaigns must count a cold start. A
+// replica for which the quorum has been confirmed counts as running, because its pass may be on its
+// way.
+func (sh shape) noteOutage(s *gate) {
+	if sh.majority(s, false, func(r replica) bool { return r.restart == 0 || s.confirmedFor(r) }) {
+		return
+	}
+	// Only the first outage is checked, since a loss may take the count back.
+	s.coldFrom = s.stood
+	s.coldStarts = 1
+}
+
+// confirmedFor reports whether the other replicas have made both of the commits that a quorum
+// confirmation needs.
+func (s *gate) confirmedFor(r replica) bool {
+	first := r.barrier & s.counted
+	return first != 0 && s.position(s.counted)/2 > s.position(first&-first)/2
 }

@@ -215,7 +215,6 @@ func TestNoVoteIsAskedForBeforeTheTermIsDurable(t *testing.T) {
 func TestARestartedLeaderServesItsWholeLog(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, 1, 3)
-	c.keepMarks = true
 	c.tuning.checkpointEntries = 5
 	c.tuning.keptCheckpoints = 1000
 	c.start(c.nodes...)
@@ -226,9 +225,14 @@ func TestARestartedLeaderServesItsWholeLog(t *testing.T) {
 	for i := range 40 {
 		c.write(0, "k", fmt.Sprint(i))
 	}
+	for _, n := range c.others(behind) {
+		n.awaitRow("k", "39")
+	}
 	c.restart(c.others(behind)...)
-	c.write(0, "k", "last")
+	c.isolate(raftPath, behind) // it is needed at the gate, and gets no entries yet
 	behind.start()
+	c.write(0, "k", "last")
+	c.isolate("")
 	behind.awaitRow("k", "last")
 	if behind.engine.Load().running(0).rebuildFrom.Load() != 0 {
 		t.Error("the follower was rebuilt")

@@ -12,7 +12,6 @@ import (
 	"github.com/tidemark/tidemark/internal/base/dirs"
 	"github.com/tidemark/tidemark/internal/engine/raft/breaker"
 	"github.com/tidemark/tidemark/internal/engine/raft/cluster"
-	"github.com/tidemark/tidemark/internal/engine/raft/marks"
 	"github.com/tidemark/tidemark/internal/engine/raft/raftlog"
 	"github.com/tidemark/tidemark/internal/engine/raft/rows"
 	"github.com/tidemark/tidemark/internal/engine/raft/wal"
@@ -77,7 +76,6 @@ func numbered(dir, format string) (numbers []uint64, err error) {
 // A disk is one replica's open files.
 type disk struct {
 	breaker *breaker.Breaker
-	mark    *marks.Mark
 	log     *raftlog.Log
 	rows    *rows.Rows
 }
@@ -87,17 +85,12 @@ type disk struct {
 func (k *supervisor) openDisk(id uint64) (*disk, error) {
 	d := &disk{breaker: breaker.New()}
 	dir := k.replicaDir(id)
-	var err error
-	d.mark, err = k.e.marks.Mark(k.shard, id)
-	if err != nil {
-		return d, err
-	}
 	if err := dirs.Make(dir); err != nil {
 		return d, err
 	}
 	// Open the log even if the rows are damaged, because it shows how far the shard had committed.
 	applied := uint64(math.MaxUint64)
-	var rowsErr error
+	var rowsErr, err error
 	d.rows, rowsErr = breaker.Get(d.breaker, func() (*rows.Rows, error) {
 		return rows.Open(rows.Options{Dir: dir, Cache: k.e.cache, Buffer: k.e.bufferSize(), Breaker: d.breaker, Log: k.log})
 	})
@@ -105,7 +98,7 @@ func (k *supervisor) openDisk(id uint64) (*disk, error) {
 		applied = d.rows.Applied()
 	}
 	d.log, err = raftlog.Open(raftlog.Options{
-		Dir: dir, ID: id, WAL: k.e.wal, Applied: applied, Segment: k.e.tuning.segment(), Mark: d.mark, Breaker: d.breaker, Log: k.log,
+		Dir: dir, ID: id, WAL: k.e.wal, Applied: applied, Segment: k.e.tuning.segment(), Breaker: d.breaker, Log: k.log,
 		Learn: func(members cluster.Members) { k.e.peers.Learn(k.shard, members) },
 	})
 	err = errors.Join(rowsErr, err)
@@ -144,7 +137,7 @@ func (d *disk) close() error {
 	if d.log != nil {
 		logErr = d.breaker.Finish(d.log.Close)
 	}
-	return errors.Join(rowsErr, logErr, d.mark.Close())
+	return errors.Join(rowsErr, logErr)
 }
 
 // transient reports whether a failure comes from the state of the machine, such as a full disk, and

@@ -10,7 +10,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"maps"
 	"os"
@@ -29,7 +28,6 @@ import (
 	"github.com/tidemark/tidemark/internal/engine"
 	"github.com/tidemark/tidemark/internal/engine/raft/cluster"
 	"github.com/tidemark/tidemark/internal/engine/raft/cluster/gossip"
-	"github.com/tidemark/tidemark/internal/engine/raft/marks"
 	"github.com/tidemark/tidemark/internal/engine/raft/raftlog"
 	"github.com/tidemark/tidemark/internal/engine/raft/wal"
 	"github.com/tidemark/tidemark/internal/engine/raft/wire"
@@ -64,8 +62,6 @@ type tuning struct {
 	// The rest stand in for the constants of the same names.
 	silence                                                 silenceBounds
 	quorumTimeout, diskTimeout, commitTimeout, leaveTimeout time.Duration
-	// marksUnder is a directory on a tmpfs.
-	marksUnder string
 }
 
 var defaults = tuning{
@@ -73,7 +69,6 @@ var defaults = tuning{
 	rebuildRate: 48 << 20,
 	space:       diskSpace,
 	hangAfter:   10 * time.Second,
-	marksUnder:  marks.DefaultBase(),
 
 	silence:       silenceBounds{shortestSilence, longestSilence},
 	quorumTimeout: quorumTimeout,
@@ -100,7 +95,6 @@ type Engine struct {
 	tuning   tuning
 	self     gossip.Caller
 	lock     *os.File
-	marks    *marks.Dir
 	wal      *wal.WAL
 	network  *network
 	opened   time.Time
@@ -152,7 +146,6 @@ func open(opts Options, tuning tuning) (*Engine, error) {
 		rebuilds: rate.NewLimiter(tuning.rebuildRate, int(tuning.rebuildRate/8)),
 	}
 	e.supervisors.Store(&map[ids.Shard]*supervisor{})
-	e.openMarks()
 	e.network = newNetwork(wire.Dialer{Header: e.self.Header(), TLS: opts.Credential.ClientTLS()})
 	e.peers, err = gossip.Open(gossip.Options{
 		Self: e.self, Seeds: slices.Concat(opts.Config.Founders, opts.Config.Join), File: filepath.Join(opts.Dir, "members"),
@@ -162,24 +155,12 @@ func open(opts Options, tuning tuning) (*Engine, error) {
 		err = e.findReplicas()
 	}
 	if err != nil {
-		return nil, errors.Join(err, e.marks.Close(), lock.Close())
+		return nil, errors.Join(err, lock.Close())
 	}
 	// Shard 0 is placed by the configuration, and its leader places the others.
 	founders := slices.Sorted(slices.Values(opts.Config.Founders))
 	e.peers.Learn(0, cluster.BootstrapConfig(founders[:min(opts.Config.Replicas, len(founders))]))
 	return e, nil
-}
-
-// openMarks opens the node's restart marks. If it cannot, the node runs without them, and every
-// restart then has to pass the start gate in full.
-func (e *Engine) openMarks() {
-	var err error
-	e.marks, err = marks.Open(e.tuning.marksUnder, fmt.Sprint(e.self.Repository, " ", e.self.URL), e.opts.Dir)
-	if err != nil {
-		e.opts.Log.Warn("this node keeps no marks, so a restart beside a dead node will stop their shards; set RUNTIME_DIRECTORY to a directory on a tmpfs", "error", err)
-		e.marks = marks.None()
-	}
-	e.self.Marks = e.marks.ID()
 }
 
 // Run implements engine.Engine. No failure of a replica ends it. It closes the
@@ -215,7 +196,7 @@ func (e *Engine) Run(ctx context.Context, lead engine.Lead) error {
 	e.network.end()
 	workers.Wait()
 	e.wal.Close()
-	return errors.Join(e.marks.Close(), e.lock.Close())
+	return e.lock.Close()
 }
 
 // pause waits for a change, or for a tick.
@@ -263,7 +244,6 @@ func (e *Engine) report() cluster.Report {
 	report := cluster.Report{
 		Shards: e.opts.Config.Shards, Replicas: e.opts.Config.Replicas, Full: e.room.Load() >= low,
 		Stopping: e.stopping.Load(), Failing: e.failing(), Zone: e.opts.Config.Zone, Hosted: map[ids.Shard]cluster.Replica{},
-		OutdatedMarks: e.marks.Outdated(),
 	}
 	e.mu.Lock()
 	report.Fitness = e.fitness

@@ -44,11 +44,7 @@ func (c *testCluster) count(ctx context.Context, id ids.Shard) (acknowledged int
 }
 
 // Each round stops some nodes, or all, and spoils the disk of one.
-func TestFaultsUnderLoad(t *testing.T) { testFaultsUnderLoad(t, false) }
-
-func TestFaultsUnderLoadWithMarks(t *testing.T) { testFaultsUnderLoad(t, true) }
-
-func testFaultsUnderLoad(t *testing.T, keepMarks bool) {
+func TestFaultsUnderLoad(t *testing.T) {
 	t.Parallel()
 	random := rand.New(rand.NewPCG(*seed, 0))
 	replicas := 3 + 2*int(*seed%2)
@@ -56,7 +52,6 @@ func testFaultsUnderLoad(t *testing.T, keepMarks bool) {
 	c.tuning.checkpointEntries = 100
 	c.tuning.keptCheckpoints = 1
 	c.config.ReplaceAfter = time.Second
-	c.keepMarks = keepMarks
 	c.start(c.nodes...)
 	ctx, cancel := context.WithCancel(t.Context())
 	var load sync.WaitGroup

@@ -30,7 +30,6 @@ func (k *supervisor) awaitPass(ctx context.Context, d *disk, since time.Time) (c
 	complained := time.Now()
 	var confirmation confirmationProgress // it says nothing of what a later run may forget
 	for ctx.Err() == nil && !k.removed() {
-		_, waiting.marked = k.recall(d)
 		k.enter(waiting)
 		changed := k.e.peers.Changed()
 		select {
@@ -52,7 +51,7 @@ func (k *supervisor) awaitPass(ctx context.Context, d *disk, since time.Time) (c
 		if time.Since(complained) > 3*time.Second && err.Error() != waiting.why {
 			waiting.why = err.Error()
 			complained = time.Now()
-			k.log.Warn("the replica cannot start yet; if that lasts, see `tidemark force-start --help`", "why", err)
+			k.log.Warn("the replica cannot start yet", "why", err)
 		}
 		pause(ctx, changed)
 	}
@@ -65,20 +64,6 @@ func (k *supervisor) tryPass(ctx context.Context, d *disk, since time.Time, conf
 	}
 	if k.members().At(k.e.self.URL) != k.id {
 		return cluster.Pass{}, errors.New("waiting to hear the shard's member list")
-	}
-	if memory, marked := k.recall(d); marked {
-		pass, err := k.e.peers.View().Resume(k.shard, k.e.self.URL, k.e.marks.ID(), memory, since)
-		if err == nil {
-			k.log.Info("the replica's log agrees with its mark, so it resumes")
-			return pass, nil
-		}
-		if errors.Is(err, cluster.ErrAsking) {
-			return pass, err
-		}
-		if errors.Is(err, cluster.ErrOutdatedMark) {
-			k.log.Warn("the replica cannot use its mark", "why", err)
-			return pass, errors.Join(err, d.mark.Erase())
-		}
 	}
 	if view := k.e.peers.View(); view.Quorate(k.shard) && len(view.Members[k.shard].Voters) > 1 {
 		if pass, err := k.askQuorum(ctx, confirmation); err == nil || gently {
@@ -97,14 +82,6 @@ func (k *supervisor) tryPass(ctx context.Context, d *disk, since time.Time, conf
 		return cluster.Pass{}, err
 	}
 	return k.pollVoters(ctx, k.e.peers.View(), since)
-}
-
-// recall returns what the replica's last run had in memory, if it has forgotten nothing.
-func (k *supervisor) recall(d *disk) (cluster.Memory, bool) {
-	if k.damage != nil {
-		return cluster.Memory{}, false
-	}
-	return d.log.Recall()
 }
 
 // pollVoters polls all voters, and returns a pass whose term also records what kind of start this
@@ -267,8 +244,5 @@ func (k *supervisor) override(d *disk) error {
 		}
 	}
 	k.log.Warn("forcing the shard to start; writes may be lost", "log", o.Log, "dropped", o.Drop)
-	if err := d.mark.Erase(); err != nil {
-		return err
-	}
 	return d.log.Force(o.Term, d.rows.Applied(), keep)
 }

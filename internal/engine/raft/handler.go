@@ -53,13 +53,7 @@ func (e *Engine) Handler() http.Handler {
 		gossip.Answer(w, struct{}{}, e.force(req.Context(), shardOf(req)))
 	})
 	return http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
-		caller := gossip.CallerOf(req)
-		// Record the caller's marks before answering, so that every voter whose report a poll has
-		// used knows under which marks the poller runs.
-		if caller.Marks != "" && caller.Repository == e.self.Repository {
-			e.marks.Meet(caller.URL, caller.Marks)
-		}
-		switch theirs := caller.Repository; {
+		switch theirs := gossip.CallerOf(req).Repository; {
 		case e.stopped.Load():
 			http.Error(w, "the node is stopping", http.StatusServiceUnavailable)
 		case theirs != e.self.Repository && req.URL.Path != statusPath:

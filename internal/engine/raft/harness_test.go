@@ -25,12 +25,10 @@ import (
 // A testCluster is engines in this process, with real sockets and real disks.
 type testCluster struct {
 	*testing.T
-	config config.Node
-	tuning tuning
-	// keepMarks has a restart be one of the process. Otherwise it is a reboot.
-	keepMarks bool
-	nodes     []*testNode
-	founded   sync.Map // what the bucket would know
+	config  config.Node
+	tuning  tuning
+	nodes   []*testNode
+	founded sync.Map // what the bucket would know
 
 	mu    sync.Mutex
 	leads map[*testLead]bool
@@ -46,7 +44,6 @@ type testLead struct {
 type testNode struct {
 	c        *testCluster
 	url, dir string
-	memory   string // the tmpfs of its present boot
 	engine   atomic.Pointer[Engine]
 	free     atomic.Uint64 // MiB, of a disk of 1,000
 	stopRun  func()
@@ -159,24 +156,9 @@ func (n *testNode) options() Options {
 func (n *testNode) start() {
 	c, tuning := n.c, n.c.tuning
 	tuning.space = func(string) (uint64, uint64, error) { return n.free.Load() << 20, 1000 << 20, nil }
-	if n.memory == "" || !c.keepMarks {
-		n.reboot()
-	}
-	tuning.marksUnder = n.memory
 	e, err := open(n.options(), tuning)
 	c.must(err)
 	n.run(e)
-}
-
-// reboot gives a stopped node an empty tmpfs.
-func (n *testNode) reboot() {
-	memory, err := os.MkdirTemp(defaults.marksUnder, "tidemark-test-")
-	n.c.must(err)
-	n.c.Cleanup(func() {
-		n.stop()
-		os.RemoveAll(memory)
-	})
-	n.memory = memory
 }
 
 func (n *testNode) run(e *Engine) {

@@ -75,8 +75,8 @@ func TestPowerCut(t *testing.T) {
 
 // A machine has what one engine's process is told.
 type machine struct {
-	URL, Disk, Marks string
-	Founders         []string
+	URL, Disk string
+	Founders  []string
 
 	image    string
 	listener *os.File
@@ -106,10 +106,10 @@ func newRack(t *testing.T, features string, replicas int) *rack {
 		m := &machine{URL: "http://" + listener.Addr().String(), Disk: t.TempDir(), image: loopdisk.Create(t, "2G", "-O", features)}
 		m.listener, err = listener.File()
 		r.must(errors.Join(err, listener.Close()))
-		r.boot(m)
+		loopdisk.Mount(r, m.image, m.Disk)
 		t.Cleanup(func() {
 			r.kill([]*machine{m})
-			r.must(errors.Join(m.listener.Close(), os.RemoveAll(m.Marks), unix.Unmount(m.Disk, unix.MNT_DETACH)))
+			r.must(errors.Join(m.listener.Close(), unix.Unmount(m.Disk, unix.MNT_DETACH)))
 		})
 		r.machines = append(r.machines, m)
 		founders = append(founders, m.URL)
@@ -121,13 +121,6 @@ func newRack(t *testing.T, features string, replicas int) *rack {
 	return r
 }
 
-func (r *rack) boot(m *machine) {
-	var err error
-	m.Marks, err = os.MkdirTemp(defaults.marksUnder, "tidemark-test-")
-	r.must(err)
-	loopdisk.Mount(r, m.image, m.Disk)
-}
-
 // cutPower leaves a machine with what its kernel had written to the device, and boots it.
 func (r *rack) cutPower(m *machine) {
 	const shutDown = 0x8004587d // EXT4_IOC_SHUTDOWN
@@ -136,9 +129,9 @@ func (r *rack) cutPower(m *machine) {
 	r.must(err)
 	r.must(errors.Join(unix.IoctlSetPointerInt(int(disk.Fd()), shutDown, withoutFlush), disk.Close()))
 	copied := loopdisk.Copy(r, m.image)
-	r.must(errors.Join(unix.Unmount(m.Disk, unix.MNT_DETACH), os.Rename(copied, m.image), os.RemoveAll(m.Marks)))
+	r.must(errors.Join(unix.Unmount(m.Disk, unix.MNT_DETACH), os.Rename(copied, m.image)))
 	loopdisk.Repair(r, m.image)
-	r.boot(m)
+	loopdisk.Mount(r, m.image, m.Disk)
 }
 
 func (r *rack) start(machines []*machine) {
@@ -225,7 +218,6 @@ func TestMachine(t *testing.T) {
 	cfg.Replicas = len(m.Founders)
 	cfg.CacheMiB = 16
 	tuning := defaults
-	tuning.marksUnder = m.Marks
 	tuning.checkpointEntries = 100
 	tuning.keptCheckpoints = 1
 	e, err := open(Options{

@@ -39,17 +39,12 @@ func (c *testCluster) restart(nodes ...*testNode) {
 	c.start(nodes...)
 }
 
-func TestStarts(t *testing.T) { testStarts(t, false) }
-
-func TestStartsWithMarks(t *testing.T) { testStarts(t, true) }
-
-func testStarts(t *testing.T, keepMarks bool) {
+func TestStarts(t *testing.T) {
 	t.Parallel()
 	for _, replicas := range []int{3, 5} {
 		t.Run(fmt.Sprint(replicas, "replicas"), func(t *testing.T) {
 			t.Parallel()
 			c := newCluster(t, replicas, 1, replicas)
-			c.keepMarks = keepMarks
 			c.start(c.nodes...)
 			begin := func() (engine.Shard, engine.Guard) {
 				c.awaitBalance(replicas)

@@ -42,7 +42,6 @@ type phase struct {
 	id      uint64
 	state   cluster.State
 	why     string
-	marked  bool // see cluster.Replica.Marked
 	disk    *disk
 	replica *replica
 }
@@ -74,18 +73,11 @@ func (k *supervisor) enter(next phase) {
 }
 
 func (k *supervisor) status() (status cluster.Replica) {
-	members := k.members()
-	heard := members.Version
+	heard := k.members().Version
 	now := k.phase.Load()
 	if now.disk != nil {
 		status = now.disk.status()
-		// Record the version in the restart mark first. A poll may rely on it, so a replica that
-		// resumes must not have forgotten it.
-		if err := now.disk.mark.Hear(members.Rank()); err != nil {
-			heard = 0
-		}
 	}
-	status.Marked = now.marked
 	if now.replica != nil {
 		now.replica.describe(&status)
 	}
@@ -213,13 +205,7 @@ func (k *supervisor) live(ctx context.Context, lead engine.Lead, since time.Time
 	}
 	k.log.Info("the replica has started", "replica", k.id, "log", d.log.Status().Log, "floor", pass.Floor)
 	k.enter(phase{state: cluster.Running, disk: d, replica: r})
-	err = r.run(lead, since)
-	if err != nil && !errors.Is(err, errRestart) && !transient(err) {
-		// Erase the restart mark. The cause may be a leader that remembers more acknowledgements
-		// than the log has, and passing the start gate in full cures that.
-		return errors.Join(err, d.mark.Erase())
-	}
-	return err
+	return r.run(lead, since)
 }
 
 func (k *supervisor) close(d *disk) {

@@ -116,8 +116,6 @@ type Injector struct {
 	deck     []kind
 	hand     []kind // what is left of the shuffled deck
 	random   *rand.Rand
-	// scripted counts the faults that scripted tests have asked for.
-	scripted atomic.Uint64
 	// recovering is set from the loss of a majority until the operator resumes deletion.
 	recovering bool
 	// logsLost is set if, in this storm, half of a shard's disks may have been damaged at once.
@@ -213,13 +211,13 @@ func (in *Injector) draw() kind {
 
 func (in *Injector) newFault(ctx context.Context, k kind) *fault {
 	seed := in.random.Uint64()
-	return &fault{Injector: in, Rand: rand.New(rand.NewPCG(seed, 2)), reboots: newReboots(seed), ctx: ctx, kind: k}
+	return &fault{Injector: in, Rand: rand.New(rand.NewPCG(seed, 2)), ctx: ctx, kind: k}
 }
 
 // scriptedFault makes a fault for a scripted test. It does not use the storms' random numbers, so
 // storms may go on at the same time.
 func (in *Injector) scriptedFault(ctx context.Context, k kind) *fault {
-	return &fault{Injector: in, reboots: newReboots(in.Seed + in.scripted.Add(1)), ctx: ctx, kind: k}
+	return &fault{Injector: in, ctx: ctx, kind: k}
 }
 
 // Recover records whether every shard commits and every replica runs again
@@ -256,9 +254,8 @@ func (in *Injector) check(err error) {
 type fault struct {
 	*Injector
 	*rand.Rand
-	reboots reboots
-	ctx     context.Context
-	kind    kind
+	ctx  context.Context
+	kind kind
 
 	// story lists what the fault did, for the record. It is empty if the fault could not be
 	// injected.

@@ -3,7 +3,6 @@ package faults
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
 	"os"
 	"slices"
 	"sync"
@@ -115,38 +114,13 @@ func (f *fault) terminate(processes ...*process) {
 	f.stop((*local.Process).Stop, processes...)
 }
 
-// reboots chooses which of a fault's restarts are reboots. It has a generator of its own,
-// so that it changes none of the fault's other choices.
-type reboots struct {
-	random *rand.Rand
-	share  float64
-}
-
-// newReboots decides whether a fault reboots none, half or all of the nodes that it restarts. A
-// separate draw for each node would seldom reboot a whole cluster, or let every node keep its
-// restart marks.
-func newReboots(seed uint64) reboots {
-	random := rand.New(rand.NewPCG(seed, 3))
-	return reboots{random: random, share: float64(random.IntN(3)) / 2}
-}
-
-func (r reboots) draw() bool { return r.random.Float64() < r.share }
-
-// restart starts the processes that are down. A node that was rebooted has lost its restart marks,
-// and must pass the start gate. Any other node tries to resume by its marks, whatever was done to
-// its disk.
+// restart starts the processes that are down.
 func (f *fault) restart(processes ...*process) {
 	f.say("start %v", names(processes))
-	nodes := f.live()
 	for _, p := range processes {
-		var err error
 		p.mu.Lock()
-		if p.down && slices.Contains(nodes, p) && f.reboots.draw() {
-			f.say("%s has rebooted", p.Name)
-			err = p.LoseMarks()
-		}
 		p.down = false
-		err = errors.Join(err, p.Start())
+		err := p.Start()
 		p.mu.Unlock()
 		f.check(err)
 	}

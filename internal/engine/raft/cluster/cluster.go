@@ -68,6 +68,9 @@ func (m Members) Supersedes(old Members) bool {
 	return old.Rank().Before(m.Rank())
 }
 
+// Rank orders member lists.
+func (m Members) Rank() Position { return Position{m.Forced, m.Version} }
+
 // At returns the ID of a node's replica, or 0.
 func (m Members) At(url string) uint64 {
 	for _, list := range []map[uint64]string{m.Voters, m.Learners} {
@@ -136,9 +139,6 @@ type Replica struct {
 	// and had not caught up since. Unlike BelowFloor, it survives a restart. While the replica does
 	// not know how many writes it has lost, Refill is beyond every log.
 	Refill Position `json:",omitzero"`
-	// Marked says that it is at the start gate, and that its restart mark shows that it has
-	// forgotten nothing.
-	Marked bool `json:",omitempty"`
 
 	Leads bool `json:",omitempty"`
 	Ready bool `json:",omitempty"` // it has kept up with the leader for a while
@@ -169,9 +169,6 @@ type Report struct {
 	Hosted           map[ids.Shard]Replica
 	// Members has the latest committed list that it has heard of, for every shard.
 	Members map[ids.Shard]Members
-	// OutdatedMarks has the IDs of other nodes' restart marks that are out of date, because those
-	// nodes have since run without them.
-	OutdatedMarks []string `json:",omitempty"`
 }
 
 // A Node is what is known of one node.

@@ -56,7 +56,8 @@ func (v View) PollVoters(shard ids.Shard, since time.Time) (Pass, error) {
 		}
 	}
 	if absent := v.absent(shard, since); len(absent) > 0 {
-		return Pass{}, fmt.Errorf("waiting for %s, which may hold the latest writes", strings.Join(absent, " and "))
+		return Pass{}, fmt.Errorf("waiting for %s, which may hold the latest writes; bring it back. If its disk is lost, start a node "+
+			"with an empty dir at the same url, or else run `tidemark force-start`", strings.Join(absent, " and "))
 	}
 	// We do not poll removed replicas, but one may still be counting a vote or an acknowledgement
 	// that has been forgotten. So every voter must know of the removal, and send it no more.
@@ -72,7 +73,8 @@ func (v View) PollVoters(shard ids.Shard, since time.Time) (Pass, error) {
 		return Pass{}, ErrBlank
 	}
 	if committed := v.committed(shard); best.Log.Index < committed || Forced(best.Log.Term) < members.Forced {
-		return Pass{}, fmt.Errorf("entry %d was committed, but the best usable log ends at %d", committed, best.Log.Index)
+		return Pass{}, fmt.Errorf("entry %d was committed, but the best usable log ends at %d; bring back "+
+			"a disk that has it, or run `tidemark force-start`, which gives it up", committed, best.Log.Index)
 	}
 	return Pass{Term: v.highestTerm(shard) + 1, Floor: best.Log}, nil
 }

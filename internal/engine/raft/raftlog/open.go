@@ -25,7 +25,7 @@ func Open(opts Options) (*Log, error) {
 		return nil, err
 	}
 	var files []wal.Segment
-	l.stream, files, err = opts.WAL.OpenStream(StreamDir(opts.Dir), wal.Hooks{Saving: l.saving, Saved: l.saved, Failed: opts.Breaker.Trip})
+	l.stream, files, err = opts.WAL.OpenStream(StreamDir(opts.Dir), wal.Hooks{Saved: l.saved, Failed: opts.Breaker.Trip})
 	if err != nil {
 		return nil, err
 	}
@@ -38,8 +38,8 @@ func Open(opts Options) (*Log, error) {
 	if end := l.recent.end(); l.state.Commit > end.Index || l.state.Term < end.Term {
 		return nil, fmt.Errorf("the log ends at %+v, which contradicts its state %+v", end, l.state)
 	}
-	l.durable = promise{l.end(), l.promised()}
-	if _, whole := l.Recall(); l.stream.Separated() && !whole {
+	l.durable = l.end()
+	if l.stream.Separated() {
 		opts.Log.Warn("the node's write-ahead log is not the one that had this replica's last writes, so they may be lost")
 		l.refill = unknownFloor
 	}

@@ -7,7 +7,6 @@ package raftlog
 
 import (
 	"log/slog"
-	"slices"
 	"sync"
 
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -15,7 +14,6 @@ import (
 	"github.com/tidemark/tidemark/internal/engine/raft/breaker"
 	"github.com/tidemark/tidemark/internal/engine/raft/cluster"
 	"github.com/tidemark/tidemark/internal/engine/raft/codec"
-	"github.com/tidemark/tidemark/internal/engine/raft/marks"
 	"github.com/tidemark/tidemark/internal/engine/raft/wal"
 )
 
@@ -24,9 +22,8 @@ type Options struct {
 	Dir     string // the replica's
 	ID      uint64
 	WAL     *wal.WAL
-	Applied uint64      // the index that the replica's rows are at
-	Segment Size        // a new segment begins when the last has reached either limit
-	Mark    *marks.Mark // kept up to date with the log, from Admit on
+	Applied uint64 // the index that the replica's rows are at
+	Segment Size   // a new segment begins when the last has reached either limit
 	Breaker *breaker.Breaker
 	Log     *slog.Logger
 	// Learn is told of each committed member list, before Status shows it.
@@ -62,9 +59,8 @@ type Log struct {
 	refill        cluster.Position // see refillFile
 	written       uint64           // bytes of entries, since the segment that it was opened with
 
-	durable  promise
-	promises []promise // of the writes that are not durable yet, in order
-	old      loader
+	durable uint64 // the stream is durable up to this position
+	old     loader
 }
 
 type segment struct {
@@ -72,10 +68,11 @@ type segment struct {
 	base cluster.Position
 }
 
-// A promise is the state that the log guarantees once its stream is durable up to end.
+// A promise is the part of a log's state that must be durable before anybody is told of it.
 type promise struct {
-	end   uint64
-	state marks.State
+	term, vote uint64
+	end        cluster.Position
+	version    uint64 // of the committed member list
 }
 
 // end returns the size of the stream. The caller holds mu.
@@ -86,9 +83,9 @@ func (l *Log) end() uint64 {
 	return l.segments[len(l.segments)-1].End
 }
 
-// promised returns the part of the log's state that its mark keeps. The caller holds mu.
-func (l *Log) promised() marks.State {
-	return marks.State{Term: l.state.Term, Vote: l.state.Vote, End: l.recent.end(), Version: l.memberHistory.members.Version}
+// promised returns the log's present promise. The caller holds mu.
+func (l *Log) promised() promise {
+	return promise{term: l.state.Term, vote: l.state.Vote, end: l.recent.end(), version: l.memberHistory.members.Version}
 }
 
 // follow applies a record to the log's state in memory.
@@ -143,7 +140,7 @@ func (l *Log) append(r record, always bool) error {
 		return err
 	}
 	after := l.promised()
-	if after.Version != before.Version {
+	if after.version != before.version {
 		l.opts.Learn(l.members())
 	}
 	if after == before && len(r.entries) == 0 && r.base == nil && !always {
@@ -162,7 +159,6 @@ func (l *Log) append(r record, always bool) error {
 	}
 	data := r.encode(start)
 	l.segments[len(l.segments)-1].End += uint64(len(data))
-	l.promises = append(l.promises, promise{l.end(), after})
 	l.stream.Append(data, r.base != nil)
 	return nil
 }
@@ -182,31 +178,10 @@ func (l *Log) committed() base {
 	return base{cluster.Position{Term: term, Index: l.state.Commit}, l.memberHistory.members}
 }
 
-func (l *Log) promiseAt(end uint64) int {
-	return slices.IndexFunc(l.promises, func(p promise) bool { return p.end == end })
-}
-
-func (l *Log) saving(end uint64) error {
+// saved is called when the stream is durable up to end.
+func (l *Log) saved(end uint64) {
 	l.mu.Lock()
-	from := l.durable.state
-	to := l.promises[l.promiseAt(end)].state
-	l.mu.Unlock()
-	return l.opts.Mark.Move(from, to)
-}
-
-// saved is called when the stream is durable up to end. It updates the restart mark first, because
-// a vote or an acknowledgement may go out as soon as Durable rises.
-func (l *Log) saved(end uint64) error {
-	l.mu.Lock()
-	i := l.promiseAt(end)
-	kept := l.promises[i]
-	l.mu.Unlock()
-	if err := l.opts.Mark.Move(kept.state, kept.state); err != nil {
-		return err
-	}
-	l.mu.Lock()
-	l.durable = kept
-	l.promises = slices.Delete(l.promises, 0, i+1)
+	l.durable = end
 	listener := l.listener
 	l.mu.Unlock()
 	select {
@@ -216,7 +191,6 @@ func (l *Log) saved(end uint64) error {
 	if listener != nil {
 		listener.Synced()
 	}
-	return nil
 }
 
 // Durable returns the position up to which the log would survive a power cut. It is comparable with
@@ -224,7 +198,7 @@ func (l *Log) saved(end uint64) error {
 func (l *Log) Durable() uint64 {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.durable.end
+	return l.durable
 }
 
 // saveOwn writes on the replica's own behalf while Raft does not run, and waits for the disk.
@@ -281,14 +255,6 @@ func (l *Log) Close() error {
 	return l.stream.Close()
 }
 
-// Recall returns what the replica's last run had in memory, if its mark shows that
-// the log is as that run left it.
-func (l *Log) Recall() (cluster.Memory, bool) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.opts.Mark.Recall(l.promised())
-}
-
 // Status describes the log. It includes entries that are not yet durable, because a leader sends
 // entries to followers while it is still writing them.
 func (l *Log) Status() cluster.Replica {
@@ -342,13 +308,9 @@ func (l *Log) Admit(pass cluster.Pass) error {
 	if now.Log.Index == 0 || now.Log.Before(now.Refill) {
 		// The term had to be saved first. A lower floor can end a refill, and after that only the
 		// term shows that commits may have been lost.
-		if err := l.setRefill(pass.Floor); err != nil {
-			return err
-		}
+		return l.setRefill(pass.Floor)
 	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.opts.Mark.Admit(l.promised(), pass.Floor)
+	return nil
 }
 
 // Floor returns the floor of the replica's pass.

@@ -16,7 +16,6 @@ import (
 
 	"github.com/tidemark/tidemark/internal/engine/raft/breaker"
 	"github.com/tidemark/tidemark/internal/engine/raft/cluster"
-	"github.com/tidemark/tidemark/internal/engine/raft/marks"
 	"github.com/tidemark/tidemark/internal/engine/raft/wal"
 )
 
@@ -55,7 +54,7 @@ func newLog(t *testing.T) *testLog {
 func (l *testLog) open(applied uint64) (err error) {
 	l.Log, err = Open(Options{
 		Dir: l.dir, ID: 1, WAL: l.wal, Applied: applied, Segment: Size{Bytes: 1 << 20, Entries: 5},
-		Mark: new(marks.Mark), Breaker: breaker.New(), Log: slog.New(slog.DiscardHandler), Learn: func(cluster.Members) {},
+		Breaker: breaker.New(), Log: slog.New(slog.DiscardHandler), Learn: func(cluster.Members) {},
 	})
 	if err != nil {
 		return err

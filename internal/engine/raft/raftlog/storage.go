@@ -172,7 +172,7 @@ func (l *Log) Release(applied uint64) {
 		l.old.spans = nil
 	}
 	for i := len(l.segments) - 2; i >= 0 && l.segments[i].base.Index > l.recent.after.Index; i-- {
-		if s := l.segments[i]; s.base.Index <= applied && s.End <= l.durable.end {
+		if s := l.segments[i]; s.base.Index <= applied && s.End <= l.durable {
 			l.recent = span{s.base, slices.Clone(l.recent.from(s.base.Index + 1))}
 			return
 		}
@@ -187,7 +187,7 @@ func (l *Log) Shorten(flushed uint64, keep Size) error {
 	for ; drop+1 < len(l.segments); drop++ {
 		next := l.segments[drop+1]
 		enough := l.end()-next.Start >= keep.Bytes || l.state.Commit-next.base.Index >= keep.Entries
-		if !enough || next.base.Index > flushed || next.Start >= l.durable.end {
+		if !enough || next.base.Index > flushed || next.Start >= l.durable {
 			break
 		}
 	}
@@ -197,7 +197,7 @@ func (l *Log) Shorten(flushed uint64, keep Size) error {
 		l.recent = span{first.base, slices.Clone(l.recent.from(first.base.Index + 1))}
 	}
 	// Files before the first segment are also left by a rebuild, and by damage.
-	due := first.Start > l.dropped && first.base.Index <= flushed && first.Start < l.durable.end
+	due := first.Start > l.dropped && first.base.Index <= flushed && first.Start < l.durable
 	if due {
 		l.dropped = first.Start
 	}

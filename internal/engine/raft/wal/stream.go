@@ -36,9 +36,9 @@ var errStopped = errors.New("the stream has been closed")
 // Hooks tell a stream's owner how its writes progress. They are called by the node's one writer,
 // and so must not wait for a disk. A position is always the end of an Append.
 type Hooks struct {
-	// Saving is called before the bytes up to a position are written, and Saved when they are durable.
-	Saving, Saved func(end uint64) error
-	// Failed is called when the stream can take no more. A hook's error counts as such a failure.
+	// Saved is called when the bytes up to a position are durable.
+	Saved func(end uint64)
+	// Failed is called when the stream can take no more.
 	Failed func(error)
 }
 
@@ -208,16 +208,9 @@ func (s *Stream) Append(data []byte, newSegment bool) {
 // take returns the chunks for the next batch.
 func (s *Stream) take() []chunk {
 	s.mu.Lock()
+	defer s.mu.Unlock()
 	chunks := s.pending
 	s.pending = nil
-	s.mu.Unlock()
-	if len(chunks) == 0 {
-		return nil
-	}
-	if err := s.hooks.Saving(chunks[len(chunks)-1].end()); err != nil {
-		s.fail(err)
-		return nil
-	}
 	return chunks
 }
 
@@ -225,9 +218,7 @@ func (s *Stream) saved(chunks []chunk) {
 	s.mu.Lock()
 	s.unsynced = append(s.unsynced, chunks...)
 	s.mu.Unlock()
-	if err := s.hooks.Saved(chunks[len(chunks)-1].end()); err != nil {
-		s.fail(err)
-	}
+	s.hooks.Saved(chunks[len(chunks)-1].end())
 }
 
 func (s *Stream) fail(err error) {

@@ -94,8 +94,7 @@ func (n *node) open(stream int) (*writer, error) {
 	var segments []Segment
 	var err error
 	w.Stream, segments, err = n.OpenStream(n.dir(stream), Hooks{
-		Saving: func(uint64) error { return nil },
-		Saved:  func(uint64) error { w.outcomes <- nil; return nil },
+		Saved:  func(uint64) { w.outcomes <- nil },
 		Failed: func(err error) { w.outcomes <- err },
 	})
 	if err != nil {
@@ -356,7 +355,7 @@ func TestAFailedWriteIsNotSavedAndLeavesNoDamage(t *testing.T) {
 	n.want(1, "later")
 }
 
-func TestSavingComesBeforeTheWriteAndSavedAfterIt(t *testing.T) {
+func TestSavedComesAfterTheWrite(t *testing.T) {
 	n := start(t, t.TempDir(), 0)
 	defer n.Close()
 	onDisk := func() bool {
@@ -367,19 +366,18 @@ func TestSavingComesBeforeTheWriteAndSavedAfterIt(t *testing.T) {
 		}
 		return false
 	}
-	var before, after atomic.Bool
+	var after atomic.Bool
 	var saved sync.WaitGroup
 	saved.Add(1)
 	s, _, err := n.OpenStream(n.dir(0), Hooks{
-		Saving: func(uint64) error { before.Store(onDisk()); return nil },
-		Saved:  func(uint64) error { after.Store(onDisk()); saved.Done(); return nil },
+		Saved: func(uint64) { after.Store(onDisk()); saved.Done() },
 	})
 	must(t, err)
 	must(t, s.Begin(Segment{}))
 	s.Append([]byte("needle"), false)
 	saved.Wait()
-	if before.Load() || !after.Load() {
-		t.Errorf("the bytes were in the log at Saving: %v, and at Saved: %v", before.Load(), after.Load())
+	if !after.Load() {
+		t.Error("the bytes were not in the log at Saved")
 	}
 }
 

@@ -18,14 +18,12 @@ import (
 const (
 	fromHeader       = "Tidemark-From"
 	repositoryHeader = "Tidemark-Repository"
-	marksHeader      = "Tidemark-Marks"
 )
 
 // A Caller identifies who is calling a node: another node, or an operator, who has no URL.
 type Caller struct {
 	URL        string
 	Repository ids.Repository
-	Marks      string       `json:"-"` // the ID of a node's marks
 	HTTP       *http.Client `json:"-"` // nil for one with no credential
 }
 
@@ -34,14 +32,13 @@ func (c Caller) Header() http.Header {
 	header := http.Header{repositoryHeader: {string(c.Repository)}}
 	if c.URL != "" {
 		header.Set(fromHeader, c.URL)
-		header.Set(marksHeader, c.Marks)
 	}
 	return header
 }
 
 // CallerOf returns who sent a request.
 func CallerOf(r *http.Request) Caller {
-	return Caller{URL: r.Header.Get(fromHeader), Repository: ids.Repository(r.Header.Get(repositoryHeader)), Marks: r.Header.Get(marksHeader)}
+	return Caller{URL: r.Header.Get(fromHeader), Repository: ids.Repository(r.Header.Get(repositoryHeader))}
 }
 
 // NewHTTP returns a client that speaks HTTP/1.1, so that when a call times out, its stalled
