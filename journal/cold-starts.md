@@ -1,5 +1,7 @@
 # Cold starts, and a majority of lost disks
 
+A shard no longer begins an era by itself, as this page describes. [It waits for an operator](bugs/a-shard-gave-up-commits-by-itself.md).
+
 ## The problem
 
 The catalog must know when it may be a second history, because only then must it check the bucket before it grants. If it is told too

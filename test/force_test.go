@@ -83,6 +83,6 @@ func (w *world) killFollowers() (survivor *local.Process) {
 func (w *world) waitUntilStalled(survivor string) {
 	eventually(w, "the shard is seen to wait for both", func() bool {
 		status, _ := raft.StatusOf(w.ctx, nil, survivor)
-		return slices.ContainsFunc(status.Stalled, func(o cluster.Override) bool { return len(o.Drop) == 2 })
+		return slices.ContainsFunc(status.Stalled, func(o cluster.Override) bool { return len(o.Absent) == 2 })
 	})
 }

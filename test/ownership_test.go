@@ -210,6 +210,9 @@ func TestTheLossOfAMajorityOfDisksDeletesNothing(t *testing.T) {
 		w.check(os.RemoveAll(node.Dir))
 	}
 	w.startAll()
+	const lost = ": most replicas have lost their logs"
+	w.waitForStatus(1, "shard 0 on "+nodes[0].URL+lost, "shard 1 on "+nodes[0].URL+lost, "run `tidemark force-start`")
+	w.cli(0, "force-start", "--yes")
 	w.waitForStatus(1, "deletion is paused")
 	outlastTheWait()
 	w.wantStored(forgotten...)

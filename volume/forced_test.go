@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/config"
+	"github.com/tidemark/tidemark/internal/engine/raft"
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/local/localtest"
 	"github.com/tidemark/tidemark/volume"
@@ -66,7 +67,14 @@ func TestVolumesOutliveTheLossOfAMajority(t *testing.T) {
 		must(t, node.Start())
 	}
 	eventually(t, func() error {
-		_ = r.command(t, "force-start", "--yes") // a takeover is needed only if the lost commits reached the record
+		status, err := raft.StatusOf(t.Context(), nil, nodes[0].URL)
+		if err != nil || len(status.Stalled) == 0 || len(status.Stalled[0].Absent) > 0 || status.Hosted[0].Why == "" {
+			return fmt.Errorf("the shard does not wait for an operator yet: %+v, %v", status.Stalled, err)
+		}
+		return nil
+	})
+	eventually(t, func() error {
+		_ = r.command(t, "force-start", "--yes") // the first starts the shard; a takeover is needed only if the lost commits reached the record
 		status, err := r.sdk.Raw().GetCollector(t.Context(), &api.GetCollectorRequest{})
 		if err == nil && status.Ownership.State != api.OwnershipState_OWNERSHIP_STATE_OWNER {
 			err = errors.New("the shard does not own the bucket")

@@ -19,14 +19,15 @@ func init() {
 		Use:   "force-start",
 		Short: "Start shards that wait for a lost node, or that another history has stopped",
 		Long: `A shard that has lost its majority waits until all its replicas are in reach,
-because any of them may hold the only copy of a write. Force-start ends the wait:
-the best log in reach becomes the truth, and the absent replicas are given up.
+because any of them may hold the only copy of a write. For the same reason it
+waits if most of them come back with empty disks. Force-start ends the wait: the
+best log in reach becomes the truth, and the other replicas are rebuilt from it.
 
 A shard whose ownership record is of another history, stale or gone is stopped by
 that. Force-start shows the records, and lets the shard take over exactly those.
 
-Bring the missing nodes back instead, if you can. If you cannot, make sure that
-they are off, and that no other cluster uses the bucket.`,
+Bring the missing nodes or disks back instead, if you can. If you cannot, make sure
+that they are off, and that no other cluster uses the bucket.`,
 		Example: `  tidemark force-start --node http://10.0.0.1:7401
   tidemark force-start --shard 2 --yes`,
 		Args: cobra.NoArgs,
@@ -97,7 +98,10 @@ func forcePlan(stalled []cluster.Override) string {
 	for _, o := range stalled {
 		fmt.Fprintf(&plan, "Shard %d starts from the log on %s, which ends at entry %d.\n", o.Shard, o.Survivor, o.Log.Index)
 		if len(o.Drop) > 0 {
-			fmt.Fprintf(&plan, "  It gives up the replicas on %s.\n", strings.Join(o.Drop, " and "))
+			fmt.Fprintf(&plan, "  It gives up the replicas on %s, and has one copy until it has rebuilt them.\n", strings.Join(o.Drop, " and "))
+		}
+		if len(o.Absent) > 0 {
+			fmt.Fprintf(&plan, "  There may be later writes on %s.\n", strings.Join(o.Absent, " and "))
 		}
 		if o.Committed > o.Log.Index {
 			fmt.Fprintf(&plan, "  Entries up to %d were committed, so writes WILL be lost.\n", o.Committed)

@@ -54,9 +54,8 @@ type Shard interface {
 	Commit(guard Guard, batch *Batch) (wait func() error)
 
 	// Era returns a number that rises whenever the engine knows that the shard
-	// may have lost commits: an operator forced it to start, or it started while
-	// a majority of its replicas had lost their logs. It is 0 until then, may skip
-	// numbers, and is durable before any Begin that follows.
+	// may have lost commits: an operator forced it to start. It is 0 until then,
+	// may skip numbers, and is durable before any Begin that follows.
 	Era() uint64
 
 	// ColdStart identifies the latest cold start before the last successful Begin on this Shard.

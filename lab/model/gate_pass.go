@@ -134,7 +134,10 @@ func (sh shape) pollVoters(s gate, i int, emit step[gate]) {
 		n := s
 		p, ok := sh.askAll(&n, i, newList)
 		if ok && me.restart != 0 {
-			p.term = max(p.term, sh.startTerm(&n, newList, p.floor))
+			if sh.logsLost(&n, newList, p.floor) {
+				continue
+			}
+			p.term = max(p.term, sh.startTerm(&n, newList))
 			sh.admit(&n, i, p)
 			emit("pollVoters", 0, true, n, "")
 		} else if ok && p.floor < me.floor {

@@ -4,8 +4,8 @@ import "slices"
 
 // These shapes of the gate drop its assumption that some disk keeps each committed write. A second
 // history can then begin, and its terms must show that before it commits anything. They must always
-// count a new cold start. If disks were only emptied, and none was replaced by an older one, they
-// must also count a new era.
+// count a new cold start. If disks were only emptied, and none was replaced by an older one, no
+// second history may begin at all. The shard waits for an operator instead, who is not modelled.
 
 // losses is a set of ways in which a disk can lose writes.
 type losses uint8
@@ -17,19 +17,15 @@ const (
 
 const (
 	noColdStart = "a second history commits with no new cold start"
-	noEra       = "lost disks lose a write with no new era"
-	falseAlarm  = "a cold start or an era is counted for one restart or one disk"
+	lostUnasked = "empty disks lose a write with no operator"
+	falseAlarm  = "a cold start is counted for one restart"
 	// A copy of the disks may take over the bucket while a majority is stopped, and only a cold start
 	// makes a shard check for that. The model has no such copy, so it checks the count directly.
 	warmOutage = "a majority was stopped, and a later leader counts no new cold start"
 )
 
-// In the model, a term has three bits that count elections, two that count cold starts, and two
-// that count eras.
-const (
-	coldStartShift = 3
-	eraShift       = 5
-)
+// In the model, a term has three bits that count elections, and the rest count cold starts.
+const coldStartShift = 3
 
 // lose gives a stopped replica an empty disk, or its own from any earlier time.
 func (sh shape) lose(s gate, i int, emit step[gate]) {
@@ -68,35 +64,36 @@ func (sh shape) refillPartly(s gate, i int, emit step[gate]) {
 	}
 }
 
+// logsLost reports whether a poll by this list must give no pass, because too few logs are usable.
+func (sh shape) logsLost(s *gate, newList bool, best uint8) bool {
+	if sh.loses == 0 || is("startsWithoutLogs") {
+		return false
+	}
+	usable := func(r replica) bool { return r.log != 0 && r.refill == 0 || r.refill != 0 && r.refill <= best }
+	if is("halfIsEnough") {
+		return sh.majority(s, newList, func(r replica) bool { return !usable(r) })
+	}
+	return !sh.majority(s, newList, usable)
+}
+
 // startTerm returns the lowest term that a poll by this list may give.
-func (sh shape) startTerm(s *gate, newList bool, best uint8) uint8 {
-	if sh.loses == 0 {
+func (sh shape) startTerm(s *gate, newList bool) uint8 {
+	running := func(r replica) bool {
+		return r.restart == 0 && (s.position(r.log) >= r.floor || is("runsBelowFloor"))
+	}
+	if sh.loses == 0 || sh.majority(s, newList, running) || is("noColdStart") {
 		return 0
 	}
 	var last uint8
 	for _, r := range s.replicas[:sh.replicas] {
 		last = max(last, s.position(r.log)/2)
 	}
-	usable := func(r replica) bool { return r.log != 0 && r.refill == 0 || r.refill != 0 && r.refill <= best }
-	running := func(r replica) bool {
-		return r.restart == 0 && (s.position(r.log) >= r.floor || is("runsBelowFloor"))
-	}
-	lost := !sh.majority(s, newList, usable)
-	if is("halfIsEnough") {
-		lost = sh.majority(s, newList, func(r replica) bool { return !usable(r) })
-	}
-	switch {
-	case lost && !is("noEra"):
-		return (last>>eraShift + 1) << eraShift
-	case !sh.majority(s, newList, running) && !is("noColdStart"):
-		return (last>>coldStartShift + 1) << coldStartShift
-	}
-	return 0
+	return (last>>coldStartShift + 1) << coldStartShift
 }
 
 // checkStarts checks the term of an entry that its leader is about to count as committed.
 func (s *gate) checkStarts(leader replica, e int) (violation string) {
-	if leader.term>>coldStartShift > 0 && s.restarts < 2 || leader.term>>eraShift > 0 && s.wiped < 2 {
+	if leader.term>>coldStartShift > 0 && s.restarts < 2 {
 		return falseAlarm
 	}
 	if uint8(e/2) >= s.coldFrom && leader.term>>coldStartShift < s.coldStarts {
@@ -108,13 +105,13 @@ func (s *gate) checkStarts(leader replica, e int) (violation string) {
 			continue
 		}
 		// The two histories have the same rows up to this term, so their rows know of no later cold
-		// start or era.
+		// start.
 		fork := s.position(history&leader.log) / 2
 		if leader.term>>coldStartShift <= fork>>coldStartShift {
 			return noColdStart
 		}
-		if leader.term>>eraShift <= fork>>eraShift && !s.rolledBack {
-			return noEra
+		if !s.rolledBack {
+			return lostUnasked
 		}
 	}
 	return ""

@@ -28,7 +28,7 @@ import (
 //	shard-3/replica-2/refill   how far its log must get to count as a copy, if it began empty
 //	shard-3/replica-2/differs  the nodes whose rows differ from those, if any ever did
 //	shard-3/aside              a damaged or removed replica, until the shard has a leader
-//	shard-3/given-up-7-912     a replica from before a forced start, by the end of its log
+//	shard-3/given-up-7-912-…   a replica from before a forced start, by the end of its log and the time
 const (
 	walDir       = "wal"
 	lastSyncFile = "last-sync"
@@ -36,7 +36,7 @@ const (
 	replicaDir   = "replica-%d"
 	differsFile  = "differs"
 	asideDir     = "aside"
-	givenUpDir   = "given-up-%d-%d"
+	givenUpDir   = "given-up-%d-%d-%d"
 )
 
 // findReplicas gives each shard on disk a supervisor, before the node can be asked
@@ -125,6 +125,14 @@ func (d *disk) status() (status cluster.Replica) {
 	return status
 }
 
+// predates reports whether the disk has commits from before a shard's era. They may belong to a
+// history that was given up. Raft cannot find that out, because it never compares entries that a
+// replica has committed, and would acknowledge the leader's in their place.
+func (d *disk) predates(era uint64) bool {
+	status := d.status()
+	return status.Commit > 0 && cluster.Era(status.Log.Term) < era
+}
+
 func (d *disk) close() error {
 	defer d.breaker.Close()
 	var rowsErr, logErr error
@@ -147,6 +155,13 @@ func transient(err error) bool {
 		syscall.ENOSPC, syscall.EDQUOT, syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM, syscall.EACCES, syscall.EROFS,
 		wal.ErrWrite,
 	}, func(cause error) bool { return errors.Is(err, cause) })
+}
+
+// failedCall reports whether a failure is a system call's. Unlike a bad checksum or a missing file,
+// that does not show that the data is gone: the storage may only have been out of reach.
+func failedCall(err error) bool {
+	errno, found := errors.AsType[syscall.Errno](err)
+	return found && errno != syscall.ENOENT
 }
 
 // How full the disk is. The reserve is a tenth of the disk, and at most 1 GiB.

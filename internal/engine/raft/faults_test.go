@@ -14,8 +14,8 @@ import (
 )
 
 var (
-	seed   = flag.Uint64("seed", 1, "of the faults in TestFaultsUnderLoad")
-	rounds = flag.Int("rounds", 4, "of faults in TestFaultsUnderLoad")
+	seed   = flag.Uint64("seed", 1, "of the random faults")
+	rounds = flag.Int("rounds", 4, "of random faults")
 )
 
 // count has each commit raise a counter and add a row, and checks at each new

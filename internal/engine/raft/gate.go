@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"slices"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/engine/raft/cluster"
@@ -23,7 +22,12 @@ const damageTimeout = 30 * time.Second
 // run ended.
 func (k *supervisor) awaitPass(ctx context.Context, d *disk, since time.Time) (cluster.Pass, error) {
 	waiting := phase{state: cluster.Waiting, disk: d}
-	if k.damage != nil {
+	switch {
+	case failedCall(k.damage):
+		// The disk may yet show that it has the only copy of a write, so a poll must wait for it.
+		// Only a quorum confirmation proves that it can be rebuilt with no loss.
+		waiting.state = cluster.Opening
+	case k.damage != nil:
 		waiting.state = cluster.Damaged
 	}
 	began := time.Now()
@@ -70,6 +74,10 @@ func (k *supervisor) tryPass(ctx context.Context, d *disk, since time.Time, conf
 			return pass, err
 		}
 	}
+	if failedCall(k.damage) {
+		return cluster.Pass{}, fmt.Errorf("its disk has failed, and too few others run to rebuild it: %w; it keeps trying. "+
+			"If the disk is lost for good, start the node with an empty dir", k.damage)
+	}
 	view := k.e.peers.View()
 	pass, err := k.pollVoters(ctx, view, since)
 	if !errors.Is(err, cluster.ErrBlank) || k.damage != nil {
@@ -84,8 +92,12 @@ func (k *supervisor) tryPass(ctx context.Context, d *disk, since time.Time, conf
 	return k.pollVoters(ctx, k.e.peers.View(), since)
 }
 
-// pollVoters polls all voters, and returns a pass whose term also records what kind of start this
-// is. Every majority includes a replica that got such a pass, so every later leader knows of it.
+// errLogsLost keeps a shard from giving up commits unless an operator orders it.
+var errLogsLost = errors.New("most replicas have lost their logs, so the shard may lack writes; bring back their disks, " +
+	"or mount their volumes. If those are lost for good, run `tidemark force-start`")
+
+// pollVoters polls all voters, and returns a pass whose term also records whether this is a cold
+// start. Every majority includes a replica that got such a pass, so every later leader knows of it.
 func (k *supervisor) pollVoters(ctx context.Context, view cluster.View, since time.Time) (cluster.Pass, error) {
 	pass, err := view.PollVoters(k.shard, since)
 	if err != nil {
@@ -110,9 +122,7 @@ func (k *supervisor) pollVoters(ctx context.Context, view cluster.View, since ti
 	if err != nil {
 		return cluster.Pass{}, err
 	}
-	k.log.Warn("most replicas have lost their logs, so the shard may have lost writes; it recovers as after a forced start")
-	pass.Term = max(pass.Term, view.EraTerm(k.shard))
-	return pass, nil
+	return cluster.Pass{}, errLogsLost
 }
 
 // hasServed reports whether the shard has ever served. It asks the bucket too, because the only log
@@ -234,15 +244,6 @@ func (k *supervisor) override(d *disk) error {
 	if !stalled || o.Survivor != k.e.self.URL || k.damage != nil {
 		return errors.New("the shard's state has changed; run the command again")
 	}
-	members := k.members()
-	keep := cluster.Members{Voters: map[uint64]string{}}
-	for _, list := range []map[uint64]string{members.Voters, members.Learners} {
-		for id, url := range list {
-			if !slices.Contains(o.Drop, url) {
-				keep.Voters[id] = url
-			}
-		}
-	}
 	k.log.Warn("forcing the shard to start; writes may be lost", "log", o.Log, "dropped", o.Drop)
-	return d.log.Force(o.Term, d.rows.Applied(), keep)
+	return d.log.Force(o.Term, d.rows.Applied())
 }

@@ -84,6 +84,7 @@ func (c *testCluster) wantNoLeader() {
 	}
 }
 
+// The third disk has everything, but nobody can know that.
 func TestTwoEmptyDisksAreRebuiltFromTheThird(t *testing.T) {
 	t.Parallel()
 	cl, a, b, c := oneSurvivor(t)
@@ -92,6 +93,8 @@ func TestTwoEmptyDisksAreRebuiltFromTheThird(t *testing.T) {
 	cl.start(b, c)
 	b.wantStalled("waiting for " + a.url)
 	a.start()
+	cl.wantLogsLost()
+	cl.forceStart()
 	b.awaitRow("k", "acknowledged")
 	c.awaitRow("k", "acknowledged")
 }
@@ -289,7 +292,7 @@ func TestForceStart(t *testing.T) {
 	b.wantStalled("waiting for " + a.url)
 	status, err := StatusOf(t.Context(), nil, b.url)
 	cl.must(err)
-	if len(status.Stalled) != 1 || !slices.Equal(status.Stalled[0].Drop, []string{a.url}) {
+	if len(status.Stalled) != 1 || !slices.Equal(status.Stalled[0].Absent, []string{a.url}) || len(status.Stalled[0].Drop) != 2 {
 		t.Fatalf("the stalled shards are %+v", status.Stalled)
 	}
 	cl.must(Force(t.Context(), nil, status.Repository, status.Stalled[0]))
@@ -323,13 +326,7 @@ func TestForceStartOfALoneSurvivorThatKeptRunning(t *testing.T) {
 	c.start(c.nodes...)
 	survivor := c.write(0, "k", "v")
 	c.stop(c.others(survivor)...)
-	c.eventually(func() error {
-		status, err := StatusOf(t.Context(), nil, survivor.url)
-		if err != nil || len(status.Stalled) == 0 || len(status.Stalled[0].Drop) < 2 {
-			return fmt.Errorf("the status is %+v, %v", status, err)
-		}
-		return Force(t.Context(), nil, status.Repository, status.Stalled[0])
-	})
+	c.forceStart()
 	c.want(0, "k", "v")
 }
 

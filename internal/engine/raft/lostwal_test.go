@@ -127,7 +127,7 @@ func TestOneWriteAheadLogOfThreeLosesItsEndAndNothingIsLost(t *testing.T) {
 	}
 }
 
-func TestWriteAheadLogsThatHaveLostTheirEndsBeginAnEra(t *testing.T) {
+func TestWriteAheadLogsThatHaveLostTheirEndsWaitForAnOperator(t *testing.T) {
 	t.Parallel()
 	for name, fault := range waysToLoseTheEnd {
 		for _, replicas := range []int{1, 3} {
@@ -138,8 +138,7 @@ func TestWriteAheadLogsThatHaveLostTheirEndsBeginAnEra(t *testing.T) {
 					fault(n)
 				}
 				c.start(c.nodes...)
-				c.want(0, "k", "old")
-				c.wantEra(true)
+				c.wantLoss()
 			})
 		}
 	}
@@ -168,7 +167,7 @@ func TestOneDeletedWriteAheadLogOfThreeLosesNothing(t *testing.T) {
 }
 
 // The write is gone in each case, so the shard must not go on as if it had lost nothing.
-func TestLogsWithoutTheirWriteAheadLogBeginAnEra(t *testing.T) {
+func TestLogsWithoutTheirWriteAheadLogWaitForAnOperator(t *testing.T) {
 	t.Parallel()
 	for name, mistake := range map[string]func(*testNode){
 		"the directory is deleted": (*testNode).deleteWAL,
@@ -205,8 +204,7 @@ func TestLogsWithoutTheirWriteAheadLogBeginAnEra(t *testing.T) {
 					mistake(n)
 				}
 				c.start(c.nodes...)
-				c.want(0, "k", "old")
-				c.wantEra(true)
+				c.wantLoss()
 			})
 		}
 	}
@@ -231,13 +229,7 @@ func TestAForcedStartFromRowsAheadOfTheLogGivesAllTheSameRows(t *testing.T) {
 	restore()
 
 	survivor.start()
-	c.eventually(func() error {
-		status, err := StatusOf(t.Context(), nil, survivor.url)
-		if err != nil || len(status.Stalled) == 0 || len(status.Stalled[0].Drop) < 2 {
-			return fmt.Errorf("the status is %+v, %v", status, err)
-		}
-		return Force(t.Context(), nil, status.Repository, status.Stalled[0])
-	})
+	c.forceStart()
 	c.want(0, "k", "acknowledged")
 	c.restart(survivor)
 	c.start(c.others(survivor)...)

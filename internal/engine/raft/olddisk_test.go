@@ -2,6 +2,7 @@ package raft
 
 import (
 	"fmt"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -87,6 +88,102 @@ func (n *testNode) wantHeld(absent *testNode) {
 		}
 		if !strings.Contains(status.Why, "waiting for "+absent.url) {
 			return fmt.Errorf("the replica is %+v", status)
+		}
+		return nil
+	})
+}
+
+// A disk from before a forced start has commits of another history. If it ran, it would acknowledge
+// entries up to its own commit index without having them.
+func TestDisksThatReturnAfterAForcedStartAreKeptAndRebuilt(t *testing.T) {
+	t.Parallel()
+	for _, returning := range []int{1, 2} {
+		t.Run(fmt.Sprint(returning, "disks"), func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, 3, 1, 3)
+			mounts := bootWithoutVolumes(c, 100)
+			c.forceStart()
+			c.write(0, "k", "forced")
+			c.awaitBalance(3)
+			c.stop(c.nodes[:returning]...)
+			for _, mount := range mounts[:returning] {
+				mount()
+			}
+			c.start(c.nodes[:returning]...)
+			if returning == 2 { // the new history has lost two disks in its turn
+				c.nodes[0].awaitWhy(errLogsLost.Error())
+				c.forceStart()
+			}
+			for _, n := range c.nodes[:returning] {
+				n.wantRebuiltAndKept("forced")
+			}
+		})
+	}
+}
+
+// The start is forced from an old copy of the survivor's disk. Its real disk has the same replica.
+func TestTheSurvivorsRealDiskReturnsAfterAForcedStart(t *testing.T) {
+	t.Parallel()
+	for name, prepare := range map[string]func(*testCluster){
+		"beside a leader": func(*testCluster) {},
+		"in a cold start": func(c *testCluster) { c.restart(c.nodes[1:]...) },
+		"with no log":     func(c *testCluster) { c.nodes[0].spoil(0, "log/*.log", flipFirstBit) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, 3, 1, 3)
+			survivor := c.nodes[0]
+			c.start(c.nodes...)
+			c.write(0, "k", "old")
+			survivor.awaitRow("k", "old")
+			survivor.stop()
+			rollBack := survivor.backUp()
+			survivor.start()
+			for i := range 100 {
+				c.write(0, "k", fmt.Sprint(i))
+			}
+			survivor.awaitRow("k", "99")
+			c.stop(c.nodes...)
+			mount := survivor.backUp()
+			rollBack()
+			survivor.start()
+			c.forceStart()
+			c.write(0, "k", "forced")
+			c.start(c.others(survivor)...)
+			c.awaitBalance(3)
+
+			survivor.stop()
+			mount()
+			prepare(c)
+			survivor.start()
+			survivor.wantRebuiltAndKept("forced")
+		})
+	}
+}
+
+// wantRebuiltAndKept checks that a node whose disk is from an abandoned history gets the shard's
+// value of k, really has what it acknowledges from then on, and keeps its old files.
+func (n *testNode) wantRebuiltAndKept(value string) {
+	c := n.c
+	c.Helper()
+	n.awaitRow("k", value)
+	c.awaitBalance(3)
+	c.isolate(raftPath, c.others(n)[0])
+	c.write(0, "later", "acknowledged")
+	n.awaitRow("later", "acknowledged")
+	c.isolate("")
+	kept, _ := filepath.Glob(filepath.Join(n.dir, "shard-0", "given-up-*", "rows"))
+	if len(kept) != 1 {
+		c.Errorf("%s has kept %v of the writes that were given up", n.url, kept)
+	}
+}
+
+// awaitWhy waits until the node's replica of shard 0 gives this reason for not running.
+func (n *testNode) awaitWhy(why string) {
+	n.c.Helper()
+	n.c.eventually(func() error {
+		if status := n.hosted(0); !strings.Contains(status.Why, why) {
+			return fmt.Errorf("the replica is %+v, and should say %q", status, why)
 		}
 		return nil
 	})

@@ -1,6 +1,7 @@
 package raft
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -32,6 +33,42 @@ func (c *testCluster) wantEra(risen bool) {
 	if risen != (shard.Era() > 0) {
 		c.Fatalf("the era is %d, and whether it should have risen is %v", shard.Era(), risen)
 	}
+}
+
+// wantLogsLost checks that shard 0 waits for an operator, and says why.
+func (c *testCluster) wantLogsLost() {
+	c.Helper()
+	c.eventually(func() error {
+		if lead := c.leading(0); lead != nil {
+			c.Fatalf("%s leads a shard that has lost most of its logs", lead.node.url)
+		}
+		if !slices.ContainsFunc(c.up(), func(n *testNode) bool { return n.hosted(0).Why == errLogsLost.Error() }) {
+			return errors.New("no replica says that the logs are lost")
+		}
+		return nil
+	})
+}
+
+// forceStart forces shard 0 to start, once the first node that is up has heard from all the others.
+func (c *testCluster) forceStart() {
+	c.Helper()
+	c.eventually(func() error {
+		status, err := StatusOf(c.Context(), nil, c.up()[0].url)
+		if err != nil || len(status.Stalled) == 0 || len(status.Stalled[0].Absent) != len(c.nodes)-len(c.up()) {
+			return fmt.Errorf("the status is %+v, %v", status, err)
+		}
+		return Force(c.Context(), nil, status.Repository, status.Stalled[0])
+	})
+}
+
+// wantLoss checks that shard 0 goes on only when it is forced to, from the row that oneSurvivor
+// and crashAfterWrite wrote first, and that it then knows that it may have lost commits.
+func (c *testCluster) wantLoss() {
+	c.Helper()
+	c.wantLogsLost()
+	c.forceStart()
+	c.want(0, "k", "old")
+	c.wantEra(true)
 }
 
 func (c *testCluster) restart(nodes ...*testNode) {
@@ -109,20 +146,55 @@ func TestEveryStartOfALoneReplicaIsCold(t *testing.T) {
 	c.wantEra(false)
 }
 
-func TestTwoLostDisksBeginAnEra(t *testing.T) {
+func TestTwoLostDisksWaitForAnOperator(t *testing.T) {
 	t.Parallel()
 	cl, a, b, _ := oneSurvivor(t)
 	a.wipe()
 	b.wipe()
 	cl.start(cl.nodes...)
-	cl.want(0, "k", "old")
-	cl.wantEra(true)
+	cl.wantLoss()
 	cl.awaitBalance(3)
 	before, _ := cl.begin()
 	cl.restart(cl.nodes...)
 	if after, _ := cl.begin(); after.Era() != before.Era() {
 		t.Errorf("a restart took the era from %d to %d", before.Era(), after.Era())
 	}
+}
+
+// The nodes boot before their volumes are attached, which loses nothing.
+func TestTwoMissingVolumesLoseNoCommit(t *testing.T) {
+	t.Parallel()
+	cl := newCluster(t, 3, 1, 3)
+	mounts := bootWithoutVolumes(cl, 1)
+	cl.stop(cl.nodes[:2]...)
+	for _, mount := range mounts {
+		mount()
+	}
+	cl.start(cl.nodes[:2]...)
+	cl.want(0, "k", "acknowledged")
+	cl.wantEra(false)
+}
+
+// bootWithoutVolumes has the first two nodes acknowledge writes that the third misses, and then
+// starts them on empty disks. It returns the functions that put their real disks back.
+func bootWithoutVolumes(c *testCluster, missed int) (mounts []func()) {
+	c.start(c.nodes...)
+	c.write(0, "k", "old")
+	c.awaitBalance(3)
+	c.nodes[2].awaitRow("k", "old")
+	c.isolate(raftPath, c.nodes[2])
+	for range missed {
+		c.write(0, "k", "acknowledged")
+	}
+	c.stop(c.nodes...)
+	c.isolate("")
+	for _, n := range c.nodes[:2] {
+		mounts = append(mounts, n.backUp())
+		n.wipe()
+	}
+	c.start(c.nodes...)
+	c.wantLogsLost()
+	return mounts
 }
 
 // loseTheSecondDisk lets B in with an empty disk while only A has the write. B gets none
@@ -139,13 +211,12 @@ func loseTheSecondDisk(t *testing.T) (cl *testCluster, a *testNode) {
 	return cl, a
 }
 
-func TestADiskLostBeforeTheLastWasRefilledBeginsAnEra(t *testing.T) {
+func TestADiskLostBeforeTheLastWasRefilledWaitsForAnOperator(t *testing.T) {
 	t.Parallel()
 	cl, a := loseTheSecondDisk(t)
 	cl.isolate("")
 	a.start()
-	cl.want(0, "k", "old")
-	cl.wantEra(true)
+	cl.wantLoss()
 }
 
 // A's full disk keeps it at the gate, so B and C alone must see what has happened.
@@ -154,8 +225,7 @@ func TestALostFloorIsNotForgottenBesideAnEmptyDisk(t *testing.T) {
 	cl, a := loseTheSecondDisk(t)
 	a.free.Store(0)
 	a.start()
-	cl.want(0, "k", "old")
-	cl.wantEra(true)
+	cl.wantLoss()
 }
 
 // foundAlone leaves the first entries on one node's disk, and nothing on the others'.
@@ -187,6 +257,8 @@ func TestALogFromTheFoundingIsNoFoundingOnceTheShardHasServed(t *testing.T) {
 	c := foundAlone(t)
 	c.founded.Store(ids.Shard(0), true)
 	c.start(c.nodes...)
+	c.wantLogsLost()
+	c.forceStart()
 	c.wantEra(true)
 }
 

@@ -180,11 +180,13 @@ func (k *supervisor) live(ctx context.Context, lead engine.Lead, since time.Time
 	if err != nil && !k.removed() {
 		return err
 	}
-	if removed := k.removed(); removed || k.damage != nil {
-		last := d.status().Log
+	removed := k.removed()
+	era := max(cluster.Era(pass.Floor.Term), k.members().Era())
+	if removed || k.damage != nil || d.predates(era) {
+		aside := k.placeAside(d, era)
 		k.close(d)
 		d = nil
-		if err := k.setAside(last); err != nil {
+		if err := k.setAside(aside); err != nil {
 			return err
 		}
 		if removed {
@@ -218,15 +220,26 @@ func (k *supervisor) close(d *disk) {
 	}
 }
 
-// setAside moves the replica's files out of the way. They are kept until the shard has a leader, in
-// case they turn out to be the last copy. Files that a forced start gave up may well be the last
-// copy, so they stay until an operator deletes them.
-func (k *supervisor) setAside(last cluster.Position) error {
-	aside := k.dir(asideDir)
-	if last.Index > 0 && cluster.Forced(last.Term) < k.members().Forced {
-		aside = k.dir(fmt.Sprintf(givenUpDir, last.Term, last.Index))
-		k.log.Warn("keeping a replica from before a forced start; delete it when you are sure", "dir", aside)
+// placeAside returns where to keep files that are of no more use. They are kept until the shard has
+// a leader, in case they turn out to be the last copy. Files that a forced start gave up may well be
+// the last copy, so they get a place of their own, and stay until an operator deletes them.
+func (k *supervisor) placeAside(d *disk, era uint64) string {
+	last := d.status().Log
+	givenUp := cluster.Era(last.Term) < era
+	if last.Index == 0 { // with no log to tell the files' age, go by the replica's
+		empty := d.log != nil && d.rows != nil && d.rows.Applied() == 0
+		givenUp = !empty && k.members().ForcedSince(k.id)
 	}
+	if !givenUp {
+		return k.dir(asideDir)
+	}
+	aside := k.dir(fmt.Sprintf(givenUpDir, last.Term, last.Index, time.Now().UnixNano()))
+	k.log.Warn("keeping a replica from before a forced start; delete it when you are sure", "dir", aside)
+	return aside
+}
+
+// setAside moves the replica's files out of the way.
+func (k *supervisor) setAside(aside string) error {
 	if err := os.RemoveAll(aside); err != nil {
 		return err
 	}

@@ -1,15 +1,18 @@
 package faults
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/base/clock"
+	"github.com/tidemark/tidemark/internal/engine/raft"
 )
 
 // The cluster promises to keep a write as long as one disk that has it
@@ -24,7 +27,10 @@ import (
 //     restarted in that time, because a shard may then wait for the lost one.
 //
 // So a second disk may be damaged before the first has been refilled. No write is lost,
-// but a shard cannot know that, and pauses its deletion. Only then may it need an operator.
+// but a shard cannot know that, and waits for a forced start. Only then may it need an operator.
+
+// logsLost is in the reason that a replica gives for such a wait.
+const logsLost = "most replicas have lost their logs"
 
 type flippedFile struct {
 	path string
@@ -86,7 +92,7 @@ func (f *fault) victims() (nodes []*process, count int) {
 // takeImage copies the disk of a node that is down. The oldest image is never discarded, so that in
 // a long run some image predates changes of membership.
 func (f *fault) takeImage(n *process) {
-	if n.corrupted() {
+	if n.corrupted() || f.oneCopy.Load() {
 		return
 	}
 	image := fmt.Sprintf("%s.image-%.1fs", n.Dir, f.record.Now().Seconds())
@@ -120,7 +126,7 @@ func (f *fault) damage(harm func(*fault, *process)) {
 	f.wait(0, 2*time.Second)
 	f.restart(nodes...)
 	f.release(nodes...)
-	f.users.Probe(f.ctx)
+	f.awaitCommits()
 }
 
 func (f *fault) harm(nodes []*process, harm func(*fault, *process)) {
@@ -142,6 +148,50 @@ func (f *fault) harm(nodes []*process, harm func(*fault, *process)) {
 	if 2*damaged >= min(f.Replicas, len(all)) {
 		f.say("%d disks are damaged and not yet refilled", damaged)
 		f.logsLost.Store(true)
+	}
+}
+
+// awaitCommits ends a disk's damage, by waiting until every shard has committed. Meanwhile it plays
+// the operator of the shards that have good reason to believe that they lost most of their logs.
+// Those have really lost nothing, so the checker is told of no loss.
+func (f *fault) awaitCommits() {
+	committed := make(chan struct{})
+	go func() {
+		defer close(committed)
+		f.users.Probe(f.ctx)
+	}()
+	for waiting := true; waiting; {
+		select {
+		case <-committed:
+			waiting = false
+		case <-time.After(time.Second):
+			f.forceLostShards()
+		}
+	}
+	if f.oneCopy.Load() {
+		f.awaitRecovered(f.ctx) // no other disk may be damaged before that
+		f.oneCopy.Store(false)
+	}
+}
+
+// forceLostShards forces a shard only after the loss of half its disks, only if it asks for that,
+// and only from the best of all its logs.
+func (f *fault) forceLostShards() {
+	if !f.logsLost.Load() {
+		return
+	}
+	ctx, cancel := context.WithTimeout(f.ctx, 5*time.Second)
+	defer cancel()
+	for _, n := range f.live() {
+		status, _ := raft.StatusOf(ctx, f.users.HTTP(), n.directURL()) // a node that is down has no stalled shards
+		for _, o := range status.Stalled {
+			if len(o.Absent) > 0 || !strings.Contains(status.Hosted[o.Shard].Why, logsLost) {
+				continue
+			}
+			f.oneCopy.Store(true)
+			err := raft.Force(ctx, f.users.HTTP(), status.Repository, o)
+			f.say("force shard %d to start from %s: %v", o.Shard, o.Survivor, err)
+		}
 	}
 }
 
@@ -183,7 +233,7 @@ func (f *fault) amnesia() {
 	f.wait(2*time.Second, 5*time.Second)
 	f.restart(witnesses...)
 	f.release(nodes...)
-	f.users.Probe(f.ctx)
+	f.awaitCommits()
 }
 
 func (f *fault) wipe(n *process) {

@@ -120,7 +120,10 @@ type Injector struct {
 	recovering bool
 	// logsLost is set if, in this storm, half of a shard's disks may have been damaged at once.
 	logsLost atomic.Bool
-	stores   []*process
+	// oneCopy is set from a forced start in a storm until all replicas are rebuilt. No image is taken
+	// meanwhile, because a disk that lists itself as the only voter could start alone while cut off.
+	oneCopy atomic.Bool
+	stores  []*process
 	// databases are the PostgreSQL servers, the primary first, if that is the engine.
 	databases []*process
 

@@ -60,19 +60,28 @@ func (f *fault) loseMajority(stopUsers func()) (lost, survivors []*process) {
 }
 
 // startAgain follows steps 1 to 3 of the runbook. The lost nodes come back with empty disks, either
-// at once or after a forced start.
+// before the forced start or after it.
 func (f *fault) startAgain(lost, survivors []*process) error {
 	f.restart(survivors...)
-	if f.Seed%2 == 0 {
-		err := f.until("the shards are forced to start", func() bool {
-			_ = f.operate("force-start", "--yes", "--timeout=5s") // it fails until the surviving replicas have polled each other
-			return f.everyShard(f.ctx, f.users.Admin(), func(*api.GetCollectorResponse) bool { return true })
-		})
+	if f.Seed%2 == 1 {
+		f.restart(lost...)
+		err := f.until("the shards wait for an operator", func() bool { return f.allLogsLost(survivors[0]) })
 		if err != nil {
 			return err
 		}
 	}
+	err := f.until("the shards are forced to start", func() bool {
+		_ = f.operate("force-start", "--yes", "--timeout=5s") // it fails until the surviving replicas have polled each other
+		return f.everyShard(f.ctx, f.users.Admin(), func(*api.GetCollectorResponse) bool { return true })
+	})
+	if err != nil {
+		return err
+	}
 	f.restart(lost...)
+	err = f.until("the shards have all their copies", func() bool { return f.whyRecovering(f.ctx) == "" })
+	if err != nil {
+		return err
+	}
 	return f.until("the shards have settled", func() bool {
 		if f.anyForeign(f.ctx, f.users.Admin()) {
 			_ = f.operate("force-start", "--yes") // if it fails, a shard is still foreign next time
@@ -82,6 +91,12 @@ func (f *fault) startAgain(lost, survivors []*process) error {
 		_, err := f.users.Admin().Settle(ctx, &api.SettleRequest{})
 		return err == nil
 	})
+}
+
+// allLogsLost reports whether a node says of every shard that most of its logs are lost.
+func (f *fault) allLogsLost(n *process) bool {
+	text, err := f.ask(f.ctx, n)
+	return err == nil && strings.Count(string(text), logsLost) == f.users.Shards()
 }
 
 // SetUsers names the workload that probes the cluster. It is called between storms.

@@ -23,12 +23,17 @@ type report struct {
 	Members map[int]struct{ Voters, Learners map[uint64]string }
 }
 
+// directURL reaches a node past its proxy.
+func (p *process) directURL() string {
+	scheme, _, _ := strings.Cut(p.URL, ":")
+	return scheme + "://" + p.Listen
+}
+
 // ask returns a node's report as it sent it. It goes past the proxy.
 func (in *Injector) ask(ctx context.Context, n *process) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()
-	scheme, _, _ := strings.Cut(n.URL, ":")
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, scheme+"://"+n.Listen+"/cluster/status", nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, n.directURL()+"/cluster/status", nil)
 	if err != nil {
 		return nil, err
 	}
@@ -121,7 +126,7 @@ func (in *Injector) describe() string {
 // Unattended records whether the cluster becomes healthy within the timeout, with no operator.
 // Every shard must own the bucket, be collecting, and have no loss that waits to be accepted.
 //
-// There is one exception: a shard that has good reason to believe that it lost most of its logs.
+// There is one exception: a shard that awaitCommits has forced to start, since it had lost most of its logs.
 // The test resumes its deletion. It has really lost nothing, so it gets no takeover, and no loss is
 // accepted.
 func (in *Injector) Unattended(ctx context.Context) bool {

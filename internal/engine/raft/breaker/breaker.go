@@ -116,7 +116,11 @@ func (f *Breaker) start(work func() error) <-chan error {
 
 // Catch, when deferred, turns a panic into a Halt.
 func (f *Breaker) Catch() {
-	if cause := recover(); cause != nil {
+	switch cause := recover().(type) {
+	case nil:
+	case error: // its kind decides whether the replica counts as damaged
+		f.Halt(fmt.Errorf("panic: %w\n%s", cause, debug.Stack()))
+	default:
 		f.Halt(fmt.Errorf("panic: %v\n%s", cause, debug.Stack()))
 	}
 }

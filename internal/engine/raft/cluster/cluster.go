@@ -55,6 +55,12 @@ func Joined(id uint64) bool { return id >= firstJoiner }
 // NextID returns an ID that no replica of the shard has ever had.
 func (m Members) NextID() uint64 { return m.Forced<<32 + firstJoiner + m.Version }
 
+// ForcedSince reports whether a start was forced between a replica's joining and this list.
+func (m Members) ForcedSince(id uint64) bool { return id>>32 < m.Forced }
+
+// Era returns the era that the last forced start before the list began, or 0.
+func (m Members) Era() uint64 { return Era(m.Forced << forcedShift) }
+
 // Removed reports whether a replica left the shard in this list or before it.
 func (m Members) Removed(id uint64) bool {
 	return id < m.NextID() && m.Voters[id] == "" && m.Learners[id] == ""
@@ -101,7 +107,7 @@ type State string
 
 // Only a running replica votes, acknowledges or answers.
 const (
-	Opening State = "opening" // it is still finding out what its disk holds
+	Opening State = "opening" // it does not know yet what its disk holds, or cannot read it now
 	Waiting State = "waiting" // at the start gate
 	Damaged State = "damaged" // at the start gate, and its data cannot be used
 	Running State = "running"

@@ -75,7 +75,18 @@ func TestOverride(t *testing.T) {
 		"b": {State: Waiting, Log: Position{3, 8}},
 		"c": {State: Damaged, Log: Position{3, 12}, Commit: 11},
 	}).Override(0)
-	if !stalled || o.Survivor != "a" || o.Committed != 11 || Forced(o.Term) != 1 || !slices.Equal(o.Drop, []string{"c", "d", "e"}) {
+	if !stalled || o.Survivor != "a" || o.Committed != 11 || Forced(o.Term) != 1 || !slices.Equal(o.Drop, []string{"b", "c", "d", "e"}) {
+		t.Errorf("got %+v, %v", o, stalled)
+	}
+	if !slices.Equal(o.Absent, []string{"d", "e"}) {
+		t.Errorf("the absent voters are %v", o.Absent)
+	}
+}
+
+func TestAShardWithTwoEmptyDisksCanBeForced(t *testing.T) {
+	empty := Replica{State: Waiting}
+	o, stalled := shardOn("a b c", map[string]Replica{"a": empty, "b": empty, "c": {State: Running, Log: Position{3, 10}}}).Override(0)
+	if !stalled || o.Survivor != "c" || len(o.Absent) > 0 || !slices.Equal(o.Drop, []string{"a", "b"}) {
 		t.Errorf("got %+v, %v", o, stalled)
 	}
 }

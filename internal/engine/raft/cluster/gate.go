@@ -100,7 +100,7 @@ func (v View) absent(shard ids.Shard, since time.Time) []string {
 func (v View) best(shard ids.Shard, fit func(Replica) bool) (url string, best Replica) {
 	voters := v.Members[shard].Voters
 	for _, id := range sortedKeys(voters) {
-		if r := v.replica(shard, id, voters[id]); r.State != Damaged && fit(r) && best.Log.Before(r.Log) {
+		if r := v.replica(shard, id, voters[id]); r.State != Damaged && r.State != Opening && fit(r) && best.Log.Before(r.Log) {
 			url = voters[id]
 			best = r
 		}
@@ -108,11 +108,16 @@ func (v View) best(shard ids.Shard, fit func(Replica) bool) (url string, best Re
 	return url, best
 }
 
-// committed returns the highest index that is known to have been committed.
+// committed returns the highest index that is known to have been committed. It leaves out a log
+// from before a forced start, whose commits may be of the history that was given up.
 func (v View) committed(shard ids.Shard) uint64 {
-	index := v.Members[shard].Version
-	for id, url := range v.Members[shard].Voters {
-		index = max(index, v.replica(shard, id, url).Commit)
+	members := v.Members[shard]
+	index := members.Version
+	for id, url := range members.Voters {
+		r := v.replica(shard, id, url)
+		if r.Log.Index == 0 || Forced(r.Log.Term) >= members.Forced {
+			index = max(index, r.Commit)
+		}
 	}
 	return index
 }
@@ -137,7 +142,7 @@ func (v View) Bootstrapped(shard ids.Shard) bool {
 	return members.Forced == 0 && members.Version <= uint64(len(members.Voters))
 }
 
-// An Override is a way to start a shard without waiting for all its voters.
+// An Override is a way to start a shard without waiting for all its voters, or for their lost disks.
 type Override struct {
 	Shard ids.Shard
 	// Survivor is the reachable node with the best log, which the shard then starts from. It is
@@ -147,33 +152,35 @@ type Override struct {
 	// Committed is the highest index known to have been committed. If it is
 	// beyond Log, the loss is certain.
 	Committed uint64
-	Drop      []string // the nodes whose replicas are given up
-	Term      uint64   // the first term after the forced start
+	// Absent has the voters that have not said what they hold, and so may have later writes.
+	Absent []string
+	// Drop has the nodes whose replicas are given up, which is all but the survivor. If one kept its
+	// ID, a disk from the abandoned history could later take its place.
+	Drop []string
+	Term uint64 // the first term after the forced start
 }
 
 // Override returns how a shard could be forced to start, unless it has a
 // leader or will start by itself.
 func (v View) Override(shard ids.Shard) (Override, bool) {
 	leader, _ := v.Leader(shard)
-	if _, err := v.PollVoters(shard, time.Time{}); err == nil || leader != "" {
+	_, err := v.PollVoters(shard, time.Time{})
+	if leader != "" || err == nil && !v.LogsLost(shard) {
 		return Override{}, false
 	}
 	survivor, best := v.best(shard, func(Replica) bool { return true })
 	o := Override{
 		Shard: shard, Survivor: survivor, Log: best.Log, Committed: v.committed(shard),
-		Drop: v.absent(shard, time.Time{}), Term: raise(v.highestTerm(shard), forcedShift),
+		Absent: v.absent(shard, time.Time{}), Term: raise(v.highestTerm(shard), forcedShift),
 	}
 	members := v.Members[shard]
 	for _, list := range []map[uint64]string{members.Voters, members.Learners} {
 		for _, url := range list {
-			// Drop a replica that has committed beyond the survivor's log, because its rows belong
-			// to the history that is being abandoned.
-			if node := v.Nodes[url]; url != survivor && (!node.Live || node.Hosted[shard].Commit > best.Log.Index) {
+			if url != survivor {
 				o.Drop = append(o.Drop, url)
 			}
 		}
 	}
 	slices.Sort(o.Drop)
-	o.Drop = slices.Compact(o.Drop)
 	return o, true
 }

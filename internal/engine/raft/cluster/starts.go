@@ -19,14 +19,15 @@ func (v View) Cold(shard ids.Shard) bool {
 // founded.
 //
 // A log that is being refilled counts as usable only while some other log reaches its floor, since
-// that log has all that the lost disk had acknowledged.
+// that log has all that the lost disk had acknowledged. A log from an earlier era lacks all
+// that was committed in the present one, so it is no better than an empty one.
 func (v View) LogsLost(shard ids.Shard) bool {
 	_, best := v.best(shard, func(r Replica) bool { return !r.Learner })
 	return !v.majority(shard, func(_ Node, r Replica) bool {
 		if r.Log.Before(r.Refill) {
 			return r.State != Damaged && !best.Log.Before(r.Refill)
 		}
-		return r.State != Damaged && r.Log.Index > 0
+		return r.State != Damaged && r.Log.Index > 0 && Era(r.Log.Term) >= Era(best.Log.Term)
 	})
 }
 
@@ -43,9 +44,6 @@ func (v View) Committed(shard ids.Shard) bool {
 func (v View) ColdStartTerm(shard ids.Shard) uint64 {
 	return raise(v.lastLogTerm(shard), coldStartShift)
 }
-
-// EraTerm returns the lowest term whose era is higher than in any log.
-func (v View) EraTerm(shard ids.Shard) uint64 { return raise(v.lastLogTerm(shard), eraShift) }
 
 func (v View) lastLogTerm(shard ids.Shard) (term uint64) {
 	for _, node := range v.Nodes {

@@ -27,6 +27,7 @@ func TestKindsOfStart(t *testing.T) {
 		{"a log that is being refilled is no copy", []Replica{runs, refilling, empty}, true, true},
 		{"unless another log reaches its floor", []Replica{runs, covered, empty}, true, false},
 		{"a damaged log is no copy", []Replica{runs, damaged, empty}, true, true},
+		{"nor is one from before a forced start", []Replica{{State: Running, Log: Position{1 << forcedShift, 5}}, waits, empty}, true, true},
 		{"two of four may be two of three", []Replica{runs, runs, empty, empty}, true, true},
 		{"two of five", []Replica{runs, runs, runs, empty, empty}, false, false},
 	} {

@@ -5,7 +5,7 @@ package cluster
 // count:
 //
 //	14 bits  forced starts
-//	 8 bits  starts after a majority of the voters had lost their logs
+//	 8 bits  starts without most voters' logs, which earlier versions made with no operator
 //	20 bits  cold starts
 //	22 bits  elections
 //
@@ -21,8 +21,7 @@ const (
 // term after a forced start outranks any that the absent replicas can have reached.
 func Forced(term uint64) uint64 { return term >> forcedShift }
 
-// Era returns a number that rises with each start that may have lost commits,
-// whether or not it was forced.
+// Era returns a number that rises with each start that may have lost commits.
 func Era(term uint64) uint64 { return term >> eraShift }
 
 // ColdStarts returns a number that rises with each cold start, and with each era.

@@ -151,8 +151,8 @@ func (l *Log) Found(bootstrapConfig cluster.Members) error {
 }
 
 // Force declares the whole log committed, and begins a new era in which only
-// the replicas in keep are left. The rows are at the index applied.
-func (l *Log) Force(term, applied uint64, keep cluster.Members) error {
+// this replica is left. The rows are at the index applied.
+func (l *Log) Force(term, applied uint64) error {
 	l.mu.Lock()
 	latest := l.memberHistory
 	end := l.recent.end()
@@ -168,8 +168,8 @@ func (l *Log) Force(term, applied uint64, keep cluster.Members) error {
 	last := max(applied, end.Index) + 1
 	r.entries = append(r.entries, &pb.Entry{Term: new(term), Index: new(last)})
 	for _, list := range []map[uint64]string{latest.members.Voters, latest.members.Learners} {
-		for id, url := range list {
-			if keep.At(url) != id {
+		for id := range list {
+			if id != l.opts.ID {
 				last++
 				r.entries = append(r.entries, unconditionalChange(term, last, cluster.Change{Action: cluster.Remove, ID: id}))
 			}
@@ -178,7 +178,11 @@ func (l *Log) Force(term, applied uint64, keep cluster.Members) error {
 	r.state = State{Term: term, Commit: last}
 	err := l.saveRecord(r)
 	l.opts.Learn(l.Members()) // the era is new even if the list is not
-	return err
+	if err != nil {
+		return err
+	}
+	// Whatever the log lacked has been given up, so it counts as a full copy again.
+	return l.setRefill(cluster.Position{})
 }
 
 // fromRows returns a record that restarts the log at the index of the rows, in a new term, and

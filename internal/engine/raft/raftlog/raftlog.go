@@ -307,7 +307,7 @@ func (l *Log) Admit(pass cluster.Pass) error {
 	}
 	if now.Log.Index == 0 || now.Log.Before(now.Refill) {
 		// The term had to be saved first. A lower floor can end a refill, and after that only the
-		// term shows that commits may have been lost.
+		// term shows that the start was cold.
 		return l.setRefill(pass.Floor)
 	}
 	return nil
