@@ -722,6 +722,7 @@ type Terms struct {
 	Labels         map[string]string      `protobuf:"bytes,5,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // every snapshot that it publishes gets these
 	HostLabels     []string               `protobuf:"bytes,6,rep,name=host_labels,json=hostLabels,proto3" json:"host_labels,omitempty"`                                                 // the names of further labels, whose values the host may choose
 	DeadlineUnixMs int64                  `protobuf:"varint,7,opt,name=deadline_unix_ms,json=deadlineUnixMs,proto3" json:"deadline_unix_ms,omitempty"`                                  // the time after which the host may no longer write
+	RootVersion    uint32                 `protobuf:"varint,8,opt,name=root_version,json=rootVersion,proto3" json:"root_version,omitempty"`                                             // of the root key under which `key` was made; 0 in the holds of earlier versions
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -801,6 +802,13 @@ func (x *Terms) GetHostLabels() []string {
 func (x *Terms) GetDeadlineUnixMs() int64 {
 	if x != nil {
 		return x.DeadlineUnixMs
+	}
+	return 0
+}
+
+func (x *Terms) GetRootVersion() uint32 {
+	if x != nil {
+		return x.RootVersion
 	}
 	return 0
 }
@@ -3756,7 +3764,7 @@ const file_repository_proto_rawDesc = "" +
 	"\fpublished_by\x18\x14 \x01(\v2\x12.tidemark.v1.ActorR\vpublishedBy\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xa7\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xca\x02\n" +
 	"\x05Terms\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12\x1a\n" +
@@ -3765,7 +3773,8 @@ const file_repository_proto_rawDesc = "" +
 	"\x06labels\x18\x05 \x03(\v2\x1e.tidemark.v1.Terms.LabelsEntryR\x06labels\x12\x1f\n" +
 	"\vhost_labels\x18\x06 \x03(\tR\n" +
 	"hostLabels\x12(\n" +
-	"\x10deadline_unix_ms\x18\a \x01(\x03R\x0edeadlineUnixMs\x1a9\n" +
+	"\x10deadline_unix_ms\x18\a \x01(\x03R\x0edeadlineUnixMs\x12!\n" +
+	"\froot_version\x18\b \x01(\rR\vrootVersion\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"r\n" +

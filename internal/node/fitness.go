@@ -43,6 +43,9 @@ func (n *node) reportFitness(ctx context.Context) error {
 // impairment returns the worst of the node's present faults, among those that may come and go. To
 // add a new kind, add a check here.
 func (n *node) impairment() (cluster.Impairment, string) {
+	if n.guard != nil && n.guard.IsRevoked(n.credential.Current().ID) {
+		return cluster.NoService, "its credential is revoked"
+	}
 	if err := n.layers.Unusable(); err != nil {
 		return cluster.NoStore, err.Error()
 	}

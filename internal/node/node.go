@@ -60,7 +60,7 @@ func Run(ctx context.Context, c config.Node, log *slog.Logger) error {
 	if c.Testing.ClockFile != "" {
 		n.clock.Follow(ctx, c.Testing.ClockFile)
 	}
-	if err := n.loadCredential(); err != nil {
+	if err := n.loadCredential(ctx); err != nil {
 		return err
 	}
 	listener, err := listenSoon(ctx, c.Listen)
@@ -96,10 +96,12 @@ func Run(ctx context.Context, c config.Node, log *slog.Logger) error {
 	if n.credential != nil {
 		n.guard = auth.New(auth.Options{
 			Catalog: n.router.Catalog(), Bucket: n.layers, Ring: n.keys.Ring(), Dir: c.Dir, Grants: c.Access.Grants, Log: log,
+			Peers: n.router.OtherNodes, ClockOffset: n.layers.ClockOffset,
 		})
 		n.governor = fair.NewGovernor(shard.TenantAllowance())
 		n.guard.Proofs = n.router.Proofs
 		n.credential.Vet = n.guard.Vet
+		n.credential.OtherClock = n.guard.Grants.Clocks.StoreNow
 		n.guard.Start(ctx)
 	}
 	followHosts := n.openHostList()

@@ -2,6 +2,8 @@ package node
 
 import (
 	"context"
+	"crypto/x509"
+	"errors"
 	"net"
 	"net/http"
 	"time"
@@ -12,11 +14,24 @@ import (
 	"github.com/tidemark/tidemark/internal/server/auth"
 )
 
-func (n *node) loadCredential() (err error) {
+// loadCredential waits while the credential is out of date, because it may be the clock that is wrong.
+func (n *node) loadCredential(ctx context.Context) (err error) {
 	if n.config.Credential == "" {
 		return nil
 	}
-	n.credential, err = certs.Load(n.config.Credential)
+	for tries := 0; ; tries++ {
+		n.credential, err = certs.Load(n.config.Credential)
+		invalid, _ := errors.AsType[x509.CertificateInvalidError](err)
+		if invalid.Reason != x509.Expired {
+			break
+		}
+		if tries%60 == 0 {
+			n.log.Error("the node waits until its credential is renewed, or its clock is set right", "error", err)
+		}
+		if !clock.Sleep(ctx, time.Second) {
+			return err
+		}
+	}
 	if err != nil {
 		return err
 	}

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -41,6 +42,7 @@ func (n *node) serve(ctx context.Context, listener net.Listener, handler http.Ha
 	protocols.SetHTTP1(true)
 	protocols.SetHTTP2(true)
 	protocols.SetUnencryptedHTTP2(true)
+	calls, endCalls := context.WithCancel(context.WithoutCancel(ctx))
 	s := &http.Server{
 		Handler: allowLongCalls(handler), Protocols: &protocols,
 		ReadHeaderTimeout: headerTimeout, ReadTimeout: requestTimeout, WriteTimeout: replyTimeout, IdleTimeout: idleTimeout,
@@ -56,12 +58,19 @@ func (n *node) serve(ctx context.Context, listener net.Listener, handler http.Ha
 			WriteByteTimeout: requestTimeout,
 		},
 		// Server.Close does not close upgraded connections, so they end with this context.
-		BaseContext: func(net.Listener) context.Context { return ctx },
+		BaseContext: func(net.Listener) context.Context { return calls },
 		ConnContext: func(ctx context.Context, c net.Conn) context.Context {
 			return auth.ConnContext(limit.ConnContext(ctx, c), c)
 		},
 	}
-	defer context.AfterFunc(ctx, func() { s.Close() })()
+	// The connections are closed first. A call that is cancelled before that would be answered with
+	// an error that looks final, although its outcome is open.
+	stop := sync.OnceFunc(func() {
+		s.Close()
+		endCalls()
+	})
+	defer stop()
+	defer context.AfterFunc(ctx, stop)()
 	limited := limit.NewListener(listener)
 	go n.watchCallers(ctx, limited)
 	if err := n.secure(ctx, s)(limited); !errors.Is(err, http.ErrServerClosed) {

@@ -1,10 +1,13 @@
 package server
 
 import (
+	"errors"
 	"net/http"
 	"time"
 
+	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/security/certs"
+	"github.com/tidemark/tidemark/internal/server/auth"
 	"github.com/tidemark/tidemark/internal/transport/mux"
 	"github.com/tidemark/tidemark/internal/transport/socket"
 )
@@ -22,6 +25,21 @@ func (r *Router) peer(url string) *peer {
 	return known.(*peer)
 }
 
+// OtherNodes returns a client of each node but this one, for the guard.
+func (r *Router) OtherNodes() ([]auth.Peer, error) {
+	nodes := r.engine.Nodes()
+	if len(nodes) == 0 {
+		return nil, errors.New("this node does not yet know which nodes there are")
+	}
+	var others []auth.Peer
+	for _, url := range nodes {
+		if url != r.config.URL {
+			others = append(others, api.NewAccessServiceClient(r.client, url))
+		}
+	}
+	return others, nil
+}
+
 // A peerClient says on each request which node sends it. Plain calls share an
 // HTTP/2 connection, whose pings notice when a partition has left it dead.
 type peerClient struct {
@@ -35,8 +53,10 @@ func newPeerClient(self string, own *certs.Credential) *peerClient {
 	protocols.SetUnencryptedHTTP2(true)
 	dial := socket.Dialer(time.Second).DialContext
 	return &peerClient{
-		self:    self,
-		upgrade: http.Client{Transport: &http.Transport{DialContext: dial, TLSClientConfig: own.ClientTLS(), TLSHandshakeTimeout: handshakeTimeout, DisableKeepAlives: true}},
+		self: self,
+		upgrade: http.Client{Transport: socket.Verifying(&http.Transport{
+			DialContext: dial, TLSClientConfig: own.ClientTLS(), TLSHandshakeTimeout: handshakeTimeout, DisableKeepAlives: true,
+		})},
 		calls: http.Client{Transport: socket.Verifying(&http.Transport{
 			Protocols: &protocols, DialContext: dial, DisableCompression: true,
 			TLSClientConfig: own.ClientTLS(), TLSHandshakeTimeout: handshakeTimeout,

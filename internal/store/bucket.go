@@ -90,7 +90,7 @@ type Bucket interface {
 	// CheckVersioning returns ErrVersioned if the bucket keeps what is deleted.
 	CheckVersioning(ctx context.Context) error
 
-	// ClockOffset returns how far the system's clock was ahead of the store's in
+	// ClockOffset returns how far the system's clock is ahead of the store's, going by
 	// the last reply, to within about a second. It does not use the network.
 	ClockOffset() time.Duration
 

@@ -85,6 +85,9 @@ func (l *Layers) Unusable() error {
 	return l.stale.err()
 }
 
+// ClockOffset returns how far the system's clock is ahead of the first store's.
+func (l *Layers) ClockOffset() time.Duration { return l.guards[0].ClockOffset() }
+
 func wrongClock(bucket Bucket, limit time.Duration) error {
 	ahead := bucket.ClockOffset().Round(time.Second)
 	switch {

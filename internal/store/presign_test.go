@@ -62,7 +62,7 @@ func TestAWrongClockSignsByTheStores(t *testing.T) {
 			t.Fatal(err)
 		}
 		for offset, correction := range map[time.Duration]time.Duration{time.Minute: 0, 2 * time.Hour: -2 * time.Hour, -2 * time.Hour: 2 * time.Hour} {
-			bucket.(*s3).transport.offset.Store(int64(offset))
+			bucket.(*s3).transport.last.Store(&clockReading{date: time.Now().Add(-offset).Round(0), at: time.Now()})
 			get, err := bucket.PresignGet("key", time.Hour)
 			want := "X-Amz-Date=" + time.Now().Add(correction).UTC().Format("20060102T150405Z")
 			if err != nil || !strings.Contains(get.URL, want) {

@@ -54,11 +54,14 @@ func (s *s3) classify(err error) error {
 	return err
 }
 
-// A datedTransport compares the Date of each reply with the system's clock.
+// A datedTransport learns the store's time from the Date of each reply.
 type datedTransport struct {
 	*http.Transport
-	offset atomic.Int64
+	last atomic.Pointer[clockReading]
 }
+
+// A clockReading is what the store's clock said at a moment of this process's monotonic clock.
+type clockReading struct{ date, at time.Time }
 
 func (t *datedTransport) RoundTrip(req *http.Request) (*http.Response, error) {
 	resp, err := t.Transport.RoundTrip(req)
@@ -66,12 +69,21 @@ func (t *datedTransport) RoundTrip(req *http.Request) (*http.Response, error) {
 		return nil, err
 	}
 	if date, err := http.ParseTime(resp.Header.Get("Date")); err == nil {
-		t.offset.Store(int64(time.Since(date)))
+		t.last.Store(&clockReading{date: date, at: time.Now()})
 	}
 	return resp, nil
 }
 
-func (s *s3) ClockOffset() time.Duration { return time.Duration(s.transport.offset.Load()) }
+// ClockOffset implements Bucket. It notices at once if the system's clock jumps, because it follows
+// the store's clock by monotonic time between replies.
+func (s *s3) ClockOffset() time.Duration {
+	last := s.transport.last.Load()
+	if last == nil {
+		return 0
+	}
+	now := time.Now()
+	return now.Sub(last.date) - now.Sub(last.at) // the date has no monotonic reading, and the other two have one
+}
 
 // signingTime is the system's time, unless that is so far from the store's that a
 // URL would be refused. It is then the store's, so that hosts can go on reading

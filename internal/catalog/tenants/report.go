@@ -83,13 +83,26 @@ func (r *Reporter) Prepare(tx Tx, wants []Want, sweep bool) *Round {
 		account := include(want.Account)
 		account.Wants = append(account.Wants, &api.UsageWant{Amounts: want.Amounts[:]})
 	}
-	round.fromQueue = min(len(r.queue.inOrder), r.page)
+	round.fromQueue = fitting(r.queue.inOrder[:min(len(r.queue.inOrder), r.page)])
 	for _, a := range r.queue.inOrder[:round.fromQueue] {
 		if b := tx.balance(a); r.queue.mustSend[a] || b.used != b.counted {
 			include(a)
 		}
 	}
 	return round
+}
+
+// fitting returns how many of the first accounts fit in one report. The previous version let a grant
+// make accounts with names of up to 8 KiB, and a page of those is more than a node accepts.
+func fitting(accounts []Account) int {
+	room := 512 << 10
+	for i, a := range accounts {
+		room -= len(a)
+		if room < 0 {
+			return i
+		}
+	}
+	return len(accounts)
 }
 
 // listBalances adds a page of the shard's own accounts to the first sweep.

@@ -55,6 +55,16 @@ func (g *Grant) Check(key *Claims) error {
 	case g.Namespace != "" && !key.MayWrite(g.Namespace):
 		return fmt.Errorf("the key %s may not write to the namespace %.64q", key.ID, g.Namespace)
 	}
+	return CheckNamespace(g.Namespace)
+}
+
+// CheckNamespace returns an error if no request could name this namespace. A key whose scope is a
+// pattern lets its owner make up the rest of the name.
+func CheckNamespace(namespace string) error {
+	const longest = 255
+	if len(namespace) > longest || strings.ContainsRune(namespace, 0) {
+		return fmt.Errorf("namespace: use at most %d bytes, none of them zero", longest)
+	}
 	return nil
 }
 

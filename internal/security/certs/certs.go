@@ -69,6 +69,8 @@ type Credential struct {
 	*Identity
 	// Vet may refuse a node that the bearer calls. Set it before the first call.
 	Vet func(*Identity) error
+	// OtherClock, if set, is a second opinion on the time, for the certificates of the bearer's callers.
+	OtherClock func() time.Time
 
 	path      string
 	authority *x509.CertPool
@@ -137,6 +139,22 @@ func (c *Credential) ServerTLS() *tls.Config {
 	return &tls.Config{
 		MinVersion:     tls.VersionTLS13,
 		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return c.certificate(), nil },
-		ClientCAs:      c.authority, ClientAuth: tls.VerifyClientCertIfGiven,
+		ClientCAs:      c.authority, ClientAuth: tls.RequestClientCert, VerifyConnection: c.verifyCaller,
 	}
+}
+
+// verifyCaller fails a handshake unless the authority has issued the caller's certificate, if it has
+// given one. It is enough that either clock finds that in date. A caller takes a failed handshake as
+// final, whereas a call can be told to try again.
+func (c *Credential) verifyCaller(s tls.ConnectionState) error {
+	if len(s.PeerCertificates) == 0 {
+		return nil
+	}
+	options := x509.VerifyOptions{Roots: c.authority, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}
+	_, err := s.PeerCertificates[0].Verify(options)
+	if err != nil && c.OtherClock != nil {
+		options.CurrentTime = c.OtherClock()
+		_, err = s.PeerCertificates[0].Verify(options)
+	}
+	return err
 }

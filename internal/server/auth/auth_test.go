@@ -3,6 +3,7 @@ package auth
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"net/http"
@@ -37,6 +38,7 @@ func (o *outside) Revoked(context.Context) ([]string, error)    { return o.revok
 func start(t *testing.T, o *outside, dir string) *Guard {
 	g := New(Options{Catalog: o, Bucket: o, Dir: dir, Grants: true, Log: slog.Default()})
 	_, _ = g.revoked.refresh(t.Context())
+	_, _ = g.revoked.askPeers(t.Context())
 	_, _ = g.hosts.follow(t.Context())
 	return g
 }
@@ -104,6 +106,67 @@ func TestRevocationsWhileTheStoreIsDown(t *testing.T) {
 		t.Fatal(err)
 	}
 	wantReason(t, "one whose file is damaged", start(t, down, dir).authenticate(bad), api.Unavailable)
+}
+
+// peerList is another node, which is down if it has no list.
+type peerList struct{ list *api.ListRevokedResponse }
+
+func (p peerList) ListRevoked(context.Context, *api.ListRevokedRequest) (*api.ListRevokedResponse, error) {
+	if p.list == nil {
+		return nil, errors.New("down")
+	}
+	return p.list, nil
+}
+
+func TestANodeWithoutTheStoreServesOnlyWithAMajority(t *testing.T) {
+	dir := t.TempDir()
+	start(t, &outside{}, dir)
+	withPeers := func(peers ...Peer) *Guard {
+		down := &outside{err: errors.New("down")}
+		g := New(Options{Catalog: down, Bucket: down, Dir: dir, Log: slog.Default(), Peers: func() ([]Peer, error) { return peers, nil }})
+		g.Start(t.Context())
+		_, _ = g.revoked.askPeers(t.Context())
+		return g
+	}
+	good := caller(certs.Host, "good")
+	alone := withPeers(peerList{}, peerList{})
+	wantReason(t, "a pin on a node that is alone", alone.allow(good, api.RepositoryServicePinProcedure), api.Unavailable)
+	wantReason(t, "a renewal there", alone.allow(good, api.RepositoryServiceGetHoldProcedure), "")
+
+	g := withPeers(peerList{}, peerList{&api.ListRevokedResponse{Credentials: []string{"bad"}}})
+	wantReason(t, "a pin on one of a majority", g.allow(good, api.RepositoryServicePinProcedure), "")
+	wantReason(t, "one that only a peer knows to be revoked", g.allow(caller(certs.Host, "bad"), api.RepositoryServicePinProcedure), api.Unauthenticated)
+}
+
+func TestADeadlineBetweenTheTwoClocksIsNotJudged(t *testing.T) {
+	g := start(t, &outside{}, t.TempDir())
+	for _, c := range []struct {
+		ahead, left time.Duration // the time that is left is by the node's clock
+		lapsed      bool
+		doubted     bool
+	}{
+		{ahead: 10 * time.Minute, left: -5 * time.Minute, doubted: true},
+		{ahead: -10 * time.Minute, left: 5 * time.Minute, doubted: true},
+		{ahead: 10 * time.Minute, left: -15 * time.Minute, lapsed: true},
+		{ahead: -10 * time.Minute, left: -time.Minute, lapsed: true},
+		{ahead: 10 * time.Minute, left: time.Minute},
+		{ahead: -10 * time.Minute, left: 15 * time.Minute},
+	} {
+		g.Grants.Clocks.Offset = func() time.Duration { return c.ahead }
+		var ofKey, ofGrant api.Reason
+		if c.lapsed {
+			ofKey = api.Unauthenticated
+			ofGrant = api.GrantLapsed
+		} else if c.doubted {
+			ofKey = api.Unavailable
+			ofGrant = api.Unavailable
+		}
+		who := caller(certs.User, "a")
+		who.Expires = time.Now().Add(c.left)
+		wantReason(t, fmt.Sprintf("a key with %+v", c), g.authenticate(who), ofKey)
+		terms := &api.Terms{Namespace: "a", DeadlineUnixMs: who.Expires.UnixMilli()}
+		wantReason(t, fmt.Sprintf("a grant with %+v", c), g.Grants.CheckWriting(terms), ofGrant)
+	}
 }
 
 // unread is a body that must not be read.

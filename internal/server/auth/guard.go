@@ -61,6 +61,10 @@ type Options struct {
 	Catalog Catalog
 	Bucket  Bucket
 	Ring    *keyring.Ring
+	// Peers returns a client of each other node. A node that has none may leave it nil.
+	Peers func() ([]Peer, error)
+	// ClockOffset returns how far the node's clock is ahead of the store's.
+	ClockOffset func() time.Duration
 	// Dir is for the node's copy of the revocations, and its record of denials.
 	Dir string
 	// Grants says that hosts need them.
@@ -75,14 +79,15 @@ func New(o Options) *Guard {
 		catalog: o.Catalog, bucket: o.Bucket, ring: o.Ring, log: o.Log,
 		governor:       governor,
 		hosts:          newHosts(o.Catalog),
-		revoked:        openRevocations(o.Bucket, o.Dir),
+		revoked:        openRevocations(o.Bucket, o.Peers, o.Dir),
 		hostQueue:      fair.NewQueue(hostLimits, governor),
 		userQueue:      fair.NewQueue(userLimits, governor),
 		listingQueue:   fair.NewQueue(listingLimits, nil),
 		handshakeQueue: fair.NewQueue(handshakeLimits(), nil),
 		denials:        newDenials(o.Dir, o.Log),
 	}
-	g.Grants = &grants.Checker{Required: o.Grants, Keys: apikey.NewVerifier(g.rootKey), Revoked: g.revoked.contains, Now: time.Now}
+	g.Grants = &grants.Checker{Required: o.Grants, Keys: apikey.NewVerifier(g.rootKey), Revoked: g.revoked.contains}
+	g.Grants.Clocks.Offset = o.ClockOffset
 	return g
 }
 
@@ -99,11 +104,15 @@ func (g *Guard) KnownHosts(afterHolder uint32) *api.ListHostsResponse {
 // has expired.
 func (g *Guard) Vet(node *certs.Identity) error { return g.authenticate(node) }
 
+// IsRevoked reports whether this node knows that a credential is revoked.
+func (g *Guard) IsRevoked(id string) bool { return g.revoked.contains(id) }
+
 // Run keeps the guard's knowledge fresh until ctx ends.
 func (g *Guard) Run(ctx context.Context) {
 	go g.governor.Run(ctx)
 	task.Run(ctx, g.log, []task.Task{
 		{Name: "list revoked credentials", Step: g.revoked.refresh},
+		{Name: "ask the other nodes for revoked credentials", Step: g.revoked.askPeers},
 		{Name: "learn of new holders", Step: g.hosts.follow},
 		{Name: "record denied calls", Step: g.denials.flush},
 	})
@@ -302,10 +311,28 @@ func (g *Guard) authenticate(who *certs.Identity) error {
 		return api.Errorf(refusal, "the credential %s is revoked; ask an admin for another", who.ID)
 	case who.IsKey && g.revoked.contains(who.Root):
 		return api.Errorf(refusal, "the credential %s is revoked, with all keys of %s; ask an admin for another", who.ID, who.Root)
-	case time.Now().After(who.Expires):
+	}
+	expired, err := g.Grants.Clocks.Passed(who.Expires)
+	if expired {
 		return api.Errorf(refusal, "the credential %s has expired; ask an admin for another", who.ID)
 	}
-	return nil
+	return err
+}
+
+// servedOnAnOldList has the calls that a node answers even if it may have missed a revocation. With
+// them, running VMs go on reading, and an operator can find and mend the fault.
+var servedOnAnOldList = []string{
+	api.RepositoryServiceGetHoldProcedure, api.RepositoryServiceGetTopologyProcedure, api.AdminServiceGetStatusProcedure,
+	api.AccessServiceGetCallerProcedure, api.AccessServiceListRevokedProcedure, api.AccessServiceRevokeProcedure,
+}
+
+// requireRecentList returns an error if the caller's credential may have been revoked without this
+// node's knowledge. Nodes are exempt, because it is from them that it would learn.
+func (g *Guard) requireRecentList(who *certs.Identity, procedure string) error {
+	if who.Role == certs.Node || g.revoked.isRecent() || slices.Contains(servedOnAnOldList, procedure) {
+		return nil
+	}
+	return api.Errorf(api.Unavailable, "this node reaches neither the store nor most of the other nodes, so it cannot tell which credentials are revoked; try another node")
 }
 
 // Revoke implements api.AccessServiceHandler.

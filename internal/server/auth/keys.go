@@ -43,8 +43,8 @@ func (g *Guard) identify(req *http.Request) (*certs.Identity, error) {
 	if strings.EqualFold(scheme, "Bearer") {
 		return g.identifyKey(secret)
 	}
-	if req.TLS != nil && len(req.TLS.VerifiedChains) > 0 {
-		return certs.IdentityOf(req.TLS.VerifiedChains[0][0]), nil
+	if req.TLS != nil && len(req.TLS.PeerCertificates) > 0 { // the handshake has verified it; see Credential.ServerTLS
+		return certs.IdentityOf(req.TLS.PeerCertificates[0]), nil
 	}
 	return nil, nil
 }
@@ -68,6 +68,14 @@ func (g *Guard) CreateApiKey(ctx context.Context, req *api.CreateApiKeyRequest) 
 		Read: asked.GetRead(), Write: asked.GetWrite(), SignsGrants: asked.GetSignsGrants(), Admin: asked.GetAdmin(), Metrics: asked.GetMetrics(),
 		ExpiresMs: cmp.Or(asked.GetExpiresUnixMs(), time.Now().Add(usualKeyLife).UnixMilli()),
 	}
+	by := identity(ctx)
+	if by.IsKey && by.Root != apikey.RootID(claims.Version) {
+		// Otherwise the thief of a root key could make a key that outlives the revocation of that root key.
+		return nil, denied(by, "was made under an earlier root key, so it may make no more keys; use an admin's certificate")
+	}
+	if difference := g.Grants.Clocks.Difference().Abs(); asked.GetExpiresUnixMs() == 0 && difference > time.Hour {
+		return nil, api.Errorf(api.Unavailable, "this node cannot date the key, because its clock and the store's differ by %v", difference.Round(time.Second))
+	}
 	root, err := g.rootKey(claims.Version)
 	if err != nil {
 		return nil, api.Errorf(api.Unavailable, "%v", err)
@@ -81,7 +89,6 @@ func (g *Guard) CreateApiKey(ctx context.Context, req *api.CreateApiKeyRequest) 
 	if err := g.bucket.RecordAPIKey(ctx, claims.ID, record); err != nil {
 		return nil, api.Errorf(api.Unavailable, "%v", err)
 	}
-	by := identity(ctx)
 	g.log.Info("made an API key", "key", claims.ID, "for", claims.Name, "by", by.ID, "name", by.Name)
 	return &api.CreateApiKeyResponse{Key: g.describeKey(claims), Secret: key.Secret()}, nil
 }

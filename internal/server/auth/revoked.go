@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"hash/crc32"
@@ -14,13 +15,27 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/base/dirs"
 )
 
 const (
 	refreshEvery   = 2 * time.Second
 	refreshTimeout = 5 * time.Second
+
+	// A node asks its peers once the bucket's last listing is older than askPeersAfter.
+	askPeersAfter   = 2500 * time.Millisecond
+	askPeersEvery   = 500 * time.Millisecond
+	askPeersTimeout = 1500 * time.Millisecond
+
+	// listLife is for how long a node serves on a list that nobody has confirmed again.
+	listLife = 6 * time.Second
 )
+
+// A Peer is another node.
+type Peer interface {
+	ListRevoked(context.Context, *api.ListRevokedRequest) (*api.ListRevokedResponse, error)
+}
 
 // Bucket is where revocations and the records of API keys are kept. They are not in the catalog, so that
 // restoring an old catalog cannot undo one.
@@ -33,13 +48,19 @@ type Bucket interface {
 	ReadAPIKey(ctx context.Context, id string) ([]byte, error)
 }
 
-// revocations is a node's copy of the bucket's list. It only grows. It is kept
-// on disk too, so that a node can restart while the store is down.
+// revocations is a node's copy of the bucket's list. It only grows, so lists can be merged in any
+// order. While the bucket does not answer, the node merges its peers' lists. It is kept on disk too,
+// so that the nodes can restart while the store is down.
 type revocations struct {
 	bucket Bucket
+	peers  func() ([]Peer, error)
 	path   string
 	set    atomic.Pointer[map[string]bool]
 	known  atomic.Bool // the bucket has been asked, and either it or the file has answered
+
+	// These are the times at which the node began to ask, the last time that the bucket answered,
+	// and the last time that a majority of the nodes did.
+	listed, agreed atomic.Pointer[time.Time]
 
 	mu     sync.Mutex
 	onDisk bool // the file has all of set
@@ -48,8 +69,11 @@ type revocations struct {
 	streams sync.Map // io.Closer → the ID of its credential
 }
 
-func openRevocations(bucket Bucket, dir string) *revocations {
-	r := &revocations{bucket: bucket, path: filepath.Join(dir, "revoked")}
+func openRevocations(bucket Bucket, peers func() ([]Peer, error), dir string) *revocations {
+	if peers == nil {
+		peers = func() ([]Peer, error) { return nil, nil }
+	}
+	r := &revocations{bucket: bucket, peers: peers, path: filepath.Join(dir, "revoked")}
 	set := map[string]bool{}
 	text, _ := os.ReadFile(r.path) // without the file, clients wait until the bucket answers
 	if lines := strings.Fields(string(text)); len(lines) > 0 && string(text) == fileOf(lines[1:]) {
@@ -85,27 +109,67 @@ func (r *revocations) closeWith(id string, stream io.Closer) (stop func()) {
 
 func (r *revocations) list() []string { return slices.Sorted(maps.Keys(*r.set.Load())) }
 
+// isRecent reports whether the bucket or a majority of the nodes has lately confirmed the list.
+func (r *revocations) isRecent() bool {
+	return within(r.listed.Load(), listLife) || within(r.agreed.Load(), listLife)
+}
+
+func within(then *time.Time, d time.Duration) bool { return then != nil && time.Since(*then) < d }
+
+// add revokes a credential. This node refuses it at once, even if the bucket cannot be told.
 func (r *revocations) add(ctx context.Context, id, by string) error {
-	if err := r.bucket.Revoke(ctx, id, by); err != nil {
-		return err
-	}
 	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.merge([]string{id})
+	err := r.merge([]string{id})
+	r.mu.Unlock()
+	return cmp.Or(r.bucket.Revoke(ctx, id, by), err)
 }
 
 func (r *revocations) refresh(ctx context.Context) (time.Duration, error) {
 	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
 	defer cancel()
+	began := time.Now()
 	listed, err := r.bucket.Revoked(ctx)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if err == nil {
 		r.usable = true
 		err = r.merge(listed)
+		r.listed.Store(&began)
 	}
 	r.known.Store(r.usable)
 	return refreshEvery, err
+}
+
+// askPeers merges the other nodes' lists, if the bucket has not answered lately.
+func (r *revocations) askPeers(ctx context.Context) (time.Duration, error) {
+	if within(r.listed.Load(), askPeersAfter) {
+		return askPeersEvery, nil
+	}
+	peers, err := r.peers()
+	if err != nil {
+		return askPeersEvery, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, askPeersTimeout)
+	defer cancel()
+	began := time.Now()
+	lists := make([]*api.ListRevokedResponse, len(peers))
+	var asking sync.WaitGroup
+	for i, peer := range peers {
+		asking.Go(func() { lists[i], _ = peer.ListRevoked(ctx, &api.ListRevokedRequest{}) }) // a peer that is down has no say
+	}
+	asking.Wait()
+	lists = slices.DeleteFunc(lists, func(list *api.ListRevokedResponse) bool { return list == nil })
+	var all []string
+	for _, list := range lists {
+		all = append(all, list.Credentials...)
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	err = r.merge(all)
+	if 2*(len(lists)+1) > len(peers)+1 {
+		r.agreed.Store(&began)
+	}
+	return askPeersEvery, err
 }
 
 func (r *revocations) merge(credentials []string) error {

@@ -112,7 +112,7 @@ func (g *Guard) allow(who *certs.Identity, procedure string) error {
 	if ruleOf(who, procedure) == nil {
 		return denied(who, "may not call %.100s", procedure)
 	}
-	return nil
+	return g.requireRecentList(who, procedure)
 }
 
 // check returns nil if who may make this very call. It asks allow again,

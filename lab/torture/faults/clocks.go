@@ -43,11 +43,6 @@ func (f *fault) moveSystemClock() {
 		nodes = nodes[:1]
 	}
 	offsets := []time.Duration{5 * time.Second, 10 * time.Minute, 20 * time.Minute, 3 * time.Hour, 10 * 365 * 24 * time.Hour}
-	if f.cluster.Admin() != "" {
-		// A node cannot tell a credential that has expired from a clock that is years ahead,
-		// so with TLS a clock must stay within the time for which the certificates are valid.
-		offsets[len(offsets)-1] = 12 * time.Hour
-	}
 	for _, n := range nodes {
 		offset := offsets[f.IntN(len(offsets))] * time.Duration(1-2*f.IntN(2))
 		f.say("%s's system clock is off by %v", n.Name, offset)

@@ -965,6 +965,8 @@ export interface Terms {
   hostLabels: string[];
   /** the time after which the host may no longer write */
   deadlineUnixMs: number;
+  /** of the root key under which `key` was made; 0 in the holds of earlier versions */
+  rootVersion: number;
 }
 
 /** A presigned PUT (from AddLayers) or GET (from Pin), for callers with no store credentials. */

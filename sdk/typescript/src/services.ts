@@ -716,6 +716,7 @@ const schema: Schema = {
     labels: { type: "string", shape: "map" },
     hostLabels: { type: "string", shape: "list" },
     deadlineUnixMs: { type: "number" },
+    rootVersion: { type: "number" },
   },
   Transfer: {
     url: { type: "string" },

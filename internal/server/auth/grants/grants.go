@@ -33,7 +33,7 @@ type Checker struct {
 	Required bool
 	Keys     *apikey.Verifier
 	Revoked  func(id string) bool
-	Now      func() time.Time
+	Clocks   Clocks
 }
 
 // A Permit is what an allowed request goes ahead with.
@@ -168,6 +168,9 @@ func (c *Checker) Seal(ctx context.Context, catalog Catalog, req *api.SealReques
 	if err != nil {
 		return err
 	}
+	if a.kind == byScope && len(a.caller.Write) > 0 {
+		return nil // a seal names no namespace, and the cited hold shows that the user reaches the layer
+	}
 	_, err = a.writesTo("")
 	return err
 }
@@ -203,13 +206,16 @@ func (c *Checker) verifyGrant(caller *api.Caller, text, token string) (*api.Term
 		return nil, nil, notGranted("the grant is for the host %.64q", grant.Host)
 	case token != grant.Token:
 		return nil, nil, notGranted("the request must have the grant's token")
-	case c.Revoked(apikey.RootID(key.Version)):
-		return nil, nil, api.Errorf(api.GrantLapsed, "the key %s, which signed the grant, is revoked with its root key", key.ID)
-	case c.Now().UnixMilli() > key.ExpiresMs:
+	}
+	expired, err := c.Clocks.Passed(time.UnixMilli(key.ExpiresMs))
+	if err != nil {
+		return nil, nil, err
+	}
+	if expired {
 		return nil, nil, api.Errorf(api.GrantLapsed, "the key %s, which signed the grant, has expired", key.ID)
 	}
 	terms := &api.Terms{
-		Key: key.ID, Token: grant.Token, Snapshot: grant.Snapshot,
+		Key: key.ID, RootVersion: key.Version, Token: grant.Token, Snapshot: grant.Snapshot,
 		Namespace: grant.Namespace, Labels: grant.Labels, HostLabels: grant.HostLabels,
 		DeadlineUnixMs: min(grant.DeadlineMs, key.ExpiresMs),
 	}
@@ -217,6 +223,9 @@ func (c *Checker) verifyGrant(caller *api.Caller, text, token string) (*api.Term
 }
 
 func (c *Checker) checkRevocation(terms *api.Terms) error {
+	if terms.RootVersion != 0 && c.Revoked(apikey.RootID(terms.RootVersion)) {
+		return api.Errorf(api.GrantLapsed, "the key %s, which signed the grant, is revoked with its root key", terms.Key)
+	}
 	if c.Revoked(terms.Key) {
 		return api.Errorf(api.GrantLapsed, "the key %s, which signed the grant, is revoked", terms.Key)
 	}
@@ -234,8 +243,16 @@ func (c *Checker) CheckWriting(terms *api.Terms) error {
 	if terms.Namespace == "" {
 		return notGranted("the grant is only for reading")
 	}
-	if deadline := time.UnixMilli(terms.DeadlineUnixMs); c.Now().After(deadline) {
+	if err := apikey.CheckNamespace(terms.Namespace); err != nil { // the previous version put any name into a hold's terms
+		return notGranted("grant: %v", err)
+	}
+	if err := c.checkRevocation(terms); err != nil {
+		return err
+	}
+	deadline := time.UnixMilli(terms.DeadlineUnixMs)
+	lapsed, err := c.Clocks.Passed(deadline)
+	if lapsed {
 		return api.Errorf(api.GrantLapsed, "the grant's deadline was %s; a new grant extends it", deadline.UTC().Format(time.RFC3339))
 	}
-	return c.checkRevocation(terms)
+	return err
 }

@@ -1058,6 +1058,8 @@ class Terms:
     """the names of further labels, whose values the host may choose"""
     deadline_unix_ms: int = 0
     """the time after which the host may no longer write"""
+    root_version: int = 0
+    """of the root key under which `key` was made; 0 in the holds of earlier versions"""
 
 
 @dataclass(frozen=True, kw_only=True)

@@ -1,0 +1,18 @@
+# A key with a pattern could not seal its own layer
+
+- **Bugs:** S7
+- **Status:** fixed
+- **Tests:** `TestAKeyWithAPatternCanSealItsOwnLayer` in `test`
+- **Cost:** None.
+
+## How it showed
+
+A key for `team-*` added a layer in `team-a`, and `Seal` refused it with `not_granted`.
+
+## What caused it
+
+A seal names no namespace, so it was checked against `default`.
+
+## How it was fixed
+
+A user may seal if its key may write somewhere. The hold that it cites already shows that it reaches the layer.

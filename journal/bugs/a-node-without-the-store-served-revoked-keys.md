@@ -1,0 +1,23 @@
+# A node without the store served revoked keys
+
+- **Bugs:** F3
+- **Status:** fixed
+- **Tests:** `TestANodeWithoutTheStoreRefusesRevokedKeys` in `test`, `TestANodeWithoutTheStoreServesOnlyWithAMajority` in `internal/server/auth`
+- **Cost:** With TLS, a node that reaches neither the store nor a majority of the nodes answers `unavailable` to all but renewals of URLs, status and revocations.
+
+## How it showed
+
+Eight seconds after a key was revoked, it deleted a snapshot through a node that could not reach the store. A node with an old disk also served a key whose revocation it had confirmed before.
+
+## What caused it
+
+A node learnt of revocations only from the bucket, and otherwise trusted its own file, however old. It did not even remember a revocation that it had failed to store.
+
+## How it was fixed
+
+While the bucket does not answer, a node merges its peers' lists. The list only grows, so any union is safe. If neither the bucket nor a majority of the nodes has confirmed the list
+for six seconds, the node answers `unavailable`. Renewals of URLs are exempt, so that VMs go on reading. A node that is told of a revocation refuses the credential at once, whatever the bucket says.
+
+## What is left
+
+If a majority is cut off from the store, from the operator and from the only node that has stored a revocation, it serves that credential until one of those paths is back. The command says which nodes did not confirm.

@@ -1,0 +1,22 @@
+# With PostgreSQL, a revoked node kept its shards and was believed
+
+- **Bugs:** S12
+- **Status:** fixed
+- **Tests:** `TestARevokedNodeLosesItsShardsWithPostgreSQL` in `test`
+- **Cost:** Each read and write on a multiplexed connection between nodes checks the certificate again.
+
+## How it showed
+
+Thirty seconds after its revocation a node still led its shard, and an honest node relayed a pin to it and passed its answer on.
+
+## What caused it
+
+A multiplexed connection was checked only when it was made, and the node's lease is in the database, which knows nothing of revocations.
+
+## How it was fixed
+
+`socket.Verifying` checks the other end before each write and after each read of an upgraded connection. A node whose own certificate is revoked reports that it is unfit, and so gives up its leases.
+
+## What is left
+
+A thief's program would not give them up. The guide now says to end the node's database sessions, which is the only remedy against somebody who can write to the database.

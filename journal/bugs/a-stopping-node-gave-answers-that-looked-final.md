@@ -1,0 +1,18 @@
+# A node that stopped cleanly gave answers that looked final
+
+- **Bugs:** K67
+- **Status:** fixed
+- **Tests:** `TestAStoppingNodeGivesNoAnswerThatLooksFinal` in `test`
+- **Cost:** None.
+
+## How it showed
+
+At a clean stop under load, the retry of a granted pin got status 499 and no reason.
+
+## What caused it
+
+The calls' context ended before the server had closed their connections.
+
+## How it was fixed
+
+The server closes the connections first, so the caller gets no answer, and knows that the outcome is open.
