@@ -15,6 +15,10 @@ import (
 // that answered, where the next call for that shard should go.
 const LeaderHeader = "Tidemark-Leader"
 
+// UnreadableLayers is in the message of an Unavailable error if the store fails to send some layers, although
+// it answers otherwise. That proves no loss, but it may last until an operator acts.
+const UnreadableLayers = "layers that cannot be read"
+
 // A Reason says why a call failed. It starts the error's message.
 type Reason string
 

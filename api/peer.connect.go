@@ -105,6 +105,9 @@ const (
 	PeerServiceReadClockProcedure = "/tidemark.v1.PeerService/ReadClock"
 	// PeerServiceCheckKeptProcedure is the fully-qualified name of the PeerService's CheckKept RPC.
 	PeerServiceCheckKeptProcedure = "/tidemark.v1.PeerService/CheckKept"
+	// PeerServiceConfirmSuccessorsProcedure is the fully-qualified name of the PeerService's
+	// ConfirmSuccessors RPC.
+	PeerServiceConfirmSuccessorsProcedure = "/tidemark.v1.PeerService/ConfirmSuccessors"
 	// PeerServiceDeleteDueProcedure is the fully-qualified name of the PeerService's DeleteDue RPC.
 	PeerServiceDeleteDueProcedure = "/tidemark.v1.PeerService/DeleteDue"
 	// PeerServiceClearSnapshotsProcedure is the fully-qualified name of the PeerService's
@@ -149,6 +152,7 @@ type PeerServiceClient interface {
 	ReadRetention(context.Context, *ReadRetentionRequest) (*ReadRetentionResponse, error)
 	ReadClock(context.Context, *ReadClockRequest) (*ReadClockResponse, error)
 	CheckKept(context.Context, *CheckKeptRequest) (*CheckKeptResponse, error)
+	ConfirmSuccessors(context.Context, *ConfirmSuccessorsRequest) (*ConfirmSuccessorsResponse, error)
 	DeleteDue(context.Context, *DeleteDueRequest) (*DeleteDueResponse, error)
 	ClearSnapshots(context.Context, *ClearSnapshotsRequest) (*ClearSnapshotsResponse, error)
 	ListShardHolds(context.Context, *ListShardHoldsRequest) (*ListHoldsResponse, error)
@@ -340,6 +344,12 @@ func NewPeerServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(peerServiceMethods.ByName("CheckKept")),
 			connect.WithClientOptions(opts...),
 		),
+		confirmSuccessors: connect.NewClient[ConfirmSuccessorsRequest, ConfirmSuccessorsResponse](
+			httpClient,
+			baseURL+PeerServiceConfirmSuccessorsProcedure,
+			connect.WithSchema(peerServiceMethods.ByName("ConfirmSuccessors")),
+			connect.WithClientOptions(opts...),
+		),
 		deleteDue: connect.NewClient[DeleteDueRequest, DeleteDueResponse](
 			httpClient,
 			baseURL+PeerServiceDeleteDueProcedure,
@@ -398,6 +408,7 @@ type peerServiceClient struct {
 	readRetention      *connect.Client[ReadRetentionRequest, ReadRetentionResponse]
 	readClock          *connect.Client[ReadClockRequest, ReadClockResponse]
 	checkKept          *connect.Client[CheckKeptRequest, CheckKeptResponse]
+	confirmSuccessors  *connect.Client[ConfirmSuccessorsRequest, ConfirmSuccessorsResponse]
 	deleteDue          *connect.Client[DeleteDueRequest, DeleteDueResponse]
 	clearSnapshots     *connect.Client[ClearSnapshotsRequest, ClearSnapshotsResponse]
 	listShardHolds     *connect.Client[ListShardHoldsRequest, ListHoldsResponse]
@@ -665,6 +676,15 @@ func (c *peerServiceClient) CheckKept(ctx context.Context, req *CheckKeptRequest
 	return nil, err
 }
 
+// ConfirmSuccessors calls tidemark.v1.PeerService.ConfirmSuccessors.
+func (c *peerServiceClient) ConfirmSuccessors(ctx context.Context, req *ConfirmSuccessorsRequest) (*ConfirmSuccessorsResponse, error) {
+	response, err := c.confirmSuccessors.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // DeleteDue calls tidemark.v1.PeerService.DeleteDue.
 func (c *peerServiceClient) DeleteDue(ctx context.Context, req *DeleteDueRequest) (*DeleteDueResponse, error) {
 	response, err := c.deleteDue.CallUnary(ctx, connect.NewRequest(req))
@@ -732,6 +752,7 @@ type PeerServiceHandler interface {
 	ReadRetention(context.Context, *ReadRetentionRequest) (*ReadRetentionResponse, error)
 	ReadClock(context.Context, *ReadClockRequest) (*ReadClockResponse, error)
 	CheckKept(context.Context, *CheckKeptRequest) (*CheckKeptResponse, error)
+	ConfirmSuccessors(context.Context, *ConfirmSuccessorsRequest) (*ConfirmSuccessorsResponse, error)
 	DeleteDue(context.Context, *DeleteDueRequest) (*DeleteDueResponse, error)
 	ClearSnapshots(context.Context, *ClearSnapshotsRequest) (*ClearSnapshotsResponse, error)
 	ListShardHolds(context.Context, *ListShardHoldsRequest) (*ListHoldsResponse, error)
@@ -919,6 +940,12 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(peerServiceMethods.ByName("CheckKept")),
 		connect.WithHandlerOptions(opts...),
 	)
+	peerServiceConfirmSuccessorsHandler := connect.NewUnaryHandlerSimple(
+		PeerServiceConfirmSuccessorsProcedure,
+		svc.ConfirmSuccessors,
+		connect.WithSchema(peerServiceMethods.ByName("ConfirmSuccessors")),
+		connect.WithHandlerOptions(opts...),
+	)
 	peerServiceDeleteDueHandler := connect.NewUnaryHandlerSimple(
 		PeerServiceDeleteDueProcedure,
 		svc.DeleteDue,
@@ -1003,6 +1030,8 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 			peerServiceReadClockHandler.ServeHTTP(w, r)
 		case PeerServiceCheckKeptProcedure:
 			peerServiceCheckKeptHandler.ServeHTTP(w, r)
+		case PeerServiceConfirmSuccessorsProcedure:
+			peerServiceConfirmSuccessorsHandler.ServeHTTP(w, r)
 		case PeerServiceDeleteDueProcedure:
 			peerServiceDeleteDueHandler.ServeHTTP(w, r)
 		case PeerServiceClearSnapshotsProcedure:
@@ -1134,6 +1163,10 @@ func (UnimplementedPeerServiceHandler) ReadClock(context.Context, *ReadClockRequ
 
 func (UnimplementedPeerServiceHandler) CheckKept(context.Context, *CheckKeptRequest) (*CheckKeptResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.CheckKept is not implemented"))
+}
+
+func (UnimplementedPeerServiceHandler) ConfirmSuccessors(context.Context, *ConfirmSuccessorsRequest) (*ConfirmSuccessorsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.ConfirmSuccessors is not implemented"))
 }
 
 func (UnimplementedPeerServiceHandler) DeleteDue(context.Context, *DeleteDueRequest) (*DeleteDueResponse, error) {

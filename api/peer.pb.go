@@ -3047,7 +3047,7 @@ func (x *ReadClockResponse) GetNowUnixMs() int64 {
 	return 0
 }
 
-// Asks which of these snapshots have no missing layer and no expiry. With an empty list, it only
+// Asks which of these snapshots can be restored, and have no expiry. With an empty list, it only
 // checks that the shard can answer.
 type CheckKeptRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3104,6 +3104,7 @@ func (x *CheckKeptRequest) GetSnapshots() []string {
 type CheckKeptResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Kept          []string               `protobuf:"bytes,1,rep,name=kept,proto3" json:"kept,omitempty"`
+	Problem       string                 `protobuf:"bytes,2,opt,name=problem,proto3" json:"problem,omitempty"` // why one of the others cannot be restored, if it exists
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3145,21 +3146,126 @@ func (x *CheckKeptResponse) GetKept() []string {
 	return nil
 }
 
+func (x *CheckKeptResponse) GetProblem() string {
+	if x != nil {
+		return x.Problem
+	}
+	return ""
+}
+
+// Asks which of these snapshots are still there, just before others are deleted in their favour.
+type ConfirmSuccessorsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Snapshots     []string               `protobuf:"bytes,2,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmSuccessorsRequest) Reset() {
+	*x = ConfirmSuccessorsRequest{}
+	mi := &file_peer_proto_msgTypes[56]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmSuccessorsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmSuccessorsRequest) ProtoMessage() {}
+
+func (x *ConfirmSuccessorsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[56]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmSuccessorsRequest.ProtoReflect.Descriptor instead.
+func (*ConfirmSuccessorsRequest) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{56}
+}
+
+func (x *ConfirmSuccessorsRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *ConfirmSuccessorsRequest) GetSnapshots() []string {
+	if x != nil {
+		return x.Snapshots
+	}
+	return nil
+}
+
+type ConfirmSuccessorsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Snapshots     []*Snapshot            `protobuf:"bytes,1,rep,name=snapshots,proto3" json:"snapshots,omitempty"` // with only their IDs, namespaces and expiries
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmSuccessorsResponse) Reset() {
+	*x = ConfirmSuccessorsResponse{}
+	mi := &file_peer_proto_msgTypes[57]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmSuccessorsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmSuccessorsResponse) ProtoMessage() {}
+
+func (x *ConfirmSuccessorsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[57]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmSuccessorsResponse.ProtoReflect.Descriptor instead.
+func (*ConfirmSuccessorsResponse) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{57}
+}
+
+func (x *ConfirmSuccessorsResponse) GetSnapshots() []*Snapshot {
+	if x != nil {
+		return x.Snapshots
+	}
+	return nil
+}
+
 // Deletes those of the snapshots that are still due, and have no name.
 type DeleteDueRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Snapshots     []string               `protobuf:"bytes,2,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
+	Snapshots     []string               `protobuf:"bytes,2,rep,name=snapshots,proto3" json:"snapshots,omitempty"` // those that have expired
 	Namespace     string                 `protobuf:"bytes,3,opt,name=namespace,proto3" json:"namespace,omitempty"`
 	RuleVersion   uint64                 `protobuf:"varint,4,opt,name=rule_version,json=ruleVersion,proto3" json:"rule_version,omitempty"` // the version of the rule that chose them, or 0 if they have expired
 	NowUnixMs     int64                  `protobuf:"varint,5,opt,name=now_unix_ms,json=nowUnixMs,proto3" json:"now_unix_ms,omitempty"`     // the time by which expiry is judged
+	Successions   []*Succession          `protobuf:"bytes,6,rep,name=successions,proto3" json:"successions,omitempty"`                     // those that the rule chose
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DeleteDueRequest) Reset() {
 	*x = DeleteDueRequest{}
-	mi := &file_peer_proto_msgTypes[56]
+	mi := &file_peer_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3171,7 +3277,7 @@ func (x *DeleteDueRequest) String() string {
 func (*DeleteDueRequest) ProtoMessage() {}
 
 func (x *DeleteDueRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[56]
+	mi := &file_peer_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3184,7 +3290,7 @@ func (x *DeleteDueRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteDueRequest.ProtoReflect.Descriptor instead.
 func (*DeleteDueRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{56}
+	return file_peer_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *DeleteDueRequest) GetShard() uint32 {
@@ -3222,6 +3328,66 @@ func (x *DeleteDueRequest) GetNowUnixMs() int64 {
 	return 0
 }
 
+func (x *DeleteDueRequest) GetSuccessions() []*Succession {
+	if x != nil {
+		return x.Successions
+	}
+	return nil
+}
+
+// Some snapshots that may be deleted only while all of some others are there.
+type Succession struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Snapshots     []string               `protobuf:"bytes,1,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
+	Successors    []string               `protobuf:"bytes,2,rep,name=successors,proto3" json:"successors,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Succession) Reset() {
+	*x = Succession{}
+	mi := &file_peer_proto_msgTypes[59]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Succession) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Succession) ProtoMessage() {}
+
+func (x *Succession) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[59]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Succession.ProtoReflect.Descriptor instead.
+func (*Succession) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{59}
+}
+
+func (x *Succession) GetSnapshots() []string {
+	if x != nil {
+		return x.Snapshots
+	}
+	return nil
+}
+
+func (x *Succession) GetSuccessors() []string {
+	if x != nil {
+		return x.Successors
+	}
+	return nil
+}
+
 type DeleteDueResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Deleted       int64                  `protobuf:"varint,1,opt,name=deleted,proto3" json:"deleted,omitempty"`
@@ -3231,7 +3397,7 @@ type DeleteDueResponse struct {
 
 func (x *DeleteDueResponse) Reset() {
 	*x = DeleteDueResponse{}
-	mi := &file_peer_proto_msgTypes[57]
+	mi := &file_peer_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3243,7 +3409,7 @@ func (x *DeleteDueResponse) String() string {
 func (*DeleteDueResponse) ProtoMessage() {}
 
 func (x *DeleteDueResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[57]
+	mi := &file_peer_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3256,7 +3422,7 @@ func (x *DeleteDueResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteDueResponse.ProtoReflect.Descriptor instead.
 func (*DeleteDueResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{57}
+	return file_peer_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *DeleteDueResponse) GetDeleted() int64 {
@@ -3275,7 +3441,7 @@ type ClearSnapshotsRequest struct {
 
 func (x *ClearSnapshotsRequest) Reset() {
 	*x = ClearSnapshotsRequest{}
-	mi := &file_peer_proto_msgTypes[58]
+	mi := &file_peer_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3287,7 +3453,7 @@ func (x *ClearSnapshotsRequest) String() string {
 func (*ClearSnapshotsRequest) ProtoMessage() {}
 
 func (x *ClearSnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[58]
+	mi := &file_peer_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3300,7 +3466,7 @@ func (x *ClearSnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearSnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*ClearSnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{58}
+	return file_peer_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *ClearSnapshotsRequest) GetIntents() []*Intent {
@@ -3320,7 +3486,7 @@ type ClearSnapshotsResponse struct {
 
 func (x *ClearSnapshotsResponse) Reset() {
 	*x = ClearSnapshotsResponse{}
-	mi := &file_peer_proto_msgTypes[59]
+	mi := &file_peer_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3332,7 +3498,7 @@ func (x *ClearSnapshotsResponse) String() string {
 func (*ClearSnapshotsResponse) ProtoMessage() {}
 
 func (x *ClearSnapshotsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[59]
+	mi := &file_peer_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3345,7 +3511,7 @@ func (x *ClearSnapshotsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearSnapshotsResponse.ProtoReflect.Descriptor instead.
 func (*ClearSnapshotsResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{59}
+	return file_peer_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *ClearSnapshotsResponse) GetNamed() []bool {
@@ -3373,7 +3539,7 @@ type ListShardHoldsRequest struct {
 
 func (x *ListShardHoldsRequest) Reset() {
 	*x = ListShardHoldsRequest{}
-	mi := &file_peer_proto_msgTypes[60]
+	mi := &file_peer_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3385,7 +3551,7 @@ func (x *ListShardHoldsRequest) String() string {
 func (*ListShardHoldsRequest) ProtoMessage() {}
 
 func (x *ListShardHoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[60]
+	mi := &file_peer_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3398,7 +3564,7 @@ func (x *ListShardHoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardHoldsRequest.ProtoReflect.Descriptor instead.
 func (*ListShardHoldsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{60}
+	return file_peer_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *ListShardHoldsRequest) GetShard() uint32 {
@@ -3428,7 +3594,7 @@ type ListShardSnapshotsRequest struct {
 
 func (x *ListShardSnapshotsRequest) Reset() {
 	*x = ListShardSnapshotsRequest{}
-	mi := &file_peer_proto_msgTypes[61]
+	mi := &file_peer_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3440,7 +3606,7 @@ func (x *ListShardSnapshotsRequest) String() string {
 func (*ListShardSnapshotsRequest) ProtoMessage() {}
 
 func (x *ListShardSnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[61]
+	mi := &file_peer_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3453,7 +3619,7 @@ func (x *ListShardSnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardSnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*ListShardSnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{61}
+	return file_peer_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *ListShardSnapshotsRequest) GetShard() uint32 {
@@ -3684,15 +3850,28 @@ const file_peer_proto_rawDesc = "" +
 	"\vnow_unix_ms\x18\x01 \x01(\x03R\tnowUnixMs\"F\n" +
 	"\x10CheckKeptRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1c\n" +
-	"\tsnapshots\x18\x02 \x03(\tR\tsnapshots\"'\n" +
+	"\tsnapshots\x18\x02 \x03(\tR\tsnapshots\"A\n" +
 	"\x11CheckKeptResponse\x12\x12\n" +
-	"\x04kept\x18\x01 \x03(\tR\x04kept\"\xa7\x01\n" +
+	"\x04kept\x18\x01 \x03(\tR\x04kept\x12\x18\n" +
+	"\aproblem\x18\x02 \x01(\tR\aproblem\"N\n" +
+	"\x18ConfirmSuccessorsRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1c\n" +
+	"\tsnapshots\x18\x02 \x03(\tR\tsnapshots\"P\n" +
+	"\x19ConfirmSuccessorsResponse\x123\n" +
+	"\tsnapshots\x18\x01 \x03(\v2\x15.tidemark.v1.SnapshotR\tsnapshots\"\xe2\x01\n" +
 	"\x10DeleteDueRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1c\n" +
 	"\tsnapshots\x18\x02 \x03(\tR\tsnapshots\x12\x1c\n" +
 	"\tnamespace\x18\x03 \x01(\tR\tnamespace\x12!\n" +
 	"\frule_version\x18\x04 \x01(\x04R\vruleVersion\x12\x1e\n" +
-	"\vnow_unix_ms\x18\x05 \x01(\x03R\tnowUnixMs\"-\n" +
+	"\vnow_unix_ms\x18\x05 \x01(\x03R\tnowUnixMs\x129\n" +
+	"\vsuccessions\x18\x06 \x03(\v2\x17.tidemark.v1.SuccessionR\vsuccessions\"J\n" +
+	"\n" +
+	"Succession\x12\x1c\n" +
+	"\tsnapshots\x18\x01 \x03(\tR\tsnapshots\x12\x1e\n" +
+	"\n" +
+	"successors\x18\x02 \x03(\tR\n" +
+	"successors\"-\n" +
 	"\x11DeleteDueResponse\x12\x18\n" +
 	"\adeleted\x18\x01 \x01(\x03R\adeleted\"F\n" +
 	"\x15ClearSnapshotsRequest\x12-\n" +
@@ -3706,7 +3885,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x19ListShardSnapshotsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12;\n" +
 	"\arequest\x18\x02 \x01(\v2!.tidemark.v1.ListSnapshotsRequestR\arequest\x12\x14\n" +
-	"\x05share\x182 \x01(\tR\x05share2\xbc\x14\n" +
+	"\x05share\x182 \x01(\tR\x05share2\xa0\x15\n" +
 	"\vPeerService\x12P\n" +
 	"\fAddForwarded\x12 .tidemark.v1.AddForwardedRequest\x1a\x1e.tidemark.v1.AddLayersResponse\x12Y\n" +
 	"\x0eExpireForwards\x12\".tidemark.v1.ExpireForwardsRequest\x1a#.tidemark.v1.ExpireForwardsResponse\x12F\n" +
@@ -3738,7 +3917,8 @@ const file_peer_proto_rawDesc = "" +
 	"\tSyncUsage\x12\x1d.tidemark.v1.SyncUsageRequest\x1a\x1e.tidemark.v1.SyncUsageResponse\x12V\n" +
 	"\rReadRetention\x12!.tidemark.v1.ReadRetentionRequest\x1a\".tidemark.v1.ReadRetentionResponse\x12J\n" +
 	"\tReadClock\x12\x1d.tidemark.v1.ReadClockRequest\x1a\x1e.tidemark.v1.ReadClockResponse\x12J\n" +
-	"\tCheckKept\x12\x1d.tidemark.v1.CheckKeptRequest\x1a\x1e.tidemark.v1.CheckKeptResponse\x12J\n" +
+	"\tCheckKept\x12\x1d.tidemark.v1.CheckKeptRequest\x1a\x1e.tidemark.v1.CheckKeptResponse\x12b\n" +
+	"\x11ConfirmSuccessors\x12%.tidemark.v1.ConfirmSuccessorsRequest\x1a&.tidemark.v1.ConfirmSuccessorsResponse\x12J\n" +
 	"\tDeleteDue\x12\x1d.tidemark.v1.DeleteDueRequest\x1a\x1e.tidemark.v1.DeleteDueResponse\x12Y\n" +
 	"\x0eClearSnapshots\x12\".tidemark.v1.ClearSnapshotsRequest\x1a#.tidemark.v1.ClearSnapshotsResponse\x12T\n" +
 	"\x0eListShardHolds\x12\".tidemark.v1.ListShardHoldsRequest\x1a\x1e.tidemark.v1.ListHoldsResponse\x12`\n" +
@@ -3756,7 +3936,7 @@ func file_peer_proto_rawDescGZIP() []byte {
 	return file_peer_proto_rawDescData
 }
 
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 63)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 66)
 var file_peer_proto_goTypes = []any{
 	(*AddForwardedRequest)(nil),       // 0: tidemark.v1.AddForwardedRequest
 	(*LookUpAgeRequest)(nil),          // 1: tidemark.v1.LookUpAgeRequest
@@ -3814,39 +3994,42 @@ var file_peer_proto_goTypes = []any{
 	(*ReadClockResponse)(nil),         // 53: tidemark.v1.ReadClockResponse
 	(*CheckKeptRequest)(nil),          // 54: tidemark.v1.CheckKeptRequest
 	(*CheckKeptResponse)(nil),         // 55: tidemark.v1.CheckKeptResponse
-	(*DeleteDueRequest)(nil),          // 56: tidemark.v1.DeleteDueRequest
-	(*DeleteDueResponse)(nil),         // 57: tidemark.v1.DeleteDueResponse
-	(*ClearSnapshotsRequest)(nil),     // 58: tidemark.v1.ClearSnapshotsRequest
-	(*ClearSnapshotsResponse)(nil),    // 59: tidemark.v1.ClearSnapshotsResponse
-	(*ListShardHoldsRequest)(nil),     // 60: tidemark.v1.ListShardHoldsRequest
-	(*ListShardSnapshotsRequest)(nil), // 61: tidemark.v1.ListShardSnapshotsRequest
-	nil,                               // 62: tidemark.v1.ReadHoldersResponse.HoldersEntry
-	(*AddLayersRequest)(nil),          // 63: tidemark.v1.AddLayersRequest
-	(*Terms)(nil),                     // 64: tidemark.v1.Terms
-	(*Dropped)(nil),                   // 65: tidemark.v1.Dropped
-	(*Relative)(nil),                  // 66: tidemark.v1.Relative
-	(*Hold)(nil),                      // 67: tidemark.v1.Hold
-	(*Quota)(nil),                     // 68: tidemark.v1.Quota
-	(*RetentionRule)(nil),             // 69: tidemark.v1.RetentionRule
-	(*ListHoldsRequest)(nil),          // 70: tidemark.v1.ListHoldsRequest
-	(*ListSnapshotsRequest)(nil),      // 71: tidemark.v1.ListSnapshotsRequest
-	(*Holder)(nil),                    // 72: tidemark.v1.Holder
-	(*AddLayersResponse)(nil),         // 73: tidemark.v1.AddLayersResponse
-	(*PinResponse)(nil),               // 74: tidemark.v1.PinResponse
-	(*ReleaseResponse)(nil),           // 75: tidemark.v1.ReleaseResponse
-	(*Ownership)(nil),                 // 76: tidemark.v1.Ownership
-	(*NodeStatus)(nil),                // 77: tidemark.v1.NodeStatus
-	(*ListSuspectsResponse)(nil),      // 78: tidemark.v1.ListSuspectsResponse
-	(*Snapshot)(nil),                  // 79: tidemark.v1.Snapshot
-	(*ListHoldsResponse)(nil),         // 80: tidemark.v1.ListHoldsResponse
-	(*ListSnapshotsResponse)(nil),     // 81: tidemark.v1.ListSnapshotsResponse
+	(*ConfirmSuccessorsRequest)(nil),  // 56: tidemark.v1.ConfirmSuccessorsRequest
+	(*ConfirmSuccessorsResponse)(nil), // 57: tidemark.v1.ConfirmSuccessorsResponse
+	(*DeleteDueRequest)(nil),          // 58: tidemark.v1.DeleteDueRequest
+	(*Succession)(nil),                // 59: tidemark.v1.Succession
+	(*DeleteDueResponse)(nil),         // 60: tidemark.v1.DeleteDueResponse
+	(*ClearSnapshotsRequest)(nil),     // 61: tidemark.v1.ClearSnapshotsRequest
+	(*ClearSnapshotsResponse)(nil),    // 62: tidemark.v1.ClearSnapshotsResponse
+	(*ListShardHoldsRequest)(nil),     // 63: tidemark.v1.ListShardHoldsRequest
+	(*ListShardSnapshotsRequest)(nil), // 64: tidemark.v1.ListShardSnapshotsRequest
+	nil,                               // 65: tidemark.v1.ReadHoldersResponse.HoldersEntry
+	(*AddLayersRequest)(nil),          // 66: tidemark.v1.AddLayersRequest
+	(*Terms)(nil),                     // 67: tidemark.v1.Terms
+	(*Dropped)(nil),                   // 68: tidemark.v1.Dropped
+	(*Relative)(nil),                  // 69: tidemark.v1.Relative
+	(*Hold)(nil),                      // 70: tidemark.v1.Hold
+	(*Quota)(nil),                     // 71: tidemark.v1.Quota
+	(*RetentionRule)(nil),             // 72: tidemark.v1.RetentionRule
+	(*Snapshot)(nil),                  // 73: tidemark.v1.Snapshot
+	(*ListHoldsRequest)(nil),          // 74: tidemark.v1.ListHoldsRequest
+	(*ListSnapshotsRequest)(nil),      // 75: tidemark.v1.ListSnapshotsRequest
+	(*Holder)(nil),                    // 76: tidemark.v1.Holder
+	(*AddLayersResponse)(nil),         // 77: tidemark.v1.AddLayersResponse
+	(*PinResponse)(nil),               // 78: tidemark.v1.PinResponse
+	(*ReleaseResponse)(nil),           // 79: tidemark.v1.ReleaseResponse
+	(*Ownership)(nil),                 // 80: tidemark.v1.Ownership
+	(*NodeStatus)(nil),                // 81: tidemark.v1.NodeStatus
+	(*ListSuspectsResponse)(nil),      // 82: tidemark.v1.ListSuspectsResponse
+	(*ListHoldsResponse)(nil),         // 83: tidemark.v1.ListHoldsResponse
+	(*ListSnapshotsResponse)(nil),     // 84: tidemark.v1.ListSnapshotsResponse
 }
 var file_peer_proto_depIdxs = []int32{
-	63, // 0: tidemark.v1.AddForwardedRequest.request:type_name -> tidemark.v1.AddLayersRequest
-	64, // 1: tidemark.v1.AddForwardedRequest.terms:type_name -> tidemark.v1.Terms
-	64, // 2: tidemark.v1.LookUpHoldResponse.terms:type_name -> tidemark.v1.Terms
+	66, // 0: tidemark.v1.AddForwardedRequest.request:type_name -> tidemark.v1.AddLayersRequest
+	67, // 1: tidemark.v1.AddForwardedRequest.terms:type_name -> tidemark.v1.Terms
+	67, // 2: tidemark.v1.LookUpHoldResponse.terms:type_name -> tidemark.v1.Terms
 	14, // 3: tidemark.v1.CompareLoadsResponse.loads:type_name -> tidemark.v1.ShardLoad
-	65, // 4: tidemark.v1.RecoverShardResponse.dropped:type_name -> tidemark.v1.Dropped
+	68, // 4: tidemark.v1.RecoverShardResponse.dropped:type_name -> tidemark.v1.Dropped
 	24, // 5: tidemark.v1.RecoverShardResponse.broken:type_name -> tidemark.v1.Link
 	24, // 6: tidemark.v1.ResyncRequest.links:type_name -> tidemark.v1.Link
 	24, // 7: tidemark.v1.ResyncResponse.unheld:type_name -> tidemark.v1.Link
@@ -3856,92 +4039,96 @@ var file_peer_proto_depIdxs = []int32{
 	24, // 11: tidemark.v1.FindLinksResponse.present:type_name -> tidemark.v1.Link
 	29, // 12: tidemark.v1.FindLinksResponse.challenge:type_name -> tidemark.v1.RecordChallenge
 	33, // 13: tidemark.v1.ReadReferencesResponse.references:type_name -> tidemark.v1.References
-	66, // 14: tidemark.v1.References.relative:type_name -> tidemark.v1.Relative
-	67, // 15: tidemark.v1.FindHoldsResponse.holds:type_name -> tidemark.v1.Hold
-	62, // 16: tidemark.v1.ReadHoldersResponse.holders:type_name -> tidemark.v1.ReadHoldersResponse.HoldersEntry
+	69, // 14: tidemark.v1.References.relative:type_name -> tidemark.v1.Relative
+	70, // 15: tidemark.v1.FindHoldsResponse.holds:type_name -> tidemark.v1.Hold
+	65, // 16: tidemark.v1.ReadHoldersResponse.holders:type_name -> tidemark.v1.ReadHoldersResponse.HoldersEntry
 	42, // 17: tidemark.v1.UsageReport.accounts:type_name -> tidemark.v1.AccountReport
 	43, // 18: tidemark.v1.AccountReport.wants:type_name -> tidemark.v1.UsageWant
 	45, // 19: tidemark.v1.UsageReply.accounts:type_name -> tidemark.v1.AccountReply
 	47, // 20: tidemark.v1.UsageReply.policies:type_name -> tidemark.v1.AccountPolicy
 	46, // 21: tidemark.v1.AccountReply.answers:type_name -> tidemark.v1.WantAnswer
 	47, // 22: tidemark.v1.AccountReply.policy:type_name -> tidemark.v1.AccountPolicy
-	68, // 23: tidemark.v1.AccountPolicy.quota:type_name -> tidemark.v1.Quota
-	69, // 24: tidemark.v1.ReadRetentionResponse.rule:type_name -> tidemark.v1.RetentionRule
-	39, // 25: tidemark.v1.ClearSnapshotsRequest.intents:type_name -> tidemark.v1.Intent
-	70, // 26: tidemark.v1.ListShardHoldsRequest.request:type_name -> tidemark.v1.ListHoldsRequest
-	71, // 27: tidemark.v1.ListShardSnapshotsRequest.request:type_name -> tidemark.v1.ListSnapshotsRequest
-	72, // 28: tidemark.v1.ReadHoldersResponse.HoldersEntry.value:type_name -> tidemark.v1.Holder
-	0,  // 29: tidemark.v1.PeerService.AddForwarded:input_type -> tidemark.v1.AddForwardedRequest
-	5,  // 30: tidemark.v1.PeerService.ExpireForwards:input_type -> tidemark.v1.ExpireForwardsRequest
-	7,  // 31: tidemark.v1.PeerService.PinForLink:input_type -> tidemark.v1.PinForLinkRequest
-	8,  // 32: tidemark.v1.PeerService.ReleaseLink:input_type -> tidemark.v1.ReleaseLinkRequest
-	12, // 33: tidemark.v1.PeerService.CountShards:input_type -> tidemark.v1.CountShardsRequest
-	14, // 34: tidemark.v1.PeerService.CompareLoads:input_type -> tidemark.v1.ShardLoad
-	16, // 35: tidemark.v1.PeerService.JoinShard:input_type -> tidemark.v1.JoinShardRequest
-	18, // 36: tidemark.v1.PeerService.RefuseHolder:input_type -> tidemark.v1.RefuseHolderRequest
-	20, // 37: tidemark.v1.PeerService.ListHosts:input_type -> tidemark.v1.ListHostsRequest
-	9,  // 38: tidemark.v1.PeerService.GetOwnership:input_type -> tidemark.v1.GetOwnershipRequest
-	10, // 39: tidemark.v1.PeerService.WriteFinalRecord:input_type -> tidemark.v1.WriteFinalRecordRequest
-	22, // 40: tidemark.v1.PeerService.RecoverShard:input_type -> tidemark.v1.RecoverShardRequest
-	25, // 41: tidemark.v1.PeerService.Resync:input_type -> tidemark.v1.ResyncRequest
-	27, // 42: tidemark.v1.PeerService.FindLinks:input_type -> tidemark.v1.FindLinksRequest
-	30, // 43: tidemark.v1.PeerService.DescribeNode:input_type -> tidemark.v1.DescribeNodeRequest
-	31, // 44: tidemark.v1.PeerService.ReadReferences:input_type -> tidemark.v1.ReadReferencesRequest
-	34, // 45: tidemark.v1.PeerService.FindHolds:input_type -> tidemark.v1.FindHoldsRequest
-	36, // 46: tidemark.v1.PeerService.ReadHolders:input_type -> tidemark.v1.ReadHoldersRequest
-	38, // 47: tidemark.v1.PeerService.WeighHolders:input_type -> tidemark.v1.WeighHoldersRequest
-	1,  // 48: tidemark.v1.PeerService.LookUpAge:input_type -> tidemark.v1.LookUpAgeRequest
-	2,  // 49: tidemark.v1.PeerService.CheckCopy:input_type -> tidemark.v1.CheckCopyRequest
-	3,  // 50: tidemark.v1.PeerService.LookUpHold:input_type -> tidemark.v1.LookUpHoldRequest
-	39, // 51: tidemark.v1.PeerService.PrepareSnapshot:input_type -> tidemark.v1.Intent
-	39, // 52: tidemark.v1.PeerService.ClearSnapshot:input_type -> tidemark.v1.Intent
-	41, // 53: tidemark.v1.PeerService.ReportUsage:input_type -> tidemark.v1.UsageReport
-	48, // 54: tidemark.v1.PeerService.SyncUsage:input_type -> tidemark.v1.SyncUsageRequest
-	50, // 55: tidemark.v1.PeerService.ReadRetention:input_type -> tidemark.v1.ReadRetentionRequest
-	52, // 56: tidemark.v1.PeerService.ReadClock:input_type -> tidemark.v1.ReadClockRequest
-	54, // 57: tidemark.v1.PeerService.CheckKept:input_type -> tidemark.v1.CheckKeptRequest
-	56, // 58: tidemark.v1.PeerService.DeleteDue:input_type -> tidemark.v1.DeleteDueRequest
-	58, // 59: tidemark.v1.PeerService.ClearSnapshots:input_type -> tidemark.v1.ClearSnapshotsRequest
-	60, // 60: tidemark.v1.PeerService.ListShardHolds:input_type -> tidemark.v1.ListShardHoldsRequest
-	61, // 61: tidemark.v1.PeerService.ListShardSnapshots:input_type -> tidemark.v1.ListShardSnapshotsRequest
-	73, // 62: tidemark.v1.PeerService.AddForwarded:output_type -> tidemark.v1.AddLayersResponse
-	6,  // 63: tidemark.v1.PeerService.ExpireForwards:output_type -> tidemark.v1.ExpireForwardsResponse
-	74, // 64: tidemark.v1.PeerService.PinForLink:output_type -> tidemark.v1.PinResponse
-	75, // 65: tidemark.v1.PeerService.ReleaseLink:output_type -> tidemark.v1.ReleaseResponse
-	13, // 66: tidemark.v1.PeerService.CountShards:output_type -> tidemark.v1.CountShardsResponse
-	15, // 67: tidemark.v1.PeerService.CompareLoads:output_type -> tidemark.v1.CompareLoadsResponse
-	17, // 68: tidemark.v1.PeerService.JoinShard:output_type -> tidemark.v1.JoinShardResponse
-	19, // 69: tidemark.v1.PeerService.RefuseHolder:output_type -> tidemark.v1.RefuseHolderResponse
-	21, // 70: tidemark.v1.PeerService.ListHosts:output_type -> tidemark.v1.ListHostsResponse
-	76, // 71: tidemark.v1.PeerService.GetOwnership:output_type -> tidemark.v1.Ownership
-	11, // 72: tidemark.v1.PeerService.WriteFinalRecord:output_type -> tidemark.v1.WriteFinalRecordResponse
-	23, // 73: tidemark.v1.PeerService.RecoverShard:output_type -> tidemark.v1.RecoverShardResponse
-	26, // 74: tidemark.v1.PeerService.Resync:output_type -> tidemark.v1.ResyncResponse
-	28, // 75: tidemark.v1.PeerService.FindLinks:output_type -> tidemark.v1.FindLinksResponse
-	77, // 76: tidemark.v1.PeerService.DescribeNode:output_type -> tidemark.v1.NodeStatus
-	32, // 77: tidemark.v1.PeerService.ReadReferences:output_type -> tidemark.v1.ReadReferencesResponse
-	35, // 78: tidemark.v1.PeerService.FindHolds:output_type -> tidemark.v1.FindHoldsResponse
-	37, // 79: tidemark.v1.PeerService.ReadHolders:output_type -> tidemark.v1.ReadHoldersResponse
-	78, // 80: tidemark.v1.PeerService.WeighHolders:output_type -> tidemark.v1.ListSuspectsResponse
-	79, // 81: tidemark.v1.PeerService.LookUpAge:output_type -> tidemark.v1.Snapshot
-	79, // 82: tidemark.v1.PeerService.CheckCopy:output_type -> tidemark.v1.Snapshot
-	4,  // 83: tidemark.v1.PeerService.LookUpHold:output_type -> tidemark.v1.LookUpHoldResponse
-	40, // 84: tidemark.v1.PeerService.PrepareSnapshot:output_type -> tidemark.v1.IntentResponse
-	40, // 85: tidemark.v1.PeerService.ClearSnapshot:output_type -> tidemark.v1.IntentResponse
-	44, // 86: tidemark.v1.PeerService.ReportUsage:output_type -> tidemark.v1.UsageReply
-	49, // 87: tidemark.v1.PeerService.SyncUsage:output_type -> tidemark.v1.SyncUsageResponse
-	51, // 88: tidemark.v1.PeerService.ReadRetention:output_type -> tidemark.v1.ReadRetentionResponse
-	53, // 89: tidemark.v1.PeerService.ReadClock:output_type -> tidemark.v1.ReadClockResponse
-	55, // 90: tidemark.v1.PeerService.CheckKept:output_type -> tidemark.v1.CheckKeptResponse
-	57, // 91: tidemark.v1.PeerService.DeleteDue:output_type -> tidemark.v1.DeleteDueResponse
-	59, // 92: tidemark.v1.PeerService.ClearSnapshots:output_type -> tidemark.v1.ClearSnapshotsResponse
-	80, // 93: tidemark.v1.PeerService.ListShardHolds:output_type -> tidemark.v1.ListHoldsResponse
-	81, // 94: tidemark.v1.PeerService.ListShardSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
-	62, // [62:95] is the sub-list for method output_type
-	29, // [29:62] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	71, // 23: tidemark.v1.AccountPolicy.quota:type_name -> tidemark.v1.Quota
+	72, // 24: tidemark.v1.ReadRetentionResponse.rule:type_name -> tidemark.v1.RetentionRule
+	73, // 25: tidemark.v1.ConfirmSuccessorsResponse.snapshots:type_name -> tidemark.v1.Snapshot
+	59, // 26: tidemark.v1.DeleteDueRequest.successions:type_name -> tidemark.v1.Succession
+	39, // 27: tidemark.v1.ClearSnapshotsRequest.intents:type_name -> tidemark.v1.Intent
+	74, // 28: tidemark.v1.ListShardHoldsRequest.request:type_name -> tidemark.v1.ListHoldsRequest
+	75, // 29: tidemark.v1.ListShardSnapshotsRequest.request:type_name -> tidemark.v1.ListSnapshotsRequest
+	76, // 30: tidemark.v1.ReadHoldersResponse.HoldersEntry.value:type_name -> tidemark.v1.Holder
+	0,  // 31: tidemark.v1.PeerService.AddForwarded:input_type -> tidemark.v1.AddForwardedRequest
+	5,  // 32: tidemark.v1.PeerService.ExpireForwards:input_type -> tidemark.v1.ExpireForwardsRequest
+	7,  // 33: tidemark.v1.PeerService.PinForLink:input_type -> tidemark.v1.PinForLinkRequest
+	8,  // 34: tidemark.v1.PeerService.ReleaseLink:input_type -> tidemark.v1.ReleaseLinkRequest
+	12, // 35: tidemark.v1.PeerService.CountShards:input_type -> tidemark.v1.CountShardsRequest
+	14, // 36: tidemark.v1.PeerService.CompareLoads:input_type -> tidemark.v1.ShardLoad
+	16, // 37: tidemark.v1.PeerService.JoinShard:input_type -> tidemark.v1.JoinShardRequest
+	18, // 38: tidemark.v1.PeerService.RefuseHolder:input_type -> tidemark.v1.RefuseHolderRequest
+	20, // 39: tidemark.v1.PeerService.ListHosts:input_type -> tidemark.v1.ListHostsRequest
+	9,  // 40: tidemark.v1.PeerService.GetOwnership:input_type -> tidemark.v1.GetOwnershipRequest
+	10, // 41: tidemark.v1.PeerService.WriteFinalRecord:input_type -> tidemark.v1.WriteFinalRecordRequest
+	22, // 42: tidemark.v1.PeerService.RecoverShard:input_type -> tidemark.v1.RecoverShardRequest
+	25, // 43: tidemark.v1.PeerService.Resync:input_type -> tidemark.v1.ResyncRequest
+	27, // 44: tidemark.v1.PeerService.FindLinks:input_type -> tidemark.v1.FindLinksRequest
+	30, // 45: tidemark.v1.PeerService.DescribeNode:input_type -> tidemark.v1.DescribeNodeRequest
+	31, // 46: tidemark.v1.PeerService.ReadReferences:input_type -> tidemark.v1.ReadReferencesRequest
+	34, // 47: tidemark.v1.PeerService.FindHolds:input_type -> tidemark.v1.FindHoldsRequest
+	36, // 48: tidemark.v1.PeerService.ReadHolders:input_type -> tidemark.v1.ReadHoldersRequest
+	38, // 49: tidemark.v1.PeerService.WeighHolders:input_type -> tidemark.v1.WeighHoldersRequest
+	1,  // 50: tidemark.v1.PeerService.LookUpAge:input_type -> tidemark.v1.LookUpAgeRequest
+	2,  // 51: tidemark.v1.PeerService.CheckCopy:input_type -> tidemark.v1.CheckCopyRequest
+	3,  // 52: tidemark.v1.PeerService.LookUpHold:input_type -> tidemark.v1.LookUpHoldRequest
+	39, // 53: tidemark.v1.PeerService.PrepareSnapshot:input_type -> tidemark.v1.Intent
+	39, // 54: tidemark.v1.PeerService.ClearSnapshot:input_type -> tidemark.v1.Intent
+	41, // 55: tidemark.v1.PeerService.ReportUsage:input_type -> tidemark.v1.UsageReport
+	48, // 56: tidemark.v1.PeerService.SyncUsage:input_type -> tidemark.v1.SyncUsageRequest
+	50, // 57: tidemark.v1.PeerService.ReadRetention:input_type -> tidemark.v1.ReadRetentionRequest
+	52, // 58: tidemark.v1.PeerService.ReadClock:input_type -> tidemark.v1.ReadClockRequest
+	54, // 59: tidemark.v1.PeerService.CheckKept:input_type -> tidemark.v1.CheckKeptRequest
+	56, // 60: tidemark.v1.PeerService.ConfirmSuccessors:input_type -> tidemark.v1.ConfirmSuccessorsRequest
+	58, // 61: tidemark.v1.PeerService.DeleteDue:input_type -> tidemark.v1.DeleteDueRequest
+	61, // 62: tidemark.v1.PeerService.ClearSnapshots:input_type -> tidemark.v1.ClearSnapshotsRequest
+	63, // 63: tidemark.v1.PeerService.ListShardHolds:input_type -> tidemark.v1.ListShardHoldsRequest
+	64, // 64: tidemark.v1.PeerService.ListShardSnapshots:input_type -> tidemark.v1.ListShardSnapshotsRequest
+	77, // 65: tidemark.v1.PeerService.AddForwarded:output_type -> tidemark.v1.AddLayersResponse
+	6,  // 66: tidemark.v1.PeerService.ExpireForwards:output_type -> tidemark.v1.ExpireForwardsResponse
+	78, // 67: tidemark.v1.PeerService.PinForLink:output_type -> tidemark.v1.PinResponse
+	79, // 68: tidemark.v1.PeerService.ReleaseLink:output_type -> tidemark.v1.ReleaseResponse
+	13, // 69: tidemark.v1.PeerService.CountShards:output_type -> tidemark.v1.CountShardsResponse
+	15, // 70: tidemark.v1.PeerService.CompareLoads:output_type -> tidemark.v1.CompareLoadsResponse
+	17, // 71: tidemark.v1.PeerService.JoinShard:output_type -> tidemark.v1.JoinShardResponse
+	19, // 72: tidemark.v1.PeerService.RefuseHolder:output_type -> tidemark.v1.RefuseHolderResponse
+	21, // 73: tidemark.v1.PeerService.ListHosts:output_type -> tidemark.v1.ListHostsResponse
+	80, // 74: tidemark.v1.PeerService.GetOwnership:output_type -> tidemark.v1.Ownership
+	11, // 75: tidemark.v1.PeerService.WriteFinalRecord:output_type -> tidemark.v1.WriteFinalRecordResponse
+	23, // 76: tidemark.v1.PeerService.RecoverShard:output_type -> tidemark.v1.RecoverShardResponse
+	26, // 77: tidemark.v1.PeerService.Resync:output_type -> tidemark.v1.ResyncResponse
+	28, // 78: tidemark.v1.PeerService.FindLinks:output_type -> tidemark.v1.FindLinksResponse
+	81, // 79: tidemark.v1.PeerService.DescribeNode:output_type -> tidemark.v1.NodeStatus
+	32, // 80: tidemark.v1.PeerService.ReadReferences:output_type -> tidemark.v1.ReadReferencesResponse
+	35, // 81: tidemark.v1.PeerService.FindHolds:output_type -> tidemark.v1.FindHoldsResponse
+	37, // 82: tidemark.v1.PeerService.ReadHolders:output_type -> tidemark.v1.ReadHoldersResponse
+	82, // 83: tidemark.v1.PeerService.WeighHolders:output_type -> tidemark.v1.ListSuspectsResponse
+	73, // 84: tidemark.v1.PeerService.LookUpAge:output_type -> tidemark.v1.Snapshot
+	73, // 85: tidemark.v1.PeerService.CheckCopy:output_type -> tidemark.v1.Snapshot
+	4,  // 86: tidemark.v1.PeerService.LookUpHold:output_type -> tidemark.v1.LookUpHoldResponse
+	40, // 87: tidemark.v1.PeerService.PrepareSnapshot:output_type -> tidemark.v1.IntentResponse
+	40, // 88: tidemark.v1.PeerService.ClearSnapshot:output_type -> tidemark.v1.IntentResponse
+	44, // 89: tidemark.v1.PeerService.ReportUsage:output_type -> tidemark.v1.UsageReply
+	49, // 90: tidemark.v1.PeerService.SyncUsage:output_type -> tidemark.v1.SyncUsageResponse
+	51, // 91: tidemark.v1.PeerService.ReadRetention:output_type -> tidemark.v1.ReadRetentionResponse
+	53, // 92: tidemark.v1.PeerService.ReadClock:output_type -> tidemark.v1.ReadClockResponse
+	55, // 93: tidemark.v1.PeerService.CheckKept:output_type -> tidemark.v1.CheckKeptResponse
+	57, // 94: tidemark.v1.PeerService.ConfirmSuccessors:output_type -> tidemark.v1.ConfirmSuccessorsResponse
+	60, // 95: tidemark.v1.PeerService.DeleteDue:output_type -> tidemark.v1.DeleteDueResponse
+	62, // 96: tidemark.v1.PeerService.ClearSnapshots:output_type -> tidemark.v1.ClearSnapshotsResponse
+	83, // 97: tidemark.v1.PeerService.ListShardHolds:output_type -> tidemark.v1.ListHoldsResponse
+	84, // 98: tidemark.v1.PeerService.ListShardSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
+	65, // [65:99] is the sub-list for method output_type
+	31, // [31:65] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -3961,7 +4148,7 @@ func file_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   63,
+			NumMessages:   66,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

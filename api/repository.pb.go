@@ -562,7 +562,7 @@ type Snapshot struct {
 	// the size of the whole chain, including shared layers; only in a listing with `sizes`
 	Size          int64 `protobuf:"varint,7,opt,name=size,proto3" json:"size,omitempty"`
 	Depth         int32 `protobuf:"varint,8,opt,name=depth,proto3" json:"depth,omitempty"`                                         // the number of layers; only in a listing with `sizes`
-	Missing       bool  `protobuf:"varint,15,opt,name=missing,proto3" json:"missing,omitempty"`                                    // a layer of its chain has been missing since a restore or a forced start, so it cannot be pinned
+	Missing       bool  `protobuf:"varint,15,opt,name=missing,proto3" json:"missing,omitempty"`                                    // a layer of its chain is known to be missing or damaged, so it cannot be restored
 	ExpiresUnixMs int64 `protobuf:"varint,40,opt,name=expires_unix_ms,json=expiresUnixMs,proto3" json:"expires_unix_ms,omitempty"` // the cluster deletes it after this time, unless it has a name; 0 is never
 	// Set only if the clocks disagreed when it was published: the latest time at which that may
 	// have been. Retention counts its age from this.
@@ -2777,8 +2777,11 @@ type DeleteSnapshotRequest struct {
 	// The ID of a copy that takes its place, as in a squash. The request is refused unless that has the
 	// same namespace, age and expiry, is not deleted, and has its objects in the bucket and a key that opens.
 	// It is answered with `unavailable` while the copy is being replaced itself.
-	ReplacedBy    string  `protobuf:"bytes,2,opt,name=replaced_by,json=replacedBy,proto3" json:"replaced_by,omitempty"`
-	Caller        *Caller `protobuf:"bytes,22,opt,name=caller,proto3" json:"caller,omitempty"` // set by nodes
+	ReplacedBy string `protobuf:"bytes,2,opt,name=replaced_by,json=replacedBy,proto3" json:"replaced_by,omitempty"`
+	// The IDs of up to 1,000 snapshots that you keep in its place. It is spared unless they are all still there, in its
+	// namespace, and expire no sooner than it. Ask the store about them first, with `only_if_intact` of GetSnapshot.
+	InFavourOf    []string `protobuf:"bytes,3,rep,name=in_favour_of,json=inFavourOf,proto3" json:"in_favour_of,omitempty"`
+	Caller        *Caller  `protobuf:"bytes,22,opt,name=caller,proto3" json:"caller,omitempty"` // set by nodes
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2827,6 +2830,13 @@ func (x *DeleteSnapshotRequest) GetReplacedBy() string {
 	return ""
 }
 
+func (x *DeleteSnapshotRequest) GetInFavourOf() []string {
+	if x != nil {
+		return x.InFavourOf
+	}
+	return nil
+}
+
 func (x *DeleteSnapshotRequest) GetCaller() *Caller {
 	if x != nil {
 		return x.Caller
@@ -2838,6 +2848,7 @@ type DeleteSnapshotResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ReplacedBy    string                 `protobuf:"bytes,1,opt,name=replaced_by,json=replacedBy,proto3" json:"replaced_by,omitempty"` // as given by the request that deleted it, which may be an earlier one
 	Unknown       bool                   `protobuf:"varint,2,opt,name=unknown,proto3" json:"unknown,omitempty"`                        // it never existed or is forgotten, so nobody knows what replaced it
+	Spared        bool                   `protobuf:"varint,3,opt,name=spared,proto3" json:"spared,omitempty"`                          // it was not deleted, because of `in_favour_of`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2886,10 +2897,20 @@ func (x *DeleteSnapshotResponse) GetUnknown() bool {
 	return false
 }
 
+func (x *DeleteSnapshotResponse) GetSpared() bool {
+	if x != nil {
+		return x.Spared
+	}
+	return false
+}
+
 type GetSnapshotRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Snapshot      string                 `protobuf:"bytes,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
-	CitedHolds    []string               `protobuf:"bytes,21,rep,name=cited_holds,json=citedHolds,proto3" json:"cited_holds,omitempty"` // as in PinRequest
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Snapshot string                 `protobuf:"bytes,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	// Set this before you delete others in its favour. The node reads the end of each object of the chain. It refuses
+	// the request if one is lost or the key does not open, and answers `unavailable` while it cannot tell.
+	OnlyIfIntact  bool     `protobuf:"varint,2,opt,name=only_if_intact,json=onlyIfIntact,proto3" json:"only_if_intact,omitempty"`
+	CitedHolds    []string `protobuf:"bytes,21,rep,name=cited_holds,json=citedHolds,proto3" json:"cited_holds,omitempty"` // as in PinRequest
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2931,6 +2952,13 @@ func (x *GetSnapshotRequest) GetSnapshot() string {
 	return ""
 }
 
+func (x *GetSnapshotRequest) GetOnlyIfIntact() bool {
+	if x != nil {
+		return x.OnlyIfIntact
+	}
+	return false
+}
+
 func (x *GetSnapshotRequest) GetCitedHolds() []string {
 	if x != nil {
 		return x.CitedHolds
@@ -2941,7 +2969,8 @@ func (x *GetSnapshotRequest) GetCitedHolds() []string {
 type GetSnapshotResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Snapshot      *Snapshot              `protobuf:"bytes,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
-	Chain         []*Layer               `protobuf:"bytes,2,rep,name=chain,proto3" json:"chain,omitempty"` // the whole chain, from one consistent view; reading it takes no hold
+	Chain         []*Layer               `protobuf:"bytes,2,rep,name=chain,proto3" json:"chain,omitempty"`    // the whole chain, from one consistent view; reading it takes no hold
+	Intact        bool                   `protobuf:"varint,3,opt,name=intact,proto3" json:"intact,omitempty"` // `only_if_intact` was set, and the node has made that check
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2990,6 +3019,13 @@ func (x *GetSnapshotResponse) GetChain() []*Layer {
 	return nil
 }
 
+func (x *GetSnapshotResponse) GetIntact() bool {
+	if x != nil {
+		return x.Intact
+	}
+	return false
+}
+
 type ListSnapshotsRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Namespace   string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
@@ -2999,7 +3035,7 @@ type ListSnapshotsRequest struct {
 	Sizes       bool                   `protobuf:"varint,5,opt,name=sizes,proto3" json:"sizes,omitempty"`                                                                            // it costs a few more reads for each
 	WithMissing bool                   `protobuf:"varint,15,opt,name=with_missing,json=withMissing,proto3" json:"with_missing,omitempty"`                                            // also list the snapshots that are `missing`
 	// Set this if you delete all but the newest snapshots. The listing waits while a shard is
-	// recovering, and is refused while one has an alarm for a layer, since it could then show
+	// recovering or cannot read a layer, and is refused while one has an alarm for a layer, since it could then show
 	// snapshots that cannot be restored.
 	OnlyIfIntact  bool `protobuf:"varint,16,opt,name=only_if_intact,json=onlyIfIntact,proto3" json:"only_if_intact,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -3936,23 +3972,28 @@ const file_repository_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"D\n" +
 	"\x0fPublishResponse\x121\n" +
-	"\bsnapshot\x18\x01 \x01(\v2\x15.tidemark.v1.SnapshotR\bsnapshot\"\x81\x01\n" +
+	"\bsnapshot\x18\x01 \x01(\v2\x15.tidemark.v1.SnapshotR\bsnapshot\"\xa3\x01\n" +
 	"\x15DeleteSnapshotRequest\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\tR\bsnapshot\x12\x1f\n" +
 	"\vreplaced_by\x18\x02 \x01(\tR\n" +
-	"replacedBy\x12+\n" +
-	"\x06caller\x18\x16 \x01(\v2\x13.tidemark.v1.CallerR\x06caller\"S\n" +
+	"replacedBy\x12 \n" +
+	"\fin_favour_of\x18\x03 \x03(\tR\n" +
+	"inFavourOf\x12+\n" +
+	"\x06caller\x18\x16 \x01(\v2\x13.tidemark.v1.CallerR\x06caller\"k\n" +
 	"\x16DeleteSnapshotResponse\x12\x1f\n" +
 	"\vreplaced_by\x18\x01 \x01(\tR\n" +
 	"replacedBy\x12\x18\n" +
-	"\aunknown\x18\x02 \x01(\bR\aunknown\"Q\n" +
+	"\aunknown\x18\x02 \x01(\bR\aunknown\x12\x16\n" +
+	"\x06spared\x18\x03 \x01(\bR\x06spared\"w\n" +
 	"\x12GetSnapshotRequest\x12\x1a\n" +
-	"\bsnapshot\x18\x01 \x01(\tR\bsnapshot\x12\x1f\n" +
+	"\bsnapshot\x18\x01 \x01(\tR\bsnapshot\x12$\n" +
+	"\x0eonly_if_intact\x18\x02 \x01(\bR\fonlyIfIntact\x12\x1f\n" +
 	"\vcited_holds\x18\x15 \x03(\tR\n" +
-	"citedHolds\"r\n" +
+	"citedHolds\"\x8a\x01\n" +
 	"\x13GetSnapshotResponse\x121\n" +
 	"\bsnapshot\x18\x01 \x01(\v2\x15.tidemark.v1.SnapshotR\bsnapshot\x12(\n" +
-	"\x05chain\x18\x02 \x03(\v2\x12.tidemark.v1.LayerR\x05chain\"\xd1\x02\n" +
+	"\x05chain\x18\x02 \x03(\v2\x12.tidemark.v1.LayerR\x05chain\x12\x16\n" +
+	"\x06intact\x18\x03 \x01(\bR\x06intact\"\xd1\x02\n" +
 	"\x14ListSnapshotsRequest\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x1b\n" +
 	"\tpage_size\x18\x02 \x01(\x05R\bpageSize\x12\x1d\n" +

@@ -167,9 +167,13 @@ func (c *Client) Find(ctx context.Context, q Query) iter.Seq2[*api.Snapshot, err
 }
 
 // DeleteSnapshot deletes a snapshot by its ID, unless it has a name. Holds on
-// its chain stay in force.
+// its chain stay in force. If a squash has replaced the snapshot, its data lives on
+// under another ID, and the error is a *ReplacedError that has that ID.
 func (c *Client) DeleteSnapshot(ctx context.Context, id string) error {
-	_, err := c.rpc.DeleteSnapshot(ctx, &api.DeleteSnapshotRequest{Snapshot: id})
+	deleted, err := c.rpc.DeleteSnapshot(ctx, &api.DeleteSnapshotRequest{Snapshot: id})
+	if deleted.GetReplacedBy() != "" {
+		return &ReplacedError{Snapshot: id, By: deleted.ReplacedBy}
+	}
 	return err
 }
 

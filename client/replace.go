@@ -6,20 +6,45 @@ import (
 	"fmt"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/base/backoff"
 )
+
+// ErrReplaced matches every ReplacedError.
+var ErrReplaced = errors.New("a squash has replaced it")
+
+// A ReplacedError means that a snapshot is gone, but not its data.
+type ReplacedError struct {
+	Snapshot string
+	By       string // the ID of its copy
+}
+
+func (e *ReplacedError) Error() string {
+	return fmt.Sprintf("%s: %v; to delete its data, delete %s", e.Snapshot, ErrReplaced, e.By)
+}
+
+func (e *ReplacedError) Unwrap() error { return ErrReplaced }
+
+// replaceTries is how often Replace moves the names and tries to delete.
+const replaceTries = 10
 
 // Replace moves a snapshot's names to a copy of it, and then deletes it. Both are given by ID. It
 // leaves alone a name that someone else moves meanwhile.
 //
 // If someone else deletes the snapshot first, they presumably want the copy gone too: Replace
-// deletes it, unless it has a name by then, and fails with api.SnapshotDeleted. After any other
-// error, both snapshots may exist.
+// deletes it, unless it has a name by then, and fails with api.SnapshotDeleted. If the snapshot
+// keeps a name that the caller may not see, Replace deletes the copy in the same way, and fails with
+// api.SnapshotNamed. After any other error, both snapshots may exist.
 func (c *Client) Replace(ctx context.Context, old, replacement string) error {
 	deleted, err := c.moveNamesAndDelete(ctx, old, replacement)
-	for errors.Is(err, api.SnapshotNamed) { // it has just been given another name
+	var pause backoff.Backoff
+	for tries := 1; tries < replaceTries && errors.Is(err, api.SnapshotNamed); tries++ {
+		// It may just have been given another name. If ctx ends meanwhile, the next call says so.
+		_ = pause.Wait(ctx)
 		deleted, err = c.moveNamesAndDelete(ctx, old, replacement)
 	}
 	switch {
+	case errors.Is(err, api.SnapshotNamed):
+		return c.withdrawCopy(ctx, fmt.Errorf("%w: %s has a name that this caller cannot move", api.SnapshotNamed, old), replacement, old)
 	case err != nil:
 		return fmt.Errorf("%s was published, but %s may still be there: %w", replacement, old, err)
 	case deleted.ReplacedBy == replacement:
@@ -33,13 +58,18 @@ func (c *Client) Replace(ctx context.Context, old, replacement string) error {
 	if deleted.ReplacedBy != "" {
 		lost = fmt.Errorf("%w: %s was replaced by %s meanwhile", api.SnapshotDeleted, old, deleted.ReplacedBy)
 	}
-	// If somebody else's copy replaced the snapshot first, record that it replaces ours too. If theirs
-	// has been deleted since, ours may be the last, and the node refuses.
-	_, err = c.rpc.DeleteSnapshot(ctx, &api.DeleteSnapshotRequest{Snapshot: replacement, ReplacedBy: deleted.ReplacedBy})
+	// If somebody else's copy replaced the snapshot first, record that it replaces ours too.
+	return c.withdrawCopy(ctx, lost, replacement, deleted.ReplacedBy)
+}
+
+// withdrawCopy deletes a copy that is not wanted after all, and adds the outcome to the reason. If the
+// data is to live on in a twin, and that has been deleted since, the copy may be the last, and the node refuses.
+func (c *Client) withdrawCopy(ctx context.Context, reason error, id, twin string) error {
+	_, err := c.rpc.DeleteSnapshot(ctx, &api.DeleteSnapshotRequest{Snapshot: id, ReplacedBy: twin})
 	if err != nil {
-		return fmt.Errorf("%w, but its copy %s is still there: %w", lost, replacement, err)
+		return fmt.Errorf("%w, but its copy %s is still there: %w", reason, id, err)
 	}
-	return fmt.Errorf("%w, so its copy was deleted too", lost)
+	return fmt.Errorf("%w, so its copy was deleted", reason)
 }
 
 func (c *Client) moveNamesAndDelete(ctx context.Context, old, replacement string) (*api.DeleteSnapshotResponse, error) {

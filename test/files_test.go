@@ -179,7 +179,11 @@ func deepChains(w *world) {
 	w.wantFiles("deep:v1", model)
 	w.cli(3, "snapshot", "get", last)
 	for _, s := range history {
-		w.check(w.sdk.DeleteSnapshot(w.ctx, s))
+		if s == last {
+			w.wantError(w.sdk.DeleteSnapshot(w.ctx, s), client.ErrReplaced)
+		} else {
+			w.check(w.sdk.DeleteSnapshot(w.ctx, s))
+		}
 	}
 	w.waitUntilGone(append(full, chain...)...)
 	w.wantText(w.cli(0, "snapshot", "list", "--namespace", w.namespace()), flat, "a=b")

@@ -36,7 +36,7 @@ func (tx *Tx) Publish(req Publish, verdicts Verdicts) (schema.Snapshot, error) {
 		if err := tx.Seal(req.Head, verdicts); err != nil {
 			return schema.TokenRecord{}, err
 		}
-		if err := cmp.Or(tx.requireWhole(req.Head), tx.MayIssue()); err != nil {
+		if err := cmp.Or(tx.requireIntact(req.Head), tx.MayIssue()); err != nil {
 			return schema.TokenRecord{}, err
 		}
 		publication := policy.Publication{

@@ -32,6 +32,7 @@ type pruning struct {
 	matched int
 	spared  int // how many are kept because they have names
 	doomed  []*api.Snapshot
+	newer   map[string][]retention.Generation // by doomed snapshot, those that are kept in its place
 }
 
 func init() {
@@ -44,9 +45,10 @@ name, even one that they get while it runs. It deletes the rest, once you agree.
 
 Snapshots of the same age, such as one and its squashed copy, count as one. One that
 has an expiry does not count as newer than a snapshot that would outlast it.
-With --keep-last it waits for a recovery to settle, and refuses to run while layers
-are missing, damaged or unreadable, or a snapshot's root key is lost, because those
-that it keeps might be broken.`,
+With --keep-last it first checks that those it keeps can be restored, and spares a
+snapshot if one that it was to keep in its place has gone. It waits for a recovery to
+settle, and refuses to run while layers are missing or damaged, or a snapshot's root
+key is lost. If the store keeps failing to send a layer, it gives up after 20 s.`,
 		Example: `  tidemark prune --namespace ci --older-than 7d --dry-run
   tidemark prune --label image=python --keep-last 5 --yes`,
 		Args: cobra.NoArgs,
@@ -95,13 +97,9 @@ func (p *pruning) choose(ctx context.Context, r *remote) error {
 	if err != nil {
 		return err
 	}
-	p.query.OnlyIfIntact = p.keepLast > 0
-	var all []*api.Snapshot
-	for s, err := range r.Find(ctx, *p.query) {
-		if err != nil {
-			return err
-		}
-		all = append(all, s)
+	all, err := p.list(ctx, r)
+	if err != nil {
+		return err
 	}
 	p.names, err = r.namesOf(ctx, "")
 	if err != nil {
@@ -109,7 +107,9 @@ func (p *pruning) choose(ctx context.Context, r *remote) error {
 	}
 	p.matched = len(all)
 	rule := &api.RetentionRule{OlderThanMs: p.olderThan.milliseconds(), KeepLast: int32(min(p.keepLast, math.MaxInt32))}
-	for _, s := range retention.Prunable(rule, now, all) {
+	due, newer := retention.Prunable(rule, now, all)
+	p.newer = newer
+	for _, s := range due {
 		if len(p.names[s.Id]) > 0 && !p.named {
 			p.spared++
 		} else {
@@ -118,6 +118,35 @@ func (p *pruning) choose(ctx context.Context, r *remote) error {
 	}
 	slices.Reverse(p.doomed)
 	return nil
+}
+
+func (p *pruning) list(ctx context.Context, r *remote) (all []*api.Snapshot, _ error) {
+	req := &api.ListSnapshotsRequest{Namespace: p.query.Namespace, Labels: p.query.Labels, Sizes: p.query.Sizes, OnlyIfIntact: p.keepLast > 0, PageSize: 1000}
+	for {
+		page, err := unlessUnreadable(ctx, r.Raw().ListSnapshots, req)
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, page.Snapshots...)
+		if page.NextPageToken == "" {
+			return all, nil
+		}
+		req.PageToken = page.NextPageToken
+	}
+}
+
+// unlessUnreadable makes a call, which waits through any outage. But it gives up on a layer that
+// the store keeps failing to send, since that may never end.
+func unlessUnreadable[Req, Reply any](ctx context.Context, call func(context.Context, *Req) (*Reply, error), req *Req) (*Reply, error) {
+	const patience = 20 * time.Second
+	for {
+		try, cancel := context.WithTimeout(ctx, patience)
+		reply, err := call(try, req)
+		cancel()
+		if !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil || strings.Contains(err.Error(), api.UnreadableLayers) {
+			return reply, err
+		}
+	}
 }
 
 func (p *pruning) totals() string {
@@ -143,18 +172,66 @@ func (p *pruning) plan() string {
 	return plan
 }
 
+// carryOut deletes in batches, each just after it has checked the snapshots that are kept.
 func (p *pruning) carryOut(ctx context.Context, r *remote) error {
+	const batchSize = 1000
+	for batch := range slices.Chunk(p.doomed, batchSize) {
+		intact, err := p.checkKept(ctx, r, batch)
+		if err != nil {
+			return err
+		}
+		if err := p.deleteBatch(ctx, r, batch, intact); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkKept says, for each snapshot that is kept in place of some doomed ones, whether it is still
+// there. It fails if one is there, but cannot be restored.
+func (p *pruning) checkKept(ctx context.Context, r *remote, doomed []*api.Snapshot) (intact map[string]bool, _ error) {
+	intact = map[string]bool{}
+	for _, s := range doomed {
+		for _, kept := range slices.Concat(p.newer[s.Id]...) {
+			if _, checked := intact[kept.Id]; checked {
+				continue
+			}
+			reply, err := unlessUnreadable(ctx, r.Raw().GetSnapshot, &api.GetSnapshotRequest{Snapshot: kept.Id, OnlyIfIntact: true})
+			switch {
+			case errors.Is(err, api.SnapshotDeleted) || errors.Is(err, api.NotFound):
+			case err != nil:
+				return nil, fmt.Errorf("nothing more is deleted in favour of %s: %w", kept.Id, err)
+			case !reply.Intact:
+				return nil, fmt.Errorf("the node that has %s is too old to check that it can be restored; upgrade the cluster first", kept.Id)
+			}
+			intact[kept.Id] = err == nil
+		}
+	}
+	return intact, nil
+}
+
+// delete deletes a snapshot, unless one that is kept in its place has gone.
+func (p *pruning) delete(ctx context.Context, r *remote, s *api.Snapshot, intact map[string]bool) error {
+	const mostNamed = 1000 // the limit of in_favour_of
+	kept, all := retention.Successors(p.newer[s.Id], func(newer *api.Snapshot) bool { return intact[newer.Id] })
+	if !all {
+		return errSpared
+	}
+	return deletion{id: s.Id, names: p.names[s.Id], inFavourOf: kept[:min(len(kept), mostNamed)]}.carryOut(ctx, r)
+}
+
+func (p *pruning) deleteBatch(ctx context.Context, r *remote, doomed []*api.Snapshot, intact map[string]bool) error {
 	var printing sync.Mutex
 	group, failed := errgroup.WithContext(ctx)
 	group.SetLimit(64)
-	for _, s := range p.doomed {
+	for _, s := range doomed {
 		if failed.Err() != nil {
 			break
 		}
 		group.Go(func() error {
 			outcome := "deleted"
-			err := deletion{s.Id, p.names[s.Id]}.carryOut(ctx, r)
-			if errors.Is(err, api.SnapshotNamed) || errors.Is(err, api.NameMoved) || errors.Is(err, errReplaced) {
+			err := p.delete(ctx, r, s, intact)
+			if errors.Is(err, api.SnapshotNamed) || errors.Is(err, api.NameMoved) || errors.Is(err, client.ErrReplaced) || errors.Is(err, errSpared) {
 				outcome = "spared"
 			} else if err != nil {
 				return err

@@ -71,10 +71,11 @@ and its snapshot. A snapshot with any other name is refused, unless --named.
 type deletion struct {
 	id    string
 	names []string
+	// inFavourOf are the snapshots that must still be there, if it is deleted only because of them.
+	inFavourOf []string
 }
 
-// errReplaced means that a snapshot is gone, but not its data.
-var errReplaced = errors.New("a squash has replaced it")
+var errSpared = errors.New("a snapshot that was to be kept in its place has gone, or expires sooner")
 
 // carryOut fails if the snapshot has gained a name since the plan was made. It
 // also fails if a name has moved or the snapshot has been squashed, because the
@@ -92,9 +93,15 @@ func (d deletion) carryOut(ctx context.Context, r *remote) error {
 			return fmt.Errorf("%s was not deleted: %s: %w", d.id, name, err)
 		}
 	}
-	deleted, err := r.Raw().DeleteSnapshot(ctx, &api.DeleteSnapshotRequest{Snapshot: d.id})
-	if err == nil && deleted.ReplacedBy != "" {
-		return fmt.Errorf("%s: %w; to delete its data, delete %s", d.id, errReplaced, deleted.ReplacedBy)
+	if len(d.inFavourOf) == 0 {
+		return r.DeleteSnapshot(ctx, d.id)
+	}
+	deleted, err := r.Raw().DeleteSnapshot(ctx, &api.DeleteSnapshotRequest{Snapshot: d.id, InFavourOf: d.inFavourOf})
+	switch {
+	case deleted.GetSpared():
+		return errSpared
+	case deleted.GetReplacedBy() != "":
+		return &client.ReplacedError{Snapshot: d.id, By: deleted.ReplacedBy}
 	}
 	return err
 }
@@ -111,7 +118,7 @@ func planDeletion(ctx context.Context, r *remote, arg string) (deletion, string,
 		s.Depth = s.Depth + 1
 	}
 	names, err := r.namesOf(ctx, s.Id)
-	return deletion{s.Id, names[s.Id]}, describeSnapshot(s, names[s.Id]), err
+	return deletion{id: s.Id, names: names[s.Id]}, describeSnapshot(s, names[s.Id]), err
 }
 
 func describeSnapshot(s *api.Snapshot, names []string) string {

@@ -42,7 +42,7 @@ func FuzzChainsInJSON(f *testing.F) {
 			&api.PinResponse{PackedChain: &api.PackedChain{Repository: "r"}, PackedUrls: &api.PackedURLs{Places: []uint32{1}}},
 			&api.PinResponse{Chain: chain, Renewal: &api.Renewal{Proof: []byte("p")}},
 			&api.GetSnapshotResponse{Snapshot: &api.Snapshot{Namespace: kind}, Chain: chain},
-			&api.GetSnapshotResponse{Chain: chain[:1]},
+			&api.GetSnapshotResponse{Chain: chain[:1], Intact: true},
 		} {
 			ours, err := jsonCodec("").Marshal(reply)
 			if want := []byte(protojson.Format(reply)); err != nil || !reflect.DeepEqual(parse(t, ours), parse(t, want)) {
@@ -61,7 +61,7 @@ func parse(t *testing.T, data []byte) (value any) {
 
 func TestTheShortCutKnowsEveryField(t *testing.T) {
 	for m, known := range map[proto.Message]int{
-		&api.PinResponse{}: 6, &api.GetSnapshotResponse{}: 2, &api.Layer{}: 6, &api.LayerSpec{}: 5, &api.Transfer{}: 3,
+		&api.PinResponse{}: 6, &api.GetSnapshotResponse{}: 3, &api.Layer{}: 6, &api.LayerSpec{}: 5, &api.Transfer{}: 3,
 	} {
 		if m.ProtoReflect().Descriptor().Fields().Len() != known {
 			t.Errorf("%T has changed; bring json.go up to date, and then this count", m)

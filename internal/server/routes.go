@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/tidemark/tidemark/api"
@@ -257,7 +258,7 @@ func (l *Local) ResumeCollector(ctx context.Context, req *api.ResumeCollectorReq
 // they have lost.
 func (l *Local) ListShardSnapshots(ctx context.Context, req *api.ListShardSnapshotsRequest) (*api.ListSnapshotsResponse, error) {
 	if req.Request.GetOnlyIfIntact() && len(l.Scrubber.Problems()) > 0 {
-		return nil, api.Errorf(api.Unavailable, "shard %d has layers that cannot be read, so the newest snapshots may not be restorable; run tidemark fsck", l.ID)
+		return nil, l.Unreadable(fmt.Sprint("shard ", l.ID), "the newest snapshots may not be restorable")
 	}
 	return l.Shard.ListShardSnapshots(ctx, req)
 }

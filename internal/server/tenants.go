@@ -109,6 +109,10 @@ func (c calls) CheckKept(ctx context.Context, req *api.CheckKeptRequest) (*api.C
 	return via((*Local).CheckKept, (*peer).CheckKept).on(ctx, c, req.Shard, req)
 }
 
+func (c calls) ConfirmSuccessors(ctx context.Context, req *api.ConfirmSuccessorsRequest) (*api.ConfirmSuccessorsResponse, error) {
+	return via((*Local).ConfirmSuccessors, (*peer).ConfirmSuccessors).on(ctx, c, req.Shard, req)
+}
+
 func (c calls) DeleteDue(ctx context.Context, req *api.DeleteDueRequest) (*api.DeleteDueResponse, error) {
 	return via((*Local).DeleteDue, (*peer).DeleteDue).on(ctx, c, req.Shard, req)
 }

@@ -27,6 +27,10 @@ type Admission struct {
 	holds   *holdLimit
 	// replacing bounds the deletions that wait for the store to confirm a copy, so that they never crowd out pins.
 	replacing *fair.Queue
+	// checking bounds the requests to the store for a namespace's snapshots that are to take others' places.
+	checking *fair.Queue
+	// readersWait is how long a read of a snapshot waits for an attempt to delete it (see replacements).
+	readersWait time.Duration
 }
 
 // TenantAllowance is for the governor that a node's shards share. It is about a quarter of what the
@@ -50,6 +54,9 @@ func NewAdmission(governor *fair.Governor) Admission {
 		listing:   fair.NewQueue(fair.Limits{Places: 1, MaxCalls: 512, LongestTurn: time.Minute}, nil),
 		holds:     newHoldLimit(maxHoldBytes),
 		replacing: fair.NewQueue(fair.Limits{Places: 32, MaxCalls: 128, LongestTurn: verifyTimeout}, nil),
+		checking:  fair.NewQueue(fair.Limits{Places: 64, MaxCalls: 64, LongestTurn: verifyTimeout}, nil),
+
+		readersWait: time.Second,
 	}
 }
 

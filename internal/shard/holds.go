@@ -35,6 +35,7 @@ func (s *Shard) Pin(ctx context.Context, req *api.PinRequest) (*api.PinResponse,
 	}
 	defer turn.end()
 	s.limitHolds(req.Caller, &pin.Request)
+	s.replacements.beforeShowing(pin.Snapshot, "", s.Admission.readersWait)
 	return s.pin(ctx, req, func(tx *catalog.Tx) (schema.Hold, error) { return tx.Pin(pin) })
 }
 

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/catalog"
@@ -11,94 +13,145 @@ import (
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
-// copyCanReplace returns a check, for the decision that deletes a snapshot in favour of a copy.
-// The caller's word is not enough. It may have named the wrong snapshot, or its request may be
-// a late retry, from before the copy was deleted or lost.
+// A squash, a rule and prune each delete snapshots in favour of others, their successors. All take the same steps:
 //
-// The snapshot counts as being replaced until done is called, and the check fails after that.
-func (s *Shard) copyCanReplace(ctx context.Context, id, replacement ids.Snapshot) (check func(*catalog.Tx) error, done func()) {
-	if replacement.Serial == 0 {
-		return func(*catalog.Tx) error { return nil }, func() {}
-	}
-	attempt := s.replacements.begin(id)
-	found, failure := s.askAboutCopy(ctx, replacement)
-	check = func(tx *catalog.Tx) error {
-		original, gone := tx.Snapshot(id)
-		switch reason := api.ReasonOf(failure); {
-		case gone != nil:
-			return nil
-		case attempt.ended.Load(): // the caller has left, and the decision runs late
-			return errors.New("the replacement was given up")
-		case reason == api.NotFound || reason == api.SnapshotDeleted || reason == api.InvalidArgument:
-			return api.Errorf(reason, "replaced_by: %v stays, since %v cannot take its place: %v", id, replacement, failure)
-		case failure != nil:
-			return fmt.Errorf("asking the shard of the copy: %v", failure)
-		case found.Namespace != original.Namespace || found.CreatedUnixMs != original.Created:
-			return api.Errorf(api.InvalidArgument, "replaced_by: %v is not a copy of %v; publish it with copy_of", replacement, id)
-		case found.ExpiresUnixMs != original.Expires:
-			// The user has changed the expiry since the copy was published, so the copy might expire too soon.
-			return api.Errorf(api.InvalidArgument, "replaced_by: the copy has another expiry than the snapshot; delete the copy, and make it again")
-		}
-		return nil
-	}
-	return check, func() { s.replacements.end(attempt) }
+//  1. The successors' shards ask the store about them (checkSuccessors). That may be slow.
+//  2. The shard that deletes lists the attempt (see replacements).
+//  3. It asks the successors' shards whether they are still there (ConfirmSuccessors).
+//  4. It deletes, in a decision that fails if the attempt has ended.
+//
+// The caller's word is not enough, because its request may be late.
+
+// maxSuccessors is how many snapshots one may be deleted in favour of.
+const maxSuccessors = maxKeepLast
+
+var (
+	errAttemptEnded = errors.New("the deletion was too slow to rely on the snapshots that are kept, and must ask about them again")
+	errSpared       = errors.New("a snapshot that was to be kept is not there")
+)
+
+// A confirmation is the result of steps 2 and 3.
+type confirmation struct {
+	attempt *replacementAttempt
+	found   map[string]*api.Snapshot // by ID
+	failure error                    // of a shard that did not answer; its snapshots are not found
 }
 
-func (s *Shard) askAboutCopy(ctx context.Context, id ids.Snapshot) (*api.Snapshot, error) {
+// confirm takes steps 2 and 3. The caller must finish the attempt.
+func (s *Shard) confirm(ctx context.Context, namespace string, doomed, successors []ids.Snapshot) confirmation {
+	c := confirmation{attempt: s.replacements.begin(namespace, doomed), found: map[string]*api.Snapshot{}}
+	byShard := map[ids.Shard][]string{}
+	for _, id := range successors {
+		byShard[id.Shard] = append(byShard[id.Shard], id.String())
+	}
 	ctx, cancel := context.WithTimeout(ctx, verifyTimeout)
 	defer cancel()
-	turn, err := s.Admission.replacing.Enter(ctx, "all callers", 1)
-	if err != nil {
-		return nil, err
+	for _, shard := range slices.Sorted(maps.Keys(byShard)) {
+		distinct := slices.Compact(slices.Sorted(slices.Values(byShard[shard])))
+		reply, err := s.Peers.ConfirmSuccessors(ctx, &api.ConfirmSuccessorsRequest{Shard: uint32(shard), Snapshots: distinct})
+		if err != nil {
+			c.failure = fmt.Errorf("asking shard %d about the snapshots that are kept: %v", shard, err)
+		}
+		for _, found := range reply.GetSnapshots() {
+			c.found[found.Id] = found
+		}
 	}
-	defer turn.End()
-	return s.Peers.CheckCopy(ctx, &api.CheckCopyRequest{Snapshot: id.String()})
+	return c
 }
 
-// CheckCopy returns a snapshot if it can be restored: it is not deleted or being replaced, its key opens,
-// and the bucket has every object of its chain now. A false 404 only keeps the original (I13).
-func (s *Shard) CheckCopy(ctx context.Context, req *api.CheckCopyRequest) (*api.Snapshot, error) {
-	f := newForm("copy")
-	id := field(f, "snapshot", req.Snapshot, ids.ParseSnapshot)
-	if f.err != nil {
-		return nil, f.err
-	}
-	var layers []schema.Layer
-	read := func(view catalog.Committed) (*api.Snapshot, error) {
-		snapshot, err := view.Snapshot(id)
-		if err != nil {
-			return nil, err
+// outlast reports whether all of some successors are there, in a snapshot's namespace, and expire no sooner than it.
+func (c confirmation) outlast(doomed schema.Snapshot, successors []ids.Snapshot) bool {
+	for _, id := range successors {
+		found := c.found[id.String()]
+		if found == nil || found.Namespace != doomed.Namespace {
+			return false
 		}
-		state := view.State()
-		if !view.Whole(&state, snapshot.Head) {
-			return nil, api.Errorf(api.InvalidArgument, "a layer of snapshot %v is missing; run tidemark fsck", id)
+		if found.ExpiresUnixMs != 0 && (doomed.Expires == 0 || found.ExpiresUnixMs < doomed.Expires) {
+			return false
 		}
-		layers = nil
-		for _, entry := range view.Chain(snapshot.Head) {
-			layers = append(layers, schema.Layer{ID: entry.ID, Spec: entry.Spec})
+	}
+	return true
+}
+
+// A deletionCheck is step 4 for one snapshot, as the decision that deletes it has read it.
+type deletionCheck func(doomed schema.Snapshot) error
+
+// prepareDeletion takes steps 1 to 3 for a request to delete one snapshot, in favour of a copy, or of
+// newer ones that the caller has checked, or of nothing. The check fails once done has been called.
+func (s *Shard) prepareDeletion(ctx context.Context, id, replacement ids.Snapshot, kept []ids.Snapshot) (check func(*catalog.Tx) error, done func()) {
+	if replacement.Serial == 0 && len(kept) == 0 {
+		return func(*catalog.Tx) error { return nil }, func() {}
+	}
+	mayGo, done := s.askAboutSuccessors(ctx, id, replacement, kept)
+	return func(tx *catalog.Tx) error {
+		doomed, gone := tx.Snapshot(id)
+		if gone != nil {
+			return nil
 		}
-		return snapshotReply(snapshot), s.checkUnwraps(snapshot)
-	}
-	if _, err := look(ctx, s, read); err != nil {
-		return nil, err
-	}
-	verdicts, storeErr := s.Store.ReadTails(ctx, layers)
-	// This comes before the last read, which then sees the deletion of an attempt that has ended.
-	if s.replacements.has(id) {
-		return nil, fmt.Errorf("snapshot %v is being replaced itself", id)
-	}
-	// The store may have been slow, and the snapshot deleted meanwhile.
-	reply, err := look(ctx, s, read)
+		return mayGo(doomed)
+	}, done
+}
+
+func (s *Shard) askAboutSuccessors(ctx context.Context, id, replacement ids.Snapshot, kept []ids.Snapshot) (_ deletionCheck, done func()) {
+	fail := func(err error) (deletionCheck, func()) { return func(schema.Snapshot) error { return err }, func() {} }
+	turn, err := s.Admission.replacing.Enter(ctx, "all callers", 1)
 	if err != nil {
-		return nil, err
+		return fail(err)
 	}
-	if storeErr != nil {
-		return nil, fmt.Errorf("asking the store about snapshot %v: %v", id, storeErr)
-	}
-	for _, layer := range layers {
-		if !verdicts[layer.ID] {
-			return nil, api.Errorf(api.InvalidArgument, "the bucket does not have layer %v as it was declared; run tidemark fsck", layer.ID)
+	defer turn.End()
+	successors := kept
+	var copied *api.Snapshot
+	if replacement.Serial != 0 {
+		copied, err = s.askAboutCopy(ctx, id, replacement)
+		if err != nil {
+			return fail(err)
 		}
+		successors = []ids.Snapshot{replacement}
 	}
-	return reply, nil
+	listed, gone := s.Arbiter.Committed().Snapshot(id)
+	if gone != nil {
+		return fail(errAttemptEnded)
+	}
+	c := s.confirm(ctx, listed.Namespace, []ids.Snapshot{id}, successors)
+	return func(doomed schema.Snapshot) error {
+		switch {
+		case c.attempt.hasEnded():
+			return errAttemptEnded
+		case c.failure != nil:
+			return c.failure
+		case copied != nil:
+			return checkIsCopy(doomed, copied, c.found[copied.Id])
+		case !c.outlast(doomed, kept):
+			return errSpared
+		}
+		return nil
+	}, func() { s.replacements.finish(c.attempt) }
+}
+
+// askAboutCopy is step 1 for a squash.
+func (s *Shard) askAboutCopy(ctx context.Context, id, replacement ids.Snapshot) (*api.Snapshot, error) {
+	ctx, cancel := context.WithTimeout(ctx, 2*verifyTimeout)
+	defer cancel()
+	found, err := s.Peers.CheckCopy(ctx, &api.CheckCopyRequest{Snapshot: replacement.String()})
+	switch reason := api.ReasonOf(err); {
+	case reason == api.NotFound || reason == api.SnapshotDeleted || reason == api.InvalidArgument:
+		return nil, api.Errorf(reason, "replaced_by: %v stays, since %v cannot take its place: %v", id, replacement, err)
+	case err != nil:
+		return nil, fmt.Errorf("asking the shard of the copy: %v", err)
+	}
+	return found, nil
+}
+
+// checkIsCopy compares a snapshot with its copy, as steps 1 and 3 have found that.
+func checkIsCopy(original schema.Snapshot, found, confirmed *api.Snapshot) error {
+	switch {
+	case found.Namespace != original.Namespace || found.CreatedUnixMs != original.Created:
+		return api.Errorf(api.InvalidArgument, "replaced_by: %v is not a copy of %v; publish it with copy_of", found.Id, original.ID)
+	case confirmed == nil: // the next try learns in step 1 whether that is final
+		return fmt.Errorf("the copy %s has just gone, or is being replaced itself", found.Id)
+	case confirmed.ExpiresUnixMs != original.Expires:
+		// The user has changed the expiry since the copy was published, so the copy might expire too soon.
+		return api.Errorf(api.InvalidArgument, "replaced_by: the copy has another expiry than the snapshot; delete the copy, and make it again")
+	}
+	return nil
 }

@@ -1,53 +1,84 @@
 package shard
 
 import (
+	"context"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
-// replacements lists the attempts in progress to delete a snapshot in favour of a copy.
+// replacements lists the attempts in progress to delete snapshots in favour of others: of a squash's
+// copy, or of the newer ones that a rule or prune keeps. An attempt is listed before it asks
+// whether those are there, and can delete only until it ends. That has two effects.
 //
-// An attempt is listed before it asks about its copy, and a snapshot that is listed is not confirmed
-// as anybody's copy. So of any attempts that form a cycle, the last one to be listed finds its copy
-// listed or deleted, and its own snapshot stays. The list needs no commit, because an attempt can
-// only be decided in the epoch in which it was listed (I1).
+// A snapshot that is listed is not confirmed to any attempt. So of any attempts that form a cycle,
+// the last one to be listed finds its successor listed or deleted, and its own snapshot stays.
+//
+// A snapshot is shown to a caller only after the attempts on it have ended. So whoever deletes a
+// successor, and then sees that the older snapshot is still there, has not been misled: a later
+// attempt asks again, and finds the successor gone.
+//
+// The list needs no commit, because an attempt can only be decided in the epoch in which it was listed (I1).
 type replacements struct {
 	mu       sync.Mutex
-	attempts map[ids.Snapshot][]*replacementAttempt
+	attempts atomic.Pointer[[]*replacementAttempt] // replaced under mu, so that readers need no lock
 }
 
 type replacementAttempt struct {
-	snapshot ids.Snapshot
-	ended    atomic.Bool
+	namespace string
+	snapshots []ids.Snapshot
+	ended     context.Context
+	end       context.CancelFunc
 }
 
-func (r *replacements) begin(id ids.Snapshot) *replacementAttempt {
+func (a *replacementAttempt) hasEnded() bool { return a.ended.Err() != nil }
+
+func (r *replacements) list() []*replacementAttempt {
+	if attempts := r.attempts.Load(); attempts != nil {
+		return *attempts
+	}
+	return nil
+}
+
+// begin lists an attempt. The caller must pass it to finish.
+func (r *replacements) begin(namespace string, snapshots []ids.Snapshot) *replacementAttempt {
+	attempt := &replacementAttempt{namespace: namespace, snapshots: snapshots}
+	attempt.ended, attempt.end = context.WithCancel(context.Background())
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.attempts == nil {
-		r.attempts = map[ids.Snapshot][]*replacementAttempt{}
-	}
-	attempt := &replacementAttempt{snapshot: id}
-	r.attempts[id] = append(r.attempts[id], attempt)
+	r.attempts.Store(new(append(slices.Clone(r.list()), attempt)))
 	return attempt
 }
 
-func (r *replacements) end(attempt *replacementAttempt) {
-	attempt.ended.Store(true)
+func (r *replacements) finish(attempt *replacementAttempt) {
+	attempt.end()
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	id := attempt.snapshot
-	r.attempts[id] = slices.DeleteFunc(r.attempts[id], func(other *replacementAttempt) bool { return other == attempt })
-	if len(r.attempts[id]) == 0 {
-		delete(r.attempts, id)
-	}
+	others := slices.DeleteFunc(slices.Clone(r.list()), func(other *replacementAttempt) bool { return other == attempt })
+	r.attempts.Store(&others)
 }
 
 func (r *replacements) has(id ids.Snapshot) bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return len(r.attempts[id]) > 0
+	return slices.ContainsFunc(r.list(), func(a *replacementAttempt) bool { return slices.Contains(a.snapshots, id) })
+}
+
+// beforeShowing ends the attempts on a snapshot, or on any snapshot of a namespace. It first gives them
+// some time to finish, or else frequent readers could keep a snapshot from ever being deleted.
+func (r *replacements) beforeShowing(id ids.Snapshot, namespace string, patience time.Duration) {
+	var deadline time.Time
+	for _, attempt := range r.list() {
+		if attempt.namespace != namespace && !slices.Contains(attempt.snapshots, id) {
+			continue
+		}
+		if deadline.IsZero() {
+			deadline = time.Now().Add(patience)
+		}
+		waiting, cancel := context.WithDeadline(attempt.ended, deadline)
+		<-waiting.Done()
+		cancel()
+		attempt.end()
+	}
 }

@@ -118,6 +118,17 @@ func (f *form) specs(layers []*api.LayerSpec) []schema.Spec {
 	return specs
 }
 
+// successors validates the snapshots in favour of which another is deleted.
+func (f *form) successors(name string, texts []string) (snapshots []ids.Snapshot) {
+	if len(texts) > maxSuccessors {
+		f.reject(name, "use at most %d", maxSuccessors)
+	}
+	for _, text := range texts {
+		snapshots = append(snapshots, field(f, name, text, ids.ParseSnapshot))
+	}
+	return snapshots
+}
+
 func (f *form) pageSize(size int32) int {
 	if size < 0 {
 		f.reject("page_size", "use 0 for the default, or up to %d", maxPage)

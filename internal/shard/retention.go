@@ -2,8 +2,8 @@ package shard
 
 import (
 	"context"
+	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"strconv"
 	"time"
@@ -155,7 +155,7 @@ func (s *Shard) ClearSnapshots(ctx context.Context, req *api.ClearSnapshotsReque
 // DeleteDue deletes snapshots for retention, in the same steps as DeleteSnapshot. One that
 // is named meanwhile is left for the next pass.
 func (s *Shard) DeleteDue(ctx context.Context, req *api.DeleteDueRequest) (*api.DeleteDueResponse, error) {
-	snapshots, err := s.ownSnapshots(req.Snapshots)
+	snapshots, successors, err := s.parseDue(req)
 	if err != nil {
 		return nil, err
 	}
@@ -165,7 +165,7 @@ func (s *Shard) DeleteDue(ctx context.Context, req *api.DeleteDueRequest) (*api.
 		batch = append(batch, expiry.Deleting{ID: id})
 	}
 	due := expiry.Due{Namespace: req.Namespace, Rule: req.RuleVersion, Now: req.NowUnixMs}
-	first, err := s.deleteDue(ctx, due, batch)
+	first, err := s.deleteDue(ctx, due, batch, successors)
 	if err != nil || len(first.toClear) == 0 {
 		return &api.DeleteDueResponse{Deleted: int64(first.deleted)}, err
 	}
@@ -173,8 +173,33 @@ func (s *Shard) DeleteDue(ctx context.Context, req *api.DeleteDueRequest) (*api.
 	if err != nil {
 		return nil, err
 	}
-	second, err := s.deleteDue(ctx, due, cleared)
+	second, err := s.deleteDue(ctx, due, cleared, successors)
 	return &api.DeleteDueResponse{Deleted: int64(first.deleted + second.deleted)}, err
+}
+
+// parseDue returns the snapshots that a request wants deleted, and the successors of each.
+func (s *Shard) parseDue(req *api.DeleteDueRequest) (snapshots []ids.Snapshot, successors map[ids.Snapshot][]ids.Snapshot, err error) {
+	if req.RuleVersion != 0 && len(req.Snapshots) > 0 {
+		return nil, nil, errors.New("the node that applies this rule must be upgraded first, because it does not say which snapshots the rule keeps")
+	}
+	snapshots, err = s.ownSnapshots(req.Snapshots)
+	if err != nil {
+		return nil, nil, err
+	}
+	f := newForm("due")
+	successors = map[ids.Snapshot][]ids.Snapshot{}
+	for _, succession := range req.Successions {
+		doomed, err := s.ownSnapshots(succession.Snapshots)
+		if err != nil {
+			return nil, nil, err
+		}
+		kept := f.successors("successors", succession.Successors)
+		for _, id := range doomed {
+			successors[id] = kept
+		}
+		snapshots = append(snapshots, doomed...)
+	}
+	return snapshots, successors, f.err
 }
 
 func (s *Shard) ownSnapshots(texts []string) (snapshots []ids.Snapshot, _ error) {
@@ -194,10 +219,34 @@ type dueResult struct {
 	toClear []expiry.Deleting
 }
 
-func (s *Shard) deleteDue(ctx context.Context, due expiry.Due, batch []expiry.Deleting) (dueResult, error) {
-	return decideInBackground(ctx, s, func(tx *catalog.Tx) (r dueResult, err error) {
+// deleteDue deletes those of a batch whose successors are all there, in the steps that replace.go describes.
+func (s *Shard) deleteDue(ctx context.Context, due expiry.Due, batch []expiry.Deleting, successors map[ids.Snapshot][]ids.Snapshot) (dueResult, error) {
+	var doomed, kept []ids.Snapshot
+	for _, d := range batch {
+		if len(successors[d.ID]) > 0 {
+			doomed = append(doomed, d.ID)
+			kept = append(kept, successors[d.ID]...)
+		}
+	}
+	decision := func(tx *catalog.Tx) (r dueResult, err error) {
 		r.deleted, r.toClear, err = expiry.DeleteDue(tx, due, batch)
 		return r, err
+	}
+	if len(doomed) == 0 {
+		return decideInBackground(ctx, s, decision)
+	}
+	c := s.confirm(ctx, due.Namespace, doomed, kept)
+	defer s.replacements.finish(c.attempt)
+	lasting := schema.Snapshot{Namespace: due.Namespace} // a rule deletes no other kind
+	batch = slices.DeleteFunc(slices.Clone(batch), func(d expiry.Deleting) bool { return !c.outlast(lasting, successors[d.ID]) })
+	if len(batch) == 0 {
+		return dueResult{}, c.failure
+	}
+	return decideInBackground(ctx, s, func(tx *catalog.Tx) (dueResult, error) {
+		if c.attempt.hasEnded() {
+			return dueResult{}, errAttemptEnded
+		}
+		return decision(tx)
 	})
 }
 
@@ -220,49 +269,4 @@ func (s *Shard) clearAll(ctx context.Context, batch []expiry.Deleting) (cleared 
 		}
 	}
 	return cleared, nil
-}
-
-// CheckKept says which of some snapshots can be restored, and have no expiry. Retention deletes
-// older snapshots only after this confirmation. It fails if any shard that has a part of their
-// chains cannot confirm that it is intact.
-func (s *Shard) CheckKept(ctx context.Context, req *api.CheckKeptRequest) (*api.CheckKeptResponse, error) {
-	snapshots, err := s.ownSnapshots(req.Snapshots)
-	if err != nil {
-		return nil, err
-	}
-	others := map[ids.Shard]bool{}
-	reply, err := look(ctx, s, func(view catalog.Committed) (*api.CheckKeptResponse, error) {
-		reply := &api.CheckKeptResponse{}
-		state := view.State()
-		for _, id := range snapshots {
-			snapshot, gone := view.Snapshot(id)
-			if gone != nil || snapshot.Expires != 0 || !view.Whole(&state, snapshot.Head) {
-				continue
-			}
-			if s.checkUnwraps(snapshot) != nil {
-				continue
-			}
-			for _, e := range view.Chain(snapshot.Head) {
-				others[e.ID.Shard] = true
-			}
-			reply.Kept = append(reply.Kept, id.String())
-		}
-		return reply, nil
-	})
-	if err != nil {
-		return nil, err
-	}
-	// The committed state lacks some things that only this epoch knows, so this check runs as a
-	// decision.
-	_, err = decideInBackground(ctx, s, func(tx *catalog.Tx) (struct{}, error) { return struct{}{}, expiry.MayRetain(tx.State) })
-	if err != nil {
-		return nil, err
-	}
-	delete(others, s.ID)
-	for _, other := range slices.Sorted(maps.Keys(others)) {
-		if _, err := s.Peers.CheckKept(ctx, &api.CheckKeptRequest{Shard: uint32(other)}); err != nil {
-			return nil, fmt.Errorf("shard %d has layers of the newest snapshots: %v", other, err)
-		}
-	}
-	return reply, nil
 }

@@ -95,6 +95,10 @@ func (s *Shard) DeleteSnapshot(ctx context.Context, req *api.DeleteSnapshotReque
 	if replacement == id {
 		f.reject("replaced_by", "a snapshot cannot replace itself")
 	}
+	kept := f.successors("in_favour_of", req.InFavourOf)
+	if len(kept) > 0 && req.ReplacedBy != "" {
+		f.reject("in_favour_of", "give this or replaced_by, and not both")
+	}
 	if f.err != nil {
 		return nil, f.err
 	}
@@ -105,18 +109,21 @@ func (s *Shard) DeleteSnapshot(ctx context.Context, req *api.DeleteSnapshotReque
 	var last uint64
 	for range raceAttempts {
 		cleared := last
-		checkCopy, done := s.copyCanReplace(ctx, id, replacement) // again each time, since shard 0 may have been slow
+		checkSuccessors, done := s.prepareDeletion(ctx, id, replacement, kept) // again each time, since shard 0 may have been slow
 		intent, err := decide(ctx, s, func(tx *catalog.Tx) (uint64, error) {
 			if err := tx.State.Recovery.Err(); err != nil { // the shard may have lost the record that the snapshot is named
 				return 0, err
 			}
-			if err := checkCopy(tx); err != nil {
+			if err := checkSuccessors(tx); err != nil {
 				return 0, err
 			}
 			tx.Actor = actorOf(req.Caller)
 			return tx.ReplaceSnapshot(id, replacement, cleared), nil
 		})
 		done()
+		if errors.Is(err, errSpared) {
+			return &api.DeleteSnapshotResponse{Spared: true}, nil
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -151,6 +158,12 @@ func (s *Shard) GetSnapshot(ctx context.Context, req *api.GetSnapshotRequest) (*
 	if f.err != nil {
 		return nil, f.err
 	}
+	if req.OnlyIfIntact {
+		if _, err := s.checkRestorable(ctx, id); err != nil {
+			return nil, err
+		}
+	}
+	s.replacements.beforeShowing(id, "", s.Admission.readersWait)
 	type whole struct {
 		snapshot schema.Snapshot
 		chain    []schema.Entry
@@ -160,7 +173,7 @@ func (s *Shard) GetSnapshot(ctx context.Context, req *api.GetSnapshotRequest) (*
 		w.snapshot, err = tx.Snapshot(id)
 		if err == nil {
 			w.chain = tx.Chain(w.snapshot.Head)
-			w.missing = !tx.Whole(tx.State, w.snapshot.Head)
+			_, w.missing = tx.FindingIn(tx.State, w.snapshot.Head)
 		}
 		return w, err
 	})
@@ -169,6 +182,7 @@ func (s *Shard) GetSnapshot(ctx context.Context, req *api.GetSnapshotRequest) (*
 	}
 	reply := &api.GetSnapshotResponse{Snapshot: snapshotReply(w.snapshot), Chain: s.layersReply(sealedLayers(w.chain))}
 	reply.Snapshot.Missing = w.missing
+	reply.Intact = req.OnlyIfIntact
 	return reply, nil
 }
 
@@ -186,6 +200,7 @@ func (s *Shard) ListShardSnapshots(ctx context.Context, shardReq *api.ListShardS
 	if f.err != nil {
 		return nil, f.err
 	}
+	s.replacements.beforeShowing(ids.Snapshot{}, query.Namespace, s.Admission.readersWait)
 	return look(ctx, s, func(view catalog.Committed) (*api.ListSnapshotsResponse, error) {
 		var page *api.ListSnapshotsResponse
 		var readErr error
@@ -208,8 +223,7 @@ func (s *Shard) snapshotsReply(view catalog.Committed, query names.Query, req *a
 	}
 	for _, snapshot := range snapshots {
 		// A caller that keeps the newest of a listing must not count one that cannot be restored.
-		missing := !view.Whole(&state, snapshot.Head)
-		if missing && !req.GetWithMissing() {
+		if !view.Whole(&state, snapshot.Head) && !req.GetWithMissing() {
 			continue
 		}
 		if req.GetOnlyIfIntact() {
@@ -229,7 +243,7 @@ func (s *Shard) snapshotsReply(view catalog.Committed, query names.Query, req *a
 			}
 		}
 		listed := snapshotReply(snapshot)
-		listed.Missing = missing
+		_, listed.Missing = view.FindingIn(&state, snapshot.Head)
 		for _, e := range chain {
 			listed.Size = listed.Size + e.Spec.Size
 			listed.Depth = listed.Depth + 1

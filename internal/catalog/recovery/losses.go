@@ -109,7 +109,8 @@ func MissingLayers(v *schema.View, after ids.Layer, limit int) (missing []ids.La
 	return missing
 }
 
-// dismissAlarms forgets the alarms, which the next look at the bucket may raise again.
+// dismissAlarms lets deletion go on in spite of the alarms. Their layers stay missing, until they
+// are seen again or given up.
 func dismissAlarms(tx *catalog.Tx) {
 	const page = 1024
 	for after := (ids.Layer{}); tx.State.Losses.Alarms > 0; {
@@ -122,6 +123,8 @@ func dismissAlarms(tx *catalog.Tx) {
 			found := tx.Get(schema.MissingKey(id), &f)
 			if found && f.Alarm {
 				tx.UnmarkMissing(id)
+				f.Alarm = false
+				markMissing(tx, id, f)
 			}
 		}
 		after = missing[len(missing)-1]

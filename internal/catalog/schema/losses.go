@@ -8,12 +8,12 @@ import (
 )
 
 // ErrMissing is not a final answer, because the object may be seen again.
-var ErrMissing = errors.New("a layer of this chain has been missing since a restore or a forced start; see tidemark status")
+var ErrMissing = errors.New("a layer of this chain is missing or damaged; see tidemark status")
 
 // Losses counts the findings that wait for an operator.
 type Losses struct {
-	// Missing layers were found during recovery, which expects some. They and
-	// their descendants get no new reference.
+	// Missing layers were found during recovery, which expects some, or an operator has
+	// dismissed their alarm. They and their descendants get no new reference.
 	Missing int64
 	// Alarms are missing layers that were found at any other time. They mean a
 	// bug or an intruder, so deletion stops while there is one.
@@ -66,12 +66,26 @@ func (tx *Tx) UnmarkMissing(id ids.Layer) {
 	}
 }
 
-// Whole reports whether no layer of a chain has been missing since a recovery, or has
-// just been given up. It reads the chain only while the shard may have such a layer.
+// Whole reports whether a chain may be pinned: no layer of it has been missing since a recovery, or has
+// just been given up. An alarm does not count, so that a false one stops no VM from starting.
 func (v *View) Whole(s *State, head ids.Layer) bool {
 	if s.Losses.Missing == 0 && !s.Recovery.Recovering() {
 		return true
 	}
+	_, found := v.findIn(head, false)
+	return !found
+}
+
+// FindingIn returns a finding, even an alarm, that a layer of a chain is missing or damaged. No snapshot
+// is published on such a chain, and none is deleted in its favour.
+func (v *View) FindingIn(s *State, head ids.Layer) (_ Finding, found bool) {
+	if s.Losses.Missing+s.Losses.Alarms == 0 && !s.Recovery.Recovering() {
+		return Finding{}, false
+	}
+	return v.findIn(head, true)
+}
+
+func (v *View) findIn(head ids.Layer, withAlarms bool) (_ Finding, found bool) {
 	for serial := head.Serial; serial != 0; {
 		l, found := v.LayerOrLink(serial)
 		id := l.ID
@@ -79,16 +93,16 @@ func (v *View) Whole(s *State, head ids.Layer) bool {
 			id = l.Parent
 		}
 		if !found || !l.State.Usable() {
-			return false
+			return Finding{}, true
 		}
 		var f Finding
 		missing := v.Get(MissingKey(id), &f)
-		if missing && !f.Alarm {
-			return false
+		if missing && (withAlarms || !f.Alarm) {
+			return f, true
 		}
 		serial = l.ParentRow
 	}
-	return true
+	return Finding{}, false
 }
 
 // alarm says why missing layers have stopped deletion, if they have.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"maps"
 	"slices"
 
@@ -93,20 +94,44 @@ func (p *pass) flush(ctx context.Context, selector *Selector) error {
 		return errRuleChanged
 	}
 	kept := p.checkNewer(ctx, selector, due)
-	isLost := func(g Generation) bool {
-		return !slices.ContainsFunc(g, func(s *api.Snapshot) bool { return kept[s.Id] })
-	}
-	doomed := map[string]bool{}
+	successors := map[string][]string{} // of each snapshot that may go
 	for _, s := range due {
-		if !slices.ContainsFunc(selector.Newer(s), isLost) {
-			doomed[s.Id] = true
+		if found, all := Successors(selector.Newer(s), func(s *api.Snapshot) bool { return kept[s.Id] }); all {
+			successors[s.Id] = found
 		}
 	}
-	p.inBatches(doomed, func(shard uint32, batch []string) error {
-		_, err := call(ctx, p.cluster.DeleteDue, &api.DeleteDueRequest{Shard: shard, Snapshots: batch, Namespace: p.namespace, RuleVersion: p.version})
+	p.inBatches(maps.Keys(successors), func(shard uint32, batch []string) error {
+		req := &api.DeleteDueRequest{Shard: shard, Successions: successions(batch, successors), Namespace: p.namespace, RuleVersion: p.version}
+		_, err := call(ctx, p.cluster.DeleteDue, req)
 		return err
 	})
 	return ctx.Err()
+}
+
+// Successors returns the ID of one snapshot that can be restored from each generation, and whether
+// all of them have one.
+func Successors(newer []Generation, restorable func(*api.Snapshot) bool) (found []string, all bool) {
+	for _, generation := range newer {
+		i := slices.IndexFunc(generation, restorable)
+		if i < 0 {
+			return nil, false
+		}
+		found = append(found, generation[i].Id)
+	}
+	return found, true
+}
+
+// successions groups the snapshots that have the same successors.
+func successions(snapshots []string, successors map[string][]string) (all []*api.Succession) {
+	for _, id := range snapshots {
+		i := slices.IndexFunc(all, func(s *api.Succession) bool { return slices.Equal(s.Successors, successors[id]) })
+		if i < 0 {
+			i = len(all)
+			all = append(all, &api.Succession{Successors: successors[id]})
+		}
+		all[i].Snapshots = append(all[i].Snapshots, id)
+	}
+	return all
 }
 
 // checkNewer returns those of the newer snapshots that can still be restored.
@@ -120,10 +145,13 @@ func (p *pass) checkNewer(ctx context.Context, selector *Selector, due []*api.Sn
 		}
 	}
 	kept = map[string]bool{}
-	p.inBatches(newer, func(shard uint32, batch []string) error {
+	p.inBatches(maps.Keys(newer), func(shard uint32, batch []string) error {
 		reply, err := call(ctx, p.cluster.CheckKept, &api.CheckKeptRequest{Shard: shard, Snapshots: batch})
 		for _, id := range reply.GetKept() {
 			kept[id] = true
+		}
+		if reply.GetProblem() != "" {
+			p.goOnAfter(fmt.Errorf("one of the newest snapshots may not be restorable: %s", reply.Problem))
 		}
 		return err
 	})
@@ -131,9 +159,9 @@ func (p *pass) checkNewer(ctx context.Context, selector *Selector, due []*api.Sn
 }
 
 // inBatches hands snapshots to their shards. After a failure it goes on with the next shard.
-func (p *pass) inBatches(snapshots map[string]bool, send func(shard uint32, batch []string) error) {
+func (p *pass) inBatches(snapshots iter.Seq[string], send func(shard uint32, batch []string) error) {
 	byShard := map[ids.Shard][]string{}
-	for _, id := range slices.Sorted(maps.Keys(snapshots)) {
+	for _, id := range slices.Sorted(snapshots) {
 		shard, _ := ids.ShardOf(id) // it came from a listing, so it is valid
 		byShard[shard] = append(byShard[shard], id)
 	}

@@ -224,6 +224,10 @@ func (c *testCluster) CheckKept(_ context.Context, req *api.CheckKeptRequest) (*
 	return send(c.nodes[req.Shard], "CheckKept", (*shard.Shard).CheckKept, req)
 }
 
+func (c *testCluster) ConfirmSuccessors(_ context.Context, req *api.ConfirmSuccessorsRequest) (*api.ConfirmSuccessorsResponse, error) {
+	return send(c.nodes[req.Shard], "ConfirmSuccessors", (*shard.Shard).ConfirmSuccessors, req)
+}
+
 func (c *testCluster) DeleteDue(_ context.Context, req *api.DeleteDueRequest) (*api.DeleteDueResponse, error) {
 	return send(c.nodes[req.Shard], "DeleteDue", (*shard.Shard).DeleteDue, req)
 }

@@ -164,7 +164,8 @@ func TestWhatCountsAsNewer(t *testing.T) {
 			}
 		}
 		for range 2 {
-			check("prune", Prunable(rule, now, c.snapshots))
+			prunable, _ := Prunable(rule, now, c.snapshots)
+			check("prune", prunable)
 			selector := NewSelector(rule, now, DefaultSizes.Memory)
 			var due []*s
 			for _, snapshot := range c.snapshots {

@@ -31,7 +31,7 @@ func NeedsStore(procedure string) bool {
 	switch procedure {
 	case api.RepositoryServicePublishProcedure, api.RepositoryServiceSealProcedure,
 		api.RepositoryServiceAddLayersProcedure, api.PeerServiceAddForwardedProcedure,
-		api.RepositoryServiceRegisterHostProcedure, api.PeerServiceCheckCopyProcedure:
+		api.RepositoryServiceRegisterHostProcedure, api.PeerServiceCheckCopyProcedure, api.PeerServiceCheckKeptProcedure:
 		return true
 	}
 	return false

@@ -188,6 +188,9 @@ export interface DeleteSnapshotRequest {
    * same namespace, age and expiry, is not deleted, and has its objects in the bucket and a key that opens.
    * It is answered with `unavailable` while the copy is being replaced itself. */
   replacedBy: string;
+  /** The IDs of up to 1,000 snapshots that you keep in its place. It is spared unless they are all still there, in its
+   * namespace, and expire no sooner than it. Ask the store about them first, with `only_if_intact` of GetSnapshot. */
+  inFavourOf: string[];
   /** set by nodes */
   caller?: Caller;
 }
@@ -197,6 +200,8 @@ export interface DeleteSnapshotResponse {
   replacedBy: string;
   /** it never existed or is forgotten, so nobody knows what replaced it */
   unknown: boolean;
+  /** it was not deleted, because of `in_favour_of` */
+  spared: boolean;
 }
 
 /** One Denial summarises all calls of one kind that one caller was denied within a few seconds. */
@@ -346,6 +351,9 @@ export interface GetQuotaResponse {
 
 export interface GetSnapshotRequest {
   snapshot: string;
+  /** Set this before you delete others in its favour. The node reads the end of each object of the chain. It refuses
+   * the request if one is lost or the key does not open, and answers `unavailable` while it cannot tell. */
+  onlyIfIntact: boolean;
   /** as in PinRequest */
   citedHolds: string[];
 }
@@ -354,6 +362,8 @@ export interface GetSnapshotResponse {
   snapshot?: Snapshot;
   /** the whole chain, from one consistent view; reading it takes no hold */
   chain: Layer[];
+  /** `only_if_intact` was set, and the node has made that check */
+  intact: boolean;
 }
 
 /** Where to send a call to save a hop. It is only a hint. A reply that took the extra hop has
@@ -540,7 +550,7 @@ export interface ListSnapshotsRequest {
   /** also list the snapshots that are `missing` */
   withMissing: boolean;
   /** Set this if you delete all but the newest snapshots. The listing waits while a shard is
-   * recovering, and is refused while one has an alarm for a layer, since it could then show
+   * recovering or cannot read a layer, and is refused while one has an alarm for a layer, since it could then show
    * snapshots that cannot be restored. */
   onlyIfIntact: boolean;
 }
@@ -932,7 +942,7 @@ export interface Snapshot {
   size: number;
   /** the number of layers; only in a listing with `sizes` */
   depth: number;
-  /** a layer of its chain has been missing since a restore or a forced start, so it cannot be pinned */
+  /** a layer of its chain is known to be missing or damaged, so it cannot be restored */
   missing: boolean;
   /** the cluster deletes it after this time, unless it has a name; 0 is never */
   expiresUnixMs: number;

@@ -269,11 +269,13 @@ const schema: Schema = {
   DeleteSnapshotRequest: {
     snapshot: { type: "string" },
     replacedBy: { type: "string" },
+    inFavourOf: { type: "string", shape: "list" },
     caller: { type: "Caller", shape: "optional" },
   },
   DeleteSnapshotResponse: {
     replacedBy: { type: "string" },
     unknown: { type: "boolean" },
+    spared: { type: "boolean" },
   },
   Denial: {
     unixMs: { type: "number" },
@@ -363,11 +365,13 @@ const schema: Schema = {
   },
   GetSnapshotRequest: {
     snapshot: { type: "string" },
+    onlyIfIntact: { type: "boolean" },
     citedHolds: { type: "string", shape: "list" },
   },
   GetSnapshotResponse: {
     snapshot: { type: "Snapshot", shape: "optional" },
     chain: { type: "Layer", shape: "list" },
+    intact: { type: "boolean" },
   },
   GetTopologyRequest: {
     brief: { type: "boolean" },

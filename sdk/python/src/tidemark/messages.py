@@ -186,6 +186,9 @@ class DeleteSnapshotRequest:
     """The ID of a copy that takes its place, as in a squash. The request is refused unless that has the
     same namespace, age and expiry, is not deleted, and has its objects in the bucket and a key that opens.
     It is answered with `unavailable` while the copy is being replaced itself."""
+    in_favour_of: list[str] = field(default_factory=list)
+    """The IDs of up to 1,000 snapshots that you keep in its place. It is spared unless they are all still there, in its
+    namespace, and expire no sooner than it. Ask the store about them first, with `only_if_intact` of GetSnapshot."""
     caller: Caller | None = None
     """set by nodes"""
 
@@ -196,6 +199,8 @@ class DeleteSnapshotResponse:
     """as given by the request that deleted it, which may be an earlier one"""
     unknown: bool = False
     """it never existed or is forgotten, so nobody knows what replaced it"""
+    spared: bool = False
+    """it was not deleted, because of `in_favour_of`"""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -368,6 +373,9 @@ class GetQuotaResponse:
 @dataclass(frozen=True, kw_only=True)
 class GetSnapshotRequest:
     snapshot: str = ""
+    only_if_intact: bool = False
+    """Set this before you delete others in its favour. The node reads the end of each object of the chain. It refuses
+    the request if one is lost or the key does not open, and answers `unavailable` while it cannot tell."""
     cited_holds: list[str] = field(default_factory=list)
     """as in PinRequest"""
 
@@ -377,6 +385,8 @@ class GetSnapshotResponse:
     snapshot: Snapshot | None = None
     chain: list[Layer] = field(default_factory=list)
     """the whole chain, from one consistent view; reading it takes no hold"""
+    intact: bool = False
+    """`only_if_intact` was set, and the node has made that check"""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -587,7 +597,7 @@ class ListSnapshotsRequest:
     """also list the snapshots that are `missing`"""
     only_if_intact: bool = False
     """Set this if you delete all but the newest snapshots. The listing waits while a shard is
-    recovering, and is refused while one has an alarm for a layer, since it could then show
+    recovering or cannot read a layer, and is refused while one has an alarm for a layer, since it could then show
     snapshots that cannot be restored."""
 
 
@@ -1025,7 +1035,7 @@ class Snapshot:
     depth: int = 0
     """the number of layers; only in a listing with `sizes`"""
     missing: bool = False
-    """a layer of its chain has been missing since a restore or a forced start, so it cannot be pinned"""
+    """a layer of its chain is known to be missing or damaged, so it cannot be restored"""
     expires_unix_ms: int = 0
     """the cluster deletes it after this time, unless it has a name; 0 is never"""
     latest_created_unix_ms: int = 0

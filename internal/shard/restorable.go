@@ -1,0 +1,213 @@
+package shard
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/expiry"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// A snapshot is deleted in favour of another, its successor, only if that is certainly there. This file
+// answers for the successor's shard, and replace.go has the steps of the shard that deletes.
+
+// A successor is what its shard has found out about a snapshot that is to take another's place.
+type successor struct {
+	snapshot schema.Snapshot
+	chain    []schema.Entry
+	// problem says why the snapshot cannot be relied on, if it cannot. It has a final reason only if that is certain.
+	problem error
+}
+
+// lookUpSuccessors asks the catalog alone whether some snapshots can be restored.
+func (s *Shard) lookUpSuccessors(ctx context.Context, snapshots []ids.Snapshot) ([]successor, error) {
+	found, err := look(ctx, s, func(view catalog.Committed) (*[]successor, error) {
+		state := view.State()
+		found := make([]successor, len(snapshots))
+		for i, id := range snapshots {
+			found[i] = s.lookUpSuccessor(view, &state, id)
+		}
+		return &found, state.Recovery.Err()
+	})
+	if err != nil {
+		return nil, err
+	}
+	return *found, nil
+}
+
+func (s *Shard) lookUpSuccessor(view catalog.Committed, state *schema.State, id ids.Snapshot) successor {
+	snapshot, gone := view.Snapshot(id)
+	if gone != nil {
+		return successor{problem: gone}
+	}
+	found := successor{snapshot: snapshot, chain: view.Chain(snapshot.Head)}
+	switch finding, missing := view.FindingIn(state, snapshot.Head); {
+	case finding.Damaged:
+		found.problem = api.Errorf(api.InvalidArgument, "a layer of snapshot %v is missing or damaged; run tidemark fsck", id)
+	case missing: // one 404 may be all that is known
+		found.problem = s.Unreadable(fmt.Sprintf("snapshot %v", id), "one was missing when it was last looked for")
+	default:
+		found.problem = s.checkUnwraps(snapshot)
+	}
+	return found
+}
+
+// checkSuccessors also reads the end of each object of the snapshots' chains, since the shard may not
+// have noticed a loss. An object that is lost or cannot be read counts only against its own snapshots.
+func (s *Shard) checkSuccessors(ctx context.Context, snapshots []ids.Snapshot) ([]successor, error) {
+	found, err := s.lookUpSuccessors(ctx, snapshots)
+	if err != nil {
+		return nil, err
+	}
+	verdicts, storeErr := s.readTails(ctx, found)
+	if api.ReasonOf(storeErr) == api.Overloaded {
+		return nil, storeErr
+	}
+	// The store may have been slow, and a snapshot deleted meanwhile.
+	found, err = s.lookUpSuccessors(ctx, snapshots)
+	if err != nil {
+		return nil, err
+	}
+	for i := range found {
+		for _, entry := range found[i].chain {
+			intact, answered := verdicts[entry.ID]
+			if answered && !intact {
+				found[i].problem = api.Errorf(api.InvalidArgument, "the bucket does not have layer %v as it was declared; run tidemark fsck", entry.ID)
+			} else if !answered && found[i].problem == nil {
+				found[i].problem = s.Unreadable(fmt.Sprintf("snapshot %v", snapshots[i]), fmt.Sprint(storeErr))
+			}
+		}
+	}
+	return found, nil
+}
+
+// readTails asks the store about the successors' layers, within their namespace's share.
+func (s *Shard) readTails(ctx context.Context, successors []successor) (catalog.Verdicts, error) {
+	var namespace string
+	var layers []schema.Layer
+	seen := map[ids.Layer]bool{}
+	for _, found := range successors {
+		for _, entry := range found.chain {
+			namespace = found.snapshot.Namespace
+			if !seen[entry.ID] {
+				seen[entry.ID] = true
+				layers = append(layers, schema.Layer{ID: entry.ID, Spec: entry.Spec})
+			}
+		}
+	}
+	if len(layers) == 0 {
+		return nil, nil
+	}
+	turn, err := s.Admission.checking.Enter(ctx, namespace, len(layers))
+	if err != nil {
+		return nil, err
+	}
+	defer turn.End()
+	ctx, cancel := context.WithTimeout(ctx, verifyTimeout)
+	defer cancel()
+	return s.Store.ReadTails(ctx, layers)
+}
+
+// Unreadable returns the error for something that has layers which the store does not send. That is
+// never final. But if the node can otherwise use the store, it says that waiting may not help.
+func (s *Shard) Unreadable(what, why string) error {
+	if s.Healthy != nil && !s.Healthy() {
+		return api.Errorf(api.Unavailable, "%s cannot be checked while this node cannot use the store: %s", what, why)
+	}
+	return api.Errorf(api.Unavailable, "%s has %s (%s); run tidemark fsck", what, api.UnreadableLayers, why)
+}
+
+// checkRestorable returns a snapshot if it can be restored now.
+func (s *Shard) checkRestorable(ctx context.Context, id ids.Snapshot) (*api.Snapshot, error) {
+	found, err := s.checkSuccessors(ctx, []ids.Snapshot{id})
+	if err != nil {
+		return nil, err
+	}
+	if found[0].problem != nil {
+		return nil, found[0].problem
+	}
+	return snapshotReply(found[0].snapshot), nil
+}
+
+// CheckCopy returns a snapshot if it can be restored: it is not deleted or being replaced, its key opens,
+// and the bucket has every object of its chain now.
+func (s *Shard) CheckCopy(ctx context.Context, req *api.CheckCopyRequest) (*api.Snapshot, error) {
+	f := newForm("copy")
+	id := field(f, "snapshot", req.Snapshot, ids.ParseSnapshot)
+	if f.err != nil {
+		return nil, f.err
+	}
+	if s.replacements.has(id) {
+		return nil, fmt.Errorf("snapshot %v is being replaced itself", id)
+	}
+	return s.checkRestorable(ctx, id)
+}
+
+// CheckKept says which of some snapshots can be restored, and have no expiry. Retention deletes
+// older snapshots only after this confirmation. It fails if any shard that has a part of their
+// chains cannot confirm that it is intact.
+func (s *Shard) CheckKept(ctx context.Context, req *api.CheckKeptRequest) (*api.CheckKeptResponse, error) {
+	snapshots, err := s.ownSnapshots(req.Snapshots)
+	if err != nil {
+		return nil, err
+	}
+	found, err := s.checkSuccessors(ctx, snapshots)
+	if err != nil {
+		return nil, err
+	}
+	reply := &api.CheckKeptResponse{}
+	others := map[ids.Shard]bool{}
+	for _, kept := range found {
+		if kept.problem != nil && kept.chain != nil {
+			reply.Problem = kept.problem.Error()
+		}
+		if kept.problem != nil || kept.snapshot.Expires != 0 {
+			continue
+		}
+		for _, e := range kept.chain {
+			others[e.ID.Shard] = true
+		}
+		reply.Kept = append(reply.Kept, kept.snapshot.ID.String())
+	}
+	// The committed state lacks some things that only this epoch knows, so this check runs as a
+	// decision.
+	_, err = decideInBackground(ctx, s, func(tx *catalog.Tx) (struct{}, error) { return struct{}{}, expiry.MayRetain(tx.State) })
+	if err != nil {
+		return nil, err
+	}
+	delete(others, s.ID)
+	for _, other := range slices.Sorted(maps.Keys(others)) {
+		if _, err := s.Peers.CheckKept(ctx, &api.CheckKeptRequest{Shard: uint32(other)}); err != nil {
+			return nil, fmt.Errorf("shard %d has layers of the newest snapshots: %v", other, err)
+		}
+	}
+	return reply, nil
+}
+
+// ConfirmSuccessors returns those of some snapshots that are still there, and are not being deleted
+// in favour of others themselves. It is quick, because it does not ask the store.
+func (s *Shard) ConfirmSuccessors(ctx context.Context, req *api.ConfirmSuccessorsRequest) (*api.ConfirmSuccessorsResponse, error) {
+	snapshots, err := s.ownSnapshots(req.Snapshots)
+	if err != nil {
+		return nil, err
+	}
+	// This comes before the read, which then sees the deletion of an attempt that has ended.
+	snapshots = slices.DeleteFunc(snapshots, s.replacements.has)
+	found, err := s.lookUpSuccessors(ctx, snapshots)
+	if err != nil {
+		return nil, err
+	}
+	reply := &api.ConfirmSuccessorsResponse{}
+	for _, one := range found {
+		if one.problem == nil {
+			snapshot := one.snapshot
+			reply.Snapshots = append(reply.Snapshots, &api.Snapshot{Id: snapshot.ID.String(), Namespace: snapshot.Namespace, ExpiresUnixMs: snapshot.Expires})
+		}
+	}
+	return reply, nil
+}

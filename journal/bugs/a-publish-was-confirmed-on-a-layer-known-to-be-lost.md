@@ -1,0 +1,19 @@
+# A publish was confirmed on a layer that was known to be lost
+
+- **Bugs:** C6
+- **Status:** fixed
+- **Tests:** `TestNoPublishIsConfirmedOnALayerKnownToBeLost` in `test`
+- **Cost:** Publishes on a chain wait while it has an alarm, even a false one, and after `gc resume` so do its pins.
+
+## How it showed
+
+`fsck` had named a lost layer. A checkpoint on top of it was confirmed, was shown as whole, and could not be read.
+
+## What caused it
+
+`View.Whole` ignores alarms, so that a false one refuses no pin, and publishes used the same test. `gc resume` forgot the finding altogether.
+
+## How it was fixed
+
+`Tx.Publish` asks `View.FindingIn`, which counts alarms, and answers `unavailable`. The flag `missing` comes from the same test.
+`gc resume` turns an alarm into an ordinary missing layer, which stays until its object is seen or given up.

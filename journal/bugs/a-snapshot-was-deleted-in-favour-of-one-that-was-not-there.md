@@ -1,0 +1,30 @@
+# A snapshot was deleted in favour of one that was not there
+
+- **Bugs:** R6, R14, K4, R15, R5
+- **Status:** fixed
+- **Tests:** `TestPruneSparesASnapshotWhoseSuccessorGoes`, `TestADeletionInFavourOfOthersNeedsThemAll`, `TestALostSnapshotDisplacesNoGoodOne`, `TestPruneStopsAtASnapshotThatCannotBeRead` and `TestASlowMessageDeletesNoSnapshotThatWasSeenToBeTheLast` in `test`
+- **Cost:** Two requests to the store for each object of a kept chain whenever something is due, one more call between shards for each deletion, a wait of up to 1 s for a reader of a snapshot that is being deleted, and new fields and a new call, so that rules, `prune --keep-last` and squashes wait or refuse while a shard that they need has a leader of the previous version.
+
+## How it showed
+
+With `--keep-last 1`, a rule or `prune` deleted the last good snapshot, although the newest had lost an object, had been deleted, or had been
+given an expiry. A squash deleted its original in favour of a copy that a user had just deleted.
+
+## What caused it
+
+There were three different checks. `prune` trusted its listing, and a rule trusted what the leader remembered of the store.
+Each check was made before a message that could be late, and nothing looked again.
+
+## How it was fixed
+
+All three now take the steps in `internal/shard/replace.go`. First the successor's shard reads the end of each object of its chain. Then
+the shard that deletes lists its attempt, asks the successor's shard once more (`ConfirmSuccessors`), and deletes only if the attempt has not ended.
+`GetSnapshot`, `Pin` and listings end the attempts on what they show, after waiting up to a second so that readers cannot starve a deletion.
+`prune` uses `only_if_intact` of `GetSnapshot` for the first step, and `in_favour_of` of `DeleteSnapshot` for the rest.
+
+A rule's request names its snapshots in a new field, so an older leader deletes nothing, and a request in the old form is refused.
+
+## What is left
+
+An object that is lost after the check, or is damaged in its middle and not yet scrubbed, still counts. Whoever deletes the
+successor just after the older snapshot has gone has neither. With `--keep-last` above 1,000, only the newest 1,000 get the last check.
