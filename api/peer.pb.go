@@ -1512,9 +1512,10 @@ func (x *ResyncRequest) GetHolders() []uint32 {
 
 type ResyncResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Unheld        []*Link                `protobuf:"bytes,1,rep,name=unheld,proto3" json:"unheld,omitempty"`     // these tokens can get no hold
-	Broken        []*Link                `protobuf:"bytes,2,rep,name=broken,proto3" json:"broken,omitempty"`     // these parents are gone, or their chains have a missing layer
-	Gone          []uint64               `protobuf:"varint,3,rep,packed,name=gone,proto3" json:"gone,omitempty"` // the serials in `named` whose snapshots are gone
+	Unheld        []*Link                `protobuf:"bytes,1,rep,name=unheld,proto3" json:"unheld,omitempty"`                              // these tokens can get no hold
+	Broken        []*Link                `protobuf:"bytes,2,rep,name=broken,proto3" json:"broken,omitempty"`                              // these parents are gone, or their chains have a missing layer
+	Gone          []uint64               `protobuf:"varint,3,rep,packed,name=gone,proto3" json:"gone,omitempty"`                          // the serials in `named` whose snapshots are gone
+	ParentsGone   []*Link                `protobuf:"bytes,4,rep,name=parents_gone,json=parentsGone,proto3" json:"parents_gone,omitempty"` // those of `broken` whose parents can get no hold
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1566,6 +1567,13 @@ func (x *ResyncResponse) GetBroken() []*Link {
 func (x *ResyncResponse) GetGone() []uint64 {
 	if x != nil {
 		return x.Gone
+	}
+	return nil
+}
+
+func (x *ResyncResponse) GetParentsGone() []*Link {
+	if x != nil {
+		return x.ParentsGone
 	}
 	return nil
 }
@@ -3744,11 +3752,12 @@ const file_peer_proto_rawDesc = "" +
 	"\x05named\x18\x03 \x03(\x04R\x05named\x12\x16\n" +
 	"\x06intent\x18\x04 \x01(\x04R\x06intent\x12\x16\n" +
 	"\x06fenced\x18\x05 \x03(\rR\x06fenced\x12\x18\n" +
-	"\aholders\x18\x06 \x03(\rR\aholders\"z\n" +
+	"\aholders\x18\x06 \x03(\rR\aholders\"\xb0\x01\n" +
 	"\x0eResyncResponse\x12)\n" +
 	"\x06unheld\x18\x01 \x03(\v2\x11.tidemark.v1.LinkR\x06unheld\x12)\n" +
 	"\x06broken\x18\x02 \x03(\v2\x11.tidemark.v1.LinkR\x06broken\x12\x12\n" +
-	"\x04gone\x18\x03 \x03(\x04R\x04gone\"\x8d\x01\n" +
+	"\x04gone\x18\x03 \x03(\x04R\x04gone\x124\n" +
+	"\fparents_gone\x18\x04 \x03(\v2\x11.tidemark.v1.LinkR\vparentsGone\"\x8d\x01\n" +
 	"\x10FindLinksRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12'\n" +
 	"\x05links\x18\x02 \x03(\v2\x11.tidemark.v1.LinkR\x05links\x12:\n" +
@@ -4034,101 +4043,102 @@ var file_peer_proto_depIdxs = []int32{
 	24, // 6: tidemark.v1.ResyncRequest.links:type_name -> tidemark.v1.Link
 	24, // 7: tidemark.v1.ResyncResponse.unheld:type_name -> tidemark.v1.Link
 	24, // 8: tidemark.v1.ResyncResponse.broken:type_name -> tidemark.v1.Link
-	24, // 9: tidemark.v1.FindLinksRequest.links:type_name -> tidemark.v1.Link
-	29, // 10: tidemark.v1.FindLinksRequest.challenge:type_name -> tidemark.v1.RecordChallenge
-	24, // 11: tidemark.v1.FindLinksResponse.present:type_name -> tidemark.v1.Link
-	29, // 12: tidemark.v1.FindLinksResponse.challenge:type_name -> tidemark.v1.RecordChallenge
-	33, // 13: tidemark.v1.ReadReferencesResponse.references:type_name -> tidemark.v1.References
-	69, // 14: tidemark.v1.References.relative:type_name -> tidemark.v1.Relative
-	70, // 15: tidemark.v1.FindHoldsResponse.holds:type_name -> tidemark.v1.Hold
-	65, // 16: tidemark.v1.ReadHoldersResponse.holders:type_name -> tidemark.v1.ReadHoldersResponse.HoldersEntry
-	42, // 17: tidemark.v1.UsageReport.accounts:type_name -> tidemark.v1.AccountReport
-	43, // 18: tidemark.v1.AccountReport.wants:type_name -> tidemark.v1.UsageWant
-	45, // 19: tidemark.v1.UsageReply.accounts:type_name -> tidemark.v1.AccountReply
-	47, // 20: tidemark.v1.UsageReply.policies:type_name -> tidemark.v1.AccountPolicy
-	46, // 21: tidemark.v1.AccountReply.answers:type_name -> tidemark.v1.WantAnswer
-	47, // 22: tidemark.v1.AccountReply.policy:type_name -> tidemark.v1.AccountPolicy
-	71, // 23: tidemark.v1.AccountPolicy.quota:type_name -> tidemark.v1.Quota
-	72, // 24: tidemark.v1.ReadRetentionResponse.rule:type_name -> tidemark.v1.RetentionRule
-	73, // 25: tidemark.v1.ConfirmSuccessorsResponse.snapshots:type_name -> tidemark.v1.Snapshot
-	59, // 26: tidemark.v1.DeleteDueRequest.successions:type_name -> tidemark.v1.Succession
-	39, // 27: tidemark.v1.ClearSnapshotsRequest.intents:type_name -> tidemark.v1.Intent
-	74, // 28: tidemark.v1.ListShardHoldsRequest.request:type_name -> tidemark.v1.ListHoldsRequest
-	75, // 29: tidemark.v1.ListShardSnapshotsRequest.request:type_name -> tidemark.v1.ListSnapshotsRequest
-	76, // 30: tidemark.v1.ReadHoldersResponse.HoldersEntry.value:type_name -> tidemark.v1.Holder
-	0,  // 31: tidemark.v1.PeerService.AddForwarded:input_type -> tidemark.v1.AddForwardedRequest
-	5,  // 32: tidemark.v1.PeerService.ExpireForwards:input_type -> tidemark.v1.ExpireForwardsRequest
-	7,  // 33: tidemark.v1.PeerService.PinForLink:input_type -> tidemark.v1.PinForLinkRequest
-	8,  // 34: tidemark.v1.PeerService.ReleaseLink:input_type -> tidemark.v1.ReleaseLinkRequest
-	12, // 35: tidemark.v1.PeerService.CountShards:input_type -> tidemark.v1.CountShardsRequest
-	14, // 36: tidemark.v1.PeerService.CompareLoads:input_type -> tidemark.v1.ShardLoad
-	16, // 37: tidemark.v1.PeerService.JoinShard:input_type -> tidemark.v1.JoinShardRequest
-	18, // 38: tidemark.v1.PeerService.RefuseHolder:input_type -> tidemark.v1.RefuseHolderRequest
-	20, // 39: tidemark.v1.PeerService.ListHosts:input_type -> tidemark.v1.ListHostsRequest
-	9,  // 40: tidemark.v1.PeerService.GetOwnership:input_type -> tidemark.v1.GetOwnershipRequest
-	10, // 41: tidemark.v1.PeerService.WriteFinalRecord:input_type -> tidemark.v1.WriteFinalRecordRequest
-	22, // 42: tidemark.v1.PeerService.RecoverShard:input_type -> tidemark.v1.RecoverShardRequest
-	25, // 43: tidemark.v1.PeerService.Resync:input_type -> tidemark.v1.ResyncRequest
-	27, // 44: tidemark.v1.PeerService.FindLinks:input_type -> tidemark.v1.FindLinksRequest
-	30, // 45: tidemark.v1.PeerService.DescribeNode:input_type -> tidemark.v1.DescribeNodeRequest
-	31, // 46: tidemark.v1.PeerService.ReadReferences:input_type -> tidemark.v1.ReadReferencesRequest
-	34, // 47: tidemark.v1.PeerService.FindHolds:input_type -> tidemark.v1.FindHoldsRequest
-	36, // 48: tidemark.v1.PeerService.ReadHolders:input_type -> tidemark.v1.ReadHoldersRequest
-	38, // 49: tidemark.v1.PeerService.WeighHolders:input_type -> tidemark.v1.WeighHoldersRequest
-	1,  // 50: tidemark.v1.PeerService.LookUpAge:input_type -> tidemark.v1.LookUpAgeRequest
-	2,  // 51: tidemark.v1.PeerService.CheckCopy:input_type -> tidemark.v1.CheckCopyRequest
-	3,  // 52: tidemark.v1.PeerService.LookUpHold:input_type -> tidemark.v1.LookUpHoldRequest
-	39, // 53: tidemark.v1.PeerService.PrepareSnapshot:input_type -> tidemark.v1.Intent
-	39, // 54: tidemark.v1.PeerService.ClearSnapshot:input_type -> tidemark.v1.Intent
-	41, // 55: tidemark.v1.PeerService.ReportUsage:input_type -> tidemark.v1.UsageReport
-	48, // 56: tidemark.v1.PeerService.SyncUsage:input_type -> tidemark.v1.SyncUsageRequest
-	50, // 57: tidemark.v1.PeerService.ReadRetention:input_type -> tidemark.v1.ReadRetentionRequest
-	52, // 58: tidemark.v1.PeerService.ReadClock:input_type -> tidemark.v1.ReadClockRequest
-	54, // 59: tidemark.v1.PeerService.CheckKept:input_type -> tidemark.v1.CheckKeptRequest
-	56, // 60: tidemark.v1.PeerService.ConfirmSuccessors:input_type -> tidemark.v1.ConfirmSuccessorsRequest
-	58, // 61: tidemark.v1.PeerService.DeleteDue:input_type -> tidemark.v1.DeleteDueRequest
-	61, // 62: tidemark.v1.PeerService.ClearSnapshots:input_type -> tidemark.v1.ClearSnapshotsRequest
-	63, // 63: tidemark.v1.PeerService.ListShardHolds:input_type -> tidemark.v1.ListShardHoldsRequest
-	64, // 64: tidemark.v1.PeerService.ListShardSnapshots:input_type -> tidemark.v1.ListShardSnapshotsRequest
-	77, // 65: tidemark.v1.PeerService.AddForwarded:output_type -> tidemark.v1.AddLayersResponse
-	6,  // 66: tidemark.v1.PeerService.ExpireForwards:output_type -> tidemark.v1.ExpireForwardsResponse
-	78, // 67: tidemark.v1.PeerService.PinForLink:output_type -> tidemark.v1.PinResponse
-	79, // 68: tidemark.v1.PeerService.ReleaseLink:output_type -> tidemark.v1.ReleaseResponse
-	13, // 69: tidemark.v1.PeerService.CountShards:output_type -> tidemark.v1.CountShardsResponse
-	15, // 70: tidemark.v1.PeerService.CompareLoads:output_type -> tidemark.v1.CompareLoadsResponse
-	17, // 71: tidemark.v1.PeerService.JoinShard:output_type -> tidemark.v1.JoinShardResponse
-	19, // 72: tidemark.v1.PeerService.RefuseHolder:output_type -> tidemark.v1.RefuseHolderResponse
-	21, // 73: tidemark.v1.PeerService.ListHosts:output_type -> tidemark.v1.ListHostsResponse
-	80, // 74: tidemark.v1.PeerService.GetOwnership:output_type -> tidemark.v1.Ownership
-	11, // 75: tidemark.v1.PeerService.WriteFinalRecord:output_type -> tidemark.v1.WriteFinalRecordResponse
-	23, // 76: tidemark.v1.PeerService.RecoverShard:output_type -> tidemark.v1.RecoverShardResponse
-	26, // 77: tidemark.v1.PeerService.Resync:output_type -> tidemark.v1.ResyncResponse
-	28, // 78: tidemark.v1.PeerService.FindLinks:output_type -> tidemark.v1.FindLinksResponse
-	81, // 79: tidemark.v1.PeerService.DescribeNode:output_type -> tidemark.v1.NodeStatus
-	32, // 80: tidemark.v1.PeerService.ReadReferences:output_type -> tidemark.v1.ReadReferencesResponse
-	35, // 81: tidemark.v1.PeerService.FindHolds:output_type -> tidemark.v1.FindHoldsResponse
-	37, // 82: tidemark.v1.PeerService.ReadHolders:output_type -> tidemark.v1.ReadHoldersResponse
-	82, // 83: tidemark.v1.PeerService.WeighHolders:output_type -> tidemark.v1.ListSuspectsResponse
-	73, // 84: tidemark.v1.PeerService.LookUpAge:output_type -> tidemark.v1.Snapshot
-	73, // 85: tidemark.v1.PeerService.CheckCopy:output_type -> tidemark.v1.Snapshot
-	4,  // 86: tidemark.v1.PeerService.LookUpHold:output_type -> tidemark.v1.LookUpHoldResponse
-	40, // 87: tidemark.v1.PeerService.PrepareSnapshot:output_type -> tidemark.v1.IntentResponse
-	40, // 88: tidemark.v1.PeerService.ClearSnapshot:output_type -> tidemark.v1.IntentResponse
-	44, // 89: tidemark.v1.PeerService.ReportUsage:output_type -> tidemark.v1.UsageReply
-	49, // 90: tidemark.v1.PeerService.SyncUsage:output_type -> tidemark.v1.SyncUsageResponse
-	51, // 91: tidemark.v1.PeerService.ReadRetention:output_type -> tidemark.v1.ReadRetentionResponse
-	53, // 92: tidemark.v1.PeerService.ReadClock:output_type -> tidemark.v1.ReadClockResponse
-	55, // 93: tidemark.v1.PeerService.CheckKept:output_type -> tidemark.v1.CheckKeptResponse
-	57, // 94: tidemark.v1.PeerService.ConfirmSuccessors:output_type -> tidemark.v1.ConfirmSuccessorsResponse
-	60, // 95: tidemark.v1.PeerService.DeleteDue:output_type -> tidemark.v1.DeleteDueResponse
-	62, // 96: tidemark.v1.PeerService.ClearSnapshots:output_type -> tidemark.v1.ClearSnapshotsResponse
-	83, // 97: tidemark.v1.PeerService.ListShardHolds:output_type -> tidemark.v1.ListHoldsResponse
-	84, // 98: tidemark.v1.PeerService.ListShardSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
-	65, // [65:99] is the sub-list for method output_type
-	31, // [31:65] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	24, // 9: tidemark.v1.ResyncResponse.parents_gone:type_name -> tidemark.v1.Link
+	24, // 10: tidemark.v1.FindLinksRequest.links:type_name -> tidemark.v1.Link
+	29, // 11: tidemark.v1.FindLinksRequest.challenge:type_name -> tidemark.v1.RecordChallenge
+	24, // 12: tidemark.v1.FindLinksResponse.present:type_name -> tidemark.v1.Link
+	29, // 13: tidemark.v1.FindLinksResponse.challenge:type_name -> tidemark.v1.RecordChallenge
+	33, // 14: tidemark.v1.ReadReferencesResponse.references:type_name -> tidemark.v1.References
+	69, // 15: tidemark.v1.References.relative:type_name -> tidemark.v1.Relative
+	70, // 16: tidemark.v1.FindHoldsResponse.holds:type_name -> tidemark.v1.Hold
+	65, // 17: tidemark.v1.ReadHoldersResponse.holders:type_name -> tidemark.v1.ReadHoldersResponse.HoldersEntry
+	42, // 18: tidemark.v1.UsageReport.accounts:type_name -> tidemark.v1.AccountReport
+	43, // 19: tidemark.v1.AccountReport.wants:type_name -> tidemark.v1.UsageWant
+	45, // 20: tidemark.v1.UsageReply.accounts:type_name -> tidemark.v1.AccountReply
+	47, // 21: tidemark.v1.UsageReply.policies:type_name -> tidemark.v1.AccountPolicy
+	46, // 22: tidemark.v1.AccountReply.answers:type_name -> tidemark.v1.WantAnswer
+	47, // 23: tidemark.v1.AccountReply.policy:type_name -> tidemark.v1.AccountPolicy
+	71, // 24: tidemark.v1.AccountPolicy.quota:type_name -> tidemark.v1.Quota
+	72, // 25: tidemark.v1.ReadRetentionResponse.rule:type_name -> tidemark.v1.RetentionRule
+	73, // 26: tidemark.v1.ConfirmSuccessorsResponse.snapshots:type_name -> tidemark.v1.Snapshot
+	59, // 27: tidemark.v1.DeleteDueRequest.successions:type_name -> tidemark.v1.Succession
+	39, // 28: tidemark.v1.ClearSnapshotsRequest.intents:type_name -> tidemark.v1.Intent
+	74, // 29: tidemark.v1.ListShardHoldsRequest.request:type_name -> tidemark.v1.ListHoldsRequest
+	75, // 30: tidemark.v1.ListShardSnapshotsRequest.request:type_name -> tidemark.v1.ListSnapshotsRequest
+	76, // 31: tidemark.v1.ReadHoldersResponse.HoldersEntry.value:type_name -> tidemark.v1.Holder
+	0,  // 32: tidemark.v1.PeerService.AddForwarded:input_type -> tidemark.v1.AddForwardedRequest
+	5,  // 33: tidemark.v1.PeerService.ExpireForwards:input_type -> tidemark.v1.ExpireForwardsRequest
+	7,  // 34: tidemark.v1.PeerService.PinForLink:input_type -> tidemark.v1.PinForLinkRequest
+	8,  // 35: tidemark.v1.PeerService.ReleaseLink:input_type -> tidemark.v1.ReleaseLinkRequest
+	12, // 36: tidemark.v1.PeerService.CountShards:input_type -> tidemark.v1.CountShardsRequest
+	14, // 37: tidemark.v1.PeerService.CompareLoads:input_type -> tidemark.v1.ShardLoad
+	16, // 38: tidemark.v1.PeerService.JoinShard:input_type -> tidemark.v1.JoinShardRequest
+	18, // 39: tidemark.v1.PeerService.RefuseHolder:input_type -> tidemark.v1.RefuseHolderRequest
+	20, // 40: tidemark.v1.PeerService.ListHosts:input_type -> tidemark.v1.ListHostsRequest
+	9,  // 41: tidemark.v1.PeerService.GetOwnership:input_type -> tidemark.v1.GetOwnershipRequest
+	10, // 42: tidemark.v1.PeerService.WriteFinalRecord:input_type -> tidemark.v1.WriteFinalRecordRequest
+	22, // 43: tidemark.v1.PeerService.RecoverShard:input_type -> tidemark.v1.RecoverShardRequest
+	25, // 44: tidemark.v1.PeerService.Resync:input_type -> tidemark.v1.ResyncRequest
+	27, // 45: tidemark.v1.PeerService.FindLinks:input_type -> tidemark.v1.FindLinksRequest
+	30, // 46: tidemark.v1.PeerService.DescribeNode:input_type -> tidemark.v1.DescribeNodeRequest
+	31, // 47: tidemark.v1.PeerService.ReadReferences:input_type -> tidemark.v1.ReadReferencesRequest
+	34, // 48: tidemark.v1.PeerService.FindHolds:input_type -> tidemark.v1.FindHoldsRequest
+	36, // 49: tidemark.v1.PeerService.ReadHolders:input_type -> tidemark.v1.ReadHoldersRequest
+	38, // 50: tidemark.v1.PeerService.WeighHolders:input_type -> tidemark.v1.WeighHoldersRequest
+	1,  // 51: tidemark.v1.PeerService.LookUpAge:input_type -> tidemark.v1.LookUpAgeRequest
+	2,  // 52: tidemark.v1.PeerService.CheckCopy:input_type -> tidemark.v1.CheckCopyRequest
+	3,  // 53: tidemark.v1.PeerService.LookUpHold:input_type -> tidemark.v1.LookUpHoldRequest
+	39, // 54: tidemark.v1.PeerService.PrepareSnapshot:input_type -> tidemark.v1.Intent
+	39, // 55: tidemark.v1.PeerService.ClearSnapshot:input_type -> tidemark.v1.Intent
+	41, // 56: tidemark.v1.PeerService.ReportUsage:input_type -> tidemark.v1.UsageReport
+	48, // 57: tidemark.v1.PeerService.SyncUsage:input_type -> tidemark.v1.SyncUsageRequest
+	50, // 58: tidemark.v1.PeerService.ReadRetention:input_type -> tidemark.v1.ReadRetentionRequest
+	52, // 59: tidemark.v1.PeerService.ReadClock:input_type -> tidemark.v1.ReadClockRequest
+	54, // 60: tidemark.v1.PeerService.CheckKept:input_type -> tidemark.v1.CheckKeptRequest
+	56, // 61: tidemark.v1.PeerService.ConfirmSuccessors:input_type -> tidemark.v1.ConfirmSuccessorsRequest
+	58, // 62: tidemark.v1.PeerService.DeleteDue:input_type -> tidemark.v1.DeleteDueRequest
+	61, // 63: tidemark.v1.PeerService.ClearSnapshots:input_type -> tidemark.v1.ClearSnapshotsRequest
+	63, // 64: tidemark.v1.PeerService.ListShardHolds:input_type -> tidemark.v1.ListShardHoldsRequest
+	64, // 65: tidemark.v1.PeerService.ListShardSnapshots:input_type -> tidemark.v1.ListShardSnapshotsRequest
+	77, // 66: tidemark.v1.PeerService.AddForwarded:output_type -> tidemark.v1.AddLayersResponse
+	6,  // 67: tidemark.v1.PeerService.ExpireForwards:output_type -> tidemark.v1.ExpireForwardsResponse
+	78, // 68: tidemark.v1.PeerService.PinForLink:output_type -> tidemark.v1.PinResponse
+	79, // 69: tidemark.v1.PeerService.ReleaseLink:output_type -> tidemark.v1.ReleaseResponse
+	13, // 70: tidemark.v1.PeerService.CountShards:output_type -> tidemark.v1.CountShardsResponse
+	15, // 71: tidemark.v1.PeerService.CompareLoads:output_type -> tidemark.v1.CompareLoadsResponse
+	17, // 72: tidemark.v1.PeerService.JoinShard:output_type -> tidemark.v1.JoinShardResponse
+	19, // 73: tidemark.v1.PeerService.RefuseHolder:output_type -> tidemark.v1.RefuseHolderResponse
+	21, // 74: tidemark.v1.PeerService.ListHosts:output_type -> tidemark.v1.ListHostsResponse
+	80, // 75: tidemark.v1.PeerService.GetOwnership:output_type -> tidemark.v1.Ownership
+	11, // 76: tidemark.v1.PeerService.WriteFinalRecord:output_type -> tidemark.v1.WriteFinalRecordResponse
+	23, // 77: tidemark.v1.PeerService.RecoverShard:output_type -> tidemark.v1.RecoverShardResponse
+	26, // 78: tidemark.v1.PeerService.Resync:output_type -> tidemark.v1.ResyncResponse
+	28, // 79: tidemark.v1.PeerService.FindLinks:output_type -> tidemark.v1.FindLinksResponse
+	81, // 80: tidemark.v1.PeerService.DescribeNode:output_type -> tidemark.v1.NodeStatus
+	32, // 81: tidemark.v1.PeerService.ReadReferences:output_type -> tidemark.v1.ReadReferencesResponse
+	35, // 82: tidemark.v1.PeerService.FindHolds:output_type -> tidemark.v1.FindHoldsResponse
+	37, // 83: tidemark.v1.PeerService.ReadHolders:output_type -> tidemark.v1.ReadHoldersResponse
+	82, // 84: tidemark.v1.PeerService.WeighHolders:output_type -> tidemark.v1.ListSuspectsResponse
+	73, // 85: tidemark.v1.PeerService.LookUpAge:output_type -> tidemark.v1.Snapshot
+	73, // 86: tidemark.v1.PeerService.CheckCopy:output_type -> tidemark.v1.Snapshot
+	4,  // 87: tidemark.v1.PeerService.LookUpHold:output_type -> tidemark.v1.LookUpHoldResponse
+	40, // 88: tidemark.v1.PeerService.PrepareSnapshot:output_type -> tidemark.v1.IntentResponse
+	40, // 89: tidemark.v1.PeerService.ClearSnapshot:output_type -> tidemark.v1.IntentResponse
+	44, // 90: tidemark.v1.PeerService.ReportUsage:output_type -> tidemark.v1.UsageReply
+	49, // 91: tidemark.v1.PeerService.SyncUsage:output_type -> tidemark.v1.SyncUsageResponse
+	51, // 92: tidemark.v1.PeerService.ReadRetention:output_type -> tidemark.v1.ReadRetentionResponse
+	53, // 93: tidemark.v1.PeerService.ReadClock:output_type -> tidemark.v1.ReadClockResponse
+	55, // 94: tidemark.v1.PeerService.CheckKept:output_type -> tidemark.v1.CheckKeptResponse
+	57, // 95: tidemark.v1.PeerService.ConfirmSuccessors:output_type -> tidemark.v1.ConfirmSuccessorsResponse
+	60, // 96: tidemark.v1.PeerService.DeleteDue:output_type -> tidemark.v1.DeleteDueResponse
+	62, // 97: tidemark.v1.PeerService.ClearSnapshots:output_type -> tidemark.v1.ClearSnapshotsResponse
+	83, // 98: tidemark.v1.PeerService.ListShardHolds:output_type -> tidemark.v1.ListHoldsResponse
+	84, // 99: tidemark.v1.PeerService.ListShardSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
+	66, // [66:100] is the sub-list for method output_type
+	32, // [32:66] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }

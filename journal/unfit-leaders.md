@@ -42,4 +42,4 @@ clock, and a real store refuses those. The risk is a proxy that writes a `Date` 
 
 ## What it does not cover
 
-A store that fails only some of a node's requests may never count as unusable for 8 s on end. Such a node keeps its shards.
+A store that fails a random part of a node's requests may never count as unusable for 8 s on end. Such a node keeps its shards.

@@ -119,7 +119,7 @@ func TestStatusTellsOfALayerThatTheStoreFailsToSend(t *testing.T) {
 	w.wantText(fmt.Sprint(status.Problems), "unreadable_layers", l.Id)
 	w.expect(status.Paused == "", "an error of the store to count as a loss")
 	prune := []string{"prune", "--namespace", w.namespace(), "--keep-last", "1", "--yes"}
-	w.wantText(w.cli(7, append(prune, "--timeout", "3s")...), "cannot be read")
+	w.wantText(w.cli(7, append(prune, "--timeout", "8s")...), "cannot be read")
 	healed.Store(true)
 	eventually(w, "the problem has ended", func() bool { return len(w.collector(0).Problems) == 0 })
 	w.cli(0, prune...)

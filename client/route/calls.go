@@ -184,5 +184,5 @@ func (r *Router) TakeOver(ctx context.Context, req *api.TakeOverRequest) (*api.T
 }
 
 func (r *Router) AcceptLoss(ctx context.Context, req *api.AcceptLossRequest) (*api.AcceptLossResponse, error) {
-	return call(ctx, r, target{shard: int(req.GetShard())}, admin(api.AdminServiceClient.AcceptLoss), req)
+	return call(ctx, r, target{shard: int(req.GetShard()), long: true}, admin(api.AdminServiceClient.AcceptLoss), req)
 }

@@ -114,8 +114,13 @@ func (tx *Tx) LatestTime() int64 {
 // monotonic time, so a clock that jumps cannot expire fresh tokens. That alone would never make
 // up for time without an arbiter, so the horizon may also jump to a time that has passed
 // according to both this node and every caller of a whole window.
+//
+// It stands still while a recovery looks for layers, which takes it for a time before the lost commits.
 func (tx *Tx) AdvanceHorizon() {
 	s := tx.State
+	if !s.Recovery.Scanned() {
+		return
+	}
 	p := &tx.State.HorizonPace
 	env := tx.Env
 	allowed := s.Horizon + env.Uptime - p.AdvancedAt

@@ -52,6 +52,14 @@ func (*littered) ReadTails(context.Context, []schema.Layer) (catalog.Verdicts, e
 	return nil, nil
 }
 
+func (*littered) ReadAll(context.Context, []schema.Layer) (catalog.Verdicts, error) { return nil, nil }
+
+func (*littered) VerifyNewer(context.Context, []schema.Layer, int64) (catalog.Verdicts, error) {
+	return nil, nil
+}
+
+func (*littered) Responds(context.Context, ids.Layer) error { return nil }
+
 // A promptOwner writes the record whenever it is asked what that covers.
 type promptOwner struct {
 	t       *testing.T

@@ -40,14 +40,17 @@ func (c *Collector) checkObjects(ctx context.Context, report *api.CheckResponse)
 	// Ask about the missing layers first. One that is back in the bucket must not be reported, and
 	// its pins must no longer be refused.
 	for after := (ids.Layer{}); ; {
-		next, err := c.recheck(ctx, after)
+		page, err := c.missingAfter(after)
 		if err != nil {
 			return err
 		}
-		if next == (ids.Layer{}) {
+		if _, err := c.readBack(ctx, page.own); err != nil {
+			return err
+		}
+		if page.next == (ids.Layer{}) {
 			break
 		}
-		after = next
+		after = page.next
 	}
 	view := c.Arbiter.Committed()
 	state := view.State()
@@ -71,6 +74,9 @@ func (c *Collector) checkObjects(ctx context.Context, report *api.CheckResponse)
 		report.Objects += int64(page.objects)
 		report.Strays += int64(page.orphans)
 		report.Unaccounted += int64(page.unaccounted)
+		for _, id := range page.unanswered {
+			Note(report, fmt.Sprintf("sealed layer %v is not listed, and the store gives only errors for it", id))
+		}
 		if page.last {
 			return c.noteMissing(report)
 		}

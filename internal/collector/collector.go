@@ -31,7 +31,9 @@ type Store interface {
 	ListEach(ctx context.Context, from []store.Cursor) []store.Listing
 	Exists(ctx context.Context, id ids.Layer) (bool, error)
 	Present(ctx context.Context, layers []schema.Layer) (catalog.Verdicts, error)
-	ReadTails(ctx context.Context, layers []schema.Layer) (catalog.Verdicts, error)
+	VerifyNewer(ctx context.Context, layers []schema.Layer, since int64) (catalog.Verdicts, error)
+	Responds(ctx context.Context, id ids.Layer) error
+	Reader
 }
 
 // An Owner keeps the shard's ownership record, as package ownership does.

@@ -1,7 +1,10 @@
 package collector
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -11,6 +14,7 @@ import (
 	"github.com/tidemark/tidemark/internal/catalog/recovery"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/store"
 )
 
 // lookAtOnce is how many layers the store is asked about in parallel.
@@ -24,6 +28,7 @@ type lookForLayers struct {
 	unasked []schema.Layer // the layers of the present page that have no answer yet
 	through uint64         // the last serial of that page, or 0 if it is the last page
 	inPage  bool           // whether there is a present page
+	silence silence
 }
 
 func (l *lookForLayers) step(ctx context.Context) (time.Duration, error) {
@@ -61,21 +66,67 @@ func (l *lookForLayers) step(ctx context.Context) (time.Duration, error) {
 }
 
 // askSome asks the store about some of the page's layers. Those that get no answer are left for the
-// next step.
+// next step, until it is clear that they will get none.
+//
+// In the lost commits a layer may have been deleted, and a late PUT may then have stored other bytes
+// under its key. So a store that keeps no checksums must send the objects that are new enough for that.
 func (l *lookForLayers) askSome(ctx context.Context) error {
 	some := l.unasked[:min(len(l.unasked), lookAtOnce)]
-	verdicts, err := l.Store.Present(ctx, some)
+	view := l.Arbiter.Committed()
+	beforeLoss := view.State().Horizon + l.Config.TokenWindow.Milliseconds()
+	if view.Err() != nil {
+		return view.Err()
+	}
+	asking, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	verdicts, err := l.Store.VerifyNewer(asking, some, beforeLoss)
 	if err := l.reportMissing(ctx, some, verdicts); err != nil {
+		return err
+	}
+	hopeless := l.silence.count(ctx, l.Store, some, verdicts, err)
+	if err := l.report(ctx, hopeless, recovery.ReportUnanswered, "the store gives only errors for a sealed layer, which now counts as missing"); err != nil {
 		return err
 	}
 	l.unasked = slices.DeleteFunc(l.unasked, func(layer schema.Layer) bool {
 		_, answered := verdicts[layer.ID]
-		return answered
+		return answered || slices.Contains(hopeless, layer.ID)
 	})
-	if len(verdicts) > 0 {
+	if len(verdicts)+len(hopeless) > 0 || errors.Is(err, store.ErrUnfinished) {
 		return nil
 	}
 	return err
+}
+
+// silence counts, for each layer, the tries in a row in which the store answered other requests but none
+// about that layer. Some stores answer like that for an object that they have lost. The zero value is ready.
+type silence struct{ tries map[ids.Layer]int }
+
+// count takes the result of one try, and returns the layers that are not worth another.
+func (s *silence) count(ctx context.Context, objects Store, layers []schema.Layer, verdicts catalog.Verdicts, err error) (hopeless []ids.Layer) {
+	if s.tries == nil {
+		s.tries = map[ids.Layer]int{}
+	}
+	for _, l := range layers {
+		if _, answered := verdicts[l.ID]; answered {
+			delete(s.tries, l.ID)
+		}
+	}
+	if err == nil || errors.Is(err, store.ErrUnfinished) {
+		return nil
+	}
+	for _, l := range layers {
+		if _, answered := verdicts[l.ID]; answered {
+			continue
+		}
+		if objects.Responds(ctx, l.ID) != nil {
+			break // An outage must not count against every layer.
+		}
+		s.tries[l.ID]++
+		if s.tries[l.ID] >= maxUnanswered {
+			hopeless = append(hopeless, l.ID)
+		}
+	}
+	return hopeless
 }
 
 // reportMissing records as missing the layers whose objects the store did not find. The layers must
@@ -88,12 +139,17 @@ func (c *Collector) reportMissing(ctx context.Context, layers []schema.Layer, ve
 			denied = append(denied, l.ID)
 		}
 	}
-	if len(denied) == 0 {
+	return c.report(ctx, denied, recovery.ReportMissing, "the object of a sealed layer is missing")
+}
+
+// report records a finding for each of some layers, and logs a warning for those that are still sealed.
+func (c *Collector) report(ctx context.Context, layers []ids.Layer, record func(*catalog.Tx, ids.Layer) bool, warning string) error {
+	if len(layers) == 0 {
 		return nil
 	}
 	missing, err := arbiter.Decide(ctx, c.Arbiter, arbiter.Background, func(tx *catalog.Tx) (missing []ids.Layer, _ error) {
-		for _, id := range denied {
-			stillSealed := recovery.ReportMissing(tx, id)
+		for _, id := range layers {
+			stillSealed := record(tx, id)
 			if stillSealed {
 				missing = append(missing, id)
 			}
@@ -101,7 +157,7 @@ func (c *Collector) reportMissing(ctx context.Context, layers []schema.Layer, ve
 		return missing, nil
 	})
 	for _, id := range missing {
-		c.Log.Warn("the object of a sealed layer is missing", "layer", id)
+		c.Log.Warn(warning, "layer", id)
 	}
 	return err
 }
@@ -131,7 +187,7 @@ func (l *lookAgain) step(ctx context.Context) (time.Duration, error) {
 		l.due -= slowInterval
 		return slowInterval, nil
 	}
-	next, err := l.recheck(ctx, l.after)
+	next, err := l.glance(ctx, l.after)
 	l.after = next
 	if next != (ids.Layer{}) {
 		return 0, err
@@ -141,42 +197,106 @@ func (l *lookAgain) step(ctx context.Context) (time.Duration, error) {
 	return slowInterval, err
 }
 
-// recheck asks the store about one page of the missing layers. It returns where the next page
-// begins, or zero at the end. It leaves parents on other shards to package recoverer.
-func (c *Collector) recheck(ctx context.Context, after ids.Layer) (next ids.Layer, _ error) {
+// A missingPage is one page of the missing layers.
+type missingPage struct {
+	all  []ids.Layer    // with parents on other shards, which are left to package recoverer
+	own  []schema.Layer // this shard's
+	next ids.Layer      // where the next page begins, or zero at the end
+}
+
+func (c *Collector) missingAfter(after ids.Layer) (page missingPage, _ error) {
 	view := c.Arbiter.Committed()
-	missing := recovery.MissingLayers(view.View, after, lookAtOnce)
-	if len(missing) == lookAtOnce {
-		next = missing[lookAtOnce-1]
+	page.all = recovery.MissingLayers(view.View, after, lookAtOnce)
+	if len(page.all) == lookAtOnce {
+		page.next = page.all[lookAtOnce-1]
 	}
-	var own []schema.Layer
-	for _, id := range missing {
+	for _, id := range page.all {
 		if l, err := view.Layer(id); err == nil {
-			own = append(own, l)
+			page.own = append(page.own, l)
 		}
 	}
-	if len(own) == 0 || view.Err() != nil {
-		return next, view.Err()
+	return page, view.Err()
+}
+
+// glance looks for one page of the missing layers, cheaply enough to be repeated often. It returns
+// where the next page begins. Damaged layers would seem to be there every time, so it leaves them to the scrub.
+func (c *Collector) glance(ctx context.Context, after ids.Layer) (next ids.Layer, _ error) {
+	page, err := c.missingAfter(after)
+	view := c.Arbiter.Committed()
+	layers := slices.DeleteFunc(page.own, func(l schema.Layer) bool { return recovery.Damaged(view.View, l.ID) })
+	if err != nil || len(layers) == 0 {
+		return page.next, err
 	}
-	verdicts, _ := c.Store.Present(ctx, own) // A layer that gets no answer stays missing.
-	return next, c.do(ctx, func(tx *catalog.Tx) {
-		for _, l := range own {
-			if verdicts[l.ID] {
-				recovery.ReportSeen(tx, l.ID)
+	present, _ := c.Store.Present(ctx, layers) // A layer that gets no answer stays missing.
+	_, err = c.readBack(ctx, slices.DeleteFunc(layers, func(l schema.Layer) bool { return !present[l.ID] }))
+	return page.next, err
+}
+
+// readBack reads some missing layers in full, and clears the findings of those that are intact. An
+// object that has come back may have other bytes, so nothing less will do. It returns the layers
+// about which the store gave no answer.
+func (c *Collector) readBack(ctx context.Context, layers []schema.Layer) (unanswered []*probe, _ error) {
+	var left []*probe
+	for _, l := range layers {
+		left = append(left, &probe{layer: l})
+	}
+	var intact []ids.Layer
+	for len(left) > 0 && ctx.Err() == nil {
+		try(ctx, c.Store.ReadAll, left)
+		left = slices.DeleteFunc(left, func(p *probe) bool {
+			if p.intact {
+				intact = append(intact, p.layer.ID)
+			} else if p.unanswered > 0 {
+				unanswered = append(unanswered, p)
 			}
+			return p.intact || p.denials+p.unanswered > 0
+		})
+	}
+	if len(intact) == 0 {
+		return unanswered, ctx.Err()
+	}
+	err := c.do(ctx, func(tx *catalog.Tx) {
+		for _, id := range intact {
+			recovery.ReportIntact(tx, id)
 		}
 	})
+	return unanswered, cmp.Or(err, ctx.Err())
+}
+
+// confirmLosses reads one page of the missing layers again, because an object may have been put back since
+// the operator was shown it. It fails if the store gives no answer about one, unless that is its finding.
+func (c *Collector) confirmLosses(ctx context.Context, after ids.Layer) (checked []ids.Layer, _ error) {
+	page, err := c.missingAfter(after)
+	if err != nil {
+		return nil, err
+	}
+	unanswered, err := c.readBack(ctx, page.own)
+	if err != nil {
+		return nil, err
+	}
+	view := c.Arbiter.Committed()
+	for _, p := range unanswered {
+		finding, _ := recovery.FindingOf(view.View, p.layer.ID)
+		if !finding.Unanswered || c.Store.Responds(ctx, p.layer.ID) != nil {
+			return nil, fmt.Errorf("layer %v may be back, and is given up only once the store answers for it or its object is removed: %v", p.layer.ID, p.err)
+		}
+	}
+	return page.all, nil
 }
 
 // AcceptLoss gives up one page of the missing layers and unaccounted objects that an operator has
 // been shown.
 func (c *Collector) AcceptLoss(ctx context.Context, req *api.AcceptLossRequest) (*api.AcceptLossResponse, error) {
-	// An object may have been put back since the operator was shown it.
-	if after, missing := recovery.MissingAfter(req.From); missing {
-		if _, err := c.recheck(ctx, after); err != nil {
+	after, amongMissing := recovery.MissingAfter(req.From)
+	var checked []ids.Layer
+	if amongMissing {
+		var err error
+		checked, err = c.confirmLosses(ctx, after)
+		if err != nil {
 			return nil, err
 		}
 	}
+	isUnchecked := func(id ids.Layer) bool { return !slices.Contains(checked, id) }
 	return arbiter.Decide(ctx, c.Arbiter, arbiter.Background, func(tx *catalog.Tx) (*api.AcceptLossResponse, error) {
 		if err := tx.State.Serving(); err != nil {
 			return nil, err
@@ -186,6 +306,10 @@ func (c *Collector) AcceptLoss(ctx context.Context, req *api.AcceptLossRequest) 
 		}
 		if !recovery.Showed(tx.State, req.FoundBefore) {
 			return nil, api.Errorf(api.InvalidArgument, "the shard was not settled when it showed its findings, or has restarted since; run the command again")
+		}
+		if amongMissing && slices.ContainsFunc(recovery.MissingLayers(&tx.View, after, c.Sizes.Batch), isUnchecked) {
+			// So many findings have cleared that the page has moved on.
+			return &api.AcceptLossResponse{Next: schema.MissingKey(after).Tag(0)}, nil
 		}
 		return &api.AcceptLossResponse{Next: recovery.AcceptLoss(tx, req.FoundBefore, req.From, c.Sizes.Batch)}, nil
 	})

@@ -33,6 +33,7 @@ type bucketScan struct {
 		listed []store.Listed
 		ended  bool
 	}
+	silence silence
 }
 
 // lastSerial is above every serial.
@@ -50,6 +51,7 @@ const maxRowless = 128
 type findings struct {
 	layers, synthetic, objects int
 	orphans, unaccounted       int
+	unanswered                 []ids.Layer // the layers that the scan has had to pass over
 	last                       bool
 	interval                   time.Duration // how long a background scan should wait before the next page
 }
@@ -201,9 +203,11 @@ func (b *bucketScan) compare(ctx context.Context, layers []schema.Layer, objects
 	}
 	for some := range slices.Chunk(doubtful, lookAtOnce) {
 		verdicts, err := b.confirmedVerdicts(ctx, some)
-		if err != nil {
+		hopeless := b.silence.count(ctx, b.Store, some, verdicts, err)
+		if err != nil && len(verdicts)+len(hopeless) < len(some) {
 			return found, err
 		}
+		found.unanswered = append(found.unanswered, hopeless...)
 		if err := b.reportMissing(ctx, some, verdicts); err != nil {
 			return found, err
 		}
@@ -215,11 +219,19 @@ func (b *bucketScan) compare(ctx context.Context, layers []schema.Layer, objects
 // denied, because a missing layer raises the alarm.
 func (b *bucketScan) confirmedVerdicts(ctx context.Context, layers []schema.Layer) (catalog.Verdicts, error) {
 	verdicts, err := b.Store.Present(ctx, layers)
-	denied := slices.DeleteFunc(slices.Clone(layers), func(l schema.Layer) bool { return verdicts[l.ID] })
-	if err != nil || len(denied) == 0 {
+	denied := slices.DeleteFunc(slices.Clone(layers), func(l schema.Layer) bool {
+		present, answered := verdicts[l.ID]
+		return present || !answered
+	})
+	if len(denied) == 0 {
 		return verdicts, err
 	}
-	return b.Store.ReadTails(ctx, denied)
+	confirmed, unclear := b.Store.ReadTails(ctx, denied)
+	for _, l := range denied {
+		delete(verdicts, l.ID)
+	}
+	maps.Copy(verdicts, confirmed)
+	return verdicts, cmp.Or(err, unclear)
 }
 
 // noteRowless reports to the arbiter the objects that had no row. The arbiter decides whether each

@@ -27,6 +27,10 @@ func (*denying) Present(_ context.Context, layers []schema.Layer) (catalog.Verdi
 	return verdicts, nil
 }
 
+func (d *denying) VerifyNewer(ctx context.Context, layers []schema.Layer, _ int64) (catalog.Verdicts, error) {
+	return d.Present(ctx, layers)
+}
+
 // The listing has the layer, so only a question about it finds the loss. The objects
 // of the lost commits are many, and recovering must not wait for questions about them.
 func TestARecoveryAsksAboutAListedLayerAndNoOtherObject(t *testing.T) {

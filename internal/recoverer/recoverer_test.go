@@ -518,7 +518,7 @@ func TestAMissingLayerKeepsItsLinksAndStopsTheirPinsUntilItIsSeen(t *testing.T) 
 	if err := pin(); !errors.Is(err, schema.ErrMissing) || p.state(0).Counts.Holds != 1 {
 		t.Fatalf("the pin gave %v, and the parent's shard has %+v", err, p.state(0).Counts)
 	}
-	p.do(0, func(tx *catalog.Tx) { recovery.ReportSeen(tx, id) })
+	p.do(0, func(tx *catalog.Tx) { recovery.ReportIntact(tx, id) })
 	p.run(p.recoverers[1].Tasks(), "missing parents")
 	p.resume()
 	if err := pin(); err != nil || p.collect() > 0 {

@@ -179,6 +179,8 @@ func (s *Shard) send(ctx context.Context, req *api.ResyncRequest) error {
 			pin := linkPin(link)
 			if has(reply.Unheld, pin) {
 				recovery.Relink(tx, pin)
+			} else if has(reply.ParentsGone, pin) {
+				recovery.NoteParentGone(tx, pin)
 			} else {
 				recovery.NoteParent(tx, pin, !has(reply.Broken, pin))
 			}
@@ -206,6 +208,9 @@ func (s *Shard) Resync(ctx context.Context, req *api.ResyncRequest) (*api.Resync
 				reply.Unheld = append(reply.Unheld, link)
 			case err != nil: // The parent is unknown, is condemned, or is no longer sealed.
 				reply.Broken = append(reply.Broken, link)
+				if _, final := errors.AsType[schema.Refusal](err); final {
+					reply.ParentsGone = append(reply.ParentsGone, link)
+				}
 			case !tx.Whole(tx.State, hold.Layer):
 				reply.Broken = append(reply.Broken, link)
 			}

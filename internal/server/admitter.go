@@ -65,7 +65,7 @@ func (d *admitter) admit(ctx context.Context, procedure string, header http.Head
 	}
 	switch procedure {
 	case api.AdminServiceCheckProcedure, api.AdminServiceDryRunMarkProcedure, api.AdminServiceBackUpShardProcedure,
-		api.AdminServiceSettleProcedure, api.TenantServicePlanRetentionProcedure:
+		api.AdminServiceSettleProcedure, api.AdminServiceAcceptLossProcedure, api.TenantServicePlanRetentionProcedure:
 	default:
 		if deadline, set := ctx.Deadline(); !set || deadline.Sub(began) > mux.CallTimeout {
 			var cancel context.CancelFunc

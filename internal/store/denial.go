@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"path"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/base/clock"
@@ -58,6 +59,31 @@ func (l *Layers) confirmDenial(ctx context.Context, id ids.Layer, key string, re
 		return fmt.Errorf("%s: %w", key, errNewAndMissing)
 	}
 	return denial
+}
+
+// Responds returns nil if a layer's bucket gives a clear answer to requests beside that layer's. If those
+// for the layer fail all the same, the fault is the object's, and not that of the store or of the way to it.
+func (l *Layers) Responds(ctx context.Context, id ids.Layer) error {
+	return askBeside(ctx, l.bucket(id), l.Key(id))
+}
+
+// askBeside asks for an object that does not exist, next to a key. It returns nil if the store says so.
+func askBeside(ctx context.Context, bucket Bucket, key string) error {
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	absent := path.Dir(key) + "/absent"
+	_, err := bucket.Head(ctx, absent)
+	if err != nil && !errors.Is(err, ErrMissing) {
+		return err
+	}
+	body, err := bucket.Open(ctx, absent)
+	if err == nil {
+		return body.Close()
+	}
+	if errors.Is(err, ErrMissing) {
+		return nil
+	}
+	return err
 }
 
 // A headFunc describes object n of a layer.

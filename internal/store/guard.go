@@ -37,6 +37,10 @@ type guard struct {
 	unfit     fault // an ErrUnfit
 	silent    fault // why the last poll got no answer
 	unmarked  fault // the last poll found no marker
+	// doubtedKey is the key of a layer about which the store gave no clear answer, until a poll has found
+	// that the store answers for others. refusesLayers is why the last poll has not.
+	doubtedKey    atomic.Pointer[string]
+	refusesLayers fault
 	// recognised says that the bucket has no marker, but is fit and has other objects of this repository.
 	recognised atomic.Bool
 	ballast    ballast
@@ -241,7 +245,17 @@ func (g *guard) OpenFrom(ctx context.Context, key string, offset int64) (io.Read
 	if err := g.mayRead(key); err != nil {
 		return nil, "", err
 	}
-	return g.Bucket.OpenFrom(ctx, key, offset)
+	body, etag, err := g.Bucket.OpenFrom(ctx, key, offset)
+	g.noteUnclear(key, err)
+	return body, etag, err
+}
+
+// noteUnclear has the monitor find out whether a failed request for a layer is one of many. The
+// failure itself does not count, or one bad object would make every node unfit.
+func (g *guard) noteUnclear(key string, err error) {
+	if err != nil && !isDefinite(err) && strings.HasPrefix(key, layersPrefix) {
+		g.doubtedKey.Store(new(key))
+	}
 }
 
 func (g *guard) Head(ctx context.Context, key string) (Head, error) {
@@ -249,6 +263,7 @@ func (g *guard) Head(ctx context.Context, key string) (Head, error) {
 		return Head{}, err
 	}
 	head, err := g.Bucket.Head(ctx, key)
+	g.noteUnclear(key, err)
 	if err == nil {
 		g.ballast.arrived(head.Size)
 	}

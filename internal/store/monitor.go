@@ -73,11 +73,11 @@ func (g *guard) probe(ctx context.Context) error {
 
 // Unusable returns an error once this node has for some seconds been unable to
 // use a bucket, for a reason that another node may not have: the bucket does not
-// answer, has not passed its check or is a copy, or the node's clock is so wrong that its
+// answer, or not about layers, has not passed its check or is a copy, or the node's clock is so wrong that its
 // requests would be refused. It does not use the network, and needs Monitor to run.
 func (l *Layers) Unusable() error {
 	for _, g := range l.guards {
-		cause := cmp.Or(wrongClock(g, clockLimit), g.silent.after(faultGrace), g.unchecked.after(faultGrace))
+		cause := cmp.Or(wrongClock(g, clockLimit), g.silent.after(faultGrace), g.refusesLayers.after(faultGrace), g.unchecked.after(faultGrace))
 		if cause != nil {
 			return g.refuse(cause)
 		}
@@ -134,9 +134,11 @@ func (l *Layers) Monitor(ctx context.Context, o MonitorOptions) error {
 type monitor struct {
 	*guard
 	MonitorOptions
-	probed      time.Time       // zero until the bucket has passed its first check
-	unrefreshed fault           // why the credentials could not be refreshed
-	reported    map[string]bool // the kinds of problem that Health has
+	probed       time.Time // zero until the bucket has passed its first check
+	rulesRead    time.Time
+	harmfulRules error           // what the lifecycle rules would do to the repository
+	unrefreshed  fault           // why the credentials could not be refreshed
+	reported     map[string]bool // the kinds of problem that Health has
 }
 
 func (m *monitor) keepPolling(ctx context.Context) error {
@@ -164,6 +166,10 @@ func (m *monitor) poll(ctx context.Context) error {
 	if err := m.pollMarker(ctx); err != nil {
 		return err
 	}
+	m.pollLayers(ctx)
+	if m.unchecked.err() == nil {
+		m.pollRules(ctx)
+	}
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	switch {
@@ -180,6 +186,35 @@ func (m *monitor) poll(ctx context.Context) error {
 		return m.probe(ctx)
 	}
 	return nil
+}
+
+// pollLayers finds out whether the store fails all of this node's requests for layers, as when its role has
+// lost their prefix. It asks only after such a request has failed, and then until it gets an answer.
+func (m *monitor) pollLayers(ctx context.Context) {
+	key := m.doubtedKey.Load()
+	if key == nil {
+		return
+	}
+	err := askBeside(ctx, m.Bucket, *key)
+	m.refusesLayers.set(err)
+	if err == nil {
+		m.doubtedKey.CompareAndSwap(key, nil)
+	}
+}
+
+// pollRules reads the bucket's lifecycle rules now and then. A node's role need not allow that, so
+// if they cannot be read, the last result stays.
+func (m *monitor) pollRules(ctx context.Context) {
+	bucket, hasRules := m.Bucket.(*s3)
+	if !hasRules || time.Since(m.rulesRead) < probeEvery {
+		return
+	}
+	m.rulesRead = time.Now()
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	if rules, err := bucket.rules(ctx); err == nil {
+		m.harmfulRules = bucket.harmOf(rules)
+	}
 }
 
 func (m *monitor) pollMarker(ctx context.Context) error {
@@ -292,7 +327,7 @@ func (m *monitor) report() {
 		versioned = unfit
 		unfit = nil
 	}
-	silent := m.silent.after(faultGrace)
+	silent := cmp.Or(m.silent.after(faultGrace), m.refusesLayers.after(faultGrace))
 	if err := m.unchecked.err(); errors.Is(err, ErrForeign) {
 		foreign = err
 	} else if cmp.Or(m.silent.err(), m.unmarked.err(), m.unfit.err()) == nil {
@@ -311,6 +346,8 @@ func (m *monitor) report() {
 		"This node has stopped writing and deleting. Find out why its store's URL now leads to another bucket, or who replaced the marker.")
 	m.problem("bucket_marker_missing", m.unmarked.after(faultGrace),
 		"Look for a lifecycle rule that expires objects, and remove it before it takes layers. Then run tidemark doctor --restore-marker, and tidemark fsck.")
+	m.problem("bucket_lifecycle_rule", m.harmfulRules,
+		"Remove the rule from the bucket at once, because the store will take away layers that snapshots need. Then run tidemark fsck.")
 	m.problem("bucket_versioned", versioned,
 		"Nothing is deleted meanwhile, and uploads will stop. Suspend versioning, and add a lifecycle rule that expires noncurrent versions (docs/how-to/stores.md).")
 	m.problem("bucket_ignores_conditions", unfit,

@@ -234,6 +234,9 @@ func (s *s3) Head(ctx context.Context, key string) (Head, error) {
 		return Head{}, s.failed("head", key, err)
 	}
 	head := Head{Size: resp.ContentLength, ETag: strings.Trim(resp.Header.Get("ETag"), `"`)}
+	if written, err := http.ParseTime(resp.Header.Get("Last-Modified")); err == nil {
+		head.Written = written.UnixMilli()
+	}
 	stored, err := base64.StdEncoding.DecodeString(resp.Header.Get(checksumHeader))
 	if err == nil && len(stored) == sha256.Size {
 		head.SHA256 = [sha256.Size]byte(stored)

@@ -170,6 +170,11 @@ func (s *s3) checkRules(ctx context.Context) error {
 	if err != nil {
 		return adviseIfDenied(err, "allow s3:GetLifecycleConfiguration")
 	}
+	return s.harmOf(rules)
+}
+
+// harmOf returns what some lifecycle rules would do to the repository, or nil if they leave it alone.
+func (s *s3) harmOf(rules []lifecycle.Rule) error {
 	var errs []error
 	for _, r := range rules {
 		overlaps := func(ours string) bool {

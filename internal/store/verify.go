@@ -30,12 +30,30 @@ const (
 // A layer whose object the bucket lists as just uploaded is never called missing, however long
 // the store denies it, because the refusal of a seal is final.
 func (l *Layers) Verify(ctx context.Context, layers []schema.Layer) (catalog.Verdicts, error) {
-	return l.verify(ctx, layers, false)
+	heads, answers := l.heads(ctx, layers, l.head)
+	for i, answer := range answers {
+		if errors.Is(answer, errNewAndMissing) {
+			answers[i] = errors.New(answer.Error())
+		}
+	}
+	return l.readChosen(ctx, layers, heads, answers, func(i int) bool { return !hasChecksums(heads[i]) })
 }
 
 // ReadAll is like Verify, but reads every byte even if the store keeps checksums.
 func (l *Layers) ReadAll(ctx context.Context, layers []schema.Layer) (catalog.Verdicts, error) {
-	return l.verify(ctx, layers, true)
+	heads, answers := l.heads(ctx, layers, l.head)
+	return l.readChosen(ctx, layers, heads, answers, func(int) bool { return true })
+}
+
+// VerifyNewer is like Present, but it is like Verify for the layers that have an object which may
+// have been written since a time, in Unix milliseconds.
+func (l *Layers) VerifyNewer(ctx context.Context, layers []schema.Layer, since int64) (catalog.Verdicts, error) {
+	heads, answers := l.heads(ctx, layers, l.headOnce)
+	return l.readChosen(ctx, layers, heads, answers, func(i int) bool {
+		margin := clockWarning + max(l.bucket(layers[i].ID).ClockOffset(), 0)
+		isNewer := func(h Head) bool { return h.Written == 0 || h.Written >= since-margin.Milliseconds() }
+		return !hasChecksums(heads[i]) && slices.ContainsFunc(heads[i], isNewer)
+	})
 }
 
 // Present is like Verify, but never reads a layer's bytes. It compares the
@@ -75,12 +93,12 @@ func (l *Layers) headAndTail(ctx context.Context, id ids.Layer, n int) (Head, er
 	return head, err
 }
 
-func (l *Layers) verify(ctx context.Context, layers []schema.Layer, always bool) (catalog.Verdicts, error) {
-	heads, answers := l.heads(ctx, layers, l.head)
+// readChosen reads the bytes of those layers whose heads were right and whose index is chosen, and
+// then gives the verdicts on all.
+func (l *Layers) readChosen(ctx context.Context, layers []schema.Layer, heads [][]Head, answers []error, chosen func(i int) bool) (catalog.Verdicts, error) {
 	var read []int // indexes of the layers whose bytes must be read
-	for i, layer := range layers {
-		_, stored := storedChecksum(layer.Spec, heads[i])
-		if answers[i] == nil && (always || !stored) {
+	for i := range layers {
+		if answers[i] == nil && chosen(i) {
 			read = append(read, i)
 		}
 	}
@@ -88,11 +106,6 @@ func (l *Layers) verify(ctx context.Context, layers []schema.Layer, always bool)
 		i := read[k]
 		answers[i] = l.read(ctx, layers[i], heads[i])
 	})
-	for i, answer := range answers {
-		if !always && errors.Is(answer, errNewAndMissing) {
-			answers[i] = errors.New(answer.Error())
-		}
-	}
 	verdicts, err := judge(layers, answers)
 	// Sealing needs all its verdicts at once, so a layer that has been read is
 	// remembered until the others have been too.
@@ -126,6 +139,10 @@ func (l *Layers) heads(ctx context.Context, layers []schema.Layer, head headFunc
 		}
 	}
 	return heads, answers
+}
+
+func hasChecksums(heads []Head) bool {
+	return !slices.ContainsFunc(heads, func(h Head) bool { return !h.HasChecksum })
 }
 
 // storedChecksum returns a layer's checksum, if the store keeps one for each of its objects.

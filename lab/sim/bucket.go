@@ -123,6 +123,22 @@ func (b *bucket) ReadTails(ctx context.Context, layers []schema.Layer) (catalog.
 	return b.Present(ctx, layers)
 }
 
+func (b *bucket) ReadAll(ctx context.Context, layers []schema.Layer) (catalog.Verdicts, error) {
+	return b.Present(ctx, layers)
+}
+
+// VerifyNewer has no need to read, because this store keeps checksums.
+func (b *bucket) VerifyNewer(ctx context.Context, layers []schema.Layer, _ int64) (catalog.Verdicts, error) {
+	return b.Present(ctx, layers)
+}
+
+func (b *bucket) Responds(context.Context, ids.Layer) error {
+	if b.fails() {
+		return errStore
+	}
+	return nil
+}
+
 func (b *bucket) ListEach(ctx context.Context, from []store.Cursor) []store.Listing {
 	pages := make([]store.Listing, len(from))
 	for i, cursor := range from {

@@ -53,6 +53,11 @@ func ReportLost(tx *catalog.Tx, id ids.Layer) bool {
 	return report(tx, id, schema.Finding{Damaged: true})
 }
 
+// ReportUnanswered is ReportMissing for an object about which the store gives only errors.
+func ReportUnanswered(tx *catalog.Tx, id ids.Layer) bool {
+	return report(tx, id, schema.Finding{Unanswered: true})
+}
+
 func report(tx *catalog.Tx, id ids.Layer, f schema.Finding) bool {
 	l, err := tx.SealedLayer(id)
 	if err != nil {
@@ -85,20 +90,19 @@ func markMissing(tx *catalog.Tx, id ids.Layer, f schema.Finding) {
 	}
 }
 
-// ReportSeen records that a missing layer's object has been seen.
-func ReportSeen(tx *catalog.Tx, id ids.Layer) {
-	if !Damaged(&tx.View, id) {
-		tx.UnmarkMissing(id)
-	}
-}
-
 // ReportIntact records that a layer's bytes have been read, and are right.
 func ReportIntact(tx *catalog.Tx, id ids.Layer) { tx.UnmarkMissing(id) }
 
 // Damaged reports whether a layer is missing because its bytes could not be read.
 func Damaged(v *schema.View, id ids.Layer) bool {
-	var f schema.Finding
-	return v.Get(schema.MissingKey(id), &f) && f.Damaged
+	f, _ := FindingOf(v, id)
+	return f.Damaged
+}
+
+// FindingOf returns the finding that a layer is missing, if there is one.
+func FindingOf(v *schema.View, id ids.Layer) (f schema.Finding, found bool) {
+	found = v.Get(schema.MissingKey(id), &f)
+	return f, found
 }
 
 // MissingLayers lists the missing layers that come after one, other shards' too.
@@ -167,7 +171,7 @@ func AcceptLoss(tx *catalog.Tx, before uint64, from []byte, limit int) (next []b
 			continue
 		}
 		if table == schema.TableMissing {
-			giveUp(tx, ids.Layer{Shard: k.ShardAt(1), Serial: k.LastSerial()})
+			acceptMissing(tx, ids.Layer{Shard: k.ShardAt(1), Serial: k.LastSerial()}, f)
 			continue
 		}
 		tx.DeleteRow(k)
@@ -194,13 +198,29 @@ func MissingAfter(from []byte) (after ids.Layer, missing bool) {
 	return ids.Layer{Shard: schema.Key(from).ShardAt(1), Serial: schema.Key(from).SerialAt(1 + 2)}, from[0] == schema.TableMissing
 }
 
+// acceptMissing gives up a missing layer of this shard. What is known of a link's parent may be out of
+// date, so that is left to the rounds, which ask the parent's shard (see NoteParent).
+func acceptMissing(tx *catalog.Tx, id ids.Layer, f schema.Finding) {
+	if _, linked := tx.LinkTo(id); !linked {
+		giveUp(tx, id)
+		return
+	}
+	f.Accepted = true
+	tx.PutRow(schema.MissingKey(id), &f)
+	beginRepair(tx)
+}
+
+func beginRepair(tx *catalog.Tx) {
+	if !tx.State.Recovery.Recovering() {
+		enterPhase(tx, schema.PhaseRepairing, acceptedPause)
+	}
+}
+
 // giveUp drops a missing layer, or the link to it. The shard grants nothing until
 // its passes have dropped what depends on that, and deletes nothing until it is resumed.
 func giveUp(tx *catalog.Tx, id ids.Layer) {
 	tx.UnmarkMissing(id)
-	if !tx.State.Recovery.Recovering() {
-		enterPhase(tx, schema.PhaseRepairing, acceptedPause)
-	}
+	beginRepair(tx)
 	if link, found := tx.LinkTo(id); found {
 		tx.CondemnRow(link, tx.Env.Now)
 		lose(tx, link.ID.Serial)

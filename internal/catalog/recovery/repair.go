@@ -148,6 +148,17 @@ func NoteParent(tx *catalog.Tx, pin catalog.LinkPin, whole bool) {
 	}
 }
 
+// NoteParentGone is NoteParent for a parent that its shard no longer has as a sealed layer. The
+// link is given up if an operator has accepted that.
+func NoteParentGone(tx *catalog.Tx, pin catalog.LinkPin) {
+	_, current := linkOf(&tx.View, pin)
+	if f, _ := FindingOf(&tx.View, pin.Parent); current && f.Accepted {
+		giveUp(tx, pin.Parent)
+	} else {
+		NoteParent(tx, pin, false)
+	}
+}
+
 // PinOfLink returns the pin of the pending or live link to a parent on another shard.
 func PinOfLink(v *schema.View, parent ids.Layer) (catalog.LinkPin, bool) {
 	link, found := v.LinkTo(parent)

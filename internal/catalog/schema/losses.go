@@ -37,12 +37,17 @@ type Finding struct {
 	Size    int64
 	Alarm   bool
 	Damaged bool // its bytes could not be read, so a HEAD cannot clear it
+	// Unanswered says that the store kept failing for this layer alone, and never said that it is missing.
+	Unanswered bool
+	// Accepted is set on a link's parent once an operator has accepted its loss. The link is given
+	// up only if the parent's own shard gives the parent up.
+	Accepted bool
 }
 
 func (f *Finding) fields(c *codec) {
 	number(c, &f.FoundAt)
 	number(c, &f.Size)
-	c.flags(&f.Alarm, &f.Damaged)
+	c.flags(&f.Alarm, &f.Damaged, &f.Unanswered, &f.Accepted)
 }
 
 // CountOf returns the counter that a missing layer's finding belongs to.

@@ -1,0 +1,19 @@
+# `gc accept-loss` dropped what had been put back
+
+- **Bugs:** C2
+- **Status:** fixed
+- **Tests:** `TestAcceptLossSparesALayerThatWasPutBack` in `test`
+- **Cost:** `fsck` and `gc accept-loss` read in full every missing layer whose object is there, and a link is given up only once its parent's shard runs this version.
+
+## How it showed
+
+An operator put one of two lost objects back, and accepted the loss of the other. The snapshots on both were dropped.
+
+## What caused it
+
+`AcceptLoss` asked again only with a HEAD, which never clears a damaged layer, and took no answer for a denial. It gave up a link on an old answer about its parent.
+
+## How it was fixed
+
+`AcceptLoss` and `fsck` read each missing layer back. If the store gives no answer about one, `AcceptLoss` waits, unless that was the finding.
+A link's finding is only marked as accepted. The rounds give the link up when the parent's shard says that the parent can get no hold.
