@@ -108,6 +108,9 @@ const (
 	// PeerServiceConfirmSuccessorsProcedure is the fully-qualified name of the PeerService's
 	// ConfirmSuccessors RPC.
 	PeerServiceConfirmSuccessorsProcedure = "/tidemark.v1.PeerService/ConfirmSuccessors"
+	// PeerServiceReportLossesProcedure is the fully-qualified name of the PeerService's ReportLosses
+	// RPC.
+	PeerServiceReportLossesProcedure = "/tidemark.v1.PeerService/ReportLosses"
 	// PeerServiceDeleteDueProcedure is the fully-qualified name of the PeerService's DeleteDue RPC.
 	PeerServiceDeleteDueProcedure = "/tidemark.v1.PeerService/DeleteDue"
 	// PeerServiceClearSnapshotsProcedure is the fully-qualified name of the PeerService's
@@ -153,6 +156,7 @@ type PeerServiceClient interface {
 	ReadClock(context.Context, *ReadClockRequest) (*ReadClockResponse, error)
 	CheckKept(context.Context, *CheckKeptRequest) (*CheckKeptResponse, error)
 	ConfirmSuccessors(context.Context, *ConfirmSuccessorsRequest) (*ConfirmSuccessorsResponse, error)
+	ReportLosses(context.Context, *ReportLossesRequest) (*ReportLossesResponse, error)
 	DeleteDue(context.Context, *DeleteDueRequest) (*DeleteDueResponse, error)
 	ClearSnapshots(context.Context, *ClearSnapshotsRequest) (*ClearSnapshotsResponse, error)
 	ListShardHolds(context.Context, *ListShardHoldsRequest) (*ListHoldsResponse, error)
@@ -350,6 +354,12 @@ func NewPeerServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(peerServiceMethods.ByName("ConfirmSuccessors")),
 			connect.WithClientOptions(opts...),
 		),
+		reportLosses: connect.NewClient[ReportLossesRequest, ReportLossesResponse](
+			httpClient,
+			baseURL+PeerServiceReportLossesProcedure,
+			connect.WithSchema(peerServiceMethods.ByName("ReportLosses")),
+			connect.WithClientOptions(opts...),
+		),
 		deleteDue: connect.NewClient[DeleteDueRequest, DeleteDueResponse](
 			httpClient,
 			baseURL+PeerServiceDeleteDueProcedure,
@@ -409,6 +419,7 @@ type peerServiceClient struct {
 	readClock          *connect.Client[ReadClockRequest, ReadClockResponse]
 	checkKept          *connect.Client[CheckKeptRequest, CheckKeptResponse]
 	confirmSuccessors  *connect.Client[ConfirmSuccessorsRequest, ConfirmSuccessorsResponse]
+	reportLosses       *connect.Client[ReportLossesRequest, ReportLossesResponse]
 	deleteDue          *connect.Client[DeleteDueRequest, DeleteDueResponse]
 	clearSnapshots     *connect.Client[ClearSnapshotsRequest, ClearSnapshotsResponse]
 	listShardHolds     *connect.Client[ListShardHoldsRequest, ListHoldsResponse]
@@ -685,6 +696,15 @@ func (c *peerServiceClient) ConfirmSuccessors(ctx context.Context, req *ConfirmS
 	return nil, err
 }
 
+// ReportLosses calls tidemark.v1.PeerService.ReportLosses.
+func (c *peerServiceClient) ReportLosses(ctx context.Context, req *ReportLossesRequest) (*ReportLossesResponse, error) {
+	response, err := c.reportLosses.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // DeleteDue calls tidemark.v1.PeerService.DeleteDue.
 func (c *peerServiceClient) DeleteDue(ctx context.Context, req *DeleteDueRequest) (*DeleteDueResponse, error) {
 	response, err := c.deleteDue.CallUnary(ctx, connect.NewRequest(req))
@@ -753,6 +773,7 @@ type PeerServiceHandler interface {
 	ReadClock(context.Context, *ReadClockRequest) (*ReadClockResponse, error)
 	CheckKept(context.Context, *CheckKeptRequest) (*CheckKeptResponse, error)
 	ConfirmSuccessors(context.Context, *ConfirmSuccessorsRequest) (*ConfirmSuccessorsResponse, error)
+	ReportLosses(context.Context, *ReportLossesRequest) (*ReportLossesResponse, error)
 	DeleteDue(context.Context, *DeleteDueRequest) (*DeleteDueResponse, error)
 	ClearSnapshots(context.Context, *ClearSnapshotsRequest) (*ClearSnapshotsResponse, error)
 	ListShardHolds(context.Context, *ListShardHoldsRequest) (*ListHoldsResponse, error)
@@ -946,6 +967,12 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(peerServiceMethods.ByName("ConfirmSuccessors")),
 		connect.WithHandlerOptions(opts...),
 	)
+	peerServiceReportLossesHandler := connect.NewUnaryHandlerSimple(
+		PeerServiceReportLossesProcedure,
+		svc.ReportLosses,
+		connect.WithSchema(peerServiceMethods.ByName("ReportLosses")),
+		connect.WithHandlerOptions(opts...),
+	)
 	peerServiceDeleteDueHandler := connect.NewUnaryHandlerSimple(
 		PeerServiceDeleteDueProcedure,
 		svc.DeleteDue,
@@ -1032,6 +1059,8 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 			peerServiceCheckKeptHandler.ServeHTTP(w, r)
 		case PeerServiceConfirmSuccessorsProcedure:
 			peerServiceConfirmSuccessorsHandler.ServeHTTP(w, r)
+		case PeerServiceReportLossesProcedure:
+			peerServiceReportLossesHandler.ServeHTTP(w, r)
 		case PeerServiceDeleteDueProcedure:
 			peerServiceDeleteDueHandler.ServeHTTP(w, r)
 		case PeerServiceClearSnapshotsProcedure:
@@ -1167,6 +1196,10 @@ func (UnimplementedPeerServiceHandler) CheckKept(context.Context, *CheckKeptRequ
 
 func (UnimplementedPeerServiceHandler) ConfirmSuccessors(context.Context, *ConfirmSuccessorsRequest) (*ConfirmSuccessorsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.ConfirmSuccessors is not implemented"))
+}
+
+func (UnimplementedPeerServiceHandler) ReportLosses(context.Context, *ReportLossesRequest) (*ReportLossesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.ReportLosses is not implemented"))
 }
 
 func (UnimplementedPeerServiceHandler) DeleteDue(context.Context, *DeleteDueRequest) (*DeleteDueResponse, error) {

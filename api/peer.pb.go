@@ -3161,6 +3161,103 @@ func (x *CheckKeptResponse) GetProblem() string {
 	return ""
 }
 
+// Tells a shard which layers of another are missing or damaged. It replaces that shard's last report.
+type ReportLossesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	From          uint32                 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
+	Layers        []string               `protobuf:"bytes,3,rep,name=layers,proto3" json:"layers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportLossesRequest) Reset() {
+	*x = ReportLossesRequest{}
+	mi := &file_peer_proto_msgTypes[56]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportLossesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportLossesRequest) ProtoMessage() {}
+
+func (x *ReportLossesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[56]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportLossesRequest.ProtoReflect.Descriptor instead.
+func (*ReportLossesRequest) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{56}
+}
+
+func (x *ReportLossesRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *ReportLossesRequest) GetFrom() uint32 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *ReportLossesRequest) GetLayers() []string {
+	if x != nil {
+		return x.Layers
+	}
+	return nil
+}
+
+type ReportLossesResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportLossesResponse) Reset() {
+	*x = ReportLossesResponse{}
+	mi := &file_peer_proto_msgTypes[57]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportLossesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportLossesResponse) ProtoMessage() {}
+
+func (x *ReportLossesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[57]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportLossesResponse.ProtoReflect.Descriptor instead.
+func (*ReportLossesResponse) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{57}
+}
+
 // Asks which of these snapshots are still there, just before others are deleted in their favour.
 type ConfirmSuccessorsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3172,7 +3269,7 @@ type ConfirmSuccessorsRequest struct {
 
 func (x *ConfirmSuccessorsRequest) Reset() {
 	*x = ConfirmSuccessorsRequest{}
-	mi := &file_peer_proto_msgTypes[56]
+	mi := &file_peer_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3184,7 +3281,7 @@ func (x *ConfirmSuccessorsRequest) String() string {
 func (*ConfirmSuccessorsRequest) ProtoMessage() {}
 
 func (x *ConfirmSuccessorsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[56]
+	mi := &file_peer_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3197,7 +3294,7 @@ func (x *ConfirmSuccessorsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmSuccessorsRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmSuccessorsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{56}
+	return file_peer_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *ConfirmSuccessorsRequest) GetShard() uint32 {
@@ -3223,7 +3320,7 @@ type ConfirmSuccessorsResponse struct {
 
 func (x *ConfirmSuccessorsResponse) Reset() {
 	*x = ConfirmSuccessorsResponse{}
-	mi := &file_peer_proto_msgTypes[57]
+	mi := &file_peer_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3235,7 +3332,7 @@ func (x *ConfirmSuccessorsResponse) String() string {
 func (*ConfirmSuccessorsResponse) ProtoMessage() {}
 
 func (x *ConfirmSuccessorsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[57]
+	mi := &file_peer_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3248,7 +3345,7 @@ func (x *ConfirmSuccessorsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmSuccessorsResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmSuccessorsResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{57}
+	return file_peer_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *ConfirmSuccessorsResponse) GetSnapshots() []*Snapshot {
@@ -3273,7 +3370,7 @@ type DeleteDueRequest struct {
 
 func (x *DeleteDueRequest) Reset() {
 	*x = DeleteDueRequest{}
-	mi := &file_peer_proto_msgTypes[58]
+	mi := &file_peer_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3285,7 +3382,7 @@ func (x *DeleteDueRequest) String() string {
 func (*DeleteDueRequest) ProtoMessage() {}
 
 func (x *DeleteDueRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[58]
+	mi := &file_peer_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3298,7 +3395,7 @@ func (x *DeleteDueRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteDueRequest.ProtoReflect.Descriptor instead.
 func (*DeleteDueRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{58}
+	return file_peer_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *DeleteDueRequest) GetShard() uint32 {
@@ -3354,7 +3451,7 @@ type Succession struct {
 
 func (x *Succession) Reset() {
 	*x = Succession{}
-	mi := &file_peer_proto_msgTypes[59]
+	mi := &file_peer_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3366,7 +3463,7 @@ func (x *Succession) String() string {
 func (*Succession) ProtoMessage() {}
 
 func (x *Succession) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[59]
+	mi := &file_peer_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3379,7 +3476,7 @@ func (x *Succession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Succession.ProtoReflect.Descriptor instead.
 func (*Succession) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{59}
+	return file_peer_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Succession) GetSnapshots() []string {
@@ -3405,7 +3502,7 @@ type DeleteDueResponse struct {
 
 func (x *DeleteDueResponse) Reset() {
 	*x = DeleteDueResponse{}
-	mi := &file_peer_proto_msgTypes[60]
+	mi := &file_peer_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3417,7 +3514,7 @@ func (x *DeleteDueResponse) String() string {
 func (*DeleteDueResponse) ProtoMessage() {}
 
 func (x *DeleteDueResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[60]
+	mi := &file_peer_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3430,7 +3527,7 @@ func (x *DeleteDueResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteDueResponse.ProtoReflect.Descriptor instead.
 func (*DeleteDueResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{60}
+	return file_peer_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *DeleteDueResponse) GetDeleted() int64 {
@@ -3449,7 +3546,7 @@ type ClearSnapshotsRequest struct {
 
 func (x *ClearSnapshotsRequest) Reset() {
 	*x = ClearSnapshotsRequest{}
-	mi := &file_peer_proto_msgTypes[61]
+	mi := &file_peer_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3461,7 +3558,7 @@ func (x *ClearSnapshotsRequest) String() string {
 func (*ClearSnapshotsRequest) ProtoMessage() {}
 
 func (x *ClearSnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[61]
+	mi := &file_peer_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3474,7 +3571,7 @@ func (x *ClearSnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearSnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*ClearSnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{61}
+	return file_peer_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *ClearSnapshotsRequest) GetIntents() []*Intent {
@@ -3494,7 +3591,7 @@ type ClearSnapshotsResponse struct {
 
 func (x *ClearSnapshotsResponse) Reset() {
 	*x = ClearSnapshotsResponse{}
-	mi := &file_peer_proto_msgTypes[62]
+	mi := &file_peer_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3506,7 +3603,7 @@ func (x *ClearSnapshotsResponse) String() string {
 func (*ClearSnapshotsResponse) ProtoMessage() {}
 
 func (x *ClearSnapshotsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[62]
+	mi := &file_peer_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3519,7 +3616,7 @@ func (x *ClearSnapshotsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearSnapshotsResponse.ProtoReflect.Descriptor instead.
 func (*ClearSnapshotsResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{62}
+	return file_peer_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *ClearSnapshotsResponse) GetNamed() []bool {
@@ -3547,7 +3644,7 @@ type ListShardHoldsRequest struct {
 
 func (x *ListShardHoldsRequest) Reset() {
 	*x = ListShardHoldsRequest{}
-	mi := &file_peer_proto_msgTypes[63]
+	mi := &file_peer_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3559,7 +3656,7 @@ func (x *ListShardHoldsRequest) String() string {
 func (*ListShardHoldsRequest) ProtoMessage() {}
 
 func (x *ListShardHoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[63]
+	mi := &file_peer_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3572,7 +3669,7 @@ func (x *ListShardHoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardHoldsRequest.ProtoReflect.Descriptor instead.
 func (*ListShardHoldsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{63}
+	return file_peer_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *ListShardHoldsRequest) GetShard() uint32 {
@@ -3602,7 +3699,7 @@ type ListShardSnapshotsRequest struct {
 
 func (x *ListShardSnapshotsRequest) Reset() {
 	*x = ListShardSnapshotsRequest{}
-	mi := &file_peer_proto_msgTypes[64]
+	mi := &file_peer_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3614,7 +3711,7 @@ func (x *ListShardSnapshotsRequest) String() string {
 func (*ListShardSnapshotsRequest) ProtoMessage() {}
 
 func (x *ListShardSnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[64]
+	mi := &file_peer_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3627,7 +3724,7 @@ func (x *ListShardSnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardSnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*ListShardSnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{64}
+	return file_peer_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *ListShardSnapshotsRequest) GetShard() uint32 {
@@ -3862,7 +3959,12 @@ const file_peer_proto_rawDesc = "" +
 	"\tsnapshots\x18\x02 \x03(\tR\tsnapshots\"A\n" +
 	"\x11CheckKeptResponse\x12\x12\n" +
 	"\x04kept\x18\x01 \x03(\tR\x04kept\x12\x18\n" +
-	"\aproblem\x18\x02 \x01(\tR\aproblem\"N\n" +
+	"\aproblem\x18\x02 \x01(\tR\aproblem\"W\n" +
+	"\x13ReportLossesRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
+	"\x04from\x18\x02 \x01(\rR\x04from\x12\x16\n" +
+	"\x06layers\x18\x03 \x03(\tR\x06layers\"\x16\n" +
+	"\x14ReportLossesResponse\"N\n" +
 	"\x18ConfirmSuccessorsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1c\n" +
 	"\tsnapshots\x18\x02 \x03(\tR\tsnapshots\"P\n" +
@@ -3894,7 +3996,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x19ListShardSnapshotsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12;\n" +
 	"\arequest\x18\x02 \x01(\v2!.tidemark.v1.ListSnapshotsRequestR\arequest\x12\x14\n" +
-	"\x05share\x182 \x01(\tR\x05share2\xa0\x15\n" +
+	"\x05share\x182 \x01(\tR\x05share2\xf5\x15\n" +
 	"\vPeerService\x12P\n" +
 	"\fAddForwarded\x12 .tidemark.v1.AddForwardedRequest\x1a\x1e.tidemark.v1.AddLayersResponse\x12Y\n" +
 	"\x0eExpireForwards\x12\".tidemark.v1.ExpireForwardsRequest\x1a#.tidemark.v1.ExpireForwardsResponse\x12F\n" +
@@ -3927,7 +4029,8 @@ const file_peer_proto_rawDesc = "" +
 	"\rReadRetention\x12!.tidemark.v1.ReadRetentionRequest\x1a\".tidemark.v1.ReadRetentionResponse\x12J\n" +
 	"\tReadClock\x12\x1d.tidemark.v1.ReadClockRequest\x1a\x1e.tidemark.v1.ReadClockResponse\x12J\n" +
 	"\tCheckKept\x12\x1d.tidemark.v1.CheckKeptRequest\x1a\x1e.tidemark.v1.CheckKeptResponse\x12b\n" +
-	"\x11ConfirmSuccessors\x12%.tidemark.v1.ConfirmSuccessorsRequest\x1a&.tidemark.v1.ConfirmSuccessorsResponse\x12J\n" +
+	"\x11ConfirmSuccessors\x12%.tidemark.v1.ConfirmSuccessorsRequest\x1a&.tidemark.v1.ConfirmSuccessorsResponse\x12S\n" +
+	"\fReportLosses\x12 .tidemark.v1.ReportLossesRequest\x1a!.tidemark.v1.ReportLossesResponse\x12J\n" +
 	"\tDeleteDue\x12\x1d.tidemark.v1.DeleteDueRequest\x1a\x1e.tidemark.v1.DeleteDueResponse\x12Y\n" +
 	"\x0eClearSnapshots\x12\".tidemark.v1.ClearSnapshotsRequest\x1a#.tidemark.v1.ClearSnapshotsResponse\x12T\n" +
 	"\x0eListShardHolds\x12\".tidemark.v1.ListShardHoldsRequest\x1a\x1e.tidemark.v1.ListHoldsResponse\x12`\n" +
@@ -3945,7 +4048,7 @@ func file_peer_proto_rawDescGZIP() []byte {
 	return file_peer_proto_rawDescData
 }
 
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 66)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 68)
 var file_peer_proto_goTypes = []any{
 	(*AddForwardedRequest)(nil),       // 0: tidemark.v1.AddForwardedRequest
 	(*LookUpAgeRequest)(nil),          // 1: tidemark.v1.LookUpAgeRequest
@@ -4003,42 +4106,44 @@ var file_peer_proto_goTypes = []any{
 	(*ReadClockResponse)(nil),         // 53: tidemark.v1.ReadClockResponse
 	(*CheckKeptRequest)(nil),          // 54: tidemark.v1.CheckKeptRequest
 	(*CheckKeptResponse)(nil),         // 55: tidemark.v1.CheckKeptResponse
-	(*ConfirmSuccessorsRequest)(nil),  // 56: tidemark.v1.ConfirmSuccessorsRequest
-	(*ConfirmSuccessorsResponse)(nil), // 57: tidemark.v1.ConfirmSuccessorsResponse
-	(*DeleteDueRequest)(nil),          // 58: tidemark.v1.DeleteDueRequest
-	(*Succession)(nil),                // 59: tidemark.v1.Succession
-	(*DeleteDueResponse)(nil),         // 60: tidemark.v1.DeleteDueResponse
-	(*ClearSnapshotsRequest)(nil),     // 61: tidemark.v1.ClearSnapshotsRequest
-	(*ClearSnapshotsResponse)(nil),    // 62: tidemark.v1.ClearSnapshotsResponse
-	(*ListShardHoldsRequest)(nil),     // 63: tidemark.v1.ListShardHoldsRequest
-	(*ListShardSnapshotsRequest)(nil), // 64: tidemark.v1.ListShardSnapshotsRequest
-	nil,                               // 65: tidemark.v1.ReadHoldersResponse.HoldersEntry
-	(*AddLayersRequest)(nil),          // 66: tidemark.v1.AddLayersRequest
-	(*Terms)(nil),                     // 67: tidemark.v1.Terms
-	(*Dropped)(nil),                   // 68: tidemark.v1.Dropped
-	(*Relative)(nil),                  // 69: tidemark.v1.Relative
-	(*Hold)(nil),                      // 70: tidemark.v1.Hold
-	(*Quota)(nil),                     // 71: tidemark.v1.Quota
-	(*RetentionRule)(nil),             // 72: tidemark.v1.RetentionRule
-	(*Snapshot)(nil),                  // 73: tidemark.v1.Snapshot
-	(*ListHoldsRequest)(nil),          // 74: tidemark.v1.ListHoldsRequest
-	(*ListSnapshotsRequest)(nil),      // 75: tidemark.v1.ListSnapshotsRequest
-	(*Holder)(nil),                    // 76: tidemark.v1.Holder
-	(*AddLayersResponse)(nil),         // 77: tidemark.v1.AddLayersResponse
-	(*PinResponse)(nil),               // 78: tidemark.v1.PinResponse
-	(*ReleaseResponse)(nil),           // 79: tidemark.v1.ReleaseResponse
-	(*Ownership)(nil),                 // 80: tidemark.v1.Ownership
-	(*NodeStatus)(nil),                // 81: tidemark.v1.NodeStatus
-	(*ListSuspectsResponse)(nil),      // 82: tidemark.v1.ListSuspectsResponse
-	(*ListHoldsResponse)(nil),         // 83: tidemark.v1.ListHoldsResponse
-	(*ListSnapshotsResponse)(nil),     // 84: tidemark.v1.ListSnapshotsResponse
+	(*ReportLossesRequest)(nil),       // 56: tidemark.v1.ReportLossesRequest
+	(*ReportLossesResponse)(nil),      // 57: tidemark.v1.ReportLossesResponse
+	(*ConfirmSuccessorsRequest)(nil),  // 58: tidemark.v1.ConfirmSuccessorsRequest
+	(*ConfirmSuccessorsResponse)(nil), // 59: tidemark.v1.ConfirmSuccessorsResponse
+	(*DeleteDueRequest)(nil),          // 60: tidemark.v1.DeleteDueRequest
+	(*Succession)(nil),                // 61: tidemark.v1.Succession
+	(*DeleteDueResponse)(nil),         // 62: tidemark.v1.DeleteDueResponse
+	(*ClearSnapshotsRequest)(nil),     // 63: tidemark.v1.ClearSnapshotsRequest
+	(*ClearSnapshotsResponse)(nil),    // 64: tidemark.v1.ClearSnapshotsResponse
+	(*ListShardHoldsRequest)(nil),     // 65: tidemark.v1.ListShardHoldsRequest
+	(*ListShardSnapshotsRequest)(nil), // 66: tidemark.v1.ListShardSnapshotsRequest
+	nil,                               // 67: tidemark.v1.ReadHoldersResponse.HoldersEntry
+	(*AddLayersRequest)(nil),          // 68: tidemark.v1.AddLayersRequest
+	(*Terms)(nil),                     // 69: tidemark.v1.Terms
+	(*Dropped)(nil),                   // 70: tidemark.v1.Dropped
+	(*Relative)(nil),                  // 71: tidemark.v1.Relative
+	(*Hold)(nil),                      // 72: tidemark.v1.Hold
+	(*Quota)(nil),                     // 73: tidemark.v1.Quota
+	(*RetentionRule)(nil),             // 74: tidemark.v1.RetentionRule
+	(*Snapshot)(nil),                  // 75: tidemark.v1.Snapshot
+	(*ListHoldsRequest)(nil),          // 76: tidemark.v1.ListHoldsRequest
+	(*ListSnapshotsRequest)(nil),      // 77: tidemark.v1.ListSnapshotsRequest
+	(*Holder)(nil),                    // 78: tidemark.v1.Holder
+	(*AddLayersResponse)(nil),         // 79: tidemark.v1.AddLayersResponse
+	(*PinResponse)(nil),               // 80: tidemark.v1.PinResponse
+	(*ReleaseResponse)(nil),           // 81: tidemark.v1.ReleaseResponse
+	(*Ownership)(nil),                 // 82: tidemark.v1.Ownership
+	(*NodeStatus)(nil),                // 83: tidemark.v1.NodeStatus
+	(*ListSuspectsResponse)(nil),      // 84: tidemark.v1.ListSuspectsResponse
+	(*ListHoldsResponse)(nil),         // 85: tidemark.v1.ListHoldsResponse
+	(*ListSnapshotsResponse)(nil),     // 86: tidemark.v1.ListSnapshotsResponse
 }
 var file_peer_proto_depIdxs = []int32{
-	66, // 0: tidemark.v1.AddForwardedRequest.request:type_name -> tidemark.v1.AddLayersRequest
-	67, // 1: tidemark.v1.AddForwardedRequest.terms:type_name -> tidemark.v1.Terms
-	67, // 2: tidemark.v1.LookUpHoldResponse.terms:type_name -> tidemark.v1.Terms
+	68, // 0: tidemark.v1.AddForwardedRequest.request:type_name -> tidemark.v1.AddLayersRequest
+	69, // 1: tidemark.v1.AddForwardedRequest.terms:type_name -> tidemark.v1.Terms
+	69, // 2: tidemark.v1.LookUpHoldResponse.terms:type_name -> tidemark.v1.Terms
 	14, // 3: tidemark.v1.CompareLoadsResponse.loads:type_name -> tidemark.v1.ShardLoad
-	68, // 4: tidemark.v1.RecoverShardResponse.dropped:type_name -> tidemark.v1.Dropped
+	70, // 4: tidemark.v1.RecoverShardResponse.dropped:type_name -> tidemark.v1.Dropped
 	24, // 5: tidemark.v1.RecoverShardResponse.broken:type_name -> tidemark.v1.Link
 	24, // 6: tidemark.v1.ResyncRequest.links:type_name -> tidemark.v1.Link
 	24, // 7: tidemark.v1.ResyncResponse.unheld:type_name -> tidemark.v1.Link
@@ -4049,23 +4154,23 @@ var file_peer_proto_depIdxs = []int32{
 	24, // 12: tidemark.v1.FindLinksResponse.present:type_name -> tidemark.v1.Link
 	29, // 13: tidemark.v1.FindLinksResponse.challenge:type_name -> tidemark.v1.RecordChallenge
 	33, // 14: tidemark.v1.ReadReferencesResponse.references:type_name -> tidemark.v1.References
-	69, // 15: tidemark.v1.References.relative:type_name -> tidemark.v1.Relative
-	70, // 16: tidemark.v1.FindHoldsResponse.holds:type_name -> tidemark.v1.Hold
-	65, // 17: tidemark.v1.ReadHoldersResponse.holders:type_name -> tidemark.v1.ReadHoldersResponse.HoldersEntry
+	71, // 15: tidemark.v1.References.relative:type_name -> tidemark.v1.Relative
+	72, // 16: tidemark.v1.FindHoldsResponse.holds:type_name -> tidemark.v1.Hold
+	67, // 17: tidemark.v1.ReadHoldersResponse.holders:type_name -> tidemark.v1.ReadHoldersResponse.HoldersEntry
 	42, // 18: tidemark.v1.UsageReport.accounts:type_name -> tidemark.v1.AccountReport
 	43, // 19: tidemark.v1.AccountReport.wants:type_name -> tidemark.v1.UsageWant
 	45, // 20: tidemark.v1.UsageReply.accounts:type_name -> tidemark.v1.AccountReply
 	47, // 21: tidemark.v1.UsageReply.policies:type_name -> tidemark.v1.AccountPolicy
 	46, // 22: tidemark.v1.AccountReply.answers:type_name -> tidemark.v1.WantAnswer
 	47, // 23: tidemark.v1.AccountReply.policy:type_name -> tidemark.v1.AccountPolicy
-	71, // 24: tidemark.v1.AccountPolicy.quota:type_name -> tidemark.v1.Quota
-	72, // 25: tidemark.v1.ReadRetentionResponse.rule:type_name -> tidemark.v1.RetentionRule
-	73, // 26: tidemark.v1.ConfirmSuccessorsResponse.snapshots:type_name -> tidemark.v1.Snapshot
-	59, // 27: tidemark.v1.DeleteDueRequest.successions:type_name -> tidemark.v1.Succession
+	73, // 24: tidemark.v1.AccountPolicy.quota:type_name -> tidemark.v1.Quota
+	74, // 25: tidemark.v1.ReadRetentionResponse.rule:type_name -> tidemark.v1.RetentionRule
+	75, // 26: tidemark.v1.ConfirmSuccessorsResponse.snapshots:type_name -> tidemark.v1.Snapshot
+	61, // 27: tidemark.v1.DeleteDueRequest.successions:type_name -> tidemark.v1.Succession
 	39, // 28: tidemark.v1.ClearSnapshotsRequest.intents:type_name -> tidemark.v1.Intent
-	74, // 29: tidemark.v1.ListShardHoldsRequest.request:type_name -> tidemark.v1.ListHoldsRequest
-	75, // 30: tidemark.v1.ListShardSnapshotsRequest.request:type_name -> tidemark.v1.ListSnapshotsRequest
-	76, // 31: tidemark.v1.ReadHoldersResponse.HoldersEntry.value:type_name -> tidemark.v1.Holder
+	76, // 29: tidemark.v1.ListShardHoldsRequest.request:type_name -> tidemark.v1.ListHoldsRequest
+	77, // 30: tidemark.v1.ListShardSnapshotsRequest.request:type_name -> tidemark.v1.ListSnapshotsRequest
+	78, // 31: tidemark.v1.ReadHoldersResponse.HoldersEntry.value:type_name -> tidemark.v1.Holder
 	0,  // 32: tidemark.v1.PeerService.AddForwarded:input_type -> tidemark.v1.AddForwardedRequest
 	5,  // 33: tidemark.v1.PeerService.ExpireForwards:input_type -> tidemark.v1.ExpireForwardsRequest
 	7,  // 34: tidemark.v1.PeerService.PinForLink:input_type -> tidemark.v1.PinForLinkRequest
@@ -4095,47 +4200,49 @@ var file_peer_proto_depIdxs = []int32{
 	50, // 58: tidemark.v1.PeerService.ReadRetention:input_type -> tidemark.v1.ReadRetentionRequest
 	52, // 59: tidemark.v1.PeerService.ReadClock:input_type -> tidemark.v1.ReadClockRequest
 	54, // 60: tidemark.v1.PeerService.CheckKept:input_type -> tidemark.v1.CheckKeptRequest
-	56, // 61: tidemark.v1.PeerService.ConfirmSuccessors:input_type -> tidemark.v1.ConfirmSuccessorsRequest
-	58, // 62: tidemark.v1.PeerService.DeleteDue:input_type -> tidemark.v1.DeleteDueRequest
-	61, // 63: tidemark.v1.PeerService.ClearSnapshots:input_type -> tidemark.v1.ClearSnapshotsRequest
-	63, // 64: tidemark.v1.PeerService.ListShardHolds:input_type -> tidemark.v1.ListShardHoldsRequest
-	64, // 65: tidemark.v1.PeerService.ListShardSnapshots:input_type -> tidemark.v1.ListShardSnapshotsRequest
-	77, // 66: tidemark.v1.PeerService.AddForwarded:output_type -> tidemark.v1.AddLayersResponse
-	6,  // 67: tidemark.v1.PeerService.ExpireForwards:output_type -> tidemark.v1.ExpireForwardsResponse
-	78, // 68: tidemark.v1.PeerService.PinForLink:output_type -> tidemark.v1.PinResponse
-	79, // 69: tidemark.v1.PeerService.ReleaseLink:output_type -> tidemark.v1.ReleaseResponse
-	13, // 70: tidemark.v1.PeerService.CountShards:output_type -> tidemark.v1.CountShardsResponse
-	15, // 71: tidemark.v1.PeerService.CompareLoads:output_type -> tidemark.v1.CompareLoadsResponse
-	17, // 72: tidemark.v1.PeerService.JoinShard:output_type -> tidemark.v1.JoinShardResponse
-	19, // 73: tidemark.v1.PeerService.RefuseHolder:output_type -> tidemark.v1.RefuseHolderResponse
-	21, // 74: tidemark.v1.PeerService.ListHosts:output_type -> tidemark.v1.ListHostsResponse
-	80, // 75: tidemark.v1.PeerService.GetOwnership:output_type -> tidemark.v1.Ownership
-	11, // 76: tidemark.v1.PeerService.WriteFinalRecord:output_type -> tidemark.v1.WriteFinalRecordResponse
-	23, // 77: tidemark.v1.PeerService.RecoverShard:output_type -> tidemark.v1.RecoverShardResponse
-	26, // 78: tidemark.v1.PeerService.Resync:output_type -> tidemark.v1.ResyncResponse
-	28, // 79: tidemark.v1.PeerService.FindLinks:output_type -> tidemark.v1.FindLinksResponse
-	81, // 80: tidemark.v1.PeerService.DescribeNode:output_type -> tidemark.v1.NodeStatus
-	32, // 81: tidemark.v1.PeerService.ReadReferences:output_type -> tidemark.v1.ReadReferencesResponse
-	35, // 82: tidemark.v1.PeerService.FindHolds:output_type -> tidemark.v1.FindHoldsResponse
-	37, // 83: tidemark.v1.PeerService.ReadHolders:output_type -> tidemark.v1.ReadHoldersResponse
-	82, // 84: tidemark.v1.PeerService.WeighHolders:output_type -> tidemark.v1.ListSuspectsResponse
-	73, // 85: tidemark.v1.PeerService.LookUpAge:output_type -> tidemark.v1.Snapshot
-	73, // 86: tidemark.v1.PeerService.CheckCopy:output_type -> tidemark.v1.Snapshot
-	4,  // 87: tidemark.v1.PeerService.LookUpHold:output_type -> tidemark.v1.LookUpHoldResponse
-	40, // 88: tidemark.v1.PeerService.PrepareSnapshot:output_type -> tidemark.v1.IntentResponse
-	40, // 89: tidemark.v1.PeerService.ClearSnapshot:output_type -> tidemark.v1.IntentResponse
-	44, // 90: tidemark.v1.PeerService.ReportUsage:output_type -> tidemark.v1.UsageReply
-	49, // 91: tidemark.v1.PeerService.SyncUsage:output_type -> tidemark.v1.SyncUsageResponse
-	51, // 92: tidemark.v1.PeerService.ReadRetention:output_type -> tidemark.v1.ReadRetentionResponse
-	53, // 93: tidemark.v1.PeerService.ReadClock:output_type -> tidemark.v1.ReadClockResponse
-	55, // 94: tidemark.v1.PeerService.CheckKept:output_type -> tidemark.v1.CheckKeptResponse
-	57, // 95: tidemark.v1.PeerService.ConfirmSuccessors:output_type -> tidemark.v1.ConfirmSuccessorsResponse
-	60, // 96: tidemark.v1.PeerService.DeleteDue:output_type -> tidemark.v1.DeleteDueResponse
-	62, // 97: tidemark.v1.PeerService.ClearSnapshots:output_type -> tidemark.v1.ClearSnapshotsResponse
-	83, // 98: tidemark.v1.PeerService.ListShardHolds:output_type -> tidemark.v1.ListHoldsResponse
-	84, // 99: tidemark.v1.PeerService.ListShardSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
-	66, // [66:100] is the sub-list for method output_type
-	32, // [32:66] is the sub-list for method input_type
+	58, // 61: tidemark.v1.PeerService.ConfirmSuccessors:input_type -> tidemark.v1.ConfirmSuccessorsRequest
+	56, // 62: tidemark.v1.PeerService.ReportLosses:input_type -> tidemark.v1.ReportLossesRequest
+	60, // 63: tidemark.v1.PeerService.DeleteDue:input_type -> tidemark.v1.DeleteDueRequest
+	63, // 64: tidemark.v1.PeerService.ClearSnapshots:input_type -> tidemark.v1.ClearSnapshotsRequest
+	65, // 65: tidemark.v1.PeerService.ListShardHolds:input_type -> tidemark.v1.ListShardHoldsRequest
+	66, // 66: tidemark.v1.PeerService.ListShardSnapshots:input_type -> tidemark.v1.ListShardSnapshotsRequest
+	79, // 67: tidemark.v1.PeerService.AddForwarded:output_type -> tidemark.v1.AddLayersResponse
+	6,  // 68: tidemark.v1.PeerService.ExpireForwards:output_type -> tidemark.v1.ExpireForwardsResponse
+	80, // 69: tidemark.v1.PeerService.PinForLink:output_type -> tidemark.v1.PinResponse
+	81, // 70: tidemark.v1.PeerService.ReleaseLink:output_type -> tidemark.v1.ReleaseResponse
+	13, // 71: tidemark.v1.PeerService.CountShards:output_type -> tidemark.v1.CountShardsResponse
+	15, // 72: tidemark.v1.PeerService.CompareLoads:output_type -> tidemark.v1.CompareLoadsResponse
+	17, // 73: tidemark.v1.PeerService.JoinShard:output_type -> tidemark.v1.JoinShardResponse
+	19, // 74: tidemark.v1.PeerService.RefuseHolder:output_type -> tidemark.v1.RefuseHolderResponse
+	21, // 75: tidemark.v1.PeerService.ListHosts:output_type -> tidemark.v1.ListHostsResponse
+	82, // 76: tidemark.v1.PeerService.GetOwnership:output_type -> tidemark.v1.Ownership
+	11, // 77: tidemark.v1.PeerService.WriteFinalRecord:output_type -> tidemark.v1.WriteFinalRecordResponse
+	23, // 78: tidemark.v1.PeerService.RecoverShard:output_type -> tidemark.v1.RecoverShardResponse
+	26, // 79: tidemark.v1.PeerService.Resync:output_type -> tidemark.v1.ResyncResponse
+	28, // 80: tidemark.v1.PeerService.FindLinks:output_type -> tidemark.v1.FindLinksResponse
+	83, // 81: tidemark.v1.PeerService.DescribeNode:output_type -> tidemark.v1.NodeStatus
+	32, // 82: tidemark.v1.PeerService.ReadReferences:output_type -> tidemark.v1.ReadReferencesResponse
+	35, // 83: tidemark.v1.PeerService.FindHolds:output_type -> tidemark.v1.FindHoldsResponse
+	37, // 84: tidemark.v1.PeerService.ReadHolders:output_type -> tidemark.v1.ReadHoldersResponse
+	84, // 85: tidemark.v1.PeerService.WeighHolders:output_type -> tidemark.v1.ListSuspectsResponse
+	75, // 86: tidemark.v1.PeerService.LookUpAge:output_type -> tidemark.v1.Snapshot
+	75, // 87: tidemark.v1.PeerService.CheckCopy:output_type -> tidemark.v1.Snapshot
+	4,  // 88: tidemark.v1.PeerService.LookUpHold:output_type -> tidemark.v1.LookUpHoldResponse
+	40, // 89: tidemark.v1.PeerService.PrepareSnapshot:output_type -> tidemark.v1.IntentResponse
+	40, // 90: tidemark.v1.PeerService.ClearSnapshot:output_type -> tidemark.v1.IntentResponse
+	44, // 91: tidemark.v1.PeerService.ReportUsage:output_type -> tidemark.v1.UsageReply
+	49, // 92: tidemark.v1.PeerService.SyncUsage:output_type -> tidemark.v1.SyncUsageResponse
+	51, // 93: tidemark.v1.PeerService.ReadRetention:output_type -> tidemark.v1.ReadRetentionResponse
+	53, // 94: tidemark.v1.PeerService.ReadClock:output_type -> tidemark.v1.ReadClockResponse
+	55, // 95: tidemark.v1.PeerService.CheckKept:output_type -> tidemark.v1.CheckKeptResponse
+	59, // 96: tidemark.v1.PeerService.ConfirmSuccessors:output_type -> tidemark.v1.ConfirmSuccessorsResponse
+	57, // 97: tidemark.v1.PeerService.ReportLosses:output_type -> tidemark.v1.ReportLossesResponse
+	62, // 98: tidemark.v1.PeerService.DeleteDue:output_type -> tidemark.v1.DeleteDueResponse
+	64, // 99: tidemark.v1.PeerService.ClearSnapshots:output_type -> tidemark.v1.ClearSnapshotsResponse
+	85, // 100: tidemark.v1.PeerService.ListShardHolds:output_type -> tidemark.v1.ListHoldsResponse
+	86, // 101: tidemark.v1.PeerService.ListShardSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
+	67, // [67:102] is the sub-list for method output_type
+	32, // [32:67] is the sub-list for method input_type
 	32, // [32:32] is the sub-list for extension type_name
 	32, // [32:32] is the sub-list for extension extendee
 	0,  // [0:32] is the sub-list for field type_name
@@ -4158,7 +4265,7 @@ func file_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   66,
+			NumMessages:   68,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -50,6 +50,29 @@ func TestNoPublishIsConfirmedOnALayerKnownToBeLost(t *testing.T) {
 	w.check(readAll(w.ctx, w.pin(snapshot.Id)))
 }
 
+// The same holds if the lost layer is on another shard than the new ones.
+func TestNoPublishIsConfirmedOnALayerThatAnotherShardHasLost(t *testing.T) {
+	t.Parallel()
+	w, _ := startOwned(t, local.Options{Nodes: 1, Shards: 2})
+	template := w.publish("", 1)
+	forks := w.forkAbroad(template)
+	abroad := forks[len(forks)-1]
+	draft := w.add(abroad.Head, randomLayers(1)...)
+	w.check(draft.Upload(w.ctx))
+	putBack := w.takeAway(template.layers[0])
+	eventually(w, "the other shard has heard of the loss", func() bool {
+		found, _, err := w.sdk.Snapshot(w.ctx, abroad.Id)
+		w.check(err)
+		return found.Missing
+	})
+	_, err := draft.Publish(w.within(2*time.Second), w.namespace(), nil)
+	w.wantError(err, api.Unavailable)
+	putBack()
+	w.cli(0, "fsck")
+	_, err = draft.Publish(w.ctx, w.namespace(), nil)
+	w.check(err)
+}
+
 // takeAway removes a layer's object from the store's disk, and returns a function that puts it back.
 func (w *world) takeAway(l *api.Layer) (putBack func()) {
 	path := objectPath(w.store, l.Key)

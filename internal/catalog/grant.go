@@ -292,12 +292,3 @@ func (tx *Tx) requireWhole(head ids.Layer) error {
 	}
 	return nil
 }
-
-// requireIntact is requireWhole for a snapshot, which promises that its chain can be restored. So
-// an alarm counts too.
-func (tx *Tx) requireIntact(head ids.Layer) error {
-	if _, found := tx.FindingIn(tx.State, head); found {
-		return schema.ErrMissing
-	}
-	return nil
-}

@@ -23,6 +23,9 @@ type Publish struct {
 	// These are what other shards have said about the snapshots that the request names.
 	After  int64            // the creation time of the one that it follows, or 0
 	CopyOf *policy.Original // nil unless it is a copy
+
+	// LostElsewhere, if set, reports whether another shard has said that a layer of a chain is missing.
+	LostElsewhere func(v *schema.View, head ids.Layer) bool
 }
 
 // Publish seals the head if need be, and makes a snapshot of it. The snapshot is a reference, so
@@ -36,7 +39,7 @@ func (tx *Tx) Publish(req Publish, verdicts Verdicts) (schema.Snapshot, error) {
 		if err := tx.Seal(req.Head, verdicts); err != nil {
 			return schema.TokenRecord{}, err
 		}
-		if err := cmp.Or(tx.requireIntact(req.Head), tx.MayIssue()); err != nil {
+		if err := cmp.Or(tx.requireIntact(req), tx.MayIssue()); err != nil {
 			return schema.TokenRecord{}, err
 		}
 		publication := policy.Publication{
@@ -68,6 +71,16 @@ func (tx *Tx) Publish(req Publish, verdicts Verdicts) (schema.Snapshot, error) {
 	s.LatestCreated = today.LatestCreated
 	s.Origin = today.Origin
 	return s, nil
+}
+
+// requireIntact is requireWhole for a snapshot, which promises that its chain can be restored. So
+// an alarm counts too.
+func (tx *Tx) requireIntact(req Publish) error {
+	_, found := tx.FindingIn(tx.State, req.Head)
+	if found || req.LostElsewhere != nil && req.LostElsewhere(&tx.View, req.Head) {
+		return schema.ErrMissing
+	}
+	return nil
 }
 
 // PutSnapshot writes a snapshot and its reference. The caller has checked that the head is

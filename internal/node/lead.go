@@ -105,7 +105,7 @@ func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) er
 		defer n.router.Lead(local)()
 		task.Run(ctx, log, slices.Concat(
 			owner.Tasks(), local.Tasks(collector.DefaultSizes.Batch), local.Recoverer.Tasks(),
-			local.Collector.Tasks(), local.Scrubber.Tasks(), []task.Task{local.Collector.Brake(), local.KeyScan()},
+			local.Collector.Tasks(), local.Scrubber.Tasks(), []task.Task{local.Collector.Brake(), local.KeyScan(), local.LossReports()},
 		))
 		return nil
 	})

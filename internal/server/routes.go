@@ -180,6 +180,10 @@ func (c calls) CheckCopy(ctx context.Context, req *api.CheckCopyRequest) (*api.S
 	return via((*Local).CheckCopy, (*peer).CheckCopy).byID(ctx, c, "snapshot", req.Snapshot, req)
 }
 
+func (c calls) ReportLosses(ctx context.Context, req *api.ReportLossesRequest) (*api.ReportLossesResponse, error) {
+	return via((*Local).ReportLosses, (*peer).ReportLosses).on(ctx, c, req.Shard, req)
+}
+
 func (c calls) LookUpHold(ctx context.Context, req *api.LookUpHoldRequest) (*api.LookUpHoldResponse, error) {
 	return via((*Local).LookUpHold, (*peer).LookUpHold).byID(ctx, c, "cited_holds", req.Hold, req)
 }

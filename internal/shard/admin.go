@@ -42,6 +42,9 @@ func (s *Shard) ResumeCollector(ctx context.Context, req *api.ResumeCollectorReq
 		if tx.State.PausedTwice() && !req.GetAlarm() && !req.GetRestored() {
 			return nil, api.Errorf(api.InvalidArgument, "it is paused by an alarm as well as by an operator (%s); deal with that, and then use gc resume --alarm", tx.State.WhyPaused())
 		}
+		if tx.State.Recovery.NotResumed() && tx.State.Losses.Alarms > 0 { // as in allWhole
+			return nil, api.Errorf(api.InvalidArgument, "shard %d has missing layers; put them back, or give them up with tidemark gc accept-loss", s.ID)
+		}
 		if err := recovery.End(tx, req.GetRestored()); err != nil {
 			return nil, api.Errorf(api.InvalidArgument, "%v", err)
 		}

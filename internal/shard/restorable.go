@@ -46,7 +46,7 @@ func (s *Shard) lookUpSuccessor(view catalog.Committed, state *schema.State, id 
 		return successor{problem: gone}
 	}
 	found := successor{snapshot: snapshot, chain: view.Chain(snapshot.Head)}
-	switch finding, missing := view.FindingIn(state, snapshot.Head); {
+	switch finding, missing := s.findingIn(view.View, state, snapshot.Head); {
 	case finding.Damaged:
 		found.problem = api.Errorf(api.InvalidArgument, "a layer of snapshot %v is missing or damaged; run tidemark fsck", id)
 	case missing: // one 404 may be all that is known

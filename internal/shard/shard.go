@@ -63,6 +63,7 @@ type Shard struct {
 	recentParents [1 << 13]atomic.Uint64
 	keyScan       keyScan
 	replacements  replacements
+	foreignLosses foreignLosses
 }
 
 // decide runs f as a decision of the arbiter. It refuses every call, even a read, unless this

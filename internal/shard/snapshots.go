@@ -41,6 +41,7 @@ func (s *Shard) Publish(ctx context.Context, req *api.PublishRequest) (*api.Publ
 		return nil, err
 	}
 	publish.Key = key
+	publish.LostElsewhere = s.foreignLosses.touch
 	permit, denied := s.Grants.Publish(ctx, lookUps{s}, req)
 	applyPermit(&publish.Request, permit, denied)
 	publisher := publisherOf(req, permit.Terms)
@@ -173,7 +174,7 @@ func (s *Shard) GetSnapshot(ctx context.Context, req *api.GetSnapshotRequest) (*
 		w.snapshot, err = tx.Snapshot(id)
 		if err == nil {
 			w.chain = tx.Chain(w.snapshot.Head)
-			_, w.missing = tx.FindingIn(tx.State, w.snapshot.Head)
+			_, w.missing = s.findingIn(&tx.View, tx.State, w.snapshot.Head)
 		}
 		return w, err
 	})
@@ -243,7 +244,7 @@ func (s *Shard) snapshotsReply(view catalog.Committed, query names.Query, req *a
 			}
 		}
 		listed := snapshotReply(snapshot)
-		_, listed.Missing = view.FindingIn(&state, snapshot.Head)
+		_, listed.Missing = s.findingIn(view.View, &state, snapshot.Head)
 		for _, e := range chain {
 			listed.Size = listed.Size + e.Spec.Size
 			listed.Depth = listed.Depth + 1

@@ -2,8 +2,8 @@
 
 - **Bugs:** C6
 - **Status:** fixed
-- **Tests:** `TestNoPublishIsConfirmedOnALayerKnownToBeLost` in `test`
-- **Cost:** Publishes on a chain wait while it has an alarm, even a false one, and after `gc resume` so do its pins.
+- **Tests:** `TestNoPublishIsConfirmedOnALayerKnownToBeLost` and `TestNoPublishIsConfirmedOnALayerThatAnotherShardHasLost` in `test`
+- **Cost:** Publishes on a chain wait while it has an alarm, even a false one, after `gc resume` so do its pins, and a shard with missing layers makes a new call to every other each second.
 
 ## How it showed
 
@@ -17,3 +17,8 @@
 
 `Tx.Publish` asks `View.FindingIn`, which counts alarms, and answers `unavailable`. The flag `missing` comes from the same test.
 `gc resume` turns an alarm into an ordinary missing layer, which stays until its object is seen or given up.
+A shard that has missing layers tells the other shards every second (`ReportLosses`), since descendants may be anywhere.
+
+## What is left
+
+Another shard hears of a loss about a second late, and so does its next leader. It forgets after 30 s without a report, and hears of at most 10,000 layers of each shard.

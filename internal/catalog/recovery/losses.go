@@ -126,9 +126,10 @@ func dismissAlarms(tx *catalog.Tx) {
 			var f schema.Finding
 			found := tx.Get(schema.MissingKey(id), &f)
 			if found && f.Alarm {
-				tx.UnmarkMissing(id)
 				f.Alarm = false
-				markMissing(tx, id, f)
+				tx.PutRow(schema.MissingKey(id), &f)
+				tx.State.Losses.Alarms--
+				tx.State.Losses.Missing++
 			}
 		}
 		after = missing[len(missing)-1]
