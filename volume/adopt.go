@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -23,7 +24,7 @@ func (m *Manager) adopt(journal string) error {
 	if err != nil {
 		return err
 	}
-	volumes, err := m.disk.list(volumesDir)
+	volumes, err := m.listVolumes()
 	if err != nil {
 		return err
 	}
@@ -33,7 +34,6 @@ func (m *Manager) adopt(journal string) error {
 		}
 	}
 	// The newest comes first. If a volume that was closed has come back, its successor keeps the name.
-	slices.Sort(volumes)
 	for _, id := range slices.Backward(volumes) {
 		if err := a.volume(id); err != nil {
 			return err
@@ -57,6 +57,22 @@ func (m *Manager) adopt(journal string) error {
 		}
 	}
 	return nil
+}
+
+// listVolumes returns, in order, the IDs of the volumes that the disk has or should have.
+func (m *Manager) listVolumes() ([]uint64, error) {
+	found, err := m.disk.list(volumesDir)
+	if err != nil {
+		return nil, err
+	}
+	if err := m.disk.openWitness(m.options.witnessBase, m.options.BootID, found); err != nil {
+		m.log.Warn("the volumes' local files cannot be checked; set RUNTIME_DIRECTORY to a directory on a tmpfs", "error", err)
+	}
+	witnessed, err := m.disk.listWitnessed()
+	if err != nil {
+		return nil, err
+	}
+	return slices.Compact(slices.Sorted(slices.Values(append(found, witnessed...)))), nil
 }
 
 // chain returns the chain for a record. All records that name the same owner share one chain. The
@@ -128,7 +144,9 @@ func (a *adoption) volume(id uint64) error {
 	case err == errUnused:
 		return a.remove(volumesDir, id)
 	case err != nil:
-		a.broken(id, volumeRecord{}, fmt.Errorf("%w: its record cannot be read: %w", ErrDamaged, err))
+		var copied volumeRecord
+		_ = json.Unmarshal(m.disk.witnessOf(volumesDir, id).Copy(recordFile), &copied) // with no copy, its name is lost
+		a.broken(id, copied, fmt.Errorf("%w: its record cannot be read: %w", ErrDamaged, err))
 	case record.Boot == m.options.BootID:
 		return a.intact(id, record)
 	case overlay.HasChanges(m.disk.path(volumesDir, id), record.Base.Generation):
@@ -142,8 +160,8 @@ func (a *adoption) volume(id uint64) error {
 
 func (a *adoption) intact(id uint64, record volumeRecord) error {
 	m := a.m
-	if m.volumes[record.Name] != nil {
-		a.broken(id, record, fmt.Errorf("%w: a later volume is named %s, so this one had been closed", ErrDamaged, record.Name))
+	if m.disk.witness.Excludes(nameOf(id)) || m.volumes[record.Name] != nil {
+		a.broken(id, record, fmt.Errorf("%w: volume %s had been closed, and the disk has brought it back", ErrDamaged, record.Name))
 		return nil
 	}
 	image := m.images[record.Image]
@@ -152,6 +170,7 @@ func (a *adoption) intact(id uint64, record volumeRecord) error {
 		return nil
 	}
 	options := overlay.Options{Included: record.Base.Generation, HasInventory: record.HasInventory, Fault: m.options.fault}
+	options.Witness = m.disk.witnessOf(volumesDir, id)
 	if record.Next != nil {
 		options.Frozen = record.Next.Generation
 	}

@@ -77,23 +77,126 @@ func TestALostWriteIsNeverServedOrSaved(t *testing.T) {
 		},
 		"Fold": func(t *testing.T, _ *host, v *volume.Volume) { discardCheckpoint(t, v) },
 	} {
-		t.Run(name, func(t *testing.T) {
-			dir := t.TempDir()
-			disk := loopdisk.MountThin(t, dir)
-			h := newHostIn(t, r, dir)
-			bystander := files{"disk": noise(block)}
-			write(t, create(t, h, "bystander", map[string]int64{"disk": 0}), "disk", bystander["disk"], 0)
-			v := create(t, h, "sandbox", map[string]int64{"disk": 0})
-			discardCheckpoint(t, v)
-			write(t, v, "disk", noise(block), 0)
-			must(t, exec.Command("sync", "--file-system", dir).Run())
-			disk.Lose(h.pathIn(v, "*/*.data"), func() { write(t, v, "disk", noise(4<<20), block) })
+		t.Run(name, func(t *testing.T) { loseAWrite(t, r, "", meet) })
+		t.Run(name+"WithNoWitness", func(t *testing.T) { loseAWrite(t, r, noTmpfs, meet) })
+	}
+}
 
-			meet(t, h, v)
+// noTmpfs is a place where no witness can be kept.
+const noTmpfs = "/proc"
+
+func loseAWrite(t *testing.T, r *repository, witnessBase string, meet func(*testing.T, *host, *volume.Volume)) {
+	dir := t.TempDir()
+	disk := loopdisk.MountThin(t, dir)
+	h := newHostIn(t, r, dir)
+	h.options = volume.WithWitnessUnder(h.options, witnessBase)
+	h.restart()
+	bystander := files{"disk": noise(block)}
+	write(t, create(t, h, "bystander", map[string]int64{"disk": 0}), "disk", bystander["disk"], 0)
+	v := create(t, h, "sandbox", map[string]int64{"disk": 0})
+	if unchecked := v.Status().Unchecked; (unchecked != nil) != (witnessBase == noTmpfs) {
+		t.Errorf("the reason why writes are unchecked is: %v", unchecked)
+	}
+	discardCheckpoint(t, v)
+	write(t, v, "disk", noise(block), 0)
+	must(t, exec.Command("sync", "--file-system", dir).Run())
+	disk.Lose(h.pathIn(v, "*/*.data"), func() { write(t, v, "disk", noise(4<<20), block) })
+
+	meet(t, h, v)
+	wantDamaged(t, h, "sandbox")
+	expectSnapshot(t, r, publish(t, h, h.Volume("bystander")), bystander)
+}
+
+// The file system stops, and is mounted again with no reboot. It has lost what it had not written back.
+func TestAFileSystemThatCrashedIsNotTrusted(t *testing.T) {
+	t.Parallel()
+	loopdisk.Need(t)
+	image := loopdisk.Create(t, "64M")
+	h := newHostIn(t, startRepository(t, 1, 1), mountAt(t, image, t.TempDir()))
+	want := files{"disk": noise(block)}
+	write(t, create(t, h, "whole", map[string]int64{"disk": 0}), "disk", want["disk"], 0)
+	for _, name := range []string{"overwritten", "extended"} {
+		write(t, create(t, h, name, map[string]int64{"disk": 2 * block}), "disk", noise(block), 0)
+	}
+	must(t, exec.Command("sync", "--file-system", h.dir).Run())
+	crashed := loopdisk.Copy(t, image)
+	write(t, h.Volume("overwritten"), "disk", noise(block), 0)
+	write(t, h.Volume("extended"), "disk", noise(block), block)
+	create(t, h, "new", map[string]int64{"disk": block})
+
+	h.replaceDisk(t, crashed)
+	for _, name := range []string{"overwritten", "extended", "new"} {
+		wantDamaged(t, h, name)
+	}
+	expect(t, h.Volume("whole"), want)
+}
+
+// Somebody puts an earlier copy of the directory over it, or in its place.
+func TestADiskThatWentBackIsNotTrusted(t *testing.T) {
+	t.Parallel()
+	r := startRepository(t, 1, 1)
+	since := map[string]func(*testing.T, *host, *volume.Volume){
+		"AWrite": func(t *testing.T, _ *host, v *volume.Volume) { write(t, v, "disk", noise(block), 0) },
+		"ACheckpoint": func(t *testing.T, h *host, v *volume.Volume) {
+			publish(t, h, v)
+			write(t, v, "disk", noise(block), block)
+		},
+		"AClose": func(t *testing.T, h *host, v *volume.Volume) { must(t, v.Close(h.ctx())) },
+		"ASuccessor": func(t *testing.T, h *host, v *volume.Volume) {
+			must(t, v.Close(h.ctx()))
+			create(t, h, "sandbox", map[string]int64{"disk": block})
+		},
+	}
+	for name, change := range since {
+		t.Run(name, func(t *testing.T) {
+			h := newHost(t, r)
+			v := create(t, h, "sandbox", map[string]int64{"disk": 0})
+			publish(t, h, v)
+			write(t, v, "disk", noise(16*block), 0)
+			volumes := filepath.Join(h.dir, "state", "volumes")
+			backup := filepath.Join(t.TempDir(), "backup")
+			must(t, exec.Command("cp", "-a", volumes, backup).Run())
+			change(t, h, v)
+			h.kill()
+			if name != "ACheckpoint" {
+				must(t, os.RemoveAll(volumes))
+			}
+			must(t, exec.Command("cp", "-a", backup+"/.", volumes).Run())
+			h.start()
 			wantDamaged(t, h, "sandbox")
-			expectSnapshot(t, r, publish(t, h, h.Volume("bystander")), bystander)
+			for _, v := range h.Volumes() {
+				wantDamaged(t, h, v.Name())
+				must(t, h.Volume(v.Name()).Close(h.ctx()))
+			}
+			h.restart()
+			if len(h.Volumes()) > 0 {
+				t.Error("a damaged volume is still listed after its close")
+			}
 		})
 	}
+}
+
+// A process that keeps no witness, or another one, must not make the next see damage.
+func TestWritesUnderAnotherWitnessAreNoDamage(t *testing.T) {
+	t.Parallel()
+	h := newHost(t, startRepository(t, 1, 1))
+	want := files{"disk": noise(block)}
+	write(t, create(t, h, "sandbox", map[string]int64{"disk": 0}), "disk", want["disk"], 0)
+	for _, base := range []string{noTmpfs, "", noTmpfs, ""} {
+		h.options = volume.WithWitnessUnder(h.options, base)
+		h.restart()
+		v := h.Volume("sandbox")
+		expect(t, v, want)
+		publish(t, h, v)
+		want = want.written("disk", noise(10), 5)
+		write(t, v, "disk", want["disk"][5:15], 5)
+	}
+	h.forgetWitness() // while it runs
+	publish(t, h, h.Volume("sandbox"))
+	write(t, create(t, h, "later", map[string]int64{"disk": 0}), "disk", want["disk"], 0)
+	h.restart()
+	expect(t, h.Volume("sandbox"), want)
+	expect(t, h.Volume("later"), want)
 }
 
 func TestADamagedVolumeKeepsItsFilesSizesAndHolds(t *testing.T) {
@@ -124,6 +227,10 @@ func TestAVolumeWhoseRecordIsDeletedIsListedAsDamaged(t *testing.T) {
 	write(t, v, "disk", noise(block), 0)
 	h.kill()
 	must(t, os.Remove(h.pathIn(v, "record")))
+	h.start()
+	wantDamaged(t, h, "sandbox")
+	h.kill()
+	h.forgetWitness() // only that knew its name
 	h.start()
 	if len(h.Volumes()) != 1 {
 		t.Fatalf("%d volumes are listed", len(h.Volumes()))

@@ -14,6 +14,7 @@ import (
 	"github.com/tidemark/tidemark/internal/base/dirs"
 	"github.com/tidemark/tidemark/layer"
 	"github.com/tidemark/tidemark/volume/overlay"
+	"github.com/tidemark/tidemark/volume/witness"
 )
 
 // A Manager's directory has:
@@ -27,7 +28,8 @@ import (
 //	volumes/ID/damaged     a link that says why the volume is damaged, if it is
 //	volumes/ID/unused      a mark that the volume is being created or closed
 //	volumes/ID/N/          generation N of the volume's overlay
-//	scratch/               layers that are being built, in files with no name
+//	scratch                a link with the name of the directory's witness
+//	tmp/                   layers that are being built, in files with no name
 //
 // A volume or an image exists exactly while its record does, and a hold is kept
 // exactly while a record names its owner. So a hold is taken before the record
@@ -38,11 +40,14 @@ import (
 const (
 	imagesDir   = "images"
 	volumesDir  = "volumes"
-	scratchDir  = "scratch"
+	scratchDir  = "tmp"
 	recordFile  = "record"
 	receiptsDir = "receipts"
 	idsFile     = "ids"
 	unusedFile  = "unused"
+	// witnessLink has a name that the previous version removes whenever it starts. That version
+	// keeps no witness, so after a downgrade and an upgrade its changes would look like damage.
+	witnessLink = "scratch"
 )
 
 // A chainRecord has all that is needed to serve a chain's cached bytes with no catalog.
@@ -96,8 +101,9 @@ const idsPerClaim = 256
 
 // disk is a Manager's directory.
 type disk struct {
-	dir   string
-	fault overlay.Fault
+	dir     string
+	witness witness.Dir // has an entry for each volume
+	fault   overlay.Fault
 
 	mu        sync.Mutex
 	nextID    uint64
@@ -127,6 +133,27 @@ func openDisk(dir string, fault overlay.Fault) (*disk, error) {
 	return d, nil
 }
 
+// openWitness finds the witness of the volumes, or starts one that takes the disk's word for what
+// exists. After an error the disk is used with none.
+func (d *disk) openWitness(base, boot string, volumes []uint64) (err error) {
+	var names []string
+	for _, id := range volumes {
+		names = append(names, nameOf(id))
+	}
+	d.witness, err = witness.Open(base, filepath.Join(d.dir, witnessLink), boot, names)
+	return err
+}
+
+// witnessOf returns the witness of a volume. An image has none, since its record never changes.
+func (d *disk) witnessOf(kind string, id uint64) witness.Dir {
+	if kind != volumesDir {
+		return witness.Dir{}
+	}
+	return d.witness.Sub(nameOf(id))
+}
+
+func nameOf(id uint64) string { return strconv.FormatUint(id, 10) }
+
 // create makes the directory of a new volume or image, and returns its ID.
 func (d *disk) create(kind string) (uint64, error) {
 	if err := d.fault("make a directory"); err != nil {
@@ -143,11 +170,15 @@ func (d *disk) create(kind string) (uint64, error) {
 	}
 	id := d.nextID
 	d.nextID++
+	if kind == volumesDir {
+		_ = d.witness.Add(nameOf(id)) // after an error, the volumes report that they are unchecked
+	}
 	if err := os.Mkdir(d.path(kind, id), 0o700); err != nil {
+		d.witnessOf(kind, id).Remove()
 		return 0, err
 	}
 	if err := os.WriteFile(filepath.Join(d.path(kind, id), unusedFile), nil, 0o600); err != nil {
-		_ = os.RemoveAll(d.path(kind, id)) // the next Manager removes what is left
+		_ = d.remove(kind, id) // the next Manager removes what is left
 		return 0, err
 	}
 	return id, nil
@@ -159,21 +190,34 @@ func (d *disk) markUsed(kind string, id uint64) {
 }
 
 func (d *disk) path(kind string, id uint64) string {
-	return filepath.Join(d.dir, kind, strconv.FormatUint(id, 10))
+	return filepath.Join(d.dir, kind, nameOf(id))
 }
 
-// list returns the IDs of all volumes or images.
+// list returns the IDs of all volumes or images that the disk has.
 func (d *disk) list(kind string) ([]uint64, error) {
 	entries, err := os.ReadDir(filepath.Join(d.dir, kind))
-	var ids []uint64
+	var names []string
 	for _, entry := range entries {
-		id, err := strconv.ParseUint(entry.Name(), 10, 64)
+		names = append(names, entry.Name())
+	}
+	return d.parseIDs(names), err
+}
+
+// listWitnessed returns the IDs of the volumes that the disk should have.
+func (d *disk) listWitnessed() ([]uint64, error) {
+	names, err := d.witness.Entries()
+	return d.parseIDs(names), err
+}
+
+func (d *disk) parseIDs(names []string) (ids []uint64) {
+	for _, name := range names {
+		id, err := strconv.ParseUint(name, 10, 64)
 		if err == nil {
 			ids = append(ids, id)
 			d.nextID = max(d.nextID, id+1) // in case somebody has removed idsFile
 		}
 	}
-	return ids, err
+	return ids
 }
 
 // errUnused says that a directory has no record because it was being made or removed.
@@ -185,16 +229,21 @@ func isUnused(dir string) bool {
 		return true
 	}
 	entries, err := os.ReadDir(dir)
-	return err == nil && len(entries) == 0
+	return errors.Is(err, fs.ErrNotExist) || err == nil && len(entries) == 0
 }
 
+// read returns a record, if it is the last that was written.
 func (d *disk) read(kind string, id uint64, record any) error {
 	text, err := os.ReadFile(filepath.Join(d.path(kind, id), recordFile))
-	if errors.Is(err, fs.ErrNotExist) && isUnused(d.path(kind, id)) {
-		return errUnused
-	}
-	if err != nil {
+	unused := errors.Is(err, fs.ErrNotExist) && isUnused(d.path(kind, id))
+	if err != nil && !unused {
 		return err
+	}
+	if err := d.witnessOf(kind, id).Check(recordFile, text); err != nil {
+		return err
+	}
+	if unused {
+		return errUnused
 	}
 	return json.Unmarshal(text, record)
 }
@@ -202,14 +251,17 @@ func (d *disk) read(kind string, id uint64, record any) error {
 // write replaces a record in one step. It does not sync, because no file that a
 // record describes is used after a reboot.
 func (d *disk) write(kind string, id uint64, record any) error {
-	if err := d.fault("write a record"); err != nil {
-		return err
-	}
 	text, err := json.Marshal(record)
 	if err != nil {
 		return err
 	}
-	if err := replaceFile(filepath.Join(d.path(kind, id), recordFile), text); err != nil {
+	err = d.witnessOf(kind, id).Replace(recordFile, text, func() error {
+		if err := d.fault("write a record"); err != nil {
+			return err
+		}
+		return replaceFile(filepath.Join(d.path(kind, id), recordFile), text)
+	})
+	if err != nil {
 		return err
 	}
 	d.markUsed(kind, id)
@@ -238,14 +290,17 @@ func (d *disk) syncVolume(id uint64) error {
 
 // remove ends a volume or an image. It works on a full disk.
 func (d *disk) remove(kind string, id uint64) error {
-	if err := d.fault("remove a record"); err != nil {
-		return err
-	}
 	dir := d.path(kind, id)
-	err := os.Rename(filepath.Join(dir, recordFile), filepath.Join(dir, unusedFile))
+	err := d.witnessOf(kind, id).Replace(recordFile, nil, func() error {
+		if err := d.fault("remove a record"); err != nil {
+			return err
+		}
+		return os.Rename(filepath.Join(dir, recordFile), filepath.Join(dir, unusedFile))
+	})
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
+	d.witnessOf(kind, id).Remove()
 	if err := d.fault("remove a directory"); err == nil {
 		_ = removeUnused(dir) // the next Manager removes what is left
 	}

@@ -14,5 +14,11 @@ func WithFault(o Options, fault func(step string) error) Options {
 	return o
 }
 
+// WithWitnessUnder sets where the witness is kept. There is none if that is not a tmpfs.
+func WithWitnessUnder(o Options, base string) Options {
+	o.witnessBase = base
+	return o
+}
+
 // CloseJournal stops all writes to the journal of holds, as the death of the process would.
 func (m *Manager) CloseJournal() { _ = m.holds.close() }

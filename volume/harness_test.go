@@ -25,6 +25,7 @@ import (
 	"github.com/tidemark/tidemark/internal/local/localtest"
 	"github.com/tidemark/tidemark/volume"
 	"github.com/tidemark/tidemark/volume/cache"
+	"github.com/tidemark/tidemark/volume/witness"
 )
 
 // timeout bounds every wait, so that a test which hangs says where.
@@ -141,8 +142,14 @@ func newHostIn(t testing.TB, r *repository, dir string) *host {
 	h.options.BootID = "first"
 	h.register()
 	h.start()
+	t.Cleanup(h.forgetWitness)
 	t.Cleanup(h.kill)
 	return h
+}
+
+// forgetWitness makes the next process take the disk's word, as one in a new container does.
+func (h *host) forgetWitness() {
+	must(h.t, witness.Forget(witness.DefaultBase(), filepath.Join(h.dir, "state")))
 }
 
 func (h *host) register() {

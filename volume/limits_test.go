@@ -60,6 +60,7 @@ func TestFilesThatAVolumeCannotKeepAreRefused(t *testing.T) {
 
 	// This is what the previous version made of such a name.
 	h.kill()
+	h.forgetWitness()
 	record, err := os.ReadFile(h.pathIn(v, "record"))
 	must(t, err)
 	must(t, os.WriteFile(h.pathIn(v, "record"), bytes.ReplaceAll(record, []byte("é"), []byte("\ufffd")), 0o600))

@@ -27,6 +27,7 @@ import (
 	"github.com/tidemark/tidemark/layer"
 	"github.com/tidemark/tidemark/volume/cache"
 	"github.com/tidemark/tidemark/volume/overlay"
+	"github.com/tidemark/tidemark/volume/witness"
 )
 
 var (
@@ -72,8 +73,9 @@ type Options struct {
 	Log    *slog.Logger
 
 	// Tests set these.
-	fault      overlay.Fault
-	checkEvery time.Duration
+	fault       overlay.Fault
+	checkEvery  time.Duration
+	witnessBase string
 }
 
 // A Manager has the volumes of one host. It is safe for concurrent use.
@@ -101,6 +103,7 @@ func NewManager(ctx context.Context, o Options) (*Manager, error) {
 		return nil, errors.New("the system has no boot ID, without which a reboot would go unnoticed")
 	}
 	o.checkEvery = cmp.Or(o.checkEvery, defaultCheckEvery)
+	o.witnessBase = cmp.Or(o.witnessBase, witness.DefaultBase())
 	if o.fault == nil {
 		o.fault = func(string) error { return nil }
 	}

@@ -104,7 +104,7 @@ func aCheckpointOutlivesItsScratchFiles(t *testing.T, other *host) {
 	v = h.Volume("sandbox")
 	var zeroed atomic.Bool
 	intercept := func(r *http.Request) error {
-		if r.Method == http.MethodGet && zeroScratchFiles(filepath.Join(h.dir, "state", "scratch")) {
+		if r.Method == http.MethodGet && zeroScratchFiles(filepath.Join(h.dir, "state", "tmp")) {
 			zeroed.Store(true)
 		}
 		return nil

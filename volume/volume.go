@@ -84,7 +84,7 @@ func (v *Volume) setUp(newFiles map[string]int64, o OpenOptions) (err error) {
 	if err := overlay.Init(dir, v.m.options.fault); err != nil {
 		return err
 	}
-	v.overlay, err = overlay.Open(dir, v.base, overlay.Options{HasInventory: true, Fault: v.m.options.fault})
+	v.overlay, err = overlay.Open(dir, v.base, overlay.Options{HasInventory: true, Witness: v.m.disk.witnessOf(volumesDir, v.id), Fault: v.m.options.fault})
 	if err != nil {
 		return err
 	}
@@ -147,6 +147,8 @@ type Status struct {
 	Terms *api.Terms
 	// Err says why the volume cannot be used, or why its last checkpoint failed.
 	Err error
+	// Unchecked says why some unsaved writes have no checksums, so that their loss could go unnoticed.
+	Unchecked error
 }
 
 // Status describes the volume. It makes no request.
@@ -166,6 +168,7 @@ func (v *Volume) Status() Status {
 		status.Err = cmp.Or(v.image.chain.problem(), status.Err)
 	}
 	status.Err = cmp.Or(base.problem(), status.Err)
+	status.Unchecked = view.Unchecked()
 	status.DirtyBytes = view.WrittenBytes()
 	status.Head = base.head()
 	status.Depth = base.depth()

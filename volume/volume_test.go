@@ -551,6 +551,7 @@ func aHoldOnAnotherLayerIsNotTrusted(t *testing.T, h *host) {
 		owners = append(owners, regexp.MustCompile(`"owner":"\w+"`).FindString(string(record)))
 	}
 	h.kill()
+	h.forgetWitness() // or the edits would be noticed as damage
 	for i, path := range paths {
 		must(t, os.WriteFile(path, []byte(strings.Replace(records[i], owners[i], owners[1-i], 1)), 0o600))
 	}

@@ -103,7 +103,16 @@ func (a *agent) problems() []*api.Problem {
 		})
 	}
 	for _, v := range a.manager.Volumes() {
-		if err := cmp.Or(a.fs.Loss(v), v.Status().Err); err != nil {
+		status := v.Status()
+		if status.Unchecked != nil {
+			problems = append(problems, &api.Problem{
+				Kind: "agent_writes_unchecked",
+				What: fmt.Sprintf("volume %s: if the disk lost its unsaved writes, that could go unnoticed: %v", v.Name(), status.Unchecked),
+				Advice: "Make room in /dev/shm, or set RUNTIME_DIRECTORY to a directory on a larger tmpfs. " +
+					"Then restart the agent, and take a checkpoint.",
+			})
+		}
+		if err := cmp.Or(a.fs.Loss(v), status.Err); err != nil {
 			problems = append(problems, &api.Problem{
 				Kind: "agent_volume_failed",
 				What: fmt.Sprintf("volume %s: %v", v.Name(), err),

@@ -3,7 +3,7 @@
 - **Bugs:** V2, V17, V14, A15
 - **Status:** fixed
 - **Tests:** `TestALostWriteIsNeverServedOrSaved` in `volume`, `TestADamagedVolumeKeepsItsFilesSizesAndHolds` in `volume`, `TestADamagedVolumeGivesErrorsAndIsNotSaved` in `internal/agent`
-- **Cost:** One more system call for each read of local data, and `File.Local`, which had no caller and bypassed the check, is gone.
+- **Cost:** One more system call for each read of local data that has no checksums, and `File.Local`, which had no caller and bypassed the check, is gone.
 
 ## How it showed
 

@@ -103,6 +103,17 @@ func (m blockMap) apply(edited []byte, offset int64) {
 	copy(m[number][offset%pageSize:], edited)
 }
 
+// changeOfSum returns what an edit would add to the sum of the map.
+func (m blockMap) changeOfSum(edited []byte, offset int64) uint32 {
+	number := offset / pageSize
+	var next page
+	if m[number] != nil {
+		next = *m[number]
+	}
+	copy(next[offset%pageSize:], edited)
+	return sumOfPage(number, &next) - sumOfPage(number, m[number])
+}
+
 // end returns a block from which on all are Inherited.
 func (m blockMap) end() int64 {
 	if len(m) == 0 {

@@ -1,13 +1,13 @@
 package overlay
 
 import (
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
 	"io"
 	"os"
+	"path/filepath"
 	"sync"
 
 	"golang.org/x/sys/unix"
@@ -63,6 +63,7 @@ type delta struct {
 	name    string
 	data    *os.File
 	mapFile *os.File
+	sums    *sums
 	dir     *directory
 
 	// asking is held while the kernel is asked for a failed writeback, of which it tells only once.
@@ -71,7 +72,8 @@ type delta struct {
 	// changing is held through each change. Whoever holds it may read header and blocks without mu,
 	// so readers never wait for the disk to take a write.
 	changing sync.Mutex
-	untidy   bool // there may be data or marked blocks past the file's end
+	untidy   bool   // there may be data or marked blocks past the file's end
+	mapSum   uint32 // of the header and the map, as the map file has them
 
 	mu     sync.RWMutex
 	header header
@@ -83,14 +85,15 @@ type delta struct {
 const unfinishedMapSize = 1
 
 // createDelta makes the two files, and calls list. The delta exists once its header is written.
-func createDelta(path, name string, h header, dir *directory, list func() error) (*delta, error) {
-	if err := dir.fault("create a delta"); err != nil {
+func createDelta(g *generation, stem, name string, h header, list func() error) (*delta, error) {
+	if err := g.parent.fault("create a delta"); err != nil {
 		return nil, err
 	}
-	d, err := openFiles(path, os.O_CREATE, dir)
+	d, err := openFiles(filepath.Join(g.dir, stem), os.O_CREATE, g.parent)
 	if err != nil {
 		return nil, err
 	}
+	d.sums = createSums(g.witness(), stem)
 	d.name = name
 	d.blocks = blockMap{}
 	// An earlier try may have left the files behind.
@@ -99,7 +102,7 @@ func createDelta(path, name string, h header, dir *directory, list func() error)
 		err = list()
 	}
 	if err == nil {
-		err = d.setHeader(h)
+		err = d.writeHeader(h, sumOfHeader(h, name))
 	}
 	if err != nil {
 		d.close()
@@ -123,11 +126,13 @@ func openFiles(path string, flags int, dir *directory) (*delta, error) {
 }
 
 // loadDelta opens a delta that an earlier process made.
-func loadDelta(path string, dir *directory) (*delta, error) {
+func loadDelta(path string, sums *sums, dir *directory) (*delta, error) {
 	d, err := openFiles(path, 0, dir)
 	if err != nil {
+		sums.close()
 		return nil, err
 	}
+	d.sums = sums
 	if err := d.load(); err != nil {
 		d.close()
 		return nil, fmt.Errorf("%s: %w", path, err)
@@ -153,12 +158,20 @@ func (d *delta) load() (err error) {
 	}
 	d.untidy = true
 	d.blocks, err = readBlockMap(d.mapFile)
-	return err
+	if err != nil {
+		return err
+	}
+	d.mapSum = sumOfHeader(d.header, d.name)
+	for number, p := range d.blocks {
+		d.mapSum += sumOfPage(number, p)
+	}
+	return d.sums.checkMap(d.mapSum)
 }
 
 func (d *delta) close() {
 	d.data.Close()
 	d.mapFile.Close()
+	d.sums.close()
 }
 
 func (d *delta) currentHeader() header {
@@ -167,11 +180,27 @@ func (d *delta) currentHeader() header {
 	return d.header
 }
 
-func (d *delta) setHeader(h header) error {
-	if err := d.dir.fault("write a header"); err != nil {
+// writeMap changes the header or one page of the map file, which then has a new sum.
+func (d *delta) writeMap(step string, p []byte, offset int64, sum uint32) error {
+	err := d.sums.around(mapPair, []pair{{d.mapSum, sum}}, func() error {
+		if err := d.dir.fault(step); err != nil {
+			return err
+		}
+		_, err := d.mapFile.WriteAt(p, offset)
 		return err
+	})
+	if err == nil {
+		d.mapSum = sum
 	}
-	if _, err := d.mapFile.WriteAt(h.encode(d.name), 0); err != nil {
+	return err
+}
+
+func (d *delta) setHeader(h header) error {
+	return d.writeHeader(h, d.mapSum-sumOfHeader(d.header, d.name)+sumOfHeader(h, d.name))
+}
+
+func (d *delta) writeHeader(h header, mapSum uint32) error {
+	if err := d.writeMap("write a header", h.encode(d.name), 0, mapSum); err != nil {
 		return err
 	}
 	d.mu.Lock()
@@ -191,10 +220,8 @@ func (d *delta) mark(from, to int64, kind Kind) error {
 		}
 		end = min(to, from-from%blocksPerPage+blocksPerPage)
 		edited, offset := d.blocks.edit(from, end, kind)
-		if err := d.dir.fault("mark blocks"); err != nil {
-			return err
-		}
-		if _, err := d.mapFile.WriteAt(edited, headerSize+offset); err != nil {
+		sum := d.mapSum + d.blocks.changeOfSum(edited, offset)
+		if err := d.writeMap("mark blocks", edited, headerSize+offset, sum); err != nil {
 			return err
 		}
 		d.mu.Lock()
@@ -217,12 +244,22 @@ func (d *delta) resize(size int64, removed bool) error {
 		}
 		return d.setHeader(h)
 	}
-	if err := d.setHeader(h); err != nil {
+	if err := d.shrink(h); err != nil {
 		return err
 	}
 	d.untidy = true
 	_ = d.tidy() // this only frees space; it is repeated before the file grows
 	return nil
+}
+
+// shrink sets a header with no larger a size. If that cuts a written block, the rest of the block
+// counts as zeros from then on.
+func (d *delta) shrink(h header) error {
+	cutOff := layer.RoundUp(h.Size) - h.Size
+	if cutOff == 0 || !d.isWritten(layer.RoundDown(h.Size)) {
+		return d.setHeader(h)
+	}
+	return d.changeBytes(make([]byte, cutOff), h.Size, nil, func() error { return d.setHeader(h) })
 }
 
 // tidy discards the data and the block marks that lie past the file's end.
@@ -253,17 +290,6 @@ func (d *delta) writeData(p []byte, offset int64) error {
 	}
 	_, err := d.data.WriteAt(p, offset)
 	return err
-}
-
-// readData reads written blocks. The data file is as long as the file, so it
-// ends early only if a truncation has overtaken the read.
-func (d *delta) readData(p []byte, offset int64) error {
-	n, err := d.data.ReadAt(p, offset)
-	if err == io.EOF {
-		clear(p[n:])
-		err = nil
-	}
-	return cmp.Or(d.checkWriteback(d.data), err)
 }
 
 // A missingBlock is an error that has the offset of a block. A change covers only part of that
@@ -325,6 +351,10 @@ func (d *delta) write(p []byte, offset int64, below fetched) error {
 }
 
 func (d *delta) overwrite(p []byte, offset int64, partial fetched) error {
+	return d.changeBytes(p, offset, partial, func() error { return d.writeAndMark(p, offset, partial) })
+}
+
+func (d *delta) writeAndMark(p []byte, offset int64, partial fetched) error {
 	for start, block := range partial {
 		if err := d.writeData(block[:min(blockSize, d.header.Size-start)], start); err != nil {
 			return err
@@ -380,18 +410,4 @@ func (d *delta) pieceAt(from, to int64) Piece {
 		piece.To = min(piece.To, d.header.Inherits)
 	}
 	return piece
-}
-
-// checkWriteback asks the kernel whether it has failed to write some of the delta's files to the
-// disk, in which case it may have dropped those bytes. It starts no write.
-func (d *delta) checkWriteback(files ...*os.File) error {
-	d.asking.Lock()
-	defer d.asking.Unlock()
-	for _, file := range files {
-		err := unix.SyncFileRange(int(file.Fd()), 0, 1, unix.SYNC_FILE_RANGE_WAIT_BEFORE)
-		if errors.Is(err, unix.EIO) || errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT) {
-			return d.dir.markDamaged(fmt.Errorf("%s could not be written to the disk: %w", file.Name(), err))
-		}
-	}
-	return d.dir.damage() // the kernel may have told another caller
 }

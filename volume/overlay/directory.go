@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+
+	"github.com/tidemark/tidemark/volume/witness"
 )
 
 const (
@@ -20,8 +22,9 @@ const (
 
 // A directory is what an Overlay, its generations and their deltas share.
 type directory struct {
-	path  string
-	fault Fault
+	path    string
+	witness witness.Dir
+	fault   Fault
 
 	marking sync.Once
 	damaged atomic.Pointer[error]
@@ -42,9 +45,19 @@ func (d *directory) markDamaged(why error) error {
 		// The reason is not wrapped. A guest must not take the device's ENOSPC for a disk that it can empty.
 		err := fmt.Errorf("%w: %v", ErrDamaged, why)
 		d.damaged.Store(&err)
-		writeDamageMark(d.path, why.Error())
+		for _, place := range d.placesOfMark() {
+			writeDamageMark(place, why.Error())
+		}
 	})
 	return d.damage()
+}
+
+// placesOfMark has the witness first, because the disk may refuse the mark, or lose it too.
+func (d *directory) placesOfMark() []string {
+	if d.witness.Path() == "" {
+		return []string{d.path}
+	}
+	return []string{d.witness.Path(), d.path}
 }
 
 func writeDamageMark(dir, why string) {

@@ -12,6 +12,8 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+
+	"github.com/tidemark/tidemark/volume/witness"
 )
 
 // A generation is the changes between two freezes. It has a directory, named by
@@ -39,6 +41,10 @@ func newGeneration(parent *directory, number uint64) *generation {
 
 func (g *generation) all() map[string]*delta { return *g.deltas.Load() }
 
+func (g *generation) witness() witness.Dir {
+	return g.parent.witness.Sub(strconv.FormatUint(g.number, 10))
+}
+
 // deltaFor returns a file's delta, and makes one with this header if it has none.
 func (g *generation) deltaFor(name string, h header, list *inventory) (*delta, error) {
 	g.creating.Lock()
@@ -53,7 +59,7 @@ func (g *generation) deltaFor(name string, h header, list *inventory) (*delta, e
 		return nil, err
 	}
 	stem := strconv.Itoa(g.nextFile)
-	d, err := createDelta(filepath.Join(g.dir, stem), name, h, g.parent, func() error { return list.add(g.number, stem+mapSuffix) })
+	d, err := createDelta(g, stem, name, h, func() error { return list.add(g.number, stem+mapSuffix) })
 	if err != nil {
 		return nil, err
 	}
@@ -64,8 +70,7 @@ func (g *generation) deltaFor(name string, h header, list *inventory) (*delta, e
 	return d, nil
 }
 
-// load opens the deltas that an earlier process made. It skips one whose map
-// file has no header, because its creation was cut short.
+// load opens the deltas that an earlier process made.
 func (g *generation) load() error {
 	entries, err := os.ReadDir(g.dir)
 	if err != nil {
@@ -81,19 +86,36 @@ func (g *generation) load() error {
 			return fmt.Errorf("%s has a file that is not Tidemark's: %w", g.dir, err)
 		}
 		g.nextFile = max(g.nextFile, number+1)
-		info, err := entry.Info()
-		if err != nil {
+		if err := g.loadDelta(stem); err != nil {
 			return err
 		}
-		if info.Size() <= unfinishedMapSize {
-			continue
-		}
-		d, err := loadDelta(filepath.Join(g.dir, stem), g.parent)
-		if err != nil {
-			return err
-		}
-		g.all()[d.name] = d // nobody reads the map yet
 	}
+	return nil
+}
+
+// loadDelta skips a delta whose map file has no header, because its creation was cut short.
+func (g *generation) loadDelta(stem string) error {
+	path := filepath.Join(g.dir, stem)
+	info, err := os.Stat(path + mapSuffix)
+	if err != nil {
+		return err
+	}
+	sums, err := openSums(g.witness(), stem)
+	if err != nil {
+		return err
+	}
+	if info.Size() <= unfinishedMapSize {
+		defer sums.close()
+		if err := sums.checkMap(0); err != nil {
+			return fmt.Errorf("%s: %w", path, err)
+		}
+		return nil
+	}
+	d, err := loadDelta(path, sums, g.parent)
+	if err != nil {
+		return err
+	}
+	g.all()[d.name] = d // nobody reads the map yet
 	return nil
 }
 
@@ -139,6 +161,7 @@ func loadGenerations(dir *directory, after uint64, list *inventory) ([]*generati
 // remove deletes the files of a generation that is no longer needed. Readers that have them open
 // can continue. The map files go first, so what is left can always be loaded.
 func (g *generation) remove() error {
+	g.witness().Remove()
 	for _, d := range g.all() {
 		if err := g.parent.fault("remove a delta"); err != nil {
 			return err

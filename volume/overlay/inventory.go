@@ -44,10 +44,13 @@ func (i *inventory) check(options Options) error {
 	path := filepath.Join(i.dir.path, inventoryFile)
 	text, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) && !options.HasInventory {
-		return nil
+		return i.dir.witness.Check(inventoryFile, nil)
 	}
 	if err != nil {
 		return fmt.Errorf("the list of its files cannot be read: %w", err)
+	}
+	if err := i.dir.witness.Check(inventoryFile, text); err != nil {
+		return err
 	}
 	var listed fileNames
 	if err := json.Unmarshal(text, &listed); err != nil {
@@ -141,20 +144,22 @@ func (i *inventory) forgetThrough(included uint64) {
 
 // write replaces the list in one step, on the disk and then in memory.
 func (i *inventory) write(files fileNames) error {
-	if err := i.dir.fault("write the inventory"); err != nil {
-		return err
-	}
 	text, err := json.Marshal(files)
 	if err != nil {
 		return err
 	}
-	path := filepath.Join(i.dir.path, inventoryFile)
-	if err := os.WriteFile(path+".new", text, 0o600); err != nil {
-		return err
+	err = i.dir.witness.Replace(inventoryFile, text, func() error {
+		if err := i.dir.fault("write the inventory"); err != nil {
+			return err
+		}
+		path := filepath.Join(i.dir.path, inventoryFile)
+		if err := os.WriteFile(path+".new", text, 0o600); err != nil {
+			return err
+		}
+		return os.Rename(path+".new", path)
+	})
+	if err == nil {
+		i.files = files
 	}
-	if err := os.Rename(path+".new", path); err != nil {
-		return err
-	}
-	i.files = files
-	return nil
+	return err
 }

@@ -5,7 +5,8 @@
 // ones can be read without changing meanwhile, and Rebase drops those that a new base includes.
 //
 // A change has reached the kernel before its call returns, so it outlives the process. Nothing is
-// synced, so a directory must not be opened after a reboot.
+// synced, so a directory must not be opened after a reboot. Within a boot, every read is checked
+// against checksums that are not on the disk; see package witness.
 package overlay
 
 import (
@@ -16,6 +17,8 @@ import (
 	"slices"
 	"sort"
 	"sync"
+
+	"github.com/tidemark/tidemark/volume/witness"
 )
 
 var (
@@ -66,16 +69,20 @@ type Options struct {
 	Frozen uint64
 	// HasInventory says that Init has prepared the directory. The previous version did not do that.
 	HasInventory bool
-	Fault        Fault
+	// Witness has the checksums against which the directory is checked.
+	Witness witness.Dir
+	Fault   Fault
 }
 
 // Open loads the changes in a directory, which must exist. They stay frozen, below a new
 // generation.
 func Open(path string, base Base, options Options) (*Overlay, error) {
-	if err := checkDamageMark(path); err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
+	dir := &directory{path: path, witness: options.Witness, fault: options.Fault}
+	for _, place := range dir.placesOfMark() {
+		if err := checkDamageMark(place); err != nil {
+			return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
+		}
 	}
-	dir := &directory{path: path, fault: options.Fault}
 	list := &inventory{dir: dir, files: fileNames{}}
 	if err := list.check(options); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)

@@ -175,6 +175,18 @@ func (v *View) fill(ctx context.Context, name string, p []byte, offset int64) er
 	return nil
 }
 
+// Unchecked returns why some of the changes have no checksums, or nil.
+func (v *View) Unchecked() error {
+	for _, g := range v.generations {
+		for _, d := range g.all() {
+			if why := d.sums.givenUp.Load(); why != nil {
+				return *why
+			}
+		}
+	}
+	return nil
+}
+
 // WrittenBytes returns how many bytes of the files are in no layer.
 func (v *View) WrittenBytes() int64 {
 	var total int64

@@ -20,6 +20,7 @@ import (
 	"github.com/tidemark/tidemark/internal/base/testreport"
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/local/localtest"
+	"github.com/tidemark/tidemark/volume/witness"
 )
 
 const (
@@ -124,6 +125,7 @@ func New(t testing.TB, cluster *local.Cluster, flags ...string) *Agent {
 		_ = syscall.Unmount(a.Mount, syscall.MNT_FORCE|syscall.MNT_DETACH) // the test may have done it
 		a.checkLog()
 		os.RemoveAll(dir)
+		_ = witness.Forget(witness.DefaultBase(), filepath.Join(a.State, "volumes"))
 	})
 	return a
 }
