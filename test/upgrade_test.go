@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"iter"
 	"os"
-	"os/exec"
-	"path/filepath"
 	"reflect"
 	"slices"
 	"testing"
@@ -54,20 +52,7 @@ func TestUpgrade(t *testing.T) {
 	}
 }
 
-func buildPrevious(t *testing.T) (binary string) {
-	dir := t.TempDir()
-	binary = filepath.Join(dir, "tidemark-previous")
-	for _, cmd := range []*exec.Cmd{
-		exec.Command("tar", "-xzf", previousSource, "-C", dir),
-		exec.Command("go", "build", "-C", dir, "-buildvcs=false", "-o", binary, "./cmd/tidemark"),
-	} {
-		output, err := cmd.CombinedOutput()
-		if err != nil {
-			t.Fatalf("%s: %v\n%s", cmd, err, output)
-		}
-	}
-	return binary
-}
+func buildPrevious(t *testing.T) string { return localtest.BuildArchive(t, previousSource) }
 
 // saveWithoutDefaults leaves out the settings that have their default values, because the
 // previous version would refuse a file that names a newer setting.

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/local/localtest"
 	"github.com/tidemark/tidemark/lab/loopdisk"
 )
 
@@ -50,4 +51,36 @@ func TestADamagedVolumeGivesErrorsAndIsNotSaved(t *testing.T) {
 	if err == nil {
 		t.Error("a checkpoint of lost writes is confirmed")
 	}
+}
+
+// The previous version keeps no checksums. Its unsaved writes outlive an upgrade, and also a downgrade
+// and a second upgrade, and the writes after that are checked.
+func TestUnsavedWritesOutliveAnUpgrade(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.newHost()
+	present := h.Command[0]
+	previous := localtest.BuildArchive(t, "../../test/testdata/previous-version.tar.gz")
+	content := noise(mib)
+	snapshot := w.push(files{"disk": content})
+	path := h.Path("vm", "disk")
+	for round, program := range []string{previous, present, previous, present, present} {
+		h.KillAll()
+		h.Command[0] = program
+		h.start()
+		if round == 0 {
+			h.open("vm", snapshot)
+		}
+		w.wantFile(path, content)
+		w.writeAt(path, content, noise(3*page), round*page+100)
+	}
+	w.wantSnapshot(h.checkpoint("vm"), files{"disk": content})
+
+	w.writeAt(path, content, noise(page), 0)
+	data, _ := filepath.Glob(filepath.Join(h.State, "volumes", "volumes", "*", "*", "*.data"))
+	for _, name := range data {
+		w.check(os.WriteFile(name, make([]byte, mib), 0o600))
+	}
+	w.dropCachedPages(path)
+	_, err := os.ReadFile(path)
+	w.wantError("a read of a block that was zeroed on the disk", err, unix.EIO)
 }

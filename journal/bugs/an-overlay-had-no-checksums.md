@@ -2,7 +2,7 @@
 
 - **Bugs:** V7, V13
 - **Status:** fixed
-- **Tests:** `TestNoDamageGivesWrongBytes` in `volume/overlay`, `TestAKillIsNeverTakenForDamage` in `volume/overlay`, `TestAFileSystemThatCrashedIsNotTrusted` in `volume`, `TestADiskThatWentBackIsNotTrusted` in `volume`
+- **Tests:** `TestNoDamageGivesWrongBytes` in `volume/overlay`, `TestAKillIsNeverTakenForDamage` in `volume/overlay`, `TestAFileSystemThatCrashedIsNotTrusted` in `volume`, `TestADiskThatWentBackIsNotTrusted` in `volume`, `TestUnsavedWritesOutliveAnUpgrade` in `internal/agent`
 - **Cost:** A CRC and one to five calls on a tmpfs for each read or write of an overlay, and 2 MiB of that tmpfs for each GiB of unsaved writes.
 
 ## How it showed
