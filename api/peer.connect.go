@@ -69,6 +69,8 @@ const (
 	PeerServiceResyncProcedure = "/tidemark.v1.PeerService/Resync"
 	// PeerServiceFindLinksProcedure is the fully-qualified name of the PeerService's FindLinks RPC.
 	PeerServiceFindLinksProcedure = "/tidemark.v1.PeerService/FindLinks"
+	// PeerServiceAnswerProbeProcedure is the fully-qualified name of the PeerService's AnswerProbe RPC.
+	PeerServiceAnswerProbeProcedure = "/tidemark.v1.PeerService/AnswerProbe"
 	// PeerServiceDescribeNodeProcedure is the fully-qualified name of the PeerService's DescribeNode
 	// RPC.
 	PeerServiceDescribeNodeProcedure = "/tidemark.v1.PeerService/DescribeNode"
@@ -140,6 +142,7 @@ type PeerServiceClient interface {
 	RecoverShard(context.Context, *RecoverShardRequest) (*RecoverShardResponse, error)
 	Resync(context.Context, *ResyncRequest) (*ResyncResponse, error)
 	FindLinks(context.Context, *FindLinksRequest) (*FindLinksResponse, error)
+	AnswerProbe(context.Context, *AnswerProbeRequest) (*AnswerProbeResponse, error)
 	DescribeNode(context.Context, *DescribeNodeRequest) (*NodeStatus, error)
 	ReadReferences(context.Context, *ReadReferencesRequest) (*ReadReferencesResponse, error)
 	FindHolds(context.Context, *FindHoldsRequest) (*FindHoldsResponse, error)
@@ -256,6 +259,12 @@ func NewPeerServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			httpClient,
 			baseURL+PeerServiceFindLinksProcedure,
 			connect.WithSchema(peerServiceMethods.ByName("FindLinks")),
+			connect.WithClientOptions(opts...),
+		),
+		answerProbe: connect.NewClient[AnswerProbeRequest, AnswerProbeResponse](
+			httpClient,
+			baseURL+PeerServiceAnswerProbeProcedure,
+			connect.WithSchema(peerServiceMethods.ByName("AnswerProbe")),
 			connect.WithClientOptions(opts...),
 		),
 		describeNode: connect.NewClient[DescribeNodeRequest, NodeStatus](
@@ -403,6 +412,7 @@ type peerServiceClient struct {
 	recoverShard       *connect.Client[RecoverShardRequest, RecoverShardResponse]
 	resync             *connect.Client[ResyncRequest, ResyncResponse]
 	findLinks          *connect.Client[FindLinksRequest, FindLinksResponse]
+	answerProbe        *connect.Client[AnswerProbeRequest, AnswerProbeResponse]
 	describeNode       *connect.Client[DescribeNodeRequest, NodeStatus]
 	readReferences     *connect.Client[ReadReferencesRequest, ReadReferencesResponse]
 	findHolds          *connect.Client[FindHoldsRequest, FindHoldsResponse]
@@ -546,6 +556,15 @@ func (c *peerServiceClient) Resync(ctx context.Context, req *ResyncRequest) (*Re
 // FindLinks calls tidemark.v1.PeerService.FindLinks.
 func (c *peerServiceClient) FindLinks(ctx context.Context, req *FindLinksRequest) (*FindLinksResponse, error) {
 	response, err := c.findLinks.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// AnswerProbe calls tidemark.v1.PeerService.AnswerProbe.
+func (c *peerServiceClient) AnswerProbe(ctx context.Context, req *AnswerProbeRequest) (*AnswerProbeResponse, error) {
+	response, err := c.answerProbe.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -757,6 +776,7 @@ type PeerServiceHandler interface {
 	RecoverShard(context.Context, *RecoverShardRequest) (*RecoverShardResponse, error)
 	Resync(context.Context, *ResyncRequest) (*ResyncResponse, error)
 	FindLinks(context.Context, *FindLinksRequest) (*FindLinksResponse, error)
+	AnswerProbe(context.Context, *AnswerProbeRequest) (*AnswerProbeResponse, error)
 	DescribeNode(context.Context, *DescribeNodeRequest) (*NodeStatus, error)
 	ReadReferences(context.Context, *ReadReferencesRequest) (*ReadReferencesResponse, error)
 	FindHolds(context.Context, *FindHoldsRequest) (*FindHoldsResponse, error)
@@ -869,6 +889,12 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 		PeerServiceFindLinksProcedure,
 		svc.FindLinks,
 		connect.WithSchema(peerServiceMethods.ByName("FindLinks")),
+		connect.WithHandlerOptions(opts...),
+	)
+	peerServiceAnswerProbeHandler := connect.NewUnaryHandlerSimple(
+		PeerServiceAnswerProbeProcedure,
+		svc.AnswerProbe,
+		connect.WithSchema(peerServiceMethods.ByName("AnswerProbe")),
 		connect.WithHandlerOptions(opts...),
 	)
 	peerServiceDescribeNodeHandler := connect.NewUnaryHandlerSimple(
@@ -1027,6 +1053,8 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 			peerServiceResyncHandler.ServeHTTP(w, r)
 		case PeerServiceFindLinksProcedure:
 			peerServiceFindLinksHandler.ServeHTTP(w, r)
+		case PeerServiceAnswerProbeProcedure:
+			peerServiceAnswerProbeHandler.ServeHTTP(w, r)
 		case PeerServiceDescribeNodeProcedure:
 			peerServiceDescribeNodeHandler.ServeHTTP(w, r)
 		case PeerServiceReadReferencesProcedure:
@@ -1132,6 +1160,10 @@ func (UnimplementedPeerServiceHandler) Resync(context.Context, *ResyncRequest) (
 
 func (UnimplementedPeerServiceHandler) FindLinks(context.Context, *FindLinksRequest) (*FindLinksResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.FindLinks is not implemented"))
+}
+
+func (UnimplementedPeerServiceHandler) AnswerProbe(context.Context, *AnswerProbeRequest) (*AnswerProbeResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.AnswerProbe is not implemented"))
 }
 
 func (UnimplementedPeerServiceHandler) DescribeNode(context.Context, *DescribeNodeRequest) (*NodeStatus, error) {

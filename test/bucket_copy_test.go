@@ -1,6 +1,7 @@
 package test
 
 import (
+	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -17,6 +18,13 @@ import (
 // copyBucket starts a second store with a copy of the bucket, and returns the way
 // to reach it once the shards have written later records to the original.
 func (w *world) copyBucket() config.Store {
+	other := w.startCopyOfStore()
+	time.Sleep(3 * recordEvery)
+	return other.Buckets()[0]
+}
+
+// startCopyOfStore starts a second store with what the first has now.
+func (w *world) startCopyOfStore() *local.Cluster {
 	other := localtest.Start(w.T, local.Options{StoresOnly: true})
 	from := w.cluster.Stores()[0]
 	to := other.Stores()[0]
@@ -26,8 +34,7 @@ func (w *world) copyBucket() config.Store {
 	w.check(exec.Command("cp", "-a", from.Dir, filepath.Clean(to.Dir)).Run())
 	from.Thaw()
 	w.restart(to)
-	time.Sleep(3 * recordEvery)
-	return other.Buckets()[0]
+	return other
 }
 
 func (w *world) restartWithStore(node *local.Process, bucket config.Store) {
@@ -72,6 +79,63 @@ func TestAStaleBucketIsUsedOnlyOnAnOperatorsWord(t *testing.T) {
 	w.cli(0, "gc", "resume")
 	w.waitForStatus(0, "All is well")
 	for _, s := range append(copied, w.publish(copied[0].Head, 1)) {
+		w.restore(s)
+	}
+}
+
+// After a move to another store, both buckets have the latest ownership records. A node whose file
+// was missed must still confirm no snapshot that is only in the old one.
+func TestANodeThatIsLeftWithTheOldBucketStoresNothingThere(t *testing.T) {
+	t.Parallel()
+	w := enter(t, startCluster(t, 3, 3, time.Hour))
+	w.publishOnEveryShard()
+	nodes := w.cluster.Nodes()
+	for _, node := range nodes {
+		node.Stop()
+	}
+	other := w.startCopyOfStore()
+	for _, node := range nodes[:2] {
+		w.reconfigure(node, func(c *config.Node) { c.Stores = other.Buckets() })
+	}
+	w.startAll()
+
+	publish := func() {
+		for _, s := range w.publishOnEveryShard() {
+			_, chain, err := w.sdk.Snapshot(w.ctx, s.Id)
+			w.check(err)
+			_, err = os.Stat(objectPath(other.File().Store, chain[0].Key))
+			w.check(err)
+		}
+	}
+	publish()
+	w.waitForStatus(1, "not the one that other nodes have")
+	eventually(w, "the node has handed its shards over", func() bool { return !slices.Contains(w.topology().Leaders, nodes[2].URL) })
+	publish()
+
+	w.restartWithStore(nodes[2], other.Buckets()[0])
+	w.waitForStatus(0, "All is well")
+}
+
+// An unfinished copy has the marker, but no ownership record that would show it to be stale.
+func TestACopyOfTheBucketWithoutRecordsGetsNoLayers(t *testing.T) {
+	t.Parallel()
+	w, _ := startOwned(t, local.Options{Nodes: 3, Shards: 3})
+	earlier := w.publishOnEveryShard()
+	other := w.startCopyOfStore()
+	records, err := filepath.Glob(objectPath(other.File().Store, "tidemark/*/owners/*"))
+	w.expect(err == nil && len(records) == 3, records)
+	for _, path := range records {
+		w.check(os.Remove(path))
+	}
+	node := w.cluster.Nodes()[2]
+	w.restartWithStore(node, other.Buckets()[0])
+
+	w.waitForStatus(1, "not the one that other nodes have")
+	for range 10 {
+		w.wantStored(w.publishOnEveryShard()...)
+	}
+	eventually(w, "the node has handed its shards over", func() bool { return !slices.Contains(w.topology().Leaders, node.URL) })
+	for _, s := range earlier {
 		w.restore(s)
 	}
 }

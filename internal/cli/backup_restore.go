@@ -36,8 +36,7 @@ func init() {
 node of the new cluster, and then start that cluster with empty directories.
 Read docs/how-to/operations.md first.
 
-It refuses a bucket whose cluster is running. Unless that was stopped cleanly, it
-takes 12 seconds to make sure.`,
+It refuses a bucket whose cluster is running. It takes up to 20 seconds to make sure.`,
 		Example: `  tidemark backup restore 20270104T110000.000Z --config new-node.toml`,
 		Args:    cobra.ExactArgs(1),
 	}
@@ -69,6 +68,9 @@ takes 12 seconds to make sure.`,
 		plan := fmt.Sprintf(restorePlan, strings.Join(c.Founders, ", "), args[0], layers.Repository(), bucket)
 		return asker.confirmed(cmd, plan, func(ctx context.Context) error {
 			if !*evenIfRunning {
+				if err := callRoll(ctx, layers); err != nil {
+					return err
+				}
 				period := cmp.Or(c.Testing.RecordEvery, ownership.DefaultPeriod)
 				if err := checkStopped(ctx, layers, records, period); err != nil {
 					return err
@@ -82,6 +84,30 @@ takes 12 seconds to make sure.`,
 		})
 	})
 	backupGroup.AddCommand(cmd)
+}
+
+// callRoll fails if a node answers through the bucket. That finds a cluster which writes no
+// ownership record at the moment, as after a crash or while it has no majority.
+func callRoll(ctx context.Context, layers *store.Layers) error {
+	// Each node polls every two seconds, so it has three chances.
+	const looks, pause = 14, 500 * time.Millisecond
+	if err := layers.CallRoll(ctx); err != nil {
+		return fmt.Errorf("asking whether a cluster uses this bucket: %w", err)
+	}
+	for range looks {
+		if !clock.Sleep(ctx, pause) {
+			return ctx.Err()
+		}
+		node, err := layers.RollCallAnswer(ctx)
+		if err != nil {
+			return fmt.Errorf("asking whether a cluster uses this bucket: %w", err)
+		}
+		if node != "" {
+			return fmt.Errorf("node %q has just answered through this bucket, so its cluster is running, and nothing was changed; "+
+				"check that the file names the bucket that you mean, and turn that cluster off", node)
+		}
+	}
+	return nil
 }
 
 // checkStopped fails if a cluster is using the buckets, as when the file of a rehearsal names

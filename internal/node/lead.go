@@ -33,6 +33,8 @@ const cachedRows = 1 << 13
 // lead runs one epoch after another, for as long as the engine says that this node should try to
 // lead. Nothing in memory outlives an epoch.
 func (n *node) lead(ctx context.Context, id ids.Shard, rows engine.Shard) {
+	resign := n.comparison.Lead(ctx)
+	defer resign()
 	for interval := time.Duration(0); clock.Sleep(ctx, interval); {
 		began := time.Now()
 		if err := n.runEpoch(ctx, id, rows); ctx.Err() == nil {

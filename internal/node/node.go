@@ -45,6 +45,8 @@ type node struct {
 	health health.Registry
 	hosts  auth.HostList
 
+	comparison *store.Comparison
+
 	// unreadable is set once the node has met rows in a format that it cannot read.
 	unreadable atomic.Pointer[string]
 
@@ -91,6 +93,8 @@ func Run(ctx context.Context, c config.Node, log *slog.Logger) error {
 	}
 	n.router = server.NewRouter(c, n.layers.Repository(), n.engine, n.credential)
 	n.router.Store = n.layers
+	n.router.Buckets = n.layers
+	n.comparison = n.layers.CompareWith(n.router.BucketPeers(), &n.health)
 	n.router.Clock = &n.clock
 	n.router.Proofs = proofs
 	if n.credential != nil {
@@ -132,7 +136,7 @@ func Run(ctx context.Context, c config.Node, log *slog.Logger) error {
 		return nil
 	})
 	group.Go(func() error {
-		task.Run(ctx, log, followHosts)
+		task.Run(ctx, log, append(followHosts, n.comparison.Task()))
 		return nil
 	})
 	return group.Wait()

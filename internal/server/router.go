@@ -25,6 +25,7 @@ import (
 	"github.com/tidemark/tidemark/internal/server/auth"
 	"github.com/tidemark/tidemark/internal/server/status"
 	"github.com/tidemark/tidemark/internal/shard"
+	"github.com/tidemark/tidemark/internal/store"
 	"github.com/tidemark/tidemark/internal/tenancy/quota"
 	"github.com/tidemark/tidemark/internal/tenancy/retention"
 )
@@ -58,6 +59,8 @@ type Router struct {
 	// Store and Proofs renew the URLs of holds whose shard is down. Set them before Mount.
 	Store  shard.Store
 	Proofs *proof.Signer
+	// Buckets answers the probes of other nodes. Set it before Mount too.
+	Buckets *store.Layers
 	// Clock is the node's, for retention. Set it before Mount too.
 	Clock clock.Clock
 

@@ -24,6 +24,8 @@ var errUnchecked = errors.New("its marker and its conditional writes have not be
 //     deletion, and keep uploads where no other node looks for them.
 //   - While an ownership record shows that a bucket is a copy, it allows listings and
 //     Tidemark's own objects, but no other use of layers than download URLs.
+//   - On a node that has not shown that it has the same buckets as its peers, it
+//     allows no write but revocations, and no other use of layers than download URLs.
 //   - While the bucket is unfit, it refuses deletions and every write that relies
 //     on its condition.
 //   - While the bucket is full, it refuses uploads and backups, and deletes
@@ -111,7 +113,7 @@ func (l *Layers) Checked() error {
 
 // mayUseLayers returns nil if the buckets are known to be those that the layers are in.
 func (l *Layers) mayUseLayers() error {
-	return cmp.Or(l.Checked(), l.stale.err())
+	return cmp.Or(l.Checked(), l.stale.err(), l.unshared.err())
 }
 
 // mayRead lets Tidemark's own objects be read at any time, because their keys
@@ -153,13 +155,18 @@ func (g *guard) mayRely() error {
 // grants nothing after a cold start. Those objects are the same in every bucket, so they can be
 // written even if the marker, which records the order of the buckets, is missing.
 func (g *guard) mayClaim() error {
-	for _, other := range g.layers.guards {
-		cause := other.unchecked.err()
-		if cause != nil && !(other.recognised.Load() && errors.Is(cause, ErrMissing)) {
-			return other.refuse(cause)
+	return cmp.Or(g.layers.recognised(), g.refuse(g.unfit.err()), g.layers.unshared.err())
+}
+
+// recognised returns nil once every bucket has passed its check, or lacks only its marker.
+func (l *Layers) recognised() error {
+	for _, g := range l.guards {
+		cause := g.unchecked.err()
+		if cause != nil && !(g.recognised.Load() && errors.Is(cause, ErrMissing)) {
+			return g.refuse(cause)
 		}
 	}
-	return g.refuse(g.unfit.err())
+	return nil
 }
 
 // notice records that the bucket has become unfit, if err says so. It returns err unchanged.
@@ -181,7 +188,7 @@ func (g *guard) Create(ctx context.Context, key string, data []byte) error {
 		}
 		return ignoreVersioning(g.ballast.notice(create()))
 	case strings.HasPrefix(key, revokedPrefix):
-		if err := g.layers.Checked(); err != nil {
+		if err := cmp.Or(g.layers.Checked(), g.layers.otherBuckets()); err != nil {
 			return err
 		}
 		return ignoreVersioning(g.ballast.withRoom(ctx, create))

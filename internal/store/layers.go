@@ -27,6 +27,7 @@ type Layers struct {
 	generation int
 	readings   readings
 	stale      staleRecords
+	unshared   fault    // why the buckets are not known to be those of the other nodes
 	buckets    []Bucket // each is the guard with the same index
 	guards     []*guard
 }

@@ -1,0 +1,283 @@
+package store
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/base/clock"
+	"github.com/tidemark/tidemark/internal/base/health"
+	"github.com/tidemark/tidemark/internal/base/task"
+)
+
+// A copy of a bucket that is up to date looks just like the original, and one bucket may have
+// several addresses. So a node proves that it has the same buckets as a peer by using them: it
+// creates a probe, the peer overwrites that with a random value, and the node reads the value back.
+// The writes go in both directions, because a replica that is fed all the time would pass in one.
+
+var (
+	errUncompared   = errors.New("this node has yet to compare its buckets with those of the other nodes")
+	errOtherBuckets = errors.New("a bucket of this node is not the one that other nodes have, so either it is a copy or theirs is")
+
+	probeName = regexp.MustCompile(`^[A-Z2-7]{26}$`)
+)
+
+const (
+	// compareTimeout bounds the wait for a peer, which has no vote if it does not answer.
+	compareTimeout = 3 * time.Second
+	// compareTries is how often a probe must fail before that counts, since a 404 may be false.
+	compareTries = 3
+	// comparePeersAtOnce bounds the probes that one node has under way.
+	comparePeersAtOnce = 32
+	// checkPause is how often a comparison looks whether the buckets have had their first check.
+	checkPause = 10 * time.Millisecond
+)
+
+// A ProbeAnswer is what a peer has done with a probe.
+type ProbeAnswer struct {
+	// Value is what the peer has written into the probe in each bucket. It is empty if one of its
+	// buckets lacks the probe.
+	Value string
+	// InUse says that the peer has passed its own comparison, and so may be writing to its buckets.
+	InUse bool
+}
+
+// Peers are the other nodes of the cluster.
+type Peers interface {
+	// Others returns their URLs.
+	Others() []string
+	// AnswerProbe calls Layers.AnswerProbe on one of them.
+	AnswerProbe(ctx context.Context, url, probe string) (ProbeAnswer, error)
+}
+
+// A Comparison keeps a node from using buckets that the other nodes do not have.
+type Comparison struct {
+	layers   *Layers
+	peers    Peers
+	problems *health.Registry
+	wake     task.Notifier
+	leading  atomic.Int32 // how many shards the node leads
+	// confirmed says that a majority of all nodes has these buckets. Only step uses it.
+	confirmed bool
+}
+
+// CompareWith makes l refuse to write or to use layers until the comparison's task has found that
+// the peers have the same buckets.
+func (l *Layers) CompareWith(peers Peers, problems *health.Registry) *Comparison {
+	l.unshared.set(errUncompared)
+	return &Comparison{layers: l, peers: peers, problems: problems, wake: task.NewNotifier()}
+}
+
+// Task returns the comparison's work.
+func (c *Comparison) Task() task.Task {
+	return task.Task{Name: "compare the buckets with the other nodes'", Step: c.step, Notifier: c.wake}
+}
+
+// Lead says that the node leads a shard, until the returned function is called. Only a leader goes
+// on with few votes or none, so that the node which happens to start first does not decide for all.
+// Lead waits a moment for the verdict, which spares the shard a failed first write.
+func (c *Comparison) Lead(ctx context.Context) (resign func()) {
+	c.leading.Add(1)
+	ctx, cancel := context.WithTimeout(ctx, retryEvery)
+	defer cancel()
+	if c.pending() {
+		c.wake.Notify()
+	}
+	for c.pending() && ctx.Err() == nil {
+		clock.Sleep(ctx, checkPause)
+	}
+	return func() { c.leading.Add(-1) }
+}
+
+func (c *Comparison) pending() bool { return errors.Is(c.layers.unshared.err(), errUncompared) }
+
+// otherBuckets returns an error if the comparison has found that this node has the wrong buckets.
+func (l *Layers) otherBuckets() error {
+	if err := l.unshared.err(); errors.Is(err, errOtherBuckets) {
+		return err
+	}
+	return nil
+}
+
+// inUse reports whether this node may be writing to its buckets, and takes them for the right ones.
+func (l *Layers) inUse() bool { return l.unshared.err() == nil && l.stale.err() == nil }
+
+func (c *Comparison) step(ctx context.Context) (time.Duration, error) {
+	if c.confirmed && c.layers.inUse() {
+		return pollEvery, nil
+	}
+	if c.layers.recognised() != nil {
+		return checkPause, nil
+	}
+	leading := c.leading.Load() > 0
+	votes, err := c.collectVotes(ctx)
+	if err != nil {
+		return 0, err
+	}
+	verdict := votes.judge(c.layers.inUse(), leading)
+	c.confirmed = verdict == nil && votes.agree > 0 && votes.majority()
+	c.layers.unshared.set(verdict)
+	c.report()
+	return pollEvery, nil
+}
+
+func (c *Comparison) report() {
+	const kind = "bucket_differs"
+	err := c.layers.otherBuckets()
+	if err == nil {
+		c.problems.Clear(kind)
+		return
+	}
+	c.problems.Set(kind, health.Problem{
+		Kind:   kind,
+		What:   err.Error(),
+		Advice: "This node stores, seals and deletes nothing. Give all nodes the same buckets (docs/how-to/stores.md, \"A bucket is a copy\").",
+	})
+}
+
+// votes are the outcome of one comparison with every peer.
+type votes struct {
+	peers                     int
+	agree                     int
+	disagree                  []string // their URLs
+	agreeInUse, disagreeInUse int
+}
+
+// majority reports whether most of all nodes, with this one, have this node's buckets.
+func (v votes) majority() bool { return 2*(1+v.agree) > 1+v.peers }
+
+// judge returns nil if the node may use its buckets.
+func (v votes) judge(inUse, leading bool) error {
+	differs := fmt.Errorf("%w; it differs from %s", errOtherBuckets, strings.Join(v.disagree, ", "))
+	switch {
+	case inUse && v.disagreeInUse <= v.agreeInUse:
+		// It may have stored layers, so newcomers with another bucket do not displace it.
+		return nil
+	case v.disagreeInUse > 0:
+		// Otherwise nodes that are changed one at a time would outvote one that is still writing.
+		return differs
+	case v.agreeInUse > 0:
+		return nil
+	case len(v.disagree) > v.agree:
+		return differs
+	case leading, v.agree > 0 && v.majority():
+		return nil
+	}
+	return errUncompared
+}
+
+// collectVotes compares the buckets with every peer's. It fails if this node's own requests to the
+// store do, because a peer that could have objected has then not been asked.
+func (c *Comparison) collectVotes(ctx context.Context) (votes, error) {
+	urls := c.peers.Others()
+	if len(urls) == 0 {
+		return votes{}, nil
+	}
+	results := make([]vote, len(urls))
+	errs := make([]error, len(urls))
+	inParallelUpTo(len(urls), comparePeersAtOnce, func(i int) {
+		for range compareTries {
+			results[i], errs[i] = c.exchange(ctx, urls[i])
+			if !results[i].cast || results[i].same {
+				return
+			}
+		}
+	})
+	v := votes{peers: len(urls)}
+	for i, result := range results {
+		switch {
+		case errs[i] != nil:
+			return votes{}, errs[i]
+		case result.same:
+			v.agree++
+			if result.inUse {
+				v.agreeInUse++
+			}
+		case result.cast:
+			v.disagree = append(v.disagree, urls[i])
+			if result.inUse {
+				v.disagreeInUse++
+			}
+		}
+	}
+	slices.Sort(v.disagree)
+	return v, nil
+}
+
+// A vote is what one probe has shown. A peer that is down, or cannot use its store, casts none.
+type vote struct{ cast, same, inUse bool }
+
+func (c *Comparison) exchange(ctx context.Context, url string) (vote, error) {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	probe := rand.Text()
+	key := probePrefix + probe
+	for _, g := range c.layers.guards {
+		defer g.Bucket.Delete(ctx, []string{key}) // removeOldProbes deletes what this leaves
+		err := g.writeScratch(ctx, func() error { return g.Bucket.Create(ctx, key, []byte(probe)) })
+		if err != nil {
+			return vote{}, err
+		}
+	}
+	ask, cancelAsk := context.WithTimeout(ctx, compareTimeout)
+	defer cancelAsk()
+	answer, err := c.peers.AnswerProbe(ask, url, probe)
+	if err != nil {
+		return vote{}, nil
+	}
+	for _, g := range c.layers.guards {
+		value, _, err := g.Bucket.Read(ctx, key)
+		if err != nil {
+			return vote{}, err
+		}
+		if string(value) != answer.Value {
+			return vote{cast: true, inUse: answer.InUse}, nil
+		}
+	}
+	return vote{cast: true, same: true, inUse: answer.InUse}, nil
+}
+
+// AnswerProbe overwrites a peer's probe in each of this node's buckets. It fails if this node
+// cannot say, or knows that its own bucket is a copy.
+func (l *Layers) AnswerProbe(ctx context.Context, probe string) (ProbeAnswer, error) {
+	if !probeName.MatchString(probe) {
+		return ProbeAnswer{}, errors.New("that is not the name of a probe")
+	}
+	// Nodes often start together, and one that is a moment behind must not lose its vote.
+	for slices.ContainsFunc(l.guards, (*guard).awaitsFirstCheck) && ctx.Err() == nil {
+		clock.Sleep(ctx, checkPause)
+	}
+	if err := errors.Join(l.recognised(), l.stale.err()); err != nil {
+		return ProbeAnswer{}, err
+	}
+	key := probePrefix + probe
+	value := rand.Text()
+	for _, g := range l.guards {
+		_, version, err := g.Bucket.Read(ctx, key)
+		if errors.Is(err, ErrMissing) {
+			return ProbeAnswer{InUse: l.inUse()}, nil
+		}
+		if err != nil {
+			return ProbeAnswer{}, err
+		}
+		err = g.writeScratch(ctx, func() error { return g.Bucket.Replace(ctx, key, []byte(value), version) })
+		if err != nil {
+			return ProbeAnswer{}, err
+		}
+	}
+	return ProbeAnswer{Value: value, InUse: l.inUse()}, nil
+}
+
+func (g *guard) awaitsFirstCheck() bool { return errors.Is(g.unchecked.err(), errUnchecked) }
+
+// writeScratch makes a small write on which no data depends, and which the guard therefore allows
+// in any state.
+func (g *guard) writeScratch(ctx context.Context, write func() error) error {
+	return ignoreVersioning(g.ballast.withRoom(ctx, write))
+}

@@ -1,0 +1,171 @@
+package store
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/base/task"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// A comparingCluster has the nodes a, b and c, and two buckets that begin with the same objects.
+type comparingCluster struct {
+	t              *testing.T
+	repository     ids.Repository
+	original, twin *memoryBucket
+	running        sync.Map // name → *comparingNode
+}
+
+type comparingNode struct {
+	*testNode
+	*Comparison
+	cluster *comparingCluster
+	name    string
+}
+
+func (n *comparingNode) Others() []string {
+	return slices.DeleteFunc([]string{"a", "b", "c"}, func(name string) bool { return name == n.name })
+}
+
+func (n *comparingNode) AnswerProbe(ctx context.Context, name, probe string) (ProbeAnswer, error) {
+	peer, running := n.cluster.running.Load(name)
+	if !running {
+		return ProbeAnswer{}, errDown
+	}
+	return peer.(*comparingNode).Layers.AnswerProbe(ctx, probe)
+}
+
+// start starts a node, or restarts it, and gives all nodes time to compare.
+func (c *comparingCluster) start(name string, bucket Bucket) *comparingNode {
+	n := &comparingNode{testNode: startNode(c.t, c.repository, bucket), cluster: c, name: name}
+	n.Comparison = n.CompareWith(n, &n.health)
+	c.running.Store(name, n)
+	go task.Run(c.t.Context(), slog.New(slog.DiscardHandler), []task.Task{n.Task()})
+	time.Sleep(3 * pollEvery)
+	return n
+}
+
+func (c *comparingCluster) wantWriting(names string) {
+	c.t.Helper()
+	for name, value := range c.running.Range {
+		n := value.(*comparingNode)
+		want := strings.Contains(names, name.(string))
+		for _, err := range []error{n.advance(), n.claimSerials(), n.allowUpload(1), n.deleteFrom(0)} {
+			if (err == nil) != want {
+				c.t.Errorf("node %s got %v, and the nodes that should write are %q", name, err, names)
+			}
+		}
+	}
+}
+
+// A fedReplica has every object that is in its source, but its own writes do not go there.
+type fedReplica struct {
+	*memoryBucket
+	source *memoryBucket
+}
+
+func (r fedReplica) Read(ctx context.Context, key string) ([]byte, string, error) {
+	data, _, err := r.source.Read(ctx, key)
+	if err == nil {
+		r.with(func() { r.objects[key] = data })
+	}
+	return r.memoryBucket.Read(ctx, key)
+}
+
+func TestNodesCompareTheirBuckets(t *testing.T) {
+	for name, test := range map[string]func(*testing.T, *comparingCluster){
+		"TheFirstToStartDoesNotDecide": func(t *testing.T, c *comparingCluster) {
+			forgotten := c.start("a", c.twin)
+			c.start("b", c.original)
+			c.wantWriting("")
+			c.start("c", c.original)
+			c.wantWriting("bc")
+			forgotten.wantProblems("bucket_differs")
+			forgotten.wantUsable(false)
+			if forgotten.Revoke(t.Context(), "key", "admin") == nil {
+				t.Error("a revocation went to the copy")
+			}
+		},
+		"NodesThatAreMovedOneByOneWaitForTheLast": func(_ *testing.T, c *comparingCluster) {
+			for _, name := range []string{"a", "b", "c"} {
+				c.start(name, c.original)
+			}
+			first := c.start("a", c.twin)
+			c.start("b", c.twin)
+			c.wantWriting("c")
+			c.start("c", c.twin)
+			c.wantWriting("abc")
+			first.wantProblems()
+		},
+		"AReplicaThatIsFedDoesNotPass": func(_ *testing.T, c *comparingCluster) {
+			c.start("a", fedReplica{c.twin, c.original})
+			c.start("b", c.original)
+			c.wantWriting("")
+		},
+		"ALoneLeaderGoesOnAndIsNotDisplaced": func(t *testing.T, c *comparingCluster) {
+			c.start("a", c.original).Lead(t.Context())
+			c.wantWriting("a")
+			c.start("b", c.twin)
+			c.start("c", c.twin)
+			c.wantWriting("a")
+		},
+		"ALoneLeaderYieldsOnceItReachesTheOthers": func(t *testing.T, c *comparingCluster) {
+			b := c.start("b", c.original)
+			other := c.start("c", c.original)
+			c.running.Clear()
+			c.start("a", c.twin).Lead(t.Context())
+			c.running.Store("b", b)
+			c.running.Store("c", other)
+			time.Sleep(2 * pollEvery)
+			c.wantWriting("bc")
+		},
+		"NodesWithAStaleBucketHaveNoVote": func(t *testing.T, c *comparingCluster) {
+			stale := []*comparingNode{c.start("a", c.twin), c.start("b", c.twin)}
+			c.start("c", c.original).Lead(t.Context())
+			for _, n := range stale {
+				read, err := n.ReadRecords(t.Context(), 0)
+				wantError(t, "read", err, nil)
+				n.NoteStale(0, read)
+			}
+			time.Sleep(3 * pollEvery)
+			c.wantWriting("c")
+		},
+		"AFalse404IsNoDifference": func(t *testing.T, c *comparingCluster) {
+			c.start("a", c.original)
+			c.start("b", &deniesOneProbe{memoryBucket: c.original})
+			n := c.start("c", c.original)
+			c.wantWriting("abc")
+			n.wantProblems()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c := &comparingCluster{t: t, original: newMemoryBucket(), twin: newMemoryBucket()}
+				c.repository = found(t, c.original)
+				c.twin.objects = maps.Clone(c.original.objects)
+				test(t, c)
+			})
+		})
+	}
+}
+
+// deniesOneProbe answers the first read of a probe from a peer with a 404.
+type deniesOneProbe struct {
+	*memoryBucket
+	denied sync.Once
+}
+
+func (b *deniesOneProbe) Read(ctx context.Context, key string) ([]byte, string, error) {
+	data, version, err := b.memoryBucket.Read(ctx, key)
+	if key == probePrefix+string(data) {
+		b.denied.Do(func() { err = ErrMissing })
+	}
+	return data, version, err
+}

@@ -1,0 +1,22 @@
+# A rehearsed restore ended a cluster that was serving
+
+- **Bugs:** K3
+- **Status:** fixed
+- **Tests:** `TestARestoreRefusesAClusterThatServesAfterACrash` and `TestARestoreRefusesANodeThatHasNoMajority` in `test`
+- **Cost:** Each node makes one more GET every 2 s, and a restore takes 7 s longer.
+
+## How it showed
+
+A rehearsal's file named the real bucket, while the cluster served after a crash with one shard still down. The restore was accepted, the node exited, and a snapshot that it had just confirmed was not in the backup.
+
+## What caused it
+
+`checkStopped` took an unchanged ownership record for a stopped cluster. But a cluster writes no record while it waits after a crash, or has no majority.
+
+## How it was fixed
+
+The command first calls the roll. It writes a question into one small object, which every node polls beside the object that announces a restore. A node overwrites it with its URL, whatever state its shards are in, and the command then refuses. The old check stays, for nodes of the previous version.
+
+## What is left
+
+Nothing can see a cluster that is stopped, frozen or cut off from the bucket. The runbook now says how to undo a restore before the new cluster has started.

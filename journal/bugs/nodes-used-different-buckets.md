@@ -1,0 +1,28 @@
+# A node confirmed snapshots that were only in a copy of the bucket
+
+- **Bugs:** K1, C4
+- **Status:** fixed
+- **Tests:** `TestANodeThatIsLeftWithTheOldBucketStoresNothingThere` and `TestACopyOfTheBucketWithoutRecordsGetsNoLayers` in `test`, `TestNodesCompareTheirBuckets` in `internal/store`
+- **Cost:** There is a new call between nodes, and a node that starts makes five small requests for each peer and bucket before it writes anything.
+
+## How it showed
+
+An operator moved to another store and missed one node's file, or gave one node an unfinished copy that had no ownership records yet. That node went on leading, and a third to a half of the confirmed snapshots were only in the bucket that the other nodes did not have. `status` reported nothing.
+
+## What caused it
+
+Each leader compared only its own shard's record with its own bucket. A copy with the latest record passed, and so did one with no record. Nothing compared two nodes' buckets.
+
+## How it was fixed
+
+`store.Comparison` proves that a peer has the same buckets: the node creates a probe, the peer overwrites it, and the node reads it back. Until it has passed, the guard of each bucket refuses records, claims and layers. A node that fails is unfit to lead, and `status` names it.
+
+- The proof comes before the first record, because one record in the wrong bucket makes the right one look stale.
+- URLs are not compared, since one bucket may have several gateways. The writes go both ways, since a replica that is fed all the time would pass in one.
+- A peer that is already at work outweighs any number of newcomers. Otherwise nodes that are changed one at a time would outvote one that is still writing.
+- A node that leads nothing passes only with a majority, or with a peer that is at work. So the node that happens to start first does not decide for all.
+- A peer that is down, is of the previous version, or knows its bucket to be stale has no vote.
+
+## What is left
+
+A leader that hears from no peer must go on, and asks again every 2 s. An address that leads to a copy only after the comparison, as through DNS, is noticed only if the copy's records are behind.

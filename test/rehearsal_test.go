@@ -1,0 +1,60 @@
+package test
+
+import (
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/config"
+	"github.com/tidemark/tidemark/internal/local"
+	"github.com/tidemark/tidemark/internal/local/localtest"
+)
+
+// rehearsalFile returns the configuration of a new cluster that names a node's real bucket.
+func (w *world) rehearsalFile(node *local.Process) string {
+	c, err := config.Load(node.Config)
+	w.check(err)
+	c.Dir = w.TempDir()
+	c.Listen = "127.0.0.1:1"
+	c.URL = "http://" + c.Listen
+	c.Founders = []string{c.URL}
+	path := filepath.Join(w.TempDir(), "rehearsal.toml")
+	w.check(c.Save(path))
+	return path
+}
+
+// A restore ends the cluster that has the bucket, so it is refused while that cluster runs, even if
+// no shard is writing its ownership record.
+func TestARestoreRefusesAClusterThatServesAfterACrash(t *testing.T) {
+	t.Parallel()
+	oneReplica := func(_ int, c *config.Node) { c.Replicas = 1 }
+	w := enter(t, localtest.Start(t, local.Options{Nodes: 2, Shards: 2, Configure: oneReplica}))
+	nodes := w.cluster.Nodes()
+	node := nodes[slices.IndexFunc(nodes, func(p *local.Process) bool { return p.URL == w.leaderOf(0) })]
+	w.expect(w.leaderOf(1) != node.URL, "one node that has both shards")
+	parent := w.publishOnEveryShard()[0]
+	backup := w.cli(0, "backup", "take")
+
+	w.killAll()
+	w.restart(node)
+	confirmed := w.publish(parent.Head, 1)
+	w.wantText(w.cli(1, "backup", "restore", backup, "--config", w.rehearsalFile(node), "--yes"), "its cluster is running")
+	w.restore(confirmed)
+}
+
+func TestARestoreRefusesANodeThatHasNoMajority(t *testing.T) {
+	t.Parallel()
+	w := enter(t, startCluster(t, 3, 1, time.Hour))
+	backup := w.cli(0, "backup", "take")
+	confirmed := w.publish("", 1)
+	nodes := w.cluster.Nodes()
+	nodes[1].Kill()
+	nodes[2].Kill()
+	for range 2 { // the second question replaces the first one's answer
+		w.wantText(w.cli(1, "backup", "restore", backup, "--config", w.rehearsalFile(nodes[0]), "--yes"), nodes[0].URL+`" has just answered`)
+	}
+	w.start(nodes[1])
+	w.start(nodes[2])
+	w.restore(confirmed)
+}
