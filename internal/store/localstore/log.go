@@ -81,7 +81,7 @@ func openLog(dir string, disk *guardedDisk) (*log, error) {
 		if err != nil {
 			return nil, err
 		}
-		err = errors.Join(disk.syncData(file), file.Close(), s.scan(func(_ kind, key string, _ []byte) error {
+		err = errors.Join(disk.syncData(file), file.Close(), s.findFrames(), s.scan(func(_ kind, key string, _ []byte) error {
 			s.add(key)
 			return nil
 		}))

@@ -2,7 +2,9 @@ package localstore
 
 import (
 	"crypto/sha256"
+	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -20,14 +22,61 @@ func (f *files) distrustCache() { _ = os.Remove(f.cacheFile()) }
 // recover replays the log if unsynced writes to the files may have been lost. If only the process
 // was killed, none were, and any changes that somebody has since made by hand are kept.
 func (f *files) recover() error {
+	damaged, err := f.checkDamage()
+	if err != nil {
+		return err
+	}
 	cache := f.disk.cache()
-	if last, _ := os.ReadFile(f.cacheFile()); cache != "" && string(last) == cache {
+	if last, _ := os.ReadFile(f.cacheFile()); cache != "" && string(last) == cache && !damaged {
 		return nil
 	}
-	if err := f.replay(); err != nil {
+	if err := f.restoreObjects(); err != nil {
 		return fmt.Errorf("restore objects from %s: %w", f.log.dir, err)
 	}
 	_ = os.WriteFile(f.cacheFile(), []byte(cache), 0o600) // if this fails, the next start replays too
+	return nil
+}
+
+// checkDamage reports whether the disk has damaged a frame. Nobody can say which objects that had, so
+// it is an error until an operator has accepted the loss, which they do for one segment at a time.
+func (f *files) checkDamage() (damaged bool, _ error) {
+	for _, s := range f.log.list() {
+		if !s.damaged {
+			continue
+		}
+		damaged = true
+		if _, err := os.Stat(s.acceptedPath()); err != nil {
+			return false, fmt.Errorf("the disk has damaged %s, so a few confirmed objects may be lost or out of date; check the disk, and put back a good copy "+
+				"if there is one; or else create the empty file %s to start with all that is intact, and then run tidemark fsck", s.path, s.acceptedPath())
+		}
+	}
+	return damaged, nil
+}
+
+func (s *segment) acceptedPath() string { return s.path + ".accept-loss" }
+
+// restoreObjects replays the log, and leaves the files durable without it.
+func (f *files) restoreObjects() error {
+	// The replay begins by removing files. If it is cut short, the next start must repeat it, whichever
+	// cache that start has.
+	if err := os.Remove(f.cacheFile()); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	segments := f.log.list()
+	for _, s := range segments {
+		if err := s.rewriteLastFrame(f.disk); err != nil {
+			return err
+		}
+	}
+	if err := f.replay(); err != nil {
+		return err
+	}
+	if err := f.checkpointAll(); err != nil {
+		return err
+	}
+	for _, s := range segments {
+		_ = os.Remove(s.acceptedPath()) // few have one, and it means nothing without its segment
+	}
 	return nil
 }
 

@@ -1,10 +1,11 @@
 package localstore
 
 import (
-	"bufio"
 	"encoding/binary"
+	"errors"
+	"fmt"
 	"hash/crc32"
-	"io"
+	"os"
 	"path"
 	"path/filepath"
 	"slices"
@@ -27,6 +28,10 @@ type segment struct {
 	size         int64
 	begun, ended time.Time
 	names        map[string][]string // the keys of its records, by directory
+
+	// These are set only for the segments of earlier runs (see findFrames).
+	frames  []int64
+	damaged bool
 }
 
 const blockSize, frameHeader, recordHeader = 4096, 8, 9
@@ -73,40 +78,47 @@ func (s *segment) mentions(key string) bool {
 	return slices.Contains(s.names[dir], name)
 }
 
-// scan calls visit for each record, up to the first frame that is incomplete. The data is valid
-// only during the call.
+// findFrames reads a segment of an earlier run, and notes where its intact frames begin. A frame is
+// written only once the one before it is durable, so only the last can be torn. If an intact frame
+// follows a bad one, the disk has damaged that one.
+func (s *segment) findFrames() error {
+	in, err := s.openFrames()
+	if err != nil {
+		return err
+	}
+	defer in.file.Close()
+	var end int64 // of the last intact frame
+	for offset := end; offset+blockSize <= in.size; {
+		frame, err := in.frameAt(offset)
+		if err != nil {
+			return err
+		}
+		if frame == nil {
+			offset += blockSize
+			continue
+		}
+		s.damaged = s.damaged || offset != end
+		s.frames = append(s.frames, offset)
+		end = offset + int64(len(frame)+padding(len(frame)))
+		offset = end
+	}
+	return nil
+}
+
+// scan calls visit for each record in the frames that findFrames has found. The data is valid only
+// during the call.
 func (s *segment) scan(visit func(k kind, key string, data []byte) error) error {
-	file, err := openFile(s.path, unix.O_RDONLY)
+	in, err := s.openFrames()
 	if err != nil {
 		return err
 	}
-	defer file.Close()
-	info, err := file.Stat()
-	if err != nil {
-		return err
-	}
-	in := bufio.NewReader(file)
-	header := make([]byte, frameHeader)
-	buffer := []byte(nil)
-	for left := info.Size(); left >= blockSize; {
-		if _, err := io.ReadFull(in, header); err != nil {
+	defer in.file.Close()
+	for _, offset := range s.frames {
+		frame, err := in.intactFrameAt(offset)
+		if err != nil {
 			return err
 		}
-		length := int(binary.BigEndian.Uint32(header[4:]))
-		padded := length + padding(frameHeader+length)
-		left -= int64(frameHeader + padded)
-		if left < 0 || length > maxFrame {
-			break
-		}
-		buffer = slices.Grow(buffer[:0], padded)[:padded]
-		if _, err := io.ReadFull(in, buffer); err != nil {
-			return err
-		}
-		records := buffer[:length]
-		if s.checksum(records) != binary.BigEndian.Uint32(header) {
-			break
-		}
-		for len(records) > 0 {
+		for records := frame[frameHeader:]; len(records) > 0; {
 			keyEnd := recordHeader + binary.BigEndian.Uint32(records[1:])
 			end := keyEnd + binary.BigEndian.Uint32(records[5:])
 			if err := visit(kind(records[0]), string(records[recordHeader:keyEnd]), records[keyEnd:end]); err != nil {
@@ -116,4 +128,80 @@ func (s *segment) scan(visit func(k kind, key string, data []byte) error) error 
 		}
 	}
 	return nil
+}
+
+// rewriteLastFrame makes the segment durable even if the sync of its last frame had failed. The
+// kernel may have kept that frame in its cache and marked it as clean, so that no sync writes it.
+func (s *segment) rewriteLastFrame(d disk) error {
+	if len(s.frames) == 0 {
+		return nil
+	}
+	in, err := s.openFrames()
+	if err != nil {
+		return err
+	}
+	defer in.file.Close()
+	offset := s.frames[len(s.frames)-1]
+	frame, err := in.intactFrameAt(offset)
+	if err != nil {
+		return err
+	}
+	if _, err := in.file.WriteAt(frame, offset); err != nil {
+		return err
+	}
+	return d.syncData(in.file)
+}
+
+// A frameReader reads a segment's frames into one buffer.
+type frameReader struct {
+	segment *segment
+	file    *os.File
+	size    int64
+	buffer  []byte
+}
+
+func (s *segment) openFrames() (*frameReader, error) {
+	file, err := openFile(s.path, unix.O_RDWR)
+	if err != nil {
+		return nil, err
+	}
+	info, err := file.Stat()
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return &frameReader{segment: s, file: file, size: info.Size()}, nil
+}
+
+// frameAt returns the frame at the start of a block, without its padding, or nil if there is no
+// intact one.
+func (r *frameReader) frameAt(offset int64) ([]byte, error) {
+	var start [frameHeader + recordHeader]byte
+	if _, err := r.file.ReadAt(start[:], offset); err != nil {
+		return nil, err
+	}
+	length := frameHeader + int(binary.BigEndian.Uint32(start[4:]))
+	fits := length <= frameHeader+maxFrame && offset+int64(length+padding(length)) <= r.size
+	// The rest of a reused file has any bytes. Most are ruled out here, with no long read.
+	first := start[frameHeader:]
+	plausible := kind(first[0]) >= stored && kind(first[0]) <= synced &&
+		int(binary.BigEndian.Uint32(first[1:]))+int(binary.BigEndian.Uint32(first[5:])) < length
+	if !fits || !plausible {
+		return nil, nil
+	}
+	r.buffer = slices.Grow(r.buffer[:0], length)[:length]
+	if _, err := r.file.ReadAt(r.buffer, offset); err != nil {
+		return nil, err
+	}
+	if r.segment.checksum(r.buffer[frameHeader:]) != binary.BigEndian.Uint32(r.buffer) {
+		return nil, nil
+	}
+	return r.buffer, nil
+}
+
+func (r *frameReader) intactFrameAt(offset int64) ([]byte, error) {
+	frame, err := r.frameAt(offset)
+	if frame == nil && err == nil {
+		return nil, fmt.Errorf("%s has changed while it was read; check the disk, then restart the store", r.segment.path)
+	}
+	return frame, err
 }

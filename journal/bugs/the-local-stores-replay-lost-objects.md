@@ -1,0 +1,26 @@
+# The local store's replay lost confirmed objects
+
+- **Bugs:** E4, E8, E5
+- **Status:** fixed
+- **Tests:** `TestAnObjectOutlastsAFailedSyncAndAPowerCut`, `TestAnInterruptedReplayIsRepeatedUnderTheFirstMount` and `TestDamageInTheLogCostsNoOtherObject` in `internal/store/localstore`
+- **Cost:** A start that replays the log also syncs its objects, every start reads each segment to its end, and a damaged log keeps the store from starting until an operator accepts the loss. The log's format is unchanged.
+
+## How it showed
+
+- After a failed sync and a restart, the store vouched for an object that a power cut then tore.
+- A start under another mount ended during its replay. Back under the first mount, all the logged objects were gone.
+- One flipped bit in the log silently dropped the 50 intact objects behind it, and brought back a replaced ownership record.
+
+## What caused it
+
+The replay trusted three things that it had not checked. A record that it could read might be only in the page cache, where a second sync does not write it. The note of the last cache stayed valid while a replay removed files. And the first bad frame was taken for the log's torn end.
+
+## How it was fixed
+
+`restoreObjects` first removes the note. It then writes each segment's last frame again, which is the only one whose sync can have failed, replays the log, and syncs the objects before the store answers.
+
+`findFrames` looks for an intact frame at every block after a bad one. If there is one, the bad frame cannot be torn, and the store refuses to start. Skipping it in silence would not do, since it may have had the newer version of a record. The error names a file that an operator can create to start with all the intact frames. A frame's checksum already covers its segment's random name, so no new format was needed.
+
+## What is left
+
+Damage to the very last frame of a segment still cannot be told from a torn write. It costs only that frame's objects.
