@@ -165,14 +165,55 @@ func TestSilenceMakesASuspectAndOnlyTheAgentFences(t *testing.T) {
 
 func TestTheAgentsFenceEndsTheCommandsOfThatBootToo(t *testing.T) {
 	f := newFleet(t, 3)
-	for _, life := range [][2]string{{"h0/cli", "boot"}, {"h0/cli", "next boot"}, {"h1/cli", "boot"}} {
+	for _, life := range [][2]string{{"h0/cli", "boot"}, {"h1/cli", "boot"}} {
 		_, err := f.shard.RegisterHost(t.Context(), &api.RegisterHostRequest{Host: life[0], BootId: life[1]})
 		f.check(err)
 	}
 	f.pass(interval, 0)
 	f.pass(6*time.Minute, 1)
 	f.same(f.round(), "h0")
-	f.want("ffuwuw")
+	f.want("ffwuw")
+}
+
+// The agent powers off the whole machine, so any of the machine's names can show that it is alive.
+func TestTheAgentSparesAMachineThatLivesUnderAnotherName(t *testing.T) {
+	type life struct {
+		host, boot string
+		heartbeats bool
+	}
+	for name, c := range map[string]struct {
+		before, after life // they register before and after the suspect
+		suspect       string
+		asked, states string
+	}{
+		"a command of the next boot":   {suspect: "m", after: life{"m/cli", "next", false}, states: "su"},
+		"the agent of the next boot":   {suspect: "m/builder", after: life{"m", "next", true}, states: "ws"},
+		"a sibling of the next boot":   {suspect: "m/builder", after: life{"m/cli", "next", false}, states: "su"},
+		"the agent of the same boot":   {suspect: "m/builder", before: life{"m", "boot", true}, states: "ws"},
+		"a command of an earlier boot": {suspect: "m", before: life{"m/cli", "earlier", false}, asked: "m", states: "fu"},
+		"a machine with a longer name": {suspect: "m", after: life{"m2/cli", "next", true}, asked: "m", states: "fw"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFleet(t, 3)
+			for _, l := range []life{c.before, {c.suspect, "boot", false}, c.after} {
+				if l.host == "" {
+					continue
+				}
+				reply, err := f.shard.RegisterHost(t.Context(), &api.RegisterHostRequest{Host: l.host, BootId: l.boot})
+				f.check(err)
+				switch {
+				case l.host == c.suspect:
+					f.holders = slices.Insert(f.holders, 0, reply.Holder)
+				case l.heartbeats:
+					f.holders = append(f.holders, reply.Holder)
+				}
+			}
+			f.pass(interval, 0)
+			f.pass(6*time.Minute, 1)
+			f.same(f.round(), c.asked)
+			f.want("www" + c.states)
+		})
+	}
 }
 
 func TestHeartbeatsStayOutOfTheLog(t *testing.T) {

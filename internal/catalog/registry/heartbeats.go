@@ -2,6 +2,7 @@ package registry
 
 import (
 	"math"
+	"strings"
 
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
@@ -37,7 +38,7 @@ func NotFenced(tx *catalog.Tx, holder uint32, why string) {
 }
 
 // Fenceable returns a holder if the fence agent may be run for it. It must be
-// a suspect, and its host must have no other life that the agent would end too.
+// a suspect, and its machine must have no other life that the agent would end too.
 func Fenceable(tx *catalog.Tx, holder uint32) (schema.Holder, bool) {
 	if w, _ := tx.Watched(holder); w.SuspectSince == 0 || tx.State.Serving() != nil {
 		return schema.Holder{}, false
@@ -47,12 +48,27 @@ func Fenceable(tx *catalog.Tx, holder uint32) (schema.Holder, bool) {
 		NotFenced(tx, holder, "the agent was not run, because a forced start has lost the host's name")
 		return schema.Holder{}, false
 	}
-	lives, _ := Holders(&tx.View, []byte(tx.State.Secret), h.Host, ids.Holder{}, math.MaxInt) // only a page's start can be refused
-	for _, other := range lives {
-		if !other.Fenced && other.Watch.SuspectSince == 0 && (other.Watched || other.ID.Number > holder) {
+	for _, other := range holdersOfMachine(tx, h.Host) {
+		// A silent holder of the same boot shows nothing, since commands never send heartbeats.
+		laterBoot := other.ID.Number > holder && other.BootID != h.BootID
+		if !other.Fenced && other.Watch.SuspectSince == 0 && (other.Watched || laterBoot) {
 			NotFenced(tx, holder, "the agent was not run, because the host has another life, "+other.ID.String())
 			return schema.Holder{}, false
 		}
 	}
 	return h, true
+}
+
+// holdersOfMachine returns the holders of a host's machine, which is its name up to the first slash.
+func holdersOfMachine(tx *catalog.Tx, host string) (all []schema.Holder) {
+	machine, _, _ := strings.Cut(host, "/")
+	names := []string{machine, machine + "/"}
+	if machine == "" {
+		names = []string{host} // an empty name would list every host
+	}
+	for _, name := range names {
+		holders, _ := Holders(&tx.View, []byte(tx.State.Secret), name, ids.Holder{}, math.MaxInt) // only a page's start can be refused
+		all = append(all, holders...)
+	}
+	return all
 }
