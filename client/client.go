@@ -56,6 +56,7 @@ type Client struct {
 	store *http.Client
 	// grantsInUse is the set of tokens of the grants that a request in progress is using.
 	grantsInUse sync.Map
+	refused     refusedRequests
 
 	mu       sync.Mutex
 	pending  int // the number of unfinished requests that could leave a hold behind

@@ -153,12 +153,7 @@ func outlastDenials(ctx context.Context, call func() error) error {
 // Open returns the Draft's own hold as a Hold, from which the whole chain can be read once it is
 // sealed. After this call, release only the Hold, because the two share one hold.
 func (d *Draft) Open(ctx context.Context) (*Hold, error) {
-	h, err := d.c.OpenHold(ctx, d.ID())
-	if err != nil {
-		return nil, err
-	}
-	h.note = d.note
-	return h, nil
+	return d.c.openHold(ctx, d.note, d.ID())
 }
 
 // Publish uploads the layers and makes a snapshot of them. The Draft still has

@@ -68,7 +68,8 @@ type fake struct {
 	signature int // URLs with another one have expired
 
 	renewAfter time.Duration
-	shardDown  bool // for GetHold
+	shardDown  bool            // for GetHold
+	inDoubt    map[string]bool // the holds that a forced start has lost, while deletion is paused
 }
 
 var content = bytes.Repeat([]byte("tidemark"), 10_000)
@@ -195,7 +196,7 @@ func (f *fake) GetHold(ctx context.Context, req *api.GetHoldRequest) (*api.GetHo
 	var known, shardDown bool
 	f.with(func() {
 		known = f.holds[req.Hold] != nil
-		shardDown = f.shardDown
+		shardDown = f.shardDown || f.inDoubt[req.Hold]
 	})
 	if !known {
 		return &api.GetHoldResponse{Hold: &api.Hold{Id: req.Hold, Released: true}}, nil
@@ -206,6 +207,15 @@ func (f *fake) GetHold(ctx context.Context, req *api.GetHoldRequest) (*api.GetHo
 	pinned, err := f.Pin(ctx, &api.PinRequest{Token: strings.TrimPrefix(req.Hold, "p0-"), Presign: true})
 	pinned.Hold.Released = pinned.Hold.Released && !shardDown
 	return &api.GetHoldResponse{Hold: pinned.Hold, Chain: pinned.Chain, Renewal: pinned.Renewal, Unconfirmed: shardDown}, err
+}
+
+func (f *fake) GetLayer(context.Context, *api.GetLayerRequest) (*api.GetLayerResponse, error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.shardDown {
+		return nil, api.Errorf(api.Unavailable, "no shard")
+	}
+	return &api.GetLayerResponse{}, nil
 }
 
 func (f *fake) AddLayers(_ context.Context, req *api.AddLayersRequest) (*api.AddLayersResponse, error) {

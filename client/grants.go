@@ -159,4 +159,7 @@ func (h *Host) newToken() (token string, done func(), err error) {
 }
 
 // Terms returns what the hold allows a host to write, or nil if it does not come from a grant.
-func (h *held) Terms() *api.Terms { return h.hold.GetTerms() }
+func (h *held) Terms() *api.Terms {
+	hold, _ := h.current()
+	return hold.GetTerms()
+}

@@ -16,32 +16,48 @@ import (
 // held is what a Hold and a Draft share: a hold, its layers and their URLs.
 type held struct {
 	c        *Client
-	note     *note
-	hold     *api.Hold
 	layers   []*api.Layer
 	key      []byte
 	released atomic.Bool
 
 	signing sync.Mutex
-	urls    urls
+	// A Hold changes these two when it replaces a hold that was lost. A Draft never does.
+	hold *api.Hold
+	note *note
+
+	urls urls
 	// While a caller is asking a node for URLs, asking is a channel that is closed when it has
 	// finished. Otherwise it is nil.
 	asking chan struct{}
 
 	renewTimer      *time.Timer
 	renewedEarly    time.Time
-	renewalsStopped bool // set once no more renewals should be scheduled
+	renewalsStopped bool               // set once no more renewals should be scheduled
+	cancelReplacing context.CancelFunc // set while a hold that may be lost is being replaced
 
 	// Only the caller that set asking may use these two fields.
 	renewed    time.Time
 	renewPause backoff.Backoff
 }
 
-// ID returns the hold's ID.
-func (h *held) ID() string { return h.hold.Id }
+func (h *held) current() (*api.Hold, *note) {
+	h.signing.Lock()
+	defer h.signing.Unlock()
+	return h.hold, h.note
+}
+
+// ID returns the hold's ID. That of a pin changes if a forced start has lost the hold, and the Hold
+// has replaced it.
+func (h *held) ID() string {
+	hold, _ := h.current()
+	return hold.Id
+}
 
 // Head returns the ID of the last layer, which is the one that is held.
-func (h *held) Head() string { return h.hold.Layer }
+func (h *held) Head() string {
+	hold, _ := h.current()
+	return hold.Layer
+}
 
 // EncryptionKey returns the key that decrypts the chain, or nil if the chain is not encrypted. The
 // caller must not change it.
@@ -52,8 +68,9 @@ func (h *held) EncryptionKey() []byte { return h.key }
 func (h *held) Release(ctx context.Context) error {
 	h.released.Store(true)
 	h.stopRenewing()
-	if err := h.c.release(ctx, h.note, h.hold.Id); err != nil {
-		return fmt.Errorf("releasing hold %s: %w", h.hold.Id, err)
+	hold, n := h.current()
+	if err := h.c.release(ctx, n, hold.Id); err != nil {
+		return fmt.Errorf("releasing hold %s: %w", hold.Id, err)
 	}
 	return nil
 }
@@ -61,25 +78,30 @@ func (h *held) Release(ctx context.Context) error {
 // HandOver takes the hold out of its journal for good, so that Recover leaves it
 // alone. Call it before telling the hold's ID to whoever will release it.
 func (h *held) HandOver() error {
-	if h.note == nil {
+	if _, n := h.current(); n == nil {
 		return nil
 	}
 	h.stopRenewing()
-	h.note.end()
-	return h.note.j.file.Sync()
+	_, n := h.current() // it can no longer change
+	n.end()
+	return n.j.file.Sync()
 }
 
-// A Hold keeps every byte of a chain in the store until it is released.
+// A Hold keeps every byte of a chain in the store until it is released. If a forced start loses a
+// pin, its Hold pins the chain again within five minutes.
 type Hold struct {
 	held
-	req *api.PinRequest // nil after OpenHold
+	req      *api.PinRequest // nil after OpenHold; guarded by signing
+	snapshot string
 }
 
 // newHold builds a Hold from the reply to a pin, which has everything that is needed to read the
 // chain.
 func (c *Client) newHold(n *note, req *api.PinRequest, resp *api.PinResponse) *Hold {
 	h := &Hold{held: held{c: c, note: n, hold: resp.GetHold(), layers: resp.GetChain(), key: resp.GetEncryptionKey()}, req: req}
+	h.snapshot = req.GetSnapshot()
 	h.urls = urls{layers: h.layers, packed: resp.GetPackedUrls(), renewal: resp.GetRenewal()}
+	n.proved(h.hold.GetId(), h.urls.renewal.GetProof())
 	h.scheduleRenewal()
 	return h
 }
@@ -87,6 +109,10 @@ func (c *Client) newHold(n *note, req *api.PinRequest, resp *api.PinResponse) *H
 // OpenHold returns a hold that exists, given its ID, as after a restart. It makes
 // no hold and journals nothing, and fails with ErrReleased if the hold has ended.
 func (c *Client) OpenHold(ctx context.Context, id string) (*Hold, error) {
+	return c.openHold(ctx, nil, id)
+}
+
+func (c *Client) openHold(ctx context.Context, n *note, id string) (*Hold, error) {
 	resp, err := c.rpc.GetHold(ctx, &api.GetHoldRequest{Hold: id})
 	if err != nil {
 		return nil, err
@@ -94,7 +120,7 @@ func (c *Client) OpenHold(ctx context.Context, id string) (*Hold, error) {
 	if resp.Hold.GetReleased() {
 		return nil, fmt.Errorf("%s: %w", id, ErrReleased)
 	}
-	return c.newHold(nil, nil, &api.PinResponse{Hold: resp.Hold, Chain: resp.Chain, Renewal: resp.Renewal, EncryptionKey: resp.EncryptionKey}), nil
+	return c.newHold(n, nil, &api.PinResponse{Hold: resp.Hold, Chain: resp.Chain, Renewal: resp.Renewal, EncryptionKey: resp.EncryptionKey}), nil
 }
 
 // PinAgain repeats the pin under its original token. Call it when a read has found that the hold is
@@ -102,10 +128,14 @@ func (c *Client) OpenHold(ctx context.Context, id string) (*Hold, error) {
 // start or a restore, it returns a new hold on the same chain. The new hold replaces h in the
 // journal, and the caller must release it.
 func (h *Hold) PinAgain(ctx context.Context) (*Hold, error) {
-	if h.req == nil || h.note.foreign() || h.note.isEnded() {
+	h.signing.Lock()
+	req := h.req
+	n := h.note
+	h.signing.Unlock()
+	if req == nil || n.foreign() || n.isEnded() {
 		return nil, ErrReleased
 	}
-	resp, err := grant(ctx, h.c, h.note, h.c.rpc.Pin, h.req)
+	resp, err := grant(ctx, h.c, n, h.c.rpc.Pin, req)
 	if grantedNothing(err) {
 		return nil, ErrReleased
 	}
@@ -113,7 +143,7 @@ func (h *Hold) PinAgain(ctx context.Context) (*Hold, error) {
 		return nil, err
 	}
 	h.stopRenewing()
-	return h.c.newHold(h.note, h.req, resp), nil
+	return h.c.newHold(n, req, resp), nil
 }
 
 // Chain returns the layers, root first. The caller must not change them.
@@ -121,10 +151,14 @@ func (h *Hold) Chain() []*api.Layer { return h.layers }
 
 // Request returns the request that was granted, with its token, or nil after
 // OpenHold. The caller must not change it.
-func (h *Hold) Request() *api.PinRequest { return h.req }
+func (h *Hold) Request() *api.PinRequest {
+	h.signing.Lock()
+	defer h.signing.Unlock()
+	return h.req
+}
 
 // Snapshot returns the ID of the snapshot that was pinned, or "" for a layer.
-func (h *Hold) Snapshot() string { return h.req.GetSnapshot() }
+func (h *Hold) Snapshot() string { return h.snapshot }
 
 // SharedLayers asks how many of the chain's first layers other snapshots use too,
 // as a hint for layer.PlanMerge. The snapshots of its last two layers do not count.

@@ -33,6 +33,10 @@ type Journal struct {
 	recovering sync.Mutex
 	inherited  map[string][]byte // the entries that Recover has not yet handled, by token
 	takenOver  bool
+
+	// These are set by KeepDoubtful and OnRelease, or are nil.
+	chainOf   func(owner string) ([]*api.Layer, []byte)
+	onRelease func(hold string)
 }
 
 // An entry is the journal's record of one hold.
@@ -47,6 +51,10 @@ type entry struct {
 	Pin       []byte `json:"pin,omitempty"`
 	AddLayers []byte `json:"add_layers,omitempty"`
 	Publish   []byte `json:"publish,omitempty"`
+
+	// These are the hold's ID and its latest proof, once it can be read from.
+	Hold  string `json:"hold,omitempty"`
+	Proof []byte `json:"proof,omitempty"`
 }
 
 // OpenJournal opens a journal, or starts one. Call Recover next.
@@ -119,6 +127,9 @@ type Kept struct {
 	// Lost means that somebody else ended the hold, as a fence does. The owner
 	// must not go on using its layers.
 	Lost bool
+	// Doubtful means that the catalog no longer knows the request, as after a restore. The Hold can be
+	// read from until deletion resumes, but may protect nothing. See Journal.KeepDoubtful.
+	Doubtful bool
 	// Foreign means that the journal is a copy, or was written before the last boot, which cannot
 	// be told apart from a copy. The original's machine may still be using the hold, and may
 	// release it. It can be read from but not released, so an owner that needs the chain should pin
@@ -191,6 +202,16 @@ func (h *Host) note(token string) *note {
 	return &note{j: h.journal, token: token, entry: entry{Repository: h.journal.repository, Journal: h.journal.file.ID(), Owner: h.owner}}
 }
 
+// host returns h, with its requests journalled like the note's own.
+func (n *note) host(h *Host) *Host {
+	if n == nil {
+		return h
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return h.Journalled(n.j, n.entry.Owner)
+}
+
 // foreign reports whether the entry was written in another file or another boot.
 func (n *note) foreign() bool {
 	if n == nil {
@@ -257,6 +278,30 @@ func (n *note) granted() {
 	}
 }
 
+// proved records a hold's proof, with which the next process can read the chain even if the catalog
+// has lost the hold.
+func (n *note) proved(hold string, proof []byte) {
+	if n != nil && len(proof) > 0 {
+		n.update(func(e *entry) {
+			e.Hold = hold
+			e.Proof = proof
+		})
+	}
+}
+
+// compact lets the journal's file drop the proofs that have been replaced.
+func (n *note) compact() {
+	if n != nil {
+		_ = n.j.file.Sync() // the next request reports a journal that cannot be written
+	}
+}
+
+func (n *note) releasing(hold string) {
+	if n != nil && n.j.onRelease != nil {
+		n.j.onRelease(hold)
+	}
+}
+
 func (n *note) unwanted() {
 	if n != nil {
 		n.update(func(e *entry) { e.Unwanted = true })
@@ -278,6 +323,14 @@ func (n *note) recover(ctx context.Context, keep bool) (*Kept, error) {
 		return nil, fmt.Errorf("the journal is from repository %s, and this is %s", n.entry.Repository, n.j.repository)
 	}
 	kept, h, err := n.repeat(ctx)
+	// A catalog that has lost an AddLayers makes other layers when it is repeated.
+	remade := err == nil && kept.Draft != nil && n.entry.Hold != "" && h.hold.GetId() != n.entry.Hold
+	if remade || grantedNothing(err) {
+		doubtful, err := n.recoverForgotten(ctx, keep, h)
+		if doubtful != nil || err != nil {
+			return doubtful, err
+		}
+	}
 	switch {
 	case err == nil && h.hold.GetReleased(), grantedNothing(err):
 		n.end()
@@ -297,11 +350,32 @@ func (n *note) recover(ctx context.Context, keep bool) (*Kept, error) {
 	return nil, h.Release(ctx)
 }
 
+// recoverForgotten deals with the recorded hold of a request that the catalog no longer knows. That
+// hold may be lost, or a restore may have kept it under the holder's new ID. The repeated argument is
+// what repeating the request has made.
+func (n *note) recoverForgotten(ctx context.Context, keep bool, repeated *held) (*Kept, error) {
+	if n.entry.Hold == "" || n.foreign() {
+		return nil, nil
+	}
+	if !keep {
+		n.releasing(n.entry.Hold)
+		return nil, n.j.c.releaseByID(ctx, n.entry.Hold)
+	}
+	doubtful := n.doubtful()
+	if doubtful == nil || repeated.hold == nil || repeated.hold.Released {
+		return doubtful, nil
+	}
+	if err := n.j.c.releaseByID(ctx, repeated.hold.Id); err != nil {
+		doubtful.Hold.stopRenewing()
+		return nil, err
+	}
+	return doubtful, nil
+}
+
 // grantedNothing reports whether err is a final refusal, which proves that the token has no hold.
 // An authentication error, for example, proves nothing: an earlier try may have made a hold.
 func grantedNothing(err error) bool {
-	reason := api.ReasonOf(err)
-	return err != nil && !reason.Retryable() && reason != api.Unauthenticated && reason != api.PermissionDenied
+	return err != nil && !api.ReasonOf(err).Retryable() && !credentialRefused(err)
 }
 
 func (n *note) repeat(ctx context.Context) (*Kept, *held, error) {
@@ -321,7 +395,7 @@ func (n *note) repeat(ctx context.Context) (*Kept, *held, error) {
 	if err := errors.Join(proto.Unmarshal(n.entry.AddLayers, req), proto.Unmarshal(n.entry.Publish, publish)); err != nil {
 		return nil, nil, err
 	}
-	resp, err := c.rpc.AddLayers(ctx, req)
+	resp, err := c.rpc.AddLayers(ctx, withoutUploadURLs(req))
 	kept.Draft = &Draft{
 		held: held{c: c, note: n, hold: resp.GetHold(), layers: resp.GetLayers(), key: req.EncryptionKey},
 		req:  req, uploaded: slices.Repeat([]bool{true}, len(req.Layers)),

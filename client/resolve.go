@@ -40,12 +40,7 @@ func grant[Req any, Resp granted](ctx context.Context, c *Client, n *note, send 
 		go func() {
 			defer c.finishPending()
 			ctx := context.WithoutCancel(ctx) // closing the Client ends the retries
-			resp, err := send(route.Abandoned(ctx), withoutUploadURLs(req))
-			if err == nil && !resp.GetHold().GetReleased() {
-				_ = c.sendRelease(ctx, n, resp.GetHold().GetId())
-			} else if err == nil || grantedNothing(err) {
-				n.end()
-			}
+			c.untilAccepted(ctx, func(ctx context.Context) error { return abandon(ctx, c, n, send, req) })
 		}()
 		return none, err
 	}
@@ -65,6 +60,26 @@ func grant[Req any, Resp granted](ctx context.Context, c *Client, n *note, send 
 		n.unwanted()
 	}
 	return resp, err
+}
+
+// abandon repeats a request whose caller has given up, and releases its hold.
+func abandon[Req any, Resp granted](ctx context.Context, c *Client, n *note, send func(context.Context, *Req) (Resp, error), req *Req) error {
+	resp, err := send(route.Abandoned(ctx), withoutUploadURLs(req))
+	if err == nil && !resp.GetHold().GetReleased() {
+		return c.sendRelease(ctx, n, resp.GetHold().GetId())
+	}
+	if err == nil || grantedNothing(err) {
+		n.end()
+	}
+	return err
+}
+
+// untilAccepted makes a request that ends a hold. If the credential is refused, it is repeated later.
+func (c *Client) untilAccepted(ctx context.Context, request func(context.Context) error) {
+	err := request(ctx)
+	if credentialRefused(err) {
+		c.refused.add(request)
+	}
 }
 
 // withoutUploadURLs returns the request, changed so that it asks for no upload URLs. It is for a
@@ -90,11 +105,15 @@ func (c *Client) release(ctx context.Context, n *note, hold string) error {
 	if !started {
 		return ErrClosed
 	}
-	err := c.sendRelease(ctx, n, hold)
+	request := func(ctx context.Context) error { return c.sendRelease(ctx, n, hold) }
+	err := request(ctx)
+	if credentialRefused(err) {
+		c.refused.add(request)
+	}
 	if api.ReasonOf(err).Retryable() {
 		go func() {
 			defer c.finishPending()
-			_ = c.sendRelease(context.WithoutCancel(ctx), n, hold)
+			c.untilAccepted(context.WithoutCancel(ctx), request)
 		}()
 		return err
 	}
@@ -103,9 +122,18 @@ func (c *Client) release(ctx context.Context, n *note, hold string) error {
 }
 
 func (c *Client) sendRelease(ctx context.Context, n *note, hold string) error {
-	_, err := c.rpc.Release(ctx, &api.ReleaseRequest{Hold: hold})
+	n.releasing(hold)
+	err := c.releaseByID(ctx, hold)
 	if err == nil {
 		n.end()
+	}
+	return err
+}
+
+func (c *Client) releaseByID(ctx context.Context, hold string) error {
+	_, err := c.rpc.Release(ctx, &api.ReleaseRequest{Hold: hold})
+	if api.ReasonOf(err) == api.NotFound {
+		return nil // A restore has lost the holder, or the hold's whole shard.
 	}
 	return err
 }

@@ -14,7 +14,8 @@ import (
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
-// This file keeps a hold's URLs fresh. Renewing them never makes a hold.
+// This file keeps a hold's URLs fresh. Renewing them never makes a hold, but it can show that one is
+// lost (see lost.go).
 
 // urls are the presigned URLs of a hold's layers, from one reply.
 type urls struct {
@@ -128,9 +129,10 @@ func (h *held) renew(ctx context.Context, sign signer) ([]*api.Layer, error) {
 	case err != nil:
 		return nil, err
 	case len(fresh.layers) != len(h.layers):
-		return nil, fmt.Errorf("hold %s had %d layers, and now has %d", h.ID(), len(h.layers), len(fresh.layers))
+		return nil, fmt.Errorf("hold %s had %d layers, and now has %d", h.hold.Id, len(h.layers), len(fresh.layers))
 	}
 	h.urls = *fresh
+	h.note.proved(h.hold.Id, fresh.renewal.GetProof())
 	return fresh.layers, nil
 }
 
@@ -143,10 +145,19 @@ func (h *held) unconfirmed() bool {
 }
 
 func (h *Hold) sign(ctx context.Context) (*api.Hold, *urls, error) {
+	hold, signed, err := h.getURLs(ctx)
+	if signed.unconfirmed {
+		h.replaceInBackground()
+	}
+	return hold, signed, err
+}
+
+func (h *Hold) getURLs(ctx context.Context) (*api.Hold, *urls, error) {
 	h.signing.Lock()
+	id := h.hold.Id
 	proof := h.urls.renewal.GetProof()
 	h.signing.Unlock()
-	resp, err := h.c.rpc.GetHold(ctx, &api.GetHoldRequest{Hold: h.ID(), Proof: proof})
+	resp, err := h.c.rpc.GetHold(ctx, &api.GetHoldRequest{Hold: id, Proof: proof})
 	return resp.GetHold(), &urls{layers: resp.GetChain(), renewal: resp.GetRenewal(), unconfirmed: resp.GetUnconfirmed()}, err
 }
 
@@ -159,6 +170,9 @@ func (h *Hold) scheduleRenewal() {
 	after := time.Duration(h.urls.renewal.GetAfterMs()) * time.Millisecond
 	if after <= 0 || h.released.Load() || h.renewalsStopped {
 		return
+	}
+	if h.req != nil {
+		after = min(after, confirmEvery)
 	}
 	// The jitter spreads out VMs that were started together.
 	h.renewTimer = time.AfterFunc(after-rand.N(after/5), h.renewAhead)
@@ -178,6 +192,8 @@ func (h *Hold) renewAhead() {
 		if errors.Is(err, ErrClosed) {
 			return
 		}
+		_, n := h.current()
+		n.compact()
 	}
 	h.scheduleRenewal()
 }
@@ -205,6 +221,9 @@ func (h *held) stopRenewing() {
 	h.signing.Lock()
 	defer h.signing.Unlock()
 	h.renewalsStopped = true
+	if h.cancelReplacing != nil {
+		h.cancelReplacing()
+	}
 	if h.renewTimer != nil {
 		h.renewTimer.Stop()
 	}

@@ -34,6 +34,8 @@ type chain struct {
 	// moved. If hosts need grants, the chain cites that hold to get one of its own. It is set
 	// before inherited is closed.
 	foreignHold string
+	// standIn has the same layers under another hold, and is read instead (see rescue.go).
+	standIn atomic.Pointer[chain]
 
 	opened  atomic.Pointer[cache.Chain]
 	opening turn
@@ -56,6 +58,15 @@ func (c *chain) inherit(k client.Kept) {
 func (c *chain) head() string { return headOf(c.record.Layers) }
 
 func (c *chain) depth() int { return len(c.record.Layers) }
+
+// readable returns the chain's layers and key. It returns nothing for a nil chain, or for one that is
+// only cited and so has no specs.
+func (c *chain) readable() ([]*api.Layer, []byte) {
+	if c == nil || c.depth() == 0 || c.record.Layers[0].Spec == nil {
+		return nil, nil
+	}
+	return c.record.Layers, c.record.Key
+}
 
 // Retain adds a user. The caller must be one already.
 func (c *chain) Retain() { c.users.Add(1) }
@@ -129,7 +140,8 @@ func (c *chain) reader(ctx context.Context, ended *client.Hold) (*client.Hold, e
 func (c *chain) newReader(ctx context.Context) (*client.Hold, error) {
 	if c.draft != nil && !c.draftLost {
 		hold, err := c.draft.Open(ctx)
-		if !errors.Is(err, client.ErrReleased) {
+		// After a restore, a node with credentials may not find the hold's holder.
+		if !errors.Is(err, client.ErrReleased) && !errors.Is(err, api.NotFound) {
 			return hold, err
 		}
 		_ = c.draft.Release(ctx) // this takes it out of the journal
@@ -152,6 +164,7 @@ func (c *chain) pinAgain(ctx context.Context) (*client.Hold, error) {
 	if err != nil && !api.ReasonOf(err).Retryable() {
 		err = explain(fmt.Errorf("%w, and layer %s cannot be pinned again: %w", client.ErrReleased, c.head(), err))
 		c.unheld.Store(&err)
+		c.holds.rescue.Notify()
 	}
 	if err == nil {
 		c.unheld.Store(nil)
@@ -176,6 +189,9 @@ func (c *chain) EncryptionKey() []byte { return c.record.Key }
 
 // ReadRange implements layer.Source.
 func (c *chain) ReadRange(ctx context.Context, i int, p []byte, offset int64) error {
+	if standIn := c.standIn.Load(); standIn != nil {
+		return standIn.ReadRange(ctx, i, p, offset)
+	}
 	var ended *client.Hold
 	for {
 		hold, err := c.reader(ctx, ended)

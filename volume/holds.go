@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -15,6 +16,7 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/base/backoff"
+	"github.com/tidemark/tidemark/internal/base/task"
 	"github.com/tidemark/tidemark/volume/cache"
 )
 
@@ -29,6 +31,9 @@ type holds struct {
 	tasks *tasks
 	log   *slog.Logger
 
+	released *releasedHolds
+	rescue   task.Notifier // wakes Manager.rescueImages
+
 	journal     *client.Journal
 	journalOpen chan struct{} // closed once journal is set
 
@@ -38,9 +43,11 @@ type holds struct {
 	grantRequests map[string]*grantRequest   // by owner
 }
 
-func newHolds(host *client.Host, cache *cache.Cache, tasks *tasks, log *slog.Logger) *holds {
+func newHolds(dir string, host *client.Host, cache *cache.Cache, tasks *tasks, log *slog.Logger) *holds {
 	h := &holds{
 		cache: cache, tasks: tasks, log: log,
+		released:      &releasedHolds{path: filepath.Join(dir, "released")},
+		rescue:        task.NewNotifier(),
 		journalOpen:   make(chan struct{}),
 		releasing:     map[chan struct{}]struct{}{},
 		grantRequests: map[string]*grantRequest{},
@@ -55,13 +62,16 @@ func (h *holds) recover(path string, adopted map[string]*chain) {
 	ctx := h.tasks.ctx
 	var pause backoff.Backoff
 	found := map[string]bool{}
+	var doubtful []client.Kept
 	unclaimed := h.inheritGrantRequests(path, adopted)
 	running := func(owner string) bool { return adopted[owner] != nil || unclaimed[owner] != nil }
 	for {
-		kept, err := h.recoverSome(ctx, path, running)
+		kept, err := h.recoverSome(ctx, path, adopted, running)
 		for _, k := range kept {
 			switch {
 			case k.Lost:
+			case k.Doubtful:
+				doubtful = append(doubtful, k) // its chain may have a better hold in a later entry
 			case unclaimed[k.Owner] != nil && !k.Foreign:
 				h.answer(k.Owner, unclaimed[k.Owner], k, nil)
 				delete(unclaimed, k.Owner)
@@ -89,6 +99,16 @@ func (h *holds) recover(path string, adopted map[string]*chain) {
 	for owner, r := range unclaimed {
 		h.answer(owner, r, client.Kept{}, client.ErrGrantUsed)
 	}
+	for _, k := range slices.Backward(doubtful) {
+		if found[k.Owner] {
+			h.releaseUseless(k)
+			continue
+		}
+		found[k.Owner] = true
+		c := adopted[k.Owner]
+		c.inherit(k)
+		h.tasks.start(func() { c.checkHold(ctx) })
+	}
 	for owner, c := range adopted {
 		if !found[owner] {
 			c.inherit(client.Kept{Lost: true})
@@ -97,7 +117,7 @@ func (h *holds) recover(path string, adopted map[string]*chain) {
 	}
 }
 
-func (h *holds) recoverSome(ctx context.Context, path string, running func(owner string) bool) ([]client.Kept, error) {
+func (h *holds) recoverSome(ctx context.Context, path string, adopted map[string]*chain, running func(owner string) bool) ([]client.Kept, error) {
 	ctx, cancel := context.WithTimeout(ctx, recoveryRound)
 	defer cancel()
 	if h.journal == nil {
@@ -105,6 +125,8 @@ func (h *holds) recoverSome(ctx context.Context, path string, running func(owner
 		if err != nil {
 			return nil, err
 		}
+		journal.KeepDoubtful(func(owner string) ([]*api.Layer, []byte) { return adopted[owner].readable() })
+		journal.OnRelease(h.noteRelease)
 		h.journal = journal
 		close(h.journalOpen)
 	}

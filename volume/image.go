@@ -106,7 +106,13 @@ func (i *Image) Release() {
 		// The next Manager finds that nobody uses it.
 		m.log.Warn("the record of a memory image was not removed", "image", i.id, "error", err)
 	}
+	i.chain.setStandIn(nil)
 	i.chain.Release()
+}
+
+// save writes the Image's record, with the chain that holds its layers.
+func (i *Image) save(c *chain) error {
+	return i.m.disk.write(imagesDir, i.id, imageRecord{Boot: i.m.options.BootID, File: i.file, Size: i.size, Chain: c.record})
 }
 
 // Image returns the Image with this ID, or nil.
@@ -134,13 +140,12 @@ func (m *Manager) retainImage(c *chain, file string, size int64) (*Image, error)
 	if err != nil {
 		return nil, err
 	}
-	err = m.disk.write(imagesDir, id, imageRecord{Boot: m.options.BootID, File: file, Size: size, Chain: c.record})
-	if err != nil {
+	image := &Image{m: m, id: id, file: file, size: size, chain: c, users: 1}
+	if err := image.save(c); err != nil {
 		_ = m.disk.remove(imagesDir, id) // if this fails, the next Manager removes it, since it has no record
 		return nil, err
 	}
 	c.Retain()
-	image := &Image{m: m, id: id, file: file, size: size, chain: c, users: 1}
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.images[id] = image

@@ -120,7 +120,7 @@ func NewManager(ctx context.Context, o Options) (*Manager, error) {
 		volumes: map[string]*Volume{},
 		images:  map[uint64]*Image{},
 	}
-	m.holds = newHolds(o.Host, o.Cache, m.tasks, m.log)
+	m.holds = newHolds(o.Dir, o.Host, o.Cache, m.tasks, m.log)
 	m.disk, err = openDisk(o.Dir, o.fault)
 	if err == nil {
 		err = m.adopt(filepath.Join(o.Dir, "holds"))
@@ -129,6 +129,7 @@ func NewManager(ctx context.Context, o Options) (*Manager, error) {
 		return nil, errors.Join(err, m.Close())
 	}
 	m.tasks.start(m.watchHolds)
+	m.tasks.start(m.rescueImages)
 	return m, nil
 }
 
@@ -228,11 +229,13 @@ func (m *Manager) add(name string, makeVolume func() (*Volume, error)) (*Volume,
 		return nil, explain(err)
 	}
 	m.volumes[name] = v
+	m.holds.rescue.Notify()
 	return v, nil
 }
 
 // ChangeHost is for a host that has registered again after a restore of the catalog.
 // The volumes go on, and the holds that the restore has lost are replaced in the background.
+// Those that it has brought back are released again.
 func (m *Manager) ChangeHost(host *client.Host) {
 	m.holds.host.Store(host)
 	m.checkHolds()

@@ -65,6 +65,7 @@ func (v *Volume) Extend(ctx context.Context, grant string) error {
 		return err
 	}
 	v.setExtension(extension)
+	v.m.holds.rescue.Notify()
 	return nil
 }
 

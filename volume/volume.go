@@ -165,7 +165,7 @@ func (v *Volume) Status() Status {
 	}
 	defer view.Release()
 	if v.image != nil {
-		status.Err = cmp.Or(v.image.chain.problem(), status.Err)
+		status.Err = cmp.Or(v.image.holding().problem(), status.Err)
 	}
 	status.Err = cmp.Or(base.problem(), status.Err)
 	status.Unchecked = view.Unchecked()

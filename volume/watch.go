@@ -29,7 +29,7 @@ func (m *Manager) watchHolds() {
 func (m *Manager) checkHolds() {
 	chains := map[*chain]bool{}
 	for _, image := range m.Images() {
-		chains[image.chain] = true
+		chains[image.holding()] = true
 	}
 	for _, v := range m.Volumes() {
 		v.mu.Lock()
@@ -41,6 +41,11 @@ func (m *Manager) checkHolds() {
 			m.tasks.start(func() { c.checkHold(m.tasks.ctx) })
 		}
 	}
+	m.tasks.start(func() {
+		ctx, cancel := context.WithTimeout(m.tasks.ctx, defaultCheckEvery)
+		defer cancel()
+		_ = m.holds.releaseReturned(ctx) // the next check tries again
+	})
 }
 
 // checkHold replaces the chain's hold if it has been lost. If the chain has been released

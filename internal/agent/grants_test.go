@@ -221,3 +221,54 @@ func TestAForkDoesNotTakeItsOriginalsPlaceUnasked(t *testing.T) {
 	s.host.volume("extend", "fork", s.grant("", "2"))
 	s.checkpoint("fork", "2", content)
 }
+
+// A memory file whose hold is lost gets another from any of its volumes that has a good grant.
+func TestAGoodGrantMakesASharedMemoryFileReadableAgain(t *testing.T) {
+	for _, which := range []string{"new", "rescued"} {
+		t.Run(which, func(t *testing.T) {
+			s := newScheduler(t)
+			w, h := s.w, s.host
+			content := files{"memory": noise(mib), "disk": noise(mib)}
+			template := w.push(content)
+			_, err := h.OpenVolume(w.ctx, &api.OpenVolumeRequest{Name: "rescued", Grant: s.grant(template, "1")})
+			w.check(err)
+			for hold, err := range w.sdk.Host(h.Status().Holder).Holds(w.ctx) {
+				w.check(err)
+				w.run("release", hold.Id)
+			}
+			// A new server finds out at once what the old one would within five minutes.
+			h.KillServer()
+			h.awaitProblem("agent_volume_failed")
+
+			if which == "new" {
+				_, err = h.OpenVolume(w.ctx, &api.OpenVolumeRequest{Name: "new", Grant: s.grant(template, "2")})
+				w.check(err)
+			} else {
+				_, err = h.ExtendVolume(w.ctx, &api.ExtendVolumeRequest{Name: "rescued", Grant: s.grant(template, "1")})
+				w.check(err)
+				s.checkpoint("rescued", "1", content)
+			}
+			w.eventually("the memory file has a hold of its own", func() bool { return w.holds(h.Status().Holder) == 2 })
+			// The pages that the VM is about to touch are not in the cache.
+			w.check(os.RemoveAll(filepath.Join(h.State, "cache")))
+			h.KillServer()
+			vm := w.mapMemory(h.Path(which, "memory"))
+			w.check(vm.evict())
+			read := w.begin("a read of memory", func() ([]byte, error) { return vm.read(0, mib) })
+			select {
+			case <-read.done:
+				read.want(content["memory"])
+				// The cure must not give one sandbox the terms of the other's grant.
+				resp, _ := h.CheckpointVolume(w.ctx, &api.CheckpointVolumeRequest{Name: "rescued", AsIs: true})
+				if labels := resp.GetSnapshot().GetLabels(); labels["sandbox"] == "2" {
+					t.Fatalf("the checkpoint of sandbox 1 has the labels %v", labels)
+				}
+			case <-time.After(20 * time.Second):
+				holds := w.holds(h.Status().Holder)
+				h.KillAll()
+				<-read.done
+				t.Fatalf("a read of the volume's memory has waited for 20 s, although nothing is down and the host has %d good hold on those layers", holds)
+			}
+		})
+	}
+}

@@ -108,3 +108,26 @@ func TestACopiedStateDirectoryFencesNobody(t *testing.T) {
 		})
 	}
 }
+
+// A restore gives the earlier life's holder a new ID, and forgets that it sent heartbeats.
+func TestAHostThatIsOffDuringARestoreFencesItsEarlierLife(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.newHost("--host", "web-17")
+	h.boot("02:00:00:00:00:01")
+	h.open("vm", w.push(files{"disk": noise(mib)}))
+	backup := w.backUp()
+	h.KillAll()
+	w.restore(backup)
+	h.boot("02:00:00:00:00:01")
+
+	present := h.Status().Holder
+	for holder, err := range w.sdk.Holders(w.ctx, "web-17") {
+		w.check(err)
+		if holder.Id != present {
+			w.eventually("the earlier life is fenced", func() bool { return w.isFenced(holder.Id) && w.holds(holder.Id) == 0 })
+		}
+	}
+	if w.isFenced(present) {
+		t.Fatal("the host has fenced its present life")
+	}
+}

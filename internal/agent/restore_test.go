@@ -54,9 +54,25 @@ func (h host) isHolding(snapshot string) bool {
 	return false
 }
 
+// startHostWithCredential starts an agent in a world that has certificates.
+func (w *world) startHostWithCredential() host {
+	credential := filepath.Join(w.TempDir(), "host.pem")
+	w.run("certs", "issue", "host", "web-17", "--dir", w.cluster.Authority(), "--out", credential)
+	return w.startHost("--host", "web-17", "--credential", credential)
+}
+
 func TestVolumesOutliveARestoreOfTheCatalog(t *testing.T) {
-	w := newWorld(t, 1)
-	h := w.startHost()
+	t.Run("Plain", func(t *testing.T) {
+		w := newWorld(t, 1)
+		outliveARestore(w, w.startHost())
+	})
+	t.Run("TLS", func(t *testing.T) {
+		w := startWorld(t, 1, withCertificates)
+		outliveARestore(w, w.startHostWithCredential())
+	})
+}
+
+func outliveARestore(w *world, h host) {
 	holder := h.Status().Holder
 	contents := map[string]files{}
 	open := func(name string) *api.Volume {
@@ -70,7 +86,7 @@ func TestVolumesOutliveARestoreOfTheCatalog(t *testing.T) {
 	// The backup has all of the first volume, and the first layer of the second. It has the
 	// layer of the third but not its hold. It has nothing of the last, and neither has the cache.
 	open("in-backup")
-	first := open("checkpointed").Snapshot
+	open("checkpointed")
 	contents["lost-hold"] = files{"disk": noise(mib)}
 	unheld := w.push(contents["lost-hold"])
 	backup := w.backUp()
@@ -110,11 +126,85 @@ func TestVolumesOutliveARestoreOfTheCatalog(t *testing.T) {
 		w.wantSnapshot(h.checkpoint(name), content)
 		h.close(name)
 	}
-	// The second volume's first hold was released after the backup, so the restore has brought it back.
-	w.eventually("only that hold is left", func() bool { return w.holds(h.Status().Holder) == 1 && h.isHolding(first) })
+	// The second volume's first hold was released after the backup, so the restore had brought it back.
+	w.eventually("no hold is left", func() bool { return w.holds(h.Status().Holder) == 0 })
 }
 
-// The agent is away during the restore, so it has only its cache to save the volume from.
+// The restored catalog has never heard of the host's holder, nor of one volume's layer. That layer
+// can be read only on the proof of its lost hold, which must outlive the agent's server.
+func TestVolumesOutliveARestoreThatLosesTheirHolder(t *testing.T) {
+	for name, c := range map[string]struct{ tls, restarts bool }{
+		"TLS": {tls: true}, "TLSAndRestarts": {tls: true, restarts: true}, "Restarts": {restarts: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var w *world
+			var start func() host
+			if c.tls {
+				w = startWorld(t, 1, withCertificates)
+				start = w.startHostWithCredential
+			} else {
+				w = newWorld(t, 1)
+				start = func() host { return w.startHost() }
+			}
+			contents := map[string]files{"older": {"disk": noise(mib)}, "newer": {"disk": noise(8 * mib)}, "checkpointed": {"disk": noise(8 * mib)}}
+			older := w.push(contents["older"])
+			backup := w.backUp()
+			h := start()
+			holder := h.Status().Holder
+			h.open("older", older)
+			h.open("newer", w.push(contents["newer"]))
+			h.open("checkpointed", w.push(contents["checkpointed"]))
+			w.writeAt(h.Path("checkpointed", "disk"), contents["checkpointed"]["disk"], noise(page), page)
+			h.checkpoint("checkpointed")
+			for name, content := range contents {
+				w.writeAt(h.Path(name, "disk"), content["disk"], noise(page), 0)
+			}
+
+			w.restore(backup)
+			if c.restarts {
+				h.KillServer()
+			}
+			h.Await("the host has registered again", func(s *api.GetAgentStatusResponse) bool { return s.Holder != holder })
+			w.eventually("the lost hold is replaced", func() bool { return h.isHolding(older) })
+			if c.restarts {
+				h.KillServer()
+			}
+			for name, content := range contents {
+				w.wantSnapshot(h.checkpoint(name), content)
+				h.close(name)
+			}
+			w.eventually("no hold is left", func() bool { return w.holds(h.Status().Holder) == 0 })
+		})
+	}
+}
+
+func TestAnAgentReleasesTheHoldsThatARestoreBringsBack(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.startHost()
+	holder := h.Status().Holder
+	snapshot := w.push(files{"disk": noise(mib)})
+	layer := w.chainOf(snapshot)[0]
+	h.open("vm", snapshot)
+	// This stands for the hold of another agent with the same holder.
+	others := w.push(files{"disk": noise(page)})
+	_, err := w.sdk.Host(holder).Pin(w.ctx, others)
+	w.check(err)
+	backup := w.backUp()
+	h.close("vm")
+	w.eventually("the hold is released", func() bool { return w.holds(holder) == 1 })
+	h.KillServer()
+
+	w.restore(backup)
+	h.Await("the host has registered again", func(s *api.GetAgentStatusResponse) bool { return s.Holder != holder })
+	w.run("gc", "resume", "--restored", "--yes")
+	w.check(w.sdk.DeleteSnapshot(w.ctx, snapshot))
+	w.eventually("the layer is deleted", func() bool { return !w.isStored(layer) })
+	if !h.isHolding(others) {
+		t.Error("the agent has released a hold that was not its own")
+	}
+}
+
+// The agent is away during the restore.
 func TestAnAgentThatStartsAfterARestoreSavesWhatItHas(t *testing.T) {
 	w := newWorld(t, 1)
 	backup := w.backUp()

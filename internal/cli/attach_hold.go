@@ -104,6 +104,7 @@ func (a *attachment) earlierAt(ctx context.Context, dir, address, target string)
 		found := holdOf(kept, target)
 		if err == nil && found != nil && !found.Foreign {
 			a.journal = journal
+			releaseSpares(ctx, kept, found.Hold)
 			return found, nil
 		}
 		if err := errors.Join(err, journal.Close()); err != nil {
@@ -112,6 +113,15 @@ func (a *attachment) earlierAt(ctx context.Context, dir, address, target string)
 		foreign = cmp.Or(foreign, found)
 	}
 	return foreign, nil
+}
+
+// releaseSpares releases the second hold of a run that died while it replaced its first.
+func releaseSpares(ctx context.Context, kept []client.Kept, used *client.Hold) {
+	for _, k := range kept {
+		if k.Hold != nil && k.Hold != used && k.Hold.Head() == used.Head() {
+			_ = k.Hold.Release(ctx) // after an error, the journal still has it
+		}
+	}
 }
 
 // openWithRetry opens a journal. If it is locked, it retries for a moment, in case the lock belongs
@@ -153,9 +163,9 @@ func holdOf(kept []client.Kept, target string) *client.Kept {
 	return nil
 }
 
-// A lastingHold is a layer.Source that pins its chain again if the catalog has
-// lost the hold, as the runbook for a forced start asks of every host. A hold
-// that somebody has released or fenced stays ended.
+// A lastingHold is a layer.Source that pins its chain again if a read finds that the catalog has
+// lost the hold. That is the last resort, for when deletion has resumed before the Hold replaced
+// itself. A hold that somebody has released or fenced stays ended.
 type lastingHold struct {
 	// serving is the context for pinning again. A read's own context would not do, because if that
 	// read gave up, the new hold would be released.

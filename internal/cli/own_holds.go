@@ -17,6 +17,7 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/agent/life"
 	"github.com/tidemark/tidemark/internal/base/dirs"
 	"github.com/tidemark/tidemark/internal/base/kvfile"
 )
@@ -70,7 +71,7 @@ func (r *remote) ownHostFor(ctx context.Context, owner string) (*client.Host, er
 	for {
 		// Retry if the new journal is in use. Another run may mistake it for a dead run's journal
 		// and lock it before we do.
-		r.journal, err = r.OpenJournal(ctx, filepath.Join(dir, rand.Text()+".journal"))
+		r.journal, err = r.OpenJournal(ctx, filepath.Join(dir, newJournalName()))
 		if !errors.Is(err, client.ErrJournalInUse) {
 			return host.Journalled(r.journal, owner), err
 		}
@@ -136,6 +137,25 @@ func (r *remote) journalDir(ctx context.Context) (string, error) {
 	return dir, nil
 }
 
+// newJournalName returns a name that says on which hardware and in which boot a journal was begun.
+func newJournalName() string {
+	name := rand.Text() + ".journal"
+	machine := life.MachineFingerprint()
+	boot := kvfile.BootID()
+	if machine == "" || boot == "" {
+		return name
+	}
+	return machine + "." + boot + "." + name
+}
+
+// isFromEarlierBoot reports whether a journal was begun on this very hardware, in a boot that has
+// ended. Its run has then died, wherever the file has been since.
+func isFromEarlierBoot(path string) bool {
+	fields := strings.Split(filepath.Base(path), ".")
+	boot := kvfile.BootID()
+	return len(fields) == 4 && boot != "" && fields[1] != boot && fields[0] == life.MachineFingerprint()
+}
+
 // journalsIn lists the journals whose owner matches. A journal in which no hold has an owner is
 // matched as the empty owner.
 func journalsIn(dir string, matches func(owner string) bool) ([]string, error) {
@@ -168,6 +188,9 @@ func (r *remote) recoverJournal(ctx context.Context, path string, running func(o
 	}
 	if err != nil {
 		return nil, err
+	}
+	if isFromEarlierBoot(path) {
+		journal.TakeOver()
 	}
 	kept, err := journal.Recover(ctx, running)
 	kept = slices.DeleteFunc(kept, func(k client.Kept) bool { return k.Lost })

@@ -1,6 +1,7 @@
 package life
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -48,6 +49,7 @@ func (l *Life) FenceEarlier(ctx context.Context) {
 func (l *Life) resolve(ctx context.Context, old identity) bool {
 	defer l.o.Health.Clear(old.Holder)
 	sameMachine := old.Machine.provablySame(l.identity().Machine)
+	timesUnwatched := 0
 	for timesHeard := 0; timesHeard < looksToProveAlive; {
 		interval := l.heartbeatInterval()
 		holder, err := l.find(ctx, old)
@@ -57,11 +59,15 @@ func (l *Life) resolve(ctx context.Context, old identity) bool {
 			return true
 		case holder.Watched && !holder.Suspect && time.Duration(holder.UnheardMs)*time.Millisecond < silentIntervals*interval:
 			timesHeard++
-		case sameMachine && holder.Watched:
-			err = l.o.Client.Fence(ctx, old.Holder, "the machine has rebooted, and is now holder "+l.identity().Holder)
-			l.o.Log.Info("fencing this machine's earlier life", "holder", old.Holder, "error", err)
+		case !sameMachine:
+			l.reportUnsure(old, holder.Id)
+		case !holder.Watched && timesUnwatched < looksToProveAlive:
+			// A restore or a forced start forgets who sends heartbeats, so give a life that is still
+			// running the time to show itself.
+			timesUnwatched++
 		default:
-			l.reportUnsure(old)
+			err = l.o.Client.Fence(ctx, holder.Id, "the machine has rebooted, and is now holder "+l.identity().Holder)
+			l.o.Log.Info("fencing this machine's earlier life", "holder", holder.Id, "error", err)
 		}
 		if !clock.Sleep(ctx, max(interval, 100*time.Millisecond)) {
 			return false
@@ -71,21 +77,22 @@ func (l *Life) resolve(ctx context.Context, old identity) bool {
 	return true
 }
 
-// find returns the holder of an earlier life, or nil if the catalog does not know it.
+// find returns the holder of an earlier life, or nil if the catalog does not know it. A restore gives
+// every holder a new ID, but keeps the boot ID under which it registered.
 func (l *Life) find(ctx context.Context, old identity) (*api.Holder, error) {
 	for holder, err := range l.o.Client.Holders(ctx, old.Host) {
-		if err != nil || holder.Id == old.Holder {
+		if err != nil || holder.Id == old.Holder || holder.BootId == cmp.Or(old.Name, old.Boot) {
 			return holder, err
 		}
 	}
 	return nil, nil
 }
 
-func (l *Life) reportUnsure(old identity) {
+func (l *Life) reportUnsure(old identity, holder string) {
 	l.o.Health.Set(old.Holder, health.Problem{
 		Kind:   "agent_earlier_life_unfenced",
-		What:   fmt.Sprintf("holder %s used this state directory and is silent, but nothing proves that it ran on this machine", old.Holder),
-		Advice: fmt.Sprintf("If that host can no longer run its VMs, run `tidemark fence %s`. Until then its layers are kept.", old.Holder),
+		What:   fmt.Sprintf("holder %s used this state directory and is silent, but nothing proves that it ran on this machine", holder),
+		Advice: fmt.Sprintf("If that host can no longer run its VMs, run `tidemark fence %s`. Until then its layers are kept.", holder),
 	})
 }
 

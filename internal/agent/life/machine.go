@@ -1,6 +1,9 @@
 package life
 
 import (
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -37,6 +40,17 @@ func thisMachine() machine {
 func (m machine) provablySame(other machine) bool {
 	return m.Name != "" && m.Name == other.Name && m.ID == other.ID &&
 		len(m.Hardware) > 0 && slices.Equal(m.Hardware, other.Hardware)
+}
+
+// MachineFingerprint returns a word that this computer has in every boot, and that a copy of its disk
+// does not have elsewhere. It is empty if the hardware has no identity.
+func MachineFingerprint() string {
+	m := thisMachine()
+	if m.Name == "" || len(m.Hardware) == 0 {
+		return ""
+	}
+	sum := sha256.Sum256(fmt.Appendf(nil, "%q %q %q", m.Name, m.ID, m.Hardware))
+	return hex.EncodeToString(sum[:12])
 }
 
 // readWord returns the trimmed contents of a file, or "" if this machine lacks the file.

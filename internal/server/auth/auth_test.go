@@ -68,7 +68,23 @@ func TestGrantsNeedNeitherShard0NorTheBucket(t *testing.T) {
 	wantReason(t, "one that is newer than the copy", pin(6), api.Unavailable)
 	o.err = nil
 	wantReason(t, "the same, with shard 0 back", pin(6), "")
-	wantReason(t, "one that does not exist", pin(7), api.PermissionDenied)
+	wantReason(t, "one that does not exist", pin(7), api.NotFound)
+}
+
+// A restore leaves holders with no host. Their holds must neither fail a call nor allow anything.
+func TestTheHoldsOfAForgottenHolderAllowNothing(t *testing.T) {
+	g := start(t, &outside{hosts: []string{"a", "", "b"}}, t.TempDir())
+	who := caller(certs.Host, "a")
+	holdOf := func(holder uint32) string { return ids.Hold{Holder: holder, Serial: 1}.String() }
+	pin := &api.PinRequest{Holder: ids.Holder{Number: 1}.String(), CitedHolds: []string{holdOf(2), holdOf(1), holdOf(9)}}
+	wantReason(t, "citing them", g.check(t.Context(), who, api.RepositoryServicePinProcedure, pin), "")
+	if len(pin.CitedHolds) != 1 || pin.CitedHolds[0] != holdOf(1) {
+		t.Errorf("the request still cites %v", pin.CitedHolds)
+	}
+	pin.CitedHolds = []string{holdOf(2), holdOf(3)}
+	wantReason(t, "citing another's too", g.check(t.Context(), who, api.RepositoryServicePinProcedure, pin), api.PermissionDenied)
+	wantReason(t, "releasing one", g.check(t.Context(), who, api.RepositoryServiceReleaseProcedure, &api.ReleaseRequest{Hold: holdOf(2)}), api.NotFound)
+	wantReason(t, "reading one", g.check(t.Context(), who, api.RepositoryServiceGetHoldProcedure, &api.GetHoldRequest{Hold: holdOf(2)}), api.NotFound)
 }
 
 func TestCallWithNoRuleIsDenied(t *testing.T) {

@@ -4,7 +4,11 @@ import (
 	"context"
 	"strings"
 
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/security/certs"
 )
@@ -47,11 +51,15 @@ func ownHost(who *certs.Identity, host string) error {
 }
 
 // ownHolder returns an error unless a holder belongs to the caller. The shard checks the signature
-// in the holder's ID.
+// in the holder's ID. A holder with no host is not found, which tells a host that the catalog has gone
+// back in time, and that it must register again.
 func (g *Guard) ownHolder(ctx context.Context, who *certs.Identity, number uint32) error {
 	host, err := g.hosts.of(ctx, number)
 	if err != nil {
 		return api.Errorf(api.Unavailable, "asking shard 0 whose holder this is: %v", err)
+	}
+	if host == "" && number != schema.LinkHolder {
+		return api.Errorf(api.NotFound, "the catalog does not know whose holder this is; after a restore or a forced start, register again")
 	}
 	return ownHost(who, host)
 }
@@ -75,11 +83,42 @@ func (g *Guard) ofOwnHold(ctx context.Context, who *certs.Identity, req interfac
 	return g.ownHolds(ctx, who, "hold", req.GetHold())
 }
 
+// citesOwnHolds returns an error if a request cites another's hold. It removes from the request the
+// holds whose holder the catalog has lost. A volume goes on citing those after a restore, so they
+// must not fail its calls. But nothing says whose they are, so they must not allow anything either.
 func (g *Guard) citesOwnHolds(ctx context.Context, who *certs.Identity, request any) error {
-	if req, cites := request.(interface{ GetCitedHolds() []string }); cites {
-		return g.ownHolds(ctx, who, "cited_holds", req.GetCitedHolds()...)
+	req, cites := request.(citing)
+	if !cites {
+		return nil
+	}
+	var own []string
+	for _, hold := range req.GetCitedHolds() {
+		err := g.ownHolds(ctx, who, "cited_holds", hold)
+		if err == nil {
+			own = append(own, hold)
+		} else if api.ReasonOf(err) != api.NotFound {
+			return err
+		}
+	}
+	if len(own) < len(req.GetCitedHolds()) {
+		setCitedHolds(req, own)
 	}
 	return nil
+}
+
+// A citing is a request with the field cited_holds.
+type citing interface {
+	proto.Message
+	GetCitedHolds() []string
+}
+
+func setCitedHolds(req citing, holds []string) {
+	message := req.ProtoReflect()
+	list := message.Mutable(message.Descriptor().Fields().ByName("cited_holds")).List()
+	list.Truncate(0)
+	for _, hold := range holds {
+		list.Append(protoreflect.ValueOfString(hold))
+	}
 }
 
 func (g *Guard) asOwnHolder(ctx context.Context, who *certs.Identity, req interface{ GetHolder() string }) error {

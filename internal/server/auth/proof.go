@@ -10,8 +10,8 @@ import (
 )
 
 // getsOwnHold lets a host renew the URLs of its own holds. A node that has started while shard 0 is
-// down may not know which host a hold belongs to. It then accepts the hold's proof as evidence of
-// ownership, since only the holder was given it.
+// down may not know which host a hold belongs to, and after a restore no node may. It then accepts
+// the hold's proof as evidence of ownership, since only the holder was given it.
 func (g *Guard) getsOwnHold(ctx context.Context, who *certs.Identity, req *api.GetHoldRequest) error {
 	hold, err := ids.ParseHold(req.Hold)
 	if err != nil {
@@ -20,7 +20,8 @@ func (g *Guard) getsOwnHold(ctx context.Context, who *certs.Identity, req *api.G
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
 	unknown := g.ownHolder(ctx, who, hold.Holder)
-	if api.ReasonOf(unknown) != api.Unavailable || g.Proofs == nil {
+	reason := api.ReasonOf(unknown)
+	if reason != api.Unavailable && reason != api.NotFound || g.Proofs == nil {
 		return unknown
 	}
 	if _, err := g.Proofs.Check(hold, req.Proof); err != nil {

@@ -1,0 +1,54 @@
+package client_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tidemark/tidemark/api"
+)
+
+func TestAHoldThatIsLostReplacesItself(t *testing.T) {
+	f, _, host := start(t)
+	f.with(func() { f.renewAfter = 20 * time.Millisecond })
+	hold, err := host.Pin(patient(t), snapshot)
+	check(t, err)
+	lost := hold.ID()
+	f.with(func() {
+		f.holds[lost].Released = true
+		f.inDoubt = map[string]bool{lost: true}
+	})
+	eventually(t, "the hold is replaced", func() bool { return hold.ID() != lost && f.count("Release") == 1 })
+	wantHolds(t, f, 2, 1)
+	wantContent(t, hold)
+	if hold.Snapshot() != snapshot {
+		t.Errorf("the hold is now of the snapshot %q", hold.Snapshot())
+	}
+	check(t, hold.Release(patient(t)))
+	wantHolds(t, f, 2, 0)
+}
+
+func TestAHoldWhoseShardWasOnlyDownStays(t *testing.T) {
+	f, _, host := start(t)
+	f.with(func() { f.renewAfter = 20 * time.Millisecond })
+	_, err := host.Pin(patient(t), snapshot)
+	check(t, err)
+	f.with(func() { f.shardDown = true })
+	eventually(t, "the hold waits for its shard", func() bool { return f.count("GetLayer") > 0 })
+	f.with(func() { f.shardDown = false })
+	before := f.count("GetHold")
+	eventually(t, "it has been renewed several times", func() bool { return f.count("GetHold") > before+4 })
+	wantHolds(t, f, 1, 1)
+}
+
+func TestAReleaseOutlastsARefusedCredential(t *testing.T) {
+	f, hold := pinned(t)
+	f.inject(func(r request) bool { return r.refuse(api.Unauthenticated) })
+	wantError(t, hold.Release(patient(t)), api.Unauthenticated)
+	before := f.count("Release")
+	eventually(t, "the release is refused again", func() bool { return f.count("Release") > before })
+	f.inject(nil)
+	eventually(t, "the hold is released", func() bool {
+		_, active := f.countHolds()
+		return active == 0
+	})
+}

@@ -1,0 +1,26 @@
+# Under TLS, a host that a restore had forgotten could never save its volumes
+
+- **Bugs:** V15
+- **Status:** fixed
+- **Tests:** `TestVolumesOutliveARestoreThatLosesTheirHolder` and `TestVolumesOutliveARestoreOfTheCatalog` in `internal/agent`, `TestTheHoldsOfAForgottenHolderAllowNothing` in `internal/server/auth`
+- **Cost:** A holder that does not exist is now answered with `not_found`, and no longer with `permission_denied`.
+
+## How it showed
+
+A host booted after the backup was taken. After the restore, all its agent's calls got `permission_denied`, no checkpoint succeeded, and its volumes had no holds when deletion resumed.
+
+## What caused it
+
+`Guard.ownHolder` took a holder that does not exist for another host's. The agent registers again only on `not_found`.
+
+## How it was fixed
+
+A holder with no host is now `not_found`. Its holds need more care, because a forced start of shard 0 can forget a holder whose holds on other shards are alive, and hold IDs can be guessed. So nobody may use them by their IDs alone:
+
+- A request that cites one goes on without it. A volume keeps citing its lost hold, and a refusal there would be taken for a lost layer.
+- `GetHold` needs the hold's proof.
+- `Release` is `not_found`, which the Go SDK takes as the end of the hold.
+
+## What is left
+
+If a forced start forgets a holder under TLS, its surviving holds stay until an operator fences it by its old ID.

@@ -1,0 +1,28 @@
+# A running VM did not get back the hold that a recovery had lost
+
+- **Bugs:** K25, K26, A16
+- **Status:** fixed
+- **Tests:** `TestAttachReplacesALostHoldBeforeDeletionResumes` and `TestAttachKeepsItsHoldIfItStopsWhileTheShardIsDown` in `test`, `TestAHoldThatIsLostReplacesItself` and `TestAHoldWhoseShardWasOnlyDownStays` in `client`, `TestVolumesOutliveARestoreThatLosesTheirHolder` and `TestAGoodGrantMakesASharedMemoryFileReadableAgain` in `internal/agent`
+- **Cost:** The Go SDK renews a pin every four minutes instead of every twenty, a pin's ID changes when it is replaced, and journals also have each hold's ID and proof.
+
+## How it showed
+
+- A forced start lost the hold of an `attach`. Its snapshot was deleted, deletion resumed, and the VM's disk was gone.
+- After a restore and a restart of the agent's server, a volume could not be saved, although its layers were still in the bucket.
+- Where hosts need grants, a memory file whose hold was lost never got another, and the page faults of every VM that shared it waited for ever.
+
+## What caused it
+
+A shard says that a lost hold is released only once deletion has resumed, and the SDK acted on nothing else. The proof on which nodes renew a lost hold's URLs was only in memory. And a memory image cited only its own lost hold when it pinned again.
+
+## How it was fixed
+
+**A `Hold` replaces itself** (`client/lost.go`). When a renewal is unconfirmed, it waits until the shard answers and asks again, so that a mere outage changes nothing. It then pins the head under a new token, and releases the old hold. The old token would not do: if that pin were abandoned, the SDK would release what may be the live hold.
+
+**The journal has each hold's ID and proof.** If the catalog no longer knows a volume's request, `Recover` returns the hold as doubtful, with the chain from the volume's record. The volume reads on it, and tries to replace it. A doubtful hold is used only if the chain has no other.
+
+**An image pins a stand-in chain** with the authority of any of its volumes (`volume/rescue.go`). Reads that are waiting move over to it. No volume takes it as its base, so none inherits another sandbox's terms.
+
+## What is left
+
+Where hosts need grants, a plain `Hold` has nothing to cite, so `attach` must be restarted with a new grant. After a restore, a program must register again. The Python and TypeScript SDKs do not renew holds in the background, so their callers must follow the runbook.

@@ -1,0 +1,22 @@
+# A power cut leaked a command's holds
+
+- **Bugs:** K11
+- **Status:** fixed
+- **Tests:** `TestAPowerCutDuringARestoreLeaksNoLayer` in `test`
+- **Cost:** None.
+
+## How it showed
+
+A machine lost power during a `restore`. The next command did not release its hold, and the layers stayed for ever.
+
+## What caused it
+
+A journal from an earlier boot cannot be told from a copy whose original is alive, so `Recover` left it alone. The commands' holder sends no heartbeats, so it never became a suspect.
+
+## How it was fixed
+
+A journal's name now has the boot ID and a fingerprint of the hardware, from the same facts by which the agent knows its machine. If the hardware is the same and the boot is another, the run has died, and the next command takes the journal over. The holds of an `attach` stay, as they do within a boot.
+
+## What is left
+
+A machine with neither a firmware UUID nor a real network card cannot prove that it is the same. There `tidemark leftovers` lists the holds, as before.

@@ -1,0 +1,24 @@
+# A restore brought back holds that nobody would release
+
+- **Bugs:** K62, A20
+- **Status:** fixed
+- **Tests:** `TestAnAgentReleasesTheHoldsThatARestoreBringsBack` and `TestAHostThatIsOffDuringARestoreFencesItsEarlierLife` in `internal/agent`
+- **Cost:** An agent keeps up to 8 MiB of released hold IDs on disk, and lists its holds every five minutes.
+
+## How it showed
+
+A volume was closed after the backup, or its host rebooted across the restore. Its hold was back afterwards, kept its layers for good, and nothing reported it.
+
+## What caused it
+
+The agent forgot a hold once it had released it. And it looked for its earlier life by the holder's ID, which a restore changes, and took finding nothing for the end of that life.
+
+## How it was fixed
+
+The agent writes down each hold before it releases it (`volume/released.go`). After it has registered again, and at each check of its holds, it releases those that are back. That covers forced starts too. It does not release a hold merely because no record names it, since two agents can share a holder.
+
+An earlier life is now found by its boot ID too. A catalog that has gone back watches nobody, so the agent gives a life that is still running twelve heartbeats to show itself, and then fences it, if it ran on this hardware.
+
+## What is left
+
+Only the last 100,000 releases or so are remembered. A fence that was made after the backup must still be repeated by the operator.
