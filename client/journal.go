@@ -222,6 +222,16 @@ func (n *note) foreign() bool {
 	return n.entry.Journal != n.j.file.ID()
 }
 
+// neverGranted reports whether there is an entry, and its hold has not been returned to the caller.
+func (n *note) neverGranted() bool {
+	if n == nil {
+		return false
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return !n.entry.Granted
+}
+
 func (n *note) isEnded() bool {
 	if n == nil {
 		return false

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -50,5 +51,25 @@ func TestAReleaseOutlastsARefusedCredential(t *testing.T) {
 	eventually(t, "the hold is released", func() bool {
 		_, active := f.countHolds()
 		return active == 0
+	})
+}
+
+func TestAPinWhoseRetryIsRefusedItsCredentialLeavesNoHold(t *testing.T) {
+	f, c, host := start(t)
+	journal, err := c.OpenJournal(patient(t), filepath.Join(t.TempDir(), "journal"))
+	check(t, err)
+	defer journal.Close()
+	f.inject(func(r request) bool {
+		if r.name == "Pin" && f.count("Pin") == 1 {
+			return r.loseReply()
+		}
+		return r.name == "Pin" && r.refuse(api.Unauthenticated)
+	})
+	_, err = host.Journalled(journal, "vm").Pin(patient(t), snapshot)
+	wantError(t, err, api.Unauthenticated)
+	f.inject(nil)
+	eventually(t, "the hold is released", func() bool {
+		granted, active := f.countHolds()
+		return granted == 1 && active == 0
 	})
 }

@@ -58,6 +58,11 @@ func grant[Req any, Resp granted](ctx context.Context, c *Client, n *note, send 
 		n.end()
 	default:
 		n.unwanted()
+		// An earlier try may have been granted before the credential lapsed. Without a journal the
+		// caller may use the token again, and after PinAgain it will.
+		if api.ReasonOf(err) == api.Unauthenticated && n.neverGranted() {
+			c.refused.add(func(ctx context.Context) error { return abandon(ctx, c, n, send, req) })
+		}
 	}
 	return resp, err
 }

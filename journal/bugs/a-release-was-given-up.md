@@ -2,7 +2,7 @@
 
 - **Bugs:** V21, V5
 - **Status:** fixed
-- **Tests:** `TestAVolumeThatIsClosedUnderABadCredentialLeaksNoHold` in `internal/agent`, `TestAReleaseOutlastsARefusedCredential` in `client`, `TestAKilledPushDoesNotKeepAFullBucketFull` in `test`
+- **Tests:** `TestAVolumeThatIsClosedUnderABadCredentialLeaksNoHold` in `internal/agent`, `TestAReleaseOutlastsARefusedCredential` and `TestAPinWhoseRetryIsRefusedItsCredentialLeavesNoHold` in `client`, `TestAKilledPushDoesNotKeepAFullBucketFull` in `test`
 - **Cost:** A client whose credential is refused repeats one of its releases every 2 s.
 
 ## How it showed
