@@ -17,6 +17,7 @@ func startWithExpiringURLs(t *testing.T, urls *expiry) *world {
 	t.Cleanup(tap.Close)
 	return enter(t, localtest.Start(t, local.Options{Shards: 1, Front: tap.Front, Configure: func(_ int, c *config.Node) {
 		c.CacheMiB = 32
+		c.Collector.MarkRest = 200 * time.Millisecond
 		c.Testing.RecordEvery = recordEvery
 	}}))
 }
