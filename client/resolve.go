@@ -137,8 +137,14 @@ func (c *Client) sendRelease(ctx context.Context, n *note, hold string) error {
 
 func (c *Client) releaseByID(ctx context.Context, hold string) error {
 	_, err := c.rpc.Release(ctx, &api.ReleaseRequest{Hold: hold})
-	if api.ReasonOf(err) == api.NotFound {
-		return nil // A restore has lost the holder, or the hold's whole shard.
+	if api.ReasonOf(err) != api.PermissionDenied {
+		return err
+	}
+	// If the catalog has gone back to before the holder registered, no credential of a host will ever
+	// do. The hold is then gone too, or waits for an operator's fence.
+	_, unknown := c.rpc.GetHold(ctx, &api.GetHoldRequest{Hold: hold})
+	if api.ReasonOf(unknown) == api.NotFound {
+		return nil
 	}
 	return err
 }

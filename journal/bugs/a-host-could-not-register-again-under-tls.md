@@ -3,7 +3,7 @@
 - **Bugs:** V15
 - **Status:** fixed
 - **Tests:** `TestVolumesOutliveARestoreThatLosesTheirHolder` and `TestVolumesOutliveARestoreOfTheCatalog` in `internal/agent`, `TestTheHoldsOfAForgottenHolderAllowNothing` in `internal/server/auth`
-- **Cost:** A holder that does not exist is now answered with `not_found`, and no longer with `permission_denied`.
+- **Cost:** A host that acts as a holder which does not exist now gets `not_found`, and no longer `permission_denied`.
 
 ## How it showed
 
@@ -19,8 +19,8 @@ A holder with no host is now `not_found`. Its holds need more care, because a fo
 
 - A request that cites one goes on without it. A volume keeps citing its lost hold, and a refusal there would be taken for a lost layer.
 - `GetHold` needs the hold's proof.
-- `Release` is `not_found`, which the Go SDK takes as the end of the hold.
+- `Release` and `FenceHost` are still denied. The Go SDK gives up such a release once `GetHold` has said `not_found`.
 
 ## What is left
 
-If a forced start forgets a holder under TLS, its surviving holds stay until an operator fences it by its old ID.
+If a forced start forgets a holder under TLS, its surviving holds stay until an operator fences it. `tidemark holders` lists it with no host.

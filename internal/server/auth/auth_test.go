@@ -83,7 +83,7 @@ func TestTheHoldsOfAForgottenHolderAllowNothing(t *testing.T) {
 	}
 	pin.CitedHolds = []string{holdOf(2), holdOf(3)}
 	wantReason(t, "citing another's too", g.check(t.Context(), who, api.RepositoryServicePinProcedure, pin), api.PermissionDenied)
-	wantReason(t, "releasing one", g.check(t.Context(), who, api.RepositoryServiceReleaseProcedure, &api.ReleaseRequest{Hold: holdOf(2)}), api.NotFound)
+	wantReason(t, "releasing one", g.check(t.Context(), who, api.RepositoryServiceReleaseProcedure, &api.ReleaseRequest{Hold: holdOf(2)}), api.PermissionDenied)
 	wantReason(t, "reading one", g.check(t.Context(), who, api.RepositoryServiceGetHoldProcedure, &api.GetHoldRequest{Hold: holdOf(2)}), api.NotFound)
 }
 

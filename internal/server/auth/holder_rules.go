@@ -80,7 +80,20 @@ func (g *Guard) ownHolds(ctx context.Context, who *certs.Identity, field string,
 }
 
 func (g *Guard) ofOwnHold(ctx context.Context, who *certs.Identity, req interface{ GetHold() string }) error {
-	return g.ownHolds(ctx, who, "hold", req.GetHold())
+	return denyUnowned(who, g.ownHolds(ctx, who, "hold", req.GetHold()))
+}
+
+func (g *Guard) fencesOwnHolder(ctx context.Context, who *certs.Identity, req *api.FenceHostRequest) error {
+	return denyUnowned(who, g.asOwnHolder(ctx, who, req))
+}
+
+// denyUnowned is for the calls that end holds. After a forced start a holder with no host may still
+// have some, so the caller must not be led to believe that they are gone.
+func denyUnowned(who *certs.Identity, err error) error {
+	if api.ReasonOf(err) == api.NotFound {
+		return denied(who, "may not end the holds of a holder whose host the catalog does not know; an admin can fence it")
+	}
+	return err
 }
 
 // citesOwnHolds returns an error if a request cites another's hold. It removes from the request the

@@ -48,7 +48,7 @@ var holderRules = map[string]rule{
 	api.RepositoryServicePublishProcedure:      ruleFor((*Guard).asOwnHolder),
 	api.RepositoryServiceListHoldsProcedure:    ruleFor((*Guard).asOwnHolder),
 	api.RepositoryServiceHeartbeatProcedure:    ruleFor((*Guard).asOwnHolder),
-	api.RepositoryServiceFenceHostProcedure:    ruleFor((*Guard).asOwnHolder),
+	api.RepositoryServiceFenceHostProcedure:    ruleFor((*Guard).fencesOwnHolder),
 	api.RepositoryServiceGetHoldProcedure:      ruleFor((*Guard).getsOwnHold),
 	api.RepositoryServiceReleaseProcedure:      ruleFor((*Guard).ofOwnHold),
 	api.RepositoryServiceRegisterHostProcedure: ruleFor((*Guard).registersItself),
