@@ -613,7 +613,7 @@ func (x *PrepareQemuRequest) GetForce() bool {
 
 type PrepareQemuResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Memory        string                 `protobuf:"bytes,1,opt,name=memory,proto3" json:"memory,omitempty"` // the path of the file to map, with share=off
+	Memory        string                 `protobuf:"bytes,1,opt,name=memory,proto3" json:"memory,omitempty"` // the path of the file to map, with share=off; it can be opened only for reading
 	MemoryBytes   int64                  `protobuf:"varint,2,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
 	Socket        string                 `protobuf:"bytes,3,opt,name=socket,proto3" json:"socket,omitempty"` // the path at which QEMU is to serve QMP
 	State         string                 `protobuf:"bytes,4,opt,name=state,proto3" json:"state,omitempty"`   // the path of the stream for -incoming, or empty if the VM is to boot
@@ -692,8 +692,10 @@ type CheckpointVolumeRequest struct {
 	Token     string            `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
 	Namespace string            `protobuf:"bytes,3,opt,name=namespace,proto3" json:"namespace,omitempty"`
 	Labels    map[string]string `protobuf:"bytes,4,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	Last      bool              `protobuf:"varint,5,opt,name=last,proto3" json:"last,omitempty"`                 // the volume is about to leave this host, so merge first if its chain needs it
-	TtlMs     int64             `protobuf:"varint,40,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"` // the snapshot expires after this long; 0 is never
+	// The volume is about to leave this host, so merge first if its chain needs it. A VM that is to be
+	// captured must have been paused.
+	Last  bool  `protobuf:"varint,5,opt,name=last,proto3" json:"last,omitempty"`
+	TtlMs int64 `protobuf:"varint,40,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"` // the snapshot expires after this long; 0 is never
 	// The VMM to pause, capture and resume. By default it is the QEMU of PrepareQemu, if there is
 	// one. Otherwise the files are taken as they are, unless they have the saved memory of a VM,
 	// which would no longer match its disks.
@@ -704,9 +706,10 @@ type CheckpointVolumeRequest struct {
 	//	*CheckpointVolumeRequest_Qemu
 	//	*CheckpointVolumeRequest_NoVm
 	Vmm isCheckpointVolumeRequest_Vmm `protobuf_oneof:"vmm"`
-	// A volume with a memory file and a file `state` is taken to have a saved VM, so a checkpoint
-	// with no VMM is refused. This field says that the caller has made the files match by itself,
-	// or that they are no VM's. It does not apply to a VM that an agent has captured.
+	// A volume is taken to have a saved VM if it has a memory file and a file `state`, or a snapshot's
+	// memory file and at least two others. A checkpoint with no VMM is then refused. This field says
+	// that the caller has made the files match by itself, or that they are no VM's. It does not apply
+	// to a VM that an agent has captured.
 	AsIs          bool `protobuf:"varint,41,opt,name=as_is,json=asIs,proto3" json:"as_is,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

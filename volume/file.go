@@ -4,6 +4,8 @@ import (
 	"context"
 	"maps"
 	"slices"
+
+	"github.com/tidemark/tidemark/volume/overlay"
 )
 
 // A File is a file of a Volume, by its name. Once that is removed, its methods
@@ -37,6 +39,17 @@ func (v *Volume) Files() []*File {
 	return files
 }
 
+// HasChanges reports whether the volume may have a change that is in no checkpoint yet. Holes,
+// truncations and removals count too.
+func (v *Volume) HasChanges() bool {
+	view, err := v.view()
+	if err != nil {
+		return true
+	}
+	defer view.Release()
+	return view.HasChanges()
+}
+
 // CreateFile makes an empty file, or fails with fs.ErrExist.
 func (v *Volume) CreateFile(name string) (*File, error) {
 	if v.broken != nil {
@@ -63,6 +76,22 @@ func (f *File) Name() string { return f.name }
 func (f *File) Size() int64 {
 	size, _ := f.v.overlay.Size(f.name)
 	return size
+}
+
+// IsWritten reports whether the file may have bytes that were written since the last checkpoint.
+func (f *File) IsWritten() bool {
+	view, err := f.v.view()
+	if err != nil {
+		return true
+	}
+	defer view.Release()
+	size, _ := view.Size(f.name)
+	for piece := range view.Pieces(f.name, 0, size) {
+		if piece.Kind == overlay.Written {
+			return true
+		}
+	}
+	return false
 }
 
 // ReadAt is as in io.ReaderAt. It waits through faults of the store until ctx ends.

@@ -3,7 +3,6 @@ package agent
 import (
 	"context"
 	"fmt"
-	"math"
 	"time"
 
 	"github.com/tidemark/tidemark/api"
@@ -21,7 +20,7 @@ func (a *agent) CheckpointVolume(ctx context.Context, req *api.CheckpointVolumeR
 	if err != nil {
 		return nil, err
 	}
-	if req.TtlMs < 0 || req.TtlMs > math.MaxInt64/int64(time.Millisecond) {
+	if req.TtlMs < 0 || req.TtlMs > api.MaxLifetime.Milliseconds() {
 		return nil, api.Errorf(api.InvalidArgument, "ttl_ms: use 0 for none, or up to 200 years in milliseconds")
 	}
 	v, err := a.findVolume(req.Name, req.Id)
@@ -51,41 +50,55 @@ func (a *agent) CheckpointVolume(ctx context.Context, req *api.CheckpointVolumeR
 	if earlier != nil {
 		return &api.CheckpointVolumeResponse{Snapshot: earlier}, nil
 	}
-	checkpoint, stats, err := a.capture(ctx, v, req)
+	c, err := a.capture(ctx, v, req)
 	if err != nil {
 		return nil, err
 	}
-	defer checkpoint.Discard()
-	err = a.prefetcher.Record(checkpoint)
+	defer c.checkpoint.Discard()
+	err = a.prefetcher.Record(c.checkpoint)
 	if err != nil {
 		return nil, err
 	}
-	snapshot, err := checkpoint.Publish(ctx, options)
+	snapshot, err := c.checkpoint.Publish(ctx, options)
 	if err != nil {
 		return nil, err
 	}
-	return &api.CheckpointVolumeResponse{Snapshot: snapshot, PauseUs: stats.Pause.Microseconds(), DirtyMemoryBytes: stats.DirtyBytes}, nil
+	if c.leftOut != nil {
+		err = a.dropVM(ctx, v, *c.leftOut)
+		if err != nil {
+			a.Log.Warn("the volume keeps a saved VM that its last checkpoint has left out", "volume", v.Name(), "error", err)
+		}
+	}
+	return &api.CheckpointVolumeResponse{Snapshot: snapshot, PauseUs: c.stats.Pause.Microseconds(), DirtyMemoryBytes: c.stats.DirtyBytes}, nil
+}
+
+// captured is the outcome of a capture. Its checkpoint must be published or discarded.
+type captured struct {
+	checkpoint *volume.Checkpoint
+	stats      vmm.Stats
+	// leftOut identifies the saved VM that the volume has and the checkpoint has not, or is nil.
+	leftOut *stateSum
 }
 
 // capture freezes the content of a checkpoint, and returns for how long that paused the VM. A
 // volume has one capture at a time, though the uploads of earlier ones may overlap it.
-func (a *agent) capture(ctx context.Context, v *volume.Volume, req *api.CheckpointVolumeRequest) (*volume.Checkpoint, vmm.Stats, error) {
+func (a *agent) capture(ctx context.Context, v *volume.Volume, req *api.CheckpointVolumeRequest) (captured, error) {
 	unlock, err := a.lockCapture(ctx, v)
 	if err != nil {
-		return nil, vmm.Stats{}, err
+		return captured{}, err
 	}
 	defer unlock()
 	switch req.Vmm.(type) {
 	case *api.CheckpointVolumeRequest_Firecracker:
-		return a.captureFirecracker(ctx, v, req.GetFirecracker())
+		return a.captureFirecracker(ctx, v, req.GetFirecracker(), req.Last)
 	case nil:
-		return a.captureUnnamed(ctx, v, req.AsIs)
+		return a.captureUnnamed(ctx, v, req)
 	case *api.CheckpointVolumeRequest_Qemu:
-		return a.captureQEMU(ctx, v, req.GetQemu().GetSocket())
+		return a.captureQEMU(ctx, v, req.GetQemu().GetSocket(), req.Last)
 	case *api.CheckpointVolumeRequest_NoVm:
 		return a.captureWithoutVM(ctx, v)
 	}
-	return nil, vmm.Stats{}, api.Errorf(api.InvalidArgument, "this agent cannot capture that VMM")
+	return captured{}, api.Errorf(api.InvalidArgument, "this agent cannot capture that VMM")
 }
 
 func (a *agent) lockCapture(ctx context.Context, v *volume.Volume) (unlock func(), err error) {

@@ -15,13 +15,13 @@ func (a *agent) firecrackers() firecracker.Capturer {
 	return firecracker.Capturer{Dir: filepath.Join(a.State, "firecracker"), FS: a.fs}
 }
 
-func (a *agent) captureFirecracker(ctx context.Context, v *volume.Volume, where *api.Firecracker) (*volume.Checkpoint, vmm.Stats, error) {
+func (a *agent) captureFirecracker(ctx context.Context, v *volume.Volume, where *api.Firecracker, last bool) (captured, error) {
 	if !filepath.IsAbs(where.GetSocket()) {
-		return nil, vmm.Stats{}, api.Errorf(api.InvalidArgument, "give the absolute path of Firecracker's socket")
+		return captured{}, api.Errorf(api.InvalidArgument, "give the absolute path of Firecracker's socket")
 	}
-	capture, err := a.firecrackers().Capture(ctx, v, where.Socket, cmp.Or(where.Directory, a.path(v)))
+	capture, err := a.firecrackers().Capture(ctx, v, where.Socket, cmp.Or(where.Directory, a.path(v)), last)
 	if err != nil {
-		return nil, vmm.Stats{}, err
+		return captured{}, err
 	}
 	description, err := vmm.Describe("firecracker/" + capture.Version)
 	if err == nil {
@@ -29,9 +29,9 @@ func (a *agent) captureFirecracker(ctx context.Context, v *volume.Volume, where 
 	}
 	if err != nil {
 		capture.Checkpoint.Discard()
-		return nil, vmm.Stats{}, err
+		return captured{}, err
 	}
-	return capture.Checkpoint, vmm.Stats{PID: capture.PID, Pause: capture.Pause}, nil
+	return captured{checkpoint: capture.Checkpoint, stats: vmm.Stats{PID: capture.PID, Pause: capture.Pause}}, nil
 }
 
 // resumeFirecrackers lets the VMs go on that the last server had paused when it died.

@@ -30,6 +30,8 @@ type fakeFirecracker struct {
 	devices      []byte
 	dirty        map[int]bool
 	duringCreate func()
+	afterSync    func()   // it runs before the reply
+	kinds        []string // of the snapshots so far
 }
 
 func (w *world) startFirecracker(dir string, memory []byte) *fakeFirecracker {
@@ -68,6 +70,15 @@ func (f *fakeFirecracker) isRunning() (running bool) {
 	return running
 }
 
+func (f *fakeFirecracker) wantKinds(w *world, want ...string) {
+	w.Helper()
+	var kinds []string
+	f.change(func() { kinds = slices.Clone(f.kinds) })
+	if !slices.Equal(kinds, want) {
+		w.Fatalf("Firecracker was asked for the snapshots %v, and not %v", kinds, want)
+	}
+}
+
 func (f *fakeFirecracker) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -84,6 +95,7 @@ func (f *fakeFirecracker) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		err = nil
 	case "PUT /snapshot/create":
 		if f.state == "Paused" {
+			f.kinds = append(f.kinds, body["snapshot_type"])
 			err = errors.Join(f.writeState(body["snapshot_path"]), f.writeMemory(body["mem_file_path"], body["snapshot_type"] == "Full"))
 		}
 	}
@@ -128,7 +140,11 @@ func (f *fakeFirecracker) writeMemory(path string, full bool) error {
 		return err
 	}
 	clear(f.dirty)
-	return file.Sync()
+	err = file.Sync()
+	if f.afterSync != nil {
+		f.afterSync()
+	}
+	return err
 }
 
 func TestFirecracker(t *testing.T) {
@@ -142,6 +158,7 @@ func TestFirecracker(t *testing.T) {
 		id := h.volume("checkpoint", "vm", "--firecracker", f.socket)
 		w.wantSnapshot(id, files{"memory": f.memory, "disk": content["disk"], "state": f.devices})
 	}
+	w.mapMemory(h.Path("vm", "memory")) // as a Firecracker that has loaded the snapshot does
 	f.run(1, 2, 3, 200)
 	checkpoint()
 	f.run(3, 4, 255)
@@ -154,6 +171,8 @@ func TestFirecracker(t *testing.T) {
 	h.wantRefusal(1, "is not volume vm", "checkpoint", "vm", "--firecracker", f.socket, "--firecracker-dir", t.TempDir())
 	h.KillServer()
 	checkpoint()
+	checkpoint()
+	f.wantKinds(w, "Diff", "Diff", "Diff", "Full", "Diff")
 
 	f.change(func() { f.version = "1.14.2" })
 	h.wantRefusal(1, "before 1.15.0", "checkpoint", "vm", "--firecracker", f.socket)
@@ -235,4 +254,107 @@ func TestAPushedVMIsNotCheckpointedWithoutItsVMM(t *testing.T) {
 	}
 	w.wantSnapshot(h.volume("checkpoint", "vm", "--as-is"), content)
 	w.wantSnapshot(h.volume("checkpoint", "vm", "--no-vm"), files{"memory": content["memory"], "disk": content["disk"]})
+}
+
+// A state file can have any name, and then only the caller knows whether the volume has a VM.
+func TestAStateOfAnotherNameIsNotPairedWithANewerDisk(t *testing.T) {
+	w := newWorld(t, 1)
+	content := files{"memory": noise(mib), "vmstate": noise(100), "disk": noise(mib)}
+	h := w.startHost()
+	h.open("vm", w.push(content))
+	w.writeAt(h.Path("vm", "disk"), content["disk"], noise(page), 0)
+	h.wantRefusal(2, "older than its disks", "checkpoint", "vm")
+	w.wantSnapshot(h.volume("checkpoint", "vm", "--as-is"), content)
+}
+
+// A checkpoint that fails loses nothing, not even the state that it was to leave out.
+func TestAFailedCheckpointWithoutTheVMKeepsItsState(t *testing.T) {
+	w := newWorld(t, 1)
+	content := files{"memory": noise(mib), "disk": noise(mib), "state": noise(20000)}
+	h := w.startHost()
+	h.open("vm", w.push(content))
+	store := w.cluster.Stores()[0]
+	withoutVM := &api.CheckpointVolumeRequest{Name: "vm", Vmm: &api.CheckpointVolumeRequest_NoVm{NoVm: &api.NoVm{}}}
+	for _, size := range []int{30000, 0, page} {
+		content["state"] = noise(size)
+		w.check(os.WriteFile(h.Path("vm", "state"), content["state"], 0o600))
+		store.Freeze()
+		_, err := h.CheckpointVolume(w.within(2*moment), withoutVM)
+		store.Thaw()
+		w.wantError("a checkpoint without the store", err, api.Unavailable)
+		h.KillServer()
+		w.wantSnapshot(h.volume("checkpoint", "vm", "--as-is"), content)
+	}
+
+	// A state that is saved during the upload is not the one that was left out.
+	w.writeAt(h.Path("vm", "disk"), content["disk"], noise(page), 0)
+	store.Freeze()
+	checkpoint := w.begin("the checkpoint", func() ([]byte, error) {
+		_, err := h.CheckpointVolume(w.ctx, withoutVM)
+		return nil, err
+	})
+	w.eventually("the state has been kept", func() bool {
+		listed, err := h.ListVolumes(w.ctx, &api.ListVolumesRequest{})
+		w.check(err)
+		return listed.Volumes[0].DirtyBytes == 2*page
+	})
+	w.writeAt(h.Path("vm", "state"), content["state"], noise(page), 0)
+	store.Thaw()
+	w.check(checkpoint.await())
+	w.wantSnapshot(h.volume("checkpoint", "vm", "--as-is"), content)
+
+	delete(content, "state")
+	w.wantSnapshot(h.volume("checkpoint", "vm", "--no-vm"), content)
+	w.wantSnapshot(h.checkpoint("vm"), content)
+}
+
+// A Firecracker that boots begins with zeros, whatever the volume's memory file has. Its checkpoint
+// must have no page of an earlier VM.
+func TestABootedFirecrackerGetsNoMemoryOfAnEarlierVM(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.startHost()
+	bootAndSave := func(volume, firstKind string, pages ...int) {
+		t.Helper()
+		dir, err := os.MkdirTemp(filepath.Dir(h.State), "fc")
+		w.check(err)
+		f := w.startFirecracker(dir, make([]byte, mib))
+		for range 2 {
+			f.run(pages...)
+			w.wantSnapshot(h.volume("checkpoint", volume, "--firecracker", f.socket), files{"memory": f.memory, "state": f.devices})
+		}
+		f.wantKinds(w, firstKind, "Diff")
+	}
+	h.create("first", map[string]int64{"memory": mib})
+	bootAndSave("first", "Diff", 1, 10, 11, 12)
+	h.KillServer()
+	bootAndSave("first", "Full", 1, 20, 21)
+	h.open("second", h.volume("checkpoint", "first", "--no-vm"))
+	bootAndSave("second", "Full", 1, 2, 3)
+
+	h.create("written", map[string]int64{"memory": mib})
+	w.writeAt(h.Path("written", "memory.diff"), make([]byte, mib), noise(mib), 0)
+	bootAndSave("written", "Full", 1, 2, 3)
+}
+
+// If Firecracker's owner resumes the VM before the freeze, its disk may be newer than its memory.
+func TestAFirecrackerThatIsResumedDuringItsCaptureIsRefused(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.startHost()
+	h.create("vm", map[string]int64{"memory": mib, "disk": mib, "log": 0})
+	f := w.startFirecracker(filepath.Dir(h.State), make([]byte, mib))
+	disk := make([]byte, mib)
+	f.run(1, 2)
+	f.change(func() { f.afterSync = func() { w.writeAt(h.Path("vm", "disk"), disk, noise(page), 0) } })
+	h.wantRefusal(1, "disk was written after", "checkpoint", "vm", "--firecracker", f.socket)
+
+	// Firecracker itself may write to its log at that moment.
+	log := []byte("the snapshot is made")
+	f.run(3, 4)
+	f.change(func() { f.afterSync = func() { w.writeAt(h.Path("vm", "log"), log, log, 0) } })
+	w.wantSnapshot(h.volume("checkpoint", "vm", "--firecracker", f.socket), files{"memory": f.memory, "state": f.devices, "disk": disk, "log": log})
+
+	f.change(func() { f.afterSync = nil })
+	h.wantRefusal(2, "pause it", "checkpoint", "vm", "--firecracker", f.socket, "--last")
+	f.change(func() { f.state = "Paused" })
+	h.volume("checkpoint", "vm", "--firecracker", f.socket, "--last")
 }

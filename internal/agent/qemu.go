@@ -75,8 +75,8 @@ func (a *agent) PrepareQemu(ctx context.Context, req *api.PrepareQemuRequest) (*
 // isAsOpened reports whether a volume is unchanged since it was opened. Only then do its disks
 // still match its mapped memory file, which never changes.
 func isAsOpened(v *volume.Volume) bool {
-	status := v.Status()
-	return v.Mapped() != nil && status.DirtyBytes == 0 && status.Head == v.Mapped().Head()
+	// The order matters, because a checkpoint moves changes from the overlay to a new head.
+	return v.Mapped() != nil && !v.HasChanges() && v.Status().Head == v.Mapped().Head()
 }
 
 // checkFit returns an error if a volume's saved VM cannot be resumed on this host, or by the VMM if
@@ -119,64 +119,63 @@ func (a *agent) refuseMisfit(ctx context.Context, v *volume.Volume, req *api.Ope
 }
 
 // captureUnnamed takes the checkpoint for a request that does not name a VMM.
-func (a *agent) captureUnnamed(ctx context.Context, v *volume.Volume, asIs bool) (*volume.Checkpoint, vmm.Stats, error) {
+func (a *agent) captureUnnamed(ctx context.Context, v *volume.Volume, req *api.CheckpointVolumeRequest) (captured, error) {
 	_, err := os.Stat(a.qemuDir(v))
 	if err == nil {
-		return a.captureQEMU(ctx, v, a.qemuSocket(v))
+		return a.captureQEMU(ctx, v, a.qemuSocket(v), req.Last)
 	}
 	if v.File(vmm.DescriptionFile) != nil {
-		return nil, vmm.Stats{}, api.Errorf(api.InvalidArgument,
+		return captured{}, api.Errorf(api.InvalidArgument,
 			"volume %s has the memory of a VM, which must be saved with its disks; name its VMM, or leave the VM out with --no-vm", v.Name())
 	}
-	if hasMemoryAndState(v) && !asIs {
-		return nil, vmm.Stats{}, api.Errorf(api.InvalidArgument,
-			"volume %s has the memory and the state of a saved VM, which would be older than its disks; "+
+	if mayHaveSavedVM(v) && !req.AsIs {
+		return captured{}, api.Errorf(api.InvalidArgument,
+			"volume %s may have the memory and the state of a saved VM, which would be older than its disks; "+
 				"name its VMM with --firecracker or --qmp, leave the VM out with --no-vm, or give --as-is if you have made the files match", v.Name())
 	}
 	checkpoint, err := a.fs.Freeze(ctx, v)
-	return checkpoint, vmm.Stats{}, err
+	return captured{checkpoint: checkpoint}, err
 }
 
-// hasMemoryAndState reports whether a VM can be resumed from a volume. A snapshot that was pushed
-// has no description of its VMM, so the names of its files are the only sign.
-func hasMemoryAndState(v *volume.Volume) bool {
-	hasMemory := v.Mapped() != nil || v.File(defaultMemory) != nil
-	return hasMemory && v.File(vmm.StateFile) != nil
+// mayHaveSavedVM reports whether a volume may have a VM's memory and state beside its disks. A
+// snapshot that was pushed has no description of its VMM, so its files are the only sign.
+func mayHaveSavedVM(v *volume.Volume) bool {
+	image := v.Mapped()
+	hasMemory := image != nil || v.File(defaultMemory) != nil
+	if hasMemory && v.File(vmm.StateFile) != nil {
+		return true
+	}
+	if image == nil || image.Head() == "" {
+		return false
+	}
+	// A state can have any name. But a single file beside the memory is not both a state and a disk.
+	others := 0
+	for _, file := range v.Files() {
+		if file.Name() != image.Name() && !volumefs.IsHidden(file.Name()) {
+			others++
+		}
+	}
+	return others > 1
 }
 
-func (a *agent) captureQEMU(ctx context.Context, v *volume.Volume, socket string) (*volume.Checkpoint, vmm.Stats, error) {
+func (a *agent) captureQEMU(ctx context.Context, v *volume.Volume, socket string, last bool) (captured, error) {
 	if v.Mapped() == nil || !filepath.IsAbs(socket) {
-		return nil, vmm.Stats{}, api.Errorf(api.InvalidArgument, "capturing QEMU takes a volume with a memory file, and the absolute path of a socket")
+		return captured{}, api.Errorf(api.InvalidArgument, "capturing QEMU takes a volume with a memory file, and the absolute path of a socket")
 	}
 	if a.device == 0 {
-		return nil, vmm.Stats{}, fmt.Errorf("%s is not mounted", a.Mount)
+		return captured{}, fmt.Errorf("%s is not mounted", a.Mount)
 	}
 	watch, err := a.fs.Watch(v)
 	if err != nil {
-		return nil, vmm.Stats{}, err
+		return captured{}, err
 	}
 	checkpoint, stats, err := vmm.CaptureQEMU(ctx, v, vmm.QEMUOptions{
-		QMP: socket, Files: a.filesOf(v), WorkDir: a.qemuWorkDir(), Allowance: a.captures, Freeze: watch.Freeze,
+		QMP: socket, Files: a.filesOf(v), WorkDir: a.qemuWorkDir(), Allowance: a.captures, Freeze: watch.Freeze, Last: last,
 	})
 	if errors.Is(err, vmm.ErrNotRunning) {
-		return nil, vmm.Stats{}, fmt.Errorf("%w; --no-vm saves the disks without the VM", err)
+		return captured{}, fmt.Errorf("%w; --no-vm saves the disks without the VM", err)
 	}
-	return checkpoint, stats, err
-}
-
-// captureWithoutVM takes a checkpoint of the disks alone. The memory file stays in it, but cannot
-// be resumed without the state file.
-func (a *agent) captureWithoutVM(ctx context.Context, v *volume.Volume) (*volume.Checkpoint, vmm.Stats, error) {
-	checkpoint, err := a.fs.Freeze(ctx, v)
-	if err != nil {
-		return nil, vmm.Stats{}, err
-	}
-	err = errors.Join(checkpoint.RemoveFile(vmm.StateFile), checkpoint.RemoveFile(vmm.DescriptionFile))
-	if err != nil {
-		checkpoint.Discard()
-		return nil, vmm.Stats{}, err
-	}
-	return checkpoint, vmm.Stats{}, nil
+	return captured{checkpoint: checkpoint, stats: stats}, err
 }
 
 // filesOf returns the device and inode numbers by which a volume's files can be recognised in

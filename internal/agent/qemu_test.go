@@ -17,6 +17,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/procfs"
+
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/agent/vmm"
 	"github.com/tidemark/tidemark/internal/agent/vmm/qmp"
@@ -324,4 +326,37 @@ func TestAStoppingAgentStillSavesAJailedVM(t *testing.T) {
 	copy(disk, "stored")
 	w.run("restore", q.wantCheckpoint(h, "vm"), dir, "disk")
 	w.wantFile(dir+"/disk", disk)
+}
+
+// A guest that has taken over its QEMU must not exhaust the agent, which serves all other VMs too.
+func TestAnEndlessReplyKeepsTheAgentWithinItsMemory(t *testing.T) {
+	const limitMiB = 256
+	w := newWorld(t, 1)
+	h := w.startHost("--max-memory", fmt.Sprint(limitMiB, "MiB"))
+	h.create("vm", map[string]int64{"memory": qemuMemory})
+	socket := filepath.Join(filepath.Dir(h.State), "qmp")
+	listener, err := net.Listen("unix", socket)
+	w.check(err)
+	defer listener.Close()
+	go func() {
+		conn, err := listener.Accept()
+		if err != nil {
+			return
+		}
+		defer conn.Close()
+		_, err = conn.Write([]byte(`{"return": "`))
+		text := []byte(strings.Repeat("x", mib))
+		for sent := 0; sent < 600 && err == nil; sent++ {
+			_, err = conn.Write(text)
+		}
+	}()
+
+	h.wantRefusal(1, "a message has more than", "checkpoint", "vm", "--qmp", socket)
+	process, err := procfs.NewProc(int(h.Status().ServerPid))
+	w.check(err)
+	status, err := process.NewStatus()
+	w.check(err)
+	if peakMiB := status.VmHWM >> 20; peakMiB > limitMiB*3/2 {
+		t.Fatalf("one reply has made the agent take %d MiB", peakMiB)
+	}
 }

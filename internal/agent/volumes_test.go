@@ -284,3 +284,20 @@ func TestAReusedRequestSavesTheNewWrites(t *testing.T) {
 		w.wantSnapshot(resp.Snapshot.Id, files{"disk": disk})
 	}
 }
+
+// A lifetime that no node would accept is refused before any work, and fails no volume.
+func TestALifetimeThatIsTooLongIsRefusedAtOnce(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.startHost()
+	h.create("vm", map[string]int64{"disk": mib})
+	longest := api.MaxLifetime.Milliseconds()
+	_, err := h.CheckpointVolume(w.ctx, &api.CheckpointVolumeRequest{Name: "vm", TtlMs: longest + 1})
+	w.wantError("a lifetime of more than 200 years", err, api.InvalidArgument)
+	for _, problem := range h.Status().Problems {
+		if problem.Kind == "agent_volume_failed" {
+			t.Fatalf("the request was carried out as far as the publish: %s", problem.What)
+		}
+	}
+	_, err = h.CheckpointVolume(w.ctx, &api.CheckpointVolumeRequest{Name: "vm", TtlMs: longest})
+	w.check(err)
+}

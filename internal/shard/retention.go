@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -20,8 +19,7 @@ import (
 
 const (
 	maxKeepLast = 1000
-	// maxLifetime keeps sums of times far from overflow.
-	maxLifetime = 200 * 365 * 24 * time.Hour
+	maxLifetime = api.MaxLifetime
 )
 
 func (f *form) lifetime(name string, milliseconds int64) int64 {

@@ -76,6 +76,12 @@ func (b *bench) visit(ctx context.Context, h *testbed.Host, last string) (string
 		if err != nil {
 			return "", err
 		}
+		if i == checkpointsPerHost {
+			err = vm.Monitor.Run("stop", nil, nil)
+			if err != nil {
+				return "", err
+			}
+		}
 		saved, err := h.Agent.CheckpointVolume(ctx, &api.CheckpointVolumeRequest{Name: volume, Last: i == checkpointsPerHost})
 		if err == nil && last != b.snapshot {
 			err = sdk.DeleteSnapshot(ctx, last)

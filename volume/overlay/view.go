@@ -187,6 +187,12 @@ func (v *View) Unchecked() error {
 	return nil
 }
 
+// HasChanges reports whether any generation has a change. That includes holes, truncations and
+// removals, which WrittenBytes does not count.
+func (v *View) HasChanges() bool {
+	return slices.ContainsFunc(v.generations, func(g *generation) bool { return len(g.all()) > 0 })
+}
+
 // WrittenBytes returns how many bytes of the files are in no layer.
 func (v *View) WrittenBytes() int64 {
 	var total int64

@@ -17,6 +17,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/agent/vmm"
 	"github.com/tidemark/tidemark/internal/agent/volumefs"
 	"github.com/tidemark/tidemark/volume"
 )
@@ -49,16 +50,10 @@ func (c Capturer) pausedNote(v *volume.Volume) string {
 	return filepath.Join(c.Dir, fmt.Sprint(v.ID(), ".paused"))
 }
 
-// lostNote returns the path of a file that exists if Firecracker has written a diff that did not
-// reach the volume. Writing a diff clears Firecracker's record of dirty pages, so only a full
-// snapshot repairs that.
-func (c Capturer) lostNote(v *volume.Volume) string {
-	return filepath.Join(c.Dir, fmt.Sprint(v.ID(), ".lost"))
-}
-
 // Capture pauses a VM, has it write a snapshot into directory, which is where it sees
-// the volume, freezes the volume, and lets the VM go on. A paused VM stays paused.
-func (c Capturer) Capture(ctx context.Context, v *volume.Volume, socket, directory string) (Capture, error) {
+// the volume, freezes the volume, and lets the VM go on. A paused VM stays paused. For the VM's last
+// checkpoint, its owner must have paused it.
+func (c Capturer) Capture(ctx context.Context, v *volume.Volume, socket, directory string, last bool) (Capture, error) {
 	if v.Mapped() == nil {
 		return Capture{}, fmt.Errorf("volume %s has no memory file; create it with one of the VM's size", v.Name())
 	}
@@ -80,8 +75,11 @@ func (c Capturer) Capture(ctx context.Context, v *volume.Volume, socket, directo
 	}
 	capture := Capture{PID: pid, Version: info.Version}
 	if info.State == "Paused" {
-		capture.Checkpoint, err = c.snapshot(ctx, v, p, directory)
+		capture.Checkpoint, err = c.snapshot(ctx, v, p, pid, directory)
 		return capture, err
+	}
+	if last {
+		return Capture{}, vmm.ErrNotPaused
 	}
 
 	err = errors.Join(os.MkdirAll(c.Dir, 0o700), os.WriteFile(c.pausedNote(v), []byte(socket), 0o600))
@@ -93,7 +91,7 @@ func (c Capturer) Capture(ctx context.Context, v *volume.Volume, socket, directo
 	// the VM.
 	err = p.setState(context.WithoutCancel(ctx), "Paused")
 	if err == nil {
-		capture.Checkpoint, err = c.snapshot(ctx, v, p, directory)
+		capture.Checkpoint, err = c.snapshot(ctx, v, p, pid, directory)
 	}
 	err = errors.Join(err, c.ResumeInterrupted(v))
 	capture.Pause = time.Since(start)
@@ -104,11 +102,20 @@ func (c Capturer) Capture(ctx context.Context, v *volume.Volume, socket, directo
 }
 
 // snapshot captures a VM that is paused.
-func (c Capturer) snapshot(ctx context.Context, v *volume.Volume, p process, directory string) (*volume.Checkpoint, error) {
+func (c Capturer) snapshot(ctx context.Context, v *volume.Volume, p process, pid int, directory string) (*volume.Checkpoint, error) {
+	identity, err := identify(pid, p.socket)
+	if err != nil {
+		return nil, err
+	}
 	kind := "Diff"
-	_, err := os.Stat(c.lostNote(v))
-	if err == nil {
+	if !c.diffFits(v, pid, identity) {
 		kind = "Full"
+	}
+	// A snapshot clears Firecracker's record of dirty pages. Unless we see all of this one arrive,
+	// only a full one can follow it.
+	err = c.setOwner(v, "")
+	if err != nil {
+		return nil, err
 	}
 	watch, err := c.FS.Watch(v)
 	if err != nil {
@@ -126,11 +133,21 @@ func (c Capturer) snapshot(ctx context.Context, v *volume.Volume, p process, dir
 	// Firecracker's last step is to sync the file that it has written. If we saw no sync, it wrote
 	// somewhere else.
 	if !watch.DiffSynced() {
-		err = fmt.Errorf("the snapshot went to %s, which for this Firecracker is not volume %s; the next checkpoint will read all memory", directory, v.Name())
-		return nil, errors.Join(err, os.MkdirAll(c.Dir, 0o700), os.WriteFile(c.lostNote(v), nil, 0o600))
+		return nil, fmt.Errorf("the snapshot went to %s, which for this Firecracker is not volume %s; the next checkpoint will read all memory", directory, v.Name())
 	}
-	_ = os.Remove(c.lostNote(v)) // if it stays, the next snapshot is full too
-	return watch.Freeze(ctx)
+	_ = c.setOwner(v, identity) // if this fails, the next snapshot is full
+	checkpoint, err := watch.Freeze(ctx)
+	if err != nil {
+		return nil, err
+	}
+	// Firecracker does not tell us if its owner resumes the VM. That does harm only if the guest
+	// then writes to a drive before the freeze.
+	if name := watch.Overwritten(); name != "" {
+		checkpoint.Discard()
+		return nil, fmt.Errorf("%s was written after Firecracker had saved the VM's memory, so the two would not match; "+
+			"leave the VM paused until the checkpoint has returned", name)
+	}
+	return checkpoint, nil
 }
 
 // ResumeInterrupted lets a volume's VM go on if an agent has left it paused.
@@ -159,5 +176,5 @@ func (c Capturer) ResumeInterrupted(v *volume.Volume) error {
 func (c Capturer) Forget(v *volume.Volume) {
 	// No later volume has its ID, so a note that stays does no harm.
 	_ = os.Remove(c.pausedNote(v))
-	_ = os.Remove(c.lostNote(v))
+	_ = os.Remove(c.ownerNote(v))
 }

@@ -34,6 +34,13 @@ type devices struct {
 
 const firmwareBlock = "pc.bios"
 
+// These bound what QEMU can make us allocate, since its guest may have taken it over. Real ones are
+// far smaller.
+const (
+	maxFirmwareBytes = 16 << 20
+	maxDeviceBytes   = 16 << 20
+)
+
 // openDevices prepares to save the devices. It does all the work that does not need the VM to be
 // paused.
 func openDevices(monitor *qmp.Monitor, pid int, memorySize int64) (*devices, error) {
@@ -90,13 +97,16 @@ func (d *devices) findFirmware(memorySize int64) error {
 func firmwareSize(table string, memorySize int64) (int64, error) {
 	var firmware int64
 	foundMemory := false
-	for _, line := range strings.Split(strings.TrimSpace(table), "\n")[1:] {
+	_, rows, _ := strings.Cut(strings.TrimSpace(table), "\n") // the first line has the headings
+	for line := range strings.Lines(rows) {
 		var name, pageUnit string
 		var page, offset, size int64
 		_, err := fmt.Sscan(line, &name, &page, &pageUnit, &offset, &size)
 		switch {
 		case err != nil:
 			return 0, fmt.Errorf("listing its memory, QEMU said %q", line)
+		case name == firmwareBlock && (size < 0 || size > maxFirmwareBytes || size%pageSize != 0):
+			return 0, fmt.Errorf("QEMU says that its firmware has %d bytes, and we can save only whole pages up to %d MiB", size, maxFirmwareBytes>>20)
 		case name == firmwareBlock:
 			firmware = size
 		case strings.HasPrefix(name, "/rom@"), strings.HasSuffix(name, ".rom"):
@@ -163,9 +173,12 @@ const (
 
 // stream returns what was saved, as a migration stream that QEMU's -incoming loads.
 func (d *devices) stream() ([]byte, error) {
-	saved, err := io.ReadAll(d.output)
+	saved, err := io.ReadAll(io.LimitReader(d.output, maxDeviceBytes+1))
 	if err != nil {
 		return nil, err
+	}
+	if len(saved) > maxDeviceBytes {
+		return nil, fmt.Errorf("the state of QEMU's devices has more than %d MiB", maxDeviceBytes>>20)
 	}
 	sections, ok := bytes.CutPrefix(saved, []byte(streamHeader))
 	if !ok {

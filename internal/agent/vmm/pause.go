@@ -58,10 +58,13 @@ func whileStopped(monitor *qmp.Monitor, pid int, o QEMUOptions, capture func() e
 		return 0, err
 	}
 	if status == "paused" {
-		return 0, capture()
+		return 0, undisturbed(monitor, capture)
 	}
 	if status != "running" {
 		return 0, fmt.Errorf("the VM is neither running nor paused: QEMU says %q", status)
+	}
+	if o.Last {
+		return 0, ErrNotPaused
 	}
 	note, err := writePauseNote(o.WorkDir, o.QMP, pid)
 	if err != nil {
@@ -82,7 +85,38 @@ func whileStopped(monitor *qmp.Monitor, pid int, o QEMUOptions, capture func() e
 	if err != nil {
 		return 0, err
 	}
-	return 0, capture()
+	return 0, undisturbed(monitor, capture)
+}
+
+// errDisturbed refuses a capture whose parts may be of different moments.
+var errDisturbed = errors.New("the VM was resumed or reset through another monitor while it was being captured; leave it paused until the checkpoint has returned")
+
+// undisturbed calls capture, and fails unless the VM stands still from before that until after.
+func undisturbed(monitor *qmp.Monitor, capture func() error) error {
+	before := monitor.Disturbances()
+	// If the VM was resumed just after it had stopped, we may have counted that already.
+	err := requirePaused(monitor)
+	if err != nil {
+		return err
+	}
+	err = capture()
+	if err != nil {
+		return err
+	}
+	// QEMU sends its answer after the events that came before it.
+	err = requirePaused(monitor)
+	if err == nil && monitor.Disturbances() != before {
+		return errDisturbed
+	}
+	return err
+}
+
+func requirePaused(monitor *qmp.Monitor) error {
+	status, err := monitor.Status()
+	if err == nil && status == "running" {
+		return errDisturbed
+	}
+	return err
 }
 
 // An Interruption is a VM that an earlier server may have left paused.

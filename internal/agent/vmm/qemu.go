@@ -4,13 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
-	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/agent/vmm/qmp"
 	"github.com/tidemark/tidemark/volume"
 )
@@ -24,6 +22,8 @@ type QEMUOptions struct {
 	Allowance *Allowance
 	// Freeze begins the volume's checkpoint. It is called while the VM is stopped.
 	Freeze func(context.Context) (*volume.Checkpoint, error)
+	// Last says that this is the VM's last checkpoint, so its owner must have paused it.
+	Last bool
 }
 
 // Stats describe one capture.
@@ -35,6 +35,10 @@ type Stats struct {
 
 // ErrNotRunning is returned by a capture if no QEMU is listening on the socket.
 var ErrNotRunning = errors.New("no QEMU is running")
+
+// ErrNotPaused refuses the last checkpoint of a VM that is running. Its owner may well have paused
+// it, but a pause during another checkpoint is undone when that one resumes the VM.
+var ErrNotPaused = fmt.Errorf("%w: the VM is running, so it would go on working after its last checkpoint; pause it, and try again", api.InvalidArgument)
 
 // monitorTimeout bounds the wait for a monitor that another program is using.
 const monitorTimeout = 30 * time.Second
@@ -107,7 +111,7 @@ func (c *capture) prepare(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	err = checkDisks(pid, c.options.Files)
+	err = checkDisks(c.monitor, pid, c.options.Files)
 	if err != nil {
 		return err
 	}
@@ -221,33 +225,4 @@ func describeRunning(monitor *qmp.Monitor) (Description, error) {
 	description, err := Describe(fmt.Sprintf("%s/%d.%d.%d", QEMU, version.QEMU.Major, version.QEMU.Minor, version.QEMU.Micro))
 	description.Emulated = !kvm.Enabled
 	return description, err
-}
-
-// checkDisks returns an error if the VM is running on another volume's disks. Forks map the same
-// memory file, so the mapping does not identify the volume, and a checkpoint of one fork's memory
-// with another's disk would be corrupt.
-func checkDisks(pid int, files Files) error {
-	dir := fmt.Sprintf("/proc/%d/fd", pid)
-	descriptors, err := os.ReadDir(dir)
-	if err != nil {
-		return err
-	}
-	usesOthers := false
-	for _, descriptor := range descriptors {
-		// With this flag, the kernel sends no request to a FUSE server. An error means that the
-		// file was just closed.
-		var stat unix.Statx_t
-		err := unix.Statx(unix.AT_FDCWD, filepath.Join(dir, descriptor.Name()), unix.AT_STATX_DONT_SYNC, unix.STATX_INO, &stat)
-		if err != nil || unix.Mkdev(stat.Dev_major, stat.Dev_minor) != files.Device || stat.Ino == files.Memory {
-			continue
-		}
-		if slices.Contains(files.Others, stat.Ino) {
-			return nil
-		}
-		usesOthers = true
-	}
-	if usesOthers {
-		return fmt.Errorf("process %d has the disks of another volume, and none of this one", pid)
-	}
-	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"os"
 	"os/exec"
@@ -188,6 +189,25 @@ func TestAVMThatDoesNotRunOnTheVolumeIsRefused(t *testing.T) {
 	s = startStandIn(t, h, base)
 	mapFile(t, filepath.Join(s.options.WorkDir, "memory"), unix.MAP_SHARED)
 	requireRefusal(s, "share=off")
+}
+
+// A QEMU that its guest controls can say anything, and no number of its choice sets an allocation.
+func TestHugeFirmwareAndDevicesAreRefused(t *testing.T) {
+	for _, size := range []int64{1 << 40, -pageSize, pageSize + 1} {
+		_, err := firmwareSize(fmt.Sprintf("Block Name\nram 4 KiB 0x0 0x1000\npc.bios 4 KiB 0x0 %#x\n", size), pageSize)
+		if err == nil {
+			t.Errorf("a firmware of %d bytes was accepted", size)
+		}
+	}
+	output, err := os.Create(filepath.Join(t.TempDir(), "devices"))
+	must(t, err)
+	defer output.Close()
+	_, err = output.WriteAt([]byte(streamHeader), 0)
+	must(t, errors.Join(err, output.Truncate(64<<20)))
+	_, err = (&devices{output: output}).stream()
+	if err == nil {
+		t.Error("64 MiB of devices were accepted")
+	}
 }
 
 func TestOldKernelsFindTheSamePages(t *testing.T) {

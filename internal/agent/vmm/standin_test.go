@@ -217,6 +217,8 @@ func (s *standIn) execute(command string, passed *os.File) (any, error) {
 		s.stopped = false
 	case "query-status":
 		return map[string]string{"status": map[bool]string{true: "paused", false: "running"}[s.stopped]}, nil
+	case "query-named-block-nodes":
+		return []blockNode{{Driver: "raw", File: "disk"}, {Driver: "file", File: "disk"}}, nil
 	case "qom-get":
 		return "microvm-machine", nil
 	case "human-monitor-command":

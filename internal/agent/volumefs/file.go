@@ -93,7 +93,6 @@ func (fs *FS) writable(header *fuse.InHeader, change string) (*file, fuse.Status
 	switch node := fs.node(header.NodeId).(type) {
 	case *file:
 		node.touch()
-		node.changes.Add(1)
 		return node, fuse.OK
 	case *image:
 		return nil, fs.refuse(node, header, change)
@@ -111,9 +110,13 @@ func (fs *FS) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, f
 	}
 	ctx := newCallerContext(in.Pid)
 	defer ctx.finish()
+	isWriteback := in.WriteFlags&fuse.WRITE_CACHE != 0 // these are pages of a shared mapping
+	if !isWriteback {
+		f.changes.Add(1)
+	}
 	n, err := fs.writeAt(ctx, f, data, int64(in.Offset))
 	status = fs.fileStatus(f, err)
-	if in.WriteFlags&fuse.WRITE_CACHE != 0 { // these are pages of a shared mapping
+	if isWriteback {
 		if !status.Ok() {
 			fs.recordLoss(f, unix.Errno(status))
 		}
@@ -193,6 +196,7 @@ func (fs *FS) Fallocate(_ <-chan struct{}, in *fuse.FallocateIn) fuse.Status {
 	}
 	ctx := newCallerContext(in.Pid)
 	defer ctx.finish()
+	f.changes.Add(1)
 	var err error
 	if in.Mode&zeroing != 0 {
 		err = f.content.PunchHole(ctx, int64(in.Offset), int64(in.Length))

@@ -101,7 +101,7 @@ type file struct {
 	content   *volume.File
 	isDiff    bool         // it is the writable view of the mapped memory file
 	modified  atomic.Int64 // Unix time in seconds
-	// changes counts the requests to change the file. A request is counted before it is carried out.
+	// changes counts the writes and holes that processes have asked for, each before it is made.
 	changes atomic.Int64
 	// mappable says that a process may have a writable, shared mapping of the file.
 	mappable atomic.Bool

@@ -6,6 +6,8 @@ import (
 	"path/filepath"
 	"strings"
 
+	"github.com/prometheus/procfs"
+
 	"github.com/tidemark/tidemark/volume"
 )
 
@@ -28,4 +30,21 @@ func (fs *FS) VolumesOpenIn(pid int) map[*volume.Volume]bool {
 		}
 	}
 	return volumes
+}
+
+// ImagesMappedIn returns the memory files that a process maps. It is empty if the process cannot be
+// inspected.
+func (fs *FS) ImagesMappedIn(pid int) map[*volume.Image]bool {
+	images := map[*volume.Image]bool{}
+	process, err := procfs.NewProc(pid)
+	if err != nil {
+		return images
+	}
+	areas, _ := process.ProcMaps()
+	for _, area := range areas {
+		if i, isImage := fs.node(area.Inode).(*image); isImage && area.Dev == fs.o.Device {
+			images[i.content] = true
+		}
+	}
+	return images
 }

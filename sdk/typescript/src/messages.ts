@@ -118,16 +118,18 @@ export interface CheckpointVolumeRequest {
   token: string;
   namespace: string;
   labels: Record<string, string>;
-  /** the volume is about to leave this host, so merge first if its chain needs it */
+  /** The volume is about to leave this host, so merge first if its chain needs it. A VM that is to be
+   * captured must have been paused. */
   last: boolean;
   /** the snapshot expires after this long; 0 is never */
   ttlMs: number;
   firecracker?: Firecracker;
   qemu?: Qemu;
   noVm?: NoVm;
-  /** A volume with a memory file and a file `state` is taken to have a saved VM, so a checkpoint
-   * with no VMM is refused. This field says that the caller has made the files match by itself,
-   * or that they are no VM's. It does not apply to a VM that an agent has captured. */
+  /** A volume is taken to have a saved VM if it has a memory file and a file `state`, or a snapshot's
+   * memory file and at least two others. A checkpoint with no VMM is then refused. This field says
+   * that the caller has made the files match by itself, or that they are no VM's. It does not apply
+   * to a VM that an agent has captured. */
   asIs: boolean;
 }
 
@@ -718,7 +720,7 @@ export interface PrepareQemuRequest {
 }
 
 export interface PrepareQemuResponse {
-  /** the path of the file to map, with share=off */
+  /** the path of the file to map, with share=off; it can be opened only for reading */
   memory: string;
   memoryBytes: number;
   /** the path at which QEMU is to serve QMP */

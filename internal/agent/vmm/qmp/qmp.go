@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"os"
 
@@ -22,8 +23,14 @@ type Arguments = map[string]any
 // that timed out on "stop" could not be sure that its "cont" would run.
 type Monitor struct {
 	conn    *net.UnixConn
+	unread  *io.LimitedReader // what the next message may take of conn
 	replies *json.Decoder
+
+	disturbances int
 }
+
+// maxMessageBytes bounds what one message from QEMU costs us, since its guest may have taken it over.
+const maxMessageBytes = 4 << 20
 
 // Dial connects to the monitor at a path. QEMU serves one connection at a time
 // on each socket, so this waits while another is open, until ctx ends.
@@ -37,7 +44,8 @@ func Dial(ctx context.Context, path string) (*Monitor, error) {
 
 // New takes over a connection, and waits until QEMU accepts commands on it.
 func New(ctx context.Context, conn *net.UnixConn) (*Monitor, error) {
-	m := &Monitor{conn: conn, replies: json.NewDecoder(conn)}
+	unread := &io.LimitedReader{R: conn}
+	m := &Monitor{conn: conn, unread: unread, replies: json.NewDecoder(unread)}
 	keepOpen := context.AfterFunc(ctx, m.Close)
 	err := m.Run("qmp_capabilities", nil, nil)
 	stillOpen := keepOpen()
@@ -98,6 +106,10 @@ func (m *Monitor) Status() (string, error) {
 	return reply.Status, err
 }
 
+// Disturbances returns how often the VM had been resumed or reset, by anybody, between the start of
+// this connection and its last answer.
+func (m *Monitor) Disturbances() int { return m.disturbances }
+
 func (m *Monitor) run(command string, arguments Arguments, rights []byte, result any) error {
 	id := rand.Text()
 	request, err := json.Marshal(struct {
@@ -121,16 +133,22 @@ func (m *Monitor) run(command string, arguments Arguments, rights []byte, result
 func (m *Monitor) awaitReply(id string, result any) error {
 	for {
 		var reply struct {
-			ID     any
+			ID     json.RawMessage
+			Event  string
 			Return json.RawMessage
 			Error  *struct{ Desc string }
 		}
+		m.unread.N = maxMessageBytes
 		err := m.replies.Decode(&reply)
 		switch {
+		case err != nil && m.unread.N == 0:
+			return fmt.Errorf("a message has more than %d MiB", maxMessageBytes>>20)
 		case err != nil:
 			return err
-		case reply.ID != id:
-			// This is the greeting, an event, or the answer to a caller that died before it came.
+		case reply.Event == "RESUME" || reply.Event == "RESET":
+			m.disturbances++
+		case string(reply.ID) != `"`+id+`"`:
+			// This is the greeting, another event, or the answer to a caller that died before it came.
 		case reply.Error != nil:
 			return errors.New(reply.Error.Desc)
 		case result == nil:

@@ -113,9 +113,10 @@ class Volume:
         """Publishes the files as they are at one instant, and returns once that is durable.
 
         Under a grant, the namespace is the grant's. `last` says that the volume is about to
-        leave this host. `vmm` is the VMM to pause and capture, if it is not a QEMU that
-        `tidemark volume qemu` has started. With no VMM, a volume that has the files `memory` and
-        `state` is refused, unless `as_is` says that you have made them match the disks.
+        leave this host, so its VM must have been paused. `vmm` is the VMM to pause and capture, if
+        it is not a QEMU that `tidemark volume qemu` has started. With no VMM, a volume that may
+        have a VM's memory and state is refused, unless `as_is` says that you have made them match
+        the disks.
         """
         request = messages.CheckpointVolumeRequest(
             name=self.name,

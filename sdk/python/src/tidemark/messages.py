@@ -109,16 +109,18 @@ class CheckpointVolumeRequest:
     namespace: str = ""
     labels: dict[str, str] = field(default_factory=dict)
     last: bool = False
-    """the volume is about to leave this host, so merge first if its chain needs it"""
+    """The volume is about to leave this host, so merge first if its chain needs it. A VM that is to be
+    captured must have been paused."""
     ttl_ms: int = 0
     """the snapshot expires after this long; 0 is never"""
     firecracker: Firecracker | None = None
     qemu: Qemu | None = None
     no_vm: NoVm | None = None
     as_is: bool = False
-    """A volume with a memory file and a file `state` is taken to have a saved VM, so a checkpoint
-    with no VMM is refused. This field says that the caller has made the files match by itself,
-    or that they are no VM's. It does not apply to a VM that an agent has captured."""
+    """A volume is taken to have a saved VM if it has a memory file and a file `state`, or a snapshot's
+    memory file and at least two others. A checkpoint with no VMM is then refused. This field says
+    that the caller has made the files match by itself, or that they are no VM's. It does not apply
+    to a VM that an agent has captured."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -782,7 +784,7 @@ class PrepareQemuRequest:
 @dataclass(frozen=True, kw_only=True)
 class PrepareQemuResponse:
     memory: str = ""
-    """the path of the file to map, with share=off"""
+    """the path of the file to map, with share=off; it can be opened only for reading"""
     memory_bytes: int = 0
     socket: str = ""
     """the path at which QEMU is to serve QMP"""

@@ -1,0 +1,7 @@
+package api
+
+import "time"
+
+// MaxLifetime is the longest lifetime that a request may give. It keeps sums of times far from
+// overflow.
+const MaxLifetime = 200 * 365 * 24 * time.Hour

@@ -1,0 +1,180 @@
+package agent_test
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/agent/vmm/qmp"
+)
+
+// The tests in this file protect one promise: a VM's memory, devices and disks are those of one
+// moment, and a call that would mix two moments is refused.
+
+// A change that writes no byte makes the disk newer than the memory too.
+func TestQEMUIsNotResumedAgainAfterAnyChange(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.startHost()
+	h.create("vm", map[string]int64{"memory": qemuMemory, "disk": mib, "other": page})
+	w.writeAt(h.Path("vm", "disk"), make([]byte, mib), noise(mib), 0)
+	h.startQEMU("vm")
+	snapshot := h.checkpoint("vm")
+	for name, change := range map[string]func(q *qemu, dir string){
+		"zeroed":    func(q *qemu, _ string) { q.io(`disk "write -z 0 512k"`) },
+		"truncated": func(_ *qemu, dir string) { w.check(os.Truncate(dir+"/other", 0)) },
+		"removed":   func(_ *qemu, dir string) { w.check(os.Remove(dir + "/other")) },
+	} {
+		dir := h.open(name, snapshot).Path
+		h.startQEMU(name).kill() // a VM that has changed nothing may be resumed again
+		q := h.startQEMU(name)
+		change(q, dir)
+		q.kill()
+		_, err := h.PrepareQemu(w.ctx, &api.PrepareQemuRequest{Name: name, Version: "7.2.0", Force: true})
+		w.wantError("a resume on a volume whose file was "+name, err, api.DoesNotFit)
+	}
+}
+
+// The owner pauses its VM, asks for a checkpoint, and resumes the VM before the call has returned.
+func TestAVMThatIsResumedDuringItsCaptureIsNotTorn(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.startHost()
+	h.create("vm", map[string]int64{"memory": qemuMemory, "disk": mib})
+	q := h.startQEMU("vm")
+	time.Sleep(moment)
+	h.wantMemoryOfItsRegisters("undisturbed", h.checkpoint("vm"))
+
+	for attempt := range 15 {
+		w.check(q.Run("stop", nil, nil))
+		q.io(`slow "aio_write -q 0 4k"`) // saving the devices waits a second for this
+		checkpoint := h.beginCheckpoint("vm")
+		time.Sleep(moment)
+		w.check(q.Run("cont", nil, nil))
+		err := checkpoint.await()
+		if err == nil {
+			h.wantMemoryOfItsRegisters(fmt.Sprint("fork", attempt), string(checkpoint.data))
+		} else if !strings.Contains(err.Error(), "resumed or reset") {
+			t.Fatal(err)
+		}
+	}
+	q.wantCheckpoint(h, "vm")
+}
+
+// wantMemoryOfItsRegisters loads a snapshot without running it. The guest visits all 65,536
+// addresses in a fixed order and adds 1 to each, so those before BX are one higher than those after.
+func (h host) wantMemoryOfItsRegisters(name, snapshot string) {
+	w := h.w
+	w.Helper()
+	h.open(name, snapshot)
+	cmd, dir := h.qemuCommand(name)
+	cmd.Args = append(cmd.Args, "-S")
+	q := h.launchQEMU(cmd, dir)
+	defer q.kill()
+	w.eventually("the state is loaded", func() bool {
+		status, err := q.Status()
+		w.check(err)
+		return status == "paused"
+	})
+	registers, err := q.Human("info registers")
+	w.check(err)
+	bx, err := strconv.ParseUint(regexp.MustCompile(`EBX=0000([0-9a-f]{4})`).FindStringSubmatch(registers)[1], 16, 16)
+	w.check(err)
+	w.check(q.Run("pmemsave", qmp.Arguments{"val": 0, "size": busyBytes, "filename": dir + "/seen"}, nil))
+	memory, err := os.ReadFile(dir + "/seen")
+	w.check(err)
+
+	const step = 0x1001
+	rounds := map[byte]int{} // how many bytes speak for each number of finished rounds
+	visited := byte(1)
+	for i := range busyBytes {
+		address := uint16(i * step)
+		if address == uint16(bx) {
+			visited = 0 // this one byte may be on either side
+			continue
+		}
+		rounds[memory[address]-visited]++
+	}
+	if len(rounds) != 1 {
+		w.Fatalf("the memory of snapshot %s is of another moment than its registers: %v", snapshot, rounds)
+	}
+}
+
+// The owner's stop is undone if it arrives while another checkpoint has the VM stopped. The VM must
+// not then go on working after its last checkpoint.
+func TestAVMDoesNotRunAfterItsLastCheckpoint(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.startHost()
+	h.create("vm", map[string]int64{"memory": qemuMemory, "disk": mib})
+	q := h.startQEMU("vm")
+	h.wantRefusal(2, "pause it", "checkpoint", "vm", "--last")
+	wantPaused := func() {
+		t.Helper()
+		status, err := q.Status()
+		w.check(err)
+		if status != "paused" {
+			t.Fatalf("after its last checkpoint, the VM is %s", status)
+		}
+	}
+	for range 10 {
+		q.io(`slow "aio_write -q 0 4k"`) // the agent's stop waits a second for this
+		periodic := h.beginCheckpoint("vm")
+		time.Sleep(moment)
+		w.check(q.Run("stop", nil, nil))
+		_, err := h.CheckpointVolume(w.ctx, &api.CheckpointVolumeRequest{Name: "vm", Last: true})
+		w.check(periodic.await())
+		if err == nil {
+			wantPaused()
+		} else {
+			w.wantError("the last checkpoint", err, api.InvalidArgument)
+		}
+		w.check(q.Run("cont", nil, nil))
+	}
+	w.check(q.Run("stop", nil, nil))
+	h.volume("checkpoint", "vm", "--last")
+	wantPaused()
+}
+
+// A checkpoint must have every disk that the guest can write.
+func TestADiskWhoseWritesGoElsewhereIsRefused(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.startHost()
+	elsewhere := t.TempDir()
+	for _, name := range []string{"disk", "scratch"} {
+		w.check(os.WriteFile(filepath.Join(elsewhere, name), make([]byte, mib), 0o600))
+	}
+	link := filepath.Join(elsewhere, "link")
+	w.check(os.Symlink("scratch", link))
+	w.check(os.Symlink(h.Path("linked", "second"), link+"-inside"))
+	for volume, c := range map[string]struct {
+		drive   string
+		refused bool
+	}{
+		"snapshot":  {"format=raw,snapshot=on,file=" + h.Path("snapshot", "second"), true},
+		"scratch":   {"format=raw,file=" + elsewhere + "/scratch", true},
+		"same-name": {"format=raw,file=" + elsewhere + "/disk", true},
+		"link":      {"format=raw,file=" + link, true},
+		"read-only": {"format=raw,readonly=on,file=" + elsewhere + "/disk", false},
+		"linked":    {"format=raw,file=" + link + "-inside", false},
+		"backed":    {"format=qcow2,file=" + h.Path("backed", "overlay"), false},
+	} {
+		h.create(volume, map[string]int64{"memory": qemuMemory, "disk": mib, "second": mib})
+		w.check(exec.Command(needProgram(t, "qemu-img"), "create", "-f", "qcow2", "-F", "raw", "-b", elsewhere+"/disk", h.Path(volume, "overlay")).Run())
+		cmd, dir := h.qemuCommand(volume)
+		cmd.Args = slices.Concat(cmd.Args, []string{"-drive", "id=second,if=none," + c.drive, "-device", "virtio-blk-device,drive=second"})
+		q := h.launchQEMU(cmd, dir)
+		q.awaitRunning()
+		if c.refused {
+			h.wantRefusal(1, "is not a file of the volume", "checkpoint", volume)
+		} else {
+			h.checkpoint(volume)
+		}
+		q.kill()
+	}
+}

@@ -1,0 +1,100 @@
+package agent
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/tidemark/tidemark/internal/agent/vmm"
+	"github.com/tidemark/tidemark/volume"
+)
+
+// maxStateBytes bounds the files that a checkpoint without the VM has to copy.
+const maxStateBytes = 256 << 20
+
+// vmFiles are the files without which a volume's memory cannot be resumed.
+var vmFiles = []string{vmm.StateFile, vmm.DescriptionFile}
+
+// A stateSum is a hash of a volume's vmFiles.
+type stateSum [sha256.Size]byte
+
+// captureWithoutVM takes a checkpoint of the disks alone. The memory file stays in it, but cannot
+// be resumed without the state file. The volume keeps that file, because the checkpoint may fail.
+func (a *agent) captureWithoutVM(ctx context.Context, v *volume.Volume) (captured, error) {
+	checkpoint, err := a.fs.Freeze(ctx, v)
+	if err != nil {
+		return captured{}, err
+	}
+	// What is removed from a checkpoint leaves the volume too, unless it has been written since the
+	// freeze. So we write the files again, with the bytes that they have.
+	sum, err := readVMFiles(ctx, v, true)
+	for _, name := range vmFiles {
+		if err == nil {
+			err = checkpoint.RemoveFile(name)
+		}
+	}
+	if err != nil {
+		checkpoint.Discard()
+		return captured{}, err
+	}
+	return captured{checkpoint: checkpoint, leftOut: &sum}, nil
+}
+
+// dropVM removes from a volume the saved VM that a published checkpoint has left out, so that the
+// volume boots as its snapshot does. It keeps a VM that has been saved since.
+func (a *agent) dropVM(ctx context.Context, v *volume.Volume, leftOut stateSum) error {
+	unlock, err := a.lockCapture(ctx, v)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	sum, err := readVMFiles(ctx, v, false)
+	if err != nil || sum != leftOut {
+		return err
+	}
+	return errors.Join(a.fs.RemoveFile(v, vmm.StateFile), a.fs.RemoveFile(v, vmm.DescriptionFile))
+}
+
+// readVMFiles hashes a volume's vmFiles. With rewrite, it also writes back all that it reads.
+func readVMFiles(ctx context.Context, v *volume.Volume, rewrite bool) (stateSum, error) {
+	hash := sha256.New()
+	for _, name := range vmFiles {
+		file := v.File(name)
+		if file == nil {
+			continue
+		}
+		fmt.Fprintln(hash, name, file.Size())
+		err := readThrough(ctx, file, hash, rewrite)
+		if err != nil {
+			return stateSum{}, fmt.Errorf("keeping %s until the checkpoint is durable: %w", name, err)
+		}
+	}
+	return stateSum(hash.Sum(nil)), nil
+}
+
+func readThrough(ctx context.Context, file *volume.File, to io.Writer, rewrite bool) error {
+	size := file.Size()
+	if size > maxStateBytes {
+		return fmt.Errorf("it has more than %d MiB; remove it first", maxStateBytes>>20)
+	}
+	if size == 0 && rewrite {
+		return file.Truncate(0)
+	}
+	buffer := make([]byte, min(size, 1<<20))
+	for offset := int64(0); offset < size; offset += int64(len(buffer)) {
+		n, err := file.ReadAt(ctx, buffer, offset)
+		if err != nil && err != io.EOF {
+			return err
+		}
+		_, err = to.Write(buffer[:n])
+		if err == nil && rewrite {
+			_, err = file.WriteAt(ctx, buffer[:n], offset)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

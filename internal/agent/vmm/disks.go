@@ -1,0 +1,138 @@
+package vmm
+
+import (
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tidemark/tidemark/internal/agent/vmm/qmp"
+)
+
+// An openFile is a descriptor of a VMM.
+type openFile struct {
+	name      string // the last element of its path
+	readWrite bool
+	inMount   bool
+	inVolume  bool
+}
+
+// openFiles lists a process's descriptors, apart from those of the memory file.
+func openFiles(pid int, files Files) ([]openFile, error) {
+	dir := fmt.Sprintf("/proc/%d/fd", pid)
+	descriptors, err := os.ReadDir(dir)
+	if err != nil {
+		return nil, err
+	}
+	var open []openFile
+	for _, descriptor := range descriptors {
+		// An error below means that the file was just closed.
+		path := filepath.Join(dir, descriptor.Name())
+		target, err := os.Readlink(path)
+		if err != nil {
+			continue
+		}
+		link, err := os.Lstat(path)
+		if err != nil {
+			continue
+		}
+		// With this flag, the kernel sends no request to a FUSE server.
+		var stat unix.Statx_t
+		err = unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_DONT_SYNC, unix.STATX_INO, &stat)
+		inMount := unix.Mkdev(stat.Dev_major, stat.Dev_minor) == files.Device
+		if err != nil || inMount && stat.Ino == files.Memory {
+			continue
+		}
+		const readWrite fs.FileMode = 0o600 // the link's mode shows how the file was opened
+		open = append(open, openFile{
+			name:      filepath.Base(strings.TrimSuffix(target, " (deleted)")),
+			readWrite: link.Mode()&readWrite == readWrite,
+			inMount:   inMount,
+			inVolume:  inMount && slices.Contains(files.Others, stat.Ino),
+		})
+	}
+	return open, nil
+}
+
+// A blockNode is a part of one of QEMU's disks.
+type blockNode struct {
+	Driver   string `json:"drv"`
+	File     string `json:"file"`
+	ReadOnly bool   `json:"ro"`
+}
+
+// storingNothing are QEMU's block drivers that keep no data themselves. Most are formats and
+// filters, which pass it on to other nodes.
+var storingNothing = []string{
+	"blkdebug", "blklogwrites", "blkreplay", "blkverify", "compress", "copy-before-write", "copy-on-read",
+	"luks", "null-aio", "null-co", "parallels", "preallocate", "qcow", "qcow2", "qed", "quorum", "raw",
+	"throttle", "vdi", "vhdx", "vmdk", "vpc",
+}
+
+// checkDisks returns an error if the VM can write to a disk that the checkpoint would not have.
+// Such a checkpoint would pair the VM's memory with a disk of another moment, or of another fork.
+func checkDisks(monitor *qmp.Monitor, pid int, files Files) error {
+	open, err := openFiles(pid, files)
+	if err != nil {
+		return err
+	}
+	// Forks map the same memory file, so the mapping does not identify the volume.
+	usesMount := slices.ContainsFunc(open, func(f openFile) bool { return f.inMount })
+	usesVolume := slices.ContainsFunc(open, func(f openFile) bool { return f.inVolume })
+	if usesMount && !usesVolume {
+		return fmt.Errorf("process %d has the disks of another volume, and none of this one", pid)
+	}
+	var nodes []blockNode
+	err = monitor.Run("query-named-block-nodes", qmp.Arguments{"flat": true}, &nodes)
+	if err != nil {
+		return err
+	}
+	outside := findOutside(nodes, open)
+	if outside != nil {
+		return fmt.Errorf("QEMU can write to %q (%s), which is not a file of the volume, so a checkpoint would lack those writes; "+
+			"keep that disk in the volume and without snapshot=on, or make it read-only", outside.File, outside.Driver)
+	}
+	return nil
+}
+
+// findOutside returns a writable node that keeps its data outside the volume, or nil.
+//
+// It matches nodes to descriptors by name. A node's path means nothing to us, because QEMU may have
+// another root or working directory than we have, or than it had when it opened the file.
+func findOutside(nodes []blockNode, open []openFile) *blockNode {
+	// A node that was opened through a symbolic link, or was passed as a descriptor, has another
+	// name than its file. Each such node needs one of the volume's files that no other node names.
+	unnamed := map[string]bool{}
+	for _, f := range open {
+		if f.inVolume && f.readWrite {
+			unnamed[f.name] = true
+		}
+	}
+	for _, node := range nodes {
+		delete(unnamed, filepath.Base(node.File))
+	}
+	spare := len(unnamed)
+	for _, node := range nodes {
+		if node.ReadOnly || slices.Contains(storingNothing, node.Driver) {
+			continue
+		}
+		name := filepath.Base(node.File)
+		// QEMU keeps a writable disk open only for reading while no device uses it.
+		isInside := slices.ContainsFunc(open, func(f openFile) bool { return f.name == name && f.inVolume })
+		isOutside := slices.ContainsFunc(open, func(f openFile) bool { return f.name == name && !f.inVolume && (f.readWrite || !isInside) })
+		switch {
+		case node.Driver != "file" || isOutside:
+			return &node
+		case isInside:
+		case spare > 0:
+			spare--
+		default:
+			return &node
+		}
+	}
+	return nil
+}

@@ -1,0 +1,22 @@
+# A booted Firecracker's checkpoint had an earlier VM's memory
+
+- **Bugs:** A10
+- **Status:** fixed
+- **Tests:** `TestABootedFirecrackerGetsNoMemoryOfAnEarlierVM`, `TestFirecracker` in `internal/agent`
+- **Cost:** The first checkpoint of a VM that boots on used memory is a full snapshot, and so is the one after an interrupted capture or an upgrade; that pauses the VM for longer.
+
+## How it showed
+
+A Firecracker booted from a `--no-vm` snapshot, or on a volume that another had used. Its checkpoint had the earlier VM's pages wherever it had written none itself.
+
+## What caused it
+
+The agent laid every diff on whatever the memory file had, but a VM that boots begins with zeros.
+
+## How it was fixed
+
+A note names the process whose last snapshot the volume has. The agent takes a diff only from that process, or as the first snapshot of a VM that began with the volume's unchanged memory. Otherwise it takes a full snapshot. The note is emptied before each snapshot, and written once that has arrived.
+
+## What is left
+
+This was run only against the stand-in for Firecracker.

@@ -1,0 +1,18 @@
+# A failed checkpoint without the VM had removed its state
+
+- **Bugs:** A13
+- **Status:** fixed
+- **Tests:** `TestAFailedCheckpointWithoutTheVMKeepsItsState` in `internal/agent`
+- **Cost:** `--no-vm` reads and copies `state` first, and refuses one of more than 256 MiB.
+
+## How it showed
+
+A checkpoint with `--no-vm` failed because the store was away. The file `state` was gone from the volume all the same.
+
+## What caused it
+
+Removing a file from a checkpoint removes it from the volume too, and that was done before the publish.
+
+## How it was fixed
+
+The agent first writes the file again, after the freeze, so the volume keeps it whatever fails. Once the snapshot is durable it removes the file, unless it has changed meanwhile.

@@ -1,0 +1,18 @@
+# A VM that was resumed during its capture was torn
+
+- **Bugs:** A3
+- **Status:** fixed
+- **Tests:** `TestAVMThatIsResumedDuringItsCaptureIsNotTorn`, `TestAFirecrackerThatIsResumedDuringItsCaptureIsRefused` in `internal/agent`
+- **Cost:** QEMU's pause takes two more commands, and a Firecracker's checkpoint fails if any process overwrites a file of the volume just before the freeze.
+
+## How it showed
+
+The owner resumed its QEMU through another monitor before the checkpoint had returned. The confirmed snapshot's memory was of another moment than its registers.
+
+## What caused it
+
+The agent stopped the VM, or found it paused, and assumed that it stayed so.
+
+## How it was fixed
+
+The monitor counts QEMU's `RESUME` and `RESET` events, and the capture fails if there was one before the freeze had ended. Firecracker has no events, and saves its memory in one call. There the capture fails if a file was changed in place between the sync of that memory and the freeze.
