@@ -187,3 +187,34 @@ func TestAnOldDescriptorDoesNotReachANewFile(t *testing.T) {
 		w.wantSnapshot(h.checkpoint("vm"), files{"disk": fresh})
 	}
 }
+
+// The kernel syncs a file only after the writes to it, which may wait for the store. A server that
+// waits for that must still answer its caller, checkpoint other volumes, and be replaced if it dies.
+func TestAServerThatWaitsToSyncAFileCanBeKilled(t *testing.T) {
+	w := newWorld(t, 1)
+	content := files{"memory": noise(mib), "disk": noise(mib)}
+	h := w.startHost()
+	h.needResend()
+	h.create("other", map[string]int64{"disk": mib})
+	other := noise(mib)
+	copy(w.mapShared(h.Path("other", "disk")), other)
+	h.openUnread("vm", w.push(content))
+	disk, err := os.OpenFile(h.Path("vm", "disk"), os.O_RDWR, 0)
+	w.check(err)
+	defer disk.Close()
+	copy(content["disk"][7:], "part of a block")
+	write := w.begin("the write", func() ([]byte, error) {
+		_, err := disk.WriteAt([]byte("part of a block"), 7)
+		return nil, err
+	})
+	write.wantWaiting()
+
+	_, err = h.CheckpointVolume(w.within(moment), &api.CheckpointVolumeRequest{Name: "vm"})
+	w.wantError("a checkpoint behind the write", err, api.Unavailable)
+	saved := h.checkpoint("other")
+	h.KillServer()
+	w.refusing.Store(false)
+	w.check(write.await())
+	w.wantSnapshot(h.checkpoint("vm"), content)
+	w.wantSnapshot(saved, files{"disk": other})
+}

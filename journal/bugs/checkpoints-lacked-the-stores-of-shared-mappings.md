@@ -2,8 +2,8 @@
 
 - **Bugs:** A2, A24
 - **Status:** fixed
-- **Tests:** `TestACheckpointHasTheStoresOfASharedMapping`, `TestACaptureHasTheStoresOfASharedMapping`, `TestABusyMappingTearsNoCheckpoint`, `TestAMappedPageThatCouldNotBeWrittenFailsLaterCheckpoints` in `internal/agent`
-- **Cost:** A checkpoint, and so a VM's pause, takes two `fsync` calls for each file that was opened with `O_RDWR`, and is refused while a process stores without a break.
+- **Tests:** `TestACheckpointHasTheStoresOfASharedMapping`, `TestACaptureHasTheStoresOfASharedMapping`, `TestABusyMappingTearsNoCheckpoint`, `TestAMappedPageThatCouldNotBeWrittenFailsLaterCheckpoints`, `TestAServerThatWaitsToSyncAFileCanBeKilled` in `internal/agent`
+- **Cost:** A checkpoint, and so a VM's pause, takes two `fsync` calls for each file that was opened with `O_RDWR`, waits for the buffered writes to them that are under way, and is refused while a process stores without a break.
 
 ## How it showed
 
