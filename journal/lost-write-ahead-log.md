@@ -35,7 +35,7 @@ After a crash of the process that number is exact. After a power cut it may lag,
 not torn, since a cut leaves whole sectors unwritten, and the CRC can tell. And a full file ends with an empty batch, so that its last writes are never its end.
 A torn chunk passes for a flipped one with a chance of its bits in 2³², which is 1 in 8,000 for 64 KiB. That costs only a needless doubt of one node.
 
-**Not closed:** damage of more than one bit in the last batch, or a copy of `wal`, from the moment before a power cut in which `last-sync` was not yet synced.
+That left damage of more than one bit, from the moment before a power cut. So `last-sync` is [now synced with each batch](bugs/damage-to-the-last-batch-passed-for-a-torn-write.md).
 
 ## A forced start from rows that are ahead of their log
 

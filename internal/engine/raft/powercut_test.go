@@ -73,6 +73,43 @@ func TestPowerCut(t *testing.T) {
 	}
 }
 
+// Damage to a batch that was acknowledged just before a power cut must not pass for a torn write.
+func TestPowerCutAndDamageToTheLastBatch(t *testing.T) {
+	r := &rack{testCluster: newCluster(t, 1, 1, 1)}
+	c := r.testCluster
+	m := &machine{Disk: t.TempDir(), image: loopdisk.Create(t, "256M")}
+	loopdisk.Mount(t, m.image, m.Disk)
+	n := c.nodes[0]
+	n.dir = filepath.Join(m.Disk, "engine")
+	defer func() {
+		n.stop()
+		c.must(unix.Unmount(m.Disk, unix.MNT_DETACH))
+	}()
+	n.start()
+	c.write(0, "k", "old")
+	c.write(0, "k", "acknowledged")
+	r.shutDown(m)
+	n.stop()
+	r.cutPower(m)
+
+	paths, err := filepath.Glob(filepath.Join(n.dir, walDir, "[0-9a-f]*.wal"))
+	c.must(err)
+	for _, path := range paths {
+		data, err := os.ReadFile(path)
+		c.must(err)
+		c.must(os.WriteFile(path, bytes.ReplaceAll(data, []byte("acknowledged"), []byte("garbled text")), 0o600))
+	}
+	n.start()
+	c.eventually(func() error {
+		if c.leading(0) != nil {
+			c.want(0, "k", "acknowledged") // the replica's own files may have had it
+		} else if n.hosted(0).Why == "" {
+			return errors.New("the replica neither leads nor waits for an operator")
+		}
+		return nil
+	})
+}
+
 // A machine has what one engine's process is told.
 type machine struct {
 	URL, Disk string
@@ -121,13 +158,18 @@ func newRack(t *testing.T, features string, replicas int) *rack {
 	return r
 }
 
-// cutPower leaves a machine with what its kernel had written to the device, and boots it.
-func (r *rack) cutPower(m *machine) {
+// shutDown lets nothing more reach a machine's device.
+func (r *rack) shutDown(m *machine) {
 	const shutDown = 0x8004587d // EXT4_IOC_SHUTDOWN
 	const withoutFlush = 2
 	disk, err := os.Open(m.Disk)
 	r.must(err)
 	r.must(errors.Join(unix.IoctlSetPointerInt(int(disk.Fd()), shutDown, withoutFlush), disk.Close()))
+}
+
+// cutPower leaves a machine with what its kernel had written to the device, and boots it.
+func (r *rack) cutPower(m *machine) {
+	r.shutDown(m)
 	copied := loopdisk.Copy(r, m.image)
 	r.must(errors.Join(unix.Unmount(m.Disk, unix.MNT_DETACH), os.Rename(copied, m.image)))
 	loopdisk.Repair(r, m.image)

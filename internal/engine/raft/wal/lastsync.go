@@ -15,15 +15,14 @@ import (
 // that was synced. A log that ends before that batch has lost writes, although it may
 // look whole, as an old copy does, or merely torn (journal/lost-write-ahead-log.md).
 //
-// No commit waits for this file to be synced. So after a power cut it may name an earlier
-// batch, but never one that was not durable.
+// It is synced after each batch, and before anybody is told of that batch. So it never names a batch
+// that was not durable, nor one before the last that was acknowledged.
 type lastSync struct {
 	path string
 
-	mu       sync.Mutex
-	file     *os.File // nil until there is a number to write
-	number   uint64   // or 0, if the log need not have any batch
-	unsynced bool
+	mu     sync.Mutex
+	file   *os.File // nil until there is a number to write
+	number uint64   // or 0, if the log need not have any batch
 }
 
 // The file has the number, and then its checksum.
@@ -48,7 +47,7 @@ func (l *lastSync) set(number uint64) error {
 	return l.write(number)
 }
 
-// write overwrites the file in place, which needs no free space. The caller holds mu.
+// write overwrites the file in place, which needs no free space, and syncs it. The caller holds mu.
 func (l *lastSync) write(number uint64) error {
 	data := be.AppendUint64(nil, number)
 	data = be.AppendUint32(data, crc32.Checksum(data, castagnoli))
@@ -69,21 +68,7 @@ func (l *lastSync) write(number uint64) error {
 		return err
 	}
 	l.number = number
-	l.unsynced = true
-	return nil
-}
-
-// sync makes the number durable, and does not hold up set meanwhile.
-func (l *lastSync) sync() error {
-	l.mu.Lock()
-	file := l.file
-	unsynced := l.unsynced
-	l.unsynced = false
-	l.mu.Unlock()
-	if !unsynced {
-		return nil
-	}
-	return syscall.Fdatasync(int(file.Fd()))
+	return syscall.Fdatasync(int(l.file.Fd()))
 }
 
 // forget durably stops expecting the batches up to a number. It must come before the log drops them.
@@ -93,18 +78,14 @@ func (l *lastSync) forget(upTo uint64) error {
 	if l.number == 0 || l.number > upTo {
 		return nil
 	}
-	if err := l.write(0); err != nil {
-		return err
-	}
-	l.unsynced = false
-	return syscall.Fdatasync(int(l.file.Fd()))
+	return l.write(0)
 }
 
 func (l *lastSync) close() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.file != nil {
-		l.file.Close() // nothing depends on a number that is not synced
+		l.file.Close() // all that matters has been synced
 		l.file = nil
 	}
 }

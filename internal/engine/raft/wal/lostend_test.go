@@ -19,7 +19,7 @@ func (n *node) editFile(path string, edit func([]byte) []byte) {
 	must(n.T, os.WriteFile(path, edit(content), 0o600))
 }
 
-// setLastSync leaves that file as a power cut may, when it has not been synced since an earlier batch.
+// setLastSync leaves that file as a power cut does that comes before a later batch is acknowledged.
 func (n *node) setLastSync(number uint64) {
 	l := lastSync{path: filepath.Join(n.root, "last-sync")}
 	defer l.close()
@@ -140,4 +140,21 @@ func TestALastBatchThatWasDroppedOnPurposeIsNotMissed(t *testing.T) {
 	must(t, w.write("fills its file", false))
 	n.Close() // the file is used again, and the stream's run goes on
 	n.wantDoubt(0, false)
+}
+
+// If the note could lag, damage to an acknowledged batch would pass for a torn write after a power cut.
+func TestNoWriteIsSavedBeforeTheNoteOfItsBatchIsSynced(t *testing.T) {
+	n := start(t, t.TempDir(), 0)
+	defer n.Close()
+	w := n.mustOpen(0)
+	must(t, w.write("saved", false))
+	unsyncable, err := os.OpenFile(os.DevNull, os.O_WRONLY, 0) // it takes writes, and refuses syncs
+	must(t, err)
+	n.lastSync.close()
+	n.lastSync.mu.Lock()
+	n.lastSync.file = unsyncable
+	n.lastSync.mu.Unlock()
+	if err := w.write("not saved", false); !errors.Is(err, ErrWrite) {
+		t.Errorf("the note could not be synced, and the write gave %v", err)
+	}
 }

@@ -1,5 +1,5 @@
 // Package wal is a node's write-ahead log. It makes the writes of all the node's
-// replicas durable with one sync.
+// replicas durable together, in batches.
 //
 // Each replica keeps its own log in a Stream: append-only files in the replica's
 // directory. What is appended to a stream goes to the write-ahead log first, and to the
@@ -243,7 +243,6 @@ func (w *WAL) tendFiles() {
 			for _, s := range streams {
 				_ = s.copyOut(false) // the stream's owner is told of a failure
 			}
-			_ = w.lastSync.sync() // an earlier number is true too
 		}
 	}
 }

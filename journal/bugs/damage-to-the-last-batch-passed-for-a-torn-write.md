@@ -1,0 +1,18 @@
+# Damage to the last batch passed for a torn write
+
+- **Bugs:** E2
+- **Status:** fixed
+- **Tests:** `TestNoWriteIsSavedBeforeTheNoteOfItsBatchIsSynced` in `internal/engine/raft/wal`, `TestPowerCutAndDamageToTheLastBatch` in `internal/engine/raft`
+- **Cost:** Each batch of the write-ahead log takes two syncs, one after the other; in a trial of this fix the median commit of three replicas went from 0.9–1.2 ms to 1.2–1.7 ms.
+
+## How it showed
+After a power cut, and damage to eight bytes of the last batch, a lone replica served without an acknowledged commit. It gave no warning, and deletion went on.
+
+## What caused it
+The file `last-sync` tells a damaged batch from one that was torn before its sync. It was itself synced only four times a second, so after a power cut it could name an earlier batch.
+
+## How it was fixed
+It is synced before anybody is told of the batch, and the batch fails if that fails. The loss is then noticed: the replica counts as a lost disk, and a shard with no majority of good logs waits for an operator.
+
+## What is left
+A `last-sync` that is itself missing or damaged says nothing, so damage to both it and the last batch still passes for a torn write.
