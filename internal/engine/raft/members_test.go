@@ -142,6 +142,44 @@ func TestTheLastFounderIsRemoved(t *testing.T) {
 	c.want(1, "k", "v")
 }
 
+// The operator deletes a node's dir once its removal is complete. The node that is asked here has
+// been cut off, and has not heard that its own replica was rebuilt on the one that is to be removed.
+func TestANodeThatIsCutOffConfirmsNoRemoval(t *testing.T) {
+	t.Parallel()
+	c := withASpare(t)
+	cutOff := c.nodes[2]
+	spare := c.nodes[3]
+	c.isolate("/", cutOff)
+	cutOff.awaitReplacement()
+	left, err := cutOff.engine.Load().SetNodeState(t.Context(), spare.url, cluster.Removed)
+	if err == nil && len(left) == 0 {
+		t.Fatal("the removal is reported as complete, and the node is one of the shard's three voters")
+	}
+}
+
+// A rolling restart goes on when a node says that it is back. This one is not among the founders of
+// the only shard, so until it hears from a peer, it knows of no replica of its own.
+func TestANodeWithANewDiskIsNotBackBeforeItHasHeardOfItsReplica(t *testing.T) {
+	t.Parallel()
+	c := withASpare(t)
+	c.nodes[2].stop()
+	n := c.nodes[3]
+	n.awaitRow("k", "v")
+	c.awaitBalance(3)
+	n.stop()
+	n.wipe()
+	c.isolate("/", n)
+	n.start()
+	if n.engine.Load().Rejoined() == nil {
+		t.Fatal("the node says that its replicas are back, and its replica is empty")
+	}
+	c.isolate("")
+	c.eventually(n.engine.Load().Rejoined)
+	if n.hosted(0).Log.Index == 0 {
+		t.Error("the node is back with an empty replica")
+	}
+}
+
 // A forced start leaves such a node: dead, no founder, and on no shard's list.
 func TestANewNodeHearsOfADeadOne(t *testing.T) {
 	t.Parallel()

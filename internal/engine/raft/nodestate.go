@@ -29,13 +29,35 @@ func (e *Engine) SetNodeState(ctx context.Context, url string, nodeState cluster
 	e.peers.Order(url, nodeState)
 	// Wait until another node has the order, because this may be the very node that the caller is
 	// about to turn off.
-	ctx, cancel := context.WithTimeout(ctx, spreadTimeout)
+	spread, cancel := context.WithTimeout(ctx, spreadTimeout)
 	defer cancel()
 	for changed := e.peers.Changed(); !e.peers.Spread(url); changed = e.peers.Changed() {
-		pause(ctx, changed)
-		if ctx.Err() != nil {
+		pause(spread, changed)
+		if spread.Err() != nil {
 			return nil, errors.New("no other node has heard the order yet")
 		}
 	}
-	return e.peers.View().ShardsOn(url), nil // this view includes the lists of the node that has the order
+	left := e.peers.View().ShardsOn(url)
+	if len(left) > 0 || nodeState == cluster.InService {
+		return left, nil
+	}
+	return e.confirmShardsOn(ctx, url)
+}
+
+// confirmShardsOn asks the other nodes which shards have a replica on a node. The operator deletes
+// that node's files if there are none, so this node's own lists, which may be stale, are not enough.
+func (e *Engine) confirmShardsOn(ctx context.Context, url string) ([]ids.Shard, error) {
+	ctx, cancel := context.WithTimeout(ctx, spreadTimeout)
+	defer cancel()
+	view := e.peers.Poll(ctx)
+	for _, node := range view.Nodes {
+		for shard, members := range node.Members {
+			e.peers.Learn(shard, members)
+		}
+	}
+	view.Members = e.peers.Members()
+	if left := view.ShardsOn(url); len(left) > 0 {
+		return left, nil
+	}
+	return nil, view.ListsAreCurrent()
 }

@@ -46,6 +46,18 @@ func (v View) ShardsOn(url string) (shards []ids.Shard) {
 	return shards
 }
 
+// ListsAreCurrent returns an error unless most voters of every shard are running and have answered.
+// Otherwise a shard may have changed its members without this view's knowledge.
+func (v View) ListsAreCurrent() error {
+	for _, shard := range sortedKeys(v.Members) {
+		if !v.majority(shard, func(_ Node, r Replica) bool { return r.State == Running }) {
+			return fmt.Errorf("most replicas of shard %d are down or out of this node's reach, so it cannot tell where they are; "+
+				"ask another node, or try again when tidemark status shows a leader for that shard", shard)
+		}
+	}
+	return nil
+}
+
 // MayLeave returns an error if a node's replicas would have nowhere to go.
 func (v View) MayLeave(url string) error {
 	_, replicas := v.Wanted()

@@ -17,6 +17,10 @@ const outageAfter = 5 * time.Second
 // has its vote, so that a rolling restart may go on to the next node. It leaves out
 // the shards that are down because of other nodes, since waiting cannot help those.
 func (v View) Rejoined(url string) error {
+	// Until it hears from a leader, a node with a new or an old disk may not know of its own replicas.
+	if !v.anyLeader() {
+		return errors.New("this node has not heard from the leader of any shard yet")
+	}
 	self := v.Nodes[url]
 	if len(v.Members) < self.Shards && !v.inOutage(0) { // shard 0 places the others
 		return errors.New("this node has not heard of every shard yet")
@@ -36,15 +40,15 @@ func (v View) Rejoined(url string) error {
 	return nil
 }
 
-// inOutage reports whether a shard has no leader while one of its voters has long been silent, and
-// some other shard does have one. If no shard has one, it may be this node that is cut off.
+// inOutage reports whether a shard has no leader while one of its voters has long been silent.
+// If no shard has a leader, it may instead be this node that is cut off.
 func (v View) inOutage(shard ids.Shard) bool {
 	if leader, _ := v.Leader(shard); leader != "" {
 		return false
 	}
 	for _, url := range v.Members[shard].Voters {
 		if v.Nodes[url].Silent >= outageAfter {
-			return v.anyLeader()
+			return true
 		}
 	}
 	return false
