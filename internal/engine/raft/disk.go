@@ -23,6 +23,7 @@ import (
 //	members                    the member lists that the node has heard of
 //	last-sync                  how far wal must reach
 //	wal                        the last seconds of all replicas' logs; empty after a clean stop
+//	probe-3                    for a moment, when the replica of shard 3 has failed
 //	shard-3/replica-2/log      a replica's log
 //	shard-3/replica-2/rows     and its rows
 //	shard-3/replica-2/refill   how far its log must get to count as a copy, if it began empty
@@ -32,6 +33,7 @@ import (
 const (
 	walDir       = "wal"
 	lastSyncFile = "last-sync"
+	probeFile    = "probe-%d"
 	shardDir     = "shard-%d"
 	replicaDir   = "replica-%d"
 	differsFile  = "differs"
@@ -175,10 +177,26 @@ const (
 // ErrFull refuses a commit while the disk is low on space.
 var ErrFull = errors.New("this node's disk is nearly full; free some space")
 
+// A free inode counts as room for at most this many bytes, so a disk that is short of them is full.
+const bytesPerInode = 1 << 20
+
 func diskSpace(dir string) (free, total uint64, err error) {
 	var stat syscall.Statfs_t
 	err = syscall.Statfs(dir, &stat)
-	return stat.Bavail * uint64(stat.Bsize), stat.Blocks * uint64(stat.Bsize), err
+	free = stat.Bavail * uint64(stat.Bsize)
+	if stat.Files > 0 && stat.Ffree < free/bytesPerInode { // a file system with no limit reports no inodes
+		free = stat.Ffree * bytesPerInode
+	}
+	return free, stat.Blocks * uint64(stat.Bsize), err
+}
+
+// probeDisk writes and removes a file. It notices what diskSpace cannot, such as a quota.
+func (k *supervisor) probeDisk() error {
+	path := filepath.Join(k.e.opts.Dir, fmt.Sprintf(probeFile, k.shard))
+	if err := dirs.WriteFile(path, make([]byte, 256<<10)); err != nil {
+		return err
+	}
+	return dirs.Remove(path)
 }
 
 func reserveOf(total uint64) uint64 { return min(total/10, 1<<30) }

@@ -2,9 +2,14 @@ package raft
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"path/filepath"
+	"runtime"
+	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -15,6 +20,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/tidemark/tidemark/internal/engine"
+	"github.com/tidemark/tidemark/internal/ids"
 )
 
 // A failingDisk passes everything through to a directory, and can fail its syncs. It loses nothing.
@@ -22,6 +28,21 @@ type failingDisk struct {
 	fuse.RawFileSystem
 	dir     string
 	failing atomic.Bool
+	full    atomic.Bool // no file can be created, as under a quota, although the disk seems to have room
+	// Once a file whose name has the prefix trigger is created, some syncs of directories fail.
+	trigger     atomic.Pointer[string]
+	dirFailures atomic.Int32
+}
+
+func (d *failingDisk) Create(cancel <-chan struct{}, in *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
+	if d.full.Load() {
+		return fuse.Status(syscall.EDQUOT)
+	}
+	if prefix := d.trigger.Load(); prefix != nil && strings.HasPrefix(name, *prefix) {
+		d.trigger.Store(nil)
+		d.dirFailures.Store(2)
+	}
+	return d.RawFileSystem.Create(cancel, in, name, out)
 }
 
 func (d *failingDisk) Fsync(cancel <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
@@ -34,6 +55,10 @@ func (d *failingDisk) Fsync(cancel <-chan struct{}, in *fuse.FsyncIn) fuse.Statu
 func (d *failingDisk) FsyncDir(cancel <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
 	if d.failing.Load() {
 		return fuse.EIO
+	}
+	left := d.dirFailures.Add(-1)
+	if left >= 0 {
+		return fuse.Status(syscall.ENOSPC)
 	}
 	return d.RawFileSystem.FsyncDir(cancel, in)
 }
@@ -145,4 +170,129 @@ func TestFailingSyncsUnderLoadLoseNothing(t *testing.T) {
 	load.Wait()
 	c.want(0, fmt.Sprint("n", count-1), "v")
 	c.wantEra(false)
+}
+
+// Pebble panics, in a goroutine of its own, if a sync fails while it moves its manifest's marker.
+func TestAFailedSyncOfADirectoryEndsNoProcess(t *testing.T) {
+	t.Parallel()
+	disk := mountFailingDisk(t)
+	c := newCluster(t, 1, 1, 1)
+	n := c.nodes[0]
+	n.dir = filepath.Join(disk.dir, "engine")
+	disk.trigger.Store(new("marker.manifest.000002"))
+	n.start()
+	c.write(0, "k", "v")
+	c.restart(n)
+	c.want(0, "k", "v")
+	if disk.trigger.Load() != nil {
+		t.Error("no sync has failed")
+	}
+}
+
+// fillManifest makes the writes to the node's open manifest fail with ENOSPC. A file that is opened
+// later is not affected, so the disk has room again at once.
+func (n *testNode) fillManifest() {
+	full, err := os.OpenFile("/dev/full", os.O_WRONLY, 0)
+	n.c.must(err)
+	defer full.Close()
+	links, _ := filepath.Glob("/proc/self/fd/*")
+	for _, link := range links {
+		path, _ := os.Readlink(link)
+		if strings.HasPrefix(path, n.dir) && strings.Contains(path, "MANIFEST") {
+			fd, _ := strconv.Atoi(filepath.Base(link))
+			n.c.must(syscall.Dup3(int(full.Fd()), fd, syscall.O_CLOEXEC))
+			return
+		}
+	}
+	n.c.Fatal("no manifest is open")
+}
+
+// A replica starts again only when its leader's work has returned. That may be in a scan, as during
+// a backup or a mark, and a scan cannot end while a halted goroutine holds Pebble's main lock.
+func TestAFullDiskDuringAScanStopsNoReplicaForGood(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 1, 1)
+	c.shortLog() // so that the rows are soon flushed
+	n := c.nodes[0]
+	n.start()
+	c.write(0, "k", "v")
+	first := n.engine.Load().running(0)
+	shard, _ := c.begin()
+	scanning := make(chan struct{})
+	scanned := make(chan error, 1)
+	go func() {
+		scanned <- shard.Scan([]byte("a"), []byte("z"), func(_, _ []byte) bool {
+			close(scanning)
+			<-first.ctx.Done()
+			return false
+		})
+	}()
+	<-scanning
+	n.fillManifest()
+	c.eventually(func() error {
+		if len(scanned) == 0 {
+			return fmt.Errorf("the scan has not returned; a commit gave %v", c.try(0, func(*testLead, engine.Guard) error { return nil }))
+		}
+		return nil
+	})
+	if err := first.breaker.Err(); !errors.Is(err, syscall.ENOSPC) {
+		t.Errorf("the replica has stopped with %v", err)
+	}
+	c.want(0, "k", "v")
+}
+
+// Each try to open a replica on a disk that takes no writes would halt a Pebble instance for good.
+// The test counts goroutines and files, so it does not run beside others.
+func TestADiskThatTakesNoWritesLeaksNothing(t *testing.T) {
+	const shards = 4
+	disk := mountFailingDisk(t)
+	c := newCluster(t, 1, shards, 1)
+	n := c.nodes[0]
+	n.dir = filepath.Join(disk.dir, "engine")
+	n.start()
+	for id := range ids.Shard(shards) {
+		c.write(id, "k", "v")
+	}
+	n.stop()
+	disk.full.Store(true)
+	n.start()
+	c.eventually(func() error {
+		if problems := n.engine.Load().opts.Health.Problems(); len(problems) < shards {
+			return fmt.Errorf("the problems are %+v", problems)
+		}
+		return nil
+	})
+	usage := func() int {
+		files, err := os.ReadDir("/proc/self/fd")
+		c.must(err)
+		return runtime.NumGoroutine() + len(files)
+	}
+	before := usage()
+	time.Sleep(10 * firstRetry)
+	if after := usage(); after-before > 4*shards {
+		t.Errorf("goroutines and open files went from %d to %d", before, after)
+	}
+	disk.full.Store(false)
+	c.want(shards-1, "k", "v")
+}
+
+func TestADiskWithNoInodesIsFull(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	if err := syscall.Mount("none", dir, "tmpfs", 0, "nr_inodes=300,size=200m"); err != nil {
+		t.Skip("this test needs root, to mount a tmpfs: ", err)
+	}
+	defer syscall.Unmount(dir, syscall.MNT_DETACH)
+	wantFull := func(want bool) {
+		t.Helper()
+		free, total, err := diskSpace(dir)
+		if err != nil || (free < reserveOf(total)/4) != want {
+			t.Errorf("%d of %d bytes count as free (%v)", free, total, err)
+		}
+	}
+	wantFull(false)
+	for i := range 300 {
+		_ = os.WriteFile(filepath.Join(dir, fmt.Sprint(i)), nil, 0o600) // the last ones fail
+	}
+	wantFull(true)
 }

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/base/clock"
 	"github.com/tidemark/tidemark/internal/engine"
 	"github.com/tidemark/tidemark/internal/engine/raft/cluster"
 	"github.com/tidemark/tidemark/internal/engine/raft/raftlog"
@@ -138,12 +139,19 @@ const (
 	longestRetry = 15 * time.Second
 )
 
-// awaitRetry waits before the next run. It also waits for disk space, since each failed run leaks
-// its halted goroutines. A removed replica does not wait for space, because dropping it frees some.
+// awaitRetry waits before the next run. It also waits until the disk takes writes, since each failed
+// run leaks its halted goroutines. A removed replica does not wait for that, because dropping it frees space.
 func (k *supervisor) awaitRetry(ctx context.Context, wait time.Duration) {
-	began := time.Now()
-	for ctx.Err() == nil && (time.Since(began) < wait || k.e.room.Load() == exhausted && !k.removed()) {
-		pause(ctx, nil)
+	for clock.Sleep(ctx, wait) && !k.removed() {
+		wait = firstRetry
+		if k.e.room.Load() == exhausted {
+			continue
+		}
+		err := k.probeDisk()
+		if err == nil {
+			return
+		}
+		k.failure.Store(&err)
 	}
 }
 

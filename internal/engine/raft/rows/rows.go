@@ -10,7 +10,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"path/filepath"
 	"sync"
@@ -20,7 +19,6 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/tidemark/tidemark/internal/base/dirs"
 	"github.com/tidemark/tidemark/internal/engine"
 	"github.com/tidemark/tidemark/internal/engine/raft/breaker"
 	"github.com/tidemark/tidemark/internal/engine/raft/writeback"
@@ -258,41 +256,4 @@ func (l pebbleLog) Fatalf(format string, args ...any) {
 		}
 	}
 	l.opts.Breaker.Halt(errors.Join(causes...))
-}
-
-// fencedFS stops a Pebble instance that could not be closed from touching the files of the instance
-// that replaces it. It skips Pebble's own lock, because the engine locks the whole directory.
-type fencedFS struct {
-	vfs.FS
-	breaker *breaker.Breaker
-	pacer   *writeback.Pacer
-}
-
-func (fencedFS) Lock(string) (io.Closer, error) { return io.NopCloser(nil), nil }
-
-func (fs fencedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	fs.breaker.Fence()
-	f, err := fs.FS.Create(name, category)
-	if err != nil {
-		return nil, err
-	}
-	if filepath.Ext(name) == ".sst" {
-		return fs.pacer.File(f), nil
-	}
-	// For an empty file, such as the one that names its manifest, Pebble syncs only the
-	// directory. On a file system with no journal, a power cut would then cost all rows.
-	if err := f.Sync(); err != nil {
-		return nil, errors.Join(err, f.Close())
-	}
-	return f, nil
-}
-
-func (fs fencedFS) Link(from, to string) error {
-	fs.breaker.Fence()
-	return fs.FS.Link(from, to)
-}
-
-func (fs fencedFS) Remove(name string) error {
-	fs.breaker.Fence()
-	return dirs.Remove(name)
 }
