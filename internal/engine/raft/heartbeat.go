@@ -170,11 +170,15 @@ func (r *replica) beatAsLeader(b *beat, term uint64) {
 		r.checkHandover(b.now)
 	}
 	if b.now.Sub(r.hadQuorum) > halfTimeout {
-		// Make Raft step down. The first check clears its record of which followers are active, so
-		// the second finds no quorum.
-		r.stepOwn(pb.MsgCheckQuorum)
-		r.stepOwn(pb.MsgCheckQuorum)
+		r.stepDown()
 	}
+}
+
+// stepDown makes Raft give up the lead. The first check clears its record of which followers are
+// active, so the second finds no quorum.
+func (r *replica) stepDown() {
+	r.stepOwn(pb.MsgCheckQuorum)
+	r.stepOwn(pb.MsgCheckQuorum)
 }
 
 func (r *replica) stepOwn(kind pb.MessageType) {
@@ -245,6 +249,9 @@ func (r *replica) standIfDue(now time.Time) {
 // below its floor must not stand. Dropping its messages would not be enough, because if it is the
 // only voter of an outdated member list, it needs no message to win.
 func (r *replica) stand() {
+	if r.letsOthersStand() {
+		return
+	}
 	status := r.log.Status()
 	if !status.Learner && !status.BelowFloor && r.k.e.wal.WriteTakes() < r.k.e.tuning.diskTimeout {
 		_ = r.node.Campaign() // it cannot fail

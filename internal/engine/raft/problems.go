@@ -16,6 +16,7 @@ func (e *Engine) watchReplicas(elapsed time.Duration) {
 	for _, k := range *e.supervisors.Load() {
 		k.countStoppedTime(elapsed)
 		k.reportFailure()
+		k.reportStall()
 	}
 	e.reportRoom()
 }
@@ -87,6 +88,25 @@ func (k *supervisor) reportFailure() {
 		Advice: "Check the node's disk, its permissions and its limits. The node keeps trying, and after replace_after " +
 			"the replica is rebuilt on another node, if there is one to spare.",
 	})
+}
+
+func (k *supervisor) reportStall() {
+	key := fmt.Sprint("progress of shard ", k.shard)
+	r := k.phase.Load().replica
+	problem := health.Problem{
+		Kind:   "replica_stalled",
+		Advice: "Check the node's disk, and that packets of the largest size pass between the shard's nodes in both directions.",
+	}
+	switch {
+	case r != nil && r.stall.demoted.Load():
+		problem.What = fmt.Sprintf("it led shard %d and got nothing done, so it leaves the lead to others for a while", k.shard)
+	case r != nil && r.stall.stalled.Load() && (r.leading.Load() != nil || !r.hang.hung()): // reportFailure has a follower that hangs
+		problem.What = fmt.Sprintf("its replica of shard %d has entries to apply, and has applied none for over %v", k.shard, k.e.tuning.hangAfter)
+	default:
+		k.e.opts.Health.Clear(key)
+		return
+	}
+	k.e.opts.Health.Set(key, problem)
 }
 
 func (e *Engine) reportSpeed(speed cluster.Speed) {

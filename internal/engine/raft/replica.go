@@ -50,6 +50,7 @@ type replica struct {
 	changes     leaderChanges
 	backlog     backlog
 	hang        hang
+	stall       stall
 }
 
 func (k *supervisor) start(ctx context.Context, d *disk, pass cluster.Pass) (*replica, error) {
@@ -91,6 +92,7 @@ func (r *replica) describe(status *cluster.Replica) {
 		status.Tenured = time.Since(s.began) > s.tenure
 	}
 	status.Ready = r.ready.Load() && !r.hang.hung()
+	status.Demoted = r.stall.demoted.Load()
 	status.Load = int(r.meter.rate.Load())
 	if digests := r.rows.Digests(); len(digests) > 0 {
 		status.Digest = digests[len(digests)-1].Digest
@@ -145,8 +147,9 @@ func (r *replica) tend(ctx context.Context, since time.Time) error {
 		if heardLeader || r.leading.Load() != nil {
 			heard = now
 		}
+		r.watchForStall(view, now)
 		belowFloor := r.log.Status().BelowFloor
-		if belowFloor || now.Sub(heard) > readyAfter || r.lags(view) {
+		if belowFloor || now.Sub(heard) > readyAfter || r.lags(view) || r.stall.stalled.Load() {
 			behind = now
 		}
 		ready := now.Sub(behind) > readyAfter

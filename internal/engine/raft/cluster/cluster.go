@@ -148,6 +148,8 @@ type Replica struct {
 
 	Leads bool `json:",omitempty"`
 	Ready bool `json:",omitempty"` // it has kept up with the leader for a while
+	// Demoted says that it has lately led and got nothing done, so that others should lead instead.
+	Demoted bool `json:",omitempty"`
 	// WarmedUp says that it has led for long enough to have warmed up.
 	WarmedUp bool `json:"Settled,omitempty"`
 	// Tenured says that it has led for at least the time that the function Tenure gives.

@@ -142,7 +142,8 @@ func (v View) lagsOn(url string, shard ids.Shard) bool {
 // It also returns how impaired they are.
 func (v View) fittest(shard ids.Shard, except string) (urls []string, impairment Impairment) {
 	for id, url := range v.Members[shard].Voters {
-		if url == except || v.Nodes[url].Stopping || !v.replica(shard, id, url).Ready {
+		r := v.replica(shard, id, url)
+		if url == except || v.Nodes[url].Stopping || !r.Ready || r.Demoted {
 			continue
 		}
 		recent := v.Fitness(url).Recent
@@ -190,6 +191,24 @@ func (v View) fitterThan(shard ids.Shard, leader string) []string {
 // MustHandOver reports whether a shard's leader is unfit, and a voter is fitter.
 func (v View) MustHandOver(shard ids.Shard, leader string) bool {
 	return len(v.fitterThan(shard, leader)) > 0
+}
+
+// OthersCanLead reports whether a shard may do better without a leader that gets nothing done. That
+// takes a majority of voters with no known fault. commits says that the leader's entries are
+// committed, and only not applied, so that it can still be part of that majority as a follower.
+func (v View) OthersCanLead(shard ids.Shard, leader string, commits bool) bool {
+	voters := v.Members[shard].Voters
+	able := 0
+	for id, url := range voters {
+		r := v.replica(shard, id, url)
+		if url != leader && r.State == Running && r.Stopped == 0 && !r.BelowFloor && !r.Demoted {
+			able++
+		}
+	}
+	if able > 0 && commits {
+		able++
+	}
+	return able > len(voters)/2
 }
 
 type handover struct {

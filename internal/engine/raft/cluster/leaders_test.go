@@ -127,3 +127,24 @@ func TestEachVoterIsFirstToStandForItsShareOfShards(t *testing.T) {
 		}
 	}
 }
+
+func TestAStalledLeaderMakesWayOnlyForReplicasThatMayDoBetter(t *testing.T) {
+	runs := Replica{State: Running}
+	hung := Replica{State: Running, Stopped: 1}
+	demoted := Replica{State: Running, Demoted: true}
+	for name, test := range map[string]struct {
+		b, c          Replica
+		commits, want bool
+	}{
+		"both others work":                     {b: runs, c: runs, want: true},
+		"one other is no majority":             {b: runs},
+		"unless the leader's log works":        {b: runs, commits: true, want: true},
+		"the others hang too":                  {b: hung, c: hung, commits: true},
+		"the last leader has made way in vain": {b: runs, c: demoted},
+	} {
+		v := shardOn("a b c", map[string]Replica{"a": runs, "b": test.b, "c": test.c})
+		if got := v.OthersCanLead(0, "a", test.commits); got != test.want {
+			t.Errorf("%s: got %v", name, got)
+		}
+	}
+}

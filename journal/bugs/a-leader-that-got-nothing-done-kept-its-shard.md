@@ -1,0 +1,20 @@
+# A leader that got nothing done kept its shard
+
+- **Bugs:** E10, E19
+- **Status:** fixed
+- **Tests:** `TestALeaderThatGetsNothingDoneMakesWay`, `TestADemotedReplicaStandsOnlyIfNoOtherWins`, `TestAFaultOfAllReplicasMovesNoLeaderAbout`, `TestAFollowerThatGetsOnlyHeartbeatsIsNotReady` in `internal/engine/raft`
+- **Cost:** Such a fault still stops its shard for 12 s, and a report between nodes has one more field, which older nodes ignore.
+
+## How it showed
+Nothing was committed beside two healthy replicas, when the leader's entries were lost while its heartbeats arrived, or when a write to its rows hung.
+
+## What caused it
+A leader kept its place by its heartbeats alone, and looked only at its write-ahead log to decide whether it should leave.
+
+## How it was fixed
+There is now [one test of progress](../../docs/internals/replication.md#a-replica-that-gets-nothing-done) for all causes: a replica's rows must move while it has entries to apply.
+A leader that fails it steps down, if a majority has no known fault. Stepping down alone is not enough, because that node has the longest log and would win again. So it is demoted for a while, and stands last.
+A stalled or demoted replica is a problem in `status`.
+
+## What is left
+A read that hangs under the arbiter, while writes to the rows and the digests' reads go on, is not noticed. A fault of the whole network cannot be told from the leader's own, so it costs one change of leader.
