@@ -138,6 +138,18 @@ func TestACopyRunsBesideTheOriginal(t *testing.T) {
 	}
 }
 
+func TestVolumesThatAreAttachedLateLoseNothing(t *testing.T) {
+	o := small(t)
+	o.Duration = time.Second
+	o.Rate = 10
+	o.Kinds = []string{"missing-volumes"}
+	v, err := Run(t.Context(), o)
+	requireClean(t, o, v, err)
+	if len(v.Faults) == 0 {
+		t.Error("no node has booted without its volume")
+	}
+}
+
 func TestLossOfAMajority(t *testing.T) {
 	o := small(t)
 	o.LoseMajority = true

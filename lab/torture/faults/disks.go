@@ -236,6 +236,39 @@ func (f *fault) amnesia() {
 	f.awaitCommits()
 }
 
+// bootWithoutVolumes lets a bare majority commit without the others, and then starts it on empty
+// disks. Its real disks are put back later. No write may be lost, and no operator may be needed.
+func (f *fault) bootWithoutVolumes() {
+	if !f.lockDisks() {
+		return
+	}
+	defer f.disks.Unlock()
+	nodes := f.shuffled()
+	if len(nodes) != f.Replicas || !f.claim(nodes...) {
+		return
+	}
+	defer f.release(nodes...)
+	if !f.awaitRecovered(f.ctx) {
+		return
+	}
+	majority := nodes[:len(nodes)/2+1]
+	f.crash(nodes[len(majority):]...)
+	f.wait(time.Second, 3*time.Second)
+	f.crash(majority...)
+	f.say("%v boot without their volumes", names(majority))
+	for _, n := range majority {
+		f.check(os.Rename(n.Dir, n.Dir+".volume"))
+	}
+	f.restart(nodes...)
+	f.wait(4*time.Second, 6*time.Second)
+	f.crash(majority...)
+	for _, n := range majority {
+		f.check(errors.Join(os.RemoveAll(n.Dir), os.Rename(n.Dir+".volume", n.Dir)))
+	}
+	f.restart(majority...)
+	f.users.Probe(f.ctx)
+}
+
 func (f *fault) wipe(n *process) {
 	f.say("%s's disk is emptied", n.Name)
 	f.empty(n)

@@ -36,6 +36,8 @@ type kind struct {
 const (
 	// addShard is in the deck only if shards are to be added.
 	addShard = "add-shard"
+	// missingVolumes is in the deck only if it is asked for. It needs a replica on every node.
+	missingVolumes = "missing-volumes"
 	// systemClock needs a program from package systemclock.
 	systemClock = "system-clock"
 	// clone needs root. Once it is drawn, it waits until the storm is over.
@@ -75,6 +77,7 @@ var kinds = []kind{
 	{"store-denies-records", 2, disturbance(1, 0, proxy.DenyOwnObject)},
 	{"store-down", 1, (*fault).storeDown},
 	{addShard, 2, (*fault).addShard},
+	{missingVolumes, 2, (*fault).bootWithoutVolumes},
 }
 
 // Kinds returns the names of the kinds of fault.
@@ -91,7 +94,7 @@ func kindNames(list []kind) (names []string) {
 type Options struct {
 	Seed uint64
 	// Kinds limits the run to some of the names that the function Kinds returns. If it is empty,
-	// all are used.
+	// all but missing-volumes are used.
 	Kinds []string
 	// Gap is the mean time from the start of one fault to that of the next.
 	Gap time.Duration
@@ -157,7 +160,8 @@ func New(o Options, cluster *local.Cluster, network *proxy.Network, users *workl
 		}
 	}
 	for _, k := range possible {
-		if len(o.Kinds) == 0 && (k.name != addShard || o.MoreShards > 0) || slices.Contains(o.Kinds, k.name) {
+		usual := k.name != missingVolumes && (k.name != addShard || o.MoreShards > 0)
+		if len(o.Kinds) == 0 && usual || slices.Contains(o.Kinds, k.name) {
 			in.deck = append(in.deck, slices.Repeat([]kind{k}, k.weight)...)
 		}
 	}

@@ -8,7 +8,7 @@ import (
 
 // replicaKinds harm or copy the replicas on a node's disk. With PostgreSQL there are
 // none, and the database's own disks are its operator's promise (docs/how-to/postgres.md).
-var replicaKinds = []string{"old-disk", "flipped-bits", "amnesia", clone}
+var replicaKinds = []string{"old-disk", "flipped-bits", "amnesia", missingVolumes, clone}
 
 var postgresKinds = []kind{
 	{"postgres-kill", 5, (*fault).killDatabases},
