@@ -1,6 +1,7 @@
 package test
 
 import (
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -65,6 +66,27 @@ func noBucketAndACrash(w *world) {
 	w.restart(survivor)
 	w.waitUntilGone(garbage.layers...)
 	w.expect(w.collector(0).Paused == "", w.collector(0))
+}
+
+// Nothing skips the start gate, not even a restart of the process alone.
+func TestARestartBesideADeadNodeWaitsAndSaysWhatToDo(t *testing.T) {
+	play(t, 3, 1, []scenario{{"AnEmptyNodeTakesItsPlace", anEmptyNodeTakesItsPlace}})
+}
+
+func anEmptyNodeTakesItsPlace(w *world) {
+	w.waitForStatus(0, "All is well")
+	restarted := w.cluster.Nodes()[0]
+	dead := w.cluster.Nodes()[2]
+	dead.Kill()
+	kept := w.publish("", 1)
+	restarted.Kill()
+	w.check(restarted.Start())
+	w.waitForStatus(1, "waiting for "+dead.URL, "start a node with an empty dir at the same url")
+
+	w.check(os.RemoveAll(dead.Dir))
+	w.restart(dead)
+	w.restore(kept)
+	w.expect(!strings.Contains(w.collector(0).Paused, "forced"), w.collector(0))
 }
 
 // killFollowers returns the node that is left.

@@ -2,7 +2,7 @@
 
 - **Bugs:** E1, E17, E12
 - **Status:** fixed
-- **Tests:** `TestFailedSyncsDestroyNoGoodCopy`, `TestFailingSyncsUnderLoadLoseNothing`, `TestTwoMissingVolumesLoseNoCommit`, `TestDisksThatReturnAfterAForcedStartAreKeptAndRebuilt`, `TestTheSurvivorsRealDiskReturnsAfterAForcedStart` in `internal/engine/raft`, `TestTheLossOfAMajorityOfDisksDeletesNothing` in `test`
+- **Tests:** `TestFailedSyncsDestroyNoGoodCopy`, `TestFailingSyncsUnderLoadLoseNothing`, `TestTwoMissingVolumesLoseNoCommit`, `TestDisksThatReturnAfterAForcedStartAreKeptAndRebuilt`, `TestTheSurvivorsRealDiskReturnsAfterAForcedStart` in `internal/engine/raft`, `TestTheLossOfAMajorityOfDisksDeletesNothing` in `test`, `TestVolumesThatAreAttachedLateLoseNothing` in `lab/torture`
 - **Cost:** Two lost disks of three, or a lone replica's damaged write-ahead log, stop the shard until `force-start`; a forced shard has one copy until it has rebuilt the others; and a cold start waits for a replica whose disk gives errors.
 
 ## How it showed

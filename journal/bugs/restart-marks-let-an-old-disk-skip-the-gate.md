@@ -2,7 +2,7 @@
 
 - **Bugs:** E9, E18
 - **Status:** fixed
-- **Tests:** `TestAnOldDiskWaitsBesideADeadNode`, `TestARestartBesideADeadNodeWaitsUntilAnEmptyNodeTakesItsPlace` in `internal/engine/raft`
+- **Tests:** `TestAnOldDiskWaitsBesideADeadNode`, `TestARestartBesideADeadNodeWaitsUntilAnEmptyNodeTakesItsPlace` in `internal/engine/raft`, `TestARestartBesideADeadNodeWaitsAndSaysWhatToDo` in `test`
 - **Cost:** With one of three nodes dead, a restart of a second stops their shards until the dead one returns or an empty node takes its URL, and every restart changes its shards' leaders once more.
 
 ## How it showed
