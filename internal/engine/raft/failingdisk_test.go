@@ -93,7 +93,12 @@ func mountFailingDisk(t *testing.T) *failingDisk {
 // that took that for damage would let the shard go on from C's log, and delete its own good copy.
 func TestFailedSyncsDestroyNoGoodCopy(t *testing.T) {
 	t.Parallel()
-	for name, both := range map[string]bool{"on two nodes": true, "on one node beside an old disk": false} {
+	for name, test := range map[string]struct{ both, atStart bool }{
+		"on two nodes":                                {both: true},
+		"on two nodes as they start":                  {both: true, atStart: true},
+		"on one node beside an old disk":              {},
+		"on one node as it starts beside an old disk": {atStart: true},
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			disk := mountFailingDisk(t)
@@ -102,7 +107,7 @@ func TestFailedSyncsDestroyNoGoodCopy(t *testing.T) {
 			b := cl.nodes[1]
 			c := cl.nodes[2]
 			a.dir = filepath.Join(disk.dir, "a")
-			if both {
+			if test.both {
 				b.dir = filepath.Join(disk.dir, "b")
 			}
 			cl.start(a, b, c)
@@ -115,11 +120,19 @@ func TestFailedSyncsDestroyNoGoodCopy(t *testing.T) {
 			c.stop()
 			cl.write(0, "k", "acknowledged")
 
-			disk.failing.Store(true)
-			go cl.try(0, func(*testLead, engine.Guard) error { return nil }) // any commit makes both nodes sync
+			if test.atStart {
+				a.crash() // so that its log cannot be opened without a sync
+				b.crash()
+				disk.failing.Store(true)
+				cl.start(a, b)
+				a.awaitProblem("replica_failed")
+			} else {
+				disk.failing.Store(true)
+				go cl.try(0, func(*testLead, engine.Guard) error { return nil }) // any commit makes both nodes sync
+			}
 			time.Sleep(2 * time.Second)
 			disk.failing.Store(false)
-			if !both {
+			if !test.both {
 				b.stop()
 				rollBack()
 				b.start()
