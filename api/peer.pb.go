@@ -1835,7 +1835,9 @@ type AnswerProbeResponse struct {
 	// What the node has written. It is empty if one of its buckets lacks the probe.
 	Value string `protobuf:"bytes,1,opt,name=value,proto3" json:"value,omitempty"`
 	// The node has passed its own comparison, and so may be writing to its buckets.
-	InUse         bool `protobuf:"varint,2,opt,name=in_use,json=inUse,proto3" json:"in_use,omitempty"`
+	InUse bool `protobuf:"varint,2,opt,name=in_use,json=inUse,proto3" json:"in_use,omitempty"`
+	// The node knows that its bucket is a copy, and so has no vote.
+	Stale         bool `protobuf:"varint,3,opt,name=stale,proto3" json:"stale,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1880,6 +1882,13 @@ func (x *AnswerProbeResponse) GetValue() string {
 func (x *AnswerProbeResponse) GetInUse() bool {
 	if x != nil {
 		return x.InUse
+	}
+	return false
+}
+
+func (x *AnswerProbeResponse) GetStale() bool {
+	if x != nil {
+		return x.Stale
 	}
 	return false
 }
@@ -3967,10 +3976,11 @@ const file_peer_proto_rawDesc = "" +
 	"\x05place\x18\x02 \x01(\x04R\x05place\"\x15\n" +
 	"\x13DescribeNodeRequest\"*\n" +
 	"\x12AnswerProbeRequest\x12\x14\n" +
-	"\x05probe\x18\x01 \x01(\tR\x05probe\"B\n" +
+	"\x05probe\x18\x01 \x01(\tR\x05probe\"X\n" +
 	"\x13AnswerProbeResponse\x12\x14\n" +
 	"\x05value\x18\x01 \x01(\tR\x05value\x12\x15\n" +
-	"\x06in_use\x18\x02 \x01(\bR\x05inUse\"E\n" +
+	"\x06in_use\x18\x02 \x01(\bR\x05inUse\x12\x14\n" +
+	"\x05stale\x18\x03 \x01(\bR\x05stale\"E\n" +
 	"\x15ReadReferencesRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06layers\x18\x02 \x03(\tR\x06layers\"Q\n" +

@@ -14,7 +14,7 @@ func (c calls) AnswerProbe(ctx context.Context, req *api.AnswerProbeRequest) (*a
 	if err != nil {
 		return nil, api.Errorf(api.Unavailable, "%v", err)
 	}
-	return &api.AnswerProbeResponse{Value: answer.Value, InUse: answer.InUse}, nil
+	return &api.AnswerProbeResponse{Value: answer.Value, InUse: answer.InUse, Stale: answer.Stale}, nil
 }
 
 // BucketPeers returns the nodes with which this one compares its buckets.
@@ -29,5 +29,5 @@ func (p bucketPeers) Others() []string {
 
 func (p bucketPeers) AnswerProbe(ctx context.Context, url, probe string) (store.ProbeAnswer, error) {
 	reply, err := p.router.peer(url).AnswerProbe(ctx, &api.AnswerProbeRequest{Probe: probe})
-	return store.ProbeAnswer{Value: reply.GetValue(), InUse: reply.GetInUse()}, err
+	return store.ProbeAnswer{Value: reply.GetValue(), InUse: reply.GetInUse(), Stale: reply.GetStale()}, err
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"maps"
 	"regexp"
 	"slices"
 	"strings"
@@ -46,6 +47,8 @@ type ProbeAnswer struct {
 	Value string
 	// InUse says that the peer has passed its own comparison, and so may be writing to its buckets.
 	InUse bool
+	// Stale says that the peer knows its own bucket to be a copy, and so has no vote.
+	Stale bool
 }
 
 // Peers are the other nodes of the cluster.
@@ -63,8 +66,12 @@ type Comparison struct {
 	problems *health.Registry
 	wake     task.Notifier
 	leading  atomic.Int32 // how many shards the node leads
-	// confirmed says that a majority of all nodes has these buckets. Only step uses it.
-	confirmed bool
+
+	// Only step uses these two fields.
+	confirmed bool // a majority of all nodes has these buckets
+	// objections are the votes by which this node has failed, by the peer's URL. They stand while
+	// their peers are silent, or this node would begin to write whenever it is cut off.
+	objections map[string]vote
 }
 
 // CompareWith makes l refuse to write or to use layers until the comparison's task has found that
@@ -122,6 +129,10 @@ func (c *Comparison) step(ctx context.Context) (time.Duration, error) {
 	}
 	verdict := votes.judge(c.layers.inUse(), leading)
 	c.confirmed = verdict == nil && votes.agree > 0 && votes.majority()
+	c.objections = nil
+	if errors.Is(verdict, errOtherBuckets) {
+		c.objections = votes.disagree
+	}
 	c.layers.unshared.set(verdict)
 	c.report()
 	return pollEvery, nil
@@ -145,7 +156,7 @@ func (c *Comparison) report() {
 type votes struct {
 	peers                     int
 	agree                     int
-	disagree                  []string // their URLs
+	disagree                  map[string]vote // by URL
 	agreeInUse, disagreeInUse int
 }
 
@@ -154,7 +165,7 @@ func (v votes) majority() bool { return 2*(1+v.agree) > 1+v.peers }
 
 // judge returns nil if the node may use its buckets.
 func (v votes) judge(inUse, leading bool) error {
-	differs := fmt.Errorf("%w; it differs from %s", errOtherBuckets, strings.Join(v.disagree, ", "))
+	differs := fmt.Errorf("%w; it differs from %s", errOtherBuckets, strings.Join(slices.Sorted(maps.Keys(v.disagree)), ", "))
 	switch {
 	case inUse && v.disagreeInUse <= v.agreeInUse:
 		// It may have stored layers, so newcomers with another bucket do not displace it.
@@ -189,8 +200,11 @@ func (c *Comparison) collectVotes(ctx context.Context) (votes, error) {
 			}
 		}
 	})
-	v := votes{peers: len(urls)}
+	v := votes{peers: len(urls), disagree: map[string]vote{}}
 	for i, result := range results {
+		if result.silent {
+			result = c.objections[urls[i]]
+		}
 		switch {
 		case errs[i] != nil:
 			return votes{}, errs[i]
@@ -200,18 +214,17 @@ func (c *Comparison) collectVotes(ctx context.Context) (votes, error) {
 				v.agreeInUse++
 			}
 		case result.cast:
-			v.disagree = append(v.disagree, urls[i])
+			v.disagree[urls[i]] = result
 			if result.inUse {
 				v.disagreeInUse++
 			}
 		}
 	}
-	slices.Sort(v.disagree)
 	return v, nil
 }
 
-// A vote is what one probe has shown. A peer that is down, or cannot use its store, casts none.
-type vote struct{ cast, same, inUse bool }
+// A vote is what one probe has shown. A peer that is down, or cannot use its store, is silent.
+type vote struct{ silent, cast, same, inUse bool }
 
 func (c *Comparison) exchange(ctx context.Context, url string) (vote, error) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
@@ -228,8 +241,8 @@ func (c *Comparison) exchange(ctx context.Context, url string) (vote, error) {
 	ask, cancelAsk := context.WithTimeout(ctx, compareTimeout)
 	defer cancelAsk()
 	answer, err := c.peers.AnswerProbe(ask, url, probe)
-	if err != nil {
-		return vote{}, nil
+	if err != nil || answer.Stale {
+		return vote{silent: err != nil}, nil
 	}
 	for _, g := range c.layers.guards {
 		value, _, err := g.Bucket.Read(ctx, key)
@@ -244,7 +257,7 @@ func (c *Comparison) exchange(ctx context.Context, url string) (vote, error) {
 }
 
 // AnswerProbe overwrites a peer's probe in each of this node's buckets. It fails if this node
-// cannot say, or knows that its own bucket is a copy.
+// cannot use them.
 func (l *Layers) AnswerProbe(ctx context.Context, probe string) (ProbeAnswer, error) {
 	if !probeName.MatchString(probe) {
 		return ProbeAnswer{}, errors.New("that is not the name of a probe")
@@ -253,8 +266,11 @@ func (l *Layers) AnswerProbe(ctx context.Context, probe string) (ProbeAnswer, er
 	for slices.ContainsFunc(l.guards, (*guard).awaitsFirstCheck) && ctx.Err() == nil {
 		clock.Sleep(ctx, checkPause)
 	}
-	if err := errors.Join(l.recognised(), l.stale.err()); err != nil {
+	if err := l.recognised(); err != nil {
 		return ProbeAnswer{}, err
+	}
+	if l.stale.err() != nil {
+		return ProbeAnswer{Stale: true}, nil
 	}
 	key := probePrefix + probe
 	value := rand.Text()

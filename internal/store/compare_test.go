@@ -126,6 +126,15 @@ func TestNodesCompareTheirBuckets(t *testing.T) {
 			time.Sleep(2 * pollEvery)
 			c.wantWriting("bc")
 		},
+		"ANodeThatHasFailedDoesNotPassByBeingCutOff": func(t *testing.T, c *comparingCluster) {
+			c.start("b", c.original)
+			c.start("c", c.original)
+			c.start("a", c.twin).Lead(t.Context())
+			c.running.Delete("b")
+			c.running.Delete("c")
+			time.Sleep(3 * pollEvery)
+			c.wantWriting("")
+		},
 		"NodesWithAStaleBucketHaveNoVote": func(t *testing.T, c *comparingCluster) {
 			stale := []*comparingNode{c.start("a", c.twin), c.start("b", c.twin)}
 			c.start("c", c.original).Lead(t.Context())
