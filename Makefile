@@ -232,7 +232,7 @@ promises: system-packages ## Break clusters under load, and check the record aga
 
 hardship: race-torture ## Test full disks, overload, pauses and wild callers on real processes, after race-torture (needs root)
 	go test -tags hardship -count=1 -parallel 1 -timeout 30m -v -run 'FullDisks|Overload|Pause|Future|SystemClock' ./lab/torture ./lab/torture/systemclock
-	go test -tags hardship -count=1 -v -run SystemClock ./test
+	go test -tags hardship -count=1 -v -run 'SystemClock|AbandonedReleases' ./test
 
 renewal: ## Grow from three nodes to five and back three times, in storms of faults; back up and restore under churn
 	go test -tags hardship -count=1 -timeout 30m -v -run 'RenewalsInStorms|RestoreAfterChurn' ./lab/torture ./test

@@ -39,7 +39,7 @@ func grant[Req any, Resp granted](ctx context.Context, c *Client, n *note, send 
 		n.unwanted()
 		go func() {
 			defer c.finishPending()
-			ctx := context.WithoutCancel(ctx) // closing the Client ends the retries
+			ctx := route.Abandoned(context.WithoutCancel(ctx)) // closing the Client ends the retries
 			c.untilAccepted(ctx, func(ctx context.Context) error { return abandon(ctx, c, n, send, req) })
 		}()
 		return none, err
@@ -69,7 +69,7 @@ func grant[Req any, Resp granted](ctx context.Context, c *Client, n *note, send 
 
 // abandon repeats a request whose caller has given up, and releases its hold.
 func abandon[Req any, Resp granted](ctx context.Context, c *Client, n *note, send func(context.Context, *Req) (Resp, error), req *Req) error {
-	resp, err := send(route.Abandoned(ctx), withoutUploadURLs(req))
+	resp, err := send(ctx, withoutUploadURLs(req))
 	if err == nil && !resp.GetHold().GetReleased() {
 		return c.sendRelease(ctx, n, resp.GetHold().GetId())
 	}
@@ -118,7 +118,7 @@ func (c *Client) release(ctx context.Context, n *note, hold string) error {
 	if api.ReasonOf(err).Retryable() {
 		go func() {
 			defer c.finishPending()
-			c.untilAccepted(context.WithoutCancel(ctx), request)
+			c.untilAccepted(route.Abandoned(context.WithoutCancel(ctx)), request)
 		}()
 		return err
 	}

@@ -76,7 +76,7 @@ func (r *Router) GetHold(ctx context.Context, req *api.GetHoldRequest) (*api.Get
 }
 
 func (r *Router) Release(ctx context.Context, req *api.ReleaseRequest) (*api.ReleaseResponse, error) {
-	return call(ctx, r, shardOf(req.GetHold()), (*mux.Client).Release, req)
+	return call(ctx, r, shardOf(req.GetHold()).in(releases), (*mux.Client).Release, req)
 }
 
 func (r *Router) ListHolds(ctx context.Context, req *api.ListHoldsRequest) (*api.ListHoldsResponse, error) {

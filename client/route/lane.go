@@ -21,7 +21,11 @@ const (
 	fences          // they wait for every shard, and must get through an overload
 	heartbeats      // a host whose heartbeats wait may be fenced
 	renewals        // they are answered even while the other calls wait for their shard
-	abandoned       // nobody waits for them; see Abandoned
+	releases        // the other calls may be refused until one of these has arrived
+
+	// Nobody waits for the calls in these two; see Abandoned.
+	abandoned
+	abandonedReleases
 )
 
 type abandonedKey struct{}
@@ -33,8 +37,18 @@ func Abandoned(ctx context.Context) context.Context {
 	return context.WithValue(ctx, abandonedKey{}, true)
 }
 
+// whenAbandoned returns the lane that takes over this one's calls when their callers have given up.
+func (l lane) whenAbandoned() lane {
+	if l == releases {
+		return abandonedReleases
+	}
+	return abandoned
+}
+
+func (l lane) isAbandoned() bool { return l == abandoned || l == abandonedReleases }
+
 func (l lane) width() int64 {
-	if l == abandoned {
+	if l.isAbandoned() {
 		return 1
 	}
 	return laneWidth

@@ -167,7 +167,7 @@ func call[Req, Resp any](ctx context.Context, r *Router, to target, send method[
 	var reconnections int
 	timeout := firstTimeout
 	if ctx.Value(abandonedKey{}) != nil {
-		to.lane = abandoned
+		to.lane = to.lane.whenAbandoned()
 	}
 	slot := laneSlot{lane: r.lane(to)}
 	defer slot.leave()
@@ -215,7 +215,7 @@ func call[Req, Resp any](ctx context.Context, r *Router, to target, send method[
 			pause.Lengthen()
 		} else {
 			failed = a.node
-			if to.lane != abandoned {
+			if !to.lane.isAbandoned() {
 				slot.leave()
 			}
 		}
@@ -227,7 +227,7 @@ func call[Req, Resp any](ctx context.Context, r *Router, to target, send method[
 		}
 		// An abandoned call keeps its slot while it pauses, which paces the whole lane. Then it
 		// goes to the back, since it may be refused until one of the others has been released.
-		if to.lane == abandoned {
+		if to.lane.isAbandoned() {
 			slot.leave()
 		}
 	}

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"errors"
 	"net/http"
 	"time"
@@ -71,4 +72,21 @@ func (p *peerClient) Do(req *http.Request) (*http.Response, error) {
 		return p.upgrade.Do(req)
 	}
 	return p.calls.Do(req)
+}
+
+// Ping returns an error unless another node answers.
+func (r *Router) Ping(ctx context.Context, url string) error {
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, url+"/healthz", nil)
+	if err != nil {
+		return err
+	}
+	reply, err := r.client.Do(req)
+	if err != nil {
+		return err
+	}
+	defer reply.Body.Close()
+	if reply.StatusCode != http.StatusOK {
+		return api.Errorf(api.Unavailable, "%s answers %s", url, reply.Status)
+	}
+	return nil
 }

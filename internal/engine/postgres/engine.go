@@ -61,6 +61,8 @@ type Options struct {
 	// Founded reports whether a shard has ever served. Such a shard is not made again, because an
 	// empty catalog would treat all its objects as orphans.
 	Founded func(context.Context, ids.Shard) (bool, error)
+	// Ping returns an error if another node does not answer. If it is nil, all nodes count as reachable.
+	Ping func(ctx context.Context, url string) error
 }
 
 // An Engine is an engine.Engine on a PostgreSQL database.
@@ -69,6 +71,8 @@ type Engine struct {
 	pool    *pgxpool.Pool
 	roster  atomic.Pointer[roster]
 	fitness atomic.Pointer[cluster.Fitness]
+	// unreached has the live nodes that this one cannot reach.
+	unreached atomic.Pointer[[]string]
 
 	oldPrimary atomic.Pointer[string] // see followPrimary
 	lastHost   atomic.Pointer[pgconn.FallbackConfig]
@@ -86,6 +90,7 @@ func Open(o Options) (*Engine, error) {
 	e := &Engine{Options: o}
 	e.roster.Store(&roster{})
 	e.SetFitness(cluster.Fitness{})
+	e.unreached.Store(&[]string{})
 	e.oldPrimary.Store(new(""))
 	settings.ConnConfig.ValidateConnect = func(ctx context.Context, conn *pgconn.PgConn) error {
 		return acceptPrimary(ctx, conn, e.avoided())
@@ -103,9 +108,12 @@ func Open(o Options) (*Engine, error) {
 func (e *Engine) Run(ctx context.Context, lead engine.Lead) error {
 	defer e.pool.Close()
 	ctx, cancel := context.WithCancel(ctx)
-	var follower sync.WaitGroup
-	follower.Go(func() { e.followPrimary(ctx) })
-	defer follower.Wait()
+	var watchers sync.WaitGroup
+	watchers.Go(func() { e.followPrimary(ctx) })
+	if e.Ping != nil {
+		watchers.Go(func() { e.pingNodes(ctx) })
+	}
+	defer watchers.Wait()
 	defer cancel()
 	for attempt := 0; ; attempt++ {
 		err := e.prepare(ctx)

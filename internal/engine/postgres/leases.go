@@ -26,6 +26,8 @@ type roster struct {
 	read    time.Time
 	server  string // the database server from which it was read
 	nodes   []string
+	live    []string // those of nodes that renew their leases
+	cutOff  bool     // no other live node can reach this one
 	leaders map[ids.Shard]string
 }
 
@@ -103,8 +105,14 @@ func (e *Engine) renew(ctx context.Context, conn *pgx.Conn) (_ *pgx.Conn, err er
 	}
 	r := &roster{server: serverOf(conn.PgConn()), leaders: map[ids.Shard]string{}}
 	var b pgx.Batch
-	fitness := e.fitness.Load()
+	fitness := *e.fitness.Load()
+	if e.roster.Load().cutOff {
+		fitness = fitness.AtLeast(cluster.NoService, "no other node can reach it")
+	}
 	b.Queue(`SELECT tidemark.renew($1, $2, $3, $4)`, e.Config.URL, leaseTerm, int(fitness.Lasting), int(fitness.Recent))
+	b.Queue(recordUnreached, e.Config.URL, *e.unreached.Load())
+	b.Queue(askWhetherCutOff, e.Config.URL).QueryRow(func(row pgx.Row) error { return row.Scan(&r.cutOff) })
+	b.Queue(`SELECT array(SELECT url FROM tidemark.nodes)`).QueryRow(func(row pgx.Row) error { return row.Scan(&r.live) })
 	b.Queue(`SELECT url, array(SELECT shard FROM tidemark.leases l WHERE l.url = n.url)
 		FROM (SELECT url FROM tidemark.nodes UNION SELECT url FROM tidemark.lost) n ORDER BY url`).
 		Query(func(rows pgx.Rows) error {
@@ -122,6 +130,9 @@ func (e *Engine) renew(ctx context.Context, conn *pgx.Conn) (_ *pgx.Conn, err er
 	if err := conn.SendBatch(ctx, &b).Close(); err != nil {
 		hangUp(conn)
 		return nil, err
+	}
+	if r.cutOff && !e.roster.Load().cutOff {
+		e.Log.Warn("no other node can reach this one, so it gives its shards to them")
 	}
 	r.read = time.Now()
 	e.roster.Store(r)

@@ -13,8 +13,8 @@ import (
 
 // After a failover, the old primary may run on and still call itself a primary, though no standby
 // acknowledges its commits any more. So each node commits a probe now and then. A node leaves a
-// server only when the probe hangs there and succeeds on another. So a standby that was promoted by
-// mistake does not attract nodes away from a primary that works.
+// server only when its probes there have hung or failed for probeTimeout on end, and one succeeds on
+// another. So a standby that was promoted by mistake does not attract nodes away from a primary that works.
 const (
 	probeEvery   = time.Second
 	probeTimeout = 3 * time.Second
@@ -54,15 +54,22 @@ func (e *Engine) avoided() string { return *e.oldPrimary.Load() }
 // followPrimary keeps the node on a server that can commit, until ctx ends.
 func (e *Engine) followPrimary(ctx context.Context) {
 	var conn *pgx.Conn
+	var failures probeFailures
 	for clock.Sleep(ctx, probeEvery) {
-		conn = e.checkPrimary(ctx, conn)
+		conn = e.checkPrimary(ctx, conn, &failures)
 	}
 	hangUp(conn)
 }
 
+// probeFailures say on which server the latest probes have all failed, and since when.
+type probeFailures struct {
+	server string
+	since  time.Time
+}
+
 // checkPrimary probes the current server, and switches to another if only that one can commit. It
 // returns the connection to use next time, or nil.
-func (e *Engine) checkPrimary(ctx context.Context, conn *pgx.Conn) *pgx.Conn {
+func (e *Engine) checkPrimary(ctx context.Context, conn *pgx.Conn, failures *probeFailures) *pgx.Conn {
 	if conn == nil {
 		var err error
 		conn, err = e.connectAvoiding(ctx, e.avoided())
@@ -71,13 +78,18 @@ func (e *Engine) checkPrimary(ctx context.Context, conn *pgx.Conn) *pgx.Conn {
 			return nil
 		}
 	}
+	began := time.Now()
 	err := e.probe(ctx, conn)
 	if err == nil {
+		*failures = probeFailures{}
 		return conn
 	}
 	old := serverOf(conn.PgConn())
 	hangUp(conn)
-	if !pgconn.Timeout(err) {
+	if failures.server != old {
+		*failures = probeFailures{server: old, since: began}
+	}
+	if time.Since(failures.since) < probeTimeout {
 		return nil
 	}
 	other, err := e.connectAvoiding(ctx, old)

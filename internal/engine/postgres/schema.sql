@@ -36,10 +36,21 @@ CREATE UNLOGGED TABLE IF NOT EXISTS tidemark.leases (
     url   text NOT NULL REFERENCES tidemark.nodes ON DELETE CASCADE
 );
 
+-- Which live nodes each node cannot reach; see reach.go.
+CREATE UNLOGGED TABLE IF NOT EXISTS tidemark.unreached (
+    observer text PRIMARY KEY,
+    urls     text[] NOT NULL
+);
+
 -- Nodes that fell silent without leaving. They stay listed, so that they are missed.
-CREATE UNLOGGED TABLE IF NOT EXISTS tidemark.lost (
+CREATE TABLE IF NOT EXISTS tidemark.lost (
     url text PRIMARY KEY
 );
+DO $$ BEGIN -- The previous version made it unlogged.
+    IF (SELECT relpersistence FROM pg_class WHERE oid = 'tidemark.lost'::regclass) = 'u' THEN
+        ALTER TABLE tidemark.lost SET LOGGED;
+    END IF;
+END $$;
 
 -- Each node writes its row once a second, to see whether the server can commit.
 CREATE TABLE IF NOT EXISTS tidemark.probes (
@@ -118,6 +129,7 @@ DECLARE
     idlest record;
     spare  integer;
 BEGIN
+    PERFORM set_config('synchronous_commit', 'local', true); -- a change to tidemark.lost must not wait for a standby
     PERFORM pg_advisory_xact_lock(hashtext('tidemark.renew'));
     -- If the caller was silent too, it may be the database that stood still.
     IF EXISTS (SELECT FROM tidemark.nodes WHERE url = me AND seen > now() - term / 2) THEN

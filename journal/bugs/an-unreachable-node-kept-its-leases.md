@@ -1,0 +1,22 @@
+# With PostgreSQL, a node that nobody could reach kept its shards
+
+- **Bugs:** K7
+- **Status:** fixed
+- **Tests:** `TestANodeThatNobodyCanReachLosesItsLeases` in `test`
+- **Cost:** With PostgreSQL, each node pings each other twice a second, and there is one more table.
+
+## How it showed
+
+A node was cut off from its clients and the other nodes, but not from the database. Its shard had answered nobody after 40 s.
+
+## What caused it
+
+A lease showed only that its node reached the database.
+
+## How it was fixed
+
+The nodes ping each other, and record in the database whom they cannot reach. A node that no other live node reaches reports that it is unfit, and so loses its leases. A fault that is common to all nodes makes them all equally unfit, and moves nothing.
+
+## What is left
+
+Two nodes that cannot reach each other look alike, so neither gives way.
