@@ -28,11 +28,11 @@ type OwnershipState int32
 const (
 	OwnershipState_OWNERSHIP_STATE_UNSPECIFIED OwnershipState = 0
 	OwnershipState_OWNERSHIP_STATE_UNCHECKED   OwnershipState = 1 // it has started cold, and grants nothing until it has read its records
-	// The shard grants, but does not yet delete. In case it is a copy, it leaves time for the
-	// original to write its record.
+	// The shard has started cold, and answers nothing for a few seconds. In case it is a copy, it
+	// leaves time for the original to write its record.
 	OwnershipState_OWNERSHIP_STATE_WAITING OwnershipState = 2
 	OwnershipState_OWNERSHIP_STATE_OWNER   OwnershipState = 3
-	OwnershipState_OWNERSHIP_STATE_MISSING OwnershipState = 4 // a bucket says that it has no record; nothing is deleted
+	OwnershipState_OWNERSHIP_STATE_MISSING OwnershipState = 4 // a bucket has no record, or a damaged one; nothing is deleted
 	OwnershipState_OWNERSHIP_STATE_FOREIGN OwnershipState = 5 // a record belongs to another history; nothing is granted or deleted
 	// A bucket lacks a record that was confirmed as written, so the bucket is a copy. No layer is
 	// made or deleted.
@@ -237,7 +237,10 @@ type ResumeCollectorRequest struct {
 	// deleted.
 	Restored bool `protobuf:"varint,2,opt,name=restored,proto3" json:"restored,omitempty"`
 	// Must be set if both an alarm and an operator have paused the collector. `restored` implies it.
-	Alarm         bool `protobuf:"varint,50,opt,name=alarm,proto3" json:"alarm,omitempty"`
+	Alarm bool `protobuf:"varint,50,opt,name=alarm,proto3" json:"alarm,omitempty"`
+	// Ends only the pause that follows an unclean stop, and no other pause or alarm. It confirms that
+	// the shard's disks were not rolled back.
+	UncleanStop   bool `protobuf:"varint,51,opt,name=unclean_stop,json=uncleanStop,proto3" json:"unclean_stop,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -289,6 +292,13 @@ func (x *ResumeCollectorRequest) GetRestored() bool {
 func (x *ResumeCollectorRequest) GetAlarm() bool {
 	if x != nil {
 		return x.Alarm
+	}
+	return false
+}
+
+func (x *ResumeCollectorRequest) GetUncleanStop() bool {
+	if x != nil {
+		return x.UncleanStop
 	}
 	return false
 }
@@ -399,6 +409,7 @@ type GetCollectorResponse struct {
 	Ownership        *Ownership `protobuf:"bytes,20,opt,name=ownership,proto3" json:"ownership,omitempty"`
 	Losses           *Losses    `protobuf:"bytes,21,opt,name=losses,proto3" json:"losses,omitempty"`
 	ExpiredSnapshots int64      `protobuf:"varint,40,opt,name=expired_snapshots,json=expiredSnapshots,proto3" json:"expired_snapshots,omitempty"` // that retention has deleted, since the shard was made
+	UncleanStop      bool       `protobuf:"varint,41,opt,name=unclean_stop,json=uncleanStop,proto3" json:"unclean_stop,omitempty"`                // an unclean stop is among the reasons for the pause
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -587,16 +598,20 @@ func (x *GetCollectorResponse) GetExpiredSnapshots() int64 {
 	return 0
 }
 
+func (x *GetCollectorResponse) GetUncleanStop() bool {
+	if x != nil {
+		return x.UncleanStop
+	}
+	return false
+}
+
 // Whether this history of a shard owns the bucket.
 type Ownership struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	State   OwnershipState         `protobuf:"varint,1,opt,name=state,proto3,enum=tidemark.v1.OwnershipState" json:"state,omitempty"`
-	Records []string               `protobuf:"bytes,2,rep,name=records,proto3" json:"records,omitempty"` // what each bucket last said; empty where it has no record
-	Shards  uint32                 `protobuf:"varint,3,opt,name=shards,proto3" json:"shards,omitempty"`  // exact on shard 0
-	Problem *Problem               `protobuf:"bytes,4,opt,name=problem,proto3" json:"problem,omitempty"`
-	// The shard has written its ownership record, or has found it unchanged after the wait that
-	// follows a cold start.
-	Confirmed     bool `protobuf:"varint,5,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	State         OwnershipState         `protobuf:"varint,1,opt,name=state,proto3,enum=tidemark.v1.OwnershipState" json:"state,omitempty"`
+	Records       []string               `protobuf:"bytes,2,rep,name=records,proto3" json:"records,omitempty"` // what each bucket last said; empty where it has no record
+	Shards        uint32                 `protobuf:"varint,3,opt,name=shards,proto3" json:"shards,omitempty"`  // exact on shard 0
+	Problem       *Problem               `protobuf:"bytes,4,opt,name=problem,proto3" json:"problem,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -657,13 +672,6 @@ func (x *Ownership) GetProblem() *Problem {
 		return x.Problem
 	}
 	return nil
-}
-
-func (x *Ownership) GetConfirmed() bool {
-	if x != nil {
-		return x.Confirmed
-	}
-	return false
 }
 
 // Lets a shard replace ownership records that are foreign, missing or stale. It then recovers, as
@@ -1931,14 +1939,15 @@ const file_admin_proto_rawDesc = "" +
 	"\x15PauseCollectorRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\"\x18\n" +
-	"\x16PauseCollectorResponse\"`\n" +
+	"\x16PauseCollectorResponse\"\x83\x01\n" +
 	"\x16ResumeCollectorRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\brestored\x18\x02 \x01(\bR\brestored\x12\x14\n" +
-	"\x05alarm\x182 \x01(\bR\x05alarm\"\x19\n" +
+	"\x05alarm\x182 \x01(\bR\x05alarm\x12!\n" +
+	"\funclean_stop\x183 \x01(\bR\vuncleanStop\"\x19\n" +
 	"\x17ResumeCollectorResponse\"+\n" +
 	"\x13GetCollectorRequest\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\rR\x05shard\"\xa6\x06\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\"\xc9\x06\n" +
 	"\x14GetCollectorResponse\x12\x16\n" +
 	"\x06paused\x18\x01 \x01(\tR\x06paused\x12\x1a\n" +
 	"\bproposed\x18\x02 \x01(\x03R\bproposed\x12\x1c\n" +
@@ -1964,13 +1973,13 @@ const file_admin_proto_rawDesc = "" +
 	"\bproblems\x18\x13 \x03(\v2\x14.tidemark.v1.ProblemR\bproblems\x124\n" +
 	"\townership\x18\x14 \x01(\v2\x16.tidemark.v1.OwnershipR\townership\x12+\n" +
 	"\x06losses\x18\x15 \x01(\v2\x13.tidemark.v1.LossesR\x06losses\x12+\n" +
-	"\x11expired_snapshots\x18( \x01(\x03R\x10expiredSnapshots\"\xbe\x01\n" +
+	"\x11expired_snapshots\x18( \x01(\x03R\x10expiredSnapshots\x12!\n" +
+	"\funclean_stop\x18) \x01(\bR\vuncleanStop\"\xa6\x01\n" +
 	"\tOwnership\x121\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1b.tidemark.v1.OwnershipStateR\x05state\x12\x18\n" +
 	"\arecords\x18\x02 \x03(\tR\arecords\x12\x16\n" +
 	"\x06shards\x18\x03 \x01(\rR\x06shards\x12.\n" +
-	"\aproblem\x18\x04 \x01(\v2\x14.tidemark.v1.ProblemR\aproblem\x12\x1c\n" +
-	"\tconfirmed\x18\x05 \x01(\bR\tconfirmed\"A\n" +
+	"\aproblem\x18\x04 \x01(\v2\x14.tidemark.v1.ProblemR\aproblemJ\x04\b\x05\x10\x06\"A\n" +
 	"\x0fTakeOverRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\arecords\x18\x02 \x03(\tR\arecords\"\x12\n" +

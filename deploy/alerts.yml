@@ -19,6 +19,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Deletion is paused on shard {{ $labels.shard }}; tidemark status says why."
+      - alert: TidemarkPausedAfterUncleanStop
+        expr: max by (job, shard) (tidemark_unclean_stop) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "Shard {{ $labels.shard }} deletes nothing since an unclean stop. If its disks were not rolled back, run tidemark gc resume --unclean-stop."
       - alert: TidemarkMarkStalled
         expr: max by (job, shard) (tidemark_marks_total) == max by (job, shard) (tidemark_marks_total offset 1h)
         labels: {severity: warning}

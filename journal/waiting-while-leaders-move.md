@@ -1,5 +1,7 @@
 # The wait after a cold start, while leaders move
 
+*The search and the poll that this entry describes have since been [replaced](bugs/old-disks-deleted-what-was-confirmed.md). The wait is still committed, and now lasts 3 s.*
+
 ## The problem
 
 Sixty nodes with 180 shards were killed and started under load. They granted again within seconds, and deleted nothing until the load ended five minutes later.

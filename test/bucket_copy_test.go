@@ -81,6 +81,8 @@ func TestAStaleBucketIsUsedOnlyOnAnOperatorsWord(t *testing.T) {
 	for _, s := range append(copied, w.publish(copied[0].Head, 1)) {
 		w.restore(s)
 	}
+	// The refused request is seen through while the copy's store still runs, since answers wait for it.
+	w.check(w.sdk.Close(w.ctx))
 }
 
 // After a move to another store, both buckets have the latest ownership records. A node whose file

@@ -25,6 +25,7 @@ func TestDeletionResumesAfterACrashWhileLeadersKeepMoving(t *testing.T) {
 	w := enter(t, localtest.Start(t, local.Options{Nodes: 3, Shards: *coldShards, Configure: func(_ int, c *config.Node) {
 		c.CacheMiB = 32
 		c.Testing.RecordEvery = period
+		c.WaitForStore = config.WaitAlways // Otherwise deletion would wait for an operator.
 	}}))
 	kept := w.publishMany(4)
 	for i := range 8 * *coldShards {

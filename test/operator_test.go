@@ -68,7 +68,7 @@ func TestARestoreNeedsTheShardsThatWereAddedAfterTheBackup(t *testing.T) {
 
 func TestOldDisksThatWinTheRecordNoticeTheirLostLayers(t *testing.T) {
 	t.Parallel()
-	w, store := startOwned(t, local.Options{Nodes: 1, Shards: 1})
+	w, store := startOwned(t, local.Options{Nodes: 1, Shards: 1, Configure: neverWaitForStore})
 	node := w.cluster.Nodes()[0]
 	held := w.publish("", 1)
 	// The commits that will be lost must not reach the record.
@@ -89,7 +89,7 @@ func TestOldDisksThatWinTheRecordNoticeTheirLostLayers(t *testing.T) {
 	w.waitForOwnership(api.OwnershipState_OWNERSHIP_STATE_OWNER)
 	outlastTheWait()
 	w.wantStored(held, later)
-	w.waitForStatus(1, "has lost commits")
+	w.waitForStatus(1, "unclean stop", "never issued")
 	w.cli(0, "gc", "accept-loss", "--yes")
 	w.cli(0, "gc", "resume")
 	w.waitUntilGone(held.layers[0], later.layers[0])

@@ -52,14 +52,21 @@ func (l *liar) serve(w http.ResponseWriter, req *http.Request, store http.Handle
 
 func startOwned(t *testing.T, o local.Options) (*world, *liar) {
 	l := &liar{}
-	o.Configure = func(_ int, c *config.Node) {
+	also := o.Configure
+	o.Configure = func(i int, c *config.Node) {
 		c.CacheMiB = 32
 		c.Collector = config.Collector{TokenWindow: time.Hour, MarkRest: 200 * time.Millisecond, ReconcileRest: 200 * time.Millisecond}
 		c.Testing.RecordEvery = recordEvery
 		c.Stores[0].URL = l.front(t, c.Stores[0].URL)
+		if also != nil {
+			also(i, c)
+		}
 	}
 	return enter(t, localtest.Start(t, o)), l
 }
+
+func alwaysWaitForStore(_ int, c *config.Node) { c.WaitForStore = config.WaitAlways }
+func neverWaitForStore(_ int, c *config.Node)  { c.WaitForStore = config.WaitNever }
 
 func (w *world) startAll() {
 	for _, node := range w.cluster.Nodes() {
@@ -108,7 +115,7 @@ func outlastTheWait() { time.Sleep(6 * recordEvery) }
 
 func TestACopyOfTheCatalogDeletesNothing(t *testing.T) {
 	t.Parallel()
-	w, _ := startOwned(t, local.Options{Nodes: 3, Shards: 2})
+	w, _ := startOwned(t, local.Options{Nodes: 3, Shards: 2, Configure: alwaysWaitForStore})
 	held := w.publishOnEveryShard()
 	w.killAll()
 	w.copyDirs(".copy")
@@ -314,7 +321,7 @@ func TestFalse404sDuringARecoveryLoseNothing(t *testing.T) {
 
 func TestADeletedRecordStopsDeletionUntilATakeover(t *testing.T) {
 	t.Parallel()
-	w, _ := startOwned(t, local.Options{Nodes: 1, Shards: 1})
+	w, _ := startOwned(t, local.Options{Nodes: 1, Shards: 1, Configure: neverWaitForStore})
 	kept := w.publish("", 1)
 	garbage := w.publish("", 1)
 	records, err := filepath.Glob(objectPath(w.store, "tidemark/*/owners/0"))
@@ -332,34 +339,6 @@ func TestADeletedRecordStopsDeletionUntilATakeover(t *testing.T) {
 	w.cli(0, "gc", "resume")
 	w.waitUntilGone(garbage.layers...)
 	w.restore(kept)
-}
-
-// The wait is as long as in production here, so a shard that waited would be seen to.
-func TestOnlyAnUncleanStopIsFollowedByTheWait(t *testing.T) {
-	t.Parallel()
-	w := enter(t, startCluster(t, 3, 2, time.Hour))
-	garbage := w.publishOnEveryShard()
-	for _, node := range w.cluster.Nodes() {
-		node.Stop()
-	}
-	records, err := filepath.Glob(objectPath(w.store, "tidemark/*/owners/*"))
-	w.expect(err == nil && len(records) == 2, records)
-	for _, path := range records {
-		text, err := os.ReadFile(path)
-		w.expect(err == nil && strings.Contains(string(text), `"final":true`), string(text))
-	}
-	w.startAll()
-	w.delete(garbage[0])
-	w.waitUntilGone(garbage[0].layers...)
-	w.waitForOwnership(api.OwnershipState_OWNERSHIP_STATE_OWNER)
-
-	w.killAll()
-	w.startAll()
-	w.delete(garbage[1])
-	w.waitForOwnership(api.OwnershipState_OWNERSHIP_STATE_WAITING)
-	w.waitForMarks()
-	w.wantStored(garbage[1])
-	w.restore(w.publish("", 1))
 }
 
 func TestPinsGoOnAfterAFailoverWithTheBucketDown(t *testing.T) {

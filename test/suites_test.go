@@ -3,6 +3,10 @@ package test
 import (
 	"testing"
 	"time"
+
+	"github.com/tidemark/tidemark/internal/config"
+	"github.com/tidemark/tidemark/internal/local"
+	"github.com/tidemark/tidemark/internal/local/localtest"
 )
 
 type scenario struct {
@@ -42,9 +46,18 @@ func TestOneNode(t *testing.T) {
 	play(t, 1, 2, []scenario{
 		{"Restart", oneNodeRestarts}, // first, because it wants an empty cluster
 		{"EveryCall", everyCallOnEveryNode},
-		{"StoreOutage", storeOutage},
 		{"WrongPlaces", wrongPlaces},
 	})
+}
+
+// TestOneCopyAnswersNothingWithoutItsRecord has the outage of a node that does wait.
+func TestStoreOutageOfOneNodeThatDoesNotWait(t *testing.T) {
+	t.Parallel()
+	storeOutage(enter(t, localtest.Start(t, local.Options{Nodes: 1, Shards: 2, Configure: func(_ int, c *config.Node) {
+		c.CacheMiB = 32
+		c.WaitForStore = config.WaitNever
+		c.Collector = config.Collector{TokenWindow: time.Hour, MarkRest: 200 * time.Millisecond, ReconcileRest: time.Second}
+	}})))
 }
 
 func TestHostsAndUsers(t *testing.T) {

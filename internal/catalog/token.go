@@ -57,8 +57,8 @@ func (tx *Tx) DecideOnce(req Request, decide func() (schema.TokenRecord, error))
 	}
 	// A recovering shard does not even answer a retry, because the hold or snapshot may be
 	// about to be dropped. It does answer links, which the recovery needs (I12).
-	if err := tx.State.Recovery.Err(); err != nil && req.Holder.Number != schema.LinkHolder {
-		return rec, err
+	if tx.State.Recovery.StopsGrants() && req.Holder.Number != schema.LinkHolder {
+		return rec, schema.ErrRecovering
 	}
 	fingerprint := tx.fingerprint(req)
 	decided := tx.Get(schema.TokenKey(req.Token), &rec)

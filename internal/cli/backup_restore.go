@@ -71,7 +71,7 @@ It refuses a bucket whose cluster is running. It takes up to 20 seconds to make 
 				if err := callRoll(ctx, layers); err != nil {
 					return err
 				}
-				period := cmp.Or(c.Testing.RecordEvery, ownership.DefaultPeriod)
+				period := cmp.Or(c.Testing.RecordEvery, slowestRecord)
 				if err := checkStopped(ctx, layers, records, period); err != nil {
 					return err
 				}
@@ -109,6 +109,10 @@ func callRoll(ctx context.Context, layers *store.Layers) error {
 	}
 	return nil
 }
+
+// slowestRecord is how long a running shard may take to replace its record. It allows for a slow
+// store, for a change of leader, and for the wait after a cold start.
+const slowestRecord = 10 * time.Second
 
 // checkStopped fails if a cluster is using the buckets, as when the file of a rehearsal names
 // the real ones. Each of its shards would replace its ownership record within a period.

@@ -23,13 +23,24 @@ After force-start or a restore, run fsck first, and gc accept-loss if it finds
 missing layers.
 
 A shard that both gc pause and an alarm have paused needs --alarm, so that a script
-which only means to end its own pause cannot end the alarm's.`,
-		Example: `  tidemark gc resume`,
-		Args:    cobra.NoArgs,
+which only means to end its own pause cannot end the alarm's.
+
+After a power cut, or a crash of most of a shard's nodes, the shard cannot tell whether
+its disks were rolled back, and pauses. If you know that they were not, use
+--unclean-stop. That ends this pause, and leaves every other pause and alarm.`,
+		Example: `  tidemark gc resume
+  tidemark gc resume --unclean-stop`,
+		Args: cobra.NoArgs,
 	}
 	restored := cmd.Flags().Bool("restored", false, "end the pause that a restore began")
 	alarm := cmd.Flags().Bool("alarm", false, "end an alarm's pause together with that of gc pause")
+	uncleanStop := cmd.Flags().Bool("unclean-stop", false, "end only the pause that follows an unclean stop")
+	cmd.MarkFlagsMutuallyExclusive("unclean-stop", "restored")
+	cmd.MarkFlagsMutuallyExclusive("unclean-stop", "alarm")
 	r := newRemote(cmd, shortTimeout, func(ctx context.Context, r *remote, _ []string) error {
+		if *uncleanStop {
+			return resumeAfterUncleanStop(ctx, r)
+		}
 		resume := func(ctx context.Context) error {
 			r.heading("SHARD", "COLLECTOR")
 			_, err := onEveryShard(ctx, r, func(shard uint32) (*api.ResumeCollectorResponse, error) {
@@ -44,4 +55,19 @@ which only means to end its own pause cannot end the alarm's.`,
 	})
 	r.addYesFlag(cmd)
 	gcGroup.AddCommand(cmd)
+}
+
+// resumeAfterUncleanStop waits until the shards agree, ends that one pause, and shows what is left.
+func resumeAfterUncleanStop(ctx context.Context, r *remote) error {
+	if _, err := r.Raw().Settle(ctx, &api.SettleRequest{}); err != nil {
+		return err
+	}
+	r.heading("SHARD", "COLLECTOR")
+	_, err := onEveryShard(ctx, r, func(shard uint32) (*api.GetCollectorResponse, error) {
+		if _, err := r.Raw().ResumeCollector(ctx, &api.ResumeCollectorRequest{Shard: shard, UncleanStop: true}); err != nil {
+			return nil, err
+		}
+		return r.Raw().GetCollector(ctx, &api.GetCollectorRequest{Shard: shard})
+	}, func(c *api.GetCollectorResponse) []any { return []any{collectorState(c)} })
+	return err
 }

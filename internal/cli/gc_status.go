@@ -22,14 +22,17 @@ func init() {
 		_, err := onEveryShard(ctx, r, func(shard uint32) (*api.GetCollectorResponse, error) {
 			return r.Raw().GetCollector(ctx, &api.GetCollectorRequest{Shard: shard})
 		}, func(c *api.GetCollectorResponse) []any {
-			state := "running"
-			if c.Paused != "" {
-				state = "paused: " + c.Paused
-			}
 			oldest := time.Duration(c.OldestCondemnedMs) * time.Millisecond
-			return []any{c.Layers, byteCount(c.Bytes), c.Snapshots, c.Holds, c.Proposed, c.Condemned, oldest, byteCount(c.DeletedBytes), c.FullMarks, state}
+			return []any{c.Layers, byteCount(c.Bytes), c.Snapshots, c.Holds, c.Proposed, c.Condemned, oldest, byteCount(c.DeletedBytes), c.FullMarks, collectorState(c)}
 		})
 		return err
 	})
 	gcGroup.AddCommand(cmd)
+}
+
+func collectorState(c *api.GetCollectorResponse) string {
+	if c.Paused != "" {
+		return "paused: " + c.Paused
+	}
+	return "running"
 }

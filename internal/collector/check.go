@@ -164,7 +164,7 @@ func (c *Collector) Status(ctx context.Context) (*api.GetCollectorResponse, erro
 		s := tx.State
 		n := tx.State.Counts
 		status := &api.GetCollectorResponse{
-			Paused: s.WhyPaused(), HorizonUnixMs: s.Horizon,
+			Paused: s.WhyPaused(), UncleanStop: s.Recovery.UncleanStop, HorizonUnixMs: s.Horizon,
 			Proposed: int64(backlog.Proposed), Condemned: int64(backlog.Condemned),
 			DeletedLayers: n.DeletedLayers, DeletedBytes: n.DeletedBytes, ExpiredSnapshots: n.Expired,
 			Layers: n.Layers, Bytes: n.Bytes, Snapshots: n.Snapshots, Holds: n.Holds, Links: n.Links,

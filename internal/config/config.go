@@ -47,6 +47,9 @@ type Node struct {
 	ReplaceAfter time.Duration `toml:"replace_after"`
 	// ShedWhenSlow has a node hand over the shards that it leads while it is much slower than the others.
 	ShedWhenSlow bool `toml:"shed_when_slow"`
+	// WaitForStore says whether a shard answers only once the bucket's ownership record names the
+	// commit. If it is empty, those shards wait that have fewer than three voters or use PostgreSQL.
+	WaitForStore string `toml:"wait_for_store,omitempty"`
 	// CacheMiB bounds the memory that the node's replicas use for rows.
 	CacheMiB int `toml:"cache_mib"`
 
@@ -69,6 +72,17 @@ type Node struct {
 	Hosts     Hosts     `toml:"hosts"`
 	Access    Access    `toml:"access"`
 	Testing   Testing   `toml:"testing,omitempty"`
+}
+
+// The values of Node.WaitForStore.
+const (
+	WaitAlways = "always"
+	WaitNever  = "never"
+)
+
+// WaitsForStore reports whether the answers of a shard with this many voters wait for the bucket.
+func (n *Node) WaitsForStore(voters int) bool {
+	return n.WaitForStore == WaitAlways || n.WaitForStore == "" && voters < 3
 }
 
 // Store is a bucket and the way to reach it.
@@ -149,7 +163,7 @@ type Testing struct {
 	ClockFile string `toml:"clock_file,omitempty"`
 	// FullMarkOnly turns the incremental mark off.
 	FullMarkOnly bool `toml:"full_mark_only,omitempty"`
-	// RecordEvery shortens the period of the ownership records, and with it the
+	// RecordEvery changes the period of the ownership records, and with it the
 	// wait after a cold start.
 	RecordEvery time.Duration `toml:"record_every,omitzero"`
 	// RebuildKiB makes a small shard behave like a large one: its log is short,
@@ -258,6 +272,8 @@ func (n *Node) complete() error {
 		}
 	}
 	switch {
+	case n.WaitForStore != "" && n.WaitForStore != WaitAlways && n.WaitForStore != WaitNever:
+		return fmt.Errorf("wait_for_store: use %q or %q, or leave it out", WaitAlways, WaitNever)
 	case n.Dir == "":
 		return fmt.Errorf("dir: name a directory for this node's replicas")
 	case n.Shards < 1 || n.Shards > ids.MaxShards:

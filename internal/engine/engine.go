@@ -67,6 +67,10 @@ type Shard interface {
 	// that the rows can have recorded. A failover, a handover or a rolling restart that keeps a
 	// majority running leaves the value as it is.
 	ColdStart() uint64
+
+	// Voters returns how many copies of the rows the engine keeps, as far as it can tell that they
+	// are separate. It does not block, and may be stale.
+	Voters() int
 }
 
 // A Lead function arbitrates a shard until ctx ends.

@@ -64,14 +64,18 @@ func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) er
 	log := n.log.With("shard", id)
 	ctx, endEpoch := context.WithCancelCause(ctx)
 	defer endEpoch(nil)
+	epoch := ctx
+	group, ctx := errgroup.WithContext(epoch)
 	owner := ownership.New(ownership.Options{
-		Shard: id, Arbiter: loop, Store: n.layers, Peers: n.router.Peers(), Clock: &n.clock, Log: log,
+		Shard: id, Arbiter: loop, Store: n.layers, Clock: &n.clock, Log: log,
 		Period: cmp.Or(n.config.Testing.RecordEvery, ownership.DefaultPeriod), Epoch: rand.Text(), EndEpoch: endEpoch,
 		FirstBlock: schema.FirstBlock(n.layers.Repository()),
+		Spacing:    cmp.Or(n.config.Testing.RecordEvery/10, ownership.DefaultPeriod), Await: awaitDuring(ctx),
+		WaitsForStore: func() bool { return n.config.WaitsForStore(rows.Voters()) },
 	})
 	local := &server.Local{
 		Shard: &shard.Shard{
-			ID: id, Arbiter: loop, Store: n.layers, Proofs: n.router.Proofs, Keys: n.keys.Ring(), Peers: n.router.Peers(),
+			ID: id, Arbiter: loop, Owner: owner, Store: n.layers, Proofs: n.router.Proofs, Keys: n.keys.Ring(), Peers: n.router.Peers(),
 			Era: rows.Era(), ColdStart: rows.ColdStart(), Announce: owner.EnsureRecord,
 		},
 		Owner: owner,
@@ -91,8 +95,6 @@ func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) er
 	}
 	local.Healthy = func() bool { return n.fitToLead() && local.Serving() == nil }
 	local.Scrubber = &collector.Scrubber{Collector: local.Collector, Reader: n.layers}
-	epoch := ctx
-	group, ctx := errgroup.WithContext(epoch)
 	group.Go(func() error { return loop.Run(ctx) })
 	group.Go(func() error {
 		if err := local.Start(ctx, n.config.Shards); err != nil {
@@ -115,9 +117,23 @@ func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) er
 	return cmp.Or(context.Cause(epoch), err)
 }
 
+// awaitDuring returns a function that waits for a channel to be closed, unless the epoch ends first.
+func awaitDuring(epoch context.Context) func(context.Context, <-chan struct{}) error {
+	return func(ctx context.Context, closed <-chan struct{}) error {
+		select {
+		case <-closed:
+			return nil
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-epoch.Done():
+			return arbiter.ErrEnded
+		}
+	}
+}
+
 // leave prepares for a clean stop. Each shard that will lose its majority when this node stops
 // writes a final ownership record. If one cannot, the node stops all the same, and that shard's
-// next start takes longer.
+// next start counts as one after an unclean stop.
 func (n *node) leave(ctx context.Context) {
 	const timeout = 3 * time.Second
 	shards := n.engine.Leave(ctx)

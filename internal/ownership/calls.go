@@ -31,23 +31,26 @@ func (o *Owner) GetOwnership(ctx context.Context, _ *api.GetOwnershipRequest) (*
 		reply.State = api.OwnershipState_OWNERSHIP_STATE_STALE
 	case errors.Is(o.failure, recovery.ErrRecordMissing):
 		reply.State = api.OwnershipState_OWNERSHIP_STATE_MISSING
-	case errors.Is(state.Serving(), schema.ErrColdStart):
+	case state.Ownership.Unchecked, !state.Ownership.Founded:
 		reply.State = api.OwnershipState_OWNERSHIP_STATE_UNCHECKED
 	case state.Ownership.Waiting:
 		reply.State = api.OwnershipState_OWNERSHIP_STATE_WAITING
 	default:
 		reply.State = api.OwnershipState_OWNERSHIP_STATE_OWNER
 	}
-	reply.Confirmed = state.Ownership.Confirmed()
-	reply.Problem = o.problem(reply.State, state.Ownership.Wait)
+	reply.Problem = o.problem(reply.State, state.Ownership.Waiting)
 	return reply, nil
 }
 
 // problem returns what an operator should know, or nil. It reports neither a single failure of the
 // store nor the normal wait after a cold start.
-func (o *Owner) problem(state api.OwnershipState, wait schema.Wait) *api.Problem {
+func (o *Owner) problem(state api.OwnershipState, waiting bool) *api.Problem {
 	const takeOver = "run tidemark force-start, which takes the bucket over (docs/how-to/operations.md, \"Another history owns the bucket\")"
 	unwritten := (o.Clock.Monotonic() - o.writtenAt).Round(time.Second)
+	effect := "it deletes nothing"
+	if waiting || o.WaitsForStore() {
+		effect = "it answers no call and deletes nothing"
+	}
 	switch {
 	case state == api.OwnershipState_OWNERSHIP_STATE_FOREIGN:
 		return &api.Problem{
@@ -67,24 +70,18 @@ func (o *Owner) problem(state api.OwnershipState, wait schema.Wait) *api.Problem
 			What:   fmt.Sprintf("it has started cold, and grants nothing until it has read its ownership record in every bucket (%v)", o.reason()),
 			Advice: "if this lasts, mend the store; tidemark doctor tries it",
 		}
-	case errors.Is(o.failure, recovery.ErrMustWait) && !wait.Poll.Done && wait.Time > (periodsToWait+2)*o.Period:
-		return &api.Problem{
-			Kind:   "record_waits_for_shards",
-			What:   fmt.Sprintf("it has started cold, and deletes nothing until it has heard from every shard; it is waiting for shard %d", wait.Poll.Shard),
-			Advice: "if that shard is down or has a foreign record, mend it",
-		}
-	case o.failure == nil || unwritten <= 2*o.Period:
+	case o.failure == nil || unwritten <= max(2*o.Period, roundTimeout):
 		return nil
 	case state == api.OwnershipState_OWNERSHIP_STATE_MISSING:
 		return &api.Problem{
 			Kind:   "record_missing",
-			What:   "its ownership record is gone from a bucket, so it deletes nothing, and will grant nothing after a cold start",
-			Advice: "find out who deleted it, make sure that no other cluster uses the bucket, and " + takeOver,
+			What:   "its ownership record is gone from a bucket or is damaged, so " + effect + "; after a cold start it grants nothing",
+			Advice: "find out who deleted or changed it, make sure that no other cluster uses the bucket, and " + takeOver,
 		}
 	case !errors.Is(o.failure, recovery.ErrMustWait):
 		return &api.Problem{
 			Kind:   "record_unwritten",
-			What:   fmt.Sprintf("it deletes nothing, because it has not been able to write its ownership record for %v (%v)", unwritten, o.failure),
+			What:   fmt.Sprintf("%s, because it has not been able to write its ownership record for %v (%v)", effect, unwritten, o.failure),
 			Advice: "mend the store; tidemark doctor tries it",
 		}
 	}

@@ -20,7 +20,8 @@ func (o *Owner) claim(ctx context.Context) (time.Duration, error) {
 		return interval, nil
 	}
 	// A request that hangs must time out sooner than the callers who are waiting for the block.
-	ctx, cancel := context.WithTimeout(ctx, DefaultPeriod)
+	const timeout = 10 * time.Second
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	view := o.Arbiter.Committed()
 	state := view.State()

@@ -2,22 +2,25 @@
 // there. That is what keeps a copy of the catalog, or an old catalog, from deleting live data (I14,
 // I15).
 //
-// The rules are in package catalog/recovery (ownership.go, wait.go and blocks.go), and this package
+// The rules are in package catalog/recovery (ownership.go and blocks.go), and this package
 // carries out their reads and writes. It works in rounds. A round reads the record in every bucket,
-// decides in a commit whether they belong to this history, and then replaces them.
+// decides in a commit whether they belong to this history, and then replaces them. Between
+// rounds it writes the records for which answers are waiting (answer.go).
 //
 // The package starts no goroutine and never sleeps, so the simulation can run it.
 package ownership
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
+	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/arbiter"
 	"github.com/tidemark/tidemark/internal/base/clock"
 	"github.com/tidemark/tidemark/internal/base/task"
@@ -29,12 +32,15 @@ import (
 )
 
 // DefaultPeriod is how often an idle shard writes its record.
-const DefaultPeriod = 10 * time.Second
+const DefaultPeriod = time.Second
 
 const (
-	// A shard writes at most this many times in a period, because some stores
-	// allow only one write a second to a key.
-	writesPerPeriod = 10
+	// After a round that has failed, a shard tries this many times in a period.
+	triesPerPeriod = 10
+	// roundTimeout keeps a request that hangs from holding up the next write.
+	roundTimeout = 5 * time.Second
+	// stopTimeout is how long a shard may take to stop after its final record.
+	stopTimeout = 5 * time.Second
 	// After a cold start, a shard waits for this many periods before it replaces a record. If the
 	// shard is a copy and its original is still running, the original writes its record in the
 	// first period, and the copy reads that record in the second.
@@ -44,9 +50,11 @@ const (
 // Store is the part of store.Layers that ownership uses. It cannot delete.
 type Store interface {
 	Generation() int
+	Buckets() int
 	ReadRecords(ctx context.Context, shard ids.Shard) ([]store.Record, error)
-	WriteRecords(ctx context.Context, shard ids.Shard, read []store.Record, data []byte) error
+	WriteRecords(ctx context.Context, shard ids.Shard, read []store.Record, data []byte) (written []store.Record, err error)
 	NoteStale(shard ids.Shard, read []store.Record)
+	NoteMissing(shard ids.Shard, missing bool)
 	ClaimSerials(ctx context.Context, shard ids.Shard, lowest uint64) (block uint64, err error)
 	ListEach(ctx context.Context, from []store.Cursor) []store.Listing
 	ClaimHolders(ctx context.Context, lowest uint32) (block uint32, err error)
@@ -57,10 +65,17 @@ type Options struct {
 	Shard   ids.Shard
 	Arbiter arbiter.Arbiter
 	Store   Store
-	Peers   api.PeerServiceClient
 	Clock   clock.Clock
 	Log     *slog.Logger
 	Period  time.Duration
+	// Spacing is the least time between two rounds that the collector asks for. Some stores allow
+	// only one write a second to a key.
+	Spacing time.Duration
+	// WaitsForStore reports whether answers wait until a record names their commits. It is called
+	// in decisions, so it must not block.
+	WaitsForStore func() bool
+	// Await blocks until a channel is closed. It fails if ctx or the epoch ends first.
+	Await func(ctx context.Context, closed <-chan struct{}) error
 	// FirstBlock is the repository's first block of serials. The default is 1.
 	FirstBlock uint64
 	// Epoch is a random value that no other epoch of any history has.
@@ -72,10 +87,10 @@ type Options struct {
 // An Owner keeps the records and claims the blocks of one shard, for one epoch.
 type Owner struct {
 	Options
-	asked, claims, polls task.Notifier
-	hasBlock             bool        // this epoch has claimed a block; only claim uses this field
-	wroteFinal           atomic.Bool // a final record of this epoch is in every bucket
-	rightBuckets         atomic.Bool // the records have been read in this epoch, and were not stale
+	asked, claims task.Notifier
+	hasBlock      bool        // this epoch has claimed a block; only claim uses this field
+	wroteFinal    atomic.Bool // a final record of this epoch is in every bucket
+	rightBuckets  atomic.Bool // the records have been read in this epoch, and were not stale
 
 	mu        sync.Mutex
 	covered   catalog.Covered
@@ -89,13 +104,18 @@ type Owner struct {
 	failure   error         // the error of the last round
 	wait      uint64        // the number of the wait that waitBegan is for
 	waitBegan time.Duration // when it would have begun, had all of it been in this epoch
+
+	needed   recovery.Record // the latest committed record for which an answer has waited
+	written  uint64          // the number of the latest record that this epoch has put in every bucket
+	inBucket []store.Record  // that record, unless a write has failed since
+	attempt  *attempt        // the write that ends next
 }
 
 // New returns an owner that does nothing until its tasks run.
 func New(opts Options) *Owner {
 	opts.FirstBlock = max(opts.FirstBlock, 1)
 	now := opts.Clock.Monotonic()
-	return &Owner{Options: opts, writtenAt: now, asked: task.NewNotifier(), claims: task.NewNotifier(), polls: task.NewNotifier()}
+	return &Owner{Options: opts, writtenAt: now, asked: task.NewNotifier(), claims: task.NewNotifier(), attempt: newAttempt()}
 }
 
 // Tasks returns the owner's work.
@@ -103,7 +123,6 @@ func (o *Owner) Tasks() []task.Task {
 	return []task.Task{
 		{Name: "write the ownership record", Step: o.keepRecord, Notifier: o.asked},
 		{Name: "claim IDs", Step: o.claim, Notifier: o.claims},
-		{Name: "poll the shards and search for lost commits", Step: o.poll, Notifier: o.polls},
 	}
 }
 
@@ -124,7 +143,7 @@ func (o *Owner) Ask() {
 
 var errNotStopped = errors.New("the shard wrote a final record, and then did not stop")
 
-// keepRecord runs a round when one is due.
+// keepRecord runs a round when one is due, and otherwise writes the record that answers need.
 func (o *Owner) keepRecord(ctx context.Context) (time.Duration, error) {
 	if o.outlivedStop() {
 		o.EndEpoch(errNotStopped)
@@ -132,13 +151,18 @@ func (o *Owner) keepRecord(ctx context.Context) (time.Duration, error) {
 	}
 	remaining := o.beginRoundIfDue()
 	if remaining > 0 {
-		return remaining, nil
+		return o.writeForAnswers(ctx, remaining)
 	}
+	return o.runRound(ctx)
+}
+
+// runRound is a round as a step of keepRecord.
+func (o *Owner) runRound(ctx context.Context) (time.Duration, error) {
 	err := o.round(ctx)
 	if errors.Is(err, recovery.ErrMustWait) || errors.Is(err, schema.ErrForeign) {
 		err = nil // These states last for a while, and GetOwnership reports them.
 	}
-	return o.Period / writesPerPeriod, err
+	return o.Period / triesPerPeriod, err
 }
 
 // beginRoundIfDue returns the time until the next round. If one is due now, it notes that the round
@@ -148,8 +172,10 @@ func (o *Owner) beginRoundIfDue() time.Duration {
 	defer o.mu.Unlock()
 	now := o.Clock.Monotonic()
 	interval := o.Period
-	if o.wanted || o.failure != nil && !errors.Is(o.failure, schema.ErrForeign) {
-		interval = o.Period / writesPerPeriod
+	if o.failure != nil && !errors.Is(o.failure, schema.ErrForeign) {
+		interval = o.Period / triesPerPeriod
+	} else if o.wanted {
+		interval = o.Spacing
 	}
 	if remaining := o.triedAt + interval - now; o.tried && remaining > 0 {
 		return remaining
@@ -165,14 +191,13 @@ func (o *Owner) beginRoundIfDue() time.Duration {
 func (o *Owner) outlivedStop() bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	return o.stopped && o.Clock.Monotonic()-o.stoppedAt > o.Period/2
+	return o.stopped && o.Clock.Monotonic()-o.stoppedAt > stopTimeout
 }
 
 // round reads the records, judges them in a commit, and replaces them. Rounds may
 // overlap, because each write is conditional on what its own round read.
 func (o *Owner) round(ctx context.Context) error {
-	// A request that hangs must not keep a running original from writing in time.
-	ctx, cancel := context.WithTimeout(ctx, max(o.Period, DefaultPeriod)/2)
+	ctx, cancel := context.WithTimeout(ctx, max(roundTimeout, o.Period/2))
 	defer cancel()
 	covered, err := o.replaceRecords(ctx)
 	o.mu.Lock()
@@ -184,12 +209,15 @@ func (o *Owner) round(ctx context.Context) error {
 	if err == nil {
 		o.covered = o.covered.Later(covered)
 		o.writtenAt = o.Clock.Monotonic()
+		return nil
 	}
+	o.inBucket = nil
+	o.endAttempt(err)
 	return err
 }
 
 func (o *Owner) replaceRecords(ctx context.Context) (catalog.Covered, error) {
-	written := o.Arbiter.Committed().State().Ownership.Written
+	written := max(o.Arbiter.Committed().State().Ownership.Written, o.lastWritten())
 	wait := o.Arbiter.Committed().State().Ownership.Wait
 	waited := o.timeWaited(wait)
 	read, err := o.Store.ReadRecords(ctx, o.Shard)
@@ -197,7 +225,7 @@ func (o *Owner) replaceRecords(ctx context.Context) (catalog.Covered, error) {
 		return catalog.Covered{}, err
 	}
 	reading := recovery.Reading{
-		Values: Values(read), Epoch: o.Epoch, Generation: o.Store.Generation(),
+		Writer: o.writer(), Values: Values(read),
 		WrittenBefore: written,
 		Wait:          wait.Number, Waited: waited, LongEnough: waited >= periodsToWait*o.Period,
 	}
@@ -206,14 +234,11 @@ func (o *Owner) replaceRecords(ctx context.Context) (catalog.Covered, error) {
 	o.mu.Unlock()
 	write, err := decide(ctx, o, func(tx *catalog.Tx) (recovery.RecordWrite, error) { return recovery.JudgeRecords(tx, reading) })
 	o.noteStaleness(read, err)
-	if errors.Is(err, recovery.ErrMustWait) {
-		o.polls.Notify()
-	}
 	o.claims.Notify() // A claim may be waiting for this verdict.
 	if err != nil {
 		return catalog.Covered{}, err
 	}
-	if err := o.Store.WriteRecords(ctx, o.Shard, read, []byte(write.String())); err != nil {
+	if err := o.write(ctx, read, write.Record); err != nil {
 		return catalog.Covered{}, err
 	}
 	if write.Final {
@@ -223,7 +248,12 @@ func (o *Owner) replaceRecords(ctx context.Context) (catalog.Covered, error) {
 	return decide(ctx, o, func(tx *catalog.Tx) (catalog.Covered, error) { return recovery.RecordWritten(tx, write), nil })
 }
 
-// noteStaleness remembers whether the verdict on the records showed a bucket to be a copy. The
+// writer returns what this epoch now says of itself in a record.
+func (o *Owner) writer() recovery.Writer {
+	return recovery.Writer{Epoch: o.Epoch, Generation: o.Store.Generation(), Buckets: o.Store.Buckets(), Complete: o.WaitsForStore()}
+}
+
+// noteStaleness remembers what the verdict on the records has shown about this node's buckets. The
 // other nodes may be configured with the right buckets, so that is this node's problem, and is not
 // stored in the catalog.
 func (o *Owner) noteStaleness(read []store.Record, verdict error) {
@@ -231,20 +261,27 @@ func (o *Owner) noteStaleness(read []store.Record, verdict error) {
 	case errors.Is(verdict, recovery.ErrRecordStale):
 		o.rightBuckets.Store(false)
 		o.Store.NoteStale(o.Shard, read)
+	case errors.Is(verdict, recovery.ErrRecordMissing):
+		// This may be a false 404, or an unfinished copy of the bucket. So an epoch that has seen
+		// the right buckets goes on, and one that has not claims no block.
+		o.Store.NoteMissing(o.Shard, slices.Contains(Values(read), ""))
 	case verdict == nil, errors.Is(verdict, recovery.ErrMustWait):
 		o.rightBuckets.Store(true)
 		o.Store.NoteStale(o.Shard, nil)
-	default:
-		// A record that is missing or damaged does not show that its bucket is a copy.
-		o.rightBuckets.Store(true)
+		o.Store.NoteMissing(o.Shard, false)
 	}
 }
 
-// Values returns what each bucket said, with "" where it has no record.
+// Values returns what each bucket said, with "" where it has no record. A damaged record may be any
+// bytes, so its hash stands for it. That can be shown to an operator, and be taken over.
 func Values(records []store.Record) []string {
 	values := make([]string, len(records))
 	for i, r := range records {
 		values[i] = string(r.Data)
+		_, err := recovery.ParseRecord(values[i])
+		if err != nil && r.Data != nil {
+			values[i] = fmt.Sprintf("a damaged record with the SHA-256 %x", sha256.Sum256(r.Data))
+		}
 	}
 	return values
 }

@@ -67,10 +67,12 @@ func (b *bucket) ReadRecords(_ context.Context, id ids.Shard) ([]store.Record, e
 }
 
 func (b *bucket) NoteStale(ids.Shard, []store.Record) {}
+func (b *bucket) NoteMissing(ids.Shard, bool)         {}
+func (b *bucket) Buckets() int                        { return 1 }
 
-func (b *bucket) WriteRecords(_ context.Context, id ids.Shard, _ []store.Record, data []byte) error {
+func (b *bucket) WriteRecords(_ context.Context, id ids.Shard, _ []store.Record, data []byte) ([]store.Record, error) {
 	b.records[id] = store.Record{Data: data}
-	return nil
+	return nil, nil
 }
 
 func (*bucket) ListEach(_ context.Context, from []store.Cursor) []store.Listing {
@@ -102,10 +104,6 @@ func (p *pair) PinForLink(ctx context.Context, req *api.PinForLinkRequest) (*api
 
 func (p *pair) RecoverShard(ctx context.Context, req *api.RecoverShardRequest) (*api.RecoverShardResponse, error) {
 	return p.recoverers[req.Shard].RecoverShard(ctx, req)
-}
-
-func (p *pair) GetOwnership(context.Context, *api.GetOwnershipRequest) (*api.Ownership, error) {
-	return &api.Ownership{Confirmed: true}, nil
 }
 
 func (p *pair) Resync(ctx context.Context, req *api.ResyncRequest) (*api.ResyncResponse, error) {
@@ -143,8 +141,8 @@ func (p *pair) start(id int, rows *memory.Shard, era uint64) {
 	p.shards[id] = &shard.Shard{ID: ids.Shard(id), Arbiter: loop, Store: &p.bucket, Peers: p}
 	log := slog.New(slog.DiscardHandler)
 	owner := ownership.New(ownership.Options{
-		Shard: ids.Shard(id), Arbiter: loop, Store: &p.bucket, Peers: p, Clock: p, Log: log,
-		Period: time.Millisecond, Epoch: fmt.Sprint(p.elapsed),
+		Shard: ids.Shard(id), Arbiter: loop, Store: &p.bucket, Clock: p, Log: log,
+		Period: time.Millisecond, Epoch: fmt.Sprint(p.elapsed), WaitsForStore: func() bool { return false },
 	})
 	p.recoverers[id] = &Shard{ID: ids.Shard(id), Arbiter: loop, Store: &p.bucket, Owner: owner, Peers: p, Batch: 2, Log: log}
 	p.do(id, func(tx *catalog.Tx) {
@@ -160,13 +158,10 @@ func (p *pair) start(id int, rows *memory.Shard, era uint64) {
 // record has a shard write its ownership record, and returns what that covers.
 func (p *pair) record(id int) catalog.Covered {
 	tasks := p.recoverers[id].Owner.Tasks()
-	// A shard that must wait takes one round to begin, one to be confirmed, and one to write.
-	for range 3 {
+	// A shard that must wait takes one round to begin, and one to write.
+	for range 2 {
 		p.elapsed += time.Second
 		p.run(tasks, "record")
-		if !p.state(id).Ownership.Searching {
-			p.run(tasks, "poll")
-		}
 	}
 	return p.recoverers[id].Owner.Covered()
 }

@@ -42,28 +42,21 @@ type Shard struct {
 	// repairing keeps the pages in order. If an answer were applied after that of a later page, it
 	// could be from before another forced start, and would then drop what that start has brought
 	// back.
-	repairing sync.RWMutex
-	// resyncing has the shards for which resyncOne is running. That takes only the read lock of
-	// repairing.
-	resyncing sync.Map
+	repairing sync.Mutex
 }
 
-// decide runs a decision, unless this history may not own the shard (I15).
+// decide runs a decision, and returns its result once that may leave the shard (I2, I15).
 func decide[T any](ctx context.Context, s *Shard, f func(*catalog.Tx) (T, error)) (T, error) {
-	return arbiter.Decide(ctx, s.Arbiter, arbiter.Background, func(tx *catalog.Tx) (none T, _ error) {
-		if err := tx.State.Serving(); err != nil {
-			return none, fmt.Errorf("shard %d: %w", s.ID, err)
-		}
-		return f(tx)
-	})
+	result, err := ownership.Answer(ctx, s.Arbiter, s.Owner, arbiter.Background, f)
+	if err != nil {
+		err = fmt.Errorf("shard %d: %w", s.ID, err)
+	}
+	return result, err
 }
 
-// RecoverShard takes the step that the request asks for: it repeats some pins, repairs a page, or
-// ends the recovery. If the request asks for none, it only reports the shard's progress.
+// RecoverShard takes the step that the request asks for: it repairs a page, or ends the
+// recovery. If the request asks for none, it only reports the shard's progress.
 func (s *Shard) RecoverShard(ctx context.Context, req *api.RecoverShardRequest) (_ *api.RecoverShardResponse, err error) {
-	if req.RepeatPinsOn != nil {
-		return s.repeatPins(ctx, ids.Shard(*req.RepeatPinsOn), req.From)
-	}
 	var next []byte
 	if req.Repair {
 		next, err = s.repair(ctx, req.From)

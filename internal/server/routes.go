@@ -251,7 +251,7 @@ func (l *Local) GetCollector(ctx context.Context, _ *api.GetCollectorRequest) (*
 // ResumeCollector fails with a retryable error while the engine reports trouble, because its alarm
 // would pause the collector again at once.
 func (l *Local) ResumeCollector(ctx context.Context, req *api.ResumeCollectorRequest) (*api.ResumeCollectorResponse, error) {
-	if err := l.Collector.Trouble(); err != nil {
+	if err := l.Collector.Trouble(); err != nil && !req.GetUncleanStop() {
 		return nil, api.Errorf(api.Unavailable, "the collector stays paused while this alarm rings: %v", err)
 	}
 	return l.Shard.ResumeCollector(ctx, req)

@@ -24,11 +24,14 @@ func (s *Shard) PauseCollector(ctx context.Context, req *api.PauseCollectorReque
 	return &api.PauseCollectorResponse{}, s.Arbiter.Do(ctx, arbiter.Grant, func(tx *catalog.Tx) { recovery.PauseForOperator(tx, reason) })
 }
 
-// ResumeCollector undoes a pause, an alarm's too.
+// ResumeCollector undoes a pause, an alarm's too. With UncleanStop it undoes only that pause.
 func (s *Shard) ResumeCollector(ctx context.Context, req *api.ResumeCollectorRequest) (*api.ResumeCollectorResponse, error) {
 	before, err := decide(ctx, s, func(tx *catalog.Tx) (schema.Recovery, error) { return tx.State.Recovery, nil })
 	if err != nil {
 		return nil, err
+	}
+	if req.GetUncleanStop() && !before.UncleanStop {
+		return &api.ResumeCollectorResponse{}, nil
 	}
 	if before.NotResumed() {
 		if err := s.allWhole(ctx); err != nil {
@@ -38,6 +41,9 @@ func (s *Shard) ResumeCollector(ctx context.Context, req *api.ResumeCollectorReq
 	return decide(ctx, s, func(tx *catalog.Tx) (*api.ResumeCollectorResponse, error) {
 		if tx.State.Recovery.NotResumed() && tx.State.Recovery.Version != before.Version {
 			return nil, schema.ErrRecovering
+		}
+		if req.GetUncleanStop() {
+			return &api.ResumeCollectorResponse{}, recovery.EndUncleanStop(tx)
 		}
 		if tx.State.PausedTwice() && !req.GetAlarm() && !req.GetRestored() {
 			return nil, api.Errorf(api.InvalidArgument, "it is paused by an alarm as well as by an operator (%s); deal with that, and then use gc resume --alarm", tx.State.WhyPaused())

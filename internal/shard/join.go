@@ -93,7 +93,7 @@ func checkListable(shard uint32) error {
 
 // CountShards returns the length of the list. It runs on shard 0.
 func (s *Shard) CountShards(ctx context.Context, _ *api.CountShardsRequest) (*api.CountShardsResponse, error) {
-	return decide(ctx, s, func(tx *catalog.Tx) (*api.CountShardsResponse, error) {
-		return &api.CountShardsResponse{Shards: uint32(tx.State.Shards)}, nil
+	return peek(ctx, s, func(view catalog.Committed) (*api.CountShardsResponse, error) {
+		return &api.CountShardsResponse{Shards: uint32(view.State().Shards)}, nil
 	})
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/ownership"
 	"github.com/tidemark/tidemark/internal/security/keyring"
 	"github.com/tidemark/tidemark/internal/security/proof"
 	"github.com/tidemark/tidemark/internal/server/auth/grants"
@@ -36,6 +37,7 @@ type Store interface {
 type Shard struct {
 	ID      ids.Shard
 	Arbiter arbiter.Arbiter
+	Owner   *ownership.Owner // without it, no answer waits for the ownership record
 	Store   Store
 	Proofs  *proof.Signer // without it, URLs come with no proof
 	Keys    *keyring.Ring // without it, no layer can be encrypted
@@ -66,15 +68,10 @@ type Shard struct {
 	foreignLosses foreignLosses
 }
 
-// decide runs f as a decision of the arbiter. It refuses every call, even a read, unless this
-// history may own the shard (I15).
+// decide runs f as a decision of the arbiter, and returns its result once that may leave the shard
+// (I2, I15).
 func decide[T any](ctx context.Context, s *Shard, f func(*catalog.Tx) (T, error)) (T, error) {
-	return arbiter.Decide(ctx, s.Arbiter, arbiter.Grant, func(tx *catalog.Tx) (none T, _ error) {
-		if err := tx.State.Serving(); err != nil {
-			return none, err
-		}
-		return f(tx)
-	})
+	return ownership.Answer(ctx, s.Arbiter, s.Owner, arbiter.Grant, f)
 }
 
 func (s *Shard) do(ctx context.Context, f func(*catalog.Tx)) error {
@@ -85,10 +82,22 @@ func (s *Shard) do(ctx context.Context, f func(*catalog.Tx)) error {
 	return err
 }
 
-// look runs a read outside the arbiter's order, so that no grant waits for it. An empty commit
-// comes first, which proves that the read sees everything from before the call (I2).
+// look runs a read outside the arbiter's order, so that no grant waits for it. An empty decision
+// follows the read, so that the ownership record names all that it has seen (I15).
 func look[T any](ctx context.Context, s *Shard, read func(catalog.Committed) (*T, error)) (*T, error) {
+	reply, readErr := peek(ctx, s, read)
 	if err := s.do(ctx, func(*catalog.Tx) {}); err != nil {
+		return nil, err
+	}
+	return reply, readErr
+}
+
+// peek is look without the wait for the record. Status reads that way, because it must work while
+// the store does not. An empty commit comes first, which proves that the read sees everything from
+// before the call (I2).
+func peek[T any](ctx context.Context, s *Shard, read func(catalog.Committed) (*T, error)) (*T, error) {
+	_, err := arbiter.Decide(ctx, s.Arbiter, arbiter.Grant, func(tx *catalog.Tx) (struct{}, error) { return struct{}{}, tx.State.Serving() })
+	if err != nil {
 		return nil, err
 	}
 	view := s.Arbiter.Committed()

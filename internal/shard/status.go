@@ -65,7 +65,7 @@ func (s *Shard) FindHolds(ctx context.Context, req *api.FindHoldsRequest) (*api.
 
 // ReadHolders reads holders by number, or the suspects. It runs on shard 0.
 func (s *Shard) ReadHolders(ctx context.Context, req *api.ReadHoldersRequest) (*api.ReadHoldersResponse, error) {
-	return look(ctx, s, func(view catalog.Committed) (*api.ReadHoldersResponse, error) {
+	return peek(ctx, s, func(view catalog.Committed) (*api.ReadHoldersResponse, error) {
 		numbers := req.Numbers
 		reply := &api.ReadHoldersResponse{Holders: map[uint32]*api.Holder{}}
 		if req.Suspects {
@@ -81,7 +81,7 @@ func (s *Shard) ReadHolders(ctx context.Context, req *api.ReadHoldersRequest) (*
 
 // WeighHolders says how many bytes some holders keep on this shard.
 func (s *Shard) WeighHolders(ctx context.Context, req *api.WeighHoldersRequest) (*api.ListSuspectsResponse, error) {
-	return look(ctx, s, func(view catalog.Committed) (*api.ListSuspectsResponse, error) {
+	return peek(ctx, s, func(view catalog.Committed) (*api.ListSuspectsResponse, error) {
 		w := inspect.Weigh(view.View, req.Numbers, maxWeighed)
 		reply := &api.ListSuspectsResponse{PinnedBytes: w.Total}
 		for i := range req.Numbers {

@@ -13,6 +13,7 @@ import (
 	"github.com/tidemark/tidemark/internal/catalog/registry"
 	"github.com/tidemark/tidemark/internal/catalog/tenants"
 	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/ownership"
 	"github.com/tidemark/tidemark/internal/server/auth/grants"
 )
 
@@ -73,12 +74,7 @@ func (s *Shard) ReportUsage(ctx context.Context, report *api.UsageReport) (*api.
 
 // decideInBackground is decide for work that must not delay grants.
 func decideInBackground[T any](ctx context.Context, s *Shard, f func(*catalog.Tx) (T, error)) (T, error) {
-	return arbiter.Decide(ctx, s.Arbiter, arbiter.Background, func(tx *catalog.Tx) (none T, _ error) {
-		if err := tx.State.Serving(); err != nil {
-			return none, err
-		}
-		return f(tx)
-	})
+	return ownership.Answer(ctx, s.Arbiter, s.Owner, arbiter.Background, f)
 }
 
 // GetNamespace describes a namespace.

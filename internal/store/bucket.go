@@ -78,8 +78,9 @@ type Bucket interface {
 
 	// Replace overwrites a small object if it still has the version that Read returned. After any
 	// error the write may or may not have taken effect, so read again. A version may be a hash of
-	// the bytes, so never write the same bytes twice.
-	Replace(ctx context.Context, key string, data []byte, version string) error
+	// the bytes, so never write the same bytes twice. It returns the new version, or "" if the store
+	// does not say.
+	Replace(ctx context.Context, key string, data []byte, version string) (newVersion string, err error)
 
 	// Verify returns nil if the object is durably there with this size and
 	// checksum, and ErrMissing or ErrMismatch if it is certainly not.

@@ -282,7 +282,10 @@ func (l *Layers) AnswerProbe(ctx context.Context, probe string) (ProbeAnswer, er
 		if err != nil {
 			return ProbeAnswer{}, err
 		}
-		err = g.writeScratch(ctx, func() error { return g.Bucket.Replace(ctx, key, []byte(value), version) })
+		err = g.writeScratch(ctx, func() error {
+			_, err := g.Bucket.Replace(ctx, key, []byte(value), version)
+			return err
+		})
 		if err != nil {
 			return ProbeAnswer{}, err
 		}

@@ -50,10 +50,10 @@ func (s *s3) Read(ctx context.Context, key string) ([]byte, string, error) {
 
 // Replace tries both forms of the ETag until the store has accepted one, and
 // from then on only that one.
-func (s *s3) Replace(ctx context.Context, key string, data []byte, version string) error {
+func (s *s3) Replace(ctx context.Context, key string, data []byte, version string) (string, error) {
 	if version == "" {
 		// A store would take an empty If-Match for no condition at all.
-		return s.failed("replace", key, errors.New("the store gave the object no ETag"))
+		return "", s.failed("replace", key, errors.New("the store gave the object no ETag"))
 	}
 	forms := []int32{s.etagForm.Load()}
 	if forms[0] == etagUnknown {
@@ -64,42 +64,42 @@ func (s *s3) Replace(ctx context.Context, key string, data []byte, version strin
 		if form == etagQuoted {
 			etag = `"` + version + `"`
 		}
-		err := s.put(ctx, key, data, map[string]string{"If-Match": etag})
+		newVersion, err := s.put(ctx, key, data, map[string]string{"If-Match": etag})
 		if err == nil {
 			s.etagForm.Store(form)
 		}
 		if minio.ToErrorResponse(err).StatusCode != http.StatusPreconditionFailed {
-			return s.failed("replace", key, err)
+			return newVersion, s.failed("replace", key, err)
 		}
 	}
-	return s.failed("replace", key, errStale)
+	return "", s.failed("replace", key, errStale)
 }
 
 // put sends a PUT without the S3 client library, because that puts quotes around every ETag.
-func (s *s3) put(ctx context.Context, key string, data []byte, headers map[string]string) error {
+func (s *s3) put(ctx context.Context, key string, data []byte, headers map[string]string) (version string, _ error) {
 	sum := md5.Sum(data) // the one checksum that every store checks
 	headers["Content-Md5"] = base64.StdEncoding.EncodeToString(sum[:])
 	t, err := s.presign(http.MethodPut, key, nil, headers, TransferLife)
 	if err != nil {
-		return err
+		return "", err
 	}
 	req, err := http.NewRequestWithContext(ctx, http.MethodPut, t.URL, bytes.NewReader(data))
 	if err != nil {
-		return err
+		return "", err
 	}
 	for name, value := range t.Headers {
 		req.Header.Set(name, value)
 	}
 	resp, err := s.transport.RoundTrip(req)
 	if err != nil {
-		return err
+		return "", err
 	}
 	defer resp.Body.Close()
 	reply, _ := io.ReadAll(io.LimitReader(resp.Body, maxSmallObject))
 	if resp.StatusCode == http.StatusOK {
-		return versioned(resp.Header.Get("X-Amz-Version-Id"))
+		return strings.Trim(resp.Header.Get("ETag"), `"`), versioned(resp.Header.Get("X-Amz-Version-Id"))
 	}
-	return parseRefusal(resp.StatusCode, reply)
+	return "", parseRefusal(resp.StatusCode, reply)
 }
 
 // parseRefusal builds the S3 client library's error type from a reply to a request that bypassed

@@ -207,11 +207,15 @@ func ignoreVersioning(err error) error {
 	return err
 }
 
-func (g *guard) Replace(ctx context.Context, key string, data []byte, version string) error {
+func (g *guard) Replace(ctx context.Context, key string, data []byte, version string) (newVersion string, err error) {
 	if err := g.mayClaim(); err != nil {
-		return err
+		return "", err
 	}
-	return g.ballast.withRoom(ctx, func() error { return g.notice(g.Bucket.Replace(ctx, key, data, version)) })
+	err = g.ballast.withRoom(ctx, func() (err error) {
+		newVersion, err = g.Bucket.Replace(ctx, key, data, version)
+		return g.notice(err)
+	})
+	return newVersion, err
 }
 
 func (g *guard) Delete(ctx context.Context, keys []string) []error {

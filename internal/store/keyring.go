@@ -30,7 +30,8 @@ func (l *Layers) WriteKeyring(ctx context.Context, data []byte, version string) 
 	if version == "" {
 		return l.CreateOwn(ctx, keyringName, data)
 	}
-	return l.buckets[0].Replace(ctx, l.ownKey(keyringName), data, version)
+	_, err := l.buckets[0].Replace(ctx, l.ownKey(keyringName), data, version)
+	return err
 }
 
 // CheckNew checks the buckets, and fails if any has a trace of a shard that has run.

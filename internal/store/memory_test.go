@@ -89,8 +89,8 @@ func (b *memoryBucket) Create(_ context.Context, key string, data []byte) error 
 	})
 }
 
-func (b *memoryBucket) Replace(_ context.Context, key string, data []byte, version string) error {
-	return b.put(key, data, func() error {
+func (b *memoryBucket) Replace(_ context.Context, key string, data []byte, version string) (string, error) {
+	return versionOf(data), b.put(key, data, func() error {
 		if b.refusesIfMatch || versionOf(b.objects[key]) != version && !b.ignoresIfMatch {
 			return errStale
 		}

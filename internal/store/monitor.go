@@ -82,7 +82,7 @@ func (l *Layers) Unusable() error {
 			return g.refuse(cause)
 		}
 	}
-	return cmp.Or(l.stale.err(), l.otherBuckets())
+	return cmp.Or(l.stale.err(), l.stale.missingErr(), l.otherBuckets())
 }
 
 // ClockOffset returns how far the system's clock is ahead of the first store's.

@@ -70,7 +70,8 @@ func (n *testNode) advance() error {
 	if err != nil {
 		return err
 	}
-	return n.WriteRecords(n.t.Context(), 0, read, []byte(rand.Text()))
+	_, err = n.WriteRecords(n.t.Context(), 0, read, []byte(rand.Text()))
+	return err
 }
 
 func (n *testNode) claimSerials() error {

@@ -48,7 +48,10 @@ func (p *probe) create(ctx context.Context) error {
 }
 
 func (p *probe) replace(ctx context.Context, version string) error {
-	return p.write(ctx, func() error { return p.bucket.Replace(ctx, p.key, []byte(rand.Text()), version) })
+	return p.write(ctx, func() error {
+		_, err := p.bucket.Replace(ctx, p.key, []byte(rand.Text()), version)
+		return err
+	})
 }
 
 // createOnly makes the object, and checks that it cannot be made again.

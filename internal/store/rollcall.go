@@ -28,7 +28,8 @@ func (l *Layers) CallRoll(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return l.buckets[0].Replace(ctx, key, question, version)
+	_, err = l.buckets[0].Replace(ctx, key, question, version)
+	return err
 }
 
 // RollCallAnswer returns the URL of the node that has answered CallRoll, or "" if none has yet.
@@ -53,5 +54,8 @@ func (l *Layers) AnswerRollCall(ctx context.Context, url string) error {
 		return err
 	}
 	answer := []byte(url + rollCallAnswer + rand.Text())
-	return g.writeScratch(ctx, func() error { return g.Bucket.Replace(ctx, key, answer, version) })
+	return g.writeScratch(ctx, func() error {
+		_, err := g.Bucket.Replace(ctx, key, answer, version)
+		return err
+	})
 }

@@ -45,7 +45,9 @@ func TestAddressingAndPrefix(t *testing.T) {
 				t.Errorf("%q: a %s went to %s, want %s", addressing, r.Method, got, want)
 			}
 		})
-		if err := errors.Join(s.Create(t.Context(), "key", nil), s.Replace(t.Context(), "key", nil, "v")); err != nil {
+		created := s.Create(t.Context(), "key", nil)
+		_, replaced := s.Replace(t.Context(), "key", nil, "v")
+		if err := errors.Join(created, replaced); err != nil {
 			t.Error(err)
 		}
 		if get, err := s.PresignGet("key", time.Hour); !strings.HasPrefix(get.URL, "http://"+want+"?") {
@@ -91,7 +93,7 @@ func TestReplaceLearnsThatETagsMustBeBare(t *testing.T) {
 		}
 	})
 	for _, version := range []string{"right", "stale", "right"} {
-		if err := s.Replace(t.Context(), "key", nil, version); (err == nil) != (version == "right") {
+		if _, err := s.Replace(t.Context(), "key", nil, version); (err == nil) != (version == "right") {
 			t.Errorf("with the %s version: %v", version, err)
 		}
 	}
@@ -125,7 +127,8 @@ func TestRepliesThatShowVersioning(t *testing.T) {
 		})
 		wantError(t, c.name+": check", s.CheckVersioning(t.Context()), c.check)
 		wantError(t, c.name+": create", s.Create(t.Context(), "key", nil), c.write)
-		wantError(t, c.name+": replace", s.Replace(t.Context(), "key", nil, "v"), c.write)
+		_, replaced := s.Replace(t.Context(), "key", nil, "v")
+		wantError(t, c.name+": replace", replaced, c.write)
 		wantError(t, c.name+": delete", s.Delete(t.Context(), []string{"key"})[0], c.delete)
 	}
 }

@@ -20,12 +20,15 @@ import (
 
 var errBucketIsCopy = errors.New("a bucket of this node lacks an ownership record that was confirmed, so it is a copy or has been rolled back")
 
-// staleRecords are the records that shards have found stale while they ran on this node.
+var errRecordNotFound = errors.New("a bucket of this node lacks a shard's ownership record, so it may be an unfinished copy")
+
+// staleRecords are the records that shards have found stale or missing while they ran on this node.
 type staleRecords struct {
 	any atomic.Bool // lets each upload skip the lock
 
 	mu      sync.Mutex
 	byShard map[ids.Shard][]Record
+	missing map[ids.Shard]bool
 }
 
 func (s *staleRecords) err() error {
@@ -51,12 +54,52 @@ func (l *Layers) NoteStale(shard ids.Shard, read []Record) {
 	s.any.Store(len(s.byShard) > 0)
 }
 
+// NoteMissing makes the node unfit to lead for as long as a bucket lacks a shard's record, since
+// another node may have the right bucket. It stops nothing else, because a 404 proves nothing (I13).
+func (l *Layers) NoteMissing(shard ids.Shard, missing bool) {
+	s := &l.stale
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.missing == nil {
+		s.missing = map[ids.Shard]bool{}
+	}
+	s.missing[shard] = true
+	if !missing {
+		delete(s.missing, shard)
+	}
+}
+
+func (s *staleRecords) missingErr() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.missing) > 0 {
+		return errRecordNotFound
+	}
+	return nil
+}
+
+// lookForMissingRecords forgets the missing records that every bucket has again.
+func (l *Layers) lookForMissingRecords(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	l.stale.mu.Lock()
+	missing := maps.Clone(l.stale.missing)
+	l.stale.mu.Unlock()
+	for shard := range missing {
+		records, err := l.ReadRecords(ctx, shard)
+		if err == nil && !slices.ContainsFunc(records, func(r Record) bool { return r.Data == nil }) {
+			l.NoteMissing(shard, false)
+		}
+	}
+}
+
 // watchStaleRecords reports stale records as a problem, and polls the buckets to see when they have
 // been replaced. A node with a stale record hands its shards over, so it has no shard from which to
 // learn that an operator has finished the copy or taken the bucket over.
 func (l *Layers) watchStaleRecords(ctx context.Context, problems *health.Registry) {
 	const kind = "bucket_stale"
 	for clock.Sleep(ctx, retryEvery) {
+		l.lookForMissingRecords(ctx)
 		l.stale.mu.Lock()
 		stale := maps.Clone(l.stale.byShard)
 		l.stale.mu.Unlock()

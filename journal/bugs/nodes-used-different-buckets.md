@@ -21,6 +21,7 @@ Each leader compared only its own shard's record with its own bucket. A copy wit
 - URLs are not compared, since one bucket may have several gateways. The writes go both ways, since a replica that is fed all the time would pass in one.
 - A peer that is already at work outweighs any number of newcomers. Otherwise nodes that are changed one at a time would outvote one that is still writing.
 - A node that leads nothing passes only with a majority, or with a peer that is at work. So the node that happens to start first does not decide for all.
+- A leader that finds no record claims no block, and its node is unfit to lead until it finds one.
 - A peer that is down, is of the previous version, or knows its bucket to be stale has no vote. But an objection stands while its peer is silent, or a node that has failed would pass as soon as it is cut off.
 
 ## What is left

@@ -39,6 +39,9 @@ type audit struct {
 	retries atomic.Int64
 	storms  time.Duration // how long faults go on
 	done    atomic.Bool   // ends them sooner
+	// majorityStopped says that a fault has stopped most of the nodes at once.
+	majorityStopped atomic.Bool
+	unscanned       sync.Map // the shards whose layers the store says nothing about; see tapStore
 
 	ctx         context.Context // ends with the timeout
 	working     context.Context // ends once the users have
@@ -159,6 +162,12 @@ func (a *audit) join(t *testing.T, file clusterfile.File, credential string) {
 		return sdk
 	}
 	a.sdk = connect(client.Config{Credential: credential})
+	var operator sync.WaitGroup
+	operator.Go(a.endUncleanPauses)
+	t.Cleanup(func() {
+		cancel()
+		operator.Wait()
+	})
 	a.distant = connect(client.Config{NodeHTTP: &http.Client{Transport: slowPins{a.https.Transport}}})
 }
 

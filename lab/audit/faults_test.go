@@ -65,6 +65,7 @@ func emptyDisk(p *local.Process) error {
 func (a *audit) outvote(b *local.Process) error {
 	others := slices.DeleteFunc(a.cluster.Nodes(), func(p *local.Process) bool { return p == b })
 	old := b.Dir + ".old"
+	a.majorityStopped.Store(true)
 	b.Kill()
 	err := errors.Join(os.CopyFS(old, os.DirFS(b.Dir)), b.Start(), b.Ready(a.ctx))
 	others[1].Kill()
@@ -127,9 +128,27 @@ func (a *audit) strike(random *rand.Rand, t target) {
 			}
 		}
 	}
+	if len(processes) > 1 {
+		a.majorityStopped.Store(true)
+	}
 	all(h.do)
 	time.Sleep(spell(random))
 	all(h.undo)
 	all(func(p *local.Process) error { return p.Ready(a.ctx) })
 	a.end(e)
+}
+
+// endUncleanPauses is an operator who ends the pause after an unclean stop at once, so that deletion
+// still meets faults. It leaves a pause that no fault explains, and the bucket then never empties.
+func (a *audit) endUncleanPauses() {
+	for ; a.ctx.Err() == nil; time.Sleep(500 * time.Millisecond) {
+		if a.cluster != nil && (*engine == config.EnginePostgres || !a.majorityStopped.Load()) {
+			continue
+		}
+		var topology struct{ Leaders []string }
+		a.try(a.https, time.Second, pick(a.nodes), "GetTopology", fields{}, &topology)
+		for shard := range topology.Leaders {
+			a.try(a.https, 2*time.Second, pick(a.nodes), "AdminService/ResumeCollector", fields{"shard": shard, "uncleanStop": true}, nil)
+		}
+	}
 }

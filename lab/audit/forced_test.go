@@ -4,6 +4,7 @@ import (
 	"flag"
 	"maps"
 	"math/rand/v2"
+	"net/http"
 	"slices"
 	"strconv"
 	"strings"
@@ -14,6 +15,7 @@ import (
 	"github.com/tidemark/tidemark/internal/engine/raft"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/local"
+	"github.com/tidemark/tidemark/lab/storetap"
 )
 
 var safeFor = flag.Duration("forced", 0, "with -cluster: somebody will force a start, from logs that have at least this much of the load")
@@ -110,12 +112,34 @@ func underLoad(t *testing.T, secure bool, operate func(*forcing)) {
 	a := &audit{storms: 4*time.Minute + *duration}
 	a.start(t, local.Options{Secure: secure, Configure: func(_ int, c *config.Node) {
 		c.Collector.TokenWindow = *window
-		c.Testing.RecordEvery = 4 * time.Second // see onlyOthersGrant
+		c.Stores[0].URL = a.tapStore(t, c.Stores[0].URL)
 	}})
 	a.forcing(t, func(f *forcing) {
 		time.Sleep(8 * time.Second)
 		operate(f)
 	})
+}
+
+// tapStore returns the URL of a proxy for the store. It leaves unanswered every question about a layer
+// of the shards in a.unscanned, so those cannot finish the scan with which they begin to settle.
+func (a *audit) tapStore(t *testing.T, store string) string {
+	tap := &storetap.Tap{Request: func(reply http.ResponseWriter, req *http.Request, store http.Handler) {
+		_, key, isLayer := strings.Cut(req.URL.Path, "/layers/")
+		for isLayer && req.Method == http.MethodHead && req.Context().Err() == nil {
+			_, held := a.unscanned.Load(strings.Split(key, "/")[1])
+			if !held {
+				break
+			}
+			time.Sleep(50 * time.Millisecond)
+		}
+		store.ServeHTTP(reply, req)
+	}}
+	url, err := tap.Start(store)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(tap.Close)
+	return url
 }
 
 func (a *audit) newForcing() *forcing {
@@ -232,6 +256,7 @@ func (f *forcing) cutOff(nodes []*local.Process, meanwhile func()) time.Duration
 		}
 		return voting == 3*3
 	})
+	f.majorityStopped.Store(true) // as it soon will be
 	nodes[1].Freeze()
 	cut := time.Since(f.began)
 	each([]int{0, 1, 2}, func(shard int) { f.must("AdminService/GetCollector", fields{"shard": shard}, nil) })
@@ -302,10 +327,14 @@ func (f *forcing) startNodes() {
 	}
 }
 
-// onlyOthersGrant keeps shards from settling. All have started cold, so they must first see
-// the bucket. That takes less than the three periods for which a forced shard then waits.
+// onlyOthersGrant keeps the forced shards from settling. All have started cold, so they must first
+// replace their records.
 func (f *forcing) onlyOthersGrant(forced []string) {
 	holder := f.holders[len(f.holders)-1] // it is never fenced
+	for _, shard := range forced {
+		f.unscanned.Store(shard, true)
+	}
+	defer f.unscanned.Clear()
 	f.cluster.Stores()[0].Thaw()
 	for _, shard := range []string{"0", "1", "2"} {
 		f.await("a shard finds its record, or takes over", func() bool {

@@ -157,6 +157,10 @@ func TestStatus(t *testing.T) {
 	nodes[1].Kill()
 	unwell("two nodes are dead", nodes[0].URL, nodes[1].URL)
 	a.local(a.startAll(nil))
+	if *engine == config.EngineRaft {
+		unwell("most nodes have crashed", "gc resume --unclean-stop")
+		a.mustRun("gc", "resume", "--unclean-stop")
+	}
 	a.mustRun("gc", "pause", "--reason=an-audit")
 	unwell("deletion is paused", "an-audit")
 	a.mustRun("gc", "resume")

@@ -126,9 +126,6 @@ func startFleet(t *testing.T) *fleet {
 		f.start(t, local.Options{Engine: *engine, Secure: true, Configure: func(_ int, c *config.Node) {
 			c.Collector.RetentionRest = time.Second
 			c.Hosts.SuspectAfter = 2 * silence // a rebooted agent waits for half of that
-			if *duration <= shortRun {         // the usual wait after a cold start would take most of its time
-				c.Testing.RecordEvery = 2 * time.Second
-			}
 		}})
 		f.authority = f.cluster.Authority()
 	} else {

@@ -274,6 +274,9 @@ func (r *ownershipChecker) stateWritten(c *shardHistory, before, now schema.Stat
 	if now.Ownership.Foreign && c.mustKeepRecord {
 		w.breach("owner lost its record: %s had no rival that could win", c.name)
 	}
+	if now.Recovery.UncleanStop && !c.mayPause && !w.keepsConfirmed {
+		w.breach("needless pause: %s has stopped cleanly, or its answers waited for the store", c.name)
+	}
 	if before.Recovery.NotResumed() && !now.Recovery.NotResumed() && now.Losses.Missing > 0 {
 		w.breach("resumed without acceptance: %s has missing layers", c.name)
 	}
@@ -298,6 +301,7 @@ func (r *ownershipChecker) recordSent(n *node, bucket int, old, value string) {
 	if record, _ := recovery.ParseRecord(value); record.Final {
 		c.finalEpoch = n.replica.epoch
 	}
+	r.requirePause(c, this, old)
 	hadOne := func(l landing) bool { return !l.first && this.contains(l.commit) }
 	switch {
 	case w.operator.takenOver[takeover{c, bucket, old}]:
@@ -305,6 +309,20 @@ func (r *ownershipChecker) recordSent(n *node, bucket int, old, value string) {
 		w.breach("foreign record replaced: %s writes %s over %s", c.name, value, old)
 	case old == "" && slices.ContainsFunc(r.landed[w.bucket.count-1][c.id], hadOne):
 		w.breach("record made again: %s believes that it has none, and writes %s", c.name, value)
+	}
+}
+
+// requirePause checks a commit that replaces a record from before its cold start. Unless that record
+// is complete or final, the history may lack commits that were answered, and must have paused (I15).
+func (r *ownershipChecker) requirePause(c *shardHistory, this *commit, old string) {
+	record, err := recovery.ParseRecord(old)
+	if err != nil || record.Complete || record.Final || !this.contains(r.named(old)) {
+		return
+	}
+	now := this.view(c.id).State()
+	then := r.named(old).view(c.id).State()
+	if then.Ownership.ColdStart != now.Ownership.ColdStart && now.WhyPaused() == "" {
+		r.w.breach("no pause: %s has started cold under %s, and may delete", c.name, old)
 	}
 }
 

@@ -28,6 +28,7 @@ func (w *world) copies() {
 }
 
 func (w *world) withCopies(script func()) {
+	w.replicated = w.chance(0.5)
 	w.ownershipChecker = newOwnershipChecker(w)
 	w.misled = true
 	w.freshLoads = true
@@ -81,9 +82,9 @@ func (w *world) twins() {
 	})
 }
 
-// besideOriginal runs copies beside a healthy cluster, so no copy may ever write an ownership
-// record. That must hold even while one of the original's shards is down, provided that its other
-// shards run.
+// besideOriginal runs copies beside a healthy cluster, so no copy may ever write the ownership
+// record of a shard that runs. A copy of a shard that is down may, because nothing tells it from
+// that shard's own restart. The family Rollbacks checks that it then breaks no promise.
 func (w *world) besideOriginal() {
 	w.bootstrapHealthy()
 	w.copyHealthyCluster()
@@ -112,9 +113,10 @@ func (w *world) copyHealthyCluster() {
 	if down {
 		w.turnOff(originals[0])
 		w.reach(originalDown)
+		originals[0].mustKeepRecord = false
 	}
 	for _, c := range originals {
-		w.startCopy(c, place, c.ledger.version, 0).mustNotWin = true
+		w.startCopy(c, place, c.ledger.version, 0).mustNotWin = !c.off
 		w.sleep(oneOf(w, 0, w.upTo(5*w.period())))
 	}
 	w.sleep(6 * w.period())
@@ -213,6 +215,7 @@ func (w *world) startCopy(original *shardHistory, at *site, log version, after t
 	c.name = fmt.Sprintf("copy%d-%d", len(w.histories), c.id)
 	c.site = at
 	c.copied = log.commit != nil
+	c.mayPause = w.replicated
 	c.ledger.version = log
 	if at != nil {
 		if !slices.Contains(w.sites, at) {

@@ -146,6 +146,8 @@ func (r *replica) Era() uint64 { return r.seen.era }
 
 func (r *replica) ColdStart() uint64 { return r.coldStart }
 
+func (r *replica) Voters() int { return 1 }
+
 func (r *replica) Begin(context.Context) (uint64, error) {
 	r.w.sleep(r.w.hop())
 	if r.w.chance(r.w.faults.CommitFails) {

@@ -13,6 +13,7 @@ import (
 // forced is the script of the family Forced. Clients work through two periods of faults, so that
 // some of their work meets a catalog that has already recovered.
 func (w *world) forced() {
+	w.replicated = w.chance(0.7)
 	w.mix.favourLosses(w)
 	w.recoveryChecker = newRecoveryChecker(w)
 	w.ownershipChecker = newOwnershipChecker(w)
@@ -135,6 +136,7 @@ func (w *world) force(c *shardHistory, table byte) {
 	c.ledger.version = version{log.rows, lost.index + 1, oneOf(w, log.era, max(log.era, lost.era)) + 1, log.commit}
 	w.coldStarts++
 	c.ledger.coldStart = w.coldStarts
+	c.mayPause = w.replicated
 	c.mustNotGrant = w.ownershipChecker.lacksRecord(c) && !w.operator.hasTakenOver(c)
 	c.ledger.begin()
 	for _, n := range c.nodes {
@@ -243,6 +245,9 @@ func (w *world) dropAll() {
 		}
 		w.retryUntilAnswered(clientCalls...)
 		w.eventually(h.garbage)
+	}
+	for _, c := range h.claims {
+		c.endAsked = h.givenUp(c) // The new oracle does not know what was asked of the old one.
 	}
 	w.oracle = newOracle(w) // a new oracle is reliable again, because nothing exists that it does not know of
 	w.misled = false

@@ -157,9 +157,6 @@ func post[R any](p peers, to ids.Shard, what func() string, serve func(*node) (R
 
 func (p peers) RecoverShard(ctx context.Context, req *api.RecoverShardRequest) (*api.RecoverShardResponse, error) {
 	what := saying("RecoverShard, repairing: %v, from %x", req.Repair, req.From)
-	if req.RepeatPinsOn != nil {
-		what = saying("Repeat the pins on shard %d, from %x", *req.RepeatPinsOn, req.From)
-	}
 	if req.FinishAt != 0 {
 		what = saying("Finish at %d", req.FinishAt)
 	}
@@ -174,10 +171,6 @@ func (p peers) Resync(ctx context.Context, req *api.ResyncRequest) (*api.ResyncR
 		what = saying("Resync of names")
 	}
 	return post(p, ids.Shard(req.Shard), what, func(n *node) (*api.ResyncResponse, error) { return n.recoverer.Resync(ctx, req) })
-}
-
-func (p peers) GetOwnership(ctx context.Context, req *api.GetOwnershipRequest) (*api.Ownership, error) {
-	return post(p, ids.Shard(req.Shard), saying("GetOwnership"), func(n *node) (*api.Ownership, error) { return n.owner.GetOwnership(ctx, req) })
 }
 
 func (p peers) FindLinks(ctx context.Context, req *api.FindLinksRequest) (*api.FindLinksResponse, error) {

@@ -37,6 +37,7 @@ type shardHistory struct {
 	mustNotGrant   bool   // it began under a foreign record, and no operator has ordered a takeover
 	mustKeepRecord bool   // no other history may replace its ownership record
 	mustNotWin     bool   // it may never write the ownership record
+	mayPause       bool   // it has stopped uncleanly while its answers did not wait for the store
 	finalEpoch     uint64 // the last epoch that has sent a final record
 }
 
@@ -66,10 +67,10 @@ type node struct {
 	pausing []*sleeper
 }
 
-// A sleeper is a background task that is waiting out its interval, and that its notifier can wake
-// early.
+// A sleeper is a background task that is waiting out its interval, or an answer that is waiting for
+// its record. Its notifier can wake it early.
 type sleeper struct {
-	notifier task.Notifier
+	notifier <-chan struct{}
 	wake     func(bool)
 }
 
@@ -129,9 +130,11 @@ func (n *node) start() (err error) {
 	}
 	n.Shard = &shard.Shard{ID: id, Arbiter: n, Store: w.bucket, Peers: peers{n: n}, Era: n.replica.Era(), ColdStart: n.replica.ColdStart()}
 	n.owner = ownership.New(ownership.Options{
-		Shard: id, Arbiter: n, Store: recorder{w.bucket, n}, Peers: peers{n: n}, Clock: n, Log: slog.New(slog.DiscardHandler),
-		Period: w.period(), Epoch: n.name, EndEpoch: n.stop,
+		Shard: id, Arbiter: n, Store: recorder{w.bucket, n}, Clock: n, Log: slog.New(slog.DiscardHandler),
+		Period: w.period(), Spacing: w.period() / 10, Epoch: n.name, EndEpoch: n.stop,
+		WaitsForStore: func() bool { return !w.replicated }, Await: n.awaitClosed,
 	})
+	n.Owner = n.owner
 	n.Announce = n.owner.EnsureRecord
 	n.HostOf = func(_ context.Context, holder uint32) string { return fmt.Sprint("host", holder%3) }
 	n.collector = &collector.Collector{
@@ -323,6 +326,19 @@ func (n *node) repeat(c task.Task) {
 	}
 }
 
+// awaitClosed suspends an answer until a channel is closed, or its caller gives up.
+func (n *node) awaitClosed(_ context.Context, closed <-chan struct{}) error {
+	w := n.w
+	return await(&w.scheduler, func(done func(error)) {
+		s := &sleeper{closed, func(bool) { done(nil) }}
+		w.after(2*maxSlow, func() {
+			s.notifier = nil
+			done(context.DeadlineExceeded)
+		})
+		n.pausing = slices.DeleteFunc(append(n.pausing, s), (*sleeper).over)
+	})
+}
+
 // mostlyIdle reports whether a task can wait even longer, because it seldom has work or is woken
 // when it has some.
 func (n *node) mostlyIdle(c task.Task) bool {
@@ -337,8 +353,10 @@ func (n *node) mostlyIdle(c task.Task) bool {
 
 // keepsItsInterval reports whether a task's next interval must keep its real length.
 func (n *node) keepsItsInterval(c task.Task, err error) bool {
-	if n.w.punctual && c.Name == "write the ownership record" {
-		return true
+	if c.Name == "write the ownership record" {
+		own := n.shardHistory.state().Ownership
+		answersWait := own.Waiting && !own.Foreign && err == nil
+		return n.w.punctual || answersWait
 	}
 	return err == nil && n.w.freshLoads && c.Name == "compare loads"
 }

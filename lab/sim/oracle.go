@@ -179,6 +179,9 @@ func (o *oracle) deleteSent(id ids.Layer) {
 	if l == nil {
 		return // no reply ever named it
 	}
+	if o.w.keepsConfirmed && l.guards > 0 {
+		o.w.breach("protected layer condemned: %s is held or published, but a DELETE was sent for it", l.name)
+	}
 	o.condemned(l, "a DELETE was sent for it")
 	for _, child := range l.children {
 		if !child.deleteConfirmed {

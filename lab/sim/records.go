@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"slices"
 
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/store"
@@ -21,6 +22,11 @@ type blockClaim struct {
 func (b *bucket) recordsOf(shard ids.Shard) []string { return b.records[shard][:b.count] }
 
 func (b *bucket) Generation() int { return 0 }
+
+func (b *bucket) Buckets() int { return b.count }
+
+// NoteMissing does nothing, because no simulated node has other buckets than the rest.
+func (b *bucket) NoteMissing(ids.Shard, bool) {}
 
 func (b *bucket) Founded(_ context.Context, shard ids.Shard) (bool, error) {
 	founded := b.records[shard][0] != ""
@@ -69,12 +75,12 @@ type recorder struct {
 // WriteRecords writes to the buckets in order. A write that fails may have been lost, or may have
 // taken effect. It may also take effect much later, if the record then still has the value that was
 // read.
-func (b recorder) WriteRecords(_ context.Context, shard ids.Shard, read []store.Record, data []byte) error {
+func (b recorder) WriteRecords(_ context.Context, shard ids.Shard, read []store.Record, data []byte) ([]store.Record, error) {
 	w := b.w
 	value := string(data)
 	for i, old := range read {
 		if i > 0 && b.n.stopped {
-			return errStore
+			return nil, errStore
 		}
 		if w.ownershipChecker != nil {
 			w.ownershipChecker.recordSent(b.n, i, old.Version, value)
@@ -102,18 +108,18 @@ func (b recorder) WriteRecords(_ context.Context, shard ids.Shard, read []store.
 			if w.chance(0.6) {
 				w.after(oneOf(w, w.stall, w.late)(), func() { w.reachIf(land(), recordLandedLate) })
 			}
-			return errStore
+			return nil, errStore
 		}
 		landed := land()
 		if !landed {
-			return errStore
+			return nil, errStore
 		}
 		w.sleep(w.delay())
 		if b.fails() {
-			return errStore
+			return nil, errStore
 		}
 	}
-	return nil
+	return slices.Repeat([]store.Record{{Data: data, Version: value}}, len(read)), nil
 }
 
 // denies reports whether the store says, falsely, that an object does not exist.

@@ -4,14 +4,17 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/catalog/recovery"
 )
 
 // restarts is the script of the family Restarts. The cluster suffers power cuts, clean stops and a
 // store that gives false answers for a while. It loses no commit and has no copy, so it must keep
-// every promise with no help from an operator.
+// every promise. Only a replicated shard that has stopped uncleanly gets help from an operator.
 func (w *world) restarts() {
+	w.replicated = w.chance(0.5)
 	w.ownershipChecker = newOwnershipChecker(w)
 	w.mix.distrustStore(w)
 	w.mix.Weights["pause"] = 0
@@ -28,7 +31,7 @@ func (w *world) restarts() {
 	w.work()
 	w.endFaults()
 	w.sleep(maxSlow) // until the last false answer has been acted on
-	w.eventually(w.needsOperator)
+	w.eventually(w.needsMoreThanResuming)
 	w.bucket.lied = false
 	w.resolveOpenCalls()
 	w.finish()
@@ -39,19 +42,56 @@ func (w *world) restartSome() {
 	restart := oneOf(w, w.cutPower, w.cutPower, w.stopCleanly)
 	for _, c := range oneOf(w, w.shards, w.shards, []*shardHistory{w.anyShard()}) {
 		w.client(w.hop(), func() { restart(c) })
+		if w.replicated && !w.misled {
+			w.client(maxSlow, func() { w.resumeSoon(c) })
+		}
 	}
+}
+
+// resumeSoon ends the pause after an unclean stop as soon as it can, so that deletion still meets
+// faults. It gives up after a while.
+func (w *world) resumeSoon(c *shardHistory) {
+	for end := w.now + w.mix.Span; w.now < end; w.sleep(maxSlow / 2) {
+		if c.state().Recovery.UncleanStop {
+			w.once(w.resumeAfterUncleanStop(c))
+		}
+	}
+}
+
+func (w *world) resumeAfterUncleanStop(c *shardHistory) clientCall {
+	return clientCall{c.id, saying("ResumeCollector after an unclean stop"), func(n *node, _ moment) error {
+		_, err := n.ResumeCollector(context.Background(), &api.ResumeCollectorRequest{UncleanStop: true})
+		return err
+	}}
+}
+
+// needsMoreThanResuming is needsOperator for an operator who ends the pauses after unclean stops.
+func (w *world) needsMoreThanResuming() string {
+	for _, c := range w.shards {
+		if c.state().Recovery.UncleanStop {
+			w.once(w.resumeAfterUncleanStop(c))
+		}
+	}
+	return w.needsOperator()
 }
 
 // cutPower ends all of a shard's nodes. Their requests to the store may still land.
 func (w *world) cutPower(c *shardHistory) {
 	w.logf("%s loses power", c.name)
 	w.reach(startedCold)
+	clean := c.finalEpoch == c.ledger.guard.Epoch && !slices.ContainsFunc(w.bucket.recordsOf(c.id), isNotFinal)
+	c.mayPause = c.mayPause || w.replicated && !clean
 	w.coldStarts++
 	c.ledger.coldStart = w.coldStarts
 	c.ledger.begin()
 	for _, n := range c.nodes {
 		n.stop(errors.New("no power"))
 	}
+}
+
+func isNotFinal(value string) bool {
+	record, _ := recovery.ParseRecord(value)
+	return !record.Final
 }
 
 // stopCleanly writes a final ownership record. The shard then usually stops, whether or not the
@@ -81,8 +121,6 @@ func (w *world) needsOperator() string {
 		switch {
 		case state.Serving() != nil:
 			return fmt.Sprintf("needs an operator: shard %d says that %v", c.id, state.Serving())
-		case state.Ownership.Waiting:
-			return fmt.Sprintf("needs an operator: shard %d has not written its record since it started", c.id)
 		case state.WhyPaused() != "":
 			return fmt.Sprintf("needs an operator: shard %d is paused with %q", c.id, state.WhyPaused())
 		case state.Losses.Unaccounted > 0:

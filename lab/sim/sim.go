@@ -12,7 +12,7 @@
 // An ordinary schedule has three parts. First, clients work while faults happen (clients.go). Then
 // the faults end, and all garbage must be deleted. Last, most schedules end every reference, and
 // nothing at all may be left (heal.go). Other families of schedules add forced starts (force.go),
-// cold starts (restarts.go, waits.go) and copies of the cluster (copies.go).
+// cold starts (restarts.go, waits.go) and copies of the cluster (copies.go, rollbacks.go).
 //
 // Three checkers watch a schedule:
 //
@@ -51,13 +51,19 @@ var (
 	// Forced schedules also take shards back to earlier commits.
 	Forced = Family{(*world).forced, linkHoldLost, startedCold}
 	// Restarts are ordinary schedules with cold starts and a store that gives false answers. No
-	// operator helps.
+	// operator helps, except to end the pause that follows an unclean stop of a replicated shard.
 	Restarts = Family{(*world).restarts, startedCold, twinFounded}
 	// Copies run several histories of a shard, side by side or one after another.
 	Copies = Family{(*world).copies, twinFounded, pathCount}
 	// Waits test the wait that follows a cold start. Its progress must survive a change of leader,
 	// and must not survive another cold start.
 	Waits = Family{(*world).waits, 0, 0}
+	// Rollbacks run old disks and copies of shards whose answers wait for the store. No operator takes
+	// anything over, so the oracle stays on, and every promise must hold.
+	Rollbacks = Family{(*world).rollbacks, foreignNoticed, grantedByLoser}
+	// ReplicatedRollbacks do that to shards whose answers do not wait, or only sometimes. Those may
+	// give wrong answers, but must delete no layer that a confirmed reference keeps.
+	ReplicatedRollbacks = Family{(*world).replicatedRollbacks, foreignNoticed, grantedByLoser}
 )
 
 // Run runs the schedule that a seed chooses.
@@ -90,6 +96,11 @@ type world struct {
 	// misled is set once commits may have been lost. From then on the oracle only remembers what
 	// clients know, and its objections are ignored.
 	misled bool
+	// keepsConfirmed forbids the DELETE of a layer that a confirmed reference keeps, even once the
+	// oracle is misled.
+	keepsConfirmed bool
+	// replicated is set while answers do not wait for the ownership record.
+	replicated bool
 
 	template  *layer   // the popular parent, if there is one
 	linkHolds []string // the IDs of links' holds, seen in calls between shards
@@ -124,6 +135,7 @@ func (f Family) run(seed uint64, tracing bool) Result {
 
 // ordinary is the script of the family Ordinary.
 func (w *world) ordinary() {
+	w.replicated = w.chance(0.7)
 	w.bootstrap()
 	w.work()
 	w.heal()

@@ -39,6 +39,12 @@ func TestRestarts(t *testing.T)     { try(t, Restarts) }
 func TestCopies(t *testing.T)       { try(t, Copies) }
 func TestWaits(t *testing.T)        { try(t, Waits) }
 
+func TestASecondHistoryGivesNoWrongAnswer(t *testing.T) { try(t, Rollbacks) }
+
+func TestASecondHistoryOfAReplicatedShardDeletesNothingConfirmed(t *testing.T) {
+	try(t, ReplicatedRollbacks)
+}
+
 func try(t *testing.T, f Family) {
 	if *onlySeed != 0 {
 		r := f.Trace(*onlySeed)

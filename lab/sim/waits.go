@@ -2,12 +2,14 @@ package sim
 
 import (
 	"errors"
+	"slices"
 	"time"
 )
 
 // waits is the script of the family Waits.
 func (w *world) waits() {
 	if w.chance(0.5) {
+		w.replicated = w.chance(0.5)
 		w.restlessCluster()
 		return
 	}
@@ -40,7 +42,7 @@ func (w *world) restlessCluster() {
 
 // restartWhileLeadersMove cuts the power of all shards, and then changes their leaders so often
 // that no epoch lasts as long as the wait. Every shard must still come to write its ownership
-// record.
+// record, and one whose answers wait for the store must need no operator.
 func (w *world) restartWhileLeadersMove() {
 	const enoughMoves = 200
 	pace := w.pace
@@ -51,6 +53,9 @@ func (w *world) restartWhileLeadersMove() {
 	for moves := 0; ; moves++ {
 		w.sleep(w.period()/2 + w.upTo(2*w.period()))
 		problem := w.needsOperator()
+		if w.replicated && !slices.ContainsFunc(w.shards, func(c *shardHistory) bool { return !c.grants() }) {
+			problem = ""
+		}
 		if problem == "" && w.allKnowOfTheirStart() {
 			break
 		}
@@ -62,6 +67,7 @@ func (w *world) restartWhileLeadersMove() {
 		}
 	}
 	w.pace = pace
+	w.eventually(w.needsMoreThanResuming)
 }
 
 func (w *world) allKnowOfTheirStart() bool {

@@ -37,8 +37,11 @@ type Tap struct {
 	servers []*http.Server
 }
 
-// Presigned reports whether a request has its signature in the URL, as a host's requests do.
-func Presigned(r *http.Request) bool { return r.URL.Query().Has("X-Amz-Signature") }
+// Presigned reports whether a request is a host's: it is for a layer, and has its signature in the URL.
+// A node signs its conditional writes in the same way, but those are for no layer.
+func Presigned(r *http.Request) bool {
+	return r.URL.Query().Has("X-Amz-Signature") && strings.Contains(r.URL.Path, "/layers/")
+}
 
 // Front can be used as local.Options.Front. It starts a proxy for each store, and none for a node.
 func (t *Tap) Front(name, listen string) (string, error) {

@@ -208,6 +208,7 @@ func (r *run) start(ctx context.Context) (err error) {
 // tokens expired, full marks finished and orphan objects deleted.
 func (r *run) configure(_ int, c *config.Node) {
 	c.Replicas = r.Replicas
+	c.WaitForStore = r.WaitForStore
 	c.ReplaceAfter = 10 * time.Second
 	c.CacheMiB = 64
 	c.Collector.TokenWindow = r.TokenWindow
@@ -249,6 +250,14 @@ func (r *run) runScript(ctx context.Context, s script) error {
 	defer cancel()
 	if r.injector != nil {
 		supervisor.Go(func() { r.injector.Supervise(ctx) })
+		supervisor.Go(func() { r.injector.EndUncleanPauses(ctx) })
+	} else {
+		// Somebody else injects the faults, so the run cannot tell whether a pause has a reason.
+		supervisor.Go(func() {
+			for clock.Sleep(ctx, time.Second) {
+				r.users.EndUncleanPauses(ctx)
+			}
+		})
 	}
 	r.startUsers(ctx)
 	recovering, err := s(ctx, r)

@@ -94,8 +94,14 @@ func isDeleted(s *workload.Session, layer string) bool {
 	return a.Result == string(api.NotFound) || a.OK() && a.Layers[0].State == history.Deleted
 }
 
-func TestShortTorture(t *testing.T) {
+func TestShortTorture(t *testing.T) { shortTorture(t, "") }
+
+// When answers wait for the store, no crash may need an operator.
+func TestShortTortureWaitingForTheStore(t *testing.T) { shortTorture(t, config.WaitAlways) }
+
+func shortTorture(t *testing.T, waitForStore string) {
 	o := small(t)
+	o.WaitForStore = waitForStore
 	o.Duration = 40 * time.Second
 	o.Gap = 1500 * time.Millisecond
 	o.Spares = 1
@@ -121,7 +127,8 @@ func TestShortTortureOnPostgres(t *testing.T) {
 	}
 }
 
-// The copy reads stale records, so it grants and condemns, and only its writes can stop it.
+// The copy has condemned layers and reads stale records, so only its writes can stop it. It must
+// answer nobody, and delete nothing.
 func TestACopyRunsBesideTheOriginal(t *testing.T) {
 	if err := faults.CanClone(); err != nil {
 		testreport.CannotRun(t, err)
@@ -133,7 +140,7 @@ func TestACopyRunsBesideTheOriginal(t *testing.T) {
 	requireClean(t, o, v, err)
 	story := v.Faults[0].Detail
 	t.Log(story)
-	if !strings.Contains(story, "tried to write 2 records") || strings.Contains(story, "ended 0 ") {
+	if !strings.Contains(story, "tried to write 2 records") || strings.Contains(story, "has 0 condemned") {
 		t.Error("the copy had no reason to delete")
 	}
 }

@@ -18,6 +18,6 @@ func Own(tx *catalog.Tx) {
 
 // Cover returns the proof that a write of the ownership record would give now.
 func Cover(tx *catalog.Tx) catalog.Covered {
-	write, _ := recovery.JudgeRecords(tx, recovery.Reading{Epoch: "test"}) // with no bucket, nothing can be wrong
+	write, _ := recovery.JudgeRecords(tx, recovery.Reading{Writer: recovery.Writer{Epoch: "test"}}) // with no bucket, nothing can be wrong
 	return recovery.RecordWritten(tx, write)
 }

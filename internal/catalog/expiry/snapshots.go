@@ -84,7 +84,7 @@ func MayRetain(s *schema.State) error {
 	if why := s.WhyPaused(); why != "" {
 		return fmt.Errorf("%w with the collector: %s", ErrRetentionPaused, why)
 	}
-	if s.Recovery.NotResumed() || s.Ownership.Waiting || s.Ownership.Searching {
+	if s.Recovery.NotResumed() || s.Ownership.Waiting {
 		return fmt.Errorf("%w until the shard is sure that it has lost no commits", ErrRetentionPaused)
 	}
 	return s.Serving()

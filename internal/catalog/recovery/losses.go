@@ -212,7 +212,7 @@ func acceptMissing(tx *catalog.Tx, id ids.Layer, f schema.Finding) {
 }
 
 func beginRepair(tx *catalog.Tx) {
-	if !tx.State.Recovery.Recovering() {
+	if !tx.State.Recovery.StopsGrants() {
 		enterPhase(tx, schema.PhaseRepairing, acceptedPause)
 	}
 }

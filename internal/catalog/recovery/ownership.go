@@ -1,7 +1,6 @@
 package recovery
 
 import (
-	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -20,10 +19,16 @@ import (
 // condition that they have not changed. Only a history that contains the named
 // commit can do that, and a shard deletes only what it condemned before a commit
 // that has reached the records. Package ownership does the reading and writing.
+//
+// Disks that lack only the commits since the last record look like the right ones. So
+// a shard either answers nothing until a record names its commit, and then marks its
+// records as complete, or it pauses deletion when it starts cold under a record that is
+// neither complete nor final. The record decides that, and not the shard's present
+// setting, so the setting may change at any time.
 
 // These say why a shard may not write its record yet.
 var (
-	ErrRecordMissing = errors.New("a bucket says that the shard's ownership record does not exist")
+	ErrRecordMissing = errors.New("a bucket says that the shard's ownership record does not exist, or has a damaged one")
 	ErrRecordStale   = errors.New("a bucket has an older ownership record than the shard has written, so it is a copy or has been rolled back")
 	ErrMustWait      = errors.New("the shard leaves time for a running original to write first")
 
@@ -38,6 +43,8 @@ type Record struct {
 	Generation int    `json:"generation"`        // how many restores came before the writer
 	Final      bool   `json:"final,omitempty"`   // the writer had stopped granting
 	Buckets    int    `json:"buckets,omitempty"` // how many the repository has, in case their markers are lost
+	// Complete says that no later commit is answered until this record has been replaced.
+	Complete bool `json:"complete,omitempty"`
 }
 
 // ParseRecord reads a record. Anything else that a store may return is an error.
@@ -62,10 +69,6 @@ func NoteColdStart(tx *catalog.Tx, coldStart uint64) {
 	if o := &tx.State.Ownership; o.ColdStart != coldStart {
 		o.ColdStart = coldStart
 		doubtHistory(tx.State)
-		if !tx.State.Recovery.Recovering() { // A recovery makes the search unnecessary.
-			o.Searching = true
-			o.Unissued = cmp.Or(o.Unissued, tx.State.NextSerial())
-		}
 	}
 }
 
@@ -106,11 +109,19 @@ func accepts(o *schema.Ownership, bucket int, value string) bool {
 // StopGranting ends this epoch's grants, and makes its later records final.
 func StopGranting(tx *catalog.Tx) { tx.State.Ownership.Stopping = true }
 
-// A Reading is what a leader has read from the buckets, and what it knows of itself.
-type Reading struct {
-	Values     []string // one for each bucket; empty where it said that there is no record
+// A Writer is what a leader says of itself in its records.
+type Writer struct {
 	Epoch      string
 	Generation int
+	Buckets    int
+	// Complete says that its answers wait for its records.
+	Complete bool
+}
+
+// A Reading is what a leader has read from the buckets, and what it knows of itself.
+type Reading struct {
+	Writer
+	Values []string // one for each bucket; empty where it said that there is no record
 	// These are about the wait after a cold start, and are from before the read.
 	Wait       uint64        // its number
 	Waited     time.Duration // in this epoch and the earlier ones
@@ -131,9 +142,11 @@ type RecordWrite struct {
 // and may be replaced, it prepares the next value.
 func JudgeRecords(tx *catalog.Tx, read Reading) (RecordWrite, error) {
 	o := &tx.State.Ownership
-	var absent bool // Some bucket has no record, and no operator has accepted that.
-	var old bool    // Some record is from before this start, and its writer may still be running.
-	var stale bool  // Some bucket has an older record than one that it has confirmed.
+	var absent bool  // Some bucket has no record, and no operator has accepted that.
+	var old bool     // Some record is from before this start, and its writer may still be running.
+	var stale bool   // Some bucket has an older record than one that it has confirmed.
+	var damaged bool // Some bucket has something else in the record's place.
+	var unclean bool // Commits may have been answered after some record from before this start.
 	for bucket, value := range read.Values {
 		if value == "" {
 			absent = absent || !accepts(o, bucket, value)
@@ -141,7 +154,8 @@ func JudgeRecords(tx *catalog.Tx, read Reading) (RecordWrite, error) {
 		}
 		record, err := ParseRecord(value)
 		if err != nil && !accepts(o, bucket, value) {
-			return RecordWrite{}, err
+			damaged = true
+			continue
 		}
 		own := inHistory(tx, record)
 		if !own && !accepts(o, bucket, value) {
@@ -154,6 +168,7 @@ func JudgeRecords(tx *catalog.Tx, read Reading) (RecordWrite, error) {
 		stale = stale || own && record.Number < read.WrittenBefore && !accepts(o, bucket, value)
 		writtenSinceStart := own && record.Number > o.StartedAt
 		old = old || !writtenSinceStart && !record.Final
+		unclean = unclean || own && !writtenSinceStart && !record.Final && !record.Complete
 		if record.Block > tx.State.Serials.Block() {
 			tx.State.Serials.LowestBlock = max(tx.State.Serials.LowestBlock, record.Block+1)
 		}
@@ -163,29 +178,50 @@ func JudgeRecords(tx *catalog.Tx, read Reading) (RecordWrite, error) {
 		return RecordWrite{}, schema.ErrForeign
 	case stale:
 		return RecordWrite{}, ErrRecordStale
-	case absent && o.Founded:
+	case damaged, absent && o.Founded:
 		return RecordWrite{}, ErrRecordMissing
 	}
 	if !absent {
-		if !o.Founded {
-			o.Wait.Poll = schema.Poll{} // No pins were repeated to it before it was founded.
-		}
 		o.Founded = true
 		o.Unchecked = false
 	}
-	noteReading(o, read)
-	// No other shard can join, and so none can confirm, until shard 0 has been founded.
-	awaitsOthers := !o.Wait.Poll.Done && (o.Founded || tx.Shard != 0)
-	if o.Waiting && old && (!o.Wait.Confirmed || awaitsOthers) {
+	if o.Waiting && unclean {
+		noteUncleanStop(tx)
+	}
+	thisWait := read.Wait == o.Wait.Number
+	if o.Waiting && thisWait {
+		o.Wait.Time = max(o.Wait.Time, read.Waited)
+	}
+	if o.Waiting && old && !(thisWait && read.LongEnough) {
 		return RecordWrite{}, ErrMustWait
 	}
+	return prepareRecord(tx, read.Writer), nil
+}
+
+// prepareRecord makes a record that names this decision's commit.
+func prepareRecord(tx *catalog.Tx, w Writer) RecordWrite {
+	o := &tx.State.Ownership
 	o.Number++
-	tx.PutRow(schema.EpochKey(read.Epoch), &schema.Pointer{To: o.Number})
+	tx.PutRow(schema.EpochKey(w.Epoch), &schema.Pointer{To: o.Number})
 	next := Record{
-		Epoch: read.Epoch, Number: o.Number, Block: tx.State.Serials.Block(), Generation: read.Generation, Final: o.Stopping,
-		Buckets: len(read.Values),
+		Epoch: w.Epoch, Number: o.Number, Block: tx.State.Serials.Block(), Generation: w.Generation, Final: o.Stopping,
+		Buckets: w.Buckets, Complete: w.Complete,
 	}
-	return RecordWrite{Record: next, covers: tx.State.NextSerial()}, nil
+	if next.Complete || next.Final {
+		o.LastComplete = o.Number
+	}
+	return RecordWrite{Record: next, covers: tx.State.NextSerial()}
+}
+
+// RecordForAnswer is part of each decision whose result leaves the shard. It returns the record
+// that must be in the buckets before the result may be told, unless a later one is there. The
+// record's number is 0 if the answer need not wait.
+func RecordForAnswer(tx *catalog.Tx, w Writer) Record {
+	o := &tx.State.Ownership
+	if !w.Complete && o.Written > o.LastComplete {
+		return Record{}
+	}
+	return prepareRecord(tx, w).Record
 }
 
 // inHistory reports whether this history contains the commit that prepared a record.
@@ -204,7 +240,6 @@ func RecordWritten(tx *catalog.Tx, w RecordWrite) catalog.Covered {
 	o.Founded = true
 	o.Unchecked = false
 	o.Waiting = false
-	endSearch(o)
 	o.Accepted = ""
 	o.Written = max(o.Written, w.Number)
 	return catalog.NewCovered(w.covers)

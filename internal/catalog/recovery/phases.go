@@ -15,7 +15,6 @@ const (
 	restoredPause  = "restored from a backup; run tidemark fsck, and then gc resume --restored"
 	forcedPause    = "alarm: the shard was forced to start or lost a majority of its disks, and may have forgotten holds and snapshots"
 	takenOverPause = "alarm: the shard took the bucket over from another history, and lacks that history's holds and snapshots"
-	forgottenPause = "alarm: the shard has lost commits, as on old disks or an old copy of the database, and may have forgotten holds and snapshots"
 	acceptedPause  = "an operator accepted the loss of layers; run tidemark fsck, and then gc resume"
 )
 
@@ -33,7 +32,6 @@ func EnterEra(tx *catalog.Tx, era uint64) {
 func goBack(tx *catalog.Tx, pause string) {
 	s := tx.State
 	doubtHistory(s)
-	endSearch(&s.Ownership) // A recovery makes the search unnecessary.
 	enterPhase(tx, schema.PhaseScanning, pause)
 	s.Recovery.Before = s.NextSerial()
 	s.Reconcile.After = 0
@@ -47,6 +45,7 @@ func goBack(tx *catalog.Tx, pause string) {
 func enterPhase(tx *catalog.Tx, p schema.Phase, pause string) {
 	s := tx.State
 	s.Recovery.Phase = p
+	s.Recovery.Granting = false
 	noteChange(tx)
 	addPause(s, pause)
 }
@@ -56,7 +55,7 @@ func noteChange(tx *catalog.Tx) { tx.State.Recovery.Version = tx.NewSerial() }
 
 // MayScan reports whether a recovering shard may look for its layers. It must have
 // written its record first, or the history before it could still be deleting (I15).
-func MayScan(s *schema.State) bool { return s.Serving() == nil && !s.Ownership.Waiting }
+func MayScan(s *schema.State) bool { return s.Serving() == nil }
 
 // NoteGoingBack records that some shard has gone back in time.
 func NoteGoingBack(tx *catalog.Tx) {
@@ -65,24 +64,19 @@ func NoteGoingBack(tx *catalog.Tx) {
 	}
 }
 
-// NoteLostCommits records that the search after a cold start has found a trace of commits that
-// the ownership record never named. Deletion waits for an operator, as after a recovery. Those
-// commits cannot have deleted anything, so the shard need not scan the bucket, and it goes on
-// granting.
-func NoteLostCommits(tx *catalog.Tx) {
-	if !tx.State.Recovery.NotResumed() {
-		enterPhase(tx, schema.PhaseRecovered, forgottenPause)
-	}
-}
-
-// NoteBrokenLink handles another shard's live link to a parent here whose chain is not whole. A
-// link becomes live only once its parent is sealed. So if the parent is open or was never issued,
-// this shard has lost commits. In any other case a different shard has: either the link's shard
-// has forgotten that it released the link, or the shard of an ancestor has lost that ancestor.
-func NoteBrokenLink(tx *catalog.Tx, parent ids.Layer) {
-	l, found := tx.LayerOrLink(parent.Serial)
-	if found && l.State == schema.Open || !tx.WasIssued(parent.Serial) {
-		NoteLostCommits(tx)
+// noteUncleanStop records that the shard may have lost commits that it had answered, and that no
+// ownership record names. Deletion waits for an operator, and the shards repeat what they had asked
+// of each other. Those commits cannot have deleted anything, so the shard need not scan the bucket,
+// and it goes on granting.
+func noteUncleanStop(tx *catalog.Tx) {
+	r := &tx.State.Recovery
+	// A shard that has yet to scan has granted nothing since it went back, and is paused for that.
+	r.UncleanStop = r.UncleanStop || r.Scanned()
+	r.Before = tx.State.NextSerial()
+	noteChange(tx)
+	if !r.Recovering() {
+		r.Phase = schema.PhaseRepairing
+		r.Granting = true
 	}
 }
 
@@ -114,6 +108,20 @@ func End(tx *catalog.Tx, restoreAccepted bool) error {
 	}
 	*r = schema.Recovery{Version: r.Version}
 	return nil
+}
+
+// EndUncleanStop ends the pause that an unclean stop began, and no other. If an alarm has paused
+// the shard too, the recovery may be that alarm's, and lasts until the collector is resumed.
+func EndUncleanStop(tx *catalog.Tx) error {
+	s := tx.State
+	if s.Recovery.Recovering() {
+		return schema.ErrRecovering
+	}
+	s.Recovery.UncleanStop = false
+	if s.Paused != s.OperatorsPause {
+		return nil
+	}
+	return End(tx, false)
 }
 
 // A LinkHold is the hold of another shard's link.

@@ -1,7 +1,6 @@
 package recovery
 
 import (
-	"bytes"
 	"math"
 	"slices"
 
@@ -75,31 +74,6 @@ func Repair(tx *catalog.Tx, from []byte, limit int) (page RepairPage) {
 		page.Intent = tx.NewSerial()
 	}
 	return page
-}
-
-// LiveLinksTo returns the pins of the live links whose parents are on one shard, among
-// about limit links from a page's Next. Nil starts with the first.
-func LiveLinksTo(tx *catalog.Tx, shard ids.Shard, from []byte, limit int) (page RepairPage) {
-	links := schema.Table(schema.TableLinkTo).Shard(shard)
-	if bytes.Compare(from, links) < 0 {
-		from = links
-	}
-	keys := tx.Keys(from, links.End(), limit)
-	if len(keys) == limit {
-		page.Next = keys[limit-1].Tag(0)
-	}
-	for _, k := range keys {
-		link, _ := tx.LinkTo(ids.Layer{Shard: shard, Serial: k.LastSerial()})
-		if link.State == schema.Sealed {
-			page.Links = append(page.Links, repairLink(tx, k))
-		}
-	}
-	return page
-}
-
-// ParentMissing reports whether a link's parent was not whole when its pin was last repeated.
-func ParentMissing(v *schema.View, pin catalog.LinkPin) bool {
-	return v.Has(schema.MissingKey(pin.Parent))
 }
 
 // repairLink returns a link's pin, with a new token if the old one is from before the shard went

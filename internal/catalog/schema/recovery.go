@@ -26,13 +26,19 @@ type Recovery struct {
 	Layers, Snapshots, Holds, Names int64
 	// Restored says that a restore is among the causes, which the resume must acknowledge.
 	Restored bool
+	// UncleanStop pauses deletion after a cold start at which the shard could not tell whether its
+	// disks lack commits that were answered (I15).
+	UncleanStop bool
+	// Granting says that the present rounds have no other cause than that. Most likely nothing was
+	// lost, so the shard grants during them.
+	Granting bool
 
 	Phase  Phase  // 0 once deletion has been resumed
 	Before uint64 // the serials from before the shard went back are below this
 }
 
 func (r *Recovery) fields(c *codec) {
-	c.flags(&r.Restored)
+	c.flags(&r.Restored, &r.UncleanStop, &r.Granting)
 	number(c, &r.Phase)
 	number(c, &r.Before)
 	number(c, &r.Version)
@@ -47,6 +53,22 @@ func (r Recovery) GoneBack() bool { return r.Version != 0 }
 
 // Recovering reports whether the shard may still disagree with others, or with the bucket.
 func (r Recovery) Recovering() bool { return r.Phase == PhaseScanning || r.Phase == PhaseRepairing }
+
+// StopsGrants reports whether the shard must finish recovering before it grants again.
+func (r Recovery) StopsGrants() bool { return r.Recovering() && !r.Granting }
+
+// uncleanStop says why an unclean stop has paused deletion, if one has.
+func (r Recovery) uncleanStop() string {
+	if !r.UncleanStop {
+		return ""
+	}
+	reason := "the shard has started after an unclean stop, and cannot tell whether its disks were rolled back; " +
+		"if they were not, run tidemark gc resume --unclean-stop"
+	if r.Recovering() {
+		reason += " (it is not settled yet, which needs every other shard)"
+	}
+	return reason
+}
 
 // Scanned reports whether the rows have been compared with the bucket.
 func (r Recovery) Scanned() bool { return r.Phase != PhaseScanning }

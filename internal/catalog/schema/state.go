@@ -1,9 +1,10 @@
 package schema
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 
 	"github.com/tidemark/tidemark/internal/engine"
 	"github.com/tidemark/tidemark/internal/ids"
@@ -97,7 +98,7 @@ func (s *State) fields(c *codec) {
 	number(c, &s.Version)
 	c.flags(&s.Ready)
 	s.Recovery.fields(c)
-	s.Ownership.fields(c)
+	s.Ownership.fields(c, s.Version)
 	s.Losses.fields(c)
 	s.Recent.fields(c)
 	s.Serials.fields(c)
@@ -145,12 +146,11 @@ func (s *State) WhyPaused() string {
 	switch {
 	case s.Ownership.Foreign:
 		return "another history of this shard owns the bucket"
-	case s.Recovery.Recovering():
+	case s.Recovery.StopsGrants():
 		return "it is not settled, and grants nothing; " + s.Paused
-	case s.Paused != "" && s.Losses.Alarms > 0:
-		return s.Losses.alarm() + "; besides, " + s.Paused
 	}
-	return cmp.Or(s.Paused, s.Losses.alarm())
+	reasons := []string{s.Losses.alarm(), s.Paused, s.Recovery.uncleanStop()}
+	return strings.Join(slices.DeleteFunc(reasons, func(reason string) bool { return reason == "" }), "; besides, ")
 }
 
 // ErrFormat means that the rows were written in a format that this binary does not read.
@@ -184,7 +184,7 @@ func (s *State) Decode(data []byte) error {
 // PausedTwice reports whether both an operator and an alarm have stopped deletion.
 // Whoever ends the operator's pause, perhaps a script, may not know of the alarm.
 func (s *State) PausedTwice() bool {
-	return s.OperatorsPause != "" && (s.Paused != s.OperatorsPause || s.Losses.Alarms > 0)
+	return s.OperatorsPause != "" && (s.Paused != s.OperatorsPause || s.Losses.Alarms > 0 || s.Recovery.UncleanStop)
 }
 
 // HasState reports whether a shard has served, or has been imported whole.

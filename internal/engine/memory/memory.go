@@ -67,6 +67,9 @@ func (s *Shard) Era() uint64 { return 0 }
 // ColdStart implements engine.Shard.
 func (s *Shard) ColdStart() uint64 { return s.coldStart }
 
+// Voters implements engine.Shard.
+func (s *Shard) Voters() int { return 1 }
+
 // Commit implements engine.Shard.
 func (s *Shard) Commit(guard engine.Guard, batch *engine.Batch) func() error {
 	err := s.commit(guard, batch)

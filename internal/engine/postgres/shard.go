@@ -63,6 +63,9 @@ func (s *shard) ColdStart() uint64 {
 	return s.lastColdStart
 }
 
+// Voters implements engine.Shard. A standby that is promoted may lack commits, so none counts.
+func (s *shard) Voters() int { return 1 }
+
 // Begin implements engine.Shard. Each epoch has a connection of its own, so
 // that a commit whose outcome is unknown is the last of its epoch.
 func (s *shard) Begin(ctx context.Context) (uint64, error) {

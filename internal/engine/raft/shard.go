@@ -62,6 +62,9 @@ func (s *shard) Begin(ctx context.Context) (uint64, error) {
 // ColdStart implements engine.Shard.
 func (s *shard) ColdStart() uint64 { return s.coldStart.Load() }
 
+// Voters implements engine.Shard.
+func (s *shard) Voters() int { return len(s.r.k.members().Voters) }
+
 // Commit implements engine.Shard. On a full disk it still takes empty batches,
 // so that reads can be confirmed.
 func (s *shard) Commit(guard engine.Guard, batch *engine.Batch) func() error {

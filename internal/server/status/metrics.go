@@ -66,6 +66,7 @@ func (m metrics) shard(ctx context.Context, s sink, id ids.Shard) {
 	s.gauge("snapshots", "Snapshots that are not deleted.", float64(c.Snapshots))
 	s.gauge("holds", "Active holds, those of links too.", float64(c.Holds))
 	s.gauge("collector_paused", "1 while an operator or an alarm has stopped deletion.", oneIf(c.Paused != ""))
+	s.gauge("unclean_stop", "1 while deletion is paused because the shard has started after an unclean stop.", oneIf(c.UncleanStop))
 	s.gauge("proposed_layers", "Layers that wait for the recheck, up to 100,000.", float64(c.Proposed))
 	s.gauge("delete_backlog_layers", "Condemned layers and links that wait to be deleted, up to 100,000 of each.", float64(c.Condemned))
 	s.gauge("oldest_garbage_seconds", "The longest that anything has waited in those queues.", float64(c.OldestGarbageMs)/1000)

@@ -20,9 +20,10 @@ func (t trial) replace() {
 	t.want("read before the create", err, store.ErrMissing)
 	t.want("create", t.Create(t.ctx, key, []byte("first")), nil)
 	first := t.version(key)
-	t.want("replace", t.Replace(t.ctx, key, []byte("second"), first), nil)
+	told, err := t.Replace(t.ctx, key, []byte("second"), first)
+	t.want("replace", err, nil)
 	for _, stale := range []string{first, ""} {
-		err := t.Replace(t.ctx, key, []byte("third"), stale)
+		_, err := t.Replace(t.ctx, key, []byte("third"), stale)
 		if err == nil {
 			t.Fatalf("a write with the stale version %q succeeded", stale)
 		}
@@ -30,8 +31,11 @@ func (t trial) replace() {
 	t.wantBytes(key, []byte("second"))
 
 	second := t.version(key)
+	if told != "" && told != second {
+		t.Fatalf("a write said that the version is %q, and a read that it is %q", told, second)
+	}
 	t.want("delete", t.Delete(t.ctx, []string{key})[0], nil)
-	err = t.Replace(t.ctx, key, []byte("fourth"), second)
+	_, err = t.Replace(t.ctx, key, []byte("fourth"), second)
 	if err == nil {
 		t.Fatal("a deleted object was replaced")
 	}
@@ -48,7 +52,7 @@ func (t trial) replaceRace() {
 		for racer := range cap(winners) {
 			racers.Go(func() {
 				data := fmt.Append(nil, round, racer)
-				err := t.Replace(t.ctx, key, data, version)
+				_, err := t.Replace(t.ctx, key, data, version)
 				if err == nil {
 					winners <- data
 				}

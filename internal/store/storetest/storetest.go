@@ -366,7 +366,7 @@ func WantUndecided(ctx context.Context, t *testing.T, b store.Bucket) {
 		"Verify": b.Verify(ctx, key, 0, [32]byte{}),
 		"Delete": b.Delete(ctx, []string{key})[0],
 	}
-	errs["Replace"] = b.Replace(ctx, key, []byte("data"), "version")
+	_, errs["Replace"] = b.Replace(ctx, key, []byte("data"), "version")
 	_, _, errs["Read"] = b.Read(ctx, key)
 	_, errs["Open"] = b.Open(ctx, key)
 	_, _, errs["List"] = b.List(ctx, "storetest/", "")

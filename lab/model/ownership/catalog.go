@@ -11,7 +11,7 @@ func (m *model) grants(h *history) bool {
 	case !h.owned:
 		return m.is(founderGrants)
 	}
-	return !h.unchecked || m.is(grantAtOnce) || h.foreign
+	return !h.unchecked && h.waitsSince == 0 || m.is(grantAtOnce) || h.foreign
 }
 
 // usable says whether a layer may get a new reference.
@@ -45,7 +45,7 @@ func (m *stepper) decide(text string, i int, k keys, fair bool) (*state, *histor
 
 func (m *stepper) hostSteps(i int) {
 	h := &m.from.h[i]
-	for k := range (h.held &^ L).each {
+	for k := range (h.held &^ L &^ h.lasting).each {
 		if m.grants(h) {
 			_, h := m.decide("releases", i, k, true)
 			h.held &^= k
@@ -77,7 +77,6 @@ func (m *stepper) hostSteps(i int) {
 		s, h := m.step("claims a block of serials", i, 0, false)
 		h.next = [2]keys{X, Z}[s.blocks]
 		s.blocks++
-		m.useBlock(h)
 	} else if k := h.next; k != 0 {
 		s, h := m.decide("adds the layer", i, k, false)
 		if s.used&k != 0 && m.check&uniqueIDs != 0 {
@@ -93,26 +92,15 @@ func (m *stepper) hostSteps(i int) {
 		if k == X {
 			h.next = Y
 		}
-		m.useBlock(h)
 		if k == Y || k == X && m.is(wholeBlockIsOurs) {
 			h.ranges |= X | Y
 		}
 	}
 }
 
-// useBlock records in the catalog which serial numbers of the block are still unused.
-func (m *model) useBlock(h *history) {
-	if m.search {
-		h.unissued = h.next
-		if h.next == X {
-			h.unissued |= Y
-		}
-	}
-}
-
 func (m *stepper) collectorSteps(i int) {
 	h := &m.from.h[i]
-	if !m.collects(h) || h.wait.searching && !m.searchesWithout(condemnsWhileSearching) {
+	if !m.collects(h) || h.waitsSince != 0 && !m.is(condemnsWhileWaiting) {
 		return
 	}
 	rows := h.open | h.live | h.condemned

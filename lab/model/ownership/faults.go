@@ -39,6 +39,11 @@ func (m *model) start() (s state) {
 		}
 		h := &s.h[2*shard]
 		*h = history{status: running, shard: shard, head: s.after(0), owned: !m.founding}
+		if m.answers == alwaysWait {
+			h.waitsForStore = true
+			h.promised = true
+			s.complete |= 1 << h.head
+		}
 		for store := range uint8(3) {
 			if !m.founding && (store < m.records() || store == 2 && m.privateBucket) {
 				s.record[shard][store] = h.head
@@ -80,6 +85,7 @@ func (whole *model) steps(from *state, emit func(label, *state)) {
 			continue
 		}
 		m.hostSteps(i)
+		m.answerSteps(i)
 		m.collectorSteps(i)
 		if h.shard == shardB {
 			m.linkSteps(i)
@@ -173,7 +179,6 @@ func (m *stepper) copyDisks(from, to int) {
 	if m.is(blockOnDisk) {
 		s.h[to].next = h.next
 	}
-	s.traceable = h.unissued
 	if m.timed {
 		s.clock[h.shard] = armed
 	}
@@ -187,6 +192,7 @@ func (m *stepper) stop(s *state, i int) {
 	h.next = 0
 	h.stopping = false
 	h.warm = false
+	h.unanswered = false
 	h.waitsSince = 0
 	m.forgetProgress(h)
 	h.ticket = noTicket
@@ -202,11 +208,8 @@ func (m *stepper) coldStart(s *state, i int) {
 	h.status = running
 	h.unchecked = true
 	// In the other shapes no time is assumed, so a wait could end at once.
-	if (m.timed || m.search || m.check&progress != 0) && !m.is(noWait) {
+	if (m.timed || m.answers != 0 || m.check&progress != 0) && !m.is(noWait) {
 		m.beginWait(s, h)
-	}
-	if m.search && h.recovery != fencing && h.recovery != scanning {
-		m.beginSearch(h)
 	}
 	m.beginEpoch(s, h)
 }
@@ -260,8 +263,6 @@ func (m *stepper) startSteps(i int) {
 		}
 		if way&(forced|restored) != 0 || way == blank && !m.is(blankGoesOn) {
 			h.recovery = fencing
-			h.wait.searching = false // a recovery does more
-			h.wait.unlisted = 0
 		}
 	}
 }

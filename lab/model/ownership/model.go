@@ -31,13 +31,12 @@ type shape struct {
 	lateWrites      int  // how many abandoned writes can be on their way at once
 	forgetOvertaken bool // forget late writes that could land only if the record returned to an old value (ABA)
 	false404        bool
-	shardDown       bool // the original's shard A can stay down
-	restarts        bool // the original can stop cleanly, and start again
-	copyStartsLast  bool // the copy starts when the original has granted a pin and stopped
-	timed           bool // a running original gets a write through during the copy's wait
-	restless        bool // the leader moves after every step of the wait
-	search          bool // a cold start is followed by the search for lost commits
-	searchWithout   searchRules
+	shardDown       bool  // the original's shard A can stay down
+	restarts        bool  // the original can stop cleanly, and start again
+	copyStartsLast  bool  // the copy starts when the original has granted a pin and stopped
+	timed           bool  // a running original gets a write through during the copy's wait
+	restless        bool  // the leader moves after every step of the wait
+	answers         uint8 // whether answers wait for the record; 0 leaves answers and the pause out
 	oneCut          bool  // the original's shard A loses power once
 	coarse          bool  // a read and its judgement are one step, and no reply is lost
 	unsealed        bool  // the layers begin open and held, and are sealed later
@@ -98,29 +97,25 @@ const (
 	grantAtOnce             // a cold start grants before it has read the record
 	noWait                  // a cold start writes at once
 	markEndsWait            // a start that has seen a final value may replace any value at once
-	shardsDecideAlone       // the wait ignores the other shards
-	silenceIsAnAnswer       // the wait ignores a shard that does not answer
-	answersWithoutReading   // a shard answers "not foreign" without a recent read
 	timePerEpoch            // each epoch counts the wait from the beginning
-	confirmationPerEpoch    // a new epoch forgets that the record was found after the wait
-	answersPerEpoch         // a new epoch forgets which shards have answered
 	startKeepsTime          // a cold start or a takeover keeps the time that was waited before it
-	startKeepsConfirmation  // a cold start keeps the confirmation from before it
-	startKeepsAnswers       // a cold start keeps the answers from before it
 	takeoverFlag            // a takeover accepts any record, until a write succeeds
 	noRecordAcceptedForEver // the acceptance of a missing record outlives the write that follows
 	checkBeforeTakeover     // recovery checks the bucket before it has the record
+
+	// I15: old disks delete nothing that was answered.
+	answersAtOnce        // a shard that marks its records as complete does not wait for them
+	answersOnFailure     // an answer that has waited is given although its write has failed
+	answersUnderComplete // a shard that has stopped waiting answers while a complete or final record stands
+	noPause              // a cold start never pauses deletion
+	pauseBySetting       // the present setting decides on the pause, and not the record
+	noRepeatedPins       // the other shards do not repeat their links' pins during the pause
+	condemnsWhileWaiting // a shard condemns before it has judged its record
 )
 
-// searchRules is a set of changes that each break one rule of the search for lost commits after a
-// cold start.
-type searchRules uint8
-
+// These are the values of shape.answers.
 const (
-	noListing              searchRules = 1 << iota // the rest of the shard's block is not listed
-	anyLaterObject                                 // any object that the shard has not issued counts as a trace
-	noRepeatedPins                                 // the other shards do not repeat their links' pins
-	condemnsWhileSearching                         // only deletion waits for the search
-	brokenLinkIgnored                              // a link whose parent the shard has lost does not pause it
-	anyBrokenLink                                  // any link whose parent is not whole counts as a trace
+	alwaysWait = iota + 1
+	neverWait
+	switching // the setting can change at any time
 )

@@ -70,13 +70,13 @@ var (
 	restless  = shape{twoShards: true, powerCuts: true, restless: true, coarse: true, check: progress}
 	liveAgain = shape{twoShards: true, copied: ways(beside, beside), oneCut: true, shardDown: true, timed: true, coarse: true, check: originalStays}
 
-	// The search for lost commits.
-	searchUploads      = shape{layers: P, newLayers: true, copied: ways(oldDisks, 0), search: true, coarse: true, check: tracedKept}
-	searchBesideCopy   = shape{newLayers: true, copied: ways(beside, 0), oneCut: true, search: true, coarse: true}
-	searchLink         = shape{layers: P, twoShards: true, copied: ways(oldDisks, 0), search: true, failovers: true, coarse: true, check: linksToo | parentKept}
-	searchSeal         = shape{layers: P, unsealed: true, twoShards: true, copied: ways(oldDisks, 0), search: true, coarse: true, check: parentKept}
-	searchBesideForced = shape{layers: P, twoShards: true, copied: ways(0, forced), oneCut: true, search: true, coarse: true}
-	searchHealthy      = shape{layers: P, twoShards: true, powerCuts: true, restless: true, search: true, coarse: true, check: progress}
+	// Old disks and copies that lack commits which were answered.
+	answered          = shape{layers: P, copied: ways(beside|oldDisks, 0), failovers: true, powerCuts: true, lateWrites: 1, forgetOvertaken: true, coarse: true, check: toldKept}
+	answeredTwice     = shape{layers: P, twoBuckets: true, copied: ways(oldDisks, 0), coarse: true, check: toldKept}
+	answeredAfterStop = shape{layers: P, copied: ways(oldDisks, 0), restarts: true, failovers: true, answers: neverWait, check: toldKept}
+	lostLink          = shape{layers: P, twoShards: true, copied: ways(oldDisks, 0), failovers: true, coarse: true, answers: neverWait, check: linksToo | parentKept}
+	lostSeal          = shape{layers: P, unsealed: true, twoShards: true, copied: ways(oldDisks, 0), coarse: true, answers: neverWait, check: parentKept}
+	crashes           = shape{layers: P, twoShards: true, powerCuts: true, restless: true, coarse: true, check: progress}
 
 	// Findings, their acceptance, and a record that somebody deletes.
 	acceptOrphans   = shape{newLayers: true, copied: ways(beside, 0), acceptance: true, coarse: true}
@@ -92,8 +92,8 @@ var (
 	denialPaused = shape{layers: P, twoShards: true, copied: ways(0, blank), earlyTickets: true, coarse: true, check: untilResume}
 )
 
-func (s shape) without(r searchRules) shape {
-	s.searchWithout = r
+func (s shape) answering(how uint8) shape {
+	s.answers = how
 	return s
 }
 
@@ -151,12 +151,14 @@ var cases = []testCase{
 	{"holds/stopped", stopped, 0, ""},
 	{"holds/restless", restless, 0, ""},
 	{"holds/liveAgain", liveAgain, 0, ""},
-	{"holds/searchUploads", searchUploads, 0, ""},
-	{"large/holds/searchBesideCopy", searchBesideCopy, 0, ""},
-	{"holds/searchLink", searchLink, 0, ""},
-	{"holds/searchSeal", searchSeal, 0, ""},
-	{"large/holds/searchBesideForced", searchBesideForced, 0, ""},
-	{"holds/searchHealthy", searchHealthy, 0, ""},
+	{"holds/answersWait", answered.answering(alwaysWait), 0, ""},
+	{"holds/answersDoNotWait", answered.answering(neverWait), 0, ""},
+	{"large/holds/settingChanges", answered.answering(switching), 0, ""},
+	{"holds/settingChangesTwoBuckets", answeredTwice.answering(switching), 0, ""},
+	{"holds/answeredAfterStop", answeredAfterStop, 0, ""},
+	{"holds/lostLink", lostLink, 0, ""},
+	{"holds/lostSeal", lostSeal, 0, ""},
+	{"holds/crashesNeedNoOperator", crashes.answering(alwaysWait), 0, ""},
 	{"holds/acceptStrays", acceptOrphans, 0, ""},
 	{"holds/acceptMarks", acceptMarks, 0, ""},
 	{"holds/acceptLink", acceptLink, 0, ""},
@@ -186,7 +188,6 @@ var cases = []testCase{
 	{"without/releaseUnrecorded", linkBackB, releaseUnrecorded, lostBytes},
 	{"without/denyUnrecorded", linkBackB, denyUnrecorded, lostBytes},
 	{"without/foreignStillGrants", rollback.with(everyGrant), foreignStillGrants, badPin},
-	{"without/shardsDecideAlone", liveShards.with(originalStays), shardsDecideAlone, displaced},
 	{"without/verdictOutsideCommit", healthy, verdictOutsideCommit, falseAlarm},
 	{"without/refusalIsForeign", healthy, refusalIsForeign, falseAlarm},
 	{"without/absentIsForeign", healthy, absentIsForeign, falseAlarm},
@@ -201,25 +202,20 @@ var cases = []testCase{
 	// Either of these two rules protects a parent that is sealed and only marked.
 	{"without/missingRefusesLink", linkForceA, missingRefusesLink | resumeBeforeAcceptance, lostBytes},
 	{"without/noCommitFirst", live.with(originalStays), noCommitFirst, displaced},
-	{"without/noStopMark", stopped, noStopMark, displaced},
 	{"without/grantAtOnce", rollback.with(everyGrant), grantAtOnce, badPin},
 	{"without/oneBatch", healthyChain, oneBatch, notLeaves},
 	{"without/releaseBeforeChildren", healthyLink, releaseBeforeChildren, notLeaves},
 	{"without/grantsWhileStopping", stopped, grantsWhileStopping, displaced},
-	{"without/silenceIsAnAnswer", liveShards.with(originalStays), silenceIsAnAnswer, displaced},
-	{"without/answersWithoutReading", liveShards.with(originalStays), answersWithoutReading, displaced},
 	{"without/timePerEpoch", restless, timePerEpoch, stuck},
-	{"without/confirmationPerEpoch", restless, confirmationPerEpoch, stuck},
-	{"without/answersPerEpoch", restless, answersPerEpoch, stuck},
 	{"without/startKeepsTime", liveRestarts, startKeepsTime, displaced},
-	{"without/startKeepsConfirmation", liveRestarts, startKeepsConfirmation, displaced},
-	{"without/startKeepsAnswers", liveAgain, startKeepsAnswers, displaced},
-	{"without/noListing", searchUploads.without(noListing), 0, lostTraced},
-	{"without/anyLaterObject", searchBesideCopy.without(anyLaterObject), 0, falseLoss},
-	{"without/noRepeatedPins", searchLink.without(noRepeatedPins), 0, lostBytes},
-	{"without/condemnsWhileSearching", searchLink.without(condemnsWhileSearching), 0, lostTraced},
-	{"without/brokenLinkIgnored", searchSeal.without(brokenLinkIgnored), 0, lostUnaccepted},
-	{"without/anyBrokenLink", searchBesideForced.without(anyBrokenLink), 0, falseLoss},
+	{"without/answersAtOnce", answered.answering(alwaysWait), answersAtOnce, forgot},
+	{"without/answersOnFailure", answered.answering(alwaysWait), answersOnFailure, forgot},
+	{"without/answersUnderComplete", answeredTwice.answering(switching), answersUnderComplete, lostTold},
+	{"without/answersUnderFinal", answeredAfterStop, answersUnderComplete, lostTold},
+	{"without/noPause", answered.answering(neverWait), noPause, lostTold},
+	{"without/pauseBySetting", answeredTwice.answering(switching), pauseBySetting, lostTold},
+	{"without/noRepeatedPins", lostLink, noRepeatedPins, lostBytes},
+	{"without/condemnsWhileWaiting", lostLink, condemnsWhileWaiting, lostTold},
 	{"without/denyDyingLink", denial, denyDyingLink, lostBytes},
 	{"without/denyWhilePaused", denialPaused, denyWhilePaused, lostOrig},
 	{"without/acceptsUnshown", acceptOrphans, acceptsUnshown, lostOwn},
@@ -229,13 +225,15 @@ var cases = []testCase{
 
 	// In these shapes, these rules only add a margin of safety.
 	{"large/slack/resumeBeforeAcceptance", linkForceA, resumeBeforeAcceptance, ""},
+	{"slack/noStopMark", stopped, noStopMark, ""},
 	{"slack/firstBucketOnlySameBuckets", buckets, firstBucketOnly, ""},
 	{"large/slack/foreignStillDeletes", clone, foreignStillDeletes, ""},
 
 	// What the rules do not prevent.
 	{"residual/copyWins", clone.with(originalSafe), 0, lostOrig},
 	{"residual/oldDisksWin", rollback.with(originalSafe), 0, lostOrig},
-	{"residual/lostPinLeavesNoTrace", searchUploads.with(originalSafe), 0, lostOrig},
+	{"residual/copyWinsWhileDown", liveShards.with(originalStays | whileDownToo), 0, displaced},
+	{"residual/crashNeedsAnOperator", crashes.answering(neverWait), 0, stuck},
 	{"residual/loserGrants", clone.with(everyGrant), 0, badPin},
 	{"residual/linkOnLostCommit", linkBackA.with(linksToo), 0, lostBytes},
 	{"residual/shardsSplit", linkClone.with(linksToo), 0, lostBytes},

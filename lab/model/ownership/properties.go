@@ -1,6 +1,6 @@
 package ownership
 
-// checks is a set of properties that a shape can ask for. These six are checked in every shape:
+// checks is a set of properties that a shape can ask for. These five are checked in every shape:
 //
 //   - A history that contains a record of its shard has every object of every chain that it holds.
 //     Beyond a link, that is required only if the commit which granted the link's hold is in the
@@ -10,7 +10,6 @@ package ownership
 //   - The parent of a marked link stays until the operator accepts the loss.
 //   - A layer that only one history has issued stays while that history holds it.
 //   - The original cluster never declares a record foreign while it contains all of its records.
-//   - The original's shard A, which loses nothing, never says that it has lost commits.
 type checks uint32
 
 const (
@@ -29,8 +28,9 @@ const (
 	noABA                             // a write that has been overtaken never lands
 	intactKept                        // no acceptance drops a chain that has all its bytes
 	afterFinalToo                     // an epoch that follows a final value is promised its record at once
-	tracedKept                        // until the resume, old disks keep the parent of a lost layer in the block that they were using
+	toldKept                          // until the resume, a pin that a client was told of keeps its bytes, whatever disks are used
 	parentKept                        // until the resume, a link's parent stays, even if it has lost its seal
+	whileDownToo                      // a shard that is down is promised its record too
 	neverClean                        // fails if everything can be reclaimed; it counts writes
 )
 
@@ -42,7 +42,7 @@ const (
 	cameAgain
 	falselyForeign
 	droppedIntact
-	falselyLost
+	forgotAnswer
 )
 
 const (
@@ -53,8 +53,8 @@ const (
 	intactLost     = "an intact chain was dropped"
 	lostBoth       = "both clusters lost bytes"
 	falseAlarm     = "a false alarm needs an operator"
-	falseLoss      = "a shard that lost nothing says that it has lost commits"
-	lostTraced     = "a lost commit had left a trace, and what it kept was deleted"
+	forgot         = "a history that lacks an answered commit has written the record"
+	lostTold       = "bytes were deleted that an answered commit keeps"
 	displaced      = "the original lost a record"
 	twoFounders    = "a founder that lost has granted"
 	reclaimed      = "everything was reclaimed"
@@ -97,7 +97,7 @@ func (m *model) granted(s *state, h *history, k keys) {
 func (m *model) violation(s *state) string {
 	if s.bad != 0 {
 		return []string{issuedTwice: twice, parentFirst: notLeaves, pinnedNothing: badPin,
-			wentBack: notForward, cameAgain: aba, falselyForeign: falseAlarm, droppedIntact: intactLost, falselyLost: falseLoss}[s.bad]
+			wentBack: notForward, cameAgain: aba, falselyForeign: falseAlarm, droppedIntact: intactLost, forgotAnswer: forgot}[s.bad]
 	}
 	var losers uint8
 	for i := range s.h {
@@ -132,18 +132,19 @@ func (m *model) violation(s *state) string {
 			return lostOrig
 		}
 		switch {
-		case m.check&originalStays != 0 && original && in < m.records() && m.entitled(s):
+		case m.check&originalStays != 0 && original && in < m.records() && m.entitled(s, h):
 			return displaced
 		case m.check&oneFounder != 0 && h.issued != 0 && in == 0:
 			return twoFounders
 		}
 	}
 	parentGone := s.objects&P == 0 && !s.resumed
+	parentCondemned := s.h[1].status == running && s.h[1].condemned&P != 0 && !s.resumed
 	switch {
-	case m.check&tracedKept != 0 && parentGone && s.h[0].held&s.h[0].live&s.traceable != 0:
-		return lostTraced
-	case m.check&parentKept != 0 && parentGone && s.h[2].held&D != 0:
-		return lostTraced
+	case m.check&toldKept != 0 && parentGone && s.told && s.killed&P == 0:
+		return lostTold
+	case m.check&parentKept != 0 && (parentGone || parentCondemned) && s.h[2].held&D != 0:
+		return lostTold
 	case m.check&oneWinner != 0 && losers == 3:
 		return lostBoth
 	case m.check&neverClean != 0 && m.clean(s) && (!m.twoShards || s.used&D != 0):
@@ -152,14 +153,14 @@ func (m *model) violation(s *state) string {
 	return ""
 }
 
-// entitled reports whether the original is promised that it keeps its records. That holds while any
-// of its shards is running, has written its record since it started, and is not stopping. It also
-// holds after a clean stop that followed a grant which the copy lacks.
-func (m *model) entitled(s *state) bool {
+// entitled reports whether a shard of the original is promised that it keeps its records. That holds
+// while it is running, has written its record since it started, and is not stopping. It also holds
+// after a clean stop that followed a grant which the copy lacks.
+func (m *model) entitled(s *state, h *history) bool {
 	if m.restarts {
 		return s.h[0].warm || m.copyStartsLast
 	}
-	return s.h[0].status == running || s.h[2].status == running
+	return h.status == running || m.check&whileDownToo != 0
 }
 
 func (m *model) clean(s *state) bool {

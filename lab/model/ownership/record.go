@@ -38,7 +38,10 @@ func (m *stepper) beginEpoch(s *state, h *history) {
 		h.warm = true
 	}
 	h.stopping = false
-	m.forgetWait(h)
+	h.unanswered = false
+	if m.is(timePerEpoch) {
+		h.waited = 0
+	}
 	if !m.is(blockPerProcess | blockOnDisk) {
 		h.next = 0
 	}
@@ -54,6 +57,7 @@ func (m *stepper) beginEpoch(s *state, h *history) {
 }
 
 func (m *stepper) abandon(s *state, h *history, r *round) {
+	s.told = s.told || r.answers && m.is(answersOnFailure)
 	*r = (round{})
 	if r == &h.round {
 		m.tick(s, h, originalReads, armed)
@@ -102,7 +106,7 @@ func (m *stepper) roundSteps(i int, deposed bool) {
 		s, h, r := step("reads the record", r.reads, true)
 		if r.reads == 0 && !deposed {
 			m.tick(s, h, armed, originalReads)
-			r.late = h.waitsSince != 0 && h.wait.time == m.waitLength() && !h.wait.confirmed
+			r.late = h.waitsSince != 0 && h.waited == m.waitLength()
 		}
 		r.read[r.reads] = s.record[h.shard][m.store(h, r.reads)]
 		r.reads++
@@ -220,7 +224,10 @@ func (m *stepper) judge(s *state, h *history, r *round, deposed bool) {
 	for b, p := range r.read[:m.records()] {
 		marked := s.final>>p&1 != 0
 		newer := s.contains(head, p) && !s.contains(h.waitsSince, p)
-		mustWait = mustWait || h.waitsSince != 0 && !marked && !newer
+		mustWait = mustWait || h.waitsSince != 0 && !marked && !newer && !r.late
+		if !deposed && s.contains(h.waitsSince, p) {
+			m.judgeStart(s, h, p)
+		}
 		switch {
 		case p == 0:
 			absent = true
@@ -251,10 +258,6 @@ func (m *stepper) judge(s *state, h *history, r *round, deposed bool) {
 		}
 	}
 	mayCreate := !h.owned || h.acceptsNoRecord || m.is(recreatesRecord)
-	if r.late && own && (mayCreate || !absent) && h.waitsSince != 0 {
-		h.wait.confirmed = true
-		m.moveIfRestless(s, h)
-	}
 	r.late = false
 	if !own || absent && !mayCreate || mustWait {
 		m.abandon(s, h, r)
@@ -272,6 +275,7 @@ func (m *stepper) judge(s *state, h *history, r *round, deposed bool) {
 	}
 	r.names = head
 	if !deposed {
+		m.prepareAnswer(s, h, r)
 		r.covers = h.condemned
 		r.ticket = h.ticket == ticketGiven
 	}
@@ -300,6 +304,7 @@ func (m *stepper) wrote(s *state, h *history, r *round, bucket uint8) {
 		h.owned = true
 		h.unchecked = false
 		m.endWait(h)
+		m.answer(s, h, r)
 		h.warm = m.restarts
 		m.tick(s, h, originalReads, originalWrote)
 		if m.is(takeoverFlag) {

@@ -8,10 +8,10 @@ func (m *stepper) recoverySteps(i int) {
 	if recordDeleted || h.foreign && (h.recovery != normal && i%2 == 1 || m.takeBack && i == 0) {
 		m.takeOver(i)
 	}
-	if h.recovery == paused && m.mayResume(h) {
+	if h.recovery == paused && h.waitsSince == 0 && m.mayResume(h) {
 		s, h := m.decide("is told by the operator to resume deletion", i, 0, false)
 		h.recovery = normal
-		s.resumed = m.check&(untilResume|tracedKept|parentKept) != 0
+		s.resumed = m.check&(untilResume|toldKept|parentKept) != 0
 	}
 	if h.recovery == scanning || h.recovery == fencing && m.is(checkBeforeTakeover) {
 		m.scan(i, 0)

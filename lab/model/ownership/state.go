@@ -64,16 +64,8 @@ type round struct {
 	names   point    // what is being written; zero before the judgement
 	written uint8    // the buckets that have accepted it, as bits
 	covers  keys     // what was condemned at that point
+	answers bool     // the lasting pin was waiting for its answer at that point
 	ticket  bool     // a ticket for a denial had been given at that point
-}
-
-// A wait is a history's progress through the wait that follows a cold start or a takeover.
-type wait struct {
-	time      uint8 // counted in steps; see waitLength
-	confirmed bool  // it has found its history in a record that it read after that time
-	answered  bool  // the other shard has said that it is confirmed
-	searching bool
-	unlisted  keys // what the search has yet to look for in the bucket
 }
 
 const (
@@ -84,10 +76,11 @@ const (
 
 // These are the phases of a recovery.
 const (
-	normal   = iota
-	fencing  // it has not yet written the record
-	scanning // it has not yet checked the bucket and the links
-	paused   // it grants, and waits for the operator to resume deletion
+	normal    = iota
+	fencing   // it has not yet written the record
+	scanning  // it has not yet checked the bucket and the links
+	repairing // it grants after an unclean stop, and the links have yet to repeat their pins
+	paused    // it grants, and waits for the operator to resume deletion
 )
 
 // Denying that a link exists takes two calls. The first returns a ticket. The second denies the
@@ -117,16 +110,19 @@ type history struct {
 	foreign, owned        bool
 	unchecked             bool  // it has not found its history in the record since a cold start
 	waitsSince            point // its last commit before that start, while the wait lasts
-	wait                  wait
-	unissued              keys // the rest of the block that it is using; only where there is a search
+	waited                uint8 // how much of that wait has passed, in steps; see waitLength
+	lasting               keys  // the pin that is never released
+	promised              bool  // a record that is complete or final may be in the bucket
 	recovery              uint8
 
 	// These fields are in the memory of its processes, and are lost when they stop.
-	round    round
-	cleared  keys // what the record allows it to delete
-	next     keys // the next serial of its block
-	stopping bool
-	ticket   uint8
+	round         round
+	cleared       keys // what the record allows it to delete
+	next          keys // the next serial of its block
+	stopping      bool
+	ticket        uint8
+	unanswered    bool // the lasting pin waits for a record
+	waitsForStore bool // its setting
 
 	// These are ghost variables, which only the properties read.
 	issued, dropped, gone keys
@@ -145,10 +141,11 @@ type write struct {
 }
 
 type state struct {
-	before  [16]uint16 // for each point, the points at or before it
-	final   uint16     // the points that are marked as a clean stop
-	h       [4]history
-	deposed struct {
+	before   [16]uint16 // for each point, the points at or before it
+	final    uint16     // the points that are marked as a clean stop
+	complete uint16     // the points that are marked as complete
+	h        [4]history
+	deposed  struct {
 		of    uint8 // its history, plus one
 		head  point
 		round round
@@ -169,7 +166,7 @@ type state struct {
 	resumed        bool
 	copyLacksPin   bool
 	cut            bool  // the one power cut has happened
-	traceable      keys  // the rest of the block that the original was using when it was copied
+	pinned, told   bool  // the lasting pin has been granted, and its client has been told
 	conceded       keys  // unaccounted objects that the operator saw and gave up
 	erased         point // what the record of shard A said before somebody deleted it
 	erasures       uint8
@@ -225,14 +222,16 @@ func (s *state) renumber() {
 		}
 	}
 	var before [16]uint16
-	var final uint16
+	var final, complete uint16
 	for p := 1; p <= int(s.points); p++ {
 		final |= s.final >> p & 1 << now[p] &^ 1
+		complete |= s.complete >> p & 1 << now[p] &^ 1
 		for rest := s.before[p]; rest != 0 && now[p] != 0; rest &= rest - 1 {
 			before[now[p]] |= 1 << now[bits.TrailingZeros16(rest)] &^ 1
 		}
 	}
 	s.before = before
 	s.final = final
+	s.complete = complete
 	s.points = uint8(n)
 }

@@ -3,7 +3,6 @@ package faults
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"log"
 	"net/http"
@@ -17,10 +16,11 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/base/clock"
 	"github.com/tidemark/tidemark/internal/config"
+	"github.com/tidemark/tidemark/lab/torture/proxy"
 )
 
 // RecordEvery is the period of the nodes' ownership records. A shard that has
-// started cold waits for three of them before it may delete.
+// started cold waits for three of them before it answers or deletes.
 const RecordEvery = 2 * time.Second
 
 // clone copies every node's disk, and runs the copy against the same buckets while
@@ -34,7 +34,9 @@ func (f *fault) clone() {
 		}
 	}()
 	stale := f.IntN(3) > 0
+	allowDeletes := f.keepCondemned()
 	fronts := f.copyDisks(nodes, stale)
+	allowDeletes()
 	if !f.Recover(f.ctx) || !f.Unattended(f.ctx) {
 		return
 	}
@@ -68,6 +70,19 @@ func (f *fault) clone() {
 	transport.DialContext = ns.dial
 	defer transport.CloseIdleConnections()
 	f.misuse(&http.Client{Transport: transport}, nodes[0].URL, writes)
+}
+
+// keepCondemned makes DELETEs fail, and waits a little for a layer to be condemned. A copy answers
+// nobody, so it has a reason to delete only if it begins with one.
+func (f *fault) keepCondemned() (allowDeletes func()) {
+	allowDeletes = f.network.Disturb(proxy.Disturbance{MessageFault: proxy.FailKeys, Share: 1})
+	ctx, cancel := context.WithTimeout(f.ctx, longestFault)
+	defer cancel()
+	noneCondemned := func(c *api.GetCollectorResponse) bool { return c.Condemned == 0 }
+	for f.everyShard(ctx, f.users.Admin(), noneCondemned) {
+		clock.Sleep(ctx, 100*time.Millisecond)
+	}
+	return allowDeletes
 }
 
 // recordWrites notes which ownership records the copy has tried to write.
@@ -154,8 +169,8 @@ func startCopy(ns *namespace, n *process) (stop func(), err error) {
 	return stop, ns.do(cmd.Start)
 }
 
-// misuse acts like somebody who mistakes the copy for a scratch cluster: it ends every snapshot and
-// hold there. It goes on until the copy has found a foreign record, or until all its shards have
+// misuse acts like somebody who mistakes the copy for a scratch cluster: it tries to end every
+// snapshot and hold there. It goes on until the copy has found a foreign record, or until all its shards have
 // ended their wait and tried to write their records. It then gives the copy some more time to do
 // harm.
 func (f *fault) misuse(client *http.Client, url string, writes *recordWrites) {
@@ -169,49 +184,56 @@ func (f *fault) misuse(client *http.Client, url string, writes *recordWrites) {
 		}
 	}
 	repository := api.NewRepositoryServiceClient(client, url)
-	ended := 0
+	answered := 0
 	for writes.shards() < f.users.Shards() && !f.anyForeign(ctx, admin) {
-		ended += f.endEverything(ctx, repository)
+		answered += f.endEverything(ctx, repository)
 		if !clock.Sleep(ctx, 200*time.Millisecond) {
 			f.check(errors.New("the copy of the cluster neither gave up nor tried to write its records; see node*.copy.log"))
 			return
 		}
 	}
-	ended += f.endEverything(ctx, repository)
+	answered += f.endEverything(ctx, repository)
 	rest := 2 * RecordEvery
 	if writes.shards() == 0 {
 		rest += 3 * RecordEvery // its wait is not over yet
 	}
 	clock.Sleep(ctx, rest)
 	var states []string
+	var condemned int64
 	f.everyShard(ctx, admin, func(c *api.GetCollectorResponse) bool {
-		states = append(states, fmt.Sprint(c.Ownership.GetState(), " with ", c.Condemned, " condemned"))
+		states = append(states, c.Ownership.GetState().String())
+		condemned += c.Condemned
 		return true
 	})
-	f.say("the copy ended %d snapshots and holders, and tried to write %d records; its shards are %s", ended, writes.shards(), strings.Join(states, ", "))
+	f.say("the copy answered %d calls, has %d condemned layers, and tried to write %d records; its shards are %s", answered, condemned, writes.shards(), strings.Join(states, ", "))
+	if answered > 0 {
+		f.check(errors.New("a copy beside the running cluster has answered calls"))
+	}
 }
 
-// endEverything returns how many snapshots and holders it has ended.
-func (f *fault) endEverything(ctx context.Context, repository api.RepositoryServiceClient) (ended int) {
+// endEverything returns how many of its calls were answered.
+func (f *fault) endEverything(ctx context.Context, repository api.RepositoryServiceClient) (answered int) {
 	ctx, cancel := context.WithTimeout(ctx, RecordEvery)
 	defer cancel()
 	count := func(_ any, err error) {
 		if err == nil {
-			ended++
+			answered++
 		}
 	}
-	// A copy that has found the original's ownership record refuses all of these calls.
+	// A copy that has not replaced the original's ownership record refuses all of these calls.
 	for _, name := range f.users.Namespaces() {
-		listed, _ := repository.ListSnapshots(ctx, &api.ListSnapshotsRequest{Namespace: name})
+		listed, err := repository.ListSnapshots(ctx, &api.ListSnapshotsRequest{Namespace: name})
+		count(listed, err)
 		for _, s := range listed.GetSnapshots() {
 			count(repository.DeleteSnapshot(ctx, &api.DeleteSnapshotRequest{Snapshot: s.Id}))
 		}
 	}
-	listed, _ := repository.ListHolders(ctx, &api.ListHoldersRequest{})
+	listed, err := repository.ListHolders(ctx, &api.ListHoldersRequest{})
+	count(listed, err)
 	for _, h := range listed.GetHolders() {
 		if !h.Fenced {
 			count(repository.FenceHost(ctx, &api.FenceHostRequest{Holder: h.Id, Reason: "it is only a copy"}))
 		}
 	}
-	return ended
+	return answered
 }

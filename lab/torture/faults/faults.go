@@ -1,8 +1,9 @@
 // Package faults injects faults into a local cluster, and records what it did. A seed chooses the
 // faults, and several can be in force at once.
 //
-// Faults come in storms of 45 seconds. After each storm the cluster must recover with no help.
-// Otherwise a restart in a later storm could hide that it had been stuck.
+// Faults come in storms of 45 seconds. After each storm the cluster must recover with no help,
+// except the end of the pause that follows an unclean stop. Otherwise a restart in a later storm
+// could hide that it had been stuck.
 package faults
 
 import (
@@ -104,6 +105,8 @@ type Options struct {
 	Replicas, Spares int
 	// MoreShards is how many shards may be added.
 	MoreShards int
+	// WaitForStore is the nodes' setting of that name.
+	WaitForStore string
 	// SystemClock says that the nodes run a program from package systemclock.
 	SystemClock bool
 }
@@ -119,6 +122,8 @@ type Injector struct {
 	deck     []kind
 	hand     []kind // what is left of the shuffled deck
 	random   *rand.Rand
+	// nodeStops counts the nodes that faults have stopped since the cluster was last healthy.
+	nodeStops atomic.Int32
 	// recovering is set from the loss of a majority until the operator resumes deletion.
 	recovering bool
 	// logsLost is set if, in this storm, half of a shard's disks may have been damaged at once.

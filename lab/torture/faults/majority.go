@@ -100,7 +100,11 @@ func (f *fault) allLogsLost(n *process) bool {
 }
 
 // SetUsers names the workload that probes the cluster. It is called between storms.
-func (in *Injector) SetUsers(users *workload.Workload) { in.users = users }
+func (in *Injector) SetUsers(users *workload.Workload) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.users = users
+}
 
 // exitProblems is the exit code of an fsck that has found some.
 const exitProblems = 5

@@ -11,7 +11,9 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/base/clock"
+	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/lab/torture/history"
+	"github.com/tidemark/tidemark/lab/torture/workload"
 )
 
 // A report is what a node says of its replicas, by shard.
@@ -155,7 +157,30 @@ func (in *Injector) Unattended(ctx context.Context) bool {
 		}
 	}
 	in.record.Add(e)
+	if !in.recovering {
+		in.nodeStops.Store(0)
+	}
 	return e.Result == history.OK
+}
+
+// EndUncleanPauses is an operator who ends the pause after an unclean stop at once, so that deletion
+// still meets faults. It runs until ctx ends. It leaves a pause that has no reason, and Unattended
+// then fails: answers wait for the store, or fewer than two nodes have been stopped.
+func (in *Injector) EndUncleanPauses(ctx context.Context) {
+	if in.WaitForStore == config.WaitAlways || in.WaitForStore == "" && len(in.databases) > 0 {
+		return
+	}
+	for clock.Sleep(ctx, 500*time.Millisecond) {
+		if in.nodeStops.Load() >= 2 || len(in.databases) > 0 {
+			in.currentUsers().EndUncleanPauses(ctx)
+		}
+	}
+}
+
+func (in *Injector) currentUsers() *workload.Workload {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return in.users
 }
 
 // everyShard reports whether each shard answers, and with a state that is accepted.

@@ -215,3 +215,16 @@ func (w *Workload) inspect(ctx context.Context, timeout time.Duration, empty boo
 		w.record.Add(e)
 	}
 }
+
+// EndUncleanPauses tries once to end the pause that follows an unclean stop, on each shard that has
+// it. A shard refuses until the shards agree again.
+func (w *Workload) EndUncleanPauses(ctx context.Context) {
+	for shard := range uint32(w.Shards()) {
+		limited, cancel := context.WithTimeout(ctx, attemptTimeout)
+		status, _ := w.Admin().GetCollector(limited, &api.GetCollectorRequest{Shard: shard})
+		if status.GetUncleanStop() {
+			_, _ = w.Admin().ResumeCollector(limited, &api.ResumeCollectorRequest{Shard: shard, UncleanStop: true})
+		}
+		cancel()
+	}
+}

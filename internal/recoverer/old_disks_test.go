@@ -9,6 +9,7 @@ import (
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/recovery"
 	"github.com/tidemark/tidemark/internal/catalog/registry"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
@@ -25,7 +26,9 @@ func (p *pair) oldDisks() (start func()) {
 	}
 }
 
-func (p *pair) repeatPins() { p.run(p.recoverers[0].Owner.Tasks(), "search") }
+func (p *pair) resumeAfterUncleanStop() (*api.ResumeCollectorResponse, error) {
+	return p.shards[0].ResumeCollector(p.t.Context(), &api.ResumeCollectorRequest{UncleanStop: true})
+}
 
 func TestOldDisksThatWinTheRecordKeepTheParentsOfLinks(t *testing.T) {
 	for _, wait := range []time.Duration{0, 3 * time.Hour} { // by then the links' tokens have expired
@@ -40,9 +43,11 @@ func TestOldDisksThatWinTheRecordKeepTheParentsOfLinks(t *testing.T) {
 		p.elapsed += wait
 		p.do(0, (*catalog.Tx).AdvanceHorizon)
 		early := p.collect()
-		p.repeatPins()
-		if late := p.collect(); early != 0 || late != 1 || p.state(0).Paused != "" {
-			t.Errorf("after %v, %d layers were doomed before the pins and %d after, and one has no child; the pause is %q", wait, early, late, p.state(0).Paused)
+		p.recoverShards()
+		early += p.collect()
+		must(p.resumeAfterUncleanStop())
+		if late := p.collect(); early != 0 || late != 1 {
+			t.Errorf("after %v, %d layers were doomed before the resume and %d after, and one has no child", wait, early, late)
 		}
 	}
 }
@@ -54,9 +59,9 @@ func TestOldDisksThatLackALinksParentStopDeleting(t *testing.T) {
 	parent := p.parent()
 	p.publish(must(p.child(parent)))
 	start()
-	p.repeatPins()
+	p.recoverShards()
 	_, adding := p.child(parent)
-	_, resuming := p.shards[0].ResumeCollector(t.Context(), &api.ResumeCollectorRequest{})
+	_, resuming := p.resumeAfterUncleanStop()
 	if doomed := p.collect(); doomed != 0 || adding == nil || resuming == nil {
 		t.Fatalf("%d layers are doomed, adding to the broken chain gave %v, and resuming gave %v", doomed, adding, resuming)
 	}
@@ -67,18 +72,109 @@ func TestOldDisksThatLackALinksParentStopDeleting(t *testing.T) {
 	}
 }
 
-func TestAColdStartThatLostNothingChangesNoLink(t *testing.T) {
+func TestAnUncleanStopThatLostNothingDropsNothingAndStopsNoGrant(t *testing.T) {
 	p := newPair(t)
 	for range 5 {
 		must(p.child(p.parent()))
 	}
 	p.oldDisks()()
-	p.repeatPins()
-	p.record(0)
+	must(p.shards[0].AddLayers(t.Context(), p.request("")))
+	if _, err := p.resumeAfterUncleanStop(); err == nil {
+		t.Fatal("deletion was resumed before the shards agreed")
+	}
+	p.recoverShards()
+	must(p.resumeAfterUncleanStop())
+	if doomed := p.collect(); doomed != 0 || p.state(0).Counts.Holds != 6 {
+		t.Errorf("%d layers are doomed, and %d holds stand for five links and one upload", doomed, p.state(0).Counts.Holds)
+	}
 	for id := range p.shards {
-		if s := p.state(id); s.Recovery.GoneBack() || s.WhyPaused() != "" || s.Ownership.Waiting {
+		if s := p.state(id); s.Recovery.NotResumed() || s.WhyPaused() != "" || s.Losses.Missing != 0 {
 			t.Errorf("shard %d has %+v", id, s)
 		}
+	}
+}
+
+// A second crash may lose other commits than the first, so the shards must agree once more.
+func TestEachUncleanStopRepeatsThePins(t *testing.T) {
+	p := newPair(t)
+	parent := p.parent()
+	p.oldDisks()()
+	p.recoverShards()
+	rows := p.copyRows(0)
+	p.publish(must(p.child(parent)))
+	p.start(0, rows(), 0)
+	p.do(0, func(tx *catalog.Tx) { recovery.NoteColdStart(tx, 2) })
+	p.record(0)
+	p.run(p.recoverers[0].Owner.Tasks(), "claim")
+	p.recoverShards()
+	must(p.resumeAfterUncleanStop())
+	if doomed := p.collect(); doomed != 0 {
+		t.Errorf("%d layers are doomed", doomed)
+	}
+}
+
+func TestResumingAfterAnUncleanStopEndsNoOtherPause(t *testing.T) {
+	for name, pause := range map[string]func(*catalog.Tx){
+		"an operator's":    func(tx *catalog.Tx) { recovery.PauseForOperator(tx, "maintenance") },
+		"an alarm's":       func(tx *catalog.Tx) { recovery.Pause(tx, "alarm: the replicas differ") },
+		"a forced start's": func(tx *catalog.Tx) { recovery.EnterEra(tx, 1) },
+		"a lost layer's":   func(tx *catalog.Tx) { tx.State.Losses.Alarms++ },
+	} {
+		p := newPair(t)
+		p.parent()
+		p.do(0, pause)
+		p.oldDisks()()
+		p.recoverShards()
+		must(p.resumeAfterUncleanStop())
+		if s := p.state(0); s.Recovery.UncleanStop || s.WhyPaused() == "" || p.collect() != 0 {
+			t.Errorf("with %s pause, the shard has %+v", name, s)
+		}
+	}
+}
+
+func TestAScriptThatEndsItsOwnPauseLeavesThatOfAnUncleanStop(t *testing.T) {
+	p := newPair(t)
+	must(p.shards[0].PauseCollector(t.Context(), &api.PauseCollectorRequest{}))
+	p.oldDisks()()
+	p.recoverShards()
+	_, err := p.shards[0].ResumeCollector(t.Context(), &api.ResumeCollectorRequest{})
+	if err == nil || !p.state(0).Recovery.UncleanStop {
+		t.Errorf("resuming gave %v", err)
+	}
+}
+
+func TestOldDisksCondemnNothingBeforeTheyHaveReadTheRecord(t *testing.T) {
+	p := newPair(t)
+	p.parent()
+	proposals := p.shards[0].Arbiter.Committed().Proposals(schema.From(0), 1000)
+	condemned := false
+	p.do(0, func(tx *catalog.Tx) {
+		recovery.NoteColdStart(tx, 1)
+		condemned = tx.Condemn(proposals)
+	})
+	if condemned {
+		t.Error("layers were condemned that a lost commit may keep")
+	}
+}
+
+// A shard that runs on after its final record has promised that it answers nothing more. Old disks
+// would believe that, and not pause.
+func TestAnswersWaitUntilAFinalRecordIsReplaced(t *testing.T) {
+	p := newPair(t)
+	must(p.recoverers[0].Owner.WriteFinalRecord(t.Context(), &api.WriteFinalRecordRequest{}))
+	waits := func() (waits bool) {
+		p.do(0, func(tx *catalog.Tx) {
+			tx.State.Ownership.Stopping = false // as in the next epoch
+			waits = recovery.RecordForAnswer(tx, recovery.Writer{Epoch: "next"}).Number != 0
+		})
+		return waits
+	}
+	if !waits() {
+		t.Error("a call was answered under a final record")
+	}
+	p.record(0)
+	if waits() {
+		t.Error("answers still wait once the record is replaced")
 	}
 }
 
@@ -118,10 +214,10 @@ func TestAShardThatLostNothingDoesNotSayThatItHas(t *testing.T) {
 	}
 	p.oldDisks()()
 	force()
-	p.repeatPins()
+	p.recoverShards()
 	own := p.state(0)
 	forced := p.state(1)
-	if own.Ownership.Searching || own.Paused != "" || forced.Losses.Missing != 1 {
+	if own.Losses.Missing != 0 || own.Paused != "" || forced.Losses.Missing != 1 {
 		t.Errorf("the unforced shard is paused with %q, and the forced one misses %d parents", own.Paused, forced.Losses.Missing)
 	}
 }
@@ -135,9 +231,10 @@ func TestOldDisksThatLackASealStopDeleting(t *testing.T) {
 	p.publish(must(p.child(hold.Layer)))
 	start()
 	must(p.shards[0].Release(ctx, &api.ReleaseRequest{Hold: hold.Id}))
-	p.repeatPins()
-	if doomed := p.collect(); doomed != 0 {
-		t.Errorf("%d layers are doomed", doomed)
+	p.recoverShards()
+	_, resuming := p.resumeAfterUncleanStop()
+	if doomed := p.collect(); doomed != 0 || resuming == nil {
+		t.Errorf("%d layers are doomed, and resuming gave %v", doomed, resuming)
 	}
 }
 
@@ -146,7 +243,7 @@ func TestALateJudgementOfTheValueThatWasTakenOverIsNoAlarm(t *testing.T) {
 	p := newPair(t)
 	force := p.remember(0)
 	p.start(0, p.rows[0], 0) // the record is now from an epoch that the forced start will lose
-	late := recovery.Reading{Values: []string{string(p.bucket.records[0].Data)}, Epoch: "late"}
+	late := recovery.Reading{Values: []string{string(p.bucket.records[0].Data)}, Writer: recovery.Writer{Epoch: "late"}}
 	force()
 	judge := func(tx *catalog.Tx) { _, _ = recovery.JudgeRecords(tx, late) }
 	p.do(0, judge)

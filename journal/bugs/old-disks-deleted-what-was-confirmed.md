@@ -1,0 +1,36 @@
+# Slightly old disks deleted what was confirmed
+
+- **Bugs:** C1, C3, C11, C12
+- **Status:** fixed
+- **Tests:** `TestSlightlyOldDisksDeleteNothing` in `test`, `TestThreeSlightlyOldDisksDeleteNothing` in `test`, `TestShardsAgreeAgainAfterLostCommits` in `test`, `TestOnlyAnUncleanStopPausesDeletion` in `test`, `TestASecondHistoryGivesNoWrongAnswer` in `lab/sim`, `TestASecondHistoryOfAReplicatedShardDeletesNothingConfirmed` in `lab/sim`
+- **Cost:** With one visible copy or PostgreSQL, every call waits for a PUT to each bucket and fails while one is down; a replicated shard deletes nothing after an unclean stop until an operator resumes it; the first answer after a crash takes over 3 s; idle shards write their record every second, not every ten; the state row and the record have new fields.
+
+## How it showed
+
+All of a shard's disks were rolled back by a few seconds, or a lagging standby was promoted. The shard took the ownership record for its own, and deleted the layers
+under confirmed holds and snapshots, while `status` said that all was well. It also forgot tokens, names and fences. If it did notice the loss, it paused, but the
+shards were never made to agree again.
+
+## What caused it
+
+A shard answered first, and wrote its record up to 10 s later. After a cold start it answered for 30 s or more without writing one. So the record could not tell
+whether a set of disks had everything that was confirmed. A search for traces found only lost uploads and links, because a pin leaves none.
+
+If a pin touches only the nodes' disks, a crash and a rollback leave the same disks and the same bucket. So either the pin waits for the bucket, or deletion waits for an operator.
+
+## How it was fixed
+
+A shard does the one or the other (I15), and the search and the poll of the other shards are gone.
+
+- With PostgreSQL or fewer than three voters, every decision whose result leaves the shard prepares a record, and `ownership.Answer` waits for it. One conditional PUT serves all who wait.
+  Reads and refusals wait too, because a caller acts on those as well. Such records are marked as complete.
+- Otherwise a cold start under a record that is neither complete nor final pauses deletion, and runs the rounds of a recovery without stopping grants.
+  `gc resume --unclean-stop` ends that pause and no other.
+
+The record decides on the pause, and answers wait while a complete or final record may stand. So the setting and the number of voters can change at any time.
+No shard answers or condemns between a cold start and its first write, and that wait is now 3 s.
+
+## What is left
+
+Old disks of a replicated shard can still give wrong answers, and a mistaken resume deletes what the lost commits kept. `wait_for_store = "always"` ends both.
+Without the poll, a copy can win a shard whose original is down, even while the original's other shards run.

@@ -1,0 +1,344 @@
+package test
+
+import (
+	"errors"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/config"
+	"github.com/tidemark/tidemark/internal/local"
+	"github.com/tidemark/tidemark/internal/local/localtest"
+	"github.com/tidemark/tidemark/lab/storetap"
+)
+
+// These tests give a shard disks that lack only its last few commits. What was confirmed must keep
+// its layers until an operator says otherwise (P1, P2, I15).
+
+const endsThePause = "tidemark gc resume --unclean-stop"
+
+// startRefusingRecords starts a cluster whose store refuses writes of the ownership records while
+// refusing is set.
+func startRefusingRecords(t *testing.T, o local.Options) (_ *world, refusing *atomic.Bool) {
+	refusing = &atomic.Bool{}
+	serve := func(reply http.ResponseWriter, req *http.Request, store http.Handler) {
+		if refusing.Load() && req.Method == http.MethodPut && strings.Contains(req.URL.Path, "/owners/") {
+			http.Error(reply, "slow down", http.StatusServiceUnavailable)
+			return
+		}
+		store.ServeHTTP(reply, req)
+	}
+	also := o.Configure
+	o.Configure = func(i int, c *config.Node) {
+		c.CacheMiB = 32
+		c.Stores[0].URL = startTap(t, &storetap.Tap{Request: serve}, c.Stores[0].URL)
+		if also != nil {
+			also(i, c)
+		}
+	}
+	return enter(t, localtest.Start(t, o)), refusing
+}
+
+// copyRunningDirs copies the nodes' directories as a snapshot of their volumes would.
+func (w *world) copyRunningDirs(suffix string) {
+	for _, node := range w.cluster.Nodes() {
+		node.Freeze()
+		defer node.Thaw()
+	}
+	time.Sleep(300 * time.Millisecond) // A thread stops only when its system call is over.
+	w.copyDirs(suffix)
+}
+
+// stopRecords makes the store refuse the records, and waits until the shards have noticed. All their
+// disks then have the commits that the records name.
+func (w *world) stopRecords(refusing *atomic.Bool) {
+	refusing.Store(true)
+	for shard := range w.topology().Leaders {
+		eventually(w, "the record cannot be written", func() bool { return w.collector(shard).Ownership.Problem.GetKind() == "record_unwritten" })
+	}
+}
+
+func (w *world) rollBack(suffix string) {
+	w.killAll()
+	w.swapDirs(suffix)
+	w.startAll()
+}
+
+func (w *world) pinOnce(snapshot string) error {
+	_, err := w.sdk.Raw().Pin(w.within(2*time.Second), &api.PinRequest{Token: token(), Holder: w.host.ID(), Target: &api.PinRequest_Snapshot{Snapshot: snapshot}})
+	return err
+}
+
+func (w *world) recordPath(shard string) string {
+	w.Helper()
+	paths, err := filepath.Glob(objectPath(w.store, "tidemark/*/owners/"+shard))
+	w.expect(err == nil && len(paths) == 1, paths)
+	return paths[0]
+}
+
+// With one visible copy, nothing is answered before the record names it. So old disks stop.
+func TestSlightlyOldDisksDeleteNothing(t *testing.T) {
+	t.Parallel()
+	// confirm makes a hold and a snapshot. Its result ends their layers' earlier references, which is
+	// harmless given what was confirmed, and requires that the shard stops instead.
+	confirm := func(w *world, base saved, draft *client.Draft) (wantKept func()) {
+		w.pin(base.Id)
+		_, err := draft.Publish(w.ctx, w.namespace(), nil)
+		w.check(err)
+		return func() {
+			w.waitForStatus(1, "another history of it owns the bucket")
+			_, err := w.sdk.Raw().DeleteSnapshot(w.within(time.Second), &api.DeleteSnapshotRequest{Snapshot: base.Id})
+			w.wantError(err, api.Unavailable)
+			_, err = w.sdk.Raw().Release(w.within(time.Second), &api.ReleaseRequest{Hold: draft.ID()})
+			w.wantError(err, api.Unavailable)
+			outlastTheWait()
+			w.wantStored(base, saved{layers: draft.Layers()})
+		}
+	}
+	prepare := func(w *world) (saved, *client.Draft) {
+		draft := w.add("", randomLayers(2)...)
+		w.check(draft.Seal(w.ctx))
+		return w.publish("", 2), draft
+	}
+	one := local.Options{Nodes: 1, Shards: 1}
+
+	t.Run("CopiedWhileRunning", func(t *testing.T) {
+		t.Parallel()
+		w, _ := startRefusingRecords(t, one)
+		base, draft := prepare(w)
+		w.copyRunningDirs(".old")
+		wantKept := confirm(w, base, draft)
+		w.rollBack(".old")
+		wantKept()
+	})
+
+	for name, stop := range map[string]func(*local.Process){"CopiedAfterACrash": (*local.Process).Kill, "CopiedAfterACleanStop": (*local.Process).Stop} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w, refusing := startRefusingRecords(t, one)
+			base, draft := prepare(w)
+			stop(w.cluster.Nodes()[0])
+			w.copyDirs(".old")
+			refusing.Store(true)
+			w.startAll()
+			w.waitForStatus(1, "it answers no call and deletes nothing")
+			w.wantError(w.pinOnce(base.Id), api.Unavailable)
+			refusing.Store(false)
+			wantKept := confirm(w, base, draft)
+			w.rollBack(".old")
+			wantKept()
+		})
+	}
+
+	// The node that confirmed the lost commits runs all along.
+	t.Run("LaggingStandby", func(t *testing.T) {
+		t.Parallel()
+		w := enter(t, localtest.Start(t, local.Options{Nodes: 1, Shards: 1, Engine: config.EnginePostgres}))
+		base, draft := prepare(w)
+		time.Sleep(time.Second) // The standby then has what there is so far.
+		servers := w.cluster.Databases()
+		servers[2].Kill()
+		wantKept := confirm(w, base, draft)
+		for _, server := range servers[:2] {
+			server.Kill()
+			w.check(os.RemoveAll(server.Dir))
+		}
+		w.check(os.Rename(servers[2].Dir, servers[0].Dir))
+		w.check(servers[0].Start())
+		eventually(w, "the standby is promoted", func() bool {
+			db, err := pgx.Connect(w.within(5*time.Second), w.cluster.DatabaseURL(servers[0]))
+			if err != nil {
+				return false
+			}
+			defer db.Close(w.ctx)
+			_, err = db.Exec(w.ctx, "SELECT pg_promote()")
+			return err == nil
+		})
+		w.check(servers[1].Start())
+		w.check(servers[1].Ready(w.within(timeout)))
+		wantKept()
+	})
+}
+
+func TestOneCopyAnswersNothingWithoutItsRecord(t *testing.T) {
+	t.Parallel()
+	w, refusing := startRefusingRecords(t, local.Options{Nodes: 1, Shards: 1})
+	kept := w.publish("", 1)
+	refusing.Store(true)
+	w.wantError(w.pinOnce(kept.Id), api.Unavailable)
+	_, err := w.sdk.Raw().ListSnapshots(w.within(time.Second), &api.ListSnapshotsRequest{Namespace: w.namespace()})
+	w.wantError(err, api.Unavailable)
+	w.waitForStatus(1, "it answers no call and deletes nothing")
+	w.cli(0, "gc", "pause")
+	refusing.Store(false)
+	w.restore(kept)
+
+	store := w.cluster.Stores()[0]
+	store.Kill()
+	w.wantError(w.pinOnce(kept.Id), api.Unavailable)
+	w.restart(store)
+	w.restore(kept)
+
+	eventually(w, "the shard misses its record", func() bool {
+		paths, _ := filepath.Glob(objectPath(w.store, "tidemark/*/owners/0"))
+		for _, path := range paths {
+			_ = os.Remove(path) // A write may be on its way.
+		}
+		return w.collector(0).Ownership.State == api.OwnershipState_OWNERSHIP_STATE_MISSING
+	})
+	w.wantError(w.pinOnce(kept.Id), api.Unavailable)
+	w.cli(0, "force-start", "--yes")
+	w.restore(kept)
+}
+
+// Three replicas grant while the record cannot be written, so their old disks win it, and pause.
+func TestThreeSlightlyOldDisksDeleteNothing(t *testing.T) {
+	t.Parallel()
+	w, refusing := startRefusingRecords(t, local.Options{Nodes: 3, Shards: 1})
+	base := w.publish("", 2)
+	w.waitForStatus(0, "All is well")
+	w.stopRecords(refusing)
+	w.copyRunningDirs(".old")
+	w.pin(base.Id)
+	w.killAll()
+	refusing.Store(false)
+	w.rollBack(".old")
+
+	w.delete(base)
+	w.waitForStatus(1, "deletion is paused", endsThePause)
+	outlastTheWait()
+	w.wantStored(base)
+}
+
+// A clean stop needs no operator. After a crash the shards answer nothing before they have replaced
+// their records, and then grant, but delete nothing until an operator ends that one pause.
+func TestOnlyAnUncleanStopPausesDeletion(t *testing.T) {
+	t.Parallel()
+	w, refusing := startRefusingRecords(t, local.Options{Nodes: 3, Shards: 2})
+	garbage := w.publishOnEveryShard()
+	for _, node := range w.cluster.Nodes() {
+		node.Stop()
+	}
+	for _, shard := range []string{"0", "1"} {
+		text, err := os.ReadFile(w.recordPath(shard))
+		w.expect(err == nil && strings.Contains(string(text), `"final":true`), string(text))
+	}
+	w.startAll()
+	w.delete(garbage[0])
+	w.waitUntilGone(garbage[0].layers...)
+	w.waitForStatus(0, "All is well")
+
+	w.killAll()
+	refusing.Store(true)
+	w.startAll()
+	w.waitForOwnership(api.OwnershipState_OWNERSHIP_STATE_WAITING)
+	w.wantError(w.pinOnce(garbage[1].Id), api.Unavailable)
+	refusing.Store(false)
+	w.delete(garbage[1])
+	w.restore(w.publish("", 1))
+	w.waitForStatus(1, "shard 0: deletion is paused", "shard 1: deletion is paused", endsThePause)
+	eventually(w, "the alert has something to fire on", func() bool { return w.metrics()["tidemark_unclean_stop"] == 2 })
+	outlastTheWait()
+	w.wantStored(garbage[1])
+
+	w.cli(0, "gc", "pause", "--reason", "maintenance")
+	w.cli(0, "fsck")
+	w.wantText(w.cli(2, "gc", "resume"), "unclean stop")
+	w.wantText(w.cli(0, "gc", "resume", "--unclean-stop"), "paused: maintenance")
+	w.wantStored(garbage[1])
+	w.cli(0, "gc", "resume")
+	w.waitUntilGone(garbage[1].layers...)
+	w.waitForStatus(0, "All is well")
+}
+
+// One machine returns with a disk that is a moment old, and its shard has lost its half of a name,
+// a fence and a link. Afterwards the name keeps its snapshot, the fence holds, and nothing leaks.
+func TestShardsAgreeAgainAfterLostCommits(t *testing.T) {
+	t.Parallel()
+	w, refusing := startRefusingRecords(t, local.Options{Nodes: 2, Shards: 2, Configure: func(_ int, c *config.Node) {
+		c.Replicas = 1
+		c.WaitForStore = config.WaitNever
+		c.Collector.MarkRest = 200 * time.Millisecond
+		c.Collector.ReconcileRest = time.Second
+		c.Collector.RetentionRest = 200 * time.Millisecond
+	}})
+	eventually(w, "each node has a shard", func() bool { return w.leaderOf(0) != w.leaderOf(1) })
+	w.waitForStatus(0, "All is well")
+	machine := w.leadingNode(1)
+	family := w.popularOn(0)
+	expiring := func() (s saved) {
+		eventually(w, "a snapshot with a lifetime is on shard 1", func() bool {
+			var err error
+			s, err = w.trySave("", 1, client.PublishOptions{TTL: time.Hour})
+			w.check(err)
+			return shardOf(s.Id) == 1
+		})
+		return s
+	}
+	named := expiring()
+	unnamed := expiring()
+	other := w.publishOnShard(1)
+	zombie := w.register("zombie", "first")
+	_, err := zombie.Pin(w.ctx, other.Id)
+	w.check(err)
+
+	w.stopRecords(refusing)
+	machine.Freeze()
+	time.Sleep(300 * time.Millisecond) // A thread stops only when its system call is over.
+	w.check(exec.Command("cp", "-a", machine.Dir, machine.Dir+".old").Run())
+	machine.Thaw()
+	w.name("keep:this", named)
+	w.check(w.sdk.Fence(w.ctx, zombie.ID(), "powered off"))
+	forks := w.forkAbroad(family[0])
+	machine.Kill()
+	refusing.Store(false)
+	w.check(errors.Join(os.RemoveAll(machine.Dir), os.Rename(machine.Dir+".old", machine.Dir)))
+	w.start(machine)
+
+	w.waitForStatus(1, "deletion is paused", endsThePause)
+	w.cli(0, "fsck")
+	w.cli(0, "gc", "accept-loss", "--yes")
+	w.setExpiry(named.Id, time.Second)
+	w.setExpiry(unnamed.Id, 2*time.Second)
+	w.cli(0, "gc", "resume")
+	w.delete(append(family, forks[:len(forks)-1]...)...)
+	w.waitUntilGone(slices.Concat(family[0].layers, unnamed.layers)...)
+	w.restore(named)
+	_, err = w.sdk.Raw().Pin(w.ctx, &api.PinRequest{Token: token(), Holder: zombie.ID(), Target: &api.PinRequest_Snapshot{Snapshot: other.Id}})
+	w.wantError(err, api.HolderFenced)
+}
+
+// Whenever status speaks of the ownership record, force-start takes the bucket over.
+func TestADamagedRecordCanBeTakenOver(t *testing.T) {
+	t.Parallel()
+	for name, damage := range map[string]func([]byte) []byte{
+		"OneBit":  func(text []byte) []byte { return slices.Concat(text[:1], []byte{text[1] ^ 1}, text[2:]) },
+		"NotText": func(text []byte) []byte { return slices.Concat(text[:10], []byte("\xff\n"), text[12:]) },
+		"Empty":   func([]byte) []byte { return nil },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w, _ := startOwned(t, local.Options{Nodes: 1, Shards: 1})
+			kept := w.publish("", 1)
+			w.cluster.Nodes()[0].Stop()
+			text, err := os.ReadFile(w.recordPath("0"))
+			w.check(err)
+			w.check(os.WriteFile(w.recordPath("0"), damage(text), 0o600))
+			w.startAll()
+			w.waitForStatus(1, "is damaged", "force-start")
+			w.wantError(w.pinOnce(kept.Id), api.Unavailable)
+			w.cli(0, "force-start", "--yes")
+			w.restore(kept)
+		})
+	}
+}
