@@ -71,10 +71,11 @@ class Disasters(Faults):
         return since
 
     def old_disks(self):
-        """All disks go back by some seconds, which no node can tell from a power cut."""
+        """All disks go back by some seconds, which no node can tell from a power cut if no ownership record was written meanwhile."""
         if not self.begin():
             return
         with self.w.operator.busy, self.w.alarms_expected():
+            self.w.cut(self.to_the_store())
             since = now()
             for node in self.w.nodes:
                 self.w.procs[node].send_signal(signal.SIGSTOP)
@@ -86,6 +87,7 @@ class Disasters(Faults):
             time.sleep(self.random.choice([1, 2, 4]))
             self.kill_nodes()
             self.note_loss(since)
+            self.w.cut(self.to_the_store(), on=False)
             for node in self.w.nodes:
                 self.swap_disk(node, old=True)
                 self.w.start(node)
@@ -98,17 +100,25 @@ class Disasters(Faults):
         if not self.begin():
             return
         with self.w.operator.busy, self.w.alarms_expected():
+            self.w.cut(self.to_the_store())
             since = now()
             self.w.copy_database("database", self.run.path("standby"))
             time.sleep(self.random.choice([1, 2, 4]))
             self.w.kill_database("database")
+            self.kill_nodes()  # or the records that they are trying to write would show the loss
             self.note_loss(since)
             shutil.rmtree(self.run.path("database"))
             os.rename(self.run.path("standby"), self.run.path("database"))
             self.w.start("database")
+            self.w.cut(self.to_the_store(), on=False)
+            for node in self.w.nodes:
+                self.w.start(node)
             self.leave_alone()
             self.w.operator.force_start()
             self.finish_runbook()
+
+    def to_the_store(self):
+        return [(node, "store") for node in self.w.nodes]
 
     def leave_alone(self):
         """Nobody looks for longer than the 30 s after which a shard that has noticed nothing would delete."""

@@ -19,10 +19,14 @@ class Machine:
     def __init__(self, name):
         self.name = name
         self.host = Host(run, name)
-        self.kept, self.waiting, self.running, self.steps = [], [], [], []
+        self.kept, self.waiting, self.pinned = [], [], []  # snapshots
+        self.running = []  # the replies to the pins of VMs
+        self.steps, self.runbook_steps = [], []  # threads
 
     def publish(self):
-        parent = random.choice(self.kept)["head"] if self.kept and random.random() < 0.7 else ""
+        """A parent with many children has its next ones on other shards, so the first few snapshots are often chosen."""
+        parents = random.choice([[], self.kept, self.kept[:3], self.kept[-10:]])
+        parent = random.choice(parents)["head"] if parents else ""
         return self.host.publish(self.host.add(parent, random.choice([1, 2])))
 
     def keep(self):
@@ -35,19 +39,21 @@ class Machine:
         user.call("DeleteSnapshot", {"snapshot": self.publish()["id"]})
 
     def prepare_vm(self):
-        """Its snapshot is deleted once it is pinned. That is some steps later, so a loss can take the pin and leave the layers."""
         self.waiting.append(self.publish()["id"])
 
     def start_vm(self):
-        if len(self.waiting) > 5:
+        """A snapshot is published, pinned and deleted, some seconds apart. So a loss can take only the pin."""
+        if len(self.pinned) > 15:
+            user.attempt("DeleteSnapshot", {"snapshot": self.pinned.pop(0)})
+        if len(self.waiting) > 15:
             snapshot = self.waiting.pop(0)
             self.running.append(self.host.pin(snapshot))
-            user.call("DeleteSnapshot", {"snapshot": snapshot})
+            self.pinned.append(snapshot)
 
     def read_and_stop_vm(self):
         if self.running:
             pinned = random.choice(self.running)
-            stops = len(self.running) > 40 and self.forget(pinned)
+            stops = len(self.running) > 150 and self.forget(pinned)
             try:
                 self.host.read(pinned)
             finally:
@@ -69,10 +75,14 @@ class Machine:
             user.attempt("GetSnapshot", {"snapshot": snapshot["id"]})
 
     def work(self):
+        for _ in range(30):
+            self.prepare_vm()
         while not over():
             step = random.choice([self.keep, self.churn, self.prepare_vm, self.start_vm, self.read_and_stop_vm, self.look])
-            self.steps.append(run.spawn(step))
-            self.steps[-1].join(5)  # a call on a missing layer waits until the loss is accepted
+            self.steps = [thread for thread in self.steps if thread.is_alive()]
+            if len(self.steps) < 20:
+                self.steps.append(run.spawn(step))
+            self.steps[-1].join(1)  # a call on a missing layer waits until the loss is accepted
             time.sleep(random.uniform(0, 0.1))
 
     def pin_again(self):
@@ -80,7 +90,7 @@ class Machine:
         self.host = Host(run, self.name)
         t0 = now()
         pins = [run.spawn(self.replace_hold, pinned) for pinned in list(self.running) if self.forget(pinned)]
-        self.steps += pins
+        self.runbook_steps += pins
         for pin in pins:
             pin.join(max(0, t0 + 5 - now()))
 
@@ -91,12 +101,13 @@ class Machine:
         try:
             self.running.append(self.host.c.call("Pin", self.host.request(layer=layer, presign=True, **key)))
         finally:
-            self.steps.append(run.spawn(self.host.release, pinned))
+            self.runbook_steps.append(run.spawn(self.host.release, pinned))
 
     def finish(self):
         """Looks at all that must have survived. The fence ends the holds that a recovery has brought back."""
-        for step in self.steps:
-            step.join()
+        for threads in (self.steps, self.runbook_steps):
+            for thread in threads:
+                thread.join()
         for snapshot in self.kept:
             user.attempt("GetSnapshot", {"snapshot": snapshot["id"]})
             user.attempt("GetName", {"name": f"{NS}/{snapshot['id']}:kept"})
