@@ -75,7 +75,7 @@ class Disasters(Faults):
         if not self.begin():
             return
         with self.w.operator.busy, self.w.alarms_expected():
-            self.w.cut(self.to_the_store())
+            self.hide_commits()
             since = now()
             for node in self.w.nodes:
                 self.w.procs[node].send_signal(signal.SIGSTOP)
@@ -87,7 +87,7 @@ class Disasters(Faults):
             time.sleep(self.random.choice([1, 2, 4]))
             self.kill_nodes()
             self.note_loss(since)
-            self.w.cut(self.to_the_store(), on=False)
+            self.show_commits()
             for node in self.w.nodes:
                 self.swap_disk(node, old=True)
                 self.w.start(node)
@@ -100,7 +100,7 @@ class Disasters(Faults):
         if not self.begin():
             return
         with self.w.operator.busy, self.w.alarms_expected():
-            self.w.cut(self.to_the_store())
+            self.hide_commits()
             since = now()
             self.w.copy_database("database", self.run.path("standby"))
             time.sleep(self.random.choice([1, 2, 4]))
@@ -110,15 +110,22 @@ class Disasters(Faults):
             shutil.rmtree(self.run.path("database"))
             os.rename(self.run.path("standby"), self.run.path("database"))
             self.w.start("database")
-            self.w.cut(self.to_the_store(), on=False)
+            self.show_commits()
             for node in self.w.nodes:
                 self.w.start(node)
             self.leave_alone()
             self.w.operator.force_start()
             self.finish_runbook()
 
-    def to_the_store(self):
-        return [(node, "store") for node in self.w.nodes]
+    def hide_commits(self):
+        """Leaves no trace of the next commits in the bucket: hosts upload nothing, and nodes write no record."""
+        open(self.run.path("no uploads"), "w").close()
+        time.sleep(3)
+        self.w.cut([(node, "store") for node in self.w.nodes])
+
+    def show_commits(self):
+        self.w.cut([(node, "store") for node in self.w.nodes], on=False)
+        os.unlink(self.run.path("no uploads"))
 
     def leave_alone(self):
         """Nobody looks for longer than the 30 s after which a shard that has noticed nothing would delete."""

@@ -13,6 +13,10 @@ def over():
     return os.path.exists(run.path("calm"))
 
 
+def may_upload():
+    return not os.path.exists(run.path("no uploads"))
+
+
 class Machine:
     """A host that keeps some snapshots for good, and runs VMs on chains that only its holds keep."""
 
@@ -25,7 +29,7 @@ class Machine:
 
     def publish(self):
         """A parent with many children has its next ones on other shards, so the first few snapshots are often chosen."""
-        parents = random.choice([[], self.kept, self.kept[:3], self.kept[-10:]])
+        parents = random.choice([[], self.kept, self.kept[:3]])
         parent = random.choice(parents)["head"] if parents else ""
         return self.host.publish(self.host.add(parent, random.choice([1, 2])))
 
@@ -39,13 +43,14 @@ class Machine:
         user.call("DeleteSnapshot", {"snapshot": self.publish()["id"]})
 
     def prepare_vm(self):
-        self.waiting.append(self.publish()["id"])
+        if len(self.waiting) < 100:
+            self.waiting.append(self.publish()["id"])
 
     def start_vm(self):
         """A snapshot is published, pinned and deleted, some seconds apart. So a loss can take only the pin."""
         if len(self.pinned) > 15:
             user.attempt("DeleteSnapshot", {"snapshot": self.pinned.pop(0)})
-        if len(self.waiting) > 15:
+        if self.waiting:
             snapshot = self.waiting.pop(0)
             self.running.append(self.host.pin(snapshot))
             self.pinned.append(snapshot)
@@ -53,7 +58,7 @@ class Machine:
     def read_and_stop_vm(self):
         if self.running:
             pinned = random.choice(self.running)
-            stops = len(self.running) > 150 and self.forget(pinned)
+            stops = len(self.running) > 60 and self.forget(pinned)
             try:
                 self.host.read(pinned)
             finally:
@@ -75,10 +80,11 @@ class Machine:
             user.attempt("GetSnapshot", {"snapshot": snapshot["id"]})
 
     def work(self):
-        for _ in range(30):
+        for _ in range(60):
             self.prepare_vm()
         while not over():
-            step = random.choice([self.keep, self.churn, self.prepare_vm, self.start_vm, self.read_and_stop_vm, self.look])
+            uploading = [self.keep, self.churn, self.prepare_vm, self.prepare_vm] if may_upload() else []
+            step = random.choice([self.start_vm, self.read_and_stop_vm, self.look, *uploading])
             self.steps = [thread for thread in self.steps if thread.is_alive()]
             if len(self.steps) < 20:
                 self.steps.append(run.spawn(step))
@@ -131,7 +137,7 @@ class Survivor(Sandbox):
     def live(self):
         while not over():
             t0 = now()
-            if self.work():
+            if may_upload() and self.work():
                 self.saved_since = t0
             if random.random() < 0.1:
                 run.note("Dropping", line=self.line, below=self.seq - 3)
@@ -172,6 +178,6 @@ machines = [Machine(f"m{i}") for i in range(4)]
 boxes = [Survivor(Agent(run, host)) for host in run.hosts * 2]
 run.threads += [run.spawn(work) for work in [follow_runbooks, *[m.work for m in machines], *[box.live for box in boxes]]]
 run.finish()
-for machine in machines:
-    machine.finish()
+run.threads = [run.spawn(machine.finish) for machine in machines]
+run.finish()
 os._exit(0)
