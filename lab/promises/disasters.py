@@ -1,5 +1,8 @@
 """Disasters that do lose commits, each followed by its runbook. `Loss` in the record says which commits may be gone."""
-import os, shutil, signal, time
+import os
+import shutil
+import signal
+import time
 from client import now
 from world import Faults, sh
 

@@ -1,5 +1,11 @@
 """Real file systems under the nodes, the store and the agents, which fill up, fail and lose power."""
-import contextlib, errno, fcntl, os, signal, struct, time
+import contextlib
+import errno
+import fcntl
+import os
+import signal
+import struct
+import time
 from world import Faults, sh
 
 EXT4_IOC_SHUTDOWN, WITHOUT_FLUSHING_THE_JOURNAL = 0x8004587D, 2

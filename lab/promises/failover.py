@@ -1,5 +1,6 @@
 """PostgreSQL with a synchronous standby, and failovers that keep every acknowledged commit, as docs/how-to/postgres.md demands."""
-import subprocess, time
+import subprocess
+import time
 from client import now
 from world import AS_POSTGRES, Faults
 

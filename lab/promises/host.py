@@ -1,5 +1,8 @@
 """A holder that calls the catalog's API directly, and uploads and reads real layers."""
-import base64, hashlib, os, random
+import base64
+import hashlib
+import os
+import random
 from client import Client, b64, in_an_hour, now, sha, sign, token, transfer
 
 NS = "api1"  # in this namespace, only a recorded deletion or an expiry may end a snapshot
@@ -12,7 +15,9 @@ class Host:
     def __init__(self, run, name, role="admin"):
         self.run = run
         self.role = role if run.secure else "admin"
-        self.c = Client(run, self.role, "api" if self.role == "host" else "admin", run.scheduler if self.role == "user" else None, mischief=True)
+        self.c = Client(
+            run, self.role, "api" if self.role == "host" else "admin", run.scheduler if self.role == "user" else None, mischief=True
+        )
         self.id = self.c.call("RegisterHost", {"host": f"{'api' if self.role == 'host' else name}/{run.name}", "bootId": name})["holder"]
 
     def request(self, cite=None, grant=None, **fields):
@@ -20,7 +25,9 @@ class Host:
         if self.role != "admin" and cite:
             request["citedHolds"] = [cite]
         elif self.role == "host":
-            request["grant"] = sign(self.run.scheduler, host="api", token=request["token"], namespace=NS, deadline_unix_ms=in_an_hour(), **(grant or {}))
+            request["grant"] = sign(
+                self.run.scheduler, host="api", token=request["token"], namespace=NS, deadline_unix_ms=in_an_hour(), **(grant or {})
+            )
         return request
 
     def pin(self, snapshot, delay=0):
@@ -37,7 +44,15 @@ class Host:
             if random.random() < 0.03:
                 parts = [os.urandom(65536), os.urandom(random.randint(1, 3000))]
                 sums = [hashlib.sha256(p).digest() for p in parts]
-                specs.append({"kind": kind, "size": sum(map(len, parts)), "sha256": sha(b"".join(sums)), "partSize": 65536, "partSha256": [s.hex() for s in sums]})
+                specs.append(
+                    {
+                        "kind": kind,
+                        "size": sum(map(len, parts)),
+                        "sha256": sha(b"".join(sums)),
+                        "partSize": 65536,
+                        "partSha256": [s.hex() for s in sums],
+                    }
+                )
             else:
                 parts = [os.urandom(random.randint(100, 4000))]
                 specs.append({"kind": kind, "size": len(parts[0]), "sha256": sha(parts[0])})
@@ -48,8 +63,12 @@ class Host:
         added = self.c.call("AddLayers", request)
         if encrypted:
             keys.update({l["id"]: request["encryptionKey"] for l in added["layers"]})
-        added["uploads"] = [(l["id"], t, data) for l, parts in zip(added.get("layers", []), blobs) if "transfer" in l
-                            for t, data in zip(l["transfer"].get("parts") or [l["transfer"]], parts)]
+        added["uploads"] = [
+            (l["id"], t, data)
+            for l, parts in zip(added.get("layers", []), blobs)
+            if "transfer" in l
+            for t, data in zip(l["transfer"].get("parts") or [l["transfer"]], parts)
+        ]
         if upload:
             self.upload(added)
         return added

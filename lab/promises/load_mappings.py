@@ -1,5 +1,8 @@
 """Sandboxes that write to their disks through shared mappings, with no `msync`, and to their other files with `write`."""
-import os, random, subprocess, sys
+import os
+import random
+import subprocess
+import sys
 from client import Agent, Client, Run, now
 from load_files import Commands, scribble
 from sandbox import Sandbox
@@ -9,7 +12,9 @@ user, cli = Client(run, "user", key=run.scheduler), Commands(run)
 
 # A page fault would stop every thread of a Python process, so each mapping has a process of its own.
 MAPPER = """
-import mmap, os, sys
+import mmap
+import os
+import sys
 mapping = mmap.mmap(os.open(sys.argv[1], os.O_RDWR), 0, mmap.MAP_SHARED)
 for line in sys.stdin:
     at, data = line.split()
@@ -41,7 +46,7 @@ class MappingSandbox(Sandbox):
         if not self.mapper.stdout.readline():
             run.note("FileError", t0, host=self.agent.host, path=self.path, text=f"a store into a mapping: exit code {self.mapper.wait()}")
             raise Died()
-        self.files["disk"][at:at + len(new)] = new
+        self.files["disk"][at : at + len(new)] = new
 
 
 def live():

@@ -1,5 +1,8 @@
 """Hosts and sandboxes that live through restores and forced starts, and do their part of the runbooks."""
-import os, random, sys, time
+import os
+import random
+import sys
+import time
 from client import Agent, Client, Run, now, token
 from host import NS, Host, keys
 from sandbox import Sandbox

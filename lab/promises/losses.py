@@ -30,7 +30,9 @@ class LossFaults(Faults):
 
     def lost_under_prune(self):
         def prune(line):
-            command = Commands(self.run).start("prune", "--namespace", "files", "--label", "line=" + line, "--keep-last", "2", "--yes", "--timeout", "10s")
+            command = Commands(self.run).start(
+                "prune", "--namespace", "files", "--label", "line=" + line, "--keep-last", "2", "--yes", "--timeout", "10s"
+            )
             command.communicate()  # it may refuse, or delete nothing
 
         self.lose_newest("files", prune)
@@ -41,7 +43,9 @@ class LossFaults(Faults):
             return
         host, user, line = Host(self.run, token()), Client(self.run), token()
         answer = self.random.choice(["404", "500"])
-        self.run.note("Line", line=line, keep=2, kind=f"{'rule' if namespace == 'keep' else 'prune'}, the store answers {answer} for the newest")
+        self.run.note(
+            "Line", line=line, keep=2, kind=f"{'rule' if namespace == 'keep' else 'prune'}, the store answers {answer} for the newest"
+        )
 
         def publish(added, seq):
             request = host.publish_request(added["hold"]["layer"], namespace=namespace, labels={"line": line, "seq": str(seq)})

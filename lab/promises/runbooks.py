@@ -1,5 +1,7 @@
 """The operator, who does what docs/how-to/operations.md and `tidemark status` say, and nothing else."""
-import subprocess, threading, time
+import subprocess
+import threading
+import time
 from client import now
 
 

@@ -1,5 +1,7 @@
 """A sandbox on a host's agent, with a model of its files."""
-import os, random, threading
+import os
+import random
+import threading
 from client import Refused, digest, in_an_hour, now, sign, token
 from load_files import scribble
 
@@ -30,8 +32,18 @@ class Sandbox:
     def grant(self, agent, **more):
         if not self.run.secure:
             return {}
-        return {"grant": sign(self.run.scheduler, host=agent.host, token=token(), namespace=self.namespace, deadline_unix_ms=in_an_hour(),
-                              labels={"line": self.line}, host_labels=["seq", "note"], **more)}
+        return {
+            "grant": sign(
+                self.run.scheduler,
+                host=agent.host,
+                token=token(),
+                namespace=self.namespace,
+                deadline_unix_ms=in_an_hour(),
+                labels={"line": self.line},
+                host_labels=["seq", "note"],
+                **more,
+            )
+        }
 
     def open(self, agent, snapshot=None, files=None, fork_of=None):
         """Creates the volume, or opens a snapshot. An open that fails may have used its grant up, so a refusal is followed by another grant."""
@@ -63,7 +75,14 @@ class Sandbox:
         if self.volume:
             for v in self.agent.call("ListVolumes", {}).get("volumes", []) if self.lost() else []:
                 if v["name"] == self.volume["name"] and v.get("snapshot"):
-                    self.run.note("Shown", line=self.line, volume=v["name"], snapshot=v["snapshot"], opened=self.volume.get("snapshot"), error=v.get("error"))
+                    self.run.note(
+                        "Shown",
+                        line=self.line,
+                        volume=v["name"],
+                        snapshot=v["snapshot"],
+                        opened=self.volume.get("snapshot"),
+                        error=v.get("error"),
+                    )
             self.agent.call("CloseVolume", {"name": self.volume["name"], "id": self.volume["id"]})
             self.volume = None
 
@@ -87,6 +106,7 @@ class Sandbox:
                         self.run.note("FileError", t0, host=host, path=path, text=str(e))
                 if result or gone.wait(0.2):
                     return
+
         gone, thread = threading.Event(), threading.Thread(target=act, daemon=True)
         thread.start()
         t0, lost_at = now(), None
@@ -107,24 +127,32 @@ class Sandbox:
             data[:] = data[:size].ljust(size, b"\0")
             return
         at, new = scribble(data)
-        new = new[:4096 - at % 4096] if one_page else new
+        new = new[: 4096 - at % 4096] if one_page else new
         done = 0
         while done < len(new):
             done += self.io(path, os.O_WRONLY, lambda fd: os.pwrite(fd, new[done:], at + done))
-        data[at:at + len(new)] = new
+        data[at : at + len(new)] = new
 
     def compare(self):
         def whole(fd):
             os.posix_fadvise(fd, 0, 0, os.POSIX_FADV_DONTNEED)
             return b"".join(iter(lambda: os.read(fd, 1 << 20), b""))
+
         t0, want = now(), {**self.files, "memory": self.memory, "memory.diff": self.files["memory"]}
         got = {name: self.io(name, os.O_RDONLY, whole) for name in want}
-        self.run.note("Compared", t0, line=self.line, host=self.agent.host, volume=self.volume["name"], wrong=[n for n in want if got[n] != want[n]])
+        self.run.note(
+            "Compared", t0, line=self.line, host=self.agent.host, volume=self.volume["name"], wrong=[n for n in want if got[n] != want[n]]
+        )
 
     def checkpoint(self, labels=None):
         """Takes a checkpoint, at times while writes go on. Any state that the files had during the call is right."""
         self.seq += 1
-        request = {"name": self.volume["name"], "token": f"t{self.seq}", "labels": {"seq": str(self.seq), **(labels or {})}, "last": random.random() < 0.1}
+        request = {
+            "name": self.volume["name"],
+            "token": f"t{self.seq}",
+            "labels": {"seq": str(self.seq), **(labels or {})},
+            "last": random.random() < 0.1,
+        }
         if not self.run.secure:
             request.update(namespace=self.namespace, labels={**request["labels"], "line": self.line})
         states, t0, reply = {}, now(), []
@@ -136,6 +164,7 @@ class Sandbox:
         def call():
             insists = not self.impatient and random.random() < 0.7
             reply.append(self.agent.call("CheckpointVolume", request, 3) if insists else self.agent.once("CheckpointVolume", request, 3))
+
         remember()
         calling = self.run.spawn(call)
         try:
@@ -155,7 +184,15 @@ class Sandbox:
                 raise Stuck()
             return None
         snapshot = reply[0]["snapshot"]
-        self.run.note("Saved", t0, line=self.line, seq=self.seq, snapshot=snapshot["id"], created=int(snapshot["createdUnixMs"]), volume=self.volume["name"])
+        self.run.note(
+            "Saved",
+            t0,
+            line=self.line,
+            seq=self.seq,
+            snapshot=snapshot["id"],
+            created=int(snapshot["createdUnixMs"]),
+            volume=self.volume["name"],
+        )
         self.tokens = self.tokens[-5:] + [(request, snapshot["id"])]
         if len(states) == 1:
             self.saved = snapshot["id"], states.popitem()[1]
