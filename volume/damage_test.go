@@ -99,7 +99,6 @@ func loseAWrite(t *testing.T, r *repository, witnessBase string, meet func(*test
 	}
 	discardCheckpoint(t, v)
 	write(t, v, "disk", noise(block), 0)
-	must(t, exec.Command("sync", "--file-system", dir).Run())
 	disk.Lose(h.pathIn(v, "*/*.data"), func() { write(t, v, "disk", noise(4<<20), block) })
 
 	meet(t, h, v)

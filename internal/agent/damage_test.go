@@ -32,8 +32,8 @@ func TestADamagedVolumeGivesErrorsAndIsNotSaved(t *testing.T) {
 	device.Lose(filepath.Join(h.State, "volumes", "volumes", "*", "*", "*.data"), func() { w.writeAt(path, content, noise(4*mib), 0) })
 
 	w.dropCachedPages(path)
-	_, err = disk.ReadAt(make([]byte, page), mib)
-	w.wantError("a read of a lost block", err, unix.EIO)
+	_, err = disk.ReadAt(make([]byte, 4*mib), 0)
+	w.wantError("a read of the lost blocks", err, unix.EIO)
 	w.wantError("a sync", disk.Sync(), unix.EIO)
 	info, err := disk.Stat()
 	w.check(err)

@@ -30,6 +30,7 @@ func Need(t testing.TB) {
 // can lose data as a real disk does.
 type Thin struct {
 	t    testing.TB
+	dir  string
 	pool string // a small tmpfs, which has the device's image
 }
 
@@ -39,7 +40,7 @@ const poolBytes = 64 << 20
 func MountThin(t testing.TB, dir string) Thin {
 	t.Helper()
 	Need(t)
-	d := Thin{t: t, pool: t.TempDir()}
+	d := Thin{t: t, dir: dir, pool: t.TempDir()}
 	run(t, "mount", "-t", "tmpfs", "-o", "size=64m", "none", d.pool)
 	t.Cleanup(func() { _ = unix.Unmount(d.pool, unix.MNT_DETACH) })
 	image := filepath.Join(d.pool, "image")
@@ -56,6 +57,7 @@ func MountThin(t testing.TB, dir string) Thin {
 // The write must have at least 4 MiB, since nearly that much may fit beside the metadata.
 func (d Thin) Lose(pattern string, write func()) {
 	d.t.Helper()
+	run(d.t, "sync", "--file-system", d.dir) // nothing else may be refused
 	ballast := filepath.Join(d.pool, "ballast")
 	if err := os.WriteFile(ballast, make([]byte, poolBytes), 0o600); !errors.Is(err, unix.ENOSPC) {
 		d.t.Fatalf("the device's pool did not fill: %v", err)

@@ -47,13 +47,14 @@ func LoadNotes(dir string, volumes []*volume.Volume) (*Notes, error) {
 	n := &Notes{dir: dir, values: map[string]string{}}
 	for _, entry := range entries {
 		key := entry.Name()
-		if !slices.ContainsFunc(volumes, func(v *volume.Volume) bool { return isAbout(key, v) }) {
+		owner := slices.IndexFunc(volumes, func(v *volume.Volume) bool { return isAbout(key, v) })
+		if owner < 0 {
 			n.remove(key)
 			continue
 		}
 		n.values[key], err = os.Readlink(filepath.Join(dir, key))
 		if err != nil {
-			return nil, err
+			volumes[owner].MarkDamaged(err) // the note may tell of a loss, and the other volumes must go on
 		}
 	}
 	return n, nil
