@@ -153,6 +153,7 @@ class Sandbox:
             "labels": {"seq": str(self.seq), **(labels or {})},
             "last": random.random() < 0.1,
         }
+        request["asIs"] = True  # the memory file is no VM's
         if not self.run.secure:
             request.update(namespace=self.namespace, labels={**request["labels"], "line": self.line})
         states, t0, reply = {}, now(), []
