@@ -88,7 +88,8 @@ func TestANewOpenIsNotTakenForARepeat(t *testing.T) {
 	snapshot := w.push(files{"disk": noise(mib)})
 	for _, command := range [][]string{{"open", "opened", snapshot}, {"create", "created", "disk=1MiB"}} {
 		repeatable := append(command, "--token", "once")
-		if h.volume(repeatable...) != h.volume(repeatable...) {
+		first := h.volume(repeatable...)
+		if h.volume(repeatable...) != first {
 			t.Errorf("a repeat of %v gave another volume", repeatable)
 		}
 	}
