@@ -104,6 +104,18 @@ func (c *chain) connect() {
 	})
 }
 
+// awaitProof gets a hold to read from, and with it the proof on which the chain can be read even if
+// the catalog loses it. Until then, a volume must keep the base and the writes that the chain replaces.
+func (c *chain) awaitProof(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
+	defer cancel()
+	_, err := c.reader(ctx, nil)
+	if errors.Is(err, client.ErrReleased) && !errors.Is(err, api.NotFound) {
+		return nil // Somebody has ended the hold, so waiting would not help. Status reports it.
+	}
+	return err
+}
+
 // reader returns a hold to read from. If the caller has found that a hold has ended, it passes that
 // one as ended. A hold that an operator or a forced start has taken away is replaced, which works
 // as long as the layers are there and the host is not fenced.

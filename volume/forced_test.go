@@ -92,3 +92,29 @@ func TestVolumesOutliveTheLossOfAMajority(t *testing.T) {
 	expect(t, idle, want["idle"])
 	expectSnapshot(t, r, saved, want["busy"])
 }
+
+// A checkpoint replaces the volume's base. If the catalog is lost just after it, only the new hold's
+// URLs and proof can still reach the data.
+func TestAVolumeCanBeReadIfTheCatalogIsLostJustAfterACheckpoint(t *testing.T) {
+	t.Parallel()
+	r := startRepository(t, 1, 1)
+	want := files{"disk": noise(8 << 20)}
+	maker := newHost(t, r)
+	template := create(t, maker, "template", map[string]int64{"disk": 0})
+	write(t, template, "disk", want["disk"], 0)
+	h := newHost(t, r)
+	v := open(t, h, "vm", publish(t, maker, template))
+	copy(want["disk"], noise(block))
+	write(t, v, "disk", want["disk"][:block], 0)
+
+	// No request that is sent in the background reaches the node before it dies.
+	slow := func(step string) {
+		if step == "send to a node" {
+			time.Sleep(200 * time.Millisecond)
+		}
+	}
+	h.onStep.Store(&slow)
+	publish(t, h, v)
+	r.Nodes()[0].Kill()
+	expect(t, v, want)
+}

@@ -22,7 +22,7 @@ import (
 //  2. Record it as the volume's next chain.
 //  3. Publish it. The journal has the request before it is sent, so the next
 //     Manager would repeat it under its token, and learn the one outcome.
-//  4. Record it as the volume's base, and drop the generations that it includes.
+//  4. Get its hold's proof. Then record it as the volume's base, and drop the generations that it includes.
 //
 // The record is synced before the caller hears of the snapshot, so that the volume never names an
 // earlier one after a reboot.
@@ -79,8 +79,8 @@ func (v *Volume) publish(ctx context.Context, generation uint64, o PublishOption
 	if v.next == nil {
 		return snapshot, nil
 	}
-	// Step 4 has to wait for room on the disk. Until then the record of step 2 says
-	// that there may be a later snapshot than the one that it names.
+	// Step 4 has to wait for the catalog, or for room on the disk. Until then the record of step 2
+	// says that there may be a later snapshot than the one that it names.
 	if err := v.m.disk.syncVolume(v.id); err != nil {
 		return nil, fmt.Errorf("snapshot %s is published, but the volume cannot record that: %w", snapshot.Id, err)
 	}
@@ -131,10 +131,10 @@ func (v *Volume) finish(ctx context.Context, o client.PublishOptions) (*api.Snap
 	snapshot, err := v.next.chain.draft.PublishWith(ctx, o)
 	switch {
 	case err == nil:
-		return snapshot, v.advance(snapshot)
+		return snapshot, v.advance(ctx, snapshot)
 	case errors.Is(err, client.ErrDeleted):
 		// Somebody has deleted it already, but its chain is ours to build on.
-		return nil, errors.Join(fmt.Errorf("%w: %w", api.SnapshotDeleted, err), v.advance(nil))
+		return nil, errors.Join(fmt.Errorf("%w: %w", api.SnapshotDeleted, err), v.advance(ctx, nil))
 	case refused(err), fromWrongClock(v.next.chain.draft.PublishRequest(), err):
 		return nil, errors.Join(err, v.abandonNext())
 	}
@@ -156,8 +156,11 @@ func fromWrongClock(sent *api.PublishRequest, err error) bool {
 }
 
 // advance is step 4. The snapshot is nil if it has been deleted.
-func (v *Volume) advance(snapshot *api.Snapshot) error {
+func (v *Volume) advance(ctx context.Context, snapshot *api.Snapshot) error {
 	next := v.next
+	if err := next.chain.awaitProof(ctx); err != nil {
+		return err
+	}
 	record := v.record
 	record.Snapshot = snapshot.GetId()
 	record.Writer.notePublished(snapshot)
@@ -183,7 +186,6 @@ func (v *Volume) advance(snapshot *api.Snapshot) error {
 	v.next = nil
 	old.Release()
 	v.setExtension(nil)
-	next.chain.connect()
 	return nil
 }
 

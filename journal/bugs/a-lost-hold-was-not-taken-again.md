@@ -2,8 +2,8 @@
 
 - **Bugs:** K25, K26, A16
 - **Status:** fixed
-- **Tests:** `TestAttachReplacesALostHoldBeforeDeletionResumes` and `TestAttachKeepsItsHoldIfItStopsWhileTheShardIsDown` in `test`, `TestAHoldThatIsLostReplacesItself` and `TestAHoldWhoseShardWasOnlyDownStays` in `client`, `TestVolumesOutliveARestoreThatLosesTheirHolder` and `TestAGoodGrantMakesASharedMemoryFileReadableAgain` in `internal/agent`
-- **Cost:** The Go SDK renews a pin every four minutes instead of every twenty, a pin's ID changes when it is replaced, and journals also have each hold's ID and proof.
+- **Tests:** `TestAttachReplacesALostHoldBeforeDeletionResumes` and `TestAttachKeepsItsHoldIfItStopsWhileTheShardIsDown` in `test`, `TestAHoldThatIsLostReplacesItself` and `TestAHoldWhoseShardWasOnlyDownStays` in `client`, `TestAVolumeCanBeReadIfTheCatalogIsLostJustAfterACheckpoint` in `volume`, `TestVolumesOutliveARestoreThatLosesTheirHolder` and `TestAGoodGrantMakesASharedMemoryFileReadableAgain` in `internal/agent`
+- **Cost:** The Go SDK renews a pin every four minutes instead of every twenty, a pin's ID changes when it is replaced, journals also have each hold's ID and proof, and a checkpoint waits for one more call.
 
 ## How it showed
 
@@ -20,6 +20,8 @@ A shard says that a lost hold is released only once deletion has resumed, and th
 **A `Hold` replaces itself** (`client/lost.go`). When a renewal is unconfirmed, it waits until the shard answers and asks again, so that a mere outage changes nothing. It then pins the head under a new token, and releases the old hold. The old token would not do: if that pin were abandoned, the SDK would release what may be the live hold.
 
 **The journal has each hold's ID and proof.** If the catalog no longer knows a volume's request, `Recover` returns the hold as doubtful, with the chain from the volume's record. The volume reads on it, and tries to replace it. A doubtful hold is used only if the chain has no other.
+
+**A checkpoint gets its new hold's proof before it lets the old base go.** That used to happen in the background, so a catalog that was lost just after a checkpoint left the volume with no proof at all. The test of restores found that under load.
 
 **An image pins a stand-in chain** with the authority of any of its volumes (`volume/rescue.go`). Reads that are waiting move over to it. No volume takes it as its base, so none inherits another sandbox's terms.
 
