@@ -14,5 +14,7 @@ The file `last-sync` tells a damaged batch from one that was torn before its syn
 ## How it was fixed
 It is synced before anybody is told of the batch, and the batch fails if that fails. The loss is then noticed: the replica counts as a lost disk, and a shard with no majority of good logs waits for an operator.
 
+A write now takes twice as long on a slow disk. With syncs of about 150 ms added by a busy machine, `TestAHandoverSucceedsOnSlowDisks` failed, because a leader allowed its successor at most 1 s for its writes. That limit has doubled too.
+
 ## What is left
 A `last-sync` that is itself missing or damaged says nothing, so damage to both it and the last batch still passes for a torn write.

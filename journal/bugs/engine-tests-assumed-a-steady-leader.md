@@ -14,3 +14,8 @@ The tests were wrong, and the system was right. A commit may fail with an unknow
 ## How it was fixed
 The timeouts that depose a leader are now in `tuning`. The tests that are not about those timeouts call `steadyLeaders`, which raises them to seconds. Their checks are the same as before.
 `TestFaultsUnderLoad` and the tests of the failure detector keep the real timeouts.
+
+The three tests that slow the log by a chosen time keep their files on a tmpfs, because a busy disk doubled that time.
+
+## What is left
+With writes of over half a second, a handover just after an election can still fail, and cost another election.

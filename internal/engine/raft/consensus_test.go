@@ -86,9 +86,26 @@ func (n *testNode) slowLog(period time.Duration) (stop func()) {
 	}
 }
 
+// keepInMemory moves the nodes' directories to a tmpfs, if there is one. Their disks are then as slow
+// as slowLog makes them, and not slower by whatever else the machine is writing.
+func (c *testCluster) keepInMemory() {
+	for _, n := range c.nodes {
+		dir, err := os.MkdirTemp("/dev/shm", "tidemark-test-")
+		if err != nil {
+			return
+		}
+		n.dir = dir
+		c.Cleanup(func() {
+			n.stop()
+			n.wipe()
+		})
+	}
+}
+
 func TestDisksThatAreSlowerThanTheElectionTimeoutElectALeader(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, 1, 3)
+	c.keepInMemory()
 	c.start(c.nodes...)
 	c.awaitBalance(3)
 	leader := c.write(0, "k", "v")
@@ -105,6 +122,7 @@ func TestAHandoverSucceedsOnSlowDisks(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, 1, 3)
 	c.steadyLeaders()
+	c.keepInMemory()
 	c.start(c.nodes...)
 	c.awaitBalance(3)
 	for _, n := range c.nodes {
