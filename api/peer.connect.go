@@ -124,6 +124,9 @@ const (
 	// PeerServiceListShardSnapshotsProcedure is the fully-qualified name of the PeerService's
 	// ListShardSnapshots RPC.
 	PeerServiceListShardSnapshotsProcedure = "/tidemark.v1.PeerService/ListShardSnapshots"
+	// PeerServiceListShardNamespacesProcedure is the fully-qualified name of the PeerService's
+	// ListShardNamespaces RPC.
+	PeerServiceListShardNamespacesProcedure = "/tidemark.v1.PeerService/ListShardNamespaces"
 )
 
 // PeerServiceClient is a client for the tidemark.v1.PeerService service.
@@ -164,6 +167,7 @@ type PeerServiceClient interface {
 	ClearSnapshots(context.Context, *ClearSnapshotsRequest) (*ClearSnapshotsResponse, error)
 	ListShardHolds(context.Context, *ListShardHoldsRequest) (*ListHoldsResponse, error)
 	ListShardSnapshots(context.Context, *ListShardSnapshotsRequest) (*ListSnapshotsResponse, error)
+	ListShardNamespaces(context.Context, *ListShardNamespacesRequest) (*ListNamespacesResponse, error)
 }
 
 // NewPeerServiceClient constructs a client for the tidemark.v1.PeerService service. By default, it
@@ -393,47 +397,54 @@ func NewPeerServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(peerServiceMethods.ByName("ListShardSnapshots")),
 			connect.WithClientOptions(opts...),
 		),
+		listShardNamespaces: connect.NewClient[ListShardNamespacesRequest, ListNamespacesResponse](
+			httpClient,
+			baseURL+PeerServiceListShardNamespacesProcedure,
+			connect.WithSchema(peerServiceMethods.ByName("ListShardNamespaces")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // peerServiceClient implements PeerServiceClient.
 type peerServiceClient struct {
-	addForwarded       *connect.Client[AddForwardedRequest, AddLayersResponse]
-	expireForwards     *connect.Client[ExpireForwardsRequest, ExpireForwardsResponse]
-	pinForLink         *connect.Client[PinForLinkRequest, PinResponse]
-	releaseLink        *connect.Client[ReleaseLinkRequest, ReleaseResponse]
-	countShards        *connect.Client[CountShardsRequest, CountShardsResponse]
-	compareLoads       *connect.Client[ShardLoad, CompareLoadsResponse]
-	joinShard          *connect.Client[JoinShardRequest, JoinShardResponse]
-	refuseHolder       *connect.Client[RefuseHolderRequest, RefuseHolderResponse]
-	listHosts          *connect.Client[ListHostsRequest, ListHostsResponse]
-	getOwnership       *connect.Client[GetOwnershipRequest, Ownership]
-	writeFinalRecord   *connect.Client[WriteFinalRecordRequest, WriteFinalRecordResponse]
-	recoverShard       *connect.Client[RecoverShardRequest, RecoverShardResponse]
-	resync             *connect.Client[ResyncRequest, ResyncResponse]
-	findLinks          *connect.Client[FindLinksRequest, FindLinksResponse]
-	answerProbe        *connect.Client[AnswerProbeRequest, AnswerProbeResponse]
-	describeNode       *connect.Client[DescribeNodeRequest, NodeStatus]
-	readReferences     *connect.Client[ReadReferencesRequest, ReadReferencesResponse]
-	findHolds          *connect.Client[FindHoldsRequest, FindHoldsResponse]
-	readHolders        *connect.Client[ReadHoldersRequest, ReadHoldersResponse]
-	weighHolders       *connect.Client[WeighHoldersRequest, ListSuspectsResponse]
-	lookUpAge          *connect.Client[LookUpAgeRequest, Snapshot]
-	checkCopy          *connect.Client[CheckCopyRequest, Snapshot]
-	lookUpHold         *connect.Client[LookUpHoldRequest, LookUpHoldResponse]
-	prepareSnapshot    *connect.Client[Intent, IntentResponse]
-	clearSnapshot      *connect.Client[Intent, IntentResponse]
-	reportUsage        *connect.Client[UsageReport, UsageReply]
-	syncUsage          *connect.Client[SyncUsageRequest, SyncUsageResponse]
-	readRetention      *connect.Client[ReadRetentionRequest, ReadRetentionResponse]
-	readClock          *connect.Client[ReadClockRequest, ReadClockResponse]
-	checkKept          *connect.Client[CheckKeptRequest, CheckKeptResponse]
-	confirmSuccessors  *connect.Client[ConfirmSuccessorsRequest, ConfirmSuccessorsResponse]
-	reportLosses       *connect.Client[ReportLossesRequest, ReportLossesResponse]
-	deleteDue          *connect.Client[DeleteDueRequest, DeleteDueResponse]
-	clearSnapshots     *connect.Client[ClearSnapshotsRequest, ClearSnapshotsResponse]
-	listShardHolds     *connect.Client[ListShardHoldsRequest, ListHoldsResponse]
-	listShardSnapshots *connect.Client[ListShardSnapshotsRequest, ListSnapshotsResponse]
+	addForwarded        *connect.Client[AddForwardedRequest, AddLayersResponse]
+	expireForwards      *connect.Client[ExpireForwardsRequest, ExpireForwardsResponse]
+	pinForLink          *connect.Client[PinForLinkRequest, PinResponse]
+	releaseLink         *connect.Client[ReleaseLinkRequest, ReleaseResponse]
+	countShards         *connect.Client[CountShardsRequest, CountShardsResponse]
+	compareLoads        *connect.Client[ShardLoad, CompareLoadsResponse]
+	joinShard           *connect.Client[JoinShardRequest, JoinShardResponse]
+	refuseHolder        *connect.Client[RefuseHolderRequest, RefuseHolderResponse]
+	listHosts           *connect.Client[ListHostsRequest, ListHostsResponse]
+	getOwnership        *connect.Client[GetOwnershipRequest, Ownership]
+	writeFinalRecord    *connect.Client[WriteFinalRecordRequest, WriteFinalRecordResponse]
+	recoverShard        *connect.Client[RecoverShardRequest, RecoverShardResponse]
+	resync              *connect.Client[ResyncRequest, ResyncResponse]
+	findLinks           *connect.Client[FindLinksRequest, FindLinksResponse]
+	answerProbe         *connect.Client[AnswerProbeRequest, AnswerProbeResponse]
+	describeNode        *connect.Client[DescribeNodeRequest, NodeStatus]
+	readReferences      *connect.Client[ReadReferencesRequest, ReadReferencesResponse]
+	findHolds           *connect.Client[FindHoldsRequest, FindHoldsResponse]
+	readHolders         *connect.Client[ReadHoldersRequest, ReadHoldersResponse]
+	weighHolders        *connect.Client[WeighHoldersRequest, ListSuspectsResponse]
+	lookUpAge           *connect.Client[LookUpAgeRequest, Snapshot]
+	checkCopy           *connect.Client[CheckCopyRequest, Snapshot]
+	lookUpHold          *connect.Client[LookUpHoldRequest, LookUpHoldResponse]
+	prepareSnapshot     *connect.Client[Intent, IntentResponse]
+	clearSnapshot       *connect.Client[Intent, IntentResponse]
+	reportUsage         *connect.Client[UsageReport, UsageReply]
+	syncUsage           *connect.Client[SyncUsageRequest, SyncUsageResponse]
+	readRetention       *connect.Client[ReadRetentionRequest, ReadRetentionResponse]
+	readClock           *connect.Client[ReadClockRequest, ReadClockResponse]
+	checkKept           *connect.Client[CheckKeptRequest, CheckKeptResponse]
+	confirmSuccessors   *connect.Client[ConfirmSuccessorsRequest, ConfirmSuccessorsResponse]
+	reportLosses        *connect.Client[ReportLossesRequest, ReportLossesResponse]
+	deleteDue           *connect.Client[DeleteDueRequest, DeleteDueResponse]
+	clearSnapshots      *connect.Client[ClearSnapshotsRequest, ClearSnapshotsResponse]
+	listShardHolds      *connect.Client[ListShardHoldsRequest, ListHoldsResponse]
+	listShardSnapshots  *connect.Client[ListShardSnapshotsRequest, ListSnapshotsResponse]
+	listShardNamespaces *connect.Client[ListShardNamespacesRequest, ListNamespacesResponse]
 }
 
 // AddForwarded calls tidemark.v1.PeerService.AddForwarded.
@@ -760,6 +771,15 @@ func (c *peerServiceClient) ListShardSnapshots(ctx context.Context, req *ListSha
 	return nil, err
 }
 
+// ListShardNamespaces calls tidemark.v1.PeerService.ListShardNamespaces.
+func (c *peerServiceClient) ListShardNamespaces(ctx context.Context, req *ListShardNamespacesRequest) (*ListNamespacesResponse, error) {
+	response, err := c.listShardNamespaces.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // PeerServiceHandler is an implementation of the tidemark.v1.PeerService service.
 type PeerServiceHandler interface {
 	AddForwarded(context.Context, *AddForwardedRequest) (*AddLayersResponse, error)
@@ -798,6 +818,7 @@ type PeerServiceHandler interface {
 	ClearSnapshots(context.Context, *ClearSnapshotsRequest) (*ClearSnapshotsResponse, error)
 	ListShardHolds(context.Context, *ListShardHoldsRequest) (*ListHoldsResponse, error)
 	ListShardSnapshots(context.Context, *ListShardSnapshotsRequest) (*ListSnapshotsResponse, error)
+	ListShardNamespaces(context.Context, *ListShardNamespacesRequest) (*ListNamespacesResponse, error)
 }
 
 // NewPeerServiceHandler builds an HTTP handler from the service implementation. It returns the path
@@ -1023,6 +1044,12 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(peerServiceMethods.ByName("ListShardSnapshots")),
 		connect.WithHandlerOptions(opts...),
 	)
+	peerServiceListShardNamespacesHandler := connect.NewUnaryHandlerSimple(
+		PeerServiceListShardNamespacesProcedure,
+		svc.ListShardNamespaces,
+		connect.WithSchema(peerServiceMethods.ByName("ListShardNamespaces")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/tidemark.v1.PeerService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case PeerServiceAddForwardedProcedure:
@@ -1097,6 +1124,8 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 			peerServiceListShardHoldsHandler.ServeHTTP(w, r)
 		case PeerServiceListShardSnapshotsProcedure:
 			peerServiceListShardSnapshotsHandler.ServeHTTP(w, r)
+		case PeerServiceListShardNamespacesProcedure:
+			peerServiceListShardNamespacesHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -1248,4 +1277,8 @@ func (UnimplementedPeerServiceHandler) ListShardHolds(context.Context, *ListShar
 
 func (UnimplementedPeerServiceHandler) ListShardSnapshots(context.Context, *ListShardSnapshotsRequest) (*ListSnapshotsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.ListShardSnapshots is not implemented"))
+}
+
+func (UnimplementedPeerServiceHandler) ListShardNamespaces(context.Context, *ListShardNamespacesRequest) (*ListNamespacesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.ListShardNamespaces is not implemented"))
 }

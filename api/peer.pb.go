@@ -3778,6 +3778,67 @@ func (x *ListShardHoldsRequest) GetRequest() *ListHoldsRequest {
 	return nil
 }
 
+// Lists the namespaces that have snapshots on one shard.
+type ListShardNamespacesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Request       *ListNamespacesRequest `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
+	Share         string                 `protobuf:"bytes,3,opt,name=share,proto3" json:"share,omitempty"` // as in ListShardSnapshotsRequest
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListShardNamespacesRequest) Reset() {
+	*x = ListShardNamespacesRequest{}
+	mi := &file_peer_proto_msgTypes[68]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListShardNamespacesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListShardNamespacesRequest) ProtoMessage() {}
+
+func (x *ListShardNamespacesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[68]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListShardNamespacesRequest.ProtoReflect.Descriptor instead.
+func (*ListShardNamespacesRequest) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{68}
+}
+
+func (x *ListShardNamespacesRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *ListShardNamespacesRequest) GetRequest() *ListNamespacesRequest {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+func (x *ListShardNamespacesRequest) GetShare() string {
+	if x != nil {
+		return x.Share
+	}
+	return ""
+}
+
 type ListShardSnapshotsRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Shard   uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -3791,7 +3852,7 @@ type ListShardSnapshotsRequest struct {
 
 func (x *ListShardSnapshotsRequest) Reset() {
 	*x = ListShardSnapshotsRequest{}
-	mi := &file_peer_proto_msgTypes[68]
+	mi := &file_peer_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3803,7 +3864,7 @@ func (x *ListShardSnapshotsRequest) String() string {
 func (*ListShardSnapshotsRequest) ProtoMessage() {}
 
 func (x *ListShardSnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[68]
+	mi := &file_peer_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3816,7 +3877,7 @@ func (x *ListShardSnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardSnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*ListShardSnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{68}
+	return file_peer_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *ListShardSnapshotsRequest) GetShard() uint32 {
@@ -4087,11 +4148,15 @@ const file_peer_proto_rawDesc = "" +
 	"\x06paused\x18\x02 \x01(\tR\x06paused\"f\n" +
 	"\x15ListShardHoldsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x127\n" +
-	"\arequest\x18\x02 \x01(\v2\x1d.tidemark.v1.ListHoldsRequestR\arequest\"\x84\x01\n" +
+	"\arequest\x18\x02 \x01(\v2\x1d.tidemark.v1.ListHoldsRequestR\arequest\"\x86\x01\n" +
+	"\x1aListShardNamespacesRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12<\n" +
+	"\arequest\x18\x02 \x01(\v2\".tidemark.v1.ListNamespacesRequestR\arequest\x12\x14\n" +
+	"\x05share\x18\x03 \x01(\tR\x05share\"\x84\x01\n" +
 	"\x19ListShardSnapshotsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12;\n" +
 	"\arequest\x18\x02 \x01(\v2!.tidemark.v1.ListSnapshotsRequestR\arequest\x12\x14\n" +
-	"\x05share\x182 \x01(\tR\x05share2\xc7\x16\n" +
+	"\x05share\x182 \x01(\tR\x05share2\xac\x17\n" +
 	"\vPeerService\x12P\n" +
 	"\fAddForwarded\x12 .tidemark.v1.AddForwardedRequest\x1a\x1e.tidemark.v1.AddLayersResponse\x12Y\n" +
 	"\x0eExpireForwards\x12\".tidemark.v1.ExpireForwardsRequest\x1a#.tidemark.v1.ExpireForwardsResponse\x12F\n" +
@@ -4130,7 +4195,8 @@ const file_peer_proto_rawDesc = "" +
 	"\tDeleteDue\x12\x1d.tidemark.v1.DeleteDueRequest\x1a\x1e.tidemark.v1.DeleteDueResponse\x12Y\n" +
 	"\x0eClearSnapshots\x12\".tidemark.v1.ClearSnapshotsRequest\x1a#.tidemark.v1.ClearSnapshotsResponse\x12T\n" +
 	"\x0eListShardHolds\x12\".tidemark.v1.ListShardHoldsRequest\x1a\x1e.tidemark.v1.ListHoldsResponse\x12`\n" +
-	"\x12ListShardSnapshots\x12&.tidemark.v1.ListShardSnapshotsRequest\x1a\".tidemark.v1.ListSnapshotsResponseB\"Z github.com/tidemark/tidemark/apib\x06proto3"
+	"\x12ListShardSnapshots\x12&.tidemark.v1.ListShardSnapshotsRequest\x1a\".tidemark.v1.ListSnapshotsResponse\x12c\n" +
+	"\x13ListShardNamespaces\x12'.tidemark.v1.ListShardNamespacesRequest\x1a#.tidemark.v1.ListNamespacesResponseB\"Z github.com/tidemark/tidemark/apib\x06proto3"
 
 var (
 	file_peer_proto_rawDescOnce sync.Once
@@ -4144,104 +4210,107 @@ func file_peer_proto_rawDescGZIP() []byte {
 	return file_peer_proto_rawDescData
 }
 
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 70)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 71)
 var file_peer_proto_goTypes = []any{
-	(*AddForwardedRequest)(nil),       // 0: tidemark.v1.AddForwardedRequest
-	(*LookUpAgeRequest)(nil),          // 1: tidemark.v1.LookUpAgeRequest
-	(*CheckCopyRequest)(nil),          // 2: tidemark.v1.CheckCopyRequest
-	(*LookUpHoldRequest)(nil),         // 3: tidemark.v1.LookUpHoldRequest
-	(*LookUpHoldResponse)(nil),        // 4: tidemark.v1.LookUpHoldResponse
-	(*ExpireForwardsRequest)(nil),     // 5: tidemark.v1.ExpireForwardsRequest
-	(*ExpireForwardsResponse)(nil),    // 6: tidemark.v1.ExpireForwardsResponse
-	(*PinForLinkRequest)(nil),         // 7: tidemark.v1.PinForLinkRequest
-	(*ReleaseLinkRequest)(nil),        // 8: tidemark.v1.ReleaseLinkRequest
-	(*GetOwnershipRequest)(nil),       // 9: tidemark.v1.GetOwnershipRequest
-	(*WriteFinalRecordRequest)(nil),   // 10: tidemark.v1.WriteFinalRecordRequest
-	(*WriteFinalRecordResponse)(nil),  // 11: tidemark.v1.WriteFinalRecordResponse
-	(*CountShardsRequest)(nil),        // 12: tidemark.v1.CountShardsRequest
-	(*CountShardsResponse)(nil),       // 13: tidemark.v1.CountShardsResponse
-	(*ShardLoad)(nil),                 // 14: tidemark.v1.ShardLoad
-	(*CompareLoadsResponse)(nil),      // 15: tidemark.v1.CompareLoadsResponse
-	(*JoinShardRequest)(nil),          // 16: tidemark.v1.JoinShardRequest
-	(*JoinShardResponse)(nil),         // 17: tidemark.v1.JoinShardResponse
-	(*RefuseHolderRequest)(nil),       // 18: tidemark.v1.RefuseHolderRequest
-	(*RefuseHolderResponse)(nil),      // 19: tidemark.v1.RefuseHolderResponse
-	(*ListHostsRequest)(nil),          // 20: tidemark.v1.ListHostsRequest
-	(*ListHostsResponse)(nil),         // 21: tidemark.v1.ListHostsResponse
-	(*RecoverShardRequest)(nil),       // 22: tidemark.v1.RecoverShardRequest
-	(*RecoverShardResponse)(nil),      // 23: tidemark.v1.RecoverShardResponse
-	(*Link)(nil),                      // 24: tidemark.v1.Link
-	(*ResyncRequest)(nil),             // 25: tidemark.v1.ResyncRequest
-	(*ResyncResponse)(nil),            // 26: tidemark.v1.ResyncResponse
-	(*FindLinksRequest)(nil),          // 27: tidemark.v1.FindLinksRequest
-	(*FindLinksResponse)(nil),         // 28: tidemark.v1.FindLinksResponse
-	(*RecordChallenge)(nil),           // 29: tidemark.v1.RecordChallenge
-	(*DescribeNodeRequest)(nil),       // 30: tidemark.v1.DescribeNodeRequest
-	(*AnswerProbeRequest)(nil),        // 31: tidemark.v1.AnswerProbeRequest
-	(*AnswerProbeResponse)(nil),       // 32: tidemark.v1.AnswerProbeResponse
-	(*ReadReferencesRequest)(nil),     // 33: tidemark.v1.ReadReferencesRequest
-	(*ReadReferencesResponse)(nil),    // 34: tidemark.v1.ReadReferencesResponse
-	(*References)(nil),                // 35: tidemark.v1.References
-	(*FindHoldsRequest)(nil),          // 36: tidemark.v1.FindHoldsRequest
-	(*FindHoldsResponse)(nil),         // 37: tidemark.v1.FindHoldsResponse
-	(*ReadHoldersRequest)(nil),        // 38: tidemark.v1.ReadHoldersRequest
-	(*ReadHoldersResponse)(nil),       // 39: tidemark.v1.ReadHoldersResponse
-	(*WeighHoldersRequest)(nil),       // 40: tidemark.v1.WeighHoldersRequest
-	(*Intent)(nil),                    // 41: tidemark.v1.Intent
-	(*IntentResponse)(nil),            // 42: tidemark.v1.IntentResponse
-	(*UsageReport)(nil),               // 43: tidemark.v1.UsageReport
-	(*AccountReport)(nil),             // 44: tidemark.v1.AccountReport
-	(*UsageWant)(nil),                 // 45: tidemark.v1.UsageWant
-	(*UsageReply)(nil),                // 46: tidemark.v1.UsageReply
-	(*AccountReply)(nil),              // 47: tidemark.v1.AccountReply
-	(*WantAnswer)(nil),                // 48: tidemark.v1.WantAnswer
-	(*AccountPolicy)(nil),             // 49: tidemark.v1.AccountPolicy
-	(*SyncUsageRequest)(nil),          // 50: tidemark.v1.SyncUsageRequest
-	(*SyncUsageResponse)(nil),         // 51: tidemark.v1.SyncUsageResponse
-	(*ReadRetentionRequest)(nil),      // 52: tidemark.v1.ReadRetentionRequest
-	(*ReadRetentionResponse)(nil),     // 53: tidemark.v1.ReadRetentionResponse
-	(*ReadClockRequest)(nil),          // 54: tidemark.v1.ReadClockRequest
-	(*ReadClockResponse)(nil),         // 55: tidemark.v1.ReadClockResponse
-	(*CheckKeptRequest)(nil),          // 56: tidemark.v1.CheckKeptRequest
-	(*CheckKeptResponse)(nil),         // 57: tidemark.v1.CheckKeptResponse
-	(*ReportLossesRequest)(nil),       // 58: tidemark.v1.ReportLossesRequest
-	(*ReportLossesResponse)(nil),      // 59: tidemark.v1.ReportLossesResponse
-	(*ConfirmSuccessorsRequest)(nil),  // 60: tidemark.v1.ConfirmSuccessorsRequest
-	(*ConfirmSuccessorsResponse)(nil), // 61: tidemark.v1.ConfirmSuccessorsResponse
-	(*DeleteDueRequest)(nil),          // 62: tidemark.v1.DeleteDueRequest
-	(*Succession)(nil),                // 63: tidemark.v1.Succession
-	(*DeleteDueResponse)(nil),         // 64: tidemark.v1.DeleteDueResponse
-	(*ClearSnapshotsRequest)(nil),     // 65: tidemark.v1.ClearSnapshotsRequest
-	(*ClearSnapshotsResponse)(nil),    // 66: tidemark.v1.ClearSnapshotsResponse
-	(*ListShardHoldsRequest)(nil),     // 67: tidemark.v1.ListShardHoldsRequest
-	(*ListShardSnapshotsRequest)(nil), // 68: tidemark.v1.ListShardSnapshotsRequest
-	nil,                               // 69: tidemark.v1.ReadHoldersResponse.HoldersEntry
-	(*AddLayersRequest)(nil),          // 70: tidemark.v1.AddLayersRequest
-	(*Terms)(nil),                     // 71: tidemark.v1.Terms
-	(*Dropped)(nil),                   // 72: tidemark.v1.Dropped
-	(*Relative)(nil),                  // 73: tidemark.v1.Relative
-	(*Hold)(nil),                      // 74: tidemark.v1.Hold
-	(*Quota)(nil),                     // 75: tidemark.v1.Quota
-	(*RetentionRule)(nil),             // 76: tidemark.v1.RetentionRule
-	(*Snapshot)(nil),                  // 77: tidemark.v1.Snapshot
-	(*ListHoldsRequest)(nil),          // 78: tidemark.v1.ListHoldsRequest
-	(*ListSnapshotsRequest)(nil),      // 79: tidemark.v1.ListSnapshotsRequest
-	(*Holder)(nil),                    // 80: tidemark.v1.Holder
-	(*AddLayersResponse)(nil),         // 81: tidemark.v1.AddLayersResponse
-	(*PinResponse)(nil),               // 82: tidemark.v1.PinResponse
-	(*ReleaseResponse)(nil),           // 83: tidemark.v1.ReleaseResponse
-	(*Ownership)(nil),                 // 84: tidemark.v1.Ownership
-	(*NodeStatus)(nil),                // 85: tidemark.v1.NodeStatus
-	(*ListSuspectsResponse)(nil),      // 86: tidemark.v1.ListSuspectsResponse
-	(*ListHoldsResponse)(nil),         // 87: tidemark.v1.ListHoldsResponse
-	(*ListSnapshotsResponse)(nil),     // 88: tidemark.v1.ListSnapshotsResponse
+	(*AddForwardedRequest)(nil),        // 0: tidemark.v1.AddForwardedRequest
+	(*LookUpAgeRequest)(nil),           // 1: tidemark.v1.LookUpAgeRequest
+	(*CheckCopyRequest)(nil),           // 2: tidemark.v1.CheckCopyRequest
+	(*LookUpHoldRequest)(nil),          // 3: tidemark.v1.LookUpHoldRequest
+	(*LookUpHoldResponse)(nil),         // 4: tidemark.v1.LookUpHoldResponse
+	(*ExpireForwardsRequest)(nil),      // 5: tidemark.v1.ExpireForwardsRequest
+	(*ExpireForwardsResponse)(nil),     // 6: tidemark.v1.ExpireForwardsResponse
+	(*PinForLinkRequest)(nil),          // 7: tidemark.v1.PinForLinkRequest
+	(*ReleaseLinkRequest)(nil),         // 8: tidemark.v1.ReleaseLinkRequest
+	(*GetOwnershipRequest)(nil),        // 9: tidemark.v1.GetOwnershipRequest
+	(*WriteFinalRecordRequest)(nil),    // 10: tidemark.v1.WriteFinalRecordRequest
+	(*WriteFinalRecordResponse)(nil),   // 11: tidemark.v1.WriteFinalRecordResponse
+	(*CountShardsRequest)(nil),         // 12: tidemark.v1.CountShardsRequest
+	(*CountShardsResponse)(nil),        // 13: tidemark.v1.CountShardsResponse
+	(*ShardLoad)(nil),                  // 14: tidemark.v1.ShardLoad
+	(*CompareLoadsResponse)(nil),       // 15: tidemark.v1.CompareLoadsResponse
+	(*JoinShardRequest)(nil),           // 16: tidemark.v1.JoinShardRequest
+	(*JoinShardResponse)(nil),          // 17: tidemark.v1.JoinShardResponse
+	(*RefuseHolderRequest)(nil),        // 18: tidemark.v1.RefuseHolderRequest
+	(*RefuseHolderResponse)(nil),       // 19: tidemark.v1.RefuseHolderResponse
+	(*ListHostsRequest)(nil),           // 20: tidemark.v1.ListHostsRequest
+	(*ListHostsResponse)(nil),          // 21: tidemark.v1.ListHostsResponse
+	(*RecoverShardRequest)(nil),        // 22: tidemark.v1.RecoverShardRequest
+	(*RecoverShardResponse)(nil),       // 23: tidemark.v1.RecoverShardResponse
+	(*Link)(nil),                       // 24: tidemark.v1.Link
+	(*ResyncRequest)(nil),              // 25: tidemark.v1.ResyncRequest
+	(*ResyncResponse)(nil),             // 26: tidemark.v1.ResyncResponse
+	(*FindLinksRequest)(nil),           // 27: tidemark.v1.FindLinksRequest
+	(*FindLinksResponse)(nil),          // 28: tidemark.v1.FindLinksResponse
+	(*RecordChallenge)(nil),            // 29: tidemark.v1.RecordChallenge
+	(*DescribeNodeRequest)(nil),        // 30: tidemark.v1.DescribeNodeRequest
+	(*AnswerProbeRequest)(nil),         // 31: tidemark.v1.AnswerProbeRequest
+	(*AnswerProbeResponse)(nil),        // 32: tidemark.v1.AnswerProbeResponse
+	(*ReadReferencesRequest)(nil),      // 33: tidemark.v1.ReadReferencesRequest
+	(*ReadReferencesResponse)(nil),     // 34: tidemark.v1.ReadReferencesResponse
+	(*References)(nil),                 // 35: tidemark.v1.References
+	(*FindHoldsRequest)(nil),           // 36: tidemark.v1.FindHoldsRequest
+	(*FindHoldsResponse)(nil),          // 37: tidemark.v1.FindHoldsResponse
+	(*ReadHoldersRequest)(nil),         // 38: tidemark.v1.ReadHoldersRequest
+	(*ReadHoldersResponse)(nil),        // 39: tidemark.v1.ReadHoldersResponse
+	(*WeighHoldersRequest)(nil),        // 40: tidemark.v1.WeighHoldersRequest
+	(*Intent)(nil),                     // 41: tidemark.v1.Intent
+	(*IntentResponse)(nil),             // 42: tidemark.v1.IntentResponse
+	(*UsageReport)(nil),                // 43: tidemark.v1.UsageReport
+	(*AccountReport)(nil),              // 44: tidemark.v1.AccountReport
+	(*UsageWant)(nil),                  // 45: tidemark.v1.UsageWant
+	(*UsageReply)(nil),                 // 46: tidemark.v1.UsageReply
+	(*AccountReply)(nil),               // 47: tidemark.v1.AccountReply
+	(*WantAnswer)(nil),                 // 48: tidemark.v1.WantAnswer
+	(*AccountPolicy)(nil),              // 49: tidemark.v1.AccountPolicy
+	(*SyncUsageRequest)(nil),           // 50: tidemark.v1.SyncUsageRequest
+	(*SyncUsageResponse)(nil),          // 51: tidemark.v1.SyncUsageResponse
+	(*ReadRetentionRequest)(nil),       // 52: tidemark.v1.ReadRetentionRequest
+	(*ReadRetentionResponse)(nil),      // 53: tidemark.v1.ReadRetentionResponse
+	(*ReadClockRequest)(nil),           // 54: tidemark.v1.ReadClockRequest
+	(*ReadClockResponse)(nil),          // 55: tidemark.v1.ReadClockResponse
+	(*CheckKeptRequest)(nil),           // 56: tidemark.v1.CheckKeptRequest
+	(*CheckKeptResponse)(nil),          // 57: tidemark.v1.CheckKeptResponse
+	(*ReportLossesRequest)(nil),        // 58: tidemark.v1.ReportLossesRequest
+	(*ReportLossesResponse)(nil),       // 59: tidemark.v1.ReportLossesResponse
+	(*ConfirmSuccessorsRequest)(nil),   // 60: tidemark.v1.ConfirmSuccessorsRequest
+	(*ConfirmSuccessorsResponse)(nil),  // 61: tidemark.v1.ConfirmSuccessorsResponse
+	(*DeleteDueRequest)(nil),           // 62: tidemark.v1.DeleteDueRequest
+	(*Succession)(nil),                 // 63: tidemark.v1.Succession
+	(*DeleteDueResponse)(nil),          // 64: tidemark.v1.DeleteDueResponse
+	(*ClearSnapshotsRequest)(nil),      // 65: tidemark.v1.ClearSnapshotsRequest
+	(*ClearSnapshotsResponse)(nil),     // 66: tidemark.v1.ClearSnapshotsResponse
+	(*ListShardHoldsRequest)(nil),      // 67: tidemark.v1.ListShardHoldsRequest
+	(*ListShardNamespacesRequest)(nil), // 68: tidemark.v1.ListShardNamespacesRequest
+	(*ListShardSnapshotsRequest)(nil),  // 69: tidemark.v1.ListShardSnapshotsRequest
+	nil,                                // 70: tidemark.v1.ReadHoldersResponse.HoldersEntry
+	(*AddLayersRequest)(nil),           // 71: tidemark.v1.AddLayersRequest
+	(*Terms)(nil),                      // 72: tidemark.v1.Terms
+	(*Dropped)(nil),                    // 73: tidemark.v1.Dropped
+	(*Relative)(nil),                   // 74: tidemark.v1.Relative
+	(*Hold)(nil),                       // 75: tidemark.v1.Hold
+	(*Quota)(nil),                      // 76: tidemark.v1.Quota
+	(*RetentionRule)(nil),              // 77: tidemark.v1.RetentionRule
+	(*Snapshot)(nil),                   // 78: tidemark.v1.Snapshot
+	(*ListHoldsRequest)(nil),           // 79: tidemark.v1.ListHoldsRequest
+	(*ListNamespacesRequest)(nil),      // 80: tidemark.v1.ListNamespacesRequest
+	(*ListSnapshotsRequest)(nil),       // 81: tidemark.v1.ListSnapshotsRequest
+	(*Holder)(nil),                     // 82: tidemark.v1.Holder
+	(*AddLayersResponse)(nil),          // 83: tidemark.v1.AddLayersResponse
+	(*PinResponse)(nil),                // 84: tidemark.v1.PinResponse
+	(*ReleaseResponse)(nil),            // 85: tidemark.v1.ReleaseResponse
+	(*Ownership)(nil),                  // 86: tidemark.v1.Ownership
+	(*NodeStatus)(nil),                 // 87: tidemark.v1.NodeStatus
+	(*ListSuspectsResponse)(nil),       // 88: tidemark.v1.ListSuspectsResponse
+	(*ListHoldsResponse)(nil),          // 89: tidemark.v1.ListHoldsResponse
+	(*ListSnapshotsResponse)(nil),      // 90: tidemark.v1.ListSnapshotsResponse
+	(*ListNamespacesResponse)(nil),     // 91: tidemark.v1.ListNamespacesResponse
 }
 var file_peer_proto_depIdxs = []int32{
-	70, // 0: tidemark.v1.AddForwardedRequest.request:type_name -> tidemark.v1.AddLayersRequest
-	71, // 1: tidemark.v1.AddForwardedRequest.terms:type_name -> tidemark.v1.Terms
-	71, // 2: tidemark.v1.LookUpHoldResponse.terms:type_name -> tidemark.v1.Terms
+	71, // 0: tidemark.v1.AddForwardedRequest.request:type_name -> tidemark.v1.AddLayersRequest
+	72, // 1: tidemark.v1.AddForwardedRequest.terms:type_name -> tidemark.v1.Terms
+	72, // 2: tidemark.v1.LookUpHoldResponse.terms:type_name -> tidemark.v1.Terms
 	14, // 3: tidemark.v1.CompareLoadsResponse.loads:type_name -> tidemark.v1.ShardLoad
-	72, // 4: tidemark.v1.RecoverShardResponse.dropped:type_name -> tidemark.v1.Dropped
+	73, // 4: tidemark.v1.RecoverShardResponse.dropped:type_name -> tidemark.v1.Dropped
 	24, // 5: tidemark.v1.ResyncRequest.links:type_name -> tidemark.v1.Link
 	24, // 6: tidemark.v1.ResyncResponse.unheld:type_name -> tidemark.v1.Link
 	24, // 7: tidemark.v1.ResyncResponse.broken:type_name -> tidemark.v1.Link
@@ -4251,100 +4320,103 @@ var file_peer_proto_depIdxs = []int32{
 	24, // 11: tidemark.v1.FindLinksResponse.present:type_name -> tidemark.v1.Link
 	29, // 12: tidemark.v1.FindLinksResponse.challenge:type_name -> tidemark.v1.RecordChallenge
 	35, // 13: tidemark.v1.ReadReferencesResponse.references:type_name -> tidemark.v1.References
-	73, // 14: tidemark.v1.References.relative:type_name -> tidemark.v1.Relative
-	74, // 15: tidemark.v1.FindHoldsResponse.holds:type_name -> tidemark.v1.Hold
-	69, // 16: tidemark.v1.ReadHoldersResponse.holders:type_name -> tidemark.v1.ReadHoldersResponse.HoldersEntry
+	74, // 14: tidemark.v1.References.relative:type_name -> tidemark.v1.Relative
+	75, // 15: tidemark.v1.FindHoldsResponse.holds:type_name -> tidemark.v1.Hold
+	70, // 16: tidemark.v1.ReadHoldersResponse.holders:type_name -> tidemark.v1.ReadHoldersResponse.HoldersEntry
 	44, // 17: tidemark.v1.UsageReport.accounts:type_name -> tidemark.v1.AccountReport
 	45, // 18: tidemark.v1.AccountReport.wants:type_name -> tidemark.v1.UsageWant
 	47, // 19: tidemark.v1.UsageReply.accounts:type_name -> tidemark.v1.AccountReply
 	49, // 20: tidemark.v1.UsageReply.policies:type_name -> tidemark.v1.AccountPolicy
 	48, // 21: tidemark.v1.AccountReply.answers:type_name -> tidemark.v1.WantAnswer
 	49, // 22: tidemark.v1.AccountReply.policy:type_name -> tidemark.v1.AccountPolicy
-	75, // 23: tidemark.v1.AccountPolicy.quota:type_name -> tidemark.v1.Quota
-	76, // 24: tidemark.v1.ReadRetentionResponse.rule:type_name -> tidemark.v1.RetentionRule
-	77, // 25: tidemark.v1.ConfirmSuccessorsResponse.snapshots:type_name -> tidemark.v1.Snapshot
+	76, // 23: tidemark.v1.AccountPolicy.quota:type_name -> tidemark.v1.Quota
+	77, // 24: tidemark.v1.ReadRetentionResponse.rule:type_name -> tidemark.v1.RetentionRule
+	78, // 25: tidemark.v1.ConfirmSuccessorsResponse.snapshots:type_name -> tidemark.v1.Snapshot
 	63, // 26: tidemark.v1.DeleteDueRequest.successions:type_name -> tidemark.v1.Succession
 	41, // 27: tidemark.v1.ClearSnapshotsRequest.intents:type_name -> tidemark.v1.Intent
-	78, // 28: tidemark.v1.ListShardHoldsRequest.request:type_name -> tidemark.v1.ListHoldsRequest
-	79, // 29: tidemark.v1.ListShardSnapshotsRequest.request:type_name -> tidemark.v1.ListSnapshotsRequest
-	80, // 30: tidemark.v1.ReadHoldersResponse.HoldersEntry.value:type_name -> tidemark.v1.Holder
-	0,  // 31: tidemark.v1.PeerService.AddForwarded:input_type -> tidemark.v1.AddForwardedRequest
-	5,  // 32: tidemark.v1.PeerService.ExpireForwards:input_type -> tidemark.v1.ExpireForwardsRequest
-	7,  // 33: tidemark.v1.PeerService.PinForLink:input_type -> tidemark.v1.PinForLinkRequest
-	8,  // 34: tidemark.v1.PeerService.ReleaseLink:input_type -> tidemark.v1.ReleaseLinkRequest
-	12, // 35: tidemark.v1.PeerService.CountShards:input_type -> tidemark.v1.CountShardsRequest
-	14, // 36: tidemark.v1.PeerService.CompareLoads:input_type -> tidemark.v1.ShardLoad
-	16, // 37: tidemark.v1.PeerService.JoinShard:input_type -> tidemark.v1.JoinShardRequest
-	18, // 38: tidemark.v1.PeerService.RefuseHolder:input_type -> tidemark.v1.RefuseHolderRequest
-	20, // 39: tidemark.v1.PeerService.ListHosts:input_type -> tidemark.v1.ListHostsRequest
-	9,  // 40: tidemark.v1.PeerService.GetOwnership:input_type -> tidemark.v1.GetOwnershipRequest
-	10, // 41: tidemark.v1.PeerService.WriteFinalRecord:input_type -> tidemark.v1.WriteFinalRecordRequest
-	22, // 42: tidemark.v1.PeerService.RecoverShard:input_type -> tidemark.v1.RecoverShardRequest
-	25, // 43: tidemark.v1.PeerService.Resync:input_type -> tidemark.v1.ResyncRequest
-	27, // 44: tidemark.v1.PeerService.FindLinks:input_type -> tidemark.v1.FindLinksRequest
-	31, // 45: tidemark.v1.PeerService.AnswerProbe:input_type -> tidemark.v1.AnswerProbeRequest
-	30, // 46: tidemark.v1.PeerService.DescribeNode:input_type -> tidemark.v1.DescribeNodeRequest
-	33, // 47: tidemark.v1.PeerService.ReadReferences:input_type -> tidemark.v1.ReadReferencesRequest
-	36, // 48: tidemark.v1.PeerService.FindHolds:input_type -> tidemark.v1.FindHoldsRequest
-	38, // 49: tidemark.v1.PeerService.ReadHolders:input_type -> tidemark.v1.ReadHoldersRequest
-	40, // 50: tidemark.v1.PeerService.WeighHolders:input_type -> tidemark.v1.WeighHoldersRequest
-	1,  // 51: tidemark.v1.PeerService.LookUpAge:input_type -> tidemark.v1.LookUpAgeRequest
-	2,  // 52: tidemark.v1.PeerService.CheckCopy:input_type -> tidemark.v1.CheckCopyRequest
-	3,  // 53: tidemark.v1.PeerService.LookUpHold:input_type -> tidemark.v1.LookUpHoldRequest
-	41, // 54: tidemark.v1.PeerService.PrepareSnapshot:input_type -> tidemark.v1.Intent
-	41, // 55: tidemark.v1.PeerService.ClearSnapshot:input_type -> tidemark.v1.Intent
-	43, // 56: tidemark.v1.PeerService.ReportUsage:input_type -> tidemark.v1.UsageReport
-	50, // 57: tidemark.v1.PeerService.SyncUsage:input_type -> tidemark.v1.SyncUsageRequest
-	52, // 58: tidemark.v1.PeerService.ReadRetention:input_type -> tidemark.v1.ReadRetentionRequest
-	54, // 59: tidemark.v1.PeerService.ReadClock:input_type -> tidemark.v1.ReadClockRequest
-	56, // 60: tidemark.v1.PeerService.CheckKept:input_type -> tidemark.v1.CheckKeptRequest
-	60, // 61: tidemark.v1.PeerService.ConfirmSuccessors:input_type -> tidemark.v1.ConfirmSuccessorsRequest
-	58, // 62: tidemark.v1.PeerService.ReportLosses:input_type -> tidemark.v1.ReportLossesRequest
-	62, // 63: tidemark.v1.PeerService.DeleteDue:input_type -> tidemark.v1.DeleteDueRequest
-	65, // 64: tidemark.v1.PeerService.ClearSnapshots:input_type -> tidemark.v1.ClearSnapshotsRequest
-	67, // 65: tidemark.v1.PeerService.ListShardHolds:input_type -> tidemark.v1.ListShardHoldsRequest
-	68, // 66: tidemark.v1.PeerService.ListShardSnapshots:input_type -> tidemark.v1.ListShardSnapshotsRequest
-	81, // 67: tidemark.v1.PeerService.AddForwarded:output_type -> tidemark.v1.AddLayersResponse
-	6,  // 68: tidemark.v1.PeerService.ExpireForwards:output_type -> tidemark.v1.ExpireForwardsResponse
-	82, // 69: tidemark.v1.PeerService.PinForLink:output_type -> tidemark.v1.PinResponse
-	83, // 70: tidemark.v1.PeerService.ReleaseLink:output_type -> tidemark.v1.ReleaseResponse
-	13, // 71: tidemark.v1.PeerService.CountShards:output_type -> tidemark.v1.CountShardsResponse
-	15, // 72: tidemark.v1.PeerService.CompareLoads:output_type -> tidemark.v1.CompareLoadsResponse
-	17, // 73: tidemark.v1.PeerService.JoinShard:output_type -> tidemark.v1.JoinShardResponse
-	19, // 74: tidemark.v1.PeerService.RefuseHolder:output_type -> tidemark.v1.RefuseHolderResponse
-	21, // 75: tidemark.v1.PeerService.ListHosts:output_type -> tidemark.v1.ListHostsResponse
-	84, // 76: tidemark.v1.PeerService.GetOwnership:output_type -> tidemark.v1.Ownership
-	11, // 77: tidemark.v1.PeerService.WriteFinalRecord:output_type -> tidemark.v1.WriteFinalRecordResponse
-	23, // 78: tidemark.v1.PeerService.RecoverShard:output_type -> tidemark.v1.RecoverShardResponse
-	26, // 79: tidemark.v1.PeerService.Resync:output_type -> tidemark.v1.ResyncResponse
-	28, // 80: tidemark.v1.PeerService.FindLinks:output_type -> tidemark.v1.FindLinksResponse
-	32, // 81: tidemark.v1.PeerService.AnswerProbe:output_type -> tidemark.v1.AnswerProbeResponse
-	85, // 82: tidemark.v1.PeerService.DescribeNode:output_type -> tidemark.v1.NodeStatus
-	34, // 83: tidemark.v1.PeerService.ReadReferences:output_type -> tidemark.v1.ReadReferencesResponse
-	37, // 84: tidemark.v1.PeerService.FindHolds:output_type -> tidemark.v1.FindHoldsResponse
-	39, // 85: tidemark.v1.PeerService.ReadHolders:output_type -> tidemark.v1.ReadHoldersResponse
-	86, // 86: tidemark.v1.PeerService.WeighHolders:output_type -> tidemark.v1.ListSuspectsResponse
-	77, // 87: tidemark.v1.PeerService.LookUpAge:output_type -> tidemark.v1.Snapshot
-	77, // 88: tidemark.v1.PeerService.CheckCopy:output_type -> tidemark.v1.Snapshot
-	4,  // 89: tidemark.v1.PeerService.LookUpHold:output_type -> tidemark.v1.LookUpHoldResponse
-	42, // 90: tidemark.v1.PeerService.PrepareSnapshot:output_type -> tidemark.v1.IntentResponse
-	42, // 91: tidemark.v1.PeerService.ClearSnapshot:output_type -> tidemark.v1.IntentResponse
-	46, // 92: tidemark.v1.PeerService.ReportUsage:output_type -> tidemark.v1.UsageReply
-	51, // 93: tidemark.v1.PeerService.SyncUsage:output_type -> tidemark.v1.SyncUsageResponse
-	53, // 94: tidemark.v1.PeerService.ReadRetention:output_type -> tidemark.v1.ReadRetentionResponse
-	55, // 95: tidemark.v1.PeerService.ReadClock:output_type -> tidemark.v1.ReadClockResponse
-	57, // 96: tidemark.v1.PeerService.CheckKept:output_type -> tidemark.v1.CheckKeptResponse
-	61, // 97: tidemark.v1.PeerService.ConfirmSuccessors:output_type -> tidemark.v1.ConfirmSuccessorsResponse
-	59, // 98: tidemark.v1.PeerService.ReportLosses:output_type -> tidemark.v1.ReportLossesResponse
-	64, // 99: tidemark.v1.PeerService.DeleteDue:output_type -> tidemark.v1.DeleteDueResponse
-	66, // 100: tidemark.v1.PeerService.ClearSnapshots:output_type -> tidemark.v1.ClearSnapshotsResponse
-	87, // 101: tidemark.v1.PeerService.ListShardHolds:output_type -> tidemark.v1.ListHoldsResponse
-	88, // 102: tidemark.v1.PeerService.ListShardSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
-	67, // [67:103] is the sub-list for method output_type
-	31, // [31:67] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	79, // 28: tidemark.v1.ListShardHoldsRequest.request:type_name -> tidemark.v1.ListHoldsRequest
+	80, // 29: tidemark.v1.ListShardNamespacesRequest.request:type_name -> tidemark.v1.ListNamespacesRequest
+	81, // 30: tidemark.v1.ListShardSnapshotsRequest.request:type_name -> tidemark.v1.ListSnapshotsRequest
+	82, // 31: tidemark.v1.ReadHoldersResponse.HoldersEntry.value:type_name -> tidemark.v1.Holder
+	0,  // 32: tidemark.v1.PeerService.AddForwarded:input_type -> tidemark.v1.AddForwardedRequest
+	5,  // 33: tidemark.v1.PeerService.ExpireForwards:input_type -> tidemark.v1.ExpireForwardsRequest
+	7,  // 34: tidemark.v1.PeerService.PinForLink:input_type -> tidemark.v1.PinForLinkRequest
+	8,  // 35: tidemark.v1.PeerService.ReleaseLink:input_type -> tidemark.v1.ReleaseLinkRequest
+	12, // 36: tidemark.v1.PeerService.CountShards:input_type -> tidemark.v1.CountShardsRequest
+	14, // 37: tidemark.v1.PeerService.CompareLoads:input_type -> tidemark.v1.ShardLoad
+	16, // 38: tidemark.v1.PeerService.JoinShard:input_type -> tidemark.v1.JoinShardRequest
+	18, // 39: tidemark.v1.PeerService.RefuseHolder:input_type -> tidemark.v1.RefuseHolderRequest
+	20, // 40: tidemark.v1.PeerService.ListHosts:input_type -> tidemark.v1.ListHostsRequest
+	9,  // 41: tidemark.v1.PeerService.GetOwnership:input_type -> tidemark.v1.GetOwnershipRequest
+	10, // 42: tidemark.v1.PeerService.WriteFinalRecord:input_type -> tidemark.v1.WriteFinalRecordRequest
+	22, // 43: tidemark.v1.PeerService.RecoverShard:input_type -> tidemark.v1.RecoverShardRequest
+	25, // 44: tidemark.v1.PeerService.Resync:input_type -> tidemark.v1.ResyncRequest
+	27, // 45: tidemark.v1.PeerService.FindLinks:input_type -> tidemark.v1.FindLinksRequest
+	31, // 46: tidemark.v1.PeerService.AnswerProbe:input_type -> tidemark.v1.AnswerProbeRequest
+	30, // 47: tidemark.v1.PeerService.DescribeNode:input_type -> tidemark.v1.DescribeNodeRequest
+	33, // 48: tidemark.v1.PeerService.ReadReferences:input_type -> tidemark.v1.ReadReferencesRequest
+	36, // 49: tidemark.v1.PeerService.FindHolds:input_type -> tidemark.v1.FindHoldsRequest
+	38, // 50: tidemark.v1.PeerService.ReadHolders:input_type -> tidemark.v1.ReadHoldersRequest
+	40, // 51: tidemark.v1.PeerService.WeighHolders:input_type -> tidemark.v1.WeighHoldersRequest
+	1,  // 52: tidemark.v1.PeerService.LookUpAge:input_type -> tidemark.v1.LookUpAgeRequest
+	2,  // 53: tidemark.v1.PeerService.CheckCopy:input_type -> tidemark.v1.CheckCopyRequest
+	3,  // 54: tidemark.v1.PeerService.LookUpHold:input_type -> tidemark.v1.LookUpHoldRequest
+	41, // 55: tidemark.v1.PeerService.PrepareSnapshot:input_type -> tidemark.v1.Intent
+	41, // 56: tidemark.v1.PeerService.ClearSnapshot:input_type -> tidemark.v1.Intent
+	43, // 57: tidemark.v1.PeerService.ReportUsage:input_type -> tidemark.v1.UsageReport
+	50, // 58: tidemark.v1.PeerService.SyncUsage:input_type -> tidemark.v1.SyncUsageRequest
+	52, // 59: tidemark.v1.PeerService.ReadRetention:input_type -> tidemark.v1.ReadRetentionRequest
+	54, // 60: tidemark.v1.PeerService.ReadClock:input_type -> tidemark.v1.ReadClockRequest
+	56, // 61: tidemark.v1.PeerService.CheckKept:input_type -> tidemark.v1.CheckKeptRequest
+	60, // 62: tidemark.v1.PeerService.ConfirmSuccessors:input_type -> tidemark.v1.ConfirmSuccessorsRequest
+	58, // 63: tidemark.v1.PeerService.ReportLosses:input_type -> tidemark.v1.ReportLossesRequest
+	62, // 64: tidemark.v1.PeerService.DeleteDue:input_type -> tidemark.v1.DeleteDueRequest
+	65, // 65: tidemark.v1.PeerService.ClearSnapshots:input_type -> tidemark.v1.ClearSnapshotsRequest
+	67, // 66: tidemark.v1.PeerService.ListShardHolds:input_type -> tidemark.v1.ListShardHoldsRequest
+	69, // 67: tidemark.v1.PeerService.ListShardSnapshots:input_type -> tidemark.v1.ListShardSnapshotsRequest
+	68, // 68: tidemark.v1.PeerService.ListShardNamespaces:input_type -> tidemark.v1.ListShardNamespacesRequest
+	83, // 69: tidemark.v1.PeerService.AddForwarded:output_type -> tidemark.v1.AddLayersResponse
+	6,  // 70: tidemark.v1.PeerService.ExpireForwards:output_type -> tidemark.v1.ExpireForwardsResponse
+	84, // 71: tidemark.v1.PeerService.PinForLink:output_type -> tidemark.v1.PinResponse
+	85, // 72: tidemark.v1.PeerService.ReleaseLink:output_type -> tidemark.v1.ReleaseResponse
+	13, // 73: tidemark.v1.PeerService.CountShards:output_type -> tidemark.v1.CountShardsResponse
+	15, // 74: tidemark.v1.PeerService.CompareLoads:output_type -> tidemark.v1.CompareLoadsResponse
+	17, // 75: tidemark.v1.PeerService.JoinShard:output_type -> tidemark.v1.JoinShardResponse
+	19, // 76: tidemark.v1.PeerService.RefuseHolder:output_type -> tidemark.v1.RefuseHolderResponse
+	21, // 77: tidemark.v1.PeerService.ListHosts:output_type -> tidemark.v1.ListHostsResponse
+	86, // 78: tidemark.v1.PeerService.GetOwnership:output_type -> tidemark.v1.Ownership
+	11, // 79: tidemark.v1.PeerService.WriteFinalRecord:output_type -> tidemark.v1.WriteFinalRecordResponse
+	23, // 80: tidemark.v1.PeerService.RecoverShard:output_type -> tidemark.v1.RecoverShardResponse
+	26, // 81: tidemark.v1.PeerService.Resync:output_type -> tidemark.v1.ResyncResponse
+	28, // 82: tidemark.v1.PeerService.FindLinks:output_type -> tidemark.v1.FindLinksResponse
+	32, // 83: tidemark.v1.PeerService.AnswerProbe:output_type -> tidemark.v1.AnswerProbeResponse
+	87, // 84: tidemark.v1.PeerService.DescribeNode:output_type -> tidemark.v1.NodeStatus
+	34, // 85: tidemark.v1.PeerService.ReadReferences:output_type -> tidemark.v1.ReadReferencesResponse
+	37, // 86: tidemark.v1.PeerService.FindHolds:output_type -> tidemark.v1.FindHoldsResponse
+	39, // 87: tidemark.v1.PeerService.ReadHolders:output_type -> tidemark.v1.ReadHoldersResponse
+	88, // 88: tidemark.v1.PeerService.WeighHolders:output_type -> tidemark.v1.ListSuspectsResponse
+	78, // 89: tidemark.v1.PeerService.LookUpAge:output_type -> tidemark.v1.Snapshot
+	78, // 90: tidemark.v1.PeerService.CheckCopy:output_type -> tidemark.v1.Snapshot
+	4,  // 91: tidemark.v1.PeerService.LookUpHold:output_type -> tidemark.v1.LookUpHoldResponse
+	42, // 92: tidemark.v1.PeerService.PrepareSnapshot:output_type -> tidemark.v1.IntentResponse
+	42, // 93: tidemark.v1.PeerService.ClearSnapshot:output_type -> tidemark.v1.IntentResponse
+	46, // 94: tidemark.v1.PeerService.ReportUsage:output_type -> tidemark.v1.UsageReply
+	51, // 95: tidemark.v1.PeerService.SyncUsage:output_type -> tidemark.v1.SyncUsageResponse
+	53, // 96: tidemark.v1.PeerService.ReadRetention:output_type -> tidemark.v1.ReadRetentionResponse
+	55, // 97: tidemark.v1.PeerService.ReadClock:output_type -> tidemark.v1.ReadClockResponse
+	57, // 98: tidemark.v1.PeerService.CheckKept:output_type -> tidemark.v1.CheckKeptResponse
+	61, // 99: tidemark.v1.PeerService.ConfirmSuccessors:output_type -> tidemark.v1.ConfirmSuccessorsResponse
+	59, // 100: tidemark.v1.PeerService.ReportLosses:output_type -> tidemark.v1.ReportLossesResponse
+	64, // 101: tidemark.v1.PeerService.DeleteDue:output_type -> tidemark.v1.DeleteDueResponse
+	66, // 102: tidemark.v1.PeerService.ClearSnapshots:output_type -> tidemark.v1.ClearSnapshotsResponse
+	89, // 103: tidemark.v1.PeerService.ListShardHolds:output_type -> tidemark.v1.ListHoldsResponse
+	90, // 104: tidemark.v1.PeerService.ListShardSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
+	91, // 105: tidemark.v1.PeerService.ListShardNamespaces:output_type -> tidemark.v1.ListNamespacesResponse
+	69, // [69:106] is the sub-list for method output_type
+	32, // [32:69] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -4363,7 +4435,7 @@ func file_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   70,
+			NumMessages:   71,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

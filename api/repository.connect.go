@@ -11,7 +11,8 @@
 //
 //   invalid_argument    InvalidArgument      names the field; nothing was recorded
 //   token_mismatch      InvalidArgument      used on this shard for a different request
-//   token_expired       FailedPrecondition   too old to answer; it is never executed again
+//   token_expired       FailedPrecondition   too old to answer, or older than the last change of
+//                                            the name, expiry, rule or quota; it is never executed again
 //   layer_condemned     FailedPrecondition   fenced for deletion, or already deleted
 //   layer_not_sealed    FailedPrecondition   its bytes are missing, wrong or not yet verified
 //   chain_too_deep      FailedPrecondition   more than 60 layers

@@ -11,7 +11,8 @@
 //
 //   invalid_argument    InvalidArgument      names the field; nothing was recorded
 //   token_mismatch      InvalidArgument      used on this shard for a different request
-//   token_expired       FailedPrecondition   too old to answer; it is never executed again
+//   token_expired       FailedPrecondition   too old to answer, or older than the last change of
+//                                            the name, expiry, rule or quota; it is never executed again
 //   layer_condemned     FailedPrecondition   fenced for deletion, or already deleted
 //   layer_not_sealed    FailedPrecondition   its bytes are missing, wrong or not yet verified
 //   chain_too_deep      FailedPrecondition   more than 60 layers
@@ -3037,7 +3038,10 @@ type ListSnapshotsRequest struct {
 	// Set this if you delete all but the newest snapshots. The listing waits while a shard is
 	// recovering or cannot read a layer, and is refused while one has an alarm for a layer, since it could then show
 	// snapshots that cannot be restored.
-	OnlyIfIntact  bool `protobuf:"varint,16,opt,name=only_if_intact,json=onlyIfIntact,proto3" json:"only_if_intact,omitempty"`
+	OnlyIfIntact bool `protobuf:"varint,16,opt,name=only_if_intact,json=onlyIfIntact,proto3" json:"only_if_intact,omitempty"`
+	// Says that the caller does not take the snapshot with the latest date for the newest; see `began_unix_ms`. Without
+	// it, `only_if_intact` together with `sizes` is refused, because that is what the previous version's `prune` asks for.
+	KnowsWriters  bool `protobuf:"varint,17,opt,name=knows_writers,json=knowsWriters,proto3" json:"knows_writers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3117,6 +3121,13 @@ func (x *ListSnapshotsRequest) GetWithMissing() bool {
 func (x *ListSnapshotsRequest) GetOnlyIfIntact() bool {
 	if x != nil {
 		return x.OnlyIfIntact
+	}
+	return false
+}
+
+func (x *ListSnapshotsRequest) GetKnowsWriters() bool {
+	if x != nil {
+		return x.KnowsWriters
 	}
 	return false
 }
@@ -3229,11 +3240,13 @@ func (x *Name) GetSnapshot() string {
 
 // Makes, moves or removes a name, atomically.
 type SetNameRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Token         string                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
-	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	Snapshot      string                 `protobuf:"bytes,3,opt,name=snapshot,proto3" json:"snapshot,omitempty"`       // empty removes the name
-	Expected      *string                `protobuf:"bytes,4,opt,name=expected,proto3,oneof" json:"expected,omitempty"` // if present, what it must point to now; empty means nothing
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Token    string                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
+	Name     string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Snapshot string                 `protobuf:"bytes,3,opt,name=snapshot,proto3" json:"snapshot,omitempty"`       // empty removes the name
+	Expected *string                `protobuf:"bytes,4,opt,name=expected,proto3,oneof" json:"expected,omitempty"` // if present, what it must point to now; empty means nothing
+	// Set by nodes in place of `token`, if a user's snapshot is unknown. The request then gets only the answer that its token already has.
+	RetriedToken  string `protobuf:"bytes,22,opt,name=retried_token,json=retriedToken,proto3" json:"retried_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3292,6 +3305,13 @@ func (x *SetNameRequest) GetSnapshot() string {
 func (x *SetNameRequest) GetExpected() string {
 	if x != nil && x.Expected != nil {
 		return *x.Expected
+	}
+	return ""
+}
+
+func (x *SetNameRequest) GetRetriedToken() string {
+	if x != nil {
+		return x.RetriedToken
 	}
 	return ""
 }
@@ -3993,7 +4013,7 @@ const file_repository_proto_rawDesc = "" +
 	"\x13GetSnapshotResponse\x121\n" +
 	"\bsnapshot\x18\x01 \x01(\v2\x15.tidemark.v1.SnapshotR\bsnapshot\x12(\n" +
 	"\x05chain\x18\x02 \x03(\v2\x12.tidemark.v1.LayerR\x05chain\x12\x16\n" +
-	"\x06intact\x18\x03 \x01(\bR\x06intact\"\xd1\x02\n" +
+	"\x06intact\x18\x03 \x01(\bR\x06intact\"\xf6\x02\n" +
 	"\x14ListSnapshotsRequest\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x1b\n" +
 	"\tpage_size\x18\x02 \x01(\x05R\bpageSize\x12\x1d\n" +
@@ -4002,7 +4022,8 @@ const file_repository_proto_rawDesc = "" +
 	"\x06labels\x18\x04 \x03(\v2-.tidemark.v1.ListSnapshotsRequest.LabelsEntryR\x06labels\x12\x14\n" +
 	"\x05sizes\x18\x05 \x01(\bR\x05sizes\x12!\n" +
 	"\fwith_missing\x18\x0f \x01(\bR\vwithMissing\x12$\n" +
-	"\x0eonly_if_intact\x18\x10 \x01(\bR\fonlyIfIntact\x1a9\n" +
+	"\x0eonly_if_intact\x18\x10 \x01(\bR\fonlyIfIntact\x12#\n" +
+	"\rknows_writers\x18\x11 \x01(\bR\fknowsWriters\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"t\n" +
@@ -4011,12 +4032,13 @@ const file_repository_proto_rawDesc = "" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"6\n" +
 	"\x04Name\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
-	"\bsnapshot\x18\x02 \x01(\tR\bsnapshot\"\x84\x01\n" +
+	"\bsnapshot\x18\x02 \x01(\tR\bsnapshot\"\xa9\x01\n" +
 	"\x0eSetNameRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1a\n" +
 	"\bsnapshot\x18\x03 \x01(\tR\bsnapshot\x12\x1f\n" +
-	"\bexpected\x18\x04 \x01(\tH\x00R\bexpected\x88\x01\x01B\v\n" +
+	"\bexpected\x18\x04 \x01(\tH\x00R\bexpected\x88\x01\x01\x12#\n" +
+	"\rretried_token\x18\x16 \x01(\tR\fretriedTokenB\v\n" +
 	"\t_expected\"-\n" +
 	"\x0fSetNameResponse\x12\x1a\n" +
 	"\bprevious\x18\x01 \x01(\tR\bprevious\"E\n" +

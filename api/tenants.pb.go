@@ -338,11 +338,14 @@ func (x *Namespace) GetRetention() *RetentionRule {
 
 // Lists namespaces in the order of their names. A user is shown only their own.
 type ListNamespacesRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Prefix        string                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
-	PageSize      int32                  `protobuf:"varint,2,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
-	PageToken     string                 `protobuf:"bytes,3,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
-	Namespaces    []string               `protobuf:"bytes,4,rep,name=namespaces,proto3" json:"namespaces,omitempty"` // only these, and even if they use nothing
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Prefix     string                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	PageSize   int32                  `protobuf:"varint,2,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
+	PageToken  string                 `protobuf:"bytes,3,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	Namespaces []string               `protobuf:"bytes,4,rep,name=namespaces,proto3" json:"namespaces,omitempty"` // only these, and even if they use nothing
+	// Lists only the names of those that have snapshots, and is not behind as usage is. They come shard by
+	// shard, so a name may come more than once. It has no effect together with `namespaces`.
+	WithSnapshots bool `protobuf:"varint,5,opt,name=with_snapshots,json=withSnapshots,proto3" json:"with_snapshots,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -405,6 +408,13 @@ func (x *ListNamespacesRequest) GetNamespaces() []string {
 	return nil
 }
 
+func (x *ListNamespacesRequest) GetWithSnapshots() bool {
+	if x != nil {
+		return x.WithSnapshots
+	}
+	return false
+}
+
 type ListNamespacesResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Namespaces    []*Namespace           `protobuf:"bytes,1,rep,name=namespaces,proto3" json:"namespaces,omitempty"`
@@ -461,7 +471,8 @@ func (x *ListNamespacesResponse) GetNextPageToken() string {
 type GetNamespaceRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Namespace     string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
-	Fresh         bool                   `protobuf:"varint,2,opt,name=fresh,proto3" json:"fresh,omitempty"` // has every shard report first, and fails if one cannot; only for admins
+	Fresh         bool                   `protobuf:"varint,2,opt,name=fresh,proto3" json:"fresh,omitempty"`                       // has every shard report first, and fails if one cannot; only for admins
+	WithTime      bool                   `protobuf:"varint,3,opt,name=with_time,json=withTime,proto3" json:"with_time,omitempty"` // asks for `now_unix_ms`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -510,9 +521,18 @@ func (x *GetNamespaceRequest) GetFresh() bool {
 	return false
 }
 
+func (x *GetNamespaceRequest) GetWithTime() bool {
+	if x != nil {
+		return x.WithTime
+	}
+	return false
+}
+
 type GetNamespaceResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Namespace     *Namespace             `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Namespace *Namespace             `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
+	// The time by which a rule measures ages. No one machine's clock can move it ahead, and it lags after an outage.
+	NowUnixMs     int64 `protobuf:"varint,2,opt,name=now_unix_ms,json=nowUnixMs,proto3" json:"now_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -552,6 +572,13 @@ func (x *GetNamespaceResponse) GetNamespace() *Namespace {
 		return x.Namespace
 	}
 	return nil
+}
+
+func (x *GetNamespaceResponse) GetNowUnixMs() int64 {
+	if x != nil {
+		return x.NowUnixMs
+	}
+	return 0
 }
 
 // Whom a quota is for. Set exactly one field.
@@ -1126,8 +1153,10 @@ type SetExpiryRequest struct {
 	Snapshot        string                 `protobuf:"bytes,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	TtlMs           int64                  `protobuf:"varint,3,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`                               // from now; 0 removes the expiry
 	AcceptRetention bool                   `protobuf:"varint,4,opt,name=accept_retention,json=acceptRetention,proto3" json:"accept_retention,omitempty"` // remove the expiry even if the namespace's rule may then delete the snapshot
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Set by nodes in place of `token`, if a user's snapshot is unknown. The request then gets only the answer that its token already has.
+	RetriedToken  string `protobuf:"bytes,22,opt,name=retried_token,json=retriedToken,proto3" json:"retried_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SetExpiryRequest) Reset() {
@@ -1186,6 +1215,13 @@ func (x *SetExpiryRequest) GetAcceptRetention() bool {
 		return x.AcceptRetention
 	}
 	return false
+}
+
+func (x *SetExpiryRequest) GetRetriedToken() string {
+	if x != nil {
+		return x.RetriedToken
+	}
+	return ""
 }
 
 type SetExpiryResponse struct {
@@ -1269,7 +1305,7 @@ const file_tenants_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12(\n" +
 	"\x05usage\x18\x02 \x01(\v2\x12.tidemark.v1.UsageR\x05usage\x12(\n" +
 	"\x05quota\x18\x03 \x01(\v2\x12.tidemark.v1.QuotaR\x05quota\x128\n" +
-	"\tretention\x18\x04 \x01(\v2\x1a.tidemark.v1.RetentionRuleR\tretention\"\x8b\x01\n" +
+	"\tretention\x18\x04 \x01(\v2\x1a.tidemark.v1.RetentionRuleR\tretention\"\xb2\x01\n" +
 	"\x15ListNamespacesRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x1b\n" +
 	"\tpage_size\x18\x02 \x01(\x05R\bpageSize\x12\x1d\n" +
@@ -1277,17 +1313,20 @@ const file_tenants_proto_rawDesc = "" +
 	"page_token\x18\x03 \x01(\tR\tpageToken\x12\x1e\n" +
 	"\n" +
 	"namespaces\x18\x04 \x03(\tR\n" +
-	"namespaces\"x\n" +
+	"namespaces\x12%\n" +
+	"\x0ewith_snapshots\x18\x05 \x01(\bR\rwithSnapshots\"x\n" +
 	"\x16ListNamespacesResponse\x126\n" +
 	"\n" +
 	"namespaces\x18\x01 \x03(\v2\x16.tidemark.v1.NamespaceR\n" +
 	"namespaces\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"I\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"f\n" +
 	"\x13GetNamespaceRequest\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x14\n" +
-	"\x05fresh\x18\x02 \x01(\bR\x05fresh\"L\n" +
+	"\x05fresh\x18\x02 \x01(\bR\x05fresh\x12\x1b\n" +
+	"\twith_time\x18\x03 \x01(\bR\bwithTime\"l\n" +
 	"\x14GetNamespaceResponse\x124\n" +
-	"\tnamespace\x18\x01 \x01(\v2\x16.tidemark.v1.NamespaceR\tnamespace\"\x9f\x01\n" +
+	"\tnamespace\x18\x01 \x01(\v2\x16.tidemark.v1.NamespaceR\tnamespace\x12\x1e\n" +
+	"\vnow_unix_ms\x18\x02 \x01(\x03R\tnowUnixMs\"\x9f\x01\n" +
 	"\n" +
 	"QuotaScope\x12\x1e\n" +
 	"\tnamespace\x18\x01 \x01(\tH\x00R\tnamespace\x12\x14\n" +
@@ -1323,12 +1362,13 @@ const file_tenants_proto_rawDesc = "" +
 	"\tsnapshots\x18\x05 \x03(\v2\x15.tidemark.v1.SnapshotR\tsnapshots\x12\x1e\n" +
 	"\n" +
 	"incomplete\x18\x06 \x01(\bR\n" +
-	"incomplete\"\x86\x01\n" +
+	"incomplete\"\xab\x01\n" +
 	"\x10SetExpiryRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\tR\bsnapshot\x12\x15\n" +
 	"\x06ttl_ms\x18\x03 \x01(\x03R\x05ttlMs\x12)\n" +
-	"\x10accept_retention\x18\x04 \x01(\bR\x0facceptRetention\"F\n" +
+	"\x10accept_retention\x18\x04 \x01(\bR\x0facceptRetention\x12#\n" +
+	"\rretried_token\x18\x16 \x01(\tR\fretriedToken\"F\n" +
 	"\x11SetExpiryResponse\x121\n" +
 	"\bsnapshot\x18\x01 \x01(\v2\x15.tidemark.v1.SnapshotR\bsnapshot2\xca\x04\n" +
 	"\rTenantService\x12Y\n" +

@@ -198,7 +198,10 @@ func milliseconds(d time.Duration) int64 {
 	if d < 0 {
 		return min(d.Milliseconds(), -1)
 	}
-	return (d + time.Millisecond - 1).Milliseconds()
+	if d%time.Millisecond != 0 {
+		return d.Milliseconds() + 1
+	}
+	return d.Milliseconds()
 }
 
 func (d *Draft) began(o PublishOptions) int64 {

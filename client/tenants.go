@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/api"
-	"github.com/tidemark/tidemark/internal/ids"
 )
 
 // Namespaces lists the namespaces that start with a prefix, with their usage. A user is
@@ -14,6 +13,15 @@ import (
 func (c *Client) Namespaces(ctx context.Context, prefix string) iter.Seq2[*api.Namespace, error] {
 	return pages(func(token string) ([]*api.Namespace, string, error) {
 		resp, err := c.rpc.ListNamespaces(ctx, &api.ListNamespacesRequest{Prefix: prefix, PageSize: pageSize, PageToken: token})
+		return resp.GetNamespaces(), resp.GetNextPageToken(), err
+	})
+}
+
+// NamespacesWithSnapshots lists the names of the namespaces that start with a prefix and have snapshots. Unlike
+// Namespaces, it is never behind. A name may come more than once.
+func (c *Client) NamespacesWithSnapshots(ctx context.Context, prefix string) iter.Seq2[*api.Namespace, error] {
+	return pages(func(token string) ([]*api.Namespace, string, error) {
+		resp, err := c.rpc.ListNamespaces(ctx, &api.ListNamespacesRequest{Prefix: prefix, WithSnapshots: true, PageSize: pageSize, PageToken: token})
 		return resp.GetNamespaces(), resp.GetNextPageToken(), err
 	})
 }
@@ -52,14 +60,18 @@ func (c *Client) Quota(ctx context.Context, scope *api.QuotaScope) (*api.GetQuot
 // SetQuota replaces the limits of a scope. Requests beyond them then fail with
 // api.QuotaExceeded. It returns the shards that are down, and so do not have them yet.
 func (c *Client) SetQuota(ctx context.Context, scope *api.QuotaScope, quota *api.Quota) (pending []uint32, err error) {
-	resp, err := c.rpc.SetQuota(ctx, &api.SetQuotaRequest{Token: ids.NewToken().String(), Scope: scope, Quota: quota})
+	resp, err := changeSetting(ctx, func(token string) (*api.SetQuotaResponse, error) {
+		return c.rpc.SetQuota(ctx, &api.SetQuotaRequest{Token: token, Scope: scope, Quota: quota})
+	})
 	return resp.GetPendingShards(), err
 }
 
 // SetRetention replaces a namespace's retention rule, or removes it if rule is nil. Once it
 // has returned nil, nothing more is deleted under the earlier rule. Try PlanRetention first.
 func (c *Client) SetRetention(ctx context.Context, namespace string, rule *api.RetentionRule) error {
-	_, err := c.rpc.SetRetention(ctx, &api.SetRetentionRequest{Token: ids.NewToken().String(), Namespace: namespace, Rule: rule})
+	_, err := changeSetting(ctx, func(token string) (*api.SetRetentionResponse, error) {
+		return c.rpc.SetRetention(ctx, &api.SetRetentionRequest{Token: token, Namespace: namespace, Rule: rule})
+	})
 	return err
 }
 
@@ -76,7 +88,9 @@ func (c *Client) PlanRetention(ctx context.Context, namespace string, rule *api.
 // snapshot. To keep a snapshot for good, give it a name.
 func (c *Client) SetExpiry(ctx context.Context, snapshot string, ttl time.Duration) (*api.Snapshot, error) {
 	resp, err := following(ctx, c, snapshot, nil, func(id string) (*api.SetExpiryResponse, error) {
-		return c.rpc.SetExpiry(ctx, &api.SetExpiryRequest{Token: ids.NewToken().String(), Snapshot: id, TtlMs: milliseconds(ttl)})
+		return changeSetting(ctx, func(token string) (*api.SetExpiryResponse, error) {
+			return c.rpc.SetExpiry(ctx, &api.SetExpiryRequest{Token: token, Snapshot: id, TtlMs: milliseconds(ttl)})
+		})
 	})
 	return resp.GetSnapshot(), err
 }

@@ -255,6 +255,7 @@ func (u *upgrade) checkRetention() {
 		slices.Sort(want)
 		u.expect(slices.Equal(left, want), fmt.Sprint("the snapshots ", left, " instead of ", want))
 	}
+	u.wantText(u.run(u.command(u.previous, "prune", "--yes", "--namespace", "sandbox", "--keep-last", "1"), 2), "upgrade")
 	pruneLeaves(u.checkpoints...)
 	pruneLeaves(u.pushCheckpoint(u.previous)) // its host has not been upgraded yet
 	pruneLeaves(u.pushCheckpoint(localtest.Binary(u)))

@@ -36,6 +36,14 @@ func began(id string) time.Time {
 
 func validID(id string) bool { return began(id).Format(idFormat) == id }
 
+// nowBy reads a clock, or the system's if it is nil.
+func nowBy(now func() time.Time) time.Time {
+	if now == nil {
+		return time.Now()
+	}
+	return now()
+}
+
 // atOnce is how many shards are copied or verified in parallel.
 const atOnce = 4
 
@@ -94,7 +102,11 @@ func List(ctx context.Context, s Store) ([]string, error) { return s.ListOwn(ctx
 
 // Take backs up a cluster, and returns the ID and each shard's answer.
 func Take(ctx context.Context, admin api.AdminServiceClient, shards int) (string, []*api.BackUpShardResponse, error) {
-	id := time.Now().UTC().Format(idFormat)
+	return takeAt(ctx, admin, shards, time.Now())
+}
+
+func takeAt(ctx context.Context, admin api.AdminServiceClient, shards int, now time.Time) (string, []*api.BackUpShardResponse, error) {
+	id := now.UTC().Format(idFormat)
 	replies := make([]*api.BackUpShardResponse, max(shards, 1))
 	take := func(ctx context.Context, shard uint32) (err error) {
 		replies[shard], err = admin.BackUpShard(ctx, &api.BackUpShardRequest{Shard: shard, Backup: id})

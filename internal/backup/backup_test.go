@@ -204,3 +204,25 @@ func TestABackupOfAnotherFormatIsRefused(t *testing.T) {
 		}
 	}
 }
+
+// A backup has all that was confirmed before the time in its ID, also if its caller's clock is ahead.
+func TestABackupDoesNotBeginBeforeItsTime(t *testing.T) {
+	loop := arbitrate(t, memory.New())
+	must(t, loop.Do(t.Context(), arbiter.Grant, func(tx *catalog.Tx) { registry.Found(tx, "secret", 1) }))
+	id := time.Now().Add(300 * time.Millisecond).UTC().Format(idFormat)
+	b := &bucket{objects: map[string][]byte{}}
+	b.onCreate = func() {
+		if time.Now().Before(began(id)) {
+			t.Error("it began before the time in its ID")
+		}
+	}
+	shard := Shard{Arbiter: loop, Store: b, PartSize: 500, Epoch: t.Context()}
+	_, err := shard.BackUpShard(t.Context(), &api.BackUpShardRequest{Backup: id})
+	must(t, err)
+
+	shard.Now = func() time.Time { return time.Now().Add(-time.Hour) }
+	_, err = shard.BackUpShard(t.Context(), &api.BackUpShardRequest{Backup: time.Now().UTC().Format(idFormat)})
+	if api.ReasonOf(err) != api.InvalidArgument {
+		t.Fatalf("an ID that is an hour ahead of the store's clock got %v", err)
+	}
+}

@@ -27,6 +27,7 @@ type Schedule struct {
 	Admin  api.AdminServiceClient
 	Shards func() int
 	Log    *slog.Logger
+	Now    func() time.Time // as in Shard
 
 	newest atomic.Int64
 }
@@ -56,17 +57,18 @@ func (s *Schedule) takeIfDue(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	now := nowBy(s.Now)
 	// A wrong clock can date a backup in the future. Such a backup is ignored, so that it neither
 	// postpones new backups nor causes good ones to be pruned.
-	done = slices.DeleteFunc(done, func(id string) bool { return !validID(id) || time.Until(began(id)) > s.Every })
+	done = slices.DeleteFunc(done, func(id string) bool { return !validID(id) || began(id).Sub(now) > min(s.Every, time.Minute) })
 	if len(done) > 0 {
 		newest := began(done[len(done)-1])
 		s.newest.Store(newest.UnixMilli())
-		if time.Since(newest) < s.Every {
+		if now.Sub(newest) < s.Every {
 			return nil
 		}
 	}
-	id, _, err := Take(ctx, s.Admin, s.Shards())
+	id, _, err := takeAt(ctx, s.Admin, s.Shards(), now)
 	if err != nil {
 		return err
 	}

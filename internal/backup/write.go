@@ -8,11 +8,13 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"time"
 
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/arbiter"
+	"github.com/tidemark/tidemark/internal/base/clock"
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/recovery"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
@@ -51,6 +53,8 @@ type Shard struct {
 	// Epoch ends when the arbiter's epoch does. A scan keeps the replica's files open, so it must
 	// end then too.
 	Epoch context.Context
+	// Now returns a time that has certainly been reached. The default is time.Now.
+	Now func() time.Time
 }
 
 // BackUpShard copies the rows as they were at one moment, while the shard goes on serving.
@@ -62,11 +66,30 @@ func (s *Shard) BackUpShard(ctx context.Context, req *api.BackUpShardRequest) (*
 	defer cancel()
 	stop := context.AfterFunc(s.Epoch, cancel)
 	defer stop()
+	if err := s.awaitTimeOf(ctx, req.Backup); err != nil {
+		return nil, err
+	}
 	m, err := s.backUp(ctx, req.Backup)
 	if err != nil && s.Epoch.Err() != nil {
 		err = arbiter.ErrEnded
 	}
 	return &api.BackUpShardResponse{Rows: m.Rows, Bytes: m.Bytes}, err
+}
+
+// awaitTimeOf makes a backup's ID true. The ID promises all that was confirmed before its time, and decides
+// which backup is the newest, but it comes from the caller's clock. An early one only promises less.
+func (s *Shard) awaitTimeOf(ctx context.Context, id string) error {
+	const longestWait = time.Minute
+	ahead := began(id).Sub(nowBy(s.Now))
+	if ahead > longestWait {
+		return api.Errorf(api.InvalidArgument, "backup: its time is %v ahead of the node's clock or the store's; put the clocks right, and take a new one",
+			ahead.Round(time.Second))
+	}
+	if ahead <= 0 {
+		return nil
+	}
+	clock.Sleep(ctx, ahead)
+	return ctx.Err()
 }
 
 func (s *Shard) backUp(ctx context.Context, id string) (Manifest, error) {

@@ -200,14 +200,3 @@ func (tx *Tx) DropForward(token ids.Token) {
 		tx.DeleteRow(schema.TokenKey(token))
 	}
 }
-
-// ChangeOnce is DecideOnce for a request that changes a setting and creates nothing.
-func (tx *Tx) ChangeOnce(req Request, change func() error) error {
-	rec, err := tx.DecideOnce(req, func() (schema.TokenRecord, error) {
-		return schema.TokenRecord{Outcome: schema.OutcomeChanged}, change()
-	})
-	if err == nil && rec.Outcome != schema.OutcomeChanged {
-		return schema.TokenMismatch
-	}
-	return err
-}

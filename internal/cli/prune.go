@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -82,14 +83,21 @@ key is lost. If the store keeps failing to send a layer, it gives up after 20 s.
 	root.AddCommand(cmd)
 }
 
-// now returns the time by this machine's clock or a node's, whichever is earlier and so deletes
-// less.
+// now returns the time that a rule would go by, or this machine's if that is earlier and so deletes
+// less. One node's clock would be no second witness, since that node may be on this machine.
 func (p *pruning) now(ctx context.Context, r *remote) (int64, error) {
-	topology, err := r.Raw().GetTopology(ctx, &api.GetTopologyRequest{})
+	reply, err := r.Raw().GetNamespace(ctx, &api.GetNamespaceRequest{Namespace: p.query.Namespace, WithTime: true})
 	if err != nil {
 		return 0, err
 	}
-	return min(time.Now().UnixMilli(), topology.NowUnixMs), nil
+	if reply.NowUnixMs == 0 {
+		return 0, errors.New("the node is too old to confirm the time; upgrade the nodes, and run prune again")
+	}
+	if lag := time.Since(time.UnixMilli(reply.NowUnixMs)); lag > time.Minute && p.olderThan != 0 {
+		fmt.Fprintf(os.Stderr, "Ages count up to %s, the latest time that the cluster is sure of. It lags after an outage, or if this machine's clock is ahead.\n",
+			timeOf(reply.NowUnixMs))
+	}
+	return min(time.Now().UnixMilli(), reply.NowUnixMs), nil
 }
 
 func (p *pruning) choose(ctx context.Context, r *remote) error {
@@ -252,7 +260,11 @@ func (p *pruning) report(r *remote, outcome string, s *api.Snapshot) error {
 // An age is a flag for a duration, which may be in days.
 type age time.Duration
 
-const day = 24 * time.Hour
+const (
+	day = 24 * time.Hour
+	// longestAge is the nodes' limit too. It keeps sums of times far from overflow.
+	longestAge = 200 * 365 * day
+)
 
 func (a *age) Type() string { return "age" }
 
@@ -277,9 +289,9 @@ func (a *age) Set(text string) error {
 		days, err = strconv.ParseUint(number, 10, 16)
 		d = time.Duration(days) * day
 	}
-	*a = age(d)
-	if err != nil || d < 0 {
-		return errors.New("give an age such as 90m, 12h or 30d")
+	if err != nil || d < 0 || d > longestAge {
+		return errors.New("give an age such as 90m, 12h or 30d, of at most 200 years")
 	}
+	*a = age(d)
 	return nil
 }

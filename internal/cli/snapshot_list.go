@@ -67,7 +67,7 @@ func (r *remote) ownNamespaces(ctx context.Context) ([]string, error) {
 			namespaces = append(namespaces, entry)
 			continue
 		}
-		for namespace, err := range r.Namespaces(ctx, prefix) {
+		for namespace, err := range r.NamespacesWithSnapshots(ctx, prefix) {
 			if err != nil {
 				return nil, err
 			}

@@ -17,7 +17,7 @@ func (c *Collector) advance(ctx context.Context) (time.Duration, error) {
 	})
 }
 
-// expire drops the token records and tombstones that the horizon has passed.
+// expire drops the token records, tombstones and times of settings that the horizon has passed.
 func (c *Collector) expire(ctx context.Context) (time.Duration, error) {
 	// Each commit expires a whole page of tokens, or it could not keep up with a busy shard.
 	c.Arbiter.Committed().PrefetchExpiry(c.Sizes.Page)
@@ -25,7 +25,8 @@ func (c *Collector) expire(ctx context.Context) (time.Duration, error) {
 	more, err := c.ask(ctx, func(tx *catalog.Tx) bool {
 		tokens := tx.ExpireTokens(c.Sizes.Page)
 		tombstones := expiry.ForgetTombstones(tx, c.Sizes.Batch, c.Config.KeepDeletions.Milliseconds())
-		return tokens || tombstones
+		settings := tx.ExpireSettings(c.Sizes.Batch)
+		return tokens || tombstones || settings
 	})
 	return pauseUnless(more, slowInterval/4), err
 }

@@ -39,11 +39,12 @@ func (n *node) watchGeneration(ctx context.Context) error {
 func (n *node) keepBackups(ctx context.Context, group *errgroup.Group, local *server.Local) {
 	local.Backup = &backup.Shard{
 		ID: local.ID, Arbiter: local.Arbiter, Store: n.layers, Log: local.Collector.Log,
-		PartSize: backup.PartSize, Epoch: ctx,
+		PartSize: backup.PartSize, Epoch: ctx, Now: n.layers.EarliestTime,
 	}
 	if every := n.config.BackupEvery; local.ID == 0 && every > 0 {
 		local.Schedule = &backup.Schedule{
 			Every: every, Keep: n.config.BackupKeep, Store: n.layers, Admin: n.router.Admin(), Shards: n.engine.Shards, Log: n.log,
+			Now: n.layers.EarliestTime,
 		}
 		group.Go(func() error {
 			local.Schedule.Run(ctx)

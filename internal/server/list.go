@@ -21,6 +21,9 @@ func (c calls) ListHolds(ctx context.Context, req *api.ListHoldsRequest) (*api.L
 }
 
 func (c calls) ListSnapshots(ctx context.Context, req *api.ListSnapshotsRequest) (*api.ListSnapshotsResponse, error) {
+	if req.OnlyIfIntact && req.Sizes && !req.KnowsWriters {
+		return nil, api.Errorf(api.InvalidArgument, "knows_writers: this caller might delete a snapshot in favour of older data that was published late; upgrade it")
+	}
 	snapshots, next, err := acrossShards(ctx, c.Router, req.PageSize, req.PageToken, func(shard uint32, size int32, after string) ([]*api.Snapshot, string, error) {
 		page, err := c.peersFor(ctx).ListShardSnapshots(ctx, &api.ListShardSnapshotsRequest{
 			Shard: shard, Request: &api.ListSnapshotsRequest{
@@ -31,6 +34,16 @@ func (c calls) ListSnapshots(ctx context.Context, req *api.ListSnapshotsRequest)
 		return page.GetSnapshots(), page.GetNextPageToken(), err
 	})
 	return &api.ListSnapshotsResponse{Snapshots: snapshots, NextPageToken: next}, err
+}
+
+func (c calls) listNamespacesWithSnapshots(ctx context.Context, req *api.ListNamespacesRequest) (*api.ListNamespacesResponse, error) {
+	namespaces, next, err := acrossShards(ctx, c.Router, req.PageSize, req.PageToken, func(shard uint32, size int32, after string) ([]*api.Namespace, string, error) {
+		page, err := c.Peers().ListShardNamespaces(ctx, &api.ListShardNamespacesRequest{
+			Shard: shard, Share: auth.ShareOf(ctx), Request: &api.ListNamespacesRequest{Prefix: req.Prefix, PageSize: size, PageToken: after},
+		})
+		return page.GetNamespaces(), page.GetNextPageToken(), err
+	})
+	return &api.ListNamespacesResponse{Namespaces: namespaces, NextPageToken: next}, err
 }
 
 // sharedPeers is a client that charges its listings of snapshots to one caller's share (see package

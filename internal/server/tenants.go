@@ -19,7 +19,14 @@ const (
 )
 
 func (c calls) ListNamespaces(ctx context.Context, req *api.ListNamespacesRequest) (*api.ListNamespacesResponse, error) {
+	if req.WithSnapshots && len(req.Namespaces) == 0 {
+		return c.listNamespacesWithSnapshots(ctx, req)
+	}
 	return via((*Local).ListNamespaces, (*peer).ListNamespaces).on(ctx, c, 0, req)
+}
+
+func (c calls) ListShardNamespaces(ctx context.Context, req *api.ListShardNamespacesRequest) (*api.ListNamespacesResponse, error) {
+	return via((*Local).ListShardNamespaces, (*peer).ListShardNamespaces).on(ctx, c, req.Shard, req)
 }
 
 func (c calls) GetNamespace(ctx context.Context, req *api.GetNamespaceRequest) (*api.GetNamespaceResponse, error) {
@@ -28,7 +35,22 @@ func (c calls) GetNamespace(ctx context.Context, req *api.GetNamespaceRequest) (
 			return nil, api.Errorf(api.Unavailable, "the usage has yet to come from %v", err)
 		}
 	}
-	return via((*Local).GetNamespace, (*peer).GetNamespace).on(ctx, c, 0, req)
+	reply, err := via((*Local).GetNamespace, (*peer).GetNamespace).on(ctx, c, 0, req)
+	if err != nil || !req.WithTime || c.relayed(ctx) {
+		return reply, err
+	}
+	reply.NowUnixMs, err = c.retentionTime(ctx)
+	return reply, shard.Explain(err)
+}
+
+// retentionTime returns the time that a rule would go by: one that two nodes' clocks and shard 0's horizon have reached.
+func (c calls) retentionTime(ctx context.Context) (int64, error) {
+	byClocks, err := c.Clocks().Now(ctx)
+	if err != nil {
+		return 0, err
+	}
+	state, err := c.Peers().ReadRetention(ctx, &api.ReadRetentionRequest{})
+	return min(byClocks, state.GetNowUnixMs()), err
 }
 
 func (c calls) GetQuota(ctx context.Context, req *api.GetQuotaRequest) (*api.GetQuotaResponse, error) {

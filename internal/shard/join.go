@@ -3,6 +3,8 @@ package shard
 import (
 	"context"
 	"crypto/rand"
+	"fmt"
+	"time"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/arbiter"
@@ -28,7 +30,11 @@ func (s *Shard) Start(ctx context.Context, shards int) error {
 	}
 	if s.ID == 0 {
 		secret := rand.Text()
-		return do(func(tx *catalog.Tx) { registry.Found(tx, secret, shards) })
+		if s.StoreTime == nil {
+			return do(func(tx *catalog.Tx) { registry.Found(tx, secret, shards) })
+		}
+		now := s.StoreTime().UnixMilli()
+		return do(func(tx *catalog.Tx) { registry.FoundAt(tx, secret, shards, now) })
 	}
 	if err := s.announce(ctx); err != nil {
 		return err
@@ -55,6 +61,20 @@ func (s *Shard) Start(ctx context.Context, shards int) error {
 		}
 		after = page.Fenced[len(page.Fenced)-1]
 	}
+}
+
+// HorizonProblems says if the shard refuses new tokens, because its horizon is ahead of the node's clock and the store's.
+func (s *Shard) HorizonProblems(now time.Time) []*api.Problem {
+	horizon := time.UnixMilli(s.Arbiter.Committed().State().Horizon)
+	if !horizon.After(now) || s.StoreTime != nil && !horizon.After(s.StoreTime()) {
+		return nil
+	}
+	return []*api.Problem{{
+		Kind: "horizon_ahead",
+		What: fmt.Sprintf("every new request is refused with token_expired until %s, because the clocks were ahead earlier, or are behind now",
+			horizon.UTC().Format(time.RFC3339)),
+		Advice: "check the clocks; if they are right, wait until then, or found the repository again if it has no data yet",
+	}}
 }
 
 // announce records this shard in the bucket, but only once shard 0 serves. If two clusters are

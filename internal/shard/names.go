@@ -28,7 +28,7 @@ func (s *Shard) SetName(ctx context.Context, req *api.SetNameRequest) (*api.SetN
 	if req.Expected != nil {
 		naming.From = new(optional(f, "expected", *req.Expected, ids.ParseSnapshot))
 	}
-	naming.Request = f.fingerprint(req.Token)
+	naming.Request = f.fingerprintOrRetry(req.Token, req.RetriedToken)
 	if f.err != nil {
 		return nil, f.err
 	}

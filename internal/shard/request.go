@@ -160,3 +160,14 @@ func (f *form) fingerprint(token string) catalog.Request {
 	sum := sha256.Sum256(f.seen)
 	return catalog.Request{Digest: sum, Token: field(f, "token", token, ids.ParseToken)}
 }
+
+// fingerprintOrRetry is fingerprint for a call whose user has named a snapshot that was unknown when the
+// call was authorised. It may have been forgotten since an earlier try, or may be given to anybody.
+func (f *form) fingerprintOrRetry(token, retriedToken string) catalog.Request {
+	if retriedToken == "" {
+		return f.fingerprint(token)
+	}
+	req := f.fingerprint(retriedToken)
+	req.Denied = schema.UnknownSnapshot
+	return req
+}

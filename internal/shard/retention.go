@@ -72,7 +72,7 @@ func (s *Shard) SetExpiry(ctx context.Context, req *api.SetExpiryRequest) (*api.
 	f := newForm("expiry")
 	id := field(f, "snapshot", req.Snapshot, ids.ParseSnapshot)
 	ttl := f.lifetime("ttl_ms", req.TtlMs)
-	request := f.fingerprint(req.Token)
+	request := f.fingerprintOrRetry(req.Token, req.RetriedToken)
 	if f.err != nil {
 		return nil, f.err
 	}

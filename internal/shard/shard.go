@@ -52,6 +52,8 @@ type Shard struct {
 	// shard's request to join and then lose that commit, and its recovery must still find this
 	// shard (I12).
 	Announce func(context.Context) error
+	// StoreTime returns a time that the store's clock has reached. It may be nil.
+	StoreTime func() time.Time
 	// Healthy reports whether other shards may forward to this one. Nil means that they may.
 	Healthy func() bool
 	// HostOf returns the host of a holder, from the node's own copy of the list. If it is nil, no
@@ -111,6 +113,7 @@ func peek[T any](ctx context.Context, s *Shard, read func(catalog.Committed) (*T
 var reasons = map[schema.Refusal]api.Reason{
 	schema.TokenMismatch:    api.TokenMismatch,
 	schema.TokenExpired:     api.TokenExpired,
+	schema.Overtaken:        api.TokenExpired,
 	schema.LayerCondemned:   api.LayerCondemned,
 	schema.LayerNotSealed:   api.LayerNotSealed,
 	schema.WrongKey:         api.WrongKey,

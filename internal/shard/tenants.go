@@ -10,6 +10,7 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/arbiter"
 	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/names"
 	"github.com/tidemark/tidemark/internal/catalog/registry"
 	"github.com/tidemark/tidemark/internal/catalog/tenants"
 	"github.com/tidemark/tidemark/internal/ids"
@@ -55,6 +56,29 @@ func (s *Shard) setPayer(ctx context.Context, add *catalog.Add, permit grants.Pe
 	if s.HostOf != nil {
 		add.Payer.Host = s.HostOf(ctx, add.Holder.Number)
 	}
+}
+
+// ListShardNamespaces lists the namespaces that have snapshots on this shard. A page token is the last of them.
+func (s *Shard) ListShardNamespaces(ctx context.Context, req *api.ListShardNamespacesRequest) (*api.ListNamespacesResponse, error) {
+	f := newForm("list")
+	prefix := f.text("prefix", req.Request.GetPrefix(), 0, maxName)
+	after := f.text("page_token", req.Request.GetPageToken(), 0, maxName)
+	size := f.pageSize(req.Request.GetPageSize())
+	if f.err != nil {
+		return nil, f.err
+	}
+	return look(ctx, s, func(view catalog.Committed) (*api.ListNamespacesResponse, error) {
+		var found []string
+		err := s.Admission.listInTurn(ctx, req.Share, func() { found = names.FindNamespaces(view.View, prefix, after, size) })
+		reply := &api.ListNamespacesResponse{}
+		for _, name := range found {
+			reply.Namespaces = append(reply.Namespaces, &api.Namespace{Name: name})
+		}
+		if len(found) == size {
+			reply.NextPageToken = found[size-1]
+		}
+		return reply, err
+	})
 }
 
 // The rest of this file runs on shard 0.
@@ -161,7 +185,8 @@ func (s *Shard) SetQuota(ctx context.Context, req *api.SetQuotaRequest) (*api.Se
 		f.reject("quota", "%v", err)
 	}
 	f.message(req.Quota)
-	return &api.SetQuotaResponse{}, s.changePolicy(ctx, f, req.Token, func(tx tenants.Tx) { tx.SetQuota(account, req.Quota) })
+	setting := catalog.Setting("quota " + account)
+	return &api.SetQuotaResponse{}, s.changePolicy(ctx, f, req.Token, setting, func(tx tenants.Tx) { tx.SetQuota(account, req.Quota) })
 }
 
 // SetRetention records a namespace's rule. The other shards hear of it with their next report.
@@ -170,14 +195,17 @@ func (s *Shard) SetRetention(ctx context.Context, req *api.SetRetentionRequest) 
 	namespace := f.namespace(req.Namespace)
 	f.rule(req.Rule)
 	encoded := f.message(req.Rule)
-	return &api.SetRetentionResponse{}, s.changePolicy(ctx, f, req.Token, func(tx tenants.Tx) { tx.SetRule(namespace, encoded) })
+	setting := catalog.Setting("rule " + namespace)
+	return &api.SetRetentionResponse{}, s.changePolicy(ctx, f, req.Token, setting, func(tx tenants.Tx) { tx.SetRule(namespace, encoded) })
 }
 
-func (s *Shard) changePolicy(ctx context.Context, f *form, token string, change func(tenants.Tx)) error {
+func (s *Shard) changePolicy(ctx context.Context, f *form, token string, setting catalog.Setting, change func(tenants.Tx)) error {
 	request := f.fingerprint(token)
 	if f.err != nil {
 		return f.err
 	}
-	_, err := decide(ctx, s, func(tx *catalog.Tx) (struct{}, error) { return struct{}{}, registry.ChangePolicy(tx, request, change) })
+	_, err := decide(ctx, s, func(tx *catalog.Tx) (struct{}, error) {
+		return struct{}{}, registry.ChangePolicy(tx, request, setting, change)
+	})
 	return err
 }

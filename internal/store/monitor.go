@@ -88,6 +88,17 @@ func (l *Layers) Unusable() error {
 // ClockOffset returns how far the system's clock is ahead of the first store's.
 func (l *Layers) ClockOffset() time.Duration { return l.guards[0].ClockOffset() }
 
+// EarliestTime returns the time by this machine's clock or a store's, whichever is clearly earlier.
+// So it is not in the future if one of them is wrong. It does not use the network.
+func (l *Layers) EarliestTime() time.Time {
+	const precision = 2 * time.Second // a store tells the time in whole seconds, and its answer takes a while
+	var ahead time.Duration
+	for _, g := range l.guards {
+		ahead = max(ahead, g.ClockOffset()-precision)
+	}
+	return time.Now().Add(-ahead)
+}
+
 func wrongClock(bucket Bucket, limit time.Duration) error {
 	ahead := bucket.ClockOffset().Round(time.Second)
 	switch {

@@ -30,5 +30,5 @@ then, and against its own writer's earlier steps (`internal/tenancy/retention/or
 
 - A stale host that opens the sandbox again, or starts another push, looks like a rollback. So does each new checkpoint of an agent of the previous version.
 - A host whose clock is fast by more than its publish was late claims too late a beginning.
-- The previous version's `prune`, and a node that has not been upgraded yet, still go by the dates alone.
+- A node that has not been upgraded yet still goes by the dates alone. The previous version's `prune --keep-last` is refused by one that has.
 - Forks that borrow a label never displace each other.

@@ -19,7 +19,7 @@ import (
 // It returns the snapshot as it is today. If mustStay is not nil, a snapshot that has an expiry
 // keeps it, and that is the error. A retry still gets its first answer (I8).
 func SetExpiry(tx *catalog.Tx, req catalog.Request, id ids.Snapshot, ttl int64, mustStay error) (schema.Snapshot, error) {
-	err := tx.ChangeOnce(req, func() error {
+	err := tx.ChangeOnce(req, catalog.Setting("expiry "+id.String()), func() error {
 		s, err := tx.Snapshot(id)
 		if err != nil {
 			return err

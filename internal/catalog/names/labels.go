@@ -1,6 +1,7 @@
 package names
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/tidemark/tidemark/internal/catalog/schema"
@@ -81,4 +82,23 @@ func intersect(v *schema.View, q Query) (serials []uint64, stoppedAt uint64) {
 		}
 	}
 	return serials, candidate - 1
+}
+
+// FindNamespaces lists, in order, up to limit namespaces with a prefix that come after another, and have snapshots.
+func FindNamespaces(v *schema.View, prefix, after string, limit int) (found []string) {
+	const serialSize = 8
+	under := func(text string) schema.Key { return append(schema.Table(schema.TableNamespace), text...) }
+	for len(found) < limit {
+		from := under(max(prefix, after+"\x01"))
+		if !bytes.HasPrefix(from, under(prefix)) {
+			break
+		}
+		next := v.Keys(from, under(prefix).End(), 1)
+		if len(next) == 0 {
+			break
+		}
+		after = next[0][:len(next[0])-serialSize].TextAt(1)
+		found = append(found, after)
+	}
+	return found
 }

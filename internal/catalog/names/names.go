@@ -55,27 +55,36 @@ func Set(tx *catalog.Tx, req Request, prepared Prepared) (ids.Snapshot, error) {
 		if req.From != nil && *req.From != old.Snapshot {
 			return schema.TokenRecord{}, schema.NameMoved
 		}
-		if req.To.Serial != 0 && old.Snapshot.Serial == 0 {
-			if err := policy.WithinQuota(&tx.Tx, policy.OneName, tenants.OwnerOfName(req.Name)); err != nil {
-				return schema.TokenRecord{}, err
-			}
-		}
-		if req.To.Serial != 0 && !named(&tx.View, req.To) {
-			if err := commitIntent(tx, req, prepared); err != nil {
-				return schema.TokenRecord{}, err
-			}
-		}
-		if old.Snapshot.Serial != 0 {
-			Remove(tx, old)
-		}
-		if req.To.Serial != 0 {
-			tx.PutRow(schema.NameKey(req.Name), &schema.Name{Snapshot: req.To})
-			tx.PutKey(schema.NamedKey(req.To).Text(req.Name))
-			tx.Tenants().Charge(tenants.OwnerOfName(req.Name), policy.OneName)
+		err := tx.ChangeInOrder(req.Token, catalog.Setting("name "+req.Name), func() error { return move(tx, req, old, prepared) })
+		if err != nil {
+			return schema.TokenRecord{}, err
 		}
 		return schema.TokenRecord{Outcome: schema.OutcomeRenamed, Shard: old.Snapshot.Shard, Serial: old.Snapshot.Serial}, nil
 	})
 	return ids.Snapshot{Shard: rec.Shard, Serial: rec.Serial}, err
+}
+
+// move replaces what a name was, which is zero if it is new.
+func move(tx *catalog.Tx, req Request, old schema.Name, prepared Prepared) error {
+	if req.To.Serial != 0 && old.Snapshot.Serial == 0 {
+		if err := policy.WithinQuota(&tx.Tx, policy.OneName, tenants.OwnerOfName(req.Name)); err != nil {
+			return err
+		}
+	}
+	if req.To.Serial != 0 && !named(&tx.View, req.To) {
+		if err := commitIntent(tx, req, prepared); err != nil {
+			return err
+		}
+	}
+	if old.Snapshot.Serial != 0 {
+		Remove(tx, old)
+	}
+	if req.To.Serial != 0 {
+		tx.PutRow(schema.NameKey(req.Name), &schema.Name{Snapshot: req.To})
+		tx.PutKey(schema.NamedKey(req.To).Text(req.Name))
+		tx.Tenants().Charge(tenants.OwnerOfName(req.Name), policy.OneName)
+	}
+	return nil
 }
 
 // Remove removes a name that this decision has just read.

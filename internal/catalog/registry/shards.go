@@ -7,10 +7,14 @@ import (
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
-// Found makes shard 0 of a new repository ready.
-func Found(tx *catalog.Tx, secret string, shards int) {
+// Found makes shard 0 of a new repository ready, with only the node's clock to go by.
+func Found(tx *catalog.Tx, secret string, shards int) { FoundAt(tx, secret, shards, tx.Env.Now) }
+
+// FoundAt is Found with the time on a second clock. The horizon never moves back, so it
+// starts from the earlier of the two.
+func FoundAt(tx *catalog.Tx, secret string, shards int, now int64) {
 	if !tx.State.Ready {
-		Join(tx, secret, shards, tx.Env.Now-tx.Env.Window)
+		Join(tx, secret, shards, min(tx.Env.Now, now)-tx.Env.Window)
 	}
 }
 
@@ -34,10 +38,10 @@ func Join(tx *catalog.Tx, secret string, shards int, horizon int64) {
 	LearnShards(tx, shards)
 }
 
-// ChangePolicy changes a quota or a retention rule, once for each token. A retry that comes
+// ChangePolicy changes a quota or a retention rule, once for each token. A request that comes
 // late must not undo a later change. It runs on shard 0.
-func ChangePolicy(tx *catalog.Tx, req catalog.Request, change func(tenants.Tx)) error {
-	return tx.ChangeOnce(req, func() error {
+func ChangePolicy(tx *catalog.Tx, req catalog.Request, setting catalog.Setting, change func(tenants.Tx)) error {
+	return tx.ChangeOnce(req, setting, func() error {
 		if err := tx.MayIssue(); err != nil { // A rule's version must be as unique as an ID.
 			return err
 		}

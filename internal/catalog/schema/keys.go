@@ -43,6 +43,9 @@ const (
 	TableOldForward = 'w' // forwarded token below the horizon → shard
 	TableTombstone  = 'x' // horizon at which to forget, serial → the rows to forget
 
+	TableSetting    = 'G' // setting, 0 → the time in the token of its last change
+	TableOldSetting = 'J' // that time, setting, 0
+
 	TableProposed  = 'p' // place → QueueEntry
 	TableCondemned = 'd' // place → QueueEntry
 	TableDyingLink = 'e' // place → QueueEntry

@@ -29,6 +29,7 @@ const (
 	WrongKey
 	ClearOnEncrypted
 	QuotaExceeded
+	Overtaken
 )
 
 func (r Refusal) Error() string {
@@ -37,6 +38,9 @@ func (r Refusal) Error() string {
 		return "this token was used for a different request; make a new token for each request"
 	case TokenExpired:
 		return "this token is too old to answer, and will never be executed; check the caller's clock, and use a new token"
+	case Overtaken:
+		return "a request that was made later has already changed this setting, so this one will never be executed; " +
+			"if you still want the change, check the callers' clocks, and use a new token"
 	case LayerCondemned:
 		return "the layer had no references, and is deleted or about to be; hold a layer for as long as you need it"
 	case LayerNotSealed:

@@ -79,7 +79,7 @@ var userRules = map[string]rule{
 	api.TenantServiceGetNamespaceProcedure:       ruleFor((*Guard).getsNamespace),
 	api.TenantServiceSetRetentionProcedure:       ruleFor((*Guard).changesNamespace),
 	api.TenantServicePlanRetentionProcedure:      ruleFor((*Guard).changesNamespace),
-	api.TenantServiceSetExpiryProcedure:          ruleFor((*Guard).changesSnapshot),
+	api.TenantServiceSetExpiryProcedure:          ruleFor((*Guard).setsExpiry),
 }
 
 // ruleOf returns the rule for a caller and a call, or nil if the caller may never make that call.

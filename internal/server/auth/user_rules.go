@@ -64,8 +64,20 @@ func (g *Guard) readsSnapshot(ctx context.Context, who *certs.Identity, req inte
 	return g.snapshotInScope(ctx, who, readable(who), req.GetSnapshot())
 }
 
-func (g *Guard) changesSnapshot(ctx context.Context, who *certs.Identity, req interface{ GetSnapshot() string }) error {
-	return g.snapshotInScope(ctx, who, writable(who), req.GetSnapshot())
+func (g *Guard) setsExpiry(ctx context.Context, who *certs.Identity, req *api.SetExpiryRequest) error {
+	return g.changesSnapshot(ctx, who, req.Snapshot, &req.Token, &req.RetriedToken)
+}
+
+// changesSnapshot lets a request for an unknown snapshot through, but only as a retry, because its first try may
+// have succeeded (I8). It moves the token to another field, so a node of the previous version refuses the request.
+func (g *Guard) changesSnapshot(ctx context.Context, who *certs.Identity, id string, token, retriedToken *string) error {
+	err := g.snapshotInScope(ctx, who, writable(who), id)
+	if api.ReasonOf(err) != api.NotFound {
+		return err
+	}
+	*retriedToken = cmp.Or(*token, *retriedToken)
+	*token = ""
+	return nil
 }
 
 func (*Guard) getsName(_ context.Context, who *certs.Identity, req *api.GetNameRequest) error {
@@ -116,7 +128,7 @@ func (g *Guard) setsName(ctx context.Context, who *certs.Identity, req *api.SetN
 	if err := nameInScope(who, writable(who), req.Name); err != nil || req.Snapshot == "" {
 		return err
 	}
-	return g.snapshotInScope(ctx, who, writable(who), req.Snapshot)
+	return g.changesSnapshot(ctx, who, req.Snapshot, &req.Token, &req.RetriedToken)
 }
 
 func (*Guard) getsNamespace(_ context.Context, who *certs.Identity, req *api.GetNamespaceRequest) error {

@@ -1,6 +1,7 @@
 // What a scheduler, a tenant or an admin asks of the nodes.
 
 import { readFileSync } from "node:fs";
+import { setTimeout as sleep } from "node:timers/promises";
 
 import { type Init, milliseconds, present } from "./codec.js";
 import { NodeEndpoint } from "./endpoint.js";
@@ -43,6 +44,8 @@ export interface NameOptions extends TokenOptions {
 }
 
 const pageSize = 1000;
+const promptRefusalMs = 1000;
+const settingPatienceMs = 5000;
 
 /**
  * A client of a cluster's nodes. Each call is repeated, on one node after another and
@@ -98,6 +101,7 @@ export class Cluster {
 
   /** Lists a namespace's snapshots, in no particular order. */
   async *listSnapshots(namespace: string, options: ListSnapshotsOptions = {}): AsyncGenerator<messages.Snapshot> {
+    if (typeof namespace !== "string") throw new TypeError(`the namespace is ${namespace}`);
     const request = { namespace, labels: options.labels, sizes: options.sizes, pageSize };
     for await (const page of pages((pageToken) => this.repository.listSnapshots({ ...request, pageToken }, options))) {
       yield* page.snapshots;
@@ -115,8 +119,9 @@ export class Cluster {
    * To keep a snapshot for good, give it a name.
    */
   async setExpiry(id: string, ttlMs: number | null, options: TokenOptions = {}): Promise<messages.Snapshot> {
-    const request = { token: options.token ?? newToken(), snapshot: id, ttlMs: milliseconds(ttlMs) };
-    return present((await this.tenants.setExpiry(request, options)).snapshot);
+    const request = { snapshot: id, ttlMs: milliseconds(ttlMs) };
+    const reply = await changeSetting(options, (token) => this.tenants.setExpiry({ ...request, token }, options));
+    return present(reply.snapshot);
   }
 
   // Names
@@ -139,8 +144,9 @@ export class Cluster {
   }
 
   async #changeName(name: string, snapshot: string, options: NameOptions): Promise<string | undefined> {
-    const request = { token: options.token ?? newToken(), name, snapshot, expected: options.expected };
-    return (await this.repository.setName(request, options)).previous || undefined;
+    const request = { name, snapshot, expected: options.expected };
+    const reply = await changeSetting(options, (token) => this.repository.setName({ ...request, token }, options));
+    return reply.previous || undefined;
   }
 
   /** Lists names in order. A tenant gives a snapshot, or a prefix that starts with "NAMESPACE/". */
@@ -173,17 +179,18 @@ export class Cluster {
 
   /** For admins. It replaces all limits: one that is left out is inherited, and -1 is no limit. */
   setQuota(scope: string | messages.QuotaScope, quota: messages.Quota, options: TokenOptions = {}): Promise<messages.SetQuotaResponse> {
-    return this.tenants.setQuota({ token: options.token ?? newToken(), scope: scopeOf(scope), quota }, options);
+    return changeSetting(options, (token) => this.tenants.setQuota({ token, scope: scopeOf(scope), quota }, options));
   }
 
   /** Has the cluster delete what the rule selects, from now on. Null removes the rule. */
   async setRetention(namespace: string, rule: Init<messages.RetentionRule> | null, options: TokenOptions = {}): Promise<void> {
-    await this.tenants.setRetention({ token: options.token ?? newToken(), namespace, rule: rule ?? undefined }, options);
+    const request = { namespace: named(namespace), rule: rule ?? undefined };
+    await changeSetting(options, (token) => this.tenants.setRetention({ ...request, token }, options));
   }
 
   /** Says what a rule, or else the namespace's own, would delete now. It changes nothing. */
-  planRetention(namespace: string, rule?: Init<messages.RetentionRule>, options?: CallOptions): Promise<messages.PlanRetentionResponse> {
-    return this.tenants.planRetention({ namespace, rule }, options);
+  async planRetention(namespace: string, rule?: Init<messages.RetentionRule>, options?: CallOptions): Promise<messages.PlanRetentionResponse> {
+    return this.tenants.planRetention({ namespace: named(namespace), rule }, options);
   }
 
   // Grants and API keys
@@ -228,6 +235,32 @@ function readPem(path: string | undefined): string | undefined {
 
 function scopeOf(scope: string | messages.QuotaScope): messages.QuotaScope {
   return typeof scope === "string" ? { namespace: scope } : scope;
+}
+
+/** A node takes an empty namespace for "default", but it is more likely a variable that was not set. */
+function named(namespace: string): string {
+  if (!namespace) throw new TypeError('give a namespace; the default one is "default"');
+  return namespace;
+}
+
+/**
+ * Sends a request that overwrites a name, an expiry, a rule or a quota, under the caller's token or a new one.
+ * A node refuses a token that is older than the setting's last change. If that happens at once, the request has only
+ * lost a race, or the clocks differ a little, so it is sent again with a new token. One that was really late stays refused.
+ */
+async function changeSetting<Reply>(options: TokenOptions, send: (token: string) => Promise<Reply>): Promise<Reply> {
+  if (options.token !== undefined) return send(options.token);
+  const began = performance.now();
+  for (;;) {
+    const sent = performance.now();
+    try {
+      return await send(newToken());
+    } catch (error) {
+      const now = performance.now();
+      if (!hasReason(error, "token_expired") || now - sent > promptRefusalMs || now - began > settingPatienceMs) throw error;
+      await sleep((now - began) / 2);
+    }
+  }
 }
 
 /** A page may be short or empty before the last. */

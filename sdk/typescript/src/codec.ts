@@ -25,8 +25,20 @@ export function encode(message: object): string {
     if (typeof value === "bigint") return value.toString();
     // JSON would make null of it, which means "not set": no limit, or no expiry.
     if (typeof value === "number" && !Number.isFinite(value)) throw new RangeError(`${key} is ${value}`);
+    if (mustBeComplete.includes(key) && typeof value === "object" && value !== null) checkComplete(key, value);
     return value;
   });
+}
+
+// These fields are maps, or a rule. Without one of its entries, a rule or a listing would be about more snapshots.
+const mustBeComplete = ["labels", "files", "rule"];
+
+/** Refuses an object of which JSON would drop a part, such as a label whose variable is not set. */
+export function checkComplete(name: string, entries: object): void {
+  if (entries instanceof Map) throw new TypeError(`${name} must be a plain object, and not a Map`);
+  for (const [key, value] of Object.entries(entries)) {
+    if (value === undefined || value === null) throw new TypeError(`${name}.${key} is ${value}`);
+  }
 }
 
 /** Fills in the fields that the reply left out, and ignores those from a newer node. */

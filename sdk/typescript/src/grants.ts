@@ -2,7 +2,7 @@
 
 import { createHmac } from "node:crypto";
 
-import { milliseconds } from "./codec.js";
+import { checkComplete, milliseconds } from "./codec.js";
 import { ConfigurationError } from "./errors.js";
 import { newToken } from "./tokens.js";
 
@@ -38,6 +38,7 @@ export function signGrant(apiKey: string, options: GrantOptions): string {
   if (!snapshot && !namespace) throw new TypeError("a grant needs a snapshot, a namespace or both");
   if (snapshot?.includes(":")) throw new TypeError(`a grant needs a snapshot's ID, and "${snapshot}" is a name; Cluster.resolve finds the ID`);
   if (!namespace && (labels || hostLabels)) throw new TypeError("a grant has labels only if it has a namespace");
+  checkComplete("labels", labels ?? {});
   const deadline = namespace ? Date.now() + milliseconds(validForMs) : undefined;
   const text = JSON.stringify({ host, token, snapshot, namespace, labels, host_labels: hostLabels, deadline_unix_ms: deadline });
   const { claims, secret } = splitKey(apiKey);

@@ -331,10 +331,14 @@ export interface GetNamespaceRequest {
   namespace: string;
   /** has every shard report first, and fails if one cannot; only for admins */
   fresh: boolean;
+  /** asks for `now_unix_ms` */
+  withTime: boolean;
 }
 
 export interface GetNamespaceResponse {
   namespace?: Namespace;
+  /** The time by which a rule measures ages. No one machine's clock can move it ahead, and it lags after an outage. */
+  nowUnixMs: number;
 }
 
 /** Only for admins. A user reads their limits with GetNamespace. */
@@ -526,6 +530,9 @@ export interface ListNamespacesRequest {
   pageToken: string;
   /** only these, and even if they use nothing */
   namespaces: string[];
+  /** Lists only the names of those that have snapshots, and is not behind as usage is. They come shard by
+   * shard, so a name may come more than once. It has no effect together with `namespaces`. */
+  withSnapshots: boolean;
 }
 
 export interface ListNamespacesResponse {
@@ -555,6 +562,9 @@ export interface ListSnapshotsRequest {
    * recovering or cannot read a layer, and is refused while one has an alarm for a layer, since it could then show
    * snapshots that cannot be restored. */
   onlyIfIntact: boolean;
+  /** Says that the caller does not take the snapshot with the latest date for the newest; see `began_unix_ms`. Without
+   * it, `only_if_intact` together with `sizes` is refused, because that is what the previous version's `prune` asks for. */
+  knowsWriters: boolean;
 }
 
 export interface ListSnapshotsResponse {
@@ -884,6 +894,8 @@ export interface SetExpiryRequest {
   ttlMs: number;
   /** remove the expiry even if the namespace's rule may then delete the snapshot */
   acceptRetention: boolean;
+  /** Set by nodes in place of `token`, if a user's snapshot is unknown. The request then gets only the answer that its token already has. */
+  retriedToken: string;
 }
 
 export interface SetExpiryResponse {
@@ -898,6 +910,8 @@ export interface SetNameRequest {
   snapshot: string;
   /** if present, what it must point to now; empty means nothing */
   expected?: string;
+  /** Set by nodes in place of `token`, if a user's snapshot is unknown. The request then gets only the answer that its token already has. */
+  retriedToken: string;
 }
 
 export interface SetNameResponse {

@@ -351,9 +351,11 @@ const schema: Schema = {
   GetNamespaceRequest: {
     namespace: { type: "string" },
     fresh: { type: "boolean" },
+    withTime: { type: "boolean" },
   },
   GetNamespaceResponse: {
     namespace: { type: "Namespace", shape: "optional" },
+    nowUnixMs: { type: "number" },
   },
   GetQuotaRequest: {
     scope: { type: "QuotaScope", shape: "optional" },
@@ -474,6 +476,7 @@ const schema: Schema = {
     pageSize: { type: "number" },
     pageToken: { type: "string" },
     namespaces: { type: "string", shape: "list" },
+    withSnapshots: { type: "boolean" },
   },
   ListNamespacesResponse: {
     namespaces: { type: "Namespace", shape: "list" },
@@ -492,6 +495,7 @@ const schema: Schema = {
     sizes: { type: "boolean" },
     withMissing: { type: "boolean" },
     onlyIfIntact: { type: "boolean" },
+    knowsWriters: { type: "boolean" },
   },
   ListSnapshotsResponse: {
     snapshots: { type: "Snapshot", shape: "list" },
@@ -667,6 +671,7 @@ const schema: Schema = {
     snapshot: { type: "string" },
     ttlMs: { type: "number" },
     acceptRetention: { type: "boolean" },
+    retriedToken: { type: "string" },
   },
   SetExpiryResponse: {
     snapshot: { type: "Snapshot", shape: "optional" },
@@ -676,6 +681,7 @@ const schema: Schema = {
     name: { type: "string" },
     snapshot: { type: "string" },
     expected: { type: "string", shape: "optional" },
+    retriedToken: { type: "string" },
   },
   SetNameResponse: {
     previous: { type: "string" },

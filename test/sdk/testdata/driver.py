@@ -76,10 +76,10 @@ def carry_out(c: Json) -> Json:
         case "limit_names":
             cluster().set_quota(c["namespace"], Quota(names=c["number"]))
         case "plan_retention":
-            plan = cluster().plan_retention(c["namespace"], RetentionRule(labels=c["labels"], keep_last=c["number"]))
+            plan = cluster().plan_retention(c["namespace"], RetentionRule(labels=c["labels"] or {}, keep_last=c["number"]))
             return {"items": [snapshot.id for snapshot in plan.snapshots]}
         case "set_retention":
-            cluster().set_retention(c["namespace"], RetentionRule(labels=c["labels"], keep_last=c["number"]))
+            cluster().set_retention(c["namespace"], RetentionRule(labels=c["labels"] or {}, keep_last=c["number"]))
         case "sign_grant":
             grant = cluster().sign_grant(
                 c["name"],

@@ -6,20 +6,23 @@ import os
 import ssl
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
+from dataclasses import replace
 from datetime import timedelta
 from typing import Protocol, TypeVar
 
 from . import _grants, messages, services
-from ._codec import milliseconds, present
+from ._codec import Message, milliseconds, present
 from ._endpoint import NodeEndpoint
 from ._failure import ConfigurationError
 from ._tokens import new_token
 from ._transport import Transport
-from .errors import NotFoundError, SnapshotDeletedError
+from .errors import NotFoundError, SnapshotDeletedError, TokenExpiredError
 
 _PAGE_SIZE = 1000
 _TRY_TIMEOUT = 2.0
 _MAX_IN_FLIGHT = 64
+_PROMPT_REFUSAL = 1.0
+_SETTING_PATIENCE = 5.0
 
 
 class Cluster:
@@ -111,8 +114,8 @@ class Cluster:
         None is refused with `invalid_argument` if the namespace's retention rule could then delete the snapshot.
         To keep a snapshot for good, give it a name.
         """
-        request = messages.SetExpiryRequest(token=token or new_token(), snapshot=snapshot_id, ttl_ms=milliseconds(ttl))
-        return present(self.tenants.set_expiry(request).snapshot)
+        request = messages.SetExpiryRequest(snapshot=snapshot_id, ttl_ms=milliseconds(ttl))
+        return present(_change_setting(token, lambda token: self.tenants.set_expiry(replace(request, token=token))).snapshot)
 
     # Names
 
@@ -136,8 +139,8 @@ class Cluster:
         return self._change_name(name, "", expected, token)
 
     def _change_name(self, name: str, snapshot_id: str, expected: str | None, token: str | None) -> str | None:
-        request = messages.SetNameRequest(token=token or new_token(), name=name, snapshot=snapshot_id, expected=expected)
-        return self.repository.set_name(request).previous or None
+        request = messages.SetNameRequest(name=name, snapshot=snapshot_id, expected=expected)
+        return _change_setting(token, lambda token: self.repository.set_name(replace(request, token=token))).previous or None
 
     def list_names(self, prefix: str = "", *, snapshot_id: str = "") -> Iterator[messages.Name]:
         """Lists names in order. A tenant gives a snapshot, or a prefix that starts with "NAMESPACE/"."""
@@ -167,15 +170,17 @@ class Cluster:
 
     def set_quota(self, scope: str | messages.QuotaScope, quota: messages.Quota, *, token: str | None = None) -> messages.SetQuotaResponse:
         """For admins. It replaces all limits: one that is None is inherited, and -1 is no limit."""
-        return self.tenants.set_quota(messages.SetQuotaRequest(token=token or new_token(), scope=_scope(scope), quota=quota))
+        request = messages.SetQuotaRequest(scope=_scope(scope), quota=quota)
+        return _change_setting(token, lambda token: self.tenants.set_quota(replace(request, token=token)))
 
     def set_retention(self, namespace: str, rule: messages.RetentionRule | None, *, token: str | None = None) -> None:
         """Has the cluster delete what the rule selects, from now on. None removes the rule."""
-        self.tenants.set_retention(messages.SetRetentionRequest(token=token or new_token(), namespace=namespace, rule=rule))
+        request = messages.SetRetentionRequest(namespace=_named(namespace), rule=rule)
+        _change_setting(token, lambda token: self.tenants.set_retention(replace(request, token=token)))
 
     def plan_retention(self, namespace: str, rule: messages.RetentionRule | None = None) -> messages.PlanRetentionResponse:
         """Says what a rule, or else the namespace's own, would delete now. It changes nothing."""
-        return self.tenants.plan_retention(messages.PlanRetentionRequest(namespace=namespace, rule=rule))
+        return self.tenants.plan_retention(messages.PlanRetentionRequest(namespace=_named(namespace), rule=rule))
 
     # Grants and API keys
 
@@ -255,6 +260,33 @@ def _tls_context(authority: str | os.PathLike[str] | None, credential: str | os.
 
 def _scope(scope: str | messages.QuotaScope) -> messages.QuotaScope:
     return messages.QuotaScope(namespace=scope) if isinstance(scope, str) else scope
+
+
+def _named(namespace: str) -> str:
+    """A node takes an empty namespace for "default", but it is more likely a variable that was not set."""
+    if not namespace:
+        raise ValueError('give a namespace; the default one is "default"')
+    return namespace
+
+
+def _change_setting(token: str | None, send: Callable[[str], Message]) -> Message:
+    """Sends a request that overwrites a name, an expiry, a rule or a quota, under the caller's token or a new one.
+
+    A node refuses a token that is older than the setting's last change. If that happens at once, the request has only
+    lost a race, or the clocks differ a little, so it is sent again with a new token. One that was really late stays refused.
+    """
+    if token:
+        return send(token)
+    began = time.monotonic()
+    while True:
+        sent = time.monotonic()
+        try:
+            return send(new_token())
+        except TokenExpiredError:
+            now = time.monotonic()
+            if now - sent > _PROMPT_REFUSAL or now - began > _SETTING_PATIENCE:
+                raise
+            time.sleep((now - began) / 2)
 
 
 class _HasNextPage(Protocol):

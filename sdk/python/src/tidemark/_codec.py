@@ -22,14 +22,26 @@ def _to_json(value: Any) -> Any:
         # A field that has its default is left out, so that an older node can read the rest.
         empty = type(value)()
         fields = vars(value).items()
+        for name, item in fields:
+            # A node would take it for "not set", which can mean the default namespace, or a rule for every snapshot.
+            if item is None and getattr(empty, name) is not None:
+                raise TypeError(f"{name} is None")
         return {name: _to_json(item) for name, item in fields if item != getattr(empty, name)}
     if isinstance(value, dict):
-        return {key: _to_json(item) for key, item in value.items()}
+        return {key: _to_json(item) for key, item in complete(value).items()}
     if isinstance(value, list):
         return [_to_json(item) for item in value]
     if isinstance(value, bytes):
         return base64.b64encode(value).decode()
     return value
+
+
+def complete(entries: dict[str, Any]) -> dict[str, Any]:
+    """Returns a map, such as some labels, unless one of its values is missing."""
+    for key, item in entries.items():
+        if item is None:
+            raise TypeError(f"the value of {key!r} is None")
+    return entries
 
 
 def decode(kind: type[Message], body: bytes) -> Message:

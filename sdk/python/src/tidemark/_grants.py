@@ -8,7 +8,7 @@ import time
 from collections.abc import Mapping, Sequence
 from datetime import timedelta
 
-from ._codec import milliseconds
+from ._codec import complete, milliseconds
 from ._failure import ConfigurationError
 from ._tokens import new_token
 
@@ -54,7 +54,7 @@ def sign_grant(
         "token": token or new_token(),
         "snapshot": snapshot,
         "namespace": namespace,
-        "labels": dict(labels or {}),
+        "labels": complete(dict(labels or {})),
         "host_labels": list(host_labels),
         "deadline_unix_ms": time.time_ns() // 1_000_000 + milliseconds(valid_for) if namespace else None,
     }

@@ -349,11 +349,15 @@ class GetNamespaceRequest:
     namespace: str = ""
     fresh: bool = False
     """has every shard report first, and fails if one cannot; only for admins"""
+    with_time: bool = False
+    """asks for `now_unix_ms`"""
 
 
 @dataclass(frozen=True, kw_only=True)
 class GetNamespaceResponse:
     namespace: Namespace | None = None
+    now_unix_ms: int = 0
+    """The time by which a rule measures ages. No one machine's clock can move it ahead, and it lags after an outage."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -568,6 +572,9 @@ class ListNamespacesRequest:
     page_token: str = ""
     namespaces: list[str] = field(default_factory=list)
     """only these, and even if they use nothing"""
+    with_snapshots: bool = False
+    """Lists only the names of those that have snapshots, and is not behind as usage is. They come shard by
+    shard, so a name may come more than once. It has no effect together with `namespaces`."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -601,6 +608,9 @@ class ListSnapshotsRequest:
     """Set this if you delete all but the newest snapshots. The listing waits while a shard is
     recovering or cannot read a layer, and is refused while one has an alarm for a layer, since it could then show
     snapshots that cannot be restored."""
+    knows_writers: bool = False
+    """Says that the caller does not take the snapshot with the latest date for the newest; see `began_unix_ms`. Without
+    it, `only_if_intact` together with `sizes` is refused, because that is what the previous version's `prune` asks for."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -967,6 +977,8 @@ class SetExpiryRequest:
     """from now; 0 removes the expiry"""
     accept_retention: bool = False
     """remove the expiry even if the namespace's rule may then delete the snapshot"""
+    retried_token: str = ""
+    """Set by nodes in place of `token`, if a user's snapshot is unknown. The request then gets only the answer that its token already has."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -983,6 +995,8 @@ class SetNameRequest:
     """empty removes the name"""
     expected: str | None = None
     """if present, what it must point to now; empty means nothing"""
+    retried_token: str = ""
+    """Set by nodes in place of `token`, if a user's snapshot is unknown. The request then gets only the answer that its token already has."""
 
 
 @dataclass(frozen=True, kw_only=True)

@@ -1,0 +1,22 @@
+# A backup from a fast clock passed for the newest
+
+- **Bugs:** X1
+- **Status:** fixed
+- **Tests:** `TestABackupFromAClockThatIsAheadIsNotTheNewest` in `test`, `TestABackupDoesNotBeginBeforeItsTime` in `internal/backup`
+- **Cost:** `backup take` waits for as long as its clock is ahead of the node's or the store's, and is refused if that is more than a minute.
+
+## How it showed
+
+A backup that was taken with a clock eight hours ahead stayed last in `backup list`. Restoring it lost a snapshot that an earlier line had.
+
+## What caused it
+
+The caller's clock named the backup, and no node checked the name.
+
+## How it was fixed
+
+A shard does not begin a backup until its own clock and the store's have both reached the time in the ID. The schedule takes its IDs from the earlier of the two, so it never has to wait for long.
+
+## What is left
+
+A backup that the previous version dated in the future stays in the list until its time has come.

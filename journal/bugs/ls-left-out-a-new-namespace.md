@@ -1,0 +1,18 @@
+# `ls` left out a new namespace
+
+- **Bugs:** R12
+- **Status:** fixed
+- **Tests:** `TestListShowsTheFirstSnapshotOfANamespace` in `test`
+- **Cost:** `ls` with a key for a pattern asks every shard once more, through a new call between nodes, which fails on a shard whose leader is not yet upgraded.
+
+## How it showed
+
+With a key for `team-*`, `ls` left out the first snapshot of a namespace for about a second.
+
+## What caused it
+
+It took the namespaces from shard 0's totals of usage, which are a second behind.
+
+## How it was fixed
+
+`ListNamespaces` with `with_snapshots` reads each shard's own index, and `ls` uses that.
