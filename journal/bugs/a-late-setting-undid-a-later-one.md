@@ -21,6 +21,9 @@ A `SetName` with `expected` is no exception, since the correction may leave the 
 
 Requests that merely race are refused too. So an SDK sends its request again with a new token, if the refusal came within a second. One that was delayed for longer stays refused.
 
+The audit's rule `nothing else fails` demanded that every move of a name be executed, however late. It now allows `token_expired`, and the new rule
+`only an overtaken move expires` checks both that each such refusal is true and that no overtaken move succeeds.
+
 ## What is left
 
 Requests from two machines are ordered only as well as their clocks. A late request from a clock that is ahead can undo a correction that another machine made within that lead.

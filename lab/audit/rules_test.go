@@ -34,6 +34,7 @@ var rules = []struct {
 	{"names are linearizable", namesAreLinearizable},
 	{"no name dangles", noNameDangles},
 	{"a move happens once", movesHappenOnce},
+	{"only an overtaken move expires", onlyOvertakenMovesExpire},
 	{"refusals are true", refusalsAreTrue},
 	{"a pinned name reads right", pinnedNamesReadRight},
 	{"prune deletes what it should", asWanted("prune")},
@@ -82,8 +83,8 @@ func asWanted(ops ...string) func(record) record {
 
 // allowed has the failures that are answers. Other rules say when each is true.
 var allowed = map[string][]string{
-	"set":     {"name_moved", "snapshot_deleted"},
-	"replay":  {"name_moved", "snapshot_deleted"},
+	"set":     {"name_moved", "snapshot_deleted", "token_expired"},
+	"replay":  {"name_moved", "snapshot_deleted", "token_expired"},
 	"get":     {"not_found"},
 	"pin":     {"not_found"},
 	"delete":  {"snapshot_named", undone},
@@ -168,6 +169,26 @@ func movesHappenOnce(r record) record {
 		first[e.Token] = e
 	}
 	return r.of("replay").where(func(e event) bool { return e.Got != first[e.Token].Got || e.Err != first[e.Token].Err })
+}
+
+// onlyOvertakenMovesExpire allows token_expired only if a move with a later token may have come
+// first, and allows no success if one certainly has.
+func onlyOvertakenMovesExpire(r record) record {
+	made := func(e event) string { return e.Token[:min(len(e.Token), len("01234567-89ab"))] } // the time, in hex
+	moves := map[string]record{}
+	for _, e := range r.of("set").where(func(e event) bool { return e.Err == "" }) {
+		moves[e.Name] = append(moves[e.Name], e)
+	}
+	return r.of("set").where(func(e event) bool {
+		later := moves[e.Name].where(func(other event) bool { return made(other) > made(e) })
+		switch e.Err {
+		case "token_expired":
+			return !slices.ContainsFunc(later, func(other event) bool { return other.Start < e.End })
+		case "":
+			return slices.ContainsFunc(later, func(other event) bool { return other.End < e.Start })
+		}
+		return false
+	})
 }
 
 func refusalsAreTrue(r record) record {

@@ -140,6 +140,10 @@ var lies = map[string]map[string]record{
 	},
 	"no name dangles":     {"naming what is gone": inTurn(aDelete, aSet)},
 	"a move happens once": {"another answer": inTurn(aSet, event{Op: "replay", Token: "t", Got: "s"})},
+	"only an overtaken move expires": {
+		"the latest expires": inTurn(aSet, event{Op: "set", Token: "u", Name: "x:1", Err: "token_expired"}),
+		"a late one moves":   inTurn(aSet, event{Op: "set", Token: "a", Name: "x:1", Got: "s"}),
+	},
 	"refusals are true": {
 		"nobody deleted it": inTurn(event{Op: "set", Snapshot: "s", Err: "snapshot_deleted"}),
 		"nobody named it":   inTurn(event{Op: "delete", Snapshot: "s", Err: "snapshot_named"}),
