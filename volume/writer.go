@@ -23,7 +23,7 @@ type writerRecord struct {
 func beginWriter() writerRecord { return writerRecord{Began: time.Now().UnixMilli()} }
 
 // under returns the record for a checkpoint by a holder. The catalog takes a volume with a new holder for
-// a new writer, because it cannot tell a reboot from a copy of the machine. That writer began where the old one ended.
+// a new writer, because it cannot tell a host that has registered again from a copy of it. That writer began where the old one ended.
 func (w writerRecord) under(holder string) writerRecord {
 	if holder != w.Holder {
 		w.Began = max(w.Began, w.Published)

@@ -2,7 +2,7 @@
 
 - **Bugs:** R1, R16, R2, R4
 - **Status:** fixed
-- **Tests:** `TestALatePublishDisplacesNoConfirmedCheckpoint` and `TestAForkWithAnUnrelatedLabelKeepsItsOriginal` in `internal/agent`, `TestAStalledUploadDisplacesNoLaterCheckpoint`, `TestOneSlowNodeMakesPruneDeleteNothingNew` and `TestUpgrade` in `test`, `TestRetentionWithWritersThatOverlapAndPublishLate` and `TestWhatCountsAsNewer` in `internal/tenancy/retention`
+- **Tests:** `TestALatePublishDisplacesNoConfirmedCheckpoint` and `TestAForkWithAnUnrelatedLabelKeepsItsOriginal` in `internal/agent`, `TestAStalledUploadDisplacesNoLaterCheckpoint`, `TestOneSlowNodeMakesPruneDeleteNothingNew` and `TestUpgrade` in `test`, `TestRetentionWithWritersThatOverlapAndPublishLate` and `TestWhatCountsAsNewer` in `internal/tenancy/retention`, `TestASandboxsLatestCheckpointDisplacesAllBeforeIt` in `volume`
 - **Cost:** `Publish` and a snapshot's row have three more fields (about 10 to 20 bytes), writers that overlap each keep their own last N, and snapshots of format 8 displace nothing until they are a week old.
 
 ## How it showed

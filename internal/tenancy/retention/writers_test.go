@@ -227,7 +227,9 @@ func TestSnapshotsThatDisplaceNothingHoldUpNoPass(t *testing.T) {
 			return call()
 		}
 		small := Sizes{Page: 1000, Batch: 16, Memory: 40_000}
-		c.retain(small)
+		if err := c.worker(n, small).ApplyRules(t.Context()); err != nil {
+			t.Fatalf("%s: after %d listings: %v", kind, listings, err)
+		}
 		if left := len(c.live()); listings != 1 || left != 102 {
 			t.Fatalf("%s: the pass listed the namespace %d times, and left %d snapshots", kind, listings, left)
 		}
