@@ -22,7 +22,7 @@ func TestASandboxsLatestCheckpointDisplacesAllBeforeIt(t *testing.T) {
 		v = h.Volume("sandbox")
 		l.step(h, v, volume.PublishOptions{Last: v.Status().Depth > 30})
 		all = append(all, l.newest)
-		if due := retention.Prunable(&api.RetentionRule{KeepLast: 1}, 0, all); len(due) != len(all)-1 {
+		if due, _ := retention.Prunable(&api.RetentionRule{KeepLast: 1}, 0, all); len(due) != len(all)-1 {
 			t.Fatalf("after %s, only %d of these are due: %v", after, len(due), all)
 		}
 	}

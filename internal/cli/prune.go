@@ -129,7 +129,10 @@ func (p *pruning) choose(ctx context.Context, r *remote) error {
 }
 
 func (p *pruning) list(ctx context.Context, r *remote) (all []*api.Snapshot, _ error) {
-	req := &api.ListSnapshotsRequest{Namespace: p.query.Namespace, Labels: p.query.Labels, Sizes: p.query.Sizes, OnlyIfIntact: p.keepLast > 0, PageSize: 1000}
+	req := &api.ListSnapshotsRequest{
+		Namespace: p.query.Namespace, Labels: p.query.Labels, Sizes: p.query.Sizes, PageSize: 1000,
+		OnlyIfIntact: p.keepLast > 0, KnowsWriters: true,
+	}
 	for {
 		page, err := unlessUnreadable(ctx, r.Raw().ListSnapshots, req)
 		if err != nil {
