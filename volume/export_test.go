@@ -22,3 +22,10 @@ func WithWitnessUnder(o Options, base string) Options {
 
 // CloseJournal stops all writes to the journal of holds, as the death of the process would.
 func (m *Manager) CloseJournal() { _ = m.holds.close() }
+
+// ForgetWriter saves the volume's record as the previous version did, with nothing about its writer.
+func (v *Volume) ForgetWriter() error {
+	record := v.record
+	record.Writer = writerRecord{}
+	return v.save(record)
+}

@@ -1,8 +1,6 @@
 package volume_test
 
 import (
-	"encoding/json"
-	"os"
 	"testing"
 
 	"github.com/tidemark/tidemark/api"
@@ -27,17 +25,8 @@ func TestASandboxsLatestCheckpointDisplacesAllBeforeIt(t *testing.T) {
 		}
 	}
 
-	// The previous version recorded nothing about the writer.
-	h.kill()
-	text, err := os.ReadFile(h.pathIn(v, "record"))
-	must(t, err)
-	var record map[string]json.RawMessage
-	must(t, json.Unmarshal(text, &record))
-	delete(record, "writer")
-	text, err = json.Marshal(record)
-	must(t, err)
-	must(t, os.WriteFile(h.pathIn(v, "record"), text, 0o600))
-	h.start()
+	must(t, v.ForgetWriter())
+	h.restart()
 	step("an upgrade")
 
 	h.restart()
