@@ -197,10 +197,11 @@ func frontNodes(t *testing.T, onRequest, onReply func(path string)) func(name, l
 	}
 }
 
-// A slowMessage holds up the next message of one call between nodes.
+// A slowMessage holds up the messages of one call between nodes.
 type slowMessage struct {
 	procedure string
 	pass      atomic.Pointer[chan struct{}]
+	held      atomic.Bool
 }
 
 // during starts some work, and calls meanwhile while that work's message is held up. It reports whether
@@ -208,10 +209,12 @@ type slowMessage struct {
 func (m *slowMessage) during(w *world, start func(), done func() bool, meanwhile func()) (held bool) {
 	pass := make(chan struct{})
 	defer close(pass)
+	m.held.Store(false)
 	m.pass.Store(&pass)
+	defer m.pass.Store(nil)
 	start()
-	eventually(w, "the message is sent, or the work is done", func() bool { return m.pass.Load() == nil || done() })
-	if m.pass.Swap(nil) != nil {
+	eventually(w, "the message is sent, or the work is done", func() bool { return m.held.Load() || done() })
+	if !m.held.Load() {
 		return false
 	}
 	meanwhile()
@@ -222,7 +225,8 @@ func (m *slowMessage) hold(path string) {
 	if path != m.procedure {
 		return
 	}
-	if pass := m.pass.Swap(nil); pass != nil {
+	if pass := m.pass.Load(); pass != nil {
+		m.held.Store(true)
 		<-*pass
 	}
 }
