@@ -2,6 +2,7 @@ package test
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
 	"os"
 	"os/exec"
@@ -340,5 +341,44 @@ func TestADamagedRecordCanBeTakenOver(t *testing.T) {
 			w.cli(0, "force-start", "--yes")
 			w.restore(kept)
 		})
+	}
+}
+
+// When the one machine that has both the node and the store is restored from its backup, an ID that
+// a caller has kept must name nothing, and not somebody else's snapshot or holder.
+func TestARollbackOfCatalogAndBucketIssuesNoIDAgain(t *testing.T) {
+	t.Parallel()
+	w := enter(t, startCluster(t, 1, 1, time.Hour))
+	w.publish("", 1)
+	node := w.cluster.Nodes()[0]
+	store := w.cluster.Stores()[0]
+	whileOff := func(do func(dir string)) {
+		node.Stop()
+		store.Stop()
+		do(filepath.Clean(node.Dir))
+		do(filepath.Clean(store.Dir))
+		w.restart(store)
+		w.restart(node)
+	}
+	// A tenant makes many snapshots, because background work takes serials from the same counter.
+	work := func(tenant string) (issued []string) {
+		host := w.register(tenant+"-host", "first")
+		draft, err := host.AddLayers(w.ctx, "", client.Bytes("disk", []byte(tenant+"'s data")))
+		w.check(err)
+		issued = []string{host.ID(), draft.ID(), draft.Layers()[0].Id}
+		for i := range 100 {
+			s, err := draft.Publish(w.ctx, tenant, map[string]string{"step": fmt.Sprint(i)})
+			w.check(err)
+			issued = append(issued, s.Id)
+		}
+		w.check(draft.Release(w.ctx))
+		return issued
+	}
+
+	whileOff(func(dir string) { w.check(exec.Command("cp", "-a", dir, dir+".backup").Run()) })
+	lost := work("alice")
+	whileOff(func(dir string) { w.check(errors.Join(os.RemoveAll(dir), os.Rename(dir+".backup", dir))) })
+	for _, id := range work("bob") {
+		w.expect(!slices.Contains(lost, id), id+" to be issued twice")
 	}
 }

@@ -11,6 +11,17 @@ import (
 	"github.com/tidemark/tidemark/internal/store"
 )
 
+// If the bucket is rolled back together with the catalog, so are the claims, and nothing remembers
+// which IDs were issued. So each claim leaves out some IDs by chance, and fewer than these. A clock
+// would do that better, but one wrong clock would use up the IDs. The holders' gaps are small,
+// because every node keeps an entry for each number.
+const (
+	skippedBlocks       = 16 // of serials, after a cold start
+	skippedSerials      = 1 << 34
+	skippedHolderBlocks = 4
+	skippedHolders      = schema.HolderBlock * 3 / 4
+)
+
 // claim claims a new block of serials in the buckets whenever the shard needs one. On shard 0 it
 // also claims blocks of holder numbers (I14).
 func (o *Owner) claim(ctx context.Context) (time.Duration, error) {
@@ -29,6 +40,9 @@ func (o *Owner) claim(ctx context.Context) (time.Duration, error) {
 		return 0, view.Err()
 	}
 	if lowest, due := state.WantsSerials(o.hasBlock); due {
+		if state.Serials.Inherited && state.Serials.Block() != 0 {
+			lowest += o.RandomBelow(skippedBlocks)
+		}
 		return 0, o.claimSerials(ctx, max(lowest, o.FirstBlock), state.Recovery.Recovering())
 	}
 	if lowest, due := state.WantsHolders(); due && o.Shard == 0 && o.hasBlock {
@@ -48,7 +62,8 @@ func (o *Owner) claimSerials(ctx context.Context, lowest uint64, recovering bool
 	if err != nil {
 		return err
 	}
-	taken, err := decide(ctx, o, func(tx *catalog.Tx) (bool, error) { return recovery.TakeSerials(tx, block, o.FirstBlock), nil })
+	skip := o.RandomBelow(skippedSerials)
+	taken, err := decide(ctx, o, func(tx *catalog.Tx) (bool, error) { return recovery.TakeSerials(tx, block, skip, o.FirstBlock), nil })
 	o.hasBlock = o.hasBlock || taken
 	return err
 }
@@ -78,12 +93,14 @@ func (o *Owner) aboveAllObjects(ctx context.Context, lowest uint64) (uint64, err
 }
 
 func (o *Owner) claimHolders(ctx context.Context, lowest uint32) error {
+	lowest += uint32(o.RandomBelow(skippedHolderBlocks))
 	block, err := o.Store.ClaimHolders(ctx, lowest)
 	if err != nil {
 		return err
 	}
+	skip := uint32(o.RandomBelow(skippedHolders))
 	_, err = decide(ctx, o, func(tx *catalog.Tx) (struct{}, error) {
-		recovery.TakeHolders(tx, block)
+		recovery.TakeHolders(tx, block, skip)
 		return struct{}{}, nil
 	})
 	return err

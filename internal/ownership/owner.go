@@ -80,6 +80,8 @@ type Options struct {
 	FirstBlock uint64
 	// Epoch is a random value that no other epoch of any history has.
 	Epoch string
+	// RandomBelow returns a random number below a bound.
+	RandomBelow func(bound uint64) uint64
 	// EndEpoch makes the shard begin a new epoch. It must not block.
 	EndEpoch func(why error)
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"strings"
 	"testing"
 	"time"
@@ -143,6 +144,7 @@ func (p *pair) start(id int, rows *memory.Shard, era uint64) {
 	owner := ownership.New(ownership.Options{
 		Shard: ids.Shard(id), Arbiter: loop, Store: &p.bucket, Clock: p, Log: log,
 		Period: time.Millisecond, Epoch: fmt.Sprint(p.elapsed), WaitsForStore: func() bool { return false },
+		RandomBelow: rand.Uint64N,
 	})
 	p.recoverers[id] = &Shard{ID: ids.Shard(id), Arbiter: loop, Store: &p.bucket, Owner: owner, Peers: p, Batch: 2, Log: log}
 	p.do(id, func(tx *catalog.Tx) {

@@ -11,6 +11,7 @@ import (
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/registry"
 	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/ownership"
 )
 
 // RegisterHost returns the holder for one boot of a host. It runs on shard 0.
@@ -60,7 +61,11 @@ func (s *Shard) ListHolders(ctx context.Context, req *api.ListHoldersRequest) (*
 // ListHosts says which host each holder belongs to, for package auth. It runs on shard 0.
 func (s *Shard) ListHosts(ctx context.Context, req *api.ListHostsRequest) (*api.ListHostsResponse, error) {
 	const page = 256 // small, because it is read in a decision, which grants wait for
-	hosts, err := decide(ctx, s, func(tx *catalog.Tx) ([]string, error) { return registry.Hosts(tx, req.AfterHolder, page), nil })
+	// This waits for no ownership record, because there may be many pages, and no history gives a
+	// number to another host (I14).
+	hosts, err := ownership.Answer(ctx, s.Arbiter, nil, arbiter.Grant, func(tx *catalog.Tx) ([]string, error) {
+		return registry.Hosts(tx, req.AfterHolder, page), nil
+	})
 	return &api.ListHostsResponse{Hosts: hosts, More: len(hosts) == page}, err
 }
 

@@ -133,6 +133,8 @@ func (n *node) start() (err error) {
 		Shard: id, Arbiter: n, Store: recorder{w.bucket, n}, Clock: n, Log: slog.New(slog.DiscardHandler),
 		Period: w.period(), Spacing: w.period() / 10, Epoch: n.name, EndEpoch: n.stop,
 		WaitsForStore: func() bool { return !w.replicated }, Await: n.awaitClosed,
+		// Most claims leave out nothing, so that chance does not hide a claim that is not exclusive.
+		RandomBelow: func(bound uint64) uint64 { return oneOf(w, 0, 0, 0, w.rand.Uint64N(bound)) },
 	})
 	n.Owner = n.owner
 	n.Announce = n.owner.EnsureRecord

@@ -11,9 +11,9 @@ import (
 func Own(tx *catalog.Tx) {
 	Cover(tx)
 	block, _ := tx.State.WantsSerials(false)
-	recovery.TakeSerials(tx, block, 1)
+	recovery.TakeSerials(tx, block, 0, 1)
 	holders, _ := tx.State.WantsHolders()
-	recovery.TakeHolders(tx, holders)
+	recovery.TakeHolders(tx, holders, 0)
 }
 
 // Cover returns the proof that a write of the ownership record would give now.

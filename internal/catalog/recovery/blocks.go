@@ -8,16 +8,17 @@ import (
 )
 
 // TakeHolders moves on to a block of holder numbers that has just been claimed in the bucket.
-func TakeHolders(tx *catalog.Tx, block uint32) {
+// It leaves out the block's first numbers, as many as skip says.
+func TakeHolders(tx *catalog.Tx, block, skip uint32) {
 	if lowest, due := tx.State.WantsHolders(); due && block >= lowest {
-		tx.State.LastHolder = uint32(min(uint64(block)*schema.HolderBlock, math.MaxUint32))
+		tx.State.LastHolder = uint32(min(uint64(block)*schema.HolderBlock+uint64(skip), math.MaxUint32))
 	}
 }
 
 // TakeSerials moves the counter to a block that this epoch has just claimed,
 // unless the shard has meanwhile learnt that it may not. firstBlock is the lowest
-// block that any history of the shard can claim.
-func TakeSerials(tx *catalog.Tx, block, firstBlock uint64) (taken bool) {
+// block that any history of the shard can claim. The counter begins skip serials into the block.
+func TakeSerials(tx *catalog.Tx, block, skip, firstBlock uint64) (taken bool) {
 	s := &tx.State.Serials
 	lowest, due := tx.State.WantsSerials(false)
 	if !due || block < lowest {
@@ -31,6 +32,6 @@ func TakeSerials(tx *catalog.Tx, block, firstBlock uint64) (taken bool) {
 	if s.Inherited && block > firstBlock {
 		tx.State.LastHolder |= schema.HolderBlock - 1
 	}
-	*s = schema.Serials{Next: schema.FirstSerial(block), Claimed: true}
+	*s = schema.Serials{Next: schema.FirstSerial(block) + skip, Claimed: true}
 	return true
 }
