@@ -89,7 +89,9 @@ func (c *Collector) noteMissing(report *api.CheckResponse) error {
 	view := c.Arbiter.Committed()
 	for missing := recovery.MissingLayers(view.View, ids.Layer{}, c.Sizes.Page); len(missing) > 0; {
 		for _, id := range missing {
-			if id.Shard == c.Shard {
+			if recovery.DoomedElsewhere(view.View, id) {
+				Note(report, fmt.Sprintf("layer %v was being deleted by the history before this one, so its object may go at any time", id))
+			} else if id.Shard == c.Shard {
 				Note(report, fmt.Sprintf("the object of sealed layer %v is missing or damaged", id))
 			} else {
 				Note(report, fmt.Sprintf("layers rest on %v, whose chain is not whole on its own shard", id))

@@ -58,6 +58,7 @@ type Collector struct {
 	Shard   ids.Shard
 	Arbiter arbiter.Arbiter
 	Store   Store
+	Lists   DeleteLists
 	Owner   Owner
 	Peers   api.PeerServiceClient
 	Clock   clock.Clock
@@ -84,10 +85,11 @@ const (
 
 // Tasks returns the collector's work. It is called once.
 func (c *Collector) Tasks() []task.Task {
-	s := &sweep{Collector: c, condemned: task.NewNotifier()}
+	s := &sweep{Collector: c, condemned: task.NewNotifier(), uncovered: task.NewNotifier()}
 	tasks := []task.Task{
 		{Name: "mark", Step: (&mark{Collector: c}).step},
 		{Name: "condemn", Step: s.condemn},
+		{Name: "announce", Step: s.announce, Notifier: s.uncovered},
 		{Name: "delete again", Step: s.deleteAgain},
 		{Name: "unlink", Step: (&unlink{Collector: c, failedAt: map[ids.Shard]uint64{}}).step},
 		{Name: "reconcile", Step: (&reconcile{Collector: c}).step},

@@ -52,6 +52,11 @@ func (l *lookForLayers) step(ctx context.Context) (time.Duration, error) {
 	if len(l.unasked) > 0 {
 		return 0, l.askSome(ctx)
 	}
+	if l.through == 0 {
+		if err := l.reportAnnounced(ctx); err != nil {
+			return 0, err
+		}
+	}
 	l.inPage = false
 	through := l.through
 	return 0, l.do(ctx, func(tx *catalog.Tx) {

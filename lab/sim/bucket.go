@@ -36,6 +36,7 @@ type bucket struct {
 	count   int // how many buckets have ownership records
 	records [maxShards + 1][maxBuckets]string
 	claimed map[blockClaim]bool
+	lists   [maxShards + 1]store.DeleteList
 
 	// The writes of records are numbered in the order of their sending. revived has each bucket's
 	// last record that landed after a later one had been deleted.
@@ -200,11 +201,7 @@ func (b deleter) Delete(_ context.Context, doomed []catalog.Doomed) (gone []cata
 	}
 	w.sleep(w.delay())
 	for _, d := range doomed {
-		remove := func() {
-			if !b.from.off {
-				b.objects.Delete(objectOf(d.Layer()))
-			}
-		}
+		remove := func() { b.objects.Delete(objectOf(d.Layer())) } // even if its sender is off by then
 		switch {
 		case slices.Contains(b.stuck, d.Layer()):
 			err = errStore

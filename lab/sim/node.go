@@ -140,7 +140,7 @@ func (n *node) start() (err error) {
 	n.Announce = n.owner.EnsureRecord
 	n.HostOf = func(_ context.Context, holder uint32) string { return fmt.Sprint("host", holder%3) }
 	n.collector = &collector.Collector{
-		Shard: id, Arbiter: n, Store: deleter{w.bucket, &n.replica, n.shardHistory}, Owner: n.owner, Clock: n, Peers: peers{n: n}, Sizes: w.mix.Sizes,
+		Shard: id, Arbiter: n, Store: deleter{w.bucket, &n.replica, n.shardHistory}, Lists: w.bucket, Owner: n.owner, Clock: n, Peers: peers{n: n}, Sizes: w.mix.Sizes,
 		Config: config.Collector{TokenWindow: w.mix.Window, MarkRest: time.Second, ReconcileRest: time.Second},
 		Log:    slog.New(slog.DiscardHandler), Trouble: func() error { return nil },
 	}
@@ -345,7 +345,7 @@ func (n *node) awaitClosed(_ context.Context, closed <-chan struct{}) error {
 // when it has some.
 func (n *node) mostlyIdle(c task.Task) bool {
 	switch c.Name {
-	case "claim IDs":
+	case "claim IDs", "announce":
 		return true
 	case "write the ownership record", "look again for missing layers":
 		return n.w.ownershipChecker == nil

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
 	"github.com/tidemark/tidemark/internal/ids"
@@ -64,6 +65,33 @@ func (b *bucket) ReadRecords(_ context.Context, shard ids.Shard) ([]store.Record
 		return nil, errStore
 	}
 	return records, nil
+}
+
+func (b *bucket) ReadDeleteList(_ context.Context, shard ids.Shard) (store.DeleteList, error) {
+	list := b.lists[shard]
+	if list.Version != "" && b.denies(recordDenied) {
+		list = store.DeleteList{}
+	}
+	b.w.sleep(b.w.delay())
+	if b.fails() {
+		return store.DeleteList{}, errStore
+	}
+	return list, nil
+}
+
+// WriteDeleteList may take effect even when it returns an error.
+func (b *bucket) WriteDeleteList(_ context.Context, shard ids.Shard, list store.DeleteList) error {
+	b.w.sleep(b.w.delay())
+	if b.lists[shard].Version != list.Version {
+		return errStore
+	}
+	b.w.logf("shard %d may delete the serials %v", shard, list.Serials)
+	b.lists[shard] = store.DeleteList{Serials: list.Serials, Version: fmt.Sprint(b.w.step)}
+	b.w.sleep(b.w.delay())
+	if b.fails() {
+		return errStore
+	}
+	return nil
 }
 
 // A recorder is the bucket as one node's ownership.Owner sees it.

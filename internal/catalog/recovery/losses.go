@@ -90,8 +90,47 @@ func markMissing(tx *catalog.Tx, id ids.Layer, f schema.Finding) {
 	}
 }
 
+// ReportDoomed records that an earlier history may still delete a layer's object. The layer counts
+// as missing although the object is there, until an operator gives it up. One whose object has gone
+// already is missing in the usual way, so that a copy of it can be put back.
+func ReportDoomed(tx *catalog.Tx, id ids.Layer) {
+	l, err := tx.UsableLayer(id)
+	if err != nil || tx.State.Recovery.Scanned() {
+		return
+	}
+	if known, _ := FindingOf(&tx.View, id); known.Unanswered { // Its object may well be there.
+		tx.UnmarkMissing(id)
+	}
+	markMissing(tx, id, schema.Finding{Size: l.Spec.Size, Doomed: true})
+}
+
+// MayStillBeDeleted reports whether a layer must stay on the list of those for which a DELETE may
+// be on its way. It is only for a shard that has recovered and deletes. A layer that is alive there
+// was listed by a history that had lost the record, and so never deleted it.
+func MayStillBeDeleted(v *schema.View, id ids.Layer) bool {
+	l, found := v.LayerOrLink(id.Serial)
+	switch {
+	case !found:
+		return Unaccounted(v, id)
+	case l.State == schema.Deleted:
+		// The object of a dropped layer stays until it is deleted as an orphan.
+		return !l.Orphan && l.End != nil && l.End.Why.Cause == schema.CauseDropped
+	}
+	return l.State == schema.Condemned || DoomedElsewhere(v, id)
+}
+
+// DoomedElsewhere reports whether a layer is missing because an earlier history may still delete it.
+func DoomedElsewhere(v *schema.View, id ids.Layer) bool {
+	f, _ := FindingOf(v, id)
+	return f.Doomed
+}
+
 // ReportIntact records that a layer's bytes have been read, and are right.
-func ReportIntact(tx *catalog.Tx, id ids.Layer) { tx.UnmarkMissing(id) }
+func ReportIntact(tx *catalog.Tx, id ids.Layer) {
+	if !DoomedElsewhere(&tx.View, id) {
+		tx.UnmarkMissing(id)
+	}
+}
 
 // Damaged reports whether a layer is missing because its bytes could not be read.
 func Damaged(v *schema.View, id ids.Layer) bool {

@@ -41,6 +41,7 @@ type shape struct {
 	coarse          bool  // a read and its judgement are one step, and no reply is lost
 	unsealed        bool  // the layers begin open and held, and are sealed later
 	earlyTickets    bool  // a ticket for a denial can be given while the link still exists
+	announces       bool  // layers are listed in the bucket before the record that lets them be deleted
 	acceptance      bool  // the operator is shown findings, and can accept their loss
 	erasures        uint8 // how often somebody deletes the record of shard A
 	maxWrites       uint8

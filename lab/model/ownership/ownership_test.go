@@ -97,6 +97,11 @@ func (s shape) answering(how uint8) shape {
 	return s
 }
 
+func (s shape) announcing() shape {
+	s.announces = true
+	return s
+}
+
 func (s shape) only(c checks) shape {
 	s.check = c
 	return s
@@ -159,6 +164,8 @@ var cases = []testCase{
 	{"holds/lostLink", lostLink, 0, ""},
 	{"holds/lostSeal", lostSeal, 0, ""},
 	{"holds/crashesNeedNoOperator", crashes.answering(alwaysWait), 0, ""},
+	{"holds/deleteAfterTakeover", takeover.announcing().with(lateDeletesToo), 0, ""},
+	{"large/holds/deleteAfterTakeoverTwoBuckets", takeBoth.announcing().with(lateDeletesToo), 0, ""},
 	{"holds/acceptStrays", acceptOrphans, 0, ""},
 	{"holds/acceptMarks", acceptMarks, 0, ""},
 	{"holds/acceptLink", acceptLink, 0, ""},
@@ -216,6 +223,8 @@ var cases = []testCase{
 	{"without/pauseBySetting", answeredTwice.answering(switching), pauseBySetting, lostTold},
 	{"without/noRepeatedPins", lostLink, noRepeatedPins, lostBytes},
 	{"without/condemnsWhileWaiting", lostLink, condemnsWhileWaiting, lostTold},
+	{"without/announcing", takeover.with(lateDeletesToo), 0, badPin},
+	{"without/announcingTwoBuckets", takeBoth.with(lateDeletesToo), 0, badPin},
 	{"without/denyDyingLink", denial, denyDyingLink, lostBytes},
 	{"without/denyWhilePaused", denialPaused, denyWhilePaused, lostOrig},
 	{"without/acceptsUnshown", acceptOrphans, acceptsUnshown, lostOwn},
@@ -237,8 +246,6 @@ var cases = []testCase{
 	{"residual/loserGrants", clone.with(everyGrant), 0, badPin},
 	{"residual/linkOnLostCommit", linkBackA.with(linksToo), 0, lostBytes},
 	{"residual/shardsSplit", linkClone.with(linksToo), 0, lostBytes},
-	{"residual/deleteAfterTakeover", takeover.with(lateDeletesToo), 0, badPin},
-	{"residual/deleteAfterTakeoverTwoBuckets", takeBoth.with(lateDeletesToo), 0, badPin},
 	{"residual/lostHoldAfterResume", lostDisks.with(originalSafe), 0, lostOrig},
 	{"residual/copyWinsAfterFinal", liveRestarts.with(afterFinalToo), 0, displaced},
 	{"residual/staleMarkAccepted", acceptMarks.with(intactKept), 0, intactLost},

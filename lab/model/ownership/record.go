@@ -277,6 +277,9 @@ func (m *stepper) judge(s *state, h *history, r *round, deposed bool) {
 	if !deposed {
 		m.prepareAnswer(s, h, r)
 		r.covers = h.condemned
+		if m.announces {
+			s.announced |= r.covers
+		}
 		r.ticket = h.ticket == ticketGiven
 	}
 	if m.is(readThenDelete) {

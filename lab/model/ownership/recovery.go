@@ -21,7 +21,7 @@ func (m *stepper) recoverySteps(i int) {
 			}
 		}
 	}
-	for k := range (h.missing & m.from.objects).each {
+	for k := range (h.missing & m.from.objects &^ (h.gone & m.from.announced)).each {
 		_, h := m.decide("sees again", i, k, true)
 		h.unmark(k)
 	}
@@ -76,7 +76,7 @@ func (m *stepper) scan(i int, false404 keys) {
 		return // shard A goes first
 	}
 	s, h := m.decide(text, i, false404, false)
-	h.gone = h.live &^ s.objects &^ L
+	h.gone = h.live & (^s.objects | s.announced) &^ L
 	h.missing = h.gone | false404
 	h.shown &= h.missing | h.unaccounted
 	h.recovery = paused

@@ -155,6 +155,7 @@ type state struct {
 	objects          keys
 	uploads, deletes keys // sent, and able to land for ever
 	blocks           uint8
+	announced        keys // the list of layers that may be deleted
 
 	// These are ghost variables, which only the properties read.
 	points         uint8

@@ -1,0 +1,28 @@
+# A late DELETE of the old history took a new snapshot's root
+
+- **Bugs:** C5
+- **Status:** fixed
+- **Tests:** `TestARestoredCatalogGrantsNothingOnALayerThatIsBeingDeleted` in `test`
+- **Cost:** A shard that deletes makes one more GET and PUT a second, and deletes at most 8,192 layers for each write of its record; a restore gives up the layers whose deletion had begun, even if their objects are still there.
+
+## How it showed
+
+A snapshot was deleted after the backup, and its DELETE was still on its way when the catalog was lost. The restored catalog found the object, and confirmed a fork. Then the DELETE arrived.
+
+## What caused it
+
+A late DELETE is harmless only because a condemned layer never becomes usable again, and that is true only within one history. A restore, a forced start or a takeover brings the layer back.
+
+## How it was fixed
+
+Each shard keeps a list in the bucket, `deleting/N`. It puts a layer there, then writes its ownership record, and only then deletes the layer. A history that takes over replaces the record,
+and reads the list at the end of its scan. So it learns of every layer that the old history may still delete, even if that one is only frozen. It marks those as missing, with a flag that no look
+at the object clears, and leaves the dropping to `gc accept-loss`.
+
+A layer leaves the list only when its object is known to be gone, or when it is alive in a history that has recovered and deletes. So the list outlasts a second restore.
+It is an object of its own, because the record is written for every answer, and is shown to operators.
+
+## What is left
+
+A layer whose object is already gone at the scan is missing in the usual way, so that a copy can be put back. A repeated DELETE that is still on its way could take that copy.
+A cluster of the previous version kept no list. The list holds 100,000 layers, so that many whose DELETEs keep failing stop the shard's other deletions.
