@@ -345,17 +345,19 @@ func (f *forcing) onlyOthersGrant(forced []string) {
 			return f.try(f.https, time.Second, pick(f.nodes), "AdminService/ResumeCollector", fields{"shard": shard}, nil) != noAnswer
 		})
 	}
+	// A forced shard has one voter at first, so it would answer nothing anyway without the store.
+	for _, shard := range forced {
+		f.expect("forced", "an unsettled shard decides no pin", f.probe(shard, holder), noAnswer)
+		n, _ := strconv.Atoi(shard)
+		req := fields{"snapshot": ids.Snapshot{Shard: ids.Shard(n), Serial: 1}.String()}
+		f.expect("forced", "an unsettled shard deletes no snapshot", f.try(f.https, time.Second, f.nodes[0], "DeleteSnapshot", req, nil), noAnswer)
+		f.expect("forced", "fsck waits", f.try(f.https, 500*time.Millisecond, f.nodes[0], "AdminService/Settle", fields{}, nil), noAnswer)
+		f.expect("forced", "an unsettled shard is not resumed", f.call("AdminService/ResumeCollector", fields{"shard": shard}, nil), "invalid_argument")
+	}
 	f.cluster.Stores()[0].Freeze()
 	for _, shard := range []string{"0", "1", "2"} {
 		f.must("AdminService/GetCollector", fields{"shard": shard}, nil)
-		if slices.Contains(forced, shard) {
-			f.expect("forced", "an unsettled shard decides no pin", f.probe(shard, holder), noAnswer)
-			n, _ := strconv.Atoi(shard)
-			req := fields{"snapshot": ids.Snapshot{Shard: ids.Shard(n), Serial: 1}.String()}
-			f.expect("forced", "an unsettled shard deletes no snapshot", f.try(f.https, time.Second, f.nodes[0], "DeleteSnapshot", req, nil), noAnswer)
-			f.expect("forced", "fsck waits", f.try(f.https, 500*time.Millisecond, f.nodes[0], "AdminService/Settle", fields{}, nil), noAnswer)
-			f.expect("forced", "an unsettled shard is not resumed", f.call("AdminService/ResumeCollector", fields{"shard": shard}, nil), "invalid_argument")
-		} else if !f.recovering[shard] {
+		if !f.recovering[shard] {
 			f.await("the other shards go on", func() bool { return f.probe(shard, holder) != noAnswer })
 		}
 	}
