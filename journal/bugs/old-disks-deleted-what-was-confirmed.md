@@ -34,3 +34,8 @@ No shard answers or condemns between a cold start and its first write, and that 
 
 Old disks of a replicated shard can still give wrong answers, and a mistaken resume deletes what the lost commits kept. `wait_for_store = "always"` ends both.
 Without the poll, a copy can win a shard whose original is down, even while the original's other shards run.
+
+A forgotten pause fills the bucket. Collecting the layers that were made after the cold start would prevent most of that, and looks safe: their serials are from a block that no lost commit knows (I14).
+A throwaway change let `Condemn` take only serials from `Recovery.Before` on, and let the sweepers run during this one pause. `TestRestarts` and the simulation of replicated rollbacks found nothing in
+1,000 schedules each, and in 170 of the latter a new layer was deleted during the pause. It was not kept, for want of time to check the rest: the older layers' proposals must wait and not be dropped,
+the full mark and orphan objects must follow the same rule, and every test and document that takes a paused shard to delete nothing must change. Retention would still wait.
