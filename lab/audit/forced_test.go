@@ -112,6 +112,7 @@ func underLoad(t *testing.T, secure bool, operate func(*forcing)) {
 	a := &audit{storms: 4*time.Minute + *duration}
 	a.start(t, local.Options{Secure: secure, Configure: func(_ int, c *config.Node) {
 		c.Collector.TokenWindow = *window
+		c.Testing.RecordEvery = 4 * time.Second
 		c.Stores[0].URL = a.tapStore(t, c.Stores[0].URL)
 	}})
 	a.forcing(t, func(f *forcing) {

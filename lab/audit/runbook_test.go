@@ -71,7 +71,8 @@ func (a *audit) acceptLoss() {
 		var report struct{ Problems []string }
 		a.operateOn("Check", fields{"shard": shard}, &report)
 		others := slices.DeleteFunc(report.Problems, func(problem string) bool {
-			return strings.HasSuffix(problem, "is missing or damaged") || strings.HasSuffix(problem, "is not whole on its own shard")
+			return strings.HasSuffix(problem, "is missing or damaged") || strings.HasSuffix(problem, "is not whole on its own shard") ||
+				strings.HasSuffix(problem, "so it counts as missing")
 		})
 		a.expect("forced", "fsck finds nothing but missing layers", strings.Join(others, "; "), "")
 	}
