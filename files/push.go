@@ -168,6 +168,7 @@ func (j *job) openChain(ctx context.Context, hold *client.Hold, o layer.OpenOpti
 	if j.cache == nil {
 		return layer.OpenWith(ctx, hold, o)
 	}
+	o.Required = true // it is the only chain, and has a budget of its own
 	chain, err := j.cache.OpenChainWith(ctx, hold, o)
 	if err != nil {
 		return nil, err

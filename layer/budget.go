@@ -3,6 +3,7 @@ package layer
 import (
 	"errors"
 	"fmt"
+	"sort"
 	"sync/atomic"
 	"unsafe"
 )
@@ -47,6 +48,40 @@ func (x *index) cost() int64 {
 		cost += fileCost + int64(len(v.extents))*extentCost
 	}
 	return cost
+}
+
+// repeatsCost returns what an IndexPool is charged for the index beyond its cost. An extent can name
+// the same chunks again in a few bytes, and whoever measures or merges the file must visit them all.
+// So a repeated range costs as much as if it were stored again.
+func (x *index) repeatsCost() int64 {
+	chunkAt := func(at int64) int {
+		return sort.Search(len(x.chunks), func(n int) bool { return x.chunks[n].start() > at })
+	}
+	var crossed int64
+	for _, v := range x.versions {
+		for _, e := range v.extents {
+			if e.at != zeros && e.end-e.start > BlockSize {
+				crossed += int64(chunkAt(e.at+e.end-e.start-1) - chunkAt(e.at))
+			}
+		}
+		crossed = min(crossed, mostCrossed)
+	}
+	return max(0, crossed-int64(len(x.chunks))) * chunkCost
+}
+
+// mostCrossed is more boundaries of chunks than any pool allows. It keeps sums of costs from overflowing.
+const mostCrossed = 1 << 40
+
+// PoolCost returns how much of an IndexPool the chain takes if it shares nothing. A nil Chain takes none.
+func (c *Chain) PoolCost() int64 {
+	if c == nil {
+		return 0
+	}
+	var total int64
+	for _, x := range c.indexes {
+		total += x.cost() + x.repeats
+	}
+	return total
 }
 
 // IndexCost returns how much of the budget the chain's first layers take.

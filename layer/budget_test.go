@@ -2,9 +2,15 @@ package layer
 
 import (
 	"bytes"
+	"context"
+	"crypto/rand"
 	"errors"
 	"runtime"
+	"slices"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 )
 
 // scattered adds a layer with no data, whose one file has so many single blocks of zeros.
@@ -99,4 +105,101 @@ func TestForksShareTheirAncestorsIndexesAndOneBudget(t *testing.T) {
 	runtime.KeepAlive(chains)
 	// Those chains are no longer in use.
 	must(OpenWith(t.Context(), stranger, o))
+}
+
+// repeating adds a layer of 256 chunks that are never read, whose one file names all of them so many times.
+func (s *stack) repeating(times int64) *index {
+	const chunks, length = 256, 256 * ChunkSize
+	v := &version{name: "f", size: times * length}
+	for i := range times {
+		v.extents = append(v.extents, extent{i * length, (i + 1) * length, 0})
+	}
+	x := &index{versions: []*version{v}, chunks: slices.Repeat([]Chunk{{Size: ChunkSize, Stored: 1}}, chunks)}
+	x.blocks = length / BlockSize
+	x.pageSums = make([]Sum, x.pages())
+	tail := x.encodeTail()
+	s.add(x.kind(), append(make([]byte, chunks+x.sumsSize()), tail...))
+	return x
+}
+
+// A few bytes of an index can name terabytes, which the pool's owner would have to measure and merge.
+func TestAPoolChargesForRepeatedChunks(t *testing.T) {
+	o := OpenOptions{Pool: NewIndexPool(4 << 20)}
+	modest, huge := &stack{}, &stack{}
+	modest.repeating(100)
+	must(OpenWith(t.Context(), modest, o))
+	huge.repeating(1000)
+	if _, err := OpenWith(t.Context(), huge, o); !errors.Is(err, ErrIndexTooLarge) {
+		t.Errorf("got the error %v", err)
+	}
+	// What could be restored before repeats were charged still can be.
+	must(OpenWith(t.Context(), huge, OpenOptions{IndexBudget: 4 << 20}))
+}
+
+func TestWritersAndPoolsAgreeOnTheCostOfRepeats(t *testing.T) {
+	part := make([]byte, 8*ChunkSize)
+	rand.Read(part)
+	input := all(bytes.Repeat(part, 10), nil)
+	object := must(build(t, input))
+	s := &stack{}
+	s.push(t, input)
+	pool := NewIndexPool(1 << 20)
+	chain := must(OpenWith(t.Context(), s, OpenOptions{Pool: pool}))
+	if pool.Used() != object.PoolCost || chain.PoolCost() != object.PoolCost || object.PoolCost <= object.IndexCost {
+		t.Errorf("the pool says %d, the chain %d, and the writer %d (%d without repeats)", pool.Used(), chain.PoolCost(), object.PoolCost, object.IndexCost)
+	}
+}
+
+func TestAFullPoolRefusesNoChainThatIsSmallOrRequired(t *testing.T) {
+	pool := NewIndexPool(1 << 20)
+	large, small, other := &stack{}, &stack{}, &stack{}
+	large.scattered(100_000)
+	small.scattered(10)
+	other.scattered(10_000)
+	required := must(OpenWith(t.Context(), large, OpenOptions{Pool: pool, Required: true}))
+	must(OpenWith(t.Context(), small, OpenOptions{Pool: pool}))
+	must(OpenWith(t.Context(), large, OpenOptions{Pool: pool})) // a fork adds nothing
+	if _, err := OpenWith(t.Context(), other, OpenOptions{Pool: pool}); !errors.Is(err, ErrIndexTooLarge) {
+		t.Errorf("got the error %v", err)
+	}
+	runtime.KeepAlive(required)
+}
+
+// A stalledSource counts its reads, which wait until their context ends.
+type stalledSource struct {
+	Source
+	reads *atomic.Int64
+}
+
+func (s stalledSource) ReadRange(ctx context.Context, _ int, _ []byte, _ int64) error {
+	s.reads.Add(1)
+	<-ctx.Done()
+	return ctx.Err()
+}
+
+func TestStoredIndexesAreNotReadBeyondThePool(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		o := OpenOptions{Pool: NewIndexPool(1 << 20)}
+		var reads atomic.Int64
+		tooLong, long := &stack{}, &stack{}
+		tooLong.scattered(600_000)
+		long.scattered(200_000) // two of these fit
+		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+		defer cancel()
+		if _, err := OpenWith(ctx, stalledSource{tooLong, &reads}, o); !errors.Is(err, ErrIndexTooLarge) || reads.Load() != 0 {
+			t.Fatalf("got the error %v after %d reads", err, reads.Load())
+		}
+		for range 10 {
+			go OpenWith(ctx, stalledSource{long, &reads}, o)
+		}
+		synctest.Wait()
+		if reads.Load() != 2 {
+			t.Errorf("%d indexes are being read", reads.Load())
+		}
+		// Those hold up neither a small chain nor a required one.
+		small := &stack{}
+		small.scattered(10)
+		must(OpenWith(ctx, small, o))
+		must(OpenWith(ctx, long, OpenOptions{Pool: o.Pool, Required: true}))
+	})
 }

@@ -262,6 +262,11 @@ func (job *buildJob) finish() (*Object, error) {
 		}
 	}
 	slices.SortFunc(job.index.versions, func(a, b *version) int { return strings.Compare(a.name, b.name) })
+	var first uint32
+	for i := range job.index.chunks {
+		job.index.chunks[i].first = first
+		first += uint32(job.index.chunks[i].Size / BlockSize)
+	}
 	o := job.object
 	o.index = job.index
 	o.add(job.blocks.pages...)

@@ -15,6 +15,7 @@ type index struct {
 	pageSums []Sum   // the checksum of each page of the blocks' sums
 	sumsAt   int64   // the offset of those pages in the object
 	versions []*version
+	repeats  int64 // the result of repeatsCost
 }
 
 // A mode says how a version relates to the parent's file of the same name.

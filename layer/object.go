@@ -18,6 +18,8 @@ type Object struct {
 	Size int64
 	// IndexCost is how much of a chain's budget for indexes the layer takes.
 	IndexCost int64
+	// PoolCost is how much of an IndexPool it takes.
+	PoolCost int64
 	// Key opens the layer and its ancestors. It is nil if the layer is not encrypted.
 	Key *Key
 
@@ -48,7 +50,7 @@ func (o *Object) add(segments ...segment) {
 	}
 }
 
-// addTail appends the index to the object, and sets Kind and IndexCost.
+// addTail appends the index to the object, and sets its Kind and its costs.
 func (o *Object) addTail() error {
 	tail := o.index.encodeTail()
 	if len(tail) > maxTail {
@@ -57,6 +59,7 @@ func (o *Object) addTail() error {
 	o.add(segmentInScratch(bytes.NewReader(tail), 0, tail))
 	o.Kind = o.index.kind()
 	o.IndexCost = o.index.cost()
+	o.PoolCost = o.IndexCost + o.index.repeatsCost()
 	return nil
 }
 

@@ -18,6 +18,8 @@ type OpenOptions struct {
 	IndexBudget int64
 	// Pool, if set, has the indexes that other chains have decoded.
 	Pool *IndexPool
+	// Required says that the caller depends on the chain already, so Pool counts it but never refuses it.
+	Required bool
 }
 
 // Open is OpenWith with no options.
@@ -29,11 +31,16 @@ func Open(ctx context.Context, source Source) (*Chain, error) {
 func OpenWith(ctx context.Context, source Source, o OpenOptions) (*Chain, error) {
 	o.Key = cmp.Or(o.Key, KeyOf(source))
 	op := newOpener(source, o)
+	release, err := op.claim.awaitRoomToRead(ctx, source.Chain())
+	if err != nil {
+		return nil, err
+	}
+	defer release()
 	group, ctx := errgroup.WithContext(ctx)
 	for i := range op.chain.indexes {
 		group.Go(func() error { return op.load(ctx, i) })
 	}
-	err := group.Wait()
+	err = group.Wait()
 	if err != nil {
 		return nil, err
 	}
@@ -43,7 +50,7 @@ func OpenWith(ctx context.Context, source Source, o OpenOptions) (*Chain, error)
 
 // Extend returns the chain of source, and makes no request. The last layer of
 // source must be the object, and the others must be the first layers of c. So
-// the object may lie on the head of c, or be a merge of its top layers.
+// the object may lie on the head of c, or be a merge of its top layers. The pool never refuses it.
 func (c *Chain) Extend(source Source, object *Object) (*Chain, error) {
 	layers := source.Chain()
 	kept := len(layers) - 1
@@ -55,6 +62,7 @@ func (c *Chain) Extend(source Source, object *Object) (*Chain, error) {
 	}
 	o := c.options
 	o.Key = object.Key
+	o.Required = true
 	op := newOpener(source, o)
 	op.built = object
 	copy(op.chain.indexes, c.indexes[:kept])
@@ -71,6 +79,7 @@ func (c *Chain) Extend(source Source, object *Object) (*Chain, error) {
 type opener struct {
 	chain      *Chain
 	budget     budget
+	claim      claim
 	headLoaded chan struct{} // closed once the head's index, which has the other layers' keys, is loaded
 	built      *Object       // if set, the head's tail is read from this and not from the source
 }
@@ -79,6 +88,7 @@ func newOpener(source Source, o OpenOptions) *opener {
 	return &opener{
 		chain:      &Chain{source: source, options: o, indexes: make([]*index, len(source.Chain()))},
 		budget:     budget{limit: cmp.Or(o.IndexBudget, DefaultIndexBudget)},
+		claim:      claim{pool: o.Pool, required: o.Required},
 		headLoaded: make(chan struct{}),
 	}
 }
@@ -129,14 +139,18 @@ func (op *opener) read(ctx context.Context, i int) (*index, error) {
 		return nil, err
 	}
 	fresh := &index{descriptor: d, crypter: newCrypter(key), depth: i}
-	x, err := c.options.Pool.findOrAdd(l, i, func(chargePool func(int64) error) (*index, error) {
+	x, err := op.claim.findOrAdd(l, i, func(chargePool func(int64) error) (*index, error) {
 		err := chargePool(d.tailSize)
 		if err != nil {
 			return nil, err
 		}
-		return fresh, fresh.decodeTail(tail, l.Spec.Size, func(bytes int64) error {
+		err = fresh.decodeTail(tail, l.Spec.Size, func(bytes int64) error {
 			return cmp.Or(op.budget.charge(bytes), chargePool(bytes))
 		})
+		if err != nil {
+			return nil, err
+		}
+		return fresh, chargePool(fresh.repeats)
 	})
 	if err == nil && x != fresh {
 		err = op.budget.charge(x.cost() - d.tailSize)

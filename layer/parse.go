@@ -65,6 +65,9 @@ func (x *index) decodeTail(tail []byte, objectSize int64, charge func(int64) err
 		x.versions = append(x.versions, v)
 	}
 	p.require(len(p.rest) == 0 && x.sumsAt+x.sumsSize()+x.tailSize == objectSize, "length")
+	if p.err == nil {
+		x.repeats = x.repeatsCost()
+	}
 	return p.err
 }
 

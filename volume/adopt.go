@@ -56,6 +56,7 @@ func (m *Manager) adopt(journal string) error {
 			v.base.connect()
 		}
 	}
+	m.holds.adoptedCounted = m.openAdopted(a.chains)
 	return nil
 }
 

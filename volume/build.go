@@ -9,6 +9,7 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/layer"
+	"github.com/tidemark/tidemark/volume/cache"
 	"github.com/tidemark/tidemark/volume/overlay"
 )
 
@@ -18,7 +19,11 @@ const (
 	slowestRate = 256 << 10
 )
 
-// errNoRoomForIndex refuses a chain that no reader could open.
+// wrongBytesPatience is how long work that holds memory which all volumes share waits for a corrupt
+// layer to come right. It then fails, and may be tried again.
+const wrongBytesPatience = 5 * time.Second
+
+// errNoRoomForIndex refuses a chain that no reader could open, or that this host has no room for.
 var errNoRoomForIndex = fmt.Errorf("with its new layer: %w", layer.ErrIndexTooLarge)
 
 // A parent is the chain on which a checkpoint's layer will lie. It is either the volume's base, or
@@ -70,6 +75,9 @@ func (v *Volume) uploadOn(ctx context.Context, p parent, view *overlay.View) (*c
 			if below != nil && below.IndexCost(below.Depth())+object.IndexCost > layer.DefaultIndexBudget {
 				return nil, errNoRoomForIndex
 			}
+			if err := v.checkGrowth(below, object); err != nil {
+				return nil, err
+			}
 			return object, v.overlay.Check()
 		},
 	})
@@ -116,6 +124,7 @@ func (m *Manager) store(ctx context.Context, l newLayer) (*chain, error) {
 	// A layer that can never be read or stored must not keep its memory from the others for ever.
 	ctx, cancel := context.WithTimeout(ctx, leastTime+time.Duration(l.data/slowestRate)*time.Second)
 	defer cancel()
+	ctx = cache.GivingUpOnWrongBytes(ctx, wrongBytesPatience)
 	scratch := &scratch{disk: m.disk}
 	defer scratch.close()
 	object, err := l.build(ctx, layer.Builder{NewScratch: scratch.add, Workers: workers, Encrypt: !m.options.NoEncryption})

@@ -14,7 +14,7 @@ import (
 
 // A chain is a stack of layers under one hold, which ends when its last user
 // releases it. It is a layer.Source and an overlay.Base. It asks for its URLs and
-// its indexes only when they are needed, so adopting one takes no request.
+// its indexes only when it is used, so adopting one waits for no request.
 type chain struct {
 	holds  *holds
 	record chainRecord
@@ -218,8 +218,13 @@ func (c *chain) ReadRange(ctx context.Context, i int, p []byte, offset int64) er
 	}
 }
 
-// open returns the chain as the cache reads it, or nil if it has no layers.
+// open returns the chain as the cache reads it, or nil if it has no layers. Somebody depends on the
+// chain already, so other chains' indexes cannot make that fail.
 func (c *chain) open(ctx context.Context) (*cache.Chain, error) {
+	return c.openWith(ctx, layer.OpenOptions{Required: true})
+}
+
+func (c *chain) openWith(ctx context.Context, o layer.OpenOptions) (*cache.Chain, error) {
 	if opened := c.opened.Load(); opened != nil || c.depth() == 0 {
 		return opened, nil
 	}
@@ -231,7 +236,7 @@ func (c *chain) open(ctx context.Context) (*cache.Chain, error) {
 		return opened, nil
 	}
 	go c.holds.cache.RequestHidden(ctx, c)
-	opened, err := c.holds.cache.OpenChain(ctx, c)
+	opened, err := c.holds.cache.OpenChainWith(ctx, c, o)
 	if err != nil {
 		return nil, err
 	}

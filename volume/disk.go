@@ -86,6 +86,8 @@ type volumeRecord struct {
 	Writer writerRecord `json:"writer,omitzero"`
 	// HasInventory is false in a volume that the previous version opened.
 	HasInventory bool `json:"has_inventory,omitempty"`
+	// AdmittedIndexes is how much of the pool for indexes the chain took when the volume was opened.
+	AdmittedIndexes int64 `json:"admitted_indexes,omitempty"`
 
 	// Terms are those of the volume's latest grant. They are kept only for Status, since the nodes
 	// use the terms of its holds.

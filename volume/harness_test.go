@@ -100,6 +100,7 @@ type host struct {
 	dir        string
 	holder     string
 	options    volume.Options // start fills in what is required
+	indexBytes int64          // of the cache, or 0 for the default
 	life       *life
 
 	// steps counts changes to the disk, and each side of every request.
@@ -169,7 +170,7 @@ func (h *host) start() {
 		StoreHTTP: &http.Client{Transport: &storeTransport{wire: wire{h, l}}},
 	})
 	must(h.t, err)
-	l.cache, err = cache.Open(filepath.Join(h.dir, "cache"), cache.Options{})
+	l.cache, err = cache.Open(filepath.Join(h.dir, "cache"), cache.Options{IndexBytes: h.indexBytes})
 	must(h.t, err)
 	o := h.options
 	o.Dir = filepath.Join(h.dir, "state")

@@ -34,6 +34,9 @@ type holds struct {
 	released *releasedHolds
 	rescue   task.Notifier // wakes Manager.rescueImages
 
+	// adoptedCounted is closed once the adopted chains' indexes are in the cache's pool, or are late.
+	adoptedCounted <-chan struct{}
+
 	journal     *client.Journal
 	journalOpen chan struct{} // closed once journal is set
 
@@ -194,7 +197,7 @@ func (h *holds) pinSurvivors(ctx context.Context, of *chain, cited []string, ext
 			return nil, err
 		}
 		if answer.GetLayer().GetState() == api.LayerState_LAYER_STATE_SEALED {
-			return h.holdChain(ctx, func(host *client.Host) (*client.Hold, error) {
+			return h.holdChain(ctx, (*chain).open, func(host *client.Host) (*client.Hold, error) {
 				return host.Citing(cited...).PinLayerWithKey(ctx, l.Id, indexes.Key(i).Bytes())
 			})
 		}
@@ -203,7 +206,7 @@ func (h *holds) pinSurvivors(ctx context.Context, of *chain, cited []string, ext
 }
 
 // holdChain makes a pin under a new owner, and opens its chain.
-func (h *holds) holdChain(ctx context.Context, pin func(*client.Host) (*client.Hold, error)) (*chain, error) {
+func (h *holds) holdChain(ctx context.Context, open opener, pin func(*client.Host) (*client.Hold, error)) (*chain, error) {
 	owner := rand.Text()
 	host, err := h.journalled(ctx, owner)
 	if err != nil {
@@ -213,14 +216,17 @@ func (h *holds) holdChain(ctx context.Context, pin func(*client.Host) (*client.H
 	if err != nil {
 		return nil, err
 	}
-	return h.openHeld(ctx, owner, hold)
+	return h.openHeld(ctx, open, owner, hold)
 }
 
+// An opener is chain.admit for a new volume's chain, and chain.open for layers that are in use.
+type opener func(*chain, context.Context) (*cache.Chain, error)
+
 // openHeld opens the chain of a new hold, and releases the hold if that fails.
-func (h *holds) openHeld(ctx context.Context, owner string, hold *client.Hold) (*chain, error) {
+func (h *holds) openHeld(ctx context.Context, open opener, owner string, hold *client.Hold) (*chain, error) {
 	c := h.newChain(chainRecord{Owner: owner, Layers: withoutURLs(hold.Chain()), Key: hold.EncryptionKey(), Sizes: map[string]int64{}})
 	c.inherit(client.Kept{Hold: hold})
-	opened, err := c.open(ctx)
+	opened, err := open(c, ctx)
 	if err != nil {
 		c.Release()
 		return nil, err

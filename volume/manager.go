@@ -157,6 +157,7 @@ func (m *Manager) Open(ctx context.Context, name, snapshot string, o OpenOptions
 			return nil, fmt.Errorf("%w: snapshot %s can be restored, but cannot be a volume: %w", api.InvalidArgument, id, err)
 		}
 		record := volumeRecord{Name: name, Origin: snapshot, Snapshot: id, Terms: base.terms(), Borrowed: o.ForkOf != nil, Writer: writer}
+		record.AdmittedIndexes = base.opened.Load().Layers().PoolCost()
 		v, err := m.newVolume(record, base, nil, o)
 		if err != nil {
 			return nil, err

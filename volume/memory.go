@@ -42,8 +42,12 @@ func (p pool) take(ctx context.Context, bytes int64) (release func(), err error)
 	return func() { p.free.Release(bytes) }, nil
 }
 
-// memory divides Options.MemoryBytes into two pools. Background merges have a pool of their own, so
-// that a long one never keeps a checkpoint waiting.
+// shortMerge is the most data of a merge that counts as a part of the checkpoint that waits for it.
+const shortMerge = 1 << 30
+
+// memory divides Options.MemoryBytes into two pools. Merges have a pool of their own, so that a long
+// one never keeps another volume's checkpoint waiting. A short one that a checkpoint waits for uses
+// the checkpoints' pool, so it does not wait for a long one either.
 type memory struct{ checkpoints, merges pool }
 
 func newMemory(bytes int64) *memory {

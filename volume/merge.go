@@ -71,9 +71,10 @@ func (m *Manager) merge(ctx context.Context, namespace string, extension, base *
 	if err != nil {
 		return nil, err
 	}
-	memory := m.memory.checkpoints
-	if urgency == layer.Background {
-		memory = m.memory.merges
+	data := layer.MergeSize(indexes, from)
+	memory := m.memory.merges
+	if urgency != layer.Background && data <= shortMerge {
+		memory = m.memory.checkpoints
 	}
 	merged, err := m.store(ctx, newLayer{
 		namespace: namespace,
@@ -81,7 +82,7 @@ func (m *Manager) merge(ctx context.Context, namespace string, extension, base *
 		relative:  base,
 		above:     from,
 		sizes:     base.Sizes(),
-		data:      layer.MergeSize(indexes, from),
+		data:      data,
 		memory:    memory,
 		perWorker: mergeWorkerMemory,
 		build: func(ctx context.Context, b layer.Builder) (*layer.Object, error) {

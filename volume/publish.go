@@ -269,15 +269,17 @@ func (v *Volume) uploadOnHeldChain(ctx context.Context, view *overlay.View, last
 	if last {
 		urgency = layer.Leaving
 	}
+	var noRoom error
 	for {
 		parent, err := v.chooseParent(ctx, urgency)
 		if err != nil {
-			return nil, err
+			return nil, errors.Join(noRoom, err)
 		}
 		next, err := v.uploadOn(ctx, parent, view)
 		if !errors.Is(err, errNoRoomForIndex) || urgency == layer.Forced {
 			return next, err
 		}
+		noRoom = err
 		urgency = layer.Forced
 	}
 }

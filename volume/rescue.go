@@ -63,7 +63,7 @@ func (v *Volume) rescueImage() error {
 		return nil
 	}
 	defer image.Release()
-	standIn, err := v.m.holds.holdChain(ctx, func(host *client.Host) (*client.Hold, error) {
+	standIn, err := v.m.holds.holdChain(ctx, (*chain).open, func(host *client.Host) (*client.Hold, error) {
 		return host.Citing(cited...).PinLayerWithKey(ctx, image.Head(), image.chain.record.Key)
 	})
 	if err != nil {

@@ -193,7 +193,7 @@ func (h *holds) pin(ctx context.Context, snapshot string, o OpenOptions) (*chain
 	if o.Grant != "" {
 		c, err = h.pinOnGrant(ctx, snapshot, o.Grant)
 	} else {
-		c, err = h.holdChain(ctx, func(host *client.Host) (*client.Hold, error) { return host.Citing(cited...).Pin(ctx, snapshot) })
+		c, err = h.holdChain(ctx, (*chain).admit, func(host *client.Host) (*client.Hold, error) { return host.Citing(cited...).Pin(ctx, snapshot) })
 	}
 	if err != nil {
 		return nil, "", err
@@ -214,5 +214,5 @@ func (h *holds) pinOnGrant(ctx context.Context, snapshot, grant string) (*chain,
 	if err != nil {
 		return nil, err
 	}
-	return h.openHeld(ctx, kept.Owner, kept.Hold)
+	return h.openHeld(ctx, (*chain).admit, kept.Owner, kept.Hold)
 }

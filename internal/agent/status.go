@@ -94,6 +94,13 @@ func (a *agent) problems() []*api.Problem {
 			Advice: "Make room on the cache's disk, or lower --cache-size.",
 		})
 	}
+	if pool := a.layers.Indexes(); pool.Used() > pool.Limit()-pool.Allowance() {
+		problems = append(problems, &api.Problem{
+			Kind:   "agent_indexes_full",
+			What:   fmt.Sprintf("the open volumes' indexes have used up their %d MiB, so only small snapshots and forks of open ones can be opened", pool.Limit()>>20),
+			Advice: "Close volumes, or raise --max-memory, of which the indexes get an eighth.",
+		})
+	}
 	if exposed := a.fs.ExposedVolumes(); len(exposed) > 0 {
 		problems = append(problems, &api.Problem{
 			Kind: "agent_memory_exposed",

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/agent/life"
+	"github.com/tidemark/tidemark/internal/agent/vmm"
 	"github.com/tidemark/tidemark/internal/agent/volumefs"
 	"github.com/tidemark/tidemark/layer"
 	"github.com/tidemark/tidemark/volume"
@@ -138,6 +140,9 @@ func (a *agent) addVolume(ctx context.Context, name string, req proto.Message, m
 		o.Memory = *memory
 	}
 	v, err := makeVolume(o)
+	if errors.Is(err, layer.ErrIndexTooLarge) {
+		err = fmt.Errorf("%w; the indexes get an eighth of the agent's --max-memory, so raise that, close volumes, or use another host", err)
+	}
 	if err != nil {
 		a.requests.forget(name)
 		return nil, err
@@ -175,6 +180,9 @@ func (a *agent) checkRepeat(v *volume.Volume, req proto.Message) error {
 func checkMemory(v *volume.Volume, memory string) error {
 	if v.Mapped() == nil && memory != "" && memory != defaultMemory {
 		return api.Errorf(api.InvalidArgument, "there is no file %q to map as memory", memory)
+	}
+	if v.Mapped() != nil && v.Mapped().Size() > vmm.MaxMemory {
+		return api.Errorf(api.InvalidArgument, `%s has more than the %d GiB that can be mapped as memory; open it with --memory ""`, memory, vmm.MaxMemory>>30)
 	}
 	if v.Mapped() != nil && v.File(memory+volumefs.DiffSuffix) != nil {
 		return api.Errorf(api.InvalidArgument, `the file %s%s would be hidden by the writable view of %s; open it with --memory ""`,

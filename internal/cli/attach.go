@@ -23,6 +23,7 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/agent/nbd"
+	"github.com/tidemark/tidemark/layer"
 	"github.com/tidemark/tidemark/volume/cache"
 )
 
@@ -110,7 +111,7 @@ func (a *attachment) run(starting, serving context.Context, target string, names
 	}
 	source := &lastingHold{serving: serving}
 	source.current.Store(hold)
-	chain, err := layers.OpenChain(starting, source)
+	chain, err := layers.OpenChainWith(starting, source, layer.OpenOptions{Required: true})
 	if err == nil {
 		err = a.serve(serving, chain, names)
 	}

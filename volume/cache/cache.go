@@ -42,7 +42,8 @@ type Options struct {
 	// in memory. Requests that are under way take up to 64 MiB more for prefetches,
 	// and what the readers have asked for.
 	MemoryBytes int64
-	// IndexBytes bounds the decoded indexes of all open chains together. The default is layer.DefaultIndexBudget.
+	// IndexBytes bounds the decoded indexes of all open chains together, as layer.IndexPool
+	// describes. The default is layer.DefaultIndexBudget.
 	IndexBytes int64
 	// ReadAhead bounds how far fetching runs ahead of a sequential reader. Less than zero means not at all.
 	ReadAhead int64
@@ -97,6 +98,9 @@ func (c *Cache) Close() error {
 	c.ring.close()
 	return nil
 }
+
+// Indexes returns the pool of the open chains' indexes.
+func (c *Cache) Indexes() *layer.IndexPool { return c.indexes }
 
 // Stats count from Open on, and only what this process did.
 type Stats struct {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/base/backoff"
+	"github.com/tidemark/tidemark/layer"
 )
 
 const (
@@ -20,6 +21,14 @@ const (
 
 // errOtherChain is the failure of a request that was made through another chain's hold.
 var errOtherChain = errors.New("another chain's request failed")
+
+type patienceKey struct{}
+
+// GivingUpOnWrongBytes returns a context under which a read fails once the store has given it wrong
+// bytes for so long. It still waits for a store that gives none.
+func GivingUpOnWrongBytes(ctx context.Context, after time.Duration) context.Context {
+	return context.WithValue(ctx, patienceKey{}, after)
+}
 
 // getWithRetries fetches the wanted bytes, again and again if necessary, until verify accepts them.
 // Both p and verify may be nil.
@@ -63,6 +72,7 @@ type retrier struct {
 	options *Options
 	began   time.Time // the first failure
 	warned  time.Time
+	wrong   time.Time // the first time that the store gave wrong bytes
 	pause   backoff.Backoff
 }
 
@@ -78,6 +88,14 @@ func (r *retrier) wait(ctx context.Context, err error) bool {
 	}
 	if r.options.GiveUpAfter != 0 && now.Sub(r.began) >= r.options.GiveUpAfter {
 		return false
+	}
+	if patience, limited := ctx.Value(patienceKey{}).(time.Duration); limited && errors.Is(err, layer.ErrCorrupt) {
+		if r.wrong.IsZero() {
+			r.wrong = now
+		}
+		if now.Sub(r.wrong) >= patience {
+			return false
+		}
 	}
 	if now.Sub(r.warned) >= warnEvery {
 		r.warned = now

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"fmt"
 	"hash/crc32"
 
 	"github.com/tidemark/tidemark/volume"
@@ -18,14 +19,21 @@ import (
 // inherits the list but ignores it, because the fork maps a different head.
 const capturedFile = ".tidemark.captured"
 
+// MaxMemory is the size of the largest memory file. A capture needs a few pageSets of it, which
+// have 32 MiB each at this size.
+const MaxMemory = 1 << 40
+
 func readCaptured(ctx context.Context, v *volume.Volume) (pageSet, error) {
 	image := v.Mapped()
+	if image.Size() > MaxMemory { // an earlier release may have opened it
+		return nil, fmt.Errorf("a memory file of more than %d GiB cannot be captured", MaxMemory>>30)
+	}
 	set := newPageSet(image.Size())
 	file := v.File(capturedFile)
 	if file == nil {
 		return set, nil
 	}
-	data, err := readAll(ctx, file)
+	data, err := readAtMost(ctx, file, int64(len(set))+pageSize) // a page is enough for the head and the checksum
 	if err != nil {
 		return nil, err
 	}

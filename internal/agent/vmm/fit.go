@@ -14,6 +14,7 @@ import (
 
 	"github.com/klauspost/cpuid/v2"
 
+	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/volume"
 )
 
@@ -120,13 +121,19 @@ func (d Description) Record(checkpoint *volume.Checkpoint) error {
 	return checkpoint.SetFile(DescriptionFile, text)
 }
 
+// maxDescriptionBytes is small because JSON can take many times its size once it is decoded.
+const maxDescriptionBytes = 64 << 10
+
 // Recorded returns the description in a volume's last checkpoint or snapshot, or nil if that has none.
 func Recorded(ctx context.Context, v *volume.Volume) (*Description, error) {
 	file := v.File(DescriptionFile)
 	if file == nil {
 		return nil, nil
 	}
-	text, err := readAll(ctx, file)
+	if file.Size() > maxDescriptionBytes {
+		return nil, api.Errorf(api.DoesNotFit, "%s has %d bytes, and may have %d", DescriptionFile, file.Size(), maxDescriptionBytes)
+	}
+	text, err := readAtMost(ctx, file, maxDescriptionBytes)
 	if err != nil {
 		return nil, err
 	}
@@ -138,9 +145,8 @@ func Recorded(ctx context.Context, v *volume.Volume) (*Description, error) {
 	return &d, nil
 }
 
-// readAll reads one of our own files. A snapshot can come from anyone, so its size is limited.
-func readAll(ctx context.Context, file *volume.File) ([]byte, error) {
-	const limit = 64 << 20
+// readAtMost reads one of our own files. A snapshot can come from anyone, so its size is limited.
+func readAtMost(ctx context.Context, file *volume.File, limit int64) ([]byte, error) {
 	data := make([]byte, min(file.Size(), limit))
 	n, err := file.ReadAt(ctx, data, 0)
 	if errors.Is(err, io.EOF) {

@@ -89,7 +89,7 @@ func publish(t *testing.T, checkpoint *volume.Checkpoint) string {
 
 func (h *host) read(t *testing.T, snapshot, file string) []byte {
 	v := h.open(t, snapshot)
-	data, err := readAll(t.Context(), v.File(file))
+	data, err := readAtMost(t.Context(), v.File(file), 64<<20)
 	must(t, err)
 	must(t, v.Close(t.Context()))
 	return data
@@ -99,7 +99,7 @@ func (h *host) read(t *testing.T, snapshot, file string) []byte {
 func copyOut(t *testing.T, v *volume.Volume) QEMUOptions {
 	dir := t.TempDir()
 	for _, file := range v.Files() {
-		data, err := readAll(t.Context(), file)
+		data, err := readAtMost(t.Context(), file, 64<<20)
 		must(t, err)
 		must(t, os.WriteFile(filepath.Join(dir, file.Name()), data, 0o600))
 	}

@@ -1,0 +1,181 @@
+package agent_test
+
+import (
+	"bytes"
+	"encoding/base64"
+	"encoding/binary"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/agent/vmm"
+	"github.com/tidemark/tidemark/layer"
+)
+
+// publishLayers makes a snapshot with none of the checks of a push, as a hostile tenant can.
+func (w *world) publishLayers(sources ...client.Source) string {
+	w.Helper()
+	stranger, err := w.sdk.Register(w.ctx, "stranger", "boot")
+	w.check(err)
+	draft, err := stranger.AddLayers(w.ctx, "", sources...)
+	w.check(err)
+	snapshot, err := draft.Publish(w.ctx, "stranger", nil)
+	w.check(err)
+	w.check(draft.Release(w.ctx))
+	return snapshot.Id
+}
+
+func (w *world) builtLayer(inputs ...layer.Input) client.Source {
+	w.Helper()
+	scratch := func() (layer.Scratch, error) { return os.CreateTemp(w.TempDir(), "scratch") }
+	object, err := layer.Builder{NewScratch: scratch, Workers: 1}.Build(w.ctx, inputs...)
+	w.check(err)
+	source, err := client.Split(w.ctx, object.Kind, object, object.Size)
+	w.check(err)
+	return source
+}
+
+// publishEmptyFiles is the quickest way to a large index, because each file counts as 4 KiB.
+func (w *world) publishEmptyFiles(count int) string {
+	inputs := make([]layer.Input, count)
+	for i := range inputs {
+		inputs[i] = layer.Input{Name: fmt.Sprintf("%05x", i), Whole: true}
+	}
+	return w.publishLayers(w.builtLayer(inputs...))
+}
+
+// layerWithTail returns a layer whose kind vouches for its tail, and whose other bytes are zeros.
+func layerWithTail(tail []byte, blocks, otherBytes int) client.Source {
+	sum := layer.SumOf(tail)
+	descriptor := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(sum[:], uint32(len(tail))), uint32(blocks))
+	return client.Bytes("files2:"+base64.RawURLEncoding.EncodeToString(descriptor), append(make([]byte, otherBytes), tail...))
+}
+
+// repeatingLayer follows docs/reference/layer-format.md. Its file "disk" is so many copies of 64 MiB
+// of blocks. Its index is valid, and its chunks and sums are corrupt.
+func repeatingLayer(blocksPerChunk, copies int) client.Source {
+	const blocks, sumSize, sumsPerPage, wholeFile, extentAt = 1 << 14, 16, 256, 1, 2
+	number := func(b []byte, n int) []byte { return binary.AppendUvarint(b, uint64(n)) }
+	chunks := blocks / blocksPerChunk
+	index := number(number(nil, 0), chunks)
+	for range chunks {
+		index = append(number(number(index, blocksPerChunk), 1), make([]byte, sumSize)...)
+	}
+	index = append(index, make([]byte, blocks/sumsPerPage*sumSize)...)
+	index = append(number(number(index, 1), len("disk")), "disk"...)
+	index = number(number(number(index, wholeFile), copies*blocks*page), copies)
+	index = append(index, bytes.Repeat(number(number(number(nil, 0), blocks<<2+extentAt), 0), copies)...)
+	tail := append(binary.BigEndian.AppendUint32(index, uint32(len(index))), "TMF2"...)
+	return layerWithTail(tail, blocks, chunks+blocks*sumSize)
+}
+
+func (h host) tryOpen(name, snapshot string) error {
+	_, err := h.OpenVolume(h.w.ctx, &api.OpenVolumeRequest{Name: name, Snapshot: snapshot})
+	return err
+}
+
+func (w *world) wantErrorSaying(err error, text string) {
+	w.Helper()
+	if err == nil || !strings.Contains(err.Error(), text) {
+		w.Errorf("got the error %v, and wanted one that says %q", err, text)
+	}
+}
+
+func (h host) wantPeakBelow(bytes uint64) {
+	h.w.Helper()
+	process, err := procfs.NewProc(int(h.Status().ServerPid))
+	h.w.check(err)
+	status, err := process.NewStatus()
+	h.w.check(err)
+	if status.VmHWM > bytes {
+		h.w.Errorf("the agent has taken %d MiB", status.VmHWM/mib)
+	}
+}
+
+// A stranger's snapshots may be refused, but never cost a running volume a read or a checkpoint.
+func TestOthersIndexesFailNothingOfARunningVolume(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.startHost("--max-memory", "256MiB")
+	disk := noise(mib)
+	path := h.Path("victim", "disk")
+	h.open("victim", w.push(files{"disk": disk}))
+	h.open("large", w.publishEmptyFiles(300))
+	for count := 1 << 12; count > 0; count /= 2 {
+		_ = h.tryOpen(fmt.Sprint("other-", count), w.publishEmptyFiles(count)) // it may be refused
+	}
+	h.awaitProblem("agent_indexes_full")
+
+	for round := range 3 {
+		w.writeAt(path, disk, noise(page), round*page)
+		w.wantSnapshot(h.checkpoint("victim"), files{"disk": disk})
+		h.checkpoint("large")
+		w.dropCachedPages(path)
+		w.wantFile(path, disk)
+		h.KillServer()
+	}
+	// The pool is as full as before the restart, and still takes a small snapshot.
+	w.wantErrorSaying(h.tryOpen("late", w.publishEmptyFiles(2000)), "--max-memory")
+	h.open("small", w.push(files{"disk": disk}))
+}
+
+// Each number in a snapshot meets a budget before it sets an allocation or a loop.
+func TestHostileSnapshotsAreRefusedWithinTheAgentsMemory(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.startHost("--max-memory", "256MiB")
+	h.create("neighbour", map[string]int64{"disk": page})
+	description := slices.Concat([]byte(`{"vmm":"qemu","cpu":{"features":[`), bytes.Repeat([]byte(`"",`), 22_000_000), []byte(`""]}}`))
+	size := int64(len(description))
+	for name, c := range map[string]struct {
+		layer   client.Source
+		refusal string
+	}{
+		"small chunks repeated": {repeatingLayer(1, 1<<17), "--max-memory"},
+		"large chunks repeated": {repeatingLayer(64, 1<<17), "--max-memory"},
+		"long index":            {layerWithTail(make([]byte, 192*mib), 0, 0), "--max-memory"},
+		"huge memory":           {w.builtLayer(layer.Input{Name: ".tidemark.captured", Whole: true}, layer.Input{Name: "memory", Size: 8 << 40, Whole: true}), "can be mapped"},
+		"long description": {w.builtLayer(
+			layer.Input{Name: vmm.DescriptionFile, Size: size, Data: bytes.NewReader(description), Extents: []layer.Extent{{Length: size}}, Whole: true},
+			layer.Input{Name: "memory", Size: mib, Whole: true}), "may have 65536"},
+	} {
+		snapshot := w.publishLayers(c.layer)
+		var opens sync.WaitGroup
+		for i := range 4 {
+			opens.Go(func() { w.wantErrorSaying(h.tryOpen(fmt.Sprint(name, i), snapshot), c.refusal) })
+		}
+		opens.Wait()
+		listed, err := h.ListVolumes(w.ctx, &api.ListVolumesRequest{})
+		w.check(err)
+		if len(listed.Volumes) != 1 {
+			t.Fatalf("%s: the host has the volumes %v", name, listed.Volumes)
+		}
+	}
+	h.wantPeakBelow(384 * mib)
+}
+
+// A full chain with a corrupt layer fails its own checkpoint, and keeps no memory from the others.
+func TestTheForcedMergeOfADamagedChainStopsNoOtherCheckpoint(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.startHost()
+	disk := make([]byte, mib)
+	h.create("bystander", map[string]int64{"disk": mib})
+	for _, copies := range []int{320, 16} { // a long merge, and a short one
+		name := fmt.Sprint("damaged-", copies)
+		h.open(name, w.publishLayers(append(slices.Repeat([]client.Source{repeatingLayer(64, 1)}, 59), repeatingLayer(64, copies))...))
+		_, _ = h.CheckpointVolume(w.within(time.Second), &api.CheckpointVolumeRequest{Name: name}) // its merge goes on
+
+		w.writeAt(h.Path("bystander", "disk"), disk, noise(page), 0)
+		saved, err := h.CheckpointVolume(w.within(30*time.Second), &api.CheckpointVolumeRequest{Name: "bystander"})
+		w.check(err)
+		w.wantSnapshot(saved.Snapshot.Id, files{"disk": disk})
+		_, err = h.CheckpointVolume(w.ctx, &api.CheckpointVolumeRequest{Name: name})
+		w.wantErrorSaying(err, layer.ErrCorrupt.Error())
+	}
+}
