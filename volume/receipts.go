@@ -18,6 +18,7 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/base/dirs"
 )
 
 // A receipt says that a checkpoint with a token has made a snapshot, so that the token makes no
@@ -131,8 +132,8 @@ func (v *Volume) receiptPath(token string) string {
 	return filepath.Join(v.m.disk.path(volumesDir, v.id), receiptsDir, hex.EncodeToString(sum[:16]))
 }
 
-// writeReceipt records the outcome of a token. It does not sync, because a volume takes no more
-// checkpoints after a reboot. The caller must hold the lock Volume.publishing.
+// writeReceipt records the outcome of a token. It syncs, because the volume's record is about to be
+// synced, and would then outlast a crash of the file system without its receipt. The caller must hold the lock Volume.publishing.
 func (v *Volume) writeReceipt(token string, sent *api.PublishRequest, snapshot *api.Snapshot) error {
 	if err := v.m.disk.fault("write a receipt"); err != nil {
 		return err
@@ -144,14 +145,14 @@ func (v *Volume) writeReceipt(token string, sent *api.PublishRequest, snapshot *
 		return err
 	}
 	path := v.receiptPath(token)
-	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+	if err := dirs.Make(filepath.Dir(path)); err != nil {
 		return err
 	}
 	if v.receiptsWritten%keptReceipts == 0 {
 		dropOldReceipts(filepath.Dir(path), time.Now())
 	}
 	v.receiptsWritten++
-	return replaceFile(path, text)
+	return dirs.WriteFile(path, text)
 }
 
 // dropOldReceipts ignores errors, since a receipt that stays does no harm.

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/lab/loopdisk"
 	"github.com/tidemark/tidemark/volume"
 )
 
@@ -40,4 +41,24 @@ func TestATokenWhoseSnapshotWasDeletedUnseenMakesNoOther(t *testing.T) {
 		}
 	}
 	expectSnapshot(t, r, publish(t, h, h.Volume("sandbox")), files{"disk": {1}})
+}
+
+// A volume that has just been checkpointed outlasts a crash of its file system, and so must its receipts.
+func TestATokenIsRememberedThroughACrashOfTheDisk(t *testing.T) {
+	t.Parallel()
+	loopdisk.Need(t)
+	image := loopdisk.Create(t, "64M")
+	h := newHostIn(t, startRepository(t, 1, 1), mountAt(t, image, t.TempDir()))
+	v := create(t, h, "sandbox", map[string]int64{"disk": 1})
+	o := volume.PublishOptions{Token: "once"}
+	checkpoint, err := v.Freeze()
+	must(t, err)
+	first, err := checkpoint.Publish(h.ctx(), o)
+	must(t, err)
+
+	h.replaceDisk(t, loopdisk.Copy(t, image))
+	repeated, err := h.Volume("sandbox").Published(h.ctx(), o)
+	if err != nil || repeated.GetId() != first.Id {
+		t.Fatalf("the token of %s gave %v and %v", first.Id, repeated, err)
+	}
 }

@@ -136,7 +136,7 @@ type Status struct {
 	// know, and Err then says how to find it. Head is the ID of its last layer.
 	Snapshot, Head string
 	Depth          int
-	// DirtyBytes have been written, and are in no checkpoint yet.
+	// DirtyBytes have been written, zeroed, cut off or removed since the last checkpoint.
 	DirtyBytes int64
 	// StoredBytes are those of the chain's layers. VisibleBytes is the part of them
 	// that can still be read, or 0 if nothing has been read since a restart.
@@ -169,7 +169,7 @@ func (v *Volume) Status() Status {
 	}
 	status.Err = cmp.Or(base.problem(), status.Err)
 	status.Unchecked = view.Unchecked()
-	status.DirtyBytes = view.WrittenBytes()
+	status.DirtyBytes = view.WrittenBytes() + view.DroppedBytes()
 	status.Head = base.head()
 	status.Depth = base.depth()
 	status.Layers = base.status()

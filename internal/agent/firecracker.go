@@ -12,7 +12,7 @@ import (
 )
 
 func (a *agent) firecrackers() firecracker.Capturer {
-	return firecracker.Capturer{Dir: filepath.Join(a.State, "firecracker"), FS: a.fs}
+	return firecracker.Capturer{Dir: filepath.Join(a.State, "firecracker"), FS: a.fs, Files: a.filesOf}
 }
 
 func (a *agent) captureFirecracker(ctx context.Context, v *volume.Volume, where *api.Firecracker, last bool) (captured, error) {

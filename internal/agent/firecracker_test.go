@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"net"
 	"net/http"
 	"os"
@@ -32,12 +33,13 @@ type fakeFirecracker struct {
 	duringCreate func()
 	afterSync    func()   // it runs before the reply
 	kinds        []string // of the snapshots so far
+	config       string   // the answer to GET /vm/config
 }
 
 func (w *world) startFirecracker(dir string, memory []byte) *fakeFirecracker {
 	f := &fakeFirecracker{
 		socket: filepath.Join(dir, "firecracker.sock"), version: "1.15.0", tracksPages: true,
-		state: "Running", memory: slices.Clone(memory), dirty: map[int]bool{},
+		state: "Running", memory: slices.Clone(memory), dirty: map[int]bool{}, config: "{}",
 	}
 	listener, err := net.Listen("unix", f.socket)
 	w.check(err)
@@ -90,6 +92,8 @@ func (f *fakeFirecracker) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		err = json.NewEncoder(w).Encode(map[string]any{"state": f.state, "vmm_version": f.version})
 	case "GET /machine-config":
 		err = json.NewEncoder(w).Encode(map[string]any{"track_dirty_pages": f.tracksPages})
+	case "GET /vm/config":
+		_, err = w.Write([]byte(f.config))
 	case "PATCH /vm":
 		f.state = strings.Replace(body["state"], "Resumed", "Running", 1)
 		err = nil
@@ -308,12 +312,47 @@ func TestAFailedCheckpointWithoutTheVMKeepsItsState(t *testing.T) {
 	w.wantSnapshot(h.checkpoint("vm"), content)
 }
 
+// A checkpoint without the VM copies the state onto itself, which must undo nobody's write.
+func TestKeepingTheStateUndoesNoWrite(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.startHost()
+	h.create("vm", map[string]int64{"memory": mib, "state": mib})
+	state, err := os.OpenFile(h.Path("vm", "state"), os.O_RDWR, 0)
+	w.check(err)
+	defer state.Close()
+	withoutVM := &api.CheckpointVolumeRequest{Name: "vm", Vmm: &api.CheckpointVolumeRequest_NoVm{NoVm: &api.NoVm{}}}
+	store := w.cluster.Stores()[0]
+	store.Freeze()
+	defer store.Thaw()
+	checkpoints := w.begin("the checkpoints", func() ([]byte, error) {
+		for range 20 {
+			ctx, cancel := context.WithTimeout(w.ctx, moment/5)
+			_, _ = h.CheckpointVolume(ctx, withoutVM) // it fails for want of the store
+			cancel()
+		}
+		return nil, nil
+	})
+	defer func() { w.check(checkpoints.await()) }()
+	want := make([]byte, mib)
+	got := make([]byte, mib)
+	for !checkpoints.isDone() {
+		for offset := 0; offset < mib; offset += page {
+			copy(want[offset:], noise(page))
+			_, err = state.WriteAt(want[offset:][:page], int64(offset))
+			w.check(err)
+		}
+		_, err = state.ReadAt(got, 0)
+		w.check(err)
+		w.wantBytes("the state", got, want)
+	}
+}
+
 // A Firecracker that boots begins with zeros, whatever the volume's memory file has. Its checkpoint
 // must have no page of an earlier VM.
 func TestABootedFirecrackerGetsNoMemoryOfAnEarlierVM(t *testing.T) {
 	w := newWorld(t, 1)
 	h := w.startHost()
-	bootAndSave := func(volume, firstKind string, pages ...int) {
+	bootAndSave := func(volume string, pages ...int) {
 		t.Helper()
 		dir, err := os.MkdirTemp(filepath.Dir(h.State), "fc")
 		w.check(err)
@@ -322,18 +361,18 @@ func TestABootedFirecrackerGetsNoMemoryOfAnEarlierVM(t *testing.T) {
 			f.run(pages...)
 			w.wantSnapshot(h.volume("checkpoint", volume, "--firecracker", f.socket), files{"memory": f.memory, "state": f.devices})
 		}
-		f.wantKinds(w, firstKind, "Diff")
+		f.wantKinds(w, "Full", "Diff")
 	}
 	h.create("first", map[string]int64{"memory": mib})
-	bootAndSave("first", "Diff", 1, 10, 11, 12)
+	bootAndSave("first", 1, 10, 11, 12)
 	h.KillServer()
-	bootAndSave("first", "Full", 1, 20, 21)
+	bootAndSave("first", 1, 20, 21)
 	h.open("second", h.volume("checkpoint", "first", "--no-vm"))
-	bootAndSave("second", "Full", 1, 2, 3)
+	bootAndSave("second", 1, 2, 3)
 
 	h.create("written", map[string]int64{"memory": mib})
 	w.writeAt(h.Path("written", "memory.diff"), make([]byte, mib), noise(mib), 0)
-	bootAndSave("written", "Full", 1, 2, 3)
+	bootAndSave("written", 1, 2, 3)
 }
 
 // If Firecracker's owner resumes the VM before the freeze, its disk may be newer than its memory.
@@ -347,6 +386,13 @@ func TestAFirecrackerThatIsResumedDuringItsCaptureIsRefused(t *testing.T) {
 	f.change(func() { f.afterSync = func() { w.writeAt(h.Path("vm", "disk"), disk, noise(page), 0) } })
 	h.wantRefusal(1, "disk was written after", "checkpoint", "vm", "--firecracker", f.socket)
 
+	// A guest changes its persistent memory through a shared mapping.
+	mapped := w.mapShared(h.Path("vm", "disk"))
+	copy(disk, noise(page))
+	stored := slices.Clone(disk)
+	f.change(func() { f.afterSync = func() { copy(mapped, stored) } })
+	h.wantRefusal(1, "disk was written after", "checkpoint", "vm", "--firecracker", f.socket)
+
 	// Firecracker itself may write to its log at that moment.
 	log := []byte("the snapshot is made")
 	f.run(3, 4)
@@ -357,4 +403,62 @@ func TestAFirecrackerThatIsResumedDuringItsCaptureIsRefused(t *testing.T) {
 	h.wantRefusal(2, "pause it", "checkpoint", "vm", "--firecracker", f.socket, "--last")
 	f.change(func() { f.state = "Paused" })
 	h.volume("checkpoint", "vm", "--firecracker", f.socket, "--last")
+}
+
+// Nothing shows whether a Firecracker has booted, or was loaded from a file outside the volume. In
+// the second case its first diff lacks all the pages that it was loaded with.
+func TestAFirecrackerThatWasLoadedElsewhereIsSavedWhole(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.startHost()
+	h.create("vm", map[string]int64{"memory": mib})
+	f := w.startFirecracker(filepath.Dir(h.State), noise(mib))
+	f.run(1, 2, 3)
+	w.wantSnapshot(h.volume("checkpoint", "vm", "--firecracker", f.socket), files{"memory": f.memory, "state": f.devices})
+}
+
+// What somebody else writes to memory.diff is not the VM's memory, so its checkpoint must not have it.
+func TestAFirecrackerGetsNoMemoryThatAnotherProcessWrote(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.startHost()
+	h.create("vm", map[string]int64{"memory": mib})
+	f := w.startFirecracker(filepath.Dir(h.State), make([]byte, mib))
+	checkpoint := func() {
+		t.Helper()
+		f.run(1, 2, 3)
+		w.wantSnapshot(h.volume("checkpoint", "vm", "--firecracker", f.socket), files{"memory": f.memory, "state": f.devices})
+	}
+	checkpoint()
+	w.writeAt(h.Path("vm", "memory.diff"), make([]byte, mib), noise(page), 100*page)
+	h.KillServer()
+	checkpoint()
+	h.KillServer()
+	checkpoint()
+	f.wantKinds(w, "Full", "Full", "Diff")
+}
+
+// A checkpoint must have every drive that the guest can write.
+func TestAFirecrackerWithADriveOutsideItsVolumeIsRefused(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.startHost()
+	h.create("vm", map[string]int64{"memory": mib, "root-drive": mib})
+	f := w.startFirecracker(filepath.Dir(h.State), make([]byte, mib))
+	outside := filepath.Join(t.TempDir(), "scratch-drive")
+	for _, path := range []string{h.Path("vm", "root-drive"), outside} {
+		drive, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
+		w.check(err)
+		defer drive.Close()
+	}
+	const root = `{"path_on_host": "root-drive", "is_read_only": false}`
+	configure := func(format string, readOnly bool) {
+		f.change(func() { f.config = fmt.Sprintf(format, root, outside, readOnly) })
+	}
+	for _, format := range []string{
+		`{"drives": [%s, {"path_on_host": %q, "is_read_only": %t}]}`,
+		`{"drives": [%s], "pmem": [{"path_on_host": %q, "read_only": %t}]}`,
+	} {
+		configure(format, false)
+		h.wantRefusal(1, "is not a file of the volume", "checkpoint", "vm", "--firecracker", f.socket)
+		configure(format, true)
+		h.volume("checkpoint", "vm", "--firecracker", f.socket)
+	}
 }

@@ -9,11 +9,15 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/lab/knownbug"
+	"github.com/tidemark/tidemark/lab/loopdisk"
 )
 
 // mapShared returns a writable, shared mapping of a whole file, which ends with the test.
@@ -217,4 +221,91 @@ func TestAServerThatWaitsToSyncAFileCanBeKilled(t *testing.T) {
 	w.check(write.await())
 	w.wantSnapshot(h.checkpoint("vm"), content)
 	w.wantSnapshot(saved, files{"disk": other})
+}
+
+// The kernel looks a name up without its directory's lock, so that can coincide with a removal. It
+// must not give the next file of that name the identity of an earlier one.
+func TestALookupDuringARemovalRevivesNoDescriptor(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.startHost()
+	h.create("vm", map[string]int64{"disk": page})
+	path := h.Path("vm", "disk")
+	old, err := os.OpenFile(path, os.O_WRONLY, 0)
+	w.check(err)
+	defer old.Close()
+	var done atomic.Bool
+	var lookups sync.WaitGroup
+	defer lookups.Wait()
+	defer done.Store(true)
+	for range 4 {
+		lookups.Go(func() {
+			for !done.Load() {
+				_ = unix.Access(path, unix.F_OK) // the file comes and goes
+			}
+		})
+	}
+	for range 500 {
+		w.check(os.Remove(path))
+		w.check(os.WriteFile(path, nil, 0o600))
+		_, err = old.WriteAt([]byte("meant for an old disk"), 0)
+		if err == nil {
+			t.Fatal("a write to a removed file has reached its successor")
+		}
+	}
+}
+
+// The note of a lost page must outlast a crash of the state directory's file system, which may well
+// leave the volume's own files whole.
+func TestALostPageIsRememberedThroughACrashOfTheDisk(t *testing.T) {
+	w := newWorld(t, 1)
+	loopdisk.Need(t)
+	h := w.newHost("--cache", t.TempDir())
+	w.check(os.MkdirAll(h.State, 0o700))
+	image := loopdisk.Create(t, "32M")
+	loopdisk.Mount(t, image, h.State)
+	t.Cleanup(func() {
+		h.KillAll()
+		_ = unix.Unmount(h.State, unix.MNT_DETACH) // the test may have failed between two mounts
+	})
+	h.start()
+	h.create("vm", map[string]int64{"disk": 8 * mib})
+	pages := w.mapShared(h.Path("vm", "disk"))
+	filler := filepath.Join(h.State, "filler")
+	w.wantError("filling the disk", os.WriteFile(filler, make([]byte, 32*mib), 0o600), unix.ENOSPC)
+	w.check(exec.Command("sync", "--file-system", h.State).Run())
+	copy(pages[4*mib:], noise(mib))
+	w.wantError("writing the pages back", unix.Msync(pages, unix.MS_SYNC), unix.ENOSPC)
+
+	crashed := loopdisk.Copy(t, image)
+	h.KillAll()
+	w.check(unix.Unmount(h.State, unix.MNT_DETACH))
+	loopdisk.Mount(t, crashed, h.State)
+	w.check(os.Remove(filler))
+	h.start()
+	_, err := h.CheckpointVolume(w.ctx, &api.CheckpointVolumeRequest{Name: "vm"})
+	if err == nil {
+		t.Fatal("a checkpoint that lacks the stores is confirmed")
+	}
+}
+
+// If the mount itself ends, a checkpoint must still not have a write without the stores before it.
+func TestACheckpointAfterTheEndOfTheMountIsNotTorn(t *testing.T) {
+	w := newWorld(t, 1)
+	bug := knownbug.Open(t, "dirty-pages")
+	h := w.startHost()
+	h.create("vm", map[string]int64{"disk": page, "log": page})
+	stored := noise(page)
+	copy(w.mapShared(h.Path("vm", "disk")), stored)
+	w.writeAt(h.Path("vm", "log"), make([]byte, page), []byte("the page is stored"), 0)
+	h.KillAll()
+	h.start()
+	resp, err := h.CheckpointVolume(w.ctx, &api.CheckpointVolumeRequest{Name: "vm"})
+	if err != nil {
+		return
+	}
+	disk, err := os.ReadFile(h.open("copy", resp.Snapshot.Id).Path + "/disk")
+	w.check(err)
+	if !slices.Equal(disk, stored) {
+		bug.Fatalf("the checkpoint's log says that a page was stored, and its disk lacks that page")
+	}
 }

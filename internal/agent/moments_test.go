@@ -1,7 +1,9 @@
 package agent_test
 
 import (
+	"context"
 	"fmt"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -151,6 +153,8 @@ func TestADiskWhoseWritesGoElsewhereIsRefused(t *testing.T) {
 	}
 	link := filepath.Join(elsewhere, "link")
 	w.check(os.Symlink("scratch", link))
+	namesake := filepath.Join(t.TempDir(), "disk")
+	w.check(os.Symlink(link, namesake))
 	w.check(os.Symlink(h.Path("linked", "second"), link+"-inside"))
 	for volume, c := range map[string]struct {
 		drive   string
@@ -160,6 +164,7 @@ func TestADiskWhoseWritesGoElsewhereIsRefused(t *testing.T) {
 		"scratch":   {"format=raw,file=" + elsewhere + "/scratch", true},
 		"same-name": {"format=raw,file=" + elsewhere + "/disk", true},
 		"link":      {"format=raw,file=" + link, true},
+		"namesake":  {"format=raw,file=" + namesake, true},
 		"read-only": {"format=raw,readonly=on,file=" + elsewhere + "/disk", false},
 		"linked":    {"format=raw,file=" + link + "-inside", false},
 		"backed":    {"format=qcow2,file=" + h.Path("backed", "overlay"), false},
@@ -177,4 +182,72 @@ func TestADiskWhoseWritesGoElsewhereIsRefused(t *testing.T) {
 		}
 		q.kill()
 	}
+}
+
+// A server that is killed during a pause leaves the VM to the next, which may have to wait for the
+// monitor. Until it has resumed the VM, that pause must not be taken for the owner's.
+func TestAnInterruptedPauseIsNotTakenForTheOwners(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.startHost()
+	h.needResend()
+	h.create("vm", map[string]int64{"memory": qemuMemory, "disk": mib})
+	q := h.startQEMU("vm")
+	for range 3 {
+		q.io(`slow "aio_write -q 0 4k"`) // the agent's stop waits a second for this
+		caller, leave := context.WithCancel(w.ctx)
+		periodic := w.begin("the checkpoint", func() ([]byte, error) {
+			_, err := h.CheckpointVolume(caller, &api.CheckpointVolumeRequest{Name: "vm", Vmm: &api.CheckpointVolumeRequest_Qemu{Qemu: &api.Qemu{Socket: q.events}}})
+			return nil, err
+		})
+		w.eventually("the pause begins", func() bool {
+			notes, _ := filepath.Glob(filepath.Join(h.State, "qemu", "paused-*"))
+			return len(notes) > 0 || periodic.isDone()
+		})
+		rival, err := net.Dial("unix", q.events) // it gets the monitor before the next server does
+		w.check(err)
+		leave()
+		h.KillServer()
+
+		w.eventually("the last checkpoint is taken", func() bool {
+			w.check(q.Run("stop", nil, nil))
+			_, err := h.CheckpointVolume(w.ctx, &api.CheckpointVolumeRequest{Name: "vm", Last: true})
+			if err != nil {
+				w.wantError("the last checkpoint", err, api.InvalidArgument)
+			}
+			return err == nil
+		})
+		w.check(rival.Close())
+		time.Sleep(moment)
+		status, err := q.Status()
+		w.check(err)
+		if status != "paused" {
+			t.Fatalf("after its last checkpoint, the VM is %s", status)
+		}
+		w.check(q.Run("cont", nil, nil))
+	}
+}
+
+// QEMU maps the memory as it was opened. Its checkpoint must have nothing that an earlier VM, or any
+// other process, has written to memory.diff.
+func TestQEMUGetsNoMemoryThatAnotherProcessWrote(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.startHost()
+	h.create("vm", map[string]int64{"memory": qemuMemory, "disk": mib})
+	f := w.startFirecracker(filepath.Dir(h.State), make([]byte, qemuMemory))
+	f.run(1000, 1001, 1002)
+	h.volume("checkpoint", "vm", "--firecracker", f.socket)
+	h.volume("checkpoint", "vm", "--no-vm")
+	q := h.startQEMU("vm")
+	wantItsMemory := func() {
+		t.Helper()
+		dir := t.TempDir()
+		w.run("restore", q.wantCheckpoint(h, "vm"), dir, "memory")
+		memory, err := os.ReadFile(dir + "/memory")
+		w.check(err)
+		w.wantBytes("the memory that the guest never touches", memory[2*mib:], make([]byte, qemuMemory-2*mib))
+	}
+	wantItsMemory()
+	w.writeAt(h.Path("vm", "memory.diff"), make([]byte, qemuMemory), noise(page), 8*mib)
+	h.KillServer()
+	wantItsMemory()
 }

@@ -29,7 +29,7 @@ func (a *agent) captureWithoutVM(ctx context.Context, v *volume.Volume) (capture
 	}
 	// What is removed from a checkpoint leaves the volume too, unless it has been written since the
 	// freeze. So we write the files again, with the bytes that they have.
-	sum, err := readVMFiles(ctx, v, true)
+	sum, err := a.readVMFiles(ctx, v, true)
 	for _, name := range vmFiles {
 		if err == nil {
 			err = checkpoint.RemoveFile(name)
@@ -50,7 +50,7 @@ func (a *agent) dropVM(ctx context.Context, v *volume.Volume, leftOut stateSum) 
 		return err
 	}
 	defer unlock()
-	sum, err := readVMFiles(ctx, v, false)
+	sum, err := a.readVMFiles(ctx, v, false)
 	if err != nil || sum != leftOut {
 		return err
 	}
@@ -58,15 +58,13 @@ func (a *agent) dropVM(ctx context.Context, v *volume.Volume, leftOut stateSum) 
 }
 
 // readVMFiles hashes a volume's vmFiles. With rewrite, it also writes back all that it reads.
-func readVMFiles(ctx context.Context, v *volume.Volume, rewrite bool) (stateSum, error) {
+func (a *agent) readVMFiles(ctx context.Context, v *volume.Volume, rewrite bool) (stateSum, error) {
 	hash := sha256.New()
 	for _, name := range vmFiles {
-		file := v.File(name)
-		if file == nil {
-			continue
-		}
-		fmt.Fprintln(hash, name, file.Size())
-		err := readThrough(ctx, file, hash, rewrite)
+		err := a.fs.Exclusively(v, name, func(file *volume.File) error {
+			fmt.Fprintln(hash, name, file.Size())
+			return readThrough(ctx, file, hash, rewrite)
+		})
 		if err != nil {
 			return stateSum{}, fmt.Errorf("keeping %s until the checkpoint is durable: %w", name, err)
 		}

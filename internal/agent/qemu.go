@@ -165,6 +165,10 @@ func (a *agent) captureQEMU(ctx context.Context, v *volume.Volume, socket string
 	if a.device == 0 {
 		return captured{}, fmt.Errorf("%s is not mounted", a.Mount)
 	}
+	err := a.takeMemoryForQEMU(v)
+	if err != nil {
+		return captured{}, err
+	}
 	watch, err := a.fs.Watch(v)
 	if err != nil {
 		return captured{}, err
@@ -176,6 +180,19 @@ func (a *agent) captureQEMU(ctx context.Context, v *volume.Volume, socket string
 		return captured{}, fmt.Errorf("%w; --no-vm saves the disks without the VM", err)
 	}
 	return captured{checkpoint: checkpoint, stats: stats}, err
+}
+
+// takeMemoryForQEMU makes sure that a capture replaces whatever others have written to the memory diff.
+// QEMU never sees those pages.
+func (a *agent) takeMemoryForQEMU(v *volume.Volume) error {
+	writer := a.fs.MemoryWriter(v)
+	if writer != "" && writer != vmm.QEMU {
+		err := vmm.ForgetCaptured(v)
+		if err != nil {
+			return err
+		}
+	}
+	return a.fs.SetMemoryWriter(v, vmm.QEMU)
 }
 
 // filesOf returns the device and inode numbers by which a volume's files can be recognised in

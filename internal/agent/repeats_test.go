@@ -124,3 +124,24 @@ func TestACallForAClosedVolumeReachesNoOther(t *testing.T) {
 	_, err = h.OpenVolume(w.ctx, &api.OpenVolumeRequest{Name: "fork", ForkOf: "slot", ForkOfId: id})
 	w.wantError("a fork", err, api.NotFound)
 }
+
+// An earlier SDK sends no token with an open, and repeats the call after a lost reply.
+func TestAnOpenWithNoTokenIsStillSafeToRepeat(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.startHost()
+	earlierSDK := h.AgentServiceClient
+	content := files{"disk": noise(mib)}
+	open := &api.OpenVolumeRequest{Name: "vm", Snapshot: w.push(content)}
+	first, err := earlierSDK.OpenVolume(w.ctx, open)
+	w.check(err)
+	w.writeAt(h.Path("vm", "disk"), content["disk"], noise(page), 0)
+	h.KillServer()
+	second, err := earlierSDK.OpenVolume(w.ctx, open)
+	w.check(err)
+	if second.Volume.Id != first.Volume.Id {
+		t.Fatal("a repeated open made another volume")
+	}
+	w.wantFile(h.Path("vm", "disk"), content["disk"])
+	_, err = h.OpenVolume(w.ctx, open)
+	w.wantError("a new open, which has a token", err, api.AlreadyExists)
+}

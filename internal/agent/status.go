@@ -178,7 +178,7 @@ var (
 	fetchedMetric  = prometheus.NewDesc("tidemark_agent_fetched_bytes_total", "Bytes that were asked of the store.", nil, nil)
 	wrongMetric    = prometheus.NewDesc("tidemark_agent_wrong_reads_total", "Reads from the cache or the store that failed their check, and were made again.", nil, nil)
 	volumesMetric  = prometheus.NewDesc("tidemark_agent_volumes", "The volumes that are open.", nil, nil)
-	dirtyMetric    = prometheus.NewDesc("tidemark_agent_dirty_bytes", "Bytes that were written to volumes, and are in no checkpoint yet.", nil, nil)
+	dirtyMetric    = prometheus.NewDesc("tidemark_agent_dirty_bytes", "Bytes of volumes that were changed since their last checkpoints.", nil, nil)
 )
 
 func (a *agent) metricsHandler() http.Handler {

@@ -3,7 +3,7 @@
 - **Bugs:** A10
 - **Status:** fixed
 - **Tests:** `TestABootedFirecrackerGetsNoMemoryOfAnEarlierVM`, `TestFirecracker` in `internal/agent`
-- **Cost:** The first checkpoint of a VM that boots on used memory is a full snapshot, and so is the one after an interrupted capture or an upgrade; that pauses the VM for longer.
+- **Cost:** The first checkpoint of a VM that boots is a full snapshot, and so is the one after an interrupted capture or an upgrade; that pauses the VM for longer.
 
 ## How it showed
 
@@ -15,8 +15,12 @@ The agent laid every diff on whatever the memory file had, but a VM that boots b
 
 ## How it was fixed
 
-A note names the process whose last snapshot the volume has. The agent takes a diff only from that process, or as the first snapshot of a VM that began with the volume's unchanged memory. Otherwise it takes a full snapshot. The note is emptied before each snapshot, and written once that has arrived.
+A note names the process whose last snapshot the volume has. The agent takes a diff only from that process, or as the first snapshot of a VM that maps the volume's unchanged memory. Otherwise it takes a full snapshot. The note is cleared before each snapshot, and written once that has arrived.
 
 ## What is left
 
 This was run only against the stand-in for Firecracker.
+
+## Review
+
+A second engineer loaded a Firecracker from outside its volume, wrote to `memory.diff` between two checkpoints, and booted QEMU after a Firecracker. All three gave [a checkpoint with the wrong memory](a-capture-trusted-memory-that-was-not-its-vms.md), and are fixed.

@@ -17,3 +17,7 @@ Only `CloseVolume` could name a volume by its ID. Checkpoints, extensions and fo
 
 All of them take the ID now, and go through `findVolume`, which answers `not_found` if the name belongs to another volume. The `Volume` objects of the SDKs always send it.
 The Go client, and so `volume close`, looks the ID up before a close, because it repeats the call by itself.
+
+## Review
+
+A second engineer read the agent and the three SDKs, and ran nothing new. The `Volume` objects always send the ID. A checkpoint or an extension by name alone, as from the command line, still reaches whichever volume has that name.

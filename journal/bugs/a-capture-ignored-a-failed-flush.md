@@ -16,3 +16,7 @@ QEMU keeps qcow2's tables in its own memory. Neither `stop` nor `xen-save-device
 ## How it was fixed
 
 The file system counts each volume's failed requests. A capture of QEMU or of Firecracker is refused if the count changes between its start and its freeze. Saving the devices flushes again, so the next capture has the tables.
+
+## Review
+
+A second engineer read which failures are counted, and found none that a living VMM could miss. No new case was run.

@@ -2,8 +2,8 @@
 
 - **Bugs:** A22
 - **Status:** fixed
-- **Tests:** `TestADiskWhoseWritesGoElsewhereIsRefused` in `internal/agent`
-- **Cost:** A QEMU with a writable disk outside its volume, even a scratch disk, can be checkpointed only with `--no-vm`.
+- **Tests:** `TestADiskWhoseWritesGoElsewhereIsRefused`, `TestAFirecrackerWithADriveOutsideItsVolumeIsRefused` in `internal/agent`, `TestADiskOutsideDoesNotPassForItsNamesake` in `internal/agent/vmm`
+- **Cost:** A VM with a writable disk outside its volume, even a scratch disk, can be checkpointed only with `--no-vm`.
 
 ## How it showed
 
@@ -15,8 +15,12 @@ The agent was content if QEMU had any file of the volume open.
 
 ## How it was fixed
 
-It asks QEMU for its block nodes. Each writable node that stores data must be a file, and must match one of QEMU's descriptors of the volume.
+It asks QEMU for its block nodes. Each writable node that stores data must be a file, and must match one of QEMU's descriptors of the volume that no other node has matched. Firecracker's drives, from `GET /vm/config`, are checked in the same way.
 
 ## What is left
 
-Firecracker's drives are not checked one by one. It is refused only if all its open files in the mount are another volume's.
+A Firecracker's drives are not checked if its process is hidden from the agent, or if it refuses that call, which was run only against the stand-in. A link to a file outside the volume still passes if the VMM has a file of the volume open for reading and writing that is none of its disks.
+
+## Review
+
+A second engineer gave QEMU a link called `disk` that led outside the volume, and gave Firecracker a drive outside it. Both checkpoints were confirmed, and both are now refused.

@@ -2,7 +2,7 @@
 
 - **Bugs:** A13
 - **Status:** fixed
-- **Tests:** `TestAFailedCheckpointWithoutTheVMKeepsItsState` in `internal/agent`
+- **Tests:** `TestKeepingTheStateUndoesNoWrite`, `TestAFailedCheckpointWithoutTheVMKeepsItsState` in `internal/agent`
 - **Cost:** `--no-vm` reads and copies `state` first, and refuses one of more than 256 MiB.
 
 ## How it showed
@@ -16,3 +16,7 @@ Removing a file from a checkpoint removes it from the volume too, and that was d
 ## How it was fixed
 
 The agent first writes the file again, after the freeze, so the volume keeps it whatever fails. Once the snapshot is durable it removes the file, unless it has changed meanwhile.
+
+## Review
+
+A second engineer wrote to `state` while such checkpoints failed. Writing the file again undid some of those writes, which was a new bug. Other changes to the file now wait for the copy.

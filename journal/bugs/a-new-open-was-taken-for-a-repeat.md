@@ -2,7 +2,7 @@
 
 - **Bugs:** R9
 - **Status:** fixed
-- **Tests:** `TestANewOpenIsNotTakenForARepeat` in `internal/agent`, `TestAVolumeObjectStandsForOneVolume` in `test/sdk`
+- **Tests:** `TestANewOpenIsNotTakenForARepeat`, `TestAnOpenWithNoTokenIsStillSafeToRepeat` in `internal/agent`, `TestAVolumeObjectStandsForOneVolume` in `test/sdk`
 - **Cost:** Running `volume open` or `volume create` twice now fails with `already_exists`, unless both runs have the same `--token`.
 
 ## How it showed
@@ -20,3 +20,7 @@ The agent recognised a repeat by comparing the requests' fields, and two calls c
 ## What is left
 
 A caller that sends no token, such as an older SDK, is still answered by its fields alone. Refusing it would fail its honest repeats.
+
+## Review
+
+A second engineer found that no test repeated an open without a token any more, and added one across a kill of the server. It passed, and a new open with a token was refused.

@@ -2,8 +2,8 @@
 
 - **Bugs:** A8, A23, F1
 - **Status:** fixed
-- **Tests:** `TestARepeatedTokenDoesNotConfirmADeletedSnapshot`, `TestALateRepeatMakesNoSecondSnapshot` and `TestRepeatsAreAnsweredAfterAMergeWhereHostsNeedGrants` in `internal/agent`, `TestATokenWhoseSnapshotWasDeletedUnseenMakesNoOther` in `volume`
-- **Cost:** A repeat now needs the catalog, and each checkpoint leaves a small file on the host for a day.
+- **Tests:** `TestARepeatedTokenDoesNotConfirmADeletedSnapshot`, `TestALateRepeatMakesNoSecondSnapshot` and `TestRepeatsAreAnsweredAfterAMergeWhereHostsNeedGrants` in `internal/agent`, `TestATokenWhoseSnapshotWasDeletedUnseenMakesNoOther` and `TestATokenIsRememberedThroughACrashOfTheDisk` in `volume`
+- **Cost:** A repeat now needs the catalog, and each checkpoint syncs a small file, which stays on the host for a day.
 
 ## How it showed
 
@@ -24,3 +24,7 @@ A repeat that states other labels, another namespace or another lifetime gets `t
 ## What is left
 
 A token is used up only by a snapshot. If its checkpoint failed for good, as over a quota, a repeat takes a new checkpoint.
+
+## Review
+
+A second engineer crashed the state directory's file system just after a checkpoint. The volume outlasted that and its receipt did not, so the repeat failed for good. Receipts are now synced.

@@ -20,3 +20,7 @@ Any file beside a snapshot's memory may be a state, so the caller must say what 
 ## What is left
 
 The agent cannot know of a state that is kept outside the volume. `--no-vm` drops only the file called `state`.
+
+## Review
+
+A second engineer only read this fix. It does not apply to a volume that was created empty, or opened with `--memory ""`, where a state of another name is still taken for an ordinary file.

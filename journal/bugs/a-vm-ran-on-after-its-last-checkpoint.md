@@ -2,7 +2,7 @@
 
 - **Bugs:** A17
 - **Status:** fixed
-- **Tests:** `TestAVMDoesNotRunAfterItsLastCheckpoint`, `TestAFirecrackerThatIsResumedDuringItsCaptureIsRefused` in `internal/agent`
+- **Tests:** `TestAnInterruptedPauseIsNotTakenForTheOwners`, `TestAVMDoesNotRunAfterItsLastCheckpoint`, `TestAFirecrackerThatIsResumedDuringItsCaptureIsRefused` in `internal/agent`
 - **Cost:** `--last` is refused for a VM that is running.
 
 ## How it showed
@@ -16,3 +16,7 @@ QEMU gives no sign of a `stop` for a VM that is stopped already.
 ## How it was fixed
 
 A last checkpoint is refused unless the VM is paused, for both VMMs, so the owner learns that it must pause the VM again.
+
+## Review
+
+A second engineer killed the server during a pause, and kept the next one from QEMU's monitor. The last checkpoint took that pause for the owner's, and the VM was resumed afterwards. A capture now ends such a pause first, as it always did for Firecracker.

@@ -2,7 +2,7 @@
 
 - **Bugs:** A2, A24
 - **Status:** fixed
-- **Tests:** `TestACheckpointHasTheStoresOfASharedMapping`, `TestACaptureHasTheStoresOfASharedMapping`, `TestABusyMappingTearsNoCheckpoint`, `TestAMappedPageThatCouldNotBeWrittenFailsLaterCheckpoints`, `TestAServerThatWaitsToSyncAFileCanBeKilled` in `internal/agent`
+- **Tests:** `TestALostPageIsRememberedThroughACrashOfTheDisk`, `TestACheckpointHasTheStoresOfASharedMapping`, `TestACaptureHasTheStoresOfASharedMapping`, `TestABusyMappingTearsNoCheckpoint`, `TestAMappedPageThatCouldNotBeWrittenFailsLaterCheckpoints`, `TestAServerThatWaitsToSyncAFileCanBeKilled` in `internal/agent`
 - **Cost:** A checkpoint, and so a VM's pause, takes two `fsync` calls for each file that was opened with `O_RDWR`, waits for the buffered writes to them that are under way, and is refused while a process stores without a break.
 
 ## How it showed
@@ -23,4 +23,8 @@ A failed writeback is recorded in the state directory before the kernel gets the
 
 ## What is left
 
-If the mount itself ends, because both of the agent's processes are killed without systemd, the kernel drops its dirty pages and the next agent cannot know of them.
+If the mount itself ends, because both of the agent's processes are killed without systemd, the kernel drops its dirty pages and the next agent cannot know of them. That is [an open bug](dirty-pages-die-with-the-mount.md).
+
+## Review
+
+A second engineer crashed the state directory's file system after a failed writeback. The note of the loss was gone and the checkpoint was confirmed, so that note is now synced. From reading, a truncation or a removal was counted before it was made, so a freeze between the two could miss a store; it is now counted afterwards, and no test reaches that instant.

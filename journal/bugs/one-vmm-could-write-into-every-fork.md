@@ -22,3 +22,7 @@ A descriptor from before an upgrade cannot be taken back. While one is open, the
 ## What is left
 
 The earlier release did not record how a file was opened, so the problem is reported for read-only descriptors from before the upgrade too. Only QEMU 7.2 was run.
+
+## Review
+
+A second engineer read every request that can reach a memory file, and the opener, and found no way to change the shared pages. The two replaced tests are stricter than the old ones.

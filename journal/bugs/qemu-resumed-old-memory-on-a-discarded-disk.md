@@ -2,7 +2,7 @@
 
 - **Bugs:** A14
 - **Status:** fixed
-- **Tests:** `TestQEMUIsNotResumedAgainAfterAnyChange` in `internal/agent`
+- **Tests:** `TestQEMUIsNotResumedAgainAfterAnyChange` in `internal/agent`, `TestUnsavedBytesIncludeHolesTruncationsAndRemovals` in `volume`
 - **Cost:** None.
 
 ## How it showed
@@ -19,4 +19,8 @@ It asks whether any generation of the overlay has a change.
 
 ## What is left
 
-The unsaved bytes in `volume list` still count only bytes that were written.
+Nothing refuses a second load of a Firecracker on a volume that has changed, because the agent has no part in that call.
+
+## Review
+
+A second engineer read the check, and found no change that it misses. `volume list` still showed no unsaved bytes for such a volume, so it now counts the bytes that were zeroed, cut off or removed.

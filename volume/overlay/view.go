@@ -205,3 +205,19 @@ func (v *View) WrittenBytes() int64 {
 	}
 	return total
 }
+
+// DroppedBytes returns how many bytes of the base's files have been zeroed, cut off or removed.
+func (v *View) DroppedBytes() int64 {
+	var total int64
+	sizes := v.Sizes()
+	for name, inBase := range v.base.Sizes() {
+		kept := min(sizes[name], inBase)
+		total += inBase - kept
+		for piece := range v.Pieces(name, 0, kept) {
+			if piece.Kind == Zeros {
+				total += piece.To - piece.From
+			}
+		}
+	}
+	return total
+}

@@ -4,15 +4,21 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/tidemark/tidemark/internal/agent/vmm"
 )
 
 const maxReplyBytes = 1 << 20
+
+// errRefused marks a call that Firecracker has answered with an error.
+var errRefused = errors.New("refused by Firecracker")
 
 // A process is a Firecracker, reached through its API socket.
 type process struct{ socket string }
@@ -68,7 +74,7 @@ func (p process) call(ctx context.Context, method, path string, body map[string]
 		return fmt.Errorf("calling Firecracker: %w", err)
 	}
 	if resp.StatusCode/100 != 2 {
-		return fmt.Errorf("%s %s was refused by Firecracker: %q", method, path, reply)
+		return fmt.Errorf("%s %s was %w: %q", method, path, errRefused, reply)
 	}
 	if result == nil {
 		return nil
@@ -110,4 +116,30 @@ func (p process) inspect(ctx context.Context) (instance, error) {
 		err = fmt.Errorf("this Firecracker was started without track_dirty_pages, so its diffs would have every page that is in memory")
 	}
 	return info, err
+}
+
+// drives returns the VM's drives and its persistent memory, or nothing if Firecracker will not say.
+func (p process) drives(ctx context.Context) ([]vmm.Drive, error) {
+	var config struct {
+		Drives []struct {
+			Path     string `json:"path_on_host"`
+			ReadOnly bool   `json:"is_read_only"`
+		} `json:"drives"`
+		Pmem []struct {
+			Path     string `json:"path_on_host"`
+			ReadOnly bool   `json:"read_only"`
+		} `json:"pmem"`
+	}
+	err := p.call(ctx, http.MethodGet, "/vm/config", nil, &config)
+	if errors.Is(err, errRefused) {
+		return nil, nil
+	}
+	var drives []vmm.Drive
+	for _, drive := range config.Drives {
+		drives = append(drives, vmm.Drive(drive))
+	}
+	for _, drive := range config.Pmem {
+		drives = append(drives, vmm.Drive(drive))
+	}
+	return drives, err
 }

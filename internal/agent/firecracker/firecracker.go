@@ -34,6 +34,8 @@ type Capturer struct {
 	// VM outlives the machine.
 	Dir string
 	FS  *volumefs.FS
+	// Files says how to recognise a volume's files in another process.
+	Files func(*volume.Volume) vmm.Files
 }
 
 // A Capture is a VM at one instant. Its Checkpoint must be published or discarded.
@@ -73,6 +75,14 @@ func (c Capturer) Capture(ctx context.Context, v *volume.Volume, socket, directo
 	if open := c.FS.VolumesOpenIn(pid); len(open) > 0 && !open[v] {
 		return Capture{}, fmt.Errorf("the Firecracker at %s has its drives in another volume than %s", socket, v.Name())
 	}
+	drives, err := p.drives(ctx)
+	if err != nil {
+		return Capture{}, err
+	}
+	err = vmm.CheckDrives(pid, c.Files(v), drives)
+	if err != nil {
+		return Capture{}, err
+	}
 	capture := Capture{PID: pid, Version: info.Version}
 	if info.State == "Paused" {
 		capture.Checkpoint, err = c.snapshot(ctx, v, p, pid, directory)
@@ -107,17 +117,21 @@ func (c Capturer) snapshot(ctx context.Context, v *volume.Volume, p process, pid
 	if err != nil {
 		return nil, err
 	}
+	watch, err := c.FS.Watch(v)
+	if err != nil {
+		return nil, err
+	}
+	err = watch.WriteBack(ctx)
+	if err != nil {
+		return nil, err
+	}
 	kind := "Diff"
 	if !c.diffFits(v, pid, identity) {
 		kind = "Full"
 	}
 	// A snapshot clears Firecracker's record of dirty pages. Unless we see all of this one arrive,
 	// only a full one can follow it.
-	err = c.setOwner(v, "")
-	if err != nil {
-		return nil, err
-	}
-	watch, err := c.FS.Watch(v)
+	err = c.FS.SetMemoryWriter(v, volumefs.UnknownWriter)
 	if err != nil {
 		return nil, err
 	}
@@ -135,7 +149,7 @@ func (c Capturer) snapshot(ctx context.Context, v *volume.Volume, p process, pid
 	if !watch.DiffSynced() {
 		return nil, fmt.Errorf("the snapshot went to %s, which for this Firecracker is not volume %s; the next checkpoint will read all memory", directory, v.Name())
 	}
-	_ = c.setOwner(v, identity) // if this fails, the next snapshot is full
+	c.noteArrival(v, identity)
 	checkpoint, err := watch.Freeze(ctx)
 	if err != nil {
 		return nil, err
@@ -176,5 +190,5 @@ func (c Capturer) ResumeInterrupted(v *volume.Volume) error {
 func (c Capturer) Forget(v *volume.Volume) {
 	// No later volume has its ID, so a note that stays does no harm.
 	_ = os.Remove(c.pausedNote(v))
-	_ = os.Remove(c.ownerNote(v))
+	_ = os.Remove(c.lostNote(v))
 }

@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"hash/crc32"
+	"io/fs"
 
 	"github.com/tidemark/tidemark/volume"
 )
@@ -46,10 +48,21 @@ func readCaptured(ctx context.Context, v *volume.Volume) (pageSet, error) {
 	case intact && len(pages) == len(set):
 		return pages, nil
 	default:
-		// The agent was killed while it wrote the list. Capturing every page is slow, but correct.
+		// The list was forgotten, or the agent was killed while it wrote it. Capturing every page is
+		// slow, but correct.
 		set.add(0, image.Size())
 		return set, nil
 	}
+}
+
+// ForgetCaptured makes the next capture of a QEMU record every page. That is necessary once anybody
+// else has written to the volume's memory.
+func ForgetCaptured(v *volume.Volume) error {
+	_, err := v.CreateFile(capturedFile)
+	if errors.Is(err, fs.ErrExist) {
+		return v.File(capturedFile).Truncate(0)
+	}
+	return err
 }
 
 func writeCaptured(checkpoint *volume.Checkpoint, image *volume.Image, set pageSet) error {

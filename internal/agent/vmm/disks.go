@@ -1,6 +1,7 @@
 package vmm
 
 import (
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -99,6 +100,34 @@ func checkDisks(monitor *qmp.Monitor, pid int, files Files) error {
 	return nil
 }
 
+// A Drive is a file that a VMM has been told to use as a disk.
+type Drive struct {
+	Path     string
+	ReadOnly bool
+}
+
+// CheckDrives is checkDisks for a VMM that lists its drives by their paths. It accepts those of a
+// process that is hidden from the agent.
+func CheckDrives(pid int, files Files, drives []Drive) error {
+	open, err := openFiles(pid, files)
+	if files.Device == 0 || errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	var nodes []blockNode
+	for _, drive := range drives {
+		nodes = append(nodes, blockNode{Driver: "file", File: drive.Path, ReadOnly: drive.ReadOnly})
+	}
+	outside := findOutside(nodes, open)
+	if outside != nil {
+		return fmt.Errorf("the VM can write to %q, which is not a file of the volume, so a checkpoint would lack those writes; "+
+			"keep that drive in the volume, or make it read-only", outside.File)
+	}
+	return nil
+}
+
 // findOutside returns a writable node that keeps its data outside the volume, or nil.
 //
 // It matches nodes to descriptors by name. A node's path means nothing to us, because QEMU may have
@@ -116,14 +145,38 @@ func findOutside(nodes []blockNode, open []openFile) *blockNode {
 		delete(unnamed, filepath.Base(node.File))
 	}
 	spare := len(unnamed)
-	for _, node := range nodes {
-		if node.ReadOnly || slices.Contains(storingNothing, node.Driver) {
-			continue
-		}
+
+	// Each node has a descriptor of its own, so a link to another file cannot pass for its namesake.
+	// QEMU keeps a writable disk open only for reading while no device uses it.
+	open = slices.Clone(open)
+	claim := func(node blockNode, inVolume bool) bool {
 		name := filepath.Base(node.File)
-		// QEMU keeps a writable disk open only for reading while no device uses it.
-		isInside := slices.ContainsFunc(open, func(f openFile) bool { return f.name == name && f.inVolume })
-		isOutside := slices.ContainsFunc(open, func(f openFile) bool { return f.name == name && !f.inVolume && (f.readWrite || !isInside) })
+		i := slices.IndexFunc(open, func(f openFile) bool {
+			return f.name == name && f.inVolume == inVolume && !(node.ReadOnly && f.readWrite)
+		})
+		if i >= 0 {
+			open = slices.Delete(open, i, i+1)
+		}
+		return i >= 0
+	}
+	var writable []blockNode
+	for _, node := range nodes {
+		switch {
+		case slices.Contains(storingNothing, node.Driver):
+		case node.ReadOnly:
+			claimed := claim(node, false)
+			if !claimed {
+				claim(node, true)
+			}
+		default:
+			writable = append(writable, node)
+		}
+	}
+	for _, node := range writable {
+		isInside := claim(node, true)
+		isOutside := slices.ContainsFunc(open, func(f openFile) bool {
+			return f.name == filepath.Base(node.File) && !f.inVolume && (f.readWrite || !isInside)
+		})
 		switch {
 		case node.Driver != "file" || isOutside:
 			return &node

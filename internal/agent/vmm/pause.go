@@ -36,23 +36,49 @@ func startTime(pid int) (uint64, error) {
 	return stat.Starttime, err
 }
 
-func writePauseNote(dir, socket string, pid int) (path string, err error) {
-	note := pauseNote{QMP: socket, PID: pid}
-	note.StartTime, err = startTime(pid)
+func newPauseNote(socket string, pid int) (pauseNote, error) {
+	started, err := startTime(pid)
+	return pauseNote{QMP: socket, PID: pid, StartTime: started}, err
+}
+
+func (n pauseNote) pathIn(dir string) string {
+	return filepath.Join(dir, fmt.Sprintf("paused-%d-%d", n.PID, n.StartTime))
+}
+
+func (n pauseNote) write(path string) error {
+	text, err := json.Marshal(n)
 	if err != nil {
-		return "", err
+		return err
 	}
-	text, err := json.Marshal(note)
+	return os.WriteFile(path, text, 0o600)
+}
+
+// endPause resumes a VM and removes its pauseNote, if it still has one.
+func endPause(monitor *qmp.Monitor, notePath string) error {
+	_, err := os.Lstat(notePath)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	err = monitor.Run("cont", nil, nil)
 	if err != nil {
-		return "", err
+		return err
 	}
-	path = filepath.Join(dir, fmt.Sprintf("paused-%d-%d", pid, note.StartTime))
-	return path, os.WriteFile(path, text, 0o600)
+	return os.RemoveAll(notePath) // whoever has another monitor may have removed it
 }
 
 // whileStopped pauses the VM, calls capture, and resumes the VM even if capture fails. A VM that
 // somebody else has paused stays paused. It returns how long the VM was paused.
 func whileStopped(monitor *qmp.Monitor, pid int, o QEMUOptions, capture func() error) (pause time.Duration, err error) {
+	note, err := newPauseNote(o.QMP, pid)
+	if err != nil {
+		return 0, err
+	}
+	notePath := note.pathIn(o.WorkDir)
+	// A pause that an earlier server has left is about to end, so it must not pass for the owner's.
+	err = endPause(monitor, notePath)
+	if err != nil {
+		return 0, err
+	}
 	status, err := monitor.Status()
 	if err != nil {
 		return 0, err
@@ -66,7 +92,7 @@ func whileStopped(monitor *qmp.Monitor, pid int, o QEMUOptions, capture func() e
 	if o.Last {
 		return 0, ErrNotPaused
 	}
-	note, err := writePauseNote(o.WorkDir, o.QMP, pid)
+	err = note.write(notePath)
 	if err != nil {
 		return 0, err
 	}
@@ -76,7 +102,7 @@ func whileStopped(monitor *qmp.Monitor, pid int, o QEMUOptions, capture func() e
 		resumeErr := monitor.Run("cont", nil, nil)
 		pause = time.Since(start)
 		if resumeErr == nil {
-			resumeErr = os.Remove(note)
+			resumeErr = os.RemoveAll(notePath)
 		}
 		err = errors.Join(err, resumeErr)
 	}()
@@ -159,10 +185,5 @@ func (i Interruption) Resume(ctx context.Context) error {
 	}
 	defer monitor.Close()
 	defer context.AfterFunc(ctx, monitor.Close)()
-	err = monitor.Run("cont", nil, nil)
-	if err != nil {
-		return err
-	}
-	// A capture that had the monitor before us may have removed the note.
-	return os.RemoveAll(i.path)
+	return endPause(monitor, i.path) // a capture that had the monitor before us may have ended it
 }

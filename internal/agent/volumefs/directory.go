@@ -82,11 +82,10 @@ func (fs *FS) child(parent uint64, name string) any {
 			name = memory
 		}
 	}
-	content := d.volume.File(name)
-	if content == nil {
-		return nil
+	if f := fs.fileNode(d, name); f != nil {
+		return f
 	}
-	return fs.fileNode(d, content)
+	return nil
 }
 
 // names lists a directory, in order.
@@ -257,21 +256,24 @@ func (fs *FS) Unlink(_ <-chan struct{}, header *fuse.InHeader, name string) fuse
 // RemoveFile removes a file of a volume, if it exists, as a process would through the mount.
 func (fs *FS) RemoveFile(v *volume.Volume, name string) error {
 	d := fs.directoryOf(v)
-	content := v.File(name)
-	if d == nil || content == nil {
+	if d == nil {
 		return nil
 	}
-	return fs.removeFile(fs.fileNode(d, content))
+	f := fs.fileNode(d, name)
+	if f == nil {
+		return nil
+	}
+	return fs.removeFile(f)
 }
 
 func (fs *FS) removeFile(f *file) error {
 	d := f.directory
-	f.removing.Lock()
-	defer f.removing.Unlock()
+	f.access.Lock()
+	defer f.access.Unlock()
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	f.droppingPages()
 	err := d.volume.RemoveFile(f.name)
+	f.droppingPages()
 	if err != nil {
 		return err
 	}

@@ -57,7 +57,8 @@ func (f *file) opened(flags uint32) {
 }
 
 // droppingPages must be called for a request that makes the kernel drop some of the file's pages
-// without writing them back.
+// without writing them back. Call it after the change, so that no freeze can come between the count
+// and the change, and miss both.
 func (f *file) droppingPages() {
 	if f.mappable.Load() {
 		f.directory.writebacks.Add(1)
@@ -111,9 +112,7 @@ func (fs *FS) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, f
 	ctx := newCallerContext(in.Pid)
 	defer ctx.finish()
 	isWriteback := in.WriteFlags&fuse.WRITE_CACHE != 0 // these are pages of a shared mapping
-	if !isWriteback {
-		f.changes.Add(1)
-	}
+	f.changes.Add(1)
 	n, err := fs.writeAt(ctx, f, data, int64(in.Offset))
 	status = fs.fileStatus(f, err)
 	if isWriteback {
@@ -129,12 +128,37 @@ func (fs *FS) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, f
 
 // writeAt writes to a file, unless it has been removed.
 func (fs *FS) writeAt(ctx context.Context, f *file, data []byte, offset int64) (int, error) {
-	f.removing.RLock()
-	defer f.removing.RUnlock()
+	f.access.RLock()
+	defer f.access.RUnlock()
 	if fs.node(f.id) != f {
 		return 0, iofs.ErrNotExist
 	}
+	if f.isDiff {
+		err := fs.SetMemoryWriter(f.directory.volume, UnknownWriter)
+		if err != nil {
+			return 0, err
+		}
+	}
 	return f.content.WriteAt(ctx, data, offset)
+}
+
+// Exclusively calls use while no process can change or remove a file. It does nothing if there is no
+// such file.
+func (fs *FS) Exclusively(v *volume.Volume, name string, use func(*volume.File) error) error {
+	d := fs.directoryOf(v)
+	if d == nil {
+		return volume.ErrClosed
+	}
+	f := fs.fileNode(d, name)
+	if f == nil {
+		return nil
+	}
+	f.access.Lock()
+	defer f.access.Unlock()
+	if fs.node(f.id) != f {
+		return nil
+	}
+	return use(f.content)
 }
 
 // undoInPageCache keeps readers from seeing the bytes of a write that has failed, which
@@ -167,8 +191,10 @@ func (fs *FS) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *fuse.Attr
 // of the diff already means that, so both steps succeed and do nothing. Any other size belongs to a
 // different VM, and is refused.
 func (fs *FS) truncate(f *file, size int64) fuse.Status {
+	f.access.RLock()
+	defer f.access.RUnlock()
 	if size < f.content.Size() {
-		f.droppingPages()
+		defer f.droppingPages()
 	}
 	switch {
 	case size == f.content.Size():
@@ -196,6 +222,8 @@ func (fs *FS) Fallocate(_ <-chan struct{}, in *fuse.FallocateIn) fuse.Status {
 	}
 	ctx := newCallerContext(in.Pid)
 	defer ctx.finish()
+	f.access.RLock()
+	defer f.access.RUnlock()
 	f.changes.Add(1)
 	var err error
 	if in.Mode&zeroing != 0 {

@@ -121,7 +121,7 @@ func (fs *FS) pathOf(f *file) string {
 // would know of the loss too, or the file is gone.
 func (fs *FS) recordLoss(f *file, cause unix.Errno) {
 	for fs.node(f.id) == f {
-		err := fs.o.Notes.add(lossKey(f), cause.Error())
+		err := fs.o.Notes.addDurably(lossKey(f), cause.Error())
 		if err == nil {
 			return
 		}
@@ -164,6 +164,10 @@ func (fs *FS) Watch(v *volume.Volume) (*Watch, error) {
 	}
 	return &Watch{fs: fs, directory: d, failures: d.failures.Load(), diffSync: d.diffSync.Load()}, nil
 }
+
+// WriteBack has the dirty pages of mappings written now, so that Overwritten does not take them for
+// later stores.
+func (w *Watch) WriteBack(ctx context.Context) error { return w.fs.writeBack(ctx, w.directory) }
 
 // Freeze is FS.Freeze, but fails if any request has failed since the Watch began. A VMM flushes
 // its disks when it saves its VM, and does not report whether that worked.
@@ -212,4 +216,17 @@ func (w *Watch) Overwritten() string {
 		}
 	}
 	return ""
+}
+
+// UnknownWriter is the MemoryWriter of a volume whose memory file may be no VM's memory.
+const UnknownWriter = "unknown"
+
+// MemoryWriter says whose memory a volume's next checkpoint would have. It is "" at first, and
+// UnknownWriter after any write to the memory diff, until a capture calls SetMemoryWriter. A capture
+// may save only the pages that its VM has changed if nobody else has written since the last one.
+func (fs *FS) MemoryWriter(v *volume.Volume) string { return fs.o.Notes.get(memoryWriterKey(v)) }
+
+// SetMemoryWriter records a volume's MemoryWriter, also for later servers.
+func (fs *FS) SetMemoryWriter(v *volume.Volume, writer string) error {
+	return fs.o.Notes.replace(memoryWriterKey(v), writer)
 }

@@ -105,9 +105,9 @@ type file struct {
 	changes atomic.Int64
 	// mappable says that a process may have a writable, shared mapping of the file.
 	mappable atomic.Bool
-	// removing is read-locked during a write. The volume knows a file only by its name, so a write
-	// that outlasted the file could reach the next one of that name.
-	removing sync.RWMutex
+	// access is read-locked during a change, and locked by a removal and by Exclusively. The volume
+	// knows a file only by its name, so a write that outlasted the file could reach the next one.
+	access sync.RWMutex
 }
 
 // New returns the file system of a Manager's volumes. The Manager must have been
@@ -158,7 +158,7 @@ func (fs *FS) Add(v *volume.Volume) {
 	}
 	// The kernel may know these nodes from an earlier server.
 	for _, content := range v.Files() {
-		fs.fileNode(d, content)
+		fs.fileNode(d, content.Name())
 	}
 	fs.nodes.Store(d.id, d)
 	fs.directories[v.Name()] = d
@@ -194,11 +194,16 @@ func (fs *FS) directoryOf(v *volume.Volume) *directory {
 	return d
 }
 
-// fileNode returns the node of a file, which it makes if need be.
-func (fs *FS) fileNode(d *directory, content *volume.File) *file {
+// fileNode returns the node of a file, which it makes if need be, or nil if there is no such file.
+func (fs *FS) fileNode(d *directory, name string) *file {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	name := content.Name()
+	// A removal holds the lock too. If we looked earlier, we could make a node for a file that is
+	// gone, and the next file of its name would get that node.
+	content := d.volume.File(name)
+	if content == nil {
+		return nil
+	}
 	if f := d.files[name]; f != nil {
 		return f
 	}

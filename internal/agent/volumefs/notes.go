@@ -10,14 +10,17 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/tidemark/tidemark/internal/base/dirs"
 	"github.com/tidemark/tidemark/volume"
 )
 
 // Notes keeps what the next server must know about the files of volumes. Each note is a symbolic
 // link whose target is its value, because making one is atomic, and takes no block of a full disk.
-// Notes need no sync, because no volume can be used after a reboot.
+// No volume can be used after a reboot, so only the note of a loss is synced.
 type Notes struct {
 	dir string
+
+	replacing sync.Mutex
 
 	mu     sync.Mutex
 	values map[string]string // by key
@@ -33,6 +36,9 @@ func incarnationKey(v *volume.Volume, name string) string {
 func lossKey(f *file) string {
 	return fmt.Sprintf("%d.loss.%x", f.directory.volume.ID(), f.id)
 }
+
+// memoryWriterKey is the key of the note that FS.MemoryWriter returns.
+func memoryWriterKey(v *volume.Volume) string { return fmt.Sprint(v.ID(), ".memory") }
 
 // LoadNotes returns the notes in dir about some volumes, and removes those about any other.
 func LoadNotes(dir string, volumes []*volume.Volume) (*Notes, error) {
@@ -71,8 +77,9 @@ func (n *Notes) get(key string) string {
 	return n.values[key]
 }
 
-// add makes a note, unless there is one with that key.
-func (n *Notes) add(key, value string) error {
+// addDurably makes a note, unless there is one with that key. The note outlasts a crash of its file
+// system, which can leave the volume's own files whole.
+func (n *Notes) addDurably(key, value string) error {
 	err := os.Symlink(value, filepath.Join(n.dir, key))
 	if errors.Is(err, fs.ErrExist) {
 		value, err = os.Readlink(filepath.Join(n.dir, key))
@@ -80,16 +87,35 @@ func (n *Notes) add(key, value string) error {
 	if err != nil {
 		return err
 	}
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	n.values[key] = value
+	n.remember(key, value)
+	return dirs.Sync(n.dir)
+}
+
+// replace makes a note in place of any that has its key, in one step.
+func (n *Notes) replace(key, value string) error {
+	if n.get(key) == value {
+		return nil
+	}
+	n.replacing.Lock()
+	defer n.replacing.Unlock()
+	path := filepath.Join(n.dir, key)
+	_ = os.Remove(path + ".new") // a server that died may have left it
+	err := os.Symlink(value, path+".new")
+	if err != nil {
+		return err
+	}
+	err = os.Rename(path+".new", path)
+	if err != nil {
+		return err
+	}
+	n.remember(key, value)
 	return nil
 }
 
-// replace makes a note in place of any that has its key. If it fails, there may be neither.
-func (n *Notes) replace(key, value string) error {
-	n.remove(key)
-	return n.add(key, value)
+func (n *Notes) remember(key, value string) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.values[key] = value
 }
 
 func (n *Notes) remove(key string) {

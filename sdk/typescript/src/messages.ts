@@ -1034,7 +1034,7 @@ export interface Volume {
   memory: string;
   /** the number of layers in its chain */
   depth: number;
-  /** written, and in no checkpoint yet */
+  /** written, zeroed, cut off or removed since the last checkpoint */
   dirtyBytes: number;
   /** the size of its chain in the bucket */
   storedBytes: number;

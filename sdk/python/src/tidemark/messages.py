@@ -1131,7 +1131,7 @@ class Volume:
     depth: int = 0
     """the number of layers in its chain"""
     dirty_bytes: int = 0
-    """written, and in no checkpoint yet"""
+    """written, zeroed, cut off or removed since the last checkpoint"""
     stored_bytes: int = 0
     """the size of its chain in the bucket"""
     visible_bytes: int = 0

@@ -1,0 +1,22 @@
+# A capture trusted memory that was not its VM's
+
+- **Bugs:** new
+- **Status:** fixed
+- **Tests:** `TestAFirecrackerThatWasLoadedElsewhereIsSavedWhole`, `TestAFirecrackerGetsNoMemoryThatAnotherProcessWrote`, `TestQEMUGetsNoMemoryThatAnotherProcessWrote` in `internal/agent`
+- **Cost:** The first checkpoint of every Firecracker that boots is a full snapshot, which pauses it for longer and needs room for all its memory, and after another process has written to `memory.diff`, either VMM's next checkpoint takes all pages.
+
+## How it showed
+
+A Firecracker was loaded from files outside a new volume. Its confirmed checkpoint had zeros for every page that it had not written since. And whatever another process or an earlier Firecracker had written to `memory.diff` appeared in the memory of the next checkpoint, of Firecracker and of QEMU alike.
+
+## What caused it
+
+A capture saves only the pages that its VM has changed. The agent took a Firecracker that mapped none of its files for one that had booted with zeros, and it did not notice other writers of the volume's memory.
+
+## How it was fixed
+
+One note for each volume says whose memory it has. Every write to `memory.diff` first makes that unknown, and each capture puts its own VM there. A capture that finds anybody else takes all pages. A Firecracker's first snapshot is a diff only if it maps the volume's memory.
+
+## What is left
+
+The agent cannot know of a snapshot that a Firecracker has written elsewhere, which clears its record of dirty pages. A checkpoint of the same VM into another volume is one, if it has no writable drive.
