@@ -2586,10 +2586,12 @@ type PublishRequest struct {
 	// opening to its closing. Take the time before you choose the parent or read any data. Retention counts the snapshot as
 	// newer only than those that were published before then, and than its own writer's earlier steps.
 	// The default is the time in the token of the holder's hold on `head`.
-	// This and the next two are not compared when the token is retried, and a copy has those of its original.
+	// This and the next three are not compared when the token is retried, and a copy has those of its original.
 	BeganUnixMs int64  `protobuf:"varint,42,opt,name=began_unix_ms,json=beganUnixMs,proto3" json:"began_unix_ms,omitempty"`
 	Writer      string `protobuf:"bytes,43,opt,name=writer,proto3" json:"writer,omitempty"` // a name for a writer that publishes more than once; it must be unique among the holder's
 	Step        int64  `protobuf:"varint,44,opt,name=step,proto3" json:"step,omitempty"`    // it rises with each snapshot of that writer
+	// The holder under which the writer first published, if its host has registered again since. It then stays the same writer.
+	FirstHolder string `protobuf:"bytes,45,opt,name=first_holder,json=firstHolder,proto3" json:"first_holder,omitempty"`
 	// As in PinRequest. Under a grant, `namespace` and `labels` may be left out, and are those of the terms.
 	CitedHolds    []string `protobuf:"bytes,21,rep,name=cited_holds,json=citedHolds,proto3" json:"cited_holds,omitempty"`
 	Caller        *Caller  `protobuf:"bytes,22,opt,name=caller,proto3" json:"caller,omitempty"`                                    // set by nodes
@@ -2703,6 +2705,13 @@ func (x *PublishRequest) GetStep() int64 {
 		return x.Step
 	}
 	return 0
+}
+
+func (x *PublishRequest) GetFirstHolder() string {
+	if x != nil {
+		return x.FirstHolder
+	}
+	return ""
 }
 
 func (x *PublishRequest) GetCitedHolds() []string {
@@ -3971,7 +3980,7 @@ const file_repository_proto_rawDesc = "" +
 	"\vcited_holds\x18\x15 \x03(\tR\n" +
 	"citedHolds\"<\n" +
 	"\x10GetLayerResponse\x12(\n" +
-	"\x05layer\x18\x01 \x01(\v2\x12.tidemark.v1.LayerR\x05layer\"\xfb\x03\n" +
+	"\x05layer\x18\x01 \x01(\v2\x12.tidemark.v1.LayerR\x05layer\"\x9e\x04\n" +
 	"\x0ePublishRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12\x12\n" +
@@ -3983,7 +3992,8 @@ const file_repository_proto_rawDesc = "" +
 	"\x06ttl_ms\x18( \x01(\x03R\x05ttlMs\x12\"\n" +
 	"\rbegan_unix_ms\x18* \x01(\x03R\vbeganUnixMs\x12\x16\n" +
 	"\x06writer\x18+ \x01(\tR\x06writer\x12\x12\n" +
-	"\x04step\x18, \x01(\x03R\x04step\x12\x1f\n" +
+	"\x04step\x18, \x01(\x03R\x04step\x12!\n" +
+	"\ffirst_holder\x18- \x01(\tR\vfirstHolder\x12\x1f\n" +
 	"\vcited_holds\x18\x15 \x03(\tR\n" +
 	"citedHolds\x12+\n" +
 	"\x06caller\x18\x16 \x01(\v2\x13.tidemark.v1.CallerR\x06caller\x12%\n" +

@@ -184,6 +184,8 @@ type PublishOptions struct {
 	// snapshot then also counts as newer than those of its Writer's earlier steps.
 	Writer string
 	Step   int64
+	// FirstHolder is the holder under which the Writer first published, if that was another.
+	FirstHolder string
 }
 
 // describes compares the fields that a node compares when a token is retried.
@@ -231,7 +233,7 @@ func (d *Draft) sendPublish(ctx context.Context, o PublishOptions) (*api.Snapsho
 		req = &api.PublishRequest{
 			Token: ids.NewToken().String(), Holder: d.req.Holder, Head: d.Head(), EncryptionKey: d.key,
 			Namespace: o.Namespace, Labels: maps.Clone(o.Labels), Follows: o.Follows, CopyOf: o.CopyOf, TtlMs: milliseconds(o.TTL),
-			BeganUnixMs: d.began(o), Writer: o.Writer, Step: o.Step,
+			BeganUnixMs: d.began(o), Writer: o.Writer, Step: o.Step, FirstHolder: o.FirstHolder,
 		}
 		req.CitedHolds = []string{d.ID()}
 		if o.Follows != "" || o.CopyOf != "" { // the cited holds cover that snapshot's chain

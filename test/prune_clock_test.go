@@ -63,3 +63,24 @@ func TestPruneOutvotesAFastSystemClock(t *testing.T) {
 	w.check(systemclock.Set(node.Config, 0))
 	w.restore(s)
 }
+
+// A leader whose clock is ten minutes slow leads on. It must not take a right backup's time for the future.
+func TestALeadersSlowSystemClockStopsNoBackup(t *testing.T) {
+	program, err := systemclock.Build(t.Context(), t.TempDir())
+	check(t, err)
+	w := enter(t, localtest.Start(t, local.Options{Nodes: 3, Shards: 1}))
+	for _, node := range w.cluster.Nodes() {
+		node.Stop()
+		node.Command[0] = program
+		w.restart(node)
+	}
+	w.publish("", 1)
+	leader := w.leaderOf(0)
+	for _, node := range w.cluster.Nodes() {
+		if node.URL == leader {
+			w.check(systemclock.Set(node.Config, -10*time.Minute))
+		}
+	}
+	w.waitForStatus(1, "node "+leader, "clock")
+	w.cli(0, "backup", "take")
+}

@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -55,7 +56,7 @@ func (v *Volume) publish(ctx context.Context, generation uint64, o PublishOption
 	}
 	record := v.record
 	record.Next = &position{Chain: next.record, Generation: generation, Token: o.Token}
-	record.Writer = record.Writer.under(next.draft.Request().Holder)
+	record.Writer.Holder = cmp.Or(record.Writer.Holder, next.draft.Request().Holder)
 	if err := v.save(record); err != nil {
 		next.Release()
 		return nil, err
@@ -163,7 +164,6 @@ func (v *Volume) advance(ctx context.Context, snapshot *api.Snapshot) error {
 	}
 	record := v.record
 	record.Snapshot = snapshot.GetId()
-	record.Writer.notePublished(snapshot)
 	if token := record.Next.Token; token != "" {
 		if err := v.writeReceipt(token, next.chain.draft.PublishRequest(), snapshot); err != nil {
 			return err

@@ -51,7 +51,7 @@ func (m *Manager) blankVolume(id uint64, record volumeRecord) *Volume {
 	none := make(chan struct{})
 	close(none)
 	if record.Writer.Began == 0 {
-		record.Writer = beginWriter()
+		record.Writer = m.disk.adoptedWriter(id)
 	}
 	v := &Volume{m: m, id: id, name: record.Name, record: record, publishing: newTurn(), last: none}
 	v.ctx, v.cancel = context.WithCancelCause(m.tasks.ctx)

@@ -1,10 +1,11 @@
 package volume
 
 import (
+	"os"
+	"path/filepath"
 	"strconv"
 	"time"
 
-	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
 )
 
@@ -12,34 +13,30 @@ import (
 // than its own earlier ones, and than the snapshots that were published before it was opened. They never
 // count as newer than those of a host that has taken the sandbox over since, however late they come.
 
-// A writerRecord is what a volume remembers about itself as a writer. Times are in Unix milliseconds.
+// A writerRecord is what a volume remembers about itself as a writer. Once set, neither field changes.
+// If a volume could begin again, a stale one would displace the checkpoints of its successor.
 type writerRecord struct {
-	Began int64 `json:"began"`
-	// Holder and Published are those of its latest checkpoint.
-	Holder    string `json:"holder,omitempty"`
-	Published int64  `json:"published,omitempty"`
+	Began  int64  `json:"began"`            // in Unix milliseconds
+	Holder string `json:"holder,omitempty"` // that of its first checkpoint
 }
 
 func beginWriter() writerRecord { return writerRecord{Began: time.Now().UnixMilli()} }
 
-// under returns the record for a checkpoint by a holder. The catalog takes a volume with a new holder for
-// a new writer, because it cannot tell a host that has registered again from a copy of it. That writer began where the old one ended.
-func (w writerRecord) under(holder string) writerRecord {
-	if holder != w.Holder {
-		w.Began = max(w.Began, w.Published)
-		w.Holder = holder
+// adoptedWriter returns the writer of a volume that the previous version opened. It begins when that version last
+// wrote the volume's record, which it did after each checkpoint. The sandbox may have moved since.
+func (d *disk) adoptedWriter(id uint64) writerRecord {
+	const precision = 20 * time.Millisecond // of a file's time
+	info, err := os.Stat(filepath.Join(d.path(volumesDir, id), recordFile))
+	if err != nil {
+		return writerRecord{Began: 1} // so it displaces only its own checkpoints
 	}
-	return w
-}
-
-// notePublished takes the snapshot of a checkpoint, which is nil if it has been deleted.
-func (w *writerRecord) notePublished(snapshot *api.Snapshot) {
-	w.Published = max(w.Published, snapshot.GetCreatedUnixMs(), snapshot.GetLatestCreatedUnixMs())
+	return writerRecord{Began: info.ModTime().Add(precision).UnixMilli()}
 }
 
 // describeWriter tells retention what the checkpoint of a generation is newer than.
 func (v *Volume) describeWriter(o *client.PublishOptions, generation uint64) {
 	o.Writer = strconv.FormatUint(v.id, 10)
+	o.FirstHolder = v.record.Writer.Holder
 	o.Step = int64(generation)
 	o.Began = time.UnixMilli(v.record.Writer.Began)
 	if v.borrowsLabel(o.Labels) {

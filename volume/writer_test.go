@@ -2,6 +2,7 @@ package volume_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/tenancy/retention"
@@ -44,4 +45,38 @@ func TestASandboxsLatestCheckpointDisplacesAllBeforeIt(t *testing.T) {
 	must(t, v.Close(h.ctx()))
 	open(t, h, "sandbox", l.newest)
 	step("another opening")
+}
+
+// A sandbox has moved, and its old host goes on. Whatever then happens to that host, its checkpoints
+// never count as newer than the one that the new host has confirmed.
+func TestAStaleVolumeNeverBeginsAgain(t *testing.T) {
+	t.Parallel()
+	for name, event := range map[string]func(t *testing.T, h *host, move func()){
+		"ANewHolder": func(t *testing.T, h *host, move func()) {
+			move()
+			publish(t, h, h.Volume("sandbox"))
+			h.register()
+			h.ChangeHost(h.life.sdk.Host(h.holder))
+		},
+		"AnUpgrade": func(t *testing.T, h *host, move func()) {
+			must(t, h.Volume("sandbox").ForgetWriter())
+			time.Sleep(100 * time.Millisecond) // a file's time is not exact
+			move()
+			h.restart()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := startRepository(t, 1, 2)
+			stale, successor := newHost(t, r), newHost(t, r)
+			first := publish(t, stale, create(t, stale, "sandbox", map[string]int64{"disk": block}))
+			var confirmed *api.Snapshot
+			event(t, stale, func() { confirmed = publish(t, successor, open(t, successor, "sandbox", first)) })
+
+			late := publish(t, stale, stale.Volume("sandbox"))
+			if due, _ := retention.Prunable(&api.RetentionRule{KeepLast: 1}, 0, []*api.Snapshot{confirmed, late}); len(due) != 0 {
+				t.Fatalf("%v is due, of the new host's %v and the stale host's %v", due[0].Id, confirmed, late)
+			}
+		})
+	}
 }

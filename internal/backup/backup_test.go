@@ -225,4 +225,10 @@ func TestABackupDoesNotBeginBeforeItsTime(t *testing.T) {
 	if api.ReasonOf(err) != api.InvalidArgument {
 		t.Fatalf("an ID that is an hour ahead of the store's clock got %v", err)
 	}
+
+	// If only this node's clock is slow, the others outvote it.
+	id = time.Now().UTC().Format(idFormat)
+	shard.ConfirmedTime = func(context.Context) time.Time { return time.Now() }
+	_, err = shard.BackUpShard(t.Context(), &api.BackUpShardRequest{Backup: id})
+	must(t, err)
 }

@@ -55,6 +55,8 @@ type Shard struct {
 	Epoch context.Context
 	// Now returns a time that has certainly been reached. The default is time.Now.
 	Now func() time.Time
+	// ConfirmedTime, if set, is asked when Now seems to be behind. It returns such a time by other nodes' clocks.
+	ConfirmedTime func(context.Context) time.Time
 }
 
 // BackUpShard copies the rows as they were at one moment, while the shard goes on serving.
@@ -81,6 +83,9 @@ func (s *Shard) BackUpShard(ctx context.Context, req *api.BackUpShardRequest) (*
 func (s *Shard) awaitTimeOf(ctx context.Context, id string) error {
 	const longestWait = time.Minute
 	ahead := began(id).Sub(nowBy(s.Now))
+	if ahead > time.Second && s.ConfirmedTime != nil { // one slow node must not stop all backups
+		ahead = min(ahead, began(id).Sub(s.ConfirmedTime(ctx)))
+	}
 	if ahead > longestWait {
 		return api.Errorf(api.InvalidArgument, "backup: its time is %v ahead of the node's clock or the store's; put the clocks right, and take a new one",
 			ahead.Round(time.Second))

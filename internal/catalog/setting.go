@@ -1,14 +1,18 @@
 package catalog
 
 import (
+	"github.com/tidemark/tidemark/internal/catalog/policy"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
 // A caller cannot withdraw a request that got no answer. If it then changes the same setting again, the
 // first request may still arrive, and would undo the second. So each setting remembers the time in the token
-// of its last change, and refuses older tokens. The node's clock plays no part, so this holds for any
-// one caller, however wrong its clock is. The time is forgotten once the horizon refuses those tokens anyway.
+// of its last change, and refuses older tokens. That holds for a caller with a wrong clock too.
+// The time is forgotten once the horizon refuses those tokens anyway.
+
+// longestLead is for how many milliseconds a change from a fast clock may keep other callers waiting. The SDKs wait longer.
+const longestLead = 4000
 
 // A Setting names something that requests overwrite, such as one name or one namespace's rule.
 type Setting string
@@ -37,6 +41,11 @@ func (tx *Tx) ChangeInOrder(token ids.Token, setting Setting, change func() erro
 	// A time that no token may have yet is from clocks that have been put right since.
 	plausible := int64(last.To) <= tx.LatestTime()+futureSlack
 	if plausible && token.UnixMilli() < int64(last.To) {
+		if int64(last.To) > tx.Env.Now+longestLead && policy.IsFresh(&tx.Tx, token) {
+			// The last change came from a fast clock, and must not block its correction. Its time
+			// stays, to refuse that clock's late requests, so the right clocks get a time of their own.
+			return tx.ChangeInOrder(token, "corrected "+setting, change)
+		}
 		return schema.Overtaken
 	}
 	if err := change(); err != nil {

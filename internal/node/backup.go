@@ -35,11 +35,21 @@ func (n *node) watchGeneration(ctx context.Context) error {
 	return nil
 }
 
+// confirmedTime returns a time that the store's clock and those of two nodes have all reached, or zero.
+func (n *node) confirmedTime(ctx context.Context) time.Time {
+	byNodes, err := n.router.Clocks().Now(ctx)
+	if err != nil {
+		return time.Time{}
+	}
+	byStore := time.Now().Add(-n.layers.ClockOffset())
+	return time.UnixMilli(min(byNodes, byStore.UnixMilli()))
+}
+
 // keepBackups sets up a shard so that it can be backed up. On shard 0 it also runs the schedule.
 func (n *node) keepBackups(ctx context.Context, group *errgroup.Group, local *server.Local) {
 	local.Backup = &backup.Shard{
 		ID: local.ID, Arbiter: local.Arbiter, Store: n.layers, Log: local.Collector.Log,
-		PartSize: backup.PartSize, Epoch: ctx, Now: n.layers.EarliestTime,
+		PartSize: backup.PartSize, Epoch: ctx, Now: n.layers.EarliestTime, ConfirmedTime: n.confirmedTime,
 	}
 	if every := n.config.BackupEvery; local.ID == 0 && every > 0 {
 		local.Schedule = &backup.Schedule{

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
@@ -100,8 +101,8 @@ func (f *form) origin(req *api.PublishRequest) schema.Origin {
 	}
 	origin := schema.Origin{Began: req.BeganUnixMs, Step: req.Step}
 	if req.Writer != "" {
-		// A writer that is copied to another machine gets another holder, and so becomes another writer.
-		sum := sha256.Sum256([]byte(req.Holder + " " + req.Writer))
+		// Two hosts may choose the same name for their writers.
+		sum := sha256.Sum256([]byte(cmp.Or(req.FirstHolder, req.Holder) + " " + req.Writer))
 		origin.Writer = binary.BigEndian.Uint64(sum[:])
 	}
 	return origin

@@ -2,7 +2,7 @@
 
 - **Bugs:** X1
 - **Status:** fixed
-- **Tests:** `TestABackupFromAClockThatIsAheadIsNotTheNewest` in `test`, `TestABackupDoesNotBeginBeforeItsTime` in `internal/backup`
+- **Tests:** `TestABackupFromAClockThatIsAheadIsNotTheNewest` and `TestALeadersSlowSystemClockStopsNoBackup` (with the tag `hardship`) in `test`, `TestABackupDoesNotBeginBeforeItsTime` in `internal/backup`
 - **Cost:** `backup take` waits for as long as its clock is ahead of the node's or the store's, and is refused if that is more than a minute.
 
 ## How it showed
@@ -15,8 +15,12 @@ The caller's clock named the backup, and no node checked the name.
 
 ## How it was fixed
 
-A shard does not begin a backup until its own clock and the store's have both reached the time in the ID. The schedule takes its IDs from the earlier of the two, so it never has to wait for long.
+A shard does not begin a backup until its own clock and the store's have both reached the time in the ID. Two other nodes can outvote its own clock. The schedule takes its IDs from the earlier of the two, so it never has to wait for long.
 
 ## What is left
 
 A backup that the previous version dated in the future stays in the list until its time has come.
+
+## Review
+
+A second engineer found that one leader whose clock was more than a minute slow refused every backup, the schedule's too. It now asks the other nodes before it waits or refuses.

@@ -16,3 +16,7 @@ A seal names no namespace, so it was checked against `default`.
 ## How it was fixed
 
 A user may seal if its key may write somewhere. The hold that it cites already shows that it reaches the layer.
+
+## Review
+
+A second engineer read the new rule. A key with a pattern can now seal what a key for one namespace always could.

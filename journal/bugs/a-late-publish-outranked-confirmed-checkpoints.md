@@ -2,8 +2,8 @@
 
 - **Bugs:** R1, R16, R2, R4
 - **Status:** fixed
-- **Tests:** `TestALatePublishDisplacesNoConfirmedCheckpoint` and `TestAForkWithAnUnrelatedLabelKeepsItsOriginal` in `internal/agent`, `TestAStalledUploadDisplacesNoLaterCheckpoint`, `TestOneSlowNodeMakesPruneDeleteNothingNew` and `TestUpgrade` in `test`, `TestRetentionWithWritersThatOverlapAndPublishLate` and `TestWhatCountsAsNewer` in `internal/tenancy/retention`, `TestASandboxsLatestCheckpointDisplacesAllBeforeIt` in `volume`
-- **Cost:** `Publish` and a snapshot's row have three more fields (about 10 to 20 bytes), writers that overlap each keep their own last N, and snapshots of format 8 displace nothing until they are a week old.
+- **Tests:** `TestALatePublishDisplacesNoConfirmedCheckpoint` and `TestAForkWithAnUnrelatedLabelKeepsItsOriginal` in `internal/agent`, `TestAStalledUploadDisplacesNoLaterCheckpoint`, `TestOneSlowNodeMakesPruneDeleteNothingNew` and `TestUpgrade` in `test`, `TestRetentionWithWritersThatOverlapAndPublishLate` and `TestWhatCountsAsNewer` in `internal/tenancy/retention`, `TestASandboxsLatestCheckpointDisplacesAllBeforeIt` and `TestAStaleVolumeNeverBeginsAgain` in `volume`
+- **Cost:** `Publish` has four more fields and a snapshot's row three (about 10 to 20 bytes), writers that overlap each keep their own last N, and snapshots of format 8 displace nothing until they are a week old.
 
 ## How it showed
 
@@ -22,13 +22,19 @@ then, and against its own writer's earlier steps (`internal/tenancy/retention/or
 - A caller that sends no beginning gets the time of its hold on the head, which is that of its `AddLayers`.
 - The latest time of a publish is never before its token's, so a slow node cannot make a snapshot look old enough to delete.
 - A fork that inherits a label without giving it claims no beginning, and so displaces only its own checkpoints.
-- A volume that gets a new holder is a new writer, which begins at its last checkpoint.
+- A volume that gets a new holder stays the same writer, by naming its first holder.
+- A volume that the previous version opened begins when that version last wrote its record.
 
 `PruneByHostClock` demanded that a publish with an old token displace a snapshot that was made meanwhile. It now demands that both stay, and still that no host's clock decides a date.
 
 ## What is left
 
-- A stale host that opens the sandbox again, or starts another push, looks like a rollback. So does each new checkpoint of an agent of the previous version.
-- A host whose clock is fast by more than its publish was late claims too late a beginning.
+- A stale host that opens the sandbox again, or starts another push, looks like a rollback.
+- [An agent of the previous version, and a late publish from a fast clock](two-kinds-of-stale-host-still-displace-their-successor.md), can still displace newer data.
 - A node that has not been upgraded yet still goes by the dates alone. The previous version's `prune --keep-last` is refused by one that has.
 - Forks that borrow a label never displace each other.
+
+## Review
+
+A second engineer found that a stale volume began again, and so displaced its successor's checkpoint, when it got a new holder and when its agent was upgraded. Both are fixed, and `TestAStaleVolumeNeverBeginsAgain` failed before that.
+The new `PruneByHostClock` is as strict as the old one: it checks the dates directly, and still demands the deletions that are certain. By reading, the selector, copies and the refusal of the previous `prune` held.

@@ -2,7 +2,7 @@
 
 - **Bugs:** F3
 - **Status:** fixed
-- **Tests:** `TestANodeWithoutTheStoreRefusesRevokedKeys` in `test`, `TestANodeWithoutTheStoreServesOnlyWithAMajority` in `internal/server/auth`
+- **Tests:** `TestANodeWithoutTheStoreRefusesRevokedKeys` in `test`, `TestANodeWithoutTheStoreServesOnlyWithAMajority` and `TestARevocationReachesTheStoreOnceThatIsBack` in `internal/server/auth`
 - **Cost:** With TLS, a node that reaches neither the store nor a majority of the nodes answers `unavailable` to all but renewals of URLs, status and revocations.
 
 ## How it showed
@@ -16,8 +16,12 @@ A node learnt of revocations only from the bucket, and otherwise trusted its own
 ## How it was fixed
 
 While the bucket does not answer, a node merges its peers' lists. The list only grows, so any union is safe. If neither the bucket nor a majority of the nodes has confirmed the list
-for six seconds, the node answers `unavailable`. Renewals of URLs are exempt, so that VMs go on reading. A node that is told of a revocation refuses the credential at once, whatever the bucket says.
+for six seconds, the node answers `unavailable`. Renewals of URLs are exempt, so that VMs go on reading. A node that is told of a revocation refuses the credential at once, whatever the bucket says, and stores the revocation once it can.
 
 ## What is left
 
 If a majority is cut off from the store, from the operator and from the only node that has stored a revocation, it serves that credential until one of those paths is back. The command says which nodes did not confirm.
+
+## Review
+
+A second engineer found that a revocation which was sent while the store was down never reached it. One node then showed the credential as revoked, while any node that had not been told accepted it. That is fixed.

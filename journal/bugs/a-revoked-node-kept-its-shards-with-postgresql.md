@@ -20,3 +20,7 @@ A multiplexed connection was checked only when it was made, and the node's lease
 ## What is left
 
 A thief's program would not give them up. The guide now says to end the node's database sessions, which is the only remedy against somebody who can write to the database.
+
+## Review
+
+A second engineer read the checks on plain and upgraded connections, and found no reply that skips them.

@@ -20,3 +20,7 @@ A key of an earlier root key may make no keys. The terms have the root key's ver
 ## What is left
 
 A key does not record who made it, so after revoking a stolen admin's key, look through `api-key list` for keys that it has made. Holds from before this change do not know their root key.
+
+## Review
+
+A second engineer read the case of a node that has not yet heard of the new root key. It signs under the old one, so the revocation ends that key too.

@@ -21,3 +21,7 @@ A root was published again after its child. With a node that was 0.9 s slow, a g
 
 An ancestor on another shard is known only as it was when the link was last used. If it is published again under a clock that is fast by less than a second,
 a descendant can be dated that much before it. Nothing is deleted because of that.
+
+## Review
+
+A second engineer read the three clocks' median against late requests, a new leader and a clock that is put right, and found no order that deletes anything.

@@ -16,3 +16,7 @@ The calls' context ended before the server had closed their connections.
 ## How it was fixed
 
 The server closes the connections first, so the caller gets no answer, and knows that the outcome is open.
+
+## Review
+
+A second engineer read the same race on multiplexed connections. Those end before their calls are cancelled, and an error with no reason is sent as `unavailable`.

@@ -17,3 +17,7 @@ The guard looked up the snapshot's namespace before the shard had looked at the 
 
 If the snapshot is unknown, the guard passes the request on as a retry only. The shard gives the answer that the token already has, or refuses it. It never executes it,
 because the ID may be given to another tenant's snapshot meanwhile.
+
+## Review
+
+A second engineer read what a caller can do by setting the new field itself. Such a request is never executed.

@@ -20,3 +20,7 @@ It starts from the earlier of the node's clock and the store's. If it is ahead o
 ## What is left
 
 If the store is on the same machine, both clocks are wrong together. The repository has no data yet, so the operator can found it again.
+
+## Review
+
+A second engineer read the case of a slow node or store at the founding. The horizon then only lags.

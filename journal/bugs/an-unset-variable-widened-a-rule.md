@@ -17,3 +17,7 @@ In TypeScript, a rule with the label `{ kind: undefined }` deleted the whole nam
 
 TypeScript refuses an undefined or null value in a map, in a grant's labels and in a rule, and refuses a `Map`. Python refuses `None` in a map, and in any field that is not optional.
 Both refuse an empty namespace for a rule.
+
+## Review
+
+A second engineer read both SDKs' encoders, and found nothing. The test driver now turns Go's nil map into an empty one, which weakens no check.

@@ -2,7 +2,7 @@
 
 - **Bugs:** S5
 - **Status:** fixed
-- **Tests:** `TestALongNamespaceInAGrantStopsNoOtherTenant` in `test`
+- **Tests:** `TestALongNamespaceInAGrantStopsNoOtherTenant` in `test`, `TestReportsOfLongAccountsFitInARequest` in `internal/catalog/tenants`
 - **Cost:** None.
 
 ## How it showed
@@ -15,4 +15,8 @@ The limit of 255 bytes was checked in a request, but not in a grant.
 
 ## How it was fixed
 
-It is checked when a grant is signed or verified, and at each write under the terms of a hold, which may be older. A report is limited by its bytes too, for a cluster that has such accounts already; that part has no test.
+It is checked when a grant is signed or verified, and at each write under the terms of a hold, which may be older. A report is limited by its bytes too, for a cluster that has such accounts already.
+
+## Review
+
+A second engineer added the test of a report's size. With 1,600 accounts of 8 KB, each report fitted in a request, and together they covered all accounts.

@@ -23,3 +23,7 @@ A node whose own certificate seems out of date waits at its start, and does not 
 ## What is left
 
 If the node and the store share a clock, or the node has had no reply from the store since it started, there is only one witness.
+
+## Review
+
+A second engineer read the handshake for a foreign certificate, a resumed session and a forged `Date`, and found no way in.

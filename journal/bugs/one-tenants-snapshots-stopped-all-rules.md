@@ -21,3 +21,7 @@ differs in each pass, so nobody can choose values that stay together.
 ## What is left
 
 A shard applies its rules one after another, so a namespace that takes long to list still delays the others by that long. A quota of snapshots bounds it.
+
+## Review
+
+A second engineer read how the selector forgets. A snapshot whose newer generations are forgotten is not deleted in that pass.

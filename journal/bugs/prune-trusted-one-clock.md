@@ -17,3 +17,7 @@
 
 `GetNamespace` can tell the time that a rule uses: one that two nodes' clocks and shard 0's horizon have all reached. `prune` goes by that, and says so if it lags.
 The command line refuses ages above 200 years, and the Go SDK rounds without adding.
+
+## Review
+
+A second engineer read the paths of one node, of a node that is too old and of the longest age in days, and found nothing.

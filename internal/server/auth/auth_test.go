@@ -31,8 +31,14 @@ func (o *outside) ListHosts(_ context.Context, req *api.ListHostsRequest) (*api.
 	return &api.ListHostsResponse{Hosts: rest[:min(2, len(rest))], More: len(rest) > 2}, o.err
 }
 
-func (o *outside) Revoke(context.Context, string, string) error { return o.err }
-func (o *outside) Revoked(context.Context) ([]string, error)    { return o.revoked, o.err }
+func (o *outside) Revoke(_ context.Context, id, _ string) error {
+	if o.err == nil {
+		o.revoked = append(o.revoked, id)
+	}
+	return o.err
+}
+
+func (o *outside) Revoked(context.Context) ([]string, error) { return o.revoked, o.err }
 
 // start returns a guard whose tasks have each had one turn.
 func start(t *testing.T, o *outside, dir string) *Guard {
@@ -122,6 +128,20 @@ func TestRevocationsWhileTheStoreIsDown(t *testing.T) {
 		t.Fatal(err)
 	}
 	wantReason(t, "one whose file is damaged", start(t, down, dir).authenticate(bad), api.Unavailable)
+}
+
+// A node that shows a credential as revoked sees to it that all others refuse it too, even if the store was down when it was told.
+func TestARevocationReachesTheStoreOnceThatIsBack(t *testing.T) {
+	o := &outside{}
+	dir := t.TempDir()
+	g := start(t, o, dir)
+	o.err = errors.New("down")
+	if g.revoked.add(t.Context(), "bad", "admin") == nil {
+		t.Fatal("a revocation was confirmed without the store")
+	}
+	o.err = nil
+	start(t, o, dir)
+	wantReason(t, "on another node", start(t, o, t.TempDir()).authenticate(caller(certs.Host, "bad")), api.Unauthenticated)
 }
 
 // peerList is another node, which is down if it has no list.

@@ -129,15 +129,34 @@ func (r *revocations) refresh(ctx context.Context) (time.Duration, error) {
 	defer cancel()
 	began := time.Now()
 	listed, err := r.bucket.Revoked(ctx)
+	answered := err == nil
 	r.mu.Lock()
-	defer r.mu.Unlock()
-	if err == nil {
+	if answered {
 		r.usable = true
 		err = r.merge(listed)
 		r.listed.Store(&began)
 	}
 	r.known.Store(r.usable)
-	return refreshEvery, err
+	r.mu.Unlock()
+	if !answered {
+		return refreshEvery, err
+	}
+	return refreshEvery, cmp.Or(r.storeUnlisted(ctx, listed), err)
+}
+
+// storeUnlisted gives the bucket the revocations that it could not be told of. Otherwise this node
+// would show a credential as revoked that the others still accept.
+func (r *revocations) storeUnlisted(ctx context.Context, listed []string) error {
+	unlisted := maps.Clone(*r.set.Load())
+	for _, id := range listed {
+		delete(unlisted, id)
+	}
+	for id := range unlisted {
+		if err := r.bucket.Revoke(ctx, id, "a caller that could not wait for the store"); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // askPeers merges the other nodes' lists, if the bucket has not answered lately.

@@ -67,3 +67,53 @@ func TestNoLateSettingIsExecuted(t *testing.T) {
 		}
 	}
 }
+
+// A mistaken rule from a machine whose clock is fast must not stay in force until the true time has
+// caught up. A caller whose clock is right can correct it at once, and the late requests of both are still refused.
+func TestAFastClockBlocksNoCorrection(t *testing.T) {
+	c := newTestCluster(t, 1)
+	set := func(token string, rule *api.RetentionRule) error {
+		_, err := c.nodes[0].SetRetention(t.Context(), &api.SetRetentionRequest{Token: token, Rule: rule})
+		return err
+	}
+	mistake := &api.RetentionRule{OlderThanMs: 1}
+	wantOvertaken := func(token string) {
+		t.Helper()
+		if err := set(token, mistake); api.ReasonOf(shard.Explain(err)) != api.TokenExpired {
+			t.Fatalf("a late request got %v", err)
+		}
+	}
+	early := c.token(0)
+	c.pass(time.Millisecond)
+	fast := c.token(4 * 60_000)
+	c.pass(time.Millisecond)
+	must(0, set(c.token(4*60_000), mistake))
+	c.pass(10 * time.Second)
+	wantOvertaken(early)
+
+	late := c.token(0)
+	c.pass(time.Millisecond)
+	if err := set(c.token(0), nil); err != nil {
+		t.Fatalf("the correction got %v", err)
+	}
+	wantOvertaken(late)
+	wantOvertaken(fast)
+}
+
+// A request that is as late as the node is slow looks fresh to that node, and must still be refused.
+func TestASlowNodeExecutesNoLateSetting(t *testing.T) {
+	c := newTestCluster(t, 1)
+	set := func(token string) error {
+		_, err := c.nodes[0].SetRetention(t.Context(), &api.SetRetentionRequest{Token: token})
+		return err
+	}
+	must(c.publish(c.nodes[0], "", 0, &api.PublishRequest{})) // a host confirms the node's clock
+	late := c.token(0)
+	c.pass(5 * time.Second)
+	must(0, set(c.token(0)))
+	c.pass(time.Second)
+	c.nodes[0].skew = -6000
+	if err := set(late); api.ReasonOf(shard.Explain(err)) != api.TokenExpired {
+		t.Fatalf("the late request got %v", err)
+	}
+}

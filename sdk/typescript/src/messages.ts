@@ -765,12 +765,14 @@ export interface PublishRequest {
    * opening to its closing. Take the time before you choose the parent or read any data. Retention counts the snapshot as
    * newer only than those that were published before then, and than its own writer's earlier steps.
    * The default is the time in the token of the holder's hold on `head`.
-   * This and the next two are not compared when the token is retried, and a copy has those of its original. */
+   * This and the next three are not compared when the token is retried, and a copy has those of its original. */
   beganUnixMs: number;
   /** a name for a writer that publishes more than once; it must be unique among the holder's */
   writer: string;
   /** it rises with each snapshot of that writer */
   step: number;
+  /** The holder under which the writer first published, if its host has registered again since. It then stays the same writer. */
+  firstHolder: string;
   /** As in PinRequest. Under a grant, `namespace` and `labels` may be left out, and are those of the terms. */
   citedHolds: string[];
   /** set by nodes */

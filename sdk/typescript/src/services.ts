@@ -609,6 +609,7 @@ const schema: Schema = {
     beganUnixMs: { type: "number" },
     writer: { type: "string" },
     step: { type: "number" },
+    firstHolder: { type: "string" },
     citedHolds: { type: "string", shape: "list" },
     caller: { type: "Caller", shape: "optional" },
     encryptionKey: { type: "Uint8Array" },

@@ -831,11 +831,13 @@ class PublishRequest:
     opening to its closing. Take the time before you choose the parent or read any data. Retention counts the snapshot as
     newer only than those that were published before then, and than its own writer's earlier steps.
     The default is the time in the token of the holder's hold on `head`.
-    This and the next two are not compared when the token is retried, and a copy has those of its original."""
+    This and the next three are not compared when the token is retried, and a copy has those of its original."""
     writer: str = ""
     """a name for a writer that publishes more than once; it must be unique among the holder's"""
     step: int = 0
     """it rises with each snapshot of that writer"""
+    first_holder: str = ""
+    """The holder under which the writer first published, if its host has registered again since. It then stays the same writer."""
     cited_holds: list[str] = field(default_factory=list)
     """As in PinRequest. Under a grant, `namespace` and `labels` may be left out, and are those of the terms."""
     caller: Caller | None = None
