@@ -11,12 +11,12 @@ import (
 // keepsAfterLatePublish moves a sandbox to a host that confirms a checkpoint, and then lets the stale
 // host publish. It reports whether a rule that keeps the last checkpoint keeps the confirmed one.
 func keepsAfterLatePublish(c *testCluster, publishLate func()) bool {
-	c.setRule(&api.RetentionRule{KeepLast: 1})
 	c.pass(10 * time.Second)
 	confirmed := must(c.publish(c.nodes[0], "", 0, &api.PublishRequest{BeganUnixMs: c.now, Writer: "successor", Step: 1}))
 	c.pass(time.Minute)
 	publishLate()
 	c.pass(time.Second)
+	c.setRule(&api.RetentionRule{KeepLast: 1})
 	c.retain(DefaultSizes)
 	_, kept := c.live()[confirmed.Id]
 	return kept
