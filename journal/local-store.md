@@ -74,6 +74,7 @@ behind them. Most of those files live for under a minute. So a small object is n
 write and one flush for all that wait, and its file is left in the page cache. A checkpoint syncs the files
 that are still there a minute after their segment ended, 16 at a time, spread over most of the time that the
 segment took to fill. Segments are written over, so the log needs no new blocks and no discards.
+A commit has since got [a second flush](bugs/the-local-stores-replay-lost-objects.md), which the figures below do not include.
 
 One quiet 32-core machine, 20 million layers, 8,000 references a second, alternately on one cluster. The old
 runs measured 50 s. The new ones measured 120 s, to include checkpoints. The disk's figures are for 20 s

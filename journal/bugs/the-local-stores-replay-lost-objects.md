@@ -2,8 +2,8 @@
 
 - **Bugs:** E4, E8, E5
 - **Status:** fixed
-- **Tests:** `TestAnObjectOutlastsAFailedSyncAndAPowerCut`, `TestAnInterruptedReplayIsRepeatedUnderTheFirstMount` and `TestDamageInTheLogCostsNoOtherObject` in `internal/store/localstore`
-- **Cost:** A start that replays the log also syncs its objects, every start reads each segment to its end, and a damaged log keeps the store from starting until an operator accepts the loss. The log's format is unchanged.
+- **Tests:** `TestAnObjectOutlastsAFailedSyncAndAPowerCut`, `TestAnInterruptedReplayIsRepeatedUnderTheFirstMount`, `TestDamageInTheLogCostsNoOtherObject`, `TestDamageToTheLastConfirmedFrameIsNoticed` and `TestDamageInTheLogCostsNothingAfterAKill` in `internal/store/localstore`
+- **Cost:** Each commit of small objects takes two syncs and one more block, a start that replays the log also syncs its objects, every start reads each segment to its end, and a damaged log keeps the store from starting until an operator accepts the loss. The log's format is unchanged.
 
 ## How it showed
 
@@ -21,6 +21,9 @@ The replay trusted three things that it had not checked. A record that it could 
 
 `findFrames` looks for an intact frame at every block after a bad one. If there is one, the bad frame cannot be torn, and the store refuses to start. Skipping it in silence would not do, since it may have had the newer version of a record. The error names a file that an operator can create to start with all the intact frames. A frame's checksum already covers its segment's random name, so no new format was needed.
 
-## What is left
+Each commit ends with an empty frame, which is synced after the one with its records. So a confirmed frame always has an intact one behind it. The previous version reads it as a frame with no records.
 
-Damage to the very last frame of a segment still cannot be told from a torn write. It costs only that frame's objects.
+## Review
+
+A second engineer found that damage to a segment's last frame still brought back a replaced ownership record in silence, which the empty frame ends.
+And after a mere kill, a damaged log was refused and then replayed over files that were right; now those files are synced, and the log is retired.

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"errors"
-	"os"
 	"path/filepath"
 	"sync/atomic"
 	"syscall"
@@ -86,9 +85,7 @@ func startOnImage(t *testing.T, image string) (*local.Process, store.Bucket) {
 // Whatever a reply shows survives a power cut. After a failed sync and a restart, the log's record is
 // only in the page cache, and another sync does not write it.
 func TestAnObjectOutlastsAFailedSyncAndAPowerCut(t *testing.T) {
-	if os.Geteuid() != 0 {
-		t.Skip("this test needs root, for a loop device")
-	}
+	loopdisk.Need(t)
 	const key = "layers/a/1"
 	sum := sha256.Sum256(unwritableLayer)
 	image := loopdisk.Create(t, "256M")

@@ -29,7 +29,7 @@ const (
 	commitGap = 2 * time.Millisecond
 )
 
-// A log makes records durable, many with one write and one flush of the disk.
+// A log makes records durable, many with the same two flushes of the disk.
 type log struct {
 	dir  string
 	disk *guardedDisk
@@ -176,6 +176,21 @@ func (l *log) write(c *commit) error {
 		return err
 	}
 	c.frame = s.finish(c.frame)
+	if err := l.writeFrame(s, c); err != nil {
+		return err
+	}
+	// Only a later frame shows that this one was durable, so that damage to it cannot pass for a tear.
+	if err := l.writeFrame(s, &commit{frame: s.finish(make([]byte, frameHeader, blockSize))}); err != nil {
+		return err
+	}
+	if s.size >= segmentSize || l.keys >= segmentKeys {
+		l.end()
+	}
+	return nil
+}
+
+// writeFrame appends a commit's finished frame to the last segment, and makes it durable.
+func (l *log) writeFrame(s *segment, c *commit) error {
 	if _, err := l.file.WriteAt(c.frame, s.size); err != nil {
 		return err // the next frame will overwrite this one
 	}
@@ -183,15 +198,11 @@ func (l *log) write(c *commit) error {
 	for _, key := range c.keys {
 		s.add(key)
 	}
+	l.keys += len(c.keys)
 	c.keys = nil
-	l.keys = l.keys + len(c.keys)
-	s.size = s.size + int64(len(c.frame))
+	s.size += int64(len(c.frame))
 	l.mu.Unlock()
-	err = l.disk.syncData(l.file)
-	if s.size >= segmentSize || l.keys >= segmentKeys {
-		l.end()
-	}
-	return err
+	return l.disk.syncData(l.file)
 }
 
 // current returns the segment to write to, and begins one if need be.

@@ -171,9 +171,14 @@ func TestAFailedSyncLeadsToAReplay(t *testing.T) {
 func TestATornFrameEndsItsSegment(t *testing.T) {
 	d := newModel(t)
 	f := d.start()
-	check(errors.Join(put(f, "first", "bytes", false), put(f, "second", "bytes", false)))
-	check(errors.Join(os.RemoveAll(f.bucket), os.Remove(f.cacheFile())))
-	must(f.log.file.WriteAt([]byte("!"), blockSize+frameHeader+recordHeader+int64(len("second"))))
+	check(put(f, "first", "bytes", false))
+	d.before = func(string) error { return errors.New("the power is cut") } // only a frame that is not synced can tear
+	if put(f, "second", "bytes", false) == nil {
+		t.Fatal("a put succeeded although its sync failed")
+	}
+	d.before = nil
+	check(errors.Join(os.RemoveAll(f.bucket), os.RemoveAll(f.cacheFile())))
+	damageInLog(d.dir, "second")
 	want(t, d.start(), "after a replay", "first", "bytes", "second", absent)
 }
 

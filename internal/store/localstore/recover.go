@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 )
@@ -22,13 +23,12 @@ func (f *files) distrustCache() { _ = os.Remove(f.cacheFile()) }
 // recover replays the log if unsynced writes to the files may have been lost. If only the process
 // was killed, none were, and any changes that somebody has since made by hand are kept.
 func (f *files) recover() error {
-	damaged, err := f.checkDamage()
-	if err != nil {
-		return err
-	}
 	cache := f.disk.cache()
-	if last, _ := os.ReadFile(f.cacheFile()); cache != "" && string(last) == cache && !damaged {
-		return nil
+	if last, _ := os.ReadFile(f.cacheFile()); cache != "" && string(last) == cache {
+		return f.retireIfDamaged()
+	}
+	if err := f.checkDamage(); err != nil {
+		return err
 	}
 	if err := f.restoreObjects(); err != nil {
 		return fmt.Errorf("restore objects from %s: %w", f.log.dir, err)
@@ -37,20 +37,32 @@ func (f *files) recover() error {
 	return nil
 }
 
-// checkDamage reports whether the disk has damaged a frame. Nobody can say which objects that had, so
-// it is an error until an operator has accepted the loss, which they do for one segment at a time.
-func (f *files) checkDamage() (damaged bool, _ error) {
+// retireIfDamaged makes the files durable without a damaged log, while they still have all its records.
+func (f *files) retireIfDamaged() error {
+	if !slices.ContainsFunc(f.log.list(), func(s *segment) bool { return s.damaged }) {
+		return nil
+	}
+	slog.Warn("The disk has damaged the log; nothing is lost, but check the disk", "directory", f.log.dir)
+	// The keys of a damaged frame are not known, so they cannot be synced one by one.
+	if err := f.disk.syncAll(); err != nil {
+		return err
+	}
+	return f.checkpointAll()
+}
+
+// checkDamage returns an error if the disk has damaged a frame. Nobody can say which objects that had,
+// so an operator must accept the loss, which they do for one segment at a time.
+func (f *files) checkDamage() error {
 	for _, s := range f.log.list() {
 		if !s.damaged {
 			continue
 		}
-		damaged = true
 		if _, err := os.Stat(s.acceptedPath()); err != nil {
-			return false, fmt.Errorf("the disk has damaged %s, so a few confirmed objects may be lost or out of date; check the disk, and put back a good copy "+
+			return fmt.Errorf("the disk has damaged %s, so a few confirmed objects may be lost or out of date; check the disk, and put back a good copy "+
 				"if there is one; or else create the empty file %s to start with all that is intact, and then run tidemark fsck", s.path, s.acceptedPath())
 		}
 	}
-	return damaged, nil
+	return nil
 }
 
 func (s *segment) acceptedPath() string { return s.path + ".accept-loss" }

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 )
 
 // putLayers stores some objects, each in a frame of its own, and returns their keys and data.
@@ -39,6 +40,60 @@ func TestAnInterruptedReplayIsRepeatedUnderTheFirstMount(t *testing.T) {
 	want(t, f, "after the next start", layers...)
 }
 
+// The last frame of a segment is no different, once its objects have been confirmed.
+func TestDamageToTheLastConfirmedFrameIsNoticed(t *testing.T) {
+	for name, afterwards := range map[string]func(*files){
+		"OfTheLog":   func(*files) {},
+		"OfASegment": func(f *files) { f.log.ended(0); putLayers(f) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := newModel(t)
+			f := d.start()
+			check(put(f, "owner", "first", true))
+			check(put(f, "owner", "second", true))
+			afterwards(f)
+			after := d.cut(rand.New(rand.NewPCG(0, 0)))
+			damageInLog(after.dir, "second")
+			if _, err := openFiles(after.dir, "bucket", after); err == nil || !strings.Contains(err.Error(), "accept-loss") {
+				t.Errorf("the store's start gave %v", err)
+			}
+		})
+	}
+}
+
+// After a mere kill the files are right, and a replay without the damaged frame would undo it.
+func TestDamageInTheLogCostsNothingAfterAKill(t *testing.T) {
+	d := newModel(t)
+	f := d.start()
+	check(put(f, "owner", "first", true))
+	check(put(f, "owner", "second", true))
+	layers := append(putLayers(f), "owner", "second")
+	damageInLog(d.dir, "second")
+	want(t, d.start(), "after a kill", layers...)
+	want(t, d.cut(rand.New(rand.NewPCG(0, 0))).start(), "after a power cut", layers...)
+}
+
+// damageInLog changes a bit of some text in the first segment.
+func damageInLog(dir, text string) {
+	segment := must(filepath.Glob(dir + "/.log/*.log"))[0]
+	data := must(os.ReadFile(segment))
+	data[strings.Index(string(data), text)] ^= 1
+	check(os.WriteFile(segment, data, 0o600))
+}
+
+// The keys of a segment are all in memory, so their number is bounded.
+func TestASegmentEndsWhenItHasManyKeys(t *testing.T) {
+	f := newModel(t).start()
+	var last *commit
+	for range segmentKeys {
+		last = f.log.append(removed, "key", nil)
+	}
+	check(last.wait())
+	if len(f.log.ended(time.Hour)) == 0 {
+		t.Error("the segment takes more keys")
+	}
+}
+
 // Damage to one frame must not pass for the log's torn end, and so cost all the frames behind it.
 func TestDamageInTheLogCostsNoOtherObject(t *testing.T) {
 	for name, offset := range map[string]int{"checksum": 0, "length": 5, "kind": frameHeader, "data": 2 * blockSize} {
@@ -53,7 +108,7 @@ func TestDamageInTheLogCostsNoOtherObject(t *testing.T) {
 			after := d.cut(rand.New(rand.NewPCG(0, 0)))
 			segment := must(filepath.Glob(after.dir + "/.log/*.log"))[0]
 			data := must(os.ReadFile(segment))
-			data[blockSize+offset] ^= 1
+			data[2*blockSize+offset] ^= 1 // the first commit has two frames
 			check(os.WriteFile(segment, data, 0o600))
 
 			accepted := segment + ".accept-loss"

@@ -15,7 +15,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// A segment is one file of the log. It is a sequence of frames, one for each commit:
+// A segment is one file of the log. It is a sequence of frames. Each commit has one with its records,
+// and then an empty one, which is durable too before the commit is confirmed:
 //
 //	frame:  checksum (4 bytes), length of the records (4), records, zeros up to a block's end
 //	record: kind (1), length of the key (4), length of the data (4), key, data
@@ -185,7 +186,7 @@ func (r *frameReader) frameAt(offset int64) ([]byte, error) {
 	first := start[frameHeader:]
 	plausible := kind(first[0]) >= stored && kind(first[0]) <= synced &&
 		int(binary.BigEndian.Uint32(first[1:]))+int(binary.BigEndian.Uint32(first[5:])) < length
-	if !fits || !plausible {
+	if !fits || !plausible && length != frameHeader {
 		return nil, nil
 	}
 	r.buffer = slices.Grow(r.buffer[:0], length)[:length]

@@ -1,0 +1,18 @@
+# A segment of the local store's log had no bound on its keys
+
+- **Bugs:** new
+- **Status:** fixed
+- **Tests:** `TestASegmentEndsWhenItHasManyKeys` in `internal/store/localstore`
+- **Cost:** None.
+
+## How it showed
+
+By reading. A segment that had its limit of keys took more, so only its size and its age bounded their memory.
+
+## What caused it
+
+An assignment of three values was split into three statements, and a commit's keys were then cleared before they were counted.
+
+## How it was fixed
+
+They are counted first.
