@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/client/route"
 	"github.com/tidemark/tidemark/internal/base/kvfile"
 )
 
@@ -332,7 +333,7 @@ func (n *note) recover(ctx context.Context, keep bool) (*Kept, error) {
 	if n.entry.Repository != n.j.repository {
 		return nil, fmt.Errorf("the journal is from repository %s, and this is %s", n.entry.Repository, n.j.repository)
 	}
-	kept, h, err := n.repeat(ctx)
+	kept, h, err := n.repeat(route.Repeating(ctx))
 	// A catalog that has lost an AddLayers makes other layers when it is repeated.
 	remade := err == nil && kept.Draft != nil && n.entry.Hold != "" && h.hold.GetId() != n.entry.Hold
 	if remade || grantedNothing(err) {

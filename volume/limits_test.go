@@ -130,6 +130,37 @@ func TestAPublishFromAWrongClockStopsNoLaterCheckpoint(t *testing.T) {
 	expectSnapshot(t, h.repository, publish(t, h, h.Volume("sandbox")), want)
 }
 
+// Under a wrong clock, a checkpoint does not get past its first request. That one must not stay in the
+// journal until its time comes, or the next process would report that no volume's holds are recovered.
+func TestARequestForAHoldFromAWrongClockIsGivenUp(t *testing.T) {
+	t.Parallel()
+	h := newHost(t, startRepository(t, 1, 1))
+	saved := publish(t, h, create(t, h, "sandbox", map[string]int64{"disk": block}))
+	h.kill()
+	path := filepath.Join(h.dir, "state", "holds")
+	journal, err := kvfile.Open(path)
+	must(t, err)
+	token := ids.TokenAt(time.Now().Add(24*time.Hour).UnixMilli(), 0, 1).String()
+	var entry map[string]any
+	for _, text := range journal.Entries() {
+		must(t, json.Unmarshal(text, &entry))
+	}
+	pin, err := proto.Marshal(&api.PinRequest{Token: token, Holder: h.holder, Target: &api.PinRequest_Snapshot{Snapshot: saved.Id}})
+	must(t, err)
+	text, err := json.Marshal(map[string]any{"repository": entry["repository"], "journal": entry["journal"], "unwanted": true, "pin": pin})
+	must(t, err)
+	journal.Set(token, text)
+	must(t, errors.Join(journal.Sync(), journal.Close()))
+	h.start()
+	eventually(t, func() error {
+		publish(t, h, h.Volume("sandbox")) // this writes the journal
+		if client.JournalHasToken(path, token) {
+			return errors.New("the request from tomorrow is not given up")
+		}
+		return h.Volume("sandbox").Status().Err
+	})
+}
+
 // Data that was encrypted stays so, even on a host with no encryption whose catalog has lost all its layers.
 func TestTheDataOfLostLayersStaysEncrypted(t *testing.T) {
 	t.Parallel()

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strings"
 	"time"
 
 	"github.com/tidemark/tidemark/api"
@@ -136,7 +135,7 @@ func (v *Volume) finish(ctx context.Context, o client.PublishOptions) (*api.Snap
 	case errors.Is(err, client.ErrDeleted):
 		// Somebody has deleted it already, but its chain is ours to build on.
 		return nil, errors.Join(fmt.Errorf("%w: %w", api.SnapshotDeleted, err), v.advance(ctx, nil))
-	case refused(err), fromWrongClock(v.next.chain.draft.PublishRequest(), err):
+	case refused(err), ids.FromWrongClock(v.next.chain.draft.PublishRequest().GetToken(), err):
 		return nil, errors.Join(err, v.abandonNext())
 	}
 	return nil, err
@@ -146,14 +145,6 @@ func (v *Volume) finish(ctx context.Context, o client.PublishOptions) (*api.Snap
 func refused(err error) bool {
 	reason := api.ReasonOf(err)
 	return !reason.Retryable() && reason != api.Unauthenticated && reason != api.PermissionDenied
-}
-
-// fromWrongClock reports whether a request was made while the host's clock was ahead: the clock now
-// says that its token is from the future, and so does a node, which has therefore not run it. Waiting
-// for that time to come would stop all checkpoints of the volume.
-func fromWrongClock(sent *api.PublishRequest, err error) bool {
-	token, malformed := ids.ParseToken(sent.GetToken())
-	return malformed == nil && token.UnixMilli() > time.Now().UnixMilli() && strings.Contains(err.Error(), ids.FutureToken)
 }
 
 // advance is step 4. The snapshot is nil if it has been deleted.

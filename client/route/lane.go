@@ -4,6 +4,8 @@ import (
 	"context"
 
 	"golang.org/x/sync/semaphore"
+
+	"github.com/tidemark/tidemark/internal/ids"
 )
 
 // laneWidth limits the calls in flight to one target. Each call may use a connection, so without a
@@ -34,7 +36,21 @@ type abandonedKey struct{}
 // are sent one at a time for each shard. An overload makes such requests faster than it answers
 // them, so if all were retried at once, the overload would outlast its cause.
 func Abandoned(ctx context.Context) context.Context {
-	return context.WithValue(ctx, abandonedKey{}, true)
+	return context.WithValue(Repeating(ctx), abandonedKey{}, true)
+}
+
+type repeatingKey struct{}
+
+// Repeating marks the calls of a context as repeats that only ask what has become of a request. If
+// its token was made by a clock that was ahead, they fail for good and do not wait for that time.
+func Repeating(ctx context.Context) context.Context {
+	return context.WithValue(ctx, repeatingKey{}, true)
+}
+
+// repeatsFromWrongClock reports whether a call is such a repeat, with such a token.
+func repeatsFromWrongClock(ctx context.Context, request any, answer error) bool {
+	withToken, ok := request.(interface{ GetToken() string })
+	return ok && ctx.Value(repeatingKey{}) != nil && ids.FromWrongClock(withToken.GetToken(), answer)
 }
 
 // whenAbandoned returns the lane that takes over this one's calls when their callers have given up.

@@ -2,6 +2,7 @@ package ids
 
 import (
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/google/uuid"
@@ -23,6 +24,18 @@ func NewToken() Token {
 
 // FutureToken is in the text of a node's answer to a token that is too far ahead to be run yet.
 const FutureToken = "the token is from the future"
+
+// wrongClockMargin is well above what a node allows, so that no delayed duplicate arrives in time to be run.
+const wrongClockMargin = 10 * time.Minute
+
+// FromWrongClock reports whether a request was made while the caller's clock was ahead, and can be
+// given up. That clock now says that its token is far in the future, and so does a node's answer,
+// which proves that the request has not run.
+func FromWrongClock(token string, answer error) bool {
+	t, malformed := ParseToken(token)
+	ahead := malformed == nil && time.Until(time.UnixMilli(t.UnixMilli())) > wrongClockMargin
+	return ahead && strings.Contains(answer.Error(), FutureToken)
+}
 
 // The UUID's version keeps the tokens of callers and of links apart. A link's token is easy to
 // predict. If a caller were allowed to send one, it could use the token up before the link does.
