@@ -2,7 +2,7 @@
 
 - **Bugs:** V8
 - **Status:** fixed
-- **Tests:** `TestAReadThatAShutdownEndsIsNotAnswered` in `internal/agent/nbd`
+- **Tests:** `TestAReadThatAShutdownEndsIsNotAnswered` in `internal/agent/nbd`, `TestAReadThatHearsOfAShutdownFirstIsNotAnswered` in `internal/agent/nbd`
 - **Cost:** None.
 
 ## How it showed
@@ -16,3 +16,8 @@ The reply to a cancelled read raced with the closing of its socket.
 ## How it was fixed
 
 A read that fails after the server has begun to stop gets no reply. The client repeats it after it has reconnected.
+
+## Review
+
+A second engineer found a narrower form of the same race. The server asked a context of its own, which ends a moment after the one that cancels the read.
+It now asks its caller's.

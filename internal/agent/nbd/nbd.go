@@ -40,12 +40,12 @@ const (
 	maxReads = 64
 )
 
-// Serve serves the exports, by name, until ctx ends or the listener fails. It
+// Serve serves the exports, by name, until its context ends or the listener fails. It
 // closes the listener and every connection, and returns once no read is running.
-func Serve(ctx context.Context, listener net.Listener, exports map[string]Export) error {
+func Serve(outer context.Context, listener net.Listener, exports map[string]Export) error {
 	var connections sync.WaitGroup
 	defer connections.Wait()
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithCancel(outer)
 	defer cancel()
 	defer listener.Close()
 	context.AfterFunc(ctx, func() { listener.Close() })
@@ -63,7 +63,8 @@ func Serve(ctx context.Context, listener net.Listener, exports map[string]Export
 			c := &connection{exports: exports, in: bufio.NewReader(socket), out: bufio.NewWriter(socket)}
 			export, err := c.handshake()
 			if err == nil {
-				err = c.transmit(ctx, export)
+				// A read can hear of the outer context's end before ctx does.
+				err = c.transmit(outer, export)
 			}
 			if err != nil && err != io.EOF && ctx.Err() == nil {
 				slog.Warn("an NBD connection ended", "error", err)

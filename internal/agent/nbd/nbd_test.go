@@ -10,6 +10,7 @@ import (
 	"math"
 	"net"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -28,13 +29,15 @@ type peer struct {
 }
 
 // dial serves one export, and chooses it in the oldest way there is.
-func dial(t *testing.T, export Export) *peer {
+func dial(t *testing.T, export Export) *peer { return dialWithin(t.Context(), t, export) }
+
+func dialWithin(ctx context.Context, t *testing.T, export Export) *peer {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
 	served := make(chan error)
-	go func() { served <- Serve(t.Context(), listener, map[string]Export{"disk": export}) }()
+	go func() { served <- Serve(ctx, listener, map[string]Export{"disk": export}) }()
 	socket, err := net.Dial("tcp", listener.Addr().String())
 	if err != nil {
 		t.Fatal(err)
@@ -115,6 +118,33 @@ func TestAReadThatAShutdownEndsIsNotAnswered(t *testing.T) {
 	}))
 	if ctx.Err() == nil || replies.Len() > 0 {
 		t.Errorf("the context says %v, and the client has got %q", ctx.Err(), replies.Bytes())
+	}
+}
+
+// An endingContext has ended once ended is set, but has not told its children yet.
+type endingContext struct {
+	context.Context
+	ended atomic.Bool
+}
+
+func (c *endingContext) Err() error {
+	if c.ended.Load() {
+		return context.Canceled
+	}
+	return c.Context.Err()
+}
+
+func TestAReadThatHearsOfAShutdownFirstIsNotAnswered(t *testing.T) {
+	ctx := &endingContext{Context: t.Context()}
+	p := dialWithin(ctx, t, exportFunc(func([]byte, int64) (int, error) {
+		ctx.ended.Store(true)
+		return 0, ctx.Err()
+	}))
+	p.send(1, cmdRead, 0, 1)
+	p.send(2, cmdDisconnect, 0, 0)
+	_ = p.out.Flush() // the read reports a broken connection
+	if reply, err := io.ReadAll(p.in); err != nil || len(reply) > 0 {
+		t.Errorf("the client has got %q (%v)", reply, err)
 	}
 }
 
