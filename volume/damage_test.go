@@ -198,6 +198,46 @@ func TestWritesUnderAnotherWitnessAreNoDamage(t *testing.T) {
 	expect(t, h.Volume("later"), want)
 }
 
+// A cleaner of old files takes some notes and leaves others. Whichever is gone, that is no damage.
+func TestANoteThatIsDeletedIsNoDamage(t *testing.T) {
+	t.Parallel()
+	h := newHost(t, startRepository(t, 1, 1))
+	want := files{"disk": noise(block)}
+	create(t, h, "sandbox", map[string]int64{"disk": 0})
+	for _, pattern := range []string{"*/*/*", "*/record", "*/inventory", "[0-9]*", "[a-z]*", "*"} {
+		publish(t, h, h.Volume("sandbox"))
+		write(t, h.Volume("sandbox"), "disk", want["disk"], 0)
+		notes, _ := filepath.Glob(filepath.Join(h.WitnessPath(), pattern))
+		for _, path := range notes {
+			must(t, os.RemoveAll(path))
+		}
+		h.restart()
+		if err := h.Volume("sandbox").Broken(); err != nil {
+			t.Fatalf("without the notes %s: %v", pattern, err)
+		}
+		expect(t, h.Volume("sandbox"), want)
+	}
+}
+
+// Writes whose checksums are gone, as in a new container, are reported until a checkpoint has them.
+func TestWritesThatHaveNoChecksumsAreReportedAfterARestart(t *testing.T) {
+	t.Parallel()
+	h := newHost(t, startRepository(t, 1, 1))
+	write(t, create(t, h, "sandbox", map[string]int64{"disk": 0}), "disk", noise(block), 0)
+	h.restart()
+	must(t, h.Volume("sandbox").Status().Unchecked)
+	h.kill()
+	h.forgetWitness()
+	h.start()
+	v := h.Volume("sandbox")
+	if v.Status().Unchecked == nil {
+		t.Error("nothing says that its writes are unchecked")
+	}
+	publish(t, h, v)
+	write(t, v, "disk", noise(block), 0)
+	must(t, v.Status().Unchecked)
+}
+
 func TestADamagedVolumeKeepsItsFilesSizesAndHolds(t *testing.T) {
 	t.Parallel()
 	h := newHost(t, startRepository(t, 1, 1))
@@ -280,18 +320,26 @@ func (h *host) replaceDisk(t *testing.T, image string) {
 	h.start()
 }
 
-// After a reboot, a volume that has lost a synced write is listed with an error.
-func TestAPowerCutHidesNoSyncedWrite(t *testing.T) {
+// After a reboot, a volume that has lost a change is listed with an error, whether or not that was synced.
+func TestAPowerCutHidesNoChange(t *testing.T) {
 	t.Parallel()
 	loopdisk.Need(t)
 	r := startRepository(t, 1, 1)
 	image := loopdisk.Create(t, "64M")
 	h := newHostIn(t, r, mountAt(t, image, t.TempDir()))
 	v := create(t, h, "sandbox", map[string]int64{"disk": block})
-	for range 4 {
+	disk := v.File("disk")
+	written := func() error { return errorOf(disk.WriteAt(h.ctx(), noise(block), 0)) }
+	synced := func() error { return errors.Join(written(), disk.Sync()) }
+	for i, change := range []func() error{
+		synced, synced, synced, synced, written,
+		func() error { return disk.PunchHole(h.ctx(), 0, block) },
+		func() error { return disk.Truncate(0) },
+		func() error { return errorOf(v.CreateFile("other")) },
+		func() error { return v.RemoveFile("other") },
+	} {
 		publish(t, h, v)
-		write(t, v, "disk", noise(block), 0)
-		must(t, v.File("disk").Sync())
+		must(t, change())
 		cut := loopdisk.Copy(t, image)
 		loopdisk.Repair(t, cut)
 		rebooted := &host{t: t, repository: r, dir: mountAt(t, cut, t.TempDir())}
@@ -299,11 +347,13 @@ func TestAPowerCutHidesNoSyncedWrite(t *testing.T) {
 		rebooted.register()
 		rebooted.start()
 		if found := rebooted.Volume("sandbox"); found == nil || !errors.Is(found.Status().Err, volume.ErrRebooted) {
-			t.Error("a volume that has lost a write is not listed with an error")
+			t.Errorf("a volume that has lost change %d is not listed with an error", i)
 		}
 		rebooted.kill()
 	}
 }
+
+func errorOf[T any](_ T, err error) error { return err }
 
 // discardCheckpoint leaves a frozen generation, which is then folded in the background.
 func discardCheckpoint(t *testing.T, v *volume.Volume) {

@@ -154,6 +154,12 @@ func (d *disk) witnessOf(kind string, id uint64) witness.Dir {
 	return d.witness.Sub(nameOf(id))
 }
 
+func (d *disk) dropWitness(kind string, id uint64) {
+	if kind == volumesDir {
+		d.witness.Drop(nameOf(id))
+	}
+}
+
 func nameOf(id uint64) string { return strconv.FormatUint(id, 10) }
 
 // create makes the directory of a new volume or image, and returns its ID.
@@ -173,10 +179,10 @@ func (d *disk) create(kind string) (uint64, error) {
 	id := d.nextID
 	d.nextID++
 	if kind == volumesDir {
-		_ = d.witness.Add(nameOf(id)) // after an error, the volumes report that they are unchecked
+		d.witness.Add(nameOf(id))
 	}
 	if err := os.Mkdir(d.path(kind, id), 0o700); err != nil {
-		d.witnessOf(kind, id).Remove()
+		d.dropWitness(kind, id)
 		return 0, err
 	}
 	if err := os.WriteFile(filepath.Join(d.path(kind, id), unusedFile), nil, 0o600); err != nil {
@@ -302,7 +308,7 @@ func (d *disk) remove(kind string, id uint64) error {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	d.witnessOf(kind, id).Remove()
+	d.dropWitness(kind, id)
 	if err := d.fault("remove a directory"); err == nil {
 		_ = removeUnused(dir) // the next Manager removes what is left
 	}

@@ -29,3 +29,6 @@ func (v *Volume) ForgetWriter() error {
 	record.Writer = writerRecord{}
 	return v.save(record)
 }
+
+// WitnessPath returns where the Manager's witness is.
+func (m *Manager) WitnessPath() string { return m.disk.witness.Path() }

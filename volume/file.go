@@ -55,7 +55,7 @@ func (v *Volume) CreateFile(name string) (*File, error) {
 	if v.broken != nil {
 		return nil, v.broken
 	}
-	if err := v.overlay.Create(name); err != nil {
+	if err := v.afterChange(v.overlay.Create(name)); err != nil {
 		return nil, err
 	}
 	return &File{v, name}, nil
@@ -66,7 +66,7 @@ func (v *Volume) RemoveFile(name string) error {
 	if v.broken != nil {
 		return v.broken
 	}
-	return v.overlay.Remove(name)
+	return v.afterChange(v.overlay.Remove(name))
 }
 
 // Name returns the file's name.
@@ -107,32 +107,47 @@ func (f *File) ReadAt(ctx context.Context, p []byte, offset int64) (int, error) 
 // WriteAt is as in io.WriterAt. The bytes have reached a local file when it returns.
 // It waits for the store only if it covers part of a block that is not cached.
 func (f *File) WriteAt(ctx context.Context, p []byte, offset int64) (int, error) {
-	if err := f.v.overlay.WriteAt(ctx, f.name, p, offset); err != nil {
+	if err := f.v.afterChange(f.v.overlay.WriteAt(ctx, f.name, p, offset)); err != nil {
 		return 0, err
 	}
 	return len(p), nil
 }
 
 // Truncate sets the file's size. What it cuts off reads as zeros if the file grows again.
-func (f *File) Truncate(size int64) error { return f.v.overlay.Truncate(f.name, size) }
+func (f *File) Truncate(size int64) error { return f.v.afterChange(f.v.overlay.Truncate(f.name, size)) }
 
 // PunchHole makes a range read as zeros. It does not change the file's size.
 func (f *File) PunchHole(ctx context.Context, offset, length int64) error {
-	return f.v.overlay.PunchHole(ctx, f.name, offset, length)
+	return f.v.afterChange(f.v.overlay.PunchHole(ctx, f.name, offset, length))
 }
 
 // Sync reports whether the local disk has lost any write. It neither uploads nor flushes the data.
 // Every write already survives a crash of the process. Flushing would not make it survive a crash of
 // the machine, because volumes are not used again after a reboot; only a checkpoint does that.
-//
-// It does make durable that there are unsaved writes, so that their loss is reported after a reboot.
-// That takes one flush for each checkpoint.
 func (f *File) Sync() error {
-	v := f.v
-	if err := v.overlay.Check(); err != nil {
+	if err := f.v.overlay.Check(); err != nil {
 		return err
 	}
+	return f.v.recordUnsaved()
+}
+
+// afterChange is given the outcome of a change, and returns it.
+func (v *Volume) afterChange(err error) error {
+	if err == nil {
+		_ = v.recordUnsaved() // the change has been made; Sync tries this again, and reports its error
+	}
+	return err
+}
+
+// recordUnsaved makes durable that there are unsaved changes, so that their loss is reported after a
+// reboot. That takes one flush for each checkpoint.
+func (v *Volume) recordUnsaved() error {
 	changed := v.overlay.LastChanged()
+	if changed <= v.synced.Load() {
+		return nil
+	}
+	v.syncing.Lock()
+	defer v.syncing.Unlock()
 	if changed <= v.synced.Load() {
 		return nil
 	}

@@ -143,7 +143,6 @@ func newHostIn(t testing.TB, r *repository, dir string) *host {
 	h.options.BootID = "first"
 	h.register()
 	h.start()
-	t.Cleanup(h.forgetWitness)
 	t.Cleanup(h.kill)
 	return h
 }
@@ -174,6 +173,7 @@ func (h *host) start() {
 	must(h.t, err)
 	o := h.options
 	o.Dir = filepath.Join(h.dir, "state")
+	h.t.Cleanup(func() { _ = witness.Forget(witness.DefaultBase(), o.Dir) }) // the process may still be writing notes
 	o.Host = l.sdk.Host(h.holder)
 	o.Cache = l.cache
 	h.Manager, err = volume.NewManager(l.ctx, volume.WithFault(o, wire{h, l}.changeDisk))

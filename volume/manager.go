@@ -269,5 +269,8 @@ func (m *Manager) Close() error {
 			v.overlay.Close()
 		}
 	}
+	if m.disk != nil {
+		m.disk.witness.Close()
+	}
 	return errors.Join(m.holds.close(), m.lock.Close())
 }

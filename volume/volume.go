@@ -25,6 +25,7 @@ type Volume struct {
 	broken  error            // why it could not be adopted
 	kept    []func()         // each releases a chain or an image that a broken volume keeps
 	synced  atomic.Uint64    // a generation whose directory is known to outlast a power cut
+	syncing sync.Mutex       // held while synced is raised
 
 	ctx    context.Context // ends when the volume or its Manager is closed
 	cancel context.CancelCauseFunc

@@ -115,8 +115,8 @@ func (a *agent) problems() []*api.Problem {
 			problems = append(problems, &api.Problem{
 				Kind: "agent_writes_unchecked",
 				What: fmt.Sprintf("volume %s: if the disk lost its unsaved writes, that could go unnoticed: %v", v.Name(), status.Unchecked),
-				Advice: "Make room in /dev/shm, or set RUNTIME_DIRECTORY to a directory on a larger tmpfs. " +
-					"Then restart the agent, and take a checkpoint.",
+				Advice: "Take a checkpoint. If this comes back, make room in /dev/shm, or set RUNTIME_DIRECTORY " +
+					"to a directory on a larger tmpfs that outlives the agent, and restart the agent.",
 			})
 		}
 		if err := cmp.Or(a.fs.Loss(v), status.Err); err != nil {

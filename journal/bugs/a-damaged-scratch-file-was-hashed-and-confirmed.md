@@ -18,3 +18,7 @@ A layer's SHA-256 is computed by reading its scratch files back. So the store an
 
 Every segment of a new layer has a CRC that is taken while its bytes are in memory, and `Object.ReadAt` checks it. Pushes, squashes,
 checkpoints and merges all read their layer that way. They fail with `layer.ErrScratchDamaged`, change nothing, and can be repeated.
+
+## Review
+
+A second engineer looked for a read of a scratch file that does not go through `Object.ReadAt`, and found none. That was by reading only.

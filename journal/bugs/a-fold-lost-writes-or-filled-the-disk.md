@@ -19,3 +19,8 @@ A fold frees nothing until its copy is complete, and did not ask whether that fi
 
 One write of the inventory ends a fold. The generation then leaves the view, and the removal of its files may fail.
 All folds together take at most half of the free space. A generation that does not fit stays, and the later ones are folded into it.
+
+## Review
+
+A second engineer read the fold for a kill at each step, for a copy that fails halfway and later does not fit, and for readers that overlap it.
+Nothing was found, and no test was added.

@@ -20,3 +20,7 @@ The kernel tells of a failed writeback once. Only `Sync` and checkpoints asked, 
 Every read of an overlay's data is checked, a fold's too. Damage is recorded as a symbolic link in the volume's directory, which
 needs no data block, and `overlay.Open` refuses such a directory. Names and sizes keep answering, and only reads and changes fail, with `EIO`.
 The directory of a volume that is broken at a restart gives `EIO` too, where it used to seem empty.
+
+## Review
+
+A second engineer followed the reads of guests, folds and checkpoints, with checksums and without, and each is checked. That was by reading only.

@@ -17,3 +17,8 @@ A push compared only sizes and modification times, and a store through a mapping
 
 A push keeps a hash of each range that it reads. Before it publishes, it reads those ranges again, and checks that the holes are still zeros.
 It does so for every file. A lease would show that nobody has a file open for writing, but not that nobody opens it a moment later.
+
+## Review
+
+A second engineer read the second reading for holes that fill, and for ranges that are read twice, and found nothing.
+A page that changes and changes back between the two readings cannot be noticed.

@@ -2,8 +2,8 @@
 
 - **Bugs:** V6, K27, V20, V10
 - **Status:** fixed
-- **Tests:** `TestAVolumeWhoseRecordIsDeletedIsListedAsDamaged` in `volume`, `TestADamagedInodeStopsNoOtherVolume` in `volume`, `TestAPowerCutHidesNoSyncedWrite` in `volume`
-- **Cost:** The first `fsync` after each checkpoint flushes the volume's directory, which may fall into a VM's pause. A damaged volume keeps its holds until it is closed.
+- **Tests:** `TestAVolumeWhoseRecordIsDeletedIsListedAsDamaged` in `volume`, `TestADamagedInodeStopsNoOtherVolume` in `volume`, `TestAPowerCutHidesNoChange` in `volume`
+- **Cost:** The first change after each checkpoint waits for a flush of the volume's directory, which may fall into a VM's pause. A damaged volume keeps its holds until it is closed.
 
 ## How it showed
 
@@ -19,8 +19,10 @@ which is the only sign of unsaved writes.
 
 A directory that is being made or removed has a mark in place of its record, and one with neither is damaged.
 An error that is about one file breaks that file's volume. That is not recorded, and the volume keeps its holds, so the next start tries again.
-The first `Sync` in each generation syncs the volume's directory.
+The first change in each generation syncs the volume's directory.
 
-## What is left
+## Review
 
-A volume whose first writes came in the last seconds before a power cut, and were never synced, may still be dropped without an error.
+A second engineer read adoption for a kill at each step of a create and a close, and found no loss.
+Only `Sync` flushed the directory at first, so a power cut still hid writes that were never synced; now the first change does.
+By reading, a volume whose directory's own inode is damaged cannot be closed until the file system is repaired.

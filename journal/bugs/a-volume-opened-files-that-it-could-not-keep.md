@@ -18,3 +18,7 @@ A snapshot may have files that a volume may not. The volume's record is JSON, wh
 
 `Manager.Open` refuses such a snapshot, and no new file can get such a name. For volumes that the previous version opened, a checkpoint
 is refused if the record and the chain disagree about a file, and a discard beyond the limit fails with `EFBIG`.
+
+## Review
+
+A second engineer read the checks of names and sizes in `Open`, `Create`, a push and a discard, and found no way round them. No test was added.

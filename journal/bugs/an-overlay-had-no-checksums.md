@@ -2,7 +2,7 @@
 
 - **Bugs:** V7, V13
 - **Status:** fixed
-- **Tests:** `TestNoDamageGivesWrongBytes` in `volume/overlay`, `TestAKillIsNeverTakenForDamage` in `volume/overlay`, `TestAFileSystemThatCrashedIsNotTrusted` in `volume`, `TestADiskThatWentBackIsNotTrusted` in `volume`, `TestUnsavedWritesOutliveAnUpgrade` in `internal/agent`
+- **Tests:** `TestNoDamageGivesWrongBytes` in `volume/overlay`, `TestAKillIsNeverTakenForDamage` in `volume/overlay`, `TestAFileSystemThatCrashedIsNotTrusted` in `volume`, `TestADiskThatWentBackIsNotTrusted` in `volume`, `TestUnsavedWritesOutliveAnUpgrade` in `internal/agent`, `TestANoteThatIsDeletedIsNoDamage` in `volume`, `TestWritesThatHaveNoChecksumsAreReportedAfterARestart` in `volume`, `TestOnlyAbandonedNotesAreRemoved` in `volume/witness`
 - **Cost:** A CRC and one to five calls on a tmpfs for each read or write of an overlay, and 2 MiB of that tmpfs for each GiB of unsaved writes.
 
 ## How it showed
@@ -30,5 +30,11 @@ The mount's ID would also show a crashed file system. But it differs in each mou
 
 ## What is left
 
-Writes that have no checksums have only the kernel's word, and overlayfs does not pass that on. The agent reports a missing or full tmpfs as `agent_writes_unchecked`.
-It cannot report that a new container has started with an empty one.
+Writes that have no checksums have only the kernel's word, and overlayfs does not pass that on.
+The agent reports all such writes as `agent_writes_unchecked`, also after an upgrade or in a new container, until a checkpoint has them.
+
+## Review
+
+A second engineer read each change of an overlay for kills, failed writes and concurrent readers, ran the mutant `markBeforeData`, and found no fault in the checksums.
+Three things around them did not hold, and are fixed: a healthy volume was called damaged if a cleaner had deleted its notes alone, a restart ended the report of unchecked writes,
+and the witness of a deleted state directory stayed until the next boot. An abandoned witness is kept for a day, since its disk may only be unmounted.

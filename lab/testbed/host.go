@@ -17,6 +17,7 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client/agentclient"
 	"github.com/tidemark/tidemark/lab/guest"
+	"github.com/tidemark/tidemark/volume/witness"
 )
 
 // A Host is an agent with a mount and a cache of its own, and the VMs on its volumes.
@@ -160,7 +161,7 @@ func (h *Host) Close() error {
 	defer context.AfterFunc(ctx, func() { _ = h.agent.Process.Kill() })()
 	_ = h.agent.Wait()
 	_ = syscall.Unmount(h.Mount, syscall.MNT_DETACH) // the agent may have done that
-	return errors.Join(err, os.RemoveAll(h.dir))
+	return errors.Join(err, os.RemoveAll(h.dir), witness.Forget(witness.DefaultBase(), filepath.Join(h.state, "volumes")))
 }
 
 // OnNewHost calls run with a host that has nothing cached, and closes that afterwards.

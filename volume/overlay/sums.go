@@ -28,6 +28,7 @@ var (
 	castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 	errNoRoomForSums = errors.New("the tmpfs has too little room for the checksums")
+	errSumsNotFound  = errors.New("they were made before a restart, and the tmpfs has no checksums of them")
 )
 
 // A pair has the two checksums that are accepted for one thing. They differ only if a change to it
@@ -53,30 +54,32 @@ type sums struct {
 const mapPair = -1
 
 func createSums(notes witness.Dir, stem string) *sums {
-	s := &sums{}
 	if notes.Path() == "" {
-		s.givenUp.Store(&witness.ErrNone)
-		return s
+		return withoutSums(witness.ErrNone)
 	}
 	_ = os.Mkdir(notes.Path(), 0o700) // it may exist, and otherwise the open fails too
 	path := filepath.Join(notes.Path(), stem)
 	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		_ = os.Remove(path) // an earlier try may have left it
-		s.givenUp.Store(&err)
-		return s
+		return withoutSums(err)
 	}
-	s.file = file
+	return &sums{file: file}
+}
+
+func withoutSums(why error) *sums {
+	s := &sums{}
+	s.givenUp.Store(&why)
 	return s
 }
 
 func openSums(notes witness.Dir, stem string) (*sums, error) {
 	if notes.Path() == "" {
-		return &sums{}, nil
+		return withoutSums(witness.ErrNone), nil
 	}
 	file, err := os.OpenFile(filepath.Join(notes.Path(), stem), os.O_RDWR, 0)
 	if errors.Is(err, fs.ErrNotExist) {
-		return &sums{}, nil
+		return withoutSums(errSumsNotFound), nil
 	}
 	return &sums{file: file}, err
 }

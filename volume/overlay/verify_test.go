@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/tidemark/tidemark/internal/base/testreport"
 	"github.com/tidemark/tidemark/volume/witness"
 )
 
@@ -32,15 +33,17 @@ func newWitnessed(t *testing.T, seed uint64, base string) *witnessed {
 	var err error
 	w.path, err = os.MkdirTemp(witness.DefaultBase(), "tidemark-test-") // a disk would only be slower
 	if err != nil {
-		t.Skip("this test needs a tmpfs: ", err)
+		testreport.CannotRun(t, "this test needs a tmpfs: ", err)
 	}
 	t.Cleanup(func() { os.RemoveAll(w.path) })
 	notes, err := witness.Open(base, filepath.Join(w.path, "link"), "boot", nil)
 	if err != nil {
-		t.Skip("this test needs a tmpfs: ", err)
+		testreport.CannotRun(t, "this test needs a tmpfs: ", err)
 	}
+	t.Cleanup(notes.Close)
 	t.Cleanup(notes.Remove)
-	w.options = Options{HasInventory: true, Witness: notes, Fault: func(string) error { return w.onStep() }}
+	notes.Add("volume")
+	w.options = Options{HasInventory: true, Witness: notes.Sub("volume"), Fault: func(string) error { return w.onStep() }}
 	must(t, Init(w.path, w.options.Fault))
 	must(t, w.open())
 	t.Cleanup(func() { w.Close() })

@@ -22,7 +22,9 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
+	"sync"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -30,11 +32,20 @@ import (
 	"github.com/tidemark/tidemark/internal/base/dirs"
 )
 
-// nextSuffix ends the name of a copy whose original is being written.
-const nextSuffix = ".next"
+const (
+	dirPrefix = "tidemark-witness-"
+	// nextSuffix ends the name of a copy whose original is being written.
+	nextSuffix = ".next"
+	// listFile names the subdirectories that may exist. The absence of their notes cannot say that they
+	// must not, because a cleaner of old files may have deleted those.
+	listFile = "list"
+)
 
 // A Dir has the notes about one directory. The zero Dir keeps none.
-type Dir struct{ path string }
+type Dir struct {
+	path string
+	lock *os.File // only in the Dir that Open has returned
+}
 
 // ErrNone is the reason why the zero Dir keeps no notes.
 var ErrNone = errors.New("there is no usable tmpfs for the checksums")
@@ -49,22 +60,40 @@ func DefaultBase() string {
 //
 // The link is a symbolic link in that directory, and has the random name of its notes. Whoever uses
 // the directory without those notes must remove or replace the link, since they are then out of date.
-// After an error Open has done that, and returns the zero Dir.
+// After an error Open has done that, and returns the zero Dir. The caller must close the Dir.
 func Open(base, link, boot string, entries []string) (Dir, error) {
-	prefix, err := prefixOf(base, filepath.Dir(link))
-	if err != nil {
-		return Dir{}, errors.Join(err, os.RemoveAll(link))
+	d, err := find(base, link, boot)
+	if err != nil || !d.isPrivate() {
+		d, err = start(base, link, boot)
+		if err != nil {
+			return Dir{}, err
+		}
 	}
+	d.claim(link)
+	d.complete(entries)
+	removeAbandoned(base, boot)
+	return d, nil
+}
+
+// find returns the notes that a link names, which may not exist.
+func find(base, link, boot string) (Dir, error) {
 	name, err := os.Readlink(link)
-	if found := (Dir{prefix + hash(boot+name)}); err == nil && found.isPrivate() {
-		return found, nil
-	}
-	if err := os.RemoveAll(link); err != nil {
+	if err != nil {
 		return Dir{}, err
 	}
-	name = rand.Text()
-	d := Dir{prefix + hash(boot+name)}
-	if err := d.start(entries); err != nil {
+	prefix, err := prefixOf(base, filepath.Dir(link))
+	return Dir{path: prefix + hash(boot+name)}, err
+}
+
+// start makes empty notes, and points a link at them.
+func start(base, link, boot string) (Dir, error) {
+	prefix, err := prefixOf(base, filepath.Dir(link))
+	if err := errors.Join(err, os.RemoveAll(link), checkTmpfs(base)); err != nil {
+		return Dir{}, err
+	}
+	name := rand.Text()
+	d := Dir{path: prefix + hash(boot+name)}
+	if err := os.Mkdir(d.path, 0o700); err != nil {
 		return Dir{}, err
 	}
 	// A file system that crashes must not lose the link, or its other losses would go unnoticed.
@@ -83,7 +112,10 @@ func Forget(base, dir string) error {
 	}
 	paths, err := filepath.Glob(prefix + "*")
 	for _, path := range paths {
+		d := Dir{path: path}
+		d.hold() // or another process could mark it as abandoned meanwhile
 		err = errors.Join(err, os.RemoveAll(path))
+		d.Close()
 	}
 	return err
 }
@@ -91,7 +123,7 @@ func Forget(base, dir string) error {
 // prefixOf includes the directory's path, so that a copy does not share its original's notes.
 func prefixOf(base, dir string) (string, error) {
 	dir, err := filepath.Abs(dir)
-	return filepath.Join(base, "tidemark-witness-"+hash(dir)+"-"), err
+	return filepath.Join(base, dirPrefix+hash(dir)+"-"), err
 }
 
 func hash(text string) string { return fmt.Sprintf("%.12x", sha256.Sum256([]byte(text))) }
@@ -102,8 +134,7 @@ func (d Dir) isPrivate() bool {
 	return err == nil && info.IsDir() && info.Mode().Perm() == 0o700 && int(info.Sys().(*syscall.Stat_t).Uid) == os.Geteuid()
 }
 
-func (d Dir) start(entries []string) error {
-	base := filepath.Dir(d.path)
+func checkTmpfs(base string) error {
 	var system unix.Statfs_t
 	if err := unix.Statfs(base, &system); err != nil {
 		return fmt.Errorf("%s: %w", base, err)
@@ -111,15 +142,19 @@ func (d Dir) start(entries []string) error {
 	if system.Type != unix.TMPFS_MAGIC {
 		return fmt.Errorf("%s is not on a tmpfs", base)
 	}
-	if err := os.Mkdir(d.path, 0o700); err != nil {
-		return err
-	}
-	for _, name := range entries {
-		if err := d.Add(name); err != nil {
-			return err
-		}
-	}
 	return nil
+}
+
+// complete makes the list if there is none, and a place for the notes of each subdirectory in it.
+func (d Dir) complete(entries []string) {
+	names, known := d.list()
+	if !known {
+		names = entries
+		d.writeList(names)
+	}
+	for _, name := range names {
+		_ = os.Mkdir(d.Sub(name).path, 0o700) // it usually exists, and otherwise it gets no notes
+	}
 }
 
 // Path returns where the notes are, or "" for the zero Dir.
@@ -130,23 +165,50 @@ func (d Dir) Sub(name string) Dir {
 	if d.path == "" {
 		return d
 	}
-	return Dir{filepath.Join(d.path, name)}
+	return Dir{path: filepath.Join(d.path, name)}
 }
 
-// Add notes a subdirectory that is about to be made. If that fails it deletes all of d, because a list
-// that lacks an entry would be wrong.
-func (d Dir) Add(name string) error {
+// Add notes a subdirectory that is about to be made.
+func (d Dir) Add(name string) {
 	if d.path == "" {
-		return nil
+		return
 	}
-	err := os.Mkdir(filepath.Join(d.path, name), 0o700)
-	if err != nil {
-		// Rename it first, so that the next process finds all of its entries or none.
-		removed := Dir{d.path + "-removed"}
-		_ = os.Rename(d.path, removed.path) // somebody may have deleted it
-		removed.Remove()
+	_ = os.Mkdir(d.Sub(name).path, 0o700) // after an error it gets no notes
+	d.editList(func(names []string) []string { return append(names, name) })
+}
+
+// Drop deletes the notes about a subdirectory that must not come back.
+func (d Dir) Drop(name string) {
+	if d.path == "" {
+		return
 	}
-	return err
+	d.editList(func(names []string) []string {
+		return slices.DeleteFunc(names, func(other string) bool { return other == name })
+	})
+	d.Sub(name).Remove()
+}
+
+func (d Dir) list() (names []string, known bool) {
+	text, err := os.ReadFile(filepath.Join(d.path, listFile))
+	return strings.Fields(string(text)), err == nil
+}
+
+// editing is held while a list is changed.
+var editing sync.Mutex
+
+func (d Dir) editList(edit func([]string) []string) {
+	editing.Lock()
+	defer editing.Unlock()
+	names, known := d.list()
+	if !known {
+		_ = os.Remove(filepath.Join(d.path, listFile)) // it may exist, and would be out of date
+		return
+	}
+	d.writeList(edit(names))
+}
+
+func (d Dir) writeList(names []string) {
+	_ = d.Replace(listFile, []byte(strings.Join(names, "\n")), func() error { return nil }) // only the change can fail
 }
 
 // Entries returns the names that Add has noted.
@@ -156,7 +218,9 @@ func (d Dir) Entries() (names []string, err error) {
 	}
 	entries, err := os.ReadDir(d.path)
 	for _, entry := range entries {
-		names = append(names, entry.Name())
+		if entry.IsDir() {
+			names = append(names, entry.Name())
+		}
 	}
 	return names, err
 }
@@ -166,8 +230,8 @@ func (d Dir) Excludes(name string) bool {
 	if d.path == "" {
 		return false
 	}
-	_, err := os.Lstat(filepath.Join(d.path, name))
-	return errors.Is(err, fs.ErrNotExist)
+	names, known := d.list()
+	return known && !slices.Contains(names, name)
 }
 
 // Remove deletes the notes.
