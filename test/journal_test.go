@@ -121,7 +121,8 @@ func killedHostAgent(w *world) {
 		_, err = w.sdk.OpenJournal(w.ctx, path)
 		w.wantError(err, client.ErrJournalInUse)
 
-		eventually(w, "the agent is busy", func() bool { return len(w.holds(w.host)) > len(staying)+4 })
+		idle := len(staying) + 1 // one more hold is there only to be recovered
+		eventually(w, "the agent is busy", func() bool { return len(w.holds(w.host)) > idle+4 })
 		if life == 3 {
 			leader := w.leadingNode(shardOf(s.Id))
 			leader.Kill()

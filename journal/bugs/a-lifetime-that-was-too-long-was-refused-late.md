@@ -16,3 +16,7 @@ The agent checked only that the lifetime did not overflow.
 ## How it was fixed
 
 The agent and the nodes use one bound, `api.MaxLifetime`.
+
+## Review
+
+A second engineer read the fix and ran the first reproduction again, and found no gap. No new case was run.

@@ -16,3 +16,7 @@ go-fuse refuses a request whose reply might not fit the buffer that it is given.
 ## How it was fixed
 
 The server answers such a request with `ENOSYS`, as it does the same request with a small buffer.
+
+## Review
+
+A second engineer read the fix and ran the first reproduction again, and found no gap. No new case was run.

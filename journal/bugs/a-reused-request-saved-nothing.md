@@ -16,3 +16,7 @@ A Go program sent one `CheckpointVolumeRequest` with no token after each change.
 ## How it was fixed
 
 The client sets the token in a copy. The Python and TypeScript SDKs build a new request for each call, and never had the bug.
+
+## Review
+
+A second engineer read the fix and ran the first reproduction again, and found no gap. No new case was run.

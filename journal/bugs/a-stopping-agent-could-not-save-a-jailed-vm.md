@@ -16,3 +16,7 @@ The supervisor unmounts at once if only a copy of the mount is in use. Each capt
 ## How it was fixed
 
 The first server of a mount records the number in the state directory, and later servers read it there.
+
+## Review
+
+A second engineer read the fix and ran the first reproduction again, and found no gap. No new case was run.

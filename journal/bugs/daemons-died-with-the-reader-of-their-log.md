@@ -16,3 +16,7 @@ Go ends a process that writes to a closed pipe on standard output or standard er
 ## How it was fixed
 
 Every command that runs as a daemon handles the signal: `agent`, `attach`, `serve`, `store`, `up` and `heartbeat`. What they log after that is lost.
+
+## Review
+
+A second engineer ran `up` and a node by hand, with both outputs on a pipe that had no reader. Both lived, and a push succeeded. `attach` was only read.

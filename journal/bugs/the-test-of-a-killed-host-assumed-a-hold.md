@@ -16,3 +16,7 @@ That line is a precondition. The stand-in's 16 goroutines share their commits an
 ## How it was fixed
 
 The stand-in takes one more hold, which it never releases, before it says that it has started. No assertion has changed.
+
+## Review
+
+The new hold also counted towards the five that the test awaits before each kill, so the kill could come at a lighter load. A second engineer left it out of that count.
