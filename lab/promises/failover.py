@@ -39,7 +39,7 @@ class FailoverFaults(Faults):
     def promote(self):
         """The old primary has no other standby, so it can confirm nothing from now on."""
         self.w.databases.reverse()
-        self.until(self.w.databases[0], "select pg_promote()", "t")
+        self.until(self.w.databases[0], "select not pg_is_in_recovery() or not pg_promote(wait => false)", "t")
 
     def failover(self):
         self.w.kill_database(self.w.databases[0])
