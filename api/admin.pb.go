@@ -1110,6 +1110,7 @@ func (x *ShardStatus) GetCollector() *GetCollectorResponse {
 type DryRunMarkRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	DeadLinks     []*DeadLink            `protobuf:"bytes,2,rep,name=dead_links,json=deadLinks,proto3" json:"dead_links,omitempty"` // as other shards have reported them; their holds here count as released
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1151,19 +1152,80 @@ func (x *DryRunMarkRequest) GetShard() uint32 {
 	return 0
 }
 
+func (x *DryRunMarkRequest) GetDeadLinks() []*DeadLink {
+	if x != nil {
+		return x.DeadLinks
+	}
+	return nil
+}
+
+// A link to a parent on another shard, which only garbage keeps.
+type DeadLink struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ParentShard   uint32                 `protobuf:"varint,1,opt,name=parent_shard,json=parentShard,proto3" json:"parent_shard,omitempty"`
+	Token         []byte                 `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"` // of its pin there
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeadLink) Reset() {
+	*x = DeadLink{}
+	mi := &file_admin_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeadLink) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeadLink) ProtoMessage() {}
+
+func (x *DeadLink) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeadLink.ProtoReflect.Descriptor instead.
+func (*DeadLink) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *DeadLink) GetParentShard() uint32 {
+	if x != nil {
+		return x.ParentShard
+	}
+	return 0
+}
+
+func (x *DeadLink) GetToken() []byte {
+	if x != nil {
+		return x.Token
+	}
+	return nil
+}
+
 type DryRunMarkResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Scanned       int64                  `protobuf:"varint,1,opt,name=scanned,proto3" json:"scanned,omitempty"`
 	GarbageLayers int64                  `protobuf:"varint,2,opt,name=garbage_layers,json=garbageLayers,proto3" json:"garbage_layers,omitempty"`
 	GarbageBytes  int64                  `protobuf:"varint,3,opt,name=garbage_bytes,json=garbageBytes,proto3" json:"garbage_bytes,omitempty"`
 	Examples      []string               `protobuf:"bytes,4,rep,name=examples,proto3" json:"examples,omitempty"` // layer IDs
+	DeadLinks     []*DeadLink            `protobuf:"bytes,5,rep,name=dead_links,json=deadLinks,proto3" json:"dead_links,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DryRunMarkResponse) Reset() {
 	*x = DryRunMarkResponse{}
-	mi := &file_admin_proto_msgTypes[16]
+	mi := &file_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1175,7 +1237,7 @@ func (x *DryRunMarkResponse) String() string {
 func (*DryRunMarkResponse) ProtoMessage() {}
 
 func (x *DryRunMarkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[16]
+	mi := &file_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1188,7 +1250,7 @@ func (x *DryRunMarkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DryRunMarkResponse.ProtoReflect.Descriptor instead.
 func (*DryRunMarkResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{16}
+	return file_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DryRunMarkResponse) GetScanned() int64 {
@@ -1219,6 +1281,13 @@ func (x *DryRunMarkResponse) GetExamples() []string {
 	return nil
 }
 
+func (x *DryRunMarkResponse) GetDeadLinks() []*DeadLink {
+	if x != nil {
+		return x.DeadLinks
+	}
+	return nil
+}
+
 // Checks the shard's rows against each other and against the bucket, while it serves.
 // A sealed layer whose object is missing pauses the collector.
 type CheckRequest struct {
@@ -1233,7 +1302,7 @@ type CheckRequest struct {
 
 func (x *CheckRequest) Reset() {
 	*x = CheckRequest{}
-	mi := &file_admin_proto_msgTypes[17]
+	mi := &file_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1245,7 +1314,7 @@ func (x *CheckRequest) String() string {
 func (*CheckRequest) ProtoMessage() {}
 
 func (x *CheckRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[17]
+	mi := &file_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1258,7 +1327,7 @@ func (x *CheckRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckRequest.ProtoReflect.Descriptor instead.
 func (*CheckRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{17}
+	return file_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CheckRequest) GetShard() uint32 {
@@ -1306,7 +1375,7 @@ type CheckResponse struct {
 
 func (x *CheckResponse) Reset() {
 	*x = CheckResponse{}
-	mi := &file_admin_proto_msgTypes[18]
+	mi := &file_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1318,7 +1387,7 @@ func (x *CheckResponse) String() string {
 func (*CheckResponse) ProtoMessage() {}
 
 func (x *CheckResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[18]
+	mi := &file_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1331,7 +1400,7 @@ func (x *CheckResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckResponse.ProtoReflect.Descriptor instead.
 func (*CheckResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{18}
+	return file_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CheckResponse) GetLayers() int64 {
@@ -1402,7 +1471,7 @@ type SetNodeDutyRequest struct {
 
 func (x *SetNodeDutyRequest) Reset() {
 	*x = SetNodeDutyRequest{}
-	mi := &file_admin_proto_msgTypes[19]
+	mi := &file_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1414,7 +1483,7 @@ func (x *SetNodeDutyRequest) String() string {
 func (*SetNodeDutyRequest) ProtoMessage() {}
 
 func (x *SetNodeDutyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[19]
+	mi := &file_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1427,7 +1496,7 @@ func (x *SetNodeDutyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNodeDutyRequest.ProtoReflect.Descriptor instead.
 func (*SetNodeDutyRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{19}
+	return file_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SetNodeDutyRequest) GetNode() string {
@@ -1453,7 +1522,7 @@ type SetNodeDutyResponse struct {
 
 func (x *SetNodeDutyResponse) Reset() {
 	*x = SetNodeDutyResponse{}
-	mi := &file_admin_proto_msgTypes[20]
+	mi := &file_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1465,7 +1534,7 @@ func (x *SetNodeDutyResponse) String() string {
 func (*SetNodeDutyResponse) ProtoMessage() {}
 
 func (x *SetNodeDutyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[20]
+	mi := &file_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1478,7 +1547,7 @@ func (x *SetNodeDutyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNodeDutyResponse.ProtoReflect.Descriptor instead.
 func (*SetNodeDutyResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{20}
+	return file_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SetNodeDutyResponse) GetShards() []uint32 {
@@ -1500,7 +1569,7 @@ type BackUpShardRequest struct {
 
 func (x *BackUpShardRequest) Reset() {
 	*x = BackUpShardRequest{}
-	mi := &file_admin_proto_msgTypes[21]
+	mi := &file_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1512,7 +1581,7 @@ func (x *BackUpShardRequest) String() string {
 func (*BackUpShardRequest) ProtoMessage() {}
 
 func (x *BackUpShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[21]
+	mi := &file_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1525,7 +1594,7 @@ func (x *BackUpShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackUpShardRequest.ProtoReflect.Descriptor instead.
 func (*BackUpShardRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{21}
+	return file_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *BackUpShardRequest) GetShard() uint32 {
@@ -1552,7 +1621,7 @@ type BackUpShardResponse struct {
 
 func (x *BackUpShardResponse) Reset() {
 	*x = BackUpShardResponse{}
-	mi := &file_admin_proto_msgTypes[22]
+	mi := &file_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1564,7 +1633,7 @@ func (x *BackUpShardResponse) String() string {
 func (*BackUpShardResponse) ProtoMessage() {}
 
 func (x *BackUpShardResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[22]
+	mi := &file_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1577,7 +1646,7 @@ func (x *BackUpShardResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackUpShardResponse.ProtoReflect.Descriptor instead.
 func (*BackUpShardResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{22}
+	return file_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *BackUpShardResponse) GetRows() int64 {
@@ -1605,7 +1674,7 @@ type SettleRequest struct {
 
 func (x *SettleRequest) Reset() {
 	*x = SettleRequest{}
-	mi := &file_admin_proto_msgTypes[23]
+	mi := &file_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1617,7 +1686,7 @@ func (x *SettleRequest) String() string {
 func (*SettleRequest) ProtoMessage() {}
 
 func (x *SettleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[23]
+	mi := &file_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1630,7 +1699,7 @@ func (x *SettleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleRequest.ProtoReflect.Descriptor instead.
 func (*SettleRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{23}
+	return file_admin_proto_rawDescGZIP(), []int{24}
 }
 
 type SettleResponse struct {
@@ -1643,7 +1712,7 @@ type SettleResponse struct {
 
 func (x *SettleResponse) Reset() {
 	*x = SettleResponse{}
-	mi := &file_admin_proto_msgTypes[24]
+	mi := &file_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1655,7 +1724,7 @@ func (x *SettleResponse) String() string {
 func (*SettleResponse) ProtoMessage() {}
 
 func (x *SettleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[24]
+	mi := &file_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1668,7 +1737,7 @@ func (x *SettleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleResponse.ProtoReflect.Descriptor instead.
 func (*SettleResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{24}
+	return file_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SettleResponse) GetShards() []*Dropped {
@@ -1691,7 +1760,7 @@ type Dropped struct {
 
 func (x *Dropped) Reset() {
 	*x = Dropped{}
-	mi := &file_admin_proto_msgTypes[25]
+	mi := &file_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1703,7 +1772,7 @@ func (x *Dropped) String() string {
 func (*Dropped) ProtoMessage() {}
 
 func (x *Dropped) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[25]
+	mi := &file_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1716,7 +1785,7 @@ func (x *Dropped) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dropped.ProtoReflect.Descriptor instead.
 func (*Dropped) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{25}
+	return file_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Dropped) GetLayers() int64 {
@@ -1761,7 +1830,7 @@ type LoadFillerRequest struct {
 
 func (x *LoadFillerRequest) Reset() {
 	*x = LoadFillerRequest{}
-	mi := &file_admin_proto_msgTypes[26]
+	mi := &file_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1773,7 +1842,7 @@ func (x *LoadFillerRequest) String() string {
 func (*LoadFillerRequest) ProtoMessage() {}
 
 func (x *LoadFillerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[26]
+	mi := &file_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1786,7 +1855,7 @@ func (x *LoadFillerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadFillerRequest.ProtoReflect.Descriptor instead.
 func (*LoadFillerRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{26}
+	return file_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *LoadFillerRequest) GetToken() string {
@@ -1829,7 +1898,7 @@ type Filler struct {
 
 func (x *Filler) Reset() {
 	*x = Filler{}
-	mi := &file_admin_proto_msgTypes[27]
+	mi := &file_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1841,7 +1910,7 @@ func (x *Filler) String() string {
 func (*Filler) ProtoMessage() {}
 
 func (x *Filler) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[27]
+	mi := &file_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1854,7 +1923,7 @@ func (x *Filler) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Filler.ProtoReflect.Descriptor instead.
 func (*Filler) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{27}
+	return file_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Filler) GetBack() uint32 {
@@ -1896,7 +1965,7 @@ type LoadFillerResponse struct {
 
 func (x *LoadFillerResponse) Reset() {
 	*x = LoadFillerResponse{}
-	mi := &file_admin_proto_msgTypes[28]
+	mi := &file_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1908,7 +1977,7 @@ func (x *LoadFillerResponse) String() string {
 func (*LoadFillerResponse) ProtoMessage() {}
 
 func (x *LoadFillerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[28]
+	mi := &file_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1921,7 +1990,7 @@ func (x *LoadFillerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadFillerResponse.ProtoReflect.Descriptor instead.
 func (*LoadFillerResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{28}
+	return file_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *LoadFillerResponse) GetFirstSerial() uint64 {
@@ -2006,14 +2075,21 @@ const file_admin_proto_rawDesc = "" +
 	"\vShardStatus\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x12\x14\n" +
 	"\x05error\x18\x02 \x01(\tR\x05error\x12?\n" +
-	"\tcollector\x18\x03 \x01(\v2!.tidemark.v1.GetCollectorResponseR\tcollector\")\n" +
+	"\tcollector\x18\x03 \x01(\v2!.tidemark.v1.GetCollectorResponseR\tcollector\"_\n" +
 	"\x11DryRunMarkRequest\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\rR\x05shard\"\x96\x01\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x124\n" +
+	"\n" +
+	"dead_links\x18\x02 \x03(\v2\x15.tidemark.v1.DeadLinkR\tdeadLinks\"C\n" +
+	"\bDeadLink\x12!\n" +
+	"\fparent_shard\x18\x01 \x01(\rR\vparentShard\x12\x14\n" +
+	"\x05token\x18\x02 \x01(\fR\x05token\"\xcc\x01\n" +
 	"\x12DryRunMarkResponse\x12\x18\n" +
 	"\ascanned\x18\x01 \x01(\x03R\ascanned\x12%\n" +
 	"\x0egarbage_layers\x18\x02 \x01(\x03R\rgarbageLayers\x12#\n" +
 	"\rgarbage_bytes\x18\x03 \x01(\x03R\fgarbageBytes\x12\x1a\n" +
-	"\bexamples\x18\x04 \x03(\tR\bexamples\"z\n" +
+	"\bexamples\x18\x04 \x03(\tR\bexamples\x124\n" +
+	"\n" +
+	"dead_links\x18\x05 \x03(\v2\x15.tidemark.v1.DeadLinkR\tdeadLinks\"z\n" +
 	"\fCheckRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06sample\x18\x02 \x01(\x03R\x06sample\x12\x1d\n" +
@@ -2108,7 +2184,7 @@ func file_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_admin_proto_goTypes = []any{
 	(OwnershipState)(0),             // 0: tidemark.v1.OwnershipState
 	(Duty)(0),                       // 1: tidemark.v1.Duty
@@ -2128,75 +2204,78 @@ var file_admin_proto_goTypes = []any{
 	(*GetStatusResponse)(nil),       // 15: tidemark.v1.GetStatusResponse
 	(*ShardStatus)(nil),             // 16: tidemark.v1.ShardStatus
 	(*DryRunMarkRequest)(nil),       // 17: tidemark.v1.DryRunMarkRequest
-	(*DryRunMarkResponse)(nil),      // 18: tidemark.v1.DryRunMarkResponse
-	(*CheckRequest)(nil),            // 19: tidemark.v1.CheckRequest
-	(*CheckResponse)(nil),           // 20: tidemark.v1.CheckResponse
-	(*SetNodeDutyRequest)(nil),      // 21: tidemark.v1.SetNodeDutyRequest
-	(*SetNodeDutyResponse)(nil),     // 22: tidemark.v1.SetNodeDutyResponse
-	(*BackUpShardRequest)(nil),      // 23: tidemark.v1.BackUpShardRequest
-	(*BackUpShardResponse)(nil),     // 24: tidemark.v1.BackUpShardResponse
-	(*SettleRequest)(nil),           // 25: tidemark.v1.SettleRequest
-	(*SettleResponse)(nil),          // 26: tidemark.v1.SettleResponse
-	(*Dropped)(nil),                 // 27: tidemark.v1.Dropped
-	(*LoadFillerRequest)(nil),       // 28: tidemark.v1.LoadFillerRequest
-	(*Filler)(nil),                  // 29: tidemark.v1.Filler
-	(*LoadFillerResponse)(nil),      // 30: tidemark.v1.LoadFillerResponse
-	(*Problem)(nil),                 // 31: tidemark.v1.Problem
-	(*NodeStatus)(nil),              // 32: tidemark.v1.NodeStatus
-	(*ListSuspectsRequest)(nil),     // 33: tidemark.v1.ListSuspectsRequest
-	(*ExplainLayerRequest)(nil),     // 34: tidemark.v1.ExplainLayerRequest
-	(*ListDeletionsRequest)(nil),    // 35: tidemark.v1.ListDeletionsRequest
-	(*ListSuspectsResponse)(nil),    // 36: tidemark.v1.ListSuspectsResponse
-	(*ExplainLayerResponse)(nil),    // 37: tidemark.v1.ExplainLayerResponse
-	(*ListDeletionsResponse)(nil),   // 38: tidemark.v1.ListDeletionsResponse
+	(*DeadLink)(nil),                // 18: tidemark.v1.DeadLink
+	(*DryRunMarkResponse)(nil),      // 19: tidemark.v1.DryRunMarkResponse
+	(*CheckRequest)(nil),            // 20: tidemark.v1.CheckRequest
+	(*CheckResponse)(nil),           // 21: tidemark.v1.CheckResponse
+	(*SetNodeDutyRequest)(nil),      // 22: tidemark.v1.SetNodeDutyRequest
+	(*SetNodeDutyResponse)(nil),     // 23: tidemark.v1.SetNodeDutyResponse
+	(*BackUpShardRequest)(nil),      // 24: tidemark.v1.BackUpShardRequest
+	(*BackUpShardResponse)(nil),     // 25: tidemark.v1.BackUpShardResponse
+	(*SettleRequest)(nil),           // 26: tidemark.v1.SettleRequest
+	(*SettleResponse)(nil),          // 27: tidemark.v1.SettleResponse
+	(*Dropped)(nil),                 // 28: tidemark.v1.Dropped
+	(*LoadFillerRequest)(nil),       // 29: tidemark.v1.LoadFillerRequest
+	(*Filler)(nil),                  // 30: tidemark.v1.Filler
+	(*LoadFillerResponse)(nil),      // 31: tidemark.v1.LoadFillerResponse
+	(*Problem)(nil),                 // 32: tidemark.v1.Problem
+	(*NodeStatus)(nil),              // 33: tidemark.v1.NodeStatus
+	(*ListSuspectsRequest)(nil),     // 34: tidemark.v1.ListSuspectsRequest
+	(*ExplainLayerRequest)(nil),     // 35: tidemark.v1.ExplainLayerRequest
+	(*ListDeletionsRequest)(nil),    // 36: tidemark.v1.ListDeletionsRequest
+	(*ListSuspectsResponse)(nil),    // 37: tidemark.v1.ListSuspectsResponse
+	(*ExplainLayerResponse)(nil),    // 38: tidemark.v1.ExplainLayerResponse
+	(*ListDeletionsResponse)(nil),   // 39: tidemark.v1.ListDeletionsResponse
 }
 var file_admin_proto_depIdxs = []int32{
-	31, // 0: tidemark.v1.GetCollectorResponse.problems:type_name -> tidemark.v1.Problem
+	32, // 0: tidemark.v1.GetCollectorResponse.problems:type_name -> tidemark.v1.Problem
 	8,  // 1: tidemark.v1.GetCollectorResponse.ownership:type_name -> tidemark.v1.Ownership
 	11, // 2: tidemark.v1.GetCollectorResponse.losses:type_name -> tidemark.v1.Losses
 	0,  // 3: tidemark.v1.Ownership.state:type_name -> tidemark.v1.OwnershipState
-	31, // 4: tidemark.v1.Ownership.problem:type_name -> tidemark.v1.Problem
-	32, // 5: tidemark.v1.GetStatusResponse.nodes:type_name -> tidemark.v1.NodeStatus
+	32, // 4: tidemark.v1.Ownership.problem:type_name -> tidemark.v1.Problem
+	33, // 5: tidemark.v1.GetStatusResponse.nodes:type_name -> tidemark.v1.NodeStatus
 	16, // 6: tidemark.v1.GetStatusResponse.shards:type_name -> tidemark.v1.ShardStatus
 	7,  // 7: tidemark.v1.ShardStatus.collector:type_name -> tidemark.v1.GetCollectorResponse
-	1,  // 8: tidemark.v1.SetNodeDutyRequest.duty:type_name -> tidemark.v1.Duty
-	27, // 9: tidemark.v1.SettleResponse.shards:type_name -> tidemark.v1.Dropped
-	29, // 10: tidemark.v1.LoadFillerRequest.layers:type_name -> tidemark.v1.Filler
-	14, // 11: tidemark.v1.AdminService.GetStatus:input_type -> tidemark.v1.GetStatusRequest
-	33, // 12: tidemark.v1.AdminService.ListSuspects:input_type -> tidemark.v1.ListSuspectsRequest
-	34, // 13: tidemark.v1.AdminService.ExplainLayer:input_type -> tidemark.v1.ExplainLayerRequest
-	35, // 14: tidemark.v1.AdminService.ListDeletions:input_type -> tidemark.v1.ListDeletionsRequest
-	2,  // 15: tidemark.v1.AdminService.PauseCollector:input_type -> tidemark.v1.PauseCollectorRequest
-	4,  // 16: tidemark.v1.AdminService.ResumeCollector:input_type -> tidemark.v1.ResumeCollectorRequest
-	6,  // 17: tidemark.v1.AdminService.GetCollector:input_type -> tidemark.v1.GetCollectorRequest
-	17, // 18: tidemark.v1.AdminService.DryRunMark:input_type -> tidemark.v1.DryRunMarkRequest
-	19, // 19: tidemark.v1.AdminService.Check:input_type -> tidemark.v1.CheckRequest
-	21, // 20: tidemark.v1.AdminService.SetNodeDuty:input_type -> tidemark.v1.SetNodeDutyRequest
-	23, // 21: tidemark.v1.AdminService.BackUpShard:input_type -> tidemark.v1.BackUpShardRequest
-	25, // 22: tidemark.v1.AdminService.Settle:input_type -> tidemark.v1.SettleRequest
-	9,  // 23: tidemark.v1.AdminService.TakeOver:input_type -> tidemark.v1.TakeOverRequest
-	12, // 24: tidemark.v1.AdminService.AcceptLoss:input_type -> tidemark.v1.AcceptLossRequest
-	28, // 25: tidemark.v1.AdminService.LoadFiller:input_type -> tidemark.v1.LoadFillerRequest
-	15, // 26: tidemark.v1.AdminService.GetStatus:output_type -> tidemark.v1.GetStatusResponse
-	36, // 27: tidemark.v1.AdminService.ListSuspects:output_type -> tidemark.v1.ListSuspectsResponse
-	37, // 28: tidemark.v1.AdminService.ExplainLayer:output_type -> tidemark.v1.ExplainLayerResponse
-	38, // 29: tidemark.v1.AdminService.ListDeletions:output_type -> tidemark.v1.ListDeletionsResponse
-	3,  // 30: tidemark.v1.AdminService.PauseCollector:output_type -> tidemark.v1.PauseCollectorResponse
-	5,  // 31: tidemark.v1.AdminService.ResumeCollector:output_type -> tidemark.v1.ResumeCollectorResponse
-	7,  // 32: tidemark.v1.AdminService.GetCollector:output_type -> tidemark.v1.GetCollectorResponse
-	18, // 33: tidemark.v1.AdminService.DryRunMark:output_type -> tidemark.v1.DryRunMarkResponse
-	20, // 34: tidemark.v1.AdminService.Check:output_type -> tidemark.v1.CheckResponse
-	22, // 35: tidemark.v1.AdminService.SetNodeDuty:output_type -> tidemark.v1.SetNodeDutyResponse
-	24, // 36: tidemark.v1.AdminService.BackUpShard:output_type -> tidemark.v1.BackUpShardResponse
-	26, // 37: tidemark.v1.AdminService.Settle:output_type -> tidemark.v1.SettleResponse
-	10, // 38: tidemark.v1.AdminService.TakeOver:output_type -> tidemark.v1.TakeOverResponse
-	13, // 39: tidemark.v1.AdminService.AcceptLoss:output_type -> tidemark.v1.AcceptLossResponse
-	30, // 40: tidemark.v1.AdminService.LoadFiller:output_type -> tidemark.v1.LoadFillerResponse
-	26, // [26:41] is the sub-list for method output_type
-	11, // [11:26] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	18, // 8: tidemark.v1.DryRunMarkRequest.dead_links:type_name -> tidemark.v1.DeadLink
+	18, // 9: tidemark.v1.DryRunMarkResponse.dead_links:type_name -> tidemark.v1.DeadLink
+	1,  // 10: tidemark.v1.SetNodeDutyRequest.duty:type_name -> tidemark.v1.Duty
+	28, // 11: tidemark.v1.SettleResponse.shards:type_name -> tidemark.v1.Dropped
+	30, // 12: tidemark.v1.LoadFillerRequest.layers:type_name -> tidemark.v1.Filler
+	14, // 13: tidemark.v1.AdminService.GetStatus:input_type -> tidemark.v1.GetStatusRequest
+	34, // 14: tidemark.v1.AdminService.ListSuspects:input_type -> tidemark.v1.ListSuspectsRequest
+	35, // 15: tidemark.v1.AdminService.ExplainLayer:input_type -> tidemark.v1.ExplainLayerRequest
+	36, // 16: tidemark.v1.AdminService.ListDeletions:input_type -> tidemark.v1.ListDeletionsRequest
+	2,  // 17: tidemark.v1.AdminService.PauseCollector:input_type -> tidemark.v1.PauseCollectorRequest
+	4,  // 18: tidemark.v1.AdminService.ResumeCollector:input_type -> tidemark.v1.ResumeCollectorRequest
+	6,  // 19: tidemark.v1.AdminService.GetCollector:input_type -> tidemark.v1.GetCollectorRequest
+	17, // 20: tidemark.v1.AdminService.DryRunMark:input_type -> tidemark.v1.DryRunMarkRequest
+	20, // 21: tidemark.v1.AdminService.Check:input_type -> tidemark.v1.CheckRequest
+	22, // 22: tidemark.v1.AdminService.SetNodeDuty:input_type -> tidemark.v1.SetNodeDutyRequest
+	24, // 23: tidemark.v1.AdminService.BackUpShard:input_type -> tidemark.v1.BackUpShardRequest
+	26, // 24: tidemark.v1.AdminService.Settle:input_type -> tidemark.v1.SettleRequest
+	9,  // 25: tidemark.v1.AdminService.TakeOver:input_type -> tidemark.v1.TakeOverRequest
+	12, // 26: tidemark.v1.AdminService.AcceptLoss:input_type -> tidemark.v1.AcceptLossRequest
+	29, // 27: tidemark.v1.AdminService.LoadFiller:input_type -> tidemark.v1.LoadFillerRequest
+	15, // 28: tidemark.v1.AdminService.GetStatus:output_type -> tidemark.v1.GetStatusResponse
+	37, // 29: tidemark.v1.AdminService.ListSuspects:output_type -> tidemark.v1.ListSuspectsResponse
+	38, // 30: tidemark.v1.AdminService.ExplainLayer:output_type -> tidemark.v1.ExplainLayerResponse
+	39, // 31: tidemark.v1.AdminService.ListDeletions:output_type -> tidemark.v1.ListDeletionsResponse
+	3,  // 32: tidemark.v1.AdminService.PauseCollector:output_type -> tidemark.v1.PauseCollectorResponse
+	5,  // 33: tidemark.v1.AdminService.ResumeCollector:output_type -> tidemark.v1.ResumeCollectorResponse
+	7,  // 34: tidemark.v1.AdminService.GetCollector:output_type -> tidemark.v1.GetCollectorResponse
+	19, // 35: tidemark.v1.AdminService.DryRunMark:output_type -> tidemark.v1.DryRunMarkResponse
+	21, // 36: tidemark.v1.AdminService.Check:output_type -> tidemark.v1.CheckResponse
+	23, // 37: tidemark.v1.AdminService.SetNodeDuty:output_type -> tidemark.v1.SetNodeDutyResponse
+	25, // 38: tidemark.v1.AdminService.BackUpShard:output_type -> tidemark.v1.BackUpShardResponse
+	27, // 39: tidemark.v1.AdminService.Settle:output_type -> tidemark.v1.SettleResponse
+	10, // 40: tidemark.v1.AdminService.TakeOver:output_type -> tidemark.v1.TakeOverResponse
+	13, // 41: tidemark.v1.AdminService.AcceptLoss:output_type -> tidemark.v1.AcceptLossResponse
+	31, // 42: tidemark.v1.AdminService.LoadFiller:output_type -> tidemark.v1.LoadFillerResponse
+	28, // [28:43] is the sub-list for method output_type
+	13, // [13:28] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }
@@ -2211,7 +2290,7 @@ func file_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_admin_proto_rawDesc), len(file_admin_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   29,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

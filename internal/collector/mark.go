@@ -9,6 +9,8 @@ import (
 	"github.com/tidemark/tidemark/internal/arbiter"
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/inspect"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
+	"github.com/tidemark/tidemark/internal/ids"
 )
 
 // checkpointEvery is after how many pages a pass saves its position. A new leader may have to read
@@ -69,22 +71,40 @@ func (m *mark) step(ctx context.Context) (time.Duration, error) {
 // examples is how many findings a report names.
 const examples = 100
 
-// DryRun runs a full mark that changes nothing, and reports what would be reclaimed.
-func (c *Collector) DryRun(ctx context.Context) (*api.DryRunMarkResponse, error) {
+// DryRun runs a full mark that changes nothing, and reports what would be reclaimed, including what
+// only some dead links of other shards keep.
+func (c *Collector) DryRun(ctx context.Context, deadLinks []*api.DeadLink) (*api.DryRunMarkResponse, error) {
 	report := &api.DryRunMarkResponse{}
 	garbage := inspect.Garbage{}
 	view := c.Arbiter.Committed()
+	trace := func(leaf uint64) {
+		for _, l := range inspect.TraceWithLinks(view.View, leaf, garbage) {
+			if l.IsLink {
+				report.DeadLinks = append(report.DeadLinks, &api.DeadLink{ParentShard: uint32(l.Parent.Shard), Token: l.Token[:]})
+				continue
+			}
+			report.GarbageLayers++
+			report.GarbageBytes += l.Spec.Size
+			if len(report.Examples) < examples {
+				report.Examples = append(report.Examples, l.ID.String())
+			}
+		}
+	}
+	for _, link := range deadLinks {
+		var token ids.Token
+		copy(token[:], link.Token)
+		var pin schema.TokenRecord
+		found := view.Get(schema.TokenKey(token), &pin)
+		if found && pin.Outcome == schema.OutcomeHeld {
+			garbage[pin.Serial] = true
+			trace(pin.Layer)
+		}
+	}
 	for after := uint64(0); ctx.Err() == nil; {
 		page := view.Mark(after, c.Sizes.Page)
 		report.Scanned += int64(page.Seen)
 		for _, leaf := range page.Leaves {
-			for _, l := range inspect.Trace(view.View, leaf, garbage) {
-				report.GarbageLayers++
-				report.GarbageBytes += l.Spec.Size
-				if len(report.Examples) < examples {
-					report.Examples = append(report.Examples, l.ID.String())
-				}
-			}
+			trace(leaf)
 		}
 		after = page.Last
 		if page.Seen < c.Sizes.Page {

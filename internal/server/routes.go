@@ -269,8 +269,8 @@ func (l *Local) ListShardSnapshots(ctx context.Context, req *api.ListShardSnapsh
 }
 
 // DryRunMark says what the shard's collector would reclaim.
-func (l *Local) DryRunMark(ctx context.Context, _ *api.DryRunMarkRequest) (*api.DryRunMarkResponse, error) {
-	return l.Collector.DryRun(ctx)
+func (l *Local) DryRunMark(ctx context.Context, req *api.DryRunMarkRequest) (*api.DryRunMarkResponse, error) {
+	return l.Collector.DryRun(ctx, req.DeadLinks)
 }
 
 // Check checks the shard against itself and the bucket.

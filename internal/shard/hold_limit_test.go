@@ -25,6 +25,7 @@ func TestOnlyLiveHoldsCountTowardsTheLimit(t *testing.T) {
 			if err := limit.admit("honest", 1, 1, count); err != nil {
 				t.Fatalf("a caller that releases its holds got %v", err)
 			}
+			limit.decided("honest", 1)
 		}
 		if counts > 10 {
 			t.Errorf("its holds were counted %d times", counts)
@@ -38,6 +39,7 @@ func TestOnlyLiveHoldsCountTowardsTheLimit(t *testing.T) {
 			if err == nil {
 				live[holder]++
 				granted++
+				limit.decided("thief", 1)
 			} else if api.ReasonOf(err) != api.Overloaded {
 				t.Fatal(err)
 			}
@@ -52,4 +54,19 @@ func TestOnlyLiveHoldsCountTowardsTheLimit(t *testing.T) {
 			t.Errorf("after a release, it got %v", err)
 		}
 	})
+}
+
+// Otherwise the caller would end up over its limit, and releasing one hold would make no room.
+func TestACountDoesNotMissTheRequestsThatAreUnderWay(t *testing.T) {
+	const most = 10
+	limit := newHoldLimit(most)
+	noneYet := func(uint32) (int, error) { return 0, nil }
+	for range most {
+		if err := limit.admit("thief", 1, 1, noneYet); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if err := limit.admit("thief", 1, 1, noneYet); api.ReasonOf(err) != api.Overloaded {
+		t.Errorf("with %d requests under way, one more got %v", most, err)
+	}
 }

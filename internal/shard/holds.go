@@ -34,7 +34,8 @@ func (s *Shard) Pin(ctx context.Context, req *api.PinRequest) (*api.PinResponse,
 		return nil, err
 	}
 	defer turn.end()
-	s.limitHolds(req.Caller, &pin.Request)
+	decided := s.limitHolds(req.Caller, &pin.Request)
+	defer decided()
 	s.replacements.beforeShowing(pin.Snapshot, "", s.Admission.readersWait)
 	return s.pin(ctx, req, func(tx *catalog.Tx) (schema.Hold, error) { return tx.Pin(pin) })
 }

@@ -39,7 +39,8 @@ func (s *Shard) AddLayers(ctx context.Context, req *api.AddLayersRequest) (*api.
 		return nil, err
 	}
 	defer turn.end()
-	s.limitHolds(req.Caller, &add.Request)
+	decided := s.limitHolds(req.Caller, &add.Request)
+	defer decided()
 	added, err := decideWithinQuota(ctx, s, func(tx *catalog.Tx) (catalog.Added, error) { return tx.Add(add) })
 	if err != nil {
 		return nil, err

@@ -26,7 +26,8 @@ func (s *Shard) AddForwarded(ctx context.Context, req *api.AddForwardedRequest) 
 		return nil, err
 	}
 	defer turn.end()
-	s.limitHolds(req.Request.Caller, &add.Request)
+	decided := s.limitHolds(req.Request.Caller, &add.Request)
+	defer decided()
 	added, err := linking(ctx, s, func(tx *catalog.Tx, answer catalog.LinkAnswer) (catalog.Added, error) {
 		return tx.AddForwarded(add, answer)
 	})

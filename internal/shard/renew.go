@@ -55,9 +55,22 @@ func (s *Shard) GetHold(ctx context.Context, req *api.GetHoldRequest) (*api.GetH
 func (s *Shard) renewal(hold ids.Hold, chain []schema.Entry) *api.Renewal {
 	renewal := &api.Renewal{AfterMs: s.Store.RenewAfter().Milliseconds()}
 	if s.Proofs != nil {
-		renewal.Proof = s.Proofs.Sign(hold, chain)
+		renewal.Proof = s.Proofs.Sign(hold, s.machineOf(hold.Holder), chain)
 	}
 	return renewal
+}
+
+// machineOf returns the machine of a holder, or "" if this node has not heard of the holder.
+func (s *Shard) machineOf(holder uint32) string {
+	if s.KnownHosts == nil {
+		return ""
+	}
+	hosts := s.KnownHosts()
+	if int(holder) >= len(hosts) {
+		return ""
+	}
+	machine, _, _ := strings.Cut(hosts[holder], "/")
+	return machine
 }
 
 // GetHoldOnProof stands in for GetHold on any node while the shard does not

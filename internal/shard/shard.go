@@ -59,6 +59,8 @@ type Shard struct {
 	// HostOf returns the host of a holder, from the node's own copy of the list. If it is nil, no
 	// host is charged for uploads.
 	HostOf func(ctx context.Context, holder uint32) string
+	// KnownHosts returns that copy, by the holders' numbers. It may be nil.
+	KnownHosts func() []string
 	// Reserver may be nil. A request that needs room from shard 0 then stays undecided.
 	Reserver Reserver
 

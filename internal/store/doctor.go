@@ -54,6 +54,7 @@ func Examine(ctx context.Context, c config.Store, hosts *config.Store) []Finding
 		{"a PUT can be conditional on the ETag", probe.ifMatch(ctx)},
 		{"a PUT is bound to its checksum", e.checksumBinds(ctx)},
 		{"the checksum is kept", e.checksumKept(ctx)},
+		{"a presigned PUT cannot copy", e.cannotCopy(ctx)},
 		{"nodes can list", e.lists(ctx)},
 		{"versioning is off", e.unversioned(ctx)},
 		{"no lifecycle rule takes objects away", e.checkRules(ctx)},
@@ -146,6 +147,31 @@ func (e *examination) createOnly(ctx context.Context) error {
 func (e *examination) checksumBinds(ctx context.Context) error {
 	other := bytes.Repeat([]byte{'x'}, len(e.data))
 	return advise(e.upload(ctx, e.spare, other, http.StatusBadRequest), "use a store that checks "+checksumHeader)
+}
+
+// cannotCopy adds a header to a host's upload, with which some stores copy another object instead.
+func (e *examination) cannotCopy(ctx context.Context) error {
+	key := e.key + "-copy"
+	defer e.Delete(ctx, []string{key})
+	declared := bytes.Repeat([]byte{'x'}, len(e.data))
+	upload, err := e.PresignPut(key, int64(len(declared)), sha256.Sum256(declared), time.Minute)
+	if err != nil {
+		return err
+	}
+	upload.Headers["X-Amz-Copy-Source"] = e.bucket + "/" + e.prefix + e.key
+	status, _, err := send(ctx, http.MethodPut, upload, declared)
+	if err != nil || status != http.StatusOK {
+		return err
+	}
+	download, err := e.PresignGet(key, time.Minute)
+	if err != nil {
+		return err
+	}
+	_, stored, err := send(ctx, http.MethodGet, download, nil)
+	if bytes.Equal(stored, e.data) {
+		return errors.New("it obeys an X-Amz-Copy-Source that is not signed, so any host can read every object; use a store that refuses it")
+	}
+	return err
 }
 
 func (e *examination) checksumKept(ctx context.Context) error {

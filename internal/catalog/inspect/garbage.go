@@ -13,6 +13,11 @@ type Garbage map[uint64]bool
 // Trace adds a leaf to the garbage, with every ancestor that only garbage
 // keeps, and returns the layers that it added.
 func Trace(v *schema.View, leaf uint64, garbage Garbage) []schema.Layer {
+	return slices.DeleteFunc(TraceWithLinks(v, leaf, garbage), func(l schema.Layer) bool { return l.IsLink })
+}
+
+// TraceWithLinks is Trace, but also returns the link with which the chain leaves the shard, if that is garbage too.
+func TraceWithLinks(v *schema.View, leaf uint64, garbage Garbage) []schema.Layer {
 	var added []schema.Layer
 	for serial := leaf; serial != 0 && !garbage[serial] && onlyKeptBy(v, serial, garbage); {
 		l, found := v.LayerOrLink(serial)
@@ -23,7 +28,7 @@ func Trace(v *schema.View, leaf uint64, garbage Garbage) []schema.Layer {
 		added = append(added, l)
 		serial = l.ParentRow
 	}
-	return slices.DeleteFunc(added, func(l schema.Layer) bool { return l.IsLink })
+	return added
 }
 
 func onlyKeptBy(v *schema.View, serial uint64, garbage Garbage) bool {

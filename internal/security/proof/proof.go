@@ -26,6 +26,7 @@ const Life = 7 * 24 * time.Hour
 // The reasons why a proof is refused.
 var (
 	ErrInvalid = errors.New("the proof is not for this hold, or this node has another key for the first store than its signer")
+	ErrForeign = errors.New("the proof was given to another host")
 	ErrExpired = errors.New("the proof is more than a week old")
 )
 
@@ -46,7 +47,8 @@ func NewSigner(secret string, repository ids.Repository, now func() time.Time) *
 
 // Sign returns a proof of a hold that its shard has just confirmed. It has the
 // time, what determines the objects of each layer, and a MAC that covers the hold's ID too.
-func (s *Signer) Sign(hold ids.Hold, chain []schema.Entry) []byte {
+// It also has a hash of the holder's machine, unless that is unknown and so "".
+func (s *Signer) Sign(hold ids.Hold, machine string, chain []schema.Entry) []byte {
 	body := make([]byte, 0, 64+12*len(chain))
 	body = binary.AppendVarint(body, s.now().Unix())
 	var previous uint64
@@ -57,7 +59,15 @@ func (s *Signer) Sign(hold ids.Hold, chain []schema.Entry) []byte {
 		body = binary.AppendVarint(body, int64(e.Spec.PartShift))
 		previous = e.ID.Serial
 	}
+	if machine != "" { // the previous version ignores a last number that is not part of a layer
+		body = binary.AppendVarint(body, hashOf(machine))
+	}
 	return append(body, s.mac(hold, body)...)
+}
+
+func hashOf(machine string) int64 {
+	sum := sha256.Sum256([]byte(machine))
+	return int64(binary.BigEndian.Uint64(sum[:]))
 }
 
 func (s *Signer) mac(hold ids.Hold, body []byte) []byte {
@@ -69,8 +79,8 @@ func (s *Signer) mac(hold ids.Hold, body []byte) []byte {
 	return mac.Sum(nil)
 }
 
-// Check returns the chain that a proof was signed for, without its kinds and checksums.
-func (s *Signer) Check(hold ids.Hold, proof []byte) ([]schema.Entry, error) {
+// open returns the numbers of a proof that is genuine and has not expired.
+func (s *Signer) open(hold ids.Hold, proof []byte) ([]int64, error) {
 	size := len(proof) - sha256.Size
 	if size < 1 || !hmac.Equal(proof[size:], s.mac(hold, proof[:size])) {
 		return nil, ErrInvalid
@@ -89,9 +99,34 @@ func (s *Signer) Check(hold ids.Hold, proof []byte) ([]schema.Entry, error) {
 	if s.now().Sub(time.Unix(numbers[0], 0)).Abs() > Life {
 		return nil, ErrExpired
 	}
+	return numbers, nil
+}
+
+// numbersPerLayer is how many of a proof's numbers describe one layer.
+const numbersPerLayer = 4
+
+// CheckBearer returns an error unless a proof is valid, and names this machine or none.
+func (s *Signer) CheckBearer(hold ids.Hold, proof []byte, machine string) error {
+	numbers, err := s.open(hold, proof)
+	if err != nil {
+		return err
+	}
+	namesMachine := len(numbers[1:])%numbersPerLayer == 1
+	if namesMachine && numbers[len(numbers)-1] != hashOf(machine) {
+		return ErrForeign
+	}
+	return nil
+}
+
+// Check returns the chain that a proof was signed for, without its kinds and checksums.
+func (s *Signer) Check(hold ids.Hold, proof []byte) ([]schema.Entry, error) {
+	numbers, err := s.open(hold, proof)
+	if err != nil {
+		return nil, err
+	}
 	var chain []schema.Entry
 	var serial uint64
-	for fields := numbers[1:]; len(fields) >= 4; fields = fields[4:] {
+	for fields := numbers[1:]; len(fields) >= numbersPerLayer; fields = fields[numbersPerLayer:] {
 		serial += uint64(fields[1])
 		chain = append(chain, schema.Entry{
 			ID:   ids.Layer{Shard: ids.Shard(fields[0]), Serial: serial},

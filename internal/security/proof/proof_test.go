@@ -18,7 +18,7 @@ func TestAProofIsGoodForOneHoldAndOneWeek(t *testing.T) {
 		{ID: ids.Layer{Shard: 7, Serial: 1 << 63}, Spec: schema.Spec{Size: 1 << 40, PartShift: 23}},
 		{ID: ids.Layer{Shard: 1, Serial: 5}},
 	}
-	proof := NewSigner("secret", "r", clock).Sign(hold, chain)
+	proof := NewSigner("secret", "r", clock).Sign(hold, "web-17", chain)
 	other := NewSigner("secret", "r", clock)
 	got, err := other.Check(hold, proof)
 	if err != nil || !slices.Equal(got, chain) {

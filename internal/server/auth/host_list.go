@@ -33,3 +33,6 @@ func (l HostList) Known(holder uint32) (host string, known bool) {
 	}
 	return "", false
 }
+
+// All returns the host of each holder that is known, by its number. The caller must not change it.
+func (l HostList) All() []string { return *l.hosts.names.Load() }

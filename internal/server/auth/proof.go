@@ -11,7 +11,7 @@ import (
 
 // getsOwnHold lets a host renew the URLs of its own holds. A node that has started while shard 0 is
 // down may not know which host a hold belongs to, and after a restore no node may. It then accepts
-// the hold's proof as evidence of ownership, since only the holder was given it.
+// the hold's proof as evidence of ownership, since that names the holder's machine.
 func (g *Guard) getsOwnHold(ctx context.Context, who *certs.Identity, req *api.GetHoldRequest) error {
 	hold, err := ids.ParseHold(req.Hold)
 	if err != nil {
@@ -24,7 +24,7 @@ func (g *Guard) getsOwnHold(ctx context.Context, who *certs.Identity, req *api.G
 	if reason != api.Unavailable && reason != api.NotFound || g.Proofs == nil {
 		return unknown
 	}
-	if _, err := g.Proofs.Check(hold, req.Proof); err != nil {
+	if err := g.Proofs.CheckBearer(hold, req.Proof, machineOf(who)); err != nil {
 		return unknown
 	}
 	return nil

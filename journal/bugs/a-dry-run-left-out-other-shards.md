@@ -1,0 +1,22 @@
+# A dry run left out the ancestors on other shards
+
+- **Bugs:** C8
+- **Status:** fixed
+- **Tests:** `TestADryRunCountsWhatGoesOnOtherShards` in `test`
+- **Cost:** A shard is marked again whenever more links to it are found dead, so a dry run can take a few times longer.
+
+## How it showed
+
+With deletion paused, a template was kept only by a dead fork on another shard. `gc dry-run` announced 2 layers, and `gc resume` deleted 22.
+
+## What caused it
+
+Each shard was marked alone, and took every link's hold for a live reference.
+
+## How it was fixed
+
+A shard also reports the links that only garbage keeps. The command passes them to the shards of their parents, which count those holds as released, until no more are found.
+
+## What is left
+
+With more than about 20,000 dead links to one shard, the request is too large, and the command fails for that shard.
