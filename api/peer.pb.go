@@ -1416,7 +1416,8 @@ type ResyncRequest struct {
 	Named         []uint64               `protobuf:"varint,3,rep,packed,name=named,proto3" json:"named,omitempty"` // the serials of snapshots to prepare again
 	Intent        uint64                 `protobuf:"varint,4,opt,name=intent,proto3" json:"intent,omitempty"`
 	Fenced        []uint32               `protobuf:"varint,5,rep,packed,name=fenced,proto3" json:"fenced,omitempty"`
-	Holders       []uint32               `protobuf:"varint,6,rep,packed,name=holders,proto3" json:"holders,omitempty"` // the holders that have holds on the caller; only for shard 0
+	Holders       []uint32               `protobuf:"varint,6,rep,packed,name=holders,proto3" json:"holders,omitempty"`                                                                 // the holders that have holds on the caller; only for shard 0
+	Homes         map[uint32]uint32      `protobuf:"bytes,7,rep,name=homes,proto3" json:"homes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // of those holders whose holds know theirs
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1489,6 +1490,13 @@ func (x *ResyncRequest) GetFenced() []uint32 {
 func (x *ResyncRequest) GetHolders() []uint32 {
 	if x != nil {
 		return x.Holders
+	}
+	return nil
+}
+
+func (x *ResyncRequest) GetHomes() map[uint32]uint32 {
+	if x != nil {
+		return x.Homes
 	}
 	return nil
 }
@@ -2096,7 +2104,7 @@ func (x *FindHoldsRequest) GetSerials() []uint64 {
 
 type FindHoldsResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Holds         []*Hold                `protobuf:"bytes,1,rep,name=holds,proto3" json:"holds,omitempty"` // without their holders, which only shard 0 can name
+	Holds         []*Hold                `protobuf:"bytes,1,rep,name=holds,proto3" json:"holds,omitempty"` // those of format 8 lack their holders, which only shard 0 can name
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3992,14 +4000,19 @@ const file_peer_proto_rawDesc = "" +
 	"\x04Link\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\fR\x05token\x12!\n" +
 	"\fparent_shard\x18\x02 \x01(\rR\vparentShard\x12#\n" +
-	"\rparent_serial\x18\x03 \x01(\x04R\fparentSerial\"\xae\x01\n" +
+	"\rparent_serial\x18\x03 \x01(\x04R\fparentSerial\"\xa5\x02\n" +
 	"\rResyncRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12'\n" +
 	"\x05links\x18\x02 \x03(\v2\x11.tidemark.v1.LinkR\x05links\x12\x14\n" +
 	"\x05named\x18\x03 \x03(\x04R\x05named\x12\x16\n" +
 	"\x06intent\x18\x04 \x01(\x04R\x06intent\x12\x16\n" +
 	"\x06fenced\x18\x05 \x03(\rR\x06fenced\x12\x18\n" +
-	"\aholders\x18\x06 \x03(\rR\aholders\"\xb0\x01\n" +
+	"\aholders\x18\x06 \x03(\rR\aholders\x12;\n" +
+	"\x05homes\x18\a \x03(\v2%.tidemark.v1.ResyncRequest.HomesEntryR\x05homes\x1a8\n" +
+	"\n" +
+	"HomesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xb0\x01\n" +
 	"\x0eResyncResponse\x12)\n" +
 	"\x06unheld\x18\x01 \x03(\v2\x11.tidemark.v1.LinkR\x06unheld\x12)\n" +
 	"\x06broken\x18\x02 \x03(\v2\x11.tidemark.v1.LinkR\x06broken\x12\x12\n" +
@@ -4210,7 +4223,7 @@ func file_peer_proto_rawDescGZIP() []byte {
 	return file_peer_proto_rawDescData
 }
 
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 71)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 72)
 var file_peer_proto_goTypes = []any{
 	(*AddForwardedRequest)(nil),        // 0: tidemark.v1.AddForwardedRequest
 	(*LookUpAgeRequest)(nil),           // 1: tidemark.v1.LookUpAgeRequest
@@ -4282,141 +4295,143 @@ var file_peer_proto_goTypes = []any{
 	(*ListShardHoldsRequest)(nil),      // 67: tidemark.v1.ListShardHoldsRequest
 	(*ListShardNamespacesRequest)(nil), // 68: tidemark.v1.ListShardNamespacesRequest
 	(*ListShardSnapshotsRequest)(nil),  // 69: tidemark.v1.ListShardSnapshotsRequest
-	nil,                                // 70: tidemark.v1.ReadHoldersResponse.HoldersEntry
-	(*AddLayersRequest)(nil),           // 71: tidemark.v1.AddLayersRequest
-	(*Terms)(nil),                      // 72: tidemark.v1.Terms
-	(*Dropped)(nil),                    // 73: tidemark.v1.Dropped
-	(*Relative)(nil),                   // 74: tidemark.v1.Relative
-	(*Hold)(nil),                       // 75: tidemark.v1.Hold
-	(*Quota)(nil),                      // 76: tidemark.v1.Quota
-	(*RetentionRule)(nil),              // 77: tidemark.v1.RetentionRule
-	(*Snapshot)(nil),                   // 78: tidemark.v1.Snapshot
-	(*ListHoldsRequest)(nil),           // 79: tidemark.v1.ListHoldsRequest
-	(*ListNamespacesRequest)(nil),      // 80: tidemark.v1.ListNamespacesRequest
-	(*ListSnapshotsRequest)(nil),       // 81: tidemark.v1.ListSnapshotsRequest
-	(*Holder)(nil),                     // 82: tidemark.v1.Holder
-	(*AddLayersResponse)(nil),          // 83: tidemark.v1.AddLayersResponse
-	(*PinResponse)(nil),                // 84: tidemark.v1.PinResponse
-	(*ReleaseResponse)(nil),            // 85: tidemark.v1.ReleaseResponse
-	(*Ownership)(nil),                  // 86: tidemark.v1.Ownership
-	(*NodeStatus)(nil),                 // 87: tidemark.v1.NodeStatus
-	(*ListSuspectsResponse)(nil),       // 88: tidemark.v1.ListSuspectsResponse
-	(*ListHoldsResponse)(nil),          // 89: tidemark.v1.ListHoldsResponse
-	(*ListSnapshotsResponse)(nil),      // 90: tidemark.v1.ListSnapshotsResponse
-	(*ListNamespacesResponse)(nil),     // 91: tidemark.v1.ListNamespacesResponse
+	nil,                                // 70: tidemark.v1.ResyncRequest.HomesEntry
+	nil,                                // 71: tidemark.v1.ReadHoldersResponse.HoldersEntry
+	(*AddLayersRequest)(nil),           // 72: tidemark.v1.AddLayersRequest
+	(*Terms)(nil),                      // 73: tidemark.v1.Terms
+	(*Dropped)(nil),                    // 74: tidemark.v1.Dropped
+	(*Relative)(nil),                   // 75: tidemark.v1.Relative
+	(*Hold)(nil),                       // 76: tidemark.v1.Hold
+	(*Quota)(nil),                      // 77: tidemark.v1.Quota
+	(*RetentionRule)(nil),              // 78: tidemark.v1.RetentionRule
+	(*Snapshot)(nil),                   // 79: tidemark.v1.Snapshot
+	(*ListHoldsRequest)(nil),           // 80: tidemark.v1.ListHoldsRequest
+	(*ListNamespacesRequest)(nil),      // 81: tidemark.v1.ListNamespacesRequest
+	(*ListSnapshotsRequest)(nil),       // 82: tidemark.v1.ListSnapshotsRequest
+	(*Holder)(nil),                     // 83: tidemark.v1.Holder
+	(*AddLayersResponse)(nil),          // 84: tidemark.v1.AddLayersResponse
+	(*PinResponse)(nil),                // 85: tidemark.v1.PinResponse
+	(*ReleaseResponse)(nil),            // 86: tidemark.v1.ReleaseResponse
+	(*Ownership)(nil),                  // 87: tidemark.v1.Ownership
+	(*NodeStatus)(nil),                 // 88: tidemark.v1.NodeStatus
+	(*ListSuspectsResponse)(nil),       // 89: tidemark.v1.ListSuspectsResponse
+	(*ListHoldsResponse)(nil),          // 90: tidemark.v1.ListHoldsResponse
+	(*ListSnapshotsResponse)(nil),      // 91: tidemark.v1.ListSnapshotsResponse
+	(*ListNamespacesResponse)(nil),     // 92: tidemark.v1.ListNamespacesResponse
 }
 var file_peer_proto_depIdxs = []int32{
-	71, // 0: tidemark.v1.AddForwardedRequest.request:type_name -> tidemark.v1.AddLayersRequest
-	72, // 1: tidemark.v1.AddForwardedRequest.terms:type_name -> tidemark.v1.Terms
-	72, // 2: tidemark.v1.LookUpHoldResponse.terms:type_name -> tidemark.v1.Terms
+	72, // 0: tidemark.v1.AddForwardedRequest.request:type_name -> tidemark.v1.AddLayersRequest
+	73, // 1: tidemark.v1.AddForwardedRequest.terms:type_name -> tidemark.v1.Terms
+	73, // 2: tidemark.v1.LookUpHoldResponse.terms:type_name -> tidemark.v1.Terms
 	14, // 3: tidemark.v1.CompareLoadsResponse.loads:type_name -> tidemark.v1.ShardLoad
-	73, // 4: tidemark.v1.RecoverShardResponse.dropped:type_name -> tidemark.v1.Dropped
+	74, // 4: tidemark.v1.RecoverShardResponse.dropped:type_name -> tidemark.v1.Dropped
 	24, // 5: tidemark.v1.ResyncRequest.links:type_name -> tidemark.v1.Link
-	24, // 6: tidemark.v1.ResyncResponse.unheld:type_name -> tidemark.v1.Link
-	24, // 7: tidemark.v1.ResyncResponse.broken:type_name -> tidemark.v1.Link
-	24, // 8: tidemark.v1.ResyncResponse.parents_gone:type_name -> tidemark.v1.Link
-	24, // 9: tidemark.v1.FindLinksRequest.links:type_name -> tidemark.v1.Link
-	29, // 10: tidemark.v1.FindLinksRequest.challenge:type_name -> tidemark.v1.RecordChallenge
-	24, // 11: tidemark.v1.FindLinksResponse.present:type_name -> tidemark.v1.Link
-	29, // 12: tidemark.v1.FindLinksResponse.challenge:type_name -> tidemark.v1.RecordChallenge
-	35, // 13: tidemark.v1.ReadReferencesResponse.references:type_name -> tidemark.v1.References
-	74, // 14: tidemark.v1.References.relative:type_name -> tidemark.v1.Relative
-	75, // 15: tidemark.v1.FindHoldsResponse.holds:type_name -> tidemark.v1.Hold
-	70, // 16: tidemark.v1.ReadHoldersResponse.holders:type_name -> tidemark.v1.ReadHoldersResponse.HoldersEntry
-	44, // 17: tidemark.v1.UsageReport.accounts:type_name -> tidemark.v1.AccountReport
-	45, // 18: tidemark.v1.AccountReport.wants:type_name -> tidemark.v1.UsageWant
-	47, // 19: tidemark.v1.UsageReply.accounts:type_name -> tidemark.v1.AccountReply
-	49, // 20: tidemark.v1.UsageReply.policies:type_name -> tidemark.v1.AccountPolicy
-	48, // 21: tidemark.v1.AccountReply.answers:type_name -> tidemark.v1.WantAnswer
-	49, // 22: tidemark.v1.AccountReply.policy:type_name -> tidemark.v1.AccountPolicy
-	76, // 23: tidemark.v1.AccountPolicy.quota:type_name -> tidemark.v1.Quota
-	77, // 24: tidemark.v1.ReadRetentionResponse.rule:type_name -> tidemark.v1.RetentionRule
-	78, // 25: tidemark.v1.ConfirmSuccessorsResponse.snapshots:type_name -> tidemark.v1.Snapshot
-	63, // 26: tidemark.v1.DeleteDueRequest.successions:type_name -> tidemark.v1.Succession
-	41, // 27: tidemark.v1.ClearSnapshotsRequest.intents:type_name -> tidemark.v1.Intent
-	79, // 28: tidemark.v1.ListShardHoldsRequest.request:type_name -> tidemark.v1.ListHoldsRequest
-	80, // 29: tidemark.v1.ListShardNamespacesRequest.request:type_name -> tidemark.v1.ListNamespacesRequest
-	81, // 30: tidemark.v1.ListShardSnapshotsRequest.request:type_name -> tidemark.v1.ListSnapshotsRequest
-	82, // 31: tidemark.v1.ReadHoldersResponse.HoldersEntry.value:type_name -> tidemark.v1.Holder
-	0,  // 32: tidemark.v1.PeerService.AddForwarded:input_type -> tidemark.v1.AddForwardedRequest
-	5,  // 33: tidemark.v1.PeerService.ExpireForwards:input_type -> tidemark.v1.ExpireForwardsRequest
-	7,  // 34: tidemark.v1.PeerService.PinForLink:input_type -> tidemark.v1.PinForLinkRequest
-	8,  // 35: tidemark.v1.PeerService.ReleaseLink:input_type -> tidemark.v1.ReleaseLinkRequest
-	12, // 36: tidemark.v1.PeerService.CountShards:input_type -> tidemark.v1.CountShardsRequest
-	14, // 37: tidemark.v1.PeerService.CompareLoads:input_type -> tidemark.v1.ShardLoad
-	16, // 38: tidemark.v1.PeerService.JoinShard:input_type -> tidemark.v1.JoinShardRequest
-	18, // 39: tidemark.v1.PeerService.RefuseHolder:input_type -> tidemark.v1.RefuseHolderRequest
-	20, // 40: tidemark.v1.PeerService.ListHosts:input_type -> tidemark.v1.ListHostsRequest
-	9,  // 41: tidemark.v1.PeerService.GetOwnership:input_type -> tidemark.v1.GetOwnershipRequest
-	10, // 42: tidemark.v1.PeerService.WriteFinalRecord:input_type -> tidemark.v1.WriteFinalRecordRequest
-	22, // 43: tidemark.v1.PeerService.RecoverShard:input_type -> tidemark.v1.RecoverShardRequest
-	25, // 44: tidemark.v1.PeerService.Resync:input_type -> tidemark.v1.ResyncRequest
-	27, // 45: tidemark.v1.PeerService.FindLinks:input_type -> tidemark.v1.FindLinksRequest
-	31, // 46: tidemark.v1.PeerService.AnswerProbe:input_type -> tidemark.v1.AnswerProbeRequest
-	30, // 47: tidemark.v1.PeerService.DescribeNode:input_type -> tidemark.v1.DescribeNodeRequest
-	33, // 48: tidemark.v1.PeerService.ReadReferences:input_type -> tidemark.v1.ReadReferencesRequest
-	36, // 49: tidemark.v1.PeerService.FindHolds:input_type -> tidemark.v1.FindHoldsRequest
-	38, // 50: tidemark.v1.PeerService.ReadHolders:input_type -> tidemark.v1.ReadHoldersRequest
-	40, // 51: tidemark.v1.PeerService.WeighHolders:input_type -> tidemark.v1.WeighHoldersRequest
-	1,  // 52: tidemark.v1.PeerService.LookUpAge:input_type -> tidemark.v1.LookUpAgeRequest
-	2,  // 53: tidemark.v1.PeerService.CheckCopy:input_type -> tidemark.v1.CheckCopyRequest
-	3,  // 54: tidemark.v1.PeerService.LookUpHold:input_type -> tidemark.v1.LookUpHoldRequest
-	41, // 55: tidemark.v1.PeerService.PrepareSnapshot:input_type -> tidemark.v1.Intent
-	41, // 56: tidemark.v1.PeerService.ClearSnapshot:input_type -> tidemark.v1.Intent
-	43, // 57: tidemark.v1.PeerService.ReportUsage:input_type -> tidemark.v1.UsageReport
-	50, // 58: tidemark.v1.PeerService.SyncUsage:input_type -> tidemark.v1.SyncUsageRequest
-	52, // 59: tidemark.v1.PeerService.ReadRetention:input_type -> tidemark.v1.ReadRetentionRequest
-	54, // 60: tidemark.v1.PeerService.ReadClock:input_type -> tidemark.v1.ReadClockRequest
-	56, // 61: tidemark.v1.PeerService.CheckKept:input_type -> tidemark.v1.CheckKeptRequest
-	60, // 62: tidemark.v1.PeerService.ConfirmSuccessors:input_type -> tidemark.v1.ConfirmSuccessorsRequest
-	58, // 63: tidemark.v1.PeerService.ReportLosses:input_type -> tidemark.v1.ReportLossesRequest
-	62, // 64: tidemark.v1.PeerService.DeleteDue:input_type -> tidemark.v1.DeleteDueRequest
-	65, // 65: tidemark.v1.PeerService.ClearSnapshots:input_type -> tidemark.v1.ClearSnapshotsRequest
-	67, // 66: tidemark.v1.PeerService.ListShardHolds:input_type -> tidemark.v1.ListShardHoldsRequest
-	69, // 67: tidemark.v1.PeerService.ListShardSnapshots:input_type -> tidemark.v1.ListShardSnapshotsRequest
-	68, // 68: tidemark.v1.PeerService.ListShardNamespaces:input_type -> tidemark.v1.ListShardNamespacesRequest
-	83, // 69: tidemark.v1.PeerService.AddForwarded:output_type -> tidemark.v1.AddLayersResponse
-	6,  // 70: tidemark.v1.PeerService.ExpireForwards:output_type -> tidemark.v1.ExpireForwardsResponse
-	84, // 71: tidemark.v1.PeerService.PinForLink:output_type -> tidemark.v1.PinResponse
-	85, // 72: tidemark.v1.PeerService.ReleaseLink:output_type -> tidemark.v1.ReleaseResponse
-	13, // 73: tidemark.v1.PeerService.CountShards:output_type -> tidemark.v1.CountShardsResponse
-	15, // 74: tidemark.v1.PeerService.CompareLoads:output_type -> tidemark.v1.CompareLoadsResponse
-	17, // 75: tidemark.v1.PeerService.JoinShard:output_type -> tidemark.v1.JoinShardResponse
-	19, // 76: tidemark.v1.PeerService.RefuseHolder:output_type -> tidemark.v1.RefuseHolderResponse
-	21, // 77: tidemark.v1.PeerService.ListHosts:output_type -> tidemark.v1.ListHostsResponse
-	86, // 78: tidemark.v1.PeerService.GetOwnership:output_type -> tidemark.v1.Ownership
-	11, // 79: tidemark.v1.PeerService.WriteFinalRecord:output_type -> tidemark.v1.WriteFinalRecordResponse
-	23, // 80: tidemark.v1.PeerService.RecoverShard:output_type -> tidemark.v1.RecoverShardResponse
-	26, // 81: tidemark.v1.PeerService.Resync:output_type -> tidemark.v1.ResyncResponse
-	28, // 82: tidemark.v1.PeerService.FindLinks:output_type -> tidemark.v1.FindLinksResponse
-	32, // 83: tidemark.v1.PeerService.AnswerProbe:output_type -> tidemark.v1.AnswerProbeResponse
-	87, // 84: tidemark.v1.PeerService.DescribeNode:output_type -> tidemark.v1.NodeStatus
-	34, // 85: tidemark.v1.PeerService.ReadReferences:output_type -> tidemark.v1.ReadReferencesResponse
-	37, // 86: tidemark.v1.PeerService.FindHolds:output_type -> tidemark.v1.FindHoldsResponse
-	39, // 87: tidemark.v1.PeerService.ReadHolders:output_type -> tidemark.v1.ReadHoldersResponse
-	88, // 88: tidemark.v1.PeerService.WeighHolders:output_type -> tidemark.v1.ListSuspectsResponse
-	78, // 89: tidemark.v1.PeerService.LookUpAge:output_type -> tidemark.v1.Snapshot
-	78, // 90: tidemark.v1.PeerService.CheckCopy:output_type -> tidemark.v1.Snapshot
-	4,  // 91: tidemark.v1.PeerService.LookUpHold:output_type -> tidemark.v1.LookUpHoldResponse
-	42, // 92: tidemark.v1.PeerService.PrepareSnapshot:output_type -> tidemark.v1.IntentResponse
-	42, // 93: tidemark.v1.PeerService.ClearSnapshot:output_type -> tidemark.v1.IntentResponse
-	46, // 94: tidemark.v1.PeerService.ReportUsage:output_type -> tidemark.v1.UsageReply
-	51, // 95: tidemark.v1.PeerService.SyncUsage:output_type -> tidemark.v1.SyncUsageResponse
-	53, // 96: tidemark.v1.PeerService.ReadRetention:output_type -> tidemark.v1.ReadRetentionResponse
-	55, // 97: tidemark.v1.PeerService.ReadClock:output_type -> tidemark.v1.ReadClockResponse
-	57, // 98: tidemark.v1.PeerService.CheckKept:output_type -> tidemark.v1.CheckKeptResponse
-	61, // 99: tidemark.v1.PeerService.ConfirmSuccessors:output_type -> tidemark.v1.ConfirmSuccessorsResponse
-	59, // 100: tidemark.v1.PeerService.ReportLosses:output_type -> tidemark.v1.ReportLossesResponse
-	64, // 101: tidemark.v1.PeerService.DeleteDue:output_type -> tidemark.v1.DeleteDueResponse
-	66, // 102: tidemark.v1.PeerService.ClearSnapshots:output_type -> tidemark.v1.ClearSnapshotsResponse
-	89, // 103: tidemark.v1.PeerService.ListShardHolds:output_type -> tidemark.v1.ListHoldsResponse
-	90, // 104: tidemark.v1.PeerService.ListShardSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
-	91, // 105: tidemark.v1.PeerService.ListShardNamespaces:output_type -> tidemark.v1.ListNamespacesResponse
-	69, // [69:106] is the sub-list for method output_type
-	32, // [32:69] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	70, // 6: tidemark.v1.ResyncRequest.homes:type_name -> tidemark.v1.ResyncRequest.HomesEntry
+	24, // 7: tidemark.v1.ResyncResponse.unheld:type_name -> tidemark.v1.Link
+	24, // 8: tidemark.v1.ResyncResponse.broken:type_name -> tidemark.v1.Link
+	24, // 9: tidemark.v1.ResyncResponse.parents_gone:type_name -> tidemark.v1.Link
+	24, // 10: tidemark.v1.FindLinksRequest.links:type_name -> tidemark.v1.Link
+	29, // 11: tidemark.v1.FindLinksRequest.challenge:type_name -> tidemark.v1.RecordChallenge
+	24, // 12: tidemark.v1.FindLinksResponse.present:type_name -> tidemark.v1.Link
+	29, // 13: tidemark.v1.FindLinksResponse.challenge:type_name -> tidemark.v1.RecordChallenge
+	35, // 14: tidemark.v1.ReadReferencesResponse.references:type_name -> tidemark.v1.References
+	75, // 15: tidemark.v1.References.relative:type_name -> tidemark.v1.Relative
+	76, // 16: tidemark.v1.FindHoldsResponse.holds:type_name -> tidemark.v1.Hold
+	71, // 17: tidemark.v1.ReadHoldersResponse.holders:type_name -> tidemark.v1.ReadHoldersResponse.HoldersEntry
+	44, // 18: tidemark.v1.UsageReport.accounts:type_name -> tidemark.v1.AccountReport
+	45, // 19: tidemark.v1.AccountReport.wants:type_name -> tidemark.v1.UsageWant
+	47, // 20: tidemark.v1.UsageReply.accounts:type_name -> tidemark.v1.AccountReply
+	49, // 21: tidemark.v1.UsageReply.policies:type_name -> tidemark.v1.AccountPolicy
+	48, // 22: tidemark.v1.AccountReply.answers:type_name -> tidemark.v1.WantAnswer
+	49, // 23: tidemark.v1.AccountReply.policy:type_name -> tidemark.v1.AccountPolicy
+	77, // 24: tidemark.v1.AccountPolicy.quota:type_name -> tidemark.v1.Quota
+	78, // 25: tidemark.v1.ReadRetentionResponse.rule:type_name -> tidemark.v1.RetentionRule
+	79, // 26: tidemark.v1.ConfirmSuccessorsResponse.snapshots:type_name -> tidemark.v1.Snapshot
+	63, // 27: tidemark.v1.DeleteDueRequest.successions:type_name -> tidemark.v1.Succession
+	41, // 28: tidemark.v1.ClearSnapshotsRequest.intents:type_name -> tidemark.v1.Intent
+	80, // 29: tidemark.v1.ListShardHoldsRequest.request:type_name -> tidemark.v1.ListHoldsRequest
+	81, // 30: tidemark.v1.ListShardNamespacesRequest.request:type_name -> tidemark.v1.ListNamespacesRequest
+	82, // 31: tidemark.v1.ListShardSnapshotsRequest.request:type_name -> tidemark.v1.ListSnapshotsRequest
+	83, // 32: tidemark.v1.ReadHoldersResponse.HoldersEntry.value:type_name -> tidemark.v1.Holder
+	0,  // 33: tidemark.v1.PeerService.AddForwarded:input_type -> tidemark.v1.AddForwardedRequest
+	5,  // 34: tidemark.v1.PeerService.ExpireForwards:input_type -> tidemark.v1.ExpireForwardsRequest
+	7,  // 35: tidemark.v1.PeerService.PinForLink:input_type -> tidemark.v1.PinForLinkRequest
+	8,  // 36: tidemark.v1.PeerService.ReleaseLink:input_type -> tidemark.v1.ReleaseLinkRequest
+	12, // 37: tidemark.v1.PeerService.CountShards:input_type -> tidemark.v1.CountShardsRequest
+	14, // 38: tidemark.v1.PeerService.CompareLoads:input_type -> tidemark.v1.ShardLoad
+	16, // 39: tidemark.v1.PeerService.JoinShard:input_type -> tidemark.v1.JoinShardRequest
+	18, // 40: tidemark.v1.PeerService.RefuseHolder:input_type -> tidemark.v1.RefuseHolderRequest
+	20, // 41: tidemark.v1.PeerService.ListHosts:input_type -> tidemark.v1.ListHostsRequest
+	9,  // 42: tidemark.v1.PeerService.GetOwnership:input_type -> tidemark.v1.GetOwnershipRequest
+	10, // 43: tidemark.v1.PeerService.WriteFinalRecord:input_type -> tidemark.v1.WriteFinalRecordRequest
+	22, // 44: tidemark.v1.PeerService.RecoverShard:input_type -> tidemark.v1.RecoverShardRequest
+	25, // 45: tidemark.v1.PeerService.Resync:input_type -> tidemark.v1.ResyncRequest
+	27, // 46: tidemark.v1.PeerService.FindLinks:input_type -> tidemark.v1.FindLinksRequest
+	31, // 47: tidemark.v1.PeerService.AnswerProbe:input_type -> tidemark.v1.AnswerProbeRequest
+	30, // 48: tidemark.v1.PeerService.DescribeNode:input_type -> tidemark.v1.DescribeNodeRequest
+	33, // 49: tidemark.v1.PeerService.ReadReferences:input_type -> tidemark.v1.ReadReferencesRequest
+	36, // 50: tidemark.v1.PeerService.FindHolds:input_type -> tidemark.v1.FindHoldsRequest
+	38, // 51: tidemark.v1.PeerService.ReadHolders:input_type -> tidemark.v1.ReadHoldersRequest
+	40, // 52: tidemark.v1.PeerService.WeighHolders:input_type -> tidemark.v1.WeighHoldersRequest
+	1,  // 53: tidemark.v1.PeerService.LookUpAge:input_type -> tidemark.v1.LookUpAgeRequest
+	2,  // 54: tidemark.v1.PeerService.CheckCopy:input_type -> tidemark.v1.CheckCopyRequest
+	3,  // 55: tidemark.v1.PeerService.LookUpHold:input_type -> tidemark.v1.LookUpHoldRequest
+	41, // 56: tidemark.v1.PeerService.PrepareSnapshot:input_type -> tidemark.v1.Intent
+	41, // 57: tidemark.v1.PeerService.ClearSnapshot:input_type -> tidemark.v1.Intent
+	43, // 58: tidemark.v1.PeerService.ReportUsage:input_type -> tidemark.v1.UsageReport
+	50, // 59: tidemark.v1.PeerService.SyncUsage:input_type -> tidemark.v1.SyncUsageRequest
+	52, // 60: tidemark.v1.PeerService.ReadRetention:input_type -> tidemark.v1.ReadRetentionRequest
+	54, // 61: tidemark.v1.PeerService.ReadClock:input_type -> tidemark.v1.ReadClockRequest
+	56, // 62: tidemark.v1.PeerService.CheckKept:input_type -> tidemark.v1.CheckKeptRequest
+	60, // 63: tidemark.v1.PeerService.ConfirmSuccessors:input_type -> tidemark.v1.ConfirmSuccessorsRequest
+	58, // 64: tidemark.v1.PeerService.ReportLosses:input_type -> tidemark.v1.ReportLossesRequest
+	62, // 65: tidemark.v1.PeerService.DeleteDue:input_type -> tidemark.v1.DeleteDueRequest
+	65, // 66: tidemark.v1.PeerService.ClearSnapshots:input_type -> tidemark.v1.ClearSnapshotsRequest
+	67, // 67: tidemark.v1.PeerService.ListShardHolds:input_type -> tidemark.v1.ListShardHoldsRequest
+	69, // 68: tidemark.v1.PeerService.ListShardSnapshots:input_type -> tidemark.v1.ListShardSnapshotsRequest
+	68, // 69: tidemark.v1.PeerService.ListShardNamespaces:input_type -> tidemark.v1.ListShardNamespacesRequest
+	84, // 70: tidemark.v1.PeerService.AddForwarded:output_type -> tidemark.v1.AddLayersResponse
+	6,  // 71: tidemark.v1.PeerService.ExpireForwards:output_type -> tidemark.v1.ExpireForwardsResponse
+	85, // 72: tidemark.v1.PeerService.PinForLink:output_type -> tidemark.v1.PinResponse
+	86, // 73: tidemark.v1.PeerService.ReleaseLink:output_type -> tidemark.v1.ReleaseResponse
+	13, // 74: tidemark.v1.PeerService.CountShards:output_type -> tidemark.v1.CountShardsResponse
+	15, // 75: tidemark.v1.PeerService.CompareLoads:output_type -> tidemark.v1.CompareLoadsResponse
+	17, // 76: tidemark.v1.PeerService.JoinShard:output_type -> tidemark.v1.JoinShardResponse
+	19, // 77: tidemark.v1.PeerService.RefuseHolder:output_type -> tidemark.v1.RefuseHolderResponse
+	21, // 78: tidemark.v1.PeerService.ListHosts:output_type -> tidemark.v1.ListHostsResponse
+	87, // 79: tidemark.v1.PeerService.GetOwnership:output_type -> tidemark.v1.Ownership
+	11, // 80: tidemark.v1.PeerService.WriteFinalRecord:output_type -> tidemark.v1.WriteFinalRecordResponse
+	23, // 81: tidemark.v1.PeerService.RecoverShard:output_type -> tidemark.v1.RecoverShardResponse
+	26, // 82: tidemark.v1.PeerService.Resync:output_type -> tidemark.v1.ResyncResponse
+	28, // 83: tidemark.v1.PeerService.FindLinks:output_type -> tidemark.v1.FindLinksResponse
+	32, // 84: tidemark.v1.PeerService.AnswerProbe:output_type -> tidemark.v1.AnswerProbeResponse
+	88, // 85: tidemark.v1.PeerService.DescribeNode:output_type -> tidemark.v1.NodeStatus
+	34, // 86: tidemark.v1.PeerService.ReadReferences:output_type -> tidemark.v1.ReadReferencesResponse
+	37, // 87: tidemark.v1.PeerService.FindHolds:output_type -> tidemark.v1.FindHoldsResponse
+	39, // 88: tidemark.v1.PeerService.ReadHolders:output_type -> tidemark.v1.ReadHoldersResponse
+	89, // 89: tidemark.v1.PeerService.WeighHolders:output_type -> tidemark.v1.ListSuspectsResponse
+	79, // 90: tidemark.v1.PeerService.LookUpAge:output_type -> tidemark.v1.Snapshot
+	79, // 91: tidemark.v1.PeerService.CheckCopy:output_type -> tidemark.v1.Snapshot
+	4,  // 92: tidemark.v1.PeerService.LookUpHold:output_type -> tidemark.v1.LookUpHoldResponse
+	42, // 93: tidemark.v1.PeerService.PrepareSnapshot:output_type -> tidemark.v1.IntentResponse
+	42, // 94: tidemark.v1.PeerService.ClearSnapshot:output_type -> tidemark.v1.IntentResponse
+	46, // 95: tidemark.v1.PeerService.ReportUsage:output_type -> tidemark.v1.UsageReply
+	51, // 96: tidemark.v1.PeerService.SyncUsage:output_type -> tidemark.v1.SyncUsageResponse
+	53, // 97: tidemark.v1.PeerService.ReadRetention:output_type -> tidemark.v1.ReadRetentionResponse
+	55, // 98: tidemark.v1.PeerService.ReadClock:output_type -> tidemark.v1.ReadClockResponse
+	57, // 99: tidemark.v1.PeerService.CheckKept:output_type -> tidemark.v1.CheckKeptResponse
+	61, // 100: tidemark.v1.PeerService.ConfirmSuccessors:output_type -> tidemark.v1.ConfirmSuccessorsResponse
+	59, // 101: tidemark.v1.PeerService.ReportLosses:output_type -> tidemark.v1.ReportLossesResponse
+	64, // 102: tidemark.v1.PeerService.DeleteDue:output_type -> tidemark.v1.DeleteDueResponse
+	66, // 103: tidemark.v1.PeerService.ClearSnapshots:output_type -> tidemark.v1.ClearSnapshotsResponse
+	90, // 104: tidemark.v1.PeerService.ListShardHolds:output_type -> tidemark.v1.ListHoldsResponse
+	91, // 105: tidemark.v1.PeerService.ListShardSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
+	92, // 106: tidemark.v1.PeerService.ListShardNamespaces:output_type -> tidemark.v1.ListNamespacesResponse
+	70, // [70:107] is the sub-list for method output_type
+	33, // [33:70] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -4435,7 +4450,7 @@ func file_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   71,
+			NumMessages:   72,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -2,6 +2,7 @@ package test
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"maps"
 	"net/http"
@@ -16,6 +17,7 @@ import (
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/local/localtest"
+	"github.com/tidemark/tidemark/lab/knownbug"
 	"github.com/tidemark/tidemark/lab/storetap"
 )
 
@@ -83,6 +85,89 @@ func TestAPublishOutlastsAStoreThatLags(t *testing.T) {
 	w.check(err)
 	w.expect(listings.Load() > 0, "a publish for which the node did not list the object")
 	w.expect(len(w.listed()) == 1, w.listed())
+}
+
+// The same store refuses a caller of the bare API for good. No node can tell that the object was uploaded.
+func TestASealOutlastsAStoreThatHidesAnObject(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Open(t, "hidden-upload")
+	var key atomic.Pointer[string]
+	tap := &storetap.Tap{Request: func(reply http.ResponseWriter, r *http.Request, store http.Handler) {
+		switch hidden := key.Load(); {
+		case hidden != nil && r.Method != http.MethodPut && strings.HasSuffix(r.URL.Path, *hidden):
+			http.NotFound(reply, r)
+		case hidden != nil && r.URL.Query().Get("prefix") == *hidden:
+			_, _ = io.WriteString(reply, "<ListBucketResult></ListBucketResult>")
+		default:
+			store.ServeHTTP(reply, r)
+		}
+	}}
+	t.Cleanup(tap.Close)
+	w := enter(t, localtest.Start(t, local.Options{Nodes: 1, Shards: 1, Front: tap.Front}))
+	draft := w.add("", randomLayers(1)...)
+	w.check(draft.Upload(w.ctx))
+	key.Store(&draft.Layers()[0].Key)
+	_, err := w.sdk.Raw().Seal(w.within(5*time.Second), &api.SealRequest{Layer: draft.Head()})
+	if errors.Is(err, api.LayerNotSealed) {
+		bug.Fatalf("a layer that has been uploaded was refused for good: %v", err)
+	}
+}
+
+// A laggard denies every HEAD of one object, although it has that object and lists it.
+type laggard struct {
+	key    atomic.Pointer[string]
+	denied atomic.Int32
+}
+
+func (l *laggard) start(t *testing.T) *world {
+	tap := &storetap.Tap{Reply: func(r *http.Response) {
+		key := l.key.Load()
+		if key != nil && r.Request.Method == http.MethodHead && strings.HasSuffix(r.Request.URL.Path, *key) {
+			l.denied.Add(1)
+			r.StatusCode = http.StatusNotFound
+		}
+	}}
+	t.Cleanup(tap.Close)
+	return enter(t, localtest.Start(t, local.Options{Nodes: 1, Shards: 1, Front: tap.Front, Configure: func(_ int, c *config.Node) {
+		c.CacheMiB = 32
+		c.Collector.ScrubLayers = 0
+		c.Collector.ScrubMiB = 0
+	}}))
+}
+
+// The store lags for seconds behind the upload of a squash's copy.
+func TestASquashOutlastsAStoreThatLags(t *testing.T) {
+	t.Parallel()
+	var store laggard
+	w := store.start(t)
+	original := w.pushText("", "hello")
+	squashed, err := w.copyOf(original, nil)
+	w.check(err)
+	store.key.Store(&squashed.Head)
+	defer time.AfterFunc(15*time.Second, func() { store.key.Store(nil) }).Stop()
+	request := &api.DeleteSnapshotRequest{Snapshot: original.Id, ReplacedBy: squashed.Id}
+	w.check(failure(w.sdk.Raw().DeleteSnapshot(w.ctx, request)))
+	w.expect(store.denied.Load() > 0, "a replacement for which the node did not ask the store")
+}
+
+// An operator puts one of two lost objects back, and accepts the loss of the other while the store lags.
+func TestAcceptLossOutlastsAStoreThatLags(t *testing.T) {
+	t.Parallel()
+	var store laggard
+	w := store.start(t)
+	mended := w.publish("", 1)
+	lost := w.publish("", 1)
+	putBack := w.takeAway(mended.layers[0])
+	w.takeAway(lost.layers[0])
+	w.wantText(w.cli(5, "fsck"), mended.layers[0].Id, lost.layers[0].Id)
+	store.key.Store(&mended.layers[0].Key)
+	putBack()
+	_ = w.command(localtest.Binary(w), "gc", "accept-loss", "--yes", "--timeout", "15s").Run() // it may give up, but not the layer
+	store.key.Store(nil)
+	w.cli(0, "gc", "accept-loss", "--yes")
+	w.cli(0, "gc", "resume")
+	w.wantListed(mended.Id)
+	w.restore(mended)
 }
 
 // The store denies one request while a node checks a squash's copy.

@@ -41,7 +41,8 @@ func TestPruneSparesASnapshotWhoseSuccessorGoes(t *testing.T) {
 			older := w.checkpointWith(0, nil)
 			time.Sleep(50 * time.Millisecond)
 			newest := w.checkpointWith(0, nil)
-			prune := w.command(localtest.Binary(w), "prune", "--namespace", w.namespace(), "--keep-last", "1")
+			w.cli(0, "name", "set", "older:"+name, older.Id)
+			prune := w.command(localtest.Binary(w), "prune", "--namespace", w.namespace(), "--keep-last", "1", "--named")
 			answer, err := prune.StdinPipe()
 			w.check(err)
 			question, err := prune.StderrPipe()
@@ -57,6 +58,7 @@ func TestPruneSparesASnapshotWhoseSuccessorGoes(t *testing.T) {
 			}
 			w.check(err)
 			w.restore(older)
+			w.wantText(w.cli(0, "snapshot", "get", "older:"+name), older.Id)
 		})
 	}
 }
@@ -251,6 +253,7 @@ func TestASlowMessageDeletesNoSnapshotThatWasSeenToBeTheLast(t *testing.T) {
 		{"SquashsFirstCheck", "squash", "get", checkCopy},
 		{"SquashsLastCheck", "squash", "get", confirm},
 		{"PrunesLastCheck", "prune", "pin", confirm},
+		{"PrunesLastCheckAndAnExpiry", "prune", "expiry", confirm},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			w := enter(t, cluster)
@@ -288,9 +291,9 @@ func raceWithDeletion(w *world, namespace, by, seenBy string, slow *slowMessage)
 			work.Go(func() { _ = prune.Run() })
 		}
 	}
-	isDeleted := func() bool {
-		_, _, err := w.sdk.Snapshot(w.ctx, older.Id)
-		return errors.Is(err, api.SnapshotDeleted)
+	isDeleted := func() bool { // it must not read the snapshot, which would end the deletion before its time
+		why, err := w.sdk.Raw().ExplainLayer(w.ctx, &api.ExplainLayerRequest{Layer: older.Head})
+		return errors.Is(err, api.NotFound) || err == nil && len(why.Relatives[0].Snapshots) == 0
 	}
 	held := slow.during(w, start, isDeleted, func() {
 		w.check(w.sdk.DeleteSnapshot(w.ctx, successor.Id))
@@ -304,6 +307,9 @@ func raceWithDeletion(w *world, namespace, by, seenBy string, slow *slowMessage)
 			w.expect(len(page.Snapshots) == 1, page)
 		case "pin":
 			w.check(w.pin(older.Id).Release(w.ctx))
+		case "expiry":
+			_, err := w.sdk.Raw().SetExpiry(w.ctx, &api.SetExpiryRequest{Token: token(), Snapshot: older.Id, TtlMs: time.Hour.Milliseconds()})
+			w.check(err)
 		}
 	})
 	work.Wait()

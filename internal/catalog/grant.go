@@ -75,6 +75,8 @@ func (tx *Tx) holdWhole(req Request, layer ids.Layer, snapshot uint64) (schema.T
 func (tx *Tx) putHold(req Request, layer ids.Layer, snapshot uint64) schema.TokenRecord {
 	id := ids.Hold{Shard: tx.Shard, Holder: req.Holder.Number, Serial: tx.NewSerial()}
 	h := &schema.Hold{ID: id, Layer: layer, Token: req.Token, Terms: req.Terms, Key: req.Key.Wrapped, Snapshot: snapshot}
+	h.Home = req.Holder.Home
+	h.HasHome = id.Holder != schema.LinkHolder
 	tx.PutRow(schema.HoldKey(id), h)
 	tx.markHeld(h)
 	tx.State.Counts.Holds++

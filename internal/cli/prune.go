@@ -199,7 +199,7 @@ func (p *pruning) carryOut(ctx context.Context, r *remote) error {
 }
 
 // checkKept says, for each snapshot that is kept in place of some doomed ones, whether it is still
-// there. It fails if one is there, but cannot be restored.
+// there, and expires no sooner than was planned. It fails if one is there, but cannot be restored.
 func (p *pruning) checkKept(ctx context.Context, r *remote, doomed []*api.Snapshot) (intact map[string]bool, _ error) {
 	intact = map[string]bool{}
 	for _, s := range doomed {
@@ -215,7 +215,9 @@ func (p *pruning) checkKept(ctx context.Context, r *remote, doomed []*api.Snapsh
 			case !reply.Intact:
 				return nil, fmt.Errorf("the node that has %s is too old to check that it can be restored; upgrade the cluster first", kept.Id)
 			}
-			intact[kept.Id] = err == nil
+			// The node compares the expiries too, but by then the doomed snapshot has lost its names.
+			expires := reply.GetSnapshot().GetExpiresUnixMs()
+			intact[kept.Id] = err == nil && (expires == 0 || kept.ExpiresUnixMs != 0 && expires >= kept.ExpiresUnixMs)
 		}
 	}
 	return intact, nil

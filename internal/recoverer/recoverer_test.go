@@ -22,6 +22,7 @@ import (
 	"github.com/tidemark/tidemark/internal/engine/memory"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/ownership"
+	"github.com/tidemark/tidemark/internal/server/status"
 	"github.com/tidemark/tidemark/internal/shard"
 	"github.com/tidemark/tidemark/internal/store"
 )
@@ -464,6 +465,54 @@ func TestAForgottenHolderWithHoldsIsListedAndCanBeFenced(t *testing.T) {
 	p.do(0, func(tx *catalog.Tx) { must(tx.Fence(id, "")) })
 	if id.Number != must(ids.ParseHolder(p.holder)).Number {
 		t.Errorf("the first holder listed is %v", listed)
+	}
+}
+
+// A pairExplainer answers the calls of why.
+type pairExplainer struct {
+	status.Cluster
+	p *pair
+}
+
+func (e pairExplainer) ReadReferences(ctx context.Context, req *api.ReadReferencesRequest) (*api.ReadReferencesResponse, error) {
+	return e.p.shards[req.Shard].ReadReferences(ctx, req)
+}
+
+func (e pairExplainer) FindHolds(ctx context.Context, req *api.FindHoldsRequest) (*api.FindHoldsResponse, error) {
+	return e.p.shards[req.Shard].FindHolds(ctx, req)
+}
+
+func (e pairExplainer) ReadHolders(ctx context.Context, req *api.ReadHoldersRequest) (*api.ReadHoldersResponse, error) {
+	return e.p.shards[0].ReadHolders(ctx, req)
+}
+
+// An operator fences the holders that no running host has. So a holder that shard 0 has forgotten is shown
+// under the ID that its host has, although a shard has been added since it registered.
+func TestAForgottenHolderIsShownUnderItsOwnID(t *testing.T) {
+	p := newPair(t)
+	force := p.remember(0)
+	p.holder = p.register("forgotten")
+	force()
+	p.recoverShards()
+	number := must(ids.ParseHolder(p.holder)).Number
+	p.do(0, func(tx *catalog.Tx) {
+		for registry.HolderID(tx, number).String() == p.holder {
+			tx.State.Shards++
+		}
+	})
+	held := must(p.child(""))
+	askWhy := func(when string) {
+		observer := status.Observer{Cluster: pairExplainer{p: p}}
+		why := must(observer.Explain(t.Context(), &api.ExplainLayerRequest{Layer: held}))
+		if len(why.Holders) != 1 || why.Holders[0].GetId() != p.holder || why.Relatives[0].Holds[0].Holder != p.holder {
+			t.Errorf("%s, why says %v of a layer that %s holds", when, why, p.holder)
+		}
+	}
+	askWhy("before shard 0 has heard of the holder")
+	p.run(p.recoverers[1].Tasks(), "forgotten")
+	askWhy("once shard 0 has heard of the holder")
+	if listed := must(p.shards[0].ListHolders(t.Context(), &api.ListHoldersRequest{})).Holders[0]; listed.Id != p.holder {
+		t.Errorf("%s is listed as %v", p.holder, listed)
 	}
 }
 

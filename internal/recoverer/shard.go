@@ -215,7 +215,11 @@ func (s *Shard) Resync(ctx context.Context, req *api.ResyncRequest) (*api.Resync
 			}
 		}
 		for _, holder := range req.Holders {
-			tx.RecallHolder(registry.HolderID(tx, holder))
+			id := registry.HolderID(tx, holder) // a guess, whose number is right
+			if home, known := req.Homes[holder]; known {
+				id = ids.SignHolder([]byte(tx.State.Secret), ids.Shard(home), holder)
+			}
+			tx.RecallHolder(id)
 		}
 		for _, holder := range req.Fenced {
 			recovery.RecallFence(tx, holder)

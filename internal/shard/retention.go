@@ -80,6 +80,7 @@ func (s *Shard) SetExpiry(ctx context.Context, req *api.SetExpiryRequest) (*api.
 	if ttl == 0 && !req.AcceptRetention {
 		mustStay = s.checkNoRuleCovers(ctx, id)
 	}
+	s.replacements.beforeShowing(id, "", s.Admission.readersWait)
 	snapshot, err := decide(ctx, s, func(tx *catalog.Tx) (schema.Snapshot, error) { return expiry.SetExpiry(tx, request, id, ttl, mustStay) })
 	if err != nil {
 		return nil, err

@@ -56,8 +56,13 @@ func (s *Shard) referencesReply(view catalog.Committed, id ids.Layer) *api.Refer
 func (s *Shard) FindHolds(ctx context.Context, req *api.FindHoldsRequest) (*api.FindHoldsResponse, error) {
 	return look(ctx, s, func(view catalog.Committed) (*api.FindHoldsResponse, error) {
 		reply := &api.FindHoldsResponse{}
+		secret := view.State().Secret
 		for _, h := range inspect.FindHolds(view.View, req.Serials) {
-			reply.Holds = append(reply.Holds, holdReply(h, ""))
+			found := holdReply(h, "")
+			if holder, known := h.HolderID(secret); known {
+				found.Holder = holder.String()
+			}
+			reply.Holds = append(reply.Holds, found)
 		}
 		return reply, nil
 	})

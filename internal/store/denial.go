@@ -29,6 +29,14 @@ const (
 // errNewAndMissing is an ErrMissing for an object that the listing shows as just uploaded.
 var errNewAndMissing = fmt.Errorf("%w, although the bucket lists it as just uploaded", ErrMissing)
 
+// doubtIfNew turns errNewAndMissing into an error that gives no verdict, since the store may only be lagging.
+func doubtIfNew(err error) error {
+	if errors.Is(err, errNewAndMissing) {
+		return errors.New(err.Error())
+	}
+	return err
+}
+
 // confirmDenial sends a request about one object of a layer, and repeats it while the store says
 // that the object is missing. It returns ErrMissing only once that is to be believed.
 func (l *Layers) confirmDenial(ctx context.Context, id ids.Layer, key string, request func() error) error {
@@ -94,14 +102,14 @@ func (l *Layers) headOnce(ctx context.Context, id ids.Layer, n int) (Head, error
 	return l.bucket(id).Head(ctx, l.repository.PartKey(id, n))
 }
 
-// head is the headFunc that confirms a denial.
+// head is the headFunc that confirms a denial, and believes none about a new object that is listed.
 func (l *Layers) head(ctx context.Context, id ids.Layer, n int) (head Head, err error) {
 	key := l.repository.PartKey(id, n)
 	err = l.confirmDenial(ctx, id, key, func() (err error) {
 		head, err = l.bucket(id).Head(ctx, key)
 		return err
 	})
-	return head, err
+	return head, doubtIfNew(err)
 }
 
 // openFrom reads object n of a layer from an offset, and confirms a denial.

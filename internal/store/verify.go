@@ -31,28 +31,32 @@ const (
 // the store denies it, because the refusal of a seal is final.
 func (l *Layers) Verify(ctx context.Context, layers []schema.Layer) (catalog.Verdicts, error) {
 	heads, answers := l.heads(ctx, layers, l.head)
-	for i, answer := range answers {
-		if errors.Is(answer, errNewAndMissing) {
-			answers[i] = errors.New(answer.Error())
+	return l.readAndJudge(layers, answers, func(i int) error {
+		if hasChecksums(heads[i]) {
+			return nil
 		}
-	}
-	return l.readChosen(ctx, layers, heads, answers, func(i int) bool { return !hasChecksums(heads[i]) })
+		return doubtIfNew(l.read(ctx, layers[i], heads[i]))
+	})
 }
 
-// ReadAll is like Verify, but reads every byte even if the store keeps checksums.
+// ReadAll is like Verify, but reads every byte even if the store keeps checksums. It calls
+// a new object missing if the store describes it but denies its bytes, as Ceph does once it has lost them.
 func (l *Layers) ReadAll(ctx context.Context, layers []schema.Layer) (catalog.Verdicts, error) {
 	heads, answers := l.heads(ctx, layers, l.head)
-	return l.readChosen(ctx, layers, heads, answers, func(int) bool { return true })
+	return l.readAndJudge(layers, answers, func(i int) error { return l.read(ctx, layers[i], heads[i]) })
 }
 
 // VerifyNewer is like Present, but it is like Verify for the layers that have an object which may
 // have been written since a time, in Unix milliseconds.
 func (l *Layers) VerifyNewer(ctx context.Context, layers []schema.Layer, since int64) (catalog.Verdicts, error) {
 	heads, answers := l.heads(ctx, layers, l.headOnce)
-	return l.readChosen(ctx, layers, heads, answers, func(i int) bool {
+	return l.readAndJudge(layers, answers, func(i int) error {
 		margin := clockWarning + max(l.bucket(layers[i].ID).ClockOffset(), 0)
 		isNewer := func(h Head) bool { return h.Written == 0 || h.Written >= since-margin.Milliseconds() }
-		return !hasChecksums(heads[i]) && slices.ContainsFunc(heads[i], isNewer)
+		if hasChecksums(heads[i]) || !slices.ContainsFunc(heads[i], isNewer) {
+			return nil
+		}
+		return l.read(ctx, layers[i], heads[i])
 	})
 }
 
@@ -93,19 +97,16 @@ func (l *Layers) headAndTail(ctx context.Context, id ids.Layer, n int) (Head, er
 	return head, err
 }
 
-// readChosen reads the bytes of those layers whose heads were right and whose index is chosen, and
-// then gives the verdicts on all.
-func (l *Layers) readChosen(ctx context.Context, layers []schema.Layer, heads [][]Head, answers []error, chosen func(i int) bool) (catalog.Verdicts, error) {
-	var read []int // indexes of the layers whose bytes must be read
+// readAndJudge calls check with the index of each layer whose heads were right, and then gives the
+// verdicts on all. Check reads the layer's bytes, if need be.
+func (l *Layers) readAndJudge(layers []schema.Layer, answers []error, check func(i int) error) (catalog.Verdicts, error) {
+	var read []int // indexes of the layers whose bytes may be read
 	for i := range layers {
-		if answers[i] == nil && chosen(i) {
+		if answers[i] == nil {
 			read = append(read, i)
 		}
 	}
-	inParallel(len(read), func(k int) {
-		i := read[k]
-		answers[i] = l.read(ctx, layers[i], heads[i])
-	})
+	inParallel(len(read), func(k int) { answers[read[k]] = check(read[k]) })
 	verdicts, err := judge(layers, answers)
 	// Sealing needs all its verdicts at once, so a layer that has been read is
 	// remembered until the others have been too.

@@ -2,7 +2,7 @@
 
 - **Bugs:** K5, F5, F6, F4, F7
 - **Status:** fixed
-- **Tests:** `TestADenialIsBelievedOnlyOnceItIsConfirmed` in `internal/store`, `TestAFalse404FailsNoPush`, `TestAPublishOutlastsAStoreThatLags`, `TestOneFalse404FailsNoSquash`, `TestOneFalse404RaisesNoAlarm`, `TestANewRootKeyAndAFailoverFailNoSquash` and `TestPruneWaitsThroughAnOutageOfTheStore` in `test`
+- **Tests:** `TestADenialIsBelievedOnlyOnceItIsConfirmed` in `internal/store`, `TestAFalse404FailsNoPush`, `TestAPublishOutlastsAStoreThatLags`, `TestOneFalse404FailsNoSquash`, `TestASquashOutlastsAStoreThatLags`, `TestOneFalse404RaisesNoAlarm`, `TestANewRootKeyAndAFailoverFailNoSquash` and `TestPruneWaitsThroughAnOutageOfTheStore` in `test`
 - **Cost:** A true 404 takes a listing, a second request and 0.1 s more, or 5 s if the bucket still lists the object, and the Go SDK reports a true `layer_not_sealed` 5 s later.
 
 ## How it showed
@@ -17,8 +17,8 @@ Each place took one answer, or its own ignorance, for proof. Torture's checker e
 ## How it was fixed
 
 `Layers.confirmDenial` is below sealing, the scrub, the bucket scan and the check of a copy. After a 404 it lists the key and asks again:
-once more if the listing lacks the object, and for 5 s if it has it. Sealing gives no verdict at all while the listing shows the
-object as less than ten minutes old, so the caller repeats its token. Only a recovery believes the first 404, because it raises no alarm and keeps looking.
+once more if the listing lacks the object, and for 5 s if it has it. A denied HEAD gives no verdict at all while the listing shows the
+object as less than ten minutes old, so the caller repeats its token. For sealing, nor does a denied GET. Only a recovery believes the first 404, because it raises no alarm and keeps looking.
 
 A store that lags denies the object and omits it from the listing. Only the uploader knows better, so `Draft` tries again for 5 s under new tokens.
 
@@ -29,3 +29,9 @@ An unreadable layer makes `prune` wait. Torture's checker no longer excuses `lay
 
 No node can tell an object that was never uploaded from one that the store denies in every request and in its listing.
 A caller of the bare API then gets `layer_not_sealed`, and must try again under a new token, as the reference says.
+That is [an open bug](a-store-that-hid-an-upload-got-it-refused.md).
+
+## Review
+
+A second engineer let the store deny a new, listed object for more than 5 s. That still refused a squash for good, and also a seal on a store that keeps no checksums, and both are fixed.
+Torture's proxy had never denied a node's HEAD. It now does, and a run of 60 s on each engine, with denials and kills, broke no promise. The handling of root keys was only read.

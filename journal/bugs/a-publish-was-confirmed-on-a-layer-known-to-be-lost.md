@@ -22,3 +22,7 @@ A shard that has missing layers tells the other shards every second (`ReportLoss
 ## What is left
 
 Another shard hears of a loss about a second late, and so does its next leader. It forgets after 30 s without a report, and hears of at most 10,000 layers of each shard.
+
+## Review
+
+A second engineer tested whether a shard that is stopping withdraws its report, and it does not. The delay of a second was not attempted.

@@ -17,3 +17,7 @@ Where the store keeps no checksums, the recovery compared only sizes. So did the
 
 The token horizon stands still while a recovery looks for layers, and so gives a time before the lost commits. `Layers.VerifyNewer` reads the
 objects that were written since then. A missing layer counts as found only after it has been read.
+
+## Review
+
+A second engineer read the fix and ran its test, and found no fault.

@@ -19,7 +19,7 @@ Each check was made before a message that could be late, and nothing looked agai
 
 All three now take the steps in `internal/shard/replace.go`. First the successor's shard reads the end of each object of its chain. Then
 the shard that deletes lists its attempt, asks the successor's shard once more (`ConfirmSuccessors`), and deletes only if the attempt has not ended.
-`GetSnapshot`, `Pin` and listings end the attempts on what they show, after waiting up to a second so that readers cannot starve a deletion.
+`GetSnapshot`, `Pin`, `SetExpiry` and listings end the attempts on what they show, after waiting up to a second so that readers cannot starve a deletion.
 `prune` uses `only_if_intact` of `GetSnapshot` for the first step, and `in_favour_of` of `DeleteSnapshot` for the rest.
 
 A rule's request names its snapshots in a new field, so an older leader deletes nothing, and a request in the old form is refused.
@@ -28,3 +28,10 @@ A rule's request names its snapshots in a new field, so an older leader deletes 
 
 An object that is lost after the check, or is damaged in its middle and not yet scrubbed, still counts. Whoever deletes the
 successor just after the older snapshot has gone has neither. With `--keep-last` above 1,000, only the newest 1,000 get the last check.
+`why` ends no attempt. `prune --named` still takes the names of a snapshot whose successor goes between its check and the deletion.
+
+## Review
+
+A second engineer read the steps against cycles, changes of leader and the wait for the ownership record, and found no fault in them. Two things broke, and are fixed: a late deletion took a snapshot
+whose expiry a user had just set, and `prune --named` took the names of a snapshot that it then spared for its successor's new expiry.
+The test of slow messages polled with `GetSnapshot`, which could end the very attempt that it tested, so it now polls with `ExplainLayer`.

@@ -17,3 +17,7 @@ The recovery repeated its question until it got a clear answer. So did the bucke
 
 A failed try counts against a layer only if the store answers a request beside it (`Layers.Responds`). After ten, a recovery records the layer as
 missing, which clears if it comes back. The bucket scan passes over it, and `fsck` names it.
+
+## Review
+
+A second engineer read how tries are counted, looking for an outage that would count against a layer or let `gc accept-loss` give it up, and found none.

@@ -17,3 +17,7 @@ Deleting a squashed snapshot by its old ID returned nil, while the data lived on
 
 `DeleteSnapshot` returns a `*ReplacedError` with the copy's ID, which the command line uses too. The other SDKs already return the reply.
 `Replace` tries ten times, with pauses. It then deletes its copy, in favour of the original, unless the copy has a name.
+
+## Review
+
+A second engineer read each way in which `Replace` withdraws its copy, and found none that deletes the last of the two unless somebody else has deleted the original.

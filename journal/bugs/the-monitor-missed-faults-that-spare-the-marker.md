@@ -23,3 +23,7 @@ The monitor reads the rules every minute, and reports `bucket_lifecycle_rule`.
 ## What is left
 
 A role that has lost only PUT or DELETE under `layers/` does not make its node unfit. A role that may not read the lifecycle rules gets no warning.
+
+## Review
+
+A second engineer read the polls, and found no fault beyond what is left. That was not attempted.

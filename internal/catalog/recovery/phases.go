@@ -170,6 +170,17 @@ func Supersede(tx *catalog.Tx, old LinkHold, present catalog.LinkPin) {
 	tx.ReleaseLink(old.ID, 0)
 }
 
+// Homes returns the homes of some holders, as far as their holds here know them.
+func Homes(v *schema.View, holders []uint32) map[uint32]uint32 {
+	homes := map[uint32]uint32{}
+	for _, holder := range holders {
+		if holds := v.Holds(holder, 0, 1); len(holds) > 0 && holds[0].HasHome {
+			homes[holder] = uint32(holds[0].Home)
+		}
+	}
+	return homes
+}
+
 // Holding lists the holders that have holds here.
 func Holding(v *schema.View, after uint32, limit int) (holders []uint32) {
 	for len(holders) < limit {

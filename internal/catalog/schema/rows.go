@@ -259,6 +259,15 @@ type Hold struct {
 	Key      string // the wrapped key of its layer, if that is encrypted and this is no link's hold
 
 	Snapshot uint64 // that it was pinned by, if any
+
+	// Home completes the holder's ID, in case shard 0 forgets it. Links' holds and those of format 8 have none.
+	Home    ids.Shard
+	HasHome bool
+}
+
+// HolderID returns the ID of the hold's holder, if the hold knows it.
+func (h *Hold) HolderID(secret string) (_ ids.Holder, known bool) {
+	return ids.SignHolder([]byte(secret), h.Home, h.ID.Holder), h.HasHome
 }
 
 func (h *Hold) fields(c *codec) {
@@ -266,11 +275,15 @@ func (h *Hold) fields(c *codec) {
 	older(c, h.ID.Serial, &h.Layer.Serial)
 	older(c, h.ID.Serial, &h.Snapshot)
 	c.fixed(h.Token[:])
-	if c.optional(h.Terms != "" || h.Key != "") {
+	if c.optional(h.Terms != "" || h.Key != "" || h.HasHome) {
 		c.text(&h.Terms)
 	}
-	if c.optional(h.Key != "") {
+	if c.optional(h.Key != "" || h.HasHome) {
 		c.text(&h.Key)
+	}
+	h.HasHome = c.optional(h.HasHome)
+	if h.HasHome {
+		number(c, &h.Home)
 	}
 }
 

@@ -174,9 +174,13 @@ func (w *walk) nameHolds(ctx context.Context) ([]*api.Holder, error) {
 			return nil, err
 		}
 		for _, number := range numbers {
-			holders = append(holders, reply.Holders[number])
+			holder := cmp.Or(reply.Holders[number], &api.Holder{}) // shard 0 may have forgotten it
 			for _, h := range byHolder[number] {
-				h.Holder = reply.Holders[number].GetId()
+				holder.Id = cmp.Or(h.Holder, holder.Id)
+			}
+			holders = append(holders, holder)
+			for _, h := range byHolder[number] {
+				h.Holder = holder.Id
 				byLayer[h.Layer] = append(byLayer[h.Layer], h)
 			}
 		}
