@@ -16,7 +16,6 @@ import (
 	"unsafe"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/sys/unix"
 )
 
@@ -34,9 +33,8 @@ const (
 	requestBufferSize = maxTransfer + 4096
 	smallReplySize    = 512
 	// A transfer of up to smallTransfer bytes, such as a page fault, never waits for a buffer.
-	// Larger transfers share a budget of largeTransferBytes.
-	smallTransfer      = 32 << 10
-	largeTransferBytes = 64 << 20
+	// large.go describes what larger transfers do.
+	smallTransfer = 32 << 10
 	// maxIdleReaders bounds the threads that wait for a request.
 	maxIdleReaders = 8
 )
@@ -44,16 +42,25 @@ const (
 // WaitingThreads is how many threads a Server and a Pusher may have waiting in the kernel.
 const WaitingThreads = maxIdleReaders + pushThreads
 
+// A FileSystem is what a Server serves. Its reads and writes must heed Impatient.
+type FileSystem interface {
+	fuse.RawFileSystem
+	// Owner returns a number for whoever uses a node. Owners get fair shares of the buffers.
+	Owner(node uint64) uint64
+	// SpillDir returns a directory for the data of writes that are waiting.
+	SpillDir() string
+}
+
 // A Server answers the requests of one mount. Each runs in a goroutine of its
 // own, so one that waits for the store delays no other.
 type Server struct {
 	fd       int
 	resends  bool
+	fs       FileSystem
 	protocol *fuse.ProtocolServer
 
 	requestBuffers bufferStack
-	replyBuffers   sync.Pool // of *[]byte, each for a large transfer
-	largeReads     *semaphore.Weighted
+	large          largeTransfers
 
 	idle     atomic.Int32 // readers that wait for a request
 	readers  sync.WaitGroup
@@ -72,7 +79,7 @@ func RequestID(header *fuse.InHeader) uint64 { return header.Unique &^ resentBit
 // Serve starts to answer a mount's requests, including those that an earlier
 // server took and never answered. No thread of an earlier server may still be able
 // to read the device. Without tryResend, it behaves as on a kernel before 6.9.
-func Serve(device int, fs fuse.RawFileSystem, tryResend bool) (*Server, error) {
+func Serve(device int, fs FileSystem, tryResend bool) (*Server, error) {
 	o := options()
 	o.PanicHandler = func(cause any) fuse.Status {
 		// An error would reach a VM. If the process dies, the next one gets the request.
@@ -82,10 +89,16 @@ func Serve(device int, fs fuse.RawFileSystem, tryResend bool) (*Server, error) {
 	}
 	s := &Server{
 		fd:             device,
+		fs:             fs,
 		protocol:       fuse.NewProtocolServer(fs, o),
-		requestBuffers: bufferStack{slots: make(chan struct{}, largeTransferBytes/maxTransfer)},
-		largeReads:     semaphore.NewWeighted(largeTransferBytes / maxTransfer),
-		ended:          make(chan error, 1),
+		requestBuffers: bufferStack{slots: make(chan struct{}, quickSlots+2*maxIdleReaders)},
+		large: largeTransfers{
+			quick:  newShares(quickSlots),
+			slow:   newShares(slowSlots),
+			spill:  spillFile{dir: fs.SpillDir()},
+			parked: map[uint64]int{},
+		},
+		ended: make(chan error, 1),
 	}
 	s.resends = tryResend && notify(device, fuse.NOTIFY_RESEND) == nil
 	if !s.resends {
@@ -168,8 +181,7 @@ func (s *Server) read() {
 			s.requestBuffers.put(buffer)
 			s.answer(smallRequest, &smallReply)
 		} else {
-			s.answer(buffer[:n], &smallReply)
-			s.requestBuffers.put(buffer)
+			s.answerLargeWrite(buffer[:n], func() { s.requestBuffers.put(buffer) })
 		}
 		idle = s.idle.Add(1)
 		if idle > maxIdleReaders {
@@ -199,11 +211,10 @@ func (s *Server) end(err error) {
 	}
 }
 
-// answer carries out a request and writes its reply. It may grow *scratch.
+// answer carries out a small request and writes its reply. It may grow *scratch.
 func (s *Server) answer(request []byte, scratch *[]byte) {
-	header := (*fuse.InHeader)(unsafe.Pointer(&request[0]))
 	size := smallReplySize
-	switch header.Opcode {
+	switch headerOf(request).Opcode {
 	case opInterrupt:
 		// The kernel sends this whenever the caller gets a signal, and VMMs signal their threads
 		// all the time. We ignore it and let the request continue.
@@ -211,19 +222,22 @@ func (s *Server) answer(request []byte, scratch *[]byte) {
 	case opRead, opReadDir:
 		size += int((*fuse.ReadIn)(unsafe.Pointer(&request[0])).Size)
 	}
-	var reply []byte
-	if size <= smallReplySize+smallTransfer {
-		*scratch = slices.Grow((*scratch)[:0], size)
-		reply = (*scratch)[:size]
-	} else {
-		_ = s.largeReads.Acquire(context.Background(), 1) // only an ended context makes it fail
-		defer s.largeReads.Release(1)
-		large, _ := s.replyBuffers.Get().(*[]byte)
-		if large == nil {
-			large = new(make([]byte, smallReplySize+maxTransfer))
-		}
-		defer s.replyBuffers.Put(large)
-		reply = *large
+	if size > smallReplySize+smallTransfer {
+		s.answerLargeRead(request)
+		return
+	}
+	*scratch = slices.Grow((*scratch)[:0], size)
+	s.carryOut(request, (*scratch)[:size], false)
+}
+
+func headerOf(request []byte) *fuse.InHeader { return (*fuse.InHeader)(unsafe.Pointer(&request[0])) }
+
+// carryOut is an attempt at a request, for whose reply there is so much room.
+func (s *Server) carryOut(request, reply []byte, impatient bool) (answered bool) {
+	header := headerOf(request)
+	header.Padding = 0
+	if impatient {
+		header.Padding = impatientMark
 	}
 	n, status := s.protocol.HandleRequest([][]byte{request}, [][]byte{reply})
 	if !status.Ok() {
@@ -232,12 +246,16 @@ func (s *Server) answer(request []byte, scratch *[]byte) {
 		n = encodeError(reply, header, unix.ENOSYS)
 	}
 	if n == 0 { // the request needs no reply
-		return
+		return true
+	}
+	if impatient && int32(binary.NativeEndian.Uint32(reply[4:])) == -int32(WouldWait) {
+		return false
 	}
 	_, err := unix.Write(s.fd, reply[:n])
 	if err != nil && err != unix.ENOENT && err != unix.ENODEV {
 		slog.Error("the kernel refused a reply", "opcode", header.Opcode, "error", err)
 	}
+	return true
 }
 
 // encodeError puts the reply that fails a request into reply, and returns its length.

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/tidemark/tidemark/internal/agent/fusedev"
 )
 
 // processOf returns the process that a thread belongs to, or 0 if it cannot be seen from here.
@@ -33,6 +35,8 @@ type callerContext struct {
 	thread uint32
 	// endsWithThread makes it end also when the thread has exited.
 	endsWithThread bool
+	// impatient makes it end also at its first check, which comes after fusedev.Patience.
+	impatient bool
 
 	mu       sync.Mutex
 	done     chan struct{} // made by the first call of Done
@@ -41,8 +45,8 @@ type callerContext struct {
 	finished bool
 }
 
-func newCallerContext(thread uint32) *callerContext {
-	return &callerContext{Context: context.Background(), thread: thread}
+func newCallerContext(request *fuse.InHeader) *callerContext {
+	return &callerContext{Context: context.Background(), thread: request.Pid, impatient: fusedev.Impatient(request)}
 }
 
 // newReaderContext returns the context of a read. The kernel fills its page cache in the
@@ -50,7 +54,7 @@ func newCallerContext(thread uint32) *callerContext {
 // answered. It is safe to fail such a read once its thread has exited, because the kernel reads the
 // page again for any other thread that wants it. That is not true of an O_DIRECT read.
 func newReaderContext(in *fuse.ReadIn) *callerContext {
-	c := newCallerContext(in.Pid)
+	c := newCallerContext(&in.InHeader)
 	c.endsWithThread = in.Flags&syscall.O_DIRECT == 0
 	return c
 }
@@ -60,7 +64,11 @@ func (c *callerContext) Done() <-chan struct{} {
 	defer c.mu.Unlock()
 	if c.done == nil {
 		c.done = make(chan struct{})
-		c.timer = time.AfterFunc(killCheckInterval, c.check)
+		wait := killCheckInterval
+		if c.impatient {
+			wait = fusedev.Patience
+		}
+		c.timer = time.AfterFunc(wait, c.check)
 	}
 	return c.done
 }
@@ -80,9 +88,18 @@ func (c *callerContext) check() {
 	case abandoned:
 		c.err = context.Canceled
 		close(c.done)
+	case c.impatient:
+		c.err = context.DeadlineExceeded
+		close(c.done)
 	default:
 		c.timer.Reset(killCheckInterval)
 	}
+}
+
+// wouldWait reports whether an impatient request has ended only because it had to wait. That is no
+// failure, because the request will be carried out again.
+func (c *callerContext) wouldWait(err error) bool {
+	return err == errLocked || err != nil && c.Err() == context.DeadlineExceeded
 }
 
 // finish must be called when the request has its answer.

@@ -11,6 +11,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
+	"github.com/tidemark/tidemark/internal/agent/fusedev"
 	"github.com/tidemark/tidemark/volume"
 )
 
@@ -79,10 +80,13 @@ func (fs *FS) Read(_ <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fuse.Read
 	case *file:
 		fs.o.Observer.Reading(node.directory.volume.Mapped(), node.name, int64(in.Offset))
 		n, err := node.content.ReadAt(ctx, buffer, int64(in.Offset))
-		if err != nil && err != io.EOF {
-			return nil, fs.fileStatus(node, err)
+		switch {
+		case err == nil, err == io.EOF:
+			return fuse.ReadResultData(buffer[:n]), fuse.OK
+		case ctx.wouldWait(err):
+			return nil, fusedev.WouldWait
 		}
-		return fuse.ReadResultData(buffer[:n]), fuse.OK
+		return nil, fs.fileStatus(node, err)
 	case *image:
 		return fs.readImage(ctx, node, buffer, int64(in.Offset))
 	}
@@ -109,11 +113,14 @@ func (fs *FS) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, f
 	if f.isDiff && int64(in.Offset)+int64(len(data)) > f.content.Size() {
 		return 0, fuse.Status(unix.EFBIG)
 	}
-	ctx := newCallerContext(in.Pid)
+	ctx := newCallerContext(&in.InHeader)
 	defer ctx.finish()
 	isWriteback := in.WriteFlags&fuse.WRITE_CACHE != 0 // these are pages of a shared mapping
 	f.changes.Add(1)
 	n, err := fs.writeAt(ctx, f, data, int64(in.Offset))
+	if ctx.wouldWait(err) {
+		return 0, fusedev.WouldWait
+	}
 	status = fs.fileStatus(f, err)
 	if isWriteback {
 		if !status.Ok() {
@@ -126,9 +133,18 @@ func (fs *FS) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, f
 	return uint32(n), status
 }
 
+// errLocked ends an impatient write to a file that is locked, as by a removal that waits for other writes.
+var errLocked = errors.New("the file is locked")
+
 // writeAt writes to a file, unless it has been removed.
-func (fs *FS) writeAt(ctx context.Context, f *file, data []byte, offset int64) (int, error) {
-	f.access.RLock()
+func (fs *FS) writeAt(ctx *callerContext, f *file, data []byte, offset int64) (int, error) {
+	locked := f.access.TryRLock()
+	if !locked && ctx.impatient {
+		return 0, errLocked
+	}
+	if !locked {
+		f.access.RLock()
+	}
 	defer f.access.RUnlock()
 	if fs.node(f.id) != f {
 		return 0, iofs.ErrNotExist
@@ -220,7 +236,7 @@ func (fs *FS) Fallocate(_ <-chan struct{}, in *fuse.FallocateIn) fuse.Status {
 	if f.isDiff || in.Mode&^(zeroing|unix.FALLOC_FL_KEEP_SIZE) != 0 {
 		return fuse.Status(unix.EOPNOTSUPP)
 	}
-	ctx := newCallerContext(in.Pid)
+	ctx := newCallerContext(&in.InHeader)
 	defer ctx.finish()
 	f.access.RLock()
 	defer f.access.RUnlock()

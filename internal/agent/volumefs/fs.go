@@ -36,7 +36,7 @@ type Options struct {
 	Device uint64
 	// Group is the ID of the group that may enter the mount, beside the agent's user.
 	Group uint32
-	// Disk is a directory on the disk that holds the volumes' writes, for `df`.
+	// Disk is a directory on the disk that holds the volumes' writes, for `df` and for SpillDir.
 	Disk string
 	// Uncached names a file that checkpoints replace without going through the mount.
 	Uncached string
@@ -59,7 +59,7 @@ type Observer interface {
 	Release(image *volume.Image)
 }
 
-// An FS is a fuse.RawFileSystem. It is safe for concurrent use.
+// An FS is a fusedev.FileSystem. It is safe for concurrent use.
 type FS struct {
 	fuse.RawFileSystem // answers ENOSYS
 	o                  Options
@@ -138,6 +138,17 @@ func New(manager *volume.Manager, o Options) *FS {
 }
 
 func (fs *FS) String() string { return "tidemark" }
+
+// Owner implements fusedev.FileSystem. It is the node's volume, or the image that forks share.
+func (fs *FS) Owner(node uint64) uint64 {
+	if f, isFile := fs.node(node).(*file); isFile {
+		return f.directory.id
+	}
+	return node
+}
+
+// SpillDir implements fusedev.FileSystem.
+func (fs *FS) SpillDir() string { return fs.o.Disk }
 
 // nodeID computes a node's ID, which is the same in every server. The owner is a volume or an
 // image, whose IDs are never reused, and name is empty for the owner itself.

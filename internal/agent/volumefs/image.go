@@ -126,7 +126,7 @@ func (fs *FS) refuse(i *image, header *fuse.InHeader, change string) fuse.Status
 // readImage returns all the bytes that were asked for, however long that takes. A failure would
 // kill the VM, and after a short read the kernel would assume that the file had shrunk, and discard
 // the guest's own writes beyond that point.
-func (fs *FS) readImage(ctx context.Context, i *image, buffer []byte, offset int64) (fuse.ReadResult, fuse.Status) {
+func (fs *FS) readImage(ctx *callerContext, i *image, buffer []byte, offset int64) (fuse.ReadResult, fuse.Status) {
 	length := min(int64(len(buffer)), max(i.content.Size()-offset, 0))
 	buffer = buffer[:length]
 	fs.o.Observer.Reading(i.content, i.content.Name(), offset)
@@ -135,6 +135,9 @@ func (fs *FS) readImage(ctx context.Context, i *image, buffer []byte, offset int
 		if n == len(buffer) && (err == nil || err == io.EOF) {
 			fs.o.Observer.Faulted(i.content, offset)
 			return fuse.ReadResultData(buffer), fuse.OK
+		}
+		if ctx.impatient && ctx.Err() != context.Canceled {
+			return nil, fusedev.WouldWait
 		}
 		fs.warnings.Do(func() {
 			fs.o.Log.Warn("a read of memory is waiting", "head", i.content.Head(), "offset", offset, "error", err)

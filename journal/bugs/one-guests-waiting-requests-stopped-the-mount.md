@@ -1,0 +1,22 @@
+# One guest's waiting requests stopped the whole mount
+
+- **Bugs:** A5
+- **Status:** fixed
+- **Tests:** `TestWaitingRequestsDelayNoOtherVolume` in `internal/agent`, `TestNoOwnerTakesAllSlots` in `internal/agent/fusedev`
+- **Cost:** One volume runs at most 48 large transfers at once where it could run 64, one that waits for 100 ms starts again, and a write that waits passes through a file.
+
+## How it showed
+
+During an outage of the store, or with one corrupt layer, a guest had 100 requests of 64 KiB under way. No other volume could then read more than 32 KiB at once. If they were unaligned writes, page faults stopped too.
+
+## What caused it
+
+The host had 64 buffers for requests and 64 for replies, and a request kept its buffer while it waited.
+
+## How it was fixed
+
+A large transfer first runs in one of 64 quick slots, and leaves it after waiting for 100 ms. It is then parked with no buffer, a write in an unnamed file, until it gets one of 32 slots in which it may wait, or until another quick try succeeds. A volume gets a slot only while more are free than it has. Running out of patience is not a failure, so it is neither recorded as a lost page nor fails a capture. See `internal/agent/fusedev/large.go`.
+
+## What is left
+
+If the state directory's disk is full, a write that waits keeps its buffer, as before. Transfers of up to 32 KiB have no budget but the kernel's limit on requests.
