@@ -63,6 +63,8 @@ type Options struct {
 	// MemoryBytes bounds what checkpoints and merges use together, by making
 	// them wait their turn. The Cache has bounds of its own.
 	MemoryBytes int64
+	// MapBytes bounds the memory for each volume's maps of its unsaved changes; see overlay.Options.
+	MapBytes int64
 	// NoEncryption stores new layers unencrypted, unless they lie on encrypted ones.
 	NoEncryption bool
 	// KeepImage, if set, is asked about each Image that an earlier Manager left.

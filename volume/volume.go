@@ -85,7 +85,9 @@ func (v *Volume) setUp(newFiles map[string]int64, o OpenOptions) (err error) {
 	if err := overlay.Init(dir, v.m.options.fault); err != nil {
 		return err
 	}
-	v.overlay, err = overlay.Open(dir, v.base, overlay.Options{HasInventory: true, Witness: v.m.disk.witnessOf(volumesDir, v.id), Fault: v.m.options.fault})
+	v.overlay, err = overlay.Open(dir, v.base, overlay.Options{
+		HasInventory: true, Witness: v.m.disk.witnessOf(volumesDir, v.id), MapBytes: v.m.options.MapBytes, Fault: v.m.options.fault,
+	})
 	if err != nil {
 		return err
 	}

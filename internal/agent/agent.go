@@ -219,6 +219,7 @@ func (a *agent) adoptVolumes(ctx context.Context, handles *volumefs.Handles) err
 			Host:         a.life.Host(),
 			Cache:        a.layers,
 			MemoryBytes:  a.MemoryBytes / 4,
+			MapBytes:     a.MemoryBytes / 8,
 			NoEncryption: a.NoEncryption,
 			KeepImage:    handles.Uses,
 			Log:          a.Log,

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
@@ -178,4 +179,32 @@ func TestTheForcedMergeOfADamagedChainStopsNoOtherCheckpoint(t *testing.T) {
 		_, err = h.CheckpointVolume(w.ctx, &api.CheckpointVolumeRequest{Name: name})
 		w.wantErrorSaying(err, layer.ErrCorrupt.Error())
 	}
+}
+
+// Each small hole in a new 64 MiB of a sparse file costs a page of a block map, in the next server too.
+func TestScatteredHolesKeepTheAgentWithinItsMemory(t *testing.T) {
+	const size = 1 << 40
+	w := newWorld(t, 1)
+	h := w.startHost("--max-memory", "256MiB")
+	h.create("vm", map[string]int64{"disk": size})
+	h.create("other", map[string]int64{"disk": mib})
+	file, err := os.OpenFile(h.Path("vm", "disk"), os.O_WRONLY, 0)
+	w.check(err)
+	defer file.Close()
+	punch := func(at int64) error {
+		return unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, at, page)
+	}
+	var at int64
+	for ; at < size && err == nil; at += 64 * mib {
+		err = punch(at)
+	}
+	w.wantError("punching holes all over", err, unix.ENOSPC)
+	if maps := at / (64 * mib) * page; maps > 32*mib {
+		t.Errorf("the maps had %d MiB before that", maps/mib)
+	}
+	h.KillServer()
+	w.wantError("punching after a restart", punch(at), unix.ENOSPC)
+	w.writeAt(h.Path("other", "disk"), make([]byte, mib), noise(page), 0)
+	h.checkpoint("vm")
+	w.check(punch(at))
 }

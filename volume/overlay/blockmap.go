@@ -1,6 +1,7 @@
 package overlay
 
 import (
+	"bytes"
 	"errors"
 	"io"
 	"maps"
@@ -62,6 +63,9 @@ func (m blockMap) run(block, limit int64) (kind Kind, end int64) {
 			return kind, block
 		}
 		pageEnd := min(limit, pageStart+blocksPerPage)
+		if p == &allZeros && kind == Zeros || p == &allInherited && kind == Inherited {
+			block = pageEnd
+		}
 		for p != nil && block < pageEnd {
 			i := block - pageStart
 			switch {
@@ -94,24 +98,61 @@ func (m blockMap) edit(from, to int64, kind Kind) (edited []byte, offset int64) 
 	return edited, offset
 }
 
-// apply makes an edit.
-func (m blockMap) apply(edited []byte, offset int64) {
-	number := offset / pageSize
-	if m[number] == nil {
-		m[number] = new(page)
-	}
-	copy(m[number][offset%pageSize:], edited)
-}
-
-// changeOfSum returns what an edit would add to the sum of the map.
-func (m blockMap) changeOfSum(edited []byte, offset int64) uint32 {
-	number := offset / pageSize
-	var next page
-	if m[number] != nil {
-		next = *m[number]
+// after returns the page as an edit would leave it.
+func (m blockMap) after(edited []byte, offset int64) (next page) {
+	if p := m[offset/pageSize]; p != nil {
+		next = *p
 	}
 	copy(next[offset%pageSize:], edited)
-	return sumOfPage(number, &next) - sumOfPage(number, m[number])
+	return next
+}
+
+// set gives the map a copy of a page.
+func (m blockMap) set(number int64, p *page) {
+	if shared := sharedCopyOf(p); shared != nil {
+		m[number] = shared
+		return
+	}
+	if own := m[number]; own == nil || own == &allInherited || own == &allZeros {
+		m[number] = new(page)
+	}
+	*m[number] = *p
+}
+
+// All maps share these two pages, so that discarding a whole disk takes little memory.
+var (
+	allInherited page
+	allZeros     = page(bytes.Repeat([]byte{uniform(Zeros)}, pageSize))
+)
+
+// sharedCopyOf returns the shared page that equals p, or nil.
+func sharedCopyOf(p *page) *page {
+	switch *p {
+	case allInherited:
+		return &allInherited
+	case allZeros:
+		return &allZeros
+	}
+	return nil
+}
+
+// costOfPage returns about how much memory a page, which may be nil, takes in a map.
+func costOfPage(p *page) int64 {
+	const entrySize = 64
+	switch {
+	case p == nil:
+		return 0
+	case sharedCopyOf(p) != nil:
+		return entrySize
+	}
+	return entrySize + pageSize
+}
+
+func (m blockMap) cost() (total int64) {
+	for _, p := range m {
+		total += costOfPage(p)
+	}
+	return total
 }
 
 // end returns a block from which on all are Inherited.
@@ -139,7 +180,7 @@ func readBlockMap(file *os.File) (blockMap, error) {
 			return nil, err
 		}
 		if *p != (page{}) {
-			m[(offset-headerSize)/pageSize] = p
+			m.set((offset-headerSize)/pageSize, p)
 		}
 	}
 }

@@ -60,11 +60,12 @@ func decodeHeader(p *page) (h header, name string, err error) {
 // Every change reaches the data file first, then the map file, and then memory.
 // So a process that dies has at worst left bytes to which nothing points.
 type delta struct {
-	name    string
-	data    *os.File
-	mapFile *os.File
-	sums    *sums
-	dir     *directory
+	name       string
+	data       *os.File
+	mapFile    *os.File
+	sums       *sums
+	dir        *directory
+	generation *generation
 
 	// asking is held while the kernel is asked for a failed writeback, of which it tells only once.
 	asking sync.Mutex
@@ -93,7 +94,8 @@ func createDelta(g *generation, stem, name string, h header, list func() error) 
 	if err != nil {
 		return nil, err
 	}
-	d.sums = createSums(g.witness(), stem)
+	d.sums = createSums(g.witness(), stem, &g.parent.budget.sumsBytes)
+	d.generation = g
 	d.name = name
 	d.blocks = blockMap{}
 	// An earlier try may have left the files behind.
@@ -220,13 +222,21 @@ func (d *delta) mark(from, to int64, kind Kind) error {
 		}
 		end = min(to, from-from%blocksPerPage+blocksPerPage)
 		edited, offset := d.blocks.edit(from, end, kind)
-		sum := d.mapSum + d.blocks.changeOfSum(edited, offset)
+		number := offset / pageSize
+		next := d.blocks.after(edited, offset)
+		growth := costOfPage(&next) - costOfPage(d.blocks[number])
+		// Only tidy marks blocks as Inherited, and a truncation depends on it.
+		if err := d.dir.budget.checkMap(growth); err != nil && kind != Inherited && !d.generation.frozen.Load() {
+			return err
+		}
+		sum := d.mapSum + sumOfPage(number, &next) - sumOfPage(number, d.blocks[number])
 		if err := d.writeMap("mark blocks", edited, headerSize+offset, sum); err != nil {
 			return err
 		}
 		d.mu.Lock()
-		d.blocks.apply(edited, offset)
+		d.blocks.set(number, &next)
 		d.mu.Unlock()
+		d.dir.budget.mapBytes.Add(growth)
 		from = end
 	}
 	return nil

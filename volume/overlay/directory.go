@@ -25,6 +25,7 @@ type directory struct {
 	path    string
 	witness witness.Dir
 	fault   Fault
+	budget  *budget
 
 	marking sync.Once
 	damaged atomic.Pointer[error]

@@ -23,6 +23,7 @@ type generation struct {
 	dir    string
 	parent *directory
 	views  atomic.Int64 // its files stay open while a View has it
+	frozen atomic.Bool  // the budget refuses no change to it
 
 	creating sync.Mutex
 	nextFile int
@@ -64,6 +65,7 @@ func (g *generation) deltaFor(name string, h header, list *inventory) (*delta, e
 		return nil, err
 	}
 	g.nextFile++
+	g.parent.budget.count(d, 1)
 	deltas := maps.Clone(g.all())
 	deltas[name] = d
 	g.deltas.Store(&deltas)
@@ -100,7 +102,7 @@ func (g *generation) loadDelta(stem string) error {
 	if err != nil {
 		return err
 	}
-	sums, err := openSums(g.witness(), stem)
+	sums, err := openSums(g.witness(), stem, &g.parent.budget.sumsBytes)
 	if err != nil {
 		return err
 	}
@@ -115,6 +117,8 @@ func (g *generation) loadDelta(stem string) error {
 	if err != nil {
 		return err
 	}
+	d.generation = g
+	g.parent.budget.count(d, 1)
 	g.all()[d.name] = d // nobody reads the map yet
 	return nil
 }
@@ -184,7 +188,11 @@ func (g *generation) close() {
 
 func (g *generation) release() {
 	views := g.views.Add(-1)
-	if views == 0 {
-		go g.close() // freeing the pages of a removed file takes a while
+	if views != 0 {
+		return
 	}
+	for _, d := range g.all() {
+		g.parent.budget.count(d, -1)
+	}
+	go g.close() // freeing the pages of a removed file takes a while
 }

@@ -71,13 +71,15 @@ type Options struct {
 	HasInventory bool
 	// Witness has the checksums against which the directory is checked.
 	Witness witness.Dir
-	Fault   Fault
+	// MapBytes bounds the memory of the block maps. A change that needs more fails with ENOSPC.
+	MapBytes int64
+	Fault    Fault
 }
 
 // Open loads the changes in a directory, which must exist. They stay frozen, below a new
 // generation.
 func Open(path string, base Base, options Options) (*Overlay, error) {
-	dir := &directory{path: path, witness: options.Witness, fault: options.Fault}
+	dir := &directory{path: path, witness: options.Witness, fault: options.Fault, budget: newBudget(options.MapBytes)}
 	for _, place := range dir.placesOfMark() {
 		if err := checkDamageMark(place); err != nil {
 			return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
@@ -97,6 +99,7 @@ func Open(path string, base Base, options Options) (*Overlay, error) {
 	}
 	for _, g := range generations {
 		list.note(g)
+		g.frozen.Store(true)
 	}
 	o := &Overlay{dir: dir, inventory: list}
 	o.Writer = o.WriterOf(Newest)
@@ -190,6 +193,7 @@ func (o *Overlay) Freeze() (number uint64, err error) {
 	defer o.freezing.Unlock()
 	err = o.replace(func(v *View) *View {
 		number = v.top().number
+		v.top().frozen.Store(true)
 		return newView(v.base, append(slices.Clip(v.generations), newGeneration(o.dir, number+1)))
 	})
 	return number, err

@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"io"
 	"io/fs"
+	"math/bits"
 	"os"
 	"path/filepath"
 	"sync/atomic"
@@ -17,10 +18,11 @@ import (
 )
 
 const (
-	// roomShare bounds a file of sums at an eighth of the free space of its tmpfs. So the largest
-	// are given up first, and the tmpfs does not fill.
+	// roomShare bounds the sums of one Overlay at an eighth of the free space of their tmpfs. So the
+	// largest Overlay gives some up first, and the tmpfs does not fill.
 	roomShare = 8
-	// writesPerRoomCheck is how many writes may pass between two looks at that bound.
+	// writesPerRoomCheck is how many writes may pass between two looks at that bound. A new file is
+	// looked at whenever its writes have doubled, because an Overlay can have many.
 	writesPerRoomCheck = 64
 )
 
@@ -48,12 +50,15 @@ type sums struct {
 	file    *os.File // may be nil
 	givenUp atomic.Pointer[error]
 	writes  int
+	// total is the size of all the Overlay's sums, and counted is this file's part of that.
+	total   *atomic.Int64
+	counted int64
 }
 
 // mapPair is the number of the pair for the header and the map, beside those of the blocks.
 const mapPair = -1
 
-func createSums(notes witness.Dir, stem string) *sums {
+func createSums(notes witness.Dir, stem string, total *atomic.Int64) *sums {
 	if notes.Path() == "" {
 		return withoutSums(witness.ErrNone)
 	}
@@ -64,7 +69,7 @@ func createSums(notes witness.Dir, stem string) *sums {
 		_ = os.Remove(path) // an earlier try may have left it
 		return withoutSums(err)
 	}
-	return &sums{file: file}
+	return &sums{file: file, total: total}
 }
 
 func withoutSums(why error) *sums {
@@ -73,7 +78,7 @@ func withoutSums(why error) *sums {
 	return s
 }
 
-func openSums(notes witness.Dir, stem string) (*sums, error) {
+func openSums(notes witness.Dir, stem string, total *atomic.Int64) (*sums, error) {
 	if notes.Path() == "" {
 		return withoutSums(witness.ErrNone), nil
 	}
@@ -81,13 +86,25 @@ func openSums(notes witness.Dir, stem string) (*sums, error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		return withoutSums(errSumsNotFound), nil
 	}
-	return &sums{file: file}, err
+	if err != nil {
+		return nil, err
+	}
+	s := &sums{file: file, total: total}
+	_ = s.checkRoom() // this counts it, and it has its room already
+	return s, nil
 }
 
 func (s *sums) close() {
 	if s.file != nil {
 		s.file.Close()
+		s.count(0)
 	}
+}
+
+// count notes the file's size.
+func (s *sums) count(bytes int64) {
+	s.total.Add(bytes - s.counted)
+	s.counted = bytes
 }
 
 // kept reports whether the delta has sums.
@@ -117,13 +134,14 @@ func (s *sums) write(first int64, pairs ...pair) {
 	}
 	_, err := s.file.WriteAt(encoded, (first-mapPair)*pairSize)
 	s.writes++
-	if err == nil && s.writes%writesPerRoomCheck == 0 {
+	if err == nil && (s.writes%writesPerRoomCheck == 0 || bits.OnesCount(uint(s.writes)) == 1) {
 		err = s.checkRoom()
 	}
 	if err != nil {
 		s.givenUp.Store(&err)
 		_ = os.Remove(s.file.Name()) // it may be gone already
 		_ = s.file.Truncate(0)       // this frees its pages, while readers may still have it open
+		s.count(0)
 	}
 }
 
@@ -133,8 +151,9 @@ func (s *sums) checkRoom() error {
 	if err := errors.Join(unix.Fstat(int(s.file.Fd()), &file), unix.Fstatfs(int(s.file.Fd()), &tmpfs)); err != nil {
 		return err
 	}
+	s.count(file.Blocks * 512)
 	hasLimit := tmpfs.Blocks > 0
-	if hasLimit && file.Blocks*512*roomShare > int64(tmpfs.Bavail)*tmpfs.Bsize {
+	if hasLimit && s.total.Load()*roomShare > int64(tmpfs.Bavail)*tmpfs.Bsize {
 		return errNoRoomForSums
 	}
 	return nil

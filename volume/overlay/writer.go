@@ -57,7 +57,7 @@ func (w Writer) Truncate(name string, size int64) error {
 	if err := checkRange(0, size); err != nil {
 		return err
 	}
-	return w.resize(change{name: name}, size, false)
+	return w.resize(change{name: name}, size)
 }
 
 // Create makes an empty file, or fails with fs.ErrExist.
@@ -65,14 +65,14 @@ func (w Writer) Create(name string) error {
 	if err := layer.CheckNewName(name); err != nil {
 		return fmt.Errorf("%w: %w", syscall.EINVAL, err)
 	}
-	return w.resize(change{name: name, creates: true}, 0, false)
+	return w.resize(change{name: name, creates: true}, 0)
 }
 
 // Remove removes a file, or fails with fs.ErrNotExist.
-func (w Writer) Remove(name string) error { return w.resize(change{name: name}, 0, true) }
+func (w Writer) Remove(name string) error { return w.resize(change{name: name, removes: true}, 0) }
 
-func (w Writer) resize(c change, size int64, removed bool) error {
-	c.apply = func(d *delta, _ fetched) error { return d.resize(size, removed) }
+func (w Writer) resize(c change, size int64) error {
+	c.apply = func(d *delta, _ fetched) error { return d.resize(size, c.removes) }
 	return w.change(context.Background(), c) // it needs nothing from the base
 }
 
@@ -90,6 +90,7 @@ func checkRange(offset, length int64) error {
 type change struct {
 	name    string
 	creates bool // the file must not exist; otherwise it must
+	removes bool
 	apply   func(d *delta, below fetched) error
 }
 
@@ -131,7 +132,10 @@ func (v *View) try(c change, below fetched, list *inventory) error {
 		if !exists && !c.creates {
 			return notFound(c.name)
 		}
-		var err error
+		err := v.top().parent.budget.checkDelta(c.removes)
+		if err != nil && !v.top().frozen.Load() {
+			return err
+		}
 		d, err = v.top().deltaFor(c.name, header{Size: size, Inherits: size, Removed: !exists}, list)
 		if err != nil {
 			return err

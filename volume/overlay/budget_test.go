@@ -1,0 +1,94 @@
+package overlay
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/tidemark/tidemark/volume/witness"
+)
+
+const bytesPerPage = blocksPerPage * blockSize
+
+func wantNoSpace(t *testing.T, what string, err error) {
+	t.Helper()
+	if !errors.Is(err, syscall.ENOSPC) {
+		t.Fatalf("%s: got the error %v", what, err)
+	}
+}
+
+func TestScatteredChangesMeetABudget(t *testing.T) {
+	const pages = 16
+	w := newWitnessed(t, 0, witness.DefaultBase())
+	w.options.MapBytes = pages * pageSize
+	reopen := func() {
+		w.Close()
+		must(t, w.open())
+	}
+	reopen()
+	must(t, w.Create("sparse"))
+	must(t, w.Truncate("sparse", 100*bytesPerPage))
+	// Discarding a whole disk is cheap, and a write to it changes only its own page.
+	must(t, w.PunchHole(t.Context(), "sparse", 0, 100*bytesPerPage))
+	write := func(to Writer, page int64) error {
+		return to.WriteAt(t.Context(), "sparse", []byte{1}, page*bytesPerPage)
+	}
+	var err error
+	var refused int64
+	for ; err == nil && refused <= pages; refused++ {
+		err = write(w.Writer, refused)
+	}
+	wantNoSpace(t, "scattered writes", err)
+	must(t, w.WriteAt(t.Context(), "sparse", []byte{1}, blockSize)) // this needs no new page
+
+	reopen()
+	wantNoSpace(t, "a write after a restart", write(w.Writer, 50))
+	frozen, err := w.Freeze()
+	must(t, err)
+	must(t, write(w.WriterOf(frozen), 60))
+	view, err := w.View(Newest)
+	must(t, err)
+	if got, want := view.WrittenBytes(), (refused+1)*blockSize; got != want {
+		t.Errorf("%d bytes are written, and not %d", got, want)
+	}
+	base := view.base
+	view.Release()
+
+	must(t, w.Rebase(base, frozen))
+	if left := w.dir.budget; left.mapBytes.Load() != 0 || left.deltas.Load() != 0 {
+		t.Errorf("after a checkpoint, %d bytes and %d files are still counted", left.mapBytes.Load(), left.deltas.Load())
+	}
+}
+
+// The test is not parallel, because it lowers the limit of the whole process.
+func TestOneOverlayLeavesDescriptorsForOthers(t *testing.T) {
+	var before syscall.Rlimit
+	must(t, syscall.Getrlimit(syscall.RLIMIT_NOFILE, &before))
+	must(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Cur: 1024, Max: before.Max}))
+	defer syscall.Setrlimit(syscall.RLIMIT_NOFILE, &before)
+	greedy := newWitnessed(t, 0, witness.DefaultBase())
+	var err error
+	for i := 0; err == nil; i++ {
+		err = greedy.Create(fmt.Sprint(i))
+	}
+	wantNoSpace(t, "many files", err)
+	must(t, greedy.Remove("disk"))
+	must(t, newWitnessed(t, 0, witness.DefaultBase()).Create("file"))
+}
+
+func TestManyFilesDoNotFillTheTmpfs(t *testing.T) {
+	const room = 4 << 20
+	base := mountTmpfs(t, room)
+	w := newWitnessed(t, 0, base)
+	for file := range 40 {
+		name := fmt.Sprint(file)
+		must(t, w.Create(name))
+		for i := range int64(20) {
+			must(t, w.WriteAt(t.Context(), name, []byte{1}, i*pageSize/pairSize*blockSize))
+		}
+	}
+	must(t, os.WriteFile(filepath.Join(base, "other"), make([]byte, room*3/4), 0o600))
+}
