@@ -31,6 +31,12 @@ func (d *denying) VerifyNewer(ctx context.Context, layers []schema.Layer, _ int6
 	return d.Present(ctx, layers)
 }
 
+func (*denying) ReadDeleteList(context.Context, ids.Shard) (store.DeleteList, error) {
+	return store.DeleteList{}, nil
+}
+
+func (*denying) WriteDeleteList(context.Context, ids.Shard, store.DeleteList) error { return nil }
+
 // The listing has the layer, so only a question about it finds the loss. The objects
 // of the lost commits are many, and recovering must not wait for questions about them.
 func TestARecoveryAsksAboutAListedLayerAndNoOtherObject(t *testing.T) {
@@ -43,6 +49,7 @@ func TestARecoveryAsksAboutAListedLayerAndNoOtherObject(t *testing.T) {
 		bucket.serials = append(bucket.serials, layers[0].ID.Serial+serial)
 	}
 	c.Store = bucket
+	c.Lists = bucket
 	must(t, c.do(t.Context(), func(tx *catalog.Tx) {
 		recovery.EnterEra(tx, 1)
 		catalogtest.Own(tx)
