@@ -85,13 +85,21 @@ func TestANodeThatNobodyCanReachLosesItsLeases(t *testing.T) {
 
 // A crash empties the unlogged tables, so the list of lost nodes must not be one.
 func TestStatusRemembersADeadNodeThroughACrashOfPostgres(t *testing.T) {
+	t.Run("after its lease has run out", func(t *testing.T) { statusRemembersADeadNode(t, true) })
+	t.Run("at the same moment", func(t *testing.T) { statusRemembersADeadNode(t, false) })
+}
+
+func statusRemembersADeadNode(t *testing.T, missedFirst bool) {
 	w := enter(t, localtest.Start(t, local.Options{Nodes: 2, Shards: 2, Engine: config.EnginePostgres, Configure: func(_ int, c *config.Node) {
 		c.Testing.RecordEvery = recordEvery
 	}}))
 	living, dead := w.cluster.Nodes()[0], w.cluster.Nodes()[1]
+	w.waitForStatus(0, dead.URL, "All is well.")
 	dead.Kill()
-	w.waitUntilOnlyItLeads(living)
-	w.waitForStatus(1, dead.URL, "no answer")
+	if missedFirst {
+		w.waitUntilOnlyItLeads(living)
+		w.waitForStatus(1, dead.URL, "no answer")
+	}
 
 	primary := w.cluster.Databases()[0]
 	primary.Kill()

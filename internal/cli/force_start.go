@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/spf13/cobra"
 
@@ -69,14 +70,22 @@ func (r *remote) forceStalled(ctx context.Context, cmd *cobra.Command, wanted fu
 		return nil, fmt.Errorf("no node in reach has a usable log of shard %d; bring one back, or name the other shards with --shard", stalled[i].Shard)
 	}
 	err = r.confirmed(cmd, forcePlan(stalled), func(ctx context.Context) error {
-		for _, o := range stalled {
-			if err := raft.Force(ctx, r.http, status.Repository, o); err != nil {
-				return fmt.Errorf("shard %d: %w", o.Shard, err)
+		// Force all at once, because each may wait a while for a bucket that is out of reach.
+		errs := make([]error, len(stalled))
+		var calls sync.WaitGroup
+		for i, o := range stalled {
+			calls.Go(func() { errs[i] = raft.Force(ctx, r.http, status.Repository, o) })
+		}
+		calls.Wait()
+		for i, o := range stalled {
+			if errs[i] != nil {
+				errs[i] = fmt.Errorf("shard %d: %w", o.Shard, errs[i])
+				continue
 			}
 			r.row(fmt.Sprintf("shard %d starts from %s", o.Shard, o.Survivor))
 			forced = append(forced, o.Shard)
 		}
-		return nil
+		return errors.Join(errs...)
 	})
 	return forced, err
 }

@@ -2,7 +2,7 @@
 
 - **Bugs:** E10, E19
 - **Status:** fixed
-- **Tests:** `TestALeaderThatGetsNothingDoneMakesWay`, `TestADemotedReplicaStandsOnlyIfNoOtherWins`, `TestAFaultOfAllReplicasMovesNoLeaderAbout`, `TestAFollowerThatGetsOnlyHeartbeatsIsNotReady` in `internal/engine/raft`
+- **Tests:** `TestALeaderThatGetsNothingDoneMakesWay`, `TestALeaderWhoseReadsHangMakesWay`, `TestADemotedReplicaStandsOnlyIfNoOtherWins`, `TestAFaultOfAllReplicasMovesNoLeaderAbout`, `TestAFollowerThatGetsOnlyHeartbeatsIsNotReady` in `internal/engine/raft`
 - **Cost:** Such a fault still stops its shard for 12 s, and a report between nodes has one more field, which older nodes ignore.
 
 ## How it showed
@@ -17,4 +17,7 @@ A leader that fails it steps down, if a majority has no known fault. Stepping do
 A stalled or demoted replica is a problem in `status`.
 
 ## What is left
-A read that hangs under the arbiter, while writes to the rows and the digests' reads go on, is not noticed. A fault of the whole network cannot be told from the leader's own, so it costs one change of leader.
+A fault of the whole network cannot be told from the leader's own, so it costs one change of leader.
+
+## Review
+A second engineer made a leader's reads hang while its writes went on, and it kept its shard for the whole minute of the test. The rows now time their reads from the disk, and such a leader makes way after 22 s. The demotion and the rule for faults of all replicas were only read, and showed no fault.

@@ -15,3 +15,6 @@ Both answers came from the node's own member lists, which may be outdated, or be
 ## How it was fixed
 Before it says that no replica is left, a node polls the others, learns their lists, and requires an answer from a running majority of each shard.
 A node is not ready until it has a report from the leader of some shard, which brings that leader's lists.
+
+## Review
+A second engineer read the change and ran its tests, also with the race detector, and found no fault. No other faults were staged.

@@ -13,3 +13,7 @@ A quorum confirmation needs a commit, a handover and another commit. The replica
 
 ## How it was fixed
 The term of the first commit is kept for the whole of one stay at the gate, and never longer. Each call to the leader has its own timeout, which is longer than a commit's.
+
+## Review
+A second engineer moved the test from a tmpfs back to the real disk, where it also passed with 150 and 250 ms added to each sync. By reading, the kept term is safe, since it never outlives one stay at the gate.
+Of the tests that got longer election timeouts with this fix, `TestNoVoteIsGivenBeforeItIsDurable` missed a vote that was sent before its sync, because it always hung the follower that stands first. It now hangs each in turn, and a mutant checks that.

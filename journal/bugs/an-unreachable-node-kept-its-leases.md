@@ -20,3 +20,6 @@ The nodes ping each other, and record in the database whom they cannot reach. A 
 ## What is left
 
 Two nodes that cannot reach each other look alike, so neither gives way.
+
+## Review
+A second engineer read the change for restarted, dead and older observers, and found no fault. If all nodes but one are cut off, that one is reached by nobody either, so nothing moves, as with two nodes.

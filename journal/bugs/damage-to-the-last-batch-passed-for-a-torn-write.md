@@ -2,7 +2,7 @@
 
 - **Bugs:** E2
 - **Status:** fixed
-- **Tests:** `TestNoWriteIsSavedBeforeTheNoteOfItsBatchIsSynced` in `internal/engine/raft/wal`, `TestPowerCutAndDamageToTheLastBatch` in `internal/engine/raft`
+- **Tests:** `TestNoWriteIsSavedBeforeTheNoteOfItsBatchIsSynced`, `TestADamagedNoteLetsNoBatchPassForATornEnd` in `internal/engine/raft/wal`, `TestPowerCutAndDamageToTheLastBatch` in `internal/engine/raft`
 - **Cost:** Each batch of the write-ahead log takes two syncs, one after the other; in a trial of this fix the median commit of three replicas went from 0.9–1.2 ms to 1.2–1.7 ms.
 
 ## How it showed
@@ -14,7 +14,10 @@ The file `last-sync` tells a damaged batch from one that was torn before its syn
 ## How it was fixed
 It is synced before anybody is told of the batch, and the batch fails if that fails. The loss is then noticed: the replica counts as a lost disk, and a shard with no majority of good logs waits for an operator.
 
-A write now takes twice as long on a slow disk. With syncs of about 150 ms added by a busy machine, `TestAHandoverSucceedsOnSlowDisks` failed, because a leader allowed its successor at most 1 s for its writes. That limit has doubled too.
+A write now takes twice as long on a slow disk. With syncs of about 150 ms added by a busy machine, `TestAHandoverSucceedsOnSlowDisks` failed, because a leader allowed its successor at most 1 s for its writes. That limit has doubled too, and [handovers needed more than that](handovers-gave-up-too-soon-on-slow-disks.md).
 
 ## What is left
-A `last-sync` that is itself missing or damaged says nothing, so damage to both it and the last batch still passes for a torn write.
+A `last-sync` that is missing says nothing, because it is made only after the first batch. So its deletion, with damage to the last batch, still passes for a torn write.
+
+## Review
+A second engineer damaged both `last-sync` and the last batch, which still passed for a torn write. After a crash, a damaged `last-sync` now counts as a lost end of the log, so a lone replica then waits for `force-start`.

@@ -16,3 +16,6 @@ A node looked for another server only when its probe timed out, and this one fai
 ## How it was fixed
 
 It looks for another once its probes of one server have hung or failed for three seconds on end. A single failure is not enough, or a standby that was promoted by mistake could attract the nodes.
+
+## Review
+A second engineer read the change for failures that come and go, and for a change of server between two probes, and found no fault. No other faults were staged.

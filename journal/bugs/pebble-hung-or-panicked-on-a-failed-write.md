@@ -18,3 +18,6 @@ Pebble no longer sees a failure to write anything but a table. The file system t
 
 ## What is left
 Pebble also calls `Fatalf` under that lock when one of its own invariants is broken. That would still need a restart of the process.
+
+## Review
+A second engineer read the change and ran its tests, also with the race detector, and found no fault. No other faults were staged.

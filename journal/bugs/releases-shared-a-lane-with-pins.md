@@ -16,3 +16,6 @@ A pin that is refused as `overloaded` keeps its place in its lane, and releases 
 ## How it was fixed
 
 Releases have a lane of their own, and abandoned releases a second one of width one. They do not share the lane of abandoned pins, where each refused pin pauses for up to 2 s.
+
+## Review
+A second engineer read the retry loop for a release that waits behind a call which needs it, and found none. No other loads were staged.

@@ -13,3 +13,6 @@ Only free blocks were counted. So the replicas were opened again and again, and 
 
 ## How it was fixed
 A free inode counts as at most 1 MiB of room, so such a disk is reported as full. For causes that `statfs` cannot show, such as a quota or failing syncs, a failed replica is opened again only after a small file could be written and synced.
+
+## Review
+A second engineer read the change and ran its tests, also with the race detector, and found no fault. No other faults were staged.

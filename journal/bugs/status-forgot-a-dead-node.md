@@ -15,4 +15,7 @@ The list of lost nodes was an unlogged table, which a crash empties.
 
 ## How it was fixed
 
-The table is logged, and an existing one is altered at the next start. A renewal of leases that changes it does not wait for a standby.
+Each node enters itself in that table while it runs, and takes itself out when it stops. The table is logged, and an existing one is altered at the next start. A renewal of leases that changes it does not wait for a standby.
+
+## Review
+A second engineer killed a node and the database at the same moment. The node had not been listed as lost yet, so `status` still said that all is well. That is why a node now enters itself, and the test has that case.

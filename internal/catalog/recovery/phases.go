@@ -19,8 +19,8 @@ const (
 )
 
 // EnterEra starts a recovery once for each of the engine's eras. The engine begins a new era at
-// each forced start or loss of a majority's disks. The era's number survives any crash, so the
-// first arbiter that commits in it starts the recovery.
+// each forced start. The era's number survives any crash, so the first arbiter that commits in it
+// starts the recovery.
 func EnterEra(tx *catalog.Tx, era uint64) {
 	if k := schema.Table(schema.TableEra).Serial(era); era != 0 && !tx.Has(k) {
 		tx.PutKey(k)

@@ -173,7 +173,9 @@ func (e *Engine) dropLeases(conn *pgx.Conn) {
 	defer cancel()
 	var b pgx.Batch
 	b.Queue(`SELECT pg_advisory_xact_lock(hashtext('tidemark.renew'))`)
+	b.Queue(`SELECT set_config('synchronous_commit', 'local', true)`) // a stop must not wait for a standby
 	b.Queue(`DELETE FROM tidemark.nodes WHERE url = $1`, e.Config.URL)
+	b.Queue(`DELETE FROM tidemark.lost WHERE url = $1`, e.Config.URL)
 	if err := conn.SendBatch(ctx, &b).Close(); err != nil {
 		e.Log.Warn("the leases are left to run out", "error", err)
 	}
@@ -190,7 +192,7 @@ func (e *Engine) SetNodeState(ctx context.Context, url string, nodeState cluster
 	// A node that has just died counts as lost only once its lease has run out.
 	deadline := time.Now().Add(2 * leaseTerm)
 	for {
-		forgotten, err := e.pool.Exec(ctx, `DELETE FROM tidemark.lost WHERE url = $1`, url)
+		forgotten, err := e.pool.Exec(ctx, `DELETE FROM tidemark.lost WHERE url = $1 AND url NOT IN (SELECT url FROM tidemark.nodes)`, url)
 		if err != nil || forgotten.RowsAffected() > 0 {
 			return nil, err
 		}

@@ -42,7 +42,8 @@ CREATE UNLOGGED TABLE IF NOT EXISTS tidemark.unreached (
     urls     text[] NOT NULL
 );
 
--- Nodes that fell silent without leaving. They stay listed, so that they are missed.
+-- Nodes that have not left. Those that are not in tidemark.nodes are lost, and stay listed, so that
+-- they are missed. A node enters itself while it runs, because it may die together with the database.
 CREATE TABLE IF NOT EXISTS tidemark.lost (
     url text PRIMARY KEY
 );
@@ -137,7 +138,7 @@ BEGIN
             DELETE FROM tidemark.nodes WHERE url <> me AND seen NOT BETWEEN now() - term AND now() + term RETURNING url
         ) INSERT INTO tidemark.lost SELECT url FROM silent ON CONFLICT DO NOTHING;
     END IF;
-    DELETE FROM tidemark.lost WHERE url = me;
+    INSERT INTO tidemark.lost VALUES (me) ON CONFLICT DO NOTHING;
     INSERT INTO tidemark.nodes (url, seen, lasting, recent) VALUES (me, now(), my_lasting, my_recent)
         ON CONFLICT (url) DO UPDATE SET seen = now(), lasting = my_lasting, recent = my_recent;
     LOOP

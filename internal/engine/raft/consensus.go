@@ -424,7 +424,7 @@ type handover struct {
 func (r *replica) transfer(to uint64) {
 	r.drive(func() {
 		if leader, _ := r.follows(); leader == r.id && r.handover == nil {
-			r.handover = &handover{to: to, began: time.Now(), syncs: timeForSyncs(r.progress(to).acks.Last())}
+			r.handover = &handover{to: to, began: time.Now()}
 			r.node.TransferLeader(to)
 		}
 	})
@@ -434,7 +434,18 @@ func (r *replica) transfer(to uint64) {
 // silent, and later if it is only slow.
 func (r *replica) checkHandover(now time.Time) {
 	h := r.handover
-	if h == nil || now.Sub(h.began) < handoverTimeout+h.syncs && r.progress(h.to).silence() < targetHeard+h.syncs {
+	if h == nil {
+		return
+	}
+	// A new leader has not timed that voter yet, or only on entries that it already had. So go by
+	// this node's disk too, and by the voter's writes as it catches up.
+	p := r.progress(h.to)
+	h.syncs = max(h.syncs, timeForSyncs(p.acks.Last()), timeForSyncs(r.k.e.wal.BatchTook()))
+	mayBeSilent := h.syncs
+	if p.acked.Load() < r.log.Status().Log.Index {
+		mayBeSilent = min(h.syncs, handoverTimeout) // it cannot be standing yet, so its disk is no excuse
+	}
+	if now.Sub(h.began) < handoverTimeout+h.syncs && p.silence() < targetHeard+mayBeSilent {
 		return
 	}
 	r.handover = nil

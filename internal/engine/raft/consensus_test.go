@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"sync"
@@ -86,26 +87,9 @@ func (n *testNode) slowLog(period time.Duration) (stop func()) {
 	}
 }
 
-// keepInMemory moves the nodes' directories to a tmpfs, if there is one. Their disks are then as slow
-// as slowLog makes them, and not slower by whatever else the machine is writing.
-func (c *testCluster) keepInMemory() {
-	for _, n := range c.nodes {
-		dir, err := os.MkdirTemp("/dev/shm", "tidemark-test-")
-		if err != nil {
-			return
-		}
-		n.dir = dir
-		c.Cleanup(func() {
-			n.stop()
-			n.wipe()
-		})
-	}
-}
-
 func TestDisksThatAreSlowerThanTheElectionTimeoutElectALeader(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, 1, 3)
-	c.keepInMemory()
 	c.start(c.nodes...)
 	c.awaitBalance(3)
 	leader := c.write(0, "k", "v")
@@ -121,8 +105,6 @@ func TestDisksThatAreSlowerThanTheElectionTimeoutElectALeader(t *testing.T) {
 func TestAHandoverSucceedsOnSlowDisks(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, 1, 3)
-	c.steadyLeaders()
-	c.keepInMemory()
 	c.start(c.nodes...)
 	c.awaitBalance(3)
 	for _, n := range c.nodes {
@@ -161,6 +143,39 @@ func TestAHandoverSucceedsOnSlowDisks(t *testing.T) {
 	})
 }
 
+// A voter acknowledges at once an entry that it is sent again, which says nothing of its disk.
+func TestAHandoverOnSlowDisksOutlastsOneQuickAcknowledgement(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 1, 3)
+	c.start(c.nodes...)
+	c.awaitBalance(3)
+	for _, n := range c.nodes {
+		defer n.slowLog(2 * targetHeard)()
+	}
+	c.eventually(func() error {
+		leader := c.write(0, "k", "v")
+		r := leader.engine.Load().running(0)
+		target := c.others(leader)[0].hosted(0).ID
+		var abandoned bool
+		r.drive(func() {
+			now := time.Now()
+			p := r.progress(target)
+			p.answered.Store(&now)
+			p.acks.Done(math.MaxUint64, now)
+			p.acks.Start(0, now)
+			p.acks.Done(0, now)
+			r.handover = &handover{to: target, began: now}
+			r.checkHandover(now.Add(handoverTimeout))
+			abandoned = r.handover == nil
+			r.handover = nil
+		})
+		if abandoned {
+			return errors.New("the handover is abandoned with no time for the voter's disk")
+		}
+		return nil
+	})
+}
+
 func TestNoCommitCountsAWriteThatIsNotDurable(t *testing.T) {
 	t.Parallel()
 	for _, withLeader := range []bool{true, false} {
@@ -187,20 +202,30 @@ func TestNoCommitCountsAWriteThatIsNotDurable(t *testing.T) {
 	}
 }
 
-// Two of three would be a majority, if the one with the hung disk could vote.
+// Two of three would be a majority, if the one with the hung disk could vote. Each follower has its
+// turn, because the one that stands first asks for a vote and gives none.
 func TestNoVoteIsGivenBeforeItIsDurable(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 3, 1, 3)
-	c.steadyLeaders()
-	c.start(c.nodes...)
-	c.awaitBalance(3)
-	leader := c.write(0, "k", "v")
-	others := c.others(leader)
-	release := others[0].hangLog()
-	leader.stop()
-	c.wantNoLeader()
-	release()
-	c.want(0, "k", "v")
+	for follower := range 2 {
+		t.Run(fmt.Sprint("follower", follower), func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, 3, 1, 3)
+			c.steadyLeaders()
+			c.start(c.nodes...)
+			c.awaitBalance(3)
+			leader := c.write(0, "k", "v")
+			hung := c.others(leader)[follower]
+			for _, n := range c.nodes {
+				n.awaitRow("k", "v")
+			}
+			time.Sleep(tick) // if the hung log had a write to finish, it would hold up even a pre-vote
+			release := hung.hangLog()
+			leader.stop()
+			c.wantNoLeader()
+			release()
+			c.want(0, "k", "v")
+		})
+	}
 }
 
 // The others would elect it, but after a crash it would not know that it had led in that term.
@@ -307,7 +332,6 @@ func TestOneShardsDirectoryCanBeRemovedOrPutBackAfterACrash(t *testing.T) {
 func TestAHandoverThatFailsOnlyDelaysCommits(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, 1, 3)
-	c.steadyLeaders()
 	c.start(c.nodes...)
 	c.awaitBalance(3)
 	gone := c.others(c.write(0, "k", "v"))[0]

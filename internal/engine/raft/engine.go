@@ -44,8 +44,11 @@ type Options struct {
 	// Founded reports whether a shard has ever served. Such a shard is not
 	// founded again, however empty the disks are.
 	Founded func(context.Context, ids.Shard) (bool, error)
-	Log     *slog.Logger
-	Health  *health.Registry // where the engine reports its problems, or nil
+	// ClaimForcedStart returns a number for a shard's forced start, from lowest on, that no earlier
+	// call has returned. It may be nil.
+	ClaimForcedStart func(ctx context.Context, shard ids.Shard, lowest uint64) (uint64, error)
+	Log              *slog.Logger
+	Health           *health.Registry // where the engine reports its problems, or nil
 }
 
 // tuning has the values that only tests change.

@@ -19,6 +19,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fs"
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"github.com/tidemark/tidemark/internal/base/testreport"
 	"github.com/tidemark/tidemark/internal/engine"
 	"github.com/tidemark/tidemark/internal/ids"
 )
@@ -32,6 +33,13 @@ type failingDisk struct {
 	// Once a file whose name has the prefix trigger is created, some syncs of directories fail.
 	trigger     atomic.Pointer[string]
 	dirFailures atomic.Int32
+	reads       sync.RWMutex // reads hang while it is locked
+}
+
+func (d *failingDisk) Read(cancel <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
+	d.reads.RLock()
+	defer d.reads.RUnlock()
+	return d.RawFileSystem.Read(cancel, in, buffer)
 }
 
 func (d *failingDisk) Create(cancel <-chan struct{}, in *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
@@ -75,7 +83,7 @@ func mountFailingDisk(t *testing.T) *failingDisk {
 	d := &failingDisk{RawFileSystem: fs.NewNodeFS(root, &fs.Options{}), dir: t.TempDir()}
 	server, err := fuse.NewServer(d, d.dir, &fuse.MountOptions{DirectMount: true})
 	if err != nil {
-		t.Skip("this test needs FUSE: ", err)
+		testreport.CannotRun(t, "this test needs FUSE: ", err)
 	}
 	go server.Serve()
 	t.Cleanup(func() {
@@ -293,7 +301,7 @@ func TestADiskWithNoInodesIsFull(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
 	if err := syscall.Mount("none", dir, "tmpfs", 0, "nr_inodes=300,size=200m"); err != nil {
-		t.Skip("this test needs root, to mount a tmpfs: ", err)
+		testreport.CannotRun(t, "this test needs root, to mount a tmpfs: ", err)
 	}
 	defer syscall.Unmount(dir, syscall.MNT_DETACH)
 	wantFull := func(want bool) {

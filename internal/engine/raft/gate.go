@@ -38,7 +38,7 @@ func (k *supervisor) awaitPass(ctx context.Context, d *disk, since time.Time) (c
 		changed := k.e.peers.Changed()
 		select {
 		case answer := <-k.force:
-			answer <- k.override(d)
+			answer <- k.override(ctx, d)
 		default:
 		}
 		if err := d.breaker.Err(); err != nil && k.damage == nil {
@@ -239,11 +239,33 @@ func (r *replica) welcome(id, term uint64) bool {
 
 // override carries out an operator's forced start, in which the shard continues from this replica's
 // log.
-func (k *supervisor) override(d *disk) error {
+func (k *supervisor) override(ctx context.Context, d *disk) error {
+	claimed := k.claimForcedStart(ctx)
 	o, stalled := k.e.peers.View().Override(k.shard)
 	if !stalled || o.Survivor != k.e.self.URL || k.damage != nil {
 		return errors.New("the shard's state has changed; run the command again")
 	}
 	k.log.Warn("forcing the shard to start; writes may be lost", "log", o.Log, "dropped", o.Drop)
-	return d.log.Force(o.Term, d.rows.Applied())
+	return d.log.Force(max(o.Term, claimed), d.rows.Applied())
+}
+
+// claimTimeout is how long a forced start waits for the bucket.
+const claimTimeout = 2 * time.Second
+
+// claimForcedStart returns a term that outranks all earlier forced starts, or 0 if the bucket does not
+// answer. An absent node may have been forced to start without anybody in reach having heard of
+// it. If both starts had one number, that node's return could undo the later one.
+func (k *supervisor) claimForcedStart(ctx context.Context) uint64 {
+	o, stalled := k.e.peers.View().Override(k.shard)
+	if !stalled || k.e.opts.ClaimForcedStart == nil {
+		return 0
+	}
+	ctx, cancel := context.WithTimeout(ctx, claimTimeout)
+	defer cancel()
+	number, err := k.e.opts.ClaimForcedStart(ctx, k.shard, cluster.Forced(o.Term))
+	if err != nil {
+		k.log.Warn("the bucket cannot tell whether an absent node was forced to start before; empty such a node's dir before it returns", "error", err)
+		return 0
+	}
+	return cluster.ForcedTerm(number)
 }

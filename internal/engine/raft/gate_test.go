@@ -335,7 +335,6 @@ func TestForceStartOfALoneSurvivorThatKeptRunning(t *testing.T) {
 func TestARestartOnSlowDisksGetsInBesideADeadNode(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 5, 1, 5)
-	c.keepInMemory()
 	c.start(c.nodes...)
 	c.awaitBalance(5)
 	witness := c.write(0, "k", "v")

@@ -28,8 +28,8 @@ type hang struct {
 
 func (h *hang) hung() bool { return h.cause.Load() != nil }
 
-// watchForHang reports whether a write to the log, or to the rows, has been stuck for too long,
-// or a rebuild cannot begin. It is called by Engine.Run, which does not wait for the disk.
+// watchForHang reports whether a write to the log, or a write or a read of the rows, has been stuck
+// for too long, or a rebuild cannot begin. It is called by Engine.Run, which does not wait for the disk.
 func (r *replica) watchForHang(elapsed time.Duration) bool {
 	h := &r.hang
 	applied := r.rows.Applied()
@@ -42,7 +42,7 @@ func (r *replica) watchForHang(elapsed time.Duration) bool {
 	if refused := h.noRoom.Load(); refused != nil && time.Since(*refused) < noRoomLasts {
 		cause = &errNoRoomToRebuild
 	}
-	if max(h.waited, r.k.e.wal.WriteTakes()) > r.k.e.tuning.hangAfter {
+	if max(h.waited, r.k.e.wal.WriteTakes(), r.rows.ReadTakes()) > r.k.e.tuning.hangAfter {
 		cause = &errHung
 	}
 	previous := h.cause.Swap(cause)

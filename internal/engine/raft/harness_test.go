@@ -25,10 +25,12 @@ import (
 // A testCluster is engines in this process, with real sockets and real disks.
 type testCluster struct {
 	*testing.T
-	config  config.Node
-	tuning  tuning
-	nodes   []*testNode
-	founded sync.Map // what the bucket would know
+	config   config.Node
+	tuning   tuning
+	nodes    []*testNode
+	founded  sync.Map // what the bucket would know
+	claims   sync.Map // of forced starts, as the bucket would have them
+	noClaims bool     // the bucket is out of reach for those
 
 	mu    sync.Mutex
 	leads map[*testLead]bool
@@ -150,6 +152,19 @@ func (n *testNode) options() Options {
 			_, founded := n.c.founded.Load(id)
 			return founded, nil
 		},
+		ClaimForcedStart: n.c.claimForcedStart,
+	}
+}
+
+func (c *testCluster) claimForcedStart(_ context.Context, id ids.Shard, lowest uint64) (uint64, error) {
+	if c.noClaims {
+		return 0, os.ErrDeadlineExceeded
+	}
+	for number := lowest; ; number++ {
+		_, taken := c.claims.LoadOrStore(fmt.Sprint(id, "/", number), true)
+		if !taken {
+			return number, nil
+		}
 	}
 }
 

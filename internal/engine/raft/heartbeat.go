@@ -31,9 +31,9 @@ const (
 )
 
 // timeForSyncs returns what a step of an election needs on disks whose last write took this long.
-// A write may have to wait for the one before it, and some take longer than others. The limit
-// leaves the commits that wait for a handover some of commitTimeout.
-func timeForSyncs(last time.Duration) time.Duration { return min(3*last, 2*time.Second) }
+// A voter may need one write to catch up and one to vote, and each may wait for the one before it.
+// The limit leaves the commits that wait for a handover some of commitTimeout.
+func timeForSyncs(last time.Duration) time.Duration { return min(4*last, 2*time.Second) }
 
 // A heartbeat is a sign of life from a leader to a follower, or the other way.
 type heartbeat struct {

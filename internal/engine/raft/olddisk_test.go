@@ -11,8 +11,55 @@ import (
 
 // No start skips the gate, because a node cannot tell a restart of its process from the return of
 // an old disk, or of an old machine. Here A and B commit while C is cut off. Then A dies, B goes
-// back to before the commit, and C, which has run all along, is in reach again.
+// back to before the commit, and C, which has run on, is in reach again. It makes no difference
+// whether the peers could remember that B has run since the copy of its disk was made.
 func TestAnOldDiskWaitsBesideADeadNode(t *testing.T) {
+	t.Parallel()
+	for name, meanwhile := range map[string]func(stoppedPeer *testNode){
+		"the peers have kept running": nil,
+		"the peers have restarted":    func(*testNode) {},
+		"the peers have new disks":    (*testNode).wipe,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cl := newCluster(t, 3, 1, 3)
+			a := cl.nodes[0]
+			b := cl.nodes[1]
+			c := cl.nodes[2]
+			cl.start(a, b, c)
+			cl.write(0, "k", "old")
+			cl.awaitBalance(3)
+			b.awaitRow("k", "old")
+			b.stop()
+			rollBack := b.backUp()
+			b.start()
+			cl.awaitBalance(3)
+			if meanwhile != nil {
+				for _, peer := range cl.others(b) {
+					peer.stop()
+					meanwhile(peer)
+					peer.start()
+					cl.awaitBalance(3)
+				}
+			}
+			cl.isolate(raftPath, c)
+			cl.write(0, "k", "acknowledged")
+			cl.stop(a, b)
+			rollBack()
+			cl.isolate("")
+			b.start()
+			b.wantHeld(a)
+			cl.wantNoLeader()
+			a.start()
+			cl.want(0, "k", "acknowledged")
+			cl.wantEra(false)
+		})
+	}
+}
+
+// B and C go back together to how they had once stopped, so each agrees with all that the other
+// remembers. Only A knows better, and it is down.
+func TestTwoOldDisksThatAgreeWaitForTheThird(t *testing.T) {
 	t.Parallel()
 	cl := newCluster(t, 3, 1, 3)
 	a := cl.nodes[0]
@@ -20,20 +67,26 @@ func TestAnOldDiskWaitsBesideADeadNode(t *testing.T) {
 	c := cl.nodes[2]
 	cl.start(a, b, c)
 	cl.write(0, "k", "old")
-	b.awaitRow("k", "old")
-	b.stop()
-	rollBack := b.backUp()
-	b.start()
 	cl.awaitBalance(3)
-	cl.isolate(raftPath, c)
+	b.awaitRow("k", "old")
+	c.awaitRow("k", "old")
+	cl.stop(b, c)
+	rollBackB := b.backUp()
+	rollBackC := c.backUp()
+	cl.start(b, c)
+	cl.awaitBalance(3)
 	cl.write(0, "k", "acknowledged")
-	cl.stop(a, b)
-	rollBack()
-	cl.isolate("")
-	b.start()
+	a.awaitRow("k", "acknowledged")
+	cl.stop(a, b, c)
+	rollBackB()
+	rollBackC()
+	cl.start(b, c)
 	b.wantHeld(a)
+	c.wantHeld(a)
+	cl.wantNoLeader()
 	a.start()
 	cl.want(0, "k", "acknowledged")
+	cl.wantEra(false)
 }
 
 // The disk is current here, which the replica cannot know. It says how to end the wait, and that
@@ -159,6 +212,68 @@ func TestTheSurvivorsRealDiskReturnsAfterAForcedStart(t *testing.T) {
 			survivor.wantRebuiltAndKept("forced")
 		})
 	}
+}
+
+// forceTwice forces the start from A, and after A's death from B, which has not heard of that. A's
+// log is the longer, so its member list has the higher version. A is down at the end.
+func forceTwice(c *testCluster) (a *testNode) {
+	a = c.nodes[0]
+	c.start(c.nodes...)
+	c.write(0, "k", "old")
+	c.awaitBalance(3)
+	c.stop(c.nodes...)
+	rollBackB := c.nodes[1].backUp()
+	rollBackC := c.nodes[2].backUp()
+	c.start(c.nodes...)
+	for i := range 200 {
+		c.write(0, "k", fmt.Sprint(i))
+	}
+	a.awaitRow("k", "199")
+	c.stop(c.others(a)...)
+	c.forceStart()
+	c.write(0, "k", "first")
+	a.stop()
+
+	rollBackB()
+	rollBackC()
+	c.start(c.others(a)...)
+	c.forceStart()
+	c.write(0, "k", "second")
+	return a
+}
+
+// The second forced start has given up A, so A's return must not undo it.
+func TestTheLaterOfTwoForcedStartsHolds(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 1, 3)
+	a := forceTwice(c)
+	a.start()
+	c.awaitBalance(3)
+	c.want(0, "k", "second")
+	a.wantRebuiltAndKept("second")
+}
+
+// Only the bucket can tell which came later. Without it either history may win, but the files of the
+// other must be kept.
+func TestTwoForcedStartsWithoutTheBucketDeleteNoHistory(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 1, 3)
+	c.noClaims = true
+	a := forceTwice(c)
+	a.start()
+	c.awaitBalance(3)
+	for _, n := range c.nodes {
+		kept, _ := filepath.Glob(filepath.Join(n.dir, "shard-0", "given-up-*"))
+		for _, dir := range kept {
+			var term uint64
+			_, err := fmt.Sscanf(filepath.Base(dir), "given-up-%d", &term)
+			c.must(err)
+			if cluster.Forced(term) > 0 {
+				return
+			}
+		}
+	}
+	t.Errorf("the shard has k=%q, and no node has kept the other history", c.read(0, "k"))
 }
 
 // wantRebuiltAndKept checks that a node whose disk is from an abandoned history gets the shard's

@@ -101,7 +101,7 @@ func (k *supervisor) reportStall() {
 	case r != nil && r.stall.demoted.Load():
 		problem.What = fmt.Sprintf("it led shard %d and got nothing done, so it leaves the lead to others for a while", k.shard)
 	case r != nil && r.stall.stalled.Load() && (r.leading.Load() != nil || !r.hang.hung()): // reportFailure has a follower that hangs
-		problem.What = fmt.Sprintf("its replica of shard %d has entries to apply, and has applied none for over %v", k.shard, k.e.tuning.hangAfter)
+		problem.What = fmt.Sprintf("its replica of shard %d has got nothing done for over %v", k.shard, k.e.tuning.hangAfter)
 	default:
 		k.e.opts.Health.Clear(key)
 		return

@@ -21,7 +21,8 @@ const (
 
 // A stall is the one test of whether a replica gets its work done, whatever the fault may be: its
 // rows must move while there are entries to apply. An idle shard has such entries too, because its
-// leader commits a digest every second.
+// leader commits a digest every second. Only a read that hangs can hold up the arbiter while the rows
+// move, so that counts as standing still too.
 type stall struct {
 	stalled atomic.Bool // the rows have stood still for hangAfter
 	demoted atomic.Bool // see cluster.Replica.Demoted
@@ -50,8 +51,10 @@ func (r *replica) watchForStall(view cluster.View, now time.Time) {
 	}
 	applied := r.rows.Applied()
 	s.waited += elapsed
-	if applied != s.applied || applied >= due || !leads && r.lags(view) { // one that lags may be waiting for a rebuild
-		s.applied = applied
+	moves := applied != s.applied || applied >= due || !leads && r.lags(view) // one that lags may be waiting for a rebuild
+	readHangs := r.rows.ReadTakes() > r.k.e.tuning.hangAfter
+	s.applied = applied
+	if moves && !readHangs {
 		s.waited = 0
 	}
 	s.stalled.Store(s.waited > r.k.e.tuning.hangAfter)
@@ -63,7 +66,8 @@ func (r *replica) watchForStall(view cluster.View, now time.Time) {
 	}
 	s.demoted.Store(s.demotionLeft > 0)
 
-	if leads && s.waited > r.k.e.tuning.hangAfter+stallGrace && view.OthersCanLead(r.k.shard, r.k.e.self.URL, status.Commit > applied) {
+	commits := moves || status.Commit > applied
+	if leads && s.waited > r.k.e.tuning.hangAfter+stallGrace && view.OthersCanLead(r.k.shard, r.k.e.self.URL, commits) {
 		r.makeWay()
 	}
 }

@@ -1,7 +1,10 @@
 package raft
 
 import (
+	"crypto/rand"
+	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -62,6 +65,44 @@ func TestALeaderThatGetsNothingDoneMakesWay(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Its writes go on, so its rows move. But an arbiter that waits for a read answers nobody.
+func TestALeaderWhoseReadsHangMakesWay(t *testing.T) {
+	t.Parallel()
+	disk := mountFailingDisk(t)
+	c := newCluster(t, 3, 1, 3)
+	faulty := c.nodes[0]
+	faulty.dir = filepath.Join(disk.dir, "engine")
+	c.tuning.hangAfter = 2 * time.Second
+	c.steadyLeaders()
+	c.config.CacheMiB = 1 // so that the digests must read from the disk
+	c.start(c.nodes...)
+	value := make([]byte, 256<<10)
+	for i := range 16 {
+		rand.Read(value)
+		c.write(0, fmt.Sprint("k", i), string(value))
+	}
+	c.awaitBalance(3)
+	c.must(faulty.engine.Load().running(0).rows.Flush())
+	c.eventually(func() error {
+		leader := c.write(0, "k", "v")
+		if leader == faulty {
+			return nil
+		}
+		leader.engine.Load().running(0).transfer(faulty.hosted(0).ID)
+		return errors.New("another node leads")
+	})
+
+	disk.reads.Lock()
+	defer disk.reads.Unlock()
+	c.eventually(func() error {
+		if status := faulty.hosted(0); status.Leads || status.Ready {
+			return fmt.Errorf("the replica is %+v", status)
+		}
+		return nil
+	})
+	c.want(0, "k", "v")
 }
 
 // It has the longest log, and can still ask for votes, but it lets the others go first.

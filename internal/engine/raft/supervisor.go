@@ -233,7 +233,7 @@ func (k *supervisor) close(d *disk) {
 // the last copy, so they get a place of their own, and stay until an operator deletes them.
 func (k *supervisor) placeAside(d *disk, era uint64) string {
 	last := d.status().Log
-	givenUp := cluster.Era(last.Term) < era
+	givenUp := cluster.Era(last.Term) < era || d.log != nil && d.log.Members().MayRival(k.members())
 	if last.Index == 0 { // with no log to tell the files' age, go by the replica's
 		empty := d.log != nil && d.rows != nil && d.rows.Applied() == 0
 		givenUp = !empty && k.members().ForcedSince(k.id)

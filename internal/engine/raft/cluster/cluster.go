@@ -59,7 +59,18 @@ func (m Members) NextID() uint64 { return m.Forced<<32 + firstJoiner + m.Version
 func (m Members) ForcedSince(id uint64) bool { return id>>32 < m.Forced }
 
 // Era returns the era that the last forced start before the list began, or 0.
-func (m Members) Era() uint64 { return Era(m.Forced << forcedShift) }
+func (m Members) Era() uint64 { return Era(ForcedTerm(m.Forced)) }
+
+// MayRival reports whether two lists may be of different histories that have the same count of forced
+// starts. Each start keeps only its survivor, so such lists have no voter in common.
+func (m Members) MayRival(other Members) bool {
+	for id, url := range m.Voters {
+		if other.Voters[id] == url {
+			return false
+		}
+	}
+	return m.Forced > 0 && m.Forced == other.Forced
+}
 
 // Removed reports whether a replica left the shard in this list or before it.
 func (m Members) Removed(id uint64) bool {

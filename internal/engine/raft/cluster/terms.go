@@ -21,6 +21,9 @@ const (
 // term after a forced start outranks any that the absent replicas can have reached.
 func Forced(term uint64) uint64 { return term >> forcedShift }
 
+// ForcedTerm returns the first term after this many forced starts.
+func ForcedTerm(forced uint64) uint64 { return forced << forcedShift }
+
 // Era returns a number that rises with each start that may have lost commits.
 func Era(term uint64) uint64 { return term >> eraShift }
 

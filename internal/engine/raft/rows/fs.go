@@ -22,6 +22,7 @@ type fencedFS struct {
 	vfs.FS
 	breaker *breaker.Breaker
 	pacer   *writeback.Pacer
+	reads   *readTimer
 }
 
 func haltOn(err error, b *breaker.Breaker) {
@@ -46,6 +47,15 @@ func (fs fencedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File
 	// For an empty file, such as the one that names its manifest, Pebble syncs only the
 	// directory. On a file system with no journal, a power cut would then cost all rows.
 	return f, f.Sync()
+}
+
+func (fs fencedFS) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
+	defer fs.reads.end(fs.reads.begin())
+	f, err := fs.FS.Open(name, opts...)
+	if err != nil {
+		return nil, err
+	}
+	return timedFile{f, fs.reads}, nil
 }
 
 func (fs fencedFS) OpenDir(name string) (vfs.File, error) {

@@ -55,6 +55,7 @@ type Rows struct {
 
 	rebuilding sync.Mutex
 	digests    digests
+	reads      readTimer
 }
 
 // A database counts its users, because Pebble must not be closed under them.
@@ -100,7 +101,7 @@ func (r *Rows) open() error {
 func (r *Rows) options(pacer *writeback.Pacer) *pebble.Options {
 	opts := &pebble.Options{
 		Cache:                       r.opts.Cache,
-		FS:                          fencedFS{vfs.Default, r.opts.Breaker, pacer},
+		FS:                          fencedFS{vfs.Default, r.opts.Breaker, pacer, &r.reads},
 		Logger:                      pebbleLog{r.opts},
 		FormatMajorVersion:          pebble.FormatValueSeparation,
 		DisableWAL:                  true,

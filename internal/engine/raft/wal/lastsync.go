@@ -4,6 +4,7 @@ import (
 	"errors"
 	"hash/crc32"
 	"io/fs"
+	"math"
 	"os"
 	"sync"
 	"syscall"
@@ -28,13 +29,15 @@ type lastSync struct {
 // The file has the number, and then its checksum.
 const lastSyncSize = 8 + 4
 
-// read takes a file that is missing or damaged to say nothing.
+// read takes a file that is damaged to name a batch beyond all others, since it may have named any.
+// One that is missing says nothing, because it is made only after the first batch.
 func (l *lastSync) read() error {
 	data, err := os.ReadFile(l.path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	if len(data) == lastSyncSize && crc32.Checksum(data[:8], castagnoli) == be.Uint32(data[8:]) {
+	l.number = math.MaxUint64
+	if len(data) >= lastSyncSize && crc32.Checksum(data[:8], castagnoli) == be.Uint32(data[8:]) {
 		l.number = be.Uint64(data)
 	}
 	return err

@@ -2,6 +2,7 @@ package wal
 
 import (
 	"errors"
+	"math"
 	"os"
 	"path/filepath"
 	"testing"
@@ -58,6 +59,27 @@ func TestAFaultyLastBatchIsATornEndOnlyIfItWasNotSynced(t *testing.T) {
 			torn.editFile(torn.files()[0], fault)
 			torn.setLastSync(5)
 			torn.wantDoubt(1, false)
+		})
+	}
+}
+
+// A note that cannot be read may have named any batch.
+func TestADamagedNoteLetsNoBatchPassForATornEnd(t *testing.T) {
+	for name, damage := range map[string]func([]byte) []byte{
+		"a bit has flipped": func(b []byte) []byte { b[0] ^= 1; return b },
+		"it is empty":       func([]byte) []byte { return nil },
+		"it is too long":    func([]byte) []byte { return make([]byte, blockSize) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			disk := crashed(t)
+			disk.editFile(disk.files()[0], func(b []byte) []byte { clear(b[lastBatch:]); return b })
+			note := lastSync{path: filepath.Join(disk.root, "last-sync")}
+			disk.editFile(note.path, damage)
+			disk.wantDoubt(1, true)
+			must(t, note.read())
+			if note.number == math.MaxUint64 {
+				t.Error("the note is still damaged, so every crash would raise a doubt")
+			}
 		})
 	}
 }

@@ -60,6 +60,7 @@ type WAL struct {
 	workers sync.WaitGroup
 
 	writeBegan atomic.Pointer[time.Time] // nil between writes
+	batchTook  atomic.Int64              // see BatchTook
 	lastSync   lastSync
 
 	// writing is held from taking a batch until its streams have heard the outcome.
@@ -104,13 +105,17 @@ func (w *WAL) Close() {
 	w.lastSync.close()
 }
 
-// WriteTakes returns for how long the present write has been under way, or 0.
+// WriteTakes returns for how long the present write has been under way, or 0. A batch and its note in
+// LastSync count as two writes.
 func (w *WAL) WriteTakes() time.Duration {
 	if began := w.writeBegan.Load(); began != nil {
 		return time.Since(*began)
 	}
 	return 0
 }
+
+// BatchTook returns how long the last batch took, with its note in LastSync.
+func (w *WAL) BatchTook() time.Duration { return time.Duration(w.batchTook.Load()) }
 
 // Pause holds up all writes until resume is called. Tests use it to imitate a disk that hangs.
 func (w *WAL) Pause() (resume func()) {
@@ -139,7 +144,7 @@ func (w *WAL) writeBatches() {
 		}
 		began := time.Now()
 		w.writeBegan.Store(&began)
-		w.writeBatch()
+		w.writeBatch(began)
 		w.writeBegan.Store(nil)
 		if took := time.Since(began); took > slowWrite {
 			w.opts.Log.Warn("the log's disk was slow", "took", took)
@@ -153,7 +158,7 @@ type part struct {
 	chunks []chunk
 }
 
-func (w *WAL) writeBatch() {
+func (w *WAL) writeBatch(began time.Time) {
 	w.writing.Lock()
 	defer w.writing.Unlock()
 	parts := w.takeParts()
@@ -161,6 +166,7 @@ func (w *WAL) writeBatch() {
 		return
 	}
 	err := w.write(parts)
+	w.batchTook.Store(int64(time.Since(began)))
 	for _, p := range parts {
 		if err != nil {
 			p.stream.fail(fmt.Errorf("%w: %w", ErrWrite, err))
@@ -215,6 +221,7 @@ func (w *WAL) write(parts []part) error {
 		return err
 	}
 	w.current.last = b.number
+	w.writeBegan.Store(new(time.Now())) // the disk has answered, so it does not hang
 	return w.lastSync.set(b.number)
 }
 
