@@ -2,6 +2,7 @@ package test
 
 import (
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -24,6 +25,8 @@ func twoNodesAreLost(w *world) {
 	w.wantText(w.cli(1, "force-start"), "starts from the log on "+survivor, "is lost for good", "nothing was changed")
 	w.cli(0, "force-start", "--yes")
 	w.restore(kept)
+	claims, _ := filepath.Glob(objectPath(w.store, "tidemark/*/forced/0/1"))
+	w.expect(len(claims) == 1, "the forced start has not claimed its number in the bucket")
 	eventually(w, "deletion is paused", func() bool { return strings.Contains(w.collector(0).Paused, "forced") })
 
 	w.wantText(w.cli(0, "gc", "resume"), "running")
