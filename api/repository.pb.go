@@ -13,7 +13,7 @@
 //   token_mismatch      InvalidArgument      used on this shard for a different request
 //   token_expired       FailedPrecondition   too old to answer, or older than the last change of
 //                                            the name, expiry, rule or quota; it is never executed again
-//   layer_condemned     FailedPrecondition   fenced for deletion, or already deleted
+//   layer_condemned     FailedPrecondition   fenced for deletion, or already deleted; with `only_if_intact`, lost
 //   layer_not_sealed    FailedPrecondition   its bytes are missing, wrong or not yet verified
 //   chain_too_deep      FailedPrecondition   more than 60 layers
 //   wrong_key           FailedPrecondition   an encrypted layer's key is missing or does not fit

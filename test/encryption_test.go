@@ -305,7 +305,7 @@ func fsckFindsAKeyThatDoesNotOpen(w *world) {
 	w.wantText(w.cli(5, "fsck"), snapshot.Id+" cannot be decrypted")
 
 	// The older snapshot is now the only one that can be restored, and must not give way to the other.
-	w.wantText(w.cli(2, "prune", "--namespace", w.namespace(), "--keep-last", "1", "--yes"), "cannot be decrypted")
+	w.wantText(w.cli(4, "prune", "--namespace", w.namespace(), "--keep-last", "1", "--yes"), "cannot be decrypted")
 	w.check(w.sdk.SetRetention(w.ctx, w.namespace(), &api.RetentionRule{KeepLast: 1}))
 	letRetentionRun()
 	w.wantListed(older.Id, snapshot.Id)

@@ -23,7 +23,7 @@ func TestPruneKeepsTheLastGoodSnapshotWhileTheNewestIsLost(t *testing.T) {
 	eventually(w, "the alarm rings", func() bool { return w.collector(1).Paused != "" })
 
 	prune := []string{"prune", "--namespace", w.namespace(), "--keep-last", "1", "--yes"}
-	w.wantText(w.cli(2, prune...), "fsck")
+	w.wantText(w.cli(4, prune...), "fsck")
 	w.cli(0, "gc", "accept-loss", "--yes")
 	w.cli(0, "gc", "resume")
 	w.cli(0, prune...)

@@ -119,7 +119,7 @@ func TestALostSnapshotDisplacesNoGoodOne(t *testing.T) {
 	})
 	t.Run("PruneBeforeAnybodyHasNoticed", func(t *testing.T) {
 		w, good := start(t)
-		w.wantText(w.cli(2, "prune", "--yes", "--keep-last", "1", "--namespace", w.namespace()), "fsck")
+		w.wantText(w.cli(4, "prune", "--yes", "--keep-last", "1", "--namespace", w.namespace()), "fsck")
 		wantKept(w, good, "prune --keep-last 1")
 	})
 	t.Run("RuleGoesOnWithOtherLabels", func(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -83,6 +84,48 @@ func TestAFullStateDiskRefusesWritesAndLosesNone(t *testing.T) {
 	setFull(false)
 	w.writeAt(h.Path("vm", "disk"), content["disk"], noise(mib), 2*mib)
 	w.wantSnapshot(h.checkpoint("vm"), content)
+}
+
+// A call that finds the state disk full says that it can be repeated, and succeeds once there is room.
+func TestCallsThatFindTheStateDiskFullCanBeRepeated(t *testing.T) {
+	w := newWorld(t, 1)
+	content := files{"disk": noise(4 * mib)}
+	snapshot := w.push(content)
+	h := w.newHost("--cache", filepath.Join(t.TempDir(), "cache"))
+	setFull := w.smallDisk(h.State)
+	h.start()
+	h.open("vm", snapshot)
+	w.writeAt(h.Path("vm", "disk"), content["disk"], noise(mib), 0)
+	calls := map[string]func() error{
+		"opening": func() error {
+			_, err := h.OpenVolume(w.ctx, &api.OpenVolumeRequest{Name: "opened", Snapshot: snapshot})
+			return err
+		},
+		"creating": func() error {
+			_, err := h.CreateVolume(w.ctx, &api.CreateVolumeRequest{Name: "created", Files: map[string]int64{"disk": mib}})
+			return err
+		},
+		"a checkpoint": func() error {
+			resp, err := h.CheckpointVolume(w.ctx, &api.CheckpointVolumeRequest{Name: "vm"})
+			if err == nil {
+				w.wantSnapshot(resp.Snapshot.Id, content)
+			}
+			return err
+		},
+	}
+
+	setFull(true)
+	for name, call := range calls {
+		err := call()
+		w.wantError(name, err, api.Unavailable)
+		if !strings.Contains(err.Error(), "make room") {
+			t.Errorf("%s failed with %q, which does not say what to do", name, err)
+		}
+	}
+	setFull(false)
+	for _, call := range calls {
+		w.check(call())
+	}
 }
 
 func TestACorruptCacheIsFetchedAgain(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"time"
 
 	"connectrpc.com/connect"
@@ -76,6 +77,9 @@ func stateReason(err error) error {
 	}
 	if _, isStated := api.StatedReason(err); isStated {
 		return err
+	}
+	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+		return api.Errorf(api.Unavailable, "%v; make room on this host's disk, and repeat the call", err)
 	}
 	return connect.NewError(connect.CodeFailedPrecondition, err)
 }

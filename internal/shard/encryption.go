@@ -58,7 +58,7 @@ func (s *Shard) checkUnwraps(snapshot schema.Snapshot) error {
 	}
 	if err != nil {
 		s.noteUndecryptable(snapshot.ID.Serial)
-		return api.Errorf(api.InvalidArgument, "snapshot %v cannot be decrypted (%v); run tidemark fsck", snapshot.ID, err)
+		return api.Errorf(api.WrongKey, "snapshot %v cannot be decrypted (%v); run tidemark fsck", snapshot.ID, err)
 	}
 	return nil
 }

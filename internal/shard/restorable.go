@@ -48,7 +48,7 @@ func (s *Shard) lookUpSuccessor(view catalog.Committed, state *schema.State, id 
 	found := successor{snapshot: snapshot, chain: view.Chain(snapshot.Head)}
 	switch finding, missing := s.findingIn(view.View, state, snapshot.Head); {
 	case finding.Damaged:
-		found.problem = api.Errorf(api.InvalidArgument, "a layer of snapshot %v is missing or damaged; run tidemark fsck", id)
+		found.problem = api.Errorf(api.LayerCondemned, "a layer of snapshot %v is missing or damaged; run tidemark fsck", id)
 	case missing: // one 404 may be all that is known
 		found.problem = s.Unreadable(fmt.Sprintf("snapshot %v", id), "one was missing when it was last looked for")
 	default:
@@ -77,7 +77,7 @@ func (s *Shard) checkSuccessors(ctx context.Context, snapshots []ids.Snapshot) (
 		for _, entry := range found[i].chain {
 			intact, answered := verdicts[entry.ID]
 			if answered && !intact {
-				found[i].problem = api.Errorf(api.InvalidArgument, "the bucket does not have layer %v as it was declared; run tidemark fsck", entry.ID)
+				found[i].problem = api.Errorf(api.LayerCondemned, "the bucket does not have layer %v as it was declared; run tidemark fsck", entry.ID)
 			} else if !answered && found[i].problem == nil {
 				found[i].problem = s.Unreadable(fmt.Sprintf("snapshot %v", snapshots[i]), fmt.Sprint(storeErr))
 			}

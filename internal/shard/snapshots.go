@@ -258,7 +258,7 @@ func (s *Shard) snapshotsReply(view catalog.Committed, query names.Query, req *a
 // Those may be on any shard, so it does not matter whether this one lists any.
 func (s *Shard) checkIntact(state schema.State) error {
 	if state.Losses.Alarms > 0 {
-		return api.Errorf(api.InvalidArgument, "shard %d has missing or damaged layers, so the newest snapshots may not be restorable; run tidemark fsck", s.ID)
+		return api.Errorf(api.LayerCondemned, "shard %d has missing or damaged layers, so the newest snapshots may not be restorable; run tidemark fsck", s.ID)
 	}
 	return state.Recovery.Err()
 }

@@ -1,0 +1,19 @@
+# A full state disk gave no reason
+
+- **Bugs:** new
+- **Status:** fixed
+- **Tests:** `TestCallsThatFindTheStateDiskFullCanBeRepeated` in `internal/agent`
+- **Cost:** None.
+
+## How it showed
+
+With its state disk full, the agent answered `OpenVolume`, `CreateVolume` and `CheckpointVolume` with an error that had no reason. A caller could not tell that it may try again.
+
+## What caused it
+
+The agent had no reason for the operating system's errors.
+
+## How it was fixed
+
+A full disk or an exhausted disk quota gives `unavailable`, with the advice to make room and repeat the call. That reason also leaves the outcome open,
+which is right for a checkpoint that was published before the disk filled.
