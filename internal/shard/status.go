@@ -7,7 +7,6 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/inspect"
-	"github.com/tidemark/tidemark/internal/catalog/registry"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
 )
@@ -80,14 +79,6 @@ func (s *Shard) ReadHolders(ctx context.Context, req *api.ReadHoldersRequest) (*
 		}
 		for _, h := range inspect.HoldersByNumber(view.View, numbers[:min(len(numbers), maxPage)]) {
 			reply.Holders[h.ID.Number] = holderReply(h)
-		}
-		// The caller has its numbers from holds. So one with no row is of a holder that a recovery has
-		// lost, and it gets the ID under which it will be recalled.
-		state := view.State()
-		for _, number := range req.Numbers[:min(len(req.Numbers), maxPage)] {
-			if reply.Holders[number] == nil && state.Ready {
-				reply.Holders[number] = &api.Holder{Id: registry.HolderIDIn(&state, number).String()}
-			}
 		}
 		return reply, nil
 	})

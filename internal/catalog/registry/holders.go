@@ -14,11 +14,8 @@ import (
 
 // HolderID returns the ID that a number would be issued under now. The home is
 // part of the ID, so it stays when shards are added.
-func HolderID(tx *catalog.Tx, number uint32) ids.Holder { return HolderIDIn(tx.State, number) }
-
-// HolderIDIn is HolderID outside a decision.
-func HolderIDIn(state *schema.State, number uint32) ids.Holder {
-	return ids.SignHolder([]byte(state.Secret), ids.Shard(number%uint32(state.Shards)), number)
+func HolderID(tx *catalog.Tx, number uint32) ids.Holder {
+	return ids.SignHolder([]byte(tx.State.Secret), ids.Shard(number%uint32(tx.State.Shards)), number)
 }
 
 // Register returns the holder for one boot of a host. It runs on shard 0.
