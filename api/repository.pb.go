@@ -1819,7 +1819,10 @@ type GetHoldResponse struct {
 	Unconfirmed bool                   `protobuf:"varint,4,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"` // the URLs were signed on the proof alone, so the hold may have ended
 	// How many of the chain's first layers other snapshots use too. Snapshots whose head is one of the last
 	// two layers do not count. It is a hint for merging, and may be too high or out of date.
-	SharedLayers  int32  `protobuf:"varint,5,opt,name=shared_layers,json=sharedLayers,proto3" json:"shared_layers,omitempty"`
+	SharedLayers int32 `protobuf:"varint,5,opt,name=shared_layers,json=sharedLayers,proto3" json:"shared_layers,omitempty"`
+	// It is unconfirmed because its shard has gone back in time and lacks it, and not because that shard is
+	// down or slow. Pin the chain again before deletion resumes.
+	Lost          bool   `protobuf:"varint,6,opt,name=lost,proto3" json:"lost,omitempty"`
 	EncryptionKey []byte `protobuf:"bytes,30,opt,name=encryption_key,json=encryptionKey,proto3" json:"encryption_key,omitempty"` // as in PinResponse; never if it is unconfirmed
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1888,6 +1891,13 @@ func (x *GetHoldResponse) GetSharedLayers() int32 {
 		return x.SharedLayers
 	}
 	return 0
+}
+
+func (x *GetHoldResponse) GetLost() bool {
+	if x != nil {
+		return x.Lost
+	}
+	return false
 }
 
 func (x *GetHoldResponse) GetEncryptionKey() []byte {
@@ -3921,13 +3931,14 @@ const file_repository_proto_rawDesc = "" +
 	"\x0eGetHoldRequest\x12\x12\n" +
 	"\x04hold\x18\x01 \x01(\tR\x04hold\x12\x14\n" +
 	"\x05proof\x18\x02 \x01(\fR\x05proof\x12!\n" +
-	"\fcount_shared\x18\x03 \x01(\bR\vcountShared\"\x80\x02\n" +
+	"\fcount_shared\x18\x03 \x01(\bR\vcountShared\"\x94\x02\n" +
 	"\x0fGetHoldResponse\x12%\n" +
 	"\x04hold\x18\x01 \x01(\v2\x11.tidemark.v1.HoldR\x04hold\x12(\n" +
 	"\x05chain\x18\x02 \x03(\v2\x12.tidemark.v1.LayerR\x05chain\x12.\n" +
 	"\arenewal\x18\x03 \x01(\v2\x14.tidemark.v1.RenewalR\arenewal\x12 \n" +
 	"\vunconfirmed\x18\x04 \x01(\bR\vunconfirmed\x12#\n" +
-	"\rshared_layers\x18\x05 \x01(\x05R\fsharedLayers\x12%\n" +
+	"\rshared_layers\x18\x05 \x01(\x05R\fsharedLayers\x12\x12\n" +
+	"\x04lost\x18\x06 \x01(\bR\x04lost\x12%\n" +
 	"\x0eencryption_key\x18\x1e \x01(\fR\rencryptionKey\"\xe3\x01\n" +
 	"\vPackedChain\x12\x1e\n" +
 	"\n" +

@@ -193,10 +193,11 @@ func (f *fake) renewal() *api.Renewal {
 }
 
 func (f *fake) GetHold(ctx context.Context, req *api.GetHoldRequest) (*api.GetHoldResponse, error) {
-	var known, shardDown bool
+	var known, lost, shardDown bool
 	f.with(func() {
 		known = f.holds[req.Hold] != nil
-		shardDown = f.shardDown || f.inDoubt[req.Hold]
+		lost = f.inDoubt[req.Hold]
+		shardDown = f.shardDown || lost
 	})
 	if !known {
 		return &api.GetHoldResponse{Hold: &api.Hold{Id: req.Hold, Released: true}}, nil
@@ -206,16 +207,7 @@ func (f *fake) GetHold(ctx context.Context, req *api.GetHoldRequest) (*api.GetHo
 	}
 	pinned, err := f.Pin(ctx, &api.PinRequest{Token: strings.TrimPrefix(req.Hold, "p0-"), Presign: true})
 	pinned.Hold.Released = pinned.Hold.Released && !shardDown
-	return &api.GetHoldResponse{Hold: pinned.Hold, Chain: pinned.Chain, Renewal: pinned.Renewal, Unconfirmed: shardDown}, err
-}
-
-func (f *fake) GetLayer(context.Context, *api.GetLayerRequest) (*api.GetLayerResponse, error) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if f.shardDown {
-		return nil, api.Errorf(api.Unavailable, "no shard")
-	}
-	return &api.GetLayerResponse{}, nil
+	return &api.GetHoldResponse{Hold: pinned.Hold, Chain: pinned.Chain, Renewal: pinned.Renewal, Unconfirmed: shardDown, Lost: lost}, err
 }
 
 func (f *fake) AddLayers(_ context.Context, req *api.AddLayersRequest) (*api.AddLayersResponse, error) {

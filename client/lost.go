@@ -15,8 +15,9 @@ import (
 // lost. The runbook gives hosts five minutes before deletion resumes.
 const confirmEvery = 4 * time.Minute
 
-// replaceInBackground has the hold replaced if it is lost, unless that is under way. Only a hold
-// that this process has pinned is its own to replace.
+// replaceInBackground has a lost hold replaced, unless that is under way. Only a hold that this
+// process has pinned is its own to replace. One that is merely unconfirmed must stay, because it may be
+// alive, and another process may be reading through its ID.
 func (h *Hold) replaceInBackground() {
 	h.signing.Lock()
 	defer h.signing.Unlock()
@@ -27,29 +28,21 @@ func (h *Hold) replaceInBackground() {
 	h.cancelReplacing = cancel
 	go func() {
 		defer cancel()
-		h.replaceIfLost(ctx)
+		h.replace(ctx)
 		h.signing.Lock()
 		defer h.signing.Unlock()
 		h.cancelReplacing = nil
 	}()
 }
 
-// replaceIfLost pins the head again if the shard runs and still does not confirm the hold. After any
-// refusal the hold stays as it is, and its next renewal tries again.
-func (h *Hold) replaceIfLost(ctx context.Context) {
-	// A shard that is merely down confirms nothing either, so first wait until it answers.
-	cited := []string{h.ID()}
-	if _, err := h.c.rpc.GetLayer(ctx, &api.GetLayerRequest{Layer: h.Head(), CitedHolds: cited}); err != nil {
-		return
-	}
-	if _, signed, err := h.getURLs(ctx); err != nil || !signed.unconfirmed {
-		return
-	}
-	// The pin needs a new token. If it were abandoned under the old one, and the old hold was alive
-	// after all, that hold would be released in its place.
+// replace pins the head again. After any refusal the hold stays as it is, and its next renewal tries
+// again.
+func (h *Hold) replace(ctx context.Context) {
+	// The pin needs a new token. If it were abandoned under the old one, the journal's entry of the
+	// old hold would end with it.
 	_, n := h.current()
 	host := n.host(h.c.Host(h.Request().Holder))
-	other, err := host.Citing(cited...).PinLayerWithKey(ctx, h.Head(), h.key)
+	other, err := host.Citing(h.ID()).PinLayerWithKey(ctx, h.Head(), h.key)
 	if err != nil {
 		return
 	}

@@ -28,17 +28,26 @@ func TestAHoldThatIsLostReplacesItself(t *testing.T) {
 	wantHolds(t, f, 2, 0)
 }
 
-func TestAHoldWhoseShardWasOnlyDownStays(t *testing.T) {
+// Another process may be reading through the hold's ID, so a hold that is alive must never be replaced.
+func TestAHoldThatIsOnlyUnconfirmedStays(t *testing.T) {
 	f, _, host := start(t)
 	f.with(func() { f.renewAfter = 20 * time.Millisecond })
-	_, err := host.Pin(patient(t), snapshot)
+	hold, err := host.Pin(patient(t), snapshot)
 	check(t, err)
+	id := hold.ID()
+	// The shard is overloaded, so it is too late for each renewal, although it would grant a pin.
 	f.with(func() { f.shardDown = true })
-	eventually(t, "the hold waits for its shard", func() bool { return f.count("GetLayer") > 0 })
+	awaitRenewals := func() {
+		before := f.count("GetHold")
+		eventually(t, "it has been renewed several times", func() bool { return f.count("GetHold") > before+6 })
+	}
+	awaitRenewals()
 	f.with(func() { f.shardDown = false })
-	before := f.count("GetHold")
-	eventually(t, "it has been renewed several times", func() bool { return f.count("GetHold") > before+4 })
+	awaitRenewals()
 	wantHolds(t, f, 1, 1)
+	if hold.ID() != id {
+		t.Error("the hold has another ID")
+	}
 }
 
 func TestAReleaseOutlastsARefusedCredential(t *testing.T) {

@@ -145,19 +145,14 @@ func (h *held) unconfirmed() bool {
 }
 
 func (h *Hold) sign(ctx context.Context) (*api.Hold, *urls, error) {
-	hold, signed, err := h.getURLs(ctx)
-	if signed.unconfirmed {
-		h.replaceInBackground()
-	}
-	return hold, signed, err
-}
-
-func (h *Hold) getURLs(ctx context.Context) (*api.Hold, *urls, error) {
 	h.signing.Lock()
 	id := h.hold.Id
 	proof := h.urls.renewal.GetProof()
 	h.signing.Unlock()
 	resp, err := h.c.rpc.GetHold(ctx, &api.GetHoldRequest{Hold: id, Proof: proof})
+	if resp.GetLost() {
+		h.replaceInBackground()
+	}
 	return resp.GetHold(), &urls{layers: resp.GetChain(), renewal: resp.GetRenewal(), unconfirmed: resp.GetUnconfirmed()}, err
 }
 

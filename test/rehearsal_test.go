@@ -1,14 +1,19 @@
 package test
 
 import (
+	"io"
+	"net/http"
 	"path/filepath"
 	"slices"
+	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/local/localtest"
+	"github.com/tidemark/tidemark/lab/storetap"
 )
 
 // rehearsalFile returns the configuration of a new cluster that names a node's real bucket.
@@ -57,4 +62,47 @@ func TestARestoreRefusesANodeThatHasNoMajority(t *testing.T) {
 	w.start(nodes[1])
 	w.start(nodes[2])
 	w.restore(confirmed)
+}
+
+// A false 404 or a lost reply costs a restore only time, whichever of its requests it hits.
+func TestARestoreOutlastsFalse404sAndLostReplies(t *testing.T) {
+	t.Parallel()
+	var mu sync.Mutex
+	var fails func(r *http.Request) bool
+	tap := &storetap.Tap{Reply: func(reply *http.Response) {
+		mu.Lock()
+		defer mu.Unlock()
+		if fails == nil || reply.StatusCode != http.StatusOK || !fails(reply.Request) {
+			return
+		}
+		reply.Body.Close()
+		reply.StatusCode = http.StatusBadGateway
+		text := ""
+		if reply.Request.Method == http.MethodGet {
+			reply.StatusCode = http.StatusNotFound
+			text = "<Error><Code>NoSuchKey</Code></Error>"
+		}
+		reply.Header = http.Header{}
+		reply.ContentLength = int64(len(text))
+		reply.Body = io.NopCloser(strings.NewReader(text))
+	}}
+	t.Cleanup(tap.Close)
+	w := enter(t, localtest.Start(t, local.Options{Nodes: 1, Shards: 2, Front: tap.Front}))
+	backup := w.cli(0, "backup", "take")
+	w.killAll()
+
+	// Every other request for each of the repository's objects fails, and so does the first probe.
+	seen := map[string]int{}
+	mu.Lock()
+	fails = func(r *http.Request) bool {
+		kind := r.Method + r.URL.Path
+		if strings.Contains(kind, "/probes/") {
+			seen["probe"]++
+			return seen["probe"] == 1
+		}
+		seen[kind]++
+		return strings.Contains(kind, "/tidemark/tidemark/") && seen[kind]%2 == 1
+	}
+	mu.Unlock()
+	w.wantText(w.cli(0, "backup", "restore", backup, "--config", w.rehearsalFile(w.cluster.Nodes()[0]), "--yes"), "now start the new nodes")
 }

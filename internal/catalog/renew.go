@@ -7,8 +7,8 @@ import (
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
-// errHoldInDoubt is not a refusal, so the caller goes on as if the shard were down.
-var errHoldInDoubt = errors.New("the shard has gone back in time and has no such hold, but deletes nothing until it is resumed")
+// ErrHoldInDoubt is not a refusal, so the caller goes on as if the shard were down.
+var ErrHoldInDoubt = errors.New("the shard has gone back in time and has no such hold, but deletes nothing until it is resumed")
 
 // existingHold reads a hold so that its URLs can be renewed. A hold that has no row counts as
 // released, unless the shard may have lost the row.
@@ -21,7 +21,7 @@ func (tx *Tx) existingHold(id ids.Hold) (schema.Hold, error) {
 		return h, nil
 	}
 	if tx.State.Recovery.NotResumed() {
-		return schema.Hold{}, errHoldInDoubt
+		return schema.Hold{}, ErrHoldInDoubt
 	}
 	return schema.Hold{ID: id, Released: true}, nil
 }

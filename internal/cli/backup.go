@@ -71,7 +71,7 @@ func onBucket(cmd *cobra.Command, run func(context.Context, config.Node, *store.
 		if err != nil {
 			return err
 		}
-		layers, _, err := store.Find(cmd.Context(), buckets)
+		layers, _, err := store.Find(cmd.Context(), store.Patient(buckets))
 		if errors.Is(err, store.ErrMissing) {
 			return fmt.Errorf("looking for the repository: %w; if this is its bucket, run tidemark doctor --restore-marker", err)
 		} else if err != nil {

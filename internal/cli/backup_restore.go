@@ -44,7 +44,7 @@ It refuses a bucket whose cluster is running. It takes up to 20 seconds to make 
 	asker := &remote{}
 	asker.addYesFlag(cmd)
 	onBucket(cmd, func(ctx context.Context, c config.Node, layers *store.Layers, args []string) error {
-		if err := layers.Check(ctx); err != nil {
+		if err := store.Patiently(ctx, func() error { return layers.Check(ctx) }); err != nil {
 			return err
 		}
 		// A restore ends the old cluster for good, so the new one must be able to start.
@@ -76,7 +76,8 @@ It refuses a bucket whose cluster is running. It takes up to 20 seconds to make 
 					return err
 				}
 			}
-			if err := layers.Supersede(ctx, store.Restore{Backup: args[0], Founders: c.Founders, Records: records}); err != nil {
+			restore := store.Restore{Backup: args[0], Founders: c.Founders, Records: records}
+			if err := store.Patiently(ctx, func() error { return layers.Supersede(ctx, restore) }); err != nil {
 				return err
 			}
 			fmt.Fprintln(cmd.OutOrStdout(), "now start the new nodes with empty directories, and run tidemark fsck")
@@ -91,7 +92,7 @@ It refuses a bucket whose cluster is running. It takes up to 20 seconds to make 
 func callRoll(ctx context.Context, layers *store.Layers) error {
 	// Each node polls every two seconds, so it has three chances.
 	const looks, pause = 14, 500 * time.Millisecond
-	if err := layers.CallRoll(ctx); err != nil {
+	if err := store.Patiently(ctx, func() error { return layers.CallRoll(ctx) }); err != nil {
 		return fmt.Errorf("asking whether a cluster uses this bucket: %w", err)
 	}
 	for range looks {

@@ -201,8 +201,10 @@ func (c *Comparison) collectVotes(ctx context.Context) (votes, error) {
 		}
 	})
 	v := votes{peers: len(urls), disagree: map[string]vote{}}
+	// If a peer is at work with these buckets, keeping this node from them would protect nothing.
+	vouched := slices.ContainsFunc(results, func(result vote) bool { return result.same && result.inUse })
 	for i, result := range results {
-		if result.silent {
+		if result.silent && !vouched {
 			result = c.objections[urls[i]]
 		}
 		switch {

@@ -4,9 +4,11 @@ import (
 	"context"
 	"log/slog"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -135,6 +137,18 @@ func TestNodesCompareTheirBuckets(t *testing.T) {
 			time.Sleep(3 * pollEvery)
 			c.wantWriting("")
 		},
+		"ADeadPeersObjectionDoesNotOutweighAPeerAtWork": func(t *testing.T, c *comparingCluster) {
+			dying := &deniesProbes{memoryBucket: c.original}
+			c.start("a", dying)
+			c.start("b", c.original)
+			dying.left.Store(math.MaxInt32)
+			restarted := c.start("c", c.original)
+			restarted.wantProblems("bucket_differs")
+			c.running.Delete("a")
+			time.Sleep(3 * pollEvery)
+			c.wantWriting("bc")
+			restarted.wantProblems()
+		},
 		"NodesWithAStaleBucketHaveNoVote": func(t *testing.T, c *comparingCluster) {
 			stale := []*comparingNode{c.start("a", c.twin), c.start("b", c.twin)}
 			c.start("c", c.original).Lead(t.Context())
@@ -148,7 +162,9 @@ func TestNodesCompareTheirBuckets(t *testing.T) {
 		},
 		"AFalse404IsNoDifference": func(t *testing.T, c *comparingCluster) {
 			c.start("a", c.original)
-			c.start("b", &deniesOneProbe{memoryBucket: c.original})
+			lying := &deniesProbes{memoryBucket: c.original}
+			lying.left.Store(1)
+			c.start("b", lying)
 			n := c.start("c", c.original)
 			c.wantWriting("abc")
 			n.wantProblems()
@@ -165,16 +181,20 @@ func TestNodesCompareTheirBuckets(t *testing.T) {
 	}
 }
 
-// deniesOneProbe answers the first read of a probe from a peer with a 404.
-type deniesOneProbe struct {
+// deniesProbes answers the next reads of probes from peers with a 404.
+type deniesProbes struct {
 	*memoryBucket
-	denied sync.Once
+	left atomic.Int32
 }
 
-func (b *deniesOneProbe) Read(ctx context.Context, key string) ([]byte, string, error) {
+func (b *deniesProbes) Read(ctx context.Context, key string) ([]byte, string, error) {
 	data, version, err := b.memoryBucket.Read(ctx, key)
-	if key == probePrefix+string(data) {
-		b.denied.Do(func() { err = ErrMissing })
+	if key != probePrefix+string(data) {
+		return data, version, err
+	}
+	left := b.left.Add(-1)
+	if left >= 0 {
+		err = ErrMissing
 	}
 	return data, version, err
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -81,11 +82,20 @@ func (l *Layers) RestoredFrom(ctx context.Context) (Restore, error) {
 	return l.readRestore(ctx, l.generation)
 }
 
-// Supersede begins the next generation, which ends this one.
+// Supersede begins the next generation, which ends this one. It can be repeated after a lost reply.
 func (l *Layers) Supersede(ctx context.Context, r Restore) error {
 	r.Founders = slices.Sorted(slices.Values(r.Founders))
 	text, _ := json.Marshal(r)
-	return l.CreateOwn(ctx, restoreName(l.generation+1), text)
+	name := restoreName(l.generation + 1)
+	err := l.CreateOwn(ctx, name, text)
+	if !errors.Is(err, ErrExists) {
+		return err
+	}
+	stored, readErr := l.ReadOwn(ctx, name)
+	if readErr == nil && bytes.Equal(stored, text) {
+		return nil
+	}
+	return cmp.Or(readErr, err)
 }
 
 // CheckGeneration returns ErrForeign if a later generation has begun.

@@ -16,3 +16,7 @@ When a caller's tally reached its limit, it was replaced by a count of the commi
 ## How it was fixed
 
 The tally keeps the size of the undecided requests, and adds it to each count.
+
+## Review
+
+A second engineer read the change, and checked that the changed test of the limit keeps all its assertions. No fault was found, and no new test was tried.

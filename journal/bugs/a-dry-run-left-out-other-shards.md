@@ -20,3 +20,7 @@ A shard also reports the links that only garbage keeps. The command passes them 
 ## What is left
 
 With more than about 20,000 dead links to one shard, the request is too large, and the command fails for that shard.
+
+## Review
+
+A second engineer read the change, and checked that the rounds end, since each link is passed on only once. No fault was found, and no new test was tried.

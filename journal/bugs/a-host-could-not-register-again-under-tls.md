@@ -24,3 +24,7 @@ A holder with no host is now `not_found`. Its holds need more care, because a fo
 ## What is left
 
 If a forced start forgets a holder under TLS, its surviving holds stay until an operator fences it. `tidemark holders` lists it with no host.
+
+## Review
+
+A second engineer read the rules and the changed tests, which are as strict as before, and ran both tests of restores repeatedly on a busy machine without a failure.

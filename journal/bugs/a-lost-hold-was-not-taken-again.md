@@ -2,7 +2,7 @@
 
 - **Bugs:** K25, K26, A16
 - **Status:** fixed
-- **Tests:** `TestAttachReplacesALostHoldBeforeDeletionResumes` and `TestAttachKeepsItsHoldIfItStopsWhileTheShardIsDown` in `test`, `TestAHoldThatIsLostReplacesItself` and `TestAHoldWhoseShardWasOnlyDownStays` in `client`, `TestAVolumeCanBeReadIfTheCatalogIsLostJustAfterACheckpoint` in `volume`, `TestVolumesOutliveARestoreThatLosesTheirHolder` and `TestAGoodGrantMakesASharedMemoryFileReadableAgain` in `internal/agent`
+- **Tests:** `TestAttachReplacesALostHoldBeforeDeletionResumes` and `TestAttachKeepsItsHoldIfItStopsWhileTheShardIsDown` in `test`, `TestAHoldThatIsLostReplacesItself` and `TestAHoldThatIsOnlyUnconfirmedStays` in `client`, `TestAVolumeCanBeReadIfTheCatalogIsLostJustAfterACheckpoint` in `volume`, `TestVolumesOutliveARestoreThatLosesTheirHolder` and `TestAGoodGrantMakesASharedMemoryFileReadableAgain` in `internal/agent`
 - **Cost:** The Go SDK renews a pin every four minutes instead of every twenty, a pin's ID changes when it is replaced, journals also have each hold's ID and proof, and a checkpoint waits for one more call.
 
 ## How it showed
@@ -17,7 +17,7 @@ A shard says that a lost hold is released only once deletion has resumed, and th
 
 ## How it was fixed
 
-**A `Hold` replaces itself** (`client/lost.go`). When a renewal is unconfirmed, it waits until the shard answers and asks again, so that a mere outage changes nothing. It then pins the head under a new token, and releases the old hold. The old token would not do: if that pin were abandoned, the SDK would release what may be the live hold.
+**A `Hold` replaces itself** (`client/lost.go`). A renewal says whether the shard has lost the hold, so a mere outage changes nothing. If it has, the `Hold` pins the head under a new token, and releases the old hold. The old token would not do: if that pin were abandoned, the SDK would release what may be the live hold.
 
 **The journal has each hold's ID and proof.** If the catalog no longer knows a volume's request, `Recover` returns the hold as doubtful, with the chain from the volume's record. The volume reads on it, and tries to replace it. A doubtful hold is used only if the chain has no other.
 
@@ -28,3 +28,7 @@ A shard says that a lost hold is released only once deletion has resumed, and th
 ## What is left
 
 Where hosts need grants, a plain `Hold` has nothing to cite, so `attach` must be restarted with a new grant. After a restore, a program must register again. The Python and TypeScript SDKs do not renew holds in the background, so their callers must follow the runbook.
+
+## Review
+
+A second engineer read the swap of holds for races with releases, renewals and crashes, and found none that leaves a chain unheld. But a test showed that [a slow shard had live holds replaced](a-slow-shard-had-live-holds-replaced.md), which is now fixed.

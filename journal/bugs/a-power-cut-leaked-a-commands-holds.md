@@ -20,3 +20,7 @@ A journal's name now has the boot ID and a fingerprint of the hardware, from the
 ## What is left
 
 A machine with neither a firmware UUID nor a real network card cannot prove that it is the same. There `tidemark leftovers` lists the holds, as before.
+
+## Review
+
+A second engineer read the takeover, and found that it releases no hold that has an owner or was handed over. A clone with the same firmware UUID and network addresses would pass for the same machine, and could release the hold of a command that is still running on the original.

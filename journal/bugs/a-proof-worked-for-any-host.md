@@ -20,3 +20,7 @@ The proof has a hash of the holder's machine under its MAC, and such a node comp
 ## What is left
 
 A proof names no machine if the previous version signed it, or a leader that had not yet heard of the holder. It works for anybody until it is a week old.
+
+## Review
+
+A second engineer read the change, and checked that the signer and the checker name a machine alike, for certificates and for API keys. No fault was found, and no new test was tried.

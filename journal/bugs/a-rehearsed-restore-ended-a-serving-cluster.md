@@ -20,3 +20,7 @@ The command first calls the roll. It writes a question into one small object, wh
 ## What is left
 
 Nothing can see a cluster that is stopped, frozen or cut off from the bucket. The runbook now says how to undo a restore before the new cluster has started.
+
+## Review
+
+A second engineer read the roll call, and found no way in which it misses a node that polls. Like the rest of the command, it [failed at the first lost reply](a-false-404-stopped-a-restore.md), which is now fixed.

@@ -16,3 +16,7 @@ The SDK repeated a release only after an answer that asks for a retry, and a ref
 ## How it was fixed
 
 Releases and abandoned requests whose credential is refused go into one queue, which is repeated until the credential is accepted or the client is closed. `Recover` asks for no upload URLs, which it never used.
+
+## Review
+
+A second engineer checked, by reading, whether a queued request could release a hold that a retry under the same grant has since got. It cannot, because the journal refuses that grant while it has the request.

@@ -22,3 +22,7 @@ An earlier life is now found by its boot ID too. A catalog that has gone back wa
 ## What is left
 
 Only the last 100,000 releases or so are remembered. A fence that was made after the backup must still be repeated by the operator.
+
+## Review
+
+A second engineer checked, by reading, that a remembered ID cannot name a new hold: a restore or a forced start claims a new block of serials first, and repositories begin at different blocks. A grant that is used again after the catalog has lost its hold's release would get the old ID, and that was not tested.

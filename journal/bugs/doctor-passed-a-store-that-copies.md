@@ -20,3 +20,7 @@ Nothing tried that header.
 ## What is left
 
 A node does not try it, so run `doctor` on a new kind of store. No real store is known to allow the copy.
+
+## Review
+
+A second engineer read the change and found no fault. No new test was tried.

@@ -20,3 +20,7 @@ Once a caller has asked a leader for a 64th of the limit, that leader counts the
 ## What is left
 
 Each new leader allows 256 KiB more before it counts.
+
+## Review
+
+A second engineer read the change and found no fault. No new test was tried.

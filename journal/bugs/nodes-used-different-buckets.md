@@ -22,8 +22,12 @@ Each leader compared only its own shard's record with its own bucket. A copy wit
 - A peer that is already at work outweighs any number of newcomers. Otherwise nodes that are changed one at a time would outvote one that is still writing.
 - A node that leads nothing passes only with a majority, or with a peer that is at work. So the node that happens to start first does not decide for all.
 - A leader that finds no record claims no block, and its node is unfit to lead until it finds one.
-- A peer that is down, is of the previous version, or knows its bucket to be stale has no vote. But an objection stands while its peer is silent, or a node that has failed would pass as soon as it is cut off.
+- A peer that is down, is of the previous version, or knows its bucket to be stale has no vote. But an objection stands while its peer is silent, or a node that has failed would pass as soon as it is cut off. It ends if a peer that is at work has the same buckets.
 
 ## What is left
 
-A leader that hears from no peer must go on, and asks again every 2 s. An address that leads to a copy only after the comparison, as through DNS, is noticed only if the copy's records are behind.
+A leader that hears from no peer must go on, and asks again every 2 s. If the peer that objected is off and no other is at work, a node stays refused until it is restarted or that peer is back. An address that leads to a copy only after the comparison, as through DNS, is noticed only if the copy's records are behind.
+
+## Review
+
+A second engineer looked for false verdicts. A peer whose gateway gave false 404s, and which then died, kept a healthy node from its bucket for good, although a working peer had confirmed that bucket. That is fixed, with a case in `TestNodesCompareTheirBuckets`.

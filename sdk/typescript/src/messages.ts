@@ -300,6 +300,9 @@ export interface GetHoldResponse {
   /** How many of the chain's first layers other snapshots use too. Snapshots whose head is one of the last
    * two layers do not count. It is a hint for merging, and may be too high or out of date. */
   sharedLayers: number;
+  /** It is unconfirmed because its shard has gone back in time and lacks it, and not because that shard is
+   * down or slow. Pin the chain again before deletion resumes. */
+  lost: boolean;
   /** as in PinResponse; never if it is unconfirmed */
   encryptionKey: Uint8Array;
 }

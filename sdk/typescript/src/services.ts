@@ -332,6 +332,7 @@ const schema: Schema = {
     renewal: { type: "Renewal", shape: "optional" },
     unconfirmed: { type: "boolean" },
     sharedLayers: { type: "number" },
+    lost: { type: "boolean" },
     encryptionKey: { type: "Uint8Array" },
   },
   GetLayerRequest: {

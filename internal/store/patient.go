@@ -1,0 +1,74 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/base/clock"
+)
+
+// A node comes back to whatever has failed, but a command has only one run. So it repeats its
+// requests on the spot, and believes neither an error nor a 404 at once.
+const (
+	patientTries = 3
+	patientPause = 200 * time.Millisecond
+)
+
+// Patiently calls try until it succeeds, a few times at most, and returns its last error.
+func Patiently(ctx context.Context, try func() error) error {
+	err := try()
+	for range patientTries - 1 {
+		if err == nil || !clock.Sleep(ctx, patientPause) {
+			break
+		}
+		err = try()
+	}
+	return err
+}
+
+// Patient returns buckets that repeat each read which fails or finds nothing. They read each object
+// into memory, so they are not for layers.
+func Patient(buckets []Bucket) []Bucket {
+	var wrapped []Bucket
+	for _, b := range buckets {
+		wrapped = append(wrapped, patientBucket{b})
+	}
+	return wrapped
+}
+
+type patientBucket struct{ Bucket }
+
+func (b patientBucket) Read(ctx context.Context, key string) (data []byte, version string, err error) {
+	err = Patiently(ctx, func() (err error) {
+		data, version, err = b.Bucket.Read(ctx, key)
+		return err
+	})
+	return data, version, err
+}
+
+func (b patientBucket) Open(ctx context.Context, key string) (io.ReadCloser, error) {
+	var data []byte
+	err := Patiently(ctx, func() error {
+		body, err := b.Bucket.Open(ctx, key)
+		if err != nil {
+			return err
+		}
+		defer body.Close()
+		data, err = io.ReadAll(body)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return io.NopCloser(bytes.NewReader(data)), nil
+}
+
+func (b patientBucket) List(ctx context.Context, prefix, after string) (objects []Object, more bool, err error) {
+	err = Patiently(ctx, func() (err error) {
+		objects, more, err = b.Bucket.List(ctx, prefix, after)
+		return err
+	})
+	return objects, more, err
+}
