@@ -66,8 +66,6 @@ class DiskFaults(Faults):
 
     def reboot_from_disk(self, name):
         self.w.disks[name].remount()
-        if name in self.w.nodes:
-            self.forget_marks(name)
 
     def cut_power(self, names):
         for name in names:

@@ -45,6 +45,7 @@ class Operator:
             paused = [i for i, shard in enumerate(status.get("shards", [])) if shard.get("collector", {}).get("uncleanStop")]
             if paused and self.busy.acquire(blocking=False):
                 self.run.note("ColdPause", t0, shards=paused)
+                self.world.note_alarms(t0, status)  # before the command, which must not be what ends them
                 self.command("gc", "resume", "--unclean-stop", "--timeout", "5s")
                 self.busy.release()
             time.sleep(0.5)

@@ -103,7 +103,7 @@ class Sandbox:
                     if self.lost():
                         return
                     if not gone.is_set():
-                        self.run.note("FileError", t0, host=host, path=path, text=str(e))
+                        self.run.note("FileError", t0, host=host, path=path, text=str(e), reading=flags == os.O_RDONLY)
                 if result or gone.wait(0.2):
                     return
 
@@ -153,7 +153,8 @@ class Sandbox:
             "labels": {"seq": str(self.seq), **(labels or {})},
             "last": random.random() < 0.1,
         }
-        request["asIs"] = True  # the memory file is no VM's
+        if self.volume.get("snapshot"):
+            request["asIs"] = True  # the snapshot's memory file is no VM's
         if not self.run.secure:
             request.update(namespace=self.namespace, labels={**request["labels"], "line": self.line})
         states, t0, reply = {}, now(), []
