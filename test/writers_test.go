@@ -15,6 +15,7 @@ import (
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/local"
+	"github.com/tidemark/tidemark/lab/knownbug"
 	"github.com/tidemark/tidemark/lab/storetap"
 )
 
@@ -164,5 +165,33 @@ func TestASnapshotIsYoungerThanThoseOfAllItsAncestors(t *testing.T) {
 		if last.CreatedUnixMs <= again.CreatedUnixMs {
 			t.Fatalf("%s is dated %d ms before %s, an earlier snapshot of its root", last.Id, again.CreatedUnixMs-last.CreatedUnixMs, again.Id)
 		}
+	}
+}
+
+// One wrong clock changes no snapshot's age, also if it is the clock of a node that has only just
+// begun to lead, in a shard that has spent some time without a leader.
+func TestASlowNewLeaderBackdatesNoSnapshot(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Open(t, "slow-new-leader")
+	const slowBy = 4 * time.Second
+	clock := filepath.Join(t.TempDir(), "clock")
+	cluster := startTenants(t, local.Options{Nodes: 1, Shards: 1, Configure: func(_ int, c *config.Node) { c.Testing.ClockFile = clock }})
+	w := enter(t, cluster)
+	head := w.publish("", 1).Head
+
+	node := cluster.Nodes()[0]
+	node.Stop()
+	w.check(os.WriteFile(clock, []byte((-slowBy).String()), 0o600))
+	time.Sleep(slowBy)
+	w.restart(node)
+	w.publish("", 1) // the shard serves again
+
+	sent := time.Now().UnixMilli()
+	snapshot := w.publishAt(0, head)
+	if latest := max(snapshot.CreatedUnixMs, snapshot.LatestCreatedUnixMs); latest < sent {
+		t.Fatalf("retention takes %s for %d ms older than it is", snapshot.Id, sent-latest)
+	}
+	if early := sent - snapshot.CreatedUnixMs; early > time.Second.Milliseconds() {
+		bug.Fatalf("%s is dated %d ms before its publish was sent", snapshot.Id, early)
 	}
 }
