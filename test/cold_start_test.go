@@ -21,11 +21,21 @@ var coldShards = flag.Int("cold-shards", 8, "how many shards start cold while th
 // the wait. Meanwhile a host forks a popular snapshot, which makes links between the shards.
 func TestDeletionResumesAfterACrashWhileLeadersKeepMoving(t *testing.T) {
 	t.Parallel()
+	crashWhileLeadersMove(t, config.WaitAlways)
+}
+
+// By default the shards must also come to agree in that time, so that an operator can end their pause.
+func TestAnOperatorResumesDeletionWhileLeadersKeepMoving(t *testing.T) {
+	t.Parallel()
+	crashWhileLeadersMove(t, "")
+}
+
+func crashWhileLeadersMove(t *testing.T, waitForStore string) {
 	const period = 2 * time.Second
 	w := enter(t, localtest.Start(t, local.Options{Nodes: 3, Shards: *coldShards, Configure: func(_ int, c *config.Node) {
 		c.CacheMiB = 32
 		c.Testing.RecordEvery = period
-		c.WaitForStore = config.WaitAlways // Otherwise deletion would wait for an operator.
+		c.WaitForStore = waitForStore
 	}}))
 	kept := w.publishMany(4)
 	for i := range 8 * *coldShards {
@@ -39,11 +49,6 @@ func TestDeletionResumesAfterACrashWhileLeadersKeepMoving(t *testing.T) {
 	w.killAll()
 	w.startAll()
 	began := time.Now()
-	var layers []*api.Layer
-	for _, s := range garbage {
-		w.delete(s)
-		layers = append(layers, s.layers...)
-	}
 
 	var stop atomic.Bool
 	var freezes, forks atomic.Int64
@@ -72,6 +77,16 @@ func TestDeletionResumesAfterACrashWhileLeadersKeepMoving(t *testing.T) {
 			_ = draft.Release(w.ctx) // the SDK sees it through
 		}
 	})
+	// These calls are answered only once the wait is over, so the leaders must be moving by now.
+	var layers []*api.Layer
+	for _, s := range garbage {
+		w.delete(s)
+		layers = append(layers, s.layers...)
+	}
+	if waitForStore != config.WaitAlways {
+		w.wantStored(garbage...)
+		w.cli(0, "gc", "resume", "--unclean-stop", "--timeout", timeout.String())
+	}
 	eventually(w, "the garbage is gone", func() bool { return !slices.ContainsFunc(layers, w.stored) })
 	t.Logf("%d shards had deleted after %v, %d freezes and %d forks", *coldShards, time.Since(began), freezes.Load(), forks.Load())
 	stop.Store(true)

@@ -116,10 +116,23 @@ func outlastTheWait() { time.Sleep(6 * recordEvery) }
 func TestACopyOfTheCatalogDeletesNothing(t *testing.T) {
 	t.Parallel()
 	w, _ := startOwned(t, local.Options{Nodes: 3, Shards: 2, Configure: alwaysWaitForStore})
+	w.runACopyOfTheCatalog(func() {}) // The original needs no operator afterwards.
+}
+
+func TestACopyOfACatalogThatDoesNotWaitDeletesNothing(t *testing.T) {
+	t.Parallel()
+	w, _ := startOwned(t, local.Options{Nodes: 3, Shards: 2})
+	w.runACopyOfTheCatalog(func() { w.cli(0, "gc", "resume", "--unclean-stop") })
+}
+
+// runACopyOfTheCatalog runs a copy in the original's place, and then the original again. It calls
+// afterCrash whenever the original has started.
+func (w *world) runACopyOfTheCatalog(afterCrash func()) {
 	held := w.publishOnEveryShard()
 	w.killAll()
 	w.copyDirs(".copy")
 	w.startAll()
+	afterCrash()
 	// In the copy these have no hold, and the others no row.
 	for _, s := range held {
 		w.pin(s.Id)
@@ -139,10 +152,10 @@ func TestACopyOfTheCatalogDeletesNothing(t *testing.T) {
 	outlastTheWait()
 	w.wantStored(slices.Concat(held, later)...)
 
-	// The original needs no operator afterwards.
 	w.killAll()
 	w.swapDirs(".copy")
 	w.startAll()
+	afterCrash()
 	w.waitForStatus(0, "All is well")
 	w.delete(later[0])
 	w.waitUntilGone(later[0].layers...)

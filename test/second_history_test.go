@@ -385,11 +385,9 @@ func TestARollbackOfCatalogAndBucketIssuesNoIDAgain(t *testing.T) {
 	}
 }
 
-// A snapshot is deleted after the backup, and its DELETE is still on its way when the cluster dies.
-// The restored catalog has the snapshot again, and must grant nothing on it (P1, I6).
-func TestARestoredCatalogGrantsNothingOnALayerThatIsBeingDeleted(t *testing.T) {
-	t.Parallel()
-	var delaying, sent atomic.Bool
+// startFailingDeletes starts a node whose DELETEs of layers time out while delaying is set. Each of
+// those sets sent.
+func startFailingDeletes(t *testing.T, delaying, sent *atomic.Bool) *world {
 	serve := func(reply http.ResponseWriter, req *http.Request, store http.Handler) {
 		body, _ := io.ReadAll(req.Body)
 		req.Body = io.NopCloser(bytes.NewReader(body))
@@ -400,11 +398,19 @@ func TestARestoredCatalogGrantsNothingOnALayerThatIsBeingDeleted(t *testing.T) {
 		}
 		store.ServeHTTP(reply, req)
 	}
-	w := enter(t, localtest.Start(t, local.Options{Nodes: 1, Shards: 1, Configure: func(_ int, c *config.Node) {
+	return enter(t, localtest.Start(t, local.Options{Nodes: 1, Shards: 1, Configure: func(_ int, c *config.Node) {
 		c.CacheMiB = 32
 		c.Collector.ReconcileRest = 200 * time.Millisecond
 		c.Stores[0].URL = startTap(t, &storetap.Tap{Request: serve}, c.Stores[0].URL)
 	}}))
+}
+
+// A snapshot is deleted after the backup, and its DELETE is still on its way when the cluster dies.
+// The restored catalog has the snapshot again, and must grant nothing on it (P1, I6).
+func TestARestoredCatalogGrantsNothingOnALayerThatIsBeingDeleted(t *testing.T) {
+	t.Parallel()
+	var delaying, sent atomic.Bool
+	w := startFailingDeletes(t, &delaying, &sent)
 	template := w.publish("", 1)
 	kept := w.publish("", 1)
 	backup := w.cli(0, "backup", "take")
@@ -428,4 +434,30 @@ func TestARestoredCatalogGrantsNothingOnALayerThatIsBeingDeleted(t *testing.T) {
 	w.waitUntilGone(template.layers...)
 	w.restore(kept)
 	w.waitForStatus(0, "All is well")
+}
+
+// The old cluster never learnt that its DELETE had worked, so the layer is on its list. Once a copy
+// has been put back and accepted, a second restore must not give it up for that.
+func TestALayerThatWasPutBackOutlastsASecondRestore(t *testing.T) {
+	t.Parallel()
+	var failing, sent atomic.Bool
+	w := startFailingDeletes(t, &failing, &sent)
+	template := w.publish("", 1)
+	backup := w.cli(0, "backup", "take")
+	failing.Store(true)
+	w.delete(template)
+	eventually(w, "the DELETE is on its way", sent.Load)
+	w.killAll()
+	putBack := w.takeAway(template.layers[0])
+
+	w.restoreFrom(backup)
+	w.wantText(w.cli(5, "fsck"), template.Head)
+	putBack()
+	w.host = w.register(t.Name(), "first")
+	w.restore(template)
+
+	w.restoreFrom(backup)
+	w.cli(0, "fsck")
+	w.host = w.register(t.Name(), "first")
+	w.restore(template)
 }

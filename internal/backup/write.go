@@ -20,6 +20,7 @@ import (
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/engine"
 	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/ownership"
 	"github.com/tidemark/tidemark/internal/store"
 )
 
@@ -47,6 +48,7 @@ func sum(data []byte) string                 { return fmt.Sprintf("%x", sha256.S
 type Shard struct {
 	ID       ids.Shard
 	Arbiter  arbiter.Arbiter
+	Owner    *ownership.Owner // without it, no backup waits for the ownership record
 	Store    Store
 	Log      *slog.Logger
 	PartSize int
@@ -99,21 +101,14 @@ func (s *Shard) awaitTimeOf(ctx context.Context, id string) error {
 
 func (s *Shard) backUp(ctx context.Context, id string) (Manifest, error) {
 	// Reading the state takes a commit. Its success proves that the scan below sees everything that
-	// was acknowledged before the backup began.
+	// was acknowledged before the backup began. A shard that may be a copy is refused here. Its
+	// backups would look like the newest ones, and the original's would be pruned.
 	before, err := s.state(ctx)
 	if err != nil {
 		return Manifest{}, err
 	}
 	if err := before.Recovery.Err(); err != nil {
-		return Manifest{}, api.Errorf(api.InvalidArgument, "%v", err)
-	}
-	// A shard that may be a copy takes no backup. Its backups would look like the newest ones, and
-	// the original's would be pruned.
-	if err := before.Serving(); err != nil {
 		return Manifest{}, err
-	}
-	if before.Ownership.Waiting {
-		return Manifest{}, recovery.ErrMustWait
 	}
 	for other := 1; s.ID == 0 && other < before.Shards; other++ {
 		_, err := ReadManifest(ctx, s.Store, id, ids.Shard(other))
@@ -167,5 +162,5 @@ func (s *Shard) writeParts(ctx context.Context, id string) (m Manifest, err erro
 }
 
 func (s *Shard) state(ctx context.Context) (schema.State, error) {
-	return arbiter.Decide(ctx, s.Arbiter, arbiter.Grant, func(tx *catalog.Tx) (schema.State, error) { return *tx.State, nil })
+	return ownership.Answer(ctx, s.Arbiter, s.Owner, arbiter.Grant, func(tx *catalog.Tx) (schema.State, error) { return *tx.State, nil })
 }

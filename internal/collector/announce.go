@@ -142,5 +142,20 @@ func (c *Collector) reportAnnounced(ctx context.Context) error {
 			return err
 		}
 	}
-	return nil
+	return c.unlistGone(ctx, list)
+}
+
+// unlistGone takes the live layers off the list that reportAnnounced has not marked, because their
+// objects were gone. A copy of one may be put back and granted, and a later recovery must then keep it.
+func (c *Collector) unlistGone(ctx context.Context, list store.DeleteList) error {
+	view := c.Arbiter.Committed()
+	listed := len(list.Serials)
+	list.Serials = slices.DeleteFunc(slices.Clone(list.Serials), func(serial uint64) bool {
+		l, err := view.Layer(ids.Layer{Shard: c.Shard, Serial: serial})
+		return err == nil && l.State.Usable() && !recovery.DoomedElsewhere(view.View, l.ID)
+	})
+	if view.Err() != nil || len(list.Serials) == listed {
+		return view.Err()
+	}
+	return c.Lists.WriteDeleteList(ctx, c.Shard, list)
 }

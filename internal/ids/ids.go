@@ -109,6 +109,10 @@ func ParseHold(s string) (Hold, error) {
 	return Hold{Shard: shard, Serial: be.Uint64(body[1:]), Holder: be.Uint32(body[9:])}, err
 }
 
+// HoldersInPage is how many holder numbers one page of the list of hosts may cover. A number that
+// has no host takes two bytes there.
+const HoldersInPage = 1 << 16
+
 // ParseHolder reads a holder's ID. It does not check the signature.
 func ParseHolder(s string) (Holder, error) {
 	home, body, err := parse(s, 'h', "holder", longBody)

@@ -48,7 +48,7 @@ func (n *node) confirmedTime(ctx context.Context) time.Time {
 // keepBackups sets up a shard so that it can be backed up. On shard 0 it also runs the schedule.
 func (n *node) keepBackups(ctx context.Context, group *errgroup.Group, local *server.Local) {
 	local.Backup = &backup.Shard{
-		ID: local.ID, Arbiter: local.Arbiter, Store: n.layers, Log: local.Collector.Log,
+		ID: local.ID, Arbiter: local.Arbiter, Owner: local.Owner, Store: n.layers, Log: local.Collector.Log,
 		PartSize: backup.PartSize, Epoch: ctx, Now: n.layers.EarliestTime, ConfirmedTime: n.confirmedTime,
 	}
 	if every := n.config.BackupEvery; local.ID == 0 && every > 0 {

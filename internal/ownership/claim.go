@@ -14,7 +14,7 @@ import (
 // If the bucket is rolled back together with the catalog, so are the claims, and nothing remembers
 // which IDs were issued. So each claim leaves out some IDs by chance, and fewer than these. A clock
 // would do that better, but one wrong clock would use up the IDs. The holders' gaps are small,
-// because every node keeps an entry for each number.
+// because there are few numbers, and a node that starts reads two bytes for each.
 const (
 	skippedBlocks       = 16 // of serials, after a cold start
 	skippedSerials      = 1 << 34

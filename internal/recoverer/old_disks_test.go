@@ -11,6 +11,7 @@ import (
 	"github.com/tidemark/tidemark/internal/catalog/registry"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 // oldDisks returns a function that starts shard 0 cold from its rows as they are now. It
@@ -254,5 +255,63 @@ func TestALateJudgementOfTheValueThatWasTakenOverIsNoAlarm(t *testing.T) {
 	p.do(0, judge)
 	if !p.state(0).Ownership.Foreign {
 		t.Error("the shard goes on although a fresh read has shown a foreign record")
+	}
+}
+
+// The lost commits may have registered a later boot of a silent holder's machine. The fence agent
+// would then power off a machine that is running.
+func TestNoMachineIsPoweredOffUntilTheDisksAreTrusted(t *testing.T) {
+	p := newPair(t)
+	holder := must(ids.ParseHolder(p.holder))
+	p.do(0, func(tx *catalog.Tx) { must(0, registry.Heard(tx, holder)) })
+	fenceable := func() (fenceable bool) {
+		p.do(0, func(tx *catalog.Tx) {
+			registry.Suspect(tx, holder.Number)
+			_, fenceable = registry.Fenceable(tx, holder.Number)
+		})
+		return fenceable
+	}
+	start := p.oldDisks()
+	must(p.shards[0].RegisterHost(t.Context(), &api.RegisterHostRequest{Host: "h", BootId: "later"}))
+	if fenceable() {
+		t.Fatal("the machine may be powered off although it has booted again")
+	}
+	start()
+	p.recoverShards()
+	if fenceable() {
+		t.Error("old disks may power the machine off")
+	}
+	must(p.resumeAfterUncleanStop())
+	if !fenceable() {
+		t.Error("the holder is not fenced although an operator has vouched for the disks")
+	}
+}
+
+// A recovery gives up the layers whose deletion the old history had begun, although their objects
+// may all be there. Those must still go leaves first (I7).
+func TestLayersThatWereGivenUpAreDeletedLeavesFirst(t *testing.T) {
+	bug := knownbug.Open(t, "dropped-in-no-order")
+	p := newPair(t)
+	ctx := t.Context()
+	parent := p.parent()
+	hold := must(p.shards[0].AddLayers(ctx, p.request(parent))).Hold
+	must(p.shards[0].Seal(ctx, &api.SealRequest{Layer: hold.Layer}))
+	chain := []ids.Layer{must(ids.ParseLayer(parent)), must(ids.ParseLayer(hold.Layer))}
+	p.remember(0)()
+	p.do(0, func(tx *catalog.Tx) {
+		for _, id := range chain {
+			recovery.ReportDoomed(tx, id)
+		}
+	})
+	p.recoverShards()
+	p.acceptLoss()
+	p.resume()
+	p.do(0, func(tx *catalog.Tx) {
+		for _, id := range chain { // as the scan of the bucket does
+			recovery.NoteObject(tx, id, 1)
+		}
+	})
+	if doomed := p.collect(); doomed != 1 {
+		bug.Errorf("%d layers may be deleted, and one is a leaf", doomed)
 	}
 }

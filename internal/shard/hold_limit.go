@@ -69,7 +69,7 @@ func (s *Shard) holdersOf(machine string) (holders []uint32) {
 	if s.KnownHosts == nil {
 		return nil
 	}
-	for holder := range uint32(len(s.KnownHosts())) {
+	for holder := range s.KnownHosts.Holders() {
 		if s.machineOf(holder) == machine {
 			holders = append(holders, holder)
 		}

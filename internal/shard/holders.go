@@ -27,7 +27,7 @@ func (s *Shard) RegisterHost(ctx context.Context, req *api.RegisterHostRequest) 
 }
 
 // ListHolders lists the holders of a host, or of all hosts. It runs on shard 0. A page takes too
-// many reads for a decision, so it is read after the commit.
+// many reads for a decision, so it is read outside the arbiter's order.
 func (s *Shard) ListHolders(ctx context.Context, req *api.ListHoldersRequest) (*api.ListHoldersResponse, error) {
 	f := newForm("list")
 	host := f.text("host", req.Host, 0, maxName)
@@ -36,26 +36,21 @@ func (s *Shard) ListHolders(ctx context.Context, req *api.ListHoldersRequest) (*
 	if f.err != nil {
 		return nil, f.err
 	}
-	secret, err := decide(ctx, s, func(tx *catalog.Tx) ([]byte, error) { return []byte(tx.State.Secret), nil })
-	if err != nil {
-		return nil, err
-	}
-	view := s.Arbiter.Committed()
-	holders, err := registry.Holders(view.View, secret, host, after, size+1)
-	if view.Err() != nil {
-		return nil, view.Err()
-	} else if err != nil {
-		return nil, api.Errorf(api.InvalidArgument, "page_token: it is not from this listing; start again with none")
-	}
-	reply := &api.ListHoldersResponse{}
-	if len(holders) > size {
-		reply.NextPageToken = holders[size-1].ID.String()
-		holders = holders[:size]
-	}
-	for _, h := range holders {
-		reply.Holders = append(reply.Holders, holderReply(h))
-	}
-	return reply, nil
+	return look(ctx, s, func(view catalog.Committed) (*api.ListHoldersResponse, error) {
+		holders, err := registry.Holders(view.View, []byte(view.State().Secret), host, after, size+1)
+		if err != nil {
+			return nil, api.Errorf(api.InvalidArgument, "page_token: it is not from this listing; start again with none")
+		}
+		reply := &api.ListHoldersResponse{}
+		if len(holders) > size {
+			reply.NextPageToken = holders[size-1].ID.String()
+			holders = holders[:size]
+		}
+		for _, h := range holders {
+			reply.Holders = append(reply.Holders, holderReply(h))
+		}
+		return reply, nil
+	})
 }
 
 // ListHosts says which host each holder belongs to, for package auth. It runs on shard 0.
@@ -63,10 +58,10 @@ func (s *Shard) ListHosts(ctx context.Context, req *api.ListHostsRequest) (*api.
 	const page = 256 // small, because it is read in a decision, which grants wait for
 	// This waits for no ownership record, because there may be many pages, and no history gives a
 	// number to another host (I14).
-	hosts, err := ownership.Answer(ctx, s.Arbiter, nil, arbiter.Grant, func(tx *catalog.Tx) ([]string, error) {
-		return registry.Hosts(tx, req.AfterHolder, page), nil
+	return ownership.Answer(ctx, s.Arbiter, nil, arbiter.Grant, func(tx *catalog.Tx) (*api.ListHostsResponse, error) {
+		hosts, more := registry.Hosts(tx, req.AfterHolder, page)
+		return &api.ListHostsResponse{Hosts: hosts, More: more}, nil
 	})
-	return &api.ListHostsResponse{Hosts: hosts, More: len(hosts) == page}, err
 }
 
 // FenceHost records a fence on shard 0, and replies once every shard refuses
@@ -138,6 +133,13 @@ func (s *Shard) deliverAllFences(ctx context.Context) (time.Duration, error) {
 	shards := view.State().Shards
 	if view.Err() != nil {
 		return 0, view.Err()
+	}
+	if len(holders) == 0 {
+		return time.Second, nil
+	}
+	// Like an answer, a fence leaves the shard only once old disks cannot lack it unnoticed (I15).
+	if err := s.do(ctx, func(*catalog.Tx) {}); err != nil {
+		return 0, err
 	}
 	var failed error
 	down := map[int]error{}

@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"cmp"
 	"context"
 
 	"github.com/tidemark/tidemark/api"
@@ -110,7 +109,7 @@ func (s *Shard) release(ctx context.Context, id string, release func(*catalog.Tx
 }
 
 // ListShardHolds lists a holder's holds on this shard. The scan may have to skip many that have
-// ended, so it comes after the commit, where no grant waits for it.
+// ended, so it runs outside the arbiter's order, where no grant waits for it.
 func (s *Shard) ListShardHolds(ctx context.Context, shardReq *api.ListShardHoldsRequest) (*api.ListHoldsResponse, error) {
 	f := newForm("list")
 	req := shardReq.Request
@@ -120,17 +119,18 @@ func (s *Shard) ListShardHolds(ctx context.Context, shardReq *api.ListShardHolds
 	if f.err != nil {
 		return nil, f.err
 	}
-	if issued, err := decide(ctx, s, func(tx *catalog.Tx) (bool, error) { return tx.Issued(holder), nil }); !issued {
-		return nil, cmp.Or[error](err, schema.UnknownHolder)
-	}
-	view := s.Arbiter.Committed()
-	reply := &api.ListHoldsResponse{}
-	holds, more := view.PageOfHolds(holder.Number, after.Serial, size)
-	if more {
-		reply.NextPageToken = holds[len(holds)-1].ID.String()
-	}
-	for _, h := range holds {
-		reply.Holds = append(reply.Holds, holdReply(h, req.Holder))
-	}
-	return reply, view.Err()
+	return look(ctx, s, func(view catalog.Committed) (*api.ListHoldsResponse, error) {
+		if !holder.SignedBy([]byte(view.State().Secret)) {
+			return nil, schema.UnknownHolder
+		}
+		reply := &api.ListHoldsResponse{}
+		holds, more := view.PageOfHolds(holder.Number, after.Serial, size)
+		if more {
+			reply.NextPageToken = holds[len(holds)-1].ID.String()
+		}
+		for _, h := range holds {
+			reply.Holds = append(reply.Holds, holdReply(h, req.Holder))
+		}
+		return reply, nil
+	})
 }

@@ -65,11 +65,8 @@ func (s *Shard) machineOf(holder uint32) string {
 	if s.KnownHosts == nil {
 		return ""
 	}
-	hosts := s.KnownHosts()
-	if int(holder) >= len(hosts) {
-		return ""
-	}
-	machine, _, _ := strings.Cut(hosts[holder], "/")
+	host, _ := s.KnownHosts.Known(holder)
+	machine, _, _ := strings.Cut(host, "/")
 	return machine
 }
 

@@ -25,16 +25,26 @@ import (
 type replacements struct {
 	mu       sync.Mutex
 	attempts atomic.Pointer[[]*replacementAttempt] // replaced under mu, so that readers need no lock
+	// overruns counts, for each namespace, the attempts in a row that readers have ended.
+	overruns map[string]int
 }
+
+// maxOverruns is how often the readers' patience doubles.
+const maxOverruns = 2
 
 type replacementAttempt struct {
 	namespace string
 	snapshots []ids.Snapshot
+	overruns  int // of its namespace, when it began
 	ended     context.Context
 	end       context.CancelFunc
 }
 
 func (a *replacementAttempt) hasEnded() bool { return a.ended.Err() != nil }
+
+// patience returns how long readers wait for the attempt. It asks other shards, which may each wait
+// for a slow store. So if readers always gave it the same time, they could end every attempt.
+func (a *replacementAttempt) patience(usual time.Duration) time.Duration { return usual << a.overruns }
 
 func (r *replacements) list() []*replacementAttempt {
 	if attempts := r.attempts.Load(); attempts != nil {
@@ -49,14 +59,24 @@ func (r *replacements) begin(namespace string, snapshots []ids.Snapshot) *replac
 	attempt.ended, attempt.end = context.WithCancel(context.Background())
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	attempt.overruns = r.overruns[namespace]
 	r.attempts.Store(new(append(slices.Clone(r.list()), attempt)))
 	return attempt
 }
 
 func (r *replacements) finish(attempt *replacementAttempt) {
+	overran := attempt.hasEnded()
 	attempt.end()
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if r.overruns == nil {
+		r.overruns = map[string]int{}
+	}
+	if overran {
+		r.overruns[attempt.namespace] = min(attempt.overruns+1, maxOverruns)
+	} else {
+		delete(r.overruns, attempt.namespace)
+	}
 	others := slices.DeleteFunc(slices.Clone(r.list()), func(other *replacementAttempt) bool { return other == attempt })
 	r.attempts.Store(&others)
 }
@@ -74,7 +94,7 @@ func (r *replacements) beforeShowing(id ids.Snapshot, namespace string, patience
 			continue
 		}
 		if deadline.IsZero() {
-			deadline = time.Now().Add(patience)
+			deadline = time.Now().Add(attempt.patience(patience))
 		}
 		waiting, cancel := context.WithDeadline(attempt.ended, deadline)
 		<-waiting.Done()

@@ -6,6 +6,7 @@ package shard
 import (
 	"context"
 	"errors"
+	"iter"
 	"sync/atomic"
 	"time"
 
@@ -29,6 +30,12 @@ type Store interface {
 	RenewAfter() time.Duration
 	Verify(ctx context.Context, layers []schema.Layer) (catalog.Verdicts, error)
 	ReadTails(ctx context.Context, layers []schema.Layer) (catalog.Verdicts, error)
+}
+
+// A HostList is a node's copy of which host each holder belongs to.
+type HostList interface {
+	Known(holder uint32) (host string, known bool)
+	Holders() iter.Seq[uint32]
 }
 
 // A Shard works for one epoch. Its methods have the names and meanings of the API's calls, and
@@ -59,8 +66,8 @@ type Shard struct {
 	// HostOf returns the host of a holder, from the node's own copy of the list. If it is nil, no
 	// host is charged for uploads.
 	HostOf func(ctx context.Context, holder uint32) string
-	// KnownHosts returns that copy, by the holders' numbers. It may be nil.
-	KnownHosts func() []string
+	// KnownHosts reads that copy without asking shard 0. It may be nil.
+	KnownHosts HostList
 	// Reserver may be nil. A request that needs room from shard 0 then stays undecided.
 	Reserver Reserver
 

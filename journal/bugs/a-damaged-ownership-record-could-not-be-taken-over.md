@@ -17,3 +17,7 @@ nothing to take over. If the damage was not UTF-8, `GetCollector` itself failed.
 ## How it was fixed
 
 A damaged record counts as a missing one, except that not even a new shard replaces it without an operator. `ownership.Values` puts its hash in its place, so it can be shown and accepted.
+
+## Review
+
+A second engineer read `JudgeRecords` for damaged records that are accepted, empty, or beside good ones in another bucket, and found no fault.

@@ -2,7 +2,7 @@
 
 - **Bugs:** C5
 - **Status:** fixed
-- **Tests:** `TestARestoredCatalogGrantsNothingOnALayerThatIsBeingDeleted` in `test`
+- **Tests:** `TestARestoredCatalogGrantsNothingOnALayerThatIsBeingDeleted` in `test`, `TestALayerThatWasPutBackOutlastsASecondRestore` in `test`
 - **Cost:** A shard that deletes makes one more GET and PUT a second, and deletes at most 8,192 layers for each write of its record; a restore gives up the layers whose deletion had begun, even if their objects are still there.
 
 ## How it showed
@@ -24,5 +24,11 @@ It is an object of its own, because the record is written for every answer, and 
 
 ## What is left
 
-A layer whose object is already gone at the scan is missing in the usual way, so that a copy can be put back. A repeated DELETE that is still on its way could take that copy.
+A layer whose object is already gone at the scan is missing in the usual way, so that a copy can be put back. A repeated DELETE that is still on its way could take that copy,
+and a false 404 at the scan counts as gone too. Refusing every listed layer would close that, but would lose the layers of a mistaken deletion even if the operator has copies.
 A cluster of the previous version kept no list. The list holds 100,000 layers, so that many whose DELETEs keep failing stop the shard's other deletions.
+
+## Review
+
+A second engineer read the list against takeovers, pauses and second recoveries. The simulation showed that a layer which was put back after one recovery stayed on the list, so that
+a second recovery gave it up with whatever had been built on it. The scan now takes such layers off the list. The limits above were confirmed by reading, and remain.

@@ -3,7 +3,7 @@
 - **Bugs:** R6, R14, K4, R15, R5
 - **Status:** fixed
 - **Tests:** `TestPruneSparesASnapshotWhoseSuccessorGoes`, `TestADeletionInFavourOfOthersNeedsThemAll`, `TestALostSnapshotDisplacesNoGoodOne`, `TestPruneStopsAtASnapshotThatCannotBeRead` and `TestASlowMessageDeletesNoSnapshotThatWasSeenToBeTheLast` in `test`
-- **Cost:** Two requests to the store for each object of a kept chain whenever something is due, one more call between shards for each deletion, a wait of up to 1 s for a reader of a snapshot that is being deleted, and new fields and a new call, so that rules, `prune --keep-last` and squashes wait or refuse while a shard that they need has a leader of the previous version.
+- **Cost:** Two requests to the store for each object of a kept chain whenever something is due, one more call between shards for each deletion, a wait of 1 s, or at worst 4 s, for a reader of a snapshot that is being deleted, and new fields and a new call, so that rules, `prune --keep-last` and squashes wait or refuse while a shard that they need has a leader of the previous version.
 
 ## How it showed
 

@@ -2,8 +2,8 @@
 
 - **Bugs:** K2
 - **Status:** fixed
-- **Tests:** `TestARollbackOfCatalogAndBucketIssuesNoIDAgain` in `test`
-- **Cost:** Each cold start uses up about 8 blocks of serials and 10,000 holder numbers, and every node with a credential keeps an empty entry for each of those numbers.
+- **Tests:** `TestARollbackOfCatalogAndBucketIssuesNoIDAgain` in `test`, `TestHolderNumbersThatWereLeftOutTakeFewCalls` in `internal/recoverer`, `TestHolderNumbersThatWereLeftOutTakeNoMemory` in `internal/server/auth`
+- **Cost:** Each cold start uses up about 8 blocks of serials and 10,000 holder numbers, and a node that starts reads two bytes for each of those numbers.
 
 ## How it showed
 
@@ -21,5 +21,10 @@ and every epoch begins at a random place in the first quarter of its block. A cl
 
 ## What is left
 
-Holder numbers are dense, because every node keeps a list of them, so their gaps must be small. If *n* hosts had registered in the lost time, and as many register afterwards, two share
+Holder numbers have 32 bits, and every node reads a list of them, so their gaps must be small. If *n* hosts had registered in the lost time, and as many register afterwards, two share
 a holder about once in 6,000 ÷ *n* rollbacks. Closing that needs a longer holder ID.
+
+## Review
+
+A second engineer tried a gap as large as a hundred cold starts leave. A node that started then needed 4,099 calls, each with a commit, before it knew the host of a new holder, and kept an entry for every number.
+A page now passes over 65,536 unused numbers with one scan, and nodes keep only the numbers that have hosts. The chance of a shared holder remains.

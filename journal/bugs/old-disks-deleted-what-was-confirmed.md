@@ -39,3 +39,13 @@ A forgotten pause fills the bucket. Collecting the layers that were made after t
 A throwaway change let `Condemn` take only serials from `Recovery.Before` on, and let the sweepers run during this one pause. `TestRestarts` and the simulation of replicated rollbacks found nothing in
 1,000 schedules each, and in 170 of the latter a new layer was deleted during the pause. It was not kept, for want of time to check the rest: the older layers' proposals must wait and not be dropped,
 the full mark and orphan objects must follow the same rule, and every test and document that takes a paused shard to delete nothing must change. Retention would still wait.
+
+The rounds after an unclean stop begin again whenever the shard that runs them changes its leader, so they can take minutes on an overloaded cluster. Any missing layer keeps the pause from being ended.
+
+## Review
+
+A second engineer read every decision and read of a shard for results that leave it without a record, and every deletion for a way past the pause. No deletion got past it, and `gc resume --unclean-stop` ended nothing else.
+Some [results and the fence agent](some-results-left-a-shard-before-its-record.md) did get past, and [readers could starve retention](readers-starved-retention-on-a-slow-store.md).
+The test of moving leaders had come to begin only after the wait, and now begins before it; it and the test of a copy also run with the default setting.
+
+The simulation took an alarm for false when a history that had lost the record missed a layer that the winner had deleted. That alarm is true, and only that case is now allowed.

@@ -229,10 +229,19 @@ func (n *node) Do(_ context.Context, priority arbiter.Priority, decide func(*cat
 	})
 }
 
+// missesWhatTheWinnerDeleted reports whether this history has lost the record, and a DELETE was sent
+// for the layer. It may have sealed that layer in a commit that it could not answer, so its alarm is true.
+func (n *node) missesWhatTheWinnerDeleted(id ids.Layer) bool {
+	w := n.w
+	l := w.oracle.byID[id]
+	return l != nil && l.deleteSent && w.ownershipChecker != nil && w.ownershipChecker.lacksRecord(n.shardHistory)
+}
+
 // decide runs a decision, tells the oracle about any alarm that it leaves, and schedules the commit
 // of its group.
 func (n *node) decide(priority arbiter.Priority, decide func(*catalog.Tx), done func(error)) {
 	var paused string
+	var lost ids.Layer // the cause of the pause, if it has no other
 	n.w.oracle.deciding(n)
 	n.decideInOrder(priority, func(tx *catalog.Tx) {
 		decide(tx)
@@ -240,8 +249,11 @@ func (n *node) decide(priority arbiter.Priority, decide func(*catalog.Tx), done 
 		if tx.State.Losses.Alarms > 0 {
 			paused = tx.State.WhyPaused()
 		}
+		if tx.State.Losses.Alarms > 0 && tx.State.Paused == "" {
+			lost = tx.State.Losses.LastAlarm
+		}
 	}, func(err error) {
-		if err == nil && paused != "" && paused != operatorsPause {
+		if err == nil && paused != "" && paused != operatorsPause && !n.missesWhatTheWinnerDeleted(lost) {
 			n.w.oracle.alarm(n.shardHistory.id, paused)
 		}
 		done(err)

@@ -70,6 +70,7 @@ type layer struct {
 	dropped         moment // when it last lost one of those references
 	condemnedHow    string // how it is known to be condemned
 	doomed, sealed  moment
+	deleteSent      bool
 	deleteConfirmed bool
 }
 
@@ -179,6 +180,7 @@ func (o *oracle) deleteSent(id ids.Layer) {
 	if l == nil {
 		return // no reply ever named it
 	}
+	l.deleteSent = true
 	if o.w.keepsConfirmed && l.guards > 0 {
 		o.w.breach("protected layer condemned: %s is held or published, but a DELETE was sent for it", l.name)
 	}

@@ -43,6 +43,10 @@ func Fenceable(tx *catalog.Tx, holder uint32) (schema.Holder, bool) {
 	if w, _ := tx.Watched(holder); w.SuspectSince == 0 || tx.State.Serving() != nil {
 		return schema.Holder{}, false
 	}
+	if tx.State.Recovery.UncleanStop {
+		NotFenced(tx, holder, "the agent was not run, because the shard may have lost a later boot of the host in an unclean stop; see tidemark status")
+		return schema.Holder{}, false
+	}
 	h := tx.HolderRow(holder)
 	if h.Host == "" {
 		NotFenced(tx, holder, "the agent was not run, because a forced start has lost the host's name")

@@ -97,13 +97,24 @@ func Holders(v *schema.View, secret []byte, host string, after ids.Holder, limit
 	return holders, nil
 }
 
-// Hosts lists the hosts of the holders whose numbers come after this one.
-// A number that was skipped or forgotten has none.
-func Hosts(tx *catalog.Tx, after uint32, limit int) (hosts []string) {
-	for number := after; number < tx.State.LastHolder && len(hosts) < limit; number++ {
-		var h schema.Holder
-		tx.Get(schema.Table(schema.TableHolder).Holder(number+1), &h)
-		hosts = append(hosts, h.Host)
+// Hosts lists the hosts of the holders whose numbers come after this one, and reads at most limit
+// rows. A number that was skipped or forgotten has none. Each cold start skips thousands, so those
+// must cost no read.
+func Hosts(tx *catalog.Tx, after uint32, limit int) (hosts []string, more bool) {
+	if after >= tx.State.LastHolder {
+		return nil, false
 	}
-	return hosts
+	last := after + min(tx.State.LastHolder-after, ids.HoldersInPage)
+	keyOf := func(number uint32) schema.Key { return schema.Table(schema.TableHolder).Holder(number) }
+	keys := tx.Keys(keyOf(after+1), keyOf(last).End(), limit)
+	if len(keys) == limit {
+		last = keys[limit-1].HolderAt(1)
+	}
+	hosts = make([]string, last-after)
+	for _, k := range keys {
+		var h schema.Holder
+		tx.Get(k, &h)
+		hosts[k.HolderAt(1)-after-1] = h.Host
+	}
+	return hosts, last < tx.State.LastHolder
 }

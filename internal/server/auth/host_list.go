@@ -2,6 +2,7 @@ package auth
 
 import (
 	"context"
+	"iter"
 
 	"github.com/tidemark/tidemark/internal/base/task"
 )
@@ -28,11 +29,16 @@ func (l HostList) Of(ctx context.Context, holder uint32) (string, error) {
 
 // Known is like Of, but never asks shard 0.
 func (l HostList) Known(holder uint32) (host string, known bool) {
-	if names := *l.hosts.names.Load(); int(holder) < len(names) {
-		return names[holder], true
-	}
-	return "", false
+	return l.hosts.copy.Load().lookUp(holder)
 }
 
-// All returns the host of each holder that is known, by its number. The caller must not change it.
-func (l HostList) All() []string { return *l.hosts.names.Load() }
+// Holders returns the holders whose hosts are known, in rising order.
+func (l HostList) Holders() iter.Seq[uint32] {
+	return func(yield func(uint32) bool) {
+		for _, e := range l.hosts.copy.Load().entries {
+			if !yield(e.number) {
+				return
+			}
+		}
+	}
+}

@@ -2,12 +2,14 @@ package auth
 
 import (
 	"context"
+	"sort"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/singleflight"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/ids"
 )
 
 const followEvery = 500 * time.Millisecond
@@ -17,13 +19,50 @@ const followEvery = 500 * time.Millisecond
 // end. Grants need shard 0 only for a holder that is newer than every node's copy.
 type hosts struct {
 	catalog Catalog
-	names   atomic.Pointer[[]string] // by the holder's number, which is never 0
+	copy    atomic.Pointer[hostCopy]
 	asking  singleflight.Group
+}
+
+// A hostCopy covers the holder numbers up to one. It has no entry for those that have no host,
+// because each cold start leaves out thousands.
+type hostCopy struct {
+	last    uint32
+	entries []hostEntry // by rising number
+}
+
+type hostEntry struct {
+	number uint32
+	host   string
+}
+
+// from returns the entries from a number on.
+func (c *hostCopy) from(number uint32) []hostEntry {
+	i := sort.Search(len(c.entries), func(i int) bool { return c.entries[i].number >= number })
+	return c.entries[i:]
+}
+
+// lookUp returns the host of a holder, and whether the copy covers its number.
+func (c *hostCopy) lookUp(number uint32) (host string, covered bool) {
+	if rest := c.from(number); len(rest) > 0 && rest[0].number == number {
+		return rest[0].host, true
+	}
+	return "", number <= c.last
+}
+
+// extended returns the copy with the hosts of the next numbers.
+func (c hostCopy) extended(hosts []string) *hostCopy {
+	for _, host := range hosts {
+		c.last++
+		if host != "" {
+			c.entries = append(c.entries, hostEntry{c.last, host})
+		}
+	}
+	return &c
 }
 
 func newHosts(catalog Catalog) *hosts {
 	h := &hosts{catalog: catalog}
-	h.names.Store(&[]string{""})
+	h.copy.Store(&hostCopy{})
 	return h
 }
 
@@ -33,8 +72,8 @@ func (h *hosts) of(ctx context.Context, number uint32) (string, error) {
 	// the holder existed.
 	var err error
 	for asked := 0; ; asked++ {
-		if names := *h.names.Load(); int(number) < len(names) {
-			return names[number], nil
+		if host, covered := h.copy.Load().lookUp(number); covered {
+			return host, nil
 		} else if asked == 2 || err != nil {
 			return "", err
 		}
@@ -45,9 +84,23 @@ func (h *hosts) of(ctx context.Context, number uint32) (string, error) {
 // page returns the part of the copy that follows a holder.
 func (h *hosts) page(after uint32) *api.ListHostsResponse {
 	const size = 2048
-	names := *h.names.Load()
-	rest := names[min(int(after)+1, len(names)):]
-	return &api.ListHostsResponse{Hosts: rest[:min(size, len(rest))], More: len(rest) > size}
+	known := h.copy.Load()
+	if after >= known.last {
+		return &api.ListHostsResponse{}
+	}
+	last := after + min(known.last-after, ids.HoldersInPage)
+	entries := known.from(after + 1)
+	if len(entries) >= size {
+		last = min(last, entries[size-1].number)
+	}
+	hosts := make([]string, last-after)
+	for _, e := range entries {
+		if e.number > last {
+			break
+		}
+		hosts[e.number-after-1] = e.host
+	}
+	return &api.ListHostsResponse{Hosts: hosts, More: last < known.last}
 }
 
 // follow brings the copy up to date. Concurrent callers share one request.
@@ -75,12 +128,12 @@ func (h *hosts) extend(fromCopy bool) error {
 	ctx, cancel := context.WithTimeout(context.Background(), 5*time.Second)
 	defer cancel()
 	for {
-		names := *h.names.Load()
-		page, err := h.catalog.ListHosts(ctx, &api.ListHostsRequest{AfterHolder: uint32(len(names) - 1), FromCopy: fromCopy})
+		known := h.copy.Load()
+		page, err := h.catalog.ListHosts(ctx, &api.ListHostsRequest{AfterHolder: known.last, FromCopy: fromCopy})
 		if err != nil {
 			return err
 		}
-		h.names.Store(new(append(names, page.Hosts...)))
+		h.copy.Store(known.extended(page.Hosts))
 		if !page.More {
 			return nil
 		}

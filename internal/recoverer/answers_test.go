@@ -1,0 +1,151 @@
+package recoverer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/backup"
+	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/registry"
+	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/shard"
+)
+
+// When answers wait for the store, nothing may leave a shard that no ownership record names. Old
+// disks could lack it, and would not notice (I15).
+
+var errNoRecord = errors.New("the record cannot be written")
+
+// waitForStore makes shard 0's answers wait for its record. They call await for that.
+func (p *pair) waitForStore(await func() error) {
+	owner := p.recoverers[0].Owner
+	owner.WaitsForStore = func() bool { return true }
+	owner.Await = func(context.Context, <-chan struct{}) error { return await() }
+	p.shards[0].Owner = owner
+}
+
+// commitAfterEachRecord returns a wait that writes the record, and then commits a change.
+func (p *pair) commitAfterEachRecord(change func(*catalog.Tx)) func() error {
+	return func() error {
+		p.record(0)
+		p.do(0, change)
+		return nil
+	}
+}
+
+func TestAListingOfHoldersShowsNoCommitThatTheRecordLacks(t *testing.T) {
+	p := newPair(t)
+	p.waitForStore(p.commitAfterEachRecord(func(tx *catalog.Tx) { must(registry.Register(tx, "unrecorded", "b")) }))
+	listed := must(p.shards[0].ListHolders(t.Context(), &api.ListHoldersRequest{Host: "unrecorded"})).Holders
+	if len(listed) > 0 {
+		t.Errorf("the listing has %v", listed)
+	}
+}
+
+func TestAListingOfHoldsShowsNoCommitThatTheRecordLacks(t *testing.T) {
+	p := newPair(t)
+	hold := must(p.shards[0].AddForwarded(t.Context(), &api.AddForwardedRequest{Request: p.request("")})).Hold
+	p.waitForStore(p.commitAfterEachRecord(func(tx *catalog.Tx) { tx.Release(must(ids.ParseHold(hold.Id))) }))
+	req := &api.ListShardHoldsRequest{Request: &api.ListHoldsRequest{Holder: p.holder}}
+	listed := must(p.shards[0].ListShardHolds(t.Context(), req)).Holds
+	if len(listed) != 1 {
+		t.Errorf("the listing has %v", listed)
+	}
+}
+
+// listener notes what a shard tells the others on its own.
+type listener struct {
+	api.PeerServiceClient
+	heard int
+}
+
+func (l *listener) RefuseHolder(context.Context, *api.RefuseHolderRequest) (*api.RefuseHolderResponse, error) {
+	l.heard++
+	return &api.RefuseHolderResponse{}, nil
+}
+
+func TestOtherShardsHearOfNoFenceThatTheRecordLacks(t *testing.T) {
+	p := newPair(t)
+	p.do(0, func(tx *catalog.Tx) {
+		registry.LearnShards(tx, 2)
+		must(tx.Fence(must(ids.ParseHolder(p.holder)), ""))
+	})
+	s := p.shards[0]
+	others := &listener{}
+	s.Peers = others
+	tell := func() {
+		for _, c := range s.Tasks(10) {
+			if c.Name == "drive fences" {
+				_, _ = c.Step(t.Context())
+			}
+		}
+	}
+
+	p.waitForStore(func() error { return errNoRecord })
+	tell()
+	if others.heard != 0 {
+		t.Errorf("%d messages were sent with no record", others.heard)
+	}
+	p.waitForStore(p.commitAfterEachRecord(func(*catalog.Tx) {}))
+	others.heard = 0
+	tell()
+	if others.heard != 1 {
+		t.Errorf("%d messages were sent for one fence", others.heard)
+	}
+}
+
+// backUp takes a backup of shard 0 that must be refused, so it has no store.
+func (p *pair) backUp() error {
+	s := backup.Shard{Arbiter: p.shards[0].Arbiter, Owner: p.shards[0].Owner, Epoch: p.t.Context()}
+	id := time.Now().Add(-time.Second).UTC().Format("20060102T150405.000Z")
+	_, err := s.BackUpShard(p.t.Context(), &api.BackUpShardRequest{Backup: id})
+	return err
+}
+
+// A history that has lost the bucket, and does not know yet, would make the newest backup.
+func TestNoBackupIsTakenWithoutTheRecord(t *testing.T) {
+	p := newPair(t)
+	p.waitForStore(func() error { return errNoRecord })
+	if err := p.backUp(); !errors.Is(err, errNoRecord) {
+		t.Errorf("the backup gave %v", err)
+	}
+}
+
+func TestABackupMayBeRepeatedWhileTheShardsSettle(t *testing.T) {
+	p := newPair(t)
+	p.oldDisks()()
+	if err := shard.Explain(p.backUp()); api.ReasonOf(err) != api.Unavailable {
+		t.Errorf("the backup gave %v", err)
+	}
+}
+
+// Each cold start leaves out thousands of holder numbers, and a node that starts must get past them all.
+func TestHolderNumbersThatWereLeftOutTakeFewCalls(t *testing.T) {
+	p := newPair(t)
+	const gap = 1 << 20 // as after a hundred cold starts
+	p.do(0, func(tx *catalog.Tx) { tx.State.LastHolder += gap })
+	numbers := map[string]uint32{"h": must(ids.ParseHolder(p.holder)).Number}
+	for i := range 600 {
+		host := fmt.Sprint("host", i)
+		numbers[host] = must(ids.ParseHolder(p.register(host))).Number
+	}
+	hosts := []string{""}
+	calls := 0
+	for more := true; more; calls++ {
+		page := must(p.shards[0].ListHosts(t.Context(), &api.ListHostsRequest{AfterHolder: uint32(len(hosts) - 1)}))
+		hosts = append(hosts, page.Hosts...)
+		more = page.More
+	}
+	if calls > 30 {
+		t.Errorf("the list took %d calls", calls)
+	}
+	for host, number := range numbers {
+		if hosts[number] != host {
+			t.Errorf("holder %d is listed as %q, and not %q", number, hosts[number], host)
+		}
+	}
+}

@@ -1,0 +1,23 @@
+# Readers starved retention on a slow store
+
+- **Bugs:** new
+- **Status:** fixed
+- **Tests:** `TestReadersDoNotStarveASlowDeletion` in `internal/shard`
+- **Cost:** After attempts that were too slow, a reader of a snapshot that is being deleted waits for up to 4 s, and not 1 s.
+
+## How it showed
+
+`RetentionWhileLeadersDie` once timed out on PostgreSQL, on an overloaded machine. The log said that a deletion was too slow to rely on the snapshots that are kept.
+
+## What caused it
+
+A listing ends the attempts to delete in its namespace, after waiting a second for them. Once answers waited for the ownership record, an attempt took a write to the bucket for each shard that it asked.
+If that came to more than a second, a caller that kept listing ended every attempt. That is the likely cause of the timeout, which four more runs did not show.
+
+## How it was fixed
+
+The readers' patience in a namespace doubles, up to twice, when they have ended an attempt. It returns to a second after an attempt that is in time.
+
+## What is left
+
+Attempts that always take more than 4 s can still be starved. `status` then says that retention is waiting.
