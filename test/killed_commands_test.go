@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/base/testreport"
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/local/localtest"
 	"github.com/tidemark/tidemark/lab/storetap"
@@ -73,7 +74,7 @@ func TestAKilledPushDoesNotKeepAFullBucketFull(t *testing.T) {
 func TestAPowerCutDuringARestoreLeaksNoLayer(t *testing.T) {
 	t.Parallel()
 	if os.Geteuid() != 0 {
-		t.Skip("this test needs root, to pretend other boots and machines")
+		testreport.CannotRun(t, "this test needs root, to pretend other boots and machines")
 	}
 	var stalling, stalled atomic.Bool
 	tap := &storetap.Tap{Download: func(reply http.ResponseWriter, req *http.Request, store http.Handler) {

@@ -8,7 +8,8 @@ import (
 
 // A caller cannot withdraw a request that got no answer. If it then changes the same setting again, the
 // first request may still arrive, and would undo the second. So each setting remembers the time in the token
-// of its last change, and refuses older tokens. That holds for a caller with a wrong clock too.
+// of its last change, and refuses older tokens. That holds for a caller with a wrong clock too, unless its
+// request is as late as its clock is fast (journal/bugs/a-late-setting-from-a-fast-clock-passes-for-fresh.md).
 // The time is forgotten once the horizon refuses those tokens anyway.
 
 // longestLead is for how many milliseconds a change from a fast clock may keep other callers waiting. The SDKs wait longer.

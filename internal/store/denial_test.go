@@ -57,6 +57,7 @@ func TestADenialIsBelievedOnlyOnceItIsConfirmed(t *testing.T) {
 		"a new object that is listed":   {fickle{heads: always}, 0, "unknown", "unknown"},
 		"a new object's bytes":          {fickle{gets: always}, 0, "unknown", "missing"},
 		"an old object that is listed":  {fickle{heads: always}, time.Hour, "missing", "missing"},
+		"an old object's bytes":         {fickle{gets: always}, time.Hour, "missing", "missing"},
 		"an object that is not listed":  {fickle{heads: always, unlisted: true}, 0, "missing", "missing"},
 	} {
 		synctest.Test(t, func(t *testing.T) {

@@ -28,7 +28,7 @@ The audit's rule `nothing else fails` demanded that every move of a name be exec
 ## What is left
 
 Requests from two machines are ordered only as well as their clocks. A late request from a clock that is ahead can undo a correction that another machine made within that lead.
-So can one whose delay is within a second of its own clock's lead, if that is above 4 s. A caller whose clock is more than 5 s slow is refused for that long after another's change.
+So can [one whose delay is within a second of its own clock's lead](a-late-setting-from-a-fast-clock-passes-for-fresh.md), if that is above 4 s. A caller whose clock is more than 5 s slow is refused for that long after another's change.
 A version number would need no clock, but callers of the plain API and older SDKs would send none.
 
 ## Review

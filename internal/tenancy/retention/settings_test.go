@@ -7,6 +7,7 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/shard"
+	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 // A request that was made a millisecond before a confirmed one never undoes it, whatever their caller's clock says.
@@ -114,6 +115,28 @@ func TestASlowNodeExecutesNoLateSetting(t *testing.T) {
 	c.pass(time.Second)
 	c.nodes[0].skew = -6000
 	if err := set(late); api.ReasonOf(shard.Explain(err)) != api.TokenExpired {
+		t.Fatalf("the late request got %v", err)
+	}
+}
+
+// A caller's late request must not undo its own correction, even if it is as late as that caller's clock is fast.
+func TestALateSettingFromAFastClockUndoesNothing(t *testing.T) {
+	bug := knownbug.Open(t, "fast-late-setting")
+	const fastBy = 30_000
+	c := newTestCluster(t, 1)
+	set := func(token string, rule *api.RetentionRule) error {
+		_, err := c.nodes[0].SetRetention(t.Context(), &api.SetRetentionRequest{Token: token, Rule: rule})
+		return err
+	}
+	late := c.token(fastBy)
+	c.pass(10 * time.Second)
+	must(0, set(c.token(fastBy), nil))
+	c.pass(20 * time.Second)
+	err := set(late, &api.RetentionRule{OlderThanMs: 1})
+	if err == nil {
+		bug.Fatalf("the late request has undone its correction")
+	}
+	if api.ReasonOf(shard.Explain(err)) != api.TokenExpired {
 		t.Fatalf("the late request got %v", err)
 	}
 }
