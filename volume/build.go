@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
@@ -69,10 +70,11 @@ func (v *Volume) uploadOn(ctx context.Context, p parent, view *overlay.View) (*c
 			if err != nil {
 				return nil, err
 			}
-			if below == nil && object.IndexCost > layer.DefaultIndexBudget {
+			budget := cmp.Or(v.m.options.indexBudget, layer.DefaultIndexBudget)
+			if below == nil && object.IndexCost > budget {
 				return nil, fmt.Errorf("its only layer: %w", layer.ErrIndexTooLarge)
 			}
-			if below != nil && below.IndexCost(below.Depth())+object.IndexCost > layer.DefaultIndexBudget {
+			if below != nil && below.IndexCost(below.Depth())+object.IndexCost > budget {
 				return nil, errNoRoomForIndex
 			}
 			if err := v.checkGrowth(below, object); err != nil {

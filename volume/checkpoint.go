@@ -48,6 +48,15 @@ func (v *Volume) Freeze() (*Checkpoint, error) {
 	return c, nil
 }
 
+// UseReserve lets the volume's changes go beyond their budget until done is called. It is for what
+// must be written before Freeze, such as a VM's state; see overlay.Overlay.UseReserve.
+func (v *Volume) UseReserve() (done func()) {
+	if v.broken != nil {
+		return func() {}
+	}
+	return v.overlay.UseReserve()
+}
+
 // Volume returns the volume of which this is a checkpoint.
 func (c *Checkpoint) Volume() *Volume { return c.v }
 

@@ -32,3 +32,9 @@ func (v *Volume) ForgetWriter() error {
 
 // WitnessPath returns where the Manager's witness is.
 func (m *Manager) WitnessPath() string { return m.disk.witness.Path() }
+
+// WithIndexBudget sets how large a checkpoint may make the indexes of a chain.
+func WithIndexBudget(o Options, bytes int64) Options {
+	o.indexBudget = bytes
+	return o
+}

@@ -46,3 +46,35 @@ func TestAGrowingIndexStopsOnlyItsOwnCheckpoints(t *testing.T) {
 		t.Errorf("with more memory, the checkpoint has %d of %d files", len(fork.Files()), files)
 	}
 }
+
+// No checkpoint is confirmed whose indexes a reader would refuse, and a refused one loses nothing.
+func TestACheckpointKeepsToTheReadersIndexBudget(t *testing.T) {
+	t.Parallel()
+	const files = 20 // each counts as 4 KiB
+	h := newHost(t, startRepository(t, 1, 1))
+	h.options = volume.WithIndexBudget(h.options, 64<<10)
+	h.restart()
+	first := create(t, h, "first", nil)
+	later := create(t, h, "later", map[string]int64{"disk": layer.BlockSize})
+	publish(t, h, later)
+	for _, v := range []*volume.Volume{first, later} {
+		for i := range files {
+			_, err := v.CreateFile(fmt.Sprint(i))
+			must(t, err)
+		}
+		checkpoint, err := v.Freeze()
+		must(t, err)
+		_, err = checkpoint.Publish(h.ctx(), volume.PublishOptions{})
+		if !errors.Is(err, layer.ErrIndexTooLarge) {
+			t.Fatalf("%s: got the error %v", v.Name(), err)
+		}
+	}
+
+	h.options = volume.WithIndexBudget(h.options, layer.DefaultIndexBudget)
+	h.restart()
+	fork, err := h.Open(h.ctx(), "fork", publish(t, h, h.Volume("first")).Id, volume.OpenOptions{})
+	must(t, err)
+	if len(fork.Files()) != files {
+		t.Errorf("the next checkpoint has %d of %d files", len(fork.Files()), files)
+	}
+}

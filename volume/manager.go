@@ -78,6 +78,7 @@ type Options struct {
 	fault       overlay.Fault
 	checkEvery  time.Duration
 	witnessBase string
+	indexBudget int64
 }
 
 // A Manager has the volumes of one host. It is safe for concurrent use.

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -207,4 +208,51 @@ func TestScatteredHolesKeepTheAgentWithinItsMemory(t *testing.T) {
 	w.writeAt(h.Path("other", "disk"), make([]byte, mib), noise(page), 0)
 	h.checkpoint("vm")
 	w.check(punch(at))
+}
+
+// A checkpoint is what frees a volume's budget, so the budget must not refuse what a checkpoint has to write.
+func TestAVolumeThatHasSpentItsBudgetCanBeCheckpointed(t *testing.T) {
+	const size = 1 << 40
+	for _, kind := range []string{"mapping", "synced mapping", "no VM", "Firecracker"} {
+		t.Run(kind, func(t *testing.T) {
+			w := newWorld(t, 1)
+			h := w.startHost("--max-memory", "256MiB")
+			content := files{"memory": noise(mib), "disk": noise(mib)}
+			if kind == "no VM" {
+				content["state"] = noise(page)
+			}
+			h.open("vm", w.push(content))
+			sparse, err := os.Create(h.Path("vm", "sparse"))
+			w.check(err)
+			defer sparse.Close()
+			w.check(sparse.Truncate(size))
+			for at := int64(0); at < size && err == nil; at += 64 * mib {
+				err = unix.Fallocate(int(sparse.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, at, page)
+			}
+			w.wantError("punching holes all over", err, unix.ENOSPC)
+
+			var snapshot string
+			switch kind {
+			case "mapping", "synced mapping":
+				content["disk"] = noise(mib)
+				pages := w.mapShared(h.Path("vm", "disk"))
+				copy(pages, content["disk"])
+				if kind == "synced mapping" {
+					w.check(unix.Msync(pages, unix.MS_SYNC))
+				}
+				snapshot = h.volume("checkpoint", "vm", "--as-is")
+			case "no VM":
+				snapshot = h.volume("checkpoint", "vm", "--no-vm")
+			case "Firecracker":
+				f := w.startFirecracker(filepath.Dir(h.State), content["memory"])
+				w.mapMemory(h.Path("vm", "memory"))
+				f.run(1, 2)
+				snapshot = h.volume("checkpoint", "vm", "--firecracker", f.socket)
+				content["memory"] = f.memory
+			}
+			h.open("fork", snapshot)
+			w.wantFile(h.Path("fork", "disk"), content["disk"])
+			w.wantFile(h.Path("fork", "memory"), content["memory"])
+		})
+	}
 }

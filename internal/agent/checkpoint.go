@@ -88,6 +88,8 @@ func (a *agent) capture(ctx context.Context, v *volume.Volume, req *api.Checkpoi
 		return captured{}, err
 	}
 	defer unlock()
+	done := v.UseReserve()
+	defer done()
 	switch req.Vmm.(type) {
 	case *api.CheckpointVolumeRequest_Firecracker:
 		return a.captureFirecracker(ctx, v, req.GetFirecracker(), req.Last)

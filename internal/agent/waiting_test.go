@@ -2,12 +2,17 @@ package agent_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/tidemark/tidemark/api"
 )
 
 // While the store is away, what the host has is served, however many of other guests' requests wait.
@@ -78,4 +83,68 @@ func TestALargeRequestThatWaitsCanBeKilled(t *testing.T) {
 	for i := range readers {
 		readers[len(readers)-1-i].kill()
 	}
+}
+
+// beginWaitingWrite starts a large write that needs a block from the store. It returns once the server
+// has put the write into a file.
+func (h host) beginWaitingWrite(path string, model []byte) *pending {
+	const offset = 512
+	w := h.w
+	file, err := os.OpenFile(path, os.O_WRONLY|unix.O_DIRECT, 0)
+	w.check(err)
+	data := noise(64 << 10)
+	copy(model[offset:], data)
+	write := w.begin("a large write", func() ([]byte, error) {
+		_, err := file.WriteAt(data, offset)
+		return nil, errors.Join(err, file.Close())
+	})
+	descriptors := fmt.Sprintf("/proc/%d/fd/*", h.Status().ServerPid)
+	w.eventually("the write is in a file", func() bool {
+		links, _ := filepath.Glob(descriptors) // the pattern is valid
+		for _, link := range links {
+			target, _ := os.Readlink(link) // it may have been closed
+			if strings.HasPrefix(filepath.Base(target), "writes-") {
+				spilled, _ := os.ReadFile(link)
+				return bytes.Contains(spilled, data)
+			}
+		}
+		return false
+	})
+	return write
+}
+
+// A write that has run out of patience has not failed, so it does not spoil a capture.
+func TestAWriteThatWaitsIsNoFailure(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.startHost()
+	content := files{"memory": noise(mib), "disk": noise(mib)}
+	h.openUnread("vm", w.push(content))
+	f := w.startFirecracker(filepath.Dir(h.State), content["memory"])
+	w.mapMemory(h.Path("vm", "memory"))
+	f.run(1, 2)
+	saving := make(chan struct{})
+	written := make(chan struct{})
+	defer close(written)
+	f.change(func() {
+		f.duringCreate = func() {
+			close(saving)
+			<-written
+		}
+	})
+	checkpoint := w.begin("the checkpoint", func() ([]byte, error) {
+		vmm := &api.CheckpointVolumeRequest_Firecracker{Firecracker: &api.Firecracker{Socket: f.socket}}
+		_, err := h.CheckpointVolume(w.ctx, &api.CheckpointVolumeRequest{Name: "vm", Vmm: vmm})
+		return nil, err
+	})
+	select {
+	case <-saving:
+	case <-w.ctx.Done():
+		t.Fatalf("Firecracker was not asked for a snapshot: %v", checkpoint.await())
+	}
+	write := h.beginWaitingWrite(h.Path("vm", "disk"), content["disk"])
+	w.refusing.Store(false)
+	w.check(write.await())
+	written <- struct{}{}
+	w.check(checkpoint.await())
+	w.wantFile(h.Path("vm", "disk"), content["disk"])
 }

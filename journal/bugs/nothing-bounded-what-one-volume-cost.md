@@ -20,3 +20,7 @@ Each overlay has a budget for its maps and its changed files (`volume/overlay/bu
 ## What is left
 
 The budget is for each volume, so that none is refused because of another. Eight hostile volumes together can still reach the agent's limit on memory, and four its limit on descriptors if that is far below what the systemd unit sets. Volumes have no quota on the state directory's disk.
+
+## Review
+
+A second engineer took each kind of checkpoint but QEMU's at the bound. They failed, and one lost the pages of a mapping; see [the fix](a-spent-budget-refused-the-checkpoint.md).

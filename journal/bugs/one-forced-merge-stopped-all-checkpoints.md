@@ -20,3 +20,7 @@ A merge of more than 1 GiB always takes its memory from the merges' pool. Work t
 ## What is left
 
 Each pool serves its callers in order, so a large checkpoint still delays other checkpoints, and a long merge other merges.
+
+## Review
+
+A second engineer read where the limit of 5 s applies. It does not reach guests' reads, does not start in an outage, and marks nothing as damaged. No new test was run.

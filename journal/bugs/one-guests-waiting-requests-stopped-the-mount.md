@@ -20,3 +20,7 @@ A large transfer first runs in one of 64 quick slots, and leaves it after waitin
 ## What is left
 
 If the state directory's disk is full, a write that waits keeps its buffer, as before. Transfers of up to 32 KiB have no budget but the kernel's limit on requests.
+
+## Review
+
+A second engineer read the retries for lost, torn and repeated writes, and for writes to a file that was replaced meanwhile, and found none. `TestAWriteThatWaitsIsNoFailure` shows that a parked write spoils no capture, and `TestASpilledWriteIsNeverReadWrong` that damage to one is noticed. The exit of the server that follows such damage was only read.

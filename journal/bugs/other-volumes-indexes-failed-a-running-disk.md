@@ -20,3 +20,7 @@ The pool counts a chain that is in use, and never refuses it. It refuses only wh
 ## What is left
 
 The agent does not know tenants, so one who fills the pool keeps others from opening large snapshots on that host. Each further volume may add its 64th. While the store is away and the cache lacks an adopted chain's indexes, those are not counted.
+
+## Review
+
+A second engineer read the paths on which a chain is opened, and found none on which the pool refuses a running volume a read. `TestACheckpointKeepsToTheReadersIndexBudget` now covers the refusal of a first or a later layer that no reader could open.

@@ -23,6 +23,7 @@ type budget struct {
 	maxMapBytes, maxDeltas int64
 	mapBytes, deltas       atomic.Int64
 	sumsBytes              atomic.Int64 // on the tmpfs; see sums.checkRoom
+	reserveUsers           atomic.Int64
 }
 
 func newBudget(mapBytes int64) *budget {
@@ -34,6 +35,21 @@ func newBudget(mapBytes int64) *budget {
 	return b
 }
 
+// UseReserve raises the bounds on maps and on changed files by half, until done is called. It is for
+// the changes without which no checkpoint could be made, since only a checkpoint frees the budget.
+func (o *Overlay) UseReserve() (done func()) {
+	o.dir.budget.reserveUsers.Add(1)
+	return func() { o.dir.budget.reserveUsers.Add(-1) }
+}
+
+// withReserve returns what a bound is at this moment.
+func (b *budget) withReserve(bound int64) int64 {
+	if b.reserveUsers.Load() > 0 {
+		return bound + bound/2
+	}
+	return bound
+}
+
 // count adds a delta to the budget with a sign of 1, and takes it off with -1.
 func (b *budget) count(d *delta, sign int64) {
 	b.deltas.Add(sign)
@@ -43,7 +59,7 @@ func (b *budget) count(d *delta, sign int64) {
 // checkDelta returns an error if there is no room for another delta. A removal gets more, because
 // it can be the way out of a checkpoint that fails.
 func (b *budget) checkDelta(removes bool) error {
-	limit := b.maxDeltas
+	limit := b.withReserve(b.maxDeltas)
 	if removes {
 		limit += limit / 4
 	}
@@ -55,7 +71,7 @@ func (b *budget) checkDelta(removes bool) error {
 
 // checkMap returns an error if the block maps may not grow by so many bytes.
 func (b *budget) checkMap(growth int64) error {
-	if growth > 0 && b.mapBytes.Load()+growth > b.maxMapBytes {
+	if growth > 0 && b.mapBytes.Load()+growth > b.withReserve(b.maxMapBytes) {
 		return fmt.Errorf("%w: the volume's changes are so scattered that their maps take %d MiB; take a checkpoint", syscall.ENOSPC, b.maxMapBytes>>20)
 	}
 	return nil

@@ -92,3 +92,33 @@ func TestManyFilesDoNotFillTheTmpfs(t *testing.T) {
 	}
 	must(t, os.WriteFile(filepath.Join(base, "other"), make([]byte, room*3/4), 0o600))
 }
+
+func TestTheReserveIsBoundedAndEnds(t *testing.T) {
+	const pages = 16
+	w := newWitnessed(t, 0, witness.DefaultBase())
+	w.options.MapBytes = pages * costOfPage(&page{1})
+	w.Close()
+	must(t, w.open())
+	must(t, w.Create("sparse"))
+	var touched int64
+	touch := func() error {
+		err := w.WriteAt(t.Context(), "sparse", []byte{1}, touched*bytesPerPage)
+		if err == nil {
+			touched++
+		}
+		return err
+	}
+	for range pages {
+		must(t, touch())
+	}
+	done := w.UseReserve()
+	must(t, touch())
+	done()
+	wantNoSpace(t, "a write after the reserve has ended", touch())
+	done = w.UseReserve()
+	defer done()
+	for touched < pages+pages/2 {
+		must(t, touch())
+	}
+	wantNoSpace(t, "a write beyond the reserve", touch())
+}

@@ -116,6 +116,11 @@ func (fs *FS) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, f
 	ctx := newCallerContext(&in.InHeader)
 	defer ctx.finish()
 	isWriteback := in.WriteFlags&fuse.WRITE_CACHE != 0 // these are pages of a shared mapping
+	if isWriteback {
+		// The kernel does not try again, so a refusal would lose the pages, and every later checkpoint.
+		done := f.directory.volume.UseReserve()
+		defer done()
+	}
 	f.changes.Add(1)
 	n, err := fs.writeAt(ctx, f, data, int64(in.Offset))
 	if ctx.wouldWait(err) {
