@@ -121,8 +121,10 @@ func (x *AddForwardedRequest) GetNamespace() string {
 // a creation time: that of the latest snapshot of that layer, or of its nearest ancestor that has
 // had a snapshot.
 type LookUpAgeRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// With a layer's ID, `began_unix_ms` of the reply says since when this holder has held it, or is 0 if it does not.
+	HolderNumber  uint32 `protobuf:"varint,2,opt,name=holder_number,json=holderNumber,proto3" json:"holder_number,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -162,6 +164,13 @@ func (x *LookUpAgeRequest) GetId() string {
 		return x.Id
 	}
 	return ""
+}
+
+func (x *LookUpAgeRequest) GetHolderNumber() uint32 {
+	if x != nil {
+		return x.HolderNumber
+	}
+	return 0
 }
 
 // Asks about a snapshot that is to replace another. It is refused unless that snapshot can be restored.
@@ -3922,9 +3931,10 @@ const file_peer_proto_rawDesc = "" +
 	"\x05terms\x18\x14 \x01(\v2\x12.tidemark.v1.TermsR\x05terms\x12\x18\n" +
 	"\arefusal\x18\x15 \x01(\tR\arefusal\x12'\n" +
 	"\x0frefusal_message\x18\x16 \x01(\tR\x0erefusalMessage\x12\x1c\n" +
-	"\tnamespace\x18\x17 \x01(\tR\tnamespace\"\"\n" +
+	"\tnamespace\x18\x17 \x01(\tR\tnamespace\"G\n" +
 	"\x10LookUpAgeRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\".\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12#\n" +
+	"\rholder_number\x18\x02 \x01(\rR\fholderNumber\".\n" +
 	"\x10CheckCopyRequest\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\tR\bsnapshot\"=\n" +
 	"\x11LookUpHoldRequest\x12\x12\n" +

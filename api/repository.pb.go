@@ -570,12 +570,14 @@ type Snapshot struct {
 	LatestCreatedUnixMs int64 `protobuf:"varint,41,opt,name=latest_created_unix_ms,json=latestCreatedUnixMs,proto3" json:"latest_created_unix_ms,omitempty"`
 	// The earliest time at which its writer may have begun; see PublishRequest. To resume a sandbox, take the
 	// last snapshot of the writer that began last. It is 0 if an earlier version of Tidemark published it.
-	BeganUnixMs   int64  `protobuf:"varint,42,opt,name=began_unix_ms,json=beganUnixMs,proto3" json:"began_unix_ms,omitempty"`
-	Writer        string `protobuf:"bytes,43,opt,name=writer,proto3" json:"writer,omitempty"` // the same in all snapshots of one writer; empty if the request named none
-	Step          int64  `protobuf:"varint,44,opt,name=step,proto3" json:"step,omitempty"`    // as in PublishRequest
-	PublishedBy   *Actor `protobuf:"bytes,20,opt,name=published_by,json=publishedBy,proto3" json:"published_by,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	BeganUnixMs int64  `protobuf:"varint,42,opt,name=began_unix_ms,json=beganUnixMs,proto3" json:"began_unix_ms,omitempty"`
+	Writer      string `protobuf:"bytes,43,opt,name=writer,proto3" json:"writer,omitempty"` // the same in all snapshots of one writer; empty if the request gave only a beginning
+	Step        int64  `protobuf:"varint,44,opt,name=step,proto3" json:"step,omitempty"`    // as in PublishRequest
+	// Set only if the request said nothing about its writer: the earliest time at which its upload may have begun.
+	UploadBeganUnixMs int64  `protobuf:"varint,45,opt,name=upload_began_unix_ms,json=uploadBeganUnixMs,proto3" json:"upload_began_unix_ms,omitempty"`
+	PublishedBy       *Actor `protobuf:"bytes,20,opt,name=published_by,json=publishedBy,proto3" json:"published_by,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Snapshot) Reset() {
@@ -702,6 +704,13 @@ func (x *Snapshot) GetWriter() string {
 func (x *Snapshot) GetStep() int64 {
 	if x != nil {
 		return x.Step
+	}
+	return 0
+}
+
+func (x *Snapshot) GetUploadBeganUnixMs() int64 {
+	if x != nil {
+		return x.UploadBeganUnixMs
 	}
 	return 0
 }
@@ -2595,7 +2604,8 @@ type PublishRequest struct {
 	// When the snapshot's writer began, by the clock that made the token. A writer is one push, or a volume from its
 	// opening to its closing. Take the time before you choose the parent or read any data. Retention counts the snapshot as
 	// newer only than those that were published before then, and than its own writer's earlier steps.
-	// The default is the time in the token of the holder's hold on `head`.
+	// The default is the time since which the holder has held `head`, its parent or the layer in `follows`, or what it made
+	// those from. Without `writer`, the holder's snapshots that so get the same time have one writer, and each AddLayers is a step.
 	// This and the next three are not compared when the token is retried, and a copy has those of its original.
 	BeganUnixMs int64  `protobuf:"varint,42,opt,name=began_unix_ms,json=beganUnixMs,proto3" json:"began_unix_ms,omitempty"`
 	Writer      string `protobuf:"bytes,43,opt,name=writer,proto3" json:"writer,omitempty"` // a name for a writer that publishes more than once; it must be unique among the holder's
@@ -3820,7 +3830,7 @@ const file_repository_proto_rawDesc = "" +
 	"\x05layer\x18\x03 \x01(\tR\x05layer\x12\x14\n" +
 	"\x05token\x18\x04 \x01(\tR\x05token\x12\x1a\n" +
 	"\breleased\x18\x05 \x01(\bR\breleased\x12(\n" +
-	"\x05terms\x18\x14 \x01(\v2\x12.tidemark.v1.TermsR\x05terms\"\xac\x04\n" +
+	"\x05terms\x18\x14 \x01(\v2\x12.tidemark.v1.TermsR\x05terms\"\xdd\x04\n" +
 	"\bSnapshot\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\tR\x04head\x12\x1c\n" +
@@ -3835,7 +3845,8 @@ const file_repository_proto_rawDesc = "" +
 	"\x16latest_created_unix_ms\x18) \x01(\x03R\x13latestCreatedUnixMs\x12\"\n" +
 	"\rbegan_unix_ms\x18* \x01(\x03R\vbeganUnixMs\x12\x16\n" +
 	"\x06writer\x18+ \x01(\tR\x06writer\x12\x12\n" +
-	"\x04step\x18, \x01(\x03R\x04step\x125\n" +
+	"\x04step\x18, \x01(\x03R\x04step\x12/\n" +
+	"\x14upload_began_unix_ms\x18- \x01(\x03R\x11uploadBeganUnixMs\x125\n" +
 	"\fpublished_by\x18\x14 \x01(\v2\x12.tidemark.v1.ActorR\vpublishedBy\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +

@@ -77,6 +77,7 @@ func (tx *Tx) putHold(req Request, layer ids.Layer, snapshot uint64) schema.Toke
 	h := &schema.Hold{ID: id, Layer: layer, Token: req.Token, Terms: req.Terms, Key: req.Key.Wrapped, Snapshot: snapshot}
 	h.Home = req.Holder.Home
 	h.HasHome = id.Holder != schema.LinkHolder
+	h.Lead = policy.ClockLead(&tx.Tx, req.Token)
 	tx.PutRow(schema.HoldKey(id), h)
 	tx.markHeld(h)
 	tx.State.Counts.Holds++

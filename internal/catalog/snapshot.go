@@ -15,8 +15,9 @@ type Publish struct {
 	Namespace string
 	Labels    []schema.Label
 	TTL       int64 // in milliseconds; 0 if it does not expire
-	// Origin is what the caller claims.
-	Origin schema.Origin
+	// Origin is what the caller claims, and Holdings are what its holds show.
+	Origin   schema.Origin
+	Holdings policy.Holdings
 	// Confined says that the caller has no authority outside this namespace.
 	Confined bool
 
@@ -44,7 +45,7 @@ func (tx *Tx) Publish(req Publish, verdicts Verdicts) (schema.Snapshot, error) {
 		}
 		publication := policy.Publication{
 			Token: req.Token, Key: req.Key, Namespace: req.Namespace, Confined: req.Confined,
-			TTL: req.TTL, After: req.After, Origin: req.Origin, CopyOf: req.CopyOf,
+			TTL: req.TTL, After: req.After, Origin: req.Origin, Holdings: req.Holdings, CopyOf: req.CopyOf,
 		}
 		if err := policy.AdmitSnapshot(&tx.Tx, &s, publication); err != nil {
 			return schema.TokenRecord{}, err

@@ -3,8 +3,6 @@ package shard
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
-	"encoding/binary"
 	"maps"
 	"strconv"
 	"time"
@@ -23,7 +21,11 @@ const lookUpTimeout = 2 * time.Second
 func (s *Shard) LookUpAge(ctx context.Context, req *api.LookUpAgeRequest) (*api.Snapshot, error) {
 	if layer, err := ids.ParseLayer(req.Id); err == nil {
 		return look(ctx, s, func(view catalog.Committed) (*api.Snapshot, error) {
-			return &api.Snapshot{CreatedUnixMs: policy.LastPublished(view.View, layer)}, nil
+			age := &api.Snapshot{CreatedUnixMs: policy.LastPublished(view.View, layer)}
+			if req.HolderNumber != 0 {
+				age.BeganUnixMs = policy.HeldSince(view.View, req.HolderNumber, layer)
+			}
+			return age, nil
 		})
 	}
 	f := newForm("age")
@@ -40,10 +42,10 @@ func (s *Shard) LookUpAge(ctx context.Context, req *api.LookUpAgeRequest) (*api.
 	})
 }
 
-func (s *Shard) askForAge(ctx context.Context, id string) (*api.Snapshot, error) {
+func (s *Shard) askForAge(ctx context.Context, req *api.LookUpAgeRequest) (*api.Snapshot, error) {
 	ctx, cancel := context.WithTimeout(ctx, lookUpTimeout)
 	defer cancel()
-	return s.Peers.LookUpAge(ctx, &api.LookUpAgeRequest{Id: id})
+	return s.Peers.LookUpAge(ctx, req)
 }
 
 // parseFollows checks the ID of a snapshot or a layer.
@@ -61,7 +63,7 @@ func (s *Shard) timeToFollow(ctx context.Context, follows string) int64 {
 	if follows == "" {
 		return 0
 	}
-	earlier, _ := s.askForAge(ctx, follows)
+	earlier, _ := s.askForAge(ctx, &api.LookUpAgeRequest{Id: follows})
 	return earlier.GetCreatedUnixMs()
 }
 
@@ -72,7 +74,7 @@ func (s *Shard) original(ctx context.Context, copyOf, namespace string, labels m
 	if copyOf == "" {
 		return nil, nil
 	}
-	found, err := s.askForAge(ctx, copyOf)
+	found, err := s.askForAge(ctx, &api.LookUpAgeRequest{Id: copyOf})
 	switch {
 	case api.ReasonOf(err) == api.NotFound:
 		return &policy.Original{Refusal: schema.UnknownSnapshot}, nil
@@ -86,7 +88,7 @@ func (s *Shard) original(ctx context.Context, copyOf, namespace string, labels m
 	writer, _ := strconv.ParseUint(found.Writer, 16, 64) // it is 0 for none
 	return &policy.Original{
 		Created: found.CreatedUnixMs, Expires: found.ExpiresUnixMs, LatestCreated: found.LatestCreatedUnixMs,
-		Origin: schema.Origin{Began: found.BeganUnixMs, Writer: writer, Step: found.Step},
+		Origin: schema.Origin{Began: found.BeganUnixMs, Writer: writer, Step: found.Step, Uploaded: found.UploadBeganUnixMs},
 	}, nil
 }
 
@@ -101,9 +103,7 @@ func (f *form) origin(req *api.PublishRequest) schema.Origin {
 	}
 	origin := schema.Origin{Began: req.BeganUnixMs, Step: req.Step}
 	if req.Writer != "" {
-		// Two hosts may choose the same name for their writers.
-		sum := sha256.Sum256([]byte(cmp.Or(req.FirstHolder, req.Holder) + " " + req.Writer))
-		origin.Writer = binary.BigEndian.Uint64(sum[:])
+		origin.Writer = policy.WriterID(cmp.Or(req.FirstHolder, req.Holder), req.Writer)
 	}
 	return origin
 }
@@ -115,13 +115,38 @@ func formatWriter(writer uint64) string {
 	return strconv.FormatUint(writer, 16)
 }
 
-// dateWriter fills in when a writer began, for a caller that has not said so. The publish's own token
-// would not do, since that is made after an upload that may have stalled.
-func (s *Shard) dateWriter(publish *catalog.Publish) error {
+// lookUpHoldings finds out what a publisher's holds say about its writer. See policy/origin.go.
+func (s *Shard) lookUpHoldings(ctx context.Context, publish *catalog.Publish, follows string) (policy.Holdings, error) {
 	view := s.Arbiter.Committed()
-	if publish.Origin.Began == 0 {
-		publish.Origin.Began = policy.HeldSince(view.View, publish.Holder, publish.Head)
-	}
 	_ = policy.LastPublished(view.View, publish.Head) // prefetch the chain, so that the arbiter does not wait for it
-	return view.Err()
+	held := policy.Holdings{Holder: publish.Holder}
+	held.Head, _ = policy.OldestHold(view.View, publish.Holder.Number, publish.Head)
+	if publish.Origin.Began != 0 {
+		return held, view.Err()
+	}
+	head, _ := view.LayerOrLink(publish.Head.Serial)
+	followed, _ := ids.ParseLayer(follows) // it is zero for a snapshot's ID
+	for _, layer := range []ids.Layer{publish.Head, head.Parent, followed} {
+		since := s.heldSince(ctx, view, publish.Holder, layer)
+		if since != 0 && (held.Since == 0 || since < held.Since) {
+			held.Since = since
+		}
+	}
+	return held, view.Err()
+}
+
+// heldSince is policy.HeldSince for a layer of any shard, or for none. A checkpoint does not fail
+// if that shard is down. Its writer then displaces nothing that another has published.
+func (s *Shard) heldSince(ctx context.Context, view catalog.Committed, holder ids.Holder, layer ids.Layer) int64 {
+	if layer.Serial == 0 {
+		return 0
+	}
+	if layer.Shard == s.ID {
+		return policy.HeldSince(view.View, holder.Number, layer)
+	}
+	age, err := s.askForAge(ctx, &api.LookUpAgeRequest{Id: layer.String(), HolderNumber: holder.Number})
+	if err != nil {
+		return policy.LongAgo
+	}
+	return age.BeganUnixMs
 }

@@ -75,7 +75,7 @@ func (l lookUps) LookUpHold(ctx context.Context, req *api.LookUpHoldRequest) (*a
 func (l lookUps) LookUpAge(ctx context.Context, req *api.LookUpAgeRequest) (*api.Snapshot, error) {
 	id, err := ids.ParseSnapshot(req.Id)
 	if err != nil || id.Shard != l.ID {
-		return l.askForAge(ctx, req.Id)
+		return l.askForAge(ctx, req)
 	}
 	view := l.Arbiter.Committed()
 	snapshot, err := view.Snapshot(id)

@@ -115,6 +115,7 @@ func snapshotReply(s schema.Snapshot) *api.Snapshot {
 	reply.BeganUnixMs = s.Origin.Began
 	reply.Writer = formatWriter(s.Origin.Writer)
 	reply.Step = s.Origin.Step
+	reply.UploadBeganUnixMs = s.Origin.Uploaded
 	reply.PublishedBy = stored[api.Actor](s.PublishedBy)
 	if len(s.Labels) > 0 {
 		reply.Labels = make(map[string]string, len(s.Labels))

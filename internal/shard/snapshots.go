@@ -73,7 +73,8 @@ func (s *Shard) completePublish(ctx context.Context, publish *catalog.Publish, c
 	if f.err != nil {
 		return f.err
 	}
-	if err := s.dateWriter(publish); err != nil {
+	publish.Holdings, err = s.lookUpHoldings(ctx, publish, permit.Follows)
+	if err != nil {
 		return err
 	}
 	publish.CopyOf, err = s.original(ctx, copyOf, publish.Namespace, permit.Labels)

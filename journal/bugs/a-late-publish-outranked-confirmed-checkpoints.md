@@ -19,7 +19,7 @@ Retention put all snapshots into one order, by the time at which their publishes
 A snapshot records its writer, its step, and the earliest time at which the writer may have begun. It counts only against snapshots that were certainly published before
 then, and against its own writer's earlier steps (`internal/tenancy/retention/order.go`). Rules and `prune` share that code.
 
-- A caller that sends no beginning gets the time of its hold on the head, which is that of its `AddLayers`.
+- A caller that sends no beginning gets one from its holds.
 - The latest time of a publish is never before its token's, so a slow node cannot make a snapshot look old enough to delete.
 - A fork that inherits a label without giving it claims no beginning, and so displaces only its own checkpoints.
 - A volume that gets a new holder stays the same writer, by naming its first holder.
@@ -30,7 +30,7 @@ then, and against its own writer's earlier steps (`internal/tenancy/retention/or
 ## What is left
 
 - A stale host that opens the sandbox again, or starts another push, looks like a rollback.
-- [An agent of the previous version, and a late publish from a fast clock](two-kinds-of-stale-host-still-displace-their-successor.md), can still displace newer data.
+- [An agent of the previous version, and a late publish from a fast clock](two-kinds-of-stale-host-displaced-their-successor.md), needed fixes of their own.
 - A node that has not been upgraded yet still goes by the dates alone. The previous version's `prune --keep-last` is refused by one that has.
 - Forks that borrow a label never displace each other.
 

@@ -1,8 +1,6 @@
 package policy
 
 import (
-	"cmp"
-
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/catalog/tenants"
 	"github.com/tidemark/tidemark/internal/ids"
@@ -13,7 +11,7 @@ import (
 // decides, raised to come strictly after the snapshots that it follows. A copy
 // keeps the time of its original. That is only the best guess, so retention goes by two bounds
 // instead: the snapshot's writer began no earlier than Origin.Began, and it was published no later
-// than LatestCreated. See journal/snapshot-ages.md.
+// than LatestCreated. See origin.go, and journal/snapshot-ages.md.
 
 // clockTolerance is how far apart, in milliseconds, two clocks may be and still agree.
 const clockTolerance = 1000
@@ -72,21 +70,6 @@ func LastPublished(v *schema.View, id ids.Layer) int64 {
 		serial = l.ParentRow
 	}
 	return last
-}
-
-// HeldSince returns the time in the token of a holder's oldest hold on a layer, or 0 if it finds
-// none. For a new layer, that is when its upload began.
-func HeldSince(v *schema.View, holder ids.Holder, layer ids.Layer) int64 {
-	const mostHolds = 16 // a new layer has one, and a template may have thousands
-	holds := schema.Table(schema.TableHeld).Serial(layer.Serial)
-	for _, key := range v.Keys(holds, holds.End(), mostHolds) {
-		hold := schema.Hold{ID: ids.Hold{Shard: v.Shard, Holder: holder.Number, Serial: key.LastSerial()}}
-		found := v.Get(schema.HoldKey(hold.ID), &hold)
-		if found {
-			return hold.Token.UnixMilli()
-		}
-	}
-	return 0
 }
 
 // NotePublished makes later snapshots of a layer, or of what is stacked on a
@@ -161,16 +144,5 @@ func setLifetime(tx *schema.Tx, s *schema.Snapshot, req Publication) {
 	if latest := max(latestPresent(tx, req.Token), req.Token.UnixMilli()); latest > s.Created {
 		s.LatestCreated = latest
 	}
-	s.Origin = req.Origin
-	s.Origin.Began = earliestBeginning(tx, req.Token, req.Origin.Began)
-}
-
-// earliestBeginning returns a time that is not after a writer's beginning, given what its caller
-// claims, which is 0 for nothing. The result is never 0.
-func earliestBeginning(tx *schema.Tx, token ids.Token, claimed int64) int64 {
-	sent := token.UnixMilli()
-	began := min(cmp.Or(claimed, sent), sent)
-	// A token from the future shows that the caller's clock is fast by at least that much.
-	fastBy := max(sent-present(tx, token), 0)
-	return max(began-fastBy, 1)
+	s.Origin = originOf(tx, req)
 }

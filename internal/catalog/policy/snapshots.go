@@ -15,6 +15,7 @@ type Publication struct {
 	TTL       int64
 	After     int64
 	Origin    schema.Origin
+	Holdings  Holdings
 	CopyOf    *Original
 }
 

@@ -172,6 +172,8 @@ type Origin struct {
 	Began  int64  // Unix milliseconds
 	Writer uint64 // 0 for a writer that publishes only once
 	Step   int64
+	// Uploaded is when its upload began. It is set only if the caller said nothing about its writer, and so gave no Step.
+	Uploaded int64
 }
 
 // A Snapshot is a published head, or its tombstone.
@@ -214,6 +216,7 @@ func (s *Snapshot) fields(c *codec) {
 		number(c, &s.Origin.Began)
 		number(c, &s.Origin.Writer)
 		number(c, &s.Origin.Step)
+		number(c, &s.Origin.Uploaded)
 	}
 	if hasKey {
 		c.text(&s.Key)
@@ -263,6 +266,10 @@ type Hold struct {
 	// Home completes the holder's ID, in case shard 0 forgets it. Links' holds and those of format 8 have none.
 	Home    ids.Shard
 	HasHome bool
+
+	// Lead is how many milliseconds Token was ahead of the present. Since is set once the holder has published
+	// the layer without saying when its writer began, and is what was assumed. Both need HasHome. See policy/origin.go.
+	Lead, Since int64
 }
 
 // HolderID returns the ID of the hold's holder, if the hold knows it.
@@ -284,6 +291,10 @@ func (h *Hold) fields(c *codec) {
 	h.HasHome = c.optional(h.HasHome)
 	if h.HasHome {
 		number(c, &h.Home)
+	}
+	if c.optional(h.HasHome && (h.Lead != 0 || h.Since != 0)) {
+		number(c, &h.Lead)
+		number(c, &h.Since)
 	}
 }
 

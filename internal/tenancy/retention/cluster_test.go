@@ -161,16 +161,9 @@ func (c *testCluster) publish(n *testNode, parent string, skew int64, req *api.P
 
 // upload is the first half of publish. It completes the request, and does not send it.
 func (c *testCluster) upload(n *testNode, parent string, skew int64, req *api.PublishRequest) error {
-	ctx := c.t.Context()
 	spec := &api.LayerSpec{Kind: "disk", Size: 1, Sha256: strings.Repeat("0", 64)}
 	add := &api.AddLayersRequest{Token: c.token(skew), Holder: c.holder, Parent: parent, Layers: []*api.LayerSpec{spec}}
-	var added *api.AddLayersResponse
-	var err error
-	if parent == "" || c.nodeOf(parent) == n {
-		added, err = n.AddLayers(ctx, add)
-	} else {
-		added, err = n.AddForwarded(ctx, &api.AddForwardedRequest{Request: add})
-	}
+	added, err := c.addLayers(n, add)
 	if err != nil {
 		return err
 	}
@@ -178,6 +171,13 @@ func (c *testCluster) upload(n *testNode, parent string, skew int64, req *api.Pu
 	req.Holder = c.holder
 	req.Head = added.Hold.Layer
 	return nil
+}
+
+func (c *testCluster) addLayers(n *testNode, add *api.AddLayersRequest) (*api.AddLayersResponse, error) {
+	if add.Parent == "" || c.nodeOf(add.Parent) == n {
+		return n.AddLayers(c.t.Context(), add)
+	}
+	return n.AddForwarded(c.t.Context(), &api.AddForwardedRequest{Request: add})
 }
 
 // live lists the snapshots of the default namespace, behind the back of any fault.

@@ -13,7 +13,9 @@ import (
 // One is certainly newer than another if it is dated later, and either
 //
 //   - its writer began after the other was published, or
-//   - it is a later step of the same writer.
+//   - it is a later step of the same writer, or
+//   - it has the same writer, and its upload began after the other was published. That is
+//     for callers that say nothing about their writers, and so give no steps.
 //
 // Because of the dates there is no cycle, whatever callers claim. See journal/snapshot-ages.md.
 
@@ -57,9 +59,11 @@ type ranking struct {
 	wanted    int
 	beganLast []candidate            // the latest first
 	lastSteps map[string][]candidate // by writer, the newest first
+	// uploadedLast is by writer too, the latest first.
+	uploadedLast map[string][]candidate
 }
 
-// A candidate is a generation, and the least beginning or step that any of its snapshots has.
+// A candidate is a generation, and the least time or step that any of its snapshots has.
 type candidate struct {
 	Generation
 	least int64
@@ -79,9 +83,12 @@ func candidates(snapshots []*api.Snapshot, value func(*api.Snapshot) int64) (all
 // rank ranks snapshots that are sorted newest first.
 func rank(snapshots []*api.Snapshot, wanted int, now int64) ranking {
 	best := func(all []candidate) []candidate { return slices.Clone(all[:min(len(all), wanted)]) }
-	byBeginning := candidates(snapshots, func(s *api.Snapshot) int64 { return began(s, now) })
-	slices.SortStableFunc(byBeginning, func(a, b candidate) int { return cmp.Compare(b.least, a.least) })
-	r := ranking{wanted: wanted, beganLast: best(byBeginning), lastSteps: map[string][]candidate{}}
+	latest := func(all []candidate) []candidate {
+		slices.SortStableFunc(all, func(a, b candidate) int { return cmp.Compare(b.least, a.least) })
+		return best(all)
+	}
+	r := ranking{wanted: wanted, lastSteps: map[string][]candidate{}, uploadedLast: map[string][]candidate{}}
+	r.beganLast = latest(candidates(snapshots, func(s *api.Snapshot) int64 { return began(s, now) }))
 
 	byWriter := map[string][]*api.Snapshot{}
 	for _, s := range snapshots {
@@ -91,6 +98,7 @@ func rank(snapshots []*api.Snapshot, wanted int, now int64) ranking {
 	}
 	for writer, own := range byWriter {
 		r.lastSteps[writer] = best(candidates(own, (*api.Snapshot).GetStep))
+		r.uploadedLast[writer] = latest(candidates(own, (*api.Snapshot).GetUploadBeganUnixMs))
 	}
 	return r
 }
@@ -98,7 +106,7 @@ func rank(snapshots []*api.Snapshot, wanted int, now int64) ranking {
 // newer returns the wanted number of generations that are certainly newer than a snapshot, or nil if there are fewer.
 func (r ranking) newer(s *api.Snapshot) []Generation {
 	var found []Generation
-	for _, c := range r.beganLast {
+	for _, c := range slices.Concat(r.beganLast, r.uploadedLast[s.Writer]) {
 		if c.created() > s.CreatedUnixMs && c.least >= published(s) {
 			found = append(found, c.Generation)
 		}
@@ -111,7 +119,7 @@ func (r ranking) newer(s *api.Snapshot) []Generation {
 	if len(found) < r.wanted {
 		return nil
 	}
-	// A generation may be newer for both reasons, and must count once.
+	// A generation may be newer for several reasons, and must count once.
 	slices.SortStableFunc(found, func(a, b Generation) int { return cmp.Compare(b.created(), a.created()) })
 	found = slices.CompactFunc(found, func(a, b Generation) bool { return a.created() == b.created() })
 	if len(found) < r.wanted {

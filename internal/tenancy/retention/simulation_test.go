@@ -54,6 +54,7 @@ type known struct {
 	published, expires int64
 	layers             []string
 	origin             origin
+	heldSince          int64 // since when its head has been held, or what that was made from
 	// failedAt is the moment at which it was last deleted, damaged or given an expiry, or 0 while none of these holds.
 	failedAt         int
 	deleted, damaged bool
@@ -86,11 +87,13 @@ func (s *simulation) update(k *known) {
 
 func (s *simulation) remember(snapshot *api.Snapshot, parent *known, published, expires int64) *known {
 	k := &known{Snapshot: snapshot, published: published, expires: expires, layers: []string{snapshot.Head}}
-	k.origin = origin{began: published, arrived: published}
+	k.heldSince = published
 	if parent != nil {
+		k.heldSince = parent.heldSince
 		k.layers = append(k.layers, parent.layers...)
 		k.damaged = parent.damaged
 	}
+	k.origin = origin{began: k.heldSince, uploaded: published, arrived: published}
 	if k.damaged || expires != 0 {
 		k.failedAt = -1 // it never counted
 	}
@@ -101,6 +104,7 @@ func (s *simulation) remember(snapshot *api.Snapshot, parent *known, published, 
 func (s *simulation) rememberCopy(snapshot *api.Snapshot, original *known) *known {
 	k := s.remember(snapshot, nil, original.published, original.expires)
 	k.origin = original.origin
+	k.heldSince = s.now
 	return k
 }
 

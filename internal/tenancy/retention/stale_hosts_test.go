@@ -1,11 +1,13 @@
 package retention
 
 import (
+	"maps"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/tidemark/tidemark/api"
-	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 // keepsAfterLatePublish moves a sandbox to a host that confirms a checkpoint, and then lets the stale
@@ -25,25 +27,118 @@ func keepsAfterLatePublish(c *testCluster, publishLate func()) bool {
 // An agent of the previous version names no writer. If its host thaws and goes on checkpointing, the
 // checkpoint of the sandbox's new host must stay.
 func TestAStaleAgentOfThePreviousVersionDisplacesNothing(t *testing.T) {
-	bug := knownbug.Open(t, "stale-old-agent")
 	c := newTestCluster(t, 1)
 	first := must(c.publish(c.nodes[0], "", 0, &api.PublishRequest{}))
 	goOn := func() { must(c.publish(c.nodes[0], first.Head, 0, &api.PublishRequest{})) }
 	if !keepsAfterLatePublish(c, goOn) {
-		bug.Fatalf("the rule deleted the new host's checkpoint")
+		t.Fatal("the rule deleted the new host's checkpoint")
 	}
 }
 
 // A host whose clock is a minute fast opens a sandbox, and its first publish is more than a minute late.
 // The checkpoint of the sandbox's new host must stay.
 func TestALatePublishFromAFastClockDisplacesNothing(t *testing.T) {
-	bug := knownbug.Open(t, "fast-late-publish")
 	const fastBy = 60_000
 	c := newTestCluster(t, 1)
 	late := &api.PublishRequest{BeganUnixMs: c.now + fastBy, Writer: "stale", Step: 1}
 	must(0, c.upload(c.nodes[0], "", fastBy, late))
 	arrive := func() { must(c.nodes[0].Publish(t.Context(), late)) }
 	if !keepsAfterLatePublish(c, arrive) {
-		bug.Fatalf("the rule deleted the new host's checkpoint")
+		t.Fatal("the rule deleted the new host's checkpoint")
+	}
+}
+
+// An oldAgent has one volume, and makes the requests of an agent of the previous version. It says nothing
+// about its writer, and releases the hold on its base once it has published the next one.
+type oldAgent struct {
+	c            *testCluster
+	holder       string
+	skew         int64
+	base, baseBy string // a layer, and the hold on it
+}
+
+func openWithOldAgent(c *testCluster, host string, skew int64, snapshot *api.Snapshot) *oldAgent {
+	c.pass(time.Second)
+	ctx := c.t.Context()
+	holder := must(c.nodes[0].RegisterHost(ctx, &api.RegisterHostRequest{Host: host, BootId: "boot"})).Holder
+	pin := &api.PinRequest{Token: c.token(skew), Holder: holder, Target: &api.PinRequest_Snapshot{Snapshot: snapshot.Id}}
+	hold := must(c.nodeOf(snapshot.Id).Pin(ctx, pin)).Hold
+	return &oldAgent{c: c, holder: holder, skew: skew, base: hold.Layer, baseBy: hold.Id}
+}
+
+// checkpoint publishes a layer on a shard. After a merge, that does not descend from the base.
+func (a *oldAgent) checkpoint(n *testNode, merged bool) *api.Snapshot {
+	c, ctx := a.c, a.c.t.Context()
+	c.pass(time.Second)
+	spec := &api.LayerSpec{Kind: "disk", Size: 1, Sha256: strings.Repeat("0", 64)}
+	add := &api.AddLayersRequest{Token: c.token(a.skew), Holder: a.holder, Parent: a.base, Layers: []*api.LayerSpec{spec}}
+	publish := &api.PublishRequest{Token: c.token(a.skew), Holder: a.holder}
+	if merged {
+		add.Parent = ""
+		publish.Follows = a.base
+	}
+	hold := must(c.addLayers(n, add)).Hold
+	publish.Head = hold.Layer
+	snapshot := must(n.Publish(ctx, publish)).Snapshot
+	must(c.nodeOf(a.baseBy).Release(ctx, &api.ReleaseRequest{Hold: a.baseBy}))
+	a.base = hold.Layer
+	a.baseBy = hold.Id
+	return snapshot
+}
+
+// Two agents of the previous version write one sandbox. Whatever the stale one does, each keeps its own last
+// checkpoint, and no more. An agent that opens the sandbox after both displaces them.
+func TestAgentsOfThePreviousVersionEachKeepTheirLastCheckpoint(t *testing.T) {
+	for name, stale := range map[string]struct {
+		skew                int64
+		merges, movesShards bool
+	}{
+		"a plain chain":             {},
+		"a fast clock":              {skew: 60_000},
+		"merges":                    {merges: true},
+		"parents on other shards":   {movesShards: true},
+		"merges onto another shard": {merges: true, movesShards: true},
+	} {
+		for before := range 3 { // how many checkpoints the stale host has made when the sandbox moves
+			c := newTestCluster(t, 2)
+			wantLeft := func(when string, snapshots ...*api.Snapshot) {
+				t.Helper()
+				c.pass(2 * time.Minute)
+				c.setRule(&api.RetentionRule{KeepLast: 1})
+				c.retain(DefaultSizes)
+				var want []string
+				for _, s := range snapshots {
+					want = append(want, s.Id)
+				}
+				slices.Sort(want)
+				if left := slices.Sorted(maps.Keys(c.live())); !slices.Equal(left, want) {
+					t.Fatalf("%s, with %d checkpoints before the move: %s, %v are left, want %v", name, before, when, left, want)
+				}
+			}
+			last := must(c.publish(c.nodes[0], "", 0, &api.PublishRequest{}))
+			old := openWithOldAgent(c, "stale", stale.skew, last)
+			goOn := func() {
+				n := c.nodeOf(old.base)
+				if stale.movesShards {
+					n = c.nodes[1-n.ID]
+				}
+				last = old.checkpoint(n, stale.merges)
+			}
+			for range before {
+				goOn()
+			}
+			c.pass(time.Duration(stale.skew) * time.Millisecond)
+			successor := openWithOldAgent(c, "successor", 0, last)
+			successor.checkpoint(c.nodeOf(last.Id), false)
+			confirmed := successor.checkpoint(c.nodeOf(last.Id), false)
+			wantLeft("after the move", confirmed)
+			for range 3 {
+				goOn()
+				c.pass(time.Duration(stale.skew) * time.Millisecond)
+				wantLeft("after a stale checkpoint", confirmed, last)
+			}
+			third := openWithOldAgent(c, "third", 0, confirmed)
+			wantLeft("after another move", third.checkpoint(c.nodeOf(confirmed.Id), false))
+		}
 	}
 }

@@ -16,11 +16,14 @@ import (
 type origin struct {
 	writer               string
 	step, began, arrived int64
+	// uploaded is set only if the caller said nothing about its writer, which is then known by its beginning.
+	uploaded int64
 }
 
 func (k *known) supersedes(other *known) bool {
 	laterStep := k.origin.writer != "" && k.origin.writer == other.origin.writer && k.origin.step > other.origin.step
-	return k.published > other.published && (laterStep || k.origin.began >= other.published)
+	laterUpload := other.origin.uploaded != 0 && k.origin.began == other.origin.began && k.origin.uploaded >= other.published
+	return k.published > other.published && (laterStep || laterUpload || k.origin.began >= other.published)
 }
 
 // overlapping has a simulation's open volumes, and its publishes that are on their way.
@@ -66,7 +69,7 @@ func (s *simulation) save(v *simulatedVolume) {
 		req.Writer = v.writer
 		req.Step = v.step
 	} else { // a caller that says nothing about its writer
-		truth = origin{began: read}
+		truth = origin{began: read, uploaded: read}
 	}
 	n := s.anyNode()
 	if err := s.upload(n, "", v.skew, req); err != nil {

@@ -718,6 +718,7 @@ const schema: Schema = {
     beganUnixMs: { type: "number" },
     writer: { type: "string" },
     step: { type: "number" },
+    uploadBeganUnixMs: { type: "number" },
     publishedBy: { type: "Actor", shape: "optional" },
   },
   Terms: {

@@ -833,7 +833,8 @@ class PublishRequest:
     """When the snapshot's writer began, by the clock that made the token. A writer is one push, or a volume from its
     opening to its closing. Take the time before you choose the parent or read any data. Retention counts the snapshot as
     newer only than those that were published before then, and than its own writer's earlier steps.
-    The default is the time in the token of the holder's hold on `head`.
+    The default is the time since which the holder has held `head`, its parent or the layer in `follows`, or what it made
+    those from. Without `writer`, the holder's snapshots that so get the same time have one writer, and each AddLayers is a step.
     This and the next three are not compared when the token is retried, and a copy has those of its original."""
     writer: str = ""
     """a name for a writer that publishes more than once; it must be unique among the holder's"""
@@ -1066,9 +1067,11 @@ class Snapshot:
     """The earliest time at which its writer may have begun; see PublishRequest. To resume a sandbox, take the
     last snapshot of the writer that began last. It is 0 if an earlier version of Tidemark published it."""
     writer: str = ""
-    """the same in all snapshots of one writer; empty if the request named none"""
+    """the same in all snapshots of one writer; empty if the request gave only a beginning"""
     step: int = 0
     """as in PublishRequest"""
+    upload_began_unix_ms: int = 0
+    """Set only if the request said nothing about its writer: the earliest time at which its upload may have begun."""
     published_by: Actor | None = None
 
 
