@@ -99,6 +99,12 @@ func must[T any](v T, err error) T {
 func (p *pair) Wall() time.Time          { return time.UnixMilli(1 << 41).Add(p.elapsed) }
 func (p *pair) Monotonic() time.Duration { return p.elapsed }
 
+func (p *pair) LookUpAge(ctx context.Context, req *api.LookUpAgeRequest) (*api.Snapshot, error) {
+	id, _ := ids.ShardOf(req.Id)
+	reply, err := p.shards[id].LookUpAge(ctx, req)
+	return reply, shard.Explain(err)
+}
+
 func (p *pair) PinForLink(ctx context.Context, req *api.PinForLinkRequest) (*api.PinResponse, error) {
 	reply, err := p.shards[0].PinForLink(ctx, req)
 	return reply, shard.Explain(err)
