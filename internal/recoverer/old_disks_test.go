@@ -11,7 +11,6 @@ import (
 	"github.com/tidemark/tidemark/internal/catalog/registry"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
-	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 // oldDisks returns a function that starts shard 0 cold from its rows as they are now. It
@@ -290,7 +289,6 @@ func TestNoMachineIsPoweredOffUntilTheDisksAreTrusted(t *testing.T) {
 // A recovery gives up the layers whose deletion the old history had begun, although their objects
 // may all be there. Those must still go leaves first (I7).
 func TestLayersThatWereGivenUpAreDeletedLeavesFirst(t *testing.T) {
-	bug := knownbug.Open(t, "dropped-in-no-order")
 	p := newPair(t)
 	ctx := t.Context()
 	parent := p.parent()
@@ -312,6 +310,6 @@ func TestLayersThatWereGivenUpAreDeletedLeavesFirst(t *testing.T) {
 		}
 	})
 	if doomed := p.collect(); doomed != 1 {
-		bug.Errorf("%d layers may be deleted, and one is a leaf", doomed)
+		t.Errorf("%d layers may be deleted, and one is a leaf", doomed)
 	}
 }

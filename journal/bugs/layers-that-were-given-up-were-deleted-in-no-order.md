@@ -1,9 +1,9 @@
 # Layers that were given up were deleted in no order
 
-- **Bugs:** dropped-in-no-order
-- **Status:** open
+- **Bugs:** new
+- **Status:** fixed
 - **Tests:** `TestLayersThatWereGivenUpAreDeletedLeavesFirst` in `internal/recoverer`
-- **Cost:** None.
+- **Cost:** A layer that was given up is charged for until the store confirms its deletion, and keeps its ancestors until then.
 
 ## How it showed
 
@@ -11,4 +11,13 @@ After a restore and `gc accept-loss`, a parent's object was deleted three second
 
 ## What caused it
 
-A recovery marks the layers that it drops as deleted, and the scan of the bucket later finds their objects as orphans, which have no order.
+A recovery marked the layers that it dropped as deleted, and the scan of the bucket later found their objects as orphans, which have no order.
+That became common once a recovery gave up whole chains [whose deletion had begun](a-late-delete-of-the-old-history-took-a-new-snapshot.md).
+
+## How it was fixed
+
+A layer that is dropped is condemned like any other. The shard is paused until its descendants are dropped too, so the sweepers then go leaves first.
+
+## What is left
+
+By reading, the descendants of a lost layer are in order only within each shard, because the hold of a link to a dropped layer ends at once.

@@ -109,12 +109,8 @@ func ReportDoomed(tx *catalog.Tx, id ids.Layer) {
 // was listed by a history that had lost the record, and so never deleted it.
 func MayStillBeDeleted(v *schema.View, id ids.Layer) bool {
 	l, found := v.LayerOrLink(id.Serial)
-	switch {
-	case !found:
+	if !found {
 		return Unaccounted(v, id)
-	case l.State == schema.Deleted:
-		// The object of a dropped layer stays until it is deleted as an orphan.
-		return !l.Orphan && l.End != nil && l.End.Why.Cause == schema.CauseDropped
 	}
 	return l.State == schema.Condemned || DoomedElsewhere(v, id)
 }

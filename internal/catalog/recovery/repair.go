@@ -6,7 +6,6 @@ import (
 
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/names"
-	"github.com/tidemark/tidemark/internal/catalog/policy"
 	"github.com/tidemark/tidemark/internal/catalog/registry"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
@@ -17,7 +16,7 @@ import (
 // loss an operator has accepted. It also sends the other shards its links' pins, its names'
 // intents and its fences again, in case they have lost them. Each step is correct whenever
 // it is taken, so shards that have lost nothing go on granting.
-// Dropping a row deletes no object. journal/forced-start.md has the cases.
+// A dropped layer's object stays until the resume. journal/forced-start.md has the cases.
 
 // A pass goes through these tables, in this order.
 var repairedTables = []byte{schema.TableLinkTo, schema.TableLost, schema.TableHold, schema.TableIntent, schema.TableNamed, schema.TableFenced}
@@ -145,21 +144,12 @@ func lose(tx *catalog.Tx, serial uint64) {
 	noteChange(tx)
 }
 
-// drop marks a lost layer as deleted, without deleting any object. If it does have one, a later
-// bucket scan finds that as an orphan object (I6).
+// drop condemns a lost layer. Its object may be there, so it is deleted like any other, after its
+// children's (I7). The shard is paused until the passes have dropped those too.
 func drop(tx *catalog.Tx, l schema.Layer) {
-	if l.ParentRow != 0 {
-		tx.DeleteRow(schema.ChildKey(l.ParentRow, l.ID.Serial))
-		tx.ProposeRow(l.ParentRow, schema.Reason{Cause: schema.CauseDropped}, tx.Env.Now)
-	}
-	l.State = schema.Deleted
-	l.Ancestors = ""
-	l.End = &schema.End{Why: schema.Reason{Cause: schema.CauseDropped}, At: tx.Env.Now}
-	tx.PutTombstones(schema.Tombstones{Layers: []uint64{l.ID.Serial}})
-	tx.UnmarkMissing(l.ID)
-	tx.PutLayer(l)
+	l.End = &schema.End{Why: schema.Reason{Cause: schema.CauseDropped}}
+	tx.CondemnRow(l, tx.Env.Now)
 	lose(tx, l.ID.Serial)
-	policy.UncountLayer(&tx.Tx, &l)
 	tx.State.Recovery.Layers++
 }
 
