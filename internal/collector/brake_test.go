@@ -68,6 +68,8 @@ type promptOwner struct {
 
 func (promptOwner) Ask() {}
 
+func (promptOwner) Confirm(context.Context) error { return nil }
+
 func (o promptOwner) Covered() (covered catalog.Covered) {
 	must(o.t, o.arbiter.Do(o.t.Context(), arbiter.Grant, func(tx *catalog.Tx) { covered = catalogtest.Cover(tx) }))
 	return covered

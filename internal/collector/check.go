@@ -28,6 +28,12 @@ func (c *Collector) Check(ctx context.Context) (*api.CheckResponse, error) {
 	if err := c.checkObjects(ctx, report); err != nil {
 		return nil, err
 	}
+	if report.ProblemCount > 0 {
+		// A history that has lost the bucket, and does not know yet, misses what the owner has rightly deleted.
+		if err := c.Owner.Confirm(ctx); err != nil {
+			return nil, err
+		}
+	}
 	return report, nil
 }
 

@@ -42,6 +42,8 @@ type Owner interface {
 	Covered() catalog.Covered
 	// Ask requests that the record be written soon.
 	Ask()
+	// Confirm fails unless the shard may give answers, and waits for the record if those do.
+	Confirm(ctx context.Context) error
 }
 
 // Sizes bound each step of the collector's work.

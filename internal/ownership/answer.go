@@ -43,6 +43,12 @@ func Answer[T any](ctx context.Context, a arbiter.Arbiter, o *Owner, priority ar
 	return outcome.value, outcome.err
 }
 
+// Confirm is Answer for a result that was worked out before the call, outside any decision.
+func (o *Owner) Confirm(ctx context.Context) error {
+	_, err := Answer(ctx, o.Arbiter, o, arbiter.Grant, func(*catalog.Tx) (struct{}, error) { return struct{}{}, nil })
+	return err
+}
+
 // An attempt is one try at writing the records, as the waiting answers see it.
 type attempt struct {
 	ended chan struct{}

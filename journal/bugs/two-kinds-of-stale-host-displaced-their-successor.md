@@ -33,3 +33,9 @@ It now has the new order, both for what must stay and for what must go.
 
 - An agent of the previous version begins again if it loses its holds or gets a new holder, and volumes that it opens from one snapshot may count as one writer.
 - A fast clock goes unseen if both `AddLayers` and `Publish` are late, if it is set right after the opening, or if it is fast by less than a second.
+
+## Review
+
+A second engineer read the change, and found no snapshot that it deletes and the earlier order kept, and no row of format 8 that it misreads.
+A lookup that fails errs towards keeping: the volume then counts as a new writer that began long ago, so `--keep-last 1` leaves two of its checkpoints until the sandbox is opened again.
+Each lookup has its own 2 s, so a publish that gives no beginning can wait 6 s if the shard of both its parent and the layer that it follows hangs.
