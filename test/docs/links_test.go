@@ -63,6 +63,19 @@ func TestTheIndexesListEveryPage(t *testing.T) {
 	}
 }
 
+func TestTheTableOfBugsListsEveryBug(t *testing.T) {
+	const table = "docs/evidence/bugs.md"
+	listed := map[string]bool{}
+	for _, target := range links(read(t, table)) {
+		listed[path.Join(path.Dir(table), target)] = true
+	}
+	for _, name := range sourceFiles(t) {
+		if path.Dir(name) == "journal/bugs" && !listed[name] {
+			t.Errorf("%s does not list %s", table, name)
+		}
+	}
+}
+
 func TestBrokenLinksAreFound(t *testing.T) {
 	tree := fstest.MapFS{"guide/a.md": {Data: []byte("# A `fast` start, at last\n```sh\n# a comment\n```\n")}}
 	text := "[1](guide/a.md#a-fast-start-at-last) [2](guide/) [3](https://example.com) `x[4](y)` " +
