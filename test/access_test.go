@@ -15,6 +15,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/reflect/protoreflect"
 	"google.golang.org/protobuf/reflect/protoregistry"
@@ -35,6 +36,7 @@ func startSecureCluster(t *testing.T, shards int) *local.Cluster {
 		c.CacheMiB = 32
 		c.Testing.Filler = true
 		c.Access.Grants = false
+		c.Hosts.SuspectAfter = time.Hour // the hosts send one heartbeat, and status must stay well on a slow machine too
 	}})
 }
 

@@ -145,7 +145,8 @@ func (w *world) runACopyOfTheCatalog(afterCrash func()) {
 	w.startAll()
 	w.waitForStatus(1, "another history of it owns the bucket", "force-start")
 	w.waitForOwnership(api.OwnershipState_OWNERSHIP_STATE_FOREIGN)
-	w.expect(w.metrics()["tidemark_shard_problem"] == 2, "the alert has nothing to fire on")
+	// The nodes are scraped one after another, so one sum can miss a shard whose leader moves.
+	eventually(w, "both shards give the alert something to fire on", func() bool { return w.metrics()["tidemark_shard_problem"] == 2 })
 	w.wantError(w.sdk.DeleteSnapshot(w.within(time.Second), held[0].Id), api.Unavailable)
 	_, err := w.sdk.Raw().Pin(w.within(time.Second), &api.PinRequest{Token: token(), Holder: w.host.ID(), Target: &api.PinRequest_Snapshot{Snapshot: held[1].Id}})
 	w.wantError(err, api.Unavailable)

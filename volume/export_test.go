@@ -25,6 +25,10 @@ func (m *Manager) CloseJournal() { _ = m.holds.close() }
 
 // ForgetWriter saves the volume's record as the previous version did, with nothing about its writer.
 func (v *Volume) ForgetWriter() error {
+	if err := v.publishing.take(v.ctx); err != nil {
+		return err
+	}
+	defer v.publishing.give()
 	record := v.record
 	record.Writer = writerRecord{}
 	return v.save(record)
