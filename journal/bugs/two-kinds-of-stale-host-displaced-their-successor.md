@@ -3,7 +3,7 @@
 - **Bugs:** stale-old-agent, fast-late-publish
 - **Status:** fixed
 - **Tests:** `TestAStaleAgentOfThePreviousVersionDisplacesNothing`, `TestAgentsOfThePreviousVersionEachKeepTheirLastCheckpoint` and `TestALatePublishFromAFastClockDisplacesNothing` in `internal/tenancy/retention`
-- **Cost:** A hold's row has two more fields and a snapshot's one, every publish reads its hold, and one that gives no beginning also writes it, asks the shard of a foreign parent (for up to 2 s), and displaces fewer of other writers' snapshots.
+- **Cost:** A hold's row has two more fields and a snapshot's one, every publish reads its hold, and one that gives no beginning also writes it, asks the shard of a foreign parent (for up to 6 s if shards hang), and displaces fewer of other writers' snapshots.
 
 ## How it showed
 
