@@ -120,13 +120,15 @@ func TestPartsAndLaterRunsShareOneCatalog(t *testing.T) {
 	t.Parallel()
 	o, _ := given(t)
 	o.Duration = 2 * time.Second
+	began := time.Now()
 	for _, o.Scenario = range []Scenario{Purge(60), Stampede(50)} {
 		mustRun(t, o) // deletes snapshots that later runs must avoid
 	}
 
 	o.Scenario = nil
 	o.Parts = 2
-	o.StartAt = time.Now().Add(20 * time.Second)
+	// The parts need less time to get ready than the two runs above took, however slow the machine is.
+	o.StartAt = time.Now().Add(max(20*time.Second, time.Since(began)))
 	paths := []string{filepath.Join(t.TempDir(), "1"), filepath.Join(t.TempDir(), "2")}
 	requests := make([]int64, len(paths))
 	var parts sync.WaitGroup
