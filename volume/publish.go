@@ -149,6 +149,9 @@ func refused(err error) bool {
 
 // advance is step 4. The snapshot is nil if it has been deleted.
 func (v *Volume) advance(ctx context.Context, snapshot *api.Snapshot) error {
+	v.mu.Lock()
+	v.published = snapshot.GetId() // the caller is told of it even if the rest of this step has to wait
+	v.mu.Unlock()
 	next := v.next
 	if err := next.chain.awaitProof(ctx); err != nil {
 		return err

@@ -2,6 +2,7 @@ package volume_test
 
 import (
 	"errors"
+	"sync/atomic"
 	"testing"
 
 	"github.com/tidemark/tidemark/api"
@@ -60,5 +61,22 @@ func TestATokenIsRememberedThroughACrashOfTheDisk(t *testing.T) {
 	repeated, err := h.Volume("sandbox").Published(h.ctx(), o)
 	if err != nil || repeated.GetId() != first.Id {
 		t.Fatalf("the token of %s gave %v and %v", first.Id, repeated, err)
+	}
+}
+
+// A fork, or a caller who closes the volume and opens it again, goes by the snapshot in its status.
+func TestTheStatusNamesAConfirmedCheckpointThatIsNotYetRecorded(t *testing.T) {
+	t.Parallel()
+	h := newHost(t, startRepository(t, 1, 1))
+	v := create(t, h, "sandbox", map[string]int64{"disk": 1})
+	publish(t, h, v)
+	write(t, v, "disk", []byte{1}, 0)
+	var records atomic.Int64
+	refuse := func(step string) bool { return step == "write a record" && records.Add(1) > 1 }
+	h.refuse.Store(&refuse)
+	defer h.refuse.Store(nil)
+	confirmed := publish(t, h, v)
+	if shown := v.Status().Snapshot; shown != confirmed.Id {
+		t.Errorf("%s was confirmed, and the status names %s", confirmed.Id, shown)
 	}
 }
