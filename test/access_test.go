@@ -84,10 +84,19 @@ func (w *world) ask(over *http.Client, method, url, body string, header ...strin
 	})
 	var answer struct{ Code api.Reason }
 	_ = json.Unmarshal([]byte(text), &answer)
-	if answer.Code == api.Unauthenticated || answer.Code == api.PermissionDenied {
-		refused = answer.Code
+	return guardsRefusal(answer.Code, text), text
+}
+
+// guardsRefusal returns the reason of an error if it is the guard's, and otherwise "". The guard denies
+// a user another tenant's snapshot by saying that it is not found.
+func guardsRefusal(reason api.Reason, text string) api.Reason {
+	switch {
+	case reason == api.NotFound && strings.Contains(text, "no such snapshot"):
+		return api.PermissionDenied
+	case reason == api.Unauthenticated, reason == api.PermissionDenied:
+		return reason
 	}
-	return refused, text
+	return ""
 }
 
 // A cast has every kind of caller, and things that belong to its "host" and its "user".
@@ -263,6 +272,9 @@ func (c *cast) tryCall(method protoreflect.MethodDescriptor) {
 	} else if f := method.Input().Fields().ByName("shard"); f != nil && f.Kind() == protoreflect.Uint32Kind && !f.IsList() {
 		request["shard"] = 1 << 20 // so that those who may call it do no harm
 	}
+	if key == "SetExpiry" { // another tenant's request may be a retry, so it is refused under its token
+		request["token"] = token()
+	}
 	allowed, listed := mayCall[key]
 	if !listed {
 		c.Errorf("%s: give it a rule in internal/server/auth, and say in mayCall who may call it", method.FullName())
@@ -299,16 +311,13 @@ func (w *world) muxTo(node *local.Process, over *http.Client) *mux.Client {
 }
 
 // onMux repeats a call until it has a final answer, and returns the guard's refusal, if any.
-func onMux[Req, Reply any](w *world, call func(context.Context, *Req) (*Reply, error), req *Req) (reason api.Reason) {
+func onMux[Req, Reply any](w *world, call func(context.Context, *Req) (*Reply, error), req *Req) api.Reason {
+	var err error
 	eventually(w, "the trunk answers", func() bool {
-		_, err := call(w.ctx, req)
-		reason = api.ReasonOf(err)
-		return !reason.Retryable()
+		_, err = call(w.ctx, req)
+		return !api.ReasonOf(err).Retryable()
 	})
-	if reason != api.Unauthenticated && reason != api.PermissionDenied {
-		return ""
-	}
-	return reason
+	return guardsRefusal(api.ReasonOf(err), fmt.Sprint(err))
 }
 
 func everyMuxCall(c *cast) {
@@ -378,7 +387,7 @@ func trespass(c *cast) {
 	theirs := c.publish("", 1)
 	node := c.cluster.Nodes()[1].URL
 	for _, t := range []struct{ caller, call, body string }{
-		{"user", "SetName", `{"name": "team/app:1", "snapshot": "` + theirs.Id + `"}`},
+		{"user", "SetName", `{"name": "team/app:1", "snapshot": "` + theirs.Id + `", "token": "` + token() + `"}`},
 		{"user", "SetName", `{"name": "team:1", "snapshot": "` + c.fields["snapshot"] + `"}`},
 		{"user", "SetName", `{"name": "python:latest"}`},
 		{"user", "ListNames", `{"prefix": "team"}`},

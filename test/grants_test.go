@@ -211,7 +211,6 @@ func hostReachesNothingElse(w *world) {
 			"Pin of a layer, " + how:  failure(host.PinLayer(w.ctx, secret.Head)),
 			"AddLayers, " + how:       failure(host.AddLayers(w.ctx, secret.Head, randomLayers(1)...)),
 			"Publish, " + how:         publish(&api.PublishRequest{Head: secret.Head}),
-			"follows, " + how:         publish(&api.PublishRequest{Head: own.Head(), Follows: secret.Id}),
 			"follows a layer, " + how: publish(&api.PublishRequest{Head: own.Head(), Follows: secret.Head}),
 			"copy_of, " + how:         publish(&api.PublishRequest{Head: own.Head(), CopyOf: secret.Id}),
 			"Seal, " + how:            failure(raw.Seal(w.ctx, &api.SealRequest{Layer: secret.Head, CitedHolds: cited})),
@@ -446,13 +445,16 @@ func userStaysInScope(w *world) {
 		w.Errorf("the fork is %v", fork.Snapshot)
 	}
 	w.wantErrors(api.NotGranted, map[string]error{
-		"Pin":                     failure(ada.host.Pin(w.ctx, secret.Id)),
 		"Pin of a layer":          failure(host.PinLayer(w.ctx, secret.Head)),
 		"AddLayers":               failure(host.AddLayers(w.ctx, secret.Head, randomLayers(1)...)),
 		"another payer":           failure(host.AddLayersIn(w.ctx, victim.namespace, "", randomLayers(1)...)),
 		"Publish among templates": failure(w.checkpoint(host, hold.Head(), client.PublishOptions{Namespace: templates.namespace})),
-		"follows":                 failure(w.checkpoint(host, hold.Head(), client.PublishOptions{Follows: secret.Id})),
 		"a grant":                 failure(ada.host.WithGrant(w.grant(ada, w.newMachine(), fork.Id)).Pin(w.ctx, "")),
+	})
+	w.wantErrors(api.NotFound, map[string]error{
+		"Pin":                        failure(ada.host.Pin(w.ctx, secret.Id)),
+		"reading another's":          failure(ada.sdk.Raw().GetSnapshot(w.ctx, &api.GetSnapshotRequest{Snapshot: secret.Id})),
+		"another's as a replacement": failure(ada.sdk.Raw().DeleteSnapshot(w.ctx, &api.DeleteSnapshotRequest{Snapshot: fork.Id, ReplacedBy: secret.Id})),
 	})
 	w.check(failure(w.sdk.SetName(w.ctx, victim.namespace+"/base:1", template.Id)))
 	for name, err := range ada.sdk.Names(w.ctx, "", template.Id) {
@@ -460,13 +462,11 @@ func userStaysInScope(w *world) {
 	}
 	// Both keys are named ada, and both holders laptop.
 	w.wantErrors(api.PermissionDenied, map[string]error{
-		"another key's hold":         failure(ada.sdk.OpenHold(w.ctx, theirs.ID())),
-		"another key's holder":       ada.sdk.Fence(w.ctx, victim.host.ID(), "no reason"),
-		"deleting a template":        ada.sdk.DeleteSnapshot(w.ctx, template.Id),
-		"naming a template":          failure(ada.sdk.SetName(w.ctx, ada.namespace+"/t:1", template.Id)),
-		"reading another's":          failure(ada.sdk.Raw().GetSnapshot(w.ctx, &api.GetSnapshotRequest{Snapshot: secret.Id})),
-		"another's as a replacement": failure(ada.sdk.Raw().DeleteSnapshot(w.ctx, &api.DeleteSnapshotRequest{Snapshot: fork.Id, ReplacedBy: secret.Id})),
-		"status":                     failure(ada.sdk.Raw().GetCollector(w.ctx, &api.GetCollectorRequest{})),
+		"another key's hold":   failure(ada.sdk.OpenHold(w.ctx, theirs.ID())),
+		"another key's holder": ada.sdk.Fence(w.ctx, victim.host.ID(), "no reason"),
+		"deleting a template":  ada.sdk.DeleteSnapshot(w.ctx, template.Id),
+		"naming a template":    failure(ada.sdk.SetName(w.ctx, ada.namespace+"/t:1", template.Id)),
+		"status":               failure(ada.sdk.Raw().GetCollector(w.ctx, &api.GetCollectorRequest{})),
 	})
 }
 

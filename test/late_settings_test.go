@@ -191,5 +191,5 @@ func TestAUsersLateRetryIsNotFalselyRefused(t *testing.T) {
 	w.wantError(failure(user.sdk.SetName(w.ctx, name.Name, s.Id)), api.NotFound)
 	w.wantError(failure(user.sdk.SetExpiry(w.ctx, s.Id, time.Hour)), api.NotFound)
 	others := &api.SetExpiryRequest{RetriedToken: token(), Snapshot: w.publish("", 1).Id, TtlMs: 1}
-	w.wantError(failure(user.sdk.Raw().SetExpiry(w.ctx, others)), api.PermissionDenied)
+	w.wantError(failure(user.sdk.Raw().SetExpiry(w.ctx, others)), api.NotFound)
 }

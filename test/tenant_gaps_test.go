@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
+	"fmt"
 	"net/http"
 	"strings"
 	"testing"
@@ -119,24 +120,91 @@ func TestAStolenHostDoesNotKeepItsTenantsQuotaFull(t *testing.T) {
 	bug.Errorf("the thief is revoked and fenced, and its %d layers are deleted, but a tenant that stores %d bytes cannot checkpoint: %v", len(declared), base.layers[0].Spec.Size, err)
 }
 
-// Another tenant's snapshot must get the same error as one that does not exist.
+// Another tenant's snapshot or layer gets the same answer as an ID that names nothing, from every call that takes one.
 func TestATenantCannotTellWhichSnapshotsExist(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Open(t, "S20")
 	w := enter(t, startClusterWithGrants(t, 1))
-	victim, thief := w.newTenant(), w.newTenant()
-	foreign := w.publishAs(victim).Id
-	next, err := ids.ParseSnapshot(foreign)
+	victim := w.newTenant()
+	live := w.publishAs(victim)
+	deleted := w.publishAs(victim)
+	w.check(victim.sdk.DeleteSnapshot(w.ctx, deleted.Id))
+	snapshot, err := ids.ParseSnapshot(live.Id)
 	w.check(err)
-	next.Serial += 100
-	unknown := next.String()
-	rpc := thief.sdk.Raw()
-	for name, call := range map[string]func(id string) error{
-		"GetSnapshot": func(id string) error { return failure(rpc.GetSnapshot(w.ctx, &api.GetSnapshotRequest{Snapshot: id})) },
-		"Pin":         func(id string) error { return failure(thief.host.Pin(w.ctx, id)) },
-	} {
-		if a, b := api.ReasonOf(call(foreign)), api.ReasonOf(call(unknown)); a != b {
-			bug.Errorf("%s says %s of another tenant's snapshot, and %s of one that does not exist", name, a, b)
+	layer, err := ids.ParseLayer(live.Head)
+	w.check(err)
+	snapshot.Serial += 1 << 20
+	layer.Serial += 1 << 20
+
+	for name, call := range w.callsThatTakeAnID(w.newTenant(), w.newMachine()) {
+		// The answer may repeat the ID.
+		answer := func(id string) string { return strings.ReplaceAll(fmt.Sprint(call(id)), id, "ID") }
+		for foreign, unknown := range map[string]string{
+			live.Id: snapshot.String(), deleted.Id: snapshot.String(), live.Head: layer.String(), deleted.Head: layer.String(),
+		} {
+			if a, b := answer(foreign), answer(unknown); a != b {
+				t.Errorf("%s says %q of another tenant's %s, and %q of an ID that names nothing", name, a, foreign, b)
+			}
 		}
 	}
+}
+
+// callsThatTakeAnID returns all the ways in which a tenant and its host can name a snapshot or a layer.
+func (w *world) callsThatTakeAnID(t *tenant, m machine) map[string]func(id string) error {
+	own := w.publishAs(t)
+	user := t.sdk.Raw()
+	calls := map[string]func(id string) error{
+		"DeleteSnapshot": func(id string) error {
+			return failure(user.DeleteSnapshot(w.ctx, &api.DeleteSnapshotRequest{Snapshot: id}))
+		},
+		"replaced_by": func(id string) error {
+			return failure(user.DeleteSnapshot(w.ctx, &api.DeleteSnapshotRequest{Snapshot: own.Id, ReplacedBy: id}))
+		},
+		"in_favour_of": func(id string) error {
+			reply, err := user.DeleteSnapshot(w.ctx, &api.DeleteSnapshotRequest{Snapshot: own.Id, InFavourOf: []string{id}})
+			return fmt.Errorf("spared: %t, error: %w", reply.GetSpared(), err)
+		},
+		"SetName": func(id string) error {
+			return failure(user.SetName(w.ctx, &api.SetNameRequest{Token: token(), Name: t.namespace + "/app:1", Snapshot: id}))
+		},
+		"SetExpiry": func(id string) error {
+			return failure(user.SetExpiry(w.ctx, &api.SetExpiryRequest{Token: token(), Snapshot: id, TtlMs: 1}))
+		},
+		"ListNames": func(id string) error { return failure(user.ListNames(w.ctx, &api.ListNamesRequest{Snapshot: id})) },
+		"a grant": func(id string) error {
+			grant, err := t.Sign(client.Grant{Host: m.Name, Snapshot: id})
+			if err != nil {
+				return err
+			}
+			return failure(m.WithGrant(grant).Pin(w.ctx, id))
+		},
+	}
+	usersHold, err := t.host.Pin(w.ctx, own.Id)
+	w.check(err)
+	hostsHold, _ := w.schedule(t, m, own)
+	for who, host := range map[string]*client.Host{"a user's ": t.host, "a host's ": m.Host} {
+		rpc := host.Client().Raw()
+		cited := []string{usersHold.ID()}
+		if host == m.Host {
+			cited = []string{hostsHold.ID()}
+		}
+		publish := func(req *api.PublishRequest) error {
+			req.Token = token()
+			req.Holder = host.ID()
+			req.CitedHolds = cited
+			return failure(rpc.Publish(w.ctx, req))
+		}
+		calls[who+"GetSnapshot"] = func(id string) error {
+			return failure(rpc.GetSnapshot(w.ctx, &api.GetSnapshotRequest{Snapshot: id, CitedHolds: cited}))
+		}
+		calls[who+"GetLayer"] = func(id string) error {
+			return failure(rpc.GetLayer(w.ctx, &api.GetLayerRequest{Layer: id, CitedHolds: cited}))
+		}
+		calls[who+"Seal"] = func(id string) error { return failure(rpc.Seal(w.ctx, &api.SealRequest{Layer: id, CitedHolds: cited})) }
+		calls[who+"Pin"] = func(id string) error { return failure(host.Citing(cited...).PinAny(w.ctx, id)) }
+		calls[who+"AddLayers"] = func(id string) error { return failure(host.Citing(cited...).AddLayers(w.ctx, id, randomLayers(1)...)) }
+		calls[who+"Publish"] = func(id string) error { return publish(&api.PublishRequest{Head: id}) }
+		calls[who+"follows"] = func(id string) error { return publish(&api.PublishRequest{Head: own.Head, Follows: id}) }
+		calls[who+"copy_of"] = func(id string) error { return publish(&api.PublishRequest{Head: own.Head, CopyOf: id}) }
+	}
+	return calls
 }

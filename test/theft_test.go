@@ -323,6 +323,14 @@ func TestATenantCannotAgeATemplate(t *testing.T) {
 		w.Errorf("the victim's newest snapshot seems %d ms older than its fork of the template", fork.CreatedUnixMs-newer.CreatedUnixMs)
 	}
 
+	// To follow another tenant's snapshot is to follow nothing, so it does not reveal that one's date.
+	_, host := w.schedule(victim, w.newMachine(), fork)
+	for _, publisher := range []*client.Host{victim.host.Citing(base.ID()), host} {
+		follower, err := w.checkpoint(publisher, base.Head(), client.PublishOptions{Follows: ahead.Id})
+		w.check(err)
+		w.expect(follower.CreatedUnixMs < ahead.CreatedUnixMs, "a snapshot to be dated after another tenant's")
+	}
+
 	// Within a tenant, descent still outranks the clocks.
 	child, err := w.checkpoint(mallory.host.Citing(draft.ID()), draft.Head(), client.PublishOptions{})
 	w.check(err)

@@ -349,8 +349,8 @@ func TestTenantsSeeAndSpendOnlyTheirOwn(t *testing.T) {
 		"another's usage":   failure(ada.sdk.Namespace(w.ctx, victim.namespace)),
 		"another's rule":    ada.sdk.SetRetention(w.ctx, victim.namespace, rule),
 		"another's dry run": failure(ada.sdk.PlanRetention(w.ctx, victim.namespace, rule)),
-		"another's expiry":  failure(ada.sdk.SetExpiry(w.ctx, theirs.Id, time.Millisecond)),
 		"her own quota":     failure(ada.sdk.SetQuota(w.ctx, client.NamespaceScope(ada.namespace), nil)),
 	})
+	w.wantError(failure(ada.sdk.SetExpiry(w.ctx, theirs.Id, time.Millisecond)), api.NotFound)
 	w.wantUsage(victim.namespace, before)
 }

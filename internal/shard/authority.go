@@ -85,7 +85,7 @@ func (l lookUps) LookUpAge(ctx context.Context, req *api.LookUpAgeRequest) (*api
 	if err == schema.UnknownSnapshot {
 		return nil, Explain(err)
 	}
-	return &api.Snapshot{Head: snapshot.Head.String(), Namespace: snapshot.Namespace}, nil
+	return &api.Snapshot{Head: snapshot.Head.String(), Namespace: snapshot.Namespace, Deleted: snapshot.Deleted}, nil
 }
 
 // LookUpHold tells another shard, or a node's guard, about a hold that a request cites.

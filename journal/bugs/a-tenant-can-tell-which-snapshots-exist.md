@@ -1,18 +1,27 @@
-# A tenant can tell other tenants' snapshots from unknown IDs
+# A tenant could tell other tenants' snapshots from unknown IDs
 
 - **Bugs:** S20
-- **Status:** open
-- **Tests:** `TestATenantCannotTellWhichSnapshotsExist` in `test`
-- **Cost:** None.
+- **Status:** fixed
+- **Tests:** `TestATenantCannotTellWhichSnapshotsExist` and `TestATenantCannotAgeATemplate` in `test`
+- **Cost:** A user gets `not_found` for another tenant's snapshot, which the audit log does not record as a denial, and a host gets `not_granted` for an unknown one.
 
 ## How it showed
 
-Another tenant's snapshot gives `permission_denied` or `not_granted`, and an unknown ID gives `not_found`. So tenants can count each other's snapshots.
+Another tenant's snapshot gave `permission_denied` or `not_granted`, and an unknown ID gave `not_found`. So tenants could count each other's snapshots.
 
 ## What caused it
 
-The snapshot is looked up first, and then its namespace is checked.
+Four places looked a snapshot up first, and then checked its namespace.
 
-## How it could be fixed
+## How it was fixed
 
-No fix has been tried. One reason for both would do, though the serial numbers in a tenant's own IDs reveal nearly as much.
+They all go through `grants.find`, which gives one error, with one text, for both cases. That covers reading, pinning, deleting, naming, expiring and listing names,
+`replaced_by`, `copy_of`, `follows`, and a grant that names the snapshot. Layers were already alike, since only a cited hold reaches one.
+
+A user is told `not_found`, so that a snapshot of their own which has been forgotten is answered as before. A host is told `not_granted`. What it may see depends on
+the holds that it cites, and an agent that took the want of a hold for a deletion would tell its caller that a checkpoint is gone.
+
+## Limits
+
+A caller can still tell which holder numbers are in use, since a host must learn that a restore has forgotten its holder. A holder belongs to no namespace, and the numbers
+are issued in order, so registering tells as much. The serial numbers in a tenant's own IDs likewise show how busy a shard is, but not with what or for whom.

@@ -7,9 +7,9 @@ import (
 	"strings"
 
 	"github.com/tidemark/tidemark/api"
-	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/security/apikey"
 	"github.com/tidemark/tidemark/internal/security/certs"
+	"github.com/tidemark/tidemark/internal/server/auth/grants"
 )
 
 const defaultNamespace = "default"
@@ -36,16 +36,12 @@ func nameInScope(who *certs.Identity, scope apikey.Scope, name string) error {
 }
 
 // snapshotInScope returns an error unless a snapshot's namespace is in a scope. It is safe to check
-// this before the call, because a namespace never changes. An unknown ID is refused, because it
-// could be given to somebody's snapshot between the check and the call.
+// this before the call, because a namespace never changes.
 func (g *Guard) snapshotInScope(ctx context.Context, who *certs.Identity, scope apikey.Scope, id string) error {
 	if slices.Contains(scope, "*") {
 		return nil
 	}
-	if _, err := ids.ParseSnapshot(id); err != nil {
-		return api.Errorf(api.InvalidArgument, "snapshot: %v", err)
-	}
-	found, err := g.catalog.LookUpAge(ctx, &api.LookUpAgeRequest{Id: id})
+	found, err := grants.FindForUser(ctx, g.catalog, readable(who), id)
 	if err != nil {
 		return err
 	}

@@ -3,6 +3,7 @@ package grants
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"strings"
@@ -104,23 +105,17 @@ func (a authority) reachesSnapshot(ctx context.Context, id string) error {
 	if a.kind == unlimited {
 		return nil
 	}
-	if _, err := ids.ParseSnapshot(id); err != nil {
-		return api.Errorf(api.InvalidArgument, "snapshot: %v", err)
-	}
-	snapshot, err := a.catalog.LookUpAge(ctx, &api.LookUpAgeRequest{Id: id})
-	if err != nil {
-		return err
-	}
 	if a.kind == byScope {
-		if !apikey.Scope(a.caller.Read).Has(snapshot.Namespace) && !apikey.Scope(a.caller.Write).Has(snapshot.Namespace) {
-			return notGranted("%s may not read that snapshot's namespace", a.caller.Credential)
-		}
-		return nil
+		_, err := FindForUser(ctx, a.catalog, slices.Concat(a.caller.Read, a.caller.Write), id)
+		return err
 	}
 	// Holding the head is not enough. Anybody who may read a template can publish its head again,
 	// with labels that this host must not see.
-	if id != a.terms.GetSnapshot() && snapshot.Namespace != a.terms.GetNamespace() {
-		return notGranted("the snapshot is neither the one that the grant named, nor in its namespace")
+	snapshot, err := find(ctx, a.catalog, id, errNotForHost, func(namespace string) bool {
+		return id == a.terms.GetSnapshot() || namespace == a.terms.GetNamespace()
+	})
+	if err != nil {
+		return err
 	}
 	err = a.reachesLayer(ctx, a.cited, snapshot.Head)
 	if api.ReasonOf(err) == api.NotGranted { // replace the error, whose message would reveal the head
@@ -131,7 +126,7 @@ func (a authority) reachesSnapshot(ctx context.Context, id string) error {
 
 // follows checks the snapshot or layer that a publish asks to follow, and returns it. It returns ""
 // if that has been forgotten or its shard is down, because a checkpoint must not fail for those
-// reasons.
+// reasons. Another tenant's snapshot counts as forgotten.
 func (a authority) follows(ctx context.Context, id string) (string, error) {
 	var err error
 	if _, notSnapshot := ids.ParseSnapshot(id); notSnapshot == nil {
@@ -139,7 +134,7 @@ func (a authority) follows(ctx context.Context, id string) (string, error) {
 	} else {
 		err = a.reachesLayer(ctx, a.cited, id)
 	}
-	if reason := api.ReasonOf(err); reason == api.NotFound || reason.Retryable() {
+	if reason := api.ReasonOf(err); reason == api.NotFound || reason.Retryable() || errors.Is(err, errNotForHost) {
 		return "", nil
 	}
 	return id, err

@@ -74,13 +74,12 @@ func (c *Checker) pinOnGrant(ctx context.Context, catalog Catalog, req *api.PinR
 	if terms.Snapshot == "" || terms.Snapshot != req.GetSnapshot() {
 		return Permit{}, notGranted("a pin needs a grant that names its snapshot")
 	}
-	// An unknown ID is refused, because it could be given to anybody's snapshot before the pin is decided.
-	snapshot, err := catalog.LookUpAge(ctx, &api.LookUpAgeRequest{Id: terms.Snapshot})
-	if err != nil {
-		return Permit{}, err
+	absent := errNotForGrant
+	if slices.Contains(key.Read, "*") || slices.Contains(key.Write, "*") { // nothing is hidden from such a key
+		absent = api.Errorf(api.NotFound, "no such snapshot; it never existed here, or was deleted long ago")
 	}
-	if !key.MayRead(snapshot.Namespace) {
-		return Permit{}, notGranted("the key %s, which signed the grant, may not read that snapshot", key.ID)
+	if _, err := find(ctx, catalog, terms.Snapshot, absent, key.MayRead); err != nil {
+		return Permit{}, err
 	}
 	return Permit{Terms: terms}, nil
 }
@@ -133,31 +132,27 @@ func (c *Checker) Publish(ctx context.Context, catalog Catalog, req *api.Publish
 	return permit, err
 }
 
-// DeleteSnapshot decides whether a user may delete a snapshot. An unknown ID is refused, because it
-// could be given to anybody's snapshot before the deletion is decided.
+// DeleteSnapshot decides whether a user may delete a snapshot.
 func (c *Checker) DeleteSnapshot(ctx context.Context, catalog Catalog, req *api.DeleteSnapshotRequest) error {
 	if c == nil || certs.Role(req.Caller.GetRole()) != certs.User || slices.Contains(req.Caller.Write, "*") {
 		return nil
 	}
-	snapshot, err := catalog.LookUpAge(ctx, &api.LookUpAgeRequest{Id: req.Snapshot})
+	readable := slices.Concat(req.Caller.Read, req.Caller.Write)
+	snapshot, err := FindForUser(ctx, catalog, readable, req.Snapshot)
 	if err != nil {
 		return err
 	}
 	if !apikey.Scope(req.Caller.Write).Has(snapshot.Namespace) {
 		return api.Errorf(api.PermissionDenied, "the user %q may delete only in the namespaces %q", req.Caller.Name, req.Caller.Write)
 	}
-	if req.ReplacedBy == "" {
+	if req.ReplacedBy == "" || snapshot.Deleted { // the repeat of a deletion does not depend on the replacement
 		return nil
 	}
 	// The user must be able to read the replacement too. The shard compares the two snapshots, so
-	// its answer could reveal something about another tenant's. A forgotten snapshot reveals
-	// nothing.
-	err = c.ReadSnapshot(ctx, catalog, req.Caller, nil, req.ReplacedBy)
-	switch api.ReasonOf(err) {
-	case api.NotFound:
-		return nil
-	case api.NotGranted:
-		return api.Errorf(api.PermissionDenied, "replaced_by: the user %q may not read that snapshot", req.Caller.Name)
+	// its answer could reveal something about another tenant's.
+	_, err = FindForUser(ctx, catalog, readable, req.ReplacedBy)
+	if errors.Is(err, errNotForUser) {
+		return api.Errorf(api.NotFound, "replaced_by: %s stays, since there is no snapshot %s in the namespaces that this credential may read", req.Snapshot, req.ReplacedBy)
 	}
 	return err
 }
