@@ -272,17 +272,17 @@ func (c *cast) tryCall(method protoreflect.MethodDescriptor) {
 	} else if f := method.Input().Fields().ByName("shard"); f != nil && f.Kind() == protoreflect.Uint32Kind && !f.IsList() {
 		request["shard"] = 1 << 20 // so that those who may call it do no harm
 	}
-	if key == "SetExpiry" { // another tenant's request may be a retry, so it is refused under its token
-		request["token"] = token()
-	}
 	allowed, listed := mayCall[key]
 	if !listed {
 		c.Errorf("%s: give it a rule in internal/server/auth, and say in mayCall who may call it", method.FullName())
 	}
-	body, _ := json.Marshal(request)
 	// The last three may delete the snapshot, after which anybody may.
 	for i, caller := range []string{"nobody", "revoked", "other-host", "other-user", "host", "user", "admin", "node"} {
 		url := fmt.Sprintf("%s/%s/%s", c.cluster.Nodes()[i%3].URL, service.FullName(), method.Name())
+		if key == "SetExpiry" { // another tenant's request may be a retry, so it is refused under its token
+			request["token"] = token()
+		}
+		body, _ := json.Marshal(request)
 		var header []string
 		if caller != "node" {
 			header = []string{"Tidemark-From", c.cluster.Nodes()[0].URL} // if believed, ask waits in vain for a relay

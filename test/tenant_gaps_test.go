@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/ids"
@@ -62,24 +64,58 @@ func TestATenantKeepsNoMoreInTheBucketThanItsQuota(t *testing.T) {
 	}
 }
 
-// Another tenant has learnt a grant's token, and sends a pin of its own with it.
+// A grant's token is no secret. Another tenant that sends it first, in whatever call, takes nothing from
+// the grant's host. The grant still makes only one hold, and a retry still needs no grant.
 func TestAnotherTenantCannotUseUpAGrant(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Open(t, "S8")
 	w := enter(t, startClusterWithGrants(t, 1))
-	victim, thief, host := w.newTenant(), w.newTenant(), w.newMachine()
+	victim := w.newTenant()
+	thief := w.newTenant()
+	host := w.newMachine()
+	stolen := w.newMachine()
+	laterLife, err := host.sdk.Register(w.ctx, host.Name, "2")
+	w.check(err)
 	snapshot := w.publishAs(victim)
-	for whose, pinned := range map[string]saved{"the victim's": snapshot, "its own": w.publishAs(thief)} {
-		grant := w.grant(victim, host, snapshot.Id)
-		parsed, err := client.ParseGrant(grant)
-		w.check(err)
-		// Any answer is fine.
-		_, _ = thief.sdk.Raw().Pin(w.ctx, &api.PinRequest{Token: parsed.Token, Holder: thief.host.ID(), Target: &api.PinRequest_Snapshot{Snapshot: pinned.Id}})
-
-		if _, err := host.WithGrant(grant).Pin(w.ctx, snapshot.Id); err != nil {
-			bug.Errorf("another tenant's pin of %s snapshot has made the host's grant useless: %v", whose, err)
-		}
+	own := w.publishAs(thief)
+	pin := func(token, snapshot string) {
+		_, _ = thief.sdk.Raw().Pin(w.ctx, &api.PinRequest{Token: token, Holder: thief.host.ID(), Target: &api.PinRequest_Snapshot{Snapshot: snapshot}})
 	}
+	// The thief may get any answer.
+	for how, send := range map[string]func(token string){
+		"a pin of the victim's snapshot": func(token string) { pin(token, snapshot.Id) },
+		"a pin of its own":               func(token string) { pin(token, own.Id) },
+		"a call with no holder": func(token string) {
+			_, _ = thief.sdk.Raw().SetName(w.ctx, &api.SetNameRequest{Token: token, Name: thief.namespace + "/app:1", Snapshot: own.Id})
+		},
+		"a pin, and then a grant of its own": func(token string) {
+			pin(token, own.Id)
+			_, _ = stolen.WithGrant(w.grant(thief, stolen, own.Id, func(g *client.Grant) { g.Token = token })).Pin(w.ctx, "")
+		},
+	} {
+		leakedGrant := func(snapshot string) string {
+			leaked := token()
+			send(leaked)
+			return w.grant(victim, host, snapshot, func(g *client.Grant) { g.Token = leaked })
+		}
+		grant := leakedGrant(snapshot.Id)
+		hold, err := host.WithGrant(grant).Pin(w.ctx, snapshot.Id)
+		if err != nil {
+			t.Errorf("after %s, the grant of a pin is useless: %v", how, err)
+			continue
+		}
+		retry := proto.CloneOf(hold.Request())
+		retry.Grant = ""
+		again := ask(w, host.sdk.Raw().Pin, retry).Hold
+		w.expect(again.Id == hold.ID() && again.Token == retry.Token, again)
+		w.wantError(failure(laterLife.WithGrant(grant).Pin(w.ctx, "")), api.TokenMismatch)
+
+		grant = leakedGrant("")
+		if _, err := w.checkpoint(host.WithGrant(grant), "", client.PublishOptions{}); err != nil {
+			t.Errorf("after %s, the grant of a new chain is useless: %v", how, err)
+		}
+		w.wantError(failure(laterLife.WithGrant(grant).AddLayers(w.ctx, "", randomLayers(1)...)), api.TokenMismatch)
+	}
+	w.cli(0, "fsck")
 }
 
 // A stolen host declares layers until the tenant's quota is full, and is then revoked and fenced.

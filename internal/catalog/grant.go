@@ -116,7 +116,7 @@ func (tx *Tx) ReleaseHold(id ids.Hold, why schema.Reason, since int64) {
 	tx.DeleteRow(schema.HoldKey(id))
 	tx.DeleteRow(schema.HeldKey(h.Layer.Serial, id.Serial))
 	tx.State.Counts.Holds--
-	tx.retireToken(h.Token)
+	tx.retireToken(h.Token, id.Holder)
 	// Most holds end while the snapshot that they pinned still exists. There is no need to
 	// propose the layer then, because deleting that snapshot will do so.
 	pinned := schema.TokenRecord{Outcome: schema.OutcomePublished, Serial: h.Snapshot}
@@ -176,7 +176,8 @@ func (tx *Tx) Add(req Add) (Added, error) {
 		if err := policy.CheckNewKeys(&tx.View, req.Specs, req.Key, parent); err != nil {
 			return schema.TokenRecord{}, err
 		}
-		if !req.FewSiblings {
+		// Only a token's first record can be that of a forward.
+		if !req.FewSiblings && !tx.Has(schema.TokenKey(req.Token)) {
 			if to := policy.ChooseShard(&tx.Tx, req.Token, parent); to != tx.Shard {
 				return schema.TokenRecord{Outcome: schema.OutcomeForwarded, Shard: to}, nil
 			}

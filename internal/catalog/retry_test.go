@@ -44,6 +44,51 @@ func TestARetryIsAnsweredFromTheRowsAndOnlyToItsHolder(t *testing.T) {
 	})
 }
 
+// Each record of a token that several machines have sent lasts as long as its own hold, and no longer.
+func TestEachRecordOfASharedTokenLastsAsLongAsItsHold(t *testing.T) {
+	for _, order := range [][]int{{0, 1, 2}, {2, 1, 0}, {1, 0, 2}} {
+		s := newScript(t)
+		var adds []catalog.Add
+		var holds []ids.Hold
+		for _, machine := range []string{"thief", "accomplice", "victim"} {
+			add := catalog.Add{Request: s.request([]string{"add", "leaked"}), Specs: make([]schema.Spec, 1)}
+			add.SameMachine = func(uint32) (bool, error) { return false, nil }
+			s.decide(func(tx *catalog.Tx) {
+				add.Holder, _ = registry.Register(tx, machine, "boot")
+				added, err := tx.Add(add)
+				if err != nil {
+					t.Fatal(err)
+				}
+				holds = append(holds, added.Hold.ID)
+			})
+			add.SameMachine = nil // a retry needs no grant
+			adds = append(adds, add)
+		}
+		s.decide(func(tx *catalog.Tx) {
+			tx.Release(holds[order[0]])
+			tx.State.Horizon = adds[0].Token.UnixMilli() + 1
+			tx.ExpireTokens(1)
+			if tx.ExpireTokens(1) {
+				t.Error("the expiry does not get past the token")
+			}
+			for i, ended := range order {
+				tx.Release(holds[ended])
+				if _, err := tx.Add(adds[ended]); err == nil {
+					t.Errorf("%v: the record of request %d has outlived its hold", order, ended)
+				}
+				for _, live := range order[i+1:] {
+					if again, err := tx.Add(adds[live]); err != nil || again.Hold.ID != holds[live] {
+						t.Errorf("%v: the retry of request %d got %v, %v", order, live, again.Hold, err)
+					}
+				}
+				if expired := tx.ForwardExpired(adds[0].Token); expired != (i == len(order)-1) {
+					t.Errorf("%v: after %d releases, the token counts as expired: %t", order, i+1, expired)
+				}
+			}
+		})
+	}
+}
+
 func TestDigestsThatStartAlikeAreToldApart(t *testing.T) {
 	s := newScript(t)
 	add := catalog.Add{Request: s.request([]string{"add", "a"}), Specs: make([]schema.Spec, 1)}

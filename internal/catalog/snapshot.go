@@ -138,7 +138,7 @@ func (tx *Tx) DeleteSnapshotRow(s schema.Snapshot, cleared uint64) (toClear uint
 	tx.PutRow(schema.SnapshotKey(id.Serial), &s)
 	tx.DeleteRow(schema.HeadKey(s.Head.Serial, id.Serial))
 	tx.State.Cache.Deleted(id.Serial, tx.State.NextSerial())
-	tx.retireToken(s.Token)
+	tx.retireToken(s.Token, 0)
 	tx.PutTombstones(schema.Tombstones{Snapshots: []uint64{id.Serial}})
 	tx.referenceDropped(s.Head.Serial, schema.Reason{Cause: schema.CauseSnapshotDeleted, Serial: id.Serial}, tx.Env.Now)
 	return 0

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"errors"
+	"math"
+	"slices"
 
 	"github.com/tidemark/tidemark/internal/catalog/policy"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
@@ -28,6 +30,10 @@ type Request struct {
 	Terms  string
 
 	Key policy.OfferedKey
+
+	// SameMachine is set if the request comes with a grant. It reports whether another holder is of the
+	// same machine as Holder. See findRecord.
+	SameMachine func(holder uint32) (bool, error)
 
 	ofLink bool // A link's token has a node's time, and so is not refused for being in the future.
 }
@@ -61,10 +67,12 @@ func (tx *Tx) DecideOnce(req Request, decide func() (schema.TokenRecord, error))
 		return rec, schema.ErrRecovering
 	}
 	fingerprint := tx.fingerprint(req)
-	decided := tx.Get(schema.TokenKey(req.Token), &rec)
+	key, decided, err := tx.findRecord(req, &rec)
 	switch {
+	case err != nil:
+		return rec, err
 	case !decided:
-	case rec.Fingerprint != fingerprint || rec.Holder != req.Holder.Number:
+	case rec.Fingerprint != fingerprint:
 		return schema.TokenRecord{}, schema.TokenMismatch
 	case rec.Outcome == schema.OutcomeRefused:
 		return rec, rec.Refusal
@@ -81,7 +89,7 @@ func (tx *Tx) DecideOnce(req Request, decide func() (schema.TokenRecord, error))
 		noteTokenTime(&tx.State.HorizonPace, req.Token.UnixMilli()-tx.Env.Uptime)
 		policy.CompareClocks(&tx.Tx, req.Token)
 	}
-	err := req.Denied
+	err = req.Denied
 	if err == nil {
 		rec, err = decide()
 	} else if errors.Is(tx.AdmitHolder(req.Holder), schema.HolderFenced) {
@@ -94,8 +102,44 @@ func (tx *Tx) DecideOnce(req Request, decide func() (schema.TokenRecord, error))
 	}
 	rec.Fingerprint = fingerprint
 	rec.Holder = req.Holder.Number
-	tx.PutRow(schema.TokenKey(req.Token), &rec)
+	tx.PutRow(key, &rec)
 	return rec, err
+}
+
+// findRecord reads the holder's record of a token, if it has one, and returns the key for that record.
+//
+// A token belongs to the first holder that sends it, and any other gets TokenMismatch. But a grant's token
+// is known before it is used, so a stranger can be the first. A request with a grant then gets a
+// further record, unless one of its own machine's holders has one, for a grant makes only one hold.
+func (tx *Tx) findRecord(req Request, rec *schema.TokenRecord) (key schema.Key, decided bool, err error) {
+	key = schema.TokenKey(req.Token)
+	var first schema.TokenRecord
+	taken := tx.Get(key, &first)
+	if taken && first.Holder == req.Holder.Number {
+		*rec = first
+		return key, true, nil
+	}
+	if !taken && req.Token.UnixMilli() >= tx.State.Horizon { // below it, a further record may outlive the first
+		return key, false, nil
+	}
+	further := schema.FurtherTokenKey(req.Token, req.Holder.Number)
+	decided = tx.Get(further, rec)
+	if decided || !taken {
+		return further, decided, nil
+	}
+	if req.SameMachine == nil {
+		return nil, false, schema.TokenMismatch
+	}
+	for _, other := range tokenRecords(&tx.View, key, key.End(), math.MaxInt) {
+		same, err := req.SameMachine(other.Holder)
+		if err != nil {
+			return nil, false, err
+		}
+		if same {
+			return nil, false, schema.TokenMismatch
+		}
+	}
+	return further, false, nil
 }
 
 // noteTokenTime keeps the earliest of the callers' claims about the time at uptime 0.
@@ -133,24 +177,34 @@ func (tx *Tx) AdvanceHorizon() {
 	s.Horizon = max(s.Horizon, min(allowed, env.Now-env.Window))
 }
 
-type oldToken struct {
+type storedRecord struct {
+	key   schema.Key
 	token ids.Token
 	schema.TokenRecord
 }
 
-// oldTokens reads the next records below the horizon.
-func oldTokens(v *schema.View, state *schema.State, limit int) (old []oldToken) {
-	from := schema.TokenKey(state.ExpiredTo).Tag(0)
-	to := schema.Table(schema.TableToken).Serial(uint64(state.Horizon) << 16)
+func tokenRecords(v *schema.View, from, to schema.Key, limit int) (found []storedRecord) {
 	v.Scan(from, to, limit, func(k schema.Key, data []byte) {
-		e := oldToken{token: k.TokenAt(1)}
+		e := storedRecord{key: slices.Clone(k), token: k.TokenAt(1)}
 		v.DecodeRow(k, data, &e.TokenRecord)
-		old = append(old, e)
+		found = append(found, e)
 	})
-	return old
+	return found
 }
 
-// ExpireTokens drops up to limit records below the horizon, and reports whether there may be
+// oldTokens reads the next records below the horizon. It passes the limit to finish a token that has several.
+func oldTokens(v *schema.View, state *schema.State, limit int) []storedRecord {
+	from := schema.TokenKey(state.ExpiredTo).End()
+	to := schema.Table(schema.TableToken).Serial(uint64(state.Horizon) << 16)
+	old := tokenRecords(v, from, to, limit)
+	if len(old) == 0 || len(old) < limit {
+		return old
+	}
+	last := old[len(old)-1]
+	return append(old, tokenRecords(v, slices.Clone(last.key).Tag(0), schema.TokenKey(last.token).End(), math.MaxInt)...)
+}
+
+// ExpireTokens drops about limit records below the horizon, and reports whether there may be
 // more. It visits each record once. A record whose hold or snapshot still exists is left for
 // retireToken, and that of a forwarded request for DropForward.
 func (tx *Tx) ExpireTokens(limit int) (more bool) {
@@ -160,10 +214,10 @@ func (tx *Tx) ExpireTokens(limit int) (more bool) {
 		if e.Outcome == schema.OutcomeForwarded {
 			tx.PutRow(schema.Table(schema.TableOldForward).Token(e.token), &schema.Pointer{To: uint64(e.Shard)})
 		} else if !lives(&tx.View, e.TokenRecord) {
-			tx.DeleteRow(schema.TokenKey(e.token))
+			tx.DeleteRow(e.key)
 		}
 	}
-	return len(old) == limit
+	return len(old) >= limit
 }
 
 // lives reports whether the hold or snapshot that a record made still exists.
@@ -180,16 +234,17 @@ func lives(v *schema.View, rec schema.TokenRecord) bool {
 
 // retireToken drops the record of a hold or snapshot that has just ended, if ExpireTokens has
 // already visited the record and will not come back to it.
-func (tx *Tx) retireToken(token ids.Token) {
+// A publish never gets a further record, so a snapshot's holder may be given as 0.
+func (tx *Tx) retireToken(token ids.Token, holder uint32) {
 	if bytes.Compare(token[:], tx.State.ExpiredTo[:]) <= 0 {
-		tx.DeleteRow(schema.TokenKey(token))
+		tx.DeleteRow(tx.RecordKey(token, holder))
 	}
 }
 
 // ForwardExpired reports whether a token that was forwarded to this shard has no record here, and
 // can never get one.
 func (tx *Tx) ForwardExpired(token ids.Token) bool {
-	return token.UnixMilli() < tx.State.Horizon && !tx.Has(schema.TokenKey(token))
+	return token.UnixMilli() < tx.State.Horizon && tx.Count(schema.TokenKey(token), 1) == 0
 }
 
 // DropForward drops the record of a forwarded request, once the other shard has reported

@@ -29,6 +29,24 @@ func applyPermit(req *catalog.Request, permit grants.Permit, err error) {
 	}
 }
 
+// sameMachineAs returns catalog.Request.SameMachine for a holder's request, which is nil if that has no grant.
+func (s *Shard) sameMachineAs(holder ids.Holder, grant string) func(uint32) (bool, error) {
+	if grant == "" || s.KnownHosts == nil {
+		return nil
+	}
+	return func(other uint32) (bool, error) {
+		if other == schema.LinkHolder { // a call that has no holder
+			return false, nil
+		}
+		if _, known := s.KnownHosts.Known(max(holder.Number, other)); !known {
+			return false, errors.New("another holder has sent the grant's token, and this node has yet to hear of both")
+		}
+		// A holder that a restore has forgotten may be anybody's.
+		machine := s.machineOf(other)
+		return machine == "" || machine == s.machineOf(holder.Number), nil
+	}
+}
+
 // finalDenials are recorded under their token. Any other error leaves it undecided.
 var finalDenials = map[api.Reason]schema.Refusal{
 	api.NotGranted:  schema.NotGranted,

@@ -25,6 +25,7 @@ func (s *Shard) Pin(ctx context.Context, req *api.PinRequest) (*api.PinResponse,
 		return nil, err
 	}
 	pin.Key = key
+	pin.SameMachine = s.sameMachineAs(pin.Holder, req.Grant)
 	s.Arbiter.Committed().PrefetchPin(pin)
 	permit, denied := s.Grants.Pin(ctx, lookUps{s}, req)
 	applyPermit(&pin.Request, permit, denied)

@@ -71,6 +71,7 @@ func (s *Shard) parseAdd(req *api.AddLayersRequest) (catalog.Add, error) {
 	if f.err != nil {
 		return add, f.err
 	}
+	add.SameMachine = s.sameMachineAs(add.Holder, req.GetGrant())
 	var err error
 	add.Key, err = s.offer(req.GetEncryptionKey())
 	return add, err

@@ -153,7 +153,7 @@ func checkHold(v *schema.View, h schema.Hold) string {
 		return fmt.Sprintf("%v holds %v, which is condemned or gone", h.ID, h.Layer)
 	case !v.Has(schema.HeldKey(h.Layer.Serial, h.ID.Serial)):
 		return fmt.Sprintf("%v does not keep its layer", h.ID)
-	case !v.Has(schema.TokenKey(h.Token)):
+	case !v.Has(v.RecordKey(h.Token, h.ID.Holder)):
 		return fmt.Sprintf("the token of %v is forgotten", h.ID)
 	case h.ID.Holder != schema.LinkHolder:
 		return checkKey(v, h.ID, h.Layer, h.Key)

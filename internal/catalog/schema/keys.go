@@ -39,7 +39,7 @@ const (
 	TableLinkTo    = 'k' // shard and serial of a foreign parent → serial of its pending or live link
 	tableDyingTo   = 'K' // shard and serial of a foreign parent, serial of a dying link to it
 
-	TableToken      = 't' // token → TokenRecord
+	TableToken      = 't' // token, and the holder unless it was the first to send it → TokenRecord
 	TableOldForward = 'w' // forwarded token below the horizon → shard
 	TableTombstone  = 'x' // horizon at which to forget, serial → the rows to forget
 

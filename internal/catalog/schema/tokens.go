@@ -52,6 +52,17 @@ func (r *TokenRecord) fields(c *codec) {
 	}
 }
 
+// FurtherTokenKey is the key of a holder's record, if another holder had sent the token first.
+func FurtherTokenKey(t ids.Token, holder uint32) Key { return TokenKey(t).Holder(holder) }
+
+// RecordKey returns the key under which a holder's request was decided.
+func (v *View) RecordKey(t ids.Token, holder uint32) Key {
+	if further := FurtherTokenKey(t, holder); v.Has(further) {
+		return further
+	}
+	return TokenKey(t)
+}
+
 // A Forward is a token that another shard was asked to decide.
 type Forward struct {
 	Token ids.Token
