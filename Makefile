@@ -189,9 +189,9 @@ fuzz: ## Fuzz each target for FUZZTIME; make test runs only their seeds
 SCHEDULES := 1000000
 simulate: ## Simulate a million schedules, and a quarter as many each of link races and forced starts; SCHEDULES=n sets how many
 	go test -v -timeout 0 ./lab/sim -run Schedules -schedules $(SCHEDULES)
-	go test -v -timeout 0 ./lab/sim -run 'LinkRaces|ForcedStarts|Restarts|Copies|Waits' -schedules $$(($(SCHEDULES) / 4))
+	go test -v -timeout 0 ./lab/sim -run 'LinkRaces|ForcedStarts|Restarts|Copies|Waits|Ages|SecondHistory' -schedules $$(($(SCHEDULES) / 4))
 
-# Twelve shapes of cluster, ten minutes each. `make -j3 torture` runs them side by side.
+# Thirteen shapes of cluster, ten minutes each. `make -j3 torture` runs them side by side.
 TORTURE_1 :=
 TORTURE_2 := --spares 2 --system-clock
 TORTURE_3 := --nodes 5 --replicas 5
@@ -204,8 +204,9 @@ TORTURE_9 := --spares 2 --rebuild-kib 64 --patience 5m
 TORTURE_10 := --secure --spares 1 --system-clock
 TORTURE_11 := --lose-majority --stores 2
 TORTURE_12 := --lose-majority --nodes 5 --replicas 5
+TORTURE_13 := --failing-syncs --spares 1
 
-torture: $(addprefix torture-,1 2 3 4 5 6 7 8 9 10 11 12) ## Break clusters under load for over two hours, and check every promise
+torture: $(addprefix torture-,1 2 3 4 5 6 7 8 9 10 11 12 13) ## Break clusters under load for over two hours, and check every promise
 
 torture-%: lab
 	bin/tidemark-lab torture --seed $* --duration 10m $(TORTURE_$*)

@@ -49,3 +49,4 @@ Some [results and the fence agent](some-results-left-a-shard-before-its-record.m
 The test of moving leaders had come to begin only after the wait, and now begins before it; it and the test of a copy also run with the default setting.
 
 The simulation took an alarm for false when a history that had lost the record missed a layer that the winner had deleted. That alarm is true, and only that case is now allowed.
+A second reader found that the excuse cannot go (seed 348), and narrowed it: another history must have sent a DELETE for every layer that is marked as missing, and not only for the last.

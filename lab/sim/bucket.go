@@ -194,7 +194,7 @@ func (b deleter) Delete(_ context.Context, doomed []catalog.Doomed) (gone []cata
 		if w.ownershipChecker != nil {
 			w.ownershipChecker.deleteSent(b.shardHistory, d.Layer())
 		}
-		w.oracle.deleteSent(d.Layer())
+		w.oracle.deleteSent(b.shardHistory, d.Layer())
 		if w.recoveryChecker != nil {
 			w.recoveryChecker.deleteSent(d.Layer())
 		}

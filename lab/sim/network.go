@@ -144,12 +144,6 @@ type peers struct {
 	n *node
 }
 
-// LookUpAge is never answered, which a publish must put up with. Only retention needs the answer, and
-// that has a simulation of its own.
-func (peers) LookUpAge(context.Context, *api.LookUpAgeRequest) (*api.Snapshot, error) {
-	return nil, api.Errorf(api.Unavailable, "ages are not simulated")
-}
-
 func relay[Q, R any](p peers, to ids.Shard, call func(*shard.Shard, context.Context, Q) (R, error), req Q, what func() string) (R, error) {
 	return post(p, to, what, func(n *node) (R, error) { return call(n.Shard, context.Background(), req) })
 }

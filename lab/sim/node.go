@@ -12,6 +12,7 @@ import (
 	"github.com/tidemark/tidemark/internal/base/task"
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/policy"
+	"github.com/tidemark/tidemark/internal/catalog/recovery"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/collector"
 	"github.com/tidemark/tidemark/internal/config"
@@ -229,19 +230,29 @@ func (n *node) Do(_ context.Context, priority arbiter.Priority, decide func(*cat
 	})
 }
 
-// missesWhatTheWinnerDeleted reports whether this history has lost the record, and a DELETE was sent
-// for the layer. It may have sealed that layer in a commit that it could not answer, so its alarm is true.
-func (n *node) missesWhatTheWinnerDeleted(id ids.Layer) bool {
+// missesOnlyWhatTheWinnerDeleted reports whether this history has lost the record, and another history
+// has sent a DELETE for each layer that it has marked as missing. Those objects are really gone, and
+// this history cannot know why until it reads the record.
+func (n *node) missesOnlyWhatTheWinnerDeleted() bool {
 	w := n.w
-	l := w.oracle.byID[id]
-	return l != nil && l.deleteSent && w.ownershipChecker != nil && w.ownershipChecker.lacksRecord(n.shardHistory)
+	c := n.shardHistory
+	if w.ownershipChecker == nil || !w.ownershipChecker.lacksRecord(c) {
+		return false
+	}
+	for _, id := range recovery.MissingLayers(c.ledger.view(c.id), ids.Layer{}, maxSteps) {
+		l := w.oracle.byID[id]
+		if l == nil || !slices.ContainsFunc(l.deletedBy, func(other *shardHistory) bool { return other != c }) {
+			return false
+		}
+	}
+	return true
 }
 
 // decide runs a decision, tells the oracle about any alarm that it leaves, and schedules the commit
 // of its group.
 func (n *node) decide(priority arbiter.Priority, decide func(*catalog.Tx), done func(error)) {
 	var paused string
-	var lost ids.Layer // the cause of the pause, if it has no other
+	var onlyLosses bool // missing layers are the only cause of the pause
 	n.w.oracle.deciding(n)
 	n.decideInOrder(priority, func(tx *catalog.Tx) {
 		decide(tx)
@@ -249,11 +260,9 @@ func (n *node) decide(priority arbiter.Priority, decide func(*catalog.Tx), done 
 		if tx.State.Losses.Alarms > 0 {
 			paused = tx.State.WhyPaused()
 		}
-		if tx.State.Losses.Alarms > 0 && tx.State.Paused == "" {
-			lost = tx.State.Losses.LastAlarm
-		}
+		onlyLosses = tx.State.Paused == ""
 	}, func(err error) {
-		if err == nil && paused != "" && paused != operatorsPause && !n.missesWhatTheWinnerDeleted(lost) {
+		if err == nil && paused != "" && paused != operatorsPause && !(onlyLosses && n.missesOnlyWhatTheWinnerDeleted()) {
 			n.w.oracle.alarm(n.shardHistory.id, paused)
 		}
 		done(err)

@@ -70,7 +70,7 @@ type layer struct {
 	dropped         moment // when it last lost one of those references
 	condemnedHow    string // how it is known to be condemned
 	doomed, sealed  moment
-	deleteSent      bool
+	deletedBy       []*shardHistory // the histories that have sent a DELETE for it
 	deleteConfirmed bool
 }
 
@@ -80,6 +80,7 @@ type ref struct {
 	name      string
 	layer     *layer
 	holder    *holder // nil for a snapshot
+	labels    map[string]string
 	nameAsked bool
 	endAsked  bool
 	ended     moment
@@ -175,12 +176,12 @@ func (o *oracle) uploaded(head *layer) bool {
 
 // deleteSent checks a DELETE at the moment that it is sent, because it may take effect at any time
 // after that.
-func (o *oracle) deleteSent(id ids.Layer) {
+func (o *oracle) deleteSent(from *shardHistory, id ids.Layer) {
 	l := o.byID[id]
 	if l == nil {
 		return // no reply ever named it
 	}
-	l.deleteSent = true
+	l.deletedBy = append(l.deletedBy, from)
 	if o.w.keepsConfirmed && l.guards > 0 {
 		o.w.breach("protected layer condemned: %s is held or published, but a DELETE was sent for it", l.name)
 	}

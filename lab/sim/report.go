@@ -86,6 +86,10 @@ const (
 	grantedByLoser
 	takenFromTheLiving
 	unaccountedDeleted
+
+	followedAcrossShards
+	copiedAcrossShards
+	datedByForeignHold
 	pathCount
 )
 
@@ -165,6 +169,10 @@ var pathNames = [pathCount]string{
 	grantedByLoser:     "a history granted after it had lost the record",
 	takenFromTheLiving: "a record was taken over while another history ran",
 	unaccountedDeleted: "an object was deleted on an operator's word",
+
+	followedAcrossShards: "a snapshot followed one on another shard",
+	copiedAcrossShards:   "a snapshot was the copy of one on another shard",
+	datedByForeignHold:   "a late writer was dated by its hold on another shard",
 }
 
 // Paths counts the schedules that reached each rare path.

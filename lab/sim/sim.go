@@ -12,7 +12,8 @@
 // An ordinary schedule has three parts. First, clients work while faults happen (clients.go). Then
 // the faults end, and all garbage must be deleted. Last, most schedules end every reference, and
 // nothing at all may be left (heal.go). Other families of schedules add forced starts (force.go),
-// cold starts (restarts.go, waits.go) and copies of the cluster (copies.go, rollbacks.go).
+// cold starts (restarts.go, waits.go), copies of the cluster (copies.go, rollbacks.go) and checks of
+// the dates of snapshots (ages.go).
 //
 // Three checkers watch a schedule:
 //
@@ -54,7 +55,7 @@ var (
 	// operator helps, except to end the pause that follows an unclean stop of a replicated shard.
 	Restarts = Family{(*world).restarts, startedCold, twinFounded}
 	// Copies run several histories of a shard, side by side or one after another.
-	Copies = Family{(*world).copies, twinFounded, pathCount}
+	Copies = Family{(*world).copies, twinFounded, followedAcrossShards}
 	// Waits test the wait that follows a cold start. Its progress must survive a change of leader,
 	// and must not survive another cold start.
 	Waits = Family{(*world).waits, 0, 0}
@@ -64,6 +65,8 @@ var (
 	// ReplicatedRollbacks do that to shards whose answers do not wait, or only sometimes. Those may
 	// give wrong answers, but must delete no layer that a confirmed reference keeps.
 	ReplicatedRollbacks = Family{(*world).replicatedRollbacks, foreignNoticed, grantedByLoser}
+	// Ages are ordinary schedules with late publishes, copies and merges, whose dates are checked.
+	Ages = Family{(*world).ages, followedAcrossShards, pathCount}
 )
 
 // Run runs the schedule that a seed chooses.
@@ -92,6 +95,7 @@ type world struct {
 
 	recoveryChecker  *recoveryChecker  // nil unless the schedule forces starts
 	ownershipChecker *ownershipChecker // nil unless shards start cold in the schedule
+	ageChecker       *ageChecker       // nil except in the family Ages
 	trap             trap
 	// misled is set once commits may have been lost. From then on the oracle only remembers what
 	// clients know, and its objections are ignored.

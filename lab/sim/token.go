@@ -25,6 +25,8 @@ type request struct {
 	holder      *holder
 	layer       *layer // the target, the parent or the head; nil for a root
 	snapshot    *ref   // set if the request names its target by a snapshot
+	follows     *ref   // the snapshot that a publish must be dated after, if any
+	copyOf      *ref   // the snapshot that a publish copies, if any
 	specs       []*api.LayerSpec
 	reusesToken bool // the token is that of another request, already decided
 
@@ -122,8 +124,14 @@ func (r *request) serve(n *node, asked moment) error {
 		}
 		return nil
 	}
-	labels := map[string]string{"layers": fmt.Sprint(r.layer.depth)}
-	reply, err := n.Publish(ctx, &api.PublishRequest{Token: token, Holder: r.holder.name, Head: target, Labels: labels})
+	req := &api.PublishRequest{Token: token, Holder: r.holder.name, Head: target, Labels: r.labels()}
+	if r.follows != nil {
+		req.Follows = r.follows.name
+	}
+	if r.copyOf != nil {
+		req.CopyOf = r.copyOf.name
+	}
+	reply, err := n.Publish(ctx, req)
 	if err != nil {
 		return err
 	}
@@ -131,8 +139,19 @@ func (r *request) serve(n *node, asked moment) error {
 	if consistent {
 		o.made(r, r.layer, nil, !reply.Snapshot.Deleted, asked)
 		o.sealed(r.layer)
+		r.made.labels = req.Labels
+		if n.w.ageChecker != nil {
+			n.w.ageChecker.published(r, reply.Snapshot)
+		}
 	}
 	return nil
+}
+
+func (r *request) labels() map[string]string {
+	if r.copyOf != nil {
+		return r.copyOf.labels
+	}
+	return map[string]string{"layers": fmt.Sprint(r.layer.depth)}
 }
 
 // decided records a token's outcome, of which there may be only one (P3). It reports whether the
@@ -231,6 +250,9 @@ func (o *oracle) refused(r *request, reason api.Reason, asked moment) {
 	case reason == api.ChainTooDeep:
 		rightly = r.depth() > schema.MaxDepth
 		w.reachIf(rightly, refusedTooDeep)
+	case r.copyOf != nil && r.copyOf.endAsked && (gone || reason == api.SnapshotDeleted):
+		o.decided(r, string(reason), asked)
+		return
 	case r.snapshot != nil:
 		rightly = (gone || reason == api.SnapshotDeleted) && r.snapshot.endAsked
 	case r.layer == nil:
