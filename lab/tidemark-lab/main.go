@@ -3,6 +3,19 @@
 // settings. It is never packaged.
 package main
 
-import "github.com/tidemark/tidemark/internal/cli"
+import (
+	"log"
+	"os"
 
-func main() { cli.LabMain(benchCommand(), tortureCommand()) }
+	"github.com/tidemark/tidemark/internal/cli"
+	"github.com/tidemark/tidemark/lab/torture/failingsync"
+)
+
+func main() {
+	if len(os.Args) >= 4 && os.Args[2] == "--config" { // that is how a local cluster starts its processes
+		if err := failingsync.Obey(os.Args[3]); err != nil {
+			log.Fatal(err)
+		}
+	}
+	cli.LabMain(benchCommand(), tortureCommand())
+}

@@ -149,6 +149,9 @@ func (o Options) command() string {
 	if o.SystemClock {
 		line += " --system-clock"
 	}
+	if o.FailingSyncs {
+		line += " --failing-syncs"
+	}
 	if o.LoseMajority {
 		line += " --lose-majority"
 	}

@@ -7,6 +7,7 @@
 //   - proxy carries all traffic, and makes the faults of the network and of the store.
 //   - history is the record.
 //   - checker checks the record, and imports no other package of Tidemark.
+//   - failingsync makes the syncs of a process fail.
 //   - systemclock builds nodes whose system clock a fault can move.
 package torture
 
@@ -30,6 +31,7 @@ import (
 	"github.com/tidemark/tidemark/internal/security/certs"
 	"github.com/tidemark/tidemark/lab/disposable"
 	"github.com/tidemark/tidemark/lab/torture/checker"
+	"github.com/tidemark/tidemark/lab/torture/failingsync"
 	"github.com/tidemark/tidemark/lab/torture/faults"
 	"github.com/tidemark/tidemark/lab/torture/history"
 	"github.com/tidemark/tidemark/lab/torture/proxy"
@@ -221,6 +223,11 @@ func (r *run) configure(_ int, c *config.Node) {
 func (r *run) front(name, address string) (string, error) {
 	if r.mount != nil {
 		if err := r.mount(filepath.Join(r.Dir, clusterName, name)); err != nil {
+			return "", err
+		}
+	}
+	if r.FailingSyncs {
+		if err := failingsync.Set(filepath.Join(r.Dir, clusterName, name+".toml"), 0); err != nil {
 			return "", err
 		}
 	}

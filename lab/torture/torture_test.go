@@ -19,6 +19,7 @@ import (
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/local/localtest"
 	"github.com/tidemark/tidemark/lab/torture/checker"
+	"github.com/tidemark/tidemark/lab/torture/failingsync"
 	"github.com/tidemark/tidemark/lab/torture/faults"
 	"github.com/tidemark/tidemark/lab/torture/history"
 	"github.com/tidemark/tidemark/lab/torture/proxy"
@@ -154,6 +155,30 @@ func TestVolumesThatAreAttachedLateLoseNothing(t *testing.T) {
 	requireClean(t, o, v, err)
 	if len(v.Faults) == 0 {
 		t.Error("no node has booted without its volume")
+	}
+}
+
+// A node that has fallen behind must not become the truth while the others cannot sync, and nothing
+// may be confirmed while none can. Neither fault may need a forced start.
+func TestFailingSyncsLoseNothing(t *testing.T) {
+	if err := failingsync.Available(); err != nil {
+		testreport.CannotRun(t, err)
+	}
+	t.Parallel()
+	for _, kind := range []string{"failing-majority", "no-syncs"} {
+		t.Run(kind, func(t *testing.T) {
+			o := small(t)
+			o.Duration = time.Second
+			o.Gap = time.Hour // one fault
+			o.Rate = 10
+			o.FailingSyncs = true
+			o.Kinds = []string{kind}
+			v, err := Run(t.Context(), o)
+			requireClean(t, o, v, err)
+			if len(v.Faults) == 0 {
+				t.Error("no sync has failed")
+			}
+		})
 	}
 }
 

@@ -19,6 +19,10 @@ func (c *checker) addAudit(e *history.Event) {
 		if e.Result == history.Failed {
 			c.fail(NoOperator, "at %s: %s", e.End, e.Detail)
 		}
+	case history.Unsynced:
+		if e.Result == history.Failed {
+			c.fail(Saved, "at %s: %s", e.End, e.Detail)
+		}
 	case history.Inspection:
 		for _, problem := range e.Problems {
 			c.fail(Consistent, "at %s: %s", e.End, problem)

@@ -82,7 +82,7 @@ var kinds = []kind{
 }
 
 // Kinds returns the names of the kinds of fault.
-func Kinds() []string { return kindNames(slices.Concat(kinds, postgresKinds)) }
+func Kinds() []string { return kindNames(slices.Concat(kinds, postgresKinds, syncKinds)) }
 
 func kindNames(list []kind) (names []string) {
 	for _, k := range list {
@@ -109,6 +109,8 @@ type Options struct {
 	WaitForStore string
 	// SystemClock says that the nodes run a program from package systemclock.
 	SystemClock bool
+	// FailingSyncs says that the nodes and the stores obey package failingsync.
+	FailingSyncs bool
 }
 
 // An Injector makes the faults of one run.

@@ -20,6 +20,9 @@ func (in *Injector) possibleKinds() []kind {
 	possible := slices.DeleteFunc(slices.Clone(kinds), func(k kind) bool {
 		return k.name == systemClock && !in.SystemClock || k.name == clone && CanClone() != nil
 	})
+	if len(in.databases) == 0 && in.FailingSyncs {
+		return slices.Concat(possible, syncKinds)
+	}
 	if len(in.databases) == 0 {
 		return possible
 	}

@@ -54,6 +54,8 @@ func (p *process) supervise(record *history.Recorder) error {
 		if p.allowedExits > 0 {
 			p.allowedExits--
 			e.Result = "after damage"
+		} else if refusedToStart(crash) {
+			e.Result = "after a failed sync"
 		}
 		p.exits++
 		record.Add(e)

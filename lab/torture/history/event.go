@@ -79,6 +79,8 @@ const (
 	Recovery Op = "recovery"
 	// Unattended is a wait, with no fault in the way, for every shard to own the bucket and collect.
 	Unattended Op = "unattended"
+	// Unsynced is a try to get a write confirmed while no node can sync. It has failed if one was.
+	Unsynced Op = "unsynced"
 	// Bucket lists the Keys of every object, once the collector has had its time.
 	Bucket Op = "bucket"
 	// Inspection has the Problems that a shard reports about itself.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -67,6 +68,22 @@ func (w *Workload) Probe(ctx context.Context) bool {
 	}
 	probes.Wait()
 	return ctx.Err() == nil
+}
+
+// Grants reports whether any shard confirms a new pin before ctx ends. The audit releases such pins.
+func (w *Workload) Grants(ctx context.Context) bool {
+	var probes sync.WaitGroup
+	var granted atomic.Bool
+	for _, anchor := range w.anchored() {
+		probes.Go(func() {
+			s := w.Session(ctx, w.operator)
+			if s.Call(s.Request(history.Pin, anchor)).Live() != "" {
+				granted.Store(true)
+			}
+		})
+	}
+	probes.Wait()
+	return granted.Load()
 }
 
 // Audit records the state of a healed cluster, after Stop. It does so twice: with the snapshots and
