@@ -6,7 +6,7 @@ import os
 import signal
 import struct
 import time
-from world import Faults, sh
+from world import Faults, send, sh
 
 EXT4_IOC_SHUTDOWN, WITHOUT_FLUSHING_THE_JOURNAL = 0x8004587D, 2
 
@@ -35,6 +35,8 @@ class Disk:
     def remount(self):
         # A process that is being started holds its parent's descriptors for a moment.
         sh(f"for try in 1 2 3 4 5; do umount {self.path} && exit; sleep 1; done; exit 1")
+        # While a dying process keeps the loop device, a new mount would get the file system that has failed.
+        sh(f"for try in $(seq 300); do losetup -j {self.path}.image | grep -q . || exit 0; sleep 0.1; done; exit 1")
         self.mount()
 
     def fill(self):
@@ -145,3 +147,64 @@ class DiskFaults(Faults):
 
     def full_agent(self):
         self.fill_disks([self.host])
+
+
+class SyncFaults(DiskFaults):
+    """Only some syncs fail, and the power is cut soon afterwards, so that whatever was confirmed without a sync is lost. Hosts lose power too.
+
+    The program must be tidemark-lab, which reads the share of its syncs that fail from a file beside its configuration."""
+
+    OF_NODES = "kill isolate failing_syncs failing_syncs failing_syncs_everywhere failing_syncs_everywhere power_cut_all".split()
+    OF_OTHERS = "failing_syncs_of_store failing_syncs_of_store host_power_cut host_power_cut lose_replies kill_server".split()
+
+    @staticmethod
+    def prepare(world):
+        DiskFaults.prepare(world)
+        set_failing_syncs(world.run, ["store", *world.nodes], 0)
+
+    def fail_syncs(self, names):
+        for name in names:
+            self.run.note("Impaired", name=name)
+        set_failing_syncs(self.run, names, self.random.choice([0.005, 0.05, 0.5, 1]))
+        time.sleep(self.time + 1)
+        set_failing_syncs(self.run, names, 0)
+        time.sleep(self.random.choice([0, 0, 2]))  # a later sync that succeeds proves nothing about the one that failed
+        self.cut_power(names)
+
+    def failing_syncs(self):
+        if self.w.wait_until_well():
+            self.fail_syncs(self.random.choice([[self.node], [self.node, self.other]]))
+
+    def failing_syncs_everywhere(self):
+        if self.w.wait_until_well():
+            self.fail_syncs(self.w.nodes)
+
+    def failing_syncs_of_store(self):
+        self.fail_syncs(["store"])
+
+    def host_power_cut(self):
+        def reboot(_):
+            pids = self.w.agent_pids(self.host)
+            for pid in pids:
+                send(pid, signal.SIGSTOP)
+            self.w.disks[self.host].fail()
+            os.unlink(self.run.path(self.host + ".boot"))
+            self.down([self.host], meanwhile=self.reboot_host_from_disk)
+            self.agent_answers()
+
+        self.end_life(reboot)
+
+    def reboot_host_from_disk(self, host):
+        while pids := self.w.agent_pids(host):
+            for pid in pids:
+                send(pid, signal.SIGKILL)
+            time.sleep(0.1)
+        self.reboot_from_disk(host)
+
+
+def set_failing_syncs(run, names, share):
+    for name in names:
+        path = run.path(name + ".toml.failing-syncs")
+        with open(path + ".new", "w") as f:
+            f.write(str(share))
+        os.rename(path + ".new", path)

@@ -5,6 +5,11 @@ import time
 from client import now
 
 
+def owns_the_bucket(shard):
+    """Reports whether a shard's wait after a cold start is over, so that it may delete unless it is paused."""
+    return shard.get("collector", {}).get("ownership", {}).get("state") == "OWNERSHIP_STATE_OWNER"
+
+
 class Operator:
     def __init__(self, world):
         self.world = world
@@ -33,7 +38,10 @@ class Operator:
         return done
 
     def watch(self):
-        """Notes which replicas are ready, and ends the pause after a cold start at once, so that deletion still meets faults."""
+        """Notes which replicas are ready, and ends the pause after a cold start at once, so that deletion still meets faults.
+
+        After an outage it first looks at every shard, because the command would hide that one of them had not paused."""
+        looked = {}  # when each shard was last seen to be paused, or free to delete
         while True:
             t0, status = now(), self.world.status() or {}
             ready = {}
@@ -43,7 +51,10 @@ class Operator:
                         ready.setdefault(replica.get("shard", 0), []).append(self.world.node_at(node["url"]))
             self.run.note("Ready", t0, shards=list(ready.items()))
             paused = [i for i, shard in enumerate(status.get("shards", [])) if shard.get("collector", {}).get("uncleanStop")]
-            if paused and self.busy.acquire(blocking=False):
+            judged = [i for i, shard in enumerate(status.get("shards", [])) if i in paused or owns_the_bucket(shard)]
+            self.run.note("Judged", t0, shards=judged, paused=paused)
+            looked.update(dict.fromkeys(judged, t0))
+            if paused and all(t > self.world.outage_ended for t in looked.values()) and self.busy.acquire(blocking=False):
                 self.run.note("ColdPause", t0, shards=paused)
                 self.world.note_alarms(t0, status)  # before the command, which must not be what ends them
                 self.command("gc", "resume", "--unclean-stop", "--timeout", "5s")

@@ -1,4 +1,5 @@
 """A sandbox on a host's agent, with a model of its files."""
+import contextlib
 import os
 import random
 import threading
@@ -71,18 +72,25 @@ class Sandbox:
     def lost(self):
         return life(self.agent) != self.life
 
+    def note_shown(self, call):
+        """Notes which snapshot the agent names for the volume, if it lists the volume."""
+        t0 = now()
+        for v in call("ListVolumes", {}).get("volumes", []):
+            if v["name"] == self.volume["name"]:
+                self.run.note(
+                    "Shown",
+                    t0,
+                    line=self.line,
+                    volume=v["name"],
+                    snapshot=v.get("snapshot"),
+                    opened=self.volume.get("snapshot"),
+                    error=v.get("error"),
+                )
+
     def close(self):
         if self.volume:
-            for v in self.agent.call("ListVolumes", {}).get("volumes", []) if self.lost() else []:
-                if v["name"] == self.volume["name"] and v.get("snapshot"):
-                    self.run.note(
-                        "Shown",
-                        line=self.line,
-                        volume=v["name"],
-                        snapshot=v["snapshot"],
-                        opened=self.volume.get("snapshot"),
-                        error=v.get("error"),
-                    )
+            if self.lost():
+                self.note_shown(self.agent.call)
             self.agent.call("CloseVolume", {"name": self.volume["name"], "id": self.volume["id"]})
             self.volume = None
 
@@ -195,6 +203,9 @@ class Sandbox:
             created=int(snapshot["createdUnixMs"]),
             volume=self.volume["name"],
         )
+        if not self.impatient:
+            with contextlib.suppress(Refused):
+                self.note_shown(self.agent.once)
         self.tokens = self.tokens[-5:] + [(request, snapshot["id"])]
         if len(states) == 1:
             self.saved = snapshot["id"], states.popitem()[1]
