@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"connectrpc.com/connect"
 )
@@ -15,9 +16,27 @@ import (
 // that answered, where the next call for that shard should go.
 const LeaderHeader = "Tidemark-Leader"
 
-// UnreadableLayers is in the message of an Unavailable error if the store fails to send some layers, although
-// it answers otherwise. That proves no loss, but it may last until an operator acts.
-const UnreadableLayers = "layers that cannot be read"
+// A Cause says why a node has answered Unavailable, where a caller must act on that. It travels as a phrase
+// in the node's message, which is all that every version and every relay passes on. So its value must never change.
+type Cause string
+
+const (
+	// FutureToken means that the token is too far ahead to be run yet, and so has not been run.
+	FutureToken Cause = "the token is from the future"
+	// HoldInDoubt means that the hold's shard has answered, and may have lost the hold.
+	HoldInDoubt Cause = "the shard has gone back in time and has no such hold"
+	// UnreadableLayers means that the store fails to send some layers, although it answers otherwise. That
+	// proves no loss, but it may last until an operator acts.
+	UnreadableLayers Cause = "layers that cannot be read"
+)
+
+// In reports whether a node has given this cause for an error. Text that a caller has added does not
+// count, and nor does a refusal, which may quote its request.
+func (c Cause) In(err error) bool {
+	reason, _ := StatedReason(err)
+	stated, _ := errors.AsType[*connect.Error](err)
+	return reason == Unavailable && strings.Contains(stated.Message(), string(c))
+}
 
 // A Reason says why a call failed. It starts the error's message.
 type Reason string

@@ -1409,6 +1409,10 @@ type PinRequest struct {
 	// A new hold inherits the terms of the first. A user cites holds too, except to pin a snapshot.
 	CitedHolds []string `protobuf:"bytes,21,rep,name=cited_holds,json=citedHolds,proto3" json:"cited_holds,omitempty"`
 	Caller     *Caller  `protobuf:"bytes,22,opt,name=caller,proto3" json:"caller,omitempty"` // set by nodes
+	// A hold of the caller's that GetHold has called lost, and its proof. Until deletion resumes, they allow a pin
+	// of that hold's layer where the cited holds do not. A hold that a host gets in that way is only for reading.
+	LostHold  string `protobuf:"bytes,23,opt,name=lost_hold,json=lostHold,proto3" json:"lost_hold,omitempty"`
+	LostProof []byte `protobuf:"bytes,24,opt,name=lost_proof,json=lostProof,proto3" json:"lost_proof,omitempty"`
 	// The key of an encrypted `layer`. It may be left out if a snapshot or a hold has that very layer
 	// as its head. It is not compared when the token is retried.
 	EncryptionKey []byte `protobuf:"bytes,30,opt,name=encryption_key,json=encryptionKey,proto3" json:"encryption_key,omitempty"`
@@ -1523,6 +1527,20 @@ func (x *PinRequest) GetCitedHolds() []string {
 func (x *PinRequest) GetCaller() *Caller {
 	if x != nil {
 		return x.Caller
+	}
+	return nil
+}
+
+func (x *PinRequest) GetLostHold() string {
+	if x != nil {
+		return x.LostHold
+	}
+	return ""
+}
+
+func (x *PinRequest) GetLostProof() []byte {
+	if x != nil {
+		return x.LostProof
 	}
 	return nil
 }
@@ -2395,10 +2413,13 @@ func (x *AddLayersResponse) GetLayers() []*Layer {
 // Verifies the stored bytes of the layer and of its open ancestors, and makes them pinnable.
 // Idempotent. Publish does this by itself.
 type SealRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Layer         string                 `protobuf:"bytes,1,opt,name=layer,proto3" json:"layer,omitempty"`
-	CitedHolds    []string               `protobuf:"bytes,21,rep,name=cited_holds,json=citedHolds,proto3" json:"cited_holds,omitempty"` // as in PinRequest
-	Caller        *Caller                `protobuf:"bytes,22,opt,name=caller,proto3" json:"caller,omitempty"`                           // set by nodes
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Layer string                 `protobuf:"bytes,1,opt,name=layer,proto3" json:"layer,omitempty"`
+	// The store has confirmed each upload, with a success or a 412. If it then denies an object, the answer is
+	// `unavailable` and not `layer_not_sealed`. Leave it out to have the store believed, as after some minutes.
+	Uploaded      bool     `protobuf:"varint,2,opt,name=uploaded,proto3" json:"uploaded,omitempty"`
+	CitedHolds    []string `protobuf:"bytes,21,rep,name=cited_holds,json=citedHolds,proto3" json:"cited_holds,omitempty"` // as in PinRequest
+	Caller        *Caller  `protobuf:"bytes,22,opt,name=caller,proto3" json:"caller,omitempty"`                           // set by nodes
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2438,6 +2459,13 @@ func (x *SealRequest) GetLayer() string {
 		return x.Layer
 	}
 	return ""
+}
+
+func (x *SealRequest) GetUploaded() bool {
+	if x != nil {
+		return x.Uploaded
+	}
+	return false
 }
 
 func (x *SealRequest) GetCitedHolds() []string {
@@ -2612,6 +2640,7 @@ type PublishRequest struct {
 	Step        int64  `protobuf:"varint,44,opt,name=step,proto3" json:"step,omitempty"`    // it rises with each snapshot of that writer
 	// The holder under which the writer first published, if its host has registered again since. It then stays the same writer.
 	FirstHolder string `protobuf:"bytes,45,opt,name=first_holder,json=firstHolder,proto3" json:"first_holder,omitempty"`
+	Uploaded    bool   `protobuf:"varint,50,opt,name=uploaded,proto3" json:"uploaded,omitempty"` // as in SealRequest; a retry with the same token may change it
 	// As in PinRequest. Under a grant, `namespace` and `labels` may be left out, and are those of the terms.
 	CitedHolds    []string `protobuf:"bytes,21,rep,name=cited_holds,json=citedHolds,proto3" json:"cited_holds,omitempty"`
 	Caller        *Caller  `protobuf:"bytes,22,opt,name=caller,proto3" json:"caller,omitempty"`                                    // set by nodes
@@ -2732,6 +2761,13 @@ func (x *PublishRequest) GetFirstHolder() string {
 		return x.FirstHolder
 	}
 	return ""
+}
+
+func (x *PublishRequest) GetUploaded() bool {
+	if x != nil {
+		return x.Uploaded
+	}
+	return false
 }
 
 func (x *PublishRequest) GetCitedHolds() []string {
@@ -3904,7 +3940,7 @@ const file_repository_proto_rawDesc = "" +
 	"\x06holder\x18\x01 \x01(\tR\x06holder\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12+\n" +
 	"\x06caller\x18\x16 \x01(\v2\x13.tidemark.v1.CallerR\x06caller\"\x13\n" +
-	"\x11FenceHostResponse\"\xd4\x02\n" +
+	"\x11FenceHostResponse\"\x90\x03\n" +
 	"\n" +
 	"PinRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x16\n" +
@@ -3917,7 +3953,10 @@ const file_repository_proto_rawDesc = "" +
 	"\x05grant\x18\x14 \x01(\tR\x05grant\x12\x1f\n" +
 	"\vcited_holds\x18\x15 \x03(\tR\n" +
 	"citedHolds\x12+\n" +
-	"\x06caller\x18\x16 \x01(\v2\x13.tidemark.v1.CallerR\x06caller\x12%\n" +
+	"\x06caller\x18\x16 \x01(\v2\x13.tidemark.v1.CallerR\x06caller\x12\x1b\n" +
+	"\tlost_hold\x18\x17 \x01(\tR\blostHold\x12\x1d\n" +
+	"\n" +
+	"lost_proof\x18\x18 \x01(\fR\tlostProof\x12%\n" +
 	"\x0eencryption_key\x18\x1e \x01(\fR\rencryptionKeyB\b\n" +
 	"\x06target\"\xac\x02\n" +
 	"\vPinResponse\x12%\n" +
@@ -3990,9 +4029,10 @@ const file_repository_proto_rawDesc = "" +
 	"\x0eencryption_key\x18\x1e \x01(\fR\rencryptionKey\"f\n" +
 	"\x11AddLayersResponse\x12%\n" +
 	"\x04hold\x18\x01 \x01(\v2\x11.tidemark.v1.HoldR\x04hold\x12*\n" +
-	"\x06layers\x18\x02 \x03(\v2\x12.tidemark.v1.LayerR\x06layers\"q\n" +
+	"\x06layers\x18\x02 \x03(\v2\x12.tidemark.v1.LayerR\x06layers\"\x8d\x01\n" +
 	"\vSealRequest\x12\x14\n" +
-	"\x05layer\x18\x01 \x01(\tR\x05layer\x12\x1f\n" +
+	"\x05layer\x18\x01 \x01(\tR\x05layer\x12\x1a\n" +
+	"\buploaded\x18\x02 \x01(\bR\buploaded\x12\x1f\n" +
 	"\vcited_holds\x18\x15 \x03(\tR\n" +
 	"citedHolds\x12+\n" +
 	"\x06caller\x18\x16 \x01(\v2\x13.tidemark.v1.CallerR\x06caller\"\x0e\n" +
@@ -4002,7 +4042,7 @@ const file_repository_proto_rawDesc = "" +
 	"\vcited_holds\x18\x15 \x03(\tR\n" +
 	"citedHolds\"<\n" +
 	"\x10GetLayerResponse\x12(\n" +
-	"\x05layer\x18\x01 \x01(\v2\x12.tidemark.v1.LayerR\x05layer\"\x9e\x04\n" +
+	"\x05layer\x18\x01 \x01(\v2\x12.tidemark.v1.LayerR\x05layer\"\xba\x04\n" +
 	"\x0ePublishRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12\x12\n" +
@@ -4015,7 +4055,8 @@ const file_repository_proto_rawDesc = "" +
 	"\rbegan_unix_ms\x18* \x01(\x03R\vbeganUnixMs\x12\x16\n" +
 	"\x06writer\x18+ \x01(\tR\x06writer\x12\x12\n" +
 	"\x04step\x18, \x01(\x03R\x04step\x12!\n" +
-	"\ffirst_holder\x18- \x01(\tR\vfirstHolder\x12\x1f\n" +
+	"\ffirst_holder\x18- \x01(\tR\vfirstHolder\x12\x1a\n" +
+	"\buploaded\x182 \x01(\bR\buploaded\x12\x1f\n" +
 	"\vcited_holds\x18\x15 \x03(\tR\n" +
 	"citedHolds\x12+\n" +
 	"\x06caller\x18\x16 \x01(\v2\x13.tidemark.v1.CallerR\x06caller\x12%\n" +

@@ -57,6 +57,8 @@ type Client struct {
 	// grantsInUse is the set of tokens of the grants that a request in progress is using.
 	grantsInUse sync.Map
 	refused     refusedRequests
+	// registrations has the RegisterHostRequest of each holder that Register has returned.
+	registrations sync.Map
 
 	mu       sync.Mutex
 	pending  int // the number of unfinished requests that could leave a hold behind
@@ -87,10 +89,12 @@ func (c *Client) Raw() *route.Router { return c.rpc }
 // Register returns the holder for one boot of one host. Calling it again with the same host and
 // bootID returns the same holder.
 func (c *Client) Register(ctx context.Context, host, bootID string) (*Host, error) {
-	resp, err := c.rpc.RegisterHost(ctx, &api.RegisterHostRequest{Host: host, BootId: bootID})
+	req := &api.RegisterHostRequest{Host: host, BootId: bootID}
+	resp, err := c.rpc.RegisterHost(ctx, req)
 	if err != nil {
 		return nil, err
 	}
+	c.registrations.Store(resp.Holder, req)
 	return c.Host(resp.Holder), nil
 }
 

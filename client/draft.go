@@ -16,7 +16,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidemark/tidemark/api"
-	"github.com/tidemark/tidemark/internal/base/backoff"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
@@ -53,7 +52,9 @@ type Draft struct {
 
 	mu       sync.Mutex
 	uploaded []bool
-	publish  *api.PublishRequest
+	// uploadedAt is when the store last confirmed an upload.
+	uploadedAt time.Time
+	publish    *api.PublishRequest
 	// notSealed is a request that was refused with LayerNotSealed, so the next try needs a new token.
 	notSealed *api.PublishRequest
 }
@@ -111,6 +112,7 @@ func (d *Draft) upload(ctx context.Context, i int) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.uploaded[i] = true
+	d.uploadedAt = time.Now()
 	return nil
 }
 
@@ -127,33 +129,44 @@ func (d *Draft) Seal(ctx context.Context) error {
 	if err := d.Upload(ctx); err != nil {
 		return err
 	}
-	return outlastDenials(ctx, func() error {
-		_, err := d.c.rpc.Seal(ctx, &api.SealRequest{Layer: d.Head(), CitedHolds: []string{d.ID()}})
+	return d.outlastDenials(ctx, func(ctx context.Context, uploaded bool) error {
+		_, err := d.c.rpc.Seal(ctx, &api.SealRequest{Layer: d.Head(), CitedHolds: []string{d.ID()}, Uploaded: uploaded})
 		return err
 	})
 }
 
-// outlastDenials repeats a call for some seconds while a node refuses it with LayerNotSealed. The
-// store has confirmed the upload, which the node cannot know, so the store may only be lagging.
-func outlastDenials(ctx context.Context, call func() error) error {
-	const patience = 5 * time.Second
-	var pause backoff.Backoff
-	for began := time.Now(); ; {
-		last := time.Since(began) > patience
-		err := call()
-		if last || !errors.Is(err, api.LayerNotSealed) {
-			return err
-		}
-		if pause.Wait(ctx) != nil {
+// storeLag is how long a store may deny an object whose upload it has confirmed. After that it has lost the
+// object, and the caller needs a final refusal, so that it can store its data again.
+const storeLag = 10 * time.Minute
+
+// outlastDenials makes a call that seals the layers. While their upload is recent it tells the node so,
+// which then takes no denial by the store for final.
+func (d *Draft) outlastDenials(ctx context.Context, call func(ctx context.Context, uploaded bool) error) error {
+	d.mu.Lock()
+	lagEnds := d.uploadedAt.Add(storeLag)
+	d.mu.Unlock()
+	if time.Now().Before(lagEnds) {
+		lagging, cancel := context.WithDeadline(ctx, lagEnds)
+		defer cancel()
+		err := call(lagging, true)
+		if !api.ReasonOf(err).Retryable() || ctx.Err() != nil || time.Now().Before(lagEnds) {
 			return err
 		}
 	}
+	return call(ctx, false)
 }
 
 // Open returns the Draft's own hold as a Hold, from which the whole chain can be read once it is
 // sealed. After this call, release only the Hold, because the two share one hold.
 func (d *Draft) Open(ctx context.Context) (*Hold, error) {
-	return d.c.openHold(ctx, d.note, d.ID())
+	hold, err := d.c.openHold(ctx, d.note, d.ID())
+	if err != nil {
+		return nil, err
+	}
+	hold.signing.Lock()
+	defer hold.signing.Unlock()
+	hold.holder = d.req.Holder
+	return hold, nil
 }
 
 // Publish uploads the layers and makes a snapshot of them. The Draft still has
@@ -219,14 +232,14 @@ func (d *Draft) PublishWith(ctx context.Context, o PublishOptions) (snapshot *ap
 	if err := d.Upload(ctx); err != nil {
 		return nil, err
 	}
-	err = outlastDenials(ctx, func() (err error) {
-		snapshot, err = d.sendPublish(ctx, o)
+	err = d.outlastDenials(ctx, func(ctx context.Context, uploaded bool) (err error) {
+		snapshot, err = d.sendPublish(ctx, o, uploaded)
 		return err
 	})
 	return snapshot, err
 }
 
-func (d *Draft) sendPublish(ctx context.Context, o PublishOptions) (*api.Snapshot, error) {
+func (d *Draft) sendPublish(ctx context.Context, o PublishOptions, uploaded bool) (*api.Snapshot, error) {
 	d.mu.Lock()
 	req := d.publish
 	if req == nil || req == d.notSealed || !o.describes(req) {
@@ -245,7 +258,9 @@ func (d *Draft) sendPublish(ctx context.Context, o PublishOptions) (*api.Snapsho
 	if err := d.note.sending(req); err != nil {
 		return nil, err
 	}
-	resp, err := d.c.rpc.Publish(ctx, req)
+	sent := proto.CloneOf(req)
+	sent.Uploaded = uploaded
+	resp, err := d.c.rpc.Publish(ctx, sent)
 	if errors.Is(err, api.LayerNotSealed) {
 		d.mu.Lock()
 		d.notSealed = req

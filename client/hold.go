@@ -46,7 +46,7 @@ func (h *held) current() (*api.Hold, *note) {
 	return h.hold, h.note
 }
 
-// ID returns the hold's ID. That of a pin changes if a forced start has lost the hold, and the Hold
+// ID returns the hold's ID. That of a Hold changes if the catalog has lost the hold, and the Hold
 // has replaced it.
 func (h *held) ID() string {
 	hold, _ := h.current()
@@ -87,11 +87,13 @@ func (h *held) HandOver() error {
 	return n.j.file.Sync()
 }
 
-// A Hold keeps every byte of a chain in the store until it is released. If a forced start loses a
-// pin, its Hold pins the chain again within five minutes.
+// A Hold keeps every byte of a chain in the store until it is released. If a forced start or a
+// restore loses it, the Hold pins the chain again within five minutes, and registers again if it must.
+// Where hosts need grants, the new hold is only for reading.
 type Hold struct {
 	held
 	req      *api.PinRequest // nil after OpenHold; guarded by signing
+	holder   string          // empty if it is unknown; guarded by signing
 	snapshot string
 }
 
@@ -100,6 +102,7 @@ type Hold struct {
 func (c *Client) newHold(n *note, req *api.PinRequest, resp *api.PinResponse) *Hold {
 	h := &Hold{held: held{c: c, note: n, hold: resp.GetHold(), layers: resp.GetChain(), key: resp.GetEncryptionKey()}, req: req}
 	h.snapshot = req.GetSnapshot()
+	h.holder = req.GetHolder()
 	h.urls = urls{layers: h.layers, packed: resp.GetPackedUrls(), renewal: resp.GetRenewal()}
 	n.proved(h.hold.GetId(), h.urls.renewal.GetProof())
 	h.scheduleRenewal()
@@ -108,6 +111,7 @@ func (c *Client) newHold(n *note, req *api.PinRequest, resp *api.PinResponse) *H
 
 // OpenHold returns a hold that exists, given its ID, as after a restart. It makes
 // no hold and journals nothing, and fails with ErrReleased if the hold has ended.
+// If the Hold's ID changes later, it has replaced a lost hold with one that only this process knows.
 func (c *Client) OpenHold(ctx context.Context, id string) (*Hold, error) {
 	return c.openHold(ctx, nil, id)
 }

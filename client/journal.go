@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
@@ -15,6 +16,7 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client/route"
 	"github.com/tidemark/tidemark/internal/base/kvfile"
+	"github.com/tidemark/tidemark/internal/ids"
 )
 
 // ErrJournalInUse means that a living process has the journal open.
@@ -413,6 +415,8 @@ func (n *note) repeat(ctx context.Context) (*Kept, *held, error) {
 	}
 	if n.entry.Publish != nil {
 		kept.Draft.publish = publish
+		token, _ := ids.ParseToken(publish.Token) // it was made just after the uploads
+		kept.Draft.uploadedAt = time.UnixMilli(min(token.UnixMilli(), time.Now().UnixMilli()))
 	}
 	return kept, &kept.Draft.held, err
 }

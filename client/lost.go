@@ -1,27 +1,36 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"os"
 	"time"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/base/kvfile"
 )
 
 // A forced start or a restore can lose a hold. Until an operator resumes deletion, its shard then
 // calls it neither live nor released, and nodes renew its URLs on its proof. That is the time in
 // which to pin the chain again, or to save its data.
 
-// confirmEvery bounds the time between a pinned hold's renewals, which are how it learns that it is
+// confirmEvery bounds the time between a hold's renewals, which are how it learns that it is
 // lost. The runbook gives hosts five minutes before deletion resumes.
 const confirmEvery = 4 * time.Minute
 
-// replaceInBackground has a lost hold replaced, unless that is under way. Only a hold that this
-// process has pinned is its own to replace. One that is merely unconfirmed must stay, because it may be
-// alive, and another process may be reading through its ID.
+// replacesItself reports whether it is up to the Hold to replace a hold that is lost. The caller must hold
+// the lock signing.
+func (h *Hold) replacesItself() bool {
+	return h.note == nil || h.note.j.chainOf == nil && !h.note.foreign()
+}
+
+// replaceInBackground has a lost hold replaced, unless that is under way. One that is merely
+// unconfirmed must stay, because it may be alive, and another process may be reading through its ID.
 func (h *Hold) replaceInBackground() {
 	h.signing.Lock()
 	defer h.signing.Unlock()
-	if h.req == nil || h.cancelReplacing != nil || h.renewalsStopped || h.note.foreign() {
+	if !h.replacesItself() || h.cancelReplacing != nil || h.renewalsStopped {
 		return
 	}
 	ctx, cancel := context.WithCancel(context.Background())
@@ -38,17 +47,63 @@ func (h *Hold) replaceInBackground() {
 // replace pins the head again. After any refusal the hold stays as it is, and its next renewal tries
 // again.
 func (h *Hold) replace(ctx context.Context) {
-	// The pin needs a new token. If it were abandoned under the old one, the journal's entry of the
-	// old hold would end with it.
-	_, n := h.current()
-	host := n.host(h.c.Host(h.Request().Holder))
-	other, err := host.Citing(h.ID()).PinLayerWithKey(ctx, h.Head(), h.key)
+	h.signing.Lock()
+	holder := h.holder
+	h.signing.Unlock()
+	var other *Hold
+	var err error
+	if holder != "" {
+		other, err = h.pinAs(ctx, h.c.Host(holder))
+	}
+	if holder == "" || errors.Is(err, api.NotFound) { // the catalog may have lost the holder too
+		var host *Host
+		host, err = h.c.registerAgain(ctx, holder)
+		if err == nil {
+			other, err = h.pinAs(ctx, host)
+		}
+	}
 	if err != nil {
 		return
 	}
 	other.stopRenewing()
 	h.exchange(ctx, other)
 	_ = other.Release(context.WithoutCancel(ctx)) // it ends when the Client is closed
+}
+
+// pinAs pins the head under a new token. If the pin were abandoned under the old one, the journal's
+// entry of the old hold would end with it.
+func (h *Hold) pinAs(ctx context.Context, host *Host) (*Hold, error) {
+	h.signing.Lock()
+	n := h.note
+	req := &api.PinRequest{
+		Target: &api.PinRequest_Layer{Layer: h.hold.Layer}, EncryptionKey: h.key,
+		LostHold: h.hold.Id, LostProof: h.urls.renewal.GetProof(),
+	}
+	h.signing.Unlock()
+	return n.host(host).Citing(req.LostHold).pin(ctx, req)
+}
+
+// registerAgain returns the successor of a holder. If this Client did not register that holder, the successor
+// is below the machine's name, so that a fence of the machine reaches it.
+func (c *Client) registerAgain(ctx context.Context, holder string) (*Host, error) {
+	if earlier, known := c.registrations.Load(holder); known {
+		req := earlier.(*api.RegisterHostRequest)
+		return c.Register(ctx, req.Host, req.BootId)
+	}
+	register := func(machine string) (*Host, error) {
+		return c.Register(ctx, machine+"/replacements", cmp.Or(kvfile.BootID(), "unknown"))
+	}
+	machine, _ := os.Hostname() // any name is better than no hold
+	host, err := register(cmp.Or(machine, "unknown"))
+	if !errors.Is(err, api.PermissionDenied) {
+		return host, err
+	}
+	// A host may register only under the name in its certificate.
+	who, err := c.rpc.GetCaller(ctx, &api.GetCallerRequest{})
+	if err != nil {
+		return nil, err
+	}
+	return register(who.Caller.GetName())
 }
 
 // exchange swaps the holds of h and other, unless this process has finished with h.
@@ -72,6 +127,7 @@ func (h *Hold) exchange(ctx context.Context, other *Hold) {
 	defer other.signing.Unlock()
 	h.hold, other.hold = other.hold, h.hold
 	h.note, other.note = other.note, h.note
+	h.holder, other.holder = other.holder, h.holder
 	h.req, other.req = other.req, h.req
 	h.urls, other.urls = other.urls, h.urls
 }
@@ -79,6 +135,8 @@ func (h *Hold) exchange(ctx context.Context, other *Hold) {
 // KeepDoubtful makes Recover return a hold that the catalog may have lost as Doubtful instead of
 // Lost. The catalog can no longer describe its chain, so chainOf must return the layers and the key
 // that the owner has recorded, or no layers if it has none. Call it before Recover.
+//
+// The caller must then watch the journal's holds and replace the lost ones, which no longer do that themselves.
 func (j *Journal) KeepDoubtful(chainOf func(owner string) (layers []*api.Layer, key []byte)) {
 	j.chainOf = chainOf
 }

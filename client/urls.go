@@ -166,7 +166,7 @@ func (h *Hold) scheduleRenewal() {
 	if after <= 0 || h.released.Load() || h.renewalsStopped {
 		return
 	}
-	if h.req != nil {
+	if h.replacesItself() {
 		after = min(after, confirmEvery)
 	}
 	// The jitter spreads out VMs that were started together.

@@ -2,7 +2,6 @@ package test
 
 import (
 	"bytes"
-	"errors"
 	"io"
 	"maps"
 	"net/http"
@@ -17,7 +16,6 @@ import (
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/local/localtest"
-	"github.com/tidemark/tidemark/lab/knownbug"
 	"github.com/tidemark/tidemark/lab/storetap"
 )
 
@@ -87,10 +85,10 @@ func TestAPublishOutlastsAStoreThatLags(t *testing.T) {
 	w.expect(len(w.listed()) == 1, w.listed())
 }
 
-// The same store refuses a caller of the bare API for good. No node can tell that the object was uploaded.
+// The store denies an object in every request and in its listing, for as long as it likes. A caller who says
+// that the upload was confirmed gets no final refusal, and its token stays good.
 func TestASealOutlastsAStoreThatHidesAnObject(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Open(t, "hidden-upload")
 	var key atomic.Pointer[string]
 	tap := &storetap.Tap{Request: func(reply http.ResponseWriter, r *http.Request, store http.Handler) {
 		switch hidden := key.Load(); {
@@ -107,10 +105,21 @@ func TestASealOutlastsAStoreThatHidesAnObject(t *testing.T) {
 	draft := w.add("", randomLayers(1)...)
 	w.check(draft.Upload(w.ctx))
 	key.Store(&draft.Layers()[0].Key)
-	_, err := w.sdk.Raw().Seal(w.within(5*time.Second), &api.SealRequest{Layer: draft.Head()})
-	if errors.Is(err, api.LayerNotSealed) {
-		bug.Fatalf("a layer that has been uploaded was refused for good: %v", err)
-	}
+	_, err := w.sdk.Raw().Seal(w.within(2*time.Second), &api.SealRequest{Layer: draft.Head(), Uploaded: true})
+	w.wantError(err, api.Unavailable)
+	publish := &api.PublishRequest{Token: token(), Holder: w.host.ID(), Head: draft.Head(), Uploaded: true}
+	_, err = w.sdk.Raw().Publish(w.within(2*time.Second), publish)
+	w.wantError(err, api.Unavailable)
+	w.wantError(draft.Seal(w.within(7*time.Second)), api.Unavailable)
+
+	// Without that word, the layer is like one that was never uploaded.
+	_, err = w.sdk.Raw().Seal(w.ctx, &api.SealRequest{Layer: draft.Head()})
+	w.wantError(err, api.LayerNotSealed)
+
+	key.Store(nil)
+	publish.Uploaded = false
+	_, err = w.sdk.Raw().Publish(w.ctx, publish)
+	w.check(err)
 }
 
 // A laggard denies every HEAD of one object, although it has that object and lists it.

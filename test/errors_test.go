@@ -202,6 +202,8 @@ func wrongBytes(w *world) {
 		w.check(os.WriteFile(path, planted, 0o644))
 		_, err = w.sdk.Raw().Seal(w.ctx, &api.SealRequest{Layer: layer.Id})
 		w.wantError(err, api.LayerNotSealed)
+		_, err = w.sdk.Raw().Seal(w.ctx, &api.SealRequest{Layer: layer.Id, Uploaded: true})
+		w.wantError(err, api.LayerNotSealed)
 	}
 	w.check(draft.Release(w.ctx))
 	w.waitUntilGone(layer)

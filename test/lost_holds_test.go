@@ -2,10 +2,13 @@ package test
 
 import (
 	"net"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/local/localtest"
@@ -79,4 +82,149 @@ func TestAttachReplacesALostHoldBeforeDeletionResumes(t *testing.T) {
 	urls.now()
 	w.run(a.compare(), identical)
 	a.interrupt()
+}
+
+// A restore loses the holds and their holders, and the grants are used up. Each kind of Hold must get its
+// chain back by itself, because the snapshots may be deleted as soon as deletion resumes.
+func TestHoldsOutliveARestoreWhereHostsNeedGrants(t *testing.T) {
+	t.Parallel()
+	var urls expiry
+	tap := &storetap.Tap{Download: urls.download}
+	t.Cleanup(tap.Close)
+	front := func(name, listen string) (string, error) {
+		if strings.HasPrefix(name, "node") {
+			return "https://" + listen, nil
+		}
+		return tap.Front(name, listen)
+	}
+	w := enter(t, localtest.Start(t, local.Options{Nodes: 1, Shards: 1, Secure: true, Front: front, Configure: func(_ int, c *config.Node) {
+		c.CacheMiB = 32
+		c.Collector.MarkRest = 200 * time.Millisecond
+	}}))
+	ada := w.newTenant()
+	snapshots := []saved{w.publishAs(ada), w.publishAs(ada), w.publishAs(ada), w.publishAs(ada)}
+	backup := w.cli(0, "backup", "take")
+
+	m := w.newMachine()
+	holds := map[string]*client.Hold{}
+	holds["a pin on a grant"], _ = w.schedule(ada, m, snapshots[0])
+	usersPin, err := ada.host.Pin(w.ctx, snapshots[1].Id)
+	w.check(err)
+	holds["a user's pin"] = usersPin
+	for i, what := range []string{"a hold that was opened by its ID", "a pin of a holder that was given by its ID"} {
+		other := w.newMachine()
+		grant := w.grant(ada, other, snapshots[2+i].Id)
+		first := other.Host
+		if i == 1 {
+			registered, err := other.sdk.Raw().RegisterHost(w.ctx, &api.RegisterHostRequest{Host: other.Name, BootId: "2"})
+			w.check(err)
+			first = other.sdk.Host(registered.Holder)
+		}
+		hold, err := first.WithGrant(grant).Pin(w.ctx, "")
+		w.check(err)
+		if i == 0 {
+			hold, err = other.sdk.OpenHold(w.ctx, hold.ID())
+			w.check(err)
+		}
+		holds[what] = hold
+	}
+	lost := map[string]string{}
+	for what, hold := range holds {
+		lost[what] = hold.ID()
+	}
+
+	w.restoreFrom(backup)
+	w.cli(0, "fsck")
+	urls.now() // this stands for the renewal that comes every four minutes
+	for what, hold := range holds {
+		w.check(readAll(w.ctx, hold))
+		eventually(w, what+" has been replaced", func() bool { return hold.ID() != lost[what] })
+	}
+	for _, s := range snapshots {
+		w.check(w.sdk.DeleteSnapshot(w.ctx, s.Id))
+	}
+	w.cli(0, "gc", "resume", "--restored", "--yes")
+	w.waitForMarks()
+	urls.now()
+	for _, hold := range holds {
+		w.check(readAll(w.ctx, hold))
+		w.check(hold.Release(w.ctx))
+	}
+}
+
+// A lost hold's proof lets its own host keep that one chain while the shard recovers, and allows nothing more.
+func TestALostHoldsProofAllowsOnlyItsReplacement(t *testing.T) {
+	t.Parallel()
+	w := enter(t, localtest.Start(t, local.Options{Nodes: 1, Shards: 1, Secure: true}))
+	ada := w.newTenant()
+	mine := w.publishAs(ada)
+	other := w.publishAs(ada)
+	m := w.newMachine()
+	thief := w.newMachine()
+	backup := w.cli(0, "backup", "take")
+	hold, _ := w.schedule(ada, m, mine)
+	renewed, err := m.sdk.Raw().GetHold(w.ctx, &api.GetHoldRequest{Hold: hold.ID()})
+	w.check(err)
+	proof := renewed.Renewal.Proof
+	pin := func(m machine, layer string, proof []byte) (*api.PinResponse, error) {
+		return m.sdk.Raw().Pin(w.ctx, &api.PinRequest{
+			Token: token(), Holder: m.ID(), Target: &api.PinRequest_Layer{Layer: layer}, LostHold: hold.ID(), LostProof: proof,
+		})
+	}
+	w.check(hold.Release(w.ctx))
+	w.wantError(failure(pin(m, mine.Head, proof)), api.NotGranted)
+
+	w.restoreFrom(backup)
+	w.cli(0, "fsck")
+	for _, each := range []*machine{&m, &thief} {
+		each.Host, err = each.sdk.Register(w.ctx, each.Name, "1")
+		w.check(err)
+	}
+	w.wantError(failure(pin(thief, mine.Head, proof)), api.NotGranted)
+	w.wantError(failure(pin(m, other.Head, proof)), api.NotGranted)
+	w.wantError(failure(pin(m, mine.Head, proof[1:])), api.NotGranted)
+	replaced, err := pin(m, mine.Head, proof)
+	w.check(err)
+	citing := m.Citing(replaced.Hold.Id)
+	w.wantError(failure(citing.AddLayers(w.ctx, mine.Head, randomLayers(1)...)), api.NotGranted)
+	withTerms, _ := w.schedule(ada, m, other)
+	w.wantError(failure(m.Citing(withTerms.ID(), replaced.Hold.Id).PinLayer(w.ctx, mine.Head)), api.NotGranted)
+
+	w.cli(0, "gc", "resume", "--restored", "--yes")
+	w.wantError(failure(pin(m, mine.Head, proof)), api.NotGranted)
+}
+
+// The hold that attach was given is lost, and whoever made it does not pin again.
+func TestAttachReplacesALostHoldThatItWasGiven(t *testing.T) {
+	t.Parallel()
+	var urls expiry
+	w := startWithExpiringURLs(t, &urls)
+	a := pushDisk(w)
+	snapshot := a.snapshot
+	backup := w.cli(0, "backup", "take")
+	given, err := w.host.Pin(w.ctx, snapshot)
+	w.check(err)
+	a.snapshot = given.ID()
+	a.start()
+	w.restoreFrom(backup)
+	w.cli(0, "fsck")
+	w.host = w.register(t.Name(), "first")
+	holds := func() (count int) {
+		for holder, err := range w.sdk.Holders(w.ctx, "") {
+			w.check(err)
+			count += len(w.holds(w.sdk.Host(holder.Id)))
+		}
+		return count
+	}
+
+	urls.now()
+	w.run(a.compare(), identical)
+	eventually(w, "attach has pinned again", func() bool { return holds() == 1 })
+	w.check(w.sdk.DeleteSnapshot(w.ctx, snapshot))
+	w.cli(0, "gc", "resume", "--restored", "--yes")
+	w.waitForMarks()
+	urls.now()
+	w.run(a.compare(), identical)
+	a.interrupt()
+	w.expect(holds() == 0, "attach to have left its own hold behind")
 }

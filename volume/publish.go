@@ -135,7 +135,7 @@ func (v *Volume) finish(ctx context.Context, o client.PublishOptions) (*api.Snap
 	case errors.Is(err, client.ErrDeleted):
 		// Somebody has deleted it already, but its chain is ours to build on.
 		return nil, errors.Join(fmt.Errorf("%w: %w", api.SnapshotDeleted, err), v.advance(ctx, nil))
-	case refused(err), ids.FromWrongClock(v.next.chain.draft.PublishRequest().GetToken(), err):
+	case refused(err), api.FutureToken.In(err) && ids.FarAhead(v.next.chain.draft.PublishRequest().GetToken()):
 		return nil, errors.Join(err, v.abandonNext())
 	}
 	return nil, err

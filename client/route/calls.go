@@ -55,6 +55,13 @@ func (r *Router) RegisterHost(ctx context.Context, req *api.RegisterHostRequest)
 	return call(ctx, r, firstShard, (*mux.Client).RegisterHost, req)
 }
 
+// GetCaller says who the nodes take this client for. Only nodes with credentials answer it.
+func (r *Router) GetCaller(ctx context.Context, req *api.GetCallerRequest) (*api.GetCallerResponse, error) {
+	return call(ctx, r, anyShard, func(c *mux.Client, ctx context.Context, req *api.GetCallerRequest) (*api.GetCallerResponse, error) {
+		return c.Access().GetCaller(ctx, req)
+	}, req)
+}
+
 func (r *Router) ListHolders(ctx context.Context, req *api.ListHoldersRequest) (*api.ListHoldersResponse, error) {
 	return call(ctx, r, firstShard, (*mux.Client).ListHolders, req)
 }

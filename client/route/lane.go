@@ -5,6 +5,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
@@ -50,7 +51,7 @@ func Repeating(ctx context.Context) context.Context {
 // repeatsFromWrongClock reports whether a call is such a repeat, with such a token.
 func repeatsFromWrongClock(ctx context.Context, request any, answer error) bool {
 	withToken, ok := request.(interface{ GetToken() string })
-	return ok && ctx.Value(repeatingKey{}) != nil && ids.FromWrongClock(withToken.GetToken(), answer)
+	return ok && ctx.Value(repeatingKey{}) != nil && ids.FarAhead(withToken.GetToken()) && api.FutureToken.In(answer)
 }
 
 // whenAbandoned returns the lane that takes over this one's calls when their callers have given up.

@@ -64,7 +64,8 @@ command, with the same --socket or --listen, serves the same bytes again from
 that hold. tidemark leftovers lists such holds, and tidemark release ends them.
 If the catalog has lost that hold and the name has moved, the command is refused.
 
-Given the ID of a HOLD, attach reads from that hold and never releases it.
+Given the ID of a HOLD, attach reads from that hold and never releases it. If the
+catalog loses that hold, attach takes one of its own.
 
 NBD has no authentication. By default the socket is in a new directory that
 only you can enter.`,
@@ -115,10 +116,10 @@ func (a *attachment) run(starting, serving context.Context, target string, names
 	if err == nil {
 		err = a.serve(serving, chain, names)
 	}
-	if isHold(target) {
+	hold = source.last()
+	if hold.ID() == target { // it was given to us, and we have not had to replace it
 		return err
 	}
-	hold = source.last()
 	signal.Stop(interrupts) // this waits for any signal that is being delivered
 	inUse := a.users.Load() > 0 || a.awaited.Load()
 	vmMayLive := inUse && len(interrupts) == 0

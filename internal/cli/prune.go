@@ -154,7 +154,7 @@ func unlessUnreadable[Req, Reply any](ctx context.Context, call func(context.Con
 		try, cancel := context.WithTimeout(ctx, patience)
 		reply, err := call(try, req)
 		cancel()
-		if !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil || strings.Contains(err.Error(), api.UnreadableLayers) {
+		if !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil || api.UnreadableLayers.In(err) {
 			return reply, err
 		}
 	}

@@ -42,6 +42,7 @@ chain is then kept until the snapshot is deleted.`,
 	})
 	r.addHolderFlag(cmd)
 	addCiteFlag(cmd, &req.CitedHolds)
+	addUploadedFlag(cmd, &req.Uploaded)
 	flags := cmd.Flags()
 	flags.StringVar(&req.Namespace, "namespace", "", `where to list it (default "default")`)
 	flags.StringToStringVar(&req.Labels, "label", nil, "a `NAME=VALUE` to attach; repeat it for more")

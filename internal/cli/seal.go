@@ -9,7 +9,7 @@ import (
 )
 
 func init() {
-	var cited []string
+	req := &api.SealRequest{}
 	cmd := &cobra.Command{
 		Use:   "seal LAYER",
 		Short: "Verify uploaded layers, so that they can be pinned",
@@ -19,13 +19,19 @@ this by itself.`,
 		Args:    cobra.ExactArgs(1),
 	}
 	newRemote(cmd, shortTimeout, func(ctx context.Context, r *remote, args []string) error {
-		resp, err := r.Raw().Seal(ctx, &api.SealRequest{Layer: args[0], CitedHolds: cited})
+		req.Layer = args[0]
+		resp, err := r.Raw().Seal(ctx, req)
 		if err != nil {
 			return err
 		}
 		r.row("sealed " + args[0])
 		return r.object(resp, map[string]any{"layer": args[0]})
 	})
-	addCiteFlag(cmd, &cited)
+	addCiteFlag(cmd, &req.CitedHolds)
+	addUploadedFlag(cmd, &req.Uploaded)
 	root.AddCommand(cmd)
+}
+
+func addUploadedFlag(cmd *cobra.Command, uploaded *bool) {
+	cmd.Flags().BoolVar(uploaded, "uploaded", false, "the store has confirmed the uploads, so wait if it denies them")
 }

@@ -2,7 +2,6 @@ package ids
 
 import (
 	"fmt"
-	"strings"
 	"time"
 
 	"github.com/google/uuid"
@@ -22,19 +21,14 @@ func NewToken() Token {
 	return t
 }
 
-// FutureToken is in the text of a node's answer to a token that is too far ahead to be run yet.
-const FutureToken = "the token is from the future"
-
 // wrongClockMargin is well above what a node allows, so that no delayed duplicate arrives in time to be run.
 const wrongClockMargin = 10 * time.Minute
 
-// FromWrongClock reports whether a request was made while the caller's clock was ahead, and can be
-// given up. That clock now says that its token is far in the future, and so does a node's answer,
-// which proves that the request has not run.
-func FromWrongClock(token string, answer error) bool {
+// FarAhead reports whether a token was made while the caller's clock was ahead, going by that clock now.
+// Its request can be given up once a node has said so too (api.FutureToken), which proves that it has not run.
+func FarAhead(token string) bool {
 	t, malformed := ParseToken(token)
-	ahead := malformed == nil && time.Until(time.UnixMilli(t.UnixMilli())) > wrongClockMargin
-	return ahead && strings.Contains(answer.Error(), FutureToken)
+	return malformed == nil && time.Until(time.UnixMilli(t.UnixMilli())) > wrongClockMargin
 }
 
 // The UUID's version keeps the tokens of callers and of links apart. A link's token is easy to

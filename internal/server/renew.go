@@ -2,11 +2,9 @@ package server
 
 import (
 	"context"
-	"strings"
 	"time"
 
 	"github.com/tidemark/tidemark/api"
-	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/shard"
 )
 
@@ -36,7 +34,6 @@ func (c calls) GetHold(ctx context.Context, req *api.GetHoldRequest) (*api.GetHo
 		// The shard may yet confirm the hold, so this is not final.
 		return nil, api.Errorf(api.Unavailable, "the hold's shard does not answer, and %v", err)
 	}
-	// Only the text of the shard's error survives a relay.
-	reply.Lost = strings.Contains(unanswered.Error(), catalog.ErrHoldInDoubt.Error())
+	reply.Lost = api.HoldInDoubt.In(shard.Explain(unanswered))
 	return reply, nil
 }

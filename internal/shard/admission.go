@@ -3,6 +3,7 @@ package shard
 import (
 	"cmp"
 	"context"
+	"errors"
 	"runtime"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/tidemark/tidemark/internal/security/certs"
 	"github.com/tidemark/tidemark/internal/server/auth/grants"
 	"github.com/tidemark/tidemark/internal/server/fair"
+	"github.com/tidemark/tidemark/internal/store"
 )
 
 // Admission shares a shard among its callers and among tenants. In the zero value nothing waits.
@@ -138,11 +140,13 @@ func (s *Shard) verifyInTurn(ctx context.Context, caller *api.Caller, layers []s
 		return nil, err
 	}
 	verdicts, err := s.Store.Verify(ctx, layers)
+	wrong := errors.Is(err, store.ErrHidden) // anybody can claim an upload
 	for _, intact := range verdicts {
-		if !intact {
-			turn.EndAfter(time.Second * time.Duration(max(objects/wrongPerSecond, 1)))
-			return verdicts, err
-		}
+		wrong = wrong || !intact
+	}
+	if wrong {
+		turn.EndAfter(time.Second * time.Duration(max(objects/wrongPerSecond, 1)))
+		return verdicts, err
 	}
 	turn.End()
 	return verdicts, err

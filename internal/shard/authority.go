@@ -54,6 +54,17 @@ var finalDenials = map[api.Reason]schema.Refusal{
 	api.NotFound:    schema.UnknownSnapshot,
 }
 
+// replacesLostHold reports whether a pin proves that its caller held the layer, while this shard may have
+// lost holds. The guard has checked that the hold was the caller's. A hold is on the shard of its layer.
+func (s *Shard) replacesLostHold(req *api.PinRequest, layer ids.Layer) bool {
+	hold, err := ids.ParseHold(req.LostHold)
+	if err != nil || s.Proofs == nil || !s.Arbiter.Committed().State().Recovery.NotResumed() {
+		return false
+	}
+	chain, err := s.Proofs.Check(hold, req.LostProof)
+	return err == nil && len(chain) > 0 && chain[len(chain)-1].ID == layer
+}
+
 // forwardPermit sends the result of authorisation along with a forwarded request.
 func forwardPermit(forward *api.AddForwardedRequest, permit grants.Permit, err error) {
 	forward.Terms = permit.Terms

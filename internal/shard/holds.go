@@ -7,6 +7,7 @@ import (
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/server/auth/grants"
 )
 
 // Pin grants a hold on a snapshot's head or on a sealed layer.
@@ -28,6 +29,10 @@ func (s *Shard) Pin(ctx context.Context, req *api.PinRequest) (*api.PinResponse,
 	pin.SameMachine = s.sameMachineAs(pin.Holder, req.Grant)
 	s.Arbiter.Committed().PrefetchPin(pin)
 	permit, denied := s.Grants.Pin(ctx, lookUps{s}, req)
+	if api.ReasonOf(denied) == api.NotGranted && s.replacesLostHold(req, pin.Layer) {
+		permit = grants.ForLostHold(req)
+		denied = nil
+	}
 	applyPermit(&pin.Request, permit, denied)
 	turn, err := s.Admission.admit(ctx, req.Caller, permit, denied, pinCost(req))
 	if err != nil {

@@ -11,6 +11,7 @@ import (
 	"github.com/tidemark/tidemark/internal/catalog/policy"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/store"
 )
 
 // verifyTimeout leaves a call time to decide when the store hangs. If the bytes
@@ -101,18 +102,27 @@ func (s *Shard) Seal(ctx context.Context, req *api.SealRequest) (*api.SealRespon
 	if f.err != nil {
 		return nil, f.err
 	}
-	return sealing(ctx, s, req.Caller, id, func(tx *catalog.Tx, verdicts catalog.Verdicts) (*api.SealResponse, error) {
+	return sealing(ctx, s, req, id, func(tx *catalog.Tx, verdicts catalog.Verdicts) (*api.SealResponse, error) {
 		return &api.SealResponse{}, tx.Seal(id, verdicts)
 	})
+}
+
+// A sealRequest is a request that seals a chain.
+type sealRequest interface {
+	GetCaller() *api.Caller
+	GetUploaded() bool
 }
 
 // sealing asks the store about the open part of a chain, and then decides.
 // It decides even if the store has failed, because a retry must get its first
 // answer whatever has happened to the layer or the store since (I8).
-func sealing[T any](ctx context.Context, s *Shard, caller *api.Caller, head ids.Layer, f func(*catalog.Tx, catalog.Verdicts) (T, error)) (T, error) {
+func sealing[T any](ctx context.Context, s *Shard, req sealRequest, head ids.Layer, f func(*catalog.Tx, catalog.Verdicts) (T, error)) (T, error) {
 	storeCtx, cancel := context.WithTimeout(ctx, verifyTimeout)
 	defer cancel()
-	verdicts, storeErr := s.verifyInTurn(storeCtx, caller, s.Arbiter.Committed().Unsealed(head))
+	if req.GetUploaded() {
+		storeCtx = store.AfterUpload(storeCtx)
+	}
+	verdicts, storeErr := s.verifyInTurn(storeCtx, req.GetCaller(), s.Arbiter.Committed().Unsealed(head))
 	result, err := decideWithinQuota(ctx, s, func(tx *catalog.Tx) (T, error) { return f(tx, verdicts) })
 	if errors.Is(err, schema.ErrUnchecked) && api.ReasonOf(storeErr) == api.Overloaded {
 		return result, storeErr

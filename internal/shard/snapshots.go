@@ -60,7 +60,7 @@ func (s *Shard) Publish(ctx context.Context, req *api.PublishRequest) (*api.Publ
 	if err := s.completePublish(ctx, &publish, req.CopyOf, permit); err != nil {
 		return nil, err
 	}
-	return publishReply(sealing(ctx, s, req.Caller, publish.Head, decision))
+	return publishReply(sealing(ctx, s, req, publish.Head, decision))
 }
 
 // completePublish fills in what the permit decides, and what other shards know. None of

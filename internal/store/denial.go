@@ -37,6 +37,25 @@ func doubtIfNew(err error) error {
 	return err
 }
 
+// ErrHidden says that the store denies an object whose upload it has confirmed.
+var ErrHidden = errors.New("the store denies an object whose upload it has confirmed, so it may be lagging")
+
+type uploadedKey struct{}
+
+// AfterUpload returns a context in which Verify believes no denial. It is for a caller who knows that the
+// store has confirmed the uploads. Nothing else tells a store that lags from an object that was never sent.
+func AfterUpload(ctx context.Context) context.Context {
+	return context.WithValue(ctx, uploadedKey{}, true)
+}
+
+// doubtIfUploaded turns a denial into an error that gives no verdict, in a context from AfterUpload.
+func doubtIfUploaded(ctx context.Context, err error) error {
+	if errors.Is(err, ErrMissing) && ctx.Value(uploadedKey{}) != nil {
+		return ErrHidden
+	}
+	return err
+}
+
 // confirmDenial sends a request about one object of a layer, and repeats it while the store says
 // that the object is missing. It returns ErrMissing only once that is to be believed.
 func (l *Layers) confirmDenial(ctx context.Context, id ids.Layer, key string, request func() error) error {

@@ -28,14 +28,17 @@ const (
 // the next call for the same layer goes on where this one stopped.
 //
 // A layer whose object the bucket lists as just uploaded is never called missing, however long
-// the store denies it, because the refusal of a seal is final.
+// the store denies it, because the refusal of a seal is final. Nor is any layer in a context from AfterUpload.
 func (l *Layers) Verify(ctx context.Context, layers []schema.Layer) (catalog.Verdicts, error) {
-	heads, answers := l.heads(ctx, layers, l.head)
+	heads, answers := l.heads(ctx, layers, func(ctx context.Context, id ids.Layer, n int) (Head, error) {
+		head, err := l.head(ctx, id, n)
+		return head, doubtIfUploaded(ctx, err)
+	})
 	return l.readAndJudge(layers, answers, func(i int) error {
 		if hasChecksums(heads[i]) {
 			return nil
 		}
-		return doubtIfNew(l.read(ctx, layers[i], heads[i]))
+		return doubtIfUploaded(ctx, doubtIfNew(l.read(ctx, layers[i], heads[i])))
 	})
 }
 

@@ -18,6 +18,7 @@ After one token from tomorrow, every checkpoint of the host got "the token is fr
 A token has the present time. A volume gives up a `Publish` whose token is from the future both by a node's answer, which proves that it has not run,
 and by the host's own clock. The next checkpoint has its changes.
 The SDK gives up a `Pin` or an `AddLayers` in the same way, when it repeats one in the background or from its journal.
+The node's answer is recognised as the cause `api.FutureToken`, which counts only in a node's own `unavailable`.
 A token that is less than ten minutes ahead is waited for, since a delayed duplicate of its request might soon be run.
 
 ## Review

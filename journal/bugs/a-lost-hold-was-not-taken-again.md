@@ -2,8 +2,8 @@
 
 - **Bugs:** K25, K26, A16
 - **Status:** fixed
-- **Tests:** `TestAttachReplacesALostHoldBeforeDeletionResumes` and `TestAttachKeepsItsHoldIfItStopsWhileTheShardIsDown` in `test`, `TestAHoldThatIsLostReplacesItself` and `TestAHoldThatIsOnlyUnconfirmedStays` in `client`, `TestAVolumeCanBeReadIfTheCatalogIsLostJustAfterACheckpoint` in `volume`, `TestVolumesOutliveARestoreThatLosesTheirHolder` and `TestAGoodGrantMakesASharedMemoryFileReadableAgain` in `internal/agent`
-- **Cost:** The Go SDK renews a pin every four minutes instead of every twenty, a pin's ID changes when it is replaced, journals also have each hold's ID and proof, and a checkpoint waits for one more call.
+- **Tests:** `TestAttachReplacesALostHoldBeforeDeletionResumes`, `TestHoldsOutliveARestoreWhereHostsNeedGrants`, `TestALostHoldsProofAllowsOnlyItsReplacement`, `TestAttachReplacesALostHoldThatItWasGiven` and `TestAttachKeepsItsHoldIfItStopsWhileTheShardIsDown` in `test`, `TestAHoldThatIsLostReplacesItself` and `TestAHoldThatIsOnlyUnconfirmedStays` in `client`, `TestAVolumeCanBeReadIfTheCatalogIsLostJustAfterACheckpoint` in `volume`, `TestVolumesOutliveARestoreThatLosesTheirHolder` and `TestAGoodGrantMakesASharedMemoryFileReadableAgain` in `internal/agent`
+- **Cost:** The Go SDK renews a hold every four minutes instead of every twenty, a hold's ID changes when it is replaced, `Pin` has the new fields `lost_hold` and `lost_proof`, journals also have each hold's ID and proof, and a checkpoint waits for one more call.
 
 ## How it showed
 
@@ -19,15 +19,24 @@ A shard says that a lost hold is released only once deletion has resumed, and th
 
 **A `Hold` replaces itself** (`client/lost.go`). A renewal says whether the shard has lost the hold, so a mere outage changes nothing. If it has, the `Hold` pins the head under a new token, and releases the old hold. The old token would not do: if that pin were abandoned, the SDK would release what may be the live hold.
 
+That goes for a pin, for a hold that was opened by its ID, and for a draft that was opened for reading. If the catalog has lost the holder too, the `Hold` registers again: under the same names
+if its `Client` knows them, and otherwise as `MACHINE/replacements`. The agent's volumes watch their own holds, so theirs do none of this.
+
+**A lost hold's proof allows its replacement** where hosts need grants. It allows a pin of that hold's layer, by the same machine, and only until deletion resumes.
+Its bearer could read that chain on the proof anyway. The terms were lost with the hold, so the new one is only for reading.
+
 **The journal has each hold's ID and proof.** If the catalog no longer knows a volume's request, `Recover` returns the hold as doubtful, with the chain from the volume's record. The volume reads on it, and tries to replace it. A doubtful hold is used only if the chain has no other.
 
 **A checkpoint gets its new hold's proof before it lets the old base go.** That used to happen in the background, so a catalog that was lost just after a checkpoint left the volume with no proof at all. The test of restores found that under load.
 
 **An image pins a stand-in chain** with the authority of any of its volumes (`volume/rescue.go`). Reads that are waiting move over to it. No volume takes it as its base, so none inherits another sandbox's terms.
 
-## What is left
+## Limits
 
-Where hosts need grants, a plain `Hold` has nothing to cite, so `attach` must be restarted with a new grant. After a restore, a program must register again. The Python and TypeScript SDKs do not renew holds in the background, so their callers must follow the runbook.
+The Python and TypeScript SDKs have no object for a hold, and read no layers: the agent holds their volumes' chains. A program that calls the bare `Pin`, in any language, renews the hold itself,
+and must [act on `lost`](../../docs/how-to/api.md#after-a-recovery).
+
+Where hosts need grants, a volume needs a new grant before it can write again, so it gets its hold back with that grant. `agent status` names it until then, and the runbook has that step before deletion resumes.
 
 ## Review
 

@@ -3,7 +3,7 @@
 - **Bugs:** K5, F5, F6, F4, F7
 - **Status:** fixed
 - **Tests:** `TestADenialIsBelievedOnlyOnceItIsConfirmed` in `internal/store`, `TestAFalse404FailsNoPush`, `TestAPublishOutlastsAStoreThatLags`, `TestOneFalse404FailsNoSquash`, `TestASquashOutlastsAStoreThatLags`, `TestOneFalse404RaisesNoAlarm`, `TestANewRootKeyAndAFailoverFailNoSquash` and `TestPruneWaitsThroughAnOutageOfTheStore` in `test`
-- **Cost:** A true 404 takes a listing, a second request and 0.1 s more, or 5 s if the bucket still lists the object, and the Go SDK reports a true `layer_not_sealed` 5 s later.
+- **Cost:** A true 404 takes a listing, a second request and 0.1 s more, or 5 s if the bucket still lists the object.
 
 ## How it showed
 
@@ -20,16 +20,10 @@ Each place took one answer, or its own ignorance, for proof. Torture's checker e
 once more if the listing lacks the object, and for 5 s if it has it. A denied HEAD gives no verdict at all while the listing shows the
 object as less than ten minutes old, so the caller repeats its token. For sealing, nor does a denied GET. Only a recovery believes the first 404, because it raises no alarm and keeps looking.
 
-A store that lags denies the object and omits it from the listing. Only the uploader knows better, so `Draft` tries again for 5 s under new tokens.
+A store that lags denies the object and omits it from the listing. Only the uploader knows better, and [now says so](a-store-that-hid-an-upload-got-it-refused.md).
 
 An unknown root key counts as lost only after a read of the bucket's keyring that began after the key was first wanted.
 An unreadable layer makes `prune` wait. Torture's checker no longer excuses `layer_not_sealed` after a false 404.
-
-## What is left
-
-No node can tell an object that was never uploaded from one that the store denies in every request and in its listing.
-A caller of the bare API then gets `layer_not_sealed`, and must try again under a new token, as the reference says.
-That is [an open bug](a-store-that-hid-an-upload-got-it-refused.md).
 
 ## Review
 

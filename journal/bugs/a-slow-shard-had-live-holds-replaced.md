@@ -16,3 +16,8 @@ The new code that replaces lost holds took two unconfirmed renewals, with an ans
 ## How it was fixed
 
 The node now says when the shard itself has answered that it has gone back in time and lacks the hold. The SDK acts only on that, and its guesswork is gone.
+
+## Review
+
+A second engineer read where `lost` can come from. The shard's answer waits for its commit, so a deposed leader cannot give it, and a history that does not own the bucket fails before it looks for the hold.
+While deletion is paused, a hold that somebody else has released looks lost too, and is replaced. That errs on the side of keeping data, and a fenced holder is still refused.

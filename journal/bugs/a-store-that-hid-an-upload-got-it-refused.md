@@ -1,9 +1,9 @@
 # A store that hid an upload got it refused
 
 - **Bugs:** hidden-upload
-- **Status:** open
-- **Tests:** `TestASealOutlastsAStoreThatHidesAnObject` in `test`
-- **Cost:** None.
+- **Status:** fixed
+- **Tests:** `TestASealOutlastsAStoreThatHidesAnObject` and `TestAPublishOutlastsAStoreThatLags` in `test`
+- **Cost:** `Seal` and `Publish` have the new field `uploaded`, and if the store really loses a new object, the Go SDK and that volume's checkpoints wait for up to ten minutes before they are refused.
 
 ## How it showed
 
@@ -14,9 +14,16 @@ In at least two, a node had listed the key before the upload, so that the proxy 
 
 The store denied the object twice, and left it out of the listing. A layer that was never uploaded gets the very same answers, and must be refused in the end.
 
-## What is left
+## How it was fixed
 
-Nothing is lost: the caller still has its hold, and a new token succeeds once the store tells the truth. The Go SDK tries that for 5 s.
-More tries would only move the limit, and slow down every true refusal. A fix needs the caller to say that the store has confirmed its upload, which the API cannot express.
+Only the uploader can tell the two apart, so it now says that the store has confirmed its uploads. A denial then gives no verdict (`store.AfterUpload`):
+the answer is `unavailable`, and the token stays undecided. Wrong bytes are still refused for good. Such a call slows its caller as a failed seal does, since anybody can make the claim.
 
-Torture's proxy does not deny the HEAD of an object that a node has seen missing from a listing of its key. It denies all others, and the checker excuses none.
+The Go SDK, and so the agent, `push` and `squash`, make the claim for ten minutes after the upload. That replaces their retries under new tokens. `seal` and `publish` have `--uploaded`.
+
+Torture's proxy now denies every HEAD, also of an object that a listing has just left out. Its clients make the claim when it is true, and the checker excuses no refusal.
+
+## Limits
+
+A store that hides an object for more than ten minutes is taken to have lost it. The two look the same, and a volume whose upload is really lost needs a final refusal, after which it builds the layer again.
+A node of the previous version ignores the field.

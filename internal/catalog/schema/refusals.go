@@ -2,8 +2,6 @@ package schema
 
 import (
 	"errors"
-
-	"github.com/tidemark/tidemark/internal/ids"
 )
 
 // A Refusal is a final answer to a request. The values are stored.
@@ -79,7 +77,7 @@ func (r Refusal) Error() string {
 
 // These errors are not final answers, and the request may be sent again.
 var (
-	ErrFutureToken     = errors.New(ids.FutureToken + "; check the clocks of the caller and the nodes")
+	ErrFutureToken     = errors.New("the token is from the future; check the clocks of the caller and the nodes")
 	ErrOriginalUnknown = errors.New("the shard of the snapshot that is being copied has not answered")
 	ErrUnchecked       = errors.New("the store has not said whether the layer's bytes are there")
 )

@@ -2,7 +2,8 @@
 // shard is down, such a proof lets any node sign URLs for the hold's chain.
 //
 // A proof protects nothing and grants nothing new. It names objects that its
-// bearer was already allowed to read, and whose keys are never used again.
+// bearer was already allowed to read, and whose keys are never used again. While a
+// shard that has gone back in time deletes nothing, it also lets its bearer pin that chain again.
 package proof
 
 import (

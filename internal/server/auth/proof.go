@@ -29,3 +29,12 @@ func (g *Guard) getsOwnHold(ctx context.Context, who *certs.Identity, req *api.G
 	}
 	return nil
 }
+
+// pinsAsOwnHolder is asOwnHolder, and also removes a lost hold that the caller could not renew. That is no
+// error, because a retry must get its first answer even after the proof has expired.
+func (g *Guard) pinsAsOwnHolder(ctx context.Context, who *certs.Identity, req *api.PinRequest) error {
+	if req.LostHold != "" && g.getsOwnHold(ctx, who, &api.GetHoldRequest{Hold: req.LostHold, Proof: req.LostProof}) != nil {
+		req.LostHold = ""
+	}
+	return g.asOwnHolder(ctx, who, req)
+}

@@ -43,7 +43,7 @@ func always(*Guard, context.Context, *certs.Identity, any) error { return nil }
 // The shard, through package grants, decides what the caller may pin, add to and publish. That is
 // because a retry must get its first answer, whatever has happened to its grant since.
 var holderRules = map[string]rule{
-	api.RepositoryServicePinProcedure:          ruleFor((*Guard).asOwnHolder),
+	api.RepositoryServicePinProcedure:          ruleFor((*Guard).pinsAsOwnHolder),
 	api.RepositoryServiceAddLayersProcedure:    ruleFor((*Guard).asOwnHolder),
 	api.RepositoryServicePublishProcedure:      ruleFor((*Guard).asOwnHolder),
 	api.RepositoryServiceListHoldsProcedure:    ruleFor((*Guard).asOwnHolder),

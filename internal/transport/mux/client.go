@@ -96,6 +96,11 @@ func (c *Client) Tenants() api.TenantServiceClient {
 	return api.NewTenantServiceClient(c.http, c.url, noGzip)
 }
 
+// Access returns a client for the node's AccessService.
+func (c *Client) Access() api.AccessServiceClient {
+	return api.NewAccessServiceClient(c.http, c.url, noGzip)
+}
+
 var noGzip = connect.WithAcceptCompression("gzip", nil, nil)
 
 // Close ends the mux connection, and the calls on it.

@@ -121,6 +121,8 @@ type Event struct {
 	Specs []Spec `json:"specs,omitempty"`
 	// Altered marks a request that reuses another request's token, or an upload of the wrong bytes.
 	Altered bool `json:"altered,omitempty"`
+	// Uploaded marks a Seal or a Publish that says that the store has confirmed the uploads of its chain.
+	Uploaded bool `json:"uploaded,omitempty"`
 	// Settled marks a listing made after the cluster has had time to catch up.
 	Settled bool `json:"settled,omitempty"`
 

@@ -1,7 +1,6 @@
 package proxy
 
 import (
-	"bytes"
 	"context"
 	"maps"
 	"net/http"
@@ -26,14 +25,13 @@ type memory struct {
 	mu       sync.Mutex
 	listings map[string]*reply  // the first since it was last cleared
 	records  map[string]message // by key, the latest request that has read an ownership record
-	unlisted map[string]bool    // the prefixes of the listings that a node has been told are empty
 }
 
 // maxListings bounds the memory, and with it the age of a stale listing.
 const maxListings = 2000
 
 func newMemory() *memory {
-	return &memory{listings: map[string]*reply{}, records: map[string]message{}, unlisted: map[string]bool{}}
+	return &memory{listings: map[string]*reply{}, records: map[string]message{}}
 }
 
 // firstListing returns the earliest answer to a listing, which may be this one.
@@ -50,23 +48,6 @@ func (m *memory) firstListing(uri string, answer *reply) *reply {
 	return answer
 }
 
-// noteListing remembers whether a node has been given an empty listing.
-func (m *memory) noteListing(prefix string, answer *reply) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if !bytes.Contains(answer.body, []byte("<Key>")) {
-		m.unlisted[prefix] = true
-	}
-}
-
-// mayDeny spares a HEAD of an object that a node has looked for in a listing, in vain. Nothing could
-// tell such an object from one that was never uploaded. TestASealOutlastsAStoreThatHidesAnObject has that case.
-func (m *memory) mayDeny(method, key string) bool {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	return method != http.MethodHead || !strings.HasPrefix(key, "layers/") || !m.unlisted[key]
-}
-
 // read carries a node's GET or HEAD of one object.
 func (s store) read(ctx context.Context, m message, key string) *reply {
 	isRecord := m.Method == http.MethodGet && strings.Contains(key, "/owners/")
@@ -77,7 +58,7 @@ func (s store) read(ctx context.Context, m message, key string) *reply {
 	if strings.HasPrefix(key, "layers/") {
 		messageFault = DenyLayer
 	}
-	if s.memory.mayDeny(m.Method, key) && s.happens(messageFault) {
+	if s.happens(messageFault) {
 		s.record.Add(history.Event{Op: history.Denial, Start: s.record.Now(), Keys: []string{key}, Result: history.Missing})
 		return &reply{status: http.StatusNotFound,
 			body: []byte("<Error><Code>NoSuchKey</Code><Message>The specified key does not exist.</Message></Error>")}

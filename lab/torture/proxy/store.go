@@ -103,7 +103,6 @@ func (s store) list(ctx context.Context, m message) *reply {
 		if s.happens(StaleListing) {
 			answer = first
 		}
-		s.memory.noteListing(m.URL.Query().Get("prefix"), answer)
 	}
 	if answer != nil && s.happens(BrokenListing) {
 		answer = &reply{answer.status, answer.header.Clone(), answer.body} // the memory may have it

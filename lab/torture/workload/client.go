@@ -210,7 +210,7 @@ func (a *Answer) send(ctx context.Context, stub api.RepositoryServiceClient) (er
 		a.Layers = a.take(r.GetLayers())
 		return err
 	case history.Publish:
-		r, err := stub.Publish(ctx, &api.PublishRequest{Token: a.Token, Holder: a.Holder, Head: a.Layer,
+		r, err := stub.Publish(ctx, &api.PublishRequest{Token: a.Token, Holder: a.Holder, Head: a.Layer, Uploaded: a.Uploaded,
 			Namespace: a.Name, Labels: map[string]string{tokenLabel: a.Token}})
 		a.Things = []history.Thing{snapshotOf(r.GetSnapshot())}
 		return err
@@ -226,7 +226,7 @@ func (a *Answer) send(ctx context.Context, stub api.RepositoryServiceClient) (er
 		}
 		return err
 	case history.Seal:
-		_, err = stub.Seal(ctx, &api.SealRequest{Layer: a.Layer})
+		_, err = stub.Seal(ctx, &api.SealRequest{Layer: a.Layer, Uploaded: a.Uploaded})
 	case history.Release:
 		_, err = stub.Release(ctx, &api.ReleaseRequest{Hold: a.Hold})
 	case history.DeleteSnapshot:

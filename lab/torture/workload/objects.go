@@ -265,3 +265,13 @@ func (w *Workload) listBuckets(ctx context.Context) (objects []string, err error
 	}
 	return objects, ctx.Err()
 }
+
+// isChainUploaded reports whether the store has confirmed the uploads of a layer and of its ancestors.
+func (l *Layer) isChainUploaded() bool {
+	for _, each := range l.Chain() {
+		if !each.uploaded.Load() {
+			return false
+		}
+	}
+	return l != nil
+}

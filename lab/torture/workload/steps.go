@@ -15,6 +15,9 @@ func (s *Session) Call(request history.Event) Answer { return s.callWithin(s.ctx
 func (s *Session) callWithin(ctx context.Context, request history.Event) Answer {
 	a := Answer{Event: history.Event{Result: history.Unavailable}}
 	retry(ctx, func() bool {
+		if request.Op == history.Seal || request.Op == history.Publish {
+			request.Uploaded = s.layer(request.Layer).isChainUploaded()
+		}
 		a = s.Attempt(ctx, request)
 		return a.Answered()
 	})

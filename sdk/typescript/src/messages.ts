@@ -682,6 +682,10 @@ export interface PinRequest {
   citedHolds: string[];
   /** set by nodes */
   caller?: Caller;
+  /** A hold of the caller's that GetHold has called lost, and its proof. Until deletion resumes, they allow a pin
+   * of that hold's layer where the cited holds do not. A hold that a host gets in that way is only for reading. */
+  lostHold: string;
+  lostProof: Uint8Array;
   /** The key of an encrypted `layer`. It may be left out if a snapshot or a hold has that very layer
    * as its head. It is not compared when the token is retried. */
   encryptionKey: Uint8Array;
@@ -777,6 +781,8 @@ export interface PublishRequest {
   step: number;
   /** The holder under which the writer first published, if its host has registered again since. It then stays the same writer. */
   firstHolder: string;
+  /** as in SealRequest; a retry with the same token may change it */
+  uploaded: boolean;
   /** As in PinRequest. Under a grant, `namespace` and `labels` may be left out, and are those of the terms. */
   citedHolds: string[];
   /** set by nodes */
@@ -879,6 +885,9 @@ export interface RevokeResponse {
  * Idempotent. Publish does this by itself. */
 export interface SealRequest {
   layer: string;
+  /** The store has confirmed each upload, with a success or a 412. If it then denies an object, the answer is
+   * `unavailable` and not `layer_not_sealed`. Leave it out to have the store believed, as after some minutes. */
+  uploaded: boolean;
   /** as in PinRequest */
   citedHolds: string[];
   /** set by nodes */

@@ -560,6 +560,8 @@ const schema: Schema = {
     grant: { type: "string" },
     citedHolds: { type: "string", shape: "list" },
     caller: { type: "Caller", shape: "optional" },
+    lostHold: { type: "string" },
+    lostProof: { type: "Uint8Array" },
     encryptionKey: { type: "Uint8Array" },
   },
   PinResponse: {
@@ -611,6 +613,7 @@ const schema: Schema = {
     writer: { type: "string" },
     step: { type: "number" },
     firstHolder: { type: "string" },
+    uploaded: { type: "boolean" },
     citedHolds: { type: "string", shape: "list" },
     caller: { type: "Caller", shape: "optional" },
     encryptionKey: { type: "Uint8Array" },
@@ -663,6 +666,7 @@ const schema: Schema = {
   },
   SealRequest: {
     layer: { type: "string" },
+    uploaded: { type: "boolean" },
     citedHolds: { type: "string", shape: "list" },
     caller: { type: "Caller", shape: "optional" },
   },

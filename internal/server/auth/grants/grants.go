@@ -66,6 +66,15 @@ func (c *Checker) Pin(ctx context.Context, catalog Catalog, req *api.PinRequest)
 	return Permit{Terms: a.terms}, err
 }
 
+// ForLostHold returns the permit of a pin that is allowed only because it replaces a lost hold. The terms were
+// lost with that hold, so a host gets ones that allow only reading. Nil terms would fit any namespace.
+func ForLostHold(req *api.PinRequest) Permit {
+	if certs.Role(req.Caller.GetRole()) != certs.Host {
+		return Permit{}
+	}
+	return Permit{Terms: &api.Terms{Token: req.Token}}
+}
+
 func (c *Checker) pinOnGrant(ctx context.Context, catalog Catalog, req *api.PinRequest) (Permit, error) {
 	terms, key, err := c.verifyGrant(req.Caller, req.Grant, req.Token)
 	if err != nil {

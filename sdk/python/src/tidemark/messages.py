@@ -740,6 +740,10 @@ class PinRequest:
     A new hold inherits the terms of the first. A user cites holds too, except to pin a snapshot."""
     caller: Caller | None = None
     """set by nodes"""
+    lost_hold: str = ""
+    """A hold of the caller's that GetHold has called lost, and its proof. Until deletion resumes, they allow a pin
+    of that hold's layer where the cited holds do not. A hold that a host gets in that way is only for reading."""
+    lost_proof: builtins.bytes = b""
     encryption_key: builtins.bytes = b""
     """The key of an encrypted `layer`. It may be left out if a snapshot or a hold has that very layer
     as its head. It is not compared when the token is retried."""
@@ -842,6 +846,8 @@ class PublishRequest:
     """it rises with each snapshot of that writer"""
     first_holder: str = ""
     """The holder under which the writer first published, if its host has registered again since. It then stays the same writer."""
+    uploaded: bool = False
+    """as in SealRequest; a retry with the same token may change it"""
     cited_holds: list[str] = field(default_factory=list)
     """As in PinRequest. Under a grant, `namespace` and `labels` may be left out, and are those of the terms."""
     caller: Caller | None = None
@@ -959,6 +965,9 @@ class SealRequest:
     """Verifies the stored bytes of the layer and of its open ancestors, and makes them pinnable.
     Idempotent. Publish does this by itself."""
     layer: str = ""
+    uploaded: bool = False
+    """The store has confirmed each upload, with a success or a 412. If it then denies an object, the answer is
+    `unavailable` and not `layer_not_sealed`. Leave it out to have the store believed, as after some minutes."""
     cited_holds: list[str] = field(default_factory=list)
     """as in PinRequest"""
     caller: Caller | None = None
