@@ -710,7 +710,11 @@ type CheckpointVolumeRequest struct {
 	// memory file and at least two others. A checkpoint with no VMM is then refused. This field says
 	// that the caller has made the files match by itself, or that they are no VM's. It does not apply
 	// to a VM that an agent has captured.
-	AsIs          bool `protobuf:"varint,41,opt,name=as_is,json=asIs,proto3" json:"as_is,omitempty"`
+	AsIs bool `protobuf:"varint,41,opt,name=as_is,json=asIs,proto3" json:"as_is,omitempty"`
+	// If the agent's mount ends while a file is open for reading and writing, that file may lack what
+	// was stored through a shared mapping, and the volume's checkpoints are refused. This field accepts
+	// the files as they are now, for this checkpoint and later ones. Do not set it as a matter of course.
+	AcceptLoss    bool `protobuf:"varint,43,opt,name=accept_loss,json=acceptLoss,proto3" json:"accept_loss,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -831,6 +835,13 @@ func (x *CheckpointVolumeRequest) GetNoVm() *NoVm {
 func (x *CheckpointVolumeRequest) GetAsIs() bool {
 	if x != nil {
 		return x.AsIs
+	}
+	return false
+}
+
+func (x *CheckpointVolumeRequest) GetAcceptLoss() bool {
+	if x != nil {
+		return x.AcceptLoss
 	}
 	return false
 }
@@ -1432,7 +1443,7 @@ const file_agent_proto_rawDesc = "" +
 	"\x06memory\x18\x01 \x01(\tR\x06memory\x12!\n" +
 	"\fmemory_bytes\x18\x02 \x01(\x03R\vmemoryBytes\x12\x16\n" +
 	"\x06socket\x18\x03 \x01(\tR\x06socket\x12\x14\n" +
-	"\x05state\x18\x04 \x01(\tR\x05state\"\xce\x03\n" +
+	"\x05state\x18\x04 \x01(\tR\x05state\"\xef\x03\n" +
 	"\x17CheckpointVolumeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18* \x01(\x04R\x02id\x12\x14\n" +
@@ -1444,7 +1455,9 @@ const file_agent_proto_rawDesc = "" +
 	"\vfirecracker\x18\x06 \x01(\v2\x18.tidemark.v1.FirecrackerH\x00R\vfirecracker\x12'\n" +
 	"\x04qemu\x18\a \x01(\v2\x11.tidemark.v1.QemuH\x00R\x04qemu\x12(\n" +
 	"\x05no_vm\x18\b \x01(\v2\x11.tidemark.v1.NoVmH\x00R\x04noVm\x12\x13\n" +
-	"\x05as_is\x18) \x01(\bR\x04asIs\x1a9\n" +
+	"\x05as_is\x18) \x01(\bR\x04asIs\x12\x1f\n" +
+	"\vaccept_loss\x18+ \x01(\bR\n" +
+	"acceptLoss\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x05\n" +

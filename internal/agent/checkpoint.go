@@ -88,6 +88,9 @@ func (a *agent) capture(ctx context.Context, v *volume.Volume, req *api.Checkpoi
 		return captured{}, err
 	}
 	defer unlock()
+	if req.AcceptLoss {
+		a.fs.AcceptLoss(v)
+	}
 	done := v.UseReserve()
 	defer done()
 	switch req.Vmm.(type) {

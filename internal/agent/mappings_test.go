@@ -16,7 +16,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tidemark/tidemark/api"
-	"github.com/tidemark/tidemark/lab/knownbug"
 	"github.com/tidemark/tidemark/lab/loopdisk"
 )
 
@@ -289,23 +288,104 @@ func TestALostPageIsRememberedThroughACrashOfTheDisk(t *testing.T) {
 }
 
 // If the mount itself ends, a checkpoint must still not have a write without the stores before it.
+// The files that are left can be read, and are saved once the caller has accepted the loss.
 func TestACheckpointAfterTheEndOfTheMountIsNotTorn(t *testing.T) {
 	w := newWorld(t, 1)
-	bug := knownbug.Open(t, "dirty-pages")
 	h := w.startHost()
-	h.create("vm", map[string]int64{"disk": page, "log": page})
-	stored := noise(page)
-	copy(w.mapShared(h.Path("vm", "disk")), stored)
-	w.writeAt(h.Path("vm", "log"), make([]byte, page), []byte("the page is stored"), 0)
+	log := make([]byte, page)
+	for _, name := range []string{"opened", "created", "crowded", "removed"} {
+		h.create(name, map[string]int64{"disk": page, "log": page})
+	}
+	w.check(os.Remove(h.Path("created", "disk")))
+	created, err := os.Create(h.Path("created", "disk"))
+	w.check(err)
+	defer created.Close()
+	w.check(created.Truncate(page))
+	pages, err := unix.Mmap(int(created.Fd()), 0, page, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	w.check(err)
+	defer func() { w.check(unix.Munmap(pages)) }()
+	mapped := files{"created": pages, "opened": w.mapShared(h.Path("opened", "disk")), "removed": w.mapShared(h.Path("removed", "disk"))}
+	var crowd []*os.File
+	for range 100 {
+		file, err := os.OpenFile(h.Path("crowded", "disk"), os.O_RDWR, 0)
+		w.check(err)
+		crowd = append(crowd, file)
+	}
+	mapped["crowded"] = w.mapShared(h.Path("crowded", "disk"))
+	for _, file := range crowd {
+		w.check(file.Close())
+	}
+	h.KillServer()
+	for name, pages := range mapped {
+		h.checkpoint(name) // a mapping outlasts a checkpoint
+		copy(pages, noise(page))
+		w.writeAt(h.Path(name, "log"), log, []byte("the page is stored"), 0)
+	}
+
+	for _, restart := range []func(){h.endMount, h.KillServer, h.endMount} {
+		restart()
+		for name := range mapped {
+			h.wantRefusal(1, "--accept-loss", "checkpoint", name)
+		}
+		h.wantRefusal(1, "--accept-loss", "checkpoint", "opened", "--as-is")
+		h.wantRefusal(1, "--accept-loss", "checkpoint", "opened", "--no-vm")
+		h.awaitProblem("agent_volume_failed")
+	}
+	w.check(os.Remove(h.Path("removed", "disk")))
+	w.wantSnapshot(h.checkpoint("removed"), files{"log": log})
+
+	disk, err := os.ReadFile(h.Path("opened", "disk"))
+	w.check(err)
+	w.wantSnapshot(h.volume("checkpoint", "opened", "--accept-loss"), files{"disk": disk, "log": log})
+	h.endMount()
+	h.checkpoint("opened")
+	h.wantRefusal(1, "--accept-loss", "checkpoint", "created")
+}
+
+// endMount kills both of the agent's processes, and starts it again.
+func (h host) endMount() {
+	h.w.Helper()
 	h.KillAll()
 	h.start()
-	resp, err := h.CheckpointVolume(w.ctx, &api.CheckpointVolumeRequest{Name: "vm"})
-	if err != nil {
-		return
-	}
-	disk, err := os.ReadFile(h.open("copy", resp.Snapshot.Id).Path + "/disk")
+}
+
+// A mapping that is gone has written all its pages back, so the end of the mount takes nothing from it.
+func TestAMappingThatEndedBeforeTheMountRefusesNoCheckpoint(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.startHost()
+	h.create("vm", map[string]int64{"disk": page})
+	file, err := os.OpenFile(h.Path("vm", "disk"), os.O_RDWR, 0)
 	w.check(err)
-	if !slices.Equal(disk, stored) {
-		bug.Fatalf("the checkpoint's log says that a page was stored, and its disk lacks that page")
+	pages, err := unix.Mmap(int(file.Fd()), 0, page, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	w.check(errors.Join(err, file.Close()))
+	stored := noise(page)
+	copy(pages, stored)
+	h.KillServer()
+	w.check(unix.Munmap(pages))
+	w.eventually("the kernel has released the file", func() bool { return len(h.notes("writer")) == 0 })
+	h.endMount()
+	w.wantSnapshot(h.checkpoint("vm"), files{"disk": stored})
+}
+
+// notes returns the paths of the agent's notes of one kind.
+func (h host) notes(kind string) []string {
+	paths, err := filepath.Glob(filepath.Join(h.State, "files", "*."+kind+"*"))
+	h.w.check(err)
+	return paths
+}
+
+// An earlier release kept no notes of descriptors, so any file that it has served may be mapped.
+func TestAMappingFromBeforeAnUpgradeTearsNoCheckpoint(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.startHost()
+	h.create("vm", map[string]int64{"disk": page})
+	pages := w.mapShared(h.Path("vm", "disk"))
+	for _, note := range slices.Concat(h.notes("writer"), h.notes("tracked")) {
+		w.check(os.Remove(note))
 	}
+	h.KillServer()
+	h.checkpoint("vm")
+	copy(pages, noise(page))
+	h.endMount()
+	h.wantRefusal(1, "--accept-loss", "checkpoint", "vm")
 }

@@ -26,6 +26,7 @@ lost: the next one has the same changes.`,
 	qmp := flags.String("qmp", "", "capture the QEMU at this `socket`; one that \"volume qemu\" has started is captured anyway")
 	noVM := flags.Bool("no-vm", false, "leave the VM out, so that the snapshot is one to boot from")
 	flags.BoolVar(&req.AsIs, "as-is", false, "take a VM's memory and state as they are, because you have made them match the disks")
+	flags.BoolVar(&req.AcceptLoss, "accept-loss", false, "take the files although the end of the agent's mount may have lost stores to their shared mappings")
 	flags.StringVar(&req.Namespace, "namespace", "", `where to list it (default "default")`)
 	flags.StringToStringVar(&req.Labels, "label", nil, "a `NAME=VALUE` to attach; repeat it for more")
 	flags.BoolVar(&req.Last, "last", false, "the volume is about to leave this host, so merge its layers first if they need it; its VM must be paused")

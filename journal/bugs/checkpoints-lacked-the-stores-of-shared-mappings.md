@@ -21,9 +21,7 @@ The server syncs on threads that have none of its descriptors, so that it can be
 
 A failed writeback is recorded in the state directory before the kernel gets the error. Checkpoints then fail until the file is removed. The volume stays readable, so that its other unsaved writes can still be saved. Waiting for room instead would deadlock, since a checkpoint is what makes room.
 
-## What is left
-
-If the mount itself ends, because both of the agent's processes are killed without systemd, the kernel drops its dirty pages and the next agent cannot know of them. That is [an open bug](dirty-pages-die-with-the-mount.md).
+The pages that the kernel drops when the mount itself ends have [a fix of their own](dirty-pages-die-with-the-mount.md).
 
 ## Review
 

@@ -1,9 +1,9 @@
-# Dirty pages die with the mount, and the next checkpoint is torn
+# Dirty pages died with the mount, and the next checkpoint was torn
 
 - **Bugs:** dirty-pages
-- **Status:** open
-- **Tests:** `TestACheckpointAfterTheEndOfTheMountIsNotTorn` in `internal/agent`
-- **Cost:** None.
+- **Status:** fixed
+- **Tests:** `TestACheckpointAfterTheEndOfTheMountIsNotTorn`, `TestAMappingFromBeforeAnUpgradeTearsNoCheckpoint`, `TestAMappingThatEndedBeforeTheMountRefusesNoCheckpoint` in `internal/agent`
+- **Cost:** Each open with `O_RDWR` syncs a directory, and after the mount has ended, a volume that had such a file open, as every running VM has, needs one checkpoint with the new `accept_loss`.
 
 ## How it showed
 
@@ -11,12 +11,18 @@ A program stored through a shared mapping, and logged that with `write`. Both of
 
 ## What caused it
 
-The mount ends with the last process that has its descriptor, and the kernel then drops the pages that it has not written back. Stores from before the last `msync` or checkpoint are safe.
+The mount ends with the last process that has its descriptor, and the kernel then drops the pages that it has not written back. Nothing told the next agent that there may have been any.
 
-## What is left
+## How it was fixed
 
-The pages cannot be recovered, so a fix would have to refuse the checkpoint. But FUSE tells a server of no mapping, only that a file was opened for reading and writing. Three ways were weighed, and none was built:
+FUSE tells a server of no mapping. But a writable, shared one needs a descriptor that was opened with `O_RDWR`, and the kernel releases that descriptor only after it has written the mapping's pages back.
+So the server makes a durable note before it answers such an open, and removes it at the release. A note of an earlier mount refuses the volume's checkpoints, until the file is removed or a checkpoint says `--accept-loss`. The files stay readable.
 
-- Refusing every volume with such a file would refuse every VM's disks, which have lost nothing.
-- Looking for mappings of the dead mount in `/proc` misses a process that has exited, as most do once their files fail.
-- Forbidding shared mappings takes direct I/O for every writable file, and breaks the programs that need them.
+`--as-is` does not accept the loss, because scripts give that flag with every checkpoint.
+
+A file has at most 64 such notes. Further descriptors share one that is never removed, and so do those that an earlier release may have handed out.
+
+## Limits
+
+The pages cannot be recovered. The refusal is needless for a file that was open but not mapped, and for one whose release had not reached the agent yet.
+A mount that ended while an earlier release served it has left no notes.

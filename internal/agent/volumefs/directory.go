@@ -208,8 +208,7 @@ func (fs *FS) Create(_ <-chan struct{}, in *fuse.CreateIn, name string, out *fus
 	}
 	fs.describeEntry(f, &out.EntryOut)
 	out.OpenFlags = fs.openFlags(f)
-	f.opened(in.Flags)
-	return fuse.OK
+	return fs.opened(f, &in.InHeader, in.Flags, &out.OpenOut)
 }
 
 // createFile makes a file unless it exists. The file gets a node ID that no earlier file of its
@@ -280,6 +279,7 @@ func (fs *FS) removeFile(f *file) error {
 	delete(d.files, f.name)
 	fs.nodes.Delete(f.id)
 	fs.o.Notes.remove(lossKey(f))
+	fs.forgetWriters(f)
 	if f.name == fs.o.Uncached {
 		// A checkpoint may make this file again, and that does not go through createFile. The file
 		// is gone either way, so a failure is not this request's.

@@ -42,19 +42,11 @@ func (fs *FS) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.S
 			return fuse.OK
 		}
 		fs.o.Observer.Opened(node.directory.volume, pid)
-		node.opened(in.Flags)
-		return fuse.OK
+		return fs.opened(node, &in.InHeader, in.Flags, out)
 	case *image:
 		return fs.openImage(node, in, out)
 	}
 	return stale
-}
-
-// opened notes the flags with which a process has opened the file.
-func (f *file) opened(flags uint32) {
-	if flags&unix.O_ACCMODE == unix.O_RDWR {
-		f.mappable.Store(true)
-	}
 }
 
 // droppingPages must be called for a request that makes the kernel drop some of the file's pages
@@ -67,7 +59,10 @@ func (f *file) droppingPages() {
 }
 
 func (fs *FS) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
-	if node, isImage := fs.node(in.NodeId).(*image); isImage {
+	switch node := fs.node(in.NodeId).(type) {
+	case *file:
+		fs.removeWriter(node, in.Fh)
+	case *image:
 		fs.closeImage(node, in.Fh)
 	}
 }

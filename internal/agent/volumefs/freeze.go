@@ -132,8 +132,8 @@ func (fs *FS) recordLoss(f *file, cause unix.Errno) {
 	}
 }
 
-// Loss returns an error if a file of a volume lacks something that was stored in a mapping of it.
-// No checkpoint can be taken until that file is removed.
+// Loss returns an error if a file of a volume lacks something that was stored in a mapping of it,
+// or may do so. No checkpoint can be taken until that file is removed, or in the second case until AcceptLoss.
 func (fs *FS) Loss(v *volume.Volume) error {
 	d := fs.directoryOf(v)
 	if d == nil {
@@ -143,6 +143,11 @@ func (fs *FS) Loss(v *volume.Volume) error {
 		if cause := fs.o.Notes.get(lossKey(f)); cause != "" {
 			return fmt.Errorf("%s has lost what was stored through a shared mapping (%s), so its volume cannot be checkpointed; "+
 				"remove that file, after copying it if you can still use it, or close the volume and open its last snapshot", fs.pathOf(f), cause)
+		}
+		if f.wasAbandoned() {
+			return fmt.Errorf("the agent's mount ended while %s may have been open for reading and writing, so it may lack what was stored through a shared mapping; "+
+				"to save the files as they are, take a checkpoint with --accept-loss (a disk that no process has mapped has lost nothing), "+
+				"or close the volume and open its last snapshot", fs.pathOf(f))
 		}
 	}
 	return nil

@@ -105,6 +105,7 @@ type file struct {
 	changes atomic.Int64
 	// mappable says that a process may have a writable, shared mapping of the file.
 	mappable atomic.Bool
+	writers  writerNotes
 	// access is read-locked during a change, and locked by a removal and by Exclusively. The volume
 	// knows a file only by its name, so a write that outlasted the file could reach the next one.
 	access sync.RWMutex
@@ -128,11 +129,7 @@ func New(manager *volume.Manager, o Options) *FS {
 		}
 	}
 	for _, v := range manager.Volumes() {
-		fs.Add(v)
-		// We do not know what processes have opened through an earlier server.
-		for _, f := range fs.directoryOf(v).allFiles() {
-			f.mappable.Store(!IsHidden(f.name))
-		}
+		fs.adoptWriters(fs.show(v))
 	}
 	return fs
 }
@@ -158,8 +155,13 @@ func nodeID(owner uint64, name string) uint64 {
 	return binary.LittleEndian.Uint64(sum[:])>>2 | 1<<62
 }
 
-// Add makes a volume appear. It must stay open until Remove.
+// Add makes a new volume appear. It must stay open until Remove.
 func (fs *FS) Add(v *volume.Volume) {
+	fs.markTracked(v)
+	fs.show(v)
+}
+
+func (fs *FS) show(v *volume.Volume) *directory {
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
 	d := &directory{id: nodeID(v.ID(), ""), volume: v, syncing: make(chan struct{}, 1), files: map[string]*file{}}
@@ -173,6 +175,7 @@ func (fs *FS) Add(v *volume.Volume) {
 	}
 	fs.nodes.Store(d.id, d)
 	fs.directories[v.Name()] = d
+	return d
 }
 
 // Remove makes a volume disappear. Its mapped memory file stays readable for the
@@ -224,6 +227,7 @@ func (fs *FS) fileNode(d *directory, name string) *file {
 		name:      name,
 		content:   content,
 		isDiff:    d.image != nil && name == d.image.content.Name(),
+		writers:   writerNotes{open: map[string]bool{}},
 	}
 	f.touch()
 	d.files[name] = f

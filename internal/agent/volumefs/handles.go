@@ -14,7 +14,10 @@ import (
 // handle. The kernel does not tell a new server what is open, and an image must
 // keep its chain for as long as a VM maps it.
 type Handles struct {
-	dir string
+	dir     string
+	mountID string
+	// wasServed says that an earlier server has served this mount.
+	wasServed bool
 
 	mu   sync.Mutex
 	open map[uint64]map[uint64]string // the names of the files, by image and then by handle
@@ -27,8 +30,10 @@ const readOnlySuffix = "-ro"
 // LoadHandles returns the handles of a mount, which it keeps under dir. It removes
 // those of earlier mounts, which can no longer be read from.
 func LoadHandles(dir, mountID string) (*Handles, error) {
-	h := &Handles{dir: filepath.Join(dir, mountID), open: map[uint64]map[uint64]string{}}
-	err := os.MkdirAll(h.dir, 0o700)
+	h := &Handles{dir: filepath.Join(dir, mountID), mountID: mountID, open: map[uint64]map[uint64]string{}}
+	_, err := os.Lstat(h.dir)
+	h.wasServed = !errors.Is(err, fs.ErrNotExist)
+	err = os.MkdirAll(h.dir, 0o700)
 	if err != nil {
 		return nil, err
 	}

@@ -16,7 +16,7 @@ import (
 
 // Notes keeps what the next server must know about the files of volumes. Each note is a symbolic
 // link whose target is its value, because making one is atomic, and takes no block of a full disk.
-// No volume can be used after a reboot, so only the note of a loss is synced.
+// No volume can be used after a reboot, so only the notes that tell of a loss are synced.
 type Notes struct {
 	dir string
 
@@ -53,7 +53,7 @@ func LoadNotes(dir string, volumes []*volume.Volume) (*Notes, error) {
 	n := &Notes{dir: dir, values: map[string]string{}}
 	for _, entry := range entries {
 		key := entry.Name()
-		owner := slices.IndexFunc(volumes, func(v *volume.Volume) bool { return isAbout(key, v) })
+		owner := slices.IndexFunc(volumes, func(v *volume.Volume) bool { return strings.HasPrefix(key, prefixOf(v)) })
 		if owner < 0 {
 			n.remove(key)
 			continue
@@ -66,9 +66,8 @@ func LoadNotes(dir string, volumes []*volume.Volume) (*Notes, error) {
 	return n, nil
 }
 
-func isAbout(key string, v *volume.Volume) bool {
-	return strings.HasPrefix(key, fmt.Sprint(v.ID(), "."))
-}
+// prefixOf begins the key of each note about a volume.
+func prefixOf(v *volume.Volume) string { return fmt.Sprint(v.ID(), ".") }
 
 // get returns the value of a note, or "" if there is none.
 func (n *Notes) get(key string) string {
@@ -125,17 +124,22 @@ func (n *Notes) remove(key string) {
 	delete(n.values, key)
 }
 
-// Forget removes the notes about a volume that has been closed.
-func (n *Notes) Forget(v *volume.Volume) {
-	var keys []string
+func (n *Notes) keysAbout(v *volume.Volume) []string {
+	prefix := prefixOf(v)
 	n.mu.Lock()
+	defer n.mu.Unlock()
+	var keys []string
 	for key := range n.values {
-		if isAbout(key, v) {
+		if strings.HasPrefix(key, prefix) {
 			keys = append(keys, key)
 		}
 	}
-	n.mu.Unlock()
-	for _, key := range keys {
+	return keys
+}
+
+// Forget removes the notes about a volume that has been closed.
+func (n *Notes) Forget(v *volume.Volume) {
+	for _, key := range n.keysAbout(v) {
 		n.remove(key)
 	}
 }

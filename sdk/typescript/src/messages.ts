@@ -131,6 +131,10 @@ export interface CheckpointVolumeRequest {
    * that the caller has made the files match by itself, or that they are no VM's. It does not apply
    * to a VM that an agent has captured. */
   asIs: boolean;
+  /** If the agent's mount ends while a file is open for reading and writing, that file may lack what
+   * was stored through a shared mapping, and the volume's checkpoints are refused. This field accepts
+   * the files as they are now, for this checkpoint and later ones. Do not set it as a matter of course. */
+  acceptLoss: boolean;
 }
 
 export interface CheckpointVolumeResponse {

@@ -236,6 +236,7 @@ const schema: Schema = {
     qemu: { type: "Qemu", shape: "optional" },
     noVm: { type: "NoVm", shape: "optional" },
     asIs: { type: "boolean" },
+    acceptLoss: { type: "boolean" },
   },
   CheckpointVolumeResponse: {
     snapshot: { type: "Snapshot", shape: "optional" },

@@ -108,6 +108,7 @@ class Volume:
         last: bool = False,
         vmm: messages.Firecracker | messages.Qemu | messages.NoVm | None = None,
         as_is: bool = False,
+        accept_loss: bool = False,
         token: str | None = None,
     ) -> messages.Snapshot:
         """Publishes the files as they are at one instant, and returns once that is durable.
@@ -116,7 +117,8 @@ class Volume:
         leave this host, so its VM must have been paused. `vmm` is the VMM to pause and capture, if
         it is not a QEMU that `tidemark volume qemu` has started. With no VMM, a volume that may
         have a VM's memory and state is refused, unless `as_is` says that you have made them match
-        the disks.
+        the disks. `accept_loss` takes the files although the end of the agent's mount may have lost
+        stores to their shared mappings.
         """
         request = messages.CheckpointVolumeRequest(
             name=self.name,
@@ -130,6 +132,7 @@ class Volume:
             qemu=vmm if isinstance(vmm, messages.Qemu) else None,
             no_vm=vmm if isinstance(vmm, messages.NoVm) else None,
             as_is=as_is,
+            accept_loss=accept_loss,
         )
         return present(self._service.checkpoint_volume(request).snapshot)
 

@@ -1,0 +1,161 @@
+package volumefs
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/tidemark/tidemark/internal/agent/fusedev"
+	"github.com/tidemark/tidemark/volume"
+)
+
+// When a mount ends, the kernel drops what was stored through shared mappings and not yet written
+// back. FUSE tells us of no mapping, but each needs a descriptor that was opened with O_RDWR, and the
+// kernel releases that only after the mapping's pages have arrived. So each such descriptor has a
+// note for as long as it is open, and a note of an earlier mount means that stores may be missing.
+
+const (
+	// untrackedHandle stands for any number of descriptors whose release we would not recognise, so
+	// its note stays. An earlier release gave this handle to every descriptor.
+	untrackedHandle = 0
+	// maxTrackedHandles bounds the notes of one file.
+	maxTrackedHandles = 64
+)
+
+// writerNotes has the keys of the notes about one file's descriptors.
+type writerNotes struct {
+	mu        sync.Mutex
+	open      map[string]bool // those of this mount
+	abandoned []string        // those of earlier mounts
+}
+
+// writerPrefix begins the key of each of a file's writerNotes.
+func writerPrefix(f *file) string {
+	return fmt.Sprintf("%d.writer.%x.", f.directory.volume.ID(), f.id)
+}
+
+func (fs *FS) writerKey(f *file, handle uint64) string {
+	return fmt.Sprintf("%s%s.%d", writerPrefix(f), fs.o.Handles.mountID, handle)
+}
+
+// trackedKey is the key of a note that says that a volume's descriptors have writerNotes. An
+// earlier release made none.
+func trackedKey(v *volume.Volume) string { return fmt.Sprint(v.ID(), ".tracked") }
+
+// markTracked makes the note of trackedKey. If that fails, the next server assumes the worst.
+func (fs *FS) markTracked(v *volume.Volume) { _ = fs.o.Notes.replace(trackedKey(v), "yes") }
+
+// adoptWriters finds out which files of a volume processes have opened through earlier servers.
+func (fs *FS) adoptWriters(d *directory) {
+	keys := fs.o.Notes.keysAbout(d.volume)
+	files := slices.DeleteFunc(d.allFiles(), func(f *file) bool { return IsHidden(f.name) })
+	for _, f := range files {
+		f.mappable.Store(true)
+		prefix := writerPrefix(f)
+		ofThisMount := prefix + fs.o.Handles.mountID + "."
+		for _, key := range keys {
+			switch {
+			case strings.HasPrefix(key, ofThisMount):
+				f.writers.open[key] = true
+			case strings.HasPrefix(key, prefix):
+				f.writers.abandoned = append(f.writers.abandoned, key)
+			}
+		}
+	}
+	if fs.o.Handles.wasServed && fs.o.Notes.get(trackedKey(d.volume)) == "" {
+		for _, f := range files {
+			_, err := fs.addWriter(f, untrackedHandle)
+			if err != nil {
+				fs.o.Log.Error("cannot record that a file may be mapped; the next server tries again", "file", fs.pathOf(f), "error", err)
+				return
+			}
+		}
+	}
+	fs.markTracked(d.volume)
+}
+
+// opened records that a process has opened a file, and gives the descriptor its handle.
+func (fs *FS) opened(f *file, header *fuse.InHeader, flags uint32, out *fuse.OpenOut) fuse.Status {
+	if flags&unix.O_ACCMODE != unix.O_RDWR {
+		return fuse.OK
+	}
+	f.mappable.Store(true)
+	handle, err := fs.addWriter(f, fusedev.RequestID(header))
+	out.Fh = handle
+	return fs.fileStatus(f, err)
+}
+
+// addWriter makes the note of a descriptor, and returns the handle under which it has done so.
+func (fs *FS) addWriter(f *file, handle uint64) (uint64, error) {
+	f.writers.mu.Lock()
+	defer f.writers.mu.Unlock()
+	if len(f.writers.open) >= maxTrackedHandles {
+		handle = untrackedHandle
+	}
+	key := fs.writerKey(f, handle)
+	if f.writers.open[key] || fs.node(f.id) != f {
+		return handle, nil
+	}
+	err := fs.o.Notes.addDurably(key, "open")
+	if err != nil {
+		fs.o.Notes.remove(key)
+		return 0, err
+	}
+	f.writers.open[key] = true
+	return handle, nil
+}
+
+// removeWriter is called once a descriptor has been closed, and its mappings are gone.
+func (fs *FS) removeWriter(f *file, handle uint64) {
+	if handle == untrackedHandle || handle == ownHandle {
+		return
+	}
+	f.writers.mu.Lock()
+	defer f.writers.mu.Unlock()
+	key := fs.writerKey(f, handle)
+	delete(f.writers.open, key)
+	fs.o.Notes.remove(key)
+}
+
+// forgetWriters removes the notes of a file that has been removed.
+func (fs *FS) forgetWriters(f *file) {
+	fs.acceptAbandoned(f)
+	f.writers.mu.Lock()
+	defer f.writers.mu.Unlock()
+	for key := range f.writers.open {
+		fs.o.Notes.remove(key)
+	}
+	clear(f.writers.open)
+}
+
+// wasAbandoned reports whether a mount has ended while a process could have had the file mapped.
+func (f *file) wasAbandoned() bool {
+	f.writers.mu.Lock()
+	defer f.writers.mu.Unlock()
+	return len(f.writers.abandoned) > 0
+}
+
+func (fs *FS) acceptAbandoned(f *file) {
+	f.writers.mu.Lock()
+	defer f.writers.mu.Unlock()
+	for _, key := range f.writers.abandoned {
+		fs.o.Notes.remove(key)
+	}
+	f.writers.abandoned = nil
+}
+
+// AcceptLoss allows checkpoints of a volume again, although its files may lack what was stored in
+// their mappings before an earlier mount ended.
+func (fs *FS) AcceptLoss(v *volume.Volume) {
+	d := fs.directoryOf(v)
+	if d == nil {
+		return
+	}
+	for _, f := range d.allFiles() {
+		fs.acceptAbandoned(f)
+	}
+}
