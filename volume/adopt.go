@@ -137,8 +137,7 @@ func (a *adoption) remove(kind string, id uint64) error {
 
 func (a *adoption) volume(id uint64) error {
 	m := a.m
-	var record volumeRecord
-	err := m.disk.read(volumesDir, id, &record)
+	record, err := m.disk.readVolume(id)
 	switch {
 	case unreadable(err):
 		return err

@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/tidemark/tidemark/internal/base/testreport"
 	"github.com/tidemark/tidemark/lab/loopdisk"
 	"github.com/tidemark/tidemark/volume"
 )
@@ -77,18 +78,39 @@ func TestALostWriteIsNeverServedOrSaved(t *testing.T) {
 		},
 		"Fold": func(t *testing.T, _ *host, v *volume.Volume) { discardCheckpoint(t, v) },
 	} {
-		t.Run(name, func(t *testing.T) { loseAWrite(t, r, "", meet) })
-		t.Run(name+"WithNoWitness", func(t *testing.T) { loseAWrite(t, r, noTmpfs, meet) })
+		t.Run(name, func(t *testing.T) { loseAWrite(t, r, "", directly, meet) })
+		t.Run(name+"WithNoWitness", func(t *testing.T) { loseAWrite(t, r, noTmpfs, directly, meet) })
+		t.Run(name+"WithNoWitnessOnOverlayfs", func(t *testing.T) { loseAWrite(t, r, noTmpfs, throughOverlayfs, meet) })
 	}
 }
 
 // noTmpfs is a place where no witness can be kept.
 const noTmpfs = "/proc"
 
-func loseAWrite(t *testing.T, r *repository, witnessBase string, meet func(*testing.T, *host, *volume.Volume)) {
+// A mounting returns the directory in which a host sees a disk, and the disk's own path of that.
+type mounting func(t *testing.T, disk string) (seen, stored string)
+
+func directly(_ *testing.T, disk string) (seen, stored string) { return disk, disk }
+
+// throughOverlayfs is how a container sees its root.
+func throughOverlayfs(t *testing.T, disk string) (seen, stored string) {
+	seen = t.TempDir()
+	stored = filepath.Join(disk, "upper")
+	work := filepath.Join(disk, "work")
+	must(t, errors.Join(os.Mkdir(stored, 0o700), os.Mkdir(work, 0o700)))
+	err := syscall.Mount("overlay", seen, "overlay", 0, fmt.Sprintf("lowerdir=%s,upperdir=%s,workdir=%s", t.TempDir(), stored, work))
+	if err != nil {
+		testreport.CannotRun(t, "this test needs overlayfs: ", err)
+	}
+	t.Cleanup(func() { _ = syscall.Unmount(seen, syscall.MNT_DETACH) })
+	return seen, stored
+}
+
+func loseAWrite(t *testing.T, r *repository, witnessBase string, mount mounting, meet func(*testing.T, *host, *volume.Volume)) {
 	dir := t.TempDir()
 	disk := loopdisk.MountThin(t, dir)
-	h := newHostIn(t, r, dir)
+	seen, stored := mount(t, dir)
+	h := newHostIn(t, r, seen)
 	h.options = volume.WithWitnessUnder(h.options, witnessBase)
 	h.restart()
 	bystander := files{"disk": noise(block)}
@@ -99,7 +121,8 @@ func loseAWrite(t *testing.T, r *repository, witnessBase string, meet func(*test
 	}
 	discardCheckpoint(t, v)
 	write(t, v, "disk", noise(block), 0)
-	disk.Lose(h.pathIn(v, "*/*.data"), func() { write(t, v, "disk", noise(4<<20), block) })
+	data := stored + strings.TrimPrefix(h.pathIn(v, "*/*.data"), seen)
+	disk.Lose(data, func() { write(t, v, "disk", noise(4<<20), block) })
 
 	meet(t, h, v)
 	wantDamaged(t, h, "sandbox")

@@ -3,11 +3,13 @@ package volume
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io/fs"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"sync"
 
 	"github.com/tidemark/tidemark/api"
@@ -23,6 +25,7 @@ import (
 //	ids                    the first ID that has not been claimed
 //	images/ID/record       an imageRecord
 //	volumes/ID/record      a volumeRecord
+//	volumes/ID/snapshot    a link that names the last checkpoint, before the record can
 //	volumes/ID/inventory   the files that the volume's overlay must have
 //	volumes/ID/receipts/   a receipt for each checkpoint that had a token
 //	volumes/ID/damaged     a link that says why the volume is damaged, if it is
@@ -45,6 +48,8 @@ const (
 	receiptsDir = "receipts"
 	idsFile     = "ids"
 	unusedFile  = "unused"
+	// snapshotLink is a symbolic link, because making one is atomic, and takes no block of a full disk.
+	snapshotLink = "snapshot"
 	// witnessLink has a name that the previous version removes whenever it starts. That version
 	// keeps no witness, so after a downgrade and an upgrade its changes would look like damage.
 	witnessLink = "scratch"
@@ -282,6 +287,36 @@ func replaceFile(path string, text []byte) error {
 		return err
 	}
 	return os.Rename(path+".new", path)
+}
+
+// linkSnapshot saves only the field Snapshot of a volume's record. The link also has the generation
+// of the record's base, and counts only until that changes.
+func (d *disk) linkSnapshot(id uint64, record volumeRecord) error {
+	if err := d.fault("link a snapshot"); err != nil {
+		return err
+	}
+	path := filepath.Join(d.path(volumesDir, id), snapshotLink)
+	_ = os.Remove(path + ".new") // a process that died may have left it
+	if err := os.Symlink(fmt.Sprintf("%d %s", record.Base.Generation, record.Snapshot), path+".new"); err != nil {
+		return err
+	}
+	return os.Rename(path+".new", path)
+}
+
+// readVolume returns a volume's record, with what linkSnapshot has saved.
+func (d *disk) readVolume(id uint64) (volumeRecord, error) {
+	var record volumeRecord
+	if err := d.read(volumesDir, id, &record); err != nil {
+		return record, err
+	}
+	target, err := os.Readlink(filepath.Join(d.path(volumesDir, id), snapshotLink))
+	if errors.Is(err, fs.ErrNotExist) {
+		return record, nil
+	}
+	if snapshot, counts := strings.CutPrefix(target, fmt.Sprintf("%d ", record.Base.Generation)); counts {
+		record.Snapshot = snapshot
+	}
+	return record, err
 }
 
 // syncVolume makes a volume's record outlast a power cut. It also syncs the directory of volumes.

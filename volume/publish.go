@@ -22,10 +22,11 @@ import (
 //  2. Record it as the volume's next chain.
 //  3. Publish it. The journal has the request before it is sent, so the next
 //     Manager would repeat it under its token, and learn the one outcome.
-//  4. Get its hold's proof. Then record it as the volume's base, and drop the generations that it includes.
+//  4. Name its snapshot in a link, and get its hold's proof. Then record it as the volume's base, and
+//     drop the generations that it includes.
 //
-// The record is synced before the caller hears of the snapshot, so that the volume never names an
-// earlier one after a reboot.
+// The caller hears of the snapshot only once the link is made and the directory is synced, so that
+// the volume never names an earlier one after a restart or a reboot.
 //
 // The caller of any function in this file must hold the lock Volume.publishing.
 
@@ -79,9 +80,11 @@ func (v *Volume) publish(ctx context.Context, generation uint64, o PublishOption
 	if v.next == nil {
 		return snapshot, nil
 	}
-	// Step 4 has to wait for the catalog, or for room on the disk. Until then the record of step 2
-	// says that there may be a later snapshot than the one that it names.
-	if err := v.m.disk.syncVolume(v.id); err != nil {
+	// The rest of step 4 has to wait for the catalog, or for room on the disk.
+	if v.record.Snapshot == snapshot.Id {
+		err = v.m.disk.syncVolume(v.id)
+	}
+	if err != nil {
 		return nil, fmt.Errorf("snapshot %s is published, but the volume cannot record that: %w", snapshot.Id, err)
 	}
 	return snapshot, nil
@@ -149,14 +152,18 @@ func refused(err error) bool {
 
 // advance is step 4. The snapshot is nil if it has been deleted.
 func (v *Volume) advance(ctx context.Context, snapshot *api.Snapshot) error {
-	v.mu.Lock()
-	v.published = snapshot.GetId() // the caller is told of it even if the rest of this step has to wait
-	v.mu.Unlock()
+	record := v.record
+	if snapshot != nil && snapshot.Id != record.Snapshot {
+		record.Snapshot = snapshot.Id
+		if err := v.m.disk.linkSnapshot(v.id, record); err != nil {
+			return err
+		}
+		v.setRecord(record)
+	}
 	next := v.next
 	if err := next.chain.awaitProof(ctx); err != nil {
 		return err
 	}
-	record := v.record
 	record.Snapshot = snapshot.GetId()
 	if token := record.Next.Token; token != "" {
 		if err := v.writeReceipt(token, next.chain.draft.PublishRequest(), snapshot); err != nil {

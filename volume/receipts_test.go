@@ -1,8 +1,12 @@
 package volume_test
 
 import (
+	"bytes"
 	"errors"
+	"os"
+	"path/filepath"
 	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/tidemark/tidemark/api"
@@ -67,6 +71,45 @@ func TestATokenIsRememberedThroughACrashOfTheDisk(t *testing.T) {
 // A fork, or a caller who closes the volume and opens it again, goes by the snapshot in its status.
 func TestTheStatusNamesAConfirmedCheckpointThatIsNotYetRecorded(t *testing.T) {
 	t.Parallel()
+	r := startRepository(t, 1, 1)
+	h := newHost(t, r)
+	v := create(t, h, "sandbox", map[string]int64{"disk": 1})
+	earlier := publish(t, h, v)
+	write(t, v, "disk", []byte{1}, 0)
+	var records atomic.Int64
+	refuse := func(step string) bool { return step == "write a record" && records.Add(1) > 1 }
+	h.refuse.Store(&refuse)
+	defer h.refuse.Store(nil)
+	confirmed := publish(t, h, v)
+	wantShown := func(when string) {
+		t.Helper()
+		if shown := h.Volume("sandbox").Status().Snapshot; shown != confirmed.Id {
+			t.Errorf("%s was confirmed, and %s the status names %s", confirmed.Id, when, shown)
+		}
+	}
+	wantShown("at once")
+	h.restart()
+	wantShown("after a restart")
+
+	// The volume asks the catalog again, and must not fall back on the snapshot before.
+	must(t, r.sdk.DeleteSnapshot(t.Context(), confirmed.Id))
+	h.restart()
+	if err := tryCheckpoint(h, h.Volume("sandbox")); err == nil {
+		t.Fatal("a checkpoint needed no record")
+	}
+	if shown := h.Volume("sandbox").Status().Snapshot; shown == earlier.Id {
+		t.Errorf("%s was confirmed and deleted, and the status names the one before", confirmed.Id)
+	}
+
+	h.refuse.Store(nil)
+	confirmed = publish(t, h, h.Volume("sandbox"))
+	h.restart()
+	wantShown("after it has been recorded")
+}
+
+// The journal is gone, so the volume gives up waiting for the outcome of a checkpoint that it has confirmed.
+func TestTheStatusNamesAConfirmedCheckpointWhoseHoldIsLost(t *testing.T) {
+	t.Parallel()
 	h := newHost(t, startRepository(t, 1, 1))
 	v := create(t, h, "sandbox", map[string]int64{"disk": 1})
 	publish(t, h, v)
@@ -74,8 +117,47 @@ func TestTheStatusNamesAConfirmedCheckpointThatIsNotYetRecorded(t *testing.T) {
 	var records atomic.Int64
 	refuse := func(step string) bool { return step == "write a record" && records.Add(1) > 1 }
 	h.refuse.Store(&refuse)
-	defer h.refuse.Store(nil)
 	confirmed := publish(t, h, v)
+	h.kill()
+	h.refuse.Store(nil)
+	must(t, os.RemoveAll(filepath.Join(h.dir, "state", "holds")))
+	h.start()
+	eventually(t, func() error {
+		record, err := os.ReadFile(h.pathIn(v, "record"))
+		if bytes.Contains(record, []byte(`"next"`)) {
+			return errors.New("the checkpoint has no outcome yet")
+		}
+		return err
+	})
+	h.restart()
+	if shown := h.Volume("sandbox").Status().Snapshot; shown != confirmed.Id {
+		t.Errorf("%s was confirmed, and the status names %s", confirmed.Id, shown)
+	}
+}
+
+// A checkpoint that the next process would know nothing of is not confirmed until there is room.
+func TestACheckpointIsNotConfirmedBeforeTheDiskNamesIt(t *testing.T) {
+	t.Parallel()
+	h := newHost(t, startRepository(t, 1, 1))
+	v := create(t, h, "sandbox", map[string]int64{"disk": 1})
+	var records atomic.Int64
+	refuse := func(step string) bool {
+		return step == "link a snapshot" || step == "write a record" && records.Add(1) > 1
+	}
+	h.refuse.Store(&refuse)
+	try := func() (*api.Snapshot, error) {
+		checkpoint, err := v.Freeze()
+		must(t, err)
+		return checkpoint.Publish(h.ctx(), volume.PublishOptions{Token: "once"})
+	}
+	for range 2 {
+		if _, err := try(); !errors.Is(err, syscall.ENOSPC) {
+			t.Fatalf("a checkpoint that the disk cannot name said: %v", err)
+		}
+	}
+	h.refuse.Store(nil)
+	confirmed, err := try()
+	must(t, err)
 	if shown := v.Status().Snapshot; shown != confirmed.Id {
 		t.Errorf("%s was confirmed, and the status names %s", confirmed.Id, shown)
 	}

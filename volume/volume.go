@@ -46,7 +46,6 @@ type Volume struct {
 	extension *chain          // as in the record; changing it takes publishing too
 	last      <-chan struct{} // closed once all checkpoints so far have ended
 	failure   error           // of the last checkpoint
-	published string          // the last snapshot that this process has published, which the record may not name yet
 }
 
 func (m *Manager) blankVolume(id uint64, record volumeRecord) *Volume {
@@ -159,7 +158,7 @@ type Status struct {
 func (v *Volume) Status() Status {
 	v.mu.Lock()
 	status := Status{Origin: v.record.Origin, Err: cmp.Or(v.failure, v.m.holds.recoveryProblem())}
-	status.Snapshot = cmp.Or(v.published, v.record.Snapshot)
+	status.Snapshot = v.record.Snapshot
 	status.Terms = v.record.Terms
 	base := v.base
 	v.mu.Unlock()

@@ -2,8 +2,8 @@
 
 - **Bugs:** new
 - **Status:** fixed
-- **Tests:** `TestTheStatusNamesAConfirmedCheckpointThatIsNotYetRecorded` in `volume`
-- **Cost:** None.
+- **Tests:** `TestTheStatusNamesAConfirmedCheckpointThatIsNotYetRecorded`, `TestTheStatusNamesAConfirmedCheckpointWhoseHoldIsLost`, `TestACheckpointIsNotConfirmedBeforeTheDiskNamesIt` in `volume`
+- **Cost:** Each checkpoint makes a symbolic link, and is not confirmed while the disk has no room even for that.
 
 ## How it showed
 
@@ -15,8 +15,12 @@ A checkpoint is confirmed once it is published, even if the volume cannot record
 
 ## How it was fixed
 
-The volume notes the snapshot in memory as soon as it hears of it, and the status prefers that note.
+As soon as the volume hears of the snapshot, it names it in a symbolic link, which takes no block of a full disk. Only then can the checkpoint be confirmed, also to a repeat of its token. The next process reads the link along with the record. The link counts only until the record's base moves on, so a release that does not know of it cannot leave it stale.
 
-## What is left
+## Review
 
-If the agent's server restarts in that state, it names the earlier snapshot until it has reached the catalog and recorded the outcome.
+The first fix kept the snapshot's ID in memory. A second engineer found three ways around it, each of which named the earlier snapshot again: a restart, a restart after which the checkpoint's hold was lost, which did so for good, and the deletion of the confirmed snapshot. The link has replaced it.
+
+## Limits
+
+Until the record is written, the status has the depth and the sizes of the earlier chain. Where hosts need grants, a fork of the new snapshot may be refused for that long, since the volume cites only the hold of its base.

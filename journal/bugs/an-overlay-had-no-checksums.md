@@ -2,8 +2,8 @@
 
 - **Bugs:** V7, V13
 - **Status:** fixed
-- **Tests:** `TestNoDamageGivesWrongBytes` in `volume/overlay`, `TestAKillIsNeverTakenForDamage` in `volume/overlay`, `TestAFileSystemThatCrashedIsNotTrusted` in `volume`, `TestADiskThatWentBackIsNotTrusted` in `volume`, `TestUnsavedWritesOutliveAnUpgrade` in `internal/agent`, `TestANoteThatIsDeletedIsNoDamage` in `volume`, `TestWritesThatHaveNoChecksumsAreReportedAfterARestart` in `volume`, `TestOnlyAbandonedNotesAreRemoved` in `volume/witness`
-- **Cost:** A CRC and one to five calls on a tmpfs for each read or write of an overlay, and 2 MiB of that tmpfs for each GiB of unsaved writes.
+- **Tests:** `TestNoDamageGivesWrongBytes` in `volume/overlay`, `TestAKillIsNeverTakenForDamage` in `volume/overlay`, `TestAFileSystemThatCrashedIsNotTrusted` in `volume`, `TestADiskThatWentBackIsNotTrusted` in `volume`, `TestUnsavedWritesOutliveAnUpgrade` in `internal/agent`, `TestANoteThatIsDeletedIsNoDamage` in `volume`, `TestWritesThatHaveNoChecksumsAreReportedAfterARestart` in `volume`, `TestOnlyAbandonedNotesAreRemoved` in `volume/witness`, `TestALostWriteIsNeverServedOrSaved` in `volume`
+- **Cost:** A CRC and one to five calls on a tmpfs for each read or write of an overlay, and 2 MiB of that tmpfs for each GiB of unsaved writes; on overlayfs, a flush for each read or sync of writes that have no checksums.
 
 ## How it showed
 
@@ -28,10 +28,12 @@ and for each delta a checksum of its map and of each written block. A restart co
 
 The mount's ID would also show a crashed file system. But it differs in each mount namespace, so restarting a container would lose all unsaved writes.
 
-## What is left
+Writes that have no checksums are checked by asking the kernel for a failed writeback. Overlayfs does not pass that on to `sync_file_range`, so zeros were read and saved there. For such writes on overlayfs, the volume now asks with `fdatasync`.
 
-Writes that have no checksums have only the kernel's word, and overlayfs does not pass that on.
-The agent reports all such writes as `agent_writes_unchecked`, also after an upgrade or in a new container, until a checkpoint has them.
+## Limits
+
+The checksums need a tmpfs that outlives the agent. Without one, a disk that goes back with no error looks exactly like a directory that was moved or upgraded, which must stay usable.
+The agent reports all such writes as `agent_writes_unchecked`, until a checkpoint has them.
 
 ## Review
 

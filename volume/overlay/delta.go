@@ -68,7 +68,8 @@ type delta struct {
 	generation *generation
 
 	// asking is held while the kernel is asked for a failed writeback, of which it tells only once.
-	asking sync.Mutex
+	asking      sync.Mutex
+	onOverlayfs bool
 
 	// changing is held through each change. Whoever holds it may read header and blocks without mu,
 	// so readers never wait for the disk to take a write.
@@ -124,7 +125,7 @@ func openFiles(path string, flags int, dir *directory) (*delta, error) {
 	if err != nil {
 		return nil, errors.Join(err, data.Close())
 	}
-	return &delta{data: data, mapFile: mapFile, dir: dir}, nil
+	return &delta{data: data, mapFile: mapFile, dir: dir, onOverlayfs: isOnOverlayfs(data)}, nil
 }
 
 // loadDelta opens a delta that an earlier process made.

@@ -102,17 +102,33 @@ func (d *delta) readAndAskKernel(p []byte, start int64) error {
 }
 
 // checkWriteback asks the kernel whether it has failed to write some of the delta's files to the
-// disk, in which case it may have dropped those bytes. It starts no write.
+// disk, in which case it may have dropped those bytes.
 func (d *delta) checkWriteback(files ...*os.File) error {
 	d.asking.Lock()
 	defer d.asking.Unlock()
 	for _, file := range files {
-		err := unix.SyncFileRange(int(file.Fd()), 0, 1, unix.SYNC_FILE_RANGE_WAIT_BEFORE)
+		err := d.writebackError(file)
 		if errors.Is(err, unix.EIO) || errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT) {
 			return d.dir.markDamaged(fmt.Errorf("%s could not be written to the disk: %w", file.Name(), err))
 		}
 	}
 	return d.dir.damage() // the kernel may have told another caller
+}
+
+// writebackError starts no write, unless there is no other way to find a loss. Overlayfs passes the
+// error on only to a flush.
+func (d *delta) writebackError(file *os.File) error {
+	if d.onOverlayfs && !d.sums.kept() {
+		return unix.Fdatasync(int(file.Fd()))
+	}
+	return unix.SyncFileRange(int(file.Fd()), 0, 1, unix.SYNC_FILE_RANGE_WAIT_BEFORE)
+}
+
+// isOnOverlayfs says yes if it cannot tell.
+func isOnOverlayfs(file *os.File) bool {
+	var stat unix.Statfs_t
+	err := unix.Fstatfs(int(file.Fd()), &stat)
+	return err != nil || stat.Type == unix.OVERLAYFS_SUPER_MAGIC
 }
 
 // changeBytes calls change, after which a range must read as p, and keeps the sums of its blocks.
