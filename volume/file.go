@@ -50,6 +50,13 @@ func (v *Volume) HasChanges() bool {
 	return view.HasChanges()
 }
 
+// IsAsOpened reports whether the volume has a mapped memory file, and is unchanged since it was
+// opened. Only then do its other files still match that memory, which never changes.
+func (v *Volume) IsAsOpened() bool {
+	// The order matters, because a checkpoint moves changes from the overlay to a new head.
+	return v.image != nil && !v.HasChanges() && v.Status().Head == v.image.Head()
+}
+
 // CreateFile makes an empty file, or fails with fs.ErrExist.
 func (v *Volume) CreateFile(name string) (*File, error) {
 	if v.broken != nil {

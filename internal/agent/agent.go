@@ -177,12 +177,12 @@ func (a *agent) start(ctx context.Context, from supervisor.Inheritance, pusher *
 	}
 	a.device, err = a.findDevice(from.MountID)
 	if err != nil {
-		a.Log.Warn("cannot find the mount's device, so no QEMU can be captured", "error", err)
+		a.Log.Warn("cannot find the mount's device, so no VM can be captured", "error", err)
 	}
 	go a.followHolder(ctx)
 	a.prefetcher = a.newPrefetcher()
 	a.fs = volumefs.New(a.manager, volumefs.Options{
-		Mount: a.Mount, Device: a.device, Group: a.Group, Disk: a.State, Uncached: vmm.StateFile,
+		Mount: a.Mount, Device: a.device, Group: a.Group, Disk: a.State, StateFile: vmm.StateFile,
 		Handles: handles, Notes: a.notes, Pusher: pusher, Observer: a.prefetcher, Log: a.Log,
 	})
 	for _, image := range a.manager.Images() {

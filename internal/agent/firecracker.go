@@ -3,6 +3,7 @@ package agent
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"path/filepath"
 
 	"github.com/tidemark/tidemark/api"
@@ -12,12 +13,15 @@ import (
 )
 
 func (a *agent) firecrackers() firecracker.Capturer {
-	return firecracker.Capturer{Dir: filepath.Join(a.State, "firecracker"), FS: a.fs, Files: a.filesOf}
+	return firecracker.Capturer{Dir: filepath.Join(a.State, "firecracker"), FS: a.fs, Files: a.filesOf, Lock: a.locks.lock}
 }
 
 func (a *agent) captureFirecracker(ctx context.Context, v *volume.Volume, where *api.Firecracker, last bool) (captured, error) {
 	if !filepath.IsAbs(where.GetSocket()) {
 		return captured{}, api.Errorf(api.InvalidArgument, "give the absolute path of Firecracker's socket")
+	}
+	if a.device == 0 {
+		return captured{}, fmt.Errorf("%s is not mounted", a.Mount)
 	}
 	capture, err := a.firecrackers().Capture(ctx, v, where.Socket, cmp.Or(where.Directory, a.path(v)), last)
 	if err != nil {

@@ -16,6 +16,7 @@ import (
 	"testing"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 // A fakeFirecracker does to files what Firecracker's source does, call for call.
@@ -33,7 +34,7 @@ type fakeFirecracker struct {
 	duringCreate func()
 	afterSync    func()   // it runs before the reply
 	kinds        []string // of the snapshots so far
-	config       string   // the answer to GET /vm/config
+	config       string   // the answer to GET /vm/config, or "" to refuse that call
 }
 
 func (w *world) startFirecracker(dir string, memory []byte) *fakeFirecracker {
@@ -93,7 +94,9 @@ func (f *fakeFirecracker) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case "GET /machine-config":
 		err = json.NewEncoder(w).Encode(map[string]any{"track_dirty_pages": f.tracksPages})
 	case "GET /vm/config":
-		_, err = w.Write([]byte(f.config))
+		if f.config != "" {
+			_, err = w.Write([]byte(f.config))
+		}
 	case "PATCH /vm":
 		f.state = strings.Replace(body["state"], "Resumed", "Running", 1)
 		err = nil
@@ -460,5 +463,115 @@ func TestAFirecrackerWithADriveOutsideItsVolumeIsRefused(t *testing.T) {
 		h.wantRefusal(1, "is not a file of the volume", "checkpoint", "vm", "--firecracker", f.socket)
 		configure(format, true)
 		h.volume("checkpoint", "vm", "--firecracker", f.socket)
+	}
+}
+
+// A drive that cannot be checked may be outside the volume.
+func TestAFirecrackerWhoseDrivesCannotBeCheckedIsRefused(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.startHost()
+	f := w.startFirecracker(filepath.Dir(h.State), make([]byte, mib))
+	f.run(1, 2)
+	h.create("vm", map[string]int64{"memory": mib})
+	f.change(func() { f.config = "" })
+	h.wantRefusal(1, "/vm/config", "checkpoint", "vm", "--firecracker", f.socket)
+
+	f.change(func() { f.config = `{"drives": [{"path_on_host": "/elsewhere/disk", "is_read_only": false}]}` })
+	contained := w.startContainedHost()
+	contained.create("vm", map[string]int64{"memory": mib})
+	contained.wantRefusal(1, "PID namespace", "checkpoint", "vm", "--firecracker", f.socket)
+}
+
+// startContainedHost starts an agent from which the test's processes are hidden.
+func (w *world) startContainedHost() host {
+	w.Helper()
+	h := w.newHost()
+	h.Command = slices.Concat([]string{needProgram(w.T, "unshare"), "--pid", "--fork", "--kill-child"}, h.Command)
+	h.start()
+	return h
+}
+
+// A link to a file outside must not pass for a file of the volume that the VMM has open for another purpose.
+func TestALinkOutOfTheVolumeDoesNotPassForAnotherOpenFile(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.startHost()
+	h.create("vm", map[string]int64{"memory": mib, "vmm-log": 0})
+	f := w.startFirecracker(filepath.Dir(h.State), make([]byte, mib))
+	f.run(1, 2)
+	dir := t.TempDir()
+	for _, path := range []string{h.Path("vm", "vmm-log"), dir + "/scratch-drive"} {
+		file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
+		w.check(err)
+		defer file.Close()
+	}
+	checkpoint := []string{"checkpoint", "vm", "--firecracker", f.socket}
+	configure := func(link string) {
+		f.change(func() { f.config = fmt.Sprintf(`{"drives": [{"path_on_host": %q}]}`, filepath.Join(dir, link)) })
+	}
+	w.check(os.Symlink("scratch-drive", dir+"/link"))
+	w.check(os.Symlink(dir+"/link", dir+"/vmm-log"))
+	for _, link := range []string{"link", "vmm-log", "removed-link"} {
+		configure(link)
+		h.wantRefusal(1, "is not a file of the volume", checkpoint...)
+	}
+	w.check(os.Symlink(h.Path("vm", "vmm-log"), dir+"/inside"))
+	configure("inside")
+	h.volume(checkpoint...)
+
+	h.create("other", map[string]int64{"drive": mib})
+	w.check(os.Symlink(h.Path("other", "drive"), dir+"/to-another-volume"))
+	drive, err := os.OpenFile(dir+"/to-another-volume", os.O_RDWR, 0)
+	w.check(err)
+	defer drive.Close()
+	configure("to-another-volume")
+	h.wantRefusal(1, "is not a file of the volume", checkpoint...)
+}
+
+// A checkpoint into one volume takes the dirty pages that the next diff into another would need.
+func TestAFirecrackerThatIsSavedInTwoVolumesIsWholeInBoth(t *testing.T) {
+	w := newWorld(t, 1)
+	content := files{"memory": noise(mib)}
+	h := w.startHost()
+	pushed := w.push(content)
+	for _, name := range []string{"one", "two", "three"} {
+		h.open(name, pushed)
+	}
+	f := w.startFirecracker(filepath.Dir(h.State), content["memory"])
+	w.mapMemory(h.Path("one", "memory"))
+	checkpoint := func(volume string, pages ...int) {
+		t.Helper()
+		f.run(pages...)
+		w.wantSnapshot(h.volume("checkpoint", volume, "--firecracker", f.socket), files{"memory": f.memory, "state": f.devices})
+	}
+	checkpoint("one", 1, 2)
+	checkpoint("two", 3, 4)
+	checkpoint("one", 5, 6)
+	h.close("one")
+	h.close("two")
+	h.KillServer()
+	checkpoint("three", 7, 8)
+	checkpoint("three", 9, 10)
+	f.wantKinds(w, "Diff", "Full", "Full", "Full", "Diff")
+}
+
+// A snapshot that a Firecracker's owner takes elsewhere must cost the next checkpoint no page.
+func TestAFirecrackerThatWasSnapshottedElsewhereIsSavedWhole(t *testing.T) {
+	w := newWorld(t, 1)
+	bug := knownbug.Open(t, "foreign-snapshot")
+	h := w.startHost()
+	h.create("vm", map[string]int64{"memory": mib})
+	f := w.startFirecracker(filepath.Dir(h.State), make([]byte, mib))
+	f.run(1, 2)
+	h.volume("checkpoint", "vm", "--firecracker", f.socket)
+	f.run(3, 4)
+	dir := t.TempDir()
+	var err error
+	f.change(func() { err = f.writeMemory(dir+"/owners-diff", false) })
+	w.check(err)
+	w.run("restore", h.volume("checkpoint", "vm", "--firecracker", f.socket), dir, "memory")
+	saved, err := os.ReadFile(dir + "/memory")
+	w.check(err)
+	if !slices.Equal(saved, f.memory) {
+		bug.Fatalf("the checkpoint lacks the pages that went into the owner's snapshot")
 	}
 }

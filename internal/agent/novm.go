@@ -7,7 +7,10 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/agent/vmm"
+	"github.com/tidemark/tidemark/internal/agent/volumefs"
+	"github.com/tidemark/tidemark/layer"
 	"github.com/tidemark/tidemark/volume"
 )
 
@@ -17,12 +20,21 @@ const maxStateBytes = 256 << 20
 // vmFiles are the files without which a volume's memory cannot be resumed.
 var vmFiles = []string{vmm.StateFile, vmm.DescriptionFile}
 
+// noVMFile is an empty file that a checkpoint without the VM leaves behind. It says that none of the
+// other files is a state, until somebody saves a VM by hand.
+const noVMFile = layer.HiddenPrefix + "no-vm"
+
 // A stateSum is a hash of a volume's vmFiles.
 type stateSum [sha256.Size]byte
 
 // captureWithoutVM takes a checkpoint of the disks alone. The memory file stays in it, but cannot
 // be resumed without the state file. The volume keeps that file, because the checkpoint may fail.
 func (a *agent) captureWithoutVM(ctx context.Context, v *volume.Volume) (captured, error) {
+	if a.mayHaveUnknownState(v) {
+		return captured{}, api.Errorf(api.InvalidArgument,
+			"volume %s may have a saved VM, but has no file called %s to leave out; remove its state yourself if it has one, and give --as-is",
+			v.Name(), vmm.StateFile)
+	}
 	checkpoint, err := a.fs.Freeze(ctx, v)
 	if err != nil {
 		return captured{}, err
@@ -35,11 +47,23 @@ func (a *agent) captureWithoutVM(ctx context.Context, v *volume.Volume) (capture
 			err = checkpoint.RemoveFile(name)
 		}
 	}
+	if err == nil && v.File(noVMFile) == nil {
+		err = checkpoint.SetFile(noVMFile, nil)
+	}
 	if err != nil {
 		checkpoint.Discard()
 		return captured{}, err
 	}
 	return captured{checkpoint: checkpoint, leftOut: &sum}, nil
+}
+
+// mayHaveUnknownState reports whether a volume may have a VM's state under another name than the usual one.
+func (a *agent) mayHaveUnknownState(v *volume.Volume) bool {
+	if v.File(vmm.StateFile) != nil || a.hasHadQEMU(v) {
+		return false
+	}
+	isKnownToHaveNone := v.File(noVMFile) != nil && a.fs.MemoryWriter(v) != volumefs.UnknownWriter
+	return !isKnownToHaveNone && a.mayHaveVMMemory(v) && hasRoomForState(v)
 }
 
 // dropVM removes from a volume the saved VM that a published checkpoint has left out, so that the

@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -26,6 +27,11 @@ func (a *agent) qemuWorkDir() string { return filepath.Join(a.State, "qemu") }
 // socket in it, the directory remains after QEMU exits.
 func (a *agent) qemuDir(v *volume.Volume) string {
 	return filepath.Join(a.qemuWorkDir(), fmt.Sprint(v.ID()))
+}
+
+func (a *agent) hasHadQEMU(v *volume.Volume) bool {
+	_, err := os.Stat(a.qemuDir(v))
+	return err == nil
 }
 
 func (a *agent) qemuSocket(v *volume.Volume) string { return filepath.Join(a.qemuDir(v), "qmp") }
@@ -60,7 +66,7 @@ func (a *agent) PrepareQemu(ctx context.Context, req *api.PrepareQemuRequest) (*
 	}
 	if v.File(vmm.StateFile) != nil {
 		resp.State = filepath.Join(a.path(v), vmm.StateFile)
-		if !isAsOpened(v) {
+		if !v.IsAsOpened() {
 			return nil, api.Errorf(api.DoesNotFit,
 				"volume %s has changed since it was opened, so its memory no longer matches its disks; open its last snapshot again", req.Name)
 		}
@@ -70,13 +76,6 @@ func (a *agent) PrepareQemu(ctx context.Context, req *api.PrepareQemuRequest) (*
 		}
 	}
 	return resp, os.MkdirAll(a.qemuDir(v), 0o700)
-}
-
-// isAsOpened reports whether a volume is unchanged since it was opened. Only then do its disks
-// still match its mapped memory file, which never changes.
-func isAsOpened(v *volume.Volume) bool {
-	// The order matters, because a checkpoint moves changes from the overlay to a new head.
-	return v.Mapped() != nil && !v.HasChanges() && v.Status().Head == v.Mapped().Head()
 }
 
 // checkFit returns an error if a volume's saved VM cannot be resumed on this host, or by the VMM if
@@ -104,7 +103,7 @@ func checkFit(ctx context.Context, v *volume.Volume, name string, force bool) er
 func (a *agent) refuseMisfit(ctx context.Context, v *volume.Volume, req *api.OpenVolumeRequest) error {
 	// If the volume has changed, this request is a late retry and the volume is in use, so it must
 	// stay open.
-	if !isAsOpened(v) {
+	if !v.IsAsOpened() {
 		return nil
 	}
 	misfit := checkFit(ctx, v, req.Vmm, req.Force)
@@ -120,42 +119,57 @@ func (a *agent) refuseMisfit(ctx context.Context, v *volume.Volume, req *api.Ope
 
 // captureUnnamed takes the checkpoint for a request that does not name a VMM.
 func (a *agent) captureUnnamed(ctx context.Context, v *volume.Volume, req *api.CheckpointVolumeRequest) (captured, error) {
-	_, err := os.Stat(a.qemuDir(v))
-	if err == nil {
+	if a.hasHadQEMU(v) {
 		return a.captureQEMU(ctx, v, a.qemuSocket(v), req.Last)
 	}
 	if v.File(vmm.DescriptionFile) != nil {
 		return captured{}, api.Errorf(api.InvalidArgument,
 			"volume %s has the memory of a VM, which must be saved with its disks; name its VMM, or leave the VM out with --no-vm", v.Name())
 	}
-	if mayHaveSavedVM(v) && !req.AsIs {
+	if a.mayHaveSavedVM(v) && !req.AsIs {
 		return captured{}, api.Errorf(api.InvalidArgument,
 			"volume %s may have the memory and the state of a saved VM, which would be older than its disks; "+
 				"name its VMM with --firecracker or --qmp, leave the VM out with --no-vm, or give --as-is if you have made the files match", v.Name())
 	}
 	checkpoint, err := a.fs.Freeze(ctx, v)
-	return captured{checkpoint: checkpoint}, err
+	if err != nil {
+		return captured{}, err
+	}
+	if req.AsIs && v.File(noVMFile) != nil {
+		err = checkpoint.RemoveFile(noVMFile)
+	}
+	if err != nil {
+		checkpoint.Discard()
+		return captured{}, err
+	}
+	return captured{checkpoint: checkpoint}, nil
 }
 
-// mayHaveSavedVM reports whether a volume may have a VM's memory and state beside its disks. A
-// snapshot that was pushed has no description of its VMM, so its files are the only sign.
-func mayHaveSavedVM(v *volume.Volume) bool {
-	image := v.Mapped()
-	hasMemory := image != nil || v.File(defaultMemory) != nil
+// mayHaveSavedVM reports whether a volume may have the memory of a VM that somebody could resume. A
+// snapshot that was pushed has no description of its VMM, so its files and their users are the only signs.
+func (a *agent) mayHaveSavedVM(v *volume.Volume) bool {
+	hasMemory := v.Mapped() != nil || v.File(defaultMemory) != nil
 	if hasMemory && v.File(vmm.StateFile) != nil {
 		return true
 	}
-	if image == nil || image.Head() == "" {
-		return false
+	// A Firecracker's state may even be outside the volume.
+	return a.mayHaveVMMemory(v) && (a.fs.HasHadFirecracker(v) || hasRoomForState(v))
+}
+
+// mayHaveVMMemory reports whether a volume's memory file may be more than a VM's size, or plain data.
+func (a *agent) mayHaveVMMemory(v *volume.Volume) bool {
+	image := v.Mapped()
+	if image == nil {
+		return v.File(defaultMemory) != nil && a.fs.HasHadFirecracker(v)
 	}
-	// A state can have any name. But a single file beside the memory is not both a state and a disk.
-	others := 0
-	for _, file := range v.Files() {
-		if file.Name() != image.Name() && !volumefs.IsHidden(file.Name()) {
-			others++
-		}
-	}
-	return others > 1
+	return image.Head() != "" || a.fs.MemoryWriter(v) != "" && a.fs.HasHadFirecracker(v)
+}
+
+// hasRoomForState reports whether a volume with a memory file has enough others for a disk and a
+// state, which can have any name.
+func hasRoomForState(v *volume.Volume) bool {
+	shown := slices.DeleteFunc(v.Files(), func(file *volume.File) bool { return volumefs.IsHidden(file.Name()) })
+	return len(shown) > 2
 }
 
 func (a *agent) captureQEMU(ctx context.Context, v *volume.Volume, socket string, last bool) (captured, error) {

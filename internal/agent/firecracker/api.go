@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -16,9 +15,6 @@ import (
 )
 
 const maxReplyBytes = 1 << 20
-
-// errRefused marks a call that Firecracker has answered with an error.
-var errRefused = errors.New("refused by Firecracker")
 
 // A process is a Firecracker, reached through its API socket.
 type process struct{ socket string }
@@ -74,7 +70,7 @@ func (p process) call(ctx context.Context, method, path string, body map[string]
 		return fmt.Errorf("calling Firecracker: %w", err)
 	}
 	if resp.StatusCode/100 != 2 {
-		return fmt.Errorf("%s %s was %w: %q", method, path, errRefused, reply)
+		return fmt.Errorf("%s %s was refused by Firecracker: %q", method, path, reply)
 	}
 	if result == nil {
 		return nil
@@ -118,7 +114,7 @@ func (p process) inspect(ctx context.Context) (instance, error) {
 	return info, err
 }
 
-// drives returns the VM's drives and its persistent memory, or nothing if Firecracker will not say.
+// drives returns the VM's drives and its persistent memory.
 func (p process) drives(ctx context.Context) ([]vmm.Drive, error) {
 	var config struct {
 		Drives []struct {
@@ -131,9 +127,6 @@ func (p process) drives(ctx context.Context) ([]vmm.Drive, error) {
 		} `json:"pmem"`
 	}
 	err := p.call(ctx, http.MethodGet, "/vm/config", nil, &config)
-	if errors.Is(err, errRefused) {
-		return nil, nil
-	}
 	var drives []vmm.Drive
 	for _, drive := range config.Drives {
 		drives = append(drives, vmm.Drive(drive))

@@ -36,6 +36,8 @@ type Capturer struct {
 	FS  *volumefs.FS
 	// Files says how to recognise a volume's files in another process.
 	Files func(*volume.Volume) vmm.Files
+	// Lock keeps two captures of one process apart, even if they are for different volumes.
+	Lock func(ctx context.Context, key string) (unlock func(), err error)
 }
 
 // A Capture is a VM at one instant. Its Checkpoint must be published or discarded.
@@ -64,11 +66,16 @@ func (c Capturer) Capture(ctx context.Context, v *volume.Volume, socket, directo
 		return Capture{}, err
 	}
 	p := process{socket}
-	info, err := p.inspect(ctx)
+	pid, err := p.pid(ctx)
+	if err != nil {
+		return Capture{}, fmt.Errorf("calling Firecracker: %w", err)
+	}
+	unlock, err := c.Lock(ctx, fmt.Sprint("firecracker/", pid))
 	if err != nil {
 		return Capture{}, err
 	}
-	pid, err := p.pid(ctx)
+	defer unlock()
+	info, err := p.inspect(ctx)
 	if err != nil {
 		return Capture{}, err
 	}
@@ -135,6 +142,10 @@ func (c Capturer) snapshot(ctx context.Context, v *volume.Volume, p process, pid
 	if err != nil {
 		return nil, err
 	}
+	err = c.noteTarget(v, pid)
+	if err != nil {
+		return nil, err
+	}
 	// Like the request to pause, this one must have its answer before we resume the VM.
 	err = p.call(context.WithoutCancel(ctx), http.MethodPut, "/snapshot/create", map[string]string{
 		"snapshot_type": kind,
@@ -186,9 +197,10 @@ func (c Capturer) ResumeInterrupted(v *volume.Volume) error {
 	return os.Remove(c.pausedNote(v))
 }
 
-// Forget removes the notes about a volume that has been closed.
+// Forget removes the notes about a volume that has been closed, and those about processes that have ended.
 func (c Capturer) Forget(v *volume.Volume) {
 	// No later volume has its ID, so a note that stays does no harm.
 	_ = os.Remove(c.pausedNote(v))
 	_ = os.Remove(c.lostNote(v))
+	c.forgetEnded()
 }

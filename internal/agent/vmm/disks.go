@@ -1,7 +1,6 @@
 package vmm
 
 import (
-	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -17,6 +16,8 @@ import (
 // An openFile is a descriptor of a VMM.
 type openFile struct {
 	name      string // the last element of its path
+	id        fileID
+	canBeDisk bool // it is a block device, or a file that is not just anonymous memory
 	readWrite bool
 	inMount   bool
 	inVolume  bool
@@ -41,19 +42,19 @@ func openFiles(pid int, files Files) ([]openFile, error) {
 		if err != nil {
 			continue
 		}
-		// With this flag, the kernel sends no request to a FUSE server.
-		var stat unix.Statx_t
-		err = unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_DONT_SYNC, unix.STATX_INO, &stat)
-		inMount := unix.Mkdev(stat.Dev_major, stat.Dev_minor) == files.Device
-		if err != nil || inMount && stat.Ino == files.Memory {
+		id, kind, err := identifyFile(path)
+		inMount := id.device == files.Device
+		if err != nil || inMount && id.inode == files.Memory {
 			continue
 		}
 		const readWrite fs.FileMode = 0o600 // the link's mode shows how the file was opened
 		open = append(open, openFile{
 			name:      filepath.Base(strings.TrimSuffix(target, " (deleted)")),
+			id:        id,
+			canBeDisk: kind == unix.S_IFBLK || kind == unix.S_IFREG && !strings.HasPrefix(target, "/memfd:") && !strings.HasPrefix(target, "anon_inode:"),
 			readWrite: link.Mode()&readWrite == readWrite,
 			inMount:   inMount,
-			inVolume:  inMount && slices.Contains(files.Others, stat.Ino),
+			inVolume:  inMount && slices.Contains(files.Others, id.inode),
 		})
 	}
 	return open, nil
@@ -64,6 +65,22 @@ type blockNode struct {
 	Driver   string `json:"drv"`
 	File     string `json:"file"`
 	ReadOnly bool   `json:"ro"`
+
+	// These say where its path now leads. With neither, that is unknown, or a file that the VMM cannot write.
+	leadsIn, leadsOut bool
+}
+
+// followPaths finds out where the paths of a process's nodes lead.
+func followPaths(nodes []blockNode, pid int, files Files, open []openFile) {
+	for i, node := range nodes {
+		id := locate(pid, node.File, files.Device)
+		inMount := id.device == files.Device
+		nodes[i].leadsIn = inMount
+		nodes[i].leadsOut = slices.ContainsFunc(open, func(f openFile) bool {
+			mayBeIt := f.id == id || inMount && f.inMount // we cannot look up which file of the mount it is
+			return mayBeIt && f.readWrite && !f.inVolume
+		})
+	}
 }
 
 // storingNothing are QEMU's block drivers that keep no data themselves. Most are formats and
@@ -92,6 +109,7 @@ func checkDisks(monitor *qmp.Monitor, pid int, files Files) error {
 	if err != nil {
 		return err
 	}
+	followPaths(nodes, pid, files, open)
 	outside := findOutside(nodes, open)
 	if outside != nil {
 		return fmt.Errorf("QEMU can write to %q (%s), which is not a file of the volume, so a checkpoint would lack those writes; "+
@@ -106,20 +124,17 @@ type Drive struct {
 	ReadOnly bool
 }
 
-// CheckDrives is checkDisks for a VMM that lists its drives by their paths. It accepts those of a
-// process that is hidden from the agent.
+// CheckDrives is checkDisks for a VMM that lists its drives by their paths.
 func CheckDrives(pid int, files Files, drives []Drive) error {
 	open, err := openFiles(pid, files)
-	if files.Device == 0 || errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) {
-		return nil
-	}
 	if err != nil {
-		return err
+		return fmt.Errorf("the VMM's drives cannot be checked; run the agent as root, in the host's PID namespace: %w", err)
 	}
 	var nodes []blockNode
 	for _, drive := range drives {
 		nodes = append(nodes, blockNode{Driver: "file", File: drive.Path, ReadOnly: drive.ReadOnly})
 	}
+	followPaths(nodes, pid, files, open)
 	outside := findOutside(nodes, open)
 	if outside != nil {
 		return fmt.Errorf("the VM can write to %q, which is not a file of the volume, so a checkpoint would lack those writes; "+
@@ -130,8 +145,8 @@ func CheckDrives(pid int, files Files, drives []Drive) error {
 
 // findOutside returns a writable node that keeps its data outside the volume, or nil.
 //
-// It matches nodes to descriptors by name. A node's path means nothing to us, because QEMU may have
-// another root or working directory than we have, or than it had when it opened the file.
+// It matches nodes to descriptors by name. A node's path proves little, because the VMM may have
+// another root or working directory than it had when it opened the file.
 func findOutside(nodes []blockNode, open []openFile) *blockNode {
 	// A node that was opened through a symbolic link, or was passed as a descriptor, has another
 	// name than its file. Each such node needs one of the volume's files that no other node names.
@@ -145,6 +160,7 @@ func findOutside(nodes []blockNode, open []openFile) *blockNode {
 		delete(unnamed, filepath.Base(node.File))
 	}
 	spare := len(unnamed)
+	writesElsewhere := slices.ContainsFunc(open, func(f openFile) bool { return f.canBeDisk && f.readWrite && !f.inVolume })
 
 	// Each node has a descriptor of its own, so a link to another file cannot pass for its namesake.
 	// QEMU keeps a writable disk open only for reading while no device uses it.
@@ -178,10 +194,10 @@ func findOutside(nodes []blockNode, open []openFile) *blockNode {
 			return f.name == filepath.Base(node.File) && !f.inVolume && (f.readWrite || !isInside)
 		})
 		switch {
-		case node.Driver != "file" || isOutside:
+		case node.Driver != "file" || isOutside || node.leadsOut:
 			return &node
 		case isInside:
-		case spare > 0:
+		case spare > 0 && (node.leadsIn || !writesElsewhere):
 			spare--
 		default:
 			return &node

@@ -280,7 +280,7 @@ func (fs *FS) removeFile(f *file) error {
 	fs.nodes.Delete(f.id)
 	fs.o.Notes.remove(lossKey(f))
 	fs.forgetWriters(f)
-	if f.name == fs.o.Uncached {
+	if f.name == fs.o.StateFile {
 		// A checkpoint may make this file again, and that does not go through createFile. The file
 		// is gone either way, so a failure is not this request's.
 		_ = fs.renew(d, f.name)

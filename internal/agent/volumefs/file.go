@@ -20,7 +20,7 @@ import (
 // before it returns, so a checkpoint includes it. Files that can change without the kernel's
 // knowledge are never cached. journal/disks-through-fuse.md has the measurements.
 func (fs *FS) openFlags(f *file) uint32 {
-	if f.isDiff || f.name == fs.o.Uncached {
+	if f.isDiff || f.name == fs.o.StateFile {
 		return fuse.FOPEN_DIRECT_IO | fuse.FOPEN_NOFLUSH
 	}
 	return fuse.FOPEN_KEEP_CACHE | fuse.FOPEN_NOFLUSH
@@ -40,6 +40,10 @@ func (fs *FS) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.S
 		if pid == os.Getpid() {
 			out.Fh = ownHandle
 			return fuse.OK
+		}
+		status := fs.admit(node, pid, in.Flags)
+		if !status.Ok() {
+			return status
 		}
 		fs.o.Observer.Opened(node.directory.volume, pid)
 		return fs.opened(node, &in.InHeader, in.Flags, out)

@@ -38,13 +38,13 @@ type Options struct {
 	Group uint32
 	// Disk is a directory on the disk that holds the volumes' writes, for `df` and for SpillDir.
 	Disk string
-	// Uncached names a file that checkpoints replace without going through the mount.
-	Uncached string
-	Handles  *Handles
-	Notes    *Notes
-	Pusher   *fusedev.Pusher
-	Observer Observer
-	Log      *slog.Logger
+	// StateFile names the file of a VM's state, which checkpoints replace without going through the mount.
+	StateFile string
+	Handles   *Handles
+	Notes     *Notes
+	Pusher    *fusedev.Pusher
+	Observer  Observer
+	Log       *slog.Logger
 }
 
 // An Observer is told how volumes are used. Its methods must return at once.

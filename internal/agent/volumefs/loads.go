@@ -1,0 +1,87 @@
+package volumefs
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/tidemark/tidemark/volume"
+)
+
+// A Firecracker loads a snapshot without asking the agent. It reads the state, maps the memory, and
+// opens the drives, all before the guest runs. So the agent refuses one of those opens if the volume
+// has changed, since the mapped memory is then older than the other files.
+
+// firecrackerKey is the key of a note that says that a Firecracker has opened a file of a volume.
+func firecrackerKey(v *volume.Volume) string { return fmt.Sprint(v.ID(), ".firecracker") }
+
+// HasHadFirecracker reports whether a Firecracker has ever opened a writable file of a volume.
+func (fs *FS) HasHadFirecracker(v *volume.Volume) bool {
+	return fs.o.Notes.get(firecrackerKey(v)) != ""
+}
+
+// admit decides whether a process may open a file. Its pid is 0 if it is hidden from the agent.
+func (fs *FS) admit(f *file, pid int, flags uint32) fuse.Status {
+	v := f.directory.volume
+	isRecognised := isFirecracker(pid)
+	if isRecognised {
+		err := fs.o.Notes.replace(firecrackerKey(v), "yes")
+		if err != nil {
+			return fs.fileStatus(f, err)
+		}
+	}
+	if v.Mapped() == nil || f.isDiff {
+		return fuse.OK
+	}
+	mode := flags & unix.O_ACCMODE
+	isLoad := pid == 0 && mode == unix.O_RDONLY && f.name == fs.o.StateFile
+	if isRecognised {
+		isLoad = fs.isStepOfLoad(f, pid, mode)
+	}
+	if !isLoad || v.IsAsOpened() {
+		return fuse.OK
+	}
+	fs.warnings.Do(func() {
+		fs.o.Log.Warn("refused to let a VM be loaded from a volume that has changed since it was opened, "+
+			"because its memory no longer matches its other files; open its last snapshot again",
+			"volume", v.Name(), "file", f.name, "pid", pid)
+	})
+	return fuse.EPERM
+}
+
+// isStepOfLoad reports whether a Firecracker opens a file in order to load a snapshot.
+func (fs *FS) isStepOfLoad(f *file, pid int, mode uint32) bool {
+	v := f.directory.volume
+	switch mode {
+	case unix.O_RDONLY:
+		// Whoever has saved a VM by hand may have given its state any name.
+		return f.name == fs.o.StateFile || fs.MemoryWriter(v) == UnknownWriter
+	case unix.O_RDWR:
+		// This is the first drive of a VM that has been loaded, wherever its state was.
+		return fs.ImagesMappedIn(pid)[v.Mapped()] && !fs.VolumesOpenIn(pid)[v]
+	}
+	return false
+}
+
+// isFirecracker goes by the names of a process and its first threads. Firecracker's program can be
+// renamed, but it starts its API's thread before any other. This guards against slips, not attacks.
+func isFirecracker(pid int) bool {
+	const firstThreads = 4
+	tasks, err := os.Open(fmt.Sprintf("/proc/%d/task", pid))
+	if err != nil {
+		return false
+	}
+	defer tasks.Close()
+	threads, _ := tasks.Readdirnames(firstThreads) // the process may have exited
+	for _, thread := range threads {
+		name, _ := os.ReadFile(filepath.Join(tasks.Name(), thread, "comm"))
+		if string(name) == "fc_api\n" || strings.HasPrefix(string(name), "firecracker") {
+			return true
+		}
+	}
+	return false
+}
