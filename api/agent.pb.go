@@ -707,9 +707,9 @@ type CheckpointVolumeRequest struct {
 	//	*CheckpointVolumeRequest_NoVm
 	Vmm isCheckpointVolumeRequest_Vmm `protobuf_oneof:"vmm"`
 	// A volume is taken to have a saved VM if it has a memory file and a file `state`, or a snapshot's
-	// memory file and at least two others. A checkpoint with no VMM is then refused. This field says
-	// that the caller has made the files match by itself, or that they are no VM's. It does not apply
-	// to a VM that an agent has captured.
+	// memory file and at least two others, or memory that a Firecracker may have used. A checkpoint
+	// with no VMM is then refused. This field says that the caller has made the files match by itself,
+	// or that they are no VM's. It does not apply to a VM that an agent has captured.
 	AsIs bool `protobuf:"varint,41,opt,name=as_is,json=asIs,proto3" json:"as_is,omitempty"`
 	// If the agent's mount ends while a file is open for reading and writing, that file may lack what
 	// was stored through a shared mapping, and the volume's checkpoints are refused. This field accepts
@@ -973,7 +973,7 @@ func (x *Qemu) GetSocket() string {
 	return ""
 }
 
-// Leaves the saved VM out, so that the snapshot is one to boot from.
+// Leaves the saved VM out, so that the snapshot is one to boot from. The memory file keeps its bytes.
 type NoVm struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields

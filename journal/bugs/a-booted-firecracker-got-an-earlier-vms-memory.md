@@ -17,7 +17,7 @@ The agent laid every diff on whatever the memory file had, but a VM that boots b
 
 A note names the process whose last snapshot the volume has. The agent takes a diff only from that process, or as the first snapshot of a VM that maps the volume's unchanged memory. Otherwise it takes a full snapshot. The note is cleared before each snapshot, and written once that has arrived.
 
-## What is left
+## Limits
 
 This was run only against the stand-in for Firecracker.
 

@@ -2,7 +2,7 @@
 
 - **Bugs:** new
 - **Status:** fixed
-- **Tests:** `TestAFirecrackerThatWasLoadedElsewhereIsSavedWhole`, `TestAFirecrackerGetsNoMemoryThatAnotherProcessWrote`, `TestQEMUGetsNoMemoryThatAnotherProcessWrote` in `internal/agent`
+- **Tests:** `TestAFirecrackerThatWasLoadedElsewhereIsSavedWhole`, `TestAFirecrackerGetsNoMemoryThatAnotherProcessWrote`, `TestQEMUGetsNoMemoryThatAnotherProcessWrote`, `TestAFirecrackerThatIsSavedInTwoVolumesIsWholeInBoth` in `internal/agent`
 - **Cost:** The first checkpoint of every Firecracker that boots is a full snapshot, which pauses it for longer and needs room for all its memory, and after another process has written to `memory.diff`, either VMM's next checkpoint takes all pages.
 
 ## How it showed
@@ -17,6 +17,6 @@ A capture saves only the pages that its VM has changed. The agent took a Firecra
 
 One note for each volume says whose memory it has. Every write to `memory.diff` first makes that unknown, and each capture puts its own VM there. A capture that finds anybody else takes all pages. A Firecracker's first snapshot is a diff only if it maps the volume's memory.
 
-## What is left
+A checkpoint of the same Firecracker into another volume clears its record of dirty pages too. So a note for each process says to which volume its last snapshot went, and a checkpoint of any other takes all pages.
 
-The agent cannot know of a snapshot that a Firecracker has written elsewhere, which clears its record of dirty pages. A checkpoint of the same VM into another volume is one, if it has no writable drive.
+A snapshot that the Firecracker's owner takes is [an open bug](a-snapshot-by-firecrackers-owner-takes-its-dirty-pages.md).

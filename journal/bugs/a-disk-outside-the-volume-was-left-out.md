@@ -2,8 +2,8 @@
 
 - **Bugs:** A22
 - **Status:** fixed
-- **Tests:** `TestADiskWhoseWritesGoElsewhereIsRefused`, `TestAFirecrackerWithADriveOutsideItsVolumeIsRefused` in `internal/agent`, `TestADiskOutsideDoesNotPassForItsNamesake` in `internal/agent/vmm`
-- **Cost:** A VM with a writable disk outside its volume, even a scratch disk, can be checkpointed only with `--no-vm`.
+- **Tests:** `TestADiskWhoseWritesGoElsewhereIsRefused`, `TestAFirecrackerWithADriveOutsideItsVolumeIsRefused`, `TestAFirecrackerWhoseDrivesCannotBeCheckedIsRefused`, `TestALinkOutOfTheVolumeDoesNotPassForAnotherOpenFile` in `internal/agent`, `TestADiskOutsideDoesNotPassForItsNamesake` in `internal/agent/vmm`
+- **Cost:** A VM with a writable disk outside its volume, even a scratch disk, can be checkpointed only without its memory, and so can a Firecracker that is hidden from the agent.
 
 ## How it showed
 
@@ -17,9 +17,13 @@ The agent was content if QEMU had any file of the volume open.
 
 It asks QEMU for its block nodes. Each writable node that stores data must be a file, and must match one of QEMU's descriptors of the volume that no other node has matched. Firecracker's drives, from `GET /vm/config`, are checked in the same way.
 
-## What is left
+A Firecracker is refused if its process is hidden from the agent, or if it will not list its drives.
 
-A Firecracker's drives are not checked if its process is hidden from the agent, or if it refuses that call, which was run only against the stand-in. A link to a file outside the volume still passes if the VMM has a file of the volume open for reading and writing that is none of its disks.
+A link to a file outside could still pass for a file of the volume that the VMM had open for another purpose. So the agent also follows each path as the VMM would, up to its own mount. A path that leads nowhere is accepted under another file's name only if the VMM can write to no file outside.
+
+## Limits
+
+`GET /vm/config` was run only against the stand-in. The check guards against slips, and not against an owner who replaces links to mislead it.
 
 ## Review
 

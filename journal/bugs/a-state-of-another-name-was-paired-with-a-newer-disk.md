@@ -2,8 +2,8 @@
 
 - **Bugs:** A7
 - **Status:** fixed
-- **Tests:** `TestAStateOfAnotherNameIsNotPairedWithANewerDisk` in `internal/agent`
-- **Cost:** A volume with a snapshot's memory file and two or more other files needs a VMM, `--no-vm` or `--as-is` for every checkpoint.
+- **Tests:** `TestAStateOfAnotherNameIsNotPairedWithANewerDisk`, `TestTheMemoryOfAFirecrackerIsNotPairedWithANewerDisk`, `TestACheckpointWithoutTheVMKeepsNoStateOfAnotherName` in `internal/agent`
+- **Cost:** A volume with a snapshot's memory file and two or more other files, or with memory that a Firecracker has used, needs a VMM, `--no-vm` or `--as-is` for every checkpoint, and `--no-vm` is refused if it cannot tell which file is the state.
 
 ## How it showed
 
@@ -17,10 +17,14 @@ The agent recognised a saved VM only by the name `state`.
 
 Any file beside a snapshot's memory may be a state, so the caller must say what to do. A volume with only one such file is spared, because it cannot have both a state and a disk.
 
-## What is left
+The agent also notes that a Firecracker has opened a file of a volume. The caller must then say what to do whenever the memory file may have content, whether the state is in the volume or outside it, and also with `--memory ""`.
 
-The agent cannot know of a state that is kept outside the volume. `--no-vm` drops only the file called `state`.
+`--no-vm` can drop only the file called `state`. If there is none, and another file could be one, it is refused. A hidden file remembers that an earlier `--no-vm` has dropped the state, so that a VM with two disks can go on using it.
 
 ## Review
 
-A second engineer only read this fix. It does not apply to a volume that was created empty, or opened with `--memory ""`, where a state of another name is still taken for an ordinary file.
+A second engineer only read the first fix. It did not apply to a volume that was created empty, or opened with `--memory ""`. Both have since been shown by a test, and fixed.
+
+## Limits
+
+`--no-vm` takes a file called `state` for the volume's only one. The state of another VMM than QEMU or Firecracker, in a volume that was created empty or outside the volume, is the caller's to match, as with `--as-is`.

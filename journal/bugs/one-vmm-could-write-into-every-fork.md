@@ -19,9 +19,9 @@ The agent refuses every writable open of a memory file. `volume qemu` gives QEMU
 
 A descriptor from before an upgrade cannot be taken back. While one is open, the agent reports `agent_memory_exposed`, and when it is closed, the agent drops the file's cached pages.
 
-## What is left
+## Limits
 
-The earlier release did not record how a file was opened, so the problem is reported for read-only descriptors from before the upgrade too. Only QEMU 7.2 was run.
+The earlier release did not record how a file was opened, so the problem is reported for read-only descriptors from before the upgrade too, until they are closed. It refuses nothing. Only QEMU 7.2 was run.
 
 ## Review
 

@@ -2,8 +2,8 @@
 
 - **Bugs:** A14
 - **Status:** fixed
-- **Tests:** `TestQEMUIsNotResumedAgainAfterAnyChange` in `internal/agent`, `TestUnsavedBytesIncludeHolesTruncationsAndRemovals` in `volume`
-- **Cost:** None.
+- **Tests:** `TestQEMUIsNotResumedAgainAfterAnyChange`, `TestAFirecrackerIsNotLoadedOnAVolumeThatHasChanged`, `TestAHiddenProcessCannotLoadTheStateOfAVolumeThatHasChanged` in `internal/agent`, `TestUnsavedBytesIncludeHolesTruncationsAndRemovals` in `volume`
+- **Cost:** A Firecracker cannot be loaded after any change to its volume, even a new log, and a process that is hidden from the agent cannot then read `state`.
 
 ## How it showed
 
@@ -17,9 +17,11 @@ The agent asked whether the volume had unsaved bytes, which counts no hole, trun
 
 It asks whether any generation of the overlay has a change.
 
-## What is left
+A Firecracker loads a snapshot without asking the agent, so the agent refuses one of its opens instead: that of the state, or else that of the first drive after it has mapped the memory. It knows a Firecracker by the name of its process or of its API's thread. Other programs can still read `state`, unless they are hidden from the agent and so could be one.
 
-Nothing refuses a second load of a Firecracker on a volume that has changed, because the agent has no part in that call.
+## Limits
+
+The refusal was run against a stand-in that opens files in the order of Firecracker's source. It cannot apply to a volume that was opened with `--memory ""`, which declares that it has no VM's memory.
 
 ## Review
 

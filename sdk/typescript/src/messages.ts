@@ -127,9 +127,9 @@ export interface CheckpointVolumeRequest {
   qemu?: Qemu;
   noVm?: NoVm;
   /** A volume is taken to have a saved VM if it has a memory file and a file `state`, or a snapshot's
-   * memory file and at least two others. A checkpoint with no VMM is then refused. This field says
-   * that the caller has made the files match by itself, or that they are no VM's. It does not apply
-   * to a VM that an agent has captured. */
+   * memory file and at least two others, or memory that a Firecracker may have used. A checkpoint
+   * with no VMM is then refused. This field says that the caller has made the files match by itself,
+   * or that they are no VM's. It does not apply to a VM that an agent has captured. */
   asIs: boolean;
   /** If the agent's mount ends while a file is open for reading and writing, that file may lack what
    * was stored through a shared mapping, and the volume's checkpoints are refused. This field accepts
@@ -602,7 +602,7 @@ export interface Namespace {
   retention?: RetentionRule;
 }
 
-/** Leaves the saved VM out, so that the snapshot is one to boot from. */
+/** Leaves the saved VM out, so that the snapshot is one to boot from. The memory file keeps its bytes. */
 export interface NoVm {
 }
 

@@ -1,0 +1,20 @@
+# A snapshot without the VM keeps its memory
+
+- **Bugs:** no-vm-memory
+- **Status:** open
+- **Tests:** `TestACheckpointWithoutTheVMHasNoneOfItsMemory` in `internal/agent`
+- **Cost:** Less than a loss or a wrong answer: whoever may read the snapshot can read the VM's last saved memory.
+
+## How it showed
+
+A volume with a saved VM was checkpointed with `--no-vm`. The snapshot's `memory` had all of that VM's pages, and so its secrets.
+
+## What caused it
+
+`--no-vm` drops only the state. The memory file must stay, since it gives the next VM its size.
+
+## What is left
+
+Zeroing the memory in the checkpoint was built, and passes the test. But a volume goes on from its checkpoint, so its own `memory.diff` became zeros too, even when the checkpoint failed. `TestAFailedCheckpointWithoutTheVMKeepsItsState` showed that loss. The state avoids it by being copied first, which would take the whole memory's size on the host's disk.
+
+The pages would also stay in the chain's earlier layers, which a reader of the snapshot can fetch. A fix needs a snapshot with a chain of its own, on which the volume does not go on. Until then, restore only the disks, and push them.
