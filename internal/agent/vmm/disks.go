@@ -73,11 +73,11 @@ type blockNode struct {
 // followPaths finds out where the paths of a process's nodes lead.
 func followPaths(nodes []blockNode, pid int, files Files, open []openFile) {
 	for i, node := range nodes {
-		id := locate(pid, node.File, files.Device)
+		id, name := locate(pid, node.File, files.Device)
 		inMount := id.device == files.Device
 		nodes[i].leadsIn = inMount
 		nodes[i].leadsOut = slices.ContainsFunc(open, func(f openFile) bool {
-			mayBeIt := f.id == id || inMount && f.inMount // we cannot look up which file of the mount it is
+			mayBeIt := f.id == id || inMount && f.inMount && f.name == name
 			return mayBeIt && f.readWrite && !f.inVolume
 		})
 	}

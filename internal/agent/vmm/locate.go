@@ -3,6 +3,7 @@ package vmm
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -26,7 +27,8 @@ const maxLinks = 40
 //
 // It takes one step at a time, and stops at the first directory of our own mount, for which the
 // server must not wait. The mount has no links, so the path ends there unless it goes up again.
-func locate(pid int, path string, mount uint64) fileID {
+// The result is then that directory, and the name of the file below it.
+func locate(pid int, path string, mount uint64) (id fileID, name string) {
 	root := fmt.Sprintf("/proc/%d/root", pid)
 	reached := fmt.Sprintf("/proc/%d/cwd", pid)
 	if strings.HasPrefix(path, "/") {
@@ -37,9 +39,9 @@ func locate(pid int, path string, mount uint64) fileID {
 		id, _, err := identifyFile(reached)
 		switch {
 		case err != nil, id.device == mount && slices.Contains(steps, ".."):
-			return fileID{}
+			return fileID{}, ""
 		case id.device == mount, len(steps) == 0:
-			return id
+			return id, filepath.Base(strings.Join(steps, "/"))
 		}
 		next := reached + "/" + steps[0]
 		steps = steps[1:]
@@ -54,5 +56,5 @@ func locate(pid int, path string, mount uint64) fileID {
 			reached = root
 		}
 	}
-	return fileID{}
+	return fileID{}, ""
 }
