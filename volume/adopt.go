@@ -171,6 +171,7 @@ func (a *adoption) intact(id uint64, record volumeRecord) error {
 	}
 	options := overlay.Options{Included: record.Base.Generation, HasInventory: record.HasInventory, Fault: m.options.fault}
 	options.MapBytes = m.options.MapBytes
+	options.Pool = &m.overlays
 	options.Witness = m.disk.witnessOf(volumesDir, id)
 	if record.Next != nil {
 		options.Frozen = record.Next.Generation

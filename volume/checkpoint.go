@@ -48,13 +48,13 @@ func (v *Volume) Freeze() (*Checkpoint, error) {
 	return c, nil
 }
 
-// UseReserve lets the volume's changes go beyond their budget until done is called. It is for what
-// must be written before Freeze, such as a VM's state; see overlay.Overlay.UseReserve.
-func (v *Volume) UseReserve() (done func()) {
+// UseReserve lets the volume's changes go beyond their budget until done is called. It is for the files
+// that must be written before Freeze, such as a VM's state; see overlay.Overlay.UseReserve.
+func (v *Volume) UseReserve(files ...string) (done func()) {
 	if v.broken != nil {
 		return func() {}
 	}
-	return v.overlay.UseReserve()
+	return v.overlay.UseReserve(files...)
 }
 
 // Volume returns the volume of which this is a checkpoint.

@@ -335,6 +335,36 @@ func TestADamagedInodeStopsNoOtherVolume(t *testing.T) {
 	expect(t, h.Volume("sandbox"), want)
 }
 
+// Closing is the only way to free a damaged volume's name and holds, so no damage may prevent it.
+func TestAVolumeWhoseDirectoryIsDamagedCanBeClosed(t *testing.T) {
+	t.Parallel()
+	loopdisk.Need(t)
+	for _, name := range []string{"", "record"} {
+		image := loopdisk.Create(t, "64M")
+		h := newHostIn(t, startRepository(t, 1, 1), mountAt(t, image, t.TempDir()))
+		v := create(t, h, "sandbox", map[string]int64{"disk": block})
+		publish(t, h, v)
+		h.kill()
+		must(t, exec.Command("sync", "--file-system", h.dir).Run())
+		damaged := loopdisk.Copy(t, image)
+		loopdisk.Repair(t, damaged)
+		must(t, exec.Command("debugfs", "-w", "-R", "clri "+strings.TrimPrefix(h.pathIn(v, name), h.dir), damaged).Run())
+		h.replaceDisk(t, damaged)
+
+		must(t, h.Volume("sandbox").Close(h.ctx()))
+		eventually(t, func() error {
+			if held := h.held(); len(held) > 0 {
+				return fmt.Errorf("the host still holds %v", held)
+			}
+			return nil
+		})
+		want := files{"disk": noise(block)}
+		write(t, create(t, h, "sandbox", map[string]int64{"disk": 0}), "disk", want["disk"], 0)
+		h.restart()
+		expect(t, h.Volume("sandbox"), want)
+	}
+}
+
 // replaceDisk restarts the process with another image mounted on its directory, and no reboot.
 func (h *host) replaceDisk(t *testing.T, image string) {
 	h.kill()

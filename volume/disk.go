@@ -103,8 +103,13 @@ type volumeRecord struct {
 	Extension *chainRecord `json:"extension,omitempty"`
 }
 
-// idsPerClaim is how many IDs one synced write of idsFile is good for.
-const idsPerClaim = 256
+const (
+	// Inode numbers are hashes of IDs. So each ID is up to largestGap above the last, which keeps a guest
+	// from searching for a name whose inode a later volume or image will get.
+	largestGap = 1 << 24
+	// idsPerClaim is how far one synced write of idsFile reaches.
+	idsPerClaim = 128 * largestGap
+)
 
 // disk is a Manager's directory.
 type disk struct {
@@ -174,6 +179,7 @@ func (d *disk) create(kind string) (uint64, error) {
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	d.nextID += rand.Uint64N(largestGap)
 	if d.nextID >= d.unclaimed {
 		unclaimed := d.nextID + idsPerClaim
 		if err := dirs.WriteFile(filepath.Join(d.dir, idsFile), strconv.AppendUint(nil, unclaimed, 10)); err != nil {
@@ -340,7 +346,9 @@ func (d *disk) remove(kind string, id uint64) error {
 		}
 		return os.Rename(filepath.Join(dir, recordFile), filepath.Join(dir, unusedFile))
 	})
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	// A directory that is damaged may allow no change at all. Its volume ends all the same, and the next
+	// Manager lists what is left as damaged, even if the disk has been repaired.
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && !isLost(dir) {
 		return err
 	}
 	d.dropWitness(kind, id)
@@ -348,6 +356,12 @@ func (d *disk) remove(kind string, id uint64) error {
 		_ = removeUnused(dir) // the next Manager removes what is left
 	}
 	return nil
+}
+
+// isLost reports whether the system cannot even look up a directory's record, because of damage.
+func isLost(dir string) bool {
+	_, err := os.Lstat(filepath.Join(dir, recordFile))
+	return damagedFile(err)
 }
 
 // removeUnused removes a directory, and its mark last of all.

@@ -63,7 +63,8 @@ type Options struct {
 	// MemoryBytes bounds what checkpoints and merges use together, by making
 	// them wait their turn. The Cache has bounds of its own.
 	MemoryBytes int64
-	// MapBytes bounds the memory for each volume's maps of its unsaved changes; see overlay.Options.
+	// MapBytes bounds the memory for each volume's maps of its unsaved changes, and all volumes
+	// together get about twice that; see overlay.Options.
 	MapBytes int64
 	// NoEncryption stores new layers unencrypted, unless they lie on encrypted ones.
 	NoEncryption bool
@@ -90,6 +91,8 @@ type Manager struct {
 	holds   *holds
 	memory  *memory
 	tasks   *tasks
+
+	overlays overlay.Pool
 
 	makingImage sync.Mutex // so that forks which are opened together share one Image
 

@@ -86,7 +86,8 @@ func (v *Volume) setUp(newFiles map[string]int64, o OpenOptions) (err error) {
 		return err
 	}
 	v.overlay, err = overlay.Open(dir, v.base, overlay.Options{
-		HasInventory: true, Witness: v.m.disk.witnessOf(volumesDir, v.id), MapBytes: v.m.options.MapBytes, Fault: v.m.options.fault,
+		HasInventory: true, Witness: v.m.disk.witnessOf(volumesDir, v.id), Fault: v.m.options.fault,
+		MapBytes: v.m.options.MapBytes, Pool: &v.m.overlays,
 	})
 	if err != nil {
 		return err

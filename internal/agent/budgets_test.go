@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/base64"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -255,4 +256,83 @@ func TestAVolumeThatHasSpentItsBudgetCanBeCheckpointed(t *testing.T) {
 			w.wantFile(h.Path("fork", "memory"), content["memory"])
 		})
 	}
+}
+
+// Volumes that each keep to their own budget must not together take more than the agent has.
+func TestManyVolumesTogetherKeepToABudget(t *testing.T) {
+	const size = 1 << 40
+	w := newWorld(t, 1)
+	h := w.startHost("--max-memory", "256MiB")
+	var maps int64
+	for i := range 9 {
+		name := fmt.Sprint("hostile-", i)
+		h.create(name, map[string]int64{"disk": size})
+		maps += w.punchUntilRefused(h.Path(name, "disk"), size) * page
+	}
+	if maps > 72*mib {
+		t.Errorf("the maps have %d MiB", maps/mib)
+	}
+	disk := make([]byte, mib)
+	h.create("other", map[string]int64{"disk": mib})
+	w.writeAt(h.Path("other", "disk"), disk, noise(page), 0)
+	w.wantSnapshot(h.checkpoint("other"), files{"disk": disk})
+}
+
+// punchUntilRefused spends a volume's budget for maps, and returns how many holes that took.
+func (w *world) punchUntilRefused(path string, size int64) (holes int64) {
+	w.Helper()
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	w.check(err)
+	defer file.Close()
+	for ; holes*64*mib < size && err == nil; holes++ {
+		err = unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, holes*64*mib, page)
+	}
+	w.wantError("punching holes all over", err, unix.ENOSPC)
+	return holes
+}
+
+// A guest goes on scattering writes while its VM is saved. The VM's own files and its mappings must still have room.
+func TestAGuestCannotSpendTheReserve(t *testing.T) {
+	const size = 1 << 40
+	w := newWorld(t, 1)
+	h := w.startHost("--max-memory", "256MiB")
+	content := files{"memory": noise(mib), "disk": noise(mib)}
+	h.open("vm", w.push(content))
+	sparse := h.Path("vm", "sparse")
+	w.check(errors.Join(os.WriteFile(sparse, nil, 0o600), os.Truncate(sparse, size)))
+	w.punchUntilRefused(sparse, size)
+	f := w.startFirecracker(filepath.Dir(h.State), content["memory"])
+	w.mapMemory(h.Path("vm", "memory"))
+	f.run(1, 2)
+	saving := make(chan struct{})
+	spent := make(chan struct{})
+	defer close(spent)
+	f.change(func() {
+		f.duringCreate = func() {
+			close(saving)
+			<-spent
+		}
+	})
+	checkpoint := w.begin("the checkpoint", func() ([]byte, error) {
+		vmm := &api.CheckpointVolumeRequest_Firecracker{Firecracker: &api.Firecracker{Socket: f.socket}}
+		_, err := h.CheckpointVolume(w.ctx, &api.CheckpointVolumeRequest{Name: "vm", Vmm: vmm})
+		return nil, err
+	})
+	select {
+	case <-saving:
+	case <-w.ctx.Done():
+		t.Fatalf("Firecracker was not asked for a snapshot: %v", checkpoint.await())
+	}
+	w.punchUntilRefused(sparse, size)
+	spent <- struct{}{}
+	w.wantErrorSaying(checkpoint.await(), "failed while its VM was being saved")
+
+	f.change(func() { f.duringCreate = nil })
+	content["disk"] = noise(mib)
+	pages := w.mapShared(h.Path("vm", "disk"))
+	copy(pages, content["disk"])
+	w.check(unix.Msync(pages, unix.MS_SYNC))
+	h.open("fork", h.volume("checkpoint", "vm", "--firecracker", f.socket))
+	w.wantFile(h.Path("fork", "disk"), content["disk"])
+	w.wantFile(h.Path("fork", "memory"), f.memory)
 }

@@ -91,7 +91,7 @@ func (a *agent) capture(ctx context.Context, v *volume.Volume, req *api.Checkpoi
 	if req.AcceptLoss {
 		a.fs.AcceptLoss(v)
 	}
-	done := v.UseReserve()
+	done := v.UseReserve(capturedFiles(v)...)
 	defer done()
 	switch req.Vmm.(type) {
 	case *api.CheckpointVolumeRequest_Firecracker:
@@ -104,6 +104,14 @@ func (a *agent) capture(ctx context.Context, v *volume.Volume, req *api.Checkpoi
 		return a.captureWithoutVM(ctx, v)
 	}
 	return captured{}, api.Errorf(api.InvalidArgument, "this agent cannot capture that VMM")
+}
+
+// capturedFiles returns the files that a capture may write before it freezes the volume.
+func capturedFiles(v *volume.Volume) []string {
+	if v.Mapped() == nil {
+		return vmFiles
+	}
+	return append([]string{v.Mapped().Name()}, vmFiles...)
 }
 
 func (a *agent) lockCapture(ctx context.Context, v *volume.Volume) (unlock func(), err error) {

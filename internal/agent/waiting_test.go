@@ -71,6 +71,39 @@ func TestWaitingRequestsDelayNoOtherVolume(t *testing.T) {
 	}
 }
 
+// On a full disk a write that waits has nowhere to go, and must not keep a buffer that other volumes need.
+func TestWaitingWritesOnAFullDiskDelayNoOtherVolume(t *testing.T) {
+	w := newWorld(t, 1)
+	content := files{"memory": noise(mib), "disk": noise(8 * mib)}
+	snapshot := w.push(content)
+	h := w.newHost()
+	setFull := w.diskOfSize(h.State, 64*mib)
+	h.start()
+	h.openUnread("cold", snapshot)
+	h.create("local", map[string]int64{"memory": mib})
+	memory := w.mapMemory(h.Path("local", "memory"))
+	disk, err := os.OpenFile(h.Path("cold", "disk"), os.O_WRONLY|unix.O_DIRECT, 0)
+	w.check(err)
+	defer disk.Close()
+	copy(content["disk"], noise(page))
+	_, err = disk.WriteAt(content["disk"][:page], 0) // this makes the files in which later writes would go
+	w.check(err)
+
+	setFull(true)
+	guest := w.startReader("a cold disk", "fio", "--name=guest", "--thread", "--filename="+h.Path("cold", "disk"),
+		"--rw=write", "--direct=1", "--ioengine=libaio", "--iodepth=200", "--bs=36k", fmt.Sprint("--offset=", 63*512), "--size=7200k",
+		"--invalidate=0", "--output=/dev/null")
+	w.eventually("the guest's requests need the store", func() bool { return w.refused.Load() > 0 })
+	time.Sleep(3 * time.Second)
+	w.begin("a page fault", func() ([]byte, error) { return memory.read(mib/2, page) }).want(make([]byte, page))
+	if guest.exit.await() == nil {
+		t.Error("writes to a full disk succeeded")
+	}
+	setFull(false)
+	w.refusing.Store(false)
+	w.wantSnapshot(h.checkpoint("cold"), content)
+}
+
 func TestALargeRequestThatWaitsCanBeKilled(t *testing.T) {
 	w := newWorld(t, 1)
 	h := w.startHost()

@@ -2,14 +2,14 @@
 
 - **Bugs:** new
 - **Status:** fixed
-- **Tests:** `TestAFileThatACheckpointCutsBelowAWriteStaysReadable` in `volume`, `TestTheDataOfLostLayersStaysEncrypted` in `volume`
+- **Tests:** `TestAFileThatACheckpointCutsBelowAWriteStaysReadable` in `volume`, `TestTheDataOfLostLayersStaysEncrypted` and `TestACheckpointKeepsToTheReadersIndexBudget` in `volume`
 - **Cost:** None.
 
 ## How it showed
 
 These were found by reading. If a program wrote to a file in place while a checkpoint replaced or removed it, reads failed once that checkpoint was published.
 With `--no-encryption`, a checkpoint whose encrypted layers had all been lost stored their data in the clear.
-A volume's first layer could have a larger index than any reader accepts; that one has no test, since it takes an index of hundreds of megabytes.
+A volume's first layer could have a larger index than any reader accepts.
 
 ## What caused it
 

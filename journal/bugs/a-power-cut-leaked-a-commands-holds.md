@@ -17,9 +17,10 @@ A journal from an earlier boot cannot be told from a copy whose original is aliv
 
 A journal's name now has the boot ID and a fingerprint of the hardware, from the same facts by which the agent knows its machine. If the hardware is the same and the boot is another, the run has died, and the next command takes the journal over. The holds of an `attach` stay, as they do within a boot.
 
-## What is left
+## Limits
 
-A machine with neither a firmware UUID nor a real network card cannot prove that it is the same. There `tidemark leftovers` lists the holds, as before.
+A machine with neither a firmware UUID nor a real network card cannot prove that it is the same. Its journal looks exactly like a copy whose original is still running, and releasing that one's holds could lose data.
+So the holds stay until they are released or fenced, and `tidemark leftovers` lists them.
 
 ## Review
 

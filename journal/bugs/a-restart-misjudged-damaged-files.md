@@ -2,7 +2,7 @@
 
 - **Bugs:** V6, K27, V20, V10
 - **Status:** fixed
-- **Tests:** `TestAVolumeWhoseRecordIsDeletedIsListedAsDamaged` in `volume`, `TestADamagedInodeStopsNoOtherVolume` in `volume`, `TestAPowerCutHidesNoChange` in `volume`
+- **Tests:** `TestAVolumeWhoseRecordIsDeletedIsListedAsDamaged` in `volume`, `TestADamagedInodeStopsNoOtherVolume` in `volume`, `TestAPowerCutHidesNoChange` and `TestAVolumeWhoseDirectoryIsDamagedCanBeClosed` in `volume`
 - **Cost:** The first change after each checkpoint waits for a flush of the volume's directory, which may fall into a VM's pause. A damaged volume keeps its holds until it is closed.
 
 ## How it showed
@@ -25,4 +25,8 @@ The first change in each generation syncs the volume's directory.
 
 A second engineer read adoption for a kill at each step of a create and a close, and found no loss.
 Only `Sync` flushed the directory at first, so a power cut still hid writes that were never synced; now the first change does.
-By reading, a volume whose directory's own inode is damaged cannot be closed until the file system is repaired.
+A volume whose directory or record had a damaged inode could not be closed, and so kept its name and its holds. Closing it now leaves the directory behind, and each later server lists that as damaged.
+
+## Limits
+
+A map file of no bytes counts as damage, since it cannot be told from one that was emptied. Only builds from before commit 0cba64d could leave one otherwise, and no upgrade from those is supported.

@@ -17,6 +17,6 @@ A number that the layer's writer chose set an allocation or a loop before any bu
 
 The pool of indexes charges for each chunk that an index names again. The chain's own budget does not, so whatever could be restored still can be. The kinds give the lengths of the stored indexes, which must fit in the pool before they are read, and which share a semaphore while they are. A mapped memory file may have 1 TiB, and the description 64 KiB.
 
-## What is left
+## Limits
 
 A chain that is admitted can still describe several hundred GiB, and its merge takes the time and the scratch space for that. A hostile volume that an earlier release opened is adopted, because it is in use.

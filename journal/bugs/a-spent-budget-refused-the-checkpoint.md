@@ -2,7 +2,7 @@
 
 - **Bugs:** new
 - **Status:** fixed
-- **Tests:** `TestAVolumeThatHasSpentItsBudgetCanBeCheckpointed` in `internal/agent`, `TestTheReserveIsBoundedAndEnds` in `volume/overlay`
+- **Tests:** `TestAVolumeThatHasSpentItsBudgetCanBeCheckpointed` and `TestAGuestCannotSpendTheReserve` in `internal/agent`, `TestTheReserveIsBoundedAndEnds` in `volume/overlay`
 - **Cost:** A volume's maps and changed files can take half as much again as their budget.
 
 ## How it showed
@@ -15,8 +15,10 @@ The [budget](nothing-bounded-what-one-volume-cost.md) spared only changes to fro
 
 ## How it was fixed
 
-The budget has a reserve of half its size. It is open during a capture, and during the writeback of a mapping.
+The budget has a reserve of half its size. At first any write could use it while it was open, so a guest that went on writing during a capture left nothing for its memory, or for a mapping.
+Now each change has a priority. The pages of mappings may always use all of the reserve, and so may the VM's state and memory during a capture. Other writes may use half of it, and only during a capture.
 
-## What is left
+## Limits
 
-Other writes to the same volume can use the reserve while it is open. A volume that spends the reserve too is in the same state as before, and a mapping's pages are then lost as on a full disk.
+The reserve is finite, because the kernel gives no way to refuse a store to a mapping. By default, a volume's mappings must first dirty pages all over another 512 GiB after its writes have begun to fail,
+or 64 GiB if other volumes have used up the host's pool. A further page then fails as on a full disk: `msync` reports it, and no checkpoint is confirmed without it.

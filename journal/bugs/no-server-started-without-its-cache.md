@@ -17,6 +17,6 @@ Opening the cache failed if its directory could not be made. An unreadable crede
 
 The cache opens without its directory, and the agent reports `agent_cache_unwritable`. Before an upgrade, the supervisor has the new program read all its settings.
 
-## What is left
+## Limits
 
-A server that crashes while its credential or cluster file is unreadable has no successor until the file is back. The log says why.
+A server that crashes while its credential or cluster file is unreadable has no successor until the file is back. The log says why. VMs wait meanwhile, and lose no write.

@@ -2,8 +2,8 @@
 
 - **Bugs:** A19
 - **Status:** fixed
-- **Tests:** `TestScatteredHolesKeepTheAgentWithinItsMemory` in `internal/agent`, `TestScatteredChangesMeetABudget`, `TestOneOverlayLeavesDescriptorsForOthers` and `TestManyFilesDoNotFillTheTmpfs` in `volume/overlay`
-- **Cost:** A volume gets `ENOSPC` until its next checkpoint once it has touched about 2 TiB (by default) or changed 4,096 files (fewer under a low limit on descriptors).
+- **Tests:** `TestScatteredHolesKeepTheAgentWithinItsMemory` and `TestManyVolumesTogetherKeepToABudget` in `internal/agent`, `TestOverlaysShareAPool`, `TestScatteredChangesMeetABudget`, `TestOneOverlayLeavesDescriptorsForOthers` and `TestManyFilesDoNotFillTheTmpfs` in `volume/overlay`
+- **Cost:** A volume gets `ENOSPC` until its next checkpoint once it has touched about 2 TiB (by default) or changed 4,096 files (fewer under a low limit on descriptors), and sooner if other volumes have taken much.
 
 ## How it showed
 
@@ -17,9 +17,12 @@ Each such hole cost a page of a block map, and each changed file some descriptor
 
 Each overlay has a budget for its maps and its changed files (`volume/overlay/budget.go`). Only a change to the newest generation that needs more is refused, so a checkpoint's own writes and folds go on. Pages that are all holes are shared, so discarding a large disk stays cheap. The bound on checksums now applies to all of a volume's files together.
 
-## What is left
+Nine volumes that each kept to their budget still took more than the whole of `--max-memory`. So all volumes now share a pool, of twice one volume's memory and half of the process's descriptors.
+A volume may have half of what the others leave, and always a 64th of its full budget. What it already has stays, and so does its reserve.
 
-The budget is for each volume, so that none is refused because of another. Eight hostile volumes together can still reach the agent's limit on memory, and four its limit on descriptors if that is far below what the systemd unit sets. Volumes have no quota on the state directory's disk.
+## Limits
+
+Each further volume can add its 64th and its reserve to a full pool. Volumes share the state directory's disk, as the files of any directory do. When it is full, writes fail with `ENOSPC`, earlier ones are kept, and `agent_disk_low` warns before that.
 
 ## Review
 

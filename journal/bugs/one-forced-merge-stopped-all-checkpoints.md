@@ -17,7 +17,7 @@ The forced merge took all the memory that checkpoints share, outlived its caller
 
 A merge of more than 1 GiB always takes its memory from the merges' pool. Work that holds shared memory reads under `cache.GivingUpOnWrongBytes`, so a corrupt layer fails it. Guests' reads still wait.
 
-## What is left
+## Limits
 
 Each pool serves its callers in order, so a large checkpoint still delays other checkpoints, and a long merge other merges.
 

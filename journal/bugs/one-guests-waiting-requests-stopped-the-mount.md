@@ -2,8 +2,8 @@
 
 - **Bugs:** A5
 - **Status:** fixed
-- **Tests:** `TestWaitingRequestsDelayNoOtherVolume` in `internal/agent`, `TestNoOwnerTakesAllSlots` in `internal/agent/fusedev`
-- **Cost:** One volume runs at most 48 large transfers at once where it could run 64, one that waits for 100 ms starts again, and a write that waits passes through a file.
+- **Tests:** `TestWaitingRequestsDelayNoOtherVolume` and `TestWaitingWritesOnAFullDiskDelayNoOtherVolume` in `internal/agent`, `TestNoOwnerTakesAllSlots` in `internal/agent/fusedev`
+- **Cost:** One volume runs at most 48 large transfers at once where it could run 64, one that waits for 100 ms starts again, and a write that waits passes through a file, or fails with `ENOSPC` if the disk has no room for that.
 
 ## How it showed
 
@@ -17,9 +17,12 @@ The host had 64 buffers for requests and 64 for replies, and a request kept its 
 
 A large transfer first runs in one of 64 quick slots, and leaves it after waiting for 100 ms. It is then parked with no buffer, a write in an unnamed file, until it gets one of 32 slots in which it may wait, or until another quick try succeeds. A volume gets a slot only while more are free than it has. Running out of patience is not a failure, so it is neither recorded as a lost page nor fails a capture. See `internal/agent/fusedev/large.go`.
 
-## What is left
+If the state directory's disk was full, a write that waited kept its buffer, and 200 of them still stopped all page faults. Such a write now gets one more quick try, and then fails with `ENOSPC`.
+The block that it waits for would have needed room on that disk too.
 
-If the state directory's disk is full, a write that waits keeps its buffer, as before. Transfers of up to 32 KiB have no budget but the kernel's limit on requests.
+## Limits
+
+Transfers of up to 32 KiB have no budget but the kernel's limit on requests. They take no shared buffer while they wait.
 
 ## Review
 

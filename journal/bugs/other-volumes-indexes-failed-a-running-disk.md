@@ -17,9 +17,9 @@ The host's pool of indexes refused whichever index came last, even that of a cha
 
 The pool counts a chain that is in use, and never refuses it. It refuses only where nothing is lost (`volume/indexes.go`): at an open that adds more than a 64th of the pool, and before the upload of a checkpoint, if the pool would pass twice its limit and that volume has grown by more than an equal share since it was opened. Adopted chains are counted when the server starts. A full pool shows as `agent_indexes_full`.
 
-## What is left
+## Limits
 
-The agent does not know tenants, so one who fills the pool keeps others from opening large snapshots on that host. Each further volume may add its 64th. While the store is away and the cache lacks an adopted chain's indexes, those are not counted.
+The agent does not know tenants, so one who fills the pool keeps others from opening large snapshots on that host. Those opens are refused with a reason, and no running volume is harmed. Each further volume may add its 64th. While the store is away and the cache lacks an adopted chain's indexes, those are not counted.
 
 ## Review
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"testing"
 
@@ -58,8 +59,8 @@ func TestScatteredChangesMeetABudget(t *testing.T) {
 	view.Release()
 
 	must(t, w.Rebase(base, frozen))
-	if left := w.dir.budget; left.mapBytes.Load() != 0 || left.deltas.Load() != 0 {
-		t.Errorf("after a checkpoint, %d bytes and %d files are still counted", left.mapBytes.Load(), left.deltas.Load())
+	if left := w.dir.budget; left.mapBytes.used.Load() != 0 || left.deltas.used.Load() != 0 {
+		t.Errorf("after a checkpoint, %d bytes and %d files are still counted", left.mapBytes.used.Load(), left.deltas.used.Load())
 	}
 }
 
@@ -115,10 +116,49 @@ func TestTheReserveIsBoundedAndEnds(t *testing.T) {
 	must(t, touch())
 	done()
 	wantNoSpace(t, "a write after the reserve has ended", touch())
-	done = w.UseReserve()
+	done = w.UseReserve("other")
+	for touched < pages+pages/4 {
+		must(t, touch())
+	}
+	wantNoSpace(t, "a write beyond the half of the reserve that any file may use", touch())
+	done()
+	done = w.UseReserve("sparse")
 	defer done()
 	for touched < pages+pages/2 {
 		must(t, touch())
 	}
 	wantNoSpace(t, "a write beyond the reserve", touch())
+}
+
+// Other overlays lower an overlay's bound, but leave it its reserve. All that an overlay has goes back when it is closed.
+func TestOverlaysShareAPool(t *testing.T) {
+	const pages = 64
+	pool := &Pool{}
+	var touched []int64
+	var overlays []*Overlay
+	for i := range 5 {
+		w := newWitnessed(t, 0, witness.DefaultBase())
+		w.options.MapBytes = pages * costOfPage(&page{1})
+		w.options.Pool = pool
+		w.Close()
+		must(t, w.open())
+		must(t, w.Create("sparse"))
+		touched = append(touched, 0)
+		for w.WriteAt(t.Context(), "sparse", []byte{1}, touched[i]*bytesPerPage) == nil {
+			touched[i]++
+		}
+		overlays = append(overlays, w.Overlay)
+	}
+	if !slices.Equal(touched, []int64{64, 32, 16, 8, 4}) {
+		t.Errorf("the overlays have %v pages", touched)
+	}
+	for page := int64(pages); page < pages+pages/2; page++ {
+		must(t, overlays[0].WriteAt(WithReserve(t.Context()), "sparse", []byte{1}, page*bytesPerPage))
+	}
+	for _, o := range overlays {
+		o.Close()
+	}
+	if pool.mapBytes.Load() != 0 || pool.deltas.Load() != 0 {
+		t.Errorf("%d bytes and %d files are still counted", pool.mapBytes.Load(), pool.deltas.Load())
+	}
 }

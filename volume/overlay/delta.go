@@ -74,8 +74,9 @@ type delta struct {
 	// changing is held through each change. Whoever holds it may read header and blocks without mu,
 	// so readers never wait for the disk to take a write.
 	changing sync.Mutex
-	untidy   bool   // there may be data or marked blocks past the file's end
-	mapSum   uint32 // of the header and the map, as the map file has them
+	priority priority // of the change that is being made
+	untidy   bool     // there may be data or marked blocks past the file's end
+	mapSum   uint32   // of the header and the map, as the map file has them
 
 	mu     sync.RWMutex
 	header header
@@ -227,7 +228,7 @@ func (d *delta) mark(from, to int64, kind Kind) error {
 		next := d.blocks.after(edited, offset)
 		growth := costOfPage(&next) - costOfPage(d.blocks[number])
 		// Only tidy marks blocks as Inherited, and a truncation depends on it.
-		if err := d.dir.budget.checkMap(growth); err != nil && kind != Inherited && !d.generation.frozen.Load() {
+		if err := d.dir.budget.checkMap(d.priority, growth); err != nil && kind != Inherited && !d.generation.frozen.Load() {
 			return err
 		}
 		sum := d.mapSum + sumOfPage(number, &next) - sumOfPage(number, d.blocks[number])
@@ -237,7 +238,7 @@ func (d *delta) mark(from, to int64, kind Kind) error {
 		d.mu.Lock()
 		d.blocks.set(number, &next)
 		d.mu.Unlock()
-		d.dir.budget.mapBytes.Add(growth)
+		d.dir.budget.mapBytes.add(growth)
 		from = end
 	}
 	return nil

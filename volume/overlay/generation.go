@@ -154,6 +154,7 @@ func loadGenerations(dir *directory, after uint64, list *inventory) ([]*generati
 		generations = append(generations, g)
 		if err := g.load(); err != nil {
 			for _, loaded := range generations {
+				loaded.uncount()
 				loaded.close()
 			}
 			return nil, err
@@ -191,8 +192,12 @@ func (g *generation) release() {
 	if views != 0 {
 		return
 	}
+	g.uncount()
+	go g.close() // freeing the pages of a removed file takes a while
+}
+
+func (g *generation) uncount() {
 	for _, d := range g.all() {
 		g.parent.budget.count(d, -1)
 	}
-	go g.close() // freeing the pages of a removed file takes a while
 }

@@ -73,13 +73,15 @@ type Options struct {
 	Witness witness.Dir
 	// MapBytes bounds the memory of the block maps. A change that needs more fails with ENOSPC.
 	MapBytes int64
-	Fault    Fault
+	// Pool, if set, is shared with other Overlays. The more they take, the less this one may.
+	Pool  *Pool
+	Fault Fault
 }
 
 // Open loads the changes in a directory, which must exist. They stay frozen, below a new
 // generation.
 func Open(path string, base Base, options Options) (*Overlay, error) {
-	dir := &directory{path: path, witness: options.Witness, fault: options.Fault, budget: newBudget(options.MapBytes)}
+	dir := &directory{path: path, witness: options.Witness, fault: options.Fault, budget: newBudget(options.MapBytes, options.Pool)}
 	for _, place := range dir.placesOfMark() {
 		if err := checkDamageMark(place); err != nil {
 			return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
@@ -101,6 +103,8 @@ func Open(path string, base Base, options Options) (*Overlay, error) {
 		list.note(g)
 		g.frozen.Store(true)
 	}
+	dir.budget.mapBytes.admitLoaded()
+	dir.budget.deltas.admitLoaded()
 	o := &Overlay{dir: dir, inventory: list}
 	o.Writer = o.WriterOf(Newest)
 	o.current = newView(base, append(generations, newGeneration(dir, last+1)))

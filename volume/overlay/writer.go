@@ -88,10 +88,11 @@ func checkRange(offset, length int64) error {
 
 // A change is something to do to a file's delta.
 type change struct {
-	name    string
-	creates bool // the file must not exist; otherwise it must
-	removes bool
-	apply   func(d *delta, below fetched) error
+	name     string
+	creates  bool // the file must not exist; otherwise it must
+	removes  bool
+	priority priority
+	apply    func(d *delta, below fetched) error
 }
 
 // change makes a change. If that needs a block from below, it lets go of all locks,
@@ -100,6 +101,7 @@ func (w Writer) change(ctx context.Context, c change) error {
 	var below fetched
 	var fetchedFor *generation
 	for {
+		c.priority = w.overlay.dir.budget.priorityOf(ctx, c.name)
 		w.overlay.freezing.RLock()
 		v, err := w.overlay.View(w.generation)
 		if err != nil {
@@ -132,7 +134,7 @@ func (v *View) try(c change, below fetched, list *inventory) error {
 		if !exists && !c.creates {
 			return notFound(c.name)
 		}
-		err := v.top().parent.budget.checkDelta(c.removes)
+		err := v.top().parent.budget.checkDelta(c.priority, c.removes)
 		if err != nil && !v.top().frozen.Load() {
 			return err
 		}
@@ -149,6 +151,7 @@ func (v *View) try(c change, below fetched, list *inventory) error {
 	case !exists && !c.creates:
 		return notFound(c.name)
 	}
+	d.priority = c.priority
 	return c.apply(d, below)
 }
 

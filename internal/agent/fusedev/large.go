@@ -1,6 +1,7 @@
 package fusedev
 
 import (
+	"errors"
 	"log/slog"
 	"math"
 	"os"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 )
 
 // A large transfer needs a buffer while it runs, and it may wait for the store for hours. Memory must
@@ -26,14 +28,25 @@ const (
 	slowSlots  = 32
 	// longestPause is the most time between two quick tries of a parked request.
 	longestPause = time.Second
-	// impatientMark is put in the padding of a request's header, which the kernel leaves zero.
-	impatientMark = 1
 
 	forever = time.Duration(math.MaxInt64)
 )
 
+// A mark is put in the padding of a request's header, which the kernel leaves zero.
+type mark uint16
+
+const (
+	patientMark mark = iota
+	impatientMark
+	diskFullMark // impatient too
+)
+
 // Impatient reports whether a read or write must answer WouldWait, and not wait for longer than Patience.
-func Impatient(header *fuse.InHeader) bool { return header.Padding == impatientMark }
+func Impatient(header *fuse.InHeader) bool { return mark(header.Padding) != patientMark }
+
+// FoundDiskFull reports whether the disk had no room to park an Impatient write. It should then fail
+// instead of answering WouldWait, because it would keep a buffer that other volumes need.
+func FoundDiskFull(header *fuse.InHeader) bool { return mark(header.Padding) == diskFullMark }
 
 // largeTransfers has the state that a Server's large transfers share.
 type largeTransfers struct {
@@ -69,7 +82,7 @@ func (l *largeTransfers) hasParked(owner uint64) bool {
 }
 
 // An attempt carries out a request, and reports whether it has been answered.
-type attempt func(impatient bool) bool
+type attempt func(m mark) bool
 
 // tryQuickly makes an impatient attempt, if it gets a slot in time.
 func (l *largeTransfers) tryQuickly(owner uint64, wait time.Duration, try attempt) (answered bool) {
@@ -78,7 +91,7 @@ func (l *largeTransfers) tryQuickly(owner uint64, wait time.Duration, try attemp
 		return false
 	}
 	defer l.quick.give(owner)
-	return try(true)
+	return try(impatientMark)
 }
 
 // park returns once a request has been answered.
@@ -89,7 +102,7 @@ func (l *largeTransfers) park(owner uint64, try attempt) {
 		hasSlot := l.slow.take(owner, pause)
 		if hasSlot {
 			defer l.slow.give(owner)
-			try(false)
+			try(patientMark)
 			return
 		}
 		answered := l.tryQuickly(owner, 0, try)
@@ -102,10 +115,10 @@ func (l *largeTransfers) park(owner uint64, try attempt) {
 // answerLargeRead answers a small request that has a large reply.
 func (s *Server) answerLargeRead(request []byte) {
 	owner := s.fs.Owner(headerOf(request).NodeId)
-	try := func(impatient bool) bool {
+	try := func(m mark) bool {
 		reply, release := s.large.borrowBuffer()
 		defer release()
-		return s.carryOut(request, reply, impatient)
+		return s.carryOut(request, reply, m)
 	}
 	answered := s.large.tryQuickly(owner, forever, try)
 	if !answered {
@@ -117,7 +130,7 @@ func (s *Server) answerLargeRead(request []byte) {
 func (s *Server) answerLargeWrite(request []byte, release func()) {
 	owner := s.fs.Owner(headerOf(request).NodeId)
 	reply := make([]byte, smallReplySize)
-	try := func(impatient bool) bool { return s.carryOut(request, reply, impatient) }
+	try := func(m mark) bool { return s.carryOut(request, reply, m) }
 	wait := Patience
 	if s.large.hasParked(owner) {
 		wait = 0 // other owners' requests are behind this one in the kernel's queue
@@ -128,14 +141,20 @@ func (s *Server) answerLargeWrite(request []byte, release func()) {
 		return
 	}
 	spilled, err := s.large.spill.put(request)
-	if err != nil { // the disk is full, so it must keep its buffer
-		s.large.park(owner, try)
+	if err != nil {
+		full := errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT)
+		if full {
+			answered = s.large.tryQuickly(owner, forever, func(mark) bool { return try(diskFullMark) })
+		}
+		if !answered {
+			s.large.park(owner, try) // it must keep its buffer
+		}
 		release()
 		return
 	}
 	release()
 	defer spilled.remove()
-	s.large.park(owner, func(impatient bool) bool {
+	s.large.park(owner, func(m mark) bool {
 		buffer, release := s.large.borrowBuffer()
 		defer release()
 		request, err := spilled.read(buffer)
@@ -144,6 +163,6 @@ func (s *Server) answerLargeWrite(request []byte, release func()) {
 			slog.Error("the disk has lost a write that was waiting", "error", err)
 			os.Exit(2)
 		}
-		return s.carryOut(request, reply, impatient)
+		return s.carryOut(request, reply, m)
 	})
 }

@@ -227,18 +227,15 @@ func (s *Server) answer(request []byte, scratch *[]byte) {
 		return
 	}
 	*scratch = slices.Grow((*scratch)[:0], size)
-	s.carryOut(request, (*scratch)[:size], false)
+	s.carryOut(request, (*scratch)[:size], patientMark)
 }
 
 func headerOf(request []byte) *fuse.InHeader { return (*fuse.InHeader)(unsafe.Pointer(&request[0])) }
 
 // carryOut is an attempt at a request, for whose reply there is so much room.
-func (s *Server) carryOut(request, reply []byte, impatient bool) (answered bool) {
+func (s *Server) carryOut(request, reply []byte, m mark) (answered bool) {
 	header := headerOf(request)
-	header.Padding = 0
-	if impatient {
-		header.Padding = impatientMark
-	}
+	header.Padding = uint16(m)
 	n, status := s.protocol.HandleRequest([][]byte{request}, [][]byte{reply})
 	if !status.Ok() {
 		// The request allows a larger reply than we have room for, as an ioctl or a listxattr may.
@@ -248,7 +245,7 @@ func (s *Server) carryOut(request, reply []byte, impatient bool) (answered bool)
 	if n == 0 { // the request needs no reply
 		return true
 	}
-	if impatient && int32(binary.NativeEndian.Uint32(reply[4:])) == -int32(WouldWait) {
+	if m != patientMark && int32(binary.NativeEndian.Uint32(reply[4:])) == -int32(WouldWait) {
 		return false
 	}
 	_, err := unix.Write(s.fd, reply[:n])

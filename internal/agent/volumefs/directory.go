@@ -233,9 +233,11 @@ func (fs *FS) createFile(d *directory, name string) error {
 
 // renew chooses a new node ID for the next file of a name.
 func (fs *FS) renew(d *directory, name string) error {
-	// No name has a slash, so the name and the incarnation together are no other file's name.
-	return fs.o.Notes.replace(incarnationKey(d.volume, name), "/"+rand.Text())
+	return fs.o.Notes.replace(incarnationKey(d.volume, name), newIncarnation())
 }
+
+// newIncarnation begins with a slash. No name has one, so a name and an incarnation together are no other file's name.
+func newIncarnation() string { return "/" + rand.Text() }
 
 func (fs *FS) Unlink(_ <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
 	_, status := fs.directoryToChange(header.NodeId, name)

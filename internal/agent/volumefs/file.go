@@ -13,6 +13,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/agent/fusedev"
 	"github.com/tidemark/tidemark/volume"
+	"github.com/tidemark/tidemark/volume/overlay"
 )
 
 // openFlags returns the flags for opening a file. They let the kernel cache the file's pages, as it
@@ -117,13 +118,17 @@ func (fs *FS) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, f
 	isWriteback := in.WriteFlags&fuse.WRITE_CACHE != 0 // these are pages of a shared mapping
 	if isWriteback {
 		// The kernel does not try again, so a refusal would lose the pages, and every later checkpoint.
-		done := f.directory.volume.UseReserve()
-		defer done()
+		ctx.Context = overlay.WithReserve(ctx.Context)
 	}
 	f.changes.Add(1)
 	n, err := fs.writeAt(ctx, f, data, int64(in.Offset))
 	if ctx.wouldWait(err) {
-		return 0, fusedev.WouldWait
+		// A write that waits for a block from the store would then need room for that block.
+		needsRoom := err != errLocked && !isWriteback
+		if !needsRoom || !fusedev.FoundDiskFull(&in.InHeader) {
+			return 0, fusedev.WouldWait
+		}
+		err = unix.ENOSPC
 	}
 	status = fs.fileStatus(f, err)
 	if isWriteback {

@@ -222,7 +222,6 @@ func (fs *FS) fileNode(d *directory, name string) *file {
 		return f
 	}
 	f := &file{
-		id:        nodeID(d.volume.ID(), name+fs.o.Notes.get(incarnationKey(d.volume, name))),
 		directory: d,
 		name:      name,
 		content:   content,
@@ -230,9 +229,25 @@ func (fs *FS) fileNode(d *directory, name string) *file {
 		writers:   writerNotes{open: map[string]bool{}},
 	}
 	f.touch()
+	fs.addFile(f)
 	d.files[name] = f
-	fs.nodes.Store(f.id, f)
 	return f
+}
+
+// addFile gives a file an ID that no other node has. A guest chooses its files' names, and so could
+// search for one whose hash is that of another guest's file.
+func (fs *FS) addFile(f *file) {
+	v := f.directory.volume
+	incarnation := fs.o.Notes.get(incarnationKey(v, f.name))
+	for {
+		f.id = nodeID(v.ID(), f.name+incarnation)
+		_, taken := fs.nodes.LoadOrStore(f.id, f)
+		if !taken {
+			return
+		}
+		incarnation = newIncarnation()
+		_ = fs.o.Notes.replace(incarnationKey(v, f.name), incarnation) // without it, the next server chooses again
+	}
 }
 
 // allFiles returns the nodes of all the files that the kernel may know.
