@@ -86,11 +86,7 @@ func (s *Shard) addedReply(ctx context.Context, req *api.AddLayersRequest, added
 		return nil, lapsed
 	}
 	if req.Presign && !added.Hold.Released && lapsed == nil {
-		for i, l := range added.Layers {
-			if l.State == schema.Open && err == nil {
-				reply.Layers[i].Transfer, err = s.presignUpload(l, req.Layers[i])
-			}
-		}
+		err = s.presignUploads(ctx, req, added.Layers, reply.Layers)
 	}
 	return reply, err
 }
