@@ -24,13 +24,15 @@ const (
 )
 
 // Revokes a credential for ever. Repeating the call is harmless. After the reply this node refuses
-// the credential, and every other node does once it has next listed the revocations in the bucket.
+// the credential, and every other node does within six seconds. If most of the nodes cannot be told,
+// the error is `unavailable`, although the revocation is stored and takes effect wherever the bucket is in reach.
 // It fences nobody, and releases no hold.
 type RevokeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The ID of a certificate, such as "host-9f2c41d07be35a6c88d1", or of an API key, such as
 	// "key-5d0c9a7e41b2f3860c17". For a grant it is "grant-" and the grant's token.
 	Credential    string `protobuf:"bytes,1,opt,name=credential,proto3" json:"credential,omitempty"`
+	Stored        bool   `protobuf:"varint,22,opt,name=stored,proto3" json:"stored,omitempty"` // set by a node that has put the revocation into the bucket, and tells the others
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -70,6 +72,13 @@ func (x *RevokeRequest) GetCredential() string {
 		return x.Credential
 	}
 	return ""
+}
+
+func (x *RevokeRequest) GetStored() bool {
+	if x != nil {
+		return x.Stored
+	}
+	return false
 }
 
 type RevokeResponse struct {
@@ -754,11 +763,12 @@ var File_access_proto protoreflect.FileDescriptor
 
 const file_access_proto_rawDesc = "" +
 	"\n" +
-	"\faccess.proto\x12\vtidemark.v1\x1a\x10repository.proto\"/\n" +
+	"\faccess.proto\x12\vtidemark.v1\x1a\x10repository.proto\"G\n" +
 	"\rRevokeRequest\x12\x1e\n" +
 	"\n" +
 	"credential\x18\x01 \x01(\tR\n" +
-	"credential\"\x10\n" +
+	"credential\x12\x16\n" +
+	"\x06stored\x18\x16 \x01(\bR\x06stored\"\x10\n" +
 	"\x0eRevokeResponse\"\x14\n" +
 	"\x12ListRevokedRequest\"7\n" +
 	"\x13ListRevokedResponse\x12 \n" +

@@ -1783,6 +1783,7 @@ type GetHoldRequest struct {
 	Hold          string                 `protobuf:"bytes,1,opt,name=hold,proto3" json:"hold,omitempty"`
 	Proof         []byte                 `protobuf:"bytes,2,opt,name=proof,proto3" json:"proof,omitempty"`                                 // optional: from the latest renewal
 	CountShared   bool                   `protobuf:"varint,3,opt,name=count_shared,json=countShared,proto3" json:"count_shared,omitempty"` // asks for `shared_layers`, which costs the node some reads
+	Caller        *Caller                `protobuf:"bytes,22,opt,name=caller,proto3" json:"caller,omitempty"`                              // set by nodes
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1836,6 +1837,13 @@ func (x *GetHoldRequest) GetCountShared() bool {
 		return x.CountShared
 	}
 	return false
+}
+
+func (x *GetHoldRequest) GetCaller() *Caller {
+	if x != nil {
+		return x.Caller
+	}
+	return nil
 }
 
 type GetHoldResponse struct {
@@ -3977,11 +3985,12 @@ const file_repository_proto_rawDesc = "" +
 	"\x06places\x18\x03 \x03(\rR\x06places\x12\x1e\n" +
 	"\n" +
 	"signatures\x18\x04 \x01(\fR\n" +
-	"signatures\"]\n" +
+	"signatures\"\x8a\x01\n" +
 	"\x0eGetHoldRequest\x12\x12\n" +
 	"\x04hold\x18\x01 \x01(\tR\x04hold\x12\x14\n" +
 	"\x05proof\x18\x02 \x01(\fR\x05proof\x12!\n" +
-	"\fcount_shared\x18\x03 \x01(\bR\vcountShared\"\x94\x02\n" +
+	"\fcount_shared\x18\x03 \x01(\bR\vcountShared\x12+\n" +
+	"\x06caller\x18\x16 \x01(\v2\x13.tidemark.v1.CallerR\x06caller\"\x94\x02\n" +
 	"\x0fGetHoldResponse\x12%\n" +
 	"\x04hold\x18\x01 \x01(\v2\x11.tidemark.v1.HoldR\x04hold\x12(\n" +
 	"\x05chain\x18\x02 \x03(\v2\x12.tidemark.v1.LayerR\x05chain\x12.\n" +
@@ -4268,69 +4277,70 @@ var file_repository_proto_depIdxs = []int32{
 	20, // 15: tidemark.v1.PinResponse.renewal:type_name -> tidemark.v1.Renewal
 	21, // 16: tidemark.v1.PinResponse.packed_urls:type_name -> tidemark.v1.PackedURLs
 	24, // 17: tidemark.v1.PinResponse.packed_chain:type_name -> tidemark.v1.PackedChain
-	5,  // 18: tidemark.v1.GetHoldResponse.hold:type_name -> tidemark.v1.Hold
-	2,  // 19: tidemark.v1.GetHoldResponse.chain:type_name -> tidemark.v1.Layer
-	20, // 20: tidemark.v1.GetHoldResponse.renewal:type_name -> tidemark.v1.Renewal
-	5,  // 21: tidemark.v1.ListHoldsResponse.holds:type_name -> tidemark.v1.Hold
-	1,  // 22: tidemark.v1.AddLayersRequest.layers:type_name -> tidemark.v1.LayerSpec
-	9,  // 23: tidemark.v1.AddLayersRequest.caller:type_name -> tidemark.v1.Caller
-	5,  // 24: tidemark.v1.AddLayersResponse.hold:type_name -> tidemark.v1.Hold
-	2,  // 25: tidemark.v1.AddLayersResponse.layers:type_name -> tidemark.v1.Layer
-	9,  // 26: tidemark.v1.SealRequest.caller:type_name -> tidemark.v1.Caller
-	2,  // 27: tidemark.v1.GetLayerResponse.layer:type_name -> tidemark.v1.Layer
-	56, // 28: tidemark.v1.PublishRequest.labels:type_name -> tidemark.v1.PublishRequest.LabelsEntry
-	9,  // 29: tidemark.v1.PublishRequest.caller:type_name -> tidemark.v1.Caller
-	6,  // 30: tidemark.v1.PublishResponse.snapshot:type_name -> tidemark.v1.Snapshot
-	9,  // 31: tidemark.v1.DeleteSnapshotRequest.caller:type_name -> tidemark.v1.Caller
-	6,  // 32: tidemark.v1.GetSnapshotResponse.snapshot:type_name -> tidemark.v1.Snapshot
-	2,  // 33: tidemark.v1.GetSnapshotResponse.chain:type_name -> tidemark.v1.Layer
-	57, // 34: tidemark.v1.ListSnapshotsRequest.labels:type_name -> tidemark.v1.ListSnapshotsRequest.LabelsEntry
-	6,  // 35: tidemark.v1.ListSnapshotsResponse.snapshots:type_name -> tidemark.v1.Snapshot
-	43, // 36: tidemark.v1.ListNamesResponse.names:type_name -> tidemark.v1.Name
-	58, // 37: tidemark.v1.GetTopologyResponse.leader_of:type_name -> tidemark.v1.GetTopologyResponse.LeaderOfEntry
-	10, // 38: tidemark.v1.RepositoryService.RegisterHost:input_type -> tidemark.v1.RegisterHostRequest
-	12, // 39: tidemark.v1.RepositoryService.ListHolders:input_type -> tidemark.v1.ListHoldersRequest
-	14, // 40: tidemark.v1.RepositoryService.Heartbeat:input_type -> tidemark.v1.HeartbeatRequest
-	16, // 41: tidemark.v1.RepositoryService.FenceHost:input_type -> tidemark.v1.FenceHostRequest
-	18, // 42: tidemark.v1.RepositoryService.Pin:input_type -> tidemark.v1.PinRequest
-	22, // 43: tidemark.v1.RepositoryService.GetHold:input_type -> tidemark.v1.GetHoldRequest
-	25, // 44: tidemark.v1.RepositoryService.Release:input_type -> tidemark.v1.ReleaseRequest
-	27, // 45: tidemark.v1.RepositoryService.ListHolds:input_type -> tidemark.v1.ListHoldsRequest
-	29, // 46: tidemark.v1.RepositoryService.AddLayers:input_type -> tidemark.v1.AddLayersRequest
-	31, // 47: tidemark.v1.RepositoryService.Seal:input_type -> tidemark.v1.SealRequest
-	33, // 48: tidemark.v1.RepositoryService.GetLayer:input_type -> tidemark.v1.GetLayerRequest
-	35, // 49: tidemark.v1.RepositoryService.Publish:input_type -> tidemark.v1.PublishRequest
-	37, // 50: tidemark.v1.RepositoryService.DeleteSnapshot:input_type -> tidemark.v1.DeleteSnapshotRequest
-	39, // 51: tidemark.v1.RepositoryService.GetSnapshot:input_type -> tidemark.v1.GetSnapshotRequest
-	41, // 52: tidemark.v1.RepositoryService.ListSnapshots:input_type -> tidemark.v1.ListSnapshotsRequest
-	44, // 53: tidemark.v1.RepositoryService.SetName:input_type -> tidemark.v1.SetNameRequest
-	46, // 54: tidemark.v1.RepositoryService.GetName:input_type -> tidemark.v1.GetNameRequest
-	48, // 55: tidemark.v1.RepositoryService.ListNames:input_type -> tidemark.v1.ListNamesRequest
-	50, // 56: tidemark.v1.RepositoryService.GetTopology:input_type -> tidemark.v1.GetTopologyRequest
-	11, // 57: tidemark.v1.RepositoryService.RegisterHost:output_type -> tidemark.v1.RegisterHostResponse
-	13, // 58: tidemark.v1.RepositoryService.ListHolders:output_type -> tidemark.v1.ListHoldersResponse
-	15, // 59: tidemark.v1.RepositoryService.Heartbeat:output_type -> tidemark.v1.HeartbeatResponse
-	17, // 60: tidemark.v1.RepositoryService.FenceHost:output_type -> tidemark.v1.FenceHostResponse
-	19, // 61: tidemark.v1.RepositoryService.Pin:output_type -> tidemark.v1.PinResponse
-	23, // 62: tidemark.v1.RepositoryService.GetHold:output_type -> tidemark.v1.GetHoldResponse
-	26, // 63: tidemark.v1.RepositoryService.Release:output_type -> tidemark.v1.ReleaseResponse
-	28, // 64: tidemark.v1.RepositoryService.ListHolds:output_type -> tidemark.v1.ListHoldsResponse
-	30, // 65: tidemark.v1.RepositoryService.AddLayers:output_type -> tidemark.v1.AddLayersResponse
-	32, // 66: tidemark.v1.RepositoryService.Seal:output_type -> tidemark.v1.SealResponse
-	34, // 67: tidemark.v1.RepositoryService.GetLayer:output_type -> tidemark.v1.GetLayerResponse
-	36, // 68: tidemark.v1.RepositoryService.Publish:output_type -> tidemark.v1.PublishResponse
-	38, // 69: tidemark.v1.RepositoryService.DeleteSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
-	40, // 70: tidemark.v1.RepositoryService.GetSnapshot:output_type -> tidemark.v1.GetSnapshotResponse
-	42, // 71: tidemark.v1.RepositoryService.ListSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
-	45, // 72: tidemark.v1.RepositoryService.SetName:output_type -> tidemark.v1.SetNameResponse
-	47, // 73: tidemark.v1.RepositoryService.GetName:output_type -> tidemark.v1.GetNameResponse
-	49, // 74: tidemark.v1.RepositoryService.ListNames:output_type -> tidemark.v1.ListNamesResponse
-	51, // 75: tidemark.v1.RepositoryService.GetTopology:output_type -> tidemark.v1.GetTopologyResponse
-	57, // [57:76] is the sub-list for method output_type
-	38, // [38:57] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	9,  // 18: tidemark.v1.GetHoldRequest.caller:type_name -> tidemark.v1.Caller
+	5,  // 19: tidemark.v1.GetHoldResponse.hold:type_name -> tidemark.v1.Hold
+	2,  // 20: tidemark.v1.GetHoldResponse.chain:type_name -> tidemark.v1.Layer
+	20, // 21: tidemark.v1.GetHoldResponse.renewal:type_name -> tidemark.v1.Renewal
+	5,  // 22: tidemark.v1.ListHoldsResponse.holds:type_name -> tidemark.v1.Hold
+	1,  // 23: tidemark.v1.AddLayersRequest.layers:type_name -> tidemark.v1.LayerSpec
+	9,  // 24: tidemark.v1.AddLayersRequest.caller:type_name -> tidemark.v1.Caller
+	5,  // 25: tidemark.v1.AddLayersResponse.hold:type_name -> tidemark.v1.Hold
+	2,  // 26: tidemark.v1.AddLayersResponse.layers:type_name -> tidemark.v1.Layer
+	9,  // 27: tidemark.v1.SealRequest.caller:type_name -> tidemark.v1.Caller
+	2,  // 28: tidemark.v1.GetLayerResponse.layer:type_name -> tidemark.v1.Layer
+	56, // 29: tidemark.v1.PublishRequest.labels:type_name -> tidemark.v1.PublishRequest.LabelsEntry
+	9,  // 30: tidemark.v1.PublishRequest.caller:type_name -> tidemark.v1.Caller
+	6,  // 31: tidemark.v1.PublishResponse.snapshot:type_name -> tidemark.v1.Snapshot
+	9,  // 32: tidemark.v1.DeleteSnapshotRequest.caller:type_name -> tidemark.v1.Caller
+	6,  // 33: tidemark.v1.GetSnapshotResponse.snapshot:type_name -> tidemark.v1.Snapshot
+	2,  // 34: tidemark.v1.GetSnapshotResponse.chain:type_name -> tidemark.v1.Layer
+	57, // 35: tidemark.v1.ListSnapshotsRequest.labels:type_name -> tidemark.v1.ListSnapshotsRequest.LabelsEntry
+	6,  // 36: tidemark.v1.ListSnapshotsResponse.snapshots:type_name -> tidemark.v1.Snapshot
+	43, // 37: tidemark.v1.ListNamesResponse.names:type_name -> tidemark.v1.Name
+	58, // 38: tidemark.v1.GetTopologyResponse.leader_of:type_name -> tidemark.v1.GetTopologyResponse.LeaderOfEntry
+	10, // 39: tidemark.v1.RepositoryService.RegisterHost:input_type -> tidemark.v1.RegisterHostRequest
+	12, // 40: tidemark.v1.RepositoryService.ListHolders:input_type -> tidemark.v1.ListHoldersRequest
+	14, // 41: tidemark.v1.RepositoryService.Heartbeat:input_type -> tidemark.v1.HeartbeatRequest
+	16, // 42: tidemark.v1.RepositoryService.FenceHost:input_type -> tidemark.v1.FenceHostRequest
+	18, // 43: tidemark.v1.RepositoryService.Pin:input_type -> tidemark.v1.PinRequest
+	22, // 44: tidemark.v1.RepositoryService.GetHold:input_type -> tidemark.v1.GetHoldRequest
+	25, // 45: tidemark.v1.RepositoryService.Release:input_type -> tidemark.v1.ReleaseRequest
+	27, // 46: tidemark.v1.RepositoryService.ListHolds:input_type -> tidemark.v1.ListHoldsRequest
+	29, // 47: tidemark.v1.RepositoryService.AddLayers:input_type -> tidemark.v1.AddLayersRequest
+	31, // 48: tidemark.v1.RepositoryService.Seal:input_type -> tidemark.v1.SealRequest
+	33, // 49: tidemark.v1.RepositoryService.GetLayer:input_type -> tidemark.v1.GetLayerRequest
+	35, // 50: tidemark.v1.RepositoryService.Publish:input_type -> tidemark.v1.PublishRequest
+	37, // 51: tidemark.v1.RepositoryService.DeleteSnapshot:input_type -> tidemark.v1.DeleteSnapshotRequest
+	39, // 52: tidemark.v1.RepositoryService.GetSnapshot:input_type -> tidemark.v1.GetSnapshotRequest
+	41, // 53: tidemark.v1.RepositoryService.ListSnapshots:input_type -> tidemark.v1.ListSnapshotsRequest
+	44, // 54: tidemark.v1.RepositoryService.SetName:input_type -> tidemark.v1.SetNameRequest
+	46, // 55: tidemark.v1.RepositoryService.GetName:input_type -> tidemark.v1.GetNameRequest
+	48, // 56: tidemark.v1.RepositoryService.ListNames:input_type -> tidemark.v1.ListNamesRequest
+	50, // 57: tidemark.v1.RepositoryService.GetTopology:input_type -> tidemark.v1.GetTopologyRequest
+	11, // 58: tidemark.v1.RepositoryService.RegisterHost:output_type -> tidemark.v1.RegisterHostResponse
+	13, // 59: tidemark.v1.RepositoryService.ListHolders:output_type -> tidemark.v1.ListHoldersResponse
+	15, // 60: tidemark.v1.RepositoryService.Heartbeat:output_type -> tidemark.v1.HeartbeatResponse
+	17, // 61: tidemark.v1.RepositoryService.FenceHost:output_type -> tidemark.v1.FenceHostResponse
+	19, // 62: tidemark.v1.RepositoryService.Pin:output_type -> tidemark.v1.PinResponse
+	23, // 63: tidemark.v1.RepositoryService.GetHold:output_type -> tidemark.v1.GetHoldResponse
+	26, // 64: tidemark.v1.RepositoryService.Release:output_type -> tidemark.v1.ReleaseResponse
+	28, // 65: tidemark.v1.RepositoryService.ListHolds:output_type -> tidemark.v1.ListHoldsResponse
+	30, // 66: tidemark.v1.RepositoryService.AddLayers:output_type -> tidemark.v1.AddLayersResponse
+	32, // 67: tidemark.v1.RepositoryService.Seal:output_type -> tidemark.v1.SealResponse
+	34, // 68: tidemark.v1.RepositoryService.GetLayer:output_type -> tidemark.v1.GetLayerResponse
+	36, // 69: tidemark.v1.RepositoryService.Publish:output_type -> tidemark.v1.PublishResponse
+	38, // 70: tidemark.v1.RepositoryService.DeleteSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
+	40, // 71: tidemark.v1.RepositoryService.GetSnapshot:output_type -> tidemark.v1.GetSnapshotResponse
+	42, // 72: tidemark.v1.RepositoryService.ListSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
+	45, // 73: tidemark.v1.RepositoryService.SetName:output_type -> tidemark.v1.SetNameResponse
+	47, // 74: tidemark.v1.RepositoryService.GetName:output_type -> tidemark.v1.GetNameResponse
+	49, // 75: tidemark.v1.RepositoryService.ListNames:output_type -> tidemark.v1.ListNamesResponse
+	51, // 76: tidemark.v1.RepositoryService.GetTopology:output_type -> tidemark.v1.GetTopologyResponse
+	58, // [58:77] is the sub-list for method output_type
+	39, // [39:58] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_repository_proto_init() }

@@ -27,6 +27,5 @@ honest host's grant. It goes into the decision like a denial, so a retry of a gr
 
 ## What is not exact
 
-- A new leader knows only the holders that have called it. A thief who changes holders gains another 16 MiB at each change of leader.
-- A count misses the holds that are being decided, which are at most 16.
+- A new leader [counts a caller's holds](bugs/each-leader-allowed-more-holds.md) only once that has asked it for a 64th of the limit.
 - The records of tokens are not counted. They expire, so the caller's rate and the token window bound them.

@@ -149,6 +149,25 @@ func TestUploadsUnderAQuotaAreOrdinary(t *testing.T) {
 	w.wantError(draft.Upload(w.ctx), client.ErrReleased)
 }
 
+// A key with a pattern may make up namespaces. With a default of nothing, it can use only those that an admin has given room.
+func TestAMadeUpNamespaceHasOnlyTheDefaultQuota(t *testing.T) {
+	t.Parallel()
+	w := enter(t, startClusterWithGrants(t, 1))
+	team := w.newTenant("--write", "team-*")
+	w.cli(0, "quota", "set", "--namespace-default", "--bytes", "0", "--snapshots", "0", "--names", "0", "--open-uploads", "0")
+	w.cli(0, "quota", "set", "--namespace", "team-a", "--bytes", "1GiB", "--snapshots", "10", "--names", "10", "--open-uploads", "10")
+	draft, err := team.host.AddLayersIn(w.ctx, "team-a", "", randomLayers(1)...)
+	w.check(err)
+	snapshot, err := draft.Publish(w.ctx, "team-a", nil)
+	w.check(err)
+	again := &api.PublishRequest{Token: token(), Holder: team.host.ID(), Head: snapshot.Head, Namespace: "team-b", CitedHolds: []string{draft.ID()}}
+	w.wantErrors(api.QuotaExceeded, map[string]error{
+		"a layer":    failure(team.host.AddLayersIn(w.ctx, "team-b", "", randomLayers(1)...)),
+		"a snapshot": failure(team.sdk.Raw().Publish(w.ctx, again)),
+		"a name":     failure(team.sdk.SetName(w.ctx, "team-b/app:1", snapshot.Id)),
+	})
+}
+
 // A stolen host declares layers until the tenant's quota is full. Once it is revoked and fenced, the tenant can write again.
 func TestAStolenHostDoesNotKeepItsTenantsQuotaFull(t *testing.T) {
 	t.Parallel()

@@ -2,7 +2,9 @@ package test
 
 import (
 	"bytes"
+	"crypto/tls"
 	"net/http"
+	"net/http/httptest"
 	"net/url"
 	"os"
 	"path/filepath"
@@ -16,6 +18,8 @@ import (
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/local/localtest"
+	"github.com/tidemark/tidemark/internal/security/certs"
+	"github.com/tidemark/tidemark/lab/knownbug"
 	"github.com/tidemark/tidemark/lab/storetap"
 )
 
@@ -116,5 +120,57 @@ func TestAProofIsOfNoUseToAnotherHost(t *testing.T) {
 	reply, err := stolen.sdk.Raw().GetHold(w.within(10*time.Second), req)
 	if err == nil && len(reply.Chain) > 0 {
 		t.Fatalf("a host with no grant has got URLs for another tenant's layer %s", reply.Chain[0].Id)
+	}
+}
+
+// A leader hears of a holder only a moment after it has registered, and the proofs that it signs meanwhile name the host too.
+func TestTheFirstProofOfANewHolderNamesItsHost(t *testing.T) {
+	w := enter(t, startClusterWithGrants(t, 1))
+	victim := w.newTenant()
+	snapshot := w.publishAs(victim)
+	honest := w.newMachine()
+	hold, _ := w.schedule(victim, honest, snapshot)
+	usual := len(ask(w, honest.sdk.Raw().GetHold, &api.GetHoldRequest{Hold: hold.ID()}).Renewal.Proof)
+	for i := range 12 {
+		life, err := honest.sdk.Register(w.ctx, honest.Name, token())
+		w.check(err)
+		// Another node than the leader has to look the holder up, and the leader does not.
+		rpc := api.NewRepositoryServiceClient(honest.http, w.cluster.Nodes()[i%3].URL)
+		pinned := ask(w, rpc.Pin, &api.PinRequest{
+			Token: token(), Holder: life.ID(), Target: &api.PinRequest_Layer{Layer: snapshot.Head}, CitedHolds: []string{hold.ID()}, Presign: true,
+		})
+		renewed := ask(w, rpc.GetHold, &api.GetHoldRequest{Hold: pinned.Hold.Id, Proof: pinned.Renewal.Proof})
+		if len(pinned.Renewal.Proof) != usual || len(renewed.Renewal.Proof) != usual {
+			t.Fatalf("the proofs have %d and %d bytes, and one that names the host has %d", len(pinned.Renewal.Proof), len(renewed.Renewal.Proof), usual)
+		}
+	}
+}
+
+// The thief of a node answers at the node's address, with its certificate, which has been revoked.
+func TestAClientTellsARevokedNodeNoSecret(t *testing.T) {
+	bug := knownbug.Open(t, "K58")
+	w := enter(t, localtest.Start(t, local.Options{Nodes: 1, Shards: 1, Secure: true}))
+	stolen := w.issue(certs.Order{Role: certs.Node, Name: "127.0.0.1"})
+	w.revoke(stolen)
+	key := w.newTenant().secret
+
+	var told atomic.Bool
+	thief := httptest.NewUnstartedServer(http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
+		if strings.Contains(r.Header.Get("Authorization"), key) {
+			told.Store(true)
+		}
+		http.Error(out, "no", http.StatusForbidden)
+	}))
+	pair, err := tls.LoadX509KeyPair(stolen.path, stolen.path)
+	w.check(err)
+	thief.TLS = &tls.Config{Certificates: []tls.Certificate{pair}}
+	thief.StartTLS()
+	defer thief.Close()
+	sdk, err := client.New(client.Config{Nodes: []string{thief.URL}, APIKey: key, Authority: w.authorityFile()})
+	w.check(err)
+	_, _ = sdk.Raw().GetTopology(w.within(10*time.Second), &api.GetTopologyRequest{})
+	w.check(sdk.Close(w.ctx))
+	if told.Load() {
+		bug.Errorf("a key that was made after the revocation has been sent to the revoked node")
 	}
 }

@@ -57,7 +57,13 @@ func (h *holds) claim(ctx context.Context, grant string) (client.Kept, error) {
 	if !isFirst {
 		return client.Kept{}, client.ErrGrantUsed
 	}
-	return r.kept, r.err
+	if r.err != nil {
+		return client.Kept{}, r.err
+	}
+	if err := h.refuseReturned(r.kept); err != nil {
+		return client.Kept{}, err
+	}
+	return r.kept, nil
 }
 
 func askForHold(ctx context.Context, host *client.Host, snapshot string) (kept client.Kept, err error) {

@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io/fs"
@@ -9,6 +10,7 @@ import (
 	"sync"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/client"
 )
 
 // releasedFileBytes is the size at which a file of released holds is put aside. It has room for about
@@ -60,6 +62,35 @@ func (r *releasedHolds) read() (map[string]bool, error) {
 		}
 	}
 	return released, nil
+}
+
+// has reports whether a hold has been released. It is quicker than read.
+func (r *releasedHolds) has(hold string) (bool, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, path := range []string{r.path, r.path + ".old"} {
+		text, err := os.ReadFile(path)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return false, err
+		}
+		if bytes.Contains(text, []byte("\n"+hold+";")) {
+			return true, nil
+		}
+	}
+	return false, nil
+}
+
+// refuseReturned fails if a grant has led to a hold that was released, and that the catalog has brought
+// back. The grant has been used, and releaseReturned would end the hold while a volume needs it.
+func (h *holds) refuseReturned(kept client.Kept) error {
+	released, err := h.released.has(grantedHoldOf(kept))
+	if released {
+		err = client.ErrGrantUsed
+	}
+	if err != nil {
+		h.releaseUseless(kept)
+	}
+	return err
 }
 
 func (h *holds) noteRelease(hold string) {

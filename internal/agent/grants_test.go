@@ -2,6 +2,7 @@ package agent_test
 
 import (
 	"context"
+	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -104,6 +105,36 @@ func TestAVolumeInheritsItsGrantsTerms(t *testing.T) {
 	s.checkpoint("fork", "2", content)
 	h.close("fork")
 	w.eventually("all holds are released", func() bool { return w.holds(h.Status().Holder) == 0 })
+}
+
+// The node goes back to disks that have a grant's hold, and not its release. The agent will release that
+// hold again, so it must not give it to another volume.
+func TestAGrantStaysUsedWhenItsHoldComesBack(t *testing.T) {
+	s := newScheduler(t)
+	w := s.w
+	node := w.cluster.Nodes()[0]
+	grant := s.grant(w.push(files{"disk": noise(page)}), "1")
+	_, err := s.host.OpenVolume(w.ctx, &api.OpenVolumeRequest{Name: "vm", Grant: grant})
+	w.check(err)
+	holder := s.host.Status().Holder
+	oldDisk := filepath.Join(t.TempDir(), "disk")
+	node.Stop()
+	w.check(os.CopyFS(oldDisk, os.DirFS(node.Dir)))
+	w.check(node.Start())
+	s.host.close("vm")
+	w.eventually("the hold is released", func() bool { return w.holds(holder) == 0 })
+
+	node.Stop()
+	w.check(errors.Join(os.RemoveAll(node.Dir), os.Rename(oldDisk, node.Dir), node.Start()))
+	w.eventually("the shard finds that it has gone back", func() bool {
+		status, err := w.sdk.Raw().GetCollector(w.ctx, &api.GetCollectorRequest{})
+		return err == nil && status.Ownership.Problem != nil
+	})
+	w.run("force-start", "--yes")
+
+	_, err = s.host.OpenVolume(w.ctx, &api.OpenVolumeRequest{Name: "twin", Grant: grant})
+	w.wantError("a second use of the grant", err, api.NotGranted)
+	w.eventually("the hold is released again", func() bool { return w.holds(holder) == 0 })
 }
 
 func TestANewVolumeKeepsItsGrantUntilItsFirstCheckpoint(t *testing.T) {

@@ -100,7 +100,7 @@ func revokeCommand(short, example, long string) *cobra.Command {
 }
 
 // revoke tells every node, so that those that can be reached refuse the credential at once. It is
-// enough that one has put it into the bucket.
+// enough that one confirms it.
 func (r *remote) revoke(ctx context.Context, nodes []string, id string) (err error) {
 	for {
 		done := false

@@ -23,7 +23,7 @@ func (c calls) GetHold(ctx context.Context, req *api.GetHoldRequest) (*api.GetHo
 	// seem to be down.
 	limited, cancel := context.WithTimeout(context.WithoutCancel(ctx), shardWait)
 	defer cancel()
-	reply, unanswered := getHold.byID(limited, c, "hold", req.Hold, &api.GetHoldRequest{Hold: req.Hold, CountShared: req.CountShared})
+	reply, unanswered := getHold.byID(limited, c, "hold", req.Hold, &api.GetHoldRequest{Hold: req.Hold, CountShared: req.CountShared, Caller: req.Caller})
 	// Overload counts as no answer too, because the calls that wait for a dead shard soon reach
 	// that shard's limit.
 	if !api.ReasonOf(unanswered).Retryable() {

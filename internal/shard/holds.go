@@ -63,7 +63,7 @@ func (s *Shard) pin(ctx context.Context, req *api.PinRequest, grant func(*catalo
 		if recent := s.recentChain(hold.Layer); recent != nil {
 			reply.PackedChain = recent.chain
 			reply.PackedUrls = recent.urls
-			reply.Renewal = s.renewal(hold.ID, recent.entries)
+			reply.Renewal = s.renewal(hold.ID, req.Caller, recent.entries)
 			return reply, nil
 		}
 	}
@@ -75,7 +75,7 @@ func (s *Shard) pin(ctx context.Context, req *api.PinRequest, grant func(*catalo
 		return nil, view.Err()
 	}
 	if req.Presign {
-		reply.Renewal = s.renewal(hold.ID, entries)
+		reply.Renewal = s.renewal(hold.ID, req.Caller, entries)
 	}
 	if req.Presign && req.PackUrls {
 		reply.PackedUrls, err = s.packedURLs(entries)

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
@@ -38,7 +39,7 @@ func (s *Shard) GetHold(ctx context.Context, req *api.GetHoldRequest) (*api.GetH
 		return nil, view.Err()
 	}
 	chain := sealedLayers(entries)
-	reply := &api.GetHoldResponse{Hold: holdReply(hold, ""), Chain: s.layersReply(chain), Renewal: s.renewal(id, entries)}
+	reply := &api.GetHoldResponse{Hold: holdReply(hold, ""), Chain: s.layersReply(chain), Renewal: s.renewal(id, req.Caller, entries)}
 	reply.EncryptionKey, err = s.reveal(hold)
 	if err != nil {
 		return nil, err
@@ -52,10 +53,12 @@ func (s *Shard) GetHold(ctx context.Context, req *api.GetHoldRequest) (*api.GetH
 	return reply, presignGets(s.Store, reply.Chain, chain)
 }
 
-func (s *Shard) renewal(hold ids.Hold, chain []schema.Entry) *api.Renewal {
+func (s *Shard) renewal(hold ids.Hold, caller *api.Caller, chain []schema.Entry) *api.Renewal {
 	renewal := &api.Renewal{AfterMs: s.Store.RenewAfter().Milliseconds()}
 	if s.Proofs != nil {
-		renewal.Proof = s.Proofs.Sign(hold, s.machineOf(hold.Holder), chain)
+		// This node may not have heard of the holder, but a host or a user gets only its own holds.
+		machine := cmp.Or(limitedName(caller), s.machineOf(hold.Holder))
+		renewal.Proof = s.Proofs.Sign(hold, machine, chain)
 	}
 	return renewal
 }

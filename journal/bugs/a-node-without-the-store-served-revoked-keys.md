@@ -2,8 +2,8 @@
 
 - **Bugs:** F3
 - **Status:** fixed
-- **Tests:** `TestANodeWithoutTheStoreRefusesRevokedKeys` in `test`, `TestANodeWithoutTheStoreServesOnlyWithAMajority` and `TestARevocationReachesTheStoreOnceThatIsBack` in `internal/server/auth`
-- **Cost:** With TLS, a node that reaches neither the store nor a majority of the nodes answers `unavailable` to all but renewals of URLs, status and revocations.
+- **Tests:** `TestANodeWithoutTheStoreRefusesRevokedKeys` in `test`, `TestANodeWithoutTheStoreServesOnlyWithAMajority`, `TestARevocationIsConfirmedOnlyOnceNoMajorityLacksIt` and `TestARevocationReachesTheStoreOnceThatIsBack` in `internal/server/auth`
+- **Cost:** With TLS, a node that reaches neither the store nor a majority of the nodes answers `unavailable` to all but renewals of URLs, status and revocations. While most nodes are out of reach, a revocation is stored but not confirmed.
 
 ## How it showed
 
@@ -18,9 +18,13 @@ A node learnt of revocations only from the bucket, and otherwise trusted its own
 While the bucket does not answer, a node merges its peers' lists. The list only grows, so any union is safe. If neither the bucket nor a majority of the nodes has confirmed the list
 for six seconds, the node answers `unavailable`. Renewals of URLs are exempt, so that VMs go on reading. A node that is told of a revocation refuses the credential at once, whatever the bucket says, and stores the revocation once it can.
 
-## What is left
+A revocation is confirmed only once the bucket has it, and at least half of the nodes have been told. So every majority that serves without the store includes a node that knows it.
+Before that was added, a majority that was cut off from the store and from one node went on serving a credential whose revocation that node had confirmed.
 
-If a majority is cut off from the store, from the operator and from the only node that has stored a revocation, it serves that credential until one of those paths is back. The command says which nodes did not confirm.
+## Limits
+
+A node whose disk is put back forgets what it was told. If that happens while the store is out of reach, and no other node of its majority was told, they serve the credential
+until the store or another node is back. The command tells every node in reach, so that also takes a partition during the revocation.
 
 ## Review
 

@@ -2,7 +2,7 @@
 
 - **Bugs:** S21
 - **Status:** fixed
-- **Tests:** `TestAProofIsOfNoUseToAnotherHost` in `test`
+- **Tests:** `TestAProofIsOfNoUseToAnotherHost` and `TestTheFirstProofOfANewHolderNamesItsHost` in `test`, `TestOnlyAProofThatNamesItsBearerIsEvidenceForLong` in `internal/security/proof`
 - **Cost:** A proof is up to 10 bytes longer. The previous version still accepts it.
 
 ## How it showed
@@ -17,9 +17,12 @@ A node that cannot look a holder up takes the proof as evidence of ownership, an
 
 The proof has a hash of the holder's machine under its MAC, and such a node compares that with the caller's.
 
-## What is left
+A leader that has not yet heard of the holder takes the name from the caller. A proof that names no machine, as those of the previous version do, is evidence
+about its bearer for only an hour, which is as long as the URLs work that were sent with it.
 
-A proof names no machine if the previous version signed it, or a leader that had not yet heard of the holder. It works for anybody until it is a week old.
+## Limits
+
+For that hour, a leaked proof of the previous version works for any host, on a node that cannot look its holder up. Refusing it sooner would stop honest VMs in an outage during the upgrade.
 
 ## Review
 

@@ -2,7 +2,7 @@
 
 - **Bugs:** K62, A20
 - **Status:** fixed
-- **Tests:** `TestAnAgentReleasesTheHoldsThatARestoreBringsBack` and `TestAHostThatIsOffDuringARestoreFencesItsEarlierLife` in `internal/agent`
+- **Tests:** `TestAnAgentReleasesTheHoldsThatARestoreBringsBack`, `TestAGrantStaysUsedWhenItsHoldComesBack` and `TestAHostThatIsOffDuringARestoreFencesItsEarlierLife` in `internal/agent`
 - **Cost:** An agent keeps up to 8 MiB of released hold IDs on disk, and lists its holds every five minutes.
 
 ## How it showed
@@ -19,10 +19,13 @@ The agent writes down each hold before it releases it (`volume/released.go`). Af
 
 An earlier life is now found by its boot ID too. A catalog that has gone back watches nobody, so the agent gives a life that is still running twelve heartbeats to show itself, and then fences it, if it ran on this hardware.
 
-## What is left
+A grant that is used a second time can get its old hold, if the catalog has brought that back. The agent refuses such a hold with `not_granted`, since it is about to release it.
 
-Only the last 100,000 releases or so are remembered. A fence that was made after the backup must still be repeated by the operator.
+## Limits
+
+Only the last 100,000 releases or so are remembered. An older hold that comes back keeps its layers until its host reboots or is fenced, and `tidemark holds` lists it.
+A restore undoes a fence that was made after the backup, like any other change since then, so the operator must repeat it.
 
 ## Review
 
-A second engineer checked, by reading, that a remembered ID cannot name a new hold: a restore or a forced start claims a new block of serials first, and repositories begin at different blocks. A grant that is used again after the catalog has lost its hold's release would get the old ID, and that was not tested.
+A second engineer checked, by reading, that a remembered ID cannot name a new hold: a restore or a forced start claims a new block of serials first, and repositories begin at different blocks. A grant that is used again after the catalog has lost its hold's release would get the old ID. A third engineer showed that after a forced start: a new volume got a hold which the agent would then have released. That is fixed.

@@ -17,9 +17,10 @@ A multiplexed connection was checked only when it was made, and the node's lease
 
 `socket.Verifying` checks the other end before each write and after each read of an upgraded connection. A node whose own certificate is revoked reports that it is unfit, and so gives up its leases.
 
-## What is left
+## Limits
 
-A thief's program would not give them up. The guide now says to end the node's database sessions, which is the only remedy against somebody who can write to the database.
+A thief's program would not give them up, though no honest node believes it. It keeps them with PostgreSQL's password, which is another credential, and with which it could change any row.
+Only the database can revoke that, so the guide's first steps are to change the password and to end the node's sessions.
 
 ## Review
 

@@ -2,8 +2,8 @@
 
 - **Bugs:** S11, S18
 - **Status:** fixed
-- **Tests:** `TestAThiefKeepsNoKeyOnceTheLeakedRootIsRevoked` and `TestRevokingARootKeyStopsTheWritingOfItsGrants` in `test`
-- **Cost:** After `keys add-root`, new API keys must be made with an admin's certificate or a new key. The terms of a hold have one more field.
+- **Tests:** `TestAThiefKeepsNoKeyOnceTheLeakedRootIsRevoked` and `TestRevokingARootKeyStopsTheWritingOfItsGrants` in `test`, `TestAHoldThatDoesNotKnowItsRootKeyLapsesWithAny` in `internal/server/auth`
+- **Cost:** After `keys add-root`, new API keys must be made with an admin's certificate or a new key. The terms of a hold have one more field. If a root key was ever revoked, sandboxes that run across the upgrade to row format 9 need `volume extend`.
 
 ## How it showed
 
@@ -17,9 +17,12 @@ A thief who kept asking for keys got an admin's key under the new root key, befo
 
 A key of an earlier root key may make no keys. The terms have the root key's version, and every write checks it.
 
-## What is left
+A hold from before this change does not know its root key. It allows no writing once any root key is revoked, since it may be the thief's.
 
-A key does not record who made it, so after revoking a stolen admin's key, look through `api-key list` for keys that it has made. Holds from before this change do not know their root key.
+## Limits
+
+Revoking an admin's API key revokes that key alone, and not those that it has made, or replacing an honest admin's key would lock every tenant out. No key is made
+without a record, so `api-key list` shows them all, and the nodes' logs say who made each. If in doubt, revoke the root key.
 
 ## Review
 

@@ -17,9 +17,11 @@ The tally is in memory, and began from nothing.
 
 Once a caller has asked a leader for a 64th of the limit, that leader counts the holds of all the caller's holders. It does not count at the first request, since every host calls just after a failover, when the cache is cold.
 
-## What is left
+A count also includes the requests that are being decided (`TestACountDoesNotMissTheRequestsThatAreUnderWay` in `internal/shard`).
 
-Each new leader allows 256 KiB more before it counts.
+## Limits
+
+Each new leader allows 256 KiB more before it counts, which is the bound that the guide states. A host cannot cause a change of leader, and it takes 64 of them to double its share.
 
 ## Review
 

@@ -24,6 +24,10 @@ import (
 // former holder can use an outage to read the chain again.
 const Life = 7 * 24 * time.Hour
 
+// namelessLife is how long a proof that names no machine counts as evidence about its bearer. That
+// is as long as the URLs work that came with it, and its holder has a new proof well before.
+const namelessLife = time.Hour
+
 // The reasons why a proof is refused.
 var (
 	ErrInvalid = errors.New("the proof is not for this hold, or this node has another key for the first store than its signer")
@@ -106,7 +110,7 @@ func (s *Signer) open(hold ids.Hold, proof []byte) ([]int64, error) {
 // numbersPerLayer is how many of a proof's numbers describe one layer.
 const numbersPerLayer = 4
 
-// CheckBearer returns an error unless a proof is valid, and names this machine or none.
+// CheckBearer returns an error unless a proof is valid, and names this machine, or is new and names none.
 func (s *Signer) CheckBearer(hold ids.Hold, proof []byte, machine string) error {
 	numbers, err := s.open(hold, proof)
 	if err != nil {
@@ -114,6 +118,9 @@ func (s *Signer) CheckBearer(hold ids.Hold, proof []byte, machine string) error 
 	}
 	namesMachine := len(numbers[1:])%numbersPerLayer == 1
 	if namesMachine && numbers[len(numbers)-1] != hashOf(machine) {
+		return ErrForeign
+	}
+	if !namesMachine && s.now().Sub(time.Unix(numbers[0], 0)).Abs() > namelessLife {
 		return ErrForeign
 	}
 	return nil

@@ -41,3 +41,23 @@ func TestAProofIsGoodForOneHoldAndOneWeek(t *testing.T) {
 	now = now.Add(Life + time.Minute)
 	refuses("too old", other, hold, proof, ErrExpired)
 }
+
+// A proof that names no machine shows nothing about its bearer once the URLs that came with it have expired.
+func TestOnlyAProofThatNamesItsBearerIsEvidenceForLong(t *testing.T) {
+	now := time.Now()
+	s := NewSigner("secret", "r", func() time.Time { return now })
+	hold := ids.Hold{Shard: 1, Holder: 2, Serial: 3}
+	chain := make([]schema.Entry, 2)
+	named := s.Sign(hold, "web-17", chain)
+	nameless := s.Sign(hold, "", chain)
+	want := func(what string, proof []byte, machine string, want error) {
+		if err := s.CheckBearer(hold, proof, machine); err != want {
+			t.Errorf("%s: got %v, want %v", what, err, want)
+		}
+	}
+	want("another's proof", named, "thief", ErrForeign)
+	want("a new proof of the previous version", nameless, "web-17", nil)
+	now = now.Add(2 * time.Hour)
+	want("an old one", nameless, "thief", ErrForeign)
+	want("its own old proof", named, "web-17", nil)
+}

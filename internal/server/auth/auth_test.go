@@ -10,6 +10,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -152,6 +153,48 @@ func (p peerList) ListRevoked(context.Context, *api.ListRevokedRequest) (*api.Li
 		return nil, errors.New("down")
 	}
 	return p.list, nil
+}
+
+func (p peerList) Revoke(_ context.Context, req *api.RevokeRequest) (*api.RevokeResponse, error) {
+	if p.list == nil {
+		return nil, errors.New("down")
+	}
+	p.list.Credentials = append(p.list.Credentials, req.Credential)
+	return &api.RevokeResponse{}, nil
+}
+
+// A majority of the nodes may serve without the store, so a revocation is confirmed only once each majority has a node that knows it.
+func TestARevocationIsConfirmedOnlyOnceNoMajorityLacksIt(t *testing.T) {
+	const stolen = "key-5d0c9a7e41b2f3860c17"
+	for _, c := range []struct {
+		reached, cutOff int // of the other nodes
+		want            api.Reason
+	}{{0, 0, ""}, {0, 1, ""}, {0, 2, api.Unavailable}, {1, 1, ""}, {1, 2, ""}, {1, 3, api.Unavailable}, {2, 2, ""}} {
+		peers := slices.Repeat([]Peer{peerList{}}, c.cutOff)
+		for range c.reached {
+			peers = append(peers, peerList{&api.ListRevokedResponse{}})
+		}
+		o := &outside{}
+		g := New(Options{Catalog: o, Bucket: o, Dir: t.TempDir(), Log: slog.Default(), Peers: func() ([]Peer, error) { return peers, nil }})
+		g.Start(t.Context())
+		ctx := context.WithValue(t.Context(), visitKey{}, visit{who: caller(certs.Admin, "admin")})
+		_, err := g.Revoke(ctx, &api.RevokeRequest{Credential: stolen})
+		wantReason(t, fmt.Sprintf("%+v", c), err, c.want)
+		if !g.IsRevoked(stolen) || len(o.revoked) != 1 {
+			t.Errorf("%+v: the node or the store lacks the revocation", c)
+		}
+	}
+}
+
+// The terms of an old hold do not say which root key its grant came from, so it may be the revoked one.
+func TestAHoldThatDoesNotKnowItsRootKeyLapsesWithAny(t *testing.T) {
+	old := &api.Terms{Namespace: "a", DeadlineUnixMs: time.Now().Add(time.Hour).UnixMilli()}
+	g := start(t, &outside{revoked: []string{"key-5d0c9a7e41b2f3860c17"}}, t.TempDir())
+	wantReason(t, "while no root key is revoked", g.Grants.CheckWriting(old), "")
+	g = start(t, &outside{revoked: []string{"root-2"}}, t.TempDir())
+	wantReason(t, "once one is", g.Grants.CheckWriting(old), api.GrantLapsed)
+	old.RootVersion = 3
+	wantReason(t, "a hold of a later root key", g.Grants.CheckWriting(old), "")
 }
 
 func TestANodeWithoutTheStoreServesOnlyWithAMajority(t *testing.T) {

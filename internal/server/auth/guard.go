@@ -87,6 +87,7 @@ func New(o Options) *Guard {
 		denials:        newDenials(o.Dir, o.Log),
 	}
 	g.Grants = &grants.Checker{Required: o.Grants, Keys: apikey.NewVerifier(g.rootKey), Revoked: g.revoked.contains}
+	g.Grants.SomeRootRevoked = g.revoked.someRoot.Load
 	g.Grants.Clocks.Offset = o.ClockOffset
 	return g
 }
@@ -340,14 +341,24 @@ func (g *Guard) Revoke(ctx context.Context, req *api.RevokeRequest) (*api.Revoke
 	if !certs.IsID(req.Credential) && !apikey.IsID(req.Credential) {
 		return nil, api.Errorf(api.InvalidArgument, "credential: give its ID; the authority's %s and `tidemark api-key list` have them", certs.IssuedFile)
 	}
-	if strings.HasPrefix(req.Credential, "root-") && !g.isFormerRoot(req.Credential) {
+	by := identity(ctx)
+	if req.Stored && by.Role == certs.Node {
+		if err := g.revoked.remember(req.Credential); err != nil {
+			return nil, api.Errorf(api.Unavailable, "%v", err)
+		}
+		return &api.RevokeResponse{}, nil
+	}
+	if isRootID(req.Credential) && !g.isFormerRoot(req.Credential) {
 		return nil, api.Errorf(api.InvalidArgument, "credential: this node knows of no later root key, so no API key would work; run tidemark keys add-root first")
 	}
-	by := identity(ctx)
 	if err := g.revoked.add(ctx, req.Credential, by.ID); err != nil {
 		return nil, api.Errorf(api.Unavailable, "%v", err)
 	}
 	g.log.Info("revoked a credential", "credential", req.Credential, "by", by.ID, "name", by.Name)
+	if err := g.revoked.tellPeers(ctx, req.Credential); err != nil {
+		return nil, api.Errorf(api.Unavailable, "the revocation is stored, but %v, and the others accept the credential if they are running without the store; "+
+			"repeat this once they are in reach", err)
+	}
 	return &api.RevokeResponse{}, nil
 }
 

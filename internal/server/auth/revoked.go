@@ -35,6 +35,7 @@ const (
 // A Peer is another node.
 type Peer interface {
 	ListRevoked(context.Context, *api.ListRevokedRequest) (*api.ListRevokedResponse, error)
+	Revoke(context.Context, *api.RevokeRequest) (*api.RevokeResponse, error)
 }
 
 // Bucket is where revocations and the records of API keys are kept. They are not in the catalog, so that
@@ -57,6 +58,8 @@ type revocations struct {
 	path   string
 	set    atomic.Pointer[map[string]bool]
 	known  atomic.Bool // the bucket has been asked, and either it or the file has answered
+	// someRoot says that set has the ID of a root key.
+	someRoot atomic.Bool
 
 	// These are the times at which the node began to ask, the last time that the bucket answered,
 	// and the last time that a majority of the nodes did.
@@ -82,10 +85,13 @@ func openRevocations(bucket Bucket, peers func() ([]Peer, error), dir string) *r
 		for _, id := range lines[1:] {
 			set[id] = true
 		}
+		r.someRoot.Store(slices.ContainsFunc(lines[1:], isRootID))
 	}
 	r.set.Store(&set)
 	return r
 }
+
+func isRootID(id string) bool { return strings.HasPrefix(id, "root-") }
 
 func fileOf(credentials []string) string {
 	text := strings.Join(credentials, "\n")
@@ -118,10 +124,43 @@ func within(then *time.Time, d time.Duration) bool { return then != nil && time.
 
 // add revokes a credential. This node refuses it at once, even if the bucket cannot be told.
 func (r *revocations) add(ctx context.Context, id, by string) error {
-	r.mu.Lock()
-	err := r.merge([]string{id})
-	r.mu.Unlock()
+	err := r.remember(id)
 	return cmp.Or(r.bucket.Revoke(ctx, id, by), err)
+}
+
+func (r *revocations) remember(id string) error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.merge([]string{id})
+}
+
+// tellPeers returns nil once at least half of the nodes know of a revocation. A majority that has
+// lost the bucket serves on its own lists, and it then includes one of those nodes.
+func (r *revocations) tellPeers(ctx context.Context, id string) error {
+	peers, err := r.peers()
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, askPeersTimeout)
+	defer cancel()
+	answers := make(chan error, len(peers))
+	for _, peer := range peers {
+		go func() {
+			_, err := peer.Revoke(ctx, &api.RevokeRequest{Credential: id, Stored: true})
+			answers <- err
+		}()
+	}
+	nodes := len(peers) + 1
+	told := 1
+	for answered := 0; 2*told < nodes; answered++ {
+		if answered == len(peers) {
+			return fmt.Errorf("only %d of %d nodes could be told", told, nodes)
+		}
+		if <-answers == nil {
+			told++
+		}
+	}
+	return nil
 }
 
 func (r *revocations) refresh(ctx context.Context) (time.Duration, error) {
@@ -196,6 +235,9 @@ func (r *revocations) merge(credentials []string) error {
 	for _, id := range credentials {
 		r.onDisk = r.onDisk && set[id]
 		set[id] = true
+	}
+	if slices.ContainsFunc(credentials, isRootID) {
+		r.someRoot.Store(true)
 	}
 	r.set.Store(&set)
 	for stream, id := range r.streams.Range {

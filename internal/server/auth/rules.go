@@ -133,6 +133,8 @@ func setCaller(request any, who *certs.Identity) {
 	switch req := request.(type) {
 	case *api.PinRequest:
 		req.Caller = callerOf(who)
+	case *api.GetHoldRequest:
+		req.Caller = callerOf(who)
 	case *api.AddLayersRequest:
 		req.Caller = callerOf(who)
 	case *api.SealRequest:

@@ -291,6 +291,8 @@ export interface GetHoldRequest {
   proof: Uint8Array;
   /** asks for `shared_layers`, which costs the node some reads */
   countShared: boolean;
+  /** set by nodes */
+  caller?: Caller;
 }
 
 export interface GetHoldResponse {
@@ -874,12 +876,15 @@ export interface RetentionRule {
 }
 
 /** Revokes a credential for ever. Repeating the call is harmless. After the reply this node refuses
- * the credential, and every other node does once it has next listed the revocations in the bucket.
+ * the credential, and every other node does within six seconds. If most of the nodes cannot be told,
+ * the error is `unavailable`, although the revocation is stored and takes effect wherever the bucket is in reach.
  * It fences nobody, and releases no hold. */
 export interface RevokeRequest {
   /** The ID of a certificate, such as "host-9f2c41d07be35a6c88d1", or of an API key, such as
    * "key-5d0c9a7e41b2f3860c17". For a grant it is "grant-" and the grant's token. */
   credential: string;
+  /** set by a node that has put the revocation into the bucket, and tells the others */
+  stored: boolean;
 }
 
 export interface RevokeResponse {

@@ -326,6 +326,7 @@ const schema: Schema = {
     hold: { type: "string" },
     proof: { type: "Uint8Array" },
     countShared: { type: "boolean" },
+    caller: { type: "Caller", shape: "optional" },
   },
   GetHoldResponse: {
     hold: { type: "Hold", shape: "optional" },
@@ -662,6 +663,7 @@ const schema: Schema = {
   },
   RevokeRequest: {
     credential: { type: "string" },
+    stored: { type: "boolean" },
   },
   RevokeResponse: {
   },

@@ -33,7 +33,9 @@ type Checker struct {
 	Required bool
 	Keys     *apikey.Verifier
 	Revoked  func(id string) bool
-	Clocks   Clocks
+	// SomeRootRevoked reports whether any root key is revoked. It may be nil.
+	SomeRootRevoked func() bool
+	Clocks          Clocks
 }
 
 // A Permit is what an allowed request goes ahead with.
@@ -84,7 +86,7 @@ func (c *Checker) pinOnGrant(ctx context.Context, catalog Catalog, req *api.PinR
 		return Permit{}, notGranted("a pin needs a grant that names its snapshot")
 	}
 	absent := errNotForGrant
-	if slices.Contains(key.Read, "*") || slices.Contains(key.Write, "*") { // nothing is hidden from such a key
+	if key.MayRead("*") { // nothing is hidden from such a key
 		absent = api.Errorf(api.NotFound, "no such snapshot; it never existed here, or was deleted long ago")
 	}
 	if _, err := find(ctx, catalog, terms.Snapshot, absent, key.MayRead); err != nil {
@@ -229,6 +231,9 @@ func (c *Checker) verifyGrant(caller *api.Caller, text, token string) (*api.Term
 func (c *Checker) checkRevocation(terms *api.Terms) error {
 	if terms.RootVersion != 0 && c.Revoked(apikey.RootID(terms.RootVersion)) {
 		return api.Errorf(api.GrantLapsed, "the key %s, which signed the grant, is revoked with its root key", terms.Key)
+	}
+	if terms.RootVersion == 0 && c.SomeRootRevoked != nil && c.SomeRootRevoked() {
+		return api.Errorf(api.GrantLapsed, "the hold is from before an upgrade, so its grant may be of a root key that is revoked; a new grant extends it")
 	}
 	if c.Revoked(terms.Key) {
 		return api.Errorf(api.GrantLapsed, "the key %s, which signed the grant, is revoked", terms.Key)

@@ -303,6 +303,8 @@ class GetHoldRequest:
     """optional: from the latest renewal"""
     count_shared: bool = False
     """asks for `shared_layers`, which costs the node some reads"""
+    caller: Caller | None = None
+    """set by nodes"""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -952,11 +954,14 @@ class RetentionRule:
 @dataclass(frozen=True, kw_only=True)
 class RevokeRequest:
     """Revokes a credential for ever. Repeating the call is harmless. After the reply this node refuses
-    the credential, and every other node does once it has next listed the revocations in the bucket.
+    the credential, and every other node does within six seconds. If most of the nodes cannot be told,
+    the error is `unavailable`, although the revocation is stored and takes effect wherever the bucket is in reach.
     It fences nobody, and releases no hold."""
     credential: str = ""
     """The ID of a certificate, such as "host-9f2c41d07be35a6c88d1", or of an API key, such as
     "key-5d0c9a7e41b2f3860c17". For a grant it is "grant-" and the grant's token."""
+    stored: bool = False
+    """set by a node that has put the revocation into the bucket, and tells the others"""
 
 
 @dataclass(frozen=True, kw_only=True)

@@ -1,0 +1,20 @@
+# Clients believe a revoked node that still has its address
+
+- **Bugs:** K58
+- **Status:** open
+- **Tests:** `TestAClientTellsARevokedNodeNoSecret` in `test`
+- **Cost:** Less than a loss or a wrong answer of Tidemark's: a thief who keeps a node's address is told API keys, and can answer as it likes.
+
+## How it showed
+
+A client sent an API key to a server that showed a revoked node's certificate. The key had been made after the revocation.
+
+## What caused it
+
+Clients trust the authority, and do not know the revocations.
+
+## Why it is open
+
+No fix was built. A client that reaches only that address cannot tell the thief from the same node before the theft. The thief has all that the node had, the root keys included, and the
+authority's key is kept off line, so nothing can vouch that a certificate is still good. Sending the revocations with the topology would protect only a client that happens to call an honest node first.
+The guide's first step is therefore to take the address away, or to make a new authority.
