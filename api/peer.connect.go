@@ -113,6 +113,9 @@ const (
 	// PeerServiceReportLossesProcedure is the fully-qualified name of the PeerService's ReportLosses
 	// RPC.
 	PeerServiceReportLossesProcedure = "/tidemark.v1.PeerService/ReportLosses"
+	// PeerServiceConfirmLossesProcedure is the fully-qualified name of the PeerService's ConfirmLosses
+	// RPC.
+	PeerServiceConfirmLossesProcedure = "/tidemark.v1.PeerService/ConfirmLosses"
 	// PeerServiceDeleteDueProcedure is the fully-qualified name of the PeerService's DeleteDue RPC.
 	PeerServiceDeleteDueProcedure = "/tidemark.v1.PeerService/DeleteDue"
 	// PeerServiceClearSnapshotsProcedure is the fully-qualified name of the PeerService's
@@ -163,6 +166,7 @@ type PeerServiceClient interface {
 	CheckKept(context.Context, *CheckKeptRequest) (*CheckKeptResponse, error)
 	ConfirmSuccessors(context.Context, *ConfirmSuccessorsRequest) (*ConfirmSuccessorsResponse, error)
 	ReportLosses(context.Context, *ReportLossesRequest) (*ReportLossesResponse, error)
+	ConfirmLosses(context.Context, *ConfirmLossesRequest) (*ConfirmLossesResponse, error)
 	DeleteDue(context.Context, *DeleteDueRequest) (*DeleteDueResponse, error)
 	ClearSnapshots(context.Context, *ClearSnapshotsRequest) (*ClearSnapshotsResponse, error)
 	ListShardHolds(context.Context, *ListShardHoldsRequest) (*ListHoldsResponse, error)
@@ -373,6 +377,12 @@ func NewPeerServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(peerServiceMethods.ByName("ReportLosses")),
 			connect.WithClientOptions(opts...),
 		),
+		confirmLosses: connect.NewClient[ConfirmLossesRequest, ConfirmLossesResponse](
+			httpClient,
+			baseURL+PeerServiceConfirmLossesProcedure,
+			connect.WithSchema(peerServiceMethods.ByName("ConfirmLosses")),
+			connect.WithClientOptions(opts...),
+		),
 		deleteDue: connect.NewClient[DeleteDueRequest, DeleteDueResponse](
 			httpClient,
 			baseURL+PeerServiceDeleteDueProcedure,
@@ -440,6 +450,7 @@ type peerServiceClient struct {
 	checkKept           *connect.Client[CheckKeptRequest, CheckKeptResponse]
 	confirmSuccessors   *connect.Client[ConfirmSuccessorsRequest, ConfirmSuccessorsResponse]
 	reportLosses        *connect.Client[ReportLossesRequest, ReportLossesResponse]
+	confirmLosses       *connect.Client[ConfirmLossesRequest, ConfirmLossesResponse]
 	deleteDue           *connect.Client[DeleteDueRequest, DeleteDueResponse]
 	clearSnapshots      *connect.Client[ClearSnapshotsRequest, ClearSnapshotsResponse]
 	listShardHolds      *connect.Client[ListShardHoldsRequest, ListHoldsResponse]
@@ -735,6 +746,15 @@ func (c *peerServiceClient) ReportLosses(ctx context.Context, req *ReportLossesR
 	return nil, err
 }
 
+// ConfirmLosses calls tidemark.v1.PeerService.ConfirmLosses.
+func (c *peerServiceClient) ConfirmLosses(ctx context.Context, req *ConfirmLossesRequest) (*ConfirmLossesResponse, error) {
+	response, err := c.confirmLosses.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // DeleteDue calls tidemark.v1.PeerService.DeleteDue.
 func (c *peerServiceClient) DeleteDue(ctx context.Context, req *DeleteDueRequest) (*DeleteDueResponse, error) {
 	response, err := c.deleteDue.CallUnary(ctx, connect.NewRequest(req))
@@ -814,6 +834,7 @@ type PeerServiceHandler interface {
 	CheckKept(context.Context, *CheckKeptRequest) (*CheckKeptResponse, error)
 	ConfirmSuccessors(context.Context, *ConfirmSuccessorsRequest) (*ConfirmSuccessorsResponse, error)
 	ReportLosses(context.Context, *ReportLossesRequest) (*ReportLossesResponse, error)
+	ConfirmLosses(context.Context, *ConfirmLossesRequest) (*ConfirmLossesResponse, error)
 	DeleteDue(context.Context, *DeleteDueRequest) (*DeleteDueResponse, error)
 	ClearSnapshots(context.Context, *ClearSnapshotsRequest) (*ClearSnapshotsResponse, error)
 	ListShardHolds(context.Context, *ListShardHoldsRequest) (*ListHoldsResponse, error)
@@ -1020,6 +1041,12 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(peerServiceMethods.ByName("ReportLosses")),
 		connect.WithHandlerOptions(opts...),
 	)
+	peerServiceConfirmLossesHandler := connect.NewUnaryHandlerSimple(
+		PeerServiceConfirmLossesProcedure,
+		svc.ConfirmLosses,
+		connect.WithSchema(peerServiceMethods.ByName("ConfirmLosses")),
+		connect.WithHandlerOptions(opts...),
+	)
 	peerServiceDeleteDueHandler := connect.NewUnaryHandlerSimple(
 		PeerServiceDeleteDueProcedure,
 		svc.DeleteDue,
@@ -1116,6 +1143,8 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 			peerServiceConfirmSuccessorsHandler.ServeHTTP(w, r)
 		case PeerServiceReportLossesProcedure:
 			peerServiceReportLossesHandler.ServeHTTP(w, r)
+		case PeerServiceConfirmLossesProcedure:
+			peerServiceConfirmLossesHandler.ServeHTTP(w, r)
 		case PeerServiceDeleteDueProcedure:
 			peerServiceDeleteDueHandler.ServeHTTP(w, r)
 		case PeerServiceClearSnapshotsProcedure:
@@ -1261,6 +1290,10 @@ func (UnimplementedPeerServiceHandler) ConfirmSuccessors(context.Context, *Confi
 
 func (UnimplementedPeerServiceHandler) ReportLosses(context.Context, *ReportLossesRequest) (*ReportLossesResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.ReportLosses is not implemented"))
+}
+
+func (UnimplementedPeerServiceHandler) ConfirmLosses(context.Context, *ConfirmLossesRequest) (*ConfirmLossesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.ConfirmLosses is not implemented"))
 }
 
 func (UnimplementedPeerServiceHandler) DeleteDue(context.Context, *DeleteDueRequest) (*DeleteDueResponse, error) {

@@ -2637,18 +2637,21 @@ type PublishRequest struct {
 	// its age. If it has been deleted, the request is refused with snapshot_deleted.
 	CopyOf string `protobuf:"bytes,7,opt,name=copy_of,json=copyOf,proto3" json:"copy_of,omitempty"`
 	TtlMs  int64  `protobuf:"varint,40,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"` // the snapshot expires after this long; 0 is never. A copy keeps the expiry of its original.
-	// When the snapshot's writer began, by the clock that made the token. A writer is one push, or a volume from its
+	// When the snapshot's writer began; see `began_confirmed` for the clock. A writer is one push, or a volume from its
 	// opening to its closing. Take the time before you choose the parent or read any data. Retention counts the snapshot as
 	// newer only than those that were published before then, and than its own writer's earlier steps.
 	// The default is the time since which the holder has held `head`, its parent or the layer in `follows`, or what it made
-	// those from. Without `writer`, the holder's snapshots that so get the same time have one writer, and each AddLayers is a step.
-	// This and the next three are not compared when the token is retried, and a copy has those of its original.
+	// those from. Without `writer`, the snapshots that are so made under one hold have one writer, and each AddLayers is a step.
+	// This and the next four are not compared when the token is retried, and a copy has those of its original.
 	BeganUnixMs int64  `protobuf:"varint,42,opt,name=began_unix_ms,json=beganUnixMs,proto3" json:"began_unix_ms,omitempty"`
 	Writer      string `protobuf:"bytes,43,opt,name=writer,proto3" json:"writer,omitempty"` // a name for a writer that publishes more than once; it must be unique among the holder's
 	Step        int64  `protobuf:"varint,44,opt,name=step,proto3" json:"step,omitempty"`    // it rises with each snapshot of that writer
 	// The holder under which the writer first published, if its host has registered again since. It then stays the same writer.
 	FirstHolder string `protobuf:"bytes,45,opt,name=first_holder,json=firstHolder,proto3" json:"first_holder,omitempty"`
-	Uploaded    bool   `protobuf:"varint,50,opt,name=uploaded,proto3" json:"uploaded,omitempty"` // as in SealRequest; a retry with the same token may change it
+	// Says that the writer first called GetTopology, and that `began_unix_ms` is the earlier of its own time and `now_unix_ms` of the reply.
+	// Otherwise that time is by the clock that made the token, and is only as right as that clock was.
+	BeganConfirmed bool `protobuf:"varint,46,opt,name=began_confirmed,json=beganConfirmed,proto3" json:"began_confirmed,omitempty"`
+	Uploaded       bool `protobuf:"varint,50,opt,name=uploaded,proto3" json:"uploaded,omitempty"` // as in SealRequest; a retry with the same token may change it
 	// As in PinRequest. Under a grant, `namespace` and `labels` may be left out, and are those of the terms.
 	CitedHolds    []string `protobuf:"bytes,21,rep,name=cited_holds,json=citedHolds,proto3" json:"cited_holds,omitempty"`
 	Caller        *Caller  `protobuf:"bytes,22,opt,name=caller,proto3" json:"caller,omitempty"`                                    // set by nodes
@@ -2769,6 +2772,13 @@ func (x *PublishRequest) GetFirstHolder() string {
 		return x.FirstHolder
 	}
 	return ""
+}
+
+func (x *PublishRequest) GetBeganConfirmed() bool {
+	if x != nil {
+		return x.BeganConfirmed
+	}
+	return false
 }
 
 func (x *PublishRequest) GetUploaded() bool {
@@ -4051,7 +4061,7 @@ const file_repository_proto_rawDesc = "" +
 	"\vcited_holds\x18\x15 \x03(\tR\n" +
 	"citedHolds\"<\n" +
 	"\x10GetLayerResponse\x12(\n" +
-	"\x05layer\x18\x01 \x01(\v2\x12.tidemark.v1.LayerR\x05layer\"\xba\x04\n" +
+	"\x05layer\x18\x01 \x01(\v2\x12.tidemark.v1.LayerR\x05layer\"\xe3\x04\n" +
 	"\x0ePublishRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12\x12\n" +
@@ -4064,7 +4074,8 @@ const file_repository_proto_rawDesc = "" +
 	"\rbegan_unix_ms\x18* \x01(\x03R\vbeganUnixMs\x12\x16\n" +
 	"\x06writer\x18+ \x01(\tR\x06writer\x12\x12\n" +
 	"\x04step\x18, \x01(\x03R\x04step\x12!\n" +
-	"\ffirst_holder\x18- \x01(\tR\vfirstHolder\x12\x1a\n" +
+	"\ffirst_holder\x18- \x01(\tR\vfirstHolder\x12'\n" +
+	"\x0fbegan_confirmed\x18. \x01(\bR\x0ebeganConfirmed\x12\x1a\n" +
 	"\buploaded\x182 \x01(\bR\buploaded\x12\x1f\n" +
 	"\vcited_holds\x18\x15 \x03(\tR\n" +
 	"citedHolds\x12+\n" +

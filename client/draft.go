@@ -193,6 +193,8 @@ type PublishOptions struct {
 	// Began is when the snapshot's writer began, before it chose the parent or read any data. Retention counts
 	// the snapshot as newer only than those that were published before then. The default is the time of AddLayers.
 	Began time.Time
+	// BeganConfirmed says that Began is from Client.Begin. Any other time is only as right as this machine's clock.
+	BeganConfirmed bool
 	// A writer that publishes more than once names itself, and gives each snapshot a higher Step. A
 	// snapshot then also counts as newer than those of its Writer's earlier steps.
 	Writer string
@@ -217,6 +219,17 @@ func milliseconds(d time.Duration) int64 {
 		return d.Milliseconds() + 1
 	}
 	return d.Milliseconds()
+}
+
+// Begin returns the time for PublishOptions.Began. Call it before you choose a parent or read any data. It is
+// the earlier of this machine's time and a node's, so one fast clock cannot make old data pass for new.
+func (c *Client) Begin(ctx context.Context) (time.Time, error) {
+	own := time.Now().UnixMilli()
+	reply, err := c.rpc.GetTopology(ctx, &api.GetTopologyRequest{Brief: true})
+	if err != nil {
+		return time.Time{}, fmt.Errorf("asking a node for the time: %w", err)
+	}
+	return time.UnixMilli(min(own, reply.NowUnixMs)), nil
 }
 
 func (d *Draft) began(o PublishOptions) int64 {
@@ -246,7 +259,7 @@ func (d *Draft) sendPublish(ctx context.Context, o PublishOptions, uploaded bool
 		req = &api.PublishRequest{
 			Token: ids.NewToken().String(), Holder: d.req.Holder, Head: d.Head(), EncryptionKey: d.key,
 			Namespace: o.Namespace, Labels: maps.Clone(o.Labels), Follows: o.Follows, CopyOf: o.CopyOf, TtlMs: milliseconds(o.TTL),
-			BeganUnixMs: d.began(o), Writer: o.Writer, Step: o.Step, FirstHolder: o.FirstHolder,
+			BeganUnixMs: d.began(o), BeganConfirmed: o.BeganConfirmed, Writer: o.Writer, Step: o.Step, FirstHolder: o.FirstHolder,
 		}
 		req.CitedHolds = []string{d.ID()}
 		if o.Follows != "" || o.CopyOf != "" { // the cited holds cover that snapshot's chain

@@ -68,14 +68,17 @@ type PushOptions struct {
 // Push returns both a snapshot and an error only if it could not take the hold for OnHold, or could
 // not yet release a hold of its own.
 func Push(ctx context.Context, host *client.Host, o PushOptions) (_ *api.Snapshot, err error) {
-	began := time.Now()
 	j := &job{host: host, encrypt: !o.NoEncryption, tempDir: o.TempDir, partSize: o.PartSize, progress: o.Progress, onHold: o.OnHold, cache: o.Cache}
 	defer j.close()
 	inputs, err := j.openAll(o.Files)
 	if err != nil {
 		return nil, err
 	}
-	publish := client.PublishOptions{Namespace: o.Namespace, Labels: o.Labels, TTL: o.TTL, Began: began}
+	began, err := host.Client().Begin(ctx)
+	if err != nil {
+		return nil, err
+	}
+	publish := client.PublishOptions{Namespace: o.Namespace, Labels: o.Labels, TTL: o.TTL, Began: began, BeganConfirmed: true}
 	o.Parent = cmp.Or(o.Parent, host.GrantedSnapshot())
 	if o.Parent == "" {
 		object, err := j.buildRoot(ctx, o, inputs)

@@ -24,17 +24,16 @@ second, carried forward by the monotonic clock. It stores nothing, so a wild clo
 `internal/catalog/testdata/scripts/ages`, a node that is a year off either way and a host that is 4 minutes fast or 30
 slow each give an error of 0.
 
-The median can still be wrong in two ways. A host and a node that are wrong alike outvote the truth. And until some
-caller has agreed with a new leader, the horizon stands in as the third clock, so a slow host that is the only caller
-can backdate its snapshots by as much as the horizon lags.
+A host and a node that are wrong alike still outvote the truth. Until some caller has agreed with a new leader, the horizon
+stands in as the third clock. That lags after an outage, so the third clock is [never behind the store's](bugs/a-slow-new-leader-backdates-snapshots.md).
 
 ## Descent outranks clocks
 
 The row of a head layer remembers the time of its latest snapshot. A publish looks up its chain for the latest such
 time, which is usually the parent's, and comes at least a millisecond later. The layer outlives its snapshot, so deletion
 changes nothing. A forwarded `AddLayers` carries the time to the link. We first thought of asking the parent's shard
-at the publish, but that would make every fork depend on a second shard. The price is that a parent which is published
-only after its child was forwarded is ordered by the clocks alone. A time in the future spreads only to descendants,
+at the publish, but that would make every fork depend on a second shard. So a parent which is published
+only after its child was forwarded is ordered by the clocks, and its publish waits out their tolerance. A time in the future spreads only to descendants,
 a millisecond each.
 
 A merged chain does not descend from the checkpoint before, so `Publish` has `follows`. It takes an ID and not a time,
@@ -76,6 +75,6 @@ and rejected them.
 
 They all force snapshots into one order, and some pairs have none. So a snapshot now records its writer, and when that began, and it counts only against
 those that it is [certainly newer](../docs/how-to/files.md#which-snapshot-is-newer) than. A model tried every interleaving of two writers with one wrong clock.
-The rule lost nothing, except with a host whose clock was fast while the writers overlapped. The node corrects for that as far as the token shows it.
+The rule lost nothing, except with a host whose clock was fast while the writers overlapped. So a writer asks a node for the time before it begins.
 The publish's own token will not do as the beginning, because it is made after the upload. Nor will descent alone, because builds from one template
 are siblings, and would never be pruned.

@@ -73,6 +73,21 @@ func TestNoPublishIsConfirmedOnALayerThatAnotherShardHasLost(t *testing.T) {
 	w.check(err)
 }
 
+// Once fsck has named a lost layer, every shard that is up knows of it.
+func TestFsckTellsOtherShardsOfALossBeforeItAnswers(t *testing.T) {
+	t.Parallel()
+	w := enter(t, startTenants(t, local.Options{Nodes: 1, Shards: 2}))
+	template := w.publish("", 1)
+	forks := w.forkAbroad(template)
+	w.takeAway(template.layers[0])
+	report, err := w.sdk.Raw().Check(w.ctx, &api.CheckRequest{Shard: uint32(shardOf(template.Id))})
+	w.check(err)
+	w.expect(report.ProblemCount > 0, "a check that misses a loss")
+	found, _, err := w.sdk.Snapshot(w.ctx, forks[len(forks)-1].Id)
+	w.check(err)
+	w.expect(found.Missing, "a snapshot on the lost layer that is not shown as missing")
+}
+
 // takeAway removes a layer's object from the store's disk, and returns a function that puts it back.
 func (w *world) takeAway(l *api.Layer) (putBack func()) {
 	path := objectPath(w.store, l.Key)

@@ -24,6 +24,7 @@ import (
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/local/localtest"
+	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 // A rule, prune or a squash deletes a snapshot only in favour of one that is certainly there.
@@ -163,6 +164,32 @@ func TestPruneStopsAtASnapshotThatCannotBeRead(t *testing.T) {
 	w.wantListed(newest.Id)
 }
 
+// A deletion can name only 1,000 snapshots that must still be there, so prune promises to keep no more.
+func TestPruneKeepsNoMoreThanItCanCheck(t *testing.T) {
+	t.Parallel()
+	w := enter(t, startTenants(t, local.Options{Nodes: 1, Shards: 1}))
+	w.prune("--keep-last", "1000")
+	w.wantText(w.cli(2, "prune", "--yes", "--keep-last", "1001"), "at most 1000")
+}
+
+// The store has changed some bytes in the middle of the newest snapshot's object, and nobody has read that since.
+func TestADamagedSnapshotDisplacesNoGoodOne(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Open(t, "unnoticed-damage-displaces")
+	w := enter(t, localtest.Start(t, local.Options{Nodes: 1, Shards: 1, Configure: func(_ int, c *config.Node) { c.Collector.ScrubMiB = 0 }}))
+	good := w.checkpointWith(0, nil)
+	time.Sleep(50 * time.Millisecond)
+	damaged := w.saveIn(w.namespace(), "", 1<<20)
+	object, err := os.OpenFile(objectPath(w.store, damaged.layers[0].Key), os.O_RDWR, 0)
+	w.check(err)
+	_, err = object.WriteAt([]byte("these are not the bytes that were stored"), 1<<19)
+	w.check(errors.Join(err, object.Close()))
+	_ = w.command(localtest.Binary(w), "prune", "--yes", "--namespace", w.namespace(), "--keep-last", "1").Run() // a refusal would be fine
+	if !slices.Contains(w.listed(), good.Id) {
+		bug.Fatalf("prune deleted %s, the only snapshot that could be restored", good.Id)
+	}
+}
+
 // frontNodes puts a proxy before each node. It calls the hooks before it passes on a request, and a successful reply.
 func frontNodes(t *testing.T, onRequest, onReply func(path string)) func(name, listen string) (string, error) {
 	var both, http2 http.Protocols
@@ -254,6 +281,8 @@ func TestASlowMessageDeletesNoSnapshotThatWasSeenToBeTheLast(t *testing.T) {
 		{"SquashsLastCheck", "squash", "get", confirm},
 		{"PrunesLastCheck", "prune", "pin", confirm},
 		{"PrunesLastCheckAndAnExpiry", "prune", "expiry", confirm},
+		{"PrunesLastCheckAndWhy", "prune", "why", confirm},
+		{"PrunesLastCheckAndAName", "prune --named", "get", confirm},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			w := enter(t, cluster)
@@ -279,6 +308,7 @@ func raceWithDeletion(w *world, namespace, by, seenBy string, slow *slowMessage)
 	successor, err := w.trySave("", 1, options)
 	w.check(err)
 
+	name := strings.ToLower(namespace) + ":older"
 	var work sync.WaitGroup
 	prune := w.command(localtest.Binary(w), "prune", "--namespace", namespace, "--keep-last", "1", "--yes")
 	start := func() {
@@ -289,11 +319,15 @@ func raceWithDeletion(w *world, namespace, by, seenBy string, slow *slowMessage)
 			work.Go(func() { _ = w.sdk.Replace(w.ctx, older.Id, successor.Id) }) // it fails if the copy goes
 		case "prune":
 			work.Go(func() { _ = prune.Run() })
+		case "prune --named":
+			w.cli(0, "name", "set", name, older.Id)
+			prune.Args = append(prune.Args, "--named")
+			work.Go(func() { _ = prune.Run() })
 		}
 	}
 	isDeleted := func() bool { // it must not read the snapshot, which would end the deletion before its time
-		why, err := w.sdk.Raw().ExplainLayer(w.ctx, &api.ExplainLayerRequest{Layer: older.Head})
-		return errors.Is(err, api.NotFound) || err == nil && len(why.Relatives[0].Snapshots) == 0
+		head, err := w.sdk.Raw().GetLayer(w.ctx, &api.GetLayerRequest{Layer: older.Head})
+		return errors.Is(err, api.NotFound) || err == nil && head.Layer.State != api.LayerState_LAYER_STATE_SEALED
 	}
 	held := slow.during(w, start, isDeleted, func() {
 		w.check(w.sdk.DeleteSnapshot(w.ctx, successor.Id))
@@ -305,6 +339,10 @@ func raceWithDeletion(w *world, namespace, by, seenBy string, slow *slowMessage)
 			page, err := w.sdk.Raw().ListSnapshots(w.ctx, &api.ListSnapshotsRequest{Namespace: namespace})
 			w.check(err)
 			w.expect(len(page.Snapshots) == 1, page)
+		case "why":
+			why, err := w.sdk.Raw().ExplainLayer(w.ctx, &api.ExplainLayerRequest{Layer: older.Head})
+			w.check(err)
+			w.expect(len(why.Relatives[0].Snapshots) == 1, why)
 		case "pin":
 			w.check(w.pin(older.Id).Release(w.ctx))
 		case "expiry":
@@ -316,6 +354,9 @@ func raceWithDeletion(w *world, namespace, by, seenBy string, slow *slowMessage)
 	if held {
 		letRetentionRun()
 		w.restore(older)
+	}
+	if held && by == "prune --named" {
+		w.wantText(w.cli(0, "snapshot", "get", name), older.Id)
 	}
 	return held
 }

@@ -15,7 +15,6 @@ import (
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/local"
-	"github.com/tidemark/tidemark/lab/knownbug"
 	"github.com/tidemark/tidemark/lab/storetap"
 )
 
@@ -168,11 +167,28 @@ func TestASnapshotIsYoungerThanThoseOfAllItsAncestors(t *testing.T) {
 	}
 }
 
+// A template is published again by a host whose clock is fast by less than a second. Its descendant on
+// another shard, which is published next, must be dated after it all the same.
+func TestASnapshotIsYoungerThanThoseOfItsAncestorsOnOtherShards(t *testing.T) {
+	t.Parallel()
+	w := enter(t, startTenants(t, local.Options{Nodes: 1, Shards: 2}))
+	root := w.publish("", 1)
+	template := w.publish(root.Head, 1)
+	forks := w.forkAbroad(template)
+	for _, ancestor := range []string{root.Head, template.Head} {
+		descendant := w.add(forks[len(forks)-1].Head, randomLayers(1)...)
+		w.check(descendant.Seal(w.ctx))
+		again := w.publishAt(900*time.Millisecond, ancestor)
+		if last := w.publishAt(0, descendant.Head()); last.CreatedUnixMs <= again.CreatedUnixMs {
+			t.Fatalf("%s is dated %d ms before %s, an earlier snapshot of its ancestor", last.Id, again.CreatedUnixMs-last.CreatedUnixMs, again.Id)
+		}
+	}
+}
+
 // One wrong clock changes no snapshot's age, also if it is the clock of a node that has only just
 // begun to lead, in a shard that has spent some time without a leader.
 func TestASlowNewLeaderBackdatesNoSnapshot(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Open(t, "slow-new-leader")
 	const slowBy = 4 * time.Second
 	clock := filepath.Join(t.TempDir(), "clock")
 	cluster := startTenants(t, local.Options{Nodes: 1, Shards: 1, Configure: func(_ int, c *config.Node) { c.Testing.ClockFile = clock }})
@@ -192,6 +208,6 @@ func TestASlowNewLeaderBackdatesNoSnapshot(t *testing.T) {
 		t.Fatalf("retention takes %s for %d ms older than it is", snapshot.Id, sent-latest)
 	}
 	if early := sent - snapshot.CreatedUnixMs; early > time.Second.Milliseconds() {
-		bug.Fatalf("%s is dated %d ms before its publish was sent", snapshot.Id, early)
+		t.Fatalf("%s is dated %d ms before its publish was sent", snapshot.Id, early)
 	}
 }

@@ -153,7 +153,10 @@ type OpenOptions struct {
 // fetches the chain's indexes, and nothing else before it returns.
 func (m *Manager) Open(ctx context.Context, name, snapshot string, o OpenOptions) (*Volume, error) {
 	return m.add(name, func() (*Volume, error) {
-		writer := beginWriter() // before the snapshot's name is resolved
+		writer, err := m.beginWriter(ctx) // before the snapshot's name is resolved
+		if err != nil {
+			return nil, err
+		}
 		base, id, err := m.holds.pin(ctx, snapshot, o)
 		if err != nil {
 			return nil, err
@@ -186,10 +189,10 @@ func checkFiles(sizes map[string]int64) error {
 	return nil
 }
 
-// Create makes a volume of files that are all zeros. Without a grant it needs no catalog.
+// Create makes a volume of files that are all zeros. Without a grant it needs no catalog, and waits only briefly for one.
 func (m *Manager) Create(ctx context.Context, name string, sizes map[string]int64, o OpenOptions) (*Volume, error) {
 	return m.add(name, func() (*Volume, error) {
-		record := volumeRecord{Name: name, Writer: beginWriter()}
+		record := volumeRecord{Name: name, Writer: m.beginWriterAnyway(ctx)}
 		if o.Grant == "" {
 			return m.newVolume(record, m.holds.empty(), sizes, o)
 		}

@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"context"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -13,14 +14,37 @@ import (
 // than its own earlier ones, and than the snapshots that were published before it was opened. They never
 // count as newer than those of a host that has taken the sandbox over since, however late they come.
 
-// A writerRecord is what a volume remembers about itself as a writer. Once set, neither field changes.
+// A writerRecord is what a volume remembers about itself as a writer. Once set, no field changes.
 // If a volume could begin again, a stale one would displace the checkpoints of its successor.
 type writerRecord struct {
 	Began  int64  `json:"began"`            // in Unix milliseconds
 	Holder string `json:"holder,omitempty"` // that of its first checkpoint
+	// Confirmed says that Began is from Client.Begin, and not from this host's clock alone.
+	Confirmed bool `json:"confirmed,omitempty"`
 }
 
-func beginWriter() writerRecord { return writerRecord{Began: time.Now().UnixMilli()} }
+// longAgo is the beginning of a writer that displaces only its own checkpoints.
+const longAgo = 1
+
+func (m *Manager) beginWriter(ctx context.Context) (writerRecord, error) {
+	began, err := m.holds.host.Load().Client().Begin(ctx)
+	if err != nil {
+		return writerRecord{}, err
+	}
+	return writerRecord{Began: max(began.UnixMilli(), longAgo), Confirmed: true}, nil
+}
+
+// beginWriterAnyway is beginWriter for a volume that can be made while no node answers.
+func (m *Manager) beginWriterAnyway(ctx context.Context) writerRecord {
+	const patience = 2 * time.Second
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	writer, err := m.beginWriter(ctx)
+	if err != nil {
+		return writerRecord{Began: longAgo}
+	}
+	return writer
+}
 
 // adoptedWriter returns the writer of a volume that the previous version opened. It begins when that version last
 // wrote the volume's record, which it did after each checkpoint. The sandbox may have moved since.
@@ -28,7 +52,7 @@ func (d *disk) adoptedWriter(id uint64) writerRecord {
 	const precision = 20 * time.Millisecond // of a file's time
 	info, err := os.Stat(filepath.Join(d.path(volumesDir, id), recordFile))
 	if err != nil {
-		return writerRecord{Began: 1} // so it displaces only its own checkpoints
+		return writerRecord{Began: longAgo}
 	}
 	return writerRecord{Began: info.ModTime().Add(precision).UnixMilli()}
 }
@@ -39,9 +63,10 @@ func (v *Volume) describeWriter(o *client.PublishOptions, generation uint64) {
 	o.FirstHolder = v.record.Writer.Holder
 	o.Step = int64(generation)
 	o.Began = time.UnixMilli(v.record.Writer.Began)
+	o.BeganConfirmed = v.record.Writer.Confirmed
 	if v.borrowsLabel(o.Labels) {
 		// A rule may count by that label, so the fork must displace only its own checkpoints.
-		o.Began = time.UnixMilli(1)
+		o.Began = time.UnixMilli(longAgo)
 	}
 }
 

@@ -1,10 +1,19 @@
 package volume_test
 
 import (
+	"bytes"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/client"
+	localfiles "github.com/tidemark/tidemark/files"
 	"github.com/tidemark/tidemark/internal/tenancy/retention"
 	"github.com/tidemark/tidemark/volume"
 )
@@ -78,5 +87,63 @@ func TestAStaleVolumeNeverBeginsAgain(t *testing.T) {
 				t.Fatalf("%v is due, of the new host's %v and the stale host's %v", due[0].Id, confirmed, late)
 			}
 		})
+	}
+}
+
+// earlierNodes is the network of a host whose clock is a minute fast, and is put right before it makes a token.
+// A test cannot set this process's clock, so the nodes' answers about the time are a minute earlier instead.
+type earlierNodes struct{ http.Transport }
+
+func (n *earlierNodes) RoundTrip(req *http.Request) (*http.Response, error) {
+	if req.Header.Get("Upgrade") != "" { // calls that share a connection cannot be changed here
+		return &http.Response{StatusCode: http.StatusNotFound, Body: http.NoBody, Request: req}, nil
+	}
+	req = req.Clone(req.Context())
+	req.Header.Set("Accept-Encoding", "identity")
+	resp, err := n.Transport.RoundTrip(req)
+	if err != nil || resp.StatusCode != http.StatusOK || req.URL.Path != api.RepositoryServiceGetTopologyProcedure {
+		return resp, err
+	}
+	defer resp.Body.Close()
+	body, err := io.ReadAll(resp.Body)
+	if err != nil {
+		return nil, err
+	}
+	var topology api.GetTopologyResponse
+	if err := proto.Unmarshal(body, &topology); err != nil {
+		return nil, err
+	}
+	topology.NowUnixMs -= time.Minute.Milliseconds()
+	body, err = proto.Marshal(&topology)
+	changed := *resp
+	changed.Body = io.NopCloser(bytes.NewReader(body))
+	return &changed, err
+}
+
+// By its own clock, a host begins after another host's checkpoint. By the nodes' clocks it begins before,
+// and no token shows that. Its snapshot must not count as newer.
+func TestAFastClockThatNoTokenShowsDisplacesNothing(t *testing.T) {
+	t.Parallel()
+	r := startRepository(t, 1, 1)
+	stale, successor := newHost(t, r), newHost(t, r)
+	sdk, err := client.New(client.Config{Nodes: r.File().URLs(), NodeHTTP: &http.Client{Transport: &earlierNodes{}}})
+	must(t, err)
+	t.Cleanup(func() { _ = sdk.Close(t.Context()) })
+	stale.ChangeHost(sdk.Host(stale.holder))
+	sizes := map[string]int64{"disk": block}
+	confirmed := publish(t, successor, create(t, successor, "sandbox", sizes))
+
+	path := filepath.Join(t.TempDir(), "disk")
+	must(t, os.WriteFile(path, []byte("old data"), 0o600))
+	pushed, err := localfiles.Push(stale.ctx(), sdk.Host(stale.holder), localfiles.PushOptions{Files: []localfiles.File{{Name: "disk", Path: path}}})
+	must(t, err)
+	for writer, late := range map[string]*api.Snapshot{
+		"a push":             pushed,
+		"a new volume":       publish(t, stale, create(t, stale, "created", sizes)),
+		"a volume it opened": publish(t, stale, open(t, stale, "opened", confirmed)),
+	} {
+		if due, _ := retention.Prunable(&api.RetentionRule{KeepLast: 1}, 0, []*api.Snapshot{confirmed, late}); len(due) != 0 {
+			t.Errorf("%s displaces %v", writer, due)
+		}
 	}
 }

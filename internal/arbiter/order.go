@@ -22,6 +22,7 @@ import (
 type Settings struct {
 	Shard        ids.Shard
 	Clock        clock.Clock
+	StoreTime    func() time.Time // as in schema.Env; it may be nil
 	TokenWindow  time.Duration
 	FullMarkOnly bool
 	CachedRows   int // how many rows of each table to cache; 0 means one, which suits tests
@@ -84,6 +85,7 @@ func (o *Order) Decide(decide func(*catalog.Tx), answer func(error)) {
 		Shard:        o.settings.Shard,
 		Now:          o.settings.Clock.Wall().UnixMilli(),
 		Uptime:       uptime.Milliseconds(),
+		StoreTime:    o.storeTime(),
 		Backlog:      o.backlog.mean,
 		Window:       o.settings.TokenWindow.Milliseconds(),
 		FullMarkOnly: o.settings.FullMarkOnly,
@@ -107,6 +109,13 @@ func (o *Order) DecideUnlessCold(fetched Fetched, decide func(*catalog.Tx), answ
 	o.rows.committed = &o.warm
 	o.Decide(decide, answer)
 	o.rows.committed = o.shard
+}
+
+func (o *Order) storeTime() int64 {
+	if o.settings.StoreTime == nil {
+		return 0
+	}
+	return o.settings.StoreTime().UnixMilli()
 }
 
 func (o *Order) uptime() time.Duration { return o.settings.Clock.Monotonic() - o.began }

@@ -18,6 +18,8 @@ type Publish struct {
 	// Origin is what the caller claims, and Holdings are what its holds show.
 	Origin   schema.Origin
 	Holdings policy.Holdings
+	// BeganConfirmed says that Origin.Began is no later than a node's clock was when the writer began.
+	BeganConfirmed bool
 	// Confined says that the caller has no authority outside this namespace.
 	Confined bool
 
@@ -45,7 +47,7 @@ func (tx *Tx) Publish(req Publish, verdicts Verdicts) (schema.Snapshot, error) {
 		}
 		publication := policy.Publication{
 			Token: req.Token, Key: req.Key, Namespace: req.Namespace, Confined: req.Confined,
-			TTL: req.TTL, After: req.After, Origin: req.Origin, Holdings: req.Holdings, CopyOf: req.CopyOf,
+			TTL: req.TTL, After: req.After, Origin: req.Origin, BeganConfirmed: req.BeganConfirmed, Holdings: req.Holdings, CopyOf: req.CopyOf,
 		}
 		if err := policy.AdmitSnapshot(&tx.Tx, &s, publication); err != nil {
 			return schema.TokenRecord{}, err

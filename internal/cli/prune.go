@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"os"
 	"slices"
 	"strconv"
@@ -20,6 +19,9 @@ import (
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/tenancy/retention"
 )
+
+// maxKeepLast is the limit of in_favour_of, and that of a rule.
+const maxKeepLast = 1000
 
 // A pruning is one run of prune: its rule, and the snapshots that the rule selects.
 type pruning struct {
@@ -59,6 +61,9 @@ key is lost. If the store keeps failing to send a layer, it gives up after 20 s.
 		if cmd.Flags().Changed("older-than") && p.olderThan == 0 {
 			return fmt.Errorf("%w: --older-than 0 would select every snapshot; if you mean that, use --keep-last 0", ErrUsage)
 		}
+		if p.keepLast > maxKeepLast {
+			return fmt.Errorf("%w: --keep-last can be at most %d, since each deletion checks all that are kept; narrow it with --label, or use --older-than", ErrUsage, maxKeepLast)
+		}
 		if err := p.choose(ctx, r); err != nil {
 			return err
 		}
@@ -76,7 +81,7 @@ key is lost. If the store keeps failing to send a layer, it gives up after 20 s.
 	r.addYesFlag(cmd)
 	flags := cmd.Flags()
 	flags.Var(&p.olderThan, "older-than", "only snapshots older than this, such as 90m, 12h or 30d")
-	flags.UintVar(&p.keepLast, "keep-last", 0, "keep the newest `N` of those with the labels, whatever their age")
+	flags.UintVar(&p.keepLast, "keep-last", 0, "keep the newest `N` of those with the labels, whatever their age (at most 1,000)")
 	flags.BoolVar(&p.named, "named", false, "delete snapshots with names too, and those names")
 	flags.BoolVar(&p.dryRun, "dry-run", false, "list what would go, and change nothing")
 	cmd.MarkFlagsOneRequired("label", "older-than", "keep-last")
@@ -114,7 +119,7 @@ func (p *pruning) choose(ctx context.Context, r *remote) error {
 		return err
 	}
 	p.matched = len(all)
-	rule := &api.RetentionRule{OlderThanMs: p.olderThan.milliseconds(), KeepLast: int32(min(p.keepLast, math.MaxInt32))}
+	rule := &api.RetentionRule{OlderThanMs: p.olderThan.milliseconds(), KeepLast: int32(p.keepLast)}
 	due, newer := retention.Prunable(rule, now, all)
 	p.newer = newer
 	for _, s := range due {
@@ -225,12 +230,11 @@ func (p *pruning) checkKept(ctx context.Context, r *remote, doomed []*api.Snapsh
 
 // delete deletes a snapshot, unless one that is kept in its place has gone.
 func (p *pruning) delete(ctx context.Context, r *remote, s *api.Snapshot, intact map[string]bool) error {
-	const mostNamed = 1000 // the limit of in_favour_of
 	kept, all := retention.Successors(p.newer[s.Id], func(newer *api.Snapshot) bool { return intact[newer.Id] })
 	if !all {
 		return errSpared
 	}
-	return deletion{id: s.Id, names: p.names[s.Id], inFavourOf: kept[:min(len(kept), mostNamed)]}.carryOut(ctx, r)
+	return deletion{id: s.Id, names: p.names[s.Id], inFavourOf: kept}.carryOut(ctx, r)
 }
 
 func (p *pruning) deleteBatch(ctx context.Context, r *remote, doomed []*api.Snapshot, intact map[string]bool) error {

@@ -79,8 +79,27 @@ var errSpared = errors.New("a snapshot that was to be kept in its place has gone
 
 // carryOut fails if the snapshot has gained a name since the plan was made. It
 // also fails if a name has moved or the snapshot has been squashed, because the
-// data then may live on under another ID.
+// data then may live on under another ID. A snapshot that stays gets its names back.
 func (d deletion) carryOut(ctx context.Context, r *remote) error {
+	removed, err := d.removeNames(ctx, r)
+	if err == nil {
+		err = d.deleteUnnamed(ctx, r)
+	}
+	stays := errors.Is(err, errSpared) || errors.Is(err, api.SnapshotNamed) || errors.Is(err, api.NameMoved)
+	if !stays {
+		return err
+	}
+	for _, name := range removed {
+		failure := r.MoveName(ctx, name, "", d.id)
+		if failure != nil && !errors.Is(failure, api.NameMoved) { // somebody else may have taken the name
+			return fmt.Errorf("%s was not deleted (%v), and has lost its name %s: %w", d.id, err, name, failure)
+		}
+	}
+	return err
+}
+
+// removeNames returns the names that it has removed, even if it then fails.
+func (d deletion) removeNames(ctx context.Context, r *remote) (removed []string, _ error) {
 	for _, name := range d.names {
 		err := r.MoveName(ctx, name, d.id, "")
 		if errors.Is(err, api.NameMoved) {
@@ -90,9 +109,14 @@ func (d deletion) carryOut(ctx context.Context, r *remote) error {
 			}
 		}
 		if err != nil {
-			return fmt.Errorf("%s was not deleted: %s: %w", d.id, name, err)
+			return removed, fmt.Errorf("%s was not deleted: %s: %w", d.id, name, err)
 		}
+		removed = append(removed, name)
 	}
+	return removed, nil
+}
+
+func (d deletion) deleteUnnamed(ctx context.Context, r *remote) error {
 	if len(d.inFavourOf) == 0 {
 		return r.DeleteSnapshot(ctx, d.id)
 	}

@@ -54,7 +54,7 @@ func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) er
 		return err
 	}
 	order, err := arbiter.Begin(ctx, rows, arbiter.Settings{
-		Shard: id, Clock: &n.clock,
+		Shard: id, Clock: &n.clock, StoreTime: n.layers.Time,
 		TokenWindow: n.config.Collector.TokenWindow, FullMarkOnly: n.config.Testing.FullMarkOnly,
 		CachedRows: cachedRows,
 	})

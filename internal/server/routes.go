@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/base/clock"
 	"github.com/tidemark/tidemark/internal/collector"
 	"github.com/tidemark/tidemark/internal/ids"
 )
@@ -180,6 +181,10 @@ func (c calls) CheckCopy(ctx context.Context, req *api.CheckCopyRequest) (*api.S
 	return via((*Local).CheckCopy, (*peer).CheckCopy).byID(ctx, c, "snapshot", req.Snapshot, req)
 }
 
+func (c calls) ConfirmLosses(ctx context.Context, req *api.ConfirmLossesRequest) (*api.ConfirmLossesResponse, error) {
+	return via((*Local).ConfirmLosses, (*peer).ConfirmLosses).on(ctx, c, req.Shard, req)
+}
+
 func (c calls) ReportLosses(ctx context.Context, req *api.ReportLossesRequest) (*api.ReportLossesResponse, error) {
 	return via((*Local).ReportLosses, (*peer).ReportLosses).on(ctx, c, req.Shard, req)
 }
@@ -283,5 +288,21 @@ func (l *Local) Check(ctx context.Context, req *api.CheckRequest) (*api.CheckRes
 	if err != nil {
 		return nil, err
 	}
-	return report, l.Scrubber.Sample(ctx, req, report)
+	err = l.Scrubber.Sample(ctx, req, report)
+	// Whoever reads the report may publish on another shard at once. A shard that does not answer is told later.
+	_ = l.TellLosses(ctx)
+	return report, err
+}
+
+// Publish confirms a snapshot only once its date has passed, if descendants on other shards cannot learn that date.
+func (l *Local) Publish(ctx context.Context, req *api.PublishRequest) (*api.PublishResponse, error) {
+	reply, err := l.Shard.Publish(ctx, req)
+	if err != nil {
+		return nil, err
+	}
+	wait := l.WaitBeforeConfirming(reply.Snapshot)
+	if wait > 0 && !clock.Sleep(ctx, wait) {
+		return nil, ctx.Err()
+	}
+	return reply, nil
 }

@@ -23,7 +23,9 @@ func (s *Shard) LookUpAge(ctx context.Context, req *api.LookUpAgeRequest) (*api.
 		return look(ctx, s, func(view catalog.Committed) (*api.Snapshot, error) {
 			age := &api.Snapshot{CreatedUnixMs: policy.LastPublished(view.View, layer)}
 			if req.HolderNumber != 0 {
-				age.BeganUnixMs = policy.HeldSince(view.View, req.HolderNumber, layer)
+				lineage := policy.LineageOf(view.View, req.HolderNumber, layer)
+				age.BeganUnixMs = lineage.Since
+				age.Writer = formatWriter(lineage.Writer)
 			}
 			return age, nil
 		})
@@ -67,6 +69,20 @@ func (s *Shard) timeToFollow(ctx context.Context, follows string) int64 {
 	return earlier.GetCreatedUnixMs()
 }
 
+// WaitBeforeConfirming returns how long the answer to a publish must wait. A snapshot's date may be a little in the future.
+// Descendants on this shard are dated after it all the same, but those on other shards go by their clocks. So if there may
+// be any, the caller hears of the snapshot only once its date has passed.
+func (s *Shard) WaitBeforeConfirming(published *api.Snapshot) time.Duration {
+	const margin = 100 * time.Millisecond // each ancestor may have added a millisecond
+	view := s.Arbiter.Committed()
+	head, _ := ids.ParseLayer(published.Head)
+	layer, _ := view.LayerOrLink(head.Serial)
+	if view.State().Shards < 2 || layer.Published != published.CreatedUnixMs || !policy.MayHaveForeignDescendants(view.View, head) {
+		return 0
+	}
+	return policy.MostAhead + margin
+}
+
 // original looks up the snapshot that a publish claims to copy. What it finds
 // is left to the decision, because a retry must get its first answer even if
 // the original has since been deleted, or its shard is down (I8).
@@ -85,10 +101,9 @@ func (s *Shard) original(ctx context.Context, copyOf, namespace string, labels m
 	case found.Namespace != namespace || !maps.Equal(found.Labels, labels):
 		return nil, api.Errorf(api.InvalidArgument, "copy_of: a copy must have the namespace and the labels of its original")
 	}
-	writer, _ := strconv.ParseUint(found.Writer, 16, 64) // it is 0 for none
 	return &policy.Original{
 		Created: found.CreatedUnixMs, Expires: found.ExpiresUnixMs, LatestCreated: found.LatestCreatedUnixMs,
-		Origin: schema.Origin{Began: found.BeganUnixMs, Writer: writer, Step: found.Step, Uploaded: found.UploadBeganUnixMs},
+		Origin: schema.Origin{Began: found.BeganUnixMs, Writer: parseWriter(found.Writer), Step: found.Step, Uploaded: found.UploadBeganUnixMs},
 	}, nil
 }
 
@@ -98,6 +113,9 @@ func (f *form) origin(req *api.PublishRequest) schema.Origin {
 	if req.BeganUnixMs < 0 {
 		f.reject("began_unix_ms", "give a time in milliseconds since 1970, or 0 for the default")
 	}
+	if req.BeganConfirmed && req.BeganUnixMs == 0 {
+		f.reject("began_confirmed", "it needs began_unix_ms")
+	}
 	if req.Step < 0 || req.Step != 0 && req.Writer == "" {
 		f.reject("step", "it needs a writer, and cannot be negative")
 	}
@@ -106,6 +124,12 @@ func (f *form) origin(req *api.PublishRequest) schema.Origin {
 		origin.Writer = policy.WriterID(cmp.Or(req.FirstHolder, req.Holder), req.Writer)
 	}
 	return origin
+}
+
+// parseWriter returns 0 for none.
+func parseWriter(text string) uint64 {
+	writer, _ := strconv.ParseUint(text, 16, 64)
+	return writer
 }
 
 func formatWriter(writer uint64) string {
@@ -120,33 +144,34 @@ func (s *Shard) lookUpHoldings(ctx context.Context, publish *catalog.Publish, fo
 	view := s.Arbiter.Committed()
 	_ = policy.LastPublished(view.View, publish.Head) // prefetch the chain, so that the arbiter does not wait for it
 	held := policy.Holdings{Holder: publish.Holder}
-	held.Head, _ = policy.OldestHold(view.View, publish.Holder.Number, publish.Head)
+	if holds, _ := policy.HoldsOn(view.View, publish.Holder.Number, publish.Head); len(holds) > 0 {
+		held.Head = holds[0]
+	}
 	if publish.Origin.Began != 0 {
 		return held, view.Err()
 	}
+	ctx, cancel := context.WithTimeout(ctx, lookUpTimeout)
+	defer cancel()
 	head, _ := view.LayerOrLink(publish.Head.Serial)
 	followed, _ := ids.ParseLayer(follows) // it is zero for a snapshot's ID
 	for _, layer := range []ids.Layer{publish.Head, head.Parent, followed} {
-		since := s.heldSince(ctx, view, publish.Holder, layer)
-		if since != 0 && (held.Since == 0 || since < held.Since) {
-			held.Since = since
-		}
+		held.Lineage = held.After(s.lineageOf(ctx, view, publish.Holder, layer))
 	}
 	return held, view.Err()
 }
 
-// heldSince is policy.HeldSince for a layer of any shard, or for none. A checkpoint does not fail
-// if that shard is down. Its writer then displaces nothing that another has published.
-func (s *Shard) heldSince(ctx context.Context, view catalog.Committed, holder ids.Holder, layer ids.Layer) int64 {
+// lineageOf is policy.LineageOf for a layer of any shard, or for none. A checkpoint does not fail
+// if that shard is down. It then begins a writer that displaces nothing that another has published.
+func (s *Shard) lineageOf(ctx context.Context, view catalog.Committed, holder ids.Holder, layer ids.Layer) policy.Lineage {
 	if layer.Serial == 0 {
-		return 0
+		return policy.Lineage{}
 	}
 	if layer.Shard == s.ID {
-		return policy.HeldSince(view.View, holder.Number, layer)
+		return policy.LineageOf(view.View, holder.Number, layer)
 	}
 	age, err := s.askForAge(ctx, &api.LookUpAgeRequest{Id: layer.String(), HolderNumber: holder.Number})
 	if err != nil {
-		return policy.LongAgo
+		return policy.Lineage{Since: policy.LongAgo}
 	}
-	return age.BeganUnixMs
+	return policy.Lineage{Since: age.BeganUnixMs, Writer: parseWriter(age.Writer)}
 }

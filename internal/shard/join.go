@@ -23,6 +23,7 @@ func (s *Shard) Start(ctx context.Context, shards int) error {
 	ready, err := arbiter.Decide(ctx, s.Arbiter, arbiter.Grant, func(tx *catalog.Tx) (bool, error) {
 		recovery.NoteColdStart(tx, s.ColdStart)
 		recovery.EnterEra(tx, s.Era)
+		s.noteForeignLosses(tx)
 		return tx.State.Ready, nil
 	})
 	if ready || err != nil {

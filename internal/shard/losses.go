@@ -3,13 +3,13 @@ package shard
 import (
 	"cmp"
 	"context"
-	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/arbiter"
 	"github.com/tidemark/tidemark/internal/base/task"
+	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/recovery"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
@@ -17,111 +17,165 @@ import (
 
 // A lost layer may have descendants on any shard. So for as long as a shard has missing layers, it keeps
 // telling the others, which then confirm no publish on top of them, and delete nothing in their favour.
-// The others keep that only in memory, and forget it unless it is repeated.
+// The others commit what they are told. They forget a loss only when they ask, and its shard says that it has ended.
 
 const (
 	lossInterval = time.Second
-	// lossLife is how many intervals a report counts for. It outlasts a change of the sender's leader.
-	lossLife = 30
-	// maxReportedLosses bounds a report.
-	maxReportedLosses = 10_000
+	// lossPage is how many layers one message names.
+	lossPage = 10_000
 )
 
-// foreignLosses are the latest reports of other shards.
-type foreignLosses struct {
-	mu      sync.Mutex
-	reports map[uint32]*lossReport
-}
-
-type lossReport struct {
-	layers map[ids.Layer]bool
-	left   int // how many more intervals it counts for
-}
-
-func (f *foreignLosses) age() {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	maps.DeleteFunc(f.reports, func(_ uint32, report *lossReport) bool {
-		report.left--
-		return report.left <= 0
-	})
-}
-
-// touch reports whether a chain has a layer that another shard has lost. It reads the chain only if any has.
-func (f *foreignLosses) touch(view *schema.View, head ids.Layer) bool {
-	f.mu.Lock()
-	reports := slices.Collect(maps.Values(f.reports))
-	f.mu.Unlock()
-	if len(reports) == 0 {
+// lostElsewhere reports whether a chain has a layer that another shard has lost. It reads the chain only if any has.
+func (s *Shard) lostElsewhere(view *schema.View, head ids.Layer) bool {
+	if !s.hasForeignLosses.Load() {
 		return false
 	}
 	return slices.ContainsFunc(view.Chain(head), func(e schema.Entry) bool {
-		return slices.ContainsFunc(reports, func(report *lossReport) bool { return report.layers[e.ID] })
+		return e.ID.Shard != s.ID && view.Has(schema.ForeignLossKey(e.ID))
 	})
 }
 
 // findingIn is View.FindingIn, for the parts of a chain that are on other shards too.
 func (s *Shard) findingIn(view *schema.View, state *schema.State, head ids.Layer) (_ schema.Finding, found bool) {
 	finding, found := view.FindingIn(state, head)
-	return finding, found || s.foreignLosses.touch(view, head)
+	return finding, found || s.lostElsewhere(view, head)
 }
 
-// ReportLosses takes another shard's list of its missing layers, in place of its last one.
-func (s *Shard) ReportLosses(_ context.Context, req *api.ReportLossesRequest) (*api.ReportLossesResponse, error) {
-	f := newForm("losses")
-	report := &lossReport{layers: map[ids.Layer]bool{}, left: lossLife}
-	for _, text := range req.Layers {
-		report.layers[field(f, "layers", text, ids.ParseLayer)] = true
-	}
-	if f.err != nil {
-		return nil, f.err
-	}
-	known := &s.foreignLosses
-	known.mu.Lock()
-	defer known.mu.Unlock()
-	if known.reports == nil {
-		known.reports = map[uint32]*lossReport{}
-	}
-	known.reports[req.From] = report
-	if len(req.Layers) == 0 {
-		delete(known.reports, req.From)
-	}
-	return &api.ReportLossesResponse{}, nil
+// noteForeignLosses brings hasForeignLosses up to date. It runs in a decision, so that an old value never replaces a new one.
+func (s *Shard) noteForeignLosses(tx *catalog.Tx) {
+	some := tx.Count(schema.Table(schema.TableForeignLoss), 1) > 0
+	s.hasForeignLosses.Store(some || tx.Err() != nil)
 }
 
-// LossReports returns the task that tells the other shards of this one's missing layers.
-func (s *Shard) LossReports() task.Task {
-	hadLosses := false
-	step := func(ctx context.Context) (time.Duration, error) {
-		s.foreignLosses.age()
-		view := s.Arbiter.Committed()
-		state := view.State()
-		var lost []string
-		if state.Losses.Missing+state.Losses.Alarms > 0 && state.Serving() == nil {
-			for _, id := range recovery.MissingLayers(view.View, ids.Layer{Shard: s.ID}, maxReportedLosses) {
-				if id.Shard == s.ID {
-					lost = append(lost, id.String())
-				}
+// changeForeignLosses commits a change to the row of each of some layers.
+func (s *Shard) changeForeignLosses(ctx context.Context, layers []ids.Layer, change func(*catalog.Tx, ids.Layer)) error {
+	for batch := range slices.Chunk(layers, maxPage) {
+		_, err := arbiter.Decide(ctx, s.Arbiter, arbiter.Grant, func(tx *catalog.Tx) (struct{}, error) {
+			if err := tx.State.Serving(); err != nil {
+				return struct{}{}, err
 			}
+			for _, id := range batch {
+				change(tx, id)
+			}
+			s.noteForeignLosses(tx)
+			return struct{}{}, nil
+		})
+		if err != nil {
+			return err
 		}
-		if view.Err() != nil || len(lost) == 0 && !hadLosses {
-			return lossInterval, view.Err()
-		}
-		hadLosses = len(lost) > 0
-		return lossInterval, s.tellOthers(ctx, uint32(state.Shards), lost)
+	}
+	return nil
+}
+
+func parseLayers(texts []string) (layers []ids.Layer, _ error) {
+	f := newForm("losses")
+	for _, text := range texts {
+		layers = append(layers, field(f, "layers", text, ids.ParseLayer))
+	}
+	return layers, f.err
+}
+
+func formatLayers(layers []ids.Layer) (texts []string) {
+	for _, id := range layers {
+		texts = append(texts, id.String())
+	}
+	return texts
+}
+
+// ReportLosses records that some layers of another shard are missing.
+func (s *Shard) ReportLosses(ctx context.Context, req *api.ReportLossesRequest) (*api.ReportLossesResponse, error) {
+	lost, err := parseLayers(req.Layers)
+	if err != nil {
+		return nil, err
+	}
+	view := s.Arbiter.Committed()
+	news := slices.DeleteFunc(lost, func(id ids.Layer) bool { return view.Has(schema.ForeignLossKey(id)) })
+	err = s.changeForeignLosses(ctx, news, recovery.RecordForeignLoss)
+	return &api.ReportLossesResponse{}, err
+}
+
+// ConfirmLosses returns those of some layers of this shard that are still missing.
+func (s *Shard) ConfirmLosses(ctx context.Context, req *api.ConfirmLossesRequest) (*api.ConfirmLossesResponse, error) {
+	asked, err := parseLayers(req.Layers)
+	if err != nil {
+		return nil, err
+	}
+	return peek(ctx, s, func(view catalog.Committed) (*api.ConfirmLossesResponse, error) {
+		lost := slices.DeleteFunc(asked, func(id ids.Layer) bool { return !view.Has(schema.MissingKey(id)) })
+		return &api.ConfirmLossesResponse{Layers: formatLayers(lost)}, nil
+	})
+}
+
+// LossReports returns the task that tells the other shards of this one's missing layers, and asks them about theirs.
+func (s *Shard) LossReports() task.Task {
+	step := func(ctx context.Context) (time.Duration, error) {
+		telling := s.TellLosses(ctx)
+		asking := s.forgetEndedLosses(ctx)
+		return lossInterval, cmp.Or(telling, asking)
 	}
 	return task.Task{Name: "tell other shards of missing layers", Step: step}
 }
 
-func (s *Shard) tellOthers(ctx context.Context, shards uint32, lost []string) (failure error) {
-	for other := range shards {
+// TellLosses tells every other shard of this one's missing layers. It goes on after a shard that does not answer.
+func (s *Shard) TellLosses(ctx context.Context) (failure error) {
+	view := s.Arbiter.Committed()
+	state := view.State()
+	if state.Losses.Missing+state.Losses.Alarms == 0 || state.Serving() != nil {
+		return view.Err()
+	}
+	for other := range uint32(state.Shards) {
 		if other == uint32(s.ID) {
 			continue
 		}
-		asking, cancel := context.WithTimeout(ctx, lossInterval)
-		_, err := s.Peers.ReportLosses(asking, &api.ReportLossesRequest{Shard: other, From: uint32(s.ID), Layers: lost})
-		cancel()
+		err := inPages(ctx, s.ID, view, recovery.MissingLayers, func(ctx context.Context, lost []ids.Layer) error {
+			_, err := s.Peers.ReportLosses(ctx, &api.ReportLossesRequest{Shard: other, From: uint32(s.ID), Layers: formatLayers(lost)})
+			return err
+		})
 		failure = cmp.Or(failure, err)
 	}
 	return failure
+}
+
+// forgetEndedLosses asks the shards that have reported losses whether those have ended.
+func (s *Shard) forgetEndedLosses(ctx context.Context) (failure error) {
+	if !s.hasForeignLosses.Load() {
+		return nil
+	}
+	view := s.Arbiter.Committed()
+	for other := range uint32(view.State().Shards) {
+		err := inPages(ctx, ids.Shard(other), view, recovery.ForeignLosses, func(ctx context.Context, reported []ids.Layer) error {
+			reply, err := s.Peers.ConfirmLosses(ctx, &api.ConfirmLossesRequest{Shard: other, Layers: formatLayers(reported)})
+			if err != nil {
+				return err
+			}
+			stillLost := map[string]bool{}
+			for _, id := range reply.Layers {
+				stillLost[id] = true
+			}
+			ended := slices.DeleteFunc(reported, func(id ids.Layer) bool { return stillLost[id.String()] })
+			return s.changeForeignLosses(ctx, ended, recovery.ForgetForeignLoss)
+		})
+		failure = cmp.Or(failure, err)
+	}
+	return failure
+}
+
+// A layerList returns a page of a table of layers, in order.
+type layerList func(v *schema.View, after ids.Layer, limit int) []ids.Layer
+
+// inPages sends those layers of a list that belong to one shard. Each page has its own time limit.
+func inPages(ctx context.Context, of ids.Shard, view catalog.Committed, list layerList, send func(context.Context, []ids.Layer) error) error {
+	for after := (ids.Layer{Shard: of}); ; {
+		page := slices.DeleteFunc(list(view.View, after, lossPage), func(id ids.Layer) bool { return id.Shard != of })
+		if len(page) == 0 {
+			return view.Err()
+		}
+		after = page[len(page)-1]
+		sending, cancel := context.WithTimeout(ctx, lookUpTimeout)
+		err := send(sending, page)
+		cancel()
+		if err != nil {
+			return err
+		}
+	}
 }

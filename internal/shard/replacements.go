@@ -29,8 +29,8 @@ type replacements struct {
 	overruns map[string]int
 }
 
-// maxOverruns is how often the readers' patience doubles.
-const maxOverruns = 2
+// maxOverruns is how often the readers' patience doubles. It then outlasts verifyTimeout, at which an attempt gives up by itself.
+const maxOverruns = 4
 
 type replacementAttempt struct {
 	namespace string

@@ -28,7 +28,7 @@ func TestReadersDoNotStarveASlowDeletion(t *testing.T) {
 			return inTime, <-read
 		}
 		for tries := 1; ; tries++ {
-			if inTime, _ := attempt(3 * time.Second); inTime {
+			if inTime, _ := attempt(verifyTimeout); inTime {
 				break
 			}
 			if tries == 10 {
@@ -39,7 +39,7 @@ func TestReadersDoNotStarveASlowDeletion(t *testing.T) {
 			t.Errorf("after an attempt that was in time, a reader waited for %v", waited)
 		}
 		for range 10 {
-			if _, waited := attempt(time.Minute); waited > 4*time.Second {
+			if _, waited := attempt(time.Minute); waited > 16*time.Second {
 				t.Fatalf("a reader waited for %v", waited)
 			}
 		}

@@ -77,7 +77,8 @@ type Shard struct {
 	recentParents [1 << 13]atomic.Uint64
 	keyScan       keyScan
 	replacements  replacements
-	foreignLosses foreignLosses
+	// hasForeignLosses is false only if TableForeignLoss is empty, as it nearly always is.
+	hasForeignLosses atomic.Bool
 }
 
 // decide runs f as a decision of the arbiter, and returns its result once that may leave the shard

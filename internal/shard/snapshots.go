@@ -24,6 +24,7 @@ func (s *Shard) Publish(ctx context.Context, req *api.PublishRequest) (*api.Publ
 		TTL:       f.lifetime("ttl_ms", req.TtlMs),
 		Origin:    f.origin(req),
 	}
+	publish.BeganConfirmed = req.BeganConfirmed
 	optional(f, "follows", req.Follows, parseFollows)
 	optional(f, "copy_of", req.CopyOf, ids.ParseSnapshot)
 	if req.Follows != "" && req.CopyOf != "" {
@@ -41,7 +42,7 @@ func (s *Shard) Publish(ctx context.Context, req *api.PublishRequest) (*api.Publ
 		return nil, err
 	}
 	publish.Key = key
-	publish.LostElsewhere = s.foreignLosses.touch
+	publish.LostElsewhere = s.lostElsewhere
 	permit, denied := s.Grants.Publish(ctx, lookUps{s}, req)
 	applyPermit(&publish.Request, permit, denied)
 	publisher := publisherOf(req, permit.Terms)

@@ -3,6 +3,7 @@ package shard
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/catalog"
@@ -20,6 +21,7 @@ const (
 
 // ReadReferences reads some layers and their references.
 func (s *Shard) ReadReferences(ctx context.Context, req *api.ReadReferencesRequest) (*api.ReadReferencesResponse, error) {
+	s.beforeShowingSnapshotsOf(req.Layers)
 	return look(ctx, s, func(view catalog.Committed) (*api.ReadReferencesResponse, error) {
 		f := newForm("keepers")
 		reply := &api.ReadReferencesResponse{}
@@ -28,6 +30,18 @@ func (s *Shard) ReadReferences(ctx context.Context, req *api.ReadReferencesReque
 		}
 		return reply, f.err
 	})
+}
+
+// beforeShowingSnapshotsOf ends the attempts to delete the snapshots of some layers (see replacements).
+func (s *Shard) beforeShowingSnapshotsOf(layers []string) {
+	for _, attempt := range s.replacements.list() {
+		for _, id := range attempt.snapshots {
+			doomed, _ := s.Arbiter.Committed().Snapshot(id)
+			if doomed.Head.Serial == 0 || slices.Contains(layers, doomed.Head.String()) {
+				s.replacements.beforeShowing(id, "", s.Admission.readersWait)
+			}
+		}
+	}
 }
 
 func (s *Shard) referencesReply(view catalog.Committed, id ids.Layer) *api.References {

@@ -2,7 +2,7 @@
 
 - **Bugs:** R1, R16, R2, R4
 - **Status:** fixed
-- **Tests:** `TestALatePublishDisplacesNoConfirmedCheckpoint` and `TestAForkWithAnUnrelatedLabelKeepsItsOriginal` in `internal/agent`, `TestAStalledUploadDisplacesNoLaterCheckpoint`, `TestOneSlowNodeMakesPruneDeleteNothingNew` and `TestUpgrade` in `test`, `TestRetentionWithWritersThatOverlapAndPublishLate` and `TestWhatCountsAsNewer` in `internal/tenancy/retention`, `TestASandboxsLatestCheckpointDisplacesAllBeforeIt` and `TestAStaleVolumeNeverBeginsAgain` in `volume`
+- **Tests:** `TestALatePublishDisplacesNoConfirmedCheckpoint` and `TestAForkWithAnUnrelatedLabelKeepsItsOriginal` in `internal/agent`, `TestAStalledUploadDisplacesNoLaterCheckpoint`, `TestOneSlowNodeMakesPruneDeleteNothingNew` and `TestUpgrade` in `test`, `TestRetentionWithWritersThatOverlapAndPublishLate` and `TestWhatCountsAsNewer` in `internal/tenancy/retention`, `TestASandboxsLatestCheckpointDisplacesAllBeforeIt` and `TestAStaleVolumeNeverBeginsAgain` in `volume`, `TestARuleOnANodeOfThePreviousVersionIsRefused` in `internal/tenancy/retention`
 - **Cost:** `Publish` has four more fields and a snapshot's row three (about 10 to 20 bytes), writers that overlap each keep their own last N, and snapshots of format 8 displace nothing until they are a week old.
 
 ## How it showed
@@ -27,12 +27,15 @@ then, and against its own writer's earlier steps (`internal/tenancy/retention/or
 
 `PruneByHostClock` demanded that a publish with an old token displace a snapshot that was made meanwhile. It now demands that both stay, and still that no host's clock decides a date.
 
-## What is left
+A node of the previous version goes by the dates alone. So an upgraded shard refuses its `prune --keep-last`, and does not confirm the snapshots that its rules would keep (`knows_writers` of `CheckKept`).
 
-- A stale host that opens the sandbox again, or starts another push, looks like a rollback.
-- [An agent of the previous version, and a late publish from a fast clock](two-kinds-of-stale-host-displaced-their-successor.md), needed fixes of their own.
-- A node that has not been upgraded yet still goes by the dates alone. The previous version's `prune --keep-last` is refused by one that has.
-- Forks that borrow a label never displace each other.
+[An agent of the previous version, and a fast clock](two-kinds-of-stale-host-displaced-their-successor.md), needed fixes of their own.
+[A stale host that opens the sandbox again](a-stale-host-that-opens-again-looks-like-a-rollback.md) is an open bug.
+
+## Limits
+
+- A node that has not been upgraded still has the old bug among the snapshots whose shards all have such leaders. No upgraded code takes part in that.
+- Forks that borrow a label never displace each other, so more is kept than the rule asks for.
 
 ## Review
 

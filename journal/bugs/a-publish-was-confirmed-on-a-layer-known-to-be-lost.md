@@ -2,8 +2,8 @@
 
 - **Bugs:** C6
 - **Status:** fixed
-- **Tests:** `TestNoPublishIsConfirmedOnALayerKnownToBeLost` and `TestNoPublishIsConfirmedOnALayerThatAnotherShardHasLost` in `test`
-- **Cost:** Publishes on a chain wait while it has an alarm, even a false one, after `gc resume` so do its pins, and a shard with missing layers makes a new call to every other each second.
+- **Tests:** `TestNoPublishIsConfirmedOnALayerKnownToBeLost`, `TestNoPublishIsConfirmedOnALayerThatAnotherShardHasLost` and `TestFsckTellsOtherShardsOfALossBeforeItAnswers` in `test`, `TestAShardRemembersAnotherShardsLoss` in `internal/tenancy/retention`
+- **Cost:** Publishes on a chain wait while it has an alarm, even a false one, after `gc resume` so do its pins, and a shard with missing layers and every other make two new calls each second, while each keeps a row for each such layer in a new table.
 
 ## How it showed
 
@@ -19,10 +19,11 @@
 `gc resume` turns an alarm into an ordinary missing layer, which stays until its object is seen or given up.
 A shard that has missing layers tells the other shards every second (`ReportLosses`), since descendants may be anywhere.
 
-## What is left
+At first the others kept a report in memory, for 30 s and for at most 10,000 layers. They now commit it, so it outlasts a change of leader and an outage of the sender.
+They forget a loss only when its own shard answers that it has ended (`ConfirmLosses`). `fsck` tells the other shards before it answers.
 
-Another shard hears of a loss about a second late, and so does its next leader. It forgets after 30 s without a report, and hears of at most 10,000 layers of each shard.
+[The time before a report arrives](a-publish-is-confirmed-before-a-loss-is-reported.md) is an open bug.
 
 ## Review
 
-A second engineer tested whether a shard that is stopping withdraws its report, and it does not. The delay of a second was not attempted.
+A second engineer tested whether a shard that is stopping withdraws its report, and it does not.

@@ -1,9 +1,9 @@
-# A slow new leader backdates snapshots
+# A slow new leader backdated snapshots
 
 - **Bugs:** slow-new-leader
-- **Status:** open
+- **Status:** fixed
 - **Tests:** `TestASlowNewLeaderBackdatesNoSnapshot` in `test`
-- **Cost:** None.
+- **Cost:** Each decision reads the store's clock, from memory.
 
 ## How it showed
 
@@ -12,14 +12,17 @@ In that run, 71 of 4,043 publishes were dated between 1 and 40 s early. One node
 
 ## What caused it
 
-`present`, in `internal/catalog/policy/age.go`, takes the median of the node's clock, the caller's, and the last time on which those two agreed.
+`present`, in `internal/catalog/policy/age.go`, took the median of the node's clock, the caller's, and the last time on which those two agreed.
 A node that begins to lead with a slow clock has no such time, so the token horizon stands in. That lags by all the time that the shard has spent without a leader, and so it votes with the slow clock.
 A request that is as late as the node is slow has the same effect, because it seems to confirm the node's clock.
 Descent corrects the date within one shard, but [an ancestor on another shard](a-slow-node-dated-a-snapshot-before-its-ancestors.md) is known only as it was when the link was last used.
 
-## What is left
+## How it was fixed
 
-All of it. It was found at the end of a round of fixes, and no fix has been tried.
+The third clock is now never behind the store's. A node knows that from the `Date` of the store's last reply, carried forward by the monotonic clock. It is
+independent of the node's clock and the caller's, a late request cannot set it, and a single node has it too, which the other nodes' clocks would not give.
+The store tells whole seconds, so when it outvotes the node, the caller's time wins if it is later by no more than two seconds.
 
-The date is wrong, and so is any order that a caller derives from it. Nothing is deleted early: `latest_created_unix_ms` was right in all 71 cases, retention and `prune` go by that, and the test requires it.
-A fix could give a new leader its first confirmed time from the other nodes' clocks, which retention already asks for. A single node has no third clock, so it would have to prefer the later of the two.
+## Limits
+
+The store's clock counts as one of the clocks. If it is ahead and the node's or the caller's is too, a snapshot is dated in the future.

@@ -2,8 +2,8 @@
 
 - **Bugs:** F8
 - **Status:** fixed
-- **Tests:** `TestASnapshotIsYoungerThanThoseOfAllItsAncestors` in `test`
-- **Cost:** A publish reads the rows of its whole chain, up to 60, where it used to stop at the first that had had a snapshot.
+- **Tests:** `TestASnapshotIsYoungerThanThoseOfAllItsAncestors` and `TestASnapshotIsYoungerThanThoseOfItsAncestorsOnOtherShards` in `test`
+- **Cost:** A publish reads the rows of its whole chain, up to 60, where it used to stop at the first that had had a snapshot, and looks for descendants of its head; if some may be on another shard, its answer waits 1.1 s.
 
 ## How it showed
 
@@ -17,10 +17,9 @@ A root was published again after its child. With a node that was 0.9 s slow, a g
 
 `LastPublished` takes the latest time of the whole chain. The carried time never takes a step back of more than a second, and a caller's time wins if it is later than the median by no more than that.
 
-## What is left
-
-An ancestor on another shard is known only as it was when the link was last used. If it is published again under a clock that is fast by less than a second,
-a descendant can be dated that much before it. Nothing is deleted because of that.
+An ancestor on another shard is known only as it was when the link was last used, and one wrong clock can date its next snapshot up to a second ahead.
+Asking its shard at each publish would make every fork depend on two shards. So the rare publish of a layer that already has descendants elsewhere waits instead:
+it is confirmed only once its date has passed (`Shard.WaitBeforeConfirming`).
 
 ## Review
 

@@ -18,9 +18,10 @@ One value of the rule's label did not fit in memory. The pass divided the values
 The selector forgets a value's oldest undecided snapshots once they take a quarter of its memory. That only keeps them for a later pass. The hash that divides the values
 differs in each pass, so nobody can choose values that stay together.
 
-## What is left
+## Limits
 
-A shard applies its rules one after another, so a namespace that takes long to list still delays the others by that long. A quota of snapshots bounds it.
+A shard applies its rules one after another, so a namespace that takes long to list delays the others by that long. Every pass ends, so their deletions are late, but they come.
+A quota of snapshots bounds the delay.
 
 ## Review
 

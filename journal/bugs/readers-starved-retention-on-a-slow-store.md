@@ -3,7 +3,7 @@
 - **Bugs:** new
 - **Status:** fixed
 - **Tests:** `TestReadersDoNotStarveASlowDeletion` in `internal/shard`
-- **Cost:** After attempts that were too slow, a reader of a snapshot that is being deleted waits for up to 4 s, and not 1 s.
+- **Cost:** After attempts that were too slow, a reader of a snapshot that is being deleted waits for up to 16 s, and not 1 s.
 
 ## How it showed
 
@@ -16,8 +16,10 @@ If that came to more than a second, a caller that kept listing ended every attem
 
 ## How it was fixed
 
-The readers' patience in a namespace doubles, up to twice, when they have ended an attempt. It returns to a second after an attempt that is in time.
+The readers' patience in a namespace doubles, up to four times, when they have ended an attempt. It returns to a second after an attempt that is in time.
 
-## What is left
+At first it stopped at 4 s, so slower attempts were still starved. It now outlasts the 10 s after which an attempt gives up asking by itself.
 
-Attempts that always take more than 4 s can still be starved. `status` then says that retention is waiting.
+## Limits
+
+Retention waits while the shards that an attempt asks take more than those 10 s in all, with readers or without. `status` then says so.

@@ -2,8 +2,8 @@
 
 - **Bugs:** stale-old-agent, fast-late-publish
 - **Status:** fixed
-- **Tests:** `TestAStaleAgentOfThePreviousVersionDisplacesNothing`, `TestAgentsOfThePreviousVersionEachKeepTheirLastCheckpoint` and `TestALatePublishFromAFastClockDisplacesNothing` in `internal/tenancy/retention`
-- **Cost:** A hold's row has two more fields and a snapshot's one, every publish reads its hold, and one that gives no beginning also writes it, asks the shard of a foreign parent (for up to 6 s if shards hang), and displaces fewer of other writers' snapshots.
+- **Tests:** `TestAStaleAgentOfThePreviousVersionDisplacesNothing`, `TestAgentsOfThePreviousVersionEachKeepTheirLastCheckpoint` and `TestALatePublishFromAFastClockDisplacesNothing` in `internal/tenancy/retention`, `TestAnAgentOfThePreviousVersionDoesNotBeginAgainWithANewHold`, `TestTwoVolumesOfAnAgentOfThePreviousVersionAreTwoWriters`, `TestASlightlyFastClockDisplacesNothing` and `TestRetentionWithAFastHostWhoseBeginningsAreConfirmed` there too, `TestAFastClockThatNoTokenShowsDisplacesNothing` in `volume`
+- **Cost:** A push and the opening or creation of a volume make one more call, `Publish` has one more field, a hold's row three and a snapshot's one, every publish reads its hold, and one that gives no beginning also writes it, asks the shard of a foreign parent (for up to 2 s more if shards hang), and displaces fewer of other writers' snapshots.
 
 ## How it showed
 
@@ -22,20 +22,34 @@ A node cannot refuse the previous agent, whose requests look like those of any c
 
 - A volume holds its base from its opening on. So a publish that gives no beginning gets the time of its holder's hold on the parent, or on the layer
   that it follows after a merge. It records that time in the hold on its head, where the next checkpoint finds it. If the hold cannot be looked up, the writer counts as having begun long ago.
-- That alone would keep all of such a volume's checkpoints. So a holder's snapshots with one such beginning have one writer, and each displaces those that were published before its `AddLayers`.
+- That alone would keep all of such a volume's checkpoints. So the snapshots that are made under one hold, and those made from them, have one writer, and each displaces those that were published before its `AddLayers`.
   One writer for the whole holder was tried. The order was then not transitive, and the simulation caught a dry run that disagreed with the pass.
 - A hold records how far its token was in the future. A publish is corrected by that lead if it is more than its own token shows.
 
 The oracle of retention's simulation let a child with no beginning displace everything before its `AddLayers`, and demanded that it does, which is the first bug.
 It now has the new order, both for what must stay and for what must go.
 
-## What is left
+Four narrower cases were fixed later.
 
-- An agent of the previous version begins again if it loses its holds or gets a new holder, and volumes that it opens from one snapshot may count as one writer.
-- A fast clock goes unseen if both `AddLayers` and `Publish` are late, if it is set right after the opening, or if it is fast by less than a second.
+- A fast clock went unseen if both `AddLayers` and `Publish` were late, or if it was set right after the opening. No correction afterwards can see that.
+  So a push or a volume now asks a node for the time before it begins (`Client.Begin`), takes the earlier of that and its own, and says so with `began_confirmed`.
+  Such a beginning is never corrected. The corrections remain only for callers that do not ask.
+- For those, a lead of less than a second now counts too.
+- An agent of the previous version began again when it lost its hold or got a new holder. It then pins a layer, and not a snapshot. So a pin of a layer
+  now takes the beginning of that layer's snapshot, or counts as long ago if there is none.
+- Two volumes that such an agent had opened from one snapshot had one beginning, and so one writer. A writer is now named after the hold with which it began, and the holds hand that name on.
+  If a holder has several holds on the parent, nothing says whose the checkpoint is, so it begins a new writer.
+
+[A stale host that looks like a rollback](a-stale-host-that-opens-again-looks-like-a-rollback.md) is an open bug.
+
+## Limits
+
+- A caller that states its beginning by its own clock is believed, less the lead that its tokens show. So is a volume that was opened before `began_confirmed` existed.
+- A caller that gives no beginning, and holds the parent more than once or shares it with hundreds of holds, displaces none of its earlier snapshots on that parent. They stay until a later writer displaces them.
+- A volume that is created while no node answers for 2 s displaces only its own checkpoints. One that asks a slow node displaces fewer.
 
 ## Review
 
 A second engineer read the change, and found no snapshot that it deletes and the earlier order kept, and no row of format 8 that it misreads.
 A lookup that fails errs towards keeping: the volume then counts as a new writer that began long ago, so `--keep-last 1` leaves two of its checkpoints until the sandbox is opened again.
-Each lookup has its own 2 s, so a publish that gives no beginning can wait 6 s if the shard of both its parent and the layer that it follows hangs.
+The lookups of the holds each had their own 2 s, and now share them. The lookup of `follows` has 2 s more.

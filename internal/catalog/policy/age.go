@@ -1,6 +1,8 @@
 package policy
 
 import (
+	"time"
+
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/catalog/tenants"
 	"github.com/tidemark/tidemark/internal/ids"
@@ -15,6 +17,9 @@ import (
 
 // clockTolerance is how far apart, in milliseconds, two clocks may be and still agree.
 const clockTolerance = 1000
+
+// storePrecision is how many milliseconds Env.StoreTime may be behind. A store tells the time in whole seconds, and its answer takes a while.
+const storePrecision = 2000
 
 // CompareClocks remembers the time if a caller's clock confirms the node's. A request that is as
 // late as the node is slow seems to do so too, so the remembered time never takes a big step back.
@@ -34,10 +39,10 @@ func IsFresh(tx *schema.Tx, token ids.Token) bool {
 	return -clockTolerance <= apart && apart <= clockTolerance && tx.Env.Now >= carried-clockTolerance
 }
 
-// present returns the median of three clocks: the node's, the caller's, and the
+// medianTime returns the median of three clocks: the node's, the caller's, and the
 // last confirmed time, carried forward by the monotonic clock. So it is right
 // if any two of them are.
-func present(tx *schema.Tx, token ids.Token) int64 {
+func medianTime(tx *schema.Tx, token ids.Token) int64 {
 	node := tx.Env.Now
 	caller := token.UnixMilli()
 	carried := tx.State.Cache.ConfirmedStart + tx.Env.Uptime
@@ -50,13 +55,29 @@ func present(tx *schema.Tx, token ids.Token) int64 {
 			return caller
 		}
 	}
+	// The carried time may be as slow as the node, if it is the horizon or a late request has confirmed it.
+	carried = max(carried, tx.Env.StoreTime)
 	median := max(min(node, caller), min(max(node, caller), carried))
+	return median
+}
+
+// present returns the best guess at the time. That is the median, unless the caller's time is later
+// by no more than the median may be early.
+func present(tx *schema.Tx, token ids.Token) int64 {
+	median := medianTime(tx, token)
 	// A node that is slow by less than the tolerance has set the carried time too, and so has two votes.
-	if median < caller && caller <= median+clockTolerance {
+	latest := median + clockTolerance
+	if tx.Env.Now < median && median == tx.Env.StoreTime {
+		latest = median + storePrecision
+	}
+	if caller := token.UnixMilli(); median < caller && caller <= latest {
 		return caller
 	}
 	return median
 }
+
+// MostAhead is how far in the future one wrong clock can date a snapshot.
+const MostAhead = clockTolerance * time.Millisecond
 
 // LastPublished returns the creation time of the latest snapshot of a layer or of any of its
 // ancestors, since an ancestor can be published again. Deleted snapshots count.
@@ -70,6 +91,27 @@ func LastPublished(v *schema.View, id ids.Layer) int64 {
 		serial = l.ParentRow
 	}
 	return last
+}
+
+// MayHaveForeignDescendants reports whether another shard may have a link to a layer, or to one that is stacked on it.
+func MayHaveForeignDescendants(v *schema.View, id ids.Layer) bool {
+	const mostLayers = 2 * schema.MaxDepth // a larger family is not worth reading
+	family := []uint64{id.Serial}
+	for i := 0; i < len(family); i++ {
+		links, all := HoldsOn(v, schema.LinkHolder, ids.Layer{Shard: id.Shard, Serial: family[i]})
+		if len(links) > 0 || !all || len(family) > mostLayers {
+			return true
+		}
+		children := schema.Table(schema.TableReference).Serial(family[i]).Tag(schema.ByChild)
+		keys := v.Keys(children, children.End(), popular)
+		if len(keys) == popular { // a child may be on its way to another shard
+			return true
+		}
+		for _, key := range keys {
+			family = append(family, key.LastSerial())
+		}
+	}
+	return false
 }
 
 // NotePublished makes later snapshots of a layer, or of what is stacked on a

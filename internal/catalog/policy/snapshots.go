@@ -17,6 +17,8 @@ type Publication struct {
 	Origin    schema.Origin
 	Holdings  Holdings
 	CopyOf    *Original
+
+	BeganConfirmed bool
 }
 
 // AdmitSnapshot gives a new snapshot its key, its time of creation and its expiry. It

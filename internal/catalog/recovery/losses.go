@@ -148,6 +148,20 @@ func MissingLayers(v *schema.View, after ids.Layer, limit int) (missing []ids.La
 	return missing
 }
 
+// RecordForeignLoss records that another shard has reported one of its layers as missing.
+func RecordForeignLoss(tx *catalog.Tx, id ids.Layer) { tx.PutKey(schema.ForeignLossKey(id)) }
+
+// ForgetForeignLoss undoes RecordForeignLoss.
+func ForgetForeignLoss(tx *catalog.Tx, id ids.Layer) { tx.DeleteRow(schema.ForeignLossKey(id)) }
+
+// ForeignLosses lists, in order, the layers that other shards have reported as missing.
+func ForeignLosses(v *schema.View, after ids.Layer, limit int) (lost []ids.Layer) {
+	for _, k := range v.Keys(schema.ForeignLossKey(after).Tag(0), schema.Table(schema.TableForeignLoss).End(), limit) {
+		lost = append(lost, ids.Layer{Shard: k.ShardAt(1), Serial: k.LastSerial()})
+	}
+	return lost
+}
+
 // dismissAlarms lets deletion go on in spite of the alarms. Their layers stay missing, until they
 // are seen again or given up.
 func dismissAlarms(tx *catalog.Tx) {

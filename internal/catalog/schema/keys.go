@@ -53,6 +53,7 @@ const (
 
 	TableMissing     = 'M' // shard and serial of a layer, or of a link's parent → Finding
 	TableUnaccounted = 'U' // serial of an object → Finding
+	TableForeignLoss = 'R' // shard and serial of a layer that its own shard has reported as missing
 
 	TableFenced   = 'f' // holder
 	TableDraining = 'g' // fenced holder that may still have holds here
@@ -157,6 +158,10 @@ func IssuedKey(block uint64) Key       { return Table(tableIssued).Serial(block)
 func UnaccountedKey(serial uint64) Key { return Table(TableUnaccounted).Serial(serial) }
 func MissingKey(id ids.Layer) Key      { return Table(TableMissing).Shard(id.Shard).Serial(id.Serial) }
 func DyingToKey(id ids.Layer) Key      { return Table(tableDyingTo).Shard(id.Shard).Serial(id.Serial) }
+
+func ForeignLossKey(id ids.Layer) Key {
+	return Table(TableForeignLoss).Shard(id.Shard).Serial(id.Serial)
+}
 
 func HeldKey(layer, hold uint64) Key { return Table(TableHeld).Serial(layer).Serial(hold) }
 

@@ -146,7 +146,7 @@ func (p *pass) checkNewer(ctx context.Context, selector *Selector, due []*api.Sn
 	}
 	kept = map[string]bool{}
 	p.inBatches(maps.Keys(newer), func(shard uint32, batch []string) error {
-		reply, err := call(ctx, p.cluster.CheckKept, &api.CheckKeptRequest{Shard: shard, Snapshots: batch})
+		reply, err := call(ctx, p.cluster.CheckKept, &api.CheckKeptRequest{Shard: shard, Snapshots: batch, KnowsWriters: true})
 		for _, id := range reply.GetKept() {
 			kept[id] = true
 		}

@@ -248,6 +248,14 @@ func (c *testCluster) LookUpAge(ctx context.Context, req *api.LookUpAgeRequest) 
 	return reply, shard.Explain(err)
 }
 
+func (c *testCluster) ReportLosses(_ context.Context, req *api.ReportLossesRequest) (*api.ReportLossesResponse, error) {
+	return send(c.nodes[req.Shard], "ReportLosses", (*shard.Shard).ReportLosses, req)
+}
+
+func (c *testCluster) ConfirmLosses(_ context.Context, req *api.ConfirmLossesRequest) (*api.ConfirmLossesResponse, error) {
+	return send(c.nodes[req.Shard], "ConfirmLosses", (*shard.Shard).ConfirmLosses, req)
+}
+
 func (c *testCluster) CheckCopy(ctx context.Context, req *api.CheckCopyRequest) (*api.Snapshot, error) {
 	reply, err := c.nodeOf(req.Snapshot).CheckCopy(ctx, req)
 	return reply, shard.Explain(err)

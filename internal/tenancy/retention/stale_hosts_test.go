@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 // keepsAfterLatePublish moves a sandbox to a host that confirms a checkpoint, and then lets the stale
@@ -45,6 +46,116 @@ func TestALatePublishFromAFastClockDisplacesNothing(t *testing.T) {
 	arrive := func() { must(c.nodes[0].Publish(t.Context(), late)) }
 	if !keepsAfterLatePublish(c, arrive) {
 		t.Fatal("the rule deleted the new host's checkpoint")
+	}
+}
+
+// keepsLast reports whether a rule that keeps the last snapshot keeps this one.
+func (c *testCluster) keepsLast(s *api.Snapshot) bool {
+	c.pass(time.Minute)
+	c.setRule(&api.RetentionRule{KeepLast: 1})
+	c.retain(DefaultSizes)
+	_, kept := c.live()[s.Id]
+	return kept
+}
+
+// A caller whose clock is fast by less than a second begins just before another's publish.
+func TestASlightlyFastClockDisplacesNothing(t *testing.T) {
+	const fastBy = 900
+	c := newTestCluster(t, 1)
+	late := &api.PublishRequest{BeganUnixMs: c.now + fastBy}
+	must(c.publish(c.nodes[0], "", 0, &api.PublishRequest{})) // the node's clock is confirmed
+	must(0, c.upload(c.nodes[0], "", fastBy, late))
+	c.pass(100 * time.Millisecond)
+	confirmed := must(c.publish(c.nodes[0], "", 0, &api.PublishRequest{BeganUnixMs: c.now}))
+	c.pass(time.Minute)
+	must(c.nodes[0].Publish(t.Context(), late))
+	if !c.keepsLast(confirmed) {
+		t.Fatal("the rule deleted the new host's checkpoint")
+	}
+}
+
+// A beginning that a node has confirmed is right already, so the lead of the host's clock is not taken off it.
+func TestAFastHostWithAConfirmedBeginningDisplacesWhatCameBefore(t *testing.T) {
+	c := newTestCluster(t, 1)
+	earlier := must(c.publish(c.nodes[0], "", 0, &api.PublishRequest{}))
+	c.pass(time.Second)
+	must(c.publish(c.nodes[0], "", 60_000, &api.PublishRequest{BeganUnixMs: c.now, BeganConfirmed: true}))
+	if c.keepsLast(earlier) {
+		t.Fatal("the rule kept a snapshot from before the writer began")
+	}
+}
+
+// A node of the previous version goes by the dates alone. It deletes nothing before it has asked about the
+// snapshots that it keeps, so an upgraded shard does not answer that.
+func TestARuleOnANodeOfThePreviousVersionIsRefused(t *testing.T) {
+	c := newTestCluster(t, 1)
+	late := must(c.publish(c.nodes[0], "", 0, &api.PublishRequest{}))
+	if reply, err := c.CheckKept(t.Context(), &api.CheckKeptRequest{Snapshots: []string{late.Id}}); err == nil {
+		t.Fatalf("the answer is %v", reply)
+	}
+}
+
+// A stale host opens the sandbox again, from the last checkpoint that it knows. Its requests are those of a rollback.
+func TestAStaleHostThatOpensTheSandboxAgainDisplacesNothing(t *testing.T) {
+	bug := knownbug.Open(t, "stale-host-opens-again")
+	c := newTestCluster(t, 1)
+	first := must(c.publish(c.nodes[0], "", 0, &api.PublishRequest{}))
+	openAgain := func() {
+		must(c.publish(c.nodes[0], first.Head, 0, &api.PublishRequest{BeganUnixMs: c.now, BeganConfirmed: true, Writer: "stale", Step: 1}))
+	}
+	if !keepsAfterLatePublish(c, openAgain) {
+		bug.Fatalf("the rule deleted the new host's checkpoint")
+	}
+}
+
+// An agent of the previous version has two volumes with the same labels. Each must keep its last checkpoint.
+func TestTwoVolumesOfAnAgentOfThePreviousVersionAreTwoWriters(t *testing.T) {
+	for _, forksACheckpoint := range []bool{false, true} {
+		for first := range 2 {
+			c := newTestCluster(t, 1)
+			n := c.nodes[0]
+			base := must(c.publish(n, "", 0, &api.PublishRequest{}))
+			volumes := []*oldAgent{openWithOldAgent(c, "other host", 0, base)}
+			if forksACheckpoint {
+				base = volumes[0].checkpoint(n, false)
+			}
+			volumes = append(volumes, openWithOldAgent(c, "other host", 0, base))
+			for round := range 3 {
+				confirmed := volumes[first].checkpoint(n, false)
+				volumes[1-first].checkpoint(n, round == 1)
+				if !c.keepsLast(confirmed) || len(c.live()) != 2 {
+					t.Fatalf("with a fork of a checkpoint: %v, and volume %d first: %v are left, want %s and one more",
+						forksACheckpoint, first, slices.Collect(maps.Keys(c.live())), confirmed.Id)
+				}
+			}
+		}
+	}
+}
+
+// A stale agent of the previous version has lost its hold, or its holder too, and pins its base again.
+func TestAnAgentOfThePreviousVersionDoesNotBeginAgainWithANewHold(t *testing.T) {
+	for _, host := range []string{"stale", "registered again"} {
+		for _, baseIsDeleted := range []bool{false, true} {
+			c := newTestCluster(t, 1)
+			n := c.nodes[0]
+			ctx := t.Context()
+			stale := openWithOldAgent(c, "stale", 0, must(c.publish(n, "", 0, &api.PublishRequest{})))
+			base := stale.checkpoint(n, false)
+			confirmed := openWithOldAgent(c, "successor", 0, base).checkpoint(n, false)
+			if baseIsDeleted {
+				must(n.DeleteSnapshot(ctx, &api.DeleteSnapshotRequest{Snapshot: base.Id}))
+			}
+			c.pass(time.Second)
+			must(n.Release(ctx, &api.ReleaseRequest{Hold: stale.baseBy}))
+			stale.holder = must(n.RegisterHost(ctx, &api.RegisterHostRequest{Host: host, BootId: "boot"})).Holder
+			pin := &api.PinRequest{Token: c.token(0), Holder: stale.holder, Target: &api.PinRequest_Layer{Layer: stale.base}}
+			stale.baseBy = must(n.Pin(ctx, pin)).Hold.Id
+			stale.checkpoint(n, false)
+			stale.checkpoint(n, false)
+			if !c.keepsLast(confirmed) || len(c.live()) != 2 {
+				t.Errorf("as the host %q, with its base deleted: %v: %v are left, want %s and one more", host, baseIsDeleted, slices.Collect(maps.Keys(c.live())), confirmed.Id)
+			}
+		}
 	}
 }
 

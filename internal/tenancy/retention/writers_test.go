@@ -30,6 +30,8 @@ func (k *known) supersedes(other *known) bool {
 type overlapping struct {
 	volumes []*simulatedVolume
 	delayed []func()
+	// confirming says that the volumes ask a node for the time before they begin.
+	confirming bool
 }
 
 type simulatedVolume struct {
@@ -66,6 +68,10 @@ func (s *simulation) save(v *simulatedVolume) {
 	req := &api.PublishRequest{Labels: map[string]string{"sandbox": v.sandbox}}
 	if s.chance(75) {
 		req.BeganUnixMs = v.began + v.skew
+		if s.overlapping.confirming {
+			req.BeganUnixMs = min(req.BeganUnixMs, v.began)
+			req.BeganConfirmed = true
+		}
 		req.Writer = v.writer
 		req.Step = v.step
 	} else { // a caller that says nothing about its writer
@@ -97,6 +103,19 @@ func TestRetentionWithWritersThatOverlapAndPublishLate(t *testing.T) {
 	for seed := range *seeds {
 		s := newSimulation(t, seed, stats)
 		s.overlapping = &overlapping{}
+		s.run()
+	}
+	if stats["arrived late"] == 0 || stats["deleted by rule"] == 0 {
+		t.Errorf("the schedules had only %v", stats)
+	}
+}
+
+func TestRetentionWithAFastHostWhoseBeginningsAreConfirmed(t *testing.T) {
+	stats := map[string]int{}
+	for seed := uint64(4); seed < *seeds; seed += 5 { // these schedules have no other wrong clock
+		s := newSimulation(t, seed, stats)
+		s.overlapping = &overlapping{confirming: true}
+		s.hostSkew = []int64{900, 4 * 60_000}[seed%2]
 		s.run()
 	}
 	if stats["arrived late"] == 0 || stats["deleted by rule"] == 0 {

@@ -774,12 +774,12 @@ export interface PublishRequest {
   copyOf: string;
   /** the snapshot expires after this long; 0 is never. A copy keeps the expiry of its original. */
   ttlMs: number;
-  /** When the snapshot's writer began, by the clock that made the token. A writer is one push, or a volume from its
+  /** When the snapshot's writer began; see `began_confirmed` for the clock. A writer is one push, or a volume from its
    * opening to its closing. Take the time before you choose the parent or read any data. Retention counts the snapshot as
    * newer only than those that were published before then, and than its own writer's earlier steps.
    * The default is the time since which the holder has held `head`, its parent or the layer in `follows`, or what it made
-   * those from. Without `writer`, the holder's snapshots that so get the same time have one writer, and each AddLayers is a step.
-   * This and the next three are not compared when the token is retried, and a copy has those of its original. */
+   * those from. Without `writer`, the snapshots that are so made under one hold have one writer, and each AddLayers is a step.
+   * This and the next four are not compared when the token is retried, and a copy has those of its original. */
   beganUnixMs: number;
   /** a name for a writer that publishes more than once; it must be unique among the holder's */
   writer: string;
@@ -787,6 +787,9 @@ export interface PublishRequest {
   step: number;
   /** The holder under which the writer first published, if its host has registered again since. It then stays the same writer. */
   firstHolder: string;
+  /** Says that the writer first called GetTopology, and that `began_unix_ms` is the earlier of its own time and `now_unix_ms` of the reply.
+   * Otherwise that time is by the clock that made the token, and is only as right as that clock was. */
+  beganConfirmed: boolean;
   /** as in SealRequest; a retry with the same token may change it */
   uploaded: boolean;
   /** As in PinRequest. Under a grant, `namespace` and `labels` may be left out, and are those of the terms. */

@@ -615,6 +615,7 @@ const schema: Schema = {
     writer: { type: "string" },
     step: { type: "number" },
     firstHolder: { type: "string" },
+    beganConfirmed: { type: "boolean" },
     uploaded: { type: "boolean" },
     citedHolds: { type: "string", shape: "list" },
     caller: { type: "Caller", shape: "optional" },
