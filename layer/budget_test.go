@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"math"
 	"runtime"
 	"slices"
 	"sync/atomic"
@@ -202,4 +203,18 @@ func TestStoredIndexesAreNotReadBeyondThePool(t *testing.T) {
 		must(OpenWith(ctx, small, o))
 		must(OpenWith(ctx, long, OpenOptions{Pool: o.Pool, Required: true}))
 	})
+}
+
+// This kind claims more sums than its object can have, so the pool takes the layer for one with no index.
+func TestAnImpossibleKindDoesNotGetItsIndexPastThePool(t *testing.T) {
+	hostile := &stack{}
+	hostile.scattered(600_000)
+	spec := hostile.layers[0].Spec
+	d := must(parseKind(spec.Kind))
+	d.blocks = math.MaxUint32
+	spec.Kind = d.kind()
+	hostile.onRead = func() { t.Error("an index that is larger than the pool is being read") }
+	if _, err := OpenWith(t.Context(), hostile, OpenOptions{Pool: NewIndexPool(1 << 20)}); err == nil {
+		t.Error("the layer was opened")
+	}
 }

@@ -161,7 +161,7 @@ func (op *opener) read(ctx context.Context, i int) (*index, error) {
 func (op *opener) readTail(ctx context.Context, i int, d descriptor) ([]byte, error) {
 	c := op.chain
 	size := c.source.Chain()[i].Spec.Size
-	if d.tailSize > min(size, maxTail) {
+	if d.tailSize > maxTail || d.sumsSize()+d.tailSize > size { // the pool has made no room for the latter; see Sections
 		return nil, c.blame(i, corrupt("its index is too long"))
 	}
 	err := op.budget.charge(d.tailSize)

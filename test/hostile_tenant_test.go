@@ -133,6 +133,8 @@ func TestUploadsUnderAQuotaAreOrdinary(t *testing.T) {
 	w.check(err)
 	early := &api.SealRequest{Layer: draft.Head(), CitedHolds: []string{draft.ID()}}
 	w.wantError(failure(ada.sdk.Raw().Seal(w.ctx, early)), api.LayerNotSealed)
+	early.Uploaded = true // a store that lags would show the placeholders after the uploads too
+	w.wantError(failure(ada.sdk.Raw().Seal(w.within(2*time.Second), early)), api.Unavailable)
 	w.check(draft.Upload(w.ctx))
 	ask(w, ada.sdk.Raw().AddLayers, draft.Request()) // a retry must leave the uploads alone
 	snapshot, err := draft.Publish(w.ctx, "", nil)

@@ -273,6 +273,22 @@ func TestTheServerStaysIfItsSuccessorCannotReadTheClusterFile(t *testing.T) {
 	}
 }
 
+// The check of a new program reads files, which may hang. A server that dies meanwhile is still replaced.
+func TestAHungCheckOfTheSuccessorStopsNoRestart(t *testing.T) {
+	w := newWorld(t, 1)
+	copied := filepath.Join(t.TempDir(), "cluster")
+	w.check(exec.Command("cp", w.cluster.Path(), copied).Run())
+	h := w.startHost("--cluster", copied)
+	w.check(os.Rename(copied, copied+".real"))
+	w.check(syscall.Mkfifo(copied, 0o600))
+	h.Signal(syscall.SIGHUP)
+	pipe, err := os.OpenFile(copied, os.O_WRONLY, 0) // this returns once the check has opened it too
+	w.check(err)
+	defer pipe.Close()
+	w.check(os.Rename(copied+".real", copied))
+	h.KillServer()
+}
+
 // The agent may run as `tidemark agent 2>&1 | logger`, and the end of that program must harm no VM.
 func TestVMsOutliveTheReaderOfTheAgentsLog(t *testing.T) {
 	w := newWorld(t, 1)

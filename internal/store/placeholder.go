@@ -18,11 +18,22 @@ import (
 // as a placeholder of a few random bytes, and the URL can only replace that very placeholder. Deleting
 // the object then ends the URL too (journal/bugs/a-deleted-layer-can-be-uploaded-again.md).
 
-const (
-	placeholderSize = 16
-	// noVersion is the ETag of no object.
-	noVersion = "00000000000000000000000000000000"
-)
+// noVersion is the ETag of no object.
+const noVersion = "00000000000000000000000000000000"
+
+// placeholderSize is never the size of the upload, which tells the two apart.
+func placeholderSize(uploadSize int64) int64 {
+	const usual = 16
+	if uploadSize == usual {
+		return usual + 1
+	}
+	return usual
+}
+
+// isPlaceholder reports whether the store shows the placeholder of an open layer's object, and so not its upload.
+func isPlaceholder(layer schema.Layer, n int, head Head) bool {
+	return layer.OverPlaceholders && layer.State == schema.Open && head.Size == placeholderSize(layer.Spec.ObjectSize(n))
+}
 
 // PresignOverPlaceholders is PresignPut for layers whose URLs must end with their objects. It may
 // create placeholders, so the caller must make sure that the layers are still open afterwards.
@@ -77,10 +88,7 @@ func (s *s3) PresignOverPlaceholder(ctx context.Context, key string, size int64,
 func (s *s3) placeholder(ctx context.Context, key string, uploadSize int64) (version string, _ error) {
 	head, err := s.Head(ctx, key)
 	if errors.Is(err, ErrMissing) {
-		data := make([]byte, placeholderSize, placeholderSize+1)
-		if uploadSize == placeholderSize { // the size tells the two apart
-			data = append(data, 0)
-		}
+		data := make([]byte, placeholderSize(uploadSize))
 		rand.Read(data) // so that no URL for an earlier placeholder fits this one
 		version, err = s.put(ctx, key, data, map[string]string{"If-None-Match": "*"})
 		exists := minio.ToErrorResponse(err).StatusCode == http.StatusPreconditionFailed

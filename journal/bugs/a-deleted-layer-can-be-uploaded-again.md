@@ -24,8 +24,10 @@ charged for an abandoned upload for an hour, which bounds adding and abandoning 
 
 - The choice is stored in the layer's row, so all the URLs of a layer are of one kind, whatever happens to the quota.
 - The placeholder is created only if a HEAD finds nothing, only with `If-None-Match`, and only in a bucket that is known to enforce that. So it cannot overwrite an upload.
-- Its size is never the declared one, so it cannot be sealed.
+- Its size is never the declared one, so it cannot be sealed. To a seal it counts as a missing object, so a store that lags gets no upload refused.
 - No two are alike, and a URL is given out only if the layer is still usable after the placeholder was created. So a late one, which is an orphan object, revives no URL.
+
+The local store, Ceph 16 and SeaweedFS pass the conformance check. Amazon S3 documents the same behaviour, and was not tried.
 
 Counting sealed layers for the hour would have been a few lines. But a sandbox that checkpoints and merges deletes many times its own size in an hour, and its checkpoints would have been refused.
 
@@ -33,5 +35,5 @@ Counting sealed layers for the hour would have been a few lines. But a sandbox t
 
 URLs that were made before the limit was set, or before the upgrade, behave as before for the rest of their hour.
 
-During an upgrade, a leader of the previous version may answer the retry of an `AddLayers` whose placeholders exist. Its URLs then store nothing, and the publish is refused with `layer_not_sealed`.
+During an upgrade, a leader of the previous version may answer the retry of an `AddLayers` whose placeholders exist. Its URLs then store nothing, and the publish is refused with `layer_not_sealed`, after up to ten minutes.
 Nothing is lost, and the next checkpoint succeeds.

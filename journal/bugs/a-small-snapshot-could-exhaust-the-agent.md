@@ -2,7 +2,7 @@
 
 - **Bugs:** S2, S10, V9, S13, S14, S15
 - **Status:** fixed
-- **Tests:** `TestHostileSnapshotsAreRefusedWithinTheAgentsMemory` in `internal/agent`, `TestAPoolChargesForRepeatedChunks`, `TestWritersAndPoolsAgreeOnTheCostOfRepeats` and `TestStoredIndexesAreNotReadBeyondThePool` in `layer`
+- **Tests:** `TestHostileSnapshotsAreRefusedWithinTheAgentsMemory` in `internal/agent`, `TestAPoolChargesForRepeatedChunks`, `TestWritersAndPoolsAgreeOnTheCostOfRepeats` and `TestStoredIndexesAreNotReadBeyondThePool` in `layer`, `TestAnImpossibleKindDoesNotGetItsIndexPastThePool` in `layer`, `TestRevertedPagesTakeABoundedNumberOfExtents` in `internal/agent/vmm`
 - **Cost:** An agent counts repeated data in an index as if it were stored again, maps no memory file above 1 TiB, and makes opens with large indexes wait for each other.
 
 ## How it showed
@@ -20,3 +20,9 @@ The pool of indexes charges for each chunk that an index names again. The chain'
 ## Limits
 
 A chain that is admitted can still describe several hundred GiB, and its merge takes the time and the scratch space for that. A hostile volume that an earlier release opened is adopted, because it is in use.
+
+## Review
+
+A second engineer read the pool, the parser and the capture, and found two ways round the bounds. A kind that claimed more sums than its object could have counted as no index at all,
+and its index was then read all the same. And a list of captured pages that had every other page of a huge memory became 16 bytes of extents for each. Both have tests now, and are fixed.
+The merge of an admitted chain was not tried again.

@@ -16,3 +16,7 @@ It took the namespaces from shard 0's totals of usage, which are a second behind
 ## How it was fixed
 
 `ListNamespaces` with `with_snapshots` reads each shard's own index, and `ls` uses that.
+
+## Review
+
+A second engineer read the listing for its paging across shards, for page tokens outside the prefix, and for what a key's scope lets through. No fault was found, and no new test was tried.

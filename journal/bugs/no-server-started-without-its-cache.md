@@ -2,7 +2,7 @@
 
 - **Bugs:** A12
 - **Status:** fixed
-- **Tests:** `TestAServerStartsWithoutItsCache`, `TestTheServerStaysIfItsSuccessorCannotReadTheClusterFile` in `internal/agent`
+- **Tests:** `TestAServerStartsWithoutItsCache`, `TestTheServerStaysIfItsSuccessorCannotReadTheClusterFile` in `internal/agent`, `TestAHungCheckOfTheSuccessorStopsNoRestart` in `internal/agent`
 - **Cost:** `SIGHUP` no longer replaces the server with a program from before this fix.
 
 ## How it showed
@@ -20,3 +20,8 @@ The cache opens without its directory, and the agent reports `agent_cache_unwrit
 ## Limits
 
 A server that crashes while its credential or cluster file is unreadable has no successor until the file is back. The log says why. VMs wait meanwhile, and lose no write.
+
+## Review
+
+A second engineer found that the fix had caused a hang. The supervisor waited for the new program's check, which now reads files, so while one of those hung it restarted no server that died.
+The check now runs beside the supervisor's loop.

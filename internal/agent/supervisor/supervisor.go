@@ -12,6 +12,7 @@ import (
 	"os/exec"
 	"os/signal"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"time"
 
@@ -83,8 +84,12 @@ func Run(o Options) error {
 func (s *supervisor) supervise(signals <-chan os.Signal) error {
 	restart := time.After(0)
 	var unmountTicks <-chan time.Time // nil until the agent is asked to stop
+	checked := make(chan struct{}, 1)
 	for {
 		select {
+		case <-checked:
+			s.Log.Info("replacing the server", "program", s.Program)
+			s.signalServer(syscall.SIGTERM)
 		case <-restart:
 			s.startServer()
 		case <-s.died:
@@ -103,7 +108,7 @@ func (s *supervisor) supervise(signals <-chan os.Signal) error {
 		case received := <-signals:
 			switch {
 			case received == syscall.SIGHUP:
-				s.replaceServer()
+				go s.checkProgram(checked)
 			case s.stored:
 				s.Log.Info("stopping; systemd keeps the mount, and VMs wait for the next agent")
 				s.stopServer()
@@ -175,15 +180,15 @@ func (s *supervisor) startServer() {
 	}()
 }
 
-// replaceServer stops the server, unless the program that would replace it cannot run.
-func (s *supervisor) replaceServer() {
-	output, err := exec.Command(s.Program, append(s.Args, "--"+CheckFlag)...).CombinedOutput()
+// checkProgram sends on passed if the program that would replace the server can run. It reads files,
+// which may hang, and the supervisor must go on restarting servers meanwhile.
+func (s *supervisor) checkProgram(passed chan<- struct{}) {
+	output, err := exec.Command(s.Program, slices.Concat(s.Args, []string{"--" + CheckFlag})...).CombinedOutput()
 	if err != nil {
 		s.Log.Error("the server stays, because the new program does not run with these flags", "error", err, "output", string(output))
 		return
 	}
-	s.Log.Info("replacing the server", "program", s.Program)
-	s.signalServer(syscall.SIGTERM)
+	passed <- struct{}{}
 }
 
 func (s *supervisor) stopServer() {

@@ -55,6 +55,20 @@ func readCaptured(ctx context.Context, v *volume.Volume) (pageSet, error) {
 	}
 }
 
+// maxRevertedRuns bounds the memory for the extents of reverted pages, since the list may be a stranger's.
+const maxRevertedRuns = 1 << 20
+
+// revertedPages returns the pages that a checkpoint must take from the mapped file. Those were captured before, and
+// are no longer dirty. If they are too scattered it returns all that are not dirty, which is slow but correct.
+func revertedPages(before, dirty pageSet, fileSize int64) pageSet {
+	reverted := before.without(dirty)
+	if reverted.runs() <= maxRevertedRuns {
+		return reverted
+	}
+	reverted.add(0, fileSize)
+	return reverted.without(dirty)
+}
+
 // ForgetCaptured makes the next capture of a QEMU record every page. That is necessary once anybody
 // else has written to the volume's memory.
 func ForgetCaptured(v *volume.Volume) error {

@@ -62,6 +62,16 @@ func (s pageSet) all() iter.Seq[int64] {
 	}
 }
 
+// runs returns how many extents the pages make.
+func (s pageSet) runs() (count int) {
+	var previous byte
+	for _, b := range s {
+		count += bits.OnesCount8(b &^ (b<<1 | previous>>7))
+		previous = b
+	}
+	return count
+}
+
 // extents returns the runs of pages, in order.
 func (s pageSet) extents() []layer.Extent {
 	var extents []layer.Extent

@@ -169,7 +169,7 @@ func (c *capture) addToCheckpoint(ctx context.Context, before pageSet) error {
 	if err != nil {
 		return err
 	}
-	reverted := before.without(c.dirty)
+	reverted := revertedPages(before, c.dirty, image.Size())
 	err = c.checkpoint.Add(image.Name(), reverted.extents(), imageReader{ctx, image})
 	if err != nil {
 		return err

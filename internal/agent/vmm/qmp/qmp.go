@@ -2,6 +2,7 @@
 package qmp
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"encoding/json"
@@ -31,6 +32,9 @@ type Monitor struct {
 
 // maxMessageBytes bounds what one message from QEMU costs us, since its guest may have taken it over.
 const maxMessageBytes = 4 << 20
+
+// maxValues bounds what is decoded of a message, because a value of three bytes can take forty in memory.
+const maxValues = 1 << 16
 
 // Dial connects to the monitor at a path. QEMU serves one connection at a time
 // on each socket, so this waits while another is open, until ctx ends.
@@ -153,6 +157,8 @@ func (m *Monitor) awaitReply(id string, result any) error {
 			return errors.New(reply.Error.Desc)
 		case result == nil:
 			return nil
+		case bytes.Count(reply.Return, []byte(",")) >= maxValues:
+			return fmt.Errorf("the answer has more than %d values", maxValues)
 		default:
 			return json.Unmarshal(reply.Return, result)
 		}
