@@ -73,14 +73,27 @@ func (h *Hold) replace(ctx context.Context) {
 // pinAs pins the head under a new token. If the pin were abandoned under the old one, the journal's
 // entry of the old hold would end with it.
 func (h *Hold) pinAs(ctx context.Context, host *Host) (*Hold, error) {
-	h.signing.Lock()
-	n := h.note
+	_, n := h.current()
+	return n.host(host).PinInPlaceOf(ctx, h)
+}
+
+// PinInPlaceOf takes a new hold on the chain of one that may be lost, which it leaves as it is. The new one has
+// the old one's terms if that is alive. Otherwise, where hosts need grants, it has none; see Hold.LostItsTerms.
+func (h *Host) PinInPlaceOf(ctx context.Context, old *Hold) (*Hold, error) {
+	old.signing.Lock()
 	req := &api.PinRequest{
-		Target: &api.PinRequest_Layer{Layer: h.hold.Layer}, EncryptionKey: h.key,
-		LostHold: h.hold.Id, LostProof: h.urls.renewal.GetProof(),
+		Target: &api.PinRequest_Layer{Layer: old.hold.Layer}, EncryptionKey: old.key,
+		LostHold: old.hold.Id, LostProof: old.urls.renewal.GetProof(),
 	}
-	h.signing.Unlock()
-	return n.host(host).Citing(req.LostHold).pin(ctx, req)
+	old.signing.Unlock()
+	return h.Citing(req.LostHold).pin(ctx, req)
+}
+
+// LostItsTerms reports whether the hold has taken the place of a lost one on the strength of its proof, and
+// so allows only reading. Writing then takes a new grant.
+func (h *Hold) LostItsTerms() bool {
+	terms := h.Terms()
+	return terms != nil && terms.Key == ""
 }
 
 // registerAgain returns the successor of a holder. If this Client did not register that holder, the successor

@@ -168,11 +168,7 @@ func (c *chain) pinAgain(ctx context.Context) (*client.Hold, error) {
 	if err != nil {
 		return nil, err
 	}
-	cited, err := holdsOf(ctx, c) // the old hold may still be in force
-	if err != nil {
-		return nil, err
-	}
-	hold, err := host.Citing(cited...).PinLayerWithKey(ctx, c.head(), c.record.Key)
+	hold, err := c.pinAs(ctx, host)
 	if err != nil && !api.ReasonOf(err).Retryable() {
 		err = explain(fmt.Errorf("%w, and layer %s cannot be pinned again: %w", client.ErrReleased, c.head(), err))
 		c.unheld.Store(&err)
@@ -183,6 +179,17 @@ func (c *chain) pinAgain(ctx context.Context) (*client.Hold, error) {
 		c.holds.log.Warn("a hold had ended or was in doubt while it was in use, and has been replaced", "layer", c.head())
 	}
 	return hold, err
+}
+
+func (c *chain) pinAs(ctx context.Context, host *client.Host) (*client.Hold, error) {
+	if doubtful := c.hold.Load(); doubtful != nil {
+		return host.PinInPlaceOf(ctx, doubtful)
+	}
+	cited, err := holdsOf(ctx, c) // the old hold may still be in force
+	if err != nil {
+		return nil, err
+	}
+	return host.Citing(cited...).PinLayerWithKey(ctx, c.head(), c.record.Key)
 }
 
 // problem returns the reason if the chain is known to have lost its hold for good.

@@ -46,7 +46,7 @@ func (v *Volume) publish(ctx context.Context, generation uint64, o PublishOption
 	if earlier, err := v.Published(ctx, o); earlier != nil || err != nil {
 		return earlier, err
 	}
-	if err := v.checkLabels(o.Labels); err != nil {
+	if err := cmp.Or(v.checkTerms(), v.checkLabels(o.Labels)); err != nil {
 		return nil, err
 	}
 	v.chargeTo(o.Namespace)

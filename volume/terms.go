@@ -69,6 +69,19 @@ func (v *Volume) Extend(ctx context.Context, grant string) error {
 	return nil
 }
 
+// checkTerms returns an error if a volume could write until a recovery took its terms, and has no new grant yet.
+func (v *Volume) checkTerms() error {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.base == nil || v.extension != nil || v.record.Terms.GetNamespace() == "" {
+		return nil
+	}
+	if hold := v.base.hold.Load(); hold == nil || !hold.LostItsTerms() {
+		return nil
+	}
+	return fmt.Errorf("%w: the catalog has lost the volume's grant; its data is kept, but a checkpoint needs a new one from tidemark volume extend", api.NotGranted)
+}
+
 // checkLabels refuses a fork's checkpoint that would have only its original's labels. A retention
 // rule would take the two for one sandbox, and delete the last checkpoint of one in favour of the other's.
 func (v *Volume) checkLabels(labels map[string]string) error {

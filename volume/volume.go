@@ -172,7 +172,7 @@ func (v *Volume) Status() Status {
 	if v.image != nil {
 		status.Err = cmp.Or(v.image.holding().problem(), status.Err)
 	}
-	status.Err = cmp.Or(base.problem(), status.Err)
+	status.Err = cmp.Or(base.problem(), v.checkTerms(), status.Err)
 	status.Unchecked = view.Unchecked()
 	status.DirtyBytes = view.WrittenBytes() + view.DroppedBytes()
 	status.Head = base.head()

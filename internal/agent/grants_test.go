@@ -169,6 +169,43 @@ func TestANewGrantRescuesAVolumeWhoseHoldsAreLost(t *testing.T) {
 	s.checkpoint("vm", "2", content)
 }
 
+// Nobody gives the volume a grant before deletion resumes. It cannot be saved until then, but must lose nothing.
+func TestAVolumeThatWaitsForAGrantKeepsItsLayers(t *testing.T) {
+	s := newScheduler(t)
+	w := s.w
+	h := s.host
+	content := files{"memory": noise(mib), "disk": noise(8 * mib)}
+	template := w.push(content)
+	unused := w.push(files{"disk": noise(page)})
+	garbage := w.chainOf(unused)[0]
+	backup := w.backUp()
+	_, err := h.OpenVolume(w.ctx, &api.OpenVolumeRequest{Name: "vm", Grant: s.grant(template, "1")})
+	w.check(err)
+	w.writeAt(h.Path("vm", "disk"), content["disk"], noise(page), 0)
+	holder := h.Status().Holder
+
+	w.restore(backup)
+	h.Await("the host has registered again", func(s *api.GetAgentStatusResponse) bool { return s.Holder != holder })
+	w.eventually("the lost hold is replaced", func() bool { return h.isHolding(template) })
+	w.check(w.sdk.DeleteSnapshot(w.ctx, template))
+	w.check(w.sdk.DeleteSnapshot(w.ctx, unused))
+	w.run("gc", "resume", "--restored", "--yes")
+	w.eventually("garbage is deleted", func() bool { return !w.isStored(garbage) })
+	w.check(os.RemoveAll(filepath.Join(h.State, "cache")))
+	h.KillServer()
+
+	w.wantFile(h.Path("vm", "disk"), content["disk"])
+	w.wantFile(h.Path("vm", "memory"), content["memory"])
+	w.wantErrorSaying(errors.New(h.volume("list", "--json")), "volume extend")
+	_, err = h.CheckpointVolume(w.ctx, &api.CheckpointVolumeRequest{Name: "vm"})
+	w.wantErrorSaying(err, "volume extend")
+	_, err = h.ExtendVolume(w.ctx, &api.ExtendVolumeRequest{Name: "vm", Grant: s.grant("", "2")})
+	w.check(err)
+	s.checkpoint("vm", "2", content)
+	h.close("vm")
+	w.eventually("no hold is left", func() bool { return w.holds(h.Status().Holder) == 0 })
+}
+
 // The catalog gives a grant one hold, so the next server must keep that for the call's repeat.
 func TestAGrantOutlivesTheServerThatWasUsingIt(t *testing.T) {
 	s := newScheduler(t)

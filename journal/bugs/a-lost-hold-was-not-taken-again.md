@@ -2,7 +2,7 @@
 
 - **Bugs:** K25, K26, A16
 - **Status:** fixed
-- **Tests:** `TestAttachReplacesALostHoldBeforeDeletionResumes`, `TestHoldsOutliveARestoreWhereHostsNeedGrants`, `TestALostHoldsProofAllowsOnlyItsReplacement`, `TestAttachReplacesALostHoldThatItWasGiven` and `TestAttachKeepsItsHoldIfItStopsWhileTheShardIsDown` in `test`, `TestAHoldThatIsLostReplacesItself` and `TestAHoldThatIsOnlyUnconfirmedStays` in `client`, `TestAVolumeCanBeReadIfTheCatalogIsLostJustAfterACheckpoint` in `volume`, `TestVolumesOutliveARestoreThatLosesTheirHolder` and `TestAGoodGrantMakesASharedMemoryFileReadableAgain` in `internal/agent`
+- **Tests:** `TestAttachReplacesALostHoldBeforeDeletionResumes`, `TestHoldsOutliveARestoreWhereHostsNeedGrants`, `TestALostHoldsProofAllowsOnlyItsReplacement`, `TestAttachReplacesALostHoldThatItWasGiven` and `TestAttachKeepsItsHoldIfItStopsWhileTheShardIsDown` in `test`, `TestAHoldThatIsLostReplacesItself` and `TestAHoldThatIsOnlyUnconfirmedStays` in `client`, `TestAVolumeCanBeReadIfTheCatalogIsLostJustAfterACheckpoint` in `volume`, `TestVolumesOutliveARestoreThatLosesTheirHolder`, `TestAVolumeThatWaitsForAGrantKeepsItsLayers` and `TestAGoodGrantMakesASharedMemoryFileReadableAgain` in `internal/agent`
 - **Cost:** The Go SDK renews a hold every four minutes instead of every twenty, a hold's ID changes when it is replaced, `Pin` has the new fields `lost_hold` and `lost_proof`, journals also have each hold's ID and proof, and a checkpoint waits for one more call.
 
 ## How it showed
@@ -24,6 +24,7 @@ if its `Client` knows them, and otherwise as `MACHINE/replacements`. The agent's
 
 **A lost hold's proof allows its replacement** where hosts need grants. It allows a pin of that hold's layer, by the same machine, and only until deletion resumes.
 Its bearer could read that chain on the proof anyway. The terms were lost with the hold, so the new one is only for reading.
+A volume takes such a hold too, and then asks for a new grant in its status and at each checkpoint. Its layers no longer depend on that grant coming before deletion resumes.
 
 **The journal has each hold's ID and proof.** If the catalog no longer knows a volume's request, `Recover` returns the hold as doubtful, with the chain from the volume's record. The volume reads on it, and tries to replace it. A doubtful hold is used only if the chain has no other.
 
@@ -35,8 +36,6 @@ Its bearer could read that chain on the proof anyway. The terms were lost with t
 
 The Python and TypeScript SDKs have no object for a hold, and read no layers: the agent holds their volumes' chains. A program that calls the bare `Pin`, in any language, renews the hold itself,
 and must [act on `lost`](../../docs/how-to/api.md#after-a-recovery).
-
-Where hosts need grants, a volume needs a new grant before it can write again, so it gets its hold back with that grant. `agent status` names it until then, and the runbook has that step before deletion resumes.
 
 ## Review
 
