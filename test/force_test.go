@@ -1,16 +1,21 @@
 package test
 
 import (
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/engine/raft"
 	"github.com/tidemark/tidemark/internal/engine/raft/cluster"
 	"github.com/tidemark/tidemark/internal/local"
+	"github.com/tidemark/tidemark/internal/local/localtest"
+	"github.com/tidemark/tidemark/lab/storetap"
 )
 
 func TestForceStart(t *testing.T) {
@@ -25,7 +30,7 @@ func twoNodesAreLost(w *world) {
 	w.wantText(w.cli(1, "force-start"), "starts from the log on "+survivor, "is lost for good", "nothing was changed")
 	w.cli(0, "force-start", "--yes")
 	w.restore(kept)
-	claims, _ := filepath.Glob(objectPath(w.store, "tidemark/*/forced/0/1"))
+	claims, _ := filepath.Glob(objectPath(w.store, "tidemark/*/forced/0/*"))
 	w.expect(len(claims) == 1, "the forced start has not claimed its number in the bucket")
 	eventually(w, "deletion is paused", func() bool { return strings.Contains(w.collector(0).Paused, "forced") })
 
@@ -41,21 +46,33 @@ func twoNodesAreLost(w *world) {
 	w.wantText(w.cli(1, "status"), "shard 0 has 1 of its 3 copies")
 }
 
+// The start is forced while the bucket answers nothing but its claim, and the node then crashes.
 func TestAForcedStartPausesWhateverFollows(t *testing.T) {
-	play(t, 3, 1, []scenario{{"NoBucketAndACrash", noBucketAndACrash}})
-}
-
-func noBucketAndACrash(w *world) {
+	t.Parallel()
+	var down, takesClaims atomic.Bool
+	serve := func(reply http.ResponseWriter, req *http.Request, store http.Handler) {
+		claim := strings.Contains(req.URL.Path, "/forced/")
+		if down.Load() && !(claim && takesClaims.Load()) {
+			http.Error(reply, "down", http.StatusServiceUnavailable)
+			return
+		}
+		store.ServeHTTP(reply, req)
+	}
+	w := enter(t, localtest.Start(t, local.Options{Nodes: 3, Shards: 1, Configure: func(_ int, c *config.Node) {
+		c.CacheMiB = 32
+		c.Stores[0].URL = startTap(t, &storetap.Tap{Request: serve}, c.Stores[0].URL)
+	}}))
 	garbage := w.publish("", 1)
 	survivor := w.killFollowers()
-	bucket := w.cluster.Stores()[0]
-	bucket.Kill()
+	down.Store(true)
 	survivor.Kill()
 	w.start(survivor)
 	w.waitUntilStalled(survivor.URL)
+	w.wantText(w.cli(1, "force-start", "--yes"), "a forced start needs the first bucket")
+	takesClaims.Store(true)
 	w.cli(0, "force-start", "--yes")
 	survivor.Kill()
-	w.restart(bucket)
+	down.Store(false)
 	w.restart(survivor)
 
 	w.delete(garbage)

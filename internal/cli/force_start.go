@@ -70,7 +70,7 @@ func (r *remote) forceStalled(ctx context.Context, cmd *cobra.Command, wanted fu
 		return nil, fmt.Errorf("no node in reach has a usable log of shard %d; bring one back, or name the other shards with --shard", stalled[i].Shard)
 	}
 	err = r.confirmed(cmd, forcePlan(stalled), func(ctx context.Context) error {
-		// Force all at once, because each may wait a while for a bucket that is out of reach.
+		// Force all at once, because each may wait a while for the bucket.
 		errs := make([]error, len(stalled))
 		var calls sync.WaitGroup
 		for i, o := range stalled {

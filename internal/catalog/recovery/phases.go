@@ -6,14 +6,14 @@ import (
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
-// A restore, a forced start or the loss of a majority's disks takes a shard back in
+// A restore, a forced start or a takeover takes a shard back in
 // time, and leaves the bucket and the other shards where they were. So it grants
 // nothing until it has recovered, and deletes nothing until an operator says so (I12).
 // This file has the phases, and repair.go the work.
 
 const (
 	restoredPause  = "restored from a backup; run tidemark fsck, and then gc resume --restored"
-	forcedPause    = "alarm: the shard was forced to start or lost a majority of its disks, and may have forgotten holds and snapshots"
+	forcedPause    = "alarm: the shard was forced to start, and may have forgotten holds and snapshots"
 	takenOverPause = "alarm: the shard took the bucket over from another history, and lacks that history's holds and snapshots"
 	acceptedPause  = "an operator accepted the loss of layers; run tidemark fsck, and then gc resume"
 )

@@ -240,32 +240,45 @@ func (r *replica) welcome(id, term uint64) bool {
 // override carries out an operator's forced start, in which the shard continues from this replica's
 // log.
 func (k *supervisor) override(ctx context.Context, d *disk) error {
-	claimed := k.claimForcedStart(ctx)
+	claimed, err := k.claimForcedStart(ctx)
+	if err != nil {
+		return err
+	}
 	o, stalled := k.e.peers.View().Override(k.shard)
-	if !stalled || o.Survivor != k.e.self.URL || k.damage != nil {
-		return errors.New("the shard's state has changed; run the command again")
+	if !stalled || o.Survivor != k.e.self.URL || k.damage != nil || o.Term > claimed {
+		return errStateChanged
 	}
 	k.log.Warn("forcing the shard to start; writes may be lost", "log", o.Log, "dropped", o.Drop)
-	return d.log.Force(max(o.Term, claimed), d.rows.Applied())
+	return d.log.Force(claimed, d.rows.Applied())
 }
 
-// claimTimeout is how long a forced start waits for the bucket.
-const claimTimeout = 2 * time.Second
+var errStateChanged = errors.New("the shard's state has changed; run the command again")
 
-// claimForcedStart returns a term that outranks all earlier forced starts, or 0 if the bucket does not
-// answer. An absent node may have been forced to start without anybody in reach having heard of
-// it. If both starts had one number, that node's return could undo the later one.
-func (k *supervisor) claimForcedStart(ctx context.Context) uint64 {
+const (
+	// claimTimeout is how long a forced start waits for the bucket.
+	claimTimeout = 10 * time.Second
+	// Earlier versions counted forced starts from 1, and did not always claim their numbers. Claims
+	// now begin well above those.
+	firstForcedClaim = 1000
+)
+
+// claimForcedStart returns a term that outranks all earlier forced starts. An absent node may have
+// been forced to start without anybody in reach having heard of it. If both starts had one number,
+// that node's return could undo the later one.
+func (k *supervisor) claimForcedStart(ctx context.Context) (uint64, error) {
 	o, stalled := k.e.peers.View().Override(k.shard)
-	if !stalled || k.e.opts.ClaimForcedStart == nil {
-		return 0
+	if !stalled {
+		return 0, errStateChanged
+	}
+	if k.e.opts.ClaimForcedStart == nil {
+		return o.Term, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, claimTimeout)
 	defer cancel()
-	number, err := k.e.opts.ClaimForcedStart(ctx, k.shard, cluster.Forced(o.Term))
+	number, err := k.e.opts.ClaimForcedStart(ctx, k.shard, max(cluster.Forced(o.Term), firstForcedClaim))
 	if err != nil {
-		k.log.Warn("the bucket cannot tell whether an absent node was forced to start before; empty such a node's dir before it returns", "error", err)
-		return 0
+		return 0, fmt.Errorf("a forced start needs the first bucket, which tells whether an absent node was forced to start before; "+
+			"mend the store, and run the command again: %w", err)
 	}
-	return cluster.ForcedTerm(number)
+	return cluster.ForcedTerm(number), nil
 }

@@ -99,7 +99,7 @@ func (e *Engine) serveStatus(w http.ResponseWriter, _ *http.Request) {
 func (e *Engine) force(ctx context.Context, shard ids.Shard) error {
 	k := e.supervisor(shard)
 	if o, stalled := e.peers.View().Override(shard); !stalled || o.Survivor != e.self.URL {
-		return errors.New("the shard's state has changed; run the command again")
+		return errStateChanged
 	}
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()

@@ -25,12 +25,14 @@ import (
 // A testCluster is engines in this process, with real sockets and real disks.
 type testCluster struct {
 	*testing.T
-	config   config.Node
-	tuning   tuning
-	nodes    []*testNode
-	founded  sync.Map // what the bucket would know
-	claims   sync.Map // of forced starts, as the bucket would have them
-	noClaims bool     // the bucket is out of reach for those
+	config  config.Node
+	tuning  tuning
+	nodes   []*testNode
+	founded sync.Map // what the bucket would know
+	claims  sync.Map // of forced starts, as the bucket would have them
+
+	bucketDown atomic.Bool // claims fail
+	noClaims   atomic.Bool // a forced start takes the number 1 with no claim, as an earlier version's first did
 
 	mu    sync.Mutex
 	leads map[*testLead]bool
@@ -157,8 +159,11 @@ func (n *testNode) options() Options {
 }
 
 func (c *testCluster) claimForcedStart(_ context.Context, id ids.Shard, lowest uint64) (uint64, error) {
-	if c.noClaims {
+	if c.bucketDown.Load() {
 		return 0, os.ErrDeadlineExceeded
+	}
+	if c.noClaims.Load() {
+		return 1, nil
 	}
 	for number := lowest; ; number++ {
 		_, taken := c.claims.LoadOrStore(fmt.Sprint(id, "/", number), true)

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/tidemark/tidemark/internal/engine/raft/cluster"
+	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 // No start skips the gate, because a node cannot tell a restart of its process from the return of
@@ -215,8 +216,9 @@ func TestTheSurvivorsRealDiskReturnsAfterAForcedStart(t *testing.T) {
 }
 
 // forceTwice forces the start from A, and after A's death from B, which has not heard of that. A's
-// log is the longer, so its member list has the higher version. A is down at the end.
-func forceTwice(c *testCluster) (a *testNode) {
+// log is the longer, so its member list has the higher version. A is down at the end. The first
+// starts, as many as unclaimed says, are made as by an earlier version.
+func forceTwice(c *testCluster, unclaimed int) (a *testNode) {
 	a = c.nodes[0]
 	c.start(c.nodes...)
 	c.write(0, "k", "old")
@@ -230,6 +232,7 @@ func forceTwice(c *testCluster) (a *testNode) {
 	}
 	a.awaitRow("k", "199")
 	c.stop(c.others(a)...)
+	c.noClaims.Store(unclaimed > 0)
 	c.forceStart()
 	c.write(0, "k", "first")
 	a.stop()
@@ -237,6 +240,7 @@ func forceTwice(c *testCluster) (a *testNode) {
 	rollBackB()
 	rollBackC()
 	c.start(c.others(a)...)
+	c.noClaims.Store(unclaimed > 1)
 	c.forceStart()
 	c.write(0, "k", "second")
 	return a
@@ -245,21 +249,51 @@ func forceTwice(c *testCluster) (a *testNode) {
 // The second forced start has given up A, so A's return must not undo it.
 func TestTheLaterOfTwoForcedStartsHolds(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 3, 1, 3)
-	a := forceTwice(c)
-	a.start()
-	c.awaitBalance(3)
-	c.want(0, "k", "second")
-	a.wantRebuiltAndKept("second")
+	for name, unclaimed := range map[string]int{"both are claimed": 0, "an earlier version made the first": 1} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, 3, 1, 3)
+			a := forceTwice(c, unclaimed)
+			a.start()
+			c.awaitBalance(3)
+			c.want(0, "k", "second")
+			a.wantRebuiltAndKept("second")
+		})
+	}
 }
 
-// Only the bucket can tell which came later. Without it either history may win, but the files of the
-// other must be kept.
-func TestTwoForcedStartsWithoutTheBucketDeleteNoHistory(t *testing.T) {
+// Only the bucket can tell whether an absent node was forced to start before.
+func TestNoStartIsForcedWithoutTheBucket(t *testing.T) {
+	t.Parallel()
+	c, _, b, _ := oneSurvivor(t)
+	c.bucketDown.Store(true)
+	b.start()
+	b.wantStalled("waiting for")
+	c.eventually(func() error {
+		status, err := StatusOf(c.Context(), nil, b.url)
+		if err != nil || len(status.Stalled) == 0 {
+			return fmt.Errorf("the status is %+v, %v", status, err)
+		}
+		err = Force(c.Context(), nil, status.Repository, status.Stalled[0])
+		if err == nil {
+			t.Fatal("the start was forced with no claim")
+		}
+		if !strings.Contains(err.Error(), "bucket") {
+			return err
+		}
+		return nil
+	})
+	c.wantNoLeader()
+	c.bucketDown.Store(false)
+	c.forceStart()
+	c.want(0, "k", "old")
+}
+
+// Nothing tells which of these came later. Either history may win, but the files of the other must be kept.
+func TestTwoForcedStartsByAnEarlierVersionDeleteNoHistory(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, 1, 3)
-	c.noClaims = true
-	a := forceTwice(c)
+	a := forceTwice(c, 2)
 	a.start()
 	c.awaitBalance(3)
 	for _, n := range c.nodes {
@@ -302,4 +336,84 @@ func (n *testNode) awaitWhy(why string) {
 		}
 		return nil
 	})
+}
+
+// A and B commit while C is down. Then A and B both go back to before that commit, or B is emptied.
+// The three disks are then just as after a power cut that came before the commit.
+func TestOldDisksBesideAReplicaThatLagsLoseNoCommit(t *testing.T) {
+	t.Parallel()
+	for name, emptied := range map[string]bool{"two old disks": false, "an old and an empty disk": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			bug := knownbug.Open(t, "all-disks-old")
+			c := newCluster(t, 3, 1, 3)
+			a := c.nodes[0]
+			b := c.nodes[1]
+			c.start(c.nodes...)
+			c.write(0, "k", "old")
+			for _, n := range c.nodes {
+				n.awaitRow("k", "old")
+			}
+			c.awaitBalance(3)
+			c.stop(c.nodes...)
+			rollBackA := a.backUp()
+			rollBackB := b.backUp()
+			c.start(c.nodes...)
+			c.awaitBalance(3)
+			c.nodes[2].stop()
+			c.write(0, "k", "acknowledged")
+			before, _ := c.begin()
+			coldStart := before.ColdStart()
+			c.stop(a, b)
+			rollBackA()
+			rollBackB()
+			if emptied {
+				b.wipe()
+			}
+			c.start(c.nodes...)
+			after, _ := c.begin()
+			if after.ColdStart() == coldStart {
+				t.Error("the start was not cold, so the catalog would not check the bucket, and would go on deleting")
+			}
+			if got := c.read(0, "k"); got != "acknowledged" {
+				bug.Errorf("the shard serves k=%q", got)
+			}
+		})
+	}
+}
+
+// The shard has moved from A to B. Then A returns with a disk from before it had heard of B, and
+// cannot reach B. To A, that is a restart of the only node.
+func TestAnOutdatedMemberListStartsNoSecondHistory(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Open(t, "K23")
+	c := newCluster(t, 1, 1, 1)
+	a := c.nodes[0]
+	a.start()
+	c.write(0, "k", "old")
+	before, _ := c.begin()
+	coldStart := before.ColdStart()
+	a.stop()
+	rollBack := a.backUp()
+	a.start()
+	b := c.addNode()
+	b.start()
+	c.eventually(func() error {
+		left, err := a.engine.Load().SetNodeState(c.Context(), a.url, cluster.Draining)
+		if err == nil && len(left) > 0 {
+			err = fmt.Errorf("A still has the shards %v", left)
+		}
+		return err
+	})
+	c.write(0, "k", "acknowledged")
+	c.stop(a, b)
+	rollBack()
+	a.start()
+	after, _ := c.begin()
+	if after.ColdStart() == coldStart {
+		t.Error("the start was not cold, so the catalog would not check the bucket, and would go on deleting")
+	}
+	if got := c.read(0, "k"); got != "acknowledged" {
+		bug.Errorf("the shard serves k=%q", got)
+	}
 }

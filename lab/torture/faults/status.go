@@ -146,7 +146,7 @@ func (in *Injector) Unattended(ctx context.Context) bool {
 		_ = f.operate("gc", "resume") // it is refused until the shards have recovered
 	}}}
 	for !in.everyShard(ctx, in.users.Admin(), well) {
-		if in.logsLost.Load() && !in.recovering && strings.Contains(last.GetPaused(), "lost a majority of its disks") {
+		if in.logsLost.Load() && !in.recovering && strings.Contains(last.GetPaused(), "was forced to start") {
 			operator.story = nil
 			operator.run()
 		}

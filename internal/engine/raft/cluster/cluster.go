@@ -26,7 +26,7 @@ func (p Position) Before(q Position) bool {
 // Members is a shard's list of replicas, from replica ID to node URL. Its maps
 // are never changed once it is shared.
 type Members struct {
-	// Forced is how many forced starts came before the list.
+	// Forced is the number of the last forced start before the list, or 0. It rises with each.
 	Forced uint64 `json:",omitempty"`
 	// Version is the log index of the last change. It is 0 in a bootstrap configuration, which
 	// is the list that a shard is to be founded with.
@@ -61,8 +61,8 @@ func (m Members) ForcedSince(id uint64) bool { return id>>32 < m.Forced }
 // Era returns the era that the last forced start before the list began, or 0.
 func (m Members) Era() uint64 { return Era(ForcedTerm(m.Forced)) }
 
-// MayRival reports whether two lists may be of different histories that have the same count of forced
-// starts. Each start keeps only its survivor, so such lists have no voter in common.
+// MayRival reports whether two lists may be of different histories whose forced starts have one number,
+// as an earlier version allowed. Each start keeps only its survivor, so such lists have no voter in common.
 func (m Members) MayRival(other Members) bool {
 	for id, url := range m.Voters {
 		if other.Voters[id] == url {

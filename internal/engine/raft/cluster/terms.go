@@ -17,11 +17,11 @@ const (
 	coldStartShift = 22
 )
 
-// Forced returns how many forced starts came before a term. This counter has the highest bits, so a
+// Forced returns the number of the last forced start before a term. It has the highest bits, so a
 // term after a forced start outranks any that the absent replicas can have reached.
 func Forced(term uint64) uint64 { return term >> forcedShift }
 
-// ForcedTerm returns the first term after this many forced starts.
+// ForcedTerm returns the first term after the forced start with this number.
 func ForcedTerm(forced uint64) uint64 { return forced << forcedShift }
 
 // Era returns a number that rises with each start that may have lost commits.

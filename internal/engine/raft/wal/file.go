@@ -223,6 +223,7 @@ func (w *WAL) keptRuns(files map[uint64]contents) ([]uint64, error) {
 		flipped = flipped || found.flipped
 	}
 	switch {
+	case len(runs)+len(expected)+len(files) == 0: // the log is new, or was closed cleanly
 	case len(missing) > 0:
 		w.opts.Log.Warn("a file of the write-ahead log is missing", "file", fmt.Sprintf(fileName, missing[0]))
 	case last < w.lastSync.number:

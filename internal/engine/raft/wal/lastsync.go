@@ -29,12 +29,12 @@ type lastSync struct {
 // The file has the number, and then its checksum.
 const lastSyncSize = 8 + 4
 
-// read takes a file that is damaged to name a batch beyond all others, since it may have named any.
-// One that is missing says nothing, because it is made only after the first batch.
+// read takes a file that is damaged or missing to name a batch beyond all others, since it may have
+// named any. A new log has nothing to lose by that, and makes the file when it forgets that number.
 func (l *lastSync) read() error {
 	data, err := os.ReadFile(l.path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil
+		err = nil
 	}
 	l.number = math.MaxUint64
 	if len(data) >= lastSyncSize && crc32.Checksum(data[:8], castagnoli) == be.Uint32(data[8:]) {

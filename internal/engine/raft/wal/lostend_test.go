@@ -84,6 +84,37 @@ func TestADamagedNoteLetsNoBatchPassForATornEnd(t *testing.T) {
 	}
 }
 
+// Nor may a note that is gone, whether the batch is damaged or its whole file has gone too.
+func TestADeletedNoteLetsNoBatchPassForATornEnd(t *testing.T) {
+	for name, damage := range map[string]func(*node){
+		"the last batch is zeros": func(disk *node) {
+			disk.editFile(disk.files()[0], func(b []byte) []byte { clear(b[lastBatch:]); return b })
+		},
+		"no file is left": func(disk *node) {
+			must(t, errors.Join(os.Remove(disk.files()[0]), os.Remove(disk.glob("expect-*")[0])))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			disk := crashed(t)
+			damage(disk)
+			must(t, os.Remove(filepath.Join(disk.root, "last-sync")))
+			disk.wantDoubt(1, true)
+		})
+	}
+}
+
+// Otherwise a power cut during the first batch would look like the deletion of the note.
+func TestTheNoteIsMadeBeforeTheFirstBatch(t *testing.T) {
+	n := start(t, t.TempDir(), 0)
+	defer n.Close()
+	note := lastSync{path: filepath.Join(n.root, "last-sync")}
+	_, err := os.Stat(note.path)
+	must(t, errors.Join(err, note.read()))
+	if note.number != 0 {
+		t.Errorf("the note of a new log names batch %d", note.number)
+	}
+}
+
 func TestNoFlippedBitPassesForATornEnd(t *testing.T) {
 	disk := crashed(t)
 	salts, err := numberedFiles(filepath.Join(disk.root, "wal"), fileName)
