@@ -46,13 +46,12 @@ func twoNodesAreLost(w *world) {
 	w.wantText(w.cli(1, "status"), "shard 0 has 1 of its 3 copies")
 }
 
-// The start is forced while the bucket answers nothing but its claim, and the node then crashes.
+// The start is forced while the shard cannot reach its ownership record, and the node then crashes.
 func TestAForcedStartPausesWhateverFollows(t *testing.T) {
 	t.Parallel()
-	var down, takesClaims atomic.Bool
+	var down, recordsDown atomic.Bool
 	serve := func(reply http.ResponseWriter, req *http.Request, store http.Handler) {
-		claim := strings.Contains(req.URL.Path, "/forced/")
-		if down.Load() && !(claim && takesClaims.Load()) {
+		if down.Load() || recordsDown.Load() && strings.Contains(req.URL.Path, "/owners/") {
 			http.Error(reply, "down", http.StatusServiceUnavailable)
 			return
 		}
@@ -69,10 +68,13 @@ func TestAForcedStartPausesWhateverFollows(t *testing.T) {
 	w.start(survivor)
 	w.waitUntilStalled(survivor.URL)
 	w.wantText(w.cli(1, "force-start", "--yes"), "a forced start needs the first bucket")
-	takesClaims.Store(true)
-	w.cli(0, "force-start", "--yes")
-	survivor.Kill()
+	recordsDown.Store(true)
 	down.Store(false)
+	eventually(w, "the node has checked its bucket, and the start is forced", func() bool {
+		return w.command(localtest.Binary(w), "force-start", "--yes").Run() == nil
+	})
+	survivor.Kill()
+	recordsDown.Store(false)
 	w.restart(survivor)
 
 	w.delete(garbage)

@@ -182,8 +182,13 @@ func TestOneCopyAnswersNothingWithoutItsRecord(t *testing.T) {
 	_, err := w.sdk.Raw().ListSnapshots(w.within(time.Second), &api.ListSnapshotsRequest{Namespace: w.namespace()})
 	w.wantError(err, api.Unavailable)
 	w.waitForStatus(1, "it answers no call and deletes nothing")
-	w.cli(0, "gc", "pause")
+	// The pause takes effect, but old disks could forget it, so it is not confirmed.
+	eventually(w, "the pause is in force", func() bool {
+		w.cli(7, "gc", "pause", "--timeout", "2s")
+		return w.collector(0).Paused != ""
+	})
 	refusing.Store(false)
+	w.cli(0, "gc", "pause")
 	w.restore(kept)
 
 	store := w.cluster.Stores()[0]
@@ -221,6 +226,78 @@ func TestThreeSlightlyOldDisksDeleteNothing(t *testing.T) {
 	w.waitForStatus(1, "deletion is paused", endsThePause)
 	outlastTheWait()
 	w.wantStored(base)
+}
+
+// A host that is told of its fence gives up its holds for lost. Old disks must not forget that fence.
+func TestAHeartbeatTellsOfNoFenceThatTheRecordLacks(t *testing.T) {
+	t.Parallel()
+	w, refusing := startRefusingRecords(t, local.Options{Nodes: 1, Shards: 1})
+	heartbeat := func() error {
+		_, err := w.sdk.Raw().Heartbeat(w.within(2*time.Second), &api.HeartbeatRequest{Holder: w.host.ID()})
+		return err
+	}
+	w.stopRecords(refusing)
+	eventually(w, "a heartbeat needs no record", func() bool { return heartbeat() == nil })
+	var err error
+	eventually(w, "the fence is committed", func() bool {
+		_, _ = w.sdk.Raw().FenceHost(w.within(time.Second), &api.FenceHostRequest{Holder: w.host.ID()})
+		err = heartbeat()
+		return err != nil
+	})
+	w.wantError(err, api.Unavailable)
+	refusing.Store(false)
+	eventually(w, "the host is told", func() bool { return errors.Is(heartbeat(), api.HolderFenced) })
+}
+
+// A stop that takes a while is still clean.
+func TestASlowStopPausesNoDeletion(t *testing.T) {
+	t.Parallel()
+	const holdUp = 4 * time.Second
+	for name, slowDown := range map[string]func(w *world, storeIsSlow *atomic.Bool) (end func()){
+		"the store is slow for one shard": func(_ *world, storeIsSlow *atomic.Bool) func() {
+			storeIsSlow.Store(true)
+			return func() { storeIsSlow.Store(false) }
+		},
+		"two nodes stand still": func(w *world, _ *atomic.Bool) func() {
+			nodes := w.cluster.Nodes()
+			nodes[1].Freeze()
+			nodes[2].Freeze()
+			time.AfterFunc(holdUp/2, nodes[1].Thaw)
+			return nodes[2].Thaw
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var storeIsSlow atomic.Bool
+			serve := func(reply http.ResponseWriter, req *http.Request, store http.Handler) {
+				for storeIsSlow.Load() && strings.HasSuffix(req.URL.Path, "/owners/1") {
+					time.Sleep(10 * time.Millisecond)
+				}
+				store.ServeHTTP(reply, req)
+			}
+			w := enter(t, localtest.Start(t, local.Options{Nodes: 3, Shards: 2, Configure: func(_ int, c *config.Node) {
+				c.CacheMiB = 32
+				c.Stores[0].URL = startTap(t, &storetap.Tap{Request: serve}, c.Stores[0].URL)
+			}}))
+			garbage := w.publishOnEveryShard()
+			w.waitForStatus(0, "All is well")
+			end := slowDown(w, &storeIsSlow)
+			for _, node := range w.cluster.Nodes() {
+				node.Terminate()
+			}
+			time.Sleep(holdUp)
+			end()
+			for _, node := range w.cluster.Nodes() {
+				node.Stop()
+			}
+			w.startAll()
+			for shard, s := range garbage {
+				w.delete(s)
+				w.expect(!w.collector(shard).UncleanStop, w.collector(shard))
+				w.waitUntilGone(s.layers...)
+			}
+		})
+	}
 }
 
 // A clean stop needs no operator. After a crash the shards answer nothing before they have replaced

@@ -14,7 +14,10 @@ func init() {
 		Use:   "pause",
 		Short: "Stop deleting until gc resume",
 		Long: `Pause stops condemning and deleting on every shard, across restarts. A batch of
-deletions that was already under way may still land. All other work goes on.`,
+deletions that was already under way may still land. All other work goes on.
+
+If a shard gives no answers because it cannot write its ownership record, it pauses
+all the same, but the command fails. Old disks could forget that pause, so repeat it.`,
 		Example: `  tidemark gc pause --reason "restoring the bucket from its backup"`,
 		Args:    cobra.NoArgs,
 	}

@@ -28,13 +28,19 @@ func (c *Collector) Check(ctx context.Context) (*api.CheckResponse, error) {
 	if err := c.checkObjects(ctx, report); err != nil {
 		return nil, err
 	}
-	if report.ProblemCount > 0 {
-		// A history that has lost the bucket, and does not know yet, misses what the owner has rightly deleted.
-		if err := c.Owner.Confirm(ctx); err != nil {
-			return nil, err
-		}
+	if err := c.confirm(ctx, report); err != nil {
+		return nil, err
 	}
 	return report, nil
+}
+
+// confirm returns nil if a report's problems may be told. A history that has lost the bucket, and
+// does not know yet, misses what the owner has rightly deleted.
+func (c *Collector) confirm(ctx context.Context, report *api.CheckResponse) error {
+	if report.ProblemCount == 0 {
+		return ctx.Err()
+	}
+	return c.Owner.Confirm(ctx)
 }
 
 // maxFailures is how many pages in a row may fail before a check gives up. The store

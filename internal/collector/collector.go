@@ -42,7 +42,7 @@ type Owner interface {
 	Covered() catalog.Covered
 	// Ask requests that the record be written soon.
 	Ask()
-	// Confirm fails unless the shard may give answers, and waits for the record if those do.
+	// Confirm fails unless this history still owns the bucket, and waits for the record if answers do.
 	Confirm(ctx context.Context) error
 }
 

@@ -143,7 +143,7 @@ func (s *Scrubber) Sample(ctx context.Context, req *api.CheckRequest, report *ap
 		}
 		after = last
 	}
-	return ctx.Err()
+	return s.confirm(ctx, report)
 }
 
 func (s *Scrubber) readBatch(ctx context.Context, read readFunc, batch []*probe, report *api.CheckResponse) error {

@@ -22,8 +22,8 @@ import (
 	"github.com/tidemark/tidemark/internal/security/certs"
 )
 
-// stopGrace is how long Stop waits before it kills.
-const stopGrace = 5 * time.Second
+// stopGrace is how long Stop waits before it kills. It is longer than a node tries to stop cleanly.
+const stopGrace = 25 * time.Second
 
 // freezeGrace is the longest that Freeze waits, since somebody may have thawed the process meanwhile.
 const freezeGrace = 2 * time.Second
@@ -162,6 +162,19 @@ func (p *Process) Kill() { p.end(syscall.SIGKILL) }
 // Stop asks the process to end, kills it if it does not, and returns when it is gone.
 func (p *Process) Stop() { p.end(syscall.SIGTERM) }
 
+// Terminate asks the process to end, and does not wait. A frozen process stays frozen.
+func (p *Process) Terminate() { p.order().signal(syscall.SIGTERM) }
+
+// order notes that the present run is told to end, and returns it. It is nil if there has been none.
+func (p *Process) order() *run {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.last != nil {
+		p.last.ordered = true
+	}
+	return p.last
+}
+
 // Freeze suspends the process. Its sockets stay open and nothing answers. On a busy
 // machine its threads run on for a while after the signal, so Freeze waits for them.
 func (p *Process) Freeze() {
@@ -197,15 +210,10 @@ func (r *run) signal(s syscall.Signal) {
 }
 
 func (p *Process) end(s syscall.Signal) {
-	p.mu.Lock()
-	r := p.last
+	r := p.order()
 	if r == nil {
-		p.mu.Unlock()
 		return
 	}
-	r.ordered = true
-	p.mu.Unlock()
-
 	r.signal(s)
 	r.signal(syscall.SIGCONT)
 	select {

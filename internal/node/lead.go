@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
+	"fmt"
 	mathrand "math/rand/v2"
 	"slices"
 	"sync"
@@ -133,24 +135,52 @@ func awaitDuring(epoch context.Context) func(context.Context, <-chan struct{}) e
 	}
 }
 
+const (
+	// leaveTimeout is how long a node that stops keeps trying for its shards' final records.
+	leaveTimeout = 20 * time.Second
+	// leaveStep is how long one try takes at most. A shard that is not asked again soon after that
+	// takes the stop for abandoned, and grants again.
+	leaveStep = 3 * time.Second
+)
+
 // leave prepares for a clean stop. Each shard that will lose its majority when this node stops
 // writes a final ownership record. If one cannot, the node stops all the same, and that shard's
 // next start counts as one after an unclean stop.
+//
+// Each try asks all those shards again, since one that had finished may have a new leader by now.
+// It also asks the engine again, so that the node waits for no shard whose majority has gone.
 func (n *node) leave(ctx context.Context) {
-	const timeout = 3 * time.Second
-	shards := n.engine.Leave(ctx)
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	ctx, cancel := context.WithTimeout(ctx, leaveTimeout)
 	defer cancel()
-	var wg sync.WaitGroup
-	for _, id := range shards {
-		wg.Go(func() {
+	// If answers wait for the store, a final record only spares the next start its short wait.
+	worthWaiting := !n.config.WaitsForStore(min(n.config.Replicas, len(n.engine.Nodes())))
+	for {
+		err := n.writeFinalRecords(ctx, n.engine.Leave(ctx))
+		if err == nil {
+			return
+		}
+		if !worthWaiting || !clock.Sleep(ctx, 100*time.Millisecond) {
+			n.log.Warn("stopping without a final ownership record", "error", err)
+			return
+		}
+	}
+}
+
+func (n *node) writeFinalRecords(ctx context.Context, shards []ids.Shard) error {
+	ctx, cancel := context.WithTimeout(ctx, leaveStep)
+	defer cancel()
+	errs := make([]error, len(shards))
+	var calls sync.WaitGroup
+	for i, id := range shards {
+		calls.Go(func() {
 			_, err := n.router.Peers().WriteFinalRecord(ctx, &api.WriteFinalRecordRequest{Shard: uint32(id)})
 			if err != nil {
-				n.log.Warn("stopping without a final ownership record", "shard", id, "error", err)
+				errs[i] = fmt.Errorf("shard %d: %w", id, err)
 			}
 		})
 	}
-	wg.Wait()
+	calls.Wait()
+	return errors.Join(errs...)
 }
 
 // watchHosts starts shard 0's failure detector, and the fence agent's rounds.

@@ -43,9 +43,17 @@ func Answer[T any](ctx context.Context, a arbiter.Arbiter, o *Owner, priority ar
 	return outcome.value, outcome.err
 }
 
-// Confirm is Answer for a result that was worked out before the call, outside any decision.
+// Confirm is Answer for something that was found in the bucket before the call. Another history may
+// have caused that, so it first reads the records, even if answers do not wait for the store.
 func (o *Owner) Confirm(ctx context.Context) error {
-	_, err := Answer(ctx, o.Arbiter, o, arbiter.Grant, func(*catalog.Tx) (struct{}, error) { return struct{}{}, nil })
+	_, reading, err := o.readRecords(ctx)
+	if err != nil {
+		return err
+	}
+	_, err = Answer(ctx, o.Arbiter, o, arbiter.Grant, func(tx *catalog.Tx) (struct{}, error) {
+		_, _ = recovery.JudgeRecords(tx, reading) // Only a foreign record matters here, and the state shows that.
+		return struct{}{}, tx.State.Serving()
+	})
 	return err
 }
 

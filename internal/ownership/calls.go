@@ -1,6 +1,7 @@
 package ownership
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -147,29 +148,38 @@ func (o *Owner) TakeOver(ctx context.Context, req *api.TakeOverRequest) (*api.Ta
 // WriteFinalRecord is called before a clean stop that will leave the shard without a majority. The
 // shard first stops granting, so the record covers everything that it has granted. A shard that
 // later starts from these disks then knows that no original is still running, and need not wait.
+//
+// Every node that stops makes this call, and repeats it while it waits for its other shards. They all
+// wait for the same write, which goes on even if they give up.
 func (o *Owner) WriteFinalRecord(ctx context.Context, _ *api.WriteFinalRecordRequest) (*api.WriteFinalRecordResponse, error) {
 	o.mu.Lock()
-	if !o.stopped {
-		o.stopped = true
-		o.stoppedAt = o.Clock.Monotonic()
-	}
+	o.stopped = true
+	o.stoppedAt = o.Clock.Monotonic()
 	o.mu.Unlock()
-	o.Ask() // This wakes keepRecord, which notices if the shard does not stop after all.
-	reply, err := decide(ctx, o, func(tx *catalog.Tx) (*api.WriteFinalRecordResponse, error) {
-		recovery.StopGranting(tx)
-		return &api.WriteFinalRecordResponse{}, nil
-	})
+	o.asked.Notify() // This wakes keepRecord, which notices if the shard does not stop after all.
+	record, err := decide(ctx, o, func(tx *catalog.Tx) (recovery.Record, error) { return recovery.StopGranting(tx, o.writer()), nil })
 	if err != nil {
 		return nil, err
 	}
-	// Another round may replace the records between this round's read and its write. Every node
-	// that stops makes this call, so that other round has often written a final record itself.
-	const attempts = 3
-	for range attempts {
-		err = o.round(ctx)
-		if err == nil || o.wroteFinal.Load() || errors.Is(err, recovery.ErrMustWait) || errors.Is(err, schema.ErrForeign) {
-			return reply, nil
-		}
+	err = o.awaitRecord(ctx, o.firstFinal(record))
+	if err != nil && !o.mayNotWrite() {
+		return nil, err
 	}
-	return nil, err
+	return &api.WriteFinalRecordResponse{}, nil
+}
+
+// firstFinal returns the first final record that it was given. All records after that one are final too.
+func (o *Owner) firstFinal(record recovery.Record) recovery.Record {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.final = cmp.Or(o.final, record)
+	return o.final
+}
+
+// mayNotWrite reports whether the last round found that the records are not yet, or no longer, this
+// history's to replace. It has then answered nothing that a final record could vouch for.
+func (o *Owner) mayNotWrite() bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return errors.Is(o.failure, recovery.ErrMustWait) || errors.Is(o.failure, schema.ErrForeign)
 }

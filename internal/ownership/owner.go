@@ -39,7 +39,7 @@ const (
 	triesPerPeriod = 10
 	// roundTimeout keeps a request that hangs from holding up the next write.
 	roundTimeout = 5 * time.Second
-	// stopTimeout is how long a shard may take to stop after its final record.
+	// stopTimeout is how long a shard may take to stop after it was last asked for its final record.
 	stopTimeout = 5 * time.Second
 	// After a cold start, a shard waits for this many periods before it replaces a record. If the
 	// shard is a copy and its original is still running, the original writes its record in the
@@ -91,7 +91,6 @@ type Owner struct {
 	Options
 	asked, claims task.Notifier
 	hasBlock      bool        // this epoch has claimed a block; only claim uses this field
-	wroteFinal    atomic.Bool // a final record of this epoch is in every bucket
 	rightBuckets  atomic.Bool // the records have been read in this epoch, and were not stale
 
 	mu        sync.Mutex
@@ -100,7 +99,7 @@ type Owner struct {
 	triedAt   time.Duration // when the last round began, if tried
 	tried     bool
 	writtenAt time.Duration // when a write last succeeded, or the epoch began
-	stoppedAt time.Duration // when the epoch stopped granting, if stopped
+	stoppedAt time.Duration // when a final record was last asked for, if stopped
 	stopped   bool
 	values    []string      // what the buckets last said
 	failure   error         // the error of the last round
@@ -108,6 +107,7 @@ type Owner struct {
 	waitBegan time.Duration // when it would have begun, had all of it been in this epoch
 
 	needed   recovery.Record // the latest committed record for which an answer has waited
+	final    recovery.Record // the first final record of this epoch that was committed
 	written  uint64          // the number of the latest record that this epoch has put in every bucket
 	inBucket []store.Record  // that record, unless a write has failed since
 	attempt  *attempt        // the write that ends next
@@ -218,13 +218,14 @@ func (o *Owner) round(ctx context.Context) error {
 	return err
 }
 
-func (o *Owner) replaceRecords(ctx context.Context) (catalog.Covered, error) {
+// readRecords returns the records as the store has them, and as JudgeRecords takes them.
+func (o *Owner) readRecords(ctx context.Context) ([]store.Record, recovery.Reading, error) {
 	written := max(o.Arbiter.Committed().State().Ownership.Written, o.lastWritten())
 	wait := o.Arbiter.Committed().State().Ownership.Wait
 	waited := o.timeWaited(wait)
 	read, err := o.Store.ReadRecords(ctx, o.Shard)
 	if err != nil {
-		return catalog.Covered{}, err
+		return nil, recovery.Reading{}, err
 	}
 	reading := recovery.Reading{
 		Writer: o.writer(), Values: Values(read),
@@ -234,6 +235,14 @@ func (o *Owner) replaceRecords(ctx context.Context) (catalog.Covered, error) {
 	o.mu.Lock()
 	o.values = reading.Values
 	o.mu.Unlock()
+	return read, reading, nil
+}
+
+func (o *Owner) replaceRecords(ctx context.Context) (catalog.Covered, error) {
+	read, reading, err := o.readRecords(ctx)
+	if err != nil {
+		return catalog.Covered{}, err
+	}
 	write, err := decide(ctx, o, func(tx *catalog.Tx) (recovery.RecordWrite, error) { return recovery.JudgeRecords(tx, reading) })
 	o.noteStaleness(read, err)
 	o.claims.Notify() // A claim may be waiting for this verdict.
@@ -242,9 +251,6 @@ func (o *Owner) replaceRecords(ctx context.Context) (catalog.Covered, error) {
 	}
 	if err := o.write(ctx, read, write.Record); err != nil {
 		return catalog.Covered{}, err
-	}
-	if write.Final {
-		o.wroteFinal.Store(true)
 	}
 	defer o.claims.Notify() // The first claim of a new shard also waits for the write.
 	return decide(ctx, o, func(tx *catalog.Tx) (catalog.Covered, error) { return recovery.RecordWritten(tx, write), nil })

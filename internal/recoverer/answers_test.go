@@ -10,7 +10,9 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/backup"
 	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/recovery"
 	"github.com/tidemark/tidemark/internal/catalog/registry"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/shard"
 )
@@ -147,5 +149,30 @@ func TestHolderNumbersThatWereLeftOutTakeFewCalls(t *testing.T) {
 		if hosts[number] != host {
 			t.Errorf("holder %d is listed as %q, and not %q", number, hosts[number], host)
 		}
+	}
+}
+
+// An operator who is told that deletion is paused may go on to remove a protection. The pause must
+// take effect even without the record, but is confirmed only with it.
+func TestNoPauseIsConfirmedThatTheRecordLacks(t *testing.T) {
+	p := newPair(t)
+	p.waitForStore(func() error { return errNoRecord })
+	_, err := p.shards[0].PauseCollector(t.Context(), &api.PauseCollectorRequest{})
+	if api.ReasonOf(err) != api.Unavailable || p.state(0).Paused == "" {
+		t.Errorf("with no record, pausing gave %v, and the pause is %q", err, p.state(0).Paused)
+	}
+	p.waitForStore(p.commitAfterEachRecord(func(*catalog.Tx) {}))
+	must(p.shards[0].PauseCollector(t.Context(), &api.PauseCollectorRequest{}))
+}
+
+// A check that has missed a layer must find out whether another history has deleted it, also on a
+// shard whose answers do not wait for the store.
+func TestNoFindingIsConfirmedOnceAnotherHistoryOwnsTheBucket(t *testing.T) {
+	p := newPair(t)
+	owner := p.recoverers[0].Owner
+	must(0, owner.Confirm(t.Context()))
+	p.bucket.records[0].Data = []byte(recovery.Record{Epoch: "another", Number: 1 << 20}.String())
+	if err := owner.Confirm(t.Context()); !errors.Is(err, schema.ErrForeign) {
+		t.Errorf("confirming gave %v", err)
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/tidemark/tidemark/internal/catalog/registry"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 // oldDisks returns a function that starts shard 0 cold from its rows as they are now. It
@@ -161,6 +162,10 @@ func TestOldDisksCondemnNothingBeforeTheyHaveReadTheRecord(t *testing.T) {
 // would believe that, and not pause.
 func TestAnswersWaitUntilAFinalRecordIsReplaced(t *testing.T) {
 	p := newPair(t)
+	p.recoverers[0].Owner.Await = func(context.Context, <-chan struct{}) error {
+		p.record(0)
+		return nil
+	}
 	must(p.recoverers[0].Owner.WriteFinalRecord(t.Context(), &api.WriteFinalRecordRequest{}))
 	waits := func() (waits bool) {
 		p.do(0, func(tx *catalog.Tx) {
@@ -283,6 +288,62 @@ func TestNoMachineIsPoweredOffUntilTheDisksAreTrusted(t *testing.T) {
 	must(p.resumeAfterUncleanStop())
 	if !fenceable() {
 		t.Error("the holder is not fenced although an operator has vouched for the disks")
+	}
+}
+
+// If the later boot goes on sending heartbeats, the shard learns that it has lost a registration.
+// It cannot tell whose, so no machine may be powered off for a silence that began before.
+func TestNoMachineIsPoweredOffWhoseLaterBootWasForgotten(t *testing.T) {
+	p := newPair(t)
+	earlier := must(ids.ParseHolder(p.holder))
+	hear := func(h ids.Holder) { p.do(0, func(tx *catalog.Tx) { must(0, registry.Heard(tx, h)) }) }
+	fenceable := func(h ids.Holder) (fenceable bool) {
+		p.do(0, func(tx *catalog.Tx) {
+			registry.Suspect(tx, h.Number)
+			_, fenceable = registry.Fenceable(tx, h.Number)
+		})
+		return fenceable
+	}
+	other := must(ids.ParseHolder(p.register("other")))
+	hear(earlier)
+	hear(other)
+	start := p.oldDisks()
+	later := must(ids.ParseHolder(must(p.shards[0].RegisterHost(t.Context(), &api.RegisterHostRequest{Host: "h", BootId: "later"})).Holder))
+	start()
+	p.recoverShards()
+	must(p.resumeAfterUncleanStop())
+	hear(later)
+	if fenceable(earlier) {
+		t.Error("the machine may be powered off although its later boot is heard")
+	}
+	hear(other)
+	hear(later)
+	if !fenceable(other) {
+		t.Error("a host that has fallen silent since then is not fenced")
+	}
+}
+
+// Here the shard is replicated, and its answers do not wait for the store. All its disks go back
+// by a moment, which leaves them and the bucket just as a power cut would have.
+func TestOldDisksOfAReplicatedShardForgetNoHold(t *testing.T) {
+	bug := knownbug.Open(t, "all-disks-old")
+	p := newPair(t)
+	parent := p.parent()
+	start := p.oldDisks()
+	pin := &api.PinRequest{Token: p.token(), Holder: p.holder, Target: &api.PinRequest_Layer{Layer: parent}}
+	must(p.shards[0].Pin(t.Context(), pin))
+	start()
+	p.recoverShards()
+	if doomed := p.collect(); doomed != 0 {
+		t.Fatalf("%d layers are doomed before an operator has vouched for the disks", doomed)
+	}
+	req := &api.ListShardHoldsRequest{Request: &api.ListHoldsRequest{Holder: p.holder}}
+	if listed := must(p.shards[0].ListShardHolds(t.Context(), req)).Holds; len(listed) != 1 {
+		bug.Errorf("a hold was confirmed, and the listing has %v", listed)
+	}
+	must(p.resumeAfterUncleanStop())
+	if p.collect() != 0 {
+		bug.Errorf("after a mistaken resume, the held layer is doomed")
 	}
 }
 

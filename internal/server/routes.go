@@ -1,12 +1,15 @@
 package server
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/base/clock"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/collector"
 	"github.com/tidemark/tidemark/internal/ids"
 )
@@ -209,9 +212,13 @@ func (c calls) ListShardSnapshots(ctx context.Context, req *api.ListShardSnapsho
 	return via((*Local).ListShardSnapshots, (*peer).ListShardSnapshots).on(ctx, c, req.Shard, req)
 }
 
-// Heartbeat notes that a holder lives.
+// Heartbeat notes that a holder lives. That needs no ownership record, but the news of a fence does (I15).
 func (l *Local) Heartbeat(ctx context.Context, req *api.HeartbeatRequest) (*api.HeartbeatResponse, error) {
-	return l.Detector.Heartbeat(ctx, req)
+	reply, err := l.Detector.Heartbeat(ctx, req)
+	if errors.Is(err, schema.HolderFenced) {
+		return nil, cmp.Or(l.AwaitRecord(ctx), err)
+	}
+	return reply, err
 }
 
 // ListHolders adds to the shard's answer how long each holder has been silent, which only the

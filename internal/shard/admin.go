@@ -14,15 +14,26 @@ import (
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
-// PauseCollector stops condemning and deleting on this shard.
+// PauseCollector stops condemning and deleting on this shard. The pause takes effect even if the shard
+// gives no answers, as while its bucket is down. But it is confirmed only as any answer is (I15).
 func (s *Shard) PauseCollector(ctx context.Context, req *api.PauseCollectorRequest) (*api.PauseCollectorResponse, error) {
 	f := newForm("pause")
 	reason := f.text("reason", cmp.Or(req.Reason, "paused by an operator"), 1, maxText)
 	if f.err != nil {
 		return nil, f.err
 	}
-	return &api.PauseCollectorResponse{}, s.Arbiter.Do(ctx, arbiter.Grant, func(tx *catalog.Tx) { recovery.PauseForOperator(tx, reason) })
+	err := s.Arbiter.Do(ctx, arbiter.Grant, func(tx *catalog.Tx) { recovery.PauseForOperator(tx, reason) })
+	if err != nil {
+		return nil, err
+	}
+	if err := s.AwaitRecord(ctx); err != nil {
+		return nil, api.Errorf(api.Unavailable, "the pause is in force, but old disks could still forget it, so repeat this call until it succeeds: %v", err)
+	}
+	return &api.PauseCollectorResponse{}, nil
 }
+
+// AwaitRecord returns nil once all that the shard has committed may be told to a caller (I15).
+func (s *Shard) AwaitRecord(ctx context.Context) error { return s.do(ctx, func(*catalog.Tx) {}) }
 
 // ResumeCollector undoes a pause, an alarm's too. With UncleanStop it undoes only that pause.
 func (s *Shard) ResumeCollector(ctx context.Context, req *api.ResumeCollectorRequest) (*api.ResumeCollectorResponse, error) {

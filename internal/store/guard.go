@@ -180,14 +180,15 @@ func (g *guard) notice(err error) error {
 func (g *guard) Create(ctx context.Context, key string, data []byte) error {
 	create := func() error { return g.notice(g.Bucket.Create(ctx, key, data)) }
 	// It does no harm if a backup or a revocation is written twice, so they are still allowed in a
-	// bucket that is unfit.
+	// bucket that is unfit. Nor does the claim of a forced start, whose node may have no peer left with
+	// which to compare its buckets.
 	switch {
 	case strings.HasPrefix(key, g.layers.ownKey(BackupPrefix)):
 		if err := g.mayUpload(); err != nil {
 			return err
 		}
 		return ignoreVersioning(g.ballast.notice(create()))
-	case strings.HasPrefix(key, revokedPrefix):
+	case strings.HasPrefix(key, revokedPrefix), strings.HasPrefix(key, g.layers.ownKey(forcedPrefix)):
 		if err := cmp.Or(g.layers.Checked(), g.layers.otherBuckets()); err != nil {
 			return err
 		}

@@ -106,8 +106,11 @@ func accepts(o *schema.Ownership, bucket int, value string) bool {
 	return bucket < len(lines) && lines[bucket] == value+"\n"
 }
 
-// StopGranting ends this epoch's grants, and makes its later records final.
-func StopGranting(tx *catalog.Tx) { tx.State.Ownership.Stopping = true }
+// StopGranting ends this epoch's grants, and prepares a final record. Its later records are final too.
+func StopGranting(tx *catalog.Tx, w Writer) Record {
+	tx.State.Ownership.Stopping = true
+	return prepareRecord(tx, w).Record
+}
 
 // A Writer is what a leader says of itself in its records.
 type Writer struct {

@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/registry"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
 )
@@ -35,10 +36,7 @@ func goBack(tx *catalog.Tx, pause string) {
 	enterPhase(tx, schema.PhaseScanning, pause)
 	s.Recovery.Before = s.NextSerial()
 	s.Reconcile.After = 0
-	// A silent holder may have been fenced since, and its host be running again.
-	for _, w := range tx.AllWatched() {
-		tx.DeleteRow(schema.WatchedKey(w.Number))
-	}
+	registry.UnwatchAll(tx)
 }
 
 // enterPhase moves the recovery to a phase, and pauses deletion.

@@ -14,12 +14,27 @@ import (
 
 // Heard records a holder's first heartbeat, or the first since it became a suspect.
 func Heard(tx *catalog.Tx, holder ids.Holder) error {
-	err := tx.AdmitHolder(holder)
-	if err == nil {
-		tx.RecallHolder(holder)
-		tx.PutRow(schema.WatchedKey(holder.Number), &schema.Watched{})
+	if err := tx.AdmitHolder(holder); err != nil {
+		return err
 	}
-	return err
+	tx.RecallHolder(holder)
+	_, watched := tx.Watched(holder.Number)
+	// Only an unclean stop can have lost a registration and kept the watches. Any other recovery ends them.
+	recovery := tx.State.Recovery
+	if !watched && tx.HolderRow(holder.Number).Host == "" && (recovery.UncleanStop || !recovery.NotResumed()) {
+		UnwatchAll(tx)
+	}
+	tx.PutRow(schema.WatchedKey(holder.Number), &schema.Watched{})
+	return nil
+}
+
+// UnwatchAll is for a shard that has lost commits. Those may have fenced a silent holder, or
+// registered a later boot of its machine, which the fence agent must not power off. The holders that
+// live are watched again from their next heartbeat, and the others are left to an operator.
+func UnwatchAll(tx *catalog.Tx) {
+	for _, w := range tx.AllWatched() {
+		tx.DeleteRow(schema.WatchedKey(w.Number))
+	}
 }
 
 // Suspect records that a watched holder has stopped sending heartbeats.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/internal/base/clock"
+	"github.com/tidemark/tidemark/internal/engine/raft/cluster"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
@@ -14,7 +15,9 @@ const (
 	// for them to take over its shards.
 	leaveTimeout  = 800 * time.Millisecond
 	resignTimeout = 800 * time.Millisecond
-	handOverStep  = 25 * time.Millisecond
+	// If the nodes that have answered are no majority, it waits this long for the slow ones.
+	slowPeerTimeout = 8 * time.Second
+	handOverStep    = 25 * time.Millisecond
 	// It then relays calls for a moment, which tells its callers of the new leaders.
 	linger = 100 * time.Millisecond
 )
@@ -24,11 +27,21 @@ const (
 func (e *Engine) Leave(ctx context.Context) []ids.Shard {
 	e.stopping.Store(true)
 	e.peers.Announce()
-	poll, cancel := context.WithTimeout(ctx, e.tuning.leaveTimeout)
-	defer cancel()
-	lost := e.peers.Poll(poll).StoppedBy(e.self.URL)
+	view, timedOut := e.pollWithin(ctx, e.tuning.leaveTimeout)
+	// The others may all be stopping too, and each take the rest for gone. Nobody would then write a final record.
+	if timedOut && view.LacksMajority(e.self.URL) {
+		view, _ = e.pollWithin(ctx, slowPeerTimeout)
+	}
+	lost := view.StoppedBy(e.self.URL)
 	e.handOverAll(ctx, lost)
 	return lost
+}
+
+func (e *Engine) pollWithin(ctx context.Context, limit time.Duration) (_ cluster.View, timedOut bool) {
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	view := e.peers.Poll(ctx)
+	return view, ctx.Err() != nil
 }
 
 // handOverAll gives away the shards that can go on without this node. The others

@@ -63,3 +63,10 @@ func (v View) StoppedBy(url string) []ids.Shard {
 		return !votes || !runs || goesOn
 	})
 }
+
+// LacksMajority reports whether some shard with a replica on this node has no majority running.
+func (v View) LacksMajority(url string) bool {
+	return slices.ContainsFunc(v.ShardsOn(url), func(shard ids.Shard) bool {
+		return !v.majority(shard, func(_ Node, r Replica) bool { return r.State == Running })
+	})
+}

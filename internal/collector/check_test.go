@@ -1,0 +1,38 @@
+package collector
+
+import (
+	"context"
+	"errors"
+	"testing"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
+)
+
+// A losingOwner belongs to a history that has lost the bucket, and does not know yet.
+type losingOwner struct{ Owner }
+
+func (losingOwner) Confirm(context.Context) error { return schema.ErrForeign }
+
+// An emptiedBucket has had every layer deleted.
+type emptiedBucket struct{ denying }
+
+func (b *emptiedBucket) ReadTails(ctx context.Context, layers []schema.Layer) (catalog.Verdicts, error) {
+	return b.Present(ctx, layers)
+}
+
+// The owner of the bucket may have deleted the layer rightly, after the check had listed it.
+func TestTheSampleOfALosingHistoryReportsNoLoss(t *testing.T) {
+	c := withGarbage(t, nil)
+	layers, _ := c.Arbiter.Committed().Layers(0, 1)
+	layers[0].Synthetic = false
+	must(t, c.do(t.Context(), func(tx *catalog.Tx) { tx.PutLayer(layers[0]) }))
+	c.Owner = losingOwner{c.Owner}
+	scrubber := &Scrubber{Collector: c, Reader: &emptiedBucket{}}
+	report := &api.CheckResponse{}
+	err := scrubber.Sample(t.Context(), &api.CheckRequest{SampleAll: true}, report)
+	if !errors.Is(err, schema.ErrForeign) {
+		t.Errorf("the sample gave %v, with the problems %q", err, report.Problems)
+	}
+}
