@@ -54,4 +54,4 @@ After all four remedies, 38 runs of ten cuts each passed without a journal. With
 | Pebble's empty log had the contents of its inode's last file. | The rows could not be opened. | The same, and for new segments too. |
 | A deleted file's inode claimed a block of the write-ahead log, and `e2fsck` deleted the wrong one. | Acknowledged commits were lost. | `dirs.Remove` syncs the deleted inode too. |
 
-The two with Pebble are older than the new log. Whole directories, which go after a rebuild, are still deleted without this care. Use a file system with a journal.
+The two with Pebble are older than the new log. Whole directories, which go after a rebuild, [got the same care later](bugs/whole-directories-were-deleted-without-care.md).

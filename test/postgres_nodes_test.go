@@ -3,11 +3,13 @@ package test
 import (
 	"io"
 	"net"
+	"net/http"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/local/localtest"
@@ -53,8 +55,8 @@ func (r *severableRelay) cut() {
 	}
 }
 
-// The node still reaches the database, and so could renew its leases for ever.
-func TestANodeThatNobodyCanReachLosesItsLeases(t *testing.T) {
+// startBehindRelays starts nodes on PostgreSQL that each lead a shard. It returns their relays by URL.
+func startBehindRelays(t *testing.T, nodes int) (*world, map[string]*severableRelay) {
 	relays := map[string]*severableRelay{}
 	front := func(name, listen string) (string, error) {
 		if !strings.HasPrefix(name, "node") {
@@ -70,10 +72,16 @@ func TestANodeThatNobodyCanReachLosesItsLeases(t *testing.T) {
 		t.Cleanup(relay.cut)
 		return url, nil
 	}
-	w := enter(t, localtest.Start(t, local.Options{Nodes: 3, Shards: 3, Engine: config.EnginePostgres, Front: front}))
+	w := enter(t, localtest.Start(t, local.Options{Nodes: nodes, Shards: nodes, Engine: config.EnginePostgres, Front: front}))
 	for _, node := range w.cluster.Nodes() {
 		w.waitUntilItLeads(node)
 	}
+	return w, relays
+}
+
+// The node still reaches the database, and so could renew its leases for ever.
+func TestANodeThatNobodyCanReachLosesItsLeases(t *testing.T) {
+	w, relays := startBehindRelays(t, 3)
 	s := w.publishOnEveryShard()[1]
 	leader := w.leaderOf(1)
 	relays[leader].cut()
@@ -81,6 +89,26 @@ func TestANodeThatNobodyCanReachLosesItsLeases(t *testing.T) {
 	if _, _, err := w.sdk.Snapshot(w.within(40*time.Second), s.Id); err != nil {
 		t.Fatalf("40 s after %s was cut off, the leader of shard 1 is %s, and it answers nobody: %v", leader, w.topology().Leaders[1], err)
 	}
+}
+
+// Neither node reaches the other, so only their callers tell them apart.
+func TestOfTwoNodesTheOneThatNobodyCallsLosesItsLeases(t *testing.T) {
+	t.Parallel()
+	w, relays := startBehindRelays(t, 2)
+	s := w.publishOnEveryShard()[1]
+	called := w.cluster.Nodes()[0]
+	if called.URL == w.leaderOf(1) {
+		called = w.cluster.Nodes()[1]
+	}
+	w.check(w.sdk.Close(w.ctx))
+	for _, relay := range relays {
+		relay.cut()
+	}
+	direct := api.NewRepositoryServiceClient(http.DefaultClient, "http://"+called.Listen)
+	eventually(w, "the node that is called leads the other's shard", func() bool {
+		_, err := direct.GetSnapshot(w.within(5*time.Second), &api.GetSnapshotRequest{Snapshot: s.Id})
+		return err == nil
+	})
 }
 
 // A crash empties the unlogged tables, so the list of lost nodes must not be one.

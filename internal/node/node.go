@@ -147,7 +147,8 @@ func (n *node) openEngine(mux *http.ServeMux) (rejoined func() error, err error)
 	if n.config.Engine == config.EnginePostgres {
 		database, err := postgres.Open(postgres.Options{
 			Config: n.config, Log: n.log, Repository: n.layers.Cluster(), Founded: n.layers.Founded,
-			Ping: func(ctx context.Context, url string) error { return n.router.Ping(ctx, url) }, // the router is made later
+			Ping:   func(ctx context.Context, url string) error { return n.router.Ping(ctx, url) }, // the router is made later
+			Called: func() bool { return n.router.Called() },
 		})
 		if err != nil {
 			return nil, err

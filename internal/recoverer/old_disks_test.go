@@ -374,3 +374,41 @@ func TestLayersThatWereGivenUpAreDeletedLeavesFirst(t *testing.T) {
 		t.Errorf("%d layers may be deleted, and one is a leaf", doomed)
 	}
 }
+
+// On a large catalog the rounds take longer than a leader may last.
+func TestTheRoundsGoOnWhereTheLastLeaderStopped(t *testing.T) {
+	p := newPair(t)
+	for range 5 {
+		must(p.child(p.parent()))
+	}
+	p.oldDisks()()
+	for leaders := 0; p.state(0).Recovery.Recovering(); leaders++ {
+		if leaders == 1000 {
+			t.Fatal("the rounds do not end if each leader takes only one step")
+		}
+		must((&recoverer{Shard: p.recoverers[0]}).step(t.Context()))
+	}
+	must(p.resumeAfterUncleanStop())
+}
+
+// What earlier rounds have seen says nothing about the commits that a later stop has lost.
+func TestTheRoundsBeginAgainAfterAnotherUncleanStop(t *testing.T) {
+	stepsToTheEnd := func(before int) (steps int) {
+		p := newPair(t)
+		p.oldDisks()()
+		for range before {
+			must((&recoverer{Shard: p.recoverers[0]}).step(t.Context()))
+		}
+		p.start(0, p.copyRows(0)(), 0)
+		p.do(0, func(tx *catalog.Tx) { recovery.NoteColdStart(tx, 2) })
+		p.record(0)
+		p.run(p.recoverers[0].Owner.Tasks(), "claim")
+		for r := (&recoverer{Shard: p.recoverers[0]}); p.state(0).Recovery.Recovering(); steps++ {
+			must(r.step(t.Context()))
+		}
+		return steps
+	}
+	if afresh, later := stepsToTheEnd(0), stepsToTheEnd(15); later != afresh {
+		t.Errorf("the rounds took %d steps, and take %d from their beginning", later, afresh)
+	}
+}

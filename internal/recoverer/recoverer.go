@@ -51,39 +51,36 @@ func askAll(ctx context.Context, peers api.PeerServiceClient) (shards []*api.Rec
 // safe for several of them to run at once. Shard 0 goes last in each round, so that it passes on
 // the fences that the others have reported, and says how many shards the next round must have.
 type rounds struct {
-	peers       api.PeerServiceClient
-	last, round []*api.RecoverShardResponse // each shard's final reply in the last round, and in this one
-	shard       uint32                      // the shard whose pass is under way
-	next        []byte                      // where its next page begins
-	count       int                         // how many rounds have ended
+	peers api.PeerServiceClient
+	schema.Rounds
 }
 
 // step repairs one page. After an error it can be called again.
 func (r *rounds) step(ctx context.Context) (done bool, err error) {
-	reply, err := r.peers.RecoverShard(ctx, &api.RecoverShardRequest{Shard: r.shard, Repair: true, From: r.next})
+	reply, err := r.peers.RecoverShard(ctx, &api.RecoverShardRequest{Shard: r.Shard, Repair: true, From: []byte(r.Next)})
 	if err != nil {
 		return false, err
 	}
-	r.next = reply.Next
-	if len(r.next) > 0 {
+	r.Next = string(reply.Next)
+	if len(r.Next) > 0 {
 		return false, nil
 	}
-	r.round = slices.Insert(r.round, 0, reply)
-	if r.shard > 0 {
-		r.shard--
+	r.Round = slices.Insert(r.Round, 0, schema.PassEnd{Version: reply.Version, Recovering: reply.Recovering})
+	if r.Shard > 0 {
+		r.Shard--
 		return false, nil
 	}
 	// A shard commits a new version with every change. So a change shows here even if its page was
 	// repeated, or was asked for by another caller.
-	same := slices.EqualFunc(r.last, r.round, func(a, b *api.RecoverShardResponse) bool { return a.Version == b.Version })
-	r.last = r.round
-	r.round = nil
-	r.shard = reply.Shards - 1
-	r.count++
-	if same && len(r.last) == int(reply.Shards) {
+	same := slices.EqualFunc(r.Last, r.Round, func(a, b schema.PassEnd) bool { return a.Version == b.Version })
+	r.Last = r.Round
+	r.Round = nil
+	r.Shard = reply.Shards - 1
+	r.Count++
+	if same && len(r.Last) == int(reply.Shards) {
 		return r.finish(ctx)
 	}
-	if r.count%maxRounds == 0 {
+	if r.Count%maxRounds == 0 {
 		err = api.Errorf(api.InvalidArgument, "the shards do not come to agree; check the nodes' clocks")
 	}
 	return false, err
@@ -91,7 +88,7 @@ func (r *rounds) step(ctx context.Context) (done bool, err error) {
 
 // finish ends the recovery of each shard, unless the shard has changed since its last pass.
 func (r *rounds) finish(ctx context.Context) (done bool, err error) {
-	for shard, seen := range r.last {
+	for shard, seen := range r.Last {
 		if !seen.Recovering {
 			continue
 		}

@@ -79,10 +79,14 @@ func (s *recoverer) step(ctx context.Context) (time.Duration, error) {
 				return idleInterval, err
 			}
 		}
-		s.rounds = &rounds{peers: s.Peers}
+		s.rounds = &rounds{peers: s.Peers, Rounds: recovery.SavedRounds(view.View)}
 	}
-	_, err := s.rounds.step(ctx)
-	return 0, err
+	if _, err := s.rounds.step(ctx); err != nil {
+		return 0, err
+	}
+	progress := s.rounds.Rounds
+	progress.Round = slices.Clone(progress.Round) // The decision may outlast this step.
+	return 0, s.Arbiter.Do(ctx, arbiter.Background, func(tx *catalog.Tx) { recovery.SaveRounds(tx, progress) })
 }
 
 // orphanHoldSweeper finds the holds that nobody would ever end, because another shard has forgotten

@@ -77,6 +77,7 @@ type Router struct {
 	// For each shard, leaderless has the calls that wait for it to have a leader. relaying has the
 	// relayed calls that have been slow, and that are cancelled if the leader changes.
 	leaderless, relaying [ids.MaxShards]waitList
+	called               atomic.Bool  // a call has come in since Called last looked
 	listed               atomic.Int32 // shard 0 has listed at least this many
 	peers                sync.Map     // URL → *peer
 
@@ -96,6 +97,9 @@ func (r *Router) Lead(local *Local) (resign func()) {
 	r.leaderless[local.ID].wakeAll()
 	return func() { r.local[local.ID].CompareAndSwap(local, nil) }
 }
+
+// Called reports whether a call for any shard has come in since it was last asked.
+func (r *Router) Called() bool { return r.called.Swap(false) }
 
 // Peers returns the client with which this node's shards call the others.
 func (r *Router) Peers() api.PeerServiceClient { return calls{Router: r} }
@@ -132,6 +136,9 @@ func (m method[Req, Reply]) byID(ctx context.Context, c calls, field, id string,
 // on routes a call to a shard. Every call can be repeated, so it tries again
 // while the shard is between leaders.
 func (m method[Req, Reply]) on(ctx context.Context, c calls, to uint32, req *Req) (*Reply, error) {
+	if c.inbound && !c.called.Load() {
+		c.called.Store(true)
+	}
 	if err := c.checkListed(ctx, to); err != nil {
 		return nil, err
 	}

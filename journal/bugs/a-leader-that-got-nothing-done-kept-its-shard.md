@@ -16,8 +16,8 @@ There is now [one test of progress](../../docs/internals/replication.md#a-replic
 A leader that fails it steps down, if a majority has no known fault. Stepping down alone is not enough, because that node has the longest log and would win again. So it is demoted for a while, and stands last.
 A stalled or demoted replica is a problem in `status`.
 
-## What is left
-A fault of the whole network cannot be told from the leader's own, so it costs one change of leader.
+## Limits
+A fault of the whole network cannot be told from the leader's own, so it costs one change of leader. Nothing commits during such a fault anyway.
 
 ## Review
 A second engineer made a leader's reads hang while its writes went on, and it kept its shard for the whole minute of the test. The rows now time their reads from the disk, and such a leader makes way after 22 s. The demotion and the rule for faults of all replicas were only read, and showed no fault.

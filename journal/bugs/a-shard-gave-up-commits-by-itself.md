@@ -22,8 +22,7 @@ Raft never compares entries below a replica's commit index, so a disk from the a
 
 The torture test plays the operator when it has emptied two disks, and its checker still allows no loss there.
 
-## What is left
-Two old disks, or an old and an empty one, beside a replica that lags, still lose a commit. No disk in reach has it then, and the engine cannot know.
+Two old disks, or an old and an empty one, beside a replica that lags, still lose a commit. No disk has it then, which is [a bug of its own, and is open](all-disks-of-a-replicated-shard-go-back.md).
 
 ## Review
 A second engineer read the gate for crashes in the middle of a forced start, and for old, empty and failing disks in other orders, and found one hole: [two forced starts could have one number](two-forced-starts-had-one-number.md). The tests that used to expect an era now also require that nobody leads before the forced start, so they are stricter than they were.

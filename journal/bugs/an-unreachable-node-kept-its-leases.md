@@ -2,7 +2,7 @@
 
 - **Bugs:** K7
 - **Status:** fixed
-- **Tests:** `TestANodeThatNobodyCanReachLosesItsLeases` in `test`
+- **Tests:** `TestANodeThatNobodyCanReachLosesItsLeases` in `test`, `TestOfTwoNodesTheOneThatNobodyCallsLosesItsLeases` in `test`
 - **Cost:** With PostgreSQL, each node pings each other twice a second, and there is one more table.
 
 ## How it showed
@@ -17,9 +17,11 @@ A lease showed only that its node reached the database.
 
 The nodes ping each other, and record in the database whom they cannot reach. A node that no other live node reaches reports that it is unfit, and so loses its leases. A fault that is common to all nodes makes them all equally unfit, and moves nothing.
 
-## What is left
+Two nodes that cannot reach each other look alike to the database, so at first neither gave way. Now one that has had no call for 10 s is less fit than one that has.
 
-Two nodes that cannot reach each other look alike, so neither gives way.
+## Limits
+
+If nodes are cut off from each other and all get calls, nothing moves. Each then serves its own shards to the callers that reach it.
 
 ## Review
-A second engineer read the change for restarted, dead and older observers, and found no fault. If all nodes but one are cut off, that one is reached by nobody either, so nothing moves, as with two nodes.
+A second engineer read the change for restarted, dead and older observers, and found no fault. If all nodes but one are cut off, that one is reached by nobody either, so it is the same case as with two nodes.

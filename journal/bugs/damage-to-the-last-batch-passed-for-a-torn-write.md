@@ -2,7 +2,7 @@
 
 - **Bugs:** E2
 - **Status:** fixed
-- **Tests:** `TestNoWriteIsSavedBeforeTheNoteOfItsBatchIsSynced`, `TestADamagedNoteLetsNoBatchPassForATornEnd` in `internal/engine/raft/wal`, `TestPowerCutAndDamageToTheLastBatch` in `internal/engine/raft`
+- **Tests:** `TestNoWriteIsSavedBeforeTheNoteOfItsBatchIsSynced`, `TestADamagedNoteLetsNoBatchPassForATornEnd` in `internal/engine/raft/wal`, `TestPowerCutAndDamageToTheLastBatch` in `internal/engine/raft`, `TestADeletedNoteLetsNoBatchPassForATornEnd` in `internal/engine/raft/wal`
 - **Cost:** Each batch of the write-ahead log takes two syncs, one after the other; in a trial of this fix the median commit of three replicas went from 0.9–1.2 ms to 1.2–1.7 ms.
 
 ## How it showed
@@ -16,8 +16,7 @@ It is synced before anybody is told of the batch, and the batch fails if that fa
 
 A write now takes twice as long on a slow disk. With syncs of about 150 ms added by a busy machine, `TestAHandoverSucceedsOnSlowDisks` failed, because a leader allowed its successor at most 1 s for its writes. That limit has doubled too, and [handovers needed more than that](handovers-gave-up-too-soon-on-slow-disks.md).
 
-## What is left
-A `last-sync` that is missing says nothing, because it is made only after the first batch. So its deletion, with damage to the last batch, still passes for a torn write.
+A `last-sync` that was missing said nothing at first, because it was made only after the first batch. It is now made when the log is opened, so after a crash a missing one counts as a damaged one does.
 
 ## Review
 A second engineer damaged both `last-sync` and the last batch, which still passed for a torn write. After a crash, a damaged `last-sync` now counts as a lost end of the log, so a lone replica then waits for `force-start`.

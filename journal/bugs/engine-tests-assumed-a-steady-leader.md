@@ -17,5 +17,5 @@ The timeouts that depose a leader are now in `tuning`. The tests that are not ab
 
 The three tests that slow the log by a chosen time keep their files on a tmpfs, because a busy disk doubled that time.
 
-## What is left
-With writes of over half a second, a handover just after an election can still fail, and cost another election.
+## Limits
+With writes of over half a second, a handover just after an election can still fail, and cost another election. That is [the bound on a handover](handovers-gave-up-too-soon-on-slow-disks.md#limits).

@@ -2,8 +2,8 @@
 
 - **Bugs:** new
 - **Status:** fixed
-- **Tests:** `TestFsckOnALosingHistoryReportsNoLoss` in `lab/sim`
-- **Cost:** Where answers wait for the store, an `fsck` that has found a problem gets `unavailable` while the ownership record cannot be written.
+- **Tests:** `TestFsckOnALosingHistoryReportsNoLoss` in `lab/sim`, `TestTheSampleOfALosingHistoryReportsNoLoss` in `internal/collector`, `TestNoFindingIsConfirmedOnceAnotherHistoryOwnsTheBucket` in `internal/recoverer`
+- **Cost:** Where answers wait for the store, an `fsck` that has found a problem gets `unavailable` while the ownership record cannot be written; on any shard it must be able to read that record.
 
 ## How it showed
 
@@ -18,7 +18,10 @@ The report of `fsck` left the shard without waiting for the record, as other ans
 
 A check that has found a problem in the rows or the bucket confirms the record before it answers.
 
-## What is left
+That now covers the reading of a sample too. And the check first reads the records, so it also holds for a shard whose answers do not wait for the store.
+A winner replaces the record before it deletes, so a record that is still this history's after a loss was seen shows that no winner caused it.
 
-Status does not wait for the record, because it must work while the store does not. So a losing history may show an alarm for such layers until it
-reads the winner's record. Neither does a problem that only the later reading of a sample finds. A shard whose answers do not wait for the store knows only what its last round has shown.
+## Limits
+
+Status does not wait for the record, because it must work while the store does not. So a losing history may show its alarm for such layers until its next round, about a second later, and then also says that another history owns the bucket.
+The alarm is true: the objects are gone, and this history must not publish on top of them.

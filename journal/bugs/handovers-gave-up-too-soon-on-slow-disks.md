@@ -18,5 +18,5 @@ With 150 or 250 ms added to each sync it failed in four of six runs, and as ofte
 The leader goes by the slowest of its own last batch and the samples during the handover, and allows four writes. Each sync counts as a write of its own.
 The tests are back on the real disk, with the product's timeouts. With 0 to 250 ms added to each sync, the first then passed 15 of 15 runs.
 
-## What is left
-A handover holds up commits, so it is never allowed more than 2.5 s. It can still fail when batches take well over half a second, and then costs an election.
+## Limits
+A handover holds up commits, so it is never allowed more than 2.5 s. It can still fail when batches take well over half a second, and then costs an election. No commit is lost by that.

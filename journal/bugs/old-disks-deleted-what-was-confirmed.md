@@ -2,8 +2,8 @@
 
 - **Bugs:** C1, C3, C11, C12
 - **Status:** fixed
-- **Tests:** `TestSlightlyOldDisksDeleteNothing` in `test`, `TestThreeSlightlyOldDisksDeleteNothing` in `test`, `TestShardsAgreeAgainAfterLostCommits` in `test`, `TestOnlyAnUncleanStopPausesDeletion` in `test`, `TestASecondHistoryGivesNoWrongAnswer` in `lab/sim`, `TestASecondHistoryOfAReplicatedShardDeletesNothingConfirmed` in `lab/sim`
-- **Cost:** With one visible copy or PostgreSQL, every call waits for a PUT to each bucket and fails while one is down; a replicated shard deletes nothing after an unclean stop until an operator resumes it; the first answer after a crash takes over 3 s; idle shards write their record every second, not every ten; the state row and the record have new fields.
+- **Tests:** `TestSlightlyOldDisksDeleteNothing` in `test`, `TestThreeSlightlyOldDisksDeleteNothing` in `test`, `TestShardsAgreeAgainAfterLostCommits` in `test`, `TestOnlyAnUncleanStopPausesDeletion` in `test`, `TestASecondHistoryGivesNoWrongAnswer` in `lab/sim`, `TestASecondHistoryOfAReplicatedShardDeletesNothingConfirmed` in `lab/sim`, `TestTheRoundsGoOnWhereTheLastLeaderStopped` in `internal/recoverer`
+- **Cost:** With one visible copy or PostgreSQL, every call waits for a PUT to each bucket and fails while one is down; a replicated shard deletes nothing after an unclean stop until an operator resumes it; the first answer after a crash takes over 3 s; idle shards write their record every second, not every ten; the state row and the record have new fields; each step of a recovery's rounds takes one more commit, of a new row.
 
 ## How it showed
 
@@ -30,17 +30,22 @@ A shard does the one or the other (I15), and the search and the poll of the othe
 The record decides on the pause, and answers wait while a complete or final record may stand. So the setting and the number of voters can change at any time.
 No shard answers or condemns between a cold start and its first write, and that wait is now 3 s.
 
-## What is left
+The rounds at first began again whenever the shard that ran them changed its leader, so on an overloaded cluster they could take minutes. That shard now stores their progress after each step.
 
-Old disks of a replicated shard can still give wrong answers, and a mistaken resume deletes what the lost commits kept. `wait_for_store = "always"` ends both.
-Without the poll, a copy can win a shard whose original is down, even while the original's other shards run.
+Old disks of a replicated shard can still give wrong answers. That is [a bug of its own, and is open](all-disks-of-a-replicated-shard-go-back.md).
 
-A forgotten pause fills the bucket. Collecting the layers that were made after the cold start would prevent most of that, and looks safe: their serials are from a block that no lost commit knows (I14).
+## Limits
+
+A copy can win a shard whose original is down, even while the original's other shards run. To the bucket, that is the same as moving the shard's disks to another machine. The copy has every answered commit, or else stops or pauses,
+so it deletes only what its own callers give up. The original finds a foreign record when it returns, and stops.
+
+A missing layer keeps the pause from being ended, because the lost commits may have sealed it, and the rest of its chain would be deleted. The refusal names both ways out: put the object back, or run `gc accept-loss`.
+`TestOldDisksThatLackALinksParentStopDeleting` takes the second.
+
+A forgotten pause fills the bucket, which is the recorded cost of the fix. Collecting the layers that were made after the cold start would prevent most of that, and looks safe: their serials are from a block that no lost commit knows (I14).
 A throwaway change let `Condemn` take only serials from `Recovery.Before` on, and let the sweepers run during this one pause. `TestRestarts` and the simulation of replicated rollbacks found nothing in
 1,000 schedules each, and in 170 of the latter a new layer was deleted during the pause. It was not kept, for want of time to check the rest: the older layers' proposals must wait and not be dropped,
 the full mark and orphan objects must follow the same rule, and every test and document that takes a paused shard to delete nothing must change. Retention would still wait.
-
-The rounds after an unclean stop begin again whenever the shard that runs them changes its leader, so they can take minutes on an overloaded cluster. Any missing layer keeps the pause from being ended.
 
 ## Review
 

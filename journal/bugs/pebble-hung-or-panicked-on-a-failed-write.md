@@ -2,8 +2,8 @@
 
 - **Bugs:** E15, E20
 - **Status:** fixed
-- **Tests:** `TestAFullDiskDuringAScanStopsNoReplicaForGood`, `TestAFailedSyncOfADirectoryEndsNoProcess` in `internal/engine/raft`
-- **Cost:** None.
+- **Tests:** `TestAFullDiskDuringAScanStopsNoReplicaForGood`, `TestAFailedSyncOfADirectoryEndsNoProcess` in `internal/engine/raft`, `TestAFailedReplicaThatCannotBeStoppedEndsTheEngine` in `internal/engine/raft`
+- **Cost:** A node ends, to be started again, if a failed replica has not stopped after a minute.
 
 ## How it showed
 - One write to the manifest that found the disk full during a scan stopped the replica until its process was killed.
@@ -16,8 +16,8 @@ A failed sync of a directory makes it panic, in a goroutine that the breaker doe
 ## How it was fixed
 Pebble no longer sees a failure to write anything but a table. The file system that it is given halts the goroutine instead, at a point where a running database does not hold that lock.
 
-## What is left
-Pebble also calls `Fatalf` under that lock when one of its own invariants is broken. That would still need a restart of the process.
+Pebble also calls `Fatalf` under that lock when one of its own invariants is broken, and only a new process helps then. So a node now ends with an error if a failed replica's workers have not returned after a minute,
+and its service manager starts it again. The test plays such a worker; it does not break Pebble.
 
 ## Review
 A second engineer read the change and ran its tests, also with the race detector, and found no fault. No other faults were staged.

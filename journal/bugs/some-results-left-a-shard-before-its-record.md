@@ -2,8 +2,8 @@
 
 - **Bugs:** new
 - **Status:** fixed
-- **Tests:** `TestAListingOfHoldsShowsNoCommitThatTheRecordLacks` in `internal/recoverer`, `TestAListingOfHoldersShowsNoCommitThatTheRecordLacks` in `internal/recoverer`, `TestOtherShardsHearOfNoFenceThatTheRecordLacks` in `internal/recoverer`, `TestNoBackupIsTakenWithoutTheRecord` in `internal/recoverer`, `TestABackupMayBeRepeatedWhileTheShardsSettle` in `internal/recoverer`, `TestNoMachineIsPoweredOffUntilTheDisksAreTrusted` in `internal/recoverer`
-- **Cost:** A listing of holds or holders takes one more commit, a backup needs the ownership record where answers do, and the fence agent waits for `gc resume --unclean-stop`.
+- **Tests:** `TestAListingOfHoldsShowsNoCommitThatTheRecordLacks` in `internal/recoverer`, `TestAListingOfHoldersShowsNoCommitThatTheRecordLacks` in `internal/recoverer`, `TestOtherShardsHearOfNoFenceThatTheRecordLacks` in `internal/recoverer`, `TestNoBackupIsTakenWithoutTheRecord` in `internal/recoverer`, `TestABackupMayBeRepeatedWhileTheShardsSettle` in `internal/recoverer`, `TestNoMachineIsPoweredOffUntilTheDisksAreTrusted` in `internal/recoverer`, `TestNoPauseIsConfirmedThatTheRecordLacks` in `internal/recoverer`, `TestNoMachineIsPoweredOffWhoseLaterBootWasForgotten` in `internal/recoverer`, `TestAHeartbeatTellsOfNoFenceThatTheRecordLacks` in `test`
+- **Cost:** A listing of holds or holders takes one more commit, a backup needs the ownership record where answers do, and the fence agent waits for `gc resume --unclean-stop`; `gc pause` fails, though it takes effect, while its shard gives no answers; and once a forgotten holder is heard, hosts that were silent then are left to an operator.
 
 ## How it showed
 
@@ -19,7 +19,16 @@ The two listings waited first and read afterwards. The task that delivers fences
 
 The listings use `look`, and fences and backups wait like any answer. The fence agent waits during the pause, and a settling shard answers a backup with `unavailable`.
 
-## What is left
+Three more were fixed later:
 
-`gc pause`, heartbeats, status and the reports of missing layers do not wait, because they must work while the store does not. So old disks can forget a pause of the last second.
-After a true rollback, the operator must fence the earlier boots of running machines before resuming.
+- Old disks could forget a confirmed `gc pause`. The pause still takes effect at once, also while the store is down, but it is now confirmed only as any answer is. Until then the caller gets `unavailable`, and is told so.
+- A heartbeat could tell a host of a fence that the record lacked. That refusal now waits too.
+- After a true rollback and a resume, the fence agent could power off a machine whose later boot was forgotten. The first heartbeat of a forgotten holder now ends all watches, as a forced start does.
+  The living are watched again from their next heartbeat.
+
+## Limits
+
+Status, the heartbeats of holders that are not fenced, and the reports of missing layers between shards wait for no record, because they must work while the store does not. None of them confirms anything.
+A forgotten heartbeat fences nobody, since silence is counted anew by each leader, and a report only holds publishes back for a few seconds.
+
+A forgotten boot that sends no heartbeat cannot be told from no boot. If a replicated shard's disks were really rolled back, that is a part of [an open bug](all-disks-of-a-replicated-shard-go-back.md).

@@ -2,8 +2,8 @@
 
 - **Bugs:** new
 - **Status:** fixed
-- **Tests:** `TestTheLaterOfTwoForcedStartsHolds`, `TestTwoForcedStartsWithoutTheBucketDeleteNoHistory` in `internal/engine/raft`
-- **Cost:** Each forced start stores one small object in the first bucket, and waits up to 2 s for that.
+- **Tests:** `TestTheLaterOfTwoForcedStartsHolds`, `TestNoStartIsForcedWithoutTheBucket`, `TestTwoForcedStartsByAnEarlierVersionDeleteNoHistory` in `internal/engine/raft`, `TestAForcedStartPausesWhateverFollows` in `test`
+- **Cost:** Each forced start stores one small object in the first bucket, and is refused if it cannot; its number is now 1000 or more.
 
 ## How it showed
 A shard was forced to start from A. Then A died, B and C came back, and the shard was forced again from B. When A returned, its history replaced B's.
@@ -16,6 +16,10 @@ To B and C that looked like an ordinary removal.
 ## How it was fixed
 A forced start claims its number in the bucket, which is the only thing that both histories share. A replica that is removed by a list of the same number, with no voter in common, keeps its files as `given-up-…`.
 
-## What is left
-A start must be possible while the bucket is out of reach. If either start was made then, or by the previous version, the two can still have one number, and either may win.
-The loser's files are kept, and the node logs a warning when it cannot claim.
+At first a start went on if it could not claim. That gained nothing, because a forced shard answers nothing until it has written to every bucket, so it is now refused.
+The refusal showed that a survivor which had been restarted could never claim: it had no peer with which to compare its buckets, and so wrote nothing. A claim no longer waits for that.
+Claims begin at 1000, so a new start also outranks one that an earlier version made with no claim.
+
+## Limits
+Two starts that earlier versions have both made with no claim may still have one number, since nothing has recorded which came later. Either may win, and the loser's files are kept.
+If the earlier wins, it finds the later one's ownership record, and stops.

@@ -2,6 +2,8 @@
 package dirs
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -93,4 +95,30 @@ func Remove(path string) error {
 		return err
 	}
 	return errors.Join(Sync(filepath.Dir(path)), file.Sync())
+}
+
+// RemoveAll is Remove for a path and all that is below it, if it exists. That takes two syncs for
+// each file, so it stops when ctx ends, and can then be called again.
+func RemoveAll(ctx context.Context, path string) error {
+	info, err := os.Lstat(path)
+	switch {
+	case errors.Is(err, os.ErrNotExist):
+		return nil
+	case err != nil:
+		return err
+	case info.Mode().IsRegular():
+		return Remove(path)
+	case !info.IsDir():
+		return os.Remove(path) // Opening it could block, or reach another file.
+	}
+	entries, err := os.ReadDir(path)
+	if err != nil {
+		return err
+	}
+	for _, entry := range entries {
+		if err := cmp.Or(RemoveAll(ctx, filepath.Join(path, entry.Name())), ctx.Err()); err != nil {
+			return err
+		}
+	}
+	return Remove(path)
 }

@@ -32,6 +32,9 @@ func Import(batch *engine.Batch, k, value []byte) {
 	case k[0] == schema.TableWatched:
 		// No host can send a heartbeat under its old ID, and the fence agent would turn them all off.
 		return
+	case k[0] == schema.TableRounds:
+		// They were those of another recovery.
+		return
 	case k[0] == schema.TableEra:
 		// The new cluster counts its forced starts from the beginning.
 		return

@@ -86,6 +86,27 @@ func FinishScan(tx *catalog.Tx) {
 	}
 }
 
+// SaveRounds stores how far the rounds have got, or drops that once the shard has recovered.
+func SaveRounds(tx *catalog.Tx, rounds schema.Rounds) {
+	if !tx.State.Recovery.Recovering() {
+		tx.DeleteRow(schema.Table(schema.TableRounds))
+		return
+	}
+	rounds.Version = tx.State.Recovery.Version
+	tx.PutRow(schema.Table(schema.TableRounds), &rounds)
+}
+
+// SavedRounds returns where the rounds go on. To the other shards, a leader that goes on from there
+// looks like the last one, after a pause.
+func SavedRounds(v *schema.View) schema.Rounds {
+	var rounds schema.Rounds
+	found := v.Get(schema.Table(schema.TableRounds), &rounds)
+	if !found || rounds.Version != v.State().Recovery.Version {
+		return schema.Rounds{}
+	}
+	return rounds
+}
+
 // FinishRepair lets the shard grant again. The caller has seen a whole round of passes change
 // nothing on any shard, and passes this shard's version from that round. If the version has
 // changed since, nothing happens.

@@ -16,8 +16,9 @@ import (
 // Rows that live for seconds (holds, queues) have tables of their own, so
 // that their churn never makes the engine rewrite the big tables.
 const (
-	TableState = 'm' // → State
-	TableEra   = 'E' // number of a forced start that has made the shard recover
+	TableState  = 'm' // → State
+	TableEra    = 'E' // number of a forced start that has made the shard recover
+	TableRounds = 'R' // → Rounds, on a shard that runs them
 
 	tableEpoch  = 'O' // an epoch's random value, 0 → the number of its last ownership record
 	tableIssued = 'I' // block of serials → one more than the last ID that was issued from it

@@ -84,3 +84,35 @@ func (r Recovery) Err() error {
 	}
 	return nil
 }
+
+// Rounds is how far the rounds of a recovery have got. The shard that runs them stores it, so that
+// its next leader goes on from there.
+type Rounds struct {
+	// Version is the shard's own Recovery.Version when this was stored. With any other, the shard may
+	// have gone back in time since, and the rounds begin again.
+	Version     uint64
+	Last, Round []PassEnd // each shard's, in the last round and in this one
+	Shard       uint32    // the shard whose pass is under way
+	Next        string    // where its next page begins
+	Count       int       // how many rounds have ended
+}
+
+// A PassEnd is a shard's state at the end of its pass.
+type PassEnd struct {
+	Version    uint64
+	Recovering bool
+}
+
+func (r *Rounds) fields(c *codec) {
+	number(c, &r.Version)
+	list(c, &r.Last, (*PassEnd).fields)
+	list(c, &r.Round, (*PassEnd).fields)
+	number(c, &r.Shard)
+	c.text(&r.Next)
+	number(c, &r.Count)
+}
+
+func (p *PassEnd) fields(c *codec) {
+	number(c, &p.Version)
+	c.flags(&p.Recovering)
+}

@@ -63,14 +63,17 @@ type Options struct {
 	Founded func(context.Context, ids.Shard) (bool, error)
 	// Ping returns an error if another node does not answer. If it is nil, all nodes count as reachable.
 	Ping func(ctx context.Context, url string) error
+	// Called reports whether anybody has called this node since it was last asked. It goes with Ping.
+	Called func() bool
 }
 
 // An Engine is an engine.Engine on a PostgreSQL database.
 type Engine struct {
 	Options
-	pool    *pgxpool.Pool
-	roster  atomic.Pointer[roster]
-	fitness atomic.Pointer[cluster.Fitness]
+	pool         *pgxpool.Pool
+	roster       atomic.Pointer[roster]
+	calledLately atomic.Bool
+	fitness      atomic.Pointer[cluster.Fitness]
 	// unreached has the live nodes that this one cannot reach.
 	unreached atomic.Pointer[[]string]
 

@@ -107,7 +107,7 @@ func (e *Engine) renew(ctx context.Context, conn *pgx.Conn) (_ *pgx.Conn, err er
 	var b pgx.Batch
 	fitness := *e.fitness.Load()
 	if e.roster.Load().cutOff {
-		fitness = fitness.AtLeast(cluster.NoService, "no other node can reach it")
+		fitness = fitness.AtLeast(e.cutOffImpairment(), "no other node can reach it")
 	}
 	b.Queue(`SELECT tidemark.renew($1, $2, $3, $4)`, e.Config.URL, leaseTerm, int(fitness.Lasting), int(fitness.Recent))
 	b.Queue(recordUnreached, e.Config.URL, *e.unreached.Load())

@@ -6,15 +6,18 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/internal/base/clock"
+	"github.com/tidemark/tidemark/internal/engine/raft/cluster"
 )
 
 // A node that reaches the database could renew its leases for ever, although nobody can reach it.
 // So the nodes ping each other, and each records in the database whom it cannot reach. A node that
-// none of the other live nodes can reach reports that it is unfit.
+// none of the other live nodes can reach reports that it is unfit. If they are all cut off from
+// each other, those that still get calls are the fitter.
 const (
 	pingEvery      = 500 * time.Millisecond
 	pingTimeout    = 2 * time.Second
 	unreachedAfter = 3 * time.Second
+	uncalledAfter  = 10 * time.Second
 )
 
 const (
@@ -25,11 +28,24 @@ const (
 		FROM tidemark.nodes n LEFT JOIN tidemark.unreached u ON u.observer = n.url WHERE n.url <> $1`
 )
 
-// pingNodes keeps Engine.unreached up to date until ctx ends.
+// cutOffImpairment returns how unfit this node is while no other node reaches it.
+func (e *Engine) cutOffImpairment() cluster.Impairment {
+	if e.calledLately.Load() {
+		return cluster.NoStore // It can do a part of the job.
+	}
+	return cluster.NoService
+}
+
+// pingNodes keeps Engine.unreached and Engine.calledLately up to date until ctx ends.
 func (e *Engine) pingNodes(ctx context.Context) {
 	failingSince := map[string]time.Time{}
+	var lastCalled time.Time
 	for clock.Sleep(ctx, pingEvery) {
 		began := time.Now()
+		if e.Called != nil && e.Called() {
+			lastCalled = began
+		}
+		e.calledLately.Store(began.Sub(lastCalled) < uncalledAfter)
 		failing := map[string]time.Time{}
 		unreached := []string{}
 		for _, url := range e.silentNodes(ctx) {

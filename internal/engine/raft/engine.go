@@ -62,6 +62,8 @@ type tuning struct {
 	space       func(dir string) (free, total uint64, err error)
 	// A write that takes hangAfter counts as hung.
 	hangAfter time.Duration
+	// A replica that has failed, and has not stopped after stuckAfter, never will.
+	stuckAfter time.Duration
 	// The rest stand in for the constants of the same names.
 	silence                                                 silenceBounds
 	quorumTimeout, diskTimeout, commitTimeout, leaveTimeout time.Duration
@@ -72,6 +74,7 @@ var defaults = tuning{
 	rebuildRate: 48 << 20,
 	space:       diskSpace,
 	hangAfter:   10 * time.Second,
+	stuckAfter:  time.Minute,
 
 	silence:       silenceBounds{shortestSilence, longestSilence},
 	quorumTimeout: quorumTimeout,
@@ -110,6 +113,7 @@ type Engine struct {
 	stopping atomic.Bool
 	stopped  atomic.Bool
 	rejoined atomic.Bool
+	stuck    chan error // takes the failure of a replica that cannot be stopped
 	// lastFailing is when a replica was last seen to have been stopped for replace_after.
 	lastFailing atomic.Pointer[time.Time]
 	elected     [ids.MaxShards]atomic.Pointer[newLeader]
@@ -144,7 +148,7 @@ func open(opts Options, tuning tuning) (*Engine, error) {
 	}
 	opts.Health = cmp.Or(opts.Health, new(health.Registry))
 	e := &Engine{
-		opts: opts, tuning: tuning, lock: lock, opened: time.Now(),
+		opts: opts, tuning: tuning, lock: lock, opened: time.Now(), stuck: make(chan error, 1),
 		self:     gossip.Caller{URL: opts.Config.URL, Repository: opts.Repository, HTTP: gossip.NewHTTP(opts.Credential.ClientTLS())},
 		rebuilds: rate.NewLimiter(tuning.rebuildRate, int(tuning.rebuildRate/8)),
 	}
@@ -166,9 +170,20 @@ func open(opts Options, tuning tuning) (*Engine, error) {
 	return e, nil
 }
 
-// Run implements engine.Engine. No failure of a replica ends it. It closes the
-// engine before it returns.
+// Run implements engine.Engine. It closes the engine before it returns. A replica's failure ends it
+// only if that replica cannot be stopped. The engine is then left open, and the process must end.
 func (e *Engine) Run(ctx context.Context, lead engine.Lead) error {
+	closed := make(chan error, 1)
+	go func() { closed <- e.runReplicas(ctx, lead) }()
+	select {
+	case err := <-closed:
+		return err
+	case err := <-e.stuck:
+		return err
+	}
+}
+
+func (e *Engine) runReplicas(ctx context.Context, lead engine.Lead) error {
 	e.cache = pebble.NewCache(int64(e.opts.Config.CacheMiB) << 20 / 2) // the other half buffers writes
 	defer e.cache.Unref()
 	var workers sync.WaitGroup

@@ -19,6 +19,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fs"
 	"github.com/hanwen/go-fuse/v2/fuse"
 
+	"github.com/tidemark/tidemark/internal/base/dirs"
 	"github.com/tidemark/tidemark/internal/base/testreport"
 	"github.com/tidemark/tidemark/internal/engine"
 	"github.com/tidemark/tidemark/internal/ids"
@@ -316,4 +317,40 @@ func TestADiskWithNoInodesIsFull(t *testing.T) {
 		_ = os.WriteFile(filepath.Join(dir, fmt.Sprint(i)), nil, 0o600) // the last ones fail
 	}
 	wantFull(true)
+}
+
+// Pebble may halt while it holds its main lock, and a scan then never returns. Only a new process can
+// run that replica again.
+func TestAFailedReplicaThatCannotBeStoppedEndsTheEngine(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 1, 1)
+	c.tuning.stuckAfter = 100 * time.Millisecond
+	e, err := open(c.nodes[0].options(), c.tuning)
+	c.must(err)
+	failure := errors.New("an invariant is broken")
+	unstuck := make(chan struct{})
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	context.AfterFunc(ctx, func() { close(unstuck) })
+	err = e.Run(ctx, func(context.Context, ids.Shard, engine.Shard) {
+		c.eventually(func() error {
+			r := e.running(0)
+			if r == nil {
+				return errors.New("the replica does not run")
+			}
+			r.breaker.Trip(failure)
+			return nil
+		})
+		<-unstuck
+	})
+	if !errors.Is(err, failure) {
+		t.Errorf("the engine ended with %v", err)
+	}
+	cancel()
+	c.eventually(func() error { // the engine's files must be closed before they are removed
+		lock, err := dirs.Lock(c.nodes[0].dir, "the engine")
+		if err == nil {
+			err = lock.Close()
+		}
+		return err
+	})
 }

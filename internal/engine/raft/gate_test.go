@@ -310,7 +310,7 @@ func TestForceStart(t *testing.T) {
 	cl.stop(cl.nodes...)
 	cl.start(cl.nodes...)
 	cl.eventually(func() error {
-		if lead := cl.leading(0); lead == nil || lead.Era() == 0 || lead.Era() != cluster.Era(status.Stalled[0].Term) {
+		if lead := cl.leading(0); lead == nil || lead.Era() == 0 || lead.Era() != cluster.Era(cluster.ForcedTerm(firstForcedClaim)) {
 			return errors.New("no leader is in the era of the forced start")
 		}
 		return nil

@@ -119,8 +119,22 @@ func (r *replica) run(lead engine.Lead, since time.Time) error {
 	r.stopRaft()
 	r.cancel()
 	r.k.enter(phase{state: cluster.Opening})
+	watchdog := time.AfterFunc(r.k.e.tuning.stuckAfter, r.reportStuck)
+	defer watchdog.Stop()
 	workers.Wait()
 	return cmp.Or(err, r.breaker.Err())
+}
+
+// reportStuck ends the engine if the replica's workers wait behind a goroutine that the breaker has
+// halted. That happens if Pebble finds one of its invariants broken while it holds its main lock.
+func (r *replica) reportStuck() {
+	if !r.breaker.Failed() {
+		return
+	}
+	select {
+	case r.k.e.stuck <- fmt.Errorf("the replica of shard %d has failed and cannot be stopped, so start this node again: %w", r.k.shard, r.breaker.Err()):
+	default:
+	}
 }
 
 func (r *replica) tend(ctx context.Context, since time.Time) error {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/internal/base/clock"
+	"github.com/tidemark/tidemark/internal/base/dirs"
 	"github.com/tidemark/tidemark/internal/engine"
 	"github.com/tidemark/tidemark/internal/engine/raft/cluster"
 	"github.com/tidemark/tidemark/internal/engine/raft/raftlog"
@@ -248,7 +249,7 @@ func (k *supervisor) placeAside(d *disk, era uint64) string {
 
 // setAside moves the replica's files out of the way.
 func (k *supervisor) setAside(aside string) error {
-	if err := os.RemoveAll(aside); err != nil {
+	if err := dirs.RemoveAll(context.Background(), aside); err != nil {
 		return err
 	}
 	if err := os.Rename(k.replicaDir(k.id), aside); err != nil && !errors.Is(err, os.ErrNotExist) {
@@ -261,8 +262,13 @@ func (k *supervisor) setAside(aside string) error {
 	return nil
 }
 
+// dropAside deletes some of the files that were set aside. It takes about a tick at most, because the
+// replica's other work waits for it.
 func (k *supervisor) dropAside() {
-	if k.hasAside && k.e.Leader(k.shard) != "" {
-		k.hasAside = os.RemoveAll(k.dir(asideDir)) != nil
+	if !k.hasAside || k.e.Leader(k.shard) == "" {
+		return
 	}
+	ctx, cancel := context.WithTimeout(context.Background(), tick)
+	defer cancel()
+	k.hasAside = dirs.RemoveAll(ctx, k.dir(asideDir)) != nil
 }

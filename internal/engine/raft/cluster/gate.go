@@ -157,7 +157,7 @@ type Override struct {
 	// Drop has the nodes whose replicas are given up, which is all but the survivor. If one kept its
 	// ID, a disk from the abandoned history could later take its place.
 	Drop []string
-	Term uint64 // the first term after the forced start
+	Term uint64 // the lowest term after the forced start; its claim may raise that
 }
 
 // Override returns how a shard could be forced to start, unless it has a

@@ -2,6 +2,7 @@ package rows
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"os"
 
@@ -85,7 +86,7 @@ func (r *Rows) Install(next func() (page []byte, err error)) error {
 		err = r.swap(applied)
 	}
 	r.opts.Breaker.Fence()
-	if err := errors.Join(err, os.RemoveAll(r.path(partialDir))); err != nil {
+	if err := errors.Join(err, r.remove(partialDir)); err != nil {
 		return err
 	}
 	return r.Flush()
@@ -136,15 +137,17 @@ func (r *Rows) swap(applied uint64) error {
 
 func (r *Rows) finishInstall() error {
 	if _, err := os.Stat(r.path(wholeDir)); errors.Is(err, os.ErrNotExist) {
-		return os.RemoveAll(r.path(partialDir))
+		return r.remove(partialDir)
 	} else if err != nil {
 		return err
 	}
-	if err := os.RemoveAll(r.path(currentDir)); err != nil {
+	if err := r.remove(currentDir); err != nil {
 		return err
 	}
 	return r.rename(wholeDir, currentDir)
 }
+
+func (r *Rows) remove(name string) error { return dirs.RemoveAll(context.Background(), r.path(name)) }
 
 func (r *Rows) rename(from, to string) error {
 	r.opts.Breaker.Fence()
