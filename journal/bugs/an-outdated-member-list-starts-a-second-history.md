@@ -2,8 +2,8 @@
 
 - **Bugs:** K23
 - **Status:** open
-- **Tests:** `TestAnOutdatedMemberListStartsNoSecondHistory` in `internal/engine/raft`
-- **Cost:** Wrong answers from the engine, which the ownership record keeps from callers except as in `all-disks-old`; loss if that history later outranks the real one.
+- **Tests:** `TestAnOutdatedMemberListStartsNoSecondHistory`, `TestAListOfASecondHistoryDeletesNoFilesOfTheFirst` in `internal/engine/raft`
+- **Cost:** Loss of the later commits, if a majority of disks has gone back; the ownership record stops the shard, except as in `all-disks-old`.
 
 ## How it showed
 A shard has moved to other nodes. All its former voters return with disks from before the move, or with empty ones, and cannot reach any node that knows better. They start the shard from its old log.
@@ -16,6 +16,10 @@ To those nodes, this is the same as a restart of the whole cluster before the mo
 Only the bucket differs, so this is left to the catalog. The start is cold, which the test requires, and so the shard answers and deletes nothing until it has read the ownership record (I15).
 A record that the real history has written since then stops it. What remains is [the case of disks that are only a second old](all-disks-of-a-replicated-shard-go-back.md).
 
+## What was fixed
+The stopped history still commits its readings of the record, and may change its members. If its list then had the higher index when the nodes met, the real replicas counted as removed, and their files were deleted.
+A replica that is removed by a list with none of the voters that it knows now keeps its files as `given-up-…`. That also happens, needlessly, to a node that was down while all its shard's replicas moved.
+
 ## What is left
-By reading, the stopped history still commits its readings of the record, and may change its members. If its list then has the higher index when the nodes meet, the real replicas count as removed, and their files are deleted.
-The shard stays stopped, and deletes no layer, but its later commits are gone. That has no test. So turn off a node with an old disk as soon as `status` says that another history owns the bucket.
+The second history still starts. By reading, if the real list has kept some of the nodes whose disks went back, the other replicas are overwritten or removed as any that lag, and their later commits are gone.
+So turn off the nodes with old disks as soon as `status` says that another history owns the bucket.

@@ -382,13 +382,22 @@ func TestOldDisksBesideAReplicaThatLagsLoseNoCommit(t *testing.T) {
 	}
 }
 
-// The shard has moved from A to B. Then A returns with a disk from before it had heard of B, and
-// cannot reach B. To A, that is a restart of the only node.
-func TestAnOutdatedMemberListStartsNoSecondHistory(t *testing.T) {
-	t.Parallel()
-	bug := knownbug.Open(t, "K23")
-	c := newCluster(t, 1, 1, 1)
-	a := c.nodes[0]
+// moveTo starts a new node, and moves the shard's only replica there.
+func (n *testNode) moveTo(to *testNode) {
+	to.start()
+	n.c.eventually(func() error {
+		left, err := n.engine.Load().SetNodeState(n.c.Context(), n.url, cluster.Draining)
+		if err == nil && len(left) > 0 {
+			err = fmt.Errorf("%s still has the shards %v", n.url, left)
+		}
+		return err
+	})
+}
+
+// outdateMemberList moves the shard from A to B. Then A returns with a disk from before it had heard
+// of B, which is down. To A, that is a restart of the only node.
+func outdateMemberList(c *testCluster) (a, b *testNode) {
+	a = c.nodes[0]
 	a.start()
 	c.write(0, "k", "old")
 	before, _ := c.begin()
@@ -396,24 +405,44 @@ func TestAnOutdatedMemberListStartsNoSecondHistory(t *testing.T) {
 	a.stop()
 	rollBack := a.backUp()
 	a.start()
-	b := c.addNode()
-	b.start()
-	c.eventually(func() error {
-		left, err := a.engine.Load().SetNodeState(c.Context(), a.url, cluster.Draining)
-		if err == nil && len(left) > 0 {
-			err = fmt.Errorf("A still has the shards %v", left)
-		}
-		return err
-	})
+	b = c.addNode()
+	a.moveTo(b)
 	c.write(0, "k", "acknowledged")
 	c.stop(a, b)
 	rollBack()
 	a.start()
 	after, _ := c.begin()
 	if after.ColdStart() == coldStart {
-		t.Error("the start was not cold, so the catalog would not check the bucket, and would go on deleting")
+		c.Error("the start was not cold, so the catalog would not check the bucket, and would go on deleting")
 	}
+	return a, b
+}
+
+func TestAnOutdatedMemberListStartsNoSecondHistory(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Open(t, "K23")
+	c := newCluster(t, 1, 1, 1)
+	outdateMemberList(c)
 	if got := c.read(0, "k"); got != "acknowledged" {
 		bug.Errorf("the shard serves k=%q", got)
 	}
+}
+
+// The second history changes its members at a higher index than the real one did, so its list wins.
+func TestAListOfASecondHistoryDeletesNoFilesOfTheFirst(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 1, 1)
+	a, b := outdateMemberList(c)
+	for i := range 200 {
+		c.write(0, "other", fmt.Sprint(i))
+	}
+	a.moveTo(c.addNode())
+	b.start()
+	c.eventually(func() error {
+		kept, _ := filepath.Glob(filepath.Join(b.dir, "shard-0", "given-up-*", "rows"))
+		if len(kept) != 1 {
+			return fmt.Errorf("B has kept %v of the only copy of a write", kept)
+		}
+		return nil
+	})
 }

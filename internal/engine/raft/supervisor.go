@@ -230,8 +230,9 @@ func (k *supervisor) close(d *disk) {
 }
 
 // placeAside returns where to keep files that are of no more use. They are kept until the shard has
-// a leader, in case they turn out to be the last copy. Files that a forced start gave up may well be
-// the last copy, so they get a place of their own, and stay until an operator deletes them.
+// a leader, in case they turn out to be the last copy. Files that a forced start gave up, or that may
+// be of another history, may well be the last copy. So they get a place of their own, and stay until
+// an operator deletes them.
 func (k *supervisor) placeAside(d *disk, era uint64) string {
 	last := d.status().Log
 	givenUp := cluster.Era(last.Term) < era || d.log != nil && d.log.Members().MayRival(k.members())
@@ -243,7 +244,7 @@ func (k *supervisor) placeAside(d *disk, era uint64) string {
 		return k.dir(asideDir)
 	}
 	aside := k.dir(fmt.Sprintf(givenUpDir, last.Term, last.Index, time.Now().UnixNano()))
-	k.log.Warn("keeping a replica from before a forced start; delete it when you are sure", "dir", aside)
+	k.log.Warn("keeping a replica that may have commits which the shard lacks; delete it when you are sure", "dir", aside)
 	return aside
 }
 

@@ -61,15 +61,16 @@ func (m Members) ForcedSince(id uint64) bool { return id>>32 < m.Forced }
 // Era returns the era that the last forced start before the list began, or 0.
 func (m Members) Era() uint64 { return Era(ForcedTerm(m.Forced)) }
 
-// MayRival reports whether two lists may be of different histories whose forced starts have one number,
-// as an earlier version allowed. Each start keeps only its survivor, so such lists have no voter in common.
+// MayRival reports whether two lists may be of different histories that no forced start orders. Those
+// begin if nodes start from an outdated list, or if an earlier version has given two forced starts one
+// number. Such lists have no voter in common, which is rare for two of the same history.
 func (m Members) MayRival(other Members) bool {
 	for id, url := range m.Voters {
 		if other.Voters[id] == url {
 			return false
 		}
 	}
-	return m.Forced > 0 && m.Forced == other.Forced
+	return len(m.Voters) > 0 && m.Forced == other.Forced
 }
 
 // Removed reports whether a replica left the shard in this list or before it.
