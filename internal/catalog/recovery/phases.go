@@ -86,10 +86,9 @@ func FinishScan(tx *catalog.Tx) {
 	}
 }
 
-// SaveRounds stores how far the rounds have got, or drops that once the shard has recovered.
+// SaveRounds stores how far the rounds have got, for as long as the shard is recovering.
 func SaveRounds(tx *catalog.Tx, rounds schema.Rounds) {
 	if !tx.State.Recovery.Recovering() {
-		tx.DeleteRow(schema.Table(schema.TableRounds))
 		return
 	}
 	rounds.Version = tx.State.Recovery.Version
@@ -113,6 +112,7 @@ func SavedRounds(v *schema.View) schema.Rounds {
 func FinishRepair(tx *catalog.Tx, version uint64) {
 	if r := &tx.State.Recovery; r.Phase == schema.PhaseRepairing && r.Version == version {
 		r.Phase = schema.PhaseRecovered
+		tx.DeleteRow(schema.Table(schema.TableRounds))
 	}
 }
 
