@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/base/clock"
 	"github.com/tidemark/tidemark/internal/engine/raft/cluster"
 )
 
@@ -256,7 +257,7 @@ var errStateChanged = errors.New("the shard's state has changed; run the command
 
 const (
 	// claimTimeout is how long a forced start waits for the bucket.
-	claimTimeout = 10 * time.Second
+	claimTimeout = 15 * time.Second
 	// Earlier versions counted forced starts from 1, and did not always claim their numbers. Claims
 	// now begin well above those.
 	firstForcedClaim = 1000
@@ -275,10 +276,15 @@ func (k *supervisor) claimForcedStart(ctx context.Context) (uint64, error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, claimTimeout)
 	defer cancel()
-	number, err := k.e.opts.ClaimForcedStart(ctx, k.shard, max(cluster.Forced(o.Term), firstForcedClaim))
-	if err != nil {
-		return 0, fmt.Errorf("a forced start needs the first bucket, which tells whether an absent node was forced to start before; "+
-			"mend the store, and run the command again: %w", err)
+	for {
+		number, err := k.e.opts.ClaimForcedStart(ctx, k.shard, max(cluster.Forced(o.Term), firstForcedClaim))
+		if err == nil {
+			return cluster.ForcedTerm(number), nil
+		}
+		// A node that has just started has yet to check its bucket.
+		if !clock.Sleep(ctx, tick) {
+			return 0, fmt.Errorf("a forced start needs the first bucket, which tells whether an absent node was forced to start before; "+
+				"mend the store, and run the command again: %w", err)
+		}
 	}
-	return cluster.ForcedTerm(number), nil
 }
