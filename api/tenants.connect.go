@@ -55,6 +55,9 @@ const (
 	TenantServicePlanRetentionProcedure = "/tidemark.v1.TenantService/PlanRetention"
 	// TenantServiceSetExpiryProcedure is the fully-qualified name of the TenantService's SetExpiry RPC.
 	TenantServiceSetExpiryProcedure = "/tidemark.v1.TenantService/SetExpiry"
+	// TenantServiceBeginChangeProcedure is the fully-qualified name of the TenantService's BeginChange
+	// RPC.
+	TenantServiceBeginChangeProcedure = "/tidemark.v1.TenantService/BeginChange"
 )
 
 // TenantServiceClient is a client for the tidemark.v1.TenantService service.
@@ -66,6 +69,7 @@ type TenantServiceClient interface {
 	SetRetention(context.Context, *SetRetentionRequest) (*SetRetentionResponse, error)
 	PlanRetention(context.Context, *PlanRetentionRequest) (*PlanRetentionResponse, error)
 	SetExpiry(context.Context, *SetExpiryRequest) (*SetExpiryResponse, error)
+	BeginChange(context.Context, *BeginChangeRequest) (*BeginChangeResponse, error)
 }
 
 // NewTenantServiceClient constructs a client for the tidemark.v1.TenantService service. By default,
@@ -121,6 +125,12 @@ func NewTenantServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(tenantServiceMethods.ByName("SetExpiry")),
 			connect.WithClientOptions(opts...),
 		),
+		beginChange: connect.NewClient[BeginChangeRequest, BeginChangeResponse](
+			httpClient,
+			baseURL+TenantServiceBeginChangeProcedure,
+			connect.WithSchema(tenantServiceMethods.ByName("BeginChange")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -133,6 +143,7 @@ type tenantServiceClient struct {
 	setRetention   *connect.Client[SetRetentionRequest, SetRetentionResponse]
 	planRetention  *connect.Client[PlanRetentionRequest, PlanRetentionResponse]
 	setExpiry      *connect.Client[SetExpiryRequest, SetExpiryResponse]
+	beginChange    *connect.Client[BeginChangeRequest, BeginChangeResponse]
 }
 
 // ListNamespaces calls tidemark.v1.TenantService.ListNamespaces.
@@ -198,6 +209,15 @@ func (c *tenantServiceClient) SetExpiry(ctx context.Context, req *SetExpiryReque
 	return nil, err
 }
 
+// BeginChange calls tidemark.v1.TenantService.BeginChange.
+func (c *tenantServiceClient) BeginChange(ctx context.Context, req *BeginChangeRequest) (*BeginChangeResponse, error) {
+	response, err := c.beginChange.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // TenantServiceHandler is an implementation of the tidemark.v1.TenantService service.
 type TenantServiceHandler interface {
 	ListNamespaces(context.Context, *ListNamespacesRequest) (*ListNamespacesResponse, error)
@@ -207,6 +227,7 @@ type TenantServiceHandler interface {
 	SetRetention(context.Context, *SetRetentionRequest) (*SetRetentionResponse, error)
 	PlanRetention(context.Context, *PlanRetentionRequest) (*PlanRetentionResponse, error)
 	SetExpiry(context.Context, *SetExpiryRequest) (*SetExpiryResponse, error)
+	BeginChange(context.Context, *BeginChangeRequest) (*BeginChangeResponse, error)
 }
 
 // NewTenantServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -258,6 +279,12 @@ func NewTenantServiceHandler(svc TenantServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(tenantServiceMethods.ByName("SetExpiry")),
 		connect.WithHandlerOptions(opts...),
 	)
+	tenantServiceBeginChangeHandler := connect.NewUnaryHandlerSimple(
+		TenantServiceBeginChangeProcedure,
+		svc.BeginChange,
+		connect.WithSchema(tenantServiceMethods.ByName("BeginChange")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/tidemark.v1.TenantService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case TenantServiceListNamespacesProcedure:
@@ -274,6 +301,8 @@ func NewTenantServiceHandler(svc TenantServiceHandler, opts ...connect.HandlerOp
 			tenantServicePlanRetentionHandler.ServeHTTP(w, r)
 		case TenantServiceSetExpiryProcedure:
 			tenantServiceSetExpiryHandler.ServeHTTP(w, r)
+		case TenantServiceBeginChangeProcedure:
+			tenantServiceBeginChangeHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -309,4 +338,8 @@ func (UnimplementedTenantServiceHandler) PlanRetention(context.Context, *PlanRet
 
 func (UnimplementedTenantServiceHandler) SetExpiry(context.Context, *SetExpiryRequest) (*SetExpiryResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.TenantService.SetExpiry is not implemented"))
+}
+
+func (UnimplementedTenantServiceHandler) BeginChange(context.Context, *BeginChangeRequest) (*BeginChangeResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.TenantService.BeginChange is not implemented"))
 }

@@ -1268,6 +1268,108 @@ func (x *SetExpiryResponse) GetSnapshot() *Snapshot {
 	return nil
 }
 
+// Call this with the token of a SetName, SetExpiry, SetRetention or SetQuota before you first send that
+// request. The request is then refused with `token_expired` once one that was begun later has changed the
+// same setting, whatever the callers' clocks say. Without this call, only the date in its token shows that a
+// request is late. A repeat changes nothing. The SDKs and the command line make this call by themselves.
+type BeginChangeRequest struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Token    string                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
+	ExpiryOf string                 `protobuf:"bytes,2,opt,name=expiry_of,json=expiryOf,proto3" json:"expiry_of,omitempty"` // for SetExpiry, the ID of its snapshot; otherwise empty
+	// Lets the request through although a token with a later date has changed the setting, as after a
+	// change from a fast clock. Set it only for a token that you have just made.
+	IgnoreDate    bool `protobuf:"varint,3,opt,name=ignore_date,json=ignoreDate,proto3" json:"ignore_date,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BeginChangeRequest) Reset() {
+	*x = BeginChangeRequest{}
+	mi := &file_tenants_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BeginChangeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BeginChangeRequest) ProtoMessage() {}
+
+func (x *BeginChangeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tenants_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BeginChangeRequest.ProtoReflect.Descriptor instead.
+func (*BeginChangeRequest) Descriptor() ([]byte, []int) {
+	return file_tenants_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *BeginChangeRequest) GetToken() string {
+	if x != nil {
+		return x.Token
+	}
+	return ""
+}
+
+func (x *BeginChangeRequest) GetExpiryOf() string {
+	if x != nil {
+		return x.ExpiryOf
+	}
+	return ""
+}
+
+func (x *BeginChangeRequest) GetIgnoreDate() bool {
+	if x != nil {
+		return x.IgnoreDate
+	}
+	return false
+}
+
+type BeginChangeResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BeginChangeResponse) Reset() {
+	*x = BeginChangeResponse{}
+	mi := &file_tenants_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BeginChangeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BeginChangeResponse) ProtoMessage() {}
+
+func (x *BeginChangeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tenants_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BeginChangeResponse.ProtoReflect.Descriptor instead.
+func (*BeginChangeResponse) Descriptor() ([]byte, []int) {
+	return file_tenants_proto_rawDescGZIP(), []int{20}
+}
+
 var File_tenants_proto protoreflect.FileDescriptor
 
 const file_tenants_proto_rawDesc = "" +
@@ -1370,7 +1472,13 @@ const file_tenants_proto_rawDesc = "" +
 	"\x10accept_retention\x18\x04 \x01(\bR\x0facceptRetention\x12#\n" +
 	"\rretried_token\x18\x16 \x01(\tR\fretriedToken\"F\n" +
 	"\x11SetExpiryResponse\x121\n" +
-	"\bsnapshot\x18\x01 \x01(\v2\x15.tidemark.v1.SnapshotR\bsnapshot2\xca\x04\n" +
+	"\bsnapshot\x18\x01 \x01(\v2\x15.tidemark.v1.SnapshotR\bsnapshot\"h\n" +
+	"\x12BeginChangeRequest\x12\x14\n" +
+	"\x05token\x18\x01 \x01(\tR\x05token\x12\x1b\n" +
+	"\texpiry_of\x18\x02 \x01(\tR\bexpiryOf\x12\x1f\n" +
+	"\vignore_date\x18\x03 \x01(\bR\n" +
+	"ignoreDate\"\x15\n" +
+	"\x13BeginChangeResponse2\x9c\x05\n" +
 	"\rTenantService\x12Y\n" +
 	"\x0eListNamespaces\x12\".tidemark.v1.ListNamespacesRequest\x1a#.tidemark.v1.ListNamespacesResponse\x12S\n" +
 	"\fGetNamespace\x12 .tidemark.v1.GetNamespaceRequest\x1a!.tidemark.v1.GetNamespaceResponse\x12G\n" +
@@ -1378,7 +1486,8 @@ const file_tenants_proto_rawDesc = "" +
 	"\bSetQuota\x12\x1c.tidemark.v1.SetQuotaRequest\x1a\x1d.tidemark.v1.SetQuotaResponse\x12S\n" +
 	"\fSetRetention\x12 .tidemark.v1.SetRetentionRequest\x1a!.tidemark.v1.SetRetentionResponse\x12V\n" +
 	"\rPlanRetention\x12!.tidemark.v1.PlanRetentionRequest\x1a\".tidemark.v1.PlanRetentionResponse\x12J\n" +
-	"\tSetExpiry\x12\x1d.tidemark.v1.SetExpiryRequest\x1a\x1e.tidemark.v1.SetExpiryResponseB\"Z github.com/tidemark/tidemark/apib\x06proto3"
+	"\tSetExpiry\x12\x1d.tidemark.v1.SetExpiryRequest\x1a\x1e.tidemark.v1.SetExpiryResponse\x12P\n" +
+	"\vBeginChange\x12\x1f.tidemark.v1.BeginChangeRequest\x1a .tidemark.v1.BeginChangeResponseB\"Z github.com/tidemark/tidemark/apib\x06proto3"
 
 var (
 	file_tenants_proto_rawDescOnce sync.Once
@@ -1392,7 +1501,7 @@ func file_tenants_proto_rawDescGZIP() []byte {
 	return file_tenants_proto_rawDescData
 }
 
-var file_tenants_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_tenants_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_tenants_proto_goTypes = []any{
 	(*Usage)(nil),                  // 0: tidemark.v1.Usage
 	(*Quota)(nil),                  // 1: tidemark.v1.Quota
@@ -1413,11 +1522,13 @@ var file_tenants_proto_goTypes = []any{
 	(*PlanRetentionResponse)(nil),  // 16: tidemark.v1.PlanRetentionResponse
 	(*SetExpiryRequest)(nil),       // 17: tidemark.v1.SetExpiryRequest
 	(*SetExpiryResponse)(nil),      // 18: tidemark.v1.SetExpiryResponse
-	nil,                            // 19: tidemark.v1.RetentionRule.LabelsEntry
-	(*Snapshot)(nil),               // 20: tidemark.v1.Snapshot
+	(*BeginChangeRequest)(nil),     // 19: tidemark.v1.BeginChangeRequest
+	(*BeginChangeResponse)(nil),    // 20: tidemark.v1.BeginChangeResponse
+	nil,                            // 21: tidemark.v1.RetentionRule.LabelsEntry
+	(*Snapshot)(nil),               // 22: tidemark.v1.Snapshot
 }
 var file_tenants_proto_depIdxs = []int32{
-	19, // 0: tidemark.v1.RetentionRule.labels:type_name -> tidemark.v1.RetentionRule.LabelsEntry
+	21, // 0: tidemark.v1.RetentionRule.labels:type_name -> tidemark.v1.RetentionRule.LabelsEntry
 	0,  // 1: tidemark.v1.Namespace.usage:type_name -> tidemark.v1.Usage
 	1,  // 2: tidemark.v1.Namespace.quota:type_name -> tidemark.v1.Quota
 	2,  // 3: tidemark.v1.Namespace.retention:type_name -> tidemark.v1.RetentionRule
@@ -1431,8 +1542,8 @@ var file_tenants_proto_depIdxs = []int32{
 	1,  // 11: tidemark.v1.SetQuotaRequest.quota:type_name -> tidemark.v1.Quota
 	2,  // 12: tidemark.v1.SetRetentionRequest.rule:type_name -> tidemark.v1.RetentionRule
 	2,  // 13: tidemark.v1.PlanRetentionRequest.rule:type_name -> tidemark.v1.RetentionRule
-	20, // 14: tidemark.v1.PlanRetentionResponse.snapshots:type_name -> tidemark.v1.Snapshot
-	20, // 15: tidemark.v1.SetExpiryResponse.snapshot:type_name -> tidemark.v1.Snapshot
+	22, // 14: tidemark.v1.PlanRetentionResponse.snapshots:type_name -> tidemark.v1.Snapshot
+	22, // 15: tidemark.v1.SetExpiryResponse.snapshot:type_name -> tidemark.v1.Snapshot
 	4,  // 16: tidemark.v1.TenantService.ListNamespaces:input_type -> tidemark.v1.ListNamespacesRequest
 	6,  // 17: tidemark.v1.TenantService.GetNamespace:input_type -> tidemark.v1.GetNamespaceRequest
 	9,  // 18: tidemark.v1.TenantService.GetQuota:input_type -> tidemark.v1.GetQuotaRequest
@@ -1440,15 +1551,17 @@ var file_tenants_proto_depIdxs = []int32{
 	13, // 20: tidemark.v1.TenantService.SetRetention:input_type -> tidemark.v1.SetRetentionRequest
 	15, // 21: tidemark.v1.TenantService.PlanRetention:input_type -> tidemark.v1.PlanRetentionRequest
 	17, // 22: tidemark.v1.TenantService.SetExpiry:input_type -> tidemark.v1.SetExpiryRequest
-	5,  // 23: tidemark.v1.TenantService.ListNamespaces:output_type -> tidemark.v1.ListNamespacesResponse
-	7,  // 24: tidemark.v1.TenantService.GetNamespace:output_type -> tidemark.v1.GetNamespaceResponse
-	10, // 25: tidemark.v1.TenantService.GetQuota:output_type -> tidemark.v1.GetQuotaResponse
-	12, // 26: tidemark.v1.TenantService.SetQuota:output_type -> tidemark.v1.SetQuotaResponse
-	14, // 27: tidemark.v1.TenantService.SetRetention:output_type -> tidemark.v1.SetRetentionResponse
-	16, // 28: tidemark.v1.TenantService.PlanRetention:output_type -> tidemark.v1.PlanRetentionResponse
-	18, // 29: tidemark.v1.TenantService.SetExpiry:output_type -> tidemark.v1.SetExpiryResponse
-	23, // [23:30] is the sub-list for method output_type
-	16, // [16:23] is the sub-list for method input_type
+	19, // 23: tidemark.v1.TenantService.BeginChange:input_type -> tidemark.v1.BeginChangeRequest
+	5,  // 24: tidemark.v1.TenantService.ListNamespaces:output_type -> tidemark.v1.ListNamespacesResponse
+	7,  // 25: tidemark.v1.TenantService.GetNamespace:output_type -> tidemark.v1.GetNamespaceResponse
+	10, // 26: tidemark.v1.TenantService.GetQuota:output_type -> tidemark.v1.GetQuotaResponse
+	12, // 27: tidemark.v1.TenantService.SetQuota:output_type -> tidemark.v1.SetQuotaResponse
+	14, // 28: tidemark.v1.TenantService.SetRetention:output_type -> tidemark.v1.SetRetentionResponse
+	16, // 29: tidemark.v1.TenantService.PlanRetention:output_type -> tidemark.v1.PlanRetentionResponse
+	18, // 30: tidemark.v1.TenantService.SetExpiry:output_type -> tidemark.v1.SetExpiryResponse
+	20, // 31: tidemark.v1.TenantService.BeginChange:output_type -> tidemark.v1.BeginChangeResponse
+	24, // [24:32] is the sub-list for method output_type
+	16, // [16:24] is the sub-list for method input_type
 	16, // [16:16] is the sub-list for extension type_name
 	16, // [16:16] is the sub-list for extension extendee
 	0,  // [0:16] is the sub-list for field type_name
@@ -1473,7 +1586,7 @@ func file_tenants_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tenants_proto_rawDesc), len(file_tenants_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

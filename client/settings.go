@@ -13,19 +13,26 @@ import (
 const (
 	// A try that is refused within promptRefusal was not delayed on its way.
 	promptRefusal = time.Second
-	// settingPatience is how long a setting waits for this machine's clock to pass another caller's.
+	// settingPatience is for how long a setting may go on losing races.
 	settingPatience = 5 * time.Second
 )
 
-// changeSetting sends a request that overwrites a name, an expiry, a rule or a quota. A node refuses one
-// whose token is older than the setting's last change. If that happens at once, the request has only lost a
-// race, or the clocks differ a little, so it is sent again with a new token. One that was really late stays refused.
-func changeSetting[Reply any](ctx context.Context, send func(token string) (*Reply, error)) (*Reply, error) {
+// changeSetting begins and sends a request that overwrites a name, a rule, a quota, or the expiry of the
+// snapshot expiryOf. A node refuses it if a later request has changed the setting. If that happens at once, it has
+// only lost a race, or the callers' clocks differ, so it is sent again with a new token, whose date is to be ignored.
+// One that was really late stays refused.
+func changeSetting[Reply any](ctx context.Context, c *Client, expiryOf string, send func(token string) (*Reply, error)) (*Reply, error) {
 	var pause backoff.Backoff
 	began := time.Now()
-	for {
+	for again := false; ; again = true {
 		sent := time.Now()
-		reply, err := send(ids.NewToken().String())
+		token := ids.NewToken().String()
+		_, err := c.rpc.BeginChange(ctx, &api.BeginChangeRequest{Token: token, ExpiryOf: expiryOf, IgnoreDate: again})
+		// An older node permits no call that it does not know. If the caller may not make the change, send says so.
+		if err != nil && !errors.Is(err, api.PermissionDenied) {
+			return nil, err
+		}
+		reply, err := send(token)
 		if !errors.Is(err, api.TokenExpired) || time.Since(sent) > promptRefusal || time.Since(began) > settingPatience {
 			return reply, err
 		}

@@ -191,6 +191,7 @@ var mayCall = map[protoreflect.Name]string{
 	"SetRetention":   "admin user",
 	"PlanRetention":  "admin user",
 	"SetExpiry":      "admin user",
+	"BeginChange":    "admin user other-user",
 	"GetQuota":       "admin",
 	"SetQuota":       "admin",
 

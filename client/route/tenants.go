@@ -48,3 +48,11 @@ func (r *Router) PlanRetention(ctx context.Context, req *api.PlanRetentionReques
 func (r *Router) SetExpiry(ctx context.Context, req *api.SetExpiryRequest) (*api.SetExpiryResponse, error) {
 	return call(ctx, r, shardOf(req.GetSnapshot()), tenant(api.TenantServiceClient.SetExpiry), req)
 }
+
+func (r *Router) BeginChange(ctx context.Context, req *api.BeginChangeRequest) (*api.BeginChangeResponse, error) {
+	to := firstShard
+	if req.GetExpiryOf() != "" {
+		to = shardOf(req.GetExpiryOf())
+	}
+	return call(ctx, r, to, (*mux.Client).BeginChangeIfKnown, req)
+}

@@ -1,27 +1,49 @@
 package catalog
 
 import (
-	"github.com/tidemark/tidemark/internal/catalog/policy"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
-// A caller cannot withdraw a request that got no answer. If it then changes the same setting again, the
-// first request may still arrive, and would undo the second. So each setting remembers the time in the token
-// of its last change, and refuses older tokens. That holds for a caller with a wrong clock too, unless its
-// request is as late as its clock is fast (journal/bugs/a-late-setting-from-a-fast-clock-passes-for-fresh.md).
-// The time is forgotten once the horizon refuses those tokens anyway.
-
-// longestLead is for how many milliseconds a change from a fast clock may keep other callers waiting. The SDKs wait longer.
-const longestLead = 4000
+// A caller cannot withdraw a request that got no answer. If the same setting is then changed again, the
+// first request may still arrive, and would undo the second. So a caller begins a change before it sends it,
+// and the shard gives its token a serial. Each setting remembers the serial of its last change, and refuses
+// lower ones. No clock has a part in that order.
+//
+// A token that was not begun has only its date, so each setting also remembers the latest date of the tokens
+// that have changed it. All these rows are forgotten once the horizon refuses the tokens that they would refuse.
 
 // A Setting names something that requests overwrite, such as one name or one namespace's rule.
 type Setting string
 
+// lastBegun names the row that lasts for as long as that of any token which was begun.
+const lastBegun Setting = "begun"
+
+func begunRow(token ids.Token) Setting { return Setting("begun " + token.String()) }
+
+func (s Setting) orderRow() Setting { return "order " + s }
+
 func (s Setting) key() schema.Key { return schema.Table(schema.TableSetting).Text(string(s)) }
 
-func (s Setting) keyByTime(changed uint64) schema.Key {
-	return schema.Table(schema.TableOldSetting).Serial(changed).Text(string(s))
+func (s Setting) keyByTime(until uint64) schema.Key {
+	return schema.Table(schema.TableOldSetting).Serial(until).Text(string(s))
+}
+
+// BeginChange puts a token after all those that were begun before it. A repeat changes nothing.
+func (tx *Tx) BeginChange(token ids.Token, ignoreDate bool) error {
+	if err := tx.State.Serving(); err != nil {
+		return err
+	}
+	if token.UnixMilli() < tx.State.Horizon || tx.Has(schema.TokenKey(token)) || tx.Has(begunRow(token).key()) {
+		return nil
+	}
+	if token.UnixMilli() > tx.LatestTime()+futureSlack {
+		return schema.ErrFutureToken
+	}
+	date := uint64(token.UnixMilli())
+	tx.putOrder(begunRow(token), schema.Order{Serial: tx.NewSerial(), IgnoreDate: ignoreDate, Until: date})
+	tx.putOrder(lastBegun, schema.Order{Until: date})
+	return nil
 }
 
 // ChangeOnce is DecideOnce for a request that changes a setting and creates nothing.
@@ -35,34 +57,62 @@ func (tx *Tx) ChangeOnce(req Request, setting Setting, change func() error) erro
 	return err
 }
 
-// ChangeInOrder runs change, unless a request with a later token has changed the setting.
+// ChangeInOrder runs change, unless a later request has changed the setting.
 func (tx *Tx) ChangeInOrder(token ids.Token, setting Setting, change func() error) error {
-	var last schema.Pointer
-	found := tx.Get(setting.key(), &last)
-	// A time that no token may have yet is from clocks that have been put right since.
-	plausible := int64(last.To) <= tx.LatestTime()+futureSlack
-	if plausible && token.UnixMilli() < int64(last.To) {
-		if int64(last.To) > tx.Env.Now+longestLead && policy.IsFresh(&tx.Tx, token) {
-			// The last change came from a fast clock, and must not block its correction. Its time
-			// stays, to refuse that clock's late requests, so the right clocks get a time of their own.
-			return tx.ChangeInOrder(token, "corrected "+setting, change)
-		}
+	// A token that was not begun comes after all that have been begun so far.
+	own := schema.Order{Serial: tx.State.NextSerial()}
+	tx.Get(begunRow(token).key(), &own)
+	var last schema.Order
+	tx.Get(setting.orderRow().key(), &last)
+	lastDate := tx.lastDate(setting)
+	if own.Serial < last.Serial || token.UnixMilli() < lastDate && !own.IgnoreDate {
 		return schema.Overtaken
 	}
 	if err := change(); err != nil {
 		return err
 	}
-	if found {
-		tx.DeleteRow(setting.keyByTime(last.To))
+	tx.putDate(setting, uint64(max(token.UnixMilli(), lastDate)))
+	var latest schema.Order
+	anyBegun := tx.Get(lastBegun.key(), &latest)
+	if anyBegun {
+		tx.putOrder(setting.orderRow(), schema.Order{Serial: own.Serial, Until: latest.Until})
 	}
-	changed := uint64(token.UnixMilli())
-	tx.PutRow(setting.key(), &schema.Pointer{To: changed})
-	tx.PutKey(setting.keyByTime(changed))
 	return nil
 }
 
-// ExpireSettings forgets the times of up to limit settings that were last changed below the
-// horizon, and reports whether there may be more.
+// lastDate returns the latest date of the tokens that have changed a setting, or 0.
+func (tx *Tx) lastDate(setting Setting) int64 {
+	var date schema.Pointer
+	tx.Get(setting.key(), &date)
+	if int64(date.To) > tx.LatestTime()+futureSlack {
+		return 0 // no token may have that date yet, so it is from clocks that have been put right since
+	}
+	return int64(date.To)
+}
+
+func (tx *Tx) putDate(setting Setting, date uint64) {
+	var old schema.Pointer
+	found := tx.Get(setting.key(), &old)
+	if found {
+		tx.DeleteRow(setting.keyByTime(old.To))
+	}
+	tx.PutRow(setting.key(), &schema.Pointer{To: date})
+	tx.PutKey(setting.keyByTime(date))
+}
+
+// putOrder writes a row, and never shortens its life.
+func (tx *Tx) putOrder(row Setting, order schema.Order) {
+	var old schema.Order
+	found := tx.Get(row.key(), &old)
+	if found {
+		tx.DeleteRow(row.keyByTime(old.Until))
+	}
+	order.Until = max(order.Until, old.Until)
+	tx.PutRow(row.key(), &order)
+	tx.PutKey(row.keyByTime(order.Until))
+}
+
+// ExpireSettings forgets up to limit rows that the horizon has passed, and reports whether there may be more.
 func (tx *Tx) ExpireSettings(limit int) (more bool) {
 	table := schema.Table(schema.TableOldSetting)
 	horizon := schema.Table(schema.TableOldSetting).Serial(uint64(max(tx.State.Horizon, 0)))

@@ -9,7 +9,6 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/catalog/expiry"
-	"github.com/tidemark/tidemark/internal/ids"
 )
 
 func init() {
@@ -74,11 +73,11 @@ func (r *remote) removeExpiry(ctx context.Context, cmd *cobra.Command, snapshot 
 		"That rule may delete it at once. To keep it for good, first give it a name with `tidemark name set`.",
 		s.Id, s.Namespace, describeRule(rule))
 	return r.confirmed(cmd, plan, func(ctx context.Context) error {
-		resp, err := r.Raw().SetExpiry(ctx, &api.SetExpiryRequest{Token: ids.NewToken().String(), Snapshot: s.Id, AcceptRetention: true})
+		changed, err := r.HandToRetention(ctx, s.Id)
 		if err != nil {
 			return err
 		}
-		return r.printExpiry(resp.Snapshot)
+		return r.printExpiry(changed)
 	})
 }
 

@@ -113,6 +113,14 @@ func (c calls) SetExpiry(ctx context.Context, req *api.SetExpiryRequest) (*api.S
 	return via((*Local).SetExpiry, (*peer).SetExpiry).byID(ctx, c, "snapshot", req.Snapshot, req)
 }
 
+func (c calls) BeginChange(ctx context.Context, req *api.BeginChangeRequest) (*api.BeginChangeResponse, error) {
+	begin := via((*Local).BeginChange, (*peer).BeginChangeIfKnown)
+	if req.ExpiryOf == "" {
+		return begin.on(ctx, c, 0, req)
+	}
+	return begin.byID(ctx, c, "snapshot", req.ExpiryOf, req)
+}
+
 // The calls between shards.
 
 func (c calls) ReportUsage(ctx context.Context, req *api.UsageReport) (*api.UsageReply, error) {

@@ -145,6 +145,7 @@ func FuzzRequests(f *testing.F) {
 		try(t, data, s.GetSnapshot)
 		try(t, data, s.GetName)
 		try(t, data, s.ListNames)
+		try(t, data, s.BeginChange)
 		try(t, data, s.SetName)
 		try(t, data, s.Release)
 		try(t, data, s.DeleteSnapshot)

@@ -1,9 +1,9 @@
-# A late setting from a fast clock passes for a fresh one
+# A late setting from a fast clock passed for a fresh one
 
 - **Bugs:** fast-late-setting
-- **Status:** open
-- **Tests:** `TestALateSettingFromAFastClockUndoesNothing` in `internal/tenancy/retention`
-- **Cost:** None.
+- **Status:** fixed
+- **Tests:** `TestALateSettingFromAFastClockUndoesNothing` and `TestAFastClockBlocksNoCorrection` in `internal/tenancy/retention`
+- **Cost:** After a change from a fast clock, an older SDK is refused until its own clock has caught up, which takes at most five minutes. The command line is not.
 
 ## How it showed
 
@@ -11,9 +11,9 @@ A caller's clock is 30 s fast. Its request for a rule is held up, and ten second
 
 ## What caused it
 
-[A fast clock must not block a correction](a-late-setting-undid-a-later-one.md), so a time that is more than 4 s ahead refuses no token that the node finds fresh. A token that is as late as its clock is fast, to within a second, looks fresh too. Tokens do not name their callers, so the node cannot tell the two apart.
+[A fast clock must not block a correction](a-late-setting-undid-a-later-one.md), so a date that was more than 4 s ahead refused no token that the node found fresh. A token that is as late as its clock is fast looks fresh too.
 
-## What is left
+## How it was fixed
 
-The exception stays, because the bug that it ended was likelier: a fast clock's mistake could not be corrected for up to five minutes, and that needed no late request.
-Refusing the first fresh token and accepting the next would make this rarer, but two late requests would still pass. That was not built. A full fix needs requests to name their callers, which is a change of protocol.
+The exception is deleted. A correction now says for itself that it is new, with `ignore_date` in `BeginChange`, and is ordered by the serial that the shard gives it.
+`TestAFastClockBlocksNoCorrection` now begins its correction in that way, and also makes it from a clock that is half an hour slow.

@@ -2,8 +2,8 @@
 
 - **Bugs:** R3, R17
 - **Status:** fixed
-- **Tests:** `TestALateSettingUndoesNoLaterOne`, `TestALateNameUndoesNoLaterOne` and `TestASettingThatLosesARaceIsSentAgain` in `test`, `TestNoLateSettingIsExecuted`, `TestAFastClockBlocksNoCorrection` and `TestASlowNodeExecutesNoLateSetting` in `internal/tenancy/retention`
-- **Cost:** Each change of a setting writes two more rows, which last for a token window, and a caller that loses a race or has a slow clock gets `token_expired`, which the SDKs hide for up to 5 s.
+- **Tests:** `TestALateSettingUndoesNoLaterOne`, `TestALateNameUndoesNoLaterOne` and `TestASettingThatLosesARaceIsSentAgain` in `test`, `TestNoLateSettingIsExecuted`, `TestNoClockLetsABegunChangeUndoALaterOne`, `TestAnOldTokenThatIsBegunLateUndoesNothing` and `TestASlowNodeExecutesNoLateSetting` in `internal/tenancy/retention`, `TestSDKsCorrectSettingsFromAFastClock` in `test/sdk`
+- **Cost:** An SDK's change of a setting takes one more call and commit (the new `BeginChange`), and writes six more rows, which last for a token window. A caller that loses a race gets `token_expired`, which the SDKs hide for up to 5 s.
 
 ## How it showed
 
@@ -15,21 +15,28 @@ Nothing ordered two tokens for one setting, and a caller cannot withdraw a reque
 
 ## How it was fixed
 
-Each name, expiry, rule and quota remembers the time in the token of its last change, even of one that changed nothing, and refuses an older token (`internal/catalog/setting.go`).
-There is no tolerance, because a correction can come within a second. The node's time does not replace the token's, so a caller whose clock is fast is protected too.
-But a time that is more than 4 s ahead does not refuse a token that the node finds fresh, or a fast clock's mistake could not be corrected for five minutes.
-A `SetName` with `expected` is no exception, since the correction may leave the name where it was.
+The SDKs and the command line first give their token to `BeginChange`, and the shard gives it a serial. Each name, expiry, rule and quota remembers the serial of its last change,
+even of one that changed nothing, and refuses a lower one (`internal/catalog/setting.go`). No clock has a part in that. The serial is kept under the token, and is not sent
+with the request, so a caller that repeats a token keeps its place, and the requests themselves are as older nodes know them. A `SetName` with `expected` is no exception,
+since the correction may leave the name where it was.
 
-Requests that merely race are refused too. So an SDK sends its request again with a new token, if the refusal came within a second. One that was delayed for longer stays refused.
+Each setting also remembers the latest date of its tokens, and refuses an older one. That is all that can order callers which do not begin their changes. It also
+stops an old token whose first try never reached a node, and which is begun only when it is repeated.
+
+Requests that merely race are refused too, and so are those whose clock is behind the last caller's. So an SDK sends its request again with a new token, and with
+`ignore_date`, if the refusal came within a second. One that was delayed for longer stays refused.
+
+The first fix had only the dates. Two machines were then ordered only as well as their clocks, and a slow caller was locked out.
 
 The audit's rule `nothing else fails` demanded that every move of a name be executed, however late. It now allows `token_expired`, and the new rule
 `only an overtaken move expires` checks both that each such refusal is true and that no overtaken move succeeds.
 
-## What is left
+[A caller that does not begin its change](a-late-setting-that-was-not-begun-has-only-its-date.md) is a bug of its own.
 
-Requests from two machines are ordered only as well as their clocks. A late request from a clock that is ahead can undo a correction that another machine made within that lead.
-So can [one whose delay is within a second of its own clock's lead](a-late-setting-from-a-fast-clock-passes-for-fresh.md), if that is above 4 s. A caller whose clock is more than 5 s slow is refused for that long after another's change.
-A version number would need no clock, but callers of the plain API and older SDKs would send none.
+## Limits
+
+A caller that brings its own token to an SDK is refused if its clock is behind the last caller's, because that token may be old. It can leave the token to the SDK.
+Until a shard's leader has been upgraded, it orders changes by their dates.
 
 ## Review
 

@@ -114,15 +114,17 @@ func (f *fleet) giveUpAndRepeat(t *testing.T, l language) {
 	key := s.admin.must(t, command{Op: "create_api_key", Name: "hasty", Namespace: s.namespace}).Text
 	hasty := l.start(t, settings{nodes: s.proxies.nodes, apiKey: key, authority: f.authority(), timeout: time.Second})
 
-	s.proxies.inject(func(*local.Process, string) bool { return true })
-	request := command{Op: "set_name", Name: s.name("app"), Snapshot: snapshot, Expected: new("")}
-	token := hasty.mustFail(t, "unavailable", request).Token
-	s.proxies.heal()
-	request.Token = token
 	patient := l.start(t, settings{nodes: s.proxies.nodes, apiKey: key, authority: f.authority()})
-	patient.must(t, request)
-	request.Token = ""
-	patient.mustFail(t, "name_moved", request)
+	for _, lost := range []string{"BeginChange", "SetName"} {
+		s.proxies.inject(func(_ *local.Process, method string) bool { return method == lost })
+		request := command{Op: "set_name", Name: s.name(strings.ToLower(lost)), Snapshot: snapshot, Expected: new("")}
+		token := hasty.mustFail(t, "unavailable", request).Token
+		s.proxies.heal()
+		request.Token = token
+		patient.must(t, request)
+		request.Token = ""
+		patient.mustFail(t, "name_moved", request)
+	}
 }
 
 // There are more names than fit in a page, and far more calls than a client should open connections.

@@ -32,13 +32,6 @@ func CompareClocks(tx *schema.Tx, token ids.Token) {
 	}
 }
 
-// IsFresh reports whether a token was made just now, by a node's clock that has not fallen behind.
-func IsFresh(tx *schema.Tx, token ids.Token) bool {
-	carried := max(tx.State.Cache.ConfirmedStart, tx.State.HorizonPace.FirstHorizon+tx.Env.Window) + tx.Env.Uptime
-	apart := tx.Env.Now - token.UnixMilli()
-	return -clockTolerance <= apart && apart <= clockTolerance && tx.Env.Now >= carried-clockTolerance
-}
-
 // medianTime returns the median of three clocks: the node's, the caller's, and the
 // last confirmed time, carried forward by the monotonic clock. So it is right
 // if any two of them are.

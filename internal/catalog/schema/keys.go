@@ -44,8 +44,8 @@ const (
 	TableOldForward = 'w' // forwarded token below the horizon → shard
 	TableTombstone  = 'x' // horizon at which to forget, serial → the rows to forget
 
-	TableSetting    = 'G' // setting, 0 → the time in the token of its last change
-	TableOldSetting = 'J' // that time, setting, 0
+	TableSetting    = 'G' // setting, 0 → the latest date of the tokens that have changed it, or an Order
+	TableOldSetting = 'J' // the time until which that row stays, setting, 0
 
 	TableProposed  = 'p' // place → QueueEntry
 	TableCondemned = 'd' // place → QueueEntry

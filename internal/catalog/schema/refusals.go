@@ -38,7 +38,7 @@ func (r Refusal) Error() string {
 		return "this token is too old to answer, and will never be executed; check the caller's clock, and use a new token"
 	case Overtaken:
 		return "a request that was made later has already changed this setting, so this one will never be executed; " +
-			"if you still want the change, check the callers' clocks, and use a new token"
+			"if you still want the change, use a new token; if the callers' clocks may differ, first give that to BeginChange with ignore_date, as the SDKs do"
 	case LayerCondemned:
 		return "the layer had no references, and is deleted or about to be; hold a layer for as long as you need it"
 	case LayerNotSealed:

@@ -335,6 +335,19 @@ type Pointer struct {
 
 func (p *Pointer) fields(c *codec) { number(c, &p.To) }
 
+// An Order is a place in the order of the changes to a shard's settings; see catalog/setting.go.
+type Order struct {
+	Serial     uint64
+	IgnoreDate bool   // the serial alone says whether the change is late
+	Until      uint64 // the row is forgotten when the horizon has passed this time
+}
+
+func (o *Order) fields(c *codec) {
+	number(c, &o.Serial)
+	c.flags(&o.IgnoreDate)
+	number(c, &o.Until)
+}
+
 // MaxDepth is the most layers that a chain can have.
 const MaxDepth = 60
 

@@ -80,6 +80,7 @@ var userRules = map[string]rule{
 	api.TenantServiceSetRetentionProcedure:       ruleFor((*Guard).changesNamespace),
 	api.TenantServicePlanRetentionProcedure:      ruleFor((*Guard).changesNamespace),
 	api.TenantServiceSetExpiryProcedure:          ruleFor((*Guard).setsExpiry),
+	api.TenantServiceBeginChangeProcedure:        ruleFor((*Guard).beginsChange),
 }
 
 // ruleOf returns the rule for a caller and a call, or nil if the caller may never make that call.

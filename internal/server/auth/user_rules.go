@@ -60,6 +60,14 @@ func (g *Guard) readsSnapshot(ctx context.Context, who *certs.Identity, req inte
 	return g.snapshotInScope(ctx, who, readable(who), req.GetSnapshot())
 }
 
+// beginsChange needs no scope, because the call affects only the request that has its token.
+func (*Guard) beginsChange(_ context.Context, who *certs.Identity, _ *api.BeginChangeRequest) error {
+	if len(writable(who)) == 0 {
+		return denied(who, "may write to no namespace")
+	}
+	return nil
+}
+
 func (g *Guard) setsExpiry(ctx context.Context, who *certs.Identity, req *api.SetExpiryRequest) error {
 	return g.changesSnapshot(ctx, who, req.Snapshot, &req.Token, &req.RetriedToken)
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/shard"
 	"github.com/tidemark/tidemark/lab/knownbug"
 )
@@ -69,36 +70,101 @@ func TestNoLateSettingIsExecuted(t *testing.T) {
 	}
 }
 
-// A mistaken rule from a machine whose clock is fast must not stay in force until the true time has
-// caught up. A caller whose clock is right can correct it at once, and the late requests of both are still refused.
-func TestAFastClockBlocksNoCorrection(t *testing.T) {
+// begin makes a token by a clock that is off by skew, and begins a change with it on shard 0.
+func (c *testCluster) begin(skew int64, ignoreDate bool) string {
+	token := c.token(skew)
+	must(c.nodes[0].BeginChange(c.t.Context(), &api.BeginChangeRequest{Token: token, IgnoreDate: ignoreDate}))
+	return token
+}
+
+// A change that was begun never undoes a later one, whatever the two callers' clocks say and however
+// late it comes. The later one may have been begun or not. Nothing of this stays in the catalog for ever.
+func TestNoClockLetsABegunChangeUndoALaterOne(t *testing.T) {
 	c := newTestCluster(t, 1)
+	n := c.nodes[0]
 	set := func(token string, rule *api.RetentionRule) error {
-		_, err := c.nodes[0].SetRetention(t.Context(), &api.SetRetentionRequest{Token: token, Rule: rule})
+		_, err := n.SetRetention(t.Context(), &api.SetRetentionRequest{Token: token, Rule: rule})
 		return err
 	}
-	mistake := &api.RetentionRule{OlderThanMs: 1}
-	wantOvertaken := func(token string) {
-		t.Helper()
-		if err := set(token, mistake); api.ReasonOf(shard.Explain(err)) != api.TokenExpired {
-			t.Fatalf("a late request got %v", err)
+	wait := func(d time.Duration) {
+		c.pass(d)
+		n.begin()
+		n.do(func(tx *catalog.Tx) { tx.ExpireSettings(100) })
+	}
+	skews := []int64{-30 * 60_000, -2000, 0, 2000, 30_000, 4 * 60_000}
+	for _, lateSkew := range skews {
+		for _, laterSkew := range skews {
+			for _, delay := range []time.Duration{0, 30 * time.Second, window - time.Minute, window + time.Minute} {
+				for _, laterIsBegun := range []bool{true, false} {
+					late := c.begin(lateSkew, true)
+					later := c.token(laterSkew)
+					if laterIsBegun {
+						later = c.begin(laterSkew, false)
+					}
+					must(0, set(later, nil))
+					wait(delay)
+					must(n.BeginChange(t.Context(), &api.BeginChangeRequest{Token: late, IgnoreDate: true})) // a repeat gets no new place
+					if err := set(late, &api.RetentionRule{OlderThanMs: 1}); api.ReasonOf(shard.Explain(err)) != api.TokenExpired {
+						t.Fatalf("with clocks that are off by %d and %d ms, a request that was %v late got %v", lateSkew, laterSkew, delay, err)
+					}
+					wait(2 * window)
+				}
+			}
 		}
 	}
-	early := c.token(0)
-	c.pass(time.Millisecond)
-	fast := c.token(4 * 60_000)
-	c.pass(time.Millisecond)
-	must(0, set(c.token(4*60_000), mistake))
-	c.pass(10 * time.Second)
-	wantOvertaken(early)
-
-	late := c.token(0)
-	c.pass(time.Millisecond)
-	if err := set(c.token(0), nil); err != nil {
-		t.Fatalf("the correction got %v", err)
+	for _, table := range []byte{schema.TableSetting, schema.TableOldSetting} {
+		if left := n.Committed().Count(schema.Table(table), 100); left > 0 {
+			t.Errorf("the table %c still has %d rows", table, left)
+		}
 	}
-	wantOvertaken(late)
-	wantOvertaken(fast)
+}
+
+// A mistaken rule from a machine whose clock is fast must not stay in force until the true time has
+// caught up. Any caller can correct it at once, and the late requests of both are still refused.
+func TestAFastClockBlocksNoCorrection(t *testing.T) {
+	for _, skew := range []int64{0, -30 * 60_000} {
+		c := newTestCluster(t, 1)
+		set := func(token string, rule *api.RetentionRule) error {
+			_, err := c.nodes[0].SetRetention(t.Context(), &api.SetRetentionRequest{Token: token, Rule: rule})
+			return err
+		}
+		mistake := &api.RetentionRule{OlderThanMs: 1}
+		wantOvertaken := func(token string) {
+			t.Helper()
+			if err := set(token, mistake); api.ReasonOf(shard.Explain(err)) != api.TokenExpired {
+				t.Fatalf("a late request got %v", err)
+			}
+		}
+		early := c.token(0)
+		c.pass(time.Millisecond)
+		fast := c.token(4 * 60_000)
+		c.pass(time.Millisecond)
+		must(0, set(c.token(4*60_000), mistake))
+		c.pass(10 * time.Second)
+		wantOvertaken(early)
+
+		late := c.token(0)
+		c.pass(time.Millisecond)
+		if err := set(c.begin(skew, true), nil); err != nil {
+			t.Fatalf("the correction got %v", err)
+		}
+		wantOvertaken(late)
+		wantOvertaken(fast)
+	}
+}
+
+// A caller may repeat an old token whose first try never reached a node. To begin it then does not make it new.
+func TestAnOldTokenThatIsBegunLateUndoesNothing(t *testing.T) {
+	c := newTestCluster(t, 1)
+	n := c.nodes[0]
+	old := c.token(0)
+	c.pass(time.Millisecond)
+	must(n.SetRetention(t.Context(), &api.SetRetentionRequest{Token: c.begin(0, false)}))
+	must(n.BeginChange(t.Context(), &api.BeginChangeRequest{Token: old}))
+	_, err := n.SetRetention(t.Context(), &api.SetRetentionRequest{Token: old, Rule: &api.RetentionRule{OlderThanMs: 1}})
+	if api.ReasonOf(shard.Explain(err)) != api.TokenExpired {
+		t.Fatalf("the old token got %v", err)
+	}
 }
 
 // A request that is as late as the node is slow looks fresh to that node, and must still be refused.
@@ -121,7 +187,6 @@ func TestASlowNodeExecutesNoLateSetting(t *testing.T) {
 
 // A caller's late request must not undo its own correction, even if it is as late as that caller's clock is fast.
 func TestALateSettingFromAFastClockUndoesNothing(t *testing.T) {
-	bug := knownbug.Open(t, "fast-late-setting")
 	const fastBy = 30_000
 	c := newTestCluster(t, 1)
 	set := func(token string, rule *api.RetentionRule) error {
@@ -133,6 +198,21 @@ func TestALateSettingFromAFastClockUndoesNothing(t *testing.T) {
 	must(0, set(c.token(fastBy), nil))
 	c.pass(20 * time.Second)
 	err := set(late, &api.RetentionRule{OlderThanMs: 1})
+	if api.ReasonOf(shard.Explain(err)) != api.TokenExpired {
+		t.Fatalf("the late request got %v", err)
+	}
+}
+
+// A late request must not undo another machine's correction, even if its caller did not begin it and has a fast clock.
+func TestALateSettingThatWasNotBegunUndoesNothing(t *testing.T) {
+	bug := knownbug.Open(t, "unbegun-late-setting")
+	c := newTestCluster(t, 1)
+	n := c.nodes[0]
+	late := c.token(30_000)
+	c.pass(10 * time.Second)
+	must(n.SetRetention(t.Context(), &api.SetRetentionRequest{Token: c.begin(0, false)}))
+	c.pass(20 * time.Second)
+	_, err := n.SetRetention(t.Context(), &api.SetRetentionRequest{Token: late, Rule: &api.RetentionRule{OlderThanMs: 1}})
 	if err == nil {
 		bug.Fatalf("the late request has undone its correction")
 	}

@@ -359,3 +359,13 @@ func (t *mux) ping() <-chan frame {
 	_ = t.send(number, ping, nil, nil) // a frame with no payload cannot fail to encode
 	return pong
 }
+
+// BeginChangeIfKnown is BeginChange, but succeeds if the node is too old to know that call.
+// Such a node orders changes by the dates of their tokens.
+func (c *Client) BeginChangeIfKnown(ctx context.Context, req *api.BeginChangeRequest) (*api.BeginChangeResponse, error) {
+	reply, err := c.Tenants().BeginChange(ctx, req)
+	if connect.CodeOf(err) == connect.CodeUnimplemented {
+		return &api.BeginChangeResponse{}, nil
+	}
+	return reply, err
+}

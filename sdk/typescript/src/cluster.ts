@@ -5,7 +5,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 
 import { type Init, milliseconds, present } from "./codec.js";
 import { NodeEndpoint } from "./endpoint.js";
-import { ConfigurationError, hasReason } from "./errors.js";
+import { ConfigurationError, hasReason, TidemarkError } from "./errors.js";
 import { type GrantOptions, signGrant, splitKey } from "./grants.js";
 import type * as messages from "./messages.js";
 import { AccessService, RepositoryService, TenantService } from "./services.js";
@@ -120,7 +120,7 @@ export class Cluster {
    */
   async setExpiry(id: string, ttlMs: number | null, options: TokenOptions = {}): Promise<messages.Snapshot> {
     const request = { snapshot: id, ttlMs: milliseconds(ttlMs) };
-    const reply = await changeSetting(options, (token) => this.tenants.setExpiry({ ...request, token }, options));
+    const reply = await this.#changeSetting(options, (token) => this.tenants.setExpiry({ ...request, token }, options), id);
     return present(reply.snapshot);
   }
 
@@ -145,7 +145,7 @@ export class Cluster {
 
   async #changeName(name: string, snapshot: string, options: NameOptions): Promise<string | undefined> {
     const request = { name, snapshot, expected: options.expected };
-    const reply = await changeSetting(options, (token) => this.repository.setName({ ...request, token }, options));
+    const reply = await this.#changeSetting(options, (token) => this.repository.setName({ ...request, token }, options));
     return reply.previous || undefined;
   }
 
@@ -179,18 +179,50 @@ export class Cluster {
 
   /** For admins. It replaces all limits: one that is left out is inherited, and -1 is no limit. */
   setQuota(scope: string | messages.QuotaScope, quota: messages.Quota, options: TokenOptions = {}): Promise<messages.SetQuotaResponse> {
-    return changeSetting(options, (token) => this.tenants.setQuota({ token, scope: scopeOf(scope), quota }, options));
+    return this.#changeSetting(options, (token) => this.tenants.setQuota({ token, scope: scopeOf(scope), quota }, options));
   }
 
   /** Has the cluster delete what the rule selects, from now on. Null removes the rule. */
   async setRetention(namespace: string, rule: Init<messages.RetentionRule> | null, options: TokenOptions = {}): Promise<void> {
     const request = { namespace: named(namespace), rule: rule ?? undefined };
-    await changeSetting(options, (token) => this.tenants.setRetention({ ...request, token }, options));
+    await this.#changeSetting(options, (token) => this.tenants.setRetention({ ...request, token }, options));
   }
 
   /** Says what a rule, or else the namespace's own, would delete now. It changes nothing. */
   async planRetention(namespace: string, rule?: Init<messages.RetentionRule>, options?: CallOptions): Promise<messages.PlanRetentionResponse> {
     return this.tenants.planRetention({ namespace: named(namespace), rule }, options);
+  }
+
+  /**
+   * Begins and sends a request that overwrites a name, an expiry, a rule or a quota, under the caller's token or a new one.
+   * A node refuses it if a later request has changed the setting. If that happens at once, it has only lost a race, or the
+   * callers' clocks differ, so it is sent again with a new token, whose date is to be ignored. One that was really late stays refused.
+   */
+  async #changeSetting<Reply>(options: TokenOptions, send: (token: string) => Promise<Reply>, expiryOf = ""): Promise<Reply> {
+    const began = performance.now();
+    for (let again = false; ; again = true) {
+      const sent = performance.now();
+      const token = options.token ?? newToken();
+      await this.#beginChange({ token, expiryOf, ignoreDate: again }, options);
+      try {
+        return await send(token);
+      } catch (error) {
+        const now = performance.now();
+        const prompt = now - sent <= promptRefusalMs && now - began <= settingPatienceMs;
+        if (options.token !== undefined || !hasReason(error, "token_expired") || !prompt) throw error;
+        await sleep((now - began) / 2);
+      }
+    }
+  }
+
+  async #beginChange(request: messages.BeginChangeRequest, options: CallOptions): Promise<void> {
+    try {
+      await this.tenants.beginChange(request, options);
+    } catch (error) {
+      // An older node does not know the call. If the caller may not make the change, the request itself says so.
+      const unknownCall = error instanceof TidemarkError && error.reason === "unimplemented";
+      if (!unknownCall && !hasReason(error, "permission_denied")) throw error;
+    }
   }
 
   // Grants and API keys
@@ -241,26 +273,6 @@ function scopeOf(scope: string | messages.QuotaScope): messages.QuotaScope {
 function named(namespace: string): string {
   if (!namespace) throw new TypeError('give a namespace; the default one is "default"');
   return namespace;
-}
-
-/**
- * Sends a request that overwrites a name, an expiry, a rule or a quota, under the caller's token or a new one.
- * A node refuses a token that is older than the setting's last change. If that happens at once, the request has only
- * lost a race, or the clocks differ a little, so it is sent again with a new token. One that was really late stays refused.
- */
-async function changeSetting<Reply>(options: TokenOptions, send: (token: string) => Promise<Reply>): Promise<Reply> {
-  if (options.token !== undefined) return send(options.token);
-  const began = performance.now();
-  for (;;) {
-    const sent = performance.now();
-    try {
-      return await send(newToken());
-    } catch (error) {
-      const now = performance.now();
-      if (!hasReason(error, "token_expired") || now - sent > promptRefusalMs || now - began > settingPatienceMs) throw error;
-      await sleep((now - began) / 2);
-    }
-  }
 }
 
 /** A page may be short or empty before the last. */

@@ -89,6 +89,22 @@ export interface ApiKey {
   metrics: boolean;
 }
 
+/** Call this with the token of a SetName, SetExpiry, SetRetention or SetQuota before you first send that
+ * request. The request is then refused with `token_expired` once one that was begun later has changed the
+ * same setting, whatever the callers' clocks say. Without this call, only the date in its token shows that a
+ * request is late. A repeat changes nothing. The SDKs and the command line make this call by themselves. */
+export interface BeginChangeRequest {
+  token: string;
+  /** for SetExpiry, the ID of its snapshot; otherwise empty */
+  expiryOf: string;
+  /** Lets the request through although a token with a later date has changed the setting, as after a
+   * change from a fast clock. Set it only for a token that you have just made. */
+  ignoreDate: boolean;
+}
+
+export interface BeginChangeResponse {
+}
+
 /** Who is calling. The first node that a request reaches fills this in for the others, and
  * discards whatever a client has put there. */
 export interface Caller {

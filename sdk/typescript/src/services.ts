@@ -179,6 +179,10 @@ export class TenantService {
   async setExpiry(request: Init<messages.SetExpiryRequest>, options?: CallOptions): Promise<messages.SetExpiryResponse> {
     return decode(schema, "SetExpiryResponse", await this.transport.call("/tidemark.v1.TenantService/SetExpiry", request, options));
   }
+
+  async beginChange(request: Init<messages.BeginChangeRequest>, options?: CallOptions): Promise<messages.BeginChangeResponse> {
+    return decode(schema, "BeginChangeResponse", await this.transport.call("/tidemark.v1.TenantService/BeginChange", request, options));
+  }
 }
 
 const schema: Schema = {
@@ -215,6 +219,13 @@ const schema: Schema = {
     expiresUnixMs: { type: "number" },
     revoked: { type: "boolean" },
     metrics: { type: "boolean" },
+  },
+  BeginChangeRequest: {
+    token: { type: "string" },
+    expiryOf: { type: "string" },
+    ignoreDate: { type: "boolean" },
+  },
+  BeginChangeResponse: {
   },
   Caller: {
     credential: { type: "string" },

@@ -13,7 +13,7 @@ from typing import Protocol, TypeVar
 from . import _grants, messages, services
 from ._codec import Message, milliseconds, present
 from ._endpoint import NodeEndpoint
-from ._failure import ConfigurationError
+from ._failure import ConfigurationError, TidemarkError
 from ._tokens import new_token
 from ._transport import Transport
 from .errors import NotFoundError, SnapshotDeletedError, TokenExpiredError
@@ -115,7 +115,7 @@ class Cluster:
         To keep a snapshot for good, give it a name.
         """
         request = messages.SetExpiryRequest(snapshot=snapshot_id, ttl_ms=milliseconds(ttl))
-        return present(_change_setting(token, lambda token: self.tenants.set_expiry(replace(request, token=token))).snapshot)
+        return present(self._change_setting(token, lambda token: self.tenants.set_expiry(replace(request, token=token)), snapshot_id).snapshot)
 
     # Names
 
@@ -140,7 +140,7 @@ class Cluster:
 
     def _change_name(self, name: str, snapshot_id: str, expected: str | None, token: str | None) -> str | None:
         request = messages.SetNameRequest(name=name, snapshot=snapshot_id, expected=expected)
-        return _change_setting(token, lambda token: self.repository.set_name(replace(request, token=token))).previous or None
+        return self._change_setting(token, lambda token: self.repository.set_name(replace(request, token=token))).previous or None
 
     def list_names(self, prefix: str = "", *, snapshot_id: str = "") -> Iterator[messages.Name]:
         """Lists names in order. A tenant gives a snapshot, or a prefix that starts with "NAMESPACE/"."""
@@ -171,16 +171,45 @@ class Cluster:
     def set_quota(self, scope: str | messages.QuotaScope, quota: messages.Quota, *, token: str | None = None) -> messages.SetQuotaResponse:
         """For admins. It replaces all limits: one that is None is inherited, and -1 is no limit."""
         request = messages.SetQuotaRequest(scope=_scope(scope), quota=quota)
-        return _change_setting(token, lambda token: self.tenants.set_quota(replace(request, token=token)))
+        return self._change_setting(token, lambda token: self.tenants.set_quota(replace(request, token=token)))
 
     def set_retention(self, namespace: str, rule: messages.RetentionRule | None, *, token: str | None = None) -> None:
         """Has the cluster delete what the rule selects, from now on. None removes the rule."""
         request = messages.SetRetentionRequest(namespace=_named(namespace), rule=rule)
-        _change_setting(token, lambda token: self.tenants.set_retention(replace(request, token=token)))
+        self._change_setting(token, lambda token: self.tenants.set_retention(replace(request, token=token)))
 
     def plan_retention(self, namespace: str, rule: messages.RetentionRule | None = None) -> messages.PlanRetentionResponse:
         """Says what a rule, or else the namespace's own, would delete now. It changes nothing."""
         return self.tenants.plan_retention(messages.PlanRetentionRequest(namespace=_named(namespace), rule=rule))
+
+    def _change_setting(self, token: str | None, send: Callable[[str], Message], expiry_of: str = "") -> Message:
+        """Begins and sends a request that overwrites a name, an expiry, a rule or a quota, under the caller's token or a new one.
+
+        A node refuses it if a later request has changed the setting. If that happens at once, it has only lost a race, or the
+        callers' clocks differ, so it is sent again with a new token, whose date is to be ignored. One that was really late stays refused.
+        """
+        began = time.monotonic()
+        again = False
+        while True:
+            sent = time.monotonic()
+            request = messages.BeginChangeRequest(token=token or new_token(), expiry_of=expiry_of, ignore_date=again)
+            self._begin_change(request)
+            try:
+                return send(request.token)
+            except TokenExpiredError:
+                now = time.monotonic()
+                if token or now - sent > _PROMPT_REFUSAL or now - began > _SETTING_PATIENCE:
+                    raise
+                time.sleep((now - began) / 2)
+            again = True
+
+    def _begin_change(self, request: messages.BeginChangeRequest) -> None:
+        try:
+            self.tenants.begin_change(request)
+        except TidemarkError as error:
+            # An older node does not know the call. If the caller may not make the change, the request itself says so.
+            if error.reason not in ("unimplemented", "permission_denied"):
+                raise
 
     # Grants and API keys
 
@@ -267,26 +296,6 @@ def _named(namespace: str) -> str:
     if not namespace:
         raise ValueError('give a namespace; the default one is "default"')
     return namespace
-
-
-def _change_setting(token: str | None, send: Callable[[str], Message]) -> Message:
-    """Sends a request that overwrites a name, an expiry, a rule or a quota, under the caller's token or a new one.
-
-    A node refuses a token that is older than the setting's last change. If that happens at once, the request has only
-    lost a race, or the clocks differ a little, so it is sent again with a new token. One that was really late stays refused.
-    """
-    if token:
-        return send(token)
-    began = time.monotonic()
-    while True:
-        sent = time.monotonic()
-        try:
-            return send(new_token())
-        except TokenExpiredError:
-            now = time.monotonic()
-            if now - sent > _PROMPT_REFUSAL or now - began > _SETTING_PATIENCE:
-                raise
-            time.sleep((now - began) / 2)
 
 
 class _HasNextPage(Protocol):

@@ -78,6 +78,25 @@ class ApiKey:
 
 
 @dataclass(frozen=True, kw_only=True)
+class BeginChangeRequest:
+    """Call this with the token of a SetName, SetExpiry, SetRetention or SetQuota before you first send that
+    request. The request is then refused with `token_expired` once one that was begun later has changed the
+    same setting, whatever the callers' clocks say. Without this call, only the date in its token shows that a
+    request is late. A repeat changes nothing. The SDKs and the command line make this call by themselves."""
+    token: str = ""
+    expiry_of: str = ""
+    """for SetExpiry, the ID of its snapshot; otherwise empty"""
+    ignore_date: bool = False
+    """Lets the request through although a token with a later date has changed the setting, as after a
+    change from a fast clock. Set it only for a token that you have just made."""
+
+
+@dataclass(frozen=True, kw_only=True)
+class BeginChangeResponse:
+    pass
+
+
+@dataclass(frozen=True, kw_only=True)
 class Caller:
     """Who is calling. The first node that a request reaches fills this in for the others, and
     discards whatever a client has put there."""

@@ -143,3 +143,6 @@ class TenantService:
 
     def set_expiry(self, request: messages.SetExpiryRequest, *, timeout: float | None = None) -> messages.SetExpiryResponse:
         return self._transport.call("/tidemark.v1.TenantService/SetExpiry", request, messages.SetExpiryResponse, timeout)
+
+    def begin_change(self, request: messages.BeginChangeRequest, *, timeout: float | None = None) -> messages.BeginChangeResponse:
+        return self._transport.call("/tidemark.v1.TenantService/BeginChange", request, messages.BeginChangeResponse, timeout)
