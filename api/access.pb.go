@@ -157,6 +157,7 @@ func (*ListRevokedRequest) Descriptor() ([]byte, []int) {
 type ListRevokedResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Credentials   []string               `protobuf:"bytes,1,rep,name=credentials,proto3" json:"credentials,omitempty"`
+	NowUnixMs     int64                  `protobuf:"varint,2,opt,name=now_unix_ms,json=nowUnixMs,proto3" json:"now_unix_ms,omitempty"` // the time by the store's clock, as far as this node knows it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -196,6 +197,13 @@ func (x *ListRevokedResponse) GetCredentials() []string {
 		return x.Credentials
 	}
 	return nil
+}
+
+func (x *ListRevokedResponse) GetNowUnixMs() int64 {
+	if x != nil {
+		return x.NowUnixMs
+	}
+	return 0
 }
 
 // What an API key may do. It is not secret.
@@ -770,9 +778,10 @@ const file_access_proto_rawDesc = "" +
 	"credential\x12\x16\n" +
 	"\x06stored\x18\x16 \x01(\bR\x06stored\"\x10\n" +
 	"\x0eRevokeResponse\"\x14\n" +
-	"\x12ListRevokedRequest\"7\n" +
+	"\x12ListRevokedRequest\"W\n" +
 	"\x13ListRevokedResponse\x12 \n" +
-	"\vcredentials\x18\x01 \x03(\tR\vcredentials\"\xeb\x01\n" +
+	"\vcredentials\x18\x01 \x03(\tR\vcredentials\x12\x1e\n" +
+	"\vnow_unix_ms\x18\x02 \x01(\x03R\tnowUnixMs\"\xeb\x01\n" +
 	"\x06ApiKey\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +

@@ -30,17 +30,20 @@ const replaceTries = 10
 // Replace moves a snapshot's names to a copy of it, and then deletes it. Both are given by ID. It
 // leaves alone a name that someone else moves meanwhile.
 //
+// No name is moved until the node has checked the copy. If it refuses the copy later, the names are moved back.
+//
 // If someone else deletes the snapshot first, they presumably want the copy gone too: Replace
-// deletes it, unless it has a name by then, and fails with api.SnapshotDeleted. If the snapshot
-// keeps a name that the caller may not see, Replace deletes the copy in the same way, and fails with
-// api.SnapshotNamed. After any other error, both snapshots may exist.
+// deletes it, unless it has a name by then, and fails with api.SnapshotDeleted. It succeeds if the copy has
+// taken over the snapshot's names by then. If the snapshot keeps a name that the caller may not see, Replace
+// deletes the copy in the same way, and fails with api.SnapshotNamed. After any other error, both snapshots may exist.
 func (c *Client) Replace(ctx context.Context, old, replacement string) error {
-	deleted, err := c.moveNamesAndDelete(ctx, old, replacement)
-	var pause backoff.Backoff
-	for tries := 1; tries < replaceTries && errors.Is(err, api.SnapshotNamed); tries++ {
-		// It may just have been given another name. If ctx ends meanwhile, the next call says so.
-		_ = pause.Wait(ctx)
-		deleted, err = c.moveNamesAndDelete(ctx, old, replacement)
+	deleted, moved, err := c.moveNamesAndDelete(ctx, old, replacement)
+	if errors.Is(err, api.InvalidArgument) {
+		for _, name := range moved {
+			if failure := c.MoveName(ctx, name, replacement, old); failure != nil && !errors.Is(failure, api.NameMoved) {
+				err = errors.Join(err, fmt.Errorf("the name %s may still point to the copy; move it back: %w", name, failure))
+			}
+		}
 	}
 	switch {
 	case errors.Is(err, api.SnapshotNamed):
@@ -59,7 +62,11 @@ func (c *Client) Replace(ctx context.Context, old, replacement string) error {
 		lost = fmt.Errorf("%w: %s was replaced by %s meanwhile", api.SnapshotDeleted, old, deleted.ReplacedBy)
 	}
 	// If somebody else's copy replaced the snapshot first, record that it replaces ours too.
-	return c.withdrawCopy(ctx, lost, replacement, deleted.ReplacedBy)
+	err = c.withdrawCopy(ctx, lost, replacement, deleted.ReplacedBy)
+	if len(moved) > 0 && deleted.ReplacedBy == "" && errors.Is(err, api.SnapshotNamed) {
+		return nil // the snapshot could go only because the copy had taken its names, so the work is done
+	}
+	return err
 }
 
 // withdrawCopy deletes a copy that is not wanted after all, and adds the outcome to the reason. If the
@@ -72,15 +79,28 @@ func (c *Client) withdrawCopy(ctx context.Context, reason error, id, twin string
 	return fmt.Errorf("%w, so its copy was deleted", reason)
 }
 
-func (c *Client) moveNamesAndDelete(ctx context.Context, old, replacement string) (*api.DeleteSnapshotResponse, error) {
-	for name, err := range c.Names(ctx, "", old) {
-		if err == nil {
-			err = c.MoveName(ctx, name.Name, old, replacement)
+// moveNamesAndDelete asks for the deletion first. The node checks the copy before it looks for names,
+// so api.SnapshotNamed means that the copy is fit to take them. It returns the names that it has moved.
+func (c *Client) moveNamesAndDelete(ctx context.Context, old, replacement string) (_ *api.DeleteSnapshotResponse, moved []string, _ error) {
+	var pause backoff.Backoff
+	for tries := 0; ; tries++ {
+		deleted, err := c.rpc.DeleteSnapshot(ctx, &api.DeleteSnapshotRequest{Snapshot: old, ReplacedBy: replacement})
+		if tries == replaceTries || !errors.Is(err, api.SnapshotNamed) {
+			return deleted, moved, err
 		}
-		if err != nil && !errors.Is(err, api.NameMoved) {
-			return nil, err
+		if tries > 0 {
+			// It may just have been given another name. If ctx ends meanwhile, the next call says so.
+			_ = pause.Wait(ctx)
+		}
+		for name, err := range c.Names(ctx, "", old) {
+			if err == nil {
+				err = c.MoveName(ctx, name.Name, old, replacement)
+			}
+			if err == nil {
+				moved = append(moved, name.Name)
+			} else if !errors.Is(err, api.NameMoved) {
+				return nil, moved, err
+			}
 		}
 	}
-	// Somebody may have seen two snapshots that look alike, and deleted the new one. The node then refuses.
-	return c.rpc.DeleteSnapshot(ctx, &api.DeleteSnapshotRequest{Snapshot: old, ReplacedBy: replacement})
 }

@@ -82,6 +82,19 @@ func (o PublishOptions) contradicts(req *api.PublishRequest) bool {
 
 // lookUp asks the catalog for a receipt's snapshot.
 func (v *Volume) lookUp(ctx context.Context, r *receipt) (*api.Snapshot, error) {
+	snapshot, err := v.findSnapshot(ctx, r.Snapshot.Id)
+	forbidden := errors.Is(err, api.NotGranted) || errors.Is(err, api.GrantLapsed) || errors.Is(err, api.PermissionDenied)
+	if !forbidden || r.Request == nil {
+		return snapshot, err
+	}
+	// Where hosts need grants, they may not look up a snapshot from before a merge. But the retry
+	// of a request needs no grant, and is answered from the snapshot's present row.
+	resp, err := v.m.holds.host.Load().Client().Raw().Publish(ctx, r.Request)
+	return resp.GetSnapshot(), err
+}
+
+// findSnapshot asks the catalog for a snapshot by its ID or name, and cites the volume's holds.
+func (v *Volume) findSnapshot(ctx context.Context, snapshot string) (*api.Snapshot, error) {
 	chains, _ := v.retainChains() // a volume that is broken or closed has no holds to cite
 	for _, c := range chains {
 		defer c.Release()
@@ -90,16 +103,8 @@ func (v *Volume) lookUp(ctx context.Context, r *receipt) (*api.Snapshot, error) 
 	if err != nil {
 		return nil, err
 	}
-	host := v.m.holds.host.Load()
-	snapshot, _, err := host.Citing(cited...).Snapshot(ctx, r.Snapshot.Id)
-	forbidden := errors.Is(err, api.NotGranted) || errors.Is(err, api.GrantLapsed) || errors.Is(err, api.PermissionDenied)
-	if !forbidden || r.Request == nil {
-		return snapshot, err
-	}
-	// Where hosts need grants, they may not look up a snapshot from before a merge. But the retry
-	// of a request needs no grant, and is answered from the snapshot's present row.
-	resp, err := host.Client().Raw().Publish(ctx, r.Request)
-	return resp.GetSnapshot(), err
+	found, _, err := v.m.holds.host.Load().Citing(cited...).Snapshot(ctx, snapshot)
+	return found, err
 }
 
 // findReceipt returns the receipt of a token, or nil.

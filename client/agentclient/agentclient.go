@@ -10,6 +10,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"math"
 	"net"
 	"net/http"
 	"os"
@@ -89,6 +90,7 @@ func (c *Client) CloseVolume(ctx context.Context, req *api.CloseVolumeRequest) (
 		return nil, err
 	}
 	req = proto.CloneOf(req)
+	req.Id = math.MaxUint64 // no volume has this ID, and the agent still checks the name
 	for _, v := range listed.Volumes {
 		if v.Name == req.Name {
 			req.Id = v.Id

@@ -1,6 +1,7 @@
 package agent_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
@@ -125,23 +126,58 @@ func TestACallForAClosedVolumeReachesNoOther(t *testing.T) {
 	w.wantError("a fork", err, api.NotFound)
 }
 
-// An earlier SDK sends no token with an open, and repeats the call after a lost reply.
+// An earlier SDK sends no token with an open, and repeats the call after a lost reply. It gets
+// the volume only while that is what a new open would make, since it may be another job.
 func TestAnOpenWithNoTokenIsStillSafeToRepeat(t *testing.T) {
 	w := newWorld(t, 1)
 	h := w.startHost()
 	earlierSDK := h.AgentServiceClient
 	content := files{"disk": noise(mib)}
-	open := &api.OpenVolumeRequest{Name: "vm", Snapshot: w.push(content)}
-	first, err := earlierSDK.OpenVolume(w.ctx, open)
-	w.check(err)
-	w.writeAt(h.Path("vm", "disk"), content["disk"], noise(page), 0)
-	h.KillServer()
-	second, err := earlierSDK.OpenVolume(w.ctx, open)
-	w.check(err)
-	if second.Volume.Id != first.Volume.Id {
-		t.Fatal("a repeated open made another volume")
+	snapshot := w.push(content)
+	open := &api.OpenVolumeRequest{Name: "vm", Snapshot: snapshot}
+	create := &api.CreateVolumeRequest{Name: "new", Files: map[string]int64{"disk": mib}}
+	repeat := func() (opened, created uint64, _ []error) {
+		a, openErr := earlierSDK.OpenVolume(w.ctx, open)
+		b, createErr := earlierSDK.CreateVolume(w.ctx, create)
+		return a.GetVolume().GetId(), b.GetVolume().GetId(), []error{openErr, createErr}
 	}
-	w.wantFile(h.Path("vm", "disk"), content["disk"])
-	_, err = h.OpenVolume(w.ctx, open)
+	wantRefused := func(when string) {
+		t.Helper()
+		_, _, errs := repeat()
+		for _, err := range errs {
+			w.wantError("the same request "+when, err, api.AlreadyExists)
+		}
+	}
+	opened, created, errs := repeat()
+	w.check(errors.Join(errs...))
+	h.KillServer()
+	openedAgain, createdAgain, errs := repeat()
+	w.check(errors.Join(errs...))
+	if openedAgain != opened || createdAgain != created {
+		t.Fatal("a repeat made another volume")
+	}
+	_, err := h.OpenVolume(w.ctx, open)
 	w.wantError("a new open, which has a token", err, api.AlreadyExists)
+
+	w.writeAt(h.Path("vm", "disk"), content["disk"], noise(page), 0)
+	w.writeAt(h.Path("new", "disk"), make([]byte, mib), noise(page), 0)
+	wantRefused("after a write")
+	h.KillServer()
+	wantRefused("after a restart")
+	for _, name := range []string{"vm", "new"} {
+		_, err := h.CheckpointVolume(w.ctx, &api.CheckpointVolumeRequest{Name: name})
+		w.check(err)
+	}
+	wantRefused("after a checkpoint")
+	w.wantFile(h.Path("vm", "disk"), content["disk"])
+
+	w.check(w.sdk.MoveName(w.ctx, "app:latest", "", snapshot))
+	byName := &api.OpenVolumeRequest{Name: "named", Snapshot: "app:latest"}
+	for range 2 {
+		_, err = earlierSDK.OpenVolume(w.ctx, byName)
+		w.check(err)
+	}
+	w.check(w.sdk.MoveName(w.ctx, "app:latest", snapshot, w.push(files{"disk": noise(page)})))
+	_, err = earlierSDK.OpenVolume(w.ctx, byName)
+	w.wantError("the same request after its name has moved", err, api.AlreadyExists)
 }

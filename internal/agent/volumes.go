@@ -114,9 +114,15 @@ func (a *agent) lockName(ctx context.Context, name string) (unlock func(), err e
 	return a.locks.lock(ctx, "name/"+name)
 }
 
+// A volumeRequest opens or creates a volume.
+type volumeRequest interface {
+	proto.Message
+	GetToken() string
+}
+
 // addVolume makes a volume and shows it in the mount. If req is a retry, it returns the volume that
 // the first try made.
-func (a *agent) addVolume(ctx context.Context, name string, req proto.Message, memory *string,
+func (a *agent) addVolume(ctx context.Context, name string, req volumeRequest, memory *string,
 	makeVolume func(volume.OpenOptions) (*volume.Volume, error),
 ) (*volume.Volume, error) {
 	unlock, err := a.lockName(ctx, name)
@@ -129,7 +135,7 @@ func (a *agent) addVolume(ctx context.Context, name string, req proto.Message, m
 		return nil, err
 	}
 	if v := a.manager.Volume(name); v != nil {
-		return v, a.checkRepeat(v, req)
+		return v, a.checkRepeat(ctx, v, req)
 	}
 	err = a.requests.record(name, req)
 	if err != nil {
@@ -165,7 +171,7 @@ func (a *agent) checkLife() error {
 	return volume.ErrFenced
 }
 
-func (a *agent) checkRepeat(v *volume.Volume, req proto.Message) error {
+func (a *agent) checkRepeat(ctx context.Context, v *volume.Volume, req volumeRequest) error {
 	err := v.Status().Err
 	if errors.Is(err, volume.ErrRebooted) || errors.Is(err, volume.ErrDamaged) {
 		return api.Errorf(api.AlreadyExists, "volume %s is still listed: %v", v.Name(), err)
@@ -173,7 +179,16 @@ func (a *agent) checkRepeat(v *volume.Volume, req proto.Message) error {
 	if !a.requests.isRepeat(v.Name(), req) {
 		return api.Errorf(api.AlreadyExists, "volume %s is open from another request; close it, or choose another name", v.Name())
 	}
-	return nil
+	if req.GetToken() != "" {
+		return nil
+	}
+	// With no token, a repeat looks like a new call. Both are served right only by a volume that is still fresh.
+	create, _ := req.(*api.CreateVolumeRequest)
+	fresh, err := v.IsFresh(ctx, create.GetFiles())
+	if err == nil && !fresh {
+		return api.Errorf(api.AlreadyExists, "volume %s is open, and has been used or its snapshot's name has moved; close it, or choose another name", v.Name())
+	}
+	return err
 }
 
 // checkMemory returns an error if a volume's memory file cannot be mapped as the request asked.

@@ -6,6 +6,7 @@
 //	backups/ID/3/SHA256   a part of shard 3: some rows as an engine.Batch, compressed
 //	backups/ID/3.manifest the list of its parts, in compressed JSON, written after them
 //	backups/done/ID       the manifest of shard 0, which marks the backup as complete
+//	backups/pruned/ID     a note that its parts are being deleted, even if it is completed later
 //
 // Shard 0 is copied last, so that its copy has every holder, fence and shard that the other shards'
 // copies mention.
@@ -16,6 +17,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -51,7 +53,8 @@ const atOnce = 4
 type Store interface {
 	CreateOwn(ctx context.Context, name string, data []byte) error
 	ReadOwn(ctx context.Context, name string) ([]byte, error)
-	ListOwn(ctx context.Context, prefix string) ([]string, error)
+	ListOwn(ctx context.Context, prefix string) ([]store.Object, error)
+	Generation() int
 }
 
 // A Manifest describes one shard of a backup.
@@ -61,6 +64,8 @@ type Manifest struct {
 	Bytes  int64  `json:"bytes"`
 	State  []byte `json:"state"`
 	Parts  []part `json:"parts"`
+	// Generation is how many restores came before the cluster that took it. Earlier versions left it out.
+	Generation int `json:"generation,omitempty"`
 }
 
 type part struct {
@@ -69,8 +74,9 @@ type part struct {
 }
 
 const (
-	prefix     = store.BackupPrefix
-	donePrefix = prefix + "done/"
+	prefix       = store.BackupPrefix
+	donePrefix   = prefix + "done/"
+	prunedPrefix = prefix + "pruned/"
 )
 
 func manifestName(id string, shard ids.Shard) string {
@@ -97,8 +103,55 @@ func ReadManifest(ctx context.Context, s Store, id string, shard ids.Shard) (m M
 	return m, json.Unmarshal(text, &m)
 }
 
+// A listed backup is complete.
+type listed struct {
+	id string
+	// at is the time in its ID, unless that is clearly later than the backup was written.
+	// Earlier versions took that time from the caller's clock, unchecked.
+	at time.Time
+}
+
+func list(ctx context.Context, s Store) ([]listed, error) {
+	const precision = 3 * time.Second // of the store's times, and of a node's knowledge of its clock
+	done, err := s.ListOwn(ctx, donePrefix)
+	if err != nil {
+		return nil, err
+	}
+	pruned, err := s.ListOwn(ctx, prunedPrefix)
+	if err != nil {
+		return nil, err
+	}
+	var all []listed
+	for _, o := range done {
+		b := listed{id: o.Key, at: began(o.Key)}
+		if written := time.UnixMilli(o.Written); o.Written > 0 && b.at.Sub(written) > precision {
+			b.at = written
+		}
+		if !slices.ContainsFunc(pruned, func(note store.Object) bool { return note.Key == b.id }) {
+			all = append(all, b)
+		}
+	}
+	slices.SortStableFunc(all, func(a, b listed) int { return a.at.Compare(b.at) })
+	return all, nil
+}
+
 // List returns the IDs of the complete backups, oldest first.
-func List(ctx context.Context, s Store) ([]string, error) { return s.ListOwn(ctx, donePrefix) }
+func List(ctx context.Context, s Store) (done []string, _ error) {
+	all, err := list(ctx, s)
+	for _, b := range all {
+		done = append(done, b.id)
+	}
+	return done, err
+}
+
+// IsOfThisCluster reports whether a backup was taken since the last restore, if there was one.
+func IsOfThisCluster(ctx context.Context, s Store, id string) (bool, error) {
+	if s.Generation() == 0 {
+		return true, nil
+	}
+	m, err := ReadManifest(ctx, s, id, 0)
+	return m.Generation == s.Generation(), err
+}
 
 // Take backs up a cluster, and returns the ID and each shard's answer.
 func Take(ctx context.Context, admin api.AdminServiceClient, shards int) (string, []*api.BackUpShardResponse, error) {

@@ -18,7 +18,6 @@ const commitSize = 256 << 10
 // A Source is the repository that a cluster starts from.
 type Source interface {
 	Store
-	Generation() int
 	RestoredFrom(ctx context.Context) (store.Restore, error)
 }
 

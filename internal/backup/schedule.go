@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/base/clock"
+	"github.com/tidemark/tidemark/internal/store"
 )
 
 // An Archive is a Store whose backups can be deleted.
@@ -30,6 +31,7 @@ type Schedule struct {
 	Now    func() time.Time // as in Shard
 
 	newest atomic.Int64
+	own    string // a backup that isOwn has read
 }
 
 // Newest returns when the latest backup that it has seen began, in Unix
@@ -53,19 +55,22 @@ func (s *Schedule) Run(ctx context.Context) {
 func (s *Schedule) takeIfDue(ctx context.Context) error {
 	listing, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
-	done, err := List(listing, s.Store)
+	done, err := list(listing, s.Store)
 	if err != nil {
 		return err
 	}
 	now := nowBy(s.Now)
-	// A wrong clock can date a backup in the future. Such a backup is ignored, so that it neither
+	// Wrong clocks can date a backup in the future. Such a backup is ignored, so that it neither
 	// postpones new backups nor causes good ones to be pruned.
-	done = slices.DeleteFunc(done, func(id string) bool { return !validID(id) || began(id).Sub(now) > min(s.Every, time.Minute) })
+	done = slices.DeleteFunc(done, func(b listed) bool { return !validID(b.id) || b.at.Sub(now) > min(s.Every, time.Minute) })
 	if len(done) > 0 {
-		newest := began(done[len(done)-1])
-		s.newest.Store(newest.UnixMilli())
-		if now.Sub(newest) < s.Every {
-			return nil
+		newest := done[len(done)-1]
+		s.newest.Store(newest.at.UnixMilli())
+		if now.Sub(newest.at) < s.Every {
+			own, err := s.isOwn(listing, newest.id)
+			if own || err != nil {
+				return err
+			}
 		}
 	}
 	id, _, err := takeAt(ctx, s.Admin, s.Shards(), now)
@@ -74,16 +79,31 @@ func (s *Schedule) takeIfDue(ctx context.Context) error {
 	}
 	s.newest.Store(began(id).UnixMilli())
 	s.Log.Info("backed up the catalog", "backup", id)
-	done = append(done, id)
+	done = append(done, listed{id: id, at: now})
 	if s.Keep == 0 || len(done) <= s.Keep {
 		return nil
 	}
-	return s.prune(ctx, done[len(done)-s.Keep])
+	return s.prune(ctx, done[:len(done)-s.Keep], done[len(done)-s.Keep:])
 }
 
-// prune deletes the backups that began before the given one, including the remains of those that
-// failed.
-func (s *Schedule) prune(ctx context.Context, before string) error {
+// isOwn reports whether this cluster has taken a backup. One from before a restore has none of its work.
+func (s *Schedule) isOwn(ctx context.Context, id string) (bool, error) {
+	if id == s.own {
+		return true, nil
+	}
+	own, err := IsOfThisCluster(ctx, s.Store, id)
+	if own {
+		s.own = id
+	}
+	return own, err
+}
+
+// noteLife is how long the note that a backup is pruned stays. No backup takes so long to write.
+const noteLife = 24 * time.Hour
+
+// prune deletes the surplus backups, and whatever else began before those that are kept, such
+// as the remains of backups that failed.
+func (s *Schedule) prune(ctx context.Context, surplus, kept []listed) error {
 	ctx, cancel := context.WithTimeout(ctx, 10*storeTimeout)
 	defer cancel()
 	// Nothing is pruned while any collector is paused. After an alarm or a restore, the operator
@@ -103,21 +123,41 @@ func (s *Schedule) prune(ctx context.Context, before string) error {
 		}
 		origin = restore.Backup
 	}
-	// Shard 0's manifests are deleted first, so that every backup that is listed is complete.
-	for _, under := range []string{donePrefix, prefix} {
-		names, err := s.Store.ListOwn(ctx, under)
-		if err != nil {
-			return err
+	objects, err := s.Store.ListOwn(ctx, prefix)
+	if err != nil {
+		return err
+	}
+	oldest := slices.MinFunc(kept, func(a, b listed) int { return strings.Compare(a.id, b.id) }).id
+	return s.deleteBackups(ctx, objects, func(id string) bool {
+		isSurplus := slices.ContainsFunc(surplus, func(b listed) bool { return b.id == id })
+		return validID(id) && id != origin && (id < oldest || isSurplus)
+	})
+}
+
+// deleteBackups deletes those of the objects that belong to doomed backups. One of those may still be
+// being written, so each first gets a note. Shard 0's manifests go next, and old notes go last.
+func (s *Schedule) deleteBackups(ctx context.Context, objects []store.Object, doomed func(id string) bool) error {
+	var manifests, rest []string
+	noted := map[string]bool{}
+	for _, o := range objects {
+		first, second, _ := strings.Cut(o.Key, "/")
+		switch dir := prefix + first + "/"; {
+		case dir == donePrefix && doomed(second):
+			manifests = append(manifests, o.Key)
+		case dir == prunedPrefix && nowBy(s.Now).Sub(time.UnixMilli(o.Written)) > noteLife:
+			rest = append(rest, o.Key) // it sorts after the parts
+		case doomed(first):
+			rest = append(rest, o.Key)
+			noted[first] = true
 		}
-		var old []string
-		for _, name := range names {
-			if id, _, _ := strings.Cut(name, "/"); validID(id) && id < before && id != origin {
-				old = append(old, strings.TrimPrefix(under, prefix)+name)
-			}
-		}
-		if err := s.Store.DeleteBackups(ctx, old); err != nil {
+	}
+	for id := range noted {
+		if err := create(ctx, s.Store, prunedPrefix+id, []byte(id)); err != nil {
 			return err
 		}
 	}
-	return nil
+	if err := s.Store.DeleteBackups(ctx, manifests); err != nil {
+		return err
+	}
+	return s.Store.DeleteBackups(ctx, rest)
 }

@@ -126,8 +126,24 @@ func (s *Shard) backUp(ctx context.Context, id string) (Manifest, error) {
 	if s.ID == 0 && m.Shards != before.Shards {
 		return m, errors.New("a shard was added during the backup")
 	}
+	m.Generation = s.Store.Generation()
 	text, _ := json.Marshal(m)
-	return m, create(ctx, s.Store, manifestName(id, s.ID), compress(text))
+	if err := create(ctx, s.Store, manifestName(id, s.ID), compress(text)); err != nil {
+		return m, err
+	}
+	return m, s.checkNotPruned(ctx, id)
+}
+
+// checkNotPruned fails if the schedule may have deleted parts of a backup while it was written.
+func (s *Shard) checkNotPruned(ctx context.Context, id string) error {
+	_, err := s.Store.ReadOwn(ctx, prunedPrefix+id)
+	if errors.Is(err, store.ErrMissing) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	return api.Errorf(api.InvalidArgument, "backup: the schedule has pruned it already, since newer ones were completed first; check the clock, and take a new one")
 }
 
 func (s *Shard) writeParts(ctx context.Context, id string) (m Manifest, err error) {

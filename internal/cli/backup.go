@@ -54,9 +54,21 @@ layers, and keeps nothing from being deleted. Set backup_every for a schedule.`,
 		for _, id := range done {
 			fmt.Fprintln(list.OutOrStdout(), id)
 		}
+		if len(done) > 0 {
+			fmt.Fprint(list.ErrOrStderr(), noteIfSuperseded(ctx, layers, done[len(done)-1]))
+		}
 		return err
 	})
 	backupGroup.AddCommand(take, list)
+}
+
+// noteIfSuperseded returns a line that says so if a backup is of a cluster that a restore has given up.
+func noteIfSuperseded(ctx context.Context, layers *store.Layers, id string) string {
+	own, err := backup.IsOfThisCluster(ctx, layers, id)
+	if own || err != nil {
+		return ""
+	}
+	return fmt.Sprintf("Backup %s is from before the last restore, unless an earlier version took it. It then has nothing that was done since.\n", id)
 }
 
 // onBucket makes cmd call run with the repository that a node's file names.

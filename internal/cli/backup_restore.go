@@ -65,7 +65,7 @@ It refuses a bucket whose cluster is running. It takes up to 20 seconds to make 
 				ErrUsage, shards, len(records))
 		}
 		bucket := strings.TrimSuffix(c.Stores[0].URL+"/"+c.Stores[0].Bucket+"/"+c.Stores[0].Prefix, "/")
-		plan := fmt.Sprintf(restorePlan, strings.Join(c.Founders, ", "), args[0], layers.Repository(), bucket)
+		plan := noteIfSuperseded(ctx, layers, args[0]) + fmt.Sprintf(restorePlan, strings.Join(c.Founders, ", "), args[0], layers.Repository(), bucket)
 		return asker.confirmed(cmd, plan, func(ctx context.Context) error {
 			if !*evenIfRunning {
 				if err := callRoll(ctx, layers); err != nil {

@@ -26,6 +26,7 @@ var root = &cobra.Command{
 // Main runs the command that the arguments name, and exits.
 func Main() {
 	arrangeHelp()
+	checkFlagValues(root)
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	cmd, err := root.ExecuteContextC(ctx)
 	if err != nil && ctx.Err() != nil {

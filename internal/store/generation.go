@@ -130,10 +130,10 @@ func (l *Layers) ReadOwn(ctx context.Context, name string) ([]byte, error) {
 	return io.ReadAll(body)
 }
 
-// ListOwn lists the repository's own objects whose names have a prefix, in order. It returns the
-// names without that prefix.
-func (l *Layers) ListOwn(ctx context.Context, prefix string) ([]string, error) {
-	return l.under(ctx, l.ownKey(prefix))
+// ListOwn lists the repository's own objects whose names have a prefix, in order. Their keys
+// are the names without that prefix.
+func (l *Layers) ListOwn(ctx context.Context, prefix string) ([]Object, error) {
+	return l.objectsUnder(ctx, l.ownKey(prefix))
 }
 
 // BackupPrefix begins the names of the objects that belong to backups.
@@ -158,14 +158,24 @@ func (l *Layers) DeleteBackups(ctx context.Context, names []string) error {
 }
 
 func (l *Layers) under(ctx context.Context, prefix string) (names []string, err error) {
+	objects, err := l.objectsUnder(ctx, prefix)
+	for _, o := range objects {
+		names = append(names, o.Key)
+	}
+	return names, err
+}
+
+// objectsUnder is under, with the objects' sizes and times.
+func (l *Layers) objectsUnder(ctx context.Context, prefix string) (all []Object, err error) {
 	for after := ""; ; {
 		objects, more, err := l.buckets[0].List(ctx, prefix, after)
 		for _, o := range objects {
-			names = append(names, strings.TrimPrefix(o.Key, prefix))
 			after = o.Key
+			o.Key = strings.TrimPrefix(o.Key, prefix)
+			all = append(all, o)
 		}
 		if err != nil || !more {
-			return names, err
+			return all, err
 		}
 	}
 }

@@ -2,7 +2,7 @@
 
 - **Bugs:** X1
 - **Status:** fixed
-- **Tests:** `TestABackupFromAClockThatIsAheadIsNotTheNewest` and `TestALeadersSlowSystemClockStopsNoBackup` (with the tag `hardship`) in `test`, `TestABackupDoesNotBeginBeforeItsTime` in `internal/backup`
+- **Tests:** `TestABackupFromAClockThatIsAheadIsNotTheNewest` and `TestALeadersSlowSystemClockStopsNoBackup` (with the tag `hardship`) in `test`, `TestABackupDoesNotBeginBeforeItsTime` in `internal/backup`, `TestABackupThatWasDatedInTheFutureIsNeverTheNewest` in `internal/backup`
 - **Cost:** `backup take` waits for as long as its clock is ahead of the node's or the store's, and is refused if that is more than a minute.
 
 ## How it showed
@@ -17,9 +17,7 @@ The caller's clock named the backup, and no node checked the name.
 
 A shard does not begin a backup until its own clock and the store's have both reached the time in the ID. Two other nodes can outvote its own clock. The schedule takes its IDs from the earlier of the two, so it never has to wait for long.
 
-## What is left
-
-A backup that the previous version dated in the future stays in the list until its time has come.
+A backup that an earlier version dated in the future takes its place in the list, and in the schedule, by the time at which the store says that it was written.
 
 ## Review
 

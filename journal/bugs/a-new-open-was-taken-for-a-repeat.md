@@ -3,7 +3,7 @@
 - **Bugs:** R9
 - **Status:** fixed
 - **Tests:** `TestANewOpenIsNotTakenForARepeat`, `TestAnOpenWithNoTokenIsStillSafeToRepeat` in `internal/agent`, `TestAVolumeObjectStandsForOneVolume` in `test/sdk`
-- **Cost:** Running `volume open` or `volume create` twice now fails with `already_exists`, unless both runs have the same `--token`.
+- **Cost:** Running `volume open` or `volume create` twice now fails with `already_exists`, unless both runs have the same `--token`. A repeat with no token is refused once the volume has been used, and needs the catalog if it names its snapshot by a name.
 
 ## How it showed
 
@@ -17,10 +17,14 @@ The agent recognised a repeat by comparing the requests' fields, and two calls c
 
 `OpenVolume` and `CreateVolume` have a token, which the three SDKs and the command line make for each call.
 
-## What is left
+A caller that sends no token, such as an older SDK, gets the volume only while it is what a new open would make: no file has changed, it has no checkpoint,
+and its snapshot's name has not moved (`Volume.IsFresh`). A caller that has lost its reply has not used the volume, so its repeat still succeeds.
 
-A caller that sends no token, such as an older SDK, is still answered by its fields alone. Refusing it would fail its honest repeats.
+## Limits
+
+Two callers that send no token, and open one name with the same fields before either has written, both get that volume. The second cannot be told from a repeat of the first, and the volume is what it asked for.
 
 ## Review
 
 A second engineer found that no test repeated an open without a token any more, and added one across a kill of the server. It passed, and a new open with a token was refused.
+`TestAnOpenWithNoTokenIsStillSafeToRepeat` at first repeated the open after a write, which is what the second job does. It now demands a refusal there, and success before.

@@ -21,9 +21,10 @@ the snapshot at each repeat, and answers `snapshot_deleted` if it is gone. Where
 since a retry needs no grant. The lookup comes first, so that a catalog which has lost the snapshot in a restore is not made to publish it anew.
 A repeat that states other labels, another namespace or another lifetime gets `token_mismatch`. Receipts in the records of the previous version are still read.
 
-## What is left
+## Limits
 
-A token is used up only by a snapshot. If its checkpoint failed for good, as over a quota, a repeat takes a new checkpoint.
+A token is used up only by a snapshot. If its checkpoint failed for good, as over a quota, nothing was published, and a repeat takes a new checkpoint. So a token still makes at most
+one snapshot, which has the files as they were during a call with that token, and a caller that has made room can send the same request again.
 
 ## Review
 

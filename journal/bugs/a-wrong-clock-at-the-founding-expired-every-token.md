@@ -17,9 +17,10 @@ The horizon, which never moves back, started from one clock.
 
 It starts from the earlier of the node's clock and the store's. If it is ahead of both later, `status` reports `horizon_ahead`.
 
-## What is left
+## Limits
 
-If the store is on the same machine, both clocks are wrong together. The repository has no data yet, so the operator can found it again.
+If the store is on the same machine, both clocks can be wrong together, and nothing there knows the time. Requests are then refused until the true time catches up, `status` says why, and nothing is
+lost or executed twice. [The guarantees](../../docs/reference/guarantees.md) state that assumption. If the repository has no data yet, the operator can found it again.
 
 ## Review
 

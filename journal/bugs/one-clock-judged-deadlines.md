@@ -2,7 +2,7 @@
 
 - **Bugs:** K8, S17
 - **Status:** fixed
-- **Tests:** `TestADeadlineBetweenTheTwoClocksIsNotJudged` in `internal/server/auth`; `TestAWrongSystemClockRefusesNoValidKey` and `TestAWrongSystemClockNeitherEndsNorRevivesAGrant` in `test`, which `make hardship` runs
+- **Tests:** `TestADeadlineBetweenTheTwoClocksIsNotJudged` in `internal/server/auth`; `TestAWrongSystemClockRefusesNoValidKey` and `TestAWrongSystemClockNeitherEndsNorRevivesAGrant` in `test`, which `make hardship` runs, `TestASlowNodeWithoutTheStoreAcceptsNoExpiredKey` in `internal/server/auth`
 - **Cost:** While a deadline lies between a node's clock and the store's, that node answers `unavailable` for it.
 
 ## How it showed
@@ -20,9 +20,12 @@ Keys, certificates and grants were judged by `time.Now` alone, although the node
 The store's time is followed by the monotonic clock between replies, so a jump is noticed at once. A handshake accepts a certificate that either clock finds in date, and leaves the verdict to the call.
 A node whose own certificate seems out of date waits at its start, and does not exit. Torture moves clocks by ten years again under TLS.
 
-## What is left
+A node that has had no reply from the store since it started takes the second clock from its peers. It must ask them for the revoked credentials before it serves, and their replies now have the time.
 
-If the node and the store share a clock, or the node has had no reply from the store since it started, there is only one witness.
+## Limits
+
+A deadline is misjudged if the node's clock and the store's are both wrong, as when they are one machine's. That is two wrong clocks, and the promise is for one.
+A cluster of one node that has started without the store has no second clock.
 
 ## Review
 

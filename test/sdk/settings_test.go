@@ -49,11 +49,11 @@ func TestSDKsCorrectSettingsFromAFastClock(t *testing.T) {
 					_, err := raw.SetExpiry(ctx, &api.SetExpiryRequest{Token: token, Snapshot: snapshot, TtlMs: time.Hour.Milliseconds()})
 					return err
 				}},
-				{command{Op: "set_retention", Namespace: language, Number: 100}, "", func(token string) error {
+				{command{Op: "set_retention", Namespace: language, Labels: map[string]string{"a": "b"}, Number: 100}, "", func(token string) error {
 					_, err := raw.SetRetention(ctx, &api.SetRetentionRequest{Token: token, Namespace: language, Rule: &api.RetentionRule{KeepLast: 1}})
 					return err
 				}},
-				{command{Op: "set_quota", Namespace: language, Number: 100}, "", func(token string) error {
+				{command{Op: "limit_names", Namespace: language, Number: 100}, "", func(token string) error {
 					_, err := raw.SetQuota(ctx, &api.SetQuotaRequest{Token: token, Scope: client.NamespaceScope(language), Quota: &api.Quota{}})
 					return err
 				}},

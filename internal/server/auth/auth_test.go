@@ -217,6 +217,32 @@ func TestANodeWithoutTheStoreServesOnlyWithAMajority(t *testing.T) {
 	wantReason(t, "one that only a peer knows to be revoked", g.allow(caller(certs.Host, "bad"), api.RepositoryServicePinProcedure), api.Unauthenticated)
 }
 
+// A node that has started while the store is down has no second clock but those of its peers.
+func TestASlowNodeWithoutTheStoreAcceptsNoExpiredKey(t *testing.T) {
+	dir := t.TempDir()
+	start(t, &outside{}, dir)
+	ahead := func(d time.Duration) Peer {
+		return peerList{&api.ListRevokedResponse{NowUnixMs: time.Now().Add(d).UnixMilli()}}
+	}
+	judge := func(left time.Duration, peers ...Peer) error {
+		down := &outside{err: errors.New("down")}
+		g := New(Options{
+			Catalog: down, Bucket: down, Dir: dir, Log: slog.Default(),
+			Peers: func() ([]Peer, error) { return peers, nil }, ClockOffset: func() time.Duration { return 0 },
+		})
+		g.Start(t.Context())
+		_, _ = g.revoked.askPeers(t.Context())
+		who := caller(certs.User, "a")
+		who.Expires = time.Now().Add(left)
+		return g.authenticate(who)
+	}
+	wantReason(t, "an expired key on a slow node", judge(time.Hour, ahead(2*time.Hour), peerList{}), api.Unavailable)
+	wantReason(t, "a valid key there", judge(3*time.Hour, ahead(2*time.Hour), ahead(2*time.Hour)), "")
+	wantReason(t, "a valid key on a fast node", judge(-time.Hour, ahead(-2*time.Hour), ahead(-2*time.Hour)), api.Unavailable)
+	wantReason(t, "a valid key beside one fast peer", judge(time.Hour, ahead(2*time.Hour), ahead(0)), "")
+	wantReason(t, "a valid key beside older peers", judge(time.Hour, peerList{&api.ListRevokedResponse{}}), "")
+}
+
 func TestADeadlineBetweenTheTwoClocksIsNotJudged(t *testing.T) {
 	g := start(t, &outside{}, t.TempDir())
 	for _, c := range []struct {

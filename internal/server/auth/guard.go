@@ -39,6 +39,8 @@ type Catalog interface {
 
 // A Guard authenticates and authorises every request that a node serves.
 type Guard struct {
+	storeClock grants.Clocks // unlike those of Grants, it never repeats what a peer has said
+
 	// Proofs checks the proofs of holds. Set it before the first call.
 	Proofs *proof.Signer
 	// Grants checks grants and cited holds. The node's shards use it too.
@@ -63,7 +65,7 @@ type Options struct {
 	Ring    *keyring.Ring
 	// Peers returns a client of each other node. A node that has none may leave it nil.
 	Peers func() ([]Peer, error)
-	// ClockOffset returns how far the node's clock is ahead of the store's.
+	// ClockOffset returns how far the node's clock is ahead of the store's, or 0 until the store has replied.
 	ClockOffset func() time.Duration
 	// Dir is for the node's copy of the revocations, and its record of denials.
 	Dir string
@@ -88,7 +90,14 @@ func New(o Options) *Guard {
 	}
 	g.Grants = &grants.Checker{Required: o.Grants, Keys: apikey.NewVerifier(g.rootKey), Revoked: g.revoked.contains}
 	g.Grants.SomeRootRevoked = g.revoked.someRoot.Load
-	g.Grants.Clocks.Offset = o.ClockOffset
+	g.storeClock.Offset = o.ClockOffset
+	g.Grants.Clocks.Offset = func() time.Duration {
+		var offset time.Duration
+		if o.ClockOffset != nil {
+			offset = o.ClockOffset()
+		}
+		return cmp.Or(offset, g.revoked.peersClock.offset())
+	}
 	return g
 }
 
@@ -364,5 +373,5 @@ func (g *Guard) Revoke(ctx context.Context, req *api.RevokeRequest) (*api.Revoke
 
 // ListRevoked implements api.AccessServiceHandler.
 func (g *Guard) ListRevoked(context.Context, *api.ListRevokedRequest) (*api.ListRevokedResponse, error) {
-	return &api.ListRevokedResponse{Credentials: g.revoked.list()}, nil
+	return &api.ListRevokedResponse{Credentials: g.revoked.list(), NowUnixMs: g.storeClock.StoreNow().UnixMilli()}, nil
 }

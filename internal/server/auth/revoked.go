@@ -64,6 +64,7 @@ type revocations struct {
 	// These are the times at which the node began to ask, the last time that the bucket answered,
 	// and the last time that a majority of the nodes did.
 	listed, agreed atomic.Pointer[time.Time]
+	peersClock     peersClock
 
 	mu     sync.Mutex
 	onDisk bool // the file has all of set
@@ -217,6 +218,7 @@ func (r *revocations) askPeers(ctx context.Context) (time.Duration, error) {
 	}
 	asking.Wait()
 	lists = slices.DeleteFunc(lists, func(list *api.ListRevokedResponse) bool { return list == nil })
+	r.peersClock.note(lists)
 	var all []string
 	for _, list := range lists {
 		all = append(all, list.Credentials...)

@@ -571,6 +571,8 @@ export interface ListRevokedRequest {
 
 export interface ListRevokedResponse {
   credentials: string[];
+  /** the time by the store's clock, as far as this node knows it */
+  nowUnixMs: number;
 }
 
 export interface ListSnapshotsRequest {

@@ -500,6 +500,7 @@ const schema: Schema = {
   },
   ListRevokedResponse: {
     credentials: { type: "string", shape: "list" },
+    nowUnixMs: { type: "number" },
   },
   ListSnapshotsRequest: {
     namespace: { type: "string" },

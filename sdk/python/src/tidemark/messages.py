@@ -619,6 +619,8 @@ class ListRevokedRequest:
 @dataclass(frozen=True, kw_only=True)
 class ListRevokedResponse:
     credentials: list[str] = field(default_factory=list)
+    now_unix_ms: int = 0
+    """the time by the store's clock, as far as this node knows it"""
 
 
 @dataclass(frozen=True, kw_only=True)

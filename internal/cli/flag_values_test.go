@@ -1,0 +1,35 @@
+package cli
+
+import (
+	"testing"
+
+	"github.com/spf13/cobra"
+)
+
+// A number such as 010 is ten, and no value of a label is dropped. Either slip would make a rule delete more.
+func TestFlagsMeanWhatTheySay(t *testing.T) {
+	var keep *int32
+	var labels *map[string]string
+	parse := func(args ...string) error {
+		parent := &cobra.Command{}
+		cmd := &cobra.Command{}
+		parent.AddCommand(cmd)
+		keep = cmd.Flags().Int32("keep-last", 0, "")
+		labels = cmd.Flags().StringToString("label", nil, "")
+		checkFlagValues(parent)
+		return cmd.ParseFlags(args)
+	}
+	for text, want := range map[string]int32{"010": 10, "09": 9, "0": 0, "00": 0, "-010": -10, "+010": 10, "12": 12} {
+		if err := parse("--keep-last=" + text); err != nil || *keep != want {
+			t.Errorf("%s is read as %d (%v)", text, *keep, err)
+		}
+	}
+	for _, args := range [][]string{{"--label=a=1", "--label=a=2"}, {"--label=a=1,a=2"}, {"--label=b=1,a=1", "--label=a=2,3"}, {"--keep-last=0x10"}} {
+		if parse(args...) == nil {
+			t.Errorf("%q is read as %v and %d", args, *labels, *keep)
+		}
+	}
+	if err := parse("--label=a=1", "--label=b=x,y", "--label=a=1"); err != nil || (*labels)["a"] != "1" || (*labels)["b"] != "x,y" {
+		t.Errorf("the labels are %v (%v)", *labels, err)
+	}
+}

@@ -1,0 +1,18 @@
+# A close of a free name could close the next volume
+
+- **Bugs:** new
+- **Status:** fixed
+- **Tests:** `TestACloseOfAFreeNameClosesNoLaterVolume` in `client/agentclient`
+- **Cost:** None.
+
+## How it showed
+
+`volume close` named a volume that was not open. If the call was repeated, as after a kill of the server, it could close a volume that had been opened under that name since.
+
+## What caused it
+
+The Go SDK looks the volume's ID up so that a repeat reaches no other. If it found none, it sent none, which matches every volume.
+
+## How it was fixed
+
+It then sends an ID that no volume has.

@@ -1,0 +1,18 @@
+# A slow backup was pruned and then listed
+
+- **Bugs:** new
+- **Status:** fixed
+- **Tests:** `TestABackupThatIsPrunedWhileItIsWrittenIsNotListed` in `internal/backup`
+- **Cost:** Each pruned backup leaves a small note in the bucket for a day.
+
+## How it showed
+
+The schedule deleted the first parts of an older backup that was still being written. That backup then succeeded, and was listed, but could not be restored.
+
+## What caused it
+
+The schedule cannot tell a slow backup from one that has failed, and the backup did not hear of the deletion.
+
+## How it was fixed
+
+The schedule stores a note before it deletes anything of a backup. A shard looks for that note after it has written its manifest, and fails if it is there. The list leaves out backups that have one.

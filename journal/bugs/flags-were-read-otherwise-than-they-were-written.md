@@ -1,0 +1,18 @@
+# Flags were read otherwise than they were written
+
+- **Bugs:** new
+- **Status:** fixed
+- **Tests:** `TestFlagsMeanWhatTheySay` in `internal/cli`
+- **Cost:** Numbers such as `0x10` are refused.
+
+## How it showed
+
+`retention set --keep-last 010` kept eight snapshots. Of two `--label` flags with one name, only the last counted.
+
+## What caused it
+
+The library for flags reads a leading zero as octal, and overwrites a key of a map.
+
+## How it was fixed
+
+Every number on the command line is decimal, and every command refuses a label that is given two values.

@@ -1,0 +1,19 @@
+# One token serves two requests on two shards
+
+- **Bugs:** token-on-two-shards
+- **Status:** open
+- **Tests:** `TestATokenServesOneRequestOnAllShards` in `test`
+- **Cost:** Less than a wrong answer: a caller's slip is not pointed out, and both answers are right for their requests.
+
+## How it showed
+
+A caller used one token to pin two snapshots, on two shards. Both pins succeeded, although promise 20 says that the second gets `token_mismatch`.
+
+## What caused it
+
+Each shard keeps its own tokens. For the second shard, this request is the same as one whose token is new. Only the first shard knows better, and the token does not say which that is.
+
+## How it could be fixed
+
+Every request would have to be recorded on a shard that its token chooses, or be put to all shards. A pin would then be two commits on two shards, and would fail while an unrelated shard
+is down. Other promises forbid both, so no fix keeps them all. [The guarantees](../../docs/reference/guarantees.md) promise `token_mismatch` only on one shard. The SDKs never use a token twice.

@@ -1,0 +1,81 @@
+package test
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"os"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/local"
+)
+
+// afterMove is a network on which something happens once, just after a name has been moved.
+type afterMove struct {
+	once   sync.Once
+	happen func()
+}
+
+func (n *afterMove) RoundTrip(req *http.Request) (*http.Response, error) {
+	if req.Header.Get("Upgrade") != "" {
+		return nil, errors.New("a multiplexed connection would hide the calls")
+	}
+	// The call's context must not end meanwhile, or the SDK would go on without waiting.
+	reply, err := http.DefaultTransport.RoundTrip(req.WithContext(context.WithoutCancel(req.Context())))
+	if strings.HasSuffix(req.URL.Path, "/SetName") {
+		n.once.Do(n.happen)
+	}
+	return reply, err
+}
+
+// A name protects a snapshot from retention, so a squash leaves its names to whichever snapshot stays, and says which.
+func TestASquashLeavesTheNamesWithTheSnapshotThatStays(t *testing.T) {
+	t.Parallel()
+	const name = "app:latest"
+	start := func(t *testing.T) (w *world, original, squashed *api.Snapshot) {
+		t.Parallel()
+		w = enter(t, startTenants(t, local.Options{Nodes: 1, Shards: 1}))
+		original = w.pushText(w.pushText("", "1").Id, "2")
+		w.check(w.sdk.MoveName(w.ctx, name, "", original.Id))
+		squashed, err := w.copyOf(original, nil)
+		w.check(err)
+		return w, original, squashed
+	}
+	replace := func(w *world, original, squashed *api.Snapshot, meanwhile func()) error {
+		sdk, err := client.New(client.Config{Nodes: w.cluster.File().URLs(), NodeHTTP: &http.Client{Transport: &afterMove{happen: meanwhile}}})
+		w.check(err)
+		defer sdk.Close(w.ctx)
+		return sdk.Replace(w.ctx, original.Id, squashed.Id)
+	}
+	wantNamed := func(w *world, s *api.Snapshot) {
+		w.Helper()
+		id, err := w.sdk.Resolve(w.ctx, name)
+		w.check(err)
+		w.expect(id == s.Id, "the name to point to the other snapshot")
+	}
+	t.Run("TheCopyIsLost", func(t *testing.T) {
+		w, original, squashed := start(t)
+		_, chain, err := w.sdk.Snapshot(w.ctx, squashed.Id)
+		w.check(err)
+		w.check(os.Remove(objectPath(w.store, chain[0].Key)))
+		err = replace(w, original, squashed, func() { t.Error("a name was moved to a copy that is lost") })
+		w.wantError(err, api.InvalidArgument)
+		wantNamed(w, original)
+	})
+	t.Run("TheCopyIsRefusedAfterTheMove", func(t *testing.T) {
+		w, original, squashed := start(t)
+		err := replace(w, original, squashed, func() { w.setExpiry(squashed.Id, time.Hour) })
+		w.wantError(err, api.InvalidArgument)
+		wantNamed(w, original)
+	})
+	t.Run("TheOriginalGoesAfterTheMove", func(t *testing.T) {
+		w, original, squashed := start(t)
+		w.check(replace(w, original, squashed, func() { w.check(w.sdk.DeleteSnapshot(w.ctx, original.Id)) }))
+		wantNamed(w, squashed)
+	})
+}
