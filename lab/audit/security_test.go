@@ -156,6 +156,7 @@ func (a *audit) tryRoles(t *testing.T, hostsNeedGrants bool) {
 		{"TenantService/PlanRetention", fields{"namespace": "ml"}, "ada"},
 		{"TenantService/SetRetention", fields{"token": token(), "namespace": "ml"}, "ada"},
 		{"TenantService/SetExpiry", fields{"token": token(), "snapshot": id}, "ada"},
+		{"TenantService/BeginChange", fields{"token": token()}, "ada bob"},
 		{"AccessService/GetCaller", fields{}, everyone},
 		{"DeleteSnapshot", fields{"snapshot": doomed}, "ada"},
 		{"GetTopology", fields{}, everyone},
@@ -250,6 +251,7 @@ func (a *audit) tryOtherDoors(callers map[string]*http.Client) {
 	// tryRoles has the rows that say which user may make these.
 	doors["POST /tidemark.v1.TenantService/ListNamespaces"] = "a user, an admin"
 	doors["POST /tidemark.v1.TenantService/SetExpiry"] = "a user, an admin"
+	doors["POST /tidemark.v1.TenantService/BeginChange"] = "a user, an admin"
 	doors["POST /tidemark.v1.AccessService/GetCaller"] = bearers
 	posing := map[string]string{"Content-Type": "application/json", "Tidemark-From": a.nodes[1], "X-Forwarded-For": "127.0.0.1"}
 	for door, may := range doors {
