@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"net/http"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -52,9 +53,22 @@ func TestANodeWithASlowNetworkHandsOverItsShards(t *testing.T) {
 		return false
 	})
 
-	end := network.Disturb(proxy.Disturbance{MessageFault: proxy.Lag, Share: 1, Delay: 100 * time.Millisecond, Party: victim.Name})
-	defer end()
+	// Among nodes that are all late, as on a starved machine, one is slow only if it is ten times as
+	// late as the others. Only then is the lag raised, so that it is still slow by that rule.
+	const overloadedFrom, factor = 10 * time.Millisecond, 10
+	lag := 100 * time.Millisecond
+	disturb := func() (end func()) {
+		return network.Disturb(proxy.Disturbance{MessageFault: proxy.Lag, Share: 1, Delay: lag, Party: victim.Name})
+	}
+	end := disturb()
+	defer func() { end() }()
 	eventually(w, "the delayed node knows that it is slow, and leads nothing", func() bool {
+		others := w.leastDelayBeside(victim)
+		if others > overloadedFrom && factor*others > lag {
+			end()
+			lag = factor * others
+			end = disturb()
+		}
 		report := w.reportOf(victim)
 		return report.Speed.Slow && shardsLed(report, 0) == 0
 	})
@@ -102,6 +116,17 @@ func (w *world) keepPinning(snapshots []saved) (stop func()) {
 		cancel()
 		wg.Wait()
 	}
+}
+
+// leastDelayBeside returns the delay that the quickest of the other nodes reports.
+func (w *world) leastDelayBeside(victim *local.Process) time.Duration {
+	var delays []time.Duration
+	for _, node := range w.cluster.Nodes() {
+		if node != victim {
+			delays = append(delays, w.reportOf(node).Speed.Delay)
+		}
+	}
+	return slices.Min(delays)
 }
 
 // reportOf asks a node directly, past its proxy.

@@ -1,0 +1,16 @@
+# The test of a slow network assumed quick peers
+
+- **Bugs:** new
+- **Status:** fixed
+- **Tests:** `TestANodeWithASlowNetworkHandsOverItsShards` in `test`
+- **Cost:** None.
+
+## How it showed
+The test failed on a very busy machine, and in every run on one core beside 14 busy loops. The delayed node never counted as slow.
+
+## What caused it
+The test was wrong, and the system was right. The sound nodes were themselves 30 to 50 ms late, and the delayed one 200 to 250 ms. If the typical delay is over 10 ms, a node is slow only at ten times that,
+because [moving shards would make an overload worse](../slow-machines.md).
+
+## How it was fixed
+While either sound node is within 10 ms, the test is the same as before. Otherwise it raises the lag to ten times their delay, and requires the same outcome in the same time.
