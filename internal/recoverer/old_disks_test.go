@@ -2,6 +2,7 @@ package recoverer
 
 import (
 	"context"
+	"strings"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/tidemark/tidemark/internal/catalog/registry"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/shard"
 	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
@@ -141,6 +143,20 @@ func TestAScriptThatEndsItsOwnPauseLeavesThatOfAnUncleanStop(t *testing.T) {
 	_, err := p.shards[0].ResumeCollector(t.Context(), &api.ResumeCollectorRequest{})
 	if err == nil || !p.state(0).Recovery.UncleanStop {
 		t.Errorf("resuming gave %v", err)
+	}
+}
+
+// Shards settle by themselves, so a caller must be told to try again, and not that its request is wrong.
+func TestResumingWhileTheShardsSettleCanBeRetried(t *testing.T) {
+	bug := knownbug.Open(t, "resume-while-settling")
+	p := newPair(t)
+	p.oldDisks()()
+	_, err := p.shards[0].ResumeCollector(t.Context(), &api.ResumeCollectorRequest{})
+	if err == nil || !strings.Contains(err.Error(), "settling") {
+		t.Fatalf("resuming gave %v", err)
+	}
+	if !api.ReasonOf(shard.Explain(err)).Retryable() {
+		bug.Fatalf("the refusal is final: %v", err)
 	}
 }
 
