@@ -3,9 +3,11 @@
 package volume_test
 
 import (
+	"os/exec"
 	"syscall"
 	"testing"
 
+	"github.com/tidemark/tidemark/lab/knownbug"
 	"github.com/tidemark/tidemark/lab/loopdisk"
 	"github.com/tidemark/tidemark/volume"
 )
@@ -44,5 +46,26 @@ func TestPowerCutLeavesTheLastCheckpointsName(t *testing.T) {
 			t.Errorf("the last checkpoint is %s, and the volume shows %q and says: %v", last.Id, status.Snapshot, status.Err)
 		}
 		rebooted.kill()
+	}
+}
+
+// Nobody closes a volume twice, so one that came back would keep its name and raise an alarm for ever.
+func TestAClosedVolumeStaysClosedAfterAPowerCut(t *testing.T) {
+	bug := knownbug.Open(t, "close-undone")
+	r := startRepository(t, 1, 1)
+	image := loopdisk.Create(t, "1G")
+	h := newHostIn(t, r, mountImage(t, image))
+	v := create(t, h, "sandbox", map[string]int64{"disk": block})
+	write(t, v, "disk", noise(block), 0)
+	must(t, exec.Command("sync", "--file-system", h.dir).Run()) // the kernel may write the files back at any time
+	must(t, v.Close(h.ctx()))
+
+	rebooted := &host{t: t, repository: r, dir: mountImage(t, loopdisk.Copy(t, image))}
+	rebooted.options.BootID = "second"
+	rebooted.register()
+	rebooted.start()
+	defer rebooted.kill()
+	if found := rebooted.Volume("sandbox"); found != nil {
+		bug.Errorf("the volume is back, and says: %v", found.Status().Err)
 	}
 }
