@@ -512,29 +512,3 @@ func TestARestoredCatalogGrantsNothingOnALayerThatIsBeingDeleted(t *testing.T) {
 	w.restore(kept)
 	w.waitForStatus(0, "All is well")
 }
-
-// The old cluster never learnt that its DELETE had worked, so the layer is on its list. Once a copy
-// has been put back and accepted, a second restore must not give it up for that.
-func TestALayerThatWasPutBackOutlastsASecondRestore(t *testing.T) {
-	t.Parallel()
-	var failing, sent atomic.Bool
-	w := startFailingDeletes(t, &failing, &sent)
-	template := w.publish("", 1)
-	backup := w.cli(0, "backup", "take")
-	failing.Store(true)
-	w.delete(template)
-	eventually(w, "the DELETE is on its way", sent.Load)
-	w.killAll()
-	putBack := w.takeAway(template.layers[0])
-
-	w.restoreFrom(backup)
-	w.wantText(w.cli(5, "fsck"), template.Head)
-	putBack()
-	w.host = w.register(t.Name(), "first")
-	w.restore(template)
-
-	w.restoreFrom(backup)
-	w.cli(0, "fsck")
-	w.host = w.register(t.Name(), "first")
-	w.restore(template)
-}

@@ -87,6 +87,17 @@ func (l *loader) load(ctx context.Context) error {
 	return recovery.ImportState(&l.batch, m.State, l.from.Generation(), l.records)
 }
 
+// Format returns the version of the format that a backup's rows have.
+func Format(ctx context.Context, s Store, id string) (int, error) {
+	m, err := ReadManifest(ctx, s, id, 0)
+	if err != nil {
+		return 0, err
+	}
+	var state schema.State
+	err = state.Decode(m.State)
+	return int(state.Version), err
+}
+
 // Verify reads all of a backup, and returns how many shards it has.
 func Verify(ctx context.Context, s Store, id string) (shards int, err error) {
 	first, err := ReadManifest(ctx, s, id, 0)

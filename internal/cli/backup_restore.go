@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -40,7 +41,7 @@ It refuses a bucket whose cluster is running. It takes up to 20 seconds to make 
 		Example: `  tidemark backup restore 20270104T110000.000Z --config new-node.toml`,
 		Args:    cobra.ExactArgs(1),
 	}
-	evenIfRunning := cmd.Flags().Bool("even-if-running", false, "do not check that the old cluster is off; its nodes will exit, and all that they did since the backup is lost")
+	evenIfRunning := cmd.Flags().Bool("even-if-running", false, "do not check that the old cluster is off and its requests have ended; its nodes will exit, and all that they did since the backup is lost")
 	asker := &remote{}
 	asker.addYesFlag(cmd)
 	onBucket(cmd, func(ctx context.Context, c config.Node, layers *store.Layers, args []string) error {
@@ -73,6 +74,9 @@ It refuses a bucket whose cluster is running. It takes up to 20 seconds to make 
 				}
 				period := cmp.Or(c.Testing.RecordEvery, slowestRecord)
 				if err := checkStopped(ctx, layers, records, period); err != nil {
+					return err
+				}
+				if err := checkUnlistedDeletes(ctx, layers, args[0], len(records)); err != nil {
 					return err
 				}
 			}
@@ -135,6 +139,38 @@ func checkStopped(ctx context.Context, layers *store.Layers, seen [][]string, pe
 				return fmt.Errorf("shard %d has just written to this bucket, so its cluster is running, and nothing was changed; "+
 					"check that the file names the bucket that you mean, and turn that cluster off", shard)
 			}
+		}
+	}
+	return nil
+}
+
+// checkUnlistedDeletes fails if a DELETE of the old cluster may still arrive, and no list would tell
+// the new one of it. The version that wrote format 8 kept no such lists.
+func checkUnlistedDeletes(ctx context.Context, layers *store.Layers, id string, shards int) error {
+	const firstFormatWithLists = 9
+	format, err := backup.Format(ctx, layers, id)
+	if err != nil || format >= firstFormatWithLists {
+		return err
+	}
+	for shard := range ids.Shard(shards) {
+		list, err := layers.ReadDeleteList(ctx, shard)
+		if err != nil {
+			return err
+		}
+		if list.Version != "" {
+			continue
+		}
+		var idle time.Duration
+		err = store.Patiently(ctx, func() (err error) {
+			idle, err = layers.SinceLastRecord(ctx, shard)
+			return err
+		})
+		if err != nil && !errors.Is(err, store.ErrMissing) {
+			return err
+		}
+		if err == nil && idle < store.RequestLife {
+			return fmt.Errorf("the old cluster ran an earlier version, whose DELETEs may still be on their way, and nothing was changed; "+
+				"keep it off, and run this again in %v", (store.RequestLife - idle).Round(time.Second))
 		}
 	}
 	return nil

@@ -30,6 +30,7 @@ const (
 type DeleteLists interface {
 	ReadDeleteList(ctx context.Context, shard ids.Shard) (store.DeleteList, error)
 	WriteDeleteList(ctx context.Context, shard ids.Shard, list store.DeleteList) error
+	HasUnansweredDelete(id ids.Layer) bool
 }
 
 // An announcement says that the delete queue is on the list up to a place.
@@ -97,9 +98,7 @@ func (s *sweep) updateList(ctx context.Context, entries []schema.QueueEntry) ([]
 		return nil, err
 	}
 	view := s.Arbiter.Committed()
-	serials := slices.DeleteFunc(slices.Clone(old.Serials), func(serial uint64) bool {
-		return !recovery.MayStillBeDeleted(view.View, ids.Layer{Shard: s.Shard, Serial: serial})
-	})
+	serials := s.stillListed(view, old.Serials)
 	for i, q := range entries {
 		_, listed := slices.BinarySearch(old.Serials, q.Serial)
 		if !listed && len(serials) >= maxAnnounced {
@@ -119,6 +118,36 @@ func (s *sweep) updateList(ctx context.Context, entries []schema.QueueEntry) ([]
 		return nil, err
 	}
 	return entries, s.Lists.WriteDeleteList(ctx, s.Shard, store.DeleteList{Serials: serials, Version: old.Version})
+}
+
+// stillListed returns the serials that must stay on the list. A layer that has been deleted stays while
+// another DELETE of it may yet arrive: one that got no answer, or any that an earlier leader has sent.
+func (s *sweep) stillListed(view catalog.Committed, listed []uint64) (serials []uint64) {
+	now := s.Clock.Monotonic()
+	if s.inheritedUntil == 0 {
+		s.inherited = listed
+		s.inheritedUntil = now + store.RequestLife
+	}
+	if now > s.inheritedUntil {
+		s.inherited = nil
+	}
+	var deleted []uint64
+	for _, serial := range listed {
+		id := ids.Layer{Shard: s.Shard, Serial: serial}
+		if recovery.MayStillBeDeleted(view.View, id) {
+			serials = append(serials, serial)
+			continue
+		}
+		_, inherited := slices.BinarySearch(s.inherited, serial)
+		if !inherited && !s.Lists.HasUnansweredDelete(id) {
+			continue
+		}
+		if l, found := view.LayerOrLink(serial); !found || !l.State.Usable() {
+			deleted = append(deleted, serial)
+		}
+	}
+	// These must leave room for new entries, or lost replies would stop deletion.
+	return append(serials, deleted[:min(len(deleted), maxAnnounced/2)]...)
 }
 
 // reportAnnounced is the last step of a recovery's scan. It marks the layers that are alive in this
@@ -142,20 +171,23 @@ func (c *Collector) reportAnnounced(ctx context.Context) error {
 			return err
 		}
 	}
-	return c.unlistGone(ctx, list)
+	return nil
 }
 
-// unlistGone takes the live layers off the list that reportAnnounced has not marked, because their
-// objects were gone. A copy of one may be put back and granted, and a later recovery must then keep it.
-func (c *Collector) unlistGone(ctx context.Context, list store.DeleteList) error {
+// heedRemovedList looks whether an operator has removed the list, if it has doomed one of some layers.
+// That is how an operator says that the earlier history is off, and that its requests have ended.
+func (c *Collector) heedRemovedList(ctx context.Context, layers []ids.Layer) error {
 	view := c.Arbiter.Committed()
-	listed := len(list.Serials)
-	list.Serials = slices.DeleteFunc(slices.Clone(list.Serials), func(serial uint64) bool {
-		l, err := view.Layer(ids.Layer{Shard: c.Shard, Serial: serial})
-		return err == nil && l.State.Usable() && !recovery.DoomedElsewhere(view.View, l.ID)
-	})
-	if view.Err() != nil || len(list.Serials) == listed {
+	if !slices.ContainsFunc(layers, func(id ids.Layer) bool { return recovery.DoomedElsewhere(view.View, id) }) {
 		return view.Err()
 	}
-	return c.Lists.WriteDeleteList(ctx, c.Shard, list)
+	list, err := c.Lists.ReadDeleteList(ctx, c.Shard)
+	if err != nil || list.Version != "" {
+		return err
+	}
+	// A 404 proves nothing (I13), but this write fails if there is a list after all.
+	if err := c.Lists.WriteDeleteList(ctx, c.Shard, list); err != nil {
+		return err
+	}
+	return c.do(ctx, recovery.Reprieve)
 }

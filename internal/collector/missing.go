@@ -209,7 +209,8 @@ type missingPage struct {
 	next ids.Layer      // where the next page begins, or zero at the end
 }
 
-func (c *Collector) missingAfter(after ids.Layer) (page missingPage, _ error) {
+// missingAfter returns a page of the missing layers, for its caller to look for them again.
+func (c *Collector) missingAfter(ctx context.Context, after ids.Layer) (page missingPage, _ error) {
 	view := c.Arbiter.Committed()
 	page.all = recovery.MissingLayers(view.View, after, lookAtOnce)
 	if len(page.all) == lookAtOnce {
@@ -220,13 +221,16 @@ func (c *Collector) missingAfter(after ids.Layer) (page missingPage, _ error) {
 			page.own = append(page.own, l)
 		}
 	}
-	return page, view.Err()
+	if view.Err() != nil {
+		return page, view.Err()
+	}
+	return page, c.heedRemovedList(ctx, page.all)
 }
 
 // glance looks for one page of the missing layers, cheaply enough to be repeated often. It returns
 // where the next page begins. Damaged layers would seem to be there every time, so it leaves them to the scrub.
 func (c *Collector) glance(ctx context.Context, after ids.Layer) (next ids.Layer, _ error) {
-	page, err := c.missingAfter(after)
+	page, err := c.missingAfter(ctx, after)
 	view := c.Arbiter.Committed()
 	layers := slices.DeleteFunc(page.own, func(l schema.Layer) bool { return recovery.Damaged(view.View, l.ID) })
 	if err != nil || len(layers) == 0 {
@@ -271,7 +275,7 @@ func (c *Collector) readBack(ctx context.Context, layers []schema.Layer) (unansw
 // confirmLosses reads one page of the missing layers again, because an object may have been put back since
 // the operator was shown it. It fails if the store gives no answer about one, unless that is its finding.
 func (c *Collector) confirmLosses(ctx context.Context, after ids.Layer) (checked []ids.Layer, _ error) {
-	page, err := c.missingAfter(after)
+	page, err := c.missingAfter(ctx, after)
 	if err != nil {
 		return nil, err
 	}

@@ -35,6 +35,8 @@ func (*denying) ReadDeleteList(context.Context, ids.Shard) (store.DeleteList, er
 	return store.DeleteList{}, nil
 }
 
+func (*denying) HasUnansweredDelete(ids.Layer) bool { return false }
+
 func (*denying) WriteDeleteList(context.Context, ids.Shard, store.DeleteList) error { return nil }
 
 // The listing has the layer, so only a question about it finds the loss. The objects

@@ -6,6 +6,9 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"maps"
+	"sync"
+	"time"
 
 	"github.com/tidemark/tidemark/internal/ids"
 )
@@ -56,4 +59,47 @@ func (l *Layers) WriteDeleteList(ctx context.Context, shard ids.Shard, list Dele
 	}
 	_, err := l.buckets[0].Replace(ctx, l.deleteListKey(shard), data, list.Version)
 	return err
+}
+
+// RequestLife is how long a request may take effect after it was signed. Stores refuse a signature
+// after 15 minutes, and the rest allows for their clocks.
+const RequestLife = 20 * time.Minute
+
+// maxUnanswered bounds the memory of unansweredDeletes.
+const maxUnanswered = 1 << 20
+
+// unansweredDeletes remembers when the DELETEs that got no answer were sent.
+type unansweredDeletes struct {
+	mu     sync.Mutex
+	sent   map[ids.Layer]time.Time
+	pruned time.Time
+}
+
+func (u *unansweredDeletes) note(id ids.Layer) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.sent == nil {
+		u.sent = map[ids.Layer]time.Time{}
+	}
+	if time.Since(u.pruned) > time.Minute {
+		u.pruned = time.Now()
+		maps.DeleteFunc(u.sent, func(_ ids.Layer, at time.Time) bool { return time.Since(at) > RequestLife })
+	}
+	if len(u.sent) < maxUnanswered {
+		u.sent[id] = time.Now()
+	}
+}
+
+// HasUnansweredDelete reports whether this node has sent a DELETE of a layer that may yet take effect.
+func (l *Layers) HasUnansweredDelete(id ids.Layer) bool {
+	l.unanswered.mu.Lock()
+	defer l.unanswered.mu.Unlock()
+	at, found := l.unanswered.sent[id]
+	return found && time.Since(at) <= RequestLife
+}
+
+// SinceLastRecord returns how long ago a shard's ownership record was written, by the first store's clock.
+func (l *Layers) SinceLastRecord(ctx context.Context, shard ids.Shard) (time.Duration, error) {
+	head, err := l.buckets[0].Head(ctx, l.recordKey(shard))
+	return time.Since(time.UnixMilli(head.Written)) - l.ClockOffset(), err
 }

@@ -41,12 +41,13 @@ func (h *hedger) note(took time.Duration) {
 }
 
 // hedge returns the first result of request, which must return soon after its context ends.
-func hedge[T any](ctx context.Context, h *hedger, request func(context.Context) T) T {
+// It also returns how often the request was sent.
+func hedge[T any](ctx context.Context, h *hedger, request func(context.Context) T) (_ T, tries int) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	first := make(chan T, 1)
 	timeout := h.timeout()
-	for tries := 1; ; tries++ {
+	for tries = 1; ; tries++ {
 		go func() {
 			began := time.Now()
 			result := request(ctx)
@@ -63,7 +64,7 @@ func hedge[T any](ctx context.Context, h *hedger, request func(context.Context) 
 		}
 		select {
 		case result := <-first:
-			return result
+			return result, tries
 		case <-time.After(timeout):
 		}
 	}

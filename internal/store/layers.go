@@ -27,6 +27,7 @@ type Layers struct {
 	generation int
 	readings   readings
 	stale      staleRecords
+	unanswered unansweredDeletes
 	unshared   fault    // why the buckets are not known to be those of the other nodes
 	buckets    []Bucket // each is the guard with the same index
 	guards     []*guard
@@ -152,15 +153,20 @@ func (l *Layers) Delete(ctx context.Context, doomed []catalog.Doomed) (gone []ca
 	}
 	inParallel(len(batches), func(bucket int) {
 		b := batches[bucket]
-		var answers []error
+		done := 0
 		for some := range slices.Chunk(b.keys, pageSize) {
 			request := func(ctx context.Context) []error { return l.buckets[bucket].Delete(ctx, some) }
-			answers = append(answers, hedge(ctx, &l.guards[bucket].deletes, request)...)
-		}
-		for k, err := range answers {
-			if err != nil {
-				errs[b.owners[k]] = fmt.Errorf("deleting %s: %w", b.keys[k], err)
+			answer, tries := hedge(ctx, &l.guards[bucket].deletes, request)
+			for k, err := range answer {
+				owner := b.owners[done+k]
+				if err != nil {
+					errs[owner] = fmt.Errorf("deleting %s: %w", some[k], err)
+				}
+				if err != nil || tries > 1 {
+					l.unanswered.note(doomed[owner].Layer())
+				}
 			}
+			done += len(some)
 		}
 	})
 	for i, err := range errs {

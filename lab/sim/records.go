@@ -79,6 +79,8 @@ func (b *bucket) ReadDeleteList(_ context.Context, shard ids.Shard) (store.Delet
 	return list, nil
 }
 
+func (b *bucket) HasUnansweredDelete(id ids.Layer) bool { return b.unanswered[id] }
+
 // WriteDeleteList may take effect even when it returns an error.
 func (b *bucket) WriteDeleteList(_ context.Context, shard ids.Shard, list store.DeleteList) error {
 	b.w.sleep(b.w.delay())

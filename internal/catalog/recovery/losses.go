@@ -1,6 +1,8 @@
 package recovery
 
 import (
+	"math"
+
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
@@ -91,17 +93,25 @@ func markMissing(tx *catalog.Tx, id ids.Layer, f schema.Finding) {
 }
 
 // ReportDoomed records that an earlier history may still delete a layer's object. The layer counts
-// as missing although the object is there, until an operator gives it up. One whose object has gone
-// already is missing in the usual way, so that a copy of it can be put back.
+// as missing whatever the store says, because the same DELETE could take a copy that is put back.
 func ReportDoomed(tx *catalog.Tx, id ids.Layer) {
 	l, err := tx.UsableLayer(id)
-	if err != nil || tx.State.Recovery.Scanned() {
+	if err != nil || tx.State.Recovery.Scanned() || DoomedElsewhere(&tx.View, id) {
 		return
 	}
-	if known, _ := FindingOf(&tx.View, id); known.Unanswered { // Its object may well be there.
-		tx.UnmarkMissing(id)
-	}
+	tx.UnmarkMissing(id)
 	markMissing(tx, id, schema.Finding{Size: l.Spec.Size, Doomed: true})
+}
+
+// Reprieve records an operator's word that no earlier history can delete anything any more. The
+// layers that one had doomed are then missing in the usual way, until their bytes have been read.
+func Reprieve(tx *catalog.Tx) {
+	for _, id := range MissingLayers(&tx.View, ids.Layer{}, math.MaxInt) {
+		if f, _ := FindingOf(&tx.View, id); f.Doomed {
+			f.Doomed = false
+			tx.PutRow(schema.MissingKey(id), &f)
+		}
+	}
 }
 
 // MayStillBeDeleted reports whether a layer must stay on the list of those for which a DELETE may
