@@ -24,17 +24,18 @@ const (
 )
 
 type NodeStatus struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Url           string                 `protobuf:"bytes,1,opt,name=url,proto3" json:"url,omitempty"`
-	Error         string                 `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"` // why the node did not answer; the next three fields are then empty
-	Version       string                 `protobuf:"bytes,3,opt,name=version,proto3" json:"version,omitempty"`
-	Replicas      []*ReplicaStatus       `protobuf:"bytes,4,rep,name=replicas,proto3" json:"replicas,omitempty"` // none with the PostgreSQL engine
-	Grants        []*LatencyBucket       `protobuf:"bytes,5,rep,name=grants,proto3" json:"grants,omitempty"`     // the latency of Pin and AddLayers, since the node started
-	Zone          string                 `protobuf:"bytes,6,opt,name=zone,proto3" json:"zone,omitempty"`
-	Duty          string                 `protobuf:"bytes,7,opt,name=duty,proto3" json:"duty,omitempty"` // draining or removed; empty while it is in service
-	Problems      []*Problem             `protobuf:"bytes,8,rep,name=problems,proto3" json:"problems,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Url               string                 `protobuf:"bytes,1,opt,name=url,proto3" json:"url,omitempty"`
+	Error             string                 `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"` // why the node did not answer; the next three fields are then empty
+	Version           string                 `protobuf:"bytes,3,opt,name=version,proto3" json:"version,omitempty"`
+	Replicas          []*ReplicaStatus       `protobuf:"bytes,4,rep,name=replicas,proto3" json:"replicas,omitempty"` // none with the PostgreSQL engine
+	Grants            []*LatencyBucket       `protobuf:"bytes,5,rep,name=grants,proto3" json:"grants,omitempty"`     // the latency of Pin and AddLayers, since the node started
+	Zone              string                 `protobuf:"bytes,6,opt,name=zone,proto3" json:"zone,omitempty"`
+	Duty              string                 `protobuf:"bytes,7,opt,name=duty,proto3" json:"duty,omitempty"` // draining or removed; empty while it is in service
+	Problems          []*Problem             `protobuf:"bytes,8,rep,name=problems,proto3" json:"problems,omitempty"`
+	AcceptsHolderTags bool                   `protobuf:"varint,15,opt,name=accepts_holder_tags,json=acceptsHolderTags,proto3" json:"accepts_holder_tags,omitempty"` // unset on nodes that would refuse the newer form of holder IDs
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -121,6 +122,13 @@ func (x *NodeStatus) GetProblems() []*Problem {
 		return x.Problems
 	}
 	return nil
+}
+
+func (x *NodeStatus) GetAcceptsHolderTags() bool {
+	if x != nil {
+		return x.AcceptsHolderTags
+	}
+	return false
 }
 
 // Something that an operator should know about. docs/how-to/monitoring.md lists the kinds.
@@ -880,7 +888,7 @@ var File_insight_proto protoreflect.FileDescriptor
 
 const file_insight_proto_rawDesc = "" +
 	"\n" +
-	"\rinsight.proto\x12\vtidemark.v1\x1a\x10repository.proto\"\x94\x02\n" +
+	"\rinsight.proto\x12\vtidemark.v1\x1a\x10repository.proto\"\xc4\x02\n" +
 	"\n" +
 	"NodeStatus\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x14\n" +
@@ -890,7 +898,8 @@ const file_insight_proto_rawDesc = "" +
 	"\x06grants\x18\x05 \x03(\v2\x1a.tidemark.v1.LatencyBucketR\x06grants\x12\x12\n" +
 	"\x04zone\x18\x06 \x01(\tR\x04zone\x12\x12\n" +
 	"\x04duty\x18\a \x01(\tR\x04duty\x120\n" +
-	"\bproblems\x18\b \x03(\v2\x14.tidemark.v1.ProblemR\bproblems\"I\n" +
+	"\bproblems\x18\b \x03(\v2\x14.tidemark.v1.ProblemR\bproblems\x12.\n" +
+	"\x13accepts_holder_tags\x18\x0f \x01(\bR\x11acceptsHolderTags\"I\n" +
 	"\aProblem\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x12\n" +
 	"\x04what\x18\x02 \x01(\tR\x04what\x12\x16\n" +

@@ -1426,8 +1426,8 @@ type ResyncRequest struct {
 	Named         []uint64               `protobuf:"varint,3,rep,packed,name=named,proto3" json:"named,omitempty"` // the serials of snapshots to prepare again
 	Intent        uint64                 `protobuf:"varint,4,opt,name=intent,proto3" json:"intent,omitempty"`
 	Fenced        []uint32               `protobuf:"varint,5,rep,packed,name=fenced,proto3" json:"fenced,omitempty"`
-	Holders       []uint32               `protobuf:"varint,6,rep,packed,name=holders,proto3" json:"holders,omitempty"`                                                                 // the holders that have holds on the caller; only for shard 0
-	Homes         map[uint32]uint32      `protobuf:"bytes,7,rep,name=homes,proto3" json:"homes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // of those holders whose holds know theirs
+	Holders       []uint32               `protobuf:"varint,6,rep,packed,name=holders,proto3" json:"holders,omitempty"`                                                                                         // the holders that have holds on the caller; only for shard 0
+	HolderIds     map[uint32]string      `protobuf:"bytes,8,rep,name=holder_ids,json=holderIds,proto3" json:"holder_ids,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // of those holders whose holds know theirs
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1504,9 +1504,9 @@ func (x *ResyncRequest) GetHolders() []uint32 {
 	return nil
 }
 
-func (x *ResyncRequest) GetHomes() map[uint32]uint32 {
+func (x *ResyncRequest) GetHolderIds() map[uint32]string {
 	if x != nil {
-		return x.Homes
+		return x.HolderIds
 	}
 	return nil
 }
@@ -4117,19 +4117,19 @@ const file_peer_proto_rawDesc = "" +
 	"\x04Link\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\fR\x05token\x12!\n" +
 	"\fparent_shard\x18\x02 \x01(\rR\vparentShard\x12#\n" +
-	"\rparent_serial\x18\x03 \x01(\x04R\fparentSerial\"\xa5\x02\n" +
+	"\rparent_serial\x18\x03 \x01(\x04R\fparentSerial\"\xbc\x02\n" +
 	"\rResyncRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12'\n" +
 	"\x05links\x18\x02 \x03(\v2\x11.tidemark.v1.LinkR\x05links\x12\x14\n" +
 	"\x05named\x18\x03 \x03(\x04R\x05named\x12\x16\n" +
 	"\x06intent\x18\x04 \x01(\x04R\x06intent\x12\x16\n" +
 	"\x06fenced\x18\x05 \x03(\rR\x06fenced\x12\x18\n" +
-	"\aholders\x18\x06 \x03(\rR\aholders\x12;\n" +
-	"\x05homes\x18\a \x03(\v2%.tidemark.v1.ResyncRequest.HomesEntryR\x05homes\x1a8\n" +
+	"\aholders\x18\x06 \x03(\rR\aholders\x12H\n" +
 	"\n" +
-	"HomesEntry\x12\x10\n" +
+	"holder_ids\x18\b \x03(\v2).tidemark.v1.ResyncRequest.HolderIdsEntryR\tholderIds\x1a<\n" +
+	"\x0eHolderIdsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xb0\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01J\x04\b\a\x10\b\"\xb0\x01\n" +
 	"\x0eResyncResponse\x12)\n" +
 	"\x06unheld\x18\x01 \x03(\v2\x11.tidemark.v1.LinkR\x06unheld\x12)\n" +
 	"\x06broken\x18\x02 \x03(\v2\x11.tidemark.v1.LinkR\x06broken\x12\x12\n" +
@@ -4421,7 +4421,7 @@ var file_peer_proto_goTypes = []any{
 	(*ListShardHoldsRequest)(nil),      // 69: tidemark.v1.ListShardHoldsRequest
 	(*ListShardNamespacesRequest)(nil), // 70: tidemark.v1.ListShardNamespacesRequest
 	(*ListShardSnapshotsRequest)(nil),  // 71: tidemark.v1.ListShardSnapshotsRequest
-	nil,                                // 72: tidemark.v1.ResyncRequest.HomesEntry
+	nil,                                // 72: tidemark.v1.ResyncRequest.HolderIdsEntry
 	nil,                                // 73: tidemark.v1.ReadHoldersResponse.HoldersEntry
 	(*AddLayersRequest)(nil),           // 74: tidemark.v1.AddLayersRequest
 	(*Terms)(nil),                      // 75: tidemark.v1.Terms
@@ -4452,7 +4452,7 @@ var file_peer_proto_depIdxs = []int32{
 	14, // 3: tidemark.v1.CompareLoadsResponse.loads:type_name -> tidemark.v1.ShardLoad
 	76, // 4: tidemark.v1.RecoverShardResponse.dropped:type_name -> tidemark.v1.Dropped
 	24, // 5: tidemark.v1.ResyncRequest.links:type_name -> tidemark.v1.Link
-	72, // 6: tidemark.v1.ResyncRequest.homes:type_name -> tidemark.v1.ResyncRequest.HomesEntry
+	72, // 6: tidemark.v1.ResyncRequest.holder_ids:type_name -> tidemark.v1.ResyncRequest.HolderIdsEntry
 	24, // 7: tidemark.v1.ResyncResponse.unheld:type_name -> tidemark.v1.Link
 	24, // 8: tidemark.v1.ResyncResponse.broken:type_name -> tidemark.v1.Link
 	24, // 9: tidemark.v1.ResyncResponse.parents_gone:type_name -> tidemark.v1.Link

@@ -60,8 +60,7 @@ func (d *lateDelete) deleteAfterABackup(t *testing.T) (w *world, template saved,
 	}}))
 	template = w.publish("", 1)
 	backup = w.cli(0, "backup", "take")
-	putBack = w.takeAway(template.layers[0])
-	putBack()
+	putBack = w.keepCopy(template.layers[0])
 	for _, s := range []saved{template, w.publish("", 1)} {
 		w.delete(s)
 		w.waitUntilGone(s.layers...)

@@ -90,10 +90,15 @@ func TestFsckTellsOtherShardsOfALossBeforeItAnswers(t *testing.T) {
 
 // takeAway removes a layer's object from the store's disk, and returns a function that puts it back.
 func (w *world) takeAway(l *api.Layer) (putBack func()) {
+	putBack = w.keepCopy(l)
+	w.check(os.Remove(objectPath(w.store, l.Key)))
+	return putBack
+}
+
+func (w *world) keepCopy(l *api.Layer) (putBack func()) {
 	path := objectPath(w.store, l.Key)
 	aside := filepath.Join(w.TempDir(), "object")
 	w.check(exec.Command("cp", "-a", path, aside).Run())
-	w.check(os.Remove(path))
 	return func() {
 		w.check(os.MkdirAll(filepath.Dir(path), 0o755))
 		w.check(exec.Command("cp", "-a", aside, path).Run())

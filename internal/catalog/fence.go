@@ -16,7 +16,8 @@ func (tx *Tx) AdmitHolder(holder ids.Holder) error {
 	if tx.State.Cache.IsAdmitted(holder) {
 		return nil
 	}
-	if !tx.Issued(holder) {
+	tag, issued := holder.Verify([]byte(tx.State.Secret))
+	if !issued {
 		return schema.UnknownHolder
 	}
 	if tx.Has(schema.Table(schema.TableFenced).Holder(holder.Number)) {
@@ -24,17 +25,14 @@ func (tx *Tx) AdmitHolder(holder ids.Holder) error {
 	}
 	// After a failed read every row looks absent, so the answer must not be cached.
 	if tx.Err() == nil {
-		tx.State.Cache.Admit(holder)
+		tx.State.Cache.Admit(holder, tag)
 	}
 	return nil
 }
 
-// Issued reports whether this repository issued a holder's ID.
-func (tx *Tx) Issued(holder ids.Holder) bool { return holder.SignedBy([]byte(tx.State.Secret)) }
-
 // Fence records a fence on shard 0. It reports whether some shard has yet to be told of it.
 func (tx *Tx) Fence(id ids.Holder, reason string) (driving bool, err error) {
-	if !tx.Issued(id) {
+	if !tx.KnowsAs([]byte(tx.State.Secret), id) {
 		return false, schema.UnknownHolder
 	}
 	tx.RecordFence(id, reason)

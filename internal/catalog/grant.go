@@ -77,6 +77,9 @@ func (tx *Tx) putHold(req Request, layer ids.Layer, snapshot uint64) schema.Toke
 	h := &schema.Hold{ID: id, Layer: layer, Token: req.Token, Terms: req.Terms, Key: req.Key.Wrapped, Snapshot: snapshot}
 	h.Home = req.Holder.Home
 	h.HasHome = id.Holder != schema.LinkHolder
+	if h.HasHome {
+		h.Tag = tx.TagOf(req.Holder)
+	}
 	h.Lead = policy.ClockLead(&tx.Tx, req.Token)
 	tx.PutRow(schema.HoldKey(id), h)
 	tx.markHeld(h)

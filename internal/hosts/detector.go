@@ -74,7 +74,7 @@ func (w *Detector) Heartbeat(ctx context.Context, req *api.HeartbeatRequest) (*a
 	}
 	reply := &api.HeartbeatResponse{IntervalMs: w.interval.Milliseconds()}
 	view := w.arbiter.Committed()
-	if row, watched := view.Watched(holder.Number); watched && holder.SignedBy([]byte(view.State().Secret)) {
+	if row, watched := view.Watched(holder.Number); watched && view.KnowsAs([]byte(view.State().Secret), holder) {
 		// A node that may no longer be the leader must not accept heartbeats that the real leader
 		// needs. So it goes through the arbiter, which will tell it if it has been replaced.
 		if leads := w.hear(holder.Number, req.Problems); leads && row.SuspectSince == 0 {

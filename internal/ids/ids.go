@@ -6,8 +6,6 @@
 package ids
 
 import (
-	"crypto/hmac"
-	"crypto/sha256"
 	"encoding/base32"
 	"encoding/binary"
 	"fmt"
@@ -43,7 +41,7 @@ type Hold struct {
 }
 
 // A Holder names one boot of one host. Its signature lets any shard check that the ID was really
-// issued, without asking shard 0.
+// issued, without asking shard 0. The signature begins with a HolderTag, if the holder has one.
 type Holder struct {
 	Home      Shard
 	Number    uint32
@@ -117,19 +115,6 @@ const HoldersInPage = 1 << 16
 func ParseHolder(s string) (Holder, error) {
 	home, body, err := parse(s, 'h', "holder", longBody)
 	return Holder{home, be.Uint32(body[:]), [9]byte(body[4:longBody])}, err
-}
-
-// SignHolder makes the ID of a holder with the repository's secret.
-func SignHolder(secret []byte, home Shard, number uint32) Holder {
-	mac := hmac.New(sha256.New, secret)
-	mac.Write(be.AppendUint32(be.AppendUint16(nil, uint16(home)), number))
-	return Holder{home, number, [9]byte(mac.Sum(nil))}
-}
-
-// SignedBy reports whether the repository with this secret issued h.
-func (h Holder) SignedBy(secret []byte) bool {
-	want := SignHolder(secret, h.Home, h.Number)
-	return hmac.Equal(h.Signature[:], want.Signature[:])
 }
 
 // ShardOf returns the shard that an ID of any kind names, without checking

@@ -215,9 +215,9 @@ func (s *Shard) Resync(ctx context.Context, req *api.ResyncRequest) (*api.Resync
 			}
 		}
 		for _, holder := range req.Holders {
-			id := registry.HolderID(tx, holder) // a guess, whose number is right
-			if home, known := req.Homes[holder]; known {
-				id = ids.SignHolder([]byte(tx.State.Secret), ids.Shard(home), holder)
+			id, err := ids.ParseHolder(req.HolderIds[holder])
+			if err != nil {
+				id = registry.HolderID(tx, holder)
 			}
 			tx.RecallHolder(id)
 		}

@@ -124,7 +124,7 @@ func (g *orphanHoldSweeper) step(ctx context.Context) (time.Duration, error) {
 	}
 	if holders := recovery.Holding(view.View, g.afterHolder, g.Batch); len(holders) > 0 && view.Err() == nil {
 		g.afterHolder = holders[len(holders)-1]
-		return 0, g.send(ctx, &api.ResyncRequest{Holders: holders, Homes: recovery.Homes(view.View, holders)})
+		return 0, g.send(ctx, &api.ResyncRequest{Holders: holders, HolderIds: recovery.HolderIDs(view.View, holders)})
 	}
 	g.afterLink = 0
 	g.afterHolder = 0

@@ -10,6 +10,7 @@ import (
 	"github.com/tidemark/tidemark/internal/base/task"
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/registry"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/ownership"
 )
@@ -22,8 +23,34 @@ func (s *Shard) RegisterHost(ctx context.Context, req *api.RegisterHostRequest) 
 	if f.err != nil {
 		return nil, f.err
 	}
-	holder, err := decide(ctx, s, func(tx *catalog.Tx) (ids.Holder, error) { return registry.Register(tx, host, boot) })
+	var tag ids.HolderTag
+	if s.MayTagHolders == nil || s.MayTagHolders(ctx) {
+		tag = ids.TagOfBoot(host, boot)
+	}
+	holder, err := decide(ctx, s, func(tx *catalog.Tx) (ids.Holder, error) { return registry.RegisterWithTag(tx, host, boot, tag) })
 	return &api.RegisterHostResponse{Holder: holder.String()}, err
+}
+
+// checkNumber refuses a holder whose number another machine has, or may yet get. That happens after
+// a rollback of both catalog and bucket, and the other's fence would end the holds of both (I14).
+// It goes by the node's list of hosts, so it lets a holder pass that only shard 0 could speak for.
+func (s *Shard) checkNumber(ctx context.Context, holder ids.Holder) error {
+	if s.KnownHosts == nil || s.HostOf == nil {
+		return nil
+	}
+	host, listed := s.KnownHosts.Known(holder.Number)
+	if listed && (host == "" || holder.TaggedFor(host)) {
+		return nil
+	}
+	if tag, _ := holder.Verify([]byte(s.Arbiter.Committed().State().Secret)); tag == 0 {
+		return nil
+	}
+	unissued := s.HostOf(ctx, holder.Number) == ""
+	host, listed = s.KnownHosts.Known(holder.Number)
+	if !listed && unissued || host != "" && !holder.TaggedFor(host) {
+		return schema.UnknownHolder
+	}
+	return nil
 }
 
 // ListHolders lists the holders of a host, or of all hosts. It runs on shard 0. A page takes too

@@ -21,6 +21,9 @@ func (s *Shard) Pin(ctx context.Context, req *api.PinRequest) (*api.PinResponse,
 	if f.err != nil {
 		return nil, f.err
 	}
+	if err := s.checkNumber(ctx, pin.Holder); err != nil {
+		return nil, err
+	}
 	key, err := s.offer(req.EncryptionKey)
 	if err != nil {
 		return nil, err
@@ -124,6 +127,9 @@ func (s *Shard) ListShardHolds(ctx context.Context, shardReq *api.ListShardHolds
 	size := f.pageSize(req.GetPageSize())
 	if f.err != nil {
 		return nil, f.err
+	}
+	if err := s.checkNumber(ctx, holder); err != nil {
+		return nil, err
 	}
 	return look(ctx, s, func(view catalog.Committed) (*api.ListHoldsResponse, error) {
 		if !holder.SignedBy([]byte(view.State().Secret)) {

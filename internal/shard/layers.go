@@ -25,6 +25,9 @@ func (s *Shard) AddLayers(ctx context.Context, req *api.AddLayersRequest) (*api.
 	if err != nil {
 		return nil, err
 	}
+	if err := s.checkNumber(ctx, add.Holder); err != nil {
+		return nil, err
+	}
 	if req.Hold != "" {
 		return s.renewUploads(ctx, req, add)
 	}

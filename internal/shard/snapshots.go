@@ -37,6 +37,9 @@ func (s *Shard) Publish(ctx context.Context, req *api.PublishRequest) (*api.Publ
 	if f.err != nil {
 		return nil, f.err
 	}
+	if err := s.checkNumber(ctx, publish.Holder); err != nil {
+		return nil, err
+	}
 	key, err := s.offer(req.EncryptionKey)
 	if err != nil {
 		return nil, err

@@ -98,7 +98,7 @@ func HoldersByNumber(v *schema.View, numbers []uint32) (found []schema.Holder) {
 		var h schema.Holder
 		issued := v.Get(schema.Table(schema.TableHolder).Holder(number), &h)
 		if issued {
-			h.ID = ids.SignHolder(secret, h.ID.Home, number)
+			h.ID = ids.SignTaggedHolder(secret, h.ID.Home, number, h.Tag)
 			h.Watch, h.Watched = v.Watched(number)
 			found = append(found, h)
 		}

@@ -189,15 +189,18 @@ func Supersede(tx *catalog.Tx, old LinkHold, present catalog.LinkPin) {
 	tx.ReleaseLink(old.ID, 0)
 }
 
-// Homes returns the homes of some holders, as far as their holds here know them.
-func Homes(v *schema.View, holders []uint32) map[uint32]uint32 {
-	homes := map[uint32]uint32{}
+// HolderIDs returns the IDs of some holders, as far as their holds here know them.
+func HolderIDs(v *schema.View, holders []uint32) map[uint32]string {
+	secret := v.State().Secret
+	found := map[uint32]string{}
 	for _, holder := range holders {
-		if holds := v.Holds(holder, 0, 1); len(holds) > 0 && holds[0].HasHome {
-			homes[holder] = uint32(holds[0].Home)
+		for _, h := range v.Holds(holder, 0, 1) {
+			if id, known := h.HolderID(secret); known {
+				found[holder] = id.String()
+			}
 		}
 	}
-	return homes
+	return found
 }
 
 // Holding lists the holders that have holds here.

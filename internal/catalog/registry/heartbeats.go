@@ -14,6 +14,9 @@ import (
 
 // Heard records a holder's first heartbeat, or the first since it became a suspect.
 func Heard(tx *catalog.Tx, holder ids.Holder) error {
+	if !tx.KnowsAs([]byte(tx.State.Secret), holder) {
+		return schema.UnknownHolder
+	}
 	if err := tx.AdmitHolder(holder); err != nil {
 		return err
 	}

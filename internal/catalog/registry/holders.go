@@ -12,19 +12,39 @@ import (
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
-// HolderID returns the ID that a number would be issued under now. The home is
-// part of the ID, so it stays when shards are added.
+// HolderID returns the ID of a holder that is known only by its number. If shard 0 has forgotten it,
+// that is a guess, which works like the real one. It runs on shard 0.
 func HolderID(tx *catalog.Tx, number uint32) ids.Holder {
-	return ids.SignHolder([]byte(tx.State.Secret), ids.Shard(number%uint32(tx.State.Shards)), number)
+	if tx.HasHolder(number) {
+		return tx.HolderRow(number).ID
+	}
+	return ids.SignHolder([]byte(tx.State.Secret), defaultHome(tx, number), number)
+}
+
+// defaultHome spreads machines over the shards. The home is part of the ID, so it stays when shards are added.
+func defaultHome(tx *catalog.Tx, number uint32) ids.Shard {
+	return ids.Shard(number % uint32(tx.State.Shards))
 }
 
 // Register returns the holder for one boot of a host. It runs on shard 0.
 func Register(tx *catalog.Tx, host, bootID string) (ids.Holder, error) {
+	return RegisterWithTag(tx, host, bootID, ids.TagOfBoot(host, bootID))
+}
+
+// RegisterWithTag is Register for a caller that chooses the tag of a new holder.
+func RegisterWithTag(tx *catalog.Tx, host, bootID string, tag ids.HolderTag) (ids.Holder, error) {
 	boot := schema.Table(schema.TableBoot).Text(host).Text(bootID)
 	var known schema.Pointer
 	found := tx.Get(boot, &known)
 	if found {
 		return tx.HolderRow(uint32(known.To)).ID, nil
+	}
+	// After a rollback of both catalog and bucket, a holder that was recalled may have the next number.
+	for tx.State.LastHolder < math.MaxUint32 && tx.HasHolder(tx.State.LastHolder+1) {
+		if _, due := tx.State.WantsHolders(); due {
+			break
+		}
+		tx.State.LastHolder++
 	}
 	if _, due := tx.State.WantsHolders(); due {
 		return ids.Holder{}, schema.ErrNoBlock
@@ -37,11 +57,12 @@ func Register(tx *catalog.Tx, host, bootID string) (ids.Holder, error) {
 	}
 	tx.Tenants().Charge(tenants.Host(host), policy.OneHolder)
 	tx.State.LastHolder++
-	id := HolderID(tx, tx.State.LastHolder)
-	if home, found := homeOfMachine(tx, host); found {
-		id = ids.SignHolder([]byte(tx.State.Secret), home, id.Number)
+	home, found := homeOfMachine(tx, host)
+	if !found {
+		home = defaultHome(tx, tx.State.LastHolder)
 	}
-	tx.PutHolder(schema.Holder{ID: id, Host: host, BootID: bootID})
+	id := ids.SignTaggedHolder([]byte(tx.State.Secret), home, tx.State.LastHolder, tag)
+	tx.PutHolder(schema.Holder{ID: id, Tag: tag, Host: host, BootID: bootID})
 	return id, nil
 }
 

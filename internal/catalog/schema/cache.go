@@ -10,7 +10,7 @@ import (
 // keeping one that an undone decision has added.
 type Cache struct {
 	// admitted has holders that were issued and not fenced.
-	admitted [1 << 15]ids.Holder
+	admitted [1 << 15]admittedHolder
 	// Popular has parents that were seen to have many children.
 	Popular [1 << 10]uint64
 	// Loads has what each shard last said of itself.
@@ -26,19 +26,26 @@ type Cache struct {
 	changed tenants.Changed
 }
 
+type admittedHolder struct {
+	id  ids.Holder
+	tag ids.HolderTag
+}
+
 // Slot returns the element of one of the cache's arrays that a number maps to.
 func Slot[T any](table []T, n uint64) *T { return &table[n%uint64(len(table))] }
 
 // IsAdmitted reports whether a holder is known to be issued and not fenced.
 func (m *Cache) IsAdmitted(holder ids.Holder) bool {
-	return holder.Number != LinkHolder && *Slot(m.admitted[:], uint64(holder.Number)) == holder
+	return holder.Number != LinkHolder && Slot(m.admitted[:], uint64(holder.Number)).id == holder
 }
 
 // Admit notes that a holder is issued and not fenced.
-func (m *Cache) Admit(holder ids.Holder) { *Slot(m.admitted[:], uint64(holder.Number)) = holder }
+func (m *Cache) Admit(holder ids.Holder, tag ids.HolderTag) {
+	*Slot(m.admitted[:], uint64(holder.Number)) = admittedHolder{holder, tag}
+}
 
 // Fenced undoes Admit.
-func (m *Cache) Fenced(holder uint32) { *Slot(m.admitted[:], uint64(holder)) = ids.Holder{} }
+func (m *Cache) Fenced(holder uint32) { *Slot(m.admitted[:], uint64(holder)) = admittedHolder{} }
 
 // Deleted notes when a snapshot was deleted, for Outlived.
 func (m *Cache) Deleted(snapshot, nextSerial uint64) {

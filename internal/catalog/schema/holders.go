@@ -13,12 +13,38 @@ func (tx *Tx) PutHolder(h Holder) {
 	tx.PutRow(Table(TableBoot).Text(h.Host).Text(h.BootID), &Pointer{uint64(h.ID.Number)})
 }
 
-// RecallHolder gives a row, with no host, to a holder that shard 0 issued and has
-// forgotten. Then it can be listed and fenced.
+// RecallHolder gives a row, with no host, to a holder that shard 0 issued and has forgotten. Then it
+// can be listed and fenced. If that row has a guess at the ID, it is corrected.
 func (tx *Tx) RecallHolder(id ids.Holder) {
-	if !tx.Has(Table(TableHolder).Holder(id.Number)) {
-		tx.PutHolder(Holder{ID: id, BootID: fmt.Sprint("forgotten-", id.Number)})
+	h := Holder{BootID: fmt.Sprint("forgotten-", id.Number)}
+	found := tx.Get(Table(TableHolder).Holder(id.Number), &h)
+	tag := tx.TagOf(id)
+	if !found || h.Host == "" && (h.ID.Home != id.Home || h.Tag != tag) {
+		h.ID = id
+		h.Tag = tag
+		tx.PutHolder(h)
 	}
+}
+
+// TagOf returns the tag of a holder that was issued.
+func (tx *Tx) TagOf(id ids.Holder) ids.HolderTag {
+	if cached := Slot(tx.State.Cache.admitted[:], uint64(id.Number)); cached.id == id {
+		return cached.tag
+	}
+	tag, _ := id.Verify([]byte(tx.State.Secret))
+	return tag
+}
+
+// HasHolder reports whether shard 0 has a row for a holder's number.
+func (v *View) HasHolder(number uint32) bool { return v.Has(Table(TableHolder).Holder(number)) }
+
+// KnowsAs reports whether a holder was issued, and its number has not gone to another host since,
+// as it can after a rollback of both catalog and bucket. It runs on shard 0.
+func (v *View) KnowsAs(secret []byte, id ids.Holder) bool {
+	var h Holder
+	v.Get(Table(TableHolder).Holder(id.Number), &h)
+	tag, issued := id.Verify(secret)
+	return issued && (h.Host == "" || h.Tag == tag)
 }
 
 // HolderRow reads a holder that is known to exist.
@@ -35,7 +61,7 @@ func (v *View) SignedHolder(secret []byte, number uint32) Holder {
 	if !found {
 		v.FailDamaged(k)
 	}
-	h.ID = ids.SignHolder(secret, h.ID.Home, number)
+	h.ID = ids.SignTaggedHolder(secret, h.ID.Home, number, h.Tag)
 	return h
 }
 

@@ -265,8 +265,9 @@ type Hold struct {
 
 	Snapshot uint64 // that it was pinned by, if any
 
-	// Home completes the holder's ID, in case shard 0 forgets it. Links' holds and those of format 8 have none.
+	// Home and Tag complete the holder's ID, in case shard 0 forgets it. Links' holds and those of format 8 have none.
 	Home    ids.Shard
+	Tag     ids.HolderTag
 	HasHome bool
 
 	// Lead is how many milliseconds Token was ahead of the present. Since is set once the holder has published
@@ -277,7 +278,7 @@ type Hold struct {
 
 // HolderID returns the ID of the hold's holder, if the hold knows it.
 func (h *Hold) HolderID(secret string) (_ ids.Holder, known bool) {
-	return ids.SignHolder([]byte(secret), h.Home, h.ID.Holder), h.HasHome
+	return ids.SignTaggedHolder([]byte(secret), h.Home, h.ID.Holder, h.Tag), h.HasHome
 }
 
 func (h *Hold) fields(c *codec) {
@@ -293,7 +294,7 @@ func (h *Hold) fields(c *codec) {
 	}
 	h.HasHome = c.optional(h.HasHome)
 	if h.HasHome {
-		number(c, &h.Home)
+		homeAndTag(c, &h.Home, &h.Tag)
 	}
 	if c.optional(h.HasHome && (h.Lead != 0 || h.Since != 0)) {
 		number(c, &h.Lead)
@@ -307,6 +308,7 @@ func (h *Hold) fields(c *codec) {
 // A Holder is one boot of one host, and is what holds belong to.
 type Holder struct {
 	ID           ids.Holder
+	Tag          ids.HolderTag
 	Host, BootID string
 	Fenced       bool
 	FencedFor    string
@@ -319,13 +321,24 @@ type Holder struct {
 }
 
 func (h *Holder) fields(c *codec) {
-	number(c, &h.ID.Home)
+	homeAndTag(c, &h.ID.Home, &h.Tag)
 	c.text(&h.Host)
 	c.text(&h.BootID)
 	c.flags(&h.Fenced)
 	c.text(&h.FencedFor)
 	number(c, &h.FencedAt)
 	c.text(&h.FencedBy)
+}
+
+// homeAndTag stores both in one number, so a row with no tag is as earlier versions wrote it.
+func homeAndTag(c *codec, home *ids.Shard, tag *ids.HolderTag) {
+	const homeBits = 16
+	both := uint64(*tag)<<homeBits | uint64(*home)
+	number(c, &both)
+	if c.reading {
+		*home = ids.Shard(both)
+		*tag = ids.HolderTag(both >> homeBits)
+	}
 }
 
 // A Pointer is a row that only names another.

@@ -94,6 +94,17 @@ func TestTheHoldsOfAForgottenHolderAllowNothing(t *testing.T) {
 	wantReason(t, "reading one", g.check(t.Context(), who, api.RepositoryServiceGetHoldProcedure, &api.GetHoldRequest{Hold: holdOf(2)}), api.NotFound)
 }
 
+// After a rollback of catalog and bucket, a host must learn that it has to register again.
+func TestAHolderWhoseNumberHasGoneToAnotherHostIsNotFound(t *testing.T) {
+	g := start(t, &outside{hosts: []string{"b"}}, t.TempDir())
+	pinAs := func(host string) error {
+		holder := ids.SignTaggedHolder([]byte("secret"), 0, 1, ids.TagOfBoot(host, "first"))
+		return g.check(t.Context(), caller(certs.Host, "a"), api.RepositoryServicePinProcedure, &api.PinRequest{Holder: holder.String()})
+	}
+	wantReason(t, "its own lost holder", pinAs("a/cli"), api.NotFound)
+	wantReason(t, "the other host's", pinAs("b"), api.PermissionDenied)
+}
+
 func TestCallWithNoRuleIsDenied(t *testing.T) {
 	g := start(t, &outside{}, t.TempDir())
 	for _, role := range []certs.Role{certs.Host, certs.User, certs.Admin, "wizard"} {

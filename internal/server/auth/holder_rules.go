@@ -139,7 +139,11 @@ func (g *Guard) asOwnHolder(ctx context.Context, who *certs.Identity, req interf
 	if err != nil {
 		return api.Errorf(api.InvalidArgument, "holder: %v", err)
 	}
-	if err := g.ownHolder(ctx, who, holder.Number); err != nil {
+	err = g.ownHolder(ctx, who, holder.Number)
+	if api.ReasonOf(err) == api.PermissionDenied && holder.TaggedFor(machineOf(who)) {
+		return api.Errorf(api.NotFound, "the catalog has gone back in time, and has given this holder's number to another host; register again")
+	}
+	if err != nil {
 		return err
 	}
 	return g.citesOwnHolds(ctx, who, req)

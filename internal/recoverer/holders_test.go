@@ -1,0 +1,102 @@
+package recoverer
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"testing"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/registry"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// currentHosts is a node's list of hosts that is never behind shard 0.
+type currentHosts struct{ p *pair }
+
+func (c currentHosts) Known(holder uint32) (string, bool) {
+	hosts := must(c.p.shards[0].ListHosts(c.p.t.Context(), &api.ListHostsRequest{AfterHolder: holder - 1})).Hosts
+	if len(hosts) == 0 {
+		return "", false
+	}
+	return hosts[0], true
+}
+
+func (currentHosts) Holders() iter.Seq[uint32] { return func(func(uint32) bool) {} }
+
+// loseInRollback registers a host, and takes catalog and bucket back to where its number is the next.
+func (p *pair) loseInRollback(host string) ids.Holder {
+	rollBack := p.remember(0)
+	lost := must(ids.ParseHolder(p.register(host)))
+	rollBack()
+	p.recoverShards()
+	p.do(0, func(tx *catalog.Tx) { tx.State.LastHolder = lost.Number - 1 })
+	for _, s := range p.shards {
+		s.KnownHosts = currentHosts{p}
+		s.HostOf = func(_ context.Context, holder uint32) string {
+			host, _ := s.KnownHosts.Known(holder)
+			return host
+		}
+	}
+	return lost
+}
+
+// The first host to have a number must neither use nor fence the holder of the second (P2).
+func TestTwoHostsNeverShareAHolderAfterARollback(t *testing.T) {
+	p := newPair(t)
+	ctx := t.Context()
+	parent := p.parent()
+	lost := p.loseInRollback("alice")
+	successor := must(ids.ParseHolder(p.register("bob")))
+	if successor.Number != lost.Number {
+		t.Fatalf("%v does not have the number of %v", successor, lost)
+	}
+	p.holder = lost.String()
+	refusals := map[string]error{}
+	_, refusals["new layer"] = p.shards[0].AddLayers(ctx, p.request(parent))
+	_, refusals["new layer on another shard"] = p.shards[1].AddLayers(ctx, p.request(""))
+	_, refusals["listing"] = p.shards[1].ListShardHolds(ctx, &api.ListShardHoldsRequest{Request: &api.ListHoldsRequest{Holder: p.holder}})
+	p.do(0, func(tx *catalog.Tx) {
+		refusals["heartbeat"] = registry.Heard(tx, lost)
+		_, refusals["fence"] = tx.Fence(lost, "it has rebooted")
+	})
+	for call, err := range refusals {
+		if !errors.Is(err, schema.UnknownHolder) {
+			t.Errorf("the lost holder's %s got %v", call, err)
+		}
+	}
+	p.holder = successor.String()
+	must(p.shards[0].AddLayers(ctx, p.request(parent)))
+}
+
+func TestANumberThatSendsHeartbeatsIsNotIssuedAgain(t *testing.T) {
+	p := newPair(t)
+	lost := p.loseInRollback("alice")
+	p.do(0, func(tx *catalog.Tx) {
+		if err := registry.Heard(tx, lost); err != nil {
+			t.Error(err)
+		}
+	})
+	if successor := must(ids.ParseHolder(p.register("bob"))); successor.Number == lost.Number {
+		t.Errorf("%v has the number of %v", successor, lost)
+	}
+}
+
+// Shard 0 can only guess the ID of a holder that it knows by its number. It lists the right one as soon as it sees it.
+func TestAGuessAtAForgottenHoldersIDIsCorrected(t *testing.T) {
+	p := newPair(t)
+	force := p.remember(0)
+	forgotten := must(ids.ParseHolder(p.register("forgotten")))
+	force()
+	p.recoverShards()
+	p.do(0, func(tx *catalog.Tx) { tx.State.Shards = 7 })
+	remind := &api.ResyncRequest{Holders: []uint32{forgotten.Number}}
+	must(p.recoverers[0].Resync(t.Context(), remind))
+	p.do(0, func(tx *catalog.Tx) { _ = registry.Heard(tx, forgotten) })
+	must(p.recoverers[0].Resync(t.Context(), remind))
+	if listed := must(p.shards[0].ListHolders(t.Context(), &api.ListHoldersRequest{})).Holders[0]; listed.Id != forgotten.String() {
+		t.Errorf("%v is listed as %v", forgotten, listed)
+	}
+}
