@@ -5,6 +5,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -116,6 +117,37 @@ func TestANodeThatIsLeftWithTheOldBucketStoresNothingThere(t *testing.T) {
 
 	w.restartWithStore(nodes[2], other.Buckets()[0])
 	w.waitForStatus(0, "All is well")
+}
+
+// Each node has a shard of its own, and they never hear from each other. The one whose file was changed
+// cannot know that the other is not writing to the old bucket, so it waits, also after a restart.
+func TestANodeThatHasMovedAloneStoresNothing(t *testing.T) {
+	t.Parallel()
+	oneReplica := func(_ int, c *config.Node) { c.Replicas = 1 }
+	w := enter(t, localtest.Start(t, local.Options{Nodes: 2, Shards: 2, Configure: oneReplica}))
+	eventually(w, "each node has a shard", func() bool { return w.leaderOf(0) != w.leaderOf(1) })
+	parent := w.publishOnEveryShard()[0]
+	node := w.leadingNode(0)
+	for _, each := range w.cluster.Nodes() {
+		each.Stop()
+	}
+	other := w.startCopyOfStore()
+	w.reconfigure(node, func(c *config.Node) { c.Stores = other.Buckets() })
+	for range 2 {
+		w.check(node.Start())
+		w.waitForStatus(1, "has been given other buckets")
+		_, err := w.sdk.Raw().AddLayers(w.within(time.Second), &api.AddLayersRequest{
+			Token: token(), Holder: w.host.ID(), Parent: parent.Head,
+			Layers: []*api.LayerSpec{{Kind: "disk", Size: 1, Sha256: strings.Repeat("0", 64)}},
+		})
+		w.wantError(err, api.Unavailable)
+		node.Stop()
+	}
+
+	// The operator says that the other node is gone for good.
+	w.check(os.Remove(filepath.Join(node.Dir, "shared-stores")))
+	w.check(node.Start())
+	w.publish(parent.Head, 1)
 }
 
 // An unfinished copy has the marker, but no ownership record that would show it to be stale.

@@ -94,7 +94,7 @@ func Run(ctx context.Context, c config.Node, log *slog.Logger) error {
 	n.router = server.NewRouter(c, n.layers.Repository(), n.engine, n.credential)
 	n.router.Store = n.layers
 	n.router.Buckets = n.layers
-	n.comparison = n.layers.CompareWith(n.router.BucketPeers(), &n.health)
+	n.comparison = n.compareBuckets()
 	n.router.Clock = &n.clock
 	n.router.Proofs = proofs
 	if n.credential != nil {

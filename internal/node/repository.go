@@ -99,6 +99,30 @@ func rememberStores(c config.Node) error {
 	return dirs.WriteFile(storesPath(c), []byte(describeStores(c)))
 }
 
+// compareBuckets sets up the comparison with the other nodes' buckets. A file remembers the stores with
+// which the node last passed, and is empty if it has failed since.
+func (n *node) compareBuckets() *store.Comparison {
+	path := filepath.Join(n.config.Dir, "shared-stores")
+	present := describeStores(n.config)
+	comparison := n.layers.CompareWith(n.router.BucketPeers(), &n.health)
+	comparison.Remember = func(passed bool) error {
+		if passed {
+			return dirs.WriteFile(path, []byte(present))
+		}
+		return dirs.WriteFile(path, nil)
+	}
+	shared, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		// The directory is new or of an earlier version, or an operator vouches for the stores that it last checked.
+		shared, err = os.ReadFile(storesPath(n.config))
+		if err == nil {
+			_ = dirs.WriteFile(path, shared) // If this fails, the next start does the same.
+		}
+	}
+	comparison.Moved = err == nil && string(shared) != present
+	return comparison
+}
+
 func storesPath(c config.Node) string { return filepath.Join(c.Dir, "stores") }
 
 func describeStores(c config.Node) string {

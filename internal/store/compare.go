@@ -25,6 +25,7 @@ import (
 var (
 	errUncompared   = errors.New("this node has yet to compare its buckets with those of the other nodes")
 	errOtherBuckets = errors.New("a bucket of this node is not the one that other nodes have, so either it is a copy or theirs is")
+	errUnheard      = errors.New("this node has been given other buckets, and some nodes have not yet said whether they have those too")
 
 	probeName = regexp.MustCompile(`^[A-Z2-7]{26}$`)
 )
@@ -36,6 +37,8 @@ const (
 	compareTries = 3
 	// comparePeersAtOnce bounds the probes that one node has under way.
 	comparePeersAtOnce = 32
+	// recheckEvery is how often a node that has passed asks one peer again, in case an address has come to lead elsewhere.
+	recheckEvery = 15 * time.Second
 	// checkPause is how often a comparison looks whether the buckets have had their first check.
 	checkPause = 10 * time.Millisecond
 )
@@ -61,14 +64,22 @@ type Peers interface {
 
 // A Comparison keeps a node from using buckets that the other nodes do not have.
 type Comparison struct {
+	// Moved says that the node has not passed with its present buckets before, but with others, or that
+	// it has failed since. It then waits for every peer, because a silent one may be writing elsewhere.
+	Moved bool
+	// Remember stores whether the node has passed, for Moved at its next start. It may be nil.
+	Remember func(passed bool) error
+
 	layers   *Layers
 	peers    Peers
 	problems *health.Registry
 	wake     task.Notifier
 	leading  atomic.Int32 // how many shards the node leads
 
-	// Only step uses these two fields.
+	// Only step uses these fields.
 	confirmed bool // a majority of all nodes has these buckets
+	rechecked time.Time
+	nextPeer  int // the one to ask at the next recheck
 	// objections are the votes by which this node has failed, by the peer's URL. They stand while
 	// their peers are silent, or this node would begin to write whenever it is cut off.
 	objections map[string]vote
@@ -106,7 +117,7 @@ func (c *Comparison) pending() bool { return errors.Is(c.layers.unshared.err(), 
 
 // otherBuckets returns an error if the comparison has found that this node has the wrong buckets.
 func (l *Layers) otherBuckets() error {
-	if err := l.unshared.err(); errors.Is(err, errOtherBuckets) {
+	if err := l.unshared.err(); errors.Is(err, errOtherBuckets) || errors.Is(err, errUnheard) {
 		return err
 	}
 	return nil
@@ -117,7 +128,10 @@ func (l *Layers) inUse() bool { return l.unshared.err() == nil && l.stale.err() 
 
 func (c *Comparison) step(ctx context.Context) (time.Duration, error) {
 	if c.confirmed && c.layers.inUse() {
-		return pollEvery, nil
+		outvoted := c.recheck(ctx)
+		if !outvoted {
+			return pollEvery, nil
+		}
 	}
 	if c.layers.recognised() != nil {
 		return checkPause, nil
@@ -127,7 +141,8 @@ func (c *Comparison) step(ctx context.Context) (time.Duration, error) {
 	if err != nil {
 		return 0, err
 	}
-	verdict := votes.judge(c.layers.inUse(), leading)
+	verdict := votes.judge(c.layers.inUse(), leading, c.Moved)
+	c.rechecked = time.Now()
 	c.confirmed = verdict == nil && votes.agree > 0 && votes.majority()
 	c.objections = nil
 	if errors.Is(verdict, errOtherBuckets) {
@@ -135,7 +150,37 @@ func (c *Comparison) step(ctx context.Context) (time.Duration, error) {
 	}
 	c.layers.unshared.set(verdict)
 	c.report()
-	return pollEvery, nil
+	return pollEvery, c.remember(verdict)
+}
+
+// remember keeps Moved, and what the node has stored of it, in step with a verdict.
+func (c *Comparison) remember(verdict error) error {
+	passed := verdict == nil
+	if passed != c.Moved || !passed && !errors.Is(verdict, errOtherBuckets) {
+		return nil
+	}
+	c.Moved = !passed
+	if c.Remember == nil {
+		return nil
+	}
+	return c.Remember(passed)
+}
+
+// recheck compares the buckets with one peer's now and then, and with all if those differ. It reports
+// whether most nodes are at work with other buckets. Fewer may simply have a faulty gateway.
+func (c *Comparison) recheck(ctx context.Context) (outvoted bool) {
+	urls := c.peers.Others()
+	if time.Since(c.rechecked) < recheckEvery || len(urls) == 0 {
+		return false
+	}
+	c.rechecked = time.Now()
+	c.nextPeer++
+	result, err := c.exchange(ctx, urls[c.nextPeer%len(urls)])
+	if err != nil || !result.cast || result.same {
+		return false
+	}
+	votes, err := c.collectVotes(ctx)
+	return err == nil && 2*votes.disagreeInUse > 1+votes.peers
 }
 
 func (c *Comparison) report() {
@@ -148,7 +193,7 @@ func (c *Comparison) report() {
 	c.problems.Set(kind, health.Problem{
 		Kind:   kind,
 		What:   err.Error(),
-		Advice: "This node stores, seals and deletes nothing. Give all nodes the same buckets (docs/how-to/stores.md, \"A bucket is a copy\").",
+		Advice: "This node stores, seals and deletes nothing. Give all nodes the same buckets, and start them (docs/how-to/stores.md, \"A bucket is a copy\").",
 	})
 }
 
@@ -158,13 +203,14 @@ type votes struct {
 	agree                     int
 	disagree                  map[string]vote // by URL
 	agreeInUse, disagreeInUse int
+	silent                    []string
 }
 
 // majority reports whether most of all nodes, with this one, have this node's buckets.
 func (v votes) majority() bool { return 2*(1+v.agree) > 1+v.peers }
 
 // judge returns nil if the node may use its buckets.
-func (v votes) judge(inUse, leading bool) error {
+func (v votes) judge(inUse, leading, moved bool) error {
 	differs := fmt.Errorf("%w; it differs from %s", errOtherBuckets, strings.Join(slices.Sorted(maps.Keys(v.disagree)), ", "))
 	switch {
 	case inUse && v.disagreeInUse <= v.agreeInUse:
@@ -177,6 +223,8 @@ func (v votes) judge(inUse, leading bool) error {
 		return nil
 	case len(v.disagree) > v.agree:
 		return differs
+	case moved && len(v.silent) > 0:
+		return fmt.Errorf("%w; it waits for %s", errUnheard, strings.Join(v.silent, ", "))
 	case leading, v.agree > 0 && v.majority():
 		return nil
 	}
@@ -204,6 +252,9 @@ func (c *Comparison) collectVotes(ctx context.Context) (votes, error) {
 	// If a peer is at work with these buckets, keeping this node from them would protect nothing.
 	vouched := slices.ContainsFunc(results, func(result vote) bool { return result.same && result.inUse })
 	for i, result := range results {
+		if result.silent {
+			v.silent = append(v.silent, urls[i])
+		}
 		if result.silent && !vouched {
 			result = c.objections[urls[i]]
 		}

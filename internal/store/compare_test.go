@@ -15,6 +15,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/base/task"
 	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 // A comparingCluster has the nodes a, b and c, and two buckets that begin with the same objects.
@@ -46,8 +47,14 @@ func (n *comparingNode) AnswerProbe(ctx context.Context, name, probe string) (Pr
 
 // start starts a node, or restarts it, and gives all nodes time to compare.
 func (c *comparingCluster) start(name string, bucket Bucket) *comparingNode {
+	return c.startMoved(name, bucket, false)
+}
+
+// startMoved is start for a node that may have had other buckets before.
+func (c *comparingCluster) startMoved(name string, bucket Bucket, moved bool) *comparingNode {
 	n := &comparingNode{testNode: startNode(c.t, c.repository, bucket), cluster: c, name: name}
 	n.Comparison = n.CompareWith(n, &n.health)
+	n.Moved = moved
 	c.running.Store(name, n)
 	go task.Run(c.t.Context(), slog.New(slog.DiscardHandler), []task.Task{n.Task()})
 	time.Sleep(3 * pollEvery)
@@ -79,6 +86,36 @@ func (r fedReplica) Read(ctx context.Context, key string) ([]byte, string, error
 		r.with(func() { r.objects[key] = data })
 	}
 	return r.memoryBucket.Read(ctx, key)
+}
+
+// A redirected bucket is an address that can be made to lead elsewhere, as through DNS.
+type redirected struct {
+	*memoryBucket
+	target *atomic.Pointer[memoryBucket]
+}
+
+func (r redirected) Create(ctx context.Context, key string, data []byte) error {
+	return r.target.Load().Create(ctx, key, data)
+}
+
+func (r redirected) Read(ctx context.Context, key string) ([]byte, string, error) {
+	return r.target.Load().Read(ctx, key)
+}
+
+func (r redirected) Replace(ctx context.Context, key string, data []byte, version string) (string, error) {
+	return r.target.Load().Replace(ctx, key, data, version)
+}
+
+// redirectOne starts all three nodes, and then makes the address of a lead to the copy.
+func (c *comparingCluster) redirectOne() *comparingNode {
+	address := redirected{c.original, &atomic.Pointer[memoryBucket]{}}
+	address.target.Store(c.original)
+	n := c.start("a", address)
+	c.start("b", c.original)
+	c.start("c", c.original)
+	c.wantWriting("abc")
+	address.target.Store(c.twin)
+	return n
 }
 
 func TestNodesCompareTheirBuckets(t *testing.T) {
@@ -159,6 +196,30 @@ func TestNodesCompareTheirBuckets(t *testing.T) {
 			}
 			time.Sleep(3 * pollEvery)
 			c.wantWriting("c")
+		},
+		"NodesThatHaveMovedWaitForOneThatIsCutOff": func(t *testing.T, c *comparingCluster) {
+			c.startMoved("a", c.twin, true).Lead(t.Context())
+			b := c.startMoved("b", c.twin, true)
+			c.wantWriting("")
+			b.wantProblems("bucket_differs")
+			c.startMoved("c", c.twin, true)
+			c.wantWriting("abc")
+		},
+		"APeerAtWorkVouchesForANewAddress": func(t *testing.T, c *comparingCluster) {
+			c.start("a", c.original).Lead(t.Context())
+			c.startMoved("b", c.original, true)
+			c.wantWriting("ab")
+		},
+		"AnAddressThatComesToLeadToACopyIsNoticed": func(_ *testing.T, c *comparingCluster) {
+			c.redirectOne()
+			time.Sleep(2 * recheckEvery)
+			c.wantWriting("bc")
+		},
+		"AnAddressThatHasJustComeToLeadToACopyGetsNoLayers": func(t *testing.T, c *comparingCluster) {
+			bug := knownbug.Open(t, "redirected-bucket")
+			if c.redirectOne().allowUpload(1) == nil {
+				bug.Errorf("the node allows an upload to the copy")
+			}
 		},
 		"AFalse404IsNoDifference": func(t *testing.T, c *comparingCluster) {
 			c.start("a", c.original)
