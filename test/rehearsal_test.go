@@ -13,6 +13,7 @@ import (
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/local/localtest"
+	"github.com/tidemark/tidemark/lab/knownbug"
 	"github.com/tidemark/tidemark/lab/storetap"
 )
 
@@ -62,6 +63,22 @@ func TestARestoreRefusesANodeThatHasNoMajority(t *testing.T) {
 	w.start(nodes[1])
 	w.start(nodes[2])
 	w.restore(confirmed)
+}
+
+// A node that is frozen, or cut off from the bucket, answers no roll call.
+func TestARestoreRefusesAClusterThatIsFrozen(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Open(t, "silent-cluster")
+	w := enter(t, startCluster(t, 1, 1, time.Hour))
+	backup := w.cli(0, "backup", "take")
+	w.publish("", 1)
+	node := w.cluster.Nodes()[0]
+	node.Freeze()
+	err := w.command(localtest.Binary(w), "backup", "restore", backup, "--config", w.rehearsalFile(node), "--yes").Run()
+	node.Kill()
+	if err == nil {
+		bug.Errorf("the restore has ended a cluster that had a snapshot which the backup lacks")
+	}
 }
 
 // A false 404 or a lost reply costs a restore only time, whichever of its requests it hits.

@@ -84,7 +84,7 @@ func TestDoctorFindsAStoreOnWhichAnUploadCanCopy(t *testing.T) {
 	}
 	tap := &storetap.Tap{Request: serve, Download: serve}
 	t.Cleanup(tap.Close)
-	w := enter(t, localtest.Start(t, local.Options{Nodes: 1, Shards: 1, Front: tap.Front}))
+	w := enter(t, localtest.Start(t, local.Options{Nodes: 1, Shards: 1, Secure: true, Front: tap.Front}))
 	secret := noise(1000)
 	victim := w.add("", client.Bytes("disk", secret))
 	w.check(victim.Seal(w.ctx))
@@ -100,6 +100,16 @@ func TestDoctorFindsAStoreOnWhichAnUploadCanCopy(t *testing.T) {
 		t.Fatalf("an upload's URL has copied another layer, and doctor passes that store in %d lines", strings.Count(string(output), "\n"))
 	}
 	w.wantText(string(output), "X-Amz-Copy-Source")
+
+	// A node that checks credentials finds it out too, and allows no upload there.
+	node := w.cluster.Nodes()[0]
+	node.Stop()
+	w.check(node.Start())
+	w.waitForStatus(1, "X-Amz-Copy-Source")
+	_, err = w.sdk.Raw().AddLayers(w.within(time.Second), &api.AddLayersRequest{
+		Token: token(), Holder: w.host.ID(), Layers: []*api.LayerSpec{{Kind: "disk", Size: 1, Sha256: strings.Repeat("0", 64)}},
+	})
+	w.wantError(err, api.Unavailable)
 }
 
 // The one node that runs has started while shard 0 is down, and so does not know whose hold it is.

@@ -67,7 +67,7 @@ func (tx *Tx) Condemn(proposals []Proposal) bool {
 		if found && l.State.Usable() && !Referenced(&tx.View, p.entry.Serial) {
 			l.End = &schema.End{Why: p.entry.Why}
 			tx.CondemnRow(l, p.entry.Since)
-		} else if l.End != nil && p.entry.Why.Cause != schema.CauseMarked && p.entry.Why != l.End.Why {
+		} else if l.End != nil && l.End.Why.Cause != schema.CauseDropped && p.entry.Why.Cause != schema.CauseMarked && p.entry.Why != l.End.Why {
 			// An older proposal has already condemned the layer. This one has the true reason.
 			l.End.Why = p.entry.Why
 			tx.PutLayer(l)
@@ -169,7 +169,14 @@ func (c Committed) paused() bool {
 // by the row and not by the queue, which was read a moment earlier. A condemned layer can get no
 // new child, so the answer cannot go out of date.
 func (c Committed) deletable(l schema.Layer) bool {
-	return l.State == schema.Condemned && c.Count(schema.Table(schema.TableDyingChild).Serial(l.ID.Serial), 1) == 0
+	if l.State != schema.Condemned {
+		return false
+	}
+	dropped := l.End != nil && l.End.Why.Cause == schema.CauseDropped
+	if dropped && c.Count(schema.Table(schema.TableDyingAbroad).Serial(l.ID.Serial), 1) > 0 {
+		return false
+	}
+	return c.Count(schema.Table(schema.TableDyingChild).Serial(l.ID.Serial), 1) == 0
 }
 
 // Confirm records that the store has deleted these layers. Only now may their

@@ -70,7 +70,7 @@ func (n *node) monitorBuckets(ctx context.Context) error {
 	remembered, _ := os.ReadFile(storesPath(n.config)) // without the file, the stores are new to the node
 	options := store.MonitorOptions{
 		Health: &n.health, Log: n.log, BallastSize: int64(n.config.BallastMiB) << 20,
-		CheckedBefore: string(remembered) == describeStores(n.config),
+		CheckedBefore: string(remembered) == describeStores(n.config), DistrustsHosts: n.credential != nil,
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return n.layers.Monitor(ctx, options) })

@@ -428,3 +428,27 @@ func TestTheRoundsBeginAgainAfterAnotherUncleanStop(t *testing.T) {
 		t.Errorf("the rounds took %d steps, and take %d from their beginning", later, afresh)
 	}
 }
+
+func TestALayerThatWasGivenUpWaitsForItsChildrenOnOtherShards(t *testing.T) {
+	p := newPair(t)
+	parent := p.parent()
+	must(p.child(parent))
+	p.remember(0)()
+	p.do(0, func(tx *catalog.Tx) { recovery.ReportDoomed(tx, must(ids.ParseLayer(parent))) })
+	p.recoverShards()
+	p.acceptLoss()
+	p.resume()
+	if doomed := p.collect(); doomed != 0 {
+		t.Fatalf("%d layers may be deleted before the child", doomed)
+	}
+
+	view := p.shards[1].Arbiter.Committed()
+	children := view.Doomed(p.record(1), schema.From(0), 1000).Doomed
+	p.do(1, func(tx *catalog.Tx) { tx.Confirm(children) })
+	for _, link := range view.DyingLinks(p.record(1), schema.From(0), 1000).Links {
+		p.do(1, func(tx *catalog.Tx) { tx.ConfirmLink(link) })
+	}
+	if doomed := p.collect(); doomed != 1 {
+		t.Errorf("%d layers may be deleted once the child has gone", doomed)
+	}
+}

@@ -22,7 +22,8 @@ func (s *Shard) Tasks() []task.Task {
 	return []task.Task{
 		{Name: "settle", Step: (&recoverer{Shard: s}).step},
 		{Name: "ask again about missing parents", Step: (&askAgain{Shard: s}).step},
-		{Name: "look for forgotten holds", Step: (&orphanHoldSweeper{Shard: s}).step},
+		{Name: "look for forgotten holds", Step: (&orphanHoldSweeper{linkAsker: linkAsker{Shard: s, apply: recovery.Supersede}}).step},
+		{Name: "wait for forgotten links", Step: (&dyingLinkWatcher{linkAsker: linkAsker{Shard: s, apply: recovery.NoteDyingAbroad}}).step},
 	}
 }
 
@@ -93,10 +94,37 @@ func (s *recoverer) step(ctx context.Context) (time.Duration, error) {
 // their link or their holder. Once it has begun, it runs for ever. The delayed pin of a forgotten
 // link may arrive at any time, and a forgotten holder may go on taking holds.
 type orphanHoldSweeper struct {
-	*Shard
+	linkAsker
 	afterLink   uint64
 	afterHolder uint32
-	open        []question // the questions of the last page that have no answer yet
+}
+
+// dyingLinkWatcher finds out when the other shards have deleted the children of dropped layers.
+type dyingLinkWatcher struct {
+	linkAsker
+	after catalog.LinkPin
+}
+
+func (w *dyingLinkWatcher) step(ctx context.Context) (time.Duration, error) {
+	if len(w.open) > 0 {
+		return w.askOpen(ctx)
+	}
+	view := w.Arbiter.Committed()
+	links := recovery.DyingAbroad(view.View, w.after, w.Batch)
+	if len(links) == 0 || view.Err() != nil {
+		w.after = catalog.LinkPin{}
+		return idleInterval, view.Err()
+	}
+	w.after = links[len(links)-1].LinkPin
+	w.open = questions(links)
+	return 0, nil
+}
+
+// A linkAsker asks other shards what has become of their links, and applies the answers.
+type linkAsker struct {
+	*Shard
+	apply func(tx *catalog.Tx, old recovery.LinkHold, present catalog.LinkPin)
+	open  []question // the questions of the last page that have no answer yet
 }
 
 // A question asks one shard what has become of the links that made some holds.
@@ -149,7 +177,7 @@ func questions(holds []recovery.LinkHold) (all []question) {
 // askOpen asks each open question. If the reply is a challenge instead of an answer, the question
 // stays open, and is asked again with that challenge. A shard that does not reply at all is asked
 // again in the next pass.
-func (g *orphanHoldSweeper) askOpen(ctx context.Context) (time.Duration, error) {
+func (g *linkAsker) askOpen(ctx context.Context) (time.Duration, error) {
 	asked := g.open
 	g.open = nil
 	for _, q := range asked {
@@ -163,7 +191,7 @@ func (g *orphanHoldSweeper) askOpen(ctx context.Context) (time.Duration, error) 
 		}
 		err := g.Arbiter.Do(ctx, arbiter.Background, func(tx *catalog.Tx) {
 			for i, present := range reply.Present {
-				recovery.Supersede(tx, q.holds[i], linkPin(present))
+				g.apply(tx, q.holds[i], linkPin(present))
 			}
 		})
 		if err != nil {

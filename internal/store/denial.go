@@ -8,6 +8,8 @@ import (
 	"path"
 	"time"
 
+	"github.com/minio/minio-go/v7"
+
 	"github.com/tidemark/tidemark/internal/base/clock"
 	"github.com/tidemark/tidemark/internal/ids"
 )
@@ -108,6 +110,30 @@ func askBeside(ctx context.Context, bucket Bucket, key string) error {
 		return body.Close()
 	}
 	if errors.Is(err, ErrMissing) {
+		return nil
+	}
+	return err
+}
+
+// putBeside returns an error if the store denies a PUT beside a key. Its condition keeps it from storing anything.
+func putBeside(ctx context.Context, bucket Bucket, key string) error {
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	_, err := bucket.Replace(ctx, path.Dir(key)+"/unwritten", []byte("probe\n"), "none")
+	return onlyDenial(err)
+}
+
+// deleteBeside returns an error if the store denies the DELETE of an absent key beside a key.
+func deleteBeside(ctx context.Context, bucket Bucket, key string) error {
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	errs := bucket.Delete(ctx, []string{path.Dir(key) + "/absent"})
+	return onlyDenial(errs[0])
+}
+
+// onlyDenial returns err if it says that the node's role lacks a right, and otherwise nil.
+func onlyDenial(err error) error {
+	if reply, _ := errors.AsType[minio.ErrorResponse](err); reply.Code != minio.AccessDenied {
 		return nil
 	}
 	return err

@@ -54,7 +54,7 @@ func Examine(ctx context.Context, c config.Store, hosts *config.Store) []Finding
 		{"a PUT can be conditional on the ETag", probe.ifMatch(ctx)},
 		{"a PUT is bound to its checksum", e.checksumBinds(ctx)},
 		{"the checksum is kept", e.checksumKept(ctx)},
-		{"a presigned PUT cannot copy", e.cannotCopy(ctx)},
+		{"a presigned PUT cannot copy", e.cannotCopy(ctx, e.key+"-copy")},
 		{"nodes can list", e.lists(ctx)},
 		{"versioning is off", e.unversioned(ctx)},
 		{"no lifecycle rule takes objects away", e.checkRules(ctx)},
@@ -150,8 +150,7 @@ func (e *examination) checksumBinds(ctx context.Context) error {
 }
 
 // cannotCopy adds a header to a host's upload, with which some stores copy another object instead.
-func (e *examination) cannotCopy(ctx context.Context) error {
-	key := e.key + "-copy"
+func (e *examination) cannotCopy(ctx context.Context, key string) error {
 	defer e.Delete(ctx, []string{key})
 	declared := bytes.Repeat([]byte{'x'}, len(e.data))
 	upload, err := e.PresignPut(key, int64(len(declared)), sha256.Sum256(declared), time.Minute)

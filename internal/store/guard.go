@@ -41,7 +41,10 @@ type guard struct {
 	unmarked  fault // the last poll found no marker
 	// doubtedKey is the key of a layer about which the store gave no clear answer, until a poll has found
 	// that the store answers for others. refusesLayers is why the last poll has not.
-	doubtedKey    atomic.Pointer[string]
+	// doubtedPut and doubtedDelete are the same for an upload that has not arrived, and a DELETE that was denied.
+	doubtedKey, doubtedPut, doubtedDelete atomic.Pointer[string]
+	// lastUpload is the key of the latest upload that was allowed.
+	lastUpload    atomic.Pointer[string]
 	refusesLayers fault
 	// recognised says that the bucket has no marker, but is fit and has other objects of this repository.
 	recognised atomic.Bool
@@ -228,8 +231,11 @@ func (g *guard) Delete(ctx context.Context, keys []string) []error {
 		return errs
 	}
 	errs := g.Bucket.Delete(ctx, keys)
-	for _, err := range errs {
+	for i, err := range errs {
 		_ = g.notice(err)
+		if onlyDenial(err) != nil && strings.HasPrefix(keys[i], layersPrefix) {
+			g.doubtedDelete.Store(&keys[i])
+		}
 	}
 	return errs
 }
@@ -238,6 +244,7 @@ func (g *guard) PresignPut(key string, size int64, sum [32]byte, valid time.Dura
 	if err := g.mayUpload(); err != nil {
 		return Transfer{}, err
 	}
+	g.lastUpload.Store(new(key))
 	g.ballast.expect(size)
 	return g.Bucket.PresignPut(key, size, sum, valid)
 }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync/atomic"
 	"time"
+
+	"github.com/tidemark/tidemark/internal/base/panics"
 )
 
 // A hedger sends a request again when its reply is late, and takes whichever reply comes first. A
@@ -46,11 +48,13 @@ func hedge[T any](ctx context.Context, h *hedger, request func(context.Context) 
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	first := make(chan T, 1)
+	var relay panics.Relay
 	timeout := h.timeout()
 	for tries = 1; ; tries++ {
 		go func() {
 			began := time.Now()
-			result := request(ctx)
+			var result T
+			relay.Run(func() { result = request(ctx) })
 			if ctx.Err() == nil {
 				h.note(time.Since(began))
 			}
@@ -64,6 +68,7 @@ func hedge[T any](ctx context.Context, h *hedger, request func(context.Context) 
 		}
 		select {
 		case result := <-first:
+			relay.Resume()
 			return result, tries
 		case <-time.After(timeout):
 		}

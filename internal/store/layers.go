@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/base/panics"
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
@@ -232,7 +233,7 @@ func (l *Layers) addListed(listed []Listed, objects []Object) []Listed {
 func inParallel(n int, f func(i int)) { inParallelUpTo(n, maxRequests, f) }
 
 // inParallelUpTo calls f for 0 to n-1, up to limit at a time. The calling goroutine does some of
-// the work.
+// the work, and gets any panic of the others.
 func inParallelUpTo(n, limit int, f func(i int)) {
 	var taken atomic.Int64
 	work := func() {
@@ -241,9 +242,11 @@ func inParallelUpTo(n, limit int, f func(i int)) {
 		}
 	}
 	var others sync.WaitGroup
+	var relay panics.Relay
 	for range min(n, limit) - 1 {
-		others.Go(work)
+		others.Go(func() { relay.Run(work) })
 	}
-	work()
+	relay.Run(work)
 	others.Wait()
+	relay.Resume()
 }

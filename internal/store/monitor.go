@@ -3,9 +3,11 @@ package store
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -122,6 +124,8 @@ type MonitorOptions struct {
 	// If a bucket now seems empty, that is not a mistake in the configuration, and the store's
 	// answers may be false (I13). So the node waits instead of exiting.
 	CheckedBefore bool
+	// DistrustsHosts makes the first check refuse a store on which a host could read other layers.
+	DistrustsHosts bool
 }
 
 // Monitor checks the buckets, and then keeps polling them and maintains their ballast, until ctx
@@ -188,6 +192,10 @@ func (m *monitor) poll(ctx context.Context) error {
 	defer cancel()
 	switch {
 	case m.unchecked.err() != nil:
+		if err := m.checkUploadsCannotCopy(ctx); err != nil {
+			m.unchecked.set(err)
+			return err
+		}
 		if err := m.check(ctx); err != nil {
 			return err
 		}
@@ -202,18 +210,38 @@ func (m *monitor) poll(ctx context.Context) error {
 	return nil
 }
 
+// checkUploadsCannotCopy makes that check of Examine's with a probe.
+func (m *monitor) checkUploadsCannotCopy(ctx context.Context) error {
+	bucket, isS3 := m.Bucket.(*s3)
+	if !isS3 || !m.DistrustsHosts {
+		return nil
+	}
+	e := &examination{s3: bucket, key: probePrefix + rand.Text(), data: []byte(rand.Text())}
+	defer bucket.Delete(ctx, []string{e.key}) // removeOldProbes deletes what this leaves
+	if err := m.writeScratch(ctx, func() error { return bucket.Create(ctx, e.key, e.data) }); err != nil {
+		return err
+	}
+	return e.cannotCopy(ctx, probePrefix+rand.Text())
+}
+
 // pollLayers finds out whether the store fails all of this node's requests for layers, as when its role has
 // lost their prefix. It asks only after such a request has failed, and then until it gets an answer.
 func (m *monitor) pollLayers(ctx context.Context) {
-	key := m.doubtedKey.Load()
-	if key == nil {
-		return
+	ask := func(doubted *atomic.Pointer[string], try func(context.Context, Bucket, string) error) error {
+		key := doubted.Load()
+		if key == nil {
+			return nil
+		}
+		err := try(ctx, m.Bucket, *key)
+		if err == nil {
+			doubted.CompareAndSwap(key, nil)
+		}
+		return err
 	}
-	err := askBeside(ctx, m.Bucket, *key)
-	m.refusesLayers.set(err)
-	if err == nil {
-		m.doubtedKey.CompareAndSwap(key, nil)
-	}
+	reading := ask(&m.doubtedKey, askBeside)
+	storing := ask(&m.doubtedPut, putBeside)
+	deleting := ask(&m.doubtedDelete, deleteBeside)
+	m.refusesLayers.set(cmp.Or(reading, storing, deleting))
 }
 
 // pollRules reads the bucket's lifecycle rules now and then. A node's role need not allow that, so
@@ -308,6 +336,7 @@ func (m *monitor) suspectQuota(ctx context.Context) bool {
 	if size == 0 {
 		return false
 	}
+	m.doubtedPut.Store(m.lastUpload.Load()) // The node's role may have lost the right to it.
 	// Try no more than refill requires. Otherwise the bucket would alternate between full and not
 	// full.
 	_ = m.notice(m.ballast.tryRoom(ctx, min(size, headroom(m.BallastSize))))

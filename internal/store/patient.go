@@ -3,6 +3,8 @@ package store
 import (
 	"bytes"
 	"context"
+	"errors"
+	"fmt"
 	"io"
 	"time"
 
@@ -40,10 +42,25 @@ func Patient(buckets []Bucket) []Bucket {
 
 type patientBucket struct{ Bucket }
 
+// confirm returns the error of a read, but ErrMissing only if a listing agrees.
+func (b patientBucket) confirm(ctx context.Context, key string, err error) error {
+	if !errors.Is(err, ErrMissing) {
+		return err
+	}
+	objects, _, listErr := b.Bucket.List(ctx, key, "")
+	if listErr != nil {
+		return listErr
+	}
+	if len(objects) > 0 && objects[0].Key == key {
+		return fmt.Errorf("the store lists %s, but says that there is no such object; try again", key)
+	}
+	return err
+}
+
 func (b patientBucket) Read(ctx context.Context, key string) (data []byte, version string, err error) {
 	err = Patiently(ctx, func() (err error) {
 		data, version, err = b.Bucket.Read(ctx, key)
-		return err
+		return b.confirm(ctx, key, err)
 	})
 	return data, version, err
 }
@@ -53,7 +70,7 @@ func (b patientBucket) Open(ctx context.Context, key string) (io.ReadCloser, err
 	err := Patiently(ctx, func() error {
 		body, err := b.Bucket.Open(ctx, key)
 		if err != nil {
-			return err
+			return b.confirm(ctx, key, err)
 		}
 		defer body.Close()
 		data, err = io.ReadAll(body)

@@ -17,9 +17,9 @@ Each shard was marked alone, and took every link's hold for a live reference.
 
 A shard also reports the links that only garbage keeps. The command passes them to the shards of their parents, which count those holds as released, until no more are found.
 
-## What is left
+## Limits
 
-With more than about 20,000 dead links to one shard, the request is too large, and the command fails for that shard.
+With more than about 20,000 dead links to one shard, the request is too large. The command then fails for that shard, and gives no number for it.
 
 ## Review
 

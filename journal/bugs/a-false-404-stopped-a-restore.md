@@ -2,7 +2,7 @@
 
 - **Bugs:** new
 - **Status:** fixed
-- **Tests:** `TestARestoreOutlastsFalse404sAndLostReplies` in `test`
+- **Tests:** `TestARestoreOutlastsFalse404sAndLostReplies` in `test`, `TestAPatientBucketBelievesNo404AboutWhatIsListed` in `internal/store`
 - **Cost:** The commands that work on the bucket take 0.4 s longer for each object that is rightly absent.
 
 ## How it showed
@@ -17,6 +17,4 @@ A bucket makes one attempt at each request, and the command never repeated one. 
 
 The commands that work on the bucket try each read three times before they believe an error or a 404 (`store.Patient`). The restore also repeats its check of the bucket, its roll call and its final write, which recognises its own object after a lost reply.
 
-## What is left
-
-Three false 404s in a row on one object are still believed.
+A 404 also counts only if a listing agrees, as on a node. Otherwise the command fails, and says to try again.

@@ -2,7 +2,7 @@
 
 - **Bugs:** new
 - **Status:** fixed
-- **Tests:** `TestAForgottenHolderIsShownUnderItsOwnID` in `internal/recoverer`
+- **Tests:** `TestAForgottenHolderIsShownUnderItsOwnID` in `internal/recoverer`, `TestAGuessAtAForgottenHoldersIDIsCorrected` in `internal/recoverer`
 - **Cost:** A hold's row has up to three more bytes for its holder's home, and rows of format 8 are read as before.
 
 ## How it showed
@@ -20,6 +20,8 @@ after a shard has been added, and for most later boots of a machine, since those
 
 A hold stores its holder's home. `why` takes the ID from the hold, and the shard passes the home on when it reminds shard 0 of its holders.
 
-## What is left
+If shard 0 has had to guess, it corrects its row at the first heartbeat, fence or hold that has the real ID.
 
-Shard 0 still guesses the home if it first hears of the holder from a lost fence, or from a hold of format 8. Fencing either ID ends the same holds.
+## Limits
+
+Until then, a holder that is known only from a lost fence, or from a hold of format 8, is listed under a guess, and with no host. Nothing in the catalog has its ID. Fencing either ID ends the same holds.

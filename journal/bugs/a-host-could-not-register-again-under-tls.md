@@ -21,9 +21,9 @@ A holder with no host is now `not_found`. Its holds need more care, because a fo
 - `GetHold` needs the hold's proof.
 - `Release` and `FenceHost` are still denied. The Go SDK gives up such a release once `GetHold` has said `not_found`.
 
-## What is left
+## Limits
 
-If a forced start forgets a holder under TLS, its surviving holds stay until an operator fences it. `tidemark holders` lists it with no host.
+If a forced start forgets a holder under TLS, its surviving holds stay until an operator fences it, as those of any dead holder do. `tidemark holders` lists it with no host.
 
 ## Review
 

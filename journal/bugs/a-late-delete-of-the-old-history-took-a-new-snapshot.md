@@ -2,8 +2,8 @@
 
 - **Bugs:** C5
 - **Status:** fixed
-- **Tests:** `TestARestoredCatalogGrantsNothingOnALayerThatIsBeingDeleted` in `test`, `TestALayerThatWasPutBackOutlastsASecondRestore` in `test`
-- **Cost:** A shard that deletes makes one more GET and PUT a second, and deletes at most 8,192 layers for each write of its record; a restore gives up the layers whose deletion had begun, even if their objects are still there.
+- **Tests:** `TestARestoredCatalogGrantsNothingOnALayerThatIsBeingDeleted` in `test`, `TestACopyIsNotGrantedWhileADeleteOfItsLayerHasNoAnswer` in `test`, `TestAFalse404DoesNotHideThatALayerIsBeingDeleted` in `test`, `TestARestoreWaitsForTheDeletesOfThePreviousVersion` in `test`
+- **Cost:** A shard that deletes makes one more GET and PUT a second, and deletes at most 8,192 layers for each write of its record; a restore gives up the layers whose deletion had begun, even if their objects are still there; a restore of the previous version's cluster waits 20 minutes.
 
 ## How it showed
 
@@ -22,13 +22,18 @@ at the object clears, and leaves the dropping to `gc accept-loss`.
 A layer leaves the list only when its object is known to be gone, or when it is alive in a history that has recovered and deletes. So the list outlasts a second restore.
 It is an object of its own, because the record is written for every answer, and is shown to operators.
 
-## What is left
+At first a listed layer whose object seemed gone was missing in the usual way. So a repeated DELETE could take a copy that was put back, and a false 404 hid the danger.
+Now every listed layer gets the flag. A deleted layer also stays listed for 20 minutes, longer than a signature lasts, if one of its DELETEs got no answer or an earlier leader may have sent one.
+An operator who has a copy loses nothing: removing the list says that the old history is off, and the copy then counts.
 
-A layer whose object is already gone at the scan is missing in the usual way, so that a copy can be put back. A repeated DELETE that is still on its way could take that copy,
-and a false 404 at the scan counts as gone too. Refusing every listed layer would close that, but would lose the layers of a mistaken deletion even if the operator has copies.
-A cluster of the previous version kept no list. The list holds 100,000 layers, so that many whose DELETEs keep failing stop the shard's other deletions.
+A cluster of the previous version kept no list. So `backup restore` refuses its backup until 20 minutes after its last ownership record.
+One case is [still open](a-repeated-delete-takes-a-copy-that-was-put-back.md).
+
+## Limits
+
+The list holds 100,000 layers. If the DELETEs of that many keep failing, the shard's other deletions are late until the store is mended.
 
 ## Review
 
 A second engineer read the list against takeovers, pauses and second recoveries. The simulation showed that a layer which was put back after one recovery stayed on the list, so that
-a second recovery gave it up with whatever had been built on it. The scan now takes such layers off the list. The limits above were confirmed by reading, and remain.
+a second recovery gave it up with whatever had been built on it. Such a layer now counts again only after the list has been removed.

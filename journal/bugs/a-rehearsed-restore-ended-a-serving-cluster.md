@@ -17,9 +17,7 @@ A rehearsal's file named the real bucket, while the cluster served after a crash
 
 The command first calls the roll. It writes a question into one small object, which every node polls beside the object that announces a restore. A node overwrites it with its URL, whatever state its shards are in, and the command then refuses. The old check stays, for nodes of the previous version.
 
-## What is left
-
-Nothing can see a cluster that is stopped, frozen or cut off from the bucket. The runbook now says how to undo a restore before the new cluster has started.
+A cluster that cannot answer is [still not seen](a-restore-ends-a-cluster-that-is-silent.md).
 
 ## Review
 

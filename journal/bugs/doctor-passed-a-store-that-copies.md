@@ -3,7 +3,7 @@
 - **Bugs:** K57
 - **Status:** fixed
 - **Tests:** `TestDoctorFindsAStoreOnWhichAnUploadCanCopy` in `test`
-- **Cost:** None.
+- **Cost:** A node with TLS makes four more requests to each bucket when it starts.
 
 ## How it showed
 
@@ -17,9 +17,7 @@ Nothing tried that header.
 
 `doctor` tries it on objects of its own, and fails the store if the copy is made.
 
-## What is left
-
-A node does not try it, so run `doctor` on a new kind of store. No real store is known to allow the copy.
+A node with TLS tries it too when it first checks a bucket, and does not use one that copies. Without TLS every caller may read everything anyway.
 
 ## Review
 

@@ -2,8 +2,8 @@
 
 - **Bugs:** K2
 - **Status:** fixed
-- **Tests:** `TestARollbackOfCatalogAndBucketIssuesNoIDAgain` in `test`, `TestHolderNumbersThatWereLeftOutTakeFewCalls` in `internal/recoverer`, `TestHolderNumbersThatWereLeftOutTakeNoMemory` in `internal/server/auth`
-- **Cost:** Each cold start uses up about 8 blocks of serials and 10,000 holder numbers, and a node that starts reads two bytes for each of those numbers.
+- **Tests:** `TestARollbackOfCatalogAndBucketIssuesNoIDAgain` in `test`, `TestHolderNumbersThatWereLeftOutTakeFewCalls` in `internal/recoverer`, `TestHolderNumbersThatWereLeftOutTakeNoMemory` in `internal/server/auth`, `TestAHolderThatARollbackHasLostGetsNoHold` in `test`, `TestTwoHostsNeverShareAHolderAfterARollback` in `internal/recoverer`, `TestAHolderWhoseNumberHasGoneToAnotherHostIsNotFound` in `internal/server/auth`
+- **Cost:** Each cold start uses up about 8 blocks of serials and 10,000 holder numbers, and a node that starts reads two bytes for each of those numbers; the rows of holds and holders have up to six more bytes, and a holder's signature has 40 secret bits instead of 72.
 
 ## How it showed
 
@@ -19,12 +19,16 @@ An epoch claimed the lowest free block, and began at its first ID. The claims ar
 Nothing survives such a rollback, so only chance can keep the IDs apart. A clock would too, but one wrong clock would use them up. The first claim after a cold start skips up to 15 blocks,
 and every epoch begins at a random place in the first quarter of its block. A claim of holder numbers skips up to 3 blocks and 3,071 numbers.
 
-## What is left
+Holder numbers have only 32 bits, so one is still issued again about once in 6,000 ÷ *n* rollbacks, with *n* hosts. So four bytes of a holder's signature are now a tag: a hash of its machine, and one of its host and boot.
+Shard 0 refuses a heartbeat or a fence whose tag is not that of its row. Every shard refuses a holder whose number its node's list of hosts gives to another machine, or that shard 0 has yet to issue.
+The host gets `not_found`, and registers again. While some node is known to be of an earlier version, new holders get no tag.
 
-Holder numbers have 32 bits, and every node reads a list of them, so their gaps must be small. If *n* hosts had registered in the lost time, and as many register afterwards, two share
-a holder about once in 6,000 ÷ *n* rollbacks. Closing that needs a longer holder ID.
+## Limits
+
+Nothing survives such a rollback, so chance cannot be done without: two machines have the same hash once in 65,536 times. Holders from before the upgrade have no tag until their hosts reboot, and only shard 0 tells them from newer ones.
+The other shards go by a list that may be half a second behind, and let a holder pass while shard 0 cannot be asked about it. Under TLS, a request that cites a hold of the lost holder is denied once another machine has its number.
 
 ## Review
 
 A second engineer tried a gap as large as a hundred cold starts leave. A node that started then needed 4,099 calls, each with a commit, before it knew the host of a new holder, and kept an entry for every number.
-A page now passes over 65,536 unused numbers with one scan, and nodes keep only the numbers that have hosts. The chance of a shared holder remains.
+A page now passes over 65,536 unused numbers with one scan, and nodes keep only the numbers that have hosts.

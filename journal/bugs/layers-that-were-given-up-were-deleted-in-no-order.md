@@ -2,8 +2,8 @@
 
 - **Bugs:** new
 - **Status:** fixed
-- **Tests:** `TestLayersThatWereGivenUpAreDeletedLeavesFirst` in `internal/recoverer`
-- **Cost:** A layer that was given up is charged for until the store confirms its deletion, and keeps its ancestors until then.
+- **Tests:** `TestLayersThatWereGivenUpAreDeletedLeavesFirst` in `internal/recoverer`, `TestALayerThatWasGivenUpWaitsForItsChildrenOnOtherShards` in `internal/recoverer`
+- **Cost:** A layer that was given up is charged for until the store confirms its deletion, and keeps its ancestors until then; it also waits for the shards of its children, in a new table.
 
 ## How it showed
 
@@ -18,6 +18,4 @@ That became common once a recovery gave up whole chains [whose deletion had begu
 
 A layer that is dropped is condemned like any other. The shard is paused until its descendants are dropped too, so the sweepers then go leaves first.
 
-## What is left
-
-By reading, the descendants of a lost layer are in order only within each shard, because the hold of a link to a dropped layer ends at once.
+The hold of another shard's link to a dropped layer ends at once, so that was true only within each shard. Now a row remembers the link, and the layer is deleted only once that shard says that the link has gone.

@@ -2,8 +2,8 @@
 
 - **Bugs:** K1, C4
 - **Status:** fixed
-- **Tests:** `TestANodeThatIsLeftWithTheOldBucketStoresNothingThere` and `TestACopyOfTheBucketWithoutRecordsGetsNoLayers` in `test`, `TestNodesCompareTheirBuckets` in `internal/store`
-- **Cost:** There is a new call between nodes, and a node that starts makes five small requests for each peer and bucket before it writes anything.
+- **Tests:** `TestANodeThatIsLeftWithTheOldBucketStoresNothingThere` and `TestACopyOfTheBucketWithoutRecordsGetsNoLayers` in `test`, `TestNodesCompareTheirBuckets` in `internal/store`, `TestANodeThatHasMovedAloneStoresNothing` in `test`
+- **Cost:** There is a new call between nodes, and a node that starts makes five small requests for each peer and bucket before it writes anything; it repeats them with one peer every 15 s, and a move to another store needs every node.
 
 ## How it showed
 
@@ -24,9 +24,14 @@ Each leader compared only its own shard's record with its own bucket. A copy wit
 - A leader that finds no record claims no block, and its node is unfit to lead until it finds one.
 - A peer that is down, is of the previous version, or knows its bucket to be stale has no vote. But an objection stands while its peer is silent, or a node that has failed would pass as soon as it is cut off. It ends if a peer that is at work has the same buckets.
 
-## What is left
+A leader that hears from no peer cannot tell whether they are dead, or are writing to another bucket. But it knows whether its own configuration has changed. So the file `shared-stores` remembers the stores
+with which a node last passed. With others, or after it has failed, the node waits until every peer has answered, or one that is at work vouches for it.
 
-A leader that hears from no peer must go on, and asks again every 2 s. If the peer that objected is off and no other is at work, a node stays refused until it is restarted or that peer is back. An address that leads to a copy only after the comparison, as through DNS, is noticed only if the copy's records are behind.
+A node that has passed asks one peer again every 15 s, and stops if most nodes are at work with other buckets. That bounds the harm of an address that comes to lead to a copy, but [does not end it](an-address-comes-to-lead-to-a-copy-of-the-bucket.md).
+
+## Limits
+
+A node that waits for a peer which is gone for good stays refused until an operator deletes `shared-stores` and restarts it. `status` names the peer.
 
 ## Review
 

@@ -2,7 +2,7 @@
 
 - **Bugs:** K6, K29
 - **Status:** fixed
-- **Tests:** `TestALeaderThatCannotSealHandsOver` and `TestStatusReportsARuleThatWillExpireLayers` in `test`
+- **Tests:** `TestALeaderThatCannotSealHandsOver` and `TestStatusReportsARuleThatWillExpireLayers` in `test`, `TestARoleThatHasLostOneKindOfWriteMakesItsNodeUnusable` in `internal/store`
 - **Cost:** One more read a minute for each node and bucket, and four more requests in the poll after a request for a layer has failed.
 
 ## How it showed
@@ -20,10 +20,12 @@ After an unclear answer about a layer, the poll sends a HEAD and a GET for an ab
 unreachable. The real layer's errors do not count, since one bad object would then make every node unfit.
 The monitor reads the rules every minute, and reports `bucket_lifecycle_rule`.
 
-## What is left
+The poll does the same for writes. After an upload has failed to arrive, it sends a PUT whose condition cannot hold, and after a DELETE was denied, the DELETE of an absent key. A denial of either makes the node unfit.
 
-A role that has lost only PUT or DELETE under `layers/` does not make its node unfit. A role that may not read the lifecycle rules gets no warning.
+## Limits
+
+A role that may not read the lifecycle rules cannot warn of them. The guide to stores says to run `doctor` with a key that may.
 
 ## Review
 
-A second engineer read the polls, and found no fault beyond what is left. That was not attempted.
+A second engineer read the polls, and found no other fault than that of the writes.

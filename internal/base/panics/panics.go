@@ -36,3 +36,24 @@ func Error(in string, value any) error {
 	last.Store(&Panic{In: in, When: time.Now()})
 	return fmt.Errorf("%s met a bug; see the node's log", in)
 }
+
+// A Relay carries a panic from other goroutines to the one that waits for them, where it can be recovered.
+type Relay struct{ caught atomic.Pointer[error] }
+
+// Run calls f, and keeps its panic if it has one.
+func (r *Relay) Run(f func()) {
+	defer func() {
+		value := recover()
+		if value != nil {
+			r.caught.Store(new(Error("a part of some work", value)))
+		}
+	}()
+	f()
+}
+
+// Resume panics if a call of Run has kept a panic.
+func (r *Relay) Resume() {
+	if err := r.caught.Load(); err != nil {
+		panic(*err)
+	}
+}

@@ -185,7 +185,30 @@ func repairHold(tx *catalog.Tx, id ids.Hold) {
 		noteChange(tx)
 		if id.Holder != schema.LinkHolder {
 			r.Holds++
+		} else {
+			tx.PutKey(dyingAbroadKey(catalog.LinkPin{Parent: h.Layer, Token: h.Token}))
 		}
+	}
+}
+
+func dyingAbroadKey(pin catalog.LinkPin) schema.Key {
+	return schema.Table(schema.TableDyingAbroad).Serial(pin.Parent.Serial).Token(pin.Token)
+}
+
+// DyingAbroad lists the links to dropped layers, whose children must be deleted first (I7). It
+// begins after a pin, unless that is zero.
+func DyingAbroad(v *schema.View, after catalog.LinkPin, limit int) (links []LinkHold) {
+	for _, k := range v.Keys(dyingAbroadKey(after).Tag(0), schema.Table(schema.TableDyingAbroad).End(), limit) {
+		parent := ids.Layer{Shard: v.Shard, Serial: k.SerialAt(1)}
+		links = append(links, LinkHold{LinkPin: catalog.LinkPin{Parent: parent, Token: k.TokenAt(1 + 8)}})
+	}
+	return links
+}
+
+// NoteDyingAbroad lets a dropped layer go once the other shard has no link to it, dying or not.
+func NoteDyingAbroad(tx *catalog.Tx, old LinkHold, present catalog.LinkPin) {
+	if present.Token == (ids.Token{}) {
+		tx.DeleteRow(dyingAbroadKey(old.LinkPin))
 	}
 }
 

@@ -33,6 +33,8 @@ const (
 
 	// A condemned child no longer keeps its parent, but must be deleted before it.
 	TableDyingChild = 'c' // layer or link, serial of a child that is condemned and not yet deleted
+	// So must the children on other shards of a layer that recovery has dropped, although their links' holds have ended.
+	TableDyingAbroad = 'A' // layer, token of such a hold
 
 	TableNamespace = 'n' // namespace, 0, serial of a snapshot that is not deleted
 	tableLabel     = 'b' // hash of a namespace and a label, serial of such a snapshot

@@ -1,6 +1,7 @@
 package keyring
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -53,6 +54,8 @@ type Cache struct {
 	master Key
 	// saved describes what CacheFile has, so that it is written only when that changes.
 	saved []string
+	// savedText is the file's bytes, by which its loss or damage is noticed.
+	savedText []byte
 	// behind says that the bucket has root keys which this node cannot open.
 	behind atomic.Bool
 }
@@ -85,6 +88,7 @@ func Open(ctx context.Context, o Options) (*Cache, error) {
 			c.ring.set(roots)
 			c.master = master
 			c.saved = describe(cached)
+			c.savedText = text
 			if len(roots) > 1 { // a repository has only one first root key, but a later one may have been added twice
 				c.ring.doubt.Store(&errNotCompared)
 			}
@@ -259,13 +263,18 @@ func (c *Cache) save(masters []Key) error {
 	others := slices.DeleteFunc(slices.Clone(masters), func(master Key) bool { return master == c.master })
 	text := encode(c.Bucket.Repository(), c.ring.all(), append([]Key{c.master}, others...)...)
 	d, err := decode(c.Bucket.Repository(), text)
-	if err != nil || slices.Equal(describe(d), c.saved) {
+	if err != nil {
 		return err
+	}
+	onDisk, _ := os.ReadFile(c.CacheFile) // a file that cannot be read is replaced
+	if slices.Equal(describe(d), c.saved) && bytes.Equal(onDisk, c.savedText) {
+		return nil
 	}
 	if err := dirs.WriteFile(c.CacheFile, text); err != nil {
 		return err
 	}
 	c.saved = describe(d)
+	c.savedText = text
 	return nil
 }
 

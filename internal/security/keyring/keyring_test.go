@@ -199,6 +199,23 @@ func TestAKeyringThatIsLostIsPutBackAndNeverReplaced(t *testing.T) {
 }
 
 // The operator has lost the master key, and brings an earlier one with a keyring from its time.
+// A node's copy may one day be the only one, so it is mended without waiting for a restart.
+func TestARunningNodeMendsItsOwnCopy(t *testing.T) {
+	bucket := &fakeBucket{}
+	o := newNode(t, bucket, masterFile(t, newKey()))
+	running := start(t, o)
+	for _, harm := range []func() error{
+		func() error { return os.Remove(o.CacheFile) },
+		func() error { return os.WriteFile(o.CacheFile, []byte("{}"), 0o600) },
+	} {
+		must(t, harm())
+		must(t, running.refresh(t.Context()))
+		bucket.down = true
+		wantSameKeys(t, start(t, o), running)
+		bucket.down = false
+	}
+}
+
 func TestARunningNodePutsNothingBackUnderALostMasterKey(t *testing.T) {
 	bucket := &fakeBucket{}
 	earlier := newKey()

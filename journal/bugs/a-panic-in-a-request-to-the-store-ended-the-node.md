@@ -1,0 +1,22 @@
+# A panic in a request to the store ended the node
+
+- **Bugs:** K48
+- **Status:** fixed
+- **Tests:** `TestAPanicInARequestReachesItsCaller` in `internal/store`
+- **Cost:** None.
+
+## How it showed
+
+It was found by reading. No input is known that panics there, but one that did would be retried on every node in turn.
+
+## What caused it
+
+Calls and background steps recover from panics in their own goroutines. Requests that run side by side, or are hedged, have others.
+
+## How it was fixed
+
+`panics.Relay` carries the panic to the goroutine that waits, so only that call or step fails.
+
+## Limits
+
+A panic in the engine still ends the replica or the process. Its state cannot be trusted after one, and the cluster survives that like any crash.
