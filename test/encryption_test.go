@@ -501,6 +501,7 @@ func TestANodeWithOtherRootKeysStoresNoKey(t *testing.T) {
 	}
 	withSecondRoot := func() []byte {
 		w.check(os.WriteFile(keyring, first, 0o600))
+		w.check(os.RemoveAll(filepath.Join(filepath.Dir(keyring), "roots"))) // The whole bucket has gone back.
 		w.cli(0, "keys", "add-root", "--config", odd.Config)
 		text, err := os.ReadFile(keyring)
 		w.check(err)
@@ -553,4 +554,28 @@ func TestANodeWithOtherRootKeysStoresNoKey(t *testing.T) {
 		w.check(failures[i])
 		w.wantFiles(saved[i].Id, map[string][]byte{"disk": data})
 	}
+}
+
+// The keyring goes back while the only node with its second root key is off. Another second root key
+// could never be merged with that one, so none is made.
+func TestNoRootKeyIsAddedToAKeyringThatHasGoneBack(t *testing.T) {
+	t.Parallel()
+	w := enter(t, startCluster(t, 1, 1, time.Hour))
+	node := w.cluster.Nodes()[0]
+	addRoot := []string{"keys", "add-root", "--config", node.Config}
+	keyring := w.keyringPath()
+	first, err := os.ReadFile(keyring)
+	w.check(err)
+	before := rootsIn(node.Dir)
+	w.cli(0, addRoot...)
+	eventually(w, "the node has the second root key", func() bool { return !bytes.Equal(rootsIn(node.Dir), before) })
+	node.Stop()
+	w.check(os.WriteFile(keyring, first, 0o600))
+	w.wantText(w.cli(1, addRoot...), "root key 2 was added before")
+
+	w.start(node)
+	eventually(w, "the node has put its root keys back", func() bool {
+		return strings.Contains(w.cli(0, "keys", "status", "--config", node.Config), "root keys:   2")
+	})
+	w.wantText(w.cli(0, addRoot...), "root keys:   3")
 }

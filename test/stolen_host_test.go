@@ -16,6 +16,7 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/local/localtest"
 	"github.com/tidemark/tidemark/internal/security/certs"
@@ -82,9 +83,9 @@ func TestDoctorFindsAStoreOnWhichAnUploadCanCopy(t *testing.T) {
 			store.ServeHTTP(out, r)
 		}
 	}
-	tap := &storetap.Tap{Request: serve, Download: serve}
-	t.Cleanup(tap.Close)
-	w := enter(t, localtest.Start(t, local.Options{Nodes: 1, Shards: 1, Secure: true, Front: tap.Front}))
+	w := enter(t, localtest.Start(t, local.Options{Nodes: 1, Shards: 1, Secure: true, Configure: func(_ int, c *config.Node) {
+		c.Stores[0].URL = startTap(t, &storetap.Tap{Request: serve, Download: serve}, c.Stores[0].URL)
+	}}))
 	secret := noise(1000)
 	victim := w.add("", client.Bytes("disk", secret))
 	w.check(victim.Seal(w.ctx))

@@ -52,13 +52,28 @@ next, and end the old ones with "tidemark api-key revoke root-1".`,
 		Example: `  tidemark keys add-root --config /etc/tidemark/node.toml`,
 	}
 	onKeyring(status, nil)
-	onKeyring(rotate, keyring.Rotate)
-	onKeyring(addRoot, keyring.AddRoot)
+	onKeyring(rotate, func(ctx context.Context, layers *store.Layers, masterFile string) error {
+		return keyring.Rotate(ctx, layers, masterFile)
+	})
+	onKeyring(addRoot, claimAndAddRoot)
 	commandGroup("keys", "Make and rotate the master key, which protects the layers' encryption keys").AddCommand(add, status, rotate, addRoot)
 }
 
+// claimAndAddRoot adds a root key unless the keyring has lost one, with which the new one would conflict.
+func claimAndAddRoot(ctx context.Context, layers *store.Layers, masterFile string) error {
+	status, err := keyring.Inspect(ctx, layers, masterFile)
+	// Without a master key AddRoot refuses, and that must use up no number.
+	if err == nil && masterFile != "" {
+		err = layers.ClaimRootKey(ctx, status.RootKeys+1)
+	}
+	if err != nil {
+		return err
+	}
+	return keyring.AddRoot(ctx, layers, masterFile)
+}
+
 // onKeyring makes cmd apply a change, if there is one, and then describe the keyring.
-func onKeyring(cmd *cobra.Command, change func(ctx context.Context, bucket keyring.Bucket, masterFile string) error) {
+func onKeyring(cmd *cobra.Command, change func(ctx context.Context, layers *store.Layers, masterFile string) error) {
 	cmd.Args = cobra.NoArgs
 	onBucket(cmd, func(ctx context.Context, c config.Node, layers *store.Layers, _ []string) error {
 		if change != nil {

@@ -1,7 +1,9 @@
 package store
 
 import (
+	"bytes"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 )
@@ -32,6 +34,22 @@ func (l *Layers) WriteKeyring(ctx context.Context, data []byte, version string) 
 	}
 	_, err := l.buckets[0].Replace(ctx, l.ownKey(keyringName), data, version)
 	return err
+}
+
+// ClaimRootKey claims the number of a new root key, and fails if an earlier call has.
+func (l *Layers) ClaimRootKey(ctx context.Context, number int) error {
+	name := fmt.Sprint("roots/", number)
+	claim := []byte(rand.Text())
+	err := Patiently(ctx, func() error { return l.CreateOwn(ctx, name, claim) })
+	if !errors.Is(err, ErrExists) {
+		return err
+	}
+	stored, err := l.ReadOwn(ctx, name)
+	if err != nil || bytes.Equal(stored, claim) { // The reply to the first try was lost.
+		return err
+	}
+	return fmt.Errorf("root key %d was added before, but the bucket's keyring lacks it, and nothing was changed; start every node, "+
+		"so that one puts it back; if none has it, because that command failed, delete %s and try again", number, l.ownKey(name))
 }
 
 // CheckNew checks the buckets, and fails if any has a trace of a shard that has run.
