@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -13,12 +14,12 @@ import (
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
-// After a rollback of both catalog and bucket, a holder's number can be issued again. So the host that had
-// it must get no hold under it, which its successor's fence would end (P2).
-func TestAHolderThatARollbackHasLostGetsNoHold(t *testing.T) {
+// After a rollback of both catalog and bucket, a holder's number can be issued again. Its new holder's fence would
+// end the holds of the old one, so shard 0 must know the old one before it gets any (P2).
+func TestAHolderThatARollbackHasLostIsRecalledBeforeItHolds(t *testing.T) {
 	t.Parallel()
 	w := enter(t, startCluster(t, 1, 2, time.Hour))
-	snapshots := w.publishOnEveryShard()
+	snapshot := w.publishOnEveryShard()[1]
 	node := w.cluster.Nodes()[0]
 	store := w.cluster.Stores()[0]
 	whileOff := func(do func(dir string)) {
@@ -37,17 +38,6 @@ func TestAHolderThatARollbackHasLostGetsNoHold(t *testing.T) {
 		w.check(err)
 		return id.Number
 	}
-	raw := w.sdk.Raw()
-	wantUnknown := func(holder string) {
-		w.Helper()
-		for _, s := range snapshots {
-			eventually(w, "a pin of the lost holder is refused", func() bool {
-				_, err := raw.Pin(w.ctx, &api.PinRequest{Token: token(), Holder: holder, Target: &api.PinRequest_Snapshot{Snapshot: s.Id}})
-				w.expect(err != nil, "a refusal of the lost holder's pin")
-				return api.ReasonOf(err) == api.NotFound
-			})
-		}
-	}
 
 	// Numbers begin at random, so roll back until they begin below the lost one.
 	whileOff(func(dir string) { w.check(exec.Command("cp", "-a", dir, dir+".backup").Run()) })
@@ -60,5 +50,9 @@ func TestAHolderThatARollbackHasLostGetsNoHold(t *testing.T) {
 		}
 		lost = last
 	}
-	wantUnknown(lost)
+	_, err := w.sdk.Raw().Pin(w.ctx, &api.PinRequest{Token: token(), Holder: lost, Target: &api.PinRequest_Snapshot{Snapshot: snapshot.Id}})
+	w.check(err)
+	listed, err := w.sdk.Raw().ListHolders(w.ctx, &api.ListHoldersRequest{})
+	w.check(err)
+	w.expect(slices.ContainsFunc(listed.Holders, func(h *api.Holder) bool { return h.Id == lost }), listed)
 }

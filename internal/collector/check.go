@@ -102,7 +102,7 @@ func (c *Collector) noteMissing(report *api.CheckResponse) error {
 	for missing := recovery.MissingLayers(view.View, ids.Layer{}, c.Sizes.Page); len(missing) > 0; {
 		for _, id := range missing {
 			if recovery.DoomedElsewhere(view.View, id) {
-				Note(report, fmt.Sprintf("layer %v was being deleted by the history before this one, so it counts as missing (docs/how-to/operations.md, \"Putting a deleted layer back\")", id))
+				Note(report, fmt.Sprintf("layer %v was being deleted by the history before this one, so it counts as missing", id))
 			} else if id.Shard == c.Shard {
 				Note(report, fmt.Sprintf("the object of sealed layer %v is missing or damaged", id))
 			} else {

@@ -71,16 +71,22 @@ func TestTwoHostsNeverShareAHolderAfterARollback(t *testing.T) {
 	must(p.shards[0].AddLayers(ctx, p.request(parent)))
 }
 
-func TestANumberThatSendsHeartbeatsIsNotIssuedAgain(t *testing.T) {
-	p := newPair(t)
-	lost := p.loseInRollback("alice")
-	p.do(0, func(tx *catalog.Tx) {
-		if err := registry.Heard(tx, lost); err != nil {
-			t.Error(err)
+func TestANumberThatIsInUseIsNotIssuedAgain(t *testing.T) {
+	for name, use := range map[string]func(*pair, ids.Holder){
+		"heartbeat": func(p *pair, lost ids.Holder) {
+			p.do(0, func(tx *catalog.Tx) { _ = registry.Heard(tx, lost) })
+		},
+		"hold on another shard": func(p *pair, lost ids.Holder) {
+			p.holder = lost.String()
+			must(p.shards[1].AddLayers(t.Context(), p.request("")))
+		},
+	} {
+		p := newPair(t)
+		lost := p.loseInRollback("alice")
+		use(p, lost)
+		if successor := must(ids.ParseHolder(p.register("bob"))); successor.Number == lost.Number {
+			t.Errorf("after a %s, %v has the number of %v", name, successor, lost)
 		}
-	})
-	if successor := must(ids.ParseHolder(p.register("bob"))); successor.Number == lost.Number {
-		t.Errorf("%v has the number of %v", successor, lost)
 	}
 }
 

@@ -31,8 +31,8 @@ func (s *Shard) RegisterHost(ctx context.Context, req *api.RegisterHostRequest) 
 	return &api.RegisterHostResponse{Holder: holder.String()}, err
 }
 
-// checkNumber refuses a holder whose number another machine has, or may yet get. That happens after
-// a rollback of both catalog and bucket, and the other's fence would end the holds of both (I14).
+// checkNumber refuses a holder whose number another machine has. That happens after a rollback of
+// both catalog and bucket, and the other's fence would end the holds of both (I14).
 // It goes by the node's list of hosts, so it lets a holder pass that only shard 0 could speak for.
 func (s *Shard) checkNumber(ctx context.Context, holder ids.Holder) error {
 	if s.KnownHosts == nil || s.HostOf == nil {
@@ -42,15 +42,33 @@ func (s *Shard) checkNumber(ctx context.Context, holder ids.Holder) error {
 	if listed && (host == "" || holder.TaggedFor(host)) {
 		return nil
 	}
+	if _, kept := s.keptNumbers.Load(holder); kept && !listed {
+		return nil
+	}
 	if tag, _ := holder.Verify([]byte(s.Arbiter.Committed().State().Secret)); tag == 0 {
 		return nil
 	}
 	unissued := s.HostOf(ctx, holder.Number) == ""
-	host, listed = s.KnownHosts.Known(holder.Number)
-	if !listed && unissued || host != "" && !holder.TaggedFor(host) {
+	if _, listed := s.KnownHosts.Known(holder.Number); unissued && !listed {
+		s.keepNumber(ctx, holder)
+	}
+	if host, _ := s.KnownHosts.Known(holder.Number); host != "" && !holder.TaggedFor(host) {
 		return schema.UnknownHolder
 	}
 	return nil
+}
+
+// keepNumber reminds shard 0 of a holder whose number it has yet to issue, so that it will skip that
+// number. It then brings the list of hosts up to date, in case the reminder has come too late.
+func (s *Shard) keepNumber(ctx context.Context, holder ids.Holder) {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	_, err := s.Peers.Resync(ctx, &api.ResyncRequest{Holders: []uint32{holder.Number}, HolderIds: map[uint32]string{holder.Number: holder.String()}})
+	if err != nil {
+		return // The holder's next call tries again.
+	}
+	s.HostOf(ctx, holder.Number)
+	s.keptNumbers.Store(holder, true)
 }
 
 // ListHolders lists the holders of a host, or of all hosts. It runs on shard 0. A page takes too

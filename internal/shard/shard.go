@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -81,6 +82,7 @@ type Shard struct {
 	replacements  replacements
 	// hasForeignLosses is false only if TableForeignLoss is empty, as it nearly always is.
 	hasForeignLosses atomic.Bool
+	keptNumbers      sync.Map // the holders of which keepNumber has reminded shard 0
 }
 
 // decide runs f as a decision of the arbiter, and returns its result once that may leave the shard

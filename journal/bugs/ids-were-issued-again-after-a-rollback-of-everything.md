@@ -2,7 +2,7 @@
 
 - **Bugs:** K2
 - **Status:** fixed
-- **Tests:** `TestARollbackOfCatalogAndBucketIssuesNoIDAgain` in `test`, `TestHolderNumbersThatWereLeftOutTakeFewCalls` in `internal/recoverer`, `TestHolderNumbersThatWereLeftOutTakeNoMemory` in `internal/server/auth`, `TestAHolderThatARollbackHasLostGetsNoHold` in `test`, `TestTwoHostsNeverShareAHolderAfterARollback` in `internal/recoverer`, `TestAHolderWhoseNumberHasGoneToAnotherHostIsNotFound` in `internal/server/auth`
+- **Tests:** `TestARollbackOfCatalogAndBucketIssuesNoIDAgain` in `test`, `TestHolderNumbersThatWereLeftOutTakeFewCalls` in `internal/recoverer`, `TestHolderNumbersThatWereLeftOutTakeNoMemory` in `internal/server/auth`, `TestAHolderThatARollbackHasLostIsRecalledBeforeItHolds` in `test`, `TestTwoHostsNeverShareAHolderAfterARollback` in `internal/recoverer`, `TestAHolderWhoseNumberHasGoneToAnotherHostIsNotFound` in `internal/server/auth`
 - **Cost:** Each cold start uses up about 8 blocks of serials and 10,000 holder numbers, and a node that starts reads two bytes for each of those numbers; the rows of holds and holders have up to six more bytes, and a holder's signature has 40 secret bits instead of 72.
 
 ## How it showed
@@ -20,8 +20,9 @@ Nothing survives such a rollback, so only chance can keep the IDs apart. A clock
 and every epoch begins at a random place in the first quarter of its block. A claim of holder numbers skips up to 3 blocks and 3,071 numbers.
 
 Holder numbers have only 32 bits, so one is still issued again about once in 6,000 ÷ *n* rollbacks, with *n* hosts. So four bytes of a holder's signature are now a tag: a hash of its machine, and one of its host and boot.
-Shard 0 refuses a heartbeat or a fence whose tag is not that of its row. Every shard refuses a holder whose number its node's list of hosts gives to another machine, or that shard 0 has yet to issue.
-The host gets `not_found`, and registers again. While some node is known to be of an earlier version, new holders get no tag.
+Shard 0 refuses a heartbeat or a fence whose tag is not that of its row. Every shard refuses a holder whose number its node's list of hosts gives to another machine.
+The host gets `not_found`, and registers again. If shard 0 has yet to issue that number, it is reminded of the holder, and skips the number.
+We first refused such a holder too, but the audit showed that a forced start leaves some, whose holds must still be listed. While some node is known to be of an earlier version, new holders get no tag.
 
 ## Limits
 
