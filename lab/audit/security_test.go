@@ -166,6 +166,12 @@ func (a *audit) tryRoles(t *testing.T, hostsNeedGrants bool) {
 		for _, who := range append(others, may...) { // so that the refused find things as they were
 			what := fmt.Sprint(who, " calls ", row.method, row.req)
 			want := denied
+			if who == "bob" && row.req["snapshot"] != nil && lacksOnlyTheSnapshot(row.method, row.req) {
+				want = "not_found" // as for an ID that names nothing
+			}
+			if row.method == "SetName" || row.method == "TenantService/SetExpiry" {
+				row.req["token"] = token() // that refusal is final for its token
+			}
 			if slices.Contains(may, who) {
 				want = ""
 			}
@@ -192,6 +198,11 @@ func (a *audit) tryRoles(t *testing.T, hostsNeedGrants bool) {
 		a.point("ml/eve/app:1", a.publish(holder, "ml/eve", nil))
 		a.expect("trespass", "a user of ml removes a name of ml/eve", a.answer(bearers["ada"].https, a.nodes[0], "SetName", fields{"token": token(), "name": "ml/eve/app:1"}), denied)
 	}
+}
+
+// lacksOnlyTheSnapshot reports whether the user bob could make a call, if its snapshot were his.
+func lacksOnlyTheSnapshot(method string, req fields) bool {
+	return method != "Pin" && (req["name"] == nil || strings.HasPrefix(fmt.Sprint(req["name"]), "m/"))
 }
 
 // tryForgeries has a host splice its own IDs with another's, and a user page through others' things.
