@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/config"
+	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 // boot starts the agent on a pretended machine, with a new boot ID. The machine's
@@ -129,5 +131,46 @@ func TestAHostThatIsOffDuringARestoreFencesItsEarlierLife(t *testing.T) {
 	}
 	if w.isFenced(present) {
 		t.Fatal("the host has fenced its present life")
+	}
+}
+
+// Each new leader of shard 0 counts every holder's silence from zero. That is no sign of life.
+func TestARebootDuringFailoversFencesTheEarlierLife(t *testing.T) {
+	bug := knownbug.Open(t, "reboot-during-failovers")
+	w := newWorld(t, 1)
+	h := w.newHost()
+	h.boot("02:00:00:00:00:01")
+	earlier := h.Status().Holder
+	h.open("vm", w.push(files{"disk": noise(page)}))
+	time.Sleep(time.Second) // for a heartbeat
+	h.KillAll()
+
+	node := w.cluster.Nodes()[0]
+	settings, err := config.Load(node.Config)
+	w.check(err)
+	settings.Hosts.SuspectAfter = 9 * time.Second // so that no leader lasts for three heartbeats
+	w.check(settings.Save(node.Config))
+	restart := func() {
+		node.Stop()
+		w.check(node.Start())
+		w.check(node.Ready(w.ctx))
+	}
+	gaveUp := func() bool {
+		log, err := os.ReadFile(h.Log)
+		w.check(err)
+		return strings.Contains(string(log), "came from a machine that is still running")
+	}
+	restart()
+	h.boot("02:00:00:00:00:01")
+	for range 10 {
+		restart()
+		if w.isFenced(earlier) || gaveUp() {
+			break
+		}
+		time.Sleep(2 * time.Second)
+	}
+	w.eventually("the agent has decided", func() bool { return w.isFenced(earlier) || gaveUp() })
+	if !w.isFenced(earlier) {
+		bug.Fatalf("the agent takes its earlier life for another machine's, and leaves its %d holds for ever", w.holds(earlier))
 	}
 }
