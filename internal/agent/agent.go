@@ -183,7 +183,7 @@ func (a *agent) start(ctx context.Context, from supervisor.Inheritance, pusher *
 	a.prefetcher = a.newPrefetcher()
 	a.fs = volumefs.New(a.manager, volumefs.Options{
 		Mount: a.Mount, Device: a.device, Group: a.Group, Disk: a.State, StateFile: vmm.StateFile,
-		Handles: handles, Notes: a.notes, Pusher: pusher, Observer: a.prefetcher, Log: a.Log,
+		UnusedMount: supervisor.UnusedMount(a.State), Handles: handles, Notes: a.notes, Pusher: pusher, Observer: a.prefetcher, Log: a.Log,
 	})
 	for _, image := range a.manager.Images() {
 		a.prefetcher.Adopt(image)

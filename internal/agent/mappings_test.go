@@ -374,14 +374,54 @@ func (h host) notes(kind string) []string {
 	return paths
 }
 
+// The kernel releases a descriptor in the background, so the agent may stop before it hears of that.
+// But a mount that nobody was using has lost nothing. One that is stopped by force may have.
+func TestOnlyAForcedStopRefusesCheckpoints(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.startHost()
+	h.create("mapped", map[string]int64{"disk": page})
+	h.create("closed", map[string]int64{"disk": page})
+	copy(w.mapShared(h.Path("mapped", "disk")), noise(page))
+	h.Signal(unix.SIGTERM)
+	h.wantInLog("stopping once")
+	h.Signal(unix.SIGTERM)
+	h.awaitExit()
+	h.start()
+
+	disk, err := os.OpenFile(h.Path("closed", "disk"), os.O_RDWR, 0)
+	w.check(err)
+	data := noise(page)
+	_, err = disk.Write(data)
+	w.check(err)
+	notes := h.notes("writer")
+	w.check(disk.Close())
+	h.Signal(unix.SIGTERM)
+	h.awaitExit()
+	for _, note := range notes {
+		_ = os.Symlink("open", note) // the release has come too late
+	}
+	h.start()
+	w.wantSnapshot(h.checkpoint("closed"), files{"disk": data})
+	h.wantRefusal(1, "--accept-loss", "checkpoint", "mapped")
+}
+
 // An earlier release kept no notes of descriptors, so any file that it has served may be mapped.
+// That is also true if it has come between two servers of this release.
 func TestAMappingFromBeforeAnUpgradeTearsNoCheckpoint(t *testing.T) {
 	w := newWorld(t, 1)
 	h := w.startHost()
 	h.create("vm", map[string]int64{"disk": page})
 	pages := w.mapShared(h.Path("vm", "disk"))
-	for _, note := range slices.Concat(h.notes("writer"), h.notes("tracked")) {
+	for _, note := range h.notes("writer") {
 		w.check(os.Remove(note))
+	}
+	// When it starts, it removes all but its mount's directory from here.
+	entries, err := os.ReadDir(filepath.Join(h.State, "open"))
+	w.check(err)
+	for _, entry := range entries {
+		if !entry.IsDir() {
+			w.check(os.Remove(filepath.Join(h.State, "open", entry.Name())))
+		}
 	}
 	h.KillServer()
 	h.checkpoint("vm")

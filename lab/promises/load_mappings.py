@@ -31,7 +31,6 @@ class Died(Exception):
 class MappingSandbox(Sandbox):
     def map(self):
         self.path = os.path.join(self.volume["path"], "disk")
-        run.note("Mapped", volume=self.volume["name"])
         self.mapper = subprocess.Popen([sys.executable, "-c", MAPPER, self.path], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
 
     def unmap(self):

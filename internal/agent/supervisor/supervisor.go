@@ -100,7 +100,7 @@ func (s *supervisor) supervise(signals <-chan os.Signal) error {
 			}
 			restart = time.After(s.nextDelay())
 		case <-unmountTicks:
-			_ = unix.Unmount(s.Mount, 0) // it is busy, or already gone
+			s.unmountIfUnused()
 			if !fusedev.Connected(s.device) {
 				s.stopServer()
 				return nil
@@ -115,7 +115,7 @@ func (s *supervisor) supervise(signals <-chan os.Signal) error {
 				return nil
 			case unmountTicks == nil:
 				s.Log.Info("stopping once no process uses the mount; a second signal stops at once, and breaks their files")
-				_ = unix.Unmount(s.Mount, 0)
+				s.unmountIfUnused()
 				unmountTicks = time.Tick(unmountInterval)
 			default:
 				_ = unix.Unmount(s.Mount, unix.MNT_FORCE|unix.MNT_DETACH)
@@ -124,6 +124,29 @@ func (s *supervisor) supervise(signals <-chan os.Signal) error {
 			}
 		}
 	}
+}
+
+// unusedLink names the last mount that no process was using when it ended.
+const unusedLink = "unused-mount"
+
+// UnusedMount returns the ID of a mount whose end has taken nothing from any process, or "".
+func UnusedMount(state string) string {
+	id, _ := os.Readlink(filepath.Join(state, unusedLink))
+	return id
+}
+
+// unmountIfUnused does nothing if the mount is busy, or already gone. If unmounting it ends the
+// connection, no other copy of the mount was left, and so no process had a file open.
+func (s *supervisor) unmountIfUnused() {
+	wasConnected := fusedev.Connected(s.device)
+	err := unix.Unmount(s.Mount, 0)
+	if err != nil || !wasConnected || fusedev.Connected(s.device) {
+		return
+	}
+	// If this fails, the next agent assumes that files may have been open.
+	path := filepath.Join(s.State, unusedLink)
+	_ = os.Remove(path)
+	_ = os.Symlink(s.mountID, path)
 }
 
 func (s *supervisor) mountEnded(wanted bool) error {

@@ -9,6 +9,7 @@ package volumefs
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -38,6 +39,8 @@ type Options struct {
 	Group uint32
 	// Disk is a directory on the disk that holds the volumes' writes, for `df` and for SpillDir.
 	Disk string
+	// UnusedMount is the ID of an earlier mount that no process was using when it ended, or "".
+	UnusedMount string
 	// StateFile names the file of a VM's state, which checkpoints replace without going through the mount.
 	StateFile string
 	Handles   *Handles
@@ -128,8 +131,15 @@ func New(manager *volume.Manager, o Options) *FS {
 			fs.nodes.Store(id, &image{id: id, content: content})
 		}
 	}
+	var err error
 	for _, v := range manager.Volumes() {
-		fs.adoptWriters(fs.show(v))
+		err = errors.Join(err, fs.adoptWriters(fs.show(v)))
+	}
+	if err == nil {
+		err = o.Handles.markTracked()
+	}
+	if err != nil {
+		o.Log.Error("cannot record which files may be mapped; the next server tries again", "error", err)
 	}
 	return fs
 }
@@ -156,10 +166,7 @@ func nodeID(owner uint64, name string) uint64 {
 }
 
 // Add makes a new volume appear. It must stay open until Remove.
-func (fs *FS) Add(v *volume.Volume) {
-	fs.markTracked(v)
-	fs.show(v)
-}
+func (fs *FS) Add(v *volume.Volume) { fs.show(v) }
 
 func (fs *FS) show(v *volume.Volume) *directory {
 	fs.mu.Lock()

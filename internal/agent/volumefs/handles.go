@@ -16,8 +16,8 @@ import (
 type Handles struct {
 	dir     string
 	mountID string
-	// wasServed says that an earlier server has served this mount.
-	wasServed bool
+	// mayBeUntracked says that an earlier release may have served this mount, and made no writerNotes.
+	mayBeUntracked bool
 
 	mu   sync.Mutex
 	open map[uint64]map[uint64]string // the names of the files, by image and then by handle
@@ -27,12 +27,26 @@ type Handles struct {
 // handles, did not add it.
 const readOnlySuffix = "-ro"
 
+// trackedSuffix follows a mount's ID in the name of a link that says that all of its descriptors have
+// writerNotes. An earlier release removes that link when it starts, as it does other mounts' handles.
+const trackedSuffix = ".tracked"
+
+func (h *Handles) markTracked() error {
+	err := os.Symlink("yes", h.dir+trackedSuffix)
+	if errors.Is(err, fs.ErrExist) {
+		return nil
+	}
+	return err
+}
+
 // LoadHandles returns the handles of a mount, which it keeps under dir. It removes
 // those of earlier mounts, which can no longer be read from.
 func LoadHandles(dir, mountID string) (*Handles, error) {
 	h := &Handles{dir: filepath.Join(dir, mountID), mountID: mountID, open: map[uint64]map[uint64]string{}}
 	_, err := os.Lstat(h.dir)
-	h.wasServed = !errors.Is(err, fs.ErrNotExist)
+	wasServed := !errors.Is(err, fs.ErrNotExist)
+	_, err = os.Lstat(h.dir + trackedSuffix)
+	h.mayBeUntracked = wasServed && err != nil
 	err = os.MkdirAll(h.dir, 0o700)
 	if err != nil {
 		return nil, err
@@ -42,7 +56,7 @@ func LoadHandles(dir, mountID string) (*Handles, error) {
 		return nil, err
 	}
 	for _, mount := range mounts {
-		if mount.Name() != mountID {
+		if strings.TrimSuffix(mount.Name(), trackedSuffix) != mountID {
 			_ = os.RemoveAll(filepath.Join(dir, mount.Name())) // the next server tries again
 		}
 	}

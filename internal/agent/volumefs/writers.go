@@ -42,40 +42,37 @@ func (fs *FS) writerKey(f *file, handle uint64) string {
 	return fmt.Sprintf("%s%s.%d", writerPrefix(f), fs.o.Handles.mountID, handle)
 }
 
-// trackedKey is the key of a note that says that a volume's descriptors have writerNotes. An
-// earlier release made none.
-func trackedKey(v *volume.Volume) string { return fmt.Sprint(v.ID(), ".tracked") }
-
-// markTracked makes the note of trackedKey. If that fails, the next server assumes the worst.
-func (fs *FS) markTracked(v *volume.Volume) { _ = fs.o.Notes.replace(trackedKey(v), "yes") }
-
 // adoptWriters finds out which files of a volume processes have opened through earlier servers.
-func (fs *FS) adoptWriters(d *directory) {
+func (fs *FS) adoptWriters(d *directory) error {
 	keys := fs.o.Notes.keysAbout(d.volume)
 	files := slices.DeleteFunc(d.allFiles(), func(f *file) bool { return IsHidden(f.name) })
 	for _, f := range files {
 		f.mappable.Store(true)
 		prefix := writerPrefix(f)
-		ofThisMount := prefix + fs.o.Handles.mountID + "."
 		for _, key := range keys {
+			rest, isOfFile := strings.CutPrefix(key, prefix)
+			mountID, _, _ := strings.Cut(rest, ".")
 			switch {
-			case strings.HasPrefix(key, ofThisMount):
+			case !isOfFile:
+			case mountID == fs.o.Handles.mountID:
 				f.writers.open[key] = true
-			case strings.HasPrefix(key, prefix):
+			case mountID == fs.o.UnusedMount:
+				fs.o.Notes.remove(key)
+			default:
 				f.writers.abandoned = append(f.writers.abandoned, key)
 			}
 		}
 	}
-	if fs.o.Handles.wasServed && fs.o.Notes.get(trackedKey(d.volume)) == "" {
-		for _, f := range files {
-			_, err := fs.addWriter(f, untrackedHandle)
-			if err != nil {
-				fs.o.Log.Error("cannot record that a file may be mapped; the next server tries again", "file", fs.pathOf(f), "error", err)
-				return
-			}
+	if !fs.o.Handles.mayBeUntracked {
+		return nil
+	}
+	for _, f := range files {
+		_, err := fs.addWriter(f, untrackedHandle)
+		if err != nil {
+			return fmt.Errorf("%s: %w", fs.pathOf(f), err)
 		}
 	}
-	fs.markTracked(d.volume)
+	return nil
 }
 
 // opened records that a process has opened a file, and gives the descriptor its handle.
