@@ -12,14 +12,16 @@ import (
 	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
-// firecrackerSteps has a thread of the name that Firecracker gives to its API's, and uses files as
-// Firecracker does. Each argument is a step, such as "map:memory".
+// firecrackerSteps names its threads and uses files as Firecracker does. Each argument is a step,
+// such as "map:memory". The guest runs from the first "use" on.
 const firecrackerSteps = `
 import mmap, os, sys, threading
-api = threading.Thread(target=threading.Event().wait, daemon=True)
-api.start()
-with open(f"/proc/self/task/{api.native_id}/comm", "w") as name:
-    name.write("fc_api")
+def start(name):
+    thread = threading.Thread(target=threading.Event().wait, daemon=True)
+    thread.start()
+    with open(f"/proc/self/task/{thread.native_id}/comm", "w") as comm:
+        comm.write(name)
+start("fc_api")
 for argument in sys.argv[1:]:
     step, path = argument.split(":")
     if step == "read":
@@ -29,7 +31,10 @@ for argument in sys.argv[1:]:
         memory = mmap.mmap(os.open(path, os.O_RDONLY), 0, mmap.MAP_PRIVATE)
     elif step == "attach":
         os.open(path, os.O_RDWR)
+    elif step == "attach-read-only":
+        os.open(path, os.O_RDONLY)
     elif step == "use":
+        start("fc_vcpu 0")
         os.write(os.open(path, os.O_RDWR), b"the guest")
     elif step == "save":
         os.write(os.open(path, os.O_WRONLY | os.O_CREAT), b"a snapshot")
@@ -65,6 +70,14 @@ func TestAFirecrackerIsNotLoadedOnAVolumeThatHasChanged(t *testing.T) {
 		for _, next := range []func(){h.KillServer, func() { h.volume("checkpoint", name, "--as-is") }, func() {}} {
 			if h.playFirecracker(name, load...) {
 				t.Fatalf("a second load from %s has paired the old memory with a newer disk", state)
+			}
+			for _, steps := range [][]string{
+				{"read:" + state, "map:memory", "attach-read-only:second", "attach:disk"},
+				{"attach:second", "read:" + state, "map:memory", "attach:disk"}, // as for a log
+			} {
+				if h.playFirecracker(name, steps...) {
+					t.Fatalf("a second load was allowed with the steps %v", steps)
+				}
 			}
 			next()
 		}

@@ -17,7 +17,7 @@ The agent asked whether the volume had unsaved bytes, which counts no hole, trun
 
 It asks whether any generation of the overlay has a change.
 
-A Firecracker loads a snapshot without asking the agent, so the agent refuses one of its opens instead: that of the state, or else that of the first drive after it has mapped the memory. It knows a Firecracker by the name of its process or of its API's thread. Other programs can still read `state`, unless they are hidden from the agent and so could be one.
+A Firecracker loads a snapshot without asking the agent, so the agent refuses one of its opens instead: that of the state, or else that of a writable drive after it has mapped the memory and before its processors have started. It knows a Firecracker by the name of its process or of its API's thread. Other programs can still read `state`, unless they are hidden from the agent and so could be one.
 
 ## Limits
 
@@ -26,3 +26,5 @@ The refusal was run against a stand-in that opens files in the order of Firecrac
 ## Review
 
 A second engineer read the check, and found no change that it misses. `volume list` still showed no unsaved bytes for such a volume, so it now counts the bytes that were zeroed, cut off or removed.
+
+Another compared the refusal with Firecracker's source. A second load from a state of another name got past it if a read-only drive or a log in the volume was opened first, which is fixed.

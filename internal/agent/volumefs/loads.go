@@ -61,8 +61,8 @@ func (fs *FS) isStepOfLoad(f *file, pid int, mode uint32) bool {
 		// Whoever has saved a VM by hand may have given its state any name.
 		return f.name == fs.o.StateFile || fs.MemoryWriter(v) == UnknownWriter
 	case unix.O_RDWR:
-		// This is the first drive of a VM that has been loaded, wherever its state was.
-		return fs.ImagesMappedIn(pid)[v.Mapped()] && !fs.VolumesOpenIn(pid)[v]
+		// This is a drive of a VM that is being loaded, wherever its state was. Its processors start later.
+		return fs.ImagesMappedIn(pid)[v.Mapped()] && !hasThread(pid, allThreads, "fc_vcpu")
 	}
 	return false
 }
@@ -71,6 +71,14 @@ func (fs *FS) isStepOfLoad(f *file, pid int, mode uint32) bool {
 // renamed, but it starts its API's thread before any other. This guards against slips, not attacks.
 func isFirecracker(pid int) bool {
 	const firstThreads = 4
+	return hasThread(pid, firstThreads, "fc_api\n", "firecracker")
+}
+
+// allThreads makes hasThread look at every thread.
+const allThreads = 0
+
+// hasThread reports whether the name of one of a process's first threads has one of some prefixes.
+func hasThread(pid, firstThreads int, prefixes ...string) bool {
 	tasks, err := os.Open(fmt.Sprintf("/proc/%d/task", pid))
 	if err != nil {
 		return false
@@ -79,8 +87,10 @@ func isFirecracker(pid int) bool {
 	threads, _ := tasks.Readdirnames(firstThreads) // the process may have exited
 	for _, thread := range threads {
 		name, _ := os.ReadFile(filepath.Join(tasks.Name(), thread, "comm"))
-		if string(name) == "fc_api\n" || strings.HasPrefix(string(name), "firecracker") {
-			return true
+		for _, prefix := range prefixes {
+			if strings.HasPrefix(string(name), prefix) {
+				return true
+			}
 		}
 	}
 	return false
