@@ -14,9 +14,11 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/tidemark/tidemark/api"
-	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 // A fakeFirecracker does to files what Firecracker's source does, call for call.
@@ -47,6 +49,16 @@ func (w *world) startFirecracker(dir string, memory []byte) *fakeFirecracker {
 	server := &http.Server{Handler: f}
 	go func() { _ = server.Serve(listener) }()
 	w.Cleanup(func() { server.Close() })
+	return f
+}
+
+// loadFirecracker starts one whose guest runs on a private mapping of a memory file.
+func (w *world) loadFirecracker(dir, memory string) *fakeFirecracker {
+	m := w.mapMemory(memory)
+	_, err := m.read(0, len(m.pages)) // so that no later fault has to wait
+	w.check(err)
+	f := w.startFirecracker(dir, nil)
+	f.change(func() { f.memory = m.pages })
 	return f
 }
 
@@ -364,7 +376,7 @@ func TestABootedFirecrackerGetsNoMemoryOfAnEarlierVM(t *testing.T) {
 			f.run(pages...)
 			w.wantSnapshot(h.volume("checkpoint", volume, "--firecracker", f.socket), files{"memory": f.memory, "state": f.devices})
 		}
-		f.wantKinds(w, "Full", "Diff")
+		f.wantKinds(w, "Full", "Full")
 	}
 	h.create("first", map[string]int64{"memory": mib})
 	bootAndSave("first", 1, 10, 11, 12)
@@ -423,8 +435,8 @@ func TestAFirecrackerThatWasLoadedElsewhereIsSavedWhole(t *testing.T) {
 func TestAFirecrackerGetsNoMemoryThatAnotherProcessWrote(t *testing.T) {
 	w := newWorld(t, 1)
 	h := w.startHost()
-	h.create("vm", map[string]int64{"memory": mib})
-	f := w.startFirecracker(filepath.Dir(h.State), make([]byte, mib))
+	h.open("vm", w.push(files{"memory": noise(mib)}))
+	f := w.loadFirecracker(filepath.Dir(h.State), h.Path("vm", "memory"))
 	checkpoint := func() {
 		t.Helper()
 		f.run(1, 2, 3)
@@ -436,7 +448,7 @@ func TestAFirecrackerGetsNoMemoryThatAnotherProcessWrote(t *testing.T) {
 	checkpoint()
 	h.KillServer()
 	checkpoint()
-	f.wantKinds(w, "Full", "Full", "Diff")
+	f.wantKinds(w, "Diff", "Full", "Diff")
 }
 
 // A checkpoint must have every drive that the guest can write.
@@ -536,8 +548,7 @@ func TestAFirecrackerThatIsSavedInTwoVolumesIsWholeInBoth(t *testing.T) {
 	for _, name := range []string{"one", "two", "three"} {
 		h.open(name, pushed)
 	}
-	f := w.startFirecracker(filepath.Dir(h.State), content["memory"])
-	w.mapMemory(h.Path("one", "memory"))
+	f := w.loadFirecracker(filepath.Dir(h.State), h.Path("one", "memory"))
 	checkpoint := func(volume string, pages ...int) {
 		t.Helper()
 		f.run(pages...)
@@ -551,27 +562,81 @@ func TestAFirecrackerThatIsSavedInTwoVolumesIsWholeInBoth(t *testing.T) {
 	h.KillServer()
 	checkpoint("three", 7, 8)
 	checkpoint("three", 9, 10)
-	f.wantKinds(w, "Diff", "Full", "Full", "Full", "Diff")
+	f.wantKinds(w, "Diff", "Diff", "Diff", "Diff", "Diff")
+}
+
+// snapshotElsewhere takes a snapshot as a Firecracker's owner might, which clears its record of dirty pages.
+func (f *fakeFirecracker) snapshotElsewhere(w *world) {
+	w.Helper()
+	var err error
+	f.change(func() { err = f.writeMemory(w.TempDir()+"/diff", false) })
+	w.check(err)
 }
 
 // A snapshot that a Firecracker's owner takes elsewhere must cost the next checkpoint no page.
 func TestAFirecrackerThatWasSnapshottedElsewhereIsSavedWhole(t *testing.T) {
 	w := newWorld(t, 1)
-	bug := knownbug.Open(t, "foreign-snapshot")
 	h := w.startHost()
-	h.create("vm", map[string]int64{"memory": mib})
-	f := w.startFirecracker(filepath.Dir(h.State), make([]byte, mib))
-	f.run(1, 2)
-	h.volume("checkpoint", "vm", "--firecracker", f.socket)
-	f.run(3, 4)
-	dir := t.TempDir()
-	var err error
-	f.change(func() { err = f.writeMemory(dir+"/owners-diff", false) })
-	w.check(err)
-	w.run("restore", h.volume("checkpoint", "vm", "--firecracker", f.socket), dir, "memory")
-	saved, err := os.ReadFile(dir + "/memory")
-	w.check(err)
-	if !slices.Equal(saved, f.memory) {
-		bug.Fatalf("the checkpoint lacks the pages that went into the owner's snapshot")
+	for name, kind := range map[string]string{"booted": "Full", "loaded": "Diff", "two-regions": "Diff", "ballooned": "Full"} {
+		dir, err := os.MkdirTemp(filepath.Dir(h.State), "fc")
+		w.check(err)
+		h.open(name, w.push(files{"memory": noise(mib)}))
+		var f *fakeFirecracker
+		if name == "booted" {
+			f = w.startFirecracker(dir, make([]byte, mib))
+		} else {
+			f = w.loadFirecracker(dir, h.Path(name, "memory"))
+		}
+		switch name {
+		case "two-regions": // the kernel splits the mapping here
+			w.check(unix.Madvise(f.memory[:100*page], unix.MADV_DONTDUMP))
+		case "ballooned":
+			const anonymous = unix.MAP_FIXED | unix.MAP_ANONYMOUS | unix.MAP_PRIVATE
+			_, err = unix.MmapPtr(-1, 0, unsafe.Pointer(&f.memory[200*page]), 10*page, unix.PROT_READ|unix.PROT_WRITE, anonymous)
+			w.check(err)
+		}
+		for round := range 3 {
+			f.run(1, 2, 10+round, 205)
+			f.snapshotElsewhere(w)
+			f.run(3, 4+round)
+			w.wantSnapshot(h.volume("checkpoint", name, "--firecracker", f.socket), files{"memory": f.memory, "state": f.devices})
+		}
+		f.wantKinds(w, kind, kind, kind)
 	}
+}
+
+// The owner's snapshot may also come during a checkpoint, and the owner may resume the VM too early.
+func TestAFirecrackerWhoseDiffLacksAPageIsRefused(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.startHost()
+	h.open("vm", w.push(files{"memory": noise(mib)}))
+	f := w.loadFirecracker(filepath.Dir(h.State), h.Path("vm", "memory"))
+	for _, number := range []int{2, 100} {
+		f.run(1, 2)
+		f.change(func() { f.duringCreate = nil })
+		w.wantSnapshot(h.volume("checkpoint", "vm", "--firecracker", f.socket), files{"memory": f.memory, "state": f.devices})
+		f.change(func() { f.duringCreate = func() { copy(f.memory[number*page:], noise(page)) } })
+		h.wantRefusal(1, "differs from the VM's", "checkpoint", "vm", "--firecracker", f.socket)
+		if !f.isRunning() {
+			t.Fatal("the VM was left paused")
+		}
+	}
+}
+
+// A full snapshot reads all memory, so a VM must not be paused for one until the host has all of it.
+func TestAFirecrackerIsNotPausedToWaitForTheStore(t *testing.T) {
+	w := newWorld(t, 1)
+	content := files{"memory": noise(mib)}
+	h := w.startHost()
+	h.openUnread("vm", w.push(content))
+	f := w.startFirecracker(filepath.Dir(h.State), content["memory"])
+	w.mapMemory(h.Path("vm", "memory"))
+	w.writeAt(h.Path("vm", "memory.diff"), make([]byte, mib), noise(page), 0)
+	f.run(1, 2)
+	vmm := &api.CheckpointVolumeRequest_Firecracker{Firecracker: &api.Firecracker{Socket: f.socket}}
+	_, err := h.CheckpointVolume(w.within(2*moment), &api.CheckpointVolumeRequest{Name: "vm", Vmm: vmm})
+	w.wantError("a checkpoint without the store", err, api.Unavailable)
+	f.wantKinds(w)
+	w.refusing.Store(false)
+	w.wantSnapshot(h.volume("checkpoint", "vm", "--firecracker", f.socket), files{"memory": f.memory, "state": f.devices})
 }

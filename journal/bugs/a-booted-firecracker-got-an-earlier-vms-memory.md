@@ -3,7 +3,7 @@
 - **Bugs:** A10
 - **Status:** fixed
 - **Tests:** `TestABootedFirecrackerGetsNoMemoryOfAnEarlierVM`, `TestFirecracker` in `internal/agent`
-- **Cost:** The first checkpoint of a VM that boots is a full snapshot, and so is the one after an interrupted capture or an upgrade; that pauses the VM for longer.
+- **Cost:** Each checkpoint of a VM that has booted is a full snapshot, and so is the one after an interrupted capture or an upgrade; that pauses the VM for longer.
 
 ## How it showed
 
@@ -15,7 +15,7 @@ The agent laid every diff on whatever the memory file had, but a VM that boots b
 
 ## How it was fixed
 
-A note names the process whose last snapshot the volume has. The agent takes a diff only from that process, or as the first snapshot of a VM that maps the volume's unchanged memory. Otherwise it takes a full snapshot. The note is cleared before each snapshot, and written once that has arrived.
+A note names the process whose last snapshot the volume has. The agent takes a diff only from a VM that maps the volume's memory, and only if the note names it or that memory is unchanged. Otherwise it takes a full snapshot. The note is cleared before each snapshot, and written once that has arrived.
 
 ## Limits
 

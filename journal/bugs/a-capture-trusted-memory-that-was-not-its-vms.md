@@ -3,7 +3,7 @@
 - **Bugs:** new
 - **Status:** fixed
 - **Tests:** `TestAFirecrackerThatWasLoadedElsewhereIsSavedWhole`, `TestAFirecrackerGetsNoMemoryThatAnotherProcessWrote`, `TestQEMUGetsNoMemoryThatAnotherProcessWrote`, `TestAFirecrackerThatIsSavedInTwoVolumesIsWholeInBoth` in `internal/agent`
-- **Cost:** The first checkpoint of every Firecracker that boots is a full snapshot, which pauses it for longer and needs room for all its memory, and after another process has written to `memory.diff`, either VMM's next checkpoint takes all pages.
+- **Cost:** Each checkpoint of a Firecracker that has booted is a full snapshot, which pauses it for longer and needs room for all its memory, and after another process has written to `memory.diff`, either VMM's next checkpoint takes all pages.
 
 ## How it showed
 
@@ -15,8 +15,6 @@ A capture saves only the pages that its VM has changed. The agent took a Firecra
 
 ## How it was fixed
 
-One note for each volume says whose memory it has. Every write to `memory.diff` first makes that unknown, and each capture puts its own VM there. A capture that finds anybody else takes all pages. A Firecracker's first snapshot is a diff only if it maps the volume's memory.
+One note for each volume says whose memory it has. Every write to `memory.diff` first makes that unknown, and each capture puts its own VM there. A capture that finds anybody else takes all pages. A Firecracker's snapshot is a diff only if it maps the volume's memory.
 
-A checkpoint of the same Firecracker into another volume clears its record of dirty pages too. So a note for each process says to which volume its last snapshot went, and a checkpoint of any other takes all pages.
-
-A snapshot that the Firecracker's owner takes is [an open bug](a-snapshot-by-firecrackers-owner-takes-its-dirty-pages.md).
+A checkpoint of the same Firecracker into another volume clears its record of dirty pages too, as does a snapshot that its owner takes. [One fix](a-snapshot-by-firecrackers-owner-takes-its-dirty-pages.md) covers both.

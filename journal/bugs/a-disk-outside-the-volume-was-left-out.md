@@ -28,3 +28,5 @@ A link to a file outside could still pass for a file of the volume that the VMM 
 ## Review
 
 A second engineer gave QEMU a link called `disk` that led outside the volume, and gave Firecracker a drive outside it. Both checkpoints were confirmed, and both are now refused.
+
+Another read how paths are followed for a jail, a bound file and a link, and found no fault. Firecracker opens its log for reading and writing, so one with a log is refused if a drive's link has since been removed.

@@ -1,9 +1,9 @@
-# A snapshot by a Firecracker's owner takes pages from the next checkpoint
+# A snapshot by a Firecracker's owner took pages from the next checkpoint
 
 - **Bugs:** foreign-snapshot
-- **Status:** open
-- **Tests:** `TestAFirecrackerThatWasSnapshottedElsewhereIsSavedWhole` in `internal/agent`
-- **Cost:** A wrong answer: the checkpoint has old bytes in those pages. It takes a call that the guide forbids.
+- **Status:** fixed
+- **Tests:** `TestAFirecrackerThatWasSnapshottedElsewhereIsSavedWhole`, `TestAFirecrackerWhoseDiffLacksAPageIsRefused`, `TestAFirecrackerIsNotPausedToWaitForTheStore` in `internal/agent`
+- **Cost:** Every checkpoint of a Firecracker that has booted or has used a balloon is a full snapshot, which pauses it for longer; for one that was loaded, the agent copies all that it has written since, and compares that during the pause.
 
 ## How it showed
 
@@ -13,8 +13,15 @@ Between two checkpoints, the stand-in for Firecracker wrote a snapshot outside t
 
 Every snapshot clears Firecracker's one record of dirty pages. The agent sees neither the call nor its files, and Firecracker's API has no count of snapshots. So a diff that lacks those pages looks like the diff of a guest that never wrote them.
 
-## What is left
+## How it was fixed
 
-Taking a full snapshot every time was built, and passes the test. But Firecracker then reads all of its memory while it is paused, and the pages that it has never touched come from the store. With the store away, the VM stayed paused until the store came back. That would stop every resumed VM that is checkpointed in an outage, which is worse than this bug.
+The agent no longer relies on that record. A VM that was loaded maps its memory privately, so its page tables show every page that it has written since. The agent copies those pages while the VM runs, pauses it, and has the diff laid on top. It then compares them with the volume, and refuses the checkpoint if one differs.
 
-A smaller fix has not been tried. For a VM that was loaded, the page tables show all the pages that it has written, as they do for QEMU, and those could be compared with the volume. That does not help a VM that booted, and needs a real Firecracker to test.
+Any other VM gets a full snapshot. That reads all memory, and a first attempt left the VM paused for as long as the store was away. So the agent now fetches the mapped memory before the pause.
+
+This has replaced the notes that said to which volume a process's last snapshot had gone.
+
+## Limits
+
+It was run only against the stand-in, whose guest uses a real private mapping. The layout of the mappings was read from Firecracker's source.
+If the cache cannot keep all of the memory, or a page-fault handler reads it for the VM, a full snapshot may still wait for the store during the pause.

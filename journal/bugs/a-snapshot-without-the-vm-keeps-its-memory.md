@@ -18,3 +18,7 @@ A volume with a saved VM was checkpointed with `--no-vm`. The snapshot's `memory
 Zeroing the memory in the checkpoint was built, and passes the test. But a volume goes on from its checkpoint, so its own `memory.diff` became zeros too, even when the checkpoint failed. `TestAFailedCheckpointWithoutTheVMKeepsItsState` showed that loss. The state avoids it by being copied first, which would take the whole memory's size on the host's disk.
 
 The pages would also stay in the chain's earlier layers, which a reader of the snapshot can fetch. A fix needs a snapshot with a chain of its own, on which the volume does not go on. Until then, restore only the disks, and push them.
+
+## Review
+
+A second engineer looked for a simple fix, and built none. Zeros in the snapshot's top layer would hide nothing from a reader of its layers. A new chain without the memory would upload every disk again, and moving the volume onto it would change the memory under a later checkpoint that is already frozen, which would then be wrong.

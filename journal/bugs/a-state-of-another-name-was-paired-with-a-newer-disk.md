@@ -25,6 +25,8 @@ The agent also notes that a Firecracker has opened a file of a volume. The calle
 
 A second engineer only read the first fix. It did not apply to a volume that was created empty, or opened with `--memory ""`. Both have since been shown by a test, and fixed.
 
+A third read the new refusals against the steps of the guide to Firecracker, and found none that they would stop.
+
 ## Limits
 
 `--no-vm` takes a file called `state` for the volume's only one. The state of another VMM than QEMU or Firecracker, in a volume that was created empty or outside the volume, is the caller's to match, as with `--as-is`.

@@ -21,6 +21,8 @@ As soon as the volume hears of the snapshot, it names it in a symbolic link, whi
 
 The first fix kept the snapshot's ID in memory. A second engineer found three ways around it, each of which named the earlier snapshot again: a restart, a restart after which the checkpoint's hold was lost, which did so for good, and the deletion of the confirmed snapshot. The link has replaced it.
 
+A third engineer read the link's code for a crash at each step, a downgrade and a deleted snapshot, and found no fault.
+
 ## Limits
 
 Until the record is written, the status has the depth and the sizes of the earlier chain. Where hosts need grants, a fork of the new snapshot may be refused for that long, since the volume cites only the hold of its base.

@@ -40,3 +40,5 @@ The agent reports all such writes as `agent_writes_unchecked`, until a checkpoin
 A second engineer read each change of an overlay for kills, failed writes and concurrent readers, ran the mutant `markBeforeData`, and found no fault in the checksums.
 Three things around them did not hold, and are fixed: a healthy volume was called damaged if a cleaner had deleted its notes alone, a restart ended the report of unchecked writes,
 and the witness of a deleted state directory stayed until the next boot. An abandoned witness is kept for a day, since its disk may only be unmounted.
+
+The flush on overlayfs was only read by another engineer, who found no fault.

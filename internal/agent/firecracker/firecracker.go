@@ -91,8 +91,17 @@ func (c Capturer) Capture(ctx context.Context, v *volume.Volume, socket, directo
 		return Capture{}, err
 	}
 	capture := Capture{PID: pid, Version: info.Version}
+	todo, err := c.prepare(ctx, v, p, pid)
+	if err != nil {
+		return Capture{}, err
+	}
+	// That may have taken long, and a VM that its owner has paused meanwhile must stay paused.
+	info, err = p.inspect(ctx)
+	if err != nil {
+		return Capture{}, err
+	}
 	if info.State == "Paused" {
-		capture.Checkpoint, err = c.snapshot(ctx, v, p, pid, directory)
+		capture.Checkpoint, err = c.snapshot(ctx, v, todo, directory)
 		return capture, err
 	}
 	if last {
@@ -108,7 +117,7 @@ func (c Capturer) Capture(ctx context.Context, v *volume.Volume, socket, directo
 	// the VM.
 	err = p.setState(context.WithoutCancel(ctx), "Paused")
 	if err == nil {
-		capture.Checkpoint, err = c.snapshot(ctx, v, p, pid, directory)
+		capture.Checkpoint, err = c.snapshot(ctx, v, todo, directory)
 	}
 	err = errors.Join(err, c.ResumeInterrupted(v))
 	capture.Pause = time.Since(start)
@@ -119,11 +128,7 @@ func (c Capturer) Capture(ctx context.Context, v *volume.Volume, socket, directo
 }
 
 // snapshot captures a VM that is paused.
-func (c Capturer) snapshot(ctx context.Context, v *volume.Volume, p process, pid int, directory string) (*volume.Checkpoint, error) {
-	identity, err := identify(pid, p.socket)
-	if err != nil {
-		return nil, err
-	}
+func (c Capturer) snapshot(ctx context.Context, v *volume.Volume, todo plan, directory string) (*volume.Checkpoint, error) {
 	watch, err := c.FS.Watch(v)
 	if err != nil {
 		return nil, err
@@ -133,21 +138,16 @@ func (c Capturer) snapshot(ctx context.Context, v *volume.Volume, p process, pid
 		return nil, err
 	}
 	kind := "Diff"
-	if !c.diffFits(v, pid, identity) {
+	if !todo.isCopied || c.FS.MemoryWriter(v) != todo.identity {
 		kind = "Full"
 	}
-	// A snapshot clears Firecracker's record of dirty pages. Unless we see all of this one arrive,
-	// only a full one can follow it.
+	// Unless we see all of this snapshot arrive, only a full one can follow it.
 	err = c.FS.SetMemoryWriter(v, volumefs.UnknownWriter)
 	if err != nil {
 		return nil, err
 	}
-	err = c.noteTarget(v, pid)
-	if err != nil {
-		return nil, err
-	}
 	// Like the request to pause, this one must have its answer before we resume the VM.
-	err = p.call(context.WithoutCancel(ctx), http.MethodPut, "/snapshot/create", map[string]string{
+	err = todo.process.call(context.WithoutCancel(ctx), http.MethodPut, "/snapshot/create", map[string]string{
 		"snapshot_type": kind,
 		"snapshot_path": path.Join(directory, stateFile),
 		"mem_file_path": path.Join(directory, v.Mapped().Name()+volumefs.DiffSuffix),
@@ -160,7 +160,14 @@ func (c Capturer) snapshot(ctx context.Context, v *volume.Volume, p process, pid
 	if !watch.DiffSynced() {
 		return nil, fmt.Errorf("the snapshot went to %s, which for this Firecracker is not volume %s; the next checkpoint will read all memory", directory, v.Name())
 	}
-	c.noteArrival(v, identity)
+	_ = c.FS.SetMemoryWriter(v, todo.identity) // if it fails, the next snapshot is full
+	if kind == "Diff" {
+		// Somebody may have taken another snapshot since the pages were copied.
+		err = vmm.CompareWritten(ctx, todo.pid, c.Files(v), memoryOf(v))
+		if err != nil {
+			return nil, err
+		}
+	}
 	checkpoint, err := watch.Freeze(ctx)
 	if err != nil {
 		return nil, err
@@ -197,10 +204,9 @@ func (c Capturer) ResumeInterrupted(v *volume.Volume) error {
 	return os.Remove(c.pausedNote(v))
 }
 
-// Forget removes the notes about a volume that has been closed, and those about processes that have ended.
+// Forget removes the notes about a volume that has been closed.
 func (c Capturer) Forget(v *volume.Volume) {
 	// No later volume has its ID, so a note that stays does no harm.
 	_ = os.Remove(c.pausedNote(v))
-	_ = os.Remove(c.lostNote(v))
-	c.forgetEnded()
+	_ = os.Remove(filepath.Join(c.Dir, fmt.Sprint(v.ID(), ".lost"))) // an earlier release may have made it
 }
