@@ -123,8 +123,12 @@ func underLoad(t *testing.T, secure bool, operate func(*forcing)) {
 
 // tapStore returns the URL of a proxy for the store. It leaves unanswered every question about a layer
 // of the shards in a.unscanned, so those cannot finish the scan with which they begin to settle.
+// It does the same for the ownership records while a.recordsHeld is set.
 func (a *audit) tapStore(t *testing.T, store string) string {
 	tap := &storetap.Tap{Request: func(reply http.ResponseWriter, req *http.Request, store http.Handler) {
+		for a.recordsHeld.Load() && strings.Contains(req.URL.Path, "/owners/") && req.Context().Err() == nil {
+			time.Sleep(50 * time.Millisecond)
+		}
 		_, key, isLayer := strings.Cut(req.URL.Path, "/layers/")
 		for isLayer && req.Method == http.MethodHead && req.Context().Err() == nil {
 			_, held := a.unscanned.Load(strings.Split(key, "/")[1])
@@ -276,13 +280,16 @@ func (f *forcing) leaveBehind(nodes []*local.Process, by time.Duration, meanwhil
 	return cut
 }
 
-// force starts shards from the only node that is up. It leaves the store frozen, so they cannot settle.
+// force starts shards from the only node that is up. They cannot settle: they reach no ownership record
+// while the start is claimed in the bucket, and the store is then left frozen.
 func (f *forcing) force(survivor *local.Process, cut time.Duration, shards []string) {
 	time.Sleep(time.Second) // for the last DELETEs and replies
 	f.noteLoss(cut, shards, 3)
 	f.local(survivor.Start())
 	time.Sleep(time.Second) // for it to find the bucket
-	f.cluster.Stores()[0].Freeze()
+	f.recordsHeld.Store(true)
+	defer f.recordsHeld.Store(false)
+	defer f.cluster.Stores()[0].Freeze()
 	for _, shard := range shards {
 		f.await("force-start", func() bool {
 			_, failure := f.command(nil, "force-start", "--yes", "--shard", shard, "--node", survivor.URL)
