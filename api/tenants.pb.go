@@ -34,7 +34,7 @@ type Usage struct {
 	StoredBytes int64 `protobuf:"varint,1,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
 	Snapshots   int64 `protobuf:"varint,2,opt,name=snapshots,proto3" json:"snapshots,omitempty"`
 	Names       int64 `protobuf:"varint,3,opt,name=names,proto3" json:"names,omitempty"` // "team/app:1" belongs to "team", and a name with no slash to "default"
-	// Layers that are not sealed. An abandoned one counts until its URLs no longer work.
+	// Layers that are not sealed. An abandoned one counts until its URLs have expired.
 	OpenUploads     int64 `protobuf:"varint,4,opt,name=open_uploads,json=openUploads,proto3" json:"open_uploads,omitempty"`
 	OpenUploadBytes int64 `protobuf:"varint,5,opt,name=open_upload_bytes,json=openUploadBytes,proto3" json:"open_upload_bytes,omitempty"` // their declared sizes
 	Holders         int64 `protobuf:"varint,6,opt,name=holders,proto3" json:"holders,omitempty"`                                          // the holders of a host; a fenced one counts for one more hour

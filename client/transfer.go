@@ -126,15 +126,13 @@ func storeError(resp *http.Response) error {
 		// Asking a node to sign again shows whether the hold has ended, as after a fence, or the
 		// object is really lost.
 		return resign{ErrMissing}
-	case status == http.StatusNotFound && resp.Request.Header.Get("If-Match") != "":
-		return resign{err} // the upload's placeholder is gone, and so most likely is its hold
 	case status == http.StatusRequestedRangeNotSatisfiable, body.Code == "BadDigest", body.Code == "XAmzContentSHA256Mismatch":
 		return fmt.Errorf("%w: %v", ErrCorrupt, err)
 	}
 	return err
 }
 
-// An upload is the PUT of one object, which the store takes only once.
+// An upload is a create-only PUT of one object.
 type upload struct {
 	data io.ReaderAt
 	extent

@@ -86,5 +86,4 @@ With the built-in limits and no grants, one credential that floods for 15 s gets
   once, 256 in a decision. Only 60,000 were tried, on one node with 180 shards and 20,000 namespaces (`make tenants-pace`, one run on a
   busy machine). Setting a quota took 0.2 s, listing all 0.15 s, and reporting everything again after a cold start 3.1 s.
 - `fsck` finds a wrong count, and nothing repairs one.
-- With no quota, a sealed layer that is deleted within the hour can be uploaded again under its old URL. That stray is deleted, and charged to nobody.
-  Under a quota, [the URL ends with the layer](bugs/a-deleted-layer-can-be-uploaded-again.md).
+- A sealed layer that is deleted within the hour can be uploaded again under its old URL. That stray is deleted, and charged to nobody.

@@ -202,9 +202,8 @@ func (tx *Tx) Add(req Add) (Added, error) {
 // stack writes the new layers and their hold. The layers get consecutive serials, so the token's
 // record only needs to name the last one.
 func (tx *Tx) stack(req Add, top schema.Layer) schema.TokenRecord {
-	limited := policy.LimitsUploads(&tx.Tx, req.Payer)
 	for _, spec := range req.Specs {
-		top = tx.AddChild(top, schema.Layer{State: schema.Open, Spec: spec, Payer: req.Payer, NeverSealed: true, OverPlaceholders: limited})
+		top = tx.AddChild(top, schema.Layer{State: schema.Open, Spec: spec, Payer: req.Payer, NeverSealed: true})
 	}
 	rec := tx.putHold(req.Request, top.ID, 0)
 	rec.Added = uint8(len(req.Specs))
@@ -251,7 +250,6 @@ func (tx *Tx) addedOf(req Add, rec schema.TokenRecord, err error) (Added, error)
 				return Added{}, schema.TokenMismatch
 			}
 			layers[i].State = l.State
-			layers[i].OverPlaceholders = l.OverPlaceholders
 		}
 		parent = id
 	}

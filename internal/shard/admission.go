@@ -120,26 +120,22 @@ func tenantOf(caller *api.Caller, permit grants.Permit) string {
 	return ""
 }
 
-// mostStorePlaces keeps one large layer from stopping its host's other checkpoints.
-const mostStorePlaces = 32
-
-func countObjects(layers []schema.Layer) (objects int) {
-	for _, l := range layers {
-		objects += l.Spec.Objects()
-	}
-	return objects
-}
-
 // verifyInTurn asks the store about some layers, within the caller's share. If any of them is
 // missing or wrong, the call keeps its places for a while afterwards. Asking to seal layers that
 // were never uploaded costs a caller nothing, so it could otherwise flood the store with requests.
 func (s *Shard) verifyInTurn(ctx context.Context, caller *api.Caller, layers []schema.Layer) (catalog.Verdicts, error) {
-	const wrongPerSecond = 32
-	objects := countObjects(layers)
+	const (
+		mostPlaces     = 32 // so that one large layer does not stop its host's other checkpoints
+		wrongPerSecond = 32
+	)
+	objects := 0
+	for _, l := range layers {
+		objects += l.Spec.Objects()
+	}
 	if objects == 0 {
 		return s.Store.Verify(ctx, layers)
 	}
-	turn, err := s.Admission.verifying.Enter(ctx, limitedName(caller), min(objects, mostStorePlaces))
+	turn, err := s.Admission.verifying.Enter(ctx, limitedName(caller), min(objects, mostPlaces))
 	if err != nil {
 		return nil, err
 	}

@@ -30,13 +30,6 @@ func (fullStore) PresignPut(l schema.Layer, _ [][32]byte) ([]store.Transfer, err
 	return make([]store.Transfer, l.Spec.Objects()), nil
 }
 
-func (fullStore) PresignOverPlaceholders(_ context.Context, layers []schema.Layer, _ [][][32]byte) (puts [][]store.Transfer, _ error) {
-	for _, l := range layers {
-		puts = append(puts, make([]store.Transfer, l.Spec.Objects()))
-	}
-	return puts, nil
-}
-
 func (fullStore) RenewAfter() time.Duration { return time.Minute }
 
 func (fullStore) PresignGet(l schema.Layer) ([]store.Transfer, error) {

@@ -89,7 +89,11 @@ func (s *Shard) addedReply(ctx context.Context, req *api.AddLayersRequest, added
 		return nil, lapsed
 	}
 	if req.Presign && !added.Hold.Released && lapsed == nil {
-		err = s.presignUploads(ctx, req, added.Layers, reply.Layers)
+		for i, l := range added.Layers {
+			if l.State == schema.Open && err == nil {
+				reply.Layers[i].Transfer, err = s.presignUpload(l, req.Layers[i])
+			}
+		}
 	}
 	return reply, err
 }

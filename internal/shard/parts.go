@@ -1,17 +1,13 @@
 package shard
 
 import (
-	"context"
 	"crypto/sha256"
 	"encoding/hex"
-	"errors"
 	"math/bits"
-	"slices"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
-	"github.com/tidemark/tidemark/internal/store"
 	"github.com/tidemark/tidemark/internal/store/parts"
 )
 
@@ -80,61 +76,12 @@ func partSums(l *api.LayerSpec) (sums [][sha256.Size]byte) {
 	return sums
 }
 
-// presignUploads gives each open layer of a reply the URLs for its objects.
-func (s *Shard) presignUploads(ctx context.Context, req *api.AddLayersRequest, layers []schema.Layer, reply []*api.Layer) error {
-	// A layer is sealed only with its ancestors, and condemned only with its children, so the open ones are adjacent.
-	first := slices.IndexFunc(layers, func(l schema.Layer) bool { return l.State == schema.Open })
-	if first < 0 {
-		return nil
+// presignUpload allows the upload of each of a layer's objects.
+func (s *Shard) presignUpload(l schema.Layer, declared *api.LayerSpec) (*api.Transfer, error) {
+	sums := [][sha256.Size]byte{l.Spec.SHA256}
+	if l.Spec.PartShift != 0 {
+		sums = partSums(declared)
 	}
-	var open []schema.Layer
-	var sums [][][sha256.Size]byte
-	for i := first; i < len(layers) && layers[i].State == schema.Open; i++ {
-		open = append(open, layers[i])
-		sums = append(sums, objectSums(layers[i].Spec, req.Layers[i]))
-	}
-	if open[0].OverPlaceholders {
-		puts, err := s.presignOverPlaceholders(ctx, req.Caller, open, sums)
-		for i := range puts {
-			reply[first+i].Transfer = transferReply(puts[i])
-		}
-		return err
-	}
-	for i, l := range open {
-		puts, err := s.Store.PresignPut(l, sums[i])
-		if err != nil {
-			return err
-		}
-		reply[first+i].Transfer = transferReply(puts)
-	}
-	return nil
-}
-
-func objectSums(spec schema.Spec, declared *api.LayerSpec) [][sha256.Size]byte {
-	if spec.PartShift == 0 {
-		return [][sha256.Size]byte{spec.SHA256}
-	}
-	return partSums(declared)
-}
-
-// presignOverPlaceholders sends requests to the store, so it runs within the caller's share of those.
-func (s *Shard) presignOverPlaceholders(ctx context.Context, caller *api.Caller, layers []schema.Layer, sums [][][sha256.Size]byte) ([][]store.Transfer, error) {
-	ctx, cancel := context.WithTimeout(ctx, verifyTimeout)
-	defer cancel()
-	turn, err := s.Admission.verifying.Enter(ctx, limitedName(caller), min(countObjects(layers), mostStorePlaces))
-	if err != nil {
-		return nil, err
-	}
-	defer turn.End()
-	puts, err := s.Store.PresignOverPlaceholders(ctx, layers, sums)
-	if err != nil {
-		return nil, err
-	}
-	// A placeholder that was created after its layer's deletion is an orphan, and must get no URL.
-	// The last layer is the first to be condemned.
-	last, err := s.Arbiter.Committed().Layer(layers[len(layers)-1].ID)
-	if err != nil || !last.State.Usable() {
-		return nil, errors.New("the layers' hold has just ended, as a retry will say")
-	}
-	return puts, nil
+	puts, err := s.Store.PresignPut(l, sums)
+	return transferReply(puts), err
 }

@@ -27,7 +27,6 @@ import (
 type Store interface {
 	Repository() ids.Repository
 	PresignPut(layer schema.Layer, sums [][32]byte) ([]store.Transfer, error)
-	PresignOverPlaceholders(ctx context.Context, layers []schema.Layer, sums [][][32]byte) ([][]store.Transfer, error)
 	PresignGet(layer schema.Layer) ([]store.Transfer, error)
 	RenewAfter() time.Duration
 	Verify(ctx context.Context, layers []schema.Layer) (catalog.Verdicts, error)

@@ -108,8 +108,4 @@ type Bucket interface {
 	// uses the network.
 	PresignPut(key string, size int64, sha256 [32]byte, valid time.Duration) (Transfer, error)
 	PresignGet(key string, valid time.Duration) (Transfer, error)
-
-	// PresignOverPlaceholder is like PresignPut, but the upload is refused once the object has been deleted.
-	// It creates the object, with other bytes, if that does not exist.
-	PresignOverPlaceholder(ctx context.Context, key string, size int64, sha256 [32]byte, valid time.Duration) (Transfer, error)
 }

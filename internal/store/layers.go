@@ -45,10 +45,10 @@ func (l *Layers) bucket(id ids.Layer) Bucket { return l.buckets[id.Bucket(len(l.
 // PresignPut allows the upload of exactly the declared bytes, once. It takes
 // the checksum of each of the layer's objects, and returns a request for each.
 func (l *Layers) PresignPut(layer schema.Layer, sums [][32]byte) (puts []Transfer, err error) {
-	if err := checkSums(layer, sums); err != nil {
-		return nil, err
-	}
 	puts = make([]Transfer, layer.Spec.Objects())
+	if len(sums) != len(puts) || layerChecksum(layer.Spec, sums) != layer.Spec.SHA256 {
+		return nil, fmt.Errorf("these are not the checksums of layer %v", layer.ID)
+	}
 	for n := range puts {
 		puts[n], err = l.bucket(layer.ID).PresignPut(l.repository.PartKey(layer.ID, n), layer.Spec.ObjectSize(n), sums[n], TransferLife)
 		if err != nil {
@@ -56,13 +56,6 @@ func (l *Layers) PresignPut(layer schema.Layer, sums [][32]byte) (puts []Transfe
 		}
 	}
 	return puts, nil
-}
-
-func checkSums(layer schema.Layer, sums [][32]byte) error {
-	if len(sums) != layer.Spec.Objects() || layerChecksum(layer.Spec, sums) != layer.Spec.SHA256 {
-		return fmt.Errorf("these are not the checksums of layer %v", layer.ID)
-	}
-	return nil
 }
 
 // PresignGet allows a layer to be read. It returns a request for each of its objects.

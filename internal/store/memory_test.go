@@ -179,10 +179,6 @@ func (b *memoryBucket) PresignPut(string, int64, [32]byte, time.Duration) (Trans
 	return Transfer{}, nil
 }
 
-func (b *memoryBucket) PresignOverPlaceholder(context.Context, string, int64, [32]byte, time.Duration) (Transfer, error) {
-	return Transfer{}, nil
-}
-
 func (b *memoryBucket) Session() Session { return Session{Left: TransferLife} }
 
 func (b *memoryBucket) PresignGet(string, time.Duration) (Transfer, error) { return Transfer{}, nil }

@@ -336,13 +336,8 @@ func (s *s3) List(ctx context.Context, prefix, after string) (objects []Object, 
 }
 
 func (s *s3) PresignPut(key string, size int64, sum [32]byte, valid time.Duration) (Transfer, error) {
-	return s.presignUpload(key, size, sum, "If-None-Match", "*", valid)
-}
-
-// presignUpload allows a PUT of exactly these bytes, on a condition about the object's ETag.
-func (s *s3) presignUpload(key string, size int64, sum [32]byte, condition, etag string, valid time.Duration) (Transfer, error) {
 	headers := boundTo(size, sum)
-	headers[condition] = etag
+	headers["If-None-Match"] = "*"
 	if !s.isAmazon {
 		maps.Copy(headers, onlyAnUpload)
 	}

@@ -32,10 +32,6 @@ const (
 func (l *Layers) Verify(ctx context.Context, layers []schema.Layer) (catalog.Verdicts, error) {
 	heads, answers := l.heads(ctx, layers, func(ctx context.Context, id ids.Layer, n int) (Head, error) {
 		head, err := l.head(ctx, id, n)
-		layer := layers[slices.IndexFunc(layers, func(layer schema.Layer) bool { return layer.ID == id })]
-		if err == nil && isPlaceholder(layer, n, head) {
-			err = ErrMissing
-		}
 		return head, doubtIfUploaded(ctx, err)
 	})
 	return l.readAndJudge(layers, answers, func(i int) error {

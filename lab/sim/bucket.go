@@ -92,13 +92,6 @@ func (b *bucket) PresignPut(l schema.Layer, _ [][32]byte) ([]store.Transfer, err
 	return make([]store.Transfer, l.Spec.Objects()), nil
 }
 
-func (b *bucket) PresignOverPlaceholders(_ context.Context, layers []schema.Layer, _ [][][32]byte) (puts [][]store.Transfer, _ error) {
-	for _, l := range layers {
-		puts = append(puts, make([]store.Transfer, l.Spec.Objects()))
-	}
-	return puts, nil
-}
-
 func (b *bucket) RenewAfter() time.Duration { return store.TransferLife / 3 }
 
 func (b *bucket) PresignGet(l schema.Layer) ([]store.Transfer, error) {

@@ -29,12 +29,6 @@ func AdmitUploads(tx *schema.Tx, specs []schema.Spec, payer schema.Payer) error 
 	return WithinQuota(tx, sum, payer.Accounts()...)
 }
 
-// LimitsUploads reports whether a payer's namespace has a limit that uploads count against. Its upload
-// URLs must then end with their layers, or room could neither be given back safely nor be kept fairly.
-func LimitsUploads(tx *schema.Tx, payer schema.Payer) bool {
-	return tx.Tenants().Limits(tenants.Namespace(payer.Namespace), tenants.Bytes, tenants.Uploads)
-}
-
 // UncountHolder ends a host's charge for a holder that has been fenced, after a delay.
 func UncountHolder(tx *schema.Tx, h schema.Holder) {
 	if h.Host != "" { // A holder that was recalled after a recovery was never counted.
@@ -80,13 +74,12 @@ func CountSealing(tx *schema.Tx, l *schema.Layer) {
 }
 
 // UncountLayer ends the charge for a layer that is deleted. An abandoned upload goes on
-// counting for a while: against its host, so that adding and abandoning in a loop has a limit, and
-// against its namespace if its URL still works.
+// counting for a while, because its URL still works.
 func UncountLayer(tx *schema.Tx, l *schema.Layer) {
 	tx.State.Counts.Layers--
 	tx.State.Counts.Bytes -= StoredBytes(l)
 	for _, a := range l.Payer.Accounts() {
-		if l.NeverSealed && (a.IsHost() || !l.OverPlaceholders) {
+		if l.NeverSealed {
 			tx.Tenants().Linger(a, LayerCharge(l))
 		} else {
 			tx.Tenants().Charge(a, LayerCharge(l).Negated())

@@ -77,8 +77,6 @@ type Layer struct {
 
 	Payer       Payer
 	NeverSealed bool // it is open, or was condemned while it was
-	// OverPlaceholders says that its upload URLs replace placeholders, and so end with its objects.
-	OverPlaceholders bool
 
 	// Published is the creation time of its latest snapshot, or 0. A link has
 	// the time that the snapshots of its children must come after. See policy/age.go.
@@ -140,7 +138,7 @@ func (l *Layer) fields(c *codec) {
 // payerFields takes one byte for a sealed layer of the default namespace, and for a synthetic one.
 func (l *Layer) payerFields(c *codec) {
 	named := l.Payer.Namespace != "" && l.Payer.Namespace != tenants.DefaultNamespace && !l.Synthetic
-	c.flags(&l.NeverSealed, &named, &l.OverPlaceholders)
+	c.flags(&l.NeverSealed, &named)
 	if named {
 		c.text(&l.Payer.Namespace)
 	} else if l.Synthetic {

@@ -155,12 +155,6 @@ func (tx Tx) Admit(asked Amounts, accounts ...Account) error {
 	return &NeedRoom{wants}
 }
 
-// Limits reports whether an account has a limit on any of some resources.
-func (tx Tx) Limits(a Account, some ...Resource) bool {
-	limits := inForce(a, tx.balance(a).policy.own, tx.defaultsFor(a), tx.Shards)
-	return slices.ContainsFunc(some, func(r Resource) bool { return limits[r].binds() })
-}
-
 // fits reports whether this shard may grant a request without asking shard 0. It
 // returns an error if this shard's usage alone leaves no room for it.
 func (tx Tx) fits(a Account, asked Amounts) (bool, error) {

@@ -39,7 +39,6 @@ func Run(t *testing.T, b store.Bucket) {
 		"ChurnInOnePrefix":    trial.churn,
 		"PresignedTransfers":  trial.transfers,
 		"PresignedPutIsBound": trial.boundPut,
-		"Placeholder":         trial.placeholder,
 		"PutChecksBytes":      trial.checkedPut,
 		"PresignedURLExpires": trial.expiry,
 		"Cancelled":           trial.cancelled,
@@ -296,48 +295,6 @@ func (t trial) transfers() {
 				t.Fatalf("GET of a range: %d with %d bytes", status, len(got))
 			}
 		}
-	}
-}
-
-// placeholder checks that a URL over a placeholder stores its bytes once, and never after a deletion.
-func (t trial) placeholder() {
-	t.want("create", t.Create(t.ctx, t.prefix+"etag", []byte("first")), nil)
-	_, version, err := t.Read(t.ctx, t.prefix+"etag")
-	t.want("read", err, nil)
-	_, err = t.Replace(t.ctx, t.prefix+"etag", []byte("second"), version) // as a node's probe does, to learn the form of an ETag
-	t.want("replace", err, nil)
-
-	for _, size := range []int{0, 16, 17, 16 << 10} {
-		key := t.prefix + strconv.Itoa(size)
-		data := make([]byte, size)
-		rand.Read(data)
-		presign := func() store.Transfer {
-			put, err := t.PresignOverPlaceholder(t.ctx, key, int64(size), sha256.Sum256(data), time.Hour)
-			t.want("presign", err, nil)
-			return put
-		}
-		put := func(what string, transfer store.Transfer, want ...int) {
-			if status, reply := t.send(http.MethodPut, transfer, data); !slices.Contains(want, status) {
-				t.Fatalf("%s, with %d bytes: got %d %s, want %v", what, size, status, reply, want)
-			}
-		}
-		first := presign()
-		renewed := presign()
-		t.want("verify the placeholder", t.Verify(t.ctx, key, int64(size), sha256.Sum256(data)), store.ErrMismatch)
-		put("the upload", first, http.StatusOK)
-		late := presign()
-		for _, transfer := range []store.Transfer{first, renewed, late} {
-			put("a second upload", transfer, http.StatusPreconditionFailed)
-		}
-		t.wantBytes(key, data)
-
-		t.want("delete", t.Delete(t.ctx, []string{key})[0], nil)
-		for _, transfer := range []store.Transfer{first, renewed, late} {
-			put("an upload after the deletion", transfer, http.StatusNotFound, http.StatusPreconditionFailed)
-		}
-		t.wantMissing(key)
-		presign()
-		put("an upload over a later placeholder", first, http.StatusPreconditionFailed)
 	}
 }
 

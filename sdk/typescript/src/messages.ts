@@ -1058,7 +1058,7 @@ export interface Usage {
   snapshots: number;
   /** "team/app:1" belongs to "team", and a name with no slash to "default" */
   names: number;
-  /** Layers that are not sealed. An abandoned one counts until its URLs no longer work. */
+  /** Layers that are not sealed. An abandoned one counts until its URLs have expired. */
   openUploads: number;
   /** their declared sizes */
   openUploadBytes: number;

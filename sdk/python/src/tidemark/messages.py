@@ -1157,7 +1157,7 @@ class Usage:
     names: int = 0
     """"team/app:1" belongs to "team", and a name with no slash to "default" """
     open_uploads: int = 0
-    """Layers that are not sealed. An abandoned one counts until its URLs no longer work."""
+    """Layers that are not sealed. An abandoned one counts until its URLs have expired."""
     open_upload_bytes: int = 0
     """their declared sizes"""
     holders: int = 0
