@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"encoding/json"
 	"io"
 	"strings"
 	"testing"
@@ -28,9 +29,8 @@ func TestAFalse404BindsNoNewNodeToAnEarlierGeneration(t *testing.T) {
 	bug := knownbug.Open(t, "denied-restore")
 	bucket := newMemoryBucket()
 	old := NewLayers(found(t, bucket), []Bucket{bucket})
-	if err := old.Supersede(t.Context(), Restore{Backup: "backup", Founders: founders}); err != nil {
-		t.Fatal(err)
-	}
+	restore, _ := json.Marshal(Restore{Backup: "backup", Founders: founders}) // these fields cannot fail
+	bucket.objects[old.ownKey(restoreName(1))] = restore
 	joined, err := Claim(t.Context(), []Bucket{&restoreDenier{Bucket: bucket}}, founders)
 	if err == nil && joined.Generation() != 1 {
 		bug.Errorf("the node has joined generation %d", joined.Generation())
