@@ -206,6 +206,8 @@ func TestATenantCannotTellWhichSnapshotsExist(t *testing.T) {
 // callsThatTakeAnID returns all the ways in which a tenant and its host can name a snapshot or a layer.
 func (w *world) callsThatTakeAnID(t *tenant, m machine) map[string]func(id string) error {
 	own := w.publishAs(t)
+	gone := w.publishAs(t)
+	w.check(t.sdk.DeleteSnapshot(w.ctx, gone.Id))
 	user := t.sdk.Raw()
 	calls := map[string]func(id string) error{
 		"DeleteSnapshot": func(id string) error {
@@ -213,6 +215,10 @@ func (w *world) callsThatTakeAnID(t *tenant, m machine) map[string]func(id strin
 		},
 		"replaced_by": func(id string) error {
 			return failure(user.DeleteSnapshot(w.ctx, &api.DeleteSnapshotRequest{Snapshot: own.Id, ReplacedBy: id}))
+		},
+		"replaced_by, in a repeat": func(id string) error {
+			reply, err := user.DeleteSnapshot(w.ctx, &api.DeleteSnapshotRequest{Snapshot: gone.Id, ReplacedBy: id})
+			return fmt.Errorf("replaced by: %q, error: %w", reply.GetReplacedBy(), err)
 		},
 		"in_favour_of": func(id string) error {
 			reply, err := user.DeleteSnapshot(w.ctx, &api.DeleteSnapshotRequest{Snapshot: own.Id, InFavourOf: []string{id}})

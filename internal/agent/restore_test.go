@@ -12,6 +12,7 @@ import (
 	"github.com/tidemark/tidemark/internal/agent/agenttest"
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/local/localtest"
+	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 func (w *world) backUp() string {
@@ -201,6 +202,38 @@ func TestAnAgentReleasesTheHoldsThatARestoreBringsBack(t *testing.T) {
 	w.eventually("the layer is deleted", func() bool { return !w.isStored(layer) })
 	if !h.isHolding(others) {
 		t.Error("the agent has released a hold that was not its own")
+	}
+}
+
+// A busy agent has released so many holds since the backup that it has forgotten the first.
+func TestAnAgentReleasesAHoldThatComesBackFromLongAgo(t *testing.T) {
+	bug := knownbug.Open(t, "forgotten-release")
+	w := newWorld(t, 1)
+	h := w.startHost()
+	holder := h.Status().Holder
+	early := w.push(files{"disk": noise(page)})
+	late := w.push(files{"disk": noise(page)})
+	h.open("early", early)
+	h.open("late", late)
+	backup := w.backUp()
+	h.close("early")
+	w.eventually("the first hold is released", func() bool { return w.holds(holder) == 1 })
+	for range 2 {
+		// The zeros stand for 100,000 other releases.
+		w.check(os.Truncate(filepath.Join(h.State, "volumes", "released"), 4*mib))
+		h.open("other", late)
+		h.close("other")
+		w.eventually("another hold is released", func() bool { return w.holds(holder) == 1 })
+	}
+	h.close("late")
+	w.eventually("the last hold is released", func() bool { return w.holds(holder) == 0 })
+	h.KillServer()
+
+	w.restore(backup)
+	h.Await("the host has registered again", func(s *api.GetAgentStatusResponse) bool { return s.Holder != holder })
+	w.eventually("the last hold is released again", func() bool { return !h.isHolding(late) })
+	if h.isHolding(early) {
+		bug.Errorf("the hold of a volume that was closed long ago is back, and stays")
 	}
 }
 

@@ -21,11 +21,8 @@ for six seconds, the node answers `unavailable`. Renewals of URLs are exempt, so
 A revocation is confirmed only once the bucket has it, and at least half of the nodes have been told. So every majority that serves without the store includes a node that knows it.
 Before that was added, a majority that was cut off from the store and from one node went on serving a credential whose revocation that node had confirmed.
 
-## Limits
-
-A node whose disk is put back forgets what it was told. If that happens while the store is out of reach, and no other node of its majority was told, they serve the credential
-until the store or another node is back. The command tells every node in reach, so that also takes a partition during the revocation.
-
 ## Review
 
 A second engineer found that a revocation which was sent while the store was down never reached it. One node then showed the credential as revoked, while any node that had not been told accepted it. That is fixed.
+
+A later review read the telling of peers, also beside nodes of the previous version, and found no fault. It showed that [a node with an old disk](a-node-with-an-old-disk-forgets-a-revocation.md) can still break the promise, which is an open bug.

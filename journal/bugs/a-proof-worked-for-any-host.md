@@ -2,7 +2,7 @@
 
 - **Bugs:** S21
 - **Status:** fixed
-- **Tests:** `TestAProofIsOfNoUseToAnotherHost` and `TestTheFirstProofOfANewHolderNamesItsHost` in `test`, `TestOnlyAProofThatNamesItsBearerIsEvidenceForLong` in `internal/security/proof`
+- **Tests:** `TestAProofIsOfNoUseToAnotherHost` and `TestTheFirstProofOfANewHolderNamesItsHost` in `test`, `TestOnlyAProofThatNamesItsBearerIsEvidenceForLong` in `internal/security/proof`, `TestAProofThatNamesNobodyDoesNotGetItsBearerNamed` in `internal/server/auth`
 - **Cost:** A proof is up to 10 bytes longer. The previous version still accepts it.
 
 ## How it showed
@@ -22,8 +22,10 @@ about its bearer for only an hour, which is as long as the URLs work that were s
 
 ## Limits
 
-For that hour, a leaked proof of the previous version works for any host, on a node that cannot look its holder up. Refusing it sooner would stop honest VMs in an outage during the upgrade.
+For that hour, a leaked proof of the previous version works for any host, on a node that cannot look its holder up. A leader that cannot either renews it, for as long as that outage lasts. Refusing it sooner would stop honest VMs in an outage during the upgrade.
 
 ## Review
 
 A second engineer read the change, and checked that the signer and the checker name a machine alike, for certificates and for API keys. No fault was found, and no new test was tried.
+
+A later review found that a leaked proof which named nobody could be exchanged for one that named the thief, and lasted a week, because the leader took the name from the caller. The guard no longer passes on the name of such a bearer.

@@ -23,9 +23,10 @@ A grant that is used a second time can get its old hold, if the catalog has brou
 
 ## Limits
 
-Only the last 100,000 releases or so are remembered. An older hold that comes back keeps its layers until its host reboots or is fenced, and `tidemark holds` lists it.
 A restore undoes a fence that was made after the backup, like any other change since then, so the operator must repeat it.
 
 ## Review
 
 A second engineer checked, by reading, that a remembered ID cannot name a new hold: a restore or a forced start claims a new block of serials first, and repositories begin at different blocks. A grant that is used again after the catalog has lost its hold's release would get the old ID. A third engineer showed that after a forced start: a new volume got a hold which the agent would then have released. That is fixed.
+
+A later review showed that [a hold whose release has been forgotten](an-agent-forgets-its-oldest-releases.md) still leaks, which is an open bug.

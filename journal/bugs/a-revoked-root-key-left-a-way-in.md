@@ -27,3 +27,5 @@ without a record, so `api-key list` shows them all, and the nodes' logs say who 
 ## Review
 
 A second engineer read the case of a node that has not yet heard of the new root key. It signs under the old one, so the revocation ends that key too.
+
+A later review checked, by reading, that the lapse of an old hold is consulted only for writing. A running VM keeps its reads and its pins.

@@ -25,3 +25,8 @@ the holds that it cites, and an agent that took the want of a hold for a deletio
 
 A caller can still tell which holder numbers are in use, since a host must learn that a restore has forgotten its holder. A holder belongs to no namespace, and the numbers
 are issued in order, so registering tells as much. The serial numbers in a tenant's own IDs likewise show how busy a shard is, but not with what or for whom.
+
+## Review
+
+A second engineer read each place where the Go SDK, the agent and the commands act on `not_found`, and found none that drops data for a denial. `rm` calls another tenant's snapshot "gone already" in its plan, and then gets `not_found`.
+The repeat of a deletion skips the check of `replaced_by`, so that case was added to the test, and reveals nothing. The changed tests of access still demand a refusal for every case but a foreign `follows`, whose harmlessness has its own test.

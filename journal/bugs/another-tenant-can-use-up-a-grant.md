@@ -24,3 +24,7 @@ Keying all records by machine would have been simpler. But during an upgrade a l
 ## Limits
 
 Two grants for the same host must not have the same token, even if different keys have signed them. The host takes the second for a repeat, as the guide says.
+
+## Review
+
+A second engineer looked, by reading, for a grant that runs twice: after a reboot of its host, after the first record has expired, and with a forwarded request on either side. None was found. The two mutants that were rewritten are still caught.

@@ -110,17 +110,24 @@ func (s *Signer) open(hold ids.Hold, proof []byte) ([]int64, error) {
 // numbersPerLayer is how many of a proof's numbers describe one layer.
 const numbersPerLayer = 4
 
+func namesMachine(numbers []int64) bool { return len(numbers[1:])%numbersPerLayer == 1 }
+
+// NamesMachine reports whether a proof is valid, and says whose the hold is.
+func (s *Signer) NamesMachine(hold ids.Hold, proof []byte) bool {
+	numbers, err := s.open(hold, proof)
+	return err == nil && namesMachine(numbers)
+}
+
 // CheckBearer returns an error unless a proof is valid, and names this machine, or is new and names none.
 func (s *Signer) CheckBearer(hold ids.Hold, proof []byte, machine string) error {
 	numbers, err := s.open(hold, proof)
 	if err != nil {
 		return err
 	}
-	namesMachine := len(numbers[1:])%numbersPerLayer == 1
-	if namesMachine && numbers[len(numbers)-1] != hashOf(machine) {
+	if namesMachine(numbers) && numbers[len(numbers)-1] != hashOf(machine) {
 		return ErrForeign
 	}
-	if !namesMachine && s.now().Sub(time.Unix(numbers[0], 0)).Abs() > namelessLife {
+	if !namesMachine(numbers) && s.now().Sub(time.Unix(numbers[0], 0)).Abs() > namelessLife {
 		return ErrForeign
 	}
 	return nil

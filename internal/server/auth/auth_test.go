@@ -17,6 +17,8 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/security/certs"
+	"github.com/tidemark/tidemark/internal/security/proof"
+	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 // outside is shard 0 and the bucket.
@@ -226,6 +228,47 @@ func TestANodeWithoutTheStoreServesOnlyWithAMajority(t *testing.T) {
 	g := withPeers(peerList{}, peerList{&api.ListRevokedResponse{Credentials: []string{"bad"}}})
 	wantReason(t, "a pin on one of a majority", g.allow(good, api.RepositoryServicePinProcedure), "")
 	wantReason(t, "one that only a peer knows to be revoked", g.allow(caller(certs.Host, "bad"), api.RepositoryServicePinProcedure), api.Unauthenticated)
+}
+
+// Two of three nodes knew of a revocation. One is now out of reach with the store, and the other's disk was put back.
+func TestANodeWithAnOldDiskServesNoCredentialWhoseRevocationItKnew(t *testing.T) {
+	bug := knownbug.Open(t, "forgotten-revocation")
+	const stolen = "key-5d0c9a7e41b2f3860c17"
+	dir := t.TempDir()
+	g := start(t, &outside{}, dir)
+	oldDisk := t.TempDir()
+	if err := os.CopyFS(oldDisk, os.DirFS(dir)); err != nil {
+		t.Fatal(err)
+	}
+	ctx := context.WithValue(t.Context(), visitKey{}, visit{who: caller(certs.Node, "peer")})
+	_, err := g.Revoke(ctx, &api.RevokeRequest{Credential: stolen, Stored: true})
+	wantReason(t, "being told", err, "")
+
+	down := &outside{err: errors.New("down")}
+	peers := []Peer{peerList{}, peerList{&api.ListRevokedResponse{}}}
+	g = New(Options{Catalog: down, Bucket: down, Dir: oldDisk, Log: slog.Default(), Peers: func() ([]Peer, error) { return peers, nil }})
+	g.Start(t.Context())
+	_, _ = g.revoked.askPeers(t.Context())
+	if g.allow(caller(certs.Host, stolen), api.RepositoryServicePinProcedure) == nil {
+		bug.Errorf("the revoked credential is served")
+	}
+}
+
+// The shard puts the caller's name into the next proof. So a thief could exchange a leaked proof that names
+// nobody, and is evidence for an hour, for one that names the thief, and is evidence for a week.
+func TestAProofThatNamesNobodyDoesNotGetItsBearerNamed(t *testing.T) {
+	g := start(t, &outside{err: errors.New("down")}, t.TempDir())
+	g.Proofs = proof.NewSigner("secret", "r", time.Now)
+	hold := ids.Hold{Holder: 1, Serial: 1}
+	for _, named := range []string{"a", ""} {
+		req := &api.GetHoldRequest{Hold: hold.String(), Proof: g.Proofs.Sign(hold, named, nil)}
+		who := caller(certs.Host, "a")
+		setCaller(req, who)
+		wantReason(t, "a renewal", g.getsOwnHold(t.Context(), who, req), "")
+		if got := req.Caller.GetName(); got != named {
+			t.Errorf("with a proof that names %q, the shard is told that the hold is of %q", named, got)
+		}
+	}
 }
 
 // A node that has started while the store is down has no second clock but those of its peers.
