@@ -2991,9 +2991,12 @@ func (x *DeleteSnapshotResponse) GetSpared() bool {
 type GetSnapshotRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Snapshot string                 `protobuf:"bytes,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
-	// Set this before you delete others in its favour. The node reads the end of each object of the chain. It refuses
-	// the request if one is lost or the key does not open, and answers `unavailable` while it cannot tell.
-	OnlyIfIntact  bool     `protobuf:"varint,2,opt,name=only_if_intact,json=onlyIfIntact,proto3" json:"only_if_intact,omitempty"`
+	// Set this before you delete others in its favour. The node reads the chain, and checks its checksums. It refuses
+	// the request if a layer is lost or damaged or the key does not open, and answers `unavailable` while it cannot tell.
+	OnlyIfIntact bool `protobuf:"varint,2,opt,name=only_if_intact,json=onlyIfIntact,proto3" json:"only_if_intact,omitempty"`
+	// With `only_if_intact`, up to 1,000 snapshots that you mean to delete in its favour. Of a layer that they all
+	// share with it, the node may read only the end of each object, since damage there would be theirs too.
+	InsteadOf     []string `protobuf:"bytes,3,rep,name=instead_of,json=insteadOf,proto3" json:"instead_of,omitempty"`
 	CitedHolds    []string `protobuf:"bytes,21,rep,name=cited_holds,json=citedHolds,proto3" json:"cited_holds,omitempty"` // as in PinRequest
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3041,6 +3044,13 @@ func (x *GetSnapshotRequest) GetOnlyIfIntact() bool {
 		return x.OnlyIfIntact
 	}
 	return false
+}
+
+func (x *GetSnapshotRequest) GetInsteadOf() []string {
+	if x != nil {
+		return x.InsteadOf
+	}
+	return nil
 }
 
 func (x *GetSnapshotRequest) GetCitedHolds() []string {
@@ -3721,7 +3731,7 @@ type GetTopologyResponse struct {
 	Repository    string                 `protobuf:"bytes,1,opt,name=repository,proto3" json:"repository,omitempty"`
 	Nodes         []string               `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`                                                                                                   // URLs
 	Leaders       []string               `protobuf:"bytes,3,rep,name=leaders,proto3" json:"leaders,omitempty"`                                                                                               // a URL for each shard, in order; empty while unknown
-	NowUnixMs     int64                  `protobuf:"varint,14,opt,name=now_unix_ms,json=nowUnixMs,proto3" json:"now_unix_ms,omitempty"`                                                                      // the time on the clock of the node that answered
+	NowUnixMs     int64                  `protobuf:"varint,14,opt,name=now_unix_ms,json=nowUnixMs,proto3" json:"now_unix_ms,omitempty"`                                                                      // the time on the clock of the node that answered, or on the store's if that is clearly earlier
 	LeaderOf      map[uint32]string      `protobuf:"bytes,50,rep,name=leader_of,json=leaderOf,proto3" json:"leader_of,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // only in a brief reply, and only those that are known
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -4097,10 +4107,12 @@ const file_repository_proto_rawDesc = "" +
 	"\vreplaced_by\x18\x01 \x01(\tR\n" +
 	"replacedBy\x12\x18\n" +
 	"\aunknown\x18\x02 \x01(\bR\aunknown\x12\x16\n" +
-	"\x06spared\x18\x03 \x01(\bR\x06spared\"w\n" +
+	"\x06spared\x18\x03 \x01(\bR\x06spared\"\x96\x01\n" +
 	"\x12GetSnapshotRequest\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\tR\bsnapshot\x12$\n" +
-	"\x0eonly_if_intact\x18\x02 \x01(\bR\fonlyIfIntact\x12\x1f\n" +
+	"\x0eonly_if_intact\x18\x02 \x01(\bR\fonlyIfIntact\x12\x1d\n" +
+	"\n" +
+	"instead_of\x18\x03 \x03(\tR\tinsteadOf\x12\x1f\n" +
 	"\vcited_holds\x18\x15 \x03(\tR\n" +
 	"citedHolds\"\x8a\x01\n" +
 	"\x13GetSnapshotResponse\x121\n" +

@@ -24,7 +24,6 @@ import (
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/local/localtest"
-	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 // A rule, prune or a squash deletes a snapshot only in favour of one that is certainly there.
@@ -175,19 +174,60 @@ func TestPruneKeepsNoMoreThanItCanCheck(t *testing.T) {
 // The store has changed some bytes in the middle of the newest snapshot's object, and nobody has read that since.
 func TestADamagedSnapshotDisplacesNoGoodOne(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Open(t, "unnoticed-damage-displaces")
-	w := enter(t, localtest.Start(t, local.Options{Nodes: 1, Shards: 1, Configure: func(_ int, c *config.Node) { c.Collector.ScrubMiB = 0 }}))
-	good := w.checkpointWith(0, nil)
-	time.Sleep(50 * time.Millisecond)
-	damaged := w.saveIn(w.namespace(), "", 1<<20)
-	object, err := os.OpenFile(objectPath(w.store, damaged.layers[0].Key), os.O_RDWR, 0)
-	w.check(err)
-	_, err = object.WriteAt([]byte("these are not the bytes that were stored"), 1<<19)
-	w.check(errors.Join(err, object.Close()))
-	_ = w.command(localtest.Binary(w), "prune", "--yes", "--namespace", w.namespace(), "--keep-last", "1").Run() // a refusal would be fine
-	if !slices.Contains(w.listed(), good.Id) {
-		bug.Fatalf("prune deleted %s, the only snapshot that could be restored", good.Id)
+	cluster := startTenants(t, local.Options{Nodes: 1, Shards: 1, Configure: func(_ int, c *config.Node) { c.Collector.ScrubMiB = 0 }})
+	damage := func(w *world, key string) {
+		object, err := os.OpenFile(objectPath(w.store, key), os.O_RDWR, 0)
+		w.check(err)
+		_, err = object.WriteAt([]byte("these are not the bytes that were stored"), 1<<19)
+		w.check(errors.Join(err, object.Close()))
 	}
+	t.Run("Prune", func(t *testing.T) {
+		w := enter(t, cluster)
+		w.checkpointWith(0, nil)
+		time.Sleep(50 * time.Millisecond)
+		good := w.checkpointWith(0, nil)
+		time.Sleep(50 * time.Millisecond)
+		damaged := w.saveIn(w.namespace(), good.Head, 1<<20)
+		w.prune("--keep-last", "2") // what this finds must not be relied on later
+		damage(w, damaged.layers[0].Key)
+		w.wantText(w.cli(4, "prune", "--yes", "--namespace", w.namespace(), "--keep-last", "1"), "fsck")
+		w.restore(good)
+	})
+	t.Run("Squash", func(t *testing.T) {
+		w := enter(t, cluster)
+		good := w.checkpointWith(0, nil)
+		damaged, err := w.trySave("", 1<<20, client.PublishOptions{Namespace: w.namespace(), CopyOf: good.Id})
+		w.check(err)
+		damage(w, damaged.layers[0].Key)
+		_, err = w.sdk.Raw().DeleteSnapshot(w.ctx, &api.DeleteSnapshotRequest{Snapshot: good.Id, ReplacedBy: damaged.Id})
+		w.wantError(err, api.InvalidArgument)
+		w.restore(good)
+	})
+}
+
+// A slowBody gives 32 KiB a second.
+type slowBody struct{ io.ReadCloser }
+
+func (b slowBody) Read(p []byte) (int, error) {
+	n, err := b.ReadCloser.Read(p[:min(len(p), 32<<10)])
+	time.Sleep(time.Duration(n) * time.Second / (32 << 10))
+	return n, err
+}
+
+// Reading the newest snapshot takes longer than a call may last, and than prune waits for one that cannot be read.
+func TestPruneWaitsForASnapshotThatIsSlowToRead(t *testing.T) {
+	var slow atomic.Pointer[string]
+	w := alteredStore(t, config.Collector{}, func(r *http.Response) {
+		if key := slow.Load(); key != nil && r.Request.Method == http.MethodGet && strings.HasSuffix(r.Request.URL.Path, *key) {
+			r.Body = slowBody{r.Body}
+		}
+	})
+	w.publish("", 1)
+	time.Sleep(50 * time.Millisecond)
+	newest := w.saveIn(w.namespace(), "", 22*32<<10)
+	slow.Store(&newest.layers[0].Key)
+	w.prune("--keep-last", "1")
+	w.wantListed(newest.Id)
 }
 
 // frontNodes puts a proxy before each node. It calls the hooks before it passes on a request, and a successful reply.

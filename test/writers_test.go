@@ -211,3 +211,17 @@ func TestASlowNewLeaderBackdatesNoSnapshot(t *testing.T) {
 		t.Fatalf("%s is dated %d ms before its publish was sent", snapshot.Id, early)
 	}
 }
+
+// A host and a node that share a machine have one clock. If that is fast, the node is no second witness
+// for the time at which a writer begins, so it asks the store. Here the store is earlier than both.
+func TestAHostAndANodeWithOneFastClockDoNotBeginLate(t *testing.T) {
+	const fastBy = 20 * time.Second
+	w := alteredStore(t, config.Collector{}, func(r *http.Response) {
+		r.Header.Set("Date", time.Now().Add(-fastBy).UTC().Format(http.TimeFormat))
+	})
+	began, err := w.sdk.Begin(w.ctx)
+	w.check(err)
+	if early := time.Since(began); early < fastBy-2*time.Second-time.Millisecond {
+		t.Fatalf("a writer begins only %v before the time of the fast clock", early)
+	}
+}

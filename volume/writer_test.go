@@ -54,6 +54,12 @@ func TestASandboxsLatestCheckpointDisplacesAllBeforeIt(t *testing.T) {
 	must(t, v.Close(h.ctx()))
 	open(t, h, "sandbox", l.newest)
 	step("another opening")
+
+	must(t, h.Volume("sandbox").Close(h.ctx()))
+	all = append(all, publish(t, h, open(t, h, "sandbox", all[0])))
+	if due, _ := retention.Prunable(&api.RetentionRule{KeepLast: 1}, 0, all); len(due) != len(all)-1 {
+		t.Fatalf("after a rollback, only %d of these are due: %v", len(due), all)
+	}
 }
 
 // A sandbox has moved, and its old host goes on. Whatever then happens to that host, its checkpoints

@@ -27,6 +27,8 @@ type Publish struct {
 	After  int64            // the creation time of the one that it follows, or 0
 	CopyOf *policy.Original // nil unless it is a copy
 
+	// SaidToBeLost is whether another shard, or the store in its place, has just failed to vouch for a layer of the chain.
+	SaidToBeLost bool
 	// LostElsewhere, if set, reports whether another shard has said that a layer of a chain is missing.
 	LostElsewhere func(v *schema.View, head ids.Layer) bool
 }
@@ -80,7 +82,7 @@ func (tx *Tx) Publish(req Publish, verdicts Verdicts) (schema.Snapshot, error) {
 // an alarm counts too.
 func (tx *Tx) requireIntact(req Publish) error {
 	_, found := tx.FindingIn(tx.State, req.Head)
-	if found || req.LostElsewhere != nil && req.LostElsewhere(&tx.View, req.Head) {
+	if found || req.SaidToBeLost || req.LostElsewhere != nil && req.LostElsewhere(&tx.View, req.Head) {
 		return schema.ErrMissing
 	}
 	return nil

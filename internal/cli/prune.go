@@ -206,13 +206,20 @@ func (p *pruning) carryOut(ctx context.Context, r *remote) error {
 // checkKept says, for each snapshot that is kept in place of some doomed ones, whether it is still
 // there, and expires no sooner than was planned. It fails if one is there, but cannot be restored.
 func (p *pruning) checkKept(ctx context.Context, r *remote, doomed []*api.Snapshot) (intact map[string]bool, _ error) {
+	displaces := map[string][]string{} // by kept snapshot
+	for _, s := range doomed {
+		for _, kept := range slices.Concat(p.newer[s.Id]...) {
+			displaces[kept.Id] = append(displaces[kept.Id], s.Id)
+		}
+	}
 	intact = map[string]bool{}
 	for _, s := range doomed {
 		for _, kept := range slices.Concat(p.newer[s.Id]...) {
 			if _, checked := intact[kept.Id]; checked {
 				continue
 			}
-			reply, err := unlessUnreadable(ctx, r.Raw().GetSnapshot, &api.GetSnapshotRequest{Snapshot: kept.Id, OnlyIfIntact: true})
+			req := &api.GetSnapshotRequest{Snapshot: kept.Id, OnlyIfIntact: true, InsteadOf: displaces[kept.Id]}
+			reply, err := unlessUnreadable(ctx, r.Raw().GetSnapshot, req)
 			switch {
 			case errors.Is(err, api.SnapshotDeleted) || errors.Is(err, api.NotFound):
 			case err != nil:

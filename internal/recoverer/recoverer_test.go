@@ -81,6 +81,10 @@ func (*bucket) ListEach(_ context.Context, from []store.Cursor) []store.Listing 
 	return make([]store.Listing, len(from))
 }
 
+func (b *bucket) ReadTails(ctx context.Context, layers []schema.Layer) (catalog.Verdicts, error) {
+	return b.Verify(ctx, layers)
+}
+
 func (*bucket) Verify(_ context.Context, layers []schema.Layer) (catalog.Verdicts, error) {
 	verdicts := catalog.Verdicts{}
 	for _, l := range layers {
@@ -103,6 +107,10 @@ func (p *pair) LookUpAge(ctx context.Context, req *api.LookUpAgeRequest) (*api.S
 	id, _ := ids.ShardOf(req.Id)
 	reply, err := p.shards[id].LookUpAge(ctx, req)
 	return reply, shard.Explain(err)
+}
+
+func (p *pair) ConfirmLosses(ctx context.Context, req *api.ConfirmLossesRequest) (*api.ConfirmLossesResponse, error) {
+	return p.shards[req.Shard].ConfirmLosses(ctx, req)
 }
 
 func (p *pair) PinForLink(ctx context.Context, req *api.PinForLinkRequest) (*api.PinResponse, error) {

@@ -86,7 +86,11 @@ func (c calls) ListNames(ctx context.Context, req *api.ListNamesRequest) (*api.L
 }
 
 func (c calls) GetTopology(_ context.Context, req *api.GetTopologyRequest) (*api.GetTopologyResponse, error) {
-	topology := &api.GetTopologyResponse{Repository: string(c.repository), NowUnixMs: time.Now().UnixMilli()}
+	now := time.Now()
+	if c.Buckets != nil { // a writer begins at this time, and its host may have the same clock as this node
+		now = c.Buckets.EarliestTime()
+	}
+	topology := &api.GetTopologyResponse{Repository: string(c.repository), NowUnixMs: now.UnixMilli()}
 	if req.GetBrief() {
 		topology.LeaderOf = map[uint32]string{}
 		for _, shard := range req.Shards {

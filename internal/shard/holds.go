@@ -44,7 +44,7 @@ func (s *Shard) Pin(ctx context.Context, req *api.PinRequest) (*api.PinResponse,
 	defer turn.end()
 	decided := s.limitHolds(req.Caller, &pin.Request)
 	defer decided()
-	s.replacements.beforeShowing(pin.Snapshot, "", s.Admission.readersWait)
+	s.replacements.beforePinning(pin.Snapshot, s.Admission.readersWait)
 	return s.pin(ctx, req, func(tx *catalog.Tx) (schema.Hold, error) { return tx.Pin(pin) })
 }
 

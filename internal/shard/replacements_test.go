@@ -45,3 +45,20 @@ func TestReadersDoNotStarveASlowDeletion(t *testing.T) {
 		}
 	})
 }
+
+// However slow the attempts to delete a snapshot are, a VM that starts from it does not wait for long.
+func TestAPinWaitsOnlyBrieflyForASlowDeletion(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var r replacements
+		doomed := ids.Snapshot{Serial: 1}
+		for range 10 {
+			attempt := r.begin("slow", []ids.Snapshot{doomed})
+			began := time.Now()
+			r.beforePinning(doomed, time.Second)
+			if waited := time.Since(began); waited > 4*time.Second || !attempt.hasEnded() {
+				t.Fatalf("a pin waited for %v, and the attempt has ended: %v", waited, attempt.hasEnded())
+			}
+			r.finish(attempt)
+		}
+	})
+}

@@ -1,21 +1,27 @@
 package shard
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/expiry"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/store"
 )
 
 // A snapshot is deleted in favour of another, its successor, only if that is certainly there. This file
 // answers for the successor's shard, and replace.go has the steps of the shard that deletes.
+
+// readTimeout is how much longer than verifyTimeout a check may take to read whole layers. Together they must be less than a call may last.
+const readTimeout = 3 * time.Second
 
 // A successor is what its shard has found out about a snapshot that is to take another's place.
 type successor struct {
@@ -58,14 +64,20 @@ func (s *Shard) lookUpSuccessor(view catalog.Committed, state *schema.State, id 
 	return found
 }
 
-// checkSuccessors also reads the end of each object of the snapshots' chains, since the shard may not
-// have noticed a loss. An object that is lost or cannot be read counts only against its own snapshots.
-func (s *Shard) checkSuccessors(ctx context.Context, snapshots []ids.Snapshot) ([]successor, error) {
+// displaced has, for each successor, the snapshots that are to be deleted in its favour.
+type displaced map[ids.Snapshot][]ids.Snapshot
+
+// errStillReading is the problem of a successor that takes longer to read than one call may last. The next goes on from there.
+var errStillReading = errors.New("a snapshot that is kept in place of others is still being read")
+
+// checkSuccessors also reads the snapshots' chains from the store, since the shard may not have noticed
+// a loss or damage. An object that is lost or cannot be read counts only against its own snapshots.
+func (s *Shard) checkSuccessors(ctx context.Context, snapshots []ids.Snapshot, doomed displaced) ([]successor, error) {
 	found, err := s.lookUpSuccessors(ctx, snapshots)
 	if err != nil {
 		return nil, err
 	}
-	verdicts, storeErr := s.readTails(ctx, found)
+	verdicts, storeErr := s.readChains(ctx, found, doomed)
 	if api.ReasonOf(storeErr) == api.Overloaded {
 		return nil, storeErr
 	}
@@ -78,17 +90,26 @@ func (s *Shard) checkSuccessors(ctx context.Context, snapshots []ids.Snapshot) (
 		for _, entry := range found[i].chain {
 			intact, answered := verdicts[entry.ID]
 			if answered && !intact {
-				found[i].problem = api.Errorf(api.LayerCondemned, "the bucket does not have layer %v as it was declared; run tidemark fsck", entry.ID)
+				found[i].problem = api.Errorf(api.LayerCondemned, "the bucket does not have layer %v as it was declared; run tidemark fsck --sample all --whole", entry.ID)
 			} else if !answered && found[i].problem == nil {
-				found[i].problem = s.Unreadable(fmt.Sprintf("snapshot %v", snapshots[i]), fmt.Sprint(storeErr))
+				found[i].problem = s.unanswered(snapshots[i], storeErr)
 			}
 		}
 	}
 	return found, nil
 }
 
-// readTails asks the store about the successors' layers, within their namespace's share.
-func (s *Shard) readTails(ctx context.Context, successors []successor) (catalog.Verdicts, error) {
+// unanswered returns the problem of a snapshot on one of whose layers the store has given no verdict.
+func (s *Shard) unanswered(id ids.Snapshot, storeErr error) error {
+	if errors.Is(storeErr, store.ErrUnfinished) {
+		return errStillReading
+	}
+	return s.Unreadable(fmt.Sprintf("snapshot %v", id), fmt.Sprint(storeErr))
+}
+
+// readChains asks the store about the successors' layers, within their namespace's share. It reads the end of
+// each object, and then every byte of the layers without which the doomed snapshots could still be restored.
+func (s *Shard) readChains(ctx context.Context, successors []successor, doomed displaced) (catalog.Verdicts, error) {
 	var namespace string
 	var layers []schema.Layer
 	seen := map[ids.Layer]bool{}
@@ -109,9 +130,52 @@ func (s *Shard) readTails(ctx context.Context, successors []successor) (catalog.
 		return nil, err
 	}
 	defer turn.End()
-	ctx, cancel := context.WithTimeout(ctx, verifyTimeout)
+	ctx, cancel := context.WithTimeout(ctx, verifyTimeout+readTimeout)
 	defer cancel()
-	return s.Store.ReadTails(ctx, layers)
+	unshared := s.unsharedLayers(successors, doomed)
+	asking, stop := context.WithTimeout(ctx, verifyTimeout)
+	defer stop()
+	verdicts, tailsErr := s.Store.ReadTails(asking, layers)
+	layers = slices.DeleteFunc(layers, func(l schema.Layer) bool { return !unshared[l.ID] || !verdicts[l.ID] })
+	if len(layers) == 0 {
+		return verdicts, tailsErr
+	}
+	for _, l := range layers {
+		delete(verdicts, l.ID)
+	}
+	whole, wholeErr := s.Store.ReadAll(ctx, layers)
+	maps.Copy(verdicts, whole)
+	return verdicts, cmp.Or(wholeErr, tailsErr)
+}
+
+// unsharedLayers returns the layers of some successors that a doomed snapshot may lack. One that
+// is on another shard counts as sharing nothing, and so does a successor that names none.
+func (s *Shard) unsharedLayers(successors []successor, doomed displaced) map[ids.Layer]bool {
+	view := s.Arbiter.Committed()
+	chains := map[ids.Snapshot]map[ids.Layer]bool{}
+	chainOf := func(id ids.Snapshot) map[ids.Layer]bool {
+		if chain, known := chains[id]; known || id.Shard != s.ID {
+			return chain
+		}
+		chains[id] = map[ids.Layer]bool{}
+		if snapshot, gone := view.Snapshot(id); gone == nil {
+			for _, entry := range view.Chain(snapshot.Head) {
+				chains[id][entry.ID] = true
+			}
+		}
+		return chains[id]
+	}
+	unshared := map[ids.Layer]bool{}
+	for _, found := range successors {
+		older := doomed[found.snapshot.ID]
+		for _, entry := range found.chain {
+			lacksIt := func(id ids.Snapshot) bool { return !chainOf(id)[entry.ID] }
+			if len(older) == 0 || slices.ContainsFunc(older, lacksIt) {
+				unshared[entry.ID] = true
+			}
+		}
+	}
+	return unshared
 }
 
 // Unreadable returns the error for something that has layers which the store does not send. That is
@@ -123,9 +187,9 @@ func (s *Shard) Unreadable(what, why string) error {
 	return api.Errorf(api.Unavailable, "%s has %s (%s); run tidemark fsck", what, api.UnreadableLayers, why)
 }
 
-// checkRestorable returns a snapshot if it can be restored now.
-func (s *Shard) checkRestorable(ctx context.Context, id ids.Snapshot) (*api.Snapshot, error) {
-	found, err := s.checkSuccessors(ctx, []ids.Snapshot{id})
+// checkRestorable returns a snapshot if it can be restored now, and so may take the place of some others.
+func (s *Shard) checkRestorable(ctx context.Context, id ids.Snapshot, insteadOf []ids.Snapshot) (*api.Snapshot, error) {
+	found, err := s.checkSuccessors(ctx, []ids.Snapshot{id}, displaced{id: insteadOf})
 	if err != nil {
 		return nil, err
 	}
@@ -136,7 +200,7 @@ func (s *Shard) checkRestorable(ctx context.Context, id ids.Snapshot) (*api.Snap
 }
 
 // CheckCopy returns a snapshot if it can be restored: it is not deleted or being replaced, its key opens,
-// and the bucket has every object of its chain now.
+// and the bucket has every byte of its chain now.
 func (s *Shard) CheckCopy(ctx context.Context, req *api.CheckCopyRequest) (*api.Snapshot, error) {
 	f := newForm("copy")
 	id := field(f, "snapshot", req.Snapshot, ids.ParseSnapshot)
@@ -146,7 +210,7 @@ func (s *Shard) CheckCopy(ctx context.Context, req *api.CheckCopyRequest) (*api.
 	if s.replacements.has(id) {
 		return nil, fmt.Errorf("snapshot %v is being replaced itself", id)
 	}
-	return s.checkRestorable(ctx, id)
+	return s.checkRestorable(ctx, id, nil)
 }
 
 // CheckKept says which of some snapshots can be restored, and have no expiry. Retention deletes
@@ -160,13 +224,20 @@ func (s *Shard) CheckKept(ctx context.Context, req *api.CheckKeptRequest) (*api.
 	if err != nil {
 		return nil, err
 	}
-	found, err := s.checkSuccessors(ctx, snapshots)
+	doomed, err := parseDisplaced(req.Successions)
+	if err != nil {
+		return nil, err
+	}
+	found, err := s.checkSuccessors(ctx, snapshots, doomed)
 	if err != nil {
 		return nil, err
 	}
 	reply := &api.CheckKeptResponse{}
 	others := map[ids.Shard]bool{}
 	for _, kept := range found {
+		if errors.Is(kept.problem, errStillReading) {
+			reply.Unfinished = true
+		}
 		if kept.problem != nil && kept.chain != nil {
 			reply.Problem = kept.problem.Error()
 		}
@@ -191,6 +262,18 @@ func (s *Shard) CheckKept(ctx context.Context, req *api.CheckKeptRequest) (*api.
 		}
 	}
 	return reply, nil
+}
+
+func parseDisplaced(successions []*api.Succession) (displaced, error) {
+	f := newForm("successions")
+	doomed := displaced{}
+	for _, succession := range successions {
+		older := f.successors("snapshots", succession.Snapshots)
+		for _, id := range f.successors("successors", succession.Successors) {
+			doomed[id] = append(doomed[id], older...)
+		}
+	}
+	return doomed, f.err
 }
 
 // ConfirmSuccessors returns those of some snapshots that are still there, and are not being deleted

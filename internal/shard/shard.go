@@ -31,6 +31,7 @@ type Store interface {
 	RenewAfter() time.Duration
 	Verify(ctx context.Context, layers []schema.Layer) (catalog.Verdicts, error)
 	ReadTails(ctx context.Context, layers []schema.Layer) (catalog.Verdicts, error)
+	ReadAll(ctx context.Context, layers []schema.Layer) (catalog.Verdicts, error)
 }
 
 // A HostList is a node's copy of which host each holder belongs to.

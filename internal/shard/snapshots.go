@@ -81,6 +81,7 @@ func (s *Shard) completePublish(ctx context.Context, publish *catalog.Publish, c
 	if err != nil {
 		return err
 	}
+	publish.SaidToBeLost = s.askAboutLosses(ctx, publish.Head)
 	publish.CopyOf, err = s.original(ctx, copyOf, publish.Namespace, permit.Labels)
 	publish.After = s.timeToFollow(ctx, permit.Follows)
 	return err
@@ -161,11 +162,12 @@ func (s *Shard) deletedReply(id ids.Snapshot) (*api.DeleteSnapshotResponse, erro
 func (s *Shard) GetSnapshot(ctx context.Context, req *api.GetSnapshotRequest) (*api.GetSnapshotResponse, error) {
 	f := newForm("get")
 	id := field(f, "snapshot", req.Snapshot, ids.ParseSnapshot)
+	insteadOf := f.successors("instead_of", req.InsteadOf)
 	if f.err != nil {
 		return nil, f.err
 	}
 	if req.OnlyIfIntact {
-		if _, err := s.checkRestorable(ctx, id); err != nil {
+		if _, err := s.checkRestorable(ctx, id, insteadOf); err != nil {
 			return nil, err
 		}
 	}

@@ -22,8 +22,9 @@ A shard that has missing layers tells the other shards every second (`ReportLoss
 At first the others kept a report in memory, for 30 s and for at most 10,000 layers. They now commit it, so it outlasts a change of leader and an outage of the sender.
 They forget a loss only when its own shard answers that it has ended (`ConfirmLosses`). `fsck` tells the other shards before it answers.
 
-[The time before a report arrives](a-publish-is-confirmed-before-a-loss-is-reported.md) is an open bug.
+[The time before a report arrives](a-publish-is-confirmed-before-a-loss-is-reported.md) needed a fix of its own.
 
 ## Review
 
 A second engineer tested whether a shard that is stopping withdraws its report, and it does not.
+A third saw the test of committed reports fail without them, and the mutant `lossesStayOnTheirShard` caught. A report was cleared wrongly once its layer had been given up, and that is fixed.

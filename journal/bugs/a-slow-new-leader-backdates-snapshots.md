@@ -26,3 +26,7 @@ The store tells whole seconds, so when it outvotes the node, the caller's time w
 ## Limits
 
 The store's clock counts as one of the clocks. If it is ahead and the node's or the caller's is too, a snapshot is dated in the future.
+
+## Review
+
+A second engineer worked through a store whose clock is the only wrong one, by reading. If it is behind, the carried time wins. If it is ahead, the median is the later of the node's and the caller's, which are both right.

@@ -27,7 +27,7 @@ A rule's request names its snapshots in a new field, so an older leader deletes 
 `prune` refuses a `--keep-last` above 1,000, as a rule does, since a deletion can name no more successors than that. It has to remove a snapshot's names before it deletes it,
 so with `--named` it puts them back if the snapshot is then spared.
 
-[Damage that nobody has noticed](unnoticed-damage-displaces-a-good-snapshot.md) is an open bug.
+[Damage that nobody has noticed](unnoticed-damage-displaces-a-good-snapshot.md) needed a fix of its own.
 
 ## Limits
 
@@ -39,3 +39,4 @@ so with `--named` it puts them back if the snapshot is then spared.
 A second engineer read the steps against cycles, changes of leader and the wait for the ownership record, and found no fault in them. Two things broke, and are fixed: a late deletion took a snapshot
 whose expiry a user had just set, and `prune --named` took the names of a snapshot that it then spared for its successor's new expiry.
 The test of slow messages polled with `GetSnapshot`, which could end the very attempt that it tested, so it now polls with `GetLayer`.
+A third saw the test of the limit of 1,000 fail without it, and read how `prune --named` puts names back. Polling with `GetLayer` is as strict: a slow message is held no less long, and the checks afterwards are the same.

@@ -2,8 +2,8 @@
 
 - **Bugs:** new
 - **Status:** fixed
-- **Tests:** `TestReadersDoNotStarveASlowDeletion` in `internal/shard`
-- **Cost:** After attempts that were too slow, a reader of a snapshot that is being deleted waits for up to 16 s, and not 1 s.
+- **Tests:** `TestReadersDoNotStarveASlowDeletion` and `TestAPinWaitsOnlyBrieflyForASlowDeletion` in `internal/shard`
+- **Cost:** After attempts that were too slow, a reader of a snapshot that is being deleted waits for up to 16 s, or 4 s if it pins, and not 1 s.
 
 ## How it showed
 
@@ -23,3 +23,9 @@ At first it stopped at 4 s, so slower attempts were still starved. It now outlas
 ## Limits
 
 Retention waits while the shards that an attempt asks take more than those 10 s in all, with readers or without. `status` then says so.
+It also waits while somebody keeps pinning a snapshot that is due, if every attempt takes more than 4 s. A VM's start comes first.
+
+## Review
+
+A second engineer saw the test fail with the limit of 4 s. Raising that limit had also made pins wait longer, just when the successor's shard hangs and the older snapshot is the one to start from.
+Pins have their 4 s back, under a test of their own. Other readers wait for less than the 20 s that a call may last.

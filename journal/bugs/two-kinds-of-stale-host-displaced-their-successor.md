@@ -2,8 +2,8 @@
 
 - **Bugs:** stale-old-agent, fast-late-publish
 - **Status:** fixed
-- **Tests:** `TestAStaleAgentOfThePreviousVersionDisplacesNothing`, `TestAgentsOfThePreviousVersionEachKeepTheirLastCheckpoint` and `TestALatePublishFromAFastClockDisplacesNothing` in `internal/tenancy/retention`, `TestAnAgentOfThePreviousVersionDoesNotBeginAgainWithANewHold`, `TestTwoVolumesOfAnAgentOfThePreviousVersionAreTwoWriters`, `TestASlightlyFastClockDisplacesNothing` and `TestRetentionWithAFastHostWhoseBeginningsAreConfirmed` there too, `TestAFastClockThatNoTokenShowsDisplacesNothing` in `volume`
-- **Cost:** A push and the opening or creation of a volume make one more call, `Publish` has one more field, a hold's row three and a snapshot's one, every publish reads its hold, and one that gives no beginning also writes it, asks the shard of a foreign parent (for up to 2 s more if shards hang), and displaces fewer of other writers' snapshots.
+- **Tests:** `TestAStaleAgentOfThePreviousVersionDisplacesNothing`, `TestAgentsOfThePreviousVersionEachKeepTheirLastCheckpoint` and `TestALatePublishFromAFastClockDisplacesNothing` in `internal/tenancy/retention`, `TestAnAgentOfThePreviousVersionDoesNotBeginAgainWithANewHold`, `TestTwoVolumesOfAnAgentOfThePreviousVersionAreTwoWriters`, `TestASlightlyFastClockDisplacesNothing` and `TestRetentionWithAFastHostWhoseBeginningsAreConfirmed` there too, `TestAFastClockThatNoTokenShowsDisplacesNothing` in `volume`, `TestAHostAndANodeWithOneFastClockDoNotBeginLate` in `test`
+- **Cost:** A push and the opening or creation of a volume make one more call, `Publish` has one more field, a hold's row two and a snapshot's one, every publish reads its hold, and one that gives no beginning also writes it, asks the shard of a foreign parent (for up to 2 s more if shards hang), and displaces fewer of other writers' snapshots.
 
 ## How it showed
 
@@ -37,7 +37,7 @@ Four narrower cases were fixed later.
 - For those, a lead of less than a second now counts too.
 - An agent of the previous version began again when it lost its hold or got a new holder. It then pins a layer, and not a snapshot. So a pin of a layer
   now takes the beginning of that layer's snapshot, or counts as long ago if there is none.
-- Two volumes that such an agent had opened from one snapshot had one beginning, and so one writer. A writer is now named after the hold with which it began, and the holds hand that name on.
+- Two volumes that such an agent had opened from one snapshot had one beginning, and so one writer. A writer is now named after the hold with which it began, and each snapshot hands that name on to the next.
   If a holder has several holds on the parent, nothing says whose the checkpoint is, so it begins a new writer.
 
 [A stale host that looks like a rollback](a-stale-host-that-opens-again-looks-like-a-rollback.md) is an open bug.
@@ -46,6 +46,8 @@ Four narrower cases were fixed later.
 
 - A caller that states its beginning by its own clock is believed, less the lead that its tokens show. So is a volume that was opened before `began_confirmed` existed.
 - A caller that gives no beginning, and holds the parent more than once or shares it with hundreds of holds, displaces none of its earlier snapshots on that parent. They stay until a later writer displaces them.
+- So does such a caller whose last snapshot is deleted before its next: that one begins a new writer.
+- If a host and the node that it asks share a fast clock, the beginning can be late by the 2 s to which the store's time is known. If the store's clock is slow, writers displace fewer.
 - A volume that is created while no node answers for 2 s displaces only its own checkpoints. One that asks a slow node displaces fewer.
 
 ## Review
@@ -53,3 +55,5 @@ Four narrower cases were fixed later.
 A second engineer read the change, and found no snapshot that it deletes and the earlier order kept, and no row of format 8 that it misreads.
 A lookup that fails errs towards keeping: the volume then counts as a new writer that began long ago, so `--keep-last 1` leaves two of its checkpoints until the sandbox is opened again.
 The lookups of the holds each had their own 2 s, and now share them. The lookup of `follows` has 2 s more.
+A third saw the tests of two volumes and of a rule on an old node fail without their fixes. `Client.Begin` trusted one clock if the host asked a node on its own machine, and such a beginning is never corrected.
+A node now answers with the store's time if that is clearly earlier.

@@ -1,21 +1,26 @@
-# A snapshot with unnoticed damage displaces a good one
+# A snapshot with unnoticed damage displaced a good one
 
 - **Bugs:** unnoticed-damage-displaces
-- **Status:** open
-- **Tests:** `TestADamagedSnapshotDisplacesNoGoodOne` in `test`
-- **Cost:** Loss: under `--keep-last 1`, and only if the store damages or loses an object that it has confirmed.
+- **Status:** fixed
+- **Tests:** `TestADamagedSnapshotDisplacesNoGoodOne` and `TestPruneWaitsForASnapshotThatIsSlowToRead` in `test`, `TestARuleKeepsTheSnapshotsBeforeUnnoticedDamage` and `TestARuleReadsOnlyWhatASuccessorAdds` in `internal/tenancy/retention`
+- **Cost:** Before each batch of deletions, a node reads every byte that the kept snapshots add to the doomed ones (their whole chains, for a squash or if the two are on different shards), a rule's pass waits for that, and `GetSnapshot` and `CheckKept` have new fields.
 
 ## How it showed
 
-The store changes some bytes in the middle of the newest snapshot's object, and the scrub has not come to it. `prune --keep-last 1` deletes the snapshot before it, which was the last that could be restored.
-The same happens if the object is lost just after the check.
+The store changed some bytes in the middle of the newest snapshot's object, and the scrub had not come to it. `prune --keep-last 1` deleted the snapshot before it, which was the last that could be restored.
 
 ## What caused it
 
-[The check before a deletion](a-snapshot-was-deleted-in-favour-of-one-that-was-not-there.md) reads only the end of each object.
+[The check before a deletion](a-snapshot-was-deleted-in-favour-of-one-that-was-not-there.md) read only the end of each object.
 
-## What is left
+## How it was fixed
 
-All of it. No check can end it: when the deletion is decided, an object that the store will damage a moment later looks just like one that it will keep.
-Reading every byte of the successor's chain first would catch the damage that is there already. That was not built. It would send every sandbox's chain through a node for each checkpoint that is deleted.
-Keeping more than one snapshot, or adding `--older-than`, gives the scrub time.
+The check now names the doomed snapshots. It reads and hashes each layer of the successor that one of them lacks (`readChains` in `internal/shard/restorable.go`).
+Damage in a layer that they share would be theirs too, so there the end of each object is still enough. A finished reading is not remembered, because the next deletion may come much later.
+A reading that outlasts a call goes on in the next, and the callers ask again while it makes progress.
+
+## Limits
+
+- An object that the store damages or loses after the check still counts. When the deletion is decided, it looks just like one that the store will keep.
+- A shard whose leader has not been upgraded reads only the ends.
+- The check raises no alarm. `prune` refuses, and a rule says in `status` that it is waiting. Both name the layer, and the `fsck` that records it.

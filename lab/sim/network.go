@@ -144,6 +144,10 @@ type peers struct {
 	n *node
 }
 
+func (p peers) ConfirmLosses(_ context.Context, req *api.ConfirmLossesRequest) (*api.ConfirmLossesResponse, error) {
+	return relay(p, ids.Shard(req.Shard), (*shard.Shard).ConfirmLosses, req, saying("ConfirmLosses %v", req.Layers))
+}
+
 func relay[Q, R any](p peers, to ids.Shard, call func(*shard.Shard, context.Context, Q) (R, error), req Q, what func() string) (R, error) {
 	return post(p, to, what, func(n *node) (R, error) { return call(n.Shard, context.Background(), req) })
 }

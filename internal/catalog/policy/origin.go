@@ -13,7 +13,7 @@ import (
 // asks a node for the time before it begins, and that time needs no correction. For other callers, their holds
 // are the evidence. They show how fast a clock was, even if the publish arrives late. And a
 // caller that does not say when it began, such as an agent of the previous version, has been writing for as long
-// as it has held what it builds on. Each of its publishes hands that time and its writer on to the hold on the new head.
+// as it has held what it builds on. Each of its publishes hands that time on to the hold on the new head, whose snapshot names the writer.
 
 // LongAgo is the beginning of a writer that is not known to have begun after anything.
 const LongAgo = 1
@@ -93,7 +93,7 @@ func lineageOfHold(v *schema.View, hold schema.Hold) Lineage {
 	own := WriterID(hold.ID.String(), "")
 	switch {
 	case hold.Since != 0:
-		return Lineage{Since: hold.Since, Writer: cmp.Or(hold.Writer, own)}
+		return Lineage{Since: hold.Since, Writer: cmp.Or(lineageOfSnapshot(v, hold).Writer, own)}
 	case pinsLayer(v, hold):
 		published := lineageOfSnapshot(v, hold)
 		return Lineage{Since: published.Since, Writer: cmp.Or(published.Writer, own)}
@@ -109,7 +109,7 @@ func pinsLayer(v *schema.View, hold schema.Hold) bool {
 		return false
 	}
 	var decided schema.TokenRecord
-	found := v.Get(schema.TokenKey(hold.Token), &decided)
+	found := v.Get(v.RecordKey(hold.Token, hold.ID.Holder), &decided)
 	return !found || decided.Added == 0
 }
 
@@ -124,7 +124,7 @@ func lineageOfSnapshot(v *schema.View, hold schema.Hold) Lineage {
 	snapshot, _ := v.Snapshot(ids.Snapshot{Shard: v.Shard, Serial: first[0].LastSerial()})
 	lineage := Lineage{Since: max(snapshot.Origin.Began, LongAgo)}
 	var decided schema.TokenRecord
-	found := v.Get(schema.TokenKey(snapshot.Token), &decided)
+	found := v.Get(v.RecordKey(snapshot.Token, hold.ID.Holder), &decided)
 	if found && decided.Holder == hold.ID.Holder {
 		lineage.Writer = snapshot.Origin.Writer
 	}
@@ -156,12 +156,12 @@ func originOf(tx *schema.Tx, req Publication) schema.Origin {
 		origin.Writer = cmp.Or(held.Writer, WriterID(held.Holder.String(), req.Token.String()))
 		origin.Uploaded = uploaded
 	}
-	held.handOn(tx, origin)
+	held.handOn(tx, origin.Began)
 	return origin
 }
 
-// handOn records a writer and its beginning in the hold on the head, unless that has been released.
-func (h Holdings) handOn(tx *schema.Tx, origin schema.Origin) {
+// handOn records a writer's beginning in the hold on the head, unless that has been released.
+func (h Holdings) handOn(tx *schema.Tx, began int64) {
 	hold := schema.Hold{ID: h.Head.ID}
 	if hold.ID.Serial == 0 {
 		return
@@ -170,8 +170,7 @@ func (h Holdings) handOn(tx *schema.Tx, origin schema.Origin) {
 	if !found {
 		return
 	}
-	hold.Since = origin.Began
-	hold.Writer = origin.Writer
+	hold.Since = began
 	hold.Home = h.Holder.Home
 	hold.HasHome = true
 	tx.PutRow(schema.HoldKey(hold.ID), &hold)

@@ -56,7 +56,7 @@ const (
 
 	TableMissing     = 'M' // shard and serial of a layer, or of a link's parent → Finding
 	TableUnaccounted = 'U' // serial of an object → Finding
-	TableForeignLoss = 'R' // shard and serial of a layer that its own shard has reported as missing
+	TableForeignLoss = 'Q' // shard and serial of a layer that its own shard has reported as missing
 
 	TableFenced   = 'f' // holder
 	TableDraining = 'g' // fenced holder that may still have holds here

@@ -271,7 +271,6 @@ type Hold struct {
 	// Lead is how many milliseconds Token was ahead of the present. Since is set once the holder has published
 	// the layer without saying when its writer began, and is what was assumed. Both need HasHome. See policy/origin.go.
 	Lead, Since int64
-	Writer      uint64 // is set with Since, except in older rows
 }
 
 // HolderID returns the ID of the hold's holder, if the hold knows it.
@@ -297,9 +296,6 @@ func (h *Hold) fields(c *codec) {
 	if c.optional(h.HasHome && (h.Lead != 0 || h.Since != 0)) {
 		number(c, &h.Lead)
 		number(c, &h.Since)
-	}
-	if c.optional(h.HasHome && h.Since != 0 && h.Writer != 0) {
-		number(c, &h.Writer)
 	}
 }
 

@@ -136,17 +136,21 @@ func successions(snapshots []string, successors map[string][]string) (all []*api
 
 // checkNewer returns those of the newer snapshots that can still be restored.
 func (p *pass) checkNewer(ctx context.Context, selector *Selector, due []*api.Snapshot) (kept map[string]bool) {
-	newer := map[string]bool{}
+	displaces := map[string][]string{} // by newer snapshot
 	for _, s := range due {
 		for _, generation := range selector.Newer(s) {
 			for _, n := range generation {
-				newer[n.Id] = true
+				displaces[n.Id] = append(displaces[n.Id], s.Id)
 			}
 		}
 	}
 	kept = map[string]bool{}
-	p.inBatches(maps.Keys(newer), func(shard uint32, batch []string) error {
-		reply, err := call(ctx, p.cluster.CheckKept, &api.CheckKeptRequest{Shard: shard, Snapshots: batch, KnowsWriters: true})
+	p.inBatches(maps.Keys(displaces), func(shard uint32, batch []string) error {
+		req := &api.CheckKeptRequest{Shard: shard, Snapshots: batch, KnowsWriters: true}
+		for _, same := range successions(batch, displaces) { // that groups them the other way round
+			req.Successions = append(req.Successions, &api.Succession{Snapshots: same.Successors, Successors: same.Snapshots})
+		}
+		reply, err := p.checkKept(ctx, req)
 		for _, id := range reply.GetKept() {
 			kept[id] = true
 		}
@@ -156,6 +160,18 @@ func (p *pass) checkNewer(ctx context.Context, selector *Selector, due []*api.Sn
 		return err
 	})
 	return kept
+}
+
+// checkKept repeats a check while the shard is still reading. If it left the rest to the next pass, there
+// might be newer snapshots to read by then, and so on for ever. But it does not hold up other rules without end.
+func (p *pass) checkKept(ctx context.Context, req *api.CheckKeptRequest) (*api.CheckKeptResponse, error) {
+	const mostTries = 50
+	for try := 1; ; try++ {
+		reply, err := call(ctx, p.cluster.CheckKept, req)
+		if !reply.GetUnfinished() || try == mostTries {
+			return reply, err
+		}
+	}
 }
 
 // inBatches hands snapshots to their shards. After a failure it goes on with the next shard.

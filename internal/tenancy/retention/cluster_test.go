@@ -111,6 +111,10 @@ func (s fullStore) ReadTails(ctx context.Context, layers []schema.Layer) (catalo
 	return s.Verify(ctx, layers)
 }
 
+func (s fullStore) ReadAll(ctx context.Context, layers []schema.Layer) (catalog.Verdicts, error) {
+	return s.Verify(ctx, layers)
+}
+
 func (fullStore) Verify(_ context.Context, layers []schema.Layer) (catalog.Verdicts, error) {
 	verdicts := catalog.Verdicts{}
 	for _, l := range layers {

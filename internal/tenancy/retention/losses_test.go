@@ -1,6 +1,7 @@
 package retention
 
 import (
+	"context"
 	"errors"
 	"testing"
 
@@ -10,7 +11,6 @@ import (
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/shard"
-	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 // loseATemplate has shard 0 find that a template is lost, and some other layers before it. It returns the
@@ -60,9 +60,11 @@ func TestAShardRemembersAnotherShardsLoss(t *testing.T) {
 		must(c.nodes[0].LossReports().Step(t.Context()))
 		test.meanwhile(c.nodes[1])
 		must(c.nodes[1].LossReports().Step(t.Context()))
+		c.around = func(*testNode, string, func() error) error { return errDown } // so the publish cannot ask
 		if err := publishFork(); !errors.Is(err, schema.ErrMissing) {
 			t.Errorf("%s: a publish on the lost layer got %v", name, err)
 		}
+		c.around = nil
 		c.nodes[0].do(func(tx *catalog.Tx) { tx.UnmarkMissing(template) })
 		must(c.nodes[1].LossReports().Step(t.Context()))
 		if err := publishFork(); err != nil {
@@ -71,11 +73,45 @@ func TestAShardRemembersAnotherShardsLoss(t *testing.T) {
 	}
 }
 
-// A shard has found a loss, and its report has not reached another shard yet.
+// A storeWithout has every object but those of one layer.
+type storeWithout struct {
+	fullStore
+	lost ids.Layer
+}
+
+func (s storeWithout) ReadTails(ctx context.Context, layers []schema.Layer) (catalog.Verdicts, error) {
+	verdicts, err := s.fullStore.ReadTails(ctx, layers)
+	verdicts[s.lost] = false
+	return verdicts, err
+}
+
+// A shard has found a loss, and its report has not reached another shard yet. That one asks, or else asks the store.
 func TestNoPublishIsConfirmedBeforeALossIsReported(t *testing.T) {
-	bug := knownbug.Open(t, "loss-not-yet-reported")
-	_, publishFork := loseATemplate(newTestCluster(t, 2), 0)
-	if err := publishFork(); err == nil {
-		bug.Fatalf("a publish was confirmed on a layer that its shard knows to be lost")
+	c := newTestCluster(t, 2)
+	template, publishFork := loseATemplate(c, 0)
+	if err := publishFork(); !errors.Is(err, schema.ErrMissing) {
+		t.Fatalf("a publish on a layer that its shard knows to be lost got %v", err)
+	}
+	c.around = func(*testNode, string, func() error) error { return errDown }
+	c.nodes[1].Store = storeWithout{lost: template}
+	if err := publishFork(); !errors.Is(err, schema.ErrMissing) {
+		t.Fatalf("while that shard is down, the publish got %v", err)
+	}
+	c.nodes[1].Store = fullStore{}
+	if err := publishFork(); err != nil {
+		t.Fatalf("once the object is back, while its shard is still down, the publish got %v", err)
+	}
+}
+
+// A layer that is given up is no longer listed as missing. Until its descendants on other shards
+// have been dropped, those shards must not take that for the end of the loss.
+func TestALossThatIsAcceptedHasNotEnded(t *testing.T) {
+	c := newTestCluster(t, 2)
+	_, publishFork := loseATemplate(c, 0)
+	must(c.nodes[0].LossReports().Step(t.Context()))
+	c.nodes[0].do(func(tx *catalog.Tx) { recovery.AcceptLoss(tx, recovery.FoundBefore(tx.State), nil, 10) })
+	_, _ = c.nodes[1].LossReports().Step(t.Context())
+	if err := publishFork(); !errors.Is(err, schema.ErrMissing) {
+		t.Fatalf("a publish on a layer that has been given up got %v", err)
 	}
 }

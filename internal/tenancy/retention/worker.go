@@ -19,7 +19,7 @@ import (
 
 const (
 	expireEvery = time.Second
-	// After a long pass over the rules, the worker pauses for pauseFactor times as long, up to
+	// After a pass over the rules, the worker pauses for pauseFactor times as long as it has listed, up to
 	// longestInterval. So listing a large namespace takes a bounded share of the cluster's time.
 	pauseFactor, longestInterval = 4, time.Hour
 	// problemAfter is how long retention fails before status says so.
@@ -108,14 +108,34 @@ func (w *Worker) Expire(ctx context.Context, after expiry.Position) (_ expiry.Po
 func (w *Worker) keepApplyingRules(ctx context.Context) {
 	// The first pass comes early, or a shard that often changes its leader would never have one.
 	for interval := w.Interval / 10; clock.Sleep(ctx, interval); {
-		began := time.Now()
-		w.note(ctx, &w.failures[1], w.ApplyRules(ctx))
-		interval = max(w.Interval, min(pauseFactor*time.Since(began), longestInterval))
+		cluster := &timedCluster{Cluster: w.Cluster}
+		w.note(ctx, &w.failures[1], w.applyRules(ctx, cluster))
+		interval = max(w.Interval, min(pauseFactor*cluster.listed, longestInterval))
 	}
 }
 
+// A timedCluster adds up the time that listings take. What a page takes beyond a millisecond for each snapshot is spent
+// waiting, for a new leader or a slow store. That is no reason to pause, or retention would multiply every outage.
+type timedCluster struct {
+	Cluster
+	listed time.Duration
+}
+
+func (c *timedCluster) ListShardSnapshots(ctx context.Context, req *api.ListShardSnapshotsRequest) (*api.ListSnapshotsResponse, error) {
+	began := time.Now()
+	page, err := c.Cluster.ListShardSnapshots(ctx, req)
+	examined := len(page.GetSnapshots())
+	if page.GetNextPageToken() != "" { // a filter may have left out most of them
+		examined = int(req.Request.PageSize)
+	}
+	c.listed += min(time.Since(began), time.Duration(examined+1)*time.Millisecond)
+	return page, err
+}
+
 // ApplyRules makes one pass over each of this shard's namespaces that has a rule.
-func (w *Worker) ApplyRules(ctx context.Context) (err error) {
+func (w *Worker) ApplyRules(ctx context.Context) error { return w.applyRules(ctx, w.Cluster) }
+
+func (w *Worker) applyRules(ctx context.Context, cluster Cluster) (err error) {
 	defer panics.Recover("apply retention rules", &err)
 	namespaces, err := w.ownNamespaces()
 	if err != nil || len(namespaces) == 0 {
@@ -127,7 +147,7 @@ func (w *Worker) ApplyRules(ctx context.Context) (err error) {
 	}
 	var failure error
 	for _, namespace := range namespaces {
-		if err := Apply(ctx, w.Cluster, w.Sizes, namespace, now); err != nil && failure == nil {
+		if err := Apply(ctx, cluster, w.Sizes, namespace, now); err != nil && failure == nil {
 			failure = fmt.Errorf("the namespace %q: %w", namespace, err)
 		}
 		if ctx.Err() != nil {

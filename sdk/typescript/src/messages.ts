@@ -382,9 +382,12 @@ export interface GetQuotaResponse {
 
 export interface GetSnapshotRequest {
   snapshot: string;
-  /** Set this before you delete others in its favour. The node reads the end of each object of the chain. It refuses
-   * the request if one is lost or the key does not open, and answers `unavailable` while it cannot tell. */
+  /** Set this before you delete others in its favour. The node reads the chain, and checks its checksums. It refuses
+   * the request if a layer is lost or damaged or the key does not open, and answers `unavailable` while it cannot tell. */
   onlyIfIntact: boolean;
+  /** With `only_if_intact`, up to 1,000 snapshots that you mean to delete in its favour. Of a layer that they all
+   * share with it, the node may read only the end of each object, since damage there would be theirs too. */
+  insteadOf: string[];
   /** as in PinRequest */
   citedHolds: string[];
 }
@@ -411,7 +414,7 @@ export interface GetTopologyResponse {
   nodes: string[];
   /** a URL for each shard, in order; empty while unknown */
   leaders: string[];
-  /** the time on the clock of the node that answered */
+  /** the time on the clock of the node that answered, or on the store's if that is clearly earlier */
   nowUnixMs: number;
   /** only in a brief reply, and only those that are known */
   leaderOf: Record<string, string>;

@@ -382,6 +382,7 @@ const schema: Schema = {
   GetSnapshotRequest: {
     snapshot: { type: "string" },
     onlyIfIntact: { type: "boolean" },
+    insteadOf: { type: "string", shape: "list" },
     citedHolds: { type: "string", shape: "list" },
   },
   GetSnapshotResponse: {

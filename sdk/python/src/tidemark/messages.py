@@ -408,8 +408,11 @@ class GetQuotaResponse:
 class GetSnapshotRequest:
     snapshot: str = ""
     only_if_intact: bool = False
-    """Set this before you delete others in its favour. The node reads the end of each object of the chain. It refuses
-    the request if one is lost or the key does not open, and answers `unavailable` while it cannot tell."""
+    """Set this before you delete others in its favour. The node reads the chain, and checks its checksums. It refuses
+    the request if a layer is lost or damaged or the key does not open, and answers `unavailable` while it cannot tell."""
+    instead_of: list[str] = field(default_factory=list)
+    """With `only_if_intact`, up to 1,000 snapshots that you mean to delete in its favour. Of a layer that they all
+    share with it, the node may read only the end of each object, since damage there would be theirs too."""
     cited_holds: list[str] = field(default_factory=list)
     """as in PinRequest"""
 
@@ -440,7 +443,7 @@ class GetTopologyResponse:
     leaders: list[str] = field(default_factory=list)
     """a URL for each shard, in order; empty while unknown"""
     now_unix_ms: int = 0
-    """the time on the clock of the node that answered"""
+    """the time on the clock of the node that answered, or on the store's if that is clearly earlier"""
     leader_of: dict[str, str] = field(default_factory=dict)
     """only in a brief reply, and only those that are known"""
 

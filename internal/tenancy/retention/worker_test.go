@@ -1,0 +1,43 @@
+package retention
+
+import (
+	"context"
+	"log/slog"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tidemark/tidemark/api"
+)
+
+// A pass that has waited for a shard, as during a change of leader, is followed by no longer a pause than any other.
+func TestAStallDoesNotLengthenThePauseAfterAPass(t *testing.T) {
+	const stall = 20 * time.Second
+	for _, stalled := range []string{"ReadRetention", "ListShardSnapshots", "CheckKept", "DeleteDue"} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newTestCluster(t, 1)
+			for range 2 {
+				must(c.publish(c.nodes[0], "", 0, &api.PublishRequest{}))
+				c.pass(time.Second)
+			}
+			c.setRule(&api.RetentionRule{KeepLast: 1})
+			c.around = func(_ *testNode, name string, call func() error) error {
+				if name != stalled {
+					return call()
+				}
+				c.around = nil
+				time.Sleep(stall)
+				return errDown
+			}
+			w := c.worker(c.nodes[0], DefaultSizes)
+			w.Interval = time.Second
+			w.Log = slog.New(slog.DiscardHandler)
+			ctx, cancel := context.WithTimeout(t.Context(), stall+3*w.Interval)
+			defer cancel()
+			w.keepApplyingRules(ctx)
+			if c.around != nil || len(c.live()) != 1 {
+				t.Errorf("three intervals after a stall in %s, %d snapshots are left", stalled, len(c.live()))
+			}
+		})
+	}
+}
