@@ -54,11 +54,23 @@ func TestASandboxsLatestCheckpointDisplacesAllBeforeIt(t *testing.T) {
 	must(t, v.Close(h.ctx()))
 	open(t, h, "sandbox", l.newest)
 	step("another opening")
+}
 
-	must(t, h.Volume("sandbox").Close(h.ctx()))
-	all = append(all, publish(t, h, open(t, h, "sandbox", all[0])))
-	if due, _ := retention.Prunable(&api.RetentionRule{KeepLast: 1}, 0, all); len(due) != len(all)-1 {
-		t.Fatalf("after a rollback, only %d of these are due: %v", len(due), all)
+// A sandbox that is rolled back ends with one snapshot too.
+func TestARollbackDisplacesTheCheckpointsThatItUndoes(t *testing.T) {
+	t.Parallel()
+	h := newHost(t, startRepository(t, 1, 1))
+	v := create(t, h, "sandbox", map[string]int64{"disk": block})
+	first := publish(t, h, v)
+	must(t, v.Close(h.ctx()))
+	time.Sleep(50 * time.Millisecond) // dates are in milliseconds
+	v = open(t, h, "sandbox", first)
+	undone := publish(t, h, v)
+	must(t, v.Close(h.ctx()))
+	time.Sleep(50 * time.Millisecond)
+	all := []*api.Snapshot{first, undone, publish(t, h, open(t, h, "sandbox", first))}
+	if due, _ := retention.Prunable(&api.RetentionRule{KeepLast: 1}, 0, all); len(due) != 2 {
+		t.Fatalf("only %d of these are due: %v", len(due), all)
 	}
 }
 

@@ -21,7 +21,7 @@ A writer that begins after a snapshot was published counts as newer than that sn
 
 All of it. One fix was built: a volume that is opened from a snapshot counted as having begun when that was published, and so displaced nothing later.
 That kept the new host's checkpoint if the stale host opened an earlier snapshot, but it failed in two ways. A stale host that opened its own late checkpoint, as one does after a restart, still displaced it.
-And a sandbox that was rolled back ended with two snapshots under `--keep-last 1`, which `TestASandboxsLatestCheckpointDisplacesAllBeforeIt` now forbids. Volumes that are opened from one template would never have displaced each other.
+And a sandbox that was rolled back ended with two snapshots under `--keep-last 1`, which `TestARollbackDisplacesTheCheckpointsThatItUndoes` now forbids. Volumes that are opened from one template would never have displaced each other.
 Sparing the last checkpoint of a volume that is still open was not built. It would put the deletion off only until the new host closes the sandbox.
 
 From then on, no fix is possible from the requests alone. A user who rolls a sandbox back sends the same requests, from the same host and at the same times. So does a job that builds
