@@ -130,7 +130,7 @@ func TestALoadGoesOnAfterEachFailure(t *testing.T) {
 		t.Errorf("the state is %+v", state)
 	}
 	must(t, arbitrate(t, rows).Do(t.Context(), arbiter.Grant, func(tx *catalog.Tx) {
-		recovery.NoteColdStart(tx, 1)
+		recovery.NoteColdStart(tx, 1, 0)
 		if tx.State.Serving() == nil {
 			t.Error("it may grant before it has read its records")
 		}

@@ -68,6 +68,11 @@ type Shard interface {
 	// majority running leaves the value as it is.
 	ColdStart() uint64
 
+	// KeptSince returns an earlier value of ColdStart if the engine is certain that the shard has
+	// lost no commit from then until the last successful Begin, and otherwise 0. Only processes that
+	// ran all that time can know it, as when a full disk has stopped their replicas for a while.
+	KeptSince() uint64
+
 	// Voters returns how many copies of the rows the engine keeps, as far as it can tell that they
 	// are separate. It does not block, and may be stale.
 	Voters() int

@@ -79,7 +79,7 @@ func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) er
 	local := &server.Local{
 		Shard: &shard.Shard{
 			ID: id, Arbiter: loop, Owner: owner, Store: n.layers, Proofs: n.router.Proofs, Keys: n.keys.Ring(), Peers: n.router.Peers(),
-			Era: rows.Era(), ColdStart: rows.ColdStart(), Announce: owner.EnsureRecord,
+			Era: rows.Era(), ColdStart: rows.ColdStart(), KeptSince: rows.KeptSince(), Announce: owner.EnsureRecord,
 			StoreTime: n.layers.EarliestTime,
 		},
 		Owner: owner,

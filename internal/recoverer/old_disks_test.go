@@ -23,7 +23,7 @@ func (p *pair) oldDisks() (start func()) {
 	rows := p.copyRows(0)
 	return func() {
 		p.start(0, rows(), 0)
-		p.do(0, func(tx *catalog.Tx) { recovery.NoteColdStart(tx, 1) })
+		p.do(0, func(tx *catalog.Tx) { recovery.NoteColdStart(tx, 1, 0) })
 		p.record(0)
 		p.run(p.recoverers[0].Owner.Tasks(), "claim")
 	}
@@ -97,6 +97,37 @@ func TestAnUncleanStopThatLostNothingDropsNothingAndStopsNoGrant(t *testing.T) {
 	}
 }
 
+// Full disks stop replicas, but not their processes, which can then vouch for every commit. That
+// says nothing of an earlier start that the shard still doubts.
+func TestAColdStartThatCertainlyLostNothingPausesNothing(t *testing.T) {
+	type start struct{ name, keptSince uint64 }
+	for _, test := range []struct {
+		name   string
+		starts []start
+		pauses bool
+	}{
+		{"full disks", []start{{2, 1}}, false},
+		{"full disks twice", []start{{2, 1}, {3, 2}}, false},
+		{"a crash", []start{{2, 0}}, true},
+		{"a crash, and then full disks", []start{{2, 0}, {3, 2}}, true},
+		{"a crash that no epoch has noted, and then full disks", []start{{3, 2}}, true},
+		{"full disks, and then a crash", []start{{2, 1}, {3, 0}}, true},
+	} {
+		p := newPair(t)
+		p.oldDisks()()
+		p.recoverShards()
+		must(p.resumeAfterUncleanStop())
+		for _, start := range test.starts {
+			p.do(0, func(tx *catalog.Tx) { recovery.NoteColdStart(tx, start.name, start.keptSince) })
+		}
+		waited := p.state(0).Ownership.Waiting
+		p.record(0)
+		if s := p.state(0); !waited || s.Ownership.Waiting || s.Recovery.UncleanStop != test.pauses {
+			t.Errorf("after %s, waiting was %v, and the shard has %+v and %+v", test.name, waited, s.Ownership, s.Recovery)
+		}
+	}
+}
+
 // A second crash may lose other commits than the first, so the shards must agree once more.
 func TestEachUncleanStopRepeatsThePins(t *testing.T) {
 	p := newPair(t)
@@ -106,7 +137,7 @@ func TestEachUncleanStopRepeatsThePins(t *testing.T) {
 	rows := p.copyRows(0)
 	p.publish(must(p.child(parent)))
 	p.start(0, rows(), 0)
-	p.do(0, func(tx *catalog.Tx) { recovery.NoteColdStart(tx, 2) })
+	p.do(0, func(tx *catalog.Tx) { recovery.NoteColdStart(tx, 2, 0) })
 	p.record(0)
 	p.run(p.recoverers[0].Owner.Tasks(), "claim")
 	p.recoverShards()
@@ -166,7 +197,7 @@ func TestOldDisksCondemnNothingBeforeTheyHaveReadTheRecord(t *testing.T) {
 	proposals := p.shards[0].Arbiter.Committed().Proposals(schema.From(0), 1000)
 	condemned := false
 	p.do(0, func(tx *catalog.Tx) {
-		recovery.NoteColdStart(tx, 1)
+		recovery.NoteColdStart(tx, 1, 0)
 		condemned = tx.Condemn(proposals)
 	})
 	if condemned {
@@ -416,7 +447,7 @@ func TestTheRoundsBeginAgainAfterAnotherUncleanStop(t *testing.T) {
 			must((&recoverer{Shard: p.recoverers[0]}).step(t.Context()))
 		}
 		p.start(0, p.copyRows(0)(), 0)
-		p.do(0, func(tx *catalog.Tx) { recovery.NoteColdStart(tx, 2) })
+		p.do(0, func(tx *catalog.Tx) { recovery.NoteColdStart(tx, 2, 0) })
 		p.record(0)
 		p.run(p.recoverers[0].Owner.Tasks(), "claim")
 		for r := (&recoverer{Shard: p.recoverers[0]}); p.state(0).Recovery.Recovering(); steps++ {

@@ -55,8 +55,9 @@ type Shard struct {
 	Grants    *grants.Checker
 	Admission Admission
 	// These come from the engine. Era counts the times that the shard has gone back in time, and
-	// ColdStart identifies its last cold start.
-	Era, ColdStart uint64
+	// ColdStart identifies its last cold start. KeptSince is an earlier one since which it has
+	// certainly lost no commit, or 0.
+	Era, ColdStart, KeptSince uint64
 	// Announce makes sure that the bucket shows that this shard exists. Shard 0 may accept this
 	// shard's request to join and then lose that commit, and its recovery must still find this
 	// shard (I12).

@@ -146,6 +146,8 @@ func (r *replica) Era() uint64 { return r.seen.era }
 
 func (r *replica) ColdStart() uint64 { return r.coldStart }
 
+func (r *replica) KeptSince() uint64 { return 0 }
+
 func (r *replica) Voters() int { return 1 }
 
 func (r *replica) Begin(context.Context) (uint64, error) {

@@ -65,11 +65,19 @@ func (r Record) String() string {
 
 // NoteColdStart comes first in each epoch, with the engine's name for the last
 // time that the shard started with no majority of its replicas running.
-func NoteColdStart(tx *catalog.Tx, coldStart uint64) {
-	if o := &tx.State.Ownership; o.ColdStart != coldStart {
-		o.ColdStart = coldStart
-		doubtHistory(tx.State)
+//
+// Unless keptSince is 0, it is an earlier cold start since which the engine has certainly lost no
+// commit. A copy may still have won the bucket meanwhile, so the shard waits and checks as after
+// any cold start. It only need not pause deletion.
+func NoteColdStart(tx *catalog.Tx, coldStart, keptSince uint64) {
+	o := &tx.State.Ownership
+	if o.ColdStart == coldStart {
+		return
 	}
+	doubtsEarlierStart := o.Waiting && !o.LostNothing
+	doubtHistory(tx.State)
+	o.LostNothing = keptSince != 0 && keptSince == o.ColdStart && !doubtsEarlierStart
+	o.ColdStart = coldStart
 }
 
 // doubtHistory makes the shard assume that another history has got ahead of it.
@@ -77,6 +85,7 @@ func doubtHistory(s *schema.State) {
 	o := &s.Ownership
 	o.Unchecked = true
 	o.Waiting = true
+	o.LostNothing = false
 	// The wait starts afresh, because these disks may be a copy of some that have already waited.
 	o.Wait = schema.Wait{Number: o.Wait.Number + 1}
 	o.StartedAt = o.Number
@@ -188,7 +197,7 @@ func JudgeRecords(tx *catalog.Tx, read Reading) (RecordWrite, error) {
 		o.Founded = true
 		o.Unchecked = false
 	}
-	if o.Waiting && unclean {
+	if o.Waiting && unclean && !o.LostNothing {
 		noteUncleanStop(tx)
 	}
 	thisWait := read.Wait == o.Wait.Number

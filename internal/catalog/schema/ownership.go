@@ -23,6 +23,8 @@ type Ownership struct {
 	// Waiting is set from a cold start or a takeover until the next write. The shard answers
 	// nothing meanwhile.
 	Waiting bool
+	// LostNothing says that the engine has vouched for every commit from before the present wait.
+	LostNothing bool
 	// Written is the number of the last record that every bucket has confirmed.
 	Written uint64
 	// LastComplete is the number of the last record that was prepared as complete or final. Such a
@@ -43,7 +45,7 @@ type Ownership struct {
 }
 
 func (o *Ownership) fields(c *codec, version int) {
-	c.flags(&o.Foreign, &o.Waiting, &o.Unchecked, &o.Founded)
+	c.flags(&o.Foreign, &o.Waiting, &o.Unchecked, &o.Founded, &o.LostNothing)
 	number(c, &o.ColdStart)
 	number(c, &o.Number)
 	number(c, &o.StartedAt)

@@ -67,6 +67,9 @@ func (s *Shard) Era() uint64 { return 0 }
 // ColdStart implements engine.Shard.
 func (s *Shard) ColdStart() uint64 { return s.coldStart }
 
+// KeptSince implements engine.Shard.
+func (s *Shard) KeptSince() uint64 { return 0 }
+
 // Voters implements engine.Shard.
 func (s *Shard) Voters() int { return 1 }
 

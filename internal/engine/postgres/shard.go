@@ -55,6 +55,9 @@ func (s *shard) close() {
 // commits. The catalog finds that out after the cold start.
 func (s *shard) Era() uint64 { return 0 }
 
+// KeptSince implements engine.Shard. A node cannot tell what a restarted database has lost.
+func (s *shard) KeptSince() uint64 { return 0 }
+
 // ColdStart implements engine.Shard. Every restart or failover of the database counts as a cold
 // start.
 func (s *shard) ColdStart() uint64 {

@@ -30,6 +30,8 @@ type replica struct {
 	ctx      context.Context // ends with its run
 	cancel   context.CancelFunc
 
+	keptSince uint64 // see cluster.Replica.KeptSince
+
 	leader       atomic.Pointer[leadership]
 	leaderCommit atomic.Uint64
 	heardLeader  atomic.Bool   // a leader has been heard since tend last checked
@@ -90,6 +92,9 @@ func (r *replica) describe(status *cluster.Replica) {
 		status.Term = s.term
 		status.WarmedUp = time.Since(s.began) > warmUp
 		status.Tenured = time.Since(s.began) > s.tenure
+	}
+	if !status.BelowFloor {
+		status.KeptSince = r.keptSince
 	}
 	status.Ready = r.ready.Load() && !r.hang.hung()
 	status.Demoted = r.stall.demoted.Load()

@@ -34,6 +34,7 @@ type shard struct {
 	end   context.CancelFunc
 
 	coldStart atomic.Uint64
+	keptSince atomic.Uint64
 	commits   delay.Stopwatch
 	tenure    time.Duration // see cluster.Tenure
 
@@ -50,6 +51,9 @@ func newShard(ctx context.Context, r *replica, term uint64) *shard {
 
 // Begin implements engine.Shard.
 func (s *shard) Begin(ctx context.Context) (uint64, error) {
+	if err := s.vouch(ctx); err != nil {
+		return 0, err
+	}
 	result, err := s.start(rows.Begin(cluster.ColdStarts(s.term), engine.NewColdStart()))(ctx.Done())
 	if err != nil {
 		return 0, err
@@ -61,6 +65,9 @@ func (s *shard) Begin(ctx context.Context) (uint64, error) {
 
 // ColdStart implements engine.Shard.
 func (s *shard) ColdStart() uint64 { return s.coldStart.Load() }
+
+// KeptSince implements engine.Shard.
+func (s *shard) KeptSince() uint64 { return s.keptSince.Load() }
 
 // Voters implements engine.Shard.
 func (s *shard) Voters() int { return len(s.r.k.members().Voters) }

@@ -36,6 +36,7 @@ type supervisor struct {
 	damage   error  // why that replica must be rebuilt
 	failedAt time.Time
 	hasAside bool
+	kept     keptLog
 	served   time.Time // when it learned that the shard is past its founding, or zero
 }
 
@@ -181,6 +182,9 @@ func (k *supervisor) live(ctx context.Context, lead engine.Lead, since time.Time
 	} else if err != nil {
 		k.damage = err
 	}
+	if k.damage != nil || d == nil || d.log == nil || d.log.Durable() < k.kept.durable {
+		k.kept = keptLog{}
+	}
 	if k.damage != nil {
 		k.failure.Store(new(k.damage))
 		k.log.Error("the replica is damaged, and will be rebuilt from the others", "error", k.damage.Error())
@@ -215,8 +219,11 @@ func (k *supervisor) live(ctx context.Context, lead engine.Lead, since time.Time
 		return err
 	}
 	k.log.Info("the replica has started", "replica", k.id, "log", d.log.Status().Log, "floor", pass.Floor)
+	r.keptSince = k.kept.resume(d.log)
 	k.enter(phase{state: cluster.Running, disk: d, replica: r})
-	return r.run(lead, since)
+	err = r.run(lead, since)
+	k.kept.suspend(d.log, r.keptSince)
+	return err
 }
 
 func (k *supervisor) close(d *disk) {
@@ -260,6 +267,7 @@ func (k *supervisor) setAside(aside string) error {
 	k.damage = nil
 	k.failedAt = time.Time{}
 	k.hasAside = true
+	k.kept = keptLog{}
 	return nil
 }
 

@@ -80,7 +80,7 @@ func (n *testNode) forceStart(old *memory.Shard, era uint64) {
 	n.rows = old.Copy()
 	n.begin()
 	n.do(func(tx *catalog.Tx) {
-		recovery.NoteColdStart(tx, era)
+		recovery.NoteColdStart(tx, era, 0)
 		recovery.EnterEra(tx, era)
 	})
 	n.begin()

@@ -157,6 +157,10 @@ type Replica struct {
 	// and had not caught up since. Unlike BelowFloor, it survives a restart. While the replica does
 	// not know how many writes it has lost, Refill is beyond every log.
 	Refill Position `json:",omitzero"`
+	// KeptSince is a count of cold starts, or 0. One process has run the replica from that cold start
+	// or later until now, and has seen that its log has lost nothing whenever it was opened again.
+	// It is 0 unless the replica runs and has reached its floor.
+	KeptSince uint64 `json:",omitempty"`
 
 	Leads bool `json:",omitempty"`
 	Ready bool `json:",omitempty"` // it has kept up with the leader for a while

@@ -13,6 +13,17 @@ func (v View) Cold(shard ids.Shard) bool {
 	return !v.majority(shard, func(_ Node, r Replica) bool { return r.State == Running && !r.BelowFloor })
 }
 
+// Kept reports whether the shard has certainly lost no commit between two cold starts, which are
+// given by their counts. That is so if a majority has kept its logs, since every commit is then in
+// one of them. If it is not settled, voters that have yet to catch up may still make it true.
+func (v View) Kept(shard ids.Shard, from, to uint64) (kept, settled bool) {
+	// A report from before the later start may be from a process that has ended since.
+	answered := func(r Replica) bool { return r.KeptSince != 0 && ColdStarts(r.Term) == to }
+	kept = v.majority(shard, func(_ Node, r Replica) bool { return answered(r) && r.KeptSince <= from })
+	possible := v.majority(shard, func(_ Node, r Replica) bool { return !answered(r) || r.KeptSince <= from })
+	return kept, kept || !possible
+}
+
 // LogsLost reports whether the voters that have a usable log are not a majority, so that a
 // committed write may be on none of them. Exactly half is too few, because the member list may have
 // been one longer or shorter when that write was made. It is also true while a shard is being

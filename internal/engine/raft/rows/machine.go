@@ -46,6 +46,15 @@ func Begun(result Result) (epoch, coldStart uint64) {
 	return be.Uint64(result.Data), be.Uint64(result.Data[8:])
 }
 
+// ColdStart returns the count and the value of the last cold start that has been applied, or zeros.
+func (r *Rows) ColdStart() (count, value uint64, err error) {
+	latest, found, err := r.Get(coldStartKey)
+	if err != nil || !found {
+		return 0, 0, err
+	}
+	return be.Uint64(latest), be.Uint64(latest[8:]), nil
+}
+
 // begin applies a Begin entry, and returns its result.
 func (r *Rows) begin(args []byte, own *engine.Batch) ([]byte, error) {
 	if len(args) != 16 {

@@ -1,0 +1,27 @@
+# Full disks paused deletion until an operator came
+
+- **Bugs:** new
+- **Status:** fixed
+- **Tests:** `TestProcessesVouchForTheLogsThatTheyHaveKept` and `TestAProcessDoesNotVouchForALogThatHasGoneBack` in `internal/engine/raft`, `TestAColdStartThatCertainlyLostNothingPausesNothing` in `internal/recoverer`, `TestFullDisks` in `lab/torture`
+- **Cost:** The nodes' reports have a new field, and the state row a new flag. The first epoch after such a start can wait up to 3 s for those reports.
+
+## How it showed
+
+`TestFullDisks` of `make hardship` failed at 5afa8e0 with 2,005 violations. After the disks of all nodes had been full and were freed, every shard said that it had started after an unclean stop, and deleted nothing.
+Promise 38 says that a full disk ends by itself.
+
+## What caused it
+
+A full disk stops a replica, and its process opens it again later. If a majority does so, that is a cold start. Since [the fix for old disks](old-disks-deleted-what-was-confirmed.md), every cold start under an ordinary record paused deletion,
+because disks cannot show that they are not old.
+
+## How it was fixed
+
+A process can show it. It remembers how much of a replica's log was durable, and compares that when it opens the log again. It reports since which cold start it has lost nothing.
+Every commit is on a majority, so none is lost if a majority reports the previous cold start or an earlier one. The new leader then tells the catalog, which leaves out the pause and nothing else.
+The shard still waits, reads its records and claims new IDs, because a copy may have run meanwhile. The gate and its terms are unchanged.
+
+## Limits
+
+When in doubt, the shard still pauses. That happens if the new leader's own process is new, if the voters do not report within 3 s, or if the first epoch ends before its first commit.
+The simulation's engine never vouches, so only the tests above cover this.
