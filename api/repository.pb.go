@@ -349,6 +349,7 @@ type Holder struct {
 	Suspect            bool                   `protobuf:"varint,9,opt,name=suspect,proto3" json:"suspect,omitempty"`                      // it has missed its heartbeats; it keeps its holds and is served as before
 	SuspectSinceUnixMs int64                  `protobuf:"varint,10,opt,name=suspect_since_unix_ms,json=suspectSinceUnixMs,proto3" json:"suspect_since_unix_ms,omitempty"`
 	NotFencedBecause   string                 `protobuf:"bytes,11,opt,name=not_fenced_because,json=notFencedBecause,proto3" json:"not_fenced_because,omitempty"` // the outcome of the fence agent's last attempt
+	NotYetHeard        bool                   `protobuf:"varint,12,opt,name=not_yet_heard,json=notYetHeard,proto3" json:"not_yet_heard,omitempty"`               // the present leader of shard 0 has had no heartbeat from it, so a small unheard_ms is no sign of life
 	FencedBy           *Actor                 `protobuf:"bytes,20,opt,name=fenced_by,json=fencedBy,proto3" json:"fenced_by,omitempty"`                           // absent if the fence agent did it, or the cluster has no credentials
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
@@ -459,6 +460,13 @@ func (x *Holder) GetNotFencedBecause() string {
 		return x.NotFencedBecause
 	}
 	return ""
+}
+
+func (x *Holder) GetNotYetHeard() bool {
+	if x != nil {
+		return x.NotYetHeard
+	}
+	return false
 }
 
 func (x *Holder) GetFencedBy() *Actor {
@@ -3872,7 +3880,7 @@ const file_repository_proto_rawDesc = "" +
 	"\x05parts\x18\x03 \x03(\v2\x15.tidemark.v1.TransferR\x05parts\x1a:\n" +
 	"\fHeadersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x8b\x03\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xaf\x03\n" +
 	"\x06Holder\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04host\x12\x17\n" +
@@ -3886,7 +3894,8 @@ const file_repository_proto_rawDesc = "" +
 	"\asuspect\x18\t \x01(\bR\asuspect\x121\n" +
 	"\x15suspect_since_unix_ms\x18\n" +
 	" \x01(\x03R\x12suspectSinceUnixMs\x12,\n" +
-	"\x12not_fenced_because\x18\v \x01(\tR\x10notFencedBecause\x12/\n" +
+	"\x12not_fenced_because\x18\v \x01(\tR\x10notFencedBecause\x12\"\n" +
+	"\rnot_yet_heard\x18\f \x01(\bR\vnotYetHeard\x12/\n" +
 	"\tfenced_by\x18\x14 \x01(\v2\x12.tidemark.v1.ActorR\bfencedBy\"\xa0\x01\n" +
 	"\x04Hold\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +

@@ -148,7 +148,14 @@ func TestRestoreOfShardsFromDifferentMoments(t *testing.T) {
 		}
 		return strings.Contains(err.Error(), "is settling")
 	})
-	s.wantText(s.cli(2, "gc", "resume", "--restored", "--yes"), "is settling")
+	adminOnce := api.NewAdminServiceClient(http.DefaultClient, s.cluster.Nodes()[0].URL)
+	eventually(t, "a resume is told why it must wait", func() bool {
+		_, err := adminOnce.ResumeCollector(s.ctx, &api.ResumeCollectorRequest{Restored: true})
+		if api.ReasonOf(err) != api.Unavailable {
+			t.Fatalf("resuming gave %v", err)
+		}
+		return strings.Contains(err.Error(), "is settling")
+	})
 	s.wantText(s.cli(5, "fsck"), s.emptied.Head, s.unknown.Head)
 	s.wantText(s.cli(2, "gc", "resume", "--restored", "--yes"), "accept-loss")
 	s.cli(0, "gc", "accept-loss", "--yes")

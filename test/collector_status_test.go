@@ -6,14 +6,12 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/local"
-	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 // After a crash of all nodes, a shard pauses in the very commit in which it checks its records. So no
 // answer may show it as checked and not paused.
 func TestTheCollectorsStatusHidesNoPauseAfterACrash(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Open(t, "torn-collector-status")
 	const shards, callersOfEach = 4, 4
 	w, _ := startRefusingRecords(t, local.Options{Nodes: 3, Shards: shards})
 	w.publishOnEveryShard()
@@ -27,7 +25,7 @@ func TestTheCollectorsStatusHidesNoPauseAfterACrash(t *testing.T) {
 					continue
 				}
 				if !status.UncleanStop {
-					bug.Errorf("shard %d is not paused in the state %v", i%shards, status.Ownership.GetState())
+					t.Errorf("shard %d is not paused in the state %v", i%shards, status.Ownership.GetState())
 				}
 				return
 			}

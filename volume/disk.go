@@ -337,7 +337,20 @@ func (d *disk) syncVolume(id uint64) error {
 	return nil
 }
 
-// remove ends a volume or an image. It works on a full disk.
+// syncEnd makes the end of a volume outlast a power cut, by syncing the directory that shows it. An
+// image needs none of that, since a reboot ends them all.
+func (d *disk) syncEnd(kind, dir string) error {
+	if kind != volumesDir {
+		return nil
+	}
+	err := dirs.Sync(dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}
+
+// remove ends a volume or an image. It works on a full disk, and can be called again after an error.
 func (d *disk) remove(kind string, id uint64) error {
 	dir := d.path(kind, id)
 	err := d.witnessOf(kind, id).Replace(recordFile, nil, func() error {
@@ -346,14 +359,22 @@ func (d *disk) remove(kind string, id uint64) error {
 		}
 		return os.Rename(filepath.Join(dir, recordFile), filepath.Join(dir, unusedFile))
 	})
+	hadRecord := err == nil
+	if hadRecord || errors.Is(err, fs.ErrNotExist) {
+		err = d.syncEnd(kind, dir)
+	}
 	// A directory that is damaged may allow no change at all. Its volume ends all the same, and the next
 	// Manager lists what is left as damaged, even if the disk has been repaired.
-	if err != nil && !errors.Is(err, fs.ErrNotExist) && !isLost(dir) {
+	if err != nil && !isLost(dir) {
 		return err
 	}
 	d.dropWitness(kind, id)
 	if err := d.fault("remove a directory"); err == nil {
 		_ = removeUnused(dir) // the next Manager removes what is left
+	}
+	if err == nil && !hadRecord {
+		// A volume that had lost its record got no mark, so it ends only with its directory.
+		return d.syncEnd(kind, filepath.Dir(dir))
 	}
 	return nil
 }

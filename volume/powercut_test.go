@@ -3,11 +3,11 @@
 package volume_test
 
 import (
+	"os"
 	"os/exec"
 	"syscall"
 	"testing"
 
-	"github.com/tidemark/tidemark/lab/knownbug"
 	"github.com/tidemark/tidemark/lab/loopdisk"
 	"github.com/tidemark/tidemark/volume"
 )
@@ -51,21 +51,31 @@ func TestPowerCutLeavesTheLastCheckpointsName(t *testing.T) {
 
 // Nobody closes a volume twice, so one that came back would keep its name and raise an alarm for ever.
 func TestAClosedVolumeStaysClosedAfterAPowerCut(t *testing.T) {
-	bug := knownbug.Open(t, "close-undone")
-	r := startRepository(t, 1, 1)
-	image := loopdisk.Create(t, "1G")
-	h := newHostIn(t, r, mountImage(t, image))
-	v := create(t, h, "sandbox", map[string]int64{"disk": block})
-	write(t, v, "disk", noise(block), 0)
-	must(t, exec.Command("sync", "--file-system", h.dir).Run()) // the kernel may write the files back at any time
-	must(t, v.Close(h.ctx()))
+	for name, before := range map[string]func(*host, *volume.Volume){
+		"with unsaved writes": func(*host, *volume.Volume) {},
+		"with no record": func(h *host, v *volume.Volume) {
+			must(h.t, os.Remove(h.pathIn(v, "record")))
+			h.restart()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := startRepository(t, 1, 1)
+			image := loopdisk.Create(t, "1G")
+			h := newHostIn(t, r, mountImage(t, image))
+			v := create(t, h, "sandbox", map[string]int64{"disk": block})
+			write(t, v, "disk", noise(block), 0)
+			before(h, v)
+			must(t, exec.Command("sync", "--file-system", h.dir).Run()) // the kernel may write the files back at any time
+			must(t, h.Volume("sandbox").Close(h.ctx()))
 
-	rebooted := &host{t: t, repository: r, dir: mountImage(t, loopdisk.Copy(t, image))}
-	rebooted.options.BootID = "second"
-	rebooted.register()
-	rebooted.start()
-	defer rebooted.kill()
-	if found := rebooted.Volume("sandbox"); found != nil {
-		bug.Errorf("the volume is back, and says: %v", found.Status().Err)
+			rebooted := &host{t: t, repository: r, dir: mountImage(t, loopdisk.Copy(t, image))}
+			rebooted.options.BootID = "second"
+			rebooted.register()
+			rebooted.start()
+			defer rebooted.kill()
+			for _, found := range rebooted.Volumes() {
+				t.Errorf("the volume is back, and says: %v", found.Status().Err)
+			}
+		})
 	}
 }

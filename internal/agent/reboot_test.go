@@ -6,12 +6,12 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/config"
-	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 // boot starts the agent on a pretended machine, with a new boot ID. The machine's
@@ -136,7 +136,6 @@ func TestAHostThatIsOffDuringARestoreFencesItsEarlierLife(t *testing.T) {
 
 // Each new leader of shard 0 counts every holder's silence from zero. That is no sign of life.
 func TestARebootDuringFailoversFencesTheEarlierLife(t *testing.T) {
-	bug := knownbug.Open(t, "reboot-during-failovers")
 	w := newWorld(t, 1)
 	h := w.newHost()
 	h.boot("02:00:00:00:00:01")
@@ -171,6 +170,39 @@ func TestARebootDuringFailoversFencesTheEarlierLife(t *testing.T) {
 	}
 	w.eventually("the agent has decided", func() bool { return w.isFenced(earlier) || gaveUp() })
 	if !w.isFenced(earlier) {
-		bug.Fatalf("the agent takes its earlier life for another machine's, and leaves its %d holds for ever", w.holds(earlier))
+		t.Fatalf("the agent takes its earlier life for another machine's, and leaves its %d holds for ever", w.holds(earlier))
+	}
+}
+
+// While the catalog is stalled it hears nobody, and a host may then take a moment to call it again.
+func TestACloneFencesNobodyAfterAStallOfTheCatalog(t *testing.T) {
+	const card, heartbeat = "02:00:00:00:00:01", 2 * time.Second
+	w := newWorld(t, 1)
+	node := w.cluster.Nodes()[0]
+	settings, err := config.Load(node.Config)
+	w.check(err)
+	settings.Hosts.SuspectAfter = 6 * heartbeat
+	w.check(settings.Save(node.Config))
+	node.Stop()
+	w.check(node.Start())
+	w.check(node.Ready(w.ctx))
+
+	original := w.newHost("--host", "twin")
+	original.boot(card)
+	status := original.Status()
+	original.open("vm", w.push(files{"disk": noise(page)}))
+	clone := w.newHost("--host", "twin")
+	w.check(exec.Command("cp", "-a", original.State, clone.State).Run())
+	clone.boot(card)
+
+	w.check(syscall.Kill(int(status.ServerPid), syscall.SIGSTOP))
+	node.Freeze()
+	time.Sleep(4 * heartbeat)
+	node.Thaw()
+	time.Sleep(heartbeat / 2)
+	w.check(syscall.Kill(int(status.ServerPid), syscall.SIGCONT))
+	time.Sleep(4 * heartbeat)
+	if w.isFenced(status.Holder) || w.holds(status.Holder) != 1 {
+		t.Fatal("the clone has ended the original's holds")
 	}
 }

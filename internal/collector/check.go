@@ -13,6 +13,7 @@ import (
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/inspect"
 	"github.com/tidemark/tidemark/internal/catalog/recovery"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
@@ -168,13 +169,21 @@ func Note(report *api.CheckResponse, problem string) {
 
 // Status says how the collector is doing.
 func (c *Collector) Status(ctx context.Context) (*api.GetCollectorResponse, error) {
+	status, _, err := c.StatusAndState(ctx)
+	return status, err
+}
+
+// StatusAndState also returns the state that the status describes, for a caller who adds to it.
+func (c *Collector) StatusAndState(ctx context.Context) (*api.GetCollectorResponse, schema.State, error) {
 	const countLimit = 100_000
 	view := c.Arbiter.Committed()
 	backlog := inspect.ReadBacklog(view.View, countLimit)
 	if view.Err() != nil {
-		return nil, view.Err()
+		return nil, schema.State{}, view.Err()
 	}
-	return arbiter.Decide(ctx, c.Arbiter, arbiter.Grant, func(tx *catalog.Tx) (*api.GetCollectorResponse, error) {
+	var state schema.State
+	status, err := arbiter.Decide(ctx, c.Arbiter, arbiter.Grant, func(tx *catalog.Tx) (*api.GetCollectorResponse, error) {
+		state = *tx.State
 		s := tx.State
 		n := tx.State.Counts
 		status := &api.GetCollectorResponse{
@@ -197,6 +206,10 @@ func (c *Collector) Status(ctx context.Context) (*api.GetCollectorResponse, erro
 		}
 		return status, nil
 	})
+	if err != nil {
+		return nil, schema.State{}, err // The decision may still be running, and writing to state.
+	}
+	return status, state, nil
 }
 
 func problems(l *api.Losses) (found []*api.Problem) {

@@ -101,11 +101,13 @@ func (w *Detector) hear(holder uint32, problems []string) (leads bool) {
 
 func (w *Detector) stalled(now time.Duration) bool { return now-w.lastChecked > 2*w.interval }
 
-// Unheard returns how long this node has gone without a heartbeat from a holder.
-func (w *Detector) Unheard(holder uint32) time.Duration {
+// Unheard returns how long this node has gone without a heartbeat from a holder. If it has had none
+// at all, everHeard is false, and the time is that since its epoch began.
+func (w *Detector) Unheard(holder uint32) (unheard time.Duration, everHeard bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.clock.Monotonic() - max(w.heard[holder], w.began)
+	last := max(w.heard[holder], w.began)
+	return w.clock.Monotonic() - last, last > w.began
 }
 
 // silence returns the part of Unheard during which this node was certainly able to hear heartbeats.

@@ -22,6 +22,11 @@ func (o *Owner) GetOwnership(ctx context.Context, _ *api.GetOwnershipRequest) (*
 	if err != nil {
 		return nil, err
 	}
+	return o.Describe(state), nil
+}
+
+// Describe is GetOwnership for a state that the caller has just read.
+func (o *Owner) Describe(state schema.State) *api.Ownership {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	reply := &api.Ownership{Shards: uint32(state.Shards), Records: o.values}
@@ -40,7 +45,7 @@ func (o *Owner) GetOwnership(ctx context.Context, _ *api.GetOwnershipRequest) (*
 		reply.State = api.OwnershipState_OWNERSHIP_STATE_OWNER
 	}
 	reply.Problem = o.problem(reply.State, state.Ownership.Waiting)
-	return reply, nil
+	return reply
 }
 
 // problem returns what an operator should know, or nil. It reports neither a single failure of the

@@ -179,7 +179,6 @@ func TestAScriptThatEndsItsOwnPauseLeavesThatOfAnUncleanStop(t *testing.T) {
 
 // Shards settle by themselves, so a caller must be told to try again, and not that its request is wrong.
 func TestResumingWhileTheShardsSettleCanBeRetried(t *testing.T) {
-	bug := knownbug.Open(t, "resume-while-settling")
 	p := newPair(t)
 	p.oldDisks()()
 	_, err := p.shards[0].ResumeCollector(t.Context(), &api.ResumeCollectorRequest{})
@@ -187,7 +186,7 @@ func TestResumingWhileTheShardsSettleCanBeRetried(t *testing.T) {
 		t.Fatalf("resuming gave %v", err)
 	}
 	if !api.ReasonOf(shard.Explain(err)).Retryable() {
-		bug.Fatalf("the refusal is final: %v", err)
+		t.Fatalf("the refusal is final: %v", err)
 	}
 }
 

@@ -231,7 +231,9 @@ func (l *Local) ListHolders(ctx context.Context, req *api.ListHoldersRequest) (*
 	reply, err := l.Shard.ListHolders(ctx, req)
 	for _, h := range reply.GetHolders() {
 		if id, err := ids.ParseHolder(h.Id); err == nil && h.Watched {
-			h.UnheardMs = l.Detector.Unheard(id.Number).Milliseconds()
+			unheard, everHeard := l.Detector.Unheard(id.Number)
+			h.UnheardMs = unheard.Milliseconds()
+			h.NotYetHeard = !everHeard
 		}
 	}
 	return reply, err
@@ -239,14 +241,12 @@ func (l *Local) ListHolders(ctx context.Context, req *api.ListHoldersRequest) (*
 
 // GetCollector says how the shard's collector is doing.
 func (l *Local) GetCollector(ctx context.Context, _ *api.GetCollectorRequest) (*api.GetCollectorResponse, error) {
-	status, err := l.Collector.Status(ctx)
+	status, state, err := l.Collector.StatusAndState(ctx)
 	if err != nil {
 		return nil, err
 	}
-	status.Ownership, err = l.Owner.GetOwnership(ctx, nil)
-	if err != nil {
-		return nil, err
-	}
+	// One commit can both check the records and pause the shard, so both must come from one state.
+	status.Ownership = l.Owner.Describe(state)
 	if status.Ownership.Problem != nil {
 		status.Problems = append(status.Problems, status.Ownership.Problem)
 	}

@@ -82,7 +82,7 @@ func (s *Shard) allWhole(ctx context.Context) error {
 		case err != nil:
 			return err
 		case other.Recovering:
-			return api.Errorf(api.InvalidArgument, "shard %d: %v", shard, schema.ErrRecovering)
+			return api.Errorf(api.Unavailable, "shard %d: %v", shard, schema.ErrRecovering)
 		case other.Missing > 0:
 			return api.Errorf(api.InvalidArgument, "shard %d has missing layers; put them back, or give them up with tidemark gc accept-loss", shard)
 		}

@@ -1,9 +1,9 @@
 # A power cut undid the close of a volume
 
-- **Bugs:** close-undone
-- **Status:** open
+- **Bugs:** new
+- **Status:** fixed
 - **Tests:** `TestAClosedVolumeStaysClosedAfterAPowerCut` in `volume`
-- **Cost:** A wrong answer. Nothing is lost.
+- **Cost:** Closing a volume waits for one flush of its directory.
 
 ## How it showed
 
@@ -14,6 +14,9 @@ Nobody closed it again, so `status` reported `agent_volume_failed` until the end
 
 `remove`, in `volume/disk.go`, renames the volume's record and syncs nothing.
 
-## What is left
+## How it was fixed
 
-All of it. No fix has been tried. It should be enough to sync the volume's directory after the rename. The test runs with `make power-cut`.
+`remove` syncs the volume's directory after the rename, and before it deletes a file or releases a hold. If that fails, the close fails and can be repeated.
+A volume that had lost its record has nothing to rename, so there the directory of volumes is synced after the removal. The test runs with `make power-cut`.
+
+The other steps were read for the same fault. A checkpoint and the first change after it already sync the record. A volume with no changes and a memory image are dropped after any reboot, so they need no sync.

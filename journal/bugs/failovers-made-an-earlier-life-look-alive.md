@@ -1,9 +1,9 @@
 # Failovers made a rebooted host's earlier life look alive
 
-- **Bugs:** reboot-during-failovers
-- **Status:** open
-- **Tests:** `TestARebootDuringFailoversFencesTheEarlierLife` in `internal/agent`
-- **Cost:** A leak. Nothing is lost.
+- **Bugs:** new
+- **Status:** fixed
+- **Tests:** `TestARebootDuringFailoversFencesTheEarlierLife` in `internal/agent`, `TestACloneFencesNobodyAfterAStallOfTheCatalog` in `internal/agent`
+- **Cost:** `Holder` has the new field `not_yet_heard`. A rebooted host fences its earlier life up to three heartbeats later.
 
 ## How it showed
 
@@ -15,6 +15,13 @@ and never fenced the earlier life. Ten holds stayed, and `status` showed a silen
 `Detector.Unheard` counts from the start of the present leader if that has had no heartbeat. So for three intervals after each failover of shard 0, a dead holder looks as if it had just been heard from.
 `resolve`, in `internal/agent/life/earlier.go`, takes twelve such looks as proof of life, and then forgets that life for good.
 
-## What is left
+## How it was fixed
 
-All of it. No fix has been tried. A look should count only if the leader has really had a heartbeat. Until then, `tidemark fence` releases the holds.
+`ListHolders` now sets `not_yet_heard` if the present leader has had no heartbeat from a holder. Such a look counts neither as life nor as silence.
+
+The same number misled in the other direction too. It includes time in which the catalog was stalled, so the first look after a stall could make a perfect clone fence an original that was running.
+A holder that is not a suspect must now stay silent for three more looks in a row, each of which the catalog has answered.
+
+## Limits
+
+A node of an earlier version does not set the field. While one leads shard 0, failovers can still make an agent leave its earlier life alone. That life then becomes a suspect, and `tidemark fence` releases its holds.

@@ -1,9 +1,9 @@
 # Resuming was called invalid while the shards settled
 
-- **Bugs:** resume-while-settling
-- **Status:** open
-- **Tests:** `TestResumingWhileTheShardsSettleCanBeRetried` in `internal/recoverer`
-- **Cost:** A wrong answer. Nothing is lost.
+- **Bugs:** new
+- **Status:** fixed
+- **Tests:** `TestResumingWhileTheShardsSettleCanBeRetried` in `internal/recoverer`, `TestRestoreOfShardsFromDifferentMoments` in `test`
+- **Cost:** While a shard settles, `gc resume` waits, and exits with 7 instead of 2 if its time runs out.
 
 ## How it showed
 
@@ -14,6 +14,7 @@ that the shard had gone back in time. The shards settled a few seconds later. Th
 
 `allWhole`, in `internal/shard/admin.go`, gives `schema.ErrRecovering` a final reason, although that state passes by itself. Its text dates from when only a loss of commits led to it.
 
-## What is left
+## How it was fixed
 
-All of it. No fix has been tried. The refusal should be `unavailable`, as that of `gc resume --unclean-stop` is in the same state. A test of restores, in `test/backup_test.go`, expects the present exit code.
+The refusal is `unavailable`, as it is wherever else `schema.ErrRecovering` is returned, so the SDKs try again. Its text now says that the shard may have gone back in time.
+The test of restores demanded the final refusal, and now demands `unavailable` with the same text. No other `invalid_argument` that a node sends is for a state that passes by itself.

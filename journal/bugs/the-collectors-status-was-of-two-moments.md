@@ -1,9 +1,9 @@
 # The collector's status was of two moments
 
-- **Bugs:** torn-collector-status
-- **Status:** open
+- **Bugs:** new
+- **Status:** fixed
 - **Tests:** `TestTheCollectorsStatusHidesNoPauseAfterACrash` in `test`
-- **Cost:** A wrong answer, for a moment. Nothing is lost.
+- **Cost:** None.
 
 ## How it showed
 
@@ -14,6 +14,10 @@ Just after a crash of a majority, the promise check saw shards that had checked 
 `GetCollector`, in `internal/server/routes.go`, reads the pause in one decision and the ownership state in a later one. The commit that checks the records and pauses the shard can come between the two.
 If the node stalls there for the 3 s of the wait, a paused shard is shown as an owner that is running.
 
-## What is left
+## How it was fixed
 
-All of it. No fix has been tried. It should be enough to read the ownership state first.
+The decision that reads the pause also returns the shard's state, and the ownership is described from that. Swapping the two reads would only have made another answer possible that was never true.
+
+## Limits
+
+The counts of proposed and condemned layers take a scan, so they are read just before that decision. They can be a moment older than the other counts.

@@ -17,8 +17,8 @@ const (
 	// silentIntervals is how many heartbeats an earlier life must have missed to count as silent.
 	silentIntervals = 3
 	// We check an earlier life once in each heartbeat interval. If this many checks find it still
-	// sending heartbeats, it is running on another machine. One check is not enough, because a
-	// failover of the catalog also resets the time since a holder was last heard from.
+	// sending heartbeats, it is running on another machine. One check is not enough, because the last
+	// heartbeat before a quick reboot is recent too.
 	looksToProveAlive = 12
 )
 
@@ -49,22 +49,25 @@ func (l *Life) FenceEarlier(ctx context.Context) {
 func (l *Life) resolve(ctx context.Context, old identity) bool {
 	defer l.o.Health.Clear(old.Holder)
 	sameMachine := old.Machine.provablySame(l.identity().Machine)
-	timesUnwatched := 0
+	timesSilent := 0 // in a row
 	for timesHeard := 0; timesHeard < looksToProveAlive; {
 		interval := l.heartbeatInterval()
 		holder, err := l.find(ctx, old)
 		switch {
 		case err != nil || interval == 0:
+			timesSilent = 0
 		case holder == nil || holder.Fenced:
 			return true
 		case holder.Watched && !holder.Suspect && time.Duration(holder.UnheardMs)*time.Millisecond < silentIntervals*interval:
-			timesHeard++
+			timesSilent = 0
+			// A new leader counts every holder's silence from zero, which is no sign of life.
+			if !holder.NotYetHeard {
+				timesHeard++
+			}
 		case !sameMachine:
 			l.reportUnsure(old, holder.Id)
-		case !holder.Watched && timesUnwatched < looksToProveAlive:
-			// A restore or a forced start forgets who sends heartbeats, so give a life that is still
-			// running the time to show itself.
-			timesUnwatched++
+		case timesSilent < looksToProveSilent(holder):
+			timesSilent++
 		default:
 			err = l.o.Client.Fence(ctx, holder.Id, "the machine has rebooted, and is now holder "+l.identity().Holder)
 			l.o.Log.Info("fencing this machine's earlier life", "holder", holder.Id, "error", err)
@@ -75,6 +78,21 @@ func (l *Life) resolve(ctx context.Context, old identity) bool {
 	}
 	l.o.Log.Warn("the state directory came from a machine that is still running, whose holds are left alone", "holder", old.Holder)
 	return true
+}
+
+// looksToProveSilent returns how many checks in a row must find a holder silent before it is fenced.
+// They give a life that is still running the time to show itself.
+func looksToProveSilent(holder *api.Holder) int {
+	switch {
+	case holder.Suspect:
+		return 0
+	case holder.Watched:
+		// The catalog may have been unable to hear anybody until just now.
+		return silentIntervals
+	default:
+		// A restore or a forced start forgets who sends heartbeats.
+		return looksToProveAlive
+	}
 }
 
 // find returns the holder of an earlier life, or nil if the catalog does not know it. A restore gives

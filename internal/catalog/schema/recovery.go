@@ -4,7 +4,7 @@ import "errors"
 
 // These say why a shard that has gone back in time will not do something yet.
 var (
-	ErrRecovering = errors.New("the shard has gone back in time and is settling, which needs the bucket and every other shard; tidemark fsck waits for that")
+	ErrRecovering = errors.New("the shard may have gone back in time and is settling, which needs the bucket and every other shard; tidemark fsck waits for that")
 	ErrRestored   = errors.New("the catalog was restored from a backup; read docs/how-to/operations.md, and use gc resume --restored")
 )
 

@@ -461,6 +461,8 @@ export interface Holder {
   suspectSinceUnixMs: number;
   /** the outcome of the fence agent's last attempt */
   notFencedBecause: string;
+  /** the present leader of shard 0 has had no heartbeat from it, so a small unheard_ms is no sign of life */
+  notYetHeard: boolean;
   /** absent if the fence agent did it, or the cluster has no credentials */
   fencedBy?: Actor;
 }

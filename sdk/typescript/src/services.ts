@@ -428,6 +428,7 @@ const schema: Schema = {
     suspect: { type: "boolean" },
     suspectSinceUnixMs: { type: "number" },
     notFencedBecause: { type: "string" },
+    notYetHeard: { type: "boolean" },
     fencedBy: { type: "Actor", shape: "optional" },
   },
   Layer: {

@@ -493,6 +493,8 @@ class Holder:
     suspect_since_unix_ms: int = 0
     not_fenced_because: str = ""
     """the outcome of the fence agent's last attempt"""
+    not_yet_heard: bool = False
+    """the present leader of shard 0 has had no heartbeat from it, so a small unheard_ms is no sign of life"""
     fenced_by: Actor | None = None
     """absent if the fence agent did it, or the cluster has no credentials"""
 
