@@ -59,15 +59,35 @@ func Find(ctx context.Context, buckets []Bucket) (*Layers, []string, error) {
 	for ; ; l.generation++ {
 		next, err := l.readRestore(ctx, l.generation+1)
 		if errors.Is(err, ErrMissing) {
-			return l, founders, nil
+			break
 		} else if err != nil {
 			return nil, nil, err
 		}
 		founders = next.Founders
 	}
+	if err := l.confirmLastGeneration(ctx); err != nil {
+		return nil, nil, err
+	}
+	return l, founders, nil
 }
 
-func restoreName(generation int) string { return fmt.Sprintf("restores/%d.json", generation) }
+// confirmLastGeneration fails if a listing shows the next restore. A 404 for it may be false, so
+// this must agree before anything is done that cannot be undone.
+func (l *Layers) confirmLastGeneration(ctx context.Context) error {
+	name := restoreName(l.generation + 1)
+	listed, err := l.ListOwn(ctx, restorePrefix)
+	if err != nil {
+		return err
+	}
+	if slices.ContainsFunc(listed, func(o Object) bool { return restorePrefix+o.Key == name }) {
+		return fmt.Errorf("the store lists %s, but has just said that it does not exist; try again", l.ownKey(name))
+	}
+	return nil
+}
+
+const restorePrefix = "restores/"
+
+func restoreName(generation int) string { return fmt.Sprintf("%s%d.json", restorePrefix, generation) }
 
 func (l *Layers) readRestore(ctx context.Context, generation int) (r Restore, err error) {
 	text, err := l.ReadOwn(ctx, restoreName(generation))
@@ -144,6 +164,9 @@ const BackupPrefix = "backups/"
 func (l *Layers) DeleteBackups(ctx context.Context, names []string) error {
 	for some := range slices.Chunk(names, 1000) {
 		if err := l.CheckGeneration(ctx); err != nil {
+			return err
+		}
+		if err := l.confirmLastGeneration(ctx); err != nil {
 			return err
 		}
 		var keys []string

@@ -1,9 +1,9 @@
 # A false 404 bound a new node to the cluster before a restore
 
-- **Bugs:** denied-restore
-- **Status:** open
-- **Tests:** `TestAFalse404BindsNoNewNodeToAnEarlierGeneration` in `internal/store`
-- **Cost:** A node that cannot start. Nothing is lost.
+- **Bugs:** new
+- **Status:** fixed
+- **Tests:** `TestAFalse404BindsNoNewNodeToAnEarlierGeneration` in `internal/store`, `TestAFalse404LetsNoEarlierGenerationDeleteABackup` in `internal/store`
+- **Cost:** One listing at a node's first start, and one before each batch of backups is deleted.
 
 ## How it showed
 
@@ -14,6 +14,11 @@ The node exited at that start and at each later one, and said that its directory
 
 `Find`, in `internal/store/generation.go`, takes one 404 as proof that no later restore exists. The node then records that generation in its directory.
 
-## What is left
+## How it was fixed
 
-All of it. No fix has been tried. A listing of `restores/` should confirm the absence. Until then, empty that node's directory and start it again.
+`Find` believes the 404 only if a listing of `restores/` agrees. Otherwise it fails with an error after which a node tries again.
+The pruning of backups trusted the same 404, so an old cluster could delete a backup after a restore. It now takes the listing too. The other readers of that object ask again every few seconds.
+
+## Limits
+
+A store that denies the object and also leaves it out of the listing cannot be told from one in which nothing was restored.
