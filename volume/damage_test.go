@@ -344,12 +344,10 @@ func TestAVolumeWhoseDirectoryIsDamagedCanBeClosed(t *testing.T) {
 		h := newHostIn(t, startRepository(t, 1, 1), mountAt(t, image, t.TempDir()))
 		v := create(t, h, "sandbox", map[string]int64{"disk": block})
 		publish(t, h, v)
-		h.kill()
-		must(t, exec.Command("sync", "--file-system", h.dir).Run())
-		damaged := loopdisk.Copy(t, image)
-		loopdisk.Repair(t, damaged)
-		must(t, exec.Command("debugfs", "-w", "-R", "clri "+strings.TrimPrefix(h.pathIn(v, name), h.dir), damaged).Run())
-		h.replaceDisk(t, damaged)
+		h.clearInode(t, h.pathIn(v, name))
+		if err := h.Volume("sandbox").Broken(); !errors.Is(err, volume.ErrDamaged) {
+			t.Fatalf("with %q damaged, the volume says: %v", name, err)
+		}
 
 		must(t, h.Volume("sandbox").Close(h.ctx()))
 		eventually(t, func() error {
@@ -363,6 +361,21 @@ func TestAVolumeWhoseDirectoryIsDamagedCanBeClosed(t *testing.T) {
 		h.restart()
 		expect(t, h.Volume("sandbox"), want)
 	}
+}
+
+// clearInode restarts the process with a file's inode destroyed. The disk keeps its loop device, because
+// on another one the journal of holds would count as a copy, whose holds are never released.
+func (h *host) clearInode(t *testing.T, path string) {
+	h.kill()
+	source, err := exec.Command("findmnt", "--noheadings", "--output", "SOURCE", "--mountpoint", h.dir).Output()
+	must(t, err)
+	device, err := os.Open(strings.TrimSpace(string(source))) // while it is open, unmounting does not free it
+	must(t, err)
+	defer device.Close()
+	eventually(t, func() error { return syscall.Unmount(h.dir, 0) })
+	must(t, exec.Command("debugfs", "-w", "-R", "clri "+strings.TrimPrefix(path, h.dir), device.Name()).Run())
+	eventually(t, func() error { return syscall.Mount(device.Name(), h.dir, "ext4", 0, "") })
+	h.start()
 }
 
 // replaceDisk restarts the process with another image mounted on its directory, and no reboot.
