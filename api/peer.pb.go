@@ -3546,7 +3546,8 @@ func (x *ConfirmSuccessorsRequest) GetSnapshots() []string {
 
 type ConfirmSuccessorsResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Snapshots     []*Snapshot            `protobuf:"bytes,1,rep,name=snapshots,proto3" json:"snapshots,omitempty"` // with only their IDs, namespaces and expiries
+	Snapshots     []*Snapshot            `protobuf:"bytes,1,rep,name=snapshots,proto3" json:"snapshots,omitempty"`                                                                       // with only their IDs, namespaces and expiries
+	Deleted       map[string]string      `protobuf:"bytes,2,rep,name=deleted,proto3" json:"deleted,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // those that have a tombstone, each with the copy that has replaced it, or ""
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3584,6 +3585,13 @@ func (*ConfirmSuccessorsResponse) Descriptor() ([]byte, []int) {
 func (x *ConfirmSuccessorsResponse) GetSnapshots() []*Snapshot {
 	if x != nil {
 		return x.Snapshots
+	}
+	return nil
+}
+
+func (x *ConfirmSuccessorsResponse) GetDeleted() map[string]string {
+	if x != nil {
+		return x.Deleted
 	}
 	return nil
 }
@@ -4280,9 +4288,13 @@ const file_peer_proto_rawDesc = "" +
 	"\x06layers\x18\x01 \x03(\tR\x06layers\"N\n" +
 	"\x18ConfirmSuccessorsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1c\n" +
-	"\tsnapshots\x18\x02 \x03(\tR\tsnapshots\"P\n" +
+	"\tsnapshots\x18\x02 \x03(\tR\tsnapshots\"\xdb\x01\n" +
 	"\x19ConfirmSuccessorsResponse\x123\n" +
-	"\tsnapshots\x18\x01 \x03(\v2\x15.tidemark.v1.SnapshotR\tsnapshots\"\xe2\x01\n" +
+	"\tsnapshots\x18\x01 \x03(\v2\x15.tidemark.v1.SnapshotR\tsnapshots\x12M\n" +
+	"\adeleted\x18\x02 \x03(\v23.tidemark.v1.ConfirmSuccessorsResponse.DeletedEntryR\adeleted\x1a:\n" +
+	"\fDeletedEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xe2\x01\n" +
 	"\x10DeleteDueRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1c\n" +
 	"\tsnapshots\x18\x02 \x03(\tR\tsnapshots\x12\x1c\n" +
@@ -4368,7 +4380,7 @@ func file_peer_proto_rawDescGZIP() []byte {
 	return file_peer_proto_rawDescData
 }
 
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 74)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 75)
 var file_peer_proto_goTypes = []any{
 	(*AddForwardedRequest)(nil),        // 0: tidemark.v1.AddForwardedRequest
 	(*LookUpAgeRequest)(nil),           // 1: tidemark.v1.LookUpAgeRequest
@@ -4444,34 +4456,35 @@ var file_peer_proto_goTypes = []any{
 	(*ListShardSnapshotsRequest)(nil),  // 71: tidemark.v1.ListShardSnapshotsRequest
 	nil,                                // 72: tidemark.v1.ResyncRequest.HolderIdsEntry
 	nil,                                // 73: tidemark.v1.ReadHoldersResponse.HoldersEntry
-	(*AddLayersRequest)(nil),           // 74: tidemark.v1.AddLayersRequest
-	(*Terms)(nil),                      // 75: tidemark.v1.Terms
-	(*Dropped)(nil),                    // 76: tidemark.v1.Dropped
-	(*Relative)(nil),                   // 77: tidemark.v1.Relative
-	(*Hold)(nil),                       // 78: tidemark.v1.Hold
-	(*Quota)(nil),                      // 79: tidemark.v1.Quota
-	(*RetentionRule)(nil),              // 80: tidemark.v1.RetentionRule
-	(*Snapshot)(nil),                   // 81: tidemark.v1.Snapshot
-	(*ListHoldsRequest)(nil),           // 82: tidemark.v1.ListHoldsRequest
-	(*ListNamespacesRequest)(nil),      // 83: tidemark.v1.ListNamespacesRequest
-	(*ListSnapshotsRequest)(nil),       // 84: tidemark.v1.ListSnapshotsRequest
-	(*Holder)(nil),                     // 85: tidemark.v1.Holder
-	(*AddLayersResponse)(nil),          // 86: tidemark.v1.AddLayersResponse
-	(*PinResponse)(nil),                // 87: tidemark.v1.PinResponse
-	(*ReleaseResponse)(nil),            // 88: tidemark.v1.ReleaseResponse
-	(*Ownership)(nil),                  // 89: tidemark.v1.Ownership
-	(*NodeStatus)(nil),                 // 90: tidemark.v1.NodeStatus
-	(*ListSuspectsResponse)(nil),       // 91: tidemark.v1.ListSuspectsResponse
-	(*ListHoldsResponse)(nil),          // 92: tidemark.v1.ListHoldsResponse
-	(*ListSnapshotsResponse)(nil),      // 93: tidemark.v1.ListSnapshotsResponse
-	(*ListNamespacesResponse)(nil),     // 94: tidemark.v1.ListNamespacesResponse
+	nil,                                // 74: tidemark.v1.ConfirmSuccessorsResponse.DeletedEntry
+	(*AddLayersRequest)(nil),           // 75: tidemark.v1.AddLayersRequest
+	(*Terms)(nil),                      // 76: tidemark.v1.Terms
+	(*Dropped)(nil),                    // 77: tidemark.v1.Dropped
+	(*Relative)(nil),                   // 78: tidemark.v1.Relative
+	(*Hold)(nil),                       // 79: tidemark.v1.Hold
+	(*Quota)(nil),                      // 80: tidemark.v1.Quota
+	(*RetentionRule)(nil),              // 81: tidemark.v1.RetentionRule
+	(*Snapshot)(nil),                   // 82: tidemark.v1.Snapshot
+	(*ListHoldsRequest)(nil),           // 83: tidemark.v1.ListHoldsRequest
+	(*ListNamespacesRequest)(nil),      // 84: tidemark.v1.ListNamespacesRequest
+	(*ListSnapshotsRequest)(nil),       // 85: tidemark.v1.ListSnapshotsRequest
+	(*Holder)(nil),                     // 86: tidemark.v1.Holder
+	(*AddLayersResponse)(nil),          // 87: tidemark.v1.AddLayersResponse
+	(*PinResponse)(nil),                // 88: tidemark.v1.PinResponse
+	(*ReleaseResponse)(nil),            // 89: tidemark.v1.ReleaseResponse
+	(*Ownership)(nil),                  // 90: tidemark.v1.Ownership
+	(*NodeStatus)(nil),                 // 91: tidemark.v1.NodeStatus
+	(*ListSuspectsResponse)(nil),       // 92: tidemark.v1.ListSuspectsResponse
+	(*ListHoldsResponse)(nil),          // 93: tidemark.v1.ListHoldsResponse
+	(*ListSnapshotsResponse)(nil),      // 94: tidemark.v1.ListSnapshotsResponse
+	(*ListNamespacesResponse)(nil),     // 95: tidemark.v1.ListNamespacesResponse
 }
 var file_peer_proto_depIdxs = []int32{
-	74, // 0: tidemark.v1.AddForwardedRequest.request:type_name -> tidemark.v1.AddLayersRequest
-	75, // 1: tidemark.v1.AddForwardedRequest.terms:type_name -> tidemark.v1.Terms
-	75, // 2: tidemark.v1.LookUpHoldResponse.terms:type_name -> tidemark.v1.Terms
+	75, // 0: tidemark.v1.AddForwardedRequest.request:type_name -> tidemark.v1.AddLayersRequest
+	76, // 1: tidemark.v1.AddForwardedRequest.terms:type_name -> tidemark.v1.Terms
+	76, // 2: tidemark.v1.LookUpHoldResponse.terms:type_name -> tidemark.v1.Terms
 	14, // 3: tidemark.v1.CompareLoadsResponse.loads:type_name -> tidemark.v1.ShardLoad
-	76, // 4: tidemark.v1.RecoverShardResponse.dropped:type_name -> tidemark.v1.Dropped
+	77, // 4: tidemark.v1.RecoverShardResponse.dropped:type_name -> tidemark.v1.Dropped
 	24, // 5: tidemark.v1.ResyncRequest.links:type_name -> tidemark.v1.Link
 	72, // 6: tidemark.v1.ResyncRequest.holder_ids:type_name -> tidemark.v1.ResyncRequest.HolderIdsEntry
 	24, // 7: tidemark.v1.ResyncResponse.unheld:type_name -> tidemark.v1.Link
@@ -4482,8 +4495,8 @@ var file_peer_proto_depIdxs = []int32{
 	24, // 12: tidemark.v1.FindLinksResponse.present:type_name -> tidemark.v1.Link
 	29, // 13: tidemark.v1.FindLinksResponse.challenge:type_name -> tidemark.v1.RecordChallenge
 	35, // 14: tidemark.v1.ReadReferencesResponse.references:type_name -> tidemark.v1.References
-	77, // 15: tidemark.v1.References.relative:type_name -> tidemark.v1.Relative
-	78, // 16: tidemark.v1.FindHoldsResponse.holds:type_name -> tidemark.v1.Hold
+	78, // 15: tidemark.v1.References.relative:type_name -> tidemark.v1.Relative
+	79, // 16: tidemark.v1.FindHoldsResponse.holds:type_name -> tidemark.v1.Hold
 	73, // 17: tidemark.v1.ReadHoldersResponse.holders:type_name -> tidemark.v1.ReadHoldersResponse.HoldersEntry
 	44, // 18: tidemark.v1.UsageReport.accounts:type_name -> tidemark.v1.AccountReport
 	45, // 19: tidemark.v1.AccountReport.wants:type_name -> tidemark.v1.UsageWant
@@ -4491,97 +4504,98 @@ var file_peer_proto_depIdxs = []int32{
 	49, // 21: tidemark.v1.UsageReply.policies:type_name -> tidemark.v1.AccountPolicy
 	48, // 22: tidemark.v1.AccountReply.answers:type_name -> tidemark.v1.WantAnswer
 	49, // 23: tidemark.v1.AccountReply.policy:type_name -> tidemark.v1.AccountPolicy
-	79, // 24: tidemark.v1.AccountPolicy.quota:type_name -> tidemark.v1.Quota
-	80, // 25: tidemark.v1.ReadRetentionResponse.rule:type_name -> tidemark.v1.RetentionRule
+	80, // 24: tidemark.v1.AccountPolicy.quota:type_name -> tidemark.v1.Quota
+	81, // 25: tidemark.v1.ReadRetentionResponse.rule:type_name -> tidemark.v1.RetentionRule
 	65, // 26: tidemark.v1.CheckKeptRequest.successions:type_name -> tidemark.v1.Succession
-	81, // 27: tidemark.v1.ConfirmSuccessorsResponse.snapshots:type_name -> tidemark.v1.Snapshot
-	65, // 28: tidemark.v1.DeleteDueRequest.successions:type_name -> tidemark.v1.Succession
-	41, // 29: tidemark.v1.ClearSnapshotsRequest.intents:type_name -> tidemark.v1.Intent
-	82, // 30: tidemark.v1.ListShardHoldsRequest.request:type_name -> tidemark.v1.ListHoldsRequest
-	83, // 31: tidemark.v1.ListShardNamespacesRequest.request:type_name -> tidemark.v1.ListNamespacesRequest
-	84, // 32: tidemark.v1.ListShardSnapshotsRequest.request:type_name -> tidemark.v1.ListSnapshotsRequest
-	85, // 33: tidemark.v1.ReadHoldersResponse.HoldersEntry.value:type_name -> tidemark.v1.Holder
-	0,  // 34: tidemark.v1.PeerService.AddForwarded:input_type -> tidemark.v1.AddForwardedRequest
-	5,  // 35: tidemark.v1.PeerService.ExpireForwards:input_type -> tidemark.v1.ExpireForwardsRequest
-	7,  // 36: tidemark.v1.PeerService.PinForLink:input_type -> tidemark.v1.PinForLinkRequest
-	8,  // 37: tidemark.v1.PeerService.ReleaseLink:input_type -> tidemark.v1.ReleaseLinkRequest
-	12, // 38: tidemark.v1.PeerService.CountShards:input_type -> tidemark.v1.CountShardsRequest
-	14, // 39: tidemark.v1.PeerService.CompareLoads:input_type -> tidemark.v1.ShardLoad
-	16, // 40: tidemark.v1.PeerService.JoinShard:input_type -> tidemark.v1.JoinShardRequest
-	18, // 41: tidemark.v1.PeerService.RefuseHolder:input_type -> tidemark.v1.RefuseHolderRequest
-	20, // 42: tidemark.v1.PeerService.ListHosts:input_type -> tidemark.v1.ListHostsRequest
-	9,  // 43: tidemark.v1.PeerService.GetOwnership:input_type -> tidemark.v1.GetOwnershipRequest
-	10, // 44: tidemark.v1.PeerService.WriteFinalRecord:input_type -> tidemark.v1.WriteFinalRecordRequest
-	22, // 45: tidemark.v1.PeerService.RecoverShard:input_type -> tidemark.v1.RecoverShardRequest
-	25, // 46: tidemark.v1.PeerService.Resync:input_type -> tidemark.v1.ResyncRequest
-	27, // 47: tidemark.v1.PeerService.FindLinks:input_type -> tidemark.v1.FindLinksRequest
-	31, // 48: tidemark.v1.PeerService.AnswerProbe:input_type -> tidemark.v1.AnswerProbeRequest
-	30, // 49: tidemark.v1.PeerService.DescribeNode:input_type -> tidemark.v1.DescribeNodeRequest
-	33, // 50: tidemark.v1.PeerService.ReadReferences:input_type -> tidemark.v1.ReadReferencesRequest
-	36, // 51: tidemark.v1.PeerService.FindHolds:input_type -> tidemark.v1.FindHoldsRequest
-	38, // 52: tidemark.v1.PeerService.ReadHolders:input_type -> tidemark.v1.ReadHoldersRequest
-	40, // 53: tidemark.v1.PeerService.WeighHolders:input_type -> tidemark.v1.WeighHoldersRequest
-	1,  // 54: tidemark.v1.PeerService.LookUpAge:input_type -> tidemark.v1.LookUpAgeRequest
-	2,  // 55: tidemark.v1.PeerService.CheckCopy:input_type -> tidemark.v1.CheckCopyRequest
-	3,  // 56: tidemark.v1.PeerService.LookUpHold:input_type -> tidemark.v1.LookUpHoldRequest
-	41, // 57: tidemark.v1.PeerService.PrepareSnapshot:input_type -> tidemark.v1.Intent
-	41, // 58: tidemark.v1.PeerService.ClearSnapshot:input_type -> tidemark.v1.Intent
-	43, // 59: tidemark.v1.PeerService.ReportUsage:input_type -> tidemark.v1.UsageReport
-	50, // 60: tidemark.v1.PeerService.SyncUsage:input_type -> tidemark.v1.SyncUsageRequest
-	52, // 61: tidemark.v1.PeerService.ReadRetention:input_type -> tidemark.v1.ReadRetentionRequest
-	54, // 62: tidemark.v1.PeerService.ReadClock:input_type -> tidemark.v1.ReadClockRequest
-	56, // 63: tidemark.v1.PeerService.CheckKept:input_type -> tidemark.v1.CheckKeptRequest
-	62, // 64: tidemark.v1.PeerService.ConfirmSuccessors:input_type -> tidemark.v1.ConfirmSuccessorsRequest
-	58, // 65: tidemark.v1.PeerService.ReportLosses:input_type -> tidemark.v1.ReportLossesRequest
-	60, // 66: tidemark.v1.PeerService.ConfirmLosses:input_type -> tidemark.v1.ConfirmLossesRequest
-	64, // 67: tidemark.v1.PeerService.DeleteDue:input_type -> tidemark.v1.DeleteDueRequest
-	67, // 68: tidemark.v1.PeerService.ClearSnapshots:input_type -> tidemark.v1.ClearSnapshotsRequest
-	69, // 69: tidemark.v1.PeerService.ListShardHolds:input_type -> tidemark.v1.ListShardHoldsRequest
-	71, // 70: tidemark.v1.PeerService.ListShardSnapshots:input_type -> tidemark.v1.ListShardSnapshotsRequest
-	70, // 71: tidemark.v1.PeerService.ListShardNamespaces:input_type -> tidemark.v1.ListShardNamespacesRequest
-	86, // 72: tidemark.v1.PeerService.AddForwarded:output_type -> tidemark.v1.AddLayersResponse
-	6,  // 73: tidemark.v1.PeerService.ExpireForwards:output_type -> tidemark.v1.ExpireForwardsResponse
-	87, // 74: tidemark.v1.PeerService.PinForLink:output_type -> tidemark.v1.PinResponse
-	88, // 75: tidemark.v1.PeerService.ReleaseLink:output_type -> tidemark.v1.ReleaseResponse
-	13, // 76: tidemark.v1.PeerService.CountShards:output_type -> tidemark.v1.CountShardsResponse
-	15, // 77: tidemark.v1.PeerService.CompareLoads:output_type -> tidemark.v1.CompareLoadsResponse
-	17, // 78: tidemark.v1.PeerService.JoinShard:output_type -> tidemark.v1.JoinShardResponse
-	19, // 79: tidemark.v1.PeerService.RefuseHolder:output_type -> tidemark.v1.RefuseHolderResponse
-	21, // 80: tidemark.v1.PeerService.ListHosts:output_type -> tidemark.v1.ListHostsResponse
-	89, // 81: tidemark.v1.PeerService.GetOwnership:output_type -> tidemark.v1.Ownership
-	11, // 82: tidemark.v1.PeerService.WriteFinalRecord:output_type -> tidemark.v1.WriteFinalRecordResponse
-	23, // 83: tidemark.v1.PeerService.RecoverShard:output_type -> tidemark.v1.RecoverShardResponse
-	26, // 84: tidemark.v1.PeerService.Resync:output_type -> tidemark.v1.ResyncResponse
-	28, // 85: tidemark.v1.PeerService.FindLinks:output_type -> tidemark.v1.FindLinksResponse
-	32, // 86: tidemark.v1.PeerService.AnswerProbe:output_type -> tidemark.v1.AnswerProbeResponse
-	90, // 87: tidemark.v1.PeerService.DescribeNode:output_type -> tidemark.v1.NodeStatus
-	34, // 88: tidemark.v1.PeerService.ReadReferences:output_type -> tidemark.v1.ReadReferencesResponse
-	37, // 89: tidemark.v1.PeerService.FindHolds:output_type -> tidemark.v1.FindHoldsResponse
-	39, // 90: tidemark.v1.PeerService.ReadHolders:output_type -> tidemark.v1.ReadHoldersResponse
-	91, // 91: tidemark.v1.PeerService.WeighHolders:output_type -> tidemark.v1.ListSuspectsResponse
-	81, // 92: tidemark.v1.PeerService.LookUpAge:output_type -> tidemark.v1.Snapshot
-	81, // 93: tidemark.v1.PeerService.CheckCopy:output_type -> tidemark.v1.Snapshot
-	4,  // 94: tidemark.v1.PeerService.LookUpHold:output_type -> tidemark.v1.LookUpHoldResponse
-	42, // 95: tidemark.v1.PeerService.PrepareSnapshot:output_type -> tidemark.v1.IntentResponse
-	42, // 96: tidemark.v1.PeerService.ClearSnapshot:output_type -> tidemark.v1.IntentResponse
-	46, // 97: tidemark.v1.PeerService.ReportUsage:output_type -> tidemark.v1.UsageReply
-	51, // 98: tidemark.v1.PeerService.SyncUsage:output_type -> tidemark.v1.SyncUsageResponse
-	53, // 99: tidemark.v1.PeerService.ReadRetention:output_type -> tidemark.v1.ReadRetentionResponse
-	55, // 100: tidemark.v1.PeerService.ReadClock:output_type -> tidemark.v1.ReadClockResponse
-	57, // 101: tidemark.v1.PeerService.CheckKept:output_type -> tidemark.v1.CheckKeptResponse
-	63, // 102: tidemark.v1.PeerService.ConfirmSuccessors:output_type -> tidemark.v1.ConfirmSuccessorsResponse
-	59, // 103: tidemark.v1.PeerService.ReportLosses:output_type -> tidemark.v1.ReportLossesResponse
-	61, // 104: tidemark.v1.PeerService.ConfirmLosses:output_type -> tidemark.v1.ConfirmLossesResponse
-	66, // 105: tidemark.v1.PeerService.DeleteDue:output_type -> tidemark.v1.DeleteDueResponse
-	68, // 106: tidemark.v1.PeerService.ClearSnapshots:output_type -> tidemark.v1.ClearSnapshotsResponse
-	92, // 107: tidemark.v1.PeerService.ListShardHolds:output_type -> tidemark.v1.ListHoldsResponse
-	93, // 108: tidemark.v1.PeerService.ListShardSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
-	94, // 109: tidemark.v1.PeerService.ListShardNamespaces:output_type -> tidemark.v1.ListNamespacesResponse
-	72, // [72:110] is the sub-list for method output_type
-	34, // [34:72] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	82, // 27: tidemark.v1.ConfirmSuccessorsResponse.snapshots:type_name -> tidemark.v1.Snapshot
+	74, // 28: tidemark.v1.ConfirmSuccessorsResponse.deleted:type_name -> tidemark.v1.ConfirmSuccessorsResponse.DeletedEntry
+	65, // 29: tidemark.v1.DeleteDueRequest.successions:type_name -> tidemark.v1.Succession
+	41, // 30: tidemark.v1.ClearSnapshotsRequest.intents:type_name -> tidemark.v1.Intent
+	83, // 31: tidemark.v1.ListShardHoldsRequest.request:type_name -> tidemark.v1.ListHoldsRequest
+	84, // 32: tidemark.v1.ListShardNamespacesRequest.request:type_name -> tidemark.v1.ListNamespacesRequest
+	85, // 33: tidemark.v1.ListShardSnapshotsRequest.request:type_name -> tidemark.v1.ListSnapshotsRequest
+	86, // 34: tidemark.v1.ReadHoldersResponse.HoldersEntry.value:type_name -> tidemark.v1.Holder
+	0,  // 35: tidemark.v1.PeerService.AddForwarded:input_type -> tidemark.v1.AddForwardedRequest
+	5,  // 36: tidemark.v1.PeerService.ExpireForwards:input_type -> tidemark.v1.ExpireForwardsRequest
+	7,  // 37: tidemark.v1.PeerService.PinForLink:input_type -> tidemark.v1.PinForLinkRequest
+	8,  // 38: tidemark.v1.PeerService.ReleaseLink:input_type -> tidemark.v1.ReleaseLinkRequest
+	12, // 39: tidemark.v1.PeerService.CountShards:input_type -> tidemark.v1.CountShardsRequest
+	14, // 40: tidemark.v1.PeerService.CompareLoads:input_type -> tidemark.v1.ShardLoad
+	16, // 41: tidemark.v1.PeerService.JoinShard:input_type -> tidemark.v1.JoinShardRequest
+	18, // 42: tidemark.v1.PeerService.RefuseHolder:input_type -> tidemark.v1.RefuseHolderRequest
+	20, // 43: tidemark.v1.PeerService.ListHosts:input_type -> tidemark.v1.ListHostsRequest
+	9,  // 44: tidemark.v1.PeerService.GetOwnership:input_type -> tidemark.v1.GetOwnershipRequest
+	10, // 45: tidemark.v1.PeerService.WriteFinalRecord:input_type -> tidemark.v1.WriteFinalRecordRequest
+	22, // 46: tidemark.v1.PeerService.RecoverShard:input_type -> tidemark.v1.RecoverShardRequest
+	25, // 47: tidemark.v1.PeerService.Resync:input_type -> tidemark.v1.ResyncRequest
+	27, // 48: tidemark.v1.PeerService.FindLinks:input_type -> tidemark.v1.FindLinksRequest
+	31, // 49: tidemark.v1.PeerService.AnswerProbe:input_type -> tidemark.v1.AnswerProbeRequest
+	30, // 50: tidemark.v1.PeerService.DescribeNode:input_type -> tidemark.v1.DescribeNodeRequest
+	33, // 51: tidemark.v1.PeerService.ReadReferences:input_type -> tidemark.v1.ReadReferencesRequest
+	36, // 52: tidemark.v1.PeerService.FindHolds:input_type -> tidemark.v1.FindHoldsRequest
+	38, // 53: tidemark.v1.PeerService.ReadHolders:input_type -> tidemark.v1.ReadHoldersRequest
+	40, // 54: tidemark.v1.PeerService.WeighHolders:input_type -> tidemark.v1.WeighHoldersRequest
+	1,  // 55: tidemark.v1.PeerService.LookUpAge:input_type -> tidemark.v1.LookUpAgeRequest
+	2,  // 56: tidemark.v1.PeerService.CheckCopy:input_type -> tidemark.v1.CheckCopyRequest
+	3,  // 57: tidemark.v1.PeerService.LookUpHold:input_type -> tidemark.v1.LookUpHoldRequest
+	41, // 58: tidemark.v1.PeerService.PrepareSnapshot:input_type -> tidemark.v1.Intent
+	41, // 59: tidemark.v1.PeerService.ClearSnapshot:input_type -> tidemark.v1.Intent
+	43, // 60: tidemark.v1.PeerService.ReportUsage:input_type -> tidemark.v1.UsageReport
+	50, // 61: tidemark.v1.PeerService.SyncUsage:input_type -> tidemark.v1.SyncUsageRequest
+	52, // 62: tidemark.v1.PeerService.ReadRetention:input_type -> tidemark.v1.ReadRetentionRequest
+	54, // 63: tidemark.v1.PeerService.ReadClock:input_type -> tidemark.v1.ReadClockRequest
+	56, // 64: tidemark.v1.PeerService.CheckKept:input_type -> tidemark.v1.CheckKeptRequest
+	62, // 65: tidemark.v1.PeerService.ConfirmSuccessors:input_type -> tidemark.v1.ConfirmSuccessorsRequest
+	58, // 66: tidemark.v1.PeerService.ReportLosses:input_type -> tidemark.v1.ReportLossesRequest
+	60, // 67: tidemark.v1.PeerService.ConfirmLosses:input_type -> tidemark.v1.ConfirmLossesRequest
+	64, // 68: tidemark.v1.PeerService.DeleteDue:input_type -> tidemark.v1.DeleteDueRequest
+	67, // 69: tidemark.v1.PeerService.ClearSnapshots:input_type -> tidemark.v1.ClearSnapshotsRequest
+	69, // 70: tidemark.v1.PeerService.ListShardHolds:input_type -> tidemark.v1.ListShardHoldsRequest
+	71, // 71: tidemark.v1.PeerService.ListShardSnapshots:input_type -> tidemark.v1.ListShardSnapshotsRequest
+	70, // 72: tidemark.v1.PeerService.ListShardNamespaces:input_type -> tidemark.v1.ListShardNamespacesRequest
+	87, // 73: tidemark.v1.PeerService.AddForwarded:output_type -> tidemark.v1.AddLayersResponse
+	6,  // 74: tidemark.v1.PeerService.ExpireForwards:output_type -> tidemark.v1.ExpireForwardsResponse
+	88, // 75: tidemark.v1.PeerService.PinForLink:output_type -> tidemark.v1.PinResponse
+	89, // 76: tidemark.v1.PeerService.ReleaseLink:output_type -> tidemark.v1.ReleaseResponse
+	13, // 77: tidemark.v1.PeerService.CountShards:output_type -> tidemark.v1.CountShardsResponse
+	15, // 78: tidemark.v1.PeerService.CompareLoads:output_type -> tidemark.v1.CompareLoadsResponse
+	17, // 79: tidemark.v1.PeerService.JoinShard:output_type -> tidemark.v1.JoinShardResponse
+	19, // 80: tidemark.v1.PeerService.RefuseHolder:output_type -> tidemark.v1.RefuseHolderResponse
+	21, // 81: tidemark.v1.PeerService.ListHosts:output_type -> tidemark.v1.ListHostsResponse
+	90, // 82: tidemark.v1.PeerService.GetOwnership:output_type -> tidemark.v1.Ownership
+	11, // 83: tidemark.v1.PeerService.WriteFinalRecord:output_type -> tidemark.v1.WriteFinalRecordResponse
+	23, // 84: tidemark.v1.PeerService.RecoverShard:output_type -> tidemark.v1.RecoverShardResponse
+	26, // 85: tidemark.v1.PeerService.Resync:output_type -> tidemark.v1.ResyncResponse
+	28, // 86: tidemark.v1.PeerService.FindLinks:output_type -> tidemark.v1.FindLinksResponse
+	32, // 87: tidemark.v1.PeerService.AnswerProbe:output_type -> tidemark.v1.AnswerProbeResponse
+	91, // 88: tidemark.v1.PeerService.DescribeNode:output_type -> tidemark.v1.NodeStatus
+	34, // 89: tidemark.v1.PeerService.ReadReferences:output_type -> tidemark.v1.ReadReferencesResponse
+	37, // 90: tidemark.v1.PeerService.FindHolds:output_type -> tidemark.v1.FindHoldsResponse
+	39, // 91: tidemark.v1.PeerService.ReadHolders:output_type -> tidemark.v1.ReadHoldersResponse
+	92, // 92: tidemark.v1.PeerService.WeighHolders:output_type -> tidemark.v1.ListSuspectsResponse
+	82, // 93: tidemark.v1.PeerService.LookUpAge:output_type -> tidemark.v1.Snapshot
+	82, // 94: tidemark.v1.PeerService.CheckCopy:output_type -> tidemark.v1.Snapshot
+	4,  // 95: tidemark.v1.PeerService.LookUpHold:output_type -> tidemark.v1.LookUpHoldResponse
+	42, // 96: tidemark.v1.PeerService.PrepareSnapshot:output_type -> tidemark.v1.IntentResponse
+	42, // 97: tidemark.v1.PeerService.ClearSnapshot:output_type -> tidemark.v1.IntentResponse
+	46, // 98: tidemark.v1.PeerService.ReportUsage:output_type -> tidemark.v1.UsageReply
+	51, // 99: tidemark.v1.PeerService.SyncUsage:output_type -> tidemark.v1.SyncUsageResponse
+	53, // 100: tidemark.v1.PeerService.ReadRetention:output_type -> tidemark.v1.ReadRetentionResponse
+	55, // 101: tidemark.v1.PeerService.ReadClock:output_type -> tidemark.v1.ReadClockResponse
+	57, // 102: tidemark.v1.PeerService.CheckKept:output_type -> tidemark.v1.CheckKeptResponse
+	63, // 103: tidemark.v1.PeerService.ConfirmSuccessors:output_type -> tidemark.v1.ConfirmSuccessorsResponse
+	59, // 104: tidemark.v1.PeerService.ReportLosses:output_type -> tidemark.v1.ReportLossesResponse
+	61, // 105: tidemark.v1.PeerService.ConfirmLosses:output_type -> tidemark.v1.ConfirmLossesResponse
+	66, // 106: tidemark.v1.PeerService.DeleteDue:output_type -> tidemark.v1.DeleteDueResponse
+	68, // 107: tidemark.v1.PeerService.ClearSnapshots:output_type -> tidemark.v1.ClearSnapshotsResponse
+	93, // 108: tidemark.v1.PeerService.ListShardHolds:output_type -> tidemark.v1.ListHoldsResponse
+	94, // 109: tidemark.v1.PeerService.ListShardSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
+	95, // 110: tidemark.v1.PeerService.ListShardNamespaces:output_type -> tidemark.v1.ListNamespacesResponse
+	73, // [73:111] is the sub-list for method output_type
+	35, // [35:73] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -4600,7 +4614,7 @@ func file_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   74,
+			NumMessages:   75,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1,39 +1,133 @@
 package test
 
 import (
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/local/localtest"
-	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
-// A squash changes no file, so the files of a snapshot from before a backup should outlast it and a restore.
-func TestARestoreKeepsWhatWasSquashedSinceTheBackup(t *testing.T) {
+// A squashing is a cluster in which an encrypted snapshot is squashed, and backups are taken.
+type squashing struct {
+	*world
+	original *api.Snapshot
+	layer    *api.Layer // of the original
+}
+
+func startSquashing(t *testing.T, shards int) squashing {
 	t.Parallel()
-	bug := knownbug.Open(t, "squash-after-backup")
-	w := enter(t, localtest.Start(t, local.Options{Nodes: 1, Shards: 1, Configure: func(_ int, c *config.Node) {
+	w := enter(t, localtest.Start(t, local.Options{Nodes: 1, Shards: shards, Configure: func(_ int, c *config.Node) {
 		c.CacheMiB = 32
 		c.Testing.RecordEvery = time.Second // a restored cluster waits for three of these
 	}}))
-	original := w.pushText("", "data")
-	_, chain, err := w.sdk.Snapshot(w.ctx, original.Id)
-	w.check(err)
-	backup := w.cli(0, "backup", "take")
-	squashed, err := w.copyOf(original, nil)
-	w.check(err)
-	w.check(w.sdk.Replace(w.ctx, original.Id, squashed.Id))
-	eventually(w, "the original's layer is deleted", func() bool { return !w.stored(chain[0]) })
+	s := squashing{world: w}
+	eventually(w, "a snapshot lands on shard 0", func() bool {
+		s.original = w.pushText("", "data")
+		return shardOf(s.original.Id) == 0
+	})
+	s.layer = w.chain(s.original.Id)[0]
+	return s
+}
 
-	w.restoreFrom(backup)
-	_ = w.command(localtest.Binary(t), "fsck").Run() // it waits for the recovery, and fails since it finds later objects
-	for _, id := range []string{original.Id, squashed.Id} {
-		s, _, err := w.sdk.Snapshot(w.ctx, id)
-		if err == nil && !s.Missing {
-			return
-		}
-	}
-	bug.Fatalf("neither the snapshot nor its copy can be restored")
+func (s squashing) squashOnto(shard int, old *api.Snapshot) (squashed *api.Snapshot) {
+	eventually(s.world, "a copy lands on the shard", func() bool {
+		var err error
+		squashed, err = s.copyOf(old, nil)
+		s.check(err)
+		return shardOf(squashed.Id) == shard
+	})
+	s.check(s.sdk.Replace(s.ctx, old.Id, squashed.Id))
+	return squashed
+}
+
+// wantReserved gives the collector time to delete the original's layer, which it must not do.
+func (s squashing) wantReserved() {
+	s.Helper()
+	time.Sleep(7 * time.Second) // reserves are reviewed every five seconds
+	later := s.publishOn(0, "")
+	s.delete(later)
+	eventually(s.world, "later garbage is deleted", func() bool { return !s.stored(later.layers[0]) })
+	s.expect(s.stored(s.layer), "the original's layer to be kept")
+	s.expect(strings.Contains(s.cli(0, "why", s.layer.Id), "reserve"), "why to name the reserve")
+	s.cli(0, "fsck")
+}
+
+func (s squashing) wantLayerDeleted() {
+	s.Helper()
+	eventually(s.world, "the original's layer is deleted", func() bool { return !s.stored(s.layer) })
+}
+
+// restoreAndWant restores a backup, gives up what that has lost, and wants a snapshot to have the data.
+func (s squashing) restoreAndWant(backup string, snapshot *api.Snapshot) {
+	s.Helper()
+	s.restoreFrom(backup)
+	_ = s.command(localtest.Binary(s.T), "fsck").Run()                       // it waits for the recovery, and fails if it finds later objects
+	_ = s.command(localtest.Binary(s.T), "gc", "accept-loss", "--yes").Run() // it fails if there is none
+	s.cli(0, "fsck")
+	s.cli(0, "gc", "resume", "--restored", "--yes")
+	s.expect(slices.Contains(s.listed(), snapshot.Id), "the snapshot to be listed")
+	dir := s.TempDir()
+	s.cli(0, "restore", snapshot.Id, dir, "--holder", s.cli(0, "register", "reader", "first"))
+	s.wantDir(dir, map[string][]byte{"disk": []byte("data")})
+}
+
+// A squash changes no file, so the files of a snapshot from before the newest backup outlast it and a restore.
+func TestARestoreKeepsWhatWasSquashedSinceTheBackup(t *testing.T) {
+	t.Parallel()
+	t.Run("AfterTheBackup", func(t *testing.T) {
+		s := startSquashing(t, 1)
+		backup := s.cli(0, "backup", "take")
+		s.squashOnto(0, s.squashOnto(0, s.original))
+		s.wantReserved()
+		s.restoreAndWant(backup, s.original)
+	})
+	t.Run("BetweenTwoShardsOfTheFirstBackup", func(t *testing.T) {
+		s := startSquashing(t, 2)
+		s.check(s.backUp(1))
+		s.squashOnto(1, s.original)
+		s.wantReserved()
+		s.check(s.backUp(0))
+		s.wantReserved()
+		s.restoreAndWant(backupID, s.original)
+	})
+	t.Run("BeforeTheBackup", func(t *testing.T) {
+		s := startSquashing(t, 2)
+		s.cli(0, "backup", "take")
+		squashed := s.squashOnto(1, s.original)
+		s.wantReserved()
+		s.restoreAndWant(s.cli(0, "backup", "take"), squashed)
+		_, _, err := s.sdk.Snapshot(s.ctx, s.original.Id)
+		s.wantError(err, api.SnapshotDeleted)
+		s.wantLayerDeleted()
+	})
+}
+
+// The layers of a squashed snapshot stay only while a restore could need them, and its files have not been deleted.
+func TestTheLayersOfASquashedSnapshotGo(t *testing.T) {
+	t.Parallel()
+	t.Run("IfThereIsNoBackup", func(t *testing.T) {
+		s := startSquashing(t, 1)
+		s.squashOnto(0, s.original)
+		s.wantLayerDeleted()
+	})
+	t.Run("WithTheNextBackup", func(t *testing.T) {
+		s := startSquashing(t, 1)
+		s.cli(0, "backup", "take")
+		s.squashOnto(0, s.original)
+		s.wantReserved()
+		s.cli(0, "backup", "take")
+		s.wantLayerDeleted()
+	})
+	t.Run("WithTheLastCopy", func(t *testing.T) {
+		s := startSquashing(t, 2)
+		s.cli(0, "backup", "take")
+		last := s.squashOnto(0, s.squashOnto(1, s.original))
+		s.check(s.sdk.DeleteSnapshot(s.ctx, last.Id))
+		s.wantLayerDeleted()
+	})
 }

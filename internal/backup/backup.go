@@ -5,6 +5,7 @@
 //
 //	backups/ID/3/SHA256   a part of shard 3: some rows as an engine.Batch, compressed
 //	backups/ID/3.manifest the list of its parts, in compressed JSON, written after them
+//	backups/begun/ID      a note that is stored before any row is read
 //	backups/done/ID       the manifest of shard 0, which marks the backup as complete
 //	backups/pruned/ID     a note that its parts are being deleted, even if it is completed later
 //
@@ -75,6 +76,7 @@ type part struct {
 
 const (
 	prefix       = store.BackupPrefix
+	begunPrefix  = prefix + "begun/"
 	donePrefix   = prefix + "done/"
 	prunedPrefix = prefix + "pruned/"
 )

@@ -61,6 +61,9 @@ type loader struct {
 	view    *schema.View
 	guard   engine.Guard
 	batch   engine.Batch
+
+	shards      int // that the backup has
+	nextSerials map[ids.Shard]uint64
 }
 
 // load commits the backup's rows, and adds the shard's state to the batch for the caller to commit.
@@ -69,6 +72,8 @@ func (l *loader) load(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	l.shards = m.Shards
+	l.nextSerials = map[ids.Shard]uint64{}
 	if int(l.id) >= m.Shards {
 		return recovery.ImportState(&l.batch, nil, l.from.Generation(), l.records)
 	}
@@ -133,7 +138,13 @@ func (l *loader) loadPart(ctx context.Context, p part) error {
 	if err != nil {
 		return err
 	}
-	err = engine.BatchOf(data).Each(func(_ engine.Op, key, value []byte) error {
+	err = engine.BatchOf(data).Each(func(_ engine.Op, key, value []byte) (err error) {
+		if key[0] == schema.TableReserve {
+			value, err = l.markIfCopyIsLost(ctx, key, value)
+		}
+		if err != nil {
+			return err
+		}
 		recovery.Import(&l.batch, key, value)
 		if len(l.batch.Bytes()) < commitSize {
 			return nil

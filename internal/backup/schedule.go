@@ -146,6 +146,8 @@ func (s *Schedule) deleteBackups(ctx context.Context, objects []store.Object, do
 			manifests = append(manifests, o.Key)
 		case dir == prunedPrefix && nowBy(s.Now).Sub(time.UnixMilli(o.Written)) > noteLife:
 			rest = append(rest, o.Key) // it sorts after the parts
+		case dir == begunPrefix && doomed(second):
+			rest = append(rest, o.Key)
 		case doomed(first):
 			rest = append(rest, o.Key)
 			noted[first] = true

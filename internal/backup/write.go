@@ -119,6 +119,9 @@ func (s *Shard) backUp(ctx context.Context, id string) (Manifest, error) {
 			return Manifest{}, err
 		}
 	}
+	if err := create(ctx, s.Store, begunPrefix+id, []byte(id)); err != nil {
+		return Manifest{}, err
+	}
 	m, err := s.writeParts(ctx, id)
 	if err != nil {
 		return m, err

@@ -100,13 +100,15 @@ func (tx *Tx) PutSnapshot(s schema.Snapshot, serial uint64) schema.TokenRecord {
 
 // ReplaceSnapshot deletes a snapshot because a copy replaces it, and names the copy in the
 // tombstone. From that, the maker of the copy learns whether somebody else's deletion came first,
-// and a later deletion learns that the data still exists.
+// and a later deletion learns that the data still exists. Its chain stays in reserve.
 func (tx *Tx) ReplaceSnapshot(id, by ids.Snapshot, cleared uint64) (toClear uint64) {
-	if _, err := tx.Snapshot(id); err != nil {
+	original, err := tx.Snapshot(id)
+	if err != nil {
 		return 0
 	}
-	toClear = tx.DeleteSnapshot(id, cleared)
+	toClear = tx.DeleteSnapshotRow(original, cleared)
 	if toClear == 0 && by.Serial != 0 {
+		tx.putReserve(original, by)
 		tombstone, _ := tx.Snapshot(id)
 		tombstone.ReplacedBy = by
 		tx.PutRow(schema.SnapshotKey(id.Serial), &tombstone)

@@ -52,6 +52,10 @@ func (r *remote) printReferences(tree *api.ExplainLayerResponse) {
 	var rows [][]any
 	for _, relative := range tree.Relatives {
 		for _, s := range relative.Snapshots {
+			if s.Deleted {
+				rows = append(rows, []any{"reserve", s.Id, s.Head, "squashed, and kept until the next backup"})
+				continue
+			}
 			rows = append(rows, []any{"snapshot", s.Id, s.Head, fmt.Sprintf("namespace %s, %s", s.Namespace, timeOf(s.CreatedUnixMs))})
 		}
 		for _, h := range relative.Holds {

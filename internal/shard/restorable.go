@@ -50,7 +50,7 @@ func (s *Shard) lookUpSuccessors(ctx context.Context, snapshots []ids.Snapshot) 
 func (s *Shard) lookUpSuccessor(view catalog.Committed, state *schema.State, id ids.Snapshot) successor {
 	snapshot, gone := view.Snapshot(id)
 	if gone != nil {
-		return successor{problem: gone}
+		return successor{snapshot: snapshot, problem: gone}
 	}
 	found := successor{snapshot: snapshot, chain: view.Chain(snapshot.Head)}
 	switch finding, missing := s.findingIn(view.View, state, snapshot.Head); {
@@ -289,8 +289,14 @@ func (s *Shard) ConfirmSuccessors(ctx context.Context, req *api.ConfirmSuccessor
 	if err != nil {
 		return nil, err
 	}
-	reply := &api.ConfirmSuccessorsResponse{}
+	reply := &api.ConfirmSuccessorsResponse{Deleted: map[string]string{}}
 	for _, one := range found {
+		if tombstone := one.snapshot; tombstone.Deleted {
+			reply.Deleted[tombstone.ID.String()] = ""
+			if tombstone.ReplacedBy.Serial != 0 {
+				reply.Deleted[tombstone.ID.String()] = tombstone.ReplacedBy.String()
+			}
+		}
 		if one.problem == nil {
 			snapshot := one.snapshot
 			reply.Snapshots = append(reply.Snapshots, &api.Snapshot{Id: snapshot.ID.String(), Namespace: snapshot.Namespace, ExpiresUnixMs: snapshot.Expires})

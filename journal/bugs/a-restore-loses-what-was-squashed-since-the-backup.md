@@ -1,9 +1,9 @@
-# A restore loses what was squashed since the backup
+# A restore lost what was squashed since the backup
 
 - **Bugs:** squash-after-backup
-- **Status:** open
-- **Tests:** `TestARestoreKeepsWhatWasSquashedSinceTheBackup` in `test`
-- **Cost:** A loss, which takes the loss of all the catalog's disks.
+- **Status:** fixed
+- **Tests:** `TestARestoreKeepsWhatWasSquashedSinceTheBackup` and `TestTheLayersOfASquashedSnapshotGo` in `test`
+- **Cost:** Where there are backups, a squash frees its old layers and their quota only at the next backup, and until then the shard lists the backups every 5 s. Elsewhere it frees them half a second later. The catalog has a new table, and each backup one more small object.
 
 ## How it showed
 
@@ -11,9 +11,21 @@ A snapshot is in a backup, and is then squashed. After a restore, its layers are
 
 ## What caused it
 
-A squash is a publish and a deletion. A restore loses the publishes since its backup, and cannot undo the deletions. The guide to operations says so, but a user does not think of a squash as new work.
+A squash is a publish and a deletion. A restore loses the publishes since its backup, and cannot undo the deletions.
 
-## How it could be fixed
+## How it was fixed
 
-Either a backup keeps the layers that it names, or every publish of a copy is also written to the bucket, with its key, and a restore replays those. The first breaks the promise that deleted data goes
-promptly, and the second is a new stored format and a new step of recovery. Neither was built. Until then, squash with `--keep`, take a backup, and only then delete the original.
+The replaced snapshot leaves a *reserve*, which has its row and a reference to its head (`internal/catalog/reserve.go`). The reserve ends if the bucket has no backup, or once a backup that began after
+the squash is complete (`internal/backup/reserves.go`). No clock says which began after it: each backup first stores a note, and the reserve remembers the last note that it saw.
+
+The reserve also ends when the copy is deleted, or the copy of that copy. So data that a user deletes still goes promptly.
+
+A backup that was taken during the squash may have the deletion and lack the copy. The restore sees that from the serials in the manifests, and the recovery revives the original from its reserve.
+
+The test that showed the bug waited for the original's layer to be deleted. It now demands that the layer stays, and reads the files after the restore.
+
+## Limits
+
+Only the newest backup is protected. An older one may have neither snapshot whole, but the newest then has the copy.
+A name that the squash moved while the backup was taken is lost with the copy, like any name that is set after a backup has begun.
+A shard whose leader has not been upgraded makes no reserves.

@@ -16,3 +16,7 @@ The schedule cannot tell a slow backup from one that has failed, and the backup 
 ## How it was fixed
 
 The schedule stores a note before it deletes anything of a backup. A shard looks for that note after it has written its manifest, and fails if it is there. The list leaves out backups that have one.
+
+## Review
+
+A second engineer read the orders of the note, the deletions and the manifest, and found none in which a backup that lacks parts is listed while its note lasts.

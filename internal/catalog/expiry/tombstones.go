@@ -5,6 +5,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
+	"github.com/tidemark/tidemark/internal/ids"
 )
 
 // dueTombstones reads up to limit lists of tombstones that have been due for some milliseconds.
@@ -29,6 +30,9 @@ func PrefetchTombstones(c catalog.Committed, limit int, overdue int64) {
 		for _, serial := range t.Layers {
 			c.Has(schema.LayerKey(serial))
 		}
+		for _, serial := range t.Snapshots {
+			c.Has(schema.SnapshotKey(serial))
+		}
 		limit -= len(t.Layers) + len(t.Snapshots)
 		if limit <= 0 {
 			return
@@ -44,7 +48,10 @@ func ForgetTombstones(tx *catalog.Tx, limit int, overdue int64) (more bool) {
 		tx.DeleteRow(keys[i])
 		tx.State.ForgottenTo = keys[i].SerialAt(1)
 		for _, serial := range t.Snapshots {
-			tx.DeleteRow(schema.SnapshotKey(serial))
+			// The snapshot may have been revived since, from its reserve.
+			if _, gone := tx.Snapshot(ids.Snapshot{Shard: tx.Shard, Serial: serial}); gone != nil {
+				tx.DeleteRow(schema.SnapshotKey(serial))
+			}
 		}
 		for _, serial := range t.Layers {
 			// The row may have been condemned again since, for an orphan object.

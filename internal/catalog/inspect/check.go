@@ -169,6 +169,10 @@ func checkReference(v *schema.View, k schema.Key) string {
 		if s, err := v.Snapshot(ids.Snapshot{Shard: v.Shard, Serial: by}); err == nil && s.Head.Serial == layer {
 			return ""
 		}
+	} else if string(k) == string(schema.ReservedKey(layer, by)) {
+		if r, found := v.Reserve(by); found && r.Original.Head.Serial == layer {
+			return ""
+		}
 	} else if child, found := v.LayerOrLink(by); found && child.ParentRow == layer && child.State.Usable() {
 		return ""
 	}

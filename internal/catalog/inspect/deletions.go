@@ -81,7 +81,10 @@ func Deletions(v *schema.View, since int64, after Bookmark, limit int) (found []
 	for _, t := range batches {
 		for _, serial := range t.Snapshots {
 			id := ids.Snapshot{Shard: v.Shard, Serial: serial}
-			tombstone, _ := v.Snapshot(id)
+			tombstone, gone := v.Snapshot(id)
+			if gone == nil { // a restore has revived it
+				continue
+			}
 			found = append(found, Deletion{ID: id, At: t.At, Why: deleterText(tombstone.Deleter), By: tombstone.DeletedBy})
 		}
 		for _, serial := range t.Layers {

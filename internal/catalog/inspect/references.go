@@ -14,7 +14,7 @@ import (
 
 // References are the references to one layer.
 type References struct {
-	Snapshots []schema.Snapshot
+	Snapshots []schema.Snapshot // one that is deleted is in reserve
 	Children  []ids.Layer
 	Holds     []uint64    // serials, for FindHolds
 	Links     []ids.Shard // that have children of it
@@ -47,6 +47,12 @@ func ReadReferences(v *schema.View, id ids.Layer, limit int) (k References) {
 	for _, serial := range serials(schema.Table(schema.TableReference).Serial(id.Serial).Tag(schema.ByHead)) {
 		if s, err := v.Snapshot(ids.Snapshot{Shard: v.Shard, Serial: serial}); err == nil {
 			k.Snapshots = append(k.Snapshots, s)
+		}
+	}
+	for _, serial := range serials(schema.Table(schema.TableReference).Serial(id.Serial).Tag(schema.ByReserve)) {
+		if r, found := v.Reserve(serial); found {
+			r.Original.Deleted = true
+			k.Snapshots = append(k.Snapshots, r.Original)
 		}
 	}
 	addChildren(schema.Table(schema.TableReference).Serial(id.Serial).Tag(schema.ByChild))

@@ -19,7 +19,7 @@ import (
 // A dropped layer's object stays until the resume. journal/forced-start.md has the cases.
 
 // A pass goes through these tables, in this order.
-var repairedTables = []byte{schema.TableLinkTo, schema.TableLost, schema.TableHold, schema.TableIntent, schema.TableNamed, schema.TableFenced}
+var repairedTables = []byte{schema.TableLinkTo, schema.TableReserve, schema.TableLost, schema.TableHold, schema.TableIntent, schema.TableNamed, schema.TableFenced}
 
 // A RepairPage is what one step of a pass must tell or ask other shards.
 type RepairPage struct {
@@ -54,6 +54,11 @@ func Repair(tx *catalog.Tx, from []byte, limit int) (page RepairPage) {
 		switch table {
 		case schema.TableLinkTo:
 			page.Links = append(page.Links, repairLink(tx, k))
+		case schema.TableReserve:
+			revived := tx.Revive(k.LastSerial())
+			if revived {
+				noteChange(tx)
+			}
 		case schema.TableLost:
 			limit -= dropDependents(tx, k.LastSerial(), limit, &page)
 			page.Next = schema.Table(schema.TableLost) // The pass stays in this table until it is empty.
@@ -164,6 +169,8 @@ func dropDependents(tx *catalog.Tx, lost uint64, limit int, page *RepairPage) in
 			page.Lost = append(page.Lost, id)
 			tx.State.Recovery.Snapshots++
 			noteChange(tx)
+		} else if k[len(references)] == schema.ByReserve {
+			tx.EndReserve(k.LastSerial())
 		} else if child, found := tx.LayerOrLink(k.LastSerial()); found {
 			drop(tx, child)
 		}

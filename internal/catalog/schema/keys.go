@@ -26,9 +26,10 @@ const (
 	TableLayer    = 'l' // serial → Layer, which may be a link
 	TableSnapshot = 's' // serial → Snapshot
 	TableHold     = 'H' // holder, serial → Hold
+	TableReserve  = 'V' // serial of a snapshot that a copy has replaced → Reserve
 
 	// The references. A layer is garbage when it has no row in either.
-	TableReference = 'r' // layer, ByHead or ByChild, serial of the snapshot or child
+	TableReference = 'r' // layer, ByHead, ByChild or ByReserve, serial of the snapshot or child
 	TableHeld      = 'h' // layer, serial of the hold → its holder, if it has a key
 
 	// A condemned child no longer keeps its parent, but must be deleted before it.
@@ -75,8 +76,9 @@ const (
 
 // These say which kind of reference a row of TableReference is.
 const (
-	ByHead  = 0
-	ByChild = 1
+	ByHead    = 0
+	ByChild   = 1
+	ByReserve = 2
 )
 
 // Reread has the tables whose rows are often read twice.
@@ -150,6 +152,12 @@ func HeadKey(layer, snapshot uint64) Key {
 
 func ChildKey(layer, child uint64) Key {
 	return Table(TableReference).Serial(layer).Tag(ByChild).Serial(child)
+}
+
+func ReserveKey(snapshot uint64) Key { return Table(TableReserve).Serial(snapshot) }
+
+func ReservedKey(layer, snapshot uint64) Key {
+	return Table(TableReference).Serial(layer).Tag(ByReserve).Serial(snapshot)
 }
 
 func DyingChildKey(layer, child uint64) Key {

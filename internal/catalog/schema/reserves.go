@@ -1,0 +1,40 @@
+package schema
+
+import "github.com/tidemark/tidemark/internal/ids"
+
+// A Reserve keeps the chain of a snapshot that a copy has replaced, for as long as the
+// newest backup may lack that copy. See catalog/reserve.go.
+type Reserve struct {
+	// Original is the snapshot's row as it was, with its labels and key, and with ReplacedBy.
+	Original Snapshot
+	// Copy has the files now. It is not Original.ReplacedBy if that has been replaced too.
+	Copy ids.Snapshot
+	// Backup is the last one that may have begun before the replacement, or "" until the bucket has been asked.
+	Backup string
+	// CopyLost is set by a restore from a backup that lacks Original.ReplacedBy.
+	CopyLost bool
+}
+
+func (r *Reserve) fields(c *codec) {
+	snapshotID(&r.Copy, c)
+	c.text(&r.Backup)
+	c.flags(&r.CopyLost)
+	r.Original.fields(c)
+}
+
+// Reserve reads the reserve of a snapshot of this shard.
+func (v *View) Reserve(serial uint64) (r Reserve, found bool) {
+	r.Original.ID = ids.Snapshot{Shard: v.Shard, Serial: serial}
+	found = v.Get(ReserveKey(serial), &r)
+	return r, found
+}
+
+// Reserves lists the reserves of the snapshots after one.
+func (v *View) Reserves(after uint64, limit int) (found []Reserve) {
+	v.Scan(ReserveKey(after+1), Table(TableReserve).End(), limit, func(k Key, data []byte) {
+		r := Reserve{Original: Snapshot{ID: ids.Snapshot{Shard: v.Shard, Serial: k.LastSerial()}}}
+		v.DecodeRow(k, data, &r)
+		found = append(found, r)
+	})
+	return found
+}
