@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 // A caller closes its volume once a checkpoint is confirmed, so a repeat must tell if the snapshot is gone.
@@ -180,4 +181,19 @@ func TestAnOpenWithNoTokenIsStillSafeToRepeat(t *testing.T) {
 	w.check(w.sdk.MoveName(w.ctx, "app:latest", snapshot, w.push(files{"disk": noise(page)})))
 	_, err = earlierSDK.OpenVolume(w.ctx, byName)
 	w.wantError("the same request after its name has moved", err, api.AlreadyExists)
+}
+
+// Two jobs should never be given one volume, even if they send no token and neither has written yet.
+func TestTwoOpensWithNoTokenShareNoVolume(t *testing.T) {
+	bug := knownbug.Open(t, "two-tokenless-opens")
+	w := newWorld(t, 1)
+	earlierSDK := w.startHost().AgentServiceClient
+	open := &api.OpenVolumeRequest{Name: "vm", Snapshot: w.push(files{"disk": noise(page)})}
+	_, err := earlierSDK.OpenVolume(w.ctx, open)
+	w.check(err)
+	_, err = earlierSDK.OpenVolume(w.ctx, open)
+	if err == nil {
+		bug.Fatalf("the second job has got the first one's volume")
+	}
+	w.wantError("the second job's open", err, api.AlreadyExists)
 }

@@ -20,11 +20,10 @@ The agent recognised a repeat by comparing the requests' fields, and two calls c
 A caller that sends no token, such as an older SDK, gets the volume only while it is what a new open would make: no file has changed, it has no checkpoint,
 and its snapshot's name has not moved (`Volume.IsFresh`). A caller that has lost its reply has not used the volume, so its repeat still succeeds.
 
-## Limits
-
-Two callers that send no token, and open one name with the same fields before either has written, both get that volume. The second cannot be told from a repeat of the first, and the volume is what it asked for.
+[Two such callers that both come before any write](two-opens-with-no-token-share-a-volume.md) are a bug of their own.
 
 ## Review
 
 A second engineer found that no test repeated an open without a token any more, and added one across a kill of the server. It passed, and a new open with a token was refused.
 `TestAnOpenWithNoTokenIsStillSafeToRepeat` at first repeated the open after a write, which is what the second job does. It now demands a refusal there, and success before.
+A third engineer found that replacement stricter, but did not accept the two early callers as a mere limit, since they go on to write to one volume.
