@@ -1271,14 +1271,18 @@ func (x *SetExpiryResponse) GetSnapshot() *Snapshot {
 // Call this with the token of a SetName, SetExpiry, SetRetention or SetQuota before you first send that
 // request. The request is then refused with `token_expired` once one that was begun later has changed the
 // same setting, whatever the callers' clocks say. Without this call, only the date in its token shows that a
-// request is late. A repeat changes nothing. The SDKs and the command line make this call by themselves.
+// request is late, so it is refused for five minutes after a change that was begun.
+// A repeat changes nothing. The SDKs and the command line make this call by themselves.
 type BeginChangeRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Token    string                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
 	ExpiryOf string                 `protobuf:"bytes,2,opt,name=expiry_of,json=expiryOf,proto3" json:"expiry_of,omitempty"` // for SetExpiry, the ID of its snapshot; otherwise empty
 	// Lets the request through although a token with a later date has changed the setting, as after a
 	// change from a fast clock. Set it only for a token that you have just made.
-	IgnoreDate    bool `protobuf:"varint,3,opt,name=ignore_date,json=ignoreDate,proto3" json:"ignore_date,omitempty"`
+	IgnoreDate bool `protobuf:"varint,3,opt,name=ignore_date,json=ignoreDate,proto3" json:"ignore_date,omitempty"`
+	// For a SetName that moves a name to a copy of its snapshot, as a squash does. That corrects
+	// nothing, so requests that were not begun are not refused after it.
+	ToCopy        bool `protobuf:"varint,4,opt,name=to_copy,json=toCopy,proto3" json:"to_copy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1330,6 +1334,13 @@ func (x *BeginChangeRequest) GetExpiryOf() string {
 func (x *BeginChangeRequest) GetIgnoreDate() bool {
 	if x != nil {
 		return x.IgnoreDate
+	}
+	return false
+}
+
+func (x *BeginChangeRequest) GetToCopy() bool {
+	if x != nil {
+		return x.ToCopy
 	}
 	return false
 }
@@ -1472,12 +1483,13 @@ const file_tenants_proto_rawDesc = "" +
 	"\x10accept_retention\x18\x04 \x01(\bR\x0facceptRetention\x12#\n" +
 	"\rretried_token\x18\x16 \x01(\tR\fretriedToken\"F\n" +
 	"\x11SetExpiryResponse\x121\n" +
-	"\bsnapshot\x18\x01 \x01(\v2\x15.tidemark.v1.SnapshotR\bsnapshot\"h\n" +
+	"\bsnapshot\x18\x01 \x01(\v2\x15.tidemark.v1.SnapshotR\bsnapshot\"\x81\x01\n" +
 	"\x12BeginChangeRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x1b\n" +
 	"\texpiry_of\x18\x02 \x01(\tR\bexpiryOf\x12\x1f\n" +
 	"\vignore_date\x18\x03 \x01(\bR\n" +
-	"ignoreDate\"\x15\n" +
+	"ignoreDate\x12\x17\n" +
+	"\ato_copy\x18\x04 \x01(\bR\x06toCopy\"\x15\n" +
 	"\x13BeginChangeResponse2\x9c\x05\n" +
 	"\rTenantService\x12Y\n" +
 	"\x0eListNamespaces\x12\".tidemark.v1.ListNamespacesRequest\x1a#.tidemark.v1.ListNamespacesResponse\x12S\n" +

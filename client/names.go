@@ -15,7 +15,7 @@ func IsName(s string) bool { return ids.IsName(s) }
 // SetName points a name at the snapshot with the given ID, and returns the ID that it pointed to
 // before. An empty snapshot removes the name. A snapshot cannot be deleted while it has a name.
 func (c *Client) SetName(ctx context.Context, name, snapshot string) (previous string, err error) {
-	resp, err := changeSetting(ctx, c, "", func(token string) (*api.SetNameResponse, error) {
+	resp, err := changeSetting(ctx, c, nil, func(token string) (*api.SetNameResponse, error) {
 		return c.rpc.SetName(ctx, &api.SetNameRequest{Token: token, Name: name, Snapshot: snapshot})
 	})
 	return resp.GetPrevious(), err
@@ -24,7 +24,11 @@ func (c *Client) SetName(ctx context.Context, name, snapshot string) (previous s
 // MoveName is SetName if the name points to from, and fails with
 // api.NameMoved otherwise. An empty from means that the name must be new.
 func (c *Client) MoveName(ctx context.Context, name, from, to string) error {
-	_, err := changeSetting(ctx, c, "", func(token string) (*api.SetNameResponse, error) {
+	return c.moveName(ctx, name, from, to, false)
+}
+
+func (c *Client) moveName(ctx context.Context, name, from, to string, toCopy bool) error {
+	_, err := changeSetting(ctx, c, &api.BeginChangeRequest{ToCopy: toCopy}, func(token string) (*api.SetNameResponse, error) {
 		return c.rpc.SetName(ctx, &api.SetNameRequest{Token: token, Name: name, Snapshot: to, Expected: &from})
 	})
 	return err

@@ -40,7 +40,7 @@ func (c *Client) Replace(ctx context.Context, old, replacement string) error {
 	deleted, moved, err := c.moveNamesAndDelete(ctx, old, replacement)
 	if errors.Is(err, api.InvalidArgument) {
 		for _, name := range moved {
-			if failure := c.MoveName(ctx, name, replacement, old); failure != nil && !errors.Is(failure, api.NameMoved) {
+			if failure := c.moveName(ctx, name, replacement, old, true); failure != nil && !errors.Is(failure, api.NameMoved) {
 				err = errors.Join(err, fmt.Errorf("the name %s may still point to the copy; move it back: %w", name, failure))
 			}
 		}
@@ -94,7 +94,7 @@ func (c *Client) moveNamesAndDelete(ctx context.Context, old, replacement string
 		}
 		for name, err := range c.Names(ctx, "", old) {
 			if err == nil {
-				err = c.MoveName(ctx, name.Name, old, replacement)
+				err = c.moveName(ctx, name.Name, old, replacement, true)
 			}
 			if err == nil {
 				moved = append(moved, name.Name)

@@ -17,17 +17,17 @@ const (
 	settingPatience = 5 * time.Second
 )
 
-// changeSetting begins and sends a request that overwrites a name, a rule, a quota, or the expiry of the
-// snapshot expiryOf. A node refuses it if a later request has changed the setting. If that happens at once, it has
-// only lost a race, or the callers' clocks differ, so it is sent again with a new token, whose date is to be ignored.
-// One that was really late stays refused.
-func changeSetting[Reply any](ctx context.Context, c *Client, expiryOf string, send func(token string) (*Reply, error)) (*Reply, error) {
+// changeSetting begins and sends a request that overwrites a name, a rule, a quota or an expiry. A node
+// refuses it if a later request has changed the setting. If that happens at once, it has only lost a race, or the
+// callers' clocks differ, so it is sent again with a new token, whose date is to be ignored. One that was really late
+// stays refused. The other fields of BeginChange come from begin, which may be nil.
+func changeSetting[Reply any](ctx context.Context, c *Client, begin *api.BeginChangeRequest, send func(token string) (*Reply, error)) (*Reply, error) {
 	var pause backoff.Backoff
 	began := time.Now()
 	for again := false; ; again = true {
 		sent := time.Now()
 		token := ids.NewToken().String()
-		_, err := c.rpc.BeginChange(ctx, &api.BeginChangeRequest{Token: token, ExpiryOf: expiryOf, IgnoreDate: again})
+		_, err := c.rpc.BeginChange(ctx, &api.BeginChangeRequest{Token: token, ExpiryOf: begin.GetExpiryOf(), ToCopy: begin.GetToCopy(), IgnoreDate: again})
 		// An older node permits no call that it does not know. If the caller may not make the change, send says so.
 		if err != nil && !errors.Is(err, api.PermissionDenied) {
 			return nil, err

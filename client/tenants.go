@@ -60,7 +60,7 @@ func (c *Client) Quota(ctx context.Context, scope *api.QuotaScope) (*api.GetQuot
 // SetQuota replaces the limits of a scope. Requests beyond them then fail with
 // api.QuotaExceeded. It returns the shards that are down, and so do not have them yet.
 func (c *Client) SetQuota(ctx context.Context, scope *api.QuotaScope, quota *api.Quota) (pending []uint32, err error) {
-	resp, err := changeSetting(ctx, c, "", func(token string) (*api.SetQuotaResponse, error) {
+	resp, err := changeSetting(ctx, c, nil, func(token string) (*api.SetQuotaResponse, error) {
 		return c.rpc.SetQuota(ctx, &api.SetQuotaRequest{Token: token, Scope: scope, Quota: quota})
 	})
 	return resp.GetPendingShards(), err
@@ -69,7 +69,7 @@ func (c *Client) SetQuota(ctx context.Context, scope *api.QuotaScope, quota *api
 // SetRetention replaces a namespace's retention rule, or removes it if rule is nil. Once it
 // has returned nil, nothing more is deleted under the earlier rule. Try PlanRetention first.
 func (c *Client) SetRetention(ctx context.Context, namespace string, rule *api.RetentionRule) error {
-	_, err := changeSetting(ctx, c, "", func(token string) (*api.SetRetentionResponse, error) {
+	_, err := changeSetting(ctx, c, nil, func(token string) (*api.SetRetentionResponse, error) {
 		return c.rpc.SetRetention(ctx, &api.SetRetentionRequest{Token: token, Namespace: namespace, Rule: rule})
 	})
 	return err
@@ -97,7 +97,7 @@ func (c *Client) HandToRetention(ctx context.Context, snapshot string) (*api.Sna
 
 func (c *Client) setExpiry(ctx context.Context, snapshot string, ttl time.Duration, acceptRetention bool) (*api.Snapshot, error) {
 	resp, err := following(ctx, c, snapshot, nil, func(id string) (*api.SetExpiryResponse, error) {
-		return changeSetting(ctx, c, id, func(token string) (*api.SetExpiryResponse, error) {
+		return changeSetting(ctx, c, &api.BeginChangeRequest{ExpiryOf: id}, func(token string) (*api.SetExpiryResponse, error) {
 			return c.rpc.SetExpiry(ctx, &api.SetExpiryRequest{Token: token, Snapshot: id, TtlMs: milliseconds(ttl), AcceptRetention: acceptRetention})
 		})
 	})

@@ -79,3 +79,18 @@ func TestASquashLeavesTheNamesWithTheSnapshotThatStays(t *testing.T) {
 		wantNamed(w, squashed)
 	})
 }
+
+// A squash corrects nothing, so a caller that does not begin its changes may go on using the name. After a correction, it is refused.
+func TestASquashKeepsNoOlderSDKFromItsName(t *testing.T) {
+	t.Parallel()
+	const name = "app:latest"
+	w := enter(t, startTenants(t, local.Options{Nodes: 1, Shards: 1}))
+	setUnbegun := func(snapshot string) error {
+		return failure(w.sdk.Raw().SetName(w.ctx, &api.SetNameRequest{Token: token(), Name: name, Snapshot: snapshot}))
+	}
+	w.check(setUnbegun(w.pushText("", "1").Id))
+	squashed := w.cli(0, "squash", name)
+	w.check(setUnbegun(""))
+	w.cli(0, "name", "set", name, squashed)
+	w.wantError(setUnbegun(""), api.TokenExpired)
+}

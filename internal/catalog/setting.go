@@ -11,7 +11,8 @@ import (
 // lower ones. No clock has a part in that order.
 //
 // A token that was not begun has only its date, so each setting also remembers the latest date of the tokens
-// that have changed it. All these rows are forgotten once the horizon refuses the tokens that they would refuse.
+// that have changed it. That date may be from a fast clock, so after a change that was begun, a setting also refuses
+// every such token that could have been made before that change. All these rows are forgotten once the horizon refuses the tokens that they would refuse.
 
 // A Setting names something that requests overwrite, such as one name or one namespace's rule.
 type Setting string
@@ -23,6 +24,9 @@ func begunRow(token ids.Token) Setting { return Setting("begun " + token.String(
 
 func (s Setting) orderRow() Setting { return "order " + s }
 
+// doubtRow lasts for as long as a token that was not begun may be from before the last change that was.
+func (s Setting) doubtRow() Setting { return "doubt " + s }
+
 func (s Setting) key() schema.Key { return schema.Table(schema.TableSetting).Text(string(s)) }
 
 func (s Setting) keyByTime(until uint64) schema.Key {
@@ -30,7 +34,7 @@ func (s Setting) keyByTime(until uint64) schema.Key {
 }
 
 // BeginChange puts a token after all those that were begun before it. A repeat changes nothing.
-func (tx *Tx) BeginChange(token ids.Token, ignoreDate bool) error {
+func (tx *Tx) BeginChange(token ids.Token, ignoreDate, toCopy bool) error {
 	if err := tx.State.Serving(); err != nil {
 		return err
 	}
@@ -41,7 +45,7 @@ func (tx *Tx) BeginChange(token ids.Token, ignoreDate bool) error {
 		return schema.ErrFutureToken
 	}
 	date := uint64(token.UnixMilli())
-	tx.putOrder(begunRow(token), schema.Order{Serial: tx.NewSerial(), IgnoreDate: ignoreDate, Until: date})
+	tx.putOrder(begunRow(token), schema.Order{Serial: tx.NewSerial(), IgnoreDate: ignoreDate, ToCopy: toCopy, Until: date})
 	tx.putOrder(lastBegun, schema.Order{Until: date})
 	return nil
 }
@@ -61,7 +65,12 @@ func (tx *Tx) ChangeOnce(req Request, setting Setting, change func() error) erro
 func (tx *Tx) ChangeInOrder(token ids.Token, setting Setting, change func() error) error {
 	// A token that was not begun comes after all that have been begun so far.
 	own := schema.Order{Serial: tx.State.NextSerial()}
-	tx.Get(begunRow(token).key(), &own)
+	begun := tx.Get(begunRow(token).key(), &own)
+	var doubt schema.Order
+	tx.Get(setting.doubtRow().key(), &doubt)
+	if !begun && token.UnixMilli() < int64(doubt.Until) {
+		return schema.Overtaken
+	}
 	var last schema.Order
 	tx.Get(setting.orderRow().key(), &last)
 	lastDate := tx.lastDate(setting)
@@ -72,6 +81,11 @@ func (tx *Tx) ChangeInOrder(token ids.Token, setting Setting, change func() erro
 		return err
 	}
 	tx.putDate(setting, uint64(max(token.UnixMilli(), lastDate)))
+	if begun && !own.ToCopy {
+		// Neither the caller's clock nor the node's can make this too late by itself.
+		now := max(tx.State.Horizon+tx.Env.Window, min(token.UnixMilli(), tx.Env.Now))
+		tx.putOrder(setting.doubtRow(), schema.Order{Until: uint64(now + futureSlack)})
+	}
 	var latest schema.Order
 	anyBegun := tx.Get(lastBegun.key(), &latest)
 	if anyBegun {

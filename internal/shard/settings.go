@@ -16,6 +16,6 @@ func (s *Shard) BeginChange(ctx context.Context, req *api.BeginChangeRequest) (*
 		return nil, f.err
 	}
 	return decide(ctx, s, func(tx *catalog.Tx) (*api.BeginChangeResponse, error) {
-		return &api.BeginChangeResponse{}, tx.BeginChange(token, req.IgnoreDate)
+		return &api.BeginChangeResponse{}, tx.BeginChange(token, req.IgnoreDate, req.ToCopy)
 	})
 }

@@ -17,3 +17,7 @@ A caller's clock is 30 s fast. Its request for a rule is held up, and ten second
 
 The exception is deleted. A correction now says for itself that it is new, with `ignore_date` in `BeginChange`, and is ordered by the serial that the shard gives it.
 `TestAFastClockBlocksNoCorrection` now begins its correction in that way, and also makes it from a clock that is half an hour slow.
+
+## Review
+
+A second engineer compared that test with the old one. It refuses the same three late requests. It no longer demands that a correction which was not begun gets through at once, since that is the very request that a late one looks like.

@@ -1,13 +1,13 @@
-# A late setting that was not begun has only its date
+# Of two settings that were not begun, the late one has only its date
 
 - **Bugs:** unbegun-late-setting
 - **Status:** open
-- **Tests:** `TestALateSettingThatWasNotBegunUndoesNothing` in `internal/tenancy/retention`
-- **Cost:** A loss, but only through an older SDK or a caller of the API that skips `BeginChange`, and only if its clock is ahead.
+- **Tests:** `TestOfTwoSettingsThatWereNotBegunTheLateOneUndoesNothing` in `internal/tenancy/retention`
+- **Cost:** A loss, but only if both changes come from older SDKs or other callers that skip `BeginChange`, on two machines, and the first one's clock is ahead.
 
 ## How it showed
 
-A caller's clock is 30 s fast, and it sets a rule without `BeginChange`. The request is held up, and ten seconds later another machine removes the rule. The first request arrives 30 s late, and sets the rule again.
+A caller's clock is 30 s fast, and it sets a rule without `BeginChange`. The request is held up, and ten seconds later another machine removes the rule, also without it. The first request arrives 30 s late, and sets the rule again.
 
 ## What caused it
 
@@ -15,7 +15,9 @@ Such a request has only the date in its token. One that is as late as its clock 
 
 ## How it could be fixed
 
-Callers can end it themselves with [`BeginChange`](a-late-setting-undid-a-later-one.md), as the SDKs and the command line do.
+It is enough that [either change is begun](an-older-sdks-late-setting-undid-a-correction.md), as those of the SDKs and the command line are.
+The exception is a clock that is more than five minutes fast. Its requests are refused on arrival, but one that is late by the excess passes for a new one.
 
 A node can only refuse both requests. That was built: it refused a token that was not begun for five minutes after each change, which is the largest lead that a token may have.
 Every older SDK, and the example in the guide to the API, then could not change one name twice in five minutes, and the tests of ordinary corrections failed. It was undone.
+Nor is that refusal always safe: an older SDK could not correct its own mistaken rule, which would go on deleting for those five minutes.

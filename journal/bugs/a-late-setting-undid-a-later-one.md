@@ -36,10 +36,12 @@ The audit's rule `nothing else fails` demanded that every move of a name be exec
 ## Limits
 
 A caller that brings its own token to an SDK is refused if its clock is behind the last caller's, because that token may be old. It can leave the token to the SDK.
-Until a shard's leader has been upgraded, it orders changes by their dates.
+A leader that has not been upgraded orders changes by their dates, and records no serials.
 
 ## Review
 
 A second engineer found that a mistaken rule from a clock that was four minutes fast kept every correction out for four minutes, and fixed that.
 The change to the audit is right: no system can both execute every late move and keep it from undoing a later one, and the new rule also forbids the success that the old one allowed.
 Callers that race through a failover of more than a second can get a final `token_expired`, which is true, and leaves the setting as if theirs had come first.
+
+A third engineer read `BeginChange` for late and repeated calls, lost rows, other tenants and rows that stay, and found no fault in it. The simulation and the promise check did not call it, and now do, with clocks that differ.

@@ -21,3 +21,7 @@ the copy after all. If the original is gone and the copy has the names that the 
 ## Limits
 
 A squash that is killed after it has published leaves both snapshots, as `--keep` does. It has reported nothing, both are listed, and deleting one does not delete the other (K63).
+
+## Review
+
+A second engineer read the steps for a failure or a kill after each, and found none that leaves a name without a snapshot. The killed squash is rightly a limit: its caller was told of no success, and the copy is listed.

@@ -17,9 +17,15 @@ type naming struct {
 	// Unless it is refused, it takes effect between these two moments.
 	arrived, done moment
 	refused       bool
+
+	// If it calls BeginChange, it gets its place in the order between these two moments.
+	beginArrived, begun moment
 }
 
 var snapshotNames = []string{"a:latest", "b:latest", "c:latest"}
+
+// unbegunName is changed by callers that do not call BeginChange.
+const unbegunName = "a:latest"
 
 // rename points a name at a snapshot, often just as that is being deleted, and
 // then deletes what the name pointed to.
@@ -57,7 +63,11 @@ func (w *world) rename() {
 }
 
 func (w *world) newNaming(name string, to *ref) *naming {
-	token := ids.TokenAt(startTime.Add(w.now).UnixMilli(), clientShard, w.rand.Uint64()>>2)
+	date := startTime.Add(w.now)
+	if name != unbegunName {
+		date = date.Add(w.upTo(maxSlow)) // so that dates cannot keep the order
+	}
+	token := ids.TokenAt(date.UnixMilli(), clientShard, w.rand.Uint64()>>2)
 	s := &naming{req: &api.SetNameRequest{Token: token.String(), Name: name}}
 	if to != nil {
 		s.req.Snapshot = to.name
@@ -67,8 +77,31 @@ func (w *world) newNaming(name string, to *ref) *naming {
 		}
 		w.oracle.lastNamed[name] = to
 	}
+	if name != unbegunName {
+		w.try(w.beginChange(s))
+	}
 	w.oracle.namings = append(w.oracle.namings, s)
 	return s
+}
+
+func (w *world) beginChange(s *naming) clientCall {
+	return clientCall{0, saying("BeginChange %s", s.req.Token), func(n *node, _ moment) error {
+		w.note(&s.beginArrived)
+		_, err := n.BeginChange(context.Background(), &api.BeginChangeRequest{Token: s.req.Token, IgnoreDate: true})
+		if w.expect("BeginChange", err) {
+			w.note(&s.begun)
+		}
+		return err
+	}}
+}
+
+// tookEffect checks that a naming has undone none that was begun after it.
+func (o *oracle) tookEffect(s *naming) {
+	for _, later := range o.namings {
+		if later.req.Name == s.req.Name && s.begun.before(later.beginArrived) && later.done.before(s.arrived) && s.begun.before(s.arrived) {
+			o.w.failf("late naming: %s has undone %s, which was begun after it", s.req.Token, later.req.Token)
+		}
+	}
 }
 
 func (w *world) setName(s *naming) clientCall {
@@ -95,6 +128,7 @@ func (w *world) setName(s *naming) clientCall {
 		s.refused = err != nil
 		if err == nil && s.done == 0 {
 			w.oracle.named(s.req.Name, reply.Previous, s.arrived, s)
+			w.oracle.tookEffect(s)
 			w.note(&s.done)
 		}
 		return err

@@ -37,8 +37,9 @@ func (r Refusal) Error() string {
 	case TokenExpired:
 		return "this token is too old to answer, and will never be executed; check the caller's clock, and use a new token"
 	case Overtaken:
-		return "a request that was made later has already changed this setting, so this one will never be executed; " +
-			"if you still want the change, use a new token; if the callers' clocks may differ, first give that to BeginChange with ignore_date, as the SDKs do"
+		return "a request that was or may have been made later has already changed this setting, so this one will never be executed; " +
+			"if you still want the change, use a new token, and first give that to BeginChange with ignore_date; " +
+			"the SDKs and the command line do so, and an older one must be upgraded, or wait for five minutes"
 	case LayerCondemned:
 		return "the layer had no references, and is deleted or about to be; hold a layer for as long as you need it"
 	case LayerNotSealed:

@@ -346,12 +346,13 @@ func (p *Pointer) fields(c *codec) { number(c, &p.To) }
 type Order struct {
 	Serial     uint64
 	IgnoreDate bool   // the serial alone says whether the change is late
+	ToCopy     bool   // the change only moves a name to a copy
 	Until      uint64 // the row is forgotten when the horizon has passed this time
 }
 
 func (o *Order) fields(c *codec) {
 	number(c, &o.Serial)
-	c.flags(&o.IgnoreDate)
+	c.flags(&o.IgnoreDate, &o.ToCopy)
 	number(c, &o.Until)
 }
 

@@ -203,14 +203,47 @@ func TestALateSettingFromAFastClockUndoesNothing(t *testing.T) {
 	}
 }
 
-// A late request must not undo another machine's correction, even if its caller did not begin it and has a fast clock.
+// A late request must not undo a correction that was begun, even if its own caller did not begin it and has a
+// fast clock. Such a caller is refused only for as long as its token could be from before the correction.
 func TestALateSettingThatWasNotBegunUndoesNothing(t *testing.T) {
+	const mostLead = 5 * time.Minute
+	c := newTestCluster(t, 1)
+	n := c.nodes[0]
+	set := func(token string, rule *api.RetentionRule) error {
+		_, err := n.SetRetention(t.Context(), &api.SetRetentionRequest{Token: token, Rule: rule})
+		return err
+	}
+	wait := func(d time.Duration) {
+		c.pass(d)
+		n.begin()
+		n.do(func(tx *catalog.Tx) { tx.ExpireSettings(100) })
+	}
+	for _, lead := range []time.Duration{30 * time.Second, mostLead} {
+		for _, correctorSkew := range []int64{-30 * 60_000, 0, 20_000} {
+			for _, delay := range []time.Duration{0, lead, 2 * mostLead, window} {
+				late := c.token(lead.Milliseconds())
+				wait(10 * time.Second)
+				must(0, set(c.begin(correctorSkew, true), nil))
+				wait(delay)
+				if err := set(late, &api.RetentionRule{OlderThanMs: 1}); api.ReasonOf(shard.Explain(err)) != api.TokenExpired {
+					t.Fatalf("a request that was %v late, from a clock that is %v fast, got %v", delay, lead, err)
+				}
+				wait(mostLead)
+				must(0, set(c.token(0), nil))
+				wait(2 * window)
+			}
+		}
+	}
+}
+
+// A late request should not undo another machine's correction, even if neither was begun and the first clock is fast.
+func TestOfTwoSettingsThatWereNotBegunTheLateOneUndoesNothing(t *testing.T) {
 	bug := knownbug.Open(t, "unbegun-late-setting")
 	c := newTestCluster(t, 1)
 	n := c.nodes[0]
 	late := c.token(30_000)
 	c.pass(10 * time.Second)
-	must(n.SetRetention(t.Context(), &api.SetRetentionRequest{Token: c.begin(0, false)}))
+	must(n.SetRetention(t.Context(), &api.SetRetentionRequest{Token: c.token(0)}))
 	c.pass(20 * time.Second)
 	_, err := n.SetRetention(t.Context(), &api.SetRetentionRequest{Token: late, Rule: &api.RetentionRule{OlderThanMs: 1}})
 	if err == nil {

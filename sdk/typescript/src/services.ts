@@ -224,6 +224,7 @@ const schema: Schema = {
     token: { type: "string" },
     expiryOf: { type: "string" },
     ignoreDate: { type: "boolean" },
+    toCopy: { type: "boolean" },
   },
   BeginChangeResponse: {
   },

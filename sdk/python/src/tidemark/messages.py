@@ -82,13 +82,17 @@ class BeginChangeRequest:
     """Call this with the token of a SetName, SetExpiry, SetRetention or SetQuota before you first send that
     request. The request is then refused with `token_expired` once one that was begun later has changed the
     same setting, whatever the callers' clocks say. Without this call, only the date in its token shows that a
-    request is late. A repeat changes nothing. The SDKs and the command line make this call by themselves."""
+    request is late, so it is refused for five minutes after a change that was begun.
+    A repeat changes nothing. The SDKs and the command line make this call by themselves."""
     token: str = ""
     expiry_of: str = ""
     """for SetExpiry, the ID of its snapshot; otherwise empty"""
     ignore_date: bool = False
     """Lets the request through although a token with a later date has changed the setting, as after a
     change from a fast clock. Set it only for a token that you have just made."""
+    to_copy: bool = False
+    """For a SetName that moves a name to a copy of its snapshot, as a squash does. That corrects
+    nothing, so requests that were not begun are not refused after it."""
 
 
 @dataclass(frozen=True, kw_only=True)
