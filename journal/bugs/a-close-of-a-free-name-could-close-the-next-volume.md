@@ -16,3 +16,7 @@ The Go SDK looks the volume's ID up so that a repeat reaches no other. If it fou
 ## How it was fixed
 
 It then sends an ID that no volume has.
+
+## Review
+
+A second engineer read the agent's side of the call. A close with that ID matches no volume and succeeds, as a close of a free name did before.

@@ -16,3 +16,7 @@ A backup did not say which cluster had taken it.
 ## How it was fixed
 
 Its manifest has the generation. The schedule waits only for a backup of its own generation, and `backup list` and `backup restore` say so if the last or the chosen backup is of another.
+
+## Review
+
+A second engineer read the schedule for a cluster that is still recovering, and for manifests of earlier versions. The first takes no backup and prunes none. The second cost one early backup, and the notice allows for them.
