@@ -30,6 +30,8 @@ type process struct {
 	down bool
 	// allowedExits is how many more times it may exit because its disk was damaged.
 	allowedExits int
+	// syncsFail says that its syncs have been made to fail, and that it has not been stopped since.
+	syncsFail bool
 	// flipped has the damaged files.
 	flipped []flippedFile
 	exits   int
@@ -54,7 +56,7 @@ func (p *process) supervise(record *history.Recorder) error {
 		if p.allowedExits > 0 {
 			p.allowedExits--
 			e.Result = "after damage"
-		} else if refusedToStart(crash) {
+		} else if p.syncsFail && refusedToStart(crash) {
 			e.Result = "after a failed sync"
 		}
 		p.exits++

@@ -102,11 +102,20 @@ func (f *fault) failSyncsOfStore() {
 		return
 	}
 	defer f.release(store)
+	store.noteFailingSyncs(true)
 	f.setSyncs(f.anyShare(), store)
 	f.leaveInPlace()
 	f.setSyncs(0, store)
 	f.crash(store)
+	f.check(store.supervise(f.record)) // it records the exits so far, which alone have an excuse
+	store.noteFailingSyncs(false)
 	f.restart(store)
+}
+
+func (p *process) noteFailingSyncs(fail bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.syncsFail = fail
 }
 
 // refusedToStart reports whether a store has exited because a sync failed while it was starting.
