@@ -3001,9 +3001,10 @@ type GetSnapshotRequest struct {
 	Snapshot string                 `protobuf:"bytes,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	// Set this before you delete others in its favour. The node reads the chain, and checks its checksums. It refuses
 	// the request if a layer is lost or damaged or the key does not open, and answers `unavailable` while it cannot tell.
+	// It needs the right to delete in the snapshot's namespace.
 	OnlyIfIntact bool `protobuf:"varint,2,opt,name=only_if_intact,json=onlyIfIntact,proto3" json:"only_if_intact,omitempty"`
-	// With `only_if_intact`, up to 1,000 snapshots that you mean to delete in its favour. Of a layer that they all
-	// share with it, the node may read only the end of each object, since damage there would be theirs too.
+	// With `only_if_intact`, up to 1,000 snapshots that you mean to delete in its favour. If it descends from them all,
+	// the node may read only the end of each object that they all have, since damage there would be theirs too.
 	InsteadOf     []string `protobuf:"bytes,3,rep,name=instead_of,json=insteadOf,proto3" json:"instead_of,omitempty"`
 	CitedHolds    []string `protobuf:"bytes,21,rep,name=cited_holds,json=citedHolds,proto3" json:"cited_holds,omitempty"` // as in PinRequest
 	unknownFields protoimpl.UnknownFields

@@ -76,15 +76,22 @@ func (c confirmation) outlast(doomed schema.Snapshot, successors []ids.Snapshot)
 // A deletionCheck is step 4 for one snapshot, as the decision that deletes it has read it.
 type deletionCheck func(doomed schema.Snapshot) error
 
-// prepareDeletion takes steps 1 to 3 for a request to delete one snapshot, in favour of a copy, or of
-// newer ones that the caller has checked, or of nothing. The check fails once done has been called.
-func (s *Shard) prepareDeletion(ctx context.Context, id, replacement ids.Snapshot, kept []ids.Snapshot) (check func(*catalog.Tx) error, done func()) {
-	if replacement.Serial == 0 && len(kept) == 0 {
+// A deletion is one request to delete a snapshot, in favour of a copy, or of newer ones that the caller has checked, or of nothing.
+type deletion struct {
+	id, replacement ids.Snapshot
+	kept            []ids.Snapshot
+	// copied is the result of step 1. A request takes that step once, or it could never finish with a copy that takes several calls to read.
+	copied *api.Snapshot
+}
+
+// prepareDeletion takes steps 1 to 3. The check fails once done has been called.
+func (s *Shard) prepareDeletion(ctx context.Context, d *deletion) (check func(*catalog.Tx) error, done func()) {
+	if d.replacement.Serial == 0 && len(d.kept) == 0 {
 		return func(*catalog.Tx) error { return nil }, func() {}
 	}
-	mayGo, done := s.askAboutSuccessors(ctx, id, replacement, kept)
+	mayGo, done := s.askAboutSuccessors(ctx, d)
 	return func(tx *catalog.Tx) error {
-		doomed, gone := tx.Snapshot(id)
+		doomed, gone := tx.Snapshot(d.id)
 		if gone != nil {
 			return nil
 		}
@@ -92,36 +99,37 @@ func (s *Shard) prepareDeletion(ctx context.Context, id, replacement ids.Snapsho
 	}, done
 }
 
-func (s *Shard) askAboutSuccessors(ctx context.Context, id, replacement ids.Snapshot, kept []ids.Snapshot) (_ deletionCheck, done func()) {
+func (s *Shard) askAboutSuccessors(ctx context.Context, d *deletion) (_ deletionCheck, done func()) {
 	fail := func(err error) (deletionCheck, func()) { return func(schema.Snapshot) error { return err }, func() {} }
 	turn, err := s.Admission.replacing.Enter(ctx, "all callers", 1)
 	if err != nil {
 		return fail(err)
 	}
 	defer turn.End()
-	successors := kept
-	var copied *api.Snapshot
-	if replacement.Serial != 0 {
-		copied, err = s.askAboutCopy(ctx, id, replacement)
+	if d.replacement.Serial != 0 && d.copied == nil {
+		d.copied, err = s.askAboutCopy(ctx, d.id, d.replacement)
 		if err != nil {
 			return fail(err)
 		}
-		successors = []ids.Snapshot{replacement}
 	}
-	listed, gone := s.Arbiter.Committed().Snapshot(id)
+	successors := d.kept
+	if d.copied != nil {
+		successors = []ids.Snapshot{d.replacement}
+	}
+	listed, gone := s.Arbiter.Committed().Snapshot(d.id)
 	if gone != nil {
 		return fail(errAttemptEnded)
 	}
-	c := s.confirm(ctx, listed.Namespace, []ids.Snapshot{id}, successors)
+	c := s.confirm(ctx, listed.Namespace, []ids.Snapshot{d.id}, successors)
 	return func(doomed schema.Snapshot) error {
 		switch {
 		case c.attempt.hasEnded():
 			return errAttemptEnded
 		case c.failure != nil:
 			return c.failure
-		case copied != nil:
-			return checkIsCopy(doomed, copied, c.found[copied.Id])
-		case !c.outlast(doomed, kept):
+		case d.copied != nil:
+			return checkIsCopy(doomed, d.copied, c.found[d.copied.Id])
+		case !c.outlast(doomed, d.kept):
 			return errSpared
 		}
 		return nil

@@ -112,6 +112,7 @@ func (s *Shard) unanswered(id ids.Snapshot, storeErr error) error {
 func (s *Shard) readChains(ctx context.Context, successors []successor, doomed displaced) (catalog.Verdicts, error) {
 	var namespace string
 	var layers []schema.Layer
+	objects := 0
 	seen := map[ids.Layer]bool{}
 	for _, found := range successors {
 		for _, entry := range found.chain {
@@ -119,24 +120,25 @@ func (s *Shard) readChains(ctx context.Context, successors []successor, doomed d
 			if !seen[entry.ID] {
 				seen[entry.ID] = true
 				layers = append(layers, schema.Layer{ID: entry.ID, Spec: entry.Spec})
+				objects += entry.Spec.Objects()
 			}
 		}
 	}
 	if len(layers) == 0 {
 		return nil, nil
 	}
-	turn, err := s.Admission.checking.Enter(ctx, namespace, len(layers))
+	turn, err := s.Admission.checking.Enter(ctx, namespace, objects)
 	if err != nil {
 		return nil, err
 	}
 	defer turn.End()
 	ctx, cancel := context.WithTimeout(ctx, verifyTimeout+readTimeout)
 	defer cancel()
-	unshared := s.unsharedLayers(successors, doomed)
+	atStake := s.layersAtStake(successors, doomed)
 	asking, stop := context.WithTimeout(ctx, verifyTimeout)
 	defer stop()
 	verdicts, tailsErr := s.Store.ReadTails(asking, layers)
-	layers = slices.DeleteFunc(layers, func(l schema.Layer) bool { return !unshared[l.ID] || !verdicts[l.ID] })
+	layers = slices.DeleteFunc(layers, func(l schema.Layer) bool { return !atStake[l.ID] || !verdicts[l.ID] })
 	if len(layers) == 0 {
 		return verdicts, tailsErr
 	}
@@ -148,34 +150,36 @@ func (s *Shard) readChains(ctx context.Context, successors []successor, doomed d
 	return verdicts, cmp.Or(wholeErr, tailsErr)
 }
 
-// unsharedLayers returns the layers of some successors that a doomed snapshot may lack. One that
-// is on another shard counts as sharing nothing, and so does a successor that names none.
-func (s *Shard) unsharedLayers(successors []successor, doomed displaced) map[ids.Layer]bool {
+// layersAtStake returns the layers of some successors that a doomed snapshot may be able to do without. Only an ancestor is
+// sure to need what it shares with a successor, since any other snapshot may have overwritten a damaged block. One that is on
+// another shard or in another namespace counts as no ancestor. If a successor names no doomed snapshot, all is at stake.
+func (s *Shard) layersAtStake(successors []successor, doomed displaced) map[ids.Layer]bool {
 	view := s.Arbiter.Committed()
-	chains := map[ids.Snapshot]map[ids.Layer]bool{}
-	chainOf := func(id ids.Snapshot) map[ids.Layer]bool {
-		if chain, known := chains[id]; known || id.Shard != s.ID {
-			return chain
+	rows := map[ids.Snapshot]schema.Snapshot{}
+	sharedWith := func(found successor, id ids.Snapshot) (layers int) {
+		older, known := rows[id]
+		if !known && id.Shard == s.ID {
+			older, _ = view.Snapshot(id)
+			rows[id] = older
 		}
-		chains[id] = map[ids.Layer]bool{}
-		if snapshot, gone := view.Snapshot(id); gone == nil {
-			for _, entry := range view.Chain(snapshot.Head) {
-				chains[id][entry.ID] = true
-			}
+		if older.Namespace != found.snapshot.Namespace {
+			return 0
 		}
-		return chains[id]
+		return 1 + slices.IndexFunc(found.chain, func(e schema.Entry) bool { return e.ID == older.Head })
 	}
-	unshared := map[ids.Layer]bool{}
+	atStake := map[ids.Layer]bool{}
 	for _, found := range successors {
-		older := doomed[found.snapshot.ID]
-		for _, entry := range found.chain {
-			lacksIt := func(id ids.Snapshot) bool { return !chainOf(id)[entry.ID] }
-			if len(older) == 0 || slices.ContainsFunc(older, lacksIt) {
-				unshared[entry.ID] = true
+		shared := 0
+		for i, id := range doomed[found.snapshot.ID] {
+			if layers := sharedWith(found, id); i == 0 || layers < shared {
+				shared = layers
 			}
 		}
+		for _, entry := range found.chain[shared:] {
+			atStake[entry.ID] = true
+		}
 	}
-	return unshared
+	return atStake
 }
 
 // Unreadable returns the error for something that has layers which the store does not send. That is

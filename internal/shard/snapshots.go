@@ -113,10 +113,11 @@ func (s *Shard) DeleteSnapshot(ctx context.Context, req *api.DeleteSnapshotReque
 	if denied := s.Grants.DeleteSnapshot(ctx, lookUps{s}, req); denied != nil {
 		return nil, cmp.Or(s.do(ctx, func(*catalog.Tx) {}), denied) // a refusal waits for its commit too (I2)
 	}
+	d := &deletion{id: id, replacement: replacement, kept: kept}
 	var last uint64
 	for range raceAttempts {
 		cleared := last
-		checkSuccessors, done := s.prepareDeletion(ctx, id, replacement, kept) // again each time, since shard 0 may have been slow
+		checkSuccessors, done := s.prepareDeletion(ctx, d) // again each time, since shard 0 may have been slow
 		intent, err := decide(ctx, s, func(tx *catalog.Tx) (uint64, error) {
 			if err := tx.State.Recovery.Err(); err != nil { // the shard may have lost the record that the snapshot is named
 				return 0, err

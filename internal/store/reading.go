@@ -8,6 +8,7 @@ import (
 	"hash"
 	"io"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -19,10 +20,13 @@ const (
 	// maxReadings is how many unfinished readings of layers a node remembers.
 	// One takes about 200 bytes for each of the layer's objects.
 	maxReadings = 4096
-	// maxStreams is how many objects a node reads at once, and maxLayerStreams
-	// how many of one layer, so that a big layer leaves room for small ones.
+	// maxStreams is how many objects a node reads at once. One call and one layer
+	// may use only some of those, so that a long chain or a big layer leaves room for small ones.
 	maxStreams      = 128
+	maxCallStreams  = 64
 	maxLayerStreams = 8
+	// A reading may lie unused for leastPause, and for pauseFactor times as long as it has been in use.
+	leastPause, pauseFactor = time.Minute, 10
 )
 
 // ErrUnfinished means that a call has read some more of a layer, but not yet
@@ -36,6 +40,14 @@ type reading struct {
 	turn    *semaphore.Weighted // a lock, held by the one call that is reading
 	objects []objectReading
 	used    uint64 // the value of readings.uses when it was last asked for
+
+	began, lastUsed time.Time
+}
+
+// abandoned reports whether a reading's caller seems to have given up. Bytes can rot while their ETag stays the
+// same, so nobody may go on from there. A long reading is given longer, because its caller may do other work between calls.
+func (r *reading) abandoned(now time.Time) bool {
+	return now.Sub(r.lastUsed) > leastPause+pauseFactor*r.lastUsed.Sub(r.began)
 }
 
 type objectReading struct {
@@ -61,14 +73,19 @@ func (r *readings) of(id ids.Layer) *reading {
 		r.byLayer = map[ids.Layer]*reading{}
 		r.streams = semaphore.NewWeighted(maxStreams)
 	}
+	now := time.Now()
+	if earlier := r.byLayer[id]; earlier != nil && earlier.abandoned(now) {
+		delete(r.byLayer, id)
+	}
 	if r.byLayer[id] == nil {
 		if len(r.byLayer) >= maxReadings {
 			delete(r.byLayer, r.oldest())
 		}
-		r.byLayer[id] = &reading{turn: semaphore.NewWeighted(1)}
+		r.byLayer[id] = &reading{turn: semaphore.NewWeighted(1), began: now}
 	}
 	r.uses++
 	r.byLayer[id].used = r.uses
+	r.byLayer[id].lastUsed = now
 	return r.byLayer[id]
 }
 
@@ -89,9 +106,11 @@ func (r *readings) forget(id ids.Layer) {
 	delete(r.byLayer, id)
 }
 
+func newCallStreams() *semaphore.Weighted { return semaphore.NewWeighted(maxCallStreams) }
+
 // read hashes what is left of a layer, and returns nil if its checksum is the
 // declared one. The heads are what the store has just said about its objects.
-func (l *Layers) read(ctx context.Context, layer schema.Layer, heads []Head) error {
+func (l *Layers) read(ctx context.Context, layer schema.Layer, heads []Head, callStreams *semaphore.Weighted) error {
 	r := l.readings.of(layer.ID)
 	if err := r.turn.Acquire(ctx, 1); err != nil {
 		return fmt.Errorf("%w by another call: %v", ErrUnfinished, err)
@@ -101,7 +120,7 @@ func (l *Layers) read(ctx context.Context, layer schema.Layer, heads []Head) err
 	before := r.done()
 	errs := make([]error, len(heads))
 	inParallelUpTo(len(heads), maxLayerStreams, func(n int) {
-		errs[n] = l.readObject(ctx, layer.ID, n, heads[n].Size, &r.objects[n])
+		errs[n] = l.readObject(ctx, layer.ID, n, heads[n].Size, &r.objects[n], callStreams)
 	})
 	if err := clearest(errs); err != nil {
 		if !isDefinite(err) && r.done() > before {
@@ -138,10 +157,14 @@ func (r *reading) done() (bytes int64) {
 	return bytes
 }
 
-func (l *Layers) readObject(ctx context.Context, id ids.Layer, n int, size int64, o *objectReading) error {
+func (l *Layers) readObject(ctx context.Context, id ids.Layer, n int, size int64, o *objectReading, callStreams *semaphore.Weighted) error {
 	if o.done == size {
 		return nil
 	}
+	if err := callStreams.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer callStreams.Release(1)
 	if err := l.readings.streams.Acquire(ctx, 1); err != nil {
 		return err
 	}

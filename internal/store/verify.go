@@ -34,11 +34,12 @@ func (l *Layers) Verify(ctx context.Context, layers []schema.Layer) (catalog.Ver
 		head, err := l.head(ctx, id, n)
 		return head, doubtIfUploaded(ctx, err)
 	})
+	streams := newCallStreams()
 	return l.readAndJudge(layers, answers, func(i int) error {
 		if hasChecksums(heads[i]) {
 			return nil
 		}
-		return doubtIfUploaded(ctx, doubtIfNew(l.read(ctx, layers[i], heads[i])))
+		return doubtIfUploaded(ctx, doubtIfNew(l.read(ctx, layers[i], heads[i], streams)))
 	})
 }
 
@@ -46,20 +47,28 @@ func (l *Layers) Verify(ctx context.Context, layers []schema.Layer) (catalog.Ver
 // a new object missing if the store describes it but denies its bytes, as Ceph does once it has lost them.
 func (l *Layers) ReadAll(ctx context.Context, layers []schema.Layer) (catalog.Verdicts, error) {
 	heads, answers := l.heads(ctx, layers, l.head)
-	return l.readAndJudge(layers, answers, func(i int) error { return l.read(ctx, layers[i], heads[i]) })
+	streams := newCallStreams()
+	verdicts, err := l.readAndJudge(layers, answers, func(i int) error { return l.read(ctx, layers[i], heads[i], streams) })
+	if !errors.Is(err, ErrUnfinished) { // the caller acts on these verdicts, and will want new ones next time
+		for id := range verdicts {
+			l.readings.forget(id)
+		}
+	}
+	return verdicts, err
 }
 
 // VerifyNewer is like Present, but it is like Verify for the layers that have an object which may
 // have been written since a time, in Unix milliseconds.
 func (l *Layers) VerifyNewer(ctx context.Context, layers []schema.Layer, since int64) (catalog.Verdicts, error) {
 	heads, answers := l.heads(ctx, layers, l.headOnce)
+	streams := newCallStreams()
 	return l.readAndJudge(layers, answers, func(i int) error {
 		margin := clockWarning + max(l.bucket(layers[i].ID).ClockOffset(), 0)
 		isNewer := func(h Head) bool { return h.Written == 0 || h.Written >= since-margin.Milliseconds() }
 		if hasChecksums(heads[i]) || !slices.ContainsFunc(heads[i], isNewer) {
 			return nil
 		}
-		return l.read(ctx, layers[i], heads[i])
+		return l.read(ctx, layers[i], heads[i], streams)
 	})
 }
 

@@ -24,3 +24,7 @@ By reading, there were two more risks. A tool that copies a bucket and skips the
 The placeholders were removed. Once more, a layer's key is only ever sent the layer's own bytes, so no order of PUTs can harm it (I4).
 
 They could not be mended, because a node cannot recall a request that it has sent, or know that no proxy will repeat it.
+
+## Review
+
+A second engineer compared the removal with the commit that it undoes, and searched the tree for placeholders. Nothing was left behind.

@@ -22,10 +22,11 @@ about its bearer for only an hour, which is as long as the URLs work that were s
 
 ## Limits
 
-For that hour, a leaked proof of the previous version works for any host, on a node that cannot look its holder up. A leader that cannot either renews it, for as long as that outage lasts. Refusing it sooner would stop honest VMs in an outage during the upgrade.
+For that hour, a leaked proof of the previous version works for any host, on a node that cannot look its holder up. A leader that cannot either renews it, for as long as that outage lasts. If a restore has lost its holder, its bearer can also use it to pin that chain again, for reading, until deletion is resumed. That new hold lasts like any other. Refusing it sooner would stop honest VMs in an outage during the upgrade.
 
 ## Review
 
 A second engineer read the change, and checked that the signer and the checker name a machine alike, for certificates and for API keys. No fault was found, and no new test was tried.
 
 A later review found that a leaked proof which named nobody could be exchanged for one that named the thief, and lasted a week, because the leader took the name from the caller. The guard no longer passes on the name of such a bearer.
+Another reader checked that the name is removed after it is set and before the request is forwarded, and added the pin after a restore to the limits.

@@ -24,3 +24,8 @@ A shard that is recovering, as it is after it has given a layer up, does not ans
 
 The store's answer shows that an object is there, and not that its middle is right. So damage that only a silent shard knows of counts as damage that no scrub has found yet, on which a publish has always succeeded.
 To tell the two apart, every checkpoint would have to read its whole template, or wait for that shard. [Nothing is deleted](unnoticed-damage-displaces-a-good-snapshot.md) in favour of such a snapshot that could do without the layer.
+
+## Review
+
+A second engineer read the paths for a shard that is dead, slow or recovering, and found no fault. The limit is a real one: without that shard, a publish sees the same as on a sound template, where it must go on.
+`TestAShardRemembersAnotherShardsLoss` is as strict as before, because the publish now cannot ask, and its store has every object, so only the remembered loss can refuse it.

@@ -367,3 +367,27 @@ func TestAnOpenNodeRefusesWebPages(t *testing.T) {
 		}
 	}
 }
+
+// oneSnapshot is a catalog in which every ID is that of a snapshot in the namespace "templates".
+type oneSnapshot struct{ Catalog }
+
+func (oneSnapshot) LookUpAge(context.Context, *api.LookUpAgeRequest) (*api.Snapshot, error) {
+	return &api.Snapshot{Namespace: "templates"}, nil
+}
+
+// The check before a deletion has a node read a whole chain, at the expense of the snapshot's namespace.
+func TestOnlyWhoMayDeleteCanHaveANodeReadAChain(t *testing.T) {
+	g := start(t, &outside{Catalog: oneSnapshot{}}, t.TempDir())
+	owner := caller(certs.User, "owner")
+	owner.Namespaces = []string{"templates"}
+	reader := caller(certs.User, "reader")
+	reader.ReadOnly = []string{"templates"}
+	get := func(who *certs.Identity, onlyIfIntact bool) error {
+		req := &api.GetSnapshotRequest{Snapshot: ids.Snapshot{Serial: 1}.String(), OnlyIfIntact: onlyIfIntact}
+		return ruleOf(who, api.RepositoryServiceGetSnapshotProcedure)(g, t.Context(), who, req)
+	}
+	wantReason(t, "the owner's check", get(owner, true), "")
+	wantReason(t, "a reader's look", get(reader, false), "")
+	wantReason(t, "a reader's check", get(reader, true), api.PermissionDenied)
+	wantReason(t, "a host's check", get(caller(certs.Host, "a"), true), api.PermissionDenied)
+}

@@ -164,6 +164,9 @@ func (g *Guard) getsHeldLayer(ctx context.Context, who *certs.Identity, req *api
 }
 
 func (g *Guard) getsHeldSnapshot(ctx context.Context, who *certs.Identity, req *api.GetSnapshotRequest) error {
+	if req.OnlyIfIntact { // as in getsSnapshot
+		return denied(who, "may delete no snapshot, and so may not set only_if_intact")
+	}
 	if err := g.citesOwnHolds(ctx, who, req); err != nil {
 		return err
 	}

@@ -68,7 +68,7 @@ var hostRules = map[string]rule{
 // userRules keep a user to their namespaces.
 var userRules = map[string]rule{
 	api.RepositoryServiceListSnapshotsProcedure:  ruleFor((*Guard).readsNamespace),
-	api.RepositoryServiceGetSnapshotProcedure:    ruleFor((*Guard).readsSnapshot),
+	api.RepositoryServiceGetSnapshotProcedure:    ruleFor((*Guard).getsSnapshot),
 	api.RepositoryServiceDeleteSnapshotProcedure: always, // the shard asks package grants, which saves a commit
 	api.RepositoryServiceGetNameProcedure:        ruleFor((*Guard).getsName),
 	api.RepositoryServiceListNamesProcedure:      ruleFor((*Guard).listsNames),

@@ -56,8 +56,13 @@ func (*Guard) changesNamespace(_ context.Context, who *certs.Identity, req inter
 	return inScope(who, writable(who), req.GetNamespace())
 }
 
-func (g *Guard) readsSnapshot(ctx context.Context, who *certs.Identity, req interface{ GetSnapshot() string }) error {
-	return g.snapshotInScope(ctx, who, readable(who), req.GetSnapshot())
+// getsSnapshot keeps the check before a deletion for those who may delete. It has a node read a whole chain, within
+// the share of the snapshot's namespace, so a mere reader could otherwise stop that namespace's retention.
+func (g *Guard) getsSnapshot(ctx context.Context, who *certs.Identity, req *api.GetSnapshotRequest) error {
+	if req.OnlyIfIntact {
+		return g.snapshotInScope(ctx, who, writable(who), req.Snapshot)
+	}
+	return g.snapshotInScope(ctx, who, readable(who), req.Snapshot)
 }
 
 // beginsChange needs no scope, because the call affects only the request that has its token.

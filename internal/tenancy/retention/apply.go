@@ -93,6 +93,12 @@ func (p *pass) flush(ctx context.Context, selector *Selector) error {
 	if state.Version != p.version {
 		return errRuleChanged
 	}
+	if state.Rule.GetKeepLast() > 0 {
+		due, err = p.withoutNamed(ctx, due)
+		if err != nil {
+			return err
+		}
+	}
 	kept := p.checkNewer(ctx, selector, due)
 	successors := map[string][]string{} // of each snapshot that may go
 	for _, s := range due {
@@ -106,6 +112,35 @@ func (p *pass) flush(ctx context.Context, selector *Selector) error {
 		return err
 	})
 	return ctx.Err()
+}
+
+// withoutNamed leaves out the snapshots that have names. They are due at every pass, and
+// their successors would be read each time. The shard that deletes has the last word about names.
+func (p *pass) withoutNamed(ctx context.Context, due []*api.Snapshot) (nameless []*api.Snapshot, _ error) {
+	err := lookUpNames(ctx, p.cluster, p.sizes, due, func(s *api.Snapshot, named bool) {
+		if !named {
+			nameless = append(nameless, s)
+		}
+	})
+	return nameless, err
+}
+
+// lookUpNames says of each of some snapshots whether it has a name.
+func lookUpNames(ctx context.Context, cluster Cluster, sizes Sizes, snapshots []*api.Snapshot, found func(s *api.Snapshot, named bool)) error {
+	for batch := range slices.Chunk(snapshots, sizes.Batch) {
+		ask := &api.ClearSnapshotsRequest{}
+		for _, s := range batch {
+			ask.Intents = append(ask.Intents, &api.Intent{Snapshot: s.Id})
+		}
+		names, err := call(ctx, cluster.ClearSnapshots, ask)
+		if err != nil {
+			return fmt.Errorf("asking shard 0 for the snapshots' names: %v", err)
+		}
+		for i, named := range names.Named {
+			found(batch[i], named)
+		}
+	}
+	return nil
 }
 
 // Successors returns the ID of one snapshot that can be restored from each generation, and whether

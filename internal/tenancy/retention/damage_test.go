@@ -15,16 +15,18 @@ import (
 // A readStore records which layers are read in full. One of them may be damaged in its middle.
 type readStore struct {
 	fullStore
-	damaged    string
-	unfinished int // how many more calls run out of time
-	read       []string
+	damaged         string
+	callsPerReading int // all but the last of them run out of time
+	calls           int
+	read            []string
 }
 
 func (s *readStore) ReadAll(_ context.Context, layers []schema.Layer) (catalog.Verdicts, error) {
-	if s.unfinished > 0 {
-		s.unfinished--
+	s.calls++
+	if s.calls < s.callsPerReading {
 		return nil, store.ErrUnfinished
 	}
+	s.calls = 0
 	verdicts := catalog.Verdicts{}
 	for _, l := range layers {
 		s.read = append(s.read, l.ID.String())
@@ -68,11 +70,76 @@ func TestARuleKeepsTheSnapshotsBeforeUnnoticedDamage(t *testing.T) {
 // One pass reads a successor's own layer however many calls that takes, and does not read what both snapshots share.
 func TestARuleReadsOnlyWhatASuccessorAdds(t *testing.T) {
 	c := newTestCluster(t, 1)
-	bucket := &readStore{unfinished: 5}
+	bucket := &readStore{callsPerReading: 6}
 	all := c.checkpoints(bucket, 0, 0)
 	c.setRule(&api.RetentionRule{KeepLast: 1})
 	c.retain(DefaultSizes)
 	if len(c.live()) != 1 || !slices.Equal(bucket.read, []string{all[1].Head}) {
 		t.Fatalf("%d snapshots are left, and %v were read in full; want one, and %s", len(c.live()), bucket.read, all[1].Head)
+	}
+}
+
+// A snapshot that the newer one does not descend from may have overwritten the damage in a layer that both have.
+func TestARuleKeepsASiblingOfASnapshotOnADamagedParent(t *testing.T) {
+	c := newTestCluster(t, 1)
+	bucket := &readStore{}
+	all := c.checkpoints(bucket, 0, 0)
+	must(c.publish(c.nodes[0], all[0].Head, 0, &api.PublishRequest{BeganUnixMs: c.now}))
+	bucket.damaged = all[0].Head
+	c.setRule(&api.RetentionRule{KeepLast: 1})
+	must(c.nodes[0].DeleteSnapshot(t.Context(), &api.DeleteSnapshotRequest{Snapshot: all[0].Id}))
+	_ = c.worker(c.nodes[0], DefaultSizes).ApplyRules(t.Context()) // it reports the damage
+	if _, kept := c.live()[all[1].Id]; !kept {
+		t.Fatal("the rule has deleted the sibling")
+	}
+}
+
+// A snapshot that has a name is due at every pass, and never goes. Nothing is read for its sake.
+func TestARuleReadsNothingForASnapshotThatHasAName(t *testing.T) {
+	c := newTestCluster(t, 1)
+	bucket := &readStore{}
+	all := c.checkpoints(bucket, 0, 0, 0, 0)
+	must(c.nodes[0].SetName(t.Context(), &api.SetNameRequest{Token: c.token(0), Name: "app:first", Snapshot: all[0].Id}))
+	must(c.nodes[0].DeleteSnapshot(t.Context(), &api.DeleteSnapshotRequest{Snapshot: all[1].Id}))
+	c.setRule(&api.RetentionRule{KeepLast: 1})
+	for range 3 {
+		c.retain(DefaultSizes)
+	}
+	if len(c.live()) != 2 || !slices.Equal(bucket.read, []string{all[3].Head}) {
+		t.Fatalf("%d snapshots are left, and %v were read in full; want two, and %s", len(c.live()), bucket.read, all[3].Head)
+	}
+}
+
+// A copy that takes several calls to read is read once, although the deletion of an original that has had a name takes two decisions.
+func TestASquashOfANamedSnapshotReadsItsCopyOnce(t *testing.T) {
+	c := newTestCluster(t, 1)
+	n := c.nodes[0]
+	bucket := &readStore{}
+	original := c.checkpoints(bucket, 0)[0]
+	copied := must(c.publish(n, "", 0, &api.PublishRequest{CopyOf: original.Id}))
+	for _, id := range []string{original.Id, copied.Id} {
+		c.pass(time.Second)
+		must(n.SetName(t.Context(), &api.SetNameRequest{Token: c.token(0), Name: "app:latest", Snapshot: id}))
+	}
+	bucket.callsPerReading = 3
+	var err error
+	for range bucket.callsPerReading {
+		_, err = n.DeleteSnapshot(t.Context(), &api.DeleteSnapshotRequest{Snapshot: original.Id, ReplacedBy: copied.Id})
+	}
+	if err != nil || len(bucket.read) != 1 {
+		t.Fatalf("the last try got %v, and %v were read in full", err, bucket.read)
+	}
+}
+
+// How much is read must not tell a caller anything about the snapshots of another namespace.
+func TestASnapshotOfAnotherNamespaceSavesNoReading(t *testing.T) {
+	c := newTestCluster(t, 1)
+	n := c.nodes[0]
+	bucket := &readStore{}
+	other := c.checkpoints(bucket, 0)[0]
+	own := must(c.publish(n, other.Head, 0, &api.PublishRequest{Namespace: "own"}))
+	must(n.GetSnapshot(t.Context(), &api.GetSnapshotRequest{Snapshot: own.Id, OnlyIfIntact: true, InsteadOf: []string{other.Id}}))
+	if len(bucket.read) != 2 {
+		t.Fatalf("only %v were read in full", bucket.read)
 	}
 }

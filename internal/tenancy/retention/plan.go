@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -86,18 +85,8 @@ func (p *plan) visit(ctx context.Context, selector *Selector, listed *api.Snapsh
 func (p *plan) flush(ctx context.Context, _ *Selector) error {
 	due := p.due
 	p.due = nil
-	for batch := range slices.Chunk(due, p.sizes.Batch) {
-		ask := &api.ClearSnapshotsRequest{}
-		for _, s := range batch {
-			ask.Intents = append(ask.Intents, &api.Intent{Snapshot: s.Id})
-		}
-		names, err := call(ctx, p.cluster.ClearSnapshots, ask)
-		if err != nil {
-			return fmt.Errorf("asking shard 0 for the snapshots' names: %v", err)
-		}
-		for i, named := range names.Named {
-			p.count(batch[i], named)
-		}
+	if err := lookUpNames(ctx, p.cluster, p.sizes, due, p.count); err != nil {
+		return err
 	}
 	if len(p.reply.Snapshots) > 2*shown {
 		p.keepNewest()

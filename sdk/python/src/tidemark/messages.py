@@ -413,10 +413,11 @@ class GetSnapshotRequest:
     snapshot: str = ""
     only_if_intact: bool = False
     """Set this before you delete others in its favour. The node reads the chain, and checks its checksums. It refuses
-    the request if a layer is lost or damaged or the key does not open, and answers `unavailable` while it cannot tell."""
+    the request if a layer is lost or damaged or the key does not open, and answers `unavailable` while it cannot tell.
+    It needs the right to delete in the snapshot's namespace."""
     instead_of: list[str] = field(default_factory=list)
-    """With `only_if_intact`, up to 1,000 snapshots that you mean to delete in its favour. Of a layer that they all
-    share with it, the node may read only the end of each object, since damage there would be theirs too."""
+    """With `only_if_intact`, up to 1,000 snapshots that you mean to delete in its favour. If it descends from them all,
+    the node may read only the end of each object that they all have, since damage there would be theirs too."""
     cited_holds: list[str] = field(default_factory=list)
     """as in PinRequest"""
 

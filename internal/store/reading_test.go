@@ -1,0 +1,123 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"io"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/catalog/schema"
+)
+
+// A rotting bucket keeps an object's ETag when its bytes change.
+type rotting struct{ *meagre }
+
+func (r rotting) Head(ctx context.Context, key string) (Head, error) {
+	head, err := r.meagre.Head(ctx, key)
+	head.ETag = key
+	return head, err
+}
+
+func (r rotting) OpenFrom(ctx context.Context, key string, offset int64) (io.ReadCloser, string, error) {
+	body, _, err := r.meagre.OpenFrom(ctx, key, offset)
+	return body, key, err
+}
+
+func rottingLayers() (*Layers, *meagre) {
+	layers, bucket := meagreLayers()
+	layers.buckets[0] = rotting{bucket}
+	return layers, bucket
+}
+
+// What a caller has read before it gave up says nothing about the layers when another asks, much later.
+func TestAnAbandonedReadingHidesNoLaterDamage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		layers, bucket := rottingLayers()
+		chain := []schema.Layer{bucket.add(1, 50), bucket.add(2, 150)}
+		if _, err := layers.ReadAll(t.Context(), chain); !errors.Is(err, ErrUnfinished) {
+			t.Fatalf("the first call got %v", err)
+		}
+		for _, data := range bucket.objects {
+			data[0]++
+		}
+		time.Sleep(time.Hour)
+		for id, intact := range verifyToTheEnd(t, layers, chain...) {
+			if intact {
+				t.Errorf("the damage in layer %v is not found", id)
+			}
+		}
+	})
+}
+
+// While one layer of a call cannot be read, each verdict on another is from a new reading.
+func TestAnUnreadableLayerHidesNoDamageInAnother(t *testing.T) {
+	layers, bucket := rottingLayers()
+	chain := []schema.Layer{bucket.add(1, 50), bucket.add(2, 150)}
+	bucket.perRead = 50
+	layers.buckets[0] = hanging{rotting{bucket}, layers.repository.PartKey(chain[0].ID, 0), 0}
+	if verdicts, err := layers.ReadAll(t.Context(), chain); !verdicts[chain[0].ID] || err == nil {
+		t.Fatalf("the first call got %v, %v", verdicts, err)
+	}
+	bucket.objects[layers.repository.PartKey(chain[0].ID, 0)][0]++
+	if verdicts, _ := layers.ReadAll(t.Context(), chain); verdicts[chain[0].ID] {
+		t.Fatal("the damage is not found")
+	}
+}
+
+// A hanging bucket sends one object. For each of the others it waits, and then fails.
+type hanging struct {
+	rotting
+	sends string
+	wait  time.Duration
+}
+
+func (h hanging) OpenFrom(ctx context.Context, key string, offset int64) (io.ReadCloser, string, error) {
+	if key != h.sends {
+		time.Sleep(h.wait)
+		return nil, "", io.ErrUnexpectedEOF
+	}
+	return h.rotting.OpenFrom(ctx, key, offset)
+}
+
+// A tenant can have a node read any of its chains. However much that is, another's seal need not wait for it.
+func TestOneCallLeavesStreamsForOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		layers, bucket := rottingLayers()
+		sealed := bucket.add(1, 50)
+		var chain []schema.Layer
+		for serial := range uint64(64) {
+			chain = append(chain, bucket.add(serial+2, 8<<10))
+		}
+		layers.buckets[0] = hanging{rotting{bucket}, layers.repository.PartKey(sealed.ID, 0), time.Minute}
+		var reader sync.WaitGroup
+		defer reader.Wait()
+		reader.Go(func() { _, _ = layers.ReadAll(t.Context(), chain) })
+		synctest.Wait()
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		if verdicts, err := layers.Verify(ctx, []schema.Layer{sealed}); !verdicts[sealed.ID] {
+			t.Errorf("the seal got %v", err)
+		}
+	})
+}
+
+// A rule leaves a huge layer to its next pass, which may come after other namespaces' long turns.
+func TestALongReadingOutlastsALongPause(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		layers, bucket := rottingLayers()
+		chain := []schema.Layer{bucket.add(1, 1000)}
+		for try := range 10 {
+			_, _ = layers.ReadAll(t.Context(), chain)
+			time.Sleep(time.Minute)
+			if try == 8 {
+				time.Sleep(30 * time.Minute)
+			}
+		}
+		if bucket.sent != 1000 || len(layers.readings.byLayer) != 0 {
+			t.Errorf("%d of 1000 bytes were read, and %d readings are left", bucket.sent, len(layers.readings.byLayer))
+		}
+	})
+}
