@@ -95,6 +95,9 @@ type Hold struct {
 	req      *api.PinRequest // nil after OpenHold; guarded by signing
 	holder   string          // empty if it is unknown; guarded by signing
 	snapshot string
+	// A hold that Journal.OpenHold has opened is in no journal itself. These say where its replacement goes.
+	journal *Journal
+	owner   string
 }
 
 // newHold builds a Hold from the reply to a pin, which has everything that is needed to read the
@@ -112,8 +115,22 @@ func (c *Client) newHold(n *note, req *api.PinRequest, resp *api.PinResponse) *H
 // OpenHold returns a hold that exists, given its ID, as after a restart. It makes
 // no hold and journals nothing, and fails with ErrReleased if the hold has ended.
 // If the Hold's ID changes later, it has replaced a lost hold with one that only this process knows.
+// To outlive a crash, use Journal.OpenHold.
 func (c *Client) OpenHold(ctx context.Context, id string) (*Hold, error) {
 	return c.openHold(ctx, nil, id)
+}
+
+// OpenHold is Client.OpenHold, but if the Hold ever replaces a lost hold, the new one is journalled for an owner.
+func (j *Journal) OpenHold(ctx context.Context, id, owner string) (*Hold, error) {
+	hold, err := j.c.OpenHold(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	hold.signing.Lock()
+	defer hold.signing.Unlock()
+	hold.journal = j
+	hold.owner = owner
+	return hold, nil
 }
 
 func (c *Client) openHold(ctx context.Context, n *note, id string) (*Hold, error) {

@@ -73,8 +73,10 @@ func (h *Hold) replace(ctx context.Context) {
 // pinAs pins the head under a new token. If the pin were abandoned under the old one, the journal's
 // entry of the old hold would end with it.
 func (h *Hold) pinAs(ctx context.Context, host *Host) (*Hold, error) {
-	_, n := h.current()
-	return n.host(host).PinInPlaceOf(ctx, h)
+	h.signing.Lock()
+	host = h.note.host(host.Journalled(h.journal, h.owner))
+	h.signing.Unlock()
+	return host.PinInPlaceOf(ctx, h)
 }
 
 // PinInPlaceOf takes a new hold on the chain of one that may be lost, which it leaves as it is. The new one has

@@ -144,6 +144,21 @@ func (l *laggard) start(t *testing.T) *world {
 	}}))
 }
 
+// A caller need not say that its upload was confirmed. If the store lists the new object, the node sees that for itself.
+func TestASealThatClaimsNoUploadOutlastsAStoreThatLags(t *testing.T) {
+	t.Parallel()
+	var store laggard
+	w := store.start(t)
+	draft := w.add("", randomLayers(1)...)
+	w.check(draft.Upload(w.ctx))
+	store.key.Store(&draft.Layers()[0].Key)
+	publish := &api.PublishRequest{Token: token(), Holder: w.host.ID(), Head: draft.Head()}
+	w.wantError(failure(w.sdk.Raw().Seal(w.within(6*time.Second), &api.SealRequest{Layer: draft.Head()})), api.Unavailable)
+	w.wantError(failure(w.sdk.Raw().Publish(w.within(6*time.Second), publish)), api.Unavailable)
+	store.key.Store(nil)
+	w.check(failure(w.sdk.Raw().Publish(w.ctx, publish)))
+}
+
 // The store lags for seconds behind the upload of a squash's copy.
 func TestASquashOutlastsAStoreThatLags(t *testing.T) {
 	t.Parallel()

@@ -209,22 +209,87 @@ func TestAttachReplacesALostHoldThatItWasGiven(t *testing.T) {
 	w.restoreFrom(backup)
 	w.cli(0, "fsck")
 	w.host = w.register(t.Name(), "first")
-	holds := func() (count int) {
-		for holder, err := range w.sdk.Holders(w.ctx, "") {
-			w.check(err)
-			count += len(w.holds(w.sdk.Host(holder.Id)))
-		}
-		return count
-	}
 
 	urls.now()
 	w.run(a.compare(), identical)
-	eventually(w, "attach has pinned again", func() bool { return holds() == 1 })
+	eventually(w, "attach has pinned again", func() bool { return len(w.holdsOfAll()) == 1 })
 	w.check(w.sdk.DeleteSnapshot(w.ctx, snapshot))
 	w.cli(0, "gc", "resume", "--restored", "--yes")
 	w.waitForMarks()
 	urls.now()
 	w.run(a.compare(), identical)
 	a.interrupt()
-	w.expect(holds() == 0, "attach to have left its own hold behind")
+	w.expect(len(w.holdsOfAll()) == 0, "attach to have left its own hold behind")
+}
+
+// A fence is for good. The pause after an unclean stop must not let a fenced holder's holds come back under another holder.
+func TestAFencedHoldIsNotTakenForALostOne(t *testing.T) {
+	t.Parallel()
+	w := enter(t, localtest.Start(t, local.Options{Nodes: 3, Shards: 1, Secure: true}))
+	ada := w.newTenant()
+	snapshot := w.publishAs(ada)
+	m := w.newMachine()
+	hold, _ := w.schedule(ada, m, snapshot)
+	renew := &api.GetHoldRequest{Hold: hold.ID()}
+	renewed, err := m.sdk.Raw().GetHold(w.ctx, renew)
+	w.check(err)
+	renew.Proof = renewed.Renewal.Proof
+	w.cli(0, "fence", m.ID(), "--reason", "it is off", "--yes")
+	w.killAll()
+	w.startAll()
+	w.waitForStatus(1, endsThePause)
+
+	successor, err := m.sdk.Register(w.ctx, m.Name+"/replacements", "1")
+	w.check(err)
+	_, err = m.sdk.Raw().Pin(w.ctx, &api.PinRequest{
+		Token: token(), Holder: successor.ID(), Target: &api.PinRequest_Layer{Layer: snapshot.Head}, LostHold: renew.Hold, LostProof: renew.Proof,
+	})
+	w.wantErrors(api.NotGranted, map[string]error{"a pin on the fenced hold's proof": err})
+	eventually(w, "the fenced hold is called released", func() bool {
+		renewed, err := m.sdk.Raw().GetHold(w.ctx, renew)
+		w.check(err)
+		w.expect(!renewed.Lost, "the fenced hold to be called lost, so that the SDK would replace it")
+		return renewed.Hold.Released
+	})
+}
+
+// An attach that was given a hold has had to replace it, and is killed. Its VM depends on the replacement, so
+// the operator must see that hold, and the same command must take it over.
+func TestAKilledAttachTakesOverTheReplacementOfAGivenHold(t *testing.T) {
+	t.Parallel()
+	var urls expiry
+	w := startWithExpiringURLs(t, &urls)
+	a := pushDisk(w)
+	snapshot := a.snapshot
+	backup := w.cli(0, "backup", "take")
+	given, err := w.host.Pin(w.ctx, snapshot)
+	w.check(err)
+	a.snapshot = given.ID()
+	socket := w.socketPath()
+	a.start("--socket", socket)
+	w.restoreFrom(backup)
+	w.cli(0, "fsck")
+	w.host = w.register(t.Name(), "first")
+	urls.now()
+	w.run(a.compare(), identical)
+	eventually(w, "attach has pinned again", func() bool { return len(w.holdsOfAll()) == 1 })
+	replacement := w.holdsOfAll()[0]
+	a.crash()
+
+	w.check(w.sdk.DeleteSnapshot(w.ctx, snapshot))
+	w.cli(0, "gc", "resume", "--restored", "--yes")
+	w.wantText(w.cli(0, "leftovers"), replacement, socket)
+	w.run(a.start("--socket", socket).compare(), identical)
+	a.interrupt()
+	w.expect(len(w.holdsOfAll()) == 0, "attach to have left its own hold behind")
+}
+
+// holdsOfAll returns the holds of every holder.
+func (w *world) holdsOfAll() (ids []string) {
+	w.Helper()
+	for holder, err := range w.sdk.Holders(w.ctx, "") {
+		w.check(err)
+		ids = append(ids, w.holds(w.sdk.Host(holder.Id))...)
+	}
+	return ids
 }

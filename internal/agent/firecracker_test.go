@@ -33,6 +33,7 @@ type fakeFirecracker struct {
 	memory       []byte
 	devices      []byte
 	dirty        map[int]bool
+	beforePause  func()
 	duringCreate func()
 	afterSync    func()   // it runs before the reply
 	kinds        []string // of the snapshots so far
@@ -110,6 +111,9 @@ func (f *fakeFirecracker) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 			_, err = w.Write([]byte(f.config))
 		}
 	case "PATCH /vm":
+		if f.beforePause != nil && body["state"] == "Paused" {
+			f.beforePause()
+		}
 		f.state = strings.Replace(body["state"], "Resumed", "Running", 1)
 		err = nil
 	case "PUT /snapshot/create":
@@ -639,4 +643,42 @@ func TestAFirecrackerIsNotPausedToWaitForTheStore(t *testing.T) {
 	f.wantKinds(w)
 	w.refusing.Store(false)
 	w.wantSnapshot(h.volume("checkpoint", "vm", "--firecracker", f.socket), files{"memory": f.memory, "state": f.devices})
+}
+
+// KVM may fault a page in for writing although the guest only reads it. The VM then has a copy of its own, which is in
+// no diff. If that happens just before the pause, the VM must not stay paused until the store gives us that page.
+func TestAFirecrackerIsNotKeptPausedByAPageThatNoDiffHas(t *testing.T) {
+	w := newWorld(t, 1)
+	content := files{"memory": noise(mib)}
+	h := w.startHost()
+	h.open("vm", w.push(content))
+	f := w.loadFirecracker(filepath.Dir(h.State), h.Path("vm", "memory"))
+	w.refusing.Store(true)
+	h.KillServer()
+	w.check(os.RemoveAll(filepath.Join(h.State, "cache")))
+	h.KillServer()
+	f.run(1, 2)
+	paused := make(chan struct{})
+	f.change(func() {
+		f.beforePause = func() {
+			copy(f.memory[200*page:], content["memory"][200*page:][:page])
+			close(paused)
+		}
+	})
+	var snapshot string
+	checkpoint := w.begin("the checkpoint", func() ([]byte, error) {
+		vmm := &api.CheckpointVolumeRequest_Firecracker{Firecracker: &api.Firecracker{Socket: f.socket}}
+		reply, err := h.CheckpointVolume(w.ctx, &api.CheckpointVolumeRequest{Name: "vm", Vmm: vmm})
+		snapshot = reply.GetSnapshot().GetId()
+		return nil, err
+	})
+	select {
+	case <-paused:
+	case <-w.ctx.Done():
+		t.Fatalf("the VM was not paused: %v", checkpoint.await())
+	}
+	w.eventually("the VM runs while the store is away", f.isRunning)
+	w.refusing.Store(false)
+	w.check(checkpoint.await())
+	w.wantSnapshot(snapshot, files{"memory": f.memory, "state": f.devices})
 }

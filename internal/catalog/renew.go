@@ -20,10 +20,20 @@ func (tx *Tx) existingHold(id ids.Hold) (schema.Hold, error) {
 	if h, live := tx.LiveHold(id); live {
 		return h, nil
 	}
-	if tx.State.Recovery.NotResumed() {
+	if mayHaveLost(&tx.View, tx.State.Recovery, id) {
 		return schema.Hold{}, ErrHoldInDoubt
 	}
 	return schema.Hold{ID: id, Released: true}, nil
+}
+
+// MayHaveLost reports whether a hold that has no row may have been lost, and not ended.
+func (c Committed) MayHaveLost(id ids.Hold) bool {
+	return mayHaveLost(c.View, c.State().Recovery, id) && c.Err() == nil
+}
+
+// mayHaveLost is false for a fenced holder, because a fence ends the holds that were lost too (I9).
+func mayHaveLost(v *schema.View, r schema.Recovery, id ids.Hold) bool {
+	return r.NotResumed() && !v.Has(schema.Table(schema.TableFenced).Holder(id.Holder))
 }
 
 // SealedHold reads a hold on a sealed layer, to renew its download URLs. It never makes a hold.

@@ -65,7 +65,7 @@ that hold. tidemark leftovers lists such holds, and tidemark release ends them.
 If the catalog has lost that hold and the name has moved, the command is refused.
 
 Given the ID of a HOLD, attach reads from that hold and never releases it. If the
-catalog loses that hold, attach takes one of its own.
+catalog loses that hold, attach takes one of its own, which ends as above.
 
 NBD has no authentication. By default the socket is in a new directory that
 only you can enter.`,

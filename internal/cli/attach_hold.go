@@ -43,9 +43,6 @@ func (a *attachment) address() (string, error) {
 // hold returns the hold to serve from. It prefers the hold that a dead run served at the same
 // address, because a name may have moved since, and the VM must get the same bytes as before.
 func (a *attachment) hold(ctx context.Context, target string) (*client.Hold, error) {
-	if isHold(target) {
-		return a.OpenHold(ctx, target)
-	}
 	address, err := a.address()
 	if err != nil {
 		return nil, err
@@ -63,7 +60,14 @@ func (a *attachment) hold(ctx context.Context, target string) (*client.Hold, err
 		a.awaited.Store(true)
 		return earlier.Hold, nil
 	}
-	host, err := a.ownHostFor(ctx, "attach "+target+" "+address)
+	owner := "attach " + target + " " + address
+	if isHold(target) && earlier == nil {
+		if err := a.startJournal(ctx, dir); err != nil {
+			return nil, err
+		}
+		return a.journal.OpenHold(ctx, target, owner)
+	}
+	host, err := a.ownHostFor(ctx, owner)
 	if err != nil {
 		return nil, err
 	}

@@ -67,13 +67,18 @@ func (r *remote) ownHostFor(ctx context.Context, owner string) (*client.Host, er
 	if err := r.refuseUsedGrant(dir); err != nil {
 		return nil, err
 	}
-	host = host.Citing(r.cited...).WithGrant(r.grant)
+	err = r.startJournal(ctx, dir)
+	return host.Citing(r.cited...).WithGrant(r.grant).Journalled(r.journal, owner), err
+}
+
+// startJournal makes this run's journal.
+func (r *remote) startJournal(ctx context.Context, dir string) (err error) {
 	for {
 		// Retry if the new journal is in use. Another run may mistake it for a dead run's journal
 		// and lock it before we do.
 		r.journal, err = r.OpenJournal(ctx, filepath.Join(dir, newJournalName()))
 		if !errors.Is(err, client.ErrJournalInUse) {
-			return host.Journalled(r.journal, owner), err
+			return err
 		}
 	}
 }

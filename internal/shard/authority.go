@@ -54,11 +54,11 @@ var finalDenials = map[api.Reason]schema.Refusal{
 	api.NotFound:    schema.UnknownSnapshot,
 }
 
-// replacesLostHold reports whether a pin proves that its caller held the layer, while this shard may have
-// lost holds. The guard has checked that the hold was the caller's. A hold is on the shard of its layer.
+// replacesLostHold reports whether a pin proves that its caller held the layer, by a hold that this shard may
+// have lost. The guard has checked that the hold was the caller's. A hold is on the shard of its layer.
 func (s *Shard) replacesLostHold(req *api.PinRequest, layer ids.Layer) bool {
 	hold, err := ids.ParseHold(req.LostHold)
-	if err != nil || s.Proofs == nil || !s.Arbiter.Committed().State().Recovery.NotResumed() {
+	if err != nil || s.Proofs == nil || !s.Arbiter.Committed().MayHaveLost(hold) {
 		return false
 	}
 	chain, err := s.Proofs.Check(hold, req.LostProof)

@@ -22,7 +22,7 @@ A shard says that a lost hold is released only once deletion has resumed, and th
 That goes for a pin, for a hold that was opened by its ID, and for a draft that was opened for reading. If the catalog has lost the holder too, the `Hold` registers again: under the same names
 if its `Client` knows them, and otherwise as `MACHINE/replacements`. The agent's volumes watch their own holds, so theirs do none of this.
 
-**A lost hold's proof allows its replacement** where hosts need grants. It allows a pin of that hold's layer, by the same machine, and only until deletion resumes.
+**A lost hold's proof allows its replacement** where hosts need grants. It allows a pin of that hold's layer, by the same machine, only until deletion resumes, and not if its holder is fenced.
 Its bearer could read that chain on the proof anyway. The terms were lost with the hold, so the new one is only for reading.
 A volume takes such a hold too, and then asks for a new grant in its status and at each checkpoint. Its layers no longer depend on that grant coming before deletion resumes.
 
@@ -37,6 +37,11 @@ A volume takes such a hold too, and then asks for a new grant in its status and 
 The Python and TypeScript SDKs have no object for a hold, and read no layers: the agent holds their volumes' chains. A program that calls the bare `Pin`, in any language, renews the hold itself,
 and must [act on `lost`](../../docs/how-to/api.md#after-a-recovery).
 
+Until deletion resumes, a hold that was released looks like one that was lost. So a process that still reads through it takes another, which ends with that process's use of it,
+and a host can pin again a chain that it has released in the last week. A host is trusted with those until it is fenced.
+
 ## Review
 
 A second engineer read the swap of holds for races with releases, renewals and crashes, and found none that leaves a chain unheld. But a test showed that [a slow shard had live holds replaced](a-slow-shard-had-live-holds-replaced.md), which is now fixed.
+
+A third read the pin on a proof for foreign, revoked and fenced hosts. Tests showed that [a fenced holder's hold came back](a-fenced-hold-came-back-during-a-pause.md), and that [a killed `attach` lost its replacement](a-killed-attach-lost-its-replacement.md). Both are fixed.

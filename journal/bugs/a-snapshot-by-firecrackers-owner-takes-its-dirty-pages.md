@@ -2,7 +2,7 @@
 
 - **Bugs:** foreign-snapshot
 - **Status:** fixed
-- **Tests:** `TestAFirecrackerThatWasSnapshottedElsewhereIsSavedWhole`, `TestAFirecrackerWhoseDiffLacksAPageIsRefused`, `TestAFirecrackerIsNotPausedToWaitForTheStore` in `internal/agent`
+- **Tests:** `TestAFirecrackerThatWasSnapshottedElsewhereIsSavedWhole`, `TestAFirecrackerWhoseDiffLacksAPageIsRefused`, `TestAFirecrackerIsNotPausedToWaitForTheStore`, `TestAFirecrackerIsNotKeptPausedByAPageThatNoDiffHas` in `internal/agent`
 - **Cost:** Every checkpoint of a Firecracker that has booted or has used a balloon is a full snapshot, which pauses it for longer; for one that was loaded, the agent copies all that it has written since, and compares that during the pause.
 
 ## How it showed
@@ -15,7 +15,7 @@ Every snapshot clears Firecracker's one record of dirty pages. The agent sees ne
 
 ## How it was fixed
 
-The agent no longer relies on that record. A VM that was loaded maps its memory privately, so its page tables show every page that it has written since. The agent copies those pages while the VM runs, pauses it, and has the diff laid on top. It then compares them with the volume, and refuses the checkpoint if one differs.
+The agent no longer relies on that record. A VM that was loaded maps its memory privately, so its page tables show every page that it has written since. The agent copies those pages while the VM runs, pauses it, copies those that are new, and has the diff laid on top. It then compares them with the volume, and refuses the checkpoint if one differs.
 
 Any other VM gets a full snapshot. That reads all memory, and a first attempt left the VM paused for as long as the store was away. So the agent now fetches the mapped memory before the pause.
 
@@ -25,3 +25,10 @@ This has replaced the notes that said to which volume a process's last snapshot 
 
 It was run only against the stand-in, whose guest uses a real private mapping. The layout of the mappings was read from Firecracker's source.
 If the cache cannot keep all of the memory, or a page-fault handler reads it for the VM, a full snapshot may still wait for the store during the pause.
+If a balloon first takes memory between the copy and the pause, that one checkpoint is refused, and the next is full.
+
+## Review
+
+A second engineer compared the fix with how Firecracker's source maps, discards and dumps memory, and found no wrong checkpoint.
+But a VM can get its own copy of a page without dirtying it, as when KVM resolves a fault in the background. If that came just before the pause, the comparison needed the page from the store, and a test showed the VM paused for as long as the store was away.
+The second copy has fixed that.

@@ -22,3 +22,7 @@ Now each change has a priority. The pages of mappings may always use all of the 
 
 The reserve is finite, because the kernel gives no way to refuse a store to a mapping. By default, a volume's mappings must first dirty pages all over another 512 GiB after its writes have begun to fail,
 or 64 GiB if other volumes have used up the host's pool. A further page then fails as on a full disk: `msync` reports it, and no checkpoint is confirmed without it.
+
+## Review
+
+A second engineer read the priorities and the reserve, also under a pool that others have filled and after a restart, and found no fault. The changed test still checks each bound that it did.

@@ -27,3 +27,8 @@ Torture's proxy now denies every HEAD, also of an object that a listing has just
 
 A store that hides an object for more than ten minutes is taken to have lost it. The two look the same, and a volume whose upload is really lost needs a final refusal, after which it builds the layer again.
 A node of the previous version ignores the field.
+
+## Review
+
+A second engineer read what a false claim can do. It decides no token, gives other callers no verdict, and takes only its own caller's places, so it delays nobody else.
+The replaced test and torture's proxy are stricter than before. But since the SDK and torture now make the claim, neither tries a caller that does not, so `TestASealThatClaimsNoUploadOutlastsAStoreThatLags` was added.

@@ -27,3 +27,5 @@ Each further volume can add its 64th and its reserve to a full pool. Volumes sha
 ## Review
 
 A second engineer took each kind of checkpoint but QEMU's at the bound. They failed, and one lost the pages of a mapping; see [the fix](a-spent-budget-refused-the-checkpoint.md).
+
+Another read the pool's counting through opens that fail, closes and restarts, and found no leak.

@@ -27,3 +27,5 @@ Transfers of up to 32 KiB have no budget but the kernel's limit on requests. The
 ## Review
 
 A second engineer read the retries for lost, torn and repeated writes, and for writes to a file that was replaced meanwhile, and found none. `TestAWriteThatWaitsIsNoFailure` shows that a parked write spoils no capture, and `TestASpilledWriteIsNeverReadWrong` that damage to one is noticed. The exit of the server that follows such damage was only read.
+
+Another read the failure on a full disk. The writer gets the error, a capture that is under way fails too, and a mapping's page is never failed in that way.

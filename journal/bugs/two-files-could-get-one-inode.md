@@ -18,3 +18,7 @@ A tenant chooses the names in a snapshot, and could find one that hits another t
 
 A file whose number is taken gets a new incarnation, which the next server finds in the notes. An image cannot change its number, so a tenant must not be able to take it beforehand.
 Each new ID is therefore a random distance above the last.
+
+## Review
+
+A second engineer read the choice of numbers, also across a restart of the server, and found no fault.

@@ -31,10 +31,9 @@ func identify(pid int, socket string) (string, error) {
 // A plan says how to save one VM.
 type plan struct {
 	process  process
-	pid      int
 	identity string
-	// isCopied says that the volume has the VM's memory as it was a moment ago, so a diff is enough.
-	isCopied bool
+	// mirror is set if the volume has the VM's memory as it was a moment ago, so a diff is enough.
+	mirror *vmm.Mirror
 }
 
 // prepare does the work that does not need the VM to be paused.
@@ -43,15 +42,16 @@ func (c Capturer) prepare(ctx context.Context, v *volume.Volume, p process, pid 
 	if err != nil {
 		return plan{}, err
 	}
-	todo := plan{process: p, pid: pid, identity: identity}
+	todo := plan{process: p, identity: identity}
 	if c.beganWithMemoryOf(v, pid, identity) {
 		err = c.FS.SetMemoryWriter(v, identity)
 		if err != nil {
 			return plan{}, err
 		}
-		err = vmm.CopyWritten(ctx, pid, c.Files(v), memoryOf(v))
+		mirror := vmm.NewMirror(pid, c.Files(v), memoryOf(v))
+		err = mirror.Copy(ctx)
 		if !errors.Is(err, vmm.ErrUntraceable) {
-			todo.isCopied = true
+			todo.mirror = mirror
 			return todo, err
 		}
 	}

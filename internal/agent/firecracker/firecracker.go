@@ -138,8 +138,18 @@ func (c Capturer) snapshot(ctx context.Context, v *volume.Volume, todo plan, dir
 		return nil, err
 	}
 	kind := "Diff"
-	if !todo.isCopied || c.FS.MemoryWriter(v) != todo.identity {
+	if todo.mirror == nil || c.FS.MemoryWriter(v) != todo.identity {
 		kind = "Full"
+	}
+	if kind == "Diff" {
+		// KVM can give a VM its own copy of a page that the guest has only read, and no diff has such a page.
+		err = todo.mirror.Copy(ctx)
+		if errors.Is(err, vmm.ErrUntraceable) {
+			return nil, fmt.Errorf("%w; a balloon may just have taken some memory, so try again", err)
+		}
+		if err != nil {
+			return nil, err
+		}
 	}
 	// Unless we see all of this snapshot arrive, only a full one can follow it.
 	err = c.FS.SetMemoryWriter(v, volumefs.UnknownWriter)
@@ -163,7 +173,7 @@ func (c Capturer) snapshot(ctx context.Context, v *volume.Volume, todo plan, dir
 	_ = c.FS.SetMemoryWriter(v, todo.identity) // if it fails, the next snapshot is full
 	if kind == "Diff" {
 		// Somebody may have taken another snapshot since the pages were copied.
-		err = vmm.CompareWritten(ctx, todo.pid, c.Files(v), memoryOf(v))
+		err = todo.mirror.Compare(ctx)
 		if err != nil {
 			return nil, err
 		}

@@ -24,6 +24,9 @@ func (s pageSet) add(offset, length int64) {
 	}
 }
 
+// has reports whether the set has a page. A nil set has none.
+func (s pageSet) has(page int64) bool { return s != nil && s[page/8]&(1<<(page%8)) != 0 }
+
 func (s pageSet) union(other pageSet) pageSet {
 	result := make(pageSet, len(s))
 	for i := range s {

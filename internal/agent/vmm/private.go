@@ -22,21 +22,39 @@ import (
 // ErrUntraceable means that a process's page tables cannot tell what its VM has written.
 var ErrUntraceable = errors.New("the VM's written pages cannot be traced")
 
-// CopyWritten writes to a volume's memory each page that a VM has written since it was loaded. If the
-// VM runs, the pages are of different moments. It waits for neither the store nor the catalog.
-func CopyWritten(ctx context.Context, pid int, files Files, memory *volume.File) error {
-	return visitWritten(pid, files, func(data []byte, offset int64) error {
-		_, err := memory.WriteAt(ctx, data, offset)
-		return cmp.Or(err, ctx.Err())
+// A Mirror keeps in a volume's memory the pages that a VM has written since it was loaded. It is for one capture.
+type Mirror struct {
+	pid    int
+	files  Files
+	memory *volume.File
+	copied pageSet
+}
+
+// NewMirror returns a Mirror that has copied nothing yet.
+func NewMirror(pid int, files Files, memory *volume.File) *Mirror {
+	return &Mirror{pid: pid, files: files, memory: memory, copied: newPageSet(files.MemorySize)}
+}
+
+// Copy writes to the volume each written page that no earlier call has copied. If the VM runs, the
+// pages are of different moments. It waits for neither the store nor the catalog.
+func (m *Mirror) Copy(ctx context.Context) error {
+	return visitWritten(m.pid, m.files, m.copied, func(data []byte, offset int64) error {
+		_, err := m.memory.WriteAt(ctx, data, offset)
+		if err != nil {
+			return err
+		}
+		m.copied.add(offset, int64(len(data)))
+		return ctx.Err()
 	})
 }
 
-// CompareWritten returns an error unless a volume's memory has each page that a paused VM has written.
-func CompareWritten(ctx context.Context, pid int, files Files, memory *volume.File) error {
+// Compare returns an error unless the volume has each page that the paused VM has written. It may wait
+// for the store if a page is neither copied nor in a diff, so call Copy once the VM is paused.
+func (m *Mirror) Compare(ctx context.Context) error {
 	buffer := make([]byte, visitBytes)
-	return visitWritten(pid, files, func(data []byte, offset int64) error {
+	return visitWritten(m.pid, m.files, nil, func(data []byte, offset int64) error {
 		saved := buffer[:len(data)]
-		_, err := memory.ReadAt(ctx, saved, offset)
+		_, err := m.memory.ReadAt(ctx, saved, offset)
 		if err == nil && !bytes.Equal(saved, data) {
 			return errors.New("the saved memory differs from the VM's; " +
 				"neither resume the VM nor take a snapshot of it until the checkpoint has returned, and try again")
@@ -49,7 +67,8 @@ func CompareWritten(ctx context.Context, pid int, files Files, memory *volume.Fi
 const visitBytes = 1 << 20
 
 // visitWritten calls visit with the content of the written pages, and their offset in the memory file.
-func visitWritten(pid int, files Files, visit func(data []byte, offset int64) error) error {
+// It leaves out the pages of that file which are in skipped.
+func visitWritten(pid int, files Files, skipped pageSet, visit func(data []byte, offset int64) error) error {
 	areas, err := privateAreas(pid, files)
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrUntraceable, err)
@@ -66,7 +85,13 @@ func visitWritten(pid int, files Files, visit func(data []byte, offset int64) er
 		if err != nil {
 			return fmt.Errorf("%w: %w", ErrUntraceable, err)
 		}
-		for _, extent := range pages.extents() {
+		wanted := newPageSet(m.size)
+		for page := range pages.all() {
+			if !skipped.has(area.Offset/pageSize + page) {
+				wanted.add(page*pageSize, pageSize)
+			}
+		}
+		for _, extent := range wanted.extents() {
 			end := extent.Offset + extent.Length
 			for at := extent.Offset; at < end; at += visitBytes {
 				data := buffer[:min(visitBytes, end-at)]
