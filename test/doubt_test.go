@@ -152,11 +152,15 @@ func TestASealThatClaimsNoUploadOutlastsAStoreThatLags(t *testing.T) {
 	draft := w.add("", randomLayers(1)...)
 	w.check(draft.Upload(w.ctx))
 	store.key.Store(&draft.Layers()[0].Key)
-	publish := &api.PublishRequest{Token: token(), Holder: w.host.ID(), Head: draft.Head()}
-	w.wantError(failure(w.sdk.Raw().Seal(w.within(6*time.Second), &api.SealRequest{Layer: draft.Head()})), api.Unavailable)
-	w.wantError(failure(w.sdk.Raw().Publish(w.within(6*time.Second), publish)), api.Unavailable)
+	outcome := make(chan error, 1)
+	go func() { outcome <- failure(w.sdk.Raw().Seal(w.ctx, &api.SealRequest{Layer: draft.Head()})) }()
+	const enough = 150 // a check gives up after 50 denials, and two may overlap
+	lagging := w.within(20 * time.Second)
+	for len(outcome) == 0 && store.denied.Load() < enough && lagging.Err() == nil {
+		time.Sleep(10 * time.Millisecond)
+	}
 	store.key.Store(nil)
-	w.check(failure(w.sdk.Raw().Publish(w.ctx, publish)))
+	w.check(<-outcome)
 }
 
 // The store lags for seconds behind the upload of a squash's copy.
