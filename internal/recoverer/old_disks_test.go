@@ -369,6 +369,33 @@ func TestNoMachineIsPoweredOffWhoseLaterBootWasForgotten(t *testing.T) {
 	}
 }
 
+// Each forgotten holder ends the watches once. Two of them must not go on ending each other's, or no
+// silent host would ever be fenced again.
+func TestForgottenHoldersEndTheWatchesOnlyOnce(t *testing.T) {
+	p := newPair(t)
+	hear := func(holders ...string) {
+		for _, h := range holders {
+			p.do(0, func(tx *catalog.Tx) { must(0, registry.Heard(tx, must(ids.ParseHolder(h)))) })
+		}
+	}
+	silent := p.register("silent")
+	start := p.oldDisks()
+	forgotten := []string{p.register("first"), p.register("second")}
+	start()
+	p.recoverShards()
+	must(p.resumeAfterUncleanStop())
+	hear(forgotten...)
+	hear(silent)
+	hear(forgotten...)
+	p.do(0, func(tx *catalog.Tx) {
+		number := must(ids.ParseHolder(silent)).Number
+		registry.Suspect(tx, number)
+		if _, fenceable := registry.Fenceable(tx, number); !fenceable || len(tx.AllWatched()) != 3 {
+			t.Errorf("whether the silent host can be fenced is %v, and the watches are %v", fenceable, tx.AllWatched())
+		}
+	})
+}
+
 // Here the shard is replicated, and its answers do not wait for the store. All its disks go back
 // by a moment, which leaves them and the bucket just as a power cut would have.
 func TestOldDisksOfAReplicatedShardForgetNoHold(t *testing.T) {

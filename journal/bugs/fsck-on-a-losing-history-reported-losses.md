@@ -25,3 +25,7 @@ A winner replaces the record before it deletes, so a record that is still this h
 
 Status does not wait for the record, because it must work while the store does not. So a losing history may show its alarm for such layers until its next round, about a second later, and then also says that another history owns the bucket.
 The alarm is true: the objects are gone, and this history must not publish on top of them.
+
+## Review
+
+A second engineer read `Confirm` beside a round that writes the record at the same time, and found no false alarm and no shortened wait.

@@ -2,7 +2,7 @@
 
 - **Bugs:** new
 - **Status:** fixed
-- **Tests:** `TestProcessesVouchForTheLogsThatTheyHaveKept` and `TestAProcessDoesNotVouchForALogThatHasGoneBack` in `internal/engine/raft`, `TestAColdStartThatCertainlyLostNothingPausesNothing` in `internal/recoverer`, `TestFullDisks` in `lab/torture`
+- **Tests:** `TestProcessesVouchForTheLogsThatTheyHaveKept` and `TestAProcessDoesNotVouchForALogThatHasGoneBack` in `internal/engine/raft`, `TestAColdStartThatCertainlyLostNothingPausesNothing` in `internal/recoverer`, `TestFullDisks` in `lab/torture`, `TestFullDisks` in `lab/sim`
 - **Cost:** The nodes' reports have a new field, and the state row a new flag. The first epoch after such a start can wait up to 3 s for those reports.
 
 ## How it showed
@@ -24,4 +24,10 @@ The shard still waits, reads its records and claims new IDs, because a copy may 
 ## Limits
 
 When in doubt, the shard still pauses. That happens if the new leader's own process is new, if the voters do not report within 3 s, or if the first epoch ends before its first commit.
-The simulation's engine never vouches, so only the tests above cover this.
+A log is compared only by its length. So a process would take a longer one for its own, if an operator put the same replica's files from another history under it while it runs.
+
+## Review
+
+A second engineer added this to `lab/model` and `lab/sim`, and found that [a process could vouch for what it had never got back](a-process-vouched-for-a-commit-that-it-never-got-back.md).
+With that fixed, the model finds no false report with three or five replicas or one change of members, and the simulation finds none that hides a crash, a copy or old disks.
+Restores, forced starts and takeovers were only read; each of them clears the flag.

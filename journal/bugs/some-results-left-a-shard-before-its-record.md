@@ -2,7 +2,7 @@
 
 - **Bugs:** new
 - **Status:** fixed
-- **Tests:** `TestAListingOfHoldsShowsNoCommitThatTheRecordLacks` in `internal/recoverer`, `TestAListingOfHoldersShowsNoCommitThatTheRecordLacks` in `internal/recoverer`, `TestOtherShardsHearOfNoFenceThatTheRecordLacks` in `internal/recoverer`, `TestNoBackupIsTakenWithoutTheRecord` in `internal/recoverer`, `TestABackupMayBeRepeatedWhileTheShardsSettle` in `internal/recoverer`, `TestNoMachineIsPoweredOffUntilTheDisksAreTrusted` in `internal/recoverer`, `TestNoPauseIsConfirmedThatTheRecordLacks` in `internal/recoverer`, `TestNoMachineIsPoweredOffWhoseLaterBootWasForgotten` in `internal/recoverer`, `TestAHeartbeatTellsOfNoFenceThatTheRecordLacks` in `test`
+- **Tests:** `TestAListingOfHoldsShowsNoCommitThatTheRecordLacks` in `internal/recoverer`, `TestAListingOfHoldersShowsNoCommitThatTheRecordLacks` in `internal/recoverer`, `TestOtherShardsHearOfNoFenceThatTheRecordLacks` in `internal/recoverer`, `TestNoBackupIsTakenWithoutTheRecord` in `internal/recoverer`, `TestABackupMayBeRepeatedWhileTheShardsSettle` in `internal/recoverer`, `TestNoMachineIsPoweredOffUntilTheDisksAreTrusted` in `internal/recoverer`, `TestNoPauseIsConfirmedThatTheRecordLacks` in `internal/recoverer`, `TestNoMachineIsPoweredOffWhoseLaterBootWasForgotten` in `internal/recoverer`, `TestForgottenHoldersEndTheWatchesOnlyOnce` in `internal/recoverer`, `TestAHeartbeatTellsOfNoFenceThatTheRecordLacks` in `test`
 - **Cost:** A listing of holds or holders takes one more commit, a backup needs the ownership record where answers do, and the fence agent waits for `gc resume --unclean-stop`; `gc pause` fails, though it takes effect, while its shard gives no answers; and once a forgotten holder is heard, hosts that were silent then are left to an operator.
 
 ## How it showed
@@ -32,3 +32,8 @@ Status, the heartbeats of holders that are not fenced, and the reports of missin
 A forgotten heartbeat fences nobody, since silence is counted anew by each leader, and a report only holds publishes back for a few seconds.
 
 A forgotten boot that sends no heartbeat cannot be told from no boot. If a replicated shard's disks were really rolled back, that is a part of [an open bug](all-disks-of-a-replicated-shard-go-back.md).
+
+## Review
+
+A second engineer found that two forgotten holders ended each other's watches, and so everybody's, with every heartbeat for as long as both lived. No silent host was then ever fenced.
+Such a heartbeat now leaves the watches of forgotten holders alone. The waits of the pause and of the heartbeat were only read.

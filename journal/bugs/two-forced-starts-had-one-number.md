@@ -23,3 +23,6 @@ Claims begin at 1000, so a new start also outranks one that an earlier version m
 ## Limits
 Two starts that earlier versions have both made with no claim may still have one number, since nothing has recorded which came later. Either may win, and the loser's files are kept.
 If the earlier wins, it finds the later one's ownership record, and stops.
+
+## Review
+A second engineer read the claim and the tests that it changed, and found no two claimed starts with one number. `TestAForcedStartPausesWhateverFollows` still crashes the node before it can write any record, and now checks the refusal too.

@@ -18,7 +18,7 @@ import (
 type gate struct {
 	replicas  [5]replica
 	campaigns [4]campaign
-	polls     [3]pass // the polls of all voters that are under way, by the number of the restart
+	polls     [4]pass // the polls of all voters that are under way, by the number of the restart
 	stood     uint8
 	restarts  uint8
 
@@ -54,6 +54,8 @@ type replica struct {
 	refill         uint8 // the floor that it must reach, having begun with an empty log
 	knows          bool  // its log says that the new list is committed
 	ignoresRemoved bool  // it has heard so, and ignores the replica that has left
+
+	kept uint8 // one more than the count of cold starts since which it has kept its log; see gate_kept.go
 
 	restart uint8   // while the replica is at the gate, the number of its restart plus one
 	barrier entries // entries that were written to confirm the quorum since it stopped
@@ -92,6 +94,8 @@ type shape struct {
 	loses losses
 	// outages checks that a stop of a majority is followed by a cold start (gate_starts.go).
 	outages bool
+	// vouches lets processes outlive their replicas, and vouch for their logs (gate_kept.go).
+	vouches bool
 }
 
 var shapes = map[string]shape{
@@ -109,6 +113,12 @@ var shapes = map[string]shape{
 	"largeStarts3to4": {replicas: 4, campaigns: 2, restarts: 2, writers: 2, leap: 1, change: +1, loses: emptyDisks | oldDisks},
 	"starts5":         {replicas: 5, campaigns: 2, restarts: 3, writers: 1, leap: 1, loses: emptyDisks},
 	"outages3":        {replicas: 3, campaigns: 2, restarts: 3, writers: 1, leap: 1, loses: emptyDisks | oldDisks, outages: true},
+	"kept3":           {replicas: 3, campaigns: 2, restarts: 4, writers: 1, leap: 1, loses: emptyDisks | oldDisks, vouches: true},
+	"largeKept2to3":   {replicas: 3, campaigns: 2, restarts: 3, writers: 2, leap: 1, change: +1, loses: emptyDisks | oldDisks, vouches: true},
+	"largeKept3":      {replicas: 3, campaigns: 3, restarts: 3, writers: 1, leap: 1, loses: emptyDisks | oldDisks, vouches: true},
+	"largeKept3to4":   {replicas: 4, campaigns: 2, restarts: 3, writers: 1, leap: 1, change: +1, loses: oldDisks, vouches: true},
+	"largeKept4to3":   {replicas: 4, campaigns: 3, restarts: 2, writers: 1, leap: 1, change: -1, loses: oldDisks, vouches: true},
+	"largeKept5":      {replicas: 5, campaigns: 2, restarts: 3, writers: 1, leap: 1, loses: oldDisks, vouches: true},
 	"largeOutages3":   {replicas: 3, campaigns: 3, restarts: 3, writers: 1, leap: 1, loses: emptyDisks | oldDisks, outages: true},
 	"largeNew4":       {replicas: 4, campaigns: 3, restarts: 2, writers: 2, leap: 1, change: +1, newcomer: true},
 	"large3":          {replicas: 3, campaigns: 3, restarts: 3, writers: 3, leap: 1},
@@ -147,6 +157,10 @@ func (sh shape) next(s gate, emit step[gate]) {
 		if r.restart == 0 {
 			sh.raft(s, i, normalized)
 			sh.stop(s, i, normalized)
+			sh.fill(s, i, normalized)
+			if violation := sh.checkVouch(&s, r); violation != "" {
+				emit("vouch", 0, false, s, violation)
+			}
 			sh.refillPartly(s, i, normalized)
 		} else {
 			sh.confirmQuorum(s, i, normalized)
@@ -302,7 +316,7 @@ func (sh shape) count(s *gate, i int) (violation string) {
 	}
 	for e := 2 * k; e < 2*k+2; e++ {
 		if c.log&^s.counted&(1<<e) != 0 && sh.majority(s, c.knows, func(r replica) bool { return r.acked&(1<<e) != 0 }) {
-			if sh.loses != 0 && violation == "" {
+			if sh.loses != 0 && !sh.vouches && violation == "" {
 				violation = s.checkStarts(*c, e)
 			}
 			s.counted |= 1 << e
@@ -362,9 +376,10 @@ func (sh shape) normalize(s gate) gate {
 		if s.position(r.log) >= r.refill {
 			r.refill = 0
 		}
+		sh.beginKeeping(r)
 	}
 	slices.SortFunc(s.replicas[:sh.replicas], func(a, b replica) int {
-		return cmp.Or(cmp.Compare(a.rank(), b.rank()), cmp.Compare(a.refill, b.refill))
+		return cmp.Or(cmp.Compare(a.rank(), b.rank()), cmp.Compare(a.refill, b.refill), cmp.Compare(a.kept, b.kept))
 	})
 	return s
 }

@@ -15,6 +15,7 @@ func (sh shape) stop(s gate, i int, emit step[gate]) {
 	s.restarts++
 	r.restart = s.restarts
 	r.runs = 0
+	r.kept = 0
 	if sh.outages {
 		sh.noteOutage(&s)
 	}

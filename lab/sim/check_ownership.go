@@ -313,7 +313,8 @@ func (r *ownershipChecker) recordSent(n *node, bucket int, old, value string) {
 }
 
 // requirePause checks a commit that replaces a record from before its cold start. Unless that record
-// is complete or final, the history may lack commits that were answered, and must have paused (I15).
+// is complete or final, or the engine has vouched for the start, the history may lack commits that
+// were answered, and must have paused (I15).
 func (r *ownershipChecker) requirePause(c *shardHistory, this *commit, old string) {
 	record, err := recovery.ParseRecord(old)
 	if err != nil || record.Complete || record.Final || !this.contains(r.named(old)) {
@@ -321,7 +322,7 @@ func (r *ownershipChecker) requirePause(c *shardHistory, this *commit, old strin
 	}
 	now := this.view(c.id).State()
 	then := r.named(old).view(c.id).State()
-	if then.Ownership.ColdStart != now.Ownership.ColdStart && now.WhyPaused() == "" {
+	if !r.w.keptBetween(then.Ownership.ColdStart, now.Ownership.ColdStart) && now.WhyPaused() == "" {
 		r.w.breach("no pause: %s has started cold under %s, and may delete", c.name, old)
 	}
 }

@@ -146,7 +146,7 @@ func (r *replica) Era() uint64 { return r.seen.era }
 
 func (r *replica) ColdStart() uint64 { return r.coldStart }
 
-func (r *replica) KeptSince() uint64 { return 0 }
+func (r *replica) KeptSince() uint64 { return r.w.vouched[r.coldStart] }
 
 func (r *replica) Voters() int { return 1 }
 

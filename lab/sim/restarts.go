@@ -40,6 +40,9 @@ func (w *world) restarts() {
 // restartSome starts one shard cold, or all of them.
 func (w *world) restartSome() {
 	restart := oneOf(w, w.cutPower, w.cutPower, w.stopCleanly)
+	if w.vouched != nil && w.chance(0.7) {
+		restart = w.fillDisks
+	}
 	for _, c := range oneOf(w, w.shards, w.shards, []*shardHistory{w.anyShard()}) {
 		w.client(w.hop(), func() { restart(c) })
 		if w.replicated && !w.misled {
@@ -87,6 +90,32 @@ func (w *world) cutPower(c *shardHistory) {
 	for _, n := range c.nodes {
 		n.stop(errors.New("no power"))
 	}
+}
+
+// fullDisks is the script of the family FullDisks.
+func (w *world) fullDisks() {
+	w.vouched = map[uint64]uint64{}
+	oneOf(w, w.restarts, w.replicatedRollbacks)()
+}
+
+// fillDisks is a cold start whose processes live on, and vouch that no commit is lost.
+func (w *world) fillDisks(c *shardHistory) {
+	previous := c.ledger.coldStart
+	o := c.state().Ownership
+	inDoubt := o.ColdStart != previous || o.Waiting && !o.LostNothing
+	mayPause := c.mayPause || inDoubt && w.replicated
+	w.logf("the disks of %s are full", c.name)
+	w.cutPower(c)
+	c.mayPause = mayPause
+	w.vouched[c.ledger.coldStart] = previous
+}
+
+// keptBetween reports whether the engine has vouched for every cold start after one, up to another.
+func (w *world) keptBetween(from, to uint64) bool {
+	for to != from && w.vouched[to] != 0 {
+		to = w.vouched[to]
+	}
+	return to == from
 }
 
 func isNotFinal(value string) bool {

@@ -36,6 +36,11 @@ func (w *world) workWithSecondHistories() {
 	for range 1 + w.rand.IntN(4) {
 		w.client(w.upTo(w.mix.Span), oneOf(w, w.useCopy, w.useCopy, w.rollBack, w.rollBack, w.restartSome))
 	}
+	if w.vouched != nil {
+		for range 4 {
+			w.client(w.upTo(w.mix.Span), w.restartSome)
+		}
+	}
 	w.work()
 	w.endFaults()
 

@@ -65,6 +65,9 @@ var (
 	// ReplicatedRollbacks do that to shards whose answers do not wait, or only sometimes. Those may
 	// give wrong answers, but must delete no layer that a confirmed reference keeps.
 	ReplicatedRollbacks = Family{(*world).replicatedRollbacks, foreignNoticed, grantedByLoser}
+	// FullDisks are Restarts and ReplicatedRollbacks with cold starts for which the engine vouches.
+	// Those need no pause, and must not hide a start that does.
+	FullDisks = Family{(*world).fullDisks, 0, 0}
 	// Ages are ordinary schedules with late publishes, copies and merges, whose dates are checked.
 	Ages = Family{(*world).ages, followedAcrossShards, pathCount}
 )
@@ -89,9 +92,12 @@ type world struct {
 	histories  []*shardHistory // every history of every shard, running or not
 	sites      []*site         // the copies that run beside the original cluster
 	coldStarts uint64
-	bucket     *bucket
-	oracle     *oracle
-	operator   *operator
+	// vouched has the cold starts that full disks have caused, each with the one before it. It is nil
+	// in the families whose disks never fill.
+	vouched  map[uint64]uint64
+	bucket   *bucket
+	oracle   *oracle
+	operator *operator
 
 	recoveryChecker  *recoveryChecker  // nil unless the schedule forces starts
 	ownershipChecker *ownershipChecker // nil unless shards start cold in the schedule

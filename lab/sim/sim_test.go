@@ -38,6 +38,7 @@ func TestForcedStarts(t *testing.T) { try(t, Forced) }
 func TestRestarts(t *testing.T)     { try(t, Restarts) }
 func TestCopies(t *testing.T)       { try(t, Copies) }
 func TestWaits(t *testing.T)        { try(t, Waits) }
+func TestFullDisks(t *testing.T)    { try(t, FullDisks) }
 func TestAges(t *testing.T)         { try(t, Ages) }
 
 func TestASecondHistoryGivesNoWrongAnswer(t *testing.T) { try(t, Rollbacks) }

@@ -25,7 +25,7 @@ func Heard(tx *catalog.Tx, holder ids.Holder) error {
 	// Only an unclean stop can have lost a registration and kept the watches. Any other recovery ends them.
 	recovery := tx.State.Recovery
 	if !watched && tx.HolderRow(holder.Number).Host == "" && (recovery.UncleanStop || !recovery.NotResumed()) {
-		UnwatchAll(tx)
+		unwatchNamed(tx)
 	}
 	tx.PutRow(schema.WatchedKey(holder.Number), &schema.Watched{})
 	return nil
@@ -37,6 +37,16 @@ func Heard(tx *catalog.Tx, holder ids.Holder) error {
 func UnwatchAll(tx *catalog.Tx) {
 	for _, w := range tx.AllWatched() {
 		tx.DeleteRow(schema.WatchedKey(w.Number))
+	}
+}
+
+// unwatchNamed is UnwatchAll but for the forgotten holders, for which the fence agent is never run.
+// If one of those were heard anew, it would end the watches again.
+func unwatchNamed(tx *catalog.Tx) {
+	for _, w := range tx.AllWatched() {
+		if tx.HolderRow(w.Number).Host != "" {
+			tx.DeleteRow(schema.WatchedKey(w.Number))
+		}
 	}
 }
 

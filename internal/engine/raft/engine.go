@@ -65,8 +65,8 @@ type tuning struct {
 	// A replica that has failed, and has not stopped after stuckAfter, never will.
 	stuckAfter time.Duration
 	// The rest stand in for the constants of the same names.
-	silence                                                 silenceBounds
-	quorumTimeout, diskTimeout, commitTimeout, leaveTimeout time.Duration
+	silence                                                               silenceBounds
+	quorumTimeout, diskTimeout, commitTimeout, leaveTimeout, vouchTimeout time.Duration
 }
 
 var defaults = tuning{
@@ -78,6 +78,7 @@ var defaults = tuning{
 
 	silence:       silenceBounds{shortestSilence, longestSilence},
 	quorumTimeout: quorumTimeout,
+	vouchTimeout:  vouchTimeout,
 	diskTimeout:   diskTimeout,
 	commitTimeout: commitTimeout,
 	leaveTimeout:  leaveTimeout,

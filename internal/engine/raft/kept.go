@@ -1,8 +1,8 @@
 package raft
 
 import (
-	"cmp"
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/engine/raft/cluster"
@@ -12,21 +12,34 @@ import (
 // A keptLog is what a process remembers of a replica's log from one run to the next. Disks cannot
 // show that they are not old, but a process that has outlived the run can see it.
 type keptLog struct {
-	since   uint64 // see cluster.Replica.KeptSince
-	durable uint64 // the replica has promised nothing beyond this position of its log's stream
+	since atomic.Uint64 // see cluster.Replica.KeptSince
+	end   uint64        // the log has lost something if its stream ends before this position
 }
 
-// resume returns the KeptSince of a run that has just been admitted.
-func (k *keptLog) resume(log *raftlog.Log) uint64 {
-	return cmp.Or(k.since, cluster.ColdStarts(log.Status().Term))
-}
-
-// suspend records a run that has ended. A replica that has never reached a floor may still lack
-// what an earlier process had promised.
-func (k *keptLog) suspend(log *raftlog.Log, since uint64) {
-	if k.since != 0 || !log.Status().BelowFloor {
-		*k = keptLog{since: since, durable: log.Durable()}
+// note is called now and then while the replica runs, and when it has stopped.
+//
+// The keeping begins only when the log is at its floor, since until then it may lack what an earlier
+// process had promised. It counts from that moment and not from the pass, because an entry from after
+// a later cold start is beyond the floor too, whatever that start has lost. A learner's log does not
+// count, since no poll takes its floor from there.
+func (k *keptLog) note(log *raftlog.Log) {
+	if status := log.Status(); k.since.Load() == 0 && !status.BelowFloor && !status.Learner {
+		k.end = log.End() // the entries that reached the floor may not be durable yet
+		k.since.Store(cluster.ColdStarts(status.Term))
 	}
+	k.end = max(k.end, log.Durable())
+}
+
+// check is called when the log has been opened again.
+func (k *keptLog) check(log *raftlog.Log) {
+	if log.End() < k.end {
+		k.forget()
+	}
+}
+
+func (k *keptLog) forget() {
+	k.since.Store(0)
+	k.end = 0
 }
 
 // vouchTimeout is how long a new leader waits for the voters to say whether they have kept their logs.
@@ -35,7 +48,7 @@ const vouchTimeout = 3 * time.Second
 // vouch finds the value of KeptSince before the first epoch of a cold start.
 func (s *shard) vouch(ctx context.Context) error {
 	now := cluster.ColdStarts(s.term)
-	if s.r.keptSince == 0 || s.r.keptSince >= now {
+	if since := s.r.k.kept.since.Load(); since == 0 || since >= now {
 		return nil
 	}
 	// The barrier applies the earlier cold starts, and brings a majority up to its floor.
@@ -46,11 +59,11 @@ func (s *shard) vouch(ctx context.Context) error {
 	if err != nil || count >= now {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, vouchTimeout)
+	ctx, cancel := context.WithTimeout(ctx, s.r.k.e.tuning.vouchTimeout)
 	defer cancel()
 	for ctx.Err() == nil {
 		changed := s.r.k.e.peers.Changed()
-		kept, settled := s.r.k.e.peers.View().Kept(s.r.k.shard, count, now)
+		kept, settled := s.r.k.e.peers.View().Kept(s.r.k.shard, count, now, s.began)
 		if kept {
 			s.keptSince.Store(value)
 		}

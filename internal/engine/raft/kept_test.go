@@ -3,12 +3,19 @@ package raft
 import (
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"syscall"
 	"testing"
+	"time"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tidemark/tidemark/internal/engine/raft/breaker"
 	"github.com/tidemark/tidemark/internal/engine/raft/cluster"
+	"github.com/tidemark/tidemark/internal/engine/raft/raftlog"
+	"github.com/tidemark/tidemark/internal/engine/raft/wal"
 )
 
 // fillDisks stops the nodes' replicas of shard 0 as a full disk does, until free is called.
@@ -54,6 +61,7 @@ func TestProcessesVouchForTheLogsThatTheyHaveKept(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, 1, 3)
 	c.steadyLeaders()
+	c.tuning.vouchTimeout = time.Minute
 	c.start(c.nodes...)
 	for _, event := range []struct {
 		name string
@@ -75,6 +83,7 @@ func TestProcessesVouchForTheLogsThatTheyHaveKept(t *testing.T) {
 		c.awaitKeepers()
 		before, _ := c.begin()
 		event.do()
+		c.awaitKeepers() // A replica that passes the gate later could depose the leader in its first epoch.
 		after, _ := c.begin()
 		want := uint64(0)
 		if event.kept {
@@ -125,4 +134,109 @@ func TestAProcessDoesNotVouchForALogThatHasGoneBack(t *testing.T) {
 		t.Errorf("a log that has gone back is still kept since %d", now.KeptSince)
 	}
 	c.want(0, "k", "new")
+}
+
+// backUpRunning restarts a node to copy its disk, which is no cold start.
+func (c *testCluster) backUpRunning(n *testNode) (restore func()) {
+	n.stop()
+	restore = n.backUp()
+	n.start()
+	c.awaitBalance(len(c.nodes))
+	return restore
+}
+
+// Two disks that had a commit go back, one after the other. The first has started again meanwhile, but
+// gets to its floor only by the entries of a leader that lacks the commit.
+func TestAProcessThatCatchesUpAfterALossVouchesForNothing(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 1, 3)
+	c.start(c.nodes...)
+	c.write(0, "k", "first")
+	c.awaitBalance(3)
+	lagging := c.nodes[0]
+	first := c.nodes[1]
+	second := c.nodes[2]
+	restoreFirst := c.backUpRunning(first)
+	restoreSecond := c.backUpRunning(second)
+	c.write(0, "k", "old")
+	lagging.awaitRow("k", "old") // so it will have the best log, and lead
+	c.isolate(raftPath, lagging)
+	c.write(0, "k", "new")
+
+	first.stop()
+	restoreFirst()
+	for _, n := range c.nodes {
+		n.ignore(raftPath, c.others(n))
+	}
+	first.start()
+	c.eventually(func() error {
+		if r := first.hosted(0); r.State != cluster.Running || !r.BelowFloor {
+			return fmt.Errorf("the first has %+v", r)
+		}
+		return nil
+	})
+
+	second.stop()
+	restoreSecond()
+	first.ignore("", nil)
+	second.ignore("/", []*testNode{first}) // or the first would see that no log reaches its floor
+	lagging.ignore(raftPath, []*testNode{first})
+	second.start()
+	c.eventually(func() error {
+		if lead := c.leading(0); lead == nil || lead.node != lagging {
+			return errors.New("the replica that lagged does not lead")
+		}
+		return nil
+	})
+	lagging.ignore("", nil)
+	first.awaitRow("k", "old")
+	after, _ := c.begin()
+	c.want(0, "k", "old")
+	if after.KeptSince() != 0 {
+		t.Error("the shard has lost a commit, and vouches that it has not")
+	}
+}
+
+// The entries with which a log reaches its floor may be the last copy of a commit, and a full disk
+// may drop them.
+func TestALogThatReachedItsFloorOnlyInMemoryIsNotKept(t *testing.T) {
+	t.Parallel()
+	c := testCluster{T: t}
+	dir := t.TempDir()
+	quiet := slog.New(slog.DiscardHandler)
+	writer, err := wal.Open(wal.Options{Dir: filepath.Join(dir, walDir), LastSync: filepath.Join(dir, lastSyncFile), Log: quiet})
+	c.must(err)
+	defer writer.Close()
+	open := func() *raftlog.Log {
+		log, err := raftlog.Open(raftlog.Options{
+			Dir: dir, ID: 1, WAL: writer, Segment: defaults.segment(), Breaker: breaker.New(), Log: quiet, Learn: func(cluster.Members) {},
+		})
+		c.must(err)
+		return log
+	}
+	log := open()
+	c.must(log.Found(cluster.Members{Version: 1, Voters: map[uint64]string{1: "a"}}))
+	term := cluster.ForcedTerm(1)
+	floor := cluster.Position{Term: term, Index: log.Status().Log.Index + 1}
+	c.must(log.Admit(cluster.Pass{Term: term, Floor: floor}))
+	var kept keptLog
+	resume := writer.Pause()
+	_, err = log.Append(&pb.Message{Entries: []*pb.Entry{{Term: &floor.Term, Index: &floor.Index}}})
+	durable := log.Durable()
+	kept.note(log)
+	resume()
+	c.must(errors.Join(err, log.Close()))
+	if kept.since.Load() == 0 {
+		t.Fatal("the log has not reached its floor")
+	}
+	// Leave only what was durable at the time.
+	segments, err := filepath.Glob(filepath.Join(raftlog.StreamDir(dir), "*.log"))
+	c.must(err)
+	c.must(os.Truncate(segments[0], int64(durable)))
+	log = open()
+	defer log.Close()
+	kept.check(log)
+	if kept.since.Load() != 0 {
+		t.Errorf("a log that ends at %+v, below its floor, counts as kept", log.Status().Log)
+	}
 }

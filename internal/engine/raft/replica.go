@@ -30,8 +30,6 @@ type replica struct {
 	ctx      context.Context // ends with its run
 	cancel   context.CancelFunc
 
-	keptSince uint64 // see cluster.Replica.KeptSince
-
 	leader       atomic.Pointer[leadership]
 	leaderCommit atomic.Uint64
 	heardLeader  atomic.Bool   // a leader has been heard since tend last checked
@@ -94,7 +92,7 @@ func (r *replica) describe(status *cluster.Replica) {
 		status.Tenured = time.Since(s.began) > s.tenure
 	}
 	if !status.BelowFloor {
-		status.KeptSince = r.keptSince
+		status.KeptSince = r.k.kept.since.Load()
 	}
 	status.Ready = r.ready.Load() && !r.hang.hung()
 	status.Demoted = r.stall.demoted.Load()
@@ -167,6 +165,7 @@ func (r *replica) tend(ctx context.Context, since time.Time) error {
 			heard = now
 		}
 		r.watchForStall(view, now)
+		r.k.kept.note(r.log)
 		belowFloor := r.log.Status().BelowFloor
 		if belowFloor || now.Sub(heard) > readyAfter || r.lags(view) || r.stall.stalled.Load() {
 			behind = now

@@ -30,13 +30,13 @@ type supervisor struct {
 	// failure is why the replica last failed, until it is ready again or removed.
 	failure atomic.Pointer[error]
 	stopped atomic.Int64 // see cluster.Replica.Stopped
+	kept    keptLog
 
 	// Only run uses the remaining fields.
 	id       uint64 // the ID of the replica on disk, or 0
 	damage   error  // why that replica must be rebuilt
 	failedAt time.Time
 	hasAside bool
-	kept     keptLog
 	served   time.Time // when it learned that the shard is past its founding, or zero
 }
 
@@ -182,10 +182,10 @@ func (k *supervisor) live(ctx context.Context, lead engine.Lead, since time.Time
 	} else if err != nil {
 		k.damage = err
 	}
-	if k.damage != nil || d == nil || d.log == nil || d.log.Durable() < k.kept.durable {
-		k.kept = keptLog{}
-	}
-	if k.damage != nil {
+	if k.damage == nil {
+		k.kept.check(d.log)
+	} else {
+		k.kept.forget()
 		k.failure.Store(new(k.damage))
 		k.log.Error("the replica is damaged, and will be rebuilt from the others", "error", k.damage.Error())
 	}
@@ -219,10 +219,10 @@ func (k *supervisor) live(ctx context.Context, lead engine.Lead, since time.Time
 		return err
 	}
 	k.log.Info("the replica has started", "replica", k.id, "log", d.log.Status().Log, "floor", pass.Floor)
-	r.keptSince = k.kept.resume(d.log)
+	k.kept.note(d.log)
 	k.enter(phase{state: cluster.Running, disk: d, replica: r})
 	err = r.run(lead, since)
-	k.kept.suspend(d.log, r.keptSince)
+	k.kept.note(d.log)
 	return err
 }
 
@@ -267,7 +267,7 @@ func (k *supervisor) setAside(aside string) error {
 	k.damage = nil
 	k.failedAt = time.Time{}
 	k.hasAside = true
-	k.kept = keptLog{}
+	k.kept.forget()
 	return nil
 }
 

@@ -157,8 +157,8 @@ type Replica struct {
 	// and had not caught up since. Unlike BelowFloor, it survives a restart. While the replica does
 	// not know how many writes it has lost, Refill is beyond every log.
 	Refill Position `json:",omitzero"`
-	// KeptSince is a count of cold starts, or 0. One process has run the replica from that cold start
-	// or later until now, and has seen that its log has lost nothing whenever it was opened again.
+	// KeptSince is a count of cold starts, or 0. The process found the log at its floor before the
+	// next one, and has seen that the log has lost nothing whenever it was opened again.
 	// It is 0 unless the replica runs and has reached its floor.
 	KeptSince uint64 `json:",omitempty"`
 

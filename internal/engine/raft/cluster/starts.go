@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"slices"
+	"time"
 
 	"github.com/tidemark/tidemark/internal/ids"
 )
@@ -16,11 +17,14 @@ func (v View) Cold(shard ids.Shard) bool {
 // Kept reports whether the shard has certainly lost no commit between two cold starts, which are
 // given by their counts. That is so if a majority has kept its logs, since every commit is then in
 // one of them. If it is not settled, voters that have yet to catch up may still make it true.
-func (v View) Kept(shard ids.Shard, from, to uint64) (kept, settled bool) {
-	// A report from before the later start may be from a process that has ended since.
-	answered := func(r Replica) bool { return r.KeptSince != 0 && ColdStarts(r.Term) == to }
-	kept = v.majority(shard, func(_ Node, r Replica) bool { return answered(r) && r.KeptSince <= from })
-	possible := v.majority(shard, func(_ Node, r Replica) bool { return !answered(r) || r.KeptSince <= from })
+// Only reports that were requested after the time elected count, since an earlier one may be from a
+// process that has ended since.
+func (v View) Kept(shard ids.Shard, from, to uint64, elected time.Time) (kept, settled bool) {
+	answered := func(n Node, r Replica) bool {
+		return !n.Asked.Before(elected) && r.KeptSince != 0 && ColdStarts(r.Term) == to
+	}
+	kept = v.majority(shard, func(n Node, r Replica) bool { return answered(n, r) && r.KeptSince <= from })
+	possible := v.majority(shard, func(n Node, r Replica) bool { return !answered(n, r) || r.KeptSince <= from })
 	return kept, kept || !possible
 }
 

@@ -201,6 +201,13 @@ func (l *Log) Durable() uint64 {
 	return l.durable
 }
 
+// End returns the position that Durable will reach once all that the log has taken is safe.
+func (l *Log) End() uint64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.end()
+}
+
 // saveOwn writes on the replica's own behalf while Raft does not run, and waits for the disk.
 func (l *Log) saveOwn(state State, entries []*pb.Entry) error {
 	return l.saveRecord(record{state: state, entries: entries})
