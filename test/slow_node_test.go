@@ -118,13 +118,26 @@ func (w *world) keepPinning(snapshots []saved) (stop func()) {
 	}
 }
 
-// leastDelayBeside returns the delay that the quickest of the other nodes reports.
+// leastDelayBeside returns the delay of the quickest of the other nodes, or 0 if none is known. It takes
+// only what those measure of each other. If the victim had a part in it, the lag could raise itself
+// until any system gave in.
 func (w *world) leastDelayBeside(victim *local.Process) time.Duration {
-	var delays []time.Duration
+	speeds := map[string]cluster.Speed{}
 	for _, node := range w.cluster.Nodes() {
 		if node != victim {
-			delays = append(delays, w.reportOf(node).Speed.Delay)
+			speeds[node.URL] = w.reportOf(node).Speed
 		}
+	}
+	var delays []time.Duration
+	for _, leader := range speeds {
+		for url, follower := range speeds {
+			if acks, measured := leader.Acks[url]; measured {
+				delays = append(delays, max(acks, follower.Own))
+			}
+		}
+	}
+	if len(delays) == 0 {
+		return 0
 	}
 	return slices.Min(delays)
 }

@@ -20,4 +20,4 @@ A `last-sync` that was missing said nothing at first, because it was made only a
 
 ## Review
 A second engineer damaged both `last-sync` and the last batch, which still passed for a torn write. After a crash, a damaged `last-sync` now counts as a lost end of the log, so a lone replica then waits for `force-start`.
-A third read how a missing note meets a new log, a clean stop and the files of 1d1ce3a, and found no doubt of a log that has confirmed anything and still has its note.
+A third read how a missing note meets a new log, a clean stop and the files of 1d1ce3a, and found no false doubt, except of a log that crashes before it has acknowledged anything.

@@ -30,4 +30,4 @@ A log is compared only by its length. So a process would take a longer one for i
 
 A second engineer added this to `lab/model` and `lab/sim`, and found that [a process could vouch for what it had never got back](a-process-vouched-for-a-commit-that-it-never-got-back.md).
 With that fixed, the model finds no false report with three or five replicas or one change of members, and the simulation finds none that hides a crash, a copy or old disks.
-Restores, forced starts and takeovers were only read; each of them clears the flag.
+Restores, forced starts and takeovers were only read; each of them clears the flag. One test failed now and then, because its helper took an earlier failure for the stop of the replica, and was mended.

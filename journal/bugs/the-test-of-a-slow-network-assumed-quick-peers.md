@@ -14,3 +14,7 @@ because [moving shards would make an overload worse](../slow-machines.md).
 
 ## How it was fixed
 While either sound node is within 10 ms, the test is the same as before. Otherwise it raises the lag to ten times their delay, and requires the same outcome in the same time.
+
+## Review
+A second engineer found that the replacement was not as strict. It took the sound nodes' delay from their own verdicts, in which the delayed node has a say. With a planted bug that believes the delayed node, the lag raised itself to 4 s, and the test passed.
+It now takes only what the sound nodes measure of each other. It then fails with that bug, and passed five runs of five on one core beside 14 busy loops.

@@ -24,6 +24,7 @@ func (c *testCluster) fillDisks(nodes ...*testNode) (free func()) {
 	probe := func(n *testNode) string { return filepath.Join(n.dir, fmt.Sprintf(probeFile, 0)) }
 	for _, n := range nodes {
 		c.must(os.MkdirAll(filepath.Join(probe(n), "in the way"), 0o700))
+		n.engine.Load().supervisor(0).failure.Store(nil) // or an earlier probe's would pass for the next one's
 		n.engine.Load().running(0).breaker.Trip(syscall.ENOSPC)
 	}
 	for _, n := range nodes {
@@ -150,6 +151,7 @@ func (c *testCluster) backUpRunning(n *testNode) (restore func()) {
 func TestAProcessThatCatchesUpAfterALossVouchesForNothing(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, 1, 3)
+	c.steadyLeaders()
 	c.start(c.nodes...)
 	c.write(0, "k", "first")
 	c.awaitBalance(3)
