@@ -23,3 +23,6 @@ Even then the commits are gone, and the shard can only stop and say so.
 
 ## What is left
 All of it, with the default setting. Do not roll back the disks of most replicas. If it has happened, follow [the runbook](../../docs/how-to/operations.md#after-an-unclean-stop) before you resume deletion.
+
+## Review
+A second engineer checked the argument, and found it sound, also for two old disks beside one that lagged. It rests on two promises: that a shard serves by itself after a power cut, and that its answers do not wait for the bucket.
