@@ -17,7 +17,6 @@ import (
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/local/localtest"
-	"github.com/tidemark/tidemark/lab/knownbug"
 	"github.com/tidemark/tidemark/lab/storetap"
 )
 
@@ -125,7 +124,6 @@ func TestAFalse404DoesNotHideThatALayerIsBeingDeleted(t *testing.T) {
 // The node got an answer to its only DELETE, and a proxy delivers that request a second time.
 func TestACopyOutlastsADeleteThatTheNetworkRepeats(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Open(t, "repeated-delete")
 	d := &lateDelete{answer: func(reply http.ResponseWriter, req *http.Request, store http.Handler) { store.ServeHTTP(reply, req) }}
 	w, template, backup, putBack := d.deleteAfterABackup(t)
 	putBack()
@@ -135,7 +133,7 @@ func TestACopyOutlastsADeleteThatTheNetworkRepeats(t *testing.T) {
 	granted := w.pinOnce(template.Id) == nil
 	(*d.deliver.Load())()
 	if granted && !w.stored(template.layers[0]) {
-		bug.Errorf("a held layer was deleted")
+		t.Error("a held layer was deleted")
 	}
 }
 

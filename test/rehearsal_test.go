@@ -3,6 +3,7 @@ package test
 import (
 	"io"
 	"net/http"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -10,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/local/localtest"
@@ -122,4 +124,47 @@ func TestARestoreOutlastsFalse404sAndLostReplies(t *testing.T) {
 	}
 	mu.Unlock()
 	w.wantText(w.cli(0, "backup", "restore", backup, "--config", w.rehearsalFile(w.cluster.Nodes()[0]), "--yes"), "now start the new nodes")
+}
+
+// A restore cannot see a cluster that is silent. So until deletion is resumed, the runbook can give
+// the repository back to that cluster, with all that it had confirmed.
+func TestARestoreOverASilentClusterCanBeUndone(t *testing.T) {
+	t.Parallel()
+	w, _ := startOwned(t, local.Options{Nodes: 1, Shards: 2})
+	kept := w.publishOnEveryShard()
+	backup := w.cli(0, "backup", "take")
+	kept = append(kept, w.publish(kept[0].Head, 2), w.publish("", 1))
+	held := w.publish("", 1)
+	hold := w.pin(held.Id)
+	w.delete(held)
+	original := w.host
+	w.killAll()
+	w.copyDirs(".old")
+
+	w.restoreFrom(backup)
+	w.cli(0, "fsck")
+	w.host = w.register("rehearsal", "first")
+	w.publish("", 1)
+	w.delete(kept[1])
+	w.cli(0, "gc", "accept-loss", "--yes")
+	outlastTheWait()
+	w.killAll()
+
+	restores, err := filepath.Glob(objectPath(w.store, "tidemark/*/restores/1.json"))
+	w.expect(err == nil && len(restores) == 1, restores)
+	w.check(os.Remove(restores[0]))
+	w.swapDirs(".old")
+	w.startAll()
+	w.waitForOwnership(api.OwnershipState_OWNERSHIP_STATE_FOREIGN)
+	w.cli(0, "force-start", "--yes")
+	w.cli(0, "fsck")
+	w.cli(0, "gc", "accept-loss", "--yes")
+	w.cli(0, "gc", "resume")
+	w.host = original
+	for _, s := range kept {
+		w.restore(s)
+	}
+	w.check(readAll(w.ctx, hold))
+	w.cli(0, "backup", "take")
+	eventually(w, "fsck passes", func() bool { return w.command(localtest.Binary(w), "fsck").Run() == nil })
 }

@@ -93,9 +93,8 @@ func TestDoctorFindsAStoreOnWhichAnUploadCanCopy(t *testing.T) {
 	dir.Store(&w.store.Dir)
 
 	own.Transfer.Headers["X-Amz-Copy-Source"] = w.store.Bucket + "/" + victim.Layers()[0].Key
-	if status, _ := w.transfer(http.MethodPut, own.Transfer, noise(1000)); status != http.StatusOK {
-		return
-	}
+	status, _ := w.transfer(http.MethodPut, own.Transfer, noise(1000))
+	w.expect(status == http.StatusOK, "a store that refuses to copy")
 	output, err := w.command(localtest.Binary(w), "doctor", "--config", w.cluster.Nodes()[0].Config).CombinedOutput()
 	if err == nil {
 		t.Fatalf("an upload's URL has copied another layer, and doctor passes that store in %d lines", strings.Count(string(output), "\n"))

@@ -1,6 +1,7 @@
 package test
 
 import (
+	"bytes"
 	"io"
 	"net/http"
 	"strings"
@@ -41,6 +42,35 @@ func TestALeaderThatCannotSealHandsOver(t *testing.T) {
 	w.waitForStatus(1, "403")
 	for i := range failing {
 		failing[i].Store(false)
+	}
+	w.waitForStatus(0)
+}
+
+// One node's role loses the right to delete layers, and another node must then delete them.
+func TestALeaderThatCannotDeleteHandsOver(t *testing.T) {
+	t.Parallel()
+	var denied [3]atomic.Bool
+	w := enter(t, localtest.Start(t, local.Options{Nodes: 3, Shards: 1, Configure: func(i int, c *config.Node) {
+		c.CacheMiB = 32
+		c.Stores[0].URL = startTap(t, &storetap.Tap{Request: func(reply http.ResponseWriter, req *http.Request, store http.Handler) {
+			body, _ := io.ReadAll(req.Body)
+			req.Body = io.NopCloser(bytes.NewReader(body))
+			if denied[i].Load() && req.URL.Query().Has("delete") && bytes.Contains(body, []byte("layers/")) {
+				http.Error(reply, "<Error><Code>AccessDenied</Code></Error>", http.StatusForbidden)
+				return
+			}
+			store.ServeHTTP(reply, req)
+		}}, c.Stores[0].URL)
+	}}))
+	snapshot := w.publish("", 1)
+	leader := w.leaderOf(0)
+	for i, node := range w.cluster.Nodes() {
+		denied[i].Store(node.URL == leader)
+	}
+	w.delete(snapshot)
+	w.waitUntilGone(snapshot.layers...)
+	for i := range denied {
+		denied[i].Store(false)
 	}
 	w.waitForStatus(0)
 }

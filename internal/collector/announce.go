@@ -2,6 +2,7 @@ package collector
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -24,6 +25,10 @@ const (
 	announceAtOnce = 8192
 	// maxAnnounced bounds the list, which grows while DELETEs fail.
 	maxAnnounced = 100_000
+	// These bound how many deleted layers stay on it, to leave room for new entries. The first is for
+	// those whose DELETEs got no answer, and the second for the others.
+	roomForUnanswered = maxAnnounced / 2
+	roomForAnswered   = maxAnnounced / 4
 )
 
 // DeleteLists is the part of store.Layers that keeps those lists.
@@ -120,34 +125,45 @@ func (s *sweep) updateList(ctx context.Context, entries []schema.QueueEntry) ([]
 	return entries, s.Lists.WriteDeleteList(ctx, s.Shard, store.DeleteList{Serials: serials, Version: old.Version})
 }
 
-// stillListed returns the serials that must stay on the list. A layer that has been deleted stays while
-// another DELETE of it may yet arrive: one that got no answer, or any that an earlier leader has sent.
+// stillListed returns the serials that must stay on the list. A layer that has been deleted stays while a
+// DELETE of it may yet arrive, because even one that was answered may be repeated on its way.
 func (s *sweep) stillListed(view catalog.Committed, listed []uint64) (serials []uint64) {
 	now := s.Clock.Monotonic()
-	if s.inheritedUntil == 0 {
+	if s.listedUntil == nil {
+		s.listedUntil = map[uint64]time.Duration{}
 		s.inherited = listed
 		s.inheritedUntil = now + store.RequestLife
 	}
 	if now > s.inheritedUntil {
 		s.inherited = nil
 	}
-	var deleted []uint64
 	for _, serial := range listed {
-		id := ids.Layer{Shard: s.Shard, Serial: serial}
-		if recovery.MayStillBeDeleted(view.View, id) {
+		until, known := s.listedUntil[serial]
+		if known && now <= until || recovery.MayStillBeDeleted(view.View, ids.Layer{Shard: s.Shard, Serial: serial}) {
 			serials = append(serials, serial)
 			continue
 		}
-		_, inherited := slices.BinarySearch(s.inherited, serial)
-		if !inherited && !s.Lists.HasUnansweredDelete(id) {
-			continue
-		}
-		if l, found := view.LayerOrLink(serial); !found || !l.State.Usable() {
-			deleted = append(deleted, serial)
+		l, found := view.LayerOrLink(serial)
+		alive := found && l.State.Usable()
+		if !alive && view.Err() == nil && len(s.listedUntil) < s.roomFor(serial, known) {
+			s.listedUntil[serial] = now + store.RequestLife
+			serials = append(serials, serial)
 		}
 	}
-	// These must leave room for new entries, or lost replies would stop deletion.
-	return append(serials, deleted[:min(len(deleted), maxAnnounced/2)]...)
+	maps.DeleteFunc(s.listedUntil, func(_ uint64, until time.Duration) bool { return now > until })
+	return serials
+}
+
+// roomFor returns the number of deleted layers on the list at which another no longer gets to stay.
+func (s *sweep) roomFor(serial uint64, hasStayed bool) int {
+	_, inherited := slices.BinarySearch(s.inherited, serial) // An earlier leader's DELETEs may have had no answer.
+	switch {
+	case inherited || s.Lists.HasUnansweredDelete(ids.Layer{Shard: s.Shard, Serial: serial}):
+		return roomForUnanswered
+	case hasStayed:
+		return 0
+	}
+	return roomForAnswered
 }
 
 // reportAnnounced is the last step of a recovery's scan. It marks the layers that are alive in this

@@ -28,9 +28,10 @@ type sweep struct {
 	tidyAt    time.Duration // when announce next looks at the list even if it has nothing to add
 	checked   uint64        // the last place in the queue of proposals that has been dealt with
 
-	// inherited is what the list had when this epoch first read it. Only announce uses these two.
-	inherited      []uint64
+	// Only announce uses these three.
+	inherited      []uint64 // what the list had when this epoch first read it
 	inheritedUntil time.Duration
+	listedUntil    map[uint64]time.Duration // how long each deleted layer stays on it
 
 	mu        sync.Mutex
 	taken     uint64           // the last place in the delete queue that a sweeper has taken

@@ -2,53 +2,45 @@ package server
 
 import (
 	"context"
-	"maps"
 	"slices"
 	"sync"
 	"time"
-
-	"github.com/tidemark/tidemark/api"
 )
 
-// olderNodes remembers which nodes would refuse a holder's ID that has a tag.
-type olderNodes struct {
-	mu      sync.Mutex
-	asked   time.Time
-	isOlder map[string]bool // by URL, for each node that has answered
+// upgradedNodes remembers which nodes have said that they accept a holder's ID that has a tag.
+type upgradedNodes struct {
+	mu    sync.Mutex
+	asked time.Time
+	urls  sync.Map
 }
 
-// AllAcceptHolderTags reports whether no node is known to run a version from before holders had tags.
-// Every few seconds it asks those that have not yet said that they accept them.
+func (u *upgradedNodes) has(url string) bool {
+	_, found := u.urls.Load(url)
+	return found
+}
+
+// AllAcceptHolderTags reports whether every node has said that it accepts holders that have tags. One that
+// is silent may be of an earlier version. Every few seconds it asks those that have not yet said so.
 func (r *Router) AllAcceptHolderTags(ctx context.Context) bool {
 	const interval, timeout = 5 * time.Second, 500 * time.Millisecond
-	o := &r.olderNodes
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	urls := r.BucketPeers().Others()
-	if time.Since(o.asked) > interval {
+	u := &r.upgraded
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	doubtful := slices.DeleteFunc(r.BucketPeers().Others(), u.has)
+	if time.Since(u.asked) > interval {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), timeout)
 		defer cancel()
-		o.isOlder = r.askForVersions(ctx, urls, o.isOlder)
-		o.asked = time.Now()
-	}
-	return !slices.ContainsFunc(urls, func(url string) bool { return o.isOlder[url] })
-}
-
-func (r *Router) askForVersions(ctx context.Context, urls []string, known map[string]bool) map[string]bool {
-	answers := make([]*api.NodeStatus, len(urls))
-	var asking sync.WaitGroup
-	for i, url := range urls {
-		if isOlder, answered := known[url]; isOlder || !answered {
-			asking.Go(func() { answers[i], _ = r.describe(ctx, url) }) // A silent node is asked again.
+		var asking sync.WaitGroup
+		for _, url := range doubtful {
+			asking.Go(func() {
+				answer, err := r.describe(ctx, url)
+				if err == nil && answer.AcceptsHolderTags {
+					u.urls.Store(url, true)
+				}
+			})
 		}
+		asking.Wait()
+		u.asked = time.Now()
 	}
-	asking.Wait()
-	isOlder := map[string]bool{}
-	maps.Copy(isOlder, known)
-	for i, answer := range answers {
-		if answer != nil {
-			isOlder[urls[i]] = !answer.AcceptsHolderTags
-		}
-	}
-	return isOlder
+	return len(slices.DeleteFunc(doubtful, u.has)) == 0
 }

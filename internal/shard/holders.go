@@ -24,7 +24,7 @@ func (s *Shard) RegisterHost(ctx context.Context, req *api.RegisterHostRequest) 
 		return nil, f.err
 	}
 	var tag ids.HolderTag
-	if s.MayTagHolders == nil || s.MayTagHolders(ctx) {
+	if s.MayTagHolders == nil || registry.HasTagged(s.Arbiter.Committed().View) || s.MayTagHolders(ctx) {
 		tag = ids.TagOfBoot(host, boot)
 	}
 	holder, err := decide(ctx, s, func(tx *catalog.Tx) (ids.Holder, error) { return registry.RegisterWithTag(tx, host, boot, tag) })

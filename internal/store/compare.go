@@ -33,7 +33,7 @@ var (
 const (
 	// compareTimeout bounds the wait for a peer, which has no vote if it does not answer.
 	compareTimeout = 3 * time.Second
-	// compareTries is how often a probe must fail before that counts, since a 404 may be false.
+	// compareTries is how often a probe must fail before that counts, since a read may be stale.
 	compareTries = 3
 	// comparePeersAtOnce bounds the probes that one node has under way.
 	comparePeersAtOnce = 32
@@ -128,8 +128,8 @@ func (l *Layers) inUse() bool { return l.unshared.err() == nil && l.stale.err() 
 
 func (c *Comparison) step(ctx context.Context) (time.Duration, error) {
 	if c.confirmed && c.layers.inUse() {
-		outvoted := c.recheck(ctx)
-		if !outvoted {
+		differs := c.recheck(ctx)
+		if !differs {
 			return pollEvery, nil
 		}
 	}
@@ -166,9 +166,8 @@ func (c *Comparison) remember(verdict error) error {
 	return c.Remember(passed)
 }
 
-// recheck compares the buckets with one peer's now and then, and with all if those differ. It reports
-// whether most nodes are at work with other buckets. Fewer may simply have a faulty gateway.
-func (c *Comparison) recheck(ctx context.Context) (outvoted bool) {
+// recheck compares the buckets with one peer's now and then, and reports whether they differ.
+func (c *Comparison) recheck(ctx context.Context) (differs bool) {
 	urls := c.peers.Others()
 	if time.Since(c.rechecked) < recheckEvery || len(urls) == 0 {
 		return false
@@ -176,11 +175,7 @@ func (c *Comparison) recheck(ctx context.Context) (outvoted bool) {
 	c.rechecked = time.Now()
 	c.nextPeer++
 	result, err := c.exchange(ctx, urls[c.nextPeer%len(urls)])
-	if err != nil || !result.cast || result.same {
-		return false
-	}
-	votes, err := c.collectVotes(ctx)
-	return err == nil && 2*votes.disagreeInUse > 1+votes.peers
+	return err == nil && result.cast && !result.same
 }
 
 func (c *Comparison) report() {
@@ -330,6 +325,11 @@ func (l *Layers) AnswerProbe(ctx context.Context, probe string) (ProbeAnswer, er
 	for _, g := range l.guards {
 		_, version, err := g.Bucket.Read(ctx, key)
 		if errors.Is(err, ErrMissing) {
+			// A 404 proves nothing (I13), but this write fails if there is a probe after all. removeOldProbes deletes what it leaves.
+			err = g.writeScratch(ctx, func() error { return g.Bucket.Create(ctx, key, []byte(value)) })
+			if errors.Is(err, ErrExists) {
+				return ProbeAnswer{}, errors.New("the store denies a probe that it has")
+			}
 			return ProbeAnswer{InUse: l.inUse()}, nil
 		}
 		if err != nil {

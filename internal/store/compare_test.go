@@ -94,6 +94,12 @@ type redirected struct {
 	target *atomic.Pointer[memoryBucket]
 }
 
+func newRedirected(first *memoryBucket) redirected {
+	address := redirected{first, &atomic.Pointer[memoryBucket]{}}
+	address.target.Store(first)
+	return address
+}
+
 func (r redirected) Create(ctx context.Context, key string, data []byte) error {
 	return r.target.Load().Create(ctx, key, data)
 }
@@ -108,8 +114,7 @@ func (r redirected) Replace(ctx context.Context, key string, data []byte, versio
 
 // redirectOne starts all three nodes, and then makes the address of a lead to the copy.
 func (c *comparingCluster) redirectOne() *comparingNode {
-	address := redirected{c.original, &atomic.Pointer[memoryBucket]{}}
-	address.target.Store(c.original)
+	address := newRedirected(c.original)
 	n := c.start("a", address)
 	c.start("b", c.original)
 	c.start("c", c.original)
@@ -175,10 +180,10 @@ func TestNodesCompareTheirBuckets(t *testing.T) {
 			c.wantWriting("")
 		},
 		"ADeadPeersObjectionDoesNotOutweighAPeerAtWork": func(t *testing.T, c *comparingCluster) {
-			dying := &deniesProbes{memoryBucket: c.original}
+			dying := newRedirected(c.original)
 			c.start("a", dying)
 			c.start("b", c.original)
-			dying.left.Store(math.MaxInt32)
+			dying.target.Store(c.twin)
 			restarted := c.start("c", c.original)
 			restarted.wantProblems("bucket_differs")
 			c.running.Delete("a")
@@ -214,6 +219,27 @@ func TestNodesCompareTheirBuckets(t *testing.T) {
 			c.redirectOne()
 			time.Sleep(2 * recheckEvery)
 			c.wantWriting("bc")
+		},
+		"OfTwoNodesThatComeToDifferOneStops": func(t *testing.T, c *comparingCluster) {
+			a := c.redirectOne()
+			c.running.Delete("c")
+			time.Sleep(3 * recheckEvery)
+			b, _ := c.running.Load("b")
+			if a.allowUpload(1) == nil && b.(*comparingNode).allowUpload(1) == nil {
+				t.Error("the nodes go on storing layers in different buckets")
+			}
+		},
+		"LastingFalse404sStopNoNode": func(t *testing.T, c *comparingCluster) {
+			lying := &deniesProbes{memoryBucket: c.original}
+			c.start("a", lying)
+			b := c.start("b", c.original)
+			lying.left.Store(math.MaxInt32)
+			for range 3 * recheckEvery / pollEvery {
+				time.Sleep(pollEvery)
+				b.wantProblems()
+			}
+			c.start("c", c.original)
+			c.wantWriting("abc")
 		},
 		"AnAddressThatHasJustComeToLeadToACopyGetsNoLayers": func(t *testing.T, c *comparingCluster) {
 			bug := knownbug.Open(t, "redirected-bucket")

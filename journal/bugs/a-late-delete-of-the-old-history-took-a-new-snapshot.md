@@ -2,8 +2,8 @@
 
 - **Bugs:** C5
 - **Status:** fixed
-- **Tests:** `TestARestoredCatalogGrantsNothingOnALayerThatIsBeingDeleted` in `test`, `TestACopyIsNotGrantedWhileADeleteOfItsLayerHasNoAnswer` in `test`, `TestAFalse404DoesNotHideThatALayerIsBeingDeleted` in `test`, `TestARestoreWaitsForTheDeletesOfThePreviousVersion` in `test`
-- **Cost:** A shard that deletes makes one more GET and PUT a second, and deletes at most 8,192 layers for each write of its record; a restore gives up the layers whose deletion had begun, even if their objects are still there; a restore of the previous version's cluster waits 20 minutes.
+- **Tests:** `TestARestoredCatalogGrantsNothingOnALayerThatIsBeingDeleted` in `test`, `TestACopyIsNotGrantedWhileADeleteOfItsLayerHasNoAnswer` in `test`, `TestAFalse404DoesNotHideThatALayerIsBeingDeleted` in `test`, `TestARestoreWaitsForTheDeletesOfThePreviousVersion` in `test`, `TestACopyOutlastsADeleteThatTheNetworkRepeats` in `test`, `TestADeletedLayerIsListedWhileItsDeleteCanBeRepeated` in `internal/collector`
+- **Cost:** A shard that deletes makes one more GET and PUT a second, of up to 25,000 more entries and for 20 minutes more, and deletes at most 8,192 layers for each write of its record; a restore gives up the layers whose deletion had begun, even if their objects are still there; a restore of the previous version's cluster waits 20 minutes.
 
 ## How it showed
 
@@ -23,11 +23,11 @@ A layer leaves the list only when its object is known to be gone, or when it is 
 It is an object of its own, because the record is written for every answer, and is shown to operators.
 
 At first a listed layer whose object seemed gone was missing in the usual way. So a repeated DELETE could take a copy that was put back, and a false 404 hid the danger.
-Now every listed layer gets the flag. A deleted layer also stays listed for 20 minutes, longer than a signature lasts, if one of its DELETEs got no answer or an earlier leader may have sent one.
+Now every listed layer gets the flag. A deleted layer also stays listed for 20 minutes, longer than a signature lasts. If room is short, those come first whose DELETEs got no answer, or may be an earlier leader's.
 An operator who has a copy loses nothing: removing the list says that the old history is off, and the copy then counts.
 
 A cluster of the previous version kept no list. So `backup restore` refuses its backup until 20 minutes after its last ownership record.
-One case is [still open](a-repeated-delete-takes-a-copy-that-was-put-back.md).
+A burst of deletions is [still open](a-repeated-delete-takes-a-copy-that-was-put-back.md).
 
 ## Limits
 
@@ -37,3 +37,5 @@ The list holds 100,000 layers. If the DELETEs of that many keep failing, the sha
 
 A second engineer read the list against takeovers, pauses and second recoveries. The simulation showed that a layer which was put back after one recovery stayed on the list, so that
 a second recovery gave it up with whatever had been built on it. Such a layer now counts again only after the list has been removed.
+
+A third engineer reran the first reproduction and the restore of the previous version's backup, which both pass. Layers whose DELETEs were answered left the list at once, and now stay too.

@@ -20,3 +20,7 @@ The command first claims the number with a create-only object, `roots/N`. If tha
 ## Limits
 
 If the claims go back with the keyring, or the lost key was added by an earlier version, nothing in the bucket knows of it. The nodes then report the conflict and take no new key, and the runbook saves both sides.
+
+## Review
+
+A second engineer read the change, and found no fault. `TestANodeWithOtherRootKeysStoresNoKey` now also removes the claims to reach its conflict, and checks all that it did before.

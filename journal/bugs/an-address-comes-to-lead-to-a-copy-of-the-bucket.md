@@ -15,8 +15,10 @@ Such a copy answers every request as the original would, so a node alone cannot 
 
 ## How it could be fixed
 
-Nodes now [compare their buckets again](nodes-used-different-buckets.md) every 15 s, which stops the node at its next turn if most others still have the original. That leaves those seconds, and clusters of two nodes.
-A comparison before each seal would not close it either, since the address can change between any two requests.
+Nodes now [compare their buckets again](nodes-used-different-buckets.md) every 15 s. A node stops at its next turn if most of the others that are at work differ from it. If there are only two, at least one stops.
+
+No fix is possible for a cluster of one node, or if every node's address changes at once. That is just how a finished move to another store looks, which must be allowed.
+If only some addresses change, a peer could look for each layer in its own bucket before the layer is sealed. That has not been built. Every publish would wait for a second node.
 
 ## What is left
 

@@ -22,3 +22,4 @@ A node with TLS tries it too when it first checks a bucket, and does not use one
 ## Review
 
 A second engineer read the change and found no fault. No new test was tried.
+A third saw the test fail without the node's check, and removed an early return by which it could have passed without testing anything.

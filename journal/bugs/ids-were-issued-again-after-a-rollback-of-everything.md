@@ -22,14 +22,19 @@ and every epoch begins at a random place in the first quarter of its block. A cl
 Holder numbers have only 32 bits, so one is still issued again about once in 6,000 ÷ *n* rollbacks, with *n* hosts. So four bytes of a holder's signature are now a tag: a hash of its machine, and one of its host and boot.
 Shard 0 refuses a heartbeat or a fence whose tag is not that of its row. Every shard refuses a holder whose number its node's list of hosts gives to another machine.
 The host gets `not_found`, and registers again. If shard 0 has yet to issue that number, it is reminded of the holder, and skips the number.
-We first refused such a holder too, but the audit showed that a forced start leaves some, whose holds must still be listed. While some node is known to be of an earlier version, new holders get no tag.
+We first refused such a holder too, but the audit showed that a forced start leaves some, whose holds must still be listed. New holders get tags only [once every node has been upgraded](a-host-that-registered-during-an-upgrade-was-refused.md).
 
 ## Limits
 
 Nothing survives such a rollback, so chance cannot be done without: two machines have the same hash once in 65,536 times. Holders from before the upgrade have no tag until their hosts reboot, and only shard 0 tells them from newer ones.
 The other shards go by a list that may be half a second behind, and let a holder pass while shard 0 cannot be asked about it. Under TLS, a request that cites a hold of the lost holder is denied once another machine has its number.
 
+The 40 bits guard against mistakes, and are no credential: without TLS anybody can list the IDs, and with it a host can act only under its own numbers. A host that guessed one, in 2³⁹ calls on average,
+would get a second home, where it could use a grant once more. A tag that any shard can read must take its bits from the signature, unless IDs grow, and earlier SDKs would refuse those.
+
 ## Review
 
 A second engineer tried a gap as large as a hundred cold starts leave. A node that started then needed 4,099 calls, each with a commit, before it knew the host of a new holder, and kept an entry for every number.
 A page now passes over 65,536 unused numbers with one scan, and nodes keep only the numbers that have hosts.
+
+A third engineer saw the tests of skipped numbers and of guessed IDs fail without their fixes, and staged an upgrade, in which a tag came too early.

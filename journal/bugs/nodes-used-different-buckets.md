@@ -27,7 +27,7 @@ Each leader compared only its own shard's record with its own bucket. A copy wit
 A leader that hears from no peer cannot tell whether they are dead, or are writing to another bucket. But it knows whether its own configuration has changed. So the file `shared-stores` remembers the stores
 with which a node last passed. With others, or after it has failed, the node waits until every peer has answered, or one that is at work vouches for it.
 
-A node that has passed asks one peer again every 15 s, and stops if most nodes are at work with other buckets. That bounds the harm of an address that comes to lead to a copy, but [does not end it](an-address-comes-to-lead-to-a-copy-of-the-bucket.md).
+A node that has passed asks one peer again every 15 s, and stops if more of its peers are at work with other buckets than with its own. That bounds the harm of an address that comes to lead to a copy, but [does not end it](an-address-comes-to-lead-to-a-copy-of-the-bucket.md).
 
 ## Limits
 
@@ -36,3 +36,6 @@ A node that waits for a peer which is gone for good stays refused until an opera
 ## Review
 
 A second engineer looked for false verdicts. A peer whose gateway gave false 404s, and which then died, kept a healthy node from its bucket for good, although a working peer had confirmed that bucket. That is fixed, with a case in `TestNodesCompareTheirBuckets`.
+
+A third engineer saw the repeated comparison's test fail without it, and found two faults. With only two nodes running, neither had a majority against it, so they wrote to different buckets for good.
+And a peer's lasting false 404s kept a node that started from its own bucket. Now one rule judges every comparison, and a peer confirms a 404 with a create-only write.

@@ -2,7 +2,7 @@
 
 - **Bugs:** K6, K29
 - **Status:** fixed
-- **Tests:** `TestALeaderThatCannotSealHandsOver` and `TestStatusReportsARuleThatWillExpireLayers` in `test`, `TestARoleThatHasLostOneKindOfWriteMakesItsNodeUnusable` in `internal/store`
+- **Tests:** `TestALeaderThatCannotDeleteHandsOver` in `test`, `TestALeaderThatCannotSealHandsOver` and `TestStatusReportsARuleThatWillExpireLayers` in `test`, `TestARoleThatHasLostOneKindOfWriteMakesItsNodeUnusable` in `internal/store`
 - **Cost:** One more read a minute for each node and bucket, and four more requests in the poll after a request for a layer has failed.
 
 ## How it showed
@@ -29,3 +29,4 @@ A role that may not read the lifecycle rules cannot warn of them. The guide to s
 ## Review
 
 A second engineer read the polls, and found no other fault than that of the writes.
+A third denied one node's DELETEs in a real cluster, and its shard moved. The probe of PUTs has run only against a fake bucket.

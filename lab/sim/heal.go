@@ -18,10 +18,10 @@ const (
 	maxRounds = 100
 
 	// lastingTables are the first bytes of the keys of rows that are kept for ever: the state, the
-	// holders and their boots, the fences, the forced starts, the epochs that have written an
-	// ownership record, and the ranges of IDs that were issued. Usage rows stay too, for holders
-	// and abandoned uploads, and a recount must explain all of them.
-	lastingTables = "moifEOIuv"
+	// holders, their boots and the note that they have tags, the fences, the forced starts, the epochs
+	// that have written an ownership record, and the ranges of IDs that were issued. Usage rows stay
+	// too, for holders and abandoned uploads, and a recount must explain all of them.
+	lastingTables = "moiZfEOIuv"
 )
 
 // eventually waits until problemNow returns "", and reports its last answer as a violation if that

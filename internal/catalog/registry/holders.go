@@ -63,8 +63,14 @@ func RegisterWithTag(tx *catalog.Tx, host, bootID string, tag ids.HolderTag) (id
 	}
 	id := ids.SignTaggedHolder([]byte(tx.State.Secret), home, tx.State.LastHolder, tag)
 	tx.PutHolder(schema.Holder{ID: id, Tag: tag, Host: host, BootID: bootID})
+	if tag != 0 && !HasTagged(&tx.View) {
+		tx.PutKey(schema.Table(schema.TableTagging))
+	}
 	return id, nil
 }
+
+// HasTagged reports whether a holder has been given a tag, so that every node has been upgraded.
+func HasTagged(v *schema.View) bool { return v.Has(schema.Table(schema.TableTagging)) }
 
 // homeOfMachine returns the home of an earlier holder of the same machine. They all share one,
 // because a token is decided once on each shard. With many, a host could start as many chains with one grant.

@@ -1,0 +1,18 @@
+# A host that registered during an upgrade was refused by the old nodes
+
+- **Bugs:** new
+- **Status:** fixed
+- **Tests:** `TestAHostThatRegistersDuringAnUpgradeCanUseEveryShard` in `test`
+- **Cost:** Shard 0 has one more row, and holders get no tags until every node has once answered.
+
+## How it showed
+
+A host registered with an upgraded node while an old one was down. When that one was back, its shard answered the host's pins with `not_found`. Registering again gives the same ID, so that lasted until the upgrade ended.
+
+## What caused it
+
+A holder got [a tag](ids-were-issued-again-after-a-rollback-of-everything.md) unless some node had said that it was of an earlier version. One that was silent for half a second counted as upgraded.
+
+## How it was fixed
+
+Every node must say that it accepts tags. Shard 0 then remembers that it has issued one, so a node that dies later holds nothing back.
