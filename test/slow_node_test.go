@@ -20,7 +20,7 @@ import (
 
 // The node stays in touch, so nothing but its measured speed can move its shards.
 // The test does not run beside the others, because a node counts as slow only if its peers
-// are quick, and dozens of clusters on one machine leave none that is.
+// are quick, and dozens of clusters on one machine, or on one disk, leave none that is.
 func TestANodeWithASlowNetworkHandsOverItsShards(t *testing.T) {
 	network := proxy.New(1, nil)
 	t.Cleanup(network.Close)
@@ -81,8 +81,7 @@ func TestANodeWithASlowNetworkHandsOverItsShards(t *testing.T) {
 	}
 }
 
-// memoryDir returns a directory whose writes no other test can delay. A node counts as slow
-// only beside quick ones, and on a busy disk none is quick.
+// memoryDir returns a directory whose writes no other test can delay.
 func memoryDir(t *testing.T) string {
 	dir, err := os.MkdirTemp("/dev/shm", "tidemark-test-")
 	check(t, err)
