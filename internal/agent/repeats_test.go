@@ -3,10 +3,13 @@ package agent_test
 import (
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tidemark/tidemark/api"
-	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 // A caller closes its volume once a checkpoint is confirmed, so a repeat must tell if the snapshot is gone.
@@ -127,7 +130,15 @@ func TestACallForAClosedVolumeReachesNoOther(t *testing.T) {
 	w.wantError("a fork", err, api.NotFound)
 }
 
-// An earlier SDK sends no token with an open, and repeats the call after a lost reply. It gets
+// leaveUnanswered puts back the record of an open, as if the agent had made the volume and died before it answered.
+func (w *world) leaveUnanswered(h host, name string, req proto.Message) {
+	encoded, err := proto.Marshal(req)
+	w.check(err)
+	record := append([]byte(proto.MessageName(req)+"\n"), encoded...)
+	w.check(os.WriteFile(filepath.Join(filepath.Dir(h.Socket()), "requests", name), record, 0o600))
+}
+
+// An earlier SDK sends no token with an open, and repeats a call that was not answered. It gets
 // the volume only while that is what a new open would make, since it may be another job.
 func TestAnOpenWithNoTokenIsStillSafeToRepeat(t *testing.T) {
 	w := newWorld(t, 1)
@@ -149,14 +160,21 @@ func TestAnOpenWithNoTokenIsStillSafeToRepeat(t *testing.T) {
 			w.wantError("the same request "+when, err, api.AlreadyExists)
 		}
 	}
+	leaveUnanswered := func() {
+		w.leaveUnanswered(h, "vm", open)
+		w.leaveUnanswered(h, "new", create)
+	}
 	opened, created, errs := repeat()
 	w.check(errors.Join(errs...))
+	leaveUnanswered()
 	h.KillServer()
 	openedAgain, createdAgain, errs := repeat()
 	w.check(errors.Join(errs...))
 	if openedAgain != opened || createdAgain != created {
 		t.Fatal("a repeat made another volume")
 	}
+	wantRefused("after an answer")
+	leaveUnanswered()
 	_, err := h.OpenVolume(w.ctx, open)
 	w.wantError("a new open, which has a token", err, api.AlreadyExists)
 
@@ -177,23 +195,41 @@ func TestAnOpenWithNoTokenIsStillSafeToRepeat(t *testing.T) {
 	for range 2 {
 		_, err = earlierSDK.OpenVolume(w.ctx, byName)
 		w.check(err)
+		w.leaveUnanswered(h, "named", byName)
 	}
 	w.check(w.sdk.MoveName(w.ctx, "app:latest", snapshot, w.push(files{"disk": noise(page)})))
 	_, err = earlierSDK.OpenVolume(w.ctx, byName)
 	w.wantError("the same request after its name has moved", err, api.AlreadyExists)
 }
 
-// Two jobs should never be given one volume, even if they send no token and neither has written yet.
+// Two jobs are never given one volume, even if they send no token and neither has written yet.
 func TestTwoOpensWithNoTokenShareNoVolume(t *testing.T) {
-	bug := knownbug.Open(t, "two-tokenless-opens")
+	const jobs = 8
 	w := newWorld(t, 1)
-	earlierSDK := w.startHost().AgentServiceClient
+	h := w.startHost()
+	earlierSDK := h.AgentServiceClient
 	open := &api.OpenVolumeRequest{Name: "vm", Snapshot: w.push(files{"disk": noise(page)})}
-	_, err := earlierSDK.OpenVolume(w.ctx, open)
-	w.check(err)
-	_, err = earlierSDK.OpenVolume(w.ctx, open)
-	if err == nil {
-		bug.Fatalf("the second job has got the first one's volume")
+	outcomes := make(chan error)
+	for range jobs {
+		go func() {
+			_, err := earlierSDK.OpenVolume(w.ctx, open)
+			outcomes <- err
+		}()
 	}
-	w.wantError("the second job's open", err, api.AlreadyExists)
+	var refusals []error
+	for range jobs {
+		err := <-outcomes
+		if err != nil {
+			refusals = append(refusals, err)
+		}
+	}
+	if len(refusals) != jobs-1 {
+		t.Fatalf("%d jobs have got the volume", jobs-len(refusals))
+	}
+	h.KillServer()
+	_, err := earlierSDK.OpenVolume(w.ctx, open)
+	for _, err := range append(refusals, err) {
+		w.wantError("another job's open", err, api.AlreadyExists)
+		w.wantErrorSaying(err, "upgrade the SDK")
+	}
 }

@@ -34,8 +34,11 @@ func (l *requestLog) isRepeat(name string, req proto.Message) bool {
 	return sameKind && proto.Unmarshal(encoded, recorded) == nil && proto.Equal(recorded, req)
 }
 
+// remove makes sure that no later request is taken for a repeat.
+func (l *requestLog) remove(name string) error { return os.Remove(filepath.Join(l.dir, name)) }
+
 func (l *requestLog) forget(name string) {
-	_ = os.Remove(filepath.Join(l.dir, name)) // the next volume of that name replaces it
+	_ = l.remove(name) // the next volume of that name replaces it
 }
 
 func kindOf(req proto.Message) []byte { return []byte(proto.MessageName(req) + "\n") }

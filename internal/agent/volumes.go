@@ -53,7 +53,11 @@ func (a *agent) OpenVolume(ctx context.Context, req *api.OpenVolumeRequest) (*ap
 	if err != nil {
 		return nil, err
 	}
-	return &api.OpenVolumeResponse{Volume: a.describe(v)}, nil
+	described, err := a.handOver(ctx, v, req)
+	if err != nil {
+		return nil, err
+	}
+	return &api.OpenVolumeResponse{Volume: described}, nil
 }
 
 func (a *agent) CreateVolume(ctx context.Context, req *api.CreateVolumeRequest) (*api.CreateVolumeResponse, error) {
@@ -69,7 +73,11 @@ func (a *agent) CreateVolume(ctx context.Context, req *api.CreateVolumeRequest) 
 	if err != nil {
 		return nil, err
 	}
-	return &api.CreateVolumeResponse{Volume: a.describe(v)}, nil
+	described, err := a.handOver(ctx, v, req)
+	if err != nil {
+		return nil, err
+	}
+	return &api.CreateVolumeResponse{Volume: described}, nil
 }
 
 func (a *agent) ExtendVolume(ctx context.Context, req *api.ExtendVolumeRequest) (*api.ExtendVolumeResponse, error) {
@@ -162,6 +170,35 @@ func (a *agent) addVolume(ctx context.Context, name string, req volumeRequest, m
 	return v, nil
 }
 
+// handOver returns the reply to a request that has made or found a volume. With no token, a repeat looks like
+// another job's call, so only one such request gets the volume. One whose caller has hung up does not count.
+func (a *agent) handOver(ctx context.Context, v *volume.Volume, req volumeRequest) (*api.Volume, error) {
+	described := a.describe(v)
+	if req.GetToken() != "" {
+		return described, nil
+	}
+	unlock, err := a.lockName(ctx, v.Name())
+	if err != nil {
+		return nil, err
+	}
+	defer unlock()
+	if a.manager.Volume(v.Name()) != v || !a.requests.isRepeat(v.Name(), req) {
+		return nil, openFromAnother(v, req)
+	}
+	if ctx.Err() != nil {
+		return nil, ctx.Err()
+	}
+	return described, a.requests.remove(v.Name())
+}
+
+func openFromAnother(v *volume.Volume, req volumeRequest) error {
+	advice := ""
+	if req.GetToken() == "" {
+		advice = "; that may have been an earlier try of this call, which has no token to show it, so send one, or upgrade the SDK"
+	}
+	return api.Errorf(api.AlreadyExists, "volume %s is open from another request; close it, or choose another name%s", v.Name(), advice)
+}
+
 // checkLife returns the reason if the host can save nothing.
 func (a *agent) checkLife() error {
 	cause := a.life.Ended()
@@ -177,7 +214,7 @@ func (a *agent) checkRepeat(ctx context.Context, v *volume.Volume, req volumeReq
 		return api.Errorf(api.AlreadyExists, "volume %s is still listed: %v", v.Name(), err)
 	}
 	if !a.requests.isRepeat(v.Name(), req) {
-		return api.Errorf(api.AlreadyExists, "volume %s is open from another request; close it, or choose another name", v.Name())
+		return openFromAnother(v, req)
 	}
 	if req.GetToken() != "" {
 		return nil

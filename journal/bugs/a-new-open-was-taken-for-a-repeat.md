@@ -18,9 +18,9 @@ The agent recognised a repeat by comparing the requests' fields, and two calls c
 `OpenVolume` and `CreateVolume` have a token, which the three SDKs and the command line make for each call.
 
 A caller that sends no token, such as an older SDK, gets the volume only while it is what a new open would make: no file has changed, it has no checkpoint,
-and its snapshot's name has not moved (`Volume.IsFresh`). A caller that has lost its reply has not used the volume, so its repeat still succeeds.
+and its snapshot's name has not moved (`Volume.IsFresh`).
 
-[Two such callers that both come before any write](two-opens-with-no-token-share-a-volume.md) are a bug of their own.
+[Two such callers that both come before any write](two-opens-with-no-token-share-a-volume.md) were a bug of their own.
 
 ## Review
 

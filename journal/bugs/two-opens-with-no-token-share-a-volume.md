@@ -1,19 +1,25 @@
-# Two opens with no token share a volume
+# Two opens with no token shared a volume
 
 - **Bugs:** two-tokenless-opens
-- **Status:** open
-- **Tests:** `TestTwoOpensWithNoTokenShareNoVolume` in `internal/agent`
-- **Cost:** A wrong answer, but only to an older SDK or a caller of the API that sends no token.
+- **Status:** fixed
+- **Tests:** `TestTwoOpensWithNoTokenShareNoVolume` and `TestAnOpenWithNoTokenIsStillSafeToRepeat` in `internal/agent`
+- **Cost:** A caller that sends no token, such as an older SDK, gets `already_exists` if it repeats an open whose reply was lost after the agent had decided to send it. The volume is then open, and the error says so.
 
 ## How it showed
 
-Two jobs open one volume name with the same fields and no token, before either has written. Both succeed, and they then write to the same files.
+Two jobs opened one volume name with the same fields and no token, before either had written. Both succeeded, and they then wrote to the same files.
 
 ## What caused it
 
-The second job sends the same bytes as a repeat of the first, and [the volume is still fresh](a-new-open-was-taken-for-a-repeat.md). The repeat must succeed, since every call of the agent is safe
-to repeat, and the second job must be refused. The agent cannot tell them apart. Nor would the caller's process ID, since one process may run both jobs, and a repeat may come from a new one.
+The second job sends the same bytes as a repeat of the first, and [the volume is still fresh](a-new-open-was-taken-for-a-repeat.md). The agent cannot tell them apart.
 
-## How it could be fixed
+## How it was fixed
 
-Callers end it by sending a token, as the SDKs and the command line do. The agent could only refuse every repeat that has none.
+It does not have to. It gives a volume to only one request that has no token, by removing the record of the request just before it answers (`handOver`). A repeat still succeeds if the first try
+ended earlier than that, as when the agent is killed during the open or the caller hangs up. Any other is refused, with an error that says to send a token or to upgrade.
+
+The test of repeats without a token now puts the record back to stand for a try that was not answered. The audit and the promise check send tokens with their opens, since they demand that every repeat succeeds.
+
+## Limits
+
+A volume that an earlier agent opened still has its record, so one more request can get it after an upgrade, if it has never been changed or checkpointed.

@@ -154,7 +154,7 @@ func (s *sandbox) open(host *machine, snapshot string) bool {
 	s.volume = s.label + "-" + token()[24:]
 	s.tokens = nil
 	method := "OpenVolume"
-	req := fields{"name": s.volume}
+	req := fields{"name": s.volume, "token": token()}
 	if snapshot == "" {
 		method = "CreateVolume"
 		req["files"] = fields{"disk": diskBytes, "memory": memoryBytes}
@@ -279,7 +279,7 @@ func (s *sandbox) fork() {
 	s.checkpoint(true)
 	twin := *s
 	twin.volume = s.label + "-fork-" + token()[24:]
-	s.host.require("OpenVolume", fields{"name": twin.volume, "forkOf": s.volume}, nil)
+	s.host.require("OpenVolume", fields{"name": twin.volume, "forkOf": s.volume, "token": token()}, nil)
 	twin.resume(s.latest)
 	twin.change(false) // which its original must never see
 	twin.close()

@@ -54,11 +54,11 @@ class Sandbox:
         for tries_left in (2, 1, 0):
             try:
                 if fork_of and self.run.secure:
-                    reply = agent.call("OpenVolume", {"name": name, "snapshot": snapshot, "forkOf": fork_of})
+                    reply = agent.call("OpenVolume", {"name": name, "token": name, "snapshot": snapshot, "forkOf": fork_of})
                 elif snapshot:
-                    reply = agent.call("OpenVolume", {"name": name, "snapshot": snapshot, **self.grant(agent, snapshot=snapshot)})
+                    reply = agent.call("OpenVolume", {"name": name, "token": name, "snapshot": snapshot, **self.grant(agent, snapshot=snapshot)})
                 else:
-                    reply = agent.call("CreateVolume", {"name": name, "files": SIZES, **self.grant(agent)})
+                    reply = agent.call("CreateVolume", {"name": name, "token": name, "files": SIZES, **self.grant(agent)})
                 break
             except Refused as e:
                 if not tries_left or not self.run.secure or e.reason == "snapshot_deleted":

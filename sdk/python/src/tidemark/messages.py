@@ -718,7 +718,7 @@ class OpenVolumeRequest:
     """if set, a later volume with the name `fork_of` is not forked"""
     token: str = ""
     """Any string that is new for each call, and the same in its repeats. The SDKs and the command line
-    always send one. Without it, a new call cannot be told from a repeat of an earlier one."""
+    always send one. Without it, a repeat looks like a new call, and is refused once the agent has answered."""
 
 
 @dataclass(frozen=True, kw_only=True)
