@@ -2,12 +2,14 @@
 
 - **Bugs:** unbegun-late-setting
 - **Status:** open
-- **Tests:** `TestOfTwoSettingsThatWereNotBegunTheLateOneUndoesNothing` in `internal/tenancy/retention`
-- **Cost:** A loss, but only if both changes come from older SDKs or other callers that skip `BeginChange`, on two machines, and the first one's clock is ahead.
+- **Tests:** `TestOfTwoSettingsThatWereNotBegunTheLateOneUndoesNothing` in `internal/tenancy/retention`, `TestARestoreLetsNoLateSettingUndoACorrection` in `test`
+- **Cost:** A loss, but only if both changes come from older SDKs or other callers that skip `BeginChange`, or a restore or forced start has lost both those calls. They must come from two machines, and the first one's clock must be ahead.
 
 ## How it showed
 
 A caller's clock is 30 s fast, and it sets a rule without `BeginChange`. The request is held up, and ten seconds later another machine removes the rule, also without it. The first request arrives 30 s late, and sets the rule again.
+
+The same happens if both were begun, a restore loses both beginnings, and both requests arrive after it.
 
 ## What caused it
 

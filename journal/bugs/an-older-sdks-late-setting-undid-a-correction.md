@@ -18,3 +18,8 @@ A request that was not begun has only its date, and a fast clock makes it look l
 A token may be five minutes ahead at most. So after a change that was begun, the setting refuses every token that was not, unless its date is at least five minutes later. The error says to call `BeginChange`
 or to upgrade. Whoever made the last change has a way to make another at once, so that keeps out no correction. A squash's move of a name corrects nothing, says so with `to_copy`, and keeps nobody out.
 [Two changes that were both not begun](a-late-setting-that-was-not-begun-has-only-its-date.md) are still open.
+
+## Review
+
+A second engineer looked for callers that are now refused. The console and the agent change no setting, and the guide's `curl` example has a name of its own. A restore between `BeginChange` and the change
+was staged in four ways. Three held, and the one that loses both beginnings is part of the open bug.
