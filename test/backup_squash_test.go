@@ -2,6 +2,7 @@ package test
 
 import (
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/local/localtest"
+	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 // A squashing is a cluster in which an encrypted snapshot is squashed, and backups are taken.
@@ -34,13 +36,18 @@ func startSquashing(t *testing.T, shards int) squashing {
 	return s
 }
 
-func (s squashing) squashOnto(shard int, old *api.Snapshot) (squashed *api.Snapshot) {
+func (s squashing) copyOnto(shard int, old *api.Snapshot) (squashed *api.Snapshot) {
 	eventually(s.world, "a copy lands on the shard", func() bool {
 		var err error
 		squashed, err = s.copyOf(old, nil)
 		s.check(err)
 		return shardOf(squashed.Id) == shard
 	})
+	return squashed
+}
+
+func (s squashing) squashOnto(shard int, old *api.Snapshot) *api.Snapshot {
+	squashed := s.copyOnto(shard, old)
 	s.check(s.sdk.Replace(s.ctx, old.Id, squashed.Id))
 	return squashed
 }
@@ -52,8 +59,8 @@ func (s squashing) wantReserved() {
 	later := s.publishOn(0, "")
 	s.delete(later)
 	eventually(s.world, "later garbage is deleted", func() bool { return !s.stored(later.layers[0]) })
-	s.expect(s.stored(s.layer), "the original's layer to be kept")
-	s.expect(strings.Contains(s.cli(0, "why", s.layer.Id), "reserve"), "why to name the reserve")
+	s.expect(s.stored(s.layer), "the original's layer to be deleted")
+	s.expect(strings.Contains(s.cli(0, "why", s.layer.Id), "reserve"), "why to leave the reserve out")
 	s.cli(0, "fsck")
 }
 
@@ -70,7 +77,7 @@ func (s squashing) restoreAndWant(backup string, snapshot *api.Snapshot) {
 	_ = s.command(localtest.Binary(s.T), "gc", "accept-loss", "--yes").Run() // it fails if there is none
 	s.cli(0, "fsck")
 	s.cli(0, "gc", "resume", "--restored", "--yes")
-	s.expect(slices.Contains(s.listed(), snapshot.Id), "the snapshot to be listed")
+	s.expect(slices.Contains(s.listed(), snapshot.Id), "a listing without the snapshot")
 	dir := s.TempDir()
 	s.cli(0, "restore", snapshot.Id, dir, "--holder", s.cli(0, "register", "reader", "first"))
 	s.wantDir(dir, map[string][]byte{"disk": []byte("data")})
@@ -129,5 +136,58 @@ func TestTheLayersOfASquashedSnapshotGo(t *testing.T) {
 		last := s.squashOnto(0, s.squashOnto(1, s.original))
 		s.check(s.sdk.DeleteSnapshot(s.ctx, last.Id))
 		s.wantLayerDeleted()
+	})
+}
+
+// A name from before a backup outlasts a restore, even if squashes moved it to copies that the backup lacks.
+// Without it, a rule or an expiry could delete the snapshot.
+func TestARestoreKeepsANameThatASquashHasMoved(t *testing.T) {
+	t.Parallel()
+	const name = "app:latest"
+	// during squashes the named snapshot after shard 1 has been copied, and returns what the name points to after the restore.
+	during := func(s squashing, named *api.Snapshot, squash func()) string {
+		s.cli(0, "name", "set", name, named.Id)
+		s.check(s.backUp(1))
+		squash()
+		s.check(s.backUp(0))
+		s.restoreAndWant(backupID, named)
+		reply, err := s.sdk.Raw().GetName(s.ctx, &api.GetNameRequest{Name: name})
+		if err != nil {
+			s.wantError(err, api.NotFound)
+		}
+		return reply.GetSnapshot()
+	}
+	t.Run("FromOneThatIsRevived", func(t *testing.T) {
+		s := startSquashing(t, 2)
+		got := during(s, s.original, func() { s.squashOnto(1, s.squashOnto(1, s.original)) })
+		s.expect(got == s.original.Id, "a name that points to "+strconv.Quote(got))
+		s.wantError(s.sdk.DeleteSnapshot(s.ctx, got), api.SnapshotNamed)
+	})
+	t.Run("FromOneThatTheBackupHas", func(t *testing.T) {
+		s := startSquashing(t, 2)
+		named := s.squashOnto(1, s.original)
+		got := during(s, named, func() { s.squashOnto(1, named) })
+		s.expect(got == named.Id, "a name that points to "+strconv.Quote(got))
+		s.wantError(s.sdk.DeleteSnapshot(s.ctx, got), api.SnapshotNamed)
+	})
+	t.Run("ButNotOneThatAUserHasMoved", func(t *testing.T) {
+		s := startSquashing(t, 2)
+		got := during(s, s.original, func() {
+			s.squashOnto(1, s.original)
+			s.name(name, s.publishOn(1, ""))
+		})
+		s.expect(got == "", "a name that points to "+strconv.Quote(got))
+	})
+	t.Run("WithAnOlderSDK", func(t *testing.T) {
+		bug := knownbug.Open(t, "older-squash-in-backup")
+		s := startSquashing(t, 2)
+		got := during(s, s.original, func() {
+			squashed := s.copyOnto(1, s.original)
+			s.check(s.sdk.MoveName(s.ctx, name, s.original.Id, squashed.Id))
+			s.check(s.sdk.Replace(s.ctx, s.original.Id, squashed.Id))
+		})
+		if got != s.original.Id {
+			bug.Fatalf("the name is gone")
+		}
 	})
 }

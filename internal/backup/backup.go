@@ -6,6 +6,7 @@
 //	backups/ID/3/SHA256   a part of shard 3: some rows as an engine.Batch, compressed
 //	backups/ID/3.manifest the list of its parts, in compressed JSON, written after them
 //	backups/begun/ID      a note that is stored before any row is read
+//	backups/begun/any     a note that there are others, which can be read without a listing
 //	backups/done/ID       the manifest of shard 0, which marks the backup as complete
 //	backups/pruned/ID     a note that its parts are being deleted, even if it is completed later
 //
@@ -77,6 +78,7 @@ type part struct {
 const (
 	prefix       = store.BackupPrefix
 	begunPrefix  = prefix + "begun/"
+	anyBegun     = begunPrefix + "any"
 	donePrefix   = prefix + "done/"
 	prunedPrefix = prefix + "pruned/"
 )

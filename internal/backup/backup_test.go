@@ -172,7 +172,8 @@ func TestEachForcedStartPausesOnceEvenAfterARestore(t *testing.T) {
 
 func TestDamageToAnyObjectIsNoticed(t *testing.T) {
 	b, _ := backUpHosts(t)
-	delete(b.objects, begunPrefix+testID) // a restore does not need it
+	delete(b.objects, begunPrefix+testID) // a restore needs neither note
+	delete(b.objects, anyBegun)
 	for name, data := range b.objects {
 		data[len(data)/2]++
 		_, err := Verify(t.Context(), b, testID)

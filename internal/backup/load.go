@@ -61,9 +61,7 @@ type loader struct {
 	view    *schema.View
 	guard   engine.Guard
 	batch   engine.Batch
-
-	shards      int // that the backup has
-	nextSerials map[ids.Shard]uint64
+	extent  extent
 }
 
 // load commits the backup's rows, and adds the shard's state to the batch for the caller to commit.
@@ -72,8 +70,7 @@ func (l *loader) load(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	l.shards = m.Shards
-	l.nextSerials = map[ids.Shard]uint64{}
+	l.extent = extent{store: l.from, backup: l.backup}
 	if int(l.id) >= m.Shards {
 		return recovery.ImportState(&l.batch, nil, l.from.Generation(), l.records)
 	}

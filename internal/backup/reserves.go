@@ -13,12 +13,14 @@ import (
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/store"
 )
 
 // A reserve keeps the layers of a squashed snapshot (see catalog/reserve.go). No clock says when it may end.
 // Each shard stores a note before it reads any row for a backup. So a backup whose note is not listed
 // after the squash has both the copy and the deletion. Once such a backup is complete, and is newer than
-// all that were listed, no restore from the newest backup needs the original.
+// all that were listed, no restore from the newest backup needs the original. A listing may be short (I13),
+// so that backup's manifest must also show that it has the copy.
 
 const (
 	reservesPage     = 256
@@ -60,38 +62,40 @@ func (s *Shard) review(ctx context.Context, peers api.PeerServiceClient, page []
 	if err != nil {
 		return err
 	}
-	isNeeded := func(r schema.Reserve) bool {
-		if r.Backup == "" {
-			return begun != ""
-		}
-		return complete <= r.Backup
-	}
+	newest := extent{store: s.Store, backup: complete}
 	var needed []schema.Reserve
+	var unread error
+	isNeeded := map[ids.Snapshot]bool{}
 	for _, r := range page {
-		if isNeeded(r) {
+		mayEnd := r.Backup == "" && begun == ""
+		if r.Backup != "" && complete > r.Backup && unread == nil {
+			mayEnd, unread = newest.has(ctx, r.Original.ReplacedBy)
+		}
+		if !mayEnd {
 			needed = append(needed, r)
+			isNeeded[r.Original.ID] = true
 		}
 	}
 	deleted, unanswered := deletedCopies(ctx, peers, needed)
 	page = slices.DeleteFunc(page, func(r schema.Reserve) bool {
 		_, isDeleted := deleted[r.Copy]
-		return r.CopyLost || r.Backup != "" && isNeeded(r) && !isDeleted
+		return r.CopyLost || r.Backup != "" && isNeeded[r.Original.ID] && !isDeleted
 	})
 	if len(page) == 0 {
-		return unanswered
+		return errors.Join(unread, unanswered)
 	}
 	err = s.Arbiter.Do(ctx, arbiter.Background, func(tx *catalog.Tx) {
 		for _, seen := range page {
 			serial := seen.Original.ID.Serial
 			next, isDeleted := deleted[seen.Copy]
-			if isNeeded(seen) && (!isDeleted || next.Serial != 0) {
+			if isNeeded[seen.Original.ID] && (!isDeleted || next.Serial != 0) {
 				tx.ExtendReserve(serial, cmp.Or(seen.Backup, begun), cmp.Or(next, seen.Copy))
 			} else {
 				tx.EndReserve(serial)
 			}
 		}
 	})
-	return errors.Join(err, unanswered)
+	return errors.Join(err, unread, unanswered)
 }
 
 // lastBackups returns the highest ID of a backup that has begun, and that of one that is complete, or "".
@@ -100,19 +104,35 @@ func lastBackups(ctx context.Context, s Store) (begun, complete string, _ error)
 	if err != nil {
 		return "", "", err
 	}
-	done, err := List(ctx, s)
+	done, err := list(ctx, s)
 	if err != nil {
 		return "", "", err
 	}
-	for _, id := range done {
-		complete = max(complete, id)
-	}
-	begun = complete // earlier versions stored no notes
+	noted := map[string]bool{}
 	for _, note := range notes {
-		begun = max(begun, note.Key)
+		if validID(note.Key) {
+			noted[note.Key] = true
+			begun = max(begun, note.Key)
+		}
 	}
-	return begun, complete, nil
+	for _, b := range done {
+		if noted[b.id] {
+			complete = max(complete, b.id)
+		} else { // An earlier version stored no note, and may have taken the ID from a wrong clock.
+			begun = max(begun, b.at.UTC().Format(idFormat))
+		}
+	}
+	if begun != "" {
+		return begun, complete, nil
+	}
+	_, err = s.ReadOwn(ctx, anyBegun)
+	if errors.Is(err, store.ErrMissing) {
+		return "", "", nil
+	}
+	return "", "", cmp.Or(err, errNoneListed)
 }
+
+var errNoneListed = errors.New("the store lists no backup, although one was begun, so squashed snapshots keep their layers; take a backup")
 
 // deletedCopies returns those of the reserves' copies that are known to be deleted, each with the copy
 // that has replaced it, or zero. One that its shard does not know is left out, since absence proves nothing (I13).
@@ -149,26 +169,46 @@ func (l *loader) markIfCopyIsLost(ctx context.Context, key schema.Key, row []byt
 	if !decoded {
 		return row, nil
 	}
-	copied := r.Original.ReplacedBy
-	next, err := l.nextSerialOf(ctx, copied.Shard)
-	r.CopyLost = r.CopyLost || copied.Serial >= next
+	hasCopy, err := l.extent.has(ctx, r.Original.ReplacedBy)
+	r.CopyLost = r.CopyLost || !hasCopy
 	return schema.Encode(&r), err
 }
 
-// nextSerialOf returns a bound above every serial that the backup has of a shard.
-func (l *loader) nextSerialOf(ctx context.Context, shard ids.Shard) (uint64, error) {
-	next, known := l.nextSerials[shard]
-	if known || int(shard) >= l.shards {
-		return next, nil
+// An extent says how far a complete backup reaches on each shard.
+type extent struct {
+	store       Store
+	backup      string
+	nextSerials map[ids.Shard]uint64
+}
+
+// has reports whether a snapshot was published before the backup read its shard.
+func (e *extent) has(ctx context.Context, id ids.Snapshot) (bool, error) {
+	next, known := e.nextSerials[id.Shard]
+	if known {
+		return id.Serial < next, nil
 	}
-	m, err := ReadManifest(ctx, l.from, l.backup, shard)
+	next, err := e.readNextSerial(ctx, id.Shard)
+	if err != nil {
+		return false, err
+	}
+	if e.nextSerials == nil {
+		e.nextSerials = map[ids.Shard]uint64{}
+	}
+	e.nextSerials[id.Shard] = next
+	return id.Serial < next, nil
+}
+
+// readNextSerial returns a bound above every serial that the backup has of a shard.
+func (e *extent) readNextSerial(ctx context.Context, shard ids.Shard) (uint64, error) {
+	m, err := ReadManifest(ctx, e.store, e.backup, 0)
+	if err != nil || int(shard) >= m.Shards {
+		return 0, err
+	}
+	m, err = ReadManifest(ctx, e.store, e.backup, shard)
 	if err != nil {
 		return 0, err
 	}
 	var state schema.State
-	if err := state.Decode(m.State); err != nil {
-		return 0, err
-	}
-	l.nextSerials[shard] = state.NextSerial()
-	return state.NextSerial(), nil
+	err = state.Decode(m.State)
+	return state.NextSerial(), err
 }

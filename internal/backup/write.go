@@ -119,8 +119,10 @@ func (s *Shard) backUp(ctx context.Context, id string) (Manifest, error) {
 			return Manifest{}, err
 		}
 	}
-	if err := create(ctx, s.Store, begunPrefix+id, []byte(id)); err != nil {
-		return Manifest{}, err
+	for _, note := range []string{begunPrefix + id, anyBegun} {
+		if err := create(ctx, s.Store, note, []byte(note)); err != nil {
+			return Manifest{}, err
+		}
 	}
 	m, err := s.writeParts(ctx, id)
 	if err != nil {

@@ -209,6 +209,7 @@ func (s *Shard) Resync(ctx context.Context, req *api.ResyncRequest) (*api.Resync
 			}
 		}
 		for _, serial := range req.Named {
+			recovery.Revive(tx, serial) // this shard's own pass may come later
 			err := names.Prepare(tx, ids.Snapshot{Shard: s.ID, Serial: serial}, req.Intent)
 			if err != nil {
 				reply.Gone = append(reply.Gone, serial)

@@ -3,7 +3,7 @@
 - **Bugs:** squash-after-backup
 - **Status:** fixed
 - **Tests:** `TestARestoreKeepsWhatWasSquashedSinceTheBackup` and `TestTheLayersOfASquashedSnapshotGo` in `test`
-- **Cost:** Where there are backups, a squash frees its old layers and their quota only at the next backup, and until then the shard lists the backups every 5 s. Elsewhere it frees them half a second later. The catalog has a new table, and each backup one more small object.
+- **Cost:** Where there are backups, a squash frees its old layers and their quota only at the next backup, and until then the shard lists the backups every 5 s. Elsewhere it frees them half a second later. The catalog has a new table, and each backup two more small requests on each shard.
 
 ## How it showed
 
@@ -27,5 +27,11 @@ The test that showed the bug waited for the original's layer to be deleted. It n
 ## Limits
 
 Only the newest backup is protected. An older one may have neither snapshot whole, but the newest then has the copy.
-A name that the squash moved while the backup was taken is lost with the copy, like any name that is set after a backup has begun.
+A backup that was taken by hand, or that failed, makes reserves last until another is complete.
+Reserves are for restores. A forced start that loses a copy, while another shard keeps the deletion of its original, loses the files, as it loses whatever else rests on the commits that the operator gives up.
 A shard whose leader has not been upgraded makes no reserves.
+
+## Review
+
+A second engineer read the mark, `fsck`, the counts and the quotas for reserves, and found them right. [A name could be lost](a-restore-lost-a-name-that-a-squash-had-moved.md), and
+[a reserve could end too early or never](a-reserve-trusted-the-listing-of-backups.md). The console showed a reserve as a live snapshot. Those are fixed. The task that ends reserves is not in the simulation.

@@ -76,20 +76,61 @@ func move(tx *catalog.Tx, req Request, old schema.Name, prepared Prepared) error
 			return err
 		}
 	}
+	var path []ids.Snapshot
 	if old.Snapshot.Serial != 0 {
+		if req.To == old.Snapshot || tx.BegunToCopy(req.Token) {
+			path = pathOf(&tx.View, old)
+		}
 		Remove(tx, old)
 	}
 	if req.To.Serial != 0 {
-		tx.PutRow(schema.NameKey(req.Name), &schema.Name{Snapshot: req.To})
-		tx.PutKey(schema.NamedKey(req.To).Text(req.Name))
-		tx.Tenants().Charge(tenants.OwnerOfName(req.Name), policy.OneName)
+		put(tx, req.Name, slices.Compact(append(path, req.To)))
 	}
 	return nil
+}
+
+// longestPath is how many snapshots with the same files a name remembers.
+const longestPath = 16
+
+// pathOf returns the originals from which squashes have moved a name, and then its snapshot.
+func pathOf(v *schema.View, n schema.Name) []ids.Snapshot {
+	var moves schema.Moves
+	v.Get(schema.MovesKey(n.Name), &moves)
+	if len(moves.Path) == 0 || moves.Path[len(moves.Path)-1] != n.Snapshot { // an earlier version has moved it since
+		return []ids.Snapshot{n.Snapshot}
+	}
+	return moves.Path
+}
+
+// put points a name that has no rows at the last snapshot of a path.
+func put(tx *catalog.Tx, name string, path []ids.Snapshot) {
+	to := path[len(path)-1]
+	tx.PutRow(schema.NameKey(name), &schema.Name{Snapshot: to})
+	tx.PutKey(schema.NamedKey(to).Text(name))
+	tx.Tenants().Charge(tenants.OwnerOfName(name), policy.OneName)
+	if len(path) > 1 {
+		tx.PutRow(schema.MovesKey(name), &schema.Moves{Path: path[max(len(path)-longestPath, 0):]})
+	}
+}
+
+// Retreat takes a name off a snapshot that is lost. If a squash had moved it there, it goes back to the
+// original, and Retreat reports true. The caller must then prepare that snapshot, which may be gone too.
+func Retreat(tx *catalog.Tx, n schema.Name) (movedBack bool) {
+	path := pathOf(&tx.View, n)
+	Remove(tx, n)
+	if len(path) == 1 {
+		return false
+	}
+	put(tx, n.Name, path[:len(path)-1])
+	return true
 }
 
 // Remove removes a name that this decision has just read.
 func Remove(tx *catalog.Tx, n schema.Name) {
 	tx.DeleteRow(schema.NameKey(n.Name))
+	if tx.Has(schema.MovesKey(n.Name)) {
+		tx.DeleteRow(schema.MovesKey(n.Name))
+	}
 	tx.DeleteRow(schema.NamedKey(n.Snapshot).Text(n.Name))
 	tx.Tenants().Charge(tenants.OwnerOfName(n.Name), policy.OneName.Negated())
 }

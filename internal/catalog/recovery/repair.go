@@ -55,10 +55,7 @@ func Repair(tx *catalog.Tx, from []byte, limit int) (page RepairPage) {
 		case schema.TableLinkTo:
 			page.Links = append(page.Links, repairLink(tx, k))
 		case schema.TableReserve:
-			revived := tx.Revive(k.LastSerial())
-			if revived {
-				noteChange(tx)
-			}
+			Revive(tx, k.LastSerial())
 		case schema.TableLost:
 			limit -= dropDependents(tx, k.LastSerial(), limit, &page)
 			page.Next = schema.Table(schema.TableLost) // The pass stays in this table until it is empty.
@@ -219,11 +216,24 @@ func NoteDyingAbroad(tx *catalog.Tx, old LinkHold, present catalog.LinkPin) {
 	}
 }
 
-// Unname removes the names of a snapshot that has gone (I11). It runs on shard 0.
-func Unname(tx *catalog.Tx, gone ids.Snapshot) []schema.Name {
-	removed := names.List(&tx.View, gone, "", "", math.MaxInt)
-	for _, n := range removed {
-		names.Remove(tx, n)
+// Revive brings a snapshot back if a restore has lost the copy that replaced it.
+func Revive(tx *catalog.Tx, serial uint64) {
+	revived := tx.Revive(serial)
+	if revived {
+		noteChange(tx)
+	}
+}
+
+// Unname takes the names off a snapshot that has gone (I11), and returns those that are removed. The
+// others go back to the snapshot that it was a copy of, which the next round prepares. It runs on shard 0.
+func Unname(tx *catalog.Tx, gone ids.Snapshot) (removed []schema.Name) {
+	for _, n := range names.List(&tx.View, gone, "", "", math.MaxInt) {
+		movedBack := names.Retreat(tx, n)
+		if movedBack {
+			noteChange(tx)
+			continue
+		}
+		removed = append(removed, n)
 		tx.State.Recovery.Names++
 	}
 	return removed

@@ -72,6 +72,7 @@ const (
 	TableWatched = 'W' // holder → Watched
 	TableName    = 'N' // name, 0 → Name
 	TableNamed   = 'S' // shard and serial of a snapshot, one of its names, 0
+	TableMoved   = 'Y' // name, 0 → Moves
 	TableIntent  = 'T' // shard and serial of a snapshot → Intent
 )
 
@@ -154,6 +155,8 @@ func HeadKey(layer, snapshot uint64) Key {
 func ChildKey(layer, child uint64) Key {
 	return Table(TableReference).Serial(layer).Tag(ByChild).Serial(child)
 }
+
+func MovesKey(name string) Key { return Table(TableMoved).Text(name) }
 
 func ReserveKey(snapshot uint64) Key { return Table(TableReserve).Serial(snapshot) }
 

@@ -10,6 +10,13 @@ type Name struct {
 
 func (n *Name) fields(c *codec) { snapshotID(&n.Snapshot, c) }
 
+// Moves records that squashes have moved a name from snapshots to their copies.
+type Moves struct {
+	Path []ids.Snapshot // the oldest original first, and the latest copy last
+}
+
+func (m *Moves) fields(c *codec) { list(c, &m.Path, snapshotID) }
+
 func snapshotID(id *ids.Snapshot, c *codec) {
 	number(c, &id.Shard)
 	number(c, &id.Serial)

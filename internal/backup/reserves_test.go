@@ -1,0 +1,113 @@
+package backup
+
+import (
+	"context"
+	"encoding/json"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/arbiter"
+	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/registry"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
+	"github.com/tidemark/tidemark/internal/engine/memory"
+	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/store"
+)
+
+// A reserving is one shard and its bucket, in which no copy is ever deleted.
+type reserving struct {
+	*bucket
+	api.PeerServiceClient
+	t      *testing.T
+	shard  Shard
+	hidden string // listings leave out the objects that have this in their names
+	serial uint64 // of the original
+}
+
+// reservingBegan is when every object of that bucket was written.
+var reservingBegan = time.Date(2020, 1, 1, 0, 0, 0, 0, time.UTC)
+
+func newReserving(t *testing.T) *reserving {
+	r := &reserving{bucket: &bucket{objects: map[string][]byte{}, onCreate: func() {}}, t: t}
+	r.shard = Shard{Arbiter: arbitrate(t, memory.New()), Store: r, PartSize: PartSize, Epoch: t.Context()}
+	r.do(func(tx *catalog.Tx) { registry.Found(tx, "secret", 1) })
+	return r
+}
+
+func (r *reserving) ListOwn(_ context.Context, prefix string) (found []store.Object, _ error) {
+	for name := range r.objects {
+		key, isUnder := strings.CutPrefix(name, prefix)
+		if isUnder && (r.hidden == "" || !strings.Contains(name, r.hidden)) {
+			found = append(found, store.Object{Key: key, Written: reservingBegan.UnixMilli()})
+		}
+	}
+	return found, nil
+}
+
+func (*reserving) ConfirmSuccessors(context.Context, *api.ConfirmSuccessorsRequest) (*api.ConfirmSuccessorsResponse, error) {
+	return &api.ConfirmSuccessorsResponse{}, nil
+}
+
+func (r *reserving) do(f func(*catalog.Tx)) {
+	must(r.t, r.shard.Arbiter.Do(r.t.Context(), arbiter.Grant, f))
+}
+
+func (r *reserving) backUp(second time.Duration) string {
+	id := reservingBegan.Add(second * time.Second).Format(idFormat)
+	_, err := r.shard.BackUpShard(r.t.Context(), &api.BackUpShardRequest{Backup: id})
+	must(r.t, err)
+	return id
+}
+
+func (r *reserving) squash() {
+	r.do(func(tx *catalog.Tx) {
+		r.serial = tx.NewID()
+		tx.PutSnapshot(schema.Snapshot{Head: ids.Layer{Serial: tx.NewID()}}, r.serial)
+		tx.ReplaceSnapshot(ids.Snapshot{Serial: r.serial}, ids.Snapshot{Serial: tx.NewID()}, 0)
+	})
+}
+
+// want reviews the reserve, and checks whether it has stayed.
+func (r *reserving) want(stays bool, when string) {
+	r.t.Helper()
+	for range 2 {
+		_ = r.shard.review(r.t.Context(), r, r.shard.Arbiter.Committed().Reserves(0, reservesPage)) // a failure must keep it
+	}
+	_, found := r.shard.Arbiter.Committed().Reserve(r.serial)
+	if found != stays {
+		r.t.Fatalf("%s, the reserve's presence is %v", when, found)
+	}
+}
+
+// A short listing never ends a reserve that the newest backup needs (I13).
+func TestAShortListingEndsNoReserve(t *testing.T) {
+	for _, hidesAll := range []bool{true, false} {
+		r := newReserving(t)
+		r.backUp(1)
+		r.hidden = r.backUp(2)
+		if hidesAll {
+			r.hidden = prefix
+		}
+		r.squash()
+		r.want(true, "while the listing is short")
+		r.hidden = ""
+		r.want(true, "once the listing is whole")
+		r.backUp(3)
+		r.want(false, "after the next backup")
+	}
+}
+
+// An earlier version could date a backup far in the future. The next backup still ends a reserve.
+func TestAMisdatedBackupKeepsNoReserveForEver(t *testing.T) {
+	r := newReserving(t)
+	manifest, err := json.Marshal(Manifest{Shards: 1})
+	must(t, err)
+	r.objects[donePrefix+"20990101T000000.000Z"] = compress(manifest)
+	r.squash()
+	r.want(true, "before the next backup")
+	r.backUp(1)
+	r.want(false, "after the next backup")
+}
