@@ -203,7 +203,7 @@ export class Cluster {
     for (let again = false; ; again = true) {
       const sent = performance.now();
       const token = options.token ?? newToken();
-      await this.#beginChange({ token, expiryOf, ignoreDate: again }, options);
+      await this.#beginChange({ token, expiryOf, ignoreDate: again, toCopy: false }, options);
       try {
         return await send(token);
       } catch (error) {
