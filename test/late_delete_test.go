@@ -27,12 +27,16 @@ import (
 type lateDelete struct {
 	answer  storetap.Hook // serves that request for now
 	deliver atomic.Pointer[func()]
-	denying atomic.Bool // the store says that it has no layers
+	denying atomic.Bool // the store says that it has no layers, also in its listings
 }
 
 func (d *lateDelete) serve(reply http.ResponseWriter, req *http.Request, store http.Handler) {
 	if d.denying.Load() && req.Method != http.MethodPut && strings.Contains(req.URL.Path, "/layers/") {
 		http.Error(reply, "<Error><Code>NoSuchKey</Code></Error>", http.StatusNotFound)
+		return
+	}
+	if d.denying.Load() && strings.Contains(req.URL.Query().Get("prefix"), "layers/") {
+		_, _ = io.WriteString(reply, "<ListBucketResult><IsTruncated>false</IsTruncated></ListBucketResult>")
 		return
 	}
 	body, _ := io.ReadAll(req.Body)

@@ -39,3 +39,6 @@ A second engineer read the list against takeovers, pauses and second recoveries.
 a second recovery gave it up with whatever had been built on it. Such a layer now counts again only after the list has been removed.
 
 A third engineer reran the first reproduction and the restore of the previous version's backup, which both pass. Layers whose DELETEs were answered left the list at once, and now stay too.
+
+`TestAFalse404DoesNotHideThatALayerIsBeingDeleted` once ran out of its command's minute. Its store denied the object but listed it, and a node rightly asks for 5 s before it believes such a denial.
+The recovery and `fsck` did that eleven times in a row. The store now leaves the object out of its listing too, which is the worse lie. The test's limits and assertions are unchanged.
