@@ -1,15 +1,18 @@
 package agent_test
 
 import (
+	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/agent/agenttest"
+	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/local/localtest"
 	"github.com/tidemark/tidemark/lab/knownbug"
@@ -235,6 +238,25 @@ func TestAnAgentReleasesAHoldThatComesBackFromLongAgo(t *testing.T) {
 	if h.isHolding(early) {
 		bug.Errorf("the hold of a volume that was closed long ago is back, and stays")
 	}
+}
+
+// A restore may cost a checkpoint time, but earns it no final refusal, even before the agent's next heartbeat.
+func TestACheckpointJustAfterARestoreIsNotRefused(t *testing.T) {
+	bug := knownbug.Open(t, "checkpoint-before-registering")
+	w := startWorld(t, 1, open, func(c *config.Node) { c.Hosts.SuspectAfter = time.Hour })
+	h := w.startHost()
+	content := files{"disk": noise(mib)}
+	h.open("vm", w.push(content))
+	backup := w.backUp()
+	w.writeAt(h.Path("vm", "disk"), content["disk"], noise(page), 0)
+
+	w.restore(backup)
+	resp, err := h.CheckpointVolume(w.ctx, &api.CheckpointVolumeRequest{Name: "vm"})
+	if errors.Is(err, api.NotFound) {
+		bug.Fatalf("the checkpoint got a final refusal: %v", err)
+	}
+	w.check(err)
+	w.wantSnapshot(resp.Snapshot.Id, content)
 }
 
 // The agent is away during the restore.

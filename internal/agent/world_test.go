@@ -64,7 +64,7 @@ const (
 	withGrants
 )
 
-func startWorld(t *testing.T, nodes int, wants security) *world {
+func startWorld(t *testing.T, nodes int, wants security, settings ...func(*config.Node)) *world {
 	secure := wants != open
 	agenttest.NeedFUSE(t)
 	t.Parallel()
@@ -92,6 +92,9 @@ func startWorld(t *testing.T, nodes int, wants security) *world {
 		c.Collector.MarkRest = 200 * time.Millisecond
 		c.Hosts.SuspectAfter = 2 * time.Second
 		c.Testing.RecordEvery = time.Second // a restored catalog waits for three of these
+		for _, set := range settings {
+			set(c)
+		}
 	}})
 	var err error
 	w.sdk, err = client.New(client.Config{Nodes: w.cluster.File().URLs(), Credential: w.cluster.Admin()})
