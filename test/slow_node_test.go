@@ -55,7 +55,8 @@ func TestANodeWithASlowNetworkHandsOverItsShards(t *testing.T) {
 
 	// Among nodes that are all late, as on a starved machine, one is slow only if it is ten times as
 	// late as the others. Only then is the lag raised, so that it is still slow by that rule.
-	const overloadedFrom, factor = 10 * time.Millisecond, 10
+	// It rises in small steps. A jump is a silence, in which an election would take the node's shards.
+	const overloadedFrom, factor, step = 10 * time.Millisecond, 10, 10 * time.Millisecond
 	lag := 100 * time.Millisecond
 	disturb := func() (end func()) {
 		return network.Disturb(proxy.Disturbance{MessageFault: proxy.Lag, Share: 1, Delay: lag, Party: victim.Name})
@@ -66,7 +67,7 @@ func TestANodeWithASlowNetworkHandsOverItsShards(t *testing.T) {
 		others := w.leastDelayBeside(victim)
 		if others > overloadedFrom && factor*others > lag {
 			end()
-			lag = factor * others
+			lag = min(factor*others, lag+step)
 			end = disturb()
 		}
 		report := w.reportOf(victim)

@@ -415,8 +415,7 @@ func TestDeleteSnapshotSaysThatTheDataLivesOn(t *testing.T) {
 // An admin gives a tenant's snapshot a name that the tenant may not list, and the tenant squashes it.
 func TestASquashEndsIfANameIsHiddenFromItsCaller(t *testing.T) {
 	t.Parallel()
-	// The squash waits for dozens of answers in a row, each after several syncs. A busy disk stretches that to minutes.
-	w := enter(t, localtest.Start(t, local.Options{Dir: memoryDir(t), Nodes: 1, Shards: 1, Secure: true}))
+	w := enter(t, localtest.Start(t, local.Options{Nodes: 1, Shards: 1, Secure: true}))
 	key := w.cli(0, "api-key", "create", "ada", "--write", "team")
 	asTenant := func(ctx context.Context, args ...string) *exec.Cmd {
 		cmd := exec.CommandContext(ctx, localtest.Binary(w), args...)

@@ -67,9 +67,10 @@ func (d *admitter) admit(ctx context.Context, procedure string, header http.Head
 	case api.AdminServiceCheckProcedure, api.AdminServiceDryRunMarkProcedure, api.AdminServiceBackUpShardProcedure,
 		api.AdminServiceSettleProcedure, api.AdminServiceAcceptLossProcedure, api.TenantServicePlanRetentionProcedure:
 	default:
-		if deadline, set := ctx.Deadline(); !set || deadline.Sub(began) > mux.CallTimeout {
+		timeout := mux.TimeoutOf(procedure)
+		if deadline, set := ctx.Deadline(); !set || deadline.Sub(began) > timeout {
 			var cancel context.CancelFunc
-			ctx, cancel = context.WithTimeout(ctx, mux.CallTimeout)
+			ctx, cancel = context.WithTimeout(ctx, timeout)
 			defer cancel()
 		}
 	}

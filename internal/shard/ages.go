@@ -3,6 +3,8 @@ package shard
 import (
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"maps"
 	"strconv"
 	"time"
@@ -14,8 +16,13 @@ import (
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
-// lookUpTimeout bounds how long a publish waits for another shard.
-const lookUpTimeout = 2 * time.Second
+const (
+	// lookUpTimeout bounds how long a request waits for another shard, if it may do without the answer.
+	lookUpTimeout = 2 * time.Second
+	// neededLookUpTimeout is for an answer without which it can never succeed, so it outlasts that of a
+	// shard with a slow disk or store. It leaves time for the decision, which a retry needs anyway (I8).
+	neededLookUpTimeout = 8 * time.Second
+)
 
 // LookUpAge returns the age of the snapshot or layer that a publish on another shard names.
 func (s *Shard) LookUpAge(ctx context.Context, req *api.LookUpAgeRequest) (*api.Snapshot, error) {
@@ -44,10 +51,18 @@ func (s *Shard) LookUpAge(ctx context.Context, req *api.LookUpAgeRequest) (*api.
 	})
 }
 
-func (s *Shard) askForAge(ctx context.Context, req *api.LookUpAgeRequest) (*api.Snapshot, error) {
-	ctx, cancel := context.WithTimeout(ctx, lookUpTimeout)
+var errLookUpLate = errors.New("a shard has not answered in time")
+
+// lookUp asks a shard, which may be this one, and waits for a limited time.
+func lookUp[Req, Reply any](ctx context.Context, limit time.Duration, ask func(context.Context, Req) (Reply, error), req Req) (Reply, error) {
+	deadline := time.Now().Add(limit)
+	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
-	return s.Peers.LookUpAge(ctx, req)
+	reply, err := ask(ctx, req)
+	if err != nil && !time.Now().Before(deadline) {
+		err = fmt.Errorf("%w: %w", errLookUpLate, err)
+	}
+	return reply, err
 }
 
 // parseFollows checks the ID of a snapshot or a layer.
@@ -65,7 +80,7 @@ func (s *Shard) timeToFollow(ctx context.Context, follows string) int64 {
 	if follows == "" {
 		return 0
 	}
-	earlier, _ := s.askForAge(ctx, &api.LookUpAgeRequest{Id: follows})
+	earlier, _ := lookUp(ctx, lookUpTimeout, s.Peers.LookUpAge, &api.LookUpAgeRequest{Id: follows})
 	return earlier.GetCreatedUnixMs()
 }
 
@@ -90,7 +105,7 @@ func (s *Shard) original(ctx context.Context, copyOf, namespace string, labels m
 	if copyOf == "" {
 		return nil, nil
 	}
-	found, err := s.askForAge(ctx, &api.LookUpAgeRequest{Id: copyOf})
+	found, err := lookUp(ctx, neededLookUpTimeout, s.Peers.LookUpAge, &api.LookUpAgeRequest{Id: copyOf})
 	switch {
 	case api.ReasonOf(err) == api.NotFound:
 		return &policy.Original{Refusal: schema.UnknownSnapshot}, nil
@@ -169,7 +184,7 @@ func (s *Shard) lineageOf(ctx context.Context, view catalog.Committed, holder id
 	if layer.Shard == s.ID {
 		return policy.LineageOf(view.View, holder.Number, layer)
 	}
-	age, err := s.askForAge(ctx, &api.LookUpAgeRequest{Id: layer.String(), HolderNumber: holder.Number})
+	age, err := lookUp(ctx, lookUpTimeout, s.Peers.LookUpAge, &api.LookUpAgeRequest{Id: layer.String(), HolderNumber: holder.Number})
 	if err != nil {
 		return policy.Lineage{Since: policy.LongAgo}
 	}

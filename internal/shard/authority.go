@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
@@ -90,21 +91,34 @@ func (s *Shard) forwardedPermit(forward *api.AddForwardedRequest) (grants.Permit
 
 // lookUps gives package grants its view of the catalog. This shard's own rows are read with no
 // commit, since the commit of the decision that follows proves that they were current (I2).
-type lookUps struct{ *Shard }
+type lookUps struct {
+	*Shard
+	limit time.Duration // for each question to another shard
+}
+
+// authorise runs one of the checks of package grants. At first it waits only briefly for each other shard,
+// since another cited hold may serve as well. If none does, it checks again and waits for longer.
+func authorise[Req any](ctx context.Context, s *Shard, check func(context.Context, grants.Catalog, Req) (grants.Permit, error), req Req) (grants.Permit, error) {
+	permit, err := check(ctx, lookUps{s, lookUpTimeout}, req)
+	if !errors.Is(err, errLookUpLate) {
+		return permit, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, neededLookUpTimeout)
+	defer cancel()
+	return check(ctx, lookUps{s, neededLookUpTimeout}, req)
+}
 
 func (l lookUps) LookUpHold(ctx context.Context, req *api.LookUpHoldRequest) (*api.LookUpHoldResponse, error) {
 	if id, err := ids.ParseHold(req.Hold); err == nil && id.Shard == l.ID {
 		return readCited(l.Arbiter.Committed(), req)
 	}
-	ctx, cancel := context.WithTimeout(ctx, lookUpTimeout)
-	defer cancel()
-	return l.Peers.LookUpHold(ctx, req)
+	return lookUp(ctx, l.limit, l.Peers.LookUpHold, req)
 }
 
 func (l lookUps) LookUpAge(ctx context.Context, req *api.LookUpAgeRequest) (*api.Snapshot, error) {
 	id, err := ids.ParseSnapshot(req.Id)
 	if err != nil || id.Shard != l.ID {
-		return l.askForAge(ctx, req)
+		return lookUp(ctx, l.limit, l.Peers.LookUpAge, req)
 	}
 	view := l.Arbiter.Committed()
 	snapshot, err := view.Snapshot(id)

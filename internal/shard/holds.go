@@ -31,7 +31,7 @@ func (s *Shard) Pin(ctx context.Context, req *api.PinRequest) (*api.PinResponse,
 	pin.Key = key
 	pin.SameMachine = s.sameMachineAs(pin.Holder, req.Grant)
 	s.Arbiter.Committed().PrefetchPin(pin)
-	permit, denied := s.Grants.Pin(ctx, lookUps{s}, req)
+	permit, denied := authorise(ctx, s, s.Grants.Pin, req)
 	if api.ReasonOf(denied) == api.NotGranted && s.replacesLostHold(req, pin.Layer) {
 		permit = grants.ForLostHold(req)
 		denied = nil

@@ -35,7 +35,7 @@ func (s *Shard) AddLayers(ctx context.Context, req *api.AddLayersRequest) (*api.
 		add.FewSiblings = !s.isBusyParent(add.Parent)
 		_, _ = s.Arbiter.Committed().Layer(add.Parent) // prefetch the row, so that the arbiter does not wait for it
 	}
-	permit, denied := s.Grants.AddLayers(ctx, lookUps{s}, req)
+	permit, denied := authorise(ctx, s, s.Grants.AddLayers, req)
 	applyPermit(&add.Request, permit, denied)
 	s.setPayer(ctx, &add, permit)
 	turn, err := s.Admission.admit(ctx, req.Caller, permit, denied, len(add.Specs))

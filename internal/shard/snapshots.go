@@ -46,7 +46,7 @@ func (s *Shard) Publish(ctx context.Context, req *api.PublishRequest) (*api.Publ
 	}
 	publish.Key = key
 	publish.LostElsewhere = s.lostElsewhere
-	permit, denied := s.Grants.Publish(ctx, lookUps{s}, req)
+	permit, denied := authorise(ctx, s, s.Grants.Publish, req)
 	applyPermit(&publish.Request, permit, denied)
 	publisher := publisherOf(req, permit.Terms)
 	decision := func(tx *catalog.Tx, verdicts catalog.Verdicts) (schema.Snapshot, error) {
@@ -110,7 +110,7 @@ func (s *Shard) DeleteSnapshot(ctx context.Context, req *api.DeleteSnapshotReque
 		return nil, f.err
 	}
 	_, _ = s.Arbiter.Committed().Snapshot(id) // prefetch the row, so that the arbiter does not wait for it
-	if denied := s.Grants.DeleteSnapshot(ctx, lookUps{s}, req); denied != nil {
+	if denied := s.Grants.DeleteSnapshot(ctx, lookUps{s, neededLookUpTimeout}, req); denied != nil {
 		return nil, cmp.Or(s.do(ctx, func(*catalog.Tx) {}), denied) // a refusal waits for its commit too (I2)
 	}
 	d := &deletion{id: id, replacement: replacement, kept: kept}

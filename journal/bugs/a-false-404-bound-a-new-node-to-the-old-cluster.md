@@ -22,3 +22,7 @@ The pruning of backups trusted the same 404, so an old cluster could delete a ba
 ## Limits
 
 A store that denies the object and also leaves it out of the listing cannot be told from one in which nothing was restored.
+
+## Review
+
+A second engineer read `Find`, `Claim`, `Supersede` and `DeleteBackups` for a false 404 at each step, and found no fault. The listing comes before the founders are compared, so its error is not the final `ErrForeign`. He ran no new test.

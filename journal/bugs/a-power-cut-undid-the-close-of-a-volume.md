@@ -20,3 +20,7 @@ Nobody closed it again, so `status` reported `agent_volume_failed` until the end
 A volume that had lost its record has nothing to rename, so there the directory of volumes is synced after the removal. The test runs with `make power-cut`.
 
 The other steps were read for the same fault. A checkpoint and the first change after it already sync the record. A volume with no changes and a memory image are dropped after any reboot, so they need no sync.
+
+## Review
+
+A second engineer read `remove` for a sync that fails and a close that is then repeated. The volume takes no writes in between and keeps its holds, and the second close syncs both directories. He did not run the test of power cuts.

@@ -17,3 +17,7 @@ Keeping the first device busy made the test fail at the first try.
 ## How it was fixed
 
 The test now damages the disk in place, and keeps its device. It asserts all that it did before, and also that the volume is damaged.
+
+## Review
+
+A second engineer compared the two versions by reading. The same inodes are destroyed, every assertion is kept, and one is added, so the test is as strict.

@@ -25,3 +25,8 @@ A holder that is not a suspect must now stay silent for three more looks in a ro
 ## Limits
 
 A node of an earlier version does not set the field. While one leads shard 0, failovers can still make an agent leave its earlier life alone. That life then becomes a suspect, and `tidemark fence` releases its holds.
+
+## Review
+
+A second engineer read `resolve` against a failover or an error between any two looks, a holder that becomes watched again after a restore, and a fence that fails, and found no fault.
+A dead holder can count as heard at three looks at most, of the twelve that are needed. He ran no new test.

@@ -39,3 +39,5 @@ A second engineer looked for false verdicts. A peer whose gateway gave false 404
 
 A third engineer saw the repeated comparison's test fail without it, and found two faults. With only two nodes running, neither had a majority against it, so they wrote to different buckets for good.
 And a peer's lasting false 404s kept a node that started from its own bucket. Now one rule judges every comparison, and a peer confirms a 404 with a create-only write.
+
+A fourth engineer checked the case of the dead peer, whose fault is now a real copy of the bucket. It is as strict: it fails if the objection is made to stand.

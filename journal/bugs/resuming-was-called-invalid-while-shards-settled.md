@@ -18,3 +18,8 @@ that the shard had gone back in time. The shards settled a few seconds later. Th
 
 The refusal is `unavailable`, as it is wherever else `schema.ErrRecovering` is returned, so the SDKs try again. Its text now says that the shard may have gone back in time.
 The test of restores demanded the final refusal, and now demands `unavailable` with the same text. No other `invalid_argument` that a node sends is for a state that passes by itself.
+
+## Review
+
+A second engineer followed each refusal of `ResumeCollector`. It would still call `ErrRecovering` from `recovery.End` invalid, but cannot get there, because a recovery that begins changes the version, which is checked first.
+The changed test of restores is as strict: it fails at once on success or on a final refusal, and needs the same text. It no longer sees that refusal through the command line. This review was by reading only.

@@ -21,3 +21,7 @@ The decision that reads the pause also returns the shard's state, and the owners
 ## Limits
 
 The counts of proposed and condemned layers take a scan, so they are read just before that decision. They can be a moment older than the other counts.
+
+## Review
+
+A second engineer read the change, and ran no new test. The pause and the ownership state come from one decision, and that state is not read after an error, when the decision may still be running.

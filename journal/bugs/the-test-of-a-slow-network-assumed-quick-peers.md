@@ -18,3 +18,5 @@ While either sound node is within 10 ms, the test is the same as before. Otherwi
 ## Review
 A second engineer found that the replacement was not as strict. It took the sound nodes' delay from their own verdicts, in which the delayed node has a say. With a planted bug that believes the delayed node, the lag raised itself to 4 s, and the test passed.
 It now takes only what the sound nodes measure of each other. It then fails with that bug, and passed five runs of five on one core beside 14 busy loops.
+A third engineer found that it was still not as strict. A jump of the lag is a silence, in which an election takes the node's shards: with a jump to 1 s it passed although handing over was switched off.
+The lag now rises by 10 ms at a time. With handing over switched off, the test then fails at 500 ms and at 1 s, as it does at 100 ms.

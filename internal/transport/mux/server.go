@@ -104,6 +104,15 @@ func serve[Req any, Reply proto.Message](procedure string, call func(context.Con
 // CallTimeout ends a call whose client would wait for ever.
 const CallTimeout = 20 * time.Second
 
+// TimeoutOf returns how long a call may last. A deletion in favour of other snapshots may wait for
+// seven answers in a row, and each try begins with the first. So it gets most of the minute that HTTP allows.
+func TimeoutOf(procedure string) time.Duration {
+	if procedure == api.RepositoryServiceDeleteSnapshotProcedure {
+		return 55 * time.Second
+	}
+	return CallTimeout
+}
+
 // workerLife is how long a worker goroutine is reused for. Reuse saves growing a new stack, and
 // ending it frees the memory that a burst of calls has left behind.
 const workerLife = 5 * time.Second
@@ -268,7 +277,7 @@ func (s *session) dispatch(j job) error {
 		return errors.ErrUnsupported
 	}
 	// The calls have no parent context, whose lock they would all contend for.
-	j.ctx, s.running[j.call] = context.WithTimeout(context.Background(), CallTimeout)
+	j.ctx, s.running[j.call] = context.WithTimeout(context.Background(), TimeoutOf(s.methods[j.kind].procedure))
 	select {
 	case s.idle <- j:
 	default:
