@@ -25,6 +25,7 @@ A slow store has the same effect as a slow disk. Nothing was lost, and the error
 
 A look-up without which a request cannot succeed gets 8 s. One that a checkpoint can do without still gets 2 s. Authorisation first gives each cited hold 2 s, since another may serve as well, and waits longer only if none does.
 `DeleteSnapshot` gets 55 s. The new test makes every write of the record take 3 s. Without the fix, neither the publish nor the deletion succeeded in three minutes.
+With the fix, and with its limits lifted for one run, the old test passed at 200 ms a sync, in eleven minutes.
 
 ## Limits
 
