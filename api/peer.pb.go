@@ -1513,10 +1513,11 @@ func (x *ResyncRequest) GetHolderIds() map[uint32]string {
 
 type ResyncResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Unheld        []*Link                `protobuf:"bytes,1,rep,name=unheld,proto3" json:"unheld,omitempty"`                              // these tokens can get no hold
-	Broken        []*Link                `protobuf:"bytes,2,rep,name=broken,proto3" json:"broken,omitempty"`                              // these parents are gone, or their chains have a missing layer
-	Gone          []uint64               `protobuf:"varint,3,rep,packed,name=gone,proto3" json:"gone,omitempty"`                          // the serials in `named` whose snapshots are gone
-	ParentsGone   []*Link                `protobuf:"bytes,4,rep,name=parents_gone,json=parentsGone,proto3" json:"parents_gone,omitempty"` // those of `broken` whose parents can get no hold
+	Unheld        []*Link                `protobuf:"bytes,1,rep,name=unheld,proto3" json:"unheld,omitempty"`                                       // these tokens can get no hold
+	Broken        []*Link                `protobuf:"bytes,2,rep,name=broken,proto3" json:"broken,omitempty"`                                       // these parents are gone, or their chains have a missing layer
+	Gone          []uint64               `protobuf:"varint,3,rep,packed,name=gone,proto3" json:"gone,omitempty"`                                   // the serials in `named` whose snapshots are gone
+	ParentsGone   []*Link                `protobuf:"bytes,4,rep,name=parents_gone,json=parentsGone,proto3" json:"parents_gone,omitempty"`          // those of `broken` whose parents can get no hold
+	PresentUnixMs int64                  `protobuf:"varint,5,opt,name=present_unix_ms,json=presentUnixMs,proto3" json:"present_unix_ms,omitempty"` // a token of this date has a whole window before this shard finds it too old
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1577,6 +1578,13 @@ func (x *ResyncResponse) GetParentsGone() []*Link {
 		return x.ParentsGone
 	}
 	return nil
+}
+
+func (x *ResyncResponse) GetPresentUnixMs() int64 {
+	if x != nil {
+		return x.PresentUnixMs
+	}
+	return 0
 }
 
 // Asks a shard which links it has now to the parents of some pins that it once made. An answer that
@@ -4154,12 +4162,13 @@ const file_peer_proto_rawDesc = "" +
 	"holder_ids\x18\b \x03(\v2).tidemark.v1.ResyncRequest.HolderIdsEntryR\tholderIds\x1a<\n" +
 	"\x0eHolderIdsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01J\x04\b\a\x10\b\"\xb0\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01J\x04\b\a\x10\b\"\xd8\x01\n" +
 	"\x0eResyncResponse\x12)\n" +
 	"\x06unheld\x18\x01 \x03(\v2\x11.tidemark.v1.LinkR\x06unheld\x12)\n" +
 	"\x06broken\x18\x02 \x03(\v2\x11.tidemark.v1.LinkR\x06broken\x12\x12\n" +
 	"\x04gone\x18\x03 \x03(\x04R\x04gone\x124\n" +
-	"\fparents_gone\x18\x04 \x03(\v2\x11.tidemark.v1.LinkR\vparentsGone\"\x8d\x01\n" +
+	"\fparents_gone\x18\x04 \x03(\v2\x11.tidemark.v1.LinkR\vparentsGone\x12&\n" +
+	"\x0fpresent_unix_ms\x18\x05 \x01(\x03R\rpresentUnixMs\"\x8d\x01\n" +
 	"\x10FindLinksRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12'\n" +
 	"\x05links\x18\x02 \x03(\v2\x11.tidemark.v1.LinkR\x05links\x12:\n" +

@@ -128,6 +128,32 @@ func TestAColdStartThatCertainlyLostNothingPausesNothing(t *testing.T) {
 	}
 }
 
+// A shard's horizon does not move while it has no leader, so a slow clock has nothing to correct it.
+// Its links' new tokens are then too old for their parents' shard.
+func TestTheShardsSettleThoughOneLeadersClockIsSlow(t *testing.T) {
+	p := newPair(t)
+	p.publish(must(p.child(p.parent())))
+	p.do(0, func(tx *catalog.Tx) { registry.LearnShards(tx, 2) })
+	p.record(1)
+	p.elapsed += 5 * time.Hour
+	p.do(0, (*catalog.Tx).AdvanceHorizon)
+	p.slow[1] = 24 * time.Hour
+	p.start(1, p.copyRows(1)(), 0)
+	p.do(1, func(tx *catalog.Tx) { recovery.NoteColdStart(tx, 1, 0) })
+	p.record(1)
+	p.run(p.recoverers[1].Owner.Tasks(), "claim")
+	if !p.state(1).Recovery.Recovering() {
+		t.Fatal("the shard has nothing to settle")
+	}
+	p.recoverShards()
+	if p.state(1).Recovery.Recovering() {
+		t.Error("the shard has not settled")
+	}
+	if doomed := p.collect(); doomed != 0 {
+		t.Errorf("%d layers are doomed", doomed)
+	}
+}
+
 // A second crash may lose other commits than the first, so the shards must agree once more.
 func TestEachUncleanStopRepeatsThePins(t *testing.T) {
 	p := newPair(t)

@@ -38,6 +38,7 @@ type pair struct {
 	rows       [2]*memory.Shard
 	bucket     bucket
 	elapsed    time.Duration
+	slow       [2]time.Duration // how far behind each shard's clock is from its next start
 	holder     string
 	tokens     uint64
 }
@@ -103,6 +104,13 @@ func must[T any](v T, err error) T {
 func (p *pair) Wall() time.Time          { return time.UnixMilli(1 << 41).Add(p.elapsed) }
 func (p *pair) Monotonic() time.Duration { return p.elapsed }
 
+type slowClock struct {
+	*pair
+	by time.Duration
+}
+
+func (c slowClock) Wall() time.Time { return c.pair.Wall().Add(-c.by) }
+
 func (p *pair) LookUpAge(ctx context.Context, req *api.LookUpAgeRequest) (*api.Snapshot, error) {
 	id, _ := ids.ShardOf(req.Id)
 	reply, err := p.shards[id].LookUpAge(ctx, req)
@@ -151,7 +159,7 @@ func newPair(t *testing.T) *pair {
 
 func (p *pair) start(id int, rows *memory.Shard, era uint64) {
 	p.elapsed += time.Second
-	loop := arbiter.NewLoop(must(arbiter.Begin(p.t.Context(), rows, arbiter.Settings{Shard: ids.Shard(id), Clock: p, TokenWindow: time.Hour})))
+	loop := arbiter.NewLoop(must(arbiter.Begin(p.t.Context(), rows, arbiter.Settings{Shard: ids.Shard(id), Clock: slowClock{p, p.slow[id]}, TokenWindow: time.Hour})))
 	go loop.Run(p.t.Context())
 	p.rows[id] = rows
 	p.shards[id] = &shard.Shard{ID: ids.Shard(id), Arbiter: loop, Store: &p.bucket, Peers: p}

@@ -171,7 +171,7 @@ func (s *Shard) send(ctx context.Context, req *api.ResyncRequest) error {
 		for _, link := range req.Links {
 			pin := linkPin(link)
 			if has(reply.Unheld, pin) {
-				recovery.Relink(tx, pin)
+				recovery.Relink(tx, pin, reply.PresentUnixMs)
 			} else if has(reply.ParentsGone, pin) {
 				recovery.NoteParentGone(tx, pin)
 			} else {
@@ -193,7 +193,8 @@ func (s *Shard) send(ctx context.Context, req *api.ResyncRequest) error {
 // reports those that are no longer possible.
 func (s *Shard) Resync(ctx context.Context, req *api.ResyncRequest) (*api.ResyncResponse, error) {
 	return decide(ctx, s, func(tx *catalog.Tx) (*api.ResyncResponse, error) {
-		reply := &api.ResyncResponse{}
+		// The horizon is used and not the clock, because no wrong clock can move it far ahead.
+		reply := &api.ResyncResponse{PresentUnixMs: tx.State.Horizon + tx.Env.Window}
 		for _, link := range req.Links {
 			hold, err := tx.PinForLink(linkPin(link))
 			switch {

@@ -83,13 +83,13 @@ func Repair(tx *catalog.Tx, from []byte, limit int) (page RepairPage) {
 func repairLink(tx *catalog.Tx, k schema.Key) catalog.LinkPin {
 	link, _ := tx.LinkTo(ids.Layer{Shard: k.ShardAt(1), Serial: k.LastSerial()})
 	if link.Token.Serial() < tx.State.Recovery.Before {
-		return newToken(tx, link)
+		return newToken(tx, link, tx.LatestTime())
 	}
 	return catalog.LinkPin{Parent: link.Parent, Token: link.Token}
 }
 
-func newToken(tx *catalog.Tx, link schema.Layer) catalog.LinkPin {
-	link.Token = ids.LinkTokenAt(tx.LatestTime(), tx.Shard, tx.NewSerial())
+func newToken(tx *catalog.Tx, link schema.Layer, date int64) catalog.LinkPin {
+	link.Token = ids.LinkTokenAt(date, tx.Shard, tx.NewSerial())
 	tx.PutLayer(link)
 	noteChange(tx)
 	return catalog.LinkPin{Parent: link.Parent, Token: link.Token}
@@ -102,9 +102,10 @@ func linkOf(v *schema.View, pin catalog.LinkPin) (schema.Layer, bool) {
 }
 
 // Relink gives a link a new token for the next pass, because its present one can get no hold.
-func Relink(tx *catalog.Tx, pin catalog.LinkPin) {
+// The parent's shard judges the token's age, so its present counts if this shard's clock is behind.
+func Relink(tx *catalog.Tx, pin catalog.LinkPin, parentsPresent int64) {
 	if link, current := linkOf(&tx.View, pin); current {
-		newToken(tx, link)
+		newToken(tx, link, max(tx.LatestTime(), parentsPresent))
 	}
 }
 
