@@ -42,3 +42,4 @@ A third engineer reran the first reproduction and the restore of the previous ve
 
 `TestAFalse404DoesNotHideThatALayerIsBeingDeleted` once ran out of its command's minute. Its store denied the object but listed it, and a node rightly asks for 5 s before it believes such a denial.
 The recovery and `fsck` did that eleven times in a row. The store now leaves the object out of its listing too, which is the worse lie. The test's limits and assertions are unchanged.
+A fourth engineer checked that change. The test fails if `ReportDoomed` does nothing, and also if it passes over a layer that already seems gone, which is the fault that the test was written for.

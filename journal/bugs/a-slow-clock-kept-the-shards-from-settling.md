@@ -18,3 +18,9 @@ The parent's shard found each new token too old, so each round made another, and
 ## How it was fixed
 
 The parent's shard says in its reply which date it takes for the present, and the next token is no older than that. The date comes from its horizon, so a fast clock there cannot date a token in the future.
+
+## Review
+
+A second engineer read every use of a link's token, and found no way for its date to release or lose a hold: tokens are compared only for equality or by serial, and `Supersede` keeps the old hold until the new token has one.
+`askAgain` goes through `Relink` too, and a pending link's token is no older than its request's. A parent's shard of an earlier version gives no date, so there the fault lasts until that node is upgraded or the clock is mended.
+A fast clock on the link's own shard still dates the token in the future, as before, and the parent's shard keeps that token's record until then. He wrote no new test.

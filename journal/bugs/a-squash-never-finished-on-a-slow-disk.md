@@ -3,7 +3,7 @@
 - **Bugs:** new
 - **Status:** fixed
 - **Tests:** `TestASquashFinishesThoughEveryAnswerIsSlow` in `test`, `TestARequestWaitsLongerOnlyForAHoldThatItNeeds` in `internal/shard`
-- **Cost:** If a request needs a shard that hangs, its refusal, or a retry's first answer, comes after 8 to 14 s instead of 2 to 6 s. `DeleteSnapshot` may last 55 s instead of 20 s.
+- **Cost:** If a request needs a shard that hangs, its refusal, or a retry's first answer, comes after 8 to 14 s instead of 2 to 6 s. The SDKs cut their first tries short, so their callers wait 20 to 28 s for it. `DeleteSnapshot` may last 55 s instead of 20 s.
 
 ## How it showed
 
@@ -32,3 +32,9 @@ With the fix, and with its limits lifted for one run, the old test passed at 200
 The first two causes remain, since they only cost time. The SDK doubles its limit at each try, so a call gets through in the end.
 The old test allows its squash a minute, which is too little if every sync takes 100 ms.
 A shard whose record takes over 5 s to write gives no answers that wait for it, and `status` says so. Just short of that, a squash can still run out of time.
+
+## Review
+
+A second engineer read what the longer waits occupy while one shard hangs. Authorisation comes before the shard's queues, and a request that names only healthy shards makes no such wait.
+The retry of a decided request does wait for the hung shard of a hold that it cites, or of its original. By the SDKs' limits, that takes up to 28 of the 30 s that Python and TypeScript allow a call, which the cost now says.
+Deletions in favour of other snapshots share one queue, as before, and those that wait for a hung shard can now stay in it for longer. He measured none of this.

@@ -20,3 +20,4 @@ A second engineer found that the replacement was not as strict. It took the soun
 It now takes only what the sound nodes measure of each other. It then fails with that bug, and passed five runs of five on one core beside 14 busy loops.
 A third engineer found that it was still not as strict. A jump of the lag is a silence, in which an election takes the node's shards: with a jump to 1 s it passed although handing over was switched off.
 The lag now rises by 10 ms at a time. With handing over switched off, the test then fails at 500 ms and at 1 s, as it does at 100 ms.
+A fourth engineer read that change, and found it no less strict: the first lag, the outcome and the limit are the same, and the lag is never higher than before. It passed his one run, on a busy machine.
