@@ -7,8 +7,8 @@
 
 ## How it showed
 
-Shapes 2, 3 and 6 of `make torture` failed at 54b316c0. After an unclean stop the shards never settled, so `gc resume --unclean-stop` was refused, and so was every deletion of a snapshot. Nothing was lost.
-We found the cause by starting the cluster of shape 3 again from its disks. The other two had the same symptom.
+Shapes 2, 3, 6 and 10 of `make torture` failed at 54b316c0. After an unclean stop the shards never settled, so `gc resume --unclean-stop` was refused, and so was every deletion of a snapshot. Nothing was lost.
+We found the cause by starting the cluster of shape 3 again from its disks. The other three had the same symptom, and all four passed with the fix.
 
 ## What caused it
 

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"flag"
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"net/http"
@@ -328,6 +329,22 @@ func (f *forcing) probe(shard, holder string) (reason string) {
 	return reason
 }
 
+const stillSettling = "unavailable, because it is settling"
+
+// tryResume asks once that a shard's deletion be resumed. A shard that is settling says so, and
+// that is told apart from every other reason to be unavailable.
+func (f *forcing) tryResume(shard string) string {
+	url := pick(f.nodes) + "/tidemark.v1.AdminService/ResumeCollector"
+	status, text := f.send(f.https, time.Second, http.MethodPost, url, map[string]string{"Content-Type": "application/json"}, []byte(`{"shard":`+shard+`}`))
+	switch {
+	case status == http.StatusServiceUnavailable && strings.Contains(string(text), "is settling"):
+		return stillSettling
+	case status == 0 || status >= http.StatusInternalServerError:
+		return noAnswer
+	}
+	return fmt.Sprint(status, " ", string(text))
+}
+
 // startNodes does not wait for them. A node is not ready while it leads a shard that must take over.
 func (f *forcing) startNodes() {
 	for _, p := range f.cluster.Nodes() {
@@ -350,7 +367,7 @@ func (f *forcing) onlyOthersGrant(forced []string) {
 				return f.probe(shard, holder) != noAnswer
 			}
 			f.takeOverAll()
-			return f.try(f.https, time.Second, pick(f.nodes), "AdminService/ResumeCollector", fields{"shard": shard}, nil) != noAnswer
+			return f.tryResume(shard) != noAnswer
 		})
 	}
 	// A forced shard has one voter at first, so it would answer nothing anyway without the store.
@@ -360,7 +377,12 @@ func (f *forcing) onlyOthersGrant(forced []string) {
 		req := fields{"snapshot": ids.Snapshot{Shard: ids.Shard(n), Serial: 1}.String()}
 		f.expect("forced", "an unsettled shard deletes no snapshot", f.try(f.https, time.Second, f.nodes[0], "DeleteSnapshot", req, nil), noAnswer)
 		f.expect("forced", "fsck waits", f.try(f.https, 500*time.Millisecond, f.nodes[0], "AdminService/Settle", fields{}, nil), noAnswer)
-		f.expect("forced", "an unsettled shard is not resumed", f.call("AdminService/ResumeCollector", fields{"shard": shard}, nil), "invalid_argument")
+		answer := noAnswer
+		f.await("an unsettled shard answers a resume", func() bool {
+			answer = f.tryResume(shard)
+			return answer != noAnswer
+		})
+		f.expect("forced", "an unsettled shard is not resumed", answer, stillSettling)
 	}
 	f.cluster.Stores()[0].Freeze()
 	for _, shard := range []string{"0", "1", "2"} {
