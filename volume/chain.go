@@ -164,11 +164,7 @@ func (c *chain) newReader(ctx context.Context) (*client.Hold, error) {
 
 // pinAgain takes another hold on the chain, and notes a refusal for Status.
 func (c *chain) pinAgain(ctx context.Context) (*client.Hold, error) {
-	host, err := c.holds.journalled(ctx, c.record.Owner)
-	if err != nil {
-		return nil, err
-	}
-	hold, err := c.pinAs(ctx, host)
+	hold, err := outlastRecovery(ctx, c.holds, func() (*client.Hold, error) { return c.pin(ctx) })
 	if err != nil && !api.ReasonOf(err).Retryable() {
 		err = explain(fmt.Errorf("%w, and layer %s cannot be pinned again: %w", client.ErrReleased, c.head(), err))
 		c.unheld.Store(&err)
@@ -181,7 +177,11 @@ func (c *chain) pinAgain(ctx context.Context) (*client.Hold, error) {
 	return hold, err
 }
 
-func (c *chain) pinAs(ctx context.Context, host *client.Host) (*client.Hold, error) {
+func (c *chain) pin(ctx context.Context) (*client.Hold, error) {
+	host, err := c.holds.journalled(ctx, c.record.Owner)
+	if err != nil {
+		return nil, err
+	}
 	if doubtful := c.hold.Load(); doubtful != nil {
 		return host.PinInPlaceOf(ctx, doubtful)
 	}

@@ -31,6 +31,8 @@ type holds struct {
 	tasks *tasks
 	log   *slog.Logger
 
+	confirmHost func(context.Context) (*client.Host, error) // as in Options
+
 	released *releasedHolds
 	rescue   task.Notifier // wakes Manager.rescueImages
 
@@ -46,16 +48,17 @@ type holds struct {
 	grantRequests map[string]*grantRequest   // by owner
 }
 
-func newHolds(dir string, host *client.Host, cache *cache.Cache, tasks *tasks, log *slog.Logger) *holds {
+func newHolds(o Options, tasks *tasks, log *slog.Logger) *holds {
 	h := &holds{
-		cache: cache, tasks: tasks, log: log,
-		released:      &releasedHolds{path: filepath.Join(dir, "released")},
+		cache: o.Cache, tasks: tasks, log: log,
+		confirmHost:   o.ConfirmHost,
+		released:      &releasedHolds{path: filepath.Join(o.Dir, "released")},
 		rescue:        task.NewNotifier(),
 		journalOpen:   make(chan struct{}),
 		releasing:     map[chan struct{}]struct{}{},
 		grantRequests: map[string]*grantRequest{},
 	}
-	h.host.Store(host)
+	h.host.Store(o.Host)
 	return h
 }
 
@@ -177,6 +180,30 @@ func (h *holds) journalled(ctx context.Context, owner string) (*client.Host, err
 		return nil, fmt.Errorf("%w: the journal of holds is not open: %w", api.Unavailable, errors.Join(err, h.recoveryProblem()))
 	}
 	return h.host.Load().Journalled(h.journal, owner), nil
+}
+
+// outlastRecovery makes a call that needs the host's holder. After a restore or a forced start the catalog
+// may know neither that holder nor what the call has made so far, and answers api.NotFound, as it does
+// for a snapshot that does not exist. So that answer is final only if the call gets it again, under a
+// holder that the catalog has confirmed both before and after.
+func outlastRecovery[T any](ctx context.Context, h *holds, call func() (T, error)) (T, error) {
+	for repeated := false; ; repeated = true {
+		used := h.host.Load()
+		result, refusal := call()
+		if h.confirmHost == nil || !errors.Is(refusal, api.NotFound) {
+			return result, refusal
+		}
+		confirmed, err := h.confirmHost(ctx)
+		if err != nil {
+			return result, fmt.Errorf("asking whether the catalog still knows this host: %w", err)
+		}
+		if repeated && confirmed.ID() == used.ID() {
+			return result, refusal
+		}
+		if confirmed.ID() != used.ID() {
+			h.host.CompareAndSwap(used, confirmed)
+		}
+	}
 }
 
 // pinSurvivors pins and opens the longest prefix of a chain that the catalog still has. If the

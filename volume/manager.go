@@ -60,6 +60,9 @@ type Options struct {
 	Dir   string
 	Host  *client.Host
 	Cache *cache.Cache
+	// ConfirmHost, if set, returns the host's holder, and first registers again if a restore or a forced start has
+	// ended that. Calls that meet the ended holder then go on under the new one. ChangeHost must still be called.
+	ConfirmHost func(context.Context) (*client.Host, error)
 	// MemoryBytes bounds what checkpoints and merges use together, by making
 	// them wait their turn. The Cache has bounds of its own.
 	MemoryBytes int64
@@ -126,7 +129,7 @@ func NewManager(ctx context.Context, o Options) (*Manager, error) {
 		volumes: map[string]*Volume{},
 		images:  map[uint64]*Image{},
 	}
-	m.holds = newHolds(o.Dir, o.Host, o.Cache, m.tasks, m.log)
+	m.holds = newHolds(o, m.tasks, m.log)
 	m.disk, err = openDisk(o.Dir, o.fault)
 	if err == nil {
 		err = m.adopt(filepath.Join(o.Dir, "holds"))
@@ -157,11 +160,12 @@ func (m *Manager) Open(ctx context.Context, name, snapshot string, o OpenOptions
 		if err != nil {
 			return nil, err
 		}
-		base, id, err := m.holds.pin(ctx, snapshot, o)
+		base, err := outlastRecovery(ctx, m.holds, func() (*chain, error) { return m.holds.pin(ctx, snapshot, o) })
 		if err != nil {
 			return nil, err
 		}
 		defer base.Release()
+		id := base.hold.Load().Snapshot()
 		if err := checkFiles(base.Sizes()); err != nil {
 			return nil, fmt.Errorf("%w: snapshot %s can be restored, but cannot be a volume: %w", api.InvalidArgument, id, err)
 		}

@@ -174,7 +174,7 @@ func (c *chain) terms() *api.Terms {
 // useGrant makes the hold that a grant allows. The chain that it returns is only for citing, and is
 // never read.
 func (h *holds) useGrant(ctx context.Context, grant string) (*chain, error) {
-	kept, err := h.claim(ctx, grant)
+	kept, err := outlastRecovery(ctx, h, func() (client.Kept, error) { return h.claim(ctx, grant) })
 	if err != nil {
 		return nil, err
 	}
@@ -183,35 +183,28 @@ func (h *holds) useGrant(ctx context.Context, grant string) (*chain, error) {
 	return c, nil
 }
 
-// pin holds a snapshot's chain with the authority that o gives, and opens it. It also returns the snapshot's ID.
-func (h *holds) pin(ctx context.Context, snapshot string, o OpenOptions) (*chain, string, error) {
+// pin holds a snapshot's chain with the authority that o gives, and opens it.
+func (h *holds) pin(ctx context.Context, snapshot string, o OpenOptions) (*chain, error) {
 	var cited []string
 	if o.ForkOf != nil {
 		chains, err := o.ForkOf.retainChains()
 		if err != nil {
-			return nil, "", err
+			return nil, err
 		}
 		for _, c := range chains {
 			defer c.Release()
 		}
 		cited, err = holdsOf(ctx, chains...)
 		if err != nil {
-			return nil, "", err
+			return nil, err
 		}
 	}
 	ctx, cancel := within(ctx, h.tasks.ctx)
 	defer cancel()
-	var c *chain
-	var err error
 	if o.Grant != "" {
-		c, err = h.pinOnGrant(ctx, snapshot, o.Grant)
-	} else {
-		c, err = h.holdChain(ctx, (*chain).admit, func(host *client.Host) (*client.Hold, error) { return host.Citing(cited...).Pin(ctx, snapshot) })
+		return h.pinOnGrant(ctx, snapshot, o.Grant)
 	}
-	if err != nil {
-		return nil, "", err
-	}
-	return c, c.hold.Load().Snapshot(), nil
+	return h.holdChain(ctx, (*chain).admit, func(host *client.Host) (*client.Hold, error) { return host.Citing(cited...).Pin(ctx, snapshot) })
 }
 
 // pinOnGrant opens the chain of a grant's snapshot. If the caller names a snapshot too, it must be the same.

@@ -217,6 +217,7 @@ func (a *agent) adoptVolumes(ctx context.Context, handles *volumefs.Handles) err
 		a.manager, err = volume.NewManager(ctx, volume.Options{
 			Dir:          filepath.Join(a.State, "volumes"),
 			Host:         a.life.Host(),
+			ConfirmHost:  a.life.Confirm,
 			Cache:        a.layers,
 			MemoryBytes:  a.MemoryBytes / 4,
 			MapBytes:     a.MemoryBytes / 8,

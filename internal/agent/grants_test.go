@@ -21,12 +21,13 @@ type scheduler struct {
 	host   host
 }
 
-func newScheduler(t *testing.T) scheduler {
-	w := startWorld(t, 1, withGrants)
+func newScheduler(t *testing.T) scheduler { return newSchedulerIn(startWorld(t, 1, withGrants)) }
+
+func newSchedulerIn(w *world) scheduler {
 	output := strings.Fields(w.run("api-key", "create", "scheduler", "--write", "ml", "--read", "default", "--sign-grants"))
 	signer, err := client.NewSigner(output[len(output)-1])
 	w.check(err)
-	credential := filepath.Join(t.TempDir(), "host.pem")
+	credential := filepath.Join(w.TempDir(), "host.pem")
 	w.run("certs", "issue", "host", "web-17", "--dir", w.cluster.Authority(), "--out", credential)
 	return scheduler{w: w, signer: signer, host: w.startHost("--host", "web-17", "--credential", credential)}
 }

@@ -1,7 +1,6 @@
 package agent_test
 
 import (
-	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -240,10 +239,12 @@ func TestAnAgentReleasesAHoldThatComesBackFromLongAgo(t *testing.T) {
 	}
 }
 
+// rareHeartbeats keeps an agent from noticing a restore by its heartbeats while a test runs.
+func rareHeartbeats(c *config.Node) { c.Hosts.SuspectAfter = time.Hour }
+
 // A restore may cost a checkpoint time, but earns it no final refusal, even before the agent's next heartbeat.
 func TestACheckpointJustAfterARestoreIsNotRefused(t *testing.T) {
-	bug := knownbug.Open(t, "checkpoint-before-registering")
-	w := startWorld(t, 1, open, func(c *config.Node) { c.Hosts.SuspectAfter = time.Hour })
+	w := startWorld(t, 1, open, rareHeartbeats)
 	h := w.startHost()
 	content := files{"disk": noise(mib)}
 	h.open("vm", w.push(content))
@@ -251,12 +252,105 @@ func TestACheckpointJustAfterARestoreIsNotRefused(t *testing.T) {
 	w.writeAt(h.Path("vm", "disk"), content["disk"], noise(page), 0)
 
 	w.restore(backup)
-	resp, err := h.CheckpointVolume(w.ctx, &api.CheckpointVolumeRequest{Name: "vm"})
-	if errors.Is(err, api.NotFound) {
-		bug.Fatalf("the checkpoint got a final refusal: %v", err)
+	w.wantSnapshot(h.checkpoint("vm"), content)
+}
+
+// The restore comes while the checkpoint's layer is being uploaded, and loses that layer and its hold.
+func TestACheckpointThatARestoreInterruptsIsNotRefused(t *testing.T) {
+	w := startWorld(t, 1, open, rareHeartbeats)
+	h := w.startHost()
+	content := files{"disk": noise(mib)}
+	h.open("vm", w.push(content))
+	backup := w.backUp()
+	w.writeAt(h.Path("vm", "disk"), content["disk"], noise(page), 0)
+	uploading, resume := w.stallNextUpload()
+	checkpoint := w.begin("the checkpoint", func() ([]byte, error) {
+		resp, err := h.CheckpointVolume(w.ctx, &api.CheckpointVolumeRequest{Name: "vm"})
+		return []byte(resp.GetSnapshot().GetId()), err
+	})
+	w.eventually("the upload has begun", uploading)
+
+	w.restore(backup)
+	resume()
+	w.check(checkpoint.await())
+	w.wantSnapshot(string(checkpoint.data), content)
+	if got := len(w.snapshots()); got != 2 {
+		t.Errorf("there are %d snapshots, and should be the template and one checkpoint", got)
 	}
-	w.check(err)
-	w.wantSnapshot(resp.Snapshot.Id, content)
+}
+
+// Each call is the first that meets the restored catalog. None may be refused, or use up its grant.
+func TestNoCallJustAfterARestoreIsRefused(t *testing.T) {
+	for name, call := range map[string]func(s scheduler, template string) (volume string, err error){
+		"Open": func(s scheduler, template string) (string, error) {
+			_, err := s.host.OpenVolume(s.w.ctx, &api.OpenVolumeRequest{Name: "new", Grant: s.grant(template, "1")})
+			return "new", err
+		},
+		"Fork": func(s scheduler, _ string) (string, error) {
+			_, err := s.host.OpenVolume(s.w.ctx, &api.OpenVolumeRequest{Name: "new", ForkOf: "vm"})
+			return "new", err
+		},
+		"Create": func(s scheduler, _ string) (string, error) {
+			_, err := s.host.CreateVolume(s.w.ctx, &api.CreateVolumeRequest{Name: "new", Files: map[string]int64{"disk": mib}, Grant: s.grant("", "1")})
+			return "new", err
+		},
+		"Extend": func(s scheduler, _ string) (string, error) {
+			_, err := s.host.ExtendVolume(s.w.ctx, &api.ExtendVolumeRequest{Name: "vm", Grant: s.grant("", "1")})
+			return "vm", err
+		},
+		"CloseAndOpen": func(s scheduler, template string) (string, error) {
+			s.host.close("vm")
+			_, err := s.host.OpenVolume(s.w.ctx, &api.OpenVolumeRequest{Name: "vm", Grant: s.grant(template, "1")})
+			return "vm", err
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSchedulerIn(startWorld(t, 1, withGrants, rareHeartbeats))
+			w := s.w
+			content := files{"disk": make([]byte, mib)}
+			template := w.push(content)
+			_, err := s.host.OpenVolume(w.ctx, &api.OpenVolumeRequest{Name: "vm", Grant: s.grant(template, "1")})
+			w.check(err)
+
+			w.restore(w.backUp())
+			volume, err := call(s, template)
+			w.check(err)
+			s.checkpoint(volume, "1", content, "session")
+			s.host.close("vm")
+			s.host.close("new")
+			w.eventually("no hold is left", func() bool { return w.holds(s.host.Status().Holder) == 0 })
+		})
+	}
+}
+
+// The agent registers again for a call, but what the call names is not there under the new holder either.
+func TestASnapshotThatARestoreHasLostIsNotFound(t *testing.T) {
+	w := startWorld(t, 1, withCertificates, rareHeartbeats)
+	content := files{"disk": noise(page)}
+	kept := w.push(content)
+	backup := w.backUp()
+	lost := w.push(content)
+	h := w.startHostWithCredential()
+
+	w.restore(backup)
+	_, err := h.OpenVolume(w.ctx, &api.OpenVolumeRequest{Name: "vm", Snapshot: lost})
+	w.wantError("opening a lost snapshot", err, api.NotFound)
+	w.wantErrorSaying(err, "no such snapshot")
+	h.open("vm", kept)
+	w.wantFile(h.Path("vm", "disk"), content["disk"])
+}
+
+// Registering again for a call is no way round a fence.
+func TestAFencedHostSavesNothingJustAfterARestore(t *testing.T) {
+	w := startWorld(t, 1, open, rareHeartbeats)
+	h := w.startHost()
+	h.create("vm", map[string]int64{"disk": mib})
+	w.check(w.sdk.Fence(w.ctx, h.Status().Holder, "a test"))
+
+	w.restore(w.backUp())
+	_, err := h.CheckpointVolume(w.ctx, &api.CheckpointVolumeRequest{Name: "vm"})
+	w.wantError("a checkpoint", err, api.HolderFenced)
+	h.awaitProblem("agent_fenced")
 }
 
 // The agent is away during the restore.
@@ -300,6 +394,7 @@ func TestAnAgentSavesNothingInAnotherRepository(t *testing.T) {
 	moved := host{agenttest.New(t, other), w}
 	w.check(exec.Command("cp", "-a", h.State, moved.State).Run())
 	moved.start()
+	moved.wantRefusal(3, "the nodes of another repository", "checkpoint", "vm") // perhaps before its first heartbeat
 	moved.awaitProblem("agent_wrong_repository")
 	moved.wantRefusal(3, "the nodes of another repository", "checkpoint", "vm")
 }

@@ -51,6 +51,8 @@ type world struct {
 	refused  atomic.Int64
 	// downloaded counts the bytes that the store has set out to send.
 	downloaded atomic.Int64
+	// stall, if set, is taken by the next upload of a layer, which waits until it is closed.
+	stall atomic.Pointer[chan struct{}]
 }
 
 func newWorld(t *testing.T, nodes int) *world { return startWorld(t, nodes, open) }
@@ -81,6 +83,12 @@ func startWorld(t *testing.T, nodes int, wants security, settings ...func(*confi
 		length, _ := strconv.ParseInt(out.Header().Get("Content-Length"), 10, 64)
 		w.downloaded.Add(length)
 	}}
+	tap.Request = func(out http.ResponseWriter, r *http.Request, store http.Handler) {
+		if r.Method == http.MethodPut && storetap.Presigned(r) {
+			w.awaitStall()
+		}
+		store.ServeHTTP(out, r)
+	}
 	t.Cleanup(tap.Close)
 	front := tap.Front
 	if secure { // the tap does not speak TLS
@@ -101,6 +109,24 @@ func startWorld(t *testing.T, nodes int, wants security, settings ...func(*confi
 	w.check(err)
 	t.Cleanup(func() { w.check(w.sdk.Close(ctx)) })
 	return w
+}
+
+// stallNextUpload makes the store keep the next upload of a layer waiting until resume is called.
+func (w *world) stallNextUpload() (hasBegun func() bool, resume func()) {
+	stall := make(chan struct{})
+	w.stall.Store(&stall)
+	return func() bool { return w.stall.Load() == nil }, func() { close(stall) }
+}
+
+func (w *world) awaitStall() {
+	stall := w.stall.Swap(nil)
+	if stall == nil {
+		return
+	}
+	select {
+	case <-*stall:
+	case <-w.ctx.Done():
+	}
 }
 
 func (w *world) check(err error) {

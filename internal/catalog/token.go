@@ -85,6 +85,11 @@ func (tx *Tx) DecideOnce(req Request, decide func() (schema.TokenRecord, error))
 	if !req.ofLink && req.Token.UnixMilli() > tx.LatestTime()+futureSlack {
 		return rec, schema.ErrFutureToken
 	}
+	// A holder that is unknown stays so, and its refusal needs no record. One would use up a grant,
+	// which a host sends again once it has registered after a restore.
+	if req.Holder.Number != schema.LinkHolder && errors.Is(tx.AdmitHolder(req.Holder), schema.UnknownHolder) {
+		return rec, schema.UnknownHolder
+	}
 	if req.Holder.Number != schema.LinkHolder { // Only hosts are independent witnesses of the time.
 		noteTokenTime(&tx.State.HorizonPace, req.Token.UnixMilli()-tx.Env.Uptime)
 		policy.CompareClocks(&tx.Tx, req.Token)

@@ -1,20 +1,33 @@
-# A checkpoint just after a restore is refused
+# A checkpoint just after a restore was refused
 
 - **Bugs:** checkpoint-before-registering
-- **Status:** open
-- **Tests:** `TestACheckpointJustAfterARestoreIsNotRefused` in `internal/agent`
-- **Cost:** A wrong answer: a final refusal for a state that passes by itself. Nothing is lost, and a later checkpoint saves every write.
+- **Status:** fixed
+- **Tests:** `TestACheckpointJustAfterARestoreIsNotRefused`, `TestACheckpointThatARestoreInterruptsIsNotRefused`, `TestNoCallJustAfterARestoreIsRefused`, `TestASnapshotThatARestoreHasLostIsNotFound`, `TestAFencedHostSavesNothingJustAfterARestore` in `internal/agent`
+- **Cost:** An agent passes on the catalog's `not_found` only after a second try and two heartbeats, so opening a snapshot that does not exist waits while shard 0 is down.
 
 ## How it showed
 
 In the promise check's configuration `pgdisasters`, with seed 39, an agent was frozen while the restored cluster started. When it woke, three checkpoints of one volume got `not_found`, and were told to call `RegisterHost`.
-The agent registered again by itself 1.5 s later, and the next checkpoint succeeded. The guide to the agent mentions this refusal, but `not_found` also means that the volume is not open, so a caller cannot tell that it should try again.
+The agent registered again by itself 1.5 s later, and the next checkpoint succeeded. But `not_found` also means that the volume is not open, so a caller could not tell that it should try again.
+
+Opens, forks, and creates and extensions with a grant were refused in the same way, and so was a checkpoint that was under way during the restore. A grant that was refused like this was used up.
 
 ## What caused it
 
-A restore ends every holder. Only `KeepAlive`, in `internal/agent/life/heartbeat.go`, notices that, at its next heartbeat. Until then `CheckpointVolume` passes the catalog's refusal on.
+A restore ends every holder. Only the agent's next heartbeat noticed that, and until then its calls passed the catalog's refusal on.
+The catalog also recorded that refusal under the request's token. A grant has only one token, so under the new holder it got `token_mismatch`.
 
-## Why it is open
+## How it was fixed
 
-It was found too late for a fix to be built and tested. A call that gets `not_found` could ask for a heartbeat at once, and be repeated if the holder has changed since it began.
-Opens should be treated alike, and an agent that is pointed at another repository must keep its refusal.
+Each call that makes a hold or publishes goes through `outlastRecovery`, in `volume/holds.go`. After `not_found` it has the agent send a heartbeat at once, which registers again if need be, and repeats the call.
+A checkpoint is repeated from what it has frozen, so its VM is not paused twice. A fenced holder and another repository end the agent's life as before, and the call then gets that refusal.
+
+The catalog no longer records the refusal of an unknown holder. It needs no record, because such a holder can never become known.
+
+An agent also took itself for fenced if a second restore came between its registering and its heartbeat. It now registers once more. That was found by reading, and has no test.
+
+All five tests were seen to fail without the fix, and the cases with a grant also failed without the change to the catalog.
+
+## Limits
+
+A node of an earlier version still records the refusal, so a grant that meets one just after a restore is used up, and the call gets `token_mismatch`.

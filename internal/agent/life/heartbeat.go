@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/base/clock"
 	"github.com/tidemark/tidemark/internal/base/health"
 )
@@ -16,13 +17,9 @@ import (
 func (l *Life) KeepAlive(ctx context.Context) {
 	for {
 		call, cancel := context.WithTimeout(ctx, callTimeout)
-		err := l.heartbeat(call, l.identity().Holder)
-		if errors.Is(err, api.NotFound) {
-			err = l.renew(call)
-		}
+		_, err := l.Confirm(call)
 		cancel()
-		if errors.Is(err, api.HolderFenced) || errors.Is(err, api.NotFound) {
-			l.end(err)
+		if l.Ended() != nil {
 			return
 		}
 		l.reportContact(err)
@@ -37,6 +34,26 @@ func (l *Life) KeepAlive(ctx context.Context) {
 			return
 		}
 	}
+}
+
+// Confirm sends a heartbeat at once, registers again if the catalog has lost the holder, and returns
+// the holder that the catalog knows. It ends the life if that is fenced, or of another repository.
+func (l *Life) Confirm(ctx context.Context) (*client.Host, error) {
+	if cause := l.Ended(); cause != nil {
+		return nil, cause
+	}
+	present := l.identity()
+	err := l.heartbeat(ctx, present.Holder)
+	if errors.Is(err, api.NotFound) {
+		err = l.renew(ctx, present)
+	}
+	if errors.Is(err, api.HolderFenced) || errors.Is(err, ErrWrongRepository) {
+		l.end(err)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return l.Host(), nil
 }
 
 func (l *Life) heartbeat(ctx context.Context, holder string) error {

@@ -165,8 +165,7 @@ func (l *Life) register(ctx context.Context, boot string) (identity, error) {
 // renew registers the same life again after the catalog was restored from a backup, which
 // invalidates every holder's ID. The new ID has the holds that were in the backup, and is fenced if
 // the old one was fenced there.
-func (l *Life) renew(ctx context.Context) error {
-	old := l.identity()
+func (l *Life) renew(ctx context.Context, old identity) error {
 	topology, err := l.o.Client.Raw().GetTopology(ctx, &api.GetTopologyRequest{})
 	if err != nil {
 		return err
@@ -183,9 +182,12 @@ func (l *Life) renew(ctx context.Context) error {
 	if err := l.heartbeat(ctx, host.ID()); err != nil {
 		return err
 	}
-	l.o.Log.Warn("the catalog has been restored, so this host has registered again", "holder", host.ID(), "was", old.Holder)
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if l.current.Holder != old.Holder || l.ended != nil {
+		return nil // another call has been quicker
+	}
+	l.o.Log.Warn("the catalog has been restored, so this host has registered again", "holder", host.ID(), "was", old.Holder)
 	l.current.Holder = host.ID()
 	l.record.Current = &l.current
 	if err := l.save(); err != nil {
