@@ -1,4 +1,5 @@
 """Disasters that do lose commits, each followed by its runbook. `Loss` in the record says which commits may be gone."""
+import datetime
 import os
 import shutil
 import signal
@@ -35,10 +36,7 @@ class Disasters(Faults):
             return
         operator, config = self.w.operator, self.run.path("node1.toml")
         with operator.busy, self.w.alarms_expected():
-            since = now()
-            backup = operator.insist("backup", "take").stdout.split()[-1]
-            time.sleep(self.time + 1)
-            self.kill_nodes()
+            since, backup = self.back_up_and_die()
             self.note_loss(since, restored=True)
             for node in self.w.nodes:
                 shutil.rmtree(self.run.path(node))
@@ -49,6 +47,14 @@ class Disasters(Faults):
             for node in self.w.nodes:
                 self.w.start(node)
             self.finish_runbook("--restored")
+
+    def back_up_and_die(self):
+        """Returns when the backup to restore began, and its ID."""
+        since = now()
+        backup = self.w.operator.insist("backup", "take").stdout.split()[-1]
+        time.sleep(self.time + 1)
+        self.kill_nodes()
+        return since, backup
 
     def lagging_survivor(self):
         """One node falls behind, and the disks of the other two are lost."""
@@ -162,3 +168,43 @@ class Disasters(Faults):
         for host in self.run.hosts:
             self.host = host
             self.reboot_host()
+
+
+class NewestBackup(Disasters):
+    """For load_squashes.py. Only the newest backup is sure to have a squashed snapshot or its copy, so that is the one to restore."""
+
+    OF_NODES = ["restore"] * 3
+
+    def note_loss(self, since, restored=False):
+        super().note_loss(since, restored)
+        self.lost_at = now()
+
+    def back_up_and_die(self):
+        """The store is slow and a node freezes, so that whole squashes fall between the copies of two shards."""
+        operator = self.w.operator
+        open(self.run.path("slow backups"), "w").close()
+        taking = self.run.spawn(operator.insist, "backup", "take")
+        self.frozen([self.w.procs[self.node].pid], self.random.choice([0, 0, 1, 3]))
+        taking.join()
+        time.sleep(self.time + 1)
+        self.kill_nodes()
+        os.unlink(self.run.path("slow backups"))
+        time.sleep(2)  # for a manifest that is on its way
+        listed = operator.insist("backup", "list", "--config", self.run.path("node1.toml"), remote=False)
+        backup = max(line for line in listed.stdout.splitlines() if line[:1].isdigit())
+        began = datetime.datetime.strptime(backup.replace("Z", "+0000"), "%Y%m%dT%H%M%S.%f%z")
+        return began.timestamp() - self.run.wall, backup
+
+    def finish_runbook(self, *resume_flags):
+        super().finish_runbook(*resume_flags)
+        self.run.note("Recovery", self.lost_at - 1)
+        open(self.run.path("recoveries"), "a").write("x")
+
+    def finish(self):
+        """The commands that have ended do not know of the holds that a recovery has brought back."""
+        super().finish()
+        admin = self.w.admin
+        for holder in admin.listing("ListHolders", "holders", pageSize=1000):
+            if holder["host"].endswith("/cli") and os.path.exists(self.run.path("recoveries")):
+                for hold in admin.listing("ListHolds", "holds", holder=holder["id"]):
+                    admin.call("Release", {"hold": hold["id"]})

@@ -6,6 +6,8 @@ import os
 import signal
 import struct
 import time
+from client import now
+from retention import be_pruned
 from world import Faults, send, sh
 
 EXT4_IOC_SHUTDOWN, WITHOUT_FLUSHING_THE_JOURNAL = 0x8004587D, 2
@@ -160,7 +162,25 @@ class SyncFaults(DiskFaults):
     @staticmethod
     def prepare(world):
         DiskFaults.prepare(world)
+        world.patient_faults = 0
         set_failing_syncs(world.run, ["store", *world.nodes], 0)
+
+    @staticmethod
+    def prolong(world, storm):
+        """Most of these faults pause deletion, and the next begins as soon as it has resumed. So some more follow that wait for the rule."""
+        world.patient_faults = 7
+        while world.patient_faults and world.run.going() and storm.is_alive():
+            time.sleep(0.2)
+
+    def inflict(self, kind):
+        patient = self.series == "nodes" and self.w.patient_faults
+        if patient and self.w.wait_until_well():
+            t0, pruning = now(), self.run.spawn(be_pruned, self.w.admin)
+            pruning.join(90)
+            self.w.waited(t0, "the rule to delete between two faults", not pruning.is_alive())
+        super().inflict(kind)
+        if patient:
+            self.w.patient_faults -= 1
 
     def fail_syncs(self, names):
         for name in names:

@@ -12,12 +12,13 @@ keys = {}  # of the encrypted layers
 class Host:
     """A holder. On a secure cluster a host needs grants and cites holds, a user only cites holds, and an admin needs neither."""
 
-    def __init__(self, run, name, role="admin"):
+    def __init__(self, run, name, role="admin", urls=None):
         self.run = run
         self.role = role if run.secure else "admin"
         self.c = Client(
             run, self.role, "api" if self.role == "host" else "admin", run.scheduler if self.role == "user" else None, mischief=True
         )
+        self.c.urls = urls or run.urls
         self.id = self.c.call("RegisterHost", {"host": f"{'api' if self.role == 'host' else name}/{run.name}", "bootId": name})["holder"]
 
     def request(self, cite=None, grant=None, **fields):
