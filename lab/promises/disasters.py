@@ -174,6 +174,7 @@ class NewestBackup(Disasters):
     """For load_squashes.py. Only the newest backup is sure to have a squashed snapshot or its copy, so that is the one to restore."""
 
     OF_NODES = ["restore"] * 3
+    OF_OTHERS = Disasters.OF_OTHERS + "late_requests late_requests kill_store kill_supervisor kill_agent delete_cache cut_agent".split()
 
     def note_loss(self, since, restored=False):
         super().note_loss(since, restored)
