@@ -2,6 +2,7 @@ package cli
 
 import (
 	"encoding/csv"
+	"errors"
 	"fmt"
 	"math/big"
 	"strings"
@@ -11,7 +12,8 @@ import (
 )
 
 // checkFlagValues changes how the flags of a command and of those below it are read. By itself,
-// pflag takes 010 for eight, and keeps only the last value of a label that is given twice.
+// pflag takes 010 for eight, keeps only the last value of a label that is given twice, and reads only
+// the first line of a list.
 func checkFlagValues(cmd *cobra.Command) {
 	cmd.Flags().VisitAll(func(flag *pflag.Flag) {
 		switch flag.Value.Type() {
@@ -19,6 +21,9 @@ func checkFlagValues(cmd *cobra.Command) {
 			flag.Value = decimal{flag.Value}
 		case "stringToString":
 			flag.Value = distinctLabels{flag.Value, map[string]string{}}
+		case "stringSlice":
+			flag.Value = wholeList{flag.Value, flag.Value.(pflag.SliceValue)}
+			flag.DefValue = strings.Trim(flag.DefValue, "[]") // or the help would show an empty default
 		}
 	})
 	for _, child := range cmd.Commands() {
@@ -43,19 +48,54 @@ type distinctLabels struct {
 
 func (l distinctLabels) Set(text string) error {
 	pairs := []string{text}
-	if strings.Count(text, "=") > 1 { // pflag then reads a list
+	isQuoted := strings.HasPrefix(text, `"`)
+	if isQuoted || strings.Count(text, "=") > 1 {
 		var err error
-		pairs, err = csv.NewReader(strings.NewReader(text)).Read()
+		pairs, err = readList(text)
 		if err != nil {
 			return err
 		}
 	}
 	for _, pair := range pairs {
-		name, value, _ := strings.Cut(pair, "=")
+		name, value, isPair := strings.Cut(pair, "=")
+		if !isPair {
+			return fmt.Errorf("%s must be formatted as NAME=VALUE", pair)
+		}
 		if earlier, found := l.given[name]; found && earlier != value {
 			return fmt.Errorf("%s is already given as %q, and a label has only one value", name, earlier)
 		}
 		l.given[name] = value
+		// pflag cuts the quotes off the end of a single pair, but not of one in a list.
+		quoted := `"` + strings.ReplaceAll(pair, `"`, `""`) + `"`
+		if err := l.Value.Set(quoted + "," + quoted); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+type wholeList struct {
+	pflag.Value
+	pflag.SliceValue
+}
+
+func (l wholeList) Set(text string) error {
+	if _, err := readList(text); err != nil {
+		return err
 	}
 	return l.Value.Set(text)
+}
+
+// readList reads values that are separated by commas, and refuses a second line.
+func readList(text string) ([]string, error) {
+	reader := csv.NewReader(strings.NewReader(text))
+	reader.FieldsPerRecord = -1
+	lines, err := reader.ReadAll()
+	if err != nil || len(lines) == 0 {
+		return nil, err
+	}
+	if len(lines) > 1 {
+		return nil, errors.New("it has several lines; repeat the flag for each")
+	}
+	return lines[0], nil
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"maps"
 	"testing"
 
 	"github.com/spf13/cobra"
@@ -16,6 +17,7 @@ func TestFlagsMeanWhatTheySay(t *testing.T) {
 		parent.AddCommand(cmd)
 		keep = cmd.Flags().Int32("keep-last", 0, "")
 		labels = cmd.Flags().StringToString("label", nil, "")
+		cmd.Flags().StringSlice("write", nil, "")
 		checkFlagValues(parent)
 		return cmd.ParseFlags(args)
 	}
@@ -27,6 +29,19 @@ func TestFlagsMeanWhatTheySay(t *testing.T) {
 	for _, args := range [][]string{{"--label=a=1", "--label=a=2"}, {"--label=a=1,a=2"}, {"--label=b=1,a=1", "--label=a=2,3"}, {"--keep-last=0x10"}} {
 		if parse(args...) == nil {
 			t.Errorf("%q is read as %v and %d", args, *labels, *keep)
+		}
+	}
+	// Only the first line of a list would count, and a label that is dropped makes prune delete more.
+	for _, args := range [][]string{{"--label=a=1\nb=2"}, {"--write=a\nb"}, {`--label="a=1"`, "--label=a=2"}} {
+		if parse(args...) == nil {
+			t.Errorf("%q is read as %v", args, *labels)
+		}
+	}
+	for text, want := range map[string]map[string]string{
+		`size=5"`: {"size": `5"`}, `a="x"`: {"a": `"x"`}, `"a=1,2"`: {"a": "1,2"}, `a=1,"b=2,3"`: {"a": "1", "b": "2,3"}, "a=YQ==": {"a": "YQ=="},
+	} {
+		if err := parse("--label=" + text); err != nil || !maps.Equal(*labels, want) {
+			t.Errorf("%s is read as %v (%v)", text, *labels, err)
 		}
 	}
 	if err := parse("--label=a=1", "--label=b=x,y", "--label=a=1"); err != nil || (*labels)["a"] != "1" || (*labels)["b"] != "x,y" {

@@ -16,3 +16,8 @@ The library for flags reads a leading zero as octal, and overwrites a key of a m
 ## How it was fixed
 
 Every number on the command line is decimal, and every command refuses a label that is given two values.
+
+## Review
+
+A second engineer found three more ways, and saw the test fail for each. Of a list with several lines, as from `--label "$(cat labels)"`, only the first counted, so `prune` or a rule selected more than it was told to.
+A quote at the end of a label's value was cut off, and quotes around a pair hid it from the check for two values. Several lines are now refused, in every list of strings, and a value keeps its quotes.
