@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"strings"
@@ -93,6 +94,54 @@ func TestAFileThatACheckpointCutsBelowAWriteStaysReadable(t *testing.T) {
 		expect(t, v, want)
 		write(t, v, "state", []byte("part"), 3*block+1)
 		expectSnapshot(t, h.repository, publish(t, h, v), want.written("state", []byte("part"), 3*block+1))
+	}
+}
+
+// Two checkpoints replace or remove a file while a program changes it. Whatever the volume then shows,
+// it must go on showing once they are published or discarded, and after a restart, and its next snapshot must have that.
+func TestEndingACheckpointThatHasReplacedAFileChangesNoByte(t *testing.T) {
+	t.Parallel()
+	r := startRepository(t, 1, 1)
+	h := newHost(t, r)
+	random := rand.New(rand.NewPCG(1, 2))
+	size := func() int { return random.IntN(5)*block + random.IntN(2)*random.IntN(block) }
+	v := create(t, h, "sandbox", nil)
+	for range 40 {
+		var checkpoints []*volume.Checkpoint
+		for range 2 {
+			checkpoint, err := v.Freeze()
+			must(t, err)
+			checkpoints = append(checkpoints, checkpoint)
+			if v.File("state") == nil {
+				must(t, errorOf(v.CreateFile("state")))
+			}
+			write(t, v, "state", noise(1+random.IntN(2*block)), int64(size()))
+			if random.IntN(3) == 0 {
+				must(t, v.File("state").Truncate(int64(size())))
+			}
+			if random.IntN(3) == 0 {
+				must(t, checkpoint.RemoveFile("state"))
+			} else {
+				must(t, checkpoint.SetFile("state", noise(size())))
+			}
+		}
+		want, err := readFiles(t.Context(), v)
+		must(t, err)
+		for _, checkpoint := range checkpoints {
+			if random.IntN(2) == 0 {
+				must(t, errorOf(checkpoint.Publish(h.ctx(), volume.PublishOptions{})))
+			}
+			checkpoint.Discard()
+			expect(t, v, want)
+		}
+		if random.IntN(3) == 0 {
+			h.restart()
+			v = h.Volume("sandbox")
+			expect(t, v, want)
+		}
+		if random.IntN(3) == 0 {
+			expectSnapshot(t, r, publish(t, h, v), want)
+		}
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -453,6 +454,35 @@ func TestAFirecrackerGetsNoMemoryThatAnotherProcessWrote(t *testing.T) {
 	h.KillServer()
 	checkpoint()
 	f.wantKinds(w, "Diff", "Full", "Diff")
+}
+
+// Another process writes to the memory diff while the agent is saving the VM. Neither that checkpoint nor a later one may have its bytes.
+func TestAFirecrackerGetsNoMemoryThatIsWrittenDuringItsCapture(t *testing.T) {
+	for name, set := range map[string]func(*fakeFirecracker, func()){
+		"BeforeItsPages": func(f *fakeFirecracker, hook func()) { f.duringCreate = hook },
+		"AfterItsSync":   func(f *fakeFirecracker, hook func()) { f.afterSync = hook },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 1)
+			h := w.startHost()
+			h.open("vm", w.push(files{"memory": noise(mib)}))
+			f := w.loadFirecracker(filepath.Dir(h.State), h.Path("vm", "memory"))
+			intrude := func() {
+				dd := exec.Command("dd", "if=/dev/urandom", "of="+h.Path("vm", "memory.diff"), "bs=4096", "seek=100", "count=1", "conv=notrunc")
+				if output, err := dd.CombinedOutput(); err != nil {
+					t.Errorf("dd: %v: %s", err, output)
+				}
+			}
+			f.run(1, 2, 3)
+			f.change(func() { set(f, intrude) })
+			h.wantRefusal(1, "memory", "checkpoint", "vm", "--firecracker", f.socket)
+			f.change(func() { set(f, nil) })
+			for range 2 {
+				w.wantSnapshot(h.volume("checkpoint", "vm", "--firecracker", f.socket), files{"memory": f.memory, "state": f.devices})
+			}
+			f.wantKinds(w, "Diff", "Full", "Diff")
+		})
+	}
 }
 
 // A checkpoint must have every drive that the guest can write.

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/agent/vmm"
 	"github.com/tidemark/tidemark/internal/agent/vmm/qmp"
 )
 
@@ -249,5 +250,22 @@ func TestQEMUGetsNoMemoryThatAnotherProcessWrote(t *testing.T) {
 	wantItsMemory()
 	w.writeAt(h.Path("vm", "memory.diff"), make([]byte, qemuMemory), noise(page), 8*mib)
 	h.KillServer()
+	wantItsMemory()
+
+	// This write comes while a capture is waiting for QEMU's monitor.
+	intrude := func() { w.writeAt(h.Path("vm", "memory.diff"), make([]byte, qemuMemory), noise(page), 8*mib) }
+	intrude()
+	sockets, err := filepath.Glob(filepath.Join(h.State, "qemu", "*", "qmp"))
+	w.check(err)
+	monitor, err := qmp.Dial(w.ctx, sockets[0])
+	w.check(err)
+	checkpoint := h.beginCheckpoint("vm")
+	w.eventually("the capture has begun", func() bool {
+		writer, _ := os.Readlink(filepath.Join(h.State, "files", filepath.Base(filepath.Dir(sockets[0]))+".memory"))
+		return writer == vmm.QEMU
+	})
+	intrude()
+	monitor.Close()
+	w.wantErrorSaying(checkpoint.await(), "another process")
 	wantItsMemory()
 }

@@ -193,7 +193,14 @@ func (a *agent) captureQEMU(ctx context.Context, v *volume.Volume, socket string
 	if errors.Is(err, vmm.ErrNotRunning) {
 		return captured{}, fmt.Errorf("%w; --no-vm saves the disks without the VM", err)
 	}
-	return captured{checkpoint: checkpoint, stats: stats}, err
+	if err != nil {
+		return captured{}, err
+	}
+	if a.fs.MemoryWriter(v) != vmm.QEMU {
+		checkpoint.Discard()
+		return captured{}, volumefs.ErrOtherWriter
+	}
+	return captured{checkpoint: checkpoint, stats: stats}, nil
 }
 
 // takeMemoryForQEMU makes sure that a capture replaces whatever others have written to the memory diff.

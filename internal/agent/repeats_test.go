@@ -1,6 +1,7 @@
 package agent_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -200,6 +201,36 @@ func TestAnOpenWithNoTokenIsStillSafeToRepeat(t *testing.T) {
 	w.check(w.sdk.MoveName(w.ctx, "app:latest", snapshot, w.push(files{"disk": noise(page)})))
 	_, err = earlierSDK.OpenVolume(w.ctx, byName)
 	w.wantError("the same request after its name has moved", err, api.AlreadyExists)
+}
+
+// A caller with no token hangs up while the agent waits for a node. The volume is made all the same, and is left for the repeat.
+func TestACallerWithNoTokenThatHungUpGetsItsVolume(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.startHost()
+	earlierSDK := h.AgentServiceClient
+	create := &api.CreateVolumeRequest{Name: "vm", Files: map[string]int64{"disk": mib}}
+	node := w.cluster.Nodes()[0]
+	node.Freeze()
+	defer node.Thaw()
+	caller, hangUp := context.WithCancel(w.ctx)
+	defer hangUp()
+	go func() { _, _ = earlierSDK.CreateVolume(caller, create) }()
+	w.eventually("the agent has the request", func() bool {
+		_, err := os.Stat(filepath.Join(h.State, "requests", "vm"))
+		return err == nil
+	})
+	hangUp()
+	w.eventually("the volume is made", func() bool {
+		listed, err := h.ListVolumes(w.ctx, &api.ListVolumesRequest{})
+		w.check(err)
+		return len(listed.Volumes) == 1
+	})
+
+	h.KillServer()
+	_, err := earlierSDK.CreateVolume(w.ctx, create)
+	w.check(err)
+	_, err = earlierSDK.CreateVolume(w.ctx, create)
+	w.wantError("the same request after an answer", err, api.AlreadyExists)
 }
 
 // Two jobs are never given one volume, even if they send no token and neither has written yet.

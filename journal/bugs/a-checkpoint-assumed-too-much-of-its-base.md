@@ -2,7 +2,7 @@
 
 - **Bugs:** new
 - **Status:** fixed
-- **Tests:** `TestAFileThatACheckpointCutsBelowAWriteStaysReadable` in `volume`, `TestTheDataOfLostLayersStaysEncrypted` and `TestACheckpointKeepsToTheReadersIndexBudget` in `volume`
+- **Tests:** `TestAFileThatACheckpointCutsBelowAWriteStaysReadable`, `TestEndingACheckpointThatHasReplacedAFileChangesNoByte`, `TestTheDataOfLostLayersStaysEncrypted` and `TestACheckpointKeepsToTheReadersIndexBudget` in `volume`
 - **Cost:** None.
 
 ## How it showed
@@ -19,3 +19,8 @@ A generation remembers how much of a file it inherits, and the new base was shor
 
 What a generation inherits past the end of the base is zeros, as it was before the checkpoint was published.
 A layer is encrypted if the volume's base is, and a first layer is held to the budget too.
+
+## Review
+
+A second engineer added a seeded test in which two checkpoints replace or remove a file under writes and truncations, and are then published, discarded and folded, with restarts. No byte changed.
+By reading, merges keep their chain's encryption too.

@@ -16,3 +16,8 @@ A hold that is opened by its ID is in no journal, and its [replacement](a-lost-h
 ## How it was fixed
 
 `Journal.OpenHold` opens a hold whose replacement goes into that journal. `attach HOLD` uses it, and first looks for a hold that an earlier run has left at its address, as any other `attach` does.
+
+## Review
+
+A second engineer ran the test, and followed by reading a second replacement, a restart that fails, a copied journal, and a given hold that an earlier `attach` had left at the same address. None releases a hold that is in use or serves other bytes.
+A Ctrl-C at the very moment of the replacement can leave the new hold, which `tidemark leftovers` then lists.

@@ -2,7 +2,7 @@
 
 - **Bugs:** two-tokenless-opens
 - **Status:** fixed
-- **Tests:** `TestTwoOpensWithNoTokenShareNoVolume` and `TestAnOpenWithNoTokenIsStillSafeToRepeat` in `internal/agent`
+- **Tests:** `TestTwoOpensWithNoTokenShareNoVolume`, `TestACallerWithNoTokenThatHungUpGetsItsVolume` and `TestAnOpenWithNoTokenIsStillSafeToRepeat` in `internal/agent`
 - **Cost:** A caller that sends no token, such as an older SDK, gets `already_exists` if it repeats an open whose reply was lost after the agent had decided to send it. The volume is then open, and the error says so.
 
 ## How it showed
@@ -23,3 +23,9 @@ The test of repeats without a token now puts the record back to stand for a try 
 ## Limits
 
 A volume that an earlier agent opened still has its record, so one more request can get it after an upgrade, if it has never been changed or checkpointed.
+
+## Review
+
+A second engineer went through concurrent opens, closes between the two steps, and crashes, by reading, and found no way to share a volume.
+The changed test of repeats still makes each of its checks of freshness with the record in place. But it writes that record itself, so it would not notice one that is removed too early, and a new test has a real caller hang up.
+The audit and the promise check make the same calls under the same faults, now with tokens as every SDK does, so they no longer put opens without a token under faults.

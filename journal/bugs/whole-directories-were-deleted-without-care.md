@@ -17,3 +17,7 @@ They go through `dirs.RemoveAll`, which deletes each entry as single files are. 
 
 ## Limits
 The test shows that nothing comes back. No run has made the engine lose a commit through such a directory.
+
+## Review
+
+A second engineer checked by reading that every directory that the engine deletes goes through `dirs.RemoveAll`, that each tick makes progress, and that a rebuild which is cut off half-way through the deletion finishes it at the next start. Nothing broke.

@@ -170,7 +170,6 @@ func (c Capturer) snapshot(ctx context.Context, v *volume.Volume, todo plan, dir
 	if !watch.DiffSynced() {
 		return nil, fmt.Errorf("the snapshot went to %s, which for this Firecracker is not volume %s; the next checkpoint will read all memory", directory, v.Name())
 	}
-	_ = c.FS.SetMemoryWriter(v, todo.identity) // if it fails, the next snapshot is full
 	if kind == "Diff" {
 		// Somebody may have taken another snapshot since the pages were copied.
 		err = todo.mirror.Compare(ctx)
@@ -180,6 +179,11 @@ func (c Capturer) snapshot(ctx context.Context, v *volume.Volume, todo plan, dir
 	}
 	checkpoint, err := watch.Freeze(ctx)
 	if err != nil {
+		return nil, err
+	}
+	err = watch.ClaimMemory(todo.identity)
+	if err != nil {
+		checkpoint.Discard()
 		return nil, err
 	}
 	// Firecracker does not tell us if its owner resumes the VM. That does harm only if the guest

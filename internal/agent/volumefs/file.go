@@ -1,6 +1,7 @@
 package volumefs
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -158,13 +159,16 @@ func (fs *FS) writeAt(ctx *callerContext, f *file, data []byte, offset int64) (i
 	if fs.node(f.id) != f {
 		return 0, iofs.ErrNotExist
 	}
-	if f.isDiff {
-		err := fs.SetMemoryWriter(f.directory.volume, UnknownWriter)
-		if err != nil {
-			return 0, err
-		}
+	if !f.isDiff {
+		return f.content.WriteAt(ctx, data, offset)
 	}
-	return f.content.WriteAt(ctx, data, offset)
+	err := fs.noteDiffWrite(f.directory, ctx.thread)
+	if err != nil {
+		return 0, err
+	}
+	n, err := f.content.WriteAt(ctx, data, offset)
+	// A capture may have begun while the write was waiting for the store.
+	return n, cmp.Or(err, fs.noteDiffWrite(f.directory, ctx.thread))
 }
 
 // Exclusively calls use while no process can change or remove a file. It does nothing if there is no

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -159,15 +161,18 @@ type Watch struct {
 	directory *directory
 	failures  int64
 	diffSync  *diffSync
+	writers   *diffWriters
 }
 
-// Watch begins to watch a volume. The Watch needs no ending.
+// Watch begins to watch a volume. The Watch needs no ending, and is of no use once the next has begun.
 func (fs *FS) Watch(v *volume.Volume) (*Watch, error) {
 	d := fs.directoryOf(v)
 	if d == nil {
 		return nil, volume.ErrClosed
 	}
-	return &Watch{fs: fs, directory: d, failures: d.failures.Load(), diffSync: d.diffSync.Load()}, nil
+	w := &Watch{fs: fs, directory: d, failures: d.failures.Load(), diffSync: d.diffSync.Load(), writers: &diffWriters{}}
+	d.diffWriters.Store(w.writers)
+	return w, nil
 }
 
 // WriteBack has the dirty pages of mappings written now, so that Overwritten does not take them for
@@ -234,4 +239,46 @@ func (fs *FS) MemoryWriter(v *volume.Volume) string { return fs.o.Notes.get(memo
 // SetMemoryWriter records a volume's MemoryWriter, also for later servers.
 func (fs *FS) SetMemoryWriter(v *volume.Volume, writer string) error {
 	return fs.o.Notes.replace(memoryWriterKey(v), writer)
+}
+
+// ErrOtherWriter refuses a capture whose memory may have bytes that its VM never had.
+var ErrOtherWriter = errors.New("another process wrote to the volume's memory diff while its VM was being saved; stop that process, and try again")
+
+// diffWriters has the first two processes that have written to a memory diff during a Watch.
+type diffWriters struct {
+	mu         sync.Mutex
+	pids       []int
+	lastThread uint32
+}
+
+func (s *diffWriters) add(thread uint32) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.pids) > 1 || len(s.pids) == 1 && thread == s.lastThread {
+		return
+	}
+	s.lastThread = thread
+	if pid := processOf(thread); !slices.Contains(s.pids, pid) {
+		s.pids = append(s.pids, pid)
+	}
+}
+
+// noteDiffWrite records that a thread writes to a volume's memory diff.
+func (fs *FS) noteDiffWrite(d *directory, thread uint32) error {
+	if writers := d.diffWriters.Load(); writers != nil {
+		writers.add(thread)
+	}
+	return fs.SetMemoryWriter(d.volume, UnknownWriter)
+}
+
+// ClaimMemory is SetMemoryWriter for a VMM that has written the memory diff itself. It fails with
+// ErrOtherWriter if more than one process has written there since the Watch began.
+func (w *Watch) ClaimMemory(writer string) error {
+	w.writers.mu.Lock()
+	defer w.writers.mu.Unlock()
+	if len(w.writers.pids) > 1 {
+		return ErrOtherWriter
+	}
+	_ = w.fs.SetMemoryWriter(w.directory.volume, writer) // if it fails, the next capture takes all pages
+	return nil
 }

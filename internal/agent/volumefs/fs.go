@@ -89,6 +89,8 @@ type directory struct {
 	failures atomic.Int64
 	// diffSync is the last sync of the memory file's writable view, or nil.
 	diffSync atomic.Pointer[diffSync]
+	// diffWriters are the processes that have written to that view since the last Watch began, or nil.
+	diffWriters atomic.Pointer[diffWriters]
 	// syncing has an element while the server syncs a file, so a volume takes at most one thread.
 	syncing chan struct{}
 
