@@ -2,7 +2,7 @@
 
 - **Bugs:** new
 - **Status:** fixed
-- **Tests:** `TestARunningNodeMendsItsOwnCopy` in `internal/security/keyring`
+- **Tests:** `TestARunningNodeMendsItsOwnCopy` in `internal/security/keyring`, `TestANodeMendsItsCopyWhateverTheBucketSays` in `internal/security/keyring`
 - **Cost:** A node reads one small file every 2 s.
 
 ## How it showed
@@ -15,4 +15,9 @@ A running node's `keyring.json` was deleted or damaged, and stayed so. The node 
 
 ## How it was fixed
 
-It also compares the file with the bytes that it wrote.
+Each refresh first compares the file with the bytes that the node last wrote, and writes them again if it differs.
+
+## Review
+
+A second engineer removed the file while the bucket was down, had a damaged keyring, or had other root keys. The first fix mended it in none of those cases, because it ran only after a good comparison with the bucket, and in the last a restart then forgot the node's root key. The repair now comes first; the new test failed without that.
+The guide's way out of a conflict still works, since it stops the node before it moves the file.

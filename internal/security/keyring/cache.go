@@ -2,6 +2,7 @@ package keyring
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -199,8 +200,24 @@ func (c *Cache) Run(ctx context.Context, problems *health.Registry) {
 	}
 }
 
-// refresh learns new root keys from the bucket, and writes back any that the bucket has lost.
+// refresh repairs the node's copy and then compares it with the bucket's. The repair does not depend
+// on the bucket, because the copy matters most when the bucket's is of no use.
 func (c *Cache) refresh(ctx context.Context) error {
+	repairErr := c.repair()
+	return cmp.Or(c.compare(ctx), repairErr)
+}
+
+// repair writes the node's copy again if it has been lost or changed.
+func (c *Cache) repair() error {
+	onDisk, _ := os.ReadFile(c.CacheFile) // a file that cannot be read is replaced
+	if c.savedText == nil || bytes.Equal(onDisk, c.savedText) {
+		return nil
+	}
+	return dirs.WriteFile(c.CacheFile, c.savedText)
+}
+
+// compare learns new root keys from the bucket, and writes back any that the bucket has lost.
+func (c *Cache) compare(ctx context.Context) error {
 	mine := c.ring.all()
 	number := c.ring.readsBegun.Add(1)
 	stored, version, err := read(ctx, c.Bucket)
@@ -266,8 +283,7 @@ func (c *Cache) save(masters []Key) error {
 	if err != nil {
 		return err
 	}
-	onDisk, _ := os.ReadFile(c.CacheFile) // a file that cannot be read is replaced
-	if slices.Equal(describe(d), c.saved) && bytes.Equal(onDisk, c.savedText) {
+	if slices.Equal(describe(d), c.saved) {
 		return nil
 	}
 	if err := dirs.WriteFile(c.CacheFile, text); err != nil {

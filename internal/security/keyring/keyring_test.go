@@ -216,6 +216,28 @@ func TestARunningNodeMendsItsOwnCopy(t *testing.T) {
 	}
 }
 
+// The copy matters most while the bucket's keyring is of no use, so mending it must not depend on that.
+func TestANodeMendsItsCopyWhateverTheBucketSays(t *testing.T) {
+	master := newKey()
+	for name, spoil := range map[string]func(*fakeBucket){
+		"it is down":             func(b *fakeBucket) { b.down = true },
+		"its keyring is damaged": func(b *fakeBucket) { b.data = []byte("{}") },
+		"it has other root keys": func(b *fakeBucket) { b.data = encode(b.Repository(), []Key{newKey()}, master) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			bucket := &fakeBucket{}
+			o := newNode(t, bucket, masterFile(t, master))
+			running := start(t, o)
+			spoil(bucket)
+			must(t, os.Remove(o.CacheFile))
+			if running.refresh(t.Context()) == nil {
+				t.Error("the bucket's fault is not reported")
+			}
+			wantSameKeys(t, start(t, o), running)
+		})
+	}
+}
+
 func TestARunningNodePutsNothingBackUnderALostMasterKey(t *testing.T) {
 	bucket := &fakeBucket{}
 	earlier := newKey()
