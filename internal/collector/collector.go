@@ -70,6 +70,10 @@ type Collector struct {
 
 	// Trouble returns the engine's reason to stop deleting, if it has one.
 	Trouble func() error
+	// StoreTime returns a time that the store's clock has reached. Without it, no layer waits for a URL to expire.
+	StoreTime func() time.Time
+	// Revoked reports whether a credential has been revoked. It may be nil.
+	Revoked func(credential string) bool
 }
 
 const (
@@ -101,6 +105,11 @@ func (c *Collector) Tasks() []task.Task {
 		{Name: "advance the horizon", Step: c.advance},
 		{Name: "expire", Step: c.expire},
 		{Name: "settle forwards", Step: (&forwardExpirer{Collector: c}).step},
+	}
+	if c.StoreTime != nil {
+		tasks = append(tasks,
+			task.Task{Name: "condemn what was postponed", Step: s.condemnPostponed},
+			task.Task{Name: "forget expired URLs", Step: (&forgetURLs{Collector: c}).step})
 	}
 	for range sweepers {
 		tasks = append(tasks, task.Task{Name: "delete", Step: s.deleteNext, Notifier: s.condemned})

@@ -30,3 +30,23 @@ func (c *Collector) expire(ctx context.Context) (time.Duration, error) {
 	})
 	return pauseUnless(more, slowInterval/4), err
 }
+
+// forgetURLs drops the records of upload URLs that have expired, in one pass after another.
+type forgetURLs struct {
+	*Collector
+	after uint64
+}
+
+func (f *forgetURLs) step(ctx context.Context) (time.Duration, error) {
+	view := f.Arbiter.Committed()
+	expired, next := view.Usage().ExpiredURLs(f.after, f.StoreTime().UnixMilli(), f.Sizes.Batch)
+	if view.Err() != nil {
+		return 0, view.Err()
+	}
+	f.after = next
+	pause := pauseUnless(next != 0, idleInterval)
+	if len(expired) == 0 {
+		return pause, nil
+	}
+	return pause, f.do(ctx, func(tx *catalog.Tx) { tx.Tenants().ForgetURLs(expired, f.StoreTime().UnixMilli()) })
+}

@@ -3,7 +3,7 @@
 - **Bugs:** new
 - **Status:** fixed
 - **Tests:** `TestALatePutHarmsNoSnapshotIfTheStoreIgnoresItsCondition` in `test`
-- **Cost:** Two minor bugs of quotas, S6 and S19, are open again. No release had placeholders.
+- **Cost:** Two minor bugs of quotas, S6 and S19, needed another fix. No release had placeholders.
 
 ## How it showed
 

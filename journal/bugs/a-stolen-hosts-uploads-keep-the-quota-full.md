@@ -1,9 +1,9 @@
-# A stolen host's empty uploads keep its tenant's quota full
+# A stolen host's empty uploads kept its tenant's quota full
 
 - **Bugs:** S19
-- **Status:** open
+- **Status:** fixed
 - **Tests:** `TestAStolenHostDoesNotKeepItsTenantsQuotaFull` in `test`
-- **Cost:** Less than a loss or a wrong answer: the tenant's checkpoints are refused for an hour, or until an admin raises its quota.
+- **Cost:** For five minutes after a revocation, the thief can still store what it had declared, and that is charged to nobody until the next scan deletes it.
 
 ## How it showed
 
@@ -11,10 +11,16 @@ A stolen host declared layers until its tenant's quota was full. After it was re
 
 ## What caused it
 
-An abandoned upload counts for an hour, because its URL still works.
+An abandoned upload counted for an hour after its deletion, because its URL still worked.
 
-## Why it is open
+## How it was fixed
 
-A fix was built, and undone because [it could destroy a snapshot](a-late-placeholder-overwrote-a-sealed-layer.md). It ended each URL with its layer, so that the room could be given back at once.
+Under a quota, [a layer's deletion now waits for its URLs](a-deleted-layer-can-be-uploaded-again.md), so the namespace is refunded at the deletion.
+The record of a URL names the credential that asked for it, and the collector does not wait for a revoked one. Only an admin can revoke, so a host that fences itself or reboots gains nothing.
 
-An operator's fence could end the counting, but a host's fence of itself must not. That has not been tried. `quota set --host-default --bytes` bounds what one host can take.
+The host's own account is still charged for the hour, which bounds a loop of adding and abandoning. The test failed without the fix, both for a limit on bytes and for one on open uploads.
+
+## What is left
+
+Uploads that were abandoned and deleted before the namespace had a limit, or under an older version, count for the rest of their hour.
+A thief whose API key is ended only by the revocation of its root key is waited for, for at most five minutes.

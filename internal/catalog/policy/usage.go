@@ -74,12 +74,13 @@ func CountSealing(tx *schema.Tx, l *schema.Layer) {
 }
 
 // UncountLayer ends the charge for a layer that is deleted. An abandoned upload goes on
-// counting for a while, because its URL still works.
+// counting for a while, because its URL still works, and so that a host cannot add and abandon
+// layers without end. In a namespace that limits uploads, the collector has waited for the URL.
 func UncountLayer(tx *schema.Tx, l *schema.Layer) {
 	tx.State.Counts.Layers--
 	tx.State.Counts.Bytes -= StoredBytes(l)
 	for _, a := range l.Payer.Accounts() {
-		if l.NeverSealed {
+		if l.NeverSealed && (a.IsHost() || !tx.Usage().LimitsUploads(l.Payer.Namespace)) {
 			tx.Tenants().Linger(a, LayerCharge(l))
 		} else {
 			tx.Tenants().Charge(a, LayerCharge(l).Negated())

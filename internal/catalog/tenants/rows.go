@@ -17,6 +17,7 @@ const (
 
 const (
 	partLingering = 'l' // horizon at which it ends, serial → lingering
+	partURLEnd    = 'e' // a layer's serial → urlEnd
 
 	// Only on shard 0.
 	partTotal    = 't' // account → total
