@@ -155,9 +155,12 @@ func (*ListRevokedRequest) Descriptor() ([]byte, []int) {
 }
 
 type ListRevokedResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Credentials   []string               `protobuf:"bytes,1,rep,name=credentials,proto3" json:"credentials,omitempty"`
-	NowUnixMs     int64                  `protobuf:"varint,2,opt,name=now_unix_ms,json=nowUnixMs,proto3" json:"now_unix_ms,omitempty"` // the time by the store's clock, as far as this node knows it
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Credentials []string               `protobuf:"bytes,1,rep,name=credentials,proto3" json:"credentials,omitempty"`
+	NowUnixMs   int64                  `protobuf:"varint,2,opt,name=now_unix_ms,json=nowUnixMs,proto3" json:"now_unix_ms,omitempty"` // the time by the store's clock, as far as this node knows it
+	// The node has only its own disk's word for the list, because since it started it has reached
+	// neither the store nor enough other nodes.
+	Unconfirmed   bool `protobuf:"varint,3,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -204,6 +207,13 @@ func (x *ListRevokedResponse) GetNowUnixMs() int64 {
 		return x.NowUnixMs
 	}
 	return 0
+}
+
+func (x *ListRevokedResponse) GetUnconfirmed() bool {
+	if x != nil {
+		return x.Unconfirmed
+	}
+	return false
 }
 
 // What an API key may do. It is not secret.
@@ -778,10 +788,11 @@ const file_access_proto_rawDesc = "" +
 	"credential\x12\x16\n" +
 	"\x06stored\x18\x16 \x01(\bR\x06stored\"\x10\n" +
 	"\x0eRevokeResponse\"\x14\n" +
-	"\x12ListRevokedRequest\"W\n" +
+	"\x12ListRevokedRequest\"y\n" +
 	"\x13ListRevokedResponse\x12 \n" +
 	"\vcredentials\x18\x01 \x03(\tR\vcredentials\x12\x1e\n" +
-	"\vnow_unix_ms\x18\x02 \x01(\x03R\tnowUnixMs\"\xeb\x01\n" +
+	"\vnow_unix_ms\x18\x02 \x01(\x03R\tnowUnixMs\x12 \n" +
+	"\vunconfirmed\x18\x03 \x01(\bR\vunconfirmed\"\xeb\x01\n" +
 	"\x06ApiKey\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +

@@ -1,9 +1,9 @@
-# A node with an old disk forgets a revocation
+# A node with an old disk forgot a revocation
 
 - **Bugs:** forgotten-revocation
-- **Status:** open
-- **Tests:** `TestANodeWithAnOldDiskServesNoCredentialWhoseRevocationItKnew` in `internal/server/auth`
-- **Cost:** Less than a loss or a wrong answer: after three faults together, a revoked credential is served until the store or another node is back.
+- **Status:** fixed
+- **Tests:** `TestANodeWithAnOldDiskServesNoCredentialWhoseRevocationItKnew` in `internal/server/auth`, `TestANodeWithoutTheStoreServesOnlyWithAMajority` in `internal/server/auth`
+- **Cost:** With TLS, while the store is down, a node that has restarted is no part of a majority until it has heard from the others; `ListRevoked` has one more field.
 
 ## How it showed
 
@@ -11,9 +11,16 @@ Two of three nodes knew of a revocation, so it was confirmed. One of them then c
 
 ## What caused it
 
-[A majority that has lost the store](a-node-without-the-store-served-revoked-keys.md) trusts its nodes' files. The third node must also have been cut off from the store and the other two ever since the revocation.
+[A majority that has lost the store](a-node-without-the-store-served-revoked-keys.md) trusted its nodes' files.
 
-## Why it is open
+## How it was fixed
 
-No fix was built. The two nodes cannot tell this from an ordinary restart during an outage of the store, with one node down. Refusing there would stop all pins in such an outage.
-Waiting for every node to be told would leave the revocation unconfirmed while any node is down, and would not help if two disks go back.
+As at Raft's start gate, a node that starts is assumed to have forgotten. Its list has no vote, on itself or on its peers, until the bucket, a majority of nodes that do have votes, or all other nodes have answered it.
+
+This had been thought to stop all pins when a node restarts while the store and another node are down. But with three nodes the start gate already stops every shard then. With more, it takes half of the nodes down or restarting at once.
+
+The first test failed without the fix. The second demanded that a restarted node serve with one of two peers, which is this bug. It now demands that of a node that has run all along.
+
+## What is left
+
+[All the nodes that knew may go back at once](every-node-forgets-a-revocation.md). A node of an older version does not say that it has restarted, so it always has a vote.

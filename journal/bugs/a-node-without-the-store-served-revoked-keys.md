@@ -25,4 +25,4 @@ Before that was added, a majority that was cut off from the store and from one n
 
 A second engineer found that a revocation which was sent while the store was down never reached it. One node then showed the credential as revoked, while any node that had not been told accepted it. That is fixed.
 
-A later review read the telling of peers, also beside nodes of the previous version, and found no fault. It showed that [a node with an old disk](a-node-with-an-old-disk-forgets-a-revocation.md) can still break the promise, which is an open bug.
+A later review read the telling of peers, also beside nodes of the previous version, and found no fault. It showed that [a node with an old disk](a-node-with-an-old-disk-forgets-a-revocation.md) could still break the promise.

@@ -13,6 +13,9 @@ A volume with a saved VM was checkpointed with `--no-vm`. The snapshot's `memory
 
 `--no-vm` drops only the state. The memory file must stay, since it gives the next VM its size.
 
+No document promises otherwise. The guides have always said that it "saves the disks and drops `state`", and tests in `internal/agent` demand the memory's bytes in such a snapshot.
+But the flag's own help says "leave the VM out", so a user may well expect it.
+
 ## What is left
 
 Zeroing the memory in the checkpoint was built, and passes the test. But a volume goes on from its checkpoint, so its own `memory.diff` became zeros too, even when the checkpoint failed. `TestAFailedCheckpointWithoutTheVMKeepsItsState` showed that loss. The state avoids it by being copied first, which would take the whole memory's size on the host's disk.

@@ -225,14 +225,28 @@ func TestANodeWithoutTheStoreServesOnlyWithAMajority(t *testing.T) {
 	wantReason(t, "a pin on a node that is alone", alone.allow(good, api.RepositoryServicePinProcedure), api.Unavailable)
 	wantReason(t, "a renewal there", alone.allow(good, api.RepositoryServiceGetHoldProcedure), "")
 
-	g := withPeers(peerList{}, peerList{&api.ListRevokedResponse{Credentials: []string{"bad"}}})
+	// The node's last listing is too old to serve on, but it has run ever since.
+	running := func(peers ...Peer) *Guard {
+		g := withPeers(peers...)
+		g.revoked.listed.Store(new(time.Now().Add(-time.Hour)))
+		_, _ = g.revoked.askPeers(t.Context())
+		return g
+	}
+	wantReason(t, "a pin on a running node that is alone", running(peerList{}, peerList{}).allow(good, api.RepositoryServicePinProcedure), api.Unavailable)
+	restarted, err := alone.ListRevoked(t.Context(), &api.ListRevokedRequest{})
+	wantReason(t, "listing", err, "")
+	wantReason(t, "a pin beside a node that has only its disk", running(peerList{}, peerList{restarted}).allow(good, api.RepositoryServicePinProcedure), api.Unavailable)
+	wantReason(t, "a pin once all have restarted", withPeers(peerList{restarted}, peerList{restarted}).allow(good, api.RepositoryServicePinProcedure), "")
+	up := peerList{&api.ListRevokedResponse{}}
+	wantReason(t, "a pin on a restarted node that a majority answers", withPeers(up, up, up, peerList{}).allow(good, api.RepositoryServicePinProcedure), "")
+
+	g := running(peerList{}, peerList{&api.ListRevokedResponse{Credentials: []string{"bad"}}})
 	wantReason(t, "a pin on one of a majority", g.allow(good, api.RepositoryServicePinProcedure), "")
 	wantReason(t, "one that only a peer knows to be revoked", g.allow(caller(certs.Host, "bad"), api.RepositoryServicePinProcedure), api.Unauthenticated)
 }
 
 // Two of three nodes knew of a revocation. One is now out of reach with the store, and the other's disk was put back.
 func TestANodeWithAnOldDiskServesNoCredentialWhoseRevocationItKnew(t *testing.T) {
-	bug := knownbug.Open(t, "forgotten-revocation")
 	const stolen = "key-5d0c9a7e41b2f3860c17"
 	dir := t.TempDir()
 	g := start(t, &outside{}, dir)
@@ -247,6 +261,22 @@ func TestANodeWithAnOldDiskServesNoCredentialWhoseRevocationItKnew(t *testing.T)
 	down := &outside{err: errors.New("down")}
 	peers := []Peer{peerList{}, peerList{&api.ListRevokedResponse{}}}
 	g = New(Options{Catalog: down, Bucket: down, Dir: oldDisk, Log: slog.Default(), Peers: func() ([]Peer, error) { return peers, nil }})
+	g.Start(t.Context())
+	_, _ = g.revoked.askPeers(t.Context())
+	if g.allow(caller(certs.Host, stolen), api.RepositoryServicePinProcedure) == nil {
+		t.Error("the revoked credential is served")
+	}
+}
+
+// Both nodes that knew of a revocation come back with old disks, while the store is down.
+func TestNodesThatAllHaveOldDisksServeNoRevokedCredential(t *testing.T) {
+	bug := knownbug.Open(t, "revocation-lost-everywhere")
+	const stolen = "key-5d0c9a7e41b2f3860c17"
+	oldDisk := t.TempDir()
+	start(t, &outside{}, oldDisk)
+	down := &outside{revoked: []string{stolen}, err: errors.New("down")}
+	peers := []Peer{peerList{&api.ListRevokedResponse{Unconfirmed: true}}, peerList{&api.ListRevokedResponse{}}}
+	g := New(Options{Catalog: down, Bucket: down, Dir: oldDisk, Log: slog.Default(), Peers: func() ([]Peer, error) { return peers, nil }})
 	g.Start(t.Context())
 	_, _ = g.revoked.askPeers(t.Context())
 	if g.allow(caller(certs.Host, stolen), api.RepositoryServicePinProcedure) == nil {

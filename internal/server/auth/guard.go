@@ -342,7 +342,7 @@ func (g *Guard) requireRecentList(who *certs.Identity, procedure string) error {
 	if who.Role == certs.Node || g.revoked.isRecent() || slices.Contains(servedOnAnOldList, procedure) {
 		return nil
 	}
-	return api.Errorf(api.Unavailable, "this node reaches neither the store nor most of the other nodes, so it cannot tell which credentials are revoked; try another node")
+	return api.Errorf(api.Unavailable, "this node reaches neither the store nor enough of the other nodes, so it cannot tell which credentials are revoked; try another node")
 }
 
 // Revoke implements api.AccessServiceHandler.
@@ -373,5 +373,6 @@ func (g *Guard) Revoke(ctx context.Context, req *api.RevokeRequest) (*api.Revoke
 
 // ListRevoked implements api.AccessServiceHandler.
 func (g *Guard) ListRevoked(context.Context, *api.ListRevokedRequest) (*api.ListRevokedResponse, error) {
-	return &api.ListRevokedResponse{Credentials: g.revoked.list(), NowUnixMs: g.storeClock.StoreNow().UnixMilli()}, nil
+	confirmed := g.revoked.wasConfirmed() // Read this first, because it is written last.
+	return &api.ListRevokedResponse{Credentials: g.revoked.list(), Unconfirmed: !confirmed, NowUnixMs: g.storeClock.StoreNow().UnixMilli()}, nil
 }

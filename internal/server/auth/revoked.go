@@ -121,6 +121,10 @@ func (r *revocations) isRecent() bool {
 	return within(r.listed.Load(), listLife) || within(r.agreed.Load(), listLife)
 }
 
+// wasConfirmed reports whether they have done so since the node started. Until then the list may be
+// from an old disk, and lack a revocation of which this node was told.
+func (r *revocations) wasConfirmed() bool { return r.listed.Load() != nil || r.agreed.Load() != nil }
+
 func within(then *time.Time, d time.Duration) bool { return then != nil && time.Since(*then) < d }
 
 // add revokes a credential. This node refuses it at once, even if the bucket cannot be told.
@@ -220,13 +224,21 @@ func (r *revocations) askPeers(ctx context.Context) (time.Duration, error) {
 	lists = slices.DeleteFunc(lists, func(list *api.ListRevokedResponse) bool { return list == nil })
 	r.peersClock.note(lists)
 	var all []string
+	votes := 0
+	if r.wasConfirmed() {
+		votes++
+	}
 	for _, list := range lists {
 		all = append(all, list.Credentials...)
+		if !list.Unconfirmed {
+			votes++
+		}
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	err = r.merge(all)
-	if 2*(len(lists)+1) > len(peers)+1 {
+	// If most nodes have restarted there are too few votes, and then all must answer, as at the start gate.
+	if 2*votes > len(peers)+1 || len(lists) == len(peers) {
 		r.agreed.Store(&began)
 	}
 	return askPeersEvery, err

@@ -584,6 +584,9 @@ export interface ListRevokedResponse {
   credentials: string[];
   /** the time by the store's clock, as far as this node knows it */
   nowUnixMs: number;
+  /** The node has only its own disk's word for the list, because since it started it has reached
+   * neither the store nor enough other nodes. */
+  unconfirmed: boolean;
 }
 
 export interface ListSnapshotsRequest {

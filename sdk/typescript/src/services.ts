@@ -504,6 +504,7 @@ const schema: Schema = {
   ListRevokedResponse: {
     credentials: { type: "string", shape: "list" },
     nowUnixMs: { type: "number" },
+    unconfirmed: { type: "boolean" },
   },
   ListSnapshotsRequest: {
     namespace: { type: "string" },

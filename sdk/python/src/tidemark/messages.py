@@ -632,6 +632,9 @@ class ListRevokedResponse:
     credentials: list[str] = field(default_factory=list)
     now_unix_ms: int = 0
     """the time by the store's clock, as far as this node knows it"""
+    unconfirmed: bool = False
+    """The node has only its own disk's word for the list, because since it started it has reached
+    neither the store nor enough other nodes."""
 
 
 @dataclass(frozen=True, kw_only=True)
