@@ -21,5 +21,5 @@ The two cases send the client the same bytes, and it must give its key in one an
 
 Only news from somewhere else could tell them apart. The client could ask other nodes first, but it may have been given one address, and a thief can hide the rest.
 It could demand a fresh statement from the authority, but then that key would be on line, on a machine that can be stolen too, and its outage would stop all clients.
-Shorter lives for nodes' certificates bound the time, and are the operator's choice. Sending the revocations with the topology would protect only a client that happens to call an honest node first.
+A node's certificate lasts ten years unless `certs issue --valid` says less, which bounds the time. Sending the revocations with the topology would protect only a client that happens to call an honest node first.
 The guide's first step is therefore to take the address away, or to make a new authority.
