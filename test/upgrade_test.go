@@ -31,17 +31,7 @@ func TestUpgrade(t *testing.T) {
 	for _, engine := range []string{config.EngineRaft, config.EnginePostgres} {
 		t.Run(engine, func(t *testing.T) {
 			t.Parallel()
-			cluster := localtest.Start(t, local.Options{
-				Nodes: 3, Shards: 3, Secure: true, Engine: engine,
-				NodeBinary: func(config.Node) string { return previous },
-				SaveNode:   saveWithoutDefaults,
-				Configure: func(_ int, c *config.Node) {
-					c.CacheMiB = 32
-					c.Collector.MarkRest = 200 * time.Millisecond
-					c.Collector.ReconcileRest = time.Second
-				},
-			})
-			u := &upgrade{world: enter(t, cluster), previous: previous}
+			u := beginUpgrade(t, previous, engine)
 			u.fillBeforeUpgrade()
 			u.replaceNodesUnderLoad()
 			u.checkWhatWasStored()
@@ -50,6 +40,21 @@ func TestUpgrade(t *testing.T) {
 			u.checkTheOldBackup()
 		})
 	}
+}
+
+// beginUpgrade starts a cluster of an older program.
+func beginUpgrade(t *testing.T, previous, engine string) *upgrade {
+	cluster := localtest.Start(t, local.Options{
+		Nodes: 3, Shards: 3, Secure: true, Engine: engine,
+		NodeBinary: func(config.Node) string { return previous },
+		SaveNode:   saveWithoutDefaults,
+		Configure: func(_ int, c *config.Node) {
+			c.CacheMiB = 32
+			c.Collector.MarkRest = 200 * time.Millisecond
+			c.Collector.ReconcileRest = time.Second
+		},
+	})
+	return &upgrade{world: enter(t, cluster), previous: previous}
 }
 
 func buildPrevious(t *testing.T) string { return localtest.BuildArchive(t, previousSource) }

@@ -16,3 +16,7 @@ A holder got [a tag](ids-were-issued-again-after-a-rollback-of-everything.md) un
 ## How it was fixed
 
 Every node must say that it accepts tags. Shard 0 then remembers that it has issued one, so a node that dies later holds nothing back.
+
+## Review
+
+A second engineer asked what happens if a node goes back to an older version after tags have been issued. Versions of format 9 that know no tags could then still lead, which [format 10 now prevents](an-older-node-ignored-newer-protections.md).

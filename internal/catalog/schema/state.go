@@ -37,8 +37,9 @@ func (tx *Tx) AgeRecent(life int64) {
 }
 
 // FormatVersion must be raised with every change to how rows are stored, and with every rule that
-// an older leader would break.
-const FormatVersion = 9
+// an older leader would break. That includes a new table which protects something, since an older
+// leader would ignore it. The rows of format 9 are read like those of format 10.
+const FormatVersion = 10
 
 // oldestFormat is the oldest format that is read. Those before it were never released.
 const oldestFormat = 8

@@ -1,0 +1,92 @@
+package test
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/config"
+	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/local"
+	"github.com/tidemark/tidemark/internal/local/localtest"
+)
+
+// format9Source is the source code of the first version that wrote row format 9.
+const format9Source = "testdata/format-9.tar.gz"
+
+// TestUpgradeFromFormat9 upgrades a cluster under load, and then goes back. The older version knows nothing
+// of some protections that the present one stores, so it must refuse the shards and not decide without them.
+func TestUpgradeFromFormat9(t *testing.T) {
+	t.Parallel()
+	previous := localtest.BuildArchive(t, format9Source)
+	for _, engine := range []string{config.EngineRaft, config.EnginePostgres} {
+		t.Run(engine, func(t *testing.T) {
+			t.Parallel()
+			u := beginUpgrade(t, previous, engine)
+			u.fillBeforeUpgrade()
+			u.replaceNodesUnderLoad()
+			u.checkWhatWasStored()
+			u.rollBackOneNodeUnderLoad()
+			u.checkThatARollbackIsRefused()
+			u.checkCollection()
+			u.checkTheOldBackup()
+		})
+	}
+}
+
+func (u *upgrade) switchTo(program string, nodes ...*local.Process) {
+	for _, node := range nodes {
+		node.Stop()
+		node.Command[0] = program
+	}
+	for _, node := range nodes {
+		u.start(node)
+	}
+}
+
+// rollBackOneNodeUnderLoad wants the other nodes to serve every shard.
+func (u *upgrade) rollBackOneNodeUnderLoad() {
+	var l load
+	stop := l.start(u.world, u.publishOnEveryShard())
+	node := u.cluster.Nodes()[0]
+	for _, program := range []string{u.previous, localtest.Binary(u)} {
+		u.switchTo(program, node)
+		u.check(node.Ready(u.within(timeout)))
+		l.waitForProgress(u.world, "with "+program)
+	}
+	stop()
+	for _, s := range l.kept {
+		u.restore(s)
+	}
+}
+
+// checkThatARollbackIsRefused sends the older version a late request from a fast clock, which would
+// make a snapshot expire. Only the present version can read that a later request has overtaken it.
+func (u *upgrade) checkThatARollbackIsRefused() {
+	kept := u.publishOn(0, "")
+	begin := func(lead time.Duration) string {
+		made := ids.TokenAt(time.Now().Add(lead).UnixMilli(), 0, 1).String()
+		u.check(failure(u.sdk.Raw().BeginChange(u.ctx, &api.BeginChangeRequest{Token: made, ExpiryOf: kept.Id, IgnoreDate: true})))
+		return made
+	}
+	late := &api.SetExpiryRequest{Token: begin(4 * time.Minute), Snapshot: kept.Id, TtlMs: 1}
+	u.check(failure(u.sdk.Raw().SetExpiry(u.ctx, &api.SetExpiryRequest{Token: begin(0), Snapshot: kept.Id})))
+
+	u.switchTo(u.previous, u.cluster.Nodes()...)
+	eventually(u, "the older version refuses the rows", func() bool {
+		_, err := u.sdk.Raw().SetExpiry(u.within(time.Second), late)
+		if err == nil {
+			u.Fatal("the older version has executed a request that was overtaken")
+		}
+		status, _ := u.command(u.previous, "status").CombinedOutput()
+		return bytes.Contains(status, []byte("run the version that wrote it"))
+	})
+
+	u.switchTo(localtest.Binary(u), u.cluster.Nodes()...)
+	for _, node := range u.cluster.Nodes() {
+		u.check(node.Ready(u.within(timeout)))
+	}
+	u.wantError(failure(u.sdk.Raw().SetExpiry(u.ctx, late)), api.TokenExpired)
+	u.restore(kept)
+}
