@@ -39,6 +39,7 @@ type LinkAnswer struct {
 	Token      ids.Token
 	Chain      []schema.Entry // if the hold is in force
 	ParentGone bool
+	Expired    bool // the parent's shard finds the token too old
 }
 
 // AddForwarded decides an Add that another shard has handed to this one.
@@ -103,8 +104,13 @@ func (tx *Tx) AttachLink(request ids.Token, parent ids.Layer, answer LinkAnswer)
 		link.SetCopies(answer.Chain)
 		tx.PutLayer(link)
 		return link, nil
-	default: // The link's token has expired on the parent's shard, so a new link is needed.
+	default: // The link's token can get no hold, so a new link is needed.
 		tx.CondemnRow(link, tx.Env.Now)
+		if answer.Expired && request.UnixMilli() <= link.Token.UnixMilli() {
+			// The request is too old as well, although this shard's horizon is behind. A new link
+			// would be dated by the request, and might expire like this one.
+			return schema.Layer{}, schema.TokenExpired
+		}
 	}
 	return schema.Layer{}, NeedLink{tx.newLink(request, parent)}
 }

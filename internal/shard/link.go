@@ -68,6 +68,7 @@ func (s *Shard) askForLink(ctx context.Context, pin catalog.LinkPin) (catalog.Li
 		answer.ParentGone = true
 		return answer, nil
 	case api.TokenExpired:
+		answer.Expired = true
 		return answer, nil
 	default:
 		return answer, err

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -83,7 +84,8 @@ func Repair(tx *catalog.Tx, from []byte, limit int) (page RepairPage) {
 func repairLink(tx *catalog.Tx, k schema.Key) catalog.LinkPin {
 	link, _ := tx.LinkTo(ids.Layer{Shard: k.ShardAt(1), Serial: k.LastSerial()})
 	if link.Token.Serial() < tx.State.Recovery.Before {
-		return newToken(tx, link, tx.LatestTime())
+		// The horizon bounds what a fast clock can do. If it is far behind, Relink makes up for that.
+		return newToken(tx, link, min(tx.LatestTime(), tx.State.Horizon+2*tx.Env.Window))
 	}
 	return catalog.LinkPin{Parent: link.Parent, Token: link.Token}
 }
@@ -102,10 +104,11 @@ func linkOf(v *schema.View, pin catalog.LinkPin) (schema.Layer, bool) {
 }
 
 // Relink gives a link a new token for the next pass, because its present one can get no hold.
-// The parent's shard judges the token's age, so its present counts if this shard's clock is behind.
+// The parent's shard judges the token's age, so its present counts and this shard's clock does not.
+// Earlier versions give 0 for that.
 func Relink(tx *catalog.Tx, pin catalog.LinkPin, parentsPresent int64) {
 	if link, current := linkOf(&tx.View, pin); current {
-		newToken(tx, link, max(tx.LatestTime(), parentsPresent))
+		newToken(tx, link, cmp.Or(parentsPresent, tx.LatestTime()))
 	}
 }
 

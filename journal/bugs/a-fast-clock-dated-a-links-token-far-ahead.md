@@ -1,0 +1,18 @@
+# A fast clock dated a link's new token far ahead
+
+- **Bugs:** new
+- **Status:** fixed
+- **Tests:** `TestAFastClockDoesNotDateALinksNewTokenFarAhead` in `internal/recoverer`
+- **Cost:** A shard whose horizon is more than a window behind may need one more round to settle.
+
+## How it showed
+
+By reading, and then in the test, which failed without the fix. A leader whose clock was ten years fast gave its links tokens of that date. Their parents' shard would have kept each token's record for ten years. Nothing was lost.
+
+## What caused it
+
+A recovery dated the new tokens by the leader's clock. A new link's date is bounded by its request's, but here there is no request.
+
+## How it was fixed
+
+The first new token is at most a window ahead of the present that the shard's horizon shows. If the parent's shard refuses it, the next has [that shard's date](a-slow-clock-kept-the-shards-from-settling.md), whatever the leader's clock says.
