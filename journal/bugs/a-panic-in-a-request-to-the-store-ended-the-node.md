@@ -20,3 +20,8 @@ Calls and background steps recover from panics in their own goroutines. Requests
 ## Limits
 
 A panic in the engine still ends the replica or the process. Its state cannot be trusted after one, and the cluster survives that like any crash.
+
+## Review
+
+A second engineer looked at the other goroutines that calls start. `ListApiKeys` read the store in some with no recovery, and `TestAPanicWhileListingKeysFailsOnlyThatCall` in `internal/server/auth` ended the process until that was added.
+The monitor of the buckets and the refresh of the credentials still have none. No request reaches them.

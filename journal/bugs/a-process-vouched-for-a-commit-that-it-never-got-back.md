@@ -20,3 +20,8 @@ And a log could reach its floor with entries that a full disk then dropped.
 A log counts as kept from the cold start in which it is first seen at its floor, and it must still have those entries when it is opened again.
 
 Two more rules come from reading, and have no test that fails without them. A learner's log does not count, because no poll takes its floor from there. And the leader uses only reports that it has asked for since its election.
+
+## Review
+
+Another engineer traced floors that fall, counts of cold starts that are used twice, rebuilds and changes of members through the code, and found no order that vouches for a lost commit.
+But the rule for learners did not work: a new replica reaches its floor before its log names it at all, and was counted from then on. A log now counts only once it names its replica as a voter, as in the model. `TestALogIsKeptOnlyOnceItsReplicaVotes` failed without that.

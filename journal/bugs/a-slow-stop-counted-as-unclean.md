@@ -22,3 +22,8 @@ A node that finds no majority waits longer for the peers that have not answered.
 
 ## Limits
 A stop that takes longer than that, or during which the bucket is down, is still unclean.
+
+## Review
+
+A second engineer read the stop for a final record that could stand while the shard answers, and for a node that could wait without end, and found neither.
+The documented `docker run` killed a slow node after Docker's default of 10 s. It now allows 30 s; that was not run.

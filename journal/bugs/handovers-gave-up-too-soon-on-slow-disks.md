@@ -20,3 +20,7 @@ The tests are back on the real disk, with the product's timeouts. With 0 to 250 
 
 ## Limits
 A handover holds up commits, so it is never allowed more than 2.5 s. It can still fail when batches take well over half a second, and then costs an election. No commit is lost by that.
+
+## Review
+
+A second engineer read the change, and ran its tests with the race detector. It only changes when a handover is abandoned, and no commit depends on that. The tests that it changed are stricter than before.

@@ -21,3 +21,4 @@ The test shows that nothing comes back. No run has made the engine lose a commit
 ## Review
 
 A second engineer checked by reading that every directory that the engine deletes goes through `dirs.RemoveAll`, that each tick makes progress, and that a rebuild which is cut off half-way through the deletion finishes it at the next start. Nothing broke.
+A third read the same, and what a crash leaves of files that were set aside, and agrees.

@@ -20,10 +20,10 @@ type keptLog struct {
 //
 // The keeping begins only when the log is at its floor, since until then it may lack what an earlier
 // process had promised. It counts from that moment and not from the pass, because an entry from after
-// a later cold start is beyond the floor too, whatever that start has lost. A learner's log does not
-// count, since no poll takes its floor from there.
+// a later cold start is beyond the floor too, whatever that start has lost. A log counts only
+// once it names its replica as a voter, since no poll takes its floor from a learner's.
 func (k *keptLog) note(log *raftlog.Log) {
-	if status := log.Status(); k.since.Load() == 0 && !status.BelowFloor && !status.Learner {
+	if status := log.Status(); k.since.Load() == 0 && !status.BelowFloor && log.Members().Voters[status.ID] != "" {
 		k.end = log.End() // the entries that reached the floor may not be durable yet
 		k.since.Store(cluster.ColdStarts(status.Term))
 	}

@@ -242,3 +242,41 @@ func TestALogThatReachedItsFloorOnlyInMemoryIsNotKept(t *testing.T) {
 		t.Errorf("a log that ends at %+v, below its floor, counts as kept", log.Status().Log)
 	}
 }
+
+// A new replica reaches its floor before its log names it as a learner. No poll takes a floor from
+// a learner's log, so that log counts as kept only once it says that its replica votes.
+func TestALogIsKeptOnlyOnceItsReplicaVotes(t *testing.T) {
+	t.Parallel()
+	c := testCluster{T: t}
+	dir := t.TempDir()
+	quiet := slog.New(slog.DiscardHandler)
+	writer, err := wal.Open(wal.Options{Dir: filepath.Join(dir, walDir), LastSync: filepath.Join(dir, lastSyncFile), Log: quiet})
+	c.must(err)
+	defer writer.Close()
+	log, err := raftlog.Open(raftlog.Options{
+		Dir: dir, ID: 2, WAL: writer, Segment: defaults.segment(), Breaker: breaker.New(), Log: quiet, Learn: func(cluster.Members) {},
+	})
+	c.must(err)
+	defer log.Close()
+	c.must(log.Found(cluster.Members{Version: 1, Voters: map[uint64]string{1: "a"}}))
+	term := cluster.ForcedTerm(1)
+	c.must(log.Admit(cluster.Pass{Term: term, Floor: cluster.Position{Term: term}}))
+	var kept keptLog
+	keptAfter := func(entry *pb.Entry) bool {
+		entry.Term = &term
+		entry.Index = new(log.Status().Log.Index + 1)
+		_, err := log.Append(&pb.Message{Term: &term, Commit: entry.Index, Entries: []*pb.Entry{entry}})
+		c.must(err)
+		kept.note(log)
+		return kept.since.Load() != 0
+	}
+	change := func(action cluster.Action) *pb.Entry {
+		return raftlog.ChangeEntry(log.Members().Version, cluster.Change{Action: action, ID: 2, URL: "b"})
+	}
+	if keptAfter(&pb.Entry{}) || keptAfter(change(cluster.Add)) {
+		t.Error("the log of a replica that does not vote counts as kept")
+	}
+	if !keptAfter(change(cluster.Promote)) {
+		t.Error("the log of a voter does not count as kept")
+	}
+}

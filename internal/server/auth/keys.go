@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/base/panics"
 	"github.com/tidemark/tidemark/internal/security/apikey"
 	"github.com/tidemark/tidemark/internal/security/certs"
 	"github.com/tidemark/tidemark/internal/security/keyring"
@@ -120,7 +121,8 @@ func (g *Guard) ListApiKeys(ctx context.Context, req *api.ListApiKeysRequest) (*
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(readsAtOnce)
 	for i, id := range page {
-		group.Go(func() error {
+		group.Go(func() (err error) {
+			defer panics.Recover("reading an API key's record", &err)
 			record, err := g.bucket.ReadAPIKey(ctx, id)
 			claims := apikey.Claims{ID: id}
 			_ = json.Unmarshal(record, &claims) // a key whose record is damaged is still listed, by its ID
