@@ -2378,6 +2378,7 @@ func (x *Intent) GetIntent() uint64 {
 
 type IntentResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	CopyOf        string                 `protobuf:"bytes,1,opt,name=copy_of,json=copyOf,proto3" json:"copy_of,omitempty"` // from PrepareSnapshot, if the snapshot was published as a copy
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2410,6 +2411,13 @@ func (x *IntentResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use IntentResponse.ProtoReflect.Descriptor instead.
 func (*IntentResponse) Descriptor() ([]byte, []int) {
 	return file_peer_proto_rawDescGZIP(), []int{42}
+}
+
+func (x *IntentResponse) GetCopyOf() string {
+	if x != nil {
+		return x.CopyOf
+	}
+	return ""
 }
 
 // A shard tells shard 0 what some accounts use, and asks for room. See internal/catalog/tenants,
@@ -4218,8 +4226,9 @@ const file_peer_proto_rawDesc = "" +
 	"\anumbers\x18\x02 \x03(\rR\anumbers\"<\n" +
 	"\x06Intent\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\tR\bsnapshot\x12\x16\n" +
-	"\x06intent\x18\x02 \x01(\x04R\x06intent\"\x10\n" +
-	"\x0eIntentResponse\"\xf2\x01\n" +
+	"\x06intent\x18\x02 \x01(\x04R\x06intent\")\n" +
+	"\x0eIntentResponse\x12\x17\n" +
+	"\acopy_of\x18\x01 \x01(\tR\x06copyOf\"\xf2\x01\n" +
 	"\vUsageReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +

@@ -11,7 +11,6 @@ import (
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/local/localtest"
-	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 // A squashing is a cluster in which an encrypted snapshot is squashed, and backups are taken.
@@ -179,15 +178,36 @@ func TestARestoreKeepsANameThatASquashHasMoved(t *testing.T) {
 		s.expect(got == "", "a name that points to "+strconv.Quote(got))
 	})
 	t.Run("WithAnOlderSDK", func(t *testing.T) {
-		bug := knownbug.Open(t, "older-squash-in-backup")
 		s := startSquashing(t, 2)
 		got := during(s, s.original, func() {
 			squashed := s.copyOnto(1, s.original)
 			s.check(s.sdk.MoveName(s.ctx, name, s.original.Id, squashed.Id))
 			s.check(s.sdk.Replace(s.ctx, s.original.Id, squashed.Id))
 		})
-		if got != s.original.Id {
-			bug.Fatalf("the name is gone")
+		s.expect(got == s.original.Id, "a name that points to "+strconv.Quote(got))
+	})
+	t.Run("WithThePreviousCommandLine", func(t *testing.T) {
+		s := startSquashing(t, 2)
+		previous := buildPrevious(t)
+		both := []string{name, "app:stable"} // the second is moved to a copy that has a name already
+		for _, each := range both {
+			s.run(s.command(previous, "name", "set", each, s.original.Id), 0)
+		}
+		s.check(s.backUp(1))
+		kept := s.original.Id
+		eventually(s.world, "a copy lands on shard 1", func() bool {
+			squashed := s.run(s.command(previous, "squash", kept), 0)
+			if shardOf(squashed) == 0 {
+				kept = squashed
+			}
+			return squashed != kept
+		})
+		s.check(s.backUp(0))
+		s.restoreAndWant(backupID, &api.Snapshot{Id: kept})
+		for _, each := range both {
+			got, err := s.sdk.Resolve(s.ctx, each)
+			s.check(err)
+			s.expect(got == kept, "a name that points to "+got)
 		}
 	})
 }

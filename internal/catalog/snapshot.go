@@ -54,7 +54,11 @@ func (tx *Tx) Publish(req Publish, verdicts Verdicts) (schema.Snapshot, error) {
 		if err := policy.AdmitSnapshot(&tx.Tx, &s, publication); err != nil {
 			return schema.TokenRecord{}, err
 		}
-		return tx.PutSnapshot(s, tx.NewID()), nil
+		published := tx.PutSnapshot(s, tx.NewID())
+		if req.CopyOf != nil {
+			tx.PutRow(schema.HeadKey(s.Head.Serial, published.Serial), &schema.Copy{Of: req.CopyOf.ID})
+		}
+		return published, nil
 	})
 	if err != nil {
 		return schema.Snapshot{}, err
@@ -96,6 +100,22 @@ func (tx *Tx) PutSnapshot(s schema.Snapshot, serial uint64) schema.TokenRecord {
 	tx.PutKey(schema.HeadKey(s.Head.Serial, serial))
 	policy.ListSnapshot(&tx.Tx, &s)
 	return schema.TokenRecord{Outcome: schema.OutcomePublished, Serial: serial}
+}
+
+// OriginalOf returns the snapshot as whose copy one was published. It returns zero if there is none, or
+// if the copy is gone, or if an earlier version has published it.
+func (tx *Tx) OriginalOf(id ids.Snapshot) ids.Snapshot {
+	s, gone := tx.Snapshot(id)
+	if gone != nil {
+		return ids.Snapshot{}
+	}
+	var copied schema.Copy
+	reference := schema.HeadKey(s.Head.Serial, id.Serial)
+	value, _ := tx.GetBytes(reference)
+	if len(value) > 0 {
+		tx.DecodeRow(reference, value, &copied)
+	}
+	return copied.Of
 }
 
 // ReplaceSnapshot deletes a snapshot because a copy replaces it, and names the copy in the

@@ -33,6 +33,57 @@ func TestANameGoesBackFromALostCopy(t *testing.T) {
 	}
 }
 
+// The catalog knows by itself that a snapshot is a copy, however its names came to it. No name goes back to other files.
+func TestANameGoesBackFromALostCopyWithoutTheCallersWord(t *testing.T) {
+	p := newPair(t)
+	ctx := t.Context()
+	set := func(name, snapshot string) {
+		must(p.shards[0].SetName(ctx, &api.SetNameRequest{Token: p.token(), Name: name, Snapshot: snapshot}))
+	}
+	copyOf := func(original string) string {
+		req := &api.PublishRequest{Token: p.token(), Holder: p.holder, Head: must(p.child("")), CopyOf: original}
+		return must(p.shards[1].Publish(ctx, req)).Snapshot.Id
+	}
+	original := p.publish(must(p.child("")))
+	other := p.publish(must(p.child("")))
+	force := p.remember(1)
+	first := copyOf(original)
+	twin := copyOf(original)
+	second := copyOf(first)
+	lost := p.publish(must(p.child("")))
+	cases := []struct {
+		name  string
+		moves []string
+		want  string
+	}{
+		{"twice:squashed", []string{original, first, second}, original},
+		{"to:named-copy", []string{original, first, second}, original},
+		{"to:twin", []string{original, first, twin}, original},
+		{"back:and-forth", []string{original, first, second, first, first}, original},
+		{"new:name", []string{twin}, original},
+		{"from:other-files", []string{other, twin}, original},
+		{"to:other-files", []string{original, first, lost}, ""},
+		{"to:their-copy", []string{original, first, copyOf(lost)}, ""},
+	}
+	for _, c := range cases {
+		for _, snapshot := range c.moves {
+			set(c.name, snapshot)
+		}
+	}
+	force()
+	p.recoverShards()
+	for _, c := range cases {
+		got := ""
+		reply, err := p.shards[0].GetName(ctx, &api.GetNameRequest{Name: c.name})
+		if err == nil {
+			got = reply.Snapshot
+		}
+		if got != c.want {
+			t.Errorf("%s points to %q, and not to %q", c.name, got, c.want)
+		}
+	}
+}
+
 // Shard 0 may ask about a named snapshot before its own shard's pass has revived it. It must not hear that it is gone.
 func TestASnapshotThatWillBeRevivedKeepsItsName(t *testing.T) {
 	p := newPair(t)

@@ -116,8 +116,9 @@ func (s *Shard) original(ctx context.Context, copyOf, namespace string, labels m
 	case found.Namespace != namespace || !maps.Equal(found.Labels, labels):
 		return nil, api.Errorf(api.InvalidArgument, "copy_of: a copy must have the namespace and the labels of its original")
 	}
+	id, _ := ids.ParseSnapshot(copyOf) // Publish has checked it
 	return &policy.Original{
-		Created: found.CreatedUnixMs, Expires: found.ExpiresUnixMs, LatestCreated: found.LatestCreatedUnixMs,
+		ID: id, Created: found.CreatedUnixMs, Expires: found.ExpiresUnixMs, LatestCreated: found.LatestCreatedUnixMs,
 		Origin: schema.Origin{Began: found.BeganUnixMs, Writer: parseWriter(found.Writer), Step: found.Step, Uploaded: found.UploadBeganUnixMs},
 	}, nil
 }

@@ -45,8 +45,10 @@ func (s *Shard) SetName(ctx context.Context, req *api.SetNameRequest) (*api.SetN
 			return reply, err
 		}
 		last = names.Prepared{Intent: need.Intent}
-		switch _, err := s.Peers.PrepareSnapshot(ctx, &api.Intent{Snapshot: req.Snapshot, Intent: need.Intent}); api.ReasonOf(err) {
+		reply, err := s.Peers.PrepareSnapshot(ctx, &api.Intent{Snapshot: req.Snapshot, Intent: need.Intent})
+		switch api.ReasonOf(err) {
 		case "":
+			last.Original, _ = ids.ParseSnapshot(reply.CopyOf) // it is zero if there is none
 		case api.SnapshotDeleted:
 			last.Refusal = schema.SnapshotDeleted
 		case api.NotFound:
@@ -59,23 +61,29 @@ func (s *Shard) SetName(ctx context.Context, req *api.SetNameRequest) (*api.SetN
 
 // PrepareSnapshot is the step of setting a name that runs on the snapshot's shard (I11).
 func (s *Shard) PrepareSnapshot(ctx context.Context, req *api.Intent) (*api.IntentResponse, error) {
-	return s.withIntent(ctx, req, names.Prepare)
+	return s.withIntent(ctx, req, func(tx *catalog.Tx, id ids.Snapshot) (*api.IntentResponse, error) {
+		reply := &api.IntentResponse{}
+		if original := tx.OriginalOf(id); original.Serial != 0 {
+			reply.CopyOf = original.String()
+		}
+		return reply, names.Prepare(tx, id, req.Intent)
+	})
 }
 
 // ClearSnapshot is the step of a deletion that runs on shard 0.
 func (s *Shard) ClearSnapshot(ctx context.Context, req *api.Intent) (*api.IntentResponse, error) {
-	return s.withIntent(ctx, req, names.Clear)
+	return s.withIntent(ctx, req, func(tx *catalog.Tx, id ids.Snapshot) (*api.IntentResponse, error) {
+		return &api.IntentResponse{}, names.Clear(tx, id, req.Intent)
+	})
 }
 
-func (s *Shard) withIntent(ctx context.Context, req *api.Intent, step func(*catalog.Tx, ids.Snapshot, uint64) error) (*api.IntentResponse, error) {
+func (s *Shard) withIntent(ctx context.Context, req *api.Intent, step func(*catalog.Tx, ids.Snapshot) (*api.IntentResponse, error)) (*api.IntentResponse, error) {
 	f := newForm("ticket")
 	id := field(f, "snapshot", req.Snapshot, ids.ParseSnapshot)
 	if f.err != nil {
 		return nil, f.err
 	}
-	return decide(ctx, s, func(tx *catalog.Tx) (*api.IntentResponse, error) {
-		return &api.IntentResponse{}, step(tx, id, req.Intent)
-	})
+	return decide(ctx, s, func(tx *catalog.Tx) (*api.IntentResponse, error) { return step(tx, id) })
 }
 
 // GetName says what a name points to. It runs on shard 0.

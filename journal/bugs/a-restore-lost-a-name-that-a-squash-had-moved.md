@@ -16,7 +16,7 @@ Shard 0 is copied last, so the backup had the name on a copy that it lacked. The
 ## How it was fixed
 
 A name remembers the originals from which squashes have moved it, and any other move forgets them. The recovery moves it back along that path, one step in each round, and removes it only if all are gone.
-A shard that is asked about a named snapshot revives it first, since its own pass may come later. [An older SDK's squash](an-older-sdks-squash-during-a-backup-loses-its-name.md) is still open.
+A shard that is asked about a named snapshot revives it first, since its own pass may come later. [An older SDK's squash](an-older-sdks-squash-during-a-backup-loses-its-name.md) was fixed later.
 
 ## Limits
 

@@ -1,19 +1,27 @@
-# An older SDK's squash during a backup loses its name
+# An older SDK's squash during a backup lost its name
 
 - **Bugs:** older-squash-in-backup
-- **Status:** open
-- **Tests:** `TestARestoreKeepsANameThatASquashHasMoved` in `test`
-- **Cost:** A loss of a name, but only if an older Go SDK or command line squashes while a backup is taken, and that very backup is restored.
+- **Status:** fixed
+- **Tests:** `TestARestoreKeepsANameThatASquashHasMoved` in `test`, `TestANameGoesBackFromALostCopyWithoutTheCallersWord` in `internal/recoverer`
+- **Cost:** A copy's reference to its head has a few more bytes, `PrepareSnapshot` returns `copy_of`, and every name of a copy has the extra row that only moved names had.
 
 ## How it showed
 
-The name moves to a copy that the backup lacks. After the restore the original is there, but the recovery has removed the name, and has logged that.
+The name moved to a copy that the backup lacked. After the restore the original was there, but the recovery had removed the name.
 
 ## What caused it
 
-Such a squash does not say `to_copy`, so its request is the same as a user's move to other files. [The first must go back](a-restore-lost-a-name-that-a-squash-had-moved.md) if its snapshot is lost.
+Such a squash does not say `to_copy`, so its request was the same as a user's move to other files. [The first must go back](a-restore-lost-a-name-that-a-squash-had-moved.md) if its snapshot is lost.
 The second must not, since the name would then give older files with no error.
 
-## How it could be fixed
+## How it was fixed
 
-A copy could record its original, and its shard could tell shard 0 when the name is prepared. That changes the snapshot's row, and was not built. Upgrade the command line.
+Every version's squash publishes with `copy_of`, and the copy's shard now stores that. It tells shard 0 when it agrees to the copy's first name, and further names learn it from the first.
+So any name of a lost copy goes back to the original, however it came there. The snapshot's row is unchanged, because earlier nodes would take a longer one for damaged.
+
+The test squashes with the real command line of format 8, and with a plain `MoveName`. Both failed without the fix.
+
+## Limits
+
+`to_copy` stays, since it also says that a move corrects nothing. During an upgrade it stands in for the record: a shard whose leader has not been upgraded stores no original,
+so names then go back only if the SDK is new.

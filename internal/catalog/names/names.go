@@ -43,8 +43,9 @@ func (NeedPrepare) Error() string { return "the snapshot's shard has yet to agre
 
 // Prepared is that shard's answer: the intent, and Prepare's refusal or 0.
 type Prepared struct {
-	Intent  uint64
-	Refusal schema.Refusal
+	Intent   uint64
+	Refusal  schema.Refusal
+	Original ids.Snapshot // if the snapshot is a copy
 }
 
 // Set points a name at a snapshot, or removes it. It returns what the name pointed to before, or
@@ -76,23 +77,43 @@ func move(tx *catalog.Tx, req Request, old schema.Name, prepared Prepared) error
 			return err
 		}
 	}
-	var path []ids.Snapshot
+	path := pathTo(&tx.View, req.To, prepared)
 	if old.Snapshot.Serial != 0 {
-		if req.To == old.Snapshot || tx.BegunToCopy(req.Token) {
-			path = pathOf(&tx.View, old)
+		before := pathOf(&tx.View, old)
+		others := slices.DeleteFunc(slices.Clone(before), func(id ids.Snapshot) bool { return slices.Contains(path, id) })
+		// A copy that an earlier version has published does not know its original, so the caller's word counts too.
+		if len(others) < len(before) || tx.BegunToCopy(req.Token) {
+			path = append(others, path...)
 		}
 		Remove(tx, old)
 	}
 	if req.To.Serial != 0 {
-		put(tx, req.Name, slices.Compact(append(path, req.To)))
+		put(tx, req.Name, path)
 	}
 	return nil
 }
 
+// A name has a path: snapshots with the same files, of which the last is the one that it points to.
+// If a restore or a forced start loses that one, the name goes back along its path (Retreat).
+
 // longestPath is how many snapshots with the same files a name remembers.
 const longestPath = 16
 
-// pathOf returns the originals from which squashes have moved a name, and then its snapshot.
+// pathTo returns the path of a new name for a snapshot. One that has a name already was not prepared again.
+func pathTo(v *schema.View, to ids.Snapshot, prepared Prepared) []ids.Snapshot {
+	if to.Serial == 0 {
+		return nil
+	}
+	if others := List(v, to, "", "", 1); len(others) > 0 {
+		return pathOf(v, others[0])
+	}
+	if prepared.Original.Serial != 0 {
+		return []ids.Snapshot{prepared.Original, to}
+	}
+	return []ids.Snapshot{to}
+}
+
+// pathOf returns the path of a name that exists.
 func pathOf(v *schema.View, n schema.Name) []ids.Snapshot {
 	var moves schema.Moves
 	v.Get(schema.MovesKey(n.Name), &moves)
@@ -113,7 +134,7 @@ func put(tx *catalog.Tx, name string, path []ids.Snapshot) {
 	}
 }
 
-// Retreat takes a name off a snapshot that is lost. If a squash had moved it there, it goes back to the
+// Retreat takes a name off a snapshot that is lost. If that is a copy, the name goes back to the
 // original, and Retreat reports true. The caller must then prepare that snapshot, which may be gone too.
 func Retreat(tx *catalog.Tx, n schema.Name) (movedBack bool) {
 	path := pathOf(&tx.View, n)

@@ -126,6 +126,7 @@ func (req Publication) agesDescendants(head schema.Layer) bool {
 // An Original is what a snapshot's own shard said about it to a publish that
 // claims to be a copy of it.
 type Original struct {
+	ID      ids.Snapshot
 	Created int64          // 0 if that shard has not answered
 	Refusal schema.Refusal // if the snapshot is gone
 

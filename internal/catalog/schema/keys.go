@@ -29,7 +29,7 @@ const (
 	TableReserve  = 'V' // serial of a snapshot that a copy has replaced → Reserve
 
 	// The references. A layer is garbage when it has no row in either.
-	TableReference = 'r' // layer, ByHead, ByChild or ByReserve, serial of the snapshot or child
+	TableReference = 'r' // layer, ByHead, ByChild or ByReserve, serial of the snapshot or child → Copy, if the snapshot is one
 	TableHeld      = 'h' // layer, serial of the hold → its holder, if it has a key
 
 	// A condemned child no longer keeps its parent, but must be deleted before it.

@@ -10,7 +10,7 @@ type Name struct {
 
 func (n *Name) fields(c *codec) { snapshotID(&n.Snapshot, c) }
 
-// Moves records that squashes have moved a name from snapshots to their copies.
+// Moves has the snapshots with the same files to which a name can go back. A name has this row only if it points to a copy.
 type Moves struct {
 	Path []ids.Snapshot // the oldest original first, and the latest copy last
 }

@@ -2,6 +2,14 @@ package schema
 
 import "github.com/tidemark/tidemark/internal/ids"
 
+// A Copy says which snapshot's files another has. It is the value of the copy's reference to its head,
+// which earlier versions delete with the snapshot and never read. They would take a longer Snapshot for damaged.
+type Copy struct {
+	Of ids.Snapshot
+}
+
+func (r *Copy) fields(c *codec) { snapshotID(&r.Of, c) }
+
 // A Reserve keeps the chain of a snapshot that a copy has replaced, for as long as the
 // newest backup may lack that copy. See catalog/reserve.go.
 type Reserve struct {
