@@ -3564,6 +3564,7 @@ type ConfirmSuccessorsResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Snapshots     []*Snapshot            `protobuf:"bytes,1,rep,name=snapshots,proto3" json:"snapshots,omitempty"`                                                                       // with only their IDs, namespaces and expiries
 	Deleted       map[string]string      `protobuf:"bytes,2,rep,name=deleted,proto3" json:"deleted,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // those that have a tombstone, each with the copy that has replaced it, or ""
+	LastBackup    string                 `protobuf:"bytes,3,opt,name=last_backup,json=lastBackup,proto3" json:"last_backup,omitempty"`                                                   // the highest ID of a backup that has begun to read this shard, or ""
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3610,6 +3611,13 @@ func (x *ConfirmSuccessorsResponse) GetDeleted() map[string]string {
 		return x.Deleted
 	}
 	return nil
+}
+
+func (x *ConfirmSuccessorsResponse) GetLastBackup() string {
+	if x != nil {
+		return x.LastBackup
+	}
+	return ""
 }
 
 // Deletes those of the snapshots that are still due, and have no name.
@@ -4306,10 +4314,12 @@ const file_peer_proto_rawDesc = "" +
 	"\x06layers\x18\x01 \x03(\tR\x06layers\"N\n" +
 	"\x18ConfirmSuccessorsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1c\n" +
-	"\tsnapshots\x18\x02 \x03(\tR\tsnapshots\"\xdb\x01\n" +
+	"\tsnapshots\x18\x02 \x03(\tR\tsnapshots\"\xfc\x01\n" +
 	"\x19ConfirmSuccessorsResponse\x123\n" +
 	"\tsnapshots\x18\x01 \x03(\v2\x15.tidemark.v1.SnapshotR\tsnapshots\x12M\n" +
-	"\adeleted\x18\x02 \x03(\v23.tidemark.v1.ConfirmSuccessorsResponse.DeletedEntryR\adeleted\x1a:\n" +
+	"\adeleted\x18\x02 \x03(\v23.tidemark.v1.ConfirmSuccessorsResponse.DeletedEntryR\adeleted\x12\x1f\n" +
+	"\vlast_backup\x18\x03 \x01(\tR\n" +
+	"lastBackup\x1a:\n" +
 	"\fDeletedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xe2\x01\n" +

@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/arbiter"
+	"github.com/tidemark/tidemark/internal/base/clock"
 	"github.com/tidemark/tidemark/internal/base/task"
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
@@ -17,10 +19,12 @@ import (
 )
 
 // A reserve keeps the layers of a squashed snapshot (see catalog/reserve.go). No clock says when it may end.
-// Each shard stores a note before it reads any row for a backup. So a backup whose note is not listed
-// after the squash has both the copy and the deletion. Once such a backup is complete, and is newer than
-// all that were listed, no restore from the newest backup needs the original. A listing may be short (I13),
-// so that backup's manifest must also show that it has the copy.
+// Each shard commits a backup's ID before it reads any row for it. So after a squash, the shards of the original and of
+// the copy know the highest ID of a backup that may lack the deletion or the copy. Once a backup with a higher ID is complete,
+// no restore from the newest backup needs the original. A short listing (I13) can only make that seem later.
+//
+// Earlier versions committed no such ID. For the sake of their backups, the reserve also waits for all that
+// the bucket lists, and the newer backup's manifest must show that it has the copy.
 
 const (
 	reservesPage     = 256
@@ -30,9 +34,9 @@ const (
 )
 
 // EndReserves returns the task that ends this shard's reserves once they are not needed.
-func (s *Shard) EndReserves(peers api.PeerServiceClient) task.Task {
+func (s *Shard) EndReserves(peers api.PeerServiceClient, c clock.Clock) task.Task {
 	var after uint64
-	var lastPass time.Time
+	var nextPass time.Duration
 	return task.Task{Name: "reserves", Step: func(ctx context.Context) (time.Duration, error) {
 		view := s.Arbiter.Committed()
 		page := view.Reserves(after, reservesPage)
@@ -41,10 +45,10 @@ func (s *Shard) EndReserves(peers api.PeerServiceClient) task.Task {
 		}
 		isNew := func(r schema.Reserve) bool { return r.Backup == "" && !r.CopyLost }
 		isOnlyPage := after == 0 && len(page) < reservesPage
-		if isOnlyPage && time.Since(lastPass) < waitingInterval && !slices.ContainsFunc(page, isNew) {
+		if isOnlyPage && c.Monotonic() < nextPass && !slices.ContainsFunc(page, isNew) {
 			return reservesInterval, nil
 		}
-		lastPass = time.Now()
+		nextPass = c.Monotonic() + waitingInterval
 		after = 0
 		if len(page) == reservesPage {
 			after = page[len(page)-1].Original.ID.Serial
@@ -62,40 +66,61 @@ func (s *Shard) review(ctx context.Context, peers api.PeerServiceClient, page []
 	if err != nil {
 		return err
 	}
-	newest := extent{store: s.Store, backup: complete}
-	var needed []schema.Reserve
-	var unread error
-	isNeeded := map[ids.Snapshot]bool{}
-	for _, r := range page {
-		mayEnd := r.Backup == "" && begun == ""
-		if r.Backup != "" && complete > r.Backup && unread == nil {
-			mayEnd, unread = newest.has(ctx, r.Original.ReplacedBy)
+	view := s.Arbiter.Committed()
+	begun = max(begun, view.LastBackup())
+	if view.Err() != nil {
+		return view.Err()
+	}
+	ended, waiting, unread := s.outdoneBy(ctx, complete, page)
+	answers, unanswered := askAboutCopies(ctx, peers, waiting)
+	var extended []schema.Reserve
+	for _, r := range waiting {
+		answer, answered := answers[r.Copy]
+		if !answered || r.Backup != "" && !answer.deleted {
+			continue
 		}
-		if !mayEnd {
-			needed = append(needed, r)
-			isNeeded[r.Original.ID] = true
+		r.Backup = cmp.Or(r.Backup, max(begun, answer.lastBackup))
+		if answer.deleted {
+			r.Copy = answer.replacedBy
+		}
+		if r.Backup == "" || r.Copy.Serial == 0 {
+			ended = append(ended, r)
+		} else {
+			extended = append(extended, r)
 		}
 	}
-	deleted, unanswered := deletedCopies(ctx, peers, needed)
-	page = slices.DeleteFunc(page, func(r schema.Reserve) bool {
-		_, isDeleted := deleted[r.Copy]
-		return r.CopyLost || r.Backup != "" && isNeeded[r.Original.ID] && !isDeleted
-	})
-	if len(page) == 0 {
-		return errors.Join(unread, unanswered)
-	}
-	err = s.Arbiter.Do(ctx, arbiter.Background, func(tx *catalog.Tx) {
-		for _, seen := range page {
-			serial := seen.Original.ID.Serial
-			next, isDeleted := deleted[seen.Copy]
-			if isNeeded[seen.Original.ID] && (!isDeleted || next.Serial != 0) {
-				tx.ExtendReserve(serial, cmp.Or(seen.Backup, begun), cmp.Or(next, seen.Copy))
-			} else {
-				tx.EndReserve(serial)
+	if len(ended)+len(extended) > 0 {
+		err = s.Arbiter.Do(ctx, arbiter.Background, func(tx *catalog.Tx) {
+			for _, r := range ended {
+				tx.EndReserve(r.Original.ID.Serial)
 			}
-		}
-	})
+			for _, r := range extended {
+				tx.ExtendReserve(r.Original.ID.Serial, r.Backup, r.Copy)
+			}
+		})
+	}
 	return errors.Join(err, unread, unanswered)
+}
+
+// outdoneBy divides reserves into those that a complete backup has made needless, and the others.
+// It leaves out those from which a recovery is to revive their snapshots.
+func (s *Shard) outdoneBy(ctx context.Context, complete string, reserves []schema.Reserve) (outdone, others []schema.Reserve, unread error) {
+	newest := extent{store: s.Store, backup: complete}
+	for _, r := range reserves {
+		if r.CopyLost {
+			continue
+		}
+		hasCopy := false
+		if r.Backup != "" && complete > r.Backup && unread == nil {
+			hasCopy, unread = newest.has(ctx, r.Original.ReplacedBy)
+		}
+		if hasCopy {
+			outdone = append(outdone, r)
+		} else {
+			others = append(others, r)
+		}
+	}
+	return outdone, others, unread
 }
 
 // lastBackups returns the highest ID of a backup that has begun, and that of one that is complete, or "".
@@ -134,32 +159,45 @@ func lastBackups(ctx context.Context, s Store) (begun, complete string, _ error)
 
 var errNoneListed = errors.New("the store lists no backup, although one was begun, so squashed snapshots keep their layers; take a backup")
 
-// deletedCopies returns those of the reserves' copies that are known to be deleted, each with the copy
-// that has replaced it, or zero. One that its shard does not know is left out, since absence proves nothing (I13).
-func deletedCopies(ctx context.Context, peers api.PeerServiceClient, reserves []schema.Reserve) (deleted map[ids.Snapshot]ids.Snapshot, failure error) {
-	byShard := map[ids.Shard][]string{}
+// A copyAnswer is what a copy's shard has said about it.
+type copyAnswer struct {
+	lastBackup string
+	deleted    bool // false if the shard does not know the copy, since absence proves nothing (I13)
+	replacedBy ids.Snapshot
+}
+
+// askAboutCopies returns an answer for each of the reserves' copies, unless its shard has given none.
+func askAboutCopies(ctx context.Context, peers api.PeerServiceClient, reserves []schema.Reserve) (answers map[ids.Snapshot]copyAnswer, failure error) {
+	byShard := map[ids.Shard][]ids.Snapshot{}
 	for _, r := range reserves {
-		byShard[r.Copy.Shard] = append(byShard[r.Copy.Shard], r.Copy.String())
+		byShard[r.Copy.Shard] = append(byShard[r.Copy.Shard], r.Copy)
 	}
-	deleted = map[ids.Snapshot]ids.Snapshot{}
-	for shard, copies := range byShard {
+	answers = map[ids.Snapshot]copyAnswer{}
+	for _, shard := range slices.Sorted(maps.Keys(byShard)) {
+		req := &api.ConfirmSuccessorsRequest{Shard: uint32(shard)}
+		for _, id := range byShard[shard] {
+			req.Snapshots = append(req.Snapshots, id.String())
+		}
 		asking, cancel := context.WithTimeout(ctx, waitingInterval)
-		reply, err := peers.ConfirmSuccessors(asking, &api.ConfirmSuccessorsRequest{Shard: uint32(shard), Snapshots: copies})
+		reply, err := peers.ConfirmSuccessors(asking, req)
 		cancel()
-		failure = errors.Join(failure, err)
-		for gone, replacement := range reply.GetDeleted() {
-			id, err := ids.ParseSnapshot(gone)
-			var next ids.Snapshot
-			if err == nil && replacement != "" {
-				next, err = ids.ParseSnapshot(replacement)
+		if err != nil {
+			failure = errors.Join(failure, err)
+			continue
+		}
+		for _, id := range byShard[shard] {
+			replacement, deleted := reply.Deleted[id.String()]
+			answer := copyAnswer{lastBackup: reply.LastBackup, deleted: deleted}
+			if replacement != "" {
+				answer.replacedBy, err = ids.ParseSnapshot(replacement)
 			}
 			if err != nil {
 				return nil, err
 			}
-			deleted[id] = next
+			answers[id] = answer
 		}
 	}
-	return deleted, failure
+	return answers, failure
 }
 
 // markIfCopyIsLost returns a reserve's row, with CopyLost if its copy was published after the backup had read that copy's shard.

@@ -25,6 +25,10 @@ type reserving struct {
 	shard  Shard
 	hidden string // listings leave out the objects that have this in their names
 	serial uint64 // of the original
+
+	denies    bool   // it answers "not found" for the notes of backups
+	elsewhere string // the last backup that has read the copy's shard, if that is another
+	isDown    bool   // the copy's shard does not answer
 }
 
 // reservingBegan is when every object of that bucket was written.
@@ -47,8 +51,18 @@ func (r *reserving) ListOwn(_ context.Context, prefix string) (found []store.Obj
 	return found, nil
 }
 
-func (*reserving) ConfirmSuccessors(context.Context, *api.ConfirmSuccessorsRequest) (*api.ConfirmSuccessorsResponse, error) {
-	return &api.ConfirmSuccessorsResponse{}, nil
+func (r *reserving) ReadOwn(ctx context.Context, name string) ([]byte, error) {
+	if r.denies && strings.HasPrefix(name, begunPrefix) {
+		return nil, store.ErrMissing
+	}
+	return r.bucket.ReadOwn(ctx, name)
+}
+
+func (r *reserving) ConfirmSuccessors(context.Context, *api.ConfirmSuccessorsRequest) (*api.ConfirmSuccessorsResponse, error) {
+	if r.isDown {
+		return nil, api.Errorf(api.Unavailable, "no reply")
+	}
+	return &api.ConfirmSuccessorsResponse{LastBackup: r.elsewhere}, nil
 }
 
 func (r *reserving) do(f func(*catalog.Tx)) {
@@ -62,12 +76,19 @@ func (r *reserving) backUp(second time.Duration) string {
 	return id
 }
 
-func (r *reserving) squash() {
+func (r *reserving) squash() { r.replaceBy(r.publishCopy()) }
+
+func (r *reserving) publishCopy() (copied ids.Snapshot) {
 	r.do(func(tx *catalog.Tx) {
 		r.serial = tx.NewID()
 		tx.PutSnapshot(schema.Snapshot{Head: ids.Layer{Serial: tx.NewID()}}, r.serial)
-		tx.ReplaceSnapshot(ids.Snapshot{Serial: r.serial}, ids.Snapshot{Serial: tx.NewID()}, 0)
+		copied.Serial = tx.NewID()
 	})
+	return copied
+}
+
+func (r *reserving) replaceBy(copied ids.Snapshot) {
+	r.do(func(tx *catalog.Tx) { tx.ReplaceSnapshot(ids.Snapshot{Serial: r.serial}, copied, 0) })
 }
 
 // want reviews the reserve, and checks whether it has stayed.
@@ -98,6 +119,54 @@ func TestAShortListingEndsNoReserve(t *testing.T) {
 		r.backUp(3)
 		r.want(false, "after the next backup")
 	}
+}
+
+// A backup that has the copy may have the original too, with its names. No false answer of the store ends the reserve then.
+func TestABackupFromBeforeTheReplacementEndsNoReserve(t *testing.T) {
+	for _, deniesAll := range []bool{true, false} {
+		r := newReserving(t)
+		r.backUp(1)
+		copied := r.publishCopy()
+		r.hidden = r.backUp(2)
+		if deniesAll {
+			r.hidden = prefix
+			r.denies = true
+		}
+		r.replaceBy(copied)
+		r.want(true, "while the store hides the backup")
+		r.hidden = ""
+		r.denies = false
+		r.want(true, "once the store shows it")
+		r.backUp(3)
+		r.want(false, "after the next backup")
+	}
+}
+
+// A backup that has read only the copy's shard so far may yet become the newest, without the copy.
+func TestAReserveWaitsForABackupThatHasReadTheCopysShard(t *testing.T) {
+	r := newReserving(t)
+	r.isDown = true
+	r.elsewhere = reservingBegan.Add(2 * time.Second).Format(idFormat)
+	r.squash()
+	r.want(true, "while the copy's shard is down")
+	r.isDown = false
+	r.want(true, "while the store lists no backup")
+	r.backUp(1)
+	r.want(true, "after an older backup")
+	r.backUp(3)
+	r.want(false, "after a newer backup")
+}
+
+// If all clocks were ahead, and an operator has deleted the backup from that time, later reserves end as usual.
+func TestAShardForgetsAMisdatedBackupThatIsDeleted(t *testing.T) {
+	r := newReserving(t)
+	r.backUp(100)
+	clear(r.objects)
+	r.backUp(1)
+	r.squash()
+	r.want(true, "before the next backup")
+	r.backUp(2)
+	r.want(false, "after the next backup")
 }
 
 // An earlier version could date a backup far in the future. The next backup still ends a reserve.

@@ -119,10 +119,8 @@ func (s *Shard) backUp(ctx context.Context, id string) (Manifest, error) {
 			return Manifest{}, err
 		}
 	}
-	for _, note := range []string{begunPrefix + id, anyBegun} {
-		if err := create(ctx, s.Store, note, []byte(note)); err != nil {
-			return Manifest{}, err
-		}
+	if err := s.noteBeginning(ctx, id); err != nil {
+		return Manifest{}, err
 	}
 	m, err := s.writeParts(ctx, id)
 	if err != nil {
@@ -137,6 +135,24 @@ func (s *Shard) backUp(ctx context.Context, id string) (Manifest, error) {
 		return m, err
 	}
 	return m, s.checkNotPruned(ctx, id)
+}
+
+// noteBeginning tells those who end reserves that a backup is about to read this shard (see reserves.go).
+func (s *Shard) noteBeginning(ctx context.Context, id string) error {
+	for _, note := range []string{begunPrefix + id, anyBegun} {
+		if err := create(ctx, s.Store, note, []byte(note)); err != nil {
+			return err
+		}
+	}
+	// Wrong clocks can date a backup far in the future. Once an operator has deleted it, reserves must not wait for that date.
+	var deleted string
+	if last := s.Arbiter.Committed().LastBackup(); last > id {
+		_, err := s.Store.ReadOwn(ctx, begunPrefix+last)
+		if errors.Is(err, store.ErrMissing) {
+			deleted = last
+		}
+	}
+	return s.Arbiter.Do(ctx, arbiter.Grant, func(tx *catalog.Tx) { tx.NoteBackup(id, deleted) })
 }
 
 // checkNotPruned fails if the schedule may have deleted parts of a backup while it was written.

@@ -18,6 +18,14 @@ func (tx *Tx) putReserve(original schema.Snapshot, by ids.Snapshot) {
 	tx.PutKey(schema.ReservedKey(original.Head.Serial, original.ID.Serial))
 }
 
+// NoteBackup must be committed before a backup reads this shard. The highest ID stays, unless
+// that is the one of a backup which the caller has found to be deleted.
+func (tx *Tx) NoteBackup(id, deleted string) {
+	if last := tx.LastBackup(); id > last || last == deleted {
+		tx.PutRow(schema.Table(schema.TableLastBackup), &schema.LastBackup{ID: id})
+	}
+}
+
 // ExtendReserve notes in a snapshot's reserve, if it has one, which backup must be outdone, and which copy has the files now.
 func (tx *Tx) ExtendReserve(serial uint64, backup string, copied ids.Snapshot) {
 	r, found := tx.Reserve(serial)

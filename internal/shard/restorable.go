@@ -293,7 +293,11 @@ func (s *Shard) ConfirmSuccessors(ctx context.Context, req *api.ConfirmSuccessor
 	if err != nil {
 		return nil, err
 	}
-	reply := &api.ConfirmSuccessorsResponse{Deleted: map[string]string{}}
+	view := s.Arbiter.Committed()
+	reply := &api.ConfirmSuccessorsResponse{Deleted: map[string]string{}, LastBackup: view.LastBackup()}
+	if view.Err() != nil {
+		return nil, view.Err()
+	}
 	for _, one := range found {
 		if tombstone := one.snapshot; tombstone.Deleted {
 			reply.Deleted[tombstone.ID.String()] = ""

@@ -21,3 +21,7 @@ A backup of an earlier version counts by the time at which it was written, if it
 ## Limits
 
 A store that denies that object and also lists nothing cannot be told from one with no backups. Until this version has begun a backup, the object does not exist, and the listing is all there is to ask.
+
+## Review
+
+A second engineer put the reserves into the simulation, which showed that [a short listing could still end one](a-short-listing-still-ended-a-reserve.md). That is fixed, and the limit above now holds only for backups that earlier versions took.

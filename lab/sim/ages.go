@@ -10,7 +10,7 @@ import (
 )
 
 // An ageChecker checks the dates of snapshots, on which retention rests. It is there only in the
-// family Ages, whose shards answer each other's questions about ages.
+// families Ages and Backups, whose shards answer each other's questions about ages.
 type ageChecker struct {
 	w          *world
 	told       map[*ref]*api.Snapshot // the first description of each snapshot
@@ -24,9 +24,13 @@ type writer struct {
 	began time.Time // the true time at which its pin was answered
 }
 
+func newAgeChecker(w *world) *ageChecker {
+	return &ageChecker{w: w, told: map[*ref]*api.Snapshot{}, unanswered: map[string]bool{}, basedOn: map[*request]writer{}}
+}
+
 // ages is the script of the family Ages.
 func (w *world) ages() {
-	w.ageChecker = &ageChecker{w: w, told: map[*ref]*api.Snapshot{}, unanswered: map[string]bool{}, basedOn: map[*request]writer{}}
+	w.ageChecker = newAgeChecker(w)
 	w.mix.favourLinks(w)
 	w.mix.Weights["fork"] = 10
 	w.freshLoads = true
@@ -92,7 +96,7 @@ func (w *world) publishLate() {
 	w.try(r.clientCall(w))
 }
 
-// LookUpAge is answered only in the family Ages. In the others, a publish must put up with that.
+// LookUpAge is answered only where there is an ageChecker. Elsewhere, a publish must put up with that.
 func (p peers) LookUpAge(_ context.Context, req *api.LookUpAgeRequest) (*api.Snapshot, error) {
 	w := p.n.w
 	if w.ageChecker == nil {

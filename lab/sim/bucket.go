@@ -200,6 +200,9 @@ func (b deleter) Delete(_ context.Context, doomed []catalog.Doomed) (gone []cata
 		if w.recoveryChecker != nil {
 			w.recoveryChecker.deleteSent(d.Layer())
 		}
+		if w.backupChecker != nil {
+			w.backupChecker.checkLayers()
+		}
 	}
 	w.sleep(w.delay())
 	for _, d := range doomed {

@@ -81,6 +81,9 @@ func (w *world) end(r *ref) clientCall {
 	if w.ownershipChecker != nil {
 		w.ownershipChecker.endAsked[r.name] = true
 	}
+	if w.backupChecker != nil {
+		w.backupChecker.endAsked(r)
+	}
 	return clientCall{shardOf(r.name), saying("the end of %s", r.name), func(n *node, _ moment) (err error) {
 		if r.holder != nil {
 			_, err = n.Release(context.Background(), &api.ReleaseRequest{Hold: r.name})

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/internal/arbiter"
+	"github.com/tidemark/tidemark/internal/backup"
 	"github.com/tidemark/tidemark/internal/base/task"
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/policy"
@@ -49,6 +50,7 @@ type node struct {
 	collector *collector.Collector
 	recoverer *recoverer.Shard
 	owner     *ownership.Owner
+	backup    *backup.Shard
 
 	w            *world
 	name         string
@@ -150,6 +152,10 @@ func (n *node) start() (err error) {
 		ID: id, Arbiter: n, Store: w.bucket, Owner: n.owner, Peers: peers{n: n},
 		Config: n.collector.Config, Batch: w.mix.Sizes.Batch, Log: n.collector.Log,
 	}
+	n.backup = &backup.Shard{
+		ID: id, Arbiter: n, Owner: n.owner, Store: archive{w.backupChecker}, PartSize: backup.PartSize, Epoch: ctx,
+		Now: func() time.Time { return startTime.Add(w.now) },
+	}
 	if err := n.Start(ctx, w.mix.Shards); err != nil {
 		return err
 	}
@@ -163,6 +169,9 @@ func (n *node) start() (err error) {
 	tasks := slices.Concat(n.Tasks(w.mix.Sizes.Batch), n.collector.Tasks())
 	if w.ownershipChecker != nil { // in other schedules these tasks would never find any work
 		tasks = append(tasks, n.recoverer.Tasks()...)
+	}
+	if w.backupChecker != nil {
+		tasks = append(tasks, n.backup.EndReserves(peers{n: n}, n))
 	}
 	for _, c := range n.owner.Tasks() { // grants wait for these
 		w.spawn(n.name, 0, func() { n.repeat(c) })

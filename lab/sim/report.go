@@ -90,6 +90,10 @@ const (
 	followedAcrossShards
 	copiedAcrossShards
 	datedByForeignHold
+
+	keptInReserve
+	backupLacksCopy
+	backupOvertaken
 	pathCount
 )
 
@@ -173,6 +177,10 @@ var pathNames = [pathCount]string{
 	followedAcrossShards: "a snapshot followed one on another shard",
 	copiedAcrossShards:   "a snapshot was the copy of one on another shard",
 	datedByForeignHold:   "a late writer was dated by its hold on another shard",
+
+	keptInReserve:   "the newest backup had a snapshot that was replaced since",
+	backupLacksCopy: "a backup had a replacement, and lacked its copy",
+	backupOvertaken: "a backup was completed after a newer one",
 }
 
 // Paths counts the schedules that reached each rare path.

@@ -12,8 +12,8 @@
 // An ordinary schedule has three parts. First, clients work while faults happen (clients.go). Then
 // the faults end, and all garbage must be deleted. Last, most schedules end every reference, and
 // nothing at all may be left (heal.go). Other families of schedules add forced starts (force.go),
-// cold starts (restarts.go, waits.go), copies of the cluster (copies.go, rollbacks.go) and checks of
-// the dates of snapshots (ages.go).
+// cold starts (restarts.go, waits.go), copies of the cluster (copies.go, rollbacks.go), checks of
+// the dates of snapshots (ages.go), and backups that race with squashes (backups.go).
 //
 // Three checkers watch a schedule:
 //
@@ -69,7 +69,9 @@ var (
 	// Those need no pause, and must not hide a start that does.
 	FullDisks = Family{(*world).fullDisks, 0, 0}
 	// Ages are ordinary schedules with late publishes, copies and merges, whose dates are checked.
-	Ages = Family{(*world).ages, followedAcrossShards, pathCount}
+	Ages = Family{(*world).ages, followedAcrossShards, keptInReserve}
+	// Backups are ordinary schedules with squashes and overlapping backups. The newest backup must stay whole.
+	Backups = Family{(*world).backups, keptInReserve, pathCount}
 )
 
 // Run runs the schedule that a seed chooses.
@@ -101,7 +103,8 @@ type world struct {
 
 	recoveryChecker  *recoveryChecker  // nil unless the schedule forces starts
 	ownershipChecker *ownershipChecker // nil unless shards start cold in the schedule
-	ageChecker       *ageChecker       // nil except in the family Ages
+	ageChecker       *ageChecker       // nil except in the families Ages and Backups
+	backupChecker    *backupChecker    // nil except in the family Backups
 	trap             trap
 	// misled is set once commits may have been lost. From then on the oracle only remembers what
 	// clients know, and its objections are ignored.

@@ -40,6 +40,7 @@ func TestCopies(t *testing.T)       { try(t, Copies) }
 func TestWaits(t *testing.T)        { try(t, Waits) }
 func TestFullDisks(t *testing.T)    { try(t, FullDisks) }
 func TestAges(t *testing.T)         { try(t, Ages) }
+func TestBackups(t *testing.T)      { try(t, Backups) }
 
 func TestASecondHistoryGivesNoWrongAnswer(t *testing.T) { try(t, Rollbacks) }
 

@@ -143,6 +143,9 @@ func (r *request) serve(n *node, asked moment) error {
 		if n.w.ageChecker != nil {
 			n.w.ageChecker.published(r, reply.Snapshot)
 		}
+		if n.w.backupChecker != nil {
+			n.w.backupChecker.published(r)
+		}
 	}
 	return nil
 }

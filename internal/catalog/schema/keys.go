@@ -20,6 +20,8 @@ const (
 	TableEra    = 'E' // number of a forced start that has made the shard recover
 	TableRounds = 'R' // → Rounds, on a shard that runs them
 
+	TableLastBackup = 'y' // one row → LastBackup
+
 	tableEpoch  = 'O' // an epoch's random value, 0 → the number of its last ownership record
 	tableIssued = 'I' // block of serials → one more than the last ID that was issued from it
 

@@ -30,6 +30,20 @@ func (r *Reserve) fields(c *codec) {
 	r.Original.fields(c)
 }
 
+// LastBackup has the highest ID of a backup that has begun to read this shard.
+type LastBackup struct {
+	ID string
+}
+
+func (b *LastBackup) fields(c *codec) { c.text(&b.ID) }
+
+// LastBackup returns that ID, or "". Earlier versions did not store it.
+func (v *View) LastBackup() string {
+	var last LastBackup
+	v.Get(Table(TableLastBackup), &last)
+	return last.ID
+}
+
 // Reserve reads the reserve of a snapshot of this shard.
 func (v *View) Reserve(serial uint64) (r Reserve, found bool) {
 	r.Original.ID = ids.Snapshot{Shard: v.Shard, Serial: serial}
