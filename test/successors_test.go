@@ -434,3 +434,22 @@ func TestASquashEndsIfANameIsHiddenFromItsCaller(t *testing.T) {
 	w.expect(len(page.Snapshots) == 1, page)
 	w.wantFiles("python:latest", map[string][]byte{"disk": []byte("data")})
 }
+
+// The store damages a squash's copy. The command line was right, so the exit code must not blame it.
+func TestASquashWhoseCopyIsDamagedIsRefused(t *testing.T) {
+	var original atomic.Pointer[string]
+	w := alteredStore(t, config.Collector{}, func(r *http.Response) {
+		key := original.Load()
+		path := r.Request.URL.Path
+		readsLayer := r.Request.Method == http.MethodGet && r.StatusCode < 300 && strings.Contains(path, "/layers/")
+		if key == nil || !readsLayer || strings.HasSuffix(path, *key) {
+			return
+		}
+		body, _ := io.ReadAll(r.Body)
+		setBody(r, make([]byte, len(body)))
+	})
+	snapshot := w.pushText("", "data")
+	original.Store(&w.chain(snapshot.Id)[0].Key)
+	w.wantText(w.cli(4, "squash", snapshot.Id), "cannot be restored")
+	w.wantFiles(snapshot.Id, map[string][]byte{"disk": []byte("data")})
+}

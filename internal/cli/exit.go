@@ -32,7 +32,7 @@ var exitCodes = []struct {
 	{4, "refused, and asking again will not help", []error{
 		api.TokenExpired, api.LayerCondemned, api.LayerNotSealed, api.ChainTooDeep, api.HolderFenced, api.NameMoved, api.SnapshotNamed, api.AlreadyExists, api.DoesNotFit,
 		api.QuotaExceeded, client.ErrReleased,
-		api.WrongKey, layer.ErrForeign, layer.ErrKey, layer.ErrIndexTooLarge, client.ErrReplaced,
+		api.WrongKey, layer.ErrForeign, layer.ErrKey, layer.ErrIndexTooLarge, client.ErrReplaced, errCopyRefused,
 	}},
 	{5, "bytes are wrong or missing, or fsck found problems", []error{client.ErrCorrupt, client.ErrMissing, layer.ErrCorrupt, errProblems}},
 	{6, "not allowed", []error{api.Unauthenticated, api.PermissionDenied, api.NotGranted, api.GrantLapsed}},

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/spf13/cobra"
 
@@ -11,6 +12,8 @@ import (
 	"github.com/tidemark/tidemark/files"
 	"github.com/tidemark/tidemark/internal/ids"
 )
+
+var errCopyRefused = errors.New("the copy cannot replace the snapshot")
 
 func init() {
 	var o files.SquashOptions
@@ -41,6 +44,9 @@ The merged data waits in $TMPDIR until it is uploaded.`,
 		squashed, err := squash(ctx, r, host, hold, o)
 		if squashed != nil && !keep {
 			failed := r.Replace(ctx, hold.Snapshot(), squashed.Id)
+			if errors.Is(failed, api.InvalidArgument) { // That is about the copy, and not about the command line.
+				failed = fmt.Errorf("%w: %v", errCopyRefused, failed)
+			}
 			if failed != nil {
 				return errors.Join(failed, err, hold.Release(ctx))
 			}

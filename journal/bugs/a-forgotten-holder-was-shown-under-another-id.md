@@ -25,3 +25,8 @@ If shard 0 has had to guess, it corrects its row at the first heartbeat, fence o
 ## Limits
 
 Until then, a holder that is known only from a lost fence, or from a hold of format 8, is listed under a guess, and with no host. Nothing in the catalog has its ID. Fencing either ID ends the same holds.
+
+## Review
+
+A second engineer read whether a later guess can undo a correction, or a correction can drop a fence. Neither can, because a guess is made only if there is no row, and a correction changes only the home and the tag.
+That was by reading only.

@@ -34,4 +34,4 @@ A shard whose leader has not been upgraded makes no reserves.
 ## Review
 
 A second engineer read the mark, `fsck`, the counts and the quotas for reserves, and found them right. [A name could be lost](a-restore-lost-a-name-that-a-squash-had-moved.md), and
-[a reserve could end too early or never](a-reserve-trusted-the-listing-of-backups.md). The console showed a reserve as a live snapshot. Those are fixed. A third put the task that ends reserves into the simulation, which found [one more way to end one too early](a-short-listing-still-ended-a-reserve.md).
+[a reserve could end too early or never](a-reserve-trusted-the-listing-of-backups.md). The console showed a reserve as a live snapshot. Those are fixed. `TestDamageToAnyObjectIsNoticed` leaves out the two notes, whose bytes nothing uses, and still damages every object that it did before. A third engineer checked that, and put the task that ends reserves into the simulation, which found [one more way to end one too early](a-short-listing-still-ended-a-reserve.md).

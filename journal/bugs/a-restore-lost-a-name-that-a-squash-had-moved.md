@@ -21,3 +21,8 @@ A shard that is asked about a named snapshot revives it first, since its own pas
 ## Limits
 
 The path has at most 15 originals, so that is how often one snapshot's files may be squashed again during one backup.
+
+## Review
+
+A second engineer tried names that move to a twin, back and forth, to a copy that has a name already, and to the copy of other files, each across a forced start. With the later fix, each goes back to the same files or is removed.
+The mutant `namesStay` plants the same bug as before, and the simulation still catches it at its first seed.

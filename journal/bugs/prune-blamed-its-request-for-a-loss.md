@@ -2,7 +2,7 @@
 
 - **Bugs:** new
 - **Status:** fixed
-- **Tests:** `TestPruneKeepsTheLastGoodSnapshotWhileTheNewestIsLost`, `TestALostSnapshotDisplacesNoGoodOne` and `TestEncryption` in `test`
+- **Tests:** `TestPruneKeepsTheLastGoodSnapshotWhileTheNewestIsLost`, `TestALostSnapshotDisplacesNoGoodOne`, `TestASquashWhoseCopyIsDamagedIsRefused` and `TestEncryption` in `test`
 - **Cost:** A request with `only_if_intact` is refused with another reason than before.
 
 ## How it showed
@@ -17,3 +17,8 @@ The checks behind `only_if_intact` answered `invalid_argument` for an alarm, a l
 
 They answer `layer_condemned` for the first two, and `wrong_key` for the last, so `prune` exits with 4. Every SDK already knows both reasons.
 The three tests demanded exit code 2, and now demand 4. A deletion whose `replaced_by` cannot be restored is still refused with `invalid_argument`, which names that field.
+
+## Review
+
+A second engineer read every use of the two reasons, and found none that takes the new refusal for a deletion. But `squash` still exited with 2 if the node refused its copy, as for damage or a changed expiry.
+It now exits with 4, and the new test failed without that. The API's reason is unchanged, since the SDK moves the names back when it sees it.

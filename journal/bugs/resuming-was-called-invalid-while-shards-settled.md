@@ -24,4 +24,4 @@ The test of restores demanded the final refusal, and now demands `unavailable` w
 A second engineer followed each refusal of `ResumeCollector`. It would still call `ErrRecovering` from `recovery.End` invalid, but cannot get there, because a recovery that begins changes the version, which is checked first.
 The changed test of restores is as strict: it fails at once on success or on a final refusal, and needs the same text. It no longer sees that refusal through the command line. This review was by reading only.
 
-The audit's `TestForcedStartOfSomeShards` still waited for the old refusal, and failed at 54b316c0. It now requires `unavailable` with the words that the shard is settling. No second engineer has checked that change.
+The audit's `TestForcedStartOfSomeShards` still waited for the old refusal, and failed at 54b316c0. It now requires `unavailable` with the words that the shard is settling. A second engineer has read that change, and found it as strict: success or any final refusal still fails, and so does a shard that never gives that answer.

@@ -17,3 +17,8 @@ Two changes chose a letter at the same time, and nothing compared them. The code
 ## How it was fixed
 
 The losses have the letter `Q`, and a test compares all letters. The hold's field is gone: the snapshot that was published under the hold already names the writer.
+
+## Review
+
+A second engineer read every change to the rows since 5afa8e0. The new ones are tables and flags that an earlier node ignores, except for a holder's tag, which is given only once every node has been upgraded.
+The test of the letters reads only `keys.go`, and so missed the two tables of package `tenants`. It now has them too.

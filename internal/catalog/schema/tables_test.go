@@ -8,9 +8,13 @@ import (
 
 // Two tables with one letter would read each other's rows, and the compiler does not notice.
 func TestEachTableHasALetterOfItsOwn(t *testing.T) {
-	source, err := os.ReadFile("keys.go")
-	if err != nil {
-		t.Fatal(err)
+	var source []byte
+	for _, file := range []string{"keys.go", "../tenants/rows.go"} {
+		text, err := os.ReadFile(file)
+		if err != nil {
+			t.Fatal(err)
+		}
+		source = append(source, text...)
 	}
 	tables := map[string]string{}
 	for _, match := range regexp.MustCompile(`([Tt]able\w+) += '(.)'`).FindAllStringSubmatch(string(source), -1) {
