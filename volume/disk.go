@@ -23,6 +23,7 @@ import (
 //
 //	holds                  the SDK's journal, in which each hold has an owner
 //	ids                    the first ID that has not been claimed
+//	released-BOOT.N        the holds that have been released in this boot
 //	images/ID/record       an imageRecord
 //	volumes/ID/record      a volumeRecord
 //	volumes/ID/snapshot    a link that names the last checkpoint, before the record can

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
-	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -33,7 +32,7 @@ type holds struct {
 
 	confirmHost func(context.Context) (*client.Host, error) // as in Options
 
-	released *releasedHolds
+	released releasedHolds
 	rescue   task.Notifier // wakes Manager.rescueImages
 
 	// adoptedCounted is closed once the adopted chains' indexes are in the cache's pool, or are late.
@@ -52,7 +51,7 @@ func newHolds(o Options, tasks *tasks, log *slog.Logger) *holds {
 	h := &holds{
 		cache: o.Cache, tasks: tasks, log: log,
 		confirmHost:   o.ConfirmHost,
-		released:      &releasedHolds{path: filepath.Join(o.Dir, "released")},
+		released:      releasedHolds{dir: o.Dir, boot: o.BootID},
 		rescue:        task.NewNotifier(),
 		journalOpen:   make(chan struct{}),
 		releasing:     map[chan struct{}]struct{}{},

@@ -130,6 +130,7 @@ func NewManager(ctx context.Context, o Options) (*Manager, error) {
 		images:  map[uint64]*Image{},
 	}
 	m.holds = newHolds(o, m.tasks, m.log)
+	m.holds.released.forgetEarlierBoots()
 	m.disk, err = openDisk(o.Dir, o.fault)
 	if err == nil {
 		err = m.adopt(filepath.Join(o.Dir, "holds"))

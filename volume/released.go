@@ -4,40 +4,43 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
+	"hash/crc32"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"strings"
-	"sync"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
 )
 
-// releasedFileBytes is the size at which a file of released holds is put aside. It has room for about
-// 100,000 of them.
-const releasedFileBytes = 4 << 20
+const (
+	// releasedPrefix begins the name of each file of released holds. The boot's ID and a number follow.
+	releasedPrefix = "released-"
+	// releasedFiles is the number of files over which the IDs are spread, so that a search reads few of them.
+	releasedFiles = 256
+)
+
+// earlierReleasedFiles are those in which the previous version kept its latest releases.
+var earlierReleasedFiles = []string{"released", "released.old"}
 
 // releasedHolds remembers the holds that this directory's Managers have released, because a restore
 // or a forced start can bring them back. A hold that merely has no record here may not be released,
 // since it can belong to another agent with the same holder.
 //
-// The IDs are in two files, of which the older is dropped when the newer is full. They are not
-// synced, because a machine that reboots fences its earlier holder.
-type releasedHolds struct {
-	path string
-	mu   sync.Mutex
+// A backup of any age can be restored, so the IDs are kept for as long as their holder lasts, which
+// is one boot. They are not synced, because a machine that reboots fences its earlier holder.
+type releasedHolds struct{ dir, boot string }
+
+func (r releasedHolds) prefix() string { return releasedPrefix + r.boot + "." }
+
+func (r releasedHolds) fileOf(hold string) string {
+	return fmt.Sprint(r.prefix(), crc32.ChecksumIEEE([]byte(hold))%releasedFiles)
 }
 
-func (r *releasedHolds) add(hold string) error {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	info, err := os.Stat(r.path)
-	if err == nil && info.Size() >= releasedFileBytes {
-		if err := os.Rename(r.path, r.path+".old"); err != nil {
-			return err
-		}
-	}
-	file, err := os.OpenFile(r.path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+func (r releasedHolds) add(hold string) error {
+	file, err := os.OpenFile(filepath.Join(r.dir, r.fileOf(hold)), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return err
 	}
@@ -46,30 +49,10 @@ func (r *releasedHolds) add(hold string) error {
 	return errors.Join(err, file.Close())
 }
 
-func (r *releasedHolds) read() (map[string]bool, error) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	released := map[string]bool{}
-	for _, path := range []string{r.path + ".old", r.path} {
-		text, err := os.ReadFile(path)
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return nil, err
-		}
-		for line := range strings.SplitSeq(string(text), "\n") {
-			if hold, whole := strings.CutSuffix(line, ";"); whole {
-				released[hold] = true
-			}
-		}
-	}
-	return released, nil
-}
-
-// has reports whether a hold has been released. It is quicker than read.
-func (r *releasedHolds) has(hold string) (bool, error) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	for _, path := range []string{r.path, r.path + ".old"} {
-		text, err := os.ReadFile(path)
+// has reports whether a hold has been released.
+func (r releasedHolds) has(hold string) (bool, error) {
+	for _, name := range append([]string{r.fileOf(hold)}, earlierReleasedFiles...) {
+		text, err := os.ReadFile(filepath.Join(r.dir, name))
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return false, err
 		}
@@ -78,6 +61,19 @@ func (r *releasedHolds) has(hold string) (bool, error) {
 		}
 	}
 	return false, nil
+}
+
+// forgetEarlierBoots ignores errors, since a file that stays only takes room until the next try.
+func (r releasedHolds) forgetEarlierBoots() {
+	entries, _ := os.ReadDir(r.dir)
+	for _, entry := range entries {
+		if !strings.HasPrefix(entry.Name(), releasedPrefix) || strings.HasPrefix(entry.Name(), r.prefix()) {
+			continue
+		}
+		for _, name := range append([]string{entry.Name()}, earlierReleasedFiles...) {
+			_ = os.Remove(filepath.Join(r.dir, name))
+		}
+	}
 }
 
 // refuseReturned fails if a grant has led to a hold that was released, and that the catalog has brought
@@ -99,21 +95,21 @@ func (h *holds) noteRelease(hold string) {
 	}
 }
 
-// releaseReturned releases again the holds that the catalog has brought back.
-func (h *holds) releaseReturned(ctx context.Context) error {
-	released, err := h.released.read()
-	if err != nil || len(released) == 0 {
-		return err
-	}
+// releaseReturned releases again the holds that the catalog has brought back. It saves itself the search for those that are in use.
+func (h *holds) releaseReturned(ctx context.Context, inUse map[string]bool) error {
 	host := h.host.Load()
 	for hold, err := range host.Holds(ctx) {
 		if err != nil {
 			return err
 		}
-		if !released[hold.Id] {
+		if inUse[hold.Id] {
 			continue
 		}
-		if _, err := host.Client().Raw().Release(ctx, &api.ReleaseRequest{Hold: hold.Id}); err != nil {
+		released, err := h.released.has(hold.Id)
+		if released {
+			_, err = host.Client().Raw().Release(ctx, &api.ReleaseRequest{Hold: hold.Id})
+		}
+		if err != nil {
 			return err
 		}
 	}

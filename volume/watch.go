@@ -36,15 +36,20 @@ func (m *Manager) checkHolds() {
 		chains[v.base] = true
 		v.mu.Unlock()
 	}
+	inUse := map[string]bool{}
 	for c := range chains {
-		if c != nil && c.depth() > 0 {
-			m.tasks.start(func() { c.checkHold(m.tasks.ctx) })
+		if c == nil || c.depth() == 0 {
+			continue
 		}
+		if hold := c.hold.Load(); hold != nil {
+			inUse[hold.ID()] = true
+		}
+		m.tasks.start(func() { c.checkHold(m.tasks.ctx) })
 	}
 	m.tasks.start(func() {
 		ctx, cancel := context.WithTimeout(m.tasks.ctx, defaultCheckEvery)
 		defer cancel()
-		_ = m.holds.releaseReturned(ctx) // the next check tries again
+		_ = m.holds.releaseReturned(ctx, inUse) // the next check tries again
 	})
 }
 

@@ -14,7 +14,6 @@ import (
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/local/localtest"
-	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 func (w *world) backUp() string {
@@ -207,9 +206,8 @@ func TestAnAgentReleasesTheHoldsThatARestoreBringsBack(t *testing.T) {
 	}
 }
 
-// A busy agent has released so many holds since the backup that it has forgotten the first.
+// However many holds a busy agent has released since the backup, it releases the first one again.
 func TestAnAgentReleasesAHoldThatComesBackFromLongAgo(t *testing.T) {
-	bug := knownbug.Open(t, "forgotten-release")
 	w := newWorld(t, 1)
 	h := w.startHost()
 	holder := h.Status().Holder
@@ -221,8 +219,13 @@ func TestAnAgentReleasesAHoldThatComesBackFromLongAgo(t *testing.T) {
 	h.close("early")
 	w.eventually("the first hold is released", func() bool { return w.holds(holder) == 1 })
 	for range 2 {
-		// The zeros stand for 100,000 other releases.
-		w.check(os.Truncate(filepath.Join(h.State, "volumes", "released"), 4*mib))
+		lists, err := filepath.Glob(filepath.Join(h.State, "volumes", "released*"))
+		w.check(err)
+		for _, list := range lists {
+			info, err := os.Stat(list)
+			w.check(err)
+			w.check(os.Truncate(list, info.Size()+4*mib)) // The zeros stand for 100,000 other releases.
+		}
 		h.open("other", late)
 		h.close("other")
 		w.eventually("another hold is released", func() bool { return w.holds(holder) == 1 })
@@ -233,10 +236,7 @@ func TestAnAgentReleasesAHoldThatComesBackFromLongAgo(t *testing.T) {
 
 	w.restore(backup)
 	h.Await("the host has registered again", func(s *api.GetAgentStatusResponse) bool { return s.Holder != holder })
-	w.eventually("the last hold is released again", func() bool { return !h.isHolding(late) })
-	if h.isHolding(early) {
-		bug.Errorf("the hold of a volume that was closed long ago is back, and stays")
-	}
+	w.eventually("both holds are released again", func() bool { return w.holds(h.Status().Holder) == 0 })
 }
 
 // rareHeartbeats keeps an agent from noticing a restore by its heartbeats while a test runs.

@@ -3,7 +3,7 @@
 - **Bugs:** K62, A20
 - **Status:** fixed
 - **Tests:** `TestAnAgentReleasesTheHoldsThatARestoreBringsBack`, `TestAGrantStaysUsedWhenItsHoldComesBack` and `TestAHostThatIsOffDuringARestoreFencesItsEarlierLife` in `internal/agent`
-- **Cost:** An agent keeps up to 8 MiB of released hold IDs on disk, and lists its holds every five minutes.
+- **Cost:** An agent keeps the IDs of released holds on disk, and lists its holds every five minutes.
 
 ## How it showed
 
@@ -29,4 +29,4 @@ A restore undoes a fence that was made after the backup, like any other change s
 
 A second engineer checked, by reading, that a remembered ID cannot name a new hold: a restore or a forced start claims a new block of serials first, and repositories begin at different blocks. A grant that is used again after the catalog has lost its hold's release would get the old ID. A third engineer showed that after a forced start: a new volume got a hold which the agent would then have released. That is fixed.
 
-A later review showed that [a hold whose release has been forgotten](an-agent-forgets-its-oldest-releases.md) still leaks, which is an open bug.
+A later review showed that [a hold whose release has been forgotten](an-agent-forgets-its-oldest-releases.md) still leaked. That is fixed too.

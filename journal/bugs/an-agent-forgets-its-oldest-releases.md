@@ -1,18 +1,26 @@
-# An agent forgets its oldest releases
+# An agent forgot its oldest releases
 
 - **Bugs:** forgotten-release
-- **Status:** open
-- **Tests:** `TestAnAgentReleasesAHoldThatComesBackFromLongAgo` in `internal/agent`
-- **Cost:** Less than a loss or a wrong answer: a hold that a restore brings back keeps its layers until its host reboots or is fenced.
+- **Status:** fixed
+- **Tests:** `TestAnAgentReleasesAHoldThatComesBackFromLongAgo` in `internal/agent`, `TestReleasedHoldsAreRememberedThroughAnUpgradeUntilAReboot` in `volume`
+- **Cost:** The state directory grows by about 30 bytes for each release until the host reboots, which is some 25 MB a day at ten releases a second.
 
 ## How it showed
 
-A volume was closed after a backup, and the agent's list of released holds then filled up twice. After the restore, the volume's hold was back and stayed. `tidemark holds` lists it.
+A volume was closed after a backup, and the agent's list of released holds then filled up twice. After the restore, the volume's hold was back and stayed.
 
 ## What caused it
 
-The agent [releases again the holds that come back](a-restore-brought-back-released-holds.md), but remembers only the last 100,000 or so. At ten releases a second, that is about three hours.
+The agent [releases again the holds that come back](a-restore-brought-back-released-holds.md), but remembered only the last 100,000 or so. At ten releases a second, that is about three hours.
 
-## Why it is open
+## How it was fixed
 
-No fix was built, since it is a small leak. The agent may not release a hold merely because it has no record of it, for two agents can share a holder. A mark of the agent in each hold's token would tell them apart, and could replace the list.
+It remembers every release for as long as its holder lasts, which is one boot. The IDs are spread over 256 files, so a search reads only a small part of them, and the holds of open volumes are not searched for. The previous version's two files are still read.
+
+The agent still releases only what it has released before, so it cannot end a hold that is in use. A mark in each hold's token would have needed no list, but the agent would then release whatever its journal lacks, and a grant's token can have no mark.
+
+The first test was seen to fail without the fix. It lets zeros stand for the other releases.
+
+## Limits
+
+What an earlier version had already forgotten stays forgotten.
