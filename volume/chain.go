@@ -150,16 +150,22 @@ func (c *chain) reader(ctx context.Context, ended *client.Hold) (*client.Hold, e
 }
 
 func (c *chain) newReader(ctx context.Context) (*client.Hold, error) {
-	if c.draft != nil && !c.draftLost {
-		hold, err := c.draft.Open(ctx)
-		// After a restore, a node with credentials may not find the hold's holder.
-		if !errors.Is(err, client.ErrReleased) && !errors.Is(err, api.NotFound) {
-			return hold, err
-		}
-		_ = c.draft.Release(ctx) // this takes it out of the journal
-		c.draftLost = true
+	if c.draft == nil || c.draftLost {
+		return c.pinAgain(ctx)
 	}
-	return c.pinAgain(ctx)
+	hold, ended := c.draft.Open(ctx)
+	// After a restore, a node with credentials may not find the hold's holder.
+	if !errors.Is(ended, client.ErrReleased) && !errors.Is(ended, api.NotFound) {
+		return hold, ended
+	}
+	_ = c.draft.Release(ctx) // this takes it out of the journal
+	c.draftLost = true
+	hold, err := c.pinAgain(ctx)
+	if err != nil && errors.Is(ended, api.NotFound) {
+		// Whatever the pin's refusal, awaitProof must not take a hold that was lost for one that somebody has ended.
+		return nil, fmt.Errorf("%w; of its first hold: %w", err, ended)
+	}
+	return hold, err
 }
 
 // pinAgain takes another hold on the chain, and notes a refusal for Status.

@@ -24,7 +24,8 @@ A checkpoint is repeated from what it has frozen, so its VM is not paused twice.
 
 The catalog no longer records the refusal of an unknown holder. It needs no record, because such a holder can never become known.
 
-An agent also took itself for fenced if a second restore came between its registering and its heartbeat. It now registers once more. That was found by reading, and has no test.
+An agent also took itself for fenced if a second restore came between its registering and its heartbeat. It now registers once more. And a checkpoint whose hold and holder a restore took just after it was published relied on the `not_found` of its next pin to keep its writes.
+Under the new holder that pin can get `not_granted`, so the checkpoint now goes by the answer about the hold. Both were found by reading, and have no test.
 
 All five tests were seen to fail without the fix, and the cases with a grant also failed without the change to the catalog.
 
