@@ -2,7 +2,6 @@ package collector
 
 import (
 	"context"
-	"maps"
 	"slices"
 	"time"
 
@@ -18,6 +17,10 @@ import (
 // shard first puts the layer on a list in the bucket, then writes its ownership record, and only
 // then deletes. A history that takes the bucket over does the opposite: it replaces the record, and
 // then reads the list. So it learns of every layer that the old one may still delete (I6).
+//
+// The network can repeat even a DELETE that was answered, so a deleted layer stays on the list until
+// the signature has expired. Whenever many of those have gathered, they move to a segment of the
+// list, which is an object of its own that is written only once.
 
 const (
 	// announceAtOnce is how far the list runs ahead of the sweepers. A restore gives up those layers
@@ -25,17 +28,16 @@ const (
 	announceAtOnce = 8192
 	// maxAnnounced bounds the list, which grows while DELETEs fail.
 	maxAnnounced = 100_000
-	// These bound how many deleted layers stay on it, to leave room for new entries. The first is for
-	// those whose DELETEs got no answer, and the second for the others.
-	roomForUnanswered = maxAnnounced / 2
-	roomForAnswered   = maxAnnounced / 4
 )
 
 // DeleteLists is the part of store.Layers that keeps those lists.
 type DeleteLists interface {
 	ReadDeleteList(ctx context.Context, shard ids.Shard) (store.DeleteList, error)
 	WriteDeleteList(ctx context.Context, shard ids.Shard, list store.DeleteList) error
-	HasUnansweredDelete(id ids.Layer) bool
+	WriteSegment(ctx context.Context, shard ids.Shard, serials []uint64) (name string, err error)
+	ReadSegment(ctx context.Context, shard ids.Shard, name string) ([]uint64, error)
+	RemoveOldSegments(ctx context.Context, shard ids.Shard) error
+	Backdate(ctx context.Context, shard ids.Shard) context.Context
 }
 
 // An announcement says that the delete queue is on the list up to a place.
@@ -103,7 +105,10 @@ func (s *sweep) updateList(ctx context.Context, entries []schema.QueueEntry) ([]
 		return nil, err
 	}
 	view := s.Arbiter.Committed()
-	serials := s.stillListed(view, old.Serials)
+	for _, q := range entries {
+		delete(s.listedUntil, q.Serial) // A late upload's layer is deleted a second time.
+	}
+	serials, deleted := s.stillListed(view, old.Serials)
 	for i, q := range entries {
 		_, listed := slices.BinarySearch(old.Serials, q.Serial)
 		if !listed && len(serials) >= maxAnnounced {
@@ -112,9 +117,13 @@ func (s *sweep) updateList(ctx context.Context, entries []schema.QueueEntry) ([]
 		}
 		serials = append(serials, q.Serial)
 	}
+	fillsSegment := len(deleted) >= s.Sizes.Segment
+	if !fillsSegment {
+		serials = append(serials, deleted...)
+	}
 	slices.Sort(serials)
-	serials = slices.Compact(serials)
-	if view.Err() != nil || slices.Equal(serials, old.Serials) {
+	list := store.DeleteList{Serials: slices.Compact(serials), Segments: old.Segments, Version: old.Version}
+	if view.Err() != nil || slices.Equal(list.Serials, old.Serials) {
 		return entries, view.Err()
 	}
 	// This commit proves that the rows were current. A deposed leader's rows may lack what its
@@ -122,65 +131,91 @@ func (s *sweep) updateList(ctx context.Context, entries []schema.QueueEntry) ([]
 	if err := s.do(ctx, func(*catalog.Tx) {}); err != nil {
 		return nil, err
 	}
-	return entries, s.Lists.WriteDeleteList(ctx, s.Shard, store.DeleteList{Serials: serials, Version: old.Version})
+	if fillsSegment {
+		name, err := s.Lists.WriteSegment(ctx, s.Shard, deleted)
+		if err != nil {
+			return nil, err
+		}
+		list.Segments = slices.Concat(old.Segments, []string{name})
+	}
+	return entries, s.Lists.WriteDeleteList(ctx, s.Shard, list)
 }
 
-// stillListed returns the serials that must stay on the list. A layer that has been deleted stays while a
-// DELETE of it may yet arrive, because even one that was answered may be repeated on its way.
-func (s *sweep) stillListed(view catalog.Committed, listed []uint64) (serials []uint64) {
+// stillListed returns the serials that must stay on the list. Those are the layers that may still be
+// deleted, and the ones that were deleted so lately that a DELETE of them may yet arrive.
+func (s *sweep) stillListed(view catalog.Committed, listed []uint64) (pending, deleted []uint64) {
 	now := s.Clock.Monotonic()
-	if s.listedUntil == nil {
-		s.listedUntil = map[uint64]time.Duration{}
-		s.inherited = listed
-		s.inheritedUntil = now + store.RequestLife
-	}
-	if now > s.inheritedUntil {
-		s.inherited = nil
-	}
+	listedUntil := make(map[uint64]time.Duration, len(s.listedUntil))
 	for _, serial := range listed {
 		until, known := s.listedUntil[serial]
-		if known && now <= until || recovery.MayStillBeDeleted(view.View, ids.Layer{Shard: s.Shard, Serial: serial}) {
-			serials = append(serials, serial)
-			continue
+		if !known {
+			if recovery.MayStillBeDeleted(view.View, ids.Layer{Shard: s.Shard, Serial: serial}) {
+				pending = append(pending, serial)
+				continue
+			}
+			if l, found := view.LayerOrLink(serial); found && l.State.Usable() {
+				continue
+			}
+			until = s.Clock.Monotonic() + store.RequestLife // The layer may have been deleted since now.
 		}
-		l, found := view.LayerOrLink(serial)
-		alive := found && l.State.Usable()
-		if !alive && view.Err() == nil && len(s.listedUntil) < s.roomFor(serial, known) {
-			s.listedUntil[serial] = now + store.RequestLife
-			serials = append(serials, serial)
+		listedUntil[serial] = until
+		if now <= until {
+			deleted = append(deleted, serial)
 		}
 	}
-	maps.DeleteFunc(s.listedUntil, func(_ uint64, until time.Duration) bool { return now > until })
-	return serials
+	if view.Err() == nil {
+		s.listedUntil = listedUntil
+	}
+	return pending, deleted
 }
 
-// roomFor returns the number of deleted layers on the list at which another no longer gets to stay.
-func (s *sweep) roomFor(serial uint64, hasStayed bool) int {
-	_, inherited := slices.BinarySearch(s.inherited, serial) // An earlier leader's DELETEs may have had no answer.
-	switch {
-	case inherited || s.Lists.HasUnansweredDelete(ids.Layer{Shard: s.Shard, Serial: serial}):
-		return roomForUnanswered
-	case hasStayed:
-		return 0
-	}
-	return roomForAnswered
+// removeOldSegments deletes the segments that no history will read any more.
+func (c *Collector) removeOldSegments(ctx context.Context) (time.Duration, error) {
+	return idleInterval, c.Lists.RemoveOldSegments(ctx, c.Shard)
 }
 
-// reportAnnounced is the last step of a recovery's scan. It marks the layers that are alive in this
-// history, and that the one before it may still delete.
-func (c *Collector) reportAnnounced(ctx context.Context) error {
-	list, err := c.Lists.ReadDeleteList(ctx, c.Shard)
-	if err == nil && list.Version == "" {
-		// A 404 proves nothing (I13), but this write fails if there is a list after all.
-		return c.Lists.WriteDeleteList(ctx, c.Shard, list)
-	}
+// reportAnnounced ends a recovery's scan. It marks the layers that are alive in this history, and that
+// the one before it may still delete. Each call deals with one segment, and the last with the list itself.
+func (l *lookForLayers) reportAnnounced(ctx context.Context) (done bool, _ error) {
+	list, err := l.Lists.ReadDeleteList(ctx, l.Shard)
 	if err != nil {
-		return err
+		return false, err
 	}
-	for serials := range slices.Chunk(list.Serials, c.Sizes.Batch) {
+	if list.Version == "" {
+		// A 404 proves nothing (I13), but this write fails if there is a list after all.
+		return true, l.Lists.WriteDeleteList(ctx, l.Shard, list)
+	}
+	next := slices.IndexFunc(list.Segments, func(name string) bool { return !slices.Contains(l.reported, name) })
+	if next < 0 {
+		return true, l.reportDoomed(ctx, list.Serials)
+	}
+	serials, err := l.Lists.ReadSegment(ctx, l.Shard, list.Segments[next])
+	if err != nil {
+		return false, err
+	}
+	if err := l.reportDoomed(ctx, serials); err != nil {
+		return false, err
+	}
+	l.reported = append(l.reported, list.Segments[next])
+	return false, nil
+}
+
+// reportDoomed marks those of some listed layers that are alive in this history.
+func (c *Collector) reportDoomed(ctx context.Context, listed []uint64) error {
+	view := c.Arbiter.Committed()
+	var alive []ids.Layer
+	for _, serial := range listed {
+		if l, found := view.LayerOrLink(serial); found && l.State.Usable() {
+			alive = append(alive, ids.Layer{Shard: c.Shard, Serial: serial})
+		}
+	}
+	if view.Err() != nil {
+		return view.Err()
+	}
+	for some := range slices.Chunk(alive, c.Sizes.Batch) {
 		err := c.do(ctx, func(tx *catalog.Tx) {
-			for _, serial := range serials {
-				recovery.ReportDoomed(tx, ids.Layer{Shard: c.Shard, Serial: serial})
+			for _, id := range some {
+				recovery.ReportDoomed(tx, id)
 			}
 		})
 		if err != nil {

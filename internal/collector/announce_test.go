@@ -1,64 +1,168 @@
 package collector
 
 import (
+	"context"
 	"slices"
+	"strconv"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/catalogtest"
+	"github.com/tidemark/tidemark/internal/catalog/recovery"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/store"
-	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 // firstDeleted is a serial from which on the catalog has no rows.
 const firstDeleted = 1 << 46
 
-// oneUnanswered is a store that has answered every DELETE but one.
-type oneUnanswered struct {
-	denying
-	serial uint64
+// memoryLists keeps one shard's list. A segment's name is its index.
+type memoryLists struct {
+	DeleteLists // the calls that no test makes of it
+	list        store.DeleteList
+	segments    [][]uint64
+	// These are the errors of the calls on segments, and of writing the list.
+	segmentErr, listErr error
 }
 
-func (o *oneUnanswered) HasUnansweredDelete(id ids.Layer) bool { return id.Serial == o.serial }
+func (m *memoryLists) ReadDeleteList(context.Context, ids.Shard) (store.DeleteList, error) {
+	return m.list, nil
+}
 
-// deleteMany returns a new leader's sweep, and the serials of n layers that it has since deleted.
-func deleteMany(t *testing.T, n uint64, lists DeleteLists) (s *sweep, listed []uint64) {
-	s = &sweep{Collector: withGarbage(t, nil)}
-	s.Lists = lists
-	s.stillListed(s.Arbiter.Committed(), nil)
-	for i := range n {
-		listed = append(listed, firstDeleted+i)
+func (m *memoryLists) WriteDeleteList(_ context.Context, _ ids.Shard, list store.DeleteList) error {
+	if m.listErr == nil {
+		m.list = list
+		m.list.Version = "written"
 	}
-	return s, listed
+	return m.listErr
+}
+
+func (m *memoryLists) WriteSegment(_ context.Context, _ ids.Shard, serials []uint64) (string, error) {
+	if m.segmentErr == nil {
+		m.segments = append(m.segments, serials)
+	}
+	return strconv.Itoa(len(m.segments) - 1), m.segmentErr
+}
+
+func (m *memoryLists) ReadSegment(_ context.Context, _ ids.Shard, name string) ([]uint64, error) {
+	if m.segmentErr != nil {
+		return nil, m.segmentErr
+	}
+	index, err := strconv.Atoi(name)
+	return m.segments[index], err
+}
+
+// all returns the serials that a reader of the list would find.
+func (m *memoryLists) all() []uint64 {
+	serials := slices.Clone(m.list.Serials)
+	for _, name := range m.list.Segments {
+		index, _ := strconv.Atoi(name)
+		serials = append(serials, m.segments[index]...)
+	}
+	return serials
+}
+
+func newListingSweep(t *testing.T) (*sweep, *memoryLists) {
+	s := &sweep{Collector: withGarbage(t, nil)}
+	lists := &memoryLists{}
+	s.Lists = lists
+	return s, lists
+}
+
+// announceDeleted announces n layers that have no rows, and so seem deleted from then on.
+func announceDeleted(t *testing.T, s *sweep, first, n uint64) {
+	t.Helper()
+	var entries []schema.QueueEntry
+	for i := range n {
+		entries = append(entries, schema.QueueEntry{Serial: firstDeleted + first + i})
+	}
+	announced, err := s.updateList(t.Context(), entries)
+	must(t, err)
+	if len(announced) < len(entries) {
+		t.Fatalf("the list had room for %d of %d layers", len(announced), len(entries))
+	}
 }
 
 // A DELETE can be repeated until its signature has expired, so its layer is listed for that long, and no longer (I6).
 func TestADeletedLayerIsListedWhileItsDeleteCanBeRepeated(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s, listed := deleteMany(t, 10, &oneUnanswered{})
+		s, lists := newListingSweep(t)
+		announceDeleted(t, s, 0, 10)
 		for _, want := range []int{10, 10, 0} {
-			listed = s.stillListed(s.Arbiter.Committed(), listed)
-			if len(listed) != want {
-				t.Fatalf("%d layers are listed instead of %d", len(listed), want)
+			announceDeleted(t, s, 0, 0)
+			if len(lists.all()) != want {
+				t.Fatalf("%d layers are listed instead of %d", len(lists.all()), want)
 			}
 			time.Sleep(store.RequestLife/2 + time.Second)
 		}
 	})
 }
 
-func TestAnsweredDeletesLeaveRoomOnTheListForTheOthers(t *testing.T) {
-	const last = firstDeleted + roomForUnanswered
-	s, listed := deleteMany(t, roomForUnanswered+1, &oneUnanswered{serial: last})
-	if !slices.Contains(s.stillListed(s.Arbiter.Committed(), listed), last) {
-		t.Error("a layer whose DELETE got no answer has left the list")
-	}
+// A late upload's layer is deleted twice, and the second DELETE can be repeated for as long as the first.
+func TestALayerThatIsDeletedAgainIsListedForLonger(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, lists := newListingSweep(t)
+		for range 2 {
+			announceDeleted(t, s, 0, 1)
+			announceDeleted(t, s, 0, 0)
+			time.Sleep(store.RequestLife/2 + time.Second)
+		}
+		announceDeleted(t, s, 0, 0)
+		if len(lists.all()) == 0 {
+			t.Error("the layer has left the list while its second DELETE can be repeated")
+		}
+	})
 }
 
 func TestAllLayersOfALargeDeletionStayListed(t *testing.T) {
-	bug := knownbug.Open(t, "repeated-delete")
-	s, listed := deleteMany(t, roomForAnswered+1, &oneUnanswered{})
-	if len(s.stillListed(s.Arbiter.Committed(), listed)) < len(listed) {
-		bug.Errorf("a layer has left the list while its DELETE can be repeated")
+	s, lists := newListingSweep(t)
+	for announced := uint64(0); announced < 2*maxAnnounced; announced += announceAtOnce {
+		// Writes fail now and then, and another leader takes over.
+		for _, fault := range []*error{&lists.segmentErr, &lists.listErr} {
+			*fault = context.DeadlineExceeded
+			_, _ = s.updateList(t.Context(), nil)
+			*fault = nil
+		}
+		if announced == 6*announceAtOnce {
+			s = &sweep{Collector: s.Collector}
+		}
+		announceDeleted(t, s, announced, announceAtOnce)
+		if listed := uint64(len(lists.all())); listed != announced+announceAtOnce {
+			t.Fatalf("of %d layers whose DELETEs can be repeated, %d are listed", announced+announceAtOnce, listed)
+		}
+		if len(lists.list.Serials) > s.Sizes.Segment+announceAtOnce {
+			t.Fatalf("the object that is written every second has %d entries", len(lists.list.Serials))
+		}
+	}
+}
+
+// A restored history finds a layer alive, and a copy of its object in the bucket. Only the last segment names it.
+func TestARecoveryHeedsEverySegmentOfTheList(t *testing.T) {
+	s, lists := newListingSweep(t)
+	view := s.Arbiter.Committed()
+	layers, _ := view.Layers(0, 1)
+	lists.segments = [][]uint64{{firstDeleted}, {layers[0].ID.Serial}}
+	lists.list = store.DeleteList{Segments: []string{"0", "1"}, Version: "written"}
+	must(t, s.do(t.Context(), func(tx *catalog.Tx) {
+		recovery.EnterEra(tx, 1)
+		catalogtest.Own(tx)
+	}))
+	look := &lookForLayers{Collector: s.Collector}
+	scan := func() (finished bool) {
+		for range 10 {
+			_, _ = look.step(t.Context())
+		}
+		return view.State().Recovery.Scanned()
+	}
+	lists.segmentErr = store.ErrMissing
+	if scan() {
+		t.Fatal("the recovery has believed that a segment does not exist")
+	}
+	lists.segmentErr = nil
+	if !scan() || !recovery.DoomedElsewhere(view.View, layers[0].ID) {
+		t.Errorf("the layer can be granted, and the state is %+v", view.State())
 	}
 }

@@ -50,10 +50,12 @@ type Owner interface {
 type Sizes struct {
 	Batch int // how many items one decision handles, while grants may be waiting
 	Page  int // how many rows are read at once outside a decision
+	// Segment is how many deleted layers gather on the list of deletions before they move to a segment.
+	Segment int
 }
 
 // DefaultSizes keep a decision to about a millisecond.
-var DefaultSizes = Sizes{Batch: 128, Page: 1024}
+var DefaultSizes = Sizes{Batch: 128, Page: 1024, Segment: 25_000}
 
 // A Collector collects the garbage of one shard, for one epoch.
 type Collector struct {
@@ -96,6 +98,7 @@ func (c *Collector) Tasks() []task.Task {
 		{Name: "mark", Step: (&mark{Collector: c}).step},
 		{Name: "condemn", Step: s.condemn},
 		{Name: "announce", Step: s.announce, Notifier: s.uncovered},
+		{Name: "remove old segments", Step: c.removeOldSegments},
 		{Name: "delete again", Step: s.deleteAgain},
 		{Name: "unlink", Step: (&unlink{Collector: c, failedAt: map[ids.Shard]uint64{}}).step},
 		{Name: "reconcile", Step: (&reconcile{Collector: c}).step},

@@ -29,6 +29,8 @@ type lookForLayers struct {
 	through uint64         // the last serial of that page, or 0 if it is the last page
 	inPage  bool           // whether there is a present page
 	silence silence
+
+	reported []string // the segments of the list of deletions that have been dealt with
 }
 
 func (l *lookForLayers) step(ctx context.Context) (time.Duration, error) {
@@ -53,9 +55,11 @@ func (l *lookForLayers) step(ctx context.Context) (time.Duration, error) {
 		return 0, l.askSome(ctx)
 	}
 	if l.through == 0 {
-		if err := l.reportAnnounced(ctx); err != nil {
+		done, err := l.reportAnnounced(ctx)
+		if err != nil || !done {
 			return 0, err
 		}
+		l.reported = nil
 	}
 	l.inPage = false
 	through := l.through

@@ -16,6 +16,7 @@ import (
 
 // A denying store lists many objects, and says that no layer's is as it was declared.
 type denying struct {
+	DeleteLists // the calls that no test makes of it
 	strewn
 }
 
@@ -34,8 +35,6 @@ func (d *denying) VerifyNewer(ctx context.Context, layers []schema.Layer, _ int6
 func (*denying) ReadDeleteList(context.Context, ids.Shard) (store.DeleteList, error) {
 	return store.DeleteList{}, nil
 }
-
-func (*denying) HasUnansweredDelete(ids.Layer) bool { return false }
 
 func (*denying) WriteDeleteList(context.Context, ids.Shard, store.DeleteList) error { return nil }
 

@@ -34,10 +34,8 @@ type sweep struct {
 	postponed atomic.Bool
 	revisit   schema.Span // the part of the queue that condemnPostponed has yet to visit in this pass
 
-	// Only announce uses these three.
-	inherited      []uint64 // what the list had when this epoch first read it
-	inheritedUntil time.Duration
-	listedUntil    map[uint64]time.Duration // how long each deleted layer stays on it
+	// listedUntil says how long each deleted layer stays on the list. Only announce uses it.
+	listedUntil map[uint64]time.Duration
 
 	mu        sync.Mutex
 	taken     uint64           // the last place in the delete queue that a sweeper has taken
@@ -123,6 +121,7 @@ func (s *sweep) condemnDue(ctx context.Context, view catalog.Committed, proposal
 
 // deleteNext gives each entry of the delete queue its first try.
 func (s *sweep) deleteNext(ctx context.Context) (time.Duration, error) {
+	ctx = s.Lists.Backdate(ctx, s.Shard)
 	view := s.Arbiter.Committed()
 	doomed, page := s.take(view)
 	if page.Uncovered {
@@ -190,6 +189,7 @@ func (s *sweep) take(view catalog.Committed) ([]catalog.Doomed, catalog.DoomedPa
 // deleteAgain retries the entries that are still in the queue a while after a sweeper took them. So
 // an object whose deletion keeps failing does not delay any other.
 func (s *sweep) deleteAgain(ctx context.Context) (time.Duration, error) {
+	ctx = s.Lists.Backdate(ctx, s.Shard)
 	view := s.Arbiter.Committed()
 	page := view.Doomed(s.covered(), s.again, s.Sizes.Batch)
 	if page.Last == 0 {

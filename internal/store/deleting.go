@@ -6,16 +6,24 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"maps"
-	"sync"
+	"path"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
+// RequestLife is how long a request may take effect after the date of its signature. Stores refuse
+// a signature after 15 minutes, and the rest allows for their clocks.
+const RequestLife = 20 * time.Minute
+
 // A DeleteList names the layers of a shard for which some history may still send a DELETE (I6).
 type DeleteList struct {
 	Serials []uint64 // in rising order
+	// Segments name the objects that have the rest of the list. Each has only layers that were deleted
+	// before it was written, and so it expires RequestLife later.
+	Segments []string
 	// Version is that of the object which was read, or empty if the bucket said that there is none.
 	Version string
 }
@@ -25,35 +33,34 @@ func (l *Layers) deleteListKey(shard ids.Shard) string {
 	return l.ownKey(fmt.Sprintf("deleting/%d", shard))
 }
 
-// ReadDeleteList returns a shard's list. Of one that is damaged, it returns what can be read.
+func (l *Layers) segmentPrefix(shard ids.Shard) string {
+	return l.ownKey(fmt.Sprintf("deleted/%d/", shard))
+}
+
+// ReadDeleteList returns a shard's list, without the segments that have expired. Of one that is
+// damaged, it returns what can be read.
 func (l *Layers) ReadDeleteList(ctx context.Context, shard ids.Shard) (DeleteList, error) {
 	data, version, err := l.buckets[0].Read(ctx, l.deleteListKey(shard))
 	if errors.Is(err, ErrMissing) {
 		return DeleteList{}, nil
 	}
-	list := DeleteList{Version: version}
-	var serial uint64
-	for {
-		gap, size := binary.Uvarint(data)
-		if size <= 0 || gap == 0 {
-			return list, err
+	serials, rest := decodeSerials(data)
+	list := DeleteList{Serials: serials, Version: version}
+	for _, name := range strings.Fields(string(rest)) {
+		if age, valid := l.segmentAge(name); valid && age <= RequestLife {
+			list.Segments = append(list.Segments, name)
 		}
-		serial += gap
-		list.Serials = append(list.Serials, serial)
-		data = data[size:]
 	}
+	return list, err
 }
 
 // WriteDeleteList replaces a shard's list, on condition that it still has the list's version.
 func (l *Layers) WriteDeleteList(ctx context.Context, shard ids.Shard, list DeleteList) error {
-	var data []byte
-	var previous uint64
-	for _, serial := range list.Serials {
-		data = binary.AppendUvarint(data, serial-previous)
-		previous = serial
+	// The random text keeps two writes from having the same version.
+	data := append(encodeSerials(list.Serials), rand.Text()...)
+	for _, name := range list.Segments {
+		data = append(data, " "+name...)
 	}
-	// A zero ends the list. The random text after it keeps two writes from having the same version.
-	data = append(append(data, 0), rand.Text()...)
 	if list.Version == "" {
 		return l.buckets[0].Create(ctx, l.deleteListKey(shard), data)
 	}
@@ -61,41 +68,108 @@ func (l *Layers) WriteDeleteList(ctx context.Context, shard ids.Shard, list Dele
 	return err
 }
 
-// RequestLife is how long a request may take effect after it was signed. Stores refuse a signature
-// after 15 minutes, and the rest allows for their clocks.
-const RequestLife = 20 * time.Minute
-
-// maxUnanswered bounds the memory of unansweredDeletes.
-const maxUnanswered = 1 << 20
-
-// unansweredDeletes remembers when the DELETEs that got no answer were sent.
-type unansweredDeletes struct {
-	mu     sync.Mutex
-	sent   map[ids.Layer]time.Time
-	pruned time.Time
+// WriteSegment stores the serials of deleted layers, which must be in rising order, and returns a
+// name for DeleteList.Segments. The name begins with the time, by whichever clock is ahead.
+func (l *Layers) WriteSegment(ctx context.Context, shard ids.Shard, serials []uint64) (name string, _ error) {
+	now := time.Now().Add(max(-l.ClockOffset(), 0))
+	name = fmt.Sprintf("%d-%s", now.Unix(), rand.Text())
+	return name, l.buckets[0].Create(ctx, l.segmentPrefix(shard)+name, encodeSerials(serials))
 }
 
-func (u *unansweredDeletes) note(id ids.Layer) {
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	if u.sent == nil {
-		u.sent = map[ids.Layer]time.Time{}
+// ReadSegment returns the serials of a segment. If the store denies it, that is an error (I13).
+func (l *Layers) ReadSegment(ctx context.Context, shard ids.Shard, name string) ([]uint64, error) {
+	data, _, err := l.buckets[0].Read(ctx, l.segmentPrefix(shard)+name)
+	serials, _ := decodeSerials(data)
+	return serials, err
+}
+
+// RemoveOldSegments deletes some of a shard's segments that have long expired, whether or not a list ever named them.
+func (l *Layers) RemoveOldSegments(ctx context.Context, shard ids.Shard) error {
+	objects, _, err := l.buckets[0].List(ctx, l.segmentPrefix(shard), "")
+	var old []string
+	for _, o := range objects {
+		// The margin is for a reader whose clock is slow.
+		if age, valid := l.segmentAge(path.Base(o.Key)); valid && age > 2*RequestLife {
+			old = append(old, o.Key)
+		}
 	}
-	if time.Since(u.pruned) > time.Minute {
-		u.pruned = time.Now()
-		maps.DeleteFunc(u.sent, func(_ ids.Layer, at time.Time) bool { return time.Since(at) > RequestLife })
+	if len(old) == 0 {
+		return err
 	}
-	if len(u.sent) < maxUnanswered {
-		u.sent[id] = time.Now()
+	return clearest(l.buckets[0].Delete(ctx, old))
+}
+
+// segmentAge returns how long ago a segment was written, at least.
+func (l *Layers) segmentAge(name string) (age time.Duration, valid bool) {
+	stamp, _, found := strings.Cut(name, "-")
+	seconds, err := strconv.ParseInt(stamp, 10, 64)
+	return l.EarliestTime().Sub(time.Unix(seconds, 0)), found && err == nil
+}
+
+// encodeSerials writes the gaps between serials that are in rising order, and then a zero.
+func encodeSerials(serials []uint64) (data []byte) {
+	var previous uint64
+	for _, serial := range serials {
+		data = binary.AppendUvarint(data, serial-previous)
+		previous = serial
+	}
+	return append(data, 0)
+}
+
+func decodeSerials(data []byte) (serials []uint64, rest []byte) {
+	var serial uint64
+	for {
+		gap, size := binary.Uvarint(data)
+		if size <= 0 {
+			return serials, nil
+		}
+		data = data[size:]
+		if gap == 0 {
+			return serials, data
+		}
+		serial += gap
+		serials = append(serials, serial)
 	}
 }
 
-// HasUnansweredDelete reports whether this node has sent a DELETE of a layer that may yet take effect.
-func (l *Layers) HasUnansweredDelete(id ids.Layer) bool {
-	l.unanswered.mu.Lock()
-	defer l.unanswered.mu.Unlock()
-	at, found := l.unanswered.sent[id]
-	return found && time.Since(at) <= RequestLife
+// A leader can be frozen for any length of time between choosing a layer and signing its DELETE.
+// Its successor may have deleted that layer meanwhile, and have taken it off the list. So the
+// signature does not bear the present time, but one from before the leader's last ownership record.
+// A layer that is condemned after that stays on the list for longer than the store accepts the signature.
+
+// signingDates has a time for each bucket. The zero value has times that every store refuses.
+type signingDates map[int]time.Time
+
+// presentDates returns the present time for each bucket, or the store's own time if that is earlier.
+func (l *Layers) presentDates() signingDates {
+	dates := signingDates{}
+	for i, bucket := range l.buckets {
+		ahead := max(bucket.ClockOffset(), 0)
+		if ahead > clockLimit {
+			ahead = 0 // If that were true, the store would refuse the record.
+		}
+		dates[i] = time.Now().Add(-ahead)
+	}
+	return dates
+}
+
+type signingDatesKey struct{}
+
+// Backdate returns a context in which Delete dates its signatures from before the last ownership
+// record that this node has written for a shard. Call it before reading which layers are doomed.
+func (l *Layers) Backdate(ctx context.Context, shard ids.Shard) context.Context {
+	stored, _ := l.beforeRecords.Load(shard)
+	dates, _ := stored.(signingDates)
+	return context.WithValue(ctx, signingDatesKey{}, dates)
+}
+
+// datedFor returns the context for one bucket's DELETEs.
+func datedFor(ctx context.Context, bucket int) context.Context {
+	dates, backdated := ctx.Value(signingDatesKey{}).(signingDates)
+	if !backdated {
+		return ctx
+	}
+	return context.WithValue(ctx, signingDateKey{}, dates[bucket])
 }
 
 // SinceLastRecord returns how long ago a shard's ownership record was written, by the first store's clock.

@@ -43,14 +43,13 @@ func (h *hedger) note(took time.Duration) {
 }
 
 // hedge returns the first result of request, which must return soon after its context ends.
-// It also returns how often the request was sent.
-func hedge[T any](ctx context.Context, h *hedger, request func(context.Context) T) (_ T, tries int) {
+func hedge[T any](ctx context.Context, h *hedger, request func(context.Context) T) T {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	first := make(chan T, 1)
 	var relay panics.Relay
 	timeout := h.timeout()
-	for tries = 1; ; tries++ {
+	for tries := 1; ; tries++ {
 		go func() {
 			began := time.Now()
 			var result T
@@ -69,7 +68,7 @@ func hedge[T any](ctx context.Context, h *hedger, request func(context.Context) 
 		select {
 		case result := <-first:
 			relay.Resume()
-			return result, tries
+			return result
 		case <-time.After(timeout):
 		}
 	}

@@ -12,7 +12,7 @@ func TestALostReplyIsNotWaitedFor(t *testing.T) {
 	var sent, abandoned atomic.Int32
 	ended := make(chan struct{})
 	// The first three replies never come, and nothing else would end this wait.
-	got, _ := hedge(t.Context(), &h, func(ctx context.Context) int32 {
+	got := hedge(t.Context(), &h, func(ctx context.Context) int32 {
 		try := sent.Add(1)
 		if try > 3 {
 			return try

@@ -28,10 +28,12 @@ type Layers struct {
 	generation int
 	readings   readings
 	stale      staleRecords
-	unanswered unansweredDeletes
 	unshared   fault    // why the buckets are not known to be those of the other nodes
 	buckets    []Bucket // each is the guard with the same index
 	guards     []*guard
+
+	// beforeRecords has, for each shard, the signingDates from before this node last wrote its record.
+	beforeRecords sync.Map
 }
 
 // Repository returns the repository's ID.
@@ -150,14 +152,11 @@ func (l *Layers) Delete(ctx context.Context, doomed []catalog.Doomed) (gone []ca
 		done := 0
 		for some := range slices.Chunk(b.keys, pageSize) {
 			request := func(ctx context.Context) []error { return l.buckets[bucket].Delete(ctx, some) }
-			answer, tries := hedge(ctx, &l.guards[bucket].deletes, request)
+			answer := hedge(datedFor(ctx, bucket), &l.guards[bucket].deletes, request)
 			for k, err := range answer {
 				owner := b.owners[done+k]
 				if err != nil {
 					errs[owner] = fmt.Errorf("deleting %s: %w", some[k], err)
-				}
-				if err != nil || tries > 1 {
-					l.unanswered.note(doomed[owner].Layer())
 				}
 			}
 			done += len(some)

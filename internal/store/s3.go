@@ -79,7 +79,7 @@ func NewS3(c config.Store) (Bucket, error) {
 		Secure:       u.Scheme == "https",
 		Region:       region,
 		MaxRetries:   1, // this counts the first attempt
-		Transport:    transport,
+		Transport:    backdatingTransport{s},
 		BucketLookup: lookups[c.Addressing],
 	}
 	s.core, err = minio.NewCore(u.Host, &options)

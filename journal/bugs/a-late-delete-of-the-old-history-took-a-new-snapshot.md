@@ -23,11 +23,11 @@ A layer leaves the list only when its object is known to be gone, or when it is 
 It is an object of its own, because the record is written for every answer, and is shown to operators.
 
 At first a listed layer whose object seemed gone was missing in the usual way. So a repeated DELETE could take a copy that was put back, and a false 404 hid the danger.
-Now every listed layer gets the flag. A deleted layer also stays listed for 20 minutes, longer than a signature lasts. If room is short, those come first whose DELETEs got no answer, or may be an earlier leader's.
+Now every listed layer gets the flag. A deleted layer also stays listed for 20 minutes, longer than a signature lasts.
 An operator who has a copy loses nothing: removing the list says that the old history is off, and the copy then counts.
 
 A cluster of the previous version kept no list. So `backup restore` refuses its backup until 20 minutes after its last ownership record.
-A burst of deletions is [still open](a-repeated-delete-takes-a-copy-that-was-put-back.md).
+A burst of deletions, and a leader that is frozen before it signs, were [fixed later](a-repeated-delete-takes-a-copy-that-was-put-back.md).
 
 ## Limits
 

@@ -1,9 +1,9 @@
-# A repeated DELETE takes a copy that was put back
+# A repeated DELETE took a copy that was put back
 
 - **Bugs:** repeated-delete
-- **Status:** open
-- **Tests:** `TestAllLayersOfALargeDeletionStayListed` in `internal/collector`
-- **Cost:** A loss, which takes over 25,000 deletions on a shard in 20 minutes, a restore, a copy that an operator puts back against the runbook, and a DELETE that the network repeats.
+- **Status:** fixed
+- **Tests:** `TestAllLayersOfALargeDeletionStayListed` in `internal/collector`, `TestARecoveryHeedsEverySegmentOfTheList` in `internal/collector`, `TestALayerThatIsDeletedAgainIsListedForLonger` in `internal/collector`, `TestASegmentOfTheDeleteListExpires` in `internal/store`, `TestADeleteIsDatedFromBeforeTheLastOwnershipRecord` in `test`
+- **Cost:** A shard writes one more object for every 25,000 deletions and makes one more listing a minute; a recovery looks up every layer that was deleted in the last 20 minutes; and a leader that has written no ownership record for 15 minutes deletes nothing.
 
 ## How it showed
 
@@ -11,17 +11,27 @@ A proxy passed a DELETE on, and the node got its answer. After a restore an oper
 
 ## What caused it
 
-The copy has the same key and bytes as the original, so no condition on the DELETE can tell them apart. The node had an answer to every request that it had sent, and took the layer off [its list](a-late-delete-of-the-old-history-took-a-new-snapshot.md).
+The copy has the same key and bytes as the original, so no condition on the DELETE can tell them apart. Only [the list of deletions](a-late-delete-of-the-old-history-took-a-new-snapshot.md) can,
+and a layer must stay there for as long as the store accepts a DELETE of it. That failed in three ways:
 
-## How it could be fixed
+- The list was one object that is written every second, so it had room for only 25,000 deleted layers.
+- A signature lasts from the moment at which it is made. A deposed leader could be frozen just before that, and sign after its successor had taken the layer off the list. A fast clock made a signature last longer too.
+- A layer that was deleted a second time, because an upload had landed late, left the list 20 minutes after its first deletion.
 
-Every deleted layer now stays listed for 20 minutes, whether or not its DELETE was answered. That ends the case above, and `TestACopyOutlastsADeleteThatTheNetworkRepeats` passes.
-But the list is one object that is written every second, so it has room for only 25,000 such layers, and for 50,000 whose DELETEs got no answer.
+## How it was fixed
 
-Two fixes for the rest have not been built. The list could be written in segments that expire, which at 100,000 deletions a second makes a recovery read 120 million entries.
-Or a copy could be put back under a key of its own, which needs a new format.
+Once 25,000 deleted layers have gathered on the list, they move to a *segment*, `deleted/SHARD/TIME-RANDOM`, which is written once. The list names its segments, so that a stale listing or a false 404 hides none,
+and removing the list still removes them all. A segment expires 20 minutes after its time, whichever node leads by then, and is deleted 20 minutes later. A recovery reads one segment in each step.
+There is room for every layer now, so the code that remembered which DELETEs had got no answer is gone. The names come after the list's old end, so earlier versions can still read it.
 
-## What is left
+Each DELETE of a layer is signed with a date from before the leader's last ownership record, by its own clock or the store's, whichever is earlier. The layer was still condemned after that date, so it stays
+listed for 20 minutes more, and the store refuses the signature after 15. It no longer matters where a leader is frozen, or for how long.
 
-A layer for which the list had no room is not protected. Nor is one whose deposed leader is frozen for over 20 minutes just before it signs the DELETE.
-In both cases it is safe to put a copy back 20 minutes after the old history is off.
+A mark on the list that it had overflowed would have been less code. But a recovery would then have to wait 20 minutes on any busy shard, or tell a copy from an original by its date, which a copy may keep.
+
+The first test was the open bug's, and failed before the fix. It now goes through the writing of the list, with failed writes and a change of leader. The last test was seen to fail without the backdating.
+
+## Limits
+
+A leader of an earlier version writes the list without its segments, so the fix is in force once every node has been upgraded. If a recovery's leader changes while it reads the segments, the next one reads them all again.
+The backdated signature has been tried only on the local store.

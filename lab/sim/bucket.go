@@ -37,8 +37,8 @@ type bucket struct {
 	records [maxShards + 1][maxBuckets]string
 	claimed map[blockClaim]bool
 	lists   [maxShards + 1]store.DeleteList
-	// unanswered has the layers with a DELETE that may land late.
-	unanswered map[ids.Layer]bool
+	// segments are those of all the shards' lists.
+	segments [][]uint64
 
 	// The writes of records are numbered in the order of their sending. revived has each bucket's
 	// last record that landed after a later one had been deleted.
@@ -48,7 +48,7 @@ type bucket struct {
 }
 
 func newBucket(w *world) *bucket {
-	return &bucket{w: w, count: 1, unanswered: map[ids.Layer]bool{}, claimed: map[blockClaim]bool{}, objects: btree.NewBTreeGOptions(func(a, b object) bool {
+	return &bucket{w: w, count: 1, claimed: map[blockClaim]bool{}, objects: btree.NewBTreeGOptions(func(a, b object) bool {
 		return cmp.Or(cmp.Compare(a.ID.Shard, b.ID.Shard), cmp.Compare(a.hashPrefix, b.hashPrefix), cmp.Compare(a.ID.Serial, b.ID.Serial)) < 0
 	}, btree.Options{NoLocks: true})}
 }
@@ -217,7 +217,6 @@ func (b deleter) Delete(_ context.Context, doomed []catalog.Doomed) (gone []cata
 		case w.chance(0.5):
 			err = errStore
 			w.reach(deleteReplyLost)
-			b.unanswered[d.Layer()] = true
 			w.after(oneOf(w, w.hop, w.late)(), remove)
 		default:
 			err = errStore

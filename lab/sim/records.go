@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strconv"
 
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/store"
@@ -79,7 +80,31 @@ func (b *bucket) ReadDeleteList(_ context.Context, shard ids.Shard) (store.Delet
 	return list, nil
 }
 
-func (b *bucket) HasUnansweredDelete(id ids.Layer) bool { return b.unanswered[id] }
+// WriteSegment may take effect even when it returns an error. A segment's name is its index.
+func (b *bucket) WriteSegment(_ context.Context, shard ids.Shard, serials []uint64) (string, error) {
+	name := strconv.Itoa(len(b.segments))
+	b.w.logf("shard %d has deleted the serials %v, which are segment %s", shard, serials, name)
+	b.segments = append(b.segments, serials)
+	b.w.sleep(b.w.delay())
+	if b.fails() {
+		return "", errStore
+	}
+	return name, nil
+}
+
+func (b *bucket) ReadSegment(_ context.Context, _ ids.Shard, name string) ([]uint64, error) {
+	b.w.sleep(b.w.delay())
+	if b.fails() {
+		return nil, errStore
+	}
+	index, err := strconv.Atoi(name)
+	return b.segments[index], err
+}
+
+// RemoveOldSegments and Backdate do nothing, because simulated signatures never expire.
+func (b *bucket) RemoveOldSegments(context.Context, ids.Shard) error { return nil }
+
+func (b *bucket) Backdate(ctx context.Context, _ ids.Shard) context.Context { return ctx }
 
 // WriteDeleteList may take effect even when it returns an error.
 func (b *bucket) WriteDeleteList(_ context.Context, shard ids.Shard, list store.DeleteList) error {
@@ -88,7 +113,7 @@ func (b *bucket) WriteDeleteList(_ context.Context, shard ids.Shard, list store.
 		return errStore
 	}
 	b.w.logf("shard %d may delete the serials %v", shard, list.Serials)
-	b.lists[shard] = store.DeleteList{Serials: list.Serials, Version: fmt.Sprint(b.w.step)}
+	b.lists[shard] = store.DeleteList{Serials: list.Serials, Segments: list.Segments, Version: fmt.Sprint(b.w.step)}
 	b.w.sleep(b.w.delay())
 	if b.fails() {
 		return errStore
