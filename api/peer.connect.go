@@ -71,6 +71,8 @@ const (
 	PeerServiceFindLinksProcedure = "/tidemark.v1.PeerService/FindLinks"
 	// PeerServiceAnswerProbeProcedure is the fully-qualified name of the PeerService's AnswerProbe RPC.
 	PeerServiceAnswerProbeProcedure = "/tidemark.v1.PeerService/AnswerProbe"
+	// PeerServiceWitnessProcedure is the fully-qualified name of the PeerService's Witness RPC.
+	PeerServiceWitnessProcedure = "/tidemark.v1.PeerService/Witness"
 	// PeerServiceDescribeNodeProcedure is the fully-qualified name of the PeerService's DescribeNode
 	// RPC.
 	PeerServiceDescribeNodeProcedure = "/tidemark.v1.PeerService/DescribeNode"
@@ -149,6 +151,7 @@ type PeerServiceClient interface {
 	Resync(context.Context, *ResyncRequest) (*ResyncResponse, error)
 	FindLinks(context.Context, *FindLinksRequest) (*FindLinksResponse, error)
 	AnswerProbe(context.Context, *AnswerProbeRequest) (*AnswerProbeResponse, error)
+	Witness(context.Context, *WitnessRequest) (*WitnessResponse, error)
 	DescribeNode(context.Context, *DescribeNodeRequest) (*NodeStatus, error)
 	ReadReferences(context.Context, *ReadReferencesRequest) (*ReadReferencesResponse, error)
 	FindHolds(context.Context, *FindHoldsRequest) (*FindHoldsResponse, error)
@@ -273,6 +276,12 @@ func NewPeerServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			httpClient,
 			baseURL+PeerServiceAnswerProbeProcedure,
 			connect.WithSchema(peerServiceMethods.ByName("AnswerProbe")),
+			connect.WithClientOptions(opts...),
+		),
+		witness: connect.NewClient[WitnessRequest, WitnessResponse](
+			httpClient,
+			baseURL+PeerServiceWitnessProcedure,
+			connect.WithSchema(peerServiceMethods.ByName("Witness")),
 			connect.WithClientOptions(opts...),
 		),
 		describeNode: connect.NewClient[DescribeNodeRequest, NodeStatus](
@@ -433,6 +442,7 @@ type peerServiceClient struct {
 	resync              *connect.Client[ResyncRequest, ResyncResponse]
 	findLinks           *connect.Client[FindLinksRequest, FindLinksResponse]
 	answerProbe         *connect.Client[AnswerProbeRequest, AnswerProbeResponse]
+	witness             *connect.Client[WitnessRequest, WitnessResponse]
 	describeNode        *connect.Client[DescribeNodeRequest, NodeStatus]
 	readReferences      *connect.Client[ReadReferencesRequest, ReadReferencesResponse]
 	findHolds           *connect.Client[FindHoldsRequest, FindHoldsResponse]
@@ -587,6 +597,15 @@ func (c *peerServiceClient) FindLinks(ctx context.Context, req *FindLinksRequest
 // AnswerProbe calls tidemark.v1.PeerService.AnswerProbe.
 func (c *peerServiceClient) AnswerProbe(ctx context.Context, req *AnswerProbeRequest) (*AnswerProbeResponse, error) {
 	response, err := c.answerProbe.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Witness calls tidemark.v1.PeerService.Witness.
+func (c *peerServiceClient) Witness(ctx context.Context, req *WitnessRequest) (*WitnessResponse, error) {
+	response, err := c.witness.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -817,6 +836,7 @@ type PeerServiceHandler interface {
 	Resync(context.Context, *ResyncRequest) (*ResyncResponse, error)
 	FindLinks(context.Context, *FindLinksRequest) (*FindLinksResponse, error)
 	AnswerProbe(context.Context, *AnswerProbeRequest) (*AnswerProbeResponse, error)
+	Witness(context.Context, *WitnessRequest) (*WitnessResponse, error)
 	DescribeNode(context.Context, *DescribeNodeRequest) (*NodeStatus, error)
 	ReadReferences(context.Context, *ReadReferencesRequest) (*ReadReferencesResponse, error)
 	FindHolds(context.Context, *FindHoldsRequest) (*FindHoldsResponse, error)
@@ -937,6 +957,12 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 		PeerServiceAnswerProbeProcedure,
 		svc.AnswerProbe,
 		connect.WithSchema(peerServiceMethods.ByName("AnswerProbe")),
+		connect.WithHandlerOptions(opts...),
+	)
+	peerServiceWitnessHandler := connect.NewUnaryHandlerSimple(
+		PeerServiceWitnessProcedure,
+		svc.Witness,
+		connect.WithSchema(peerServiceMethods.ByName("Witness")),
 		connect.WithHandlerOptions(opts...),
 	)
 	peerServiceDescribeNodeHandler := connect.NewUnaryHandlerSimple(
@@ -1109,6 +1135,8 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 			peerServiceFindLinksHandler.ServeHTTP(w, r)
 		case PeerServiceAnswerProbeProcedure:
 			peerServiceAnswerProbeHandler.ServeHTTP(w, r)
+		case PeerServiceWitnessProcedure:
+			peerServiceWitnessHandler.ServeHTTP(w, r)
 		case PeerServiceDescribeNodeProcedure:
 			peerServiceDescribeNodeHandler.ServeHTTP(w, r)
 		case PeerServiceReadReferencesProcedure:
@@ -1222,6 +1250,10 @@ func (UnimplementedPeerServiceHandler) FindLinks(context.Context, *FindLinksRequ
 
 func (UnimplementedPeerServiceHandler) AnswerProbe(context.Context, *AnswerProbeRequest) (*AnswerProbeResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.AnswerProbe is not implemented"))
+}
+
+func (UnimplementedPeerServiceHandler) Witness(context.Context, *WitnessRequest) (*WitnessResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.Witness is not implemented"))
 }
 
 func (UnimplementedPeerServiceHandler) DescribeNode(context.Context, *DescribeNodeRequest) (*NodeStatus, error) {

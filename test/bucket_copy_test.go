@@ -1,11 +1,15 @@
 package test
 
 import (
+	"net/http"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -14,6 +18,8 @@ import (
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/local/localtest"
+	"github.com/tidemark/tidemark/internal/store"
+	"github.com/tidemark/tidemark/lab/storetap"
 )
 
 // copyBucket starts a second store with a copy of the bucket, and returns the way
@@ -172,4 +178,82 @@ func TestACopyOfTheBucketWithoutRecordsGetsNoLayers(t *testing.T) {
 	for _, s := range earlier {
 		w.restore(s)
 	}
+}
+
+// A redirectable is the nodes' addresses for the store, one of which comes to lead to a copy.
+type redirectable struct {
+	mu     sync.RWMutex // requests to the store hold it for reading
+	node   int
+	toCopy http.Handler
+}
+
+func (r *redirectable) addressOf(node int) *storetap.Tap {
+	return &storetap.Tap{Request: func(reply http.ResponseWriter, req *http.Request, store http.Handler) {
+		r.mu.RLock()
+		defer r.mu.RUnlock()
+		if r.toCopy != nil && r.node == node {
+			store = r.toCopy
+		}
+		store.ServeHTTP(reply, req)
+	}}
+}
+
+// redirectLeader makes the address of shard 0's leader lead to a copy that has the shard's latest record.
+func (r *redirectable) redirectLeader(w *world) (leader *local.Process) {
+	original := w.cluster.Buckets()[0]
+	other := w.startCopyOfStore()
+	server := other.Stores()[0]
+	server.Stop()
+	settings, err := config.LoadLocalStore(server.Config)
+	w.check(err)
+	settings.AccessKey = original.AccessKey
+	settings.SecretKey = original.SecretKey
+	w.check(settings.Save(server.Config))
+	w.restart(server)
+	copied := original
+	copied.URL = server.URL
+	buckets, err := store.OpenAll([]config.Store{original, copied})
+	w.check(err)
+	target, err := url.Parse(server.URL)
+	w.check(err)
+	key := "tidemark/" + w.topology().Repository + "/owners/0"
+
+	w.waitForStatus(0, "All is well")
+	leader = w.leadingNode(0)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	record, _, err := buckets[0].Read(w.ctx, key)
+	w.check(err)
+	_, version, err := buckets[1].Read(w.ctx, key)
+	w.check(err)
+	_, err = buckets[1].Replace(w.ctx, key, record, version)
+	w.check(err)
+	r.node = slices.Index(w.cluster.Nodes(), leader)
+	r.toCopy = httputil.NewSingleHostReverseProxy(target)
+	return leader
+}
+
+// A leader's address comes to lead to a copy, as through DNS, and so do the URLs that it gives to hosts.
+// It confirms no snapshot there, and the other nodes go on with the real bucket without an operator.
+func TestALeaderWhoseAddressComesToLeadToACopyConfirmsNothingThere(t *testing.T) {
+	t.Parallel()
+	var addresses redirectable
+	w := enter(t, localtest.Start(t, local.Options{Nodes: 3, Shards: 1, Configure: func(node int, c *config.Node) {
+		c.CacheMiB = 32
+		c.Stores[0].URL = startTap(t, addresses.addressOf(node), c.Stores[0].URL)
+	}}))
+	first := w.publish("", 1)
+	leader := addresses.redirectLeader(w)
+
+	ctx := w.within(5 * time.Second)
+	draft, err := w.host.AddLayers(ctx, first.Head, randomLayers(1)...)
+	if err == nil {
+		snapshot, err := draft.Publish(ctx, w.namespace(), nil)
+		if err == nil {
+			w.wantStored(saved{snapshot, draft.Layers()})
+		}
+	}
+	w.waitForStatus(1, "not the one that other nodes have")
+	eventually(w, "the node has handed its shard over", func() bool { return w.leadingNode(0) != leader })
+	w.wantStored(w.publish(first.Head, 1))
 }

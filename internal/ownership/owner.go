@@ -74,6 +74,8 @@ type Options struct {
 	// WaitsForStore reports whether answers wait until a record names their commits. It is called
 	// in decisions, so it must not block.
 	WaitsForStore func() bool
+	// ConfirmRecord fails if other nodes do not find a record that this one has written. It may be nil.
+	ConfirmRecord func(ctx context.Context, shard ids.Shard, number uint64) error
 	// Await blocks until a channel is closed. It fails if ctx or the epoch ends first.
 	Await func(ctx context.Context, closed <-chan struct{}) error
 	// FirstBlock is the repository's first block of serials. The default is 1.
@@ -251,6 +253,11 @@ func (o *Owner) replaceRecords(ctx context.Context) (catalog.Covered, error) {
 	}
 	if err := o.write(ctx, read, write.Record); err != nil {
 		return catalog.Covered{}, err
+	}
+	if o.ConfirmRecord != nil {
+		if err := o.ConfirmRecord(ctx, o.Shard, write.Number); err != nil {
+			return catalog.Covered{}, err
+		}
 	}
 	defer o.claims.Notify() // The first claim of a new shard also waits for the write.
 	return decide(ctx, o, func(tx *catalog.Tx) (catalog.Covered, error) { return recovery.RecordWritten(tx, write), nil })

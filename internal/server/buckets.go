@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/store"
 )
 
@@ -15,6 +16,15 @@ func (c calls) AnswerProbe(ctx context.Context, req *api.AnswerProbeRequest) (*a
 		return nil, api.Errorf(api.Unavailable, "%v", err)
 	}
 	return &api.AnswerProbeResponse{Value: answer.Value, InUse: answer.InUse, Stale: answer.Stale}, nil
+}
+
+// Witness needs no shard either.
+func (c calls) Witness(ctx context.Context, req *api.WitnessRequest) (*api.WitnessResponse, error) {
+	found, err := c.Buckets.Witness(ctx, store.Sought{Keys: req.Keys, Shard: ids.Shard(req.Shard), Record: req.Record})
+	if err != nil {
+		return nil, api.Errorf(api.Unavailable, "%v", err)
+	}
+	return &api.WitnessResponse{Found: found}, nil
 }
 
 // BucketPeers returns the nodes with which this one compares its buckets.
@@ -30,4 +40,12 @@ func (p bucketPeers) Others() []string {
 func (p bucketPeers) AnswerProbe(ctx context.Context, url, probe string) (store.ProbeAnswer, error) {
 	reply, err := p.router.peer(url).AnswerProbe(ctx, &api.AnswerProbeRequest{Probe: probe})
 	return store.ProbeAnswer{Value: reply.GetValue(), InUse: reply.GetInUse(), Stale: reply.GetStale()}, err
+}
+
+func (p bucketPeers) Witness(ctx context.Context, url string, sought store.Sought) (bool, error) {
+	reply, err := p.router.peer(url).Witness(ctx, &api.WitnessRequest{Keys: sought.Keys, Shard: uint32(sought.Shard), Record: sought.Record})
+	if api.ReasonOf(err) == api.Overloaded && sought.Record == 0 {
+		return false, nil // The peer is at work, so the objects wait until it has time to look.
+	}
+	return reply.GetFound(), err
 }

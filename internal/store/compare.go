@@ -56,10 +56,12 @@ type ProbeAnswer struct {
 
 // Peers are the other nodes of the cluster.
 type Peers interface {
-	// Others returns their URLs.
+	// Others returns their URLs, in a slice that the caller may change.
 	Others() []string
 	// AnswerProbe calls Layers.AnswerProbe on one of them.
 	AnswerProbe(ctx context.Context, url, probe string) (ProbeAnswer, error)
+	// Witness calls Layers.Witness on one of them.
+	Witness(ctx context.Context, url string, sought Sought) (found bool, err error)
 }
 
 // A Comparison keeps a node from using buckets that the other nodes do not have.
@@ -75,6 +77,7 @@ type Comparison struct {
 	problems *health.Registry
 	wake     task.Notifier
 	leading  atomic.Int32 // how many shards the node leads
+	doubted  atomic.Bool  // witnesses have objected since the last step
 
 	// Only step uses these fields.
 	confirmed bool // a majority of all nodes has these buckets
@@ -86,10 +89,12 @@ type Comparison struct {
 }
 
 // CompareWith makes l refuse to write or to use layers until the comparison's task has found that
-// the peers have the same buckets.
+// the peers have the same buckets. It also makes them l's witnesses.
 func (l *Layers) CompareWith(peers Peers, problems *health.Registry) *Comparison {
 	l.unshared.set(errUncompared)
-	return &Comparison{layers: l, peers: peers, problems: problems, wake: task.NewNotifier()}
+	c := &Comparison{layers: l, peers: peers, problems: problems, wake: task.NewNotifier()}
+	l.witnesses = &witnesses{peers: peers, doubt: func() { c.doubted.Store(true) }, troubled: map[string]trouble{}}
+	return c
 }
 
 // Task returns the comparison's work.
@@ -127,7 +132,8 @@ func (l *Layers) otherBuckets() error {
 func (l *Layers) inUse() bool { return l.unshared.err() == nil && l.stale.err() == nil }
 
 func (c *Comparison) step(ctx context.Context) (time.Duration, error) {
-	if c.confirmed && c.layers.inUse() {
+	doubted := c.doubted.Swap(false)
+	if c.confirmed && c.layers.inUse() && !doubted {
 		differs := c.recheck(ctx)
 		if !differs {
 			return pollEvery, nil

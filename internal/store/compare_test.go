@@ -15,15 +15,25 @@ import (
 
 	"github.com/tidemark/tidemark/internal/base/task"
 	"github.com/tidemark/tidemark/internal/ids"
-	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
-// A comparingCluster has the nodes a, b and c, and two buckets that begin with the same objects.
+// A comparingCluster has the nodes a, b and c, unless a test gives it other names, and two buckets that begin with the same objects.
 type comparingCluster struct {
 	t              *testing.T
+	names          []string
 	repository     ids.Repository
 	original, twin *memoryBucket
-	running        sync.Map // name → *comparingNode
+	running        sync.Map      // name → *comparingNode
+	serials        atomic.Uint64 // of the layers that have been uploaded
+}
+
+func onComparingCluster(t *testing.T, test func(*testing.T, *comparingCluster)) {
+	synctest.Test(t, func(t *testing.T) {
+		c := &comparingCluster{t: t, names: []string{"a", "b", "c"}, original: newMemoryBucket(), twin: newMemoryBucket()}
+		c.repository = found(t, c.original)
+		c.twin.objects = maps.Clone(c.original.objects)
+		test(t, c)
+	})
 }
 
 type comparingNode struct {
@@ -31,10 +41,11 @@ type comparingNode struct {
 	*Comparison
 	cluster *comparingCluster
 	name    string
+	frozen  atomic.Bool // it does not answer as a witness
 }
 
 func (n *comparingNode) Others() []string {
-	return slices.DeleteFunc([]string{"a", "b", "c"}, func(name string) bool { return name == n.name })
+	return slices.DeleteFunc(slices.Clone(n.cluster.names), func(name string) bool { return name == n.name })
 }
 
 func (n *comparingNode) AnswerProbe(ctx context.Context, name, probe string) (ProbeAnswer, error) {
@@ -43,6 +54,18 @@ func (n *comparingNode) AnswerProbe(ctx context.Context, name, probe string) (Pr
 		return ProbeAnswer{}, errDown
 	}
 	return peer.(*comparingNode).Layers.AnswerProbe(ctx, probe)
+}
+
+func (n *comparingNode) Witness(ctx context.Context, name string, sought Sought) (bool, error) {
+	peer, running := n.cluster.running.Load(name)
+	if !running {
+		return false, errDown
+	}
+	if peer.(*comparingNode).frozen.Load() {
+		<-ctx.Done()
+		return false, ctx.Err()
+	}
+	return peer.(*comparingNode).Layers.Witness(ctx, sought)
 }
 
 // start starts a node, or restarts it, and gives all nodes time to compare.
@@ -106,6 +129,14 @@ func (r redirected) Create(ctx context.Context, key string, data []byte) error {
 
 func (r redirected) Read(ctx context.Context, key string) ([]byte, string, error) {
 	return r.target.Load().Read(ctx, key)
+}
+
+func (r redirected) Head(ctx context.Context, key string) (Head, error) {
+	return r.target.Load().Head(ctx, key)
+}
+
+func (r redirected) List(ctx context.Context, prefix, after string) ([]Object, bool, error) {
+	return r.target.Load().List(ctx, prefix, after)
 }
 
 func (r redirected) Replace(ctx context.Context, key string, data []byte, version string) (string, error) {
@@ -241,12 +272,6 @@ func TestNodesCompareTheirBuckets(t *testing.T) {
 			c.start("c", c.original)
 			c.wantWriting("abc")
 		},
-		"AnAddressThatHasJustComeToLeadToACopyGetsNoLayers": func(t *testing.T, c *comparingCluster) {
-			bug := knownbug.Open(t, "redirected-bucket")
-			if c.redirectOne().allowUpload(1) == nil {
-				bug.Errorf("the node allows an upload to the copy")
-			}
-		},
 		"AFalse404IsNoDifference": func(t *testing.T, c *comparingCluster) {
 			c.start("a", c.original)
 			lying := &deniesProbes{memoryBucket: c.original}
@@ -258,12 +283,7 @@ func TestNodesCompareTheirBuckets(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				c := &comparingCluster{t: t, original: newMemoryBucket(), twin: newMemoryBucket()}
-				c.repository = found(t, c.original)
-				c.twin.objects = maps.Clone(c.original.objects)
-				test(t, c)
-			})
+			onComparingCluster(t, test)
 		})
 	}
 }

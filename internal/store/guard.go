@@ -190,7 +190,11 @@ func (g *guard) Create(ctx context.Context, key string, data []byte) error {
 		if err := g.mayUpload(); err != nil {
 			return err
 		}
-		return ignoreVersioning(g.ballast.notice(create()))
+		err := ignoreVersioning(g.ballast.notice(create()))
+		if err != nil && !errors.Is(err, ErrExists) {
+			return err
+		}
+		return cmp.Or(g.layers.witnesses.confirm(ctx, Sought{Keys: []string{key}}), err)
 	case strings.HasPrefix(key, revokedPrefix), strings.HasPrefix(key, g.layers.ownKey(forcedPrefix)):
 		if err := cmp.Or(g.layers.Checked(), g.layers.otherBuckets()); err != nil {
 			return err

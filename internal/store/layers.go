@@ -31,6 +31,7 @@ type Layers struct {
 	unshared   fault    // why the buckets are not known to be those of the other nodes
 	buckets    []Bucket // each is the guard with the same index
 	guards     []*guard
+	witnesses  *witnesses
 
 	// beforeRecords has, for each shard, the signingDates from before this node last wrote its record.
 	beforeRecords sync.Map

@@ -23,6 +23,7 @@ const (
 
 // Verify says which layers are stored exactly as they were declared. A layer
 // that the store gave no clear answer about has no verdict, and the error says why.
+// Nor has one that other nodes do not find in their buckets.
 //
 // If the store keeps no checksums, Verify reads the bytes. When it is cut short,
 // the next call for the same layer goes on where this one stopped.
@@ -34,6 +35,7 @@ func (l *Layers) Verify(ctx context.Context, layers []schema.Layer) (catalog.Ver
 		head, err := l.head(ctx, id, n)
 		return head, doubtIfUploaded(ctx, err)
 	})
+	l.confirmLayers(ctx, layers, answers)
 	streams := newCallStreams()
 	return l.readAndJudge(layers, answers, func(i int) error {
 		if hasChecksums(heads[i]) {

@@ -1,25 +1,33 @@
-# An address comes to lead to a copy of the bucket
+# A node's address came to lead to a copy of the bucket
 
-- **Bugs:** redirected-bucket
-- **Status:** open
-- **Tests:** `TestNodesCompareTheirBuckets` in `internal/store`
-- **Cost:** A loss if the copy is then given up, outside what the guarantees assume.
+- **Bugs:** new
+- **Status:** fixed
+- **Tests:** `TestWitnesses` in `internal/store`, `TestALeaderWhoseAddressComesToLeadToACopyConfirmsNothingThere` in `test`
+- **Cost:** There is a new call between nodes; each seal, backup object and round of the ownership record waits for it and for one more request to the store, or two in parallel with four nodes or more; and a peer that hangs can delay a seal by 250 ms, or by 3 s if no other answers.
+
+This is the part of `redirected-bucket` that can be fixed. [The rest](most-addresses-come-to-lead-to-a-copy-of-the-bucket.md) has a file of its own.
 
 ## How it showed
 
-The address of a running node was made to lead to a copy that had the latest ownership records, as DNS could. The node went on allowing uploads, which only the copy then had.
+The address of a running node was made to lead to a copy that had the latest ownership records, as DNS could. Until its next [comparison](nodes-used-different-buckets.md), up to 15 s later, the node confirmed snapshots that only the copy had.
+It also wrote its records there. So the next leader took the real bucket for a stale copy.
 
 ## What caused it
 
-Such a copy answers every request as the original would, so a node alone cannot tell them apart.
+Such a copy answers every request as the original would, so a node alone cannot tell them apart. And a comparison says nothing about any later moment.
 
-## How it could be fixed
+## How it was fixed
 
-Nodes now [compare their buckets again](nodes-used-different-buckets.md) every 15 s. A node stops at its next turn if most of the others that are at work differ from it. If there are only two, at least one stops.
+A node that has found a layer in its bucket now asks other nodes, its *witnesses*, to look for the same objects in theirs (`internal/store/witness.go`). It needs one in a cluster of two or three, and two in a larger one.
+If it gets too few, and more peers deny the objects than find them, the seal gets `unavailable`, and the node compares its buckets within 2 s. The objects of a backup are confirmed in the same way.
+So is the ownership record of each round, before the catalog notes it as written. The real bucket is then never older than what the catalog knows, and the other nodes go on with it.
 
-No fix is possible for a cluster of one node, or if every node's address changes at once. That is just how a finished move to another store looks, which must be allowed.
-If only some addresses change, a peer could look for each layer in its own bucket before the layer is sealed. That has not been built. Every publish would wait for a second node.
+- The witness looks for the very object. One probe for a batch of seals would cost less, but after a change of DNS a node has connections to both buckets, and the probe may take the other one.
+- It does not matter where a host's address leads. Its layer is sealed only if the leader and the witnesses all find it.
+- A peer that is down, is of an earlier version, cannot use its store, or knows its bucket to be a copy has no vote. So no failure of a peer stops a seal. A witness confirms a 404 with a listing, so a false one is no objection.
+- After 250 ms more peers are asked, and the late one is asked last from then on. A peer that has let 3 s pass gets only 250 ms, until it answers again. A peer that is overloaded is at work, so a seal waits for it or for another.
+- Pins ask no witness. Where answers wait for the store, one a second may wait behind a round's witness, which has 1 s the first time that it hangs, and no time after that.
 
-## What is left
+The test with real nodes was seen to fail without the witnesses for layers, and also without those for records.
 
-Snapshots that are confirmed in those seconds are only in the copy.
+The open bug's test demanded that the node allow no upload to the copy. Allowing one asks the store nothing, and loses nothing. The new tests demand that the layer is not sealed.

@@ -27,7 +27,7 @@ Each leader compared only its own shard's record with its own bucket. A copy wit
 A leader that hears from no peer cannot tell whether they are dead, or are writing to another bucket. But it knows whether its own configuration has changed. So the file `shared-stores` remembers the stores
 with which a node last passed. With others, or after it has failed, the node waits until every peer has answered, or one that is at work vouches for it.
 
-A node that has passed asks one peer again every 15 s, and stops if more of its peers are at work with other buckets than with its own. That bounds the harm of an address that comes to lead to a copy, but [does not end it](an-address-comes-to-lead-to-a-copy-of-the-bucket.md).
+A node that has passed asks one peer again every 15 s, and stops if more of its peers are at work with other buckets than with its own. That notices an address that comes to lead to a copy. Until then, [witnesses keep the node from confirming anything there](an-address-comes-to-lead-to-a-copy-of-the-bucket.md).
 
 ## Limits
 

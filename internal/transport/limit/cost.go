@@ -31,7 +31,8 @@ func NeedsStore(procedure string) bool {
 	switch procedure {
 	case api.RepositoryServicePublishProcedure, api.RepositoryServiceSealProcedure,
 		api.RepositoryServiceAddLayersProcedure, api.PeerServiceAddForwardedProcedure,
-		api.RepositoryServiceRegisterHostProcedure, api.PeerServiceCheckCopyProcedure, api.PeerServiceCheckKeptProcedure:
+		api.RepositoryServiceRegisterHostProcedure, api.PeerServiceCheckCopyProcedure, api.PeerServiceCheckKeptProcedure,
+		api.PeerServiceWitnessProcedure:
 		return true
 	}
 	return false
