@@ -26,6 +26,7 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/base/clock"
+	"github.com/tidemark/tidemark/internal/base/panics"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/store"
 )
@@ -180,7 +181,8 @@ func onOtherShards(ctx context.Context, shards int, f func(context.Context, uint
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(atOnce)
 	for shard := 1; shard < shards; shard++ {
-		group.Go(func() error {
+		group.Go(func() (err error) {
+			defer panics.Recover("a call to a shard", &err) // A shard that this node leads works in this goroutine.
 			if err := f(ctx, uint32(shard)); err != nil {
 				return fmt.Errorf("shard %d: %w", shard, err)
 			}

@@ -236,3 +236,11 @@ func TestABackupDoesNotBeginBeforeItsTime(t *testing.T) {
 	_, err = shard.BackUpShard(t.Context(), &api.BackUpShardRequest{Backup: id})
 	must(t, err)
 }
+
+// A node backs up the shards that it leads in these goroutines, so a panic there must not end it.
+func TestAPanicFailsOnlyItsBackup(t *testing.T) {
+	err := onOtherShards(t.Context(), 2, func(context.Context, uint32) error { panic("a bug") })
+	if err == nil {
+		t.Error("the backup has succeeded")
+	}
+}

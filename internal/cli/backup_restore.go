@@ -160,11 +160,7 @@ func checkUnlistedDeletes(ctx context.Context, layers *store.Layers, id string, 
 		if list.Version != "" {
 			continue
 		}
-		var idle time.Duration
-		err = store.Patiently(ctx, func() (err error) {
-			idle, err = layers.SinceLastRecord(ctx, shard)
-			return err
-		})
+		idle, err := layers.SinceLastRecord(ctx, shard)
 		if err != nil && !errors.Is(err, store.ErrMissing) {
 			return err
 		}

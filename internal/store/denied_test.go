@@ -83,8 +83,11 @@ func TestAPatientBucketBelievesNo404AboutWhatIsListed(t *testing.T) {
 		for key, missing := range map[string]bool{"tidemark/owners/1": true, "tidemark/owners/10": false} {
 			_, _, readErr := patient.Read(t.Context(), key)
 			_, openErr := patient.Open(t.Context(), key)
-			if errors.Is(readErr, ErrMissing) != missing || errors.Is(openErr, ErrMissing) != missing {
-				t.Errorf("%s: %v, and %v", key, readErr, openErr)
+			_, headErr := patient.Head(t.Context(), key)
+			for _, err := range []error{readErr, openErr, headErr} {
+				if errors.Is(err, ErrMissing) != missing {
+					t.Errorf("%s: %v", key, err)
+				}
 			}
 		}
 	})
@@ -93,6 +96,7 @@ func TestAPatientBucketBelievesNo404AboutWhatIsListed(t *testing.T) {
 type deniesAll struct{ Bucket }
 
 func (deniesAll) Read(context.Context, string) ([]byte, string, error) { return nil, "", ErrMissing }
+func (deniesAll) Head(context.Context, string) (Head, error)           { return Head{}, ErrMissing }
 func (deniesAll) Open(context.Context, string) (io.ReadCloser, error)  { return nil, ErrMissing }
 
 // The callers of the store recover from a panic, which they can do only in their own goroutine.

@@ -65,6 +65,14 @@ func (b patientBucket) Read(ctx context.Context, key string) (data []byte, versi
 	return data, version, err
 }
 
+func (b patientBucket) Head(ctx context.Context, key string) (head Head, err error) {
+	err = Patiently(ctx, func() (err error) {
+		head, err = b.Bucket.Head(ctx, key)
+		return b.confirm(ctx, key, err)
+	})
+	return head, err
+}
+
 func (b patientBucket) Open(ctx context.Context, key string) (io.ReadCloser, error) {
 	var data []byte
 	err := Patiently(ctx, func() error {

@@ -18,3 +18,8 @@ A bucket makes one attempt at each request, and the command never repeated one. 
 The commands that work on the bucket try each read three times before they believe an error or a 404 (`store.Patient`). The restore also repeats its check of the bucket, its roll call and its final write, which recognises its own object after a lost reply.
 
 A 404 also counts only if a listing agrees, as on a node. Otherwise the command fails, and says to try again.
+
+## Review
+
+A second engineer read each request of the restore. Its one HEAD still believed three false 404s without a listing, and would then have skipped the wait for the previous version's DELETEs.
+That is fixed, and the second test failed for a HEAD before the fix.

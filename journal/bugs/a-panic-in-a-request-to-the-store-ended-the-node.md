@@ -2,7 +2,7 @@
 
 - **Bugs:** K48
 - **Status:** fixed
-- **Tests:** `TestAPanicInARequestReachesItsCaller` in `internal/store`
+- **Tests:** `TestAPanicInARequestReachesItsCaller` in `internal/store`, `TestAPanicFailsOnlyItsBackup` in `internal/backup`
 - **Cost:** None.
 
 ## How it showed
@@ -25,3 +25,5 @@ A panic in the engine still ends the replica or the process. Its state cannot be
 
 A second engineer looked at the other goroutines that calls start. `ListApiKeys` read the store in some with no recovery, and `TestAPanicWhileListingKeysFailsOnlyThatCall` in `internal/server/auth` ended the process until that was added.
 The monitor of the buckets and the refresh of the credentials still have none. No request reaches them.
+
+A third engineer found that a scheduled backup copies the node's own shards in goroutines that did not recover, and its test ended the process before that was fixed.

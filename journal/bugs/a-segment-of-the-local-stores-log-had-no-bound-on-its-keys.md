@@ -16,3 +16,7 @@ An assignment of three values was split into three statements, and a commit's ke
 ## How it was fixed
 
 They are counted first.
+
+## Review
+
+A second engineer read the counting against failed writes, the empty frame after each commit, and the start of a new segment, and found no fault. A segment can pass its limit by one commit, whose size is bounded.

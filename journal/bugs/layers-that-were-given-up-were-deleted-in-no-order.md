@@ -19,3 +19,7 @@ That became common once a recovery gave up whole chains [whose deletion had begu
 A layer that is dropped is condemned like any other. The shard is paused until its descendants are dropped too, so the sweepers then go leaves first.
 
 The hold of another shard's link to a dropped layer ends at once, so that was true only within each shard. Now a row remembers the link, and the layer is deleted only once that shard says that the link has gone.
+
+## Review
+
+A second engineer read the passes and both ways in which a sweeper gets a layer, against children on the same shard and on others, and found no fault. That was only read, and no new case was run.
