@@ -1,6 +1,8 @@
 package test
 
 import (
+	"io"
+	"log"
 	"net/http"
 	"net/http/httputil"
 	"net/url"
@@ -184,7 +186,7 @@ func TestACopyOfTheBucketWithoutRecordsGetsNoLayers(t *testing.T) {
 type redirectable struct {
 	mu     sync.RWMutex // requests to the store hold it for reading
 	node   int
-	toCopy http.Handler
+	toCopy *httputil.ReverseProxy
 }
 
 func (r *redirectable) addressOf(node int) *storetap.Tap {
@@ -230,6 +232,7 @@ func (r *redirectable) redirectLeader(w *world) (leader *local.Process) {
 	w.check(err)
 	r.node = slices.Index(w.cluster.Nodes(), leader)
 	r.toCopy = httputil.NewSingleHostReverseProxy(target)
+	r.toCopy.ErrorLog = log.New(io.Discard, "", 0) // The copy stops before the nodes do.
 	return leader
 }
 
@@ -237,23 +240,35 @@ func (r *redirectable) redirectLeader(w *world) (leader *local.Process) {
 // It confirms no snapshot there, and the other nodes go on with the real bucket without an operator.
 func TestALeaderWhoseAddressComesToLeadToACopyConfirmsNothingThere(t *testing.T) {
 	t.Parallel()
-	var addresses redirectable
-	w := enter(t, localtest.Start(t, local.Options{Nodes: 3, Shards: 1, Configure: func(node int, c *config.Node) {
-		c.CacheMiB = 32
-		c.Stores[0].URL = startTap(t, addresses.addressOf(node), c.Stores[0].URL)
-	}}))
-	first := w.publish("", 1)
-	leader := addresses.redirectLeader(w)
-
-	ctx := w.within(5 * time.Second)
-	draft, err := w.host.AddLayers(ctx, first.Head, randomLayers(1)...)
-	if err == nil {
-		snapshot, err := draft.Publish(ctx, w.namespace(), nil)
-		if err == nil {
-			w.wantStored(saved{snapshot, draft.Layers()})
-		}
+	for name, publishes := range map[string]bool{"AHostPublishes": true, "ItWritesOnlyRecords": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var addresses redirectable
+			w := enter(t, localtest.Start(t, local.Options{Nodes: 3, Shards: 1, Configure: func(node int, c *config.Node) {
+				c.CacheMiB = 32
+				c.Stores[0].URL = startTap(t, addresses.addressOf(node), c.Stores[0].URL)
+			}}))
+			first := w.publish("", 1)
+			leader := addresses.redirectLeader(w)
+			if publishes {
+				w.wantStoredIfPublished(first.Head)
+			}
+			w.waitForStatus(1, "not the one that other nodes have")
+			eventually(w, "the node has handed its shard over", func() bool { return w.leadingNode(0) != leader })
+			w.wantStored(w.publish(first.Head, 1))
+		})
 	}
-	w.waitForStatus(1, "not the one that other nodes have")
-	eventually(w, "the node has handed its shard over", func() bool { return w.leadingNode(0) != leader })
-	w.wantStored(w.publish(first.Head, 1))
+}
+
+// wantStoredIfPublished tries for a while to publish a new child of a layer.
+func (w *world) wantStoredIfPublished(parent string) {
+	ctx := w.within(5 * time.Second)
+	draft, err := w.host.AddLayers(ctx, parent, randomLayers(1)...)
+	if err != nil {
+		return
+	}
+	snapshot, err := draft.Publish(ctx, w.namespace(), nil)
+	if err == nil {
+		w.wantStored(saved{snapshot, draft.Layers()})
+	}
 }

@@ -10,7 +10,7 @@ This is the part of `redirected-bucket` that can be fixed. [The rest](most-addre
 ## How it showed
 
 The address of a running node was made to lead to a copy that had the latest ownership records, as DNS could. Until its next [comparison](nodes-used-different-buckets.md), up to 15 s later, the node confirmed snapshots that only the copy had.
-It also wrote its records there. So the next leader took the real bucket for a stale copy.
+It also wrote its records there. So the other nodes took the real bucket for a stale copy, and the cluster went on in the wrong one.
 
 ## What caused it
 
