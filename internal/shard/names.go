@@ -93,7 +93,7 @@ func (s *Shard) GetName(ctx context.Context, req *api.GetNameRequest) (*api.GetN
 	if f.err != nil {
 		return nil, f.err
 	}
-	name, err := decide(ctx, s, func(tx *catalog.Tx) (schema.Name, error) { return names.Get(&tx.View, text) })
+	name, err := readSettled(ctx, s, func(tx *catalog.Tx) (schema.Name, error) { return names.Get(&tx.View, text) })
 	return &api.GetNameResponse{Snapshot: name.Snapshot.String()}, err
 }
 
@@ -107,7 +107,7 @@ func (s *Shard) ListNames(ctx context.Context, req *api.ListNamesRequest) (*api.
 	if f.err != nil {
 		return nil, f.err
 	}
-	names, err := decide(ctx, s, func(tx *catalog.Tx) ([]schema.Name, error) {
+	names, err := readSettled(ctx, s, func(tx *catalog.Tx) ([]schema.Name, error) {
 		return names.List(&tx.View, of, prefix, after, size+1), nil
 	})
 	reply := &api.ListNamesResponse{}

@@ -102,6 +102,16 @@ func (s *Shard) do(ctx context.Context, f func(*catalog.Tx)) error {
 	return err
 }
 
+// readSettled runs a caller's read of snapshots or names as a decision, unless a recovery may yet change them.
+func readSettled[T any](ctx context.Context, s *Shard, f func(*catalog.Tx) (T, error)) (T, error) {
+	return decide(ctx, s, func(tx *catalog.Tx) (none T, err error) {
+		if err := tx.State.Recovery.Answering(); err != nil {
+			return none, err
+		}
+		return f(tx)
+	})
+}
+
 // look runs a read outside the arbiter's order, so that no grant waits for it. An empty decision
 // follows the read, so that the ownership record names all that it has seen (I15).
 func look[T any](ctx context.Context, s *Shard, read func(catalog.Committed) (*T, error)) (*T, error) {

@@ -178,7 +178,7 @@ func (s *Shard) GetSnapshot(ctx context.Context, req *api.GetSnapshotRequest) (*
 		chain    []schema.Entry
 		missing  bool
 	}
-	w, err := decide(ctx, s, func(tx *catalog.Tx) (w whole, err error) {
+	w, err := readSettled(ctx, s, func(tx *catalog.Tx) (w whole, err error) {
 		w.snapshot, err = tx.Snapshot(id)
 		if err == nil {
 			w.chain = tx.Chain(w.snapshot.Head)
@@ -219,6 +219,9 @@ func (s *Shard) ListShardSnapshots(ctx context.Context, shardReq *api.ListShardS
 }
 
 func (s *Shard) snapshotsReply(view catalog.Committed, query names.Query, req *api.ListSnapshotsRequest) (*api.ListSnapshotsResponse, error) {
+	if err := view.State().Recovery.Answering(); err != nil {
+		return nil, err
+	}
 	reply := &api.ListSnapshotsResponse{}
 	snapshots, next := names.FindSnapshots(view.View, query)
 	if next != 0 {

@@ -1,20 +1,20 @@
-# Reads during a recovery are contradicted by it
+# Reads during a recovery were contradicted by it
 
 - **Bugs:** reads-during-recovery
-- **Status:** open
+- **Status:** fixed
 - **Tests:** `TestAReadDuringARecoveryIsNotContradictedByIt` in `test`
-- **Cost:** A wrong answer, for the half minute or so between the start of a restored cluster and the end of its recovery. Nothing is lost.
+- **Cost:** Snapshots and names cannot be read or listed on a shard that is recovering from a restore, a forced start or an accepted loss, just as they cannot be pinned.
 
 ## How it showed
 
 In the promise check's configuration `backups`, a name pointed to a snapshot that the restore had lost, and was gone some seconds later although nobody had removed it.
-The test shows a worse case. A snapshot that was squashed during the backup gets the final refusal `snapshot_deleted`, and its name points to the lost copy. Then the recovery brings both back.
+The test shows a worse case. A snapshot that was squashed during the backup got the final refusal `snapshot_deleted`, and its name pointed to the lost copy. Then the recovery brought both back.
 
 ## What caused it
 
 A backup has each shard at another moment, and the recovery makes them agree: it removes names or moves them back, and revives originals from their reserves.
-Grants wait for that, but `GetName` and `GetSnapshot` answer from the rows as they were loaded.
+Grants waited for that, but reads answered from the rows as they were loaded.
 
-## How it could be fixed
+## How it was fixed
 
-A read whose answer the recovery may change should get `unavailable` until the recovery has ended. Nobody has tried that yet.
+`GetName`, `ListNames`, `GetSnapshot` and `ListSnapshots` now get `unavailable` for as long as the shard grants nothing. The rounds after an unclean stop stop neither. The test was seen to fail without the fix.

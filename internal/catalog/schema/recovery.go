@@ -57,6 +57,15 @@ func (r Recovery) Recovering() bool { return r.Phase == PhaseScanning || r.Phase
 // StopsGrants reports whether the shard must finish recovering before it grants again.
 func (r Recovery) StopsGrants() bool { return r.Recovering() && !r.Granting }
 
+// Answering returns ErrRecovering while the shard stops grants. Its snapshots and names may then still
+// be dropped, moved or brought back, so it does not say what they are either.
+func (r Recovery) Answering() error {
+	if r.StopsGrants() {
+		return ErrRecovering
+	}
+	return nil
+}
+
 // uncleanStop says why an unclean stop has paused deletion, if one has.
 func (r Recovery) uncleanStop() string {
 	if !r.UncleanStop {
