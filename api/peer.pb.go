@@ -125,7 +125,9 @@ type LookUpAgeRequest struct {
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	// With a layer's ID, `began_unix_ms` of the reply says since when this holder has held it, or is 0 if it does not.
 	// `writer` says which of the holder's writers that is, if that is known.
-	HolderNumber  uint32 `protobuf:"varint,2,opt,name=holder_number,json=holderNumber,proto3" json:"holder_number,omitempty"`
+	HolderNumber uint32 `protobuf:"varint,2,opt,name=holder_number,json=holderNumber,proto3" json:"holder_number,omitempty"`
+	// With a layer's ID, `writer_base` of the reply is that of this writer, if the shard knows it.
+	Writer        string `protobuf:"bytes,3,opt,name=writer,proto3" json:"writer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -172,6 +174,13 @@ func (x *LookUpAgeRequest) GetHolderNumber() uint32 {
 		return x.HolderNumber
 	}
 	return 0
+}
+
+func (x *LookUpAgeRequest) GetWriter() string {
+	if x != nil {
+		return x.Writer
+	}
+	return ""
 }
 
 // Asks about a snapshot that is to replace another. It is refused unless that snapshot can be restored.
@@ -1004,6 +1013,7 @@ type RefuseHolderRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	Holder        uint32                 `protobuf:"varint,2,opt,name=holder,proto3" json:"holder,omitempty"`
+	Rebooted      bool                   `protobuf:"varint,3,opt,name=rebooted,proto3" json:"rebooted,omitempty"` // the fence is that of the holder's own machine; see `reason` in FenceHostRequest
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1050,6 +1060,13 @@ func (x *RefuseHolderRequest) GetHolder() uint32 {
 		return x.Holder
 	}
 	return 0
+}
+
+func (x *RefuseHolderRequest) GetRebooted() bool {
+	if x != nil {
+		return x.Rebooted
+	}
+	return false
 }
 
 type RefuseHolderResponse struct {
@@ -4195,10 +4212,11 @@ const file_peer_proto_rawDesc = "" +
 	"\x05terms\x18\x14 \x01(\v2\x12.tidemark.v1.TermsR\x05terms\x12\x18\n" +
 	"\arefusal\x18\x15 \x01(\tR\arefusal\x12'\n" +
 	"\x0frefusal_message\x18\x16 \x01(\tR\x0erefusalMessage\x12\x1c\n" +
-	"\tnamespace\x18\x17 \x01(\tR\tnamespace\"G\n" +
+	"\tnamespace\x18\x17 \x01(\tR\tnamespace\"_\n" +
 	"\x10LookUpAgeRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12#\n" +
-	"\rholder_number\x18\x02 \x01(\rR\fholderNumber\".\n" +
+	"\rholder_number\x18\x02 \x01(\rR\fholderNumber\x12\x16\n" +
+	"\x06writer\x18\x03 \x01(\tR\x06writer\".\n" +
 	"\x10CheckCopyRequest\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\tR\bsnapshot\"=\n" +
 	"\x11LookUpHoldRequest\x12\x12\n" +
@@ -4245,10 +4263,11 @@ const file_peer_proto_rawDesc = "" +
 	"\x06shards\x18\x02 \x01(\rR\x06shards\x12&\n" +
 	"\x0fhorizon_unix_ms\x18\x03 \x01(\x03R\rhorizonUnixMs\x12\x16\n" +
 	"\x06fenced\x18\x04 \x03(\rR\x06fenced\x12\x1b\n" +
-	"\tgone_back\x18\x05 \x01(\bR\bgoneBack\"C\n" +
+	"\tgone_back\x18\x05 \x01(\bR\bgoneBack\"_\n" +
 	"\x13RefuseHolderRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
-	"\x06holder\x18\x02 \x01(\rR\x06holder\"\x16\n" +
+	"\x06holder\x18\x02 \x01(\rR\x06holder\x12\x1a\n" +
+	"\brebooted\x18\x03 \x01(\bR\brebooted\"\x16\n" +
 	"\x14RefuseHolderResponse\"R\n" +
 	"\x10ListHostsRequest\x12!\n" +
 	"\fafter_holder\x18\x01 \x01(\rR\vafterHolder\x12\x1b\n" +

@@ -582,10 +582,16 @@ type Snapshot struct {
 	Writer      string `protobuf:"bytes,43,opt,name=writer,proto3" json:"writer,omitempty"` // the same in all snapshots of one writer; empty if the request gave only a beginning
 	Step        int64  `protobuf:"varint,44,opt,name=step,proto3" json:"step,omitempty"`    // as in PublishRequest
 	// Set only if the request said nothing about its writer: the earliest time at which its upload may have begun.
-	UploadBeganUnixMs int64  `protobuf:"varint,45,opt,name=upload_began_unix_ms,json=uploadBeganUnixMs,proto3" json:"upload_began_unix_ms,omitempty"`
-	PublishedBy       *Actor `protobuf:"bytes,20,opt,name=published_by,json=publishedBy,proto3" json:"published_by,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	UploadBeganUnixMs int64 `protobuf:"varint,45,opt,name=upload_began_unix_ms,json=uploadBeganUnixMs,proto3" json:"upload_began_unix_ms,omitempty"`
+	// Its writer still holds its last snapshot, as a volume does until it is closed. This and the next three are only
+	// in a listing with `knows_writers`; see "Which snapshot is newer" in docs/how-to/files.md.
+	WriterOpen         bool   `protobuf:"varint,46,opt,name=writer_open,json=writerOpen,proto3" json:"writer_open,omitempty"`
+	WriterClosedUnixMs int64  `protobuf:"varint,47,opt,name=writer_closed_unix_ms,json=writerClosedUnixMs,proto3" json:"writer_closed_unix_ms,omitempty"` // when its writer released that hold; 0 if it has not, or was fenced
+	WriterBase         string `protobuf:"bytes,48,opt,name=writer_base,json=writerBase,proto3" json:"writer_base,omitempty"`                              // the layer from which its writer began, if that is known
+	WriterHead         string `protobuf:"bytes,49,opt,name=writer_head,json=writerHead,proto3" json:"writer_head,omitempty"`                              // the head of its writer's last snapshot
+	PublishedBy        *Actor `protobuf:"bytes,20,opt,name=published_by,json=publishedBy,proto3" json:"published_by,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Snapshot) Reset() {
@@ -721,6 +727,34 @@ func (x *Snapshot) GetUploadBeganUnixMs() int64 {
 		return x.UploadBeganUnixMs
 	}
 	return 0
+}
+
+func (x *Snapshot) GetWriterOpen() bool {
+	if x != nil {
+		return x.WriterOpen
+	}
+	return false
+}
+
+func (x *Snapshot) GetWriterClosedUnixMs() int64 {
+	if x != nil {
+		return x.WriterClosedUnixMs
+	}
+	return 0
+}
+
+func (x *Snapshot) GetWriterBase() string {
+	if x != nil {
+		return x.WriterBase
+	}
+	return ""
+}
+
+func (x *Snapshot) GetWriterHead() string {
+	if x != nil {
+		return x.WriterHead
+	}
+	return ""
 }
 
 func (x *Snapshot) GetPublishedBy() *Actor {
@@ -1300,10 +1334,12 @@ func (x *HeartbeatResponse) GetIntervalMs() int64 {
 // The caller attests that this holder can no longer run its VMs. After the reply, every new
 // request by the holder is refused, and all its holds are released or soon will be.
 type FenceHostRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Holder        string                 `protobuf:"bytes,1,opt,name=holder,proto3" json:"holder,omitempty"`
-	Reason        string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
-	Caller        *Caller                `protobuf:"bytes,22,opt,name=caller,proto3" json:"caller,omitempty"` // set by nodes
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Holder string                 `protobuf:"bytes,1,opt,name=holder,proto3" json:"holder,omitempty"`
+	// An agent that fences its own earlier boot begins this with "the machine has rebooted". Retention then counts the
+	// holder's volumes as closed now. After any other fence, their checkpoints count by their dates alone.
+	Reason        string  `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	Caller        *Caller `protobuf:"bytes,22,opt,name=caller,proto3" json:"caller,omitempty"` // set by nodes
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3905,7 +3941,7 @@ const file_repository_proto_rawDesc = "" +
 	"\x05layer\x18\x03 \x01(\tR\x05layer\x12\x14\n" +
 	"\x05token\x18\x04 \x01(\tR\x05token\x12\x1a\n" +
 	"\breleased\x18\x05 \x01(\bR\breleased\x12(\n" +
-	"\x05terms\x18\x14 \x01(\v2\x12.tidemark.v1.TermsR\x05terms\"\xdd\x04\n" +
+	"\x05terms\x18\x14 \x01(\v2\x12.tidemark.v1.TermsR\x05terms\"\xf3\x05\n" +
 	"\bSnapshot\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\tR\x04head\x12\x1c\n" +
@@ -3921,7 +3957,14 @@ const file_repository_proto_rawDesc = "" +
 	"\rbegan_unix_ms\x18* \x01(\x03R\vbeganUnixMs\x12\x16\n" +
 	"\x06writer\x18+ \x01(\tR\x06writer\x12\x12\n" +
 	"\x04step\x18, \x01(\x03R\x04step\x12/\n" +
-	"\x14upload_began_unix_ms\x18- \x01(\x03R\x11uploadBeganUnixMs\x125\n" +
+	"\x14upload_began_unix_ms\x18- \x01(\x03R\x11uploadBeganUnixMs\x12\x1f\n" +
+	"\vwriter_open\x18. \x01(\bR\n" +
+	"writerOpen\x121\n" +
+	"\x15writer_closed_unix_ms\x18/ \x01(\x03R\x12writerClosedUnixMs\x12\x1f\n" +
+	"\vwriter_base\x180 \x01(\tR\n" +
+	"writerBase\x12\x1f\n" +
+	"\vwriter_head\x181 \x01(\tR\n" +
+	"writerHead\x125\n" +
 	"\fpublished_by\x18\x14 \x01(\v2\x12.tidemark.v1.ActorR\vpublishedBy\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +

@@ -2,6 +2,7 @@ package volume_test
 
 import (
 	"bytes"
+	"fmt"
 	"io"
 	"net/http"
 	"os"
@@ -72,6 +73,57 @@ func TestARollbackDisplacesTheCheckpointsThatItUndoes(t *testing.T) {
 	if due, _ := retention.Prunable(&api.RetentionRule{KeepLast: 1}, 0, all); len(due) != 2 {
 		t.Fatalf("only %d of these are due: %v", len(due), all)
 	}
+}
+
+// A second host opens a sandbox. The first one's checkpoint stays if, and only if, their
+// volumes overlap, the second did not start from it, and nobody has fenced the first.
+func TestAnOpenVolumeKeepsItsCheckpointFromAnotherHost(t *testing.T) {
+	t.Parallel()
+	for event, wantKept := range map[string]bool{
+		"StaysOpen": true, "ClosesLater": true, "ClosesBefore": false, "IsFenced": false, "IsResumed": false,
+	} {
+		t.Run(event, func(t *testing.T) {
+			t.Parallel()
+			r := startRepository(t, 1, 2)
+			b, a := newHost(t, r), newHost(t, r)
+			v := create(t, b, "sandbox", map[string]int64{"disk": block})
+			from := publish(t, b, v)
+			last := publish(t, b, v)
+			switch event {
+			case "ClosesBefore":
+				must(t, v.Close(b.ctx()))
+				b.awaitNoHolds()
+			case "IsResumed":
+				from = last
+			}
+			time.Sleep(50 * time.Millisecond) // dates are in milliseconds
+			publish(t, a, open(t, a, "sandbox", from))
+			switch event {
+			case "ClosesLater":
+				must(t, v.Close(b.ctx()))
+				b.awaitNoHolds()
+			case "IsFenced":
+				must(t, a.life.sdk.Fence(a.ctx(), b.holder, "it is dead"))
+				b.awaitNoHolds()
+			}
+			page, err := a.life.sdk.Raw().ListSnapshots(a.ctx(), &api.ListSnapshotsRequest{Namespace: last.Namespace, KnowsWriters: true})
+			must(t, err)
+			_, newer := retention.Prunable(&api.RetentionRule{KeepLast: 1}, 0, page.Snapshots)
+			if kept := newer[last.Id] == nil; kept != wantKept {
+				t.Fatalf("whether %s is kept is %v, of %v", last.Id, kept, page.Snapshots)
+			}
+		})
+	}
+}
+
+func (h *host) awaitNoHolds() {
+	h.t.Helper()
+	eventually(h.t, func() error {
+		if held := h.held(); len(held) > 0 {
+			return fmt.Errorf("holds are left on %v", held)
+		}
+		return nil
+	})
 }
 
 // A sandbox has moved, and its old host goes on. Whatever then happens to that host, its checkpoints

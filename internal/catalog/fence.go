@@ -50,7 +50,7 @@ func (tx *Tx) RecordFence(id ids.Holder, reason string) {
 		tx.PutRow(schema.Table(schema.TableHolder).Holder(id.Number), &h)
 		tx.PutKey(schema.Table(schema.TableDriving).Holder(id.Number))
 		tx.DeleteRow(schema.WatchedKey(id.Number))
-		tx.Refuse(id.Number)
+		tx.RefuseFor(id.Number, h.Rebooted())
 		policy.UncountHolder(&tx.Tx, h)
 	}
 }
@@ -68,6 +68,23 @@ func (tx *Tx) Refuse(holder uint32) {
 		tx.State.Cache.Fenced(holder)
 		tx.PutKey(schema.Table(schema.TableDraining).Holder(holder))
 	}
+}
+
+// RefuseFor is Refuse for a fence that may be only a reboot. Nobody has then chosen another host
+// as the rightful writer, so the holder's volumes count as closed.
+func (tx *Tx) RefuseFor(holder uint32, rebooted bool) {
+	draining := schema.Table(schema.TableDraining).Holder(holder)
+	wasDraining := tx.Has(draining)
+	tx.Refuse(holder)
+	if rebooted && !wasDraining && tx.Has(draining) {
+		tx.PutRow(draining, &schema.Pointer{To: 1})
+	}
+}
+
+// rebooted reports whether a holder that is being drained was fenced for a reboot.
+func (tx *Tx) rebooted(holder uint32) bool {
+	mark, _ := tx.GetBytes(schema.Table(schema.TableDraining).Holder(holder))
+	return len(mark) > 0
 }
 
 // Drain releases about limit holds of fenced holders, and reports whether

@@ -25,6 +25,7 @@ type Publish struct {
 
 	// These are what other shards have said about the snapshots that the request names.
 	After  int64            // the creation time of the one that it follows, or 0
+	Base   ids.Layer        // from which its writer began, if it follows something
 	CopyOf *policy.Original // nil unless it is a copy
 
 	// SaidToBeLost is whether another shard, or the store in its place, has just failed to vouch for a layer of the chain.
@@ -48,13 +49,15 @@ func (tx *Tx) Publish(req Publish, verdicts Verdicts) (schema.Snapshot, error) {
 			return schema.TokenRecord{}, err
 		}
 		publication := policy.Publication{
-			Token: req.Token, Key: req.Key, Namespace: req.Namespace, Confined: req.Confined,
+			Token: req.Token, Key: req.Key, Namespace: req.Namespace, Confined: req.Confined, Base: req.Base,
 			TTL: req.TTL, After: req.After, Origin: req.Origin, BeganConfirmed: req.BeganConfirmed, Holdings: req.Holdings, CopyOf: req.CopyOf,
 		}
 		if err := policy.AdmitSnapshot(&tx.Tx, &s, publication); err != nil {
 			return schema.TokenRecord{}, err
 		}
-		published := tx.PutSnapshot(s, tx.NewID())
+		serial := tx.NewID()
+		policy.NoteWriter(&tx.Tx, s, serial, publication)
+		published := tx.PutSnapshot(s, serial)
 		if req.CopyOf != nil {
 			tx.PutRow(schema.HeadKey(s.Head.Serial, published.Serial), &schema.Copy{Of: req.CopyOf.ID})
 		}

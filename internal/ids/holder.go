@@ -65,3 +65,7 @@ func (h Holder) SignedBy(secret []byte) bool {
 	_, issued := h.Verify(secret)
 	return issued
 }
+
+// RebootedReason begins the reason with which an agent fences its machine's earlier boot. Agents of
+// the previous version say the same, and nodes know such a fence by it, so it must never change.
+const RebootedReason = "the machine has rebooted"

@@ -28,7 +28,7 @@ func (c calls) ListSnapshots(ctx context.Context, req *api.ListSnapshotsRequest)
 		page, err := c.peersFor(ctx).ListShardSnapshots(ctx, &api.ListShardSnapshotsRequest{
 			Shard: shard, Request: &api.ListSnapshotsRequest{
 				Namespace: req.Namespace, Labels: req.Labels, Sizes: req.Sizes, WithMissing: req.WithMissing, OnlyIfIntact: req.OnlyIfIntact,
-				PageSize: size, PageToken: after,
+				KnowsWriters: req.KnowsWriters, PageSize: size, PageToken: after,
 			},
 		})
 		return page.GetSnapshots(), page.GetNextPageToken(), err

@@ -29,6 +29,7 @@ func (s *Shard) LookUpAge(ctx context.Context, req *api.LookUpAgeRequest) (*api.
 	if layer, err := ids.ParseLayer(req.Id); err == nil {
 		return look(ctx, s, func(view catalog.Committed) (*api.Snapshot, error) {
 			age := &api.Snapshot{CreatedUnixMs: policy.LastPublished(view.View, layer)}
+			describeWriter(view.View, parseWriter(req.Writer), age)
 			if req.HolderNumber != 0 {
 				lineage := policy.LineageOf(view.View, req.HolderNumber, layer)
 				age.BeganUnixMs = lineage.Since
@@ -47,8 +48,19 @@ func (s *Shard) LookUpAge(ctx context.Context, req *api.LookUpAgeRequest) (*api.
 		if err == schema.UnknownSnapshot {
 			return nil, err
 		}
-		return snapshotReply(snapshot), nil
+		age := snapshotReply(snapshot)
+		describeWriter(view.View, snapshot.Origin.Writer, age)
+		return age, nil
 	})
+}
+
+// layerOrZero parses a layer's ID, and returns zero for any other text.
+func layerOrZero(id string) ids.Layer {
+	layer, err := ids.ParseLayer(id)
+	if err != nil {
+		return ids.Layer{}
+	}
+	return layer
 }
 
 var errLookUpLate = errors.New("a shard has not answered in time")
@@ -74,14 +86,15 @@ func parseFollows(id string) (string, error) {
 	return id, err
 }
 
-// timeToFollow returns the time that a new snapshot must come after, or 0. A checkpoint does not
-// fail if the lookup fails: the present is later anyway, unless several clocks are wrong at once.
-func (s *Shard) timeToFollow(ctx context.Context, follows string) int64 {
+// follow returns the time that a new snapshot must come after, or 0, and the layer from which its writer began. A checkpoint
+// does not fail if the lookup fails: the present is later anyway, unless several clocks are wrong at once.
+func (s *Shard) follow(ctx context.Context, follows string, writer uint64) (after int64, base ids.Layer) {
 	if follows == "" {
-		return 0
+		return 0, ids.Layer{}
 	}
-	earlier, _ := lookUp(ctx, lookUpTimeout, s.Peers.LookUpAge, &api.LookUpAgeRequest{Id: follows})
-	return earlier.GetCreatedUnixMs()
+	earlier, _ := lookUp(ctx, lookUpTimeout, s.Peers.LookUpAge, &api.LookUpAgeRequest{Id: follows, Writer: formatWriter(writer)})
+	// Only the answer about a snapshot has a head, and only that about a layer is about this writer.
+	return earlier.GetCreatedUnixMs(), layerOrZero(cmp.Or(earlier.GetHead(), earlier.GetWriterBase(), follows))
 }
 
 // WaitBeforeConfirming returns how long the answer to a publish must wait. A snapshot's date may be a little in the future.
@@ -119,7 +132,9 @@ func (s *Shard) original(ctx context.Context, copyOf, namespace string, labels m
 	id, _ := ids.ParseSnapshot(copyOf) // Publish has checked it
 	return &policy.Original{
 		ID: id, Created: found.CreatedUnixMs, Expires: found.ExpiresUnixMs, LatestCreated: found.LatestCreatedUnixMs,
-		Origin: schema.Origin{Began: found.BeganUnixMs, Writer: parseWriter(found.Writer), Step: found.Step, Uploaded: found.UploadBeganUnixMs},
+		Origin:       schema.Origin{Began: found.BeganUnixMs, Writer: parseWriter(found.Writer), Step: found.Step, Uploaded: found.UploadBeganUnixMs},
+		Writer:       schema.Writer{Base: layerOrZero(found.WriterBase), Head: layerOrZero(found.WriterHead), Closed: found.WriterClosedUnixMs},
+		WriterIsOpen: found.WriterOpen,
 	}, nil
 }
 

@@ -135,10 +135,15 @@ func (s *Shard) FenceHost(ctx context.Context, req *api.FenceHostRequest) (*api.
 // later. A shard that is down does not stop delivery to the others. It is recorded in down, so that
 // the next fence need not wait for it.
 func (s *Shard) deliverFence(ctx context.Context, holder uint32, shards int, down map[int]error) error {
+	view := s.Arbiter.Committed()
+	fenced := view.SignedHolder([]byte(view.State().Secret), holder)
+	if view.Err() != nil {
+		return view.Err()
+	}
 	var failed error
 	for shard := 1; shard < shards; shard++ {
 		if down[shard] == nil {
-			_, down[shard] = s.Peers.RefuseHolder(ctx, &api.RefuseHolderRequest{Shard: uint32(shard), Holder: holder})
+			_, down[shard] = s.Peers.RefuseHolder(ctx, &api.RefuseHolderRequest{Shard: uint32(shard), Holder: holder, Rebooted: fenced.Rebooted()})
 		}
 		if down[shard] != nil {
 			failed = fmt.Errorf("the fence is recorded, and has yet to reach shard %d: %v", shard, down[shard])
@@ -152,7 +157,7 @@ func (s *Shard) deliverFence(ctx context.Context, holder uint32, shards int, dow
 
 // RefuseHolder applies a fence on this shard.
 func (s *Shard) RefuseHolder(ctx context.Context, req *api.RefuseHolderRequest) (*api.RefuseHolderResponse, error) {
-	return &api.RefuseHolderResponse{}, s.do(ctx, func(tx *catalog.Tx) { tx.Refuse(req.Holder) })
+	return &api.RefuseHolderResponse{}, s.do(ctx, func(tx *catalog.Tx) { tx.RefuseFor(req.Holder, req.Rebooted) })
 }
 
 // Tasks returns the background tasks that finish fences, whoever started them, and that exchange

@@ -83,7 +83,7 @@ func (s *Shard) completePublish(ctx context.Context, publish *catalog.Publish, c
 	}
 	publish.SaidToBeLost = s.askAboutLosses(ctx, publish.Head)
 	publish.CopyOf, err = s.original(ctx, copyOf, publish.Namespace, permit.Labels)
-	publish.After = s.timeToFollow(ctx, permit.Follows)
+	publish.After, publish.Base = s.follow(ctx, permit.Follows, cmp.Or(publish.Origin.Writer, publish.Holdings.Writer))
 	return err
 }
 
@@ -210,12 +210,16 @@ func (s *Shard) ListShardSnapshots(ctx context.Context, shardReq *api.ListShardS
 		return nil, f.err
 	}
 	s.replacements.beforeShowing(ids.Snapshot{}, query.Namespace, s.Admission.readersWait)
-	return look(ctx, s, func(view catalog.Committed) (*api.ListSnapshotsResponse, error) {
+	reply, err := look(ctx, s, func(view catalog.Committed) (*api.ListSnapshotsResponse, error) {
 		var page *api.ListSnapshotsResponse
 		var readErr error
 		waitErr := s.Admission.listInTurn(ctx, shardReq.Share, func() { page, readErr = s.snapshotsReply(view, query, req) })
 		return page, cmp.Or(waitErr, readErr)
 	})
+	if err != nil {
+		return nil, err
+	}
+	return reply, s.askAboutWritersAbroad(ctx, reply.Snapshots)
 }
 
 func (s *Shard) snapshotsReply(view catalog.Committed, query names.Query, req *api.ListSnapshotsRequest) (*api.ListSnapshotsResponse, error) {
@@ -255,6 +259,9 @@ func (s *Shard) snapshotsReply(view catalog.Committed, query names.Query, req *a
 			}
 		}
 		listed := snapshotReply(snapshot)
+		if req.GetKnowsWriters() {
+			describeWriterOf(view.View, snapshot, listed)
+		}
 		_, listed.Missing = s.findingIn(view.View, &state, snapshot.Head)
 		for _, e := range chain {
 			listed.Size = listed.Size + e.Spec.Size

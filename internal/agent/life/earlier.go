@@ -11,6 +11,7 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/base/clock"
 	"github.com/tidemark/tidemark/internal/base/health"
+	"github.com/tidemark/tidemark/internal/ids"
 )
 
 const (
@@ -69,7 +70,7 @@ func (l *Life) resolve(ctx context.Context, old identity) bool {
 		case timesSilent < looksToProveSilent(holder):
 			timesSilent++
 		default:
-			err = l.o.Client.Fence(ctx, holder.Id, "the machine has rebooted, and is now holder "+l.identity().Holder)
+			err = l.o.Client.Fence(ctx, holder.Id, ids.RebootedReason+", and is now holder "+l.identity().Holder)
 			l.o.Log.Info("fencing this machine's earlier life", "holder", holder.Id, "error", err)
 		}
 		if !clock.Sleep(ctx, max(interval, 100*time.Millisecond)) {

@@ -133,6 +133,10 @@ type Original struct {
 	// These are as in Snapshot.
 	Expires, LatestCreated int64
 	Origin                 schema.Origin
+
+	// Writer has the Base, the Head and the time of closing of its writer.
+	Writer       schema.Writer
+	WriterIsOpen bool
 }
 
 // creationTime decides the time of a new snapshot.

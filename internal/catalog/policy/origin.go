@@ -116,12 +116,10 @@ func pinsLayer(v *schema.View, hold schema.Hold) bool {
 // lineageOfSnapshot returns the beginning of the first snapshot of a hold's layer, or LongAgo if there is none.
 // It returns the snapshot's writer only if the same holder has published it.
 func lineageOfSnapshot(v *schema.View, hold schema.Hold) Lineage {
-	heads := schema.Table(schema.TableReference).Serial(hold.Layer.Serial).Tag(schema.ByHead)
-	first := v.Keys(heads, heads.End(), 1)
-	if len(first) == 0 {
+	snapshot, published := firstSnapshot(v, hold.Layer)
+	if !published {
 		return Lineage{Since: LongAgo}
 	}
-	snapshot, _ := v.Snapshot(ids.Snapshot{Shard: v.Shard, Serial: first[0].LastSerial()})
 	lineage := Lineage{Since: max(snapshot.Origin.Began, LongAgo)}
 	var decided schema.TokenRecord
 	found := v.Get(v.RecordKey(snapshot.Token, hold.ID.Holder), &decided)
@@ -129,6 +127,17 @@ func lineageOfSnapshot(v *schema.View, hold schema.Hold) Lineage {
 		lineage.Writer = snapshot.Origin.Writer
 	}
 	return lineage
+}
+
+// firstSnapshot returns the oldest of a layer's snapshots that are not deleted, if there is one.
+func firstSnapshot(v *schema.View, layer ids.Layer) (_ schema.Snapshot, found bool) {
+	heads := schema.Table(schema.TableReference).Serial(layer.Serial).Tag(schema.ByHead)
+	first := v.Keys(heads, heads.End(), 1)
+	if len(first) == 0 {
+		return schema.Snapshot{}, false
+	}
+	snapshot, _ := v.Snapshot(ids.Snapshot{Shard: v.Shard, Serial: first[0].LastSerial()})
+	return snapshot, true
 }
 
 // originOf returns the origin of a new snapshot that is no copy. Its Began is never 0.

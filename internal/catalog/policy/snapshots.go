@@ -14,6 +14,7 @@ type Publication struct {
 	Confined  bool
 	TTL       int64
 	After     int64
+	Base      ids.Layer
 	Origin    schema.Origin
 	Holdings  Holdings
 	CopyOf    *Original
@@ -53,6 +54,7 @@ func ListSnapshot(tx *schema.Tx, s *schema.Snapshot) {
 		tx.PutKey(schema.LabelKey(s.Namespace, l).Serial(serial))
 	}
 	IndexExpiry(tx, s)
+	countForWriter(tx, s, 1)
 	tx.State.Counts.Snapshots++
 	tx.Tenants().Charge(tenants.Namespace(s.Namespace), OneSnapshot)
 }
@@ -65,6 +67,7 @@ func UnlistSnapshot(tx *schema.Tx, s *schema.Snapshot) {
 	}
 	tx.DeleteRow(schema.NamespaceKey(s.Namespace, id.Serial))
 	UnindexExpiry(tx, s)
+	countForWriter(tx, s, -1)
 	tx.State.Counts.Snapshots--
 	tx.Tenants().Charge(tenants.Namespace(s.Namespace), OneSnapshot.Negated())
 }

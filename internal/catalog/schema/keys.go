@@ -45,6 +45,9 @@ const (
 	TableLinkTo    = 'k' // shard and serial of a foreign parent → serial of its pending or live link
 	tableDyingTo   = 'K' // shard and serial of a foreign parent, serial of a dying link to it
 
+	tableWriter      = 'a' // writer → Writer
+	tableWritersHold = 'B' // serial of a hold under which a snapshot was uploaded → its writer
+
 	TableToken      = 't' // token, and the holder unless it was the first to send it → TokenRecord
 	TableOldForward = 'w' // forwarded token below the horizon → shard
 	TableTombstone  = 'x' // horizon at which to forget, serial → the rows to forget
@@ -62,7 +65,7 @@ const (
 	TableForeignLoss = 'Q' // shard and serial of a layer that its own shard has reported as missing
 
 	TableFenced   = 'f' // holder
-	TableDraining = 'g' // fenced holder that may still have holds here
+	TableDraining = 'g' // fenced holder that may still have holds here → 1, if its machine has rebooted
 
 	// Package tenants has the tables 'u' and 'v'.
 

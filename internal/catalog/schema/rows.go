@@ -1,6 +1,8 @@
 package schema
 
 import (
+	"strings"
+
 	"github.com/tidemark/tidemark/internal/catalog/tenants"
 	"github.com/tidemark/tidemark/internal/ids"
 )
@@ -313,6 +315,9 @@ type Holder struct {
 	Watched bool
 	Watch   Watched
 }
+
+// Rebooted reports whether the holder was fenced by its own machine, after a reboot.
+func (h *Holder) Rebooted() bool { return strings.HasPrefix(h.FencedFor, ids.RebootedReason) }
 
 func (h *Holder) fields(c *codec) {
 	homeAndTag(c, &h.ID.Home, &h.Tag)

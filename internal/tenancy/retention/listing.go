@@ -117,7 +117,7 @@ func (l *listing) runPart(ctx context.Context, v visitor, inPart func(*api.Snaps
 		return visitDue(due)
 	}
 	for _, shard := range l.shards {
-		if err := l.listShard(ctx, v, shard, take); err != nil {
+		if err := l.listShard(ctx, v, selector, shard, take); err != nil {
 			return err
 		}
 	}
@@ -127,12 +127,13 @@ func (l *listing) runPart(ctx context.Context, v visitor, inPart func(*api.Snaps
 	return v.flush(ctx, selector)
 }
 
-func (l *listing) listShard(ctx context.Context, v visitor, shard uint32, take func(*api.Snapshot) error) error {
+func (l *listing) listShard(ctx context.Context, v visitor, selector *Selector, shard uint32, take func(*api.Snapshot) error) error {
 	for token := ""; ; {
 		page, err := call(ctx, l.cluster.ListShardSnapshots, &api.ListShardSnapshotsRequest{Shard: shard, Request: &api.ListSnapshotsRequest{
-			Namespace: l.namespace, Labels: l.labels, WithMissing: true, PageSize: int32(l.sizes.Page), PageToken: token,
+			Namespace: l.namespace, Labels: l.labels, WithMissing: true, KnowsWriters: true, PageSize: int32(l.sizes.Page), PageToken: token,
 		}})
 		if err != nil {
+			selector.MissedShard = true
 			return v.shardFailed(fmt.Errorf("listing shard %d: %v", shard, err))
 		}
 		for _, s := range page.Snapshots {

@@ -2,6 +2,7 @@ package retention
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -12,7 +13,9 @@ import (
 // can stall, and a host can thaw after its sandbox has moved. So snapshots have only a partial order.
 // One is certainly newer than another if it is dated later, and either
 //
-//   - its writer began after the other was published, or
+//   - its writer began after the other was published, and after the other's writer had closed, or
+//   - its writer began after the other was published, and knew of it: it began from
+//     that snapshot or from the last of that snapshot's writer, or has the same holder, or
 //   - it is a later step of the same writer, or
 //   - it has the same writer, and its upload began after the other was published. That is
 //     for callers that say nothing about their writers, and so give no steps.
@@ -33,6 +36,32 @@ func began(s *api.Snapshot, now int64) int64 {
 
 // published returns a time that is not before a snapshot was published.
 func published(s *api.Snapshot) int64 { return max(s.CreatedUnixMs, s.LatestCreatedUnixMs) }
+
+// An ending is how far a writer has got. Each shard knows only its own part of that.
+type ending struct {
+	closed int64  // a time that is not before it closed, or 0 if it is not known to have
+	head   string // of its last snapshot
+}
+
+// endingOf returns what a snapshot's shard says about its writer.
+func endingOf(s *api.Snapshot) ending {
+	if s.WriterOpen {
+		return ending{math.MaxInt64, s.WriterHead}
+	}
+	return ending{s.WriterClosedUnixMs, s.WriterHead}
+}
+
+// endings returns the endings of the writers of snapshots that are sorted newest first.
+func endings(snapshots []*api.Snapshot) map[string]ending {
+	byWriter := map[string]ending{}
+	for _, s := range snapshots {
+		if own := endingOf(s); own.head != "" {
+			later := byWriter[s.Writer]
+			byWriter[s.Writer] = ending{max(later.closed, own.closed), cmp.Or(later.head, own.head)}
+		}
+	}
+	return byWriter
+}
 
 // A Generation is snapshots that have one time of creation. They count as one, so chance
 // never chooses between them, and a squash's copy does not take the place of another checkpoint.
@@ -61,6 +90,12 @@ type ranking struct {
 	lastSteps map[string][]candidate // by writer, the newest first
 	// uploadedLast is by writer too, the latest first.
 	uploadedLast map[string][]candidate
+	// beganLastFrom is by the writer's base, and beganLastOn is by its holder.
+	beganLastFrom, beganLastOn map[string][]candidate
+
+	endings map[string]ending // by writer
+	// partial says that some shards may be missing, on which a writer that seems closed may have gone on.
+	partial bool
 }
 
 // A candidate is a generation, and the least time or step that any of its snapshots has.
@@ -81,32 +116,68 @@ func candidates(snapshots []*api.Snapshot, value func(*api.Snapshot) int64) (all
 }
 
 // rank ranks snapshots that are sorted newest first.
-func rank(snapshots []*api.Snapshot, wanted int, now int64) ranking {
+func rank(snapshots []*api.Snapshot, wanted int, now int64, partial bool) ranking {
 	best := func(all []candidate) []candidate { return slices.Clone(all[:min(len(all), wanted)]) }
 	latest := func(all []candidate) []candidate {
 		slices.SortStableFunc(all, func(a, b candidate) int { return cmp.Compare(b.least, a.least) })
 		return best(all)
 	}
-	r := ranking{wanted: wanted, lastSteps: map[string][]candidate{}, uploadedLast: map[string][]candidate{}}
-	r.beganLast = latest(candidates(snapshots, func(s *api.Snapshot) int64 { return began(s, now) }))
+	beganLast := func(some []*api.Snapshot) []candidate {
+		return latest(candidates(some, func(s *api.Snapshot) int64 { return began(s, now) }))
+	}
+	lastSteps := func(own []*api.Snapshot) []candidate { return best(candidates(own, (*api.Snapshot).GetStep)) }
+	uploadedLast := func(own []*api.Snapshot) []candidate {
+		return latest(candidates(own, (*api.Snapshot).GetUploadBeganUnixMs))
+	}
+	return ranking{
+		wanted:        wanted,
+		endings:       endings(snapshots),
+		partial:       partial,
+		beganLast:     beganLast(snapshots),
+		beganLastFrom: chooseBy(snapshots, (*api.Snapshot).GetWriterBase, beganLast),
+		beganLastOn:   chooseBy(snapshots, holderOf, beganLast),
+		lastSteps:     chooseBy(snapshots, (*api.Snapshot).GetWriter, lastSteps),
+		uploadedLast:  chooseBy(snapshots, (*api.Snapshot).GetWriter, uploadedLast),
+	}
+}
 
-	byWriter := map[string][]*api.Snapshot{}
+func holderOf(s *api.Snapshot) string { return s.GetPublishedBy().GetHolder() }
+
+// chooseBy divides snapshots by a key, and chooses among those of each. It leaves out those whose key is empty.
+func chooseBy(snapshots []*api.Snapshot, key func(*api.Snapshot) string, choose func([]*api.Snapshot) []candidate) map[string][]candidate {
+	byKey := map[string][]*api.Snapshot{}
 	for _, s := range snapshots {
-		if s.Writer != "" {
-			byWriter[s.Writer] = append(byWriter[s.Writer], s)
+		if k := key(s); k != "" {
+			byKey[k] = append(byKey[k], s)
 		}
 	}
-	for writer, own := range byWriter {
-		r.lastSteps[writer] = best(candidates(own, (*api.Snapshot).GetStep))
-		r.uploadedLast[writer] = latest(candidates(own, (*api.Snapshot).GetUploadBeganUnixMs))
+	chosen := map[string][]candidate{}
+	for k, some := range byKey {
+		chosen[k] = choose(some)
 	}
-	return r
+	return chosen
+}
+
+// ended returns a time that is not before a snapshot was published, nor before its writer closed.
+func (r ranking) ended(s *api.Snapshot) int64 {
+	closed := max(endingOf(s).closed, r.endings[s.Writer].closed)
+	if r.partial && closed != 0 {
+		return math.MaxInt64
+	}
+	return max(published(s), closed)
 }
 
 // newer returns the wanted number of generations that are certainly newer than a snapshot, or nil if there are fewer.
 func (r ranking) newer(s *api.Snapshot) []Generation {
 	var found []Generation
-	for _, c := range slices.Concat(r.beganLast, r.uploadedLast[s.Writer]) {
+	ended := r.ended(s)
+	for _, c := range r.beganLast {
+		if c.created() > s.CreatedUnixMs && c.least >= ended {
+			found = append(found, c.Generation)
+		}
+	}
+	lastHead := cmp.Or(r.endings[s.Writer].head, s.WriterHead)
+	for _, c := range slices.Concat(r.beganLastFrom[s.Head], r.beganLastFrom[lastHead], r.beganLastOn[holderOf(s)], r.uploadedLast[s.Writer]) {
 		if c.created() > s.CreatedUnixMs && c.least >= published(s) {
 			found = append(found, c.Generation)
 		}
@@ -130,12 +201,13 @@ func (r ranking) newer(s *api.Snapshot) []Generation {
 
 // divide sorts snapshots newest first, and divides them into those that keepLast keeps and those that it
 // does not. For each of the latter, the ranking has enough newer generations among the former.
-func divide(snapshots []*api.Snapshot, keepLast int, now int64) (kept, displaced []*api.Snapshot, r ranking) {
+func divide(snapshots []*api.Snapshot, keepLast int, now int64, partial bool) (kept, displaced []*api.Snapshot, r ranking) {
 	SortNewestFirst(snapshots)
-	amongAll := rank(snapshots, keepLast, now)
+	amongAll := rank(snapshots, keepLast, now, partial)
 	newest := slices.DeleteFunc(slices.Clone(snapshots), func(s *api.Snapshot) bool { return amongAll.newer(s) != nil })
-	// With wrong clocks, a snapshot may be certainly older only than one that is displaced itself.
-	r = rank(newest, keepLast, now)
+	// With wrong clocks or an open writer, a snapshot may be certainly older only than one that is displaced itself.
+	r = rank(newest, keepLast, now, partial)
+	r.endings = amongAll.endings
 	for _, s := range snapshots {
 		if r.newer(s) == nil {
 			kept = append(kept, s)

@@ -17,12 +17,12 @@ func Prunable(rule *api.RetentionRule, now int64, snapshots []*api.Snapshot) (du
 		return oldEnough(rule, now, all), nil
 	}
 	lasting := slices.DeleteFunc(slices.Clone(all), func(s *api.Snapshot) bool { return s.ExpiresUnixMs != 0 })
-	_, due, amongLasting := divide(lasting, int(rule.KeepLast), now)
+	_, due, amongLasting := divide(lasting, int(rule.KeepLast), now, false)
 	newer = map[string][]Generation{}
 	for _, s := range due {
 		newer[s.Id] = amongLasting.newer(s)
 	}
-	_, displaced, amongAll := divide(all, int(rule.KeepLast), now)
+	_, displaced, amongAll := divide(all, int(rule.KeepLast), now, false)
 	for _, s := range displaced {
 		if s.ExpiresUnixMs != 0 && !outlastsAny(s, amongAll.newer(s)) {
 			due = append(due, s)

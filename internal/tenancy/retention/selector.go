@@ -17,13 +17,17 @@ import (
 // as many as the rule keeps, so a namespace need not fit in memory.
 //
 // A snapshot is due only once enough have been seen that are certainly newer. So a listing that is
-// partial can make fewer snapshots due, and never more.
+// partial can make fewer snapshots due, and never more. For that, a writer counts as
+// closed only once every shard has been seen, since it may have gone on elsewhere.
 type Selector struct {
 	rule   *api.RetentionRule
 	now    int64
 	memory int               // the bytes that it may use
 	used   int               // the weight of all groups
 	groups map[string]*group // for each value of the rule's per_label
+
+	// MissedShard must be set before Finish if a shard could not be listed.
+	MissedShard bool
 }
 
 // A group is the snapshots that count against each other, and are not known to be displaced.
@@ -58,14 +62,14 @@ func (s *Selector) Add(snapshot *api.Snapshot) (due []*api.Snapshot) {
 	if len(g.snapshots) <= 2*g.ranked && g.weight <= s.memory/2 {
 		return nil
 	}
-	return s.rankGroup(g)
+	return s.rankGroup(g, true)
 }
 
 // Finish returns the rest of those that are due, once all snapshots have been added.
 func (s *Selector) Finish() (due []*api.Snapshot) {
 	for _, value := range slices.Sorted(maps.Keys(s.groups)) {
-		if g := s.groups[value]; len(g.snapshots) > g.ranked {
-			due = append(due, s.rankGroup(g)...)
+		if g := s.groups[value]; len(g.snapshots) > min(g.ranked, int(s.rule.KeepLast)) {
+			due = append(due, s.rankGroup(g, s.MissedShard)...)
 		}
 	}
 	return due
@@ -98,9 +102,9 @@ func (s *Selector) remember(g *group, snapshot *api.Snapshot) {
 // rankGroup drops a group's displaced snapshots, and returns those of them that are due. Anybody can
 // publish any number that displace nothing, so a group that has a quarter of the memory forgets all
 // others but one of each of its newest generations. A snapshot that is forgotten is not deleted in this pass.
-func (s *Selector) rankGroup(g *group) (due []*api.Snapshot) {
+func (s *Selector) rankGroup(g *group, partial bool) (due []*api.Snapshot) {
 	keepLast := int(s.rule.KeepLast)
-	kept, displaced, ranking := divide(g.snapshots, keepLast, s.now)
+	kept, displaced, ranking := divide(g.snapshots, keepLast, s.now, partial)
 	s.used -= g.weight
 	*g = group{ranking: ranking}
 	for i, generation := range generations(kept) {
@@ -112,7 +116,7 @@ func (s *Selector) rankGroup(g *group) (due []*api.Snapshot) {
 	}
 	g.ranked = len(g.snapshots)
 	if g.ranked < len(kept) {
-		g.ranking = rank(g.snapshots, keepLast, s.now)
+		g.ranking = rank(g.snapshots, keepLast, s.now, partial)
 	}
 	return oldEnough(s.rule, s.now, displaced)
 }

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/api"
-	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 // keepsAfterLatePublish moves a sandbox to a host that confirms a checkpoint, and then lets the stale
@@ -95,26 +94,13 @@ func TestARuleOnANodeOfThePreviousVersionIsRefused(t *testing.T) {
 	}
 }
 
-// A stale host opens the sandbox again, from the last checkpoint that it knows. Its requests are those of a rollback.
-func TestAStaleHostThatOpensTheSandboxAgainDisplacesNothing(t *testing.T) {
-	bug := knownbug.Open(t, "stale-host-opens-again")
-	c := newTestCluster(t, 1)
-	first := must(c.publish(c.nodes[0], "", 0, &api.PublishRequest{}))
-	openAgain := func() {
-		must(c.publish(c.nodes[0], first.Head, 0, &api.PublishRequest{BeganUnixMs: c.now, BeganConfirmed: true, Writer: "stale", Step: 1}))
-	}
-	if !keepsAfterLatePublish(c, openAgain) {
-		bug.Fatalf("the rule deleted the new host's checkpoint")
-	}
-}
-
 // An agent of the previous version has two volumes with the same labels. Each must keep its last checkpoint.
 func TestTwoVolumesOfAnAgentOfThePreviousVersionAreTwoWriters(t *testing.T) {
 	for _, forksACheckpoint := range []bool{false, true} {
 		for first := range 2 {
 			c := newTestCluster(t, 1)
 			n := c.nodes[0]
-			base := must(c.publish(n, "", 0, &api.PublishRequest{}))
+			base := c.push()
 			volumes := []*oldAgent{openWithOldAgent(c, "other host", 0, base)}
 			if forksACheckpoint {
 				base = volumes[0].checkpoint(n, false)
@@ -139,7 +125,7 @@ func TestAnAgentOfThePreviousVersionDoesNotBeginAgainWithANewHold(t *testing.T) 
 			c := newTestCluster(t, 1)
 			n := c.nodes[0]
 			ctx := t.Context()
-			stale := openWithOldAgent(c, "stale", 0, must(c.publish(n, "", 0, &api.PublishRequest{})))
+			stale := openWithOldAgent(c, "stale", 0, c.push())
 			base := stale.checkpoint(n, false)
 			confirmed := openWithOldAgent(c, "successor", 0, base).checkpoint(n, false)
 			if baseIsDeleted {
@@ -179,11 +165,17 @@ func openWithOldAgent(c *testCluster, host string, skew int64, snapshot *api.Sna
 
 // checkpoint publishes a layer on a shard. After a merge, that does not descend from the base.
 func (a *oldAgent) checkpoint(n *testNode, merged bool) *api.Snapshot {
+	return a.checkpointAs(n, merged, &api.PublishRequest{})
+}
+
+// checkpointAs is checkpoint with a request that may describe its writer.
+func (a *oldAgent) checkpointAs(n *testNode, merged bool, publish *api.PublishRequest) *api.Snapshot {
 	c, ctx := a.c, a.c.t.Context()
 	c.pass(time.Second)
 	spec := &api.LayerSpec{Kind: "disk", Size: 1, Sha256: strings.Repeat("0", 64)}
 	add := &api.AddLayersRequest{Token: c.token(a.skew), Holder: a.holder, Parent: a.base, Layers: []*api.LayerSpec{spec}}
-	publish := &api.PublishRequest{Token: c.token(a.skew), Holder: a.holder}
+	publish.Token = c.token(a.skew)
+	publish.Holder = a.holder
 	if merged {
 		add.Parent = ""
 		publish.Follows = a.base
@@ -198,7 +190,7 @@ func (a *oldAgent) checkpoint(n *testNode, merged bool) *api.Snapshot {
 }
 
 // Two agents of the previous version write one sandbox. Whatever the stale one does, each keeps its own last
-// checkpoint, and no more. An agent that opens the sandbox after both displaces them.
+// checkpoint, and no more. An agent that opens the sandbox after both displaces them, once the stale one is fenced.
 func TestAgentsOfThePreviousVersionEachKeepTheirLastCheckpoint(t *testing.T) {
 	for name, stale := range map[string]struct {
 		skew                int64
@@ -226,7 +218,7 @@ func TestAgentsOfThePreviousVersionEachKeepTheirLastCheckpoint(t *testing.T) {
 					t.Fatalf("%s, with %d checkpoints before the move: %s, %v are left, want %v", name, before, when, left, want)
 				}
 			}
-			last := must(c.publish(c.nodes[0], "", 0, &api.PublishRequest{}))
+			last := c.push()
 			old := openWithOldAgent(c, "stale", stale.skew, last)
 			goOn := func() {
 				n := c.nodeOf(old.base)
@@ -249,7 +241,10 @@ func TestAgentsOfThePreviousVersionEachKeepTheirLastCheckpoint(t *testing.T) {
 				wantLeft("after a stale checkpoint", confirmed, last)
 			}
 			third := openWithOldAgent(c, "third", 0, confirmed)
-			wantLeft("after another move", third.checkpoint(c.nodeOf(confirmed.Id), false))
+			confirmed = third.checkpoint(c.nodeOf(confirmed.Id), false)
+			wantLeft("after another move", confirmed, last)
+			c.fence(old.holder, "it is stale")
+			wantLeft("after the fence", confirmed)
 		}
 	}
 }

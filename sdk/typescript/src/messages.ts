@@ -260,6 +260,8 @@ export interface ExtendVolumeResponse {
  * request by the holder is refused, and all its holds are released or soon will be. */
 export interface FenceHostRequest {
   holder: string;
+  /** An agent that fences its own earlier boot begins this with "the machine has rebooted". Retention then counts the
+   * holder's volumes as closed now. After any other fence, their checkpoints count by their dates alone. */
   reason: string;
   /** set by nodes */
   caller?: Caller;
@@ -1033,6 +1035,15 @@ export interface Snapshot {
   step: number;
   /** Set only if the request said nothing about its writer: the earliest time at which its upload may have begun. */
   uploadBeganUnixMs: number;
+  /** Its writer still holds its last snapshot, as a volume does until it is closed. This and the next three are only
+   * in a listing with `knows_writers`; see "Which snapshot is newer" in docs/how-to/files.md. */
+  writerOpen: boolean;
+  /** when its writer released that hold; 0 if it has not, or was fenced */
+  writerClosedUnixMs: number;
+  /** the layer from which its writer began, if that is known */
+  writerBase: string;
+  /** the head of its writer's last snapshot */
+  writerHead: string;
   publishedBy?: Actor;
 }
 

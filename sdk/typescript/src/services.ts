@@ -743,6 +743,10 @@ const schema: Schema = {
     writer: { type: "string" },
     step: { type: "number" },
     uploadBeganUnixMs: { type: "number" },
+    writerOpen: { type: "boolean" },
+    writerClosedUnixMs: { type: "number" },
+    writerBase: { type: "string" },
+    writerHead: { type: "string" },
     publishedBy: { type: "Actor", shape: "optional" },
   },
   Terms: {

@@ -267,6 +267,8 @@ class FenceHostRequest:
     request by the holder is refused, and all its holds are released or soon will be."""
     holder: str = ""
     reason: str = ""
+    """An agent that fences its own earlier boot begins this with "the machine has rebooted". Retention then counts the
+    holder's volumes as closed now. After any other fence, their checkpoints count by their dates alone."""
     caller: Caller | None = None
     """set by nodes"""
 
@@ -1128,6 +1130,15 @@ class Snapshot:
     """as in PublishRequest"""
     upload_began_unix_ms: int = 0
     """Set only if the request said nothing about its writer: the earliest time at which its upload may have begun."""
+    writer_open: bool = False
+    """Its writer still holds its last snapshot, as a volume does until it is closed. This and the next three are only
+    in a listing with `knows_writers`; see "Which snapshot is newer" in docs/how-to/files.md."""
+    writer_closed_unix_ms: int = 0
+    """when its writer released that hold; 0 if it has not, or was fenced"""
+    writer_base: str = ""
+    """the layer from which its writer began, if that is known"""
+    writer_head: str = ""
+    """the head of its writer's last snapshot"""
     published_by: Actor | None = None
 
 
