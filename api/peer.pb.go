@@ -187,6 +187,7 @@ func (x *LookUpAgeRequest) GetWriter() string {
 type CheckCopyRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Snapshot      string                 `protobuf:"bytes,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	Namespace     string                 `protobuf:"bytes,2,opt,name=namespace,proto3" json:"namespace,omitempty"` // that of the original; a snapshot of another is refused before anything is read
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -224,6 +225,13 @@ func (*CheckCopyRequest) Descriptor() ([]byte, []int) {
 func (x *CheckCopyRequest) GetSnapshot() string {
 	if x != nil {
 		return x.Snapshot
+	}
+	return ""
+}
+
+func (x *CheckCopyRequest) GetNamespace() string {
+	if x != nil {
+		return x.Namespace
 	}
 	return ""
 }
@@ -4216,9 +4224,10 @@ const file_peer_proto_rawDesc = "" +
 	"\x10LookUpAgeRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12#\n" +
 	"\rholder_number\x18\x02 \x01(\rR\fholderNumber\x12\x16\n" +
-	"\x06writer\x18\x03 \x01(\tR\x06writer\".\n" +
+	"\x06writer\x18\x03 \x01(\tR\x06writer\"L\n" +
 	"\x10CheckCopyRequest\x12\x1a\n" +
-	"\bsnapshot\x18\x01 \x01(\tR\bsnapshot\"=\n" +
+	"\bsnapshot\x18\x01 \x01(\tR\bsnapshot\x12\x1c\n" +
+	"\tnamespace\x18\x02 \x01(\tR\tnamespace\"=\n" +
 	"\x11LookUpHoldRequest\x12\x12\n" +
 	"\x04hold\x18\x01 \x01(\tR\x04hold\x12\x14\n" +
 	"\x05layer\x18\x02 \x01(\tR\x05layer\"o\n" +

@@ -101,13 +101,17 @@ func (s *Shard) prepareDeletion(ctx context.Context, d *deletion) (check func(*c
 
 func (s *Shard) askAboutSuccessors(ctx context.Context, d *deletion) (_ deletionCheck, done func()) {
 	fail := func(err error) (deletionCheck, func()) { return func(schema.Snapshot) error { return err }, func() {} }
+	listed, gone := s.Arbiter.Committed().Snapshot(d.id)
+	if gone != nil { // nothing is read for a repeat, which needs no right to the successors
+		return fail(errAttemptEnded)
+	}
 	turn, err := s.Admission.replacing.Enter(ctx, "all callers", 1)
 	if err != nil {
 		return fail(err)
 	}
 	defer turn.End()
 	if d.replacement.Serial != 0 && d.copied == nil {
-		d.copied, err = s.askAboutCopy(ctx, d.id, d.replacement)
+		d.copied, err = s.askAboutCopy(ctx, d.id, d.replacement, listed.Namespace)
 		if err != nil {
 			return fail(err)
 		}
@@ -115,10 +119,6 @@ func (s *Shard) askAboutSuccessors(ctx context.Context, d *deletion) (_ deletion
 	successors := d.kept
 	if d.copied != nil {
 		successors = []ids.Snapshot{d.replacement}
-	}
-	listed, gone := s.Arbiter.Committed().Snapshot(d.id)
-	if gone != nil {
-		return fail(errAttemptEnded)
 	}
 	c := s.confirm(ctx, listed.Namespace, []ids.Snapshot{d.id}, successors)
 	return func(doomed schema.Snapshot) error {
@@ -137,10 +137,10 @@ func (s *Shard) askAboutSuccessors(ctx context.Context, d *deletion) (_ deletion
 }
 
 // askAboutCopy is step 1 for a squash.
-func (s *Shard) askAboutCopy(ctx context.Context, id, replacement ids.Snapshot) (*api.Snapshot, error) {
+func (s *Shard) askAboutCopy(ctx context.Context, id, replacement ids.Snapshot, namespace string) (*api.Snapshot, error) {
 	ctx, cancel := context.WithTimeout(ctx, 2*verifyTimeout)
 	defer cancel()
-	found, err := s.Peers.CheckCopy(ctx, &api.CheckCopyRequest{Snapshot: replacement.String()})
+	found, err := s.Peers.CheckCopy(ctx, &api.CheckCopyRequest{Snapshot: replacement.String(), Namespace: namespace})
 	switch reason := api.ReasonOf(err); {
 	case reason == api.NotFound || reason == api.SnapshotDeleted || reason == api.InvalidArgument:
 		return nil, api.Errorf(reason, "replaced_by: %v stays, since %v cannot take its place: %v", id, replacement, err)

@@ -211,6 +211,10 @@ func (s *Shard) CheckCopy(ctx context.Context, req *api.CheckCopyRequest) (*api.
 	if f.err != nil {
 		return nil, f.err
 	}
+	// The reading would come out of the share of a namespace in which the caller may have no right to delete.
+	if found, gone := s.Arbiter.Committed().Snapshot(id); gone == nil && req.Namespace != "" && found.Namespace != req.Namespace {
+		return nil, api.Errorf(api.InvalidArgument, "it is not a copy, because it is in another namespace; publish it with copy_of")
+	}
 	if s.replacements.has(id) {
 		return nil, fmt.Errorf("snapshot %v is being replaced itself", id)
 	}

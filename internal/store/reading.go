@@ -33,6 +33,8 @@ const (
 // all of it. It decides nothing, and the next call goes on from there.
 var ErrUnfinished = errors.New("still being read")
 
+var errNoStream = errors.New("waiting for other layers to be read")
+
 // A reading is how far a layer's bytes have been hashed. It outlives the call
 // that began it, because reading a big layer takes longer than any one call.
 // No work is done between calls, so a caller that gives up leaves none behind.
@@ -81,12 +83,18 @@ func (r *readings) of(id ids.Layer) *reading {
 		if len(r.byLayer) >= maxReadings {
 			delete(r.byLayer, r.oldest())
 		}
-		r.byLayer[id] = &reading{turn: semaphore.NewWeighted(1), began: now}
+		r.byLayer[id] = &reading{turn: semaphore.NewWeighted(1), began: now, lastUsed: now}
 	}
 	r.uses++
 	r.byLayer[id].used = r.uses
-	r.byLayer[id].lastUsed = now
 	return r.byLayer[id]
+}
+
+// keepUsing notes that a reading is not abandoned.
+func (r *readings) keepUsing(reading *reading) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	reading.lastUsed = time.Now()
 }
 
 func (r *readings) oldest() (oldest ids.Layer) {
@@ -122,7 +130,12 @@ func (l *Layers) read(ctx context.Context, layer schema.Layer, heads []Head, cal
 	inParallelUpTo(len(heads), maxLayerStreams, func(n int) {
 		errs[n] = l.readObject(ctx, layer.ID, n, heads[n].Size, &r.objects[n], callStreams)
 	})
-	if err := clearest(errs); err != nil {
+	err := clearest(errs)
+	// A reading that the store lets get no further counts as unused, however often it is asked for.
+	if err == nil || r.done() > before || errors.Is(err, errNoStream) {
+		l.readings.keepUsing(r)
+	}
+	if err != nil {
 		if !isDefinite(err) && r.done() > before {
 			return fmt.Errorf("%w, %d of %d bytes so far: %v", ErrUnfinished, r.done(), layer.Spec.Size, err)
 		}
@@ -162,11 +175,11 @@ func (l *Layers) readObject(ctx context.Context, id ids.Layer, n int, size int64
 		return nil
 	}
 	if err := callStreams.Acquire(ctx, 1); err != nil {
-		return err
+		return fmt.Errorf("%w: %w", errNoStream, err)
 	}
 	defer callStreams.Release(1)
 	if err := l.readings.streams.Acquire(ctx, 1); err != nil {
-		return err
+		return fmt.Errorf("%w: %w", errNoStream, err)
 	}
 	defer l.readings.streams.Release(1)
 	body, etag, err := l.openFrom(ctx, id, n, o.done)

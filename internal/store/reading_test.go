@@ -121,3 +121,24 @@ func TestALongReadingOutlastsALongPause(t *testing.T) {
 		}
 	})
 }
+
+// The store fails to send the rest of a layer for a day, while a rule asks every minute. What was read before says nothing by then.
+func TestAStuckReadingHidesNoLaterDamage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		layers, bucket := rottingLayers()
+		chain := []schema.Layer{bucket.add(1, 150)}
+		if _, err := layers.ReadAll(t.Context(), chain); !errors.Is(err, ErrUnfinished) {
+			t.Fatalf("the first call got %v", err)
+		}
+		layers.buckets[0] = hanging{rotting: rotting{bucket}}
+		for range 24 * 60 {
+			time.Sleep(time.Minute)
+			_, _ = layers.ReadAll(t.Context(), chain)
+		}
+		bucket.objects[layers.repository.PartKey(chain[0].ID, 0)][0]++
+		layers.buckets[0] = rotting{bucket}
+		if verifyToTheEnd(t, layers, chain...)[chain[0].ID] {
+			t.Error("the damage is not found")
+		}
+	})
+}

@@ -18,3 +18,8 @@ So a pass that was held up for 15 s stopped the shard's rules for another minute
 ## How it was fixed
 
 Only the time of the listings counts, and at most a millisecond for each snapshot of a page.
+
+## Review
+
+A second engineer read the accounting for pages that fail, stall or are filtered, and for a namespace that is listed in parts, and found no fault.
+A stall in a full page still counts for up to a second, and so adds at most four to the pause.

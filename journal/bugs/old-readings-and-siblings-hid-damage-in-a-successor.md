@@ -2,7 +2,7 @@
 
 - **Bugs:** new
 - **Status:** fixed
-- **Tests:** `TestARuleKeepsASiblingOfASnapshotOnADamagedParent` in `internal/tenancy/retention`, `TestAnAbandonedReadingHidesNoLaterDamage`, `TestAnUnreadableLayerHidesNoDamageInAnother` and `TestALongReadingOutlastsALongPause` in `internal/store`
+- **Tests:** `TestARuleKeepsASiblingOfASnapshotOnADamagedParent` in `internal/tenancy/retention`, `TestAnAbandonedReadingHidesNoLaterDamage`, `TestAStuckReadingHidesNoLaterDamage`, `TestAnUnreadableLayerHidesNoDamageInAnother` and `TestALongReadingOutlastsALongPause` in `internal/store`
 - **Cost:** Before a deletion in favour of a snapshot that does not descend from the doomed one, a node reads that snapshot's whole chain, with its template.
 
 ## How it showed
@@ -25,3 +25,9 @@ Only an ancestor's layers are left out of the reading (`layersAtStake` in `inter
 ## Limits
 
 A reading that is taken up again within that time goes on from where it was, so it misses damage in the part that it has read. That is damage during the check, which a reading without a pause misses too.
+
+## Review
+
+A second engineer read `layersAtStake` against copies, tombstones and other shards, and found no layer that it leaves out wrongly.
+But a reading that the store let get no further was renewed by every pass that asked for it, so a beginning that was hashed days ago still counted once the store sent the rest.
+Such a call no longer counts as a use, and `TestAStuckReadingHidesNoLaterDamage` was seen to fail before that.

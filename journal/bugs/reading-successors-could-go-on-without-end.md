@@ -2,7 +2,7 @@
 
 - **Bugs:** new
 - **Status:** fixed
-- **Tests:** `TestASquashOfANamedSnapshotReadsItsCopyOnce`, `TestARuleReadsNothingForASnapshotThatHasAName` and `TestASnapshotOfAnotherNamespaceSavesNoReading` in `internal/tenancy/retention`, `TestOneCallLeavesStreamsForOthers` in `internal/store`, `TestOnlyWhoMayDeleteCanHaveANodeReadAChain` in `internal/server/auth`
+- **Tests:** `TestASquashOfANamedSnapshotReadsItsCopyOnce`, `TestARuleReadsNothingForASnapshotThatHasAName`, `TestNoCopyIsReadThatCanReplaceNothing` and `TestASnapshotOfAnotherNamespaceSavesNoReading` in `internal/tenancy/retention`, `TestOneCallLeavesStreamsForOthers` in `internal/store`, `TestOnlyWhoMayDeleteCanHaveANodeReadAChain` in `internal/server/auth`
 - **Cost:** A rule asks shard 0 about the names of each batch that is due, one call reads at most 64 objects at once, and `only_if_intact` of `GetSnapshot` needs the right to delete.
 
 ## How it showed
@@ -27,3 +27,9 @@ One call gets at most half of the streams, and a namespace's share counts object
 ## Limits
 
 While a deletion is put off for another reason, such as a paused shard or a damaged successor, each pass reads the successor again. A tenant can keep half of a node's streams busy with its own layers.
+
+## Review
+
+A second engineer found that `replaced_by` still let a user have another tenant's chain read, within that tenant's share: any that they could read, and any at all if the snapshot to be replaced was deleted already.
+A node now reads nothing for a deleted snapshot, and refuses a copy in another namespace before it reads. `TestNoCopyIsReadThatCanReplaceNothing` was seen to fail in both ways.
+The handling of names and the limits on streams were only read, and no fault was found there.

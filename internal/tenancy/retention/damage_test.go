@@ -143,3 +143,22 @@ func TestASnapshotOfAnotherNamespaceSavesNoReading(t *testing.T) {
 		t.Fatalf("only %v were read in full", bucket.read)
 	}
 }
+
+// A node reads a copy only if that could replace the caller's snapshot. Otherwise a user could name any
+// tenant's snapshot as the copy of a deleted one of their own, and use up that tenant's share of the checks.
+func TestNoCopyIsReadThatCanReplaceNothing(t *testing.T) {
+	for _, deleted := range []bool{false, true} {
+		c := newTestCluster(t, 1)
+		n := c.nodes[0]
+		bucket := &readStore{}
+		other := c.checkpoints(bucket, 0)[0]
+		own := must(c.publish(n, "", 0, &api.PublishRequest{Namespace: "own"}))
+		if deleted {
+			must(n.DeleteSnapshot(t.Context(), &api.DeleteSnapshotRequest{Snapshot: own.Id}))
+		}
+		_, err := n.DeleteSnapshot(t.Context(), &api.DeleteSnapshotRequest{Snapshot: own.Id, ReplacedBy: other.Id})
+		if len(bucket.read) > 0 || (err == nil) != deleted || !deleted && api.ReasonOf(err) != api.InvalidArgument {
+			t.Errorf("with the caller's snapshot deleted: %v, the answer is %v, and %v were read in full", deleted, err, bucket.read)
+		}
+	}
+}
