@@ -583,12 +583,13 @@ type Snapshot struct {
 	Step        int64  `protobuf:"varint,44,opt,name=step,proto3" json:"step,omitempty"`    // as in PublishRequest
 	// Set only if the request said nothing about its writer: the earliest time at which its upload may have begun.
 	UploadBeganUnixMs int64 `protobuf:"varint,45,opt,name=upload_began_unix_ms,json=uploadBeganUnixMs,proto3" json:"upload_began_unix_ms,omitempty"`
-	// Its writer still holds its last snapshot, as a volume does until it is closed. This and the next three are only
+	// Its writer still holds its last snapshot, as a volume does until it is closed. This and the next four are only
 	// in a listing with `knows_writers`; see "Which snapshot is newer" in docs/how-to/files.md.
 	WriterOpen         bool   `protobuf:"varint,46,opt,name=writer_open,json=writerOpen,proto3" json:"writer_open,omitempty"`
 	WriterClosedUnixMs int64  `protobuf:"varint,47,opt,name=writer_closed_unix_ms,json=writerClosedUnixMs,proto3" json:"writer_closed_unix_ms,omitempty"` // when its writer released that hold; 0 if it has not, or was fenced
 	WriterBase         string `protobuf:"bytes,48,opt,name=writer_base,json=writerBase,proto3" json:"writer_base,omitempty"`                              // the layer from which its writer began, if that is known
 	WriterHead         string `protobuf:"bytes,49,opt,name=writer_head,json=writerHead,proto3" json:"writer_head,omitempty"`                              // the head of its writer's last snapshot
+	WriterHolder       string `protobuf:"bytes,50,opt,name=writer_holder,json=writerHolder,proto3" json:"writer_holder,omitempty"`                        // its writer's holder, which a copy's publisher is not
 	PublishedBy        *Actor `protobuf:"bytes,20,opt,name=published_by,json=publishedBy,proto3" json:"published_by,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
@@ -753,6 +754,13 @@ func (x *Snapshot) GetWriterBase() string {
 func (x *Snapshot) GetWriterHead() string {
 	if x != nil {
 		return x.WriterHead
+	}
+	return ""
+}
+
+func (x *Snapshot) GetWriterHolder() string {
+	if x != nil {
+		return x.WriterHolder
 	}
 	return ""
 }
@@ -3941,7 +3949,7 @@ const file_repository_proto_rawDesc = "" +
 	"\x05layer\x18\x03 \x01(\tR\x05layer\x12\x14\n" +
 	"\x05token\x18\x04 \x01(\tR\x05token\x12\x1a\n" +
 	"\breleased\x18\x05 \x01(\bR\breleased\x12(\n" +
-	"\x05terms\x18\x14 \x01(\v2\x12.tidemark.v1.TermsR\x05terms\"\xf3\x05\n" +
+	"\x05terms\x18\x14 \x01(\v2\x12.tidemark.v1.TermsR\x05terms\"\x98\x06\n" +
 	"\bSnapshot\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\tR\x04head\x12\x1c\n" +
@@ -3964,7 +3972,8 @@ const file_repository_proto_rawDesc = "" +
 	"\vwriter_base\x180 \x01(\tR\n" +
 	"writerBase\x12\x1f\n" +
 	"\vwriter_head\x181 \x01(\tR\n" +
-	"writerHead\x125\n" +
+	"writerHead\x12#\n" +
+	"\rwriter_holder\x182 \x01(\tR\fwriterHolder\x125\n" +
 	"\fpublished_by\x18\x14 \x01(\v2\x12.tidemark.v1.ActorR\vpublishedBy\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +

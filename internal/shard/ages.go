@@ -132,8 +132,10 @@ func (s *Shard) original(ctx context.Context, copyOf, namespace string, labels m
 	id, _ := ids.ParseSnapshot(copyOf) // Publish has checked it
 	return &policy.Original{
 		ID: id, Created: found.CreatedUnixMs, Expires: found.ExpiresUnixMs, LatestCreated: found.LatestCreatedUnixMs,
-		Origin:       schema.Origin{Began: found.BeganUnixMs, Writer: parseWriter(found.Writer), Step: found.Step, Uploaded: found.UploadBeganUnixMs},
-		Writer:       schema.Writer{Base: layerOrZero(found.WriterBase), Head: layerOrZero(found.WriterHead), Closed: found.WriterClosedUnixMs},
+		Origin: schema.Origin{Began: found.BeganUnixMs, Writer: parseWriter(found.Writer), Step: found.Step, Uploaded: found.UploadBeganUnixMs},
+		Writer: schema.Writer{
+			Holder: found.WriterHolder, Base: layerOrZero(found.WriterBase), Head: layerOrZero(found.WriterHead), Closed: found.WriterClosedUnixMs,
+		},
 		WriterIsOpen: found.WriterOpen,
 	}, nil
 }

@@ -30,6 +30,7 @@ func describeWriter(view *schema.View, id uint64, reply *api.Snapshot) {
 	}
 	reply.WriterOpen = writer.Abroad || view.IsOpen(writer)
 	reply.WriterClosedUnixMs = writer.Closed
+	reply.WriterHolder = writer.Holder
 	if writer.Base.Serial != 0 {
 		reply.WriterBase = writer.Base.String()
 	}

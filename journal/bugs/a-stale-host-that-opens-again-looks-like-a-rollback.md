@@ -2,7 +2,7 @@
 
 - **Bugs:** stale-host-opens-again
 - **Status:** open
-- **Tests:** `TestAStaleHostDisplacesNothingOfAWriterThatHasEnded` in `internal/tenancy/retention`
+- **Tests:** `TestAStaleHostDisplacesNothingOfAWriterThatHasEnded` and `TestACopyOfACheckpointFromBeforeTheUpgradeIsKeptToo` in `internal/tenancy/retention`
 - **Cost:** Loss: `--keep-last` deletes the new host's checkpoint if that host had closed the volume before the stale one began, or is fenced while it is open, unless the stale host was fenced first.
 
 ## How it showed
@@ -25,3 +25,6 @@ No fix can both keep X and leave a single sandbox with one snapshot.
 
 Only the scheduler knows which host should be writing, and it says so by fencing the other, whose requests are then refused.
 If a rollback had to say that it is one, the loss would end, but every push, and every volume that is opened from a template, would have to say so too, or `--keep-last` would keep them all.
+
+One more case could be fixed, and was not. It ends with the volume's first checkpoint after the nodes' upgrade. Until then no shard has a row for B's writer. A checkpoint of format 8 is known
+to be open by its hold, but a squash's copy of it is not, and nor is a checkpoint that an earlier build of format 9 has published.

@@ -134,7 +134,7 @@ type Original struct {
 	Expires, LatestCreated int64
 	Origin                 schema.Origin
 
-	// Writer has the Base, the Head and the time of closing of its writer.
+	// Writer has the Holder, the Base, the Head and the time of closing of its writer.
 	Writer       schema.Writer
 	WriterIsOpen bool
 }

@@ -20,14 +20,15 @@ func NoteWriter(tx *schema.Tx, s schema.Snapshot, serial uint64, req Publication
 	}
 	w, found := tx.Writer(id)
 	if !found {
-		w = schema.Writer{First: serial, Base: cmp.Or(req.Base, publishedAncestor(&tx.View, s.Head)), Head: s.Head}
+		w = firstRow(&tx.View, s, req)
+		w.First = serial
 	}
 	switch hold := req.Holdings.Head; {
 	case req.CopyOf != nil:
-		w.Base = req.CopyOf.Writer.Base
 		followOriginal(tx, &w, req.CopyOf)
 	case goesOnUnder(tx, w, hold):
 		w.Head = s.Head
+		w.Holder = req.Holdings.Holder.String()
 		w.Hold = hold.ID
 		w.Closed = 0
 		w.Abroad = false
@@ -36,15 +37,23 @@ func NoteWriter(tx *schema.Tx, s schema.Snapshot, serial uint64, req Publication
 	tx.PutRow(schema.WriterKey(id), &w)
 }
 
+// firstRow returns the row of a writer that is new to this shard.
+func firstRow(v *schema.View, s schema.Snapshot, req Publication) schema.Writer {
+	if req.CopyOf != nil {
+		return req.CopyOf.Writer
+	}
+	return schema.Writer{Holder: req.Holdings.Holder.String(), Base: cmp.Or(req.Base, publishedAncestor(v, s.Head)), Head: s.Head}
+}
+
 // followOriginal adds to a writer's row what the shard of a copy's original has said about it.
 func followOriginal(tx *schema.Tx, w *schema.Writer, original *Original) {
 	w.Closed = max(w.Closed, original.Writer.Closed)
-	if tx.IsOpen(*w) || w.Abroad && !original.WriterIsOpen {
+	if !original.WriterIsOpen || tx.IsOpen(*w) {
 		return
 	}
 	w.Head = original.Writer.Head
-	w.Abroad = original.WriterIsOpen && w.Head.Shard != tx.Shard
-	if original.WriterIsOpen && !w.Abroad { // it has closed since
+	w.Abroad = w.Head.Shard != tx.Shard
+	if !w.Abroad { // it has closed since
 		w.Closed = closingTime(tx)
 	}
 }

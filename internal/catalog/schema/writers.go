@@ -9,9 +9,10 @@ type Writer struct {
 	Snapshots int64
 	First     uint64
 
-	Base ids.Layer // the layer from which it began, or zero
-	Head ids.Layer // that of its last snapshot
-	Hold ids.Hold  // under which it uploaded Head; it is open while that lasts
+	Holder string    // that has published its last snapshot, and not a copy of that
+	Base   ids.Layer // the layer from which it began, or zero
+	Head   ids.Layer // that of its last snapshot
+	Hold   ids.Hold  // under which it uploaded Head; it is open while that lasts
 	// Closed is when it released that hold, in Unix milliseconds. It is 0 if it has not, also if a fence has ended the hold.
 	Closed int64
 	// Abroad says that a snapshot was copied here while the writer was open on the shard of Head, and that it may still be.
@@ -21,6 +22,7 @@ type Writer struct {
 func (w *Writer) fields(c *codec) {
 	number(c, &w.Snapshots)
 	number(c, &w.First)
+	c.text(&w.Holder)
 	layerID(&w.Base, c)
 	layerID(&w.Head, c)
 	number(c, &w.Hold.Holder)

@@ -167,12 +167,21 @@ func TestAStaleHostThatOpensTheSandboxAgainDisplacesNothing(t *testing.T) {
 			a.save()
 			s.wantLast(2, second, third, a.save(), a.save())
 		},
+		"OneJobSquashesBoth": func(s *movedSandbox) {
+			y := s.open("a", s.first).save()
+			s.wantLast(1, s.squash(s.x, 0), s.squash(y, 1))
+		},
 		"SquashedOnItsShard":       squashed(1),
 		"SquashedOntoAnotherShard": squashed(0),
 		// Such an agent looks like a new writer if it has lost its hold, or uploads its whole chain again.
 		"AnOldAgentBeginsAgainByItself": func(s *movedSandbox) {
 			s.pass(time.Second)
-			s.wantLast(1, s.x, must(s.publish(s.nodes[0], s.first.Head, 0, &api.PublishRequest{})))
+			uploaded := must(s.publish(s.nodes[0], "", 0, &api.PublishRequest{}))
+			s.wantLast(1, s.x, uploaded)
+			a := s.open("a", s.first)
+			a.close() // the hold is lost
+			s.fence(s.holder, "it is stale")
+			s.wantLast(1, s.x, a.checkpoint(s.nodes[0], false))
 		},
 	})
 }
@@ -315,23 +324,29 @@ func TestAnOpenWriterKeepsItsCheckpointsOnTheShardThatItHasLeft(t *testing.T) {
 	}
 }
 
+// moveSandboxBeforeUpgrade is moveSandbox, with the checkpoint and its hold in the rows of format 8.
+func moveSandboxBeforeUpgrade(t *testing.T) *movedSandbox {
+	s := moveSandbox(t, true)
+	s.b.close()
+	s.b = s.open("b", s.x)
+	s.x = s.b.checkpointAs(s.nodes[1], false, &api.PublishRequest{BeganUnixMs: s.b.began})
+	s.nodes[1].do(func(tx *catalog.Tx) {
+		snapshot := must(tx.Snapshot(must(ids.ParseSnapshot(s.x.Id))))
+		snapshot.Origin = schema.Origin{}
+		tx.PutRow(schema.SnapshotKey(snapshot.ID.Serial), &snapshot)
+		hold := schema.Hold{ID: must(ids.ParseHold(s.b.baseBy))}
+		tx.Get(schema.HoldKey(hold.ID), &hold)
+		hold.HasHome = false
+		tx.PutRow(schema.HoldKey(hold.ID), &hold)
+	})
+	return s
+}
+
 // A volume has not made a checkpoint since the nodes were upgraded, so its last one names no writer. It is open all the same.
 func TestAVolumeFromBeforeTheUpgradeKeepsItsCheckpoint(t *testing.T) {
 	for _, end := range []string{"closes", "is fenced"} {
-		s := moveSandbox(t, true)
-		s.b.close()
-		b := s.open("b", s.x)
-		n := s.nodes[1]
-		x := b.checkpointAs(n, false, &api.PublishRequest{BeganUnixMs: b.began})
-		n.do(func(tx *catalog.Tx) { // the rows of format 8
-			snapshot := must(tx.Snapshot(must(ids.ParseSnapshot(x.Id))))
-			snapshot.Origin = schema.Origin{}
-			tx.PutRow(schema.SnapshotKey(snapshot.ID.Serial), &snapshot)
-			hold := schema.Hold{ID: must(ids.ParseHold(b.baseBy))}
-			tx.Get(schema.HoldKey(hold.ID), &hold)
-			hold.HasHome = false
-			tx.PutRow(schema.HoldKey(hold.ID), &hold)
-		})
+		s := moveSandboxBeforeUpgrade(t)
+		b, x, n := s.b, s.x, s.nodes[1]
 		a := s.open("a", s.first)
 		y := a.saveOn(s.nodes[0], false)
 		s.wantLast(1, x, y)
@@ -347,5 +362,16 @@ func TestAVolumeFromBeforeTheUpgradeKeepsItsCheckpoint(t *testing.T) {
 		if writers := schema.WriterKey(0)[:1]; len(n.Committed().Keys(writers, writers.End(), 1)) > 0 {
 			t.Errorf("after the volume %s, a writer's row is left", end)
 		}
+	}
+}
+
+// Such a checkpoint is squashed while its volume is open. The copy must stay in its place.
+func TestACopyOfACheckpointFromBeforeTheUpgradeIsKeptToo(t *testing.T) {
+	bug := knownbug.Open(t, "stale-host-opens-again")
+	s := moveSandboxBeforeUpgrade(t)
+	copied := s.squash(s.x, 0)
+	s.open("a", s.first).save()
+	if !s.keepsLast(copied) {
+		bug.Fatalf("the rule deleted the copy of the new host's checkpoint")
 	}
 }

@@ -141,7 +141,8 @@ func rank(snapshots []*api.Snapshot, wanted int, now int64, partial bool) rankin
 	}
 }
 
-func holderOf(s *api.Snapshot) string { return s.GetPublishedBy().GetHolder() }
+// holderOf returns the holder of a snapshot's writer. A shard has no record of a writer that publishes only once.
+func holderOf(s *api.Snapshot) string { return cmp.Or(s.WriterHolder, s.GetPublishedBy().GetHolder()) }
 
 // chooseBy divides snapshots by a key, and chooses among those of each. It leaves out those whose key is empty.
 func chooseBy(snapshots []*api.Snapshot, key func(*api.Snapshot) string, choose func([]*api.Snapshot) []candidate) map[string][]candidate {

@@ -747,6 +747,7 @@ const schema: Schema = {
     writerClosedUnixMs: { type: "number" },
     writerBase: { type: "string" },
     writerHead: { type: "string" },
+    writerHolder: { type: "string" },
     publishedBy: { type: "Actor", shape: "optional" },
   },
   Terms: {

@@ -1131,7 +1131,7 @@ class Snapshot:
     upload_began_unix_ms: int = 0
     """Set only if the request said nothing about its writer: the earliest time at which its upload may have begun."""
     writer_open: bool = False
-    """Its writer still holds its last snapshot, as a volume does until it is closed. This and the next three are only
+    """Its writer still holds its last snapshot, as a volume does until it is closed. This and the next four are only
     in a listing with `knows_writers`; see "Which snapshot is newer" in docs/how-to/files.md."""
     writer_closed_unix_ms: int = 0
     """when its writer released that hold; 0 if it has not, or was fenced"""
@@ -1139,6 +1139,8 @@ class Snapshot:
     """the layer from which its writer began, if that is known"""
     writer_head: str = ""
     """the head of its writer's last snapshot"""
+    writer_holder: str = ""
+    """its writer's holder, which a copy's publisher is not"""
     published_by: Actor | None = None
 
 
