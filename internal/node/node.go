@@ -159,6 +159,7 @@ func (n *node) openEngine(mux *http.ServeMux) (rejoined func() error, err error)
 	replicas, err := raft.Open(raft.Options{
 		Config: n.config, Dir: filepath.Join(n.config.Dir, "catalog"), Log: n.log, Credential: n.credential,
 		Repository: n.layers.Cluster(), Founded: n.layers.Founded, ClaimForcedStart: n.layers.ClaimForcedStart, Health: &n.health,
+		Lists: memberLists{n.layers, n},
 	})
 	if err != nil {
 		return nil, err

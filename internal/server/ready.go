@@ -17,6 +17,12 @@ func (l *Local) Serving() error {
 	return cmp.Or(view.Err(), state.Serving())
 }
 
+// Serves reports whether this node leads a shard, and may answer its calls.
+func (r *Router) Serves(id ids.Shard) bool {
+	local := r.local[id].Load()
+	return local != nil && local.Serving() == nil
+}
+
 // readiness answers /readyz. It needs no credential, so it looks only at what
 // the node already knows.
 func (r *Router) readiness(rejoined func() error) http.HandlerFunc {

@@ -74,12 +74,17 @@ func Find(ctx context.Context, buckets []Bucket) (*Layers, []string, error) {
 // confirmLastGeneration fails if a listing shows the next restore. A 404 for it may be false, so
 // this must agree before anything is done that cannot be undone.
 func (l *Layers) confirmLastGeneration(ctx context.Context) error {
-	name := restoreName(l.generation + 1)
-	listed, err := l.ListOwn(ctx, restorePrefix)
+	return l.confirmUnlisted(ctx, restorePrefix, restoreName(l.generation+1))
+}
+
+// confirmUnlisted fails if the listing of a prefix shows one of the repository's own objects, whose
+// 404 was then false.
+func (l *Layers) confirmUnlisted(ctx context.Context, prefix, name string) error {
+	listed, err := l.ListOwn(ctx, prefix)
 	if err != nil {
 		return err
 	}
-	if slices.ContainsFunc(listed, func(o Object) bool { return restorePrefix+o.Key == name }) {
+	if slices.ContainsFunc(listed, func(o Object) bool { return prefix+o.Key == name }) {
 		return fmt.Errorf("the store lists %s, but has just said that it does not exist; try again", l.ownKey(name))
 	}
 	return nil
@@ -131,7 +136,7 @@ func (l *Layers) CheckGeneration(ctx context.Context) error {
 }
 
 // ownKey returns the key of one of the repository's own objects. Those are in the first bucket,
-// under a prefix that the collector never lists. Tidemark overwrites only ownership records, the
+// under a prefix that the collector never lists. Tidemark overwrites only ownership records, member lists, the
 // keyring, the roll call and the lists of deletions, and deletes only old backups and old segments of those lists.
 func (l *Layers) ownKey(name string) string { return fmt.Sprintf("tidemark/%s/%s", l.repository, name) }
 

@@ -1,29 +1,36 @@
-# An outdated member list starts a second history
+# An outdated member list started a second history
 
 - **Bugs:** K23
-- **Status:** open
-- **Tests:** `TestAnOutdatedMemberListStartsNoSecondHistory`, `TestAListOfASecondHistoryDeletesNoFilesOfTheFirst` in `internal/engine/raft`
-- **Cost:** Loss of the later commits, if a majority of disks has gone back; the ownership record stops the shard, except as in `all-disks-old`.
+- **Status:** fixed
+- **Tests:** `TestAnOutdatedMemberListStartsNoSecondHistory`, `TestAColdStartWaitsForALearnerThatMayHaveBeenPromoted`, `TestDisksFromBeforeAForcedStartDoNotStartAlone`, `TestAListOfASecondHistoryDeletesNoFilesOfTheFirst` in `internal/engine/raft`, `TestOldDisksOfAShardThatHasMovedWait` in `test`
+- **Cost:** While the first bucket is down, no new replica gets a vote and no cold start elects a leader; nor does a replica get a vote in a shard that its ownership record has stopped; a promotion takes half a second longer; each shard has one more object, which is written once in a term and read every 10 s.
 
 ## How it showed
-A shard has moved to other nodes. All its former voters return with disks from before the move, or with empty ones, and cannot reach any node that knows better. They start the shard from its old log.
+A shard has moved to other nodes. All its former voters return with disks from before the move, and cannot reach any node that knows better. They started the shard from its old log.
+The ownership record stopped that history from answering. But it still committed, and could overwrite or remove the real replicas when the nodes met.
 
 ## What caused it
-The start gate polls the voters of the latest member list that anybody in reach knows of. The new voters may have joined the cluster after those disks were copied, so there is nobody else to ask.
+The start gate polled the voters of the latest member list that anybody in reach knew of. The new voters may have joined the cluster after those disks were copied, so there was nobody else to ask.
+To those nodes, this is the same as a restart of the whole cluster before the move. Only the bucket differs.
 
-## Why the nodes alone cannot fix it
-To those nodes, this is the same as a restart of the whole cluster before the move: the same disks, and the same nodes in reach. That restart must serve by itself.
-Only the bucket differs, so this is left to the catalog. The start is cold, which the test requires, and so the shard answers and deletes nothing until it has read the ownership record (I15).
-A record that the real history has written since then stops it. What remains is [the case of disks that are only a second old](all-disks-of-a-replicated-shard-go-back.md).
+## How it was fixed
+[The first bucket has the member list too](../../docs/internals/replication.md#the-member-list-in-the-bucket). A leader names a learner there before it promotes it, and a cold start waits for the nodes that are named.
+The tests that start old disks were seen to fail without the check at the gate. The model `gate` has new shapes without the assumption that hid this bug. The simulation has no members, so it does not cover it.
 
-## What was fixed
-The stopped history still commits its readings of the record, and may change its members. If its list then had the higher index when the nodes met, the real replicas counted as removed, and their files were deleted.
-A replica that is removed by a list with none of the voters that it knows now keeps its files as `given-up-…`. That also happens, needlessly, to a node that was down while all its shard's replicas moved.
+These other designs were weighed:
 
-## What is left
-The second history still starts. By reading, if the real list has kept some of the nodes whose disks went back, the other replicas are overwritten or removed as any that lag, and their later commits are gone.
-So turn off the nodes with old disks as soon as `status` says that another history owns the bucket.
+- **Storing the list before a removal** is too late. Once a fourth voter is promoted, it and two others commit, and those two may then go back beside a third that lagged.
+- **Adopting the bucket's list,** as if a node had reported it, would let a copy of the shard remove the real replicas. So the list only makes a replica wait.
+- **Letting any leader write the list** would let a copy of the shard hold up the original's next cold start. So only the owner of the bucket writes it, or a leader that must move from a full disk before it can show that.
+- **Only stopping an unproven history from changing members** leaves its terms and entries, with which it overwrites a replica that both lists have.
 
-## Review
-A second engineer agrees that the disks cannot tell the two cases apart, but the bucket can, so a fix is not ruled out. A leader could store each new member list there before it removes a voter, and a cold start could wait
-unless its list is at least as new. A shard could then neither move nor start cold without the bucket. Nobody has built that.
+Two fault tests were adapted. The audit's `TestForcedStartOfSomeShards` now waits for three voters before it freezes the store, and not after. The torture test shows its copy of the cluster the member lists
+as they were when the disks were copied, so that the copy still gets past the gate, and only the ownership records stop it.
+
+An earlier fix stays, for a bucket that has no list: a replica that is removed by a list with none of the voters that it knows keeps its files as `given-up-…`.
+
+## Limits
+- Only a running leader of this version stores a list. Until one has, or if the object is deleted while the shard is down, the gate knows only what the disks do.
+- If the disks of all the nodes that the bucket names have gone back, that is [another bug](all-disks-of-a-replicated-shard-go-back.md).
+- A copy of the shard that wins the bucket replaces the list. If it has changed its members, the original then needs a forced start, and not only a takeover.
+- A cold start waits for a learner that the bucket names, even if the promotion never happened. The next leader takes that name out again.

@@ -67,16 +67,17 @@ func TestForcedStart(t *testing.T) {
 func TestForcedStartOfSomeShards(t *testing.T) {
 	underLoad(t, false, func(f *forcing) {
 		sets := [][]string{{"1"}, {"0"}, {"0", "2"}, {"2"}, {"1", "2"}, {"0", "1"}}
-		lose := func(shards []string, meanwhile func()) {
+		lose := func(shards []string, again bool, meanwhile func()) {
 			nodes := f.shuffled()
 			f.force(nodes[0], f.leaveBehind(nodes, time.Duration(2+f.random.IntN(12))*time.Second, meanwhile), shards)
 			f.startNodes()
-			f.onlyOthersGrant(shards)
+			f.onlyOthersGrant(shards, again)
 		}
 		for round := 0; round < 3 || time.Since(f.began) < *duration; round++ {
-			lose(sets[(round+int(*seed)-1)%len(sets)], func() {})
-			if round%2 == 1 {
-				lose(sets[f.random.IntN(len(sets))], func() {
+			again := round%2 == 1
+			lose(sets[(round+int(*seed)-1)%len(sets)], again, func() {})
+			if again {
+				lose(sets[f.random.IntN(len(sets))], false, func() {
 					f.cluster.Stores()[0].Thaw()
 					time.Sleep(time.Duration(f.random.IntN(300)) * time.Millisecond)
 				})
@@ -247,9 +248,7 @@ func (f *forcing) shuffled() []*local.Process {
 	return nodes
 }
 
-// cutOff kills the first node, and returns a time up to which its logs surely have
-// everything: after it, each shard has committed while another node was frozen.
-func (f *forcing) cutOff(nodes []*local.Process, meanwhile func()) time.Duration {
+func (f *forcing) awaitVoters(nodes []*local.Process) {
 	f.await("every shard has three voters", func() bool {
 		voting := 0
 		for _, p := range nodes {
@@ -262,6 +261,12 @@ func (f *forcing) cutOff(nodes []*local.Process, meanwhile func()) time.Duration
 		}
 		return voting == 3*3
 	})
+}
+
+// cutOff kills the first node, and returns a time up to which its logs surely have
+// everything: after it, each shard has committed while another node was frozen.
+func (f *forcing) cutOff(nodes []*local.Process, meanwhile func()) time.Duration {
+	f.awaitVoters(nodes)
 	f.majorityStopped.Store(true) // as it soon will be
 	nodes[1].Freeze()
 	cut := time.Since(f.began)
@@ -353,8 +358,9 @@ func (f *forcing) startNodes() {
 }
 
 // onlyOthersGrant keeps the forced shards from settling. All have started cold, so they must first
-// replace their records.
-func (f *forcing) onlyOthersGrant(forced []string) {
+// replace their records. It leaves the store frozen, so if another start is to be forced before they
+// settle, it first lets them get their voters back, which needs the bucket.
+func (f *forcing) onlyOthersGrant(forced []string, again bool) {
 	holder := f.holders[len(f.holders)-1] // it is never fenced
 	for _, shard := range forced {
 		f.unscanned.Store(shard, true)
@@ -383,6 +389,9 @@ func (f *forcing) onlyOthersGrant(forced []string) {
 			return answer != noAnswer
 		})
 		f.expect("forced", "an unsettled shard is not resumed", answer, stillSettling)
+	}
+	if again {
+		f.awaitVoters(f.cluster.Nodes())
 	}
 	f.cluster.Stores()[0].Freeze()
 	for _, shard := range []string{"0", "1", "2"} {

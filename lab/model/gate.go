@@ -96,6 +96,8 @@ type shape struct {
 	outages bool
 	// vouches lets processes outlive their replicas, and vouch for their logs (gate_kept.go).
 	vouches bool
+	// moved lets every voter of the old list forget the change, so that only the bucket knows of it.
+	moved bool
 }
 
 var shapes = map[string]shape{
@@ -105,6 +107,10 @@ var shapes = map[string]shape{
 	"gate1to2":        {replicas: 2, campaigns: 3, restarts: 2, writers: 3, leap: 1, change: +1},
 	"gate3to4":        {replicas: 4, campaigns: 2, restarts: 2, writers: 1, leap: 1, change: +1},
 	"gate4to3":        {replicas: 4, campaigns: 3, restarts: 1, writers: 1, leap: 2, change: -1},
+	"moved1to2":       {replicas: 2, campaigns: 3, restarts: 3, writers: 3, leap: 1, change: +1, moved: true},
+	"moved2to3":       {replicas: 3, campaigns: 2, restarts: 3, writers: 2, leap: 1, change: +1, moved: true},
+	"largeMoved3to2":  {replicas: 3, campaigns: 2, restarts: 3, writers: 2, leap: 1, change: -1, moved: true},
+	"largeMoved3to4":  {replicas: 4, campaigns: 2, restarts: 3, writers: 1, leap: 1, change: +1, moved: true},
 	"gateNew3":        {replicas: 3, campaigns: 3, restarts: 2, writers: 1, leap: 2, change: +1, newcomer: true},
 	"gateNew4":        {replicas: 4, campaigns: 2, restarts: 2, writers: 2, leap: 1, change: +1, newcomer: true},
 	"starts3":         {replicas: 3, campaigns: 3, restarts: 3, writers: 1, leap: 1, loses: emptyDisks},

@@ -59,14 +59,14 @@ func (s *gate) written(log entries) bool {
 
 // survives reports whether the gate's assumption holds. Some voter's disk must have every committed
 // entry. If the members have changed, some voter of the old list must still have the entry that
-// changed them.
+// changed them, except in the shapes that rely on the bucket's list instead.
 func (sh shape) survives(s *gate) bool {
 	changed := s.committed & s.changes
 	all := s.replicas[:sh.replicas]
 	return slices.ContainsFunc(all, func(r replica) bool {
 		return sh.votes(r, changed != 0) && sh.votes(r, r.knows) && s.committed&^r.log == 0
 	}) &&
-		(is("oldListForgets") || slices.ContainsFunc(all, func(r replica) bool { return sh.votes(r, false) && changed&^r.log == 0 }))
+		(sh.moved || slices.ContainsFunc(all, func(r replica) bool { return sh.votes(r, false) && changed&^r.log == 0 }))
 }
 
 // confirmQuorum lets a replica through the gate once the others have committed an entry that was
@@ -153,6 +153,7 @@ func (sh shape) pollVoters(s gate, i int, emit step[gate]) {
 func (sh shape) askAll(s *gate, i int, newList bool) (p pass, ok bool) {
 	all := s.replicas[:sh.replicas]
 	promoting := sh.change > 0 && !is("promotedNotAsked") && slices.ContainsFunc(all, func(r replica) bool { return !r.changing && r.log&s.changes != 0 })
+	promoting = promoting || sh.heldByBucket(s)
 	for j, r := range all {
 		voter := sh.votes(r, newList)
 		if j != i && !voter && !(r.changing && promoting) || is("noWait") && j == len(all)-1 && j != i {
@@ -168,6 +169,24 @@ func (sh shape) askAll(s *gate, i int, newList bool) (p pass, ok bool) {
 		}
 	}
 	return p, !newList || s.committed&s.changes != 0
+}
+
+// heldByBucket reports whether a poll of the old list is a cold start, and the bucket names the
+// joining replica. A leader names it before it writes the promotion. A later leader takes the name
+// out as soon as it has committed an entry without that promotion.
+func (sh shape) heldByBucket(s *gate) bool {
+	running := func(r replica) bool { return r.restart == 0 && s.position(r.log) >= r.floor }
+	if !sh.moved || sh.change < 0 || is("noStoredList") || sh.majority(s, false, running) {
+		return false
+	}
+	if s.changes&s.committed != 0 {
+		return true
+	}
+	if s.changes == 0 {
+		return false
+	}
+	proposed := s.campaigns[(bits.Len8(s.changes)-1)/2].term
+	return s.position(s.counted)/2 <= proposed
 }
 
 // askOne polls the voters one at a time, so that anything can happen between their answers.

@@ -175,6 +175,9 @@ func (st *leaderController) handOver(s *shard, to string, retry time.Duration, w
 
 // change takes one step from the member list with this version.
 func (st *leaderController) change(s *shard, version uint64, c cluster.Change) {
+	if c.Action == cluster.Promote && !s.mayPromote(version) {
+		return
+	}
 	ctx, cancel := context.WithTimeout(s.ctx, changeTimeout)
 	defer cancel()
 	// Hold back other commits during a promotion. Then any log that has a write which relied on the

@@ -47,8 +47,10 @@ type Options struct {
 	// ClaimForcedStart returns a number for a shard's forced start, from lowest on, that no earlier
 	// call has returned. It may be nil.
 	ClaimForcedStart func(ctx context.Context, shard ids.Shard, lowest uint64) (uint64, error)
-	Log              *slog.Logger
-	Health           *health.Registry // where the engine reports its problems, or nil
+	// Lists keeps the member lists in the bucket. It may be nil.
+	Lists  ListStore
+	Log    *slog.Logger
+	Health *health.Registry // where the engine reports its problems, or nil
 }
 
 // tuning has the values that only tests change.

@@ -34,7 +34,9 @@ func (k *supervisor) awaitPass(ctx context.Context, d *disk, since time.Time) (c
 	began := time.Now()
 	complained := time.Now()
 	var confirmation confirmationProgress // it says nothing of what a later run may forget
+	k.heldBy = nil
 	for ctx.Err() == nil && !k.removed() {
+		waiting.heldBy = k.heldBy
 		k.enter(waiting)
 		changed := k.e.peers.Changed()
 		select {
@@ -105,6 +107,9 @@ func (k *supervisor) pollVoters(ctx context.Context, view cluster.View, since ti
 		return pass, err
 	}
 	if view.Cold(k.shard) {
+		if err := k.checkStored(ctx, view, since); err != nil {
+			return cluster.Pass{}, err
+		}
 		pass.Term = max(pass.Term, view.ColdStartTerm(k.shard))
 	}
 	if !view.LogsLost(k.shard) {

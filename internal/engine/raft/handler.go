@@ -25,6 +25,7 @@ const (
 	rebuildPath       = raftPath + "rebuild/"
 	confirmQuorumPath = "/cluster/vouch/"
 	forcePath         = "/cluster/force/"
+	storedListPath    = "/cluster/stored-list/"
 )
 
 // Status is what a node tells an operator.
@@ -51,6 +52,10 @@ func (e *Engine) Handler() http.Handler {
 	}))
 	mux.HandleFunc("POST "+forcePath+"{shard}", func(w http.ResponseWriter, req *http.Request) {
 		gossip.Answer(w, struct{}{}, e.force(req.Context(), shardOf(req)))
+	})
+	mux.HandleFunc("GET "+storedListPath+"{shard}", func(w http.ResponseWriter, req *http.Request) {
+		stored, err := e.readList(req.Context(), shardOf(req))
+		gossip.Answer(w, stored, err)
 	})
 	return http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
 		switch theirs := gossip.CallerOf(req).Repository; {

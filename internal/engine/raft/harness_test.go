@@ -30,9 +30,10 @@ type testCluster struct {
 	nodes   []*testNode
 	founded sync.Map // what the bucket would know
 	claims  sync.Map // of forced starts, as the bucket would have them
+	lists   listBucket
 
-	bucketDown atomic.Bool // claims fail
-	noClaims   atomic.Bool // a forced start takes the number 1 with no claim, as an earlier version's first did
+	bucketDown atomic.Bool // claims fail, and so do reads and writes of the member lists
+	noClaims   atomic.Bool // a forced start takes the number 1 with no claim, and no list is stored, as in an earlier version
 
 	mu    sync.Mutex
 	leads map[*testLead]bool
@@ -51,6 +52,8 @@ type testNode struct {
 	engine   atomic.Pointer[Engine]
 	free     atomic.Uint64 // MiB, of a disk of 1,000
 	stopRun  func()
+
+	noBucket atomic.Bool // it alone cannot reach the member lists
 
 	mu    sync.Mutex
 	deaf  map[string]bool // to these nodes
@@ -155,6 +158,7 @@ func (n *testNode) options() Options {
 			return founded, nil
 		},
 		ClaimForcedStart: n.c.claimForcedStart,
+		Lists:            nodeLists{n},
 	}
 }
 

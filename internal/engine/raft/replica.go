@@ -242,6 +242,7 @@ func (r *replica) follow(ctx context.Context, lead engine.Lead) {
 		if s == nil && term != 0 {
 			s = newShard(ctx, r, term)
 			r.leading.Store(s)
+			leads.Go(s.keepStored)
 			leads.Go(func() {
 				lead(s.ctx, r.k.shard, s)
 				pause(s.ctx, nil) // if it gave up by itself, it is soon called again

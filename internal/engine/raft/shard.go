@@ -38,6 +38,10 @@ type shard struct {
 	commits   delay.Stopwatch
 	tenure    time.Duration // see cluster.Tenure
 
+	// These are versions of the member list: the last one that has a learner to promote, and the last
+	// one whose learners the bucket names.
+	promoting, promotable atomic.Uint64
+
 	order  sync.Mutex // held to propose
 	buffer []byte     // Raft copies what it is given
 }

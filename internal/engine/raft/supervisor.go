@@ -37,7 +37,9 @@ type supervisor struct {
 	damage   error  // why that replica must be rebuilt
 	failedAt time.Time
 	hasAside bool
-	served   time.Time // when it learned that the shard is past its founding, or zero
+	served   time.Time           // when it learned that the shard is past its founding, or zero
+	heldBy   *cluster.StoredList // see cluster.Replica.HeldBy
+	heldAt   time.Time           // when that was read
 }
 
 // A phase is what others may see of a supervisor.
@@ -45,6 +47,7 @@ type phase struct {
 	id      uint64
 	state   cluster.State
 	why     string
+	heldBy  *cluster.StoredList
 	disk    *disk
 	replica *replica
 }
@@ -87,6 +90,7 @@ func (k *supervisor) status() (status cluster.Replica) {
 	status.ID = now.id
 	status.State = now.state
 	status.Why = now.why
+	status.HeldBy = now.heldBy
 	status.Heard = heard
 	if now.stopped() {
 		status.Stopped = time.Duration(k.stopped.Load())

@@ -24,7 +24,7 @@ func fromNode(r *http.Request) bool {
 type memory struct {
 	mu       sync.Mutex
 	listings map[string]*reply  // the first since it was last cleared
-	records  map[string]message // by key, the latest request that has read an ownership record
+	records  map[string]message // by key, the latest request that has read an ownership record or a member list
 }
 
 // maxListings bounds the memory, and with it the age of a stale listing.
@@ -51,7 +51,8 @@ func (m *memory) firstListing(uri string, answer *reply) *reply {
 // read carries a node's GET or HEAD of one object.
 func (s store) read(ctx context.Context, m message, key string) *reply {
 	isRecord := m.Method == http.MethodGet && strings.Contains(key, "/owners/")
-	if old := s.oldRecords[key]; isRecord && old != nil {
+	isList := m.Method == http.MethodGet && isMemberList(key)
+	if old := s.oldRecords[key]; m.Method == http.MethodGet && old != nil {
 		return old
 	}
 	messageFault := DenyOwnObject
@@ -64,7 +65,8 @@ func (s store) read(ctx context.Context, m message, key string) *reply {
 			body: []byte("<Error><Code>NoSuchKey</Code><Message>The specified key does not exist.</Message></Error>")}
 	}
 	answer := s.send(ctx, m)
-	if isRecord && answer != nil && answer.status == http.StatusOK && s.caller != history.Copy {
+	foundRecord := isRecord && answer != nil && answer.status == http.StatusOK
+	if (foundRecord || isList) && s.caller != history.Copy {
 		s.memory.mu.Lock()
 		defer s.memory.mu.Unlock()
 		s.memory.records[key] = m
@@ -72,7 +74,9 @@ func (s store) read(ctx context.Context, m message, key string) *reply {
 	return answer
 }
 
-// presentRecords reads the ownership records again. The last answer to a node will
+func isMemberList(key string) bool { return strings.Contains(key, "/members/") }
+
+// presentRecords reads the ownership records and the member lists again. The last answer to a node will
 // not do: its shard has replaced that record, and so a copy would refuse it as stale.
 func (s store) presentRecords() map[string]*reply {
 	s.memory.mu.Lock()
@@ -90,6 +94,8 @@ func (s store) presentRecords() map[string]*reply {
 // FrontsForCopy returns the stores' proxies for a copy of the cluster, by their
 // URLs. They record its DELETEs as the copy's. If stale is set, they show it the
 // ownership records as they are now, for ever, so only its failed writes can stop it.
+// They always show it the member lists as they are now, or a move of the original would keep the
+// copy at the start gate, and nothing else would be tested.
 func (n *Network) FrontsForCopy(stale bool) map[string]http.Handler {
 	n.mu.Lock()
 	stores := maps.Clone(n.stores)
@@ -97,8 +103,9 @@ func (n *Network) FrontsForCopy(stale bool) map[string]http.Handler {
 	fronts := map[string]http.Handler{}
 	for url, s := range stores {
 		s.caller = history.Copy
-		if stale {
-			s.oldRecords = s.presentRecords()
+		s.oldRecords = s.presentRecords()
+		if !stale {
+			maps.DeleteFunc(s.oldRecords, func(key string, _ *reply) bool { return !isMemberList(key) })
 		}
 		fronts[url] = s
 	}

@@ -136,6 +136,8 @@ type Replica struct {
 	// Starting says that it does not run yet, although nothing has failed. It is opening its files,
 	// or passing the start gate.
 	Starting bool `json:",omitempty"`
+	// HeldBy is the bucket's member list, if that keeps it at the start gate.
+	HeldBy *StoredList `json:",omitempty"`
 
 	Term    uint64
 	Log     Position

@@ -90,10 +90,14 @@ func (v View) absent(shard ids.Shard, since time.Time) []string {
 			needed[r.Promoting] = true
 		}
 	}
-	return slices.DeleteFunc(sortedKeys(needed), func(url string) bool {
-		node := v.Nodes[url]
-		return node.Live && !node.Asked.Before(since) && node.Hosted[shard].State != Opening
-	})
+	return slices.DeleteFunc(sortedKeys(needed), func(url string) bool { return v.answered(shard, url, since) })
+}
+
+// answered reports whether a node has said what it holds of a shard, in a report that was requested
+// after the time since.
+func (v View) answered(shard ids.Shard, url string, since time.Time) bool {
+	node := v.Nodes[url]
+	return node.Live && !node.Asked.Before(since) && node.Hosted[shard].State != Opening
 }
 
 // best returns the voter with the most advanced usable log, among those for which fit returns true.
@@ -165,13 +169,20 @@ type Override struct {
 func (v View) Override(shard ids.Shard) (Override, bool) {
 	leader, _ := v.Leader(shard)
 	_, err := v.PollVoters(shard, time.Time{})
-	if leader != "" || err == nil && !v.LogsLost(shard) {
+	stored := v.heldBy(shard)
+	if leader != "" || err == nil && !v.LogsLost(shard) && stored == nil {
 		return Override{}, false
 	}
 	survivor, best := v.best(shard, func(Replica) bool { return true })
 	o := Override{
 		Shard: shard, Survivor: survivor, Log: best.Log, Committed: v.committed(shard),
 		Absent: v.absent(shard, time.Time{}), Term: raise(v.highestTerm(shard), forcedShift),
+	}
+	if stored != nil {
+		o.Committed = max(o.Committed, stored.Version)
+		o.Absent = append(o.Absent, v.unheard(shard, *stored, time.Time{})...)
+		slices.Sort(o.Absent)
+		o.Absent = slices.Compact(o.Absent)
 	}
 	members := v.Members[shard]
 	for _, list := range []map[uint64]string{members.Voters, members.Learners} {

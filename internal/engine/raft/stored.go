@@ -1,0 +1,221 @@
+package raft
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/base/clock"
+	"github.com/tidemark/tidemark/internal/engine/raft/cluster"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// Voters whose disks are all from before a move cannot tell that from a restart. So the bucket has
+// each shard's member list too (cluster.StoredList). A leader promotes no learner that the bucket
+// does not name, and a cold start waits for the nodes that it names.
+
+// A ListStore keeps each shard's member list where old disks cannot take it back in time.
+type ListStore interface {
+	// ReadMembers returns nil if there is no list.
+	ReadMembers(ctx context.Context, shard ids.Shard) (list []byte, version string, err error)
+	// WriteMembers fails unless the version is still the one that ReadMembers returned.
+	WriteMembers(ctx context.Context, shard ids.Shard, list []byte, version string) error
+	// Owns reports whether this node leads the history of the shard that owns the bucket.
+	Owns(shard ids.Shard) bool
+}
+
+const (
+	// listTimeout bounds one try at reading or storing a list.
+	listTimeout = 10 * time.Second
+	// listRetry is the wait after a try that has failed, or has kept a replica at the gate.
+	listRetry = time.Second
+	// A leader reads its list this often, in case it was deleted or a copy of the shard replaced it.
+	listRecheck = 10 * time.Second
+)
+
+var errDamagedList = errors.New("the shard's member list in the first bucket, members/SHARD.json, is damaged; " +
+	"make sure that no node has an old disk, and delete that object")
+
+// parseList returns the zero value if there is no list. Every member list outranks that.
+func parseList(text []byte) (stored cluster.StoredList, err error) {
+	if text == nil {
+		return stored, nil
+	}
+	err = json.Unmarshal(text, &stored)
+	if err != nil || len(stored.Nodes) == 0 {
+		return cluster.StoredList{}, errDamagedList
+	}
+	return stored, nil
+}
+
+// checkStored returns nil if the bucket's list lets a cold start go on. The list must be read after
+// the view was taken, because the voters may have changed the members until they stopped.
+func (k *supervisor) checkStored(ctx context.Context, view cluster.View, since time.Time) error {
+	if k.e.opts.Lists == nil {
+		return nil
+	}
+	if k.heldBy != nil && time.Since(k.heldAt) < listRetry {
+		if err := view.CheckStored(k.shard, *k.heldBy, since); err != nil {
+			return err
+		}
+	}
+	stored, err := k.fetchList(ctx, view)
+	if err != nil {
+		return fmt.Errorf("asking the first bucket whether the shard has moved: %w", err)
+	}
+	k.heldBy = nil
+	err = view.CheckStored(k.shard, stored, since)
+	if err != nil {
+		k.heldBy = &stored
+		k.heldAt = time.Now()
+	}
+	return err
+}
+
+// fetchList reads the stored list. If that takes long or fails, the other voters are asked to read
+// it too, since a shard can serve as long as one of them reaches the store.
+func (k *supervisor) fetchList(ctx context.Context, view cluster.View) (cluster.StoredList, error) {
+	ctx, cancel := context.WithTimeout(ctx, listTimeout)
+	defer cancel()
+	type answer struct {
+		own    bool
+		stored cluster.StoredList
+		err    error
+	}
+	voters := view.Members[k.shard].Voters
+	answers := make(chan answer, len(voters)+1)
+	go func() {
+		stored, err := k.e.readList(ctx, k.shard)
+		answers <- answer{true, stored, err}
+	}()
+	asked := 1
+	for _, url := range voters {
+		if url == k.e.self.URL {
+			continue
+		}
+		asked++
+		go func() {
+			var a answer
+			clock.Sleep(ctx, listRetry)
+			a.err = k.e.self.Call(ctx, http.MethodGet, fmt.Sprint(url, storedListPath, k.shard), &a.stored)
+			answers <- a
+		}()
+	}
+	var failure error
+	for range asked {
+		a := <-answers
+		if a.err == nil {
+			return a.stored, nil
+		}
+		if a.own {
+			failure = a.err
+		}
+	}
+	return cluster.StoredList{}, failure
+}
+
+func (e *Engine) readList(ctx context.Context, shard ids.Shard) (cluster.StoredList, error) {
+	if e.opts.Lists == nil {
+		return cluster.StoredList{}, errors.New("this node keeps no member lists")
+	}
+	text, _, err := e.opts.Lists.ReadMembers(ctx, shard)
+	if err != nil {
+		return cluster.StoredList{}, err
+	}
+	return parseList(text)
+}
+
+// mayPromote reports whether the bucket names the learners of the list with this version. If it
+// does not, keepStored sees to that.
+func (s *shard) mayPromote(version uint64) bool {
+	s.promoting.Store(version)
+	return s.r.k.e.opts.Lists == nil || s.promotable.Load() == version
+}
+
+// keepStored keeps the bucket's list up to date for as long as the replica leads.
+func (s *shard) keepStored() {
+	if s.r.k.e.opts.Lists == nil {
+		return
+	}
+	var last []byte
+	var lastAt time.Time
+	var complained bool
+	for clock.Sleep(s.ctx, tick) {
+		list, promoting := s.wantedList()
+		text, _ := json.Marshal(list) // this cannot fail for these field types
+		upToDate := bytes.Equal(text, last) && time.Since(lastAt) < listRecheck
+		if upToDate {
+			continue
+		}
+		stored, err := s.storeList()
+		if err == nil {
+			last = stored
+			lastAt = time.Now()
+			complained = false
+			continue
+		}
+		if promoting && !complained && s.ctx.Err() == nil {
+			s.r.k.log.Warn("a new replica gets no vote until the first bucket has the member list", "error", err)
+			complained = true
+		}
+		if !errors.Is(err, errNotOwner) {
+			clock.Sleep(s.ctx, listRetry)
+		}
+	}
+}
+
+var errNotOwner = errors.New("this history of the shard has not shown that it owns the bucket")
+
+// mayReplace reports whether this leader may write its list over one of some rank. Only the history
+// that owns the bucket may, so that a copy holds up no start of the original. The exception is a
+// shard whose disks are full, which cannot show that it owns the bucket until it has moved.
+func (s *shard) mayReplace(previous cluster.Position) bool {
+	e := s.r.k.e
+	list, promoting := s.wantedList()
+	return e.opts.Lists.Owns(s.r.k.shard) || promoting && e.room.Load() != ample && !list.Rank().Before(previous)
+}
+
+// wantedList returns what the bucket should have, and whether a promotion needs that.
+func (s *shard) wantedList() (list cluster.StoredList, promoting bool) {
+	members := s.r.log.Members()
+	promoting = s.promoting.Load() == members.Version
+	return members.Stored(s.term, promoting), promoting
+}
+
+// storeList makes the bucket have the present list, and returns that as it is stored.
+func (s *shard) storeList() ([]byte, error) {
+	if !s.mayReplace(cluster.Position{}) {
+		return nil, errNotOwner
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, listTimeout)
+	defer cancel()
+	lists := s.r.k.e.opts.Lists
+	old, version, err := lists.ReadMembers(ctx, s.r.k.shard)
+	if err != nil {
+		return nil, err
+	}
+	// The commit shows that no later leader wrote what was read, and it settles any promotion that
+	// an earlier one had begun.
+	if _, err := s.do(barrier); err != nil {
+		return nil, err
+	}
+	list, promoting := s.wantedList()
+	text, _ := json.Marshal(list) // this cannot fail for these field types
+	previous, _ := parseList(old) // a damaged list is replaced
+	if !s.mayReplace(previous.Rank()) {
+		return nil, errors.New("another history of the shard has stored a later list")
+	}
+	if !bytes.Equal(text, old) {
+		if err := lists.WriteMembers(ctx, s.r.k.shard, text, version); err != nil {
+			return nil, err
+		}
+	}
+	if promoting {
+		s.promotable.Store(list.Version)
+	}
+	return text, nil
+}

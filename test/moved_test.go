@@ -1,0 +1,54 @@
+package test
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+// The founders return with disks from before the shard moved, and the node that it moved to is
+// down. Only the bucket knows better. The shard must wait, and lose nothing when that node returns.
+func TestOldDisksOfAShardThatHasMovedWait(t *testing.T) {
+	t.Parallel()
+	w := enter(t, startCluster(t, 3, 1, time.Minute))
+	founders := w.cluster.Nodes()
+	before := w.publish("", 1)
+	w.waitForStatus(0, "All is well")
+	w.copyRunningDirs(".old")
+	joiner, err := w.cluster.AddNode()
+	w.check(err)
+	w.check(joiner.Ready(w.within(timeout)))
+	w.cli(0, "node", "drain", founders[0].URL)
+	eventually(w, "the bucket has the new members", func() bool {
+		paths, _ := filepath.Glob(objectPath(w.store, "tidemark/*/members/0.json"))
+		return slices.ContainsFunc(paths, func(path string) bool {
+			list, _ := os.ReadFile(path)
+			return strings.Contains(string(list), joiner.URL) && !strings.Contains(string(list), founders[0].URL)
+		})
+	})
+	after := w.publish("", 1)
+
+	w.killAll()
+	swapFounders := func() {
+		for _, node := range founders {
+			node.Kill()
+			w.check(os.Rename(node.Dir, node.Dir+".aside"))
+			w.check(os.Rename(node.Dir+".old", node.Dir))
+			w.check(os.Rename(node.Dir+".aside", node.Dir+".old"))
+		}
+	}
+	swapFounders()
+	for _, node := range founders {
+		w.start(node)
+	}
+	w.waitForStatus(1, "waiting for "+joiner.URL+", which the bucket lists")
+	w.wantText(w.cli(1, "force-start"), "There may be later writes on "+joiner.URL, "nothing was changed")
+
+	swapFounders()
+	w.startAll()
+	w.restore(before)
+	w.restore(after)
+}
