@@ -5,6 +5,7 @@ import fcntl
 import os
 import signal
 import struct
+import threading
 import time
 from client import now
 from retention import be_pruned
@@ -163,6 +164,8 @@ class SyncFaults(DiskFaults):
     def prepare(world):
         DiskFaults.prepare(world)
         world.patient_faults = 0
+        world.may_begin = threading.Event()
+        world.may_begin.set()
         set_failing_syncs(world.run, ["store", *world.nodes], 0)
 
     @staticmethod
@@ -174,13 +177,21 @@ class SyncFaults(DiskFaults):
 
     def inflict(self, kind):
         patient = self.series == "nodes" and self.w.patient_faults
-        if patient and self.w.wait_until_well():
-            t0, pruning = now(), self.run.spawn(be_pruned, self.w.admin)
-            pruning.join(90)
-            self.w.waited(t0, "the rule to delete between two faults", not pruning.is_alive())
+        if patient:
+            self.wait_for_the_rule()
+        self.w.may_begin.wait()
         super().inflict(kind)
         if patient:
             self.w.patient_faults -= 1
+
+    def wait_for_the_rule(self, limit=90):
+        """No fault of the other series begins meanwhile."""
+        self.w.may_begin.clear()
+        if self.w.wait_until_well():
+            t0, pruning = now(), self.run.spawn(be_pruned, self.w.admin)
+            pruning.join(limit)
+            self.w.waited(t0, "the rule to delete between two faults", not pruning.is_alive())
+        self.w.may_begin.set()
 
     def fail_syncs(self, names):
         for name in names:
