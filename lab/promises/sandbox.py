@@ -64,6 +64,7 @@ class Sandbox:
                 if not tries_left or not self.run.secure or e.reason == "snapshot_deleted":
                     raise
         self.agent, self.volume = agent, reply["volume"]
+        self.accepts_loss = False
         if files:
             self.files = {name: bytearray(data) for name, data in files.items()}
         self.memory = bytes(self.files["memory"])
@@ -163,6 +164,8 @@ class Sandbox:
         }
         if self.volume.get("snapshot"):
             request["asIs"] = True  # the snapshot's memory file is no VM's
+        if self.accepts_loss:
+            request["acceptLoss"] = True
         if not self.run.secure:
             request.update(namespace=self.namespace, labels={**request["labels"], "line": self.line})
         states, t0, reply = {}, now(), []
@@ -173,7 +176,12 @@ class Sandbox:
 
         def call():
             insists = not self.impatient and random.random() < 0.7
-            reply.append(self.agent.call("CheckpointVolume", request, 3) if insists else self.agent.once("CheckpointVolume", request, 3))
+            try:
+                reply.append(self.agent.call("CheckpointVolume", request, 3) if insists else self.agent.once("CheckpointVolume", request, 3))
+                self.accepts_loss = False
+            except Refused as e:
+                if self.run.previous and "--accept-loss" in str(e):  # it maps nothing, and `only_time` judges the refusal
+                    self.accepts_loss = True
 
         remember()
         calling = self.run.spawn(call)

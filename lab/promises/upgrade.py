@@ -54,6 +54,7 @@ class Upgrade(NewestBackup):
             self.down([name], signal.SIGTERM)
 
     def upgrade_host(self, host):
+        self.host = host
         install(self.run, host, self.run.binary)
         send(self.w.procs[host].pid, signal.SIGHUP)
 
