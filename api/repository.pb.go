@@ -2298,7 +2298,6 @@ type AddLayersRequest struct {
 	Presign bool                   `protobuf:"varint,5,opt,name=presign,proto3" json:"presign,omitempty"` // as in PinRequest; only open layers under an unreleased hold get a URL
 	// To renew URLs, repeat the request with the ID of the hold that it granted. Then it never
 	// makes a hold, even if the catalog has lost the first one, which it reports as released.
-	// Under a quota on bytes or open uploads, URLs last five minutes with it, and seconds without.
 	Hold string `protobuf:"bytes,14,opt,name=hold,proto3" json:"hold,omitempty"`
 	// the namespace that pays for the layers until they are deleted; empty means "default"
 	Namespace  string   `protobuf:"bytes,40,opt,name=namespace,proto3" json:"namespace,omitempty"`

@@ -22,8 +22,8 @@ copy of the holders' hosts that each node already kept for authorisation. A hold
 charged as a host of its own, because that checkpoint would otherwise fail while shard 0 is down.
 
 Abandoned uploads and fenced holders share one mechanism: a row that takes an amount off an account an hour later, by the
-horizon. Without it, add and release in a loop, or register and fence, has no limit. A namespace that limits uploads is refunded at
-the deletion instead, because [that waits for the layer's URLs](bugs/a-deleted-layer-can-be-uploaded-again.md).
+horizon. Without it, add and release in a loop, or register and fence, has no limit. An upload's row ends sooner
+[if its credential is revoked](bugs/a-stolen-hosts-uploads-keep-the-quota-full.md).
 
 ## Enforcing
 
@@ -87,4 +87,4 @@ With the built-in limits and no grants, one credential that floods for 15 s gets
   once, 256 in a decision. Only 60,000 were tried, on one node with 180 shards and 20,000 namespaces (`make tenants-pace`, one run on a
   busy machine). Setting a quota took 0.2 s, listing all 0.15 s, and reporting everything again after a cold start 3.1 s.
 - `fsck` finds a wrong count, and nothing repairs one.
-- [An upload that is held open](bugs/a-slow-upload-outlasts-its-layer.md) can store a layer after its deletion. That object is deleted again, and charged to nobody.
+- A sealed layer that is deleted within the hour can be uploaded again under its old URL. That stray is deleted, and charged to nobody.

@@ -1,7 +1,12 @@
 package test
 
 import (
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
 	"fmt"
+	"net/http"
 	"strings"
 	"testing"
 
@@ -10,7 +15,53 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/lab/knownbug"
 )
+
+// A tenant seals a layer, releases it, waits for its deletion, and sends the same PUT again.
+func TestATenantKeepsNoMoreInTheBucketThanItsQuota(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Open(t, "S6")
+	const quota, size, rounds = 1 << 20, 1 << 19, 20
+	w := enter(t, startClusterWithGrants(t, 1))
+	thief := w.newTenant()
+	w.cli(0, "quota", "set", "--namespace", thief.namespace, "--bytes", "1MiB")
+	rpc := thief.sdk.Raw()
+	data := make([]byte, size)
+	_, _ = rand.Read(data)
+	sum := sha256.Sum256(data)
+
+	var layers []*api.Layer
+	for range rounds {
+		added, err := rpc.AddLayers(w.ctx, &api.AddLayersRequest{
+			Token: token(), Holder: thief.host.ID(), Presign: true,
+			Layers: []*api.LayerSpec{{Kind: "disk", Size: size, Sha256: hex.EncodeToString(sum[:])}},
+		})
+		if errors.Is(err, api.QuotaExceeded) {
+			break
+		}
+		w.check(err)
+		layer := added.Layers[0]
+		status, _ := w.transfer(http.MethodPut, layer.Transfer, data)
+		w.expect(status == http.StatusOK, status)
+		ask(w, rpc.Seal, &api.SealRequest{Layer: layer.Id, CitedHolds: []string{added.Hold.Id}})
+		ask(w, rpc.Release, &api.ReleaseRequest{Hold: added.Hold.Id})
+		w.waitUntilGone(layer)
+		w.transfer(http.MethodPut, layer.Transfer, data)
+		layers = append(layers, layer)
+	}
+	stored := 0
+	for _, layer := range layers {
+		if w.stored(layer) {
+			stored += size
+		}
+	}
+	usage := ask(w, w.sdk.Raw().GetNamespace, &api.GetNamespaceRequest{Namespace: thief.namespace, Fresh: true}).Namespace.Usage
+	t.Logf("the bucket has %d bytes of the tenant's, whose usage is {%v}", stored, usage)
+	if stored > quota+quota/10 {
+		bug.Errorf("a tenant with a quota of %d bytes has %d bytes in the bucket, and is charged for %d", quota, stored, usage.StoredBytes+usage.OpenUploadBytes)
+	}
+}
 
 // A grant's token is no secret. Another tenant that sends it first, in whatever call, takes nothing from
 // the grant's host. The grant still makes only one hold, and a retry still needs no grant.
@@ -83,6 +134,60 @@ func TestAMadeUpNamespaceHasOnlyTheDefaultQuota(t *testing.T) {
 		"a snapshot": failure(team.sdk.Raw().Publish(w.ctx, again)),
 		"a name":     failure(team.sdk.SetName(w.ctx, "team-b/app:1", snapshot.Id)),
 	})
+}
+
+// A stolen host declares layers until its tenant's quota is full. The harm ends when it is revoked and fenced,
+// in either order, but a thief gains no room by fencing itself.
+func TestAStolenHostDoesNotKeepItsTenantsQuotaFull(t *testing.T) {
+	t.Parallel()
+	cluster := startClusterWithGrants(t, 1)
+	for _, c := range []struct {
+		limit, value string
+		fencesItself bool
+	}{{"bytes", "100GiB", false}, {"open-uploads", "30", true}} {
+		t.Run(c.limit, func(t *testing.T) {
+			w := enter(t, cluster)
+			victim := w.newTenant()
+			stolen := w.newMachine()
+			w.cli(0, "quota", "set", "--namespace", victim.namespace, "--"+c.limit, c.value)
+			base := w.publishAs(victim)
+			stolenHold, _ := w.schedule(victim, stolen, base)
+			honestHold, host := w.schedule(victim, w.newMachine(), base)
+			abandoned, err := host.AddLayers(w.ctx, honestHold.Head(), client.Bytes("disk", []byte("x")))
+			w.check(err)
+			w.check(abandoned.Release(w.ctx))
+			w.waitUntilGone(abandoned.Layers()...)
+
+			var declared []*api.Layer
+			for size := int64(4 << 30); size > 0; {
+				added, err := stolen.sdk.Raw().AddLayers(w.ctx, &api.AddLayersRequest{
+					Token: token(), Holder: stolen.Host.ID(), CitedHolds: []string{stolenHold.ID()}, Presign: len(declared)%2 == 0,
+					Layers: []*api.LayerSpec{{Kind: "disk", Size: size, Sha256: strings.Repeat("0", 64)}},
+				})
+				if errors.Is(err, api.QuotaExceeded) {
+					size /= 2
+					continue
+				}
+				w.check(err)
+				declared = append(declared, added.Layers...)
+			}
+			if c.fencesItself {
+				w.check(stolen.sdk.Fence(w.ctx, stolen.Host.ID(), "to make room"))
+				w.waitUntilGone(declared...)
+				usage := w.usageOf(victim.namespace)
+				w.expect(usage.OpenUploads == int64(len(declared)+1), usage)
+			}
+			w.revoke(stolen.bearer)
+			w.check(w.sdk.Fence(w.ctx, stolen.Host.ID(), "stolen"))
+			w.waitUntilGone(declared...)
+
+			// The honest host's abandoned upload goes on counting.
+			want := &api.Usage{StoredBytes: base.layers[0].Spec.Size, Snapshots: 1, OpenUploads: 1, OpenUploadBytes: 1}
+			eventually(w, "the thief's uploads are refunded", func() bool { return proto.Equal(w.usageOf(victim.namespace), want) })
+			w.check(failure(w.checkpoint(host, honestHold.Head(), client.PublishOptions{})))
+			w.cli(0, "fsck")
+		})
+	}
 }
 
 // Another tenant's snapshot or layer gets the same answer as an ID that names nothing, from every call that takes one.

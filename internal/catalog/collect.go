@@ -47,35 +47,6 @@ func (c Committed) Proposals(span schema.Span, limit int) []Proposal {
 	return proposals
 }
 
-// Postpone leaves out the proposals of layers that count against a quota and have an upload URL that still
-// works at a time. Once deleted, such a layer could be stored again for free. Those proposals stay in the
-// queue, and Postpone reports whether there were any. A layer with no reference is given no new URL.
-//
-// It does not wait for the URLs of a revoked credential, or a thief could keep its victim's quota full.
-func (c Committed) Postpone(proposals []Proposal, now int64, revoked func(credential string) bool) (due []Proposal, postponed bool) {
-	for _, p := range proposals {
-		switch {
-		case p.keep || !c.mustWaitForURL(p.entry.Serial, now, revoked):
-			due = append(due, p)
-		case p.entry.Why.Cause == schema.CauseMarked:
-			// The full mark waits for its proposals, and its next pass finds the layer again.
-			due = append(due, Proposal{p.entry, true})
-		default:
-			postponed = true
-		}
-	}
-	return due, postponed
-}
-
-func (c Committed) mustWaitForURL(serial uint64, now int64, revoked func(string) bool) bool {
-	l, found := c.LayerOrLink(serial)
-	if !found || !c.Usage().LimitsUploads(l.Payer.Namespace) {
-		return false
-	}
-	credential, works := c.Usage().LastURL(serial, now)
-	return works && (revoked == nil || !revoked(credential))
-}
-
 // Condemn checks again that each proposed layer has no reference, and condemns it in the same
 // decision. So a grant that came before has protected the layer, and UsableLayer refuses one that
 // comes after (I3, I5). While the collector is paused, or the shard has yet to replace its record

@@ -251,7 +251,6 @@ func (tx *Tx) addedOf(req Add, rec schema.TokenRecord, err error) (Added, error)
 				return Added{}, schema.TokenMismatch
 			}
 			layers[i].State = l.State
-			layers[i].Payer = l.Payer
 		}
 		parent = id
 	}

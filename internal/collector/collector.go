@@ -72,9 +72,7 @@ type Collector struct {
 
 	// Trouble returns the engine's reason to stop deleting, if it has one.
 	Trouble func() error
-	// StoreTime returns a time that the store's clock has reached. Without it, no layer waits for a URL to expire.
-	StoreTime func() time.Time
-	// Revoked reports whether a credential has been revoked. It may be nil.
+	// Revoked reports whether a credential has been revoked. It is nil if there are no credentials.
 	Revoked func(credential string) bool
 }
 
@@ -109,10 +107,8 @@ func (c *Collector) Tasks() []task.Task {
 		{Name: "expire", Step: c.expire},
 		{Name: "settle forwards", Step: (&forwardExpirer{Collector: c}).step},
 	}
-	if c.StoreTime != nil {
-		tasks = append(tasks,
-			task.Task{Name: "condemn what was postponed", Step: s.condemnPostponed},
-			task.Task{Name: "forget expired URLs", Step: (&forgetURLs{Collector: c}).step})
+	if c.Revoked != nil {
+		tasks = append(tasks, task.Task{Name: "refund revoked uploads", Step: (&refundRevoked{Collector: c}).step})
 	}
 	for range sweepers {
 		tasks = append(tasks, task.Task{Name: "delete", Step: s.deleteNext, Notifier: s.condemned})

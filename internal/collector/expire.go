@@ -31,22 +31,25 @@ func (c *Collector) expire(ctx context.Context) (time.Duration, error) {
 	return pauseUnless(more, slowInterval/4), err
 }
 
-// forgetURLs drops the records of upload URLs that have expired, in one pass after another.
-type forgetURLs struct {
+// refundRevoked ends the charge for abandoned uploads whose credential has been revoked, in one pass after another.
+type refundRevoked struct {
 	*Collector
-	after uint64
+	after []byte
 }
 
-func (f *forgetURLs) step(ctx context.Context) (time.Duration, error) {
-	view := f.Arbiter.Committed()
-	expired, next := view.Usage().ExpiredURLs(f.after, f.StoreTime().UnixMilli(), f.Sizes.Batch)
+func (r *refundRevoked) step(ctx context.Context) (time.Duration, error) {
+	view := r.Arbiter.Committed()
+	keys, next := view.Usage().RevokedLingering(r.after, r.Sizes.Batch, r.Revoked)
 	if view.Err() != nil {
 		return 0, view.Err()
 	}
-	f.after = next
-	pause := pauseUnless(next != 0, idleInterval)
-	if len(expired) == 0 {
+	r.after = next
+	pause := pageInterval
+	if next == nil {
+		pause = 2 * slowInterval
+	}
+	if len(keys) == 0 {
 		return pause, nil
 	}
-	return pause, f.do(ctx, func(tx *catalog.Tx) { tx.Tenants().ForgetURLs(expired, f.StoreTime().UnixMilli()) })
+	return pause, r.do(ctx, func(tx *catalog.Tx) { tx.Tenants().EndLingering(keys) })
 }

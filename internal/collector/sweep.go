@@ -5,7 +5,6 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/arbiter"
@@ -27,12 +26,7 @@ type sweep struct {
 	condemned task.Notifier
 	uncovered task.Notifier // a sweeper has met an entry that it may not delete yet
 	tidyAt    time.Duration // when announce next looks at the list even if it has nothing to add
-
-	// checked is the last place in the queue of proposals that has had its first look.
-	checked atomic.Uint64
-	// postponed says that some proposals up to there may still be in the queue.
-	postponed atomic.Bool
-	revisit   schema.Span // the part of the queue that condemnPostponed has yet to visit in this pass
+	checked   uint64        // the last place in the queue of proposals that has been dealt with
 
 	// listedUntil says how long each deleted layer stays on the list. Only announce uses it.
 	listedUntil map[uint64]time.Duration
@@ -50,73 +44,23 @@ type sweep struct {
 // condemn passes the next batch of proposals to the arbiter.
 func (s *sweep) condemn(ctx context.Context) (time.Duration, error) {
 	view := s.Arbiter.Committed()
-	proposals := view.Proposals(schema.From(s.checked.Load()), s.Sizes.Batch)
+	proposals := view.Proposals(schema.From(s.checked), s.Sizes.Batch)
 	if len(proposals) == 0 || view.Err() != nil {
 		return pollInterval, view.Err()
 	}
-	result, err := s.condemnDue(ctx, view, proposals)
-	if !result.done {
-		return slowInterval, err
-	}
-	s.checked.Store(proposals[len(proposals)-1].Place())
-	if result.postponed {
-		s.postponed.Store(true)
-	}
-	return pauseUnless(len(proposals) == s.Sizes.Batch || result.proposedParents, pollInterval), nil
-}
-
-// condemnPostponed goes over the proposals that wait for upload URLs to expire, until none is left.
-func (s *sweep) condemnPostponed(ctx context.Context) (time.Duration, error) {
-	if s.revisit.Through == 0 {
-		postponed := s.postponed.Swap(false)
-		if !postponed {
-			return slowInterval / 2, nil
-		}
-		s.revisit = schema.Span{Through: s.checked.Load()}
-	}
-	view := s.Arbiter.Committed()
-	proposals := view.Proposals(s.revisit, s.Sizes.Batch)
-	if view.Err() != nil {
-		return 0, view.Err()
-	}
-	if len(proposals) == 0 {
-		s.revisit = schema.Span{}
-		return slowInterval / 2, nil
-	}
-	result, err := s.condemnDue(ctx, view, proposals)
-	if !result.done {
-		return slowInterval, err
-	}
-	s.revisit.After = proposals[len(proposals)-1].Place()
-	if result.postponed {
-		s.postponed.Store(true)
-	}
-	return pageInterval, nil
-}
-
-// A condemnation is what became of a batch of proposals. Unless it is done, they are all still in the queue.
-type condemnation struct {
-	done, postponed, proposedParents bool
-}
-
-func (s *sweep) condemnDue(ctx context.Context, view catalog.Committed, proposals []catalog.Proposal) (condemnation, error) {
-	var postponed bool
-	if s.StoreTime != nil {
-		proposals, postponed = view.Postpone(proposals, s.StoreTime().UnixMilli(), s.Revoked)
-	}
-	if len(proposals) == 0 || view.Err() != nil {
-		return condemnation{done: view.Err() == nil, postponed: postponed}, view.Err()
-	}
-	result, err := arbiter.Decide(ctx, s.Arbiter, arbiter.Background, func(tx *catalog.Tx) (condemnation, error) {
+	type outcome struct{ done, proposedParents bool }
+	result, err := arbiter.Decide(ctx, s.Arbiter, arbiter.Background, func(tx *catalog.Tx) (outcome, error) {
 		s.heed(tx)
 		before := tx.State.NextSerial()
 		done := tx.Condemn(proposals)
-		return condemnation{done, postponed, tx.State.NextSerial() > before}, nil
+		return outcome{done, tx.State.NextSerial() > before}, nil
 	})
-	if result.done {
-		s.condemned.Notify()
+	if !result.done {
+		return slowInterval, err
 	}
-	return result, err
+	s.checked = proposals[len(proposals)-1].Place()
+	s.condemned.Notify()
+	return pauseUnless(len(proposals) == s.Sizes.Batch || result.proposedParents, pollInterval), nil
 }
 
 // deleteNext gives each entry of the delete queue its first try.

@@ -26,7 +26,7 @@ type fullStore struct{}
 
 func (fullStore) Repository() ids.Repository { return "r" }
 
-func (fullStore) PresignPut(l schema.Layer, _ [][32]byte, _ time.Duration) ([]store.Transfer, error) {
+func (fullStore) PresignPut(l schema.Layer, _ [][32]byte) ([]store.Transfer, error) {
 	return make([]store.Transfer, l.Spec.Objects()), nil
 }
 

@@ -45,10 +45,7 @@ func (s *Shard) AddLayers(ctx context.Context, req *api.AddLayersRequest) (*api.
 	defer turn.end()
 	decided := s.limitHolds(req.Caller, &add.Request)
 	defer decided()
-	added, err := decideWithinQuota(ctx, s, func(tx *catalog.Tx) (uploads, error) {
-		added, err := tx.Add(add)
-		return s.allowUploads(tx, req, added, err)
-	})
+	added, err := decideWithinQuota(ctx, s, func(tx *catalog.Tx) (catalog.Added, error) { return tx.Add(add) })
 	if err != nil {
 		return nil, err
 	}
@@ -78,13 +75,16 @@ func (s *Shard) parseAdd(req *api.AddLayersRequest) (catalog.Add, error) {
 	if f.err != nil {
 		return add, f.err
 	}
+	if s.Grants != nil { // without TLS, nobody has checked the caller
+		add.Payer.Credential = req.GetCaller().GetCredential()
+	}
 	add.SameMachine = s.sameMachineAs(add.Holder, req.GetGrant())
 	var err error
 	add.Key, err = s.offer(req.GetEncryptionKey())
 	return add, err
 }
 
-func (s *Shard) addedReply(ctx context.Context, req *api.AddLayersRequest, added uploads) (reply *api.AddLayersResponse, err error) {
+func (s *Shard) addedReply(ctx context.Context, req *api.AddLayersRequest, added catalog.Added) (reply *api.AddLayersResponse, err error) {
 	reply = &api.AddLayersResponse{Hold: holdReply(added.Hold, req.Holder), Layers: s.layersReply(added.Layers)}
 	// Once its grant has lapsed, a retry is answered with no URLs, and a renewal of them is refused.
 	lapsed := s.Grants.CheckWriting(reply.Hold.Terms)
@@ -94,7 +94,7 @@ func (s *Shard) addedReply(ctx context.Context, req *api.AddLayersRequest, added
 	if req.Presign && !added.Hold.Released && lapsed == nil {
 		for i, l := range added.Layers {
 			if l.State == schema.Open && err == nil {
-				reply.Layers[i].Transfer, err = s.presignUpload(l, req.Layers[i], s.urlLife(added))
+				reply.Layers[i].Transfer, err = s.presignUpload(l, req.Layers[i])
 			}
 		}
 	}

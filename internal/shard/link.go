@@ -28,9 +28,8 @@ func (s *Shard) AddForwarded(ctx context.Context, req *api.AddForwardedRequest) 
 	defer turn.end()
 	decided := s.limitHolds(req.Request.Caller, &add.Request)
 	defer decided()
-	added, err := linking(ctx, s, func(tx *catalog.Tx, answer catalog.LinkAnswer) (uploads, error) {
-		added, err := tx.AddForwarded(add, answer)
-		return s.allowUploads(tx, req.Request, added, err)
+	added, err := linking(ctx, s, func(tx *catalog.Tx, answer catalog.LinkAnswer) (catalog.Added, error) {
+		return tx.AddForwarded(add, answer)
 	})
 	if err != nil {
 		return nil, err

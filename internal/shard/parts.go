@@ -4,7 +4,6 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"math/bits"
-	"time"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
@@ -78,11 +77,11 @@ func partSums(l *api.LayerSpec) (sums [][sha256.Size]byte) {
 }
 
 // presignUpload allows the upload of each of a layer's objects.
-func (s *Shard) presignUpload(l schema.Layer, declared *api.LayerSpec, life time.Duration) (*api.Transfer, error) {
+func (s *Shard) presignUpload(l schema.Layer, declared *api.LayerSpec) (*api.Transfer, error) {
 	sums := [][sha256.Size]byte{l.Spec.SHA256}
 	if l.Spec.PartShift != 0 {
 		sums = partSums(declared)
 	}
-	puts, err := s.Store.PresignPut(l, sums, life)
+	puts, err := s.Store.PresignPut(l, sums)
 	return transferReply(puts), err
 }

@@ -102,10 +102,7 @@ func (s *Shard) renewUploads(ctx context.Context, req *api.AddLayersRequest, add
 	if f.err != nil {
 		return nil, f.err
 	}
-	added, err := decide(ctx, s, func(tx *catalog.Tx) (uploads, error) {
-		added, err := tx.AddedUnder(id, add)
-		return s.allowUploads(tx, req, added, err)
-	})
+	added, err := decide(ctx, s, func(tx *catalog.Tx) (catalog.Added, error) { return tx.AddedUnder(id, add) })
 	if err != nil {
 		return nil, err
 	}

@@ -26,7 +26,7 @@ import (
 // Store is the part of store.Layers that is needed to answer calls. It cannot delete.
 type Store interface {
 	Repository() ids.Repository
-	PresignPut(layer schema.Layer, sums [][32]byte, life time.Duration) ([]store.Transfer, error)
+	PresignPut(layer schema.Layer, sums [][32]byte) ([]store.Transfer, error)
 	PresignGet(layer schema.Layer) ([]store.Transfer, error)
 	RenewAfter() time.Duration
 	Verify(ctx context.Context, layers []schema.Layer) (catalog.Verdicts, error)
@@ -64,8 +64,6 @@ type Shard struct {
 	Announce func(context.Context) error
 	// StoreTime returns a time that the store's clock has reached. It may be nil.
 	StoreTime func() time.Time
-	// URLTime is the clock by which URLs expire. Without it, no quota shortens their lives.
-	URLTime func() time.Time
 	// Healthy reports whether other shards may forward to this one. Nil means that they may.
 	Healthy func() bool
 	// HostOf returns the host of a holder, from the node's own copy of the list. If it is nil, no

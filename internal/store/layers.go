@@ -45,15 +45,15 @@ func (l *Layers) Key(id ids.Layer) string { return l.repository.Key(id) }
 
 func (l *Layers) bucket(id ids.Layer) Bucket { return l.buckets[id.Bucket(len(l.buckets))] }
 
-// PresignPut allows the upload of exactly the declared bytes, if it begins within life. It takes
+// PresignPut allows the upload of exactly the declared bytes, once. It takes
 // the checksum of each of the layer's objects, and returns a request for each.
-func (l *Layers) PresignPut(layer schema.Layer, sums [][32]byte, life time.Duration) (puts []Transfer, err error) {
+func (l *Layers) PresignPut(layer schema.Layer, sums [][32]byte) (puts []Transfer, err error) {
 	puts = make([]Transfer, layer.Spec.Objects())
 	if len(sums) != len(puts) || layerChecksum(layer.Spec, sums) != layer.Spec.SHA256 {
 		return nil, fmt.Errorf("these are not the checksums of layer %v", layer.ID)
 	}
 	for n := range puts {
-		puts[n], err = l.bucket(layer.ID).PresignPut(l.repository.PartKey(layer.ID, n), layer.Spec.ObjectSize(n), sums[n], life)
+		puts[n], err = l.bucket(layer.ID).PresignPut(l.repository.PartKey(layer.ID, n), layer.Spec.ObjectSize(n), sums[n], TransferLife)
 		if err != nil {
 			return nil, err
 		}

@@ -85,7 +85,7 @@ func layerOfSize(size int64) schema.Layer {
 
 func (n *testNode) allowUpload(size int64) error {
 	layer := layerOfSize(size)
-	_, err := n.PresignPut(layer, [][32]byte{layer.Spec.SHA256}, TransferLife)
+	_, err := n.PresignPut(layer, [][32]byte{layer.Spec.SHA256})
 	return err
 }
 

@@ -341,12 +341,7 @@ func (s *s3) PresignPut(key string, size int64, sum [32]byte, valid time.Duratio
 	if !s.isAmazon {
 		maps.Copy(headers, onlyAnUpload)
 	}
-	if valid >= TransferLife {
-		return s.presign(http.MethodPut, key, nil, headers, valid)
-	}
-	// A short life must be measured by the store's own clock. S3 takes none under a second, so such a URL is dated back.
-	life := max(valid, time.Second)
-	return s.presignAt(time.Now().Add(valid-life-s.ClockOffset()), http.MethodPut, key, nil, headers, life)
+	return s.presign(http.MethodPut, key, nil, headers, valid)
 }
 
 // onlyAnUpload are headers that are signed into a host's PUT, so that the host cannot give them
@@ -369,13 +364,9 @@ func (s *s3) PresignGet(key string, valid time.Duration) (Transfer, error) {
 }
 
 func (s *s3) presign(method, key string, query url.Values, headers map[string]string, valid time.Duration) (Transfer, error) {
-	return s.presignAt(s.signingTime(), method, key, query, headers, valid)
-}
-
-func (s *s3) presignAt(date time.Time, method, key string, query url.Values, headers map[string]string, valid time.Duration) (Transfer, error) {
 	signer, err := s.signer()
 	if err != nil {
 		return Transfer{}, s.failed("presign", key, err)
 	}
-	return Transfer{URL: signer.url(date, method, s.prefix+key, query, headers, valid), Headers: headers}, nil
+	return Transfer{URL: signer.url(s.signingTime(), method, s.prefix+key, query, headers, valid), Headers: headers}, nil
 }

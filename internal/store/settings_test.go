@@ -7,7 +7,6 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
-	"net/url"
 	"strings"
 	"testing"
 	"time"
@@ -142,32 +141,6 @@ func TestARefusalShowsTheClockToo(t *testing.T) {
 	_, _, err := s.Read(t.Context(), "key")
 	if offset := s.ClockOffset().Round(time.Hour); err == nil || offset != -2*time.Hour {
 		t.Errorf("the offset is %v after %v", offset, err)
-	}
-}
-
-// The collector waits for a short URL by the store's clock, so it must end on time by that clock, and not long before.
-func TestAShortURLEndsByTheStoresClock(t *testing.T) {
-	for _, ahead := range []time.Duration{-time.Minute, time.Minute} {
-		s := answering(t, config.Store{}, func(w http.ResponseWriter, _ *http.Request) {
-			w.Header().Set("Date", time.Now().Add(ahead).UTC().Format(http.TimeFormat))
-			w.WriteHeader(http.StatusForbidden)
-		})
-		_, _, _ = s.Read(t.Context(), "key") // Any answer tells the time.
-		for _, life := range []time.Duration{-time.Minute, 0, 6500 * time.Millisecond} {
-			earliest := time.Now().Add(life - s.ClockOffset() - 2*time.Second)
-			put, err := s.PresignPut("key", 1, [32]byte{}, life)
-			wantError(t, "signing", err, nil)
-			latest := time.Now().Add(ahead + life)
-			signed, err := url.Parse(put.URL)
-			wantError(t, "the URL", err, nil)
-			date, err := time.Parse("20060102T150405Z", signed.Query().Get("X-Amz-Date"))
-			wantError(t, "its date", err, nil)
-			valid, err := time.ParseDuration(signed.Query().Get("X-Amz-Expires") + "s")
-			wantError(t, "its life", err, nil)
-			if end := date.Add(valid); valid < time.Second || end.Before(earliest) || end.After(latest) {
-				t.Errorf("a URL for %v works for %v from %v, and should end between %v and %v", life, valid, date, earliest, latest)
-			}
-		}
 	}
 }
 

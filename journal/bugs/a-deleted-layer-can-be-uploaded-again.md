@@ -1,9 +1,9 @@
-# A deleted layer could be uploaded again, beyond the quota
+# A deleted layer can be uploaded again, beyond the quota
 
 - **Bugs:** S6
-- **Status:** fixed
-- **Tests:** `TestATenantKeepsNoMoreInTheBucketThanItsQuota` in `test`, `TestALayerOutlivesItsRenewedURL` in `test`, `TestAnUploadOutlivesItsFirstURLs` in `test`, `TestAShortURLEndsByTheStoresClock` in `internal/store`
-- **Cost:** Only under a limit on bytes or open uploads: upload URLs last 7 s, or 5 minutes once renewed, instead of an hour; a layer's deletion and refund wait for them; and each layer has one more row for that time.
+- **Status:** open
+- **Tests:** `TestATenantKeepsNoMoreInTheBucketThanItsQuota` in `test`
+- **Cost:** Less than a loss or a wrong answer: a hostile tenant has uncharged bytes in the bucket until the next scan deletes them.
 
 ## How it showed
 
@@ -11,25 +11,13 @@ A tenant sealed and released layers, and sent each PUT again after its deletion.
 
 ## What caused it
 
-A create-only URL worked for an hour, and worked again once its object was deleted. Only layers that were never sealed went on counting for that long.
+A create-only URL works for an hour, and works again once its object is deleted. Only layers that were never sealed go on counting for that long.
 
-## How it was fixed
+## Why it is open
 
-Nothing can recall a URL, and a tenant who keeps one looks like one who has thrown it away. So a layer must count for as long as its URL works. An hour of that would refuse
-a sandbox that checkpoints and merges, so under a quota the URLs are short.
+Two fixes were built. The first was undone because [it could destroy a snapshot](a-late-placeholder-overwrote-a-sealed-layer.md). Under a quota, the node created each object as a placeholder, and the URL could only replace that.
 
-The decision that allows a URL records its end, by the store's clock. The collector leaves the layer's proposal in its queue until then, and all the rest is as before.
-The fix can only keep a layer for longer, and sends the store no new request. An earlier one did, and [could destroy a snapshot](a-late-placeholder-overwrote-a-sealed-layer.md).
+The second made URLs short under a quota, and kept each layer until they had expired. It was undone because [it refused honest uploads](short-upload-urls-refused-honest-tenants.md).
 
-A store looks at the expiry only when a request begins, and the Go SDK has always renewed a URL after a 403. A renewed URL lasts five minutes, which allows for slow commits and for gateways whose clocks differ.
-A program that uses the bare API, begins its upload late and never renews now gets a 403 under a quota.
-
-The wait was first put before the DELETE. But the list of announced deletions is bounded, so one tenant's waiting layers could have filled it and delayed everybody's.
-
-The first two tests failed when the wait was taken out.
-
-## What is left
-
-[An upload that begins in time and is held open](a-slow-upload-outlasts-its-layer.md) can still land late.
-
-The collector does not wait for URLs that were signed before the limit was set, or by an older version. Nor does it wait for [those of a revoked credential](a-stolen-hosts-uploads-keep-the-quota-full.md).
+Nothing can recall a URL, and a tenant who keeps one looks like one who has thrown it away. So a layer would have to count for as long as its URL works, and a long life refuses a tenant who tidies up, while a short one refuses a slow link.
+Even that is not enough. A store looks at the expiry only when a request begins, so a tenant who held back the last byte of a PUT still stored a deleted layer under the second fix.

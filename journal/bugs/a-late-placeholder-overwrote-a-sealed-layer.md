@@ -3,7 +3,7 @@
 - **Bugs:** new
 - **Status:** fixed
 - **Tests:** `TestALatePutHarmsNoSnapshotIfTheStoreIgnoresItsCondition` in `test`
-- **Cost:** Two minor bugs of quotas, S6 and S19, needed another fix. No release had placeholders.
+- **Cost:** Of two minor bugs of quotas, S6 is open again, and S19 needed another fix. No release had placeholders.
 
 ## How it showed
 

@@ -2,8 +2,8 @@
 
 - **Bugs:** S19
 - **Status:** fixed
-- **Tests:** `TestAStolenHostDoesNotKeepItsTenantsQuotaFull` in `test`
-- **Cost:** For five minutes after a revocation, the thief can still store what it had declared, and that is charged to nobody until the next scan deletes it.
+- **Tests:** `TestAStolenHostDoesNotKeepItsTenantsQuotaFull` in `test`, `TestLingeringUsageEndsOnceWithItsRevokedCredential` in `internal/catalog/tenants`
+- **Cost:** With TLS, an open layer's row has its credential's ID. For the rest of its URLs' hour, a revoked thief can store what it had declared, and that is charged to nobody until the next scan deletes it.
 
 ## How it showed
 
@@ -15,12 +15,15 @@ An abandoned upload counted for an hour after its deletion, because its URL stil
 
 ## How it was fixed
 
-Under a quota, [a layer's deletion now waits for its URLs](a-deleted-layer-can-be-uploaded-again.md), so the namespace is refunded at the deletion.
-The record of a URL names the credential that asked for it, and the collector does not wait for a revoked one. Only an admin can revoke, so a host that fences itself or reboots gains nothing.
+A layer that is not sealed remembers the credential that added it, and so does the row that keeps it counting. Every two seconds the collector looks through those rows, and ends the ones whose credential is revoked.
+Only an admin can revoke, so a host that fences itself or reboots gains nothing. Nothing changes for a credential that is not revoked.
 
-The host's own account is still charged for the hour, which bounds a loop of adding and abandoning. The test failed without the fix, both for a limit on bytes and for one on open uploads.
+The test failed without the collector's task, both for a limit on bytes and for one on open uploads.
 
-## What is left
+## Limits
 
-Uploads that were abandoned and deleted before the namespace had a limit, or under an older version, count for the rest of their hour.
-A thief whose API key is ended only by the revocation of its root key is waited for, for at most five minutes.
+Uploads that an older version added count for their whole hour. So do those of an API key that is ended only by the revocation of its root key, unless the key itself is revoked too.
+
+## Review
+
+Two earlier fixes were undone, because one [could destroy a snapshot](a-late-placeholder-overwrote-a-sealed-layer.md) and the other [refused honest uploads](short-upload-urls-refused-honest-tenants.md). The engineer who showed the second fault wrote this fix.

@@ -88,7 +88,7 @@ func (b *bucket) put(l *layer, intact bool) {
 func (b *bucket) fails() bool { return b.w.chance(b.w.faults.StoreFails) }
 
 func (b *bucket) Repository() ids.Repository { return "sim" }
-func (b *bucket) PresignPut(l schema.Layer, _ [][32]byte, _ time.Duration) ([]store.Transfer, error) {
+func (b *bucket) PresignPut(l schema.Layer, _ [][32]byte) ([]store.Transfer, error) {
 	return make([]store.Transfer, l.Spec.Objects()), nil
 }
 

@@ -69,19 +69,19 @@ func CountSealing(tx *schema.Tx, l *schema.Layer) {
 	}
 	l.NeverSealed = false
 	l.Payer.Host = ""
+	l.Payer.Credential = ""
 	tx.State.Counts.Bytes += l.Spec.Size
 	tx.Tenants().Charge(tenants.Namespace(l.Payer.Namespace), LayerCharge(l).Minus(upload))
 }
 
 // UncountLayer ends the charge for a layer that is deleted. An abandoned upload goes on
-// counting for a while, because its URL still works, and so that a host cannot add and abandon
-// layers without end. In a namespace that limits uploads, the collector has waited for the URL.
+// counting for a while, because its URL still works.
 func UncountLayer(tx *schema.Tx, l *schema.Layer) {
 	tx.State.Counts.Layers--
 	tx.State.Counts.Bytes -= StoredBytes(l)
 	for _, a := range l.Payer.Accounts() {
-		if l.NeverSealed && (a.IsHost() || !tx.Usage().LimitsUploads(l.Payer.Namespace)) {
-			tx.Tenants().Linger(a, LayerCharge(l))
+		if l.NeverSealed {
+			tx.Tenants().LingerUnlessRevoked(a, LayerCharge(l), l.Payer.Credential)
 		} else {
 			tx.Tenants().Charge(a, LayerCharge(l).Negated())
 		}

@@ -140,7 +140,8 @@ func (l *Layer) fields(c *codec) {
 // payerFields takes one byte for a sealed layer of the default namespace, and for a synthetic one.
 func (l *Layer) payerFields(c *codec) {
 	named := l.Payer.Namespace != "" && l.Payer.Namespace != tenants.DefaultNamespace && !l.Synthetic
-	c.flags(&l.NeverSealed, &named)
+	signed := l.Payer.Credential != ""
+	c.flags(&l.NeverSealed, &named, &signed)
 	if named {
 		c.text(&l.Payer.Namespace)
 	} else if l.Synthetic {
@@ -148,6 +149,9 @@ func (l *Layer) payerFields(c *codec) {
 	}
 	if l.NeverSealed {
 		c.text(&l.Payer.Host)
+	}
+	if signed {
+		c.text(&l.Payer.Credential)
 	}
 }
 
@@ -378,4 +382,6 @@ const LinkHolder = 0
 type Payer struct {
 	Namespace string // "" is the default one
 	Host      string // only until the layer is sealed; "" if it is not known
+	// Credential is the ID of the one that added the layer. It too is kept only until the layer is sealed.
+	Credential string
 }

@@ -196,30 +196,62 @@ func (l *lingering) fields(c *codec) {
 }
 
 // Linger subtracts amounts from an account once LingerFor has passed.
-func (tx Tx) Linger(a Account, amounts Amounts) {
+func (tx Tx) Linger(a Account, amounts Amounts) { tx.LingerUnlessRevoked(a, amounts, "") }
+
+// LingerUnlessRevoked is Linger for usage that a credential caused, and that ends sooner if that is revoked.
+// Otherwise a thief could keep its victim's quota full. A fence is not enough, since a host can fence itself.
+func (tx Tx) LingerUnlessRevoked(a Account, amounts Amounts, credential string) {
 	// A horizon that lags may catch up at any moment, so the lag is added. It is capped because the
 	// clock may be wrong.
 	life := LingerFor.Milliseconds()
 	ends := tx.Horizon + life + min(max(tx.Lag, 0), life)
 	key := binary.BigEndian.AppendUint64(serialKey(partLingering, uint64(ends)), tx.writes.NewSerial())
-	store(tx, key, lingering{}, lingering{amounts: amounts, account: string(a)})
+	store(tx, append(key, credential...), lingering{}, lingering{amounts: amounts, account: string(a)})
+}
+
+// RevokedLingering looks at up to limit rows of lingering usage after a key, or from the first if that is nil.
+// It returns the keys of those whose credential is revoked, and where to go on, or nil at the end.
+func (v View) RevokedLingering(after []byte, limit int, revoked func(credential string) bool) (keys [][]byte, next []byte) {
+	const credentialAt = 2 + 8 + 8
+	from := part(partLingering)
+	if after != nil {
+		from = append(slices.Clone(after), 0)
+	}
+	seen := 0
+	v.Rows.Scan(from, endOf(part(partLingering)), limit, func(key, _ []byte) {
+		if len(key) > credentialAt && revoked(string(key[credentialAt:])) {
+			keys = append(keys, slices.Clone(key))
+		}
+		seen++
+		if seen == limit {
+			next = slices.Clone(key)
+		}
+	})
+	return keys, next
+}
+
+// EndLingering ends the lingering usage under some keys, unless it has ended already.
+func (tx Tx) EndLingering(keys [][]byte) {
+	for _, key := range keys {
+		value, found := tx.Rows.Get(key)
+		if !found {
+			continue
+		}
+		var l lingering
+		tx.decode(key, value, &l)
+		tx.writes.Delete(key)
+		tx.Charge(Account(l.account), l.amounts.Negated())
+	}
 }
 
 // endLingering ends up to limit of those that are due, and reports whether there may be more.
 func (tx Tx) endLingering(limit int) (more bool) {
 	var keys [][]byte
-	var due []lingering
-	tx.Rows.Scan(part(partLingering), serialKey(partLingering, uint64(tx.Horizon)), limit, func(key, value []byte) {
-		var l lingering
-		tx.decode(key, value, &l)
+	tx.Rows.Scan(part(partLingering), serialKey(partLingering, uint64(tx.Horizon)), limit, func(key, _ []byte) {
 		keys = append(keys, slices.Clone(key))
-		due = append(due, l)
 	})
-	for i, l := range due {
-		tx.writes.Delete(keys[i])
-		tx.Charge(Account(l.account), l.amounts.Negated())
-	}
-	return len(due) == limit
+	tx.EndLingering(keys)
+	return len(keys) == limit
 }
 
 // Changed remembers which balances have changed since they were last collected for a

@@ -16,8 +16,7 @@ const (
 )
 
 const (
-	partLingering = 'l' // horizon at which it ends, serial → lingering
-	partURLEnd    = 'e' // a layer's serial → urlEnd
+	partLingering = 'l' // horizon at which it ends, serial, credential (if any) → lingering
 
 	// Only on shard 0.
 	partTotal    = 't' // account → total

@@ -406,6 +406,33 @@ func TestLingeringUsageEndsWithTheHorizon(t *testing.T) {
 	}
 }
 
+func TestLingeringUsageEndsOnceWithItsRevokedCredential(t *testing.T) {
+	c := newCluster(t, 1, 1, 10)
+	s := c.shards[0]
+	a := Namespace("n")
+	for size, credential := range []string{"stolen", "", "stolen", "honest", "stolen"} {
+		s.tx().Charge(a, Upload(int64(size)))
+		s.tx().LingerUnlessRevoked(a, Upload(int64(size)), credential)
+	}
+	wantUsed := func(want Amounts) {
+		t.Helper()
+		c.sync(s)
+		if got := c.ledger().total(a).sum.used; got != want {
+			t.Fatalf("the namespace uses %v, want %v", got, want)
+		}
+	}
+	var after []byte
+	for first := true; first || after != nil; first = false {
+		var keys [][]byte
+		keys, after = s.tx().RevokedLingering(after, 2, func(id string) bool { return id != "honest" })
+		s.tx().EndLingering(keys)
+		s.tx().EndLingering(keys)
+	}
+	wantUsed(Upload(1).Plus(Upload(3)))
+	s.env.Horizon = LingerFor.Milliseconds() + 1
+	wantUsed(Amounts{})
+}
+
 func TestARecountFindsWrongCounts(t *testing.T) {
 	c := newCluster(t, 1, 1, 10)
 	s := c.shards[0]

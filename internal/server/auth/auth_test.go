@@ -245,6 +245,43 @@ func TestANodeWithoutTheStoreServesOnlyWithAMajority(t *testing.T) {
 	wantReason(t, "one that only a peer knows to be revoked", g.allow(caller(certs.Host, "bad"), api.RepositoryServicePinProcedure), api.Unauthenticated)
 }
 
+// While the store is down, restarts stop no pins as long as all nodes are up, or most have stayed up.
+func TestNodesServeThroughRestartsWithoutTheStore(t *testing.T) {
+	// Each letter is a node: it is up, has restarted, is down, or is up and of an older version.
+	for nodes, want := range map[string]api.Reason{
+		"r": "", "ur": "", "rr": "", "uur": "", "urr": "", "rrr": "", "uud": "", "oor": "", "orr": "", "oud": "",
+		"uuurd": "", "uoord": "", "uuudd": "", "urrrr": "", "rrrrr": "",
+		"ud": api.Unavailable, "urd": api.Unavailable, "ord": api.Unavailable, "uurd": api.Unavailable, "uurrd": api.Unavailable,
+	} {
+		all := make([]Peer, len(nodes))
+		var guards []*Guard
+		for i, state := range nodes {
+			switch state {
+			case 'd':
+				all[i] = peerList{}
+			case 'o':
+				all[i] = peerList{&api.ListRevokedResponse{}}
+			default:
+				dir := t.TempDir()
+				start(t, &outside{}, dir)
+				down := &outside{err: errors.New("down")}
+				peers := func() ([]Peer, error) { return slices.Concat(all[:i], all[i+1:]), nil }
+				g := New(Options{Catalog: down, Bucket: down, Dir: dir, Log: slog.Default(), Peers: peers})
+				_, _ = g.revoked.refresh(t.Context())
+				if state == 'u' {
+					g.revoked.listed.Store(new(time.Now().Add(-time.Hour)))
+				}
+				all[i] = g
+				guards = append(guards, g)
+			}
+		}
+		for _, g := range slices.Concat(guards, guards) {
+			_, _ = g.revoked.askPeers(t.Context())
+			wantReason(t, "a pin on the nodes "+nodes, g.allow(caller(certs.Host, "good"), api.RepositoryServicePinProcedure), want)
+		}
+	}
+}
+
 // Two of three nodes knew of a revocation. One is now out of reach with the store, and the other's disk was put back.
 func TestANodeWithAnOldDiskServesNoCredentialWhoseRevocationItKnew(t *testing.T) {
 	const stolen = "key-5d0c9a7e41b2f3860c17"

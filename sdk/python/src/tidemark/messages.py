@@ -35,8 +35,7 @@ class AddLayersRequest:
     """as in PinRequest; only open layers under an unreleased hold get a URL"""
     hold: str = ""
     """To renew URLs, repeat the request with the ID of the hold that it granted. Then it never
-    makes a hold, even if the catalog has lost the first one, which it reports as released.
-    Under a quota on bytes or open uploads, URLs last five minutes with it, and seconds without."""
+    makes a hold, even if the catalog has lost the first one, which it reports as released."""
     namespace: str = ""
     """the namespace that pays for the layers until they are deleted; empty means "default" """
     grant: str = ""
