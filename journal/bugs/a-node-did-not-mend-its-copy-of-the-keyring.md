@@ -21,3 +21,5 @@ Each refresh first compares the file with the bytes that the node last wrote, an
 
 A second engineer removed the file while the bucket was down, had a damaged keyring, or had other root keys. The first fix mended it in none of those cases, because it ran only after a good comparison with the bucket, and in the last a restart then forgot the node's root key. The repair now comes first; the new test failed without that.
 The guide's way out of a conflict still works, since it stops the node before it moves the file.
+
+A third engineer read the repair beside the rotation of master keys and the guide's ways to recover, and found no fault. It writes only bytes that the node has already had on its disk.

@@ -24,3 +24,8 @@ The first test failed without the fix. The second demanded that a restarted node
 ## What is left
 
 [All the nodes that knew may go back at once](every-node-forgets-a-revocation.md). A node of an older version does not say that it has restarted, so it always has a vote.
+
+## Review
+
+A second engineer connected the guards of one to five nodes without a store, with nodes that had stayed up, restarted, gone down or were of an older version (`TestNodesServeThroughRestartsWithoutTheStore`). They serve whenever all are up, or most have stayed up.
+The cost is real with four nodes: if one is down and another restarts during an outage of the store, all of them refuse pins until that node or the store is back, although some shards could answer. The replaced test keeps all its other checks, and is as strict.
