@@ -1453,6 +1453,7 @@ type ResyncRequest struct {
 	Fenced        []uint32               `protobuf:"varint,5,rep,packed,name=fenced,proto3" json:"fenced,omitempty"`
 	Holders       []uint32               `protobuf:"varint,6,rep,packed,name=holders,proto3" json:"holders,omitempty"`                                                                                         // the holders that have holds on the caller; only for shard 0
 	HolderIds     map[uint32]string      `protobuf:"bytes,8,rep,name=holder_ids,json=holderIds,proto3" json:"holder_ids,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // of those holders whose holds know theirs
+	Successors    []uint64               `protobuf:"varint,9,rep,packed,name=successors,proto3" json:"successors,omitempty"`                                                                                   // the serials of snapshots in whose favour the caller has deleted others, which are in reserve
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1536,15 +1537,23 @@ func (x *ResyncRequest) GetHolderIds() map[uint32]string {
 	return nil
 }
 
+func (x *ResyncRequest) GetSuccessors() []uint64 {
+	if x != nil {
+		return x.Successors
+	}
+	return nil
+}
+
 type ResyncResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Unheld        []*Link                `protobuf:"bytes,1,rep,name=unheld,proto3" json:"unheld,omitempty"`                                       // these tokens can get no hold
-	Broken        []*Link                `protobuf:"bytes,2,rep,name=broken,proto3" json:"broken,omitempty"`                                       // these parents are gone, or their chains have a missing layer
-	Gone          []uint64               `protobuf:"varint,3,rep,packed,name=gone,proto3" json:"gone,omitempty"`                                   // the serials in `named` whose snapshots are gone
-	ParentsGone   []*Link                `protobuf:"bytes,4,rep,name=parents_gone,json=parentsGone,proto3" json:"parents_gone,omitempty"`          // those of `broken` whose parents can get no hold
-	PresentUnixMs int64                  `protobuf:"varint,5,opt,name=present_unix_ms,json=presentUnixMs,proto3" json:"present_unix_ms,omitempty"` // a token of this date has a whole window before this shard finds it too old
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Unheld         []*Link                `protobuf:"bytes,1,rep,name=unheld,proto3" json:"unheld,omitempty"`                                               // these tokens can get no hold
+	Broken         []*Link                `protobuf:"bytes,2,rep,name=broken,proto3" json:"broken,omitempty"`                                               // these parents are gone, or their chains have a missing layer
+	Gone           []uint64               `protobuf:"varint,3,rep,packed,name=gone,proto3" json:"gone,omitempty"`                                           // the serials in `named` whose snapshots are gone
+	ParentsGone    []*Link                `protobuf:"bytes,4,rep,name=parents_gone,json=parentsGone,proto3" json:"parents_gone,omitempty"`                  // those of `broken` whose parents can get no hold
+	PresentUnixMs  int64                  `protobuf:"varint,5,opt,name=present_unix_ms,json=presentUnixMs,proto3" json:"present_unix_ms,omitempty"`         // a token of this date has a whole window before this shard finds it too old
+	LostSuccessors []uint64               `protobuf:"varint,6,rep,packed,name=lost_successors,json=lostSuccessors,proto3" json:"lost_successors,omitempty"` // those of `successors` that the shard has forgotten, or whose chains have a missing layer
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ResyncResponse) Reset() {
@@ -1610,6 +1619,13 @@ func (x *ResyncResponse) GetPresentUnixMs() int64 {
 		return x.PresentUnixMs
 	}
 	return 0
+}
+
+func (x *ResyncResponse) GetLostSuccessors() []uint64 {
+	if x != nil {
+		return x.LostSuccessors
+	}
+	return nil
 }
 
 // Asks a shard which links it has now to the parents of some pins that it once made. An answer that
@@ -3642,11 +3658,12 @@ func (x *ConfirmLossesResponse) GetLayers() []string {
 
 // Asks which of these snapshots are still there, just before others are deleted in their favour.
 type ConfirmSuccessorsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Snapshots     []string               `protobuf:"bytes,2,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Shard          uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Snapshots      []string               `protobuf:"bytes,2,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
+	ReplicasWaitMs int64                  `protobuf:"varint,3,opt,name=replicas_wait_ms,json=replicasWaitMs,proto3" json:"replicas_wait_ms,omitempty"` // how long to wait for every replica to have them; with 0, `replicas_lag` is not set
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ConfirmSuccessorsRequest) Reset() {
@@ -3693,11 +3710,19 @@ func (x *ConfirmSuccessorsRequest) GetSnapshots() []string {
 	return nil
 }
 
+func (x *ConfirmSuccessorsRequest) GetReplicasWaitMs() int64 {
+	if x != nil {
+		return x.ReplicasWaitMs
+	}
+	return 0
+}
+
 type ConfirmSuccessorsResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Snapshots     []*Snapshot            `protobuf:"bytes,1,rep,name=snapshots,proto3" json:"snapshots,omitempty"`                                                                       // with only their IDs, namespaces and expiries
 	Deleted       map[string]string      `protobuf:"bytes,2,rep,name=deleted,proto3" json:"deleted,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // those that have a tombstone, each with the copy that has replaced it, or ""
 	LastBackup    string                 `protobuf:"bytes,3,opt,name=last_backup,json=lastBackup,proto3" json:"last_backup,omitempty"`                                                   // the highest ID of a backup that has begun to read this shard, or ""
+	ReplicasLag   bool                   `protobuf:"varint,4,opt,name=replicas_lag,json=replicasLag,proto3" json:"replicas_lag,omitempty"`                                               // some replica may lack one of them or a part of its chain, so a forced start could lose it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3751,6 +3776,13 @@ func (x *ConfirmSuccessorsResponse) GetLastBackup() string {
 		return x.LastBackup
 	}
 	return ""
+}
+
+func (x *ConfirmSuccessorsResponse) GetReplicasLag() bool {
+	if x != nil {
+		return x.ReplicasLag
+	}
+	return false
 }
 
 // Deletes those of the snapshots that are still due, and have no name.
@@ -4302,7 +4334,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x04Link\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\fR\x05token\x12!\n" +
 	"\fparent_shard\x18\x02 \x01(\rR\vparentShard\x12#\n" +
-	"\rparent_serial\x18\x03 \x01(\x04R\fparentSerial\"\xbc\x02\n" +
+	"\rparent_serial\x18\x03 \x01(\x04R\fparentSerial\"\xdc\x02\n" +
 	"\rResyncRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12'\n" +
 	"\x05links\x18\x02 \x03(\v2\x11.tidemark.v1.LinkR\x05links\x12\x14\n" +
@@ -4311,16 +4343,20 @@ const file_peer_proto_rawDesc = "" +
 	"\x06fenced\x18\x05 \x03(\rR\x06fenced\x12\x18\n" +
 	"\aholders\x18\x06 \x03(\rR\aholders\x12H\n" +
 	"\n" +
-	"holder_ids\x18\b \x03(\v2).tidemark.v1.ResyncRequest.HolderIdsEntryR\tholderIds\x1a<\n" +
+	"holder_ids\x18\b \x03(\v2).tidemark.v1.ResyncRequest.HolderIdsEntryR\tholderIds\x12\x1e\n" +
+	"\n" +
+	"successors\x18\t \x03(\x04R\n" +
+	"successors\x1a<\n" +
 	"\x0eHolderIdsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01J\x04\b\a\x10\b\"\xd8\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01J\x04\b\a\x10\b\"\x81\x02\n" +
 	"\x0eResyncResponse\x12)\n" +
 	"\x06unheld\x18\x01 \x03(\v2\x11.tidemark.v1.LinkR\x06unheld\x12)\n" +
 	"\x06broken\x18\x02 \x03(\v2\x11.tidemark.v1.LinkR\x06broken\x12\x12\n" +
 	"\x04gone\x18\x03 \x03(\x04R\x04gone\x124\n" +
 	"\fparents_gone\x18\x04 \x03(\v2\x11.tidemark.v1.LinkR\vparentsGone\x12&\n" +
-	"\x0fpresent_unix_ms\x18\x05 \x01(\x03R\rpresentUnixMs\"\x8d\x01\n" +
+	"\x0fpresent_unix_ms\x18\x05 \x01(\x03R\rpresentUnixMs\x12'\n" +
+	"\x0flost_successors\x18\x06 \x03(\x04R\x0elostSuccessors\"\x8d\x01\n" +
 	"\x10FindLinksRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12'\n" +
 	"\x05links\x18\x02 \x03(\v2\x11.tidemark.v1.LinkR\x05links\x12:\n" +
@@ -4453,15 +4489,17 @@ const file_peer_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06layers\x18\x02 \x03(\tR\x06layers\"/\n" +
 	"\x15ConfirmLossesResponse\x12\x16\n" +
-	"\x06layers\x18\x01 \x03(\tR\x06layers\"N\n" +
+	"\x06layers\x18\x01 \x03(\tR\x06layers\"x\n" +
 	"\x18ConfirmSuccessorsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1c\n" +
-	"\tsnapshots\x18\x02 \x03(\tR\tsnapshots\"\xfc\x01\n" +
+	"\tsnapshots\x18\x02 \x03(\tR\tsnapshots\x12(\n" +
+	"\x10replicas_wait_ms\x18\x03 \x01(\x03R\x0ereplicasWaitMs\"\x9f\x02\n" +
 	"\x19ConfirmSuccessorsResponse\x123\n" +
 	"\tsnapshots\x18\x01 \x03(\v2\x15.tidemark.v1.SnapshotR\tsnapshots\x12M\n" +
 	"\adeleted\x18\x02 \x03(\v23.tidemark.v1.ConfirmSuccessorsResponse.DeletedEntryR\adeleted\x12\x1f\n" +
 	"\vlast_backup\x18\x03 \x01(\tR\n" +
-	"lastBackup\x1a:\n" +
+	"lastBackup\x12!\n" +
+	"\freplicas_lag\x18\x04 \x01(\bR\vreplicasLag\x1a:\n" +
 	"\fDeletedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xe2\x01\n" +

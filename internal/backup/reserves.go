@@ -31,6 +31,8 @@ const (
 	reservesInterval = 500 * time.Millisecond
 	// waitingInterval is how often the bucket and the copies' shards are asked about reserves that must wait.
 	waitingInterval = 5 * time.Second
+	// replicasWaitMs is how far a replica may be behind without keeping reserves from ending.
+	replicasWaitMs = 1500
 )
 
 // EndReserves returns the task that ends this shard's reserves once they are not needed.
@@ -53,42 +55,37 @@ func (s *Shard) EndReserves(peers api.PeerServiceClient, c clock.Clock) task.Tas
 		if len(page) == reservesPage {
 			after = page[len(page)-1].Original.ID.Serial
 		}
-		return reservesInterval, s.review(ctx, peers, page)
+		err := s.review(ctx, peers, page)
+		if after != 0 {
+			if _, stays := s.Arbiter.Committed().Reserve(after); !stays {
+				return 0, err // A rule may have left very many while a replica was down.
+			}
+		}
+		return reservesInterval, err
 	}}
 }
 
 // review ends those of some committed reserves that are not needed, and brings the others up to date.
 func (s *Shard) review(ctx context.Context, peers api.PeerServiceClient, page []schema.Reserve) error {
-	if len(page) == 0 {
-		return nil
-	}
-	begun, complete, err := lastBackups(ctx, s.Store)
-	if err != nil {
-		return err
-	}
-	view := s.Arbiter.Committed()
-	begun = max(begun, view.LastBackup())
-	if view.Err() != nil {
-		return view.Err()
-	}
-	ended, waiting, unread := s.outdoneBy(ctx, complete, page)
-	answers, unanswered := askAboutCopies(ctx, peers, waiting)
-	var extended []schema.Reserve
-	for _, r := range waiting {
+	page = slices.DeleteFunc(slices.Clone(page), func(r schema.Reserve) bool { return r.CopyLost }) // a recovery revives those
+	answers, unanswered := askAboutCopies(ctx, peers, page)
+	var ended, squashed []schema.Reserve
+	for _, r := range page {
 		answer, answered := answers[r.Copy]
-		if !answered || r.Backup != "" && !answer.deleted {
-			continue
-		}
-		r.Backup = cmp.Or(r.Backup, max(begun, answer.lastBackup))
-		if answer.deleted {
-			r.Copy = answer.replacedBy
-		}
-		if r.Backup == "" || r.Copy.Serial == 0 {
+		switch {
+		case answer.deleted && answer.replacedBy.Serial == 0 && !r.Displaced:
 			ended = append(ended, r)
-		} else {
-			extended = append(extended, r)
+		case !answered || answer.replicasLag:
+			// A forced start could lose the copy.
+		case r.Displaced:
+			ended = append(ended, r)
+		default:
+			squashed = append(squashed, r)
 		}
 	}
+	needless, extended, unread := s.compareWithBackups(ctx, squashed, answers)
+	ended = append(ended, needless...)
+	var err error
 	if len(ended)+len(extended) > 0 {
 		err = s.Arbiter.Do(ctx, arbiter.Background, func(tx *catalog.Tx) {
 			for _, r := range ended {
@@ -102,14 +99,43 @@ func (s *Shard) review(ctx context.Context, peers api.PeerServiceClient, page []
 	return errors.Join(err, unread, unanswered)
 }
 
+// compareWithBackups returns those of some reserves that no restore needs, and those of the others that have changed.
+func (s *Shard) compareWithBackups(ctx context.Context, reserves []schema.Reserve, answers map[ids.Snapshot]copyAnswer) (needless, extended []schema.Reserve, _ error) {
+	if len(reserves) == 0 {
+		return nil, nil, nil
+	}
+	begun, complete, err := lastBackups(ctx, s.Store)
+	if err != nil {
+		return nil, nil, err
+	}
+	view := s.Arbiter.Committed()
+	begun = max(begun, view.LastBackup())
+	if view.Err() != nil {
+		return nil, nil, view.Err()
+	}
+	needless, waiting, unread := s.outdoneBy(ctx, complete, reserves)
+	for _, r := range waiting {
+		answer := answers[r.Copy]
+		if r.Backup != "" && !answer.deleted {
+			continue
+		}
+		r.Backup = cmp.Or(r.Backup, max(begun, answer.lastBackup))
+		if answer.deleted {
+			r.Copy = answer.replacedBy
+		}
+		if r.Backup == "" {
+			needless = append(needless, r)
+		} else {
+			extended = append(extended, r)
+		}
+	}
+	return needless, extended, unread
+}
+
 // outdoneBy divides reserves into those that a complete backup has made needless, and the others.
-// It leaves out those from which a recovery is to revive their snapshots.
 func (s *Shard) outdoneBy(ctx context.Context, complete string, reserves []schema.Reserve) (outdone, others []schema.Reserve, unread error) {
 	newest := extent{store: s.Store, backup: complete}
 	for _, r := range reserves {
-		if r.CopyLost {
-			continue
-		}
 		hasCopy := false
 		if r.Backup != "" && complete > r.Backup && unread == nil {
 			hasCopy, unread = newest.has(ctx, r.Original.ReplacedBy)
@@ -161,9 +187,10 @@ var errNoneListed = errors.New("the store lists no backup, although one was begu
 
 // A copyAnswer is what a copy's shard has said about it.
 type copyAnswer struct {
-	lastBackup string
-	deleted    bool // false if the shard does not know the copy, since absence proves nothing (I13)
-	replacedBy ids.Snapshot
+	lastBackup  string
+	deleted     bool // false if the shard does not know the copy, since absence proves nothing (I13)
+	replacedBy  ids.Snapshot
+	replicasLag bool
 }
 
 // askAboutCopies returns an answer for each of the reserves' copies, unless its shard has given none.
@@ -174,7 +201,7 @@ func askAboutCopies(ctx context.Context, peers api.PeerServiceClient, reserves [
 	}
 	answers = map[ids.Snapshot]copyAnswer{}
 	for _, shard := range slices.Sorted(maps.Keys(byShard)) {
-		req := &api.ConfirmSuccessorsRequest{Shard: uint32(shard)}
+		req := &api.ConfirmSuccessorsRequest{Shard: uint32(shard), ReplicasWaitMs: replicasWaitMs}
 		for _, id := range byShard[shard] {
 			req.Snapshots = append(req.Snapshots, id.String())
 		}
@@ -187,7 +214,7 @@ func askAboutCopies(ctx context.Context, peers api.PeerServiceClient, reserves [
 		}
 		for _, id := range byShard[shard] {
 			replacement, deleted := reply.Deleted[id.String()]
-			answer := copyAnswer{lastBackup: reply.LastBackup, deleted: deleted}
+			answer := copyAnswer{lastBackup: reply.LastBackup, deleted: deleted, replicasLag: reply.ReplicasLag}
 			if replacement != "" {
 				answer.replacedBy, err = ids.ParseSnapshot(replacement)
 			}

@@ -11,11 +11,15 @@ import (
 //
 // A backup from before the squash then still finds the original's objects. One that was taken during
 // the squash may have the deletion and lack the copy, and the original is then revived from its reserve.
+//
+// A forced start loses the publishes that the surviving replica lacks. So a reserve also lasts until every
+// replica has the copy, and a recovery revives the original if the copy is lost. A snapshot that a rule or
+// prune deletes in favour of newer ones leaves a reserve only for this reason, and only if some replica lags.
 
-func (tx *Tx) putReserve(original schema.Snapshot, by ids.Snapshot) {
-	original.ReplacedBy = by
-	tx.PutRow(schema.ReserveKey(original.ID.Serial), &schema.Reserve{Original: original, Copy: by})
-	tx.PutKey(schema.ReservedKey(original.Head.Serial, original.ID.Serial))
+func (tx *Tx) putReserve(r schema.Reserve) {
+	r.Original.ReplacedBy = r.Copy
+	tx.PutRow(schema.ReserveKey(r.Original.ID.Serial), &r)
+	tx.PutKey(schema.ReservedKey(r.Original.Head.Serial, r.Original.ID.Serial))
 }
 
 // NoteBackup must be committed before a backup reads this shard. The highest ID stays, unless
@@ -48,10 +52,21 @@ func (tx *Tx) EndReserve(serial uint64) {
 	tx.referenceDropped(head, schema.Reason{Cause: schema.CauseSnapshotDeleted, Serial: serial}, tx.Env.Now)
 }
 
-// Revive brings a snapshot back if a restore has lost the copy that replaced it, and reports whether it did.
-func (tx *Tx) Revive(serial uint64) bool {
-	r, _ := tx.Reserve(serial)
-	if !r.CopyLost {
+// HasLost reports whether this shard has forgotten that it published a snapshot, or cannot serve its chain.
+// A snapshot that was deleted is not lost, even once its tombstone has gone.
+func (tx *Tx) HasLost(serial uint64) bool {
+	s, gone := tx.Snapshot(ids.Snapshot{Shard: tx.Shard, Serial: serial})
+	if gone == nil {
+		return !tx.Whole(tx.State, s.Head)
+	}
+	return !s.Deleted && !tx.WasIssued(serial)
+}
+
+// Revive brings a snapshot back from its reserve, if a restore has found that its successor is lost,
+// or if that is the one which the caller names as lost. It reports whether it did.
+func (tx *Tx) Revive(serial uint64, lost ids.Snapshot) bool {
+	r, found := tx.Reserve(serial)
+	if !found || !r.CopyLost && r.Original.ReplacedBy != lost {
 		return false
 	}
 	tx.EndReserve(serial)

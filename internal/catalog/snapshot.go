@@ -127,14 +127,28 @@ func (tx *Tx) OriginalOf(id ids.Snapshot) ids.Snapshot {
 func (tx *Tx) ReplaceSnapshot(id, by ids.Snapshot, cleared uint64) (toClear uint64) {
 	original, err := tx.Snapshot(id)
 	if err != nil {
+		if r, _ := tx.Reserve(id.Serial); r.Displaced && by.Serial == 0 {
+			tx.EndReserve(id.Serial) // This deletion is in favour of nothing, so no loss may undo it.
+		}
 		return 0
 	}
 	toClear = tx.DeleteSnapshotRow(original, cleared)
 	if toClear == 0 && by.Serial != 0 {
-		tx.putReserve(original, by)
+		tx.putReserve(schema.Reserve{Original: original, Copy: by})
 		tombstone, _ := tx.Snapshot(id)
 		tombstone.ReplacedBy = by
 		tx.PutRow(schema.SnapshotKey(id.Serial), &tombstone)
+	}
+	return toClear
+}
+
+// DisplaceSnapshot is DeleteSnapshotRow in favour of newer snapshots. If a forced start could lose
+// one of them, atRisk names it, and the chain stays in reserve.
+func (tx *Tx) DisplaceSnapshot(s schema.Snapshot, atRisk ids.Snapshot, cleared uint64) (toClear uint64) {
+	toClear = tx.DeleteSnapshotRow(s, cleared)
+	if toClear == 0 && atRisk.Serial != 0 {
+		s.Deleter = 0
+		tx.putReserve(schema.Reserve{Original: s, Copy: atRisk, Displaced: true})
 	}
 	return toClear
 }

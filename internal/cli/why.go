@@ -53,7 +53,7 @@ func (r *remote) printReferences(tree *api.ExplainLayerResponse) {
 	for _, relative := range tree.Relatives {
 		for _, s := range relative.Snapshots {
 			if s.Deleted {
-				rows = append(rows, []any{"reserve", s.Id, s.Head, "squashed, and kept until the next backup"})
+				rows = append(rows, []any{"reserve", s.Id, s.Head, "deleted in favour of another, which a backup or a replica lacks"})
 				continue
 			}
 			rows = append(rows, []any{"snapshot", s.Id, s.Head, fmt.Sprintf("namespace %s, %s", s.Namespace, timeOf(s.CreatedUnixMs))})

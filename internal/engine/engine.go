@@ -78,6 +78,13 @@ type Shard interface {
 	Voters() int
 }
 
+// A Replicated shard has replicas that may lag. An operator can force it to start from any one of them.
+type Replicated interface {
+	// AwaitReplicas reports whether every replica has stored all that was committed before the call.
+	// It waits until ctx ends for those that answer, and not at all for one that is silent.
+	AwaitReplicas(ctx context.Context) bool
+}
+
 // A Lead function arbitrates a shard until ctx ends.
 type Lead func(ctx context.Context, id ids.Shard, shard Shard)
 

@@ -93,6 +93,7 @@ func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) er
 			Config: n.config.Collector, Batch: collector.DefaultSizes.Batch, Log: log, EngineShards: n.engine.Shards,
 		},
 	}
+	local.Replicas, _ = rows.(engine.Replicated)
 	if n.guard != nil {
 		local.Grants = n.guard.Grants
 		local.Collector.Revoked = n.guard.IsRevoked

@@ -115,6 +115,38 @@ func (s *Shard) resync(ctx context.Context, page recovery.RepairPage, shards int
 			return fmt.Errorf("asking shard %d: %v", to, err)
 		}
 	}
+	return s.reviveForLost(ctx, page.Reserves)
+}
+
+// reviveForLost asks about the successors of some reserves, and revives the snapshots whose successors
+// are lost. An answer that is out of date can only leave both, so these need no order.
+func (s *Shard) reviveForLost(ctx context.Context, reserves []schema.Reserve) error {
+	byShard := map[ids.Shard][]uint64{}
+	for _, r := range reserves {
+		successor := r.Original.ReplacedBy
+		byShard[successor.Shard] = append(byShard[successor.Shard], successor.Serial)
+	}
+	for _, to := range slices.Sorted(maps.Keys(byShard)) {
+		reply, err := s.Peers.Resync(ctx, &api.ResyncRequest{Shard: uint32(to), Successors: byShard[to]})
+		if err != nil {
+			return fmt.Errorf("asking shard %d: %v", to, err)
+		}
+		if len(reply.LostSuccessors) == 0 {
+			continue
+		}
+		_, err = decide(ctx, s, func(tx *catalog.Tx) (struct{}, error) {
+			for _, r := range reserves {
+				successor := r.Original.ReplacedBy
+				if successor.Shard == to && slices.Contains(reply.LostSuccessors, successor.Serial) {
+					recovery.Revive(tx, r.Original.ID.Serial, successor)
+				}
+			}
+			return struct{}{}, nil
+		})
+		if err != nil {
+			return err
+		}
+	}
 	return nil
 }
 
@@ -192,6 +224,20 @@ func (s *Shard) send(ctx context.Context, req *api.ResyncRequest) error {
 // Resync repeats, on this shard, the pins, prepares and fences that another shard relies on. It
 // reports those that are no longer possible.
 func (s *Shard) Resync(ctx context.Context, req *api.ResyncRequest) (*api.ResyncResponse, error) {
+	// A named snapshot that will be revived must not be reported as gone, and this shard's own pass may come later.
+	view := s.Arbiter.Committed()
+	var reserves []schema.Reserve
+	for _, serial := range req.Named {
+		if r, found := view.Reserve(serial); found && !r.CopyLost {
+			reserves = append(reserves, r)
+		}
+	}
+	if view.Err() != nil {
+		return nil, view.Err()
+	}
+	if err := s.reviveForLost(ctx, reserves); err != nil {
+		return nil, err
+	}
 	return decide(ctx, s, func(tx *catalog.Tx) (*api.ResyncResponse, error) {
 		// The horizon is used and not the clock, because no wrong clock can move it far ahead.
 		reply := &api.ResyncResponse{PresentUnixMs: tx.State.Horizon + tx.Env.Window}
@@ -210,10 +256,15 @@ func (s *Shard) Resync(ctx context.Context, req *api.ResyncRequest) (*api.Resync
 			}
 		}
 		for _, serial := range req.Named {
-			recovery.Revive(tx, serial) // this shard's own pass may come later
+			recovery.Revive(tx, serial, ids.Snapshot{})
 			err := names.Prepare(tx, ids.Snapshot{Shard: s.ID, Serial: serial}, req.Intent)
 			if err != nil {
 				reply.Gone = append(reply.Gone, serial)
+			}
+		}
+		for _, serial := range req.Successors {
+			if tx.HasLost(serial) {
+				reply.LostSuccessors = append(reply.LostSuccessors, serial)
 			}
 		}
 		for _, holder := range req.Holders {

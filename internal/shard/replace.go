@@ -20,10 +20,14 @@ import (
 //  3. It asks the successors' shards whether they are still there (ConfirmSuccessors).
 //  4. It deletes, in a decision that fails if the attempt has ended.
 //
-// The caller's word is not enough, because its request may be late.
+// The caller's word is not enough, because its request may be late. If a forced start could still
+// lose a successor, the deleted snapshot stays in reserve (see catalog/reserve.go).
 
 // maxSuccessors is how many snapshots one may be deleted in favour of.
 const maxSuccessors = maxKeepLast
+
+// replicasWaitMs is how long step 3 waits for lagging replicas, which saves a reserve.
+const replicasWaitMs = 50
 
 var (
 	errAttemptEnded = errors.New("the deletion was too slow to rely on the snapshots that are kept, and must ask about them again")
@@ -34,12 +38,13 @@ var (
 type confirmation struct {
 	attempt *replacementAttempt
 	found   map[string]*api.Snapshot // by ID
+	lagging map[ids.Shard]bool       // the shards whose successors some replica may lack
 	failure error                    // of a shard that did not answer; its snapshots are not found
 }
 
 // confirm takes steps 2 and 3. The caller must finish the attempt.
 func (s *Shard) confirm(ctx context.Context, namespace string, doomed, successors []ids.Snapshot) confirmation {
-	c := confirmation{attempt: s.replacements.begin(namespace, doomed), found: map[string]*api.Snapshot{}}
+	c := confirmation{attempt: s.replacements.begin(namespace, doomed), found: map[string]*api.Snapshot{}, lagging: map[ids.Shard]bool{}}
 	byShard := map[ids.Shard][]string{}
 	for _, id := range successors {
 		byShard[id.Shard] = append(byShard[id.Shard], id.String())
@@ -48,10 +53,11 @@ func (s *Shard) confirm(ctx context.Context, namespace string, doomed, successor
 	defer cancel()
 	for _, shard := range slices.Sorted(maps.Keys(byShard)) {
 		distinct := slices.Compact(slices.Sorted(slices.Values(byShard[shard])))
-		reply, err := s.Peers.ConfirmSuccessors(ctx, &api.ConfirmSuccessorsRequest{Shard: uint32(shard), Snapshots: distinct})
+		reply, err := s.Peers.ConfirmSuccessors(ctx, &api.ConfirmSuccessorsRequest{Shard: uint32(shard), Snapshots: distinct, ReplicasWaitMs: replicasWaitMs})
 		if err != nil {
 			c.failure = fmt.Errorf("asking shard %d about the snapshots that are kept: %v", shard, err)
 		}
+		c.lagging[shard] = reply.GetReplicasLag()
 		for _, found := range reply.GetSnapshots() {
 			c.found[found.Id] = found
 		}
@@ -73,6 +79,17 @@ func (c confirmation) outlast(doomed schema.Snapshot, successors []ids.Snapshot)
 	return true
 }
 
+// atRisk returns one of some successors that a forced start could lose, or zero. Of those on one
+// shard it takes the latest, which is lost first.
+func (c confirmation) atRisk(successors []ids.Snapshot) (latest ids.Snapshot) {
+	for _, id := range successors {
+		if c.lagging[id.Shard] && id.Serial > latest.Serial {
+			latest = id
+		}
+	}
+	return latest
+}
+
 // A deletionCheck is step 4 for one snapshot, as the decision that deletes it has read it.
 type deletionCheck func(doomed schema.Snapshot) error
 
@@ -82,6 +99,20 @@ type deletion struct {
 	kept            []ids.Snapshot
 	// copied is the result of step 1. A request takes that step once, or it could never finish with a copy that takes several calls to read.
 	copied *api.Snapshot
+	// atRisk is one of kept that a forced start could lose, as the last step 3 has found.
+	atRisk ids.Snapshot
+}
+
+// apply deletes the snapshot, or returns the intent that shard 0 must clear first.
+func (d deletion) apply(tx *catalog.Tx, cleared uint64) (toClear uint64) {
+	if len(d.kept) == 0 {
+		return tx.ReplaceSnapshot(d.id, d.replacement, cleared)
+	}
+	doomed, gone := tx.Snapshot(d.id)
+	if gone != nil {
+		return 0
+	}
+	return tx.DisplaceSnapshot(doomed, d.atRisk, cleared)
 }
 
 // prepareDeletion takes steps 1 to 3. The check fails once done has been called.
@@ -121,6 +152,7 @@ func (s *Shard) askAboutSuccessors(ctx context.Context, d *deletion) (_ deletion
 		successors = []ids.Snapshot{d.replacement}
 	}
 	c := s.confirm(ctx, listed.Namespace, []ids.Snapshot{d.id}, successors)
+	d.atRisk = c.atRisk(d.kept)
 	return func(doomed schema.Snapshot) error {
 		switch {
 		case c.attempt.hasEnded():

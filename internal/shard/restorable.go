@@ -302,6 +302,7 @@ func (s *Shard) ConfirmSuccessors(ctx context.Context, req *api.ConfirmSuccessor
 	if view.Err() != nil {
 		return nil, view.Err()
 	}
+	reply.ReplicasLag = s.replicasLag(ctx, found, req.ReplicasWaitMs)
 	for _, one := range found {
 		if tombstone := one.snapshot; tombstone.Deleted {
 			reply.Deleted[tombstone.ID.String()] = ""
@@ -315,4 +316,34 @@ func (s *Shard) ConfirmSuccessors(ctx context.Context, req *api.ConfirmSuccessor
 		}
 	}
 	return reply, nil
+}
+
+// replicasLag reports whether a forced start could lose some snapshots that have just been looked
+// up, because a replica of this shard, or of another that has layers of theirs, may lack commits.
+func (s *Shard) replicasLag(ctx context.Context, successors []successor, waitMs int64) bool {
+	if s.Replicas == nil || waitMs <= 0 {
+		return false
+	}
+	wait := time.Duration(waitMs) * time.Millisecond
+	waiting, stop := context.WithTimeout(ctx, wait)
+	defer stop()
+	if !s.Replicas.AwaitReplicas(waiting) {
+		return true
+	}
+	others := map[ids.Shard]bool{}
+	for _, found := range successors {
+		for _, e := range found.chain {
+			others[e.ID.Shard] = true
+		}
+	}
+	delete(others, s.ID)
+	ctx, cancel := context.WithTimeout(ctx, 2*wait)
+	defer cancel()
+	for _, other := range slices.Sorted(maps.Keys(others)) {
+		reply, err := s.Peers.ConfirmSuccessors(ctx, &api.ConfirmSuccessorsRequest{Shard: uint32(other), ReplicasWaitMs: waitMs})
+		if err != nil || reply.ReplicasLag {
+			return true
+		}
+	}
+	return false
 }

@@ -241,6 +241,9 @@ func (s *Shard) deleteDue(ctx context.Context, due expiry.Due, batch []expiry.De
 	if len(batch) == 0 {
 		return dueResult{}, c.failure
 	}
+	for i := range batch {
+		batch[i].AtRisk = c.atRisk(successors[batch[i].ID])
+	}
 	return decideInBackground(ctx, s, func(tx *catalog.Tx) (dueResult, error) {
 		if c.attempt.hasEnded() {
 			return dueResult{}, errAttemptEnded

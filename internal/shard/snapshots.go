@@ -126,7 +126,7 @@ func (s *Shard) DeleteSnapshot(ctx context.Context, req *api.DeleteSnapshotReque
 				return 0, err
 			}
 			tx.Actor = actorOf(req.Caller)
-			return tx.ReplaceSnapshot(id, replacement, cleared), nil
+			return d.apply(tx, cleared), nil
 		})
 		done()
 		if errors.Is(err, errSpared) {

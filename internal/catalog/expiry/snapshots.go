@@ -103,6 +103,8 @@ type Due struct {
 type Deleting struct {
 	ID     ids.Snapshot
 	Intent uint64
+	// AtRisk is a snapshot that is kept in its place, and that a forced start could lose, or zero.
+	AtRisk ids.Snapshot
 }
 
 // DeleteDue deletes those of some snapshots that are still due, and says how many. It returns
@@ -127,9 +129,9 @@ func DeleteDue(tx *catalog.Tx, due Due, snapshots []Deleting) (deleted int, toCl
 		default:
 			continue
 		}
-		intent := tx.DeleteSnapshotRow(s, d.Intent)
+		intent := tx.DisplaceSnapshot(s, d.AtRisk, d.Intent)
 		if intent != 0 {
-			toClear = append(toClear, Deleting{d.ID, intent})
+			toClear = append(toClear, Deleting{ID: d.ID, Intent: intent})
 			continue
 		}
 		deleted++

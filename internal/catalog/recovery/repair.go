@@ -28,6 +28,8 @@ type RepairPage struct {
 	Named  []ids.Snapshot
 	Intent uint64 // to prepare those snapshots with; it is above any that a deletion has cleared
 	Fenced []uint32
+	// Reserves are those whose snapshots must be revived if their successors' shards have lost those.
+	Reserves []schema.Reserve
 
 	Lost []ids.Snapshot // dropped in this step
 	Next []byte         // where the pass goes on, or nil at its end
@@ -56,7 +58,10 @@ func Repair(tx *catalog.Tx, from []byte, limit int) (page RepairPage) {
 		case schema.TableLinkTo:
 			page.Links = append(page.Links, repairLink(tx, k))
 		case schema.TableReserve:
-			Revive(tx, k.LastSerial())
+			Revive(tx, k.LastSerial(), ids.Snapshot{})
+			if r, stays := tx.Reserve(k.LastSerial()); stays {
+				page.Reserves = append(page.Reserves, r)
+			}
 		case schema.TableLost:
 			limit -= dropDependents(tx, k.LastSerial(), limit, &page)
 			page.Next = schema.Table(schema.TableLost) // The pass stays in this table until it is empty.
@@ -220,9 +225,9 @@ func NoteDyingAbroad(tx *catalog.Tx, old LinkHold, present catalog.LinkPin) {
 	}
 }
 
-// Revive brings a snapshot back if a restore has lost the copy that replaced it.
-func Revive(tx *catalog.Tx, serial uint64) {
-	revived := tx.Revive(serial)
+// Revive brings a snapshot back if its successor is lost (see catalog.Tx.Revive).
+func Revive(tx *catalog.Tx, serial uint64, lost ids.Snapshot) {
+	revived := tx.Revive(serial, lost)
 	if revived {
 		noteChange(tx)
 	}

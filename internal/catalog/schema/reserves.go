@@ -11,7 +11,7 @@ type Copy struct {
 func (r *Copy) fields(c *codec) { snapshotID(&r.Of, c) }
 
 // A Reserve keeps the chain of a snapshot that a copy has replaced, for as long as the
-// newest backup may lack that copy. See catalog/reserve.go.
+// newest backup or some replica may lack that copy. See catalog/reserve.go.
 type Reserve struct {
 	// Original is the snapshot's row as it was, with its labels and key, and with ReplacedBy.
 	Original Snapshot
@@ -21,12 +21,14 @@ type Reserve struct {
 	Backup string
 	// CopyLost is set by a restore from a backup that lacks Original.ReplacedBy.
 	CopyLost bool
+	// Displaced says that Copy is no copy but a newer snapshot, which only the replicas must get.
+	Displaced bool
 }
 
 func (r *Reserve) fields(c *codec) {
 	snapshotID(&r.Copy, c)
 	c.text(&r.Backup)
-	c.flags(&r.CopyLost)
+	c.flags(&r.CopyLost, &r.Displaced)
 	r.Original.fields(c)
 }
 

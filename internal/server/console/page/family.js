@@ -49,7 +49,7 @@ function row({ layer, snapshots = [], holds = [], more, deletion, own }, hosts) 
     link(layer.id),
     el("span", "quiet", `${(layer.spec.kind ?? "").split(":")[0]} ${bytes(layer.spec.size)}`),
     tag({ sealed: "quiet", open: "warn" }[state] ?? "bad", state),
-    ...snapshots.map((s) => s.deleted ? tag("quiet", `reserve of ${s.id}, until the next backup`) : link(s.id, tag("sea", `snapshot ${s.id}`))),
+    ...snapshots.map((s) => s.deleted ? tag("quiet", `reserve of ${s.id}, until its successor is safe`) : link(s.id, tag("sea", `snapshot ${s.id}`))),
     ...holds.map((hold) => holdTag(hold, hosts.get(hold.holder))),
     more ? tag("quiet", "has more") : null,
     deletion ? el("span", "quiet", when + deletion.why) : null);

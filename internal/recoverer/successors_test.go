@@ -1,0 +1,123 @@
+package recoverer
+
+import (
+	"context"
+	"testing"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/recovery"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// lagging is a shard's replicas, of which one lags if it is true.
+type lagging bool
+
+func (l lagging) AwaitReplicas(context.Context) bool { return !bool(l) }
+
+// successorPeers is a pair whose shards can also ask each other about successors.
+type successorPeers struct{ *pair }
+
+func (p successorPeers) ConfirmSuccessors(ctx context.Context, req *api.ConfirmSuccessorsRequest) (*api.ConfirmSuccessorsResponse, error) {
+	return p.shards[req.Shard].ConfirmSuccessors(ctx, req)
+}
+
+// A superseding is a pair with an old snapshot on shard 1.
+type superseding struct {
+	*pair
+	old ids.Snapshot
+}
+
+func newSuperseding(t *testing.T, lags ...lagging) superseding {
+	p := newPair(t)
+	for id, s := range p.shards {
+		s.Peers = successorPeers{p}
+		s.Replicas = lags[id]
+	}
+	return superseding{p, must(ids.ParseSnapshot(p.publish(must(p.child("")))))}
+}
+
+func (s superseding) publishOnShard0() ids.Snapshot {
+	req := &api.PublishRequest{Token: s.token(), Holder: s.holder, Head: s.parent()}
+	return must(ids.ParseSnapshot(must(s.shards[0].Publish(s.t.Context(), req)).Snapshot.Id))
+}
+
+func (s superseding) deleteInFavourOf(kept ...string) {
+	must(s.shards[1].DeleteSnapshot(s.t.Context(), &api.DeleteSnapshotRequest{Snapshot: s.old.String(), InFavourOf: kept}))
+}
+
+func (s superseding) wantOld(there bool) {
+	s.t.Helper()
+	s.recoverShards()
+	if _, gone := s.shards[1].Arbiter.Committed().Snapshot(s.old); (gone == nil) != there {
+		s.t.Fatalf("reading the old snapshot after the recovery gave %v", gone)
+	}
+}
+
+// A snapshot that was deleted in favour of others comes back if a forced start has lost one of them, and only then.
+func TestARecoveryRevivesOnlyWhatALostSnapshotHadSuperseded(t *testing.T) {
+	t.Run("TheLastSuccessorIsLost", func(t *testing.T) {
+		s := newSuperseding(t, true, false)
+		first := s.publishOnShard0()
+		force := s.remember(0)
+		s.deleteInFavourOf(first.String(), s.publishOnShard0().String())
+		s.deleteInFavourOf(first.String()) // A repeat changes nothing.
+		force()
+		s.wantOld(true)
+	})
+	t.Run("ItsParentOnAnotherShardIsLost", func(t *testing.T) {
+		s := newSuperseding(t, true, false)
+		force := s.remember(0)
+		s.deleteInFavourOf(s.publish(must(s.child(s.parent()))))
+		force()
+		s.wantOld(true)
+	})
+	t.Run("ItSurvives", func(t *testing.T) {
+		s := newSuperseding(t, true, false)
+		s.deleteInFavourOf(s.publishOnShard0().String())
+		s.remember(0)()
+		s.wantOld(false)
+	})
+	t.Run("ItWasDeletedLongAgo", func(t *testing.T) {
+		s := newSuperseding(t, true, false)
+		successor := s.publishOnShard0()
+		s.deleteInFavourOf(successor.String())
+		s.do(0, func(tx *catalog.Tx) {
+			tx.DeleteSnapshot(successor, 0)
+			tx.DeleteRow(schema.SnapshotKey(successor.Serial))
+		})
+		s.remember(0)()
+		s.wantOld(false)
+	})
+	t.Run("TheUserHasDeletedTheOldOneToo", func(t *testing.T) {
+		s := newSuperseding(t, true, false)
+		force := s.remember(0)
+		s.deleteInFavourOf(s.publishOnShard0().String())
+		s.deleteInFavourOf()
+		force()
+		s.wantOld(false)
+	})
+}
+
+func TestADeletionLeavesNoReserveIfEveryReplicaHasTheSuccessor(t *testing.T) {
+	s := newSuperseding(t, false, false)
+	s.deleteInFavourOf(s.publish(must(s.child(s.parent()))))
+	if _, found := s.shards[1].Arbiter.Committed().Reserve(s.old.Serial); found {
+		t.Fatal("the snapshot has left a reserve")
+	}
+}
+
+// Shard 0 may ask about a named snapshot before its own shard's pass has learnt that the copy is lost.
+func TestASnapshotWhoseCopyWasForcedAwayKeepsItsName(t *testing.T) {
+	s := newSuperseding(t, true, false)
+	force := s.remember(0)
+	copied := s.publishOnShard0()
+	s.do(1, func(tx *catalog.Tx) { tx.ReplaceSnapshot(s.old, copied, 0) })
+	force()
+	s.do(0, recovery.FinishScan)
+	reply := must(s.recoverers[1].Resync(t.Context(), &api.ResyncRequest{Named: []uint64{s.old.Serial}, Intent: 1}))
+	if len(reply.Gone) > 0 {
+		t.Fatal("the snapshot is reported as gone")
+	}
+}
