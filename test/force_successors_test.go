@@ -5,10 +5,12 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/local/localtest"
 	"github.com/tidemark/tidemark/lab/knownbug"
 )
@@ -18,7 +20,7 @@ type supersession struct{ squashing }
 
 func startSupersession(t *testing.T) supersession {
 	t.Parallel()
-	w := enter(t, startCluster(t, 3, 2, time.Hour))
+	w := enter(t, startTenants(t, local.Options{Nodes: 3, Shards: 2}))
 	w.waitForStatus(0, "All is well")
 	s := supersession{squashing{world: w}}
 	s.original = s.pushOnto(0, "data")
@@ -44,6 +46,15 @@ func (s supersession) pushOnto(shard int, text string) (pushed *api.Snapshot) {
 	return pushed
 }
 
+// pushNewerOnto pushes until a snapshot is certainly newer than the original, which one that met a slow node is not.
+func (s supersession) pushNewerOnto(shard int) {
+	eventually(s.world, "a newer snapshot displaces the original", func() bool {
+		s.pushOnto(shard, "newer")
+		plan := s.cli(0, "retention", "set", s.namespace(), "--keep-last", "1", "--dry-run")
+		return strings.Contains(plan, "would delete "+s.original.Id)
+	})
+}
+
 // supersessions are the ways in which the original is deleted in favour of a snapshot on some shard.
 var supersessions = map[string]func(s supersession, shard int){
 	"Squash": func(s supersession, shard int) {
@@ -51,11 +62,11 @@ var supersessions = map[string]func(s supersession, shard int){
 		s.squashOnto(shard, s.original)
 	},
 	"Prune": func(s supersession, shard int) {
-		s.pushOnto(shard, "newer")
+		s.pushNewerOnto(shard)
 		s.prune("--keep-last", "1")
 	},
 	"Rule": func(s supersession, shard int) {
-		s.pushOnto(shard, "newer")
+		s.pushNewerOnto(shard)
 		s.cli(0, "retention", "set", s.namespace(), "--keep-last", "1", "--yes")
 	},
 }

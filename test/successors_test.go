@@ -300,6 +300,33 @@ func (m *slowMessage) hold(path string) {
 	}
 }
 
+// A caller that keeps listing a namespace does not keep its rule from deleting, even without credentials.
+func TestReadersDoNotStarveARuleWithoutTLS(t *testing.T) {
+	t.Parallel()
+	var slowed atomic.Bool
+	slowConfirmation := func(path string) {
+		if path == api.PeerServiceConfirmSuccessorsProcedure {
+			slowed.Store(true)
+			time.Sleep(500 * time.Millisecond)
+		}
+	}
+	cluster := startTenants(t, local.Options{Nodes: 3, Shards: 6, Front: frontNodes(t, func(string) {}, slowConfirmation)})
+	w := enter(t, cluster)
+	for round := 0; !slowed.Load(); round++ { // No message crosses the network between shards that have one leader.
+		namespace := fmt.Sprint("round-", round)
+		w.check(w.sdk.SetRetention(w.ctx, namespace, &api.RetentionRule{KeepLast: 1}))
+		for range 2 {
+			_, err := w.trySave("", 1, client.PublishOptions{Namespace: namespace})
+			w.check(err)
+			time.Sleep(20 * time.Millisecond)
+		}
+		eventually(w, "the rule has deleted the older snapshot", func() bool {
+			page, err := w.sdk.Raw().ListSnapshots(w.ctx, &api.ListSnapshotsRequest{Namespace: namespace})
+			return err == nil && len(page.Snapshots) == 1
+		})
+	}
+}
+
 // One message between nodes is slow. Meanwhile a user deletes the snapshot that is to take another's
 // place, and then sees that the other is still there. It must stay, whichever message that is.
 func TestASlowMessageDeletesNoSnapshotThatWasSeenToBeTheLast(t *testing.T) {

@@ -80,7 +80,7 @@ func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) er
 		Shard: &shard.Shard{
 			ID: id, Arbiter: loop, Owner: owner, Store: n.layers, Proofs: n.router.Proofs, Keys: n.keys.Ring(), Peers: n.router.Peers(),
 			Era: rows.Era(), ColdStart: rows.ColdStart(), KeptSince: rows.KeptSince(), Announce: owner.EnsureRecord,
-			StoreTime: n.layers.EarliestTime,
+			StoreTime: n.layers.EarliestTime, Admission: shard.OpenAdmission(),
 		},
 		Owner: owner,
 		Collector: &collector.Collector{

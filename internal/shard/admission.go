@@ -41,6 +41,11 @@ func TenantAllowance() fair.Allowance {
 	return fair.Allowance{PlacesPerSecond: 1000 * float64(runtime.GOMAXPROCS(0))}
 }
 
+const usualReadersWait = time.Second
+
+// OpenAdmission is for a cluster without credentials, which cannot tell its callers apart, and so has no queues.
+func OpenAdmission() Admission { return Admission{readersWait: usualReadersWait} }
+
 // NewAdmission returns the queues for one shard. The governor is the node's.
 func NewAdmission(governor *fair.Governor) Admission {
 	// Without this limit, a tenant's many hosts could have enough calls waiting to reach the server's
@@ -58,7 +63,7 @@ func NewAdmission(governor *fair.Governor) Admission {
 		replacing: fair.NewQueue(fair.Limits{Places: 32, MaxCalls: 128, LongestTurn: verifyTimeout}, nil),
 		checking:  fair.NewQueue(fair.Limits{Places: 64, MaxCalls: 64, LongestTurn: verifyTimeout}, nil),
 
-		readersWait: time.Second,
+		readersWait: usualReadersWait,
 	}
 }
 
