@@ -89,9 +89,9 @@ func (l *loader) load(ctx context.Context) error {
 	return recovery.ImportState(&l.batch, m.State, l.from.Generation(), l.records)
 }
 
-// Format returns the version of the format that a backup's rows have.
-func Format(ctx context.Context, s Store, id string) (int, error) {
-	m, err := ReadManifest(ctx, s, id, 0)
+// Format returns the version of the format that a shard's rows have in a backup. During an upgrade, the shards differ.
+func Format(ctx context.Context, s Store, id string, shard ids.Shard) (int, error) {
+	m, err := ReadManifest(ctx, s, id, shard)
 	if err != nil {
 		return 0, err
 	}

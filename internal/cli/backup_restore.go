@@ -148,11 +148,14 @@ func checkStopped(ctx context.Context, layers *store.Layers, seen [][]string, pe
 // the new one of it. The version that wrote format 8 kept no such lists.
 func checkUnlistedDeletes(ctx context.Context, layers *store.Layers, id string, shards int) error {
 	const firstFormatWithLists = 9
-	format, err := backup.Format(ctx, layers, id)
-	if err != nil || format >= firstFormatWithLists {
-		return err
-	}
 	for shard := range ids.Shard(shards) {
+		format, err := backup.Format(ctx, layers, id, shard)
+		if err != nil {
+			return err
+		}
+		if format >= firstFormatWithLists {
+			continue
+		}
 		list, err := layers.ReadDeleteList(ctx, shard)
 		if err != nil {
 			return err

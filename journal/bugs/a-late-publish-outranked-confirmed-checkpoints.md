@@ -34,7 +34,7 @@ A node of the previous version goes by the dates alone. So an upgraded shard ref
 
 ## Limits
 
-- A node that has not been upgraded still has the old bug among the snapshots whose shards all have such leaders. No upgraded code takes part in that.
+- The old bug remains among the snapshots whose shards no upgraded node has led yet. No upgraded code takes part in that.
 - Forks that borrow a label never displace each other, so more is kept than the rule asks for.
 
 ## Review

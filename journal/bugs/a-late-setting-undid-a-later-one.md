@@ -36,7 +36,7 @@ The audit's rule `nothing else fails` demanded that every move of a name be exec
 ## Limits
 
 A caller that brings its own token to an SDK is refused if its clock is behind the last caller's, because that token may be old. It can leave the token to the SDK.
-A leader that has not been upgraded orders changes by their dates, and records no serials.
+Until an upgraded node has first led a shard, it orders changes by their dates, and records no serials. No older node can lead it after that.
 
 ## Review
 

@@ -33,5 +33,5 @@ The first test was the open bug's, and failed before the fix. It now goes throug
 
 ## Limits
 
-A leader of an earlier version writes the list without its segments, so the fix is in force once every node has been upgraded. If a recovery's leader changes while it reads the segments, the next one reads them all again.
+A leader of an earlier version writes the list without its segments, so the fix is in force on a shard 20 minutes after an upgraded node has first led it. If a recovery's leader changes while it reads the segments, the next one reads them all again.
 The backdated signature has been tried only on the local store.

@@ -24,12 +24,13 @@ A backup that was taken during the squash may have the deletion and lack the cop
 
 The test that showed the bug waited for the original's layer to be deleted. It now demands that the layer stays, and reads the files after the restore.
 
+[A forced start](a-forced-start-lost-what-a-lost-snapshot-had-superseded.md) can lose a copy too, so a reserve also waits for every replica.
+
 ## Limits
 
 Only the newest backup is protected. An older one may have neither snapshot whole, but the newest then has the copy.
 A backup that was taken by hand, or that failed, makes reserves last until another is complete.
-Reserves are for restores. A forced start that loses a copy, while another shard keeps the deletion of its original, loses the files, as it loses whatever else rests on the commits that the operator gives up.
-A shard whose leader has not been upgraded makes no reserves.
+A shard makes reserves only once an upgraded node has led it. No older node can lead it after that.
 
 ## Review
 

@@ -23,3 +23,9 @@ Formats 8 and 9 are still read. The test upgrades under load, rolls one node bac
 ## Limits
 
 A fix takes effect on a shard only once an upgraded node has led it, and a fix outside the catalog only on the nodes that have it.
+If the only upgraded node dies, the shards that it has led wait until another is upgraded.
+
+## Review
+
+A second engineer read when the format rises: every epoch's first commit stores the state, and a restored shard keeps its backup's format only until then. Both upgrade tests, which restore backups of formats 8 and 9, passed.
+A backup can have shards of two formats, and [a restore missed that](a-backup-of-two-formats-skipped-the-wait-for-deletes.md). The notes forbade skipping a format and also allowed it, and are corrected.

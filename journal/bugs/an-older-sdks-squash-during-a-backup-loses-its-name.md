@@ -23,5 +23,5 @@ The test squashes with the real command line of format 8, and with a plain `Move
 
 ## Limits
 
-`to_copy` stays, since it also says that a move corrects nothing. During an upgrade it stands in for the record: a shard whose leader has not been upgraded stores no original,
+`to_copy` stays, since it also says that a move corrects nothing. During an upgrade it stands in for the record: a shard that no upgraded node has led yet stores no original,
 so names then go back only if the SDK is new.

@@ -24,7 +24,7 @@ A holder that is not a suspect must now stay silent for three more looks in a ro
 
 ## Limits
 
-A node of an earlier version does not set the field. While one leads shard 0, failovers can still make an agent leave its earlier life alone. That life then becomes a suspect, and `tidemark fence` releases its holds.
+A node of an earlier version does not set the field. Until an upgraded node has first led shard 0, failovers can still make an agent leave its earlier life alone. That life then becomes a suspect, and `tidemark fence` releases its holds.
 
 ## Review
 

@@ -22,7 +22,7 @@ A reading that outlasts a call goes on in the next, and the callers ask again wh
 ## Limits
 
 - An object that the store damages or loses after the check still counts. When the deletion is decided, it looks just like one that the store will keep.
-- A shard whose leader has not been upgraded reads only the ends.
+- A shard reads only the ends until an upgraded node has first led it.
 - The check raises no alarm. `prune` refuses, and a rule says in `status` that it is waiting. Both name the layer, and the `fsck` that records it.
 
 ## Review
