@@ -76,7 +76,7 @@ It refuses a bucket whose cluster is running. It takes up to 20 seconds to make 
 				if err := checkStopped(ctx, layers, records, period); err != nil {
 					return err
 				}
-				if err := checkUnlistedDeletes(ctx, layers, args[0], len(records)); err != nil {
+				if err := checkUnlistedDeletes(ctx, layers, args[0], shards); err != nil {
 					return err
 				}
 			}
@@ -145,7 +145,7 @@ func checkStopped(ctx context.Context, layers *store.Layers, seen [][]string, pe
 }
 
 // checkUnlistedDeletes fails if a DELETE of the old cluster may still arrive, and no list would tell
-// the new one of it. The version that wrote format 8 kept no such lists.
+// the new one of it. The version that wrote format 8 kept no such lists. Shards that are younger than the backup start empty.
 func checkUnlistedDeletes(ctx context.Context, layers *store.Layers, id string, shards int) error {
 	const firstFormatWithLists = 9
 	for shard := range ids.Shard(shards) {
