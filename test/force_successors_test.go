@@ -65,6 +65,11 @@ var supersessions = map[string]func(s supersession, shard int){
 		s.pushNewerOnto(shard)
 		s.prune("--keep-last", "1")
 	},
+	"SquashAndPrune": func(s supersession, shard int) {
+		s.pushNewerOnto(shard)
+		s.squashOnto(shard, s.original)
+		s.prune("--keep-last", "1")
+	},
 	"Rule": func(s supersession, shard int) {
 		s.pushNewerOnto(shard)
 		s.cli(0, "retention", "set", s.namespace(), "--keep-last", "1", "--yes")

@@ -73,11 +73,9 @@ func (s *Shard) review(ctx context.Context, peers api.PeerServiceClient, page []
 	for _, r := range page {
 		answer, answered := answers[r.Copy]
 		switch {
-		case answer.deleted && answer.replacedBy.Serial == 0 && !r.Displaced:
-			ended = append(ended, r)
 		case !answered || answer.replicasLag:
-			// A forced start could lose the copy.
-		case r.Displaced:
+			// A forced start could lose the copy, and with it any snapshot in whose favour that has been deleted.
+		case r.Displaced || answer.deleted && answer.replacedBy.Serial == 0:
 			ended = append(ended, r)
 		default:
 			squashed = append(squashed, r)

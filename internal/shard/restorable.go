@@ -332,8 +332,8 @@ func (s *Shard) replicasLag(ctx context.Context, successors []successor, waitMs 
 	}
 	others := map[ids.Shard]bool{}
 	for _, found := range successors {
-		for _, e := range found.chain {
-			others[e.ID.Shard] = true
+		for _, entry := range found.chain {
+			others[entry.ID.Shard] = true
 		}
 	}
 	delete(others, s.ID)

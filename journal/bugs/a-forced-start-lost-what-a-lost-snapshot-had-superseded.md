@@ -21,7 +21,8 @@ The successor's shard now also says whether every replica has it, and whether th
 [A squash's reserve](a-restore-loses-what-was-squashed-since-the-backup.md) lasts until then. A rule or `prune` leaves a reserve only if some replica lags, and it waits for no backup.
 
 Each pass of a recovery asks about the reserves' successors. One is lost if its shard has never issued its serial, or if its chain has a missing layer. The older snapshot is then revived, and a squash's names go back to it.
-A successor that was deleted is not lost. If a user deletes the older snapshot for its own sake, or deletes a squash's copy, the reserve ends.
+A successor that was deleted is not lost. If a user deletes a displaced snapshot for its own sake, its reserve ends.
+At first the deletion of a squash's copy ended a reserve at once, but a rule may have deleted that copy in favour of a snapshot that is just as unsafe. So that waits for the replicas too.
 
 Making the deletion wait would have been less code. But no squash or `prune` would then finish while one node is down.
 
