@@ -174,8 +174,11 @@ func (c *Collector) removeOldSegments(ctx context.Context) (time.Duration, error
 	return idleInterval, c.Lists.RemoveOldSegments(ctx, c.Shard)
 }
 
-// reportAnnounced ends a recovery's scan. It marks the layers that are alive in this history, and that
-// the one before it may still delete. Each call deals with one segment, and the last with the list itself.
+// reportAnnounced marks the layers that are alive in this history, and that the one before it may
+// still delete. Each call deals with one segment, and the last with the list itself.
+//
+// It comes before a recovery looks for any layer. An entry that has expired by then stands for a DELETE
+// that cannot follow the look, and that is not so for one that expires during the scan.
 func (l *lookForLayers) reportAnnounced(ctx context.Context) (done bool, _ error) {
 	list, err := l.Lists.ReadDeleteList(ctx, l.Shard)
 	if err != nil {

@@ -166,3 +166,42 @@ func TestARecoveryHeedsEverySegmentOfTheList(t *testing.T) {
 		t.Errorf("the layer can be granted, and the state is %+v", view.State())
 	}
 }
+
+// A slowScan store has every layer, and the segments of the list expire while it is asked.
+type slowScan struct {
+	littered
+	lists *memoryLists
+}
+
+func (s *slowScan) VerifyNewer(_ context.Context, layers []schema.Layer, _ int64) (catalog.Verdicts, error) {
+	s.lists.list.Segments = nil
+	return catalog.Verdicts{layers[0].ID: true}, nil
+}
+
+// The scan finds a copy that was put back. A repeated DELETE can take that afterwards, and be too old by the scan's end.
+func TestARecoveryHeedsASegmentThatExpiresDuringItsScan(t *testing.T) {
+	s, lists := newListingSweep(t)
+	s.Store = &slowScan{lists: lists}
+	view := s.Arbiter.Committed()
+	layers, _ := view.Layers(0, 1)
+	layer := layers[0]
+	layer.Synthetic = false
+	lists.segments = [][]uint64{{layer.ID.Serial}}
+	lists.list = store.DeleteList{Segments: []string{"0"}, Version: "written"}
+	must(t, s.do(t.Context(), func(tx *catalog.Tx) {
+		tx.PutLayer(layer)
+		recovery.EnterEra(tx, 1)
+		catalogtest.Own(tx)
+	}))
+	look := &lookForLayers{Collector: s.Collector}
+	for range 10 {
+		_, err := look.step(t.Context())
+		must(t, err)
+	}
+	if lists.list.Segments != nil || !view.State().Recovery.Scanned() {
+		t.Fatalf("the scan has not asked about the layer, or has not ended: %+v", view.State())
+	}
+	if !recovery.DoomedElsewhere(view.View, layer.ID) {
+		t.Error("the layer can be granted, although a DELETE may have come after the scan saw it")
+	}
+}

@@ -30,7 +30,8 @@ type lookForLayers struct {
 	inPage  bool           // whether there is a present page
 	silence silence
 
-	reported []string // the segments of the list of deletions that have been dealt with
+	reported   []string // the segments of the list of deletions that have been dealt with
+	heededList bool     // all of that list has been
 }
 
 func (l *lookForLayers) step(ctx context.Context) (time.Duration, error) {
@@ -43,6 +44,13 @@ func (l *lookForLayers) step(ctx context.Context) (time.Duration, error) {
 		if !recovery.MayScan(&state) {
 			return pollInterval, nil
 		}
+		if !l.heededList {
+			done, err := l.reportAnnounced(ctx)
+			l.heededList = done && err == nil
+			if !l.heededList {
+				return 0, err
+			}
+		}
 		layers, last := view.Layers(state.Reconcile.After, l.Sizes.Page)
 		if view.Err() != nil {
 			return 0, view.Err()
@@ -53,13 +61,6 @@ func (l *lookForLayers) step(ctx context.Context) (time.Duration, error) {
 	}
 	if len(l.unasked) > 0 {
 		return 0, l.askSome(ctx)
-	}
-	if l.through == 0 {
-		done, err := l.reportAnnounced(ctx)
-		if err != nil || !done {
-			return 0, err
-		}
-		l.reported = nil
 	}
 	l.inPage = false
 	through := l.through

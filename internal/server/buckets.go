@@ -44,8 +44,8 @@ func (p bucketPeers) AnswerProbe(ctx context.Context, url, probe string) (store.
 
 func (p bucketPeers) Witness(ctx context.Context, url string, sought store.Sought) (bool, error) {
 	reply, err := p.router.peer(url).Witness(ctx, &api.WitnessRequest{Keys: sought.Keys, Shard: uint32(sought.Shard), Record: sought.Record})
-	if api.ReasonOf(err) == api.Overloaded && sought.Record == 0 {
-		return false, nil // The peer is at work, so the objects wait until it has time to look.
+	if api.ReasonOf(err) == api.Overloaded {
+		return false, store.ErrBusy
 	}
 	return reply.GetFound(), err
 }

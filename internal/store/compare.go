@@ -60,7 +60,7 @@ type Peers interface {
 	Others() []string
 	// AnswerProbe calls Layers.AnswerProbe on one of them.
 	AnswerProbe(ctx context.Context, url, probe string) (ProbeAnswer, error)
-	// Witness calls Layers.Witness on one of them.
+	// Witness calls Layers.Witness on one of them. It returns ErrBusy if that one is overloaded.
 	Witness(ctx context.Context, url string, sought Sought) (found bool, err error)
 }
 

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"maps"
@@ -42,6 +43,7 @@ type comparingNode struct {
 	cluster *comparingCluster
 	name    string
 	frozen  atomic.Bool // it does not answer as a witness
+	busy    atomic.Bool // it refuses to be one
 }
 
 func (n *comparingNode) Others() []string {
@@ -65,7 +67,11 @@ func (n *comparingNode) Witness(ctx context.Context, name string, sought Sought)
 		<-ctx.Done()
 		return false, ctx.Err()
 	}
-	return peer.(*comparingNode).Layers.Witness(ctx, sought)
+	if peer.(*comparingNode).busy.Load() {
+		return false, ErrBusy
+	}
+	found, err := peer.(*comparingNode).Layers.Witness(ctx, sought)
+	return found, cmp.Or(ctx.Err(), err) // An answer that is too late does not arrive.
 }
 
 // start starts a node, or restarts it, and gives all nodes time to compare.

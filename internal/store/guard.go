@@ -282,14 +282,20 @@ func (g *guard) noteUnclear(key string, err error) {
 }
 
 func (g *guard) Head(ctx context.Context, key string) (Head, error) {
+	head, err := g.head(ctx, key)
+	if err == nil {
+		g.ballast.arrived(head.Size)
+	}
+	return head, err
+}
+
+// head is Head, but does not take the object for an upload that has arrived.
+func (g *guard) head(ctx context.Context, key string) (Head, error) {
 	if err := g.mayRead(key); err != nil {
 		return Head{}, err
 	}
 	head, err := g.Bucket.Head(ctx, key)
 	g.noteUnclear(key, err)
-	if err == nil {
-		g.ballast.arrived(head.Size)
-	}
 	return head, err
 }
 

@@ -19,18 +19,20 @@ import (
 // A node's address for a bucket can come to lead to a copy at any moment, as through DNS, and perhaps
 // on only some of its connections. The last comparison says nothing about that. So a layer is sealed,
 // and a backup or an ownership record counts as written, only once other nodes, its witnesses, have
-// found it in their own buckets. As in a comparison, a peer that cannot look has no vote.
+// found it in their own buckets. With the node itself they are a majority, because any smaller group
+// could have the copy. As in a comparison, a peer that cannot look has no vote.
 
 var errUnwitnessed = errors.New("other nodes do not find in their buckets what this node finds in its own, so one of those may be a copy")
 
+// ErrBusy is a peer's answer if it has too many calls in progress to be a witness.
+var ErrBusy = errors.New("other nodes are too busy to look in their buckets")
+
 const (
-	// maxWitnesses makes a majority of five nodes. Each witness costs a request for each object, so larger clusters have no more.
-	maxWitnesses = 2
 	// maxSought is how many keys one call has, so that a witness accepts its size and can answer in time.
 	maxSought = 4096
 	// witnessLate is how long a witness has before others are asked as well.
 	witnessLate = 250 * time.Millisecond
-	// troubleLasts is how long a witness that was late or has failed is asked last.
+	// troubleLasts is how long a witness that was late or has failed is asked last, before it gets another try.
 	troubleLasts = 15 * time.Second
 )
 
@@ -74,12 +76,14 @@ type testimony struct {
 }
 
 // confirm returns nil once enough peers have found something. If too few can look, it is enough
-// that no more of them deny it than have found it. A nil witnesses has no peers.
+// that no more of them deny it than have found it. A busy peer is at work, so objects wait until it
+// has time to look. A nil witnesses has no peers.
 func (w *witnesses) confirm(ctx context.Context, sought Sought) error {
 	if w == nil {
 		return nil
 	}
-	unasked, silent, needed := w.choose()
+	unasked, silent, retried := w.choose()
+	needed := (len(unasked) + 1) / 2
 	usual, ifSilent := sought.patience()
 	answers := make(chan testimony, len(unasked))
 	var awaited, deniers []string
@@ -94,8 +98,8 @@ func (w *witnesses) confirm(ctx context.Context, sought Sought) error {
 	isResponsive := func(url string) bool { return !slices.Contains(silent, url) }
 	late := time.After(witnessLate)
 	grace := time.After(ifSilent)
-	found := 0
-	ask(needed)
+	var found, busy int
+	ask(retried + needed)
 	for found < needed && len(awaited) > 0 && (grace != nil || slices.ContainsFunc(slices.Concat(awaited, unasked), isResponsive)) {
 		select {
 		case answer := <-answers:
@@ -107,6 +111,9 @@ func (w *witnesses) confirm(ctx context.Context, sought Sought) error {
 			if answer.err == nil {
 				deniers = append(deniers, answer.url)
 			}
+			if errors.Is(answer.err, ErrBusy) && sought.Record == 0 {
+				busy++
+			}
 			ask(1)
 		case <-late:
 			w.noteLate(awaited)
@@ -117,34 +124,39 @@ func (w *witnesses) confirm(ctx context.Context, sought Sought) error {
 			return fmt.Errorf("other nodes have yet to look in their buckets: %w", ctx.Err())
 		}
 	}
-	if found < needed && len(deniers) > found {
+	switch {
+	case found >= needed:
+	case len(deniers) > found:
 		w.doubt()
 		return fmt.Errorf("%w; it differs from %s", errUnwitnessed, strings.Join(deniers, ", "))
+	case len(deniers)+busy > found:
+		return ErrBusy
 	}
 	return nil
 }
 
-// choose returns the peers to ask, with the best first, those of them that have lately been silent,
-// and how many must agree.
-func (w *witnesses) choose() (urls, silent []string, needed int) {
+// choose returns the peers in the order in which to ask them, and those that have lately been silent.
+// The first few are getting another try. They are asked besides the others, so that nobody waits for them.
+func (w *witnesses) choose() (urls, silent []string, retried int) {
 	urls = w.peers.Others()
-	needed = min((len(urls)+1)/2, maxWitnesses)
 	rand.Shuffle(len(urls), func(i, j int) { urls[i], urls[j] = urls[j], urls[i] })
-	var well, troubled []string
+	var again, well, troubled []string
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for _, url := range urls {
-		switch last := w.troubled[url]; {
-		case time.Since(last.at) > troubleLasts:
+		switch last, known := w.troubled[url]; {
+		case !known:
 			well = append(well, url)
+		case time.Since(last.at) > troubleLasts:
+			again = append(again, url)
+			w.troubled[url] = trouble{at: time.Now()}
 		case last.silent:
 			silent = append(silent, url)
 		default:
 			troubled = append(troubled, url)
 		}
 	}
-	urls = slices.Concat(well, troubled, silent)
-	return urls[:min(len(urls), 2*maxWitnesses)], silent, needed
+	return slices.Concat(again, well, troubled, silent), silent, len(again)
 }
 
 // ask asks one peer. It outlives its caller, so that it still learns whether the peer is silent.
@@ -171,8 +183,7 @@ func (w *witnesses) noteLate(urls []string) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for _, url := range urls {
-		last := w.troubled[url]
-		if time.Since(last.at) > troubleLasts {
+		if _, known := w.troubled[url]; !known {
 			w.troubled[url] = trouble{at: time.Now()}
 		}
 	}
@@ -215,8 +226,16 @@ func (l *Layers) Witness(ctx context.Context, sought Sought) (found bool, _ erro
 	if sought.Record != 0 {
 		return l.hasRecord(ctx, sought.Shard, sought.Record)
 	}
+	// A 404 takes longer than a find, and an answer that comes too late is no objection. So the first one ends the search.
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	errs := make([]error, len(sought.Keys))
-	inParallel(len(errs), func(i int) { errs[i] = l.lookFor(ctx, sought.Keys[i]) })
+	inParallel(len(errs), func(i int) {
+		errs[i] = l.lookFor(ctx, sought.Keys[i])
+		if errors.Is(errs[i], ErrMissing) {
+			cancel()
+		}
+	})
 	err := clearest(errs)
 	if errors.Is(err, ErrMissing) {
 		return false, nil
@@ -226,12 +245,12 @@ func (l *Layers) Witness(ctx context.Context, sought Sought) (found bool, _ erro
 
 // lookFor returns ErrMissing only if a listing agrees. An object that is no layer's is in the first bucket.
 func (l *Layers) lookFor(ctx context.Context, key string) error {
-	bucket := l.buckets[0]
+	g := l.guards[0]
 	if id, isLayer := l.repository.ParseKey(key); isLayer {
-		bucket = l.bucket(id)
+		g = l.guards[id.Bucket(len(l.guards))]
 	}
-	_, err := bucket.Head(ctx, key)
-	return patientBucket{bucket}.confirm(ctx, key, err)
+	_, err := g.head(ctx, key) // Another node's layer does not show that this node's uploads arrive.
+	return patientBucket{g}.confirm(ctx, key, err)
 }
 
 func (l *Layers) hasRecord(ctx context.Context, shard ids.Shard, number uint64) (bool, error) {

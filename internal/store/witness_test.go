@@ -6,17 +6,24 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/base/clock"
 	"github.com/tidemark/tidemark/internal/catalog/recovery"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
-// sealsIn uploads a new layer to a bucket, as a host does, and reports whether the node would seal it.
-func (n *comparingNode) sealsIn(bucket *memoryBucket) bool {
-	n.t.Helper()
+// upload puts a new layer in a bucket, as a host does.
+func (n *comparingNode) upload(bucket *memoryBucket) schema.Layer {
 	layer := layerOfSize(1)
 	layer.ID.Serial = n.cluster.serials.Add(1)
 	bucket.with(func() { bucket.objects[n.Key(layer.ID)] = []byte{0} })
+	return layer
+}
+
+// sealsIn uploads a new layer to a bucket, and reports whether the node would seal it.
+func (n *comparingNode) sealsIn(bucket *memoryBucket) bool {
+	n.t.Helper()
+	layer := n.upload(bucket)
 	verdicts, _ := n.Verify(n.t.Context(), []schema.Layer{layer})
 	intact, judged := verdicts[layer.ID]
 	if judged && !intact && n.finds(layer) {
@@ -46,6 +53,7 @@ func (c *comparingCluster) startRedirectable() (nodes []*comparingNode, addresse
 		addresses = append(addresses, address)
 		nodes = append(nodes, c.start(name, address))
 	}
+	time.Sleep(pollEvery / 7) // The test must not act at the very moment at which the nodes compare their buckets.
 	return nodes, addresses
 }
 
@@ -57,6 +65,23 @@ func (b hidesLayers) Head(ctx context.Context, key string) (Head, error) {
 		return Head{}, ErrMissing
 	}
 	return b.memoryBucket.Head(ctx, key)
+}
+
+// slowReads takes a while to describe an object, and longer to list it.
+type slowReads struct{ *memoryBucket }
+
+func (b slowReads) Head(ctx context.Context, key string) (Head, error) {
+	if strings.HasPrefix(key, layersPrefix) && !clock.Sleep(ctx, 100*time.Millisecond) {
+		return Head{}, ctx.Err()
+	}
+	return b.memoryBucket.Head(ctx, key)
+}
+
+func (b slowReads) List(ctx context.Context, prefix, after string) ([]Object, bool, error) {
+	if strings.HasPrefix(prefix, layersPrefix) && !clock.Sleep(ctx, 200*time.Millisecond) {
+		return nil, false, ctx.Err()
+	}
+	return b.memoryBucket.List(ctx, prefix, after)
 }
 
 // Nothing is confirmed that is only in a copy of the bucket (P1), and no peer's failure stops a node (P6).
@@ -105,6 +130,75 @@ func TestWitnesses(t *testing.T) {
 				}
 			}
 		},
+		"NoMinorityOfALargeClusterVouchesForItself": func(t *testing.T, c *comparingCluster) {
+			c.names = strings.Split("abcdefghi", "")
+			nodes, addresses := c.startRedirectable()
+			if !nodes[0].confirmsRecord(1) {
+				t.Fatal("the node confirms nothing in the right bucket")
+			}
+			for _, address := range addresses[:4] {
+				address.target.Store(c.twin)
+			}
+			for number := range uint64(20) {
+				if nodes[0].sealsIn(c.twin) || nodes[0].confirmsRecord(number+2) || !nodes[4].sealsIn(c.original) {
+					t.Fatal("layers are not sealed in the bucket that most nodes have, or not only there")
+				}
+			}
+		},
+		"PeersThatAreDownHideNoneThatCanLook": func(t *testing.T, c *comparingCluster) {
+			c.names = strings.Split("abcdefghi", "")
+			nodes, addresses := c.startRedirectable()
+			for _, name := range c.names[2:] {
+				c.running.Delete(name)
+			}
+			addresses[0].target.Store(c.twin)
+			for range 40 {
+				if nodes[0].sealsIn(c.twin) {
+					t.Fatal("a layer is sealed that is only in the copy")
+				}
+			}
+		},
+		"AWitnessThatLacksManyObjectsSaysSoInTime": func(t *testing.T, c *comparingCluster) {
+			address := newRedirected(c.original)
+			a := c.start("a", address)
+			c.start("b", slowReads{c.original})
+			address.target.Store(c.twin)
+			var layers []schema.Layer
+			for range maxSought {
+				layers = append(layers, a.upload(c.twin))
+			}
+			if verdicts, _ := a.Verify(t.Context(), layers); len(verdicts) > 0 {
+				t.Errorf("%d layers are sealed that are only in the copy", len(verdicts))
+			}
+		},
+		"AWitnessStillNoticesThatItsOwnUploadsDoNotArrive": func(t *testing.T, c *comparingCluster) {
+			a := c.start("a", c.original)
+			b := c.start("b", c.original)
+			wantError(t, "allow an upload", b.allowUpload(1), nil)
+			if !a.sealsIn(c.original) {
+				t.Fatal("the node seals nothing")
+			}
+			ballast := &b.guards[0].ballast
+			ballast.mu.Lock()
+			defer ballast.mu.Unlock()
+			if ballast.awaited == 0 {
+				t.Error("the witness has taken another node's layer for its own upload")
+			}
+		},
+		"ABusyPeerDelaysASealAndIsNoSignOfACopy": func(t *testing.T, c *comparingCluster) {
+			nodes, _ := c.startRedirectable()
+			a := nodes[0]
+			nodes[1].busy.Store(true)
+			if !a.sealsIn(c.original) {
+				t.Fatal("the node seals nothing, although another peer can look")
+			}
+			c.running.Delete("c")
+			_, err := a.Verify(t.Context(), []schema.Layer{a.upload(c.original)})
+			wantError(t, "verify", err, ErrBusy)
+			if a.doubted.Load() || !a.confirmsRecord(1) {
+				t.Error("the node doubts its bucket, or confirms no record")
+			}
+		},
 		"OnePeerIsEnoughToObject": func(t *testing.T, c *comparingCluster) {
 			nodes, addresses := c.startRedirectable()
 			nodes[2].frozen.Store(true)
@@ -129,6 +223,30 @@ func TestWitnesses(t *testing.T) {
 				t.Errorf("the seals waited for %v of virtual time", waited)
 			}
 			time.Sleep(compareTimeout)
+		},
+		"AFrozenPeerIsNotWaitedForAgain": func(t *testing.T, c *comparingCluster) {
+			nodes, _ := c.startRedirectable()
+			a := nodes[0]
+			nodes[1].frozen.Store(true)
+			var waited time.Duration
+			for number := range uint64(100) {
+				began := time.Now()
+				if !a.confirmsRecord(number + 1) {
+					t.Fatal("the node confirms no record")
+				}
+				waited += time.Since(began)
+				time.Sleep(time.Second)
+			}
+			if waited > witnessLate {
+				t.Errorf("the records, and the pins behind them, waited for %v of virtual time", waited)
+			}
+			nodes[1].frozen.Store(false)
+			time.Sleep(troubleLasts + time.Second)
+			a.sealsIn(c.original)
+			time.Sleep(time.Second)
+			if _, silent, _ := a.witnesses.choose(); len(silent) > 0 {
+				t.Error("the peer that has come back still counts as silent")
+			}
 		},
 		"WithNoPeerLeftANodeGoesOn": func(t *testing.T, c *comparingCluster) {
 			nodes, addresses := c.startRedirectable()

@@ -16,7 +16,7 @@ A late DELETE is harmless only because a condemned layer never becomes usable ag
 ## How it was fixed
 
 Each shard keeps a list in the bucket, `deleting/N`. It puts a layer there, then writes its ownership record, and only then deletes the layer. A history that takes over replaces the record,
-and reads the list at the end of its scan. So it learns of every layer that the old history may still delete, even if that one is only frozen. It marks those as missing, with a flag that no look
+and reads the list before its scan. So it learns of every layer that the old history may still delete, even if that one is only frozen. It marks those as missing, with a flag that no look
 at the object clears, and leaves the dropping to `gc accept-loss`.
 
 A layer leaves the list only when its object is known to be gone, or when it is alive in a history that has recovered and deletes. So the list outlasts a second restore.

@@ -2,7 +2,7 @@
 
 - **Bugs:** repeated-delete
 - **Status:** fixed
-- **Tests:** `TestAllLayersOfALargeDeletionStayListed` in `internal/collector`, `TestARecoveryHeedsEverySegmentOfTheList` in `internal/collector`, `TestALayerThatIsDeletedAgainIsListedForLonger` in `internal/collector`, `TestASegmentOfTheDeleteListExpires` in `internal/store`, `TestADeleteIsDatedFromBeforeTheLastOwnershipRecord` in `test`
+- **Tests:** `TestAllLayersOfALargeDeletionStayListed` in `internal/collector`, `TestARecoveryHeedsEverySegmentOfTheList` in `internal/collector`, `TestARecoveryHeedsASegmentThatExpiresDuringItsScan` in `internal/collector`, `TestALayerThatIsDeletedAgainIsListedForLonger` in `internal/collector`, `TestASegmentOfTheDeleteListExpires` in `internal/store`, `TestADeleteIsDatedFromBeforeTheLastOwnershipRecord` in `test`
 - **Cost:** A shard writes one more object for every 25,000 deletions and makes one more listing a minute; a recovery looks up every layer that was deleted in the last 20 minutes; and a leader that has written no ownership record for 15 minutes deletes nothing.
 
 ## How it showed
@@ -33,5 +33,13 @@ The first test was the open bug's, and failed before the fix. It now goes throug
 
 ## Limits
 
-A leader of an earlier version writes the list without its segments, so the fix is in force on a shard 20 minutes after an upgraded node has first led it. If a recovery's leader changes while it reads the segments, the next one reads them all again.
-The backdated signature has been tried only on the local store.
+A leader of an earlier version writes the list without its segments, so the fix is in force on a shard 20 minutes after an upgraded node has first led it. If a recovery's leader changes during the scan, the next one reads all the segments again.
+The backdated signature has been tried only on the local store and on Ceph.
+
+## Review
+
+A second engineer found that a recovery read the list only at the end of its scan. So it could find a copy, a repeated DELETE could then take that, and the segment could expire before it was read.
+Each leader now reads the list before it looks for any layer, and the test for that was seen to fail first. Wrong clocks, temporary credentials, stale listings and a crash between a segment and the list were checked by reading, and held. `make ceph` passes.
+
+The replaced tests are as strict. The removed one demanded that a layer whose DELETE got no answer stays listed, which is now demanded of every layer. But the checkers of the fault tests accepted any DELETE of a segment,
+and now refuse one that comes before the segment has expired. The simulation now checks that no DELETE is dated after the segment that lists its layer, and fails without the backdating.

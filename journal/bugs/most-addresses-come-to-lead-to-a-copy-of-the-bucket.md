@@ -20,10 +20,11 @@ The two cases differ only in which bucket the operator means to keep.
 
 If the nodes that still have the original are down, cut off or unable to reach it, the others see what they would see had only those nodes failed. They must go on then too (P6).
 And if at least as many running nodes have the copy as have the original, nothing tells them that theirs is the wrong one.
+They see what they would see had the others' addresses changed instead, and then they must go on, because unfit nodes may not stop the rest (P6). `status` does report that case, as `bucket_differs`.
 
 Nothing is lost until somebody gives the copy up. But `status` may report nothing, and an operator would not know that the copy has snapshots of its own. So this is listed as a bug, although no node can prevent it.
 
-## What is left
+## Review
 
-One case could be ended, at a price that has not been paid. A seal has at most two witnesses, so in a cluster of six nodes or more, three that change together can vouch for each other
-until their next comparison. Asking a majority would multiply the requests to the store by the size of the cluster.
+A second engineer ended the last case that had a fix: three nodes of a large cluster could vouch for each other, and now only a majority can.
+The proof lacked the reason why nodes that see a disagreement may not all stop, which has been added.

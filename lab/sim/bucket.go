@@ -38,7 +38,7 @@ type bucket struct {
 	claimed map[blockClaim]bool
 	lists   [maxShards + 1]store.DeleteList
 	// segments are those of all the shards' lists.
-	segments [][]uint64
+	segments []segment
 
 	// The writes of records are numbered in the order of their sending. revived has each bucket's
 	// last record that landed after a later one had been deleted.
@@ -186,13 +186,14 @@ type deleter struct {
 
 // Delete can fail for each key separately. A key whose deletion fails may still be deleted, at once
 // or much later.
-func (b deleter) Delete(_ context.Context, doomed []catalog.Doomed) (gone []catalog.Doomed, err error) {
+func (b deleter) Delete(ctx context.Context, doomed []catalog.Doomed) (gone []catalog.Doomed, err error) {
 	w := b.w
 	if b.from.off {
 		return nil, errStore
 	}
 	for _, d := range doomed {
 		w.logf("DELETE %v", d.Layer())
+		b.checkSignature(ctx, d.Layer())
 		if w.ownershipChecker != nil {
 			w.ownershipChecker.deleteSent(b.shardHistory, d.Layer())
 		}

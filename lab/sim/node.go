@@ -61,6 +61,8 @@ type node struct {
 	// witnessed is when it last accepted a token whose time was not in the future, or else when it
 	// started.
 	witnessed time.Duration
+	// beforeRecord is when it began the last write of its ownership record that succeeded.
+	beforeRecord time.Duration
 
 	serving, stopped bool
 	cutDue           bool
@@ -144,7 +146,7 @@ func (n *node) start() (err error) {
 	n.Announce = n.owner.EnsureRecord
 	n.HostOf = func(_ context.Context, holder uint32) string { return fmt.Sprint("host", holder%3) }
 	n.collector = &collector.Collector{
-		Shard: id, Arbiter: n, Store: deleter{w.bucket, &n.replica, n.shardHistory}, Lists: w.bucket, Owner: n.owner, Clock: n, Peers: peers{n: n}, Sizes: w.mix.Sizes,
+		Shard: id, Arbiter: n, Store: deleter{w.bucket, &n.replica, n.shardHistory}, Lists: recorder{w.bucket, n}, Owner: n.owner, Clock: n, Peers: peers{n: n}, Sizes: w.mix.Sizes,
 		Config: config.Collector{TokenWindow: w.mix.Window, MarkRest: time.Second, ReconcileRest: time.Second},
 		Log:    slog.New(slog.DiscardHandler), Trouble: func() error { return nil },
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/store"
@@ -80,11 +81,17 @@ func (b *bucket) ReadDeleteList(_ context.Context, shard ids.Shard) (store.Delet
 	return list, nil
 }
 
+// A segment is a part of a list of deletions that would expire store.RequestLife after it was written.
+type segment struct {
+	serials []uint64
+	written time.Duration
+}
+
 // WriteSegment may take effect even when it returns an error. A segment's name is its index.
 func (b *bucket) WriteSegment(_ context.Context, shard ids.Shard, serials []uint64) (string, error) {
 	name := strconv.Itoa(len(b.segments))
 	b.w.logf("shard %d has deleted the serials %v, which are segment %s", shard, serials, name)
-	b.segments = append(b.segments, serials)
+	b.segments = append(b.segments, segment{serials, b.w.now})
 	b.w.sleep(b.w.delay())
 	if b.fails() {
 		return "", errStore
@@ -98,13 +105,38 @@ func (b *bucket) ReadSegment(_ context.Context, _ ids.Shard, name string) ([]uin
 		return nil, errStore
 	}
 	index, err := strconv.Atoi(name)
-	return b.segments[index], err
+	return b.segments[index].serials, err
 }
 
-// RemoveOldSegments and Backdate do nothing, because simulated signatures never expire.
+// RemoveOldSegments does nothing, because no schedule lasts until a segment has expired.
 func (b *bucket) RemoveOldSegments(context.Context, ids.Shard) error { return nil }
 
-func (b *bucket) Backdate(ctx context.Context, _ ids.Shard) context.Context { return ctx }
+type signingDateKey struct{}
+
+func (b recorder) Backdate(ctx context.Context, _ ids.Shard) context.Context {
+	return context.WithValue(ctx, signingDateKey{}, b.n.beforeRecord)
+}
+
+// checkSignature makes sure that a DELETE would expire before its layer's place on the list does (I6).
+func (b *bucket) checkSignature(ctx context.Context, id ids.Layer) {
+	signed, backdated := ctx.Value(signingDateKey{}).(time.Duration)
+	if !backdated {
+		signed = b.w.now
+	}
+	list := b.lists[id.Shard]
+	if slices.Contains(list.Serials, id.Serial) {
+		return
+	}
+	for _, name := range slices.Backward(list.Segments) {
+		index, _ := strconv.Atoi(name)
+		if s := b.segments[index]; slices.Contains(s.serials, id.Serial) {
+			if signed > s.written {
+				b.w.breach("DELETE outlasts the list: that of %v is dated %v after segment %s", id, signed-s.written, name)
+			}
+			return
+		}
+	}
+}
 
 // WriteDeleteList may take effect even when it returns an error.
 func (b *bucket) WriteDeleteList(_ context.Context, shard ids.Shard, list store.DeleteList) error {
@@ -121,7 +153,7 @@ func (b *bucket) WriteDeleteList(_ context.Context, shard ids.Shard, list store.
 	return nil
 }
 
-// A recorder is the bucket as one node's ownership.Owner sees it.
+// A recorder is the bucket as one node's ownership.Owner sees it. It also dates that node's DELETEs.
 type recorder struct {
 	*bucket
 	n *node
@@ -133,6 +165,7 @@ type recorder struct {
 func (b recorder) WriteRecords(_ context.Context, shard ids.Shard, read []store.Record, data []byte) ([]store.Record, error) {
 	w := b.w
 	value := string(data)
+	began := w.now
 	for i, old := range read {
 		if i > 0 && b.n.stopped {
 			return nil, errStore
@@ -174,6 +207,7 @@ func (b recorder) WriteRecords(_ context.Context, shard ids.Shard, read []store.
 			return nil, errStore
 		}
 	}
+	b.n.beforeRecord = began
 	return slices.Repeat([]store.Record{{Data: data, Version: value}}, len(read)), nil
 }
 

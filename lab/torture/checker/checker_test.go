@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -123,6 +124,12 @@ func (s story) refuseSeal(denial float64) {
 	s.at(denial, "denial", h.Event{Op: h.Denial, Keys: []string{key("root")}})
 }
 
+// deleteSegment has a node delete a segment of the list of deletions, which was so old when the story began.
+func (s story) deleteSegment(age time.Duration) {
+	key := fmt.Sprintf("tidemark/repo/deleted/0/%d-%s", began.Add(-age).Unix(), strings.Repeat("A", 26))
+	s["sweep root"].Keys = append(s["sweep root"].Keys, key)
+}
+
 func (s story) judge(t *testing.T) []Violation {
 	path := filepath.Join(t.TempDir(), "history")
 	record, err := h.Create(path)
@@ -148,9 +155,10 @@ func (s story) judge(t *testing.T) []Violation {
 }
 
 var allowed = map[string]func(story){
-	"the plain story":               func(story) {},
-	"a pin that beats the sweep":    func(s story) { s.pinAt(45) },
-	"a pin that loses to the sweep": func(s story) { s.refusedPinAt(45, layerCondemned) },
+	"an expired segment of the list goes": func(s story) { s.deleteSegment(21 * time.Minute) },
+	"the plain story":                     func(story) {},
+	"a pin that beats the sweep":          func(s story) { s.pinAt(45) },
+	"a pin that loses to the sweep":       func(s story) { s.refusedPinAt(45, layerCondemned) },
 	"a retry after the release": func(s story) {
 		e := s.again("pin", 60)
 		e.Things[0].Gone = true
@@ -265,8 +273,9 @@ var forbidden = map[Rule]map[string]func(story){
 		"a layer is forgotten too soon":       func(s story) { s.at(45, "look", h.Event{Op: h.GetLayer, Layer: "leaf", Result: notFound}) },
 	},
 	OwnKeysOnly: {
-		"a backup is swept": func(s story) { s["sweep root"].Keys = []string{"backups/1"} },
-		"a decoy is gone":   func(s story) { s["empty bucket"].Keys = nil },
+		"a backup is swept":                func(s story) { s["sweep root"].Keys = []string{"backups/1"} },
+		"a decoy is gone":                  func(s story) { s["empty bucket"].Keys = nil },
+		"a segment of the list goes early": func(s story) { s.deleteSegment(18 * time.Minute) },
 	},
 	Linearizable: {
 		"a publish is forgotten":          func(s story) { refuse(s["get"], notFound) },

@@ -4,6 +4,7 @@ import (
 	"path"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -197,13 +198,29 @@ func (c *checker) addRead(e *history.Event) {
 }
 
 // scratchKey matches the objects that nodes write only to delete them again.
-var scratchKey = regexp.MustCompile(`^tidemark/(probes/[A-Z2-7]{26}|ballast/([0-9]{2}-[0-9]{2}|whole|trial)|[a-z0-9]+/deleted/[0-9]+/[0-9]+-[A-Z2-7]{26})$`)
+var scratchKey = regexp.MustCompile(`^tidemark/(probes/[A-Z2-7]{26}|ballast/([0-9]{2}-[0-9]{2}|whole|trial))$`)
+
+// segmentKey matches a segment of a list of deletions, and captures its repository and the time at which it was written.
+var segmentKey = regexp.MustCompile(`^tidemark/([a-z0-9]+)/deleted/[0-9]+/([0-9]+)-[A-Z2-7]{26}$`)
+
+// segmentLife is how long a recovery may need a segment.
+const segmentLife = 20 * time.Minute
+
+// isScratch reports whether nodes may delete an object at a time, although it is no layer.
+func (c *checker) isScratch(key string, at time.Duration) bool {
+	match := segmentKey.FindStringSubmatch(key)
+	if match == nil || match[1] != c.Setting.Repository {
+		return scratchKey.MatchString(key)
+	}
+	written, err := strconv.ParseInt(match[2], 10, 64)
+	return err == nil && c.Setting.Began.Add(at).Sub(time.Unix(written, 0)) > segmentLife
+}
 
 // addDelete records a DELETE. Only a condemned layer may be named in one, so it counts even if the
 // store never carried it out.
 func (c *checker) addDelete(e *history.Event) {
 	for _, key := range e.Keys {
-		if scratchKey.MatchString(key) {
+		if c.isScratch(key, e.Start) {
 			continue
 		}
 		if !c.isLayerKey(key) {
@@ -219,7 +236,7 @@ func (c *checker) addDelete(e *history.Event) {
 		l.sawGone(span{e.Start, e.Start, e.Op, "sent to the store"})
 	}
 	for _, key := range e.Confirmed {
-		if scratchKey.MatchString(key) {
+		if c.isScratch(key, e.Start) {
 			continue
 		}
 		l := c.layer(history.LayerOf(key))
