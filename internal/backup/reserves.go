@@ -111,6 +111,7 @@ func (s *Shard) compareWithBackups(ctx context.Context, reserves []schema.Reserv
 	if view.Err() != nil {
 		return nil, nil, view.Err()
 	}
+	s.forgetMisdated(reserves, begun)
 	needless, waiting, unread := s.outdoneBy(ctx, complete, reserves)
 	for _, r := range waiting {
 		answer := answers[r.Copy]
@@ -145,6 +146,15 @@ func (s *Shard) outdoneBy(ctx context.Context, complete string, reserves []schem
 		}
 	}
 	return outdone, others, unread
+}
+
+// forgetMisdated makes those reserves new again that wait for a misdated backup, once an operator has deleted that.
+func (s *Shard) forgetMisdated(reserves []schema.Reserve, lastBegun string) {
+	for i, r := range reserves {
+		if r.Backup > lastBegun && s.isMisdated(r.Backup) {
+			reserves[i].Backup = ""
+		}
+	}
 }
 
 // lastBackups returns the highest ID of a backup that has begun, and that of one that is complete, or "".
@@ -266,6 +276,9 @@ func (e *extent) readNextSerial(ctx context.Context, shard ids.Shard) (uint64, e
 	m, err := ReadManifest(ctx, e.store, e.backup, 0)
 	if err != nil || int(shard) >= m.Shards {
 		return 0, err
+	}
+	if m.Generation > e.store.Generation() { // It is from a restore that was undone, so its serials say nothing about this cluster's.
+		return 0, nil
 	}
 	m, err = ReadManifest(ctx, e.store, e.backup, shard)
 	if err != nil {

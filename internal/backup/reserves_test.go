@@ -157,15 +157,89 @@ func TestAReserveWaitsForABackupThatHasReadTheCopysShard(t *testing.T) {
 	r.want(false, "after a newer backup")
 }
 
+// backUpAYearAhead takes a backup while all clocks are wrong, and then puts them right.
+func (r *reserving) backUpAYearAhead() {
+	r.backUp(365 * 24 * 3600)
+	r.shard.Now = func() time.Time { return reservingBegan.Add(time.Hour) }
+}
+
 // If all clocks were ahead, and an operator has deleted the backup from that time, later reserves end as usual.
 func TestAShardForgetsAMisdatedBackupThatIsDeleted(t *testing.T) {
 	r := newReserving(t)
-	r.backUp(100)
+	r.backUpAYearAhead()
 	clear(r.objects)
 	r.backUp(1)
 	r.squash()
 	r.want(true, "before the next backup")
 	r.backUp(2)
+	r.want(false, "after the next backup")
+}
+
+// So do the reserves that were waiting for that backup's date.
+func TestNoReserveWaitsForAMisdatedBackupThatIsDeleted(t *testing.T) {
+	r := newReserving(t)
+	r.backUpAYearAhead()
+	r.squash()
+	r.backUp(1)
+	r.want(true, "while the misdated backup is the newest")
+	clear(r.objects)
+	r.backUp(2)
+	r.want(true, "before the next backup")
+	r.backUp(3)
+	r.want(false, "after the next backup")
+}
+
+// Of two backups that overlap, the older may reach a shard last. No false 404 makes the shard forget the newer then.
+func TestAFalse404MakesAShardForgetNoBackup(t *testing.T) {
+	r := newReserving(t)
+	copied := r.publishCopy()
+	r.hidden = r.backUp(2)
+	r.denies = true
+	r.backUp(1)
+	r.replaceBy(copied)
+	r.want(true, "while the store hides the newer backup")
+	r.hidden = ""
+	r.want(true, "once the store shows it")
+}
+
+// A restored shard knows of the backup that it came from, whatever the store lists.
+func TestARestoredShardKnowsItsBackup(t *testing.T) {
+	r := newReserving(t)
+	r.backUp(1)
+	copied := r.publishCopy()
+	r.hidden = r.backUp(2)
+	rows := memory.New()
+	must(t, Load(t.Context(), restoredFrom{r, r.hidden}, 0, rows))
+	r.shard.Arbiter = arbitrate(t, rows)
+	r.replaceBy(copied)
+	r.want(true, "while the store hides the backup")
+	r.hidden = ""
+	r.want(true, "once the store shows it")
+}
+
+// restoredFrom is a bucket as the cluster sees it that was restored from one of its backups.
+type restoredFrom struct {
+	Store
+	backup string
+}
+
+func (r restoredFrom) Generation() int { return r.Store.Generation() + 1 }
+
+func (r restoredFrom) RestoredFrom(context.Context) (store.Restore, error) {
+	return store.Restore{Backup: r.backup}, nil
+}
+
+// Once a restore is undone, a backup of the cluster that was given up has none of the real cluster's copies.
+func TestABackupOfAnUndoneRestoreEndsNoReserve(t *testing.T) {
+	r := newReserving(t)
+	first := r.backUp(1)
+	r.squash()
+	r.want(true, "before the restore")
+	r.shard.Store = restoredFrom{r, first}
+	r.backUp(2) // like the restored cluster's, it has higher serials than the copy
+	r.shard.Store = r
+	r.want(true, "once the restore is undone")
+	r.backUp(3)
 	r.want(false, "after the next backup")
 }
 

@@ -80,10 +80,15 @@ func (s *Shard) BackUpShard(ctx context.Context, req *api.BackUpShardRequest) (*
 	return &api.BackUpShardResponse{Rows: m.Rows, Bytes: m.Bytes}, err
 }
 
+// longestWait is how far ahead a backup's time may be.
+const longestWait = time.Minute
+
+// isMisdated reports whether a backup's time is so far ahead that only wrong clocks can have allowed it.
+func (s *Shard) isMisdated(id string) bool { return began(id).Sub(nowBy(s.Now)) > longestWait }
+
 // awaitTimeOf makes a backup's ID true. The ID promises all that was confirmed before its time, and decides
 // which backup is the newest, but it comes from the caller's clock. An early one only promises less.
 func (s *Shard) awaitTimeOf(ctx context.Context, id string) error {
-	const longestWait = time.Minute
 	ahead := began(id).Sub(nowBy(s.Now))
 	if ahead > time.Second && s.ConfirmedTime != nil { // one slow node must not stop all backups
 		ahead = min(ahead, began(id).Sub(s.ConfirmedTime(ctx)))
@@ -145,8 +150,9 @@ func (s *Shard) noteBeginning(ctx context.Context, id string) error {
 		}
 	}
 	// Wrong clocks can date a backup far in the future. Once an operator has deleted it, reserves must not wait for that date.
+	// Any other backup counts whatever the store says, since a 404 may be false (I13).
 	var deleted string
-	if last := s.Arbiter.Committed().LastBackup(); last > id {
+	if last := s.Arbiter.Committed().LastBackup(); last > id && s.isMisdated(last) {
 		_, err := s.Store.ReadOwn(ctx, begunPrefix+last)
 		if errors.Is(err, store.ErrMissing) {
 			deleted = last

@@ -139,7 +139,8 @@ func (p *pair) FindLinks(ctx context.Context, req *api.FindLinksRequest) (*api.F
 }
 
 func (p *pair) PrepareSnapshot(ctx context.Context, req *api.Intent) (*api.IntentResponse, error) {
-	return p.shards[1].PrepareSnapshot(ctx, req)
+	reply, err := p.shards[1].PrepareSnapshot(ctx, req)
+	return reply, shard.Explain(err)
 }
 
 func (p *pair) ClearSnapshot(ctx context.Context, req *api.Intent) (*api.IntentResponse, error) {

@@ -88,14 +88,65 @@ func TestANameGoesBackFromALostCopyWithoutTheCallersWord(t *testing.T) {
 func TestASnapshotThatWillBeRevivedKeepsItsName(t *testing.T) {
 	p := newPair(t)
 	original := must(ids.ParseSnapshot(p.publish(must(p.child("")))))
+	p.replaceByLostCopy(original)
+	reply := must(p.recoverers[1].Resync(t.Context(), &api.ResyncRequest{Named: []uint64{original.Serial}, Intent: 1}))
+	if len(reply.Gone) > 0 {
+		t.Fatal("the snapshot is reported as gone")
+	}
+}
+
+// One caller's word that a snapshot is a copy counts only for the name that it moves. Or it could send others' names to any files.
+func TestNoNameGoesBackOnTheWordOfAnothersCaller(t *testing.T) {
+	p := newPair(t)
+	ctx := t.Context()
+	p.name(p.publish(must(p.child(""))))
+	force := p.remember(1)
+	lost := p.publish(must(p.child("")))
+	token := p.token()
+	must(p.shards[0].BeginChange(ctx, &api.BeginChangeRequest{Token: token, ToCopy: true}))
+	must(p.shards[0].SetName(ctx, &api.SetNameRequest{Token: token, Name: "a:b", Snapshot: lost}))
+	must(p.shards[0].SetName(ctx, &api.SetNameRequest{Token: p.token(), Name: "others:name", Snapshot: lost}))
+	force()
+	p.recoverShards()
+	reply, err := p.shards[0].GetName(ctx, &api.GetNameRequest{Name: "others:name"})
+	if api.ReasonOf(shard.Explain(err)) != api.NotFound {
+		t.Fatalf("the name points to %s, which has other files (error: %v)", reply.Snapshot, err)
+	}
+}
+
+// A shard that has yet to revive a snapshot gives no answer that leaves it out.
+func TestNothingIsDeniedThatWillBeRevived(t *testing.T) {
+	p := newPair(t)
+	ctx := t.Context()
+	original := must(ids.ParseSnapshot(p.publish(must(p.child("")))))
+	p.replaceByLostCopy(original)
+	force := p.remember(1)
+	force()
+	naming := &api.SetNameRequest{Token: p.token(), Name: "a:b", Snapshot: original.String()}
+	_, err := p.shards[0].SetName(ctx, naming)
+	if api.ReasonOf(shard.Explain(err)) != api.Unavailable {
+		t.Errorf("naming the snapshot gave %v", err)
+	}
+	listing := &api.ListShardNamespacesRequest{Request: &api.ListNamespacesRequest{}}
+	reply, err := p.shards[1].ListShardNamespaces(ctx, listing)
+	if api.ReasonOf(shard.Explain(err)) != api.Unavailable {
+		t.Errorf("the namespaces with snapshots are %v (error: %v)", reply.GetNamespaces(), err)
+	}
+	p.recoverShards()
+	if _, err := p.shards[0].SetName(ctx, naming); err != nil {
+		t.Errorf("after the recovery, naming the snapshot gave %v", err)
+	}
+	if listed := must(p.shards[1].ListShardNamespaces(ctx, listing)).Namespaces; len(listed) != 1 {
+		t.Errorf("after the recovery, the namespaces with snapshots are %v", listed)
+	}
+}
+
+// replaceByLostCopy leaves a snapshot of shard 1 as a restore loads it from a backup that lacks its copy.
+func (p *pair) replaceByLostCopy(original ids.Snapshot) {
 	p.do(1, func(tx *catalog.Tx) {
 		tx.ReplaceSnapshot(original, ids.Snapshot{Serial: 1}, 0)
 		r, _ := tx.Reserve(original.Serial)
 		r.CopyLost = true
 		tx.PutRow(schema.ReserveKey(original.Serial), &r)
 	})
-	reply := must(p.recoverers[1].Resync(t.Context(), &api.ResyncRequest{Named: []uint64{original.Serial}, Intent: 1}))
-	if len(reply.Gone) > 0 {
-		t.Fatal("the snapshot is reported as gone")
-	}
 }

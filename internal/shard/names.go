@@ -62,6 +62,9 @@ func (s *Shard) SetName(ctx context.Context, req *api.SetNameRequest) (*api.SetN
 // PrepareSnapshot is the step of setting a name that runs on the snapshot's shard (I11).
 func (s *Shard) PrepareSnapshot(ctx context.Context, req *api.Intent) (*api.IntentResponse, error) {
 	return s.withIntent(ctx, req, func(tx *catalog.Tx, id ids.Snapshot) (*api.IntentResponse, error) {
+		if err := tx.State.Recovery.Answering(); err != nil {
+			return nil, err
+		}
 		reply := &api.IntentResponse{}
 		if original := tx.OriginalOf(id); original.Serial != 0 {
 			reply.CopyOf = original.String()

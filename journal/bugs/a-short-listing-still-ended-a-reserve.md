@@ -25,6 +25,9 @@ The first two tests and the simulation failed without the fix. With it, 12,000 s
 
 ## Limits
 
-If every clock, the store's too, dated a backup far in the future, the reserves that are made until an operator has deleted it and taken another last until that date, or until their copies are deleted.
-A shard forgets such a backup when another with a lower ID finds its note missing. A false 404 at that moment leaves the reserves with only the listing and the manifest to go by.
-The family has no names, restores, forced starts or pruning of backups.
+The family has no restores or forced starts, and its pruning is a model of the schedule's.
+
+## Review
+
+A second engineer read it against failed, overlapping, pruned and deleted backups, added shards and restores, and found [four faults](a-reserve-went-by-the-wrong-backup.md), which are fixed.
+They also gave the family names, pruning and false 404s. The row `y` is rightly among the simulation's lasting tables, since a shard has one at most and must keep it.

@@ -25,3 +25,8 @@ The test squashes with the real command line of format 8, and with a plain `Move
 
 `to_copy` stays, since it also says that a move corrects nothing. During an upgrade it stands in for the record: a shard that no upgraded node has led yet stores no original,
 so names then go back only if the SDK is new.
+
+## Review
+
+A second engineer found that [one caller's word could send other names to other files](a-name-went-back-on-the-word-of-anothers-caller.md), which is fixed. `copy_of` itself cannot leave the namespace.
+The limit above ends on each shard with the first commit of an upgraded leader, since no earlier node leads it after that. The mutant `nameDoesNotMove` plants the same bug as before.

@@ -2,8 +2,8 @@
 
 - **Bugs:** reads-during-recovery
 - **Status:** fixed
-- **Tests:** `TestAReadDuringARecoveryIsNotContradictedByIt` in `test`
-- **Cost:** Snapshots and names cannot be read or listed on a shard that is recovering from a restore, a forced start or an accepted loss, just as they cannot be pinned.
+- **Tests:** `TestAReadDuringARecoveryIsNotContradictedByIt` in `test`, `TestNothingIsDeniedThatWillBeRevived` in `internal/recoverer`
+- **Cost:** Snapshots and names cannot be read, listed or given a first name on a shard that is recovering from a restore, a forced start or an accepted loss, just as they cannot be pinned.
 
 ## How it showed
 
@@ -18,3 +18,12 @@ Grants waited for that, but reads answered from the rows as they were loaded.
 ## How it was fixed
 
 `GetName`, `ListNames`, `GetSnapshot` and `ListSnapshots` now get `unavailable` for as long as the shard grants nothing. The rounds after an unclean stop stop neither. The test was seen to fail without the fix.
+
+## Limits
+
+After a forced start, the shards that have lost nothing go on answering. So shard 0 can give a name's last confirmed snapshot, which the forced shard has lost. The SDK's `Pin` waits for that shard, and then resolves the name again.
+
+## Review
+
+A second engineer read every other call, and found two more of the class. The listing of namespaces with snapshots left out one whose snapshot was to be revived, so `ls` could be empty, and naming such a snapshot got the final refusal `snapshot_deleted`.
+Both now wait, and their test failed before. They also followed the runbooks for a restore and a forced start on three nodes, and no step needed a read that waits.

@@ -20,5 +20,5 @@ The losses have the letter `Q`, and a test compares all letters. The hold's fiel
 
 ## Review
 
-A second engineer read every change to the rows since 5afa8e0. An earlier node can still decode every row that it reads, except for one with a holder's tag, which is given only once every node accepts that. Its `fsck` would report a reserve's reference, though, if it led the shard again.
+A second engineer read every change to the rows since 5afa8e0. An earlier node can still decode every row that it reads, except for one with a holder's tag, which is given only once every node accepts that. Its `fsck` would report a reserve's reference, though, if it led the shard again. Since format 10, it cannot.
 The test of the letters reads only `keys.go`, and so missed the two tables of package `tenants`. It now has them too.

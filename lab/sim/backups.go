@@ -5,12 +5,14 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/backup"
+	"github.com/tidemark/tidemark/internal/catalog/names"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/engine/memory"
 	"github.com/tidemark/tidemark/internal/ids"
@@ -35,6 +37,9 @@ type content struct {
 	snapshots []*ref
 	saved     time.Time // when the first of them was confirmed
 	deleted   bool      // somebody has asked to delete one of them, other than in favour of another
+
+	name  string    // that squashes move from each to its copy, or ""
+	named time.Time // when that was first confirmed
 }
 
 // backups is the script of the family Backups.
@@ -48,11 +53,20 @@ func (w *world) backups() {
 	for range 1 + w.rand.IntN(3) {
 		w.saveOn(nil)
 	}
+	for i, same := range c.all[:min(len(c.all), w.rand.IntN(len(snapshotNames)+1))] {
+		if w.try(w.setName(w.newNaming(snapshotNames[i], same.snapshots[0]))) {
+			same.name = snapshotNames[i]
+			same.named = startTime.Add(w.now)
+		}
+	}
 	for range 2 + w.rand.IntN(8) {
 		w.client(w.upTo(w.mix.Span), w.squashAndReplace)
 	}
 	for range w.rand.IntN(5) {
 		w.client(w.upTo(w.mix.Span), func() { w.backUp(w.try) })
+	}
+	for range w.rand.IntN(3) {
+		w.client(w.upTo(2*w.mix.Span), c.prune)
 	}
 	w.work()
 	w.endFaults()
@@ -97,10 +111,20 @@ func (w *world) squashAndReplace() {
 		return
 	}
 	w.sleep(oneOf(w, 0, 0, w.upTo(w.mix.Span/4)))
-	w.try(w.replace(original, published.made))
+	w.moveNameAndReplace(original, published.made)
 	if twin := oneOf(w, w.backupChecker.contents[original.name].snapshots...); twin != published.made && w.chance(0.2) {
-		w.try(w.replace(published.made, twin))
+		w.moveNameAndReplace(published.made, twin)
 	}
+}
+
+// moveNameAndReplace moves a snapshot's name, if it has one, as an SDK does that does not say to_copy.
+func (w *world) moveNameAndReplace(original, by *ref) {
+	if name := w.backupChecker.contents[original.name].name; name != "" {
+		move := w.newNaming(name, by)
+		move.req.Expected = &original.name
+		w.try(w.setName(move))
+	}
+	w.try(w.replace(original, by))
 }
 
 // replace returns the call that deletes a snapshot in favour of its copy. That may well be refused.
@@ -129,6 +153,25 @@ func (w *world) backUp(send func(clientCall) bool) {
 		w.sleep(oneOf(w, 0, w.upTo(w.mix.Span/2)))
 	}
 }
+
+// prune deletes all backups before the newest, even those that are being written, as a schedule does that keeps one.
+func (c *backupChecker) prune() {
+	w := c.w
+	kept := c.newest
+	for _, name := range slices.Sorted(maps.Keys(c.objects)) {
+		id := backupID.FindString(name)
+		if id == "" || id >= kept || strings.Contains(name, "pruned/") {
+			continue
+		}
+		w.reach(backupPruned)
+		w.logf("%s is pruned", name)
+		c.objects[store.BackupPrefix+"pruned/"+id] = []byte(id)
+		delete(c.objects, name)
+		w.sleep(w.delay())
+	}
+}
+
+var backupID = regexp.MustCompile(`\d{8}T[\d.]+Z`)
 
 const backupIDFormat = "20060102T150405.000Z"
 
@@ -172,8 +215,9 @@ func (c *backupChecker) completed(id string) {
 	}
 	c.newest = id
 	c.restored = nil
+	var views []*schema.View
 	for _, s := range w.shards {
-		c.load(s.id)
+		views = append(views, c.load(s.id))
 	}
 	began, _ := time.Parse(backupIDFormat, id)
 	for _, same := range c.all {
@@ -181,12 +225,32 @@ func (c *backupChecker) completed(id string) {
 		if !has && !same.deleted && same.saved.Before(began) {
 			w.failf("lost by a restore: backup %s has neither %s nor a copy of it", id, same.snapshots[0].name)
 		}
+		if same.name != "" && !same.deleted && same.named.Before(began) && c.restoredName(views[0], same.name) != same {
+			w.failf("lost by a restore: in backup %s, %s leads to neither %s nor a copy of it", id, same.name, same.snapshots[0].name)
+		}
 	}
 	c.checkLayers()
 }
 
-// load adds the snapshots that a shard would have, or would revive, after a restore.
-func (c *backupChecker) load(id ids.Shard) {
+// restoredName returns the files that a name would have once a recovery had moved it back from the lost copies, or nil.
+func (c *backupChecker) restoredName(view *schema.View, name string) *content {
+	n, err := names.Get(view, name)
+	if err != nil {
+		return nil
+	}
+	moves := schema.Moves{Path: []ids.Snapshot{n.Snapshot}}
+	view.Get(schema.MovesKey(name), &moves)
+	for _, id := range slices.Backward(moves.Path) {
+		if slices.ContainsFunc(c.restored, func(s schema.Snapshot) bool { return s.ID == id }) {
+			c.w.reachIf(id != n.Snapshot, nameWentBack)
+			return c.contents[id.String()]
+		}
+	}
+	return nil
+}
+
+// load adds the snapshots that a shard would have, or would revive, after a restore. It returns the shard's rows.
+func (c *backupChecker) load(id ids.Shard) *schema.View {
 	rows := memory.New()
 	if err := backup.Load(context.Background(), restoreSource{archive{c}}, id, rows); err != nil {
 		c.w.failf("unreadable backup: %v", err)
@@ -203,6 +267,7 @@ func (c *backupChecker) load(id ids.Shard) {
 			c.restored = append(c.restored, r.Original)
 		}
 	}
+	return view
 }
 
 // checkLayers requires that no DELETE has been sent for a layer that the newest backup needs, unless a user has deleted its files.
@@ -222,7 +287,8 @@ func (c *backupChecker) checkLayers() {
 	}
 }
 
-// An archive is the part of the bucket that has the backups. It may be slow, and its listings may fail or be short.
+// An archive is the part of the bucket that has the backups. It may be slow, its listings may
+// fail or be short, and it may deny that a backup has begun.
 type archive struct{ *backupChecker }
 
 // CreateOwn never fails, because the product would then sleep in real time.
@@ -246,6 +312,9 @@ func (a archive) ReadOwn(ctx context.Context, name string) ([]byte, error) {
 	a.w.sleep(a.w.delay())
 	if a.w.bucket.fails() {
 		return nil, errStore
+	}
+	if strings.Contains(name, "begun/") && a.w.chance(a.w.faults.ShortListing) {
+		return nil, store.ErrMissing
 	}
 	return data, err
 }

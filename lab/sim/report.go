@@ -94,6 +94,8 @@ const (
 	keptInReserve
 	backupLacksCopy
 	backupOvertaken
+	backupPruned
+	nameWentBack
 	pathCount
 )
 
@@ -181,6 +183,8 @@ var pathNames = [pathCount]string{
 	keptInReserve:   "the newest backup had a snapshot that was replaced since",
 	backupLacksCopy: "a backup had a replacement, and lacked its copy",
 	backupOvertaken: "a backup was completed after a newer one",
+	backupPruned:    "a backup was pruned",
+	nameWentBack:    "a backup had a name on a copy that it lacked",
 }
 
 // Paths counts the schedules that reached each rare path.

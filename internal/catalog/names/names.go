@@ -1,6 +1,7 @@
 package names
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/tidemark/tidemark/internal/catalog"
@@ -77,7 +78,11 @@ func move(tx *catalog.Tx, req Request, old schema.Name, prepared Prepared) error
 			return err
 		}
 	}
-	path := pathTo(&tx.View, req.To, prepared)
+	original := cmp.Or(prepared.Original, originalOf(&tx.View, req.To))
+	path := []ids.Snapshot{req.To}
+	if original.Serial != 0 {
+		path = []ids.Snapshot{original, req.To}
+	}
 	if old.Snapshot.Serial != 0 {
 		before := pathOf(&tx.View, old)
 		others := slices.DeleteFunc(slices.Clone(before), func(id ids.Snapshot) bool { return slices.Contains(path, id) })
@@ -88,7 +93,7 @@ func move(tx *catalog.Tx, req Request, old schema.Name, prepared Prepared) error
 		Remove(tx, old)
 	}
 	if req.To.Serial != 0 {
-		put(tx, req.Name, path)
+		put(tx, req.Name, path, original)
 	}
 	return nil
 }
@@ -99,18 +104,16 @@ func move(tx *catalog.Tx, req Request, old schema.Name, prepared Prepared) error
 // longestPath is how many snapshots with the same files a name remembers.
 const longestPath = 16
 
-// pathTo returns the path of a new name for a snapshot. One that has a name already was not prepared again.
-func pathTo(v *schema.View, to ids.Snapshot, prepared Prepared) []ids.Snapshot {
-	if to.Serial == 0 {
-		return nil
-	}
-	if others := List(v, to, "", "", 1); len(others) > 0 {
-		return pathOf(v, others[0])
-	}
-	if prepared.Original.Serial != 0 {
-		return []ids.Snapshot{prepared.Original, to}
-	}
-	return []ids.Snapshot{to}
+// originalOf returns what a snapshot's shard has said that it is a copy of, if it has a name, for it is not
+// prepared again then. That name's path would not do, since it may rest on the word of its own caller.
+func originalOf(v *schema.View, id ids.Snapshot) ids.Snapshot {
+	var copied schema.Copy
+	v.Scan(schema.NamedKey(id), schema.NamedKey(id).End(), 1, func(k schema.Key, data []byte) {
+		if len(data) > 0 {
+			v.DecodeRow(k, data, &copied)
+		}
+	})
+	return copied.Of
 }
 
 // pathOf returns the path of a name that exists.
@@ -123,11 +126,15 @@ func pathOf(v *schema.View, n schema.Name) []ids.Snapshot {
 	return moves.Path
 }
 
-// put points a name that has no rows at the last snapshot of a path.
-func put(tx *catalog.Tx, name string, path []ids.Snapshot) {
+// put points a name that has no rows at the last snapshot of a path. The original is that snapshot's, or zero.
+func put(tx *catalog.Tx, name string, path []ids.Snapshot, original ids.Snapshot) {
 	to := path[len(path)-1]
 	tx.PutRow(schema.NameKey(name), &schema.Name{Snapshot: to})
-	tx.PutKey(schema.NamedKey(to).Text(name))
+	if original.Serial != 0 {
+		tx.PutRow(schema.NamedKey(to).Text(name), &schema.Copy{Of: original})
+	} else {
+		tx.PutKey(schema.NamedKey(to).Text(name))
+	}
 	tx.Tenants().Charge(tenants.OwnerOfName(name), policy.OneName)
 	if len(path) > 1 {
 		tx.PutRow(schema.MovesKey(name), &schema.Moves{Path: path[max(len(path)-longestPath, 0):]})
@@ -142,7 +149,7 @@ func Retreat(tx *catalog.Tx, n schema.Name) (movedBack bool) {
 	if len(path) == 1 {
 		return false
 	}
-	put(tx, n.Name, path[:len(path)-1])
+	put(tx, n.Name, path[:len(path)-1], ids.Snapshot{})
 	return true
 }
 

@@ -14,9 +14,6 @@ import (
 // It leaves out the state, and returns that as stored and as read.
 func Export(c catalog.Committed, visit func(key, value []byte) error) (stored []byte, s schema.State) {
 	c.Scan(schema.Key(" "), schema.Key("\x7f"), math.MaxInt, func(k schema.Key, data []byte) {
-		if k[0] == schema.TableLastBackup { // No backup has read the shard of a restored cluster.
-			return
-		}
 		if k[0] != schema.TableState {
 			c.Fail(visit(k, data))
 			return

@@ -76,7 +76,7 @@ const (
 	TableDriving = 'F' // fenced holder that some shard may not yet refuse
 	TableWatched = 'W' // holder → Watched
 	TableName    = 'N' // name, 0 → Name
-	TableNamed   = 'S' // shard and serial of a snapshot, one of its names, 0
+	TableNamed   = 'S' // shard and serial of a snapshot, one of its names, 0 → Copy, if the snapshot is one
 	TableMoved   = 'Y' // name, 0 → Moves
 	TableIntent  = 'T' // shard and serial of a snapshot → Intent
 )

@@ -2,8 +2,8 @@ package schema
 
 import "github.com/tidemark/tidemark/internal/ids"
 
-// A Copy says which snapshot's files another has. It is the value of the copy's reference to its head,
-// which earlier versions delete with the snapshot and never read. They would take a longer Snapshot for damaged.
+// A Copy says which snapshot's files another has. It is the value of the copy's reference to its head, and of the
+// rows that list its names. Earlier versions never read those values. They would take a longer Snapshot for damaged.
 type Copy struct {
 	Of ids.Snapshot
 }
