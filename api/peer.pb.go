@@ -1546,12 +1546,13 @@ func (x *ResyncRequest) GetSuccessors() []uint64 {
 
 type ResyncResponse struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
-	Unheld         []*Link                `protobuf:"bytes,1,rep,name=unheld,proto3" json:"unheld,omitempty"`                                               // these tokens can get no hold
-	Broken         []*Link                `protobuf:"bytes,2,rep,name=broken,proto3" json:"broken,omitempty"`                                               // these parents are gone, or their chains have a missing layer
-	Gone           []uint64               `protobuf:"varint,3,rep,packed,name=gone,proto3" json:"gone,omitempty"`                                           // the serials in `named` whose snapshots are gone
-	ParentsGone    []*Link                `protobuf:"bytes,4,rep,name=parents_gone,json=parentsGone,proto3" json:"parents_gone,omitempty"`                  // those of `broken` whose parents can get no hold
-	PresentUnixMs  int64                  `protobuf:"varint,5,opt,name=present_unix_ms,json=presentUnixMs,proto3" json:"present_unix_ms,omitempty"`         // a token of this date has a whole window before this shard finds it too old
-	LostSuccessors []uint64               `protobuf:"varint,6,rep,packed,name=lost_successors,json=lostSuccessors,proto3" json:"lost_successors,omitempty"` // those of `successors` that the shard has forgotten, or whose chains have a missing layer
+	Unheld         []*Link                `protobuf:"bytes,1,rep,name=unheld,proto3" json:"unheld,omitempty"`                                                                                                      // these tokens can get no hold
+	Broken         []*Link                `protobuf:"bytes,2,rep,name=broken,proto3" json:"broken,omitempty"`                                                                                                      // these parents are gone, or their chains have a missing layer
+	Gone           []uint64               `protobuf:"varint,3,rep,packed,name=gone,proto3" json:"gone,omitempty"`                                                                                                  // the serials in `named` whose snapshots are gone
+	ReplacedBy     map[uint64]string      `protobuf:"bytes,7,rep,name=replaced_by,json=replacedBy,proto3" json:"replaced_by,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // for those of `gone` that a squash has deleted, the copy
+	ParentsGone    []*Link                `protobuf:"bytes,4,rep,name=parents_gone,json=parentsGone,proto3" json:"parents_gone,omitempty"`                                                                         // those of `broken` whose parents can get no hold
+	PresentUnixMs  int64                  `protobuf:"varint,5,opt,name=present_unix_ms,json=presentUnixMs,proto3" json:"present_unix_ms,omitempty"`                                                                // a token of this date has a whole window before this shard finds it too old
+	LostSuccessors []uint64               `protobuf:"varint,6,rep,packed,name=lost_successors,json=lostSuccessors,proto3" json:"lost_successors,omitempty"`                                                        // those of `successors` that the shard has forgotten, or whose chains have a missing layer
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1603,6 +1604,13 @@ func (x *ResyncResponse) GetBroken() []*Link {
 func (x *ResyncResponse) GetGone() []uint64 {
 	if x != nil {
 		return x.Gone
+	}
+	return nil
+}
+
+func (x *ResyncResponse) GetReplacedBy() map[uint64]string {
+	if x != nil {
+		return x.ReplacedBy
 	}
 	return nil
 }
@@ -4349,14 +4357,19 @@ const file_peer_proto_rawDesc = "" +
 	"successors\x1a<\n" +
 	"\x0eHolderIdsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01J\x04\b\a\x10\b\"\x81\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01J\x04\b\a\x10\b\"\x8e\x03\n" +
 	"\x0eResyncResponse\x12)\n" +
 	"\x06unheld\x18\x01 \x03(\v2\x11.tidemark.v1.LinkR\x06unheld\x12)\n" +
 	"\x06broken\x18\x02 \x03(\v2\x11.tidemark.v1.LinkR\x06broken\x12\x12\n" +
-	"\x04gone\x18\x03 \x03(\x04R\x04gone\x124\n" +
+	"\x04gone\x18\x03 \x03(\x04R\x04gone\x12L\n" +
+	"\vreplaced_by\x18\a \x03(\v2+.tidemark.v1.ResyncResponse.ReplacedByEntryR\n" +
+	"replacedBy\x124\n" +
 	"\fparents_gone\x18\x04 \x03(\v2\x11.tidemark.v1.LinkR\vparentsGone\x12&\n" +
 	"\x0fpresent_unix_ms\x18\x05 \x01(\x03R\rpresentUnixMs\x12'\n" +
-	"\x0flost_successors\x18\x06 \x03(\x04R\x0elostSuccessors\"\x8d\x01\n" +
+	"\x0flost_successors\x18\x06 \x03(\x04R\x0elostSuccessors\x1a=\n" +
+	"\x0fReplacedByEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x8d\x01\n" +
 	"\x10FindLinksRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12'\n" +
 	"\x05links\x18\x02 \x03(\v2\x11.tidemark.v1.LinkR\x05links\x12:\n" +
@@ -4589,7 +4602,7 @@ func file_peer_proto_rawDescGZIP() []byte {
 	return file_peer_proto_rawDescData
 }
 
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 77)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 78)
 var file_peer_proto_goTypes = []any{
 	(*AddForwardedRequest)(nil),        // 0: tidemark.v1.AddForwardedRequest
 	(*LookUpAgeRequest)(nil),           // 1: tidemark.v1.LookUpAgeRequest
@@ -4666,149 +4679,151 @@ var file_peer_proto_goTypes = []any{
 	(*ListShardNamespacesRequest)(nil), // 72: tidemark.v1.ListShardNamespacesRequest
 	(*ListShardSnapshotsRequest)(nil),  // 73: tidemark.v1.ListShardSnapshotsRequest
 	nil,                                // 74: tidemark.v1.ResyncRequest.HolderIdsEntry
-	nil,                                // 75: tidemark.v1.ReadHoldersResponse.HoldersEntry
-	nil,                                // 76: tidemark.v1.ConfirmSuccessorsResponse.DeletedEntry
-	(*AddLayersRequest)(nil),           // 77: tidemark.v1.AddLayersRequest
-	(*Terms)(nil),                      // 78: tidemark.v1.Terms
-	(*Dropped)(nil),                    // 79: tidemark.v1.Dropped
-	(*Relative)(nil),                   // 80: tidemark.v1.Relative
-	(*Hold)(nil),                       // 81: tidemark.v1.Hold
-	(*Quota)(nil),                      // 82: tidemark.v1.Quota
-	(*RetentionRule)(nil),              // 83: tidemark.v1.RetentionRule
-	(*Snapshot)(nil),                   // 84: tidemark.v1.Snapshot
-	(*ListHoldsRequest)(nil),           // 85: tidemark.v1.ListHoldsRequest
-	(*ListNamespacesRequest)(nil),      // 86: tidemark.v1.ListNamespacesRequest
-	(*ListSnapshotsRequest)(nil),       // 87: tidemark.v1.ListSnapshotsRequest
-	(*Holder)(nil),                     // 88: tidemark.v1.Holder
-	(*AddLayersResponse)(nil),          // 89: tidemark.v1.AddLayersResponse
-	(*PinResponse)(nil),                // 90: tidemark.v1.PinResponse
-	(*ReleaseResponse)(nil),            // 91: tidemark.v1.ReleaseResponse
-	(*Ownership)(nil),                  // 92: tidemark.v1.Ownership
-	(*NodeStatus)(nil),                 // 93: tidemark.v1.NodeStatus
-	(*ListSuspectsResponse)(nil),       // 94: tidemark.v1.ListSuspectsResponse
-	(*ListHoldsResponse)(nil),          // 95: tidemark.v1.ListHoldsResponse
-	(*ListSnapshotsResponse)(nil),      // 96: tidemark.v1.ListSnapshotsResponse
-	(*ListNamespacesResponse)(nil),     // 97: tidemark.v1.ListNamespacesResponse
+	nil,                                // 75: tidemark.v1.ResyncResponse.ReplacedByEntry
+	nil,                                // 76: tidemark.v1.ReadHoldersResponse.HoldersEntry
+	nil,                                // 77: tidemark.v1.ConfirmSuccessorsResponse.DeletedEntry
+	(*AddLayersRequest)(nil),           // 78: tidemark.v1.AddLayersRequest
+	(*Terms)(nil),                      // 79: tidemark.v1.Terms
+	(*Dropped)(nil),                    // 80: tidemark.v1.Dropped
+	(*Relative)(nil),                   // 81: tidemark.v1.Relative
+	(*Hold)(nil),                       // 82: tidemark.v1.Hold
+	(*Quota)(nil),                      // 83: tidemark.v1.Quota
+	(*RetentionRule)(nil),              // 84: tidemark.v1.RetentionRule
+	(*Snapshot)(nil),                   // 85: tidemark.v1.Snapshot
+	(*ListHoldsRequest)(nil),           // 86: tidemark.v1.ListHoldsRequest
+	(*ListNamespacesRequest)(nil),      // 87: tidemark.v1.ListNamespacesRequest
+	(*ListSnapshotsRequest)(nil),       // 88: tidemark.v1.ListSnapshotsRequest
+	(*Holder)(nil),                     // 89: tidemark.v1.Holder
+	(*AddLayersResponse)(nil),          // 90: tidemark.v1.AddLayersResponse
+	(*PinResponse)(nil),                // 91: tidemark.v1.PinResponse
+	(*ReleaseResponse)(nil),            // 92: tidemark.v1.ReleaseResponse
+	(*Ownership)(nil),                  // 93: tidemark.v1.Ownership
+	(*NodeStatus)(nil),                 // 94: tidemark.v1.NodeStatus
+	(*ListSuspectsResponse)(nil),       // 95: tidemark.v1.ListSuspectsResponse
+	(*ListHoldsResponse)(nil),          // 96: tidemark.v1.ListHoldsResponse
+	(*ListSnapshotsResponse)(nil),      // 97: tidemark.v1.ListSnapshotsResponse
+	(*ListNamespacesResponse)(nil),     // 98: tidemark.v1.ListNamespacesResponse
 }
 var file_peer_proto_depIdxs = []int32{
-	77, // 0: tidemark.v1.AddForwardedRequest.request:type_name -> tidemark.v1.AddLayersRequest
-	78, // 1: tidemark.v1.AddForwardedRequest.terms:type_name -> tidemark.v1.Terms
-	78, // 2: tidemark.v1.LookUpHoldResponse.terms:type_name -> tidemark.v1.Terms
+	78, // 0: tidemark.v1.AddForwardedRequest.request:type_name -> tidemark.v1.AddLayersRequest
+	79, // 1: tidemark.v1.AddForwardedRequest.terms:type_name -> tidemark.v1.Terms
+	79, // 2: tidemark.v1.LookUpHoldResponse.terms:type_name -> tidemark.v1.Terms
 	14, // 3: tidemark.v1.CompareLoadsResponse.loads:type_name -> tidemark.v1.ShardLoad
-	79, // 4: tidemark.v1.RecoverShardResponse.dropped:type_name -> tidemark.v1.Dropped
+	80, // 4: tidemark.v1.RecoverShardResponse.dropped:type_name -> tidemark.v1.Dropped
 	24, // 5: tidemark.v1.ResyncRequest.links:type_name -> tidemark.v1.Link
 	74, // 6: tidemark.v1.ResyncRequest.holder_ids:type_name -> tidemark.v1.ResyncRequest.HolderIdsEntry
 	24, // 7: tidemark.v1.ResyncResponse.unheld:type_name -> tidemark.v1.Link
 	24, // 8: tidemark.v1.ResyncResponse.broken:type_name -> tidemark.v1.Link
-	24, // 9: tidemark.v1.ResyncResponse.parents_gone:type_name -> tidemark.v1.Link
-	24, // 10: tidemark.v1.FindLinksRequest.links:type_name -> tidemark.v1.Link
-	29, // 11: tidemark.v1.FindLinksRequest.challenge:type_name -> tidemark.v1.RecordChallenge
-	24, // 12: tidemark.v1.FindLinksResponse.present:type_name -> tidemark.v1.Link
-	29, // 13: tidemark.v1.FindLinksResponse.challenge:type_name -> tidemark.v1.RecordChallenge
-	37, // 14: tidemark.v1.ReadReferencesResponse.references:type_name -> tidemark.v1.References
-	80, // 15: tidemark.v1.References.relative:type_name -> tidemark.v1.Relative
-	81, // 16: tidemark.v1.FindHoldsResponse.holds:type_name -> tidemark.v1.Hold
-	75, // 17: tidemark.v1.ReadHoldersResponse.holders:type_name -> tidemark.v1.ReadHoldersResponse.HoldersEntry
-	46, // 18: tidemark.v1.UsageReport.accounts:type_name -> tidemark.v1.AccountReport
-	47, // 19: tidemark.v1.AccountReport.wants:type_name -> tidemark.v1.UsageWant
-	49, // 20: tidemark.v1.UsageReply.accounts:type_name -> tidemark.v1.AccountReply
-	51, // 21: tidemark.v1.UsageReply.policies:type_name -> tidemark.v1.AccountPolicy
-	50, // 22: tidemark.v1.AccountReply.answers:type_name -> tidemark.v1.WantAnswer
-	51, // 23: tidemark.v1.AccountReply.policy:type_name -> tidemark.v1.AccountPolicy
-	82, // 24: tidemark.v1.AccountPolicy.quota:type_name -> tidemark.v1.Quota
-	83, // 25: tidemark.v1.ReadRetentionResponse.rule:type_name -> tidemark.v1.RetentionRule
-	67, // 26: tidemark.v1.CheckKeptRequest.successions:type_name -> tidemark.v1.Succession
-	84, // 27: tidemark.v1.ConfirmSuccessorsResponse.snapshots:type_name -> tidemark.v1.Snapshot
-	76, // 28: tidemark.v1.ConfirmSuccessorsResponse.deleted:type_name -> tidemark.v1.ConfirmSuccessorsResponse.DeletedEntry
-	67, // 29: tidemark.v1.DeleteDueRequest.successions:type_name -> tidemark.v1.Succession
-	43, // 30: tidemark.v1.ClearSnapshotsRequest.intents:type_name -> tidemark.v1.Intent
-	85, // 31: tidemark.v1.ListShardHoldsRequest.request:type_name -> tidemark.v1.ListHoldsRequest
-	86, // 32: tidemark.v1.ListShardNamespacesRequest.request:type_name -> tidemark.v1.ListNamespacesRequest
-	87, // 33: tidemark.v1.ListShardSnapshotsRequest.request:type_name -> tidemark.v1.ListSnapshotsRequest
-	88, // 34: tidemark.v1.ReadHoldersResponse.HoldersEntry.value:type_name -> tidemark.v1.Holder
-	0,  // 35: tidemark.v1.PeerService.AddForwarded:input_type -> tidemark.v1.AddForwardedRequest
-	5,  // 36: tidemark.v1.PeerService.ExpireForwards:input_type -> tidemark.v1.ExpireForwardsRequest
-	7,  // 37: tidemark.v1.PeerService.PinForLink:input_type -> tidemark.v1.PinForLinkRequest
-	8,  // 38: tidemark.v1.PeerService.ReleaseLink:input_type -> tidemark.v1.ReleaseLinkRequest
-	12, // 39: tidemark.v1.PeerService.CountShards:input_type -> tidemark.v1.CountShardsRequest
-	14, // 40: tidemark.v1.PeerService.CompareLoads:input_type -> tidemark.v1.ShardLoad
-	16, // 41: tidemark.v1.PeerService.JoinShard:input_type -> tidemark.v1.JoinShardRequest
-	18, // 42: tidemark.v1.PeerService.RefuseHolder:input_type -> tidemark.v1.RefuseHolderRequest
-	20, // 43: tidemark.v1.PeerService.ListHosts:input_type -> tidemark.v1.ListHostsRequest
-	9,  // 44: tidemark.v1.PeerService.GetOwnership:input_type -> tidemark.v1.GetOwnershipRequest
-	10, // 45: tidemark.v1.PeerService.WriteFinalRecord:input_type -> tidemark.v1.WriteFinalRecordRequest
-	22, // 46: tidemark.v1.PeerService.RecoverShard:input_type -> tidemark.v1.RecoverShardRequest
-	25, // 47: tidemark.v1.PeerService.Resync:input_type -> tidemark.v1.ResyncRequest
-	27, // 48: tidemark.v1.PeerService.FindLinks:input_type -> tidemark.v1.FindLinksRequest
-	31, // 49: tidemark.v1.PeerService.AnswerProbe:input_type -> tidemark.v1.AnswerProbeRequest
-	33, // 50: tidemark.v1.PeerService.Witness:input_type -> tidemark.v1.WitnessRequest
-	30, // 51: tidemark.v1.PeerService.DescribeNode:input_type -> tidemark.v1.DescribeNodeRequest
-	35, // 52: tidemark.v1.PeerService.ReadReferences:input_type -> tidemark.v1.ReadReferencesRequest
-	38, // 53: tidemark.v1.PeerService.FindHolds:input_type -> tidemark.v1.FindHoldsRequest
-	40, // 54: tidemark.v1.PeerService.ReadHolders:input_type -> tidemark.v1.ReadHoldersRequest
-	42, // 55: tidemark.v1.PeerService.WeighHolders:input_type -> tidemark.v1.WeighHoldersRequest
-	1,  // 56: tidemark.v1.PeerService.LookUpAge:input_type -> tidemark.v1.LookUpAgeRequest
-	2,  // 57: tidemark.v1.PeerService.CheckCopy:input_type -> tidemark.v1.CheckCopyRequest
-	3,  // 58: tidemark.v1.PeerService.LookUpHold:input_type -> tidemark.v1.LookUpHoldRequest
-	43, // 59: tidemark.v1.PeerService.PrepareSnapshot:input_type -> tidemark.v1.Intent
-	43, // 60: tidemark.v1.PeerService.ClearSnapshot:input_type -> tidemark.v1.Intent
-	45, // 61: tidemark.v1.PeerService.ReportUsage:input_type -> tidemark.v1.UsageReport
-	52, // 62: tidemark.v1.PeerService.SyncUsage:input_type -> tidemark.v1.SyncUsageRequest
-	54, // 63: tidemark.v1.PeerService.ReadRetention:input_type -> tidemark.v1.ReadRetentionRequest
-	56, // 64: tidemark.v1.PeerService.ReadClock:input_type -> tidemark.v1.ReadClockRequest
-	58, // 65: tidemark.v1.PeerService.CheckKept:input_type -> tidemark.v1.CheckKeptRequest
-	64, // 66: tidemark.v1.PeerService.ConfirmSuccessors:input_type -> tidemark.v1.ConfirmSuccessorsRequest
-	60, // 67: tidemark.v1.PeerService.ReportLosses:input_type -> tidemark.v1.ReportLossesRequest
-	62, // 68: tidemark.v1.PeerService.ConfirmLosses:input_type -> tidemark.v1.ConfirmLossesRequest
-	66, // 69: tidemark.v1.PeerService.DeleteDue:input_type -> tidemark.v1.DeleteDueRequest
-	69, // 70: tidemark.v1.PeerService.ClearSnapshots:input_type -> tidemark.v1.ClearSnapshotsRequest
-	71, // 71: tidemark.v1.PeerService.ListShardHolds:input_type -> tidemark.v1.ListShardHoldsRequest
-	73, // 72: tidemark.v1.PeerService.ListShardSnapshots:input_type -> tidemark.v1.ListShardSnapshotsRequest
-	72, // 73: tidemark.v1.PeerService.ListShardNamespaces:input_type -> tidemark.v1.ListShardNamespacesRequest
-	89, // 74: tidemark.v1.PeerService.AddForwarded:output_type -> tidemark.v1.AddLayersResponse
-	6,  // 75: tidemark.v1.PeerService.ExpireForwards:output_type -> tidemark.v1.ExpireForwardsResponse
-	90, // 76: tidemark.v1.PeerService.PinForLink:output_type -> tidemark.v1.PinResponse
-	91, // 77: tidemark.v1.PeerService.ReleaseLink:output_type -> tidemark.v1.ReleaseResponse
-	13, // 78: tidemark.v1.PeerService.CountShards:output_type -> tidemark.v1.CountShardsResponse
-	15, // 79: tidemark.v1.PeerService.CompareLoads:output_type -> tidemark.v1.CompareLoadsResponse
-	17, // 80: tidemark.v1.PeerService.JoinShard:output_type -> tidemark.v1.JoinShardResponse
-	19, // 81: tidemark.v1.PeerService.RefuseHolder:output_type -> tidemark.v1.RefuseHolderResponse
-	21, // 82: tidemark.v1.PeerService.ListHosts:output_type -> tidemark.v1.ListHostsResponse
-	92, // 83: tidemark.v1.PeerService.GetOwnership:output_type -> tidemark.v1.Ownership
-	11, // 84: tidemark.v1.PeerService.WriteFinalRecord:output_type -> tidemark.v1.WriteFinalRecordResponse
-	23, // 85: tidemark.v1.PeerService.RecoverShard:output_type -> tidemark.v1.RecoverShardResponse
-	26, // 86: tidemark.v1.PeerService.Resync:output_type -> tidemark.v1.ResyncResponse
-	28, // 87: tidemark.v1.PeerService.FindLinks:output_type -> tidemark.v1.FindLinksResponse
-	32, // 88: tidemark.v1.PeerService.AnswerProbe:output_type -> tidemark.v1.AnswerProbeResponse
-	34, // 89: tidemark.v1.PeerService.Witness:output_type -> tidemark.v1.WitnessResponse
-	93, // 90: tidemark.v1.PeerService.DescribeNode:output_type -> tidemark.v1.NodeStatus
-	36, // 91: tidemark.v1.PeerService.ReadReferences:output_type -> tidemark.v1.ReadReferencesResponse
-	39, // 92: tidemark.v1.PeerService.FindHolds:output_type -> tidemark.v1.FindHoldsResponse
-	41, // 93: tidemark.v1.PeerService.ReadHolders:output_type -> tidemark.v1.ReadHoldersResponse
-	94, // 94: tidemark.v1.PeerService.WeighHolders:output_type -> tidemark.v1.ListSuspectsResponse
-	84, // 95: tidemark.v1.PeerService.LookUpAge:output_type -> tidemark.v1.Snapshot
-	84, // 96: tidemark.v1.PeerService.CheckCopy:output_type -> tidemark.v1.Snapshot
-	4,  // 97: tidemark.v1.PeerService.LookUpHold:output_type -> tidemark.v1.LookUpHoldResponse
-	44, // 98: tidemark.v1.PeerService.PrepareSnapshot:output_type -> tidemark.v1.IntentResponse
-	44, // 99: tidemark.v1.PeerService.ClearSnapshot:output_type -> tidemark.v1.IntentResponse
-	48, // 100: tidemark.v1.PeerService.ReportUsage:output_type -> tidemark.v1.UsageReply
-	53, // 101: tidemark.v1.PeerService.SyncUsage:output_type -> tidemark.v1.SyncUsageResponse
-	55, // 102: tidemark.v1.PeerService.ReadRetention:output_type -> tidemark.v1.ReadRetentionResponse
-	57, // 103: tidemark.v1.PeerService.ReadClock:output_type -> tidemark.v1.ReadClockResponse
-	59, // 104: tidemark.v1.PeerService.CheckKept:output_type -> tidemark.v1.CheckKeptResponse
-	65, // 105: tidemark.v1.PeerService.ConfirmSuccessors:output_type -> tidemark.v1.ConfirmSuccessorsResponse
-	61, // 106: tidemark.v1.PeerService.ReportLosses:output_type -> tidemark.v1.ReportLossesResponse
-	63, // 107: tidemark.v1.PeerService.ConfirmLosses:output_type -> tidemark.v1.ConfirmLossesResponse
-	68, // 108: tidemark.v1.PeerService.DeleteDue:output_type -> tidemark.v1.DeleteDueResponse
-	70, // 109: tidemark.v1.PeerService.ClearSnapshots:output_type -> tidemark.v1.ClearSnapshotsResponse
-	95, // 110: tidemark.v1.PeerService.ListShardHolds:output_type -> tidemark.v1.ListHoldsResponse
-	96, // 111: tidemark.v1.PeerService.ListShardSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
-	97, // 112: tidemark.v1.PeerService.ListShardNamespaces:output_type -> tidemark.v1.ListNamespacesResponse
-	74, // [74:113] is the sub-list for method output_type
-	35, // [35:74] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	75, // 9: tidemark.v1.ResyncResponse.replaced_by:type_name -> tidemark.v1.ResyncResponse.ReplacedByEntry
+	24, // 10: tidemark.v1.ResyncResponse.parents_gone:type_name -> tidemark.v1.Link
+	24, // 11: tidemark.v1.FindLinksRequest.links:type_name -> tidemark.v1.Link
+	29, // 12: tidemark.v1.FindLinksRequest.challenge:type_name -> tidemark.v1.RecordChallenge
+	24, // 13: tidemark.v1.FindLinksResponse.present:type_name -> tidemark.v1.Link
+	29, // 14: tidemark.v1.FindLinksResponse.challenge:type_name -> tidemark.v1.RecordChallenge
+	37, // 15: tidemark.v1.ReadReferencesResponse.references:type_name -> tidemark.v1.References
+	81, // 16: tidemark.v1.References.relative:type_name -> tidemark.v1.Relative
+	82, // 17: tidemark.v1.FindHoldsResponse.holds:type_name -> tidemark.v1.Hold
+	76, // 18: tidemark.v1.ReadHoldersResponse.holders:type_name -> tidemark.v1.ReadHoldersResponse.HoldersEntry
+	46, // 19: tidemark.v1.UsageReport.accounts:type_name -> tidemark.v1.AccountReport
+	47, // 20: tidemark.v1.AccountReport.wants:type_name -> tidemark.v1.UsageWant
+	49, // 21: tidemark.v1.UsageReply.accounts:type_name -> tidemark.v1.AccountReply
+	51, // 22: tidemark.v1.UsageReply.policies:type_name -> tidemark.v1.AccountPolicy
+	50, // 23: tidemark.v1.AccountReply.answers:type_name -> tidemark.v1.WantAnswer
+	51, // 24: tidemark.v1.AccountReply.policy:type_name -> tidemark.v1.AccountPolicy
+	83, // 25: tidemark.v1.AccountPolicy.quota:type_name -> tidemark.v1.Quota
+	84, // 26: tidemark.v1.ReadRetentionResponse.rule:type_name -> tidemark.v1.RetentionRule
+	67, // 27: tidemark.v1.CheckKeptRequest.successions:type_name -> tidemark.v1.Succession
+	85, // 28: tidemark.v1.ConfirmSuccessorsResponse.snapshots:type_name -> tidemark.v1.Snapshot
+	77, // 29: tidemark.v1.ConfirmSuccessorsResponse.deleted:type_name -> tidemark.v1.ConfirmSuccessorsResponse.DeletedEntry
+	67, // 30: tidemark.v1.DeleteDueRequest.successions:type_name -> tidemark.v1.Succession
+	43, // 31: tidemark.v1.ClearSnapshotsRequest.intents:type_name -> tidemark.v1.Intent
+	86, // 32: tidemark.v1.ListShardHoldsRequest.request:type_name -> tidemark.v1.ListHoldsRequest
+	87, // 33: tidemark.v1.ListShardNamespacesRequest.request:type_name -> tidemark.v1.ListNamespacesRequest
+	88, // 34: tidemark.v1.ListShardSnapshotsRequest.request:type_name -> tidemark.v1.ListSnapshotsRequest
+	89, // 35: tidemark.v1.ReadHoldersResponse.HoldersEntry.value:type_name -> tidemark.v1.Holder
+	0,  // 36: tidemark.v1.PeerService.AddForwarded:input_type -> tidemark.v1.AddForwardedRequest
+	5,  // 37: tidemark.v1.PeerService.ExpireForwards:input_type -> tidemark.v1.ExpireForwardsRequest
+	7,  // 38: tidemark.v1.PeerService.PinForLink:input_type -> tidemark.v1.PinForLinkRequest
+	8,  // 39: tidemark.v1.PeerService.ReleaseLink:input_type -> tidemark.v1.ReleaseLinkRequest
+	12, // 40: tidemark.v1.PeerService.CountShards:input_type -> tidemark.v1.CountShardsRequest
+	14, // 41: tidemark.v1.PeerService.CompareLoads:input_type -> tidemark.v1.ShardLoad
+	16, // 42: tidemark.v1.PeerService.JoinShard:input_type -> tidemark.v1.JoinShardRequest
+	18, // 43: tidemark.v1.PeerService.RefuseHolder:input_type -> tidemark.v1.RefuseHolderRequest
+	20, // 44: tidemark.v1.PeerService.ListHosts:input_type -> tidemark.v1.ListHostsRequest
+	9,  // 45: tidemark.v1.PeerService.GetOwnership:input_type -> tidemark.v1.GetOwnershipRequest
+	10, // 46: tidemark.v1.PeerService.WriteFinalRecord:input_type -> tidemark.v1.WriteFinalRecordRequest
+	22, // 47: tidemark.v1.PeerService.RecoverShard:input_type -> tidemark.v1.RecoverShardRequest
+	25, // 48: tidemark.v1.PeerService.Resync:input_type -> tidemark.v1.ResyncRequest
+	27, // 49: tidemark.v1.PeerService.FindLinks:input_type -> tidemark.v1.FindLinksRequest
+	31, // 50: tidemark.v1.PeerService.AnswerProbe:input_type -> tidemark.v1.AnswerProbeRequest
+	33, // 51: tidemark.v1.PeerService.Witness:input_type -> tidemark.v1.WitnessRequest
+	30, // 52: tidemark.v1.PeerService.DescribeNode:input_type -> tidemark.v1.DescribeNodeRequest
+	35, // 53: tidemark.v1.PeerService.ReadReferences:input_type -> tidemark.v1.ReadReferencesRequest
+	38, // 54: tidemark.v1.PeerService.FindHolds:input_type -> tidemark.v1.FindHoldsRequest
+	40, // 55: tidemark.v1.PeerService.ReadHolders:input_type -> tidemark.v1.ReadHoldersRequest
+	42, // 56: tidemark.v1.PeerService.WeighHolders:input_type -> tidemark.v1.WeighHoldersRequest
+	1,  // 57: tidemark.v1.PeerService.LookUpAge:input_type -> tidemark.v1.LookUpAgeRequest
+	2,  // 58: tidemark.v1.PeerService.CheckCopy:input_type -> tidemark.v1.CheckCopyRequest
+	3,  // 59: tidemark.v1.PeerService.LookUpHold:input_type -> tidemark.v1.LookUpHoldRequest
+	43, // 60: tidemark.v1.PeerService.PrepareSnapshot:input_type -> tidemark.v1.Intent
+	43, // 61: tidemark.v1.PeerService.ClearSnapshot:input_type -> tidemark.v1.Intent
+	45, // 62: tidemark.v1.PeerService.ReportUsage:input_type -> tidemark.v1.UsageReport
+	52, // 63: tidemark.v1.PeerService.SyncUsage:input_type -> tidemark.v1.SyncUsageRequest
+	54, // 64: tidemark.v1.PeerService.ReadRetention:input_type -> tidemark.v1.ReadRetentionRequest
+	56, // 65: tidemark.v1.PeerService.ReadClock:input_type -> tidemark.v1.ReadClockRequest
+	58, // 66: tidemark.v1.PeerService.CheckKept:input_type -> tidemark.v1.CheckKeptRequest
+	64, // 67: tidemark.v1.PeerService.ConfirmSuccessors:input_type -> tidemark.v1.ConfirmSuccessorsRequest
+	60, // 68: tidemark.v1.PeerService.ReportLosses:input_type -> tidemark.v1.ReportLossesRequest
+	62, // 69: tidemark.v1.PeerService.ConfirmLosses:input_type -> tidemark.v1.ConfirmLossesRequest
+	66, // 70: tidemark.v1.PeerService.DeleteDue:input_type -> tidemark.v1.DeleteDueRequest
+	69, // 71: tidemark.v1.PeerService.ClearSnapshots:input_type -> tidemark.v1.ClearSnapshotsRequest
+	71, // 72: tidemark.v1.PeerService.ListShardHolds:input_type -> tidemark.v1.ListShardHoldsRequest
+	73, // 73: tidemark.v1.PeerService.ListShardSnapshots:input_type -> tidemark.v1.ListShardSnapshotsRequest
+	72, // 74: tidemark.v1.PeerService.ListShardNamespaces:input_type -> tidemark.v1.ListShardNamespacesRequest
+	90, // 75: tidemark.v1.PeerService.AddForwarded:output_type -> tidemark.v1.AddLayersResponse
+	6,  // 76: tidemark.v1.PeerService.ExpireForwards:output_type -> tidemark.v1.ExpireForwardsResponse
+	91, // 77: tidemark.v1.PeerService.PinForLink:output_type -> tidemark.v1.PinResponse
+	92, // 78: tidemark.v1.PeerService.ReleaseLink:output_type -> tidemark.v1.ReleaseResponse
+	13, // 79: tidemark.v1.PeerService.CountShards:output_type -> tidemark.v1.CountShardsResponse
+	15, // 80: tidemark.v1.PeerService.CompareLoads:output_type -> tidemark.v1.CompareLoadsResponse
+	17, // 81: tidemark.v1.PeerService.JoinShard:output_type -> tidemark.v1.JoinShardResponse
+	19, // 82: tidemark.v1.PeerService.RefuseHolder:output_type -> tidemark.v1.RefuseHolderResponse
+	21, // 83: tidemark.v1.PeerService.ListHosts:output_type -> tidemark.v1.ListHostsResponse
+	93, // 84: tidemark.v1.PeerService.GetOwnership:output_type -> tidemark.v1.Ownership
+	11, // 85: tidemark.v1.PeerService.WriteFinalRecord:output_type -> tidemark.v1.WriteFinalRecordResponse
+	23, // 86: tidemark.v1.PeerService.RecoverShard:output_type -> tidemark.v1.RecoverShardResponse
+	26, // 87: tidemark.v1.PeerService.Resync:output_type -> tidemark.v1.ResyncResponse
+	28, // 88: tidemark.v1.PeerService.FindLinks:output_type -> tidemark.v1.FindLinksResponse
+	32, // 89: tidemark.v1.PeerService.AnswerProbe:output_type -> tidemark.v1.AnswerProbeResponse
+	34, // 90: tidemark.v1.PeerService.Witness:output_type -> tidemark.v1.WitnessResponse
+	94, // 91: tidemark.v1.PeerService.DescribeNode:output_type -> tidemark.v1.NodeStatus
+	36, // 92: tidemark.v1.PeerService.ReadReferences:output_type -> tidemark.v1.ReadReferencesResponse
+	39, // 93: tidemark.v1.PeerService.FindHolds:output_type -> tidemark.v1.FindHoldsResponse
+	41, // 94: tidemark.v1.PeerService.ReadHolders:output_type -> tidemark.v1.ReadHoldersResponse
+	95, // 95: tidemark.v1.PeerService.WeighHolders:output_type -> tidemark.v1.ListSuspectsResponse
+	85, // 96: tidemark.v1.PeerService.LookUpAge:output_type -> tidemark.v1.Snapshot
+	85, // 97: tidemark.v1.PeerService.CheckCopy:output_type -> tidemark.v1.Snapshot
+	4,  // 98: tidemark.v1.PeerService.LookUpHold:output_type -> tidemark.v1.LookUpHoldResponse
+	44, // 99: tidemark.v1.PeerService.PrepareSnapshot:output_type -> tidemark.v1.IntentResponse
+	44, // 100: tidemark.v1.PeerService.ClearSnapshot:output_type -> tidemark.v1.IntentResponse
+	48, // 101: tidemark.v1.PeerService.ReportUsage:output_type -> tidemark.v1.UsageReply
+	53, // 102: tidemark.v1.PeerService.SyncUsage:output_type -> tidemark.v1.SyncUsageResponse
+	55, // 103: tidemark.v1.PeerService.ReadRetention:output_type -> tidemark.v1.ReadRetentionResponse
+	57, // 104: tidemark.v1.PeerService.ReadClock:output_type -> tidemark.v1.ReadClockResponse
+	59, // 105: tidemark.v1.PeerService.CheckKept:output_type -> tidemark.v1.CheckKeptResponse
+	65, // 106: tidemark.v1.PeerService.ConfirmSuccessors:output_type -> tidemark.v1.ConfirmSuccessorsResponse
+	61, // 107: tidemark.v1.PeerService.ReportLosses:output_type -> tidemark.v1.ReportLossesResponse
+	63, // 108: tidemark.v1.PeerService.ConfirmLosses:output_type -> tidemark.v1.ConfirmLossesResponse
+	68, // 109: tidemark.v1.PeerService.DeleteDue:output_type -> tidemark.v1.DeleteDueResponse
+	70, // 110: tidemark.v1.PeerService.ClearSnapshots:output_type -> tidemark.v1.ClearSnapshotsResponse
+	96, // 111: tidemark.v1.PeerService.ListShardHolds:output_type -> tidemark.v1.ListHoldsResponse
+	97, // 112: tidemark.v1.PeerService.ListShardSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
+	98, // 113: tidemark.v1.PeerService.ListShardNamespaces:output_type -> tidemark.v1.ListNamespacesResponse
+	75, // [75:114] is the sub-list for method output_type
+	36, // [36:75] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -4827,7 +4842,7 @@ func file_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   77,
+			NumMessages:   78,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -211,7 +211,8 @@ func (s *Shard) send(ctx context.Context, req *api.ResyncRequest) error {
 			}
 		}
 		for _, serial := range reply.Gone {
-			names = append(names, recovery.Unname(tx, ids.Snapshot{Shard: ids.Shard(req.Shard), Serial: serial})...)
+			replacedBy, _ := ids.ParseSnapshot(reply.ReplacedBy[serial]) // it is zero if there is none
+			names = append(names, recovery.Unname(tx, ids.Snapshot{Shard: ids.Shard(req.Shard), Serial: serial}, replacedBy)...)
 		}
 		return names, nil
 	})
@@ -267,6 +268,7 @@ func (s *Shard) Resync(ctx context.Context, req *api.ResyncRequest) (*api.Resync
 				reply.LostSuccessors = append(reply.LostSuccessors, serial)
 			}
 		}
+		reply.ReplacedBy = s.replacements(&tx.View, reply.Gone)
 		for _, holder := range req.Holders {
 			id, err := ids.ParseHolder(req.HolderIds[holder])
 			if err != nil {
@@ -279,6 +281,18 @@ func (s *Shard) Resync(ctx context.Context, req *api.ResyncRequest) (*api.Resync
 		}
 		return reply, nil
 	})
+}
+
+// replacements returns the copy of each of some snapshots that a squash has deleted.
+func (s *Shard) replacements(v *schema.View, serials []uint64) map[uint64]string {
+	copies := map[uint64]string{}
+	for _, serial := range serials {
+		tombstone, _ := v.Snapshot(ids.Snapshot{Shard: s.ID, Serial: serial})
+		if tombstone.ReplacedBy.Serial != 0 {
+			copies[serial] = tombstone.ReplacedBy.String()
+		}
+	}
+	return copies
 }
 
 func has(links []*api.Link, pin catalog.LinkPin) bool {

@@ -1,6 +1,7 @@
 package recoverer
 
 import (
+	"math"
 	"testing"
 
 	"github.com/tidemark/tidemark/api"
@@ -40,16 +41,12 @@ func TestANameGoesBackFromALostCopyWithoutTheCallersWord(t *testing.T) {
 	set := func(name, snapshot string) {
 		must(p.shards[0].SetName(ctx, &api.SetNameRequest{Token: p.token(), Name: name, Snapshot: snapshot}))
 	}
-	copyOf := func(original string) string {
-		req := &api.PublishRequest{Token: p.token(), Holder: p.holder, Head: must(p.child("")), CopyOf: original}
-		return must(p.shards[1].Publish(ctx, req)).Snapshot.Id
-	}
 	original := p.publish(must(p.child("")))
 	other := p.publish(must(p.child("")))
 	force := p.remember(1)
-	first := copyOf(original)
-	twin := copyOf(original)
-	second := copyOf(first)
+	first := p.copyOf(original)
+	twin := p.copyOf(original)
+	second := p.copyOf(first)
 	lost := p.publish(must(p.child("")))
 	cases := []struct {
 		name  string
@@ -63,7 +60,7 @@ func TestANameGoesBackFromALostCopyWithoutTheCallersWord(t *testing.T) {
 		{"new:name", []string{twin}, original},
 		{"from:other-files", []string{other, twin}, original},
 		{"to:other-files", []string{original, first, lost}, ""},
-		{"to:their-copy", []string{original, first, copyOf(lost)}, ""},
+		{"to:their-copy", []string{original, first, p.copyOf(lost)}, ""},
 	}
 	for _, c := range cases {
 		for _, snapshot := range c.moves {
@@ -149,4 +146,71 @@ func (p *pair) replaceByLostCopy(original ids.Snapshot) {
 		r.CopyLost = true
 		tx.PutRow(schema.ReserveKey(original.Serial), &r)
 	})
+}
+
+// A name keeps its files if they are still there, whichever of the squashes that moved it, or raced with it, are lost.
+func TestANameFollowsItsSnapshotToTheCopyThatReplacedIt(t *testing.T) {
+	replace := func(p *pair, old, by string) {
+		p.do(1, func(tx *catalog.Tx) {
+			tx.ReplaceSnapshot(must(ids.ParseSnapshot(old)), must(ids.ParseSnapshot(by)), math.MaxUint64)
+		})
+	}
+	want := func(t *testing.T, p *pair, snapshot string) {
+		p.recoverShards()
+		reply, err := p.shards[0].GetName(t.Context(), &api.GetNameRequest{Name: "a:b"})
+		if snapshot == "" && api.ReasonOf(shard.Explain(err)) == api.NotFound {
+			return
+		}
+		if err != nil || reply.Snapshot != snapshot {
+			t.Fatalf("the name points to %s, and not to %q (error: %v)", reply.Snapshot, snapshot, err)
+		}
+	}
+	// squashTwice leaves the name on an original that has been squashed twice, as if shard 0 had lost the moves.
+	squashTwice := func(p *pair) (original, last string) {
+		original = p.publish(must(p.child("")))
+		p.name(original)
+		force := p.remember(0)
+		first := p.copyOf(original)
+		last = p.copyOf(first)
+		replace(p, original, first)
+		replace(p, first, last)
+		force()
+		return original, last
+	}
+	t.Run("IfItsMovesAreLost", func(t *testing.T) {
+		p := newPair(t)
+		_, last := squashTwice(p)
+		want(t, p, last)
+		_, err := p.shards[1].DeleteSnapshot(t.Context(), &api.DeleteSnapshotRequest{Snapshot: last})
+		if api.ReasonOf(shard.Explain(err)) != api.SnapshotNamed {
+			t.Fatalf("deleting the named snapshot gave %v", err)
+		}
+	})
+	t.Run("IfItWasMovedToALostTwin", func(t *testing.T) {
+		p := newPair(t)
+		original := p.publish(must(p.child("")))
+		kept := p.copyOf(original)
+		force := p.remember(1)
+		p.name(p.copyOf(original))
+		force()
+		replace(p, original, kept)
+		want(t, p, kept)
+	})
+	t.Run("UnlessThatIsDeleted", func(t *testing.T) {
+		p := newPair(t)
+		_, last := squashTwice(p)
+		p.do(1, func(tx *catalog.Tx) { tx.DeleteSnapshot(must(ids.ParseSnapshot(last)), 0) })
+		want(t, p, "")
+	})
+	t.Run("ButNotInACircle", func(t *testing.T) {
+		p := newPair(t)
+		original, last := squashTwice(p)
+		replace(p, last, original)
+		want(t, p, "")
+	})
+}
+
+func (p *pair) copyOf(original string) string {
+	req := &api.PublishRequest{Token: p.token(), Holder: p.holder, Head: must(p.child("")), CopyOf: original}
+	return must(p.shards[1].Publish(p.t.Context(), req)).Snapshot.Id
 }

@@ -28,5 +28,5 @@ so names then go back only if the SDK is new.
 
 ## Review
 
-A second engineer found that [one caller's word could send other names to other files](a-name-went-back-on-the-word-of-anothers-caller.md), which is fixed. `copy_of` itself cannot leave the namespace.
+A second engineer found that [one caller's word could send other names to other files](a-name-went-back-on-the-word-of-anothers-caller.md), and that [two squashes could still lose a name](a-recovery-removed-a-name-whose-files-a-copy-had.md). Both are fixed. `copy_of` itself cannot leave the namespace.
 The limit above ends on each shard with the first commit of an upgraded leader, since no earlier node leads it after that. The mutant `nameDoesNotMove` plants the same bug as before.

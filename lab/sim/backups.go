@@ -225,26 +225,27 @@ func (c *backupChecker) completed(id string) {
 		if !has && !same.deleted && same.saved.Before(began) {
 			w.failf("lost by a restore: backup %s has neither %s nor a copy of it", id, same.snapshots[0].name)
 		}
-		if same.name != "" && !same.deleted && same.named.Before(began) && c.restoredName(views[0], same.name) != same {
+		if same.name != "" && !same.deleted && same.named.Before(began) && c.restoredName(views, same.name) != same {
 			w.failf("lost by a restore: in backup %s, %s leads to neither %s nor a copy of it", id, same.name, same.snapshots[0].name)
 		}
 	}
 	c.checkLayers()
 }
 
-// restoredName returns the files that a name would have once a recovery had moved it back from the lost copies, or nil.
-func (c *backupChecker) restoredName(view *schema.View, name string) *content {
-	n, err := names.Get(view, name)
+// restoredName returns the files that a name would have once a recovery had taken it off the snapshots that are gone, or nil.
+func (c *backupChecker) restoredName(views []*schema.View, name string) *content {
+	n, err := names.Get(views[0], name)
 	if err != nil {
 		return nil
 	}
-	moves := schema.Moves{Path: []ids.Snapshot{n.Snapshot}}
-	view.Get(schema.MovesKey(name), &moves)
-	for _, id := range slices.Backward(moves.Path) {
+	for moves := names.MovesOf(views[0], n); len(moves.Path) > 0; {
+		id := moves.Path[len(moves.Path)-1]
 		if slices.ContainsFunc(c.restored, func(s schema.Snapshot) bool { return s.ID == id }) {
 			c.w.reachIf(id != n.Snapshot, nameWentBack)
 			return c.contents[id.String()]
 		}
+		tombstone, _ := views[id.Shard].Snapshot(id)
+		moves = names.Reroute(moves, tombstone.ReplacedBy)
 	}
 	return nil
 }

@@ -84,7 +84,7 @@ func move(tx *catalog.Tx, req Request, old schema.Name, prepared Prepared) error
 		path = []ids.Snapshot{original, req.To}
 	}
 	if old.Snapshot.Serial != 0 {
-		before := pathOf(&tx.View, old)
+		before := MovesOf(&tx.View, old).Path
 		others := slices.DeleteFunc(slices.Clone(before), func(id ids.Snapshot) bool { return slices.Contains(path, id) })
 		// A copy that an earlier version has published does not know its original, so the caller's word counts too.
 		if len(others) < len(before) || tx.BegunToCopy(req.Token) {
@@ -93,13 +93,13 @@ func move(tx *catalog.Tx, req Request, old schema.Name, prepared Prepared) error
 		Remove(tx, old)
 	}
 	if req.To.Serial != 0 {
-		put(tx, req.Name, path, original)
+		put(tx, req.Name, schema.Moves{Path: path}, original)
 	}
 	return nil
 }
 
 // A name has a path: snapshots with the same files, of which the last is the one that it points to.
-// If a restore or a forced start loses that one, the name goes back along its path (Retreat).
+// If a restore or a forced start loses that one, the name goes to another of them (Retreat).
 
 // longestPath is how many snapshots with the same files a name remembers.
 const longestPath = 16
@@ -116,19 +116,20 @@ func originalOf(v *schema.View, id ids.Snapshot) ids.Snapshot {
 	return copied.Of
 }
 
-// pathOf returns the path of a name that exists.
-func pathOf(v *schema.View, n schema.Name) []ids.Snapshot {
+// MovesOf returns the moves of a name that exists.
+func MovesOf(v *schema.View, n schema.Name) schema.Moves {
 	var moves schema.Moves
 	v.Get(schema.MovesKey(n.Name), &moves)
 	if len(moves.Path) == 0 || moves.Path[len(moves.Path)-1] != n.Snapshot { // an earlier version has moved it since
-		return []ids.Snapshot{n.Snapshot}
+		return schema.Moves{Path: []ids.Snapshot{n.Snapshot}}
 	}
-	return moves.Path
+	return moves
 }
 
-// put points a name that has no rows at the last snapshot of a path. The original is that snapshot's, or zero.
-func put(tx *catalog.Tx, name string, path []ids.Snapshot, original ids.Snapshot) {
-	to := path[len(path)-1]
+// put points a name that has no rows at the last snapshot of its path. The original is that snapshot's, or zero.
+func put(tx *catalog.Tx, name string, moves schema.Moves, original ids.Snapshot) {
+	moves.Path = moves.Path[max(len(moves.Path)-longestPath, 0):]
+	to := moves.Path[len(moves.Path)-1]
 	tx.PutRow(schema.NameKey(name), &schema.Name{Snapshot: to})
 	if original.Serial != 0 {
 		tx.PutRow(schema.NamedKey(to).Text(name), &schema.Copy{Of: original})
@@ -136,21 +137,36 @@ func put(tx *catalog.Tx, name string, path []ids.Snapshot, original ids.Snapshot
 		tx.PutKey(schema.NamedKey(to).Text(name))
 	}
 	tx.Tenants().Charge(tenants.OwnerOfName(name), policy.OneName)
-	if len(path) > 1 {
-		tx.PutRow(schema.MovesKey(name), &schema.Moves{Path: path[max(len(path)-longestPath, 0):]})
+	if len(moves.Path) > 1 || len(moves.Gone) > 0 {
+		tx.PutRow(schema.MovesKey(name), &moves)
 	}
 }
 
-// Retreat takes a name off a snapshot that is lost. If that is a copy, the name goes back to the
-// original, and Retreat reports true. The caller must then prepare that snapshot, which may be gone too.
-func Retreat(tx *catalog.Tx, n schema.Name) (movedBack bool) {
-	path := pathOf(&tx.View, n)
+// Retreat takes a name off a snapshot that is gone, and reports whether it has gone to another with the
+// same files (see Reroute). The caller must then prepare that snapshot, which may be gone too.
+func Retreat(tx *catalog.Tx, n schema.Name, replacedBy ids.Snapshot) (moved bool) {
+	moves := Reroute(MovesOf(&tx.View, n), replacedBy)
 	Remove(tx, n)
-	if len(path) == 1 {
+	if len(moves.Path) == 0 {
 		return false
 	}
-	put(tx, n.Name, path[:len(path)-1], ids.Snapshot{})
+	put(tx, n.Name, moves, ids.Snapshot{})
 	return true
+}
+
+// Reroute returns a name's moves once its snapshot has turned out to be gone. The name goes on to the copy that
+// has replaced that, unless there is none or it is gone too. Otherwise it goes back, which may leave its path empty.
+func Reroute(m schema.Moves, replacedBy ids.Snapshot) schema.Moves {
+	last := len(m.Path) - 1
+	if !slices.Contains(m.Gone, m.Path[last]) {
+		m.Gone = append(m.Gone, m.Path[last])
+	}
+	if replacedBy.Serial == 0 || slices.Contains(m.Gone, replacedBy) {
+		m.Path = m.Path[:last]
+	} else {
+		m.Path = append(m.Path, replacedBy)
+	}
+	return m
 }
 
 // Remove removes a name that this decision has just read.

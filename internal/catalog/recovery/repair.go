@@ -234,11 +234,11 @@ func Revive(tx *catalog.Tx, serial uint64, lost ids.Snapshot) {
 }
 
 // Unname takes the names off a snapshot that has gone (I11), and returns those that are removed. The
-// others go back to the snapshot that it was a copy of, which the next round prepares. It runs on shard 0.
-func Unname(tx *catalog.Tx, gone ids.Snapshot) (removed []schema.Name) {
+// others go to its copy or its original, which the next round prepares. It runs on shard 0.
+func Unname(tx *catalog.Tx, gone, replacedBy ids.Snapshot) (removed []schema.Name) {
 	for _, n := range names.List(&tx.View, gone, "", "", math.MaxInt) {
-		movedBack := names.Retreat(tx, n)
-		if movedBack {
+		moved := names.Retreat(tx, n, replacedBy)
+		if moved {
 			noteChange(tx)
 			continue
 		}
