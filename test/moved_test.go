@@ -7,6 +7,9 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/tidemark/tidemark/internal/config"
+	"github.com/tidemark/tidemark/internal/local/localtest"
 )
 
 // The founders return with disks from before the shard moved, and the node that it moved to is
@@ -51,4 +54,32 @@ func TestOldDisksOfAShardThatHasMovedWait(t *testing.T) {
 	w.startAll()
 	w.restore(before)
 	w.restore(after)
+}
+
+// Without its list, a shard cannot tell whether its disks are from before a move.
+func TestAShardWhoseMemberListIsGoneWaits(t *testing.T) {
+	t.Parallel()
+	w := enter(t, startCluster(t, 1, 1, time.Minute))
+	saved := w.publish("", 1)
+	root := "tidemark/" + w.topology().Repository
+	eventually(w, "the bucket has the list", func() bool {
+		_, err := os.Stat(objectPath(w.store, root+"/listed/0"))
+		return err == nil
+	})
+	w.killAll()
+	w.check(os.Remove(objectPath(w.store, root+"/members/0.json")))
+	w.start(w.cluster.Nodes()[0])
+	w.waitForStatus(1, "is damaged or gone")
+	w.check(os.Remove(objectPath(w.store, root+"/listed/0")))
+	w.restore(saved)
+}
+
+// An earlier version has stored no member list. That must not hold up a cold start.
+func TestAllNodesCanBeUpgradedAtOnce(t *testing.T) {
+	t.Parallel()
+	u := beginUpgrade(t, buildPrevious(t), config.EngineRaft)
+	saved := u.publish("", 1)
+	u.killAll()
+	u.switchTo(localtest.Binary(u), u.cluster.Nodes()...)
+	u.restore(saved)
 }

@@ -2,57 +2,105 @@ package store
 
 import (
 	"context"
-	"encoding/json"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
-// A membersObject is how the first bucket keeps a shard's member list. All generations share its
-// key, because the number of a restore that was undone is used again.
-type membersObject struct {
-	Generation int             `json:"generation"`
-	List       json.RawMessage `json:"list"`
+// memberObjects names the objects in which the first bucket keeps a shard's member list.
+type memberObjects struct {
+	prefix string // of all the lists of this cluster
+	list   string
+	// mark is created once the list is there. It tells a list that is gone from one that was never stored.
+	mark string
 }
 
-const membersPrefix = "members/"
+// memberObjects gives each restored cluster lists of its own, so that the old cluster still has its
+// lists if the restore is undone. The number of such a restore is used again, so it is not enough.
+func (l *Layers) memberObjects(ctx context.Context, shard ids.Shard) (memberObjects, error) {
+	root := ""
+	if l.generation > 0 {
+		name := restoreName(l.generation)
+		restore, err := l.ReadOwn(ctx, name)
+		if errors.Is(err, ErrMissing) {
+			// The bucket was rolled back, and an operator must still be able to take it over.
+			err = l.confirmUnlisted(ctx, restorePrefix, name)
+		}
+		if err != nil {
+			return memberObjects{}, err
+		}
+		sum := sha256.Sum256(restore)
+		root = fmt.Sprintf("restored/%d-%x/", l.generation, sum[:8])
+	}
+	return memberObjects{
+		prefix: root + "members/",
+		list:   fmt.Sprintf("%smembers/%d.json", root, shard),
+		mark:   fmt.Sprintf("%slisted/%d", root, shard),
+	}, nil
+}
 
-func membersName(shard ids.Shard) string { return fmt.Sprintf("%s%d.json", membersPrefix, shard) }
-
-// ReadMembers returns the member list that was last written for a shard, or nil if this generation
-// has none. The version is for WriteMembers. A damaged object is returned as it is, so that the
-// caller can refuse it or replace it.
+// ReadMembers returns the member list that was last written for a shard, or nil if this cluster has
+// never stored one. The version is for WriteMembers. A damaged object is returned as it is, and one
+// that is gone as empty, so that the caller can refuse it or replace it.
 func (l *Layers) ReadMembers(ctx context.Context, shard ids.Shard) (list []byte, version string, err error) {
-	name := membersName(shard)
-	text, version, err := l.buckets[0].Read(ctx, l.ownKey(name))
+	objects, err := l.memberObjects(ctx, shard)
+	if err != nil {
+		return nil, "", err
+	}
+	text, version, err := l.buckets[0].Read(ctx, l.ownKey(objects.list))
 	if errors.Is(err, ErrMissing) {
-		return nil, "", l.confirmUnlisted(ctx, membersPrefix, name)
+		list, err = l.missingMembers(ctx, objects)
+		return list, "", err
 	}
 	if err != nil {
 		return nil, "", err
 	}
-	var object membersObject
-	err = json.Unmarshal(text, &object)
-	if err != nil || object.List == nil {
-		return append([]byte{}, text...), version, nil
-	}
-	if object.Generation != l.generation {
-		return nil, version, nil
-	}
-	return object.List, version, nil
+	return append([]byte{}, text...), version, nil
 }
 
-// WriteMembers stores a shard's member list, which is JSON, on the condition that the object still
-// has the version that ReadMembers returned.
+// missingMembers returns what a 404 for a list means. Old disks start if there is no list, so that
+// answer must be certain.
+func (l *Layers) missingMembers(ctx context.Context, objects memberObjects) (list []byte, err error) {
+	// The mark is read first. Otherwise a list that is just being stored could seem to be gone.
+	_, err = l.ReadOwn(ctx, objects.mark)
+	stored := err == nil
+	if !stored && !errors.Is(err, ErrMissing) {
+		return nil, err
+	}
+	if err := l.confirmUnlisted(ctx, objects.prefix, objects.list); err != nil {
+		return nil, err
+	}
+	if stored {
+		return []byte{}, nil
+	}
+	// The node may not have checked its buckets yet, and a wrong one has no list either.
+	err = l.guards[0].checkMarker(ctx)
+	if errors.Is(err, ErrMissing) {
+		err = l.guards[0].checkTraces(ctx)
+	}
+	return nil, err
+}
+
+// WriteMembers stores a shard's member list, on the condition that the object still has the version
+// that ReadMembers returned. After an error, the list may have been stored all the same.
 func (l *Layers) WriteMembers(ctx context.Context, shard ids.Shard, list []byte, version string) error {
-	text, err := json.Marshal(membersObject{Generation: l.generation, List: list})
+	objects, err := l.memberObjects(ctx, shard)
 	if err != nil {
 		return err
 	}
 	if version == "" {
-		return l.CreateOwn(ctx, membersName(shard), text)
+		err = l.CreateOwn(ctx, objects.list, list)
+	} else {
+		_, err = l.buckets[0].Replace(ctx, l.ownKey(objects.list), list, version)
 	}
-	_, err = l.buckets[0].Replace(ctx, l.ownKey(membersName(shard)), text, version)
+	if err != nil {
+		return err
+	}
+	err = l.CreateOwn(ctx, objects.mark, []byte("listed\n"))
+	if errors.Is(err, ErrExists) {
+		return nil
+	}
 	return err
 }

@@ -39,28 +39,82 @@ func TestALateWriteReplacesNoMemberList(t *testing.T) {
 	}
 }
 
-// A restored cluster has other members. So has the next one, if that restore is undone.
-func TestAMemberListHoldsUpNoOtherGeneration(t *testing.T) {
+// A restored cluster has other members. If the restore is undone, the old cluster needs its list
+// again, and the next restore gets the same number.
+func TestEachRestoreHasMemberListsOfItsOwn(t *testing.T) {
 	bucket := newMemoryBucket()
 	repository := found(t, bucket)
 	old := checkedLayers(t, repository, bucket)
-	restored := checkedLayers(t, repository+".1", bucket)
 	replaceMembers(t, old, "", "1")
-	replaceMembers(t, restored, "", "2")
-	replaceMembers(t, old, "", "3")
-	replaceMembers(t, restored, "", "4")
+	for _, founder := range []string{"a", "b"} {
+		if err := old.Supersede(t.Context(), Restore{Founders: []string{founder}}); err != nil {
+			t.Fatal(err)
+		}
+		restored := checkedLayers(t, repository+".1", bucket)
+		replaceMembers(t, restored, "", "2")
+		replaceMembers(t, restored, "2", "3")
+		replaceMembers(t, old, "1", "1")
+		delete(bucket.objects, old.ownKey(restoreName(1)))
+	}
 }
 
-func TestADamagedMemberListIsNotTakenForNone(t *testing.T) {
+// A bucket that was rolled back past a restore must still let an operator take it over.
+func TestMemberListsOutliveTheRecordOfTheirRestore(t *testing.T) {
 	bucket := newMemoryBucket()
-	layers := checkedLayers(t, found(t, bucket), bucket)
-	for _, text := range []string{"", "{", "{}"} {
-		bucket.objects[layers.ownKey(membersName(0))] = []byte(text)
-		list, _, err := layers.ReadMembers(t.Context(), 0)
-		if list == nil || err != nil {
-			t.Errorf("%q was read as %q, %v", text, list, err)
+	restored := checkedLayers(t, found(t, bucket)+".1", bucket)
+	replaceMembers(t, restored, "", "1")
+	replaceMembers(t, restored, "1", "2")
+}
+
+// An old machine may come back with an old config too.
+func TestOnlyTheFirstBucketCanSayThatThereIsNoMemberList(t *testing.T) {
+	first := newMemoryBucket()
+	second := newMemoryBucket()
+	layers, err := Claim(t.Context(), []Bucket{first, second}, []string{"a"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	foreign := newMemoryBucket()
+	found(t, foreign)
+	for name, wrong := range map[string]Bucket{"empty": newMemoryBucket(), "foreign": foreign, "second": second} {
+		_, _, err := NewLayers(layers.Cluster(), []Bucket{wrong, first}).ReadMembers(t.Context(), 0)
+		if err == nil {
+			t.Errorf("the %s bucket was believed", name)
 		}
 	}
+
+	// One that has only lost its marker is still the right one.
+	delete(first.objects, markerKey)
+	first.objects[layers.recordKey(1)] = []byte("a record")
+	list, _, err := layers.ReadMembers(t.Context(), 0)
+	if list != nil || err != nil {
+		t.Errorf("the read gave %q, %v", list, err)
+	}
+}
+
+func TestAMemberListThatIsDamagedOrGoneIsNotTakenForNone(t *testing.T) {
+	bucket := newMemoryBucket()
+	layers := checkedLayers(t, found(t, bucket), bucket)
+	key := layers.ownKey("members/0.json")
+	replaceMembers(t, layers, "", "1")
+	for name, harm := range map[string]func(){
+		"emptied": func() { bucket.objects[key] = []byte{} },
+		"deleted": func() { delete(bucket.objects, key) },
+	} {
+		harm()
+		list, version, err := layers.ReadMembers(t.Context(), 0)
+		if list == nil || len(list) > 0 || err != nil {
+			t.Fatalf("the %s list was read as %#v, %v", name, list, err)
+		}
+		if err := layers.WriteMembers(t.Context(), 0, []byte("2"), version); err != nil {
+			t.Fatalf("the %s list cannot be replaced: %v", name, err)
+		}
+	}
+
+	// This is how an operator says that no disk is old.
+	delete(bucket.objects, key)
+	delete(bucket.objects, layers.ownKey("listed/0"))
+	replaceMembers(t, layers, "", "3")
 }
 
 // A readDenier says that no object exists, but lists them.

@@ -383,15 +383,13 @@ func (f *forcing) onlyOthersGrant(forced []string, again bool) {
 		req := fields{"snapshot": ids.Snapshot{Shard: ids.Shard(n), Serial: 1}.String()}
 		f.expect("forced", "an unsettled shard deletes no snapshot", f.try(f.https, time.Second, f.nodes[0], "DeleteSnapshot", req, nil), noAnswer)
 		f.expect("forced", "fsck waits", f.try(f.https, 500*time.Millisecond, f.nodes[0], "AdminService/Settle", fields{}, nil), noAnswer)
-		answer := noAnswer
-		f.await("an unsettled shard answers a resume", func() bool {
-			answer = f.tryResume(shard)
-			return answer != noAnswer
-		})
-		f.expect("forced", "an unsettled shard is not resumed", answer, stillSettling)
+		f.expectSettling(shard)
 	}
 	if again {
 		f.awaitVoters(f.cluster.Nodes())
+		for _, shard := range forced {
+			f.expectSettling(shard) // or the next start would not be forced from a log that was settling
+		}
 	}
 	f.cluster.Stores()[0].Freeze()
 	for _, shard := range []string{"0", "1", "2"} {
@@ -400,6 +398,15 @@ func (f *forcing) onlyOthersGrant(forced []string, again bool) {
 			f.await("the other shards go on", func() bool { return f.probe(shard, holder) != noAnswer })
 		}
 	}
+}
+
+func (f *forcing) expectSettling(shard string) {
+	answer := noAnswer
+	f.await("an unsettled shard answers a resume", func() bool {
+		answer = f.tryResume(shard)
+		return answer != noAnswer
+	})
+	f.expect("forced", "an unsettled shard is not resumed", answer, stillSettling)
 }
 
 // crash lets the shards settle, and kills nodes as they do.

@@ -104,7 +104,7 @@ var errLogsLost = errors.New("most replicas have lost their logs, so the shard m
 func (k *supervisor) pollVoters(ctx context.Context, view cluster.View, since time.Time) (cluster.Pass, error) {
 	pass, err := view.PollVoters(k.shard, since)
 	if err != nil {
-		return pass, err
+		return pass, k.explainWait(ctx, view, since, err)
 	}
 	if view.Cold(k.shard) {
 		if err := k.checkStored(ctx, view, since); err != nil {

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/base/clock"
@@ -20,7 +21,7 @@ import (
 
 // A ListStore keeps each shard's member list where old disks cannot take it back in time.
 type ListStore interface {
-	// ReadMembers returns nil if there is no list.
+	// ReadMembers returns nil if no list was ever stored, and an empty one if it is gone.
 	ReadMembers(ctx context.Context, shard ids.Shard) (list []byte, version string, err error)
 	// WriteMembers fails unless the version is still the one that ReadMembers returned.
 	WriteMembers(ctx context.Context, shard ids.Shard, list []byte, version string) error
@@ -37,8 +38,8 @@ const (
 	listRecheck = 10 * time.Second
 )
 
-var errDamagedList = errors.New("the shard's member list in the first bucket, members/SHARD.json, is damaged; " +
-	"make sure that no node has an old disk, and delete that object")
+var errDamagedList = errors.New("the shard's member list in the first bucket, members/SHARD.json, is damaged or gone; " +
+	"put it back, or make sure that no node has an old disk, and delete both it and listed/SHARD")
 
 // parseList returns the zero value if there is no list. Every member list outranks that.
 func parseList(text []byte) (stored cluster.StoredList, err error) {
@@ -67,13 +68,40 @@ func (k *supervisor) checkStored(ctx context.Context, view cluster.View, since t
 	if err != nil {
 		return fmt.Errorf("asking the first bucket whether the shard has moved: %w", err)
 	}
+	k.noteStored(view, stored, since)
+	return view.CheckStored(k.shard, stored, since)
+}
+
+// noteStored keeps a list that has just been read, if it holds the replica at the gate.
+func (k *supervisor) noteStored(view cluster.View, stored cluster.StoredList, since time.Time) {
 	k.heldBy = nil
-	err = view.CheckStored(k.shard, stored, since)
-	if err != nil {
+	k.heldAt = time.Now()
+	if view.CheckStored(k.shard, stored, since) != nil {
 		k.heldBy = &stored
-		k.heldAt = time.Now()
 	}
-	return err
+}
+
+// explainWait adds what the bucket knows to the reason why a poll has failed. If the shard has moved,
+// the voter that is absent may be long gone, and a forced start would give up what the new ones have.
+func (k *supervisor) explainWait(ctx context.Context, view cluster.View, since time.Time, why error) error {
+	justStarted := time.Since(since) < confirmQuorumTimeout
+	if k.e.opts.Lists == nil || justStarted || !view.Cold(k.shard) || errors.Is(why, cluster.ErrBlank) {
+		return why
+	}
+	if time.Since(k.heldAt) > listRetry {
+		ctx, cancel := context.WithTimeout(ctx, listRetry)
+		defer cancel()
+		stored, err := k.e.readList(ctx, k.shard)
+		k.heldAt = time.Now()
+		if err == nil {
+			k.noteStored(view, stored, since)
+		}
+	}
+	if k.heldBy == nil || !view.Members[k.shard].Rank().Before(k.heldBy.Rank()) {
+		return why
+	}
+	return fmt.Errorf("%w. But the disks in reach may be from before the shard moved, so first start %s, which the bucket lists as its members",
+		why, strings.Join(k.heldBy.Nodes, " and "))
 }
 
 // fetchList reads the stored list. If that takes long or fails, the other voters are asked to read
@@ -151,7 +179,7 @@ func (s *shard) keepStored() {
 		if upToDate {
 			continue
 		}
-		stored, err := s.storeList()
+		stored, err := s.storeList(last)
 		if err == nil {
 			last = stored
 			lastAt = time.Now()
@@ -186,8 +214,9 @@ func (s *shard) wantedList() (list cluster.StoredList, promoting bool) {
 	return members.Stored(s.term, promoting), promoting
 }
 
-// storeList makes the bucket have the present list, and returns that as it is stored.
-func (s *shard) storeList() ([]byte, error) {
+// storeList makes the bucket have the present list, and returns that as it is stored. last is what
+// the previous call that succeeded has returned.
+func (s *shard) storeList(last []byte) ([]byte, error) {
 	if !s.mayReplace(cluster.Position{}) {
 		return nil, errNotOwner
 	}
@@ -209,7 +238,8 @@ func (s *shard) storeList() ([]byte, error) {
 	if !s.mayReplace(previous.Rank()) {
 		return nil, errors.New("another history of the shard has stored a later list")
 	}
-	if !bytes.Equal(text, old) {
+	// A write that has failed is repeated even if the list has arrived, because it may be half done.
+	if !bytes.Equal(text, old) || !bytes.Equal(text, last) {
 		if err := lists.WriteMembers(ctx, s.r.k.shard, text, version); err != nil {
 			return nil, err
 		}

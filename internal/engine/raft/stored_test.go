@@ -14,6 +14,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/engine/raft/cluster"
 	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 // A listBucket has the member lists of a testCluster. As in S3, a version depends only on the content.
@@ -251,6 +252,23 @@ func TestAStartCanBeForcedFromAnOutdatedMemberList(t *testing.T) {
 	b.awaitGivenUp()
 }
 
+// A former voter is gone for good, so the poll fails before it comes to the bucket. An operator who
+// heard only of that voter would force the start, and give up all that the new nodes have.
+func TestAForcedStartNamesTheNodesThatTheShardHasMovedTo(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 1, 3)
+	founders, joiners := outdateMemberList(c, 1)
+	c.start(founders[1:]...)
+	founders[1].wantStalled(joiners[0].url)
+	c.eventually(func() error {
+		o, _ := founders[1].engine.Load().View().Override(0)
+		if !slices.Contains(o.Absent, joiners[0].url) {
+			return fmt.Errorf("the operator is offered %+v", o)
+		}
+		return nil
+	})
+}
+
 // The disks that a forced start gave up return while the forced survivor is down.
 func TestDisksFromBeforeAForcedStartDoNotStartAlone(t *testing.T) {
 	t.Parallel()
@@ -304,6 +322,29 @@ func TestAColdStartWaitsForALearnerThatMayHaveBeenPromoted(t *testing.T) {
 	a.wantStalled(b.url)
 	b.start()
 	c.want(0, "k", "acknowledged")
+}
+
+// The learner is lost between the write and its promotion. That must cost no forced start.
+func TestAnEmptyNodeStandsInForALearnerThatTheBucketNames(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 1, 1)
+	a := c.nodes[0]
+	b := c.addNode()
+	a.start()
+	c.write(0, "k", "old")
+	c.lists.failsAtNodes.Store(2)
+	b.start()
+	a.drain()
+	c.awaitStored(a, b)
+	c.stop(a, b)
+	b.wipe()
+	c.lists.failsAtNodes.Store(0)
+	c.bucketDown.Store(false)
+	a.start()
+	a.wantStalled("an empty dir at the same url")
+	b.start()
+	c.want(0, "k", "old")
+	c.wantEra(false)
 }
 
 func TestALearnerGetsNoVoteWhileTheBucketIsDown(t *testing.T) {
@@ -404,6 +445,35 @@ func TestADamagedListStopsAColdStart(t *testing.T) {
 	c.nodes[0].wantStalled(errDamagedList.Error())
 	c.lists.set(nil)
 	c.want(0, "k", "old")
+}
+
+// An earlier version has moved the shard, so the bucket has no list.
+func TestOldDisksStartNoSecondHistoryWithoutAStoredList(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Open(t, "no-stored-list")
+	c := newCluster(t, 1, 1, 1)
+	a := c.nodes[0]
+	a.start()
+	c.write(0, "k", "old")
+	before, _ := c.begin()
+	coldStart := before.ColdStart()
+	a.stop()
+	rollBack := a.backUp()
+	a.start()
+	a.moveTo(c.addNode())
+	c.write(0, "k", "acknowledged")
+	c.stop(c.nodes...)
+	rollBack()
+	c.lists.set(nil)
+
+	a.start()
+	after, _ := c.begin()
+	if after.ColdStart() == coldStart {
+		t.Error("the start was not cold, so the catalog would not check the bucket, and would go on deleting")
+	}
+	if got := c.read(0, "k"); got != "acknowledged" {
+		bug.Errorf("the shard has started with k=%q", got)
+	}
 }
 
 // An earlier version has moved the shard, so the bucket has no list. The second history changes its

@@ -39,7 +39,7 @@ type supervisor struct {
 	hasAside bool
 	served   time.Time           // when it learned that the shard is past its founding, or zero
 	heldBy   *cluster.StoredList // see cluster.Replica.HeldBy
-	heldAt   time.Time           // when that was read
+	heldAt   time.Time           // when the bucket was last asked for that
 }
 
 // A phase is what others may see of a supervisor.

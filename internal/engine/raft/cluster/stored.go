@@ -41,7 +41,7 @@ func (s StoredList) Rank() Position { return Position{s.Forced, s.Version} }
 func (v View) CheckStored(shard ids.Shard, stored StoredList, since time.Time) error {
 	if unheard := v.unheard(shard, stored, since); len(unheard) > 0 {
 		return fmt.Errorf("waiting for %s, which the bucket lists as members of the shard, and which may hold the latest writes; "+
-			"bring them back. If they are lost for good, run `tidemark force-start`", strings.Join(unheard, " and "))
+			"bring them back. If their disks are lost, start nodes with an empty dir at the same url, or else run `tidemark force-start`", strings.Join(unheard, " and "))
 	}
 	if !v.Members[shard].Rank().Before(stored.Rank()) {
 		return nil
