@@ -155,9 +155,15 @@ func (c *Client) Snapshots(ctx context.Context, namespace string) iter.Seq2[*api
 type Query struct {
 	Namespace string
 	Labels    map[string]string
-	Sizes     bool // fill in each one's size and depth
+	// Sizes saves a call for each snapshot, a gain that was not measured. It is off because a page of 1,000 then
+	// costs a node several thousand reads. Set it if you show or add up the sizes. See journal/names.md.
+	Sizes bool // fill in each one's size and depth
 	// OnlyIfIntact makes the listing fail if it could show a snapshot that cannot be
 	// restored. Set it if you delete some snapshots because others exist.
+	//
+	// It keeps such a caller from deleting a good snapshot in favour of a lost one, which is not a gain that was
+	// measured. It is off because the listing then waits or fails while any layer of a shard is in doubt. See
+	// journal/bugs/a-snapshot-was-deleted-in-favour-of-one-that-was-not-there.md.
 	OnlyIfIntact bool
 }
 

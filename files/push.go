@@ -43,6 +43,10 @@ type PushOptions struct {
 	// TTL, if set, has the cluster delete the snapshot after this long, unless it has a name.
 	TTL time.Duration
 	// NoEncryption stores the new layer unencrypted, unless the parent is encrypted.
+	//
+	// A push of 256 MiB of random bytes then took 0.44 s instead of 0.49 s, and one of programs and source was no
+	// faster. It is off because whoever can read the bucket could read the files. Turn it on only for data that is
+	// public. See journal/encryption-keys.md.
 	NoEncryption bool
 	// TempDir gets the compressed data until it is uploaded. The default is os.TempDir.
 	TempDir string
@@ -55,6 +59,10 @@ type PushOptions struct {
 	IndexBudget int64
 	// Cache, if set, keeps the indexes and sums of the chain, so that the next push
 	// fetches none of them again. Its GiveUpAfter says how long Push waits for a damaged parent.
+	//
+	// With a warm cache a push reads nothing from the store, where it used to make 236 requests at depth 60. It is
+	// off because the caller must choose a directory and own the cache. Set it if you push onto the same chain
+	// more than once, as `tidemark push` does. See journal/host-cache.md.
 	Cache *cache.Cache
 	// OnHold, if set, is given a hold on the new chain, and is responsible for releasing it. A VM
 	// needs one for its next diff, and pinning after Push could come too late.

@@ -16,6 +16,10 @@ type SquashOptions struct {
 	// only the rest are merged. The default is to merge all.
 	Onto string
 	// NoEncryption stores the merged layer unencrypted, unless the snapshot is encrypted.
+	//
+	// The gain for a squash was not measured; PushOptions.NoEncryption has that for a push. It is off because
+	// whoever can read the bucket could read the files. Turn it on only for data that is public. See
+	// journal/encryption-keys.md.
 	NoEncryption bool
 	// TempDir gets the merged layer until it is uploaded. The default is os.TempDir.
 	TempDir  string

@@ -97,6 +97,11 @@ type Builder struct {
 	// Parent is the chain on which Build's layer will lie, or nil for a root.
 	Parent *Chain
 	// Encrypt gives the layer a new random key. The child of an encrypted layer always gets one.
+	//
+	// The layer's object is then of no use without the key. That gain was not measured; it adds 8% to decoding,
+	// and less than the noise to building. It is off because the caller must keep the key, without which the layer
+	// is lost. Turn it on unless the data is public, as packages files and volume do. See
+	// journal/layer-format-2.md and journal/encryption-keys.md.
 	Encrypt bool
 
 	chunkSize int // if set, it overrides chunkSizeFor

@@ -17,8 +17,16 @@ type OpenOptions struct {
 	// IndexBudget bounds the memory for the chain's indexes. The default is DefaultIndexBudget.
 	IndexBudget int64
 	// Pool, if set, has the indexes that other chains have decoded.
+	//
+	// Chains then share their common ancestors' indexes, and have one bound on their memory. That gain was not
+	// measured. It is off because a pool must outlive its chains, and refuses new ones when it is full. Set it if
+	// one process opens many chains. See journal/bugs/other-volumes-indexes-failed-a-running-disk.md.
 	Pool *IndexPool
 	// Required says that the caller depends on the chain already, so Pool counts it but never refuses it.
+	//
+	// Other chains then cannot make this one fail, which is not a gain that was measured. It is off because it
+	// lets the pool pass its bound. Set it only to open again a chain that is in use. The same journal entry
+	// covers it.
 	Required bool
 }
 

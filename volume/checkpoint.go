@@ -144,6 +144,10 @@ type PublishOptions struct {
 	TTL time.Duration
 	// Last says that the volume is about to leave this host. A merge in the background
 	// would come too late, so the checkpoint merges first if the chain needs it.
+	//
+	// The next host then opens a shorter chain, a gain that was not measured by itself. It is off because the
+	// checkpoint waits for the merge. Set it for the checkpoint before a move or a close. journal/merge-policy.md
+	// describes merges, and no entry is about the option itself.
 	Last bool
 	// Token, if set, makes a checkpoint safe to repeat. If an earlier checkpoint with the same token
 	// has made a snapshot, Publish answers as Volume.Published does, and acts like Discard.

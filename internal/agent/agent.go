@@ -57,10 +57,22 @@ type Options struct {
 	// Host is the name under which the machine registers.
 	Host string
 	// Group is the ID of the group that may enter the mount, beside the agent's user.
+	//
+	// It lets VMMs run as other users, which is not a gain that was measured. By default no other group may enter,
+	// because its members can use every volume. Set it only if they all may; otherwise bind-mount one volume for
+	// each VMM. No journal entry covers it; docs/how-to/agent.md does.
 	Group uint32
 	// NoEncryption stores new layers unencrypted, unless they lie on encrypted ones.
+	//
+	// It gains little: with encryption, cold resumes and checkpoints took from 10% less to 4% more time
+	// (docs/evidence/vm-benchmark.md). It is off because whoever can read the bucket could read the guests'
+	// memory. Turn it on only for data that is public, or to measure. See journal/encryption-keys.md.
 	NoEncryption bool
 	// NoResend makes the server behave as on a kernel before 6.9.
+	//
+	// It gains nothing in service, and nothing was measured. It is off because requests that a dead server had
+	// taken then fail instead of being sent again. Turn it on only to test what older kernels do. See "Kernels
+	// that cannot resend" in journal/surviving-the-agent.md.
 	NoResend bool
 
 	Client *client.Client

@@ -83,7 +83,11 @@ only you can enter.`,
 	cmd.Flags().StringVar(&a.socket, "socket", "", "listen on a unix socket at this `PATH`")
 	cmd.Flags().StringVar(&a.listen, "listen", "", "listen on this TCP `ADDRESS`, such as 127.0.0.1:10809")
 	cmd.Flags().Uint32Var(&a.cacheMiB, "cache-mib", 256, "how much of what was read to keep in memory")
+	// With a cache on disk, what was read outlives the process and is shared with others. The gain for attach was
+	// not measured. It is off because it takes a directory and its room. Set it if the same chains are read again
+	// on this machine. See journal/host-cache.md.
 	cmd.Flags().StringVar(&a.cacheDir, "cache", "", "keep what was read in the cache in this `DIR` too, which the agent and others may share")
+	// See cache.Options.GiveUpAfter for what this gains, and when to set it.
 	cmd.Flags().DurationVar(&a.giveUpAfter, "give-up-after", 0, "fail a read whose bytes have been missing or wrong for this long; 0 is never")
 	cmd.MarkFlagsMutuallyExclusive("socket", "listen")
 	root.AddCommand(cmd)

@@ -41,6 +41,11 @@ It refuses a bucket whose cluster is running. It takes up to 20 seconds to make 
 		Example: `  tidemark backup restore 20270104T110000.000Z --config new-node.toml`,
 		Args:    cobra.ExactArgs(1),
 	}
+	// This saves the check, which takes up to 20 s, and gets past its refusal. The gain was not measured
+	// otherwise. It is off because a file that names the wrong bucket would end a cluster that serves. Use it only
+	// if the old cluster cannot be turned off, and you accept the loss.
+	// journal/bugs/a-rehearsed-restore-ended-a-serving-cluster.md is about the check, and no entry is about the
+	// flag itself.
 	evenIfRunning := cmd.Flags().Bool("even-if-running", false, "do not check that the old cluster is off and its requests have ended; its nodes will exit, and all that they did since the backup is lost")
 	asker := &remote{}
 	asker.addYesFlag(cmd)

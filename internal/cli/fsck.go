@@ -60,6 +60,9 @@ After a restore or force-start it first waits for the shards to settle.`,
 		return err
 	})
 	cmd.Flags().StringVar(&sample, "sample", "1000", "how many `LAYERS` of each shard to read from, or all")
+	// This also finds damage in the middle of an object, a gain that was not measured. It is off because it
+	// downloads every layer of the sample. Use it when you suspect the store of changing bytes.
+	// journal/plain-objects.md says why only the ends are read by default.
 	cmd.Flags().BoolVar(&whole, "whole", false, "read every byte of those layers, and check their checksums")
 	root.AddCommand(cmd)
 }

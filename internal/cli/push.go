@@ -89,6 +89,8 @@ in a cache, so that the next push on this machine need not fetch them again.`,
 
 // addNoEncryptionFlag gives a command that builds layers the flag that turns their encryption off.
 func addNoEncryptionFlag(cmd *cobra.Command, noEncryption *bool) {
+	// See files.PushOptions.NoEncryption and agent.Options.NoEncryption for what this gains, and when to turn it
+	// on.
 	cmd.Flags().BoolVar(noEncryption, "no-encryption", false, "store new layers in the clear, unless they lie on encrypted ones")
 }
 

@@ -33,5 +33,9 @@ this by itself.`,
 }
 
 func addUploadedFlag(cmd *cobra.Command, uploaded *bool) {
+	// This keeps a store that hides a new object for a while from getting it refused, a gain that was not
+	// measured. It is off because only the uploader knows, and a layer that was never uploaded must be refused in
+	// the end. Use it for some minutes after the store has confirmed the uploads. See
+	// journal/bugs/a-store-that-hid-an-upload-got-it-refused.md.
 	cmd.Flags().BoolVar(uploaded, "uploaded", false, "the store has confirmed the uploads, so wait if it denies them")
 }

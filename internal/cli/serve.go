@@ -50,6 +50,9 @@ func init() {
 	}
 	cmd.Flags().StringVar(&path, "config", config.DefaultPath, "the node's configuration `file`")
 	cmd.Flags().BoolVar(&jsonLogs, "json", false, "log JSON, one object on each line")
+	// This saves issuing credentials, and the 2.6% to 2.8% of the nodes' CPU that TLS and its checks took in two
+	// profiles (journal/security.md, which does not cover the flag itself). It is off because the node then obeys
+	// anybody. Use it only on a network on which you trust everybody with all the data.
 	cmd.Flags().BoolVar(&insecure, "insecure", false, "listen beyond loopback with no credential, so that whoever reaches the port can delete everything")
 	root.AddCommand(cmd)
 }

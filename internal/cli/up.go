@@ -49,6 +49,7 @@ starts it again.`,
 	flags.IntVar(&o.Shards, "shards", local.DefaultShards, "how many shards")
 	flags.IntVar(&o.Stores, "stores", 1, "how many object stores")
 	flags.StringVar(&o.Engine, "engine", "", EngineUsage)
+	// See local.Options.Secure for what this gains, and when to turn it on.
 	flags.BoolVar(&o.Secure, "secure", false, "use TLS and credentials, which are made in DIR/certs")
 	flags.IntVar(&o.Port, "port", 7400, "the store's port; nodes count up from it and further stores down; 0 picks free ports")
 	cobra.CheckErr(cmd.MarkFlagRequired("dir"))

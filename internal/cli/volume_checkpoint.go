@@ -25,10 +25,18 @@ lost: the next one has the same changes.`,
 	flags := cmd.Flags()
 	qmp := flags.String("qmp", "", "capture the QEMU at this `socket`; one that \"volume qemu\" has started is captured anyway")
 	noVM := flags.Bool("no-vm", false, "leave the VM out, so that the snapshot is one to boot from")
+	// This lets a caller save a VM by its own means, which is not a gain that was measured. It is off because
+	// memory that does not match the disks corrupts the guest. Use it if you have made them match, or if the files
+	// are no VM's. See journal/operators-mistakes.md and
+	// journal/bugs/a-state-of-another-name-was-paired-with-a-newer-disk.md.
 	flags.BoolVar(&req.AsIs, "as-is", false, "take a VM's memory and state as they are, because you have made them match the disks")
+	// This lets a volume be checkpointed again after its mount has ended, which is not a gain that was measured.
+	// It is off because the snapshot may be torn. Use it once, after you have checked the files, and never in a
+	// script. See journal/bugs/dirty-pages-die-with-the-mount.md.
 	flags.BoolVar(&req.AcceptLoss, "accept-loss", false, "take the files although the end of the agent's mount may have lost stores to their shared mappings")
 	flags.StringVar(&req.Namespace, "namespace", "", `where to list it (default "default")`)
 	flags.StringToStringVar(&req.Labels, "label", nil, "a `NAME=VALUE` to attach; repeat it for more")
+	// See volume.PublishOptions.Last for what this gains, and when to turn it on.
 	flags.BoolVar(&req.Last, "last", false, "the volume is about to leave this host, so merge its layers first if they need it; its VM must be paused")
 	flags.StringVar(&req.Token, "token", "", "any new `string`; running the command again with it prints the same snapshot")
 	ttl := addTTLFlag(cmd)

@@ -29,6 +29,10 @@ Where hosts need grants, give --grant or --fork-of. Either says which snapshot t
 	memory := addMemoryFlag(cmd)
 	token := addRepeatFlag(cmd)
 	vmm := cmd.Flags().String("vmm", "", "refuse a VM that was not saved by this release of a VMM, given as `NAME/VERSION`")
+	// This lets a VM resume on a host that the check refuses needlessly, since a guest sees only what its CPU
+	// model shows. That gain was not measured. It is off because a wrong resume ends in an illegal instruction,
+	// perhaps hours later. Use it if you know that this host has all that the guest was shown. See "What fits" in
+	// journal/qemu-checkpoints.md.
 	force := cmd.Flags().Bool("force", false, "open it even if its VM does not fit this host's CPU")
 	grant := cmd.Flags().String("grant", "", "the `GRANT` from a scheduler")
 	forkOf := cmd.Flags().String("fork-of", "", "inherit the terms of this open `VOLUME`, and by default open its latest snapshot")

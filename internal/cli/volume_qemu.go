@@ -35,6 +35,9 @@ memory file sets the size. docs/how-to/qemu.md is the guide.`,
     -kernel vmlinux -drive id=disk,if=none,format=raw,file=$DIR/disk -device virtio-blk-device,drive=disk`,
 		Args: cobra.MinimumNArgs(2),
 	}
+	// This lets a VM resume after an upgrade of QEMU or on another CPU, a gain that was not measured. It is off
+	// because the guest may then fail, perhaps hours later. Use it once you have tried that pair of releases or
+	// CPUs. See "What fits" in journal/qemu-checkpoints.md, which covers the check of the CPU.
 	cmd.Flags().BoolVar(&req.Force, "force", false, "resume the VM even if another release of QEMU, or another CPU, has saved it")
 	callsAgent(cmd, shortTimeout, func(ctx context.Context, a *localAgent, args []string) error {
 		program, err := exec.LookPath(args[1])

@@ -25,11 +25,24 @@ type Node struct {
 	Listen string `toml:"listen,omitempty"`
 	Dir    string `toml:"dir"`
 	// Credential is the node's file from `tidemark certs issue`. It turns on TLS and authentication.
+	//
+	// With it, whoever reaches the port can no longer delete snapshots or fence hosts. It is off because somebody
+	// must first issue the certificates. Set it on every cluster that listens beyond loopback, and from the start,
+	// since a cluster cannot change to TLS in place. The gain is not one that was measured. In two profiles, TLS
+	// and its checks took 2.6% and 2.8% of the nodes' CPU. See journal/security.md.
 	Credential string `toml:"credential,omitempty"`
 	// MasterKey is the file from `tidemark keys add`, which has the same keys on every node. If it
 	// is not set, the bucket has all that is needed to decrypt the layers in it.
+	//
+	// With it, a copy of the bucket reveals no encrypted layer. Neither that gain nor its cost was measured. It is
+	// off because the operator must make the file and keep it safe: if it is lost, so is every snapshot. Set it
+	// for anything but a trial, once the file has a copy elsewhere. See journal/encryption-keys.md.
 	MasterKey string `toml:"master_key,omitempty"`
 	// Aliases are more host names that a node with no credential answers to, such as a load balancer's.
+	//
+	// They let clients reach the node under another name, which is not a gain that was measured. There are none by
+	// default, because a web page's owner could point a name of their own at the node. Add the names that you
+	// control and that clients use. No journal entry covers this; docs/how-to/security.md does, under "Web pages".
 	Aliases []string `toml:"aliases,omitempty"`
 
 	// Founders are the URLs of the cluster's first nodes, the same on every
@@ -39,6 +52,10 @@ type Node struct {
 	Join []string `toml:"join,omitempty"`
 	// Zone names a group of nodes that may fail together, such as a rack. A shard's replicas are
 	// spread over zones.
+	//
+	// With three zones or more, a shard then outlives the loss of one. That gain was not measured. It is off
+	// because a node cannot tell what it shares with others. Set it on every node if they stand in several racks
+	// or availability zones. See journal/draining.md.
 	Zone   string `toml:"zone,omitempty"`
 	Shards int    `toml:"shards"`
 	// Replicas is how many copies each shard should have, if there are that many nodes.
@@ -49,6 +66,17 @@ type Node struct {
 	ShedWhenSlow bool `toml:"shed_when_slow"`
 	// WaitForStore says whether a shard answers only once the bucket's ownership record names the
 	// commit. If it is empty, those shards wait that have fewer than three voters or use PostgreSQL.
+	//
+	// WaitAlways makes a replicated shard stop when its disks have been rolled back, where it would otherwise
+	// forget about the last second of confirmed commits, and spares it the pause of deletion after an unclean
+	// stop. It is off because every call then waits for a write to each bucket, and fails while one is down. Use
+	// it if the disks of most replicas could be rolled back together, or if no operator is at hand after a crash.
+	// See journal/bugs/all-disks-of-a-replicated-shard-go-back.md.
+	//
+	// WaitNever takes that write out of the calls of the shards that wait by default, so that pins and releases go
+	// on without the bucket. It is off because one old disk or one lagging standby then gives wrong answers, and
+	// every unclean stop pauses deletion. Use it only where latency matters more than that, as in a benchmark. See
+	// journal/bugs/old-disks-deleted-what-was-confirmed.md. Neither entry has a measurement of either value.
 	WaitForStore string `toml:"wait_for_store,omitempty"`
 	// CacheMiB bounds the memory that the node's replicas use for rows.
 	CacheMiB int `toml:"cache_mib"`
@@ -58,11 +86,26 @@ type Node struct {
 	BallastMiB int `toml:"ballast_mib"`
 
 	// BackupEvery is how often the catalog is copied to the bucket; 0 is never.
+	//
+	// A backup is the only way back once all of a shard's disks are lost. It is off because the period is how much
+	// work the operator accepts to lose, and because a squash then frees its old layers only at the next backup.
+	// Set it on every cluster whose snapshots matter. In one run with 20 million layers, a backup took 30 s and
+	// 1.2 GB, and noise hid any cost to pins. See journal/backup.md, and for the squash
+	// journal/bugs/a-restore-loses-what-was-squashed-since-the-backup.md.
 	BackupEvery time.Duration `toml:"backup_every,omitzero"`
 	// BackupKeep is how many backups the schedule leaves; 0 is all.
+	//
+	// A bound saves the room of the older backups, which was 1.2 GB each for 20 million layers. It is off because
+	// a deleted backup cannot be had back. Set it together with BackupEvery, once you know how far back you may
+	// have to go. See "Pruning" in journal/backup.md.
 	BackupKeep int `toml:"backup_keep,omitzero"`
 
 	// Engine is what stores and replicates the catalog. It never changes.
+	//
+	// EnginePostgres leaves the nodes with no catalog on their disks, and gains no speed: it held 11,304 to 13,444
+	// references a second where Raft held 14,427 to 16,604, before its answers came to wait for the bucket. It is
+	// off for that reason, and because it needs a failover of the database. Choose it if you already run
+	// PostgreSQL with one that you trust. See journal/postgres.md.
 	Engine   string   `toml:"engine"`
 	Postgres Postgres `toml:"postgres"`
 
@@ -139,6 +182,10 @@ type Collector struct {
 	// long a deleted layer or snapshot is remembered.
 	TokenWindow time.Duration `toml:"token_window"`
 	// KeepDeletions is how much longer than that a deletion stays on record.
+	//
+	// It lets `why` and `audit` explain older deletions. It is 0 because each deletion keeps a row for that long;
+	// neither the gain nor the room was measured. Set it if such questions may come later than TokenWindow. See
+	// journal/seeing.md.
 	KeepDeletions time.Duration `toml:"keep_deletions"`
 	// MarkRest is the pause between two full marks.
 	MarkRest time.Duration `toml:"mark_rest"`
@@ -157,17 +204,36 @@ type Collector struct {
 // tidemark-lab accepts them.
 type Testing struct {
 	// Filler lets an admin load rows that have no objects.
+	//
+	// A benchmark can then have a large catalog without uploading its layers; the time saved was not measured. It
+	// is off because such snapshots cannot be restored. Turn it on only for a benchmark or a fault test. See
+	// journal/benchmark-method.md and journal/product-and-lab.md.
 	Filler bool `toml:"filler,omitempty"`
 	// ClockFile names a file with a duration, such as "-3h", that is added to
 	// the node's wall clock. It is read again ten times a second.
+	//
+	// A test can then give each node of one machine a wrong clock, which is not a gain that was measured. It is
+	// off because a wrong clock is a fault. Set it only in tests. journal/product-and-lab.md says why the product
+	// refuses it, and no entry is about the setting itself.
 	ClockFile string `toml:"clock_file,omitempty"`
 	// FullMarkOnly turns the incremental mark off.
+	//
+	// A test can then show that the full mark finds all garbage by itself, which is not a gain that was measured.
+	// It is off because garbage then waits for the next full mark. Turn it on only in such a test.
+	// journal/two-phase-deletion.md describes the full mark, and no entry is about the setting itself.
 	FullMarkOnly bool `toml:"full_mark_only,omitempty"`
 	// RecordEvery changes the period of the ownership records, and with it the
 	// wait after a cold start.
+	//
+	// A test can then stretch or shorten that wait, which is not a gain that was measured. It is off because the
+	// wait protects a running cluster from a copy of its disks. Set it only in tests. journal/product-and-lab.md
+	// says why the product refuses it, and no entry is about the setting itself.
 	RecordEvery time.Duration `toml:"record_every,omitzero"`
 	// RebuildKiB makes a small shard behave like a large one: its log is short,
 	// and a node sends only this many KiB of rebuilds a second.
+	//
+	// Faults can then strike during a rebuild: at 64, rebuilds took from 5 s to over a minute. It is off because
+	// it leaves a shard short of a replica for that long. Set it only in fault tests. See journal/rebuilds.md.
 	RebuildKiB int `toml:"rebuild_kib,omitzero"`
 }
 

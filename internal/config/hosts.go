@@ -15,6 +15,11 @@ type Hosts struct {
 
 // FenceAgent is a command or a webhook that powers a host off. With neither,
 // nobody is fenced automatically.
+//
+// With one, a dead host's holds end and their storage is reclaimed without an operator. That gain was not
+// measured. It is off because only the operator knows how to power a host off, and because a late fence costs
+// storage while a wrong one stops a healthy host. Set one if you have a way, such as a BMC, that reports
+// success only once the machine is off. See journal/heartbeats.md.
 type FenceAgent struct {
 	Command []string `toml:"command,omitempty"`
 	Webhook string   `toml:"webhook,omitempty"`

@@ -42,6 +42,10 @@ type Options struct {
 	// a primary and two standbys, on free ports.
 	Engine string
 	// Secure gives a new cluster an authority, and its nodes credentials.
+	//
+	// It gains what config.Node.Credential does, which was not measured. It is off because a local cluster listens
+	// only on loopback, and every command would need a credential. Turn it on to try out roles and grants, or if
+	// you do not trust the machine's other users. See journal/security.md.
 	Secure bool
 	// StoresOnly starts no nodes, for those who need only buckets and databases.
 	StoresOnly bool

@@ -49,8 +49,17 @@ type Options struct {
 	ReadAhead int64
 	// GiveUpAfter fails a read whose bytes the store has denied, or given wrong,
 	// for this long. With zero, only the end of the hold fails a read.
+	//
+	// A limit turns a read of damaged data into an error, where it would wait for ever. That gain was not
+	// measured. It is off because no answer of a store proves a loss, and a guest bears a stall better than an
+	// error. Set it for a disk or a tool whose user prefers the error, and never for a VM's memory. See "Waiting"
+	// in journal/renewing-urls.md.
 	GiveUpAfter time.Duration
 	// NoHedging turns off hedging, which sends a second request when the first is slow.
+	//
+	// That saves the second requests, which may add a twentieth to the bytes fetched; that was not measured on a
+	// real store. It is off because a guest would wait for each slow request. Turn it on where no guest waits, as
+	// in a push, or to count requests exactly. See journal/host-cache.md.
 	NoHedging bool
 	Log       *slog.Logger
 }

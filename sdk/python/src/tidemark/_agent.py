@@ -60,6 +60,7 @@ class Agent:
         grant: str = "",
         memory: str | None = None,
         vmm: str = "",
+        # internal/cli/volume_open.go says what `force` gains, why it is off and when to set it.
         force: bool = False,
         token: str | None = None,
     ) -> Volume:
@@ -105,6 +106,8 @@ class Volume:
         namespace: str = "",
         labels: Mapping[str, str] | None = None,
         ttl: timedelta | None = None,
+        # internal/cli/volume_checkpoint.go says what `last`, `as_is` and `accept_loss` gain, why they are off and
+        # when to set them.
         last: bool = False,
         vmm: messages.Firecracker | messages.Qemu | messages.NoVm | None = None,
         as_is: bool = False,
