@@ -251,10 +251,15 @@ func failedCheckpointsDoNotFillTheDisk(t *testing.T, h *host) {
 
 // dieOnceItIsPublished takes a checkpoint, and dies before the volume has recorded its outcome.
 func dieOnceItIsPublished(t *testing.T, h *host, v *volume.Volume, o volume.PublishOptions) {
-	var records atomic.Int64
+	dieInCheckpoint(t, h, v, o, "write a record", 2)
+}
+
+// dieInCheckpoint takes a checkpoint, and dies when that comes to a step for the nth time.
+func dieInCheckpoint(t *testing.T, h *host, v *volume.Volume, o volume.PublishOptions, fatalStep string, n int64) {
+	var times atomic.Int64
 	life := h.life
 	onStep := func(step string) {
-		if step == "write a record" && records.Add(1) == 2 {
+		if step == fatalStep && times.Add(1) == n {
 			life.die()
 		}
 	}
@@ -268,11 +273,21 @@ func dieOnceItIsPublished(t *testing.T, h *host, v *volume.Volume, o volume.Publ
 	h.onStep.Store(nil)
 }
 
+// The process dies at each step that follows the publish. Before the last there is no receipt, so only a
+// repeat of the request finds the snapshot.
 func aTokenHasOneSnapshotThroughADeath(t *testing.T, h *host) {
-	o := volume.PublishOptions{Namespace: "token", Token: "once"}
-	dieOnceItIsPublished(t, h, create(t, h, "sandbox", map[string]int64{"disk": 1}), o)
-	h.restart()
-	v := h.Volume("sandbox")
+	for name, death := range map[string]struct {
+		step string
+		n    int64
+	}{"link": {"link a snapshot", 1}, "receipt": {"write a receipt", 1}, "record": {"write a record", 2}} {
+		o := volume.PublishOptions{Namespace: "token-" + name, Token: "once"}
+		dieInCheckpoint(t, h, create(t, h, name, map[string]int64{"disk": 1}), o, death.step, death.n)
+		h.restart()
+		expectOneSnapshotAfterARepeat(t, h, h.Volume(name), o)
+	}
+}
+
+func expectOneSnapshotAfterARepeat(t *testing.T, h *host, v *volume.Volume, o volume.PublishOptions) {
 	checkpoint, err := v.Freeze()
 	must(t, err)
 	repeated, err := checkpoint.Publish(h.ctx(), o)

@@ -154,6 +154,24 @@ func TestObjectsThatThisHistoryNeverIssuedStayUntilTheirLossIsAccepted(t *testin
 	}
 }
 
+// The operator was shown the findings of a copy of this shard, which has claimed a later block. Its serial
+// is above that of every finding here, although nobody has seen those.
+func TestAnAcceptanceOfAnotherHistorysFindingsIsRefused(t *testing.T) {
+	c := withGarbage(t, nil)
+	c.Store = &strewn{serials: []uint64{7}}
+	reconcileOnce(t, c, func() {})
+	view := c.Arbiter.Committed()
+	state := view.State()
+	req := &api.AcceptLossRequest{
+		FoundBefore: schema.FirstSerial(state.Serials.Block()+1) + 1,
+		From:        schema.Table(schema.TableUnaccounted),
+	}
+	_, err := c.AcceptLoss(t.Context(), req)
+	if left := view.State().Losses.Unaccounted; api.ReasonOf(err) != api.InvalidArgument || left != 1 {
+		t.Errorf("the acceptance gave %v, and left %d findings of 1", err, left)
+	}
+}
+
 func TestALateUploadIsFoundWithoutListingTheOlderLayers(t *testing.T) {
 	c := withGarbage(t, nil)
 	view := c.Arbiter.Committed()
