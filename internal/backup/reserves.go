@@ -68,6 +68,16 @@ func (s *Shard) EndReserves(peers api.PeerServiceClient, c clock.Clock) task.Tas
 // review ends those of some committed reserves that are not needed, and brings the others up to date.
 func (s *Shard) review(ctx context.Context, peers api.PeerServiceClient, page []schema.Reserve) error {
 	page = slices.DeleteFunc(slices.Clone(page), func(r schema.Reserve) bool { return r.CopyLost }) // a recovery revives those
+	if len(page) == 0 {
+		return nil
+	}
+	// A replica that lacks a deletion would bring the original back, and one of shard 0 would bring its names back.
+	for _, shard := range slices.Compact([]ids.Shard{0, page[0].Original.ID.Shard}) {
+		reply, err := confirm(ctx, peers, shard, nil)
+		if err != nil || reply.ReplicasLag {
+			return err
+		}
+	}
 	answers, unanswered := askAboutCopies(ctx, peers, page)
 	var ended, squashed []schema.Reserve
 	for _, r := range page {
@@ -209,13 +219,7 @@ func askAboutCopies(ctx context.Context, peers api.PeerServiceClient, reserves [
 	}
 	answers = map[ids.Snapshot]copyAnswer{}
 	for _, shard := range slices.Sorted(maps.Keys(byShard)) {
-		req := &api.ConfirmSuccessorsRequest{Shard: uint32(shard), ReplicasWaitMs: replicasWaitMs}
-		for _, id := range byShard[shard] {
-			req.Snapshots = append(req.Snapshots, id.String())
-		}
-		asking, cancel := context.WithTimeout(ctx, waitingInterval)
-		reply, err := peers.ConfirmSuccessors(asking, req)
-		cancel()
+		reply, err := confirm(ctx, peers, shard, byShard[shard])
 		if err != nil {
 			failure = errors.Join(failure, err)
 			continue
@@ -233,6 +237,17 @@ func askAboutCopies(ctx context.Context, peers api.PeerServiceClient, reserves [
 		}
 	}
 	return answers, failure
+}
+
+// confirm asks a shard about some of its snapshots, and whether every replica has all its commits.
+func confirm(ctx context.Context, peers api.PeerServiceClient, shard ids.Shard, snapshots []ids.Snapshot) (*api.ConfirmSuccessorsResponse, error) {
+	req := &api.ConfirmSuccessorsRequest{Shard: uint32(shard), ReplicasWaitMs: replicasWaitMs}
+	for _, id := range snapshots {
+		req.Snapshots = append(req.Snapshots, id.String())
+	}
+	ctx, cancel := context.WithTimeout(ctx, waitingInterval)
+	defer cancel()
+	return peers.ConfirmSuccessors(ctx, req)
 }
 
 // markIfCopyIsLost returns a reserve's row, with CopyLost if its copy was published after the backup had read that copy's shard.

@@ -29,6 +29,8 @@ type reserving struct {
 	denies    bool   // it answers "not found" for the notes of backups
 	elsewhere string // the last backup that has read the copy's shard, if that is another
 	isDown    bool   // the copy's shard does not answer
+
+	lagging map[ids.Shard]bool // the shards of which a replica lags
 }
 
 // reservingBegan is when every object of that bucket was written.
@@ -58,11 +60,11 @@ func (r *reserving) ReadOwn(ctx context.Context, name string) ([]byte, error) {
 	return r.bucket.ReadOwn(ctx, name)
 }
 
-func (r *reserving) ConfirmSuccessors(context.Context, *api.ConfirmSuccessorsRequest) (*api.ConfirmSuccessorsResponse, error) {
+func (r *reserving) ConfirmSuccessors(_ context.Context, req *api.ConfirmSuccessorsRequest) (*api.ConfirmSuccessorsResponse, error) {
 	if r.isDown {
 		return nil, api.Errorf(api.Unavailable, "no reply")
 	}
-	return &api.ConfirmSuccessorsResponse{LastBackup: r.elsewhere}, nil
+	return &api.ConfirmSuccessorsResponse{LastBackup: r.elsewhere, ReplicasLag: r.lagging[ids.Shard(req.Shard)]}, nil
 }
 
 func (r *reserving) do(f func(*catalog.Tx)) {
@@ -253,4 +255,22 @@ func TestAMisdatedBackupKeepsNoReserveForEver(t *testing.T) {
 	r.want(true, "before the next backup")
 	r.backUp(1)
 	r.want(false, "after the next backup")
+}
+
+// A replica that lacks the deletion still needs the original's layers, and one that lacks the move of a name needs to learn of the copy.
+func TestAReserveWaitsForTheReplicasOfTheOriginalTheCopyAndTheNames(t *testing.T) {
+	for shard := range ids.Shard(3) {
+		r := newReserving(t)
+		r.squash()
+		page := r.shard.Arbiter.Committed().Reserves(0, reservesPage)
+		page[0].Original.ID.Shard = 1
+		page[0].Copy.Shard = 2
+		for _, lags := range []bool{true, false} {
+			r.lagging = map[ids.Shard]bool{shard: lags}
+			must(t, r.shard.review(t.Context(), r, page))
+			if _, stays := r.shard.Arbiter.Committed().Reserve(r.serial); stays != lags {
+				t.Fatalf("with a lag of %v on shard %d, the reserve's presence is %v", lags, shard, stays)
+			}
+		}
+	}
 }

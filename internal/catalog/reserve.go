@@ -13,8 +13,8 @@ import (
 // the squash may have the deletion and lack the copy, and the original is then revived from its reserve.
 //
 // A forced start loses the publishes that the surviving replica lacks. So a reserve also lasts until every
-// replica has the copy, and a recovery revives the original if the copy is lost. A snapshot that a rule or
-// prune deletes in favour of newer ones leaves a reserve only for this reason, and only if some replica lags.
+// replica has the copy, the deletion and the move of the names, and a recovery revives the original if the copy is lost.
+// A snapshot that a rule or prune deletes in favour of newer ones leaves a reserve only for this reason, and only if some replica lags.
 
 func (tx *Tx) putReserve(r schema.Reserve) {
 	r.Original.ReplacedBy = r.Copy

@@ -290,6 +290,8 @@ func (s *Shard) replacements(v *schema.View, serials []uint64) map[uint64]string
 		tombstone, _ := v.Snapshot(ids.Snapshot{Shard: s.ID, Serial: serial})
 		if tombstone.ReplacedBy.Serial != 0 {
 			copies[serial] = tombstone.ReplacedBy.String()
+		} else if r, found := v.Reserve(serial); found && !r.Displaced { // It may outlast the tombstone.
+			copies[serial] = r.Copy.String()
 		}
 	}
 	return copies

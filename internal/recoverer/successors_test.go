@@ -47,6 +47,16 @@ func (s superseding) deleteInFavourOf(kept ...string) {
 	must(s.shards[1].DeleteSnapshot(s.t.Context(), &api.DeleteSnapshotRequest{Snapshot: s.old.String(), InFavourOf: kept}))
 }
 
+// displaceInTurn deletes the old snapshot in favour of one whose parent is on shard 0, and that in favour of a third. It returns the second.
+func (s superseding) displaceInTurn() string {
+	parent := s.parent()
+	second := s.publish(must(s.child(parent)))
+	s.deleteInFavourOf(second)
+	third := s.publish(must(s.child(parent)))
+	must(s.shards[1].DeleteSnapshot(s.t.Context(), &api.DeleteSnapshotRequest{Snapshot: second, InFavourOf: []string{third}}))
+	return second
+}
+
 func (s superseding) wantOld(there bool) {
 	s.t.Helper()
 	s.recoverShards()
@@ -70,6 +80,13 @@ func TestARecoveryRevivesOnlyWhatALostSnapshotHadSuperseded(t *testing.T) {
 		s := newSuperseding(t, true, false)
 		force := s.remember(0)
 		s.deleteInFavourOf(s.publish(must(s.child(s.parent()))))
+		force()
+		s.wantOld(true)
+	})
+	t.Run("ItWasDisplacedInTurnAndItsParentIsLost", func(t *testing.T) {
+		s := newSuperseding(t, true, false)
+		force := s.remember(0)
+		s.displaceInTurn()
 		force()
 		s.wantOld(true)
 	})
@@ -119,5 +136,28 @@ func TestASnapshotWhoseCopyWasForcedAwayKeepsItsName(t *testing.T) {
 	reply := must(s.recoverers[1].Resync(t.Context(), &api.ResyncRequest{Named: []uint64{s.old.Serial}, Intent: 1}))
 	if len(reply.Gone) > 0 {
 		t.Fatal("the snapshot is reported as gone")
+	}
+}
+
+// A successor that is in reserve itself cannot come back without its whole chain, so it is no safer than before its deletion.
+func TestASuccessorInReserveLagsWithItsChain(t *testing.T) {
+	s := newSuperseding(t, true, false)
+	req := &api.ConfirmSuccessorsRequest{Shard: 1, Snapshots: []string{s.displaceInTurn()}, ReplicasWaitMs: 1}
+	if !must(s.shards[1].ConfirmSuccessors(t.Context(), req)).ReplicasLag {
+		t.Fatal("the successor is reported as safe, although a replica lacks its parent")
+	}
+}
+
+// A replica of shard 0 may lag for longer than a tombstone lasts.
+func TestAReserveNamesTheCopyOnceTheTombstoneHasGone(t *testing.T) {
+	s := newSuperseding(t, true, false)
+	copied := must(ids.ParseSnapshot(s.publish(must(s.child("")))))
+	s.do(1, func(tx *catalog.Tx) {
+		tx.ReplaceSnapshot(s.old, copied, 0)
+		tx.DeleteRow(schema.SnapshotKey(s.old.Serial))
+	})
+	reply := must(s.recoverers[1].Resync(t.Context(), &api.ResyncRequest{Named: []uint64{s.old.Serial}, Intent: 1}))
+	if got := reply.ReplacedBy[s.old.Serial]; got != copied.String() {
+		t.Fatalf("the snapshot is reported as replaced by %q", got)
 	}
 }

@@ -292,8 +292,7 @@ func (s *Shard) ConfirmSuccessors(ctx context.Context, req *api.ConfirmSuccessor
 		return nil, err
 	}
 	// This comes before the read, which then sees the deletion of an attempt that has ended.
-	snapshots = slices.DeleteFunc(snapshots, s.replacements.has)
-	found, err := s.lookUpSuccessors(ctx, snapshots)
+	found, err := s.lookUpSuccessors(ctx, slices.DeleteFunc(slices.Clone(snapshots), s.replacements.has))
 	if err != nil {
 		return nil, err
 	}
@@ -302,7 +301,7 @@ func (s *Shard) ConfirmSuccessors(ctx context.Context, req *api.ConfirmSuccessor
 	if view.Err() != nil {
 		return nil, view.Err()
 	}
-	reply.ReplicasLag = s.replicasLag(ctx, found, req.ReplicasWaitMs)
+	reply.ReplicasLag = s.replicasLag(ctx, snapshots, req.ReplicasWaitMs)
 	for _, one := range found {
 		if tombstone := one.snapshot; tombstone.Deleted {
 			reply.Deleted[tombstone.ID.String()] = ""
@@ -320,7 +319,8 @@ func (s *Shard) ConfirmSuccessors(ctx context.Context, req *api.ConfirmSuccessor
 
 // replicasLag reports whether a forced start could lose some snapshots that have just been looked
 // up, because a replica of this shard, or of another that has layers of theirs, may lack commits.
-func (s *Shard) replicasLag(ctx context.Context, successors []successor, waitMs int64) bool {
+// One that is in reserve counts too, since the snapshots before it rely on its coming back.
+func (s *Shard) replicasLag(ctx context.Context, successors []ids.Snapshot, waitMs int64) bool {
 	if s.Replicas == nil || waitMs <= 0 {
 		return false
 	}
@@ -330,11 +330,17 @@ func (s *Shard) replicasLag(ctx context.Context, successors []successor, waitMs 
 	if !s.Replicas.AwaitReplicas(waiting) {
 		return true
 	}
+	view := s.Arbiter.Committed()
 	others := map[ids.Shard]bool{}
-	for _, found := range successors {
-		for _, entry := range found.chain {
-			others[entry.ID.Shard] = true
+	for _, id := range successors {
+		if head, kept := view.KeptHead(id.Serial); kept {
+			for _, entry := range view.Chain(head) {
+				others[entry.ID.Shard] = true
+			}
 		}
+	}
+	if view.Err() != nil {
+		return true
 	}
 	delete(others, s.ID)
 	ctx, cancel := context.WithTimeout(ctx, 2*wait)

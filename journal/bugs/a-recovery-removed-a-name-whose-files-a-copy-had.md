@@ -21,4 +21,4 @@ The test and the seed failed without the fix.
 
 ## Limits
 
-It needs the original's tombstone, which lasts for the window of tokens and `collector.keep_deletions`.
+It needs the original's reserve or its tombstone. [The reserve lasts](a-squashs-reserve-waited-only-for-the-copys-replicas.md) until every replica has the move.

@@ -53,6 +53,16 @@ func (v *View) Reserve(serial uint64) (r Reserve, found bool) {
 	return r, found
 }
 
+// KeptHead returns the head of a snapshot of this shard that exists or is in reserve.
+func (v *View) KeptHead(serial uint64) (head ids.Layer, kept bool) {
+	s, gone := v.Snapshot(ids.Snapshot{Shard: v.Shard, Serial: serial})
+	if gone == nil {
+		return s.Head, true
+	}
+	r, reserved := v.Reserve(serial)
+	return r.Original.Head, reserved
+}
+
 // Reserves lists the reserves of the snapshots after one.
 func (v *View) Reserves(after uint64, limit int) (found []Reserve) {
 	v.Scan(ReserveKey(after+1), Table(TableReserve).End(), limit, func(k Key, data []byte) {
