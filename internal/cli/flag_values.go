@@ -47,6 +47,9 @@ type distinctLabels struct {
 }
 
 func (l distinctLabels) Set(text string) error {
+	if strings.Contains(text, "\r") { // the CSV reader drops one at the end of a line
+		return errors.New("it has a carriage return; if it comes from a file, convert the file's line endings")
+	}
 	pairs := []string{text}
 	isQuoted := strings.HasPrefix(text, `"`)
 	if isQuoted || strings.Count(text, "=") > 1 {

@@ -37,6 +37,12 @@ func TestFlagsMeanWhatTheySay(t *testing.T) {
 			t.Errorf("%q is read as %v", args, *labels)
 		}
 	}
+	// These would lose their carriage return, and so name another label.
+	for _, text := range []string{"a=1\r\n2", "a=1,b=2\r"} {
+		if parse("--label="+text) == nil {
+			t.Errorf("%q is read as %q", text, *labels)
+		}
+	}
 	for text, want := range map[string]map[string]string{
 		`size=5"`: {"size": `5"`}, `a="x"`: {"a": `"x"`}, `"a=1,2"`: {"a": "1,2"}, `a=1,"b=2,3"`: {"a": "1", "b": "2,3"}, "a=YQ==": {"a": "YQ=="},
 	} {
