@@ -467,14 +467,8 @@ func TestAFirecrackerGetsNoMemoryThatIsWrittenDuringItsCapture(t *testing.T) {
 			h := w.startHost()
 			h.open("vm", w.push(files{"memory": noise(mib)}))
 			f := w.loadFirecracker(filepath.Dir(h.State), h.Path("vm", "memory"))
-			intrude := func() {
-				dd := exec.Command("dd", "if=/dev/urandom", "of="+h.Path("vm", "memory.diff"), "bs=4096", "seek=100", "count=1", "conv=notrunc")
-				if output, err := dd.CombinedOutput(); err != nil {
-					t.Errorf("dd: %v: %s", err, output)
-				}
-			}
 			f.run(1, 2, 3)
-			f.change(func() { set(f, intrude) })
+			f.change(func() { set(f, h.intrudeOnMemory) })
 			h.wantRefusal(1, "memory", "checkpoint", "vm", "--firecracker", f.socket)
 			f.change(func() { set(f, nil) })
 			for range 2 {
@@ -482,6 +476,28 @@ func TestAFirecrackerGetsNoMemoryThatIsWrittenDuringItsCapture(t *testing.T) {
 			}
 			f.wantKinds(w, "Diff", "Full", "Diff")
 		})
+	}
+}
+
+// The VM has changed no page, so Firecracker writes none, and the other process is the only writer.
+func TestAnIdleFirecrackerGetsNoMemoryThatIsWrittenDuringItsCapture(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.startHost()
+	h.open("vm", w.push(files{"memory": noise(mib)}))
+	f := w.loadFirecracker(filepath.Dir(h.State), h.Path("vm", "memory"))
+	f.run(1, 2, 3)
+	h.volume("checkpoint", "vm", "--firecracker", f.socket)
+	f.change(func() { f.duringCreate = h.intrudeOnMemory })
+	h.wantRefusal(1, "another process", "checkpoint", "vm", "--firecracker", f.socket)
+	f.change(func() { f.duringCreate = nil })
+	w.wantSnapshot(h.volume("checkpoint", "vm", "--firecracker", f.socket), files{"memory": f.memory, "state": f.devices})
+}
+
+// intrudeOnMemory has another process write a page of the memory diff of the volume vm.
+func (h host) intrudeOnMemory() {
+	dd := exec.Command("dd", "if=/dev/urandom", "of="+h.Path("vm", "memory.diff"), "bs=4096", "seek=100", "count=1", "conv=notrunc")
+	if output, err := dd.CombinedOutput(); err != nil {
+		h.w.Errorf("dd: %v: %s", err, output)
 	}
 }
 

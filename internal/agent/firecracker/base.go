@@ -31,6 +31,7 @@ func identify(pid int, socket string) (string, error) {
 // A plan says how to save one VM.
 type plan struct {
 	process  process
+	pid      int
 	identity string
 	// mirror is set if the volume has the VM's memory as it was a moment ago, so a diff is enough.
 	mirror *vmm.Mirror
@@ -42,7 +43,7 @@ func (c Capturer) prepare(ctx context.Context, v *volume.Volume, p process, pid 
 	if err != nil {
 		return plan{}, err
 	}
-	todo := plan{process: p, identity: identity}
+	todo := plan{process: p, pid: pid, identity: identity}
 	if c.beganWithMemoryOf(v, pid, identity) {
 		err = c.FS.SetMemoryWriter(v, identity)
 		if err != nil {

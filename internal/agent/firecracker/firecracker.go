@@ -142,6 +142,7 @@ func (c Capturer) snapshot(ctx context.Context, v *volume.Volume, todo plan, dir
 		kind = "Full"
 	}
 	if kind == "Diff" {
+		watch.ExpectWriter(todo.pid) // The diff of an idle VM has no page.
 		// KVM can give a VM its own copy of a page that the guest has only read, and no diff has such a page.
 		err = todo.mirror.Copy(ctx)
 		if errors.Is(err, vmm.ErrUntraceable) {

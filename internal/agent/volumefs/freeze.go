@@ -271,6 +271,9 @@ func (fs *FS) noteDiffWrite(d *directory, thread uint32) error {
 	return fs.SetMemoryWriter(d.volume, UnknownWriter)
 }
 
+// ExpectWriter counts a process among those that write to the memory diff, even if it turns out to write nothing.
+func (w *Watch) ExpectWriter(pid int) { w.writers.add(uint32(pid)) }
+
 // ClaimMemory is SetMemoryWriter for a VMM that has written the memory diff itself. It fails with
 // ErrOtherWriter if more than one process has written there since the Watch began.
 func (w *Watch) ClaimMemory(writer string) error {
