@@ -179,7 +179,11 @@ func (l *Life) renew(ctx context.Context, old identity) error {
 	if err != nil {
 		return err
 	}
-	if err := l.heartbeat(ctx, host.ID()); err != nil {
+	err = l.heartbeat(ctx, host.ID())
+	if errors.Is(err, api.NotFound) {
+		return api.Errorf(api.Unavailable, "the catalog has lost this host's new holder too, so it must register once more")
+	}
+	if err != nil {
 		return err
 	}
 	l.mu.Lock()

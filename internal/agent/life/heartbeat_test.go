@@ -1,0 +1,79 @@
+package life_test
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net/http/httptest"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/agent/life"
+	"github.com/tidemark/tidemark/internal/base/health"
+)
+
+// A catalog knows only the holder that it has issued since its last restore.
+type catalog struct {
+	api.UnimplementedRepositoryServiceHandler
+	restores atomic.Int64
+	// restoresSoon has it restored just after the next registration.
+	restoresSoon atomic.Bool
+}
+
+func (c *catalog) holder() string { return fmt.Sprint("h0-", c.restores.Load()) }
+
+func (*catalog) GetTopology(context.Context, *api.GetTopologyRequest) (*api.GetTopologyResponse, error) {
+	return &api.GetTopologyResponse{Repository: "fake"}, nil
+}
+
+func (c *catalog) RegisterHost(context.Context, *api.RegisterHostRequest) (*api.RegisterHostResponse, error) {
+	holder := c.holder()
+	if c.restoresSoon.Swap(false) {
+		c.restores.Add(1)
+	}
+	return &api.RegisterHostResponse{Holder: holder}, nil
+}
+
+func (c *catalog) Heartbeat(_ context.Context, req *api.HeartbeatRequest) (*api.HeartbeatResponse, error) {
+	if req.Holder != c.holder() {
+		return nil, api.Errorf(api.NotFound, "this repository does not know that holder")
+	}
+	return &api.HeartbeatResponse{}, nil
+}
+
+// A second restore comes between registering again and the new holder's first heartbeat. That is
+// no fence, and no reason for a final refusal of the call that is waiting.
+func TestASecondRestoreWhileRegisteringEndsNoLife(t *testing.T) {
+	c := &catalog{}
+	_, service := api.NewRepositoryServiceHandler(c)
+	node := httptest.NewServer(service)
+	t.Cleanup(node.Close)
+	sdk, err := client.New(client.Config{Nodes: []string{node.URL}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = sdk.Close(t.Context()) })
+	l, err := life.Begin(t.Context(), life.Options{
+		Path: filepath.Join(t.TempDir(), "life.json"), Client: sdk, Host: "web",
+		Health: &health.Registry{}, Problems: func() []string { return nil }, Log: slog.New(slog.DiscardHandler),
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+
+	c.restores.Add(1)
+	c.restoresSoon.Store(true)
+	if _, err := l.Confirm(t.Context()); err != nil && !api.ReasonOf(err).Retryable() {
+		t.Errorf("the call gets a final refusal: %v", err)
+	}
+	host, err := l.Confirm(t.Context())
+	if err != nil {
+		t.Fatalf("the life has ended: %v", err)
+	}
+	if host.ID() != c.holder() {
+		t.Errorf("the holder is %s, and not %s", host.ID(), c.holder())
+	}
+}
