@@ -27,9 +27,10 @@ type chain struct {
 	inherited chan struct{}
 	draft     *client.Draft // the hold as AddLayers granted it, or nil
 	hold      atomic.Pointer[client.Hold]
-	holding   turn // the lock for changing hold, and for draftLost
-	draftLost bool
-	unheld    atomic.Pointer[error] // why the chain has no hold, or nil
+	holding   turn // the lock for changing hold, and for draftOpened
+	// draftOpened says that the draft has become a hold to read from, and so needs no release of its own.
+	draftOpened bool
+	unheld      atomic.Pointer[error] // why the chain has no hold, or nil
 	// foreignHold is the ID of the hold that the chain had before its directory was copied or
 	// moved. If hosts need grants, the chain cites that hold to get one of its own. It is set
 	// before inherited is closed.
@@ -87,13 +88,14 @@ func (c *chain) endHold(ctx context.Context) error {
 		return err
 	}
 	defer c.holding.give()
+	var err error
 	if hold := c.hold.Load(); hold != nil {
-		return hold.Release(ctx)
+		err = hold.Release(ctx)
 	}
-	if c.draft != nil && !c.draftLost {
-		return c.draft.Release(ctx)
+	if c.draft != nil && !c.draftOpened {
+		err = errors.Join(err, c.draft.Release(ctx))
 	}
-	return nil
+	return err
 }
 
 // connect gets a hold to read from, in the background, before any read needs one. That replaces a
@@ -139,7 +141,6 @@ func (c *chain) reader(ctx context.Context, ended *client.Hold) (*client.Hold, e
 	case hold != nil:
 		_ = hold.Release(ctx) // this takes it out of the journal
 		c.hold.Store(nil)
-		c.draftLost = true
 	}
 	hold, err := c.newReader(ctx)
 	if err != nil {
@@ -150,16 +151,16 @@ func (c *chain) reader(ctx context.Context, ended *client.Hold) (*client.Hold, e
 }
 
 func (c *chain) newReader(ctx context.Context) (*client.Hold, error) {
-	if c.draft == nil || c.draftLost {
+	if c.draft == nil || c.draftOpened {
 		return c.pinAgain(ctx)
 	}
 	hold, ended := c.draft.Open(ctx)
 	// After a restore, a node with credentials may not find the hold's holder.
 	if !errors.Is(ended, client.ErrReleased) && !errors.Is(ended, api.NotFound) {
+		c.draftOpened = ended == nil
 		return hold, ended
 	}
-	_ = c.draft.Release(ctx) // this takes it out of the journal
-	c.draftLost = true
+	// The draft is not released yet, because Volume.finish may still have to repeat its publish.
 	hold, err := c.pinAgain(ctx)
 	if err != nil && errors.Is(ended, api.NotFound) {
 		// Whatever the pin's refusal, awaitProof must not take a hold that was lost for one that somebody has ended.

@@ -17,13 +17,18 @@ import (
 )
 
 func (r *repository) command(t *testing.T, args ...string) error {
-	cmd := exec.CommandContext(t.Context(), localtest.Binary(t), args...)
-	cmd.Env = append(os.Environ(), "TIDEMARK_CLUSTER="+r.Path(), "TIDEMARK_STATE="+t.TempDir())
+	_, err := r.output(t, args...)
+	return err
+}
+
+func (r *repository) output(t *testing.T, args ...string) (string, error) {
+	cmd := exec.CommandContext(t.Context(), localtest.BinaryFor(t, args), args...)
+	cmd.Env = append(os.Environ(), "TIDEMARK_CLUSTER="+r.Path(), "TIDEMARK_STATE="+t.TempDir(), "TIDEMARK_CREDENTIAL="+r.Admin())
 	output, err := cmd.CombinedOutput()
 	if err != nil {
-		return fmt.Errorf("tidemark %v: %w\n%s", args, err, output)
+		return "", fmt.Errorf("tidemark %v: %w\n%s", args, err, output)
 	}
-	return nil
+	return string(output), nil
 }
 
 // The only disk that is left has both snapshots, but neither the volumes' holds nor the checkpoint.

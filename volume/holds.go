@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -182,14 +183,14 @@ func (h *holds) journalled(ctx context.Context, owner string) (*client.Host, err
 }
 
 // outlastRecovery makes a call that needs the host's holder. After a restore or a forced start the catalog
-// may know neither that holder nor what the call has made so far, and answers api.NotFound, as it does
-// for a snapshot that does not exist. So that answer is final only if the call gets it again, under a
-// holder that the catalog has confirmed both before and after.
+// may know neither that holder nor what the call has made so far, and answers api.NotFound. So that
+// answer is final only if it is about a snapshot, or if the call gets it again, under a holder that the
+// catalog has confirmed both before and after.
 func outlastRecovery[T any](ctx context.Context, h *holds, call func() (T, error)) (T, error) {
 	for repeated := false; ; repeated = true {
 		used := h.host.Load()
 		result, refusal := call()
-		if h.confirmHost == nil || !errors.Is(refusal, api.NotFound) {
+		if h.confirmHost == nil || !errors.Is(refusal, api.NotFound) || lacksSnapshot(refusal) {
 			return result, refusal
 		}
 		confirmed, err := h.confirmHost(ctx)
@@ -204,6 +205,10 @@ func outlastRecovery[T any](ctx context.Context, h *holds, call func() (T, error
 		}
 	}
 }
+
+// lacksSnapshot reports whether a refusal says that a snapshot does not exist, which no other holder would
+// change. If a node says so in other words, the call only waits for shard 0 to confirm the holder.
+func lacksSnapshot(refusal error) bool { return strings.Contains(refusal.Error(), "no such snapshot") }
 
 // pinSurvivors pins and opens the longest prefix of a chain that the catalog still has. If the
 // volume has an extension (see terms.go), only the layers that the cited holds reach count.

@@ -80,6 +80,10 @@ func (v *Volume) publish(ctx context.Context, generation uint64, o PublishOption
 	if v.next == nil {
 		return snapshot, nil
 	}
+	if errors.Is(err, api.NotFound) || api.HoldInDoubt.In(err) {
+		// The snapshot is younger than the hold that its shard has lost. This reason has the checkpoint repeated.
+		return nil, fmt.Errorf("%w: the catalog has gone back in time just after it published snapshot %s: %v", api.NotFound, snapshot.Id, err)
+	}
 	// The rest of step 4 has to wait for the catalog, or for room on the disk.
 	if v.record.Snapshot == snapshot.Id {
 		err = v.m.disk.syncVolume(v.id)

@@ -90,6 +90,5 @@ func (c *chain) replaceDoubtful(ctx context.Context, doubtful *client.Hold) {
 		return
 	}
 	c.hold.Store(hold)
-	c.draftLost = true
 	_ = doubtful.Release(ctx) // after an error the SDK goes on in the background
 }

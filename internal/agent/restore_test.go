@@ -1,6 +1,7 @@
 package agent_test
 
 import (
+	"context"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -351,6 +352,42 @@ func TestAFencedHostSavesNothingJustAfterARestore(t *testing.T) {
 	_, err := h.CheckpointVolume(w.ctx, &api.CheckpointVolumeRequest{Name: "vm"})
 	w.wantError("a checkpoint", err, api.HolderFenced)
 	h.awaitProblem("agent_fenced")
+}
+
+// The only disk that is left has neither the host's holder nor its volume's last checkpoint.
+func TestACheckpointJustAfterAForcedStartIsNotRefused(t *testing.T) {
+	w := startWorld(t, 3, withCertificates, rareHeartbeats)
+	content := files{"disk": noise(mib)}
+	template := w.push(content)
+	nodes := w.cluster.Nodes()
+	time.Sleep(time.Second) // This lets the first node get the template, but the test must pass without that too.
+	nodes[0].Kill()
+	h := w.startHostWithCredential()
+	h.open("vm", template)
+	w.writeAt(h.Path("vm", "disk"), content["disk"], noise(page), 0)
+	h.checkpoint("vm")
+	w.writeAt(h.Path("vm", "disk"), content["disk"], noise(page), page)
+
+	for _, node := range nodes[1:] {
+		node.Kill()
+		w.check(os.RemoveAll(node.Dir))
+	}
+	for _, node := range nodes {
+		w.check(node.Start())
+	}
+	w.eventually("the shard is forced to start, and owns the bucket", func() bool {
+		_, _ = w.tidemark("force-start", "--yes") // it is refused until the shard waits for an operator
+		ctx, cancel := context.WithTimeout(w.ctx, time.Second)
+		defer cancel()
+		status, _ := w.sdk.Raw().GetCollector(ctx, &api.GetCollectorRequest{})
+		return status.GetOwnership().GetState() == api.OwnershipState_OWNERSHIP_STATE_OWNER
+	})
+	w.run("fsck")
+	before := len(w.snapshots())
+	w.wantSnapshot(h.checkpoint("vm"), content)
+	if made := len(w.snapshots()) - before; made != 1 {
+		t.Errorf("the checkpoint has made %d snapshots", made)
+	}
 }
 
 // The agent is away during the restore.

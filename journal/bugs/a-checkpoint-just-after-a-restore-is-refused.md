@@ -2,8 +2,8 @@
 
 - **Bugs:** checkpoint-before-registering
 - **Status:** fixed
-- **Tests:** `TestACheckpointJustAfterARestoreIsNotRefused`, `TestACheckpointThatARestoreInterruptsIsNotRefused`, `TestNoCallJustAfterARestoreIsRefused`, `TestASnapshotThatARestoreHasLostIsNotFound`, `TestAFencedHostSavesNothingJustAfterARestore` in `internal/agent`
-- **Cost:** An agent passes on the catalog's `not_found` only after a second try and two heartbeats, so opening a snapshot that does not exist waits while shard 0 is down.
+- **Tests:** `TestACheckpointJustAfterARestoreIsNotRefused`, `TestACheckpointThatARestoreInterruptsIsNotRefused`, `TestNoCallJustAfterARestoreIsRefused`, `TestASnapshotThatARestoreHasLostIsNotFound`, `TestAFencedHostSavesNothingJustAfterARestore`, `TestACheckpointJustAfterAForcedStartIsNotRefused` in `internal/agent`, `TestASecondRestoreWhileRegisteringEndsNoLife` in `internal/agent/life`, `TestARestoreJustAfterAPublishLosesNoWrite` in `volume`
+- **Cost:** An agent passes on the catalog's `not_found` only after a second try and two heartbeats, unless it says that a snapshot does not exist.
 
 ## How it showed
 
@@ -25,9 +25,18 @@ A checkpoint is repeated from what it has frozen, so its VM is not paused twice.
 The catalog no longer records the refusal of an unknown holder. It needs no record, because such a holder can never become known.
 
 An agent also took itself for fenced if a second restore came between its registering and its heartbeat. It now registers once more. And a checkpoint whose hold and holder a restore took just after it was published relied on the `not_found` of its next pin to keep its writes.
-Under the new holder that pin can get `not_granted`, so the checkpoint now goes by the answer about the hold. Both were found by reading, and have no test.
+Under the new holder that pin can get `not_granted`, so the checkpoint now goes by the answer about the hold. Both were found by reading, and the review added their tests.
 
-All five tests were seen to fail without the fix, and the cases with a grant also failed without the change to the catalog.
+The first five tests were seen to fail without the fix, and the cases with a grant also failed without the change to the catalog.
+
+## Review
+
+A second engineer wrote the last three tests, and a third saw each fail without its part of the fix. They showed four more bugs:
+
+- [A checkpoint was confirmed although a restore had lost it](a-checkpoint-was-confirmed-although-a-restore-had-lost-it.md).
+- [A volume took no more checkpoints after a restore had lost its draft](a-volume-took-no-checkpoint-after-a-restore-had-lost-its-draft.md).
+- [A second restore gave a waiting call a final refusal](a-second-restore-gave-a-waiting-call-a-final-refusal.md).
+- [Opening a missing snapshot waited for shard 0](opening-a-missing-snapshot-waited-for-shard-0.md).
 
 ## Limits
 
