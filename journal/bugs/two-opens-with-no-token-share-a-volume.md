@@ -29,3 +29,4 @@ A volume that an earlier agent opened still has its record, so one more request 
 A second engineer went through concurrent opens, closes between the two steps, and crashes, by reading, and found no way to share a volume.
 The changed test of repeats still makes each of its checks of freshness with the record in place. But it writes that record itself, so it would not notice one that is removed too early, and a new test has a real caller hang up.
 The audit and the promise check make the same calls under the same faults, now with tokens as every SDK does, so they no longer put opens without a token under faults.
+Each has since got one more sandbox, whose opens have no token. Only its repeats may get `already_exists`, and only after a try that had no answer. It then goes on with that volume, which must be whole.

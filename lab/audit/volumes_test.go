@@ -25,6 +25,7 @@ type sandbox struct {
 	*fleet
 	label     string
 	namespace string
+	tokenless bool // it opens its volumes with no token, as an earlier SDK does
 
 	host   *machine
 	volume string
@@ -147,6 +148,19 @@ func (s *sandbox) grant(snapshot string) string {
 	return sign(s.scheduler, terms)
 }
 
+// askToOpen is ask for an open. If the reply to one with no token is lost, its repeat may be refused
+// because the volume is open. The sandbox then goes on with that volume, which must be whole.
+func (s *sandbox) askToOpen(method string, req fields) (reason string, atOnce bool) {
+	if s.tokenless {
+		delete(req, "token")
+	}
+	reason, atOnce = s.host.ask(method, req, nil)
+	if s.tokenless && reason == "already_exists" && !atOnce {
+		return "", false
+	}
+	return reason, atOnce
+}
+
 // open opens a snapshot on a host, or creates a volume if there is none. An open
 // that was cut short may have used its grant up, and then the sandbox gets another.
 func (s *sandbox) open(host *machine, snapshot string) bool {
@@ -162,7 +176,7 @@ func (s *sandbox) open(host *machine, snapshot string) bool {
 	e := s.begin(event{Op: "open", Holder: host.name, Name: s.volume, Snapshot: snapshot})
 	for {
 		req["grant"] = s.grant(snapshot)
-		reason, atOnce := host.ask(method, req, nil)
+		reason, atOnce := s.askToOpen(method, req)
 		if reason == "" || atOnce || s.ctx.Err() != nil {
 			e.Err = reason
 			return s.end(e).Err == ""
@@ -279,7 +293,9 @@ func (s *sandbox) fork() {
 	s.checkpoint(true)
 	twin := *s
 	twin.volume = s.label + "-fork-" + token()[24:]
-	s.host.require("OpenVolume", fields{"name": twin.volume, "forkOf": s.volume, "token": token()}, nil)
+	e := s.begin(event{Op: "call", Name: "OpenVolume", Holder: s.host.name})
+	e.Err, _ = s.askToOpen("OpenVolume", fields{"name": twin.volume, "forkOf": s.volume, "token": token()})
+	s.end(e)
 	twin.resume(s.latest)
 	twin.change(false) // which its original must never see
 	twin.close()
@@ -415,12 +431,16 @@ func (f *fleet) rebootHost(host *machine) *sandbox {
 	return s
 }
 
-// startSandboxes returns them, to be finished once the users have ended.
+// startSandboxes starts count sandboxes, and one more whose opens have no token. It returns them, to be
+// finished once the users have ended.
 func (f *fleet) startSandboxes(count int) (all []*sandbox) {
 	for i := range count {
 		s := f.newSandbox(fmt.Sprint("box", i), []string{keptBoxes, ruledBoxes}[i%2], f.machines[i/2%len(f.machines)])
 		f.repeat(30*time.Millisecond, func() { s.live(i%3 == 0) })
 		all = append(all, s)
 	}
-	return all
+	s := f.newSandbox("tokenless", keptBoxes, f.machines[0])
+	s.tokenless = true
+	f.repeat(30*time.Millisecond, func() { s.live(false) })
+	return append(all, s)
 }

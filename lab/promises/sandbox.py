@@ -23,9 +23,10 @@ def life(agent):
 
 
 class Sandbox:
-    def __init__(self, user, kind, namespace, impatient=False):
+    def __init__(self, user, kind, namespace, impatient=False, tokenless=False):
         self.user, self.run = user, user.run
         self.line, self.namespace, self.impatient = token(), namespace, impatient
+        self.tokenless = tokenless  # its opens have no token, like those of an earlier SDK
         self.seq, self.saved, self.tokens, self.volume = 0, None, [], None
         self.files = {name: bytearray(size) for name, size in SIZES.items()}
         self.run.note("Line", line=self.line, keep=2 if namespace == "keep" else 0, kind=kind)
@@ -51,16 +52,22 @@ class Sandbox:
         name, self.life = "v" + token(), life(agent)
         if self.life % 2:
             raise Lost("lost")
+        request = {"name": name} if self.tokenless else {"name": name, "token": name}
         for tries_left in (2, 1, 0):
             try:
                 if fork_of and self.run.secure:
-                    reply = agent.call("OpenVolume", {"name": name, "token": name, "snapshot": snapshot, "forkOf": fork_of})
+                    reply = agent.call("OpenVolume", {**request, "snapshot": snapshot, "forkOf": fork_of})
                 elif snapshot:
-                    reply = agent.call("OpenVolume", {"name": name, "token": name, "snapshot": snapshot, **self.grant(agent, snapshot=snapshot)})
+                    reply = agent.call("OpenVolume", {**request, "snapshot": snapshot, **self.grant(agent, snapshot=snapshot)})
                 else:
-                    reply = agent.call("CreateVolume", {"name": name, "token": name, "files": SIZES, **self.grant(agent)})
+                    reply = agent.call("CreateVolume", {**request, "files": SIZES, **self.grant(agent)})
                 break
             except Refused as e:
+                if e.reason == "already_exists" and self.tokenless:  # `only_time` makes sure that an earlier try got no answer
+                    listed = [v for v in agent.call("ListVolumes", {}).get("volumes", []) if v["name"] == name]
+                    if listed:
+                        reply = {"volume": listed[0]}
+                        break
                 if not tries_left or not self.run.secure or e.reason == "snapshot_deleted":
                     raise
         self.agent, self.volume = agent, reply["volume"]
