@@ -147,19 +147,23 @@ func (w *world) publish(parent string, n int) saved {
 
 func (w *world) namespace() string { return w.host.ID() }
 
-// publishOnEveryShard returns a snapshot for each shard, in order.
+// publishOnEveryShard returns a snapshot for each shard, in order. On a busy machine no shard counts as idle, and
+// the holder's shard may forward no root until it has twice the other's layers (policy.ChooseShard). So the
+// surplus snapshots are deleted only at the end.
 func (w *world) publishOnEveryShard() []saved {
 	w.Helper()
 	all := make([]saved, len(w.topology().Leaders))
+	var surplus []saved
 	eventually(w, "every shard has had a new root", func() bool {
 		s := w.publish("", 1)
 		if shard := shardOf(s.Id); all[shard].Snapshot == nil {
 			all[shard] = s
 		} else {
-			w.delete(s)
+			surplus = append(surplus, s)
 		}
 		return !slices.ContainsFunc(all, func(s saved) bool { return s.Snapshot == nil })
 	})
+	w.delete(surplus...)
 	return all
 }
 
