@@ -2485,6 +2485,7 @@ type Intent struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Snapshot      string                 `protobuf:"bytes,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	Intent        uint64                 `protobuf:"varint,2,opt,name=intent,proto3" json:"intent,omitempty"`
+	NamedCopy     string                 `protobuf:"bytes,3,opt,name=named_copy,json=namedCopy,proto3" json:"named_copy,omitempty"` // for PrepareSnapshot: a copy of the snapshot, to which one of its names is about to move
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2531,6 +2532,13 @@ func (x *Intent) GetIntent() uint64 {
 		return x.Intent
 	}
 	return 0
+}
+
+func (x *Intent) GetNamedCopy() string {
+	if x != nil {
+		return x.NamedCopy
+	}
+	return ""
 }
 
 type IntentResponse struct {
@@ -3728,9 +3736,10 @@ func (x *ConfirmSuccessorsRequest) GetReplicasWaitMs() int64 {
 type ConfirmSuccessorsResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Snapshots     []*Snapshot            `protobuf:"bytes,1,rep,name=snapshots,proto3" json:"snapshots,omitempty"`                                                                       // with only their IDs, namespaces and expiries
-	Deleted       map[string]string      `protobuf:"bytes,2,rep,name=deleted,proto3" json:"deleted,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // those that have a tombstone, each with the copy that has replaced it, or ""
+	Deleted       map[string]string      `protobuf:"bytes,2,rep,name=deleted,proto3" json:"deleted,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // those that are deleted, each with the copy that has replaced it, or ""
 	LastBackup    string                 `protobuf:"bytes,3,opt,name=last_backup,json=lastBackup,proto3" json:"last_backup,omitempty"`                                                   // the highest ID of a backup that has begun to read this shard, or ""
 	ReplicasLag   bool                   `protobuf:"varint,4,opt,name=replicas_lag,json=replicasLag,proto3" json:"replicas_lag,omitempty"`                                               // some replica may lack one of them or a part of its chain, so a forced start could lose it
+	Lost          []string               `protobuf:"bytes,5,rep,name=lost,proto3" json:"lost,omitempty"`                                                                                 // those that the shard has never published, or has given up with a lost layer
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3791,6 +3800,13 @@ func (x *ConfirmSuccessorsResponse) GetReplicasLag() bool {
 		return x.ReplicasLag
 	}
 	return false
+}
+
+func (x *ConfirmSuccessorsResponse) GetLost() []string {
+	if x != nil {
+		return x.Lost
+	}
+	return nil
 }
 
 // Deletes those of the snapshots that are still due, and have no name.
@@ -4422,10 +4438,12 @@ const file_peer_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x13.tidemark.v1.HolderR\x05value:\x028\x01\"E\n" +
 	"\x13WeighHoldersRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
-	"\anumbers\x18\x02 \x03(\rR\anumbers\"<\n" +
+	"\anumbers\x18\x02 \x03(\rR\anumbers\"[\n" +
 	"\x06Intent\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\tR\bsnapshot\x12\x16\n" +
-	"\x06intent\x18\x02 \x01(\x04R\x06intent\")\n" +
+	"\x06intent\x18\x02 \x01(\x04R\x06intent\x12\x1d\n" +
+	"\n" +
+	"named_copy\x18\x03 \x01(\tR\tnamedCopy\")\n" +
 	"\x0eIntentResponse\x12\x17\n" +
 	"\acopy_of\x18\x01 \x01(\tR\x06copyOf\"\xf2\x01\n" +
 	"\vUsageReport\x12\x14\n" +
@@ -4506,13 +4524,14 @@ const file_peer_proto_rawDesc = "" +
 	"\x18ConfirmSuccessorsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1c\n" +
 	"\tsnapshots\x18\x02 \x03(\tR\tsnapshots\x12(\n" +
-	"\x10replicas_wait_ms\x18\x03 \x01(\x03R\x0ereplicasWaitMs\"\x9f\x02\n" +
+	"\x10replicas_wait_ms\x18\x03 \x01(\x03R\x0ereplicasWaitMs\"\xb3\x02\n" +
 	"\x19ConfirmSuccessorsResponse\x123\n" +
 	"\tsnapshots\x18\x01 \x03(\v2\x15.tidemark.v1.SnapshotR\tsnapshots\x12M\n" +
 	"\adeleted\x18\x02 \x03(\v23.tidemark.v1.ConfirmSuccessorsResponse.DeletedEntryR\adeleted\x12\x1f\n" +
 	"\vlast_backup\x18\x03 \x01(\tR\n" +
 	"lastBackup\x12!\n" +
-	"\freplicas_lag\x18\x04 \x01(\bR\vreplicasLag\x1a:\n" +
+	"\freplicas_lag\x18\x04 \x01(\bR\vreplicasLag\x12\x12\n" +
+	"\x04lost\x18\x05 \x03(\tR\x04lost\x1a:\n" +
 	"\fDeletedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xe2\x01\n" +

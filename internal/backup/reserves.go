@@ -79,12 +79,13 @@ func (s *Shard) review(ctx context.Context, peers api.PeerServiceClient, page []
 		}
 	}
 	answers, unanswered := askAboutCopies(ctx, peers, page)
-	var ended, squashed []schema.Reserve
+	var ended, squashed, orphaned []schema.Reserve
 	for _, r := range page {
-		answer, answered := answers[r.Copy]
-		switch {
-		case !answered || answer.replicasLag:
+		switch answer := answerAbout(r, answers); {
+		case answer.replicasLag:
 			// A forced start could lose the copy, and with it any snapshot in whose favour that has been deleted.
+		case answer.lost.Serial != 0:
+			orphaned = append(orphaned, r)
 		case r.Displaced || answer.deleted && answer.replacedBy.Serial == 0:
 			ended = append(ended, r)
 		default:
@@ -94,7 +95,7 @@ func (s *Shard) review(ctx context.Context, peers api.PeerServiceClient, page []
 	needless, extended, unread := s.compareWithBackups(ctx, squashed, answers)
 	ended = append(ended, needless...)
 	var err error
-	if len(ended)+len(extended) > 0 {
+	if len(ended)+len(extended)+len(orphaned) > 0 {
 		err = s.Arbiter.Do(ctx, arbiter.Background, func(tx *catalog.Tx) {
 			for _, r := range ended {
 				tx.EndReserve(r.Original.ID.Serial)
@@ -102,10 +103,29 @@ func (s *Shard) review(ctx context.Context, peers api.PeerServiceClient, page []
 			for _, r := range extended {
 				tx.ExtendReserve(r.Original.ID.Serial, r.Backup, r.Copy)
 			}
+			for _, r := range orphaned {
+				// If what is lost is only a copy of the copy, the first one has the files again, and the reserve stays.
+				tx.ExtendReserve(r.Original.ID.Serial, r.Backup, r.Original.ReplacedBy)
+				tx.Revive(r.Original.ID.Serial, answerAbout(r, answers).lost)
+			}
 		})
 	}
 	return errors.Join(err, unread, unanswered)
 }
+
+// answerAbout returns the answer about a reserve's copy, with the worst that is known of its other successors. Silence counts as a lag.
+func answerAbout(r schema.Reserve, answers map[ids.Snapshot]copyAnswer) copyAnswer {
+	worst := answers[r.Copy]
+	for _, id := range awaited(r) {
+		answer, answered := answers[id]
+		worst.replicasLag = worst.replicasLag || answer.replicasLag || !answered
+		worst.lost = cmp.Or(worst.lost, answer.lost)
+	}
+	return worst
+}
+
+// awaited returns the snapshots that every replica must have before a reserve ends.
+func awaited(r schema.Reserve) []ids.Snapshot { return append([]ids.Snapshot{r.Copy}, r.Others...) }
 
 // compareWithBackups returns those of some reserves that no restore needs, and those of the others that have changed.
 func (s *Shard) compareWithBackups(ctx context.Context, reserves []schema.Reserve, answers map[ids.Snapshot]copyAnswer) (needless, extended []schema.Reserve, _ error) {
@@ -206,7 +226,8 @@ var errNoneListed = errors.New("the store lists no backup, although one was begu
 // A copyAnswer is what a copy's shard has said about it.
 type copyAnswer struct {
 	lastBackup  string
-	deleted     bool // false if the shard does not know the copy, since absence proves nothing (I13)
+	deleted     bool
+	lost        ids.Snapshot // the copy, if its shard has forgotten it or given it up, which is no deletion (I13)
 	replacedBy  ids.Snapshot
 	replicasLag bool
 }
@@ -214,8 +235,14 @@ type copyAnswer struct {
 // askAboutCopies returns an answer for each of the reserves' copies, unless its shard has given none.
 func askAboutCopies(ctx context.Context, peers api.PeerServiceClient, reserves []schema.Reserve) (answers map[ids.Snapshot]copyAnswer, failure error) {
 	byShard := map[ids.Shard][]ids.Snapshot{}
+	seen := map[ids.Snapshot]bool{}
 	for _, r := range reserves {
-		byShard[r.Copy.Shard] = append(byShard[r.Copy.Shard], r.Copy)
+		for _, id := range awaited(r) {
+			if !seen[id] {
+				seen[id] = true
+				byShard[id.Shard] = append(byShard[id.Shard], id)
+			}
+		}
 	}
 	answers = map[ids.Snapshot]copyAnswer{}
 	for _, shard := range slices.Sorted(maps.Keys(byShard)) {
@@ -227,6 +254,9 @@ func askAboutCopies(ctx context.Context, peers api.PeerServiceClient, reserves [
 		for _, id := range byShard[shard] {
 			replacement, deleted := reply.Deleted[id.String()]
 			answer := copyAnswer{lastBackup: reply.LastBackup, deleted: deleted, replicasLag: reply.ReplicasLag}
+			if slices.Contains(reply.Lost, id.String()) {
+				answer.lost = id
+			}
 			if replacement != "" {
 				answer.replacedBy, err = ids.ParseSnapshot(replacement)
 			}

@@ -31,6 +31,7 @@ type reserving struct {
 	isDown    bool   // the copy's shard does not answer
 
 	lagging map[ids.Shard]bool // the shards of which a replica lags
+	lost    []string           // the snapshots that their shards have given up
 }
 
 // reservingBegan is when every object of that bucket was written.
@@ -64,7 +65,7 @@ func (r *reserving) ConfirmSuccessors(_ context.Context, req *api.ConfirmSuccess
 	if r.isDown {
 		return nil, api.Errorf(api.Unavailable, "no reply")
 	}
-	return &api.ConfirmSuccessorsResponse{LastBackup: r.elsewhere, ReplicasLag: r.lagging[ids.Shard(req.Shard)]}, nil
+	return &api.ConfirmSuccessorsResponse{LastBackup: r.elsewhere, Lost: r.lost, ReplicasLag: r.lagging[ids.Shard(req.Shard)]}, nil
 }
 
 func (r *reserving) do(f func(*catalog.Tx)) {
@@ -272,5 +273,30 @@ func TestAReserveWaitsForTheReplicasOfTheOriginalTheCopyAndTheNames(t *testing.T
 				t.Fatalf("with a lag of %v on shard %d, the reserve's presence is %v", lags, shard, stays)
 			}
 		}
+	}
+}
+
+// A copy that was given up with a lost layer has not been deleted by anybody.
+func TestALostCopyEndsNoReserveWithoutBringingTheOriginalBack(t *testing.T) {
+	r := newReserving(t)
+	r.backUp(1)
+	head := ids.Layer{}
+	var copied, copiedAgain ids.Snapshot
+	r.do(func(tx *catalog.Tx) {
+		head.Serial = tx.NewID()
+		tx.PutLayer(schema.Layer{ID: head, State: schema.Sealed})
+		r.serial = tx.NewID()
+		tx.PutSnapshot(schema.Snapshot{Head: head}, r.serial)
+		copied.Serial = tx.NewID()
+		copiedAgain.Serial = tx.NewID()
+	})
+	r.replaceBy(copied)
+	r.do(func(tx *catalog.Tx) { tx.ExtendReserve(r.serial, "", copiedAgain) })
+	r.lost = []string{copiedAgain.String()}
+	r.want(true, "after the loss of the copy's copy")
+	r.lost = []string{copied.String()}
+	r.want(false, "after the loss of the copy")
+	if _, gone := r.shard.Arbiter.Committed().Snapshot(ids.Snapshot{Serial: r.serial}); gone != nil {
+		t.Fatalf("reading the original gave %v", gone)
 	}
 }

@@ -1,6 +1,9 @@
 package catalog
 
 import (
+	"math"
+	"slices"
+
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
 )
@@ -8,6 +11,7 @@ import (
 // A squash is a publish and a deletion, and a restore loses the publishes since its backup. So a snapshot
 // that a copy replaces leaves a reserve, which is a reference to its head. Package backup ends the
 // reserve once the newest backup has the copy, or if there is no backup, or if the copy is deleted.
+// Only a name may have kept the original from retention, so once a name has moved to the copy, its deletion counts as the squash's.
 //
 // A backup from before the squash then still finds the original's objects. One that was taken during
 // the squash may have the deletion and lack the copy, and the original is then revived from its reserve.
@@ -18,6 +22,7 @@ import (
 
 func (tx *Tx) putReserve(r schema.Reserve) {
 	r.Original.ReplacedBy = r.Copy
+	r.Original.NamedCopy = ids.Snapshot{}
 	tx.PutRow(schema.ReserveKey(r.Original.ID.Serial), &r)
 	tx.PutKey(schema.ReservedKey(r.Original.Head.Serial, r.Original.ID.Serial))
 }
@@ -53,20 +58,31 @@ func (tx *Tx) EndReserve(serial uint64) {
 }
 
 // HasLost reports whether this shard has forgotten that it published a snapshot, or cannot serve its chain.
-// A snapshot that was deleted is not lost, even once its tombstone has gone.
 func (tx *Tx) HasLost(serial uint64) bool {
 	s, gone := tx.Snapshot(ids.Snapshot{Shard: tx.Shard, Serial: serial})
 	if gone == nil {
 		return !tx.Whole(tx.State, s.Head)
 	}
-	return !s.Deleted && !tx.WasIssued(serial)
+	return tx.Forgotten(tx.State, serial)
+}
+
+// DropSnapshot gives up a snapshot, or its reserve, because its chain has a lost layer. The tombstone says so,
+// since what was deleted in its favour must then come back.
+func (tx *Tx) DropSnapshot(serial uint64) {
+	id := ids.Snapshot{Shard: tx.Shard, Serial: serial}
+	tx.DeleteSnapshot(id, math.MaxUint64)
+	tx.EndReserve(serial)
+	if tombstone, _ := tx.Snapshot(id); tombstone.Deleted {
+		tombstone.Deleter = schema.ByLoss
+		tx.PutRow(schema.SnapshotKey(serial), &tombstone)
+	}
 }
 
 // Revive brings a snapshot back from its reserve, if a restore has found that its successor is lost,
-// or if that is the one which the caller names as lost. It reports whether it did.
+// or if one of them is what the caller names as lost. It reports whether it did.
 func (tx *Tx) Revive(serial uint64, lost ids.Snapshot) bool {
 	r, found := tx.Reserve(serial)
-	if !found || !r.CopyLost && r.Original.ReplacedBy != lost {
+	if !found || !r.CopyLost && !slices.Contains(r.Successors(), lost) {
 		return false
 	}
 	tx.EndReserve(serial)

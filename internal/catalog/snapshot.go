@@ -142,13 +142,17 @@ func (tx *Tx) ReplaceSnapshot(id, by ids.Snapshot, cleared uint64) (toClear uint
 	return toClear
 }
 
-// DisplaceSnapshot is DeleteSnapshotRow in favour of newer snapshots. If a forced start could lose
-// one of them, atRisk names it, and the chain stays in reserve.
-func (tx *Tx) DisplaceSnapshot(s schema.Snapshot, atRisk ids.Snapshot, cleared uint64) (toClear uint64) {
+// DisplaceSnapshot is DeleteSnapshotRow for retention and prune. The chain stays in reserve if a squash has moved a name
+// to the snapshot's copy, or if a forced start could lose some of the newer snapshots that are kept, which atRisk lists.
+func (tx *Tx) DisplaceSnapshot(s schema.Snapshot, atRisk []ids.Snapshot, cleared uint64) (toClear uint64) {
 	toClear = tx.DeleteSnapshotRow(s, cleared)
-	if toClear == 0 && atRisk.Serial != 0 {
-		s.Deleter = 0
-		tx.putReserve(schema.Reserve{Original: s, Copy: atRisk, Displaced: true})
+	s.Deleter = 0
+	switch {
+	case toClear != 0:
+	case s.NamedCopy.Serial != 0:
+		tx.putReserve(schema.Reserve{Original: s, Copy: s.NamedCopy})
+	case len(atRisk) > 0:
+		tx.putReserve(schema.Reserve{Original: s, Copy: atRisk[0], Displaced: true, Others: atRisk[1:]})
 	}
 	return toClear
 }
@@ -178,6 +182,7 @@ func (tx *Tx) DeleteSnapshotRow(s schema.Snapshot, cleared uint64) (toClear uint
 	s.Labels = nil
 	s.DeletedBy = tx.Actor
 	s.Key = ""
+	s.NamedCopy = ids.Snapshot{}
 	tx.PutRow(schema.SnapshotKey(id.Serial), &s)
 	tx.DeleteRow(schema.HeadKey(s.Head.Serial, id.Serial))
 	tx.State.Cache.Deleted(id.Serial, tx.State.NextSerial())

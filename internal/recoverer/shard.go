@@ -123,11 +123,13 @@ func (s *Shard) resync(ctx context.Context, page recovery.RepairPage, shards int
 func (s *Shard) reviveForLost(ctx context.Context, reserves []schema.Reserve) error {
 	byShard := map[ids.Shard][]uint64{}
 	for _, r := range reserves {
-		successor := r.Original.ReplacedBy
-		byShard[successor.Shard] = append(byShard[successor.Shard], successor.Serial)
+		for _, successor := range r.Successors() {
+			byShard[successor.Shard] = append(byShard[successor.Shard], successor.Serial)
+		}
 	}
 	for _, to := range slices.Sorted(maps.Keys(byShard)) {
-		reply, err := s.Peers.Resync(ctx, &api.ResyncRequest{Shard: uint32(to), Successors: byShard[to]})
+		distinct := slices.Compact(slices.Sorted(slices.Values(byShard[to])))
+		reply, err := s.Peers.Resync(ctx, &api.ResyncRequest{Shard: uint32(to), Successors: distinct})
 		if err != nil {
 			return fmt.Errorf("asking shard %d: %v", to, err)
 		}
@@ -136,9 +138,10 @@ func (s *Shard) reviveForLost(ctx context.Context, reserves []schema.Reserve) er
 		}
 		_, err = decide(ctx, s, func(tx *catalog.Tx) (struct{}, error) {
 			for _, r := range reserves {
-				successor := r.Original.ReplacedBy
-				if successor.Shard == to && slices.Contains(reply.LostSuccessors, successor.Serial) {
-					recovery.Revive(tx, r.Original.ID.Serial, successor)
+				for _, successor := range r.Successors() {
+					if successor.Shard == to && slices.Contains(reply.LostSuccessors, successor.Serial) {
+						recovery.Revive(tx, r.Original.ID.Serial, successor)
+					}
 				}
 			}
 			return struct{}{}, nil
@@ -268,7 +271,7 @@ func (s *Shard) Resync(ctx context.Context, req *api.ResyncRequest) (*api.Resync
 				reply.LostSuccessors = append(reply.LostSuccessors, serial)
 			}
 		}
-		reply.ReplacedBy = s.replacements(&tx.View, reply.Gone)
+		reply.ReplacedBy = replacements(&tx.View, reply.Gone)
 		for _, holder := range req.Holders {
 			id, err := ids.ParseHolder(req.HolderIds[holder])
 			if err != nil {
@@ -284,14 +287,11 @@ func (s *Shard) Resync(ctx context.Context, req *api.ResyncRequest) (*api.Resync
 }
 
 // replacements returns the copy of each of some snapshots that a squash has deleted.
-func (s *Shard) replacements(v *schema.View, serials []uint64) map[uint64]string {
+func replacements(v *schema.View, serials []uint64) map[uint64]string {
 	copies := map[uint64]string{}
 	for _, serial := range serials {
-		tombstone, _ := v.Snapshot(ids.Snapshot{Shard: s.ID, Serial: serial})
-		if tombstone.ReplacedBy.Serial != 0 {
-			copies[serial] = tombstone.ReplacedBy.String()
-		} else if r, found := v.Reserve(serial); found && !r.Displaced { // It may outlast the tombstone.
-			copies[serial] = r.Copy.String()
+		if copied := v.ReplacementOf(serial); copied.Serial != 0 {
+			copies[serial] = copied.String()
 		}
 	}
 	return copies

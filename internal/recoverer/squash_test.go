@@ -214,3 +214,23 @@ func (p *pair) copyOf(original string) string {
 	req := &api.PublishRequest{Token: p.token(), Holder: p.holder, Head: must(p.child("")), CopyOf: original}
 	return must(p.shards[1].Publish(p.t.Context(), req)).Snapshot.Id
 }
+
+// Once its name has gone to its copy, retention may delete a snapshot before the squash does. A restore must still find its layers.
+func TestRetentionKeepsAnOriginalInReserveOnceItsNameHasMoved(t *testing.T) {
+	for _, copyIsNamed := range []bool{false, true} {
+		p := newPair(t)
+		original := must(ids.ParseSnapshot(p.publish(must(p.child("")))))
+		p.name(original.String())
+		copied := p.copyOf(original.String())
+		if copyIsNamed {
+			must(p.shards[0].SetName(t.Context(), &api.SetNameRequest{Token: p.token(), Name: "other:name", Snapshot: copied}))
+		}
+		p.name(copied)
+		row := must(p.shards[1].Arbiter.Committed().Snapshot(original))
+		p.do(1, func(tx *catalog.Tx) { tx.DisplaceSnapshot(row, nil, math.MaxUint64) })
+		r, found := p.shards[1].Arbiter.Committed().Reserve(original.Serial)
+		if !found || r.Displaced || r.Copy.String() != copied {
+			t.Errorf("the deletion has left the reserve %+v", r)
+		}
+	}
+}

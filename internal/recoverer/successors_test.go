@@ -90,6 +90,32 @@ func TestARecoveryRevivesOnlyWhatALostSnapshotHadSuperseded(t *testing.T) {
 		force()
 		s.wantOld(true)
 	})
+	t.Run("AnySuccessorIsLost", func(t *testing.T) {
+		for _, byItsParent := range []bool{false, true} {
+			s := newSuperseding(t, true, true)
+			force := s.remember(0)
+			parent := ""
+			if byItsParent {
+				parent = s.parent()
+			}
+			first := s.publish(must(s.child(parent)))
+			second := s.publish(must(s.child("")))
+			if !byItsParent {
+				first = s.publishOnShard0().String()
+			}
+			s.deleteInFavourOf(first, second)
+			force()
+			s.wantOld(true)
+		}
+	})
+	t.Run("ItWasGivenUpWithALostLayer", func(t *testing.T) {
+		s := newSuperseding(t, true, false)
+		successor := s.publishOnShard0()
+		s.deleteInFavourOf(successor.String())
+		s.do(0, func(tx *catalog.Tx) { tx.DropSnapshot(successor.Serial) })
+		s.remember(0)()
+		s.wantOld(true)
+	})
 	t.Run("ItSurvives", func(t *testing.T) {
 		s := newSuperseding(t, true, false)
 		s.deleteInFavourOf(s.publishOnShard0().String())
@@ -159,5 +185,28 @@ func TestAReserveNamesTheCopyOnceTheTombstoneHasGone(t *testing.T) {
 	reply := must(s.recoverers[1].Resync(t.Context(), &api.ResyncRequest{Named: []uint64{s.old.Serial}, Intent: 1}))
 	if got := reply.ReplacedBy[s.old.Serial]; got != copied.String() {
 		t.Fatalf("the snapshot is reported as replaced by %q", got)
+	}
+}
+
+// A reserve may wait for a replica for longer than its copy's tombstone lasts, and must still learn what has become of that copy.
+func TestACopysFateIsKnownOnceItsTombstoneHasGone(t *testing.T) {
+	for _, squashed := range []bool{false, true} {
+		s := newSuperseding(t, false, false)
+		var by ids.Snapshot
+		want := ""
+		if squashed {
+			want = s.copyOf(s.old.String())
+			by = must(ids.ParseSnapshot(want))
+		}
+		s.do(1, func(tx *catalog.Tx) {
+			tx.ReplaceSnapshot(s.old, by, 0)
+			tx.DeleteRow(schema.SnapshotKey(s.old.Serial))
+		})
+		unknown := ids.Snapshot{Shard: 1, Serial: s.old.Serial + 1000}
+		req := &api.ConfirmSuccessorsRequest{Shard: 1, Snapshots: []string{s.old.String(), unknown.String()}}
+		deleted := must(s.shards[1].ConfirmSuccessors(t.Context(), req)).Deleted
+		if got, found := deleted[s.old.String()]; !found || got != want || len(deleted) != 1 {
+			t.Errorf("the deleted snapshots are %v, but only %v was deleted, in favour of %q", deleted, s.old, want)
+		}
 	}
 }

@@ -34,8 +34,7 @@ func (s *Shard) SetName(ctx context.Context, req *api.SetNameRequest) (*api.SetN
 	}
 	var last names.Prepared
 	for attempt := 1; ; attempt++ {
-		prepared := last
-		previous, err := decide(ctx, s, func(tx *catalog.Tx) (ids.Snapshot, error) { return names.Set(tx, naming, prepared) })
+		previous, err := s.trySetName(ctx, naming, last)
 		need, undecided := errors.AsType[names.NeedPrepare](err)
 		if !undecided || attempt == raceAttempts {
 			reply := &api.SetNameResponse{}
@@ -59,13 +58,38 @@ func (s *Shard) SetName(ctx context.Context, req *api.SetNameRequest) (*api.SetN
 	}
 }
 
-// PrepareSnapshot is the step of setting a name that runs on the snapshot's shard (I11).
+// trySetName runs the decision, and again after it has told the original's shard that the name moves to a copy, if it does.
+func (s *Shard) trySetName(ctx context.Context, naming names.Request, prepared names.Prepared) (ids.Snapshot, error) {
+	previous, err := decide(ctx, s, func(tx *catalog.Tx) (ids.Snapshot, error) { return names.Set(tx, naming, prepared) })
+	need, undecided := errors.AsType[names.NeedNote](err)
+	if !undecided {
+		return previous, err
+	}
+	_, err = s.Peers.PrepareSnapshot(ctx, &api.Intent{Snapshot: need.Original.String(), NamedCopy: naming.To.String()})
+	if err != nil {
+		return ids.Snapshot{}, fmt.Errorf("asking the original's shard: %v", err)
+	}
+	noted := prepared
+	noted.Noted = true
+	return s.trySetName(ctx, naming, noted)
+}
+
+// PrepareSnapshot is the step of setting a name that runs on the snapshot's shard (I11), or on its original's.
 func (s *Shard) PrepareSnapshot(ctx context.Context, req *api.Intent) (*api.IntentResponse, error) {
+	f := newForm("intent")
+	namedCopy := optional(f, "named_copy", req.NamedCopy, ids.ParseSnapshot)
+	if f.err != nil {
+		return nil, f.err
+	}
 	return s.withIntent(ctx, req, func(tx *catalog.Tx, id ids.Snapshot) (*api.IntentResponse, error) {
 		if err := tx.State.Recovery.Answering(); err != nil {
 			return nil, err
 		}
 		reply := &api.IntentResponse{}
+		if namedCopy.Serial != 0 {
+			names.NoteCopy(tx, id, namedCopy)
+			return reply, nil
+		}
 		if original := tx.OriginalOf(id); original.Serial != 0 {
 			reply.CopyOf = original.String()
 		}

@@ -79,15 +79,9 @@ func (c confirmation) outlast(doomed schema.Snapshot, successors []ids.Snapshot)
 	return true
 }
 
-// atRisk returns one of some successors that a forced start could lose, or zero. Of those on one
-// shard it takes the latest, which is lost first.
-func (c confirmation) atRisk(successors []ids.Snapshot) (latest ids.Snapshot) {
-	for _, id := range successors {
-		if c.lagging[id.Shard] && id.Serial > latest.Serial {
-			latest = id
-		}
-	}
-	return latest
+// atRisk returns those of some successors that a forced start could lose.
+func (c confirmation) atRisk(successors []ids.Snapshot) []ids.Snapshot {
+	return slices.DeleteFunc(slices.Clone(successors), func(id ids.Snapshot) bool { return !c.lagging[id.Shard] })
 }
 
 // A deletionCheck is step 4 for one snapshot, as the decision that deletes it has read it.
@@ -99,8 +93,8 @@ type deletion struct {
 	kept            []ids.Snapshot
 	// copied is the result of step 1. A request takes that step once, or it could never finish with a copy that takes several calls to read.
 	copied *api.Snapshot
-	// atRisk is one of kept that a forced start could lose, as the last step 3 has found.
-	atRisk ids.Snapshot
+	// atRisk lists those of kept that a forced start could lose, as the last step 3 has found.
+	atRisk []ids.Snapshot
 }
 
 // apply deletes the snapshot, or returns the intent that shard 0 must clear first.

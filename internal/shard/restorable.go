@@ -297,24 +297,38 @@ func (s *Shard) ConfirmSuccessors(ctx context.Context, req *api.ConfirmSuccessor
 		return nil, err
 	}
 	view := s.Arbiter.Committed()
-	reply := &api.ConfirmSuccessorsResponse{Deleted: map[string]string{}, LastBackup: view.LastBackup()}
+	reply := &api.ConfirmSuccessorsResponse{LastBackup: view.LastBackup()}
+	reply.Lost, reply.Deleted = sortGone(view, snapshots)
 	if view.Err() != nil {
 		return nil, view.Err()
 	}
 	reply.ReplicasLag = s.replicasLag(ctx, snapshots, req.ReplicasWaitMs)
 	for _, one := range found {
-		if tombstone := one.snapshot; tombstone.Deleted {
-			reply.Deleted[tombstone.ID.String()] = ""
-			if tombstone.ReplacedBy.Serial != 0 {
-				reply.Deleted[tombstone.ID.String()] = tombstone.ReplacedBy.String()
-			}
-		}
 		if one.problem == nil {
 			snapshot := one.snapshot
 			reply.Snapshots = append(reply.Snapshots, &api.Snapshot{Id: snapshot.ID.String(), Namespace: snapshot.Namespace, ExpiresUnixMs: snapshot.Expires})
 		}
 	}
 	return reply, nil
+}
+
+// sortGone divides those of some snapshots that are gone into the lost and the deleted. Each of the latter has the copy that has replaced it, or "".
+func sortGone(view catalog.Committed, snapshots []ids.Snapshot) (lost []string, deleted map[string]string) {
+	state := view.State()
+	deleted = map[string]string{}
+	for _, id := range snapshots {
+		if _, gone := view.Snapshot(id); gone == nil {
+			continue
+		}
+		if view.Forgotten(&state, id.Serial) {
+			lost = append(lost, id.String())
+		} else if copied := view.ReplacementOf(id.Serial); copied.Serial != 0 {
+			deleted[id.String()] = copied.String()
+		} else {
+			deleted[id.String()] = ""
+		}
+	}
+	return lost, deleted
 }
 
 // replicasLag reports whether a forced start could lose some snapshots that have just been looked

@@ -28,7 +28,6 @@ Making the deletion wait would have been less code. But no squash or `prune` wou
 
 ## Limits
 
-A reserve names one successor: the latest on a shard that lagged. So under `--keep-last 3` a forced start can leave fewer than three snapshots, but not none.
 A snapshot that `prune --named` has deleted comes back without its names. The fix is in force once upgraded nodes have led both shards.
 The simulation has no lagging replicas, so it runs the reviving only for squashes.
 

@@ -103,8 +103,8 @@ type Due struct {
 type Deleting struct {
 	ID     ids.Snapshot
 	Intent uint64
-	// AtRisk is a snapshot that is kept in its place, and that a forced start could lose, or zero.
-	AtRisk ids.Snapshot
+	// AtRisk lists the snapshots that are kept in its place, and that a forced start could lose.
+	AtRisk []ids.Snapshot
 }
 
 // DeleteDue deletes those of some snapshots that are still due, and says how many. It returns

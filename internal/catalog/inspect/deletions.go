@@ -122,6 +122,8 @@ func deleterText(d schema.Deleter) string {
 		return "retention deleted it, because it had expired"
 	case schema.ByRule:
 		return "retention deleted it, under the rule of its namespace"
+	case schema.ByLoss:
+		return "it was given up, because a layer of it was lost"
 	}
 	return "a user deleted it"
 }

@@ -42,11 +42,19 @@ type NeedPrepare struct{ Intent uint64 }
 
 func (NeedPrepare) Error() string { return "the snapshot's shard has yet to agree to the name" }
 
-// Prepared is that shard's answer: the intent, and Prepare's refusal or 0.
+// NeedNote leaves a Request undecided until the shard of the snapshot that has the name now has noted that it moves to a copy (NoteCopy).
+type NeedNote struct{ Original ids.Snapshot }
+
+func (NeedNote) Error() string {
+	return "the original's shard has yet to note that the name moves to a copy"
+}
+
+// Prepared is the answer of the snapshot's shard: the intent, and Prepare's refusal or 0.
 type Prepared struct {
 	Intent   uint64
 	Refusal  schema.Refusal
 	Original ids.Snapshot // if the snapshot is a copy
+	Noted    bool         // the original's shard has answered NeedNote
 }
 
 // Set points a name at a snapshot, or removes it. It returns what the name pointed to before, or
@@ -73,12 +81,15 @@ func move(tx *catalog.Tx, req Request, old schema.Name, prepared Prepared) error
 			return err
 		}
 	}
+	original := cmp.Or(prepared.Original, originalOf(&tx.View, req.To))
+	if original.Serial != 0 && original == old.Snapshot && !prepared.Noted {
+		return NeedNote{original}
+	}
 	if req.To.Serial != 0 && !named(&tx.View, req.To) {
 		if err := commitIntent(tx, req, prepared); err != nil {
 			return err
 		}
 	}
-	original := cmp.Or(prepared.Original, originalOf(&tx.View, req.To))
 	path := []ids.Snapshot{req.To}
 	if original.Serial != 0 {
 		path = []ids.Snapshot{original, req.To}
@@ -208,6 +219,15 @@ func Prepare(tx *catalog.Tx, id ids.Snapshot, intent uint64) error {
 		tx.PutRow(schema.SnapshotKey(id.Serial), &s)
 	}
 	return err
+}
+
+// NoteCopy notes on a snapshot, if it exists, that one of its names is about to move to a copy.
+func NoteCopy(tx *catalog.Tx, id, copied ids.Snapshot) {
+	s, gone := tx.Snapshot(id)
+	if gone == nil && s.NamedCopy != copied {
+		s.NamedCopy = copied
+		tx.PutRow(schema.SnapshotKey(id.Serial), &s)
+	}
 }
 
 // Clear makes sure that a snapshot has no name, and can get none under the

@@ -23,7 +23,7 @@ func NoteObject(tx *catalog.Tx, id ids.Layer, size int64) (unaccounted bool) {
 	switch {
 	case found && l.State != schema.Deleted:
 		return false
-	case found || tx.WasIssued(id.Serial):
+	case found || tx.WasIssued(tx.State, id.Serial):
 		if tx.State.WhyPaused() == "" {
 			adoptOrphan(tx, l)
 		}

@@ -171,12 +171,12 @@ func dropDependents(tx *catalog.Tx, lost uint64, limit int, page *RepairPage) in
 	for _, k := range keys {
 		if k[len(references)] == schema.ByHead {
 			id := ids.Snapshot{Shard: tx.Shard, Serial: k.LastSerial()}
-			tx.DeleteSnapshot(id, math.MaxUint64)
+			tx.DropSnapshot(id.Serial)
 			page.Lost = append(page.Lost, id)
 			tx.State.Recovery.Snapshots++
 			noteChange(tx)
 		} else if k[len(references)] == schema.ByReserve {
-			tx.EndReserve(k.LastSerial())
+			tx.DropSnapshot(k.LastSerial())
 		} else if child, found := tx.LayerOrLink(k.LastSerial()); found {
 			drop(tx, child)
 		}

@@ -29,6 +29,7 @@ const (
 	byCaller Deleter = iota
 	ByExpiry
 	ByRule
+	ByLoss // a recovery has dropped it, or its reserve, with a lost layer
 )
 
 // A cause is what proposed a layer. The values are stored.

@@ -23,12 +23,22 @@ type Reserve struct {
 	CopyLost bool
 	// Displaced says that Copy is no copy but a newer snapshot, which only the replicas must get.
 	Displaced bool
+	// Others are the further snapshots that have displaced it, and that some replica lacked too.
+	Others []ids.Snapshot
+}
+
+// Successors returns the snapshots whose loss brings the original back.
+func (r *Reserve) Successors() []ids.Snapshot {
+	return append([]ids.Snapshot{r.Original.ReplacedBy}, r.Others...)
 }
 
 func (r *Reserve) fields(c *codec) {
 	snapshotID(&r.Copy, c)
 	c.text(&r.Backup)
 	c.flags(&r.CopyLost, &r.Displaced)
+	if r.Displaced {
+		list(c, &r.Others, snapshotID)
+	}
 	r.Original.fields(c)
 }
 
@@ -61,6 +71,28 @@ func (v *View) KeptHead(serial uint64) (head ids.Layer, kept bool) {
 	}
 	r, reserved := v.Reserve(serial)
 	return r.Original.Head, reserved
+}
+
+// Forgotten reports whether this history of the shard never published a snapshot, or has given it up with a lost layer.
+// One that was deleted is not forgotten, even once its tombstone has gone.
+func (v *View) Forgotten(state *State, serial uint64) bool {
+	s, gone := v.Snapshot(ids.Snapshot{Shard: v.Shard, Serial: serial})
+	if gone == nil || s.Deleted {
+		return s.Deleter == ByLoss
+	}
+	return !v.WasIssued(state, serial)
+}
+
+// ReplacementOf returns the copy that has the files of a deleted snapshot of this shard, or zero.
+func (v *View) ReplacementOf(serial uint64) ids.Snapshot {
+	tombstone, _ := v.Snapshot(ids.Snapshot{Shard: v.Shard, Serial: serial})
+	if tombstone.ReplacedBy.Serial != 0 {
+		return tombstone.ReplacedBy
+	}
+	if r, _ := v.Reserve(serial); !r.Displaced { // It may outlast the tombstone.
+		return r.Copy
+	}
+	return ids.Snapshot{}
 }
 
 // Reserves lists the reserves of the snapshots after one.

@@ -205,6 +205,8 @@ type Snapshot struct {
 
 	Token  ids.Token
 	Intent uint64 // the latest intent under which it may have been named; see package names
+	// NamedCopy is a copy to which one of its names may have moved. From then on, retention and prune leave a reserve.
+	NamedCopy ids.Snapshot
 }
 
 func (s *Snapshot) fields(c *codec) {
@@ -256,6 +258,9 @@ func (s *Snapshot) fields(c *codec) {
 		c.text(&l.Name)
 		c.text(&l.Value)
 	})
+	if c.optional(s.NamedCopy.Serial != 0) {
+		snapshotID(&s.NamedCopy, c)
+	}
 }
 
 // A Hold keeps a layer for a holder. A released hold has no row.

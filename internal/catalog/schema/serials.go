@@ -107,14 +107,14 @@ func (tx *Tx) NewID() uint64 {
 	return serial
 }
 
-// WasIssued reports whether this history issued a layer's serial. The rest of a
+// WasIssued reports whether this history issued a serial. The rest of a
 // block does not count, since the history that this one is a copy of may have
 // gone on in it (I13).
-func (tx *Tx) WasIssued(serial uint64) bool {
-	end := Pointer{tx.State.Serials.IssuedTo}
-	if block := BlockOf(serial); block != tx.State.Serials.Block() {
+func (v *View) WasIssued(state *State, serial uint64) bool {
+	end := Pointer{state.Serials.IssuedTo}
+	if block := BlockOf(serial); block != state.Serials.Block() {
 		end = Pointer{}
-		tx.Get(IssuedKey(block), &end)
+		v.Get(IssuedKey(block), &end)
 	}
 	return serial < end.To
 }

@@ -1,0 +1,26 @@
+# Retention deleted an original in the middle of its squash
+
+- **Bugs:** new
+- **Status:** fixed
+- **Tests:** `TestRetentionKeepsAnOriginalInReserveOnceItsNameHasMoved` in `internal/recoverer`
+- **Cost:** Moving a name from a snapshot to its copy takes one more commit on each of two shards, and waits while the original's shard is down. A snapshot's row and `Intent` have a new field.
+- **Found by:** A tester of the core.
+
+## How it showed
+
+A named snapshot is in the backup, and only its name keeps it from its expiry or a rule. `squash` moves the name to the copy, and then asks for the deletion, which reads the whole copy.
+Retention deleted the original in that time, and its layers went. The squash succeeded. After a restore, the copy was unknown and the original had no layers.
+
+## What caused it
+
+Only the squash's own deletion left [a reserve](a-restore-loses-what-was-squashed-since-the-backup.md). The original's shard did not know that the name had gone to a copy.
+
+## How it was fixed
+
+Before shard 0 moves a name from a snapshot to its copy, it has that snapshot's shard note the copy. A rule, an expiry or `prune` then leaves the squash's reserve, even if the squash was killed.
+Shard 0 does this by itself, so it holds for older SDKs too. The test and the tester's script failed without the fix, and pass with it.
+
+## Limits
+
+A user's own `rm` of the original leaves no reserve, like any other. At first it did, and the simulation showed that its layers then stayed until the next backup.
+A copy that was published without `copy_of`, or by a node of an earlier version, is not known to be one.
