@@ -942,14 +942,15 @@ func (x *JoinShardRequest) GetAfterHolder() uint32 {
 }
 
 type JoinShardResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Secret        []byte                 `protobuf:"bytes,1,opt,name=secret,proto3" json:"secret,omitempty"`
-	Shards        uint32                 `protobuf:"varint,2,opt,name=shards,proto3" json:"shards,omitempty"`
-	HorizonUnixMs int64                  `protobuf:"varint,3,opt,name=horizon_unix_ms,json=horizonUnixMs,proto3" json:"horizon_unix_ms,omitempty"`
-	Fenced        []uint32               `protobuf:"varint,4,rep,packed,name=fenced,proto3" json:"fenced,omitempty"`              // empty on the last page
-	GoneBack      bool                   `protobuf:"varint,5,opt,name=gone_back,json=goneBack,proto3" json:"gone_back,omitempty"` // some shard has gone back in time, so there may be forgotten holders
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Secret         []byte                 `protobuf:"bytes,1,opt,name=secret,proto3" json:"secret,omitempty"`
+	Shards         uint32                 `protobuf:"varint,2,opt,name=shards,proto3" json:"shards,omitempty"`
+	HorizonUnixMs  int64                  `protobuf:"varint,3,opt,name=horizon_unix_ms,json=horizonUnixMs,proto3" json:"horizon_unix_ms,omitempty"`
+	Fenced         []uint32               `protobuf:"varint,4,rep,packed,name=fenced,proto3" json:"fenced,omitempty"`                                  // empty on the last page
+	GoneBack       bool                   `protobuf:"varint,5,opt,name=gone_back,json=goneBack,proto3" json:"gone_back,omitempty"`                     // some shard has gone back in time, so there may be forgotten holders
+	HorizonTrailMs int64                  `protobuf:"varint,7,opt,name=horizon_trail_ms,json=horizonTrailMs,proto3" json:"horizon_trail_ms,omitempty"` // how far the horizon is behind the time that shard 0 has reached, or 0 if that is not known
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *JoinShardResponse) Reset() {
@@ -1015,6 +1016,13 @@ func (x *JoinShardResponse) GetGoneBack() bool {
 		return x.GoneBack
 	}
 	return false
+}
+
+func (x *JoinShardResponse) GetHorizonTrailMs() int64 {
+	if x != nil {
+		return x.HorizonTrailMs
+	}
+	return 0
 }
 
 type RefuseHolderRequest struct {
@@ -4322,13 +4330,14 @@ const file_peer_proto_rawDesc = "" +
 	"\x05loads\x18\x02 \x03(\v2\x16.tidemark.v1.ShardLoadR\x05loads\"K\n" +
 	"\x10JoinShardRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12!\n" +
-	"\fafter_holder\x18\x02 \x01(\rR\vafterHolder\"\xa0\x01\n" +
+	"\fafter_holder\x18\x02 \x01(\rR\vafterHolder\"\xca\x01\n" +
 	"\x11JoinShardResponse\x12\x16\n" +
 	"\x06secret\x18\x01 \x01(\fR\x06secret\x12\x16\n" +
 	"\x06shards\x18\x02 \x01(\rR\x06shards\x12&\n" +
 	"\x0fhorizon_unix_ms\x18\x03 \x01(\x03R\rhorizonUnixMs\x12\x16\n" +
 	"\x06fenced\x18\x04 \x03(\rR\x06fenced\x12\x1b\n" +
-	"\tgone_back\x18\x05 \x01(\bR\bgoneBack\"_\n" +
+	"\tgone_back\x18\x05 \x01(\bR\bgoneBack\x12(\n" +
+	"\x10horizon_trail_ms\x18\a \x01(\x03R\x0ehorizonTrailMs\"_\n" +
 	"\x13RefuseHolderRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\rR\x06holder\x12\x1a\n" +

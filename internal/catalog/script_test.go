@@ -50,6 +50,7 @@ type script struct {
 	order     *arbiter.Order
 	wall      time.Time
 	monotonic time.Duration
+	window    time.Duration
 	hostSkew  time.Duration // how far the callers' clock is ahead of the true time
 
 	holder    ids.Holder
@@ -68,7 +69,7 @@ func (s *script) Monotonic() time.Duration { return s.monotonic }
 
 func newScript(t *testing.T) *script {
 	s := &script{
-		t: t, rows: memory.New(), wall: start,
+		t: t, rows: memory.New(), wall: start, window: time.Hour,
 		tokens: map[string]ids.Token{}, layers: map[string]ids.Layer{},
 		holds: map[string]ids.Hold{}, snapshots: map[string]ids.Snapshot{},
 		steps: steps{map[string]uint64{}, map[string]names.Prepared{}, map[string]uint64{}},
@@ -83,7 +84,7 @@ func newScript(t *testing.T) *script {
 
 func (s *script) begin() {
 	var err error
-	s.order, err = arbiter.Begin(s.t.Context(), s.rows, arbiter.Settings{Clock: s, TokenWindow: time.Hour})
+	s.order, err = arbiter.Begin(s.t.Context(), s.rows, arbiter.Settings{Clock: s, TokenWindow: s.window})
 	if err != nil {
 		s.t.Fatal(err)
 	}
@@ -153,6 +154,18 @@ func (s *script) run(words []string) (out string) {
 	case "hostclock":
 		s.hostSkew, _ = time.ParseDuration(words[1])
 		return "ok"
+	case "window": // restarts with another window of tokens
+		s.window, _ = time.ParseDuration(words[1])
+		s.begin()
+		return "ok"
+	case "reached":
+		var reached, latest int64
+		s.decide(func(tx *catalog.Tx) {
+			reached = expiry.RetentionTime(tx)
+			latest = tx.LatestTime()
+		})
+		now := start.Add(s.monotonic)
+		return fmt.Sprint("ahead by ", time.UnixMilli(reached).Sub(now), ", and the latest time by ", time.UnixMilli(latest).Sub(now))
 	case "forge":
 		s.holder = ids.Holder{}
 		return "ok"

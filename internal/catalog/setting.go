@@ -90,7 +90,7 @@ func (tx *Tx) ChangeInOrder(token ids.Token, setting Setting, change func() erro
 	tx.putDate(setting, uint64(max(token.UnixMilli(), lastDate)))
 	if begun && !own.ToCopy {
 		// Neither the caller's clock nor the node's can make this too late by itself.
-		now := max(tx.State.Horizon+tx.Env.Window, min(token.UnixMilli(), tx.Env.Now))
+		now := max(tx.State.Reached(tx.Env.Window), min(token.UnixMilli(), tx.Env.Now))
 		tx.putOrder(setting.doubtRow(), schema.Order{Until: uint64(now + futureSlack)})
 	}
 	var latest schema.Order

@@ -156,7 +156,7 @@ func noteTokenTime(p *schema.HorizonPace, claim int64) {
 
 // LatestTime returns the wall clock or, if that has fallen behind the horizon, a later estimate.
 func (tx *Tx) LatestTime() int64 {
-	return max(tx.Env.Now, tx.State.HorizonPace.FirstHorizon+tx.Env.Window+tx.Env.Uptime)
+	return max(tx.Env.Now, tx.Carried())
 }
 
 // AdvanceHorizon moves the horizon towards the present less the window. It moves no faster than
@@ -172,7 +172,8 @@ func (tx *Tx) AdvanceHorizon() {
 	}
 	p := &tx.State.HorizonPace
 	env := tx.Env
-	allowed := s.Horizon + env.Uptime - p.AdvancedAt
+	reached := s.Reached(env.Window)
+	allowed := reached - env.Window + env.Uptime - p.AdvancedAt
 	p.AdvancedAt = env.Uptime
 	if env.Uptime-p.WatchedFrom >= env.Window {
 		allowed = max(allowed, p.Earliest+env.Uptime-env.Window)
@@ -180,6 +181,7 @@ func (tx *Tx) AdvanceHorizon() {
 		p.Earliest = 0
 	}
 	s.Horizon = max(s.Horizon, min(allowed, env.Now-env.Window))
+	s.Trail = max(reached, min(allowed+env.Window, env.Now)) - s.Horizon
 }
 
 type storedRecord struct {

@@ -83,7 +83,7 @@ func (l *lookForLayers) step(ctx context.Context) (time.Duration, error) {
 func (l *lookForLayers) askSome(ctx context.Context) error {
 	some := l.unasked[:min(len(l.unasked), lookAtOnce)]
 	view := l.Arbiter.Committed()
-	beforeLoss := view.State().Horizon + l.Config.TokenWindow.Milliseconds()
+	beforeLoss := view.State().Reached(l.Config.TokenWindow.Milliseconds())
 	if view.Err() != nil {
 		return view.Err()
 	}

@@ -244,7 +244,7 @@ func (s *Shard) Resync(ctx context.Context, req *api.ResyncRequest) (*api.Resync
 	}
 	return decide(ctx, s, func(tx *catalog.Tx) (*api.ResyncResponse, error) {
 		// The horizon is used and not the clock, because no wrong clock can move it far ahead.
-		reply := &api.ResyncResponse{PresentUnixMs: tx.State.Horizon + tx.Env.Window}
+		reply := &api.ResyncResponse{PresentUnixMs: tx.State.Reached(tx.Env.Window)}
 		for _, link := range req.Links {
 			hold, err := tx.PinForLink(linkPin(link))
 			switch {

@@ -47,6 +47,7 @@ func (s *Shard) Start(ctx context.Context, shards int) error {
 		}
 		if len(page.Fenced) == 0 {
 			return do(func(tx *catalog.Tx) {
+				registry.LearnHorizon(tx, page.HorizonUnixMs, page.HorizonTrailMs)
 				registry.Join(tx, string(page.Secret), int(page.Shards), page.HorizonUnixMs)
 				if page.GoneBack {
 					recovery.NoteGoingBack(tx)
@@ -99,7 +100,7 @@ func (s *Shard) JoinShard(ctx context.Context, req *api.JoinShardRequest) (*api.
 	return decide(ctx, s, func(tx *catalog.Tx) (*api.JoinShardResponse, error) {
 		registry.ListShard(tx, ids.Shard(req.Shard))
 		return &api.JoinShardResponse{
-			Secret: []byte(tx.State.Secret), Shards: uint32(tx.State.Shards), HorizonUnixMs: tx.State.Horizon,
+			Secret: []byte(tx.State.Secret), Shards: uint32(tx.State.Shards), HorizonUnixMs: tx.State.Horizon, HorizonTrailMs: tx.State.Trail,
 			Fenced: tx.Fenced(req.AfterHolder, maxPage), GoneBack: tx.State.Recovery.GoneBack(),
 		}, nil
 	})

@@ -69,7 +69,7 @@ func Expired(v *schema.View, after Position, now int64, limit int) (found []Posi
 
 // RetentionTime returns a time that has certainly passed. It comes from the horizon, so a
 // clock that jumps does not move it, and it lags by the time that the shard had no leader.
-func RetentionTime(tx *catalog.Tx) int64 { return tx.State.Horizon + tx.Env.Window }
+func RetentionTime(tx *catalog.Tx) int64 { return tx.State.Reached(tx.Env.Window) }
 
 // ErrRetentionPaused and ErrRuleChanged say why retention has deleted nothing.
 var (

@@ -43,7 +43,7 @@ func medianTime(tx *schema.Tx, token ids.Token) int64 {
 		// No caller has agreed with this leader yet, so the horizon has to serve.
 		// It lags by the time that the shard spent without a leader. A node that
 		// is behind even the horizon leaves the caller as the best witness.
-		carried = tx.State.HorizonPace.FirstHorizon + tx.Env.Window + tx.Env.Uptime
+		carried = tx.Carried()
 		if node < carried-clockTolerance {
 			return caller
 		}

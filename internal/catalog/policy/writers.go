@@ -151,7 +151,7 @@ func closingTime(tx *schema.Tx) int64 {
 	if max(now-carried, carried-now) <= clockTolerance {
 		return now
 	}
-	reached := max(carried, tx.State.Horizon+tx.Env.Window, tx.Env.StoreTime)
+	reached := max(carried, tx.State.Reached(tx.Env.Window), tx.Env.StoreTime)
 	return min(max(now, reached), reached+tx.Env.Window)
 }
 

@@ -90,7 +90,7 @@ func repairLink(tx *catalog.Tx, k schema.Key) catalog.LinkPin {
 	link, _ := tx.LinkTo(ids.Layer{Shard: k.ShardAt(1), Serial: k.LastSerial()})
 	if link.Token.Serial() < tx.State.Recovery.Before {
 		// The horizon bounds what a fast clock can do. If it is far behind, Relink makes up for that.
-		return newToken(tx, link, min(tx.LatestTime(), tx.State.Horizon+2*tx.Env.Window))
+		return newToken(tx, link, min(tx.LatestTime(), tx.State.Reached(tx.Env.Window)+tx.Env.Window))
 	}
 	return catalog.LinkPin{Parent: link.Parent, Token: link.Token}
 }

@@ -25,6 +25,14 @@ func ListShard(tx *catalog.Tx, shard ids.Shard) { LearnShards(tx, int(shard)+1) 
 // LearnShards notes that the list has at least n shards.
 func LearnShards(tx *catalog.Tx, n int) { tx.State.Shards = max(tx.State.Shards, n) }
 
+// LearnHorizon comes before Join. It takes shard 0's horizon, and how far that trails, unless this shard's is later.
+func LearnHorizon(tx *catalog.Tx, horizon, trail int64) {
+	if horizon > tx.State.Horizon {
+		tx.State.Horizon = horizon
+		tx.State.Trail = trail
+	}
+}
+
 // Join makes a shard ready to grant, once it is on the list and has copied the fences.
 func Join(tx *catalog.Tx, secret string, shards int, horizon int64) {
 	s := tx.State
@@ -34,7 +42,7 @@ func Join(tx *catalog.Tx, secret string, shards int, horizon int64) {
 	if s.FingerprintKey == "" {
 		s.FingerprintKey = secret
 	}
-	s.HorizonPace = schema.HorizonPace{FirstHorizon: s.Horizon, AdvancedAt: tx.Env.Uptime, WatchedFrom: tx.Env.Uptime}
+	s.HorizonPace = schema.HorizonPace{FirstHorizon: s.Horizon, FirstTrail: s.Trail, AdvancedAt: tx.Env.Uptime, WatchedFrom: tx.Env.Uptime}
 	LearnShards(tx, shards)
 }
 

@@ -77,6 +77,7 @@ type HeardLoad struct {
 // HorizonPace is what one arbiter remembers in order to move the horizon.
 type HorizonPace struct {
 	FirstHorizon int64
+	FirstTrail   int64
 	AdvancedAt   int64 // uptime
 	WatchedFrom  int64 // uptime
 

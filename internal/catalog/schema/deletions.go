@@ -18,7 +18,7 @@ func (t *Tombstones) fields(c *codec) {
 // PutTombstones schedules deleted rows to be forgotten when the horizon has moved on by a window.
 func (tx *Tx) PutTombstones(t Tombstones) {
 	t.At = tx.Env.Now
-	due := uint64(tx.State.Horizon + tx.Env.Window)
+	due := uint64(tx.State.Reached(tx.Env.Window))
 	tx.PutRow(Table(TableTombstone).Serial(due).Serial(tx.NewSerial()), &t)
 }
 

@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -73,6 +74,9 @@ type State struct {
 	// OperatorsPause is the reason of an operator's pause. Paused differs from it if there is an alarm too.
 	OperatorsPause string
 
+	// Trail is how far the horizon is behind the time that it has reached, or 0 if that is not known. See Reached.
+	Trail int64
+
 	// These are not stored.
 	HorizonPace HorizonPace
 	Cache       *Cache
@@ -123,6 +127,21 @@ func (s *State) fields(c *codec) {
 	for _, count := range []*int64{&n.Layers, &n.Bytes, &n.DeletedLayers, &n.DeletedBytes, &n.Snapshots, &n.Holds, &n.Links, &n.Expired} {
 		number(c, count)
 	}
+	if c.optional(s.Trail != 0) {
+		number(c, &s.Trail)
+	}
+}
+
+// Reached returns a time that has certainly passed, and that no one clock can move. It is a window after the horizon,
+// except after the window was raised. The horizon then stands still until the present is a whole window ahead of it.
+func (s State) Reached(window int64) int64 { return reached(s.Horizon, s.Trail, window) }
+
+func reached(horizon, trail, window int64) int64 { return horizon + min(cmp.Or(trail, window), window) }
+
+// Carried returns the time that was reached when this arbiter began, carried forward by the monotonic clock.
+func (tx *Tx) Carried() int64 {
+	p := &tx.State.HorizonPace
+	return reached(p.FirstHorizon, p.FirstTrail, tx.Env.Window) + tx.Env.Uptime
 }
 
 // Load reads the state for an arbiter that has just taken an epoch.
@@ -134,7 +153,7 @@ func Load(rows engine.Reader) (State, error) {
 	}
 	s.Version = FormatVersion
 	s.Serials.Next = max(s.Serials.Next, 1)
-	s.HorizonPace = HorizonPace{FirstHorizon: s.Horizon}
+	s.HorizonPace = HorizonPace{FirstHorizon: s.Horizon, FirstTrail: s.Trail}
 	s.Cache = &Cache{began: s.Serials.Next, Loads: map[ids.Shard]HeardLoad{}}
 	return s, nil
 }

@@ -33,7 +33,7 @@ func (tx *Tx) Tenants() tenants.Tx {
 	s := tx.State
 	return tenants.NewTx((*tenantWriter)(tx), tenants.Env{
 		Shard: tx.Shard, Shards: s.Shards, ColdStart: s.Ownership.ColdStart,
-		Horizon: s.Horizon, Lag: tx.Env.Now - tx.Env.Window - s.Horizon,
+		Horizon: s.Horizon, Lag: tx.Env.Now - s.Reached(tx.Env.Window),
 		Changed: &s.Cache.changed, Denied: tx.NoRoom,
 	})
 }

@@ -77,7 +77,7 @@ func (w *Worker) Expire(ctx context.Context, after expiry.Position) (_ expiry.Po
 	defer panics.Recover("expire snapshots", &err)
 	view := w.Arbiter.Committed()
 	// This check only saves an idle shard the calls below. The decision checks the horizon itself.
-	passed := view.State().Horizon + w.TokenWindow.Milliseconds()
+	passed := view.State().Reached(w.TokenWindow.Milliseconds())
 	if len(expiry.Expired(view.View, after, passed, 1)) == 0 {
 		return after, view.Err()
 	}
