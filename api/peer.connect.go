@@ -88,6 +88,8 @@ const (
 	PeerServiceWeighHoldersProcedure = "/tidemark.v1.PeerService/WeighHolders"
 	// PeerServiceLookUpAgeProcedure is the fully-qualified name of the PeerService's LookUpAge RPC.
 	PeerServiceLookUpAgeProcedure = "/tidemark.v1.PeerService/LookUpAge"
+	// PeerServiceReportMovesProcedure is the fully-qualified name of the PeerService's ReportMoves RPC.
+	PeerServiceReportMovesProcedure = "/tidemark.v1.PeerService/ReportMoves"
 	// PeerServiceCheckCopyProcedure is the fully-qualified name of the PeerService's CheckCopy RPC.
 	PeerServiceCheckCopyProcedure = "/tidemark.v1.PeerService/CheckCopy"
 	// PeerServiceLookUpHoldProcedure is the fully-qualified name of the PeerService's LookUpHold RPC.
@@ -158,6 +160,7 @@ type PeerServiceClient interface {
 	ReadHolders(context.Context, *ReadHoldersRequest) (*ReadHoldersResponse, error)
 	WeighHolders(context.Context, *WeighHoldersRequest) (*ListSuspectsResponse, error)
 	LookUpAge(context.Context, *LookUpAgeRequest) (*Snapshot, error)
+	ReportMoves(context.Context, *ReportMovesRequest) (*ReportMovesResponse, error)
 	CheckCopy(context.Context, *CheckCopyRequest) (*Snapshot, error)
 	LookUpHold(context.Context, *LookUpHoldRequest) (*LookUpHoldResponse, error)
 	PrepareSnapshot(context.Context, *Intent) (*IntentResponse, error)
@@ -320,6 +323,12 @@ func NewPeerServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(peerServiceMethods.ByName("LookUpAge")),
 			connect.WithClientOptions(opts...),
 		),
+		reportMoves: connect.NewClient[ReportMovesRequest, ReportMovesResponse](
+			httpClient,
+			baseURL+PeerServiceReportMovesProcedure,
+			connect.WithSchema(peerServiceMethods.ByName("ReportMoves")),
+			connect.WithClientOptions(opts...),
+		),
 		checkCopy: connect.NewClient[CheckCopyRequest, Snapshot](
 			httpClient,
 			baseURL+PeerServiceCheckCopyProcedure,
@@ -449,6 +458,7 @@ type peerServiceClient struct {
 	readHolders         *connect.Client[ReadHoldersRequest, ReadHoldersResponse]
 	weighHolders        *connect.Client[WeighHoldersRequest, ListSuspectsResponse]
 	lookUpAge           *connect.Client[LookUpAgeRequest, Snapshot]
+	reportMoves         *connect.Client[ReportMovesRequest, ReportMovesResponse]
 	checkCopy           *connect.Client[CheckCopyRequest, Snapshot]
 	lookUpHold          *connect.Client[LookUpHoldRequest, LookUpHoldResponse]
 	prepareSnapshot     *connect.Client[Intent, IntentResponse]
@@ -666,6 +676,15 @@ func (c *peerServiceClient) LookUpAge(ctx context.Context, req *LookUpAgeRequest
 	return nil, err
 }
 
+// ReportMoves calls tidemark.v1.PeerService.ReportMoves.
+func (c *peerServiceClient) ReportMoves(ctx context.Context, req *ReportMovesRequest) (*ReportMovesResponse, error) {
+	response, err := c.reportMoves.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // CheckCopy calls tidemark.v1.PeerService.CheckCopy.
 func (c *peerServiceClient) CheckCopy(ctx context.Context, req *CheckCopyRequest) (*Snapshot, error) {
 	response, err := c.checkCopy.CallUnary(ctx, connect.NewRequest(req))
@@ -843,6 +862,7 @@ type PeerServiceHandler interface {
 	ReadHolders(context.Context, *ReadHoldersRequest) (*ReadHoldersResponse, error)
 	WeighHolders(context.Context, *WeighHoldersRequest) (*ListSuspectsResponse, error)
 	LookUpAge(context.Context, *LookUpAgeRequest) (*Snapshot, error)
+	ReportMoves(context.Context, *ReportMovesRequest) (*ReportMovesResponse, error)
 	CheckCopy(context.Context, *CheckCopyRequest) (*Snapshot, error)
 	LookUpHold(context.Context, *LookUpHoldRequest) (*LookUpHoldResponse, error)
 	PrepareSnapshot(context.Context, *Intent) (*IntentResponse, error)
@@ -1001,6 +1021,12 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(peerServiceMethods.ByName("LookUpAge")),
 		connect.WithHandlerOptions(opts...),
 	)
+	peerServiceReportMovesHandler := connect.NewUnaryHandlerSimple(
+		PeerServiceReportMovesProcedure,
+		svc.ReportMoves,
+		connect.WithSchema(peerServiceMethods.ByName("ReportMoves")),
+		connect.WithHandlerOptions(opts...),
+	)
 	peerServiceCheckCopyHandler := connect.NewUnaryHandlerSimple(
 		PeerServiceCheckCopyProcedure,
 		svc.CheckCopy,
@@ -1149,6 +1175,8 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 			peerServiceWeighHoldersHandler.ServeHTTP(w, r)
 		case PeerServiceLookUpAgeProcedure:
 			peerServiceLookUpAgeHandler.ServeHTTP(w, r)
+		case PeerServiceReportMovesProcedure:
+			peerServiceReportMovesHandler.ServeHTTP(w, r)
 		case PeerServiceCheckCopyProcedure:
 			peerServiceCheckCopyHandler.ServeHTTP(w, r)
 		case PeerServiceLookUpHoldProcedure:
@@ -1278,6 +1306,10 @@ func (UnimplementedPeerServiceHandler) WeighHolders(context.Context, *WeighHolde
 
 func (UnimplementedPeerServiceHandler) LookUpAge(context.Context, *LookUpAgeRequest) (*Snapshot, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.LookUpAge is not implemented"))
+}
+
+func (UnimplementedPeerServiceHandler) ReportMoves(context.Context, *ReportMovesRequest) (*ReportMovesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.ReportMoves is not implemented"))
 }
 
 func (UnimplementedPeerServiceHandler) CheckCopy(context.Context, *CheckCopyRequest) (*Snapshot, error) {

@@ -126,7 +126,8 @@ type LookUpAgeRequest struct {
 	// With a layer's ID, `began_unix_ms` of the reply says since when this holder has held it, or is 0 if it does not.
 	// `writer` says which of the holder's writers that is, if that is known.
 	HolderNumber uint32 `protobuf:"varint,2,opt,name=holder_number,json=holderNumber,proto3" json:"holder_number,omitempty"`
-	// With a layer's ID, `writer_base` of the reply is that of this writer, if the shard knows it.
+	// With a layer's ID, the reply also describes this writer, as far as the shard knows at first hand. `writer_open` says
+	// whether it is open on this shard, or else whether the holder still has the hold under which it uploaded the layer.
 	Writer        string `protobuf:"bytes,3,opt,name=writer,proto3" json:"writer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -183,6 +184,163 @@ func (x *LookUpAgeRequest) GetWriter() string {
 	return ""
 }
 
+// Tells a shard what has become of writers that may have snapshots there. A repetition changes nothing.
+type ReportMovesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Moves         []*WriterMove          `protobuf:"bytes,2,rep,name=moves,proto3" json:"moves,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportMovesRequest) Reset() {
+	*x = ReportMovesRequest{}
+	mi := &file_peer_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportMovesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportMovesRequest) ProtoMessage() {}
+
+func (x *ReportMovesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportMovesRequest.ProtoReflect.Descriptor instead.
+func (*ReportMovesRequest) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ReportMovesRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *ReportMovesRequest) GetMoves() []*WriterMove {
+	if x != nil {
+		return x.Moves
+	}
+	return nil
+}
+
+type ReportMovesResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportMovesResponse) Reset() {
+	*x = ReportMovesResponse{}
+	mi := &file_peer_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportMovesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportMovesResponse) ProtoMessage() {}
+
+func (x *ReportMovesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportMovesResponse.ProtoReflect.Descriptor instead.
+func (*ReportMovesResponse) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{3}
+}
+
+type WriterMove struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Writer        string                 `protobuf:"bytes,1,opt,name=writer,proto3" json:"writer,omitempty"`
+	From          string                 `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`                                        // the head of its last snapshot before the move
+	To            string                 `protobuf:"bytes,3,opt,name=to,proto3" json:"to,omitempty"`                                            // the head of its next, on another shard; empty if it has ended instead
+	ClosedUnixMs  int64                  `protobuf:"varint,4,opt,name=closed_unix_ms,json=closedUnixMs,proto3" json:"closed_unix_ms,omitempty"` // if it has ended: when it closed, or 0 if a fence has disowned it
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WriterMove) Reset() {
+	*x = WriterMove{}
+	mi := &file_peer_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WriterMove) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WriterMove) ProtoMessage() {}
+
+func (x *WriterMove) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WriterMove.ProtoReflect.Descriptor instead.
+func (*WriterMove) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *WriterMove) GetWriter() string {
+	if x != nil {
+		return x.Writer
+	}
+	return ""
+}
+
+func (x *WriterMove) GetFrom() string {
+	if x != nil {
+		return x.From
+	}
+	return ""
+}
+
+func (x *WriterMove) GetTo() string {
+	if x != nil {
+		return x.To
+	}
+	return ""
+}
+
+func (x *WriterMove) GetClosedUnixMs() int64 {
+	if x != nil {
+		return x.ClosedUnixMs
+	}
+	return 0
+}
+
 // Asks about a snapshot that is to replace another. It is refused unless that snapshot can be restored.
 type CheckCopyRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -194,7 +352,7 @@ type CheckCopyRequest struct {
 
 func (x *CheckCopyRequest) Reset() {
 	*x = CheckCopyRequest{}
-	mi := &file_peer_proto_msgTypes[2]
+	mi := &file_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -206,7 +364,7 @@ func (x *CheckCopyRequest) String() string {
 func (*CheckCopyRequest) ProtoMessage() {}
 
 func (x *CheckCopyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[2]
+	mi := &file_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -219,7 +377,7 @@ func (x *CheckCopyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckCopyRequest.ProtoReflect.Descriptor instead.
 func (*CheckCopyRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{2}
+	return file_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CheckCopyRequest) GetSnapshot() string {
@@ -247,7 +405,7 @@ type LookUpHoldRequest struct {
 
 func (x *LookUpHoldRequest) Reset() {
 	*x = LookUpHoldRequest{}
-	mi := &file_peer_proto_msgTypes[3]
+	mi := &file_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -259,7 +417,7 @@ func (x *LookUpHoldRequest) String() string {
 func (*LookUpHoldRequest) ProtoMessage() {}
 
 func (x *LookUpHoldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[3]
+	mi := &file_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -272,7 +430,7 @@ func (x *LookUpHoldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookUpHoldRequest.ProtoReflect.Descriptor instead.
 func (*LookUpHoldRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{3}
+	return file_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LookUpHoldRequest) GetHold() string {
@@ -300,7 +458,7 @@ type LookUpHoldResponse struct {
 
 func (x *LookUpHoldResponse) Reset() {
 	*x = LookUpHoldResponse{}
-	mi := &file_peer_proto_msgTypes[4]
+	mi := &file_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -312,7 +470,7 @@ func (x *LookUpHoldResponse) String() string {
 func (*LookUpHoldResponse) ProtoMessage() {}
 
 func (x *LookUpHoldResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[4]
+	mi := &file_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -325,7 +483,7 @@ func (x *LookUpHoldResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookUpHoldResponse.ProtoReflect.Descriptor instead.
 func (*LookUpHoldResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{4}
+	return file_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LookUpHoldResponse) GetLive() bool {
@@ -360,7 +518,7 @@ type ExpireForwardsRequest struct {
 
 func (x *ExpireForwardsRequest) Reset() {
 	*x = ExpireForwardsRequest{}
-	mi := &file_peer_proto_msgTypes[5]
+	mi := &file_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -372,7 +530,7 @@ func (x *ExpireForwardsRequest) String() string {
 func (*ExpireForwardsRequest) ProtoMessage() {}
 
 func (x *ExpireForwardsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[5]
+	mi := &file_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -385,7 +543,7 @@ func (x *ExpireForwardsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpireForwardsRequest.ProtoReflect.Descriptor instead.
 func (*ExpireForwardsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{5}
+	return file_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ExpireForwardsRequest) GetShard() uint32 {
@@ -411,7 +569,7 @@ type ExpireForwardsResponse struct {
 
 func (x *ExpireForwardsResponse) Reset() {
 	*x = ExpireForwardsResponse{}
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -423,7 +581,7 @@ func (x *ExpireForwardsResponse) String() string {
 func (*ExpireForwardsResponse) ProtoMessage() {}
 
 func (x *ExpireForwardsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -436,7 +594,7 @@ func (x *ExpireForwardsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpireForwardsResponse.ProtoReflect.Descriptor instead.
 func (*ExpireForwardsResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{6}
+	return file_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ExpireForwardsResponse) GetExpired() [][]byte {
@@ -458,7 +616,7 @@ type PinForLinkRequest struct {
 
 func (x *PinForLinkRequest) Reset() {
 	*x = PinForLinkRequest{}
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -470,7 +628,7 @@ func (x *PinForLinkRequest) String() string {
 func (*PinForLinkRequest) ProtoMessage() {}
 
 func (x *PinForLinkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -483,7 +641,7 @@ func (x *PinForLinkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinForLinkRequest.ProtoReflect.Descriptor instead.
 func (*PinForLinkRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{7}
+	return file_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PinForLinkRequest) GetToken() string {
@@ -517,7 +675,7 @@ type ReleaseLinkRequest struct {
 
 func (x *ReleaseLinkRequest) Reset() {
 	*x = ReleaseLinkRequest{}
-	mi := &file_peer_proto_msgTypes[8]
+	mi := &file_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -529,7 +687,7 @@ func (x *ReleaseLinkRequest) String() string {
 func (*ReleaseLinkRequest) ProtoMessage() {}
 
 func (x *ReleaseLinkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[8]
+	mi := &file_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -542,7 +700,7 @@ func (x *ReleaseLinkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseLinkRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseLinkRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{8}
+	return file_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReleaseLinkRequest) GetHold() string {
@@ -568,7 +726,7 @@ type GetOwnershipRequest struct {
 
 func (x *GetOwnershipRequest) Reset() {
 	*x = GetOwnershipRequest{}
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -580,7 +738,7 @@ func (x *GetOwnershipRequest) String() string {
 func (*GetOwnershipRequest) ProtoMessage() {}
 
 func (x *GetOwnershipRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -593,7 +751,7 @@ func (x *GetOwnershipRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOwnershipRequest.ProtoReflect.Descriptor instead.
 func (*GetOwnershipRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{9}
+	return file_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetOwnershipRequest) GetShard() uint32 {
@@ -614,7 +772,7 @@ type WriteFinalRecordRequest struct {
 
 func (x *WriteFinalRecordRequest) Reset() {
 	*x = WriteFinalRecordRequest{}
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -626,7 +784,7 @@ func (x *WriteFinalRecordRequest) String() string {
 func (*WriteFinalRecordRequest) ProtoMessage() {}
 
 func (x *WriteFinalRecordRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -639,7 +797,7 @@ func (x *WriteFinalRecordRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteFinalRecordRequest.ProtoReflect.Descriptor instead.
 func (*WriteFinalRecordRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{10}
+	return file_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *WriteFinalRecordRequest) GetShard() uint32 {
@@ -657,7 +815,7 @@ type WriteFinalRecordResponse struct {
 
 func (x *WriteFinalRecordResponse) Reset() {
 	*x = WriteFinalRecordResponse{}
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -669,7 +827,7 @@ func (x *WriteFinalRecordResponse) String() string {
 func (*WriteFinalRecordResponse) ProtoMessage() {}
 
 func (x *WriteFinalRecordResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -682,7 +840,7 @@ func (x *WriteFinalRecordResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteFinalRecordResponse.ProtoReflect.Descriptor instead.
 func (*WriteFinalRecordResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{11}
+	return file_peer_proto_rawDescGZIP(), []int{14}
 }
 
 type CountShardsRequest struct {
@@ -693,7 +851,7 @@ type CountShardsRequest struct {
 
 func (x *CountShardsRequest) Reset() {
 	*x = CountShardsRequest{}
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -705,7 +863,7 @@ func (x *CountShardsRequest) String() string {
 func (*CountShardsRequest) ProtoMessage() {}
 
 func (x *CountShardsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -718,7 +876,7 @@ func (x *CountShardsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountShardsRequest.ProtoReflect.Descriptor instead.
 func (*CountShardsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{12}
+	return file_peer_proto_rawDescGZIP(), []int{15}
 }
 
 type CountShardsResponse struct {
@@ -730,7 +888,7 @@ type CountShardsResponse struct {
 
 func (x *CountShardsResponse) Reset() {
 	*x = CountShardsResponse{}
-	mi := &file_peer_proto_msgTypes[13]
+	mi := &file_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -742,7 +900,7 @@ func (x *CountShardsResponse) String() string {
 func (*CountShardsResponse) ProtoMessage() {}
 
 func (x *CountShardsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[13]
+	mi := &file_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -755,7 +913,7 @@ func (x *CountShardsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountShardsResponse.ProtoReflect.Descriptor instead.
 func (*CountShardsResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{13}
+	return file_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CountShardsResponse) GetShards() uint32 {
@@ -780,7 +938,7 @@ type ShardLoad struct {
 
 func (x *ShardLoad) Reset() {
 	*x = ShardLoad{}
-	mi := &file_peer_proto_msgTypes[14]
+	mi := &file_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -792,7 +950,7 @@ func (x *ShardLoad) String() string {
 func (*ShardLoad) ProtoMessage() {}
 
 func (x *ShardLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[14]
+	mi := &file_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -805,7 +963,7 @@ func (x *ShardLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardLoad.ProtoReflect.Descriptor instead.
 func (*ShardLoad) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{14}
+	return file_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ShardLoad) GetShard() uint32 {
@@ -846,7 +1004,7 @@ type CompareLoadsResponse struct {
 
 func (x *CompareLoadsResponse) Reset() {
 	*x = CompareLoadsResponse{}
-	mi := &file_peer_proto_msgTypes[15]
+	mi := &file_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -858,7 +1016,7 @@ func (x *CompareLoadsResponse) String() string {
 func (*CompareLoadsResponse) ProtoMessage() {}
 
 func (x *CompareLoadsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[15]
+	mi := &file_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -871,7 +1029,7 @@ func (x *CompareLoadsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareLoadsResponse.ProtoReflect.Descriptor instead.
 func (*CompareLoadsResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{15}
+	return file_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CompareLoadsResponse) GetShards() uint32 {
@@ -899,7 +1057,7 @@ type JoinShardRequest struct {
 
 func (x *JoinShardRequest) Reset() {
 	*x = JoinShardRequest{}
-	mi := &file_peer_proto_msgTypes[16]
+	mi := &file_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -911,7 +1069,7 @@ func (x *JoinShardRequest) String() string {
 func (*JoinShardRequest) ProtoMessage() {}
 
 func (x *JoinShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[16]
+	mi := &file_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -924,7 +1082,7 @@ func (x *JoinShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinShardRequest.ProtoReflect.Descriptor instead.
 func (*JoinShardRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{16}
+	return file_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *JoinShardRequest) GetShard() uint32 {
@@ -955,7 +1113,7 @@ type JoinShardResponse struct {
 
 func (x *JoinShardResponse) Reset() {
 	*x = JoinShardResponse{}
-	mi := &file_peer_proto_msgTypes[17]
+	mi := &file_peer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -967,7 +1125,7 @@ func (x *JoinShardResponse) String() string {
 func (*JoinShardResponse) ProtoMessage() {}
 
 func (x *JoinShardResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[17]
+	mi := &file_peer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -980,7 +1138,7 @@ func (x *JoinShardResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinShardResponse.ProtoReflect.Descriptor instead.
 func (*JoinShardResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{17}
+	return file_peer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *JoinShardResponse) GetSecret() []byte {
@@ -1029,14 +1187,14 @@ type RefuseHolderRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	Holder        uint32                 `protobuf:"varint,2,opt,name=holder,proto3" json:"holder,omitempty"`
-	Rebooted      bool                   `protobuf:"varint,3,opt,name=rebooted,proto3" json:"rebooted,omitempty"` // the fence is that of the holder's own machine; see `reason` in FenceHostRequest
+	Disowns       bool                   `protobuf:"varint,4,opt,name=disowns,proto3" json:"disowns,omitempty"` // the fence is known not to be for a reboot; see `rebooted` in FenceHostRequest
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RefuseHolderRequest) Reset() {
 	*x = RefuseHolderRequest{}
-	mi := &file_peer_proto_msgTypes[18]
+	mi := &file_peer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1048,7 +1206,7 @@ func (x *RefuseHolderRequest) String() string {
 func (*RefuseHolderRequest) ProtoMessage() {}
 
 func (x *RefuseHolderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[18]
+	mi := &file_peer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1061,7 +1219,7 @@ func (x *RefuseHolderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefuseHolderRequest.ProtoReflect.Descriptor instead.
 func (*RefuseHolderRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{18}
+	return file_peer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RefuseHolderRequest) GetShard() uint32 {
@@ -1078,9 +1236,9 @@ func (x *RefuseHolderRequest) GetHolder() uint32 {
 	return 0
 }
 
-func (x *RefuseHolderRequest) GetRebooted() bool {
+func (x *RefuseHolderRequest) GetDisowns() bool {
 	if x != nil {
-		return x.Rebooted
+		return x.Disowns
 	}
 	return false
 }
@@ -1093,7 +1251,7 @@ type RefuseHolderResponse struct {
 
 func (x *RefuseHolderResponse) Reset() {
 	*x = RefuseHolderResponse{}
-	mi := &file_peer_proto_msgTypes[19]
+	mi := &file_peer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1105,7 +1263,7 @@ func (x *RefuseHolderResponse) String() string {
 func (*RefuseHolderResponse) ProtoMessage() {}
 
 func (x *RefuseHolderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[19]
+	mi := &file_peer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1118,7 +1276,7 @@ func (x *RefuseHolderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefuseHolderResponse.ProtoReflect.Descriptor instead.
 func (*RefuseHolderResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{19}
+	return file_peer_proto_rawDescGZIP(), []int{22}
 }
 
 // The host of each holder, in the order of their numbers. Shard 0 answers.
@@ -1133,7 +1291,7 @@ type ListHostsRequest struct {
 
 func (x *ListHostsRequest) Reset() {
 	*x = ListHostsRequest{}
-	mi := &file_peer_proto_msgTypes[20]
+	mi := &file_peer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1145,7 +1303,7 @@ func (x *ListHostsRequest) String() string {
 func (*ListHostsRequest) ProtoMessage() {}
 
 func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[20]
+	mi := &file_peer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1158,7 +1316,7 @@ func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsRequest.ProtoReflect.Descriptor instead.
 func (*ListHostsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{20}
+	return file_peer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListHostsRequest) GetAfterHolder() uint32 {
@@ -1185,7 +1343,7 @@ type ListHostsResponse struct {
 
 func (x *ListHostsResponse) Reset() {
 	*x = ListHostsResponse{}
-	mi := &file_peer_proto_msgTypes[21]
+	mi := &file_peer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1197,7 +1355,7 @@ func (x *ListHostsResponse) String() string {
 func (*ListHostsResponse) ProtoMessage() {}
 
 func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[21]
+	mi := &file_peer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1210,7 +1368,7 @@ func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsResponse.ProtoReflect.Descriptor instead.
 func (*ListHostsResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{21}
+	return file_peer_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListHostsResponse) GetHosts() []string {
@@ -1241,7 +1399,7 @@ type RecoverShardRequest struct {
 
 func (x *RecoverShardRequest) Reset() {
 	*x = RecoverShardRequest{}
-	mi := &file_peer_proto_msgTypes[22]
+	mi := &file_peer_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1253,7 +1411,7 @@ func (x *RecoverShardRequest) String() string {
 func (*RecoverShardRequest) ProtoMessage() {}
 
 func (x *RecoverShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[22]
+	mi := &file_peer_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1266,7 +1424,7 @@ func (x *RecoverShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverShardRequest.ProtoReflect.Descriptor instead.
 func (*RecoverShardRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{22}
+	return file_peer_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RecoverShardRequest) GetShard() uint32 {
@@ -1312,7 +1470,7 @@ type RecoverShardResponse struct {
 
 func (x *RecoverShardResponse) Reset() {
 	*x = RecoverShardResponse{}
-	mi := &file_peer_proto_msgTypes[23]
+	mi := &file_peer_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1324,7 +1482,7 @@ func (x *RecoverShardResponse) String() string {
 func (*RecoverShardResponse) ProtoMessage() {}
 
 func (x *RecoverShardResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[23]
+	mi := &file_peer_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1337,7 +1495,7 @@ func (x *RecoverShardResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverShardResponse.ProtoReflect.Descriptor instead.
 func (*RecoverShardResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{23}
+	return file_peer_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RecoverShardResponse) GetRecovering() bool {
@@ -1401,7 +1559,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_peer_proto_msgTypes[24]
+	mi := &file_peer_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1413,7 +1571,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[24]
+	mi := &file_peer_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1426,7 +1584,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{24}
+	return file_peer_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Link) GetToken() []byte {
@@ -1468,7 +1626,7 @@ type ResyncRequest struct {
 
 func (x *ResyncRequest) Reset() {
 	*x = ResyncRequest{}
-	mi := &file_peer_proto_msgTypes[25]
+	mi := &file_peer_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1480,7 +1638,7 @@ func (x *ResyncRequest) String() string {
 func (*ResyncRequest) ProtoMessage() {}
 
 func (x *ResyncRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[25]
+	mi := &file_peer_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1493,7 +1651,7 @@ func (x *ResyncRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResyncRequest.ProtoReflect.Descriptor instead.
 func (*ResyncRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{25}
+	return file_peer_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ResyncRequest) GetShard() uint32 {
@@ -1567,7 +1725,7 @@ type ResyncResponse struct {
 
 func (x *ResyncResponse) Reset() {
 	*x = ResyncResponse{}
-	mi := &file_peer_proto_msgTypes[26]
+	mi := &file_peer_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1579,7 +1737,7 @@ func (x *ResyncResponse) String() string {
 func (*ResyncResponse) ProtoMessage() {}
 
 func (x *ResyncResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[26]
+	mi := &file_peer_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1592,7 +1750,7 @@ func (x *ResyncResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResyncResponse.ProtoReflect.Descriptor instead.
 func (*ResyncResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{26}
+	return file_peer_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ResyncResponse) GetUnheld() []*Link {
@@ -1658,7 +1816,7 @@ type FindLinksRequest struct {
 
 func (x *FindLinksRequest) Reset() {
 	*x = FindLinksRequest{}
-	mi := &file_peer_proto_msgTypes[27]
+	mi := &file_peer_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1670,7 +1828,7 @@ func (x *FindLinksRequest) String() string {
 func (*FindLinksRequest) ProtoMessage() {}
 
 func (x *FindLinksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[27]
+	mi := &file_peer_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1683,7 +1841,7 @@ func (x *FindLinksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindLinksRequest.ProtoReflect.Descriptor instead.
 func (*FindLinksRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{27}
+	return file_peer_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *FindLinksRequest) GetShard() uint32 {
@@ -1717,7 +1875,7 @@ type FindLinksResponse struct {
 
 func (x *FindLinksResponse) Reset() {
 	*x = FindLinksResponse{}
-	mi := &file_peer_proto_msgTypes[28]
+	mi := &file_peer_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1729,7 +1887,7 @@ func (x *FindLinksResponse) String() string {
 func (*FindLinksResponse) ProtoMessage() {}
 
 func (x *FindLinksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[28]
+	mi := &file_peer_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1742,7 +1900,7 @@ func (x *FindLinksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindLinksResponse.ProtoReflect.Descriptor instead.
 func (*FindLinksResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{28}
+	return file_peer_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *FindLinksResponse) GetPresent() []*Link {
@@ -1771,7 +1929,7 @@ type RecordChallenge struct {
 
 func (x *RecordChallenge) Reset() {
 	*x = RecordChallenge{}
-	mi := &file_peer_proto_msgTypes[29]
+	mi := &file_peer_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1783,7 +1941,7 @@ func (x *RecordChallenge) String() string {
 func (*RecordChallenge) ProtoMessage() {}
 
 func (x *RecordChallenge) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[29]
+	mi := &file_peer_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1796,7 +1954,7 @@ func (x *RecordChallenge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordChallenge.ProtoReflect.Descriptor instead.
 func (*RecordChallenge) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{29}
+	return file_peer_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *RecordChallenge) GetEpoch() string {
@@ -1822,7 +1980,7 @@ type DescribeNodeRequest struct {
 
 func (x *DescribeNodeRequest) Reset() {
 	*x = DescribeNodeRequest{}
-	mi := &file_peer_proto_msgTypes[30]
+	mi := &file_peer_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1834,7 +1992,7 @@ func (x *DescribeNodeRequest) String() string {
 func (*DescribeNodeRequest) ProtoMessage() {}
 
 func (x *DescribeNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[30]
+	mi := &file_peer_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1847,7 +2005,7 @@ func (x *DescribeNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeNodeRequest.ProtoReflect.Descriptor instead.
 func (*DescribeNodeRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{30}
+	return file_peer_proto_rawDescGZIP(), []int{33}
 }
 
 // The caller has created a probe in each of its buckets. The node that gets this call overwrites it
@@ -1861,7 +2019,7 @@ type AnswerProbeRequest struct {
 
 func (x *AnswerProbeRequest) Reset() {
 	*x = AnswerProbeRequest{}
-	mi := &file_peer_proto_msgTypes[31]
+	mi := &file_peer_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1873,7 +2031,7 @@ func (x *AnswerProbeRequest) String() string {
 func (*AnswerProbeRequest) ProtoMessage() {}
 
 func (x *AnswerProbeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[31]
+	mi := &file_peer_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1886,7 +2044,7 @@ func (x *AnswerProbeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnswerProbeRequest.ProtoReflect.Descriptor instead.
 func (*AnswerProbeRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{31}
+	return file_peer_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *AnswerProbeRequest) GetProbe() string {
@@ -1910,7 +2068,7 @@ type AnswerProbeResponse struct {
 
 func (x *AnswerProbeResponse) Reset() {
 	*x = AnswerProbeResponse{}
-	mi := &file_peer_proto_msgTypes[32]
+	mi := &file_peer_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1922,7 +2080,7 @@ func (x *AnswerProbeResponse) String() string {
 func (*AnswerProbeResponse) ProtoMessage() {}
 
 func (x *AnswerProbeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[32]
+	mi := &file_peer_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1935,7 +2093,7 @@ func (x *AnswerProbeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnswerProbeResponse.ProtoReflect.Descriptor instead.
 func (*AnswerProbeResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{32}
+	return file_peer_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *AnswerProbeResponse) GetValue() string {
@@ -1974,7 +2132,7 @@ type WitnessRequest struct {
 
 func (x *WitnessRequest) Reset() {
 	*x = WitnessRequest{}
-	mi := &file_peer_proto_msgTypes[33]
+	mi := &file_peer_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1986,7 +2144,7 @@ func (x *WitnessRequest) String() string {
 func (*WitnessRequest) ProtoMessage() {}
 
 func (x *WitnessRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[33]
+	mi := &file_peer_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1999,7 +2157,7 @@ func (x *WitnessRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessRequest.ProtoReflect.Descriptor instead.
 func (*WitnessRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{33}
+	return file_peer_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *WitnessRequest) GetKeys() []string {
@@ -2032,7 +2190,7 @@ type WitnessResponse struct {
 
 func (x *WitnessResponse) Reset() {
 	*x = WitnessResponse{}
-	mi := &file_peer_proto_msgTypes[34]
+	mi := &file_peer_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2044,7 +2202,7 @@ func (x *WitnessResponse) String() string {
 func (*WitnessResponse) ProtoMessage() {}
 
 func (x *WitnessResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[34]
+	mi := &file_peer_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2057,7 +2215,7 @@ func (x *WitnessResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessResponse.ProtoReflect.Descriptor instead.
 func (*WitnessResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{34}
+	return file_peer_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *WitnessResponse) GetFound() bool {
@@ -2079,7 +2237,7 @@ type ReadReferencesRequest struct {
 
 func (x *ReadReferencesRequest) Reset() {
 	*x = ReadReferencesRequest{}
-	mi := &file_peer_proto_msgTypes[35]
+	mi := &file_peer_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2091,7 +2249,7 @@ func (x *ReadReferencesRequest) String() string {
 func (*ReadReferencesRequest) ProtoMessage() {}
 
 func (x *ReadReferencesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[35]
+	mi := &file_peer_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2104,7 +2262,7 @@ func (x *ReadReferencesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadReferencesRequest.ProtoReflect.Descriptor instead.
 func (*ReadReferencesRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{35}
+	return file_peer_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ReadReferencesRequest) GetShard() uint32 {
@@ -2130,7 +2288,7 @@ type ReadReferencesResponse struct {
 
 func (x *ReadReferencesResponse) Reset() {
 	*x = ReadReferencesResponse{}
-	mi := &file_peer_proto_msgTypes[36]
+	mi := &file_peer_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2142,7 +2300,7 @@ func (x *ReadReferencesResponse) String() string {
 func (*ReadReferencesResponse) ProtoMessage() {}
 
 func (x *ReadReferencesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[36]
+	mi := &file_peer_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2155,7 +2313,7 @@ func (x *ReadReferencesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadReferencesResponse.ProtoReflect.Descriptor instead.
 func (*ReadReferencesResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{36}
+	return file_peer_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ReadReferencesResponse) GetReferences() []*References {
@@ -2177,7 +2335,7 @@ type References struct {
 
 func (x *References) Reset() {
 	*x = References{}
-	mi := &file_peer_proto_msgTypes[37]
+	mi := &file_peer_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2189,7 +2347,7 @@ func (x *References) String() string {
 func (*References) ProtoMessage() {}
 
 func (x *References) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[37]
+	mi := &file_peer_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2202,7 +2360,7 @@ func (x *References) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use References.ProtoReflect.Descriptor instead.
 func (*References) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{37}
+	return file_peer_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *References) GetRelative() *Relative {
@@ -2243,7 +2401,7 @@ type FindHoldsRequest struct {
 
 func (x *FindHoldsRequest) Reset() {
 	*x = FindHoldsRequest{}
-	mi := &file_peer_proto_msgTypes[38]
+	mi := &file_peer_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2255,7 +2413,7 @@ func (x *FindHoldsRequest) String() string {
 func (*FindHoldsRequest) ProtoMessage() {}
 
 func (x *FindHoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[38]
+	mi := &file_peer_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2268,7 +2426,7 @@ func (x *FindHoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindHoldsRequest.ProtoReflect.Descriptor instead.
 func (*FindHoldsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{38}
+	return file_peer_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *FindHoldsRequest) GetShard() uint32 {
@@ -2294,7 +2452,7 @@ type FindHoldsResponse struct {
 
 func (x *FindHoldsResponse) Reset() {
 	*x = FindHoldsResponse{}
-	mi := &file_peer_proto_msgTypes[39]
+	mi := &file_peer_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2306,7 +2464,7 @@ func (x *FindHoldsResponse) String() string {
 func (*FindHoldsResponse) ProtoMessage() {}
 
 func (x *FindHoldsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[39]
+	mi := &file_peer_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2319,7 +2477,7 @@ func (x *FindHoldsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindHoldsResponse.ProtoReflect.Descriptor instead.
 func (*FindHoldsResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{39}
+	return file_peer_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *FindHoldsResponse) GetHolds() []*Hold {
@@ -2339,7 +2497,7 @@ type ReadHoldersRequest struct {
 
 func (x *ReadHoldersRequest) Reset() {
 	*x = ReadHoldersRequest{}
-	mi := &file_peer_proto_msgTypes[40]
+	mi := &file_peer_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2351,7 +2509,7 @@ func (x *ReadHoldersRequest) String() string {
 func (*ReadHoldersRequest) ProtoMessage() {}
 
 func (x *ReadHoldersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[40]
+	mi := &file_peer_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2364,7 +2522,7 @@ func (x *ReadHoldersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadHoldersRequest.ProtoReflect.Descriptor instead.
 func (*ReadHoldersRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{40}
+	return file_peer_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ReadHoldersRequest) GetNumbers() []uint32 {
@@ -2391,7 +2549,7 @@ type ReadHoldersResponse struct {
 
 func (x *ReadHoldersResponse) Reset() {
 	*x = ReadHoldersResponse{}
-	mi := &file_peer_proto_msgTypes[41]
+	mi := &file_peer_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2403,7 +2561,7 @@ func (x *ReadHoldersResponse) String() string {
 func (*ReadHoldersResponse) ProtoMessage() {}
 
 func (x *ReadHoldersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[41]
+	mi := &file_peer_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2416,7 +2574,7 @@ func (x *ReadHoldersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadHoldersResponse.ProtoReflect.Descriptor instead.
 func (*ReadHoldersResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{41}
+	return file_peer_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ReadHoldersResponse) GetHolders() map[uint32]*Holder {
@@ -2445,7 +2603,7 @@ type WeighHoldersRequest struct {
 
 func (x *WeighHoldersRequest) Reset() {
 	*x = WeighHoldersRequest{}
-	mi := &file_peer_proto_msgTypes[42]
+	mi := &file_peer_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2457,7 +2615,7 @@ func (x *WeighHoldersRequest) String() string {
 func (*WeighHoldersRequest) ProtoMessage() {}
 
 func (x *WeighHoldersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[42]
+	mi := &file_peer_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2470,7 +2628,7 @@ func (x *WeighHoldersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WeighHoldersRequest.ProtoReflect.Descriptor instead.
 func (*WeighHoldersRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{42}
+	return file_peer_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *WeighHoldersRequest) GetShard() uint32 {
@@ -2500,7 +2658,7 @@ type Intent struct {
 
 func (x *Intent) Reset() {
 	*x = Intent{}
-	mi := &file_peer_proto_msgTypes[43]
+	mi := &file_peer_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2512,7 +2670,7 @@ func (x *Intent) String() string {
 func (*Intent) ProtoMessage() {}
 
 func (x *Intent) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[43]
+	mi := &file_peer_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2525,7 +2683,7 @@ func (x *Intent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intent.ProtoReflect.Descriptor instead.
 func (*Intent) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{43}
+	return file_peer_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Intent) GetSnapshot() string {
@@ -2558,7 +2716,7 @@ type IntentResponse struct {
 
 func (x *IntentResponse) Reset() {
 	*x = IntentResponse{}
-	mi := &file_peer_proto_msgTypes[44]
+	mi := &file_peer_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2570,7 +2728,7 @@ func (x *IntentResponse) String() string {
 func (*IntentResponse) ProtoMessage() {}
 
 func (x *IntentResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[44]
+	mi := &file_peer_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2583,7 +2741,7 @@ func (x *IntentResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IntentResponse.ProtoReflect.Descriptor instead.
 func (*IntentResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{44}
+	return file_peer_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *IntentResponse) GetCopyOf() string {
@@ -2609,7 +2767,7 @@ type UsageReport struct {
 
 func (x *UsageReport) Reset() {
 	*x = UsageReport{}
-	mi := &file_peer_proto_msgTypes[45]
+	mi := &file_peer_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2621,7 +2779,7 @@ func (x *UsageReport) String() string {
 func (*UsageReport) ProtoMessage() {}
 
 func (x *UsageReport) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[45]
+	mi := &file_peer_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2634,7 +2792,7 @@ func (x *UsageReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageReport.ProtoReflect.Descriptor instead.
 func (*UsageReport) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{45}
+	return file_peer_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *UsageReport) GetShard() uint32 {
@@ -2690,7 +2848,7 @@ type AccountReport struct {
 
 func (x *AccountReport) Reset() {
 	*x = AccountReport{}
-	mi := &file_peer_proto_msgTypes[46]
+	mi := &file_peer_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2702,7 +2860,7 @@ func (x *AccountReport) String() string {
 func (*AccountReport) ProtoMessage() {}
 
 func (x *AccountReport) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[46]
+	mi := &file_peer_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2715,7 +2873,7 @@ func (x *AccountReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountReport.ProtoReflect.Descriptor instead.
 func (*AccountReport) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{46}
+	return file_peer_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *AccountReport) GetAccount() string {
@@ -2748,7 +2906,7 @@ type UsageWant struct {
 
 func (x *UsageWant) Reset() {
 	*x = UsageWant{}
-	mi := &file_peer_proto_msgTypes[47]
+	mi := &file_peer_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2760,7 +2918,7 @@ func (x *UsageWant) String() string {
 func (*UsageWant) ProtoMessage() {}
 
 func (x *UsageWant) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[47]
+	mi := &file_peer_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2773,7 +2931,7 @@ func (x *UsageWant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageWant.ProtoReflect.Descriptor instead.
 func (*UsageWant) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{47}
+	return file_peer_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *UsageWant) GetAmounts() []int64 {
@@ -2798,7 +2956,7 @@ type UsageReply struct {
 
 func (x *UsageReply) Reset() {
 	*x = UsageReply{}
-	mi := &file_peer_proto_msgTypes[48]
+	mi := &file_peer_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2810,7 +2968,7 @@ func (x *UsageReply) String() string {
 func (*UsageReply) ProtoMessage() {}
 
 func (x *UsageReply) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[48]
+	mi := &file_peer_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2823,7 +2981,7 @@ func (x *UsageReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageReply.ProtoReflect.Descriptor instead.
 func (*UsageReply) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{48}
+	return file_peer_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *UsageReply) GetColdStart() uint64 {
@@ -2879,7 +3037,7 @@ type AccountReply struct {
 
 func (x *AccountReply) Reset() {
 	*x = AccountReply{}
-	mi := &file_peer_proto_msgTypes[49]
+	mi := &file_peer_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2891,7 +3049,7 @@ func (x *AccountReply) String() string {
 func (*AccountReply) ProtoMessage() {}
 
 func (x *AccountReply) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[49]
+	mi := &file_peer_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2904,7 +3062,7 @@ func (x *AccountReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountReply.ProtoReflect.Descriptor instead.
 func (*AccountReply) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{49}
+	return file_peer_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *AccountReply) GetCounted() []int64 {
@@ -2939,7 +3097,7 @@ type WantAnswer struct {
 
 func (x *WantAnswer) Reset() {
 	*x = WantAnswer{}
-	mi := &file_peer_proto_msgTypes[50]
+	mi := &file_peer_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2951,7 +3109,7 @@ func (x *WantAnswer) String() string {
 func (*WantAnswer) ProtoMessage() {}
 
 func (x *WantAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[50]
+	mi := &file_peer_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2964,7 +3122,7 @@ func (x *WantAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WantAnswer.ProtoReflect.Descriptor instead.
 func (*WantAnswer) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{50}
+	return file_peer_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *WantAnswer) GetGranted() bool {
@@ -3001,7 +3159,7 @@ type AccountPolicy struct {
 
 func (x *AccountPolicy) Reset() {
 	*x = AccountPolicy{}
-	mi := &file_peer_proto_msgTypes[51]
+	mi := &file_peer_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3013,7 +3171,7 @@ func (x *AccountPolicy) String() string {
 func (*AccountPolicy) ProtoMessage() {}
 
 func (x *AccountPolicy) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[51]
+	mi := &file_peer_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3026,7 +3184,7 @@ func (x *AccountPolicy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountPolicy.ProtoReflect.Descriptor instead.
 func (*AccountPolicy) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{51}
+	return file_peer_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *AccountPolicy) GetAccount() string {
@@ -3074,7 +3232,7 @@ type SyncUsageRequest struct {
 
 func (x *SyncUsageRequest) Reset() {
 	*x = SyncUsageRequest{}
-	mi := &file_peer_proto_msgTypes[52]
+	mi := &file_peer_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3086,7 +3244,7 @@ func (x *SyncUsageRequest) String() string {
 func (*SyncUsageRequest) ProtoMessage() {}
 
 func (x *SyncUsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[52]
+	mi := &file_peer_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3099,7 +3257,7 @@ func (x *SyncUsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncUsageRequest.ProtoReflect.Descriptor instead.
 func (*SyncUsageRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{52}
+	return file_peer_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *SyncUsageRequest) GetShard() uint32 {
@@ -3117,7 +3275,7 @@ type SyncUsageResponse struct {
 
 func (x *SyncUsageResponse) Reset() {
 	*x = SyncUsageResponse{}
-	mi := &file_peer_proto_msgTypes[53]
+	mi := &file_peer_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3129,7 +3287,7 @@ func (x *SyncUsageResponse) String() string {
 func (*SyncUsageResponse) ProtoMessage() {}
 
 func (x *SyncUsageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[53]
+	mi := &file_peer_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3142,7 +3300,7 @@ func (x *SyncUsageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncUsageResponse.ProtoReflect.Descriptor instead.
 func (*SyncUsageResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{53}
+	return file_peer_proto_rawDescGZIP(), []int{56}
 }
 
 type ReadRetentionRequest struct {
@@ -3154,7 +3312,7 @@ type ReadRetentionRequest struct {
 
 func (x *ReadRetentionRequest) Reset() {
 	*x = ReadRetentionRequest{}
-	mi := &file_peer_proto_msgTypes[54]
+	mi := &file_peer_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3166,7 +3324,7 @@ func (x *ReadRetentionRequest) String() string {
 func (*ReadRetentionRequest) ProtoMessage() {}
 
 func (x *ReadRetentionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[54]
+	mi := &file_peer_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3179,7 +3337,7 @@ func (x *ReadRetentionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRetentionRequest.ProtoReflect.Descriptor instead.
 func (*ReadRetentionRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{54}
+	return file_peer_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *ReadRetentionRequest) GetNamespace() string {
@@ -3203,7 +3361,7 @@ type ReadRetentionResponse struct {
 
 func (x *ReadRetentionResponse) Reset() {
 	*x = ReadRetentionResponse{}
-	mi := &file_peer_proto_msgTypes[55]
+	mi := &file_peer_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3215,7 +3373,7 @@ func (x *ReadRetentionResponse) String() string {
 func (*ReadRetentionResponse) ProtoMessage() {}
 
 func (x *ReadRetentionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[55]
+	mi := &file_peer_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3228,7 +3386,7 @@ func (x *ReadRetentionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRetentionResponse.ProtoReflect.Descriptor instead.
 func (*ReadRetentionResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{55}
+	return file_peer_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *ReadRetentionResponse) GetNamespace() string {
@@ -3282,7 +3440,7 @@ type ReadClockRequest struct {
 
 func (x *ReadClockRequest) Reset() {
 	*x = ReadClockRequest{}
-	mi := &file_peer_proto_msgTypes[56]
+	mi := &file_peer_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3294,7 +3452,7 @@ func (x *ReadClockRequest) String() string {
 func (*ReadClockRequest) ProtoMessage() {}
 
 func (x *ReadClockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[56]
+	mi := &file_peer_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3307,7 +3465,7 @@ func (x *ReadClockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadClockRequest.ProtoReflect.Descriptor instead.
 func (*ReadClockRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{56}
+	return file_peer_proto_rawDescGZIP(), []int{59}
 }
 
 type ReadClockResponse struct {
@@ -3319,7 +3477,7 @@ type ReadClockResponse struct {
 
 func (x *ReadClockResponse) Reset() {
 	*x = ReadClockResponse{}
-	mi := &file_peer_proto_msgTypes[57]
+	mi := &file_peer_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3331,7 +3489,7 @@ func (x *ReadClockResponse) String() string {
 func (*ReadClockResponse) ProtoMessage() {}
 
 func (x *ReadClockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[57]
+	mi := &file_peer_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3344,7 +3502,7 @@ func (x *ReadClockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadClockResponse.ProtoReflect.Descriptor instead.
 func (*ReadClockResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{57}
+	return file_peer_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *ReadClockResponse) GetNowUnixMs() int64 {
@@ -3370,7 +3528,7 @@ type CheckKeptRequest struct {
 
 func (x *CheckKeptRequest) Reset() {
 	*x = CheckKeptRequest{}
-	mi := &file_peer_proto_msgTypes[58]
+	mi := &file_peer_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3382,7 +3540,7 @@ func (x *CheckKeptRequest) String() string {
 func (*CheckKeptRequest) ProtoMessage() {}
 
 func (x *CheckKeptRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[58]
+	mi := &file_peer_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3395,7 +3553,7 @@ func (x *CheckKeptRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckKeptRequest.ProtoReflect.Descriptor instead.
 func (*CheckKeptRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{58}
+	return file_peer_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *CheckKeptRequest) GetShard() uint32 {
@@ -3437,7 +3595,7 @@ type CheckKeptResponse struct {
 
 func (x *CheckKeptResponse) Reset() {
 	*x = CheckKeptResponse{}
-	mi := &file_peer_proto_msgTypes[59]
+	mi := &file_peer_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3449,7 +3607,7 @@ func (x *CheckKeptResponse) String() string {
 func (*CheckKeptResponse) ProtoMessage() {}
 
 func (x *CheckKeptResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[59]
+	mi := &file_peer_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3462,7 +3620,7 @@ func (x *CheckKeptResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckKeptResponse.ProtoReflect.Descriptor instead.
 func (*CheckKeptResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{59}
+	return file_peer_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *CheckKeptResponse) GetKept() []string {
@@ -3498,7 +3656,7 @@ type ReportLossesRequest struct {
 
 func (x *ReportLossesRequest) Reset() {
 	*x = ReportLossesRequest{}
-	mi := &file_peer_proto_msgTypes[60]
+	mi := &file_peer_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3510,7 +3668,7 @@ func (x *ReportLossesRequest) String() string {
 func (*ReportLossesRequest) ProtoMessage() {}
 
 func (x *ReportLossesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[60]
+	mi := &file_peer_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3523,7 +3681,7 @@ func (x *ReportLossesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportLossesRequest.ProtoReflect.Descriptor instead.
 func (*ReportLossesRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{60}
+	return file_peer_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *ReportLossesRequest) GetShard() uint32 {
@@ -3555,7 +3713,7 @@ type ReportLossesResponse struct {
 
 func (x *ReportLossesResponse) Reset() {
 	*x = ReportLossesResponse{}
-	mi := &file_peer_proto_msgTypes[61]
+	mi := &file_peer_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3567,7 +3725,7 @@ func (x *ReportLossesResponse) String() string {
 func (*ReportLossesResponse) ProtoMessage() {}
 
 func (x *ReportLossesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[61]
+	mi := &file_peer_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3580,7 +3738,7 @@ func (x *ReportLossesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportLossesResponse.ProtoReflect.Descriptor instead.
 func (*ReportLossesResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{61}
+	return file_peer_proto_rawDescGZIP(), []int{64}
 }
 
 // Asks which of a shard's own layers are still missing or damaged.
@@ -3594,7 +3752,7 @@ type ConfirmLossesRequest struct {
 
 func (x *ConfirmLossesRequest) Reset() {
 	*x = ConfirmLossesRequest{}
-	mi := &file_peer_proto_msgTypes[62]
+	mi := &file_peer_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3606,7 +3764,7 @@ func (x *ConfirmLossesRequest) String() string {
 func (*ConfirmLossesRequest) ProtoMessage() {}
 
 func (x *ConfirmLossesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[62]
+	mi := &file_peer_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3619,7 +3777,7 @@ func (x *ConfirmLossesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmLossesRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmLossesRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{62}
+	return file_peer_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *ConfirmLossesRequest) GetShard() uint32 {
@@ -3645,7 +3803,7 @@ type ConfirmLossesResponse struct {
 
 func (x *ConfirmLossesResponse) Reset() {
 	*x = ConfirmLossesResponse{}
-	mi := &file_peer_proto_msgTypes[63]
+	mi := &file_peer_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3657,7 +3815,7 @@ func (x *ConfirmLossesResponse) String() string {
 func (*ConfirmLossesResponse) ProtoMessage() {}
 
 func (x *ConfirmLossesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[63]
+	mi := &file_peer_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3670,7 +3828,7 @@ func (x *ConfirmLossesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmLossesResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmLossesResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{63}
+	return file_peer_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *ConfirmLossesResponse) GetLayers() []string {
@@ -3692,7 +3850,7 @@ type ConfirmSuccessorsRequest struct {
 
 func (x *ConfirmSuccessorsRequest) Reset() {
 	*x = ConfirmSuccessorsRequest{}
-	mi := &file_peer_proto_msgTypes[64]
+	mi := &file_peer_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3704,7 +3862,7 @@ func (x *ConfirmSuccessorsRequest) String() string {
 func (*ConfirmSuccessorsRequest) ProtoMessage() {}
 
 func (x *ConfirmSuccessorsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[64]
+	mi := &file_peer_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3717,7 +3875,7 @@ func (x *ConfirmSuccessorsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmSuccessorsRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmSuccessorsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{64}
+	return file_peer_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *ConfirmSuccessorsRequest) GetShard() uint32 {
@@ -3754,7 +3912,7 @@ type ConfirmSuccessorsResponse struct {
 
 func (x *ConfirmSuccessorsResponse) Reset() {
 	*x = ConfirmSuccessorsResponse{}
-	mi := &file_peer_proto_msgTypes[65]
+	mi := &file_peer_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3766,7 +3924,7 @@ func (x *ConfirmSuccessorsResponse) String() string {
 func (*ConfirmSuccessorsResponse) ProtoMessage() {}
 
 func (x *ConfirmSuccessorsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[65]
+	mi := &file_peer_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3779,7 +3937,7 @@ func (x *ConfirmSuccessorsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmSuccessorsResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmSuccessorsResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{65}
+	return file_peer_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *ConfirmSuccessorsResponse) GetSnapshots() []*Snapshot {
@@ -3832,7 +3990,7 @@ type DeleteDueRequest struct {
 
 func (x *DeleteDueRequest) Reset() {
 	*x = DeleteDueRequest{}
-	mi := &file_peer_proto_msgTypes[66]
+	mi := &file_peer_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3844,7 +4002,7 @@ func (x *DeleteDueRequest) String() string {
 func (*DeleteDueRequest) ProtoMessage() {}
 
 func (x *DeleteDueRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[66]
+	mi := &file_peer_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3857,7 +4015,7 @@ func (x *DeleteDueRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteDueRequest.ProtoReflect.Descriptor instead.
 func (*DeleteDueRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{66}
+	return file_peer_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *DeleteDueRequest) GetShard() uint32 {
@@ -3913,7 +4071,7 @@ type Succession struct {
 
 func (x *Succession) Reset() {
 	*x = Succession{}
-	mi := &file_peer_proto_msgTypes[67]
+	mi := &file_peer_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3925,7 +4083,7 @@ func (x *Succession) String() string {
 func (*Succession) ProtoMessage() {}
 
 func (x *Succession) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[67]
+	mi := &file_peer_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3938,7 +4096,7 @@ func (x *Succession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Succession.ProtoReflect.Descriptor instead.
 func (*Succession) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{67}
+	return file_peer_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *Succession) GetSnapshots() []string {
@@ -3964,7 +4122,7 @@ type DeleteDueResponse struct {
 
 func (x *DeleteDueResponse) Reset() {
 	*x = DeleteDueResponse{}
-	mi := &file_peer_proto_msgTypes[68]
+	mi := &file_peer_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3976,7 +4134,7 @@ func (x *DeleteDueResponse) String() string {
 func (*DeleteDueResponse) ProtoMessage() {}
 
 func (x *DeleteDueResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[68]
+	mi := &file_peer_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3989,7 +4147,7 @@ func (x *DeleteDueResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteDueResponse.ProtoReflect.Descriptor instead.
 func (*DeleteDueResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{68}
+	return file_peer_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *DeleteDueResponse) GetDeleted() int64 {
@@ -4008,7 +4166,7 @@ type ClearSnapshotsRequest struct {
 
 func (x *ClearSnapshotsRequest) Reset() {
 	*x = ClearSnapshotsRequest{}
-	mi := &file_peer_proto_msgTypes[69]
+	mi := &file_peer_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4020,7 +4178,7 @@ func (x *ClearSnapshotsRequest) String() string {
 func (*ClearSnapshotsRequest) ProtoMessage() {}
 
 func (x *ClearSnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[69]
+	mi := &file_peer_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4033,7 +4191,7 @@ func (x *ClearSnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearSnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*ClearSnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{69}
+	return file_peer_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *ClearSnapshotsRequest) GetIntents() []*Intent {
@@ -4053,7 +4211,7 @@ type ClearSnapshotsResponse struct {
 
 func (x *ClearSnapshotsResponse) Reset() {
 	*x = ClearSnapshotsResponse{}
-	mi := &file_peer_proto_msgTypes[70]
+	mi := &file_peer_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4065,7 +4223,7 @@ func (x *ClearSnapshotsResponse) String() string {
 func (*ClearSnapshotsResponse) ProtoMessage() {}
 
 func (x *ClearSnapshotsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[70]
+	mi := &file_peer_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4078,7 +4236,7 @@ func (x *ClearSnapshotsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearSnapshotsResponse.ProtoReflect.Descriptor instead.
 func (*ClearSnapshotsResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{70}
+	return file_peer_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *ClearSnapshotsResponse) GetNamed() []bool {
@@ -4106,7 +4264,7 @@ type ListShardHoldsRequest struct {
 
 func (x *ListShardHoldsRequest) Reset() {
 	*x = ListShardHoldsRequest{}
-	mi := &file_peer_proto_msgTypes[71]
+	mi := &file_peer_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4118,7 +4276,7 @@ func (x *ListShardHoldsRequest) String() string {
 func (*ListShardHoldsRequest) ProtoMessage() {}
 
 func (x *ListShardHoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[71]
+	mi := &file_peer_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4131,7 +4289,7 @@ func (x *ListShardHoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardHoldsRequest.ProtoReflect.Descriptor instead.
 func (*ListShardHoldsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{71}
+	return file_peer_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *ListShardHoldsRequest) GetShard() uint32 {
@@ -4160,7 +4318,7 @@ type ListShardNamespacesRequest struct {
 
 func (x *ListShardNamespacesRequest) Reset() {
 	*x = ListShardNamespacesRequest{}
-	mi := &file_peer_proto_msgTypes[72]
+	mi := &file_peer_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4172,7 +4330,7 @@ func (x *ListShardNamespacesRequest) String() string {
 func (*ListShardNamespacesRequest) ProtoMessage() {}
 
 func (x *ListShardNamespacesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[72]
+	mi := &file_peer_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4185,7 +4343,7 @@ func (x *ListShardNamespacesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardNamespacesRequest.ProtoReflect.Descriptor instead.
 func (*ListShardNamespacesRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{72}
+	return file_peer_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *ListShardNamespacesRequest) GetShard() uint32 {
@@ -4222,7 +4380,7 @@ type ListShardSnapshotsRequest struct {
 
 func (x *ListShardSnapshotsRequest) Reset() {
 	*x = ListShardSnapshotsRequest{}
-	mi := &file_peer_proto_msgTypes[73]
+	mi := &file_peer_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4234,7 +4392,7 @@ func (x *ListShardSnapshotsRequest) String() string {
 func (*ListShardSnapshotsRequest) ProtoMessage() {}
 
 func (x *ListShardSnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[73]
+	mi := &file_peer_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4247,7 +4405,7 @@ func (x *ListShardSnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardSnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*ListShardSnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{73}
+	return file_peer_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *ListShardSnapshotsRequest) GetShard() uint32 {
@@ -4288,7 +4446,17 @@ const file_peer_proto_rawDesc = "" +
 	"\x10LookUpAgeRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12#\n" +
 	"\rholder_number\x18\x02 \x01(\rR\fholderNumber\x12\x16\n" +
-	"\x06writer\x18\x03 \x01(\tR\x06writer\"L\n" +
+	"\x06writer\x18\x03 \x01(\tR\x06writer\"Y\n" +
+	"\x12ReportMovesRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12-\n" +
+	"\x05moves\x18\x02 \x03(\v2\x17.tidemark.v1.WriterMoveR\x05moves\"\x15\n" +
+	"\x13ReportMovesResponse\"n\n" +
+	"\n" +
+	"WriterMove\x12\x16\n" +
+	"\x06writer\x18\x01 \x01(\tR\x06writer\x12\x12\n" +
+	"\x04from\x18\x02 \x01(\tR\x04from\x12\x0e\n" +
+	"\x02to\x18\x03 \x01(\tR\x02to\x12$\n" +
+	"\x0eclosed_unix_ms\x18\x04 \x01(\x03R\fclosedUnixMs\"L\n" +
 	"\x10CheckCopyRequest\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\tR\bsnapshot\x12\x1c\n" +
 	"\tnamespace\x18\x02 \x01(\tR\tnamespace\"=\n" +
@@ -4337,11 +4505,11 @@ const file_peer_proto_rawDesc = "" +
 	"\x0fhorizon_unix_ms\x18\x03 \x01(\x03R\rhorizonUnixMs\x12\x16\n" +
 	"\x06fenced\x18\x04 \x03(\rR\x06fenced\x12\x1b\n" +
 	"\tgone_back\x18\x05 \x01(\bR\bgoneBack\x12(\n" +
-	"\x10horizon_trail_ms\x18\a \x01(\x03R\x0ehorizonTrailMs\"_\n" +
+	"\x10horizon_trail_ms\x18\a \x01(\x03R\x0ehorizonTrailMs\"c\n" +
 	"\x13RefuseHolderRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
-	"\x06holder\x18\x02 \x01(\rR\x06holder\x12\x1a\n" +
-	"\brebooted\x18\x03 \x01(\bR\brebooted\"\x16\n" +
+	"\x06holder\x18\x02 \x01(\rR\x06holder\x12\x18\n" +
+	"\adisowns\x18\x04 \x01(\bR\adisownsJ\x04\b\x03\x10\x04\"\x16\n" +
 	"\x14RefuseHolderResponse\"R\n" +
 	"\x10ListHostsRequest\x12!\n" +
 	"\fafter_holder\x18\x01 \x01(\rR\vafterHolder\x12\x1b\n" +
@@ -4574,7 +4742,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x19ListShardSnapshotsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12;\n" +
 	"\arequest\x18\x02 \x01(\v2!.tidemark.v1.ListSnapshotsRequestR\arequest\x12\x14\n" +
-	"\x05share\x182 \x01(\tR\x05share2\xca\x18\n" +
+	"\x05share\x182 \x01(\tR\x05share2\x9c\x19\n" +
 	"\vPeerService\x12P\n" +
 	"\fAddForwarded\x12 .tidemark.v1.AddForwardedRequest\x1a\x1e.tidemark.v1.AddLayersResponse\x12Y\n" +
 	"\x0eExpireForwards\x12\".tidemark.v1.ExpireForwardsRequest\x1a#.tidemark.v1.ExpireForwardsResponse\x12F\n" +
@@ -4598,7 +4766,8 @@ const file_peer_proto_rawDesc = "" +
 	"\tFindHolds\x12\x1d.tidemark.v1.FindHoldsRequest\x1a\x1e.tidemark.v1.FindHoldsResponse\x12P\n" +
 	"\vReadHolders\x12\x1f.tidemark.v1.ReadHoldersRequest\x1a .tidemark.v1.ReadHoldersResponse\x12S\n" +
 	"\fWeighHolders\x12 .tidemark.v1.WeighHoldersRequest\x1a!.tidemark.v1.ListSuspectsResponse\x12A\n" +
-	"\tLookUpAge\x12\x1d.tidemark.v1.LookUpAgeRequest\x1a\x15.tidemark.v1.Snapshot\x12A\n" +
+	"\tLookUpAge\x12\x1d.tidemark.v1.LookUpAgeRequest\x1a\x15.tidemark.v1.Snapshot\x12P\n" +
+	"\vReportMoves\x12\x1f.tidemark.v1.ReportMovesRequest\x1a .tidemark.v1.ReportMovesResponse\x12A\n" +
 	"\tCheckCopy\x12\x1d.tidemark.v1.CheckCopyRequest\x1a\x15.tidemark.v1.Snapshot\x12M\n" +
 	"\n" +
 	"LookUpHold\x12\x1e.tidemark.v1.LookUpHoldRequest\x1a\x1f.tidemark.v1.LookUpHoldResponse\x12C\n" +
@@ -4630,228 +4799,234 @@ func file_peer_proto_rawDescGZIP() []byte {
 	return file_peer_proto_rawDescData
 }
 
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 78)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 81)
 var file_peer_proto_goTypes = []any{
 	(*AddForwardedRequest)(nil),        // 0: tidemark.v1.AddForwardedRequest
 	(*LookUpAgeRequest)(nil),           // 1: tidemark.v1.LookUpAgeRequest
-	(*CheckCopyRequest)(nil),           // 2: tidemark.v1.CheckCopyRequest
-	(*LookUpHoldRequest)(nil),          // 3: tidemark.v1.LookUpHoldRequest
-	(*LookUpHoldResponse)(nil),         // 4: tidemark.v1.LookUpHoldResponse
-	(*ExpireForwardsRequest)(nil),      // 5: tidemark.v1.ExpireForwardsRequest
-	(*ExpireForwardsResponse)(nil),     // 6: tidemark.v1.ExpireForwardsResponse
-	(*PinForLinkRequest)(nil),          // 7: tidemark.v1.PinForLinkRequest
-	(*ReleaseLinkRequest)(nil),         // 8: tidemark.v1.ReleaseLinkRequest
-	(*GetOwnershipRequest)(nil),        // 9: tidemark.v1.GetOwnershipRequest
-	(*WriteFinalRecordRequest)(nil),    // 10: tidemark.v1.WriteFinalRecordRequest
-	(*WriteFinalRecordResponse)(nil),   // 11: tidemark.v1.WriteFinalRecordResponse
-	(*CountShardsRequest)(nil),         // 12: tidemark.v1.CountShardsRequest
-	(*CountShardsResponse)(nil),        // 13: tidemark.v1.CountShardsResponse
-	(*ShardLoad)(nil),                  // 14: tidemark.v1.ShardLoad
-	(*CompareLoadsResponse)(nil),       // 15: tidemark.v1.CompareLoadsResponse
-	(*JoinShardRequest)(nil),           // 16: tidemark.v1.JoinShardRequest
-	(*JoinShardResponse)(nil),          // 17: tidemark.v1.JoinShardResponse
-	(*RefuseHolderRequest)(nil),        // 18: tidemark.v1.RefuseHolderRequest
-	(*RefuseHolderResponse)(nil),       // 19: tidemark.v1.RefuseHolderResponse
-	(*ListHostsRequest)(nil),           // 20: tidemark.v1.ListHostsRequest
-	(*ListHostsResponse)(nil),          // 21: tidemark.v1.ListHostsResponse
-	(*RecoverShardRequest)(nil),        // 22: tidemark.v1.RecoverShardRequest
-	(*RecoverShardResponse)(nil),       // 23: tidemark.v1.RecoverShardResponse
-	(*Link)(nil),                       // 24: tidemark.v1.Link
-	(*ResyncRequest)(nil),              // 25: tidemark.v1.ResyncRequest
-	(*ResyncResponse)(nil),             // 26: tidemark.v1.ResyncResponse
-	(*FindLinksRequest)(nil),           // 27: tidemark.v1.FindLinksRequest
-	(*FindLinksResponse)(nil),          // 28: tidemark.v1.FindLinksResponse
-	(*RecordChallenge)(nil),            // 29: tidemark.v1.RecordChallenge
-	(*DescribeNodeRequest)(nil),        // 30: tidemark.v1.DescribeNodeRequest
-	(*AnswerProbeRequest)(nil),         // 31: tidemark.v1.AnswerProbeRequest
-	(*AnswerProbeResponse)(nil),        // 32: tidemark.v1.AnswerProbeResponse
-	(*WitnessRequest)(nil),             // 33: tidemark.v1.WitnessRequest
-	(*WitnessResponse)(nil),            // 34: tidemark.v1.WitnessResponse
-	(*ReadReferencesRequest)(nil),      // 35: tidemark.v1.ReadReferencesRequest
-	(*ReadReferencesResponse)(nil),     // 36: tidemark.v1.ReadReferencesResponse
-	(*References)(nil),                 // 37: tidemark.v1.References
-	(*FindHoldsRequest)(nil),           // 38: tidemark.v1.FindHoldsRequest
-	(*FindHoldsResponse)(nil),          // 39: tidemark.v1.FindHoldsResponse
-	(*ReadHoldersRequest)(nil),         // 40: tidemark.v1.ReadHoldersRequest
-	(*ReadHoldersResponse)(nil),        // 41: tidemark.v1.ReadHoldersResponse
-	(*WeighHoldersRequest)(nil),        // 42: tidemark.v1.WeighHoldersRequest
-	(*Intent)(nil),                     // 43: tidemark.v1.Intent
-	(*IntentResponse)(nil),             // 44: tidemark.v1.IntentResponse
-	(*UsageReport)(nil),                // 45: tidemark.v1.UsageReport
-	(*AccountReport)(nil),              // 46: tidemark.v1.AccountReport
-	(*UsageWant)(nil),                  // 47: tidemark.v1.UsageWant
-	(*UsageReply)(nil),                 // 48: tidemark.v1.UsageReply
-	(*AccountReply)(nil),               // 49: tidemark.v1.AccountReply
-	(*WantAnswer)(nil),                 // 50: tidemark.v1.WantAnswer
-	(*AccountPolicy)(nil),              // 51: tidemark.v1.AccountPolicy
-	(*SyncUsageRequest)(nil),           // 52: tidemark.v1.SyncUsageRequest
-	(*SyncUsageResponse)(nil),          // 53: tidemark.v1.SyncUsageResponse
-	(*ReadRetentionRequest)(nil),       // 54: tidemark.v1.ReadRetentionRequest
-	(*ReadRetentionResponse)(nil),      // 55: tidemark.v1.ReadRetentionResponse
-	(*ReadClockRequest)(nil),           // 56: tidemark.v1.ReadClockRequest
-	(*ReadClockResponse)(nil),          // 57: tidemark.v1.ReadClockResponse
-	(*CheckKeptRequest)(nil),           // 58: tidemark.v1.CheckKeptRequest
-	(*CheckKeptResponse)(nil),          // 59: tidemark.v1.CheckKeptResponse
-	(*ReportLossesRequest)(nil),        // 60: tidemark.v1.ReportLossesRequest
-	(*ReportLossesResponse)(nil),       // 61: tidemark.v1.ReportLossesResponse
-	(*ConfirmLossesRequest)(nil),       // 62: tidemark.v1.ConfirmLossesRequest
-	(*ConfirmLossesResponse)(nil),      // 63: tidemark.v1.ConfirmLossesResponse
-	(*ConfirmSuccessorsRequest)(nil),   // 64: tidemark.v1.ConfirmSuccessorsRequest
-	(*ConfirmSuccessorsResponse)(nil),  // 65: tidemark.v1.ConfirmSuccessorsResponse
-	(*DeleteDueRequest)(nil),           // 66: tidemark.v1.DeleteDueRequest
-	(*Succession)(nil),                 // 67: tidemark.v1.Succession
-	(*DeleteDueResponse)(nil),          // 68: tidemark.v1.DeleteDueResponse
-	(*ClearSnapshotsRequest)(nil),      // 69: tidemark.v1.ClearSnapshotsRequest
-	(*ClearSnapshotsResponse)(nil),     // 70: tidemark.v1.ClearSnapshotsResponse
-	(*ListShardHoldsRequest)(nil),      // 71: tidemark.v1.ListShardHoldsRequest
-	(*ListShardNamespacesRequest)(nil), // 72: tidemark.v1.ListShardNamespacesRequest
-	(*ListShardSnapshotsRequest)(nil),  // 73: tidemark.v1.ListShardSnapshotsRequest
-	nil,                                // 74: tidemark.v1.ResyncRequest.HolderIdsEntry
-	nil,                                // 75: tidemark.v1.ResyncResponse.ReplacedByEntry
-	nil,                                // 76: tidemark.v1.ReadHoldersResponse.HoldersEntry
-	nil,                                // 77: tidemark.v1.ConfirmSuccessorsResponse.DeletedEntry
-	(*AddLayersRequest)(nil),           // 78: tidemark.v1.AddLayersRequest
-	(*Terms)(nil),                      // 79: tidemark.v1.Terms
-	(*Dropped)(nil),                    // 80: tidemark.v1.Dropped
-	(*Relative)(nil),                   // 81: tidemark.v1.Relative
-	(*Hold)(nil),                       // 82: tidemark.v1.Hold
-	(*Quota)(nil),                      // 83: tidemark.v1.Quota
-	(*RetentionRule)(nil),              // 84: tidemark.v1.RetentionRule
-	(*Snapshot)(nil),                   // 85: tidemark.v1.Snapshot
-	(*ListHoldsRequest)(nil),           // 86: tidemark.v1.ListHoldsRequest
-	(*ListNamespacesRequest)(nil),      // 87: tidemark.v1.ListNamespacesRequest
-	(*ListSnapshotsRequest)(nil),       // 88: tidemark.v1.ListSnapshotsRequest
-	(*Holder)(nil),                     // 89: tidemark.v1.Holder
-	(*AddLayersResponse)(nil),          // 90: tidemark.v1.AddLayersResponse
-	(*PinResponse)(nil),                // 91: tidemark.v1.PinResponse
-	(*ReleaseResponse)(nil),            // 92: tidemark.v1.ReleaseResponse
-	(*Ownership)(nil),                  // 93: tidemark.v1.Ownership
-	(*NodeStatus)(nil),                 // 94: tidemark.v1.NodeStatus
-	(*ListSuspectsResponse)(nil),       // 95: tidemark.v1.ListSuspectsResponse
-	(*ListHoldsResponse)(nil),          // 96: tidemark.v1.ListHoldsResponse
-	(*ListSnapshotsResponse)(nil),      // 97: tidemark.v1.ListSnapshotsResponse
-	(*ListNamespacesResponse)(nil),     // 98: tidemark.v1.ListNamespacesResponse
+	(*ReportMovesRequest)(nil),         // 2: tidemark.v1.ReportMovesRequest
+	(*ReportMovesResponse)(nil),        // 3: tidemark.v1.ReportMovesResponse
+	(*WriterMove)(nil),                 // 4: tidemark.v1.WriterMove
+	(*CheckCopyRequest)(nil),           // 5: tidemark.v1.CheckCopyRequest
+	(*LookUpHoldRequest)(nil),          // 6: tidemark.v1.LookUpHoldRequest
+	(*LookUpHoldResponse)(nil),         // 7: tidemark.v1.LookUpHoldResponse
+	(*ExpireForwardsRequest)(nil),      // 8: tidemark.v1.ExpireForwardsRequest
+	(*ExpireForwardsResponse)(nil),     // 9: tidemark.v1.ExpireForwardsResponse
+	(*PinForLinkRequest)(nil),          // 10: tidemark.v1.PinForLinkRequest
+	(*ReleaseLinkRequest)(nil),         // 11: tidemark.v1.ReleaseLinkRequest
+	(*GetOwnershipRequest)(nil),        // 12: tidemark.v1.GetOwnershipRequest
+	(*WriteFinalRecordRequest)(nil),    // 13: tidemark.v1.WriteFinalRecordRequest
+	(*WriteFinalRecordResponse)(nil),   // 14: tidemark.v1.WriteFinalRecordResponse
+	(*CountShardsRequest)(nil),         // 15: tidemark.v1.CountShardsRequest
+	(*CountShardsResponse)(nil),        // 16: tidemark.v1.CountShardsResponse
+	(*ShardLoad)(nil),                  // 17: tidemark.v1.ShardLoad
+	(*CompareLoadsResponse)(nil),       // 18: tidemark.v1.CompareLoadsResponse
+	(*JoinShardRequest)(nil),           // 19: tidemark.v1.JoinShardRequest
+	(*JoinShardResponse)(nil),          // 20: tidemark.v1.JoinShardResponse
+	(*RefuseHolderRequest)(nil),        // 21: tidemark.v1.RefuseHolderRequest
+	(*RefuseHolderResponse)(nil),       // 22: tidemark.v1.RefuseHolderResponse
+	(*ListHostsRequest)(nil),           // 23: tidemark.v1.ListHostsRequest
+	(*ListHostsResponse)(nil),          // 24: tidemark.v1.ListHostsResponse
+	(*RecoverShardRequest)(nil),        // 25: tidemark.v1.RecoverShardRequest
+	(*RecoverShardResponse)(nil),       // 26: tidemark.v1.RecoverShardResponse
+	(*Link)(nil),                       // 27: tidemark.v1.Link
+	(*ResyncRequest)(nil),              // 28: tidemark.v1.ResyncRequest
+	(*ResyncResponse)(nil),             // 29: tidemark.v1.ResyncResponse
+	(*FindLinksRequest)(nil),           // 30: tidemark.v1.FindLinksRequest
+	(*FindLinksResponse)(nil),          // 31: tidemark.v1.FindLinksResponse
+	(*RecordChallenge)(nil),            // 32: tidemark.v1.RecordChallenge
+	(*DescribeNodeRequest)(nil),        // 33: tidemark.v1.DescribeNodeRequest
+	(*AnswerProbeRequest)(nil),         // 34: tidemark.v1.AnswerProbeRequest
+	(*AnswerProbeResponse)(nil),        // 35: tidemark.v1.AnswerProbeResponse
+	(*WitnessRequest)(nil),             // 36: tidemark.v1.WitnessRequest
+	(*WitnessResponse)(nil),            // 37: tidemark.v1.WitnessResponse
+	(*ReadReferencesRequest)(nil),      // 38: tidemark.v1.ReadReferencesRequest
+	(*ReadReferencesResponse)(nil),     // 39: tidemark.v1.ReadReferencesResponse
+	(*References)(nil),                 // 40: tidemark.v1.References
+	(*FindHoldsRequest)(nil),           // 41: tidemark.v1.FindHoldsRequest
+	(*FindHoldsResponse)(nil),          // 42: tidemark.v1.FindHoldsResponse
+	(*ReadHoldersRequest)(nil),         // 43: tidemark.v1.ReadHoldersRequest
+	(*ReadHoldersResponse)(nil),        // 44: tidemark.v1.ReadHoldersResponse
+	(*WeighHoldersRequest)(nil),        // 45: tidemark.v1.WeighHoldersRequest
+	(*Intent)(nil),                     // 46: tidemark.v1.Intent
+	(*IntentResponse)(nil),             // 47: tidemark.v1.IntentResponse
+	(*UsageReport)(nil),                // 48: tidemark.v1.UsageReport
+	(*AccountReport)(nil),              // 49: tidemark.v1.AccountReport
+	(*UsageWant)(nil),                  // 50: tidemark.v1.UsageWant
+	(*UsageReply)(nil),                 // 51: tidemark.v1.UsageReply
+	(*AccountReply)(nil),               // 52: tidemark.v1.AccountReply
+	(*WantAnswer)(nil),                 // 53: tidemark.v1.WantAnswer
+	(*AccountPolicy)(nil),              // 54: tidemark.v1.AccountPolicy
+	(*SyncUsageRequest)(nil),           // 55: tidemark.v1.SyncUsageRequest
+	(*SyncUsageResponse)(nil),          // 56: tidemark.v1.SyncUsageResponse
+	(*ReadRetentionRequest)(nil),       // 57: tidemark.v1.ReadRetentionRequest
+	(*ReadRetentionResponse)(nil),      // 58: tidemark.v1.ReadRetentionResponse
+	(*ReadClockRequest)(nil),           // 59: tidemark.v1.ReadClockRequest
+	(*ReadClockResponse)(nil),          // 60: tidemark.v1.ReadClockResponse
+	(*CheckKeptRequest)(nil),           // 61: tidemark.v1.CheckKeptRequest
+	(*CheckKeptResponse)(nil),          // 62: tidemark.v1.CheckKeptResponse
+	(*ReportLossesRequest)(nil),        // 63: tidemark.v1.ReportLossesRequest
+	(*ReportLossesResponse)(nil),       // 64: tidemark.v1.ReportLossesResponse
+	(*ConfirmLossesRequest)(nil),       // 65: tidemark.v1.ConfirmLossesRequest
+	(*ConfirmLossesResponse)(nil),      // 66: tidemark.v1.ConfirmLossesResponse
+	(*ConfirmSuccessorsRequest)(nil),   // 67: tidemark.v1.ConfirmSuccessorsRequest
+	(*ConfirmSuccessorsResponse)(nil),  // 68: tidemark.v1.ConfirmSuccessorsResponse
+	(*DeleteDueRequest)(nil),           // 69: tidemark.v1.DeleteDueRequest
+	(*Succession)(nil),                 // 70: tidemark.v1.Succession
+	(*DeleteDueResponse)(nil),          // 71: tidemark.v1.DeleteDueResponse
+	(*ClearSnapshotsRequest)(nil),      // 72: tidemark.v1.ClearSnapshotsRequest
+	(*ClearSnapshotsResponse)(nil),     // 73: tidemark.v1.ClearSnapshotsResponse
+	(*ListShardHoldsRequest)(nil),      // 74: tidemark.v1.ListShardHoldsRequest
+	(*ListShardNamespacesRequest)(nil), // 75: tidemark.v1.ListShardNamespacesRequest
+	(*ListShardSnapshotsRequest)(nil),  // 76: tidemark.v1.ListShardSnapshotsRequest
+	nil,                                // 77: tidemark.v1.ResyncRequest.HolderIdsEntry
+	nil,                                // 78: tidemark.v1.ResyncResponse.ReplacedByEntry
+	nil,                                // 79: tidemark.v1.ReadHoldersResponse.HoldersEntry
+	nil,                                // 80: tidemark.v1.ConfirmSuccessorsResponse.DeletedEntry
+	(*AddLayersRequest)(nil),           // 81: tidemark.v1.AddLayersRequest
+	(*Terms)(nil),                      // 82: tidemark.v1.Terms
+	(*Dropped)(nil),                    // 83: tidemark.v1.Dropped
+	(*Relative)(nil),                   // 84: tidemark.v1.Relative
+	(*Hold)(nil),                       // 85: tidemark.v1.Hold
+	(*Quota)(nil),                      // 86: tidemark.v1.Quota
+	(*RetentionRule)(nil),              // 87: tidemark.v1.RetentionRule
+	(*Snapshot)(nil),                   // 88: tidemark.v1.Snapshot
+	(*ListHoldsRequest)(nil),           // 89: tidemark.v1.ListHoldsRequest
+	(*ListNamespacesRequest)(nil),      // 90: tidemark.v1.ListNamespacesRequest
+	(*ListSnapshotsRequest)(nil),       // 91: tidemark.v1.ListSnapshotsRequest
+	(*Holder)(nil),                     // 92: tidemark.v1.Holder
+	(*AddLayersResponse)(nil),          // 93: tidemark.v1.AddLayersResponse
+	(*PinResponse)(nil),                // 94: tidemark.v1.PinResponse
+	(*ReleaseResponse)(nil),            // 95: tidemark.v1.ReleaseResponse
+	(*Ownership)(nil),                  // 96: tidemark.v1.Ownership
+	(*NodeStatus)(nil),                 // 97: tidemark.v1.NodeStatus
+	(*ListSuspectsResponse)(nil),       // 98: tidemark.v1.ListSuspectsResponse
+	(*ListHoldsResponse)(nil),          // 99: tidemark.v1.ListHoldsResponse
+	(*ListSnapshotsResponse)(nil),      // 100: tidemark.v1.ListSnapshotsResponse
+	(*ListNamespacesResponse)(nil),     // 101: tidemark.v1.ListNamespacesResponse
 }
 var file_peer_proto_depIdxs = []int32{
-	78, // 0: tidemark.v1.AddForwardedRequest.request:type_name -> tidemark.v1.AddLayersRequest
-	79, // 1: tidemark.v1.AddForwardedRequest.terms:type_name -> tidemark.v1.Terms
-	79, // 2: tidemark.v1.LookUpHoldResponse.terms:type_name -> tidemark.v1.Terms
-	14, // 3: tidemark.v1.CompareLoadsResponse.loads:type_name -> tidemark.v1.ShardLoad
-	80, // 4: tidemark.v1.RecoverShardResponse.dropped:type_name -> tidemark.v1.Dropped
-	24, // 5: tidemark.v1.ResyncRequest.links:type_name -> tidemark.v1.Link
-	74, // 6: tidemark.v1.ResyncRequest.holder_ids:type_name -> tidemark.v1.ResyncRequest.HolderIdsEntry
-	24, // 7: tidemark.v1.ResyncResponse.unheld:type_name -> tidemark.v1.Link
-	24, // 8: tidemark.v1.ResyncResponse.broken:type_name -> tidemark.v1.Link
-	75, // 9: tidemark.v1.ResyncResponse.replaced_by:type_name -> tidemark.v1.ResyncResponse.ReplacedByEntry
-	24, // 10: tidemark.v1.ResyncResponse.parents_gone:type_name -> tidemark.v1.Link
-	24, // 11: tidemark.v1.FindLinksRequest.links:type_name -> tidemark.v1.Link
-	29, // 12: tidemark.v1.FindLinksRequest.challenge:type_name -> tidemark.v1.RecordChallenge
-	24, // 13: tidemark.v1.FindLinksResponse.present:type_name -> tidemark.v1.Link
-	29, // 14: tidemark.v1.FindLinksResponse.challenge:type_name -> tidemark.v1.RecordChallenge
-	37, // 15: tidemark.v1.ReadReferencesResponse.references:type_name -> tidemark.v1.References
-	81, // 16: tidemark.v1.References.relative:type_name -> tidemark.v1.Relative
-	82, // 17: tidemark.v1.FindHoldsResponse.holds:type_name -> tidemark.v1.Hold
-	76, // 18: tidemark.v1.ReadHoldersResponse.holders:type_name -> tidemark.v1.ReadHoldersResponse.HoldersEntry
-	46, // 19: tidemark.v1.UsageReport.accounts:type_name -> tidemark.v1.AccountReport
-	47, // 20: tidemark.v1.AccountReport.wants:type_name -> tidemark.v1.UsageWant
-	49, // 21: tidemark.v1.UsageReply.accounts:type_name -> tidemark.v1.AccountReply
-	51, // 22: tidemark.v1.UsageReply.policies:type_name -> tidemark.v1.AccountPolicy
-	50, // 23: tidemark.v1.AccountReply.answers:type_name -> tidemark.v1.WantAnswer
-	51, // 24: tidemark.v1.AccountReply.policy:type_name -> tidemark.v1.AccountPolicy
-	83, // 25: tidemark.v1.AccountPolicy.quota:type_name -> tidemark.v1.Quota
-	84, // 26: tidemark.v1.ReadRetentionResponse.rule:type_name -> tidemark.v1.RetentionRule
-	67, // 27: tidemark.v1.CheckKeptRequest.successions:type_name -> tidemark.v1.Succession
-	85, // 28: tidemark.v1.ConfirmSuccessorsResponse.snapshots:type_name -> tidemark.v1.Snapshot
-	77, // 29: tidemark.v1.ConfirmSuccessorsResponse.deleted:type_name -> tidemark.v1.ConfirmSuccessorsResponse.DeletedEntry
-	67, // 30: tidemark.v1.DeleteDueRequest.successions:type_name -> tidemark.v1.Succession
-	43, // 31: tidemark.v1.ClearSnapshotsRequest.intents:type_name -> tidemark.v1.Intent
-	86, // 32: tidemark.v1.ListShardHoldsRequest.request:type_name -> tidemark.v1.ListHoldsRequest
-	87, // 33: tidemark.v1.ListShardNamespacesRequest.request:type_name -> tidemark.v1.ListNamespacesRequest
-	88, // 34: tidemark.v1.ListShardSnapshotsRequest.request:type_name -> tidemark.v1.ListSnapshotsRequest
-	89, // 35: tidemark.v1.ReadHoldersResponse.HoldersEntry.value:type_name -> tidemark.v1.Holder
-	0,  // 36: tidemark.v1.PeerService.AddForwarded:input_type -> tidemark.v1.AddForwardedRequest
-	5,  // 37: tidemark.v1.PeerService.ExpireForwards:input_type -> tidemark.v1.ExpireForwardsRequest
-	7,  // 38: tidemark.v1.PeerService.PinForLink:input_type -> tidemark.v1.PinForLinkRequest
-	8,  // 39: tidemark.v1.PeerService.ReleaseLink:input_type -> tidemark.v1.ReleaseLinkRequest
-	12, // 40: tidemark.v1.PeerService.CountShards:input_type -> tidemark.v1.CountShardsRequest
-	14, // 41: tidemark.v1.PeerService.CompareLoads:input_type -> tidemark.v1.ShardLoad
-	16, // 42: tidemark.v1.PeerService.JoinShard:input_type -> tidemark.v1.JoinShardRequest
-	18, // 43: tidemark.v1.PeerService.RefuseHolder:input_type -> tidemark.v1.RefuseHolderRequest
-	20, // 44: tidemark.v1.PeerService.ListHosts:input_type -> tidemark.v1.ListHostsRequest
-	9,  // 45: tidemark.v1.PeerService.GetOwnership:input_type -> tidemark.v1.GetOwnershipRequest
-	10, // 46: tidemark.v1.PeerService.WriteFinalRecord:input_type -> tidemark.v1.WriteFinalRecordRequest
-	22, // 47: tidemark.v1.PeerService.RecoverShard:input_type -> tidemark.v1.RecoverShardRequest
-	25, // 48: tidemark.v1.PeerService.Resync:input_type -> tidemark.v1.ResyncRequest
-	27, // 49: tidemark.v1.PeerService.FindLinks:input_type -> tidemark.v1.FindLinksRequest
-	31, // 50: tidemark.v1.PeerService.AnswerProbe:input_type -> tidemark.v1.AnswerProbeRequest
-	33, // 51: tidemark.v1.PeerService.Witness:input_type -> tidemark.v1.WitnessRequest
-	30, // 52: tidemark.v1.PeerService.DescribeNode:input_type -> tidemark.v1.DescribeNodeRequest
-	35, // 53: tidemark.v1.PeerService.ReadReferences:input_type -> tidemark.v1.ReadReferencesRequest
-	38, // 54: tidemark.v1.PeerService.FindHolds:input_type -> tidemark.v1.FindHoldsRequest
-	40, // 55: tidemark.v1.PeerService.ReadHolders:input_type -> tidemark.v1.ReadHoldersRequest
-	42, // 56: tidemark.v1.PeerService.WeighHolders:input_type -> tidemark.v1.WeighHoldersRequest
-	1,  // 57: tidemark.v1.PeerService.LookUpAge:input_type -> tidemark.v1.LookUpAgeRequest
-	2,  // 58: tidemark.v1.PeerService.CheckCopy:input_type -> tidemark.v1.CheckCopyRequest
-	3,  // 59: tidemark.v1.PeerService.LookUpHold:input_type -> tidemark.v1.LookUpHoldRequest
-	43, // 60: tidemark.v1.PeerService.PrepareSnapshot:input_type -> tidemark.v1.Intent
-	43, // 61: tidemark.v1.PeerService.ClearSnapshot:input_type -> tidemark.v1.Intent
-	45, // 62: tidemark.v1.PeerService.ReportUsage:input_type -> tidemark.v1.UsageReport
-	52, // 63: tidemark.v1.PeerService.SyncUsage:input_type -> tidemark.v1.SyncUsageRequest
-	54, // 64: tidemark.v1.PeerService.ReadRetention:input_type -> tidemark.v1.ReadRetentionRequest
-	56, // 65: tidemark.v1.PeerService.ReadClock:input_type -> tidemark.v1.ReadClockRequest
-	58, // 66: tidemark.v1.PeerService.CheckKept:input_type -> tidemark.v1.CheckKeptRequest
-	64, // 67: tidemark.v1.PeerService.ConfirmSuccessors:input_type -> tidemark.v1.ConfirmSuccessorsRequest
-	60, // 68: tidemark.v1.PeerService.ReportLosses:input_type -> tidemark.v1.ReportLossesRequest
-	62, // 69: tidemark.v1.PeerService.ConfirmLosses:input_type -> tidemark.v1.ConfirmLossesRequest
-	66, // 70: tidemark.v1.PeerService.DeleteDue:input_type -> tidemark.v1.DeleteDueRequest
-	69, // 71: tidemark.v1.PeerService.ClearSnapshots:input_type -> tidemark.v1.ClearSnapshotsRequest
-	71, // 72: tidemark.v1.PeerService.ListShardHolds:input_type -> tidemark.v1.ListShardHoldsRequest
-	73, // 73: tidemark.v1.PeerService.ListShardSnapshots:input_type -> tidemark.v1.ListShardSnapshotsRequest
-	72, // 74: tidemark.v1.PeerService.ListShardNamespaces:input_type -> tidemark.v1.ListShardNamespacesRequest
-	90, // 75: tidemark.v1.PeerService.AddForwarded:output_type -> tidemark.v1.AddLayersResponse
-	6,  // 76: tidemark.v1.PeerService.ExpireForwards:output_type -> tidemark.v1.ExpireForwardsResponse
-	91, // 77: tidemark.v1.PeerService.PinForLink:output_type -> tidemark.v1.PinResponse
-	92, // 78: tidemark.v1.PeerService.ReleaseLink:output_type -> tidemark.v1.ReleaseResponse
-	13, // 79: tidemark.v1.PeerService.CountShards:output_type -> tidemark.v1.CountShardsResponse
-	15, // 80: tidemark.v1.PeerService.CompareLoads:output_type -> tidemark.v1.CompareLoadsResponse
-	17, // 81: tidemark.v1.PeerService.JoinShard:output_type -> tidemark.v1.JoinShardResponse
-	19, // 82: tidemark.v1.PeerService.RefuseHolder:output_type -> tidemark.v1.RefuseHolderResponse
-	21, // 83: tidemark.v1.PeerService.ListHosts:output_type -> tidemark.v1.ListHostsResponse
-	93, // 84: tidemark.v1.PeerService.GetOwnership:output_type -> tidemark.v1.Ownership
-	11, // 85: tidemark.v1.PeerService.WriteFinalRecord:output_type -> tidemark.v1.WriteFinalRecordResponse
-	23, // 86: tidemark.v1.PeerService.RecoverShard:output_type -> tidemark.v1.RecoverShardResponse
-	26, // 87: tidemark.v1.PeerService.Resync:output_type -> tidemark.v1.ResyncResponse
-	28, // 88: tidemark.v1.PeerService.FindLinks:output_type -> tidemark.v1.FindLinksResponse
-	32, // 89: tidemark.v1.PeerService.AnswerProbe:output_type -> tidemark.v1.AnswerProbeResponse
-	34, // 90: tidemark.v1.PeerService.Witness:output_type -> tidemark.v1.WitnessResponse
-	94, // 91: tidemark.v1.PeerService.DescribeNode:output_type -> tidemark.v1.NodeStatus
-	36, // 92: tidemark.v1.PeerService.ReadReferences:output_type -> tidemark.v1.ReadReferencesResponse
-	39, // 93: tidemark.v1.PeerService.FindHolds:output_type -> tidemark.v1.FindHoldsResponse
-	41, // 94: tidemark.v1.PeerService.ReadHolders:output_type -> tidemark.v1.ReadHoldersResponse
-	95, // 95: tidemark.v1.PeerService.WeighHolders:output_type -> tidemark.v1.ListSuspectsResponse
-	85, // 96: tidemark.v1.PeerService.LookUpAge:output_type -> tidemark.v1.Snapshot
-	85, // 97: tidemark.v1.PeerService.CheckCopy:output_type -> tidemark.v1.Snapshot
-	4,  // 98: tidemark.v1.PeerService.LookUpHold:output_type -> tidemark.v1.LookUpHoldResponse
-	44, // 99: tidemark.v1.PeerService.PrepareSnapshot:output_type -> tidemark.v1.IntentResponse
-	44, // 100: tidemark.v1.PeerService.ClearSnapshot:output_type -> tidemark.v1.IntentResponse
-	48, // 101: tidemark.v1.PeerService.ReportUsage:output_type -> tidemark.v1.UsageReply
-	53, // 102: tidemark.v1.PeerService.SyncUsage:output_type -> tidemark.v1.SyncUsageResponse
-	55, // 103: tidemark.v1.PeerService.ReadRetention:output_type -> tidemark.v1.ReadRetentionResponse
-	57, // 104: tidemark.v1.PeerService.ReadClock:output_type -> tidemark.v1.ReadClockResponse
-	59, // 105: tidemark.v1.PeerService.CheckKept:output_type -> tidemark.v1.CheckKeptResponse
-	65, // 106: tidemark.v1.PeerService.ConfirmSuccessors:output_type -> tidemark.v1.ConfirmSuccessorsResponse
-	61, // 107: tidemark.v1.PeerService.ReportLosses:output_type -> tidemark.v1.ReportLossesResponse
-	63, // 108: tidemark.v1.PeerService.ConfirmLosses:output_type -> tidemark.v1.ConfirmLossesResponse
-	68, // 109: tidemark.v1.PeerService.DeleteDue:output_type -> tidemark.v1.DeleteDueResponse
-	70, // 110: tidemark.v1.PeerService.ClearSnapshots:output_type -> tidemark.v1.ClearSnapshotsResponse
-	96, // 111: tidemark.v1.PeerService.ListShardHolds:output_type -> tidemark.v1.ListHoldsResponse
-	97, // 112: tidemark.v1.PeerService.ListShardSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
-	98, // 113: tidemark.v1.PeerService.ListShardNamespaces:output_type -> tidemark.v1.ListNamespacesResponse
-	75, // [75:114] is the sub-list for method output_type
-	36, // [36:75] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	81,  // 0: tidemark.v1.AddForwardedRequest.request:type_name -> tidemark.v1.AddLayersRequest
+	82,  // 1: tidemark.v1.AddForwardedRequest.terms:type_name -> tidemark.v1.Terms
+	4,   // 2: tidemark.v1.ReportMovesRequest.moves:type_name -> tidemark.v1.WriterMove
+	82,  // 3: tidemark.v1.LookUpHoldResponse.terms:type_name -> tidemark.v1.Terms
+	17,  // 4: tidemark.v1.CompareLoadsResponse.loads:type_name -> tidemark.v1.ShardLoad
+	83,  // 5: tidemark.v1.RecoverShardResponse.dropped:type_name -> tidemark.v1.Dropped
+	27,  // 6: tidemark.v1.ResyncRequest.links:type_name -> tidemark.v1.Link
+	77,  // 7: tidemark.v1.ResyncRequest.holder_ids:type_name -> tidemark.v1.ResyncRequest.HolderIdsEntry
+	27,  // 8: tidemark.v1.ResyncResponse.unheld:type_name -> tidemark.v1.Link
+	27,  // 9: tidemark.v1.ResyncResponse.broken:type_name -> tidemark.v1.Link
+	78,  // 10: tidemark.v1.ResyncResponse.replaced_by:type_name -> tidemark.v1.ResyncResponse.ReplacedByEntry
+	27,  // 11: tidemark.v1.ResyncResponse.parents_gone:type_name -> tidemark.v1.Link
+	27,  // 12: tidemark.v1.FindLinksRequest.links:type_name -> tidemark.v1.Link
+	32,  // 13: tidemark.v1.FindLinksRequest.challenge:type_name -> tidemark.v1.RecordChallenge
+	27,  // 14: tidemark.v1.FindLinksResponse.present:type_name -> tidemark.v1.Link
+	32,  // 15: tidemark.v1.FindLinksResponse.challenge:type_name -> tidemark.v1.RecordChallenge
+	40,  // 16: tidemark.v1.ReadReferencesResponse.references:type_name -> tidemark.v1.References
+	84,  // 17: tidemark.v1.References.relative:type_name -> tidemark.v1.Relative
+	85,  // 18: tidemark.v1.FindHoldsResponse.holds:type_name -> tidemark.v1.Hold
+	79,  // 19: tidemark.v1.ReadHoldersResponse.holders:type_name -> tidemark.v1.ReadHoldersResponse.HoldersEntry
+	49,  // 20: tidemark.v1.UsageReport.accounts:type_name -> tidemark.v1.AccountReport
+	50,  // 21: tidemark.v1.AccountReport.wants:type_name -> tidemark.v1.UsageWant
+	52,  // 22: tidemark.v1.UsageReply.accounts:type_name -> tidemark.v1.AccountReply
+	54,  // 23: tidemark.v1.UsageReply.policies:type_name -> tidemark.v1.AccountPolicy
+	53,  // 24: tidemark.v1.AccountReply.answers:type_name -> tidemark.v1.WantAnswer
+	54,  // 25: tidemark.v1.AccountReply.policy:type_name -> tidemark.v1.AccountPolicy
+	86,  // 26: tidemark.v1.AccountPolicy.quota:type_name -> tidemark.v1.Quota
+	87,  // 27: tidemark.v1.ReadRetentionResponse.rule:type_name -> tidemark.v1.RetentionRule
+	70,  // 28: tidemark.v1.CheckKeptRequest.successions:type_name -> tidemark.v1.Succession
+	88,  // 29: tidemark.v1.ConfirmSuccessorsResponse.snapshots:type_name -> tidemark.v1.Snapshot
+	80,  // 30: tidemark.v1.ConfirmSuccessorsResponse.deleted:type_name -> tidemark.v1.ConfirmSuccessorsResponse.DeletedEntry
+	70,  // 31: tidemark.v1.DeleteDueRequest.successions:type_name -> tidemark.v1.Succession
+	46,  // 32: tidemark.v1.ClearSnapshotsRequest.intents:type_name -> tidemark.v1.Intent
+	89,  // 33: tidemark.v1.ListShardHoldsRequest.request:type_name -> tidemark.v1.ListHoldsRequest
+	90,  // 34: tidemark.v1.ListShardNamespacesRequest.request:type_name -> tidemark.v1.ListNamespacesRequest
+	91,  // 35: tidemark.v1.ListShardSnapshotsRequest.request:type_name -> tidemark.v1.ListSnapshotsRequest
+	92,  // 36: tidemark.v1.ReadHoldersResponse.HoldersEntry.value:type_name -> tidemark.v1.Holder
+	0,   // 37: tidemark.v1.PeerService.AddForwarded:input_type -> tidemark.v1.AddForwardedRequest
+	8,   // 38: tidemark.v1.PeerService.ExpireForwards:input_type -> tidemark.v1.ExpireForwardsRequest
+	10,  // 39: tidemark.v1.PeerService.PinForLink:input_type -> tidemark.v1.PinForLinkRequest
+	11,  // 40: tidemark.v1.PeerService.ReleaseLink:input_type -> tidemark.v1.ReleaseLinkRequest
+	15,  // 41: tidemark.v1.PeerService.CountShards:input_type -> tidemark.v1.CountShardsRequest
+	17,  // 42: tidemark.v1.PeerService.CompareLoads:input_type -> tidemark.v1.ShardLoad
+	19,  // 43: tidemark.v1.PeerService.JoinShard:input_type -> tidemark.v1.JoinShardRequest
+	21,  // 44: tidemark.v1.PeerService.RefuseHolder:input_type -> tidemark.v1.RefuseHolderRequest
+	23,  // 45: tidemark.v1.PeerService.ListHosts:input_type -> tidemark.v1.ListHostsRequest
+	12,  // 46: tidemark.v1.PeerService.GetOwnership:input_type -> tidemark.v1.GetOwnershipRequest
+	13,  // 47: tidemark.v1.PeerService.WriteFinalRecord:input_type -> tidemark.v1.WriteFinalRecordRequest
+	25,  // 48: tidemark.v1.PeerService.RecoverShard:input_type -> tidemark.v1.RecoverShardRequest
+	28,  // 49: tidemark.v1.PeerService.Resync:input_type -> tidemark.v1.ResyncRequest
+	30,  // 50: tidemark.v1.PeerService.FindLinks:input_type -> tidemark.v1.FindLinksRequest
+	34,  // 51: tidemark.v1.PeerService.AnswerProbe:input_type -> tidemark.v1.AnswerProbeRequest
+	36,  // 52: tidemark.v1.PeerService.Witness:input_type -> tidemark.v1.WitnessRequest
+	33,  // 53: tidemark.v1.PeerService.DescribeNode:input_type -> tidemark.v1.DescribeNodeRequest
+	38,  // 54: tidemark.v1.PeerService.ReadReferences:input_type -> tidemark.v1.ReadReferencesRequest
+	41,  // 55: tidemark.v1.PeerService.FindHolds:input_type -> tidemark.v1.FindHoldsRequest
+	43,  // 56: tidemark.v1.PeerService.ReadHolders:input_type -> tidemark.v1.ReadHoldersRequest
+	45,  // 57: tidemark.v1.PeerService.WeighHolders:input_type -> tidemark.v1.WeighHoldersRequest
+	1,   // 58: tidemark.v1.PeerService.LookUpAge:input_type -> tidemark.v1.LookUpAgeRequest
+	2,   // 59: tidemark.v1.PeerService.ReportMoves:input_type -> tidemark.v1.ReportMovesRequest
+	5,   // 60: tidemark.v1.PeerService.CheckCopy:input_type -> tidemark.v1.CheckCopyRequest
+	6,   // 61: tidemark.v1.PeerService.LookUpHold:input_type -> tidemark.v1.LookUpHoldRequest
+	46,  // 62: tidemark.v1.PeerService.PrepareSnapshot:input_type -> tidemark.v1.Intent
+	46,  // 63: tidemark.v1.PeerService.ClearSnapshot:input_type -> tidemark.v1.Intent
+	48,  // 64: tidemark.v1.PeerService.ReportUsage:input_type -> tidemark.v1.UsageReport
+	55,  // 65: tidemark.v1.PeerService.SyncUsage:input_type -> tidemark.v1.SyncUsageRequest
+	57,  // 66: tidemark.v1.PeerService.ReadRetention:input_type -> tidemark.v1.ReadRetentionRequest
+	59,  // 67: tidemark.v1.PeerService.ReadClock:input_type -> tidemark.v1.ReadClockRequest
+	61,  // 68: tidemark.v1.PeerService.CheckKept:input_type -> tidemark.v1.CheckKeptRequest
+	67,  // 69: tidemark.v1.PeerService.ConfirmSuccessors:input_type -> tidemark.v1.ConfirmSuccessorsRequest
+	63,  // 70: tidemark.v1.PeerService.ReportLosses:input_type -> tidemark.v1.ReportLossesRequest
+	65,  // 71: tidemark.v1.PeerService.ConfirmLosses:input_type -> tidemark.v1.ConfirmLossesRequest
+	69,  // 72: tidemark.v1.PeerService.DeleteDue:input_type -> tidemark.v1.DeleteDueRequest
+	72,  // 73: tidemark.v1.PeerService.ClearSnapshots:input_type -> tidemark.v1.ClearSnapshotsRequest
+	74,  // 74: tidemark.v1.PeerService.ListShardHolds:input_type -> tidemark.v1.ListShardHoldsRequest
+	76,  // 75: tidemark.v1.PeerService.ListShardSnapshots:input_type -> tidemark.v1.ListShardSnapshotsRequest
+	75,  // 76: tidemark.v1.PeerService.ListShardNamespaces:input_type -> tidemark.v1.ListShardNamespacesRequest
+	93,  // 77: tidemark.v1.PeerService.AddForwarded:output_type -> tidemark.v1.AddLayersResponse
+	9,   // 78: tidemark.v1.PeerService.ExpireForwards:output_type -> tidemark.v1.ExpireForwardsResponse
+	94,  // 79: tidemark.v1.PeerService.PinForLink:output_type -> tidemark.v1.PinResponse
+	95,  // 80: tidemark.v1.PeerService.ReleaseLink:output_type -> tidemark.v1.ReleaseResponse
+	16,  // 81: tidemark.v1.PeerService.CountShards:output_type -> tidemark.v1.CountShardsResponse
+	18,  // 82: tidemark.v1.PeerService.CompareLoads:output_type -> tidemark.v1.CompareLoadsResponse
+	20,  // 83: tidemark.v1.PeerService.JoinShard:output_type -> tidemark.v1.JoinShardResponse
+	22,  // 84: tidemark.v1.PeerService.RefuseHolder:output_type -> tidemark.v1.RefuseHolderResponse
+	24,  // 85: tidemark.v1.PeerService.ListHosts:output_type -> tidemark.v1.ListHostsResponse
+	96,  // 86: tidemark.v1.PeerService.GetOwnership:output_type -> tidemark.v1.Ownership
+	14,  // 87: tidemark.v1.PeerService.WriteFinalRecord:output_type -> tidemark.v1.WriteFinalRecordResponse
+	26,  // 88: tidemark.v1.PeerService.RecoverShard:output_type -> tidemark.v1.RecoverShardResponse
+	29,  // 89: tidemark.v1.PeerService.Resync:output_type -> tidemark.v1.ResyncResponse
+	31,  // 90: tidemark.v1.PeerService.FindLinks:output_type -> tidemark.v1.FindLinksResponse
+	35,  // 91: tidemark.v1.PeerService.AnswerProbe:output_type -> tidemark.v1.AnswerProbeResponse
+	37,  // 92: tidemark.v1.PeerService.Witness:output_type -> tidemark.v1.WitnessResponse
+	97,  // 93: tidemark.v1.PeerService.DescribeNode:output_type -> tidemark.v1.NodeStatus
+	39,  // 94: tidemark.v1.PeerService.ReadReferences:output_type -> tidemark.v1.ReadReferencesResponse
+	42,  // 95: tidemark.v1.PeerService.FindHolds:output_type -> tidemark.v1.FindHoldsResponse
+	44,  // 96: tidemark.v1.PeerService.ReadHolders:output_type -> tidemark.v1.ReadHoldersResponse
+	98,  // 97: tidemark.v1.PeerService.WeighHolders:output_type -> tidemark.v1.ListSuspectsResponse
+	88,  // 98: tidemark.v1.PeerService.LookUpAge:output_type -> tidemark.v1.Snapshot
+	3,   // 99: tidemark.v1.PeerService.ReportMoves:output_type -> tidemark.v1.ReportMovesResponse
+	88,  // 100: tidemark.v1.PeerService.CheckCopy:output_type -> tidemark.v1.Snapshot
+	7,   // 101: tidemark.v1.PeerService.LookUpHold:output_type -> tidemark.v1.LookUpHoldResponse
+	47,  // 102: tidemark.v1.PeerService.PrepareSnapshot:output_type -> tidemark.v1.IntentResponse
+	47,  // 103: tidemark.v1.PeerService.ClearSnapshot:output_type -> tidemark.v1.IntentResponse
+	51,  // 104: tidemark.v1.PeerService.ReportUsage:output_type -> tidemark.v1.UsageReply
+	56,  // 105: tidemark.v1.PeerService.SyncUsage:output_type -> tidemark.v1.SyncUsageResponse
+	58,  // 106: tidemark.v1.PeerService.ReadRetention:output_type -> tidemark.v1.ReadRetentionResponse
+	60,  // 107: tidemark.v1.PeerService.ReadClock:output_type -> tidemark.v1.ReadClockResponse
+	62,  // 108: tidemark.v1.PeerService.CheckKept:output_type -> tidemark.v1.CheckKeptResponse
+	68,  // 109: tidemark.v1.PeerService.ConfirmSuccessors:output_type -> tidemark.v1.ConfirmSuccessorsResponse
+	64,  // 110: tidemark.v1.PeerService.ReportLosses:output_type -> tidemark.v1.ReportLossesResponse
+	66,  // 111: tidemark.v1.PeerService.ConfirmLosses:output_type -> tidemark.v1.ConfirmLossesResponse
+	71,  // 112: tidemark.v1.PeerService.DeleteDue:output_type -> tidemark.v1.DeleteDueResponse
+	73,  // 113: tidemark.v1.PeerService.ClearSnapshots:output_type -> tidemark.v1.ClearSnapshotsResponse
+	99,  // 114: tidemark.v1.PeerService.ListShardHolds:output_type -> tidemark.v1.ListHoldsResponse
+	100, // 115: tidemark.v1.PeerService.ListShardSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
+	101, // 116: tidemark.v1.PeerService.ListShardNamespaces:output_type -> tidemark.v1.ListNamespacesResponse
+	77,  // [77:117] is the sub-list for method output_type
+	37,  // [37:77] is the sub-list for method input_type
+	37,  // [37:37] is the sub-list for extension type_name
+	37,  // [37:37] is the sub-list for extension extendee
+	0,   // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -4863,14 +5038,14 @@ func file_peer_proto_init() {
 	file_insight_proto_init()
 	file_repository_proto_init()
 	file_tenants_proto_init()
-	file_peer_proto_msgTypes[45].OneofWrappers = []any{}
+	file_peer_proto_msgTypes[48].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   78,
+			NumMessages:   81,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1344,9 +1344,10 @@ func (x *HeartbeatResponse) GetIntervalMs() int64 {
 type FenceHostRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Holder string                 `protobuf:"bytes,1,opt,name=holder,proto3" json:"holder,omitempty"`
-	// An agent that fences its own earlier boot begins this with "the machine has rebooted". Retention then counts the
-	// holder's volumes as closed now. After any other fence, their checkpoints count by their dates alone.
-	Reason        string  `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	Reason string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	// The holder's own machine has rebooted. Retention then counts the holder's volumes as closed
+	// now. After any other fence, their checkpoints count by their dates alone.
+	Rebooted      bool    `protobuf:"varint,3,opt,name=rebooted,proto3" json:"rebooted,omitempty"`
 	Caller        *Caller `protobuf:"bytes,22,opt,name=caller,proto3" json:"caller,omitempty"` // set by nodes
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1394,6 +1395,13 @@ func (x *FenceHostRequest) GetReason() string {
 		return x.Reason
 	}
 	return ""
+}
+
+func (x *FenceHostRequest) GetRebooted() bool {
+	if x != nil {
+		return x.Rebooted
+	}
+	return false
 }
 
 func (x *FenceHostRequest) GetCaller() *Caller {
@@ -4025,10 +4033,11 @@ const file_repository_proto_rawDesc = "" +
 	"\bproblems\x182 \x03(\tR\bproblems\"4\n" +
 	"\x11HeartbeatResponse\x12\x1f\n" +
 	"\vinterval_ms\x18\x01 \x01(\x03R\n" +
-	"intervalMs\"o\n" +
+	"intervalMs\"\x8b\x01\n" +
 	"\x10FenceHostRequest\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\tR\x06holder\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\x12+\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x1a\n" +
+	"\brebooted\x18\x03 \x01(\bR\brebooted\x12+\n" +
 	"\x06caller\x18\x16 \x01(\v2\x13.tidemark.v1.CallerR\x06caller\"\x13\n" +
 	"\x11FenceHostResponse\"\x90\x03\n" +
 	"\n" +

@@ -30,27 +30,37 @@ func (tx *Tx) AdmitHolder(holder ids.Holder) error {
 	return nil
 }
 
-// Fence records a fence on shard 0. It reports whether some shard has yet to be told of it.
+// Fence records a fence on shard 0, which disowns the holder. It reports whether some shard has yet to be told of it.
 func (tx *Tx) Fence(id ids.Holder, reason string) (driving bool, err error) {
+	return tx.fence(id, reason, true)
+}
+
+// FenceRebooted is Fence for a holder whose own machine says that it has rebooted. That disowns nothing.
+func (tx *Tx) FenceRebooted(id ids.Holder, reason string) (driving bool, err error) {
+	return tx.fence(id, reason, false)
+}
+
+func (tx *Tx) fence(id ids.Holder, reason string, disowns bool) (driving bool, err error) {
 	if !tx.KnowsAs([]byte(tx.State.Secret), id) {
 		return false, schema.UnknownHolder
 	}
-	tx.RecordFence(id, reason)
+	tx.RecordFence(id, reason, disowns)
 	return tx.Has(schema.Table(schema.TableDriving).Holder(id.Number)), nil
 }
 
-// RecordFence is Fence for a holder that is known to have been issued.
-func (tx *Tx) RecordFence(id ids.Holder, reason string) {
+// RecordFence records the fence of a holder that is known to have been issued.
+func (tx *Tx) RecordFence(id ids.Holder, reason string, disowns bool) {
 	tx.RecallHolder(id)
 	if h := tx.HolderRow(id.Number); !h.Fenced {
 		h.Fenced = true
 		h.FencedFor = reason
 		h.FencedAt = tx.Env.Now
 		h.FencedBy = tx.Actor
+		h.Disowned = disowns
 		tx.PutRow(schema.Table(schema.TableHolder).Holder(id.Number), &h)
 		tx.PutKey(schema.Table(schema.TableDriving).Holder(id.Number))
 		tx.DeleteRow(schema.WatchedKey(id.Number))
-		tx.RefuseFor(id.Number, h.Rebooted())
+		tx.RefuseFor(id.Number, disowns)
 		policy.UncountHolder(&tx.Tx, h)
 	}
 }
@@ -70,19 +80,17 @@ func (tx *Tx) Refuse(holder uint32) {
 	}
 }
 
-// RefuseFor is Refuse for a fence that may be only a reboot. Nobody has then chosen another host
-// as the rightful writer, so the holder's volumes count as closed.
-func (tx *Tx) RefuseFor(holder uint32, rebooted bool) {
-	draining := schema.Table(schema.TableDraining).Holder(holder)
-	wasDraining := tx.Has(draining)
+// RefuseFor is Refuse for a fence that may disown the holder, which says that it is not the rightful writer of its open
+// volumes. After a reboot, or any fence of which this is not known, they count as closed instead, which keeps more of their checkpoints.
+func (tx *Tx) RefuseFor(holder uint32, disowns bool) {
 	tx.Refuse(holder)
-	if rebooted && !wasDraining && tx.Has(draining) {
+	if draining := schema.Table(schema.TableDraining).Holder(holder); disowns && tx.Has(draining) {
 		tx.PutRow(draining, &schema.Pointer{To: 1})
 	}
 }
 
-// rebooted reports whether a holder that is being drained was fenced for a reboot.
-func (tx *Tx) rebooted(holder uint32) bool {
+// isDisowned reports whether a holder that is being drained is disowned.
+func (tx *Tx) isDisowned(holder uint32) bool {
 	mark, _ := tx.GetBytes(schema.Table(schema.TableDraining).Holder(holder))
 	return len(mark) > 0
 }

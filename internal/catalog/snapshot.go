@@ -25,7 +25,8 @@ type Publish struct {
 
 	// These are what other shards have said about the snapshots that the request names.
 	After  int64            // the creation time of the one that it follows, or 0
-	Base   ids.Layer        // from which its writer began, if it follows something
+	Base   ids.Layer        // from which its writer began, if it follows something, or comes from another shard
+	Left   ids.Layer        // the head of its writer's last snapshot, if that may be on another shard
 	CopyOf *policy.Original // nil unless it is a copy
 
 	// SaidToBeLost is whether another shard, or the store in its place, has just failed to vouch for a layer of the chain.
@@ -49,7 +50,7 @@ func (tx *Tx) Publish(req Publish, verdicts Verdicts) (schema.Snapshot, error) {
 			return schema.TokenRecord{}, err
 		}
 		publication := policy.Publication{
-			Token: req.Token, Key: req.Key, Namespace: req.Namespace, Confined: req.Confined, Base: req.Base,
+			Token: req.Token, Key: req.Key, Namespace: req.Namespace, Confined: req.Confined, Base: req.Base, Left: req.Left,
 			TTL: req.TTL, After: req.After, Origin: req.Origin, BeganConfirmed: req.BeganConfirmed, Holdings: req.Holdings, CopyOf: req.CopyOf,
 		}
 		if err := policy.AdmitSnapshot(&tx.Tx, &s, publication); err != nil {

@@ -66,6 +66,6 @@ func (h Holder) SignedBy(secret []byte) bool {
 	return issued
 }
 
-// RebootedReason begins the reason with which an agent fences its machine's earlier boot. Agents of
-// the previous version say the same, and nodes know such a fence by it, so it must never change.
-const RebootedReason = "the machine has rebooted"
+// RebootedReason is the reason with which an agent fences its machine's earlier boot, up to the ID of its new holder.
+// Agents of earlier versions do not set the request's field rebooted, so nodes know their fences by this sentence.
+const RebootedReason = "the machine has rebooted, and is now holder "

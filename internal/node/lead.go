@@ -115,7 +115,7 @@ func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) er
 		defer n.router.Lead(local)()
 		task.Run(ctx, log, slices.Concat(
 			owner.Tasks(), local.Tasks(collector.DefaultSizes.Batch), local.Recoverer.Tasks(),
-			local.Collector.Tasks(), local.Scrubber.Tasks(), []task.Task{local.Collector.Brake(), local.KeyScan(), local.LossReports()},
+			local.Collector.Tasks(), local.Scrubber.Tasks(), []task.Task{local.Collector.Brake(), local.KeyScan(), local.LossReports(), local.MoveReports()},
 			[]task.Task{local.Backup.EndReserves(local.Peers, &n.clock)},
 		))
 		return nil

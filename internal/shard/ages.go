@@ -29,7 +29,7 @@ func (s *Shard) LookUpAge(ctx context.Context, req *api.LookUpAgeRequest) (*api.
 	if layer, err := ids.ParseLayer(req.Id); err == nil {
 		return look(ctx, s, func(view catalog.Committed) (*api.Snapshot, error) {
 			age := &api.Snapshot{CreatedUnixMs: policy.LastPublished(view.View, layer)}
-			describeWriter(view.View, parseWriter(req.Writer), age)
+			describeWriterHere(view.View, req, age)
 			if req.HolderNumber != 0 {
 				lineage := policy.LineageOf(view.View, req.HolderNumber, layer)
 				age.BeganUnixMs = lineage.Since
@@ -49,7 +49,7 @@ func (s *Shard) LookUpAge(ctx context.Context, req *api.LookUpAgeRequest) (*api.
 			return nil, err
 		}
 		age := snapshotReply(snapshot)
-		describeWriter(view.View, snapshot.Origin.Writer, age)
+		describeWriterOf(view.View, snapshot, age)
 		return age, nil
 	})
 }
@@ -61,6 +61,14 @@ func layerOrZero(id string) ids.Layer {
 		return ids.Layer{}
 	}
 	return layer
+}
+
+// formatLayer is the reverse of layerOrZero.
+func formatLayer(layer ids.Layer) string {
+	if layer.Serial == 0 {
+		return ""
+	}
+	return layer.String()
 }
 
 var errLookUpLate = errors.New("a shard has not answered in time")
@@ -86,15 +94,34 @@ func parseFollows(id string) (string, error) {
 	return id, err
 }
 
-// follow returns the time that a new snapshot must come after, or 0, and the layer from which its writer began. A checkpoint
-// does not fail if the lookup fails: the present is later anyway, unless several clocks are wrong at once.
-func (s *Shard) follow(ctx context.Context, follows string, writer uint64) (after int64, base ids.Layer) {
-	if follows == "" {
-		return 0, ids.Layer{}
+// follow gives a publish the time that its snapshot must come after, the layer from which its writer began, and the one that it leaves
+// on another shard. A checkpoint does not fail if the lookup fails: the present is later anyway, unless several clocks are wrong at once.
+func (s *Shard) follow(ctx context.Context, publish *catalog.Publish, follows string) {
+	writer := cmp.Or(publish.Origin.Writer, publish.Holdings.Writer)
+	lookUpLast := func(id string, limit time.Duration) *api.Snapshot {
+		earlier, err := lookUp(ctx, limit, s.Peers.LookUpAge, &api.LookUpAgeRequest{Id: id, Writer: formatWriter(writer)})
+		last := layerOrZero(earlier.GetWriterHead())
+		if err != nil {
+			last = layerOrZero(id)
+		}
+		if last.Shard != s.ID {
+			publish.Left = last
+		}
+		return earlier
 	}
-	earlier, _ := lookUp(ctx, lookUpTimeout, s.Peers.LookUpAge, &api.LookUpAgeRequest{Id: follows, Writer: formatWriter(writer)})
-	// Only the answer about a snapshot has a head, and only that about a layer is about this writer.
-	return earlier.GetCreatedUnixMs(), layerOrZero(cmp.Or(earlier.GetHead(), earlier.GetWriterBase(), follows))
+	if follows != "" {
+		earlier := lookUpLast(follows, lookUpTimeout)
+		publish.After = earlier.GetCreatedUnixMs()
+		// Only the answer about a snapshot has a head, and only that about a layer is about this writer.
+		publish.Base = layerOrZero(cmp.Or(earlier.GetHead(), earlier.GetWriterBase(), follows))
+		return
+	}
+	if writer == 0 || publish.Origin.Step == 1 { // it has not published before
+		return
+	}
+	if below := policy.PublishedAncestor(s.Arbiter.Committed().View, publish.Head); below.Serial != 0 && below.Shard != s.ID {
+		publish.Base = layerOrZero(lookUpLast(below.String(), lossPatience).GetWriterBase())
+	}
 }
 
 // WaitBeforeConfirming returns how long the answer to a publish must wait. A snapshot's date may be a little in the future.
@@ -130,9 +157,13 @@ func (s *Shard) original(ctx context.Context, copyOf, namespace string, labels m
 		return nil, api.Errorf(api.InvalidArgument, "copy_of: a copy must have the namespace and the labels of its original")
 	}
 	id, _ := ids.ParseSnapshot(copyOf) // Publish has checked it
+	origin := schema.Origin{Began: found.BeganUnixMs, Writer: parseWriter(found.Writer), Step: found.Step, Uploaded: found.UploadBeganUnixMs}
+	if found.WriterHolder != "" {
+		origin.Writer = policy.WriterOfCopy(id, origin)
+	}
 	return &policy.Original{
 		ID: id, Created: found.CreatedUnixMs, Expires: found.ExpiresUnixMs, LatestCreated: found.LatestCreatedUnixMs,
-		Origin: schema.Origin{Began: found.BeganUnixMs, Writer: parseWriter(found.Writer), Step: found.Step, Uploaded: found.UploadBeganUnixMs},
+		Origin: origin,
 		Writer: schema.Writer{
 			Holder: found.WriterHolder, Base: layerOrZero(found.WriterBase), Head: layerOrZero(found.WriterHead), Closed: found.WriterClosedUnixMs,
 		},

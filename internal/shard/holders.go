@@ -3,6 +3,7 @@ package shard
 import (
 	"context"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/tidemark/tidemark/api"
@@ -120,7 +121,11 @@ func (s *Shard) FenceHost(ctx context.Context, req *api.FenceHostRequest) (*api.
 	}
 	shards, err := decide(ctx, s, func(tx *catalog.Tx) (int, error) {
 		tx.Actor = actorOf(req.Caller)
-		if driving, err := tx.Fence(holder, reason); !driving {
+		fence := tx.Fence
+		if req.Rebooted || strings.HasPrefix(reason, ids.RebootedReason) {
+			fence = tx.FenceRebooted
+		}
+		if driving, err := fence(holder, reason); !driving {
 			return 0, err
 		}
 		return tx.State.Shards, nil
@@ -143,7 +148,7 @@ func (s *Shard) deliverFence(ctx context.Context, holder uint32, shards int, dow
 	var failed error
 	for shard := 1; shard < shards; shard++ {
 		if down[shard] == nil {
-			_, down[shard] = s.Peers.RefuseHolder(ctx, &api.RefuseHolderRequest{Shard: uint32(shard), Holder: holder, Rebooted: fenced.Rebooted()})
+			_, down[shard] = s.Peers.RefuseHolder(ctx, &api.RefuseHolderRequest{Shard: uint32(shard), Holder: holder, Disowns: fenced.Disowned})
 		}
 		if down[shard] != nil {
 			failed = fmt.Errorf("the fence is recorded, and has yet to reach shard %d: %v", shard, down[shard])
@@ -157,7 +162,7 @@ func (s *Shard) deliverFence(ctx context.Context, holder uint32, shards int, dow
 
 // RefuseHolder applies a fence on this shard.
 func (s *Shard) RefuseHolder(ctx context.Context, req *api.RefuseHolderRequest) (*api.RefuseHolderResponse, error) {
-	return &api.RefuseHolderResponse{}, s.do(ctx, func(tx *catalog.Tx) { tx.RefuseFor(req.Holder, req.Rebooted) })
+	return &api.RefuseHolderResponse{}, s.do(ctx, func(tx *catalog.Tx) { tx.RefuseFor(req.Holder, req.Disowns) })
 }
 
 // Tasks returns the background tasks that finish fences, whoever started them, and that exchange

@@ -100,6 +100,7 @@ type deletion struct {
 // apply deletes the snapshot, or returns the intent that shard 0 must clear first.
 func (d deletion) apply(tx *catalog.Tx, cleared uint64) (toClear uint64) {
 	if len(d.kept) == 0 {
+		noteReplacement(tx, d.id, d.replacement)
 		return tx.ReplaceSnapshot(d.id, d.replacement, cleared)
 	}
 	doomed, gone := tx.Snapshot(d.id)

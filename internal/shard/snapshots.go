@@ -64,7 +64,11 @@ func (s *Shard) Publish(ctx context.Context, req *api.PublishRequest) (*api.Publ
 	if err := s.completePublish(ctx, &publish, req.CopyOf, permit); err != nil {
 		return nil, err
 	}
-	return publishReply(sealing(ctx, s, req, publish.Head, decision))
+	snapshot, err := sealing(ctx, s, req, publish.Head, decision)
+	if err == nil && publish.Left.Serial != 0 {
+		s.reportMoveOf(ctx, snapshot.ID)
+	}
+	return publishReply(snapshot, err)
 }
 
 // completePublish fills in what the permit decides, and what other shards know. None of
@@ -83,7 +87,7 @@ func (s *Shard) completePublish(ctx context.Context, publish *catalog.Publish, c
 	}
 	publish.SaidToBeLost = s.askAboutLosses(ctx, publish.Head)
 	publish.CopyOf, err = s.original(ctx, copyOf, publish.Namespace, permit.Labels)
-	publish.After, publish.Base = s.follow(ctx, permit.Follows, cmp.Or(publish.Origin.Writer, publish.Holdings.Writer))
+	s.follow(ctx, publish, permit.Follows)
 	return err
 }
 
@@ -219,7 +223,10 @@ func (s *Shard) ListShardSnapshots(ctx context.Context, shardReq *api.ListShardS
 	if err != nil {
 		return nil, err
 	}
-	return reply, s.askAboutWritersAbroad(ctx, reply.Snapshots)
+	if !req.GetKnowsWriters() {
+		return reply, nil
+	}
+	return reply, cmp.Or(s.reportHiddenMoves(ctx), s.askAboutWritersAbroad(ctx, reply.Snapshots))
 }
 
 func (s *Shard) snapshotsReply(view catalog.Committed, query names.Query, req *api.ListSnapshotsRequest) (*api.ListSnapshotsResponse, error) {

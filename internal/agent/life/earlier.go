@@ -70,7 +70,8 @@ func (l *Life) resolve(ctx context.Context, old identity) bool {
 		case timesSilent < looksToProveSilent(holder):
 			timesSilent++
 		default:
-			err = l.o.Client.Fence(ctx, holder.Id, ids.RebootedReason+", and is now holder "+l.identity().Holder)
+			fence := &api.FenceHostRequest{Holder: holder.Id, Reason: ids.RebootedReason + l.identity().Holder, Rebooted: true}
+			_, err = l.o.Client.Raw().FenceHost(ctx, fence)
 			l.o.Log.Info("fencing this machine's earlier life", "holder", holder.Id, "error", err)
 		}
 		if !clock.Sleep(ctx, max(interval, 100*time.Millisecond)) {

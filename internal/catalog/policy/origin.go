@@ -93,7 +93,9 @@ func lineageOfHold(v *schema.View, hold schema.Hold) Lineage {
 	own := WriterID(hold.ID.String(), "")
 	switch {
 	case hold.Since != 0:
-		return Lineage{Since: hold.Since, Writer: cmp.Or(lineageOfSnapshot(v, hold).Writer, own)}
+		var writer schema.Pointer // it outlasts the snapshot
+		v.Get(schema.WritersHoldKey(hold.ID.Serial), &writer)
+		return Lineage{Since: hold.Since, Writer: cmp.Or(writer.To, lineageOfSnapshot(v, hold).Writer, own)}
 	case pinsLayer(v, hold):
 		published := lineageOfSnapshot(v, hold)
 		return Lineage{Since: published.Since, Writer: cmp.Or(published.Writer, own)}

@@ -15,6 +15,7 @@ type Publication struct {
 	TTL       int64
 	After     int64
 	Base      ids.Layer
+	Left      ids.Layer
 	Origin    schema.Origin
 	Holdings  Holdings
 	CopyOf    *Original

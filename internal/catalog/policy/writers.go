@@ -9,7 +9,7 @@ import (
 
 // Writers that overlap each keep their own last snapshots, so retention must know when a writer has ended. A volume
 // holds its last checkpoint until it is closed. So a writer is open while it has the hold under which it uploaded its
-// last snapshot, and closes by releasing that. A fence closes nothing: it says that the host was not the rightful
+// last snapshot, and closes by releasing that. A fence that disowns the host closes nothing: the host was not the rightful
 // writer, whose snapshots then count by their dates alone. Package retention has the order that follows from this.
 
 // NoteWriter brings the writer's row up to date for a new snapshot, before ListSnapshot counts that.
@@ -19,22 +19,36 @@ func NoteWriter(tx *schema.Tx, s schema.Snapshot, serial uint64, req Publication
 		return
 	}
 	w, found := tx.Writer(id)
+	if !found && req.CopyOf != nil && req.CopyOf.Writer.Holder == "" {
+		return // the original's shard knows nothing about its writer; see IsRecentCopy
+	}
 	if !found {
 		w = firstRow(&tx.View, s, req)
 		w.First = serial
 	}
 	switch hold := req.Holdings.Head; {
 	case req.CopyOf != nil:
-		followOriginal(tx, &w, req.CopyOf)
+		if !found {
+			followOriginal(tx, id, &w, req.CopyOf)
+		}
 	case goesOnUnder(tx, w, hold):
 		w.Head = s.Head
 		w.Holder = req.Holdings.Holder.String()
-		w.Hold = hold.ID
-		w.Closed = 0
-		w.Abroad = false
-		tx.PutRow(schema.WritersHoldKey(hold.ID.Serial), &schema.Pointer{To: id})
+		openUnder(tx, id, &w, hold)
+		if req.Left.Serial != 0 {
+			w.Shared = true
+			tx.PutRow(schema.MoveKey(serial), &schema.Move{Writer: id, From: req.Left, To: s.Head})
+		}
 	}
 	tx.PutRow(schema.WriterKey(id), &w)
+}
+
+// openUnder makes a writer open for as long as a hold lasts.
+func openUnder(tx *schema.Tx, id uint64, w *schema.Writer, hold schema.Hold) {
+	w.Hold = hold.ID
+	w.Closed = 0
+	w.Abroad = false
+	tx.PutRow(schema.WritersHoldKey(hold.ID.Serial), &schema.Pointer{To: id})
 }
 
 // firstRow returns the row of a writer that is new to this shard.
@@ -42,35 +56,19 @@ func firstRow(v *schema.View, s schema.Snapshot, req Publication) schema.Writer 
 	if req.CopyOf != nil {
 		return req.CopyOf.Writer
 	}
-	return schema.Writer{Holder: req.Holdings.Holder.String(), Base: cmp.Or(req.Base, publishedAncestor(v, s.Head)), Head: s.Head}
+	return schema.Writer{Holder: req.Holdings.Holder.String(), Base: cmp.Or(req.Base, PublishedAncestor(v, s.Head)), Head: s.Head}
 }
 
-// followOriginal adds to a writer's row what the shard of a copy's original has said about it.
-func followOriginal(tx *schema.Tx, w *schema.Writer, original *Original) {
-	w.Closed = max(w.Closed, original.Writer.Closed)
-	if !original.WriterIsOpen || tx.IsOpen(*w) {
-		return
+// UploadHold returns a holder's oldest hold on a layer, unless that is from the pin of a snapshot.
+func UploadHold(v *schema.View, holder uint32, layer ids.Layer) (_ schema.Hold, found bool) {
+	if holder == schema.LinkHolder {
+		return schema.Hold{}, false
 	}
-	w.Head = original.Writer.Head
-	w.Abroad = w.Head.Shard != tx.Shard
-	if !w.Abroad { // it has closed since
-		w.Closed = closingTime(tx)
+	holds, _ := HoldsOn(v, holder, layer)
+	if len(holds) == 0 {
+		return schema.Hold{}, false
 	}
-}
-
-// EndAbroad notes that a writer is no longer open on the shard of a head. If that shard
-// has forgotten it, and so cannot say when it closed, it counts as open until now.
-func EndAbroad(tx *schema.Tx, id uint64, head ids.Layer, closed int64, forgotten bool) {
-	w, _ := tx.Writer(id)
-	if !w.Abroad || w.Head != head {
-		return
-	}
-	w.Abroad = false
-	w.Closed = closed
-	if forgotten {
-		w.Closed = closingTime(tx)
-	}
-	putWriter(tx, id, w)
+	return holds[0], holds[0].Snapshot == 0
 }
 
 // goesOnUnder reports whether a hold is one under which a writer has uploaded a later snapshot than its last.
@@ -81,8 +79,8 @@ func goesOnUnder(tx *schema.Tx, w schema.Writer, hold schema.Hold) bool {
 	return tx.Has(schema.HoldKey(hold.ID)) && !tx.Has(schema.WritersHoldKey(hold.ID.Serial))
 }
 
-// publishedAncestor returns the nearest layer below a head that has had a snapshot, or is on another shard.
-func publishedAncestor(v *schema.View, head ids.Layer) ids.Layer {
+// PublishedAncestor returns the nearest layer below a head that has had a snapshot, or is on another shard.
+func PublishedAncestor(v *schema.View, head ids.Layer) ids.Layer {
 	l, _ := v.LayerOrLink(head.Serial)
 	for depth := 0; l.ParentRow != 0 && depth <= schema.MaxDepth; depth++ {
 		parent := l.Parent
@@ -99,7 +97,7 @@ func EndWritersHold(tx *schema.Tx, hold schema.Hold, closes bool) {
 	if hold.Snapshot != 0 || hold.ID.Holder == schema.LinkHolder {
 		return
 	}
-	if !hold.HasHome && closes {
+	if closes {
 		closeFormerWriter(tx, hold)
 	}
 	var writer schema.Pointer
@@ -118,31 +116,6 @@ func EndWritersHold(tx *schema.Tx, hold schema.Hold, closes bool) {
 	putWriter(tx, writer.To, w)
 }
 
-// A snapshot of format 8 names no writer, and neither does its hold. It counts as a writer of its
-// own, which is open while its publisher has such a hold on its head, and gets a row when it closes.
-
-// writerOf returns the key of the row of a snapshot's writer, or 0.
-func writerOf(s *schema.Snapshot) uint64 {
-	if s.Origin == (schema.Origin{}) && s.PublishedBy != "" {
-		return WriterID("", s.ID.String())
-	}
-	return s.Origin.Writer
-}
-
-// FormerWriter reports whether the writer of a snapshot of format 8 is open, and when it closed, or 0.
-func FormerWriter(v *schema.View, s schema.Snapshot, publisher ids.Holder) (open bool, closed int64) {
-	w, _ := v.Writer(writerOf(&s))
-	holds, _ := HoldsOn(v, publisher.Number, s.Head)
-	return len(holds) > 0 && !holds[0].HasHome && holds[0].Snapshot == 0, w.Closed
-}
-
-func closeFormerWriter(tx *schema.Tx, hold schema.Hold) {
-	s, found := firstSnapshot(&tx.View, hold.Layer)
-	if found && s.Origin == (schema.Origin{}) && writerOf(&s) != 0 {
-		putWriter(tx, writerOf(&s), schema.Writer{Snapshots: 1, Closed: closingTime(tx)})
-	}
-}
-
 // closingTime returns the present, for a request that has no token. If the node's clock is in doubt, it
 // returns the latest time that any clock has, but does not let a fast node have a snapshot kept for years.
 func closingTime(tx *schema.Tx) int64 {
@@ -152,14 +125,24 @@ func closingTime(tx *schema.Tx) int64 {
 		return now
 	}
 	reached := max(carried, tx.State.Reached(tx.Env.Window), tx.Env.StoreTime)
-	return min(max(now, reached), reached+tx.Env.Window)
+	latest := reached + tx.Env.Window
+	switch {
+	case tx.Env.StoreTime == 0 && tx.State.Cache.ConfirmedStart == 0:
+		return latest // no other clock is known, and this one may always have been slow
+	case now < reached && reached == tx.Env.StoreTime:
+		return reached + storePrecision
+	}
+	return min(max(now, reached), latest)
 }
 
 // countForWriter adds a snapshot to its writer's count, or takes it away.
 func countForWriter(tx *schema.Tx, s *schema.Snapshot, change int64) {
-	id := writerOf(s)
+	id := s.Origin.Writer
+	if IsFormer(&tx.View, s) {
+		id = formerID(s)
+	}
 	w, found := tx.Writer(id)
-	if found && s.ID.Serial >= w.First {
+	if found {
 		w.Snapshots += change
 		putWriter(tx, id, w)
 	}
@@ -169,7 +152,10 @@ func countForWriter(tx *schema.Tx, s *schema.Snapshot, change int64) {
 func putWriter(tx *schema.Tx, id uint64, w schema.Writer) {
 	if w.Snapshots > 0 || tx.IsOpen(w) {
 		tx.PutRow(schema.WriterKey(id), &w)
-	} else {
-		tx.DeleteRow(schema.WriterKey(id))
+		return
+	}
+	tx.DeleteRow(schema.WriterKey(id))
+	if w.Shared && tx.WasLastHere(w) {
+		tx.PutRow(schema.MoveKey(w.Hold.Serial), &schema.Move{Writer: id, From: w.Head, Closed: w.Closed})
 	}
 }

@@ -47,6 +47,7 @@ const (
 
 	tableWriter      = 'a' // writer → Writer
 	tableWritersHold = 'B' // serial of a hold under which a snapshot was uploaded → its writer
+	tableMove        = 'P' // serial of a writer's first snapshot after a move, or of its last hold → Move, until it is reported
 
 	TableToken      = 't' // token, and the holder unless it was the first to send it → TokenRecord
 	TableOldForward = 'w' // forwarded token below the horizon → shard
@@ -65,7 +66,7 @@ const (
 	TableForeignLoss = 'Q' // shard and serial of a layer that its own shard has reported as missing
 
 	TableFenced   = 'f' // holder
-	TableDraining = 'g' // fenced holder that may still have holds here → 1, if its machine has rebooted
+	TableDraining = 'g' // fenced holder that may still have holds here → 1, if it is disowned
 
 	// Package tenants has the tables 'u' and 'v'.
 

@@ -1,8 +1,6 @@
 package schema
 
 import (
-	"strings"
-
 	"github.com/tidemark/tidemark/internal/catalog/tenants"
 	"github.com/tidemark/tidemark/internal/ids"
 )
@@ -319,20 +317,18 @@ type Holder struct {
 	FencedFor    string
 	FencedAt     int64
 	FencedBy     string // a copy of Tx.Actor
+	Disowned     bool   // see RefuseFor in package catalog
 
 	// From a row of its own.
 	Watched bool
 	Watch   Watched
 }
 
-// Rebooted reports whether the holder was fenced by its own machine, after a reboot.
-func (h *Holder) Rebooted() bool { return strings.HasPrefix(h.FencedFor, ids.RebootedReason) }
-
 func (h *Holder) fields(c *codec) {
 	homeAndTag(c, &h.ID.Home, &h.Tag)
 	c.text(&h.Host)
 	c.text(&h.BootID)
-	c.flags(&h.Fenced)
+	c.flags(&h.Fenced, &h.Disowned)
 	c.text(&h.FencedFor)
 	number(c, &h.FencedAt)
 	c.text(&h.FencedBy)

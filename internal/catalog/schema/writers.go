@@ -15,8 +15,10 @@ type Writer struct {
 	Hold   ids.Hold  // under which it uploaded Head; it is open while that lasts
 	// Closed is when it released that hold, in Unix milliseconds. It is 0 if it has not, also if a fence has ended the hold.
 	Closed int64
-	// Abroad says that a snapshot was copied here while the writer was open on the shard of Head, and that it may still be.
+	// Abroad says that the writer may be open on another shard, and was last known to be on that of Head. See policy/abroad.go.
 	Abroad bool
+	// Shared says that it may have snapshots on other shards, which must be told how it has ended before the row goes.
+	Shared bool
 }
 
 func (w *Writer) fields(c *codec) {
@@ -28,9 +30,36 @@ func (w *Writer) fields(c *codec) {
 	number(c, &w.Hold.Holder)
 	number(c, &w.Hold.Serial)
 	number(c, &w.Closed)
-	c.flags(&w.Abroad)
+	c.flags(&w.Abroad, &w.Shared)
 }
 
+// A Move is a writer's step from its last layer on one shard to its next on another. If To
+// is zero, the writer has ended at From instead, and that shard has deleted its row.
+type Move struct {
+	Writer   uint64
+	From, To ids.Layer
+	Closed   int64 // as in Writer, if it has ended
+}
+
+func (m *Move) fields(c *codec) {
+	number(c, &m.Writer)
+	layerID(&m.From, c)
+	layerID(&m.To, c)
+	number(c, &m.Closed)
+}
+
+// UnreportedMoves returns up to limit moves of which this shard has to tell others, by the serials in their keys.
+func (v *View) UnreportedMoves(limit int) map[uint64]Move {
+	moves := map[uint64]Move{}
+	v.Scan(Table(tableMove), Table(tableMove).End(), limit, func(k Key, data []byte) {
+		var move Move
+		v.DecodeRow(k, data, &move)
+		moves[k.LastSerial()] = move
+	})
+	return moves
+}
+
+func MoveKey(serial uint64) Key      { return Table(tableMove).Serial(serial) }
 func WriterKey(writer uint64) Key    { return Table(tableWriter).Serial(writer) }
 func WritersHoldKey(hold uint64) Key { return Table(tableWritersHold).Serial(hold) }
 
@@ -42,3 +71,8 @@ func (v *View) Writer(id uint64) (w Writer, found bool) {
 
 // IsOpen reports whether a writer still holds its last snapshot on this shard.
 func (v *View) IsOpen(w Writer) bool { return w.Hold.Serial != 0 && v.Has(HoldKey(w.Hold)) }
+
+// WasLastHere reports whether a writer is not known to have left this shard since it published here. The row is then at first hand.
+func (v *View) WasLastHere(w Writer) bool {
+	return w.Hold.Serial != 0 && w.Head.Serial != 0 && w.Head.Shard == v.Shard && !w.Abroad
+}

@@ -252,6 +252,10 @@ func (c *testCluster) LookUpAge(ctx context.Context, req *api.LookUpAgeRequest) 
 	return reply, shard.Explain(err)
 }
 
+func (c *testCluster) ReportMoves(_ context.Context, req *api.ReportMovesRequest) (*api.ReportMovesResponse, error) {
+	return send(c.nodes[req.Shard], "ReportMoves", (*shard.Shard).ReportMoves, req)
+}
+
 func (c *testCluster) ReportLosses(_ context.Context, req *api.ReportLossesRequest) (*api.ReportLossesResponse, error) {
 	return send(c.nodes[req.Shard], "ReportLosses", (*shard.Shard).ReportLosses, req)
 }

@@ -10,7 +10,9 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/recovery"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
+	"github.com/tidemark/tidemark/internal/engine"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/lab/knownbug"
 )
@@ -27,10 +29,23 @@ func (c *testCluster) RefuseHolder(ctx context.Context, req *api.RefuseHolderReq
 
 // fence fences a holder, and ends its holds.
 func (c *testCluster) fence(holder, reason string) {
+	c.fenceWith(&api.FenceHostRequest{Holder: holder, Reason: reason})
+}
+
+func (c *testCluster) fenceWith(req *api.FenceHostRequest) {
 	c.pass(time.Second)
-	must(c.nodes[0].FenceHost(c.t.Context(), &api.FenceHostRequest{Holder: holder, Reason: reason}))
+	must(c.nodes[0].FenceHost(c.t.Context(), req))
 	for _, n := range c.nodes {
 		n.do(func(tx *catalog.Tx) { tx.Drain(1000) })
+	}
+}
+
+// reboot fences a volume's holder as its own agent does after a reboot.
+func (c *testCluster) reboot(v *agentVolume) {
+	if v.name == "" {
+		c.fence(v.holder, "the machine has rebooted, and is now holder "+c.holder)
+	} else {
+		c.fenceWith(&api.FenceHostRequest{Holder: v.holder, Rebooted: true})
 	}
 }
 
@@ -39,6 +54,7 @@ func (c *testCluster) wantLeftBy(rule *api.RetentionRule, want ...*api.Snapshot)
 	c.t.Helper()
 	c.pass(time.Minute)
 	c.setRule(rule)
+	c.reportMoves()
 	c.retain(DefaultSizes)
 	var wantIDs []string
 	for _, s := range want {
@@ -82,7 +98,11 @@ type movedSandbox struct {
 }
 
 func moveSandbox(t *testing.T, previousVersion bool) *movedSandbox {
-	s := &movedSandbox{testCluster: newTestCluster(t, 2), previousVersion: previousVersion}
+	return moveSandboxAmong(t, 2, previousVersion)
+}
+
+func moveSandboxAmong(t *testing.T, shards int, previousVersion bool) *movedSandbox {
+	s := &movedSandbox{testCluster: newTestCluster(t, shards), previousVersion: previousVersion}
 	s.first = s.push()
 	must(s.nodes[0].SetName(t.Context(), &api.SetNameRequest{Token: s.token(0), Name: "sandbox:first", Snapshot: s.first.Id}))
 	s.b = s.open("b", s.first)
@@ -150,7 +170,7 @@ func TestAStaleHostThatOpensTheSandboxAgainDisplacesNothing(t *testing.T) {
 		"Reboots": func(s *movedSandbox) {
 			a := s.open("a", s.first)
 			y := a.save()
-			s.fence(s.b.holder, "the machine has rebooted, and is now holder h9")
+			s.reboot(s.b)
 			s.wantLast(1, s.x, y)
 			a.close()
 			s.wantLast(1, s.open("b again", s.x).save())
@@ -170,6 +190,17 @@ func TestAStaleHostThatOpensTheSandboxAgainDisplacesNothing(t *testing.T) {
 		"OneJobSquashesBoth": func(s *movedSandbox) {
 			y := s.open("a", s.first).save()
 			s.wantLast(1, s.squash(s.x, 0), s.squash(y, 1))
+		},
+		"ItsLaterCheckpointsAreDeleted": func(s *movedSandbox) {
+			s.remove(s.b.save())
+			s.remove(s.b.save())
+			s.wantLast(1, s.x, s.open("a", s.first).save())
+		},
+		"ItsOwnHostHasForkedIt": func(s *movedSandbox) {
+			s.open("b", s.x)
+			second := s.b.save()
+			a := s.open("a", s.first)
+			s.wantLast(2, s.x, second, a.save(), a.save())
 		},
 		"SquashedOnItsShard":       squashed(1),
 		"SquashedOntoAnotherShard": squashed(0),
@@ -249,6 +280,19 @@ func TestOneWrongClockDoesNotDecideWhenAWriterClosed(t *testing.T) {
 	}
 }
 
+// The node has been slow for as long as it has led, so no caller has ever agreed with it.
+func TestANodeThatHasAlwaysBeenSlowDoesNotDecideWhenAWriterClosed(t *testing.T) {
+	s := moveSandbox(t, false)
+	s.nodes[1].skew = -10 * 60_000
+	s.now += 5000 // the horizon does not advance without a leader
+	s.nodes[1].begin()
+	y := s.open("a", s.first).save()
+	s.b.close()
+	s.wantLast(1, s.x, y)
+	s.pass(window)
+	s.wantLast(1, s.open("a", y).save())
+}
+
 // Nothing stays of a writer once its snapshots and its holds are gone, in whichever order they go.
 func TestAWriterLeavesNoRows(t *testing.T) {
 	for _, order := range []string{"close, delete", "delete, close", "delete, fence"} {
@@ -266,13 +310,7 @@ func TestAWriterLeavesNoRows(t *testing.T) {
 				}
 			}
 		}
-		for _, n := range s.nodes {
-			for _, table := range []schema.Key{schema.WriterKey(0)[:1], schema.WritersHoldKey(0)[:1]} {
-				if left := n.Committed().Keys(table, table.End(), 1); len(left) > 0 {
-					t.Errorf("after %s, shard %d has the row %q", order, n.ID, left[0])
-				}
-			}
-		}
+		s.wantNoWriters("after " + order)
 	}
 }
 
@@ -324,6 +362,88 @@ func TestAnOpenWriterKeepsItsCheckpointsOnTheShardThatItHasLeft(t *testing.T) {
 	}
 }
 
+// Two volumes are open at once on one host. They overlap, so each keeps its own last checkpoint.
+func TestTwoOpenVolumesOfOneHostEachKeepTheirLastCheckpoint(t *testing.T) {
+	s := moveSandbox(t, false)
+	s.wantLast(1, s.x, s.open("b", s.first).save())
+}
+
+// A shard that learns of a fence in a recovery does not know whether it was only a reboot, so it keeps the checkpoint.
+func TestARecalledFenceDisplacesNothing(t *testing.T) {
+	for n := range 2 {
+		s := moveSandbox(t, false)
+		x := s.b.saveOn(s.nodes[n], true)
+		a := s.open("a", s.first)
+		y := a.save()
+		s.pass(time.Second)
+		s.nodes[n].do(func(tx *catalog.Tx) {
+			recovery.RecallFence(tx, must(ids.ParseHolder(s.b.holder)).Number)
+			tx.Drain(1000)
+		})
+		s.wantLast(1, x, y)
+		a.close()
+		s.wantLast(1, s.open("c", s.first).save())
+	}
+}
+
+// What an operator writes about a fence does not make it a reboot.
+func TestAFenceIsNoRebootForItsReason(t *testing.T) {
+	s := moveSandbox(t, false)
+	y := s.open("a", s.first).save()
+	s.fence(s.b.holder, "the machine has rebooted in a loop since Monday")
+	s.wantLast(1, y)
+}
+
+// A node of the previous version delivers a fence without saying what it is for. It may be for a reboot.
+func TestAFenceOfAnUnknownKindDisplacesNothing(t *testing.T) {
+	s := moveSandbox(t, false)
+	y := s.open("a", s.first).save()
+	s.pass(time.Second)
+	must(s.RefuseHolder(t.Context(), &api.RefuseHolderRequest{Shard: 1, Holder: must(ids.ParseHolder(s.b.holder)).Number}))
+	s.nodes[1].do(func(tx *catalog.Tx) { tx.Drain(1000) })
+	s.wantLast(1, s.x, y)
+}
+
+// An interruptedReader runs a function before the first read of a key.
+type interruptedReader struct {
+	engine.Reader
+	key       schema.Key
+	interrupt func()
+}
+
+func (r *interruptedReader) Get(key []byte) ([]byte, bool, error) {
+	if interrupt := r.interrupt; interrupt != nil && slices.Equal(key, r.key) {
+		r.interrupt = nil
+		interrupt()
+	}
+	return r.Reader.Get(key)
+}
+
+// An interruptedNode is a node whose reads outside decisions are interrupted.
+type interruptedNode struct {
+	*testNode
+	reader *interruptedReader
+}
+
+func (n interruptedNode) Committed() catalog.Committed {
+	view := n.testNode.Committed()
+	view.Reader = n.reader
+	return view
+}
+
+// A volume is closed just when a listing has read its row, and is about to read its hold. That must not look like a fence.
+func TestAWriterThatClosesDuringAListingKeepsItsCheckpoint(t *testing.T) {
+	s := moveSandbox(t, false)
+	y := s.open("a", s.first).save()
+	n := s.nodes[1]
+	reader := &interruptedReader{Reader: n.Committed().Reader, key: schema.HoldKey(must(ids.ParseHold(s.b.baseBy))), interrupt: s.b.close}
+	n.Arbiter = interruptedNode{n, reader}
+	s.wantLast(1, s.x, y)
+	if reader.interrupt != nil {
+		t.Error("nothing has read the hold")
+	}
+}
+
 // moveSandboxBeforeUpgrade is moveSandbox, with the checkpoint and its hold in the rows of format 8.
 func moveSandboxBeforeUpgrade(t *testing.T) *movedSandbox {
 	s := moveSandbox(t, true)
@@ -367,11 +487,10 @@ func TestAVolumeFromBeforeTheUpgradeKeepsItsCheckpoint(t *testing.T) {
 
 // Such a checkpoint is squashed while its volume is open. The copy must stay in its place.
 func TestACopyOfACheckpointFromBeforeTheUpgradeIsKeptToo(t *testing.T) {
-	bug := knownbug.Open(t, "stale-host-opens-again")
 	s := moveSandboxBeforeUpgrade(t)
 	copied := s.squash(s.x, 0)
 	s.open("a", s.first).save()
 	if !s.keepsLast(copied) {
-		bug.Fatalf("the rule deleted the copy of the new host's checkpoint")
+		t.Fatal("the rule deleted the copy of the new host's checkpoint")
 	}
 }

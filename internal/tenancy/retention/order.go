@@ -2,11 +2,12 @@ package retention
 
 import (
 	"cmp"
+	"fmt"
 	"math"
 	"slices"
-	"time"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/catalog/policy"
 )
 
 // The time at which a publish arrives says little about its data: a request can be late, an upload
@@ -15,7 +16,8 @@ import (
 //
 //   - its writer began after the other was published, and after the other's writer had closed, or
 //   - its writer began after the other was published, and knew of it: it began from
-//     that snapshot or from the last of that snapshot's writer, or has the same holder, or
+//     that snapshot or from the last of that snapshot's writer, or has the same holder. The
+//     same holder is not enough while the other's writer has named itself and is open. Or
 //   - it is a later step of the same writer, or
 //   - it has the same writer, and its upload began after the other was published. That is
 //     for callers that say nothing about their writers, and so give no steps.
@@ -24,7 +26,7 @@ import (
 
 // upgradeGrace is how long a snapshot from before writers were recorded counts as newer than nothing.
 // After that it counts by its date, or a sandbox that never runs again would keep all its checkpoints.
-const upgradeGrace = 7 * 24 * time.Hour
+const upgradeGrace = policy.UpgradeGrace
 
 // began returns a time that is not after the beginning of a snapshot's writer.
 func began(s *api.Snapshot, now int64) int64 {
@@ -51,16 +53,30 @@ func endingOf(s *api.Snapshot) ending {
 	return ending{s.WriterClosedUnixMs, s.WriterHead}
 }
 
-// endings returns the endings of the writers of snapshots that are sorted newest first.
+// and adds what another shard or an older snapshot says.
+func (e ending) and(other ending) ending {
+	return ending{max(e.closed, other.closed), cmp.Or(e.head, other.head)}
+}
+
+// lineageOf is empty unless a snapshot's writer has not named itself. Such a writer may go on under another ID, but keeps its holder and its beginning.
+func lineageOf(s *api.Snapshot) string {
+	if s.UploadBeganUnixMs == 0 {
+		return ""
+	}
+	return fmt.Sprint(holderOf(s), " ", s.BeganUnixMs)
+}
+
+// endings returns the endings of the writers, the holders and the lineages of snapshots that are sorted newest first.
 func endings(snapshots []*api.Snapshot) map[string]ending {
-	byWriter := map[string]ending{}
+	all := map[string]ending{}
 	for _, s := range snapshots {
-		if own := endingOf(s); own.head != "" {
-			later := byWriter[s.Writer]
-			byWriter[s.Writer] = ending{max(later.closed, own.closed), cmp.Or(later.head, own.head)}
+		for _, key := range []string{s.Writer, holderOf(s), lineageOf(s)} {
+			if key != "" && s.WriterHead != "" {
+				all[key] = all[key].and(endingOf(s))
+			}
 		}
 	}
-	return byWriter
+	return all
 }
 
 // A Generation is snapshots that have one time of creation. They count as one, so chance
@@ -93,7 +109,7 @@ type ranking struct {
 	// beganLastFrom is by the writer's base, and beganLastOn is by its holder.
 	beganLastFrom, beganLastOn map[string][]candidate
 
-	endings map[string]ending // by writer
+	endings map[string]ending // by writer, by holder and by lineage
 	// partial says that some shards may be missing, on which a writer that seems closed may have gone on.
 	partial bool
 }
@@ -159,13 +175,33 @@ func chooseBy(snapshots []*api.Snapshot, key func(*api.Snapshot) string, choose 
 	return chosen
 }
 
+// ending returns what all shards say about a snapshot's writer. One of format 8 that is no longer held may be by any writer of its holder.
+func (r ranking) ending(s *api.Snapshot) ending {
+	all := r.endings[s.Writer].and(endingOf(s))
+	all.closed = max(all.closed, r.endings[lineageOf(s)].closed)
+	if s.BeganUnixMs == 0 && !s.WriterOpen {
+		return r.endings[holderOf(s)].and(all)
+	}
+	return all
+}
+
 // ended returns a time that is not before a snapshot was published, nor before its writer closed.
 func (r ranking) ended(s *api.Snapshot) int64 {
-	closed := max(endingOf(s).closed, r.endings[s.Writer].closed)
+	closed := r.ending(s).closed
 	if r.partial && closed != 0 {
 		return math.MaxInt64
 	}
 	return max(published(s), closed)
+}
+
+// onSameHolder returns the candidates that a snapshot's own holder has written, unless its writer is known to be another
+// volume that is still open. A caller that names no writer may just never release its holds.
+func (r ranking) onSameHolder(s *api.Snapshot) []candidate {
+	named := s.BeganUnixMs != 0 && s.UploadBeganUnixMs == 0
+	if named && r.ended(s) == math.MaxInt64 {
+		return nil
+	}
+	return r.beganLastOn[holderOf(s)]
 }
 
 // newer returns the wanted number of generations that are certainly newer than a snapshot, or nil if there are fewer.
@@ -177,8 +213,8 @@ func (r ranking) newer(s *api.Snapshot) []Generation {
 			found = append(found, c.Generation)
 		}
 	}
-	lastHead := cmp.Or(r.endings[s.Writer].head, s.WriterHead)
-	for _, c := range slices.Concat(r.beganLastFrom[s.Head], r.beganLastFrom[lastHead], r.beganLastOn[holderOf(s)], r.uploadedLast[s.Writer]) {
+	lastHead := r.ending(s).head
+	for _, c := range slices.Concat(r.beganLastFrom[s.Head], r.beganLastFrom[lastHead], r.onSameHolder(s), r.uploadedLast[s.Writer]) {
 		if c.created() > s.CreatedUnixMs && c.least >= published(s) {
 			found = append(found, c.Generation)
 		}

@@ -68,7 +68,9 @@ func (s *Selector) Add(snapshot *api.Snapshot) (due []*api.Snapshot) {
 // Finish returns the rest of those that are due, once all snapshots have been added.
 func (s *Selector) Finish() (due []*api.Snapshot) {
 	for _, value := range slices.Sorted(maps.Keys(s.groups)) {
-		if g := s.groups[value]; len(g.snapshots) > min(g.ranked, int(s.rule.KeepLast)) {
+		g := s.groups[value]
+		g.ranking.partial = s.MissedShard // Newer uses it for those that were due earlier
+		if len(g.snapshots) > min(g.ranked, int(s.rule.KeepLast)) {
 			due = append(due, s.rankGroup(g, s.MissedShard)...)
 		}
 	}

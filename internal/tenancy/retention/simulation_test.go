@@ -442,6 +442,13 @@ func (s *simulation) run() {
 func (s *simulation) finish() {
 	s.testCluster.around = nil
 	clear(s.down)
+	for _, n := range s.nodes { // the volumes are closed
+		n.do(func(tx *catalog.Tx) {
+			for _, hold := range tx.Holds(must(ids.ParseHolder(s.holder)).Number, 0, 1<<20) {
+				tx.Release(hold.ID)
+			}
+		})
+	}
 	s.pass(24 * time.Hour)
 	s.reportAll()
 	s.rules = s.rules[max(len(s.rules)-1, 0):]

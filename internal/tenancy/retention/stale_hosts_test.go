@@ -94,6 +94,18 @@ func TestARuleOnANodeOfThePreviousVersionIsRefused(t *testing.T) {
 	}
 }
 
+// A stale writer opens the sandbox again, from the last checkpoint that it knows. Here it even has the holder of the new one.
+func TestAStaleWriterThatOpensTheSandboxAgainDisplacesNothing(t *testing.T) {
+	c := newTestCluster(t, 1)
+	first := must(c.publish(c.nodes[0], "", 0, &api.PublishRequest{}))
+	openAgain := func() {
+		must(c.publish(c.nodes[0], first.Head, 0, &api.PublishRequest{BeganUnixMs: c.now, BeganConfirmed: true, Writer: "stale", Step: 1}))
+	}
+	if !keepsAfterLatePublish(c, openAgain) {
+		t.Fatal("the rule deleted the new host's checkpoint")
+	}
+}
+
 // An agent of the previous version has two volumes with the same labels. Each must keep its last checkpoint.
 func TestTwoVolumesOfAnAgentOfThePreviousVersionAreTwoWriters(t *testing.T) {
 	for _, forksACheckpoint := range []bool{false, true} {

@@ -40,7 +40,7 @@ type simulatedVolume struct {
 	skew    int64
 }
 
-// actAsWriter opens a volume, saves one, or lets a publish arrive. No volume is ever closed, so each is
+// actAsWriter opens a volume, saves one, or lets a publish arrive. No volume is closed before the end, so each is
 // like that of a host which goes on after its sandbox has moved.
 func (s *simulation) actAsWriter() {
 	o := s.overlapping

@@ -259,9 +259,10 @@ export interface ExtendVolumeResponse {
  * request by the holder is refused, and all its holds are released or soon will be. */
 export interface FenceHostRequest {
   holder: string;
-  /** An agent that fences its own earlier boot begins this with "the machine has rebooted". Retention then counts the
-   * holder's volumes as closed now. After any other fence, their checkpoints count by their dates alone. */
   reason: string;
+  /** The holder's own machine has rebooted. Retention then counts the holder's volumes as closed
+   * now. After any other fence, their checkpoints count by their dates alone. */
+  rebooted: boolean;
   /** set by nodes */
   caller?: Caller;
 }

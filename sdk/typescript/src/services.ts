@@ -308,6 +308,7 @@ const schema: Schema = {
   FenceHostRequest: {
     holder: { type: "string" },
     reason: { type: "string" },
+    rebooted: { type: "boolean" },
     caller: { type: "Caller", shape: "optional" },
   },
   FenceHostResponse: {

@@ -266,8 +266,9 @@ class FenceHostRequest:
     request by the holder is refused, and all its holds are released or soon will be."""
     holder: str = ""
     reason: str = ""
-    """An agent that fences its own earlier boot begins this with "the machine has rebooted". Retention then counts the
-    holder's volumes as closed now. After any other fence, their checkpoints count by their dates alone."""
+    rebooted: bool = False
+    """The holder's own machine has rebooted. Retention then counts the holder's volumes as closed
+    now. After any other fence, their checkpoints count by their dates alone."""
     caller: Caller | None = None
     """set by nodes"""
 

@@ -1,0 +1,88 @@
+package policy
+
+import (
+	"github.com/tidemark/tidemark/internal/catalog/schema"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// A writer is open on one shard, but may have snapshots on others: its chain moves, and a squash puts a copy anywhere. Its
+// rows on those shards say that it is abroad. It counts as open there until a listing has found that it has ended.
+//
+// Before the shard on which it has ended forgets it, that shard tells all the others how it ended. A
+// writer that no shard remembers all the same counts as having closed at that listing, which keeps more.
+
+// ShareWriter notes that a snapshot has a copy on another shard. A writer from before the upgrade gets a row for that, if it is open.
+func ShareWriter(tx *schema.Tx, s schema.Snapshot, publisher ids.Holder) {
+	id := WriterOfCopy(s.ID, s.Origin)
+	w, found := tx.Writer(id)
+	if !found {
+		hold, open := formerHold(&tx.View, s, publisher)
+		if !open || !IsFormer(&tx.View, &s) || !goesOnUnder(tx, w, hold) {
+			return
+		}
+		w = schema.Writer{First: tx.State.NextSerial(), Holder: publisher.String(), Head: s.Head}
+		openUnder(tx, id, &w, hold)
+	}
+	w.Shared = true
+	putWriter(tx, id, w)
+}
+
+// followOriginal completes the new row of a copy's writer. A row that was here before is kept up to
+// date by reports and listings, and what the original's shard says may be older than that.
+func followOriginal(tx *schema.Tx, id uint64, w *schema.Writer, original *Original) {
+	head := w.Head
+	w.Abroad = original.WriterIsOpen
+	if !w.Abroad || head.Shard != tx.Shard {
+		return
+	}
+	holder, _ := ids.ParseHolder(original.Writer.Holder)
+	if hold, found := UploadHold(&tx.View, holder.Number, head); found && goesOnUnder(tx, *w, hold) {
+		openUnder(tx, id, w, hold) // the original is from before writers had rows
+	}
+}
+
+// NoteMove applies another shard's report. A writer that moves releases its hold here, and that must not be taken for its closing.
+func NoteMove(tx *schema.Tx, move schema.Move) {
+	before, found := tx.Writer(move.Writer)
+	w := before
+	switch {
+	case move.To.Serial != 0 && w.Head == move.From:
+		w.Head = move.To
+		w.Abroad = true
+	case move.To.Serial == 0 && !tx.WasLastHere(w):
+		w.Head = move.From
+		w.Abroad = false
+		w.Closed = move.Closed
+	}
+	if found && w != before {
+		putWriter(tx, move.Writer, w)
+	}
+}
+
+// ForgetMove is for a move that has been reported.
+func ForgetMove(tx *schema.Tx, serial uint64) { tx.DeleteRow(schema.MoveKey(serial)) }
+
+// A Sighting is what the shard on which a writer has last published says about it. It is zero if no shard remembers the writer.
+// It has no Head, and is open, if a shard has not answered.
+type Sighting struct {
+	Head   ids.Layer
+	Open   bool
+	Closed int64
+}
+
+// NoteSighting brings the row of a writer that is abroad up to date, unless its Head has changed since it was looked for.
+func NoteSighting(tx *schema.Tx, id uint64, lookedFrom ids.Layer, seen Sighting) {
+	w, _ := tx.Writer(id)
+	if !w.Abroad || w.Head != lookedFrom {
+		return
+	}
+	w.Abroad = seen.Open
+	if seen.Head.Serial == 0 {
+		w.Head.Serial = 0 // it may not be the last
+		w.Closed = closingTime(tx)
+	} else {
+		w.Head = seen.Head
+		w.Closed = seen.Closed
+	}
+	putWriter(tx, id, w)
+}

@@ -1,0 +1,157 @@
+package retention
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/names"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
+	"github.com/tidemark/tidemark/internal/catalog/tenants"
+	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/lab/knownbug"
+)
+
+// rewriteIn leaves the rows as nodes of format 8 or 9 would have written them.
+func (s *movedSandbox) rewriteIn(format int) {
+	for _, n := range s.nodes {
+		snapshots, _ := names.FindSnapshots(n.Committed().View, names.Query{Namespace: tenants.DefaultNamespace, Limit: 1000})
+		n.do(func(tx *catalog.Tx) {
+			for _, table := range []schema.Key{schema.WriterKey(0)[:1], schema.WritersHoldKey(0)[:1]} {
+				for _, key := range tx.Keys(table, table.End(), 1000) {
+					tx.DeleteRow(key)
+				}
+			}
+			for _, snapshot := range snapshots {
+				tx.PutKey(schema.HeadKey(snapshot.Head.Serial, snapshot.ID.Serial))
+				if format == 8 {
+					snapshot.Origin = schema.Origin{}
+					tx.PutRow(schema.SnapshotKey(snapshot.ID.Serial), &snapshot)
+				}
+			}
+			for _, hold := range tx.Holds(must(ids.ParseHolder(s.b.holder)).Number, 0, 1000) {
+				hold.HasHome = format > 8
+				tx.PutRow(schema.HoldKey(hold.ID), &hold)
+			}
+		})
+	}
+}
+
+// A volume has made no checkpoint since the nodes were upgraded, so no shard has a row for it. It keeps
+// its last checkpoints from a stale host all the same, or their copies, and they go once it has ended.
+func TestAVolumeOfAnEarlierFormatKeepsItsLastCheckpoints(t *testing.T) {
+	const notSquashed = -1
+	for _, format := range []int{8, 9} {
+		for _, squashTo := range []int{notSquashed, 0, 1} {
+			t.Run(fmt.Sprintf("Format%dSquashedTo%d", format, squashTo), func(t *testing.T) {
+				s := moveSandbox(t, format == 8)
+				last := s.b.save()
+				s.rewriteIn(format)
+				if squashTo != notSquashed {
+					last = s.squash(last, squashTo)
+				}
+				a := s.open("a", s.first)
+				kept := []*api.Snapshot{s.x, last, a.save(), a.save()}
+				s.wantLast(2, kept...)
+				s.b.close()
+				s.wantLast(2, kept...)
+				a.close()
+				c := s.open("c", s.first)
+				last = c.save()
+				s.wantLast(1, last)
+				c.close()
+				s.remove(last)
+				s.wantNoWriters("at the end")
+			})
+		}
+	}
+}
+
+// Such a volume goes on, or is resumed elsewhere, or its host is fenced. The sandbox ends with one snapshot.
+func TestASandboxOfAnEarlierFormatEndsWithOneSnapshot(t *testing.T) {
+	for name, goOn := range map[string]func(s *movedSandbox, last *api.Snapshot) *api.Snapshot{
+		"GoesOn":    func(s *movedSandbox, _ *api.Snapshot) *api.Snapshot { return s.b.save() },
+		"IsResumed": func(s *movedSandbox, last *api.Snapshot) *api.Snapshot { return s.open("a", last).save() },
+		"IsFenced": func(s *movedSandbox, _ *api.Snapshot) *api.Snapshot {
+			y := s.open("a", s.first).save()
+			s.fence(s.b.holder, "it is dead")
+			return y
+		},
+	} {
+		for _, format := range []int{8, 9} {
+			t.Run(fmt.Sprint(name, "AfterFormat", format), func(t *testing.T) {
+				s := moveSandbox(t, format == 8)
+				last := s.b.save()
+				s.rewriteIn(format)
+				if format == 8 { // the agent is upgraded too, and adopts the volume
+					s.b.name = "adopted"
+					s.b.began = s.now
+				}
+				s.wantLast(1, goOn(s, last))
+			})
+		}
+	}
+}
+
+// A checkpoint was squashed before the upgrade, so nothing says whether its volume is open. The copy stays, but not for ever.
+func TestACopyFromBeforeTheUpgradeIsKeptForAWhile(t *testing.T) {
+	for _, format := range []int{8, 9} {
+		s := moveSandbox(t, format == 8)
+		s.pass(window)
+		copied := s.squash(s.x, 0)
+		s.fence(s.holder, "its squash is done")
+		s.rewriteIn(format)
+		y := s.open("a", s.first).save()
+		s.wantLast(1, copied, y)
+		s.pass(upgradeGrace + window)
+		s.wantLast(1, y)
+	}
+}
+
+// previousNodes answers as nodes of the previous version do, which know nothing about writers' endings.
+type previousNodes struct{ *testCluster }
+
+func (p previousNodes) LookUpAge(ctx context.Context, req *api.LookUpAgeRequest) (*api.Snapshot, error) {
+	reply, err := p.testCluster.LookUpAge(ctx, req)
+	if err == nil {
+		reply.WriterOpen, reply.WriterClosedUnixMs = false, 0
+		reply.WriterHolder, reply.WriterBase, reply.WriterHead = "", "", ""
+	}
+	return reply, err
+}
+
+// The same goes for a copy that was made during the upgrade, from a shard whose turn had not come.
+func TestACopyFromAShardOfThePreviousVersionIsKeptForAWhile(t *testing.T) {
+	for _, format := range []int{8, 9} {
+		s := moveSandbox(t, format == 8)
+		s.rewriteIn(format)
+		s.pass(window)
+		s.nodes[0].Peers = previousNodes{s.testCluster}
+		copied := s.squash(s.x, 0)
+		s.nodes[0].Peers = s.testCluster
+		s.fence(s.holder, "its squash is done")
+		y := s.open("a", s.first).save()
+		s.wantLast(1, copied, y)
+		s.fence(s.b.holder, "it is dead")
+		s.pass(upgradeGrace + window)
+		s.wantLast(1, y)
+	}
+}
+
+// The volume is still open when that while is over. Nothing leads from the copy to its hold.
+func TestACopyFromBeforeTheUpgradeIsKeptWhileItsVolumeIsOpen(t *testing.T) {
+	bug := knownbug.Open(t, "stale-host-opens-again")
+	s := moveSandbox(t, false)
+	s.pass(time.Minute)
+	copied := s.squash(s.x, 0)
+	s.fence(s.holder, "its squash is done")
+	s.rewriteIn(9)
+	s.pass(upgradeGrace + window)
+	s.open("a", s.first).save()
+	if !s.keepsLast(copied) {
+		bug.Fatalf("the rule deleted the copy of the open volume's checkpoint")
+	}
+}

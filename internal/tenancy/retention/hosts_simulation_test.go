@@ -1,0 +1,242 @@
+package retention
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tidemark/tidemark/api"
+)
+
+// A hostSimulation has several hosts open, save and close one sandbox, also between any two of
+// retention's calls. It judges each deletion by what the hosts have done, and when.
+type hostSimulation struct {
+	*movedSandbox
+	seed   uint64
+	random *rand.Rand
+	acting bool
+
+	boots       [3]int // of each host
+	volumes     []*hostedVolume
+	checkpoints []*hostedCheckpoint
+	stats       map[string]int
+}
+
+// A hostedVolume is the truth about a writer.
+type hostedVolume struct {
+	*agentVolume
+	host   int
+	from   *hostedCheckpoint // nil for the named snapshot
+	closed int64             // math.MaxInt64 while it is open, and 0 if it was fenced then
+}
+
+// A hostedCheckpoint is the truth about a checkpoint. Its Snapshot changes if it is squashed.
+type hostedCheckpoint struct {
+	*api.Snapshot
+	by        *hostedVolume
+	published int64
+	gone      bool
+}
+
+func (v *hostedVolume) isOpen() bool { return v.closed == math.MaxInt64 }
+
+func (k *hostedCheckpoint) supersedes(older *hostedCheckpoint) bool {
+	v := k.by
+	if v == older.by {
+		return k.published > older.published
+	}
+	resumes := v.from != nil && v.from.by == older.by && v.from.published >= older.published
+	isOwnRollback := v.holder == older.by.holder && (!older.by.isOpen() || older.by.name == "")
+	return v.began >= older.published && (v.began >= older.by.closed || resumes || isOwnRollback)
+}
+
+func anyOf[T any](random *rand.Rand, all []*T, wanted func(*T) bool) *T {
+	some := slices.DeleteFunc(slices.Clone(all), func(t *T) bool { return !wanted(t) })
+	if len(some) == 0 {
+		return nil
+	}
+	return some[random.IntN(len(some))]
+}
+
+func (s *hostSimulation) openOn(host int, from *hostedCheckpoint) *hostedVolume {
+	snapshot := s.first
+	if from != nil {
+		snapshot = from.Snapshot
+	}
+	opened := s.open(fmt.Sprint("host ", host, ", boot ", s.boots[host]), snapshot)
+	v := &hostedVolume{agentVolume: opened, host: host, from: from, closed: math.MaxInt64}
+	s.volumes = append(s.volumes, v)
+	return v
+}
+
+func (s *hostSimulation) save(v *hostedVolume) *hostedCheckpoint {
+	n := s.nodeOf(v.base)
+	if s.random.IntN(3) == 0 {
+		n = s.nodes[s.random.IntN(len(s.nodes))]
+	}
+	saved := v.saveOn(n, s.random.IntN(4) == 0)
+	k := &hostedCheckpoint{Snapshot: saved, by: v, published: s.now}
+	s.checkpoints = append(s.checkpoints, k)
+	return k
+}
+
+func (s *hostSimulation) close(v *hostedVolume) {
+	v.close()
+	v.closed = s.now
+}
+
+// endHost ends a volume's holder, by a reboot or by a fence.
+func (s *hostSimulation) endHost(v *hostedVolume, reboots bool) {
+	var closed int64
+	if reboots {
+		s.reboot(v.agentVolume)
+		closed = s.now
+	} else {
+		s.fence(v.holder, "it is dead")
+	}
+	s.boots[v.host]++
+	for _, other := range s.volumes {
+		if other.holder == v.holder && other.isOpen() {
+			other.closed = closed
+		}
+	}
+}
+
+func (s *hostSimulation) act() {
+	s.acting = true
+	defer func() { s.acting = false }()
+	live := s.live()
+	v := anyOf(s.random, s.volumes, (*hostedVolume).isOpen)
+	k := anyOf(s.random, s.checkpoints, func(k *hostedCheckpoint) bool { return live[k.Id].Namespace != "" })
+	switch roll := s.random.IntN(100); {
+	case roll < 10 || v == nil:
+		s.openOn(s.random.IntN(len(s.boots)), nil)
+	case roll < 55 || k == nil:
+		s.save(v)
+	case roll < 63:
+		s.openOn(s.random.IntN(len(s.boots)), k)
+	case roll < 73:
+		s.close(v)
+	case roll < 78:
+		s.endHost(v, roll < 76)
+	case roll < 90:
+		k.Snapshot = s.squash(k.Snapshot, s.random.IntN(len(s.nodes)))
+	case roll < 96:
+		s.remove(k.Snapshot)
+		k.gone = true
+	case roll < 98:
+		s.reportMoves()
+	default:
+		s.pass(time.Duration(s.random.IntN(20)) * time.Minute)
+	}
+}
+
+// retainWithFaults makes a pass, and judges what that has deleted.
+func (s *hostSimulation) retainWithFaults(keepLast int) {
+	goneBefore := map[*hostedCheckpoint]bool{}
+	for _, k := range s.checkpoints {
+		goneBefore[k] = k.gone
+	}
+	s.around = func(_ *testNode, name string, call func() error) error {
+		// Nothing acts inside a deletion, because a squash would have to wait for that.
+		for !s.acting && name == "ListShardSnapshots" && s.random.IntN(6) == 0 {
+			s.act()
+		}
+		if !s.acting && s.random.IntN(30) == 0 {
+			return errDown
+		}
+		return call()
+	}
+	sizes := Sizes{Page: 1 + s.random.IntN(4), Batch: 1 + s.random.IntN(3), Memory: 5000 << s.random.IntN(6)}
+	_ = Apply(s.t.Context(), s, sizes, "default", s.now) // faults make it fail
+	s.around = nil
+	live := s.live()
+	for _, k := range s.checkpoints {
+		if _, found := live[k.Id]; found || k.gone {
+			continue
+		}
+		k.gone = true
+		s.stats["deleted"]++
+		s.judge(k, keepLast, func(other *hostedCheckpoint) bool { return !goneBefore[other] })
+	}
+}
+
+func (s *hostSimulation) judge(k *hostedCheckpoint, keepLast int, counts func(*hostedCheckpoint) bool) {
+	var newer int
+	for _, other := range s.checkpoints {
+		if counts(other) && other.supersedes(k) {
+			newer++
+		}
+	}
+	if newer < keepLast {
+		s.t.Fatalf("seed %d: %s was deleted with %d newer checkpoints, of %d; its volume closed at %d", s.seed, k.Id, newer, keepLast, k.by.closed)
+	}
+}
+
+// judgePrune judges what prune would delete.
+func (s *hostSimulation) judgePrune(keepLast int) {
+	var listed []*api.Snapshot
+	for _, n := range s.nodes {
+		req := &api.ListShardSnapshotsRequest{Shard: uint32(n.ID), Request: &api.ListSnapshotsRequest{KnowsWriters: true, PageSize: 1000}}
+		listed = append(listed, must(s.ListShardSnapshots(s.t.Context(), req)).Snapshots...)
+	}
+	due, _ := Prunable(&api.RetentionRule{KeepLast: int32(keepLast)}, s.now, listed)
+	for _, k := range s.checkpoints {
+		if slices.ContainsFunc(due, func(d *api.Snapshot) bool { return d.Id == k.Id }) {
+			s.judge(k, keepLast, func(other *hostedCheckpoint) bool { return !other.gone })
+			s.stats["pruned"]++
+		}
+	}
+}
+
+// finish opens the sandbox on a new host, and wants that to displace everything once the hosts that still have it open are fenced.
+func (s *hostSimulation) finish(keepLast int) {
+	s.pass(window) // for wrong clocks
+	stale := s.volumes
+	s.boots[0] += 1000
+	v := s.openOn(0, nil)
+	var last []*api.Snapshot
+	for range keepLast {
+		last = append(last, s.save(v).Snapshot)
+	}
+	for _, other := range stale {
+		if other.isOpen() {
+			s.endHost(other, false)
+		}
+	}
+	s.wantLast(int32(keepLast), last...)
+	s.close(v)
+	for _, snapshot := range last {
+		s.remove(snapshot)
+	}
+	s.wantNoWriters(fmt.Sprint("after seed ", s.seed))
+}
+
+// Hosts that overlap each keep their own last checkpoints, and nothing is kept for ever.
+func TestRetentionWithSeveralHosts(t *testing.T) {
+	stats := map[string]int{}
+	for seed := range *seeds / 2 {
+		s := &hostSimulation{movedSandbox: moveSandboxAmong(t, 3, seed%4 == 3), seed: seed, random: rand.New(rand.NewPCG(seed, 1)), stats: stats}
+		s.b.close()
+		s.remove(s.x)
+		s.nodes[seed%3].skew = []int64{0, 0, 0, -10 * 60_000, 10 * 60_000}[seed%5]
+		keepLast := 1 + s.random.IntN(3)
+		s.setRule(&api.RetentionRule{KeepLast: int32(keepLast)})
+		for range 8 {
+			for range 6 {
+				s.act()
+			}
+			if s.random.IntN(4) == 0 {
+				s.judgePrune(keepLast)
+			}
+			s.retainWithFaults(keepLast)
+		}
+		s.finish(keepLast)
+	}
+	if stats["deleted"] == 0 || stats["pruned"] == 0 {
+		t.Errorf("the schedules had only %v", stats)
+	}
+}

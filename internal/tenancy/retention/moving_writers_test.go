@@ -1,0 +1,236 @@
+package retention
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
+	"github.com/tidemark/tidemark/lab/knownbug"
+)
+
+func (c *testCluster) remove(s *api.Snapshot) {
+	must(c.nodeOf(s.Id).DeleteSnapshot(c.t.Context(), &api.DeleteSnapshotRequest{Snapshot: s.Id}))
+}
+
+func (c *testCluster) reportMoves() {
+	for _, n := range c.nodes {
+		must(n.MoveReports().Step(c.t.Context()))
+	}
+}
+
+// wantNoWriters wants no shard to have a row about a writer.
+func (c *testCluster) wantNoWriters(when string) {
+	c.t.Helper()
+	c.reportMoves()
+	for _, n := range c.nodes {
+		for _, table := range []schema.Key{schema.WriterKey(0)[:1], schema.WritersHoldKey(0)[:1], schema.MoveKey(0)[:1]} {
+			if left := n.Committed().Keys(table, table.End(), 1); len(left) > 0 {
+				c.t.Errorf("%s, shard %d has the row %q", when, n.ID, left[0])
+			}
+		}
+	}
+}
+
+// A volume's chain moves to another shard, where its only checkpoint is then deleted. The volume is still open, so
+// its checkpoint on the shard that it has left must stay, although no listing shows where the volume has gone.
+func TestAnOpenWriterKeepsItsCheckpointIfItHasNoneOnItsNewShard(t *testing.T) {
+	move := func(merged bool) func(*movedSandbox) {
+		return func(s *movedSandbox) {
+			s.remove(s.b.saveOn(s.nodes[0], merged))
+			a := s.open("a", s.first)
+			y := a.save()
+			s.wantLast(1, s.x, y)
+			s.b.close()
+			s.wantLast(1, s.x, y)
+			a.close()
+			s.wantLast(1, s.open("c", s.first).save())
+		}
+	}
+	withBothAgents(t, map[string]func(*movedSandbox){"ByAMerge": move(true), "ByALink": move(false)})
+
+	s := moveSandboxAmong(t, 3, false) // the shard in between forgets the volume
+	s.remove(s.b.saveOn(s.nodes[0], true))
+	s.remove(s.b.saveOn(s.nodes[2], true))
+	s.wantLast(1, s.x)
+	s.wantLast(1, s.x, s.open("a", s.first).save())
+}
+
+// The same happens while the shard that it leaves cannot be reached. Until that shard has been told, no listing is complete.
+func TestAnOpenWriterKeepsItsCheckpointOnAShardThatMissedItsMove(t *testing.T) {
+	s := moveSandbox(t, false)
+	s.nodes[0].Peers = cutOff{s.testCluster}
+	s.remove(s.b.saveOn(s.nodes[0], true))
+	y := s.open("a", s.first).saveOn(s.nodes[1], false)
+	s.pass(time.Minute)
+	s.setRule(&api.RetentionRule{KeepLast: 1})
+	s.reportMoves()
+	if err := Apply(t.Context(), s, DefaultSizes, "default", s.now); err == nil {
+		t.Error("the pass did not report the shard")
+	}
+	s.nodes[0].Peers = s.testCluster
+	s.wantLast(1, s.x, y)
+	if left := s.nodes[0].Committed().UnreportedMoves(1); len(left) > 0 {
+		t.Errorf("the moves %v are left", left)
+	}
+}
+
+// A shard takes the release of a checkpoint's hold for a close, although the volume has gone on. Only its
+// later checkpoints show that, and somebody has deleted them.
+func TestAVolumeWhoseLaterCheckpointsAreDeletedKeepsAnEarlierOne(t *testing.T) {
+	bug := knownbug.Open(t, "release-taken-for-close")
+	for name, goOn := range map[string]func() *movedSandbox{
+		"its move is reported in the middle of the pass": func() *movedSandbox {
+			s := moveSandboxAmong(t, 3, false)
+			s.nodes[2].Peers = cutOff{s.testCluster}
+			s.remove(s.b.saveOn(s.nodes[2], true))
+			s.around = func(n *testNode, name string, call func() error) error {
+				if n.ID == 2 && name == "ListShardSnapshots" {
+					n.Peers = s.testCluster
+				}
+				return call()
+			}
+			return s
+		},
+		"the checkpoint is from before the upgrade": func() *movedSandbox {
+			s := moveSandbox(t, false)
+			s.rewriteIn(9)
+			s.remove(s.b.saveOn(s.nodes[0], true))
+			return s
+		},
+		"an agent of the previous version has forked it": func() *movedSandbox {
+			s := moveSandbox(t, true)
+			s.open("b", s.x)
+			s.remove(s.b.save())
+			return s
+		},
+	} {
+		s := goOn()
+		s.open("a", s.first).save()
+		if !s.keepsLast(s.x) {
+			bug.Errorf("the rule deleted the last checkpoint that is left of an open volume: %s", name)
+		}
+	}
+}
+
+// cutOff is the peers of a shard that can neither ask nor tell the others about writers.
+type cutOff struct{ *testCluster }
+
+func (cutOff) LookUpAge(context.Context, *api.LookUpAgeRequest) (*api.Snapshot, error) {
+	return nil, errDown
+}
+
+func (cutOff) ReportMoves(context.Context, *api.ReportMovesRequest) (*api.ReportMovesResponse, error) {
+	return nil, errDown
+}
+
+// A volume's last checkpoint is on another shard than its hold, and that shard forgets the volume as soon as it
+// ends. The checkpoint goes or stays as it would have there, however late the first listing comes.
+func TestAShardWithACopyLearnsHowItsWriterEnded(t *testing.T) {
+	for name, leave := range map[string]func(*movedSandbox) *api.Snapshot{
+		"Squashed":             func(s *movedSandbox) *api.Snapshot { return s.squash(s.x, 0) },
+		"SquashedAfterFormat8": func(s *movedSandbox) *api.Snapshot { s.rewriteIn(8); return s.squash(s.x, 0) },
+		"SquashedAfterFormat9": func(s *movedSandbox) *api.Snapshot { s.rewriteIn(9); return s.squash(s.x, 0) },
+		"Moved":                func(s *movedSandbox) *api.Snapshot { s.remove(s.b.saveOn(s.nodes[0], true)); return s.x },
+	} {
+		t.Run(name+"AndFenced", func(t *testing.T) {
+			s := moveSandbox(t, false)
+			leave(s)
+			y := s.open("a", s.first).save()
+			s.fence(s.b.holder, "it is dead")
+			s.wantLast(1, y)
+		})
+		t.Run(name+"AndRolledBack", func(t *testing.T) {
+			s := moveSandbox(t, false)
+			leave(s)
+			s.b.close()
+			s.wantLast(1, s.open("a", s.first).save())
+		})
+		t.Run(name+"AndClosedLater", func(t *testing.T) {
+			s := moveSandbox(t, false)
+			x := leave(s)
+			y := s.open("a", s.first).save()
+			s.b.close()
+			s.fence(s.b.holder, "it is retired")
+			s.wantLast(1, x, y)
+		})
+	}
+}
+
+// A squash brings a checkpoint back to the shard that its writer has left, from one that knows of no later move.
+func TestACopyDoesNotCloseAWriterThatHasMovedOn(t *testing.T) {
+	s := moveSandboxAmong(t, 3, false)
+	copied := s.squash(s.x, 0)
+	s.remove(s.b.saveOn(s.nodes[2], true))
+	copied = s.squash(copied, 1)
+	s.wantLast(1, copied, s.open("a", s.first).save())
+}
+
+// The shard of a copy last heard of the volume at an earlier checkpoint. A host that begins from that one does not resume the volume.
+func TestAnEarlierCheckpointDoesNotPassForTheLastOnAnotherShard(t *testing.T) {
+	s := moveSandbox(t, false)
+	must(s.publish(s.nodes[0], "", 0, &api.PublishRequest{CopyOf: s.x.Id}))
+	before, last := s.b.save(), s.squash(s.b.save(), 0)
+	a := s.open("a", s.x)
+	s.wantLast(2, before, last, a.save(), a.save())
+}
+
+// The checkpoint from which a sandbox was resumed goes, even if the new chain has left its shard before the first pass.
+func TestAResumeCountsOnEveryShardThatItsChainMovesTo(t *testing.T) {
+	withBothAgents(t, map[string]func(*movedSandbox){"ByALink": func(s *movedSandbox) {
+		a := s.open("a", s.x)
+		a.save()
+		s.wantLast(1, a.saveOn(s.nodes[0], false))
+	}})
+}
+
+// Squashes make two shards each believe that a writer is open on the other. That must not keep its checkpoints for ever.
+func TestShardsDoNotKeepAWriterOpenForEachOther(t *testing.T) {
+	s := moveSandboxAmong(t, 3, false)
+	onFirst := s.squash(s.x, 0)
+	s.squash(s.b.saveOn(s.nodes[2], true), 1)
+	s.b.close()
+	s.squash(onFirst, 2)
+	s.pass(time.Minute)
+	s.setRule(&api.RetentionRule{KeepLast: 3})
+	s.retain(DefaultSizes)
+	s.wantLast(1, s.open("a", s.first).save())
+}
+
+// A sandbox moves a hundred times, in every way, and ends with one snapshot. Nothing stays of its writers.
+func TestASandboxThatMovesAHundredTimesEndsWithOneSnapshot(t *testing.T) {
+	play := func(passEvery int) func(*movedSandbox) {
+		return func(s *movedSandbox) {
+			v, last := s.b, s.x
+			for move := 1; move <= 100; move++ {
+				if move%7 == 0 {
+					last = s.squash(last, move%2)
+				}
+				switch move % 4 {
+				case 0:
+					s.fence(v.holder, "it is dead")
+				case 1:
+					s.reboot(v)
+				default:
+					v.close()
+				}
+				if move%9 == 0 { // a rollback
+					last = s.first
+				}
+				v = s.open(fmt.Sprint("host ", move), last)
+				for step := range 1 + move%3 {
+					last = v.saveOn(s.nodes[(move/5+step/2)%2], move%5 == step)
+				}
+				if move%passEvery == 0 {
+					s.wantLast(1, last)
+				}
+			}
+			v.close()
+			s.remove(last)
+			s.wantNoWriters("at the end")
+		}
+	}
+	withBothAgents(t, map[string]func(*movedSandbox){"WithPassesBetween": play(10), "WithOnePass": play(100)})
+}
