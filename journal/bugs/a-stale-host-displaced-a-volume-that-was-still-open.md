@@ -24,14 +24,14 @@ It has the hold under which the writer uploaded its last snapshot, when it relea
 A snapshot is displaced by another writer only if that began after the snapshot's writer had closed (`internal/tenancy/retention/order.go`). `older_than` does not look at the row. There are three exceptions:
 
 - **The other began from the writer's last snapshot.** That is a resume. It is the other's first publish that shows this, so a fork's pin changes nothing.
-- **The other has the same holder.** A host is not stale towards itself. So a rollback on one host ends with one snapshot however late the release is.
+- **The other has the same holder.** A host is not stale towards itself. So a rollback on one host ends with one snapshot however late the release is. [Until the release, both stay.](a-host-displaced-its-own-open-volume.md)
 - **The writer was fenced while it was open.** The fence says that it was not the rightful one. So a sandbox whose host has died ends with one snapshot, whichever checkpoint it was resumed from.
 
-A reboot is a fence too, but nobody has chosen a writer by it, so it counts as a close. Nodes know it by the reason that agents of both versions give.
+A reboot is a fence too, but nobody has chosen a writer by it, so it counts as a close. [The fence says which kind it is.](a-reboot-was-known-by-the-words-of-a-fence.md)
 After a reboot, or a late release on another host, the checkpoint stays until the sandbox is next opened.
 
 A shard knows only its own holds. A copy that a squash puts on another shard remembers where its writer was open, and a listing asks there.
-A writer's chain can move to another shard too, so a rule believes that a writer has closed only once it has listed every shard.
+A writer's chain can move to another shard too, so a rule believes that a writer has closed only once it has listed every shard. [That was not enough.](shards-lost-track-of-a-volume-that-had-moved.md)
 
 Two earlier fixes were not kept. In the first, a volume counted as having begun when its snapshot was published, and a rollback then ended with two snapshots.
 In the second, a checkpoint counted as published when it was released, unless somebody had pinned it. A fork's pin then lost it, a dead host's checkpoint stayed for good, and `older_than` was affected.
@@ -39,6 +39,10 @@ In the second, a checkpoint counted as published when it was released, unless so
 The order only ever keeps more than before, and the simulation's oracle has not changed, since all its writers have one holder.
 `TestAgentsOfThePreviousVersionEachKeepTheirLastCheckpoint` wanted a third host to displace a stale one that was still open. It now wants that after the stale one's fence, and not before.
 It and two neighbours now start from a push, since their first snapshot's hold was never released. With the writer's ending left out of the order, the new tests were seen to fail.
+
+A reviewer has checked those three tests. Their first snapshot only gives a base, and every assertion about what must stay is unchanged. The one about the third host was
+wrong, since it demanded the deletion of an open volume's checkpoint, and its replacement still compares the exact set, both before the fence and after it.
+The bug's first test had been replaced by one that was less strict, since it gave each writer a holder of its own. It is back as `TestAStaleWriterThatOpensTheSandboxAgainDisplacesNothing`, and now passes.
 
 ## What is left
 
@@ -48,4 +52,4 @@ It and two neighbours now start from a push, since their first snapshot's hold w
 
 - A resume displaces only the writer that it resumes. If the sandbox is resumed once more before a pass, the checkpoint of a first host that is still open stays until that host is fenced.
 - A push is no resume, so a push on top of an open volume's last checkpoint keeps that too. So does a caller of the plain API that never releases its hold, until its own holder publishes again.
-- If clocks are apart by more than the time between a close and the next opening on another host, the checkpoint stays until the opening after that. So does a copy on another shard, if no listing came in between.
+- If clocks are apart by more than the time between a close and the next opening on another host, the checkpoint stays until the opening after that.

@@ -2,13 +2,13 @@
 
 - **Bugs:** stale-host-opens-again
 - **Status:** open
-- **Tests:** `TestAStaleHostDisplacesNothingOfAWriterThatHasEnded` and `TestACopyOfACheckpointFromBeforeTheUpgradeIsKeptToo` in `internal/tenancy/retention`
-- **Cost:** Loss: `--keep-last` deletes the new host's checkpoint if that host had closed the volume before the stale one began, or is fenced while it is open, unless the stale host was fenced first.
+- **Tests:** `TestAStaleHostDisplacesNothingOfAWriterThatHasEnded` and `TestACopyFromBeforeTheUpgradeIsKeptWhileItsVolumeIsOpen` in `internal/tenancy/retention`
+- **Cost:** Loss: `--keep-last` deletes the new host's checkpoint if that host had closed the volume or rebooted before the stale one began, or is fenced while it is open, or if an earlier version squashed the checkpoint over a week ago, unless the stale host was fenced first.
 
 ## How it showed
 
 A sandbox moves, and its new host B confirms a checkpoint X. The old host A, which nobody has fenced, then opens the sandbox again from an earlier snapshot, or starts another `push`, and publishes Y.
-[X now stays if B had the volume open when A began](a-stale-host-displaced-a-volume-that-was-still-open.md). Y still displaces it in the two cases below.
+[X now stays if B had the volume open when A began](a-stale-host-displaced-a-volume-that-was-still-open.md). Y still displaces it in the three cases below.
 
 ## What caused it
 
@@ -16,15 +16,16 @@ A writer that begins after another has ended counts as newer than that one's sna
 
 ## What is left
 
-No fix can both keep X and leave a single sandbox with one snapshot.
+No fix is left to try. In each case, there is a second history in which the nodes get the same requests at the same times, or have the same rows, and in which X must go.
+So no fix can both keep X and leave a single sandbox with one snapshot. `TestASandboxThatChangesWritersEndsWithOneSnapshot` has the second histories of the first two cases.
 
 - **B has closed its volume before A began.** Either A is stale, and X must stay, or a user has rolled the sandbox back, and X must go. The requests and their times are the same. So are those of a job that builds one image after another from a template.
-  A push is closed as soon as it has published, and an operator who releases B's hold closes B's volume as far as a node can tell.
+  A push is closed as soon as it has published, and an operator who releases B's hold closes B's volume as far as a node can tell. A reboot of B closes it too.
+  It does not help to ask whether A has had the sandbox before, and overlapped with B. So has a host to which a sandbox goes back after a move that has failed.
 - **B is fenced while it is open.** Either A was stale and B has died since, or B had died and the scheduler has resumed the sandbox on A from the last checkpoint that it had heard of. Again the requests are the same.
   A heartbeat from B does not settle it, because a host that was only cut off sends one too.
+- **X is a copy that an earlier version's squash has made,** and B has made no checkpoint since. Either B is still open, or it closed long ago. The copy's row names neither its original nor B, and the original's
+  tombstone is soon forgotten, so nothing leads to B's hold. [Such a copy counts as open for a week after the squash](checkpoints-from-before-the-upgrade-were-not-known-to-be-open.md). With no limit, every such sandbox that is rolled back would keep it for ever.
 
 Only the scheduler knows which host should be writing, and it says so by fencing the other, whose requests are then refused.
 If a rollback had to say that it is one, the loss would end, but every push, and every volume that is opened from a template, would have to say so too, or `--keep-last` would keep them all.
-
-One more case could be fixed, and was not. It ends with the volume's first checkpoint after the nodes' upgrade. Until then no shard has a row for B's writer. A checkpoint of format 8 is known
-to be open by its hold, but a squash's copy of it is not, and nor is a checkpoint that an earlier build of format 9 has published.
