@@ -96,11 +96,6 @@ func (w *world) publishLate() {
 	w.try(r.clientCall(w))
 }
 
-// ReportMoves is never answered, since no rule runs here. A publish must put up with that.
-func (peers) ReportMoves(context.Context, *api.ReportMovesRequest) (*api.ReportMovesResponse, error) {
-	return nil, api.Errorf(api.Unavailable, "writers' moves are not simulated")
-}
-
 // LookUpAge is answered only where there is an ageChecker. Elsewhere, a publish must put up with that.
 func (p peers) LookUpAge(_ context.Context, req *api.LookUpAgeRequest) (*api.Snapshot, error) {
 	w := p.n.w
