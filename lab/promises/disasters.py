@@ -26,9 +26,9 @@ class Disasters(Faults):
         for node in self.w.nodes:
             self.w.kill(node)
 
-    def note_loss(self, since, restored=False):
+    def note_loss(self, since, restored=False, **more):
         time.sleep(1)  # for answers that are on their way
-        self.run.note("Loss", since, restored=restored)
+        self.run.note("Loss", since, restored=restored, **more)
 
     def restore(self):
         """Every disk is lost some seconds after a backup."""
@@ -66,7 +66,7 @@ class Disasters(Faults):
             time.sleep(self.time + 2)
             for node in [self.other, *self.rest]:
                 self.w.kill(node)
-            self.note_loss(since)
+            self.note_loss(since, replica_survived=True)
             self.w.cut(self.around(self.node), on=False)
             self.w.start_without_disks([self.other, *self.rest])
             self.w.operator.force_start()
@@ -147,15 +147,19 @@ class Disasters(Faults):
             self.kill()
         operator.find_losses()
         self.load_does("pin again")
+        if "tenants" in self.run.loads:
+            self.load_does("register again")
         self.run.note("Accepting")
         operator.accept_losses()
         self.w.check_listed_chains()
         self.load_does("checkpoint")
+        if "tenants" in self.run.loads:
+            self.load_does("check retention")
         operator.resume(*resume_flags)
         self.run.note("Recovered")
 
     def load_does(self, step):
-        """Asks load_recovery.py for a step of the runbook, and waits until it has removed the request."""
+        """Asks a load for a step of the runbook, and waits until it has removed the request."""
         t0, request = now(), self.run.path("please " + step)
         open(request, "w").close()
         while os.path.exists(request) and now() < t0 + 180:
@@ -176,8 +180,8 @@ class NewestBackup(Disasters):
     OF_NODES = ["restore"] * 3
     OF_OTHERS = Disasters.OF_OTHERS + "late_requests late_requests kill_store kill_supervisor kill_agent delete_cache cut_agent".split()
 
-    def note_loss(self, since, restored=False):
-        super().note_loss(since, restored)
+    def note_loss(self, since, restored=False, **more):
+        super().note_loss(since, restored, **more)
         self.lost_at = now()
 
     def back_up_and_die(self):

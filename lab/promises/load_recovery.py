@@ -3,7 +3,7 @@ import os
 import random
 import sys
 import time
-from client import Agent, Client, Run, now, token
+from client import Agent, Client, Run, now, sha, token
 from host import NS, Host, keys
 from sandbox import Sandbox
 
@@ -23,9 +23,9 @@ def may_upload():
 class Machine:
     """A host that keeps some snapshots for good, and runs VMs on chains that only its holds keep."""
 
-    def __init__(self, name):
+    def __init__(self, name, role):
         self.name = name
-        self.host = Host(run, name)
+        self.host = Host(run, name, role)
         self.kept, self.waiting, self.pinned = [], [], []  # snapshots
         self.running = []  # the replies to the pins of VMs
         self.steps, self.runbook_steps = [], []  # threads
@@ -33,8 +33,14 @@ class Machine:
     def publish(self):
         """A parent with many children has its next ones on other shards, so the first few snapshots are often chosen."""
         parents = random.choice([[], self.kept, self.kept[:3]])
-        parent = random.choice(parents)["head"] if parents else ""
-        return self.host.publish(self.host.add(parent, random.choice([1, 2])))
+        parent, host = random.choice(parents) if parents else {}, self.host
+        if not parent or host.role == "admin":
+            return host.publish(host.add(parent.get("head", ""), random.choice([1, 2])))
+        pinned = host.pin(parent["id"])
+        try:
+            return host.publish(host.add(parent["head"], random.choice([1, 2]), pinned["hold"]["id"]))
+        finally:
+            host.release(pinned)
 
     def keep(self):
         snapshot = self.publish()
@@ -96,7 +102,7 @@ class Machine:
 
     def pin_again(self):
         """Registers again, and replaces every hold. A pin of a missing layer waits until the loss is accepted."""
-        self.host = Host(run, self.name)
+        self.host = Host(run, self.name, self.host.role)
         t0 = now()
         pins = [run.spawn(self.replace_hold, pinned) for pinned in list(self.running) if self.forget(pinned)]
         self.runbook_steps += pins
@@ -107,10 +113,18 @@ class Machine:
         """A VM whose pin is refused is stopped."""
         layer = pinned["hold"]["layer"]
         key = {"encryptionKey": keys[layer]} if layer in keys else {}
+        old = pinned["hold"]["id"]
+        proof = {"lostHold": old, "lostProof": pinned["renewal"]["proof"]} if self.host.role != "admin" else {}
         try:
-            self.running.append(self.host.c.call("Pin", self.host.request(layer=layer, presign=True, **key)))
+            was_lost = self.host.role == "host" and self.host.c.call("GetHold", {"hold": old, "proof": proof["lostProof"]}).get("lost")
+            new = self.host.c.call("Pin", self.host.request(old, layer=layer, presign=True, **key, **proof))
+            self.running.append(new)
         finally:
             self.runbook_steps.append(run.spawn(self.host.release, pinned))
+        if was_lost:
+            layers = [{"kind": new["chain"][-1]["spec"]["kind"], "size": 1, "sha256": sha(b"x")}]
+            request = self.host.request(new["hold"]["id"], parent=layer, layers=layers, namespace=NS, **key)
+            self.host.c.attempt("AddLayers", request, must_fail="it cites a hold that only a proof has allowed")
 
     def finish(self):
         """Looks at all that must have survived. The fence ends the holds that a recovery has brought back."""
@@ -123,14 +137,14 @@ class Machine:
         for pinned in self.running:
             run.spawn(self.host.read, pinned).join()
             self.host.release(pinned)
-        self.host.c.call("FenceHost", {"holder": self.host.id, "reason": "promise-check"})
+        Client(run).call("FenceHost", {"holder": self.host.id, "reason": "promise-check"})
 
 
 class Survivor(Sandbox):
     """A sandbox that stays on its host whatever happens to the catalog, and must keep all its writes."""
 
-    def __init__(self, agent):
-        super().__init__(user, "agent, through recoveries", "vols")
+    def __init__(self, agent, namespace):
+        super().__init__(user, "agent, through recoveries" + ", under the rule" * (namespace == "keep"), namespace)
         self.saved_since = 0  # when its last confirmed checkpoint began
         self.open(agent)
         saved = self.save()
@@ -142,14 +156,22 @@ class Survivor(Sandbox):
             t0 = now()
             if may_upload() and self.work():
                 self.saved_since = t0
-            if random.random() < 0.1:
+            if self.refusal == "not_granted" and os.path.exists(run.path("please checkpoint")):
+                run.spawn(self.extend).join()
+            if self.namespace == "vols" and random.random() < 0.1:
                 run.note("Dropping", line=self.line, below=self.seq - 3)
                 run.spawn(self.drop_before, self.seq - 3)
             time.sleep(0.3)
         self.save()
         self.compare()
-        user.look("vols", self.line)
+        user.look(self.namespace, self.line)
         self.close()
+
+    def extend(self):
+        """Gives the volume a new grant, for the latest of its snapshots that is left or for none."""
+        left = user.look(self.namespace, self.line)
+        latest = {"snapshot": max(left, key=lambda s: int(s["labels"]["seq"]))["id"]} if left and random.random() < 0.5 else {}
+        self.agent.call("ExtendVolume", {"name": self.volume["name"], **self.grant(self.agent, **latest)})
 
     def drop_before(self, seq):
         for snapshot in user.listing("ListSnapshots", "snapshots", namespace="vols", labels={"line": self.line}):
@@ -177,8 +199,9 @@ def follow_runbooks():
         time.sleep(0.2)
 
 
-machines = [Machine(f"m{i}") for i in range(4)]
-boxes = [Survivor(Agent(run, host)) for host in run.hosts * 2]
+machines = [Machine(f"m{i}", role) for i, role in enumerate(["admin", "host", "user", "host"])]
+namespaces = ["vols", "keep" if "tenants" in run.loads else "vols"]
+boxes = [Survivor(Agent(run, host), namespace) for namespace in namespaces for host in run.hosts]
 run.threads += [run.spawn(work) for work in [follow_runbooks, *[m.work for m in machines], *[box.live for box in boxes]]]
 run.finish()
 run.threads = [run.spawn(machine.finish) for machine in machines]

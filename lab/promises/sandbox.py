@@ -72,6 +72,7 @@ class Sandbox:
                     raise
         self.agent, self.volume = agent, reply["volume"]
         self.accepts_loss = False
+        self.refusal = None  # the reason for which its last checkpoint was refused
         if files:
             self.files = {name: bytearray(data) for name, data in files.items()}
         self.memory = bytes(self.files["memory"])
@@ -175,7 +176,7 @@ class Sandbox:
             request["acceptLoss"] = True
         if not self.run.secure:
             request.update(namespace=self.namespace, labels={**request["labels"], "line": self.line})
-        states, t0, reply = {}, now(), []
+        states, t0, reply, self.refusal = {}, now(), [], None
         self.run.note("Saving", line=self.line, seq=self.seq)
 
         def remember():
@@ -187,6 +188,7 @@ class Sandbox:
                 reply.append(self.agent.call("CheckpointVolume", request, 3) if insists else self.agent.once("CheckpointVolume", request, 3))
                 self.accepts_loss = False
             except Refused as e:
+                self.refusal = e.reason
                 if self.run.previous and "--accept-loss" in str(e):  # it maps nothing, and `only_time` judges the refusal
                     self.accepts_loss = True
 
