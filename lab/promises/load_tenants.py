@@ -4,6 +4,7 @@ import random
 import sys
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from client import Client, Run, now, sha, token
 from host import NS, Host, keys
 
@@ -177,8 +178,7 @@ class Trespasser:
     def finish(self):
         """Fences again, since a loss may have taken a fence. After a restore, a boot has a new holder."""
         for boot, holders in self.boots.items():
-            again = run.spawn(lambda: holders.append(Host(run, boot, "host").id))
-            again.join()
+            run.spawn(lambda: holders.append(Host(run, boot, "host").id)).join()
             for holder in set(holders):
                 admin.attempt("FenceHost", {"holder": holder, "reason": "promise-check"})
 
@@ -188,25 +188,27 @@ def register():
 
 
 def each(things, method):
-    for thread in [run.spawn(getattr(thing, method)) for thing in list(things)]:
-        thread.join()
+    with ThreadPoolExecutor(8) as pool:
+        list(pool.map(lambda thing: run.spawn(getattr(thing, method)).join(), list(things)))
 
 
-def pin_again():
+def register_again():
     hosts[:] = register()
     trespasser.register()
 
 
 def check_retention():
     """Makes again the settings that may have been lost, before retention resumes."""
-    each(spared, "protect")
-    each(spared, "look")
+    recent = spared[len(checked) :]
+    each(recent, "protect")
+    each(recent, "look")
     each(lines, "look")
+    checked.extend(recent)
 
 
 def follow_runbooks():
     while not over():
-        for name, step in (("register again", pin_again), ("check retention", check_retention)):
+        for name, step in (("register again", register_again), ("check retention", check_retention)):
             if os.path.exists(run.path("please " + name)):
                 step()
                 os.unlink(run.path("please " + name))
@@ -214,6 +216,7 @@ def follow_runbooks():
 
 
 hosts, spared = register(), []
+checked = []  # the first of the spared, whose settings are older than any later loss
 lines = [Line(chained=i % 2 == 0) for i in range(24)]
 trespasser = Trespasser()
 run.threads.append(run.spawn(follow_runbooks))
