@@ -90,7 +90,7 @@ class Machine:
 
     def work(self):
         for _ in range(60):
-            self.prepare_vm()
+            run.spawn(self.prepare_vm).join()  # a restore that comes meanwhile must not end the machine
         while not over():
             uploading = [self.keep, self.churn, self.prepare_vm, self.prepare_vm] if may_upload() else []
             step = random.choice([self.start_vm, self.read_and_stop_vm, self.look, *uploading])
@@ -152,6 +152,7 @@ class Survivor(Sandbox):
         self.open(agent, *saved)
 
     def live(self):
+        drops = []  # threads
         while not over():
             t0 = now()
             if may_upload() and self.work():
@@ -160,12 +161,14 @@ class Survivor(Sandbox):
                 run.spawn(self.extend).join()
             if self.namespace == "vols" and random.random() < 0.1:
                 run.note("Dropping", line=self.line, below=self.seq - 3)
-                run.spawn(self.drop_before, self.seq - 3)
+                drops.append(run.spawn(self.drop_before, self.seq - 3))
             time.sleep(0.3)
         self.save()
         self.compare()
         user.look(self.namespace, self.line)
         self.close()
+        for drop in drops:
+            drop.join()  # a call that is under way when the load exits is not in the record
 
     def extend(self):
         """Gives the volume a new grant, for the latest of its snapshots that is left or for none."""
