@@ -714,6 +714,7 @@ type CheckpointVolumeRequest struct {
 	// If the agent's mount ends while a file is open for reading and writing, that file may lack what
 	// was stored through a shared mapping, and the volume's checkpoints are refused. This field accepts
 	// the files as they are now, for this checkpoint and later ones. Do not set it as a matter of course.
+	// Before Linux 6.9, the death of the agent's server has the same effect.
 	AcceptLoss    bool `protobuf:"varint,43,opt,name=accept_loss,json=acceptLoss,proto3" json:"accept_loss,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

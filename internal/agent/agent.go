@@ -200,7 +200,12 @@ func (a *agent) start(ctx context.Context, from supervisor.Inheritance, pusher *
 	for _, image := range a.manager.Images() {
 		a.prefetcher.Adopt(image)
 	}
-	a.fuse, err = fusedev.Serve(from.Device, a.fs, !a.NoResend)
+	resends := !a.NoResend && fusedev.Resend(from.Device)
+	err = a.fs.BeginServing(resends)
+	if err != nil {
+		return fmt.Errorf("cannot record that a server is taking requests; make room in the state directory, or repair it: %w", err)
+	}
+	a.fuse, err = fusedev.Serve(from.Device, a.fs, resends)
 	if err != nil {
 		return err
 	}
@@ -291,4 +296,5 @@ func (a *agent) drainRequests() {
 		defer cancel()
 	}
 	a.fuse.Drain(ctx)
+	a.fs.EndServing()
 }

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
 	"github.com/tidemark/tidemark/api"
@@ -428,4 +429,53 @@ func TestAMappingFromBeforeAnUpgradeTearsNoCheckpoint(t *testing.T) {
 	copy(pages, noise(page))
 	h.endMount()
 	h.wantRefusal(1, "--accept-loss", "checkpoint", "vm")
+}
+
+// A kernel that cannot resend fails the writebacks that a killed server had taken, and reports that
+// only to the first process that asks. An upgrade fails none, and a file that is closed has none.
+func TestAWritebackThatDiesWithItsServerRefusesCheckpoints(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.startHost("--no-resend")
+	h.create("idle", map[string]int64{"disk": page})
+	h.create("vm", map[string]int64{"disk": 64 * mib})
+	pages := w.mapShared(h.Path("vm", "disk"))
+	old := h.Status().ServerPid
+	h.Signal(unix.SIGHUP)
+	h.AwaitSuccessor(old)
+	h.checkpoint("vm")
+
+	for hasFailed := false; !hasFailed; {
+		copy(pages, noise(len(pages)))
+		pid := h.Status().ServerPid
+		before := h.writtenBy(pid)
+		msync := w.begin("the msync", func() ([]byte, error) { return nil, unix.Msync(pages, unix.MS_SYNC) })
+		for h.writtenBy(pid) < before+mib && !msync.isDone() {
+			w.check(w.ctx.Err())
+		}
+		w.check(unix.Kill(int(pid), unix.SIGKILL))
+		hasFailed = msync.await() != nil
+		h.AwaitSuccessor(pid)
+	}
+	w.eventually("a second msync succeeds", func() bool { return unix.Msync(pages, unix.MS_SYNC) == nil })
+	h.wantRefusal(1, "--accept-loss", "checkpoint", "vm")
+	h.checkpoint("idle")
+	old = h.Status().ServerPid
+	h.Signal(unix.SIGHUP)
+	h.AwaitSuccessor(old)
+	h.wantRefusal(1, "--accept-loss", "checkpoint", "vm")
+
+	saved := h.volume("checkpoint", "vm", "--accept-loss")
+	disk, err := os.ReadFile(h.Path("vm", "disk"))
+	w.check(err)
+	w.wantSnapshot(saved, files{"disk": disk})
+	h.checkpoint("vm")
+}
+
+// writtenBy returns how many bytes a process has passed to system calls that write.
+func (h host) writtenBy(pid int32) uint64 {
+	process, err := procfs.NewProc(int(pid))
+	h.w.check(err)
+	counts, err := process.IO()
+	h.w.check(err)
+	return counts.WChar
 }

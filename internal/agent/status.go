@@ -167,7 +167,8 @@ func (a *agent) lacks() []string {
 	var lacks []string
 	if !a.fuse.Resends() {
 		lacks = append(lacks, "This kernel cannot resend FUSE requests, which needs Linux 6.9. Upgrades are safe, "+
-			"but if the server is killed, the reads and writes that it had begun fail, and their VMs may crash.")
+			"but if the server is killed, the reads and writes that it had begun fail, and their VMs may crash. "+
+			"Each volume that had a file open for reading and writing then needs a checkpoint with --accept-loss.")
 	}
 	return lacks
 }

@@ -33,7 +33,7 @@ lost: the next one has the same changes.`,
 	// This lets a volume be checkpointed again after its mount has ended, which is not a gain that was measured.
 	// It is off because the snapshot may be torn. Use it once, after you have checked the files, and never in a
 	// script. See journal/bugs/dirty-pages-die-with-the-mount.md.
-	flags.BoolVar(&req.AcceptLoss, "accept-loss", false, "take the files although the end of the agent's mount may have lost stores to their shared mappings")
+	flags.BoolVar(&req.AcceptLoss, "accept-loss", false, "take the files although the end of the agent's mount or server may have lost stores to their shared mappings")
 	flags.StringVar(&req.Namespace, "namespace", "", `where to list it (default "default")`)
 	flags.StringToStringVar(&req.Labels, "label", nil, "a `NAME=VALUE` to attach; repeat it for more")
 	// See volume.PublishOptions.Last for what this gains, and when to turn it on.

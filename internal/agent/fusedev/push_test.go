@@ -74,7 +74,7 @@ func runStuckServer(dir string) {
 	server, err = fusedev.Serve(device, oneFile{fuse.NewDefaultRawFileSystem(), func() {
 		reading <- true
 		select {}
-	}}, true)
+	}}, fusedev.Resend(device))
 	if err != nil {
 		panic(err)
 	}
@@ -126,7 +126,7 @@ func TestAServerThatIsKilledInAPushKeepsNoLock(t *testing.T) {
 			t.Fatal("the dead server still has its lock, so the next one could never start")
 		}
 	}
-	_, err = fusedev.Serve(int(device.Fd()), oneFile{fuse.NewDefaultRawFileSystem(), func() {}}, true)
+	_, err = fusedev.Serve(int(device.Fd()), oneFile{fuse.NewDefaultRawFileSystem(), func() {}}, fusedev.Resend(int(device.Fd())))
 	check(err)
 	if got := <-read; got != content {
 		t.Fatalf("the reader got %q", got)

@@ -76,10 +76,14 @@ func Resent(header *fuse.InHeader) bool { return header.Unique&resentBit != 0 }
 // the same when a request is resent.
 func RequestID(header *fuse.InHeader) uint64 { return header.Unique &^ resentBit }
 
-// Serve starts to answer a mount's requests, including those that an earlier
-// server took and never answered. No thread of an earlier server may still be able
-// to read the device. Without tryResend, it behaves as on a kernel before 6.9.
-func Serve(device int, fs FileSystem, tryResend bool) (*Server, error) {
+// Resend has the kernel queue again the requests that an earlier server took and never answered.
+// It reports whether the kernel can do that, which needs Linux 6.9. No thread of an earlier server
+// may still be able to read the device.
+func Resend(device int) bool { return notify(device, fuse.NOTIFY_RESEND) == nil }
+
+// Serve starts to answer a mount's requests. Unless resends says that Resend has worked, the
+// requests that this server has taken fail if it dies.
+func Serve(device int, fs FileSystem, resends bool) (*Server, error) {
 	o := options()
 	o.PanicHandler = func(cause any) fuse.Status {
 		// An error would reach a VM. If the process dies, the next one gets the request.
@@ -89,6 +93,7 @@ func Serve(device int, fs FileSystem, tryResend bool) (*Server, error) {
 	}
 	s := &Server{
 		fd:             device,
+		resends:        resends,
 		fs:             fs,
 		protocol:       fuse.NewProtocolServer(fs, o),
 		requestBuffers: bufferStack{slots: make(chan struct{}, quickSlots+2*maxIdleReaders)},
@@ -100,7 +105,6 @@ func Serve(device int, fs FileSystem, tryResend bool) (*Server, error) {
 		},
 		ended: make(chan error, 1),
 	}
-	s.resends = tryResend && notify(device, fuse.NOTIFY_RESEND) == nil
 	if !s.resends {
 		// Without resends, we read from a clone of the device, because requests that were read from
 		// a clone fail when it is closed. If they had been read from the device itself, their

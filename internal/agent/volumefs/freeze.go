@@ -101,7 +101,8 @@ func (fs *FS) syncFile(f *file) error {
 		return nil
 	}
 	// The server's own fsync fails only if a page could not be written back. We may not have seen
-	// that, since an old kernel fails the requests of a server that is killed.
+	// that, since an old kernel fails the requests of a server that is killed. Its success proves
+	// nothing, because another process may have been told of the error; see serving.go.
 	cause, isFromFsync := err.(unix.Errno)
 	if isFromFsync && cause != unix.ENOTCONN {
 		fs.recordLoss(f, cause)
@@ -147,7 +148,8 @@ func (fs *FS) Loss(v *volume.Volume) error {
 				"remove that file, after copying it if you can still use it, or close the volume and open its last snapshot", fs.pathOf(f), cause)
 		}
 		if f.wasAbandoned() {
-			return fmt.Errorf("the agent's mount ended while %s may have been open for reading and writing, so it may lack what was stored through a shared mapping; "+
+			return fmt.Errorf("the agent's mount ended, or its server died on a kernel before 6.9, while %s may have been open for reading and writing, "+
+				"so it may lack what was stored through a shared mapping; "+
 				"to save the files as they are, take a checkpoint with --accept-loss (a disk that no process has mapped has lost nothing), "+
 				"or close the volume and open its last snapshot", fs.pathOf(f))
 		}

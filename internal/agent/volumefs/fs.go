@@ -69,6 +69,9 @@ type FS struct {
 	syncer             *fusedev.Syncer
 	started            time.Time
 	warnings           rate.Sometimes // a guest can cause thousands a second
+	// hasUnrecordedLoss says that BeginServing could not make a note. The notes from which it drew
+	// its conclusion must then stay, so that the next server draws it too.
+	hasUnrecordedLoss bool
 
 	nodes sync.Map // node IDs to *directory, *file or *image
 

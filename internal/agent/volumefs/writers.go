@@ -17,6 +17,7 @@ import (
 // back. FUSE tells us of no mapping, but each needs a descriptor that was opened with O_RDWR, and the
 // kernel releases that only after the mapping's pages have arrived. So each such descriptor has a
 // note for as long as it is open, and a note of an earlier mount means that stores may be missing.
+// So does a note that was there when requests failed with their server; see serving.go.
 
 const (
 	// untrackedHandle stands for any number of descriptors whose release we would not recognise, so
@@ -30,7 +31,7 @@ const (
 type writerNotes struct {
 	mu        sync.Mutex
 	open      map[string]bool // those of this mount
-	abandoned []string        // those of earlier mounts
+	abandoned []string        // those of earlier mounts, and the one of abandonOpenWriters
 }
 
 // writerPrefix begins the key of each of a file's writerNotes.
@@ -108,7 +109,7 @@ func (fs *FS) addWriter(f *file, handle uint64) (uint64, error) {
 
 // removeWriter is called once a descriptor has been closed, and its mappings are gone.
 func (fs *FS) removeWriter(f *file, handle uint64) {
-	if handle == untrackedHandle || handle == ownHandle {
+	if handle == untrackedHandle || handle == ownHandle || fs.hasUnrecordedLoss {
 		return
 	}
 	f.writers.mu.Lock()
@@ -129,7 +130,19 @@ func (fs *FS) forgetWriters(f *file) {
 	clear(f.writers.open)
 }
 
-// wasAbandoned reports whether a mount has ended while a process could have had the file mapped.
+// abandonOpenWriters records that a file may lack stores, if a process could have it mapped now.
+func (fs *FS) abandonOpenWriters(f *file) error {
+	f.writers.mu.Lock()
+	defer f.writers.mu.Unlock()
+	key := writerPrefix(f) + "killed" // no mount has this ID, so every server takes the note as abandoned
+	if len(f.writers.open) == 0 || slices.Contains(f.writers.abandoned, key) {
+		return nil
+	}
+	f.writers.abandoned = append(f.writers.abandoned, key)
+	return fs.o.Notes.addDurably(key, "open")
+}
+
+// wasAbandoned reports whether writebacks may have been lost while a process could have had the file mapped.
 func (f *file) wasAbandoned() bool {
 	f.writers.mu.Lock()
 	defer f.writers.mu.Unlock()
@@ -146,13 +159,16 @@ func (fs *FS) acceptAbandoned(f *file) {
 }
 
 // AcceptLoss allows checkpoints of a volume again, although its files may lack what was stored in
-// their mappings before an earlier mount ended.
+// their mappings before an earlier mount or server ended.
 func (fs *FS) AcceptLoss(v *volume.Volume) {
 	d := fs.directoryOf(v)
 	if d == nil {
 		return
 	}
 	for _, f := range d.allFiles() {
+		if f.wasAbandoned() && fs.o.Notes.get(lossKey(f)) == "" {
+			fs.undoInPageCache(f, 0, 0) // readers must not go on seeing stores that no checkpoint will have
+		}
 		fs.acceptAbandoned(f)
 	}
 }

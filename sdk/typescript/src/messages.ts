@@ -153,7 +153,8 @@ export interface CheckpointVolumeRequest {
   asIs: boolean;
   /** If the agent's mount ends while a file is open for reading and writing, that file may lack what
    * was stored through a shared mapping, and the volume's checkpoints are refused. This field accepts
-   * the files as they are now, for this checkpoint and later ones. Do not set it as a matter of course. */
+   * the files as they are now, for this checkpoint and later ones. Do not set it as a matter of course.
+   * Before Linux 6.9, the death of the agent's server has the same effect. */
   acceptLoss: boolean;
 }
 
