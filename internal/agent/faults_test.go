@@ -86,6 +86,33 @@ func TestAFullStateDiskRefusesWritesAndLosesNone(t *testing.T) {
 	w.wantSnapshot(h.checkpoint("vm"), content)
 }
 
+// A hole that fails may have been punched in part. Readers must then see what a checkpoint will have.
+func TestAFileAndItsCheckpointAgreeAfterAFailedHole(t *testing.T) {
+	w := newWorld(t, 1)
+	snapshot := w.push(files{"disk": noise(mib)})
+	h := w.newHost("--cache", filepath.Join(t.TempDir(), "cache"))
+	setFull := w.smallDisk(h.State)
+	h.start()
+	for name, mode := range map[string]uint32{"punched": unix.FALLOC_FL_PUNCH_HOLE | unix.FALLOC_FL_KEEP_SIZE, "zeroed": unix.FALLOC_FL_ZERO_RANGE} {
+		h.open(name, snapshot)
+		disk, err := os.OpenFile(h.Path(name, "disk"), os.O_RDWR, 0)
+		w.check(err)
+		defer disk.Close()
+		_, err = disk.WriteAt(noise(page), 0) // the hole's first edge then needs no room
+		w.check(err)
+		seen := make([]byte, mib)
+		_, err = disk.ReadAt(seen, 0)
+		w.check(err)
+
+		setFull(true)
+		w.wantError("a hole on a full disk", unix.Fallocate(int(disk.Fd()), mode, 512, 2*page), syscall.ENOSPC)
+		setFull(false)
+		_, err = disk.ReadAt(seen, 0)
+		w.check(err)
+		w.wantSnapshot(h.checkpoint(name), files{"disk": seen})
+	}
+}
+
 // A call that finds the state disk full says that it can be repeated, and succeeds once there is room.
 func TestCallsThatFindTheStateDiskFullCanBeRepeated(t *testing.T) {
 	w := newWorld(t, 1)

@@ -190,8 +190,9 @@ func (fs *FS) Exclusively(v *volume.Volume, name string, use func(*volume.File) 
 	return use(f.content)
 }
 
-// undoInPageCache keeps readers from seeing the bytes of a write that has failed, which
-// the kernel has already put into its cache. The wait is bounded, because the write
+// undoInPageCache makes readers see what the volume has after a change that has failed, and so may
+// have been made in part. The kernel has already put all of a write into its cache, and drops the
+// pages under a hole only if all of it was punched. The wait is bounded, because a write
 // may keep its last page locked until it has an answer. Such a page is never read.
 func (fs *FS) undoInPageCache(f *file, offset, length int64) {
 	select {
@@ -240,7 +241,6 @@ func (fs *FS) truncate(f *file, size int64) fuse.Status {
 // Fallocate punches holes and extends files. It does not reserve space, so a later write can still
 // find the disk full.
 func (fs *FS) Fallocate(_ <-chan struct{}, in *fuse.FallocateIn) fuse.Status {
-	const zeroing = unix.FALLOC_FL_PUNCH_HOLE | unix.FALLOC_FL_ZERO_RANGE
 	f, status := fs.writable(&in.InHeader, "fallocate")
 	if !status.Ok() {
 		return status
@@ -251,6 +251,17 @@ func (fs *FS) Fallocate(_ <-chan struct{}, in *fuse.FallocateIn) fuse.Status {
 	}
 	ctx := newCallerContext(&in.InHeader)
 	defer ctx.finish()
+	err := f.fallocate(ctx, in)
+	if err != nil && in.Mode&zeroing != 0 {
+		fs.undoInPageCache(f, int64(in.Offset), int64(in.Length))
+	}
+	return fs.fileStatus(f, err)
+}
+
+// zeroing has the modes of fallocate that make a range read as zeros.
+const zeroing = unix.FALLOC_FL_PUNCH_HOLE | unix.FALLOC_FL_ZERO_RANGE
+
+func (f *file) fallocate(ctx context.Context, in *fuse.FallocateIn) error {
 	f.access.RLock()
 	defer f.access.RUnlock()
 	f.changes.Add(1)
@@ -262,7 +273,7 @@ func (fs *FS) Fallocate(_ <-chan struct{}, in *fuse.FallocateIn) fuse.Status {
 	if err == nil && in.Mode&unix.FALLOC_FL_KEEP_SIZE == 0 && end > f.content.Size() {
 		err = f.content.Truncate(end)
 	}
-	return fs.fileStatus(f, err)
+	return err
 }
 
 // Fsync syncs a file to the local disk. It never uploads, because a VMM syncs its disks while its
