@@ -554,6 +554,7 @@ func (x *ExtendVolumeResponse) GetVolume() *Volume {
 type PrepareQemuRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Id            uint64                 `protobuf:"varint,4,opt,name=id,proto3" json:"id,omitempty"`          // as in CheckpointVolumeRequest
 	Version       string                 `protobuf:"bytes,2,opt,name=version,proto3" json:"version,omitempty"` // QEMU's, such as "7.2.22"
 	Force         bool                   `protobuf:"varint,3,opt,name=force,proto3" json:"force,omitempty"`    // resume it even if another release has saved it
 	unknownFields protoimpl.UnknownFields
@@ -595,6 +596,13 @@ func (x *PrepareQemuRequest) GetName() string {
 		return x.Name
 	}
 	return ""
+}
+
+func (x *PrepareQemuRequest) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
 }
 
 func (x *PrepareQemuRequest) GetVersion() string {
@@ -1435,9 +1443,10 @@ const file_agent_proto_rawDesc = "" +
 	"\x05grant\x18\x02 \x01(\tR\x05grant\x12\x0e\n" +
 	"\x02id\x18\x03 \x01(\x04R\x02id\"C\n" +
 	"\x14ExtendVolumeResponse\x12+\n" +
-	"\x06volume\x18\x01 \x01(\v2\x13.tidemark.v1.VolumeR\x06volume\"X\n" +
+	"\x06volume\x18\x01 \x01(\v2\x13.tidemark.v1.VolumeR\x06volume\"h\n" +
 	"\x12PrepareQemuRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
+	"\x02id\x18\x04 \x01(\x04R\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\tR\aversion\x12\x14\n" +
 	"\x05force\x18\x03 \x01(\bR\x05force\"~\n" +
 	"\x13PrepareQemuResponse\x12\x16\n" +

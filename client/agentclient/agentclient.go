@@ -1,6 +1,7 @@
 // Package agentclient calls a host's agent on its Unix socket.
 //
-// A call is repeated while the agent is restarting, until its context ends. A
+// A call is repeated while the agent is restarting, until its context ends. It is
+// for the volume that had the name when it began, and never reaches a later one. A
 // refusal matches its reason, as in errors.Is(err, api.NotFound).
 package agentclient
 
@@ -57,10 +58,14 @@ func New(path string) *Client {
 }
 
 // OpenVolume sends a new token if the request has none, so that only the repeats of this call find
-// the volume that it has opened.
+// the volume that it has opened. It also looks up the ID of a volume to fork.
 func (c *Client) OpenVolume(ctx context.Context, req *api.OpenVolumeRequest) (*api.OpenVolumeResponse, error) {
 	req = proto.CloneOf(req)
 	req.Token = cmp.Or(req.Token, rand.Text())
+	err := c.identify(ctx, req.ForkOf, &req.ForkOfId)
+	if err != nil {
+		return nil, err
+	}
 	return c.AgentServiceClient.OpenVolume(ctx, req)
 }
 
@@ -73,30 +78,64 @@ func (c *Client) CreateVolume(ctx context.Context, req *api.CreateVolumeRequest)
 
 // CheckpointVolume sends a new token if the request has none, so that the repeats of this call make
 // one snapshot. The caller's request stays as it is, and so makes another when it is sent again.
+// It also looks the volume's ID up if the request has none.
 func (c *Client) CheckpointVolume(ctx context.Context, req *api.CheckpointVolumeRequest) (*api.CheckpointVolumeResponse, error) {
 	req = proto.CloneOf(req)
 	req.Token = cmp.Or(req.Token, rand.Text())
-	return c.AgentServiceClient.CheckpointVolume(ctx, req)
-}
-
-// CloseVolume looks the volume's ID up if the request has none, so that a repeat of this call cannot
-// close a later volume of the same name.
-func (c *Client) CloseVolume(ctx context.Context, req *api.CloseVolumeRequest) (*api.CloseVolumeResponse, error) {
-	if req.Id != 0 {
-		return c.AgentServiceClient.CloseVolume(ctx, req)
-	}
-	listed, err := c.ListVolumes(ctx, &api.ListVolumesRequest{})
+	err := c.identify(ctx, req.Name, &req.Id)
 	if err != nil {
 		return nil, err
 	}
+	return c.AgentServiceClient.CheckpointVolume(ctx, req)
+}
+
+// ExtendVolume looks the volume's ID up if the request has none.
+func (c *Client) ExtendVolume(ctx context.Context, req *api.ExtendVolumeRequest) (*api.ExtendVolumeResponse, error) {
 	req = proto.CloneOf(req)
-	req.Id = math.MaxUint64 // no volume has this ID, and the agent still checks the name
-	for _, v := range listed.Volumes {
-		if v.Name == req.Name {
-			req.Id = v.Id
-		}
+	err := c.identify(ctx, req.Name, &req.Id)
+	if err != nil {
+		return nil, err
+	}
+	return c.AgentServiceClient.ExtendVolume(ctx, req)
+}
+
+// PrepareQemu looks the volume's ID up if the request has none.
+func (c *Client) PrepareQemu(ctx context.Context, req *api.PrepareQemuRequest) (*api.PrepareQemuResponse, error) {
+	req = proto.CloneOf(req)
+	err := c.identify(ctx, req.Name, &req.Id)
+	if err != nil {
+		return nil, err
+	}
+	return c.AgentServiceClient.PrepareQemu(ctx, req)
+}
+
+// CloseVolume looks the volume's ID up if the request has none.
+func (c *Client) CloseVolume(ctx context.Context, req *api.CloseVolumeRequest) (*api.CloseVolumeResponse, error) {
+	req = proto.CloneOf(req)
+	err := c.identify(ctx, req.Name, &req.Id)
+	if err != nil {
+		return nil, err
 	}
 	return c.AgentServiceClient.CloseVolume(ctx, req)
+}
+
+// identify sets *id to the ID of the volume that has a name now, unless it is set or no name is given.
+// A call that carries the ID cannot reach a later volume of that name when it is repeated.
+func (c *Client) identify(ctx context.Context, name string, id *uint64) error {
+	if *id != 0 || name == "" {
+		return nil
+	}
+	listed, err := c.ListVolumes(ctx, &api.ListVolumesRequest{})
+	if err != nil {
+		return err
+	}
+	*id = math.MaxUint64 // no volume has this ID, and the agent still checks the name
+	for _, v := range listed.Volumes {
+		if v.Name == name {
+			*id = v.Id
+		}
+	}
+	return nil
 }
 
 // Close closes the client's idle connections. Volumes stay open.

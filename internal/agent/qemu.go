@@ -42,9 +42,9 @@ func (a *agent) PrepareQemu(ctx context.Context, req *api.PrepareQemuRequest) (*
 		return nil, err
 	}
 	defer unlock()
-	v := a.manager.Volume(req.Name)
-	if v == nil {
-		return nil, api.Errorf(api.NotFound, "no volume %q is open", req.Name)
+	v, err := a.findVolume(req.Name, req.Id)
+	if err != nil {
+		return nil, err
 	}
 	image := v.Mapped()
 	if image == nil {

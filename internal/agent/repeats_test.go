@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/client/agentclient"
 )
 
 // A caller closes its volume once a checkpoint is confirmed, so a repeat must tell if the snapshot is gone.
@@ -129,6 +130,67 @@ func TestACallForAClosedVolumeReachesNoOther(t *testing.T) {
 	w.wantError("an extension", err, api.NotFound)
 	_, err = h.OpenVolume(w.ctx, &api.OpenVolumeRequest{Name: "fork", ForkOf: "slot", ForkOfId: id})
 	w.wantError("a fork", err, api.NotFound)
+}
+
+// A replacingService closes the volume "slot" and creates another of that name just before a call
+// reaches the agent, as may happen between a client's first try and its repeat.
+type replacingService struct {
+	api.AgentServiceClient
+	replace func()
+}
+
+func (s replacingService) CheckpointVolume(ctx context.Context, req *api.CheckpointVolumeRequest) (*api.CheckpointVolumeResponse, error) {
+	s.replace()
+	return s.AgentServiceClient.CheckpointVolume(ctx, req)
+}
+
+func (s replacingService) ExtendVolume(ctx context.Context, req *api.ExtendVolumeRequest) (*api.ExtendVolumeResponse, error) {
+	s.replace()
+	return s.AgentServiceClient.ExtendVolume(ctx, req)
+}
+
+func (s replacingService) OpenVolume(ctx context.Context, req *api.OpenVolumeRequest) (*api.OpenVolumeResponse, error) {
+	s.replace()
+	return s.AgentServiceClient.OpenVolume(ctx, req)
+}
+
+func (s replacingService) PrepareQemu(ctx context.Context, req *api.PrepareQemuRequest) (*api.PrepareQemuResponse, error) {
+	s.replace()
+	return s.AgentServiceClient.PrepareQemu(ctx, req)
+}
+
+func TestTheClientsOwnRepeatReachesNoLaterVolume(t *testing.T) {
+	s := newScheduler(t)
+	w := s.w
+	h := s.host
+	template := w.push(files{"memory": noise(mib)})
+	replace := func() {
+		h.close("slot")
+		_, err := h.OpenVolume(w.ctx, &api.OpenVolumeRequest{Name: "slot", Grant: s.grant(template, "1")})
+		w.check(err)
+	}
+	replace()
+	late := agentclient.New(h.Socket())
+	defer late.Close()
+	late.AgentServiceClient = replacingService{late.AgentServiceClient, replace}
+
+	_, checkpoint := late.CheckpointVolume(w.ctx, &api.CheckpointVolumeRequest{Name: "slot"})
+	_, extension := late.ExtendVolume(w.ctx, &api.ExtendVolumeRequest{Name: "slot", Grant: s.grant("", "1")})
+	_, fork := late.OpenVolume(w.ctx, &api.OpenVolumeRequest{Name: "fork", ForkOf: "slot"})
+	_, qemu := late.PrepareQemu(w.ctx, &api.PrepareQemuRequest{Name: "slot", Version: "7.2.22"})
+	for what, err := range map[string]error{"a checkpoint": checkpoint, "an extension": extension, "a fork": fork, "a start of QEMU": qemu} {
+		if !errors.Is(err, api.NotFound) {
+			t.Errorf("%s: got error %v, want %v", what, err, api.NotFound)
+		}
+	}
+
+	// A caller who repeats a fork's token gets that fork, whatever has become of its original.
+	req := &api.OpenVolumeRequest{Name: "kept", ForkOf: "slot", Token: "once"}
+	for _, next := range []func(){replace, func() { h.close("slot") }, func() {}} {
+		_, err := h.OpenVolume(w.ctx, req)
+		w.check(err)
+		next()
+	}
 }
 
 // leaveUnanswered puts back the record of an open, as if the agent had made the volume and died before it answered.

@@ -6,6 +6,8 @@ import (
 	"path/filepath"
 
 	"google.golang.org/protobuf/proto"
+
+	"github.com/tidemark/tidemark/api"
 )
 
 // A requestLog records, for each volume's name, the request that opened the volume. That lets the
@@ -31,7 +33,19 @@ func (l *requestLog) isRepeat(name string, req proto.Message) bool {
 	text, _ := os.ReadFile(filepath.Join(l.dir, name)) // what cannot be read equals nothing
 	encoded, sameKind := bytes.CutPrefix(text, kindOf(req))
 	recorded := req.ProtoReflect().New().Interface()
-	return sameKind && proto.Unmarshal(encoded, recorded) == nil && proto.Equal(recorded, req)
+	return sameKind && proto.Unmarshal(encoded, recorded) == nil && proto.Equal(withoutLookups(recorded), withoutLookups(req))
+}
+
+// withoutLookups leaves out the ID of the volume to fork from a request that has a token. A client looks
+// that up for each call, and the volume may have been closed before the caller repeats its token.
+func withoutLookups(req proto.Message) proto.Message {
+	open, isOpen := req.(*api.OpenVolumeRequest)
+	if !isOpen || open.Token == "" {
+		return req
+	}
+	open = proto.CloneOf(open)
+	open.ForkOfId = 0
+	return open
 }
 
 // remove makes sure that no later request is taken for a repeat.

@@ -9,7 +9,7 @@ import (
 	"github.com/tidemark/tidemark/internal/local/localtest"
 )
 
-// Each program prints the reasons for which its five calls are refused.
+// Each program prints the reasons for which its calls are refused.
 const (
 	staleVolumeInPython = `
 from tidemark import Agent, TidemarkError
@@ -46,7 +46,17 @@ await refused(agent.openVolume("slot", { snapshot }));
 await refused(closed.checkpoint());
 await refused(closed.fork("fork", snapshot));
 await refused(closed.extend("a grant"));
-await later.close();
+
+// The name passes to another volume while a fork is on its way, as it may before a repeat.
+const send = agent.service.openVolume.bind(agent.service);
+agent.service.openVolume = async (...call) => {
+  await later.close();
+  await send({ name: "slot", snapshot });
+  return send(...call);
+};
+await refused(agent.openVolume("fork", { forkOf: "slot" }));
+await refused(new Agent().openVolume("fork", { forkOf: "none" }));
+await agent.service.closeVolume({ name: "slot" });
 `
 )
 
@@ -59,7 +69,11 @@ func TestAVolumeObjectStandsForOneVolume(t *testing.T) {
 		"Python":     run(t, t.TempDir(), env, python, "-B", "-c", staleVolumeInPython),
 		"TypeScript": run(t, install(t, "typescript").project, env, "node", "--input-type=module", "--eval", staleVolumeInJavaScript),
 	} {
-		if output != "already_exists\nalready_exists\nnot_found\nnot_found\nnot_found\n" {
+		want := "already_exists\nalready_exists\nnot_found\nnot_found\nnot_found\n"
+		if language == "TypeScript" { // only it can fork a volume by its name
+			want += "not_found\nnot_found\n"
+		}
+		if output != want {
 			t.Errorf("%s printed:\n%s", language, output)
 		}
 	}

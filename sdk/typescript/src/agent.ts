@@ -23,6 +23,8 @@ export type CheckpointOptions = TokenOptions & Init<Omit<messages.CheckpointVolu
 
 // A restart takes much less, so after this time the agent is not running.
 const maxAbsenceMs = 10_000;
+// No volume has this ID.
+const noVolume = 2n ** 64n - 1n;
 
 /** A client of `tidemark agent`. Each call is repeated while the agent restarts. */
 export class Agent {
@@ -48,6 +50,11 @@ export class Agent {
 
   /** Makes the files of a snapshot appear. Give the snapshot, or a grant that names it. A name that is already open is refused, unless `token` repeats the call that opened it. */
   async openVolume(name: string, { timeoutMs, signal, token = newToken(), ...request }: OpenVolumeOptions): Promise<Volume> {
+    if (request.forkOf && !request.forkOfId) {
+      // With the ID, a repeat of this call cannot fork a later volume of the same name.
+      const volumes = await this.listVolumes({ timeoutMs, signal });
+      request.forkOfId = volumes.find((volume) => volume.name === request.forkOf)?.info.id ?? noVolume;
+    }
     const reply = await this.service.openVolume({ ...request, name, token }, { timeoutMs, signal });
     return new Volume(this.service, present(reply.volume));
   }

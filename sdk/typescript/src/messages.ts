@@ -771,6 +771,8 @@ export interface PlanRetentionResponse {
  * saved, or whose volume has changed since it was opened. */
 export interface PrepareQemuRequest {
   name: string;
+  /** as in CheckpointVolumeRequest */
+  id: bigint;
   /** QEMU's, such as "7.2.22" */
   version: string;
   /** resume it even if another release has saved it */

@@ -605,6 +605,7 @@ const schema: Schema = {
   },
   PrepareQemuRequest: {
     name: { type: "string" },
+    id: { type: "bigint" },
     version: { type: "string" },
     force: { type: "boolean" },
   },

@@ -836,6 +836,8 @@ class PrepareQemuRequest:
     `tidemark volume qemu` calls this. It refuses to resume a VM that another release of QEMU has
     saved, or whose volume has changed since it was opened."""
     name: str = ""
+    id: int = 0
+    """as in CheckpointVolumeRequest"""
     version: str = ""
     """QEMU's, such as "7.2.22" """
     force: bool = False
