@@ -53,7 +53,7 @@ func (v *Volume) HasChanges() bool {
 // IsAsOpened reports whether the volume has a mapped memory file, and is unchanged since it was
 // opened. Only then do its other files still match that memory, which never changes.
 func (v *Volume) IsAsOpened() bool {
-	// The order matters, because a checkpoint moves changes from the overlay to a new head.
+	// The order matters, because a checkpoint moves to a new head first, and then drops the overlay's changes.
 	return v.image != nil && !v.HasChanges() && v.Status().Head == v.image.Head()
 }
 

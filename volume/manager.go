@@ -153,6 +153,7 @@ type OpenOptions struct {
 	Memory string
 	// Where hosts need grants, Open takes a Grant or ForkOf, and Create a Grant. The
 	// volume then inherits the terms of ForkOf, whose chain must have the snapshot.
+	// If Open is given no snapshot, it takes the latest of ForkOf.
 	Grant  string
 	ForkOf *Volume
 }
@@ -174,7 +175,7 @@ func (m *Manager) Open(ctx context.Context, name, snapshot string, o OpenOptions
 		if err := checkFiles(base.Sizes()); err != nil {
 			return nil, fmt.Errorf("%w: snapshot %s can be restored, but cannot be a volume: %w", api.InvalidArgument, id, err)
 		}
-		record := volumeRecord{Name: name, Origin: snapshot, Snapshot: id, Terms: base.terms(), Borrowed: o.ForkOf != nil, Writer: writer}
+		record := volumeRecord{Name: name, Origin: cmp.Or(snapshot, id), Snapshot: id, Terms: base.terms(), Borrowed: o.ForkOf != nil, Writer: writer}
 		record.AdmittedIndexes = base.opened.Load().Layers().PoolCost()
 		v, err := m.newVolume(record, base, nil, o)
 		if err != nil {

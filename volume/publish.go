@@ -61,7 +61,7 @@ func (v *Volume) publish(ctx context.Context, generation uint64, o PublishOption
 		next.Release()
 		return nil, err
 	}
-	v.next = &uploaded{chain: next, generation: generation}
+	v.setNext(&uploaded{chain: next, generation: generation})
 
 	options := client.PublishOptions{Namespace: o.Namespace, Labels: o.Labels, TTL: o.TTL}
 	v.describeWriter(&options, generation)
@@ -183,15 +183,28 @@ func (v *Volume) advance(ctx context.Context, snapshot *api.Snapshot) error {
 	if !v.extendsBase(next.chain) {
 		v.dropMerge()
 	}
-	_ = v.overlay.Rebase(next.chain, next.generation) // it fails only once the volume is closed
+	// The head must change before the overlay drops the changes that it includes. In the other order,
+	// the volume would for a moment look like the old head with no changes.
 	old := v.base
 	v.mu.Lock()
 	v.base = next.chain
-	v.mu.Unlock()
 	v.next = nil
+	v.mu.Unlock()
+	_ = v.overlay.Rebase(next.chain, next.generation) // it fails only once the volume is closed
 	old.Release()
 	v.setExtension(nil)
 	return nil
+}
+
+// setNext takes over the caller's use of a checkpoint's chain, if there is one, and releases the one before.
+func (v *Volume) setNext(next *uploaded) {
+	v.mu.Lock()
+	old := v.next
+	v.next = next
+	v.mu.Unlock()
+	if old != nil {
+		old.chain.Release()
+	}
 }
 
 // abandonNext gives up a checkpoint that is not published and never will be.
@@ -201,8 +214,7 @@ func (v *Volume) abandonNext() error {
 	if err := v.save(record); err != nil {
 		return err
 	}
-	v.next.chain.Release()
-	v.next = nil
+	v.setNext(nil)
 	return nil
 }
 

@@ -95,7 +95,7 @@ func (v *Volume) lookUp(ctx context.Context, r *receipt) (*api.Snapshot, error) 
 
 // findSnapshot asks the catalog for a snapshot by its ID or name, and cites the volume's holds.
 func (v *Volume) findSnapshot(ctx context.Context, snapshot string) (*api.Snapshot, error) {
-	chains, _ := v.retainChains() // a volume that is broken or closed has no holds to cite
+	chains, _, _ := v.retainChains() // a volume that is broken or closed has no holds to cite
 	for _, c := range chains {
 		defer c.Release()
 	}

@@ -45,7 +45,7 @@ func (m *Manager) rescueImages() {
 func (v *Volume) rescueImage() error {
 	ctx, cancel := context.WithTimeout(v.ctx, checkTimeout)
 	defer cancel()
-	chains, err := v.retainChains()
+	chains, _, err := v.retainChains()
 	if err != nil {
 		return err
 	}

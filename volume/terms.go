@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -111,25 +112,29 @@ func (v *Volume) citations(ctx context.Context, others ...*chain) ([]string, err
 	return holdsOf(ctx, append([]*chain{v.extension, v.base}, others...)...)
 }
 
-// retainChains returns the chains whose holds a fork cites, so that no checkpoint
-// releases those meanwhile. The caller must release them.
-func (v *Volume) retainChains() ([]*chain, error) {
+// retainChains returns the chains whose holds a fork cites, so that no checkpoint releases those
+// meanwhile. The caller must release them. It also returns the volume's latest snapshot, which one of
+// them has. That is the next chain from a checkpoint's publish until it has become the base.
+func (v *Volume) retainChains() (chains []*chain, latest string, err error) {
 	if v.broken != nil {
-		return nil, v.broken
+		return nil, "", v.broken
 	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if v.ctx.Err() != nil { // letGo takes mu between ending the context and releasing the chains
-		return nil, ErrClosed
+		return nil, "", ErrClosed
 	}
-	chains := []*chain{v.base}
 	if v.extension != nil {
-		chains = []*chain{v.extension, v.base}
+		chains = append(chains, v.extension)
+	}
+	chains = append(chains, v.base)
+	if v.next != nil {
+		chains = append(chains, v.next.chain)
 	}
 	for _, c := range chains {
 		c.Retain()
 	}
-	return chains, nil
+	return chains, v.record.Snapshot, nil
 }
 
 // holdsOf returns the IDs of the holds that some chains have. A chain may be nil.
@@ -187,10 +192,11 @@ func (h *holds) useGrant(ctx context.Context, grant string) (*chain, error) {
 func (h *holds) pin(ctx context.Context, snapshot string, o OpenOptions) (*chain, error) {
 	var cited []string
 	if o.ForkOf != nil {
-		chains, err := o.ForkOf.retainChains()
+		chains, latest, err := o.ForkOf.retainChains()
 		if err != nil {
 			return nil, err
 		}
+		snapshot = cmp.Or(snapshot, latest)
 		for _, c := range chains {
 			defer c.Release()
 		}

@@ -31,11 +31,10 @@ type Volume struct {
 	cancel context.CancelCauseFunc
 
 	// publishing is held by whoever moves the volume from one chain to the next.
-	// Changing record and base takes mu too, so either is enough to read them.
+	// Changing record, base and next takes mu too, so either is enough to read them.
 	publishing turn
-	next       *uploaded // as in the record
-	merge      *merge    // the one that is running or waits to be used, or nil
-	namespace  string    // of the latest checkpoint
+	merge      *merge // the one that is running or waits to be used, or nil
+	namespace  string // of the latest checkpoint
 	closed     bool
 	// receiptsWritten counts this process's calls of writeReceipt.
 	receiptsWritten int
@@ -43,6 +42,7 @@ type Volume struct {
 	mu        sync.Mutex
 	record    volumeRecord
 	base      *chain
+	next      *uploaded       // as in the record
 	extension *chain          // as in the record; changing it takes publishing too
 	last      <-chan struct{} // closed once all checkpoints so far have ended
 	failure   error           // of the last checkpoint
@@ -133,7 +133,7 @@ func (v *Volume) Mapped() *Image { return v.image }
 
 // A Status describes a Volume.
 type Status struct {
-	// Origin is the ID or the name that Open was given. It is empty after Create.
+	// Origin is the ID or the name that Open was given, or else the ID that it chose. It is empty after Create.
 	Origin string
 	// Snapshot is the ID of the last checkpoint, or of the snapshot that was opened.
 	// It may have been deleted since. It is empty if a volume that cannot be used does not
@@ -280,10 +280,7 @@ func (v *Volume) letGo() {
 	if v.overlay != nil {
 		v.overlay.Close()
 	}
-	if v.next != nil {
-		v.next.chain.Release()
-		v.next = nil
-	}
+	v.setNext(nil)
 	v.setExtension(nil)
 	if v.base != nil {
 		v.base.Release()

@@ -115,5 +115,7 @@ func capturedFiles(v *volume.Volume) []string {
 }
 
 func (a *agent) lockCapture(ctx context.Context, v *volume.Volume) (unlock func(), err error) {
-	return a.locks.lock(ctx, fmt.Sprint("capture/", v.ID()))
+	return a.locks.lock(ctx, captureKey(v))
 }
+
+func captureKey(v *volume.Volume) string { return fmt.Sprint("capture/", v.ID()) }

@@ -39,6 +39,12 @@ func (k *keyedLocks) try(key string) (released <-chan struct{}, taken bool) {
 	return nil, true
 }
 
+func (k *keyedLocks) isHeld(key string) bool {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.held[key] != nil
+}
+
 func (k *keyedLocks) release(key string) {
 	k.mu.Lock()
 	defer k.mu.Unlock()

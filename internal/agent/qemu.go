@@ -66,6 +66,10 @@ func (a *agent) PrepareQemu(ctx context.Context, req *api.PrepareQemuRequest) (*
 	}
 	if v.File(vmm.StateFile) != nil {
 		resp.State = filepath.Join(a.path(v), vmm.StateFile)
+		// A capture replaces the state some time after the pause, even if its QEMU has died by then.
+		if a.locks.isHeld(captureKey(v)) && v.IsAsOpened() {
+			return nil, api.Errorf(api.Unavailable, "a checkpoint of volume %s is being captured, and may change its saved VM; try again", req.Name)
+		}
 		if !v.IsAsOpened() {
 			return nil, api.Errorf(api.DoesNotFit,
 				"volume %s has changed since it was opened, so its memory no longer matches its disks; open its last snapshot again", req.Name)

@@ -3,6 +3,7 @@ package agent_test
 import (
 	"bufio"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -359,4 +360,33 @@ func TestAnEndlessReplyKeepsTheAgentWithinItsMemory(t *testing.T) {
 	if peakMiB := status.VmHWM >> 20; peakMiB > limitMiB*3/2 {
 		t.Fatalf("one reply has made the agent take %d MiB", peakMiB)
 	}
+}
+
+// A capture writes its state after the pause, and QEMU may die in between. The next QEMU would then
+// load that state over the memory of the snapshot that was opened.
+func TestQEMUIsNotResumedDuringACapture(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.startHost()
+	h.open("vm", w.push(files{"memory": noise(mib), "state": noise(page)}))
+	socket := filepath.Join(filepath.Dir(h.State), "qmp")
+	silent, err := net.Listen("unix", socket)
+	w.check(err)
+	defer silent.Close()
+	capture := w.begin("the capture", func() ([]byte, error) {
+		vmm := &api.CheckpointVolumeRequest_Qemu{Qemu: &api.Qemu{Socket: socket}}
+		_, err := h.CheckpointVolume(w.ctx, &api.CheckpointVolumeRequest{Name: "vm", Vmm: vmm})
+		return nil, err
+	})
+	monitor, err := silent.Accept()
+	w.check(err)
+	prepare := &api.PrepareQemuRequest{Name: "vm", Version: "7.2.22"}
+	_, err = h.PrepareQemu(w.ctx, prepare)
+	w.wantError("resuming during a capture", err, api.Unavailable)
+
+	w.check(errors.Join(silent.Close(), monitor.Close()))
+	if capture.await() == nil {
+		t.Fatal("a QEMU that never answered was captured")
+	}
+	_, err = h.PrepareQemu(w.ctx, prepare)
+	w.check(err)
 }

@@ -36,15 +36,14 @@ func (a *agent) OpenVolume(ctx context.Context, req *api.OpenVolumeRequest) (*ap
 	}
 	v, err := a.addVolume(ctx, req.Name, req, req.Memory, func(o volume.OpenOptions) (*volume.Volume, error) {
 		o.Grant = req.Grant
-		if req.ForkOf == "" {
-			return a.manager.Open(ctx, req.Name, req.Snapshot, o)
+		if req.ForkOf != "" {
+			original, err := a.findVolume(req.ForkOf, req.ForkOfId)
+			if err != nil {
+				return nil, err
+			}
+			o.ForkOf = original
 		}
-		original, err := a.findVolume(req.ForkOf, req.ForkOfId)
-		if err != nil {
-			return nil, err
-		}
-		o.ForkOf = original
-		return a.manager.Open(ctx, req.Name, cmp.Or(req.Snapshot, original.Status().Snapshot), o)
+		return a.manager.Open(ctx, req.Name, req.Snapshot, o)
 	})
 	if err != nil {
 		return nil, err
