@@ -30,15 +30,15 @@ const replaceTries = 10
 // Replace moves a snapshot's names to a copy of it, and then deletes it. Both are given by ID. It
 // leaves alone a name that someone else moves meanwhile.
 //
-// No name is moved until the node has checked the copy. If it refuses the copy later, the names are moved back.
+// No name is moved until the node has checked the copy. If the snapshot is to stay after all, the names are moved back.
 //
 // If someone else deletes the snapshot first, they presumably want the copy gone too: Replace
 // deletes it, unless it has a name by then, and fails with api.SnapshotDeleted. It succeeds if the copy has
-// taken over the snapshot's names by then. If the snapshot keeps a name that the caller may not see, Replace
+// taken over the snapshot's names by then. If the snapshot keeps a name that the caller may not see or move, Replace
 // deletes the copy in the same way, and fails with api.SnapshotNamed. After any other error, both snapshots may exist.
 func (c *Client) Replace(ctx context.Context, old, replacement string) error {
 	deleted, moved, err := c.moveNamesAndDelete(ctx, old, replacement)
-	if errors.Is(err, api.InvalidArgument) {
+	if err != nil && !api.ReasonOf(err).Retryable() {
 		for _, name := range moved {
 			if failure := c.moveName(ctx, name, replacement, old, true); failure != nil && !errors.Is(failure, api.NameMoved) {
 				err = errors.Join(err, fmt.Errorf("the name %s may still point to the copy; move it back: %w", name, failure))
@@ -93,12 +93,16 @@ func (c *Client) moveNamesAndDelete(ctx context.Context, old, replacement string
 			_ = pause.Wait(ctx)
 		}
 		for name, err := range c.Names(ctx, "", old) {
-			if err == nil {
-				err = c.moveName(ctx, name.Name, old, replacement, true)
+			if err != nil {
+				return nil, moved, err
 			}
-			if err == nil {
+			err = c.moveName(ctx, name.Name, old, replacement, true)
+			switch {
+			case err == nil:
 				moved = append(moved, name.Name)
-			} else if !errors.Is(err, api.NameMoved) {
+			case errors.Is(err, api.PermissionDenied):
+				return nil, moved, fmt.Errorf("%w: %w", api.SnapshotNamed, err)
+			case !errors.Is(err, api.NameMoved):
 				return nil, moved, err
 			}
 		}

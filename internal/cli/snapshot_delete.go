@@ -81,39 +81,50 @@ var errSpared = errors.New("a snapshot that was to be kept in its place has gone
 // also fails if a name has moved or the snapshot has been squashed, because the
 // data then may live on under another ID. A snapshot that stays gets its names back.
 func (d deletion) carryOut(ctx context.Context, r *remote) error {
-	removed, err := d.removeNames(ctx, r)
+	// It takes more rights to put a name back than to remove it, so we first point each name at
+	// the snapshot that it has already. Whoever may do that may also delete the snapshot.
+	_, err := d.moveNames(ctx, r, d.id)
+	if err != nil {
+		return err
+	}
+	removed, err := d.moveNames(ctx, r, "")
 	if err == nil {
 		err = d.deleteUnnamed(ctx, r)
 	}
-	stays := errors.Is(err, errSpared) || errors.Is(err, api.SnapshotNamed) || errors.Is(err, api.NameMoved)
-	if !stays {
+	if err == nil || errors.Is(err, client.ErrReplaced) {
 		return err
 	}
+	var lost error
 	for _, name := range removed {
 		failure := r.MoveName(ctx, name, "", d.id)
 		if failure != nil && !errors.Is(failure, api.NameMoved) { // somebody else may have taken the name
-			return fmt.Errorf("%s was not deleted (%v), and has lost its name %s: %w", d.id, err, name, failure)
+			lost = errors.Join(lost, fmt.Errorf("%s may have lost its name %s: %w", d.id, name, failure))
 		}
+	}
+	if lost != nil {
+		return fmt.Errorf("%v\n%w", err, lost) // this must not pass for a snapshot that was merely spared
 	}
 	return err
 }
 
-// removeNames returns the names that it has removed, even if it then fails.
-func (d deletion) removeNames(ctx context.Context, r *remote) (removed []string, _ error) {
+// moveNames points the snapshot's names at another, or removes them if that is empty. It returns
+// the names that it has changed, even if it then fails.
+func (d deletion) moveNames(ctx context.Context, r *remote, to string) (changed []string, _ error) {
 	for _, name := range d.names {
-		err := r.MoveName(ctx, name, d.id, "")
-		if errors.Is(err, api.NameMoved) {
+		err := r.MoveName(ctx, name, d.id, to)
+		if err == nil {
+			changed = append(changed, name)
+			continue
+		}
+		if !api.ReasonOf(err).Retryable() {
 			_, gone := r.Resolve(ctx, name)
 			if errors.Is(gone, api.NotFound) {
 				continue // somebody else has removed it
 			}
 		}
-		if err != nil {
-			return removed, fmt.Errorf("%s was not deleted: %s: %w", d.id, name, err)
-		}
-		removed = append(removed, name)
+		return changed, fmt.Errorf("%s was not deleted: %s: %w", d.id, name, err)
 	}
-	return removed, nil
+	return changed, nil
 }
 
 func (d deletion) deleteUnnamed(ctx context.Context, r *remote) error {
