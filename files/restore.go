@@ -17,7 +17,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tidemark/tidemark/internal/base/dirs"
 	"github.com/tidemark/tidemark/layer"
 )
 
@@ -32,7 +31,7 @@ type RestoreOptions struct {
 }
 
 // Restore writes the files of a held chain into dir, sparse, and returns them.
-// No file gets its name until all are verified and on disk.
+// No file gets its name until all are verified and on disk. After an error, dir has the files that it had.
 func Restore(ctx context.Context, hold layer.Source, dir string, o RestoreOptions) ([]*layer.Image, error) {
 	chain, err := layer.OpenWith(ctx, hold, layer.OpenOptions{IndexBudget: o.IndexBudget})
 	if err != nil {
@@ -47,9 +46,8 @@ func Restore(ctx context.Context, hold layer.Source, dir string, o RestoreOption
 	}
 	var total int64
 	for _, m := range images {
-		path := filepath.Join(dir, m.Name)
-		if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() {
-			return nil, fmt.Errorf("%s would be replaced, and is not a regular file", path)
+		if err := checkReplaceable(filepath.Join(dir, m.Name)); err != nil {
+			return nil, err
 		}
 		total += dataIn(m.Pieces(0, m.Size))
 	}
@@ -71,12 +69,14 @@ func Restore(ctx context.Context, hold layer.Source, dir string, o RestoreOption
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
+	var replacements []*replacement
 	for i, m := range images {
-		if err := os.Rename(staged[i], filepath.Join(dir, m.Name)); err != nil {
-			return nil, err
-		}
+		replacements = append(replacements, &replacement{staged: staged[i], path: filepath.Join(dir, m.Name)})
 	}
-	return images, dirs.Sync(dir)
+	if err := replaceAll(dir, replacements); err != nil {
+		return nil, err
+	}
+	return images, nil
 }
 
 // stage writes an image to a temporary file in dir. It returns that file's path even with an error.

@@ -30,6 +30,7 @@ func TestFiles(t *testing.T) {
 		{"AFileChanges", aFileChanges},
 		{"AMappedFileChanges", aMappedFileChanges},
 		{"NoRoom", noRoom},
+		{"AFileCannotBeReplaced", aFileCannotBeReplaced},
 		{"Interrupted", interrupted},
 		{"SharedLayers", sharedLayers},
 	})
@@ -224,6 +225,25 @@ func damagedObjects(w *world) {
 	w.check(os.WriteFile(path, good, 0o600))
 	w.wantFiles(snapshot, want)
 	w.wantNoTrace()
+}
+
+// A new disk does not fit the old memory, so a restore that cannot replace its last file must take back the others.
+func aFileCannotBeReplaced(w *world) {
+	path := "=" + w.file([]byte("new"))
+	hold := w.pin(w.cli(0, "push", "--namespace", w.namespace(), "disk"+path, "memory"+path, "state"+path))
+	defer func() { w.check(hold.Release(w.ctx)) }()
+	dir := w.TempDir()
+	w.check(os.WriteFile(filepath.Join(dir, "disk"), []byte("old"), 0o600))
+	obstacle := filepath.Join(dir, "state")
+	obstruct := during("restore", func() { w.check(os.Mkdir(obstacle, 0o700)) })
+	_, err := files.Restore(w.ctx, hold, dir, files.RestoreOptions{Progress: obstruct})
+	w.expect(err != nil, "a directory to be replaced")
+	w.check(os.Remove(obstacle))
+	w.wantDir(dir, map[string][]byte{"disk": []byte("old")})
+
+	_, err = files.Restore(w.ctx, hold, dir, files.RestoreOptions{})
+	w.check(err)
+	w.wantDir(dir, map[string][]byte{"disk": []byte("new"), "memory": []byte("new"), "state": []byte("new")})
 }
 
 // during calls f once, when a step has moved its first bytes.
