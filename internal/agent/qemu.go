@@ -51,7 +51,7 @@ func (a *agent) PrepareQemu(ctx context.Context, req *api.PrepareQemuRequest) (*
 		return nil, api.Errorf(api.InvalidArgument, "volume %s has no memory file", req.Name)
 	}
 	// We refuse to prepare for a second QEMU, because it would replace the first one's socket
-	// before it failed to start.
+	// before it failed to start. One that does not listen yet is known only by its lock (vmm.LockMonitor).
 	conn, err := net.Dial("unix", a.qemuSocket(v))
 	if err == nil {
 		_ = conn.Close()

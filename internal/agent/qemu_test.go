@@ -223,6 +223,45 @@ func TestQEMUGoesOnIfTheAgentIsKilledDuringThePause(t *testing.T) {
 	q.wantCheckpoint(h, "vm")
 }
 
+// A second QEMU would replace the monitor's socket before it failed, and the first could then never be captured.
+func TestAQEMUThatIsStillStartingKeepsOthersOffItsVolume(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.startHost()
+	h.create("vm", map[string]int64{"memory": qemuMemory, "disk": mib})
+	// wrap makes a command run some lines of shell in place of QEMU, except when it asks for the version.
+	wrap := func(cmd *exec.Cmd, dir, lines string) {
+		program := &cmd.Args[slices.Index(cmd.Args, "--")+1]
+		script := fmt.Sprintf("#!/bin/sh\ncd %s\nif [ $# -gt 1 ]; then %s; fi\nexec %s \"$@\"\n", dir, lines, *program)
+		*program = dir + "/wrapper"
+		w.check(os.WriteFile(*program, []byte(script), 0o700))
+	}
+	first, dir := h.qemuCommand("vm")
+	wrap(first, dir, "touch waiting; until [ -e go ]; do sleep 0.1; done")
+	w.check(first.Start())
+	q := &qemu{w: w, cmd: first}
+	t.Cleanup(q.kill)
+	w.eventually("the first is about to become QEMU", func() bool {
+		_, err := os.Stat(dir + "/waiting")
+		return err == nil
+	})
+
+	second, otherDir := h.qemuCommand("vm")
+	wrap(second, otherDir, "echo let through; exit 1")
+	output, _ := second.CombinedOutput()
+	if !strings.Contains(string(output), "QEMU is running on volume vm") {
+		t.Fatalf("the second QEMU was not refused: %s", output)
+	}
+
+	w.check(os.WriteFile(dir+"/go", nil, 0o600))
+	w.eventually("QEMU's monitor answers", func() bool {
+		q.Monitor, _ = qmp.Dial(w.ctx, dir+"/test")
+		return q.Monitor != nil
+	})
+	t.Cleanup(q.Close)
+	q.awaitRunning()
+	q.wantCheckpoint(h, "vm")
+}
+
 func TestAResumeThatDoesNotFitIsRefused(t *testing.T) {
 	w := newWorld(t, 1)
 	h := w.startHost()

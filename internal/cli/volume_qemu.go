@@ -2,7 +2,11 @@ package cli
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"os"
 	"os/exec"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -49,15 +53,40 @@ memory file sets the size. docs/how-to/qemu.md is the guide.`,
 		if err != nil {
 			return err
 		}
-		resp, err := a.PrepareQemu(ctx, req)
+		resp, lock, err := a.reserveForQEMU(ctx, req)
 		if err != nil {
 			return err
 		}
+		defer lock.Close()
 		launch := vmm.Launch{
 			Memory: resp.Memory, MemorySize: resp.MemoryBytes, QMP: resp.Socket, State: resp.State,
-			Version: req.Version, Opener: []string{"/proc/self/exe", "volume", qemuOpener.Name(), resp.Memory},
+			Version: req.Version, Opener: []string{"/proc/self/exe", "volume", qemuOpener.Name(), resp.Memory}, Lock: lock,
 		}
 		return launch.Exec(program, args[2:])
 	})
 	volumeGroup.AddCommand(cmd, qemuOpener)
+}
+
+// reserveForQEMU is PrepareQemu, and also returns a lock that keeps other QEMUs off the volume.
+func (a *localAgent) reserveForQEMU(ctx context.Context, req *api.PrepareQemuRequest) (*api.PrepareQemuResponse, *os.File, error) {
+	first, err := a.PrepareQemu(ctx, req)
+	if err != nil {
+		return nil, nil, err
+	}
+	lock, err := vmm.LockMonitor(first.Socket)
+	if errors.Is(err, syscall.EWOULDBLOCK) {
+		return nil, nil, fmt.Errorf("%w: QEMU is running on volume %s, or is about to; for another VM, open another volume", api.AlreadyExists, req.Name)
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	// Another QEMU may have run and changed the disks before we got the lock, so the agent must check again.
+	resp, err := a.PrepareQemu(ctx, req)
+	if err == nil && resp.Socket != first.Socket {
+		err = fmt.Errorf("%w: volume %s has been closed, and another volume has its name now", api.NotFound, req.Name)
+	}
+	if err != nil {
+		return nil, nil, errors.Join(err, lock.Close())
+	}
+	return resp, lock, nil
 }

@@ -23,6 +23,23 @@ type Launch struct {
 	Version string
 	// Opener is a command that calls RunOpener with Memory. Exec needs it for a QEMU before 8.2.
 	Opener []string
+	// Lock, if set, is from LockMonitor. QEMU inherits it, and so keeps it until it exits.
+	Lock *os.File
+}
+
+// LockMonitor reserves the path at which a QEMU is to listen, for as long as the returned file is open. A second
+// QEMU would replace the first one's socket before it failed to start. The error is then unix.EWOULDBLOCK.
+func LockMonitor(socket string) (*os.File, error) {
+	lock, err := os.OpenFile(socket+".lock", os.O_RDONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	err = unix.Flock(int(lock.Fd()), unix.LOCK_EX|unix.LOCK_NB)
+	if err != nil {
+		lock.Close()
+		return nil, &os.PathError{Op: "lock", Path: lock.Name(), Err: err}
+	}
+	return lock, nil
 }
 
 // opensReadOnly reports whether QEMU can be told to map a read-only file as the VM's memory.
@@ -74,6 +91,13 @@ func (l Launch) Exec(program string, arguments []string) error {
 		err = startOpener(l.Opener)
 		if err != nil {
 			return fmt.Errorf("starting the process that opens the memory file for a QEMU before 8.2: %w", err)
+		}
+	}
+	if l.Lock != nil {
+		// This comes last, so that the opener does not inherit the lock too.
+		_, err = unix.FcntlInt(l.Lock.Fd(), unix.F_SETFD, 0)
+		if err != nil {
+			return fmt.Errorf("passing %s on to QEMU: %w", l.Lock.Name(), err)
 		}
 	}
 	argv := append([]string{program}, arguments...)
