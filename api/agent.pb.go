@@ -179,7 +179,10 @@ type OpenVolumeRequest struct {
 	ForkOfId uint64 `protobuf:"varint,22,opt,name=fork_of_id,json=forkOfId,proto3" json:"fork_of_id,omitempty"` // if set, a later volume with the name `fork_of` is not forked
 	// Any string that is new for each call, and the same in its repeats. The SDKs and the command line
 	// always send one. Without it, a repeat looks like a new call, and is refused once the agent has answered.
-	Token         string `protobuf:"bytes,23,opt,name=token,proto3" json:"token,omitempty"`
+	Token string `protobuf:"bytes,23,opt,name=token,proto3" json:"token,omitempty"`
+	// When the call was first tried, by this host's clock. The volume's checkpoints displace nothing that others have saved
+	// since. The SDKs and the command line always send it. The default is when the agent reads the request. A repeat may have another.
+	StartedUnixMs int64 `protobuf:"varint,24,opt,name=started_unix_ms,json=startedUnixMs,proto3" json:"started_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -277,6 +280,13 @@ func (x *OpenVolumeRequest) GetToken() string {
 	return ""
 }
 
+func (x *OpenVolumeRequest) GetStartedUnixMs() int64 {
+	if x != nil {
+		return x.StartedUnixMs
+	}
+	return 0
+}
+
 type OpenVolumeResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Volume        *Volume                `protobuf:"bytes,1,opt,name=volume,proto3" json:"volume,omitempty"`
@@ -327,8 +337,9 @@ type CreateVolumeRequest struct {
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Files         map[string]int64       `protobuf:"bytes,2,rep,name=files,proto3" json:"files,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // their sizes, by name
 	Memory        *string                `protobuf:"bytes,3,opt,name=memory,proto3,oneof" json:"memory,omitempty"`
-	Grant         string                 `protobuf:"bytes,20,opt,name=grant,proto3" json:"grant,omitempty"` // a grant that names a namespace, and no snapshot
-	Token         string                 `protobuf:"bytes,23,opt,name=token,proto3" json:"token,omitempty"` // as in OpenVolumeRequest
+	Grant         string                 `protobuf:"bytes,20,opt,name=grant,proto3" json:"grant,omitempty"`                                         // a grant that names a namespace, and no snapshot
+	Token         string                 `protobuf:"bytes,23,opt,name=token,proto3" json:"token,omitempty"`                                         // as in OpenVolumeRequest
+	StartedUnixMs int64                  `protobuf:"varint,24,opt,name=started_unix_ms,json=startedUnixMs,proto3" json:"started_unix_ms,omitempty"` // as in OpenVolumeRequest
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -396,6 +407,13 @@ func (x *CreateVolumeRequest) GetToken() string {
 		return x.Token
 	}
 	return ""
+}
+
+func (x *CreateVolumeRequest) GetStartedUnixMs() int64 {
+	if x != nil {
+		return x.StartedUnixMs
+	}
+	return 0
 }
 
 type CreateVolumeResponse struct {
@@ -1410,7 +1428,7 @@ const file_agent_proto_rawDesc = "" +
 	"\n" +
 	"FilesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xf6\x01\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x9e\x02\n" +
 	"\x11OpenVolumeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\tR\bsnapshot\x12\x1b\n" +
@@ -1421,16 +1439,18 @@ const file_agent_proto_rawDesc = "" +
 	"\afork_of\x18\x15 \x01(\tR\x06forkOf\x12\x1c\n" +
 	"\n" +
 	"fork_of_id\x18\x16 \x01(\x04R\bforkOfId\x12\x14\n" +
-	"\x05token\x18\x17 \x01(\tR\x05tokenB\t\n" +
+	"\x05token\x18\x17 \x01(\tR\x05token\x12&\n" +
+	"\x0fstarted_unix_ms\x18\x18 \x01(\x03R\rstartedUnixMsB\t\n" +
 	"\a_memory\"A\n" +
 	"\x12OpenVolumeResponse\x12+\n" +
-	"\x06volume\x18\x01 \x01(\v2\x13.tidemark.v1.VolumeR\x06volume\"\xfa\x01\n" +
+	"\x06volume\x18\x01 \x01(\v2\x13.tidemark.v1.VolumeR\x06volume\"\xa2\x02\n" +
 	"\x13CreateVolumeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12A\n" +
 	"\x05files\x18\x02 \x03(\v2+.tidemark.v1.CreateVolumeRequest.FilesEntryR\x05files\x12\x1b\n" +
 	"\x06memory\x18\x03 \x01(\tH\x00R\x06memory\x88\x01\x01\x12\x14\n" +
 	"\x05grant\x18\x14 \x01(\tR\x05grant\x12\x14\n" +
-	"\x05token\x18\x17 \x01(\tR\x05token\x1a8\n" +
+	"\x05token\x18\x17 \x01(\tR\x05token\x12&\n" +
+	"\x0fstarted_unix_ms\x18\x18 \x01(\x03R\rstartedUnixMs\x1a8\n" +
 	"\n" +
 	"FilesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +

@@ -223,13 +223,29 @@ func milliseconds(d time.Duration) int64 {
 
 // Begin returns the time for PublishOptions.Began. Call it before you choose a parent or read any data. It is
 // the earlier of this machine's time and a node's, so one fast clock cannot make old data pass for new.
-func (c *Client) Begin(ctx context.Context) (time.Time, error) {
-	own := time.Now().UnixMilli()
+func (c *Client) Begin(ctx context.Context) (time.Time, error) { return c.BeginAt(ctx, time.Time{}) }
+
+// BeginAt is Begin for work that was asked for earlier, and may have waited for the cluster since. What others
+// have saved during that wait is not older. The time started should be from time.Now, and zero means now.
+func (c *Client) BeginAt(ctx context.Context, started time.Time) (time.Time, error) {
+	asked := time.Now()
+	if started.IsZero() || started.After(asked) {
+		started = asked
+	}
 	reply, err := c.rpc.GetTopology(ctx, &api.GetTopologyRequest{Brief: true})
 	if err != nil {
 		return time.Time{}, fmt.Errorf("asking a node for the time: %w", err)
 	}
-	return time.UnixMilli(min(own, reply.NowUnixMs)), nil
+	// The node has read its clock at some point of the call, so by that clock the work started between two times.
+	// Our own time counts if it fits that. A slow call leaves a wide gap, of which we trust only the beginning.
+	const trusted = time.Second
+	elapsed := time.Since(started)
+	earliest := reply.NowUnixMs - elapsed.Milliseconds()
+	latest := reply.NowUnixMs - max(asked.Sub(started), elapsed-trusted).Milliseconds()
+	if own := started.UnixMilli(); own <= latest {
+		return time.UnixMilli(own), nil
+	}
+	return time.UnixMilli(earliest), nil
 }
 
 func (d *Draft) began(o PublishOptions) int64 {

@@ -42,6 +42,9 @@ type PushOptions struct {
 	Labels    map[string]string
 	// TTL, if set, has the cluster delete the snapshot after this long, unless it has a name.
 	TTL time.Duration
+	// Started is when the push was asked for. The default is the call of Push. Set it if you have waited for the
+	// cluster since, as in Client.Register, or this push may displace one that was made during that wait.
+	Started time.Time
 	// NoEncryption stores the new layer unencrypted, unless the parent is encrypted.
 	//
 	// A push of 256 MiB of random bytes then took 0.44 s instead of 0.49 s, and one of programs and source was no
@@ -76,13 +79,14 @@ type PushOptions struct {
 // Push returns both a snapshot and an error only if it could not take the hold for OnHold, or could
 // not yet release a hold of its own.
 func Push(ctx context.Context, host *client.Host, o PushOptions) (_ *api.Snapshot, err error) {
+	started := cmp.Or(o.Started, time.Now())
 	j := &job{host: host, encrypt: !o.NoEncryption, tempDir: o.TempDir, partSize: o.PartSize, progress: o.Progress, onHold: o.OnHold, cache: o.Cache}
 	defer j.close()
 	inputs, err := j.openAll(o.Files)
 	if err != nil {
 		return nil, err
 	}
-	began, err := host.Client().Begin(ctx)
+	began, err := host.Client().BeginAt(ctx, started)
 	if err != nil {
 		return nil, err
 	}

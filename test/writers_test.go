@@ -1,8 +1,12 @@
 package test
 
 import (
+	"context"
 	"errors"
 	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"path/filepath"
 	"sync/atomic"
@@ -15,6 +19,7 @@ import (
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/local"
+	"github.com/tidemark/tidemark/internal/local/localtest"
 	"github.com/tidemark/tidemark/lab/storetap"
 )
 
@@ -75,6 +80,34 @@ func TestAStalledUploadDisplacesNoLaterCheckpoint(t *testing.T) {
 		}
 	}
 	w.wantFiles(latest.Id, map[string][]byte{"disk": []byte("B's last state")})
+}
+
+// Host A cannot reach the cluster when its push starts, and waits. Host B's push starts later, and is confirmed first.
+func TestAPushThatWaitsAtItsStartDisplacesNoLaterPush(t *testing.T) {
+	t.Parallel()
+	w := enter(t, startTenants(t, local.Options{Nodes: 1, Shards: 1}))
+	node, err := url.Parse(w.cluster.Nodes()[0].URL)
+	w.check(err)
+	var waiting atomic.Bool
+	healed, heal := context.WithCancel(t.Context())
+	defer heal()
+	network := httptest.NewServer(http.HandlerFunc(func(reply http.ResponseWriter, r *http.Request) {
+		waiting.Store(true)
+		<-healed.Done()
+		httputil.NewSingleHostReverseProxy(node).ServeHTTP(reply, r)
+	}))
+	t.Cleanup(network.Close)
+	stale := w.command(localtest.Binary(w), "push", "--node", network.URL, "--namespace", w.namespace(), "disk="+w.file([]byte("older")))
+	stale.Stderr = t.Output()
+	w.check(stale.Start())
+	eventually(w, "the push waits", waiting.Load)
+
+	newer := w.pushText("", "newer")
+	time.Sleep(20 * time.Millisecond)
+	heal()
+	w.check(stale.Wait())
+	w.prune("--keep-last", "1")
+	w.wantFiles(newer.Id, map[string][]byte{"disk": []byte("newer")})
 }
 
 // One node's clock is slow, and a request that is just as late seems to confirm it. Neither that nor a

@@ -156,13 +156,16 @@ type OpenOptions struct {
 	// If Open is given no snapshot, it takes the latest of ForkOf.
 	Grant  string
 	ForkOf *Volume
+	// Started is when the volume was asked for, if that was before this call. Its checkpoints displace
+	// nothing that others have saved since.
+	Started time.Time
 }
 
 // Open makes a volume of a snapshot, which is given by its ID or its name. It
 // fetches the chain's indexes, and nothing else before it returns.
 func (m *Manager) Open(ctx context.Context, name, snapshot string, o OpenOptions) (*Volume, error) {
 	return m.add(name, func() (*Volume, error) {
-		writer, err := m.beginWriter(ctx) // before the snapshot's name is resolved
+		writer, err := m.beginWriter(ctx, o.Started) // before the snapshot's name is resolved
 		if err != nil {
 			return nil, err
 		}
@@ -202,7 +205,7 @@ func checkFiles(sizes map[string]int64) error {
 // Create makes a volume of files that are all zeros. Without a grant it needs no catalog, and waits only briefly for one.
 func (m *Manager) Create(ctx context.Context, name string, sizes map[string]int64, o OpenOptions) (*Volume, error) {
 	return m.add(name, func() (*Volume, error) {
-		record := volumeRecord{Name: name, Writer: m.beginWriterAnyway(ctx)}
+		record := volumeRecord{Name: name, Writer: m.beginWriterAnyway(ctx, o.Started)}
 		if o.Grant == "" {
 			return m.newVolume(record, m.holds.empty(), sizes, o)
 		}

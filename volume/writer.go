@@ -26,8 +26,8 @@ type writerRecord struct {
 // longAgo is the beginning of a writer that displaces only its own checkpoints.
 const longAgo = 1
 
-func (m *Manager) beginWriter(ctx context.Context) (writerRecord, error) {
-	began, err := m.holds.host.Load().Client().Begin(ctx)
+func (m *Manager) beginWriter(ctx context.Context, started time.Time) (writerRecord, error) {
+	began, err := m.holds.host.Load().Client().BeginAt(ctx, started)
 	if err != nil {
 		return writerRecord{}, err
 	}
@@ -35,11 +35,11 @@ func (m *Manager) beginWriter(ctx context.Context) (writerRecord, error) {
 }
 
 // beginWriterAnyway is beginWriter for a volume that can be made while no node answers.
-func (m *Manager) beginWriterAnyway(ctx context.Context) writerRecord {
+func (m *Manager) beginWriterAnyway(ctx context.Context, started time.Time) writerRecord {
 	const patience = 2 * time.Second
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	writer, err := m.beginWriter(ctx)
+	writer, err := m.beginWriter(ctx, started)
 	if err != nil {
 		return writerRecord{Began: longAgo}
 	}

@@ -61,6 +61,7 @@ func New(path string) *Client {
 // the volume that it has opened. It also looks up the ID of a volume to fork.
 func (c *Client) OpenVolume(ctx context.Context, req *api.OpenVolumeRequest) (*api.OpenVolumeResponse, error) {
 	req = proto.CloneOf(req)
+	req.StartedUnixMs = cmp.Or(req.StartedUnixMs, time.Now().UnixMilli())
 	req.Token = cmp.Or(req.Token, rand.Text())
 	err := c.identify(ctx, req.ForkOf, &req.ForkOfId)
 	if err != nil {
@@ -72,6 +73,7 @@ func (c *Client) OpenVolume(ctx context.Context, req *api.OpenVolumeRequest) (*a
 // CreateVolume sends a token as OpenVolume does.
 func (c *Client) CreateVolume(ctx context.Context, req *api.CreateVolumeRequest) (*api.CreateVolumeResponse, error) {
 	req = proto.CloneOf(req)
+	req.StartedUnixMs = cmp.Or(req.StartedUnixMs, time.Now().UnixMilli())
 	req.Token = cmp.Or(req.Token, rand.Text())
 	return c.AgentServiceClient.CreateVolume(ctx, req)
 }

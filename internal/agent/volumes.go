@@ -34,7 +34,9 @@ func (a *agent) OpenVolume(ctx context.Context, req *api.OpenVolumeRequest) (*ap
 	if req.Grant != "" && req.ForkOf != "" {
 		return nil, api.Errorf(api.InvalidArgument, "give a grant or a volume to fork, not both")
 	}
+	started := takeStart(&req.StartedUnixMs)
 	v, err := a.addVolume(ctx, req.Name, req, req.Memory, func(o volume.OpenOptions) (*volume.Volume, error) {
+		o.Started = started
 		o.Grant = req.Grant
 		if req.ForkOf != "" {
 			original, err := a.findVolume(req.ForkOf, req.ForkOfId)
@@ -65,7 +67,9 @@ func (a *agent) CreateVolume(ctx context.Context, req *api.CreateVolumeRequest) 
 			return nil, api.Errorf(api.InvalidArgument, "there can be no file %q of %d bytes", name, size)
 		}
 	}
+	started := takeStart(&req.StartedUnixMs)
 	v, err := a.addVolume(ctx, req.Name, req, req.Memory, func(o volume.OpenOptions) (*volume.Volume, error) {
+		o.Started = started
 		o.Grant = req.Grant
 		return a.manager.Create(ctx, req.Name, req.Files, o)
 	})
@@ -119,6 +123,18 @@ func (a *agent) lockName(ctx context.Context, name string) (unlock func(), err e
 		return nil, err
 	}
 	return a.locks.lock(ctx, "name/"+name)
+}
+
+// takeStart returns when a call started, with a monotonic reading. It clears the request's field
+// for that time, which must not make a repeat look like another request.
+func takeStart(startedUnixMs *int64) time.Time {
+	now := time.Now()
+	stated := *startedUnixMs
+	*startedUnixMs = 0
+	if stated <= 0 || stated > now.UnixMilli() {
+		return now
+	}
+	return now.Add(time.UnixMilli(stated).Sub(now))
 }
 
 // A volumeRequest opens or creates a volume.

@@ -41,6 +41,7 @@ in a cache, so that the next push on this machine need not fetch them again.`,
 	}
 	ttl := addTTLFlag(cmd)
 	r := newRemote(cmd, untilDone, func(ctx context.Context, r *remote, args []string) (err error) {
+		o.Started = time.Now()
 		o.TTL = time.Duration(*ttl)
 		o.Files, err = parseFiles(args, diffs)
 		if err != nil {

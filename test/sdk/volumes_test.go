@@ -1,8 +1,16 @@
 package sdk
 
 import (
+	"context"
+	"fmt"
+	"net"
+	"net/http"
+	"net/http/httputil"
+	"net/url"
+	"path"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/tidemark/tidemark/internal/agent/agenttest"
 	"github.com/tidemark/tidemark/internal/local"
@@ -77,4 +85,69 @@ func TestAVolumeObjectStandsForOneVolume(t *testing.T) {
 			t.Errorf("%s printed:\n%s", language, output)
 		}
 	}
+}
+
+// Each program prints when three volumes began, by their checkpoints.
+const (
+	beginningsInPython = `
+from tidemark import Agent
+
+agent = Agent()
+with agent.create_volume("created", {"disk": 1}, token="1") as created:
+    first = created.checkpoint()
+    with agent.open_volume("opened", first.id, token="2") as opened, created.fork("fork", first.id, token="3") as fork:
+        print(first.began_unix_ms, opened.checkpoint().began_unix_ms, fork.checkpoint().began_unix_ms)
+`
+	beginningsInJavaScript = `
+import { Agent } from "tidemark";
+
+const agent = new Agent();
+const created = await agent.createVolume("created", { files: { disk: 1 }, token: "4" });
+const first = await created.checkpoint();
+const opened = await agent.openVolume("opened", { snapshot: first.id, token: "5" });
+const fork = await created.fork("fork", first.id, { token: "6" });
+console.log(first.beganUnixMs, (await opened.checkpoint()).beganUnixMs, (await fork.checkpoint()).beganUnixMs);
+for (const volume of [created, opened, fork]) await volume.close();
+`
+)
+
+// A volume must displace nothing that was saved while the call that opened it was waiting for the agent.
+func TestAVolumeBeginsBeforeItsCallReachesTheAgent(t *testing.T) {
+	agenttest.NeedFUSE(t)
+	agent := agenttest.Start(t, localtest.Start(t, local.Options{Nodes: 1, Shards: 1}))
+	sent := make(chan int64, 100)
+	forward := &httputil.ReverseProxy{
+		Transport: &http.Transport{DisableKeepAlives: true, DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
+			return new(net.Dialer).DialContext(ctx, "unix", agent.Socket())
+		}},
+		Rewrite: func(r *httputil.ProxyRequest) {
+			r.SetURL(&url.URL{Scheme: "http", Host: "agent"})
+			if method := path.Base(r.In.URL.Path); method == "OpenVolume" || method == "CreateVolume" {
+				sent <- time.Now().UnixMilli()
+				time.Sleep(50 * time.Millisecond)
+			}
+		},
+	}
+	socket := agent.Socket() + ".slow"
+	listener, err := net.Listen("unix", socket)
+	check(t, err)
+	server := &http.Server{Handler: forward}
+	go func() { _ = server.Serve(listener) }() // it ends with the test
+	defer server.Close()
+
+	env := []string{"TIDEMARK_AGENT=" + socket, "PYTHONPATH=" + absolute(t, filepath.Join(root, "sdk/python/src"))}
+	wantEarly := func(language, output string) {
+		var began [3]int64
+		_, err := fmt.Sscan(output, &began[0], &began[1], &began[2])
+		if err != nil || len(sent) != len(began) {
+			t.Fatalf("%s made %d calls, and printed %q", language, len(sent), output)
+		}
+		for i := range began {
+			if late := began[i] - <-sent; late > 0 {
+				t.Errorf("in %s, volume %d began %d ms after its call was sent", language, i+1, late)
+			}
+		}
+	}
+	wantEarly("Python", run(t, t.TempDir(), env, python, "-B", "-c", beginningsInPython))
+	wantEarly("TypeScript", run(t, install(t, "typescript").project, env, "node", "--input-type=module", "--eval", beginningsInJavaScript))
 }

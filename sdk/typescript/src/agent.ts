@@ -44,12 +44,13 @@ export class Agent {
 
   /** Makes a volume of files that have the given sizes, and are full of zeros. */
   async createVolume(name: string, { timeoutMs, signal, token = newToken(), ...request }: CreateVolumeOptions = {}): Promise<Volume> {
-    const reply = await this.service.createVolume({ ...request, name, token }, { timeoutMs, signal });
+    const reply = await this.service.createVolume({ startedUnixMs: Date.now(), ...request, name, token }, { timeoutMs, signal });
     return new Volume(this.service, present(reply.volume));
   }
 
   /** Makes the files of a snapshot appear. Give the snapshot, or a grant that names it. A name that is already open is refused, unless `token` repeats the call that opened it. */
   async openVolume(name: string, { timeoutMs, signal, token = newToken(), ...request }: OpenVolumeOptions): Promise<Volume> {
+    request.startedUnixMs ??= Date.now();
     if (request.forkOf && !request.forkOfId) {
       // With the ID, a repeat of this call cannot fork a later volume of the same name.
       const volumes = await this.listVolumes({ timeoutMs, signal });
@@ -102,7 +103,7 @@ export class Volume {
    * refused with "not_granted", and takes Agent.openVolume and a grant of its own.
    */
   async fork(name: string, snapshot: string, { token = newToken(), ...options }: TokenOptions = {}): Promise<Volume> {
-    const request = { name, snapshot, token, forkOf: this.name, forkOfId: this.info.id, memory: this.info.memory };
+    const request = { name, snapshot, token, forkOf: this.name, forkOfId: this.info.id, memory: this.info.memory, startedUnixMs: Date.now() };
     const reply = await this.#service.openVolume(request, options);
     return new Volume(this.#service, present(reply.volume));
   }

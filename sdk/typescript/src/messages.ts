@@ -201,6 +201,8 @@ export interface CreateVolumeRequest {
   grant: string;
   /** as in OpenVolumeRequest */
   token: string;
+  /** as in OpenVolumeRequest */
+  startedUnixMs: number;
 }
 
 export interface CreateVolumeResponse {
@@ -669,6 +671,9 @@ export interface OpenVolumeRequest {
   /** Any string that is new for each call, and the same in its repeats. The SDKs and the command line
    * always send one. Without it, a repeat looks like a new call, and is refused once the agent has answered. */
   token: string;
+  /** When the call was first tried, by this host's clock. The volume's checkpoints displace nothing that others have saved
+   * since. The SDKs and the command line always send it. The default is when the agent reads the request. A repeat may have another. */
+  startedUnixMs: number;
 }
 
 export interface OpenVolumeResponse {

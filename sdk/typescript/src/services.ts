@@ -275,6 +275,7 @@ const schema: Schema = {
     memory: { type: "string", shape: "optional" },
     grant: { type: "string" },
     token: { type: "string" },
+    startedUnixMs: { type: "number" },
   },
   CreateVolumeResponse: {
     volume: { type: "Volume", shape: "optional" },
@@ -548,6 +549,7 @@ const schema: Schema = {
     forkOf: { type: "string" },
     forkOfId: { type: "bigint" },
     token: { type: "string" },
+    startedUnixMs: { type: "number" },
   },
   OpenVolumeResponse: {
     volume: { type: "Volume", shape: "optional" },

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import os
+import time
 from collections.abc import Mapping
 from datetime import timedelta
 from pathlib import Path
@@ -16,6 +17,10 @@ from ._transport import Transport
 
 # A restart takes much less, so after this many seconds the agent is not running.
 _MAX_ABSENCE = 10.0
+
+
+def _now_ms() -> int:
+    return time.time_ns() // 1_000_000
 
 
 class Agent:
@@ -49,7 +54,9 @@ class Agent:
 
         `memory` names the read-only file that a VM will map. It is "memory" by default, and "" means none.
         """
-        request = messages.CreateVolumeRequest(name=name, files=dict(files or {}), grant=grant, memory=memory, token=token or new_token())
+        request = messages.CreateVolumeRequest(
+            name=name, files=dict(files or {}), grant=grant, memory=memory, token=token or new_token(), started_unix_ms=_now_ms()
+        )
         return Volume(self.service, present(self.service.create_volume(request).volume))
 
     def open_volume(
@@ -70,7 +77,7 @@ class Agent:
         A name that is already open is refused, unless this call repeats the one that opened it, with its `token`.
         """
         request = messages.OpenVolumeRequest(
-            name=name, snapshot=snapshot, grant=grant, memory=memory, vmm=vmm, force=force, token=token or new_token()
+            name=name, snapshot=snapshot, grant=grant, memory=memory, vmm=vmm, force=force, token=token or new_token(), started_unix_ms=_now_ms()
         )
         return Volume(self.service, present(self.service.open_volume(request).volume))
 
@@ -146,7 +153,13 @@ class Volume:
         refused with NotGrantedError, and takes `Agent.open_volume` and a grant of its own.
         """
         request = messages.OpenVolumeRequest(
-            name=name, snapshot=snapshot_id, fork_of=self.name, fork_of_id=self.info.id, memory=self.info.memory, token=token or new_token()
+            name=name,
+            snapshot=snapshot_id,
+            fork_of=self.name,
+            fork_of_id=self.info.id,
+            memory=self.info.memory,
+            token=token or new_token(),
+            started_unix_ms=_now_ms(),
         )
         return Volume(self._service, present(self._service.open_volume(request).volume))
 

@@ -200,6 +200,8 @@ class CreateVolumeRequest:
     """a grant that names a namespace, and no snapshot"""
     token: str = ""
     """as in OpenVolumeRequest"""
+    started_unix_ms: int = 0
+    """as in OpenVolumeRequest"""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -726,6 +728,9 @@ class OpenVolumeRequest:
     token: str = ""
     """Any string that is new for each call, and the same in its repeats. The SDKs and the command line
     always send one. Without it, a repeat looks like a new call, and is refused once the agent has answered."""
+    started_unix_ms: int = 0
+    """When the call was first tried, by this host's clock. The volume's checkpoints displace nothing that others have saved
+    since. The SDKs and the command line always send it. The default is when the agent reads the request. A repeat may have another."""
 
 
 @dataclass(frozen=True, kw_only=True)
