@@ -583,13 +583,14 @@ type Snapshot struct {
 	Step        int64  `protobuf:"varint,44,opt,name=step,proto3" json:"step,omitempty"`    // as in PublishRequest
 	// Set only if the request said nothing about its writer: the earliest time at which its upload may have begun.
 	UploadBeganUnixMs int64 `protobuf:"varint,45,opt,name=upload_began_unix_ms,json=uploadBeganUnixMs,proto3" json:"upload_began_unix_ms,omitempty"`
-	// Its writer still holds its last snapshot, as a volume does until it is closed. This and the next four are only
+	// Its writer still holds its last snapshot, as a volume does until it is closed. This and the next five are only
 	// in a listing with `knows_writers`; see "Which snapshot is newer" in docs/how-to/files.md.
 	WriterOpen         bool   `protobuf:"varint,46,opt,name=writer_open,json=writerOpen,proto3" json:"writer_open,omitempty"`
 	WriterClosedUnixMs int64  `protobuf:"varint,47,opt,name=writer_closed_unix_ms,json=writerClosedUnixMs,proto3" json:"writer_closed_unix_ms,omitempty"` // when its writer released that hold; 0 if it has not, or was fenced
 	WriterBase         string `protobuf:"bytes,48,opt,name=writer_base,json=writerBase,proto3" json:"writer_base,omitempty"`                              // the layer from which its writer began, if that is known
 	WriterHead         string `protobuf:"bytes,49,opt,name=writer_head,json=writerHead,proto3" json:"writer_head,omitempty"`                              // the head of its writer's last snapshot
 	WriterHolder       string `protobuf:"bytes,50,opt,name=writer_holder,json=writerHolder,proto3" json:"writer_holder,omitempty"`                        // its writer's holder, which a copy's publisher is not
+	OriginalHead       string `protobuf:"bytes,51,opt,name=original_head,json=originalHead,proto3" json:"original_head,omitempty"`                        // if it is a copy: the head that its writer published, if that is known
 	PublishedBy        *Actor `protobuf:"bytes,20,opt,name=published_by,json=publishedBy,proto3" json:"published_by,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
@@ -761,6 +762,13 @@ func (x *Snapshot) GetWriterHead() string {
 func (x *Snapshot) GetWriterHolder() string {
 	if x != nil {
 		return x.WriterHolder
+	}
+	return ""
+}
+
+func (x *Snapshot) GetOriginalHead() string {
+	if x != nil {
+		return x.OriginalHead
 	}
 	return ""
 }
@@ -3956,7 +3964,7 @@ const file_repository_proto_rawDesc = "" +
 	"\x05layer\x18\x03 \x01(\tR\x05layer\x12\x14\n" +
 	"\x05token\x18\x04 \x01(\tR\x05token\x12\x1a\n" +
 	"\breleased\x18\x05 \x01(\bR\breleased\x12(\n" +
-	"\x05terms\x18\x14 \x01(\v2\x12.tidemark.v1.TermsR\x05terms\"\x98\x06\n" +
+	"\x05terms\x18\x14 \x01(\v2\x12.tidemark.v1.TermsR\x05terms\"\xbd\x06\n" +
 	"\bSnapshot\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\tR\x04head\x12\x1c\n" +
@@ -3980,7 +3988,8 @@ const file_repository_proto_rawDesc = "" +
 	"writerBase\x12\x1f\n" +
 	"\vwriter_head\x181 \x01(\tR\n" +
 	"writerHead\x12#\n" +
-	"\rwriter_holder\x182 \x01(\tR\fwriterHolder\x125\n" +
+	"\rwriter_holder\x182 \x01(\tR\fwriterHolder\x12#\n" +
+	"\roriginal_head\x183 \x01(\tR\foriginalHead\x125\n" +
 	"\fpublished_by\x18\x14 \x01(\v2\x12.tidemark.v1.ActorR\vpublishedBy\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +

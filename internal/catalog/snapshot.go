@@ -60,7 +60,7 @@ func (tx *Tx) Publish(req Publish, verdicts Verdicts) (schema.Snapshot, error) {
 		policy.NoteWriter(&tx.Tx, s, serial, publication)
 		published := tx.PutSnapshot(s, serial)
 		if req.CopyOf != nil {
-			tx.PutRow(schema.HeadKey(s.Head.Serial, published.Serial), &schema.Copy{Of: req.CopyOf.ID})
+			tx.PutRow(schema.HeadKey(s.Head.Serial, published.Serial), &schema.Copy{Of: req.CopyOf.ID, Head: req.CopyOf.Head})
 		}
 		return published, nil
 	})
@@ -113,13 +113,7 @@ func (tx *Tx) OriginalOf(id ids.Snapshot) ids.Snapshot {
 	if gone != nil {
 		return ids.Snapshot{}
 	}
-	var copied schema.Copy
-	reference := schema.HeadKey(s.Head.Serial, id.Serial)
-	value, _ := tx.GetBytes(reference)
-	if len(value) > 0 {
-		tx.DecodeRow(reference, value, &copied)
-	}
-	return copied.Of
+	return tx.CopyOf(s).Of
 }
 
 // ReplaceSnapshot deletes a snapshot because a copy replaces it, and names the copy in the

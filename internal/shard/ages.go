@@ -163,7 +163,7 @@ func (s *Shard) original(ctx context.Context, copyOf, namespace string, labels m
 	}
 	return &policy.Original{
 		ID: id, Created: found.CreatedUnixMs, Expires: found.ExpiresUnixMs, LatestCreated: found.LatestCreatedUnixMs,
-		Origin: origin,
+		Head: layerOrZero(cmp.Or(found.OriginalHead, found.Head)), Origin: origin,
 		Writer: schema.Writer{
 			Holder: found.WriterHolder, Base: layerOrZero(found.WriterBase), Head: layerOrZero(found.WriterHead), Closed: found.WriterClosedUnixMs,
 		},

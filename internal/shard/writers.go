@@ -13,6 +13,7 @@ import (
 
 // describeWriterOf is describeWriter for the writer of a snapshot, which may be from before writers had rows.
 func describeWriterOf(view *schema.View, snapshot schema.Snapshot, reply *api.Snapshot) {
+	reply.OriginalHead = formatLayer(view.CopyOf(snapshot).Head)
 	_, hasRow := describeWriter(view, snapshot.Origin.Writer, reply)
 	publisher, err := ids.ParseHolder(reply.GetPublishedBy().GetHolder())
 	if hasRow || err != nil || !policy.IsFormer(view, &snapshot) {
@@ -98,7 +99,7 @@ func (s *Shard) askAboutWritersAbroad(ctx context.Context, listed []*api.Snapsho
 		}
 		// The head in the row of a writer that is abroad may not be its last, so a volume that begins from there may be no resume.
 		if writer, _ := describeWriter(view.View, id, snapshot); writer.Abroad {
-			snapshot.WriterHead = cmp.Or(formatLayer(seen.Head), snapshot.Head)
+			snapshot.WriterHead = formatLayer(seen.Head)
 		}
 	}
 	return view.Err()

@@ -2,13 +2,13 @@
 
 - **Bugs:** writer-on-another-shard
 - **Status:** fixed
-- **Tests:** `TestAnOpenWriterKeepsItsCheckpointIfItHasNoneOnItsNewShard`, `TestAnOpenWriterKeepsItsCheckpointOnAShardThatMissedItsMove`, `TestAShardWithACopyLearnsHowItsWriterEnded`, `TestACopyDoesNotCloseAWriterThatHasMovedOn`, `TestAnEarlierCheckpointDoesNotPassForTheLastOnAnotherShard`, `TestShardsDoNotKeepAWriterOpenForEachOther`, `TestAResumeCountsOnEveryShardThatItsChainMovesTo`, `TestASandboxThatMovesAHundredTimesEndsWithOneSnapshot` and `TestRetentionWithSeveralHosts` in `internal/tenancy/retention`
+- **Tests:** `TestAnOpenWriterKeepsItsCheckpointIfItHasNoneOnItsNewShard`, `TestAnOpenWriterKeepsItsCheckpointIfItsNextIsOutsideTheRule`, `TestAnOpenWriterKeepsItsCheckpointsWhileAShardThatIsNotListedIsDown`, `TestAnOpenWriterKeepsItsCheckpointOnAShardThatMissedItsMove`, `TestAShardWithACopyLearnsHowItsWriterEnded`, `TestACopyDoesNotCloseAWriterThatHasMovedOn`, `TestAnEarlierCheckpointDoesNotPassForTheLastOnAnotherShard`, `TestShardsDoNotKeepAWriterOpenForEachOther`, `TestAResumeCountsOnEveryShardThatItsChainMovesTo`, `TestASandboxThatMovesAHundredTimesEndsWithOneSnapshot` and `TestRetentionWithSeveralHosts` in `internal/tenancy/retention`
 - **Cost:** A table, a background task and a call between nodes; a checkpoint that changes shards waits up to 0.5 s more for the old one; a shard that cannot report the move of a volume with no snapshot left there fails the listings of rules and `prune`.
-- **Found by:** the reviewer of the fix for a stale host that displaced an open volume
+- **Found by:** the reviewer of the fix for a stale host that displaced an open volume, and a tester of the core
 
 ## How it showed
 
-A volume's chain moved to another shard, and its checkpoints there were deleted. A stale host then displaced the last one that was left, although the volume was open. It could also do that
+A volume's chain moved to another shard, and its checkpoints there were deleted, or had an expiry or other labels, or that shard went down before it had reported its usage. A stale host then displaced the last one that was left, although the volume was open. It could also do that
 by opening an earlier checkpoint which the shard of a copy took for the last. And some checkpoints stayed too long: a dead host's squashed one after its fence, and those of a writer that two shards each believed to be open on the other.
 
 ## What caused it

@@ -130,6 +130,8 @@ type Original struct {
 	Created int64          // 0 if that shard has not answered
 	Refusal schema.Refusal // if the snapshot is gone
 
+	Head ids.Layer // as in schema.Copy
+
 	// These are as in Snapshot.
 	Expires, LatestCreated int64
 	Origin                 schema.Origin

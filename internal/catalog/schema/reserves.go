@@ -6,9 +6,25 @@ import "github.com/tidemark/tidemark/internal/ids"
 // rows that list its names. Earlier versions never read those values. They would take a longer Snapshot for damaged.
 type Copy struct {
 	Of ids.Snapshot
+	// Head is that of the first snapshot with these files, which is no copy. The rows of names do without it.
+	Head ids.Layer
 }
 
-func (r *Copy) fields(c *codec) { snapshotID(&r.Of, c) }
+func (r *Copy) fields(c *codec) {
+	snapshotID(&r.Of, c)
+	if c.optional(r.Head.Serial != 0) {
+		layerID(&r.Head, c)
+	}
+}
+
+// CopyOf returns what a snapshot is a copy of. That is zero if it is none, or if an earlier version has published it.
+func (v *View) CopyOf(s Snapshot) (copied Copy) {
+	reference := HeadKey(s.Head.Serial, s.ID.Serial)
+	if value, _ := v.GetBytes(reference); len(value) > 0 {
+		v.DecodeRow(reference, value, &copied)
+	}
+	return copied
+}
 
 // A Reserve keeps the chain of a snapshot that a copy has replaced, for as long as the
 // newest backup or some replica may lack that copy. See catalog/reserve.go.

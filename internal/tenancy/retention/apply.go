@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"iter"
 	"maps"
 	"slices"
 
@@ -15,6 +14,9 @@ import (
 
 // batchesAtOnce is how many batches of due snapshots share one check of the rule and of the newer ones.
 const batchesAtOnce = 4
+
+// mostRelated is how many snapshots a request names beside those of its batch. That many IDs fill less than half of the 1 MiB that a node accepts.
+const mostRelated = 16_000
 
 // errRuleChanged ends a pass. It is no failure, since the next pass has the new rule.
 var errRuleChanged = errors.New("the rule has changed")
@@ -106,7 +108,7 @@ func (p *pass) flush(ctx context.Context, selector *Selector) error {
 			successors[s.Id] = found
 		}
 	}
-	p.inBatches(maps.Keys(successors), func(shard uint32, batch []string) error {
+	p.inBatches(successors, func(shard uint32, batch []string) error {
 		req := &api.DeleteDueRequest{Shard: shard, Successions: successions(batch, successors), Namespace: p.namespace, RuleVersion: p.version}
 		_, err := call(ctx, p.cluster.DeleteDue, req)
 		return err
@@ -180,7 +182,7 @@ func (p *pass) checkNewer(ctx context.Context, selector *Selector, due []*api.Sn
 		}
 	}
 	kept = map[string]bool{}
-	p.inBatches(maps.Keys(displaces), func(shard uint32, batch []string) error {
+	p.inBatches(displaces, func(shard uint32, batch []string) error {
 		req := &api.CheckKeptRequest{Shard: shard, Snapshots: batch, KnowsWriters: true}
 		for _, same := range successions(batch, displaces) { // that groups them the other way round
 			req.Successions = append(req.Successions, &api.Succession{Snapshots: same.Successors, Successors: same.Snapshots})
@@ -209,15 +211,18 @@ func (p *pass) checkKept(ctx context.Context, req *api.CheckKeptRequest) (*api.C
 	}
 }
 
-// inBatches hands snapshots to their shards. After a failure it goes on with the next shard.
-func (p *pass) inBatches(snapshots iter.Seq[string], send func(shard uint32, batch []string) error) {
+// inBatches hands snapshots to their shards. They are the keys of related, whose values are the other
+// snapshots that a request must name with each. After a failure it goes on with the next shard.
+func (p *pass) inBatches(related map[string][]string, send func(shard uint32, batch []string) error) {
 	byShard := map[ids.Shard][]string{}
-	for _, id := range slices.Sorted(snapshots) {
+	size := p.sizes.Batch
+	for _, id := range slices.Sorted(maps.Keys(related)) {
+		size = min(size, mostRelated/max(len(related[id]), 1))
 		shard, _ := ids.ShardOf(id) // it came from a listing, so it is valid
 		byShard[shard] = append(byShard[shard], id)
 	}
 	for _, shard := range slices.Sorted(maps.Keys(byShard)) {
-		for batch := range slices.Chunk(byShard[shard], p.sizes.Batch) {
+		for batch := range slices.Chunk(byShard[shard], max(size, 1)) {
 			if err := send(uint32(shard), batch); err != nil {
 				p.goOnAfter(fmt.Errorf("shard %d: %v", shard, err))
 				break

@@ -70,6 +70,28 @@ func TestAVolumeOfAnEarlierFormatKeepsItsLastCheckpoints(t *testing.T) {
 	}
 }
 
+// Only its last checkpoint shows that such a volume is open. The one before must stay while the last one's shard is down.
+func TestAVolumeOfAnEarlierFormatKeepsItsCheckpointsWhileAShardIsDown(t *testing.T) {
+	for _, format := range []int{8, 9} {
+		s := moveSandbox(t, format == 8)
+		last := s.b.saveOn(s.nodes[0], true)
+		s.rewriteIn(format)
+		a := s.open("a", s.first)
+		kept := []*api.Snapshot{s.x, last, a.saveOn(s.nodes[1], true), a.save()}
+		s.pass(time.Minute)
+		s.setRule(&api.RetentionRule{KeepLast: 2})
+		s.around = func(n *testNode, name string, call func() error) error {
+			if n.ID == 0 && name == "ListShardSnapshots" {
+				return errDown
+			}
+			return call()
+		}
+		_ = Apply(t.Context(), s, DefaultSizes, "default", s.now) // it reports the shard
+		s.around = nil
+		s.wantLast(2, kept...)
+	}
+}
+
 // Such a volume goes on, or is resumed elsewhere, or its host is fenced. The sandbox ends with one snapshot.
 func TestASandboxOfAnEarlierFormatEndsWithOneSnapshot(t *testing.T) {
 	for name, goOn := range map[string]func(s *movedSandbox, last *api.Snapshot) *api.Snapshot{

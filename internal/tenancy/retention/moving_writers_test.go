@@ -58,6 +58,22 @@ func TestAnOpenWriterKeepsItsCheckpointIfItHasNoneOnItsNewShard(t *testing.T) {
 	s.wantLast(1, s.x, s.open("a", s.first).save())
 }
 
+// The same holds if its checkpoint on the new shard stays, but is outside the rule by its expiry or its labels.
+func TestAnOpenWriterKeepsItsCheckpointIfItsNextIsOutsideTheRule(t *testing.T) {
+	sandbox := map[string]string{"sandbox": "17"}
+	for _, outside := range []*api.PublishRequest{{Labels: sandbox, TtlMs: window.Milliseconds()}, {}} {
+		s := moveSandbox(t, false)
+		save := func(v *agentVolume, n int, req *api.PublishRequest) *api.Snapshot {
+			v.step++
+			req.BeganUnixMs, req.BeganConfirmed, req.Writer, req.Step = v.began, true, v.name, v.step
+			return v.checkpointAs(s.nodes[n], false, req)
+		}
+		last, next := save(s.b, 1, &api.PublishRequest{Labels: sandbox}), save(s.b, 0, outside)
+		y := save(s.open("a", s.first), 0, &api.PublishRequest{Labels: sandbox})
+		s.wantLeftBy(&api.RetentionRule{KeepLast: 1, PerLabel: "sandbox"}, s.first, s.x, last, next, y)
+	}
+}
+
 // The same happens while the shard that it leaves cannot be reached. Until that shard has been told, no listing is complete.
 func TestAnOpenWriterKeepsItsCheckpointOnAShardThatMissedItsMove(t *testing.T) {
 	s := moveSandbox(t, false)
@@ -233,4 +249,59 @@ func TestASandboxThatMovesAHundredTimesEndsWithOneSnapshot(t *testing.T) {
 		}
 	}
 	withBothAgents(t, map[string]func(*movedSandbox){"WithPassesBetween": play(10), "WithOnePass": play(100)})
+}
+
+// A host that opens an earlier checkpoint of an open volume does not resume that volume, and displaces not even that checkpoint.
+func TestAHostThatOpensAnEarlierCheckpointDisplacesNothing(t *testing.T) {
+	withBothAgents(t, map[string]func(*movedSandbox){
+		"AndTheVolumeIsClosedLater": func(s *movedSandbox) {
+			last := s.b.save()
+			a := s.open("a", s.x)
+			kept := []*api.Snapshot{s.x, last, a.save(), a.save()}
+			s.wantLast(2, kept...)
+			s.b.close()
+			s.wantLast(2, kept...)
+		},
+		"ThatIsSquashed": func(s *movedSandbox) {
+			last := s.b.save()
+			copied := s.squash(s.x, 0)
+			a := s.open("a", copied)
+			s.wantLast(2, copied, last, a.save(), a.save())
+		},
+		"WhoseSuccessorIsDeleted": func(s *movedSandbox) {
+			s.remove(s.b.save())
+			s.wantLast(1, s.x, s.open("a", s.x).save())
+		},
+		"WhileTheVolumesShardCannotBeAsked": func(s *movedSandbox) {
+			s.remove(s.b.saveOn(s.nodes[0], true))
+			y := s.open("a", s.x).save()
+			s.nodes[1].Peers = cutOff{s.testCluster}
+			s.wantLast(1, s.x, y)
+		},
+	})
+}
+
+// A host that opens a copy of the last checkpoint resumes the volume, however often that has been squashed.
+func TestAHostThatOpensACopyOfTheLastCheckpointDisplacesIt(t *testing.T) {
+	withBothAgents(t, map[string]func(*movedSandbox){
+		"OnItsShard":     func(s *movedSandbox) { s.wantLast(1, s.open("a", s.squash(s.x, 1)).save()) },
+		"OnAnotherShard": func(s *movedSandbox) { s.wantLast(1, s.open("a", s.squash(s.x, 0)).save()) },
+		"OfACopy":        func(s *movedSandbox) { s.wantLast(1, s.open("a", s.squash(s.squash(s.x, 0), 1)).save()) },
+	})
+}
+
+// A volume moves to a shard that goes down before it has reported its first snapshot of the namespace, so a pass does not even miss it.
+func TestAnOpenWriterKeepsItsCheckpointsWhileAShardThatIsNotListedIsDown(t *testing.T) {
+	s := moveSandboxAmong(t, 3, false)
+	s.setRule(&api.RetentionRule{KeepLast: 2})
+	s.b.saveOn(s.nodes[2], true)
+	a := s.open("a", s.first)
+	a.save()
+	a.save()
+	s.pass(time.Minute)
+	s.nodes[0].Peers, s.nodes[1].Peers = cutOff{s.testCluster}, cutOff{s.testCluster}
+	must(0, Apply(t.Context(), s, DefaultSizes, "default", s.now))
+	if _, kept := s.live()[s.x.Id]; !kept {
+		t.Fatal("the rule deleted the open volume's second newest checkpoint")
+	}
 }

@@ -16,7 +16,7 @@ import (
 //
 //   - its writer began after the other was published, and after the other's writer had closed, or
 //   - its writer began after the other was published, and knew of it: it began from
-//     that snapshot or from the last of that snapshot's writer, or has the same holder. The
+//     the last snapshot of the other's writer, or has the same holder. The
 //     same holder is not enough while the other's writer has named itself and is open. Or
 //   - it is a later step of the same writer, or
 //   - it has the same writer, and its upload began after the other was published. That is
@@ -71,7 +71,7 @@ func endings(snapshots []*api.Snapshot) map[string]ending {
 	all := map[string]ending{}
 	for _, s := range snapshots {
 		for _, key := range []string{s.Writer, holderOf(s), lineageOf(s)} {
-			if key != "" && s.WriterHead != "" {
+			if key != "" && s.WriterHolder != "" {
 				all[key] = all[key].and(endingOf(s))
 			}
 		}
@@ -188,7 +188,9 @@ func (r ranking) ending(s *api.Snapshot) ending {
 // ended returns a time that is not before a snapshot was published, nor before its writer closed.
 func (r ranking) ended(s *api.Snapshot) int64 {
 	closed := r.ending(s).closed
-	if r.partial && closed != 0 {
+	// A volume's snapshot from before the upgrade may say nothing about its writer, and leave that to its later ones.
+	silent := s.WriterHead == "" && (s.Writer != "" || s.BeganUnixMs == 0)
+	if r.partial && (closed != 0 || silent) {
 		return math.MaxInt64
 	}
 	return max(published(s), closed)
@@ -204,6 +206,19 @@ func (r ranking) onSameHolder(s *api.Snapshot) []candidate {
 	return r.beganLastOn[holderOf(s)]
 }
 
+// resumed returns the candidates whose writers began from the last snapshot of a snapshot's writer. If that has
+// been squashed, and the snapshot is its copy, they may have begun from the copy too.
+func (r ranking) resumed(s *api.Snapshot) []candidate {
+	switch last := r.ending(s).head; {
+	case last == "" && s.WriterOpen && s.WriterHolder != "": // the shard on which it is open has not answered
+		return nil
+	case last == "" || last == s.OriginalHead:
+		return slices.Concat(r.beganLastFrom[s.Head], r.beganLastFrom[last])
+	default:
+		return r.beganLastFrom[last]
+	}
+}
+
 // newer returns the wanted number of generations that are certainly newer than a snapshot, or nil if there are fewer.
 func (r ranking) newer(s *api.Snapshot) []Generation {
 	var found []Generation
@@ -213,8 +228,7 @@ func (r ranking) newer(s *api.Snapshot) []Generation {
 			found = append(found, c.Generation)
 		}
 	}
-	lastHead := r.ending(s).head
-	for _, c := range slices.Concat(r.beganLastFrom[s.Head], r.beganLastFrom[lastHead], r.onSameHolder(s), r.uploadedLast[s.Writer]) {
+	for _, c := range slices.Concat(r.resumed(s), r.onSameHolder(s), r.uploadedLast[s.Writer]) {
 		if c.created() > s.CreatedUnixMs && c.least >= published(s) {
 			found = append(found, c.Generation)
 		}

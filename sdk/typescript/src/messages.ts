@@ -1043,7 +1043,7 @@ export interface Snapshot {
   step: number;
   /** Set only if the request said nothing about its writer: the earliest time at which its upload may have begun. */
   uploadBeganUnixMs: number;
-  /** Its writer still holds its last snapshot, as a volume does until it is closed. This and the next four are only
+  /** Its writer still holds its last snapshot, as a volume does until it is closed. This and the next five are only
    * in a listing with `knows_writers`; see "Which snapshot is newer" in docs/how-to/files.md. */
   writerOpen: boolean;
   /** when its writer released that hold; 0 if it has not, or was fenced */
@@ -1054,6 +1054,8 @@ export interface Snapshot {
   writerHead: string;
   /** its writer's holder, which a copy's publisher is not */
   writerHolder: string;
+  /** if it is a copy: the head that its writer published, if that is known */
+  originalHead: string;
   publishedBy?: Actor;
 }
 

@@ -752,6 +752,7 @@ const schema: Schema = {
     writerBase: { type: "string" },
     writerHead: { type: "string" },
     writerHolder: { type: "string" },
+    originalHead: { type: "string" },
     publishedBy: { type: "Actor", shape: "optional" },
   },
   Terms: {

@@ -1139,7 +1139,7 @@ class Snapshot:
     upload_began_unix_ms: int = 0
     """Set only if the request said nothing about its writer: the earliest time at which its upload may have begun."""
     writer_open: bool = False
-    """Its writer still holds its last snapshot, as a volume does until it is closed. This and the next four are only
+    """Its writer still holds its last snapshot, as a volume does until it is closed. This and the next five are only
     in a listing with `knows_writers`; see "Which snapshot is newer" in docs/how-to/files.md."""
     writer_closed_unix_ms: int = 0
     """when its writer released that hold; 0 if it has not, or was fenced"""
@@ -1149,6 +1149,8 @@ class Snapshot:
     """the head of its writer's last snapshot"""
     writer_holder: str = ""
     """its writer's holder, which a copy's publisher is not"""
+    original_head: str = ""
+    """if it is a copy: the head that its writer published, if that is known"""
     published_by: Actor | None = None
 
 
