@@ -1,5 +1,7 @@
 package model
 
+import "cmp"
+
 // The model "force" checks the start gate around forced starts. Three nodes are turned off and on,
 // and come back with their own disks, empty ones, or those from before the last forced start. An
 // operator may force a start whenever the shard would offer that, even with no need.
@@ -7,7 +9,8 @@ package model
 // Once a start has been forced, only its history may commit, and it may lose nothing until the next.
 //
 // The model "gate" checks Raft's steps. So here an election and a commit are one step, and so are
-// the rebuild of a replica and its promotion.
+// the rebuild of a replica and its promotion, except in the shapes with learners. There a replica
+// waits for its vote, and a voter may be removed. Either may be left with the best log.
 type forcedGate struct {
 	nodes  [3]forceNode
 	before [3]forceDisk // the disks as they were just before the last forced start
@@ -16,13 +19,28 @@ type forcedGate struct {
 	committed uint8 // the last index that the latest history has committed
 	written   bool  // the latest history has had its one write
 	stopsLeft uint8
+
+	forceShape
+}
+
+// A forceShape sets the bounds of the model.
+type forceShape struct {
+	stops, maxForces uint8 // how often a node is turned off, and how often a start is forced
+	removals         uint8 // how many more voters may be removed
+	learners         bool
+}
+
+var forceShapes = map[string]forceShape{
+	"force":             {stops: 3, maxForces: 2},
+	"forceLearner":      {stops: 1, maxForces: 1, removals: 1, learners: true},
+	"largeForce":        {stops: 4, maxForces: 2},
+	"largeForceLearner": {stops: 2, maxForces: 1, removals: 1, learners: true},
 }
 
 const (
-	maxForces = 2
-
 	givenUpCommits = "a history that was given up commits again"
 	lostAfterForce = "a write is lost with no forced start"
+	passedOver     = "a forced start gives up a write that a log in reach has"
 )
 
 type forceNode struct {
@@ -48,8 +66,9 @@ func (a logEnd) before(b logEnd) bool {
 
 type memberList struct {
 	version logEnd
-	ids     [3]uint8 // of the voter on each node, or 0
-	history uint8    // which forced start it really comes from; only the checks know that
+	ids     [3]uint8 // of the replica on each node, or 0
+	learner [3]bool
+	history uint8 // which forced start it really comes from; only the checks know that
 }
 
 func (l memberList) supersedes(old memberList) bool {
@@ -59,23 +78,22 @@ func (l memberList) supersedes(old memberList) bool {
 	return old.version.before(l.version)
 }
 
+func (l memberList) votes(node int) bool { return l.ids[node] != 0 && !l.learner[node] }
+
 func (l memberList) majority(counts func(node int) bool) bool {
 	margin := 0
-	for i, id := range l.ids {
-		if id != 0 && counts(i) {
+	for i := range l.ids {
+		if l.votes(i) && counts(i) {
 			margin++
-		} else if id != 0 {
+		} else if l.votes(i) {
 			margin--
 		}
 	}
 	return margin > 0
 }
 
-// forceStops is how often a node is turned off in each shape.
-var forceStops = map[string]uint8{"force": 3, "largeForce": 4}
-
-func newForcedGate(stops uint8) forcedGate {
-	s := forcedGate{committed: 1, stopsLeft: stops}
+func newForcedGate(shape forceShape) forcedGate {
+	s := forcedGate{committed: 1, stopsLeft: shape.stops, forceShape: shape}
 	founders := memberList{version: logEnd{index: 1}, ids: [3]uint8{1, 1, 1}}
 	for i := range s.nodes {
 		s.nodes[i] = forceNode{forceDisk: forceDisk{id: 1, heard: founders, log: founders.version, list: founders}, running: true}
@@ -128,9 +146,12 @@ func (s *forcedGate) latestList() (latest memberList) {
 	return latest
 }
 
-// hear tells a node of a later list. It gives its replica up if the list has another, or none.
+// hear tells a node of a later list. It gives its replica up if the list has another, or if a
+// forced start has dropped it. A replica that a leader has removed only stops.
 func (s *forcedGate) hear(i int, l memberList) {
-	if s.nodes[i].id != l.ids[i] {
+	if node := s.nodes[i]; l.ids[i] == 0 && node.log.index > 0 && node.log.forced == l.version.forced {
+		s.nodes[i] = forceNode{forceDisk: node.forceDisk}
+	} else if node.id != l.ids[i] {
 		s.nodes[i] = forceNode{forceDisk: forceDisk{id: l.ids[i]}}
 	}
 	s.nodes[i].heard = l
@@ -138,22 +159,24 @@ func (s *forcedGate) hear(i int, l memberList) {
 
 // A forcePoll is what the voters of the latest list say.
 type forcePoll struct {
-	best     logEnd
-	survivor int  // the first node that has the best log
-	passes   bool // every voter has answered, and their logs are enough
+	best   logEnd
+	passes bool // every voter has answered, and their logs are enough
 }
 
 func (s *forcedGate) pollOf(l memberList) forcePoll {
-	p := forcePoll{survivor: -1, passes: true}
+	p := forcePoll{passes: true}
 	for i, node := range s.nodes {
-		if l.ids[i] == 0 {
+		if !l.votes(i) {
 			continue
 		}
 		p.passes = p.passes && !node.off && node.heard == l
-		if !node.off && node.id == l.ids[i] && p.best.before(node.log) {
+		if !node.off && node.id == l.ids[i] && !node.list.learner[i] && p.best.before(node.log) {
 			p.best = node.log
-			p.survivor = i
 		}
+	}
+	for i, node := range s.nodes {
+		knowsBetter := !node.off && node.id != 0 && node.id == l.ids[i] && p.best.before(node.log)
+		p.passes = p.passes && !knowsBetter
 	}
 	usable := func(i int) bool {
 		node := s.nodes[i]
@@ -165,6 +188,28 @@ func (s *forcedGate) pollOf(l memberList) forcePoll {
 	hasTheList := p.best.index >= l.version.index && p.best.forced >= l.version.forced
 	p.passes = p.passes && hasTheList && l.majority(usable)
 	return p
+}
+
+// survivor returns the first node that has the best log in reach, or -1. A tie goes to a voter. A
+// node that has heard of a forced start has set aside what that gave up.
+func (s *forcedGate) survivor(l memberList) int {
+	survivor := -1
+	var best logEnd
+	for i, node := range s.nodes {
+		member := node.id == l.ids[i]
+		counts := member || node.log.forced == l.version.forced && l.ids[i] == 0
+		if is("onlyVotersSurvive") {
+			counts = member && l.votes(i)
+		} else if is("onlyMembersSurvive") {
+			counts = member
+		}
+		winsTie := survivor >= 0 && best == node.log && member && l.votes(i) && !l.votes(survivor)
+		if !node.off && counts && (best.before(node.log) || winsTie) {
+			best = node.log
+			survivor = i
+		}
+	}
+	return survivor
 }
 
 // poll lets a replica through the gate. The gate assumes that a node which returns can reach one
@@ -197,7 +242,7 @@ func (s forcedGate) lead(i int, emit step[forcedGate]) {
 	leader := s.nodes[i]
 	for quorum := range 8 {
 		in := func(j int) bool { return quorum&(1<<j) != 0 }
-		elected := in(i) && leader.list.majority(in)
+		elected := in(i) && leader.list.votes(i) && leader.list.majority(in)
 		for j, node := range s.nodes {
 			votes := node.running && node.id == leader.list.ids[j] && node.heard.ids[i] == leader.id &&
 				!leader.log.before(node.log) && !leader.log.before(node.floor)
@@ -222,6 +267,7 @@ func (s forcedGate) lead(i int, emit step[forcedGate]) {
 			emit("write", i, false, n, "")
 		}
 		for j, node := range s.nodes {
+			s.changeVote(in, i, j, emit)
 			switch {
 			case node.off || node.running || node.heard != leader.list:
 			case leader.list.ids[j] == 0:
@@ -236,6 +282,24 @@ func (s forcedGate) lead(i int, emit step[forcedGate]) {
 	}
 }
 
+// changeVote offers a leader's promotion of a learner, or its removal of a voter.
+func (s forcedGate) changeVote(in func(int) bool, leader, j int, emit step[forcedGate]) {
+	l := s.nodes[leader].list
+	l.version = s.nodes[leader].log
+	l.version.index++
+	switch {
+	case l.learner[j]:
+		l.learner[j] = false
+		emit("promote", j, false, s.commit(in, l.version, l), "")
+	case l.votes(j) && j != leader && s.removals > 0:
+		l.ids[j] = 0
+		s.removals--
+		n := s.commit(in, l.version, l)
+		n.nodes[j].running = n.nodes[j].running && !in(j)
+		emit("remove", j, false, n, "")
+	}
+}
+
 // commit gives a log to some replicas.
 func (s forcedGate) commit(in func(int) bool, log logEnd, l memberList) forcedGate {
 	s.committed = log.index
@@ -243,7 +307,7 @@ func (s forcedGate) commit(in func(int) bool, log logEnd, l memberList) forcedGa
 		if !in(j) {
 			continue
 		}
-		s.nodes[j] = forceNode{forceDisk: forceDisk{id: l.ids[j], heard: node.heard, log: log, list: l}, running: true}
+		s.nodes[j] = forceNode{forceDisk: forceDisk{id: cmp.Or(l.ids[j], node.id), heard: node.heard, log: log, list: l}, running: true}
 		if l.supersedes(node.heard) {
 			s.nodes[j].heard = l
 		}
@@ -255,6 +319,7 @@ func (s forcedGate) commit(in func(int) bool, log logEnd, l memberList) forcedGa
 func (s forcedGate) addVoter(in func(int) bool, j int, log logEnd, l memberList) forcedGate {
 	l.version = log
 	l.ids[j] = log.forced<<4 + log.index
+	l.learner[j] = s.learners
 	if is("keepsItsID") {
 		l.ids[j] = 1
 	}
@@ -266,11 +331,19 @@ func (s forcedGate) forceStart(i int, emit step[forcedGate]) {
 	l := s.latestList()
 	p := s.pollOf(l)
 	node := s.nodes[i]
-	if s.forces == maxForces || p.passes || p.survivor != i || node.heard != l || node.list.ids[i] != node.id {
+	if s.forces == s.maxForces || p.passes || s.survivor(l) != i || node.heard != l {
 		return
 	}
-	for j := range s.nodes {
-		s.before[j] = s.nodes[j].forceDisk
+	majorityRuns := l.majority(func(j int) bool { return s.nodes[j].running })
+	if s.learners && majorityRuns && !is("forcesBesideAMajority") {
+		return
+	}
+	violation := ""
+	for j, other := range s.nodes {
+		s.before[j] = other.forceDisk
+		if !other.off && other.heard == l && node.log.before(other.log) {
+			violation = passedOver
+		}
 	}
 	s.forces++
 	number := s.forces
@@ -282,5 +355,5 @@ func (s forcedGate) forceStart(i int, emit step[forcedGate]) {
 	s.nodes[i] = forceNode{forceDisk: forceDisk{id: node.id, heard: alone, log: alone.version, list: alone}}
 	s.committed = alone.version.index
 	s.written = false
-	emit("force", i, false, s, "")
+	emit("force", i, false, s, violation)
 }

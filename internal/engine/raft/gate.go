@@ -35,7 +35,7 @@ func (k *supervisor) awaitPass(ctx context.Context, d *disk, since time.Time) (c
 	complained := time.Now()
 	var confirmation confirmationProgress // it says nothing of what a later run may forget
 	k.heldBy = nil
-	for ctx.Err() == nil && !k.removed() {
+	for ctx.Err() == nil && !k.obsolete(d) {
 		waiting.heldBy = k.heldBy
 		k.enter(waiting)
 		changed := k.e.peers.Changed()
@@ -68,6 +68,9 @@ func (k *supervisor) awaitPass(ctx context.Context, d *disk, since time.Time) (c
 func (k *supervisor) tryPass(ctx context.Context, d *disk, since time.Time, confirmation *confirmationProgress, gently bool) (cluster.Pass, error) {
 	if k.e.room.Load() == exhausted {
 		return cluster.Pass{}, ErrFull
+	}
+	if k.removed() {
+		return cluster.Pass{}, errors.New("the replica was removed; its log is kept for a forced start until the shard has a leader")
 	}
 	if k.members().At(k.e.self.URL) != k.id {
 		return cluster.Pass{}, errors.New("waiting to hear the shard's member list")
@@ -255,7 +258,7 @@ func (k *supervisor) override(ctx context.Context, d *disk) error {
 		return errStateChanged
 	}
 	k.log.Warn("forcing the shard to start; writes may be lost", "log", o.Log, "dropped", o.Drop)
-	return d.log.Force(claimed, d.rows.Applied())
+	return d.log.Force(claimed, d.rows.Applied(), k.e.self.URL)
 }
 
 var errStateChanged = errors.New("the shard's state has changed; run the command again")

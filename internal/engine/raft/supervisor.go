@@ -108,6 +108,18 @@ func (k *supervisor) removed() bool {
 	return members.Version > 0 && members.At(k.e.self.URL) != k.id
 }
 
+// obsolete reports whether a removed replica's files may be set aside. While the shard has no leader,
+// they may have the best log that is left. So the replica stays at the gate, where a forced start
+// finds it, unless its node has been given another.
+func (k *supervisor) obsolete(d *disk) bool {
+	if !k.removed() {
+		return false
+	}
+	members := k.members()
+	usable := k.damage == nil && d.status().Log.Index > 0 && !k.givenUp(d, members.Era())
+	return !usable || members.At(k.e.self.URL) != 0 || k.e.Leader(k.shard) != ""
+}
+
 func (k *supervisor) run(ctx context.Context, lead engine.Lead) {
 	retryAfter := firstRetry
 	since := k.e.opened
@@ -194,7 +206,7 @@ func (k *supervisor) live(ctx context.Context, lead engine.Lead, since time.Time
 		k.log.Error("the replica is damaged, and will be rebuilt from the others", "error", k.damage.Error())
 	}
 	pass, err := k.awaitPass(ctx, d, since)
-	if err != nil && !k.removed() {
+	if err != nil && !k.obsolete(d) {
 		return err
 	}
 	removed := k.removed()
@@ -245,18 +257,23 @@ func (k *supervisor) close(d *disk) {
 // be of another history, may well be the last copy. So they get a place of their own, and stay until
 // an operator deletes them.
 func (k *supervisor) placeAside(d *disk, era uint64) string {
-	last := d.status().Log
-	givenUp := cluster.Era(last.Term) < era || d.log != nil && d.log.Members().MayRival(k.members())
-	if last.Index == 0 { // with no log to tell the files' age, go by the replica's
-		empty := d.log != nil && d.rows != nil && d.rows.Applied() == 0
-		givenUp = !empty && k.members().ForcedSince(k.id)
-	}
-	if !givenUp {
+	if !k.givenUp(d, era) {
 		return k.dir(asideDir)
 	}
+	last := d.status().Log
 	aside := k.dir(fmt.Sprintf(givenUpDir, last.Term, last.Index, time.Now().UnixNano()))
 	k.log.Warn("keeping a replica that may have commits which the shard lacks; delete it when you are sure", "dir", aside)
 	return aside
+}
+
+// givenUp reports whether the files are from before the shard's era, or may be of another history.
+func (k *supervisor) givenUp(d *disk, era uint64) bool {
+	last := d.status().Log
+	if last.Index == 0 { // with no log to tell the files' age, go by the replica's
+		empty := d.log != nil && d.rows != nil && d.rows.Applied() == 0
+		return !empty && k.members().ForcedSince(k.id)
+	}
+	return cluster.Era(last.Term) < era || d.log != nil && d.log.Members().MayRival(k.members())
 }
 
 // setAside moves the replica's files out of the way.

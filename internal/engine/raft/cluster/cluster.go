@@ -101,6 +101,14 @@ func (m Members) At(url string) uint64 {
 	return 0
 }
 
+// all returns the voters and the learners together.
+func (m Members) all() map[uint64]string {
+	all := map[uint64]string{}
+	maps.Copy(all, m.Voters)
+	maps.Copy(all, m.Learners)
+	return all
+}
+
 // FirstToStand returns the voter that tries first to take a silent leader's place, or 0. The choice
 // rotates with the shard's number, so that one node does not win every election.
 func (m Members) FirstToStand(shard ids.Shard, leader uint64) uint64 {

@@ -104,7 +104,7 @@ func (v View) answered(shard ids.Shard, url string, since time.Time) bool {
 func (v View) best(shard ids.Shard, fit func(Replica) bool) (url string, best Replica) {
 	voters := v.Members[shard].Voters
 	for _, id := range sortedKeys(voters) {
-		if r := v.replica(shard, id, voters[id]); r.State != Damaged && r.State != Opening && fit(r) && best.Log.Before(r.Log) {
+		if r := v.replica(shard, id, voters[id]); r.usable() && fit(r) && best.Log.Before(r.Log) {
 			url = voters[id]
 			best = r
 		}
@@ -112,12 +112,31 @@ func (v View) best(shard ids.Shard, fit func(Replica) bool) (url string, best Re
 	return url, best
 }
 
-// committed returns the highest index that is known to have been committed. It leaves out a log
+// survivor returns the replica with the most advanced usable log in reach. It need not have a vote,
+// because a learner and a removed replica have their entries from the same leaders. A tie goes to a voter.
+func (v View) survivor(shard ids.Shard) (url string, best Replica) {
+	url, best = v.best(shard, func(Replica) bool { return true })
+	if !v.Cold(shard) {
+		return url, best // a majority runs, so the voters in reach have every commit
+	}
+	for _, at := range sortedKeys(v.Nodes) {
+		if r := v.Nodes[at].Hosted[shard]; v.Nodes[at].Live && r.usable() && best.Log.Before(r.Log) {
+			url = at
+			best = r
+		}
+	}
+	return url, best
+}
+
+// usable reports whether the replica could start from the log that it reports.
+func (r Replica) usable() bool { return r.State != Damaged && r.State != Opening }
+
+// committed returns the highest index that some member knows to have been committed. It leaves out a log
 // from before a forced start, whose commits may be of the history that was given up.
 func (v View) committed(shard ids.Shard) uint64 {
 	members := v.Members[shard]
 	index := members.Version
-	for id, url := range members.Voters {
+	for id, url := range members.all() {
 		r := v.replica(shard, id, url)
 		if r.Log.Index == 0 || Forced(r.Log.Term) >= members.Forced {
 			index = max(index, r.Commit)
@@ -156,7 +175,7 @@ type Override struct {
 	// Committed is the highest index known to have been committed. If it is
 	// beyond Log, the loss is certain.
 	Committed uint64
-	// Absent has the voters that have not said what they hold, and so may have later writes.
+	// Absent has the members that have not said what they hold, and so may have later writes.
 	Absent []string
 	// Drop has the nodes whose replicas are given up, which is all but the survivor. If one kept its
 	// ID, a disk from the abandoned history could later take its place.
@@ -173,7 +192,7 @@ func (v View) Override(shard ids.Shard) (Override, bool) {
 	if leader != "" || err == nil && !v.LogsLost(shard) && stored == nil {
 		return Override{}, false
 	}
-	survivor, best := v.best(shard, func(Replica) bool { return true })
+	survivor, best := v.survivor(shard)
 	o := Override{
 		Shard: shard, Survivor: survivor, Log: best.Log, Committed: v.committed(shard),
 		Absent: v.absent(shard, time.Time{}), Term: raise(v.highestTerm(shard), forcedShift),
@@ -181,17 +200,17 @@ func (v View) Override(shard ids.Shard) (Override, bool) {
 	if stored != nil {
 		o.Committed = max(o.Committed, stored.Version)
 		o.Absent = append(o.Absent, v.unheard(shard, *stored, time.Time{})...)
-		slices.Sort(o.Absent)
-		o.Absent = slices.Compact(o.Absent)
 	}
-	members := v.Members[shard]
-	for _, list := range []map[uint64]string{members.Voters, members.Learners} {
-		for _, url := range list {
-			if url != survivor {
-				o.Drop = append(o.Drop, url)
-			}
+	for _, url := range v.Members[shard].all() {
+		if !v.answered(shard, url, time.Time{}) {
+			o.Absent = append(o.Absent, url)
+		}
+		if url != survivor {
+			o.Drop = append(o.Drop, url)
 		}
 	}
+	slices.Sort(o.Absent)
+	o.Absent = slices.Compact(o.Absent)
 	slices.Sort(o.Drop)
 	return o, true
 }

@@ -64,11 +64,11 @@ func (v View) unheard(shard ids.Shard, stored StoredList, since time.Time) []str
 	return slices.DeleteFunc(slices.Clone(stored.Nodes), func(url string) bool { return v.answered(shard, url, since) })
 }
 
-// heldBy returns the stored list that keeps one of a shard's voters at the gate, or nil.
+// heldBy returns the stored list that keeps one of a shard's members at the gate, or nil.
 func (v View) heldBy(shard ids.Shard) *StoredList {
-	voters := v.Members[shard].Voters
-	for _, id := range sortedKeys(voters) {
-		stored := v.replica(shard, id, voters[id]).HeldBy
+	members := v.Members[shard].all()
+	for _, id := range sortedKeys(members) {
+		stored := v.replica(shard, id, members[id]).HeldBy
 		if stored != nil && v.CheckStored(shard, *stored, time.Time{}) != nil {
 			return stored
 		}

@@ -2,7 +2,6 @@ package raftlog
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -151,8 +150,8 @@ func (l *Log) Found(bootstrapConfig cluster.Members) error {
 }
 
 // Force declares the whole log committed, and begins a new era in which only
-// this replica is left. The rows are at the index applied.
-func (l *Log) Force(term, applied uint64) error {
+// this replica is left, as a voter on the node at url. The rows are at the index applied.
+func (l *Log) Force(term, applied uint64, url string) error {
 	l.mu.Lock()
 	latest := l.memberHistory
 	end := l.recent.end()
@@ -162,11 +161,12 @@ func (l *Log) Force(term, applied uint64) error {
 	}
 	l.mu.Unlock()
 	latest.commit(end.Index)
-	if latest.members.Voters[l.opts.ID] == "" {
-		return errors.New("this replica's log ends before it became a voter")
-	}
 	last := max(applied, end.Index) + 1
 	r.entries = append(r.entries, &pb.Entry{Term: new(term), Index: new(last)})
+	if latest.members.Voters[l.opts.ID] == "" {
+		last++
+		r.entries = append(r.entries, unconditionalChange(term, last, cluster.Change{Action: cluster.Promote, ID: l.opts.ID, URL: url}))
+	}
 	for _, list := range []map[uint64]string{latest.members.Voters, latest.members.Learners} {
 		for id := range list {
 			if id != l.opts.ID {

@@ -1,0 +1,190 @@
+package raft
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/tidemark/tidemark/internal/engine/raft/cluster"
+)
+
+// forceFrom waits until a forced start would begin from this node's log, and carries it out.
+func (c *testCluster) forceFrom(survivor *testNode) {
+	c.Helper()
+	c.eventually(func() error {
+		status, err := StatusOf(c.Context(), nil, c.up()[0].url)
+		if err != nil || len(status.Stalled) == 0 || status.Stalled[0].Survivor != survivor.url {
+			return fmt.Errorf("the operator is offered %+v (%v), want a start from %s", status.Stalled, err, survivor.url)
+		}
+		return Force(c.Context(), nil, status.Repository, status.Stalled[0])
+	})
+}
+
+// outageWithLearner commits k=acknowledged while the first of three voters is down. Its replacement
+// catches up, and gets no vote because the bucket is down. Then the other two voters are lost.
+func outageWithLearner(c *testCluster) (lagging, learner *testNode) {
+	lagging = c.nodes[0]
+	voters := c.others(lagging)
+	c.start(c.nodes...)
+	c.write(0, "k", "old")
+	c.awaitBalance(3)
+	lagging.awaitRow("k", "old")
+	lagging.stop()
+	for i := range 20 {
+		c.write(0, "other", fmt.Sprint(i))
+	}
+	c.bucketDown.Store(true)
+	learner = c.addNode()
+	learner.start()
+	c.eventually(func() error {
+		_, err := voters[0].engine.Load().SetNodeState(c.Context(), lagging.url, cluster.Removed)
+		return err
+	})
+	learner.awaitLearner()
+	c.write(0, "k", "acknowledged")
+	learner.awaitRow("k", "acknowledged")
+	c.stop(voters...)
+	c.bucketDown.Store(false)
+	return lagging, learner
+}
+
+func TestAForcedStartCanBeginFromALearner(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct{ alone, restarted, rebuilt bool }{
+		"beside a voter that lags": {},
+		"alone":                    {alone: true},
+		"after a restart":          {restarted: true},
+		"that was sent the rows":   {rebuilt: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, 3, 1, 3)
+			if test.rebuilt {
+				c.shortLog()
+			}
+			lagging, learner := outageWithLearner(c)
+			if test.restarted {
+				c.restart(learner)
+			}
+			if !test.alone {
+				lagging.start()
+			}
+			c.forceFrom(learner)
+			c.want(0, "k", "acknowledged")
+			c.wantEra(true)
+
+			c.restart(learner)
+			c.write(0, "later", "v")
+			for _, n := range c.nodes[1:3] {
+				n.start()
+				n.awaitGivenUp()
+				n.awaitRow("later", "v")
+				n.awaitRow("k", "acknowledged")
+			}
+		})
+	}
+}
+
+func TestAForcedStartNamesALearnerThatIsAbsent(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 1, 3)
+	lagging, learner := outageWithLearner(c)
+	informed := c.nodes[1]
+	learner.stop()
+	c.start(lagging, informed)
+	c.eventually(func() error {
+		o, _ := informed.engine.Load().View().Override(0)
+		if !slices.Contains(o.Absent, learner.url) {
+			return fmt.Errorf("the operator is offered %+v", o)
+		}
+		return nil
+	})
+}
+
+// All voters are there, so without the learner's word the shard would start by itself.
+func TestAVoterThatHasGoneBackWaitsBesideALearnerThatHasNot(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 1, 1)
+	voter := c.nodes[0]
+	voter.start()
+	c.write(0, "k", "old")
+	c.awaitStored(voter)
+	c.lists.unowned.Store(true) // no learner is promoted
+	learner := c.addNode()
+	learner.start()
+	voter.drain()
+	learner.awaitLearner()
+	voter.stop()
+	rollBack := voter.backUp()
+	voter.start()
+	c.write(0, "k", "acknowledged")
+	learner.awaitRow("k", "acknowledged")
+	voter.stop()
+	rollBack()
+
+	voter.start()
+	voter.wantStalled("was committed")
+	c.forceFrom(learner)
+	c.want(0, "k", "acknowledged")
+}
+
+// removeWhileDown has a voter commit k=acknowledged, and then be replaced while it is down. All nodes
+// are left stopped, and the second has a disk from before that write.
+func removeWhileDown(c *testCluster) (removed, old, joiner *testNode) {
+	removed = c.nodes[0]
+	old = c.nodes[1]
+	c.start(c.nodes...)
+	c.write(0, "k", "old")
+	old.awaitRow("k", "old")
+	old.stop()
+	rollBack := old.backUp()
+	old.start()
+	c.awaitBalance(3)
+	c.write(0, "k", "acknowledged")
+	removed.awaitRow("k", "acknowledged")
+	removed.stop()
+	joiner = c.addNode()
+	joiner.start()
+	c.eventually(func() error {
+		_, err := old.engine.Load().SetNodeState(c.Context(), removed.url, cluster.Removed)
+		return err
+	})
+	c.awaitBalance(3)
+	c.awaitStored(c.others(removed)...)
+	c.stop(c.nodes...)
+	rollBack()
+	return removed, old, joiner
+}
+
+func TestAForcedStartCanBeginFromAReplicaThatWasRemoved(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 1, 3)
+	removed, old, joiner := removeWhileDown(c)
+	c.must(os.RemoveAll(filepath.Join(joiner.dir, "shard-0"))) // the node still knows the member list
+	c.start(old, joiner, removed)
+	removed.wantStalled("was removed")
+	c.restart(removed)
+	c.forceFrom(removed)
+	c.want(0, "k", "acknowledged")
+	old.awaitGivenUp()
+	old.awaitRow("k", "acknowledged")
+}
+
+func TestARemovedReplicaGoesOnceTheShardHasALeader(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 1, 3)
+	removed, old, joiner := removeWhileDown(c)
+	c.start(old, joiner, removed)
+	removed.wantStalled("was removed")
+	c.nodes[2].start()
+	c.want(0, "k", "acknowledged")
+	c.wantEra(false)
+	c.eventually(func() error {
+		if left, _ := filepath.Glob(filepath.Join(removed.dir, "shard-0", "*")); len(left) > 0 {
+			return fmt.Errorf("%v is left", left)
+		}
+		return nil
+	})
+}

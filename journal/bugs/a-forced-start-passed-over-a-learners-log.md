@@ -1,0 +1,28 @@
+# A forced start passed over a learner's complete log
+
+- **Bugs:** forced-past-learner
+- **Status:** fixed
+- **Tests:** `TestAForcedStartCanBeginFromALearner`, `TestAForcedStartCanBeginFromAReplicaThatWasRemoved`, `TestAVoterThatHasGoneBackWaitsBesideALearnerThatHasNot`, `TestAForcedStartNamesALearnerThatIsAbsent`, `TestARemovedReplicaGoesOnceTheShardHasALeader` in `internal/engine/raft`
+- **Cost:** A cold start needs an operator if a learner knows of commits that no voter has. While versions are mixed, a forced start from a replica with no vote needs the new version on that node and on the one that is asked.
+- **Found by:** a tester of the operator's tools
+
+## How it showed
+One of three voters died, and its replacement caught up. It got no vote, because the store was down. Then the other two voters were lost, and the first came back.
+`force-start` started from that voter's old log, and gave up the replacement, which had every commit. With the first voter still dead, it said that no usable log was in reach.
+
+## What caused it
+The forced start chose its survivor as a poll chooses its floor, among the voters. A floor must be a voter's, since only a voter can be elected. A forced start makes a new member list, and has no such need.
+
+## How it was fixed
+The survivor is the best usable log on any node in reach, and the forced start gives it the vote. A tie goes to a voter, and so does the choice while a majority runs, since that has every commit.
+The same cause had four more effects, which are mended too:
+
+- **A voter that did not yet know of its promotion** was chosen, and then refused to start.
+- **A removed replica** set its files aside as soon as it heard of its removal, and deleted them once a start had been forced from an older log. It now waits at the gate until the shard has a leader.
+- **Voters whose disks had all gone back** started by themselves beside a learner that had their later commits. What a learner knows to be committed now holds the start.
+- **The plan did not name an absent learner** among the nodes that may have later writes.
+
+The model `force` has new shapes with learners and removals. The simulation has no members.
+
+## Limits
+A forced start does not look at files that have been set aside. Those are of a damaged replica, of a history that was given up or may be a second one, or of a removed replica whose node has been given another.
