@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/internal/config"
+	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/local/localtest"
 )
 
@@ -35,25 +36,86 @@ func TestOldDisksOfAShardThatHasMovedWait(t *testing.T) {
 	after := w.publish("", 1)
 
 	w.killAll()
-	swapFounders := func() {
-		for _, node := range founders {
-			node.Kill()
-			w.check(os.Rename(node.Dir, node.Dir+".aside"))
-			w.check(os.Rename(node.Dir+".old", node.Dir))
-			w.check(os.Rename(node.Dir+".aside", node.Dir+".old"))
-		}
-	}
-	swapFounders()
+	w.swapWithOld(founders)
 	for _, node := range founders {
 		w.start(node)
 	}
 	w.waitForStatus(1, "waiting for "+joiner.URL+", which the bucket lists")
 	w.wantText(w.cli(1, "force-start"), "There may be later writes on "+joiner.URL, "nothing was changed")
 
-	swapFounders()
+	w.swapWithOld(founders)
 	w.startAll()
 	w.restore(before)
 	w.restore(after)
+}
+
+// The previous version has moved the shard, and stored no list. Only the ownership record shows that
+// the founders' disks are old.
+func TestOldDisksOfAShardThatMovedBeforeTheUpgradeWait(t *testing.T) {
+	t.Parallel()
+	previous := buildPrevious(t)
+	u := &upgrade{world: enter(t, localtest.Start(t, local.Options{
+		Nodes: 3, Shards: 1, NodeBinary: func(config.Node) string { return previous }, SaveNode: saveWithoutDefaults,
+	}))}
+	founders := u.cluster.Nodes()
+	before := u.publish("", 1)
+	u.copyRunningDirs(".old")
+	joiner, err := u.cluster.AddNode()
+	u.check(err)
+	u.check(joiner.Ready(u.within(timeout)))
+	u.cli(0, "node", "drain", founders[0].URL)
+	after := u.publish("", 1)
+	record := objectPath(u.store, "tidemark/"+u.topology().Repository+"/owners/0")
+	earlier, err := os.ReadFile(record)
+	u.check(err)
+	eventually(u.world, "the shard has replaced its record", func() bool {
+		now, err := os.ReadFile(record)
+		return err == nil && string(now) != string(earlier)
+	})
+
+	u.killAll()
+	u.swapWithOld(founders)
+	u.switchTo(localtest.Binary(u), founders...)
+	u.waitForStatus(1, "names a commit that no voter's disk has")
+	u.wantText(u.cli(1, "force-start"), "may have moved to nodes that are down", "nothing was changed")
+
+	u.swapWithOld(founders)
+	u.switchTo(localtest.Binary(u), u.cluster.Nodes()...)
+	u.restore(before)
+	u.restore(after)
+}
+
+// With no list, old disks wait at the gate and not under the record. One command must still start them.
+func TestOldDisksWithoutAMemberListCanTakeOver(t *testing.T) {
+	t.Parallel()
+	w := enter(t, startCluster(t, 1, 1, time.Minute))
+	saved := w.publish("", 1)
+	w.copyRunningDirs(".old")
+	w.killAll()
+	w.startAll()
+	w.publish("", 1)
+	w.killAll()
+	w.swapWithOld(w.cluster.Nodes())
+	for _, object := range []string{"members/0.json", "listed/0"} {
+		paths, _ := filepath.Glob(objectPath(w.store, "tidemark/*/"+object))
+		for _, path := range paths {
+			w.check(os.Remove(path))
+		}
+	}
+	w.start(w.cluster.Nodes()[0])
+	w.waitForStatus(1, "names a commit that no voter's disk has")
+	w.wantText(w.cli(0, "force-start", "--yes"), "shard 0 starts from", "shard 0 takes over the bucket")
+	w.restore(saved)
+}
+
+// swapWithOld kills the nodes, and exchanges each one's dir with the copy whose name ends in ".old".
+func (w *world) swapWithOld(nodes []*local.Process) {
+	for _, node := range nodes {
+		node.Kill()
+		w.check(os.Rename(node.Dir, node.Dir+".aside"))
+		w.check(os.Rename(node.Dir+".old", node.Dir))
+		w.check(os.Rename(node.Dir+".aside", node.Dir+".old"))
+	}
 }
 
 // Without its list, a shard cannot tell whether its disks are from before a move.

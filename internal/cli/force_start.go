@@ -115,6 +115,9 @@ func forcePlan(stalled []cluster.Override) string {
 		if o.Committed > o.Log.Index {
 			fmt.Fprintf(&plan, "  Entries up to %d were committed, so writes WILL be lost.\n", o.Committed)
 		}
+		if o.RecordAhead {
+			plan.WriteString("  The bucket knows of commits that no voter in reach has. The shard may have moved to nodes that are down.\n")
+		}
 	}
 	return plan.String() + `
 Whatever was acknowledged after those entries is lost for good:

@@ -83,6 +83,16 @@ func (l *Layers) missingMembers(ctx context.Context, objects memberObjects) (lis
 	return nil, err
 }
 
+// ReadFirstRecord returns a shard's ownership record from the first bucket, or nil if a listing agrees
+// that there is none. It stands in for a member list that was never stored.
+func (l *Layers) ReadFirstRecord(ctx context.Context, shard ids.Shard) ([]byte, error) {
+	text, _, err := l.buckets[0].Read(ctx, l.recordKey(shard))
+	if errors.Is(err, ErrMissing) {
+		return nil, l.confirmUnlisted(ctx, recordPrefix, recordName(shard))
+	}
+	return append([]byte{}, text...), err
+}
+
 // WriteMembers stores a shard's member list, on the condition that the object still has the version
 // that ReadMembers returned. After an error, the list may have been stored all the same.
 func (l *Layers) WriteMembers(ctx context.Context, shard ids.Shard, list []byte, version string) error {

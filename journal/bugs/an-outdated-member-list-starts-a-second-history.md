@@ -30,7 +30,7 @@ as they were when the disks were copied, so that the copy still gets past the ga
 An earlier fix stays, for a bucket that has no list: a replica that is removed by a list with none of the voters that it knows keeps its files as `given-up-…`.
 
 ## What is left
-A shard that has never stored a list has [no such protection](old-disks-start-before-a-member-list-is-stored.md).
+A shard that has never stored a list [goes by its ownership record](old-disks-started-under-a-later-ownership-record.md), which [does not show every move](old-disks-start-before-a-member-list-is-stored.md).
 If the disks of all the nodes that the bucket names have gone back, that is [another bug](all-disks-of-a-replicated-shard-go-back.md).
 
 ## Limits

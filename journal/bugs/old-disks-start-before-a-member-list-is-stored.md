@@ -1,25 +1,26 @@
-# Old disks start a second history if the shard has never stored a member list
+# Old disks start a second history if a move has left no trace in the bucket
 
 - **Bugs:** no-stored-list
 - **Status:** open
 - **Tests:** `TestOldDisksStartNoSecondHistoryWithoutAStoredList` in `internal/engine/raft`
-- **Cost:** Loss of the commits since a move, if an earlier version made the move and this version first starts on disks from before it; the ownership record stops the shard from answering.
+- **Cost:** Loss of the commits since a move, if an earlier version made the move and wrote no ownership record afterwards, and this version first starts on disks from just before it.
+- **Found by:** the reviewer of the fix for the outdated member list
 
 ## How it showed
-This is what remains of [the outdated member list](an-outdated-member-list-starts-a-second-history.md). An earlier version has moved a shard. Before any leader of this version has stored its list,
-all the former voters return with disks from before the move, and reach no node that knows better. They start the shard, and may overwrite the real replicas when the nodes meet.
+This is what remains of [the outdated member list](an-outdated-member-list-starts-a-second-history.md). An earlier version has moved a shard, and has not replaced its ownership record since the disks were copied.
+The bucket was down, or the cluster crashed within the record's period, which was 10 s in format 8 and 1 s in format 9. Before any leader of this version has stored its list,
+all the former voters return with those disks, and reach no node that knows better. They start the shard, and may overwrite the real replicas when the nodes meet.
 
-The same holds if both `members/SHARD.json` and `listed/SHARD` are deleted while the shard is down, or if the store denies both and leaves the list out of a listing, all at once.
+The same holds after a restore has been undone and before the takeover, since the record is then of another generation.
 
 ## What caused it
-With no list in the bucket, the start gate knows only what the disks do.
+Earlier versions moved shards without telling the bucket.
 
 ## What was tried
 A cold start was made to wait whenever the shard has an ownership record and no list. That stops the old disks, but also every upgrade that includes a cold start, as each one of a single node does.
-It would also stop a new cluster that crashes between its first record and its first list, which must start by itself.
+
+A cold start now waits if [no disk has the commit that the record names](old-disks-started-under-a-later-ownership-record.md). That covers every move after which the shard wrote its record.
 
 ## What is left
-No fix can be complete. Earlier versions moved shards while the bucket was down. The old disks and the bucket are then exactly those of a plain restart, which must start.
-
-Where the real history has written its ownership record since, the record does differ. But a shard judges that by its committed rows, and so only after it has elected a leader, which is what does the harm.
-A gate that replays the log without committing, and compares the result with the record, was not built.
+No fix is possible for the rest. The old disks have the commit that the record names, so they and the bucket are exactly those of a cluster that crashed when the disks were copied, and never moved.
+That cluster must start by itself, and nothing in reach tells the two apart.

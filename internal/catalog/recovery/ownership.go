@@ -242,6 +242,12 @@ func inHistory(tx *catalog.Tx, r Record) bool {
 	return tx.Get(schema.EpochKey(r.Epoch), &last) && r.Number <= last.To
 }
 
+// ShownBy is inHistory for a caller that has no catalog, but a value of the row at schema.EpochKey.
+func (r Record) ShownBy(value []byte) bool {
+	var last schema.Pointer
+	return schema.Decode(value, &last) && last.To >= r.Number
+}
+
 // RecordWritten records that every bucket has accepted a write. It returns the proof that allows
 // what was condemned before that write was prepared to be deleted.
 func RecordWritten(tx *catalog.Tx, w RecordWrite) catalog.Covered {

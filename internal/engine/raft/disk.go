@@ -9,6 +9,8 @@ import (
 	"slices"
 	"syscall"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+
 	"github.com/tidemark/tidemark/internal/base/dirs"
 	"github.com/tidemark/tidemark/internal/engine/raft/breaker"
 	"github.com/tidemark/tidemark/internal/engine/raft/cluster"
@@ -133,6 +135,20 @@ func (d *disk) status() (status cluster.Replica) {
 func (d *disk) predates(era uint64) bool {
 	status := d.status()
 	return status.Commit > 0 && cluster.Era(status.Log.Term) < era
+}
+
+// has reports whether a commit is in the replica's log or rows. After a crash the rows lag, and the
+// log may not know that its last entries were committed.
+func (d *disk) has(commit Commit) (bool, error) {
+	for _, entry := range d.log.Recent() {
+		if entry.GetType() == pb.EntryNormal && slices.ContainsFunc(rows.Puts(entry.GetData(), commit.Key), commit.Shows) {
+			return true, nil
+		}
+	}
+	return breaker.Get(d.breaker, func() (bool, error) {
+		value, found, err := d.rows.Get(commit.Key)
+		return found && commit.Shows(value), err
+	})
 }
 
 func (d *disk) close() error {

@@ -54,7 +54,7 @@ func (e *Engine) Handler() http.Handler {
 		gossip.Answer(w, struct{}{}, e.force(req.Context(), shardOf(req)))
 	})
 	mux.HandleFunc("GET "+storedListPath+"{shard}", func(w http.ResponseWriter, req *http.Request) {
-		stored, err := e.readList(req.Context(), shardOf(req))
+		stored, err := e.consultBucket(req.Context(), shardOf(req))
 		gossip.Answer(w, stored, err)
 	})
 	return http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {

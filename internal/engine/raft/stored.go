@@ -25,8 +25,18 @@ type ListStore interface {
 	ReadMembers(ctx context.Context, shard ids.Shard) (list []byte, version string, err error)
 	// WriteMembers fails unless the version is still the one that ReadMembers returned.
 	WriteMembers(ctx context.Context, shard ids.Shard, list []byte, version string) error
+	// RecordedCommit returns the commit that the shard's ownership record names, or nil if this
+	// cluster has written no record.
+	RecordedCommit(ctx context.Context, shard ids.Shard) (*Commit, error)
 	// Owns reports whether this node leads the history of the shard that owns the bucket.
 	Owns(shard ids.Shard) bool
+}
+
+// A Commit is recognised by a row that it wrote, and that is never deleted.
+type Commit struct {
+	Key []byte
+	// Shows reports whether a value of the row was written by that commit or by a later one.
+	Shows func(value []byte) bool
 }
 
 const (
@@ -105,7 +115,8 @@ func (k *supervisor) explainWait(ctx context.Context, view cluster.View, since t
 }
 
 // fetchList reads the stored list. If that takes long or fails, the other voters are asked to read
-// it too, since a shard can serve as long as one of them reaches the store.
+// it too, since a shard can serve as long as one of them reaches the store. They are also asked if
+// this disk lacks the recorded commit, since one disk that has it is enough.
 func (k *supervisor) fetchList(ctx context.Context, view cluster.View) (cluster.StoredList, error) {
 	ctx, cancel := context.WithTimeout(ctx, listTimeout)
 	defer cancel()
@@ -117,7 +128,7 @@ func (k *supervisor) fetchList(ctx context.Context, view cluster.View) (cluster.
 	voters := view.Members[k.shard].Voters
 	answers := make(chan answer, len(voters)+1)
 	go func() {
-		stored, err := k.e.readList(ctx, k.shard)
+		stored, err := k.e.consultBucket(ctx, k.shard)
 		answers <- answer{true, stored, err}
 	}()
 	asked := 1
@@ -133,17 +144,53 @@ func (k *supervisor) fetchList(ctx context.Context, view cluster.View) (cluster.
 			answers <- a
 		}()
 	}
-	var failure error
+	var own answer
 	for range asked {
 		a := <-answers
-		if a.err == nil {
+		if a.err == nil && !a.stored.RecordAhead {
 			return a.stored, nil
 		}
 		if a.own {
-			failure = a.err
+			own = a
 		}
 	}
-	return cluster.StoredList{}, failure
+	return own.stored, own.err
+}
+
+// consultBucket reads the stored list. Earlier versions stored none, so without one it looks for the
+// commit that the ownership record names on this node's disk. That was committed before the record was
+// written, so if no voter has it, the shard has gone on without these disks.
+func (e *Engine) consultBucket(ctx context.Context, shard ids.Shard) (cluster.StoredList, error) {
+	stored, err := e.readList(ctx, shard)
+	if err != nil || len(stored.Nodes) > 0 {
+		return stored, err
+	}
+	commit, err := e.opts.Lists.RecordedCommit(ctx, shard)
+	if err != nil || commit == nil {
+		return stored, err
+	}
+	d := e.usableDisk(shard)
+	if d == nil {
+		return cluster.StoredList{RecordAhead: true}, nil
+	}
+	if cluster.JustForced(d.status().Log) {
+		return stored, nil // an operator has given up what the disk lacks
+	}
+	found, err := d.has(*commit)
+	return cluster.StoredList{RecordAhead: !found}, err
+}
+
+// usableDisk returns the files of the node's replica if they are open and undamaged, or else nil.
+func (e *Engine) usableDisk(shard ids.Shard) *disk {
+	k := e.supervisor(shard)
+	if k == nil {
+		return nil
+	}
+	now := k.phase.Load()
+	if now.state != cluster.Waiting && now.state != cluster.Running {
+		return nil
+	}
+	return now.disk
 }
 
 func (e *Engine) readList(ctx context.Context, shard ids.Shard) (cluster.StoredList, error) {

@@ -22,6 +22,9 @@ type listBucket struct {
 	mu      sync.Mutex
 	objects map[ids.Shard][]byte
 
+	// recorded is the value of the row k that the ownership record names. With none, there is no record.
+	recorded atomic.Pointer[string]
+
 	unowned atomic.Bool // no leader can show that it owns the bucket
 	// The bucket goes down just after it has stored a list with this many nodes, and before it replies.
 	failsAtNodes atomic.Int32
@@ -66,6 +69,14 @@ func (n nodeLists) ReadMembers(_ context.Context, shard ids.Shard) ([]byte, stri
 	}
 	list := n.c.lists.get(shard)
 	return list, string(list), nil
+}
+
+func (n nodeLists) RecordedCommit(context.Context, ids.Shard) (*Commit, error) {
+	recorded := n.c.lists.recorded.Load()
+	if recorded == nil {
+		return nil, nil
+	}
+	return &Commit{Key: []byte("k"), Shows: func(value []byte) bool { return string(value) == *recorded }}, nil
 }
 
 func (n nodeLists) WriteMembers(_ context.Context, shard ids.Shard, list []byte, version string) error {
@@ -447,7 +458,81 @@ func TestADamagedListStopsAColdStart(t *testing.T) {
 	c.want(0, "k", "old")
 }
 
-// An earlier version has moved the shard, so the bucket has no list.
+// An earlier version has moved the shard, so the bucket has no list, but it has an ownership record.
+func TestOldDisksWaitUnderARecordThatTheyCannotHaveWritten(t *testing.T) {
+	t.Parallel()
+	for _, replicas := range []int{1, 3} {
+		t.Run(fmt.Sprint(replicas, " replicas"), func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, replicas, 1, replicas)
+			founders, joiners := outdateMemberList(c, 1)
+			c.lists.set(nil)
+			c.lists.recorded.Store(new("acknowledged"))
+			c.start(founders...)
+			founders[0].wantStalled("ownership record")
+			c.wantNoLeader()
+			c.start(joiners...)
+			c.want(0, "k", "acknowledged")
+			c.wantEra(false)
+		})
+	}
+}
+
+func TestAStartCanBeForcedUnderARecordThatNoDiskHasWritten(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 1, 3)
+	c.lists.unowned.Store(true)
+	c.foundAndBackUp()
+	c.lists.recorded.Store(new("lost"))
+	c.start(c.nodes...)
+	c.nodes[0].wantStalled("ownership record")
+	if o, _ := c.nodes[0].engine.Load().View().Override(0); !o.RecordAhead {
+		t.Errorf("the operator is offered %+v", o)
+	}
+	c.forceStart()
+	c.want(0, "k", "old")
+}
+
+// Two of the three voters lack the recorded commit, and the third has it only in its log.
+func TestOneLogWithTheRecordedCommitLetsAShardStart(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 1, 3)
+	c.lists.unowned.Store(true)
+	c.steadyLeaders()
+	c.start(c.nodes...)
+	c.write(0, "k", "old")
+	c.awaitBalance(3)
+	// The entry reaches no other replica, which leaves the logs as a crash just after a commit may.
+	shard, guard := c.begin()
+	lead := shard.(*testLead)
+	c.isolate(raftPath, lead.node)
+	lead.Commit(guard, put("k", "recorded"))
+	c.stop(c.others(lead.node)...)
+	lead.node.stop()
+	c.lists.recorded.Store(new("recorded"))
+	c.isolate("")
+	c.start(c.nodes...)
+	c.want(0, "k", "recorded")
+	c.wantEra(false)
+}
+
+func TestRowsWithTheRecordedCommitLetAShardStart(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 1, 1)
+	c.lists.unowned.Store(true)
+	c.shortLog()
+	c.start(c.nodes...)
+	c.write(0, "k", "recorded")
+	for i := range 50 {
+		c.write(0, "other", fmt.Sprint(i))
+	}
+	c.lists.recorded.Store(new("recorded"))
+	c.restart(c.nodes...)
+	c.want(0, "k", "recorded")
+}
+
+// An earlier version has moved the shard while the bucket was down. So the bucket has no list, and its
+// ownership record is from before the move.
 func TestOldDisksStartNoSecondHistoryWithoutAStoredList(t *testing.T) {
 	t.Parallel()
 	bug := knownbug.Open(t, "no-stored-list")
@@ -465,6 +550,7 @@ func TestOldDisksStartNoSecondHistoryWithoutAStoredList(t *testing.T) {
 	c.stop(c.nodes...)
 	rollBack()
 	c.lists.set(nil)
+	c.lists.recorded.Store(new("old"))
 
 	a.start()
 	after, _ := c.begin()

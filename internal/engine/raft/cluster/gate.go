@@ -175,6 +175,8 @@ type Override struct {
 	// Committed is the highest index known to have been committed. If it is
 	// beyond Log, the loss is certain.
 	Committed uint64
+	// RecordAhead says that the ownership record names a commit which no voter in reach has.
+	RecordAhead bool `json:",omitempty"`
 	// Absent has the members that have not said what they hold, and so may have later writes.
 	Absent []string
 	// Drop has the nodes whose replicas are given up, which is all but the survivor. If one kept its
@@ -199,6 +201,7 @@ func (v View) Override(shard ids.Shard) (Override, bool) {
 	}
 	if stored != nil {
 		o.Committed = max(o.Committed, stored.Version)
+		o.RecordAhead = stored.RecordAhead
 		o.Absent = append(o.Absent, v.unheard(shard, *stored, time.Time{})...)
 	}
 	for _, url := range v.Members[shard].all() {

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -21,6 +22,9 @@ type StoredList struct {
 	// LeaderTerm is the writer's term. It makes each leader change the object, so that an earlier
 	// leader's conditional write cannot land afterwards.
 	LeaderTerm uint64
+	// RecordAhead is never stored. It says that the bucket has no list, and that its ownership record
+	// names a commit which the disks that were asked do not have.
+	RecordAhead bool `json:",omitempty"`
 }
 
 // Stored returns what the leader of a term stores of this list.
@@ -39,6 +43,10 @@ func (s StoredList) Rank() Position { return Position{s.Forced, s.Version} }
 // CheckStored returns nil if a cold start may go on although the bucket has this list, or else an
 // error that says what to wait for. Only reports that were requested after the time since count.
 func (v View) CheckStored(shard ids.Shard, stored StoredList, since time.Time) error {
+	if stored.RecordAhead {
+		return errors.New("the shard's ownership record names a commit that no voter's disk has, so those disks are old, and the shard may have moved; " +
+			"start all nodes with their latest disks. If those are lost for good, run `tidemark force-start`")
+	}
 	if unheard := v.unheard(shard, stored, since); len(unheard) > 0 {
 		return fmt.Errorf("waiting for %s, which the bucket lists as members of the shard, and which may hold the latest writes; "+
 			"bring them back. If their disks are lost, start nodes with an empty dir at the same url, or else run `tidemark force-start`", strings.Join(unheard, " and "))

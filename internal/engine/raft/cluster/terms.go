@@ -24,6 +24,11 @@ func Forced(term uint64) uint64 { return term >> forcedShift }
 // ForcedTerm returns the first term after the forced start with this number.
 func ForcedTerm(forced uint64) uint64 { return forced << forcedShift }
 
+// JustForced reports whether a log ends with a forced start, so that it has had no leader since.
+func JustForced(log Position) bool {
+	return Forced(log.Term) > 0 && log.Term == ForcedTerm(Forced(log.Term))
+}
+
 // Era returns a number that rises with each start that may have lost commits.
 func Era(term uint64) uint64 { return term >> eraShift }
 

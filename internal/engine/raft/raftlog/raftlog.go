@@ -7,6 +7,7 @@ package raftlog
 
 import (
 	"log/slog"
+	"slices"
 	"sync"
 
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -286,6 +287,13 @@ func (l *Log) members() cluster.Members {
 	members := l.memberHistory.members
 	members.Forced = cluster.Forced(l.recent.end().Term)
 	return members
+}
+
+// Recent returns the entries that are in memory. Until Raft starts, those include all that the rows lack.
+func (l *Log) Recent() []*pb.Entry {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return slices.Clone(l.recent.entries)
 }
 
 // Written returns about how many bytes of entries the log has taken.

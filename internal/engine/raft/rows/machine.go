@@ -1,6 +1,7 @@
 package rows
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 
@@ -75,6 +76,21 @@ func (r *Rows) begin(args []byte, own *engine.Batch) ([]byte, error) {
 // AppendCommit appends an entry that writes a batch if the guard matches.
 func AppendCommit(entry []byte, guard engine.Guard, batch *engine.Batch) []byte {
 	return append(appendGuard(append(entry, commitEntry), guard), batch.Bytes()...)
+}
+
+// Puts returns the values that an entry would give a row.
+func Puts(entry, key []byte) (values [][]byte) {
+	if len(entry) <= guardSize || entry[0] != commitEntry {
+		return nil
+	}
+	// Check has read the batch before it entered the log, so this cannot fail.
+	_ = engine.BatchOf(entry[1+guardSize:]).Each(func(op engine.Op, written, value []byte) error {
+		if op == engine.Put && bytes.Equal(written, key) {
+			values = append(values, value)
+		}
+		return nil
+	})
+	return values
 }
 
 // TakeDigest returns an entry at which every replica checksums its rows from a key on.
