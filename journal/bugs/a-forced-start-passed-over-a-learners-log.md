@@ -2,8 +2,8 @@
 
 - **Bugs:** forced-past-learner
 - **Status:** fixed
-- **Tests:** `TestAForcedStartCanBeginFromALearner`, `TestAForcedStartCanBeginFromAReplicaThatWasRemoved`, `TestAVoterThatHasGoneBackWaitsBesideALearnerThatHasNot`, `TestAForcedStartNamesALearnerThatIsAbsent`, `TestARemovedReplicaGoesOnceTheShardHasALeader` in `internal/engine/raft`
-- **Cost:** A cold start needs an operator if a learner knows of commits that no voter has. While versions are mixed, a forced start from a replica with no vote needs the new version on that node and on the one that is asked.
+- **Tests:** `TestAForcedStartCanBeginFromALearner`, `TestAForcedStartCanBeginFromAReplicaThatWasRemoved`, `TestAVoterThatHasGoneBackWaitsBesideALearnerThatHasNot`, `TestAForcedStartNamesALearnerThatIsAbsent`, `TestARemovedReplicaGoesOnceTheShardHasALeader` in `internal/engine/raft`, `TestWhenALearnerHoldsAColdStart` in `internal/engine/raft/cluster`
+- **Cost:** A cold start waits for a learner in reach to open its files, and needs an operator if that one knows of commits that no voter has. While versions are mixed, a forced start from a replica with no vote needs the new version on that node and on the one that is asked.
 - **Found by:** a tester of the operator's tools
 
 ## How it showed
@@ -20,9 +20,11 @@ The same cause had four more effects, which are mended too:
 - **A voter that did not yet know of its promotion** was chosen, and then refused to start.
 - **A removed replica** set its files aside as soon as it heard of its removal, and deleted them once a start had been forced from an older log. It now waits at the gate until the shard has a leader.
 - **Voters whose disks had all gone back** started by themselves beside a learner that had their later commits. What a learner knows to be committed now holds the start.
+  So does a learner in reach that is still opening its files. Without that, the voter slipped through while the learner restarted for its forced start.
 - **The plan did not name an absent learner** among the nodes that may have later writes.
 
 The model `force` has new shapes with learners and removals. The simulation has no members.
 
 ## Limits
 A forced start does not look at files that have been set aside. Those are of a damaged replica, of a history that was given up or may be a second one, or of a removed replica whose node has been given another.
+A cold start does not wait for a learner that is down, so if the disks of all voters have gone back meanwhile, that is [another bug](all-disks-of-a-replicated-shard-go-back.md).

@@ -83,6 +83,30 @@ func TestOverride(t *testing.T) {
 	}
 }
 
+func TestWhenALearnerHoldsAColdStart(t *testing.T) {
+	for _, test := range []struct {
+		name    string
+		learner Replica
+		want    string
+	}{
+		{"it knows no more than the voter", Replica{State: Waiting, Log: Position{3, 10}, Commit: 10}, ""},
+		{"it knows of a later commit", Replica{State: Waiting, Log: Position{3, 12}, Commit: 11}, "entry 11 was committed"},
+		{"it has yet to say", Replica{State: Opening, Starting: true}, "waiting for b to open"},
+		{"its disk has failed", Replica{State: Opening}, ""},
+	} {
+		v := shardOn("a b", map[string]Replica{"a": {State: Waiting, Log: Position{3, 10}}, "b": test.learner})
+		members := v.Members[0]
+		id := members.At("b")
+		delete(members.Voters, id)
+		members.Learners = map[uint64]string{id: "b"}
+		v.Members[0] = members
+		_, err := v.PollVoters(0, time.Time{})
+		if (err == nil) != (test.want == "") || err != nil && !strings.Contains(err.Error(), test.want) {
+			t.Errorf("%s: got %v, want %q", test.name, err, test.want)
+		}
+	}
+}
+
 func TestAShardWithTwoEmptyDisksCanBeForced(t *testing.T) {
 	empty := Replica{State: Waiting}
 	o, stalled := shardOn("a b c", map[string]Replica{"a": empty, "b": empty, "c": {State: Running, Log: Position{3, 10}}}).Override(0)

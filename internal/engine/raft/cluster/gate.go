@@ -67,6 +67,12 @@ func (v View) PollVoters(shard ids.Shard, since time.Time) (Pass, error) {
 			return Pass{}, fmt.Errorf("waiting for %s to hear the latest member list", members.Voters[id])
 		}
 	}
+	// A learner may know of commits that the voters have lost. One that is down or has failed is not waited for.
+	for _, id := range sortedKeys(members.Learners) {
+		if r := v.replica(shard, id, members.Learners[id]); r.State == Opening && r.Starting && v.Cold(shard) {
+			return Pass{}, fmt.Errorf("waiting for %s to open its replica; if its disk hangs, stop that node", members.Learners[id])
+		}
+	}
 	// A floor that only a learner reaches would leave nobody to elect.
 	_, best := v.best(shard, func(r Replica) bool { return !r.Learner })
 	if best.Log.Index == 0 {
