@@ -55,6 +55,8 @@ type job struct {
 	progress Progress
 	onHold   func(*client.Hold) // may be nil; see PushOptions
 	cache    *cache.Cache       // may be nil
+	// whileHeld, if set, is given the new snapshot before the hold of its upload is released.
+	whileHeld func(*api.Snapshot)
 
 	open   []*os.File
 	inputs []*watchedFile
@@ -169,6 +171,9 @@ func (j *job) publish(ctx context.Context, below []*api.Layer, objects []*layer.
 		for i, l := range draft.Layers() {
 			j.cache.SeedIndex(l, objects[i])
 		}
+	}
+	if j.whileHeld != nil {
+		j.whileHeld(snapshot)
 	}
 	if j.onHold != nil {
 		// The draft still protects the chain, even if the snapshot is already deleted.

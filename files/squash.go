@@ -24,13 +24,16 @@ type SquashOptions struct {
 	// TempDir gets the merged layer until it is uploaded. The default is os.TempDir.
 	TempDir  string
 	Progress Progress
+	// WhileHeld, if set, is given the copy before Squash releases its hold on it. Call Client.Replace
+	// there. Retention spares the copy until then, although it may be due and has no name yet.
+	WhileHeld func(*api.Snapshot)
 }
 
 // Squash publishes a copy of a snapshot in fewer layers, with the same files, namespace, labels and
 // age. The hold must be on that snapshot. It fails with api.SnapshotDeleted if the snapshot is
 // deleted meanwhile.
 //
-// It deletes nothing: the caller passes the copy to Client.Replace. Like Push, it can return both a
+// It deletes nothing: the caller passes the copy to Client.Replace, in WhileHeld. Like Push, it can return both a
 // snapshot and an error if a hold could not be released yet.
 func Squash(ctx context.Context, host *client.Host, hold *client.Hold, old *api.Snapshot, o SquashOptions) (*api.Snapshot, error) {
 	if old.Head != hold.Head() {
@@ -44,7 +47,7 @@ func Squash(ctx context.Context, host *client.Host, hold *client.Hold, old *api.
 	if err != nil {
 		return nil, err
 	}
-	j := &job{host: host.Citing(hold.ID()), encrypt: !o.NoEncryption, tempDir: o.TempDir, progress: o.Progress}
+	j := &job{host: host.Citing(hold.ID()), encrypt: !o.NoEncryption, tempDir: o.TempDir, progress: o.Progress, whileHeld: o.WhileHeld}
 	defer j.close()
 	merged, err := j.merge(ctx, chain, kept)
 	if err != nil {

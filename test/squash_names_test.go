@@ -5,14 +5,18 @@ import (
 	"errors"
 	"net/http"
 	"os"
+	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/local"
+	"github.com/tidemark/tidemark/internal/local/localtest"
+	"github.com/tidemark/tidemark/lab/storetap"
 )
 
 // afterMove is a network on which something happens once, just after a name has been moved.
@@ -93,4 +97,72 @@ func TestASquashKeepsNoOlderSDKFromItsName(t *testing.T) {
 	w.check(setUnbegun(""))
 	w.cli(0, "name", "set", name, squashed)
 	w.wantError(setUnbegun(""), api.TokenExpired)
+}
+
+// A named release is usually due but for its name. So is its copy, which has no name until the node has read it.
+func TestRetentionSparesACopyUntilItsSquashHasEnded(t *testing.T) {
+	t.Parallel()
+	const name = "release:1"
+	ways := map[string]func(w *world, id string){
+		"Expiry": func(w *world, id string) { w.setExpiry(id, time.Millisecond) },
+		"Rule": func(w *world, _ string) {
+			w.check(w.sdk.SetRetention(w.ctx, w.namespace(), &api.RetentionRule{OlderThanMs: 1}))
+		},
+	}
+	for way, makeDue := range ways {
+		t.Run(way, func(t *testing.T) {
+			t.Parallel()
+			// Reading the copy takes until retention has deleted two more snapshots, and so has certainly seen it.
+			var slow atomic.Bool
+			reading, pass := make(chan struct{}), make(chan struct{})
+			begin := sync.OnceFunc(func() { close(reading) })
+			tap := &storetap.Tap{Request: func(w http.ResponseWriter, r *http.Request, store http.Handler) {
+				if slow.Load() && r.Method == http.MethodGet && !storetap.Presigned(r) && strings.Contains(r.URL.Path, "/layers/") {
+					begin()
+					select {
+					case <-pass:
+					case <-t.Context().Done():
+					}
+				}
+				store.ServeHTTP(w, r)
+			}}
+			t.Cleanup(tap.Close)
+			w := enter(t, startTenants(t, local.Options{Nodes: 1, Shards: 1, Front: tap.Front}))
+			awaitDeletion := func(id string) {
+				eventually(w, "retention has deleted "+id, func() bool { return !slices.Contains(w.listed(), id) })
+			}
+			original := w.pushText(w.pushText("", "1").Id, "2")
+			w.check(w.sdk.MoveName(w.ctx, name, "", original.Id))
+			makeDue(w, original.Id)
+
+			slow.Store(true)
+			var output strings.Builder
+			squash := w.command(localtest.Binary(w), "squash", name)
+			squash.Stdout = &output
+			squash.Stderr = &output
+			w.check(squash.Start())
+			select {
+			case <-reading:
+			case <-w.within(timeout).Done():
+				t.Fatal("the node has not read the copy")
+			}
+			for range 2 {
+				other := w.pushText("", "other")
+				makeDue(w, other.Id)
+				awaitDeletion(other.Id)
+			}
+			close(pass)
+			if err := squash.Wait(); err != nil {
+				t.Fatalf("the squash has failed: %v: %s", err, &output)
+			}
+			w.wantFiles(name, map[string][]byte{"disk": []byte("2")})
+
+			// A copy that is left without a name goes as usual.
+			kept, err := w.sdk.Resolve(w.ctx, name)
+			w.check(err)
+			w.pin(kept)
+			w.check(w.sdk.MoveName(w.ctx, name, kept, ""))
+			awaitDeletion(kept)
+		})
+	}
 }

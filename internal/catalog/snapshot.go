@@ -116,6 +116,24 @@ func (tx *Tx) OriginalOf(id ids.Snapshot) ids.Snapshot {
 	return tx.CopyOf(s).Of
 }
 
+// BeingSquashed returns the original of a copy whose squash may still be running, or else zero. A squash
+// keeps the hold of its upload until it has moved the names, and that is from before the copy was published.
+func BeingSquashed(v *schema.View, copied ids.Snapshot) ids.Snapshot {
+	s, gone := v.Snapshot(copied)
+	if gone != nil {
+		return ids.Snapshot{}
+	}
+	original := v.CopyOf(s).Of
+	if original.Serial == 0 {
+		return ids.Snapshot{}
+	}
+	earlier := v.Keys(schema.HeldKey(s.Head.Serial, 0), schema.HeldKey(s.Head.Serial, copied.Serial), 1)
+	if len(earlier) == 0 {
+		return ids.Snapshot{}
+	}
+	return original
+}
+
 // ReplaceSnapshot deletes a snapshot because a copy replaces it, and names the copy in the
 // tombstone. From that, the maker of the copy learns whether somebody else's deletion came first,
 // and a later deletion learns that the data still exists. Its chain stays in reserve.

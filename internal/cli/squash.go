@@ -41,15 +41,16 @@ The merged data waits in $TMPDIR until it is uploaded.`,
 		if err != nil {
 			return err
 		}
+		var failed error
+		if !keep {
+			o.WhileHeld = func(squashed *api.Snapshot) { failed = r.Replace(ctx, hold.Snapshot(), squashed.Id) }
+		}
 		squashed, err := squash(ctx, r, host, hold, o)
-		if squashed != nil && !keep {
-			failed := r.Replace(ctx, hold.Snapshot(), squashed.Id)
-			if errors.Is(failed, api.InvalidArgument) { // That is about the copy, and not about the command line.
-				failed = fmt.Errorf("%w: %v", errCopyRefused, failed)
-			}
-			if failed != nil {
-				return errors.Join(failed, err, hold.Release(ctx))
-			}
+		if errors.Is(failed, api.InvalidArgument) { // That is about the copy, and not about the command line.
+			failed = fmt.Errorf("%w: %v", errCopyRefused, failed)
+		}
+		if failed != nil {
+			return errors.Join(failed, err, hold.Release(ctx))
 		}
 		err = errors.Join(err, r.published(squashed))
 		return errors.Join(err, hold.Release(ctx))

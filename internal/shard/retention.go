@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -158,22 +159,45 @@ func (s *Shard) DeleteDue(ctx context.Context, req *api.DeleteDueRequest) (*api.
 	if err != nil {
 		return nil, err
 	}
-	var batch []expiry.Deleting
-	for _, id := range snapshots {
-		_, _ = s.Arbiter.Committed().Snapshot(id) // prefetch the row, so that the arbiter does not wait for it
-		batch = append(batch, expiry.Deleting{ID: id})
-	}
+	batch, unanswered := s.withoutAwaitedCopies(ctx, snapshots)
 	due := expiry.Due{Namespace: req.Namespace, Rule: req.RuleVersion, Now: req.NowUnixMs}
 	first, err := s.deleteDue(ctx, due, batch, successors)
 	if err != nil || len(first.toClear) == 0 {
-		return &api.DeleteDueResponse{Deleted: int64(first.deleted)}, err
+		return &api.DeleteDueResponse{Deleted: int64(first.deleted)}, cmp.Or(err, unanswered)
 	}
 	cleared, err := s.clearAll(ctx, first.toClear)
 	if err != nil {
 		return nil, err
 	}
 	second, err := s.deleteDue(ctx, due, cleared, successors)
-	return &api.DeleteDueResponse{Deleted: int64(first.deleted + second.deleted)}, err
+	return &api.DeleteDueResponse{Deleted: int64(first.deleted + second.deleted)}, cmp.Or(err, unanswered)
+}
+
+// withoutAwaitedCopies leaves out the copies to which a squash has yet to move a name. They are due as soon as they are
+// published, if only that name keeps the original. The others are returned even if shard 0 does not answer.
+func (s *Shard) withoutAwaitedCopies(ctx context.Context, snapshots []ids.Snapshot) (batch []expiry.Deleting, _ error) {
+	var originals []expiry.Deleting
+	copies := map[ids.Snapshot][]expiry.Deleting{} // by original
+	for _, id := range snapshots {
+		// This also prefetches the row, so that the arbiter does not wait for it.
+		original := catalog.BeingSquashed(s.Arbiter.Committed().View, id)
+		if original.Serial == 0 {
+			batch = append(batch, expiry.Deleting{ID: id})
+			continue
+		}
+		if copies[original] == nil {
+			originals = append(originals, expiry.Deleting{ID: original})
+		}
+		copies[original] = append(copies[original], expiry.Deleting{ID: id})
+	}
+	if len(originals) == 0 {
+		return batch, nil
+	}
+	nameless, err := s.clearAll(ctx, originals) // with no intents, this only asks
+	for _, original := range nameless {
+		batch = append(batch, copies[original.ID]...)
+	}
+	return batch, err
 }
 
 // parseDue returns the snapshots that a request wants deleted, and the successors of each.
