@@ -71,22 +71,16 @@ func (s *Shard) review(ctx context.Context, peers api.PeerServiceClient, page []
 	if len(page) == 0 {
 		return nil
 	}
-	// A replica that lacks a deletion would bring the original back, and one of shard 0 would bring its names back.
-	for _, shard := range slices.Compact([]ids.Shard{0, page[0].Original.ID.Shard}) {
-		reply, err := confirm(ctx, peers, shard, nil)
-		if err != nil || reply.ReplicasLag {
-			return err
-		}
-	}
+	lags, unasked := ownReplicasLag(ctx, peers, page[0].Original.ID.Shard)
 	answers, unanswered := askAboutCopies(ctx, peers, page)
 	var ended, squashed, orphaned []schema.Reserve
 	for _, r := range page {
 		switch answer := answerAbout(r, answers); {
-		case answer.replicasLag:
-			// A forced start could lose the copy, and with it any snapshot in whose favour that has been deleted.
-		case answer.lost.Serial != 0:
+		case answer.lost.Serial != 0: // This cannot wait, since only the copy's tombstone may know it.
 			orphaned = append(orphaned, r)
-		case r.Displaced || answer.deleted && answer.replacedBy.Serial == 0:
+		case lags || answer.replicasLag:
+			// A forced start could lose the copy, and with it any snapshot in whose favour that has been deleted.
+		case !r.AwaitsBackup() && (r.Displaced || answer.deleted && answer.replacedBy.Serial == 0):
 			ended = append(ended, r)
 		default:
 			squashed = append(squashed, r)
@@ -110,22 +104,39 @@ func (s *Shard) review(ctx context.Context, peers api.PeerServiceClient, page []
 			}
 		})
 	}
-	return errors.Join(err, unread, unanswered)
+	return errors.Join(err, unread, unasked, unanswered)
 }
 
-// answerAbout returns the answer about a reserve's copy, with the worst that is known of its other successors. Silence counts as a lag.
+// ownReplicasLag reports whether a replica may lack the deletions on a shard, or the moves of their names on shard 0.
+func ownReplicasLag(ctx context.Context, peers api.PeerServiceClient, own ids.Shard) (bool, error) {
+	for _, shard := range slices.Compact([]ids.Shard{0, own}) {
+		reply, err := confirm(ctx, peers, shard, nil)
+		if err != nil || reply.ReplicasLag {
+			return true, err
+		}
+	}
+	return false, nil
+}
+
+// answerAbout returns the answer about a reserve's copy, with the worst that is known of the others that it awaits. Silence counts as a lag.
 func answerAbout(r schema.Reserve, answers map[ids.Snapshot]copyAnswer) copyAnswer {
 	worst := answers[r.Copy]
+	for _, id := range r.Others {
+		worst.lost = cmp.Or(worst.lost, answers[id].lost)
+	}
 	for _, id := range awaited(r) {
 		answer, answered := answers[id]
 		worst.replicasLag = worst.replicasLag || answer.replicasLag || !answered
-		worst.lost = cmp.Or(worst.lost, answer.lost)
+		worst.lastBackup = max(worst.lastBackup, answer.lastBackup)
 	}
 	return worst
 }
 
 // awaited returns the snapshots that every replica must have before a reserve ends.
-func awaited(r schema.Reserve) []ids.Snapshot { return append([]ids.Snapshot{r.Copy}, r.Others...) }
+func awaited(r schema.Reserve) []ids.Snapshot {
+	all := slices.Concat([]ids.Snapshot{r.Copy}, r.Others, r.Original.NamedCopies)
+	return slices.DeleteFunc(all, func(id ids.Snapshot) bool { return id.Serial == 0 })
+}
 
 // compareWithBackups returns those of some reserves that no restore needs, and those of the others that have changed.
 func (s *Shard) compareWithBackups(ctx context.Context, reserves []schema.Reserve, answers map[ids.Snapshot]copyAnswer) (needless, extended []schema.Reserve, _ error) {
@@ -144,7 +155,7 @@ func (s *Shard) compareWithBackups(ctx context.Context, reserves []schema.Reserv
 	s.forgetMisdated(reserves, begun)
 	needless, waiting, unread := s.outdoneBy(ctx, complete, reserves)
 	for _, r := range waiting {
-		answer := answers[r.Copy]
+		answer := answerAbout(r, answers)
 		if r.Backup != "" && !answer.deleted {
 			continue
 		}
@@ -165,11 +176,13 @@ func (s *Shard) compareWithBackups(ctx context.Context, reserves []schema.Reserv
 func (s *Shard) outdoneBy(ctx context.Context, complete string, reserves []schema.Reserve) (outdone, others []schema.Reserve, unread error) {
 	newest := extent{store: s.Store, backup: complete}
 	for _, r := range reserves {
-		hasCopy := false
-		if r.Backup != "" && complete > r.Backup && unread == nil {
-			hasCopy, unread = newest.has(ctx, r.Original.ReplacedBy)
+		hasCopy := r.Backup != "" && complete > r.Backup && unread == nil
+		for _, id := range slices.Concat(r.Successors(), r.Original.NamedCopies) {
+			if hasCopy {
+				hasCopy, unread = newest.has(ctx, id)
+			}
 		}
-		if hasCopy {
+		if hasCopy && unread == nil {
 			outdone = append(outdone, r)
 		} else {
 			others = append(others, r)
@@ -284,7 +297,7 @@ func confirm(ctx context.Context, peers api.PeerServiceClient, shard ids.Shard, 
 func (l *loader) markIfCopyIsLost(ctx context.Context, key schema.Key, row []byte) ([]byte, error) {
 	r := schema.Reserve{Original: schema.Snapshot{ID: ids.Snapshot{Shard: l.id, Serial: key.LastSerial()}}}
 	decoded := schema.Decode(row, &r)
-	if !decoded {
+	if !decoded || r.Original.ReplacedBy.Serial == 0 {
 		return row, nil
 	}
 	hasCopy, err := l.extent.has(ctx, r.Original.ReplacedBy)

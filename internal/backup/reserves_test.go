@@ -10,6 +10,7 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/arbiter"
 	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/names"
 	"github.com/tidemark/tidemark/internal/catalog/registry"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/engine/memory"
@@ -32,6 +33,7 @@ type reserving struct {
 
 	lagging map[ids.Shard]bool // the shards of which a replica lags
 	lost    []string           // the snapshots that their shards have given up
+	deleted map[string]string
 }
 
 // reservingBegan is when every object of that bucket was written.
@@ -65,7 +67,7 @@ func (r *reserving) ConfirmSuccessors(_ context.Context, req *api.ConfirmSuccess
 	if r.isDown {
 		return nil, api.Errorf(api.Unavailable, "no reply")
 	}
-	return &api.ConfirmSuccessorsResponse{LastBackup: r.elsewhere, Lost: r.lost, ReplicasLag: r.lagging[ids.Shard(req.Shard)]}, nil
+	return &api.ConfirmSuccessorsResponse{LastBackup: r.elsewhere, Lost: r.lost, Deleted: r.deleted, ReplicasLag: r.lagging[ids.Shard(req.Shard)]}, nil
 }
 
 func (r *reserving) do(f func(*catalog.Tx)) {
@@ -293,10 +295,36 @@ func TestALostCopyEndsNoReserveWithoutBringingTheOriginalBack(t *testing.T) {
 	r.replaceBy(copied)
 	r.do(func(tx *catalog.Tx) { tx.ExtendReserve(r.serial, "", copiedAgain) })
 	r.lost = []string{copiedAgain.String()}
+	r.lagging = map[ids.Shard]bool{0: true}
 	r.want(true, "after the loss of the copy's copy")
+	r.lost = nil
+	r.lagging = nil
+	r.deleted = map[string]string{copiedAgain.String(): ""}
+	r.want(true, "once the tombstone that told of that loss has gone")
 	r.lost = []string{copied.String()}
 	r.want(false, "after the loss of the copy")
 	if _, gone := r.shard.Arbiter.Committed().Snapshot(ids.Snapshot{Serial: r.serial}); gone != nil {
 		t.Fatalf("reading the original gave %v", gone)
+	}
+}
+
+// Of two squashes, one has moved the name, and the other has replaced the original. The newest backup has the name on the original.
+func TestAReserveOutlastsItsCopyIfANameHasMovedToAnother(t *testing.T) {
+	for _, twoSquashes := range []bool{true, false} {
+		r := newReserving(t)
+		copied := r.publishCopy()
+		named := copied
+		r.do(func(tx *catalog.Tx) {
+			if twoSquashes {
+				named.Serial = tx.NewID()
+			}
+			names.NoteCopy(tx, ids.Snapshot{Serial: r.serial}, named)
+		})
+		r.backUp(1)
+		r.replaceBy(copied)
+		r.deleted = map[string]string{copied.String(): ""}
+		r.want(twoSquashes, "once the copy is deleted")
+		r.backUp(2)
+		r.want(false, "after a newer backup")
 	}
 }

@@ -11,7 +11,6 @@ import (
 // A squash is a publish and a deletion, and a restore loses the publishes since its backup. So a snapshot
 // that a copy replaces leaves a reserve, which is a reference to its head. Package backup ends the
 // reserve once the newest backup has the copy, or if there is no backup, or if the copy is deleted.
-// Only a name may have kept the original from retention, so once a name has moved to the copy, its deletion counts as the squash's.
 //
 // A backup from before the squash then still finds the original's objects. One that was taken during
 // the squash may have the deletion and lack the copy, and the original is then revived from its reserve.
@@ -19,10 +18,13 @@ import (
 // A forced start loses the publishes that the surviving replica lacks. So a reserve also lasts until every
 // replica has the copy, the deletion and the move of the names, and a recovery revives the original if the copy is lost.
 // A snapshot that a rule or prune deletes in favour of newer ones leaves a reserve only for this reason, and only if some replica lags.
+//
+// A squash moves the names before it deletes. Meanwhile retention, prune or a second squash may delete the original, and the
+// newest backup still has the names on it. So a snapshot notes the copies to which its names move. If it has such a note, other
+// than of the copy that replaces it, its reserve lasts until a newer backup, and it is revived if a name comes back to it.
 
 func (tx *Tx) putReserve(r schema.Reserve) {
 	r.Original.ReplacedBy = r.Copy
-	r.Original.NamedCopy = ids.Snapshot{}
 	tx.PutRow(schema.ReserveKey(r.Original.ID.Serial), &r)
 	tx.PutKey(schema.ReservedKey(r.Original.Head.Serial, r.Original.ID.Serial))
 }
@@ -57,6 +59,15 @@ func (tx *Tx) EndReserve(serial uint64) {
 	tx.referenceDropped(head, schema.Reason{Cause: schema.CauseSnapshotDeleted, Serial: serial}, tx.Env.Now)
 }
 
+// forgetSuccessors ends a displaced snapshot's reserve, or leaves it only for the sake of a name that has moved.
+func (tx *Tx) forgetSuccessors(r schema.Reserve) {
+	if r.AwaitsBackup() {
+		tx.putReserve(schema.Reserve{Original: r.Original, Backup: r.Backup, Displaced: true})
+	} else {
+		tx.EndReserve(r.Original.ID.Serial)
+	}
+}
+
 // HasLost reports whether this shard has forgotten that it published a snapshot, or cannot serve its chain.
 func (tx *Tx) HasLost(serial uint64) bool {
 	s, gone := tx.Snapshot(ids.Snapshot{Shard: tx.Shard, Serial: serial})
@@ -66,15 +77,17 @@ func (tx *Tx) HasLost(serial uint64) bool {
 	return tx.Forgotten(tx.State, serial)
 }
 
-// DropSnapshot gives up a snapshot, or its reserve, because its chain has a lost layer. The tombstone says so,
-// since what was deleted in its favour must then come back.
-func (tx *Tx) DropSnapshot(serial uint64) {
-	id := ids.Snapshot{Shard: tx.Shard, Serial: serial}
+// DropSnapshot gives up a snapshot, because its chain has a lost layer.
+func (tx *Tx) DropSnapshot(id ids.Snapshot) {
 	tx.DeleteSnapshot(id, math.MaxUint64)
-	tx.EndReserve(serial)
+	tx.noteGivenUp(id)
+}
+
+// noteGivenUp says in a tombstone that the files are lost, since what was deleted in their favour must then come back.
+func (tx *Tx) noteGivenUp(id ids.Snapshot) {
 	if tombstone, _ := tx.Snapshot(id); tombstone.Deleted {
 		tombstone.Deleter = schema.ByLoss
-		tx.PutRow(schema.SnapshotKey(serial), &tombstone)
+		tx.PutRow(schema.SnapshotKey(id.Serial), &tombstone)
 	}
 }
 
@@ -82,14 +95,23 @@ func (tx *Tx) DropSnapshot(serial uint64) {
 // or if one of them is what the caller names as lost. It reports whether it did.
 func (tx *Tx) Revive(serial uint64, lost ids.Snapshot) bool {
 	r, found := tx.Reserve(serial)
-	if !found || !r.CopyLost && !slices.Contains(r.Successors(), lost) {
-		return false
-	}
-	tx.EndReserve(serial)
+	return found && (r.CopyLost || slices.Contains(r.Successors(), lost)) && tx.revive(r)
+}
+
+// ReviveForName brings back a snapshot that a name points to, if that name may have moved to a copy which has not replaced it.
+func (tx *Tx) ReviveForName(serial uint64) bool {
+	r, _ := tx.Reserve(serial)
+	return r.AwaitsBackup() && tx.revive(r)
+}
+
+func (tx *Tx) revive(r schema.Reserve) bool {
+	id := r.Original.ID
+	tx.EndReserve(id.Serial)
 	if _, err := tx.SealedLayer(r.Original.Head); err != nil {
+		tx.noteGivenUp(id)
 		return false
 	}
 	r.Original.ReplacedBy = ids.Snapshot{}
-	tx.PutSnapshot(r.Original, serial)
+	tx.PutSnapshot(r.Original, id.Serial)
 	return true
 }

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/tidemark/tidemark/internal/catalog/policy"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
@@ -141,12 +142,13 @@ func (tx *Tx) ReplaceSnapshot(id, by ids.Snapshot, cleared uint64) (toClear uint
 	original, err := tx.Snapshot(id)
 	if err != nil {
 		if r, _ := tx.Reserve(id.Serial); r.Displaced && by.Serial == 0 {
-			tx.EndReserve(id.Serial) // This deletion is in favour of nothing, so no loss may undo it.
+			tx.forgetSuccessors(r) // This deletion is in favour of nothing, so their loss may not undo it.
 		}
 		return 0
 	}
 	toClear = tx.DeleteSnapshotRow(original, cleared)
 	if toClear == 0 && by.Serial != 0 {
+		original.NamedCopies = slices.DeleteFunc(original.NamedCopies, func(id ids.Snapshot) bool { return id == by })
 		tx.putReserve(schema.Reserve{Original: original, Copy: by})
 		tombstone, _ := tx.Snapshot(id)
 		tombstone.ReplacedBy = by
@@ -159,15 +161,17 @@ func (tx *Tx) ReplaceSnapshot(id, by ids.Snapshot, cleared uint64) (toClear uint
 // to the snapshot's copy, or if a forced start could lose some of the newer snapshots that are kept, which atRisk lists.
 func (tx *Tx) DisplaceSnapshot(s schema.Snapshot, atRisk []ids.Snapshot, cleared uint64) (toClear uint64) {
 	toClear = tx.DeleteSnapshotRow(s, cleared)
-	s.Deleter = 0
-	switch {
-	case toClear != 0:
-	case s.NamedCopy.Serial != 0:
-		tx.putReserve(schema.Reserve{Original: s, Copy: s.NamedCopy})
-	case len(atRisk) > 0:
-		tx.putReserve(schema.Reserve{Original: s, Copy: atRisk[0], Displaced: true, Others: atRisk[1:]})
+	if toClear != 0 || len(atRisk)+len(s.NamedCopies) == 0 {
+		return toClear
 	}
-	return toClear
+	s.Deleter = 0
+	r := schema.Reserve{Original: s, Displaced: true}
+	if len(atRisk) > 0 {
+		r.Copy = atRisk[0]
+		r.Others = atRisk[1:]
+	}
+	tx.putReserve(r)
+	return 0
 }
 
 // DeleteSnapshot deletes a snapshot, if it exists, and proposes its head. Holds on the chain
@@ -195,7 +199,7 @@ func (tx *Tx) DeleteSnapshotRow(s schema.Snapshot, cleared uint64) (toClear uint
 	s.Labels = nil
 	s.DeletedBy = tx.Actor
 	s.Key = ""
-	s.NamedCopy = ids.Snapshot{}
+	s.NamedCopies = nil
 	tx.PutRow(schema.SnapshotKey(id.Serial), &s)
 	tx.DeleteRow(schema.HeadKey(s.Head.Serial, id.Serial))
 	tx.State.Cache.Deleted(id.Serial, tx.State.NextSerial())

@@ -260,7 +260,7 @@ func (s *Shard) Resync(ctx context.Context, req *api.ResyncRequest) (*api.Resync
 			}
 		}
 		for _, serial := range req.Named {
-			recovery.Revive(tx, serial, ids.Snapshot{})
+			recovery.ReviveNamed(tx, serial)
 			err := names.Prepare(tx, ids.Snapshot{Shard: s.ID, Serial: serial}, req.Intent)
 			if err != nil {
 				reply.Gone = append(reply.Gone, serial)

@@ -228,9 +228,34 @@ func TestRetentionKeepsAnOriginalInReserveOnceItsNameHasMoved(t *testing.T) {
 		p.name(copied)
 		row := must(p.shards[1].Arbiter.Committed().Snapshot(original))
 		p.do(1, func(tx *catalog.Tx) { tx.DisplaceSnapshot(row, nil, math.MaxUint64) })
+		must(p.shards[1].DeleteSnapshot(t.Context(), &api.DeleteSnapshotRequest{Snapshot: original.String()})) // It is gone already.
 		r, found := p.shards[1].Arbiter.Committed().Reserve(original.Serial)
-		if !found || r.Displaced || r.Copy.String() != copied {
+		if !found || !r.AwaitsBackup() {
 			t.Errorf("the deletion has left the reserve %+v", r)
+		}
+	}
+}
+
+// Retention has deleted an original whose name had moved, and the copy is then lost. Only that name brings the original back.
+func TestAnOriginalThatRetentionHasDeletedComesBackOnlyForItsName(t *testing.T) {
+	for _, stillNamed := range []bool{true, false} {
+		p := newPair(t)
+		original := must(ids.ParseSnapshot(p.publish(must(p.child("")))))
+		p.name(original.String())
+		copied := must(ids.ParseSnapshot(p.copyOf(original.String())))
+		p.name(copied.String())
+		if !stillNamed {
+			p.name(p.publish(must(p.child(""))))
+		}
+		row := must(p.shards[1].Arbiter.Committed().Snapshot(original))
+		p.do(1, func(tx *catalog.Tx) {
+			tx.DisplaceSnapshot(row, nil, math.MaxUint64)
+			tx.DropSnapshot(copied)
+		})
+		p.remember(1)()
+		p.recoverShards()
+		if _, gone := p.shards[1].Arbiter.Committed().Snapshot(original); (gone == nil) != stillNamed {
+			t.Errorf("with the name on the copy being %v, reading the original gave %v", stillNamed, gone)
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/names"
 	"github.com/tidemark/tidemark/internal/catalog/recovery"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
@@ -112,8 +113,17 @@ func TestARecoveryRevivesOnlyWhatALostSnapshotHadSuperseded(t *testing.T) {
 		s := newSuperseding(t, true, false)
 		successor := s.publishOnShard0()
 		s.deleteInFavourOf(successor.String())
-		s.do(0, func(tx *catalog.Tx) { tx.DropSnapshot(successor.Serial) })
+		s.do(0, func(tx *catalog.Tx) { tx.DropSnapshot(successor) })
 		s.remember(0)()
+		s.wantOld(true)
+	})
+	t.Run("ANameHadOnceMovedToACopy", func(t *testing.T) {
+		s := newSuperseding(t, true, false)
+		copied := must(ids.ParseSnapshot(s.copyOf(s.old.String())))
+		s.do(1, func(tx *catalog.Tx) { names.NoteCopy(tx, s.old, copied) })
+		force := s.remember(0)
+		s.deleteInFavourOf(s.publishOnShard0().String())
+		force()
 		s.wantOld(true)
 	})
 	t.Run("ItSurvives", func(t *testing.T) {

@@ -320,6 +320,9 @@ func sortGone(view catalog.Committed, snapshots []ids.Snapshot) (lost []string, 
 		if _, gone := view.Snapshot(id); gone == nil {
 			continue
 		}
+		if r, _ := view.Reserve(id.Serial); r.AwaitsBackup() {
+			continue // Its files may live on in any of several copies.
+		}
 		if view.Forgotten(&state, id.Serial) {
 			lost = append(lost, id.String())
 		} else if copied := view.ReplacementOf(id.Serial); copied.Serial != 0 {

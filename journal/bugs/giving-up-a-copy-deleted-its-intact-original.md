@@ -17,6 +17,15 @@ A snapshot that a recovery has dropped left the same tombstone as one that a use
 
 ## How it was fixed
 
-The tombstone now says that the snapshot was given up, and so does that of one whose reserve was dropped. Such a snapshot counts as lost, and never as deleted.
+The tombstone now says that the snapshot was given up, and so does that of one that should come back from its reserve and cannot. Such a snapshot counts as lost, and never as deleted.
 The task that ends reserves acts on that too, so the answer no longer depends on the order of a recovery's steps. It brings the original back, or goes back to following the first copy if only a later one is lost.
 The tester's script failed without the fix in both forms, and passes with it.
+
+## Review
+
+A tester broke the first version in two ways. A reserve did not act on a lost copy while a replica lagged, so the tombstone could expire first, and the copy then counted as deleted. It now acts at once, and the test covers that.
+And a dropped reserve counted as lost even if its own copy was intact, which brought back an original without its name. That one has no test but the tester's script, which passes.
+
+## Limits
+
+If a reserve's shard is down from the end of the recovery until the copy's tombstone has expired, the copy of a copy still counts as deleted.

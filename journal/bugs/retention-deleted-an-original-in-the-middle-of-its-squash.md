@@ -2,8 +2,8 @@
 
 - **Bugs:** new
 - **Status:** fixed
-- **Tests:** `TestRetentionKeepsAnOriginalInReserveOnceItsNameHasMoved` in `internal/recoverer`
-- **Cost:** Moving a name from a snapshot to its copy takes one more commit on each of two shards, and waits while the original's shard is down. A snapshot's row and `Intent` have a new field.
+- **Tests:** `TestRetentionKeepsAnOriginalInReserveOnceItsNameHasMoved` and `TestAnOriginalThatRetentionHasDeletedComesBackOnlyForItsName` in `internal/recoverer`
+- **Cost:** Moving a name from a snapshot to its copy takes one more commit on each of two shards, and waits while the original's shard is down. A snapshot's row and `Intent` have a new field. The layers of such an original stay until the next backup, even if its copy is deleted.
 - **Found by:** A tester of the core.
 
 ## How it showed
@@ -17,10 +17,15 @@ Only the squash's own deletion left [a reserve](a-restore-loses-what-was-squashe
 
 ## How it was fixed
 
-Before shard 0 moves a name from a snapshot to its copy, it has that snapshot's shard note the copy. A rule, an expiry or `prune` then leaves the squash's reserve, even if the squash was killed.
+Before shard 0 moves a name from a snapshot to its copy, it has that snapshot's shard note the copy. A rule, an expiry or `prune` then leaves a reserve that lasts until a newer backup, even if the squash was killed. The original comes back if a name returns to it.
 Shard 0 does this by itself, so it holds for older SDKs too. The test and the tester's script failed without the fix, and pass with it.
 
 ## Limits
 
 A user's own `rm` of the original leaves no reserve, like any other. At first it did, and the simulation showed that its layers then stayed until the next backup.
 A copy that was published without `copy_of`, or by a node of an earlier version, is not known to be one.
+
+## Review
+
+At first the noted copy counted as the snapshot's successor. A tester showed that this caused two bugs, because the note outlasts the move. It hid the snapshots that had displaced the original, so a forced start could lose them all.
+And if the copy had been lost long before, a pruned snapshot came back by itself. The note now only lengthens the reserve. The tester's scripts pass, and `TestARecoveryRevivesOnlyWhatALostSnapshotHadSuperseded` has the first case.

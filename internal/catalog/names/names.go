@@ -224,8 +224,8 @@ func Prepare(tx *catalog.Tx, id ids.Snapshot, intent uint64) error {
 // NoteCopy notes on a snapshot, if it exists, that one of its names is about to move to a copy.
 func NoteCopy(tx *catalog.Tx, id, copied ids.Snapshot) {
 	s, gone := tx.Snapshot(id)
-	if gone == nil && s.NamedCopy != copied {
-		s.NamedCopy = copied
+	if gone == nil && !slices.Contains(s.NamedCopies, copied) {
+		s.NamedCopies = append(s.NamedCopies[max(len(s.NamedCopies)-longestPath, 0):], copied)
 		tx.PutRow(schema.SnapshotKey(id.Serial), &s)
 	}
 }

@@ -171,12 +171,12 @@ func dropDependents(tx *catalog.Tx, lost uint64, limit int, page *RepairPage) in
 	for _, k := range keys {
 		if k[len(references)] == schema.ByHead {
 			id := ids.Snapshot{Shard: tx.Shard, Serial: k.LastSerial()}
-			tx.DropSnapshot(id.Serial)
+			tx.DropSnapshot(id)
 			page.Lost = append(page.Lost, id)
 			tx.State.Recovery.Snapshots++
 			noteChange(tx)
 		} else if k[len(references)] == schema.ByReserve {
-			tx.DropSnapshot(k.LastSerial())
+			tx.EndReserve(k.LastSerial())
 		} else if child, found := tx.LayerOrLink(k.LastSerial()); found {
 			drop(tx, child)
 		}
@@ -228,6 +228,14 @@ func NoteDyingAbroad(tx *catalog.Tx, old LinkHold, present catalog.LinkPin) {
 // Revive brings a snapshot back if its successor is lost (see catalog.Tx.Revive).
 func Revive(tx *catalog.Tx, serial uint64, lost ids.Snapshot) {
 	revived := tx.Revive(serial, lost)
+	if revived {
+		noteChange(tx)
+	}
+}
+
+// ReviveNamed brings back a snapshot that a name points to, if its reserve says so.
+func ReviveNamed(tx *catalog.Tx, serial uint64) {
+	revived := tx.Revive(serial, ids.Snapshot{}) || tx.ReviveForName(serial)
 	if revived {
 		noteChange(tx)
 	}

@@ -29,7 +29,7 @@ const (
 	byCaller Deleter = iota
 	ByExpiry
 	ByRule
-	ByLoss // a recovery has dropped it, or its reserve, with a lost layer
+	ByLoss // a recovery has given it up, because a layer of it is lost
 )
 
 // A cause is what proposed a layer. The values are stored.

@@ -37,7 +37,7 @@ type Reserve struct {
 	Backup string
 	// CopyLost is set by a restore from a backup that lacks Original.ReplacedBy.
 	CopyLost bool
-	// Displaced says that Copy is no copy but a newer snapshot, which only the replicas must get.
+	// Displaced says that Copy is no copy but a newer snapshot, which only the replicas must get, or zero.
 	Displaced bool
 	// Others are the further snapshots that have displaced it, and that some replica lacked too.
 	Others []ids.Snapshot
@@ -45,8 +45,14 @@ type Reserve struct {
 
 // Successors returns the snapshots whose loss brings the original back.
 func (r *Reserve) Successors() []ids.Snapshot {
+	if r.Original.ReplacedBy.Serial == 0 {
+		return nil
+	}
 	return append([]ids.Snapshot{r.Original.ReplacedBy}, r.Others...)
 }
+
+// AwaitsBackup reports whether a name may have moved to a copy that the reserve does not follow. No deletion ends it then.
+func (r *Reserve) AwaitsBackup() bool { return len(r.Original.NamedCopies) > 0 }
 
 func (r *Reserve) fields(c *codec) {
 	snapshotID(&r.Copy, c)

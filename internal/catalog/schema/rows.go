@@ -203,8 +203,8 @@ type Snapshot struct {
 
 	Token  ids.Token
 	Intent uint64 // the latest intent under which it may have been named; see package names
-	// NamedCopy is a copy to which one of its names may have moved. From then on, retention and prune leave a reserve.
-	NamedCopy ids.Snapshot
+	// NamedCopies are the copies to which its names may have moved. See catalog/reserve.go.
+	NamedCopies []ids.Snapshot
 }
 
 func (s *Snapshot) fields(c *codec) {
@@ -256,8 +256,8 @@ func (s *Snapshot) fields(c *codec) {
 		c.text(&l.Name)
 		c.text(&l.Value)
 	})
-	if c.optional(s.NamedCopy.Serial != 0) {
-		snapshotID(&s.NamedCopy, c)
+	if c.optional(len(s.NamedCopies) > 0) {
+		list(c, &s.NamedCopies, snapshotID)
 	}
 }
 
