@@ -41,6 +41,12 @@ func Restore(ctx context.Context, hold layer.Source, dir string, o RestoreOption
 	if err != nil {
 		return nil, err
 	}
+	if len(o.Names) == 0 {
+		err = checkNoOtherVM(chain, dir)
+	}
+	if err != nil {
+		return nil, err
+	}
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return nil, err
 	}
@@ -77,6 +83,18 @@ func Restore(ctx context.Context, hold layer.Source, dir string, o RestoreOption
 		return nil, err
 	}
 	return images, nil
+}
+
+// checkNoOtherVM refuses a directory with a saved VM that a restore would leave there. It could be resumed on disks that it does not fit.
+func checkNoOtherVM(chain *layer.Chain, dir string) error {
+	isThere := func(name string) bool {
+		_, err := os.Lstat(filepath.Join(dir, name))
+		return err == nil
+	}
+	if chain.Image("state") == nil && isThere("state") && isThere("memory") {
+		return fmt.Errorf("%s has a saved VM, which would not fit this snapshot's files; remove its file \"state\", or use another directory", dir)
+	}
+	return nil
 }
 
 // stage writes an image to a temporary file in dir. It returns that file's path even with an error.

@@ -31,6 +31,7 @@ func TestFiles(t *testing.T) {
 		{"AMappedFileChanges", aMappedFileChanges},
 		{"NoRoom", noRoom},
 		{"AFileCannotBeReplaced", aFileCannotBeReplaced},
+		{"AnotherVMIsInTheDirectory", anotherVMIsInTheDirectory},
 		{"Interrupted", interrupted},
 		{"SharedLayers", sharedLayers},
 	})
@@ -361,4 +362,20 @@ func interrupted(w *world) {
 	}
 	w.wantDir(dir, nil)
 	w.wantNoTrace()
+}
+
+// A saved VM must not be left beside disks that it does not fit.
+func anotherVMIsInTheDirectory(w *world) {
+	path := "=" + w.file([]byte("new"))
+	snapshot := w.cli(0, "push", "--namespace", w.namespace(), "disk"+path)
+	dir := w.TempDir()
+	old := map[string][]byte{"disk": []byte("old"), "memory": []byte("old"), "state": []byte("old")}
+	for name, data := range old {
+		w.check(os.WriteFile(filepath.Join(dir, name), data, 0o600))
+	}
+	w.wantText(w.cli(1, "restore", snapshot, dir), "saved VM")
+	w.wantDir(dir, old)
+	w.check(os.Remove(filepath.Join(dir, "state")))
+	w.cli(0, "restore", snapshot, dir)
+	w.wantDir(dir, map[string][]byte{"disk": []byte("new"), "memory": []byte("old")})
 }

@@ -97,7 +97,7 @@ func readList(text string) ([]string, error) {
 	if err != nil || len(lines) == 0 {
 		return nil, err
 	}
-	if len(lines) > 1 {
+	if len(lines) > 1 || strings.Trim(text, "\n") != text { // the reader skips empty lines
 		return nil, errors.New("it has several lines; repeat the flag for each")
 	}
 	return lines[0], nil

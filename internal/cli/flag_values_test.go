@@ -37,8 +37,8 @@ func TestFlagsMeanWhatTheySay(t *testing.T) {
 			t.Errorf("%q is read as %v", args, *labels)
 		}
 	}
-	// These would lose their carriage return, and so name another label.
-	for _, text := range []string{"a=1\r\n2", "a=1,b=2\r"} {
+	// These would lose a carriage return or a line feed, and so name another label.
+	for _, text := range []string{"a=1\r\n2", "a=1,b=2\r", "a=b=\n", "a=1,b=2\n", "\na=1,b=2"} {
 		if parse("--label="+text) == nil {
 			t.Errorf("%q is read as %q", text, *labels)
 		}

@@ -17,3 +17,7 @@ Labels go through a CSV reader, which takes those for line endings.
 ## How it was fixed
 
 `--label` refuses any carriage return, which nearly always comes from a file with the line endings of Windows. Both cases of the test were seen to fail without the fix.
+
+## Review
+
+A tester found that the same reader drops a line feed at the start or the end of a list. That is refused too, and the test's three new cases failed before.

@@ -480,3 +480,22 @@ var errReadOnly = errors.New("the bucket takes no writes")
 type readOnlyBucket struct{ *fakeBucket }
 
 func (readOnlyBucket) WriteKeyring(context.Context, []byte, string) error { return errReadOnly }
+
+// A link may lead to the copy that is kept safe. That must get the key by which the bucket will be wrapped.
+func TestAMasterKeyIsAddedToTheFileBehindALink(t *testing.T) {
+	dir := t.TempDir()
+	link := filepath.Join(dir, "link")
+	target := filepath.Join(dir, "target")
+	if err := os.Symlink(target, link); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := AddMaster(link); err == nil {
+		t.Error("a link to a file that is not there was taken for no file")
+	}
+	_, first := AddMaster(target)
+	added, second := AddMaster(link)
+	text, err := os.ReadFile(target)
+	if err = errors.Join(first, second, err); err != nil || !strings.Contains(string(text), added) {
+		t.Errorf("the link's target lacks the new key (error: %v)", err)
+	}
+}

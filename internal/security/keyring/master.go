@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"strings"
 
 	"github.com/tidemark/tidemark/internal/base/dirs"
@@ -62,6 +63,12 @@ func parseMasters(path, text string) ([]Key, error) {
 // AddMaster appends a new master key to a file, which it makes if need be, and
 // returns the key's fingerprint. It never removes a key.
 func AddMaster(path string) (fingerprint string, err error) {
+	if _, absent := os.Lstat(path); absent == nil { // Writing would replace a symbolic link, and leave its target without the key.
+		path, err = filepath.EvalSymlinks(path)
+		if err != nil {
+			return "", fmt.Errorf("following the link to the master key's file: %w", err)
+		}
+	}
 	text, err := os.ReadFile(path)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
