@@ -240,9 +240,11 @@ type ResumeCollectorRequest struct {
 	Alarm bool `protobuf:"varint,50,opt,name=alarm,proto3" json:"alarm,omitempty"`
 	// Ends only the pause that follows an unclean stop, and no other pause or alarm. It confirms that
 	// the shard's disks were not rolled back.
-	UncleanStop   bool `protobuf:"varint,51,opt,name=unclean_stop,json=uncleanStop,proto3" json:"unclean_stop,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	UncleanStop bool `protobuf:"varint,51,opt,name=unclean_stop,json=uncleanStop,proto3" json:"unclean_stop,omitempty"`
+	// Ends a recovery although agents report volumes at risk. Those may lose all their data.
+	AbandonVolumes bool `protobuf:"varint,52,opt,name=abandon_volumes,json=abandonVolumes,proto3" json:"abandon_volumes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ResumeCollectorRequest) Reset() {
@@ -299,6 +301,13 @@ func (x *ResumeCollectorRequest) GetAlarm() bool {
 func (x *ResumeCollectorRequest) GetUncleanStop() bool {
 	if x != nil {
 		return x.UncleanStop
+	}
+	return false
+}
+
+func (x *ResumeCollectorRequest) GetAbandonVolumes() bool {
+	if x != nil {
+		return x.AbandonVolumes
 	}
 	return false
 }
@@ -2008,12 +2017,13 @@ const file_admin_proto_rawDesc = "" +
 	"\x15PauseCollectorRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\"\x18\n" +
-	"\x16PauseCollectorResponse\"\x83\x01\n" +
+	"\x16PauseCollectorResponse\"\xac\x01\n" +
 	"\x16ResumeCollectorRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\brestored\x18\x02 \x01(\bR\brestored\x12\x14\n" +
 	"\x05alarm\x182 \x01(\bR\x05alarm\x12!\n" +
-	"\funclean_stop\x183 \x01(\bR\vuncleanStop\"\x19\n" +
+	"\funclean_stop\x183 \x01(\bR\vuncleanStop\x12'\n" +
+	"\x0fabandon_volumes\x184 \x01(\bR\x0eabandonVolumes\"\x19\n" +
 	"\x17ResumeCollectorResponse\"+\n" +
 	"\x13GetCollectorRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\"\xc9\x06\n" +

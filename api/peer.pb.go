@@ -1107,6 +1107,8 @@ type JoinShardResponse struct {
 	Fenced         []uint32               `protobuf:"varint,4,rep,packed,name=fenced,proto3" json:"fenced,omitempty"`                                  // empty on the last page
 	GoneBack       bool                   `protobuf:"varint,5,opt,name=gone_back,json=goneBack,proto3" json:"gone_back,omitempty"`                     // some shard has gone back in time, so there may be forgotten holders
 	HorizonTrailMs int64                  `protobuf:"varint,7,opt,name=horizon_trail_ms,json=horizonTrailMs,proto3" json:"horizon_trail_ms,omitempty"` // how far the horizon is behind the time that shard 0 has reached, or 0 if that is not known
+	OperatorsPause string                 `protobuf:"bytes,8,opt,name=operators_pause,json=operatorsPause,proto3" json:"operators_pause,omitempty"`    // the reason for which an operator has paused shard 0, if one has
+	Restored       bool                   `protobuf:"varint,9,opt,name=restored,proto3" json:"restored,omitempty"`                                     // the catalog was restored, and no operator has resumed shard 0 since
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1181,6 +1183,20 @@ func (x *JoinShardResponse) GetHorizonTrailMs() int64 {
 		return x.HorizonTrailMs
 	}
 	return 0
+}
+
+func (x *JoinShardResponse) GetOperatorsPause() string {
+	if x != nil {
+		return x.OperatorsPause
+	}
+	return ""
+}
+
+func (x *JoinShardResponse) GetRestored() bool {
+	if x != nil {
+		return x.Restored
+	}
+	return false
 }
 
 type RefuseHolderRequest struct {
@@ -1460,10 +1476,11 @@ type RecoverShardResponse struct {
 	Recovering    bool                   `protobuf:"varint,1,opt,name=recovering,proto3" json:"recovering,omitempty"`
 	Shards        uint32                 `protobuf:"varint,2,opt,name=shards,proto3" json:"shards,omitempty"` // exact on shard 0
 	Dropped       *Dropped               `protobuf:"bytes,4,opt,name=dropped,proto3" json:"dropped,omitempty"`
-	Next          []byte                 `protobuf:"bytes,5,opt,name=next,proto3" json:"next,omitempty"`                          // empty at the end of a pass
-	UnderWay      bool                   `protobuf:"varint,6,opt,name=under_way,json=underWay,proto3" json:"under_way,omitempty"` // an operator has not yet resumed the collector
-	Missing       int64                  `protobuf:"varint,9,opt,name=missing,proto3" json:"missing,omitempty"`                   // layers and parents that recovery has found missing
-	Version       uint64                 `protobuf:"varint,8,opt,name=version,proto3" json:"version,omitempty"`                   // changes with every repair, and is not 0 after a complete pass
+	Next          []byte                 `protobuf:"bytes,5,opt,name=next,proto3" json:"next,omitempty"`                                           // empty at the end of a pass
+	UnderWay      bool                   `protobuf:"varint,6,opt,name=under_way,json=underWay,proto3" json:"under_way,omitempty"`                  // an operator has not yet resumed the collector
+	Missing       int64                  `protobuf:"varint,9,opt,name=missing,proto3" json:"missing,omitempty"`                                    // layers and parents that recovery has found missing
+	Version       uint64                 `protobuf:"varint,8,opt,name=version,proto3" json:"version,omitempty"`                                    // changes with every repair, and is not 0 after a complete pass
+	VolumesAtRisk string                 `protobuf:"bytes,10,opt,name=volumes_at_risk,json=volumesAtRisk,proto3" json:"volumes_at_risk,omitempty"` // only on shard 0: names the hosts whose agents report such volumes, if any do
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1545,6 +1562,13 @@ func (x *RecoverShardResponse) GetVersion() uint64 {
 		return x.Version
 	}
 	return 0
+}
+
+func (x *RecoverShardResponse) GetVolumesAtRisk() string {
+	if x != nil {
+		return x.VolumesAtRisk
+	}
+	return ""
 }
 
 // Identifies the pin by which a link holds its parent.
@@ -4498,14 +4522,16 @@ const file_peer_proto_rawDesc = "" +
 	"\x05loads\x18\x02 \x03(\v2\x16.tidemark.v1.ShardLoadR\x05loads\"K\n" +
 	"\x10JoinShardRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12!\n" +
-	"\fafter_holder\x18\x02 \x01(\rR\vafterHolder\"\xca\x01\n" +
+	"\fafter_holder\x18\x02 \x01(\rR\vafterHolder\"\x8f\x02\n" +
 	"\x11JoinShardResponse\x12\x16\n" +
 	"\x06secret\x18\x01 \x01(\fR\x06secret\x12\x16\n" +
 	"\x06shards\x18\x02 \x01(\rR\x06shards\x12&\n" +
 	"\x0fhorizon_unix_ms\x18\x03 \x01(\x03R\rhorizonUnixMs\x12\x16\n" +
 	"\x06fenced\x18\x04 \x03(\rR\x06fenced\x12\x1b\n" +
 	"\tgone_back\x18\x05 \x01(\bR\bgoneBack\x12(\n" +
-	"\x10horizon_trail_ms\x18\a \x01(\x03R\x0ehorizonTrailMs\"c\n" +
+	"\x10horizon_trail_ms\x18\a \x01(\x03R\x0ehorizonTrailMs\x12'\n" +
+	"\x0foperators_pause\x18\b \x01(\tR\x0eoperatorsPause\x12\x1a\n" +
+	"\brestored\x18\t \x01(\bR\brestored\"c\n" +
 	"\x13RefuseHolderRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\rR\x06holder\x12\x18\n" +
@@ -4521,7 +4547,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06repair\x18\x03 \x01(\bR\x06repair\x12\x12\n" +
 	"\x04from\x18\x04 \x01(\fR\x04from\x12\x1b\n" +
-	"\tfinish_at\x18\x05 \x01(\x04R\bfinishAtJ\x04\b\x06\x10\a\"\xe9\x01\n" +
+	"\tfinish_at\x18\x05 \x01(\x04R\bfinishAtJ\x04\b\x06\x10\a\"\x91\x02\n" +
 	"\x14RecoverShardResponse\x12\x1e\n" +
 	"\n" +
 	"recovering\x18\x01 \x01(\bR\n" +
@@ -4531,7 +4557,9 @@ const file_peer_proto_rawDesc = "" +
 	"\x04next\x18\x05 \x01(\fR\x04next\x12\x1b\n" +
 	"\tunder_way\x18\x06 \x01(\bR\bunderWay\x12\x18\n" +
 	"\amissing\x18\t \x01(\x03R\amissing\x12\x18\n" +
-	"\aversion\x18\b \x01(\x04R\aversionJ\x04\b3\x104\"d\n" +
+	"\aversion\x18\b \x01(\x04R\aversion\x12&\n" +
+	"\x0fvolumes_at_risk\x18\n" +
+	" \x01(\tR\rvolumesAtRiskJ\x04\b3\x104\"d\n" +
 	"\x04Link\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\fR\x05token\x12!\n" +
 	"\fparent_shard\x18\x02 \x01(\rR\vparentShard\x12#\n" +

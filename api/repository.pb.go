@@ -1925,7 +1925,11 @@ type GetHoldResponse struct {
 	SharedLayers int32 `protobuf:"varint,5,opt,name=shared_layers,json=sharedLayers,proto3" json:"shared_layers,omitempty"`
 	// It is unconfirmed because its shard has gone back in time and lacks it, and not because that shard is
 	// down or slow. Pin the chain again before deletion resumes.
-	Lost          bool   `protobuf:"varint,6,opt,name=lost,proto3" json:"lost,omitempty"`
+	Lost bool `protobuf:"varint,6,opt,name=lost,proto3" json:"lost,omitempty"`
+	// The hold is in force, but a layer of its chain is missing or damaged. If an operator accepts that loss, the
+	// hold ends, and the layers above the missing one are deleted too. Save their data before deletion resumes.
+	Missing       bool   `protobuf:"varint,7,opt,name=missing,proto3" json:"missing,omitempty"`
+	Recovering    bool   `protobuf:"varint,8,opt,name=recovering,proto3" json:"recovering,omitempty"`                            // the shard is still finding out which layers are missing, so ask again soon
 	EncryptionKey []byte `protobuf:"bytes,30,opt,name=encryption_key,json=encryptionKey,proto3" json:"encryption_key,omitempty"` // as in PinResponse; never if it is unconfirmed
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1999,6 +2003,20 @@ func (x *GetHoldResponse) GetSharedLayers() int32 {
 func (x *GetHoldResponse) GetLost() bool {
 	if x != nil {
 		return x.Lost
+	}
+	return false
+}
+
+func (x *GetHoldResponse) GetMissing() bool {
+	if x != nil {
+		return x.Missing
+	}
+	return false
+}
+
+func (x *GetHoldResponse) GetRecovering() bool {
+	if x != nil {
+		return x.Recovering
 	}
 	return false
 }
@@ -4090,14 +4108,18 @@ const file_repository_proto_rawDesc = "" +
 	"\x04hold\x18\x01 \x01(\tR\x04hold\x12\x14\n" +
 	"\x05proof\x18\x02 \x01(\fR\x05proof\x12!\n" +
 	"\fcount_shared\x18\x03 \x01(\bR\vcountShared\x12+\n" +
-	"\x06caller\x18\x16 \x01(\v2\x13.tidemark.v1.CallerR\x06caller\"\x94\x02\n" +
+	"\x06caller\x18\x16 \x01(\v2\x13.tidemark.v1.CallerR\x06caller\"\xce\x02\n" +
 	"\x0fGetHoldResponse\x12%\n" +
 	"\x04hold\x18\x01 \x01(\v2\x11.tidemark.v1.HoldR\x04hold\x12(\n" +
 	"\x05chain\x18\x02 \x03(\v2\x12.tidemark.v1.LayerR\x05chain\x12.\n" +
 	"\arenewal\x18\x03 \x01(\v2\x14.tidemark.v1.RenewalR\arenewal\x12 \n" +
 	"\vunconfirmed\x18\x04 \x01(\bR\vunconfirmed\x12#\n" +
 	"\rshared_layers\x18\x05 \x01(\x05R\fsharedLayers\x12\x12\n" +
-	"\x04lost\x18\x06 \x01(\bR\x04lost\x12%\n" +
+	"\x04lost\x18\x06 \x01(\bR\x04lost\x12\x18\n" +
+	"\amissing\x18\a \x01(\bR\amissing\x12\x1e\n" +
+	"\n" +
+	"recovering\x18\b \x01(\bR\n" +
+	"recovering\x12%\n" +
 	"\x0eencryption_key\x18\x1e \x01(\fR\rencryptionKey\"\xe3\x01\n" +
 	"\vPackedChain\x12\x1e\n" +
 	"\n" +

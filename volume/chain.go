@@ -31,6 +31,12 @@ type chain struct {
 	// draftOpened says that the draft has become a hold to read from, and so needs no release of its own.
 	draftOpened bool
 	unheld      atomic.Pointer[error] // why the chain has no hold, or nil
+	// holdLost is set from the news that the hold has ended or is lost, until there is one again. Unlike
+	// unheld, it does not wait for a refusal, which a chain with a missing layer gets only from an operator.
+	holdLost atomic.Bool
+	// missing is set if the hold's shard last said that a layer of the chain is missing.
+	missing atomic.Bool
+	watched atomic.Bool // a call of checkHold is checking the hold again and again
 	// foreignHold is the ID of the hold that the chain had before its directory was copied or
 	// moved. If hosts need grants, the chain cites that hold to get one of its own. It is set
 	// before inherited is closed.
@@ -152,6 +158,7 @@ func (c *chain) reader(ctx context.Context, ended *client.Hold) (*client.Hold, e
 
 func (c *chain) newReader(ctx context.Context) (*client.Hold, error) {
 	if c.draft == nil || c.draftOpened {
+		c.holdLost.Store(true)
 		return c.pinAgain(ctx)
 	}
 	hold, ended := c.draft.Open(ctx)
@@ -161,6 +168,7 @@ func (c *chain) newReader(ctx context.Context) (*client.Hold, error) {
 		return hold, ended
 	}
 	// The draft is not released yet, because Volume.finish may still have to repeat its publish.
+	c.holdLost.Store(true)
 	hold, err := c.pinAgain(ctx)
 	if err != nil && errors.Is(ended, api.NotFound) {
 		// Whatever the pin's refusal, awaitProof must not take a hold that was lost for one that somebody has ended.
@@ -178,7 +186,7 @@ func (c *chain) pinAgain(ctx context.Context) (*client.Hold, error) {
 		c.holds.rescue.Notify()
 	}
 	if err == nil {
-		c.unheld.Store(nil)
+		c.noteHeld()
 		c.holds.log.Warn("a hold had ended or was in doubt while it was in use, and has been replaced", "layer", c.head())
 	}
 	return hold, err
@@ -205,6 +213,17 @@ func (c *chain) problem() error {
 		return *err
 	}
 	return nil
+}
+
+func (c *chain) noteHeld() {
+	c.unheld.Store(nil)
+	c.holdLost.Store(false)
+}
+
+// atRisk reports whether deletion could take some of the chain's layers. A fenced host has been given up already.
+func (c *chain) atRisk() bool {
+	problem := c.problem()
+	return (c.holdLost.Load() || c.missing.Load() || problem != nil) && !errors.Is(problem, ErrFenced)
 }
 
 // Chain implements layer.Source.

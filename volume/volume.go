@@ -151,6 +151,8 @@ type Status struct {
 	Terms *api.Terms
 	// Err says why the volume cannot be used, or why its last checkpoint failed.
 	Err error
+	// AtRisk says that the catalog no longer keeps all the layers that the volume reads, or may be about to give some up.
+	AtRisk bool
 	// Unchecked says why some unsaved writes have no checksums, so that their loss could go unnoticed.
 	Unchecked error
 }
@@ -173,6 +175,7 @@ func (v *Volume) Status() Status {
 		status.Err = cmp.Or(v.image.holding().problem(), status.Err)
 	}
 	status.Err = cmp.Or(base.problem(), v.checkTerms(), status.Err)
+	status.AtRisk = base.atRisk() || v.image != nil && v.image.holding().atRisk()
 	status.Unchecked = view.Unchecked()
 	status.DirtyBytes = view.WrittenBytes() + view.DroppedBytes()
 	status.Head = base.head()

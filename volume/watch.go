@@ -2,6 +2,7 @@ package volume
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/tidemark/tidemark/api"
@@ -10,8 +11,11 @@ import (
 )
 
 const (
-	// defaultCheckEvery is how often the catalog is asked whether the holds are still in force.
-	defaultCheckEvery = 5 * time.Minute
+	// defaultCheckEvery is how often the catalog is asked whether the holds are still in force. The runbooks
+	// give hosts five minutes, in which the answer must also reach the catalog with a heartbeat.
+	defaultCheckEvery = 4 * time.Minute
+	// missingCheckEvery takes its place for a chain with a missing layer, because an operator waits for that to end.
+	missingCheckEvery = 5 * time.Second
 	// checkTimeout is how long a shard has to confirm a hold.
 	checkTimeout = 5 * time.Second
 )
@@ -53,12 +57,25 @@ func (m *Manager) checkHolds() {
 	})
 }
 
-// checkHold replaces the chain's hold if it has been lost. If the chain has been released
-// meanwhile, it pins nothing.
+// checkHold confirms or replaces the chain's hold. While a layer is missing, or its shard has yet to
+// find out, one of the calls goes on checking.
 func (c *chain) checkHold(ctx context.Context) {
+	settled := c.confirmHold(ctx)
+	if settled || c.watched.Swap(true) {
+		return
+	}
+	defer c.watched.Store(false)
+	for !settled && clock.Sleep(ctx, missingCheckEvery) {
+		settled = c.confirmHold(ctx)
+	}
+}
+
+// confirmHold replaces the chain's hold if it has been lost, and reports whether the next check can
+// wait for the usual time. If the chain has been released meanwhile, it pins nothing.
+func (c *chain) confirmHold(ctx context.Context) (settled bool) {
 	hold, err := c.reader(ctx, nil)
 	if err != nil {
-		return
+		return true
 	}
 	asking, cancel := context.WithTimeout(ctx, checkTimeout)
 	defer cancel()
@@ -67,11 +84,25 @@ func (c *chain) checkHold(ctx context.Context) {
 	case err != nil:
 		// Treat an error as doubt. A shard that has lost a hold does not say so until deletion is
 		// resumed, which is too late.
+		if api.HoldInDoubt.In(err) || errors.Is(err, api.NotFound) {
+			c.noteLost(hold)
+		}
 		c.replaceDoubtful(ctx, hold)
 	case answer.Hold.GetReleased():
 		_, _ = c.reader(ctx, hold) // it notes a refusal for Status
 	default:
-		c.unheld.Store(nil)
+		c.noteHeld()
+		c.missing.Store(answer.Missing)
+		return !answer.Missing && !answer.Recovering
+	}
+	// A new hold, or a shard that answers again, may have other news of a layer that was missing.
+	return !c.missing.Load() || c.problem() != nil || c.users.Load() == 0
+}
+
+// noteLost notes that a hold is lost, unless it has been replaced meanwhile.
+func (c *chain) noteLost(hold *client.Hold) {
+	if c.hold.Load() == hold {
+		c.holdLost.Store(true)
 	}
 }
 
@@ -90,5 +121,6 @@ func (c *chain) replaceDoubtful(ctx context.Context, doubtful *client.Hold) {
 		return
 	}
 	c.hold.Store(hold)
+	c.noteHeld()              // another check may have found the old hold lost since the pin
 	_ = doubtful.Release(ctx) // after an error the SDK goes on in the background
 }

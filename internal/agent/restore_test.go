@@ -2,6 +2,8 @@ package agent_test
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -13,6 +15,7 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/agent/agenttest"
 	"github.com/tidemark/tidemark/internal/config"
+	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/local/localtest"
 )
@@ -25,13 +28,19 @@ func (w *world) backUp() string {
 // restore replaces the cluster's one node by one that starts from a backup.
 func (w *world) restore(backup string) {
 	w.Helper()
+	w.startFrom(backup)
+	w.run("fsck")
+}
+
+// startFrom is restore, without waiting for the recovery.
+func (w *world) startFrom(backup string) {
+	w.Helper()
 	node := w.cluster.Nodes()[0]
 	node.Kill()
 	w.check(os.RemoveAll(node.Dir))
 	w.run("backup", "restore", backup, "--config", node.Config, "--yes")
 	w.check(node.Start())
 	w.check(node.Ready(w.ctx))
-	w.run("fsck")
 }
 
 func (w *world) chainOf(snapshot string) []*api.Layer {
@@ -131,6 +140,128 @@ func outliveARestore(w *world, h host) {
 	}
 	// The second volume's first hold was released after the backup, so the restore had brought it back.
 	w.eventually("no hold is left", func() bool { return w.holds(h.Status().Holder) == 0 })
+}
+
+// awaitAtRisk waits until the agent names exactly these volumes as at risk.
+func (h host) awaitAtRisk(want ...string) {
+	h.w.Helper()
+	h.Await(fmt.Sprint("the volumes at risk to be ", want), func(s *api.GetAgentStatusResponse) bool {
+		var named []string
+		for _, p := range s.Problems {
+			if p.Kind == "agent_volume_at_risk" {
+				name, _, _ := strings.Cut(strings.TrimPrefix(p.What, "volume "), ":")
+				named = append(named, name)
+			}
+		}
+		slices.Sort(named)
+		return slices.Equal(named, want)
+	})
+}
+
+// wantResumeRefused checks that deletion cannot resume, once the catalog has heard of a volume at risk.
+func (w *world) wantResumeRefused(flags ...string) {
+	w.Helper()
+	w.eventually("the catalog has heard of the volume", func() bool {
+		status, _ := w.tidemark("status") // it fails if there are problems
+		return strings.Contains(status, "agent_volume_at_risk")
+	})
+	output, err := w.tidemark(append([]string{"gc", "resume", "--timeout", "5s"}, flags...)...)
+	if err == nil || !strings.Contains(output, "could destroy volumes") {
+		w.Fatalf("gc resume did not wait for the volume: %v\n%s", err, output)
+	}
+}
+
+// The backup has a fork's layer on shard 0, but not its template on shard 1. One volume's hold is in the
+// backup, and is confirmed. The other's is not, and its pin is neither granted nor refused.
+func TestAVolumeWhoseAncestorIsLostIsReportedInTime(t *testing.T) {
+	w := startWorld(t, 1, open, func(c *config.Node) { c.Shards = 2 })
+	h := w.startHost()
+	backup := time.Now().UTC().Format("20060102T150405.000Z")
+	backUp := func(shard uint32) {
+		_, err := w.sdk.Raw().BackUpShard(w.ctx, &api.BackUpShardRequest{Shard: shard, Backup: backup})
+		w.check(err)
+	}
+	isOn := func(shard ids.Shard, id string) bool {
+		of, err := ids.Check(id)
+		w.check(err)
+		return of == shard
+	}
+	backUp(1)
+	content := files{"disk": noise(8 * mib)}
+	var template, fork string
+	w.eventually("a template lands on shard 1", func() bool {
+		template = w.push(content)
+		return isOn(1, template)
+	})
+	h.open("held", template)
+	w.eventually("a fork lands on shard 0", func() bool {
+		h.close("held")
+		h.open("held", template)
+		w.writeAt(h.Path("held", "disk"), content["disk"], noise(page), 0)
+		fork = h.checkpoint("held")
+		return isOn(0, fork)
+	})
+	backUp(0)
+	h.open("unheld", fork)
+	contents := map[string]files{"held": content, "unheld": {"disk": slices.Clone(content["disk"])}}
+	for name, content := range contents {
+		w.writeAt(h.Path(name, "disk"), content["disk"], noise(page), page)
+	}
+	lost := w.chainOf(fork)
+
+	w.startFrom(backup)
+	_, _ = w.tidemark("fsck") // it fails, because the template is missing
+	h.awaitAtRisk("held", "unheld")
+	w.run("gc", "accept-loss", "--yes")
+	w.wantResumeRefused("--restored", "--yes")
+	for name := range contents {
+		h.checkpoint(name)
+	}
+	w.run("gc", "resume", "--restored", "--yes")
+	w.eventually("the lost layers are deleted", func() bool { return !slices.ContainsFunc(lost, w.isStored) })
+	for name, content := range contents {
+		w.wantFile(h.Path(name, "disk"), content["disk"])
+		w.wantSnapshot(h.checkpoint(name), content)
+	}
+}
+
+// The volume's base is a checkpoint that only the undone cluster had.
+func TestUndoingARestoreWaitsForTheVolumes(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.startHost()
+	content := files{"disk": noise(mib)}
+	template := w.push(content)
+	h.open("vm", template)
+	h.open("abandoned", template)
+	backup := w.backUp()
+	node := w.cluster.Nodes()[0]
+	node.Kill()
+	w.check(os.Rename(node.Dir, node.Dir+".old"))
+	w.restore(backup)
+	w.writeAt(h.Path("abandoned", "disk"), slices.Clone(content["disk"]), noise(page), 0)
+	h.checkpoint("abandoned")
+	w.writeAt(h.Path("vm", "disk"), content["disk"], noise(page), 0)
+	lost := w.chainOf(h.checkpoint("vm"))[1]
+	w.writeAt(h.Path("vm", "disk"), content["disk"], noise(page), page)
+
+	node.Kill()
+	store := w.cluster.File().Stores()[0]
+	restores, err := filepath.Glob(filepath.Join(store.Dir, store.Bucket, "tidemark/*/restores/1.json"))
+	w.check(errors.Join(err, os.Remove(restores[0]), os.RemoveAll(node.Dir), os.Rename(node.Dir+".old", node.Dir)))
+	w.check(node.Start())
+	w.eventually("the old cluster takes the bucket back", func() bool {
+		_, err := w.tidemark("force-start", "--yes")
+		return err == nil
+	})
+	w.run("fsck")
+	h.awaitAtRisk("abandoned", "vm")
+	w.run("gc", "accept-loss", "--yes")
+	w.wantResumeRefused()
+	h.checkpoint("vm")
+	h.awaitAtRisk("abandoned")
+	w.run("gc", "resume", "--abandon-volumes")
+	w.eventually("the lost layer is deleted", func() bool { return !w.isStored(lost) })
+	w.wantSnapshot(h.checkpoint("vm"), content)
 }
 
 // The restored catalog has never heard of the host's holder, nor of one volume's layer. That layer

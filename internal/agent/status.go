@@ -119,6 +119,14 @@ func (a *agent) problems() []*api.Problem {
 					"to a directory on a larger tmpfs that outlives the agent, and restart the agent.",
 			})
 		}
+		if status.AtRisk {
+			problems = append(problems, &api.Problem{
+				Kind: "agent_volume_at_risk",
+				What: fmt.Sprintf("volume %s: its hold is lost or a layer of its chain is missing, so deletion could destroy it", v.Name()),
+				Advice: "Take a checkpoint before `tidemark gc resume`. If layers are missing, first put them back or run `tidemark gc accept-loss`. " +
+					"If this stays after a checkpoint, resume the VM from that checkpoint in a new volume, and close this one.",
+			})
+		}
 		if err := cmp.Or(a.fs.Loss(v), status.Err); err != nil {
 			problems = append(problems, &api.Problem{
 				Kind: "agent_volume_failed",

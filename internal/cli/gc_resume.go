@@ -20,7 +20,8 @@ func init() {
 		Long: `Resume ends a pause, also one that an alarm began. See gc status for the reason
 first. While an alarm still rings, as it does while replicas differ, it waits.
 After force-start or a restore, run fsck first, and gc accept-loss if it finds
-missing layers.
+missing layers. It then waits while an agent reports a volume at risk, which a
+checkpoint on that host saves.
 
 A shard that both gc pause and an alarm have paused needs --alarm, so that a script
 which only means to end its own pause cannot end the alarm's.
@@ -35,16 +36,17 @@ its disks were rolled back, and pauses. If you know that they were not, use
 	restored := cmd.Flags().Bool("restored", false, "end the pause that a restore began")
 	alarm := cmd.Flags().Bool("alarm", false, "end an alarm's pause together with that of gc pause")
 	uncleanStop := cmd.Flags().Bool("unclean-stop", false, "end only the pause that follows an unclean stop")
+	abandon := cmd.Flags().Bool("abandon-volumes", false, "do not wait for the volumes that agents report as at risk; they may lose all their data")
 	cmd.MarkFlagsMutuallyExclusive("unclean-stop", "restored")
 	cmd.MarkFlagsMutuallyExclusive("unclean-stop", "alarm")
 	r := newRemote(cmd, shortTimeout, func(ctx context.Context, r *remote, _ []string) error {
 		if *uncleanStop {
-			return resumeAfterUncleanStop(ctx, r)
+			return resumeAfterUncleanStop(ctx, r, *abandon)
 		}
 		resume := func(ctx context.Context) error {
 			r.heading("SHARD", "COLLECTOR")
 			_, err := onEveryShard(ctx, r, func(shard uint32) (*api.ResumeCollectorResponse, error) {
-				return r.Raw().ResumeCollector(ctx, &api.ResumeCollectorRequest{Shard: shard, Restored: *restored, Alarm: *alarm})
+				return r.Raw().ResumeCollector(ctx, &api.ResumeCollectorRequest{Shard: shard, Restored: *restored, Alarm: *alarm, AbandonVolumes: *abandon})
 			}, func(*api.ResumeCollectorResponse) []any { return []any{"running"} })
 			return err
 		}
@@ -58,13 +60,13 @@ its disks were rolled back, and pauses. If you know that they were not, use
 }
 
 // resumeAfterUncleanStop waits until the shards agree, ends that one pause, and shows what is left.
-func resumeAfterUncleanStop(ctx context.Context, r *remote) error {
+func resumeAfterUncleanStop(ctx context.Context, r *remote, abandonVolumes bool) error {
 	if _, err := r.Raw().Settle(ctx, &api.SettleRequest{}); err != nil {
 		return err
 	}
 	r.heading("SHARD", "COLLECTOR")
 	_, err := onEveryShard(ctx, r, func(shard uint32) (*api.GetCollectorResponse, error) {
-		if _, err := r.Raw().ResumeCollector(ctx, &api.ResumeCollectorRequest{Shard: shard, UncleanStop: true}); err != nil {
+		if _, err := r.Raw().ResumeCollector(ctx, &api.ResumeCollectorRequest{Shard: shard, UncleanStop: true, AbandonVolumes: abandonVolumes}); err != nil {
 			return nil, err
 		}
 		return r.Raw().GetCollector(ctx, &api.GetCollectorRequest{Shard: shard})

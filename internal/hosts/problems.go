@@ -17,11 +17,12 @@ import (
 var agentKinds = []string{
 	"agent_cache_unwritable", "agent_cannot_start", "agent_disk_low",
 	"agent_earlier_life_unfenced", "agent_fuse_timeout", "agent_memory_exposed", "agent_volume_failed",
-	"agent_indexes_full", "agent_writes_unchecked",
+	"agent_indexes_full", "agent_writes_unchecked", atRiskKind,
 }
 
 const (
-	otherKind = "agent_other"
+	otherKind  = "agent_other"
+	atRiskKind = "agent_volume_at_risk"
 	// namedHosts is how many hosts a problem names.
 	namedHosts = 5
 )
@@ -59,19 +60,25 @@ func (w *Detector) Problems() []*api.Problem {
 	hostsOf := w.hostsByKind()
 	var problems []*api.Problem
 	for _, kind := range slices.Sorted(maps.Keys(hostsOf)) {
-		hosts := hostsOf[kind]
-		slices.Sort(hosts)
-		names := strings.Join(hosts[:min(len(hosts), namedHosts)], ", ")
-		if len(hosts) > namedHosts {
-			names += fmt.Sprintf(" and %d more", len(hosts)-namedHosts)
-		}
 		problems = append(problems, &api.Problem{
 			Kind:   kind,
-			What:   fmt.Sprintf("%s is reported by the agent on %s", kind, names),
+			What:   fmt.Sprintf("%s is reported by the agent on %s", kind, nameSome(hostsOf[kind])),
 			Advice: "Run `tidemark agent status` there, which says what to do.",
 		})
 	}
 	return problems
+}
+
+// VolumesAtRisk names the hosts whose agents report volumes that deletion could destroy. It returns "" if there is none.
+func (w *Detector) VolumesAtRisk() string { return nameSome(w.hostsByKind()[atRiskKind]) }
+
+func nameSome(hosts []string) string {
+	slices.Sort(hosts)
+	names := strings.Join(hosts[:min(len(hosts), namedHosts)], ", ")
+	if len(hosts) > namedHosts {
+		names += fmt.Sprintf(" and %d more", len(hosts)-namedHosts)
+	}
+	return names
 }
 
 func (w *Detector) hostsByKind() map[string][]string {

@@ -14,9 +14,16 @@ func (c calls) Settle(ctx context.Context, _ *api.SettleRequest) (*api.SettleRes
 }
 
 func (c calls) RecoverShard(ctx context.Context, req *api.RecoverShardRequest) (*api.RecoverShardResponse, error) {
-	return via(func(l *Local, ctx context.Context, req *api.RecoverShardRequest) (*api.RecoverShardResponse, error) {
-		return l.Recoverer.RecoverShard(ctx, req)
-	}, (*peer).RecoverShard).on(ctx, c, req.Shard, req)
+	return via((*Local).RecoverShard, (*peer).RecoverShard).on(ctx, c, req.Shard, req)
+}
+
+// RecoverShard adds to the shard's answer what the agents report, which only the failure detector knows.
+func (l *Local) RecoverShard(ctx context.Context, req *api.RecoverShardRequest) (*api.RecoverShardResponse, error) {
+	reply, err := l.Recoverer.RecoverShard(ctx, req)
+	if err == nil && l.Detector != nil {
+		reply.VolumesAtRisk = l.Detector.VolumesAtRisk()
+	}
+	return reply, err
 }
 
 func (c calls) Resync(ctx context.Context, req *api.ResyncRequest) (*api.ResyncResponse, error) {

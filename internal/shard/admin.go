@@ -45,7 +45,7 @@ func (s *Shard) ResumeCollector(ctx context.Context, req *api.ResumeCollectorReq
 		return &api.ResumeCollectorResponse{}, nil
 	}
 	if before.NotResumed() {
-		if err := s.allWhole(ctx); err != nil {
+		if err := s.allWhole(ctx, req.GetAbandonVolumes()); err != nil {
 			return nil, err
 		}
 	}
@@ -73,9 +73,10 @@ func (s *Shard) ResumeCollector(ctx context.Context, req *api.ResumeCollectorReq
 // allWhole returns an error while any shard is recovering, or has layers that its recovery found
 // missing. A link whose parent is gone or unsealed has no hold on that parent. So if a shard
 // resumed deletion meanwhile, it could delete the rest of a chain that no operator has given up
-// (I13).
-func (s *Shard) allWhole(ctx context.Context) error {
+// (I13). It also waits for the volumes that still read lost layers to be saved, unless they are abandoned.
+func (s *Shard) allWhole(ctx context.Context, abandonVolumes bool) error {
 	shards := uint32(1)
+	var atRisk string
 	for shard := uint32(0); shard < shards; shard++ {
 		other, err := s.Peers.RecoverShard(ctx, &api.RecoverShardRequest{Shard: shard})
 		switch {
@@ -87,6 +88,12 @@ func (s *Shard) allWhole(ctx context.Context) error {
 			return api.Errorf(api.InvalidArgument, "shard %d has missing layers; put them back, or give them up with tidemark gc accept-loss", shard)
 		}
 		shards = max(shards, other.Shards)
+		atRisk = cmp.Or(atRisk, other.VolumesAtRisk)
+	}
+	if atRisk != "" && !abandonVolumes {
+		// This is worth repeating, because only the agent's next heartbeat says that a volume was saved.
+		return api.Errorf(api.Unavailable, "deletion could destroy volumes that are in use on %s; save those that tidemark agent status names there, "+
+			"or give them up with gc resume --abandon-volumes", atRisk)
 	}
 	return nil
 }

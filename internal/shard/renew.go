@@ -44,6 +44,9 @@ func (s *Shard) GetHold(ctx context.Context, req *api.GetHoldRequest) (*api.GetH
 	if err != nil {
 		return nil, err
 	}
+	state := view.State()
+	_, reply.Missing = s.findingIn(view.View, &state, hold.Layer)
+	reply.Recovering = state.Recovery.StopsGrants()
 	if req.CountShared {
 		reply.SharedLayers = int32(inspect.SharedLayers(view.View, entries))
 	}

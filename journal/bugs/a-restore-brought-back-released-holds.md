@@ -3,7 +3,7 @@
 - **Bugs:** K62, A20
 - **Status:** fixed
 - **Tests:** `TestAnAgentReleasesTheHoldsThatARestoreBringsBack`, `TestAGrantStaysUsedWhenItsHoldComesBack` and `TestAHostThatIsOffDuringARestoreFencesItsEarlierLife` in `internal/agent`
-- **Cost:** An agent keeps the IDs of released holds on disk, and lists its holds every five minutes.
+- **Cost:** An agent keeps the IDs of released holds on disk, and lists its holds every four minutes.
 
 ## How it showed
 

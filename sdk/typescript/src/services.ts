@@ -349,6 +349,8 @@ const schema: Schema = {
     unconfirmed: { type: "boolean" },
     sharedLayers: { type: "number" },
     lost: { type: "boolean" },
+    missing: { type: "boolean" },
+    recovering: { type: "boolean" },
     encryptionKey: { type: "Uint8Array" },
   },
   GetLayerRequest: {

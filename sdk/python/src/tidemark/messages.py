@@ -351,6 +351,11 @@ class GetHoldResponse:
     lost: bool = False
     """It is unconfirmed because its shard has gone back in time and lacks it, and not because that shard is
     down or slow. Pin the chain again before deletion resumes."""
+    missing: bool = False
+    """The hold is in force, but a layer of its chain is missing or damaged. If an operator accepts that loss, the
+    hold ends, and the layers above the missing one are deleted too. Save their data before deletion resumes."""
+    recovering: bool = False
+    """the shard is still finding out which layers are missing, so ask again soon"""
     encryption_key: builtins.bytes = b""
     """as in PinResponse; never if it is unconfirmed"""
 
