@@ -148,11 +148,8 @@ func TestARestoreOverASilentClusterCanBeUndone(t *testing.T) {
 	w.delete(kept[1])
 	w.cli(0, "gc", "accept-loss", "--yes")
 	outlastTheWait()
-	w.killAll()
+	w.withdrawRestore()
 
-	restores, err := filepath.Glob(objectPath(w.store, "tidemark/*/restores/1.json"))
-	w.expect(err == nil && len(restores) == 1, restores)
-	w.check(os.Remove(restores[0]))
 	w.swapDirs(".old")
 	w.startAll()
 	w.waitForOwnership(api.OwnershipState_OWNERSHIP_STATE_FOREIGN)
@@ -167,4 +164,77 @@ func TestARestoreOverASilentClusterCanBeUndone(t *testing.T) {
 	w.check(readAll(w.ctx, hold))
 	w.cli(0, "backup", "take")
 	eventually(w, "fsck passes", func() bool { return w.command(localtest.Binary(w), "fsck").Run() == nil })
+}
+
+// withdrawRestore turns the first restored cluster off, and deletes the object that gave it the repository.
+func (w *world) withdrawRestore() {
+	w.killAll()
+	restores, err := filepath.Glob(objectPath(w.store, "tidemark/*/restores/1.json"))
+	w.expect(err == nil && len(restores) == 1, restores)
+	w.check(os.Remove(restores[0]))
+}
+
+func (w *world) setShards(n int) {
+	for _, node := range w.cluster.Nodes() {
+		w.reconfigure(node, func(c *config.Node) { c.Shards = n })
+	}
+}
+
+// awaitShards waits until there are so many shards, and each owns the bucket.
+func (w *world) awaitShards(n int) {
+	eventually(w, "all shards exist", func() bool { return len(w.topology().Leaders) == n })
+	w.waitForOwnership(api.OwnershipState_OWNERSHIP_STATE_OWNER)
+}
+
+// The record of a shard that only the undone cluster had does not make it a shard of the old one.
+func TestARestoreWithMoreShardsCanBeUndone(t *testing.T) {
+	t.Parallel()
+	for name, shards := range map[string]int{"TheOldNumber": 2, "TheNewNumber": 3} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w, _ := startOwned(t, local.Options{Nodes: 1, Shards: 2})
+			backup := w.cli(0, "backup", "take")
+			kept := w.publishOnEveryShard()
+			w.killAll()
+			w.copyDirs(".old")
+			w.setShards(3)
+			w.restoreFrom(backup)
+			w.awaitShards(3)
+			w.withdrawRestore()
+
+			w.swapDirs(".old")
+			w.setShards(shards)
+			w.check(w.cluster.Nodes()[0].Start())
+			eventually(w, "the old shards have found the new cluster's records", func() bool {
+				status, _ := w.sdk.Raw().GetStatus(w.within(5*time.Second), &api.GetStatusRequest{})
+				return len(status.GetShards()) == shards && !slices.ContainsFunc(status.Shards[:2], func(s *api.ShardStatus) bool {
+					return s.Collector.GetOwnership().GetState() != api.OwnershipState_OWNERSHIP_STATE_FOREIGN
+				})
+			})
+			w.cli(0, "force-start", "--yes")
+			w.cli(0, "fsck", "--timeout", "1m")
+			w.cli(0, "gc", "resume")
+			for _, s := range kept {
+				w.restore(s)
+			}
+		})
+	}
+}
+
+// The second restore has the number of the first, whose records are in the bucket.
+func TestARestoreCanFollowOneThatWasUndone(t *testing.T) {
+	t.Parallel()
+	w, _ := startOwned(t, local.Options{Nodes: 1, Shards: 2})
+	kept := w.publishOnEveryShard()
+	backup := w.cli(0, "backup", "take")
+	w.restoreFrom(backup)
+	w.cli(0, "fsck")
+	w.withdrawRestore()
+
+	w.restoreFrom(backup)
+	w.cli(0, "fsck", "--timeout", "1m")
+	w.host = w.register("later", "first")
+	for _, s := range kept {
+		w.restore(s)
+	}
 }

@@ -32,8 +32,12 @@ func (r *remote) takeOver(ctx context.Context, cmd *cobra.Command, wanted func(i
 	}
 	var plan strings.Builder
 	var requests []*api.TakeOverRequest
+	var silent []ids.Shard
 	for id, shard := range shards {
 		owner := shard.Collector.GetOwnership()
+		if wanted(ids.Shard(id)) && owner == nil {
+			silent = append(silent, ids.Shard(id))
+		}
 		if !wanted(ids.Shard(id)) || !ownership.NeedsTakeover(owner.GetState()) {
 			continue
 		}
@@ -49,7 +53,7 @@ func (r *remote) takeOver(ctx context.Context, cmd *cobra.Command, wanted func(i
 	if len(requests) == 0 {
 		return false, nil
 	}
-	return true, r.confirmed(cmd, plan.String()+takeOverPlan, func(ctx context.Context) error {
+	err = r.confirmed(cmd, plan.String()+takeOverPlan, func(ctx context.Context) error {
 		for _, req := range requests {
 			if _, err := r.Raw().TakeOver(ctx, req); err != nil {
 				return fmt.Errorf("shard %d: %w", req.Shard, err)
@@ -58,6 +62,15 @@ func (r *remote) takeOver(ctx context.Context, cmd *cobra.Command, wanted func(i
 		}
 		return nil
 	})
+	if err != nil || requests[0].Shard != 0 || len(silent) == 0 {
+		return true, err
+	}
+	// A shard that is being added reads its record only once shard 0 serves. It finds another
+	// history's if a restore with more shards is being undone.
+	ctx, cancel := r.limit(cmd.Context())
+	defer cancel()
+	_, err = r.takeOver(ctx, cmd, func(id ids.Shard) bool { return slices.Contains(silent, id) }, silent)
+	return true, err
 }
 
 // awaitVerdicts returns every shard's status, once those that were just forced have

@@ -109,6 +109,9 @@ func (l *Layers) RestoredFrom(ctx context.Context) (Restore, error) {
 
 // Supersede begins the next generation, which ends this one. It can be repeated after a lost reply.
 func (l *Layers) Supersede(ctx context.Context, r Restore) error {
+	if err := l.markServed(ctx, r.Records); err != nil {
+		return err
+	}
 	r.Founders = slices.Sorted(slices.Values(r.Founders))
 	text, _ := json.Marshal(r)
 	name := restoreName(l.generation + 1)

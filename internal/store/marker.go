@@ -250,19 +250,6 @@ func checkBucketCount(ctx context.Context, bucket Bucket, repository ids.Reposit
 	return nil
 }
 
-// Founded reports whether a shard has served in this generation, which its first ownership record
-// shows. From then on, empty disks mean that the shard's data was lost, not that the shard is new.
-// If a false 404 makes this return false, a new shard is created, but the record then stops it
-// (I13).
-func (l *Layers) Founded(ctx context.Context, shard ids.Shard) (bool, error) {
-	records, err := l.ReadRecords(ctx, shard)
-	if err != nil || records[0].Data == nil {
-		return false, err
-	}
-	record, err := recovery.ParseRecord(string(records[0].Data))
-	return record.Generation >= l.generation, err
-}
-
 // ClaimHolders claims the first block of holder numbers, from lowest on, that
 // no earlier call has claimed.
 func (l *Layers) ClaimHolders(ctx context.Context, lowest uint32) (block uint32, err error) {

@@ -2,7 +2,6 @@ package store
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 
@@ -17,23 +16,14 @@ type memberObjects struct {
 	mark string
 }
 
-// memberObjects gives each restored cluster lists of its own, so that the old cluster still has its
-// lists if the restore is undone. The number of such a restore is used again, so it is not enough.
+// memberObjects gives each cluster lists of its own, so that the old cluster still has its lists if
+// a restore is undone.
 func (l *Layers) memberObjects(ctx context.Context, shard ids.Shard) (memberObjects, error) {
-	root := ""
-	if l.generation > 0 {
-		name := restoreName(l.generation)
-		restore, err := l.ReadOwn(ctx, name)
-		if errors.Is(err, ErrMissing) {
-			// The bucket was rolled back, and an operator must still be able to take it over.
-			err = l.confirmUnlisted(ctx, restorePrefix, name)
-		}
-		if err != nil {
-			return memberObjects{}, err
-		}
-		sum := sha256.Sum256(restore)
-		root = fmt.Sprintf("restored/%d-%x/", l.generation, sum[:8])
+	origin, err := l.origin(ctx)
+	if err != nil {
+		return memberObjects{}, err
 	}
+	root := origin.root()
 	return memberObjects{
 		prefix: root + "members/",
 		list:   fmt.Sprintf("%smembers/%d.json", root, shard),

@@ -1,12 +1,17 @@
 package store
 
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"io"
 	"strings"
 	"testing"
+
+	"github.com/tidemark/tidemark/internal/catalog/recovery"
+	"github.com/tidemark/tidemark/internal/ids"
 )
 
 // A restoreDenier says that the first restore does not exist, either once or always.
@@ -57,4 +62,42 @@ func TestAFalse404LetsNoEarlierGenerationDeleteABackup(t *testing.T) {
 	if err == nil || bucket.objects[backup] == nil {
 		t.Errorf("the old cluster has deleted the backup, and got %v", err)
 	}
+}
+
+// After an undo, a shard of the old cluster must not start empty, and one of the new cluster must not be waited for.
+func TestAShardIsFoundedOnlyInTheClustersInWhichItHasServed(t *testing.T) {
+	bucket := newMemoryBucket()
+	old := NewLayers(found(t, bucket), []Bucket{bucket})
+	write := func(generation, shards int) (records [][]string) {
+		for shard := range ids.Shard(shards) {
+			value := recovery.Record{Epoch: rand.Text(), Number: 1, Generation: generation}.String()
+			bucket.objects[old.recordKey(shard)] = []byte(value)
+			records = append(records, []string{value})
+		}
+		return records
+	}
+	restore := func(records [][]string) *Layers {
+		if err := cmp.Or(old.Check(t.Context()), old.Supersede(t.Context(), Restore{Founders: founders, Records: records})); err != nil {
+			t.Fatal(err)
+		}
+		return NewLayers(old.Cluster()+".1", []Bucket{bucket})
+	}
+	want := func(cluster string, l *Layers, shards ids.Shard) {
+		for shard := range ids.Shard(4) {
+			if founded, err := l.Founded(t.Context(), shard); founded != (shard < shards) || err != nil {
+				t.Errorf("in %s, which has %d shards, shard %d is founded: %v, %v", cluster, shards, shard, founded, err)
+			}
+		}
+	}
+	first := restore(write(0, 2))
+	want("the restored cluster before its start", first, 0)
+	undone := write(1, 3)
+	want("the restored cluster", first, 3)
+	delete(bucket.objects, old.ownKey(restoreName(1)))
+	want("the old cluster after the undo", old, 2)
+	second := restore(undone)
+	want("the second restored cluster before its start", second, 0)
+	write(1, 3)
+	want("the second restored cluster", second, 3)
+	want("the old cluster after the second restore", old, 2)
 }

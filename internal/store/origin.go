@@ -1,0 +1,113 @@
+package store
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/tidemark/tidemark/internal/catalog/recovery"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// An origin tells a cluster from the others that have had the repository. The generation alone
+// does not, because the number of a restore that was undone is used again.
+type origin struct {
+	generation int
+	restore    []byte // as it is stored; nil for the first cluster
+}
+
+func (l *Layers) origin(ctx context.Context) (origin, error) {
+	if l.generation == 0 {
+		return origin{}, nil
+	}
+	name := restoreName(l.generation)
+	restore, err := l.ReadOwn(ctx, name)
+	if errors.Is(err, ErrMissing) {
+		// The bucket was rolled back, and an operator must still be able to take it over.
+		err = l.confirmUnlisted(ctx, restorePrefix, name)
+	}
+	return origin{generation: l.generation, restore: restore}, err
+}
+
+// root begins the names of the objects that belong to this cluster alone.
+func (o origin) root() string {
+	if o.generation == 0 {
+		return ""
+	}
+	sum := sha256.Sum256(o.restore)
+	return fmt.Sprintf("restored/%d-%x/", o.generation, sum[:8])
+}
+
+// servedMark names the object which says that a shard had served in this cluster before a restore.
+func (o origin) servedMark(shard ids.Shard) string {
+	return fmt.Sprintf("%sserved/%d", o.root(), shard)
+}
+
+// wrote reports whether this cluster wrote a shard's ownership record in the first bucket. A record
+// that its restore has found there is another's, whatever generation it names.
+func (o origin) wrote(shard ids.Shard, value string) (bool, error) {
+	var restore Restore
+	if o.restore != nil {
+		if err := json.Unmarshal(o.restore, &restore); err != nil {
+			return false, err
+		}
+	}
+	if int(shard) < len(restore.Records) && slices.Contains(restore.Records[shard], value) {
+		return false, nil
+	}
+	record, err := recovery.ParseRecord(value)
+	return err == nil && record.Generation == o.generation, err
+}
+
+// Founded reports whether a shard has served in this cluster, which its first ownership record
+// shows. From then on, empty disks mean that the shard's data was lost, not that the shard is new.
+// If a false 404 makes this return false, a new shard is created, but the record then stops it
+// (I13).
+func (l *Layers) Founded(ctx context.Context, shard ids.Shard) (bool, error) {
+	records, err := l.ReadRecords(ctx, shard)
+	if err != nil || records[0].Data == nil {
+		return false, err
+	}
+	origin, err := l.origin(ctx)
+	if err != nil {
+		return false, err
+	}
+	if own, err := origin.wrote(shard, string(records[0].Data)); own || err != nil {
+		return own, err
+	}
+	_, err = l.ReadOwn(ctx, origin.servedMark(shard))
+	if errors.Is(err, ErrMissing) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// markServed keeps what the ownership records show of this cluster's shards, before a restored
+// cluster replaces them. Founded needs that if the restore is undone.
+func (l *Layers) markServed(ctx context.Context, records [][]string) error {
+	origin, err := l.origin(ctx)
+	if err != nil {
+		return err
+	}
+	for i, values := range records {
+		shard := ids.Shard(i)
+		// A record that is damaged or gone may have been this cluster's.
+		if own, err := origin.wrote(shard, values[0]); !own && err == nil {
+			continue
+		}
+		err := Patiently(ctx, func() error {
+			err := l.CreateOwn(ctx, origin.servedMark(shard), []byte("served\n"))
+			if errors.Is(err, ErrExists) {
+				return nil
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
