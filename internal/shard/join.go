@@ -52,6 +52,7 @@ func (s *Shard) Start(ctx context.Context, shards int) error {
 				if page.GoneBack {
 					recovery.NoteGoingBack(tx)
 				}
+				recovery.InheritPauses(tx, page.OperatorsPause, page.Restored)
 			})
 		}
 		if err := do(func(tx *catalog.Tx) {
@@ -102,6 +103,7 @@ func (s *Shard) JoinShard(ctx context.Context, req *api.JoinShardRequest) (*api.
 		return &api.JoinShardResponse{
 			Secret: []byte(tx.State.Secret), Shards: uint32(tx.State.Shards), HorizonUnixMs: tx.State.Horizon, HorizonTrailMs: tx.State.Trail,
 			Fenced: tx.Fenced(req.AfterHolder, maxPage), GoneBack: tx.State.Recovery.GoneBack(),
+			OperatorsPause: tx.State.OperatorsPause, Restored: tx.State.Recovery.Restored,
 		}, nil
 	})
 }

@@ -22,6 +22,20 @@ func PauseForOperator(tx *catalog.Tx, reason string) {
 	s.Paused = cmp.Or(s.Paused, reason)
 }
 
+// InheritPauses gives a shard that joins those pauses of shard 0 that are meant for the whole
+// repository: an operator's, and a restore's.
+func InheritPauses(tx *catalog.Tx, operatorsPause string, restored bool) {
+	if operatorsPause != "" {
+		PauseForOperator(tx, operatorsPause)
+	}
+	if restored {
+		r := &tx.State.Recovery
+		r.Restored = true
+		r.Phase = cmp.Or(r.Phase, schema.PhaseRecovered) // A shard that is new has nothing to repair.
+		addPause(tx.State, restoredPause)
+	}
+}
+
 // addPause adds a reason to the earlier ones. One resume ends them all, so the operator must see
 // them all.
 func addPause(s *schema.State, reason string) {
