@@ -3930,6 +3930,7 @@ type ConfirmSuccessorsResponse struct {
 	LastBackup    string                 `protobuf:"bytes,3,opt,name=last_backup,json=lastBackup,proto3" json:"last_backup,omitempty"`                                                   // the highest ID of a backup that has begun to read this shard, or ""
 	ReplicasLag   bool                   `protobuf:"varint,4,opt,name=replicas_lag,json=replicasLag,proto3" json:"replicas_lag,omitempty"`                                               // some replica may lack one of them or a part of its chain, so a forced start could lose it
 	Lost          []string               `protobuf:"bytes,5,rep,name=lost,proto3" json:"lost,omitempty"`                                                                                 // those that the shard has never published, or has given up with a lost layer
+	Unusable      []string               `protobuf:"bytes,6,rep,name=unusable,proto3" json:"unusable,omitempty"`                                                                         // those that exist, but cannot be restored now
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3995,6 +3996,13 @@ func (x *ConfirmSuccessorsResponse) GetReplicasLag() bool {
 func (x *ConfirmSuccessorsResponse) GetLost() []string {
 	if x != nil {
 		return x.Lost
+	}
+	return nil
+}
+
+func (x *ConfirmSuccessorsResponse) GetUnusable() []string {
+	if x != nil {
+		return x.Unusable
 	}
 	return nil
 }
@@ -4729,14 +4737,15 @@ const file_peer_proto_rawDesc = "" +
 	"\x18ConfirmSuccessorsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1c\n" +
 	"\tsnapshots\x18\x02 \x03(\tR\tsnapshots\x12(\n" +
-	"\x10replicas_wait_ms\x18\x03 \x01(\x03R\x0ereplicasWaitMs\"\xb3\x02\n" +
+	"\x10replicas_wait_ms\x18\x03 \x01(\x03R\x0ereplicasWaitMs\"\xcf\x02\n" +
 	"\x19ConfirmSuccessorsResponse\x123\n" +
 	"\tsnapshots\x18\x01 \x03(\v2\x15.tidemark.v1.SnapshotR\tsnapshots\x12M\n" +
 	"\adeleted\x18\x02 \x03(\v23.tidemark.v1.ConfirmSuccessorsResponse.DeletedEntryR\adeleted\x12\x1f\n" +
 	"\vlast_backup\x18\x03 \x01(\tR\n" +
 	"lastBackup\x12!\n" +
 	"\freplicas_lag\x18\x04 \x01(\bR\vreplicasLag\x12\x12\n" +
-	"\x04lost\x18\x05 \x03(\tR\x04lost\x1a:\n" +
+	"\x04lost\x18\x05 \x03(\tR\x04lost\x12\x1a\n" +
+	"\bunusable\x18\x06 \x03(\tR\bunusable\x1a:\n" +
 	"\fDeletedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xe2\x01\n" +

@@ -78,8 +78,8 @@ func (s *Shard) review(ctx context.Context, peers api.PeerServiceClient, page []
 		switch answer := answerAbout(r, answers); {
 		case answer.lost.Serial != 0: // This cannot wait, since only the copy's tombstone may know it.
 			orphaned = append(orphaned, r)
-		case lags || answer.replicasLag:
-			// A forced start could lose the copy, and with it any snapshot in whose favour that has been deleted.
+		case lags || answer.atRisk:
+			// The copy could still be lost, and with it any snapshot in whose favour that has been deleted.
 		case !r.AwaitsBackup() && (r.Displaced || answer.deleted && answer.replacedBy.Serial == 0):
 			ended = append(ended, r)
 		default:
@@ -118,7 +118,7 @@ func ownReplicasLag(ctx context.Context, peers api.PeerServiceClient, own ids.Sh
 	return false, nil
 }
 
-// answerAbout returns the answer about a reserve's copy, with the worst that is known of the others that it awaits. Silence counts as a lag.
+// answerAbout returns the answer about a reserve's copy, with the worst that is known of the others that it awaits. Silence counts as a risk.
 func answerAbout(r schema.Reserve, answers map[ids.Snapshot]copyAnswer) copyAnswer {
 	worst := answers[r.Copy]
 	for _, id := range r.Others {
@@ -126,7 +126,7 @@ func answerAbout(r schema.Reserve, answers map[ids.Snapshot]copyAnswer) copyAnsw
 	}
 	for _, id := range awaited(r) {
 		answer, answered := answers[id]
-		worst.replicasLag = worst.replicasLag || answer.replicasLag || !answered
+		worst.atRisk = worst.atRisk || answer.atRisk || !answered
 		worst.lastBackup = max(worst.lastBackup, answer.lastBackup)
 	}
 	return worst
@@ -238,11 +238,11 @@ var errNoneListed = errors.New("the store lists no backup, although one was begu
 
 // A copyAnswer is what a copy's shard has said about it.
 type copyAnswer struct {
-	lastBackup  string
-	deleted     bool
-	lost        ids.Snapshot // the copy, if its shard has forgotten it or given it up, which is no deletion (I13)
-	replacedBy  ids.Snapshot
-	replicasLag bool
+	lastBackup string
+	deleted    bool
+	lost       ids.Snapshot // the copy, if its shard has forgotten it or given it up, which is no deletion (I13)
+	replacedBy ids.Snapshot
+	atRisk     bool // some replica lacks it, or it cannot be restored now
 }
 
 // askAboutCopies returns an answer for each of the reserves' copies, unless its shard has given none.
@@ -266,7 +266,7 @@ func askAboutCopies(ctx context.Context, peers api.PeerServiceClient, reserves [
 		}
 		for _, id := range byShard[shard] {
 			replacement, deleted := reply.Deleted[id.String()]
-			answer := copyAnswer{lastBackup: reply.LastBackup, deleted: deleted, replicasLag: reply.ReplicasLag}
+			answer := copyAnswer{lastBackup: reply.LastBackup, deleted: deleted, atRisk: reply.ReplicasLag || slices.Contains(reply.Unusable, id.String())}
 			if slices.Contains(reply.Lost, id.String()) {
 				answer.lost = id
 			}

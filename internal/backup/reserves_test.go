@@ -31,9 +31,10 @@ type reserving struct {
 	elsewhere string // the last backup that has read the copy's shard, if that is another
 	isDown    bool   // the copy's shard does not answer
 
-	lagging map[ids.Shard]bool // the shards of which a replica lags
-	lost    []string           // the snapshots that their shards have given up
-	deleted map[string]string
+	lagging  map[ids.Shard]bool // the shards of which a replica lags
+	lost     []string           // the snapshots that their shards have given up
+	deleted  map[string]string
+	unusable []string
 }
 
 // reservingBegan is when every object of that bucket was written.
@@ -67,7 +68,7 @@ func (r *reserving) ConfirmSuccessors(_ context.Context, req *api.ConfirmSuccess
 	if r.isDown {
 		return nil, api.Errorf(api.Unavailable, "no reply")
 	}
-	return &api.ConfirmSuccessorsResponse{LastBackup: r.elsewhere, Lost: r.lost, Deleted: r.deleted, ReplicasLag: r.lagging[ids.Shard(req.Shard)]}, nil
+	return &api.ConfirmSuccessorsResponse{LastBackup: r.elsewhere, Lost: r.lost, Unusable: r.unusable, Deleted: r.deleted, ReplicasLag: r.lagging[ids.Shard(req.Shard)]}, nil
 }
 
 func (r *reserving) do(f func(*catalog.Tx)) {
@@ -327,4 +328,15 @@ func TestAReserveOutlastsItsCopyIfANameHasMovedToAnother(t *testing.T) {
 		r.backUp(2)
 		r.want(false, "after a newer backup")
 	}
+}
+
+// A copy that cannot be restored may yet be given up, and the original is then all there is.
+func TestAReserveWaitsForACopyThatCannotBeRestored(t *testing.T) {
+	r := newReserving(t)
+	copied := r.publishCopy()
+	r.replaceBy(copied)
+	r.unusable = []string{copied.String()}
+	r.want(true, "while the copy has a missing layer")
+	r.unusable = nil
+	r.want(false, "once that is back")
 }

@@ -111,6 +111,9 @@ func (tx *Tx) revive(r schema.Reserve) bool {
 		tx.noteGivenUp(id)
 		return false
 	}
+	if !r.Displaced && r.Original.Intent != 0 { // Its names may stay on the copy until that is given up.
+		r.Original.NamedCopies = append(r.Original.NamedCopies, r.Original.ReplacedBy)
+	}
 	r.Original.ReplacedBy = ids.Snapshot{}
 	tx.PutSnapshot(r.Original, id.Serial)
 	return true

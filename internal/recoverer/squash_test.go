@@ -259,3 +259,27 @@ func TestAnOriginalThatRetentionHasDeletedComesBackOnlyForItsName(t *testing.T) 
 		}
 	}
 }
+
+// An original may be revived while its name is still on the damaged copy. Retention must leave it for that name.
+func TestARevivedOriginalIsKeptForItsName(t *testing.T) {
+	p := newPair(t)
+	original := must(ids.ParseSnapshot(p.publish(must(p.child("")))))
+	p.name(original.String())
+	copied := must(ids.ParseSnapshot(p.copyOf(original.String())))
+	p.name(copied.String())
+	p.do(1, func(tx *catalog.Tx) {
+		tx.ReplaceSnapshot(original, copied, math.MaxUint64)
+		tx.Revive(original.Serial, copied)
+	})
+	row := must(p.shards[1].Arbiter.Committed().Snapshot(original))
+	p.do(1, func(tx *catalog.Tx) {
+		tx.DisplaceSnapshot(row, nil, math.MaxUint64)
+		tx.DropSnapshot(copied)
+	})
+	p.remember(1)()
+	p.recoverShards()
+	reply, err := p.shards[0].GetName(t.Context(), &api.GetNameRequest{Name: "a:b"})
+	if err != nil || reply.Snapshot != original.String() {
+		t.Fatalf("the name points to %q, and not to the original (error: %v)", reply.GetSnapshot(), err)
+	}
+}

@@ -304,6 +304,9 @@ func (s *Shard) ConfirmSuccessors(ctx context.Context, req *api.ConfirmSuccessor
 	}
 	reply.ReplicasLag = s.replicasLag(ctx, snapshots, req.ReplicasWaitMs)
 	for _, one := range found {
+		if one.problem != nil && one.chain != nil {
+			reply.Unusable = append(reply.Unusable, one.snapshot.ID.String())
+		}
 		if one.problem == nil {
 			snapshot := one.snapshot
 			reply.Snapshots = append(reply.Snapshots, &api.Snapshot{Id: snapshot.ID.String(), Namespace: snapshot.Namespace, ExpiresUnixMs: snapshot.Expires})

@@ -18,7 +18,9 @@ func (t *Tombstones) fields(c *codec) {
 // PutTombstones schedules deleted rows to be forgotten when the horizon has moved on by a window.
 func (tx *Tx) PutTombstones(t Tombstones) {
 	t.At = tx.Env.Now
-	due := uint64(tx.State.Reached(tx.Env.Window))
+	// A horizon that lags may catch up at any moment, to a time that the node's clock and the callers' have reached.
+	witnessed := max(tx.State.HorizonPace.Earliest+tx.Env.Uptime, tx.Env.StoreTime)
+	due := uint64(max(tx.State.Reached(tx.Env.Window), min(tx.Env.Now, witnessed)))
 	tx.PutRow(Table(TableTombstone).Serial(due).Serial(tx.NewSerial()), &t)
 }
 
