@@ -161,18 +161,30 @@ func (j *Journal) KeepDoubtful(chainOf func(owner string) (layers []*api.Layer, 
 // unused. Call it before the journal is used.
 func (j *Journal) OnRelease(f func(hold string)) { j.onRelease = f }
 
+// OpenOnProof stands in for Open if the catalog has gone back in time since Recover returned the Draft. It makes
+// no request, and returns a Hold like a Doubtful one, or nil if the journal has no proof. See Journal.KeepDoubtful.
+func (d *Draft) OpenOnProof() *Hold {
+	if kept := d.note.doubtful(); kept != nil {
+		return kept.Hold
+	}
+	return nil
+}
+
 // doubtful returns the entry's hold as one that is read on its proof, or nil if that cannot be done.
 func (n *note) doubtful() *Kept {
-	if n.j.chainOf == nil || n.entry.Proof == nil || n.foreign() {
+	if n == nil || n.j.chainOf == nil || n.foreign() {
 		return nil
 	}
-	layers, key := n.j.chainOf(n.entry.Owner)
-	if len(layers) == 0 {
+	n.mu.Lock()
+	e := n.entry
+	n.mu.Unlock()
+	layers, key := n.j.chainOf(e.Owner)
+	if e.Proof == nil || len(layers) == 0 {
 		return nil
 	}
-	hold := &api.Hold{Id: n.entry.Hold, Layer: layers[len(layers)-1].Id}
+	hold := &api.Hold{Id: e.Hold, Layer: layers[len(layers)-1].Id}
 	h := &Hold{held: held{c: n.j.c, note: n, hold: hold, layers: layers, key: key}}
-	h.urls.renewal = &api.Renewal{Proof: n.entry.Proof, AfterMs: confirmEvery.Milliseconds()}
+	h.urls.renewal = &api.Renewal{Proof: e.Proof, AfterMs: confirmEvery.Milliseconds()}
 	h.scheduleRenewal()
-	return &Kept{Owner: n.entry.Owner, Hold: h, Doubtful: true}
+	return &Kept{Owner: e.Owner, Hold: h, Doubtful: true}
 }

@@ -118,7 +118,8 @@ func (c *chain) awaitProof(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
 	defer cancel()
 	_, err := c.reader(ctx, nil)
-	if errors.Is(err, client.ErrReleased) && !errors.Is(err, api.NotFound) {
+	gone := errors.Is(err, api.NotFound) || errors.Is(err, api.LayerCondemned)
+	if errors.Is(err, client.ErrReleased) && !gone {
 		return nil // Somebody has ended the hold, so waiting would not help. Status reports it.
 	}
 	return err
@@ -163,16 +164,24 @@ func (c *chain) newReader(ctx context.Context) (*client.Hold, error) {
 	}
 	hold, ended := c.draft.Open(ctx)
 	// After a restore, a node with credentials may not find the hold's holder.
-	if !errors.Is(ended, client.ErrReleased) && !errors.Is(ended, api.NotFound) {
+	lost := api.HoldInDoubt.In(ended) || errors.Is(ended, api.NotFound)
+	if lost || errors.Is(ended, api.LayerNotSealed) {
+		if doubtful := c.draft.OpenOnProof(); doubtful != nil {
+			c.draftOpened = true
+			c.holds.tasks.start(func() { c.checkHold(c.holds.tasks.ctx) })
+			return doubtful, nil
+		}
+	}
+	if !lost && !errors.Is(ended, client.ErrReleased) {
 		c.draftOpened = ended == nil
 		return hold, ended
 	}
 	// The draft is not released yet, because Volume.finish may still have to repeat its publish.
 	c.holdLost.Store(true)
 	hold, err := c.pinAgain(ctx)
-	if err != nil && errors.Is(ended, api.NotFound) {
+	if err != nil && lost {
 		// Whatever the pin's refusal, awaitProof must not take a hold that was lost for one that somebody has ended.
-		return nil, fmt.Errorf("%w; of its first hold: %w", err, ended)
+		return nil, fmt.Errorf("%w; its first hold is lost (%w): %v", err, api.NotFound, ended)
 	}
 	return hold, err
 }

@@ -42,3 +42,14 @@ func WithIndexBudget(o Options, bytes int64) Options {
 	o.indexBudget = bytes
 	return o
 }
+
+// AwaitMerge waits until no merge is running.
+func (v *Volume) AwaitMerge() {
+	if err := v.publishing.take(v.ctx); err != nil {
+		return
+	}
+	defer v.publishing.give()
+	if v.merge != nil {
+		<-v.merge.done
+	}
+}

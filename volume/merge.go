@@ -93,7 +93,12 @@ func (m *Manager) merge(ctx context.Context, namespace string, extension, base *
 		return nil, err
 	}
 	// Seal it now. That saves the next checkpoint the work, and lets its bytes be read.
-	if err := merged.draft.Seal(ctx); err != nil {
+	err = merged.draft.Seal(ctx)
+	if err == nil {
+		// That checkpoint reads its parent, and may be the one that saves the volume after the catalog has lost both.
+		err = merged.awaitProof(ctx)
+	}
+	if err != nil {
 		merged.Release()
 		return nil, err
 	}

@@ -80,8 +80,8 @@ func (v *Volume) publish(ctx context.Context, generation uint64, o PublishOption
 	if v.next == nil {
 		return snapshot, nil
 	}
-	if errors.Is(err, api.NotFound) || api.HoldInDoubt.In(err) {
-		// The snapshot is younger than the hold that its shard has lost. This reason has the checkpoint repeated.
+	if errors.Is(err, api.NotFound) || errors.Is(err, api.LayerNotSealed) {
+		// The snapshot is younger than the hold or the seal that its shard has lost. This reason has the checkpoint repeated.
 		return nil, fmt.Errorf("%w: the catalog has gone back in time just after it published snapshot %s: %v", api.NotFound, snapshot.Id, err)
 	}
 	// The rest of step 4 has to wait for the catalog, or for room on the disk.
@@ -140,7 +140,7 @@ func (v *Volume) finish(ctx context.Context, o client.PublishOptions) (*api.Snap
 	case err == nil:
 		return snapshot, v.advance(ctx, snapshot)
 	case errors.Is(err, client.ErrDeleted):
-		// Somebody has deleted it already, but its chain is ours to build on.
+		// Somebody has deleted it already, but its chain is ours to build on while we hold it.
 		return nil, errors.Join(fmt.Errorf("%w: %w", api.SnapshotDeleted, err), v.advance(ctx, nil))
 	case refused(err), api.FutureToken.In(err) && ids.FarAhead(v.next.chain.draft.PublishRequest().GetToken()):
 		return nil, errors.Join(err, v.abandonNext())
@@ -165,7 +165,11 @@ func (v *Volume) advance(ctx context.Context, snapshot *api.Snapshot) error {
 		v.setRecord(record)
 	}
 	next := v.next
-	if err := next.chain.awaitProof(ctx); err != nil {
+	err := next.chain.awaitProof(ctx)
+	if snapshot == nil && next.chain.problem() != nil {
+		return v.abandonNext() // nothing keeps its layer, so the next checkpoint must have its writes
+	}
+	if err != nil {
 		return err
 	}
 	record.Snapshot = snapshot.GetId()

@@ -11,7 +11,8 @@ import (
 
 // An Error is a call that failed. It matches its reason, as in
 // errors.Is(err, api.LayerCondemned). A retryable reason means that the caller
-// stopped waiting, and that the call may or may not have taken effect.
+// stopped waiting, and that the call may or may not have taken effect, or else
+// that the call's hold is in doubt (api.HoldInDoubt).
 type Error struct {
 	Reason api.Reason
 	text   string

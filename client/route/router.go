@@ -197,6 +197,9 @@ func call[Req, Resp any](ctx context.Context, r *Router, to target, send method[
 			continue
 		case refused != nil && !refused.Reason.Retryable():
 			return nil, refused
+		case refused != nil && api.HoldInDoubt.In(refused):
+			// The doubt lasts until an operator resumes deletion, and the caller must save its data before then.
+			return nil, refused
 		case refused != nil && repeatsFromWrongClock(ctx, req, refused):
 			return nil, refusal(api.Errorf(api.InvalidArgument, "the token was made by a clock that was ahead"), false)
 		case refused != nil:

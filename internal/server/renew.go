@@ -24,16 +24,21 @@ func (c calls) GetHold(ctx context.Context, req *api.GetHoldRequest) (*api.GetHo
 	limited, cancel := context.WithTimeout(context.WithoutCancel(ctx), shardWait)
 	defer cancel()
 	reply, unanswered := getHold.byID(limited, c, "hold", req.Hold, &api.GetHoldRequest{Hold: req.Hold, CountShared: req.CountShared, Caller: req.Caller})
+	// Only a hold on a sealed layer gets a proof, so this shard has gone back to before the seal.
+	lostSeal := api.ReasonOf(unanswered) == api.LayerNotSealed
 	// Overload counts as no answer too, because the calls that wait for a dead shard soon reach
 	// that shard's limit.
-	if !api.ReasonOf(unanswered).Retryable() {
+	if !lostSeal && !api.ReasonOf(unanswered).Retryable() {
 		return reply, unanswered
 	}
 	reply, err := shard.GetHoldOnProof(c.Store, c.Proofs, req)
+	if err != nil && lostSeal {
+		return nil, unanswered
+	}
 	if err != nil {
 		// The shard may yet confirm the hold, so this is not final.
 		return nil, api.Errorf(api.Unavailable, "the hold's shard does not answer, and %v", err)
 	}
-	reply.Lost = api.HoldInDoubt.In(shard.Explain(unanswered))
+	reply.Lost = lostSeal || api.HoldInDoubt.In(shard.Explain(unanswered))
 	return reply, nil
 }
