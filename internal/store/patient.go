@@ -6,7 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
+	"net/http"
 	"time"
+
+	"github.com/minio/minio-go/v7"
 
 	"github.com/tidemark/tidemark/internal/base/clock"
 )
@@ -16,18 +20,28 @@ import (
 const (
 	patientTries = 3
 	patientPause = 200 * time.Millisecond
+	// patientOutage is how long it goes on while the store gives no answer. Such faults come in spells.
+	patientOutage = 15 * time.Second
 )
 
-// Patiently calls try until it succeeds, a few times at most, and returns its last error.
+// Patiently calls try until it succeeds, and returns its last error. It believes a refusal after a few
+// tries, and outlasts a short outage.
 func Patiently(ctx context.Context, try func() error) error {
-	err := try()
-	for range patientTries - 1 {
-		if err == nil || !clock.Sleep(ctx, patientPause) {
-			break
+	began := time.Now()
+	for tries := 1; ; tries++ {
+		err := try()
+		again := tries < patientTries || isOutage(err) && time.Since(began) < patientOutage
+		if err == nil || !again || !clock.Sleep(ctx, patientPause) {
+			return err
 		}
-		err = try()
 	}
-	return err
+}
+
+// isOutage reports whether a request failed on its way, or the store had a fault of its own.
+func isOutage(err error) bool {
+	_, ofNetwork := errors.AsType[net.Error](err)
+	reply, _ := errors.AsType[minio.ErrorResponse](err)
+	return ofNetwork || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || reply.StatusCode >= http.StatusInternalServerError
 }
 
 // Patient returns buckets that repeat each read which fails or finds nothing. They read each object
