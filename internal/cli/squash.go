@@ -49,17 +49,32 @@ The merged data waits in $TMPDIR until it is uploaded.`,
 		if errors.Is(failed, api.InvalidArgument) { // That is about the copy, and not about the command line.
 			failed = fmt.Errorf("%w: %v", errCopyRefused, failed)
 		}
-		if failed != nil {
-			return errors.Join(failed, err, hold.Release(ctx))
+		if failed == nil {
+			failed = r.published(squashed)
 		}
-		err = errors.Join(err, r.published(squashed))
-		return errors.Join(err, hold.Release(ctx))
+		err = errors.Join(failed, err, hold.Release(ctx))
+		// The squash's own holder, layer or copy may be what was not found.
+		if errors.Is(err, api.NotFound) && !r.isGone(ctx, hold.Snapshot()) && !r.isGone(ctx, o.Onto) {
+			return interrupted(err)
+		}
+		return err
 	})
 	r.addOwnHolderFlag(cmd)
 	cmd.Flags().StringVar(&o.Onto, "onto", "", "a snapshot or layer, the `ANCESTOR` to keep sharing")
 	cmd.Flags().BoolVar(&keep, "keep", false, "leave the old snapshot and its names as they are")
 	addNoEncryptionFlag(cmd, &o.NoEncryption)
 	root.AddCommand(cmd)
+}
+
+// isGone reports whether the cluster confirms that there is no snapshot of this ID or name.
+func (r *remote) isGone(ctx context.Context, snapshot string) bool {
+	if _, err := ids.ParseLayer(snapshot); err == nil || snapshot == "" {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, shortTimeout)
+	defer cancel()
+	found, _, err := r.Snapshot(ctx, snapshot)
+	return found.GetDeleted() || errors.Is(err, api.NotFound) || errors.Is(err, api.SnapshotDeleted)
 }
 
 func squash(ctx context.Context, r *remote, host *client.Host, hold *client.Hold, o files.SquashOptions) (*api.Snapshot, error) {

@@ -1,0 +1,58 @@
+package test
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/tidemark/tidemark/internal/local"
+	"github.com/tidemark/tidemark/internal/local/localtest"
+	"github.com/tidemark/tidemark/lab/storetap"
+)
+
+// Code 3 tells a script that its snapshot is gone. A restore that takes only the command's own holder and layer must not say that.
+func TestACommandThatARestoreInterruptsDoesNotCallItsSnapshotGone(t *testing.T) {
+	t.Parallel()
+	var beforeUpload atomic.Pointer[func()]
+	tap := &storetap.Tap{Request: func(w http.ResponseWriter, r *http.Request, store http.Handler) {
+		if f := beforeUpload.Load(); f != nil && r.Method == http.MethodPut && storetap.Presigned(r) {
+			(*f)()
+		}
+		store.ServeHTTP(w, r)
+	}}
+	t.Cleanup(tap.Close)
+	w := enter(t, localtest.Start(t, local.Options{Nodes: 1, Shards: 1, Front: tap.Front}))
+	original := w.pushText(w.pushText("", "1").Id, "2")
+	backup := w.cli(0, "backup", "take")
+	restore := sync.OnceFunc(func() { w.restoreFrom(backup) })
+	beforeUpload.Store(&restore)
+	w.wantText(w.cli(1, "squash", original.Id), "run it again")
+
+	w.wantText(w.cli(1, "restore", original.Id, t.TempDir()), "does not know that holder")
+	w.host = w.register("restored", "first")
+	w.cli(3, "squash", original.Id, "--onto", "app:none")
+	w.cli(0, "squash", original.Id)
+	w.cli(3, "squash", original.Id)
+}
+
+// The check of the bucket takes several writes, and one lost reply among them fails it.
+func TestARestoreOutlastsASpellOfLostReplies(t *testing.T) {
+	t.Parallel()
+	var toLose atomic.Int64
+	tap := &storetap.Tap{Request: func(w http.ResponseWriter, r *http.Request, store http.Handler) {
+		if r.Method == http.MethodPut && strings.Contains(r.URL.Path, "/probes/") && toLose.Add(-1) >= 0 {
+			store.ServeHTTP(httptest.NewRecorder(), r)
+			panic(http.ErrAbortHandler)
+		}
+		store.ServeHTTP(w, r)
+	}}
+	t.Cleanup(tap.Close)
+	w := enter(t, localtest.Start(t, local.Options{Nodes: 1, Shards: 1, Front: tap.Front}))
+	backup := w.cli(0, "backup", "take")
+	w.killAll()
+	toLose.Store(4)
+	w.restoreFrom(backup)
+}
