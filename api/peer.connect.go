@@ -90,6 +90,8 @@ const (
 	PeerServiceLookUpAgeProcedure = "/tidemark.v1.PeerService/LookUpAge"
 	// PeerServiceReportMovesProcedure is the fully-qualified name of the PeerService's ReportMoves RPC.
 	PeerServiceReportMovesProcedure = "/tidemark.v1.PeerService/ReportMoves"
+	// PeerServiceListMovesProcedure is the fully-qualified name of the PeerService's ListMoves RPC.
+	PeerServiceListMovesProcedure = "/tidemark.v1.PeerService/ListMoves"
 	// PeerServiceCheckCopyProcedure is the fully-qualified name of the PeerService's CheckCopy RPC.
 	PeerServiceCheckCopyProcedure = "/tidemark.v1.PeerService/CheckCopy"
 	// PeerServiceLookUpHoldProcedure is the fully-qualified name of the PeerService's LookUpHold RPC.
@@ -161,6 +163,7 @@ type PeerServiceClient interface {
 	WeighHolders(context.Context, *WeighHoldersRequest) (*ListSuspectsResponse, error)
 	LookUpAge(context.Context, *LookUpAgeRequest) (*Snapshot, error)
 	ReportMoves(context.Context, *ReportMovesRequest) (*ReportMovesResponse, error)
+	ListMoves(context.Context, *ListMovesRequest) (*ListMovesResponse, error)
 	CheckCopy(context.Context, *CheckCopyRequest) (*Snapshot, error)
 	LookUpHold(context.Context, *LookUpHoldRequest) (*LookUpHoldResponse, error)
 	PrepareSnapshot(context.Context, *Intent) (*IntentResponse, error)
@@ -329,6 +332,12 @@ func NewPeerServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(peerServiceMethods.ByName("ReportMoves")),
 			connect.WithClientOptions(opts...),
 		),
+		listMoves: connect.NewClient[ListMovesRequest, ListMovesResponse](
+			httpClient,
+			baseURL+PeerServiceListMovesProcedure,
+			connect.WithSchema(peerServiceMethods.ByName("ListMoves")),
+			connect.WithClientOptions(opts...),
+		),
 		checkCopy: connect.NewClient[CheckCopyRequest, Snapshot](
 			httpClient,
 			baseURL+PeerServiceCheckCopyProcedure,
@@ -459,6 +468,7 @@ type peerServiceClient struct {
 	weighHolders        *connect.Client[WeighHoldersRequest, ListSuspectsResponse]
 	lookUpAge           *connect.Client[LookUpAgeRequest, Snapshot]
 	reportMoves         *connect.Client[ReportMovesRequest, ReportMovesResponse]
+	listMoves           *connect.Client[ListMovesRequest, ListMovesResponse]
 	checkCopy           *connect.Client[CheckCopyRequest, Snapshot]
 	lookUpHold          *connect.Client[LookUpHoldRequest, LookUpHoldResponse]
 	prepareSnapshot     *connect.Client[Intent, IntentResponse]
@@ -685,6 +695,15 @@ func (c *peerServiceClient) ReportMoves(ctx context.Context, req *ReportMovesReq
 	return nil, err
 }
 
+// ListMoves calls tidemark.v1.PeerService.ListMoves.
+func (c *peerServiceClient) ListMoves(ctx context.Context, req *ListMovesRequest) (*ListMovesResponse, error) {
+	response, err := c.listMoves.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // CheckCopy calls tidemark.v1.PeerService.CheckCopy.
 func (c *peerServiceClient) CheckCopy(ctx context.Context, req *CheckCopyRequest) (*Snapshot, error) {
 	response, err := c.checkCopy.CallUnary(ctx, connect.NewRequest(req))
@@ -863,6 +882,7 @@ type PeerServiceHandler interface {
 	WeighHolders(context.Context, *WeighHoldersRequest) (*ListSuspectsResponse, error)
 	LookUpAge(context.Context, *LookUpAgeRequest) (*Snapshot, error)
 	ReportMoves(context.Context, *ReportMovesRequest) (*ReportMovesResponse, error)
+	ListMoves(context.Context, *ListMovesRequest) (*ListMovesResponse, error)
 	CheckCopy(context.Context, *CheckCopyRequest) (*Snapshot, error)
 	LookUpHold(context.Context, *LookUpHoldRequest) (*LookUpHoldResponse, error)
 	PrepareSnapshot(context.Context, *Intent) (*IntentResponse, error)
@@ -1027,6 +1047,12 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(peerServiceMethods.ByName("ReportMoves")),
 		connect.WithHandlerOptions(opts...),
 	)
+	peerServiceListMovesHandler := connect.NewUnaryHandlerSimple(
+		PeerServiceListMovesProcedure,
+		svc.ListMoves,
+		connect.WithSchema(peerServiceMethods.ByName("ListMoves")),
+		connect.WithHandlerOptions(opts...),
+	)
 	peerServiceCheckCopyHandler := connect.NewUnaryHandlerSimple(
 		PeerServiceCheckCopyProcedure,
 		svc.CheckCopy,
@@ -1177,6 +1203,8 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 			peerServiceLookUpAgeHandler.ServeHTTP(w, r)
 		case PeerServiceReportMovesProcedure:
 			peerServiceReportMovesHandler.ServeHTTP(w, r)
+		case PeerServiceListMovesProcedure:
+			peerServiceListMovesHandler.ServeHTTP(w, r)
 		case PeerServiceCheckCopyProcedure:
 			peerServiceCheckCopyHandler.ServeHTTP(w, r)
 		case PeerServiceLookUpHoldProcedure:
@@ -1310,6 +1338,10 @@ func (UnimplementedPeerServiceHandler) LookUpAge(context.Context, *LookUpAgeRequ
 
 func (UnimplementedPeerServiceHandler) ReportMoves(context.Context, *ReportMovesRequest) (*ReportMovesResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.ReportMoves is not implemented"))
+}
+
+func (UnimplementedPeerServiceHandler) ListMoves(context.Context, *ListMovesRequest) (*ListMovesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.ListMoves is not implemented"))
 }
 
 func (UnimplementedPeerServiceHandler) CheckCopy(context.Context, *CheckCopyRequest) (*Snapshot, error) {

@@ -279,6 +279,8 @@ type WriterMove struct {
 	From          string                 `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`                                        // the head of its last snapshot before the move
 	To            string                 `protobuf:"bytes,3,opt,name=to,proto3" json:"to,omitempty"`                                            // the head of its next, on another shard; empty if it has ended instead
 	ClosedUnixMs  int64                  `protobuf:"varint,4,opt,name=closed_unix_ms,json=closedUnixMs,proto3" json:"closed_unix_ms,omitempty"` // if it has ended: when it closed, or 0 if a fence has disowned it
+	Holder        string                 `protobuf:"bytes,5,opt,name=holder,proto3" json:"holder,omitempty"`                                    // if it has moved: the holder that has published `to`
+	Successors    []string               `protobuf:"bytes,6,rep,name=successors,proto3" json:"successors,omitempty"`                            // if it has ended: the writers as which it may have gone on
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -341,6 +343,125 @@ func (x *WriterMove) GetClosedUnixMs() int64 {
 	return 0
 }
 
+func (x *WriterMove) GetHolder() string {
+	if x != nil {
+		return x.Holder
+	}
+	return ""
+}
+
+func (x *WriterMove) GetSuccessors() []string {
+	if x != nil {
+		return x.Successors
+	}
+	return nil
+}
+
+// Asks whether writers have moved to a shard from the one that asks. It is refused if the answer would be incomplete.
+type ListMovesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	From          uint32                 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
+	Released      []*WriterMove          `protobuf:"bytes,3,rep,name=released,proto3" json:"released,omitempty"` // the writers that have released their holds, each with only `writer` and `from`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListMovesRequest) Reset() {
+	*x = ListMovesRequest{}
+	mi := &file_peer_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListMovesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListMovesRequest) ProtoMessage() {}
+
+func (x *ListMovesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListMovesRequest.ProtoReflect.Descriptor instead.
+func (*ListMovesRequest) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ListMovesRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *ListMovesRequest) GetFrom() uint32 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *ListMovesRequest) GetReleased() []*WriterMove {
+	if x != nil {
+		return x.Released
+	}
+	return nil
+}
+
+type ListMovesResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Moves         []*WriterMove          `protobuf:"bytes,1,rep,name=moves,proto3" json:"moves,omitempty"` // those that are not reported yet, and one for each of `released` that is open on this shard
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListMovesResponse) Reset() {
+	*x = ListMovesResponse{}
+	mi := &file_peer_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListMovesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListMovesResponse) ProtoMessage() {}
+
+func (x *ListMovesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListMovesResponse.ProtoReflect.Descriptor instead.
+func (*ListMovesResponse) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ListMovesResponse) GetMoves() []*WriterMove {
+	if x != nil {
+		return x.Moves
+	}
+	return nil
+}
+
 // Asks about a snapshot that is to replace another. It is refused unless that snapshot can be restored.
 type CheckCopyRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -352,7 +473,7 @@ type CheckCopyRequest struct {
 
 func (x *CheckCopyRequest) Reset() {
 	*x = CheckCopyRequest{}
-	mi := &file_peer_proto_msgTypes[5]
+	mi := &file_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -364,7 +485,7 @@ func (x *CheckCopyRequest) String() string {
 func (*CheckCopyRequest) ProtoMessage() {}
 
 func (x *CheckCopyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[5]
+	mi := &file_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -377,7 +498,7 @@ func (x *CheckCopyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckCopyRequest.ProtoReflect.Descriptor instead.
 func (*CheckCopyRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{5}
+	return file_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CheckCopyRequest) GetSnapshot() string {
@@ -405,7 +526,7 @@ type LookUpHoldRequest struct {
 
 func (x *LookUpHoldRequest) Reset() {
 	*x = LookUpHoldRequest{}
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -417,7 +538,7 @@ func (x *LookUpHoldRequest) String() string {
 func (*LookUpHoldRequest) ProtoMessage() {}
 
 func (x *LookUpHoldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[6]
+	mi := &file_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -430,7 +551,7 @@ func (x *LookUpHoldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookUpHoldRequest.ProtoReflect.Descriptor instead.
 func (*LookUpHoldRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{6}
+	return file_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LookUpHoldRequest) GetHold() string {
@@ -458,7 +579,7 @@ type LookUpHoldResponse struct {
 
 func (x *LookUpHoldResponse) Reset() {
 	*x = LookUpHoldResponse{}
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -470,7 +591,7 @@ func (x *LookUpHoldResponse) String() string {
 func (*LookUpHoldResponse) ProtoMessage() {}
 
 func (x *LookUpHoldResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -483,7 +604,7 @@ func (x *LookUpHoldResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookUpHoldResponse.ProtoReflect.Descriptor instead.
 func (*LookUpHoldResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{7}
+	return file_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LookUpHoldResponse) GetLive() bool {
@@ -518,7 +639,7 @@ type ExpireForwardsRequest struct {
 
 func (x *ExpireForwardsRequest) Reset() {
 	*x = ExpireForwardsRequest{}
-	mi := &file_peer_proto_msgTypes[8]
+	mi := &file_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -530,7 +651,7 @@ func (x *ExpireForwardsRequest) String() string {
 func (*ExpireForwardsRequest) ProtoMessage() {}
 
 func (x *ExpireForwardsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[8]
+	mi := &file_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -543,7 +664,7 @@ func (x *ExpireForwardsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpireForwardsRequest.ProtoReflect.Descriptor instead.
 func (*ExpireForwardsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{8}
+	return file_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ExpireForwardsRequest) GetShard() uint32 {
@@ -569,7 +690,7 @@ type ExpireForwardsResponse struct {
 
 func (x *ExpireForwardsResponse) Reset() {
 	*x = ExpireForwardsResponse{}
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -581,7 +702,7 @@ func (x *ExpireForwardsResponse) String() string {
 func (*ExpireForwardsResponse) ProtoMessage() {}
 
 func (x *ExpireForwardsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -594,7 +715,7 @@ func (x *ExpireForwardsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpireForwardsResponse.ProtoReflect.Descriptor instead.
 func (*ExpireForwardsResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{9}
+	return file_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ExpireForwardsResponse) GetExpired() [][]byte {
@@ -616,7 +737,7 @@ type PinForLinkRequest struct {
 
 func (x *PinForLinkRequest) Reset() {
 	*x = PinForLinkRequest{}
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -628,7 +749,7 @@ func (x *PinForLinkRequest) String() string {
 func (*PinForLinkRequest) ProtoMessage() {}
 
 func (x *PinForLinkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -641,7 +762,7 @@ func (x *PinForLinkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinForLinkRequest.ProtoReflect.Descriptor instead.
 func (*PinForLinkRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{10}
+	return file_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PinForLinkRequest) GetToken() string {
@@ -675,7 +796,7 @@ type ReleaseLinkRequest struct {
 
 func (x *ReleaseLinkRequest) Reset() {
 	*x = ReleaseLinkRequest{}
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -687,7 +808,7 @@ func (x *ReleaseLinkRequest) String() string {
 func (*ReleaseLinkRequest) ProtoMessage() {}
 
 func (x *ReleaseLinkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -700,7 +821,7 @@ func (x *ReleaseLinkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseLinkRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseLinkRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{11}
+	return file_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReleaseLinkRequest) GetHold() string {
@@ -726,7 +847,7 @@ type GetOwnershipRequest struct {
 
 func (x *GetOwnershipRequest) Reset() {
 	*x = GetOwnershipRequest{}
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -738,7 +859,7 @@ func (x *GetOwnershipRequest) String() string {
 func (*GetOwnershipRequest) ProtoMessage() {}
 
 func (x *GetOwnershipRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -751,7 +872,7 @@ func (x *GetOwnershipRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOwnershipRequest.ProtoReflect.Descriptor instead.
 func (*GetOwnershipRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{12}
+	return file_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetOwnershipRequest) GetShard() uint32 {
@@ -772,7 +893,7 @@ type WriteFinalRecordRequest struct {
 
 func (x *WriteFinalRecordRequest) Reset() {
 	*x = WriteFinalRecordRequest{}
-	mi := &file_peer_proto_msgTypes[13]
+	mi := &file_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -784,7 +905,7 @@ func (x *WriteFinalRecordRequest) String() string {
 func (*WriteFinalRecordRequest) ProtoMessage() {}
 
 func (x *WriteFinalRecordRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[13]
+	mi := &file_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -797,7 +918,7 @@ func (x *WriteFinalRecordRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteFinalRecordRequest.ProtoReflect.Descriptor instead.
 func (*WriteFinalRecordRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{13}
+	return file_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *WriteFinalRecordRequest) GetShard() uint32 {
@@ -815,7 +936,7 @@ type WriteFinalRecordResponse struct {
 
 func (x *WriteFinalRecordResponse) Reset() {
 	*x = WriteFinalRecordResponse{}
-	mi := &file_peer_proto_msgTypes[14]
+	mi := &file_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -827,7 +948,7 @@ func (x *WriteFinalRecordResponse) String() string {
 func (*WriteFinalRecordResponse) ProtoMessage() {}
 
 func (x *WriteFinalRecordResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[14]
+	mi := &file_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -840,7 +961,7 @@ func (x *WriteFinalRecordResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteFinalRecordResponse.ProtoReflect.Descriptor instead.
 func (*WriteFinalRecordResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{14}
+	return file_peer_proto_rawDescGZIP(), []int{16}
 }
 
 type CountShardsRequest struct {
@@ -851,7 +972,7 @@ type CountShardsRequest struct {
 
 func (x *CountShardsRequest) Reset() {
 	*x = CountShardsRequest{}
-	mi := &file_peer_proto_msgTypes[15]
+	mi := &file_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -863,7 +984,7 @@ func (x *CountShardsRequest) String() string {
 func (*CountShardsRequest) ProtoMessage() {}
 
 func (x *CountShardsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[15]
+	mi := &file_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -876,7 +997,7 @@ func (x *CountShardsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountShardsRequest.ProtoReflect.Descriptor instead.
 func (*CountShardsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{15}
+	return file_peer_proto_rawDescGZIP(), []int{17}
 }
 
 type CountShardsResponse struct {
@@ -888,7 +1009,7 @@ type CountShardsResponse struct {
 
 func (x *CountShardsResponse) Reset() {
 	*x = CountShardsResponse{}
-	mi := &file_peer_proto_msgTypes[16]
+	mi := &file_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -900,7 +1021,7 @@ func (x *CountShardsResponse) String() string {
 func (*CountShardsResponse) ProtoMessage() {}
 
 func (x *CountShardsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[16]
+	mi := &file_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -913,7 +1034,7 @@ func (x *CountShardsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountShardsResponse.ProtoReflect.Descriptor instead.
 func (*CountShardsResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{16}
+	return file_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CountShardsResponse) GetShards() uint32 {
@@ -938,7 +1059,7 @@ type ShardLoad struct {
 
 func (x *ShardLoad) Reset() {
 	*x = ShardLoad{}
-	mi := &file_peer_proto_msgTypes[17]
+	mi := &file_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -950,7 +1071,7 @@ func (x *ShardLoad) String() string {
 func (*ShardLoad) ProtoMessage() {}
 
 func (x *ShardLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[17]
+	mi := &file_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -963,7 +1084,7 @@ func (x *ShardLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardLoad.ProtoReflect.Descriptor instead.
 func (*ShardLoad) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{17}
+	return file_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ShardLoad) GetShard() uint32 {
@@ -1004,7 +1125,7 @@ type CompareLoadsResponse struct {
 
 func (x *CompareLoadsResponse) Reset() {
 	*x = CompareLoadsResponse{}
-	mi := &file_peer_proto_msgTypes[18]
+	mi := &file_peer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1016,7 +1137,7 @@ func (x *CompareLoadsResponse) String() string {
 func (*CompareLoadsResponse) ProtoMessage() {}
 
 func (x *CompareLoadsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[18]
+	mi := &file_peer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1029,7 +1150,7 @@ func (x *CompareLoadsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareLoadsResponse.ProtoReflect.Descriptor instead.
 func (*CompareLoadsResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{18}
+	return file_peer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CompareLoadsResponse) GetShards() uint32 {
@@ -1057,7 +1178,7 @@ type JoinShardRequest struct {
 
 func (x *JoinShardRequest) Reset() {
 	*x = JoinShardRequest{}
-	mi := &file_peer_proto_msgTypes[19]
+	mi := &file_peer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1069,7 +1190,7 @@ func (x *JoinShardRequest) String() string {
 func (*JoinShardRequest) ProtoMessage() {}
 
 func (x *JoinShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[19]
+	mi := &file_peer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1082,7 +1203,7 @@ func (x *JoinShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinShardRequest.ProtoReflect.Descriptor instead.
 func (*JoinShardRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{19}
+	return file_peer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *JoinShardRequest) GetShard() uint32 {
@@ -1115,7 +1236,7 @@ type JoinShardResponse struct {
 
 func (x *JoinShardResponse) Reset() {
 	*x = JoinShardResponse{}
-	mi := &file_peer_proto_msgTypes[20]
+	mi := &file_peer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1127,7 +1248,7 @@ func (x *JoinShardResponse) String() string {
 func (*JoinShardResponse) ProtoMessage() {}
 
 func (x *JoinShardResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[20]
+	mi := &file_peer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1140,7 +1261,7 @@ func (x *JoinShardResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinShardResponse.ProtoReflect.Descriptor instead.
 func (*JoinShardResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{20}
+	return file_peer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *JoinShardResponse) GetSecret() []byte {
@@ -1210,7 +1331,7 @@ type RefuseHolderRequest struct {
 
 func (x *RefuseHolderRequest) Reset() {
 	*x = RefuseHolderRequest{}
-	mi := &file_peer_proto_msgTypes[21]
+	mi := &file_peer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1222,7 +1343,7 @@ func (x *RefuseHolderRequest) String() string {
 func (*RefuseHolderRequest) ProtoMessage() {}
 
 func (x *RefuseHolderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[21]
+	mi := &file_peer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1235,7 +1356,7 @@ func (x *RefuseHolderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefuseHolderRequest.ProtoReflect.Descriptor instead.
 func (*RefuseHolderRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{21}
+	return file_peer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RefuseHolderRequest) GetShard() uint32 {
@@ -1267,7 +1388,7 @@ type RefuseHolderResponse struct {
 
 func (x *RefuseHolderResponse) Reset() {
 	*x = RefuseHolderResponse{}
-	mi := &file_peer_proto_msgTypes[22]
+	mi := &file_peer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1279,7 +1400,7 @@ func (x *RefuseHolderResponse) String() string {
 func (*RefuseHolderResponse) ProtoMessage() {}
 
 func (x *RefuseHolderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[22]
+	mi := &file_peer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1292,7 +1413,7 @@ func (x *RefuseHolderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefuseHolderResponse.ProtoReflect.Descriptor instead.
 func (*RefuseHolderResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{22}
+	return file_peer_proto_rawDescGZIP(), []int{24}
 }
 
 // The host of each holder, in the order of their numbers. Shard 0 answers.
@@ -1307,7 +1428,7 @@ type ListHostsRequest struct {
 
 func (x *ListHostsRequest) Reset() {
 	*x = ListHostsRequest{}
-	mi := &file_peer_proto_msgTypes[23]
+	mi := &file_peer_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1319,7 +1440,7 @@ func (x *ListHostsRequest) String() string {
 func (*ListHostsRequest) ProtoMessage() {}
 
 func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[23]
+	mi := &file_peer_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1332,7 +1453,7 @@ func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsRequest.ProtoReflect.Descriptor instead.
 func (*ListHostsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{23}
+	return file_peer_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListHostsRequest) GetAfterHolder() uint32 {
@@ -1359,7 +1480,7 @@ type ListHostsResponse struct {
 
 func (x *ListHostsResponse) Reset() {
 	*x = ListHostsResponse{}
-	mi := &file_peer_proto_msgTypes[24]
+	mi := &file_peer_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1371,7 +1492,7 @@ func (x *ListHostsResponse) String() string {
 func (*ListHostsResponse) ProtoMessage() {}
 
 func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[24]
+	mi := &file_peer_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1384,7 +1505,7 @@ func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsResponse.ProtoReflect.Descriptor instead.
 func (*ListHostsResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{24}
+	return file_peer_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListHostsResponse) GetHosts() []string {
@@ -1415,7 +1536,7 @@ type RecoverShardRequest struct {
 
 func (x *RecoverShardRequest) Reset() {
 	*x = RecoverShardRequest{}
-	mi := &file_peer_proto_msgTypes[25]
+	mi := &file_peer_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1427,7 +1548,7 @@ func (x *RecoverShardRequest) String() string {
 func (*RecoverShardRequest) ProtoMessage() {}
 
 func (x *RecoverShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[25]
+	mi := &file_peer_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1440,7 +1561,7 @@ func (x *RecoverShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverShardRequest.ProtoReflect.Descriptor instead.
 func (*RecoverShardRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{25}
+	return file_peer_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RecoverShardRequest) GetShard() uint32 {
@@ -1487,7 +1608,7 @@ type RecoverShardResponse struct {
 
 func (x *RecoverShardResponse) Reset() {
 	*x = RecoverShardResponse{}
-	mi := &file_peer_proto_msgTypes[26]
+	mi := &file_peer_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1499,7 +1620,7 @@ func (x *RecoverShardResponse) String() string {
 func (*RecoverShardResponse) ProtoMessage() {}
 
 func (x *RecoverShardResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[26]
+	mi := &file_peer_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1512,7 +1633,7 @@ func (x *RecoverShardResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverShardResponse.ProtoReflect.Descriptor instead.
 func (*RecoverShardResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{26}
+	return file_peer_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RecoverShardResponse) GetRecovering() bool {
@@ -1583,7 +1704,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_peer_proto_msgTypes[27]
+	mi := &file_peer_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1595,7 +1716,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[27]
+	mi := &file_peer_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1608,7 +1729,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{27}
+	return file_peer_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Link) GetToken() []byte {
@@ -1650,7 +1771,7 @@ type ResyncRequest struct {
 
 func (x *ResyncRequest) Reset() {
 	*x = ResyncRequest{}
-	mi := &file_peer_proto_msgTypes[28]
+	mi := &file_peer_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1662,7 +1783,7 @@ func (x *ResyncRequest) String() string {
 func (*ResyncRequest) ProtoMessage() {}
 
 func (x *ResyncRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[28]
+	mi := &file_peer_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1675,7 +1796,7 @@ func (x *ResyncRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResyncRequest.ProtoReflect.Descriptor instead.
 func (*ResyncRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{28}
+	return file_peer_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ResyncRequest) GetShard() uint32 {
@@ -1749,7 +1870,7 @@ type ResyncResponse struct {
 
 func (x *ResyncResponse) Reset() {
 	*x = ResyncResponse{}
-	mi := &file_peer_proto_msgTypes[29]
+	mi := &file_peer_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1761,7 +1882,7 @@ func (x *ResyncResponse) String() string {
 func (*ResyncResponse) ProtoMessage() {}
 
 func (x *ResyncResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[29]
+	mi := &file_peer_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1774,7 +1895,7 @@ func (x *ResyncResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResyncResponse.ProtoReflect.Descriptor instead.
 func (*ResyncResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{29}
+	return file_peer_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ResyncResponse) GetUnheld() []*Link {
@@ -1840,7 +1961,7 @@ type FindLinksRequest struct {
 
 func (x *FindLinksRequest) Reset() {
 	*x = FindLinksRequest{}
-	mi := &file_peer_proto_msgTypes[30]
+	mi := &file_peer_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1852,7 +1973,7 @@ func (x *FindLinksRequest) String() string {
 func (*FindLinksRequest) ProtoMessage() {}
 
 func (x *FindLinksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[30]
+	mi := &file_peer_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1865,7 +1986,7 @@ func (x *FindLinksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindLinksRequest.ProtoReflect.Descriptor instead.
 func (*FindLinksRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{30}
+	return file_peer_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *FindLinksRequest) GetShard() uint32 {
@@ -1899,7 +2020,7 @@ type FindLinksResponse struct {
 
 func (x *FindLinksResponse) Reset() {
 	*x = FindLinksResponse{}
-	mi := &file_peer_proto_msgTypes[31]
+	mi := &file_peer_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1911,7 +2032,7 @@ func (x *FindLinksResponse) String() string {
 func (*FindLinksResponse) ProtoMessage() {}
 
 func (x *FindLinksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[31]
+	mi := &file_peer_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1924,7 +2045,7 @@ func (x *FindLinksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindLinksResponse.ProtoReflect.Descriptor instead.
 func (*FindLinksResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{31}
+	return file_peer_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *FindLinksResponse) GetPresent() []*Link {
@@ -1953,7 +2074,7 @@ type RecordChallenge struct {
 
 func (x *RecordChallenge) Reset() {
 	*x = RecordChallenge{}
-	mi := &file_peer_proto_msgTypes[32]
+	mi := &file_peer_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1965,7 +2086,7 @@ func (x *RecordChallenge) String() string {
 func (*RecordChallenge) ProtoMessage() {}
 
 func (x *RecordChallenge) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[32]
+	mi := &file_peer_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1978,7 +2099,7 @@ func (x *RecordChallenge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordChallenge.ProtoReflect.Descriptor instead.
 func (*RecordChallenge) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{32}
+	return file_peer_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *RecordChallenge) GetEpoch() string {
@@ -2004,7 +2125,7 @@ type DescribeNodeRequest struct {
 
 func (x *DescribeNodeRequest) Reset() {
 	*x = DescribeNodeRequest{}
-	mi := &file_peer_proto_msgTypes[33]
+	mi := &file_peer_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2016,7 +2137,7 @@ func (x *DescribeNodeRequest) String() string {
 func (*DescribeNodeRequest) ProtoMessage() {}
 
 func (x *DescribeNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[33]
+	mi := &file_peer_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2029,7 +2150,7 @@ func (x *DescribeNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeNodeRequest.ProtoReflect.Descriptor instead.
 func (*DescribeNodeRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{33}
+	return file_peer_proto_rawDescGZIP(), []int{35}
 }
 
 // The caller has created a probe in each of its buckets. The node that gets this call overwrites it
@@ -2043,7 +2164,7 @@ type AnswerProbeRequest struct {
 
 func (x *AnswerProbeRequest) Reset() {
 	*x = AnswerProbeRequest{}
-	mi := &file_peer_proto_msgTypes[34]
+	mi := &file_peer_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2055,7 +2176,7 @@ func (x *AnswerProbeRequest) String() string {
 func (*AnswerProbeRequest) ProtoMessage() {}
 
 func (x *AnswerProbeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[34]
+	mi := &file_peer_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2068,7 +2189,7 @@ func (x *AnswerProbeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnswerProbeRequest.ProtoReflect.Descriptor instead.
 func (*AnswerProbeRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{34}
+	return file_peer_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *AnswerProbeRequest) GetProbe() string {
@@ -2092,7 +2213,7 @@ type AnswerProbeResponse struct {
 
 func (x *AnswerProbeResponse) Reset() {
 	*x = AnswerProbeResponse{}
-	mi := &file_peer_proto_msgTypes[35]
+	mi := &file_peer_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2104,7 +2225,7 @@ func (x *AnswerProbeResponse) String() string {
 func (*AnswerProbeResponse) ProtoMessage() {}
 
 func (x *AnswerProbeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[35]
+	mi := &file_peer_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2117,7 +2238,7 @@ func (x *AnswerProbeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnswerProbeResponse.ProtoReflect.Descriptor instead.
 func (*AnswerProbeResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{35}
+	return file_peer_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *AnswerProbeResponse) GetValue() string {
@@ -2156,7 +2277,7 @@ type WitnessRequest struct {
 
 func (x *WitnessRequest) Reset() {
 	*x = WitnessRequest{}
-	mi := &file_peer_proto_msgTypes[36]
+	mi := &file_peer_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2168,7 +2289,7 @@ func (x *WitnessRequest) String() string {
 func (*WitnessRequest) ProtoMessage() {}
 
 func (x *WitnessRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[36]
+	mi := &file_peer_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2181,7 +2302,7 @@ func (x *WitnessRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessRequest.ProtoReflect.Descriptor instead.
 func (*WitnessRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{36}
+	return file_peer_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *WitnessRequest) GetKeys() []string {
@@ -2214,7 +2335,7 @@ type WitnessResponse struct {
 
 func (x *WitnessResponse) Reset() {
 	*x = WitnessResponse{}
-	mi := &file_peer_proto_msgTypes[37]
+	mi := &file_peer_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2226,7 +2347,7 @@ func (x *WitnessResponse) String() string {
 func (*WitnessResponse) ProtoMessage() {}
 
 func (x *WitnessResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[37]
+	mi := &file_peer_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2239,7 +2360,7 @@ func (x *WitnessResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessResponse.ProtoReflect.Descriptor instead.
 func (*WitnessResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{37}
+	return file_peer_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *WitnessResponse) GetFound() bool {
@@ -2261,7 +2382,7 @@ type ReadReferencesRequest struct {
 
 func (x *ReadReferencesRequest) Reset() {
 	*x = ReadReferencesRequest{}
-	mi := &file_peer_proto_msgTypes[38]
+	mi := &file_peer_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2273,7 +2394,7 @@ func (x *ReadReferencesRequest) String() string {
 func (*ReadReferencesRequest) ProtoMessage() {}
 
 func (x *ReadReferencesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[38]
+	mi := &file_peer_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2286,7 +2407,7 @@ func (x *ReadReferencesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadReferencesRequest.ProtoReflect.Descriptor instead.
 func (*ReadReferencesRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{38}
+	return file_peer_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ReadReferencesRequest) GetShard() uint32 {
@@ -2312,7 +2433,7 @@ type ReadReferencesResponse struct {
 
 func (x *ReadReferencesResponse) Reset() {
 	*x = ReadReferencesResponse{}
-	mi := &file_peer_proto_msgTypes[39]
+	mi := &file_peer_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2324,7 +2445,7 @@ func (x *ReadReferencesResponse) String() string {
 func (*ReadReferencesResponse) ProtoMessage() {}
 
 func (x *ReadReferencesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[39]
+	mi := &file_peer_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2337,7 +2458,7 @@ func (x *ReadReferencesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadReferencesResponse.ProtoReflect.Descriptor instead.
 func (*ReadReferencesResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{39}
+	return file_peer_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ReadReferencesResponse) GetReferences() []*References {
@@ -2359,7 +2480,7 @@ type References struct {
 
 func (x *References) Reset() {
 	*x = References{}
-	mi := &file_peer_proto_msgTypes[40]
+	mi := &file_peer_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2371,7 +2492,7 @@ func (x *References) String() string {
 func (*References) ProtoMessage() {}
 
 func (x *References) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[40]
+	mi := &file_peer_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2384,7 +2505,7 @@ func (x *References) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use References.ProtoReflect.Descriptor instead.
 func (*References) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{40}
+	return file_peer_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *References) GetRelative() *Relative {
@@ -2425,7 +2546,7 @@ type FindHoldsRequest struct {
 
 func (x *FindHoldsRequest) Reset() {
 	*x = FindHoldsRequest{}
-	mi := &file_peer_proto_msgTypes[41]
+	mi := &file_peer_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2437,7 +2558,7 @@ func (x *FindHoldsRequest) String() string {
 func (*FindHoldsRequest) ProtoMessage() {}
 
 func (x *FindHoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[41]
+	mi := &file_peer_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2450,7 +2571,7 @@ func (x *FindHoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindHoldsRequest.ProtoReflect.Descriptor instead.
 func (*FindHoldsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{41}
+	return file_peer_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *FindHoldsRequest) GetShard() uint32 {
@@ -2476,7 +2597,7 @@ type FindHoldsResponse struct {
 
 func (x *FindHoldsResponse) Reset() {
 	*x = FindHoldsResponse{}
-	mi := &file_peer_proto_msgTypes[42]
+	mi := &file_peer_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2488,7 +2609,7 @@ func (x *FindHoldsResponse) String() string {
 func (*FindHoldsResponse) ProtoMessage() {}
 
 func (x *FindHoldsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[42]
+	mi := &file_peer_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2501,7 +2622,7 @@ func (x *FindHoldsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindHoldsResponse.ProtoReflect.Descriptor instead.
 func (*FindHoldsResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{42}
+	return file_peer_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *FindHoldsResponse) GetHolds() []*Hold {
@@ -2521,7 +2642,7 @@ type ReadHoldersRequest struct {
 
 func (x *ReadHoldersRequest) Reset() {
 	*x = ReadHoldersRequest{}
-	mi := &file_peer_proto_msgTypes[43]
+	mi := &file_peer_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2533,7 +2654,7 @@ func (x *ReadHoldersRequest) String() string {
 func (*ReadHoldersRequest) ProtoMessage() {}
 
 func (x *ReadHoldersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[43]
+	mi := &file_peer_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2546,7 +2667,7 @@ func (x *ReadHoldersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadHoldersRequest.ProtoReflect.Descriptor instead.
 func (*ReadHoldersRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{43}
+	return file_peer_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ReadHoldersRequest) GetNumbers() []uint32 {
@@ -2573,7 +2694,7 @@ type ReadHoldersResponse struct {
 
 func (x *ReadHoldersResponse) Reset() {
 	*x = ReadHoldersResponse{}
-	mi := &file_peer_proto_msgTypes[44]
+	mi := &file_peer_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2585,7 +2706,7 @@ func (x *ReadHoldersResponse) String() string {
 func (*ReadHoldersResponse) ProtoMessage() {}
 
 func (x *ReadHoldersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[44]
+	mi := &file_peer_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2598,7 +2719,7 @@ func (x *ReadHoldersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadHoldersResponse.ProtoReflect.Descriptor instead.
 func (*ReadHoldersResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{44}
+	return file_peer_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ReadHoldersResponse) GetHolders() map[uint32]*Holder {
@@ -2627,7 +2748,7 @@ type WeighHoldersRequest struct {
 
 func (x *WeighHoldersRequest) Reset() {
 	*x = WeighHoldersRequest{}
-	mi := &file_peer_proto_msgTypes[45]
+	mi := &file_peer_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2639,7 +2760,7 @@ func (x *WeighHoldersRequest) String() string {
 func (*WeighHoldersRequest) ProtoMessage() {}
 
 func (x *WeighHoldersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[45]
+	mi := &file_peer_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2652,7 +2773,7 @@ func (x *WeighHoldersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WeighHoldersRequest.ProtoReflect.Descriptor instead.
 func (*WeighHoldersRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{45}
+	return file_peer_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *WeighHoldersRequest) GetShard() uint32 {
@@ -2682,7 +2803,7 @@ type Intent struct {
 
 func (x *Intent) Reset() {
 	*x = Intent{}
-	mi := &file_peer_proto_msgTypes[46]
+	mi := &file_peer_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2694,7 +2815,7 @@ func (x *Intent) String() string {
 func (*Intent) ProtoMessage() {}
 
 func (x *Intent) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[46]
+	mi := &file_peer_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2707,7 +2828,7 @@ func (x *Intent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intent.ProtoReflect.Descriptor instead.
 func (*Intent) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{46}
+	return file_peer_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Intent) GetSnapshot() string {
@@ -2740,7 +2861,7 @@ type IntentResponse struct {
 
 func (x *IntentResponse) Reset() {
 	*x = IntentResponse{}
-	mi := &file_peer_proto_msgTypes[47]
+	mi := &file_peer_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2752,7 +2873,7 @@ func (x *IntentResponse) String() string {
 func (*IntentResponse) ProtoMessage() {}
 
 func (x *IntentResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[47]
+	mi := &file_peer_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2765,7 +2886,7 @@ func (x *IntentResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IntentResponse.ProtoReflect.Descriptor instead.
 func (*IntentResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{47}
+	return file_peer_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *IntentResponse) GetCopyOf() string {
@@ -2791,7 +2912,7 @@ type UsageReport struct {
 
 func (x *UsageReport) Reset() {
 	*x = UsageReport{}
-	mi := &file_peer_proto_msgTypes[48]
+	mi := &file_peer_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2803,7 +2924,7 @@ func (x *UsageReport) String() string {
 func (*UsageReport) ProtoMessage() {}
 
 func (x *UsageReport) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[48]
+	mi := &file_peer_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2816,7 +2937,7 @@ func (x *UsageReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageReport.ProtoReflect.Descriptor instead.
 func (*UsageReport) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{48}
+	return file_peer_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *UsageReport) GetShard() uint32 {
@@ -2872,7 +2993,7 @@ type AccountReport struct {
 
 func (x *AccountReport) Reset() {
 	*x = AccountReport{}
-	mi := &file_peer_proto_msgTypes[49]
+	mi := &file_peer_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2884,7 +3005,7 @@ func (x *AccountReport) String() string {
 func (*AccountReport) ProtoMessage() {}
 
 func (x *AccountReport) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[49]
+	mi := &file_peer_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2897,7 +3018,7 @@ func (x *AccountReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountReport.ProtoReflect.Descriptor instead.
 func (*AccountReport) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{49}
+	return file_peer_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *AccountReport) GetAccount() string {
@@ -2930,7 +3051,7 @@ type UsageWant struct {
 
 func (x *UsageWant) Reset() {
 	*x = UsageWant{}
-	mi := &file_peer_proto_msgTypes[50]
+	mi := &file_peer_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2942,7 +3063,7 @@ func (x *UsageWant) String() string {
 func (*UsageWant) ProtoMessage() {}
 
 func (x *UsageWant) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[50]
+	mi := &file_peer_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2955,7 +3076,7 @@ func (x *UsageWant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageWant.ProtoReflect.Descriptor instead.
 func (*UsageWant) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{50}
+	return file_peer_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *UsageWant) GetAmounts() []int64 {
@@ -2980,7 +3101,7 @@ type UsageReply struct {
 
 func (x *UsageReply) Reset() {
 	*x = UsageReply{}
-	mi := &file_peer_proto_msgTypes[51]
+	mi := &file_peer_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2992,7 +3113,7 @@ func (x *UsageReply) String() string {
 func (*UsageReply) ProtoMessage() {}
 
 func (x *UsageReply) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[51]
+	mi := &file_peer_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3005,7 +3126,7 @@ func (x *UsageReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageReply.ProtoReflect.Descriptor instead.
 func (*UsageReply) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{51}
+	return file_peer_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *UsageReply) GetColdStart() uint64 {
@@ -3061,7 +3182,7 @@ type AccountReply struct {
 
 func (x *AccountReply) Reset() {
 	*x = AccountReply{}
-	mi := &file_peer_proto_msgTypes[52]
+	mi := &file_peer_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3073,7 +3194,7 @@ func (x *AccountReply) String() string {
 func (*AccountReply) ProtoMessage() {}
 
 func (x *AccountReply) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[52]
+	mi := &file_peer_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3086,7 +3207,7 @@ func (x *AccountReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountReply.ProtoReflect.Descriptor instead.
 func (*AccountReply) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{52}
+	return file_peer_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *AccountReply) GetCounted() []int64 {
@@ -3121,7 +3242,7 @@ type WantAnswer struct {
 
 func (x *WantAnswer) Reset() {
 	*x = WantAnswer{}
-	mi := &file_peer_proto_msgTypes[53]
+	mi := &file_peer_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3133,7 +3254,7 @@ func (x *WantAnswer) String() string {
 func (*WantAnswer) ProtoMessage() {}
 
 func (x *WantAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[53]
+	mi := &file_peer_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3146,7 +3267,7 @@ func (x *WantAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WantAnswer.ProtoReflect.Descriptor instead.
 func (*WantAnswer) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{53}
+	return file_peer_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *WantAnswer) GetGranted() bool {
@@ -3183,7 +3304,7 @@ type AccountPolicy struct {
 
 func (x *AccountPolicy) Reset() {
 	*x = AccountPolicy{}
-	mi := &file_peer_proto_msgTypes[54]
+	mi := &file_peer_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3195,7 +3316,7 @@ func (x *AccountPolicy) String() string {
 func (*AccountPolicy) ProtoMessage() {}
 
 func (x *AccountPolicy) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[54]
+	mi := &file_peer_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3208,7 +3329,7 @@ func (x *AccountPolicy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountPolicy.ProtoReflect.Descriptor instead.
 func (*AccountPolicy) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{54}
+	return file_peer_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *AccountPolicy) GetAccount() string {
@@ -3256,7 +3377,7 @@ type SyncUsageRequest struct {
 
 func (x *SyncUsageRequest) Reset() {
 	*x = SyncUsageRequest{}
-	mi := &file_peer_proto_msgTypes[55]
+	mi := &file_peer_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3268,7 +3389,7 @@ func (x *SyncUsageRequest) String() string {
 func (*SyncUsageRequest) ProtoMessage() {}
 
 func (x *SyncUsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[55]
+	mi := &file_peer_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3281,7 +3402,7 @@ func (x *SyncUsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncUsageRequest.ProtoReflect.Descriptor instead.
 func (*SyncUsageRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{55}
+	return file_peer_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *SyncUsageRequest) GetShard() uint32 {
@@ -3299,7 +3420,7 @@ type SyncUsageResponse struct {
 
 func (x *SyncUsageResponse) Reset() {
 	*x = SyncUsageResponse{}
-	mi := &file_peer_proto_msgTypes[56]
+	mi := &file_peer_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3311,7 +3432,7 @@ func (x *SyncUsageResponse) String() string {
 func (*SyncUsageResponse) ProtoMessage() {}
 
 func (x *SyncUsageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[56]
+	mi := &file_peer_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3324,7 +3445,7 @@ func (x *SyncUsageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncUsageResponse.ProtoReflect.Descriptor instead.
 func (*SyncUsageResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{56}
+	return file_peer_proto_rawDescGZIP(), []int{58}
 }
 
 type ReadRetentionRequest struct {
@@ -3336,7 +3457,7 @@ type ReadRetentionRequest struct {
 
 func (x *ReadRetentionRequest) Reset() {
 	*x = ReadRetentionRequest{}
-	mi := &file_peer_proto_msgTypes[57]
+	mi := &file_peer_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3348,7 +3469,7 @@ func (x *ReadRetentionRequest) String() string {
 func (*ReadRetentionRequest) ProtoMessage() {}
 
 func (x *ReadRetentionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[57]
+	mi := &file_peer_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3361,7 +3482,7 @@ func (x *ReadRetentionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRetentionRequest.ProtoReflect.Descriptor instead.
 func (*ReadRetentionRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{57}
+	return file_peer_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *ReadRetentionRequest) GetNamespace() string {
@@ -3385,7 +3506,7 @@ type ReadRetentionResponse struct {
 
 func (x *ReadRetentionResponse) Reset() {
 	*x = ReadRetentionResponse{}
-	mi := &file_peer_proto_msgTypes[58]
+	mi := &file_peer_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3397,7 +3518,7 @@ func (x *ReadRetentionResponse) String() string {
 func (*ReadRetentionResponse) ProtoMessage() {}
 
 func (x *ReadRetentionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[58]
+	mi := &file_peer_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3410,7 +3531,7 @@ func (x *ReadRetentionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRetentionResponse.ProtoReflect.Descriptor instead.
 func (*ReadRetentionResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{58}
+	return file_peer_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *ReadRetentionResponse) GetNamespace() string {
@@ -3464,7 +3585,7 @@ type ReadClockRequest struct {
 
 func (x *ReadClockRequest) Reset() {
 	*x = ReadClockRequest{}
-	mi := &file_peer_proto_msgTypes[59]
+	mi := &file_peer_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3476,7 +3597,7 @@ func (x *ReadClockRequest) String() string {
 func (*ReadClockRequest) ProtoMessage() {}
 
 func (x *ReadClockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[59]
+	mi := &file_peer_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3489,7 +3610,7 @@ func (x *ReadClockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadClockRequest.ProtoReflect.Descriptor instead.
 func (*ReadClockRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{59}
+	return file_peer_proto_rawDescGZIP(), []int{61}
 }
 
 type ReadClockResponse struct {
@@ -3501,7 +3622,7 @@ type ReadClockResponse struct {
 
 func (x *ReadClockResponse) Reset() {
 	*x = ReadClockResponse{}
-	mi := &file_peer_proto_msgTypes[60]
+	mi := &file_peer_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3513,7 +3634,7 @@ func (x *ReadClockResponse) String() string {
 func (*ReadClockResponse) ProtoMessage() {}
 
 func (x *ReadClockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[60]
+	mi := &file_peer_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3526,7 +3647,7 @@ func (x *ReadClockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadClockResponse.ProtoReflect.Descriptor instead.
 func (*ReadClockResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{60}
+	return file_peer_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *ReadClockResponse) GetNowUnixMs() int64 {
@@ -3552,7 +3673,7 @@ type CheckKeptRequest struct {
 
 func (x *CheckKeptRequest) Reset() {
 	*x = CheckKeptRequest{}
-	mi := &file_peer_proto_msgTypes[61]
+	mi := &file_peer_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3564,7 +3685,7 @@ func (x *CheckKeptRequest) String() string {
 func (*CheckKeptRequest) ProtoMessage() {}
 
 func (x *CheckKeptRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[61]
+	mi := &file_peer_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3577,7 +3698,7 @@ func (x *CheckKeptRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckKeptRequest.ProtoReflect.Descriptor instead.
 func (*CheckKeptRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{61}
+	return file_peer_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *CheckKeptRequest) GetShard() uint32 {
@@ -3619,7 +3740,7 @@ type CheckKeptResponse struct {
 
 func (x *CheckKeptResponse) Reset() {
 	*x = CheckKeptResponse{}
-	mi := &file_peer_proto_msgTypes[62]
+	mi := &file_peer_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3631,7 +3752,7 @@ func (x *CheckKeptResponse) String() string {
 func (*CheckKeptResponse) ProtoMessage() {}
 
 func (x *CheckKeptResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[62]
+	mi := &file_peer_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3644,7 +3765,7 @@ func (x *CheckKeptResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckKeptResponse.ProtoReflect.Descriptor instead.
 func (*CheckKeptResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{62}
+	return file_peer_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *CheckKeptResponse) GetKept() []string {
@@ -3680,7 +3801,7 @@ type ReportLossesRequest struct {
 
 func (x *ReportLossesRequest) Reset() {
 	*x = ReportLossesRequest{}
-	mi := &file_peer_proto_msgTypes[63]
+	mi := &file_peer_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3692,7 +3813,7 @@ func (x *ReportLossesRequest) String() string {
 func (*ReportLossesRequest) ProtoMessage() {}
 
 func (x *ReportLossesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[63]
+	mi := &file_peer_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3705,7 +3826,7 @@ func (x *ReportLossesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportLossesRequest.ProtoReflect.Descriptor instead.
 func (*ReportLossesRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{63}
+	return file_peer_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *ReportLossesRequest) GetShard() uint32 {
@@ -3737,7 +3858,7 @@ type ReportLossesResponse struct {
 
 func (x *ReportLossesResponse) Reset() {
 	*x = ReportLossesResponse{}
-	mi := &file_peer_proto_msgTypes[64]
+	mi := &file_peer_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3749,7 +3870,7 @@ func (x *ReportLossesResponse) String() string {
 func (*ReportLossesResponse) ProtoMessage() {}
 
 func (x *ReportLossesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[64]
+	mi := &file_peer_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3762,7 +3883,7 @@ func (x *ReportLossesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportLossesResponse.ProtoReflect.Descriptor instead.
 func (*ReportLossesResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{64}
+	return file_peer_proto_rawDescGZIP(), []int{66}
 }
 
 // Asks which of a shard's own layers are still missing or damaged.
@@ -3776,7 +3897,7 @@ type ConfirmLossesRequest struct {
 
 func (x *ConfirmLossesRequest) Reset() {
 	*x = ConfirmLossesRequest{}
-	mi := &file_peer_proto_msgTypes[65]
+	mi := &file_peer_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3788,7 +3909,7 @@ func (x *ConfirmLossesRequest) String() string {
 func (*ConfirmLossesRequest) ProtoMessage() {}
 
 func (x *ConfirmLossesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[65]
+	mi := &file_peer_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3801,7 +3922,7 @@ func (x *ConfirmLossesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmLossesRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmLossesRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{65}
+	return file_peer_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *ConfirmLossesRequest) GetShard() uint32 {
@@ -3827,7 +3948,7 @@ type ConfirmLossesResponse struct {
 
 func (x *ConfirmLossesResponse) Reset() {
 	*x = ConfirmLossesResponse{}
-	mi := &file_peer_proto_msgTypes[66]
+	mi := &file_peer_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3839,7 +3960,7 @@ func (x *ConfirmLossesResponse) String() string {
 func (*ConfirmLossesResponse) ProtoMessage() {}
 
 func (x *ConfirmLossesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[66]
+	mi := &file_peer_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3852,7 +3973,7 @@ func (x *ConfirmLossesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmLossesResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmLossesResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{66}
+	return file_peer_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *ConfirmLossesResponse) GetLayers() []string {
@@ -3874,7 +3995,7 @@ type ConfirmSuccessorsRequest struct {
 
 func (x *ConfirmSuccessorsRequest) Reset() {
 	*x = ConfirmSuccessorsRequest{}
-	mi := &file_peer_proto_msgTypes[67]
+	mi := &file_peer_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3886,7 +4007,7 @@ func (x *ConfirmSuccessorsRequest) String() string {
 func (*ConfirmSuccessorsRequest) ProtoMessage() {}
 
 func (x *ConfirmSuccessorsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[67]
+	mi := &file_peer_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3899,7 +4020,7 @@ func (x *ConfirmSuccessorsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmSuccessorsRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmSuccessorsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{67}
+	return file_peer_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *ConfirmSuccessorsRequest) GetShard() uint32 {
@@ -3937,7 +4058,7 @@ type ConfirmSuccessorsResponse struct {
 
 func (x *ConfirmSuccessorsResponse) Reset() {
 	*x = ConfirmSuccessorsResponse{}
-	mi := &file_peer_proto_msgTypes[68]
+	mi := &file_peer_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3949,7 +4070,7 @@ func (x *ConfirmSuccessorsResponse) String() string {
 func (*ConfirmSuccessorsResponse) ProtoMessage() {}
 
 func (x *ConfirmSuccessorsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[68]
+	mi := &file_peer_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3962,7 +4083,7 @@ func (x *ConfirmSuccessorsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmSuccessorsResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmSuccessorsResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{68}
+	return file_peer_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *ConfirmSuccessorsResponse) GetSnapshots() []*Snapshot {
@@ -4022,7 +4143,7 @@ type DeleteDueRequest struct {
 
 func (x *DeleteDueRequest) Reset() {
 	*x = DeleteDueRequest{}
-	mi := &file_peer_proto_msgTypes[69]
+	mi := &file_peer_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4034,7 +4155,7 @@ func (x *DeleteDueRequest) String() string {
 func (*DeleteDueRequest) ProtoMessage() {}
 
 func (x *DeleteDueRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[69]
+	mi := &file_peer_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4047,7 +4168,7 @@ func (x *DeleteDueRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteDueRequest.ProtoReflect.Descriptor instead.
 func (*DeleteDueRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{69}
+	return file_peer_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *DeleteDueRequest) GetShard() uint32 {
@@ -4103,7 +4224,7 @@ type Succession struct {
 
 func (x *Succession) Reset() {
 	*x = Succession{}
-	mi := &file_peer_proto_msgTypes[70]
+	mi := &file_peer_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4115,7 +4236,7 @@ func (x *Succession) String() string {
 func (*Succession) ProtoMessage() {}
 
 func (x *Succession) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[70]
+	mi := &file_peer_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4128,7 +4249,7 @@ func (x *Succession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Succession.ProtoReflect.Descriptor instead.
 func (*Succession) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{70}
+	return file_peer_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *Succession) GetSnapshots() []string {
@@ -4154,7 +4275,7 @@ type DeleteDueResponse struct {
 
 func (x *DeleteDueResponse) Reset() {
 	*x = DeleteDueResponse{}
-	mi := &file_peer_proto_msgTypes[71]
+	mi := &file_peer_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4166,7 +4287,7 @@ func (x *DeleteDueResponse) String() string {
 func (*DeleteDueResponse) ProtoMessage() {}
 
 func (x *DeleteDueResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[71]
+	mi := &file_peer_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4179,7 +4300,7 @@ func (x *DeleteDueResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteDueResponse.ProtoReflect.Descriptor instead.
 func (*DeleteDueResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{71}
+	return file_peer_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *DeleteDueResponse) GetDeleted() int64 {
@@ -4198,7 +4319,7 @@ type ClearSnapshotsRequest struct {
 
 func (x *ClearSnapshotsRequest) Reset() {
 	*x = ClearSnapshotsRequest{}
-	mi := &file_peer_proto_msgTypes[72]
+	mi := &file_peer_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4210,7 +4331,7 @@ func (x *ClearSnapshotsRequest) String() string {
 func (*ClearSnapshotsRequest) ProtoMessage() {}
 
 func (x *ClearSnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[72]
+	mi := &file_peer_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4223,7 +4344,7 @@ func (x *ClearSnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearSnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*ClearSnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{72}
+	return file_peer_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *ClearSnapshotsRequest) GetIntents() []*Intent {
@@ -4243,7 +4364,7 @@ type ClearSnapshotsResponse struct {
 
 func (x *ClearSnapshotsResponse) Reset() {
 	*x = ClearSnapshotsResponse{}
-	mi := &file_peer_proto_msgTypes[73]
+	mi := &file_peer_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4255,7 +4376,7 @@ func (x *ClearSnapshotsResponse) String() string {
 func (*ClearSnapshotsResponse) ProtoMessage() {}
 
 func (x *ClearSnapshotsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[73]
+	mi := &file_peer_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4268,7 +4389,7 @@ func (x *ClearSnapshotsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearSnapshotsResponse.ProtoReflect.Descriptor instead.
 func (*ClearSnapshotsResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{73}
+	return file_peer_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *ClearSnapshotsResponse) GetNamed() []bool {
@@ -4296,7 +4417,7 @@ type ListShardHoldsRequest struct {
 
 func (x *ListShardHoldsRequest) Reset() {
 	*x = ListShardHoldsRequest{}
-	mi := &file_peer_proto_msgTypes[74]
+	mi := &file_peer_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4308,7 +4429,7 @@ func (x *ListShardHoldsRequest) String() string {
 func (*ListShardHoldsRequest) ProtoMessage() {}
 
 func (x *ListShardHoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[74]
+	mi := &file_peer_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4321,7 +4442,7 @@ func (x *ListShardHoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardHoldsRequest.ProtoReflect.Descriptor instead.
 func (*ListShardHoldsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{74}
+	return file_peer_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *ListShardHoldsRequest) GetShard() uint32 {
@@ -4350,7 +4471,7 @@ type ListShardNamespacesRequest struct {
 
 func (x *ListShardNamespacesRequest) Reset() {
 	*x = ListShardNamespacesRequest{}
-	mi := &file_peer_proto_msgTypes[75]
+	mi := &file_peer_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4362,7 +4483,7 @@ func (x *ListShardNamespacesRequest) String() string {
 func (*ListShardNamespacesRequest) ProtoMessage() {}
 
 func (x *ListShardNamespacesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[75]
+	mi := &file_peer_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4375,7 +4496,7 @@ func (x *ListShardNamespacesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardNamespacesRequest.ProtoReflect.Descriptor instead.
 func (*ListShardNamespacesRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{75}
+	return file_peer_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *ListShardNamespacesRequest) GetShard() uint32 {
@@ -4412,7 +4533,7 @@ type ListShardSnapshotsRequest struct {
 
 func (x *ListShardSnapshotsRequest) Reset() {
 	*x = ListShardSnapshotsRequest{}
-	mi := &file_peer_proto_msgTypes[76]
+	mi := &file_peer_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4424,7 +4545,7 @@ func (x *ListShardSnapshotsRequest) String() string {
 func (*ListShardSnapshotsRequest) ProtoMessage() {}
 
 func (x *ListShardSnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[76]
+	mi := &file_peer_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4437,7 +4558,7 @@ func (x *ListShardSnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardSnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*ListShardSnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{76}
+	return file_peer_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *ListShardSnapshotsRequest) GetShard() uint32 {
@@ -4482,13 +4603,23 @@ const file_peer_proto_rawDesc = "" +
 	"\x12ReportMovesRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12-\n" +
 	"\x05moves\x18\x02 \x03(\v2\x17.tidemark.v1.WriterMoveR\x05moves\"\x15\n" +
-	"\x13ReportMovesResponse\"n\n" +
+	"\x13ReportMovesResponse\"\xa6\x01\n" +
 	"\n" +
 	"WriterMove\x12\x16\n" +
 	"\x06writer\x18\x01 \x01(\tR\x06writer\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x03 \x01(\tR\x02to\x12$\n" +
-	"\x0eclosed_unix_ms\x18\x04 \x01(\x03R\fclosedUnixMs\"L\n" +
+	"\x0eclosed_unix_ms\x18\x04 \x01(\x03R\fclosedUnixMs\x12\x16\n" +
+	"\x06holder\x18\x05 \x01(\tR\x06holder\x12\x1e\n" +
+	"\n" +
+	"successors\x18\x06 \x03(\tR\n" +
+	"successors\"q\n" +
+	"\x10ListMovesRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
+	"\x04from\x18\x02 \x01(\rR\x04from\x123\n" +
+	"\breleased\x18\x03 \x03(\v2\x17.tidemark.v1.WriterMoveR\breleased\"B\n" +
+	"\x11ListMovesResponse\x12-\n" +
+	"\x05moves\x18\x01 \x03(\v2\x17.tidemark.v1.WriterMoveR\x05moves\"L\n" +
 	"\x10CheckCopyRequest\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\tR\bsnapshot\x12\x1c\n" +
 	"\tnamespace\x18\x02 \x01(\tR\tnamespace\"=\n" +
@@ -4779,7 +4910,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x19ListShardSnapshotsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12;\n" +
 	"\arequest\x18\x02 \x01(\v2!.tidemark.v1.ListSnapshotsRequestR\arequest\x12\x14\n" +
-	"\x05share\x182 \x01(\tR\x05share2\x9c\x19\n" +
+	"\x05share\x182 \x01(\tR\x05share2\xe8\x19\n" +
 	"\vPeerService\x12P\n" +
 	"\fAddForwarded\x12 .tidemark.v1.AddForwardedRequest\x1a\x1e.tidemark.v1.AddLayersResponse\x12Y\n" +
 	"\x0eExpireForwards\x12\".tidemark.v1.ExpireForwardsRequest\x1a#.tidemark.v1.ExpireForwardsResponse\x12F\n" +
@@ -4804,7 +4935,8 @@ const file_peer_proto_rawDesc = "" +
 	"\vReadHolders\x12\x1f.tidemark.v1.ReadHoldersRequest\x1a .tidemark.v1.ReadHoldersResponse\x12S\n" +
 	"\fWeighHolders\x12 .tidemark.v1.WeighHoldersRequest\x1a!.tidemark.v1.ListSuspectsResponse\x12A\n" +
 	"\tLookUpAge\x12\x1d.tidemark.v1.LookUpAgeRequest\x1a\x15.tidemark.v1.Snapshot\x12P\n" +
-	"\vReportMoves\x12\x1f.tidemark.v1.ReportMovesRequest\x1a .tidemark.v1.ReportMovesResponse\x12A\n" +
+	"\vReportMoves\x12\x1f.tidemark.v1.ReportMovesRequest\x1a .tidemark.v1.ReportMovesResponse\x12J\n" +
+	"\tListMoves\x12\x1d.tidemark.v1.ListMovesRequest\x1a\x1e.tidemark.v1.ListMovesResponse\x12A\n" +
 	"\tCheckCopy\x12\x1d.tidemark.v1.CheckCopyRequest\x1a\x15.tidemark.v1.Snapshot\x12M\n" +
 	"\n" +
 	"LookUpHold\x12\x1e.tidemark.v1.LookUpHoldRequest\x1a\x1f.tidemark.v1.LookUpHoldResponse\x12C\n" +
@@ -4836,234 +4968,240 @@ func file_peer_proto_rawDescGZIP() []byte {
 	return file_peer_proto_rawDescData
 }
 
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 81)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 83)
 var file_peer_proto_goTypes = []any{
 	(*AddForwardedRequest)(nil),        // 0: tidemark.v1.AddForwardedRequest
 	(*LookUpAgeRequest)(nil),           // 1: tidemark.v1.LookUpAgeRequest
 	(*ReportMovesRequest)(nil),         // 2: tidemark.v1.ReportMovesRequest
 	(*ReportMovesResponse)(nil),        // 3: tidemark.v1.ReportMovesResponse
 	(*WriterMove)(nil),                 // 4: tidemark.v1.WriterMove
-	(*CheckCopyRequest)(nil),           // 5: tidemark.v1.CheckCopyRequest
-	(*LookUpHoldRequest)(nil),          // 6: tidemark.v1.LookUpHoldRequest
-	(*LookUpHoldResponse)(nil),         // 7: tidemark.v1.LookUpHoldResponse
-	(*ExpireForwardsRequest)(nil),      // 8: tidemark.v1.ExpireForwardsRequest
-	(*ExpireForwardsResponse)(nil),     // 9: tidemark.v1.ExpireForwardsResponse
-	(*PinForLinkRequest)(nil),          // 10: tidemark.v1.PinForLinkRequest
-	(*ReleaseLinkRequest)(nil),         // 11: tidemark.v1.ReleaseLinkRequest
-	(*GetOwnershipRequest)(nil),        // 12: tidemark.v1.GetOwnershipRequest
-	(*WriteFinalRecordRequest)(nil),    // 13: tidemark.v1.WriteFinalRecordRequest
-	(*WriteFinalRecordResponse)(nil),   // 14: tidemark.v1.WriteFinalRecordResponse
-	(*CountShardsRequest)(nil),         // 15: tidemark.v1.CountShardsRequest
-	(*CountShardsResponse)(nil),        // 16: tidemark.v1.CountShardsResponse
-	(*ShardLoad)(nil),                  // 17: tidemark.v1.ShardLoad
-	(*CompareLoadsResponse)(nil),       // 18: tidemark.v1.CompareLoadsResponse
-	(*JoinShardRequest)(nil),           // 19: tidemark.v1.JoinShardRequest
-	(*JoinShardResponse)(nil),          // 20: tidemark.v1.JoinShardResponse
-	(*RefuseHolderRequest)(nil),        // 21: tidemark.v1.RefuseHolderRequest
-	(*RefuseHolderResponse)(nil),       // 22: tidemark.v1.RefuseHolderResponse
-	(*ListHostsRequest)(nil),           // 23: tidemark.v1.ListHostsRequest
-	(*ListHostsResponse)(nil),          // 24: tidemark.v1.ListHostsResponse
-	(*RecoverShardRequest)(nil),        // 25: tidemark.v1.RecoverShardRequest
-	(*RecoverShardResponse)(nil),       // 26: tidemark.v1.RecoverShardResponse
-	(*Link)(nil),                       // 27: tidemark.v1.Link
-	(*ResyncRequest)(nil),              // 28: tidemark.v1.ResyncRequest
-	(*ResyncResponse)(nil),             // 29: tidemark.v1.ResyncResponse
-	(*FindLinksRequest)(nil),           // 30: tidemark.v1.FindLinksRequest
-	(*FindLinksResponse)(nil),          // 31: tidemark.v1.FindLinksResponse
-	(*RecordChallenge)(nil),            // 32: tidemark.v1.RecordChallenge
-	(*DescribeNodeRequest)(nil),        // 33: tidemark.v1.DescribeNodeRequest
-	(*AnswerProbeRequest)(nil),         // 34: tidemark.v1.AnswerProbeRequest
-	(*AnswerProbeResponse)(nil),        // 35: tidemark.v1.AnswerProbeResponse
-	(*WitnessRequest)(nil),             // 36: tidemark.v1.WitnessRequest
-	(*WitnessResponse)(nil),            // 37: tidemark.v1.WitnessResponse
-	(*ReadReferencesRequest)(nil),      // 38: tidemark.v1.ReadReferencesRequest
-	(*ReadReferencesResponse)(nil),     // 39: tidemark.v1.ReadReferencesResponse
-	(*References)(nil),                 // 40: tidemark.v1.References
-	(*FindHoldsRequest)(nil),           // 41: tidemark.v1.FindHoldsRequest
-	(*FindHoldsResponse)(nil),          // 42: tidemark.v1.FindHoldsResponse
-	(*ReadHoldersRequest)(nil),         // 43: tidemark.v1.ReadHoldersRequest
-	(*ReadHoldersResponse)(nil),        // 44: tidemark.v1.ReadHoldersResponse
-	(*WeighHoldersRequest)(nil),        // 45: tidemark.v1.WeighHoldersRequest
-	(*Intent)(nil),                     // 46: tidemark.v1.Intent
-	(*IntentResponse)(nil),             // 47: tidemark.v1.IntentResponse
-	(*UsageReport)(nil),                // 48: tidemark.v1.UsageReport
-	(*AccountReport)(nil),              // 49: tidemark.v1.AccountReport
-	(*UsageWant)(nil),                  // 50: tidemark.v1.UsageWant
-	(*UsageReply)(nil),                 // 51: tidemark.v1.UsageReply
-	(*AccountReply)(nil),               // 52: tidemark.v1.AccountReply
-	(*WantAnswer)(nil),                 // 53: tidemark.v1.WantAnswer
-	(*AccountPolicy)(nil),              // 54: tidemark.v1.AccountPolicy
-	(*SyncUsageRequest)(nil),           // 55: tidemark.v1.SyncUsageRequest
-	(*SyncUsageResponse)(nil),          // 56: tidemark.v1.SyncUsageResponse
-	(*ReadRetentionRequest)(nil),       // 57: tidemark.v1.ReadRetentionRequest
-	(*ReadRetentionResponse)(nil),      // 58: tidemark.v1.ReadRetentionResponse
-	(*ReadClockRequest)(nil),           // 59: tidemark.v1.ReadClockRequest
-	(*ReadClockResponse)(nil),          // 60: tidemark.v1.ReadClockResponse
-	(*CheckKeptRequest)(nil),           // 61: tidemark.v1.CheckKeptRequest
-	(*CheckKeptResponse)(nil),          // 62: tidemark.v1.CheckKeptResponse
-	(*ReportLossesRequest)(nil),        // 63: tidemark.v1.ReportLossesRequest
-	(*ReportLossesResponse)(nil),       // 64: tidemark.v1.ReportLossesResponse
-	(*ConfirmLossesRequest)(nil),       // 65: tidemark.v1.ConfirmLossesRequest
-	(*ConfirmLossesResponse)(nil),      // 66: tidemark.v1.ConfirmLossesResponse
-	(*ConfirmSuccessorsRequest)(nil),   // 67: tidemark.v1.ConfirmSuccessorsRequest
-	(*ConfirmSuccessorsResponse)(nil),  // 68: tidemark.v1.ConfirmSuccessorsResponse
-	(*DeleteDueRequest)(nil),           // 69: tidemark.v1.DeleteDueRequest
-	(*Succession)(nil),                 // 70: tidemark.v1.Succession
-	(*DeleteDueResponse)(nil),          // 71: tidemark.v1.DeleteDueResponse
-	(*ClearSnapshotsRequest)(nil),      // 72: tidemark.v1.ClearSnapshotsRequest
-	(*ClearSnapshotsResponse)(nil),     // 73: tidemark.v1.ClearSnapshotsResponse
-	(*ListShardHoldsRequest)(nil),      // 74: tidemark.v1.ListShardHoldsRequest
-	(*ListShardNamespacesRequest)(nil), // 75: tidemark.v1.ListShardNamespacesRequest
-	(*ListShardSnapshotsRequest)(nil),  // 76: tidemark.v1.ListShardSnapshotsRequest
-	nil,                                // 77: tidemark.v1.ResyncRequest.HolderIdsEntry
-	nil,                                // 78: tidemark.v1.ResyncResponse.ReplacedByEntry
-	nil,                                // 79: tidemark.v1.ReadHoldersResponse.HoldersEntry
-	nil,                                // 80: tidemark.v1.ConfirmSuccessorsResponse.DeletedEntry
-	(*AddLayersRequest)(nil),           // 81: tidemark.v1.AddLayersRequest
-	(*Terms)(nil),                      // 82: tidemark.v1.Terms
-	(*Dropped)(nil),                    // 83: tidemark.v1.Dropped
-	(*Relative)(nil),                   // 84: tidemark.v1.Relative
-	(*Hold)(nil),                       // 85: tidemark.v1.Hold
-	(*Quota)(nil),                      // 86: tidemark.v1.Quota
-	(*RetentionRule)(nil),              // 87: tidemark.v1.RetentionRule
-	(*Snapshot)(nil),                   // 88: tidemark.v1.Snapshot
-	(*ListHoldsRequest)(nil),           // 89: tidemark.v1.ListHoldsRequest
-	(*ListNamespacesRequest)(nil),      // 90: tidemark.v1.ListNamespacesRequest
-	(*ListSnapshotsRequest)(nil),       // 91: tidemark.v1.ListSnapshotsRequest
-	(*Holder)(nil),                     // 92: tidemark.v1.Holder
-	(*AddLayersResponse)(nil),          // 93: tidemark.v1.AddLayersResponse
-	(*PinResponse)(nil),                // 94: tidemark.v1.PinResponse
-	(*ReleaseResponse)(nil),            // 95: tidemark.v1.ReleaseResponse
-	(*Ownership)(nil),                  // 96: tidemark.v1.Ownership
-	(*NodeStatus)(nil),                 // 97: tidemark.v1.NodeStatus
-	(*ListSuspectsResponse)(nil),       // 98: tidemark.v1.ListSuspectsResponse
-	(*ListHoldsResponse)(nil),          // 99: tidemark.v1.ListHoldsResponse
-	(*ListSnapshotsResponse)(nil),      // 100: tidemark.v1.ListSnapshotsResponse
-	(*ListNamespacesResponse)(nil),     // 101: tidemark.v1.ListNamespacesResponse
+	(*ListMovesRequest)(nil),           // 5: tidemark.v1.ListMovesRequest
+	(*ListMovesResponse)(nil),          // 6: tidemark.v1.ListMovesResponse
+	(*CheckCopyRequest)(nil),           // 7: tidemark.v1.CheckCopyRequest
+	(*LookUpHoldRequest)(nil),          // 8: tidemark.v1.LookUpHoldRequest
+	(*LookUpHoldResponse)(nil),         // 9: tidemark.v1.LookUpHoldResponse
+	(*ExpireForwardsRequest)(nil),      // 10: tidemark.v1.ExpireForwardsRequest
+	(*ExpireForwardsResponse)(nil),     // 11: tidemark.v1.ExpireForwardsResponse
+	(*PinForLinkRequest)(nil),          // 12: tidemark.v1.PinForLinkRequest
+	(*ReleaseLinkRequest)(nil),         // 13: tidemark.v1.ReleaseLinkRequest
+	(*GetOwnershipRequest)(nil),        // 14: tidemark.v1.GetOwnershipRequest
+	(*WriteFinalRecordRequest)(nil),    // 15: tidemark.v1.WriteFinalRecordRequest
+	(*WriteFinalRecordResponse)(nil),   // 16: tidemark.v1.WriteFinalRecordResponse
+	(*CountShardsRequest)(nil),         // 17: tidemark.v1.CountShardsRequest
+	(*CountShardsResponse)(nil),        // 18: tidemark.v1.CountShardsResponse
+	(*ShardLoad)(nil),                  // 19: tidemark.v1.ShardLoad
+	(*CompareLoadsResponse)(nil),       // 20: tidemark.v1.CompareLoadsResponse
+	(*JoinShardRequest)(nil),           // 21: tidemark.v1.JoinShardRequest
+	(*JoinShardResponse)(nil),          // 22: tidemark.v1.JoinShardResponse
+	(*RefuseHolderRequest)(nil),        // 23: tidemark.v1.RefuseHolderRequest
+	(*RefuseHolderResponse)(nil),       // 24: tidemark.v1.RefuseHolderResponse
+	(*ListHostsRequest)(nil),           // 25: tidemark.v1.ListHostsRequest
+	(*ListHostsResponse)(nil),          // 26: tidemark.v1.ListHostsResponse
+	(*RecoverShardRequest)(nil),        // 27: tidemark.v1.RecoverShardRequest
+	(*RecoverShardResponse)(nil),       // 28: tidemark.v1.RecoverShardResponse
+	(*Link)(nil),                       // 29: tidemark.v1.Link
+	(*ResyncRequest)(nil),              // 30: tidemark.v1.ResyncRequest
+	(*ResyncResponse)(nil),             // 31: tidemark.v1.ResyncResponse
+	(*FindLinksRequest)(nil),           // 32: tidemark.v1.FindLinksRequest
+	(*FindLinksResponse)(nil),          // 33: tidemark.v1.FindLinksResponse
+	(*RecordChallenge)(nil),            // 34: tidemark.v1.RecordChallenge
+	(*DescribeNodeRequest)(nil),        // 35: tidemark.v1.DescribeNodeRequest
+	(*AnswerProbeRequest)(nil),         // 36: tidemark.v1.AnswerProbeRequest
+	(*AnswerProbeResponse)(nil),        // 37: tidemark.v1.AnswerProbeResponse
+	(*WitnessRequest)(nil),             // 38: tidemark.v1.WitnessRequest
+	(*WitnessResponse)(nil),            // 39: tidemark.v1.WitnessResponse
+	(*ReadReferencesRequest)(nil),      // 40: tidemark.v1.ReadReferencesRequest
+	(*ReadReferencesResponse)(nil),     // 41: tidemark.v1.ReadReferencesResponse
+	(*References)(nil),                 // 42: tidemark.v1.References
+	(*FindHoldsRequest)(nil),           // 43: tidemark.v1.FindHoldsRequest
+	(*FindHoldsResponse)(nil),          // 44: tidemark.v1.FindHoldsResponse
+	(*ReadHoldersRequest)(nil),         // 45: tidemark.v1.ReadHoldersRequest
+	(*ReadHoldersResponse)(nil),        // 46: tidemark.v1.ReadHoldersResponse
+	(*WeighHoldersRequest)(nil),        // 47: tidemark.v1.WeighHoldersRequest
+	(*Intent)(nil),                     // 48: tidemark.v1.Intent
+	(*IntentResponse)(nil),             // 49: tidemark.v1.IntentResponse
+	(*UsageReport)(nil),                // 50: tidemark.v1.UsageReport
+	(*AccountReport)(nil),              // 51: tidemark.v1.AccountReport
+	(*UsageWant)(nil),                  // 52: tidemark.v1.UsageWant
+	(*UsageReply)(nil),                 // 53: tidemark.v1.UsageReply
+	(*AccountReply)(nil),               // 54: tidemark.v1.AccountReply
+	(*WantAnswer)(nil),                 // 55: tidemark.v1.WantAnswer
+	(*AccountPolicy)(nil),              // 56: tidemark.v1.AccountPolicy
+	(*SyncUsageRequest)(nil),           // 57: tidemark.v1.SyncUsageRequest
+	(*SyncUsageResponse)(nil),          // 58: tidemark.v1.SyncUsageResponse
+	(*ReadRetentionRequest)(nil),       // 59: tidemark.v1.ReadRetentionRequest
+	(*ReadRetentionResponse)(nil),      // 60: tidemark.v1.ReadRetentionResponse
+	(*ReadClockRequest)(nil),           // 61: tidemark.v1.ReadClockRequest
+	(*ReadClockResponse)(nil),          // 62: tidemark.v1.ReadClockResponse
+	(*CheckKeptRequest)(nil),           // 63: tidemark.v1.CheckKeptRequest
+	(*CheckKeptResponse)(nil),          // 64: tidemark.v1.CheckKeptResponse
+	(*ReportLossesRequest)(nil),        // 65: tidemark.v1.ReportLossesRequest
+	(*ReportLossesResponse)(nil),       // 66: tidemark.v1.ReportLossesResponse
+	(*ConfirmLossesRequest)(nil),       // 67: tidemark.v1.ConfirmLossesRequest
+	(*ConfirmLossesResponse)(nil),      // 68: tidemark.v1.ConfirmLossesResponse
+	(*ConfirmSuccessorsRequest)(nil),   // 69: tidemark.v1.ConfirmSuccessorsRequest
+	(*ConfirmSuccessorsResponse)(nil),  // 70: tidemark.v1.ConfirmSuccessorsResponse
+	(*DeleteDueRequest)(nil),           // 71: tidemark.v1.DeleteDueRequest
+	(*Succession)(nil),                 // 72: tidemark.v1.Succession
+	(*DeleteDueResponse)(nil),          // 73: tidemark.v1.DeleteDueResponse
+	(*ClearSnapshotsRequest)(nil),      // 74: tidemark.v1.ClearSnapshotsRequest
+	(*ClearSnapshotsResponse)(nil),     // 75: tidemark.v1.ClearSnapshotsResponse
+	(*ListShardHoldsRequest)(nil),      // 76: tidemark.v1.ListShardHoldsRequest
+	(*ListShardNamespacesRequest)(nil), // 77: tidemark.v1.ListShardNamespacesRequest
+	(*ListShardSnapshotsRequest)(nil),  // 78: tidemark.v1.ListShardSnapshotsRequest
+	nil,                                // 79: tidemark.v1.ResyncRequest.HolderIdsEntry
+	nil,                                // 80: tidemark.v1.ResyncResponse.ReplacedByEntry
+	nil,                                // 81: tidemark.v1.ReadHoldersResponse.HoldersEntry
+	nil,                                // 82: tidemark.v1.ConfirmSuccessorsResponse.DeletedEntry
+	(*AddLayersRequest)(nil),           // 83: tidemark.v1.AddLayersRequest
+	(*Terms)(nil),                      // 84: tidemark.v1.Terms
+	(*Dropped)(nil),                    // 85: tidemark.v1.Dropped
+	(*Relative)(nil),                   // 86: tidemark.v1.Relative
+	(*Hold)(nil),                       // 87: tidemark.v1.Hold
+	(*Quota)(nil),                      // 88: tidemark.v1.Quota
+	(*RetentionRule)(nil),              // 89: tidemark.v1.RetentionRule
+	(*Snapshot)(nil),                   // 90: tidemark.v1.Snapshot
+	(*ListHoldsRequest)(nil),           // 91: tidemark.v1.ListHoldsRequest
+	(*ListNamespacesRequest)(nil),      // 92: tidemark.v1.ListNamespacesRequest
+	(*ListSnapshotsRequest)(nil),       // 93: tidemark.v1.ListSnapshotsRequest
+	(*Holder)(nil),                     // 94: tidemark.v1.Holder
+	(*AddLayersResponse)(nil),          // 95: tidemark.v1.AddLayersResponse
+	(*PinResponse)(nil),                // 96: tidemark.v1.PinResponse
+	(*ReleaseResponse)(nil),            // 97: tidemark.v1.ReleaseResponse
+	(*Ownership)(nil),                  // 98: tidemark.v1.Ownership
+	(*NodeStatus)(nil),                 // 99: tidemark.v1.NodeStatus
+	(*ListSuspectsResponse)(nil),       // 100: tidemark.v1.ListSuspectsResponse
+	(*ListHoldsResponse)(nil),          // 101: tidemark.v1.ListHoldsResponse
+	(*ListSnapshotsResponse)(nil),      // 102: tidemark.v1.ListSnapshotsResponse
+	(*ListNamespacesResponse)(nil),     // 103: tidemark.v1.ListNamespacesResponse
 }
 var file_peer_proto_depIdxs = []int32{
-	81,  // 0: tidemark.v1.AddForwardedRequest.request:type_name -> tidemark.v1.AddLayersRequest
-	82,  // 1: tidemark.v1.AddForwardedRequest.terms:type_name -> tidemark.v1.Terms
+	83,  // 0: tidemark.v1.AddForwardedRequest.request:type_name -> tidemark.v1.AddLayersRequest
+	84,  // 1: tidemark.v1.AddForwardedRequest.terms:type_name -> tidemark.v1.Terms
 	4,   // 2: tidemark.v1.ReportMovesRequest.moves:type_name -> tidemark.v1.WriterMove
-	82,  // 3: tidemark.v1.LookUpHoldResponse.terms:type_name -> tidemark.v1.Terms
-	17,  // 4: tidemark.v1.CompareLoadsResponse.loads:type_name -> tidemark.v1.ShardLoad
-	83,  // 5: tidemark.v1.RecoverShardResponse.dropped:type_name -> tidemark.v1.Dropped
-	27,  // 6: tidemark.v1.ResyncRequest.links:type_name -> tidemark.v1.Link
-	77,  // 7: tidemark.v1.ResyncRequest.holder_ids:type_name -> tidemark.v1.ResyncRequest.HolderIdsEntry
-	27,  // 8: tidemark.v1.ResyncResponse.unheld:type_name -> tidemark.v1.Link
-	27,  // 9: tidemark.v1.ResyncResponse.broken:type_name -> tidemark.v1.Link
-	78,  // 10: tidemark.v1.ResyncResponse.replaced_by:type_name -> tidemark.v1.ResyncResponse.ReplacedByEntry
-	27,  // 11: tidemark.v1.ResyncResponse.parents_gone:type_name -> tidemark.v1.Link
-	27,  // 12: tidemark.v1.FindLinksRequest.links:type_name -> tidemark.v1.Link
-	32,  // 13: tidemark.v1.FindLinksRequest.challenge:type_name -> tidemark.v1.RecordChallenge
-	27,  // 14: tidemark.v1.FindLinksResponse.present:type_name -> tidemark.v1.Link
-	32,  // 15: tidemark.v1.FindLinksResponse.challenge:type_name -> tidemark.v1.RecordChallenge
-	40,  // 16: tidemark.v1.ReadReferencesResponse.references:type_name -> tidemark.v1.References
-	84,  // 17: tidemark.v1.References.relative:type_name -> tidemark.v1.Relative
-	85,  // 18: tidemark.v1.FindHoldsResponse.holds:type_name -> tidemark.v1.Hold
-	79,  // 19: tidemark.v1.ReadHoldersResponse.holders:type_name -> tidemark.v1.ReadHoldersResponse.HoldersEntry
-	49,  // 20: tidemark.v1.UsageReport.accounts:type_name -> tidemark.v1.AccountReport
-	50,  // 21: tidemark.v1.AccountReport.wants:type_name -> tidemark.v1.UsageWant
-	52,  // 22: tidemark.v1.UsageReply.accounts:type_name -> tidemark.v1.AccountReply
-	54,  // 23: tidemark.v1.UsageReply.policies:type_name -> tidemark.v1.AccountPolicy
-	53,  // 24: tidemark.v1.AccountReply.answers:type_name -> tidemark.v1.WantAnswer
-	54,  // 25: tidemark.v1.AccountReply.policy:type_name -> tidemark.v1.AccountPolicy
-	86,  // 26: tidemark.v1.AccountPolicy.quota:type_name -> tidemark.v1.Quota
-	87,  // 27: tidemark.v1.ReadRetentionResponse.rule:type_name -> tidemark.v1.RetentionRule
-	70,  // 28: tidemark.v1.CheckKeptRequest.successions:type_name -> tidemark.v1.Succession
-	88,  // 29: tidemark.v1.ConfirmSuccessorsResponse.snapshots:type_name -> tidemark.v1.Snapshot
-	80,  // 30: tidemark.v1.ConfirmSuccessorsResponse.deleted:type_name -> tidemark.v1.ConfirmSuccessorsResponse.DeletedEntry
-	70,  // 31: tidemark.v1.DeleteDueRequest.successions:type_name -> tidemark.v1.Succession
-	46,  // 32: tidemark.v1.ClearSnapshotsRequest.intents:type_name -> tidemark.v1.Intent
-	89,  // 33: tidemark.v1.ListShardHoldsRequest.request:type_name -> tidemark.v1.ListHoldsRequest
-	90,  // 34: tidemark.v1.ListShardNamespacesRequest.request:type_name -> tidemark.v1.ListNamespacesRequest
-	91,  // 35: tidemark.v1.ListShardSnapshotsRequest.request:type_name -> tidemark.v1.ListSnapshotsRequest
-	92,  // 36: tidemark.v1.ReadHoldersResponse.HoldersEntry.value:type_name -> tidemark.v1.Holder
-	0,   // 37: tidemark.v1.PeerService.AddForwarded:input_type -> tidemark.v1.AddForwardedRequest
-	8,   // 38: tidemark.v1.PeerService.ExpireForwards:input_type -> tidemark.v1.ExpireForwardsRequest
-	10,  // 39: tidemark.v1.PeerService.PinForLink:input_type -> tidemark.v1.PinForLinkRequest
-	11,  // 40: tidemark.v1.PeerService.ReleaseLink:input_type -> tidemark.v1.ReleaseLinkRequest
-	15,  // 41: tidemark.v1.PeerService.CountShards:input_type -> tidemark.v1.CountShardsRequest
-	17,  // 42: tidemark.v1.PeerService.CompareLoads:input_type -> tidemark.v1.ShardLoad
-	19,  // 43: tidemark.v1.PeerService.JoinShard:input_type -> tidemark.v1.JoinShardRequest
-	21,  // 44: tidemark.v1.PeerService.RefuseHolder:input_type -> tidemark.v1.RefuseHolderRequest
-	23,  // 45: tidemark.v1.PeerService.ListHosts:input_type -> tidemark.v1.ListHostsRequest
-	12,  // 46: tidemark.v1.PeerService.GetOwnership:input_type -> tidemark.v1.GetOwnershipRequest
-	13,  // 47: tidemark.v1.PeerService.WriteFinalRecord:input_type -> tidemark.v1.WriteFinalRecordRequest
-	25,  // 48: tidemark.v1.PeerService.RecoverShard:input_type -> tidemark.v1.RecoverShardRequest
-	28,  // 49: tidemark.v1.PeerService.Resync:input_type -> tidemark.v1.ResyncRequest
-	30,  // 50: tidemark.v1.PeerService.FindLinks:input_type -> tidemark.v1.FindLinksRequest
-	34,  // 51: tidemark.v1.PeerService.AnswerProbe:input_type -> tidemark.v1.AnswerProbeRequest
-	36,  // 52: tidemark.v1.PeerService.Witness:input_type -> tidemark.v1.WitnessRequest
-	33,  // 53: tidemark.v1.PeerService.DescribeNode:input_type -> tidemark.v1.DescribeNodeRequest
-	38,  // 54: tidemark.v1.PeerService.ReadReferences:input_type -> tidemark.v1.ReadReferencesRequest
-	41,  // 55: tidemark.v1.PeerService.FindHolds:input_type -> tidemark.v1.FindHoldsRequest
-	43,  // 56: tidemark.v1.PeerService.ReadHolders:input_type -> tidemark.v1.ReadHoldersRequest
-	45,  // 57: tidemark.v1.PeerService.WeighHolders:input_type -> tidemark.v1.WeighHoldersRequest
-	1,   // 58: tidemark.v1.PeerService.LookUpAge:input_type -> tidemark.v1.LookUpAgeRequest
-	2,   // 59: tidemark.v1.PeerService.ReportMoves:input_type -> tidemark.v1.ReportMovesRequest
-	5,   // 60: tidemark.v1.PeerService.CheckCopy:input_type -> tidemark.v1.CheckCopyRequest
-	6,   // 61: tidemark.v1.PeerService.LookUpHold:input_type -> tidemark.v1.LookUpHoldRequest
-	46,  // 62: tidemark.v1.PeerService.PrepareSnapshot:input_type -> tidemark.v1.Intent
-	46,  // 63: tidemark.v1.PeerService.ClearSnapshot:input_type -> tidemark.v1.Intent
-	48,  // 64: tidemark.v1.PeerService.ReportUsage:input_type -> tidemark.v1.UsageReport
-	55,  // 65: tidemark.v1.PeerService.SyncUsage:input_type -> tidemark.v1.SyncUsageRequest
-	57,  // 66: tidemark.v1.PeerService.ReadRetention:input_type -> tidemark.v1.ReadRetentionRequest
-	59,  // 67: tidemark.v1.PeerService.ReadClock:input_type -> tidemark.v1.ReadClockRequest
-	61,  // 68: tidemark.v1.PeerService.CheckKept:input_type -> tidemark.v1.CheckKeptRequest
-	67,  // 69: tidemark.v1.PeerService.ConfirmSuccessors:input_type -> tidemark.v1.ConfirmSuccessorsRequest
-	63,  // 70: tidemark.v1.PeerService.ReportLosses:input_type -> tidemark.v1.ReportLossesRequest
-	65,  // 71: tidemark.v1.PeerService.ConfirmLosses:input_type -> tidemark.v1.ConfirmLossesRequest
-	69,  // 72: tidemark.v1.PeerService.DeleteDue:input_type -> tidemark.v1.DeleteDueRequest
-	72,  // 73: tidemark.v1.PeerService.ClearSnapshots:input_type -> tidemark.v1.ClearSnapshotsRequest
-	74,  // 74: tidemark.v1.PeerService.ListShardHolds:input_type -> tidemark.v1.ListShardHoldsRequest
-	76,  // 75: tidemark.v1.PeerService.ListShardSnapshots:input_type -> tidemark.v1.ListShardSnapshotsRequest
-	75,  // 76: tidemark.v1.PeerService.ListShardNamespaces:input_type -> tidemark.v1.ListShardNamespacesRequest
-	93,  // 77: tidemark.v1.PeerService.AddForwarded:output_type -> tidemark.v1.AddLayersResponse
-	9,   // 78: tidemark.v1.PeerService.ExpireForwards:output_type -> tidemark.v1.ExpireForwardsResponse
-	94,  // 79: tidemark.v1.PeerService.PinForLink:output_type -> tidemark.v1.PinResponse
-	95,  // 80: tidemark.v1.PeerService.ReleaseLink:output_type -> tidemark.v1.ReleaseResponse
-	16,  // 81: tidemark.v1.PeerService.CountShards:output_type -> tidemark.v1.CountShardsResponse
-	18,  // 82: tidemark.v1.PeerService.CompareLoads:output_type -> tidemark.v1.CompareLoadsResponse
-	20,  // 83: tidemark.v1.PeerService.JoinShard:output_type -> tidemark.v1.JoinShardResponse
-	22,  // 84: tidemark.v1.PeerService.RefuseHolder:output_type -> tidemark.v1.RefuseHolderResponse
-	24,  // 85: tidemark.v1.PeerService.ListHosts:output_type -> tidemark.v1.ListHostsResponse
-	96,  // 86: tidemark.v1.PeerService.GetOwnership:output_type -> tidemark.v1.Ownership
-	14,  // 87: tidemark.v1.PeerService.WriteFinalRecord:output_type -> tidemark.v1.WriteFinalRecordResponse
-	26,  // 88: tidemark.v1.PeerService.RecoverShard:output_type -> tidemark.v1.RecoverShardResponse
-	29,  // 89: tidemark.v1.PeerService.Resync:output_type -> tidemark.v1.ResyncResponse
-	31,  // 90: tidemark.v1.PeerService.FindLinks:output_type -> tidemark.v1.FindLinksResponse
-	35,  // 91: tidemark.v1.PeerService.AnswerProbe:output_type -> tidemark.v1.AnswerProbeResponse
-	37,  // 92: tidemark.v1.PeerService.Witness:output_type -> tidemark.v1.WitnessResponse
-	97,  // 93: tidemark.v1.PeerService.DescribeNode:output_type -> tidemark.v1.NodeStatus
-	39,  // 94: tidemark.v1.PeerService.ReadReferences:output_type -> tidemark.v1.ReadReferencesResponse
-	42,  // 95: tidemark.v1.PeerService.FindHolds:output_type -> tidemark.v1.FindHoldsResponse
-	44,  // 96: tidemark.v1.PeerService.ReadHolders:output_type -> tidemark.v1.ReadHoldersResponse
-	98,  // 97: tidemark.v1.PeerService.WeighHolders:output_type -> tidemark.v1.ListSuspectsResponse
-	88,  // 98: tidemark.v1.PeerService.LookUpAge:output_type -> tidemark.v1.Snapshot
-	3,   // 99: tidemark.v1.PeerService.ReportMoves:output_type -> tidemark.v1.ReportMovesResponse
-	88,  // 100: tidemark.v1.PeerService.CheckCopy:output_type -> tidemark.v1.Snapshot
-	7,   // 101: tidemark.v1.PeerService.LookUpHold:output_type -> tidemark.v1.LookUpHoldResponse
-	47,  // 102: tidemark.v1.PeerService.PrepareSnapshot:output_type -> tidemark.v1.IntentResponse
-	47,  // 103: tidemark.v1.PeerService.ClearSnapshot:output_type -> tidemark.v1.IntentResponse
-	51,  // 104: tidemark.v1.PeerService.ReportUsage:output_type -> tidemark.v1.UsageReply
-	56,  // 105: tidemark.v1.PeerService.SyncUsage:output_type -> tidemark.v1.SyncUsageResponse
-	58,  // 106: tidemark.v1.PeerService.ReadRetention:output_type -> tidemark.v1.ReadRetentionResponse
-	60,  // 107: tidemark.v1.PeerService.ReadClock:output_type -> tidemark.v1.ReadClockResponse
-	62,  // 108: tidemark.v1.PeerService.CheckKept:output_type -> tidemark.v1.CheckKeptResponse
-	68,  // 109: tidemark.v1.PeerService.ConfirmSuccessors:output_type -> tidemark.v1.ConfirmSuccessorsResponse
-	64,  // 110: tidemark.v1.PeerService.ReportLosses:output_type -> tidemark.v1.ReportLossesResponse
-	66,  // 111: tidemark.v1.PeerService.ConfirmLosses:output_type -> tidemark.v1.ConfirmLossesResponse
-	71,  // 112: tidemark.v1.PeerService.DeleteDue:output_type -> tidemark.v1.DeleteDueResponse
-	73,  // 113: tidemark.v1.PeerService.ClearSnapshots:output_type -> tidemark.v1.ClearSnapshotsResponse
-	99,  // 114: tidemark.v1.PeerService.ListShardHolds:output_type -> tidemark.v1.ListHoldsResponse
-	100, // 115: tidemark.v1.PeerService.ListShardSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
-	101, // 116: tidemark.v1.PeerService.ListShardNamespaces:output_type -> tidemark.v1.ListNamespacesResponse
-	77,  // [77:117] is the sub-list for method output_type
-	37,  // [37:77] is the sub-list for method input_type
-	37,  // [37:37] is the sub-list for extension type_name
-	37,  // [37:37] is the sub-list for extension extendee
-	0,   // [0:37] is the sub-list for field type_name
+	4,   // 3: tidemark.v1.ListMovesRequest.released:type_name -> tidemark.v1.WriterMove
+	4,   // 4: tidemark.v1.ListMovesResponse.moves:type_name -> tidemark.v1.WriterMove
+	84,  // 5: tidemark.v1.LookUpHoldResponse.terms:type_name -> tidemark.v1.Terms
+	19,  // 6: tidemark.v1.CompareLoadsResponse.loads:type_name -> tidemark.v1.ShardLoad
+	85,  // 7: tidemark.v1.RecoverShardResponse.dropped:type_name -> tidemark.v1.Dropped
+	29,  // 8: tidemark.v1.ResyncRequest.links:type_name -> tidemark.v1.Link
+	79,  // 9: tidemark.v1.ResyncRequest.holder_ids:type_name -> tidemark.v1.ResyncRequest.HolderIdsEntry
+	29,  // 10: tidemark.v1.ResyncResponse.unheld:type_name -> tidemark.v1.Link
+	29,  // 11: tidemark.v1.ResyncResponse.broken:type_name -> tidemark.v1.Link
+	80,  // 12: tidemark.v1.ResyncResponse.replaced_by:type_name -> tidemark.v1.ResyncResponse.ReplacedByEntry
+	29,  // 13: tidemark.v1.ResyncResponse.parents_gone:type_name -> tidemark.v1.Link
+	29,  // 14: tidemark.v1.FindLinksRequest.links:type_name -> tidemark.v1.Link
+	34,  // 15: tidemark.v1.FindLinksRequest.challenge:type_name -> tidemark.v1.RecordChallenge
+	29,  // 16: tidemark.v1.FindLinksResponse.present:type_name -> tidemark.v1.Link
+	34,  // 17: tidemark.v1.FindLinksResponse.challenge:type_name -> tidemark.v1.RecordChallenge
+	42,  // 18: tidemark.v1.ReadReferencesResponse.references:type_name -> tidemark.v1.References
+	86,  // 19: tidemark.v1.References.relative:type_name -> tidemark.v1.Relative
+	87,  // 20: tidemark.v1.FindHoldsResponse.holds:type_name -> tidemark.v1.Hold
+	81,  // 21: tidemark.v1.ReadHoldersResponse.holders:type_name -> tidemark.v1.ReadHoldersResponse.HoldersEntry
+	51,  // 22: tidemark.v1.UsageReport.accounts:type_name -> tidemark.v1.AccountReport
+	52,  // 23: tidemark.v1.AccountReport.wants:type_name -> tidemark.v1.UsageWant
+	54,  // 24: tidemark.v1.UsageReply.accounts:type_name -> tidemark.v1.AccountReply
+	56,  // 25: tidemark.v1.UsageReply.policies:type_name -> tidemark.v1.AccountPolicy
+	55,  // 26: tidemark.v1.AccountReply.answers:type_name -> tidemark.v1.WantAnswer
+	56,  // 27: tidemark.v1.AccountReply.policy:type_name -> tidemark.v1.AccountPolicy
+	88,  // 28: tidemark.v1.AccountPolicy.quota:type_name -> tidemark.v1.Quota
+	89,  // 29: tidemark.v1.ReadRetentionResponse.rule:type_name -> tidemark.v1.RetentionRule
+	72,  // 30: tidemark.v1.CheckKeptRequest.successions:type_name -> tidemark.v1.Succession
+	90,  // 31: tidemark.v1.ConfirmSuccessorsResponse.snapshots:type_name -> tidemark.v1.Snapshot
+	82,  // 32: tidemark.v1.ConfirmSuccessorsResponse.deleted:type_name -> tidemark.v1.ConfirmSuccessorsResponse.DeletedEntry
+	72,  // 33: tidemark.v1.DeleteDueRequest.successions:type_name -> tidemark.v1.Succession
+	48,  // 34: tidemark.v1.ClearSnapshotsRequest.intents:type_name -> tidemark.v1.Intent
+	91,  // 35: tidemark.v1.ListShardHoldsRequest.request:type_name -> tidemark.v1.ListHoldsRequest
+	92,  // 36: tidemark.v1.ListShardNamespacesRequest.request:type_name -> tidemark.v1.ListNamespacesRequest
+	93,  // 37: tidemark.v1.ListShardSnapshotsRequest.request:type_name -> tidemark.v1.ListSnapshotsRequest
+	94,  // 38: tidemark.v1.ReadHoldersResponse.HoldersEntry.value:type_name -> tidemark.v1.Holder
+	0,   // 39: tidemark.v1.PeerService.AddForwarded:input_type -> tidemark.v1.AddForwardedRequest
+	10,  // 40: tidemark.v1.PeerService.ExpireForwards:input_type -> tidemark.v1.ExpireForwardsRequest
+	12,  // 41: tidemark.v1.PeerService.PinForLink:input_type -> tidemark.v1.PinForLinkRequest
+	13,  // 42: tidemark.v1.PeerService.ReleaseLink:input_type -> tidemark.v1.ReleaseLinkRequest
+	17,  // 43: tidemark.v1.PeerService.CountShards:input_type -> tidemark.v1.CountShardsRequest
+	19,  // 44: tidemark.v1.PeerService.CompareLoads:input_type -> tidemark.v1.ShardLoad
+	21,  // 45: tidemark.v1.PeerService.JoinShard:input_type -> tidemark.v1.JoinShardRequest
+	23,  // 46: tidemark.v1.PeerService.RefuseHolder:input_type -> tidemark.v1.RefuseHolderRequest
+	25,  // 47: tidemark.v1.PeerService.ListHosts:input_type -> tidemark.v1.ListHostsRequest
+	14,  // 48: tidemark.v1.PeerService.GetOwnership:input_type -> tidemark.v1.GetOwnershipRequest
+	15,  // 49: tidemark.v1.PeerService.WriteFinalRecord:input_type -> tidemark.v1.WriteFinalRecordRequest
+	27,  // 50: tidemark.v1.PeerService.RecoverShard:input_type -> tidemark.v1.RecoverShardRequest
+	30,  // 51: tidemark.v1.PeerService.Resync:input_type -> tidemark.v1.ResyncRequest
+	32,  // 52: tidemark.v1.PeerService.FindLinks:input_type -> tidemark.v1.FindLinksRequest
+	36,  // 53: tidemark.v1.PeerService.AnswerProbe:input_type -> tidemark.v1.AnswerProbeRequest
+	38,  // 54: tidemark.v1.PeerService.Witness:input_type -> tidemark.v1.WitnessRequest
+	35,  // 55: tidemark.v1.PeerService.DescribeNode:input_type -> tidemark.v1.DescribeNodeRequest
+	40,  // 56: tidemark.v1.PeerService.ReadReferences:input_type -> tidemark.v1.ReadReferencesRequest
+	43,  // 57: tidemark.v1.PeerService.FindHolds:input_type -> tidemark.v1.FindHoldsRequest
+	45,  // 58: tidemark.v1.PeerService.ReadHolders:input_type -> tidemark.v1.ReadHoldersRequest
+	47,  // 59: tidemark.v1.PeerService.WeighHolders:input_type -> tidemark.v1.WeighHoldersRequest
+	1,   // 60: tidemark.v1.PeerService.LookUpAge:input_type -> tidemark.v1.LookUpAgeRequest
+	2,   // 61: tidemark.v1.PeerService.ReportMoves:input_type -> tidemark.v1.ReportMovesRequest
+	5,   // 62: tidemark.v1.PeerService.ListMoves:input_type -> tidemark.v1.ListMovesRequest
+	7,   // 63: tidemark.v1.PeerService.CheckCopy:input_type -> tidemark.v1.CheckCopyRequest
+	8,   // 64: tidemark.v1.PeerService.LookUpHold:input_type -> tidemark.v1.LookUpHoldRequest
+	48,  // 65: tidemark.v1.PeerService.PrepareSnapshot:input_type -> tidemark.v1.Intent
+	48,  // 66: tidemark.v1.PeerService.ClearSnapshot:input_type -> tidemark.v1.Intent
+	50,  // 67: tidemark.v1.PeerService.ReportUsage:input_type -> tidemark.v1.UsageReport
+	57,  // 68: tidemark.v1.PeerService.SyncUsage:input_type -> tidemark.v1.SyncUsageRequest
+	59,  // 69: tidemark.v1.PeerService.ReadRetention:input_type -> tidemark.v1.ReadRetentionRequest
+	61,  // 70: tidemark.v1.PeerService.ReadClock:input_type -> tidemark.v1.ReadClockRequest
+	63,  // 71: tidemark.v1.PeerService.CheckKept:input_type -> tidemark.v1.CheckKeptRequest
+	69,  // 72: tidemark.v1.PeerService.ConfirmSuccessors:input_type -> tidemark.v1.ConfirmSuccessorsRequest
+	65,  // 73: tidemark.v1.PeerService.ReportLosses:input_type -> tidemark.v1.ReportLossesRequest
+	67,  // 74: tidemark.v1.PeerService.ConfirmLosses:input_type -> tidemark.v1.ConfirmLossesRequest
+	71,  // 75: tidemark.v1.PeerService.DeleteDue:input_type -> tidemark.v1.DeleteDueRequest
+	74,  // 76: tidemark.v1.PeerService.ClearSnapshots:input_type -> tidemark.v1.ClearSnapshotsRequest
+	76,  // 77: tidemark.v1.PeerService.ListShardHolds:input_type -> tidemark.v1.ListShardHoldsRequest
+	78,  // 78: tidemark.v1.PeerService.ListShardSnapshots:input_type -> tidemark.v1.ListShardSnapshotsRequest
+	77,  // 79: tidemark.v1.PeerService.ListShardNamespaces:input_type -> tidemark.v1.ListShardNamespacesRequest
+	95,  // 80: tidemark.v1.PeerService.AddForwarded:output_type -> tidemark.v1.AddLayersResponse
+	11,  // 81: tidemark.v1.PeerService.ExpireForwards:output_type -> tidemark.v1.ExpireForwardsResponse
+	96,  // 82: tidemark.v1.PeerService.PinForLink:output_type -> tidemark.v1.PinResponse
+	97,  // 83: tidemark.v1.PeerService.ReleaseLink:output_type -> tidemark.v1.ReleaseResponse
+	18,  // 84: tidemark.v1.PeerService.CountShards:output_type -> tidemark.v1.CountShardsResponse
+	20,  // 85: tidemark.v1.PeerService.CompareLoads:output_type -> tidemark.v1.CompareLoadsResponse
+	22,  // 86: tidemark.v1.PeerService.JoinShard:output_type -> tidemark.v1.JoinShardResponse
+	24,  // 87: tidemark.v1.PeerService.RefuseHolder:output_type -> tidemark.v1.RefuseHolderResponse
+	26,  // 88: tidemark.v1.PeerService.ListHosts:output_type -> tidemark.v1.ListHostsResponse
+	98,  // 89: tidemark.v1.PeerService.GetOwnership:output_type -> tidemark.v1.Ownership
+	16,  // 90: tidemark.v1.PeerService.WriteFinalRecord:output_type -> tidemark.v1.WriteFinalRecordResponse
+	28,  // 91: tidemark.v1.PeerService.RecoverShard:output_type -> tidemark.v1.RecoverShardResponse
+	31,  // 92: tidemark.v1.PeerService.Resync:output_type -> tidemark.v1.ResyncResponse
+	33,  // 93: tidemark.v1.PeerService.FindLinks:output_type -> tidemark.v1.FindLinksResponse
+	37,  // 94: tidemark.v1.PeerService.AnswerProbe:output_type -> tidemark.v1.AnswerProbeResponse
+	39,  // 95: tidemark.v1.PeerService.Witness:output_type -> tidemark.v1.WitnessResponse
+	99,  // 96: tidemark.v1.PeerService.DescribeNode:output_type -> tidemark.v1.NodeStatus
+	41,  // 97: tidemark.v1.PeerService.ReadReferences:output_type -> tidemark.v1.ReadReferencesResponse
+	44,  // 98: tidemark.v1.PeerService.FindHolds:output_type -> tidemark.v1.FindHoldsResponse
+	46,  // 99: tidemark.v1.PeerService.ReadHolders:output_type -> tidemark.v1.ReadHoldersResponse
+	100, // 100: tidemark.v1.PeerService.WeighHolders:output_type -> tidemark.v1.ListSuspectsResponse
+	90,  // 101: tidemark.v1.PeerService.LookUpAge:output_type -> tidemark.v1.Snapshot
+	3,   // 102: tidemark.v1.PeerService.ReportMoves:output_type -> tidemark.v1.ReportMovesResponse
+	6,   // 103: tidemark.v1.PeerService.ListMoves:output_type -> tidemark.v1.ListMovesResponse
+	90,  // 104: tidemark.v1.PeerService.CheckCopy:output_type -> tidemark.v1.Snapshot
+	9,   // 105: tidemark.v1.PeerService.LookUpHold:output_type -> tidemark.v1.LookUpHoldResponse
+	49,  // 106: tidemark.v1.PeerService.PrepareSnapshot:output_type -> tidemark.v1.IntentResponse
+	49,  // 107: tidemark.v1.PeerService.ClearSnapshot:output_type -> tidemark.v1.IntentResponse
+	53,  // 108: tidemark.v1.PeerService.ReportUsage:output_type -> tidemark.v1.UsageReply
+	58,  // 109: tidemark.v1.PeerService.SyncUsage:output_type -> tidemark.v1.SyncUsageResponse
+	60,  // 110: tidemark.v1.PeerService.ReadRetention:output_type -> tidemark.v1.ReadRetentionResponse
+	62,  // 111: tidemark.v1.PeerService.ReadClock:output_type -> tidemark.v1.ReadClockResponse
+	64,  // 112: tidemark.v1.PeerService.CheckKept:output_type -> tidemark.v1.CheckKeptResponse
+	70,  // 113: tidemark.v1.PeerService.ConfirmSuccessors:output_type -> tidemark.v1.ConfirmSuccessorsResponse
+	66,  // 114: tidemark.v1.PeerService.ReportLosses:output_type -> tidemark.v1.ReportLossesResponse
+	68,  // 115: tidemark.v1.PeerService.ConfirmLosses:output_type -> tidemark.v1.ConfirmLossesResponse
+	73,  // 116: tidemark.v1.PeerService.DeleteDue:output_type -> tidemark.v1.DeleteDueResponse
+	75,  // 117: tidemark.v1.PeerService.ClearSnapshots:output_type -> tidemark.v1.ClearSnapshotsResponse
+	101, // 118: tidemark.v1.PeerService.ListShardHolds:output_type -> tidemark.v1.ListHoldsResponse
+	102, // 119: tidemark.v1.PeerService.ListShardSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
+	103, // 120: tidemark.v1.PeerService.ListShardNamespaces:output_type -> tidemark.v1.ListNamespacesResponse
+	80,  // [80:121] is the sub-list for method output_type
+	39,  // [39:80] is the sub-list for method input_type
+	39,  // [39:39] is the sub-list for extension type_name
+	39,  // [39:39] is the sub-list for extension extendee
+	0,   // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -5075,14 +5213,14 @@ func file_peer_proto_init() {
 	file_insight_proto_init()
 	file_repository_proto_init()
 	file_tenants_proto_init()
-	file_peer_proto_msgTypes[48].OneofWrappers = []any{}
+	file_peer_proto_msgTypes[50].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   81,
+			NumMessages:   83,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -585,13 +585,14 @@ type Snapshot struct {
 	UploadBeganUnixMs int64 `protobuf:"varint,45,opt,name=upload_began_unix_ms,json=uploadBeganUnixMs,proto3" json:"upload_began_unix_ms,omitempty"`
 	// Its writer still holds its last snapshot, as a volume does until it is closed. This and the next five are only
 	// in a listing with `knows_writers`; see "Which snapshot is newer" in docs/how-to/files.md.
-	WriterOpen         bool   `protobuf:"varint,46,opt,name=writer_open,json=writerOpen,proto3" json:"writer_open,omitempty"`
-	WriterClosedUnixMs int64  `protobuf:"varint,47,opt,name=writer_closed_unix_ms,json=writerClosedUnixMs,proto3" json:"writer_closed_unix_ms,omitempty"` // when its writer released that hold; 0 if it has not, or was fenced
-	WriterBase         string `protobuf:"bytes,48,opt,name=writer_base,json=writerBase,proto3" json:"writer_base,omitempty"`                              // the layer from which its writer began, if that is known
-	WriterHead         string `protobuf:"bytes,49,opt,name=writer_head,json=writerHead,proto3" json:"writer_head,omitempty"`                              // the head of its writer's last snapshot
-	WriterHolder       string `protobuf:"bytes,50,opt,name=writer_holder,json=writerHolder,proto3" json:"writer_holder,omitempty"`                        // its writer's holder, which a copy's publisher is not
-	OriginalHead       string `protobuf:"bytes,51,opt,name=original_head,json=originalHead,proto3" json:"original_head,omitempty"`                        // if it is a copy: the head that its writer published, if that is known
-	PublishedBy        *Actor `protobuf:"bytes,20,opt,name=published_by,json=publishedBy,proto3" json:"published_by,omitempty"`
+	WriterOpen         bool     `protobuf:"varint,46,opt,name=writer_open,json=writerOpen,proto3" json:"writer_open,omitempty"`
+	WriterClosedUnixMs int64    `protobuf:"varint,47,opt,name=writer_closed_unix_ms,json=writerClosedUnixMs,proto3" json:"writer_closed_unix_ms,omitempty"` // when its writer released that hold; 0 if it has not, or was fenced
+	WriterBase         string   `protobuf:"bytes,48,opt,name=writer_base,json=writerBase,proto3" json:"writer_base,omitempty"`                              // the layer from which its writer began, if that is known
+	WriterHead         string   `protobuf:"bytes,49,opt,name=writer_head,json=writerHead,proto3" json:"writer_head,omitempty"`                              // the head of its writer's last snapshot
+	WriterHolder       string   `protobuf:"bytes,50,opt,name=writer_holder,json=writerHolder,proto3" json:"writer_holder,omitempty"`                        // its writer's holder, which a copy's publisher is not
+	OriginalHead       string   `protobuf:"bytes,51,opt,name=original_head,json=originalHead,proto3" json:"original_head,omitempty"`                        // if it is a copy: the head that its writer published, if that is known
+	WriterSuccessors   []string `protobuf:"bytes,52,rep,name=writer_successors,json=writerSuccessors,proto3" json:"writer_successors,omitempty"`            // only between nodes: the writers as which its writer may have gone on
+	PublishedBy        *Actor   `protobuf:"bytes,20,opt,name=published_by,json=publishedBy,proto3" json:"published_by,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -771,6 +772,13 @@ func (x *Snapshot) GetOriginalHead() string {
 		return x.OriginalHead
 	}
 	return ""
+}
+
+func (x *Snapshot) GetWriterSuccessors() []string {
+	if x != nil {
+		return x.WriterSuccessors
+	}
+	return nil
 }
 
 func (x *Snapshot) GetPublishedBy() *Actor {
@@ -3982,7 +3990,7 @@ const file_repository_proto_rawDesc = "" +
 	"\x05layer\x18\x03 \x01(\tR\x05layer\x12\x14\n" +
 	"\x05token\x18\x04 \x01(\tR\x05token\x12\x1a\n" +
 	"\breleased\x18\x05 \x01(\bR\breleased\x12(\n" +
-	"\x05terms\x18\x14 \x01(\v2\x12.tidemark.v1.TermsR\x05terms\"\xbd\x06\n" +
+	"\x05terms\x18\x14 \x01(\v2\x12.tidemark.v1.TermsR\x05terms\"\xea\x06\n" +
 	"\bSnapshot\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\tR\x04head\x12\x1c\n" +
@@ -4007,7 +4015,8 @@ const file_repository_proto_rawDesc = "" +
 	"\vwriter_head\x181 \x01(\tR\n" +
 	"writerHead\x12#\n" +
 	"\rwriter_holder\x182 \x01(\tR\fwriterHolder\x12#\n" +
-	"\roriginal_head\x183 \x01(\tR\foriginalHead\x125\n" +
+	"\roriginal_head\x183 \x01(\tR\foriginalHead\x12+\n" +
+	"\x11writer_successors\x184 \x03(\tR\x10writerSuccessors\x125\n" +
 	"\fpublished_by\x18\x14 \x01(\v2\x12.tidemark.v1.ActorR\vpublishedBy\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +

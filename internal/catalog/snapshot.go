@@ -27,7 +27,7 @@ type Publish struct {
 	// These are what other shards have said about the snapshots that the request names.
 	After  int64            // the creation time of the one that it follows, or 0
 	Base   ids.Layer        // from which its writer began, if it follows something, or comes from another shard
-	Left   ids.Layer        // the head of its writer's last snapshot, if that may be on another shard
+	Left   ids.Layer        // the head of the last snapshot of its writer, or of one that its writer may succeed
 	CopyOf *policy.Original // nil unless it is a copy
 
 	// SaidToBeLost is whether another shard, or the store in its place, has just failed to vouch for a layer of the chain.

@@ -27,6 +27,9 @@ const (
 // LookUpAge returns the age of the snapshot or layer that a publish on another shard names.
 func (s *Shard) LookUpAge(ctx context.Context, req *api.LookUpAgeRequest) (*api.Snapshot, error) {
 	if layer, err := ids.ParseLayer(req.Id); err == nil {
+		if writer, _ := s.Arbiter.Committed().Writer(parseWriter(req.Writer)); writer.Closing {
+			_ = s.finishClosings(ctx) // if that fails, the writer counts as open
+		}
 		return look(ctx, s, func(view catalog.Committed) (*api.Snapshot, error) {
 			age := &api.Snapshot{CreatedUnixMs: policy.LastPublished(view.View, layer)}
 			describeWriterHere(view.View, req, age)
@@ -94,18 +97,16 @@ func parseFollows(id string) (string, error) {
 	return id, err
 }
 
-// follow gives a publish the time that its snapshot must come after, the layer from which its writer began, and the one that it leaves
-// on another shard. A checkpoint does not fail if the lookup fails: the present is later anyway, unless several clocks are wrong at once.
+// follow gives a publish the time that its snapshot must come after, the layer from which its writer began, and the one that it
+// leaves. A checkpoint does not fail if the lookup fails: the present is later anyway, unless several clocks are wrong at once.
 func (s *Shard) follow(ctx context.Context, publish *catalog.Publish, follows string) {
 	writer := cmp.Or(publish.Origin.Writer, publish.Holdings.Writer)
 	lookUpLast := func(id string, limit time.Duration) *api.Snapshot {
-		earlier, err := lookUp(ctx, limit, s.Peers.LookUpAge, &api.LookUpAgeRequest{Id: id, Writer: formatWriter(writer)})
-		last := layerOrZero(earlier.GetWriterHead())
-		if err != nil {
-			last = layerOrZero(id)
-		}
-		if last.Shard != s.ID {
-			publish.Left = last
+		req := &api.LookUpAgeRequest{Id: id, Writer: formatWriter(writer), HolderNumber: publish.Holder.Number}
+		earlier, err := lookUp(ctx, limit, s.Peers.LookUpAge, req)
+		publish.Left = layerOrZero(earlier.GetWriterHead())
+		if err != nil || earlier.WriterOpen && earlier.WriterHead == "" {
+			publish.Left = layerOrZero(id)
 		}
 		return earlier
 	}
@@ -116,12 +117,15 @@ func (s *Shard) follow(ctx context.Context, publish *catalog.Publish, follows st
 		publish.Base = layerOrZero(cmp.Or(earlier.GetHead(), earlier.GetWriterBase(), follows))
 		return
 	}
-	if writer == 0 || publish.Origin.Step == 1 { // it has not published before
+	if writer == 0 && publish.Origin.Began != 0 || publish.Origin.Step == 1 || publish.CopyOf != nil { // it has not published before
 		return
 	}
-	if below := policy.PublishedAncestor(s.Arbiter.Committed().View, publish.Head); below.Serial != 0 && below.Shard != s.ID {
-		publish.Base = layerOrZero(lookUpLast(below.String(), lossPatience).GetWriterBase())
+	below := policy.PublishedAncestor(s.Arbiter.Committed().View, publish.Head)
+	if below.Serial == 0 || below.Shard == s.ID {
+		publish.Left = below
+		return
 	}
+	publish.Base = layerOrZero(lookUpLast(below.String(), lossPatience).GetWriterBase())
 }
 
 // WaitBeforeConfirming returns how long the answer to a publish must wait. A snapshot's date may be a little in the future.
@@ -167,7 +171,7 @@ func (s *Shard) original(ctx context.Context, copyOf, namespace string, labels m
 		Writer: schema.Writer{
 			Holder: found.WriterHolder, Base: layerOrZero(found.WriterBase), Head: layerOrZero(found.WriterHead), Closed: found.WriterClosedUnixMs,
 		},
-		WriterIsOpen: found.WriterOpen,
+		WriterIsOpen: found.WriterOpen, WriterSuccessors: parseWriters(found.WriterSuccessors),
 	}, nil
 }
 
@@ -201,6 +205,20 @@ func formatWriter(writer uint64) string {
 		return ""
 	}
 	return strconv.FormatUint(writer, 16)
+}
+
+func parseWriters(texts []string) (writers []uint64) {
+	for _, text := range texts {
+		writers = append(writers, parseWriter(text))
+	}
+	return writers
+}
+
+func formatWriters(writers []uint64) (texts []string) {
+	for _, writer := range writers {
+		texts = append(texts, formatWriter(writer))
+	}
+	return texts
 }
 
 // lookUpHoldings finds out what a publisher's holds say about its writer. See policy/origin.go.

@@ -64,8 +64,11 @@ func (s *Shard) Publish(ctx context.Context, req *api.PublishRequest) (*api.Publ
 	if err := s.completePublish(ctx, &publish, req.CopyOf, permit); err != nil {
 		return nil, err
 	}
+	if permit.Follows == "" { // a shard that is down may have kept it from being checked, and a move affects only the holder's own writers
+		publish.Left = cmp.Or(layerOrZero(req.Follows), publish.Left)
+	}
 	snapshot, err := sealing(ctx, s, req, publish.Head, decision)
-	if err == nil && publish.Left.Serial != 0 {
+	if err == nil && publish.Left.Serial != 0 && publish.Left.Shard != s.ID {
 		s.reportMoveOf(ctx, snapshot.ID)
 	}
 	return publishReply(snapshot, err)
@@ -226,7 +229,7 @@ func (s *Shard) ListShardSnapshots(ctx context.Context, shardReq *api.ListShardS
 	if !req.GetKnowsWriters() {
 		return reply, nil
 	}
-	return reply, cmp.Or(s.reportHiddenMoves(ctx), s.askAboutWritersAbroad(ctx, reply.Snapshots))
+	return reply, s.askAboutWriters(ctx, reply.Snapshots)
 }
 
 func (s *Shard) snapshotsReply(view catalog.Committed, query names.Query, req *api.ListSnapshotsRequest) (*api.ListSnapshotsResponse, error) {

@@ -3,6 +3,7 @@ package shard
 import (
 	"cmp"
 	"context"
+	"time"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/catalog"
@@ -24,10 +25,12 @@ func describeWriterOf(view *schema.View, snapshot schema.Snapshot, reply *api.Sn
 		return
 	}
 	reply.WriterHolder = publisher.String()
-	reply.WriterOpen, reply.WriterClosedUnixMs = policy.FormerWriter(view, snapshot, publisher)
-	if reply.WriterOpen || reply.WriterClosedUnixMs != 0 {
+	if policy.IsHeldByPublisher(view, snapshot, publisher) {
+		reply.WriterOpen = true
 		reply.WriterHead = reply.Head
+		return
 	}
+	describeWriter(view, policy.FormerID(snapshot.ID), reply) // second, since the hold may end between the reads
 }
 
 // describeWriter adds to a reply what the shard knows about a writer, and returns its row.
@@ -37,26 +40,29 @@ func describeWriter(view *schema.View, id uint64, reply *api.Snapshot) (_ schema
 		return writer, false
 	}
 	// The view is no snapshot of the rows. A hold that ends between the two reads must not pass for one that a fence has ended.
-	open := writer.Abroad || view.IsOpen(writer)
+	open := writer.Abroad || writer.Closing || view.IsOpen(writer)
 	again, _ := view.Writer(id)
 	reply.WriterOpen = open || again.Hold != writer.Hold || again.Closed != writer.Closed || again.Abroad
 	reply.WriterClosedUnixMs = writer.Closed
-	reply.WriterHolder = writer.Holder
+	reply.WriterHolder = cmp.Or(writer.Holder, reply.WriterHolder)
 	reply.WriterBase = formatLayer(writer.Base)
 	reply.WriterHead = formatLayer(writer.Head)
+	if writer.Closing {
+		reply.WriterHead = "" // it may not be the last
+	}
+	reply.WriterSuccessors = formatWriters(writer.Successors)
 	return writer, true
 }
 
-// describeWriterHere is describeWriter for another shard. It passes on nothing that it has only
-// been told about the writer's ending, or two shards might each take the other's word that it is open.
+// describeWriterHere is describeWriter for another shard. What it has only been told comes without a head, and only
+// if the writer has ended, or two shards might each take the other's word that it is open.
 func describeWriterHere(view *schema.View, req *api.LookUpAgeRequest, reply *api.Snapshot) {
-	id := parseWriter(req.Writer)
-	if id == 0 {
-		return
-	}
-	if writer, _ := describeWriter(view, id, reply); !view.WasLastHere(writer) {
+	if writer, found := describeWriter(view, parseWriter(req.Writer), reply); found && !view.WasLastHere(writer) {
+		reply.WriterClosedUnixMs = max(writer.Closed, policy.LongAgo)
+		if reply.WriterOpen {
+			reply.WriterClosedUnixMs = 0
+		}
 		reply.WriterOpen = false
-		reply.WriterClosedUnixMs = 0
 		reply.WriterHead = ""
 	}
 	// A writer from before the upgrade has no row.
@@ -77,56 +83,113 @@ func noteReplacement(tx *catalog.Tx, id, by ids.Snapshot) {
 	}
 }
 
-// askAboutWritersAbroad brings a listing up to date where a snapshot's writer may be open on another
-// shard. The listing does not fail if that shard is down. The writer then still counts as open.
-func (s *Shard) askAboutWritersAbroad(ctx context.Context, listed []*api.Snapshot) error {
-	asking, cancel := context.WithTimeout(ctx, lookUpTimeout)
-	defer cancel()
-	view := s.Arbiter.Committed()
-	sightings := map[uint64]policy.Sighting{}
+// askAboutWriters brings a listing up to date where a snapshot's writer may be open on another shard, or as
+// another writer. The listing does not fail if a shard is down. The writer then still counts as open.
+func (s *Shard) askAboutWriters(ctx context.Context, listed []*api.Snapshot) error {
+	q := inquiry{Shard: s, view: s.Arbiter.Committed(), sightings: map[uint64]policy.Sighting{}}
 	for _, snapshot := range listed {
-		if !snapshot.WriterOpen {
-			continue
-		}
-		id := parseWriter(snapshot.Writer)
-		seen, asked := sightings[id]
-		if writer, _ := view.Writer(id); writer.Abroad && !asked {
-			seen = s.findWriter(asking, id, writer)
-			sightings[id] = seen
-			if err := s.noteSighting(ctx, id, writer, seen); err != nil {
-				return err
+		if snapshot.WriterOpen {
+			id, _ := ids.ParseSnapshot(snapshot.Id)
+			if found := q.describe(ctx, parseWriter(snapshot.Writer), snapshot); !found {
+				q.describeFormer(ctx, id, snapshot)
 			}
 		}
-		// The head in the row of a writer that is abroad may not be its last, so a volume that begins from there may be no resume.
-		if writer, _ := describeWriter(view.View, id, snapshot); writer.Abroad {
-			snapshot.WriterHead = formatLayer(seen.Head)
-		}
+		q.includeSuccessors(ctx, snapshot)
 	}
-	return view.Err()
+	return cmp.Or(q.failure, q.view.Err())
+}
+
+// An inquiry is the questions about the writers of one page of a listing. It asks each only once.
+type inquiry struct {
+	*Shard
+	view      catalog.Committed
+	sightings map[uint64]policy.Sighting
+	deadline  time.Time // for all sightings together
+	collected bool      // other shards have been asked for their moves
+	failure   error
+}
+
+// describe is describeWriter, after other shards have been asked about a writer that is closing or abroad.
+func (q *inquiry) describe(ctx context.Context, id uint64, reply *api.Snapshot) (found bool) {
+	writer, _ := q.view.Writer(id)
+	if writer.Closing && !q.collected {
+		q.collected = true
+		_ = q.finishClosings(ctx) // if that fails, the writer counts as open
+		writer, _ = q.view.Writer(id)
+	}
+	if _, asked := q.sightings[id]; writer.Abroad && !asked {
+		q.deadline = cmp.Or(q.deadline, time.Now().Add(lookUpTimeout))
+		asking, cancel := context.WithDeadline(ctx, q.deadline)
+		defer cancel()
+		q.sightings[id] = q.findWriter(asking, id, writer)
+		q.failure = cmp.Or(q.failure, q.noteSighting(ctx, id, writer, q.sightings[id]))
+	}
+	writer, found = describeWriter(q.view.View, id, reply)
+	// The head in the row of a writer that is abroad may not be its last, so a volume that begins from there may be no resume.
+	if writer.Abroad {
+		reply.WriterHead = formatLayer(q.sightings[id].Head)
+	}
+	return found
+}
+
+// describeFormer is describe for a snapshot whose writer has no row. Until its hold is released, that alone says that it is open.
+func (q *inquiry) describeFormer(ctx context.Context, snapshot ids.Snapshot, reply *api.Snapshot) {
+	if writer, _ := q.view.Writer(policy.FormerID(snapshot)); writer.Closed != 0 {
+		q.describe(ctx, policy.FormerID(snapshot), reply)
+	}
+}
+
+// includeSuccessors lets a writer that has ended last for as long as any writer as which it may have gone on.
+func (q *inquiry) includeSuccessors(ctx context.Context, reply *api.Snapshot) {
+	const most = 1000
+	successors := reply.WriterSuccessors
+	reply.WriterSuccessors = nil
+	for i := 0; i < len(successors) && !reply.WriterOpen; i++ {
+		successor := &api.Snapshot{}
+		found := q.describe(ctx, parseWriter(successors[i]), successor)
+		reply.WriterOpen = successor.WriterOpen || !found || i == most
+		reply.WriterClosedUnixMs = max(reply.WriterClosedUnixMs, successor.WriterClosedUnixMs)
+		reply.WriterHead = "" // it is not known whose last snapshot is its own
+		successors = append(successors, successor.WriterSuccessors...)
+	}
 }
 
 // noteSighting commits what is now known about a writer that is abroad, unless it may be open where it was.
 func (s *Shard) noteSighting(ctx context.Context, id uint64, writer schema.Writer, seen policy.Sighting) error {
-	if seen.Open && (seen.Head.Serial == 0 || seen.Head.Shard == writer.Head.Shard) {
+	if seen.Open && (seen.Head.Serial == 0 || writer.Head.Serial != 0 && seen.Head.Shard == writer.Head.Shard) {
 		return nil
 	}
 	return s.do(ctx, func(tx *catalog.Tx) { policy.NoteSighting(&tx.Tx, id, writer.Head, seen) })
 }
 
-// findWriter asks the shard on which a writer was last known to be. It may have moved on from there, so if that shard
-// cannot say, all are asked. If any of them does not answer, the writer counts as open where it was.
+// findWriter asks the shard on which a writer was last known to be. It may have moved on from there, so if that shard cannot say,
+// all are asked, and twice, since it may move in between. If any of them does not answer, the writer counts as open where it was.
 func (s *Shard) findWriter(ctx context.Context, id uint64, writer schema.Writer) policy.Sighting {
-	ask := func(layer ids.Layer, holder uint32) policy.Sighting {
-		there, err := s.Peers.LookUpAge(ctx, &api.LookUpAgeRequest{Id: layer.String(), Writer: formatWriter(id), HolderNumber: holder})
+	var questions []*api.LookUpAgeRequest
+	if holder, _ := ids.ParseHolder(writer.Holder); writer.Head.Serial != 0 {
+		questions = append(questions, &api.LookUpAgeRequest{Id: writer.Head.String(), HolderNumber: holder.Number})
+	}
+	shards := s.Arbiter.Committed().State().Shards
+	for i := range 2 * shards {
+		anyLayer := ids.Layer{Shard: ids.Shard(i % shards), Serial: 1} // it only says which shard is asked
+		questions = append(questions, &api.LookUpAgeRequest{Id: anyLayer.String()})
+	}
+	var hearsay policy.Sighting
+	for _, req := range questions {
+		req.Writer = formatWriter(id)
+		there, err := s.Peers.LookUpAge(ctx, req)
 		if err != nil {
 			return policy.Sighting{Open: true}
 		}
-		return policy.Sighting{Head: layerOrZero(there.WriterHead), Open: there.WriterOpen, Closed: there.WriterClosedUnixMs}
+		seen := policy.Sighting{
+			Head: layerOrZero(there.WriterHead), Open: there.WriterOpen, Closed: there.WriterClosedUnixMs, Successors: parseWriters(there.WriterSuccessors),
+		}
+		if seen.Open || seen.Head.Serial != 0 {
+			return seen
+		}
+		if seen.Closed > hearsay.Closed {
+			hearsay = seen
+		}
 	}
-	holder, _ := ids.ParseHolder(writer.Holder)
-	seen := ask(writer.Head, holder.Number)
-	for shard := 0; seen == (policy.Sighting{}) && shard < s.Arbiter.Committed().State().Shards; shard++ {
-		seen = ask(ids.Layer{Shard: ids.Shard(shard), Serial: 1}, 0) // the layer only says which shard is asked
-	}
-	return seen
+	return hearsay
 }

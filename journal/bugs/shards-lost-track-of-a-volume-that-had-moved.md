@@ -3,7 +3,7 @@
 - **Bugs:** writer-on-another-shard
 - **Status:** fixed
 - **Tests:** `TestAnOpenWriterKeepsItsCheckpointIfItHasNoneOnItsNewShard`, `TestAnOpenWriterKeepsItsCheckpointIfItsNextIsOutsideTheRule`, `TestAnOpenWriterKeepsItsCheckpointsWhileAShardThatIsNotListedIsDown`, `TestAnOpenWriterKeepsItsCheckpointOnAShardThatMissedItsMove`, `TestAShardWithACopyLearnsHowItsWriterEnded`, `TestACopyDoesNotCloseAWriterThatHasMovedOn`, `TestAnEarlierCheckpointDoesNotPassForTheLastOnAnotherShard`, `TestShardsDoNotKeepAWriterOpenForEachOther`, `TestAResumeCountsOnEveryShardThatItsChainMovesTo`, `TestASandboxThatMovesAHundredTimesEndsWithOneSnapshot` and `TestRetentionWithSeveralHosts` in `internal/tenancy/retention`
-- **Cost:** A table, a background task and a call between nodes; a checkpoint that changes shards waits up to 0.5 s more for the old one; a shard that cannot report the move of a volume with no snapshot left there fails the listings of rules and `prune`.
+- **Cost:** A table, a background task and a call between nodes; a checkpoint that changes shards waits up to 0.5 s more for the old one.
 - **Found by:** the reviewer of the fix for a stale host that displaced an open volume, and a tester of the core
 
 ## How it showed
@@ -25,4 +25,4 @@ before it answers the publish. And when it forgets a writer that may have snapsh
 
 `TestRetentionWithSeveralHosts` is a new simulation, in which three hosts open, save, squash, close, reboot and are fenced. It judges each deletion by what they really did,
 and in the end wants only the last host's checkpoints after one pass. It has passed 10,000 schedules. It also showed that a pass could leave a due snapshot to the next, if its last ranking was from before the listing's end.
-[Three narrow cases are left.](a-release-can-be-taken-for-a-close.md)
+[Three narrow cases were left, and are fixed too.](a-release-can-be-taken-for-a-close.md)

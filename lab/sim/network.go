@@ -152,6 +152,10 @@ func (p peers) ReportMoves(_ context.Context, req *api.ReportMovesRequest) (*api
 	return relay(p, ids.Shard(req.Shard), (*shard.Shard).ReportMoves, req, saying("ReportMoves of %d writers", len(req.Moves)))
 }
 
+func (p peers) ListMoves(_ context.Context, req *api.ListMovesRequest) (*api.ListMovesResponse, error) {
+	return relay(p, ids.Shard(req.Shard), (*shard.Shard).ListMoves, req, saying("ListMoves of %d writers", len(req.Released)))
+}
+
 func relay[Q, R any](p peers, to ids.Shard, call func(*shard.Shard, context.Context, Q) (R, error), req Q, what func() string) (R, error) {
 	return post(p, to, what, func(n *node) (R, error) { return call(n.Shard, context.Background(), req) })
 }

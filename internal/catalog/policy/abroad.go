@@ -1,12 +1,17 @@
 package policy
 
 import (
+	"cmp"
+
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
 // A writer is open on one shard, but may have snapshots on others: its chain moves, and a squash puts a copy anywhere. Its
 // rows on those shards say that it is abroad. It counts as open there until a listing has found that it has ended.
+//
+// A writer releases its hold both when it is closed and when it has moved, and the report of a move may be late. So it counts as
+// open after a release until every other shard has been asked for its moves. Until then, the row says that it is closing.
 //
 // Before the shard on which it has ended forgets it, that shard tells all the others how it ended. A
 // writer that no shard remembers all the same counts as having closed at that listing, which keeps more.
@@ -20,7 +25,7 @@ func ShareWriter(tx *schema.Tx, s schema.Snapshot, publisher ids.Holder) {
 		if !open || !IsFormer(&tx.View, &s) || !goesOnUnder(tx, w, hold) {
 			return
 		}
-		w = schema.Writer{First: tx.State.NextSerial(), Holder: publisher.String(), Head: s.Head}
+		w = schema.Writer{First: tx.State.NextSerial(), Holder: publisher.String(), Head: s.Head, Named: isNamed(s.Origin)}
 		openUnder(tx, id, &w, hold)
 	}
 	w.Shared = true
@@ -32,7 +37,8 @@ func ShareWriter(tx *schema.Tx, s schema.Snapshot, publisher ids.Holder) {
 func followOriginal(tx *schema.Tx, id uint64, w *schema.Writer, original *Original) {
 	head := w.Head
 	w.Abroad = original.WriterIsOpen
-	if !w.Abroad || head.Shard != tx.Shard {
+	addSuccessors(tx, w, original.WriterSuccessors)
+	if !w.Abroad || head.Serial == 0 || head.Shard != tx.Shard {
 		return
 	}
 	holder, _ := ids.ParseHolder(original.Writer.Holder)
@@ -43,31 +49,70 @@ func followOriginal(tx *schema.Tx, id uint64, w *schema.Writer, original *Origin
 
 // NoteMove applies another shard's report. A writer that moves releases its hold here, and that must not be taken for its closing.
 func NoteMove(tx *schema.Tx, move schema.Move) {
-	before, found := tx.Writer(move.Writer)
-	w := before
+	w, found := tx.Writer(move.Writer)
 	switch {
-	case move.To.Serial != 0 && w.Head == move.From:
+	case found && move.To.Serial != 0 && w.Head == move.From:
 		w.Head = move.To
 		w.Abroad = true
-	case move.To.Serial == 0 && !tx.WasLastHere(w):
+		w.Closing = false
+		dropSuccessors(tx, w.Successors) // it has gone on itself
+		w.Successors = nil
+		putWriter(tx, move.Writer, w)
+	case move.To.Serial != 0:
+		noteSuccession(tx, move)
+	case found && !tx.WasLastHere(w):
 		w.Head = move.From
 		w.Abroad = false
 		w.Closed = move.Closed
-	}
-	if found && w != before {
+		addSuccessors(tx, &w, move.Successors)
 		putWriter(tx, move.Writer, w)
 	}
 }
 
+// beginClosing notes in a row, which the caller must write, that a writer has released its last hold here.
+func beginClosing(tx *schema.Tx, id uint64, w *schema.Writer) {
+	w.Closed = closingTime(tx)
+	if tx.State.Shards > 1 && !w.Abroad && (w.Snapshots > 0 || w.Shared) {
+		w.Closing = true
+		closing := schema.Closing{Writer: id, Head: w.Head}
+		tx.PutRow(closing.Key(), &closing)
+	}
+}
+
+// FinishClosing is for a closing that began before all other shards were asked for their moves. Those must be noted first.
+func FinishClosing(tx *schema.Tx, closing schema.Closing) {
+	tx.DeleteRow(closing.Key())
+	if w, _ := tx.Writer(closing.Writer); w.Closing && w.Head == closing.Head {
+		w.Closing = false
+		putWriter(tx, closing.Writer, w)
+	}
+}
+
 // ForgetMove is for a move that has been reported.
-func ForgetMove(tx *schema.Tx, serial uint64) { tx.DeleteRow(schema.MoveKey(serial)) }
+func ForgetMove(tx *schema.Tx, serial uint64) {
+	var move schema.Move
+	found := tx.Get(schema.MoveKey(serial), &move)
+	tx.DeleteRow(schema.MoveKey(serial))
+	if !found || move.To.Serial != 0 {
+		return
+	}
+	w, _ := tx.Writer(move.Writer)
+	w.Snapshots--
+	if w.Snapshots == 0 && w.Hold.Serial == serial { // nothing has happened since the report
+		w.Shared = false
+	}
+	putWriter(tx, move.Writer, w)
+}
 
 // A Sighting is what the shard on which a writer has last published says about it. It is zero if no shard remembers the writer.
-// It has no Head, and is open, if a shard has not answered.
+// It has no Head, and is open, if a shard has not answered, or if the writer is closing. It has no
+// Head, and a time of closing, if only shards that have been told of its ending remember it.
 type Sighting struct {
 	Head   ids.Layer
 	Open   bool
 	Closed int64
+
+	Successors []uint64
 }
 
 // NoteSighting brings the row of a writer that is abroad up to date, unless its Head has changed since it was looked for.
@@ -79,10 +124,13 @@ func NoteSighting(tx *schema.Tx, id uint64, lookedFrom ids.Layer, seen Sighting)
 	w.Abroad = seen.Open
 	if seen.Head.Serial == 0 {
 		w.Head.Serial = 0 // it may not be the last
-		w.Closed = closingTime(tx)
+		w.Closed = cmp.Or(seen.Closed, closingTime(tx))
 	} else {
 		w.Head = seen.Head
 		w.Closed = seen.Closed
+	}
+	if !seen.Open {
+		addSuccessors(tx, &w, seen.Successors)
 	}
 	putWriter(tx, id, w)
 }

@@ -137,8 +137,9 @@ type Original struct {
 	Origin                 schema.Origin
 
 	// Writer has the Holder, the Base, the Head and the time of closing of its writer.
-	Writer       schema.Writer
-	WriterIsOpen bool
+	Writer           schema.Writer
+	WriterIsOpen     bool
+	WriterSuccessors []uint64
 }
 
 // creationTime decides the time of a new snapshot.

@@ -9,7 +9,7 @@ import (
 
 // Formats 8 and 9 have no rows for writers, and a snapshot of format 8 does not even name its writer. So such a former
 // snapshot counts as a writer of its own. That is open while its publisher has the hold under which it uploaded
-// the head, and gets a row when it closes.
+// the head, and gets a row when it closes or has a successor.
 
 // UpgradeGrace is how long retention is lenient with a snapshot that lacks what it would need to know.
 const UpgradeGrace = 7 * 24 * time.Hour
@@ -23,7 +23,8 @@ func IsFormer(v *schema.View, s *schema.Snapshot) bool {
 	return !found || s.ID.Serial < w.First
 }
 
-func formerID(s *schema.Snapshot) uint64 { return WriterID("", s.ID.String()) }
+// FormerID identifies the row of a former snapshot's writer.
+func FormerID(s ids.Snapshot) uint64 { return WriterID("", s.String()) }
 
 // WriterOfCopy returns the writer of a snapshot's copies. Those of a snapshot of format 8 get one, since they need a row.
 func WriterOfCopy(original ids.Snapshot, origin schema.Origin) uint64 {
@@ -33,11 +34,10 @@ func WriterOfCopy(original ids.Snapshot, origin schema.Origin) uint64 {
 	return origin.Writer
 }
 
-// FormerWriter reports whether the writer of a former snapshot is open, and when it closed, or 0.
-func FormerWriter(v *schema.View, s schema.Snapshot, publisher ids.Holder) (open bool, closed int64) {
-	_, open = formerHold(v, s, publisher)
-	w, _ := v.Writer(formerID(&s)) // second, since the hold may end between the reads
-	return open, w.Closed
+// IsHeldByPublisher reports whether the writer of a former snapshot still holds it.
+func IsHeldByPublisher(v *schema.View, s schema.Snapshot, publisher ids.Holder) bool {
+	_, held := formerHold(v, s, publisher)
+	return held
 }
 
 // formerHold returns the hold under which a former snapshot was uploaded, if its publisher still has that.
@@ -56,9 +56,15 @@ func IsRecentCopy(v *schema.View, s schema.Snapshot) bool {
 	return sent > max(s.Created, s.LatestCreated) && sent+UpgradeGrace.Milliseconds() > v.State().Horizon
 }
 
-func closeFormerWriter(tx *schema.Tx, hold schema.Hold) {
-	s, found := firstSnapshot(&tx.View, hold.Layer)
-	if found && IsFormer(&tx.View, &s) && mayBeWritersHold(hold, s) {
-		putWriter(tx, formerID(&s), schema.Writer{Snapshots: 1, Closed: closingTime(tx)})
+// formerRow returns the row of the former snapshot that was uploaded under a hold, if there is such a snapshot. The row may be new.
+func formerRow(v *schema.View, hold schema.Hold) (id uint64, _ schema.Writer, found bool) {
+	s, found := firstSnapshot(v, hold.Layer)
+	if !found || !IsFormer(v, &s) || !mayBeWritersHold(hold, s) {
+		return 0, schema.Writer{}, false
 	}
+	w, found := v.Writer(FormerID(s.ID))
+	if !found {
+		w = schema.Writer{Snapshots: 1, Head: s.Head, Named: isNamed(s.Origin)}
+	}
+	return FormerID(s.ID), w, true
 }

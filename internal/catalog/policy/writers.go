@@ -25,22 +25,40 @@ func NoteWriter(tx *schema.Tx, s schema.Snapshot, serial uint64, req Publication
 	if !found {
 		w = firstRow(&tx.View, s, req)
 		w.First = serial
+	} else if w.Hold.Serial == 0 && w.Base.Serial == 0 { // a successor's row begins without one
+		w.Base = firstRow(&tx.View, s, req).Base
 	}
+	w.Named = isNamed(s.Origin)
+	var move schema.Move
 	switch hold := req.Holdings.Head; {
 	case req.CopyOf != nil:
 		if !found {
 			followOriginal(tx, id, &w, req.CopyOf)
 		}
 	case goesOnUnder(tx, w, hold):
+		if !tx.WasLastHere(w) || w.Head != req.Left {
+			move = schema.Move{Writer: id, From: req.Left, To: s.Head, Holder: req.Holdings.Holder.String()}
+		}
 		w.Head = s.Head
 		w.Holder = req.Holdings.Holder.String()
 		openUnder(tx, id, &w, hold)
-		if req.Left.Serial != 0 {
-			w.Shared = true
-			tx.PutRow(schema.MoveKey(serial), &schema.Move{Writer: id, From: req.Left, To: s.Head})
-		}
 	}
 	tx.PutRow(schema.WriterKey(id), &w)
+	if move.From.Serial != 0 {
+		noteArrival(tx, serial, move)
+	}
+}
+
+// noteArrival records that a writer has come from another shard, or may have taken over from another writer.
+func noteArrival(tx *schema.Tx, serial uint64, move schema.Move) {
+	if move.From.Shard != tx.Shard {
+		tx.PutRow(schema.MoveKey(serial), &move)
+	} else if !noteSuccession(tx, move) {
+		return
+	}
+	w, _ := tx.Writer(move.Writer)
+	w.Shared = true
+	putWriter(tx, move.Writer, w)
 }
 
 // openUnder makes a writer open for as long as a hold lasts.
@@ -48,6 +66,9 @@ func openUnder(tx *schema.Tx, id uint64, w *schema.Writer, hold schema.Hold) {
 	w.Hold = hold.ID
 	w.Closed = 0
 	w.Abroad = false
+	w.Closing = false
+	dropSuccessors(tx, w.Successors) // it has gone on itself
+	w.Successors = nil
 	tx.PutRow(schema.WritersHoldKey(hold.ID.Serial), &schema.Pointer{To: id})
 }
 
@@ -97,8 +118,9 @@ func EndWritersHold(tx *schema.Tx, hold schema.Hold, closes bool) {
 	if hold.Snapshot != 0 || hold.ID.Holder == schema.LinkHolder {
 		return
 	}
-	if closes {
-		closeFormerWriter(tx, hold)
+	if id, w, found := formerRow(&tx.View, hold); found && closes {
+		beginClosing(tx, id, &w)
+		putWriter(tx, id, w)
 	}
 	var writer schema.Pointer
 	found := tx.Get(schema.WritersHoldKey(hold.ID.Serial), &writer)
@@ -111,7 +133,7 @@ func EndWritersHold(tx *schema.Tx, hold schema.Hold, closes bool) {
 		return
 	}
 	if closes {
-		w.Closed = closingTime(tx)
+		beginClosing(tx, writer.To, &w)
 	}
 	putWriter(tx, writer.To, w)
 }
@@ -139,7 +161,7 @@ func closingTime(tx *schema.Tx) int64 {
 func countForWriter(tx *schema.Tx, s *schema.Snapshot, change int64) {
 	id := s.Origin.Writer
 	if IsFormer(&tx.View, s) {
-		id = formerID(s)
+		id = FormerID(s.ID)
 	}
 	w, found := tx.Writer(id)
 	if found {
@@ -148,14 +170,19 @@ func countForWriter(tx *schema.Tx, s *schema.Snapshot, change int64) {
 	}
 }
 
-// putWriter writes a writer's row, or deletes it if it is no longer needed.
+// putWriter writes a writer's row, or deletes it if it is no longer needed. If other shards
+// must be told of its ending first, the report keeps the row, since they may ask meanwhile.
 func putWriter(tx *schema.Tx, id uint64, w schema.Writer) {
-	if w.Snapshots > 0 || tx.IsOpen(w) {
+	needed := w.Snapshots > 0 || tx.IsOpen(w) || w.Shared && w.Closing
+	if !needed && w.Shared && tx.WasLastHere(w) {
+		tx.PutRow(schema.MoveKey(w.Hold.Serial), &schema.Move{Writer: id, From: w.Head, Closed: w.Closed, Successors: w.Successors})
+		w.Snapshots++
+		needed = true
+	}
+	if needed {
 		tx.PutRow(schema.WriterKey(id), &w)
 		return
 	}
 	tx.DeleteRow(schema.WriterKey(id))
-	if w.Shared && tx.WasLastHere(w) {
-		tx.PutRow(schema.MoveKey(w.Hold.Serial), &schema.Move{Writer: id, From: w.Head, Closed: w.Closed})
-	}
+	dropSuccessors(tx, w.Successors)
 }

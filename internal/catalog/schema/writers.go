@@ -5,7 +5,8 @@ import "github.com/tidemark/tidemark/internal/ids"
 // A Writer is what a shard knows about a writer that may publish more than once, such as a volume. The row
 // lasts while the writer is open, or has a snapshot on the shard. See policy/writers.go.
 type Writer struct {
-	// Snapshots counts its snapshots that are not deleted. Those with a serial below First are older than the row, and do not count.
+	// Snapshots counts its snapshots that are not deleted, the rows that have it among their Successors, and the report of its ending.
+	// Snapshots with a serial below First are older than the row, and do not count.
 	Snapshots int64
 	First     uint64
 
@@ -19,6 +20,12 @@ type Writer struct {
 	Abroad bool
 	// Shared says that it may have snapshots on other shards, which must be told how it has ended before the row goes.
 	Shared bool
+	// Closing says that it has released Hold, and that other shards have yet to say whether it has gone on there.
+	Closing bool
+	// Named says that it has named itself, and so never goes on as another writer.
+	Named bool
+	// Successors are the writers as which it may have gone on. Each has a row on this shard. See policy/successors.go.
+	Successors []uint64
 }
 
 func (w *Writer) fields(c *codec) {
@@ -30,22 +37,31 @@ func (w *Writer) fields(c *codec) {
 	number(c, &w.Hold.Holder)
 	number(c, &w.Hold.Serial)
 	number(c, &w.Closed)
-	c.flags(&w.Abroad, &w.Shared)
+	c.flags(&w.Abroad, &w.Shared, &w.Closing, &w.Named)
+	list(c, &w.Successors, writerID)
 }
 
+func writerID(id *uint64, c *codec) { number(c, id) }
+
 // A Move is a writer's step from its last layer on one shard to its next on another. If To
-// is zero, the writer has ended at From instead, and that shard has deleted its row.
+// is zero, the writer has ended at From instead, and that shard is about to delete its row.
 type Move struct {
 	Writer   uint64
 	From, To ids.Layer
-	Closed   int64 // as in Writer, if it has ended
+	Holder   string // that has published To
+
+	// These are as in Writer, if it has ended.
+	Closed     int64
+	Successors []uint64
 }
 
 func (m *Move) fields(c *codec) {
 	number(c, &m.Writer)
 	layerID(&m.From, c)
 	layerID(&m.To, c)
+	c.text(&m.Holder)
 	number(c, &m.Closed)
+	list(c, &m.Successors, writerID)
 }
 
 // UnreportedMoves returns up to limit moves of which this shard has to tell others, by the serials in their keys.
@@ -57,6 +73,37 @@ func (v *View) UnreportedMoves(limit int) map[uint64]Move {
 		moves[k.LastSerial()] = move
 	})
 	return moves
+}
+
+// A Closing is a writer that has released its hold on Head. See Writer.Closing.
+type Closing struct {
+	Writer uint64
+	Head   ids.Layer
+}
+
+func (r *Closing) fields(c *codec) {
+	number(c, &r.Writer)
+	layerID(&r.Head, c)
+}
+
+// Key returns the key of its row.
+func (r Closing) Key() Key { return Table(tableClosing).Serial(r.Head.Serial).Serial(r.Writer) }
+
+// Closings returns up to limit writers that are closing.
+func (v *View) Closings(limit int) []Closing { return v.closings(Table(tableClosing), limit) }
+
+// ClosingsAt is Closings for one head.
+func (v *View) ClosingsAt(head ids.Layer, limit int) []Closing {
+	return v.closings(Table(tableClosing).Serial(head.Serial), limit)
+}
+
+func (v *View) closings(prefix Key, limit int) (all []Closing) {
+	v.Scan(prefix, prefix.End(), limit, func(k Key, data []byte) {
+		var closing Closing
+		v.DecodeRow(k, data, &closing)
+		all = append(all, closing)
+	})
+	return all
 }
 
 func MoveKey(serial uint64) Key      { return Table(tableMove).Serial(serial) }

@@ -256,6 +256,10 @@ func (c *testCluster) ReportMoves(_ context.Context, req *api.ReportMovesRequest
 	return send(c.nodes[req.Shard], "ReportMoves", (*shard.Shard).ReportMoves, req)
 }
 
+func (c *testCluster) ListMoves(_ context.Context, req *api.ListMovesRequest) (*api.ListMovesResponse, error) {
+	return send(c.nodes[req.Shard], "ListMoves", (*shard.Shard).ListMoves, req)
+}
+
 func (c *testCluster) ReportLosses(_ context.Context, req *api.ReportLossesRequest) (*api.ReportLossesResponse, error) {
 	return send(c.nodes[req.Shard], "ReportLosses", (*shard.Shard).ReportLosses, req)
 }

@@ -177,3 +177,18 @@ func TestACopyFromBeforeTheUpgradeIsKeptWhileItsVolumeIsOpen(t *testing.T) {
 		bug.Fatalf("the rule deleted the copy of the open volume's checkpoint")
 	}
 }
+
+// A volume had released a checkpoint's hold before the upgrade, and somebody deletes all its later ones. Nothing leads from there to its hold.
+func TestAnEarlierCheckpointFromBeforeTheUpgradeIsKeptWhileItsVolumeIsOpen(t *testing.T) {
+	bug := knownbug.Open(t, "released-before-upgrade")
+	for _, format := range []int{8, 9} {
+		s := moveSandbox(t, format == 8)
+		s.remove(s.b.saveOn(s.nodes[0], true))
+		s.reportMoves()
+		s.rewriteIn(format)
+		s.open("a", s.first).save()
+		if !s.keepsLast(s.x) {
+			bug.Errorf("the rule deleted the last checkpoint that is left of an open volume of format %d", format)
+		}
+	}
+}

@@ -18,6 +18,8 @@ type hostSimulation struct {
 	seed   uint64
 	random *rand.Rand
 	acting bool
+	// partitions says that a shard is at times cut off from the others while a host saves to it.
+	partitions bool
 
 	boots       [3]int // of each host
 	volumes     []*hostedVolume
@@ -76,6 +78,10 @@ func (s *hostSimulation) save(v *hostedVolume) *hostedCheckpoint {
 	n := s.nodeOf(v.base)
 	if s.random.IntN(3) == 0 {
 		n = s.nodes[s.random.IntN(len(s.nodes))]
+	}
+	if s.partitions && s.random.IntN(3) == 0 {
+		n.Peers = cutOff{s.testCluster}
+		defer func() { n.Peers = s.testCluster }()
 	}
 	saved := v.saveOn(n, s.random.IntN(4) == 0)
 	k := &hostedCheckpoint{Snapshot: saved, by: v, published: s.now}
@@ -194,6 +200,7 @@ func (s *hostSimulation) judgePrune(keepLast int) {
 
 // finish opens the sandbox on a new host, and wants that to displace everything once the hosts that still have it open are fenced.
 func (s *hostSimulation) finish(keepLast int) {
+	s.partitions = false
 	s.pass(window) // for wrong clocks
 	stale := s.volumes
 	s.boots[0] += 1000
@@ -216,10 +223,16 @@ func (s *hostSimulation) finish(keepLast int) {
 }
 
 // Hosts that overlap each keep their own last checkpoints, and nothing is kept for ever.
-func TestRetentionWithSeveralHosts(t *testing.T) {
+func TestRetentionWithSeveralHosts(t *testing.T) { simulateHosts(t, false) }
+
+// The same holds if a shard cannot reach the one that a volume has just left.
+func TestRetentionWithSeveralHostsAndPartitions(t *testing.T) { simulateHosts(t, true) }
+
+func simulateHosts(t *testing.T, partitions bool) {
 	stats := map[string]int{}
 	for seed := range *seeds / 2 {
 		s := &hostSimulation{movedSandbox: moveSandboxAmong(t, 3, seed%4 == 3), seed: seed, random: rand.New(rand.NewPCG(seed, 1)), stats: stats}
+		s.partitions = partitions
 		s.b.close()
 		s.remove(s.x)
 		s.nodes[seed%3].skew = []int64{0, 0, 0, -10 * 60_000, 10 * 60_000}[seed%5]

@@ -3,12 +3,13 @@ package retention
 import (
 	"context"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
-	"github.com/tidemark/tidemark/lab/knownbug"
+	"github.com/tidemark/tidemark/internal/ids"
 )
 
 func (c *testCluster) remove(s *api.Snapshot) {
@@ -26,7 +27,7 @@ func (c *testCluster) wantNoWriters(when string) {
 	c.t.Helper()
 	c.reportMoves()
 	for _, n := range c.nodes {
-		for _, table := range []schema.Key{schema.WriterKey(0)[:1], schema.WritersHoldKey(0)[:1], schema.MoveKey(0)[:1]} {
+		for _, table := range []schema.Key{schema.WriterKey(0)[:1], schema.WritersHoldKey(0)[:1], schema.MoveKey(0)[:1], schema.Closing{}.Key()[:1]} {
 			if left := n.Committed().Keys(table, table.End(), 1); len(left) > 0 {
 				c.t.Errorf("%s, shard %d has the row %q", when, n.ID, left[0])
 			}
@@ -74,67 +75,172 @@ func TestAnOpenWriterKeepsItsCheckpointIfItsNextIsOutsideTheRule(t *testing.T) {
 	}
 }
 
-// The same happens while the shard that it leaves cannot be reached. Until that shard has been told, no listing is complete.
+// The same happens while the two shards cannot reach each other. Until they can, the volume is not taken for closed.
 func TestAnOpenWriterKeepsItsCheckpointOnAShardThatMissedItsMove(t *testing.T) {
 	s := moveSandbox(t, false)
-	s.nodes[0].Peers = cutOff{s.testCluster}
+	s.nodes[0].Peers, s.nodes[1].Peers = cutOff{s.testCluster}, cutOff{s.testCluster}
 	s.remove(s.b.saveOn(s.nodes[0], true))
 	y := s.open("a", s.first).saveOn(s.nodes[1], false)
-	s.pass(time.Minute)
-	s.setRule(&api.RetentionRule{KeepLast: 1})
-	s.reportMoves()
-	if err := Apply(t.Context(), s, DefaultSizes, "default", s.now); err == nil {
-		t.Error("the pass did not report the shard")
-	}
-	s.nodes[0].Peers = s.testCluster
 	s.wantLast(1, s.x, y)
+	for _, n := range slices.Backward(s.nodes) {
+		n.Peers = s.testCluster
+		s.wantLast(1, s.x, y)
+	}
 	if left := s.nodes[0].Committed().UnreportedMoves(1); len(left) > 0 {
 		t.Errorf("the moves %v are left", left)
 	}
 }
 
-// A shard takes the release of a checkpoint's hold for a close, although the volume has gone on. Only its
-// later checkpoints show that, and somebody has deleted them.
+// upgradeAgent has a volume of the previous version adopted by this one.
+func (v *agentVolume) upgradeAgent() {
+	v.c.pass(time.Second)
+	v.name, v.began, v.step = v.c.token(0), v.c.now, 10
+}
+
+// A volume releases a checkpoint's hold because it has gone on, and somebody deletes its later checkpoints. The release
+// must not be taken for a close. So the checkpoint stays, also after a late close, and goes once the sandbox is opened again.
 func TestAVolumeWhoseLaterCheckpointsAreDeletedKeepsAnEarlierOne(t *testing.T) {
-	bug := knownbug.Open(t, "release-taken-for-close")
-	for name, goOn := range map[string]func() *movedSandbox{
-		"its move is reported in the middle of the pass": func() *movedSandbox {
-			s := moveSandboxAmong(t, 3, false)
-			s.nodes[2].Peers = cutOff{s.testCluster}
-			s.remove(s.b.saveOn(s.nodes[2], true))
+	moveUnreported := func(s *movedSandbox) {
+		s.nodes[2].Peers = cutOff{s.testCluster}
+		s.remove(s.b.saveOn(s.nodes[2], true))
+	}
+	goOn := func(s *movedSandbox, to int) { s.remove(s.b.saveOn(s.nodes[to], true)) }
+	for name, c := range map[string]struct {
+		previousVersion bool
+		play            func(*movedSandbox)
+	}{
+		"ItsMoveIsReportedInTheMiddleOfThePass": {false, func(s *movedSandbox) {
+			moveUnreported(s)
+			must(s.publish(s.nodes[2], "", 0, &api.PublishRequest{BeganUnixMs: s.now, TtlMs: time.Second.Milliseconds()})) // so that the shard is listed
 			s.around = func(n *testNode, name string, call func() error) error {
 				if n.ID == 2 && name == "ListShardSnapshots" {
 					n.Peers = s.testCluster
 				}
 				return call()
 			}
-			return s
-		},
-		"the checkpoint is from before the upgrade": func() *movedSandbox {
-			s := moveSandbox(t, false)
-			s.rewriteIn(9)
-			s.remove(s.b.saveOn(s.nodes[0], true))
-			return s
-		},
-		"an agent of the previous version has forked it": func() *movedSandbox {
-			s := moveSandbox(t, true)
-			s.open("b", s.x)
+		}},
+		"ItIsSquashedBeforeTheMoveIsReported": {false, func(s *movedSandbox) {
+			moveUnreported(s)
+			s.x = s.squash(s.x, 0)
+			s.reportMoves()
+			s.nodes[2].Peers = s.testCluster
+		}},
+		"AShardWithACopyAsksBeforeTheMoveIsReported": {false, func(s *movedSandbox) {
+			original := s.x
+			s.x = must(s.publish(s.nodes[0], "", 0, &api.PublishRequest{CopyOf: original.Id}))
+			defer s.remove(original)
+			moveUnreported(s)
+			must(s.ListShardSnapshots(t.Context(), &api.ListShardSnapshotsRequest{Request: &api.ListSnapshotsRequest{KnowsWriters: true}}))
+			s.nodes[2].Peers = s.testCluster
+		}},
+		"ItsNextPublishFollowsNothing": {false, func(s *movedSandbox) {
+			s.b.base = ""
+			s.remove(s.b.saveOn(s.nodes[2], true))
+		}},
+		"ItIsOfFormat9":               {false, func(s *movedSandbox) { s.rewriteIn(9); goOn(s, 0) }},
+		"ItIsOfFormat9AndDoesNotMove": {false, func(s *movedSandbox) { s.rewriteIn(9); s.remove(s.b.save()) }},
+		"ItIsOfFormat8":               {true, func(s *movedSandbox) { s.rewriteIn(8); goOn(s, 0) }},
+		"ItIsOfFormat8AndDoesNotMove": {true, func(s *movedSandbox) { s.rewriteIn(8); s.remove(s.b.save()) }},
+		"ItIsOfFormat8AndItsMoveIsNotReported": {true, func(s *movedSandbox) {
+			s.rewriteIn(8)
+			moveUnreported(s)
+			s.nodes[2].Peers = s.testCluster
+		}},
+		"ItIsOfFormat8AndItsAgentIsUpgradedLater": {true, func(s *movedSandbox) {
+			s.rewriteIn(8)
+			goOn(s, 0)
+			s.b.upgradeAgent()
+			goOn(s, 2)
+		}},
+		"ItsAgentIsUpgraded":                {true, func(s *movedSandbox) { s.b.upgradeAgent(); s.remove(s.b.save()) }},
+		"ItsAgentIsUpgradedAndItIsSquashed": {true, func(s *movedSandbox) { s.b.upgradeAgent(); goOn(s, 2); s.x = s.squash(s.x, 0) }},
+		"ItIsSquashedAndItsAgentIsUpgraded": {true, func(s *movedSandbox) { s.x = s.squash(s.x, 0); s.b.upgradeAgent(); goOn(s, 2) }},
+		"AnAgentOfThePreviousVersionHasForkedIt": {true, func(s *movedSandbox) {
+			fork := s.open("b", s.x)
 			s.remove(s.b.save())
-			return s
-		},
+			fork.close()
+		}},
+		"ItsForksHavePublishedToo": {true, func(s *movedSandbox) {
+			for range 2 * 64 {
+				fork := s.open("b", s.x)
+				s.remove(fork.save())
+				fork.close()
+			}
+			fork := s.open("b", s.x)
+			goOn(s, 2)
+			fork.close()
+		}},
 	} {
-		s := goOn()
-		s.open("a", s.first).save()
-		if !s.keepsLast(s.x) {
-			bug.Errorf("the rule deleted the last checkpoint that is left of an open volume: %s", name)
-		}
+		t.Run(name, func(t *testing.T) {
+			s := moveSandboxAmong(t, 3, c.previousVersion)
+			c.play(s)
+			a := s.open("a", s.first)
+			y := a.save()
+			if !s.keepsLast(s.x) {
+				t.Fatal("the rule deleted the last checkpoint that is left of an open volume")
+			}
+			s.b.close()
+			s.wantLast(1, s.x, y)
+			a.close()
+			last := s.open("c", s.first)
+			z := last.save()
+			s.wantLast(1, z)
+			last.close()
+			s.remove(z)
+			s.wantNoWriters("at the end")
+		})
 	}
+}
+
+// An upgraded agent names the volume that it adopts. The checkpoint before that is still one of the open volume's last two.
+func TestAVolumeKeepsItsLastCheckpointsWhenItsAgentIsUpgraded(t *testing.T) {
+	s := moveSandbox(t, true)
+	s.b.upgradeAgent()
+	last := s.b.save()
+	a := s.open("a", s.first)
+	stale := []*api.Snapshot{a.save(), a.save()}
+	s.wantLast(2, append(stale, s.x, last)...)
+	s.fence(s.b.holder, "it is dead")
+	s.wantLast(2, stale...)
+}
+
+// A shard with a copy asks all shards about a volume, which moves from one that is yet to be asked to one that has answered.
+func TestAVolumeThatMovesWhileItIsLookedForStaysOpen(t *testing.T) {
+	s := moveSandboxAmong(t, 3, false)
+	copied := s.squash(s.x, 0)
+	s.remove(s.b.saveOn(s.nodes[2], true))
+	interrupted := &interruptedPeers{testCluster: s.testCluster, before: 2, interrupt: func() { s.remove(s.b.saveOn(s.nodes[1], true)) }}
+	s.nodes[0].Peers = interrupted
+	must(s.ListShardSnapshots(t.Context(), &api.ListShardSnapshotsRequest{Request: &api.ListSnapshotsRequest{KnowsWriters: true}}))
+	if interrupted.interrupt != nil {
+		t.Fatal("the shard was not asked")
+	}
+	s.wantLast(1, copied, s.open("a", s.first).save())
+}
+
+// interruptedPeers runs a function before the first question to a shard.
+type interruptedPeers struct {
+	*testCluster
+	before    ids.Shard
+	interrupt func()
+}
+
+func (p *interruptedPeers) LookUpAge(ctx context.Context, req *api.LookUpAgeRequest) (*api.Snapshot, error) {
+	if interrupt := p.interrupt; interrupt != nil && p.nodeOf(req.Id).ID == p.before {
+		p.interrupt = nil
+		interrupt()
+	}
+	return p.testCluster.LookUpAge(ctx, req)
 }
 
 // cutOff is the peers of a shard that can neither ask nor tell the others about writers.
 type cutOff struct{ *testCluster }
 
 func (cutOff) LookUpAge(context.Context, *api.LookUpAgeRequest) (*api.Snapshot, error) {
+	return nil, errDown
+}
+
+func (cutOff) ListMoves(context.Context, *api.ListMovesRequest) (*api.ListMovesResponse, error) {
 	return nil, errDown
 }
 

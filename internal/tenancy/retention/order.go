@@ -210,7 +210,7 @@ func (r ranking) onSameHolder(s *api.Snapshot) []candidate {
 // been squashed, and the snapshot is its copy, they may have begun from the copy too.
 func (r ranking) resumed(s *api.Snapshot) []candidate {
 	switch last := r.ending(s).head; {
-	case last == "" && s.WriterOpen && s.WriterHolder != "": // the shard on which it is open has not answered
+	case last == "" && s.WriterHolder != "": // the writer is known, and may have gone on
 		return nil
 	case last == "" || last == s.OriginalHead:
 		return slices.Concat(r.beganLastFrom[s.Head], r.beganLastFrom[last])

@@ -1061,6 +1061,8 @@ export interface Snapshot {
   writerHolder: string;
   /** if it is a copy: the head that its writer published, if that is known */
   originalHead: string;
+  /** only between nodes: the writers as which its writer may have gone on */
+  writerSuccessors: string[];
   publishedBy?: Actor;
 }
 

@@ -755,6 +755,7 @@ const schema: Schema = {
     writerHead: { type: "string" },
     writerHolder: { type: "string" },
     originalHead: { type: "string" },
+    writerSuccessors: { type: "string", shape: "list" },
     publishedBy: { type: "Actor", shape: "optional" },
   },
   Terms: {

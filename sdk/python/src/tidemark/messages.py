@@ -1156,6 +1156,8 @@ class Snapshot:
     """its writer's holder, which a copy's publisher is not"""
     original_head: str = ""
     """if it is a copy: the head that its writer published, if that is known"""
+    writer_successors: list[str] = field(default_factory=list)
+    """only between nodes: the writers as which its writer may have gone on"""
     published_by: Actor | None = None
 
 
