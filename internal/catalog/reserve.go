@@ -55,6 +55,9 @@ func (tx *Tx) EndReserve(serial uint64) {
 	}
 	head := r.Original.Head.Serial
 	tx.DeleteRow(schema.ReserveKey(serial))
+	if !tx.Has(schema.ReservedKey(head, serial)) {
+		return // A recovery has dropped its head.
+	}
 	tx.DeleteRow(schema.ReservedKey(head, serial))
 	tx.referenceDropped(head, schema.Reason{Cause: schema.CauseSnapshotDeleted, Serial: serial}, tx.Env.Now)
 }
@@ -62,7 +65,8 @@ func (tx *Tx) EndReserve(serial uint64) {
 // forgetSuccessors ends a displaced snapshot's reserve, or leaves it only for the sake of a name that has moved.
 func (tx *Tx) forgetSuccessors(r schema.Reserve) {
 	if r.AwaitsBackup() {
-		tx.putReserve(schema.Reserve{Original: r.Original, Backup: r.Backup, Displaced: true})
+		r.Original.ReplacedBy = ids.Snapshot{}
+		tx.PutRow(schema.ReserveKey(r.Original.ID.Serial), &schema.Reserve{Original: r.Original, Backup: r.Backup, Displaced: true})
 	} else {
 		tx.EndReserve(r.Original.ID.Serial)
 	}
@@ -92,7 +96,8 @@ func (tx *Tx) noteGivenUp(id ids.Snapshot) {
 }
 
 // Revive brings a snapshot back from its reserve, if a restore has found that its successor is lost,
-// or if one of them is what the caller names as lost. It reports whether it did.
+// or if one of them is what the caller names as lost. It reports whether that has ended the reserve.
+// If the snapshot's own head is lost too, it is given up instead.
 func (tx *Tx) Revive(serial uint64, lost ids.Snapshot) bool {
 	r, found := tx.Reserve(serial)
 	return found && (r.CopyLost || slices.Contains(r.Successors(), lost)) && tx.revive(r)
@@ -108,8 +113,11 @@ func (tx *Tx) revive(r schema.Reserve) bool {
 	id := r.Original.ID
 	tx.EndReserve(id.Serial)
 	if _, err := tx.SealedLayer(r.Original.Head); err != nil {
+		if tombstone, _ := tx.Snapshot(id); !tombstone.Deleted { // The reserve has outlasted it.
+			tx.putTombstone(r.Original)
+		}
 		tx.noteGivenUp(id)
-		return false
+		return true
 	}
 	if !r.Displaced && r.Original.Intent != 0 { // Its names may stay on the copy until that is given up.
 		r.Original.NamedCopies = append(r.Original.NamedCopies, r.Original.ReplacedBy)

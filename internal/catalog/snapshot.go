@@ -195,16 +195,21 @@ func (tx *Tx) DeleteSnapshotRow(s schema.Snapshot, cleared uint64) (toClear uint
 		return s.Intent
 	}
 	policy.UnlistSnapshot(&tx.Tx, &s)
+	tx.DeleteRow(schema.HeadKey(s.Head.Serial, id.Serial))
+	tx.State.Cache.Deleted(id.Serial, tx.State.NextSerial())
+	tx.retireToken(s.Token, 0)
+	tx.putTombstone(s)
+	tx.referenceDropped(s.Head.Serial, schema.Reason{Cause: schema.CauseSnapshotDeleted, Serial: id.Serial}, tx.Env.Now)
+	return 0
+}
+
+// putTombstone replaces a snapshot's row by a tombstone, which is forgotten in time.
+func (tx *Tx) putTombstone(s schema.Snapshot) {
 	s.Deleted = true
 	s.Labels = nil
 	s.DeletedBy = tx.Actor
 	s.Key = ""
 	s.NamedCopies = nil
-	tx.PutRow(schema.SnapshotKey(id.Serial), &s)
-	tx.DeleteRow(schema.HeadKey(s.Head.Serial, id.Serial))
-	tx.State.Cache.Deleted(id.Serial, tx.State.NextSerial())
-	tx.retireToken(s.Token, 0)
-	tx.PutTombstones(schema.Tombstones{Snapshots: []uint64{id.Serial}})
-	tx.referenceDropped(s.Head.Serial, schema.Reason{Cause: schema.CauseSnapshotDeleted, Serial: id.Serial}, tx.Env.Now)
-	return 0
+	tx.PutRow(schema.SnapshotKey(s.ID.Serial), &s)
+	tx.PutTombstones(schema.Tombstones{Snapshots: []uint64{s.ID.Serial}})
 }

@@ -283,3 +283,36 @@ func TestARevivedOriginalIsKeptForItsName(t *testing.T) {
 		t.Fatalf("the name points to %q, and not to the original (error: %v)", reply.GetSnapshot(), err)
 	}
 }
+
+// A snapshot is squashed twice, and both copies are given up, the first while it is only in reserve. The original comes back with its name.
+func TestAnOriginalComesBackPastACopyWhoseReserveWasLost(t *testing.T) {
+	for _, tombstoneExpires := range []bool{false, true} {
+		p := newPair(t)
+		line := []ids.Snapshot{must(ids.ParseSnapshot(p.publish(must(p.child("")))))}
+		p.name(line[0].String())
+		for i := range 2 {
+			line = append(line, must(ids.ParseSnapshot(p.copyOf(line[i].String()))))
+			p.name(line[i+1].String())
+			p.do(1, func(tx *catalog.Tx) { tx.ReplaceSnapshot(line[i], line[i+1], math.MaxUint64) })
+		}
+		for _, lost := range line[1:] {
+			head, _ := p.shards[1].Arbiter.Committed().KeptHead(lost.Serial)
+			p.do(1, func(tx *catalog.Tx) {
+				l, _ := tx.LayerOrLink(head.Serial)
+				tx.CondemnRow(l, tx.Env.Now)
+				tx.PutKey(schema.Table(schema.TableLost).Serial(head.Serial))
+				if tombstoneExpires {
+					tx.DeleteRow(schema.SnapshotKey(line[1].Serial))
+				}
+			})
+			p.remember(1)()
+			p.recoverShards()
+			if _, gone := p.shards[1].Arbiter.Committed().Snapshot(line[0]); (gone == nil) != (lost == line[2]) {
+				t.Fatalf("after the loss of %v of %v, reading the original gave %v", lost, line, gone)
+			}
+		}
+		if got := must(p.shards[0].GetName(t.Context(), &api.GetNameRequest{Name: "a:b"})).Snapshot; got != line[0].String() {
+			t.Fatalf("the name points to %s, and not to the original", got)
+		}
+	}
+}

@@ -2,7 +2,7 @@
 
 - **Bugs:** new
 - **Status:** fixed
-- **Tests:** `TestARecoveryRevivesOnlyWhatALostSnapshotHadSuperseded` in `internal/recoverer`, `TestALostCopyEndsNoReserveWithoutBringingTheOriginalBack` in `internal/backup`
+- **Tests:** `TestARecoveryRevivesOnlyWhatALostSnapshotHadSuperseded` and `TestAnOriginalComesBackPastACopyWhoseReserveWasLost` in `internal/recoverer`, `TestALostCopyEndsNoReserveWithoutBringingTheOriginalBack` in `internal/backup`
 - **Cost:** A tombstone can have a new cause, and `ConfirmSuccessors` returns `lost`.
 - **Found by:** The tester of [the fix that brings back superseded snapshots](a-forced-start-lost-what-a-lost-snapshot-had-superseded.md).
 
@@ -24,7 +24,8 @@ The tester's script failed without the fix in both forms, and passes with it.
 ## Review
 
 A tester broke the first version in two ways. A reserve did not act on a lost copy while a replica lagged, so the tombstone could expire first, and the copy then counted as deleted. It now acts at once, and the test covers that.
-And a dropped reserve counted as lost even if its own copy was intact, which brought back an original without its name. That one has no test but the tester's script, which passes.
+And a dropped reserve counted as lost even if its own copy was intact, which brought back an original without its name. A second tester then showed that ending such a reserve was wrong too:
+if the last copy was lost later, nothing led back to the original. The reserve now stays without its layers, and is given up only when its own copy is. The test of a lost reserve has both cases, and failed on the second.
 
 ## Limits
 

@@ -169,16 +169,19 @@ func dropDependents(tx *catalog.Tx, lost uint64, limit int, page *RepairPage) in
 	references := schema.Table(schema.TableReference).Serial(lost)
 	keys := tx.Keys(references, references.End(), limit)
 	for _, k := range keys {
-		if k[len(references)] == schema.ByHead {
+		switch k[len(references)] {
+		case schema.ByHead:
 			id := ids.Snapshot{Shard: tx.Shard, Serial: k.LastSerial()}
 			tx.DropSnapshot(id)
 			page.Lost = append(page.Lost, id)
 			tx.State.Recovery.Snapshots++
 			noteChange(tx)
-		} else if k[len(references)] == schema.ByReserve {
-			tx.EndReserve(k.LastSerial())
-		} else if child, found := tx.LayerOrLink(k.LastSerial()); found {
-			drop(tx, child)
+		case schema.ByReserve:
+			// The reserve stays without its layers, since those before it learn from it what becomes of its successors.
+		default:
+			if child, found := tx.LayerOrLink(k.LastSerial()); found {
+				drop(tx, child)
+			}
 		}
 		tx.DeleteRow(k) // A damaged row must not keep the pass going for ever.
 	}

@@ -85,14 +85,14 @@ func (v *View) Reserve(serial uint64) (r Reserve, found bool) {
 	return r, found
 }
 
-// KeptHead returns the head of a snapshot of this shard that exists or is in reserve.
+// KeptHead returns the head of a snapshot of this shard that exists, or whose layers are in reserve.
 func (v *View) KeptHead(serial uint64) (head ids.Layer, kept bool) {
 	s, gone := v.Snapshot(ids.Snapshot{Shard: v.Shard, Serial: serial})
 	if gone == nil {
 		return s.Head, true
 	}
 	r, reserved := v.Reserve(serial)
-	return r.Original.Head, reserved
+	return r.Original.Head, reserved && v.Has(ReservedKey(r.Original.Head.Serial, serial))
 }
 
 // Forgotten reports whether this history of the shard never published a snapshot, or has given it up with a lost layer.
