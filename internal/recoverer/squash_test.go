@@ -298,8 +298,10 @@ func TestAnOriginalComesBackPastACopyWhoseReserveWasLost(t *testing.T) {
 		for _, lost := range line[1:] {
 			head, _ := p.shards[1].Arbiter.Committed().KeptHead(lost.Serial)
 			p.do(1, func(tx *catalog.Tx) {
-				l, _ := tx.LayerOrLink(head.Serial)
-				tx.CondemnRow(l, tx.Env.Now)
+				if l, found := tx.LayerOrLink(head.Serial); found {
+					l.End = &schema.End{Why: schema.Reason{Cause: schema.CauseDropped}}
+					tx.CondemnRow(l, tx.Env.Now)
+				}
 				tx.PutKey(schema.Table(schema.TableLost).Serial(head.Serial))
 				if tombstoneExpires {
 					tx.DeleteRow(schema.SnapshotKey(line[1].Serial))
