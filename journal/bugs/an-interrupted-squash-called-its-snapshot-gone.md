@@ -18,6 +18,9 @@ Every `not_found` became code 3. But the catalog had lost only the command's hol
 
 An unknown holder is code 1 for every command that takes holds of its own, with the advice to run it again. Once a squash has its hold, it turns `not_found` into code 3 only if the cluster confirms that the snapshot, or the one in `--onto`, is gone.
 
+The promise check had excused codes 3 and 4 during a loss, so it accused the new code 1. It now excuses that code with this advice, during a loss only, and accuses code 3 for an unknown holder.
+By that rule, the record that showed the bug has four violations, and a run with the same seed after the fix has none.
+
 ## Limits
 
 A `push` whose holder survives a forced start, but whose new layer does not, still exits with 3.
