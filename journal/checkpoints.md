@@ -14,8 +14,8 @@ token, and releases what no record names. That covers a half-uploaded layer, a m
 closed, with no code for any of them.
 
 The hold that `AddLayers` grants is already on the new head. So it becomes the volume's hold, and nothing is pinned. A checkpoint
-waits for two calls to the catalog, and the store sees its PUT and the node's HEAD. The URLs and the release of the old hold follow
-in the background.
+waits for two calls to the catalog that change it, and the store sees its PUT and the node's HEAD. Two reads then
+[confirm the hold and the snapshot](bugs/a-volume-dropped-its-writes-for-a-checkpoint-that-was-lost.md). The release of the old hold follows in the background.
 
 ## A publish whose outcome is unknown
 

@@ -112,17 +112,25 @@ func (c *chain) connect() {
 	})
 }
 
-// awaitProof gets a hold to read from, and with it the proof on which the chain can be read even if
-// the catalog loses it. Until then, a volume must keep the base and the writes that the chain replaces.
+// awaitProof returns nil only if the catalog has just confirmed a hold on the chain. With that hold comes the proof on which
+// the chain can be read even if the catalog loses it. Until then, a volume must keep the base and the writes that the chain replaces.
 func (c *chain) awaitProof(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
 	defer cancel()
-	_, err := c.reader(ctx, nil)
-	gone := errors.Is(err, api.NotFound) || errors.Is(err, api.LayerCondemned)
-	if errors.Is(err, client.ErrReleased) && !gone {
-		return nil // Somebody has ended the hold, so waiting would not help. Status reports it.
+	hold := c.hold.Load()
+	for {
+		if hold != nil { // it is from an earlier try, or is read on its proof alone
+			answer, err := c.holds.host.Load().Client().Raw().GetHold(ctx, &api.GetHoldRequest{Hold: hold.ID()})
+			if err != nil || !answer.Hold.GetReleased() {
+				return err
+			}
+		}
+		var err error
+		hold, err = c.reader(ctx, hold)
+		if err != nil || !c.holdLost.Load() {
+			return err
+		}
 	}
-	return err
 }
 
 // reader returns a hold to read from. If the caller has found that a hold has ended, it passes that
@@ -168,6 +176,7 @@ func (c *chain) newReader(ctx context.Context) (*client.Hold, error) {
 	if lost || errors.Is(ended, api.LayerNotSealed) {
 		if doubtful := c.draft.OpenOnProof(); doubtful != nil {
 			c.draftOpened = true
+			c.holdLost.Store(true)
 			c.holds.tasks.start(func() { c.checkHold(c.holds.tasks.ctx) })
 			return doubtful, nil
 		}
@@ -178,12 +187,7 @@ func (c *chain) newReader(ctx context.Context) (*client.Hold, error) {
 	}
 	// The draft is not released yet, because Volume.finish may still have to repeat its publish.
 	c.holdLost.Store(true)
-	hold, err := c.pinAgain(ctx)
-	if err != nil && lost {
-		// Whatever the pin's refusal, awaitProof must not take a hold that was lost for one that somebody has ended.
-		return nil, fmt.Errorf("%w; its first hold is lost (%w): %v", err, api.NotFound, ended)
-	}
-	return hold, err
+	return c.pinAgain(ctx)
 }
 
 // pinAgain takes another hold on the chain, and notes a refusal for Status.

@@ -22,15 +22,19 @@ import (
 //  2. Record it as the volume's next chain.
 //  3. Publish it. The journal has the request before it is sent, so the next
 //     Manager would repeat it under its token, and learn the one outcome.
-//  4. Name its snapshot in a link, and get its hold's proof. Then record it as the volume's base, and
-//     drop the generations that it includes.
+//  4. Name its snapshot in a link. Ask the catalog for its hold's proof, and then for the snapshot.
+//  5. Record it as the volume's base, and drop the generations that it includes.
 //
-// The caller hears of the snapshot only once the link is made and the directory is synced, so that
+// A restore or a forced start can undo step 3, so the later steps go only by what the catalog says in
+// step 4. The caller hears of no snapshot that the catalog has not shown then, and the volume drops no
+// writes for a chain on which the catalog has not confirmed a hold. Silence counts for neither.
+//
+// The caller also hears of the snapshot only once the link is made and the directory is synced, so that
 // the volume never names an earlier one after a restart or a reboot.
 //
 // The caller of any function in this file must hold the lock Volume.publishing.
 
-// An uploaded is a checkpoint between steps 2 and 4.
+// An uploaded is a checkpoint between steps 2 and 5.
 type uploaded struct {
 	chain      *chain
 	generation uint64
@@ -74,24 +78,18 @@ func (v *Volume) publish(ctx context.Context, generation uint64, o PublishOption
 	} else if err == nil && !o.Last {
 		v.mergeInBackground()
 	}
-	if snapshot == nil {
-		return nil, err
+	if snapshot == nil || v.next == nil {
+		return snapshot, err
 	}
-	if v.next == nil {
-		return snapshot, nil
-	}
-	if errors.Is(err, api.NotFound) || errors.Is(err, api.LayerNotSealed) {
-		// The snapshot is younger than the hold or the seal that its shard has lost. This reason has the checkpoint repeated.
-		return nil, fmt.Errorf("%w: the catalog has gone back in time just after it published snapshot %s: %v", api.NotFound, snapshot.Id, err)
-	}
-	// The rest of step 4 has to wait for the catalog, or for room on the disk.
-	if v.record.Snapshot == snapshot.Id {
-		err = v.m.disk.syncVolume(v.id)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("snapshot %s is published, but the volume cannot record that: %w", snapshot.Id, err)
+	// Step 5 has to wait for the hold's proof, or for room on the disk.
+	if err := v.m.disk.syncVolume(v.id); err != nil {
+		return nil, notRecorded(snapshot, err)
 	}
 	return snapshot, nil
+}
+
+func notRecorded(snapshot *api.Snapshot, err error) error {
+	return fmt.Errorf("snapshot %s is published, but the volume cannot record that: %w", snapshot.Id, err)
 }
 
 // chargeTo makes a namespace pay for the layers that the volume adds from now on.
@@ -133,19 +131,69 @@ func (v *Volume) setRecord(record volumeRecord) {
 	v.record = record
 }
 
-// finish takes steps 3 and 4. It leaves v.next set if they must be tried again.
+// finish takes steps 3 to 5. It leaves v.next set if they must be tried again, and then returns an error.
+// It returns the snapshot if the caller may hear of it.
 func (v *Volume) finish(ctx context.Context, o client.PublishOptions) (*api.Snapshot, error) {
-	snapshot, err := v.next.chain.draft.PublishWith(ctx, o)
-	switch {
-	case err == nil:
-		return snapshot, v.advance(ctx, snapshot)
-	case errors.Is(err, client.ErrDeleted):
-		// Somebody has deleted it already, but its chain is ours to build on while we hold it.
-		return nil, errors.Join(fmt.Errorf("%w: %w", api.SnapshotDeleted, err), v.advance(ctx, nil))
-	case refused(err), api.FutureToken.In(err) && ids.FarAhead(v.next.chain.draft.PublishRequest().GetToken()):
-		return nil, errors.Join(err, v.abandonNext())
+	snapshot, unheld, err := v.publishNext(ctx, o)
+	if err != nil {
+		return nil, err
 	}
-	return nil, err
+	switch {
+	case snapshot.GetMissing():
+		err = fmt.Errorf("snapshot %s is published; keep the volume open, and run tidemark fsck: %w", snapshot.Id, client.ErrMissing)
+		return nil, errors.Join(err, v.keepWrites(snapshot))
+	case unheld == nil:
+		err = v.advance(snapshot)
+	case api.ReasonOf(unheld).Retryable() && !api.HoldInDoubt.In(unheld):
+		err = unheld // the next try asks again
+	default:
+		err = v.keepWrites(snapshot)
+	}
+	if snapshot == nil {
+		return nil, errors.Join(fmt.Errorf("%w: %w", api.SnapshotDeleted, client.ErrDeleted), err)
+	}
+	return snapshot, err
+}
+
+// publishNext takes steps 3 and 4. It returns a nil snapshot if somebody has deleted it already, and
+// says in unheld why the catalog has not confirmed a hold on its chain.
+//
+// After any doubt it repeats the publish, whose answer is final. A catalog that has gone back in time
+// refuses that, or makes another snapshot, which is checked in its turn.
+func (v *Volume) publishNext(ctx context.Context, o client.PublishOptions) (snapshot *api.Snapshot, unheld, err error) {
+	next := v.next.chain
+	var doubted *api.Snapshot
+	for {
+		snapshot, err = next.draft.PublishWith(ctx, o)
+		switch {
+		case errors.Is(err, client.ErrDeleted):
+			return nil, next.awaitProof(ctx), nil
+		case err != nil && refused(err) && doubted != nil:
+			// This reason has the checkpoint repeated from what it has frozen.
+			err = fmt.Errorf("%w: the catalog has lost snapshot %s just after it published it: %v", api.NotFound, doubted.Id, err)
+			return nil, nil, errors.Join(err, v.abandonNext())
+		case err != nil && refused(err), api.FutureToken.In(err) && ids.FarAhead(next.draft.PublishRequest().GetToken()):
+			return nil, nil, errors.Join(err, v.abandonNext())
+		case err != nil:
+			return nil, nil, err
+		case snapshot.Id == doubted.GetId():
+			return snapshot, unheld, nil
+		}
+		if err := v.link(snapshot); err != nil {
+			return nil, nil, notRecorded(snapshot, err)
+		}
+		unheld = next.awaitProof(ctx)
+		if unheld == nil {
+			asking, cancel := context.WithTimeout(ctx, checkTimeout)
+			shown, err := v.findSnapshot(asking, snapshot.Id)
+			cancel()
+			if err == nil && shown.Id == snapshot.Id {
+				snapshot.Missing = shown.Missing
+				return snapshot, nil, nil
+			}
+		}
+		doubted = snapshot
+	}
 }
 
 // refused reports whether err is a node's final answer to a token.
@@ -154,30 +202,37 @@ func refused(err error) bool {
 	return !reason.Retryable() && reason != api.Unauthenticated && reason != api.PermissionDenied
 }
 
-// advance is step 4. The snapshot is nil if it has been deleted.
-func (v *Volume) advance(ctx context.Context, snapshot *api.Snapshot) error {
+// link makes a snapshot the one that the volume names.
+func (v *Volume) link(snapshot *api.Snapshot) error {
 	record := v.record
-	if snapshot != nil && snapshot.Id != record.Snapshot {
-		record.Snapshot = snapshot.Id
-		if err := v.m.disk.linkSnapshot(v.id, record); err != nil {
-			return err
-		}
-		v.setRecord(record)
+	if record.Snapshot == snapshot.Id {
+		return nil
 	}
-	next := v.next
-	err := next.chain.awaitProof(ctx)
-	if snapshot == nil && next.chain.problem() != nil {
-		return v.abandonNext() // nothing keeps its layer, so the next checkpoint must have its writes
-	}
-	if err != nil {
+	record.Snapshot = snapshot.Id
+	if err := v.m.disk.linkSnapshot(v.id, record); err != nil {
 		return err
 	}
-	record.Snapshot = snapshot.GetId()
-	if token := record.Next.Token; token != "" {
-		if err := v.writeReceipt(token, next.chain.draft.PublishRequest(), snapshot); err != nil {
-			return err
-		}
+	v.setRecord(record)
+	return nil
+}
+
+// keepWrites takes the place of step 5 for a published checkpoint that the volume cannot build on.
+// The next checkpoint has its changes again. The snapshot is nil if it has been deleted.
+func (v *Volume) keepWrites(snapshot *api.Snapshot) error {
+	if err := v.writeReceipt(snapshot); err != nil {
+		return err
 	}
+	return v.abandonNext()
+}
+
+// advance is step 5. The snapshot is nil if it has been deleted.
+func (v *Volume) advance(snapshot *api.Snapshot) error {
+	if err := v.writeReceipt(snapshot); err != nil {
+		return err
+	}
+	next := v.next
+	record := v.record
+	record.Snapshot = snapshot.GetId()
 	record.Base = *record.Next
 	record.Next = nil
 	record.Extension = nil // the new base has its terms
@@ -211,11 +266,11 @@ func (v *Volume) setNext(next *uploaded) {
 	}
 }
 
-// abandonNext gives up a checkpoint that is not published and never will be.
+// abandonNext gives up the next chain, and leaves its changes to a later checkpoint.
 func (v *Volume) abandonNext() error {
 	record := v.record
 	record.Next = nil
-	if err := v.save(record); err != nil {
+	if err := v.saveDurably(record); err != nil {
 		return err
 	}
 	v.setNext(nil)

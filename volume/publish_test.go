@@ -1,6 +1,7 @@
 package volume_test
 
 import (
+	"errors"
 	"fmt"
 	"path/filepath"
 	"strings"
@@ -8,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/local"
@@ -107,4 +109,99 @@ func TestTheLatestCheckpointCanBeForkedAsSoonAsItIsNamed(t *testing.T) {
 		resume <- struct{}{}
 		must(t, <-done)
 	}
+}
+
+// An operator ends a checkpoint's hold and deletes its snapshot before the volume has recorded it, and
+// the collector takes the layer. The volume then has the only copy of the writes.
+func TestAVolumeKeepsItsWritesIfItCannotHoldItsCheckpoint(t *testing.T) {
+	t.Parallel()
+	destroy := func(t *testing.T, h *host) {
+		for snapshot, err := range h.repository.sdk.Snapshots(t.Context(), "saved") {
+			must(t, err)
+			must(t, h.repository.sdk.DeleteSnapshot(t.Context(), snapshot.Id))
+		}
+		for hold, err := range h.repository.sdk.Host(h.holder).Holds(t.Context()) {
+			must(t, err)
+			_, err = h.repository.sdk.Raw().Release(t.Context(), &api.ReleaseRequest{Hold: hold.Id})
+			must(t, err)
+		}
+		h.repository.awaitEmpty(t)
+	}
+	for name, interrupt := range map[string]func(t *testing.T, h *host, publish func() error){
+		"BeforeTheProof": func(t *testing.T, h *host, publish func() error) {
+			stall := func(step string) {
+				if step == "link a snapshot" {
+					destroy(t, h)
+				}
+			}
+			h.onStep.Store(&stall)
+			defer h.onStep.Store(nil)
+			if err := publish(); !errors.Is(err, api.SnapshotDeleted) {
+				t.Errorf("the checkpoint of a deleted snapshot ended with %v", err)
+			}
+		},
+		"WhileTheDiskIsFull": func(t *testing.T, h *host, publish func() error) {
+			var refused atomic.Bool
+			refuse := func(step string) bool {
+				if step != "write a receipt" || refused.Swap(true) {
+					return false
+				}
+				destroy(t, h)
+				return true
+			}
+			h.refuse.Store(&refuse)
+			must(t, publish())
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			h := newHost(t, startRepository(t, 1, 1))
+			v := create(t, h, "vm", map[string]int64{"disk": block})
+			want := files{"disk": noise(block)}
+			write(t, v, "disk", want["disk"], 0)
+			interrupt(t, h, func() error {
+				checkpoint, err := v.Freeze()
+				must(t, err)
+				_, err = checkpoint.Publish(h.ctx(), volume.PublishOptions{Namespace: "saved", Token: "once"})
+				return err
+			})
+			eventually(t, func() error { return h.checkOutcome(v) })
+			h.restartCold()
+			v = h.Volume("vm")
+			expect(t, v, want)
+			expectSnapshot(t, h.repository, publish(t, h, v), want)
+		})
+	}
+}
+
+// A fence that comes just after the publish ends the hold, but the snapshot is there.
+func TestACheckpointIsConfirmedWithoutItsHoldIfItsSnapshotExists(t *testing.T) {
+	t.Parallel()
+	h := newHost(t, startRepository(t, 1, 1))
+	v := create(t, h, "vm", map[string]int64{"disk": block})
+	want := files{"disk": noise(block)}
+	write(t, v, "disk", want["disk"], 0)
+	fence := func(step string) {
+		if step == "link a snapshot" {
+			must(t, h.repository.sdk.Fence(t.Context(), h.holder, "a test"))
+			eventually(t, func() error {
+				if held := h.held(); len(held) > 0 {
+					return fmt.Errorf("the fence has left %v", held)
+				}
+				return nil
+			})
+		}
+	}
+	h.onStep.Store(&fence)
+	o := volume.PublishOptions{Token: "once"}
+	checkpoint, err := v.Freeze()
+	must(t, err)
+	confirmed, err := checkpoint.Publish(h.ctx(), o)
+	must(t, err)
+	expectSnapshot(t, h.repository, confirmed, want)
+	if repeated, err := v.Published(h.ctx(), o); repeated.GetId() != confirmed.Id {
+		t.Errorf("the token of %s gave %v and %v", confirmed.Id, repeated, err)
+	}
+	h.restartCold()
+	expect(t, h.Volume("vm"), want)
 }

@@ -137,13 +137,17 @@ func (v *Volume) receiptPath(token string) string {
 	return filepath.Join(v.m.disk.path(volumesDir, v.id), receiptsDir, hex.EncodeToString(sum[:16]))
 }
 
-// writeReceipt records the outcome of a token. It syncs, because the volume's record is about to be
-// synced, and would then outlast a crash of the file system without its receipt. The caller must hold the lock Volume.publishing.
-func (v *Volume) writeReceipt(token string, sent *api.PublishRequest, snapshot *api.Snapshot) error {
+// writeReceipt records the outcome of the next checkpoint, if that has a token. It syncs, because the volume's record is about
+// to be synced, and would then outlast a crash of the file system without its receipt. The caller must hold the lock Volume.publishing.
+func (v *Volume) writeReceipt(snapshot *api.Snapshot) error {
+	token := v.record.Next.Token
+	if token == "" {
+		return nil
+	}
 	if err := v.m.disk.fault("write a receipt"); err != nil {
 		return err
 	}
-	r := receipt{Token: token, Snapshot: snapshot, Request: proto.CloneOf(sent)}
+	r := receipt{Token: token, Snapshot: snapshot, Request: proto.CloneOf(v.next.chain.draft.PublishRequest())}
 	r.Request.EncryptionKey = nil
 	text, err := json.Marshal(r)
 	if err != nil {

@@ -107,6 +107,15 @@ func TestTheStatusNamesAConfirmedCheckpointThatIsNotYetRecorded(t *testing.T) {
 	wantShown("after it has been recorded")
 }
 
+// checkOutcome returns an error while a volume's record has a checkpoint that is not finished.
+func (h *host) checkOutcome(v *volume.Volume) error {
+	record, err := os.ReadFile(h.pathIn(v, "record"))
+	if bytes.Contains(record, []byte(`"next"`)) {
+		return errors.New("the checkpoint has no outcome yet")
+	}
+	return err
+}
+
 // The journal is gone, so the volume gives up waiting for the outcome of a checkpoint that it has confirmed.
 func TestTheStatusNamesAConfirmedCheckpointWhoseHoldIsLost(t *testing.T) {
 	t.Parallel()
@@ -122,13 +131,7 @@ func TestTheStatusNamesAConfirmedCheckpointWhoseHoldIsLost(t *testing.T) {
 	h.refuse.Store(nil)
 	must(t, os.RemoveAll(filepath.Join(h.dir, "state", "holds")))
 	h.start()
-	eventually(t, func() error {
-		record, err := os.ReadFile(h.pathIn(v, "record"))
-		if bytes.Contains(record, []byte(`"next"`)) {
-			return errors.New("the checkpoint has no outcome yet")
-		}
-		return err
-	})
+	eventually(t, func() error { return h.checkOutcome(v) })
 	h.restart()
 	if shown := h.Volume("sandbox").Status().Snapshot; shown != confirmed.Id {
 		t.Errorf("%s was confirmed, and the status names %s", confirmed.Id, shown)

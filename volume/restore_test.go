@@ -3,8 +3,8 @@ package volume_test
 import (
 	"context"
 	"errors"
-	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -90,13 +90,7 @@ func TestARestoreJustAfterAPublishLosesNoWrite(t *testing.T) {
 				if step != "link a snapshot" || restored.Swap(true) {
 					return nil
 				}
-				node := r.Nodes()[0]
-				node.Kill()
-				must(t, os.RemoveAll(node.Dir))
-				must(t, r.command(t, "backup", "restore", backup, "--config", node.Config, "--yes"))
-				must(t, node.Start())
-				must(t, node.Ready(ctx))
-				must(t, r.command(t, "fsck"))
+				r.restore(t, backup)
 				return nil
 			})
 			want := files{"disk": noise(4 * block)}
@@ -131,6 +125,85 @@ func TestARestoreJustAfterAPublishLosesNoWrite(t *testing.T) {
 			expect(t, v, want)
 			must(t, save("second"))
 		})
+	}
+}
+
+// Whatever a recovery has left of a checkpoint that was just published, the snapshot that the caller hears of must exist.
+func TestACheckpointThatARecoveryHasLostIsNotConfirmed(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ hasHold, hasSeal, resumed bool }{
+		"TheHoldIsLeft":            {hasHold: true},
+		"TheHoldAndTheSealAreLeft": {hasHold: true, hasSeal: true},
+		"DeletionHasResumed":       {resumed: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			ctx, cancel := context.WithTimeout(t.Context(), 2*timeout)
+			defer cancel()
+			r := startRepositoryWith(t, local.Options{Nodes: 1, Shards: 1, Configure: func(_ int, n *config.Node) {
+				n.Testing.RecordEvery = time.Second
+			}})
+			sdk, err := client.New(client.Config{Nodes: r.File().URLs()})
+			must(t, err)
+			var backup string
+			var armed atomic.Bool
+			m := startManager(t, sdk, "web", func(step string) error {
+				switch {
+				case !armed.Load():
+				case step == "write a record" && backup == "": // the layer is uploaded, and the publish comes next
+					if c.hasSeal {
+						sealHeld(ctx, t, sdk, "web")
+					}
+					backup = r.wordsOf(t, "backup", "take")[0]
+				case step == "link a snapshot":
+					armed.Store(false)
+					r.restore(t, backup)
+					if c.resumed {
+						must(t, r.command(t, "gc", "accept-loss", "--yes"))
+						must(t, r.command(t, "gc", "resume", "--restored", "--yes"))
+					}
+				}
+				return nil
+			})
+			v, err := m.Create(ctx, "vm", map[string]int64{"disk": block}, volume.OpenOptions{})
+			must(t, err)
+			if !c.hasHold {
+				backup = r.wordsOf(t, "backup", "take")[0]
+			}
+			want := files{"disk": noise(block)}
+			write(t, v, "disk", want["disk"], 0)
+
+			armed.Store(true)
+			o := volume.PublishOptions{Namespace: "saved", Token: "once"}
+			checkpoint, err := v.Freeze()
+			must(t, err)
+			confirmed, err := checkpoint.Publish(ctx, o)
+			must(t, err)
+			var listed []string
+			for snapshot, err := range r.sdk.Snapshots(ctx, o.Namespace) {
+				must(t, err)
+				listed = append(listed, snapshot.Id)
+			}
+			if !slices.Equal(listed, []string{confirmed.Id}) {
+				t.Fatalf("%s was confirmed, and the catalog has %v", confirmed.Id, listed)
+			}
+			expectSnapshot(t, r, confirmed, want)
+			repeated, err := v.Published(ctx, o)
+			if repeated.GetId() != confirmed.Id || v.Status().Snapshot != confirmed.Id {
+				t.Errorf("%s was confirmed, but its token gives %v and %v, and the status names %s", confirmed.Id, repeated, err, v.Status().Snapshot)
+			}
+		})
+	}
+}
+
+// sealHeld seals the layers on which a host of startManager has holds.
+func sealHeld(ctx context.Context, t *testing.T, sdk *client.Client, name string) {
+	holder, err := sdk.Register(ctx, name, "boot")
+	must(t, err)
+	for hold, err := range holder.Holds(ctx) {
+		must(t, err)
+		_, err = sdk.Raw().Seal(ctx, &api.SealRequest{Layer: hold.Layer})
+		must(t, err)
 	}
 }
 

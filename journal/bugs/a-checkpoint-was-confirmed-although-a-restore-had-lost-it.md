@@ -19,3 +19,5 @@ A checkpoint that cannot get the proof is confirmed all the same, so that an out
 After that answer `Volume.publish` returns `not_found`. `outlastRecovery` then registers the host again and repeats the checkpoint from what it has frozen. Where hosts need grants, the repeat gets `not_granted`, and succeeds after `ExtendVolume`.
 
 All three cases of the test were seen to fail without the fix.
+
+That fix covered only two of the catalog's answers, and [one rule for all of them](a-volume-dropped-its-writes-for-a-checkpoint-that-was-lost.md) has replaced it.
