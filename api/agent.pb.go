@@ -713,8 +713,10 @@ type CheckpointVolumeRequest struct {
 	Id    uint64                 `protobuf:"varint,42,opt,name=id,proto3" json:"id,omitempty"` // if set, a later volume of the same name is left alone, and the error is `not_found`
 	// Any string of up to 128 bytes that is new for this volume. Once it has made a snapshot, a repeat
 	// gets that snapshot, or `snapshot_deleted` if it is gone, or `token_mismatch` if it states another
-	// namespace, other labels or another lifetime. A volume remembers a token for at least a day and at
-	// least 1,024 checkpoints. Without a token, each call makes a snapshot.
+	// namespace, other labels or another lifetime, or differs in `as_is` or in the kind of `vmm`. A repeat may
+	// leave out the namespace and the labels, but leaving out `ttl_ms` asks for a snapshot that never expires.
+	// A volume remembers a token for at least a day and at least 1,024 checkpoints. Without a token, each
+	// call makes a snapshot.
 	Token     string            `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
 	Namespace string            `protobuf:"bytes,3,opt,name=namespace,proto3" json:"namespace,omitempty"`
 	Labels    map[string]string `protobuf:"bytes,4,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`

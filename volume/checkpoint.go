@@ -152,6 +152,9 @@ type PublishOptions struct {
 	// Token, if set, makes a checkpoint safe to repeat. If an earlier checkpoint with the same token
 	// has made a snapshot, Publish answers as Volume.Published does, and acts like Discard.
 	Token string
+	// Mode is the caller's word for how it has made the checkpoint's content, such as with a VM or without.
+	// If it is set, a repeat of the token must give the same.
+	Mode string
 }
 
 // Publish makes a snapshot of the checkpoint, and returns once that is durable. It

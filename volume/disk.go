@@ -76,6 +76,7 @@ type position struct {
 	Chain      chainRecord `json:"chain"`
 	Generation uint64      `json:"generation"`
 	Token      string      `json:"token,omitempty"` // as in PublishOptions
+	Mode       string      `json:"mode,omitempty"`  // as in PublishOptions
 }
 
 type volumeRecord struct {

@@ -59,7 +59,7 @@ func (v *Volume) publish(ctx context.Context, generation uint64, o PublishOption
 		return nil, err
 	}
 	record := v.record
-	record.Next = &position{Chain: next.record, Generation: generation, Token: o.Token}
+	record.Next = &position{Chain: next.record, Generation: generation, Token: o.Token, Mode: o.Mode}
 	record.Writer.Holder = cmp.Or(record.Writer.Holder, next.draft.Request().Holder)
 	if err := v.save(record); err != nil {
 		next.Release()

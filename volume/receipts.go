@@ -29,6 +29,8 @@ type receipt struct {
 	Snapshot *api.Snapshot `json:"snapshot"`
 	// Request is the one that made the snapshot, without its key. The previous version kept none.
 	Request *api.PublishRequest `json:"request,omitempty"`
+	// Mode is as in PublishOptions. The previous version kept none.
+	Mode string `json:"mode,omitempty"`
 }
 
 // A receipt is dropped only when it is older than receiptLife and there are keptReceipts later
@@ -42,15 +44,15 @@ const (
 // was none. It also knows of one whose Publish was finished after its caller gave up or died.
 //
 // It fails with api.SnapshotDeleted if that snapshot is gone, and with api.TokenMismatch if o states
-// another namespace, other labels or another lifetime than the earlier checkpoint.
+// another namespace, other labels, another lifetime or another mode than the earlier checkpoint.
 func (v *Volume) Published(ctx context.Context, o PublishOptions) (*api.Snapshot, error) {
 	r, err := v.findReceipt(o.Token)
 	if r == nil {
 		return nil, err
 	}
-	if r.Request != nil && o.contradicts(r.Request) {
-		return nil, fmt.Errorf("%w: the token %q has made a snapshot with another namespace, other labels or another lifetime; use a new token",
-			api.TokenMismatch, o.Token)
+	if difference := r.difference(o); difference != "" {
+		return nil, fmt.Errorf("%w: the token %q has made a snapshot with %s; repeat that request as it was, or use a new token",
+			api.TokenMismatch, o.Token, difference)
 	}
 	if r.Snapshot == nil {
 		return nil, deletedSince(o.Token, "a snapshot")
@@ -73,11 +75,26 @@ func deletedSince(token, snapshot string) error {
 		api.SnapshotDeleted, token, snapshot)
 }
 
-// contradicts reports whether the options state anything else than a request did.
-func (o PublishOptions) contradicts(req *api.PublishRequest) bool {
-	return o.Namespace != "" && o.Namespace != req.Namespace ||
-		len(o.Labels) > 0 && !maps.Equal(o.Labels, req.Labels) ||
-		o.TTL != 0 && (o.TTL-time.Duration(req.TtlMs)*time.Millisecond).Abs() >= time.Millisecond
+// difference says how the receipt's snapshot differs from what the options ask for, or returns "". A repeat may leave
+// out the namespace and the labels. But one that leaves out the lifetime asks for a snapshot that never expires.
+func (r *receipt) difference(o PublishOptions) string {
+	if r.Request == nil {
+		return ""
+	}
+	lifetime := time.Duration(r.Request.TtlMs) * time.Millisecond
+	switch {
+	case o.Namespace != "" && o.Namespace != r.Request.Namespace:
+		return "another namespace"
+	case len(o.Labels) > 0 && !maps.Equal(o.Labels, r.Request.Labels):
+		return "other labels"
+	case lifetime == 0 && o.TTL != 0:
+		return "no lifetime"
+	case (o.TTL - lifetime).Abs() >= time.Millisecond:
+		return fmt.Sprint("a lifetime of ", lifetime)
+	case r.Mode != "" && o.Mode != r.Mode:
+		return fmt.Sprintf("the mode %q, and not %q", r.Mode, o.Mode)
+	}
+	return ""
 }
 
 // lookUp asks the catalog for a receipt's snapshot.
@@ -147,7 +164,7 @@ func (v *Volume) writeReceipt(snapshot *api.Snapshot) error {
 	if err := v.m.disk.fault("write a receipt"); err != nil {
 		return err
 	}
-	r := receipt{Token: token, Snapshot: snapshot, Request: proto.CloneOf(v.next.chain.draft.PublishRequest())}
+	r := receipt{Token: token, Snapshot: snapshot, Request: proto.CloneOf(v.next.chain.draft.PublishRequest()), Mode: v.record.Next.Mode}
 	r.Request.EncryptionKey = nil
 	text, err := json.Marshal(r)
 	if err != nil {

@@ -48,6 +48,25 @@ func TestATokenWhoseSnapshotWasDeletedUnseenMakesNoOther(t *testing.T) {
 	expectSnapshot(t, r, publish(t, h, h.Volume("sandbox")), files{"disk": {1}})
 }
 
+// The process that writes the receipt is not the one that was told the mode.
+func TestATokensModeOutlivesADeathDuringThePublish(t *testing.T) {
+	t.Parallel()
+	h := newHost(t, startRepository(t, 1, 1))
+	o := volume.PublishOptions{Namespace: "token", Token: "once", Mode: "without the VM"}
+	dieOnceItIsPublished(t, h, create(t, h, "sandbox", map[string]int64{"disk": 1}), o)
+	h.restart()
+	repeat := func(mode string) error {
+		checkpoint, err := h.Volume("sandbox").Freeze()
+		must(t, err)
+		_, err = checkpoint.Publish(h.ctx(), volume.PublishOptions{Token: o.Token, Mode: mode})
+		return err
+	}
+	if err := repeat("with the VM"); !errors.Is(err, api.TokenMismatch) {
+		t.Errorf("a repeat in another mode ended with %v", err)
+	}
+	must(t, repeat(o.Mode))
+}
+
 // A volume that has just been checkpointed outlasts a crash of its file system, and so must its receipts.
 func TestATokenIsRememberedThroughACrashOfTheDisk(t *testing.T) {
 	t.Parallel()

@@ -41,7 +41,7 @@ func (a *agent) CheckpointVolume(ctx context.Context, req *api.CheckpointVolumeR
 	}
 	options := volume.PublishOptions{
 		Namespace: req.Namespace, Labels: req.Labels, Last: req.Last, Token: req.Token,
-		TTL: time.Duration(req.TtlMs) * time.Millisecond,
+		TTL: time.Duration(req.TtlMs) * time.Millisecond, Mode: modeOf(req),
 	}
 	earlier, err := v.Published(ctx, options)
 	if err != nil {
@@ -70,6 +70,23 @@ func (a *agent) CheckpointVolume(ctx context.Context, req *api.CheckpointVolumeR
 		}
 	}
 	return &api.CheckpointVolumeResponse{Snapshot: snapshot, PauseUs: c.stats.Pause.Microseconds(), DirtyMemoryBytes: c.stats.DirtyBytes}, nil
+}
+
+// modeOf names what a request asks to be done about the volume's VM. Receipts keep these names, so they must not change.
+// A socket's path is left out, because it may be another after a restart.
+func modeOf(req *api.CheckpointVolumeRequest) string {
+	switch req.Vmm.(type) {
+	case *api.CheckpointVolumeRequest_Firecracker:
+		return "firecracker"
+	case *api.CheckpointVolumeRequest_Qemu:
+		return "qemu"
+	case *api.CheckpointVolumeRequest_NoVm:
+		return "no_vm"
+	}
+	if req.AsIs {
+		return "as_is"
+	}
+	return "default"
 }
 
 // captured is the outcome of a capture. Its checkpoint must be published or discarded.

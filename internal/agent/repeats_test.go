@@ -60,6 +60,46 @@ func TestALateRepeatMakesNoSecondSnapshot(t *testing.T) {
 	w.wantError("an old token with new labels", err, api.TokenMismatch)
 }
 
+// A caller who asks for a snapshot that stays, or for one with its VM, must not be given one that expires or has none.
+func TestARepeatMustAskForTheSameLifetimeAndMode(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.startHost()
+	h.create("vm", map[string]int64{"disk": mib})
+	const hour = 3_600_000
+	noVM := &api.CheckpointVolumeRequest_NoVm{NoVm: &api.NoVm{}}
+	requests := map[string]*api.CheckpointVolumeRequest{
+		"plain":    {},
+		"expiring": {TtlMs: hour},
+		"longer":   {TtlMs: 2 * hour},
+		"as is":    {AsIs: true},
+		"no VM":    {Vmm: noVM},
+	}
+	send := func(token string, req *api.CheckpointVolumeRequest, labels map[string]string) (string, error) {
+		req = proto.CloneOf(req)
+		req.Name = "vm"
+		req.Token = token
+		req.Labels = labels
+		resp, err := h.CheckpointVolume(w.ctx, req)
+		return resp.GetSnapshot().GetId(), err
+	}
+	made := map[string]string{}
+	for token, req := range requests {
+		id, err := send(token, req, map[string]string{"only": "the first time"})
+		w.check(err)
+		made[token] = id
+	}
+	h.KillServer()
+	requests["QEMU"] = &api.CheckpointVolumeRequest{Vmm: &api.CheckpointVolumeRequest_Qemu{Qemu: &api.Qemu{Socket: "/absent"}}}
+	for token, first := range made {
+		for name, req := range requests {
+			id, err := send(token, req, nil)
+			if name == token && id != first || name != token && !errors.Is(err, api.TokenMismatch) {
+				t.Errorf("the token of the request %q gave %q and %v to the request %q", token, id, err, name)
+			}
+		}
+	}
+}
+
 // After a merge, the volume's holds no longer let its host look up the earlier snapshots.
 func TestRepeatsAreAnsweredAfterAMergeWhereHostsNeedGrants(t *testing.T) {
 	s := newScheduler(t)

@@ -127,8 +127,10 @@ class CheckpointVolumeRequest:
     token: str = ""
     """Any string of up to 128 bytes that is new for this volume. Once it has made a snapshot, a repeat
     gets that snapshot, or `snapshot_deleted` if it is gone, or `token_mismatch` if it states another
-    namespace, other labels or another lifetime. A volume remembers a token for at least a day and at
-    least 1,024 checkpoints. Without a token, each call makes a snapshot."""
+    namespace, other labels or another lifetime, or differs in `as_is` or in the kind of `vmm`. A repeat may
+    leave out the namespace and the labels, but leaving out `ttl_ms` asks for a snapshot that never expires.
+    A volume remembers a token for at least a day and at least 1,024 checkpoints. Without a token, each
+    call makes a snapshot."""
     namespace: str = ""
     labels: dict[str, str] = field(default_factory=dict)
     last: bool = False
