@@ -3,11 +3,16 @@ package test
 import (
 	"net/http"
 	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 
+	"connectrpc.com/connect"
+
+	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/local/localtest"
 	"github.com/tidemark/tidemark/lab/storetap"
@@ -36,6 +41,33 @@ func TestACommandThatARestoreInterruptsDoesNotCallItsSnapshotGone(t *testing.T) 
 	w.cli(3, "squash", original.Id, "--onto", "app:none")
 	w.cli(0, "squash", original.Id)
 	w.cli(3, "squash", original.Id)
+}
+
+// A forced start may lose a push's new layer, and keep its holder and its parent.
+func TestAPushWhoseLayerIsLostDoesNotCallItsParentGone(t *testing.T) {
+	t.Parallel()
+	var forgets atomic.Bool
+	front := func(name, listen string) (string, error) {
+		if !strings.HasPrefix(name, "node") {
+			return "http://" + listen, nil
+		}
+		node := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: listen})
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if forgets.Load() && strings.HasSuffix(r.URL.Path, "/Publish") {
+				_ = connect.NewErrorWriter().Write(w, r, api.Errorf(api.NotFound, "no such layer"))
+				return
+			}
+			node.ServeHTTP(w, r)
+		}))
+		t.Cleanup(server.Close)
+		return server.URL, nil
+	}
+	w := enter(t, localtest.Start(t, local.Options{Nodes: 1, Shards: 1, Front: front}))
+	parent := w.pushText("", "1")
+	disk := "disk=" + w.file([]byte("2"))
+	forgets.Store(true)
+	w.wantText(w.cli(1, "push", "--parent", parent.Id, disk), "run it again")
+	w.cli(3, "push", "--parent", "app:none", disk)
 }
 
 // The check of the bucket takes several writes, and one lost reply among them fails it.

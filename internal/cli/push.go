@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -63,13 +64,7 @@ in a cache, so that the next push on this machine need not fetch them again.`,
 		if keepHold {
 			o.OnHold = func(h *client.Hold) { hold = h }
 		}
-		var erase func()
-		o.Progress, erase = progressBars()
-		snapshot, err := files.Push(ctx, host, o)
-		erase()
-		if errors.Is(err, api.SnapshotDeleted) {
-			err = fmt.Errorf("%w; if you hold its chain, give that hold or its layer as --parent", err)
-		}
+		snapshot, err := push(ctx, host, o)
 		if hold != nil {
 			return errors.Join(err, r.publishedAndHeld(ctx, snapshot, hold))
 		}
@@ -149,4 +144,26 @@ func (p *printer) publishedAndHeld(ctx context.Context, snapshot *api.Snapshot, 
 	}
 	p.row(snapshot.Id, hold.ID())
 	return p.object(&api.PublishResponse{Snapshot: snapshot}, map[string]any{"hold": hold.ID()})
+}
+
+// push is files.Push with progress bars, and with errors that tell a missing parent from the loss of its own work.
+func push(ctx context.Context, host *client.Host, o files.PushOptions) (*api.Snapshot, error) {
+	bars, erase := progressBars()
+	defer erase()
+	var hasParent atomic.Bool // No step begins before the parent is held.
+	o.Progress = func(step string, total int64) func(int64) {
+		hasParent.Store(true)
+		if bars == nil {
+			return func(int64) {}
+		}
+		return bars(step, total)
+	}
+	snapshot, err := files.Push(ctx, host, o)
+	switch {
+	case errors.Is(err, api.SnapshotDeleted):
+		err = fmt.Errorf("%w; if you hold its chain, give that hold or its layer as --parent", err)
+	case errors.Is(err, api.NotFound) && hasParent.Load():
+		err = interrupted(err)
+	}
+	return snapshot, err
 }

@@ -2,7 +2,7 @@
 
 - **Bugs:** new
 - **Status:** fixed
-- **Tests:** `TestACommandThatARestoreInterruptsDoesNotCallItsSnapshotGone` in `test`
+- **Tests:** `TestACommandThatARestoreInterruptsDoesNotCallItsSnapshotGone` and `TestAPushWhoseLayerIsLostDoesNotCallItsParentGone` in `test`
 - **Cost:** A command that takes holds of its own exits with 1, and no longer with 3, if its holder is unknown. A squash that fails with `not_found` makes up to two more requests.
 - **Found by:** The promise check.
 
@@ -20,7 +20,4 @@ An unknown holder is code 1 for every command that takes holds of its own, with 
 
 The promise check had excused codes 3 and 4 during a loss, so it accused the new code 1. It now excuses that code with this advice, during a loss only, and accuses code 3 for an unknown holder.
 By that rule, the record that showed the bug has four violations, and a run with the same seed after the fix has none.
-
-## Limits
-
-A `push` whose holder survives a forced start, but whose new layer does not, still exits with 3.
+A `push` that gets `not_found` once it holds its parent exits with 1 too. Its test has a proxy give that answer, and failed without the fix.
