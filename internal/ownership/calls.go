@@ -53,8 +53,9 @@ func (o *Owner) Describe(state schema.State) *api.Ownership {
 func (o *Owner) problem(state api.OwnershipState, waiting bool) *api.Problem {
 	const takeOver = "run tidemark force-start, which takes the bucket over (docs/how-to/operations.md, \"Another history owns the bucket\")"
 	unwritten := (o.Clock.Monotonic() - o.writtenAt).Round(time.Second)
+	failure := cmp.Or(o.failure, o.confirmFailure)
 	effect := "it deletes nothing"
-	if waiting || o.WaitsForStore() {
+	if waiting || o.WaitsForStore() && o.failure != nil {
 		effect = "it answers no call and deletes nothing"
 	}
 	switch {
@@ -76,7 +77,7 @@ func (o *Owner) problem(state api.OwnershipState, waiting bool) *api.Problem {
 			What:   fmt.Sprintf("it has started cold, and grants nothing until it has read its ownership record in every bucket (%v)", o.reason()),
 			Advice: "if this lasts, mend the store; tidemark doctor tries it",
 		}
-	case o.failure == nil || unwritten <= max(2*o.Period, roundTimeout):
+	case failure == nil || unwritten <= max(2*o.Period, roundTimeout):
 		return nil
 	case state == api.OwnershipState_OWNERSHIP_STATE_MISSING:
 		return &api.Problem{
@@ -87,7 +88,7 @@ func (o *Owner) problem(state api.OwnershipState, waiting bool) *api.Problem {
 	case !errors.Is(o.failure, recovery.ErrMustWait):
 		return &api.Problem{
 			Kind:   "record_unwritten",
-			What:   fmt.Sprintf("%s, because it has not been able to write its ownership record for %v (%v)", effect, unwritten, o.failure),
+			What:   fmt.Sprintf("%s, because it has not been able to write its ownership record for %v (%v)", effect, unwritten, failure),
 			Advice: "mend the store; tidemark doctor tries it",
 		}
 	}
@@ -95,10 +96,7 @@ func (o *Owner) problem(state api.OwnershipState, waiting bool) *api.Problem {
 }
 
 func (o *Owner) reason() error {
-	if o.failure == nil {
-		return errors.New("it is asking")
-	}
-	return o.failure
+	return cmp.Or(o.failure, o.confirmFailure, errors.New("it is asking"))
 }
 
 // EnsureRecord succeeds if the buckets have a record of this shard, whichever history wrote it. It
@@ -108,6 +106,9 @@ func (o *Owner) EnsureRecord(ctx context.Context) error {
 	err := o.round(ctx)
 	if errors.Is(err, recovery.ErrMustWait) || errors.Is(err, schema.ErrForeign) || errors.Is(err, recovery.ErrRecordMissing) {
 		return nil
+	}
+	if err == nil {
+		_, err = o.confirmLatest(ctx)
 	}
 	return err
 }

@@ -5,7 +5,8 @@
 // The rules are in package catalog/recovery (ownership.go and blocks.go), and this package
 // carries out their reads and writes. It works in rounds. A round reads the record in every bucket,
 // decides in a commit whether they belong to this history, and then replaces them. Between
-// rounds it writes the records for which answers are waiting (answer.go).
+// rounds it writes the records for which answers are waiting (answer.go). A round's record
+// counts as written once other nodes have found it, for which neither rounds nor answers wait.
 //
 // The package starts no goroutine and never sleeps, so the simulation can run it.
 package ownership
@@ -92,21 +93,25 @@ type Options struct {
 type Owner struct {
 	Options
 	asked, claims task.Notifier
-	hasBlock      bool        // this epoch has claimed a block; only claim uses this field
-	rightBuckets  atomic.Bool // the records have been read in this epoch, and were not stale
+	writes        task.Notifier // a round has written a record
+	hasBlock      bool          // this epoch has claimed a block; only claim uses this field
+	rightBuckets  atomic.Bool   // the records have been read in this epoch, and were not stale
 
 	mu        sync.Mutex
 	covered   catalog.Covered
 	wanted    bool          // somebody is waiting for the next write
 	triedAt   time.Duration // when the last round began, if tried
 	tried     bool
-	writtenAt time.Duration // when a write last succeeded, or the epoch began
+	writtenAt time.Duration // when a record last counted as written, or the epoch began
 	stoppedAt time.Duration // when a final record was last asked for, if stopped
 	stopped   bool
 	values    []string      // what the buckets last said
 	failure   error         // the error of the last round
 	wait      uint64        // the number of the wait that waitBegan is for
 	waitBegan time.Duration // when it would have begun, had all of it been in this epoch
+
+	unconfirmed    recovery.RecordWrite // the latest record of a round, until it counts as written
+	confirmFailure error                // why the last record did not count
 
 	needed   recovery.Record // the latest committed record for which an answer has waited
 	final    recovery.Record // the first final record of this epoch that was committed
@@ -119,13 +124,14 @@ type Owner struct {
 func New(opts Options) *Owner {
 	opts.FirstBlock = max(opts.FirstBlock, 1)
 	now := opts.Clock.Monotonic()
-	return &Owner{Options: opts, writtenAt: now, asked: task.NewNotifier(), claims: task.NewNotifier(), attempt: newAttempt()}
+	return &Owner{Options: opts, writtenAt: now, asked: task.NewNotifier(), claims: task.NewNotifier(), writes: task.NewNotifier(), attempt: newAttempt()}
 }
 
 // Tasks returns the owner's work.
 func (o *Owner) Tasks() []task.Task {
 	return []task.Task{
 		{Name: "write the ownership record", Step: o.keepRecord, Notifier: o.asked},
+		{Name: "confirm the ownership record", Step: o.confirmLatest, Notifier: o.writes},
 		{Name: "claim IDs", Step: o.claim, Notifier: o.claims},
 	}
 }
@@ -203,7 +209,7 @@ func (o *Owner) outlivedStop() bool {
 func (o *Owner) round(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, max(roundTimeout, o.Period/2))
 	defer cancel()
-	covered, err := o.replaceRecords(ctx)
+	write, err := o.replaceRecords(ctx)
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if errors.Is(err, schema.ErrForeign) && !errors.Is(o.failure, schema.ErrForeign) {
@@ -211,8 +217,10 @@ func (o *Owner) round(ctx context.Context) error {
 	}
 	o.failure = err
 	if err == nil {
-		o.covered = o.covered.Later(covered)
-		o.writtenAt = o.Clock.Monotonic()
+		if write.Number > o.unconfirmed.Number {
+			o.unconfirmed = write
+		}
+		o.writes.Notify()
 		return nil
 	}
 	o.inBucket = nil
@@ -240,20 +248,48 @@ func (o *Owner) readRecords(ctx context.Context) ([]store.Record, recovery.Readi
 	return read, reading, nil
 }
 
-func (o *Owner) replaceRecords(ctx context.Context) (catalog.Covered, error) {
+func (o *Owner) replaceRecords(ctx context.Context) (recovery.RecordWrite, error) {
 	read, reading, err := o.readRecords(ctx)
 	if err != nil {
-		return catalog.Covered{}, err
+		return recovery.RecordWrite{}, err
 	}
 	write, err := decide(ctx, o, func(tx *catalog.Tx) (recovery.RecordWrite, error) { return recovery.JudgeRecords(tx, reading) })
 	o.noteStaleness(read, err)
 	o.claims.Notify() // A claim may be waiting for this verdict.
 	if err != nil {
-		return catalog.Covered{}, err
+		return recovery.RecordWrite{}, err
 	}
 	if err := o.write(ctx, read, write.Record); err != nil {
-		return catalog.Covered{}, err
+		return recovery.RecordWrite{}, err
 	}
+	return write, nil
+}
+
+// confirmLatest notes the latest round's record as written, once other nodes have found it. That can take
+// seconds, so it is a task of its own. Pins may be waiting for the next write, and a copy of the shard may be watching for it.
+func (o *Owner) confirmLatest(ctx context.Context) (time.Duration, error) {
+	o.mu.Lock()
+	write := o.unconfirmed
+	o.mu.Unlock()
+	if write.Number == 0 {
+		return o.Period, nil
+	}
+	covered, err := o.confirm(ctx, write)
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.confirmFailure = err
+	if err != nil {
+		return 0, err
+	}
+	o.covered = o.covered.Later(covered)
+	o.writtenAt = o.Clock.Monotonic()
+	if o.unconfirmed.Number == write.Number {
+		o.unconfirmed = recovery.RecordWrite{}
+	}
+	return o.Period, nil
+}
+
+func (o *Owner) confirm(ctx context.Context, write recovery.RecordWrite) (catalog.Covered, error) {
 	if o.ConfirmRecord != nil {
 		if err := o.ConfirmRecord(ctx, o.Shard, write.Number); err != nil {
 			return catalog.Covered{}, err

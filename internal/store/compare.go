@@ -77,7 +77,7 @@ type Comparison struct {
 	problems *health.Registry
 	wake     task.Notifier
 	leading  atomic.Int32 // how many shards the node leads
-	doubted  atomic.Bool  // witnesses have objected since the last step
+	doubted  atomic.Bool  // a witness has objected since the last step
 
 	// Only step uses these fields.
 	confirmed bool // a majority of all nodes has these buckets
@@ -93,7 +93,7 @@ type Comparison struct {
 func (l *Layers) CompareWith(peers Peers, problems *health.Registry) *Comparison {
 	l.unshared.set(errUncompared)
 	c := &Comparison{layers: l, peers: peers, problems: problems, wake: task.NewNotifier()}
-	l.witnesses = &witnesses{peers: peers, doubt: func() { c.doubted.Store(true) }, troubled: map[string]trouble{}}
+	l.witnesses = newWitnesses(peers, func() { c.doubted.Store(true) })
 	return c
 }
 

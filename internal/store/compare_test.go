@@ -14,6 +14,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/base/clock"
 	"github.com/tidemark/tidemark/internal/base/task"
 	"github.com/tidemark/tidemark/internal/ids"
 )
@@ -34,6 +35,7 @@ func onComparingCluster(t *testing.T, test func(*testing.T, *comparingCluster)) 
 		c.repository = found(t, c.original)
 		c.twin.objects = maps.Clone(c.original.objects)
 		test(t, c)
+		time.Sleep(lateAnswers) // Frozen witnesses are still being listened to.
 	})
 }
 
@@ -42,8 +44,10 @@ type comparingNode struct {
 	*Comparison
 	cluster *comparingCluster
 	name    string
-	frozen  atomic.Bool // it does not answer as a witness
-	busy    atomic.Bool // it refuses to be one
+	frozen  atomic.Bool  // it does not answer as a witness
+	busy    atomic.Bool  // it refuses to be one
+	dropped atomic.Bool  // its connection is closed during the next call
+	delay   atomic.Int64 // how long it takes to look, as a time.Duration
 }
 
 func (n *comparingNode) Others() []string {
@@ -63,12 +67,18 @@ func (n *comparingNode) Witness(ctx context.Context, name string, sought Sought)
 	if !running {
 		return false, errDown
 	}
+	if peer.(*comparingNode).dropped.Swap(false) {
+		return false, errDown
+	}
 	if peer.(*comparingNode).frozen.Load() {
 		<-ctx.Done()
 		return false, ctx.Err()
 	}
 	if peer.(*comparingNode).busy.Load() {
 		return false, ErrBusy
+	}
+	if delay := peer.(*comparingNode).delay.Load(); delay > 0 {
+		clock.Sleep(ctx, time.Duration(delay))
 	}
 	found, err := peer.(*comparingNode).Layers.Witness(ctx, sought)
 	return found, cmp.Or(ctx.Err(), err) // An answer that is too late does not arrive.

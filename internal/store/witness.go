@@ -20,7 +20,8 @@ import (
 // on only some of its connections. The last comparison says nothing about that. So a layer is sealed,
 // and a backup or an ownership record counts as written, only once other nodes, its witnesses, have
 // found it in their own buckets. With the node itself they are a majority, because any smaller group
-// could have the copy. As in a comparison, a peer that cannot look has no vote.
+// could have the copy. As in a comparison, a peer that cannot look has no vote. But each
+// peer gets the full time to look, however it has fared before, because it may just have come back.
 
 var errUnwitnessed = errors.New("other nodes do not find in their buckets what this node finds in its own, so one of those may be a copy")
 
@@ -32,7 +33,12 @@ const (
 	maxSought = 4096
 	// witnessLate is how long a witness has before others are asked as well.
 	witnessLate = 250 * time.Millisecond
-	// troubleLasts is how long a witness that was late or has failed is asked last, before it gets another try.
+	// witnessTimeout is how long the witnesses then have, before a node goes on without their votes.
+	witnessTimeout = 3 * time.Second
+	// lateAnswers is how long a node still listens to a witness that it has stopped waiting for.
+	lateAnswers = 10 * time.Second
+	// troubleLasts is how long a witness that was late or has failed is asked last, before it gets
+	// another try. It is also how long a denial stands in for the answers that come too late.
 	troubleLasts = 15 * time.Second
 )
 
@@ -44,28 +50,18 @@ type Sought struct {
 	Record uint64
 }
 
-// patience returns how long to wait for witnesses, and how long for those that have already let
-// that time pass. Pins may be waiting for the shard's next record, so a record has less of both.
-func (s Sought) patience() (usual, ifSilent time.Duration) {
-	if s.Record != 0 {
-		return time.Second, 0
-	}
-	return compareTimeout, witnessLate
-}
-
 // witnesses asks a node's peers what they find, and remembers which of them do not answer well.
 type witnesses struct {
 	peers Peers
 	doubt func() // has the buckets compared again
 
 	mu       sync.Mutex
-	troubled map[string]trouble // by URL
+	troubled map[string]time.Time // when a peer last did not simply agree, by URL
+	denied   map[string]time.Time // when a peer last denied something, by URL
 }
 
-// A trouble is the last time that a peer did not simply agree. A silent peer gave no answer at all.
-type trouble struct {
-	at     time.Time
-	silent bool
+func newWitnesses(peers Peers, doubt func()) *witnesses {
+	return &witnesses{peers: peers, doubt: doubt, troubled: map[string]time.Time{}, denied: map[string]time.Time{}}
 }
 
 // A testimony is one witness's answer.
@@ -76,31 +72,32 @@ type testimony struct {
 }
 
 // confirm returns nil once enough peers have found something. If too few can look, it is enough
-// that no more of them deny it than have found it. A busy peer is at work, so objects wait until it
-// has time to look. A nil witnesses has no peers.
+// that no more of them deny it than have found it. A busy peer is at work, so the caller must try again
+// when it has time to look. A nil witnesses has no peers.
 func (w *witnesses) confirm(ctx context.Context, sought Sought) error {
 	if w == nil {
 		return nil
 	}
-	unasked, silent, retried := w.choose()
-	needed := (len(unasked) + 1) / 2
-	usual, ifSilent := sought.patience()
+	unasked, first, needed := w.choose()
+	asking, stopAsking := context.WithCancel(context.Background())
+	defer func() { time.AfterFunc(lateAnswers, stopAsking) }()
 	answers := make(chan testimony, len(unasked))
 	var awaited, deniers []string
 	ask := func(n int) {
 		n = min(n, len(unasked))
 		for _, url := range unasked[:n] {
-			go func() { answers <- w.ask(url, sought, usual) }()
+			go func() { answers <- w.ask(asking, url, sought) }()
 		}
 		awaited = append(awaited, unasked[:n]...)
 		unasked = unasked[n:]
 	}
-	isResponsive := func(url string) bool { return !slices.Contains(silent, url) }
-	late := time.After(witnessLate)
-	grace := time.After(ifSilent)
+	// The wait is counted in ticks, so that a pause of this node does not use up its witnesses' time.
+	ticker := time.NewTicker(witnessLate)
+	defer ticker.Stop()
+	var waited time.Duration
 	var found, busy int
-	ask(retried + needed)
-	for found < needed && len(awaited) > 0 && (grace != nil || slices.ContainsFunc(slices.Concat(awaited, unasked), isResponsive)) {
+	ask(first)
+	for found < needed && len(awaited) > 0 && waited < witnessLate+witnessTimeout {
 		select {
 		case answer := <-answers:
 			awaited = slices.DeleteFunc(awaited, func(url string) bool { return url == answer.url })
@@ -111,23 +108,22 @@ func (w *witnesses) confirm(ctx context.Context, sought Sought) error {
 			if answer.err == nil {
 				deniers = append(deniers, answer.url)
 			}
-			if errors.Is(answer.err, ErrBusy) && sought.Record == 0 {
+			if errors.Is(answer.err, ErrBusy) {
 				busy++
 			}
 			ask(1)
-		case <-late:
+		case <-ticker.C:
+			waited += witnessLate
 			w.noteLate(awaited)
 			ask(len(unasked))
-		case <-grace:
-			grace = nil
 		case <-ctx.Done():
 			return fmt.Errorf("other nodes have yet to look in their buckets: %w", ctx.Err())
 		}
 	}
+	deniers = append(deniers, w.recentDeniers(awaited)...)
 	switch {
 	case found >= needed:
 	case len(deniers) > found:
-		w.doubt()
 		return fmt.Errorf("%w; it differs from %s", errUnwitnessed, strings.Join(deniers, ", "))
 	case len(deniers)+busy > found:
 		return ErrBusy
@@ -135,9 +131,10 @@ func (w *witnesses) confirm(ctx context.Context, sought Sought) error {
 	return nil
 }
 
-// choose returns the peers in the order in which to ask them, and those that have lately been silent.
-// The first few are getting another try. They are asked besides the others, so that nobody waits for them.
-func (w *witnesses) choose() (urls, silent []string, retried int) {
+// choose returns the peers in the order in which to ask them, how many to ask at first, and how many
+// make a majority with this node. Those that get another try are asked besides the others, so
+// that nobody waits for them. If too few are well, all are asked, because any of the rest may hang.
+func (w *witnesses) choose() (urls []string, first, needed int) {
 	urls = w.peers.Others()
 	rand.Shuffle(len(urls), func(i, j int) { urls[i], urls[j] = urls[j], urls[i] })
 	var again, well, troubled []string
@@ -147,35 +144,42 @@ func (w *witnesses) choose() (urls, silent []string, retried int) {
 		switch last, known := w.troubled[url]; {
 		case !known:
 			well = append(well, url)
-		case time.Since(last.at) > troubleLasts:
+		case time.Since(last) > troubleLasts:
 			again = append(again, url)
-			w.troubled[url] = trouble{at: time.Now()}
-		case last.silent:
-			silent = append(silent, url)
+			w.troubled[url] = time.Now()
 		default:
 			troubled = append(troubled, url)
 		}
 	}
-	return slices.Concat(again, well, troubled, silent), silent, len(again)
+	needed = (len(urls) + 1) / 2
+	first = len(again) + needed
+	if len(well) < needed {
+		first = len(urls)
+	}
+	return slices.Concat(again, well, troubled), first, needed
 }
 
-// ask asks one peer. It outlives its caller, so that it still learns whether the peer is silent.
-func (w *witnesses) ask(url string, sought Sought, timeout time.Duration) (answer testimony) {
+// ask asks one peer. It outlives its caller, so that a late denial still counts.
+func (w *witnesses) ask(ctx context.Context, url string, sought Sought) (answer testimony) {
 	answer.url = url
 	defer panics.Recover("asking a witness", &answer.err)
-	ctx, cancel := context.WithTimeout(context.Background(), timeout)
-	defer cancel()
 	began := time.Now()
 	answer.found, answer.err = w.peers.Witness(ctx, url, sought)
-	took := time.Since(began)
+	if answer.err != nil && !errors.Is(answer.err, ErrBusy) && ctx.Err() == nil {
+		// The connection may have been closed because the peer was silent before this call.
+		answer.found, answer.err = w.peers.Witness(ctx, url, sought)
+	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if answer.err == nil && answer.found && took < witnessLate {
+	if answer.err == nil && answer.found && time.Since(began) < witnessLate {
 		delete(w.troubled, url)
 		return answer
 	}
-	// The peer knows the deadline too, and may give up a moment before it.
-	w.troubled[url] = trouble{at: time.Now(), silent: answer.err != nil && took > timeout/2}
+	w.troubled[url] = time.Now()
+	if answer.err == nil && !answer.found {
+		w.denied[url] = time.Now()
+		w.doubt()
+	}
 	return answer
 }
 
@@ -184,9 +188,22 @@ func (w *witnesses) noteLate(urls []string) {
 	defer w.mu.Unlock()
 	for _, url := range urls {
 		if _, known := w.troubled[url]; !known {
-			w.troubled[url] = trouble{at: time.Now()}
+			w.troubled[url] = time.Now()
 		}
 	}
+}
+
+// recentDeniers returns those of some peers that have lately denied something. A
+// peer that always answers too late would otherwise never be able to object.
+func (w *witnesses) recentDeniers(urls []string) (deniers []string) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, url := range urls {
+		if last, known := w.denied[url]; known && time.Since(last) <= troubleLasts {
+			deniers = append(deniers, url)
+		}
+	}
+	return deniers
 }
 
 // confirmLayers has the witnesses look for the layers whose answers are nil, and sets those answers if they object.
@@ -226,7 +243,7 @@ func (l *Layers) Witness(ctx context.Context, sought Sought) (found bool, _ erro
 	if sought.Record != 0 {
 		return l.hasRecord(ctx, sought.Shard, sought.Record)
 	}
-	// A 404 takes longer than a find, and an answer that comes too late is no objection. So the first one ends the search.
+	// A 404 takes longer than a find, and an answer that comes too late stops nothing. So the first one ends the search.
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	errs := make([]error, len(sought.Keys))

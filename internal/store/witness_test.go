@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -195,7 +196,11 @@ func TestWitnesses(t *testing.T) {
 			c.running.Delete("c")
 			_, err := a.Verify(t.Context(), []schema.Layer{a.upload(c.original)})
 			wantError(t, "verify", err, ErrBusy)
-			if a.doubted.Load() || !a.confirmsRecord(1) {
+			if a.confirmsRecord(1) {
+				t.Error("a record counts as written, although the busy peer might deny it")
+			}
+			nodes[1].busy.Store(false)
+			if a.doubted.Load() || !a.confirmsRecord(2) {
 				t.Error("the node doubts its bucket, or confirms no record")
 			}
 		},
@@ -238,14 +243,16 @@ func TestWitnesses(t *testing.T) {
 				time.Sleep(time.Second)
 			}
 			if waited > witnessLate {
-				t.Errorf("the records, and the pins behind them, waited for %v of virtual time", waited)
+				t.Errorf("the records waited for %v of virtual time", waited)
 			}
 			nodes[1].frozen.Store(false)
 			time.Sleep(troubleLasts + time.Second)
 			a.sealsIn(c.original)
 			time.Sleep(time.Second)
-			if _, silent, _ := a.witnesses.choose(); len(silent) > 0 {
-				t.Error("the peer that has come back still counts as silent")
+			a.witnesses.mu.Lock()
+			defer a.witnesses.mu.Unlock()
+			if len(a.witnesses.troubled) > 0 {
+				t.Error("the peer that has come back is still asked last")
 			}
 		},
 		"WithNoPeerLeftANodeGoesOn": func(t *testing.T, c *comparingCluster) {
@@ -257,7 +264,7 @@ func TestWitnesses(t *testing.T) {
 				t.Fatal("the node seals nothing")
 			}
 			began := time.Now()
-			if !a.confirmsRecord(1) || !a.sealsIn(c.original) || time.Since(began) > witnessLate {
+			if !a.confirmsRecord(1) || !a.sealsIn(c.original) || time.Since(began) > 2*(witnessLate+witnessTimeout) {
 				t.Errorf("the node refuses, or goes on waiting: %v of virtual time", time.Since(began))
 			}
 			// A peer has a vote again as soon as it answers.
@@ -267,6 +274,63 @@ func TestWitnesses(t *testing.T) {
 				t.Error("a layer is sealed that is only in the copy")
 			}
 			time.Sleep(compareTimeout)
+		},
+		"PeersThatWereSilentAreStillWaitedFor": func(t *testing.T, c *comparingCluster) {
+			nodes, addresses := c.startRedirectable()
+			a := nodes[0]
+			for _, peer := range nodes[1:] {
+				peer.frozen.Store(true)
+			}
+			if !a.sealsIn(c.original) || !a.confirmsRecord(1) {
+				t.Fatal("the frozen peers stop the node")
+			}
+			for _, peer := range nodes[1:] {
+				peer.frozen.Store(false)
+				peer.delay.Store(int64(2 * time.Second))
+			}
+			addresses[0].target.Store(c.twin)
+			sealed := make(chan bool)
+			go func() { sealed <- a.sealsIn(c.twin) }()
+			if a.confirmsRecord(2) {
+				t.Error("a record counts as written that is only in the copy")
+			}
+			if <-sealed {
+				t.Error("a layer is sealed that is only in the copy")
+			}
+		},
+		"APeerKeepsItsVoteIfItsOldConnectionIsClosed": func(t *testing.T, c *comparingCluster) {
+			nodes, addresses := c.startRedirectable()
+			for _, peer := range nodes[1:] {
+				peer.dropped.Store(true)
+			}
+			addresses[0].target.Store(c.twin)
+			if nodes[0].sealsIn(c.twin) {
+				t.Error("a layer is sealed that is only in the copy")
+			}
+		},
+		"ADenialThatComesTooLateStillCounts": func(t *testing.T, c *comparingCluster) {
+			nodes, addresses := c.startRedirectable()
+			var doubted atomic.Bool // No comparison follows, since a peer that is so slow would miss that too.
+			w := newWitnesses(nodes[0], func() { doubted.Store(true) })
+			confirm := func() error {
+				return w.confirm(t.Context(), Sought{Keys: []string{nodes[0].Key(nodes[0].upload(c.twin).ID)}})
+			}
+			addresses[0].target.Store(c.twin)
+			for _, peer := range nodes[1:] {
+				peer.delay.Store(int64(5 * time.Second))
+			}
+			wantError(t, "confirm before the first denial", confirm(), nil)
+			for range 10 {
+				wantError(t, "confirm", confirm(), errUnwitnessed)
+			}
+			if !doubted.Load() {
+				t.Error("the node does not compare its buckets again")
+			}
+			// A peer that has denied something, and then hangs for good, does not stop the node for good.
+			nodes[1].frozen.Store(true)
+			c.running.Delete("c")
+			time.Sleep(lateAnswers + troubleLasts)
+			wantError(t, "confirm", confirm(), nil)
 		},
 		"False404sAreNoObjection": func(t *testing.T, c *comparingCluster) {
 			a := c.start("a", c.original)

@@ -3,7 +3,7 @@
 - **Bugs:** new
 - **Status:** fixed
 - **Tests:** `TestWitnesses` in `internal/store`, `TestALeaderWhoseAddressComesToLeadToACopyConfirmsNothingThere` in `test`
-- **Cost:** There is a new call between nodes; each seal, backup object and round of the ownership record waits for it and for one more request to the store, in parallel at half of the cluster's nodes, so the store's load for each seal grows with the cluster; and a peer that hangs can delay a seal by 250 ms, or by 3 s if no other answers.
+- **Cost:** There is a new call between nodes; each seal, backup object and confirmation of an ownership record waits for it and for one more request to the store, in parallel at half of the cluster's nodes, so the store's load for each seal grows with the cluster; and a peer that hangs can delay a seal by 250 ms, or by 3 s if no other answers.
 
 This is the part of `redirected-bucket` that can be fixed. [The rest](most-addresses-come-to-lead-to-a-copy-of-the-bucket.md) has a file of its own.
 
@@ -25,8 +25,8 @@ So is the ownership record of each round, before the catalog notes it as written
 - The witness looks for the very object. One probe for a batch of seals would cost less, but after a change of DNS a node has connections to both buckets, and the probe may take the other one.
 - It does not matter where a host's address leads. Its layer is sealed only if the leader and the witnesses all find it.
 - A peer that is down, is of an earlier version, cannot use its store, or knows its bucket to be a copy has no vote. So no failure of a peer stops a seal. A witness confirms a 404 with a listing, so a false one is no objection.
-- After 250 ms more peers are asked, and the late one is asked last from then on. Every 15 s it gets another try, besides the others. A peer that has let 3 s pass gets only 250 ms, until it answers again. A peer that is overloaded is at work, so a seal waits for it or for another.
-- Pins ask no witness. Where answers wait for the store, one a second may wait behind a round's witness, which has 1 s the first time that it hangs, and no time after that.
+- After 250 ms more peers are asked, and the late one is asked last from then on. Every 15 s it gets another try, besides the others. A peer that had let 3 s pass got less time, which was [a bug](witnesses-that-had-stalled-were-passed-over.md). A peer that is overloaded is at work, so a seal waits for it or for another.
+- Pins ask no witness, and since the fix of that bug they wait for none.
 
 The test with real nodes was seen to fail without the witnesses for layers, and also without those for records.
 

@@ -19,6 +19,8 @@ If every address changes, which includes that of a single node, the nodes get ex
 The two cases differ only in which bucket the operator means to keep.
 
 If the nodes that still have the original are down, cut off or unable to reach it, the others see what they would see had only those nodes failed. They must go on then too (P6).
+That includes a node that takes more than 3 s to answer, and one that has found its store unusable and has not yet polled it with success. A longer wait would only move that line.
+A late denial stops further seals, but not those before it. And if a record has counted as written by then, the nodes that have the original take it for the copy.
 And if at least as many running nodes have the copy as have the original, nothing tells them that theirs is the wrong one.
 They see what they would see had the others' addresses changed instead, and then they must go on, because unfit nodes may not stop the rest (P6). `status` does report that case, as `bucket_differs`.
 
