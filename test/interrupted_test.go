@@ -53,6 +53,10 @@ func TestAPushWhoseLayerIsLostDoesNotCallItsParentGone(t *testing.T) {
 		}
 		node := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: listen})
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path == "/trunk" { // Each call is then a request of its own.
+				http.NotFound(w, r)
+				return
+			}
 			if forgets.Load() && strings.HasSuffix(r.URL.Path, "/Publish") {
 				_ = connect.NewErrorWriter().Write(w, r, api.Errorf(api.NotFound, "no such layer"))
 				return
