@@ -171,7 +171,17 @@ func (a *agent) start(ctx context.Context, from supervisor.Inheritance, pusher *
 	go a.life.KeepAlive(background)
 	go a.life.FenceEarlier(background)
 
-	handles, err := volumefs.LoadHandles(filepath.Join(a.State, "open"), from.MountID)
+	resends := !a.NoResend && fusedev.Resend(from.Device)
+	handlesDir := filepath.Join(a.State, "open")
+	// A process can have closed its files although their writebacks have failed. LoadHandles removes
+	// the sign of that, so this must come first.
+	if volumefs.MayHaveFailedRequests(handlesDir, supervisor.UnusedMount(a.State), resends) {
+		err = supervisor.ForgetUnusedMount(a.State)
+		if err != nil {
+			return err
+		}
+	}
+	handles, err := volumefs.LoadHandles(handlesDir, from.MountID)
 	if err != nil {
 		return err
 	}
@@ -200,10 +210,9 @@ func (a *agent) start(ctx context.Context, from supervisor.Inheritance, pusher *
 	for _, image := range a.manager.Images() {
 		a.prefetcher.Adopt(image)
 	}
-	resends := !a.NoResend && fusedev.Resend(from.Device)
 	err = a.fs.BeginServing(resends)
 	if err != nil {
-		return fmt.Errorf("cannot record that a server is taking requests; make room in the state directory, or repair it: %w", err)
+		return fmt.Errorf("cannot record that a server is taking requests; repair the state directory: %w", err)
 	}
 	a.fuse, err = fusedev.Serve(from.Device, a.fs, resends)
 	if err != nil {

@@ -378,8 +378,13 @@ func (h host) notes(kind string) []string {
 // The kernel releases a descriptor in the background, so the agent may stop before it hears of that.
 // But a mount that nobody was using has lost nothing. One that is stopped by force may have.
 func TestOnlyAForcedStopRefusesCheckpoints(t *testing.T) {
+	t.Run("WithResends", func(t *testing.T) { stopWithAndWithoutForce(t) })
+	t.Run("WithoutResends", func(t *testing.T) { stopWithAndWithoutForce(t, "--no-resend") })
+}
+
+func stopWithAndWithoutForce(t *testing.T, flags ...string) {
 	w := newWorld(t, 1)
-	h := w.startHost()
+	h := w.startHost(flags...)
 	h.create("mapped", map[string]int64{"disk": page})
 	h.create("closed", map[string]int64{"disk": page})
 	copy(w.mapShared(h.Path("mapped", "disk")), noise(page))
@@ -416,18 +421,71 @@ func TestAMappingFromBeforeAnUpgradeTearsNoCheckpoint(t *testing.T) {
 	for _, note := range h.notes("writer") {
 		w.check(os.Remove(note))
 	}
-	// When it starts, it removes all but its mount's directory from here.
-	entries, err := os.ReadDir(filepath.Join(h.State, "open"))
-	w.check(err)
-	for _, entry := range entries {
-		if !entry.IsDir() {
-			w.check(os.Remove(filepath.Join(h.State, "open", entry.Name())))
-		}
-	}
+	h.removeLinksOfMount()
 	h.KillServer()
 	h.checkpoint("vm")
 	copy(pages, noise(page))
 	h.endMount()
+	h.wantRefusal(1, "--accept-loss", "checkpoint", "vm")
+}
+
+// removeLinksOfMount leaves only what an earlier release knows of a mount, which is its directory of handles.
+func (h host) removeLinksOfMount() {
+	h.w.Helper()
+	h.w.check(filepath.WalkDir(filepath.Join(h.State, "open"), func(path string, entry os.DirEntry, err error) error {
+		if err != nil || entry.Type() != os.ModeSymlink {
+			return err
+		}
+		return os.Remove(path)
+	}))
+}
+
+// An earlier release does not record whether it has answered all its requests.
+func TestAKilledServerOfAnEarlierReleaseRefusesCheckpoints(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.startHost("--no-resend")
+	h.create("vm", map[string]int64{"disk": page})
+	w.mapShared(h.Path("vm", "disk"))
+	h.removeLinksOfMount()
+	h.KillServer()
+	h.wantRefusal(1, "--accept-loss", "checkpoint", "vm")
+}
+
+// The first server of this release has no link to rename, and the disk may have no inode for one.
+func TestAnUpgradeWithoutResendsNeedsNoInode(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.newHost("--no-resend")
+	w.check(os.Mkdir(h.State, 0o700))
+	w.check(unix.Mount("state", h.State, "tmpfs", 0, "nr_inodes=300"))
+	w.Cleanup(func() { w.check(unix.Unmount(h.State, unix.MNT_DETACH)) })
+	h.start()
+	content := noise(page)
+	h.create("vm", nil)
+	w.check(os.WriteFile(h.Path("vm", "disk"), content, 0o600))
+	h.removeLinksOfMount()
+	for i := 0; os.Mkdir(filepath.Join(h.State, fmt.Sprint("filler", i)), 0o700) == nil; i++ {
+	}
+	h.KillServer()
+	w.wantFile(h.Path("vm", "disk"), content)
+}
+
+// A process can close its files although their writebacks have failed. The mount may then be
+// unused when the agent stops, before any server has drawn its conclusions.
+func TestAStopAfterAKillRefusesCheckpoints(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.startHost("--no-resend")
+	h.create("vm", map[string]int64{"disk": page})
+	disk, err := unix.Open(h.Path("vm", "disk"), unix.O_RDWR|unix.O_CLOEXEC, 0)
+	w.check(err)
+	pid := h.Status().ServerPid
+	w.check(os.Rename(w.cluster.Path(), w.cluster.Path()+".away")) // no server can start
+	w.check(unix.Kill(int(pid), unix.SIGKILL))
+	h.wantInLog("the server ended")
+	w.check(unix.Close(disk))
+	h.Signal(unix.SIGTERM)
+	h.awaitExit()
+	w.check(os.Rename(w.cluster.Path()+".away", w.cluster.Path()))
+	h.start()
 	h.wantRefusal(1, "--accept-loss", "checkpoint", "vm")
 }
 

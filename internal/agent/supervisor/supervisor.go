@@ -135,6 +135,9 @@ func UnusedMount(state string) string {
 	return id
 }
 
+// ForgetUnusedMount makes UnusedMount return "".
+func ForgetUnusedMount(state string) error { return os.RemoveAll(filepath.Join(state, unusedLink)) }
+
 // unmountIfUnused does nothing if the mount is busy, or already gone. If unmounting it ends the
 // connection, no other copy of the mount was left, and so no process had a file open.
 func (s *supervisor) unmountIfUnused() {

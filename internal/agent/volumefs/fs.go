@@ -39,7 +39,8 @@ type Options struct {
 	Group uint32
 	// Disk is a directory on the disk that holds the volumes' writes, for `df` and for SpillDir.
 	Disk string
-	// UnusedMount is the ID of an earlier mount that no process was using when it ended, or "".
+	// UnusedMount is the ID of an earlier mount that no process was using when it ended, and whose
+	// last server has failed no request, or "".
 	UnusedMount string
 	// StateFile names the file of a VM's state, which checkpoints replace without going through the mount.
 	StateFile string

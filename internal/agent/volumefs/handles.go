@@ -56,7 +56,7 @@ func LoadHandles(dir, mountID string) (*Handles, error) {
 		return nil, err
 	}
 	for _, mount := range mounts {
-		if strings.TrimSuffix(mount.Name(), trackedSuffix) != mountID {
+		if owner, _, _ := strings.Cut(mount.Name(), "."); owner != mountID {
 			_ = os.RemoveAll(filepath.Join(dir, mount.Name())) // the next server tries again
 		}
 	}

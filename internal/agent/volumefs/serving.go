@@ -12,33 +12,46 @@ import (
 // pages of a failed writeback as if they had arrived, and reports that error only until some process
 // has seen it. It may also have the bytes of a failed write, or those under a hole that was punched.
 
-// A link has the name undrained from before such a server takes its first request until it has
-// answered its last. It is renamed and not removed, because a server must start on a full disk.
+// A link beside a mount's handles says how its last server has ended. It has the suffix undrained from
+// before such a server takes its first request until it has answered its last, and then drained.
+// An earlier release removes the link when it starts, and a full disk may have no room for one, so
+// without resends only drained shows that no request has failed.
 const (
-	undrained = "undrained"
-	drained   = "drained"
+	undrained = ".undrained"
+	drained   = ".drained"
 )
 
-func (fs *FS) servingLink(name string) string { return filepath.Join(fs.o.Handles.dir, name) }
+// MayHaveFailedRequests reports whether requests may have failed with the last server of a mount.
+// It can tell of an earlier mount only until LoadHandles is called with the same dir.
+func MayHaveFailedRequests(dir, mountID string, resends bool) bool {
+	if resends {
+		_, err := os.Lstat(filepath.Join(dir, mountID+undrained))
+		return !errors.Is(err, iofs.ErrNotExist)
+	}
+	_, err := os.Lstat(filepath.Join(dir, mountID+drained))
+	return err != nil
+}
+
+func (fs *FS) servingLink(suffix string) string { return fs.o.Handles.dir + suffix }
 
 // BeginServing must succeed before the server takes a request. It allows for any requests that have
 // failed with the last server. If resends is false, the next server does the same, unless this one
 // calls EndServing.
 func (fs *FS) BeginServing(resends bool) error {
-	_, err := os.Lstat(fs.servingLink(undrained))
-	if !errors.Is(err, iofs.ErrNotExist) {
+	if MayHaveFailedRequests(filepath.Dir(fs.o.Handles.dir), fs.o.Handles.mountID, resends) {
 		fs.allowForFailedRequests()
-		if resends {
-			fs.EndServing()
-		}
-		return nil
 	}
 	if resends {
+		fs.EndServing()
 		return nil
 	}
-	err = os.Rename(fs.servingLink(drained), fs.servingLink(undrained))
+	err := os.Rename(fs.servingLink(drained), fs.servingLink(undrained))
+	if errors.Is(err, iofs.ErrNotExist) {
+		_ = os.Symlink("yes", fs.servingLink(undrained)) // if it fails, drained is missing all the same
+		return nil
+	}
 	if err != nil {
-		return os.Symlink("yes", fs.servingLink(undrained))
+		return os.Remove(fs.servingLink(drained))
 	}
 	return nil
 }
@@ -63,7 +76,11 @@ func (fs *FS) allowForFailedRequests() {
 
 // EndServing records that no request will fail when this server ends.
 func (fs *FS) EndServing() {
-	if !fs.hasUnrecordedLoss {
-		_ = os.Rename(fs.servingLink(undrained), fs.servingLink(drained)) // if it fails, the next server assumes the worst
+	if fs.hasUnrecordedLoss {
+		return
+	}
+	err := os.Rename(fs.servingLink(undrained), fs.servingLink(drained))
+	if err != nil {
+		_ = os.Symlink("yes", fs.servingLink(drained)) // if it fails, the next server assumes the worst
 	}
 }
