@@ -742,8 +742,11 @@ type CheckpointVolumeRequest struct {
 	// If the agent's mount ends while a file is open for reading and writing, that file may lack what
 	// was stored through a shared mapping, and the volume's checkpoints are refused. This field accepts
 	// the files as they are now, for this checkpoint and later ones. Do not set it as a matter of course.
-	// Before Linux 6.9, the death of the agent's server has the same effect.
-	AcceptLoss    bool `protobuf:"varint,43,opt,name=accept_loss,json=acceptLoss,proto3" json:"accept_loss,omitempty"`
+	// Before Linux 6.9, the death of the agent's server has the same effect. A call accepts nothing
+	// if the agent has restarted since it, or another call with its token, began.
+	AcceptLoss bool `protobuf:"varint,43,opt,name=accept_loss,json=acceptLoss,proto3" json:"accept_loss,omitempty"`
+	// When the call was first tried, by this host's clock. The SDKs and the command line always send it.
+	StartedUnixMs int64 `protobuf:"varint,44,opt,name=started_unix_ms,json=startedUnixMs,proto3" json:"started_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -873,6 +876,13 @@ func (x *CheckpointVolumeRequest) GetAcceptLoss() bool {
 		return x.AcceptLoss
 	}
 	return false
+}
+
+func (x *CheckpointVolumeRequest) GetStartedUnixMs() int64 {
+	if x != nil {
+		return x.StartedUnixMs
+	}
+	return 0
 }
 
 type isCheckpointVolumeRequest_Vmm interface {
@@ -1192,7 +1202,10 @@ func (x *CloseVolumeResponse) GetWasOpen() bool {
 }
 
 type ListVolumesRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If set, volumes that were made after this time of the host's clock are left out. A call that looks
+	// an ID up sends its own start, so that a repeat of the lookup finds no later volume of the same name.
+	StartedUnixMs int64 `protobuf:"varint,1,opt,name=started_unix_ms,json=startedUnixMs,proto3" json:"started_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1225,6 +1238,13 @@ func (x *ListVolumesRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ListVolumesRequest.ProtoReflect.Descriptor instead.
 func (*ListVolumesRequest) Descriptor() ([]byte, []int) {
 	return file_agent_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *ListVolumesRequest) GetStartedUnixMs() int64 {
+	if x != nil {
+		return x.StartedUnixMs
+	}
+	return 0
 }
 
 type ListVolumesResponse struct {
@@ -1475,7 +1495,7 @@ const file_agent_proto_rawDesc = "" +
 	"\x06memory\x18\x01 \x01(\tR\x06memory\x12!\n" +
 	"\fmemory_bytes\x18\x02 \x01(\x03R\vmemoryBytes\x12\x16\n" +
 	"\x06socket\x18\x03 \x01(\tR\x06socket\x12\x14\n" +
-	"\x05state\x18\x04 \x01(\tR\x05state\"\xef\x03\n" +
+	"\x05state\x18\x04 \x01(\tR\x05state\"\x97\x04\n" +
 	"\x17CheckpointVolumeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18* \x01(\x04R\x02id\x12\x14\n" +
@@ -1489,7 +1509,8 @@ const file_agent_proto_rawDesc = "" +
 	"\x05no_vm\x18\b \x01(\v2\x11.tidemark.v1.NoVmH\x00R\x04noVm\x12\x13\n" +
 	"\x05as_is\x18) \x01(\bR\x04asIs\x12\x1f\n" +
 	"\vaccept_loss\x18+ \x01(\bR\n" +
-	"acceptLoss\x1a9\n" +
+	"acceptLoss\x12&\n" +
+	"\x0fstarted_unix_ms\x18, \x01(\x03R\rstartedUnixMs\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x05\n" +
@@ -1508,8 +1529,9 @@ const file_agent_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\"0\n" +
 	"\x13CloseVolumeResponse\x12\x19\n" +
-	"\bwas_open\x18\x01 \x01(\bR\awasOpen\"\x14\n" +
-	"\x12ListVolumesRequest\"D\n" +
+	"\bwas_open\x18\x01 \x01(\bR\awasOpen\"<\n" +
+	"\x12ListVolumesRequest\x12&\n" +
+	"\x0fstarted_unix_ms\x18\x01 \x01(\x03R\rstartedUnixMs\"D\n" +
 	"\x13ListVolumesResponse\x12-\n" +
 	"\avolumes\x18\x01 \x03(\v2\x13.tidemark.v1.VolumeR\avolumes\"\x17\n" +
 	"\x15GetAgentStatusRequest\"\x88\x02\n" +

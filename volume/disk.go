@@ -91,6 +91,8 @@ type volumeRecord struct {
 	Receipts []receipt `json:"receipts,omitempty"` // only the previous version wrote them here
 	// Writer is zero in a volume that the previous version opened, until it is adopted.
 	Writer writerRecord `json:"writer,omitzero"`
+	// Made is when the volume was made, in Unix microseconds. It is 0 if the previous version opened it.
+	Made int64 `json:"made,omitempty"`
 	// HasInventory is false in a volume that the previous version opened.
 	HasInventory bool `json:"has_inventory,omitempty"`
 	// AdmittedIndexes is how much of the pool for indexes the chain took when the volume was opened.

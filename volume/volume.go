@@ -20,6 +20,7 @@ type Volume struct {
 	m       *Manager
 	id      uint64
 	name    string
+	made    time.Time
 	image   *Image           // may be nil
 	overlay *overlay.Overlay // nil if it is broken
 	broken  error            // why it could not be adopted
@@ -55,9 +56,15 @@ func (m *Manager) blankVolume(id uint64, record volumeRecord) *Volume {
 		record.Writer = m.disk.adoptedWriter(id)
 	}
 	v := &Volume{m: m, id: id, name: record.Name, record: record, publishing: newTurn(), last: none}
+	now := time.Now()
+	age := now.Sub(time.UnixMicro(record.Made))
+	v.made = now.Add(-max(age, 0)) // the clock may have been set back
 	v.ctx, v.cancel = context.WithCancelCause(m.tasks.ctx)
 	return v
 }
+
+// Made returns when the volume was made, with a monotonic reading.
+func (v *Volume) Made() time.Time { return v.made }
 
 // newVolume makes a volume of a chain and some new files. It exists once its record
 // is written, which is the last step.
@@ -69,6 +76,7 @@ func (m *Manager) newVolume(record volumeRecord, base *chain, newFiles map[strin
 	record.Boot = m.options.BootID
 	record.Base.Chain = base.record
 	record.HasInventory = true
+	record.Made = time.Now().UnixMicro()
 	v := m.blankVolume(id, record)
 	v.base = base
 	base.Retain()

@@ -83,6 +83,7 @@ func (c *Client) CreateVolume(ctx context.Context, req *api.CreateVolumeRequest)
 // It also looks the volume's ID up if the request has none.
 func (c *Client) CheckpointVolume(ctx context.Context, req *api.CheckpointVolumeRequest) (*api.CheckpointVolumeResponse, error) {
 	req = proto.CloneOf(req)
+	req.StartedUnixMs = cmp.Or(req.StartedUnixMs, time.Now().UnixMilli())
 	req.Token = cmp.Or(req.Token, rand.Text())
 	err := c.identify(ctx, req.Name, &req.Id)
 	if err != nil {
@@ -122,12 +123,13 @@ func (c *Client) CloseVolume(ctx context.Context, req *api.CloseVolumeRequest) (
 }
 
 // identify sets *id to the ID of the volume that has a name now, unless it is set or no name is given.
-// A call that carries the ID cannot reach a later volume of that name when it is repeated.
+// A call that carries the ID cannot reach a later volume of that name when it is repeated, and
+// neither can the lookup, which carries the time.
 func (c *Client) identify(ctx context.Context, name string, id *uint64) error {
 	if *id != 0 || name == "" {
 		return nil
 	}
-	listed, err := c.ListVolumes(ctx, &api.ListVolumesRequest{})
+	listed, err := c.ListVolumes(ctx, &api.ListVolumesRequest{StartedUnixMs: time.Now().UnixMilli()})
 	if err != nil {
 		return err
 	}

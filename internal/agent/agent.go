@@ -82,6 +82,7 @@ type Options struct {
 // An agent is the state of one server.
 type agent struct {
 	Options
+	began    time.Time // after the last server has ended, and before this one takes a call
 	health   health.Registry
 	locks    keyedLocks
 	captures *vmm.Allowance
@@ -123,7 +124,7 @@ func Serve(ctx context.Context, from supervisor.Inheritance, o Options) error {
 	if err != nil {
 		return err
 	}
-	a := &agent{Options: o, captures: vmm.NewAllowance(captureBytes), ready: make(chan struct{})}
+	a := &agent{Options: o, began: time.Now(), captures: vmm.NewAllowance(captureBytes), ready: make(chan struct{})}
 	stopCalls, err := a.listen()
 	if err != nil {
 		return err

@@ -16,6 +16,7 @@ func (a *agent) CheckpointVolume(ctx context.Context, req *api.CheckpointVolumeR
 	if len(req.Token) > maxTokenBytes {
 		return nil, api.Errorf(api.InvalidArgument, "a token has at most %d bytes", maxTokenBytes)
 	}
+	started := startOf(req.StartedUnixMs)
 	err := a.awaitReady(ctx)
 	if err != nil {
 		return nil, err
@@ -50,6 +51,12 @@ func (a *agent) CheckpointVolume(ctx context.Context, req *api.CheckpointVolumeR
 	if earlier != nil {
 		return &api.CheckpointVolumeResponse{Snapshot: earlier}, nil
 	}
+	if req.AcceptLoss {
+		err = a.fs.AcceptLoss(ctx, v, req.Token, isSurelyBefore(started, a.began))
+		if err != nil {
+			return nil, err
+		}
+	}
 	c, err := a.capture(ctx, v, req)
 	if err != nil {
 		return nil, err
@@ -62,6 +69,9 @@ func (a *agent) CheckpointVolume(ctx context.Context, req *api.CheckpointVolumeR
 	snapshot, err := c.checkpoint.Publish(ctx, options)
 	if err != nil {
 		return nil, err
+	}
+	if req.AcceptLoss {
+		a.fs.ForgetAcceptance(v, req.Token)
 	}
 	if c.leftOut != nil {
 		err = a.dropVM(ctx, v, *c.leftOut)
@@ -105,9 +115,6 @@ func (a *agent) capture(ctx context.Context, v *volume.Volume, req *api.Checkpoi
 		return captured{}, err
 	}
 	defer unlock()
-	if req.AcceptLoss {
-		a.fs.AcceptLoss(v)
-	}
 	done := v.UseReserve(capturedFiles(v)...)
 	defer done()
 	switch req.Vmm.(type) {

@@ -502,19 +502,7 @@ func TestAWritebackThatDiesWithItsServerRefusesCheckpoints(t *testing.T) {
 	h.AwaitSuccessor(old)
 	h.checkpoint("vm")
 
-	for hasFailed := false; !hasFailed; {
-		copy(pages, noise(len(pages)))
-		pid := h.Status().ServerPid
-		before := h.writtenBy(pid)
-		msync := w.begin("the msync", func() ([]byte, error) { return nil, unix.Msync(pages, unix.MS_SYNC) })
-		for h.writtenBy(pid) < before+mib && !msync.isDone() {
-			w.check(w.ctx.Err())
-		}
-		w.check(unix.Kill(int(pid), unix.SIGKILL))
-		hasFailed = msync.await() != nil
-		h.AwaitSuccessor(pid)
-	}
-	w.eventually("a second msync succeeds", func() bool { return unix.Msync(pages, unix.MS_SYNC) == nil })
+	h.killInWriteback(pages)
 	h.wantRefusal(1, "--accept-loss", "checkpoint", "vm")
 	h.checkpoint("idle")
 	old = h.Status().ServerPid
@@ -527,6 +515,26 @@ func TestAWritebackThatDiesWithItsServerRefusesCheckpoints(t *testing.T) {
 	w.check(err)
 	w.wantSnapshot(saved, files{"disk": disk})
 	h.checkpoint("vm")
+}
+
+// killInWriteback stores into a mapping and kills the server, until a writeback fails. It returns what it has stored.
+func (h host) killInWriteback(pages []byte) (stored []byte) {
+	w := h.w
+	for hasFailed := false; !hasFailed; {
+		stored = noise(len(pages))
+		copy(pages, stored)
+		pid := h.Status().ServerPid
+		before := h.writtenBy(pid)
+		msync := w.begin("the msync", func() ([]byte, error) { return nil, unix.Msync(pages, unix.MS_SYNC) })
+		for h.writtenBy(pid) < before+mib && !msync.isDone() {
+			w.check(w.ctx.Err())
+		}
+		w.check(unix.Kill(int(pid), unix.SIGKILL))
+		hasFailed = msync.await() != nil
+		h.AwaitSuccessor(pid)
+	}
+	w.eventually("a second msync succeeds", func() bool { return unix.Msync(pages, unix.MS_SYNC) == nil })
+	return stored
 }
 
 // writtenBy returns how many bytes a process has passed to system calls that write.

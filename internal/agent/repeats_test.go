@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"testing"
@@ -365,4 +366,32 @@ func TestTwoOpensWithNoTokenShareNoVolume(t *testing.T) {
 		w.wantError("another job's open", err, api.AlreadyExists)
 		w.wantErrorSaying(err, "upgrade the SDK")
 	}
+}
+
+// A call first looks its volume's ID up, and that request may be repeated too.
+func TestARepeatedLookupFindsNoLaterVolume(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.startHost()
+	h.create("slot", map[string]int64{"disk": page})
+	// The first try goes to a socket at which nobody answers, and the next one to the agent.
+	socket := filepath.Join(h.State, "other.sock")
+	silent, err := net.Listen("unix", socket)
+	w.check(err)
+	closing := w.begin("the close", func() ([]byte, error) {
+		_, err := agentclient.New(socket).CloseVolume(w.ctx, &api.CloseVolumeRequest{Name: "slot"})
+		return nil, err
+	})
+	firstTry, err := silent.Accept()
+	w.check(errors.Join(err, silent.Close()))
+	closing.wantWaiting()
+
+	h.close("slot")
+	h.create("slot", nil)
+	later := noise(page)
+	w.check(os.WriteFile(h.Path("slot", "disk"), later, 0o600))
+	h.KillServer()
+	w.check(os.Symlink(h.Socket(), socket))
+	w.check(firstTry.Close())
+	w.check(closing.await())
+	w.wantSnapshot(h.checkpoint("slot"), files{"disk": later})
 }

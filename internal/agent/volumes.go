@@ -125,16 +125,25 @@ func (a *agent) lockName(ctx context.Context, name string) (unlock func(), err e
 	return a.locks.lock(ctx, "name/"+name)
 }
 
-// takeStart returns when a call started, with a monotonic reading. It clears the request's field
-// for that time, which must not make a repeat look like another request.
+// takeStart is startOf, but clears the request's field, which must not make a repeat look like another request.
 func takeStart(startedUnixMs *int64) time.Time {
-	now := time.Now()
-	stated := *startedUnixMs
+	started := startOf(*startedUnixMs)
 	*startedUnixMs = 0
-	if stated <= 0 || stated > now.UnixMilli() {
+	return started
+}
+
+// startOf returns when a call started, with a monotonic reading.
+func startOf(startedUnixMs int64) time.Time {
+	now := time.Now()
+	if startedUnixMs <= 0 || startedUnixMs > now.UnixMilli() {
 		return now
 	}
-	return now.Add(time.UnixMilli(stated).Sub(now))
+	return now.Add(time.UnixMilli(startedUnixMs).Sub(now))
+}
+
+// isSurelyBefore reports whether a call started before an event, although its start was rounded down.
+func isSurelyBefore(started, event time.Time) bool {
+	return started.Add(time.Millisecond).Before(event)
 }
 
 // A volumeRequest opens or creates a volume.
@@ -286,13 +295,17 @@ func (a *agent) removeVolume(ctx context.Context, v *volume.Volume) error {
 	return err
 }
 
-func (a *agent) ListVolumes(ctx context.Context, _ *api.ListVolumesRequest) (*api.ListVolumesResponse, error) {
+func (a *agent) ListVolumes(ctx context.Context, req *api.ListVolumesRequest) (*api.ListVolumesResponse, error) {
+	started := startOf(req.StartedUnixMs)
 	err := a.awaitReady(ctx)
 	if err != nil {
 		return nil, err
 	}
 	resp := &api.ListVolumesResponse{}
 	for _, v := range a.manager.Volumes() {
+		if req.StartedUnixMs != 0 && isSurelyBefore(started, v.Made()) {
+			continue
+		}
 		resp.Volumes = append(resp.Volumes, a.describe(v))
 	}
 	return resp, nil

@@ -21,5 +21,5 @@ But the kernel reports a failed writeback to a new descriptor only if no process
 A server that has no resends leaves a link in the state directory until it has answered its last request. A server that finds that link treats each descriptor that is open for reading and writing as it would after the end of the mount: checkpoints are refused until the loss is accepted.
 A count of the writebacks under way would refuse less, but the server can die between taking a request and counting it.
 
-A write or a hole that failed in the same way can also leave the page cache different from the volume. So the new server drops the cached pages of the other files, and accepting the loss drops those of the rest.
+A write or a hole that failed in the same way can also leave the page cache different from the volume. So the new server drops the cached pages of the other files, and accepting the loss [saves those of the rest](accepting-a-loss-destroyed-cached-stores.md).
 This was tested with `--no-resend`, and not on an old kernel.

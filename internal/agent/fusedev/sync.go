@@ -54,15 +54,25 @@ func (s *Syncer) work(job func()) {
 }
 
 func syncFile(path string, device, inode uint64) error {
-	fd, err := unix.Open(path, unix.O_RDONLY|unix.O_NONBLOCK|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0)
+	fd, err := openNode(path, unix.O_RDONLY|unix.O_NONBLOCK, device, inode)
 	if err != nil {
-		return fmt.Errorf("%w: %w", ErrUnreachable, err)
+		return err
 	}
 	defer unix.Close(fd)
+	return unix.Fsync(fd)
+}
+
+// openNode opens the file at path, if it has the given device and inode numbers.
+func openNode(path string, flags int, device, inode uint64) (int, error) {
+	fd, err := unix.Open(path, flags|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return 0, fmt.Errorf("%w: %w", ErrUnreachable, err)
+	}
 	var stat unix.Statx_t
 	err = unix.Statx(fd, "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_INO, &stat)
 	if err != nil || unix.Mkdev(stat.Dev_major, stat.Dev_minor) != device || stat.Ino != inode {
-		return ErrUnreachable
+		unix.Close(fd)
+		return 0, ErrUnreachable
 	}
-	return unix.Fsync(fd)
+	return fd, nil
 }

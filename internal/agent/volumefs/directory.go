@@ -281,6 +281,7 @@ func (fs *FS) removeFile(f *file) error {
 	delete(d.files, f.name)
 	fs.nodes.Delete(f.id)
 	fs.o.Notes.remove(lossKey(f))
+	fs.o.Notes.remove(directKey(f))
 	fs.forgetWriters(f)
 	if f.name == fs.o.StateFile {
 		// A checkpoint may make this file again, and that does not go through createFile. The file

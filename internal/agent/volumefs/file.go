@@ -22,11 +22,13 @@ import (
 // before it returns, so a checkpoint includes it. Files that can change without the kernel's
 // knowledge are never cached. journal/disks-through-fuse.md has the measurements.
 func (fs *FS) openFlags(f *file) uint32 {
-	if f.isDiff || f.name == fs.o.StateFile {
+	if !fs.isCached(f) {
 		return fuse.FOPEN_DIRECT_IO | fuse.FOPEN_NOFLUSH
 	}
 	return fuse.FOPEN_KEEP_CACHE | fuse.FOPEN_NOFLUSH
 }
+
+func (fs *FS) isCached(f *file) bool { return !f.isDiff && f.name != fs.o.StateFile }
 
 // stale is the status for a file that was removed, or whose volume was closed.
 const stale = fuse.Status(unix.ESTALE)
@@ -120,6 +122,8 @@ func (fs *FS) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, f
 	if isWriteback {
 		// The kernel does not try again, so a refusal would lose the pages, and every later checkpoint.
 		ctx.Context = overlay.WithReserve(ctx.Context)
+	} else if in.Flags&unix.O_DIRECT != 0 {
+		fs.noteDirectWrite(f)
 	}
 	f.changes.Add(1)
 	n, err := fs.writeAt(ctx, f, data, int64(in.Offset))

@@ -59,6 +59,10 @@ func (fs *FS) Freeze(ctx context.Context, v *volume.Volume) (*volume.Checkpoint,
 
 // writeBack returns once the volume has all that was stored in its mappings before the call.
 func (fs *FS) writeBack(ctx context.Context, d *directory) error {
+	// The cache may have the only copy of lost stores, and syncFile may drop it.
+	if err := fs.Loss(d.volume); err != nil {
+		return err
+	}
 	for _, f := range d.allFiles() {
 		if !f.mappable.Load() {
 			continue

@@ -7,6 +7,7 @@
 package volumefs
 
 import (
+	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -68,6 +69,7 @@ type FS struct {
 	fuse.RawFileSystem // answers ENOSYS
 	o                  Options
 	syncer             *fusedev.Syncer
+	serverID           string // differs for each server
 	started            time.Time
 	warnings           rate.Sometimes // a guest can cause thousands a second
 	// hasUnrecordedLoss says that BeginServing could not make a note. The notes from which it drew
@@ -114,7 +116,9 @@ type file struct {
 	changes atomic.Int64
 	// mappable says that a process may have a writable, shared mapping of the file.
 	mappable atomic.Bool
-	writers  writerNotes
+	// isWrittenDirectly says that this server has seen a write with O_DIRECT.
+	isWrittenDirectly atomic.Bool
+	writers           writerNotes
 	// access is read-locked during a change, and locked by a removal and by Exclusively. The volume
 	// knows a file only by its name, so a write that outlasted the file could reach the next one.
 	access sync.RWMutex
@@ -127,6 +131,7 @@ func New(manager *volume.Manager, o Options) *FS {
 		RawFileSystem: fuse.NewDefaultRawFileSystem(),
 		o:             o,
 		syncer:        fusedev.NewSyncer(),
+		serverID:      rand.Text(),
 		started:       time.Now(),
 		warnings:      rate.Sometimes{First: 10, Interval: time.Second},
 		directories:   map[string]*directory{},

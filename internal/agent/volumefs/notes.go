@@ -69,6 +69,8 @@ func LoadNotes(dir string, volumes []*volume.Volume) (*Notes, error) {
 // prefixOf begins the key of each note about a volume.
 func prefixOf(v *volume.Volume) string { return fmt.Sprint(v.ID(), ".") }
 
+func (n *Notes) path(key string) string { return filepath.Join(n.dir, key) }
+
 // get returns the value of a note, or "" if there is none.
 func (n *Notes) get(key string) string {
 	n.mu.Lock()
@@ -79,9 +81,9 @@ func (n *Notes) get(key string) string {
 // addDurably makes a note, unless there is one with that key. The note outlasts a crash of its file
 // system, which can leave the volume's own files whole.
 func (n *Notes) addDurably(key, value string) error {
-	err := os.Symlink(value, filepath.Join(n.dir, key))
+	err := os.Symlink(value, n.path(key))
 	if errors.Is(err, fs.ErrExist) {
-		value, err = os.Readlink(filepath.Join(n.dir, key))
+		value, err = os.Readlink(n.path(key))
 	}
 	if err != nil {
 		return err
@@ -97,7 +99,7 @@ func (n *Notes) replace(key, value string) error {
 	}
 	n.replacing.Lock()
 	defer n.replacing.Unlock()
-	path := filepath.Join(n.dir, key)
+	path := n.path(key)
 	_ = os.Remove(path + ".new") // a server that died may have left it
 	err := os.Symlink(value, path+".new")
 	if err != nil {
@@ -118,7 +120,7 @@ func (n *Notes) remember(key, value string) {
 }
 
 func (n *Notes) remove(key string) {
-	_ = os.Remove(filepath.Join(n.dir, key)) // if it stays, it is removed with its volume's other notes
+	_ = os.Remove(n.path(key)) // if it stays, it is removed with its volume's other notes
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	delete(n.values, key)

@@ -67,7 +67,7 @@ func (fs *FS) allowForFailedRequests() {
 			fs.o.Log.Error("cannot record that a file may lack mapped stores; the next server tries again", "file", fs.pathOf(f), "error", err)
 			fs.hasUnrecordedLoss = true
 		}
-		// The cache may have the only copy of lost stores, so it stays until their loss is accepted.
+		// The cache may have the only copy of lost stores, which AcceptLoss saves.
 		if !f.wasAbandoned() && fs.o.Notes.get(lossKey(f)) == "" {
 			fs.o.Pusher.Invalidate(f.id, 0, 0)
 		}

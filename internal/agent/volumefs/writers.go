@@ -10,7 +10,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tidemark/tidemark/internal/agent/fusedev"
-	"github.com/tidemark/tidemark/volume"
 )
 
 // When a mount ends, the kernel drops what was stored through shared mappings and not yet written
@@ -130,11 +129,15 @@ func (fs *FS) forgetWriters(f *file) {
 	clear(f.writers.open)
 }
 
+// killedKey is the key of the note of abandonOpenWriters. No mount has the ID in it, so every server
+// takes the note as abandoned.
+func killedKey(f *file) string { return writerPrefix(f) + "killed" }
+
 // abandonOpenWriters records that a file may lack stores, if a process could have it mapped now.
 func (fs *FS) abandonOpenWriters(f *file) error {
 	f.writers.mu.Lock()
 	defer f.writers.mu.Unlock()
-	key := writerPrefix(f) + "killed" // no mount has this ID, so every server takes the note as abandoned
+	key := killedKey(f)
 	if len(f.writers.open) == 0 || slices.Contains(f.writers.abandoned, key) {
 		return nil
 	}
@@ -149,6 +152,13 @@ func (f *file) wasAbandoned() bool {
 	return len(f.writers.abandoned) > 0
 }
 
+// outlivedServer reports whether such writebacks may have failed with a server, which leaves their pages cached.
+func (f *file) outlivedServer() bool {
+	f.writers.mu.Lock()
+	defer f.writers.mu.Unlock()
+	return slices.Contains(f.writers.abandoned, killedKey(f))
+}
+
 func (fs *FS) acceptAbandoned(f *file) {
 	f.writers.mu.Lock()
 	defer f.writers.mu.Unlock()
@@ -156,19 +166,4 @@ func (fs *FS) acceptAbandoned(f *file) {
 		fs.o.Notes.remove(key)
 	}
 	f.writers.abandoned = nil
-}
-
-// AcceptLoss allows checkpoints of a volume again, although its files may lack what was stored in
-// their mappings before an earlier mount or server ended.
-func (fs *FS) AcceptLoss(v *volume.Volume) {
-	d := fs.directoryOf(v)
-	if d == nil {
-		return
-	}
-	for _, f := range d.allFiles() {
-		if f.wasAbandoned() && fs.o.Notes.get(lossKey(f)) == "" {
-			fs.undoInPageCache(f, 0, 0) // readers must not go on seeing stores that no checkpoint will have
-		}
-		fs.acceptAbandoned(f)
-	}
 }

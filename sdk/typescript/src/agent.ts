@@ -52,9 +52,9 @@ export class Agent {
   async openVolume(name: string, { timeoutMs, signal, token = newToken(), ...request }: OpenVolumeOptions): Promise<Volume> {
     request.startedUnixMs ??= Date.now();
     if (request.forkOf && !request.forkOfId) {
-      // With the ID, a repeat of this call cannot fork a later volume of the same name.
-      const volumes = await this.listVolumes({ timeoutMs, signal });
-      request.forkOfId = volumes.find((volume) => volume.name === request.forkOf)?.info.id ?? noVolume;
+      // With the time and then the ID, no repeat can fork a later volume of the same name.
+      const { volumes } = await this.service.listVolumes({ startedUnixMs: Date.now() }, { timeoutMs, signal });
+      request.forkOfId = volumes.find((volume) => volume.name === request.forkOf)?.id ?? noVolume;
     }
     const reply = await this.service.openVolume({ ...request, name, token }, { timeoutMs, signal });
     return new Volume(this.service, present(reply.volume));
@@ -93,7 +93,7 @@ export class Volume {
 
   /** Publishes the files as they are at one instant, and resolves once that is durable. Under a grant, the namespace is the grant's. */
   async checkpoint({ timeoutMs, signal, token = newToken(), ttlMs, ...request }: CheckpointOptions = {}): Promise<messages.Snapshot> {
-    const whole = { ...request, name: this.name, id: this.info.id, token, ttlMs: milliseconds(ttlMs) };
+    const whole = { startedUnixMs: Date.now(), ...request, name: this.name, id: this.info.id, token, ttlMs: milliseconds(ttlMs) };
     return present((await this.#service.checkpointVolume(whole, { timeoutMs, signal })).snapshot);
   }
 

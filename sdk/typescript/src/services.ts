@@ -249,6 +249,7 @@ const schema: Schema = {
     noVm: { type: "NoVm", shape: "optional" },
     asIs: { type: "boolean" },
     acceptLoss: { type: "boolean" },
+    startedUnixMs: { type: "number" },
   },
   CheckpointVolumeResponse: {
     snapshot: { type: "Snapshot", shape: "optional" },
@@ -525,6 +526,7 @@ const schema: Schema = {
     nextPageToken: { type: "string" },
   },
   ListVolumesRequest: {
+    startedUnixMs: { type: "number" },
   },
   ListVolumesResponse: {
     volumes: { type: "Volume", shape: "list" },

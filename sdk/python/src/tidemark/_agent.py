@@ -143,6 +143,7 @@ class Volume:
             no_vm=vmm if isinstance(vmm, messages.NoVm) else None,
             as_is=as_is,
             accept_loss=accept_loss,
+            started_unix_ms=_now_ms(),
         )
         return present(self._service.checkpoint_volume(request).snapshot)
 

@@ -150,7 +150,10 @@ class CheckpointVolumeRequest:
     """If the agent's mount ends while a file is open for reading and writing, that file may lack what
     was stored through a shared mapping, and the volume's checkpoints are refused. This field accepts
     the files as they are now, for this checkpoint and later ones. Do not set it as a matter of course.
-    Before Linux 6.9, the death of the agent's server has the same effect."""
+    Before Linux 6.9, the death of the agent's server has the same effect. A call accepts nothing
+    if the agent has restarted since it, or another call with its token, began."""
+    started_unix_ms: int = 0
+    """When the call was first tried, by this host's clock. The SDKs and the command line always send it."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -677,7 +680,9 @@ class ListSnapshotsResponse:
 
 @dataclass(frozen=True, kw_only=True)
 class ListVolumesRequest:
-    pass
+    started_unix_ms: int = 0
+    """If set, volumes that were made after this time of the host's clock are left out. A call that looks
+    an ID up sends its own start, so that a repeat of the lookup finds no later volume of the same name."""
 
 
 @dataclass(frozen=True, kw_only=True)

@@ -1,0 +1,113 @@
+package agent_test
+
+import (
+	"bytes"
+	"os"
+	"strings"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/tidemark/tidemark/api"
+)
+
+// The pages of a failed writeback stay in the cache, where they are the only copy of their stores.
+func TestAcceptingALossSavesTheCachedStores(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.startHost("--no-resend")
+	h.create("vm", map[string]int64{"disk": 64*mib - 100})
+	pages := w.mapShared(h.Path("vm", "disk"))
+	stored := h.killInWriteback(pages)
+	h.wantRefusal(1, "--accept-loss", "checkpoint", "vm")
+	saved := h.volume("checkpoint", "vm", "--accept-loss")
+	w.wantBytes("the mapping", pages, stored)
+	w.wantSnapshot(saved, files{"disk": stored})
+}
+
+// A VM's disk may have gigabytes in the cache, which must not all count as changed.
+func TestAcceptingALossWritesNoPageThatTheVolumeHas(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.startHost("--no-resend")
+	content := noise(16 * mib)
+	h.open("vm", w.push(files{"disk": content}))
+	w.wantBytes("the mapping", w.mapShared(h.Path("vm", "disk")), content)
+	h.KillServer()
+	h.wantRefusal(1, "--accept-loss", "checkpoint", "vm")
+	h.volume("checkpoint", "vm", "--accept-loss")
+	listed, err := h.ListVolumes(w.ctx, &api.ListVolumesRequest{})
+	w.check(err)
+	if stored := listed.Volumes[0].StoredBytes; stored > 17*mib || listed.Volumes[0].Depth > 2 {
+		t.Fatalf("the volume has %d bytes in the bucket, although its 16 MiB have not changed", stored)
+	}
+}
+
+// A page that is read into the cache during a direct write can be older than the volume's.
+func TestAcceptingALossUndoesNoDirectWrite(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.startHost("--no-resend")
+	const size = 64 * page
+	h.create("vm", map[string]int64{"disk": size})
+	disk, err := os.OpenFile(h.Path("vm", "disk"), os.O_RDWR|unix.O_DIRECT, 0)
+	w.check(err)
+	defer disk.Close()
+	for round := range 10 {
+		h.KillServer()
+		_, err = os.ReadFile(h.Path("vm", "disk"))
+		w.check(err)
+		accepting := w.begin("the checkpoint", func() ([]byte, error) {
+			_, err := h.CheckpointVolume(w.ctx, &api.CheckpointVolumeRequest{Name: "vm", AcceptLoss: true})
+			return nil, err
+		})
+		for got := make([]byte, size); !accepting.isDone(); {
+			data := noise(size)
+			_, err = disk.WriteAt(data, 0)
+			w.check(err)
+			_, err = disk.ReadAt(got, 0)
+			w.check(err)
+			if !bytes.Equal(got, data) {
+				t.Fatalf("a direct write was undone in round %d", round)
+			}
+		}
+		w.check(accepting.await())
+	}
+}
+
+// Whoever accepts a loss has not checked the files for a later one.
+func TestARepeatAcceptsNoLaterLoss(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.startHost()
+	h.create("vm", map[string]int64{"disk": page})
+	w.mapShared(h.Path("vm", "disk"))
+	h.endMount()
+	copy(w.mapShared(h.Path("vm", "disk")), noise(page))
+	accept := func(token string) *pending {
+		return w.begin("the checkpoint", func() ([]byte, error) {
+			_, err := h.CheckpointVolume(w.ctx, &api.CheckpointVolumeRequest{Name: "vm", AcceptLoss: true, Token: token})
+			return nil, err
+		})
+	}
+	wantRefused := func(what string, call *pending) {
+		t.Helper()
+		if err := call.await(); err == nil || !strings.Contains(err.Error(), "--accept-loss") {
+			t.Errorf("%s got the error %v, and should have been refused", what, err)
+		}
+	}
+
+	hasBegun, resume := w.stallNextUpload()
+	uploading := accept("first")
+	w.eventually("the upload has begun", hasBegun)
+	h.KillAll()
+	resume()
+	h.start()
+	wantRefused("the client's repeat", uploading)
+	wantRefused("the caller's repeat", accept("first"))
+	w.check(accept("second").await())
+
+	w.mapShared(h.Path("vm", "disk"))
+	w.check(unix.Kill(int(h.Status().ServerPid), unix.SIGSTOP))
+	unread := accept("third")
+	unread.wantWaiting()
+	h.endMount()
+	wantRefused("a call that no server had read", unread)
+	w.check(accept("fourth").await())
+}

@@ -1,0 +1,115 @@
+package fusedev
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"runtime/debug"
+	"sync/atomic"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// RescueCommand is the program's hidden command that calls RunRescue with its arguments.
+const RescueCommand = "rescue-pages"
+
+// rescueWindow is how much of a file is mapped at a time.
+const rescueWindow = 1 << 30
+
+// Rescue has the kernel write back those cached pages of a file that differ from what the server
+// has, although they count as clean. The file must have the given device and inode numbers. Rescue
+// writes no more once something exists at the path unless.
+//
+// Another process does the work. A page fault can wait for the server while it holds a lock on its
+// address space, so a server that mapped its own files could deadlock.
+func Rescue(ctx context.Context, path string, device, inode uint64, unless string) error {
+	cmd := exec.CommandContext(ctx, "/proc/self/exe", RescueCommand, path, fmt.Sprint(device), fmt.Sprint(inode), unless)
+	done := make(chan error, 1)
+	go func() {
+		output, err := cmd.CombinedOutput()
+		if err != nil {
+			err = fmt.Errorf("%w: %s", err, bytes.TrimSpace(output))
+		}
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		return err
+	case <-ctx.Done(): // even a killed process waits for the requests that it has sent
+		return ctx.Err()
+	}
+}
+
+// RunRescue is the work of Rescue. A server must not call it.
+func RunRescue(path string, device, inode uint64, unless string) (err error) {
+	debug.SetPanicOnFault(true)
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("a page cannot be read, or the file has shrunk: %v", cause)
+		}
+	}()
+	fd, err := openNode(path, unix.O_RDWR|unix.O_DIRECT, device, inode)
+	if err != nil {
+		return err
+	}
+	file := os.NewFile(uintptr(fd), path)
+	defer file.Close()
+	_ = file.Sync() // it may report the very writebacks that we are about to repeat
+	size, err := file.Seek(0, io.SeekEnd)
+	for offset := int64(0); err == nil && offset < size; offset += rescueWindow {
+		err = rescueRange(file, offset, int(min(rescueWindow, size-offset)), unless)
+	}
+	if err != nil {
+		return err
+	}
+	return file.Sync()
+}
+
+// rescueRange makes dirty each cached page that differs from a direct read. It adds zero to the page
+// atomically, so the kernel orders that with other processes' stores and writes, and none is undone.
+func rescueRange(file *os.File, offset int64, length int, unless string) error {
+	pages, err := unix.Mmap(int(file.Fd()), offset, length, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	if err != nil {
+		return err
+	}
+	defer unix.Munmap(pages)
+	page := os.Getpagesize()
+	resident := make([]byte, (length+page-1)/page)
+	_, _, errno := unix.Syscall(unix.SYS_MINCORE, uintptr(unsafe.Pointer(&pages[0])), uintptr(length), uintptr(unsafe.Pointer(&resident[0])))
+	if errno != 0 {
+		return errno
+	}
+	served := make([]byte, maxTransfer)
+	for start := 0; start < length; {
+		end := start
+		for end < length && end-start < len(served) && resident[end/page]&1 != 0 {
+			end += page
+		}
+		if end == start {
+			start += page
+			continue
+		}
+		n, err := file.ReadAt(served[:end-start], offset+int64(start))
+		if err != nil && !errors.Is(err, io.EOF) {
+			return err
+		}
+		n = min(n, length-start)
+		for at := 0; at < n; at += page {
+			cached := pages[start+at : start+min(at+page, n)]
+			if bytes.Equal(cached, served[at:at+len(cached)]) {
+				continue
+			}
+			if _, err := os.Lstat(unless); err == nil {
+				return nil
+			}
+			atomic.AddUint32((*uint32)(unsafe.Pointer(&cached[0])), 0)
+		}
+		start = end
+	}
+	return nil
+}
