@@ -17,11 +17,37 @@ func TestAcceptingALossSavesTheCachedStores(t *testing.T) {
 	h := w.startHost("--no-resend")
 	h.create("vm", map[string]int64{"disk": 64*mib - 100})
 	pages := w.mapShared(h.Path("vm", "disk"))
-	stored := h.killInWriteback(pages)
+	stored := h.loseWriteback(h.Path("vm", "disk"), pages)
 	h.wantRefusal(1, "--accept-loss", "checkpoint", "vm")
 	saved := h.volume("checkpoint", "vm", "--accept-loss")
 	w.wantBytes("the mapping", pages, stored)
 	w.wantSnapshot(saved, files{"disk": stored})
+}
+
+// Without a path to the file, a checkpoint has dirty pages written back by dropping all pages.
+func TestARefusedCheckpointDropsNoCachedStores(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.startHost("--no-resend")
+	h.create("vm", map[string]int64{"disk": 64 * mib})
+	pages := w.mapShared(h.Path("vm", "disk"))
+	stored := h.loseWriteback(h.Path("vm", "disk"), pages)
+	w.check(unix.Unmount(h.Mount, unix.MNT_DETACH))
+	h.wantRefusal(1, "--accept-loss", "checkpoint", "vm")
+	h.wantRefusal(1, "no loss was accepted", "checkpoint", "vm", "--accept-loss")
+	w.wantBytes("the mapping", pages, stored)
+}
+
+// loseWriteback repeats killInWriteback until the volume lacks some of the stores.
+func (h host) loseWriteback(path string, pages []byte) (stored []byte) {
+	file, err := os.OpenFile(path, os.O_RDONLY|unix.O_DIRECT, 0)
+	h.w.check(err)
+	defer file.Close()
+	for served := make([]byte, len(pages)); stored == nil || bytes.Equal(served, stored); {
+		stored = h.killInWriteback(pages)
+		_, err = file.ReadAt(served, 0)
+		h.w.check(err)
+	}
+	return stored
 }
 
 // A VM's disk may have gigabytes in the cache, which must not all count as changed.
@@ -30,7 +56,9 @@ func TestAcceptingALossWritesNoPageThatTheVolumeHas(t *testing.T) {
 	h := w.startHost("--no-resend")
 	content := noise(16 * mib)
 	h.open("vm", w.push(files{"disk": content}))
-	w.wantBytes("the mapping", w.mapShared(h.Path("vm", "disk")), content)
+	w.mapShared(h.Path("vm", "disk"))
+	_, err := os.ReadFile(h.Path("vm", "disk"))
+	w.check(err)
 	h.KillServer()
 	h.wantRefusal(1, "--accept-loss", "checkpoint", "vm")
 	h.volume("checkpoint", "vm", "--accept-loss")

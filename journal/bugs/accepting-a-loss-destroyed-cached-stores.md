@@ -2,7 +2,7 @@
 
 - **Bugs:** new
 - **Status:** fixed
-- **Tests:** `TestAcceptingALossSavesTheCachedStores`, `TestAcceptingALossWritesNoPageThatTheVolumeHas` and `TestAcceptingALossUndoesNoDirectWrite` in `internal/agent`
+- **Tests:** `TestAcceptingALossSavesTheCachedStores`, `TestARefusedCheckpointDropsNoCachedStores`, `TestAcceptingALossWritesNoPageThatTheVolumeHas` and `TestAcceptingALossUndoesNoDirectWrite` in `internal/agent`
 - **Cost:** After a kill without resends, the checkpoint with `accept_loss` first compares the cached pages of each affected file with the volume, and is refused if it cannot reach the file through the mount. A file that is written with `O_DIRECT` takes one more note.
 - **Found by:** the tester of the fix for mapped stores on old kernels
 
