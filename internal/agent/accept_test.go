@@ -69,35 +69,24 @@ func TestAcceptingALossWritesNoPageThatTheVolumeHas(t *testing.T) {
 	}
 }
 
-// A page that is read into the cache during a direct write can be older than the volume's.
-func TestAcceptingALossUndoesNoDirectWrite(t *testing.T) {
+// A page that is read into the cache during a direct write can be older than the volume's. So in a file
+// that has had such writes, neither copy of a page may replace the other.
+func TestAcceptingALossLeavesADirectlyWrittenFileAlone(t *testing.T) {
 	w := newWorld(t, 1)
 	h := w.startHost("--no-resend")
-	const size = 64 * page
-	h.create("vm", map[string]int64{"disk": size})
+	served := make([]byte, 64*mib)
+	h.create("vm", map[string]int64{"disk": int64(len(served))})
 	disk, err := os.OpenFile(h.Path("vm", "disk"), os.O_RDWR|unix.O_DIRECT, 0)
 	w.check(err)
 	defer disk.Close()
-	for round := range 10 {
-		h.KillServer()
-		_, err = os.ReadFile(h.Path("vm", "disk"))
-		w.check(err)
-		accepting := w.begin("the checkpoint", func() ([]byte, error) {
-			_, err := h.CheckpointVolume(w.ctx, &api.CheckpointVolumeRequest{Name: "vm", AcceptLoss: true})
-			return nil, err
-		})
-		for got := make([]byte, size); !accepting.isDone(); {
-			data := noise(size)
-			_, err = disk.WriteAt(data, 0)
-			w.check(err)
-			_, err = disk.ReadAt(got, 0)
-			w.check(err)
-			if !bytes.Equal(got, data) {
-				t.Fatalf("a direct write was undone in round %d", round)
-			}
-		}
-		w.check(accepting.await())
-	}
+	_, err = disk.WriteAt(noise(page), 0)
+	w.check(err)
+	pages := w.mapShared(h.Path("vm", "disk"))
+	stored := h.loseWriteback(h.Path("vm", "disk"), pages)
+	_, err = disk.ReadAt(served, 0)
+	w.check(err)
+	w.wantSnapshot(h.volume("checkpoint", "vm", "--accept-loss"), files{"disk": served})
+	w.wantBytes("the mapping", pages, stored)
 }
 
 // Whoever accepts a loss has not checked the files for a later one.

@@ -2,7 +2,7 @@
 
 - **Bugs:** new
 - **Status:** fixed
-- **Tests:** `TestAcceptingALossSavesTheCachedStores`, `TestARefusedCheckpointDropsNoCachedStores`, `TestAcceptingALossWritesNoPageThatTheVolumeHas` and `TestAcceptingALossUndoesNoDirectWrite` in `internal/agent`
+- **Tests:** `TestAcceptingALossSavesTheCachedStores`, `TestARefusedCheckpointDropsNoCachedStores`, `TestAcceptingALossWritesNoPageThatTheVolumeHas` and `TestAcceptingALossLeavesADirectlyWrittenFileAlone` in `internal/agent`
 - **Cost:** After a kill without resends, the checkpoint with `accept_loss` first compares the cached pages of each affected file with the volume, and is refused if it cannot reach the file through the mount. A file that is written with `O_DIRECT` takes one more note.
 - **Found by:** the tester of the fix for mapped stores on old kernels
 
@@ -21,4 +21,4 @@ The volume is now made to agree with the cache. A child process maps the file, c
 
 The server does not map the file itself, because a page fault could hold the lock on its address space while waiting for it. `NOTIFY_RETRIEVE` stops at the first page that is not cached, and its answer would race with writes. Making all resident pages dirty could exceed the volume's budget, and lose them for good.
 
-A file that also changes past the cache is left as it is, because there a page that differs may be the older one. That is `state`, the memory diff, and any file that has been written with `O_DIRECT`. Their cached stores are neither dropped nor saved. A page that the kernel evicts before the loss is accepted is gone.
+A file that also changes past the cache is left as it is, because there a page that differs may be the older one. That is `state`, the memory diff, and any file that has been written with `O_DIRECT`. Their cached stores are neither dropped nor saved. For `O_DIRECT` that danger follows from how the kernel invalidates pages; a test that raced such writes did not provoke it. A page that the kernel evicts before the loss is accepted is gone.
