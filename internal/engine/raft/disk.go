@@ -31,6 +31,7 @@ import (
 //	shard-3/replica-2/refill   how far its log must get to count as a copy, if it began empty
 //	shard-3/replica-2/differs  the nodes whose rows differ from those, if any ever did
 //	shard-3/aside              a damaged or removed replica, until the shard has a leader
+//	shard-3/aside-1000         the same, if the shard's last forced start had that number
 //	shard-3/given-up-7-912-…   a replica from before a forced start, by the end of its log and the time
 const (
 	walDir       = "wal"

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -109,15 +110,14 @@ func (k *supervisor) removed() bool {
 }
 
 // obsolete reports whether a removed replica's files may be set aside. While the shard has no leader,
-// they may have the best log that is left. So the replica stays at the gate, where a forced start
-// finds it, unless its node has been given another.
+// they may have the best log that is left, if only after a repair. So the replica stays at the gate,
+// where a forced start finds it, unless its node has been given another.
 func (k *supervisor) obsolete(d *disk) bool {
 	if !k.removed() {
 		return false
 	}
 	members := k.members()
-	usable := k.damage == nil && d.status().Log.Index > 0 && !k.givenUp(d, members.Era())
-	return !usable || members.At(k.e.self.URL) != 0 || k.e.Leader(k.shard) != ""
+	return k.givenUp(d, members.Era()) || members.At(k.e.self.URL) != 0 || k.e.Leader(k.shard) != ""
 }
 
 func (k *supervisor) run(ctx context.Context, lead engine.Lead) {
@@ -257,13 +257,26 @@ func (k *supervisor) close(d *disk) {
 // be of another history, may well be the last copy. So they get a place of their own, and stay until
 // an operator deletes them.
 func (k *supervisor) placeAside(d *disk, era uint64) string {
+	aside := k.asideDir() // named first, since a start may be forced at any moment
 	if !k.givenUp(d, era) {
-		return k.dir(asideDir)
+		return aside
 	}
-	last := d.status().Log
-	aside := k.dir(fmt.Sprintf(givenUpDir, last.Term, last.Index, time.Now().UnixNano()))
-	k.log.Warn("keeping a replica that may have commits which the shard lacks; delete it when you are sure", "dir", aside)
-	return aside
+	return k.placeGivenUp(d.status().Log)
+}
+
+// asideDir returns the place for files that are set aside now. Each forced start changes it.
+func (k *supervisor) asideDir() string {
+	if forced := k.members().Forced; forced > 0 {
+		return k.dir(fmt.Sprint(asideDir, "-", forced))
+	}
+	return k.dir(asideDir)
+}
+
+// placeGivenUp returns a new place for files that stay. last is the end of their log, or zero.
+func (k *supervisor) placeGivenUp(last cluster.Position) string {
+	dir := k.dir(fmt.Sprintf(givenUpDir, last.Term, last.Index, time.Now().UnixNano()))
+	k.log.Warn("keeping a replica that may have commits which the shard lacks; delete it when you are sure", "dir", dir)
+	return dir
 }
 
 // givenUp reports whether the files are from before the shard's era, or may be of another history.
@@ -293,12 +306,21 @@ func (k *supervisor) setAside(aside string) error {
 }
 
 // dropAside deletes some of the files that were set aside. It takes about a tick at most, because the
-// replica's other work waits for it.
+// replica's other work waits for it. If a start has been forced since, the leader may lack their
+// commits, so they are kept like all else that it gave up.
 func (k *supervisor) dropAside() {
 	if !k.hasAside || k.e.Leader(k.shard) == "" {
 		return
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), tick)
 	defer cancel()
-	k.hasAside = dirs.RemoveAll(ctx, k.dir(asideDir)) != nil
+	present := k.asideDir()
+	entries, _ := os.ReadDir(k.dir("")) // what is not listed is left until the next start
+	err := dirs.RemoveAll(ctx, present)
+	for _, entry := range entries {
+		if dir := k.dir(entry.Name()); strings.HasPrefix(entry.Name(), asideDir) && dir != present {
+			err = errors.Join(err, os.Rename(dir, k.placeGivenUp(cluster.Position{})))
+		}
+	}
+	k.hasAside = err != nil
 }

@@ -172,6 +172,19 @@ func TestAForcedStartCanBeginFromAReplicaThatWasRemoved(t *testing.T) {
 	old.awaitRow("k", "acknowledged")
 }
 
+// All the present voters are lost, just after one has told the former voter of its removal.
+func TestAForcedStartCanBeginFromARemovedReplicaAlone(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 1, 3)
+	removed, _, joiner := removeWhileDown(c)
+	joiner.start()
+	removed.start()
+	removed.wantStalled("was removed")
+	joiner.stop()
+	c.forceFrom(removed)
+	c.want(0, "k", "acknowledged")
+}
+
 func TestARemovedReplicaGoesOnceTheShardHasALeader(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, 1, 3)
@@ -183,6 +196,66 @@ func TestARemovedReplicaGoesOnceTheShardHasALeader(t *testing.T) {
 	c.wantEra(false)
 	c.eventually(func() error {
 		if left, _ := filepath.Glob(filepath.Join(removed.dir, "shard-0", "*")); len(left) > 0 {
+			return fmt.Errorf("%v is left", left)
+		}
+		return nil
+	})
+}
+
+// An earlier version set a removed replica aside at once, and so does a node that has been given another.
+func TestFilesThatWereSetAsideOutliveAForcedStart(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 1, 3)
+	removed, old, joiner := removeWhileDown(c)
+	c.must(os.Rename(removed.replicaPath(), filepath.Join(removed.dir, "shard-0", "aside")))
+	c.must(os.RemoveAll(filepath.Join(joiner.dir, "shard-0")))
+	c.start(old, joiner, removed)
+	c.forceFrom(old)
+	c.want(0, "k", "old")
+	removed.awaitGivenUp()
+}
+
+// replicaPath returns the directory of a stopped node's replica of shard 0.
+func (n *testNode) replicaPath() string {
+	n.c.Helper()
+	found, _ := filepath.Glob(filepath.Join(n.dir, "shard-0", "replica-*"))
+	if len(found) != 1 {
+		n.c.Fatalf("%s has the replicas %v", n.url, found)
+	}
+	return found[0]
+}
+
+func TestARemovedReplicaThatCannotBeOpenedMayStillBeRepaired(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 1, 3)
+	removed, old, joiner := removeWhileDown(c)
+	c.must(os.RemoveAll(filepath.Join(joiner.dir, "shard-0")))
+	rows := filepath.Join(removed.replicaPath(), "rows")
+	intact := filepath.Join(c.TempDir(), "rows")
+	c.must(os.Rename(rows, intact))
+	c.must(os.WriteFile(rows, nil, 0o600))
+	c.start(old, joiner, removed)
+	removed.wantStalled("was removed")
+
+	removed.stop()
+	c.must(os.Remove(rows))
+	c.must(os.Rename(intact, rows))
+	removed.start()
+	c.forceFrom(removed)
+	c.want(0, "k", "acknowledged")
+}
+
+func TestFilesThatAreSetAsideAfterAForcedStartAreDeleted(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 1, 3)
+	_, learner := outageWithLearner(c)
+	c.forceFrom(learner)
+	c.want(0, "k", "acknowledged")
+	c.start(c.nodes[1:3]...)
+	c.awaitBalance(3)
+	learner.moveTo(c.addNode())
+	c.eventually(func() error {
+		if left, _ := filepath.Glob(filepath.Join(learner.dir, "shard-0", "*")); len(left) > 0 {
 			return fmt.Errorf("%v is left", left)
 		}
 		return nil
