@@ -93,7 +93,7 @@ func (r *remote) forceStalled(ctx context.Context, cmd *cobra.Command, wanted fu
 func (r *remote) firstStatus(ctx context.Context) (raft.Status, error) {
 	var failures error
 	for _, url := range r.nodes {
-		status, err := raft.StatusOf(ctx, r.http, url)
+		status, err := raft.PlanOf(ctx, r.http, url)
 		if err == nil {
 			return status, nil
 		}
@@ -117,6 +117,9 @@ func forcePlan(stalled []cluster.Override) string {
 		}
 		if o.RecordAhead {
 			plan.WriteString("  The bucket knows of commits that no voter in reach has. The shard may have moved to nodes that are down.\n")
+		}
+		if o.ListError != "" {
+			fmt.Fprintf(&plan, "  The shard may have moved to nodes that are down, since its member list cannot be read: %s\n", o.ListError)
 		}
 	}
 	return plan.String() + `

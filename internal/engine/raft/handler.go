@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/engine/raft/cluster"
@@ -26,6 +27,9 @@ const (
 	confirmQuorumPath = "/cluster/vouch/"
 	forcePath         = "/cluster/force/"
 	storedListPath    = "/cluster/stored-list/"
+
+	// planQuery asks for a status as PlanOf does. Earlier versions ignore it.
+	planQuery = "plan"
 )
 
 // Status is what a node tells an operator.
@@ -88,7 +92,7 @@ func (e *Engine) withReplica(serve func(*replica, http.ResponseWriter, *http.Req
 	}
 }
 
-func (e *Engine) serveStatus(w http.ResponseWriter, _ *http.Request) {
+func (e *Engine) serveStatus(w http.ResponseWriter, req *http.Request) {
 	view := e.peers.View()
 	status := Status{Repository: e.self.Repository, Report: view.Nodes[e.self.URL].Report}
 	for _, shard := range slices.Sorted(maps.Keys(view.Members)) {
@@ -96,7 +100,30 @@ func (e *Engine) serveStatus(w http.ResponseWriter, _ *http.Request) {
 			status.Stalled = append(status.Stalled, o)
 		}
 	}
+	if req.URL.Query().Has(planQuery) {
+		e.completePlan(req.Context(), view, status.Stalled)
+	}
 	gossip.Answer(w, status, nil)
+}
+
+// completePlan adds what the bucket knows to each override. The replicas report that too, but only
+// those that wait at the gate, and only once they have got round to reading it.
+func (e *Engine) completePlan(ctx context.Context, view cluster.View, stalled []cluster.Override) {
+	if e.opts.Lists == nil {
+		return
+	}
+	var reads sync.WaitGroup
+	for i, o := range stalled {
+		reads.Go(func() {
+			stored, err := e.fetchList(ctx, o.Shard, view)
+			if err != nil {
+				stalled[i].ListError = err.Error()
+				return
+			}
+			stalled[i] = view.WithStored(o, stored)
+		})
+	}
+	reads.Wait()
 }
 
 // force hands an operator's override to the shard's supervisor. If the supervisor does not accept
@@ -129,6 +156,13 @@ func (e *Engine) force(ctx context.Context, shard ids.Shard) error {
 // StatusOf asks a node for its status. The client may be nil.
 func StatusOf(ctx context.Context, client *http.Client, url string) (status Status, err error) {
 	err = gossip.Caller{HTTP: client}.Call(ctx, http.MethodGet, url+statusPath, &status)
+	return status, err
+}
+
+// PlanOf is StatusOf for an operator who is about to force a start. If a shard is stalled, the node
+// first asks the bucket whether it has moved, which may take some seconds.
+func PlanOf(ctx context.Context, client *http.Client, url string) (status Status, err error) {
+	err = gossip.Caller{HTTP: client}.Call(ctx, http.MethodGet, url+statusPath+"?"+planQuery, &status)
 	return status, err
 }
 

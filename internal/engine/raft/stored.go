@@ -74,7 +74,7 @@ func (k *supervisor) checkStored(ctx context.Context, view cluster.View, since t
 			return err
 		}
 	}
-	stored, err := k.fetchList(ctx, view)
+	stored, err := k.e.fetchList(ctx, k.shard, view)
 	if err != nil {
 		return fmt.Errorf("asking the first bucket whether the shard has moved: %w", err)
 	}
@@ -117,7 +117,7 @@ func (k *supervisor) explainWait(ctx context.Context, view cluster.View, since t
 // fetchList reads the stored list. If that takes long or fails, the other voters are asked to read
 // it too, since a shard can serve as long as one of them reaches the store. They are also asked if
 // this disk lacks the recorded commit, since one disk that has it is enough.
-func (k *supervisor) fetchList(ctx context.Context, view cluster.View) (cluster.StoredList, error) {
+func (e *Engine) fetchList(ctx context.Context, shard ids.Shard, view cluster.View) (cluster.StoredList, error) {
 	ctx, cancel := context.WithTimeout(ctx, listTimeout)
 	defer cancel()
 	type answer struct {
@@ -125,22 +125,22 @@ func (k *supervisor) fetchList(ctx context.Context, view cluster.View) (cluster.
 		stored cluster.StoredList
 		err    error
 	}
-	voters := view.Members[k.shard].Voters
+	voters := view.Members[shard].Voters
 	answers := make(chan answer, len(voters)+1)
 	go func() {
-		stored, err := k.e.consultBucket(ctx, k.shard)
+		stored, err := e.consultBucket(ctx, shard)
 		answers <- answer{true, stored, err}
 	}()
 	asked := 1
 	for _, url := range voters {
-		if url == k.e.self.URL {
+		if url == e.self.URL {
 			continue
 		}
 		asked++
 		go func() {
 			var a answer
 			clock.Sleep(ctx, listRetry)
-			a.err = k.e.self.Call(ctx, http.MethodGet, fmt.Sprint(url, storedListPath, k.shard), &a.stored)
+			a.err = e.self.Call(ctx, http.MethodGet, fmt.Sprint(url, storedListPath, shard), &a.stored)
 			answers <- a
 		}()
 	}

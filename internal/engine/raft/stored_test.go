@@ -280,6 +280,30 @@ func TestAForcedStartNamesTheNodesThatTheShardHasMovedTo(t *testing.T) {
 	})
 }
 
+// No replica has read the list yet, since the bucket was down until the operator asked.
+func TestThePlanOfAForcedStartReadsTheMemberListItself(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 1, 3)
+	founders, joiners := outdateMemberList(c, 1)
+	c.bucketDown.Store(true)
+	c.start(founders[1:]...)
+	founders[1].wantStalled(founders[0].url)
+	plan := func() cluster.Override {
+		status, err := PlanOf(t.Context(), nil, founders[1].url)
+		if err != nil || len(status.Stalled) != 1 {
+			t.Fatalf("the operator is offered %+v (%v)", status.Stalled, err)
+		}
+		return status.Stalled[0]
+	}
+	if o := plan(); o.ListError == "" {
+		t.Errorf("with the bucket down, the operator is offered %+v", o)
+	}
+	c.bucketDown.Store(false)
+	if o := plan(); o.ListError != "" || !slices.Contains(o.Absent, joiners[0].url) {
+		t.Errorf("the operator is offered %+v", o)
+	}
+}
+
 // The disks that a forced start gave up return while the forced survivor is down.
 func TestDisksFromBeforeAForcedStartDoNotStartAlone(t *testing.T) {
 	t.Parallel()

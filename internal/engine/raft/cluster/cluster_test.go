@@ -83,6 +83,13 @@ func TestOverride(t *testing.T) {
 	}
 }
 
+func TestAShardThatIsElectingALeaderCannotBeForced(t *testing.T) {
+	running := Replica{State: Running, Log: Position{3, 10}}
+	if o, stalled := shardOn("a b c", map[string]Replica{"a": running, "b": running}).Override(0); stalled {
+		t.Errorf("the operator is offered %+v", o)
+	}
+}
+
 func TestWhenALearnerHoldsAColdStart(t *testing.T) {
 	for _, test := range []struct {
 		name    string

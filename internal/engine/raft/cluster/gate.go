@@ -122,9 +122,6 @@ func (v View) best(shard ids.Shard, fit func(Replica) bool) (url string, best Re
 // because a learner and a removed replica have their entries from the same leaders. A tie goes to a voter.
 func (v View) survivor(shard ids.Shard) (url string, best Replica) {
 	url, best = v.best(shard, func(Replica) bool { return true })
-	if !v.Cold(shard) {
-		return url, best // a majority runs, so the voters in reach have every commit
-	}
 	for _, at := range sortedKeys(v.Nodes) {
 		if r := v.Nodes[at].Hosted[shard]; v.Nodes[at].Live && r.usable() && best.Log.Before(r.Log) {
 			url = at
@@ -183,6 +180,8 @@ type Override struct {
 	Committed uint64
 	// RecordAhead says that the ownership record names a commit which no voter in reach has.
 	RecordAhead bool `json:",omitempty"`
+	// ListError is why the bucket's member list could not be read. Absent may then be incomplete.
+	ListError string `json:",omitempty"`
 	// Absent has the members that have not said what they hold, and so may have later writes.
 	Absent []string
 	// Drop has the nodes whose replicas are given up, which is all but the survivor. If one kept its
@@ -192,23 +191,19 @@ type Override struct {
 }
 
 // Override returns how a shard could be forced to start, unless it has a
-// leader or will start by itself.
+// leader or will start by itself. A majority that runs is about to elect one, which could go on
+// acknowledging commits while the start is forced.
 func (v View) Override(shard ids.Shard) (Override, bool) {
 	leader, _ := v.Leader(shard)
 	_, err := v.PollVoters(shard, time.Time{})
 	stored := v.heldBy(shard)
-	if leader != "" || err == nil && !v.LogsLost(shard) && stored == nil {
+	if leader != "" || !v.Cold(shard) || err == nil && !v.LogsLost(shard) && stored == nil {
 		return Override{}, false
 	}
 	survivor, best := v.survivor(shard)
 	o := Override{
 		Shard: shard, Survivor: survivor, Log: best.Log, Committed: v.committed(shard),
 		Absent: v.absent(shard, time.Time{}), Term: raise(v.highestTerm(shard), forcedShift),
-	}
-	if stored != nil {
-		o.Committed = max(o.Committed, stored.Version)
-		o.RecordAhead = stored.RecordAhead
-		o.Absent = append(o.Absent, v.unheard(shard, *stored, time.Time{})...)
 	}
 	for _, url := range v.Members[shard].all() {
 		if !v.answered(shard, url, time.Time{}) {
@@ -221,5 +216,21 @@ func (v View) Override(shard ids.Shard) (Override, bool) {
 	slices.Sort(o.Absent)
 	o.Absent = slices.Compact(o.Absent)
 	slices.Sort(o.Drop)
+	if stored != nil {
+		o = v.WithStored(o, *stored)
+	}
 	return o, true
+}
+
+// WithStored returns an override that also tells what the bucket's list says can be lost.
+func (v View) WithStored(o Override, stored StoredList) Override {
+	if v.CheckStored(o.Shard, stored, time.Time{}) == nil {
+		return o
+	}
+	o.Committed = max(o.Committed, stored.Version)
+	o.RecordAhead = stored.RecordAhead
+	o.Absent = slices.Concat(o.Absent, v.unheard(o.Shard, stored, time.Time{}))
+	slices.Sort(o.Absent)
+	o.Absent = slices.Compact(o.Absent)
+	return o
 }
