@@ -276,7 +276,7 @@ func (*ReportMovesResponse) Descriptor() ([]byte, []int) {
 type WriterMove struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Writer        string                 `protobuf:"bytes,1,opt,name=writer,proto3" json:"writer,omitempty"`
-	From          string                 `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`                                        // the head of its last snapshot before the move
+	From          string                 `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`                                        // the head of its last snapshot before the move; empty if it has ended, and that is not known
 	To            string                 `protobuf:"bytes,3,opt,name=to,proto3" json:"to,omitempty"`                                            // the head of its next, on another shard; empty if it has ended instead
 	ClosedUnixMs  int64                  `protobuf:"varint,4,opt,name=closed_unix_ms,json=closedUnixMs,proto3" json:"closed_unix_ms,omitempty"` // if it has ended: when it closed, or 0 if a fence has disowned it
 	Holder        string                 `protobuf:"bytes,5,opt,name=holder,proto3" json:"holder,omitempty"`                                    // if it has moved: the holder that has published `to`
@@ -1765,6 +1765,7 @@ type ResyncRequest struct {
 	Holders       []uint32               `protobuf:"varint,6,rep,packed,name=holders,proto3" json:"holders,omitempty"`                                                                                         // the holders that have holds on the caller; only for shard 0
 	HolderIds     map[uint32]string      `protobuf:"bytes,8,rep,name=holder_ids,json=holderIds,proto3" json:"holder_ids,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // of those holders whose holds know theirs
 	Successors    []uint64               `protobuf:"varint,9,rep,packed,name=successors,proto3" json:"successors,omitempty"`                                                                                   // the serials of snapshots in whose favour the caller has deleted others, which are in reserve
+	Moved         []*ResyncRequest_Moved `protobuf:"bytes,10,rep,name=moved,proto3" json:"moved,omitempty"`                                                                                                    // the snapshots from which names may have moved to their copies
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1855,15 +1856,23 @@ func (x *ResyncRequest) GetSuccessors() []uint64 {
 	return nil
 }
 
+func (x *ResyncRequest) GetMoved() []*ResyncRequest_Moved {
+	if x != nil {
+		return x.Moved
+	}
+	return nil
+}
+
 type ResyncResponse struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
-	Unheld         []*Link                `protobuf:"bytes,1,rep,name=unheld,proto3" json:"unheld,omitempty"`                                                                                                      // these tokens can get no hold
-	Broken         []*Link                `protobuf:"bytes,2,rep,name=broken,proto3" json:"broken,omitempty"`                                                                                                      // these parents are gone, or their chains have a missing layer
-	Gone           []uint64               `protobuf:"varint,3,rep,packed,name=gone,proto3" json:"gone,omitempty"`                                                                                                  // the serials in `named` whose snapshots are gone
-	ReplacedBy     map[uint64]string      `protobuf:"bytes,7,rep,name=replaced_by,json=replacedBy,proto3" json:"replaced_by,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // for those of `gone` that a squash has deleted, the copy
-	ParentsGone    []*Link                `protobuf:"bytes,4,rep,name=parents_gone,json=parentsGone,proto3" json:"parents_gone,omitempty"`                                                                         // those of `broken` whose parents can get no hold
-	PresentUnixMs  int64                  `protobuf:"varint,5,opt,name=present_unix_ms,json=presentUnixMs,proto3" json:"present_unix_ms,omitempty"`                                                                // a token of this date has a whole window before this shard finds it too old
-	LostSuccessors []uint64               `protobuf:"varint,6,rep,packed,name=lost_successors,json=lostSuccessors,proto3" json:"lost_successors,omitempty"`                                                        // those of `successors` that the shard has forgotten, or whose chains have a missing layer
+	Unheld         []*Link                `protobuf:"bytes,1,rep,name=unheld,proto3" json:"unheld,omitempty"`                                                                                                             // these tokens can get no hold
+	Broken         []*Link                `protobuf:"bytes,2,rep,name=broken,proto3" json:"broken,omitempty"`                                                                                                             // these parents are gone, or their chains have a missing layer
+	Gone           []uint64               `protobuf:"varint,3,rep,packed,name=gone,proto3" json:"gone,omitempty"`                                                                                                         // the serials in `named` whose snapshots are gone
+	ReplacedBy     map[uint64]string      `protobuf:"bytes,7,rep,name=replaced_by,json=replacedBy,proto3" json:"replaced_by,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`        // for those of `gone` that a squash has deleted, the copy
+	ParentsGone    []*Link                `protobuf:"bytes,4,rep,name=parents_gone,json=parentsGone,proto3" json:"parents_gone,omitempty"`                                                                                // those of `broken` whose parents can get no hold
+	PresentUnixMs  int64                  `protobuf:"varint,5,opt,name=present_unix_ms,json=presentUnixMs,proto3" json:"present_unix_ms,omitempty"`                                                                       // a token of this date has a whole window before this shard finds it too old
+	LostSuccessors []uint64               `protobuf:"varint,6,rep,packed,name=lost_successors,json=lostSuccessors,proto3" json:"lost_successors,omitempty"`                                                               // those of `successors` that the shard has forgotten, or whose chains have a missing layer
+	LostExpiries   map[uint64]int64       `protobuf:"bytes,8,rep,name=lost_expiries,json=lostExpiries,proto3" json:"lost_expiries,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // of those of `lost_successors` that have a row, in Unix milliseconds, or 0 for never
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1943,6 +1952,13 @@ func (x *ResyncResponse) GetPresentUnixMs() int64 {
 func (x *ResyncResponse) GetLostSuccessors() []uint64 {
 	if x != nil {
 		return x.LostSuccessors
+	}
+	return nil
+}
+
+func (x *ResyncResponse) GetLostExpiries() map[uint64]int64 {
+	if x != nil {
+		return x.LostExpiries
 	}
 	return nil
 }
@@ -4582,6 +4598,58 @@ func (x *ListShardSnapshotsRequest) GetShare() string {
 	return ""
 }
 
+type ResyncRequest_Moved struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Serial        uint64                 `protobuf:"varint,1,opt,name=serial,proto3" json:"serial,omitempty"`
+	Copy          string                 `protobuf:"bytes,2,opt,name=copy,proto3" json:"copy,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ResyncRequest_Moved) Reset() {
+	*x = ResyncRequest_Moved{}
+	mi := &file_peer_proto_msgTypes[80]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResyncRequest_Moved) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResyncRequest_Moved) ProtoMessage() {}
+
+func (x *ResyncRequest_Moved) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[80]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResyncRequest_Moved.ProtoReflect.Descriptor instead.
+func (*ResyncRequest_Moved) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{30, 1}
+}
+
+func (x *ResyncRequest_Moved) GetSerial() uint64 {
+	if x != nil {
+		return x.Serial
+	}
+	return 0
+}
+
+func (x *ResyncRequest_Moved) GetCopy() string {
+	if x != nil {
+		return x.Copy
+	}
+	return ""
+}
+
 var File_peer_proto protoreflect.FileDescriptor
 
 const file_peer_proto_rawDesc = "" +
@@ -4702,7 +4770,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x04Link\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\fR\x05token\x12!\n" +
 	"\fparent_shard\x18\x02 \x01(\rR\vparentShard\x12#\n" +
-	"\rparent_serial\x18\x03 \x01(\x04R\fparentSerial\"\xdc\x02\n" +
+	"\rparent_serial\x18\x03 \x01(\x04R\fparentSerial\"\xc9\x03\n" +
 	"\rResyncRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12'\n" +
 	"\x05links\x18\x02 \x03(\v2\x11.tidemark.v1.LinkR\x05links\x12\x14\n" +
@@ -4714,10 +4782,15 @@ const file_peer_proto_rawDesc = "" +
 	"holder_ids\x18\b \x03(\v2).tidemark.v1.ResyncRequest.HolderIdsEntryR\tholderIds\x12\x1e\n" +
 	"\n" +
 	"successors\x18\t \x03(\x04R\n" +
-	"successors\x1a<\n" +
+	"successors\x126\n" +
+	"\x05moved\x18\n" +
+	" \x03(\v2 .tidemark.v1.ResyncRequest.MovedR\x05moved\x1a<\n" +
 	"\x0eHolderIdsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01J\x04\b\a\x10\b\"\x8e\x03\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a3\n" +
+	"\x05Moved\x12\x16\n" +
+	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x12\n" +
+	"\x04copy\x18\x02 \x01(\tR\x04copyJ\x04\b\a\x10\b\"\xa3\x04\n" +
 	"\x0eResyncResponse\x12)\n" +
 	"\x06unheld\x18\x01 \x03(\v2\x11.tidemark.v1.LinkR\x06unheld\x12)\n" +
 	"\x06broken\x18\x02 \x03(\v2\x11.tidemark.v1.LinkR\x06broken\x12\x12\n" +
@@ -4726,10 +4799,14 @@ const file_peer_proto_rawDesc = "" +
 	"replacedBy\x124\n" +
 	"\fparents_gone\x18\x04 \x03(\v2\x11.tidemark.v1.LinkR\vparentsGone\x12&\n" +
 	"\x0fpresent_unix_ms\x18\x05 \x01(\x03R\rpresentUnixMs\x12'\n" +
-	"\x0flost_successors\x18\x06 \x03(\x04R\x0elostSuccessors\x1a=\n" +
+	"\x0flost_successors\x18\x06 \x03(\x04R\x0elostSuccessors\x12R\n" +
+	"\rlost_expiries\x18\b \x03(\v2-.tidemark.v1.ResyncResponse.LostExpiriesEntryR\flostExpiries\x1a=\n" +
 	"\x0fReplacedByEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x8d\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a?\n" +
+	"\x11LostExpiriesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x8d\x01\n" +
 	"\x10FindLinksRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12'\n" +
 	"\x05links\x18\x02 \x03(\v2\x11.tidemark.v1.LinkR\x05links\x12:\n" +
@@ -4968,7 +5045,7 @@ func file_peer_proto_rawDescGZIP() []byte {
 	return file_peer_proto_rawDescData
 }
 
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 83)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 85)
 var file_peer_proto_goTypes = []any{
 	(*AddForwardedRequest)(nil),        // 0: tidemark.v1.AddForwardedRequest
 	(*LookUpAgeRequest)(nil),           // 1: tidemark.v1.LookUpAgeRequest
@@ -5050,158 +5127,162 @@ var file_peer_proto_goTypes = []any{
 	(*ListShardNamespacesRequest)(nil), // 77: tidemark.v1.ListShardNamespacesRequest
 	(*ListShardSnapshotsRequest)(nil),  // 78: tidemark.v1.ListShardSnapshotsRequest
 	nil,                                // 79: tidemark.v1.ResyncRequest.HolderIdsEntry
-	nil,                                // 80: tidemark.v1.ResyncResponse.ReplacedByEntry
-	nil,                                // 81: tidemark.v1.ReadHoldersResponse.HoldersEntry
-	nil,                                // 82: tidemark.v1.ConfirmSuccessorsResponse.DeletedEntry
-	(*AddLayersRequest)(nil),           // 83: tidemark.v1.AddLayersRequest
-	(*Terms)(nil),                      // 84: tidemark.v1.Terms
-	(*Dropped)(nil),                    // 85: tidemark.v1.Dropped
-	(*Relative)(nil),                   // 86: tidemark.v1.Relative
-	(*Hold)(nil),                       // 87: tidemark.v1.Hold
-	(*Quota)(nil),                      // 88: tidemark.v1.Quota
-	(*RetentionRule)(nil),              // 89: tidemark.v1.RetentionRule
-	(*Snapshot)(nil),                   // 90: tidemark.v1.Snapshot
-	(*ListHoldsRequest)(nil),           // 91: tidemark.v1.ListHoldsRequest
-	(*ListNamespacesRequest)(nil),      // 92: tidemark.v1.ListNamespacesRequest
-	(*ListSnapshotsRequest)(nil),       // 93: tidemark.v1.ListSnapshotsRequest
-	(*Holder)(nil),                     // 94: tidemark.v1.Holder
-	(*AddLayersResponse)(nil),          // 95: tidemark.v1.AddLayersResponse
-	(*PinResponse)(nil),                // 96: tidemark.v1.PinResponse
-	(*ReleaseResponse)(nil),            // 97: tidemark.v1.ReleaseResponse
-	(*Ownership)(nil),                  // 98: tidemark.v1.Ownership
-	(*NodeStatus)(nil),                 // 99: tidemark.v1.NodeStatus
-	(*ListSuspectsResponse)(nil),       // 100: tidemark.v1.ListSuspectsResponse
-	(*ListHoldsResponse)(nil),          // 101: tidemark.v1.ListHoldsResponse
-	(*ListSnapshotsResponse)(nil),      // 102: tidemark.v1.ListSnapshotsResponse
-	(*ListNamespacesResponse)(nil),     // 103: tidemark.v1.ListNamespacesResponse
+	(*ResyncRequest_Moved)(nil),        // 80: tidemark.v1.ResyncRequest.Moved
+	nil,                                // 81: tidemark.v1.ResyncResponse.ReplacedByEntry
+	nil,                                // 82: tidemark.v1.ResyncResponse.LostExpiriesEntry
+	nil,                                // 83: tidemark.v1.ReadHoldersResponse.HoldersEntry
+	nil,                                // 84: tidemark.v1.ConfirmSuccessorsResponse.DeletedEntry
+	(*AddLayersRequest)(nil),           // 85: tidemark.v1.AddLayersRequest
+	(*Terms)(nil),                      // 86: tidemark.v1.Terms
+	(*Dropped)(nil),                    // 87: tidemark.v1.Dropped
+	(*Relative)(nil),                   // 88: tidemark.v1.Relative
+	(*Hold)(nil),                       // 89: tidemark.v1.Hold
+	(*Quota)(nil),                      // 90: tidemark.v1.Quota
+	(*RetentionRule)(nil),              // 91: tidemark.v1.RetentionRule
+	(*Snapshot)(nil),                   // 92: tidemark.v1.Snapshot
+	(*ListHoldsRequest)(nil),           // 93: tidemark.v1.ListHoldsRequest
+	(*ListNamespacesRequest)(nil),      // 94: tidemark.v1.ListNamespacesRequest
+	(*ListSnapshotsRequest)(nil),       // 95: tidemark.v1.ListSnapshotsRequest
+	(*Holder)(nil),                     // 96: tidemark.v1.Holder
+	(*AddLayersResponse)(nil),          // 97: tidemark.v1.AddLayersResponse
+	(*PinResponse)(nil),                // 98: tidemark.v1.PinResponse
+	(*ReleaseResponse)(nil),            // 99: tidemark.v1.ReleaseResponse
+	(*Ownership)(nil),                  // 100: tidemark.v1.Ownership
+	(*NodeStatus)(nil),                 // 101: tidemark.v1.NodeStatus
+	(*ListSuspectsResponse)(nil),       // 102: tidemark.v1.ListSuspectsResponse
+	(*ListHoldsResponse)(nil),          // 103: tidemark.v1.ListHoldsResponse
+	(*ListSnapshotsResponse)(nil),      // 104: tidemark.v1.ListSnapshotsResponse
+	(*ListNamespacesResponse)(nil),     // 105: tidemark.v1.ListNamespacesResponse
 }
 var file_peer_proto_depIdxs = []int32{
-	83,  // 0: tidemark.v1.AddForwardedRequest.request:type_name -> tidemark.v1.AddLayersRequest
-	84,  // 1: tidemark.v1.AddForwardedRequest.terms:type_name -> tidemark.v1.Terms
+	85,  // 0: tidemark.v1.AddForwardedRequest.request:type_name -> tidemark.v1.AddLayersRequest
+	86,  // 1: tidemark.v1.AddForwardedRequest.terms:type_name -> tidemark.v1.Terms
 	4,   // 2: tidemark.v1.ReportMovesRequest.moves:type_name -> tidemark.v1.WriterMove
 	4,   // 3: tidemark.v1.ListMovesRequest.released:type_name -> tidemark.v1.WriterMove
 	4,   // 4: tidemark.v1.ListMovesResponse.moves:type_name -> tidemark.v1.WriterMove
-	84,  // 5: tidemark.v1.LookUpHoldResponse.terms:type_name -> tidemark.v1.Terms
+	86,  // 5: tidemark.v1.LookUpHoldResponse.terms:type_name -> tidemark.v1.Terms
 	19,  // 6: tidemark.v1.CompareLoadsResponse.loads:type_name -> tidemark.v1.ShardLoad
-	85,  // 7: tidemark.v1.RecoverShardResponse.dropped:type_name -> tidemark.v1.Dropped
+	87,  // 7: tidemark.v1.RecoverShardResponse.dropped:type_name -> tidemark.v1.Dropped
 	29,  // 8: tidemark.v1.ResyncRequest.links:type_name -> tidemark.v1.Link
 	79,  // 9: tidemark.v1.ResyncRequest.holder_ids:type_name -> tidemark.v1.ResyncRequest.HolderIdsEntry
-	29,  // 10: tidemark.v1.ResyncResponse.unheld:type_name -> tidemark.v1.Link
-	29,  // 11: tidemark.v1.ResyncResponse.broken:type_name -> tidemark.v1.Link
-	80,  // 12: tidemark.v1.ResyncResponse.replaced_by:type_name -> tidemark.v1.ResyncResponse.ReplacedByEntry
-	29,  // 13: tidemark.v1.ResyncResponse.parents_gone:type_name -> tidemark.v1.Link
-	29,  // 14: tidemark.v1.FindLinksRequest.links:type_name -> tidemark.v1.Link
-	34,  // 15: tidemark.v1.FindLinksRequest.challenge:type_name -> tidemark.v1.RecordChallenge
-	29,  // 16: tidemark.v1.FindLinksResponse.present:type_name -> tidemark.v1.Link
-	34,  // 17: tidemark.v1.FindLinksResponse.challenge:type_name -> tidemark.v1.RecordChallenge
-	42,  // 18: tidemark.v1.ReadReferencesResponse.references:type_name -> tidemark.v1.References
-	86,  // 19: tidemark.v1.References.relative:type_name -> tidemark.v1.Relative
-	87,  // 20: tidemark.v1.FindHoldsResponse.holds:type_name -> tidemark.v1.Hold
-	81,  // 21: tidemark.v1.ReadHoldersResponse.holders:type_name -> tidemark.v1.ReadHoldersResponse.HoldersEntry
-	51,  // 22: tidemark.v1.UsageReport.accounts:type_name -> tidemark.v1.AccountReport
-	52,  // 23: tidemark.v1.AccountReport.wants:type_name -> tidemark.v1.UsageWant
-	54,  // 24: tidemark.v1.UsageReply.accounts:type_name -> tidemark.v1.AccountReply
-	56,  // 25: tidemark.v1.UsageReply.policies:type_name -> tidemark.v1.AccountPolicy
-	55,  // 26: tidemark.v1.AccountReply.answers:type_name -> tidemark.v1.WantAnswer
-	56,  // 27: tidemark.v1.AccountReply.policy:type_name -> tidemark.v1.AccountPolicy
-	88,  // 28: tidemark.v1.AccountPolicy.quota:type_name -> tidemark.v1.Quota
-	89,  // 29: tidemark.v1.ReadRetentionResponse.rule:type_name -> tidemark.v1.RetentionRule
-	72,  // 30: tidemark.v1.CheckKeptRequest.successions:type_name -> tidemark.v1.Succession
-	90,  // 31: tidemark.v1.ConfirmSuccessorsResponse.snapshots:type_name -> tidemark.v1.Snapshot
-	82,  // 32: tidemark.v1.ConfirmSuccessorsResponse.deleted:type_name -> tidemark.v1.ConfirmSuccessorsResponse.DeletedEntry
-	72,  // 33: tidemark.v1.DeleteDueRequest.successions:type_name -> tidemark.v1.Succession
-	48,  // 34: tidemark.v1.ClearSnapshotsRequest.intents:type_name -> tidemark.v1.Intent
-	91,  // 35: tidemark.v1.ListShardHoldsRequest.request:type_name -> tidemark.v1.ListHoldsRequest
-	92,  // 36: tidemark.v1.ListShardNamespacesRequest.request:type_name -> tidemark.v1.ListNamespacesRequest
-	93,  // 37: tidemark.v1.ListShardSnapshotsRequest.request:type_name -> tidemark.v1.ListSnapshotsRequest
-	94,  // 38: tidemark.v1.ReadHoldersResponse.HoldersEntry.value:type_name -> tidemark.v1.Holder
-	0,   // 39: tidemark.v1.PeerService.AddForwarded:input_type -> tidemark.v1.AddForwardedRequest
-	10,  // 40: tidemark.v1.PeerService.ExpireForwards:input_type -> tidemark.v1.ExpireForwardsRequest
-	12,  // 41: tidemark.v1.PeerService.PinForLink:input_type -> tidemark.v1.PinForLinkRequest
-	13,  // 42: tidemark.v1.PeerService.ReleaseLink:input_type -> tidemark.v1.ReleaseLinkRequest
-	17,  // 43: tidemark.v1.PeerService.CountShards:input_type -> tidemark.v1.CountShardsRequest
-	19,  // 44: tidemark.v1.PeerService.CompareLoads:input_type -> tidemark.v1.ShardLoad
-	21,  // 45: tidemark.v1.PeerService.JoinShard:input_type -> tidemark.v1.JoinShardRequest
-	23,  // 46: tidemark.v1.PeerService.RefuseHolder:input_type -> tidemark.v1.RefuseHolderRequest
-	25,  // 47: tidemark.v1.PeerService.ListHosts:input_type -> tidemark.v1.ListHostsRequest
-	14,  // 48: tidemark.v1.PeerService.GetOwnership:input_type -> tidemark.v1.GetOwnershipRequest
-	15,  // 49: tidemark.v1.PeerService.WriteFinalRecord:input_type -> tidemark.v1.WriteFinalRecordRequest
-	27,  // 50: tidemark.v1.PeerService.RecoverShard:input_type -> tidemark.v1.RecoverShardRequest
-	30,  // 51: tidemark.v1.PeerService.Resync:input_type -> tidemark.v1.ResyncRequest
-	32,  // 52: tidemark.v1.PeerService.FindLinks:input_type -> tidemark.v1.FindLinksRequest
-	36,  // 53: tidemark.v1.PeerService.AnswerProbe:input_type -> tidemark.v1.AnswerProbeRequest
-	38,  // 54: tidemark.v1.PeerService.Witness:input_type -> tidemark.v1.WitnessRequest
-	35,  // 55: tidemark.v1.PeerService.DescribeNode:input_type -> tidemark.v1.DescribeNodeRequest
-	40,  // 56: tidemark.v1.PeerService.ReadReferences:input_type -> tidemark.v1.ReadReferencesRequest
-	43,  // 57: tidemark.v1.PeerService.FindHolds:input_type -> tidemark.v1.FindHoldsRequest
-	45,  // 58: tidemark.v1.PeerService.ReadHolders:input_type -> tidemark.v1.ReadHoldersRequest
-	47,  // 59: tidemark.v1.PeerService.WeighHolders:input_type -> tidemark.v1.WeighHoldersRequest
-	1,   // 60: tidemark.v1.PeerService.LookUpAge:input_type -> tidemark.v1.LookUpAgeRequest
-	2,   // 61: tidemark.v1.PeerService.ReportMoves:input_type -> tidemark.v1.ReportMovesRequest
-	5,   // 62: tidemark.v1.PeerService.ListMoves:input_type -> tidemark.v1.ListMovesRequest
-	7,   // 63: tidemark.v1.PeerService.CheckCopy:input_type -> tidemark.v1.CheckCopyRequest
-	8,   // 64: tidemark.v1.PeerService.LookUpHold:input_type -> tidemark.v1.LookUpHoldRequest
-	48,  // 65: tidemark.v1.PeerService.PrepareSnapshot:input_type -> tidemark.v1.Intent
-	48,  // 66: tidemark.v1.PeerService.ClearSnapshot:input_type -> tidemark.v1.Intent
-	50,  // 67: tidemark.v1.PeerService.ReportUsage:input_type -> tidemark.v1.UsageReport
-	57,  // 68: tidemark.v1.PeerService.SyncUsage:input_type -> tidemark.v1.SyncUsageRequest
-	59,  // 69: tidemark.v1.PeerService.ReadRetention:input_type -> tidemark.v1.ReadRetentionRequest
-	61,  // 70: tidemark.v1.PeerService.ReadClock:input_type -> tidemark.v1.ReadClockRequest
-	63,  // 71: tidemark.v1.PeerService.CheckKept:input_type -> tidemark.v1.CheckKeptRequest
-	69,  // 72: tidemark.v1.PeerService.ConfirmSuccessors:input_type -> tidemark.v1.ConfirmSuccessorsRequest
-	65,  // 73: tidemark.v1.PeerService.ReportLosses:input_type -> tidemark.v1.ReportLossesRequest
-	67,  // 74: tidemark.v1.PeerService.ConfirmLosses:input_type -> tidemark.v1.ConfirmLossesRequest
-	71,  // 75: tidemark.v1.PeerService.DeleteDue:input_type -> tidemark.v1.DeleteDueRequest
-	74,  // 76: tidemark.v1.PeerService.ClearSnapshots:input_type -> tidemark.v1.ClearSnapshotsRequest
-	76,  // 77: tidemark.v1.PeerService.ListShardHolds:input_type -> tidemark.v1.ListShardHoldsRequest
-	78,  // 78: tidemark.v1.PeerService.ListShardSnapshots:input_type -> tidemark.v1.ListShardSnapshotsRequest
-	77,  // 79: tidemark.v1.PeerService.ListShardNamespaces:input_type -> tidemark.v1.ListShardNamespacesRequest
-	95,  // 80: tidemark.v1.PeerService.AddForwarded:output_type -> tidemark.v1.AddLayersResponse
-	11,  // 81: tidemark.v1.PeerService.ExpireForwards:output_type -> tidemark.v1.ExpireForwardsResponse
-	96,  // 82: tidemark.v1.PeerService.PinForLink:output_type -> tidemark.v1.PinResponse
-	97,  // 83: tidemark.v1.PeerService.ReleaseLink:output_type -> tidemark.v1.ReleaseResponse
-	18,  // 84: tidemark.v1.PeerService.CountShards:output_type -> tidemark.v1.CountShardsResponse
-	20,  // 85: tidemark.v1.PeerService.CompareLoads:output_type -> tidemark.v1.CompareLoadsResponse
-	22,  // 86: tidemark.v1.PeerService.JoinShard:output_type -> tidemark.v1.JoinShardResponse
-	24,  // 87: tidemark.v1.PeerService.RefuseHolder:output_type -> tidemark.v1.RefuseHolderResponse
-	26,  // 88: tidemark.v1.PeerService.ListHosts:output_type -> tidemark.v1.ListHostsResponse
-	98,  // 89: tidemark.v1.PeerService.GetOwnership:output_type -> tidemark.v1.Ownership
-	16,  // 90: tidemark.v1.PeerService.WriteFinalRecord:output_type -> tidemark.v1.WriteFinalRecordResponse
-	28,  // 91: tidemark.v1.PeerService.RecoverShard:output_type -> tidemark.v1.RecoverShardResponse
-	31,  // 92: tidemark.v1.PeerService.Resync:output_type -> tidemark.v1.ResyncResponse
-	33,  // 93: tidemark.v1.PeerService.FindLinks:output_type -> tidemark.v1.FindLinksResponse
-	37,  // 94: tidemark.v1.PeerService.AnswerProbe:output_type -> tidemark.v1.AnswerProbeResponse
-	39,  // 95: tidemark.v1.PeerService.Witness:output_type -> tidemark.v1.WitnessResponse
-	99,  // 96: tidemark.v1.PeerService.DescribeNode:output_type -> tidemark.v1.NodeStatus
-	41,  // 97: tidemark.v1.PeerService.ReadReferences:output_type -> tidemark.v1.ReadReferencesResponse
-	44,  // 98: tidemark.v1.PeerService.FindHolds:output_type -> tidemark.v1.FindHoldsResponse
-	46,  // 99: tidemark.v1.PeerService.ReadHolders:output_type -> tidemark.v1.ReadHoldersResponse
-	100, // 100: tidemark.v1.PeerService.WeighHolders:output_type -> tidemark.v1.ListSuspectsResponse
-	90,  // 101: tidemark.v1.PeerService.LookUpAge:output_type -> tidemark.v1.Snapshot
-	3,   // 102: tidemark.v1.PeerService.ReportMoves:output_type -> tidemark.v1.ReportMovesResponse
-	6,   // 103: tidemark.v1.PeerService.ListMoves:output_type -> tidemark.v1.ListMovesResponse
-	90,  // 104: tidemark.v1.PeerService.CheckCopy:output_type -> tidemark.v1.Snapshot
-	9,   // 105: tidemark.v1.PeerService.LookUpHold:output_type -> tidemark.v1.LookUpHoldResponse
-	49,  // 106: tidemark.v1.PeerService.PrepareSnapshot:output_type -> tidemark.v1.IntentResponse
-	49,  // 107: tidemark.v1.PeerService.ClearSnapshot:output_type -> tidemark.v1.IntentResponse
-	53,  // 108: tidemark.v1.PeerService.ReportUsage:output_type -> tidemark.v1.UsageReply
-	58,  // 109: tidemark.v1.PeerService.SyncUsage:output_type -> tidemark.v1.SyncUsageResponse
-	60,  // 110: tidemark.v1.PeerService.ReadRetention:output_type -> tidemark.v1.ReadRetentionResponse
-	62,  // 111: tidemark.v1.PeerService.ReadClock:output_type -> tidemark.v1.ReadClockResponse
-	64,  // 112: tidemark.v1.PeerService.CheckKept:output_type -> tidemark.v1.CheckKeptResponse
-	70,  // 113: tidemark.v1.PeerService.ConfirmSuccessors:output_type -> tidemark.v1.ConfirmSuccessorsResponse
-	66,  // 114: tidemark.v1.PeerService.ReportLosses:output_type -> tidemark.v1.ReportLossesResponse
-	68,  // 115: tidemark.v1.PeerService.ConfirmLosses:output_type -> tidemark.v1.ConfirmLossesResponse
-	73,  // 116: tidemark.v1.PeerService.DeleteDue:output_type -> tidemark.v1.DeleteDueResponse
-	75,  // 117: tidemark.v1.PeerService.ClearSnapshots:output_type -> tidemark.v1.ClearSnapshotsResponse
-	101, // 118: tidemark.v1.PeerService.ListShardHolds:output_type -> tidemark.v1.ListHoldsResponse
-	102, // 119: tidemark.v1.PeerService.ListShardSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
-	103, // 120: tidemark.v1.PeerService.ListShardNamespaces:output_type -> tidemark.v1.ListNamespacesResponse
-	80,  // [80:121] is the sub-list for method output_type
-	39,  // [39:80] is the sub-list for method input_type
-	39,  // [39:39] is the sub-list for extension type_name
-	39,  // [39:39] is the sub-list for extension extendee
-	0,   // [0:39] is the sub-list for field type_name
+	80,  // 10: tidemark.v1.ResyncRequest.moved:type_name -> tidemark.v1.ResyncRequest.Moved
+	29,  // 11: tidemark.v1.ResyncResponse.unheld:type_name -> tidemark.v1.Link
+	29,  // 12: tidemark.v1.ResyncResponse.broken:type_name -> tidemark.v1.Link
+	81,  // 13: tidemark.v1.ResyncResponse.replaced_by:type_name -> tidemark.v1.ResyncResponse.ReplacedByEntry
+	29,  // 14: tidemark.v1.ResyncResponse.parents_gone:type_name -> tidemark.v1.Link
+	82,  // 15: tidemark.v1.ResyncResponse.lost_expiries:type_name -> tidemark.v1.ResyncResponse.LostExpiriesEntry
+	29,  // 16: tidemark.v1.FindLinksRequest.links:type_name -> tidemark.v1.Link
+	34,  // 17: tidemark.v1.FindLinksRequest.challenge:type_name -> tidemark.v1.RecordChallenge
+	29,  // 18: tidemark.v1.FindLinksResponse.present:type_name -> tidemark.v1.Link
+	34,  // 19: tidemark.v1.FindLinksResponse.challenge:type_name -> tidemark.v1.RecordChallenge
+	42,  // 20: tidemark.v1.ReadReferencesResponse.references:type_name -> tidemark.v1.References
+	88,  // 21: tidemark.v1.References.relative:type_name -> tidemark.v1.Relative
+	89,  // 22: tidemark.v1.FindHoldsResponse.holds:type_name -> tidemark.v1.Hold
+	83,  // 23: tidemark.v1.ReadHoldersResponse.holders:type_name -> tidemark.v1.ReadHoldersResponse.HoldersEntry
+	51,  // 24: tidemark.v1.UsageReport.accounts:type_name -> tidemark.v1.AccountReport
+	52,  // 25: tidemark.v1.AccountReport.wants:type_name -> tidemark.v1.UsageWant
+	54,  // 26: tidemark.v1.UsageReply.accounts:type_name -> tidemark.v1.AccountReply
+	56,  // 27: tidemark.v1.UsageReply.policies:type_name -> tidemark.v1.AccountPolicy
+	55,  // 28: tidemark.v1.AccountReply.answers:type_name -> tidemark.v1.WantAnswer
+	56,  // 29: tidemark.v1.AccountReply.policy:type_name -> tidemark.v1.AccountPolicy
+	90,  // 30: tidemark.v1.AccountPolicy.quota:type_name -> tidemark.v1.Quota
+	91,  // 31: tidemark.v1.ReadRetentionResponse.rule:type_name -> tidemark.v1.RetentionRule
+	72,  // 32: tidemark.v1.CheckKeptRequest.successions:type_name -> tidemark.v1.Succession
+	92,  // 33: tidemark.v1.ConfirmSuccessorsResponse.snapshots:type_name -> tidemark.v1.Snapshot
+	84,  // 34: tidemark.v1.ConfirmSuccessorsResponse.deleted:type_name -> tidemark.v1.ConfirmSuccessorsResponse.DeletedEntry
+	72,  // 35: tidemark.v1.DeleteDueRequest.successions:type_name -> tidemark.v1.Succession
+	48,  // 36: tidemark.v1.ClearSnapshotsRequest.intents:type_name -> tidemark.v1.Intent
+	93,  // 37: tidemark.v1.ListShardHoldsRequest.request:type_name -> tidemark.v1.ListHoldsRequest
+	94,  // 38: tidemark.v1.ListShardNamespacesRequest.request:type_name -> tidemark.v1.ListNamespacesRequest
+	95,  // 39: tidemark.v1.ListShardSnapshotsRequest.request:type_name -> tidemark.v1.ListSnapshotsRequest
+	96,  // 40: tidemark.v1.ReadHoldersResponse.HoldersEntry.value:type_name -> tidemark.v1.Holder
+	0,   // 41: tidemark.v1.PeerService.AddForwarded:input_type -> tidemark.v1.AddForwardedRequest
+	10,  // 42: tidemark.v1.PeerService.ExpireForwards:input_type -> tidemark.v1.ExpireForwardsRequest
+	12,  // 43: tidemark.v1.PeerService.PinForLink:input_type -> tidemark.v1.PinForLinkRequest
+	13,  // 44: tidemark.v1.PeerService.ReleaseLink:input_type -> tidemark.v1.ReleaseLinkRequest
+	17,  // 45: tidemark.v1.PeerService.CountShards:input_type -> tidemark.v1.CountShardsRequest
+	19,  // 46: tidemark.v1.PeerService.CompareLoads:input_type -> tidemark.v1.ShardLoad
+	21,  // 47: tidemark.v1.PeerService.JoinShard:input_type -> tidemark.v1.JoinShardRequest
+	23,  // 48: tidemark.v1.PeerService.RefuseHolder:input_type -> tidemark.v1.RefuseHolderRequest
+	25,  // 49: tidemark.v1.PeerService.ListHosts:input_type -> tidemark.v1.ListHostsRequest
+	14,  // 50: tidemark.v1.PeerService.GetOwnership:input_type -> tidemark.v1.GetOwnershipRequest
+	15,  // 51: tidemark.v1.PeerService.WriteFinalRecord:input_type -> tidemark.v1.WriteFinalRecordRequest
+	27,  // 52: tidemark.v1.PeerService.RecoverShard:input_type -> tidemark.v1.RecoverShardRequest
+	30,  // 53: tidemark.v1.PeerService.Resync:input_type -> tidemark.v1.ResyncRequest
+	32,  // 54: tidemark.v1.PeerService.FindLinks:input_type -> tidemark.v1.FindLinksRequest
+	36,  // 55: tidemark.v1.PeerService.AnswerProbe:input_type -> tidemark.v1.AnswerProbeRequest
+	38,  // 56: tidemark.v1.PeerService.Witness:input_type -> tidemark.v1.WitnessRequest
+	35,  // 57: tidemark.v1.PeerService.DescribeNode:input_type -> tidemark.v1.DescribeNodeRequest
+	40,  // 58: tidemark.v1.PeerService.ReadReferences:input_type -> tidemark.v1.ReadReferencesRequest
+	43,  // 59: tidemark.v1.PeerService.FindHolds:input_type -> tidemark.v1.FindHoldsRequest
+	45,  // 60: tidemark.v1.PeerService.ReadHolders:input_type -> tidemark.v1.ReadHoldersRequest
+	47,  // 61: tidemark.v1.PeerService.WeighHolders:input_type -> tidemark.v1.WeighHoldersRequest
+	1,   // 62: tidemark.v1.PeerService.LookUpAge:input_type -> tidemark.v1.LookUpAgeRequest
+	2,   // 63: tidemark.v1.PeerService.ReportMoves:input_type -> tidemark.v1.ReportMovesRequest
+	5,   // 64: tidemark.v1.PeerService.ListMoves:input_type -> tidemark.v1.ListMovesRequest
+	7,   // 65: tidemark.v1.PeerService.CheckCopy:input_type -> tidemark.v1.CheckCopyRequest
+	8,   // 66: tidemark.v1.PeerService.LookUpHold:input_type -> tidemark.v1.LookUpHoldRequest
+	48,  // 67: tidemark.v1.PeerService.PrepareSnapshot:input_type -> tidemark.v1.Intent
+	48,  // 68: tidemark.v1.PeerService.ClearSnapshot:input_type -> tidemark.v1.Intent
+	50,  // 69: tidemark.v1.PeerService.ReportUsage:input_type -> tidemark.v1.UsageReport
+	57,  // 70: tidemark.v1.PeerService.SyncUsage:input_type -> tidemark.v1.SyncUsageRequest
+	59,  // 71: tidemark.v1.PeerService.ReadRetention:input_type -> tidemark.v1.ReadRetentionRequest
+	61,  // 72: tidemark.v1.PeerService.ReadClock:input_type -> tidemark.v1.ReadClockRequest
+	63,  // 73: tidemark.v1.PeerService.CheckKept:input_type -> tidemark.v1.CheckKeptRequest
+	69,  // 74: tidemark.v1.PeerService.ConfirmSuccessors:input_type -> tidemark.v1.ConfirmSuccessorsRequest
+	65,  // 75: tidemark.v1.PeerService.ReportLosses:input_type -> tidemark.v1.ReportLossesRequest
+	67,  // 76: tidemark.v1.PeerService.ConfirmLosses:input_type -> tidemark.v1.ConfirmLossesRequest
+	71,  // 77: tidemark.v1.PeerService.DeleteDue:input_type -> tidemark.v1.DeleteDueRequest
+	74,  // 78: tidemark.v1.PeerService.ClearSnapshots:input_type -> tidemark.v1.ClearSnapshotsRequest
+	76,  // 79: tidemark.v1.PeerService.ListShardHolds:input_type -> tidemark.v1.ListShardHoldsRequest
+	78,  // 80: tidemark.v1.PeerService.ListShardSnapshots:input_type -> tidemark.v1.ListShardSnapshotsRequest
+	77,  // 81: tidemark.v1.PeerService.ListShardNamespaces:input_type -> tidemark.v1.ListShardNamespacesRequest
+	97,  // 82: tidemark.v1.PeerService.AddForwarded:output_type -> tidemark.v1.AddLayersResponse
+	11,  // 83: tidemark.v1.PeerService.ExpireForwards:output_type -> tidemark.v1.ExpireForwardsResponse
+	98,  // 84: tidemark.v1.PeerService.PinForLink:output_type -> tidemark.v1.PinResponse
+	99,  // 85: tidemark.v1.PeerService.ReleaseLink:output_type -> tidemark.v1.ReleaseResponse
+	18,  // 86: tidemark.v1.PeerService.CountShards:output_type -> tidemark.v1.CountShardsResponse
+	20,  // 87: tidemark.v1.PeerService.CompareLoads:output_type -> tidemark.v1.CompareLoadsResponse
+	22,  // 88: tidemark.v1.PeerService.JoinShard:output_type -> tidemark.v1.JoinShardResponse
+	24,  // 89: tidemark.v1.PeerService.RefuseHolder:output_type -> tidemark.v1.RefuseHolderResponse
+	26,  // 90: tidemark.v1.PeerService.ListHosts:output_type -> tidemark.v1.ListHostsResponse
+	100, // 91: tidemark.v1.PeerService.GetOwnership:output_type -> tidemark.v1.Ownership
+	16,  // 92: tidemark.v1.PeerService.WriteFinalRecord:output_type -> tidemark.v1.WriteFinalRecordResponse
+	28,  // 93: tidemark.v1.PeerService.RecoverShard:output_type -> tidemark.v1.RecoverShardResponse
+	31,  // 94: tidemark.v1.PeerService.Resync:output_type -> tidemark.v1.ResyncResponse
+	33,  // 95: tidemark.v1.PeerService.FindLinks:output_type -> tidemark.v1.FindLinksResponse
+	37,  // 96: tidemark.v1.PeerService.AnswerProbe:output_type -> tidemark.v1.AnswerProbeResponse
+	39,  // 97: tidemark.v1.PeerService.Witness:output_type -> tidemark.v1.WitnessResponse
+	101, // 98: tidemark.v1.PeerService.DescribeNode:output_type -> tidemark.v1.NodeStatus
+	41,  // 99: tidemark.v1.PeerService.ReadReferences:output_type -> tidemark.v1.ReadReferencesResponse
+	44,  // 100: tidemark.v1.PeerService.FindHolds:output_type -> tidemark.v1.FindHoldsResponse
+	46,  // 101: tidemark.v1.PeerService.ReadHolders:output_type -> tidemark.v1.ReadHoldersResponse
+	102, // 102: tidemark.v1.PeerService.WeighHolders:output_type -> tidemark.v1.ListSuspectsResponse
+	92,  // 103: tidemark.v1.PeerService.LookUpAge:output_type -> tidemark.v1.Snapshot
+	3,   // 104: tidemark.v1.PeerService.ReportMoves:output_type -> tidemark.v1.ReportMovesResponse
+	6,   // 105: tidemark.v1.PeerService.ListMoves:output_type -> tidemark.v1.ListMovesResponse
+	92,  // 106: tidemark.v1.PeerService.CheckCopy:output_type -> tidemark.v1.Snapshot
+	9,   // 107: tidemark.v1.PeerService.LookUpHold:output_type -> tidemark.v1.LookUpHoldResponse
+	49,  // 108: tidemark.v1.PeerService.PrepareSnapshot:output_type -> tidemark.v1.IntentResponse
+	49,  // 109: tidemark.v1.PeerService.ClearSnapshot:output_type -> tidemark.v1.IntentResponse
+	53,  // 110: tidemark.v1.PeerService.ReportUsage:output_type -> tidemark.v1.UsageReply
+	58,  // 111: tidemark.v1.PeerService.SyncUsage:output_type -> tidemark.v1.SyncUsageResponse
+	60,  // 112: tidemark.v1.PeerService.ReadRetention:output_type -> tidemark.v1.ReadRetentionResponse
+	62,  // 113: tidemark.v1.PeerService.ReadClock:output_type -> tidemark.v1.ReadClockResponse
+	64,  // 114: tidemark.v1.PeerService.CheckKept:output_type -> tidemark.v1.CheckKeptResponse
+	70,  // 115: tidemark.v1.PeerService.ConfirmSuccessors:output_type -> tidemark.v1.ConfirmSuccessorsResponse
+	66,  // 116: tidemark.v1.PeerService.ReportLosses:output_type -> tidemark.v1.ReportLossesResponse
+	68,  // 117: tidemark.v1.PeerService.ConfirmLosses:output_type -> tidemark.v1.ConfirmLossesResponse
+	73,  // 118: tidemark.v1.PeerService.DeleteDue:output_type -> tidemark.v1.DeleteDueResponse
+	75,  // 119: tidemark.v1.PeerService.ClearSnapshots:output_type -> tidemark.v1.ClearSnapshotsResponse
+	103, // 120: tidemark.v1.PeerService.ListShardHolds:output_type -> tidemark.v1.ListHoldsResponse
+	104, // 121: tidemark.v1.PeerService.ListShardSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
+	105, // 122: tidemark.v1.PeerService.ListShardNamespaces:output_type -> tidemark.v1.ListNamespacesResponse
+	82,  // [82:123] is the sub-list for method output_type
+	41,  // [41:82] is the sub-list for method input_type
+	41,  // [41:41] is the sub-list for extension type_name
+	41,  // [41:41] is the sub-list for extension extendee
+	0,   // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -5220,7 +5301,7 @@ func file_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   83,
+			NumMessages:   85,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

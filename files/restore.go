@@ -91,7 +91,7 @@ func checkNoOtherVM(chain *layer.Chain, dir string) error {
 		_, err := os.Lstat(filepath.Join(dir, name))
 		return err == nil
 	}
-	if chain.Image("state") == nil && isThere("state") && isThere("memory") {
+	if chain.Image("state") == nil && isThere("state") && (isThere("memory") || chain.Image("memory") != nil) {
 		return fmt.Errorf("%s has a saved VM, which would not fit this snapshot's files; remove its file \"state\", or use another directory", dir)
 	}
 	return nil

@@ -375,7 +375,10 @@ func anotherVMIsInTheDirectory(w *world) {
 	}
 	w.wantText(w.cli(1, "restore", snapshot, dir), "saved VM")
 	w.wantDir(dir, old)
+	w.check(os.Remove(filepath.Join(dir, "memory")))
+	withMemory := w.cli(0, "push", "--namespace", w.namespace(), "disk"+path, "memory"+path)
+	w.wantText(w.cli(1, "restore", withMemory, dir), "saved VM")
 	w.check(os.Remove(filepath.Join(dir, "state")))
 	w.cli(0, "restore", snapshot, dir)
-	w.wantDir(dir, map[string][]byte{"disk": []byte("new"), "memory": []byte("old")})
+	w.wantDir(dir, map[string][]byte{"disk": []byte("new")})
 }

@@ -47,26 +47,13 @@ func TestACommandThatARestoreInterruptsDoesNotCallItsSnapshotGone(t *testing.T) 
 func TestAPushWhoseLayerIsLostDoesNotCallItsParentGone(t *testing.T) {
 	t.Parallel()
 	var forgets atomic.Bool
-	front := func(name, listen string) (string, error) {
-		if !strings.HasPrefix(name, "node") {
-			return "http://" + listen, nil
+	w := startIntercepted(t, func(w http.ResponseWriter, r *http.Request, node http.Handler) {
+		if forgets.Load() && strings.HasSuffix(r.URL.Path, "/Publish") {
+			_ = connect.NewErrorWriter().Write(w, r, api.Errorf(api.NotFound, "no such layer"))
+			return
 		}
-		node := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: listen})
-		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			if r.URL.Path == "/trunk" { // Each call is then a request of its own.
-				http.NotFound(w, r)
-				return
-			}
-			if forgets.Load() && strings.HasSuffix(r.URL.Path, "/Publish") {
-				_ = connect.NewErrorWriter().Write(w, r, api.Errorf(api.NotFound, "no such layer"))
-				return
-			}
-			node.ServeHTTP(w, r)
-		}))
-		t.Cleanup(server.Close)
-		return server.URL, nil
-	}
-	w := enter(t, localtest.Start(t, local.Options{Nodes: 1, Shards: 1, Front: front}))
+		node.ServeHTTP(w, r)
+	})
 	parent := w.pushText("", "1")
 	disk := "disk=" + w.file([]byte("2"))
 	forgets.Store(true)
@@ -91,4 +78,59 @@ func TestARestoreOutlastsASpellOfLostReplies(t *testing.T) {
 	w.killAll()
 	toLose.Store(4)
 	w.restoreFrom(backup)
+}
+
+// startIntercepted starts one node, and hands each call that is made to it to a function.
+func startIntercepted(t *testing.T, intercept func(w http.ResponseWriter, r *http.Request, node http.Handler)) *world {
+	front := func(name, listen string) (string, error) {
+		if !strings.HasPrefix(name, "node") {
+			return "http://" + listen, nil
+		}
+		node := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: listen})
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path == "/trunk" { // Each call is then a request of its own.
+				http.NotFound(w, r)
+				return
+			}
+			intercept(w, r, node)
+		}))
+		t.Cleanup(server.Close)
+		return server.URL, nil
+	}
+	return enter(t, localtest.Start(t, local.Options{Nodes: 1, Shards: 1, Front: front}))
+}
+
+// A squash gets in between two steps of rm. The data then lives on, so rm must fail, and leave it its name.
+func TestAnRmThatASquashOvertakesLeavesTheName(t *testing.T) {
+	t.Parallel()
+	type step struct {
+		call string
+		do   func()
+	}
+	var before atomic.Pointer[step]
+	w := startIntercepted(t, func(w http.ResponseWriter, r *http.Request, node http.Handler) {
+		if s := before.Load(); s != nil && strings.HasSuffix(r.URL.Path, s.call) && before.CompareAndSwap(s, nil) {
+			s.do()
+		}
+		node.ServeHTTP(w, r)
+	})
+	for _, call := range []string{"/ListNames", "/DeleteSnapshot"} {
+		name := "app:" + token()
+		original := w.pushText(w.pushText("", "1").Id, "2").Id
+		w.check(w.sdk.MoveName(w.ctx, name, "", original))
+		copied := w.cli(0, "squash", "--keep", original)
+		before.Store(&step{call, func() {
+			var err error
+			if call == "/ListNames" {
+				err = w.sdk.MoveName(w.ctx, name, original, copied)
+			} else {
+				err = w.sdk.Replace(w.ctx, original, copied)
+			}
+			if err != nil {
+				t.Errorf("the squash's step failed: %v", err)
+			}
+		}})
+		w.cli(4, "rm", "--yes", name)
+		w.wantFiles(name, map[string][]byte{"disk": []byte("2")})
+	}
 }

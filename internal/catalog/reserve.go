@@ -81,14 +81,10 @@ func (tx *Tx) HasLost(serial uint64) bool {
 	return tx.Forgotten(tx.State, serial)
 }
 
-// DropSnapshot gives up a snapshot, because its chain has a lost layer.
+// DropSnapshot gives up a snapshot, because its chain has a lost layer. The tombstone says so,
+// since what was deleted in its favour must then come back.
 func (tx *Tx) DropSnapshot(id ids.Snapshot) {
 	tx.DeleteSnapshot(id, math.MaxUint64)
-	tx.noteGivenUp(id)
-}
-
-// noteGivenUp says in a tombstone that the files are lost, since what was deleted in their favour must then come back.
-func (tx *Tx) noteGivenUp(id ids.Snapshot) {
 	if tombstone, _ := tx.Snapshot(id); tombstone.Deleted {
 		tombstone.Deleter = schema.ByLoss
 		tx.PutRow(schema.SnapshotKey(id.Serial), &tombstone)
@@ -103,6 +99,15 @@ func (tx *Tx) Revive(serial uint64, lost ids.Snapshot) bool {
 	return found && (r.CopyLost || slices.Contains(r.Successors(), lost)) && tx.revive(r)
 }
 
+// OutlastCopy comes before Revive. It puts off the expiry of a squashed snapshot as far as that of its lost copy has been.
+func (tx *Tx) OutlastCopy(serial uint64, copyExpires int64) {
+	r, _ := tx.Reserve(serial)
+	if !r.Displaced && r.Original.Expires != 0 && (copyExpires == 0 || copyExpires > r.Original.Expires) {
+		r.Original.Expires = copyExpires
+		tx.PutRow(schema.ReserveKey(serial), &r)
+	}
+}
+
 // ReviveForName brings back a snapshot that a name points to, if that name may have moved to a copy which has not replaced it.
 func (tx *Tx) ReviveForName(serial uint64) bool {
 	r, _ := tx.Reserve(serial)
@@ -113,13 +118,11 @@ func (tx *Tx) revive(r schema.Reserve) bool {
 	id := r.Original.ID
 	tx.EndReserve(id.Serial)
 	if _, err := tx.SealedLayer(r.Original.Head); err != nil {
-		if tombstone, _ := tx.Snapshot(id); !tombstone.Deleted { // The reserve has outlasted it.
-			tx.putTombstone(r.Original)
-		}
-		tx.noteGivenUp(id)
+		r.Original.Deleter = schema.ByLoss
+		tx.putTombstone(r.Original)
 		return true
 	}
-	if !r.Displaced && r.Original.Intent != 0 { // Its names may stay on the copy until that is given up.
+	if !r.Displaced { // Names may stay on the copy until that is given up, and then come here.
 		r.Original.NamedCopies = append(r.Original.NamedCopies, r.Original.ReplacedBy)
 	}
 	r.Original.ReplacedBy = ids.Snapshot{}

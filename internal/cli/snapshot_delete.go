@@ -79,7 +79,7 @@ var errSpared = errors.New("a snapshot that was to be kept in its place has gone
 
 // carryOut fails if the snapshot has gained a name since the plan was made. It
 // also fails if a name has moved or the snapshot has been squashed, because the
-// data then may live on under another ID. A snapshot that stays gets its names back.
+// data then may live on under another ID. A snapshot that stays gets its names back, or its copy does.
 func (d deletion) carryOut(ctx context.Context, r *remote) error {
 	// It takes more rights to put a name back than to remove it, so we first point each name at
 	// the snapshot that it has already. Whoever may do that may also delete the snapshot.
@@ -91,12 +91,16 @@ func (d deletion) carryOut(ctx context.Context, r *remote) error {
 	if err == nil {
 		err = d.deleteUnnamed(ctx, r)
 	}
-	if err == nil || errors.Is(err, client.ErrReplaced) {
-		return err
+	if err == nil {
+		return nil
+	}
+	stays := d.id
+	if replaced, wasSquashed := errors.AsType[*client.ReplacedError](err); wasSquashed {
+		stays = replaced.By
 	}
 	var lost error
 	for _, name := range removed {
-		failure := r.MoveName(ctx, name, "", d.id)
+		failure := r.MoveName(ctx, name, "", stays)
 		if failure != nil && !errors.Is(failure, api.NameMoved) { // somebody else may have taken the name
 			lost = errors.Join(lost, fmt.Errorf("%s may have lost its name %s: %w", d.id, name, failure))
 		}
@@ -152,8 +156,12 @@ func planDeletion(ctx context.Context, r *remote, arg string) (deletion, string,
 		s.Size = s.Size + l.Spec.GetSize()
 		s.Depth = s.Depth + 1
 	}
-	names, err := r.namesOf(ctx, s.Id)
-	return deletion{id: s.Id, names: names[s.Id]}, describeSnapshot(s, names[s.Id]), err
+	all, err := r.namesOf(ctx, s.Id)
+	names := all[s.Id]
+	if client.IsName(arg) && !slices.Contains(names, arg) { // It has just moved, which the deletion must notice.
+		names = append(names, arg)
+	}
+	return deletion{id: s.Id, names: names}, describeSnapshot(s, names), err
 }
 
 func describeSnapshot(s *api.Snapshot, names []string) string {

@@ -140,6 +140,9 @@ func (s *Shard) reviveForLost(ctx context.Context, reserves []schema.Reserve) er
 			for _, r := range reserves {
 				for _, successor := range r.Successors() {
 					if successor.Shard == to && slices.Contains(reply.LostSuccessors, successor.Serial) {
+						if expires, known := reply.LostExpiries[successor.Serial]; known {
+							tx.OutlastCopy(r.Original.ID.Serial, expires)
+						}
 						recovery.Revive(tx, r.Original.ID.Serial, successor)
 					}
 				}
@@ -186,6 +189,9 @@ func (s *Shard) resyncs(page recovery.RepairPage, shards int) map[ids.Shard]*api
 	}
 	for _, id := range page.Named {
 		to(id.Shard).Named = append(to(id.Shard).Named, id.Serial)
+	}
+	for _, m := range page.Moved {
+		to(m.From.Shard).Moved = append(to(m.From.Shard).Moved, &api.ResyncRequest_Moved{Serial: m.From.Serial, Copy: m.To.String()})
 	}
 	if len(page.Fenced) > 0 {
 		to(0).Fenced = page.Fenced
@@ -266,11 +272,12 @@ func (s *Shard) Resync(ctx context.Context, req *api.ResyncRequest) (*api.Resync
 				reply.Gone = append(reply.Gone, serial)
 			}
 		}
-		for _, serial := range req.Successors {
-			if tx.HasLost(serial) {
-				reply.LostSuccessors = append(reply.LostSuccessors, serial)
+		for _, moved := range req.Moved {
+			if copied, err := ids.ParseSnapshot(moved.Copy); err == nil {
+				names.NoteCopy(tx, ids.Snapshot{Shard: s.ID, Serial: moved.Serial}, copied)
 			}
 		}
+		reply.LostSuccessors, reply.LostExpiries = lostAmong(tx, req.Successors)
 		reply.ReplacedBy = replacements(&tx.View, reply.Gone)
 		for _, holder := range req.Holders {
 			id, err := ids.ParseHolder(req.HolderIds[holder])
@@ -284,6 +291,21 @@ func (s *Shard) Resync(ctx context.Context, req *api.ResyncRequest) (*api.Resync
 		}
 		return reply, nil
 	})
+}
+
+// lostAmong returns those of some snapshots that are lost, and the expiries of those that still have a row.
+func lostAmong(tx *catalog.Tx, serials []uint64) (lost []uint64, expiries map[uint64]int64) {
+	expiries = map[uint64]int64{}
+	for _, serial := range serials {
+		if !tx.HasLost(serial) {
+			continue
+		}
+		lost = append(lost, serial)
+		if row, gone := tx.Snapshot(ids.Snapshot{Shard: tx.Shard, Serial: serial}); gone == nil || row.Deleted {
+			expiries[serial] = row.Expires
+		}
+	}
+	return lost, expiries
 }
 
 // replacements returns the copy of each of some snapshots that a squash has deleted.

@@ -264,7 +264,6 @@ func TestAnOriginalThatRetentionHasDeletedComesBackOnlyForItsName(t *testing.T) 
 func TestARevivedOriginalIsKeptForItsName(t *testing.T) {
 	p := newPair(t)
 	original := must(ids.ParseSnapshot(p.publish(must(p.child("")))))
-	p.name(original.String())
 	copied := must(ids.ParseSnapshot(p.copyOf(original.String())))
 	p.name(copied.String())
 	p.do(1, func(tx *catalog.Tx) {
@@ -315,6 +314,46 @@ func TestAnOriginalComesBackPastACopyWhoseReserveWasLost(t *testing.T) {
 		}
 		if got := must(p.shards[0].GetName(t.Context(), &api.GetNameRequest{Name: "a:b"})).Snapshot; got != line[0].String() {
 			t.Fatalf("the name points to %s, and not to the original", got)
+		}
+	}
+}
+
+// A forced start of the original's shard loses the note that its name has moved, and shard 0 still knows of that.
+func TestARecoveryNotesAgainThatANameHasMovedToACopy(t *testing.T) {
+	p := newPair(t)
+	original := must(ids.ParseSnapshot(p.publish(must(p.child("")))))
+	p.name(original.String())
+	copied := p.copyOf(original.String())
+	force := p.remember(1)
+	p.name(copied)
+	force()
+	p.recoverShards()
+	if noted := must(p.shards[1].Arbiter.Committed().Snapshot(original)).NamedCopies; len(noted) != 1 || noted[0].String() != copied {
+		t.Fatalf("the original has noted %v", noted)
+	}
+}
+
+// The owner may have put off the expiry since the squash. The original must not come back with the old one.
+func TestARevivedOriginalExpiresNoSoonerThanItsCopy(t *testing.T) {
+	const soon, later, never = 1 << 42, 1 << 43, 0
+	for _, c := range []struct{ original, copied, want int64 }{{soon, never, never}, {soon, later, later}, {later, soon, later}, {never, soon, never}} {
+		p := newPair(t)
+		original := must(ids.ParseSnapshot(p.publish(must(p.child("")))))
+		copied := must(ids.ParseSnapshot(p.copyOf(original.String())))
+		p.do(1, func(tx *catalog.Tx) {
+			for id, expires := range map[ids.Snapshot]int64{original: c.original, copied: c.copied} {
+				if s, gone := tx.Snapshot(id); gone == nil {
+					s.Expires = expires
+					tx.PutRow(schema.SnapshotKey(id.Serial), &s)
+				}
+			}
+			tx.ReplaceSnapshot(original, copied, 0)
+			tx.DropSnapshot(copied)
+		})
+		p.remember(1)()
+		p.recoverShards()
+		if got := must(p.shards[1].Arbiter.Committed().Snapshot(original)).Expires; got != c.want {
+			t.Errorf("with %+v, the original expires at %d", c, got)
 		}
 	}
 }

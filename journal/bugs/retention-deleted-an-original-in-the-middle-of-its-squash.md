@@ -2,7 +2,7 @@
 
 - **Bugs:** new
 - **Status:** fixed
-- **Tests:** `TestRetentionKeepsAnOriginalInReserveOnceItsNameHasMoved` and `TestAnOriginalThatRetentionHasDeletedComesBackOnlyForItsName` in `internal/recoverer`
+- **Tests:** `TestRetentionKeepsAnOriginalInReserveOnceItsNameHasMoved`, `TestARecoveryNotesAgainThatANameHasMovedToACopy` and `TestAnOriginalThatRetentionHasDeletedComesBackOnlyForItsName` in `internal/recoverer`
 - **Cost:** Moving a name from a snapshot to its copy takes one more commit on each of two shards, and waits while the original's shard is down. A snapshot's row and `Intent` have a new field. The layers of such an original stay until the next backup, even if its copy is deleted.
 - **Found by:** A tester of the core.
 
@@ -29,3 +29,5 @@ A copy that was published without `copy_of`, or by a node of an earlier version,
 
 At first the noted copy counted as the snapshot's successor. A tester showed that this caused two bugs, because the note outlasts the move. It hid the snapshots that had displaced the original, so a forced start could lose them all.
 And if the copy had been lost long before, a pruned snapshot came back by itself. The note now only lengthens the reserve. The tester's scripts pass, and `TestARecoveryRevivesOnlyWhatALostSnapshotHadSuperseded` has the first case.
+
+A second tester showed that a forced start of the original's shard could lose the note, while shard 0 kept the move. Each recovery now makes the notes again from the names' paths, and its test failed without that.

@@ -30,10 +30,15 @@ type RepairPage struct {
 	Fenced []uint32
 	// Reserves are those whose snapshots must be revived if their successors' shards have lost those.
 	Reserves []schema.Reserve
+	// Moved has the snapshots that must note again that a name has moved from them to a copy.
+	Moved []Move
 
 	Lost []ids.Snapshot // dropped in this step
 	Next []byte         // where the pass goes on, or nil at its end
 }
+
+// A Move is a name's way from a snapshot to one with the same files.
+type Move struct{ From, To ids.Snapshot }
 
 // Repair takes one step of a pass, over about limit rows. It starts at the previous page's Next,
 // or at the beginning if that is nil.
@@ -71,7 +76,12 @@ func Repair(tx *catalog.Tx, from []byte, limit int) (page RepairPage) {
 			// The snapshot's shard may have forgotten this intent, so its request must start again.
 			tx.DeleteRow(k) // Cancelling an intent is always safe.
 		case schema.TableNamed:
-			page.Named = append(page.Named, ids.Snapshot{Shard: k.ShardAt(1), Serial: k.SerialAt(1 + 2)})
+			id := ids.Snapshot{Shard: k.ShardAt(1), Serial: k.SerialAt(1 + 2)}
+			page.Named = append(page.Named, id)
+			path := names.MovesOf(&tx.View, schema.Name{Name: k.TextAt(len(schema.NamedKey(id))), Snapshot: id}).Path
+			for _, earlier := range path[:len(path)-1] {
+				page.Moved = append(page.Moved, Move{From: earlier, To: id})
+			}
 		case schema.TableFenced:
 			page.Fenced = append(page.Fenced, k.HolderAt(1))
 		}

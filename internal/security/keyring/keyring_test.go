@@ -499,3 +499,24 @@ func TestAMasterKeyIsAddedToTheFileBehindALink(t *testing.T) {
 		t.Errorf("the link's target lacks the new key (error: %v)", err)
 	}
 }
+
+// Each run prints a fingerprint, by which its caller may then wrap the bucket.
+func TestNoMasterKeyIsLostIfSeveralAreAddedAtOnce(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "key")
+	added := make([]string, 16)
+	var adders sync.WaitGroup
+	for i := range added {
+		adders.Go(func() {
+			if fingerprint, err := AddMaster(path); err == nil {
+				added[i] = fingerprint
+			}
+		})
+	}
+	adders.Wait()
+	text, err := os.ReadFile(path)
+	for _, fingerprint := range added {
+		if err != nil || fingerprint == "" || !strings.Contains(string(text), fingerprint) {
+			t.Fatalf("the file lacks the key %q (error: %v)", fingerprint, err)
+		}
+	}
+}

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 
 	"github.com/tidemark/tidemark/internal/base/dirs"
 )
@@ -69,6 +70,11 @@ func AddMaster(path string) (fingerprint string, err error) {
 			return "", fmt.Errorf("following the link to the master key's file: %w", err)
 		}
 	}
+	unlock, err := lockBeside(path)
+	if err != nil {
+		return "", err
+	}
+	defer unlock()
 	text, err := os.ReadFile(path)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
@@ -91,4 +97,27 @@ func masterName(key Key) string {
 		return "none"
 	}
 	return key.fingerprint()
+}
+
+// lockBeside waits until nobody else is replacing a file. The lock is on another file, which goes with it.
+func lockBeside(path string) (unlock func(), _ error) {
+	for {
+		lock, err := os.OpenFile(path+".lock", os.O_RDWR|os.O_CREATE, 0o600)
+		if err != nil {
+			return nil, err
+		}
+		err = syscall.Flock(int(lock.Fd()), syscall.LOCK_EX)
+		locked, _ := lock.Stat()
+		present, _ := os.Stat(lock.Name())
+		if err == nil && os.SameFile(locked, present) {
+			return func() {
+				_ = os.Remove(lock.Name()) // One that stays does no harm.
+				lock.Close()
+			}, nil
+		}
+		lock.Close()
+		if err != nil && err != syscall.EINTR {
+			return nil, fmt.Errorf("locking %s: %w", lock.Name(), err)
+		}
+	}
 }
