@@ -36,7 +36,9 @@ type chain struct {
 	holdLost atomic.Bool
 	// missing is set if the hold's shard last said that a layer of the chain is missing.
 	missing atomic.Bool
-	watched atomic.Bool // a call of checkHold is checking the hold again and again
+	// confirmed is set if a shard that was not recovering has confirmed the hold, so that missing can be believed.
+	confirmed atomic.Bool
+	watched   atomic.Bool // a call of checkHold is checking the hold again and again
 	// foreignHold is the ID of the hold that the chain had before its directory was copied or
 	// moved. If hosts need grants, the chain cites that hold to get one of its own. It is set
 	// before inherited is closed.

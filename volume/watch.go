@@ -3,6 +3,8 @@ package volume
 import (
 	"context"
 	"errors"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/tidemark/tidemark/api"
@@ -29,8 +31,8 @@ func (m *Manager) watchHolds() {
 	}
 }
 
-// checkHolds checks all chains in parallel, so a shard that is down delays only its own.
-func (m *Manager) checkHolds() {
+// chainsInUse returns the chains that need holds.
+func (m *Manager) chainsInUse() []*chain {
 	chains := map[*chain]bool{}
 	for _, image := range m.Images() {
 		chains[image.holding()] = true
@@ -40,11 +42,35 @@ func (m *Manager) checkHolds() {
 		chains[v.base] = true
 		v.mu.Unlock()
 	}
-	inUse := map[string]bool{}
-	for c := range chains {
-		if c == nil || c.depth() == 0 {
-			continue
+	return slices.DeleteFunc(slices.Collect(maps.Keys(chains)), func(c *chain) bool { return c == nil || c.depth() == 0 })
+}
+
+// AssessRisks returns once the catalog has said of every volume whether it is at risk, or ctx has ended.
+// Until then, the Status of a volume that was adopted may not show it.
+func (m *Manager) AssessRisks(ctx context.Context) {
+	chains := m.chainsInUse()
+	isKnown := func(c *chain) bool {
+		return c.confirmed.Load() || c.atRisk() || c.problem() != nil || c.users.Load() == 0
+	}
+	for _, c := range chains {
+		m.tasks.start(func() {
+			c.checkHold(m.tasks.ctx)
+			for !isKnown(c) && clock.Sleep(m.tasks.ctx, missingCheckEvery) {
+				c.checkHold(m.tasks.ctx)
+			}
+		})
+	}
+	// A check may go on for as long as its chain is at risk, so its end is not awaited.
+	for _, c := range chains {
+		for !isKnown(c) && clock.Sleep(ctx, 100*time.Millisecond) {
 		}
+	}
+}
+
+// checkHolds checks all chains in parallel, so a shard that is down delays only its own.
+func (m *Manager) checkHolds() {
+	inUse := map[string]bool{}
+	for _, c := range m.chainsInUse() {
 		if hold := c.hold.Load(); hold != nil {
 			inUse[hold.ID()] = true
 		}
@@ -93,6 +119,7 @@ func (c *chain) confirmHold(ctx context.Context) (settled bool) {
 	default:
 		c.noteHeld()
 		c.missing.Store(answer.Missing)
+		c.confirmed.Store(!answer.Recovering)
 		return !answer.Missing && !answer.Recovering
 	}
 	// A new hold, or a shard that answers again, may have other news of a layer that was missing.

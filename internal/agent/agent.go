@@ -88,6 +88,8 @@ type agent struct {
 	captures *vmm.Allowance
 	kinds    atomic.Pointer[[]string] // the kinds of the present problems, for heartbeats
 
+	riskInherited atomic.Bool // the last server reported a volume at risk, and this one has yet to ask the catalog
+
 	// ready is closed once the fields below it are set.
 	ready      chan struct{}
 	life       *life.Life
@@ -158,6 +160,7 @@ func Serve(ctx context.Context, from supervisor.Inheritance, o Options) error {
 
 // start adopts the volumes of the last server, and begins to serve them.
 func (a *agent) start(ctx context.Context, from supervisor.Inheritance, pusher *fusedev.Pusher) error {
+	a.inheritRisk(ctx)
 	var err error
 	a.life, err = life.Begin(ctx, life.Options{
 		Path: filepath.Join(a.State, "life.json"), Client: a.Client, Host: a.Host, Health: &a.health, Log: a.Log,

@@ -171,6 +171,40 @@ func (w *world) wantResumeRefused(flags ...string) {
 	}
 }
 
+// A server that has just started does not know yet which holds are lost, and must not say that none is.
+func TestAVolumeStaysAtRiskWhenItsAgentRestarts(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.startHost()
+	backup := w.backUp()
+	content := files{"disk": noise(mib)}
+	h.open("vm", w.push(content))
+	w.writeAt(h.Path("vm", "disk"), content["disk"], noise(page), 0)
+	w.restore(backup)
+	w.wantResumeRefused("--restored", "--yes")
+
+	resumed := make(chan struct{})
+	go func() {
+		for {
+			_, err := w.sdk.Raw().ResumeCollector(w.ctx, &api.ResumeCollectorRequest{Restored: true})
+			if err == nil || w.ctx.Err() != nil {
+				close(resumed)
+				return
+			}
+			time.Sleep(10 * time.Millisecond)
+		}
+	}()
+	h.KillServer()
+	h.awaitAtRisk("vm")
+	select {
+	case <-resumed:
+		t.Fatal("deletion has resumed while the volume is at risk")
+	case <-time.After(3 * time.Second):
+	}
+	h.checkpoint("vm")
+	<-resumed
+	w.wantSnapshot(h.checkpoint("vm"), content)
+}
+
 // The backup has a fork's layer on shard 0, but not its template on shard 1. One volume's hold is in the
 // backup, and is confirmed. The other's is not, and its pin is neither granted nor refused.
 func TestAVolumeWhoseAncestorIsLostIsReportedInTime(t *testing.T) {

@@ -73,17 +73,19 @@ func (w *Detector) Heartbeat(ctx context.Context, req *api.HeartbeatRequest) (*a
 		return nil, api.Errorf(api.InvalidArgument, "holder: %v", err)
 	}
 	reply := &api.HeartbeatResponse{IntervalMs: w.interval.Milliseconds()}
+	atRisk := slices.Contains(req.Problems, atRiskKind)
 	view := w.arbiter.Committed()
 	if row, watched := view.Watched(holder.Number); watched && view.KnowsAs([]byte(view.State().Secret), holder) {
 		// A node that may no longer be the leader must not accept heartbeats that the real leader
 		// needs. So it goes through the arbiter, which will tell it if it has been replaced.
-		if leads := w.hear(holder.Number, req.Problems); leads && row.SuspectSince == 0 {
+		if leads := w.hear(holder.Number, req.Problems); leads && row.SuspectSince == 0 && row.AtRisk == atRisk {
 			return reply, nil
 		}
 	}
 	return arbiter.Decide(ctx, w.arbiter, arbiter.Grant, func(tx *catalog.Tx) (*api.HeartbeatResponse, error) {
 		err := registry.Heard(tx, holder)
 		if err == nil {
+			registry.NoteRisk(tx, holder.Number, atRisk)
 			w.hear(holder.Number, req.Problems)
 		}
 		return reply, err

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
 )
 
 // agentKinds are the kinds of problem that an agent can report. Any other counts as otherKind,
@@ -58,6 +59,10 @@ func (w *Detector) forgetOldProblems(now time.Duration) {
 // Problems returns one problem for each kind that any host's agent reports.
 func (w *Detector) Problems() []*api.Problem {
 	hostsOf := w.hostsByKind()
+	delete(hostsOf, atRiskKind)
+	if hosts, _ := w.hostsAtRisk(); len(hosts) > 0 { // A failed read is reported as the shard's own problem.
+		hostsOf[atRiskKind] = hosts
+	}
 	var problems []*api.Problem
 	for _, kind := range slices.Sorted(maps.Keys(hostsOf)) {
 		problems = append(problems, &api.Problem{
@@ -70,7 +75,20 @@ func (w *Detector) Problems() []*api.Problem {
 }
 
 // VolumesAtRisk names the hosts whose agents report volumes that deletion could destroy. It returns "" if there is none.
-func (w *Detector) VolumesAtRisk() string { return nameSome(w.hostsByKind()[atRiskKind]) }
+// Unlike the other reports, those are stored, so that neither a failover nor an agent's silence lets deletion resume.
+func (w *Detector) VolumesAtRisk() (string, error) {
+	hosts, err := w.hostsAtRisk()
+	return nameSome(hosts), err
+}
+
+func (w *Detector) hostsAtRisk() (hosts []string, _ error) {
+	view := w.arbiter.Committed()
+	atRisk := slices.DeleteFunc(view.AllWatched(), func(h schema.Watched) bool { return !h.AtRisk })
+	for _, machine := range w.machinesOf(view, atRisk) {
+		hosts = append(hosts, strconv.Quote(cmp.Or(machine, "a forgotten host")))
+	}
+	return hosts, view.Err()
+}
 
 func nameSome(hosts []string) string {
 	slices.Sort(hosts)

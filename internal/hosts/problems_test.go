@@ -37,3 +37,29 @@ func TestAnAgentsProblemsLastWhileItReportsThem(t *testing.T) {
 	f.pass(2*time.Minute, 1)
 	f.same(f.problems(), "")
 }
+
+// gc resume waits for such a volume, so only its own agent or a fence may end the report.
+func TestAVolumeStaysAtRiskThroughSilenceAndFailover(t *testing.T) {
+	f := newFleet(t, 4)
+	f.pass(interval, 0)
+	want := func(hosts string) {
+		t.Helper()
+		got, err := f.watch.VolumesAtRisk()
+		f.check(err)
+		f.same(got, hosts)
+	}
+	f.report(0, atRiskKind)
+	f.pass(2*time.Minute, 1)
+	want(`"h0"`)
+	f.failOver()
+	want(`"h0"`)
+	f.same(f.problems(), `agent_volume_at_risk is reported by the agent on "h0"`)
+	f.report(0, atRiskKind)
+	f.pass(interval, 1)
+	f.report(0)
+	want("")
+	f.report(0, atRiskKind)
+	_, err := f.shard.FenceHost(f.Context(), &api.FenceHostRequest{Holder: f.holders[0], Reason: "it is off"})
+	f.check(err)
+	want("")
+}

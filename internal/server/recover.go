@@ -21,7 +21,7 @@ func (c calls) RecoverShard(ctx context.Context, req *api.RecoverShardRequest) (
 func (l *Local) RecoverShard(ctx context.Context, req *api.RecoverShardRequest) (*api.RecoverShardResponse, error) {
 	reply, err := l.Recoverer.RecoverShard(ctx, req)
 	if err == nil && l.Detector != nil {
-		reply.VolumesAtRisk = l.Detector.VolumesAtRisk()
+		reply.VolumesAtRisk, err = l.Detector.VolumesAtRisk()
 	}
 	return reply, err
 }

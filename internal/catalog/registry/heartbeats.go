@@ -10,7 +10,7 @@ import (
 )
 
 // Heartbeats are not stored. Shard 0 keeps only what must outlast a failover:
-// which holders send them, and which have stopped. None of it ends a hold (I9).
+// which holders send them, which have stopped, and which have volumes at risk. None of it ends a hold (I9).
 
 // Heard records a holder's first heartbeat, or the first since it became a suspect.
 func Heard(tx *catalog.Tx, holder ids.Holder) error {
@@ -21,14 +21,22 @@ func Heard(tx *catalog.Tx, holder ids.Holder) error {
 		return err
 	}
 	tx.RecallHolder(holder)
-	_, watched := tx.Watched(holder.Number)
+	before, watched := tx.Watched(holder.Number)
 	// Only an unclean stop can have lost a registration and kept the watches. Any other recovery ends them.
 	recovery := tx.State.Recovery
 	if !watched && tx.HolderRow(holder.Number).Host == "" && (recovery.UncleanStop || !recovery.NotResumed()) {
 		unwatchNamed(tx)
 	}
-	tx.PutRow(schema.WatchedKey(holder.Number), &schema.Watched{})
+	tx.PutRow(schema.WatchedKey(holder.Number), &schema.Watched{AtRisk: before.AtRisk})
 	return nil
+}
+
+// NoteRisk records whether a watched holder reports a volume that deletion could destroy.
+func NoteRisk(tx *catalog.Tx, holder uint32, atRisk bool) {
+	if w, found := tx.Watched(holder); found && w.AtRisk != atRisk {
+		w.AtRisk = atRisk
+		tx.PutRow(schema.WatchedKey(holder), &w)
+	}
 }
 
 // UnwatchAll is for a shard that has lost commits. Those may have fenced a silent holder, or
@@ -53,7 +61,8 @@ func unwatchNamed(tx *catalog.Tx) {
 // Suspect records that a watched holder has stopped sending heartbeats.
 func Suspect(tx *catalog.Tx, holder uint32) {
 	if w, found := tx.Watched(holder); found && w.SuspectSince == 0 {
-		tx.PutRow(schema.WatchedKey(holder), &schema.Watched{SuspectSince: max(tx.Env.Now, 1)})
+		w.SuspectSince = max(tx.Env.Now, 1)
+		tx.PutRow(schema.WatchedKey(holder), &w)
 	}
 }
 

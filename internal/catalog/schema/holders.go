@@ -90,11 +90,15 @@ type Watched struct {
 	Number       uint32
 	SuspectSince int64  // Unix milliseconds, or 0
 	NotFenced    string // what came of the fence agent's last turn
+	AtRisk       bool   // its last heartbeat reported a volume that deletion could destroy
 }
 
 func (w *Watched) fields(c *codec) {
 	number(c, &w.SuspectSince)
 	c.text(&w.NotFenced)
+	if c.optional(w.AtRisk) {
+		c.flags(&w.AtRisk)
+	}
 }
 
 // Watched reads a holder's row, if it has one.
