@@ -1,9 +1,11 @@
 package test
 
 import (
+	"errors"
 	"io"
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -236,5 +238,43 @@ func TestARestoreCanFollowOneThatWasUndone(t *testing.T) {
 	w.host = w.register("later", "first")
 	for _, s := range kept {
 		w.restore(s)
+	}
+}
+
+// A restore after an undo has the same generation as the undone one, and must share nothing else with it.
+func TestNothingOfAnUndoneRestorePassesForTheNextOnes(t *testing.T) {
+	t.Parallel()
+	w, _ := startOwned(t, local.Options{Nodes: 1, Shards: 1})
+	node := w.cluster.Nodes()[0]
+	backup := w.cli(0, "backup", "take")
+	w.restoreFrom(backup)
+	w.cli(0, "fsck")
+	holder := w.register("undone", "first")
+	undone := w.cli(0, "backup", "take")
+	binary := localtest.BinaryFor(w, []string{"--config", node.Config})
+	wantNote := func(when string) {
+		out, err := exec.CommandContext(w.ctx, binary, "backup", "list", "--config", node.Config).CombinedOutput()
+		w.check(err)
+		if !strings.Contains(string(out), undone+" is of a cluster whose restore was undone") {
+			t.Errorf("%s, backup list says %s", when, out)
+		}
+	}
+	w.withdrawRestore()
+	w.copyDirs(".undone")
+	wantNote("after the undo")
+
+	w.restoreFrom(backup)
+	w.cli(0, "fsck", "--timeout", "1m")
+	w.cli(0, "backup", "take")
+	wantNote("after the next restore")
+	if _, err := w.sdk.Raw().Heartbeat(w.ctx, &api.HeartbeatRequest{Holder: holder.ID()}); !errors.Is(err, api.NotFound) {
+		t.Errorf("the heartbeat of the undone cluster's holder gave %v", err)
+	}
+
+	w.killAll()
+	w.swapDirs(".undone")
+	out, _ := exec.CommandContext(w.within(30*time.Second), binary, "serve", "--config", node.Config).CombinedOutput()
+	if !strings.Contains(string(out), "must stay off") {
+		t.Errorf("a node with the undone cluster's disks was not refused: %s", out)
 	}
 }

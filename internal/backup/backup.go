@@ -58,6 +58,7 @@ type Store interface {
 	ReadOwn(ctx context.Context, name string) ([]byte, error)
 	ListOwn(ctx context.Context, prefix string) ([]store.Object, error)
 	Generation() int
+	Attempt() int
 }
 
 // A Manifest describes one shard of a backup.
@@ -67,8 +68,14 @@ type Manifest struct {
 	Bytes  int64  `json:"bytes"`
 	State  []byte `json:"state"`
 	Parts  []part `json:"parts"`
-	// Generation is how many restores came before the cluster that took it. Earlier versions left it out.
+	// Generation and Attempt name the cluster that took it. Earlier versions left them out.
 	Generation int `json:"generation,omitempty"`
+	Attempt    int `json:"attempt,omitempty"`
+}
+
+// IsOf reports whether a store's cluster took the backup, and not one that a restore or its undoing has given up.
+func (m Manifest) IsOf(s Store) bool {
+	return m.Generation == s.Generation() && m.Attempt == s.Attempt()
 }
 
 type part struct {
@@ -147,15 +154,6 @@ func List(ctx context.Context, s Store) (done []string, _ error) {
 		done = append(done, b.id)
 	}
 	return done, err
-}
-
-// IsOfThisCluster reports whether a backup was taken since the last restore, if there was one.
-func IsOfThisCluster(ctx context.Context, s Store, id string) (bool, error) {
-	if s.Generation() == 0 {
-		return true, nil
-	}
-	m, err := ReadManifest(ctx, s, id, 0)
-	return m.Generation == s.Generation(), err
 }
 
 // Take backs up a cluster, and returns the ID and each shard's answer.

@@ -48,6 +48,7 @@ func (b *bucket) ReadOwn(_ context.Context, name string) ([]byte, error) {
 }
 
 func (*bucket) Generation() int { return 1 }
+func (*bucket) Attempt() int    { return 0 }
 
 // The operator saw a record of shard 1, which the backup lacks, and none of shard 2.
 func (*bucket) RestoredFrom(context.Context) (store.Restore, error) {
@@ -201,10 +202,10 @@ func TestAShardYoungerThanTheBackupIsPausedIfItHasServed(t *testing.T) {
 func TestABackupOfAnotherFormatIsRefused(t *testing.T) {
 	b, _ := backUpHosts(t)
 	m, err := ReadManifest(t.Context(), b, testID, 0)
-	must(t, errors.Join(err, recovery.ImportState(&engine.Batch{}, m.State, 1, nil)))
+	must(t, errors.Join(err, recovery.ImportState(&engine.Batch{}, m.State, 1, 0, nil)))
 	for _, format := range []byte{4, 5, 7, 100} {
 		m.State[0] = format // it comes first
-		if err := recovery.ImportState(&engine.Batch{}, m.State, 1, nil); !errors.Is(err, schema.ErrFormat) {
+		if err := recovery.ImportState(&engine.Batch{}, m.State, 1, 0, nil); !errors.Is(err, schema.ErrFormat) {
 			t.Errorf("format %d gave %v", format, err)
 		}
 	}

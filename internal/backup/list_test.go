@@ -23,6 +23,7 @@ type archive struct {
 	api.AdminServiceClient
 	now        time.Time
 	generation int
+	attempt    int
 	written    map[string]time.Time
 	shard      *Shard
 	schedule   *Schedule
@@ -40,6 +41,7 @@ func newArchive(t *testing.T) *archive {
 }
 
 func (a *archive) Generation() int { return a.generation }
+func (a *archive) Attempt() int    { return a.attempt }
 
 func (a *archive) CreateOwn(ctx context.Context, name string, data []byte) error {
 	a.written[name] = a.now
@@ -132,6 +134,34 @@ func TestARestoredClusterDoesNotCountEarlierBackupsAsRecent(t *testing.T) {
 		must(t, a.schedule.takeIfDue(t.Context()))
 		if done := a.list(t); len(done) != 2 {
 			t.Fatalf("the backups are %v", done)
+		}
+	}
+}
+
+// The backups of a cluster whose restore was undone lack the work of the old cluster, and of one that is restored later.
+func TestTheBackupsOfAnUndoneRestoreNeitherPostponeNorDisplaceAny(t *testing.T) {
+	for name, next := range map[string]int{"the old cluster": 0, "the next restore": 1} {
+		a := newArchive(t)
+		a.schedule.Keep = 2
+		takeAs := func(generation, attempt int) string {
+			a.generation, a.attempt = generation, attempt
+			a.now = a.now.Add(time.Minute)
+			id, _, err := takeAt(t.Context(), a, 1, a.now)
+			must(t, err)
+			return id
+		}
+		own := takeAs(next, next)
+		undone := takeAs(1, 0)
+		a.generation, a.attempt = next, next
+		a.now = a.now.Add(time.Minute)
+		must(t, a.schedule.takeIfDue(t.Context()))
+		if done := a.list(t); len(done) != 3 || done[0] != own {
+			t.Errorf("in %s, the backups are %v", name, done)
+		}
+		a.now = a.now.Add(2 * time.Hour)
+		must(t, a.schedule.takeIfDue(t.Context()))
+		if done := a.list(t); len(done) != 2 || slices.Contains(done, undone) {
+			t.Errorf("in %s, once it has two newer ones, the backups are %v", name, done)
 		}
 	}
 }

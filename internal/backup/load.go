@@ -72,7 +72,7 @@ func (l *loader) load(ctx context.Context) error {
 	}
 	l.extent = extent{store: l.from, backup: l.backup}
 	if int(l.id) >= m.Shards {
-		return recovery.ImportState(&l.batch, nil, l.from.Generation(), l.records)
+		return recovery.ImportState(&l.batch, nil, l.from.Generation(), l.from.Attempt(), l.records)
 	}
 	m, err = ReadManifest(ctx, l.from, l.backup, l.id)
 	if err != nil {
@@ -86,7 +86,7 @@ func (l *loader) load(ctx context.Context) error {
 			return err
 		}
 	}
-	return recovery.ImportState(&l.batch, m.State, l.from.Generation(), l.records)
+	return recovery.ImportState(&l.batch, m.State, l.from.Generation(), l.from.Attempt(), l.records)
 }
 
 // Format returns the version of the format that a shard's rows have in a backup. During an upgrade, the shards differ.

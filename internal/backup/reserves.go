@@ -174,7 +174,7 @@ func (s *Shard) compareWithBackups(ctx context.Context, reserves []schema.Reserv
 
 // outdoneBy divides reserves into those that a complete backup has made needless, and the others.
 func (s *Shard) outdoneBy(ctx context.Context, complete string, reserves []schema.Reserve) (outdone, others []schema.Reserve, unread error) {
-	newest := extent{store: s.Store, backup: complete}
+	newest := extent{store: s.Store, backup: complete, skipsUndone: true}
 	for _, r := range reserves {
 		hasCopy := r.Backup != "" && complete > r.Backup && unread == nil
 		for _, id := range slices.Concat(r.Successors(), r.Original.NamedCopies) {
@@ -307,8 +307,10 @@ func (l *loader) markIfCopyIsLost(ctx context.Context, key schema.Key, row []byt
 
 // An extent says how far a complete backup reaches on each shard.
 type extent struct {
-	store       Store
-	backup      string
+	store  Store
+	backup string
+	// skipsUndone makes the backup of an undone restore reach nowhere, because its serials say nothing about this cluster's.
+	skipsUndone bool
 	nextSerials map[ids.Shard]uint64
 }
 
@@ -335,7 +337,7 @@ func (e *extent) readNextSerial(ctx context.Context, shard ids.Shard) (uint64, e
 	if err != nil || int(shard) >= m.Shards {
 		return 0, err
 	}
-	if m.Generation > e.store.Generation() { // It is from a restore that was undone, so its serials say nothing about this cluster's.
+	if undone := m.Generation >= e.store.Generation() && !m.IsOf(e.store); undone && e.skipsUndone {
 		return 0, nil
 	}
 	m, err = ReadManifest(ctx, e.store, e.backup, shard)

@@ -249,6 +249,24 @@ func TestABackupOfAnUndoneRestoreEndsNoReserve(t *testing.T) {
 	r.want(false, "after the next backup")
 }
 
+// anotherAttempt is a bucket as another cluster of the same generation sees it.
+type anotherAttempt struct{ Store }
+
+func (a anotherAttempt) Attempt() int { return a.Store.Attempt() + 1 }
+
+// The restore that follows one that was undone has the same generation.
+func TestABackupOfAnotherAttemptEndsNoReserve(t *testing.T) {
+	r := newReserving(t)
+	r.backUp(1)
+	r.squash()
+	r.want(true, "before the next backup")
+	r.backUp(2)
+	r.shard.Store = anotherAttempt{r}
+	r.want(true, "in the next attempt")
+	r.backUp(3)
+	r.want(false, "after its own backup")
+}
+
 // An earlier version could date a backup far in the future. The next backup still ends a reserve.
 func TestAMisdatedBackupKeepsNoReserveForEver(t *testing.T) {
 	r := newReserving(t)

@@ -31,7 +31,7 @@ type Schedule struct {
 	Now    func() time.Time // as in Shard
 
 	newest atomic.Int64
-	own    string // a backup that isOwn has read
+	own    string // the last backup that isOwn has found to be this cluster's
 }
 
 // Newest returns when the latest backup that it has seen began, in Unix
@@ -79,23 +79,42 @@ func (s *Schedule) takeIfDue(ctx context.Context) error {
 	}
 	s.newest.Store(began(id).UnixMilli())
 	s.Log.Info("backed up the catalog", "backup", id)
-	done = append(done, listed{id: id, at: now})
-	if s.Keep == 0 || len(done) <= s.Keep {
+	if s.Keep == 0 {
 		return nil
 	}
-	return s.prune(ctx, done[:len(done)-s.Keep], done[len(done)-s.Keep:])
+	surplus, err := s.countSurplus(ctx, done)
+	if surplus == 0 || err != nil {
+		return err
+	}
+	return s.prune(ctx, done[:surplus], append(done[surplus:], listed{id: id, at: now}))
 }
 
-// isOwn reports whether this cluster has taken a backup. One from before a restore has none of its work.
+// countSurplus returns how many of the earlier backups are not needed, now that there is a new one.
+// Only those that are known to be this cluster's count towards Keep.
+func (s *Schedule) countSurplus(ctx context.Context, earlier []listed) (int, error) {
+	ctx, cancel := context.WithTimeout(ctx, 10*storeTimeout)
+	defer cancel()
+	surplus := len(earlier)
+	for kept := 1; kept < s.Keep && surplus > 0; {
+		surplus--
+		if own, _ := s.isOwn(ctx, earlier[surplus].id); own { // A damaged manifest must not stop pruning for ever.
+			kept++
+		}
+	}
+	return surplus, ctx.Err()
+}
+
+// isOwn reports whether this cluster has taken a backup. That of another cluster lacks its work.
 func (s *Schedule) isOwn(ctx context.Context, id string) (bool, error) {
 	if id == s.own {
 		return true, nil
 	}
-	own, err := IsOfThisCluster(ctx, s.Store, id)
-	if own {
-		s.own = id
+	m, err := ReadManifest(ctx, s.Store, id, 0)
+	if err != nil || !m.IsOf(s.Store) {
+		return false, err
 	}
-	return own, err
+	s.own = id
+	return true, nil
 }
 
 // noteLife is how long the note that a backup is pruned stays. No backup takes so long to write.

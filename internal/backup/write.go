@@ -135,6 +135,7 @@ func (s *Shard) backUp(ctx context.Context, id string) (Manifest, error) {
 		return m, errors.New("a shard was added during the backup")
 	}
 	m.Generation = s.Store.Generation()
+	m.Attempt = s.Store.Attempt()
 	text, _ := json.Marshal(m)
 	if err := create(ctx, s.Store, manifestName(id, s.ID), compress(text)); err != nil {
 		return m, err

@@ -55,18 +55,25 @@ snapshot stay until the next backup. Set backup_every for a schedule.`,
 		for _, id := range done {
 			fmt.Fprintln(list.OutOrStdout(), id)
 		}
-		if len(done) > 0 {
-			fmt.Fprint(list.ErrOrStderr(), noteIfSuperseded(ctx, layers, done[len(done)-1]))
+		for i, id := range done {
+			fmt.Fprint(list.ErrOrStderr(), noteIfGivenUp(ctx, layers, id, i == len(done)-1))
 		}
 		return err
 	})
 	backupGroup.AddCommand(take, list)
 }
 
-// noteIfSuperseded returns a line that says so if a backup is of a cluster that a restore has given up.
-func noteIfSuperseded(ctx context.Context, layers *store.Layers, id string) string {
-	own, err := backup.IsOfThisCluster(ctx, layers, id)
-	if own || err != nil {
+// noteIfGivenUp returns a line that says so if a backup is of a cluster whose restore was undone.
+// If the backup may be taken for the latest, it does the same for a cluster that a restore has replaced.
+func noteIfGivenUp(ctx context.Context, layers *store.Layers, id string, passesForLatest bool) string {
+	m, err := backup.ReadManifest(ctx, layers, id, 0)
+	if err != nil || m.IsOf(layers) {
+		return ""
+	}
+	if undone, _ := layers.WasUndone(ctx, m.Generation, m.Attempt); undone {
+		return fmt.Sprintf("Backup %s is of a cluster whose restore was undone. It lacks what the other clusters did after the backup that that one started from.\n", id)
+	}
+	if !passesForLatest {
 		return ""
 	}
 	return fmt.Sprintf("Backup %s is from before the last restore, unless an earlier version took it. It then has nothing that was done since.\n", id)

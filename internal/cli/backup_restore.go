@@ -71,7 +71,7 @@ It refuses a bucket whose cluster is running. It takes up to 20 seconds to make 
 				ErrUsage, shards, len(records))
 		}
 		bucket := strings.TrimSuffix(c.Stores[0].URL+"/"+c.Stores[0].Bucket+"/"+c.Stores[0].Prefix, "/")
-		plan := noteIfSuperseded(ctx, layers, args[0]) + fmt.Sprintf(restorePlan, strings.Join(c.Founders, ", "), args[0], layers.Repository(), bucket)
+		plan := noteIfGivenUp(ctx, layers, args[0], true) + fmt.Sprintf(restorePlan, strings.Join(c.Founders, ", "), args[0], layers.Repository(), bucket)
 		return asker.confirmed(cmd, plan, func(ctx context.Context) error {
 			if !*evenIfRunning {
 				if err := callRoll(ctx, layers); err != nil {
@@ -85,7 +85,11 @@ It refuses a bucket whose cluster is running. It takes up to 20 seconds to make 
 					return err
 				}
 			}
-			restore := store.Restore{Backup: args[0], Founders: c.Founders, Records: records}
+			attempt, err := layers.ClaimAttempt(ctx, records)
+			if err != nil {
+				return err
+			}
+			restore := store.Restore{Backup: args[0], Founders: c.Founders, Records: records, Attempt: attempt}
 			if err := store.Patiently(ctx, func() error { return layers.Supersede(ctx, restore) }); err != nil {
 				return err
 			}

@@ -20,17 +20,13 @@ type memberLists struct {
 // and until it reads another history's (I15).
 func (m memberLists) Owns(shard ids.Shard) bool { return m.node.router.Serves(shard) }
 
-// RecordedCommit implements raft.ListStore. The record of another generation says nothing of this
-// cluster's disks. A damaged one is waited for, because the shard could answer nothing under it anyway.
+// RecordedCommit implements raft.ListStore. The record of another cluster says nothing of this
+// one's disks. A damaged one is waited for, because the shard could answer nothing under it anyway.
 func (m memberLists) RecordedCommit(ctx context.Context, shard ids.Shard) (*raft.Commit, error) {
 	text, err := m.ReadFirstRecord(ctx, shard)
 	if err != nil || text == nil {
 		return nil, err
 	}
-	record, err := recovery.ParseRecord(string(text))
-	if err == nil && record.Generation != m.Generation() {
-		return nil, nil
-	}
-	// No row has the key of a damaged record's empty epoch.
+	record, _ := recovery.ParseRecord(string(text)) // No row has the key of a damaged record's empty epoch.
 	return &raft.Commit{Key: schema.EpochKey(record.Epoch), Shows: record.ShownBy}, nil
 }

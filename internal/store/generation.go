@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/tidemark/tidemark/internal/catalog/recovery"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
@@ -23,26 +25,37 @@ type Restore struct {
 	// Records are each shard's ownership records, as the operator saw them. The new
 	// cluster may take over exactly these (I15).
 	Records [][]string `json:"records"`
+	// Attempt is from ClaimAttempt. Earlier versions left it out.
+	Attempt int `json:"attempt,omitempty"`
 }
 
 // Generation returns how many restores came before this cluster.
 func (l *Layers) Generation() int { return l.generation }
 
+// Attempt tells apart the clusters that have had this generation. It is 0 for the first, and higher
+// for each that follows a restore which was undone.
+func (l *Layers) Attempt() int { return l.attempt }
+
 // Cluster returns the name by which nodes and disks know that they belong together. It is the
-// repository's ID, followed after a restore by the generation.
+// repository's ID, followed by the generation and the attempt unless they are 0.
 func (l *Layers) Cluster() ids.Repository {
-	if l.generation == 0 {
+	switch {
+	case l.generation == 0:
 		return l.repository
+	case l.attempt == 0:
+		return ids.Repository(fmt.Sprintf("%s.%d", l.repository, l.generation))
 	}
-	return ids.Repository(fmt.Sprintf("%s.%d", l.repository, l.generation))
+	return ids.Repository(fmt.Sprintf("%s.%d.%d", l.repository, l.generation, l.attempt))
 }
 
 // NewLayers returns the Layers for a name that Cluster has returned. It makes no request to the
 // buckets.
 func NewLayers(cluster ids.Repository, buckets []Bucket) *Layers {
 	repository, suffix, _ := strings.Cut(string(cluster), ".")
-	generation, _ := strconv.Atoi(suffix) // no suffix means generation 0
-	l := &Layers{repository: ids.Repository(repository), generation: generation}
+	generation, attempt, _ := strings.Cut(suffix, ".")
+	l := &Layers{repository: ids.Repository(repository)}
+	l.generation, _ = strconv.Atoi(generation) // a number that is left out is 0
+	l.attempt, _ = strconv.Atoi(attempt)
 	l.guard(buckets)
 	return l
 }
@@ -64,6 +77,7 @@ func Find(ctx context.Context, buckets []Bucket) (*Layers, []string, error) {
 			return nil, nil, err
 		}
 		founders = next.Founders
+		l.attempt = next.Attempt
 	}
 	if err := l.confirmLastGeneration(ctx); err != nil {
 		return nil, nil, err
@@ -107,6 +121,36 @@ func (l *Layers) RestoredFrom(ctx context.Context) (Restore, error) {
 	return l.readRestore(ctx, l.generation)
 }
 
+// ClaimAttempt returns an attempt at the next generation that no other restore has had. It is given
+// the ownership records that the restore has found.
+func (l *Layers) ClaimAttempt(ctx context.Context, records [][]string) (attempt int, _ error) {
+	// Earlier versions claimed nothing, so only a record can show that one has made an attempt.
+	isOfLaterGeneration := func(value string) bool {
+		record, err := recovery.ParseRecord(value)
+		return err == nil && record.Generation > l.generation
+	}
+	if slices.ContainsFunc(slices.Concat(records...), isOfLaterGeneration) {
+		attempt = 1
+	}
+	claim := []byte(rand.Text())
+	for ; ; attempt++ {
+		name := fmt.Sprintf("attempts/%d.%d", l.generation+1, attempt)
+		err := Patiently(ctx, func() error { return l.createAgain(ctx, name, claim) })
+		if !errors.Is(err, ErrExists) {
+			return attempt, err
+		}
+	}
+}
+
+// WasUndone reports whether the restore that began some cluster was undone.
+func (l *Layers) WasUndone(ctx context.Context, generation, attempt int) (bool, error) {
+	if generation == 0 || generation > l.generation {
+		return generation > 0, nil
+	}
+	r, err := l.readRestore(ctx, generation)
+	return err == nil && r.Attempt != attempt, err
+}
+
 // Supersede begins the next generation, which ends this one. It can be repeated after a lost reply.
 func (l *Layers) Supersede(ctx context.Context, r Restore) error {
 	if err := l.markServed(ctx, r.Records); err != nil {
@@ -114,7 +158,11 @@ func (l *Layers) Supersede(ctx context.Context, r Restore) error {
 	}
 	r.Founders = slices.Sorted(slices.Values(r.Founders))
 	text, _ := json.Marshal(r)
-	name := restoreName(l.generation + 1)
+	return l.createAgain(ctx, restoreName(l.generation+1), text)
+}
+
+// createAgain is CreateOwn, but succeeds if the object is there with the same text, as after a lost reply.
+func (l *Layers) createAgain(ctx context.Context, name string, text []byte) error {
 	err := l.CreateOwn(ctx, name, text)
 	if !errors.Is(err, ErrExists) {
 		return err
@@ -126,9 +174,15 @@ func (l *Layers) Supersede(ctx context.Context, r Restore) error {
 	return cmp.Or(readErr, err)
 }
 
-// CheckGeneration returns ErrForeign if a later generation has begun.
+// CheckGeneration returns ErrForeign if a later generation has begun, or another attempt at this one.
 func (l *Layers) CheckGeneration(ctx context.Context) error {
 	r, err := l.readRestore(ctx, l.generation+1)
+	if errors.Is(err, ErrMissing) && l.generation > 0 {
+		r, err = l.readRestore(ctx, l.generation)
+		if err == nil && r.Attempt == l.attempt {
+			return nil
+		}
+	}
 	if errors.Is(err, ErrMissing) {
 		return nil
 	} else if err != nil {

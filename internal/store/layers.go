@@ -26,6 +26,7 @@ const leastRenewal = time.Second
 type Layers struct {
 	repository ids.Repository
 	generation int
+	attempt    int
 	readings   readings
 	stale      staleRecords
 	unshared   fault    // why the buckets are not known to be those of the other nodes

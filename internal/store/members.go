@@ -73,14 +73,25 @@ func (l *Layers) missingMembers(ctx context.Context, objects memberObjects) (lis
 	return nil, err
 }
 
-// ReadFirstRecord returns a shard's ownership record from the first bucket, or nil if a listing agrees
-// that there is none. It stands in for a member list that was never stored.
+// ReadFirstRecord returns a shard's ownership record from the first bucket. It returns nil if that is
+// another cluster's, or a listing agrees that there is none. It stands in for a member list that was never stored.
 func (l *Layers) ReadFirstRecord(ctx context.Context, shard ids.Shard) ([]byte, error) {
 	text, _, err := l.buckets[0].Read(ctx, l.recordKey(shard))
 	if errors.Is(err, ErrMissing) {
 		return nil, l.confirmUnlisted(ctx, recordPrefix, recordName(shard))
 	}
-	return append([]byte{}, text...), err
+	if err != nil {
+		return nil, err
+	}
+	origin, err := l.origin(ctx)
+	if err != nil {
+		return nil, err
+	}
+	// A record that is damaged may have been this cluster's.
+	if own, err := origin.wrote(shard, string(text)); !own && err == nil {
+		return nil, nil
+	}
+	return append([]byte{}, text...), nil
 }
 
 // WriteMembers stores a shard's member list, on the condition that the object still has the version

@@ -101,3 +101,43 @@ func TestAShardIsFoundedOnlyInTheClustersInWhichItHasServed(t *testing.T) {
 	want("the second restored cluster", second, 3)
 	want("the old cluster after the second restore", old, 2)
 }
+
+// An earlier version has claimed no attempt, and is known by the records of its cluster.
+func TestARestoreAfterAnUndoneOneIsAnotherCluster(t *testing.T) {
+	for _, trace := range []string{"claim", "record"} {
+		bucket := newMemoryBucket()
+		old := NewLayers(found(t, bucket), []Bucket{bucket})
+		if err := old.Check(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+		restore := func(records ...[]string) *Layers {
+			attempt, err := old.ClaimAttempt(t.Context(), records)
+			if err := cmp.Or(err, old.Supersede(t.Context(), Restore{Founders: founders, Records: records, Attempt: attempt})); err != nil {
+				t.Fatal(err)
+			}
+			restored, _, err := Find(t.Context(), []Bucket{bucket})
+			if err != nil {
+				t.Fatal(err)
+			}
+			return NewLayers(restored.Cluster(), []Bucket{bucket})
+		}
+		undone := NewLayers(old.Cluster()+".1", []Bucket{bucket})
+		var records [][]string
+		switch trace {
+		case "claim":
+			if first := restore(); first.Cluster() != undone.Cluster() {
+				t.Errorf("the first attempt is called %s, which earlier versions do not know", first.Cluster())
+			}
+			delete(bucket.objects, old.ownKey(restoreName(1)))
+		case "record":
+			records = [][]string{{recovery.Record{Epoch: "epoch", Number: 1, Generation: 1}.String()}}
+		}
+		second := restore(records...)
+		if err := undone.Check(t.Context()); !errors.Is(err, ErrForeign) {
+			t.Errorf("with a %s, the undone cluster's check gave %v", trace, err)
+		}
+		if err := second.Check(t.Context()); err != nil {
+			t.Errorf("with a %s, the second cluster's check gave %v", trace, err)
+		}
+	}
+}

@@ -335,6 +335,7 @@ func (a archive) ListOwn(_ context.Context, prefix string) (listed []store.Objec
 }
 
 func (archive) Generation() int { return 0 }
+func (archive) Attempt() int    { return 0 }
 
 // A restoreSource is the archive as a cluster would see it that is restored from the newest backup, with no faults.
 type restoreSource struct{ archive }

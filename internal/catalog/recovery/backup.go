@@ -45,14 +45,18 @@ func Import(batch *engine.Batch, k, value []byte) {
 // ImportState ends an import. The shard starts paused and recovering, and may take
 // over the ownership records that the operator saw. A shard that is younger than the
 // backup has no stored state, and starts empty.
-func ImportState(batch *engine.Batch, stored []byte, generation int, records []string) error {
+func ImportState(batch *engine.Batch, stored []byte, generation, attempt int, records []string) error {
 	s := schema.State{Version: schema.FormatVersion}
 	if stored != nil {
 		if err := s.Decode(stored); err != nil {
 			return fmt.Errorf("this binary cannot read the backup: %w", err)
 		}
 		// A new secret makes every host notice the restore, and register again.
-		s.Secret = fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, "%s/%d", s.Secret, generation)))
+		seed := fmt.Appendf(nil, "%s/%d", s.Secret, generation)
+		if attempt > 0 { // An earlier version may load other shards of a first attempt.
+			seed = fmt.Appendf(seed, ".%d", attempt)
+		}
+		s.Secret = fmt.Sprintf("%x", sha256.Sum256(seed))
 	}
 	if stored != nil || len(records) > 0 {
 		s.Recovery = schema.Recovery{Restored: true, Phase: schema.PhaseScanning, Before: s.NextSerial()}
