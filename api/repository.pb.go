@@ -2958,8 +2958,11 @@ type DeleteSnapshotRequest struct {
 	ReplacedBy string `protobuf:"bytes,2,opt,name=replaced_by,json=replacedBy,proto3" json:"replaced_by,omitempty"`
 	// The IDs of up to 1,000 snapshots that you keep in its place. It is spared unless they are all still there, in its
 	// namespace, and expire no sooner than it. Ask the store about them first, with `only_if_intact` of GetSnapshot.
-	InFavourOf    []string `protobuf:"bytes,3,rep,name=in_favour_of,json=inFavourOf,proto3" json:"in_favour_of,omitempty"`
-	Caller        *Caller  `protobuf:"bytes,22,opt,name=caller,proto3" json:"caller,omitempty"` // set by nodes
+	InFavourOf []string `protobuf:"bytes,3,rep,name=in_favour_of,json=inFavourOf,proto3" json:"in_favour_of,omitempty"`
+	// Set this if you chose it by its age or labels, and because it has no name. If a squash has just moved a name
+	// away from it, its layers then stay for the newest backup, which has that name on it. `in_favour_of` implies this.
+	Pruning       bool    `protobuf:"varint,4,opt,name=pruning,proto3" json:"pruning,omitempty"`
+	Caller        *Caller `protobuf:"bytes,22,opt,name=caller,proto3" json:"caller,omitempty"` // set by nodes
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3013,6 +3016,13 @@ func (x *DeleteSnapshotRequest) GetInFavourOf() []string {
 		return x.InFavourOf
 	}
 	return nil
+}
+
+func (x *DeleteSnapshotRequest) GetPruning() bool {
+	if x != nil {
+		return x.Pruning
+	}
+	return false
 }
 
 func (x *DeleteSnapshotRequest) GetCaller() *Caller {
@@ -4206,13 +4216,14 @@ const file_repository_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"D\n" +
 	"\x0fPublishResponse\x121\n" +
-	"\bsnapshot\x18\x01 \x01(\v2\x15.tidemark.v1.SnapshotR\bsnapshot\"\xa3\x01\n" +
+	"\bsnapshot\x18\x01 \x01(\v2\x15.tidemark.v1.SnapshotR\bsnapshot\"\xbd\x01\n" +
 	"\x15DeleteSnapshotRequest\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\tR\bsnapshot\x12\x1f\n" +
 	"\vreplaced_by\x18\x02 \x01(\tR\n" +
 	"replacedBy\x12 \n" +
 	"\fin_favour_of\x18\x03 \x03(\tR\n" +
-	"inFavourOf\x12+\n" +
+	"inFavourOf\x12\x18\n" +
+	"\apruning\x18\x04 \x01(\bR\apruning\x12+\n" +
 	"\x06caller\x18\x16 \x01(\v2\x13.tidemark.v1.CallerR\x06caller\"k\n" +
 	"\x16DeleteSnapshotResponse\x12\x1f\n" +
 	"\vreplaced_by\x18\x01 \x01(\tR\n" +

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -133,4 +134,26 @@ func TestAnRmThatASquashOvertakesLeavesTheName(t *testing.T) {
 		w.cli(4, "rm", "--yes", name)
 		w.wantFiles(name, map[string][]byte{"disk": []byte("2")})
 	}
+}
+
+// Prune is retention by hand. If it deletes an original whose name a squash has moved, the newest backup must not lose that name.
+func TestARestoreHasANameWhoseOriginalWasPrunedDuringItsSquash(t *testing.T) {
+	t.Parallel()
+	w := enter(t, localtest.Start(t, local.Options{Nodes: 1, Shards: 1}))
+	original := w.pushText(w.pushText("", "1").Id, "2").Id
+	w.check(w.sdk.MoveName(w.ctx, "app:kept", "", original))
+	backup := w.cli(0, "backup", "take")
+	w.check(w.sdk.MoveName(w.ctx, "app:kept", original, w.cli(0, "squash", "--keep", original)))
+	time.Sleep(2 * time.Second)
+	w.wantText(w.cli(0, "prune", "--yes", "--namespace", w.namespace(), "--older-than", "1s"), original)
+	garbage := w.pushText("", "garbage").Id
+	layer := w.chain(garbage)[0]
+	w.check(w.sdk.DeleteSnapshot(w.ctx, garbage))
+	w.waitUntilGone(layer)
+
+	w.restoreFrom(backup)
+	report, _ := w.command(localtest.Binary(t), "fsck").CombinedOutput() // It fails, since the copy's object is unaccounted for.
+	w.expect(!strings.Contains(string(report), "is missing"), string(report))
+	w.host = w.register("restored", "first")
+	w.wantFiles("app:kept", map[string][]byte{"disk": []byte("2")})
 }

@@ -1,10 +1,14 @@
 package test
 
 import (
+	"errors"
 	"path/filepath"
 	"testing"
 
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/local/localtest"
+	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 // A name may be all that keeps a snapshot from retention, so a command that is refused must leave it in place.
@@ -54,5 +58,26 @@ func TestARefusedDeletionLeavesTheNames(t *testing.T) {
 			left := w.jq(".[].id", "ls", "--namespace", c.namespace, "--label", label)
 			w.expect(left == id, "the snapshots "+left)
 		})
+	}
+}
+
+// The names are removed before the deletion is asked for, and a namespace that is over its quota takes none back.
+func TestARefusedDeletionLeavesTheNamesOfANamespaceThatIsOverItsQuota(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Open(t, "refused-rm-over-quota")
+	w := enter(t, startSecureCluster(t, 1))
+	secret := w.cli(0, "api-key", "create", "ada", "--write", "ml")
+	id := w.cli(0, "push", "--namespace", "ml", "disk="+w.file([]byte("data")))
+	for _, name := range []string{"ml/image:1", "secret/image:1"} {
+		w.check(w.sdk.MoveName(w.ctx, name, "", id))
+	}
+	w.setQuota(client.NamespaceScope("ml"), &api.Quota{Names: new(int64(0))})
+	ada := w.command(localtest.Binary(w), "rm", "--yes", "--named", id)
+	ada.Env = append(ada.Env, "TIDEMARK_CREDENTIAL=", "TIDEMARK_HOLDER=", "TIDEMARK_API_KEY="+secret, "TIDEMARK_AUTHORITY="+w.authorityFile())
+	w.expect(ada.Run() != nil, "a snapshot with a hidden name to be deleted")
+	if _, err := w.sdk.Resolve(w.ctx, "ml/image:1"); errors.Is(err, api.NotFound) {
+		bug.Errorf("the snapshot has stayed, and its name has not")
+	} else {
+		w.check(err)
 	}
 }

@@ -241,7 +241,7 @@ func (p *pruning) delete(ctx context.Context, r *remote, s *api.Snapshot, intact
 	if !all {
 		return errSpared
 	}
-	return deletion{id: s.Id, names: p.names[s.Id], inFavourOf: kept}.carryOut(ctx, r)
+	return deletion{id: s.Id, names: p.names[s.Id], inFavourOf: kept, pruning: true}.carryOut(ctx, r)
 }
 
 func (p *pruning) deleteBatch(ctx context.Context, r *remote, doomed []*api.Snapshot, intact map[string]bool) error {

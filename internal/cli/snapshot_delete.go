@@ -73,6 +73,7 @@ type deletion struct {
 	names []string
 	// inFavourOf are the snapshots that must still be there, if it is deleted only because of them.
 	inFavourOf []string
+	pruning    bool
 }
 
 var errSpared = errors.New("a snapshot that was to be kept in its place has gone, or expires sooner")
@@ -132,10 +133,7 @@ func (d deletion) moveNames(ctx context.Context, r *remote, to string) (changed 
 }
 
 func (d deletion) deleteUnnamed(ctx context.Context, r *remote) error {
-	if len(d.inFavourOf) == 0 {
-		return r.DeleteSnapshot(ctx, d.id)
-	}
-	deleted, err := r.Raw().DeleteSnapshot(ctx, &api.DeleteSnapshotRequest{Snapshot: d.id, InFavourOf: d.inFavourOf})
+	deleted, err := r.Raw().DeleteSnapshot(ctx, &api.DeleteSnapshotRequest{Snapshot: d.id, InFavourOf: d.inFavourOf, Pruning: d.pruning})
 	switch {
 	case deleted.GetSpared():
 		return errSpared

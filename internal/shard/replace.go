@@ -91,6 +91,7 @@ type deletionCheck func(doomed schema.Snapshot) error
 type deletion struct {
 	id, replacement ids.Snapshot
 	kept            []ids.Snapshot
+	pruning         bool // the caller chose it as retention would
 	// copied is the result of step 1. A request takes that step once, or it could never finish with a copy that takes several calls to read.
 	copied *api.Snapshot
 	// atRisk lists those of kept that a forced start could lose, as the last step 3 has found.
@@ -99,7 +100,7 @@ type deletion struct {
 
 // apply deletes the snapshot, or returns the intent that shard 0 must clear first.
 func (d deletion) apply(tx *catalog.Tx, cleared uint64) (toClear uint64) {
-	if len(d.kept) == 0 {
+	if len(d.kept) == 0 && !d.pruning {
 		noteReplacement(tx, d.id, d.replacement)
 		return tx.ReplaceSnapshot(d.id, d.replacement, cleared)
 	}

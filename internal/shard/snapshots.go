@@ -120,7 +120,7 @@ func (s *Shard) DeleteSnapshot(ctx context.Context, req *api.DeleteSnapshotReque
 	if denied := s.Grants.DeleteSnapshot(ctx, lookUps{s, neededLookUpTimeout}, req); denied != nil {
 		return nil, cmp.Or(s.do(ctx, func(*catalog.Tx) {}), denied) // a refusal waits for its commit too (I2)
 	}
-	d := &deletion{id: id, replacement: replacement, kept: kept}
+	d := &deletion{id: id, replacement: replacement, kept: kept, pruning: req.Pruning && req.ReplacedBy == ""}
 	var last uint64
 	for range raceAttempts {
 		cleared := last

@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestABackupFromAClockThatIsAheadIsNotTheNewest` and `TestALeadersSlowSystemClockStopsNoBackup` (with the tag `hardship`) in `test`, `TestABackupDoesNotBeginBeforeItsTime` in `internal/backup`, `TestABackupThatWasDatedInTheFutureIsNeverTheNewest` in `internal/backup`
 - **Cost:** `backup take` waits for as long as its clock is ahead of the node's or the store's, and is refused if that is more than a minute.
+- **Found by:** The reviewers of 1d1ce3a.
 
 ## How it showed
 

@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestARestoreWaitsForTheDeletesOfAShardThatWasNotUpgraded` in `test`
 - **Cost:** Restoring a backup from the middle of an upgrade from format 8 may wait 20 minutes, like one from before it.
+- **Found by:** The reviewer of an earlier fix.
 
 ## How it showed
 

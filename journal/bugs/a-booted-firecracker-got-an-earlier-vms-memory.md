@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestABootedFirecrackerGetsNoMemoryOfAnEarlierVM`, `TestFirecracker` in `internal/agent`
 - **Cost:** Each checkpoint of a VM that has booted is a full snapshot, and so is the one after an interrupted capture or an upgrade; that pauses the VM for longer.
+- **Found by:** The reviewers of 1d1ce3a.
 
 ## How it showed
 

@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestACallForAClosedVolumeReachesNoOther` in `internal/agent`, `TestAVolumeObjectStandsForOneVolume` in `test/sdk`
 - **Cost:** The agent's API has three new fields, and the Go client lists the volumes before a close that has no ID.
+- **Found by:** The reviewers of 1d1ce3a.
 
 ## How it showed
 

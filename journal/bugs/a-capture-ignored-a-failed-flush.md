@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestACaptureFailsIfQEMUCannotFlushItsDisk` in `internal/agent`
 - **Cost:** A VM's checkpoint fails if any request to its volume fails during the capture.
+- **Found by:** The reviewers of 1d1ce3a.
 
 ## How it showed
 

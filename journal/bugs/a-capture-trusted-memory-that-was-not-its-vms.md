@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestAFirecrackerThatWasLoadedElsewhereIsSavedWhole`, `TestAFirecrackerGetsNoMemoryThatAnotherProcessWrote`, `TestAFirecrackerGetsNoMemoryThatIsWrittenDuringItsCapture`, `TestQEMUGetsNoMemoryThatAnotherProcessWrote`, `TestAFirecrackerThatIsSavedInTwoVolumesIsWholeInBoth` in `internal/agent`
 - **Cost:** Each checkpoint of a Firecracker that has booted is a full snapshot, which pauses it for longer and needs room for all its memory, and after another process has written to `memory.diff`, either VMM's next checkpoint takes all pages.
+- **Found by:** The reviewer of an earlier fix.
 
 ## How it showed
 

@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestAFileThatACheckpointCutsBelowAWriteStaysReadable`, `TestEndingACheckpointThatHasReplacedAFileChangesNoByte`, `TestTheDataOfLostLayersStaysEncrypted` and `TestACheckpointKeepsToTheReadersIndexBudget` in `volume`
 - **Cost:** None.
+- **Found by:** An engineer who was fixing or reviewing another bug. Which one was not recorded.
 
 ## How it showed
 

@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestACheckpointJustAfterARestoreIsNotRefused`, `TestACheckpointThatARestoreInterruptsIsNotRefused`, `TestNoCallJustAfterARestoreIsRefused`, `TestASnapshotThatARestoreHasLostIsNotFound`, `TestAFencedHostSavesNothingJustAfterARestore`, `TestACheckpointJustAfterAForcedStartIsNotRefused` in `internal/agent`, `TestASecondRestoreWhileRegisteringEndsNoLife` in `internal/agent/life`, `TestARestoreJustAfterAPublishLosesNoWrite` in `volume`
 - **Cost:** An agent passes on the catalog's `not_found` only after a second try and two heartbeats, unless it says that a snapshot does not exist.
+- **Found by:** The promise check.
 
 ## How it showed
 

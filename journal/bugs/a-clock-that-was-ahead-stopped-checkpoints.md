@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestTokensFollowAClockThatIsPutBack` in `internal/ids`, `TestAPublishFromAWrongClockStopsNoLaterCheckpoint` in `volume`, `TestARequestForAHoldFromAWrongClockIsGivenUp` in `volume`
 - **Cost:** None.
+- **Found by:** The reviewers of 1d1ce3a.
 
 ## How it showed
 

@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestACountDoesNotMissTheRequestsThatAreUnderWay` in `internal/shard`, `TestTheft` in `test`
 - **Cost:** None.
+- **Found by:** An engineer who was fixing or reviewing another bug. Which one was not recorded.
 
 ## How it showed
 

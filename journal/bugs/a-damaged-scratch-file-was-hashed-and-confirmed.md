@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestADamagedScratchFileIsNeverReadAsPartOfALayer` in `layer`, `TestADamagedScratchFileMakesNoSnapshot` in `volume`
 - **Cost:** A CRC-32 at each write and read of a scratch file, and a read of part of a segment reads all of it.
+- **Found by:** The reviewers of 1d1ce3a.
 
 ## How it showed
 

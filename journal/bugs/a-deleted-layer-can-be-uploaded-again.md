@@ -4,6 +4,7 @@
 - **Status:** open
 - **Tests:** `TestATenantKeepsNoMoreInTheBucketThanItsQuota` in `test`
 - **Cost:** Less than a loss or a wrong answer: a hostile tenant has uncharged bytes in the bucket until the next scan deletes them.
+- **Found by:** The reviewers of 1d1ce3a.
 
 ## How it showed
 

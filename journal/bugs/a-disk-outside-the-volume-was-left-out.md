@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestADiskWhoseWritesGoElsewhereIsRefused`, `TestAFirecrackerWithADriveOutsideItsVolumeIsRefused`, `TestAFirecrackerWhoseDrivesCannotBeCheckedIsRefused`, `TestALinkOutOfTheVolumeDoesNotPassForAnotherOpenFile` in `internal/agent`, `TestADiskOutsideDoesNotPassForItsNamesake` in `internal/agent/vmm`
 - **Cost:** A VM with a writable disk outside its volume, even a scratch disk, can be checkpointed only without its memory, and so can a Firecracker that is hidden from the agent.
+- **Found by:** The reviewers of 1d1ce3a.
 
 ## How it showed
 

@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestADryRunCountsWhatGoesOnOtherShards` in `test`
 - **Cost:** A shard is marked again whenever more links to it are found dead, so a dry run can take a few times longer.
+- **Found by:** The reviewers of 1d1ce3a.
 
 ## How it showed
 

@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestKeepingTheStateUndoesNoWrite`, `TestAFailedCheckpointWithoutTheVMKeepsItsState` in `internal/agent`
 - **Cost:** `--no-vm` reads and copies `state` first, and refuses one of more than 256 MiB.
+- **Found by:** The reviewers of 1d1ce3a.
 
 ## How it showed
 

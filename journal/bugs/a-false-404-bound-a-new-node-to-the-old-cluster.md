@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestAFalse404BindsNoNewNodeToAnEarlierGeneration` in `internal/store`, `TestAFalse404LetsNoEarlierGenerationDeleteABackup` in `internal/store`
 - **Cost:** One listing at a node's first start, and one before each batch of backups is deleted.
+- **Found by:** The promise check.
 
 ## How it showed
 

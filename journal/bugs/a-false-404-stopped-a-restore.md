@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestARestoreOutlastsFalse404sAndLostReplies` in `test`, `TestAPatientBucketBelievesNo404AboutWhatIsListed` in `internal/store`
 - **Cost:** The commands that work on the bucket take 0.4 s longer for each object that is rightly absent.
+- **Found by:** An engineer who was fixing or reviewing another bug. Which one was not recorded.
 
 ## How it showed
 

@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestAFastClockDoesNotDateALinksNewTokenFarAhead` in `internal/recoverer`
 - **Cost:** A shard whose horizon is more than a window behind may need one more round to settle.
+- **Found by:** An engineer who was fixing or reviewing another bug. Which one was not recorded.
 
 ## How it showed
 

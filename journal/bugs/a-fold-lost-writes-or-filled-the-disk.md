@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestAFoldThatIsRepeatedLosesNoWrite` in `volume/overlay`, `TestFoldsDoNotFillTheDisk` in `volume/overlay`
 - **Cost:** None.
+- **Found by:** The reviewers of 1d1ce3a.
 
 ## How it showed
 

@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestAForcedStartKeepsWhatALostSnapshotHadSuperseded` and `TestASupersededSnapshotsLayersGoOnceEveryReplicaHasItsSuccessor` in `test`, `TestARecoveryRevivesOnlyWhatALostSnapshotHadSuperseded`, `TestASnapshotWhoseCopyWasForcedAwayKeepsItsName` and `TestADeletionLeavesNoReserveIfEveryReplicaHasTheSuccessor` in `internal/recoverer`
 - **Cost:** While a replica is down or behind, the layers of what a squash, a rule or `prune` deletes stay in the bucket and count against quotas, until that replica has caught up or is replaced. Such a deletion waits up to 50 ms for each shard's replicas. Two calls between nodes have new fields.
+- **Found by:** An engineer who was fixing or reviewing another bug. Which one was not recorded.
 
 ## How it showed
 

@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestAForgottenHolderIsShownUnderItsOwnID` in `internal/recoverer`, `TestAGuessAtAForgottenHoldersIDIsCorrected` in `internal/recoverer`
 - **Cost:** A hold's row has up to three more bytes for its holder's home, and rows of format 8 are read as before.
+- **Found by:** The audit.
 
 ## How it showed
 

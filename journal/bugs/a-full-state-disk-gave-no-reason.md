@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestCallsThatFindTheStateDiskFullCanBeRepeated` in `internal/agent`
 - **Cost:** None.
+- **Found by:** An engineer who was fixing or reviewing another bug. Which one was not recorded.
 
 ## How it showed
 

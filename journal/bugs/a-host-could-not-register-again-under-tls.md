@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestVolumesOutliveARestoreThatLosesTheirHolder` and `TestVolumesOutliveARestoreOfTheCatalog` in `internal/agent`, `TestTheHoldsOfAForgottenHolderAllowNothing` in `internal/server/auth`
 - **Cost:** A host that acts as a holder which does not exist now gets `not_found`, and no longer `permission_denied`.
+- **Found by:** The reviewers of 1d1ce3a.
 
 ## How it showed
 

@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestAHostThatRegistersDuringAnUpgradeCanUseEveryShard` in `test`
 - **Cost:** Shard 0 has one more row, and holders get no tags until every node has once answered.
+- **Found by:** An engineer who was fixing or reviewing another bug. Which one was not recorded.
 
 ## How it showed
 

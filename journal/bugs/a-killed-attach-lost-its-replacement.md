@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestAKilledAttachTakesOverTheReplacementOfAGivenHold` in `test`
 - **Cost:** `attach HOLD` now needs a directory for its journal, as any other `attach` does.
+- **Found by:** An engineer who was fixing or reviewing another bug. Which one was not recorded.
 
 ## How it showed
 

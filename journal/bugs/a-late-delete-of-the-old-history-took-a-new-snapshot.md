@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestARestoredCatalogGrantsNothingOnALayerThatIsBeingDeleted` in `test`, `TestACopyIsNotGrantedWhileADeleteOfItsLayerHasNoAnswer` in `test`, `TestAFalse404DoesNotHideThatALayerIsBeingDeleted` in `test`, `TestARestoreWaitsForTheDeletesOfThePreviousVersion` in `test`, `TestACopyOutlastsADeleteThatTheNetworkRepeats` in `test`, `TestADeletedLayerIsListedWhileItsDeleteCanBeRepeated` in `internal/collector`
 - **Cost:** A shard that deletes makes one more GET and PUT a second, of up to 25,000 more entries and for 20 minutes more, and deletes at most 8,192 layers for each write of its record; a restore gives up the layers whose deletion had begun, even if their objects are still there; a restore of the previous version's cluster waits 20 minutes.
+- **Found by:** The reviewers of 1d1ce3a.
 
 ## How it showed
 

@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestALatePutHarmsNoSnapshotIfTheStoreIgnoresItsCondition` in `test`
 - **Cost:** Of two minor bugs of quotas, S6 is open again, and S19 needed another fix. No release had placeholders.
+- **Found by:** An engineer who was fixing or reviewing another bug. Which one was not recorded.
 
 ## How it showed
 

@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestALatePublishDisplacesNoConfirmedCheckpoint` and `TestAForkWithAnUnrelatedLabelKeepsItsOriginal` in `internal/agent`, `TestAStalledUploadDisplacesNoLaterCheckpoint`, `TestOneSlowNodeMakesPruneDeleteNothingNew` and `TestUpgrade` in `test`, `TestRetentionWithWritersThatOverlapAndPublishLate` and `TestWhatCountsAsNewer` in `internal/tenancy/retention`, `TestASandboxsLatestCheckpointDisplacesAllBeforeIt` and `TestAStaleVolumeNeverBeginsAgain` in `volume`, `TestARuleOnANodeOfThePreviousVersionIsRefused` in `internal/tenancy/retention`
 - **Cost:** `Publish` has four more fields and a snapshot's row three (about 10 to 20 bytes), writers that overlap each keep their own last N, and snapshots of format 8 displace nothing until they are a week old.
+- **Found by:** The reviewers of 1d1ce3a.
 
 ## How it showed
 

@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestALateSettingFromAFastClockUndoesNothing` and `TestAFastClockBlocksNoCorrection` in `internal/tenancy/retention`
 - **Cost:** After a change from a fast clock, an older SDK is refused until its own clock has caught up, which takes at most five minutes. The command line is not.
+- **Found by:** An engineer who was fixing or reviewing another bug. Which one was not recorded.
 
 ## How it showed
 

@@ -4,6 +4,7 @@
 - **Status:** open
 - **Tests:** `TestOfTwoSettingsThatWereNotBegunTheLateOneUndoesNothing` in `internal/tenancy/retention`, `TestARestoreLetsNoLateSettingUndoACorrection` in `test`
 - **Cost:** A loss, but only if both changes come from older SDKs or other callers that skip `BeginChange`, or a restore or forced start has lost both those calls. They must come from two machines, and the first one's clock must be ahead.
+- **Found by:** An engineer who was fixing or reviewing another bug. Which one was not recorded.
 
 ## How it showed
 

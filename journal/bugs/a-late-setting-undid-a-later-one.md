@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestALateSettingUndoesNoLaterOne`, `TestALateNameUndoesNoLaterOne` and `TestASettingThatLosesARaceIsSentAgain` in `test`, `TestNoLateSettingIsExecuted`, `TestNoClockLetsABegunChangeUndoALaterOne`, `TestAnOldTokenThatIsBegunLateUndoesNothing` and `TestASlowNodeExecutesNoLateSetting` in `internal/tenancy/retention`, `TestSDKsCorrectSettingsFromAFastClock` in `test/sdk`
 - **Cost:** An SDK's change of a setting takes one more call and commit (the new `BeginChange`), and writes six more rows, which last for a token window. A caller that loses a race gets `token_expired`, which the SDKs hide for up to 5 s.
+- **Found by:** The reviewers of 1d1ce3a.
 
 ## How it showed
 

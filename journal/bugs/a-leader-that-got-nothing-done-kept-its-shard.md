@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestALeaderThatGetsNothingDoneMakesWay`, `TestALeaderWhoseReadsHangMakesWay`, `TestADemotedReplicaStandsOnlyIfNoOtherWins`, `TestAFaultOfAllReplicasMovesNoLeaderAbout`, `TestAFollowerThatGetsOnlyHeartbeatsIsNotReady` in `internal/engine/raft`
 - **Cost:** Such a fault still stops its shard for 12 s, and a report between nodes has one more field, which older nodes ignore.
+- **Found by:** The reviewers of 1d1ce3a.
 
 ## How it showed
 Nothing was committed beside two healthy replicas, when the leader's entries were lost while its heartbeats arrived, or when a write to its rows hung.

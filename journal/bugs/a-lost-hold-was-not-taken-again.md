@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestAttachReplacesALostHoldBeforeDeletionResumes`, `TestHoldsOutliveARestoreWhereHostsNeedGrants`, `TestALostHoldsProofAllowsOnlyItsReplacement`, `TestAttachReplacesALostHoldThatItWasGiven` and `TestAttachKeepsItsHoldIfItStopsWhileTheShardIsDown` in `test`, `TestAHoldThatIsLostReplacesItself` and `TestAHoldThatIsOnlyUnconfirmedStays` in `client`, `TestAVolumeCanBeReadIfTheCatalogIsLostJustAfterACheckpoint` in `volume`, `TestVolumesOutliveARestoreThatLosesTheirHolder`, `TestAVolumeThatWaitsForAGrantKeepsItsLayers` and `TestAGoodGrantMakesASharedMemoryFileReadableAgain` in `internal/agent`
 - **Cost:** The Go SDK renews a hold every four minutes instead of every twenty, a hold's ID changes when it is replaced, `Pin` has the new fields `lost_hold` and `lost_proof`, journals also have each hold's ID and proof, and a checkpoint waits for one more call.
+- **Found by:** Our own earlier notes, from which the reviewers of 1d1ce3a listed it.
 
 ## How it showed
 

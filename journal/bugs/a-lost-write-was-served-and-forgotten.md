@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestALostWriteIsNeverServedOrSaved` in `volume`, `TestADamagedVolumeKeepsItsFilesSizesAndHolds` in `volume`, `TestADamagedVolumeGivesErrorsAndIsNotSaved` in `internal/agent`
 - **Cost:** One more system call for each read of local data that has no checksums, and `File.Local`, which had no caller and bypassed the check, is gone.
+- **Found by:** The reviewers of 1d1ce3a.
 
 ## How it showed
 

@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestNoNameGoesBackOnTheWordOfAnothersCaller` in `internal/recoverer`
 - **Cost:** The row that lists a name of a copy has a few more bytes.
+- **Found by:** The reviewer of an earlier fix.
 
 ## How it showed
 

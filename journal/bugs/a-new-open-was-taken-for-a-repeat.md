@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestANewOpenIsNotTakenForARepeat`, `TestAnOpenWithNoTokenIsStillSafeToRepeat` in `internal/agent`, `TestAVolumeObjectStandsForOneVolume` in `test/sdk`
 - **Cost:** Running `volume open` or `volume create` twice now fails with `already_exists`, unless both runs have the same `--token`. A repeat with no token is refused once the volume has been used, and needs the catalog if it names its snapshot by a name.
+- **Found by:** The reviewers of 1d1ce3a.
 
 ## How it showed
 

@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestANodeThatIsCutOffConfirmsNoRemoval`, `TestANodeWithANewDiskIsNotBackBeforeItHasHeardOfItsReplica` in `internal/engine/raft`
 - **Cost:** A removal or a drain is not confirmed while some shard has no running majority, and no node is ready before it knows of a leader.
+- **Found by:** The reviewers of 1d1ce3a.
 
 ## How it showed
 - A node that was cut off reported a removal as complete, while the removed node was one of three voters. The operator is then told to delete its directory.

@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestARunningNodeMendsItsOwnCopy` in `internal/security/keyring`, `TestANodeMendsItsCopyWhateverTheBucketSays` in `internal/security/keyring`
 - **Cost:** A node reads one small file every 2 s.
+- **Found by:** An engineer who was fixing or reviewing another bug. Which one was not recorded.
 
 ## How it showed
 

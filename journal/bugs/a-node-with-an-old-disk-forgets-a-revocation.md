@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestANodeWithAnOldDiskServesNoCredentialWhoseRevocationItKnew` in `internal/server/auth`, `TestANodeWithoutTheStoreServesOnlyWithAMajority` in `internal/server/auth`
 - **Cost:** With TLS, while the store is down, a node that has restarted is no part of a majority until it has heard from the others; `ListRevoked` has one more field.
+- **Found by:** An engineer who was fixing or reviewing another bug. Which one was not recorded.
 
 ## How it showed
 

@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestANodeWithoutTheStoreRefusesRevokedKeys` in `test`, `TestANodeWithoutTheStoreServesOnlyWithAMajority`, `TestARevocationIsConfirmedOnlyOnceNoMajorityLacksIt` and `TestARevocationReachesTheStoreOnceThatIsBack` in `internal/server/auth`
 - **Cost:** With TLS, a node that reaches neither the store nor a majority of the nodes answers `unavailable` to all but renewals of URLs, status and revocations. While most nodes are out of reach, a revocation is stored but not confirmed.
+- **Found by:** The reviewers of 1d1ce3a.
 
 ## How it showed
 

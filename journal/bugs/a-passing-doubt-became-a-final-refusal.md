@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestADenialIsBelievedOnlyOnceItIsConfirmed` in `internal/store`, `TestAFalse404FailsNoPush`, `TestAPublishOutlastsAStoreThatLags`, `TestOneFalse404FailsNoSquash`, `TestASquashOutlastsAStoreThatLags`, `TestOneFalse404RaisesNoAlarm`, `TestANewRootKeyAndAFailoverFailNoSquash` and `TestPruneWaitsThroughAnOutageOfTheStore` in `test`
 - **Cost:** A true 404 takes a listing, a second request and 0.1 s more, or 5 s if the bucket still lists the object.
+- **Found by:** Our own earlier notes, from which the reviewers of 1d1ce3a listed it.
 
 ## How it showed
 

@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestAClosedVolumeStaysClosedAfterAPowerCut` in `volume`
 - **Cost:** Closing a volume waits for one flush of its directory.
+- **Found by:** The promise check.
 
 ## How it showed
 

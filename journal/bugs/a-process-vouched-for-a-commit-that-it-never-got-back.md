@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestAProcessThatCatchesUpAfterALossVouchesForNothing` and `TestALogThatReachedItsFloorOnlyInMemoryIsNotKept` in `internal/engine/raft`, `TestModels` in `lab/model`
 - **Cost:** The first epoch after full disks waits for new reports, which takes up to about half a second.
+- **Found by:** An engineer who was fixing or reviewing another bug. Which one was not recorded.
 
 ## How it showed
 

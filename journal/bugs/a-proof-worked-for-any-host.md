@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestAProofIsOfNoUseToAnotherHost` and `TestTheFirstProofOfANewHolderNamesItsHost` in `test`, `TestOnlyAProofThatNamesItsBearerIsEvidenceForLong` in `internal/security/proof`, `TestAProofThatNamesNobodyDoesNotGetItsBearerNamed` in `internal/server/auth`
 - **Cost:** A proof is up to 10 bytes longer. The previous version still accepts it.
+- **Found by:** The reviewers of 1d1ce3a.
 
 ## How it showed
 

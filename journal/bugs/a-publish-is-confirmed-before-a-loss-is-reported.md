@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestNoPublishIsConfirmedBeforeALossIsReported` and `TestALossThatIsAcceptedHasNotEnded` in `internal/tenancy/retention`
 - **Cost:** Every publish reads its chain, one whose chain has layers on other shards makes a call and an empty commit on each, and while such a shard is down it takes 250 ms longer and needs the end of each of those objects from the store.
+- **Found by:** An engineer who was fixing or reviewing another bug. Which one was not recorded.
 
 ## How it showed
 

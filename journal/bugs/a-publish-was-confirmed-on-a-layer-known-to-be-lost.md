@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestNoPublishIsConfirmedOnALayerKnownToBeLost`, `TestNoPublishIsConfirmedOnALayerThatAnotherShardHasLost` and `TestFsckTellsOtherShardsOfALossBeforeItAnswers` in `test`, `TestAShardRemembersAnotherShardsLoss` in `internal/tenancy/retention`
 - **Cost:** Publishes on a chain wait while it has an alarm, even a false one, after `gc resume` so do its pins, and a shard with missing layers and every other make two new calls each second, while each keeps a row for each such layer in a new table.
+- **Found by:** The reviewers of 1d1ce3a.
 
 ## How it showed
 

@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestFiles/AMappedFileChanges` in `test`
 - **Cost:** A push reads its files a second time before it publishes.
+- **Found by:** Our own earlier notes, from which the reviewers of 1d1ce3a listed it.
 
 ## How it showed
 

@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestANameFollowsItsSnapshotToTheCopyThatReplacedIt` in `internal/recoverer`, `TestBackups` in `lab/sim`
 - **Cost:** `Resync` returns `replaced_by`. A name that a recovery has moved keeps a small row until it is set again, and each step takes the recovery one more round.
+- **Found by:** The simulation.
 
 ## How it showed
 

@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestARecoveryListsNoSnapshotWithOtherBytes` in `test`
 - **Cost:** On a store that keeps no checksums, a recovery reads the objects that were written since two minutes before the state that it starts from, and a missing layer that reappears is read in full.
+- **Found by:** Our own earlier notes, from which the reviewers of 1d1ce3a listed it.
 
 ## How it showed
 

@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestARestoreRefusesAClusterThatServesAfterACrash` and `TestARestoreRefusesANodeThatHasNoMajority` in `test`
 - **Cost:** Each node makes one more GET every 2 s, and a restore takes 7 s longer.
+- **Found by:** Our own earlier notes, from which the reviewers of 1d1ce3a listed it.
 
 ## How it showed
 

@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestAVolumeThatIsClosedUnderABadCredentialLeaksNoHold` in `internal/agent`, `TestAReleaseOutlastsARefusedCredential` and `TestAPinWhoseRetryIsRefusedItsCredentialLeavesNoHold` in `client`, `TestAKilledPushDoesNotKeepAFullBucketFull` in `test`
 - **Cost:** A client whose credential is refused repeats one of its releases every 2 s.
+- **Found by:** The reviewers of 1d1ce3a.
 
 ## How it showed
 

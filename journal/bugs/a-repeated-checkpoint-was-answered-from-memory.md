@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestARepeatedTokenDoesNotConfirmADeletedSnapshot`, `TestALateRepeatMakesNoSecondSnapshot` and `TestRepeatsAreAnsweredAfterAMergeWhereHostsNeedGrants` in `internal/agent`, `TestATokenWhoseSnapshotWasDeletedUnseenMakesNoOther` and `TestATokenIsRememberedThroughACrashOfTheDisk` in `volume`
 - **Cost:** A repeat now needs the catalog, and each checkpoint syncs a small file, which stays on the host for a day.
+- **Found by:** The reviewers of 1d1ce3a.
 
 ## How it showed
 

@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestAllLayersOfALargeDeletionStayListed` in `internal/collector`, `TestARecoveryHeedsEverySegmentOfTheList` in `internal/collector`, `TestARecoveryHeedsASegmentThatExpiresDuringItsScan` in `internal/collector`, `TestALayerThatIsDeletedAgainIsListedForLonger` in `internal/collector`, `TestASegmentOfTheDeleteListExpires` in `internal/store`, `TestADeleteIsDatedFromBeforeTheLastOwnershipRecord` in `test`
 - **Cost:** A shard writes one more object for every 25,000 deletions and makes one more listing a minute; a recovery looks up every layer that was deleted in the last 20 minutes; and a leader that has written no ownership record for 15 minutes deletes nothing.
+- **Found by:** An engineer who was fixing or reviewing another bug. Which one was not recorded.
 
 ## How it showed
 

@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestAShortListingEndsNoReserve` and `TestAMisdatedBackupKeepsNoReserveForEver` in `internal/backup`
 - **Cost:** A shard reads one small object, or the newest backup's manifests, before it ends reserves.
+- **Found by:** An engineer who was fixing or reviewing another bug. Which one was not recorded.
 
 ## How it showed
 

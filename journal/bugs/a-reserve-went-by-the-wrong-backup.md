@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestAFalse404MakesAShardForgetNoBackup`, `TestARestoredShardKnowsItsBackup`, `TestABackupOfAnUndoneRestoreEndsNoReserve` and `TestNoReserveWaitsForAMisdatedBackupThatIsDeleted` in `internal/backup`
 - **Cost:** A backup has one more row for each shard.
+- **Found by:** The reviewer of an earlier fix.
 
 ## How it showed
 

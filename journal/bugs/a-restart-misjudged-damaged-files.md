@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestAVolumeWhoseRecordIsDeletedIsListedAsDamaged` in `volume`, `TestADamagedInodeStopsNoOtherVolume` in `volume`, `TestAPowerCutHidesNoChange` and `TestAVolumeWhoseDirectoryIsDamagedCanBeClosed` in `volume`
 - **Cost:** The first change after each checkpoint waits for a flush of the volume's directory, which may fall into a VM's pause. A damaged volume keeps its holds until it is closed.
+- **Found by:** The reviewers of 1d1ce3a.
 
 ## How it showed
 

@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestARestartOnSlowDisksGetsInBesideADeadNode` in `internal/engine/raft`
 - **Cost:** A replica at the start gate waits up to 4 s for a frozen leader's answer, where it waited 2 s.
+- **Found by:** The reviewers of 1d1ce3a.
 
 ## How it showed
 With five replicas, one of them dead, and syncs of 350 ms, a restarted replica was still at the start gate after 45 s and 17 elections.

@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestAnAgentReleasesTheHoldsThatARestoreBringsBack`, `TestAGrantStaysUsedWhenItsHoldComesBack` and `TestAHostThatIsOffDuringARestoreFencesItsEarlierLife` in `internal/agent`
 - **Cost:** An agent keeps the IDs of released holds on disk, and lists its holds every four minutes.
+- **Found by:** Our own earlier notes, from which the reviewers of 1d1ce3a listed it.
 
 ## How it showed
 

@@ -4,6 +4,7 @@
 - **Status:** open
 - **Tests:** `TestARestoreRefusesAClusterThatIsFrozen` in `test`
 - **Cost:** A loss of what came after the backup, but only once an operator has also confirmed that loss and resumed deletion.
+- **Found by:** An engineer who was fixing or reviewing another bug. Which one was not recorded.
 
 ## How it showed
 

@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestARestoreKeepsWhatWasSquashedSinceTheBackup` and `TestTheLayersOfASquashedSnapshotGo` in `test`
 - **Cost:** Where there are backups, a squash frees its old layers and their quota only at the next backup, and until then the shard lists the backups every 5 s. Elsewhere it frees them half a second later. The catalog has a new table, and each backup two more small requests on each shard.
+- **Found by:** An engineer who was fixing or reviewing another bug. Which one was not recorded.
 
 ## How it showed
 

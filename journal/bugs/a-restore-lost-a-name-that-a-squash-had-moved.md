@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestARestoreKeepsANameThatASquashHasMoved` in `test`, `TestANameGoesBackFromALostCopy` and `TestASnapshotThatWillBeRevivedKeepsItsName` in `internal/recoverer`
 - **Cost:** A name that a squash has moved has one more row, in a new table, and each move of a name reads that table.
+- **Found by:** An engineer who was fixing or reviewing another bug. Which one was not recorded.
 
 ## How it showed
 

@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestARestoredClusterDoesNotCountEarlierBackupsAsRecent` in `internal/backup`
 - **Cost:** A manifest has one more field, which earlier versions ignore.
+- **Found by:** An engineer who was fixing or reviewing another bug. Which one was not recorded.
 
 ## How it showed
 

@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestARevokedNodeLosesItsShardsWithPostgreSQL` in `test`
 - **Cost:** Each read and write on a multiplexed connection between nodes checks the certificate again.
+- **Found by:** The reviewers of 1d1ce3a.
 
 ## How it showed
 

@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestAThiefKeepsNoKeyOnceTheLeakedRootIsRevoked` and `TestRevokingARootKeyStopsTheWritingOfItsGrants` in `test`, `TestAHoldThatDoesNotKnowItsRootKeyLapsesWithAny` in `internal/server/auth`
 - **Cost:** After `keys add-root`, new API keys must be made with an admin's certificate or a new key. The terms of a hold have one more field. If a root key was ever revoked, sandboxes that run across the upgrade to row format 9 need `volume extend`.
+- **Found by:** The reviewers of 1d1ce3a.
 
 ## How it showed
 

@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestNoRootKeyIsAddedToAKeyringThatHasGoneBack` in `test`
 - **Cost:** The bucket has one small object for each root key that is added. If `keys add-root` fails halfway, an operator must delete that.
+- **Found by:** Our own earlier notes, from which the reviewers of 1d1ce3a listed it.
 
 ## How it showed
 

@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestFailedSyncsDestroyNoGoodCopy`, `TestFailingSyncsUnderLoadLoseNothing`, `TestTwoMissingVolumesLoseNoCommit`, `TestDisksThatReturnAfterAForcedStartAreKeptAndRebuilt`, `TestTheSurvivorsRealDiskReturnsAfterAForcedStart` in `internal/engine/raft`, `TestTheLossOfAMajorityOfDisksDeletesNothing` in `test`, `TestVolumesThatAreAttachedLateLoseNothing` in `lab/torture`
 - **Cost:** Two lost disks of three, or a lone replica's damaged write-ahead log, stop the shard until `force-start`; a forced shard has one copy until it has rebuilt the others; and a cold start waits for a replica whose disk gives errors.
+- **Found by:** The reviewers of 1d1ce3a.
 
 ## How it showed
 - Two seconds of failed syncs on two nodes, while the third was down, lost a commit. Both intact copies were then deleted.

@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestABackupFromBeforeTheReplacementEndsNoReserve`, `TestAReserveWaitsForABackupThatHasReadTheCopysShard` and `TestAShardForgetsAMisdatedBackupThatIsDeleted` in `internal/backup`, `TestBackups` in `lab/sim`
 - **Cost:** Each shard has one more row, and one more commit for each backup. A new reserve ends only after its copy's shard has answered, and after any backup, deleting all backups by hand no longer frees reserves.
+- **Found by:** An engineer who was fixing or reviewing another bug. Which one was not recorded.
 
 ## How it showed
 

@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestABackupThatIsPrunedWhileItIsWrittenIsNotListed` in `internal/backup`
 - **Cost:** Each pruned backup leaves a small note in the bucket for a day.
+- **Found by:** An engineer who was fixing or reviewing another bug. Which one was not recorded.
 
 ## How it showed
 

@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestTheShardsSettleThoughOneLeadersClockIsSlow` in `internal/recoverer`
 - **Cost:** The reply to a resync has a new field.
+- **Found by:** The torture test.
 
 ## How it showed
 

@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestASlowNewLeaderBackdatesNoSnapshot` in `test`
 - **Cost:** Each decision reads the store's clock, from memory.
+- **Found by:** The promise check.
 
 ## How it showed
 

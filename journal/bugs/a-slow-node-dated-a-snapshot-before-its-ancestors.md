@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestASnapshotIsYoungerThanThoseOfAllItsAncestors` and `TestASnapshotIsYoungerThanThoseOfItsAncestorsOnOtherShards` in `test`
 - **Cost:** A publish reads the rows of its whole chain, up to 60, where it used to stop at the first that had had a snapshot, and looks for descendants of its head; if some may be on another shard, its answer waits 1.1 s.
+- **Found by:** The reviewers of 1d1ce3a.
 
 ## How it showed
 

@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestAHoldThatIsOnlyUnconfirmedStays` in `client`, `TestAttachReplacesALostHoldBeforeDeletionResumes` in `test`
 - **Cost:** `GetHold`'s reply has the new field `lost`. With nodes of the previous version, a `Hold` does not replace itself.
+- **Found by:** An engineer who was fixing or reviewing another bug. Which one was not recorded.
 
 ## How it showed
 

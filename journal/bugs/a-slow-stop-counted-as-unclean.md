@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestASlowStopPausesNoDeletion` in `test`
 - **Cost:** A node whose stop ends a replicated shard's majority takes up to 20 s to stop if the bucket is down, and not 3 s; one that hears from too few peers waits up to 8 s for them.
+- **Found by:** An engineer who was fixing or reviewing another bug. Which one was not recorded.
 
 ## How it showed
 `TestDeepChainWithCurlAlone` once saw no deletion after a SIGTERM of all nodes, on a very busy machine. Its logs were not kept. A store that stands still for 4 s, or nodes that do, gave the same result every time: deletion was paused for an unclean stop.

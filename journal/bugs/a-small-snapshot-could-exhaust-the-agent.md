@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestHostileSnapshotsAreRefusedWithinTheAgentsMemory` in `internal/agent`, `TestAPoolChargesForRepeatedChunks`, `TestWritersAndPoolsAgreeOnTheCostOfRepeats` and `TestStoredIndexesAreNotReadBeyondThePool` in `layer`, `TestAnImpossibleKindDoesNotGetItsIndexPastThePool` in `layer`, `TestRevertedPagesTakeABoundedNumberOfExtents` in `internal/agent/vmm`
 - **Cost:** An agent counts repeated data in an index as if it were stored again, maps no memory file above 1 TiB, and makes opens with large indexes wait for each other.
+- **Found by:** The reviewers of 1d1ce3a.
 
 ## How it showed
 

@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestAFirecrackerThatWasSnapshottedElsewhereIsSavedWhole`, `TestAFirecrackerWhoseDiffLacksAPageIsRefused`, `TestAFirecrackerIsNotPausedToWaitForTheStore`, `TestAFirecrackerIsNotKeptPausedByAPageThatNoDiffHas` in `internal/agent`
 - **Cost:** Every checkpoint of a Firecracker that has booted or has used a balloon is a full snapshot, which pauses it for longer; for one that was loaded, the agent copies all that it has written since, and compares that during the pause.
+- **Found by:** An engineer who was fixing or reviewing another bug. Which one was not recorded.
 
 ## How it showed
 

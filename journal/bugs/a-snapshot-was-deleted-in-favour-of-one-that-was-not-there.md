@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestPruneSparesASnapshotWhoseSuccessorGoes`, `TestADeletionInFavourOfOthersNeedsThemAll`, `TestALostSnapshotDisplacesNoGoodOne`, `TestPruneStopsAtASnapshotThatCannotBeRead`, `TestPruneKeepsNoMoreThanItCanCheck` and `TestASlowMessageDeletesNoSnapshotThatWasSeenToBeTheLast` in `test`
 - **Cost:** Two requests to the store for each object of a kept chain whenever something is due, one more call between shards for each deletion, a wait of 1 s, or at worst 16 s, for a reader of a snapshot that is being deleted, a limit of 1,000 on `prune --keep-last`, and new fields and a new call, so that rules, `prune --keep-last` and squashes wait or refuse while a shard that they need has a leader of the previous version.
+- **Found by:** The reviewers of 1d1ce3a.
 
 ## How it showed
 

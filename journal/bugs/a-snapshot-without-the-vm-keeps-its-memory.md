@@ -4,6 +4,7 @@
 - **Status:** open
 - **Tests:** `TestACheckpointWithoutTheVMHasNoneOfItsMemory` in `internal/agent`
 - **Cost:** Less than a loss or a wrong answer: whoever may read the snapshot can read the VM's last saved memory.
+- **Found by:** An engineer who was fixing or reviewing another bug. Which one was not recorded.
 
 ## How it showed
 

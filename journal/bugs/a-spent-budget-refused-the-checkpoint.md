@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestAVolumeThatHasSpentItsBudgetCanBeCheckpointed` and `TestAGuestCannotSpendTheReserve` in `internal/agent`, `TestTheReserveIsBoundedAndEnds` in `volume/overlay`
 - **Cost:** A volume's maps and changed files can take half as much again as their budget.
+- **Found by:** An engineer who was fixing or reviewing another bug. Which one was not recorded.
 
 ## How it showed
 

@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestASquashLeavesTheNamesWithTheSnapshotThatStays` in `test`
 - **Cost:** A squash of a named snapshot has its copy checked twice.
+- **Found by:** An engineer who was fixing or reviewing another bug. Which one was not recorded.
 
 ## How it showed
 

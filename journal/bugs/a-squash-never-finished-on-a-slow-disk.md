@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestASquashFinishesThoughEveryAnswerIsSlow` in `test`, `TestARequestWaitsLongerOnlyForAHoldThatItNeeds` in `internal/shard`
 - **Cost:** If a request needs a shard that hangs, its refusal, or a retry's first answer, comes after 8 to 14 s instead of 2 to 6 s. The SDKs cut their first tries short, so their callers wait 20 to 28 s for it. `DeleteSnapshot` may last 55 s instead of 20 s.
+- **Found by:** An engineer who was fixing or reviewing another bug. Which one was not recorded.
 
 ## How it showed
 

@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestAStaleHostThatOpensTheSandboxAgainDisplacesNothing`, `TestASandboxThatChangesWritersEndsWithOneSnapshot`, `TestAnOpenWriterKeepsItsCheckpointsOnTheShardThatItHasLeft`, `TestAVolumeFromBeforeTheUpgradeKeepsItsCheckpoint` and `TestOneWrongClockDoesNotDecideWhenAWriterClosed` in `internal/tenancy/retention`, `TestAnOpenVolumeKeepsItsCheckpointFromAnotherHost` in `volume`
 - **Cost:** Two new tables, which a checkpoint and its release write and a listing for retention reads, five fields in `Snapshot` and two in calls between nodes; a dead host's last checkpoints stay until it is fenced, unless the sandbox is resumed from the last.
+- **Found by:** An engineer who was fixing or reviewing another bug. Which one was not recorded.
 
 ## How it showed
 

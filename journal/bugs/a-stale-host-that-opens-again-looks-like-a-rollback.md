@@ -4,6 +4,7 @@
 - **Status:** open
 - **Tests:** `TestAStaleHostDisplacesNothingOfAWriterThatHasEnded` and `TestACopyFromBeforeTheUpgradeIsKeptWhileItsVolumeIsOpen` in `internal/tenancy/retention`
 - **Cost:** Loss: `--keep-last` deletes the new host's checkpoint if that host had closed the volume or rebooted before the stale one began, or is fenced while it is open, or if an earlier version squashed the checkpoint over a week ago, unless the stale host was fenced first.
+- **Found by:** An engineer who was fixing or reviewing another bug. Which one was not recorded.
 
 ## How it showed
 

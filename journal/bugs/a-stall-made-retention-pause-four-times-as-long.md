@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestAStallDoesNotLengthenThePauseAfterAPass` in `internal/tenancy/retention`
 - **Cost:** Only listing is now followed by a pause, so retention's checks and deletions may take a larger share of the cluster's time.
+- **Found by:** An engineer who was fixing or reviewing another bug. Which one was not recorded.
 
 ## How it showed
 

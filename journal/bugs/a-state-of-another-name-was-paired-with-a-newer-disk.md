@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestAStateOfAnotherNameIsNotPairedWithANewerDisk`, `TestTheMemoryOfAFirecrackerIsNotPairedWithANewerDisk`, `TestACheckpointWithoutTheVMKeepsNoStateOfAnotherName` in `internal/agent`
 - **Cost:** A volume with a snapshot's memory file and two or more other files, or with memory that a Firecracker has used, needs a VMM, `--no-vm` or `--as-is` for every checkpoint, and `--no-vm` is refused if it cannot tell which file is the state.
+- **Found by:** The reviewers of 1d1ce3a.
 
 ## How it showed
 

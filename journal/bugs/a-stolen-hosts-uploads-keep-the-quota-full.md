@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestAStolenHostDoesNotKeepItsTenantsQuotaFull` in `test`, `TestLingeringUsageEndsOnceWithItsRevokedCredential` in `internal/catalog/tenants`
 - **Cost:** With TLS, an open layer's row has its credential's ID. For the rest of its URLs' hour, a revoked thief can store what it had declared, and that is charged to nobody until the next scan deletes it.
+- **Found by:** The reviewers of 1d1ce3a.
 
 ## How it showed
 

@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestASealOutlastsAStoreThatHidesAnObject` and `TestAPublishOutlastsAStoreThatLags` in `test`
 - **Cost:** `Seal` and `Publish` have the new field `uploaded`, and if the store really loses a new object, the Go SDK and that volume's checkpoints wait for up to ten minutes before they are refused.
+- **Found by:** The torture test.
 
 ## How it showed
 

@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestATenantCannotTellWhichSnapshotsExist` and `TestATenantCannotAgeATemplate` in `test`
 - **Cost:** A user gets `not_found` for another tenant's snapshot, which the audit log does not record as a denial, and a host gets `not_granted` for an unknown one.
+- **Found by:** The reviewers of 1d1ce3a.
 
 ## How it showed
 

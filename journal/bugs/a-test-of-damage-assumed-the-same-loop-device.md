@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestAVolumeWhoseDirectoryIsDamagedCanBeClosed` in `volume`
 - **Cost:** None. Only the test was wrong.
+- **Found by:** The test itself, which failed now and then.
 
 ## How it showed
 

@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestAUsersLateRetryIsNotFalselyRefused` in `test`
 - **Cost:** `SetName` and `SetExpiry` have one more field, which only nodes set.
+- **Found by:** The reviewers of 1d1ce3a.
 
 ## How it showed
 

@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestAnInterruptedPauseIsNotTakenForTheOwners`, `TestAVMDoesNotRunAfterItsLastCheckpoint`, `TestAFirecrackerThatIsResumedDuringItsCaptureIsRefused` in `internal/agent`
 - **Cost:** `--last` is refused for a VM that is running.
+- **Found by:** The reviewers of 1d1ce3a.
 
 ## How it showed
 

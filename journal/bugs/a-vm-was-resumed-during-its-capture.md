@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestAVMThatIsResumedDuringItsCaptureIsNotTorn`, `TestAFirecrackerThatIsResumedDuringItsCaptureIsRefused` in `internal/agent`
 - **Cost:** QEMU's pause takes two more commands, and a Firecracker's checkpoint fails if any process overwrites a file of the volume just before the freeze.
+- **Found by:** The reviewers of 1d1ce3a.
 
 ## How it showed
 

@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestTheStatusNamesAConfirmedCheckpointThatIsNotYetRecorded`, `TestTheStatusNamesAConfirmedCheckpointWhoseHoldIsLost`, `TestACheckpointIsNotConfirmedBeforeTheDiskNamesIt` in `volume`
 - **Cost:** Each checkpoint makes a symbolic link, and is not confirmed while the disk has no room even for that.
+- **Found by:** The promise check.
 
 ## How it showed
 

@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestFilesThatAVolumeCannotKeepAreRefused` in `volume`, `TestAHoleIsPunchedWhereItWasAskedForOrRefused` in `volume/overlay`
 - **Cost:** A push refuses a name that is not UTF-8. A snapshot with such a name, or with a file of more than 8 TiB, can be restored but not opened as a volume.
+- **Found by:** The reviewers of 1d1ce3a.
 
 ## How it showed
 

@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestAcceptLossSparesALayerThatWasPutBack` and `TestAcceptLossOutlastsAStoreThatLags` in `test`
 - **Cost:** `fsck` and `gc accept-loss` read in full every missing layer whose object is there, and a link is given up only once its parent's shard runs this version.
+- **Found by:** The reviewers of 1d1ce3a.
 
 ## How it showed
 

@@ -4,6 +4,7 @@
 - **Status:** open
 - **Tests:** `TestOldDisksBesideAReplicaThatLagsLoseNoCommit` in `internal/engine/raft`, `TestOldDisksOfAReplicatedShardForgetNoHold` in `internal/recoverer`
 - **Cost:** Loss, and wrong answers, of the commits since the last ownership record; `wait_for_store = "always"` turns that into a stop.
+- **Found by:** An engineer who was fixing or reviewing another bug. Which one was not recorded.
 
 ## How it showed
 All disks of a shard with three replicas are rolled back. Or two are, or one is while another is emptied, and the third replica had lagged. The shard starts, and has forgotten holds and snapshots that it had confirmed.

@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestWitnesses` in `internal/store`, `TestALeaderWhoseAddressComesToLeadToACopyConfirmsNothingThere` in `test`
 - **Cost:** There is a new call between nodes; each seal, backup object and confirmation of an ownership record waits for it and for one more request to the store, in parallel at half of the cluster's nodes, so the store's load for each seal grows with the cluster; and a peer that hangs can delay a seal by 250 ms, or by 3 s if no other answers.
+- **Found by:** An engineer who was fixing or reviewing another bug. Which one was not recorded.
 
 This is the part of `redirected-bucket` that can be fixed. [The rest](most-addresses-come-to-lead-to-a-copy-of-the-bucket.md) has a file of its own.
 

@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestAnAgentReleasesAHoldThatComesBackFromLongAgo` in `internal/agent`, `TestReleasedHoldsAreRememberedThroughAnUpgradeUntilAReboot` in `volume`
 - **Cost:** The state directory grows by about 30 bytes for each release until the host reboots, which is some 25 MB a day at ten releases a second.
+- **Found by:** An engineer who was fixing or reviewing another bug. Which one was not recorded.
 
 ## How it showed
 

@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestALookupDuringARemovalRevivesNoDescriptor`, `TestAnOldDescriptorDoesNotReachANewFile` in `internal/agent`
 - **Cost:** Each file that is made through the mount takes a symbolic link in the state directory, and removing a file waits for the writes to it that are under way.
+- **Found by:** The reviewers of 1d1ce3a.
 
 ## How it showed
 

@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestAForwardedRequestThatIsTooOldForALinkExpires` and `TestAFreshRequestReplacesALinkThatIsTooOld` in `internal/recoverer`
 - **Cost:** Such a request is refused even in the few cases in which a later link would have been accepted. Its token is older than the window.
+- **Found by:** An engineer who was fixing or reviewing another bug. Which one was not recorded.
 
 ## How it showed
 

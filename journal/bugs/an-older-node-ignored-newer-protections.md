@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestUpgradeFromFormat9` in `test`
 - **Cost:** The row format is now 10. An upgrade from format 9 has no way back, and during it a shard that an upgraded node has led can be led only by upgraded nodes.
+- **Found by:** An engineer who was fixing or reviewing another bug. Which one was not recorded.
 
 ## How it showed
 

@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestALateSettingThatWasNotBegunUndoesNothing` in `internal/tenancy/retention`, `TestASquashKeepsNoOlderSDKFromItsName` in `test`
 - **Cost:** For five minutes after an SDK or the command line has changed a setting, a caller that skips `BeginChange` gets `token_expired` for that setting. So may a new SDK that calls an older node during an upgrade. Each change writes two more rows.
+- **Found by:** An engineer who was fixing or reviewing another bug. Which one was not recorded.
 
 ## How it showed
 

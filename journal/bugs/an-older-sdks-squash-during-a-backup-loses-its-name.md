@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestARestoreKeepsANameThatASquashHasMoved` in `test`, `TestANameGoesBackFromALostCopyWithoutTheCallersWord` in `internal/recoverer`
 - **Cost:** A copy's reference to its head has a few more bytes, `PrepareSnapshot` returns `copy_of`, and every name of a copy has the extra row that only moved names had.
+- **Found by:** An engineer who was fixing or reviewing another bug. Which one was not recorded.
 
 ## How it showed
 

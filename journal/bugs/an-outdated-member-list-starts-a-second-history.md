@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestAnOutdatedMemberListStartsNoSecondHistory`, `TestAColdStartWaitsForALearnerThatMayHaveBeenPromoted`, `TestDisksFromBeforeAForcedStartDoNotStartAlone`, `TestAListOfASecondHistoryDeletesNoFilesOfTheFirst`, `TestAForcedStartNamesTheNodesThatTheShardHasMovedTo`, `TestAnEmptyNodeStandsInForALearnerThatTheBucketNames` in `internal/engine/raft`, `TestEachRestoreHasMemberListsOfItsOwn`, `TestOnlyTheFirstBucketCanSayThatThereIsNoMemberList`, `TestAMemberListThatIsDamagedOrGoneIsNotTakenForNone` in `internal/store`, `TestOldDisksOfAShardThatHasMovedWait`, `TestAShardWhoseMemberListIsGoneWaits` in `test`
 - **Cost:** While the first bucket is down, no new replica gets a vote and no cold start elects a leader; nor does a replica get a vote in a shard that its ownership record has stopped; a promotion takes half a second longer; each shard has two more objects, which are written once in a term, and one is read every 10 s; a cold start needs an operator if the list is damaged or gone.
+- **Found by:** Our own earlier notes, from which the reviewers of 1d1ce3a listed it.
 
 ## How it showed
 A shard has moved to other nodes. All its former voters return with disks from before the move, and cannot reach any node that knows better. They started the shard from its old log.

@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestNoDamageGivesWrongBytes` in `volume/overlay`, `TestAKillIsNeverTakenForDamage` in `volume/overlay`, `TestAFileSystemThatCrashedIsNotTrusted` in `volume`, `TestADiskThatWentBackIsNotTrusted` in `volume`, `TestUnsavedWritesOutliveAnUpgrade` in `internal/agent`, `TestANoteThatIsDeletedIsNoDamage` in `volume`, `TestWritesThatHaveNoChecksumsAreReportedAfterARestart` in `volume`, `TestOnlyAbandonedNotesAreRemoved` in `volume/witness`, `TestALostWriteIsNeverServedOrSaved` in `volume`
 - **Cost:** A CRC and one to five calls on a tmpfs for each read or write of an overlay, and 2 MiB of that tmpfs for each GiB of unsaved writes; on overlayfs, a flush for each read or sync of writes that have no checksums.
+- **Found by:** The reviewers of 1d1ce3a.
 
 ## How it showed
 

@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestANodeThatNobodyCanReachLosesItsLeases` in `test`, `TestOfTwoNodesTheOneThatNobodyCallsLosesItsLeases` in `test`
 - **Cost:** With PostgreSQL, each node pings each other twice a second, and there is one more table.
+- **Found by:** Our own earlier notes, from which the reviewers of 1d1ce3a listed it.
 
 ## How it showed
 

@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestAMissingValueWidensNoRule` in `test/sdk`
 - **Cost:** Python and TypeScript callers must name the namespace of a rule, and must leave out a field of a rule that they do not mean to set.
+- **Found by:** The reviewers of 1d1ce3a.
 
 ## How it showed
 

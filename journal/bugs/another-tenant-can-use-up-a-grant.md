@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestAnotherTenantCannotUseUpAGrant` in `test`, `TestEachRecordOfASharedTokenLastsAsLongAsItsHold` in `internal/catalog`
 - **Cost:** A token that several machines have sent has further rows, whose keys end in the holder. All other tokens are stored as before.
+- **Found by:** The reviewers of 1d1ce3a.
 
 ## How it showed
 

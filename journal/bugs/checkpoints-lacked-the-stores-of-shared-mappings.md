@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestALostPageIsRememberedThroughACrashOfTheDisk`, `TestACheckpointHasTheStoresOfASharedMapping`, `TestACaptureHasTheStoresOfASharedMapping`, `TestABusyMappingTearsNoCheckpoint`, `TestAMappedPageThatCouldNotBeWrittenFailsLaterCheckpoints`, `TestAServerThatWaitsToSyncAFileCanBeKilled` in `internal/agent`
 - **Cost:** A checkpoint, and so a VM's pause, takes two `fsync` calls for each file that was opened with `O_RDWR`, waits for the buffered writes to them that are under way, and is refused while a process stores without a break.
+- **Found by:** The reviewers of 1d1ce3a.
 
 ## How it showed
 

@@ -4,6 +4,7 @@
 - **Status:** open
 - **Tests:** `TestAClientTellsARevokedNodeNoSecret` in `test`
 - **Cost:** Less than a loss or a wrong answer of Tidemark's: a thief who keeps a node's address is told API keys, and can answer as it likes.
+- **Found by:** Our own earlier notes, from which the reviewers of 1d1ce3a listed it.
 
 ## How it showed
 

@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestNoWriteIsSavedBeforeTheNoteOfItsBatchIsSynced`, `TestADamagedNoteLetsNoBatchPassForATornEnd` in `internal/engine/raft/wal`, `TestPowerCutAndDamageToTheLastBatch` in `internal/engine/raft`, `TestADeletedNoteLetsNoBatchPassForATornEnd` in `internal/engine/raft/wal`
 - **Cost:** Each batch of the write-ahead log takes two syncs, one after the other; in a trial of this fix the median commit of three replicas went from 0.9–1.2 ms to 1.2–1.7 ms.
+- **Found by:** The reviewers of 1d1ce3a.
 
 ## How it showed
 After a power cut, and damage to eight bytes of the last batch, a lone replica served without an acknowledged commit. It gave no warning, and deletion went on.

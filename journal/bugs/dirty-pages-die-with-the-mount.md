@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestACheckpointAfterTheEndOfTheMountIsNotTorn`, `TestAMappingFromBeforeAnUpgradeTearsNoCheckpoint`, `TestAMappingThatEndedBeforeTheMountRefusesNoCheckpoint`, `TestOnlyAForcedStopRefusesCheckpoints` in `internal/agent`
 - **Cost:** Each open with `O_RDWR` syncs a directory, and after the mount has ended, a volume that had such a file open, as every running VM has, needs one checkpoint with the new `accept_loss`.
+- **Found by:** The reviewer of an earlier fix.
 
 ## How it showed
 

@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestDoctorFindsAStoreOnWhichAnUploadCanCopy` in `test`
 - **Cost:** A node with TLS makes four more requests to each bucket when it starts.
+- **Found by:** Our own earlier notes, from which the reviewers of 1d1ce3a listed it.
 
 ## How it showed
 

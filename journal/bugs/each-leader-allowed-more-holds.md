@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestANewLeaderAllowsAThiefNoMoreHolds` in `test`
 - **Cost:** Each leader reads a busy host's holds once.
+- **Found by:** Our own earlier notes, from which the reviewers of 1d1ce3a listed it.
 
 ## How it showed
 

@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestConformance` in `internal/engine/raft`
 - **Cost:** None.
+- **Found by:** The test itself, which failed now and then.
 
 ## How it showed
 `TestConformance/3nodes/LargeBatch` failed in 2 of 8 runs with the race detector on one busy core. A node had stood still for 250 ms, and its followers had elected another leader.

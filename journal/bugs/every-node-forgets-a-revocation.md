@@ -4,6 +4,7 @@
 - **Status:** open
 - **Tests:** `TestNodesThatAllHaveOldDisksServeNoRevokedCredential` in `internal/server/auth`
 - **Cost:** Less than a loss or a wrong answer: if half of the nodes or more get old disks at once while the store is down, a revoked credential is let in until it is back.
+- **Found by:** An engineer who was fixing or reviewing another bug. Which one was not recorded.
 
 ## How it showed
 

@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestARebootDuringFailoversFencesTheEarlierLife` in `internal/agent`, `TestACloneFencesNobodyAfterAStallOfTheCatalog` in `internal/agent`
 - **Cost:** `Holder` has the new field `not_yet_heard`. A rebooted host fences its earlier life up to three heartbeats later.
+- **Found by:** The promise check.
 
 ## How it showed
 

@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestFlagsMeanWhatTheySay` in `internal/cli`
 - **Cost:** Numbers such as `0x10` are refused.
+- **Found by:** An engineer who was fixing or reviewing another bug. Which one was not recorded.
 
 ## How it showed
 

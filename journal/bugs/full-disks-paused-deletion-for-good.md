@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestProcessesVouchForTheLogsThatTheyHaveKept` and `TestAProcessDoesNotVouchForALogThatHasGoneBack` in `internal/engine/raft`, `TestAColdStartThatCertainlyLostNothingPausesNothing` in `internal/recoverer`, `TestFullDisks` in `lab/torture`, `TestFullDisks` in `lab/sim`
 - **Cost:** The nodes' reports have a new field, and the state row a new flag. The first epoch after such a start can wait up to 3 s for those reports.
+- **Found by:** `make hardship`.
 
 ## How it showed
 

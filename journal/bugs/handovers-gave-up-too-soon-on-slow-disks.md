@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestAHandoverSucceedsOnSlowDisks`, `TestAHandoverOnSlowDisksOutlastsOneQuickAcknowledgement` in `internal/engine/raft`
 - **Cost:** A handover that fails holds up commits for up to four writes of the slower disk, and at most 2.5 s.
+- **Found by:** An engineer who was fixing or reviewing another bug. Which one was not recorded.
 
 ## How it showed
 `TestAHandoverSucceedsOnSlowDisks` failed on a busy machine, once [each batch took two syncs](damage-to-the-last-batch-passed-for-a-torn-write.md). Its files were then moved to a tmpfs, which hid the fault.

@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestARollbackOfCatalogAndBucketIssuesNoIDAgain` in `test`, `TestHolderNumbersThatWereLeftOutTakeFewCalls` in `internal/recoverer`, `TestHolderNumbersThatWereLeftOutTakeNoMemory` in `internal/server/auth`, `TestAHolderThatARollbackHasLostIsRecalledBeforeItHolds` in `test`, `TestTwoHostsNeverShareAHolderAfterARollback` in `internal/recoverer`, `TestAHolderWhoseNumberHasGoneToAnotherHostIsNotFound` in `internal/server/auth`
 - **Cost:** Each cold start uses up about 8 blocks of serials and 10,000 holder numbers, and a node that starts reads two bytes for each of those numbers; the rows of holds and holders have up to six more bytes, and a holder's signature has 40 secret bits instead of 72.
+- **Found by:** Our own earlier notes, from which the reviewers of 1d1ce3a listed it.
 
 ## How it showed
 

@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestLayersThatWereGivenUpAreDeletedLeavesFirst` in `internal/recoverer`, `TestALayerThatWasGivenUpWaitsForItsChildrenOnOtherShards` in `internal/recoverer`
 - **Cost:** A layer that was given up is charged for until the store confirms its deletion, and keeps its ancestors until then; it also waits for the shards of its children, in a new table.
+- **Found by:** An engineer who was fixing or reviewing another bug. Which one was not recorded.
 
 ## How it showed
 

@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestListShowsTheFirstSnapshotOfANamespace` in `test`
 - **Cost:** `ls` with a key for a pattern asks every shard once more, through a new call between nodes, which fails on a shard whose leader is not yet upgraded.
+- **Found by:** The reviewers of 1d1ce3a.
 
 ## How it showed
 

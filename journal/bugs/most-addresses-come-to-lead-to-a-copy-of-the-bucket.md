@@ -4,6 +4,7 @@
 - **Status:** open
 - **Tests:** `TestWitnesses` in `internal/store`
 - **Cost:** A loss if the copy is then given up, outside what the guarantees assume.
+- **Found by:** An engineer who was fixing or reviewing another bug. Which one was not recorded.
 
 ## How it showed
 

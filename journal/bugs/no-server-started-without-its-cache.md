@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestAServerStartsWithoutItsCache`, `TestTheServerStaysIfItsSuccessorCannotReadTheClusterFile` in `internal/agent`, `TestAHungCheckOfTheSuccessorStopsNoRestart` in `internal/agent`
 - **Cost:** `SIGHUP` no longer replaces the server with a program from before this fix.
+- **Found by:** The reviewers of 1d1ce3a.
 
 ## How it showed
 

@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestANodeThatIsLeftWithTheOldBucketStoresNothingThere` and `TestACopyOfTheBucketWithoutRecordsGetsNoLayers` in `test`, `TestNodesCompareTheirBuckets` in `internal/store`, `TestANodeThatHasMovedAloneStoresNothing` in `test`
 - **Cost:** There is a new call between nodes, and a node that starts makes five small requests for each peer and bucket before it writes anything; it repeats them with one peer every 15 s, and a move to another store needs every node.
+- **Found by:** Our own earlier notes, from which the reviewers of 1d1ce3a listed it.
 
 ## How it showed
 

@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestScatteredHolesKeepTheAgentWithinItsMemory` and `TestManyVolumesTogetherKeepToABudget` in `internal/agent`, `TestOverlaysShareAPool`, `TestScatteredChangesMeetABudget`, `TestOneOverlayLeavesDescriptorsForOthers` and `TestManyFilesDoNotFillTheTmpfs` in `volume/overlay`
 - **Cost:** A volume gets `ENOSPC` until its next checkpoint once it has touched about 2 TiB (by default) or changed 4,096 files (fewer under a low limit on descriptors), and sooner if other volumes have taken much.
+- **Found by:** The reviewers of 1d1ce3a.
 
 ## How it showed
 

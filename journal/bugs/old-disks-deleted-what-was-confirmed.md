@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestSlightlyOldDisksDeleteNothing` in `test`, `TestThreeSlightlyOldDisksDeleteNothing` in `test`, `TestShardsAgreeAgainAfterLostCommits` in `test`, `TestOnlyAnUncleanStopPausesDeletion` in `test`, `TestASecondHistoryGivesNoWrongAnswer` in `lab/sim`, `TestASecondHistoryOfAReplicatedShardDeletesNothingConfirmed` in `lab/sim`, `TestTheRoundsGoOnWhereTheLastLeaderStopped` in `internal/recoverer`
 - **Cost:** With one visible copy or PostgreSQL, every call waits for a PUT to each bucket and fails while one is down; a replicated shard deletes nothing after an unclean stop until an operator resumes it; the first answer after a crash takes over 3 s; idle shards write their record every second, not every ten; the state row and the record have new fields; each step of a recovery's rounds takes one more commit, of a new row.
+- **Found by:** The reviewers of 1d1ce3a.
 
 ## How it showed
 

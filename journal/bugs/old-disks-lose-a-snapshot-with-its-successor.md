@@ -4,6 +4,7 @@
 - **Status:** open
 - **Tests:** `TestATakeoverByOldDisksKeepsWhatALostSnapshotHadSuperseded` in `test`
 - **Cost:** A loss, but only after an operator has ordered a start from disks that lack commits which every replica had.
+- **Found by:** An engineer who was fixing or reviewing another bug. Which one was not recorded.
 
 ## How it showed
 

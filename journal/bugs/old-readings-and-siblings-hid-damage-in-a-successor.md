@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestARuleKeepsASiblingOfASnapshotOnADamagedParent` in `internal/tenancy/retention`, `TestAnAbandonedReadingHidesNoLaterDamage`, `TestAStuckReadingHidesNoLaterDamage`, `TestAnUnreadableLayerHidesNoDamageInAnother` and `TestALongReadingOutlastsALongPause` in `internal/store`
 - **Cost:** Before a deletion in favour of a snapshot that does not descend from the doomed one, a node reads that snapshot's whole chain, with its template.
+- **Found by:** An engineer who was fixing or reviewing another bug. Which one was not recorded.
 
 ## How it showed
 

@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestADeadlineBetweenTheTwoClocksIsNotJudged` in `internal/server/auth`; `TestAWrongSystemClockRefusesNoValidKey` and `TestAWrongSystemClockNeitherEndsNorRevivesAGrant` in `test`, which `make hardship` runs, `TestASlowNodeWithoutTheStoreAcceptsNoExpiredKey` in `internal/server/auth`
 - **Cost:** While a deadline lies between a node's clock and the store's, that node answers `unavailable` for it.
+- **Found by:** Our own earlier notes, from which the reviewers of 1d1ce3a listed it.
 
 ## How it showed
 

@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestTheForcedMergeOfADamagedChainStopsNoOtherCheckpoint` in `internal/agent`
 - **Cost:** An open, a checkpoint or a merge fails after 5 s of wrong bytes from the store, where it used to wait, and a forced merge of more than 1 GiB waits for other merges.
+- **Found by:** The reviewers of 1d1ce3a.
 
 ## How it showed
 

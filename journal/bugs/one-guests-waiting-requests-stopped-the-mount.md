@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestWaitingRequestsDelayNoOtherVolume` and `TestWaitingWritesOnAFullDiskDelayNoOtherVolume` in `internal/agent`, `TestNoOwnerTakesAllSlots` in `internal/agent/fusedev`
 - **Cost:** One volume runs at most 48 large transfers at once where it could run 64, one that waits for 100 ms starts again, and a write that waits passes through a file, or fails with `ENOSPC` if the disk has no room for that.
+- **Found by:** The reviewers of 1d1ce3a.
 
 ## How it showed
 

@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestSnapshotsThatDisplaceNothingHoldUpNoPass` in `internal/tenancy/retention`
 - **Cost:** A value of the label that has more than 32 MiB of undecided snapshots takes several passes to prune.
+- **Found by:** The reviewers of 1d1ce3a.
 
 ## How it showed
 

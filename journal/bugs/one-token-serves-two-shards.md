@@ -4,6 +4,7 @@
 - **Status:** open
 - **Tests:** `TestATokenServesOneRequestOnAllShards` in `test`
 - **Cost:** Less than a wrong answer: a caller's slip is not pointed out, and both answers are right for their requests.
+- **Found by:** An engineer who was fixing or reviewing another bug. Which one was not recorded.
 
 ## How it showed
 

@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestOneUnreadableObjectDoesNotStopARestore` in `test`
 - **Cost:** None.
+- **Found by:** The reviewers of 1d1ce3a.
 
 ## How it showed
 

@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestMappedMemoryNeverChanges`, `TestQEMUCannotOpenMemoryForWriting`, `TestQEMUSharesItsMemoryAndCannotChangeIt`, `TestAnUpgradedHostSaysWhoseMemoryIsStillExposed` in `internal/agent`, `TestANewQEMUIsToldToOpenItsMemoryReadOnly` in `internal/agent/vmm`
 - **Cost:** A QEMU before 8.2 must be started with `volume qemu`, needs Linux 5.9, and has a second, idle process beside it, with 57 MiB resident, which includes the shared pages of the program.
+- **Found by:** The reviewers of 1d1ce3a.
 
 ## How it showed
 

@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestOthersIndexesFailNothingOfARunningVolume` in `internal/agent`, `TestAGrowingIndexStopsOnlyItsOwnCheckpoints` in `volume`, `TestAFullPoolRefusesNoChainThatIsSmallOrRequired` in `layer`
 - **Cost:** A server loads all its volumes' indexes when it starts, for which opens wait up to 2 s, and a volume's record has one more field.
+- **Found by:** The reviewers of 1d1ce3a.
 
 ## How it showed
 

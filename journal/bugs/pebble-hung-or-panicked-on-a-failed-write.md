@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestAFullDiskDuringAScanStopsNoReplicaForGood`, `TestAFailedSyncOfADirectoryEndsNoProcess` in `internal/engine/raft`, `TestAFailedReplicaThatCannotBeStoppedEndsTheEngine` in `internal/engine/raft`
 - **Cost:** A node ends, to be started again, if a failed replica has not stopped after a minute.
+- **Found by:** The reviewers of 1d1ce3a.
 
 ## How it showed
 - One write to the manifest that found the disk full during a scan stopped the replica until its process was killed.

@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestPruneKeepsTheLastGoodSnapshotWhileTheNewestIsLost`, `TestALostSnapshotDisplacesNoGoodOne`, `TestASquashWhoseCopyIsDamagedIsRefused` and `TestEncryption` in `test`
 - **Cost:** A request with `only_if_intact` is refused with another reason than before.
+- **Found by:** The promise check.
 
 ## How it showed
 

@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestPruneGoesByTheTimeOfTheWholeCluster`, `TestPruneOutvotesAFastSystemClock` (with the tag `hardship`) and `TestPruneWithTheLongestAgeDeletesNothing` in `test`
 - **Cost:** `prune` needs upgraded nodes and the clocks of two of them, and `--older-than` is late after an outage, as a rule is.
+- **Found by:** The reviewers of 1d1ce3a.
 
 ## How it showed
 

@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestAnEndlessReplyKeepsTheAgentWithinItsMemory` in `internal/agent`, `TestHugeFirmwareAndDevicesAreRefused` in `internal/agent/vmm`, `TestAReplyWithVeryManyValuesIsNotDecoded` in `internal/agent/vmm/qmp`
 - **Cost:** A VM whose firmware, or whose devices' state, has more than 16 MiB cannot be captured.
+- **Found by:** The reviewers of 1d1ce3a.
 
 ## How it showed
 

@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestQEMUIsNotResumedAgainAfterAnyChange`, `TestAFirecrackerIsNotLoadedOnAVolumeThatHasChanged`, `TestAHiddenProcessCannotLoadTheStateOfAVolumeThatHasChanged` in `internal/agent`, `TestUnsavedBytesIncludeHolesTruncationsAndRemovals` in `volume`
 - **Cost:** A Firecracker cannot be loaded after any change to its volume, even a new log, and a process that is hidden from the agent cannot then read `state`.
+- **Found by:** The reviewers of 1d1ce3a.
 
 ## How it showed
 

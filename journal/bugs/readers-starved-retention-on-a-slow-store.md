@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestReadersDoNotStarveASlowDeletion` and `TestAPinWaitsOnlyBrieflyForASlowDeletion` in `internal/shard`
 - **Cost:** After attempts that were too slow, a reader of a snapshot that is being deleted waits for up to 16 s, or 4 s if it pins, and not 1 s.
+- **Found by:** An engineer who was fixing or reviewing another bug. Which one was not recorded.
 
 ## How it showed
 

@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestReadersDoNotStarveARuleWithoutTLS` in `test`
 - **Cost:** Without TLS too, a reader of a snapshot that is being deleted in favour of another now waits for that, [for as long as with TLS](readers-starved-retention-on-a-slow-store.md).
+- **Found by:** An engineer who was fixing or reviewing another bug. Which one was not recorded.
 
 ## How it showed
 

@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestASquashOfANamedSnapshotReadsItsCopyOnce`, `TestARuleReadsNothingForASnapshotThatHasAName`, `TestNoCopyIsReadThatCanReplaceNothing` and `TestASnapshotOfAnotherNamespaceSavesNoReading` in `internal/tenancy/retention`, `TestOneCallLeavesStreamsForOthers` in `internal/store`, `TestOnlyWhoMayDeleteCanHaveANodeReadAChain` in `internal/server/auth`
 - **Cost:** A rule asks shard 0 about the names of each batch that is due, one call reads at most 64 objects at once, and `only_if_intact` of `GetSnapshot` needs the right to delete.
+- **Found by:** An engineer who was fixing or reviewing another bug. Which one was not recorded.
 
 ## How it showed
 

@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestAReadDuringARecoveryIsNotContradictedByIt` in `test`, `TestNothingIsDeniedThatWillBeRevived` in `internal/recoverer`
 - **Cost:** Snapshots and names cannot be read, listed or given a first name on a shard that is recovering from a restore, a forced start or an accepted loss, just as they cannot be pinned.
+- **Found by:** The promise check.
 
 ## How it showed
 

@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestRefusedPinsHoldUpNoRelease` in `client`; `TestAbandonedReleasesDoNotOutlastAnOverload` in `test`, which `make hardship` runs
 - **Cost:** Releases whose callers have given up are sent one at a time for each shard, so a backlog of them takes longer to clear.
+- **Found by:** The reviewers of 1d1ce3a.
 
 ## How it showed
 

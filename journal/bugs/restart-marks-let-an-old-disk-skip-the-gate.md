@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestAnOldDiskWaitsBesideADeadNode`, `TestTwoOldDisksThatAgreeWaitForTheThird`, `TestARestartBesideADeadNodeWaitsUntilAnEmptyNodeTakesItsPlace` in `internal/engine/raft`, `TestARestartBesideADeadNodeWaitsAndSaysWhatToDo` in `test`
 - **Cost:** With one of three nodes dead, a restart of a second stops their shards until the dead one returns or an empty node takes its URL, and every restart changes its shards' leaders once more.
+- **Found by:** The reviewers of 1d1ce3a.
 
 ## How it showed
 A replica started from an old disk beside a node that was down, and the shard served without an acknowledged commit that the third disk had. Nothing paused deletion.

@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestAReadThatAShutdownEndsIsNotAnswered` in `internal/agent/nbd`, `TestAReadThatHearsOfAShutdownFirstIsNotAnswered` in `internal/agent/nbd`
 - **Cost:** None.
+- **Found by:** The reviewers of 1d1ce3a.
 
 ## How it showed
 

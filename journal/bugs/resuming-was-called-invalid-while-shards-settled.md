@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestResumingWhileTheShardsSettleCanBeRetried` in `internal/recoverer`, `TestRestoreOfShardsFromDifferentMoments` in `test`
 - **Cost:** While a shard settles, `gc resume` waits, and exits with 7 instead of 2 if its time runs out.
+- **Found by:** The promise check.
 
 ## How it showed
 

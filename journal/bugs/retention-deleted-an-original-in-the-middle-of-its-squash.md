@@ -2,8 +2,8 @@
 
 - **Bugs:** new
 - **Status:** fixed
-- **Tests:** `TestRetentionKeepsAnOriginalInReserveOnceItsNameHasMoved`, `TestARecoveryNotesAgainThatANameHasMovedToACopy` and `TestAnOriginalThatRetentionHasDeletedComesBackOnlyForItsName` in `internal/recoverer`
-- **Cost:** Moving a name from a snapshot to its copy takes one more commit on each of two shards, and waits while the original's shard is down. A snapshot's row and `Intent` have a new field. The layers of such an original stay until the next backup, even if its copy is deleted.
+- **Tests:** `TestRetentionKeepsAnOriginalInReserveOnceItsNameHasMoved`, `TestARecoveryNotesAgainThatANameHasMovedToACopy` and `TestAnOriginalThatRetentionHasDeletedComesBackOnlyForItsName` in `internal/recoverer`, `TestARestoreHasANameWhoseOriginalWasPrunedDuringItsSquash` in `test`
+- **Cost:** Moving a name from a snapshot to its copy takes one more commit on each of two shards, and waits while the original's shard is down. A snapshot's row, `Intent` and `DeleteSnapshot` have a new field. The layers of such an original stay until the next backup, even if its copy is deleted.
 - **Found by:** A tester of the core.
 
 ## How it showed
@@ -22,7 +22,7 @@ Shard 0 does this by itself, so it holds for older SDKs too. The test and the te
 
 ## Limits
 
-A user's own `rm` of the original leaves no reserve, like any other. At first it did, and the simulation showed that its layers then stayed until the next backup.
+A user's own `rm` of the original leaves no reserve, like any other, and nor does an earlier version's `prune` without `--keep-last`. At first it did, and the simulation showed that its layers then stayed until the next backup.
 A copy that was published without `copy_of`, or by a node of an earlier version, is not known to be one.
 
 ## Review
@@ -31,3 +31,4 @@ At first the noted copy counted as the snapshot's successor. A tester showed tha
 And if the copy had been lost long before, a pruned snapshot came back by itself. The note now only lengthens the reserve. The tester's scripts pass, and `TestARecoveryRevivesOnlyWhatALostSnapshotHadSuperseded` has the first case.
 
 A second tester showed that a forced start of the original's shard could lose the note, while shard 0 kept the move. Each recovery now makes the notes again from the names' paths, and its test failed without that.
+That tester also lost 11 of 60 names to `prune --older-than`, whose requests looked like those of `rm`. They now say that they are pruning, and the test for that failed first.

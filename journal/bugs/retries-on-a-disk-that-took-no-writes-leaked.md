@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestADiskWithNoInodesIsFull`, `TestADiskThatTakesNoWritesLeaksNothing` in `internal/engine/raft`
 - **Cost:** A disk with fewer than about a thousand free inodes counts as nearly full.
+- **Found by:** The reviewers of 1d1ce3a.
 
 ## How it showed
 On a disk with no inodes, four shards went from 142 to 238 goroutines, and from 91 to 151 open files, in 30 s.

@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestAQuotaAsksNoHasteOfAnUpload` in `test`, `TestAProxysClockStopsNoUploadUnderAQuota` in `test`
 - **Cost:** A minor bug of quotas, S6, is open again. No release had short URLs.
+- **Found by:** The reviewer of an earlier fix.
 
 ## How it showed
 

@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestAListingOfHoldsShowsNoCommitThatTheRecordLacks` in `internal/recoverer`, `TestAListingOfHoldersShowsNoCommitThatTheRecordLacks` in `internal/recoverer`, `TestOtherShardsHearOfNoFenceThatTheRecordLacks` in `internal/recoverer`, `TestNoBackupIsTakenWithoutTheRecord` in `internal/recoverer`, `TestABackupMayBeRepeatedWhileTheShardsSettle` in `internal/recoverer`, `TestNoMachineIsPoweredOffUntilTheDisksAreTrusted` in `internal/recoverer`, `TestNoPauseIsConfirmedThatTheRecordLacks` in `internal/recoverer`, `TestNoMachineIsPoweredOffWhoseLaterBootWasForgotten` in `internal/recoverer`, `TestForgottenHoldersEndTheWatchesOnlyOnce` in `internal/recoverer`, `TestAHeartbeatTellsOfNoFenceThatTheRecordLacks` in `test`
 - **Cost:** A listing of holds or holders takes one more commit, a backup needs the ownership record where answers do, and the fence agent waits for `gc resume --unclean-stop`; `gc pause` fails, though it takes effect, while its shard gives no answers; and once a forgotten holder is heard, hosts that were silent then are left to an operator.
+- **Found by:** An engineer who was fixing or reviewing another bug. Which one was not recorded.
 
 ## How it showed
 

@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestStatusRemembersADeadNodeThroughACrashOfPostgres` in `test`
 - **Cost:** None.
+- **Found by:** Our own earlier notes, from which the reviewers of 1d1ce3a listed it.
 
 ## How it showed
 

@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestTheCollectorsStatusHidesNoPauseAfterACrash` in `test`
 - **Cost:** None.
+- **Found by:** The promise check.
 
 ## How it showed
 

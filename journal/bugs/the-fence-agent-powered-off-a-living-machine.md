@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestTheAgentSparesAMachineThatLivesUnderAnotherName` in `internal/hosts`
 - **Cost:** A suspect whose machine lives on under another name now waits for that machine or for an operator to fence it.
+- **Found by:** The reviewers of 1d1ce3a.
 
 ## How it showed
 

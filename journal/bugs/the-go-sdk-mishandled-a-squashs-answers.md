@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestDeleteSnapshotSaysThatTheDataLivesOn` and `TestASquashEndsIfANameIsHiddenFromItsCaller` in `test`
 - **Cost:** `Client.DeleteSnapshot` returns an error where it used to return nil.
+- **Found by:** The reviewers of 1d1ce3a.
 
 ## How it showed
 

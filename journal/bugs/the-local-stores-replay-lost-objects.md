@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestAnObjectOutlastsAFailedSyncAndAPowerCut`, `TestAnInterruptedReplayIsRepeatedUnderTheFirstMount`, `TestDamageInTheLogCostsNoOtherObject`, `TestDamageToTheLastConfirmedFrameIsNoticed` and `TestDamageInTheLogCostsNothingAfterAKill` in `internal/store/localstore`
 - **Cost:** Each commit of small objects takes two syncs and one more block, a start that replays the log also syncs its objects, every start reads each segment to its end, and a damaged log keeps the store from starting until an operator accepts the loss. The log's format is unchanged.
+- **Found by:** The reviewers of 1d1ce3a.
 
 ## How it showed
 

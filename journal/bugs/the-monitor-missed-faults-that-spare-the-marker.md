@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestALeaderThatCannotDeleteHandsOver` in `test`, `TestALeaderThatCannotSealHandsOver` and `TestStatusReportsARuleThatWillExpireLayers` in `test`, `TestARoleThatHasLostOneKindOfWriteMakesItsNodeUnusable` in `internal/store`
 - **Cost:** One more read a minute for each node and bucket, and four more requests in the poll after a request for a layer has failed.
+- **Found by:** Our own earlier notes, from which the reviewers of 1d1ce3a listed it.
 
 ## How it showed
 

@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `KilledHostAgent` in `test`
 - **Cost:** None.
+- **Found by:** The test itself, which failed now and then.
 
 ## How it showed
 

@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestANodeWithASlowNetworkHandsOverItsShards` in `test`
 - **Cost:** None.
+- **Found by:** The test itself, which failed now and then.
 
 ## How it showed
 The test failed on a very busy machine, and in every run on one core beside 14 busy loops. The delayed node never counted as slow.

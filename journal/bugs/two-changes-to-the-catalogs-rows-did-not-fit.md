@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestEachTableHasALetterOfItsOwn` in `internal/catalog/schema`, `TestTwoVolumesOfAnAgentOfThePreviousVersionAreTwoWriters` in `internal/tenancy/retention`
 - **Cost:** None.
+- **Found by:** An engineer who was fixing or reviewing another bug. Which one was not recorded.
 
 ## How it showed
 

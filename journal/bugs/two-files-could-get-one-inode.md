@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestFilesWhoseHashesCollideGetDifferentInodes` in `internal/agent`
 - **Cost:** The IDs of volumes and images are no longer consecutive.
+- **Found by:** The reviewer of an earlier fix.
 
 ## How it showed
 

@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestTheLaterOfTwoForcedStartsHolds`, `TestNoStartIsForcedWithoutTheBucket`, `TestTwoForcedStartsByAnEarlierVersionDeleteNoHistory` in `internal/engine/raft`, `TestAForcedStartPausesWhateverFollows` in `test`
 - **Cost:** Each forced start stores one small object in the first bucket, and is refused if it cannot; its number is now 1000 or more.
+- **Found by:** An engineer who was fixing or reviewing another bug. Which one was not recorded.
 
 ## How it showed
 A shard was forced to start from A. Then A died, B and C came back, and the shard was forced again from B. When A returned, its history replaced B's.

@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestAStaleAgentOfThePreviousVersionDisplacesNothing`, `TestAgentsOfThePreviousVersionEachKeepTheirLastCheckpoint` and `TestALatePublishFromAFastClockDisplacesNothing` in `internal/tenancy/retention`, `TestAnAgentOfThePreviousVersionDoesNotBeginAgainWithANewHold`, `TestTwoVolumesOfAnAgentOfThePreviousVersionAreTwoWriters`, `TestASlightlyFastClockDisplacesNothing` and `TestRetentionWithAFastHostWhoseBeginningsAreConfirmed` there too, `TestAFastClockThatNoTokenShowsDisplacesNothing` in `volume`, `TestAHostAndANodeWithOneFastClockDoNotBeginLate` in `test`
 - **Cost:** A push and the opening or creation of a volume make one more call, `Publish` has one more field, a hold's row two and a snapshot's one, every publish reads its hold, and one that gives no beginning also writes it, asks the shard of a foreign parent (for up to 2 s more if shards hang), and displaces fewer of other writers' snapshots.
+- **Found by:** An engineer who was fixing or reviewing another bug. Which one was not recorded.
 
 ## How it showed
 

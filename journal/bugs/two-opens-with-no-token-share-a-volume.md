@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestTwoOpensWithNoTokenShareNoVolume`, `TestACallerWithNoTokenThatHungUpGetsItsVolume` and `TestAnOpenWithNoTokenIsStillSafeToRepeat` in `internal/agent`
 - **Cost:** A caller that sends no token, such as an older SDK, gets `already_exists` if it repeats an open whose reply was lost after the agent had decided to send it. The volume is then open, and the error says so.
+- **Found by:** An engineer who was fixing or reviewing another bug. Which one was not recorded.
 
 ## How it showed
 

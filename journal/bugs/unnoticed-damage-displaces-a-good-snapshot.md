@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestADamagedSnapshotDisplacesNoGoodOne` and `TestPruneWaitsForASnapshotThatIsSlowToRead` in `test`, `TestARuleKeepsTheSnapshotsBeforeUnnoticedDamage` and `TestARuleReadsOnlyWhatASuccessorAdds` in `internal/tenancy/retention`
 - **Cost:** Before each batch of deletions, a node reads every byte that the kept snapshots add to the doomed ones (their whole chains, unless the doomed ones are ancestors on the same shard), a rule's pass waits for that, and `GetSnapshot` and `CheckKept` have new fields.
+- **Found by:** An engineer who was fixing or reviewing another bug. Which one was not recorded.
 
 ## How it showed
 

@@ -4,6 +4,7 @@
 - **Status:** fixed
 - **Tests:** `TestARemovedTreeLeavesNothingThatAPowerCutBringsBack` in `internal/base/dirs`
 - **Cost:** Deleting a replica's old files takes two syncs for each file, which makes a rebuild a little longer.
+- **Found by:** Our own earlier notes, from which the reviewers of 1d1ce3a listed it.
 
 ## How it showed
 By reading. On a loop device, a power cut then brought back a tree that had been deleted in the same way.

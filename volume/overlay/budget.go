@@ -139,6 +139,11 @@ func (q *quota) limit(p priority) int64 {
 // admitLoaded counts what an earlier process had admitted.
 func (q *quota) admitLoaded() { q.admitted.Store(min(q.used.Load(), q.most)) }
 
+// isShort reports whether more than half of either quota is used.
+func (b *budget) isShort() bool {
+	return b.mapBytes.used.Load() > b.mapBytes.bound()/2 || b.deltas.used.Load() > b.deltas.bound()/2
+}
+
 // count adds a delta to the budget with a sign of 1, and takes it off with -1.
 func (b *budget) count(d *delta, sign int64) {
 	b.deltas.add(sign)

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/tidemark/tidemark/volume/witness"
 )
@@ -61,6 +62,31 @@ func TestScatteredChangesMeetABudget(t *testing.T) {
 	must(t, w.Rebase(base, frozen))
 	if left := w.dir.budget; left.mapBytes.used.Load() != 0 || left.deltas.used.Load() != 0 {
 		t.Errorf("after a checkpoint, %d bytes and %d files are still counted", left.mapBytes.used.Load(), left.deltas.used.Load())
+	}
+}
+
+// A refused change says to take a checkpoint. That must make room, even if somebody is reading the volume's status just then.
+func TestACheckpointMakesRoomBesideABriefReader(t *testing.T) {
+	w := newWitnessed(t, 0, witness.DefaultBase())
+	w.options.MapBytes = 16 * pageSize
+	w.Close()
+	must(t, w.open())
+	must(t, w.Create("sparse"))
+	must(t, w.Truncate("sparse", 100*bytesPerPage))
+	var err error
+	for page := int64(0); err == nil; page++ {
+		err = w.WriteAt(t.Context(), "sparse", []byte{1}, page*bytesPerPage)
+	}
+	wantNoSpace(t, "scattered writes", err)
+	frozen, err := w.Freeze()
+	must(t, err)
+	view, err := w.View(Newest)
+	must(t, err)
+	base := view.base
+	time.AfterFunc(100*time.Millisecond, view.Release)
+	must(t, w.Rebase(base, frozen))
+	if used := w.dir.budget.mapBytes.used.Load(); used != 0 {
+		t.Errorf("after the checkpoint, %d bytes are still counted", used)
 	}
 }
 

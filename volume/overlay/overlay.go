@@ -17,6 +17,7 @@ import (
 	"slices"
 	"sort"
 	"sync"
+	"time"
 
 	"github.com/tidemark/tidemark/volume/witness"
 )
@@ -218,9 +219,22 @@ func (o *Overlay) Rebase(base Base, included uint64) error {
 	o.inventory.forgetThrough(included)
 	for _, g := range dropped {
 		_ = g.remove() // this is quick while its files are open, and the next Open repeats it
+	}
+	o.awaitReaders(dropped)
+	for _, g := range dropped {
 		g.release()
 	}
 	return err
+}
+
+// awaitReaders waits a little for the other users of some generations, if the budget is short. They
+// count against it until the last has gone, and a checkpoint is expected to make room.
+func (o *Overlay) awaitReaders(dropped []*generation) {
+	const longest, poll = 5 * time.Second, 5 * time.Millisecond
+	isRead := func(g *generation) bool { return g.views.Load() > 1 }
+	for began := time.Now(); o.dir.budget.isShort() && slices.ContainsFunc(dropped, isRead) && time.Since(began) < longest; {
+		time.Sleep(poll)
+	}
 }
 
 // Check returns ErrDamaged, as all later calls will, if the kernel has failed to

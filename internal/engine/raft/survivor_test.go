@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/tidemark/tidemark/internal/engine/raft/cluster"
+	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 // forceFrom waits until a forced start would begin from this node's log, and carries it out.
@@ -260,4 +261,25 @@ func TestFilesThatAreSetAsideAfterAForcedStartAreDeleted(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+// Files that were set aside may have the best log that is left.
+func TestAForcedStartCanBeginFromFilesThatWereSetAside(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Open(t, "aside-not-forced")
+	c := newCluster(t, 3, 1, 3)
+	removed, old, joiner := removeWhileDown(c)
+	c.must(os.Rename(removed.replicaPath(), filepath.Join(removed.dir, "shard-0", "aside")))
+	c.must(os.RemoveAll(filepath.Join(joiner.dir, "shard-0")))
+	c.start(old, joiner, removed)
+	c.eventually(func() error {
+		status, err := StatusOf(c.Context(), nil, old.url)
+		if err != nil || len(status.Stalled) == 0 || status.Stalled[0].Survivor == "" {
+			return fmt.Errorf("the operator is offered %+v (%v)", status.Stalled, err)
+		}
+		return Force(c.Context(), nil, status.Repository, status.Stalled[0])
+	})
+	if got := c.read(0, "k"); got != "acknowledged" {
+		bug.Errorf("the shard has started with k=%q", got)
+	}
 }

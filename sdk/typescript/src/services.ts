@@ -285,6 +285,7 @@ const schema: Schema = {
     snapshot: { type: "string" },
     replacedBy: { type: "string" },
     inFavourOf: { type: "string", shape: "list" },
+    pruning: { type: "boolean" },
     caller: { type: "Caller", shape: "optional" },
   },
   DeleteSnapshotResponse: {
