@@ -68,7 +68,11 @@ func (tx *Tx) holdWhole(req Request, layer ids.Layer, snapshot uint64) (schema.T
 	if err := tx.requireWhole(layer); err != nil {
 		return schema.TokenRecord{}, err
 	}
-	return tx.putHold(req, layer, snapshot), nil
+	granted := tx.putHold(req, layer, snapshot)
+	if snapshot == 0 {
+		policy.NoteLayerPin(&tx.Tx, ids.Hold{Shard: tx.Shard, Holder: req.Holder.Number, Serial: granted.Serial}, layer)
+	}
+	return granted, nil
 }
 
 // putHold writes a hold and its reference. The caller has checked that the layer is usable.

@@ -21,7 +21,7 @@ func ShareWriter(tx *schema.Tx, s schema.Snapshot, publisher ids.Holder) {
 	id := WriterOfCopy(s.ID, s.Origin)
 	w, found := tx.Writer(id)
 	if !found {
-		hold, open := formerHold(&tx.View, s, publisher)
+		hold, open := UploadHold(&tx.View, publisher.Number, s.Head)
 		if !open || !IsFormer(&tx.View, &s) || !goesOnUnder(tx, w, hold) {
 			return
 		}

@@ -9,7 +9,7 @@ import (
 
 // Formats 8 and 9 have no rows for writers, and a snapshot of format 8 does not even name its writer. So such a former
 // snapshot counts as a writer of its own. That is open while its publisher has the hold under which it uploaded
-// the head, and gets a row when it closes or has a successor.
+// the head, and gets a row when that ends or it has a successor.
 
 // UpgradeGrace is how long retention is lenient with a snapshot that lacks what it would need to know.
 const UpgradeGrace = 7 * 24 * time.Hour
@@ -36,18 +36,9 @@ func WriterOfCopy(original ids.Snapshot, origin schema.Origin) uint64 {
 
 // IsHeldByPublisher reports whether the writer of a former snapshot still holds it.
 func IsHeldByPublisher(v *schema.View, s schema.Snapshot, publisher ids.Holder) bool {
-	_, held := formerHold(v, s, publisher)
+	_, held := UploadHold(v, publisher.Number, s.Head)
 	return held
 }
-
-// formerHold returns the hold under which a former snapshot was uploaded, if its publisher still has that.
-func formerHold(v *schema.View, s schema.Snapshot, publisher ids.Holder) (_ schema.Hold, found bool) {
-	hold, found := UploadHold(v, publisher.Number, s.Head)
-	return hold, found && mayBeWritersHold(hold, s)
-}
-
-// mayBeWritersHold reports whether a hold is older than a snapshot, as that of its upload is.
-func mayBeWritersHold(hold schema.Hold, s schema.Snapshot) bool { return hold.ID.Serial < s.ID.Serial }
 
 // IsRecentCopy reports whether a former snapshot was published as a copy within the grace, which its token shows by being later than its date.
 // Nothing leads from such a copy to the hold on its original, so its writer may be open.
@@ -59,10 +50,13 @@ func IsRecentCopy(v *schema.View, s schema.Snapshot) bool {
 // formerRow returns the row of the former snapshot that was uploaded under a hold, if there is such a snapshot. The row may be new.
 func formerRow(v *schema.View, hold schema.Hold) (id uint64, _ schema.Writer, found bool) {
 	s, found := firstSnapshot(v, hold.Layer)
-	if !found || !IsFormer(v, &s) || !mayBeWritersHold(hold, s) {
+	if !found || !IsFormer(v, &s) {
 		return 0, schema.Writer{}, false
 	}
 	w, found := v.Writer(FormerID(s.ID))
+	if hold.ID.Serial > s.ID.Serial && hold.ID.Serial != w.Hold.Serial { // it is neither that of the upload, nor its replacement
+		return 0, schema.Writer{}, false
+	}
 	if !found {
 		w = schema.Writer{Snapshots: 1, Head: s.Head, Named: isNamed(s.Origin)}
 	}

@@ -54,10 +54,12 @@ func ClockLead(tx *schema.Tx, token ids.Token) int64 {
 	return max(token.UnixMilli()-medianTime(tx, token), 0)
 }
 
+// mostHolds is how many holds of a layer are looked through. A new layer has one, and a template may have thousands.
+const mostHolds = 256
+
 // HoldsOn returns a holder's two oldest holds on a layer. It reports whether it has certainly found them all,
 // which it has not if there are two, or if the layer has too many holds to look through.
 func HoldsOn(v *schema.View, holder uint32, layer ids.Layer) (own []schema.Hold, all bool) {
-	const mostHolds = 256 // a new layer has one, and a template may have thousands
 	holds := schema.Table(schema.TableHeld).Serial(layer.Serial)
 	keys := v.Keys(holds, holds.End(), mostHolds)
 	for _, key := range keys {

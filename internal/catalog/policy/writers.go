@@ -11,6 +11,9 @@ import (
 // holds its last checkpoint until it is closed. So a writer is open while it has the hold under which it uploaded its
 // last snapshot, and closes by releasing that. A fence that disowns the host closes nothing: the host was not the rightful
 // writer, whose snapshots then count by their dates alone. Package retention has the order that follows from this.
+//
+// A host replaces a hold that has ended, or that its shard has not confirmed in time, by a pin of the layer. So such a pin by
+// the same holder is as good as the hold of the upload. A pin of the snapshot is not, since that is how another volume begins.
 
 // NoteWriter brings the writer's row up to date for a new snapshot, before ListSnapshot counts that.
 func NoteWriter(tx *schema.Tx, s schema.Snapshot, serial uint64, req Publication) {
@@ -63,13 +66,35 @@ func noteArrival(tx *schema.Tx, serial uint64, move schema.Move) {
 
 // openUnder makes a writer open for as long as a hold lasts.
 func openUnder(tx *schema.Tx, id uint64, w *schema.Writer, hold schema.Hold) {
-	w.Hold = hold.ID
-	w.Closed = 0
 	w.Abroad = false
-	w.Closing = false
 	dropSuccessors(tx, w.Successors) // it has gone on itself
 	w.Successors = nil
-	tx.PutRow(schema.WritersHoldKey(hold.ID.Serial), &schema.Pointer{To: id})
+	changeHold(tx, id, w, hold.ID)
+}
+
+// changeHold is openUnder for a writer that has not gone on, and has another hold on its head.
+func changeHold(tx *schema.Tx, id uint64, w *schema.Writer, hold ids.Hold) {
+	w.Hold = hold
+	w.Closed = 0
+	w.Closing = false
+	tx.PutRow(schema.WritersHoldKey(hold.Serial), &schema.Pointer{To: id})
+}
+
+// NoteLayerPin opens a writer again if its holder has pinned its head after the end of its hold.
+func NoteLayerPin(tx *schema.Tx, hold ids.Hold, layer ids.Layer) {
+	s, _ := firstSnapshot(&tx.View, layer)
+	w, found := tx.Writer(s.Origin.Writer)
+	if !found || !tx.WasLastHere(w) || w.Head != layer || w.Hold.Holder != hold.Holder || tx.IsOpen(w) {
+		return
+	}
+	changeHold(tx, s.Origin.Writer, &w, hold)
+	putWriter(tx, s.Origin.Writer, w)
+}
+
+// replacementOf returns a hold that may have taken the place of one that has ended.
+func replacementOf(v *schema.View, ended schema.Hold) (_ schema.Hold, found bool) {
+	const limit = 10_000 // it comes after those of the checkpoint's forks
+	return layerHold(v, ended.ID.Holder, ended.Layer, limit)
 }
 
 // firstRow returns the row of a writer that is new to this shard.
@@ -80,21 +105,31 @@ func firstRow(v *schema.View, s schema.Snapshot, req Publication) schema.Writer 
 	return schema.Writer{Holder: req.Holdings.Holder.String(), Base: cmp.Or(req.Base, PublishedAncestor(v, s.Head)), Head: s.Head}
 }
 
-// UploadHold returns a holder's oldest hold on a layer, unless that is from the pin of a snapshot.
+// UploadHold returns the hold under which a holder has uploaded a layer, or one that may have replaced that.
 func UploadHold(v *schema.View, holder uint32, layer ids.Layer) (_ schema.Hold, found bool) {
+	return layerHold(v, holder, layer, mostHolds)
+}
+
+// layerHold returns a holder's oldest hold on a layer that is not from the pin of a snapshot. It looks at up to limit holds.
+func layerHold(v *schema.View, holder uint32, layer ids.Layer, limit int) (_ schema.Hold, found bool) {
 	if holder == schema.LinkHolder {
 		return schema.Hold{}, false
 	}
-	holds, _ := HoldsOn(v, holder, layer)
-	if len(holds) == 0 {
-		return schema.Hold{}, false
+	holds := schema.Table(schema.TableHeld).Serial(layer.Serial)
+	for _, key := range v.Keys(holds, holds.End(), limit) {
+		hold := schema.Hold{ID: ids.Hold{Shard: v.Shard, Holder: holder, Serial: key.LastSerial()}}
+		if v.Get(schema.HoldKey(hold.ID), &hold) && hold.Snapshot == 0 {
+			return hold, true
+		}
 	}
-	return holds[0], holds[0].Snapshot == 0
+	return schema.Hold{}, false
 }
 
 // goesOnUnder reports whether a hold is one under which a writer has uploaded a later snapshot than its last.
 func goesOnUnder(tx *schema.Tx, w schema.Writer, hold schema.Hold) bool {
-	if hold.ID.Serial <= w.Hold.Serial || hold.Snapshot != 0 {
+	// The hold on its last head may have been replaced since this upload.
+	later := hold.ID.Serial > w.Hold.Serial || tx.WasLastHere(w) && hold.Layer.Serial > w.Head.Serial
+	if !later || hold.Snapshot != 0 {
 		return false
 	}
 	return tx.Has(schema.HoldKey(hold.ID)) && !tx.Has(schema.WritersHoldKey(hold.ID.Serial))
@@ -119,7 +154,11 @@ func EndWritersHold(tx *schema.Tx, hold schema.Hold, closes bool) {
 		return
 	}
 	if id, w, found := formerRow(&tx.View, hold); found && closes {
-		beginClosing(tx, id, &w)
+		if replacement, replaced := replacementOf(&tx.View, hold); replaced {
+			w.Hold = replacement.ID
+		} else {
+			beginClosing(tx, id, &w)
+		}
 		putWriter(tx, id, w)
 	}
 	var writer schema.Pointer
@@ -132,7 +171,10 @@ func EndWritersHold(tx *schema.Tx, hold schema.Hold, closes bool) {
 	if !found || w.Hold.Serial != hold.ID.Serial {
 		return
 	}
-	if closes {
+	replacement, replaced := replacementOf(&tx.View, hold)
+	if replaced && !w.Abroad && !tx.Has(schema.WritersHoldKey(replacement.ID.Serial)) {
+		changeHold(tx, writer.To, &w, replacement.ID)
+	} else if closes {
 		beginClosing(tx, writer.To, &w)
 	}
 	putWriter(tx, writer.To, w)
@@ -160,10 +202,14 @@ func closingTime(tx *schema.Tx) int64 {
 // countForWriter adds a snapshot to its writer's count, or takes it away.
 func countForWriter(tx *schema.Tx, s *schema.Snapshot, change int64) {
 	id := s.Origin.Writer
-	if IsFormer(&tx.View, s) {
+	former := IsFormer(&tx.View, s)
+	if former {
 		id = FormerID(s.ID)
 	}
 	w, found := tx.Writer(id)
+	if former { // only the snapshot leads from a hold to such a row
+		w.Hold = ids.Hold{}
+	}
 	if found {
 		w.Snapshots += change
 		putWriter(tx, id, w)

@@ -13,7 +13,7 @@ type Writer struct {
 	Holder string    // that has published its last snapshot, and not a copy of that
 	Base   ids.Layer // the layer from which it began, or zero
 	Head   ids.Layer // that of its last snapshot
-	Hold   ids.Hold  // under which it uploaded Head; it is open while that lasts
+	Hold   ids.Hold  // under which it uploaded Head, or a replacement of that; it is open while that lasts
 	// Closed is when it released that hold, in Unix milliseconds. It is 0 if it has not, also if a fence has ended the hold.
 	Closed int64
 	// Abroad says that the writer may be open on another shard, and was last known to be on that of Head. See policy/abroad.go.

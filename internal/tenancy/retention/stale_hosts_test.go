@@ -164,6 +164,8 @@ type oldAgent struct {
 	holder       string
 	skew         int64
 	base, baseBy string // a layer, and the hold on it
+
+	beforePublish func() // if set, it runs between a checkpoint's upload and its publish
 }
 
 func openWithOldAgent(c *testCluster, host string, skew int64, snapshot *api.Snapshot) *oldAgent {
@@ -194,6 +196,9 @@ func (a *oldAgent) checkpointAs(n *testNode, merged bool, publish *api.PublishRe
 	}
 	hold := must(c.addLayers(n, add)).Hold
 	publish.Head = hold.Layer
+	if a.beforePublish != nil {
+		a.beforePublish()
+	}
 	snapshot := must(n.Publish(ctx, publish)).Snapshot
 	must(c.nodeOf(a.baseBy).Release(ctx, &api.ReleaseRequest{Hold: a.baseBy}))
 	a.base = hold.Layer
