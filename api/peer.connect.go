@@ -92,6 +92,8 @@ const (
 	PeerServiceReportMovesProcedure = "/tidemark.v1.PeerService/ReportMoves"
 	// PeerServiceListMovesProcedure is the fully-qualified name of the PeerService's ListMoves RPC.
 	PeerServiceListMovesProcedure = "/tidemark.v1.PeerService/ListMoves"
+	// PeerServiceSearchHoldsProcedure is the fully-qualified name of the PeerService's SearchHolds RPC.
+	PeerServiceSearchHoldsProcedure = "/tidemark.v1.PeerService/SearchHolds"
 	// PeerServiceCheckCopyProcedure is the fully-qualified name of the PeerService's CheckCopy RPC.
 	PeerServiceCheckCopyProcedure = "/tidemark.v1.PeerService/CheckCopy"
 	// PeerServiceLookUpHoldProcedure is the fully-qualified name of the PeerService's LookUpHold RPC.
@@ -164,6 +166,7 @@ type PeerServiceClient interface {
 	LookUpAge(context.Context, *LookUpAgeRequest) (*Snapshot, error)
 	ReportMoves(context.Context, *ReportMovesRequest) (*ReportMovesResponse, error)
 	ListMoves(context.Context, *ListMovesRequest) (*ListMovesResponse, error)
+	SearchHolds(context.Context, *SearchHoldsRequest) (*SearchHoldsResponse, error)
 	CheckCopy(context.Context, *CheckCopyRequest) (*Snapshot, error)
 	LookUpHold(context.Context, *LookUpHoldRequest) (*LookUpHoldResponse, error)
 	PrepareSnapshot(context.Context, *Intent) (*IntentResponse, error)
@@ -338,6 +341,12 @@ func NewPeerServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(peerServiceMethods.ByName("ListMoves")),
 			connect.WithClientOptions(opts...),
 		),
+		searchHolds: connect.NewClient[SearchHoldsRequest, SearchHoldsResponse](
+			httpClient,
+			baseURL+PeerServiceSearchHoldsProcedure,
+			connect.WithSchema(peerServiceMethods.ByName("SearchHolds")),
+			connect.WithClientOptions(opts...),
+		),
 		checkCopy: connect.NewClient[CheckCopyRequest, Snapshot](
 			httpClient,
 			baseURL+PeerServiceCheckCopyProcedure,
@@ -469,6 +478,7 @@ type peerServiceClient struct {
 	lookUpAge           *connect.Client[LookUpAgeRequest, Snapshot]
 	reportMoves         *connect.Client[ReportMovesRequest, ReportMovesResponse]
 	listMoves           *connect.Client[ListMovesRequest, ListMovesResponse]
+	searchHolds         *connect.Client[SearchHoldsRequest, SearchHoldsResponse]
 	checkCopy           *connect.Client[CheckCopyRequest, Snapshot]
 	lookUpHold          *connect.Client[LookUpHoldRequest, LookUpHoldResponse]
 	prepareSnapshot     *connect.Client[Intent, IntentResponse]
@@ -704,6 +714,15 @@ func (c *peerServiceClient) ListMoves(ctx context.Context, req *ListMovesRequest
 	return nil, err
 }
 
+// SearchHolds calls tidemark.v1.PeerService.SearchHolds.
+func (c *peerServiceClient) SearchHolds(ctx context.Context, req *SearchHoldsRequest) (*SearchHoldsResponse, error) {
+	response, err := c.searchHolds.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // CheckCopy calls tidemark.v1.PeerService.CheckCopy.
 func (c *peerServiceClient) CheckCopy(ctx context.Context, req *CheckCopyRequest) (*Snapshot, error) {
 	response, err := c.checkCopy.CallUnary(ctx, connect.NewRequest(req))
@@ -883,6 +902,7 @@ type PeerServiceHandler interface {
 	LookUpAge(context.Context, *LookUpAgeRequest) (*Snapshot, error)
 	ReportMoves(context.Context, *ReportMovesRequest) (*ReportMovesResponse, error)
 	ListMoves(context.Context, *ListMovesRequest) (*ListMovesResponse, error)
+	SearchHolds(context.Context, *SearchHoldsRequest) (*SearchHoldsResponse, error)
 	CheckCopy(context.Context, *CheckCopyRequest) (*Snapshot, error)
 	LookUpHold(context.Context, *LookUpHoldRequest) (*LookUpHoldResponse, error)
 	PrepareSnapshot(context.Context, *Intent) (*IntentResponse, error)
@@ -1053,6 +1073,12 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(peerServiceMethods.ByName("ListMoves")),
 		connect.WithHandlerOptions(opts...),
 	)
+	peerServiceSearchHoldsHandler := connect.NewUnaryHandlerSimple(
+		PeerServiceSearchHoldsProcedure,
+		svc.SearchHolds,
+		connect.WithSchema(peerServiceMethods.ByName("SearchHolds")),
+		connect.WithHandlerOptions(opts...),
+	)
 	peerServiceCheckCopyHandler := connect.NewUnaryHandlerSimple(
 		PeerServiceCheckCopyProcedure,
 		svc.CheckCopy,
@@ -1205,6 +1231,8 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 			peerServiceReportMovesHandler.ServeHTTP(w, r)
 		case PeerServiceListMovesProcedure:
 			peerServiceListMovesHandler.ServeHTTP(w, r)
+		case PeerServiceSearchHoldsProcedure:
+			peerServiceSearchHoldsHandler.ServeHTTP(w, r)
 		case PeerServiceCheckCopyProcedure:
 			peerServiceCheckCopyHandler.ServeHTTP(w, r)
 		case PeerServiceLookUpHoldProcedure:
@@ -1342,6 +1370,10 @@ func (UnimplementedPeerServiceHandler) ReportMoves(context.Context, *ReportMoves
 
 func (UnimplementedPeerServiceHandler) ListMoves(context.Context, *ListMovesRequest) (*ListMovesResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.ListMoves is not implemented"))
+}
+
+func (UnimplementedPeerServiceHandler) SearchHolds(context.Context, *SearchHoldsRequest) (*SearchHoldsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.SearchHolds is not implemented"))
 }
 
 func (UnimplementedPeerServiceHandler) CheckCopy(context.Context, *CheckCopyRequest) (*Snapshot, error) {

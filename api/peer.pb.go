@@ -128,7 +128,9 @@ type LookUpAgeRequest struct {
 	HolderNumber uint32 `protobuf:"varint,2,opt,name=holder_number,json=holderNumber,proto3" json:"holder_number,omitempty"`
 	// With a layer's ID, the reply also describes this writer, as far as the shard knows at first hand. `writer_open` says
 	// whether it is open on this shard, or else whether the holder still has the hold under which it uploaded the layer.
-	Writer        string `protobuf:"bytes,3,opt,name=writer,proto3" json:"writer,omitempty"`
+	Writer string `protobuf:"bytes,3,opt,name=writer,proto3" json:"writer,omitempty"`
+	// With a snapshot's ID: its writer is to be handed on to a copy, so the shard may first have to search for that.
+	ForCopy       bool `protobuf:"varint,4,opt,name=for_copy,json=forCopy,proto3" json:"for_copy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -182,6 +184,13 @@ func (x *LookUpAgeRequest) GetWriter() string {
 		return x.Writer
 	}
 	return ""
+}
+
+func (x *LookUpAgeRequest) GetForCopy() bool {
+	if x != nil {
+		return x.ForCopy
+	}
+	return false
 }
 
 // Tells a shard what has become of writers that may have snapshots there. A repetition changes nothing.
@@ -462,6 +471,188 @@ func (x *ListMovesResponse) GetMoves() []*WriterMove {
 	return nil
 }
 
+// Asks which of a holder's open writers may have published some snapshots before the upgrade to row format 10.
+type SearchHoldsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Holder        string                 `protobuf:"bytes,2,opt,name=holder,proto3" json:"holder,omitempty"`
+	Traces        []*Trace               `protobuf:"bytes,3,rep,name=traces,proto3" json:"traces,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SearchHoldsRequest) Reset() {
+	*x = SearchHoldsRequest{}
+	mi := &file_peer_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SearchHoldsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SearchHoldsRequest) ProtoMessage() {}
+
+func (x *SearchHoldsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SearchHoldsRequest.ProtoReflect.Descriptor instead.
+func (*SearchHoldsRequest) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *SearchHoldsRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *SearchHoldsRequest) GetHolder() string {
+	if x != nil {
+		return x.Holder
+	}
+	return ""
+}
+
+func (x *SearchHoldsRequest) GetTraces() []*Trace {
+	if x != nil {
+		return x.Traces
+	}
+	return nil
+}
+
+type SearchHoldsResponse struct {
+	state         protoimpl.MessageState       `protogen:"open.v1"`
+	Matches       []*SearchHoldsResponse_Match `protobuf:"bytes,1,rep,name=matches,proto3" json:"matches,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SearchHoldsResponse) Reset() {
+	*x = SearchHoldsResponse{}
+	mi := &file_peer_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SearchHoldsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SearchHoldsResponse) ProtoMessage() {}
+
+func (x *SearchHoldsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SearchHoldsResponse.ProtoReflect.Descriptor instead.
+func (*SearchHoldsResponse) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *SearchHoldsResponse) GetMatches() []*SearchHoldsResponse_Match {
+	if x != nil {
+		return x.Matches
+	}
+	return nil
+}
+
+// What a search needs to know about a snapshot.
+type Trace struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Head          string                 `protobuf:"bytes,1,opt,name=head,proto3" json:"head,omitempty"`
+	CreatedUnixMs int64                  `protobuf:"varint,2,opt,name=created_unix_ms,json=createdUnixMs,proto3" json:"created_unix_ms,omitempty"`
+	Writer        string                 `protobuf:"bytes,3,opt,name=writer,proto3" json:"writer,omitempty"`
+	Named         bool                   `protobuf:"varint,4,opt,name=named,proto3" json:"named,omitempty"`    // its writer has named itself
+	Labels        uint64                 `protobuf:"fixed64,5,opt,name=labels,proto3" json:"labels,omitempty"` // a hash of its namespace and labels
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Trace) Reset() {
+	*x = Trace{}
+	mi := &file_peer_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Trace) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Trace) ProtoMessage() {}
+
+func (x *Trace) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Trace.ProtoReflect.Descriptor instead.
+func (*Trace) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Trace) GetHead() string {
+	if x != nil {
+		return x.Head
+	}
+	return ""
+}
+
+func (x *Trace) GetCreatedUnixMs() int64 {
+	if x != nil {
+		return x.CreatedUnixMs
+	}
+	return 0
+}
+
+func (x *Trace) GetWriter() string {
+	if x != nil {
+		return x.Writer
+	}
+	return ""
+}
+
+func (x *Trace) GetNamed() bool {
+	if x != nil {
+		return x.Named
+	}
+	return false
+}
+
+func (x *Trace) GetLabels() uint64 {
+	if x != nil {
+		return x.Labels
+	}
+	return 0
+}
+
 // Asks about a snapshot that is to replace another. It is refused unless that snapshot can be restored.
 type CheckCopyRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -473,7 +664,7 @@ type CheckCopyRequest struct {
 
 func (x *CheckCopyRequest) Reset() {
 	*x = CheckCopyRequest{}
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -485,7 +676,7 @@ func (x *CheckCopyRequest) String() string {
 func (*CheckCopyRequest) ProtoMessage() {}
 
 func (x *CheckCopyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[7]
+	mi := &file_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -498,7 +689,7 @@ func (x *CheckCopyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckCopyRequest.ProtoReflect.Descriptor instead.
 func (*CheckCopyRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{7}
+	return file_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CheckCopyRequest) GetSnapshot() string {
@@ -526,7 +717,7 @@ type LookUpHoldRequest struct {
 
 func (x *LookUpHoldRequest) Reset() {
 	*x = LookUpHoldRequest{}
-	mi := &file_peer_proto_msgTypes[8]
+	mi := &file_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -538,7 +729,7 @@ func (x *LookUpHoldRequest) String() string {
 func (*LookUpHoldRequest) ProtoMessage() {}
 
 func (x *LookUpHoldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[8]
+	mi := &file_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -551,7 +742,7 @@ func (x *LookUpHoldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookUpHoldRequest.ProtoReflect.Descriptor instead.
 func (*LookUpHoldRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{8}
+	return file_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LookUpHoldRequest) GetHold() string {
@@ -579,7 +770,7 @@ type LookUpHoldResponse struct {
 
 func (x *LookUpHoldResponse) Reset() {
 	*x = LookUpHoldResponse{}
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -591,7 +782,7 @@ func (x *LookUpHoldResponse) String() string {
 func (*LookUpHoldResponse) ProtoMessage() {}
 
 func (x *LookUpHoldResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[9]
+	mi := &file_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -604,7 +795,7 @@ func (x *LookUpHoldResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookUpHoldResponse.ProtoReflect.Descriptor instead.
 func (*LookUpHoldResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{9}
+	return file_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LookUpHoldResponse) GetLive() bool {
@@ -639,7 +830,7 @@ type ExpireForwardsRequest struct {
 
 func (x *ExpireForwardsRequest) Reset() {
 	*x = ExpireForwardsRequest{}
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -651,7 +842,7 @@ func (x *ExpireForwardsRequest) String() string {
 func (*ExpireForwardsRequest) ProtoMessage() {}
 
 func (x *ExpireForwardsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -664,7 +855,7 @@ func (x *ExpireForwardsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpireForwardsRequest.ProtoReflect.Descriptor instead.
 func (*ExpireForwardsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{10}
+	return file_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ExpireForwardsRequest) GetShard() uint32 {
@@ -690,7 +881,7 @@ type ExpireForwardsResponse struct {
 
 func (x *ExpireForwardsResponse) Reset() {
 	*x = ExpireForwardsResponse{}
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -702,7 +893,7 @@ func (x *ExpireForwardsResponse) String() string {
 func (*ExpireForwardsResponse) ProtoMessage() {}
 
 func (x *ExpireForwardsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -715,7 +906,7 @@ func (x *ExpireForwardsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpireForwardsResponse.ProtoReflect.Descriptor instead.
 func (*ExpireForwardsResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{11}
+	return file_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ExpireForwardsResponse) GetExpired() [][]byte {
@@ -737,7 +928,7 @@ type PinForLinkRequest struct {
 
 func (x *PinForLinkRequest) Reset() {
 	*x = PinForLinkRequest{}
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -749,7 +940,7 @@ func (x *PinForLinkRequest) String() string {
 func (*PinForLinkRequest) ProtoMessage() {}
 
 func (x *PinForLinkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -762,7 +953,7 @@ func (x *PinForLinkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinForLinkRequest.ProtoReflect.Descriptor instead.
 func (*PinForLinkRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{12}
+	return file_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PinForLinkRequest) GetToken() string {
@@ -796,7 +987,7 @@ type ReleaseLinkRequest struct {
 
 func (x *ReleaseLinkRequest) Reset() {
 	*x = ReleaseLinkRequest{}
-	mi := &file_peer_proto_msgTypes[13]
+	mi := &file_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -808,7 +999,7 @@ func (x *ReleaseLinkRequest) String() string {
 func (*ReleaseLinkRequest) ProtoMessage() {}
 
 func (x *ReleaseLinkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[13]
+	mi := &file_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -821,7 +1012,7 @@ func (x *ReleaseLinkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseLinkRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseLinkRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{13}
+	return file_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReleaseLinkRequest) GetHold() string {
@@ -847,7 +1038,7 @@ type GetOwnershipRequest struct {
 
 func (x *GetOwnershipRequest) Reset() {
 	*x = GetOwnershipRequest{}
-	mi := &file_peer_proto_msgTypes[14]
+	mi := &file_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -859,7 +1050,7 @@ func (x *GetOwnershipRequest) String() string {
 func (*GetOwnershipRequest) ProtoMessage() {}
 
 func (x *GetOwnershipRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[14]
+	mi := &file_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -872,7 +1063,7 @@ func (x *GetOwnershipRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOwnershipRequest.ProtoReflect.Descriptor instead.
 func (*GetOwnershipRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{14}
+	return file_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetOwnershipRequest) GetShard() uint32 {
@@ -893,7 +1084,7 @@ type WriteFinalRecordRequest struct {
 
 func (x *WriteFinalRecordRequest) Reset() {
 	*x = WriteFinalRecordRequest{}
-	mi := &file_peer_proto_msgTypes[15]
+	mi := &file_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -905,7 +1096,7 @@ func (x *WriteFinalRecordRequest) String() string {
 func (*WriteFinalRecordRequest) ProtoMessage() {}
 
 func (x *WriteFinalRecordRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[15]
+	mi := &file_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -918,7 +1109,7 @@ func (x *WriteFinalRecordRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteFinalRecordRequest.ProtoReflect.Descriptor instead.
 func (*WriteFinalRecordRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{15}
+	return file_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *WriteFinalRecordRequest) GetShard() uint32 {
@@ -936,7 +1127,7 @@ type WriteFinalRecordResponse struct {
 
 func (x *WriteFinalRecordResponse) Reset() {
 	*x = WriteFinalRecordResponse{}
-	mi := &file_peer_proto_msgTypes[16]
+	mi := &file_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -948,7 +1139,7 @@ func (x *WriteFinalRecordResponse) String() string {
 func (*WriteFinalRecordResponse) ProtoMessage() {}
 
 func (x *WriteFinalRecordResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[16]
+	mi := &file_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -961,7 +1152,7 @@ func (x *WriteFinalRecordResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteFinalRecordResponse.ProtoReflect.Descriptor instead.
 func (*WriteFinalRecordResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{16}
+	return file_peer_proto_rawDescGZIP(), []int{19}
 }
 
 type CountShardsRequest struct {
@@ -972,7 +1163,7 @@ type CountShardsRequest struct {
 
 func (x *CountShardsRequest) Reset() {
 	*x = CountShardsRequest{}
-	mi := &file_peer_proto_msgTypes[17]
+	mi := &file_peer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -984,7 +1175,7 @@ func (x *CountShardsRequest) String() string {
 func (*CountShardsRequest) ProtoMessage() {}
 
 func (x *CountShardsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[17]
+	mi := &file_peer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -997,7 +1188,7 @@ func (x *CountShardsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountShardsRequest.ProtoReflect.Descriptor instead.
 func (*CountShardsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{17}
+	return file_peer_proto_rawDescGZIP(), []int{20}
 }
 
 type CountShardsResponse struct {
@@ -1009,7 +1200,7 @@ type CountShardsResponse struct {
 
 func (x *CountShardsResponse) Reset() {
 	*x = CountShardsResponse{}
-	mi := &file_peer_proto_msgTypes[18]
+	mi := &file_peer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1021,7 +1212,7 @@ func (x *CountShardsResponse) String() string {
 func (*CountShardsResponse) ProtoMessage() {}
 
 func (x *CountShardsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[18]
+	mi := &file_peer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1034,7 +1225,7 @@ func (x *CountShardsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountShardsResponse.ProtoReflect.Descriptor instead.
 func (*CountShardsResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{18}
+	return file_peer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CountShardsResponse) GetShards() uint32 {
@@ -1059,7 +1250,7 @@ type ShardLoad struct {
 
 func (x *ShardLoad) Reset() {
 	*x = ShardLoad{}
-	mi := &file_peer_proto_msgTypes[19]
+	mi := &file_peer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1071,7 +1262,7 @@ func (x *ShardLoad) String() string {
 func (*ShardLoad) ProtoMessage() {}
 
 func (x *ShardLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[19]
+	mi := &file_peer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1084,7 +1275,7 @@ func (x *ShardLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardLoad.ProtoReflect.Descriptor instead.
 func (*ShardLoad) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{19}
+	return file_peer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ShardLoad) GetShard() uint32 {
@@ -1125,7 +1316,7 @@ type CompareLoadsResponse struct {
 
 func (x *CompareLoadsResponse) Reset() {
 	*x = CompareLoadsResponse{}
-	mi := &file_peer_proto_msgTypes[20]
+	mi := &file_peer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1137,7 +1328,7 @@ func (x *CompareLoadsResponse) String() string {
 func (*CompareLoadsResponse) ProtoMessage() {}
 
 func (x *CompareLoadsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[20]
+	mi := &file_peer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1150,7 +1341,7 @@ func (x *CompareLoadsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareLoadsResponse.ProtoReflect.Descriptor instead.
 func (*CompareLoadsResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{20}
+	return file_peer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CompareLoadsResponse) GetShards() uint32 {
@@ -1178,7 +1369,7 @@ type JoinShardRequest struct {
 
 func (x *JoinShardRequest) Reset() {
 	*x = JoinShardRequest{}
-	mi := &file_peer_proto_msgTypes[21]
+	mi := &file_peer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1190,7 +1381,7 @@ func (x *JoinShardRequest) String() string {
 func (*JoinShardRequest) ProtoMessage() {}
 
 func (x *JoinShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[21]
+	mi := &file_peer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1203,7 +1394,7 @@ func (x *JoinShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinShardRequest.ProtoReflect.Descriptor instead.
 func (*JoinShardRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{21}
+	return file_peer_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *JoinShardRequest) GetShard() uint32 {
@@ -1236,7 +1427,7 @@ type JoinShardResponse struct {
 
 func (x *JoinShardResponse) Reset() {
 	*x = JoinShardResponse{}
-	mi := &file_peer_proto_msgTypes[22]
+	mi := &file_peer_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1248,7 +1439,7 @@ func (x *JoinShardResponse) String() string {
 func (*JoinShardResponse) ProtoMessage() {}
 
 func (x *JoinShardResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[22]
+	mi := &file_peer_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1261,7 +1452,7 @@ func (x *JoinShardResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinShardResponse.ProtoReflect.Descriptor instead.
 func (*JoinShardResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{22}
+	return file_peer_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *JoinShardResponse) GetSecret() []byte {
@@ -1331,7 +1522,7 @@ type RefuseHolderRequest struct {
 
 func (x *RefuseHolderRequest) Reset() {
 	*x = RefuseHolderRequest{}
-	mi := &file_peer_proto_msgTypes[23]
+	mi := &file_peer_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1343,7 +1534,7 @@ func (x *RefuseHolderRequest) String() string {
 func (*RefuseHolderRequest) ProtoMessage() {}
 
 func (x *RefuseHolderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[23]
+	mi := &file_peer_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1356,7 +1547,7 @@ func (x *RefuseHolderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefuseHolderRequest.ProtoReflect.Descriptor instead.
 func (*RefuseHolderRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{23}
+	return file_peer_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RefuseHolderRequest) GetShard() uint32 {
@@ -1388,7 +1579,7 @@ type RefuseHolderResponse struct {
 
 func (x *RefuseHolderResponse) Reset() {
 	*x = RefuseHolderResponse{}
-	mi := &file_peer_proto_msgTypes[24]
+	mi := &file_peer_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1400,7 +1591,7 @@ func (x *RefuseHolderResponse) String() string {
 func (*RefuseHolderResponse) ProtoMessage() {}
 
 func (x *RefuseHolderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[24]
+	mi := &file_peer_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1413,7 +1604,7 @@ func (x *RefuseHolderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefuseHolderResponse.ProtoReflect.Descriptor instead.
 func (*RefuseHolderResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{24}
+	return file_peer_proto_rawDescGZIP(), []int{27}
 }
 
 // The host of each holder, in the order of their numbers. Shard 0 answers.
@@ -1428,7 +1619,7 @@ type ListHostsRequest struct {
 
 func (x *ListHostsRequest) Reset() {
 	*x = ListHostsRequest{}
-	mi := &file_peer_proto_msgTypes[25]
+	mi := &file_peer_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1440,7 +1631,7 @@ func (x *ListHostsRequest) String() string {
 func (*ListHostsRequest) ProtoMessage() {}
 
 func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[25]
+	mi := &file_peer_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1453,7 +1644,7 @@ func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsRequest.ProtoReflect.Descriptor instead.
 func (*ListHostsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{25}
+	return file_peer_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListHostsRequest) GetAfterHolder() uint32 {
@@ -1480,7 +1671,7 @@ type ListHostsResponse struct {
 
 func (x *ListHostsResponse) Reset() {
 	*x = ListHostsResponse{}
-	mi := &file_peer_proto_msgTypes[26]
+	mi := &file_peer_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1492,7 +1683,7 @@ func (x *ListHostsResponse) String() string {
 func (*ListHostsResponse) ProtoMessage() {}
 
 func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[26]
+	mi := &file_peer_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1505,7 +1696,7 @@ func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsResponse.ProtoReflect.Descriptor instead.
 func (*ListHostsResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{26}
+	return file_peer_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListHostsResponse) GetHosts() []string {
@@ -1536,7 +1727,7 @@ type RecoverShardRequest struct {
 
 func (x *RecoverShardRequest) Reset() {
 	*x = RecoverShardRequest{}
-	mi := &file_peer_proto_msgTypes[27]
+	mi := &file_peer_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1548,7 +1739,7 @@ func (x *RecoverShardRequest) String() string {
 func (*RecoverShardRequest) ProtoMessage() {}
 
 func (x *RecoverShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[27]
+	mi := &file_peer_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1561,7 +1752,7 @@ func (x *RecoverShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverShardRequest.ProtoReflect.Descriptor instead.
 func (*RecoverShardRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{27}
+	return file_peer_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RecoverShardRequest) GetShard() uint32 {
@@ -1608,7 +1799,7 @@ type RecoverShardResponse struct {
 
 func (x *RecoverShardResponse) Reset() {
 	*x = RecoverShardResponse{}
-	mi := &file_peer_proto_msgTypes[28]
+	mi := &file_peer_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1620,7 +1811,7 @@ func (x *RecoverShardResponse) String() string {
 func (*RecoverShardResponse) ProtoMessage() {}
 
 func (x *RecoverShardResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[28]
+	mi := &file_peer_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1633,7 +1824,7 @@ func (x *RecoverShardResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverShardResponse.ProtoReflect.Descriptor instead.
 func (*RecoverShardResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{28}
+	return file_peer_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RecoverShardResponse) GetRecovering() bool {
@@ -1704,7 +1895,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_peer_proto_msgTypes[29]
+	mi := &file_peer_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1716,7 +1907,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[29]
+	mi := &file_peer_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1729,7 +1920,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{29}
+	return file_peer_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Link) GetToken() []byte {
@@ -1772,7 +1963,7 @@ type ResyncRequest struct {
 
 func (x *ResyncRequest) Reset() {
 	*x = ResyncRequest{}
-	mi := &file_peer_proto_msgTypes[30]
+	mi := &file_peer_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1784,7 +1975,7 @@ func (x *ResyncRequest) String() string {
 func (*ResyncRequest) ProtoMessage() {}
 
 func (x *ResyncRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[30]
+	mi := &file_peer_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1797,7 +1988,7 @@ func (x *ResyncRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResyncRequest.ProtoReflect.Descriptor instead.
 func (*ResyncRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{30}
+	return file_peer_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ResyncRequest) GetShard() uint32 {
@@ -1879,7 +2070,7 @@ type ResyncResponse struct {
 
 func (x *ResyncResponse) Reset() {
 	*x = ResyncResponse{}
-	mi := &file_peer_proto_msgTypes[31]
+	mi := &file_peer_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1891,7 +2082,7 @@ func (x *ResyncResponse) String() string {
 func (*ResyncResponse) ProtoMessage() {}
 
 func (x *ResyncResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[31]
+	mi := &file_peer_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1904,7 +2095,7 @@ func (x *ResyncResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResyncResponse.ProtoReflect.Descriptor instead.
 func (*ResyncResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{31}
+	return file_peer_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ResyncResponse) GetUnheld() []*Link {
@@ -1977,7 +2168,7 @@ type FindLinksRequest struct {
 
 func (x *FindLinksRequest) Reset() {
 	*x = FindLinksRequest{}
-	mi := &file_peer_proto_msgTypes[32]
+	mi := &file_peer_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1989,7 +2180,7 @@ func (x *FindLinksRequest) String() string {
 func (*FindLinksRequest) ProtoMessage() {}
 
 func (x *FindLinksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[32]
+	mi := &file_peer_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2002,7 +2193,7 @@ func (x *FindLinksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindLinksRequest.ProtoReflect.Descriptor instead.
 func (*FindLinksRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{32}
+	return file_peer_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *FindLinksRequest) GetShard() uint32 {
@@ -2036,7 +2227,7 @@ type FindLinksResponse struct {
 
 func (x *FindLinksResponse) Reset() {
 	*x = FindLinksResponse{}
-	mi := &file_peer_proto_msgTypes[33]
+	mi := &file_peer_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2048,7 +2239,7 @@ func (x *FindLinksResponse) String() string {
 func (*FindLinksResponse) ProtoMessage() {}
 
 func (x *FindLinksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[33]
+	mi := &file_peer_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2061,7 +2252,7 @@ func (x *FindLinksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindLinksResponse.ProtoReflect.Descriptor instead.
 func (*FindLinksResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{33}
+	return file_peer_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *FindLinksResponse) GetPresent() []*Link {
@@ -2090,7 +2281,7 @@ type RecordChallenge struct {
 
 func (x *RecordChallenge) Reset() {
 	*x = RecordChallenge{}
-	mi := &file_peer_proto_msgTypes[34]
+	mi := &file_peer_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2102,7 +2293,7 @@ func (x *RecordChallenge) String() string {
 func (*RecordChallenge) ProtoMessage() {}
 
 func (x *RecordChallenge) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[34]
+	mi := &file_peer_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2115,7 +2306,7 @@ func (x *RecordChallenge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordChallenge.ProtoReflect.Descriptor instead.
 func (*RecordChallenge) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{34}
+	return file_peer_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *RecordChallenge) GetEpoch() string {
@@ -2141,7 +2332,7 @@ type DescribeNodeRequest struct {
 
 func (x *DescribeNodeRequest) Reset() {
 	*x = DescribeNodeRequest{}
-	mi := &file_peer_proto_msgTypes[35]
+	mi := &file_peer_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2153,7 +2344,7 @@ func (x *DescribeNodeRequest) String() string {
 func (*DescribeNodeRequest) ProtoMessage() {}
 
 func (x *DescribeNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[35]
+	mi := &file_peer_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2166,7 +2357,7 @@ func (x *DescribeNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeNodeRequest.ProtoReflect.Descriptor instead.
 func (*DescribeNodeRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{35}
+	return file_peer_proto_rawDescGZIP(), []int{38}
 }
 
 // The caller has created a probe in each of its buckets. The node that gets this call overwrites it
@@ -2180,7 +2371,7 @@ type AnswerProbeRequest struct {
 
 func (x *AnswerProbeRequest) Reset() {
 	*x = AnswerProbeRequest{}
-	mi := &file_peer_proto_msgTypes[36]
+	mi := &file_peer_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2192,7 +2383,7 @@ func (x *AnswerProbeRequest) String() string {
 func (*AnswerProbeRequest) ProtoMessage() {}
 
 func (x *AnswerProbeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[36]
+	mi := &file_peer_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2205,7 +2396,7 @@ func (x *AnswerProbeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnswerProbeRequest.ProtoReflect.Descriptor instead.
 func (*AnswerProbeRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{36}
+	return file_peer_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *AnswerProbeRequest) GetProbe() string {
@@ -2229,7 +2420,7 @@ type AnswerProbeResponse struct {
 
 func (x *AnswerProbeResponse) Reset() {
 	*x = AnswerProbeResponse{}
-	mi := &file_peer_proto_msgTypes[37]
+	mi := &file_peer_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2241,7 +2432,7 @@ func (x *AnswerProbeResponse) String() string {
 func (*AnswerProbeResponse) ProtoMessage() {}
 
 func (x *AnswerProbeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[37]
+	mi := &file_peer_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2254,7 +2445,7 @@ func (x *AnswerProbeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnswerProbeResponse.ProtoReflect.Descriptor instead.
 func (*AnswerProbeResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{37}
+	return file_peer_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *AnswerProbeResponse) GetValue() string {
@@ -2293,7 +2484,7 @@ type WitnessRequest struct {
 
 func (x *WitnessRequest) Reset() {
 	*x = WitnessRequest{}
-	mi := &file_peer_proto_msgTypes[38]
+	mi := &file_peer_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2305,7 +2496,7 @@ func (x *WitnessRequest) String() string {
 func (*WitnessRequest) ProtoMessage() {}
 
 func (x *WitnessRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[38]
+	mi := &file_peer_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2318,7 +2509,7 @@ func (x *WitnessRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessRequest.ProtoReflect.Descriptor instead.
 func (*WitnessRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{38}
+	return file_peer_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *WitnessRequest) GetKeys() []string {
@@ -2351,7 +2542,7 @@ type WitnessResponse struct {
 
 func (x *WitnessResponse) Reset() {
 	*x = WitnessResponse{}
-	mi := &file_peer_proto_msgTypes[39]
+	mi := &file_peer_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2363,7 +2554,7 @@ func (x *WitnessResponse) String() string {
 func (*WitnessResponse) ProtoMessage() {}
 
 func (x *WitnessResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[39]
+	mi := &file_peer_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2376,7 +2567,7 @@ func (x *WitnessResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessResponse.ProtoReflect.Descriptor instead.
 func (*WitnessResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{39}
+	return file_peer_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *WitnessResponse) GetFound() bool {
@@ -2398,7 +2589,7 @@ type ReadReferencesRequest struct {
 
 func (x *ReadReferencesRequest) Reset() {
 	*x = ReadReferencesRequest{}
-	mi := &file_peer_proto_msgTypes[40]
+	mi := &file_peer_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2410,7 +2601,7 @@ func (x *ReadReferencesRequest) String() string {
 func (*ReadReferencesRequest) ProtoMessage() {}
 
 func (x *ReadReferencesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[40]
+	mi := &file_peer_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2423,7 +2614,7 @@ func (x *ReadReferencesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadReferencesRequest.ProtoReflect.Descriptor instead.
 func (*ReadReferencesRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{40}
+	return file_peer_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ReadReferencesRequest) GetShard() uint32 {
@@ -2449,7 +2640,7 @@ type ReadReferencesResponse struct {
 
 func (x *ReadReferencesResponse) Reset() {
 	*x = ReadReferencesResponse{}
-	mi := &file_peer_proto_msgTypes[41]
+	mi := &file_peer_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2461,7 +2652,7 @@ func (x *ReadReferencesResponse) String() string {
 func (*ReadReferencesResponse) ProtoMessage() {}
 
 func (x *ReadReferencesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[41]
+	mi := &file_peer_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2474,7 +2665,7 @@ func (x *ReadReferencesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadReferencesResponse.ProtoReflect.Descriptor instead.
 func (*ReadReferencesResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{41}
+	return file_peer_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ReadReferencesResponse) GetReferences() []*References {
@@ -2496,7 +2687,7 @@ type References struct {
 
 func (x *References) Reset() {
 	*x = References{}
-	mi := &file_peer_proto_msgTypes[42]
+	mi := &file_peer_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2508,7 +2699,7 @@ func (x *References) String() string {
 func (*References) ProtoMessage() {}
 
 func (x *References) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[42]
+	mi := &file_peer_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2521,7 +2712,7 @@ func (x *References) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use References.ProtoReflect.Descriptor instead.
 func (*References) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{42}
+	return file_peer_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *References) GetRelative() *Relative {
@@ -2562,7 +2753,7 @@ type FindHoldsRequest struct {
 
 func (x *FindHoldsRequest) Reset() {
 	*x = FindHoldsRequest{}
-	mi := &file_peer_proto_msgTypes[43]
+	mi := &file_peer_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2574,7 +2765,7 @@ func (x *FindHoldsRequest) String() string {
 func (*FindHoldsRequest) ProtoMessage() {}
 
 func (x *FindHoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[43]
+	mi := &file_peer_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2587,7 +2778,7 @@ func (x *FindHoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindHoldsRequest.ProtoReflect.Descriptor instead.
 func (*FindHoldsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{43}
+	return file_peer_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *FindHoldsRequest) GetShard() uint32 {
@@ -2613,7 +2804,7 @@ type FindHoldsResponse struct {
 
 func (x *FindHoldsResponse) Reset() {
 	*x = FindHoldsResponse{}
-	mi := &file_peer_proto_msgTypes[44]
+	mi := &file_peer_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2625,7 +2816,7 @@ func (x *FindHoldsResponse) String() string {
 func (*FindHoldsResponse) ProtoMessage() {}
 
 func (x *FindHoldsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[44]
+	mi := &file_peer_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2638,7 +2829,7 @@ func (x *FindHoldsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindHoldsResponse.ProtoReflect.Descriptor instead.
 func (*FindHoldsResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{44}
+	return file_peer_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *FindHoldsResponse) GetHolds() []*Hold {
@@ -2658,7 +2849,7 @@ type ReadHoldersRequest struct {
 
 func (x *ReadHoldersRequest) Reset() {
 	*x = ReadHoldersRequest{}
-	mi := &file_peer_proto_msgTypes[45]
+	mi := &file_peer_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2670,7 +2861,7 @@ func (x *ReadHoldersRequest) String() string {
 func (*ReadHoldersRequest) ProtoMessage() {}
 
 func (x *ReadHoldersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[45]
+	mi := &file_peer_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2683,7 +2874,7 @@ func (x *ReadHoldersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadHoldersRequest.ProtoReflect.Descriptor instead.
 func (*ReadHoldersRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{45}
+	return file_peer_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ReadHoldersRequest) GetNumbers() []uint32 {
@@ -2710,7 +2901,7 @@ type ReadHoldersResponse struct {
 
 func (x *ReadHoldersResponse) Reset() {
 	*x = ReadHoldersResponse{}
-	mi := &file_peer_proto_msgTypes[46]
+	mi := &file_peer_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2722,7 +2913,7 @@ func (x *ReadHoldersResponse) String() string {
 func (*ReadHoldersResponse) ProtoMessage() {}
 
 func (x *ReadHoldersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[46]
+	mi := &file_peer_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2735,7 +2926,7 @@ func (x *ReadHoldersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadHoldersResponse.ProtoReflect.Descriptor instead.
 func (*ReadHoldersResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{46}
+	return file_peer_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ReadHoldersResponse) GetHolders() map[uint32]*Holder {
@@ -2764,7 +2955,7 @@ type WeighHoldersRequest struct {
 
 func (x *WeighHoldersRequest) Reset() {
 	*x = WeighHoldersRequest{}
-	mi := &file_peer_proto_msgTypes[47]
+	mi := &file_peer_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2776,7 +2967,7 @@ func (x *WeighHoldersRequest) String() string {
 func (*WeighHoldersRequest) ProtoMessage() {}
 
 func (x *WeighHoldersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[47]
+	mi := &file_peer_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2789,7 +2980,7 @@ func (x *WeighHoldersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WeighHoldersRequest.ProtoReflect.Descriptor instead.
 func (*WeighHoldersRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{47}
+	return file_peer_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *WeighHoldersRequest) GetShard() uint32 {
@@ -2819,7 +3010,7 @@ type Intent struct {
 
 func (x *Intent) Reset() {
 	*x = Intent{}
-	mi := &file_peer_proto_msgTypes[48]
+	mi := &file_peer_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2831,7 +3022,7 @@ func (x *Intent) String() string {
 func (*Intent) ProtoMessage() {}
 
 func (x *Intent) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[48]
+	mi := &file_peer_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2844,7 +3035,7 @@ func (x *Intent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intent.ProtoReflect.Descriptor instead.
 func (*Intent) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{48}
+	return file_peer_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Intent) GetSnapshot() string {
@@ -2877,7 +3068,7 @@ type IntentResponse struct {
 
 func (x *IntentResponse) Reset() {
 	*x = IntentResponse{}
-	mi := &file_peer_proto_msgTypes[49]
+	mi := &file_peer_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2889,7 +3080,7 @@ func (x *IntentResponse) String() string {
 func (*IntentResponse) ProtoMessage() {}
 
 func (x *IntentResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[49]
+	mi := &file_peer_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2902,7 +3093,7 @@ func (x *IntentResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IntentResponse.ProtoReflect.Descriptor instead.
 func (*IntentResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{49}
+	return file_peer_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *IntentResponse) GetCopyOf() string {
@@ -2928,7 +3119,7 @@ type UsageReport struct {
 
 func (x *UsageReport) Reset() {
 	*x = UsageReport{}
-	mi := &file_peer_proto_msgTypes[50]
+	mi := &file_peer_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2940,7 +3131,7 @@ func (x *UsageReport) String() string {
 func (*UsageReport) ProtoMessage() {}
 
 func (x *UsageReport) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[50]
+	mi := &file_peer_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2953,7 +3144,7 @@ func (x *UsageReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageReport.ProtoReflect.Descriptor instead.
 func (*UsageReport) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{50}
+	return file_peer_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *UsageReport) GetShard() uint32 {
@@ -3009,7 +3200,7 @@ type AccountReport struct {
 
 func (x *AccountReport) Reset() {
 	*x = AccountReport{}
-	mi := &file_peer_proto_msgTypes[51]
+	mi := &file_peer_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3021,7 +3212,7 @@ func (x *AccountReport) String() string {
 func (*AccountReport) ProtoMessage() {}
 
 func (x *AccountReport) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[51]
+	mi := &file_peer_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3034,7 +3225,7 @@ func (x *AccountReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountReport.ProtoReflect.Descriptor instead.
 func (*AccountReport) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{51}
+	return file_peer_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *AccountReport) GetAccount() string {
@@ -3067,7 +3258,7 @@ type UsageWant struct {
 
 func (x *UsageWant) Reset() {
 	*x = UsageWant{}
-	mi := &file_peer_proto_msgTypes[52]
+	mi := &file_peer_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3079,7 +3270,7 @@ func (x *UsageWant) String() string {
 func (*UsageWant) ProtoMessage() {}
 
 func (x *UsageWant) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[52]
+	mi := &file_peer_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3092,7 +3283,7 @@ func (x *UsageWant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageWant.ProtoReflect.Descriptor instead.
 func (*UsageWant) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{52}
+	return file_peer_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *UsageWant) GetAmounts() []int64 {
@@ -3117,7 +3308,7 @@ type UsageReply struct {
 
 func (x *UsageReply) Reset() {
 	*x = UsageReply{}
-	mi := &file_peer_proto_msgTypes[53]
+	mi := &file_peer_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3129,7 +3320,7 @@ func (x *UsageReply) String() string {
 func (*UsageReply) ProtoMessage() {}
 
 func (x *UsageReply) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[53]
+	mi := &file_peer_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3142,7 +3333,7 @@ func (x *UsageReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageReply.ProtoReflect.Descriptor instead.
 func (*UsageReply) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{53}
+	return file_peer_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *UsageReply) GetColdStart() uint64 {
@@ -3198,7 +3389,7 @@ type AccountReply struct {
 
 func (x *AccountReply) Reset() {
 	*x = AccountReply{}
-	mi := &file_peer_proto_msgTypes[54]
+	mi := &file_peer_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3210,7 +3401,7 @@ func (x *AccountReply) String() string {
 func (*AccountReply) ProtoMessage() {}
 
 func (x *AccountReply) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[54]
+	mi := &file_peer_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3223,7 +3414,7 @@ func (x *AccountReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountReply.ProtoReflect.Descriptor instead.
 func (*AccountReply) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{54}
+	return file_peer_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *AccountReply) GetCounted() []int64 {
@@ -3258,7 +3449,7 @@ type WantAnswer struct {
 
 func (x *WantAnswer) Reset() {
 	*x = WantAnswer{}
-	mi := &file_peer_proto_msgTypes[55]
+	mi := &file_peer_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3270,7 +3461,7 @@ func (x *WantAnswer) String() string {
 func (*WantAnswer) ProtoMessage() {}
 
 func (x *WantAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[55]
+	mi := &file_peer_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3283,7 +3474,7 @@ func (x *WantAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WantAnswer.ProtoReflect.Descriptor instead.
 func (*WantAnswer) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{55}
+	return file_peer_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *WantAnswer) GetGranted() bool {
@@ -3320,7 +3511,7 @@ type AccountPolicy struct {
 
 func (x *AccountPolicy) Reset() {
 	*x = AccountPolicy{}
-	mi := &file_peer_proto_msgTypes[56]
+	mi := &file_peer_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3332,7 +3523,7 @@ func (x *AccountPolicy) String() string {
 func (*AccountPolicy) ProtoMessage() {}
 
 func (x *AccountPolicy) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[56]
+	mi := &file_peer_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3345,7 +3536,7 @@ func (x *AccountPolicy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountPolicy.ProtoReflect.Descriptor instead.
 func (*AccountPolicy) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{56}
+	return file_peer_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *AccountPolicy) GetAccount() string {
@@ -3393,7 +3584,7 @@ type SyncUsageRequest struct {
 
 func (x *SyncUsageRequest) Reset() {
 	*x = SyncUsageRequest{}
-	mi := &file_peer_proto_msgTypes[57]
+	mi := &file_peer_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3405,7 +3596,7 @@ func (x *SyncUsageRequest) String() string {
 func (*SyncUsageRequest) ProtoMessage() {}
 
 func (x *SyncUsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[57]
+	mi := &file_peer_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3418,7 +3609,7 @@ func (x *SyncUsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncUsageRequest.ProtoReflect.Descriptor instead.
 func (*SyncUsageRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{57}
+	return file_peer_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *SyncUsageRequest) GetShard() uint32 {
@@ -3436,7 +3627,7 @@ type SyncUsageResponse struct {
 
 func (x *SyncUsageResponse) Reset() {
 	*x = SyncUsageResponse{}
-	mi := &file_peer_proto_msgTypes[58]
+	mi := &file_peer_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3448,7 +3639,7 @@ func (x *SyncUsageResponse) String() string {
 func (*SyncUsageResponse) ProtoMessage() {}
 
 func (x *SyncUsageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[58]
+	mi := &file_peer_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3461,7 +3652,7 @@ func (x *SyncUsageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncUsageResponse.ProtoReflect.Descriptor instead.
 func (*SyncUsageResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{58}
+	return file_peer_proto_rawDescGZIP(), []int{61}
 }
 
 type ReadRetentionRequest struct {
@@ -3473,7 +3664,7 @@ type ReadRetentionRequest struct {
 
 func (x *ReadRetentionRequest) Reset() {
 	*x = ReadRetentionRequest{}
-	mi := &file_peer_proto_msgTypes[59]
+	mi := &file_peer_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3485,7 +3676,7 @@ func (x *ReadRetentionRequest) String() string {
 func (*ReadRetentionRequest) ProtoMessage() {}
 
 func (x *ReadRetentionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[59]
+	mi := &file_peer_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3498,7 +3689,7 @@ func (x *ReadRetentionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRetentionRequest.ProtoReflect.Descriptor instead.
 func (*ReadRetentionRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{59}
+	return file_peer_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *ReadRetentionRequest) GetNamespace() string {
@@ -3522,7 +3713,7 @@ type ReadRetentionResponse struct {
 
 func (x *ReadRetentionResponse) Reset() {
 	*x = ReadRetentionResponse{}
-	mi := &file_peer_proto_msgTypes[60]
+	mi := &file_peer_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3534,7 +3725,7 @@ func (x *ReadRetentionResponse) String() string {
 func (*ReadRetentionResponse) ProtoMessage() {}
 
 func (x *ReadRetentionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[60]
+	mi := &file_peer_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3547,7 +3738,7 @@ func (x *ReadRetentionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRetentionResponse.ProtoReflect.Descriptor instead.
 func (*ReadRetentionResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{60}
+	return file_peer_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *ReadRetentionResponse) GetNamespace() string {
@@ -3601,7 +3792,7 @@ type ReadClockRequest struct {
 
 func (x *ReadClockRequest) Reset() {
 	*x = ReadClockRequest{}
-	mi := &file_peer_proto_msgTypes[61]
+	mi := &file_peer_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3613,7 +3804,7 @@ func (x *ReadClockRequest) String() string {
 func (*ReadClockRequest) ProtoMessage() {}
 
 func (x *ReadClockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[61]
+	mi := &file_peer_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3626,7 +3817,7 @@ func (x *ReadClockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadClockRequest.ProtoReflect.Descriptor instead.
 func (*ReadClockRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{61}
+	return file_peer_proto_rawDescGZIP(), []int{64}
 }
 
 type ReadClockResponse struct {
@@ -3638,7 +3829,7 @@ type ReadClockResponse struct {
 
 func (x *ReadClockResponse) Reset() {
 	*x = ReadClockResponse{}
-	mi := &file_peer_proto_msgTypes[62]
+	mi := &file_peer_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3650,7 +3841,7 @@ func (x *ReadClockResponse) String() string {
 func (*ReadClockResponse) ProtoMessage() {}
 
 func (x *ReadClockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[62]
+	mi := &file_peer_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3663,7 +3854,7 @@ func (x *ReadClockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadClockResponse.ProtoReflect.Descriptor instead.
 func (*ReadClockResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{62}
+	return file_peer_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *ReadClockResponse) GetNowUnixMs() int64 {
@@ -3689,7 +3880,7 @@ type CheckKeptRequest struct {
 
 func (x *CheckKeptRequest) Reset() {
 	*x = CheckKeptRequest{}
-	mi := &file_peer_proto_msgTypes[63]
+	mi := &file_peer_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3701,7 +3892,7 @@ func (x *CheckKeptRequest) String() string {
 func (*CheckKeptRequest) ProtoMessage() {}
 
 func (x *CheckKeptRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[63]
+	mi := &file_peer_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3714,7 +3905,7 @@ func (x *CheckKeptRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckKeptRequest.ProtoReflect.Descriptor instead.
 func (*CheckKeptRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{63}
+	return file_peer_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *CheckKeptRequest) GetShard() uint32 {
@@ -3756,7 +3947,7 @@ type CheckKeptResponse struct {
 
 func (x *CheckKeptResponse) Reset() {
 	*x = CheckKeptResponse{}
-	mi := &file_peer_proto_msgTypes[64]
+	mi := &file_peer_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3768,7 +3959,7 @@ func (x *CheckKeptResponse) String() string {
 func (*CheckKeptResponse) ProtoMessage() {}
 
 func (x *CheckKeptResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[64]
+	mi := &file_peer_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3781,7 +3972,7 @@ func (x *CheckKeptResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckKeptResponse.ProtoReflect.Descriptor instead.
 func (*CheckKeptResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{64}
+	return file_peer_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *CheckKeptResponse) GetKept() []string {
@@ -3817,7 +4008,7 @@ type ReportLossesRequest struct {
 
 func (x *ReportLossesRequest) Reset() {
 	*x = ReportLossesRequest{}
-	mi := &file_peer_proto_msgTypes[65]
+	mi := &file_peer_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3829,7 +4020,7 @@ func (x *ReportLossesRequest) String() string {
 func (*ReportLossesRequest) ProtoMessage() {}
 
 func (x *ReportLossesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[65]
+	mi := &file_peer_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3842,7 +4033,7 @@ func (x *ReportLossesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportLossesRequest.ProtoReflect.Descriptor instead.
 func (*ReportLossesRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{65}
+	return file_peer_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *ReportLossesRequest) GetShard() uint32 {
@@ -3874,7 +4065,7 @@ type ReportLossesResponse struct {
 
 func (x *ReportLossesResponse) Reset() {
 	*x = ReportLossesResponse{}
-	mi := &file_peer_proto_msgTypes[66]
+	mi := &file_peer_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3886,7 +4077,7 @@ func (x *ReportLossesResponse) String() string {
 func (*ReportLossesResponse) ProtoMessage() {}
 
 func (x *ReportLossesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[66]
+	mi := &file_peer_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3899,7 +4090,7 @@ func (x *ReportLossesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportLossesResponse.ProtoReflect.Descriptor instead.
 func (*ReportLossesResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{66}
+	return file_peer_proto_rawDescGZIP(), []int{69}
 }
 
 // Asks which of a shard's own layers are still missing or damaged.
@@ -3913,7 +4104,7 @@ type ConfirmLossesRequest struct {
 
 func (x *ConfirmLossesRequest) Reset() {
 	*x = ConfirmLossesRequest{}
-	mi := &file_peer_proto_msgTypes[67]
+	mi := &file_peer_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3925,7 +4116,7 @@ func (x *ConfirmLossesRequest) String() string {
 func (*ConfirmLossesRequest) ProtoMessage() {}
 
 func (x *ConfirmLossesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[67]
+	mi := &file_peer_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3938,7 +4129,7 @@ func (x *ConfirmLossesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmLossesRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmLossesRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{67}
+	return file_peer_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *ConfirmLossesRequest) GetShard() uint32 {
@@ -3964,7 +4155,7 @@ type ConfirmLossesResponse struct {
 
 func (x *ConfirmLossesResponse) Reset() {
 	*x = ConfirmLossesResponse{}
-	mi := &file_peer_proto_msgTypes[68]
+	mi := &file_peer_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3976,7 +4167,7 @@ func (x *ConfirmLossesResponse) String() string {
 func (*ConfirmLossesResponse) ProtoMessage() {}
 
 func (x *ConfirmLossesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[68]
+	mi := &file_peer_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3989,7 +4180,7 @@ func (x *ConfirmLossesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmLossesResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmLossesResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{68}
+	return file_peer_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *ConfirmLossesResponse) GetLayers() []string {
@@ -4011,7 +4202,7 @@ type ConfirmSuccessorsRequest struct {
 
 func (x *ConfirmSuccessorsRequest) Reset() {
 	*x = ConfirmSuccessorsRequest{}
-	mi := &file_peer_proto_msgTypes[69]
+	mi := &file_peer_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4023,7 +4214,7 @@ func (x *ConfirmSuccessorsRequest) String() string {
 func (*ConfirmSuccessorsRequest) ProtoMessage() {}
 
 func (x *ConfirmSuccessorsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[69]
+	mi := &file_peer_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4036,7 +4227,7 @@ func (x *ConfirmSuccessorsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmSuccessorsRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmSuccessorsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{69}
+	return file_peer_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *ConfirmSuccessorsRequest) GetShard() uint32 {
@@ -4074,7 +4265,7 @@ type ConfirmSuccessorsResponse struct {
 
 func (x *ConfirmSuccessorsResponse) Reset() {
 	*x = ConfirmSuccessorsResponse{}
-	mi := &file_peer_proto_msgTypes[70]
+	mi := &file_peer_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4086,7 +4277,7 @@ func (x *ConfirmSuccessorsResponse) String() string {
 func (*ConfirmSuccessorsResponse) ProtoMessage() {}
 
 func (x *ConfirmSuccessorsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[70]
+	mi := &file_peer_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4099,7 +4290,7 @@ func (x *ConfirmSuccessorsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmSuccessorsResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmSuccessorsResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{70}
+	return file_peer_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *ConfirmSuccessorsResponse) GetSnapshots() []*Snapshot {
@@ -4159,7 +4350,7 @@ type DeleteDueRequest struct {
 
 func (x *DeleteDueRequest) Reset() {
 	*x = DeleteDueRequest{}
-	mi := &file_peer_proto_msgTypes[71]
+	mi := &file_peer_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4171,7 +4362,7 @@ func (x *DeleteDueRequest) String() string {
 func (*DeleteDueRequest) ProtoMessage() {}
 
 func (x *DeleteDueRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[71]
+	mi := &file_peer_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4184,7 +4375,7 @@ func (x *DeleteDueRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteDueRequest.ProtoReflect.Descriptor instead.
 func (*DeleteDueRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{71}
+	return file_peer_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *DeleteDueRequest) GetShard() uint32 {
@@ -4240,7 +4431,7 @@ type Succession struct {
 
 func (x *Succession) Reset() {
 	*x = Succession{}
-	mi := &file_peer_proto_msgTypes[72]
+	mi := &file_peer_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4252,7 +4443,7 @@ func (x *Succession) String() string {
 func (*Succession) ProtoMessage() {}
 
 func (x *Succession) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[72]
+	mi := &file_peer_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4265,7 +4456,7 @@ func (x *Succession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Succession.ProtoReflect.Descriptor instead.
 func (*Succession) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{72}
+	return file_peer_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *Succession) GetSnapshots() []string {
@@ -4291,7 +4482,7 @@ type DeleteDueResponse struct {
 
 func (x *DeleteDueResponse) Reset() {
 	*x = DeleteDueResponse{}
-	mi := &file_peer_proto_msgTypes[73]
+	mi := &file_peer_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4303,7 +4494,7 @@ func (x *DeleteDueResponse) String() string {
 func (*DeleteDueResponse) ProtoMessage() {}
 
 func (x *DeleteDueResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[73]
+	mi := &file_peer_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4316,7 +4507,7 @@ func (x *DeleteDueResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteDueResponse.ProtoReflect.Descriptor instead.
 func (*DeleteDueResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{73}
+	return file_peer_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *DeleteDueResponse) GetDeleted() int64 {
@@ -4335,7 +4526,7 @@ type ClearSnapshotsRequest struct {
 
 func (x *ClearSnapshotsRequest) Reset() {
 	*x = ClearSnapshotsRequest{}
-	mi := &file_peer_proto_msgTypes[74]
+	mi := &file_peer_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4347,7 +4538,7 @@ func (x *ClearSnapshotsRequest) String() string {
 func (*ClearSnapshotsRequest) ProtoMessage() {}
 
 func (x *ClearSnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[74]
+	mi := &file_peer_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4360,7 +4551,7 @@ func (x *ClearSnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearSnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*ClearSnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{74}
+	return file_peer_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *ClearSnapshotsRequest) GetIntents() []*Intent {
@@ -4380,7 +4571,7 @@ type ClearSnapshotsResponse struct {
 
 func (x *ClearSnapshotsResponse) Reset() {
 	*x = ClearSnapshotsResponse{}
-	mi := &file_peer_proto_msgTypes[75]
+	mi := &file_peer_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4392,7 +4583,7 @@ func (x *ClearSnapshotsResponse) String() string {
 func (*ClearSnapshotsResponse) ProtoMessage() {}
 
 func (x *ClearSnapshotsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[75]
+	mi := &file_peer_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4405,7 +4596,7 @@ func (x *ClearSnapshotsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearSnapshotsResponse.ProtoReflect.Descriptor instead.
 func (*ClearSnapshotsResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{75}
+	return file_peer_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *ClearSnapshotsResponse) GetNamed() []bool {
@@ -4433,7 +4624,7 @@ type ListShardHoldsRequest struct {
 
 func (x *ListShardHoldsRequest) Reset() {
 	*x = ListShardHoldsRequest{}
-	mi := &file_peer_proto_msgTypes[76]
+	mi := &file_peer_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4445,7 +4636,7 @@ func (x *ListShardHoldsRequest) String() string {
 func (*ListShardHoldsRequest) ProtoMessage() {}
 
 func (x *ListShardHoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[76]
+	mi := &file_peer_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4458,7 +4649,7 @@ func (x *ListShardHoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardHoldsRequest.ProtoReflect.Descriptor instead.
 func (*ListShardHoldsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{76}
+	return file_peer_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *ListShardHoldsRequest) GetShard() uint32 {
@@ -4487,7 +4678,7 @@ type ListShardNamespacesRequest struct {
 
 func (x *ListShardNamespacesRequest) Reset() {
 	*x = ListShardNamespacesRequest{}
-	mi := &file_peer_proto_msgTypes[77]
+	mi := &file_peer_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4499,7 +4690,7 @@ func (x *ListShardNamespacesRequest) String() string {
 func (*ListShardNamespacesRequest) ProtoMessage() {}
 
 func (x *ListShardNamespacesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[77]
+	mi := &file_peer_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4512,7 +4703,7 @@ func (x *ListShardNamespacesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardNamespacesRequest.ProtoReflect.Descriptor instead.
 func (*ListShardNamespacesRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{77}
+	return file_peer_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *ListShardNamespacesRequest) GetShard() uint32 {
@@ -4549,7 +4740,7 @@ type ListShardSnapshotsRequest struct {
 
 func (x *ListShardSnapshotsRequest) Reset() {
 	*x = ListShardSnapshotsRequest{}
-	mi := &file_peer_proto_msgTypes[78]
+	mi := &file_peer_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4561,7 +4752,7 @@ func (x *ListShardSnapshotsRequest) String() string {
 func (*ListShardSnapshotsRequest) ProtoMessage() {}
 
 func (x *ListShardSnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[78]
+	mi := &file_peer_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4574,7 +4765,7 @@ func (x *ListShardSnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardSnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*ListShardSnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{78}
+	return file_peer_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *ListShardSnapshotsRequest) GetShard() uint32 {
@@ -4598,6 +4789,58 @@ func (x *ListShardSnapshotsRequest) GetShare() string {
 	return ""
 }
 
+type SearchHoldsResponse_Match struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Writer        string                 `protobuf:"bytes,1,opt,name=writer,proto3" json:"writer,omitempty"`         // the shard reports its ending to all others
+	Traces        []uint32               `protobuf:"varint,2,rep,packed,name=traces,proto3" json:"traces,omitempty"` // indexes into the request
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SearchHoldsResponse_Match) Reset() {
+	*x = SearchHoldsResponse_Match{}
+	mi := &file_peer_proto_msgTypes[82]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SearchHoldsResponse_Match) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SearchHoldsResponse_Match) ProtoMessage() {}
+
+func (x *SearchHoldsResponse_Match) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[82]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SearchHoldsResponse_Match.ProtoReflect.Descriptor instead.
+func (*SearchHoldsResponse_Match) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{8, 0}
+}
+
+func (x *SearchHoldsResponse_Match) GetWriter() string {
+	if x != nil {
+		return x.Writer
+	}
+	return ""
+}
+
+func (x *SearchHoldsResponse_Match) GetTraces() []uint32 {
+	if x != nil {
+		return x.Traces
+	}
+	return nil
+}
+
 type ResyncRequest_Moved struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Serial        uint64                 `protobuf:"varint,1,opt,name=serial,proto3" json:"serial,omitempty"`
@@ -4608,7 +4851,7 @@ type ResyncRequest_Moved struct {
 
 func (x *ResyncRequest_Moved) Reset() {
 	*x = ResyncRequest_Moved{}
-	mi := &file_peer_proto_msgTypes[80]
+	mi := &file_peer_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4620,7 +4863,7 @@ func (x *ResyncRequest_Moved) String() string {
 func (*ResyncRequest_Moved) ProtoMessage() {}
 
 func (x *ResyncRequest_Moved) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[80]
+	mi := &file_peer_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4633,7 +4876,7 @@ func (x *ResyncRequest_Moved) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResyncRequest_Moved.ProtoReflect.Descriptor instead.
 func (*ResyncRequest_Moved) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{30, 1}
+	return file_peer_proto_rawDescGZIP(), []int{33, 1}
 }
 
 func (x *ResyncRequest_Moved) GetSerial() uint64 {
@@ -4663,11 +4906,12 @@ const file_peer_proto_rawDesc = "" +
 	"\x05terms\x18\x14 \x01(\v2\x12.tidemark.v1.TermsR\x05terms\x12\x18\n" +
 	"\arefusal\x18\x15 \x01(\tR\arefusal\x12'\n" +
 	"\x0frefusal_message\x18\x16 \x01(\tR\x0erefusalMessage\x12\x1c\n" +
-	"\tnamespace\x18\x17 \x01(\tR\tnamespace\"_\n" +
+	"\tnamespace\x18\x17 \x01(\tR\tnamespace\"z\n" +
 	"\x10LookUpAgeRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12#\n" +
 	"\rholder_number\x18\x02 \x01(\rR\fholderNumber\x12\x16\n" +
-	"\x06writer\x18\x03 \x01(\tR\x06writer\"Y\n" +
+	"\x06writer\x18\x03 \x01(\tR\x06writer\x12\x19\n" +
+	"\bfor_copy\x18\x04 \x01(\bR\aforCopy\"Y\n" +
 	"\x12ReportMovesRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12-\n" +
 	"\x05moves\x18\x02 \x03(\v2\x17.tidemark.v1.WriterMoveR\x05moves\"\x15\n" +
@@ -4687,7 +4931,22 @@ const file_peer_proto_rawDesc = "" +
 	"\x04from\x18\x02 \x01(\rR\x04from\x123\n" +
 	"\breleased\x18\x03 \x03(\v2\x17.tidemark.v1.WriterMoveR\breleased\"B\n" +
 	"\x11ListMovesResponse\x12-\n" +
-	"\x05moves\x18\x01 \x03(\v2\x17.tidemark.v1.WriterMoveR\x05moves\"L\n" +
+	"\x05moves\x18\x01 \x03(\v2\x17.tidemark.v1.WriterMoveR\x05moves\"n\n" +
+	"\x12SearchHoldsRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
+	"\x06holder\x18\x02 \x01(\tR\x06holder\x12*\n" +
+	"\x06traces\x18\x03 \x03(\v2\x12.tidemark.v1.TraceR\x06traces\"\x90\x01\n" +
+	"\x13SearchHoldsResponse\x12@\n" +
+	"\amatches\x18\x01 \x03(\v2&.tidemark.v1.SearchHoldsResponse.MatchR\amatches\x1a7\n" +
+	"\x05Match\x12\x16\n" +
+	"\x06writer\x18\x01 \x01(\tR\x06writer\x12\x16\n" +
+	"\x06traces\x18\x02 \x03(\rR\x06traces\"\x89\x01\n" +
+	"\x05Trace\x12\x12\n" +
+	"\x04head\x18\x01 \x01(\tR\x04head\x12&\n" +
+	"\x0fcreated_unix_ms\x18\x02 \x01(\x03R\rcreatedUnixMs\x12\x16\n" +
+	"\x06writer\x18\x03 \x01(\tR\x06writer\x12\x14\n" +
+	"\x05named\x18\x04 \x01(\bR\x05named\x12\x16\n" +
+	"\x06labels\x18\x05 \x01(\x06R\x06labels\"L\n" +
 	"\x10CheckCopyRequest\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\tR\bsnapshot\x12\x1c\n" +
 	"\tnamespace\x18\x02 \x01(\tR\tnamespace\"=\n" +
@@ -4987,7 +5246,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x19ListShardSnapshotsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12;\n" +
 	"\arequest\x18\x02 \x01(\v2!.tidemark.v1.ListSnapshotsRequestR\arequest\x12\x14\n" +
-	"\x05share\x182 \x01(\tR\x05share2\xe8\x19\n" +
+	"\x05share\x182 \x01(\tR\x05share2\xba\x1a\n" +
 	"\vPeerService\x12P\n" +
 	"\fAddForwarded\x12 .tidemark.v1.AddForwardedRequest\x1a\x1e.tidemark.v1.AddLayersResponse\x12Y\n" +
 	"\x0eExpireForwards\x12\".tidemark.v1.ExpireForwardsRequest\x1a#.tidemark.v1.ExpireForwardsResponse\x12F\n" +
@@ -5013,7 +5272,8 @@ const file_peer_proto_rawDesc = "" +
 	"\fWeighHolders\x12 .tidemark.v1.WeighHoldersRequest\x1a!.tidemark.v1.ListSuspectsResponse\x12A\n" +
 	"\tLookUpAge\x12\x1d.tidemark.v1.LookUpAgeRequest\x1a\x15.tidemark.v1.Snapshot\x12P\n" +
 	"\vReportMoves\x12\x1f.tidemark.v1.ReportMovesRequest\x1a .tidemark.v1.ReportMovesResponse\x12J\n" +
-	"\tListMoves\x12\x1d.tidemark.v1.ListMovesRequest\x1a\x1e.tidemark.v1.ListMovesResponse\x12A\n" +
+	"\tListMoves\x12\x1d.tidemark.v1.ListMovesRequest\x1a\x1e.tidemark.v1.ListMovesResponse\x12P\n" +
+	"\vSearchHolds\x12\x1f.tidemark.v1.SearchHoldsRequest\x1a .tidemark.v1.SearchHoldsResponse\x12A\n" +
 	"\tCheckCopy\x12\x1d.tidemark.v1.CheckCopyRequest\x1a\x15.tidemark.v1.Snapshot\x12M\n" +
 	"\n" +
 	"LookUpHold\x12\x1e.tidemark.v1.LookUpHoldRequest\x1a\x1f.tidemark.v1.LookUpHoldResponse\x12C\n" +
@@ -5045,7 +5305,7 @@ func file_peer_proto_rawDescGZIP() []byte {
 	return file_peer_proto_rawDescData
 }
 
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 85)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 89)
 var file_peer_proto_goTypes = []any{
 	(*AddForwardedRequest)(nil),        // 0: tidemark.v1.AddForwardedRequest
 	(*LookUpAgeRequest)(nil),           // 1: tidemark.v1.LookUpAgeRequest
@@ -5054,235 +5314,243 @@ var file_peer_proto_goTypes = []any{
 	(*WriterMove)(nil),                 // 4: tidemark.v1.WriterMove
 	(*ListMovesRequest)(nil),           // 5: tidemark.v1.ListMovesRequest
 	(*ListMovesResponse)(nil),          // 6: tidemark.v1.ListMovesResponse
-	(*CheckCopyRequest)(nil),           // 7: tidemark.v1.CheckCopyRequest
-	(*LookUpHoldRequest)(nil),          // 8: tidemark.v1.LookUpHoldRequest
-	(*LookUpHoldResponse)(nil),         // 9: tidemark.v1.LookUpHoldResponse
-	(*ExpireForwardsRequest)(nil),      // 10: tidemark.v1.ExpireForwardsRequest
-	(*ExpireForwardsResponse)(nil),     // 11: tidemark.v1.ExpireForwardsResponse
-	(*PinForLinkRequest)(nil),          // 12: tidemark.v1.PinForLinkRequest
-	(*ReleaseLinkRequest)(nil),         // 13: tidemark.v1.ReleaseLinkRequest
-	(*GetOwnershipRequest)(nil),        // 14: tidemark.v1.GetOwnershipRequest
-	(*WriteFinalRecordRequest)(nil),    // 15: tidemark.v1.WriteFinalRecordRequest
-	(*WriteFinalRecordResponse)(nil),   // 16: tidemark.v1.WriteFinalRecordResponse
-	(*CountShardsRequest)(nil),         // 17: tidemark.v1.CountShardsRequest
-	(*CountShardsResponse)(nil),        // 18: tidemark.v1.CountShardsResponse
-	(*ShardLoad)(nil),                  // 19: tidemark.v1.ShardLoad
-	(*CompareLoadsResponse)(nil),       // 20: tidemark.v1.CompareLoadsResponse
-	(*JoinShardRequest)(nil),           // 21: tidemark.v1.JoinShardRequest
-	(*JoinShardResponse)(nil),          // 22: tidemark.v1.JoinShardResponse
-	(*RefuseHolderRequest)(nil),        // 23: tidemark.v1.RefuseHolderRequest
-	(*RefuseHolderResponse)(nil),       // 24: tidemark.v1.RefuseHolderResponse
-	(*ListHostsRequest)(nil),           // 25: tidemark.v1.ListHostsRequest
-	(*ListHostsResponse)(nil),          // 26: tidemark.v1.ListHostsResponse
-	(*RecoverShardRequest)(nil),        // 27: tidemark.v1.RecoverShardRequest
-	(*RecoverShardResponse)(nil),       // 28: tidemark.v1.RecoverShardResponse
-	(*Link)(nil),                       // 29: tidemark.v1.Link
-	(*ResyncRequest)(nil),              // 30: tidemark.v1.ResyncRequest
-	(*ResyncResponse)(nil),             // 31: tidemark.v1.ResyncResponse
-	(*FindLinksRequest)(nil),           // 32: tidemark.v1.FindLinksRequest
-	(*FindLinksResponse)(nil),          // 33: tidemark.v1.FindLinksResponse
-	(*RecordChallenge)(nil),            // 34: tidemark.v1.RecordChallenge
-	(*DescribeNodeRequest)(nil),        // 35: tidemark.v1.DescribeNodeRequest
-	(*AnswerProbeRequest)(nil),         // 36: tidemark.v1.AnswerProbeRequest
-	(*AnswerProbeResponse)(nil),        // 37: tidemark.v1.AnswerProbeResponse
-	(*WitnessRequest)(nil),             // 38: tidemark.v1.WitnessRequest
-	(*WitnessResponse)(nil),            // 39: tidemark.v1.WitnessResponse
-	(*ReadReferencesRequest)(nil),      // 40: tidemark.v1.ReadReferencesRequest
-	(*ReadReferencesResponse)(nil),     // 41: tidemark.v1.ReadReferencesResponse
-	(*References)(nil),                 // 42: tidemark.v1.References
-	(*FindHoldsRequest)(nil),           // 43: tidemark.v1.FindHoldsRequest
-	(*FindHoldsResponse)(nil),          // 44: tidemark.v1.FindHoldsResponse
-	(*ReadHoldersRequest)(nil),         // 45: tidemark.v1.ReadHoldersRequest
-	(*ReadHoldersResponse)(nil),        // 46: tidemark.v1.ReadHoldersResponse
-	(*WeighHoldersRequest)(nil),        // 47: tidemark.v1.WeighHoldersRequest
-	(*Intent)(nil),                     // 48: tidemark.v1.Intent
-	(*IntentResponse)(nil),             // 49: tidemark.v1.IntentResponse
-	(*UsageReport)(nil),                // 50: tidemark.v1.UsageReport
-	(*AccountReport)(nil),              // 51: tidemark.v1.AccountReport
-	(*UsageWant)(nil),                  // 52: tidemark.v1.UsageWant
-	(*UsageReply)(nil),                 // 53: tidemark.v1.UsageReply
-	(*AccountReply)(nil),               // 54: tidemark.v1.AccountReply
-	(*WantAnswer)(nil),                 // 55: tidemark.v1.WantAnswer
-	(*AccountPolicy)(nil),              // 56: tidemark.v1.AccountPolicy
-	(*SyncUsageRequest)(nil),           // 57: tidemark.v1.SyncUsageRequest
-	(*SyncUsageResponse)(nil),          // 58: tidemark.v1.SyncUsageResponse
-	(*ReadRetentionRequest)(nil),       // 59: tidemark.v1.ReadRetentionRequest
-	(*ReadRetentionResponse)(nil),      // 60: tidemark.v1.ReadRetentionResponse
-	(*ReadClockRequest)(nil),           // 61: tidemark.v1.ReadClockRequest
-	(*ReadClockResponse)(nil),          // 62: tidemark.v1.ReadClockResponse
-	(*CheckKeptRequest)(nil),           // 63: tidemark.v1.CheckKeptRequest
-	(*CheckKeptResponse)(nil),          // 64: tidemark.v1.CheckKeptResponse
-	(*ReportLossesRequest)(nil),        // 65: tidemark.v1.ReportLossesRequest
-	(*ReportLossesResponse)(nil),       // 66: tidemark.v1.ReportLossesResponse
-	(*ConfirmLossesRequest)(nil),       // 67: tidemark.v1.ConfirmLossesRequest
-	(*ConfirmLossesResponse)(nil),      // 68: tidemark.v1.ConfirmLossesResponse
-	(*ConfirmSuccessorsRequest)(nil),   // 69: tidemark.v1.ConfirmSuccessorsRequest
-	(*ConfirmSuccessorsResponse)(nil),  // 70: tidemark.v1.ConfirmSuccessorsResponse
-	(*DeleteDueRequest)(nil),           // 71: tidemark.v1.DeleteDueRequest
-	(*Succession)(nil),                 // 72: tidemark.v1.Succession
-	(*DeleteDueResponse)(nil),          // 73: tidemark.v1.DeleteDueResponse
-	(*ClearSnapshotsRequest)(nil),      // 74: tidemark.v1.ClearSnapshotsRequest
-	(*ClearSnapshotsResponse)(nil),     // 75: tidemark.v1.ClearSnapshotsResponse
-	(*ListShardHoldsRequest)(nil),      // 76: tidemark.v1.ListShardHoldsRequest
-	(*ListShardNamespacesRequest)(nil), // 77: tidemark.v1.ListShardNamespacesRequest
-	(*ListShardSnapshotsRequest)(nil),  // 78: tidemark.v1.ListShardSnapshotsRequest
-	nil,                                // 79: tidemark.v1.ResyncRequest.HolderIdsEntry
-	(*ResyncRequest_Moved)(nil),        // 80: tidemark.v1.ResyncRequest.Moved
-	nil,                                // 81: tidemark.v1.ResyncResponse.ReplacedByEntry
-	nil,                                // 82: tidemark.v1.ResyncResponse.LostExpiriesEntry
-	nil,                                // 83: tidemark.v1.ReadHoldersResponse.HoldersEntry
-	nil,                                // 84: tidemark.v1.ConfirmSuccessorsResponse.DeletedEntry
-	(*AddLayersRequest)(nil),           // 85: tidemark.v1.AddLayersRequest
-	(*Terms)(nil),                      // 86: tidemark.v1.Terms
-	(*Dropped)(nil),                    // 87: tidemark.v1.Dropped
-	(*Relative)(nil),                   // 88: tidemark.v1.Relative
-	(*Hold)(nil),                       // 89: tidemark.v1.Hold
-	(*Quota)(nil),                      // 90: tidemark.v1.Quota
-	(*RetentionRule)(nil),              // 91: tidemark.v1.RetentionRule
-	(*Snapshot)(nil),                   // 92: tidemark.v1.Snapshot
-	(*ListHoldsRequest)(nil),           // 93: tidemark.v1.ListHoldsRequest
-	(*ListNamespacesRequest)(nil),      // 94: tidemark.v1.ListNamespacesRequest
-	(*ListSnapshotsRequest)(nil),       // 95: tidemark.v1.ListSnapshotsRequest
-	(*Holder)(nil),                     // 96: tidemark.v1.Holder
-	(*AddLayersResponse)(nil),          // 97: tidemark.v1.AddLayersResponse
-	(*PinResponse)(nil),                // 98: tidemark.v1.PinResponse
-	(*ReleaseResponse)(nil),            // 99: tidemark.v1.ReleaseResponse
-	(*Ownership)(nil),                  // 100: tidemark.v1.Ownership
-	(*NodeStatus)(nil),                 // 101: tidemark.v1.NodeStatus
-	(*ListSuspectsResponse)(nil),       // 102: tidemark.v1.ListSuspectsResponse
-	(*ListHoldsResponse)(nil),          // 103: tidemark.v1.ListHoldsResponse
-	(*ListSnapshotsResponse)(nil),      // 104: tidemark.v1.ListSnapshotsResponse
-	(*ListNamespacesResponse)(nil),     // 105: tidemark.v1.ListNamespacesResponse
+	(*SearchHoldsRequest)(nil),         // 7: tidemark.v1.SearchHoldsRequest
+	(*SearchHoldsResponse)(nil),        // 8: tidemark.v1.SearchHoldsResponse
+	(*Trace)(nil),                      // 9: tidemark.v1.Trace
+	(*CheckCopyRequest)(nil),           // 10: tidemark.v1.CheckCopyRequest
+	(*LookUpHoldRequest)(nil),          // 11: tidemark.v1.LookUpHoldRequest
+	(*LookUpHoldResponse)(nil),         // 12: tidemark.v1.LookUpHoldResponse
+	(*ExpireForwardsRequest)(nil),      // 13: tidemark.v1.ExpireForwardsRequest
+	(*ExpireForwardsResponse)(nil),     // 14: tidemark.v1.ExpireForwardsResponse
+	(*PinForLinkRequest)(nil),          // 15: tidemark.v1.PinForLinkRequest
+	(*ReleaseLinkRequest)(nil),         // 16: tidemark.v1.ReleaseLinkRequest
+	(*GetOwnershipRequest)(nil),        // 17: tidemark.v1.GetOwnershipRequest
+	(*WriteFinalRecordRequest)(nil),    // 18: tidemark.v1.WriteFinalRecordRequest
+	(*WriteFinalRecordResponse)(nil),   // 19: tidemark.v1.WriteFinalRecordResponse
+	(*CountShardsRequest)(nil),         // 20: tidemark.v1.CountShardsRequest
+	(*CountShardsResponse)(nil),        // 21: tidemark.v1.CountShardsResponse
+	(*ShardLoad)(nil),                  // 22: tidemark.v1.ShardLoad
+	(*CompareLoadsResponse)(nil),       // 23: tidemark.v1.CompareLoadsResponse
+	(*JoinShardRequest)(nil),           // 24: tidemark.v1.JoinShardRequest
+	(*JoinShardResponse)(nil),          // 25: tidemark.v1.JoinShardResponse
+	(*RefuseHolderRequest)(nil),        // 26: tidemark.v1.RefuseHolderRequest
+	(*RefuseHolderResponse)(nil),       // 27: tidemark.v1.RefuseHolderResponse
+	(*ListHostsRequest)(nil),           // 28: tidemark.v1.ListHostsRequest
+	(*ListHostsResponse)(nil),          // 29: tidemark.v1.ListHostsResponse
+	(*RecoverShardRequest)(nil),        // 30: tidemark.v1.RecoverShardRequest
+	(*RecoverShardResponse)(nil),       // 31: tidemark.v1.RecoverShardResponse
+	(*Link)(nil),                       // 32: tidemark.v1.Link
+	(*ResyncRequest)(nil),              // 33: tidemark.v1.ResyncRequest
+	(*ResyncResponse)(nil),             // 34: tidemark.v1.ResyncResponse
+	(*FindLinksRequest)(nil),           // 35: tidemark.v1.FindLinksRequest
+	(*FindLinksResponse)(nil),          // 36: tidemark.v1.FindLinksResponse
+	(*RecordChallenge)(nil),            // 37: tidemark.v1.RecordChallenge
+	(*DescribeNodeRequest)(nil),        // 38: tidemark.v1.DescribeNodeRequest
+	(*AnswerProbeRequest)(nil),         // 39: tidemark.v1.AnswerProbeRequest
+	(*AnswerProbeResponse)(nil),        // 40: tidemark.v1.AnswerProbeResponse
+	(*WitnessRequest)(nil),             // 41: tidemark.v1.WitnessRequest
+	(*WitnessResponse)(nil),            // 42: tidemark.v1.WitnessResponse
+	(*ReadReferencesRequest)(nil),      // 43: tidemark.v1.ReadReferencesRequest
+	(*ReadReferencesResponse)(nil),     // 44: tidemark.v1.ReadReferencesResponse
+	(*References)(nil),                 // 45: tidemark.v1.References
+	(*FindHoldsRequest)(nil),           // 46: tidemark.v1.FindHoldsRequest
+	(*FindHoldsResponse)(nil),          // 47: tidemark.v1.FindHoldsResponse
+	(*ReadHoldersRequest)(nil),         // 48: tidemark.v1.ReadHoldersRequest
+	(*ReadHoldersResponse)(nil),        // 49: tidemark.v1.ReadHoldersResponse
+	(*WeighHoldersRequest)(nil),        // 50: tidemark.v1.WeighHoldersRequest
+	(*Intent)(nil),                     // 51: tidemark.v1.Intent
+	(*IntentResponse)(nil),             // 52: tidemark.v1.IntentResponse
+	(*UsageReport)(nil),                // 53: tidemark.v1.UsageReport
+	(*AccountReport)(nil),              // 54: tidemark.v1.AccountReport
+	(*UsageWant)(nil),                  // 55: tidemark.v1.UsageWant
+	(*UsageReply)(nil),                 // 56: tidemark.v1.UsageReply
+	(*AccountReply)(nil),               // 57: tidemark.v1.AccountReply
+	(*WantAnswer)(nil),                 // 58: tidemark.v1.WantAnswer
+	(*AccountPolicy)(nil),              // 59: tidemark.v1.AccountPolicy
+	(*SyncUsageRequest)(nil),           // 60: tidemark.v1.SyncUsageRequest
+	(*SyncUsageResponse)(nil),          // 61: tidemark.v1.SyncUsageResponse
+	(*ReadRetentionRequest)(nil),       // 62: tidemark.v1.ReadRetentionRequest
+	(*ReadRetentionResponse)(nil),      // 63: tidemark.v1.ReadRetentionResponse
+	(*ReadClockRequest)(nil),           // 64: tidemark.v1.ReadClockRequest
+	(*ReadClockResponse)(nil),          // 65: tidemark.v1.ReadClockResponse
+	(*CheckKeptRequest)(nil),           // 66: tidemark.v1.CheckKeptRequest
+	(*CheckKeptResponse)(nil),          // 67: tidemark.v1.CheckKeptResponse
+	(*ReportLossesRequest)(nil),        // 68: tidemark.v1.ReportLossesRequest
+	(*ReportLossesResponse)(nil),       // 69: tidemark.v1.ReportLossesResponse
+	(*ConfirmLossesRequest)(nil),       // 70: tidemark.v1.ConfirmLossesRequest
+	(*ConfirmLossesResponse)(nil),      // 71: tidemark.v1.ConfirmLossesResponse
+	(*ConfirmSuccessorsRequest)(nil),   // 72: tidemark.v1.ConfirmSuccessorsRequest
+	(*ConfirmSuccessorsResponse)(nil),  // 73: tidemark.v1.ConfirmSuccessorsResponse
+	(*DeleteDueRequest)(nil),           // 74: tidemark.v1.DeleteDueRequest
+	(*Succession)(nil),                 // 75: tidemark.v1.Succession
+	(*DeleteDueResponse)(nil),          // 76: tidemark.v1.DeleteDueResponse
+	(*ClearSnapshotsRequest)(nil),      // 77: tidemark.v1.ClearSnapshotsRequest
+	(*ClearSnapshotsResponse)(nil),     // 78: tidemark.v1.ClearSnapshotsResponse
+	(*ListShardHoldsRequest)(nil),      // 79: tidemark.v1.ListShardHoldsRequest
+	(*ListShardNamespacesRequest)(nil), // 80: tidemark.v1.ListShardNamespacesRequest
+	(*ListShardSnapshotsRequest)(nil),  // 81: tidemark.v1.ListShardSnapshotsRequest
+	(*SearchHoldsResponse_Match)(nil),  // 82: tidemark.v1.SearchHoldsResponse.Match
+	nil,                                // 83: tidemark.v1.ResyncRequest.HolderIdsEntry
+	(*ResyncRequest_Moved)(nil),        // 84: tidemark.v1.ResyncRequest.Moved
+	nil,                                // 85: tidemark.v1.ResyncResponse.ReplacedByEntry
+	nil,                                // 86: tidemark.v1.ResyncResponse.LostExpiriesEntry
+	nil,                                // 87: tidemark.v1.ReadHoldersResponse.HoldersEntry
+	nil,                                // 88: tidemark.v1.ConfirmSuccessorsResponse.DeletedEntry
+	(*AddLayersRequest)(nil),           // 89: tidemark.v1.AddLayersRequest
+	(*Terms)(nil),                      // 90: tidemark.v1.Terms
+	(*Dropped)(nil),                    // 91: tidemark.v1.Dropped
+	(*Relative)(nil),                   // 92: tidemark.v1.Relative
+	(*Hold)(nil),                       // 93: tidemark.v1.Hold
+	(*Quota)(nil),                      // 94: tidemark.v1.Quota
+	(*RetentionRule)(nil),              // 95: tidemark.v1.RetentionRule
+	(*Snapshot)(nil),                   // 96: tidemark.v1.Snapshot
+	(*ListHoldsRequest)(nil),           // 97: tidemark.v1.ListHoldsRequest
+	(*ListNamespacesRequest)(nil),      // 98: tidemark.v1.ListNamespacesRequest
+	(*ListSnapshotsRequest)(nil),       // 99: tidemark.v1.ListSnapshotsRequest
+	(*Holder)(nil),                     // 100: tidemark.v1.Holder
+	(*AddLayersResponse)(nil),          // 101: tidemark.v1.AddLayersResponse
+	(*PinResponse)(nil),                // 102: tidemark.v1.PinResponse
+	(*ReleaseResponse)(nil),            // 103: tidemark.v1.ReleaseResponse
+	(*Ownership)(nil),                  // 104: tidemark.v1.Ownership
+	(*NodeStatus)(nil),                 // 105: tidemark.v1.NodeStatus
+	(*ListSuspectsResponse)(nil),       // 106: tidemark.v1.ListSuspectsResponse
+	(*ListHoldsResponse)(nil),          // 107: tidemark.v1.ListHoldsResponse
+	(*ListSnapshotsResponse)(nil),      // 108: tidemark.v1.ListSnapshotsResponse
+	(*ListNamespacesResponse)(nil),     // 109: tidemark.v1.ListNamespacesResponse
 }
 var file_peer_proto_depIdxs = []int32{
-	85,  // 0: tidemark.v1.AddForwardedRequest.request:type_name -> tidemark.v1.AddLayersRequest
-	86,  // 1: tidemark.v1.AddForwardedRequest.terms:type_name -> tidemark.v1.Terms
+	89,  // 0: tidemark.v1.AddForwardedRequest.request:type_name -> tidemark.v1.AddLayersRequest
+	90,  // 1: tidemark.v1.AddForwardedRequest.terms:type_name -> tidemark.v1.Terms
 	4,   // 2: tidemark.v1.ReportMovesRequest.moves:type_name -> tidemark.v1.WriterMove
 	4,   // 3: tidemark.v1.ListMovesRequest.released:type_name -> tidemark.v1.WriterMove
 	4,   // 4: tidemark.v1.ListMovesResponse.moves:type_name -> tidemark.v1.WriterMove
-	86,  // 5: tidemark.v1.LookUpHoldResponse.terms:type_name -> tidemark.v1.Terms
-	19,  // 6: tidemark.v1.CompareLoadsResponse.loads:type_name -> tidemark.v1.ShardLoad
-	87,  // 7: tidemark.v1.RecoverShardResponse.dropped:type_name -> tidemark.v1.Dropped
-	29,  // 8: tidemark.v1.ResyncRequest.links:type_name -> tidemark.v1.Link
-	79,  // 9: tidemark.v1.ResyncRequest.holder_ids:type_name -> tidemark.v1.ResyncRequest.HolderIdsEntry
-	80,  // 10: tidemark.v1.ResyncRequest.moved:type_name -> tidemark.v1.ResyncRequest.Moved
-	29,  // 11: tidemark.v1.ResyncResponse.unheld:type_name -> tidemark.v1.Link
-	29,  // 12: tidemark.v1.ResyncResponse.broken:type_name -> tidemark.v1.Link
-	81,  // 13: tidemark.v1.ResyncResponse.replaced_by:type_name -> tidemark.v1.ResyncResponse.ReplacedByEntry
-	29,  // 14: tidemark.v1.ResyncResponse.parents_gone:type_name -> tidemark.v1.Link
-	82,  // 15: tidemark.v1.ResyncResponse.lost_expiries:type_name -> tidemark.v1.ResyncResponse.LostExpiriesEntry
-	29,  // 16: tidemark.v1.FindLinksRequest.links:type_name -> tidemark.v1.Link
-	34,  // 17: tidemark.v1.FindLinksRequest.challenge:type_name -> tidemark.v1.RecordChallenge
-	29,  // 18: tidemark.v1.FindLinksResponse.present:type_name -> tidemark.v1.Link
-	34,  // 19: tidemark.v1.FindLinksResponse.challenge:type_name -> tidemark.v1.RecordChallenge
-	42,  // 20: tidemark.v1.ReadReferencesResponse.references:type_name -> tidemark.v1.References
-	88,  // 21: tidemark.v1.References.relative:type_name -> tidemark.v1.Relative
-	89,  // 22: tidemark.v1.FindHoldsResponse.holds:type_name -> tidemark.v1.Hold
-	83,  // 23: tidemark.v1.ReadHoldersResponse.holders:type_name -> tidemark.v1.ReadHoldersResponse.HoldersEntry
-	51,  // 24: tidemark.v1.UsageReport.accounts:type_name -> tidemark.v1.AccountReport
-	52,  // 25: tidemark.v1.AccountReport.wants:type_name -> tidemark.v1.UsageWant
-	54,  // 26: tidemark.v1.UsageReply.accounts:type_name -> tidemark.v1.AccountReply
-	56,  // 27: tidemark.v1.UsageReply.policies:type_name -> tidemark.v1.AccountPolicy
-	55,  // 28: tidemark.v1.AccountReply.answers:type_name -> tidemark.v1.WantAnswer
-	56,  // 29: tidemark.v1.AccountReply.policy:type_name -> tidemark.v1.AccountPolicy
-	90,  // 30: tidemark.v1.AccountPolicy.quota:type_name -> tidemark.v1.Quota
-	91,  // 31: tidemark.v1.ReadRetentionResponse.rule:type_name -> tidemark.v1.RetentionRule
-	72,  // 32: tidemark.v1.CheckKeptRequest.successions:type_name -> tidemark.v1.Succession
-	92,  // 33: tidemark.v1.ConfirmSuccessorsResponse.snapshots:type_name -> tidemark.v1.Snapshot
-	84,  // 34: tidemark.v1.ConfirmSuccessorsResponse.deleted:type_name -> tidemark.v1.ConfirmSuccessorsResponse.DeletedEntry
-	72,  // 35: tidemark.v1.DeleteDueRequest.successions:type_name -> tidemark.v1.Succession
-	48,  // 36: tidemark.v1.ClearSnapshotsRequest.intents:type_name -> tidemark.v1.Intent
-	93,  // 37: tidemark.v1.ListShardHoldsRequest.request:type_name -> tidemark.v1.ListHoldsRequest
-	94,  // 38: tidemark.v1.ListShardNamespacesRequest.request:type_name -> tidemark.v1.ListNamespacesRequest
-	95,  // 39: tidemark.v1.ListShardSnapshotsRequest.request:type_name -> tidemark.v1.ListSnapshotsRequest
-	96,  // 40: tidemark.v1.ReadHoldersResponse.HoldersEntry.value:type_name -> tidemark.v1.Holder
-	0,   // 41: tidemark.v1.PeerService.AddForwarded:input_type -> tidemark.v1.AddForwardedRequest
-	10,  // 42: tidemark.v1.PeerService.ExpireForwards:input_type -> tidemark.v1.ExpireForwardsRequest
-	12,  // 43: tidemark.v1.PeerService.PinForLink:input_type -> tidemark.v1.PinForLinkRequest
-	13,  // 44: tidemark.v1.PeerService.ReleaseLink:input_type -> tidemark.v1.ReleaseLinkRequest
-	17,  // 45: tidemark.v1.PeerService.CountShards:input_type -> tidemark.v1.CountShardsRequest
-	19,  // 46: tidemark.v1.PeerService.CompareLoads:input_type -> tidemark.v1.ShardLoad
-	21,  // 47: tidemark.v1.PeerService.JoinShard:input_type -> tidemark.v1.JoinShardRequest
-	23,  // 48: tidemark.v1.PeerService.RefuseHolder:input_type -> tidemark.v1.RefuseHolderRequest
-	25,  // 49: tidemark.v1.PeerService.ListHosts:input_type -> tidemark.v1.ListHostsRequest
-	14,  // 50: tidemark.v1.PeerService.GetOwnership:input_type -> tidemark.v1.GetOwnershipRequest
-	15,  // 51: tidemark.v1.PeerService.WriteFinalRecord:input_type -> tidemark.v1.WriteFinalRecordRequest
-	27,  // 52: tidemark.v1.PeerService.RecoverShard:input_type -> tidemark.v1.RecoverShardRequest
-	30,  // 53: tidemark.v1.PeerService.Resync:input_type -> tidemark.v1.ResyncRequest
-	32,  // 54: tidemark.v1.PeerService.FindLinks:input_type -> tidemark.v1.FindLinksRequest
-	36,  // 55: tidemark.v1.PeerService.AnswerProbe:input_type -> tidemark.v1.AnswerProbeRequest
-	38,  // 56: tidemark.v1.PeerService.Witness:input_type -> tidemark.v1.WitnessRequest
-	35,  // 57: tidemark.v1.PeerService.DescribeNode:input_type -> tidemark.v1.DescribeNodeRequest
-	40,  // 58: tidemark.v1.PeerService.ReadReferences:input_type -> tidemark.v1.ReadReferencesRequest
-	43,  // 59: tidemark.v1.PeerService.FindHolds:input_type -> tidemark.v1.FindHoldsRequest
-	45,  // 60: tidemark.v1.PeerService.ReadHolders:input_type -> tidemark.v1.ReadHoldersRequest
-	47,  // 61: tidemark.v1.PeerService.WeighHolders:input_type -> tidemark.v1.WeighHoldersRequest
-	1,   // 62: tidemark.v1.PeerService.LookUpAge:input_type -> tidemark.v1.LookUpAgeRequest
-	2,   // 63: tidemark.v1.PeerService.ReportMoves:input_type -> tidemark.v1.ReportMovesRequest
-	5,   // 64: tidemark.v1.PeerService.ListMoves:input_type -> tidemark.v1.ListMovesRequest
-	7,   // 65: tidemark.v1.PeerService.CheckCopy:input_type -> tidemark.v1.CheckCopyRequest
-	8,   // 66: tidemark.v1.PeerService.LookUpHold:input_type -> tidemark.v1.LookUpHoldRequest
-	48,  // 67: tidemark.v1.PeerService.PrepareSnapshot:input_type -> tidemark.v1.Intent
-	48,  // 68: tidemark.v1.PeerService.ClearSnapshot:input_type -> tidemark.v1.Intent
-	50,  // 69: tidemark.v1.PeerService.ReportUsage:input_type -> tidemark.v1.UsageReport
-	57,  // 70: tidemark.v1.PeerService.SyncUsage:input_type -> tidemark.v1.SyncUsageRequest
-	59,  // 71: tidemark.v1.PeerService.ReadRetention:input_type -> tidemark.v1.ReadRetentionRequest
-	61,  // 72: tidemark.v1.PeerService.ReadClock:input_type -> tidemark.v1.ReadClockRequest
-	63,  // 73: tidemark.v1.PeerService.CheckKept:input_type -> tidemark.v1.CheckKeptRequest
-	69,  // 74: tidemark.v1.PeerService.ConfirmSuccessors:input_type -> tidemark.v1.ConfirmSuccessorsRequest
-	65,  // 75: tidemark.v1.PeerService.ReportLosses:input_type -> tidemark.v1.ReportLossesRequest
-	67,  // 76: tidemark.v1.PeerService.ConfirmLosses:input_type -> tidemark.v1.ConfirmLossesRequest
-	71,  // 77: tidemark.v1.PeerService.DeleteDue:input_type -> tidemark.v1.DeleteDueRequest
-	74,  // 78: tidemark.v1.PeerService.ClearSnapshots:input_type -> tidemark.v1.ClearSnapshotsRequest
-	76,  // 79: tidemark.v1.PeerService.ListShardHolds:input_type -> tidemark.v1.ListShardHoldsRequest
-	78,  // 80: tidemark.v1.PeerService.ListShardSnapshots:input_type -> tidemark.v1.ListShardSnapshotsRequest
-	77,  // 81: tidemark.v1.PeerService.ListShardNamespaces:input_type -> tidemark.v1.ListShardNamespacesRequest
-	97,  // 82: tidemark.v1.PeerService.AddForwarded:output_type -> tidemark.v1.AddLayersResponse
-	11,  // 83: tidemark.v1.PeerService.ExpireForwards:output_type -> tidemark.v1.ExpireForwardsResponse
-	98,  // 84: tidemark.v1.PeerService.PinForLink:output_type -> tidemark.v1.PinResponse
-	99,  // 85: tidemark.v1.PeerService.ReleaseLink:output_type -> tidemark.v1.ReleaseResponse
-	18,  // 86: tidemark.v1.PeerService.CountShards:output_type -> tidemark.v1.CountShardsResponse
-	20,  // 87: tidemark.v1.PeerService.CompareLoads:output_type -> tidemark.v1.CompareLoadsResponse
-	22,  // 88: tidemark.v1.PeerService.JoinShard:output_type -> tidemark.v1.JoinShardResponse
-	24,  // 89: tidemark.v1.PeerService.RefuseHolder:output_type -> tidemark.v1.RefuseHolderResponse
-	26,  // 90: tidemark.v1.PeerService.ListHosts:output_type -> tidemark.v1.ListHostsResponse
-	100, // 91: tidemark.v1.PeerService.GetOwnership:output_type -> tidemark.v1.Ownership
-	16,  // 92: tidemark.v1.PeerService.WriteFinalRecord:output_type -> tidemark.v1.WriteFinalRecordResponse
-	28,  // 93: tidemark.v1.PeerService.RecoverShard:output_type -> tidemark.v1.RecoverShardResponse
-	31,  // 94: tidemark.v1.PeerService.Resync:output_type -> tidemark.v1.ResyncResponse
-	33,  // 95: tidemark.v1.PeerService.FindLinks:output_type -> tidemark.v1.FindLinksResponse
-	37,  // 96: tidemark.v1.PeerService.AnswerProbe:output_type -> tidemark.v1.AnswerProbeResponse
-	39,  // 97: tidemark.v1.PeerService.Witness:output_type -> tidemark.v1.WitnessResponse
-	101, // 98: tidemark.v1.PeerService.DescribeNode:output_type -> tidemark.v1.NodeStatus
-	41,  // 99: tidemark.v1.PeerService.ReadReferences:output_type -> tidemark.v1.ReadReferencesResponse
-	44,  // 100: tidemark.v1.PeerService.FindHolds:output_type -> tidemark.v1.FindHoldsResponse
-	46,  // 101: tidemark.v1.PeerService.ReadHolders:output_type -> tidemark.v1.ReadHoldersResponse
-	102, // 102: tidemark.v1.PeerService.WeighHolders:output_type -> tidemark.v1.ListSuspectsResponse
-	92,  // 103: tidemark.v1.PeerService.LookUpAge:output_type -> tidemark.v1.Snapshot
-	3,   // 104: tidemark.v1.PeerService.ReportMoves:output_type -> tidemark.v1.ReportMovesResponse
-	6,   // 105: tidemark.v1.PeerService.ListMoves:output_type -> tidemark.v1.ListMovesResponse
-	92,  // 106: tidemark.v1.PeerService.CheckCopy:output_type -> tidemark.v1.Snapshot
-	9,   // 107: tidemark.v1.PeerService.LookUpHold:output_type -> tidemark.v1.LookUpHoldResponse
-	49,  // 108: tidemark.v1.PeerService.PrepareSnapshot:output_type -> tidemark.v1.IntentResponse
-	49,  // 109: tidemark.v1.PeerService.ClearSnapshot:output_type -> tidemark.v1.IntentResponse
-	53,  // 110: tidemark.v1.PeerService.ReportUsage:output_type -> tidemark.v1.UsageReply
-	58,  // 111: tidemark.v1.PeerService.SyncUsage:output_type -> tidemark.v1.SyncUsageResponse
-	60,  // 112: tidemark.v1.PeerService.ReadRetention:output_type -> tidemark.v1.ReadRetentionResponse
-	62,  // 113: tidemark.v1.PeerService.ReadClock:output_type -> tidemark.v1.ReadClockResponse
-	64,  // 114: tidemark.v1.PeerService.CheckKept:output_type -> tidemark.v1.CheckKeptResponse
-	70,  // 115: tidemark.v1.PeerService.ConfirmSuccessors:output_type -> tidemark.v1.ConfirmSuccessorsResponse
-	66,  // 116: tidemark.v1.PeerService.ReportLosses:output_type -> tidemark.v1.ReportLossesResponse
-	68,  // 117: tidemark.v1.PeerService.ConfirmLosses:output_type -> tidemark.v1.ConfirmLossesResponse
-	73,  // 118: tidemark.v1.PeerService.DeleteDue:output_type -> tidemark.v1.DeleteDueResponse
-	75,  // 119: tidemark.v1.PeerService.ClearSnapshots:output_type -> tidemark.v1.ClearSnapshotsResponse
-	103, // 120: tidemark.v1.PeerService.ListShardHolds:output_type -> tidemark.v1.ListHoldsResponse
-	104, // 121: tidemark.v1.PeerService.ListShardSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
-	105, // 122: tidemark.v1.PeerService.ListShardNamespaces:output_type -> tidemark.v1.ListNamespacesResponse
-	82,  // [82:123] is the sub-list for method output_type
-	41,  // [41:82] is the sub-list for method input_type
-	41,  // [41:41] is the sub-list for extension type_name
-	41,  // [41:41] is the sub-list for extension extendee
-	0,   // [0:41] is the sub-list for field type_name
+	9,   // 5: tidemark.v1.SearchHoldsRequest.traces:type_name -> tidemark.v1.Trace
+	82,  // 6: tidemark.v1.SearchHoldsResponse.matches:type_name -> tidemark.v1.SearchHoldsResponse.Match
+	90,  // 7: tidemark.v1.LookUpHoldResponse.terms:type_name -> tidemark.v1.Terms
+	22,  // 8: tidemark.v1.CompareLoadsResponse.loads:type_name -> tidemark.v1.ShardLoad
+	91,  // 9: tidemark.v1.RecoverShardResponse.dropped:type_name -> tidemark.v1.Dropped
+	32,  // 10: tidemark.v1.ResyncRequest.links:type_name -> tidemark.v1.Link
+	83,  // 11: tidemark.v1.ResyncRequest.holder_ids:type_name -> tidemark.v1.ResyncRequest.HolderIdsEntry
+	84,  // 12: tidemark.v1.ResyncRequest.moved:type_name -> tidemark.v1.ResyncRequest.Moved
+	32,  // 13: tidemark.v1.ResyncResponse.unheld:type_name -> tidemark.v1.Link
+	32,  // 14: tidemark.v1.ResyncResponse.broken:type_name -> tidemark.v1.Link
+	85,  // 15: tidemark.v1.ResyncResponse.replaced_by:type_name -> tidemark.v1.ResyncResponse.ReplacedByEntry
+	32,  // 16: tidemark.v1.ResyncResponse.parents_gone:type_name -> tidemark.v1.Link
+	86,  // 17: tidemark.v1.ResyncResponse.lost_expiries:type_name -> tidemark.v1.ResyncResponse.LostExpiriesEntry
+	32,  // 18: tidemark.v1.FindLinksRequest.links:type_name -> tidemark.v1.Link
+	37,  // 19: tidemark.v1.FindLinksRequest.challenge:type_name -> tidemark.v1.RecordChallenge
+	32,  // 20: tidemark.v1.FindLinksResponse.present:type_name -> tidemark.v1.Link
+	37,  // 21: tidemark.v1.FindLinksResponse.challenge:type_name -> tidemark.v1.RecordChallenge
+	45,  // 22: tidemark.v1.ReadReferencesResponse.references:type_name -> tidemark.v1.References
+	92,  // 23: tidemark.v1.References.relative:type_name -> tidemark.v1.Relative
+	93,  // 24: tidemark.v1.FindHoldsResponse.holds:type_name -> tidemark.v1.Hold
+	87,  // 25: tidemark.v1.ReadHoldersResponse.holders:type_name -> tidemark.v1.ReadHoldersResponse.HoldersEntry
+	54,  // 26: tidemark.v1.UsageReport.accounts:type_name -> tidemark.v1.AccountReport
+	55,  // 27: tidemark.v1.AccountReport.wants:type_name -> tidemark.v1.UsageWant
+	57,  // 28: tidemark.v1.UsageReply.accounts:type_name -> tidemark.v1.AccountReply
+	59,  // 29: tidemark.v1.UsageReply.policies:type_name -> tidemark.v1.AccountPolicy
+	58,  // 30: tidemark.v1.AccountReply.answers:type_name -> tidemark.v1.WantAnswer
+	59,  // 31: tidemark.v1.AccountReply.policy:type_name -> tidemark.v1.AccountPolicy
+	94,  // 32: tidemark.v1.AccountPolicy.quota:type_name -> tidemark.v1.Quota
+	95,  // 33: tidemark.v1.ReadRetentionResponse.rule:type_name -> tidemark.v1.RetentionRule
+	75,  // 34: tidemark.v1.CheckKeptRequest.successions:type_name -> tidemark.v1.Succession
+	96,  // 35: tidemark.v1.ConfirmSuccessorsResponse.snapshots:type_name -> tidemark.v1.Snapshot
+	88,  // 36: tidemark.v1.ConfirmSuccessorsResponse.deleted:type_name -> tidemark.v1.ConfirmSuccessorsResponse.DeletedEntry
+	75,  // 37: tidemark.v1.DeleteDueRequest.successions:type_name -> tidemark.v1.Succession
+	51,  // 38: tidemark.v1.ClearSnapshotsRequest.intents:type_name -> tidemark.v1.Intent
+	97,  // 39: tidemark.v1.ListShardHoldsRequest.request:type_name -> tidemark.v1.ListHoldsRequest
+	98,  // 40: tidemark.v1.ListShardNamespacesRequest.request:type_name -> tidemark.v1.ListNamespacesRequest
+	99,  // 41: tidemark.v1.ListShardSnapshotsRequest.request:type_name -> tidemark.v1.ListSnapshotsRequest
+	100, // 42: tidemark.v1.ReadHoldersResponse.HoldersEntry.value:type_name -> tidemark.v1.Holder
+	0,   // 43: tidemark.v1.PeerService.AddForwarded:input_type -> tidemark.v1.AddForwardedRequest
+	13,  // 44: tidemark.v1.PeerService.ExpireForwards:input_type -> tidemark.v1.ExpireForwardsRequest
+	15,  // 45: tidemark.v1.PeerService.PinForLink:input_type -> tidemark.v1.PinForLinkRequest
+	16,  // 46: tidemark.v1.PeerService.ReleaseLink:input_type -> tidemark.v1.ReleaseLinkRequest
+	20,  // 47: tidemark.v1.PeerService.CountShards:input_type -> tidemark.v1.CountShardsRequest
+	22,  // 48: tidemark.v1.PeerService.CompareLoads:input_type -> tidemark.v1.ShardLoad
+	24,  // 49: tidemark.v1.PeerService.JoinShard:input_type -> tidemark.v1.JoinShardRequest
+	26,  // 50: tidemark.v1.PeerService.RefuseHolder:input_type -> tidemark.v1.RefuseHolderRequest
+	28,  // 51: tidemark.v1.PeerService.ListHosts:input_type -> tidemark.v1.ListHostsRequest
+	17,  // 52: tidemark.v1.PeerService.GetOwnership:input_type -> tidemark.v1.GetOwnershipRequest
+	18,  // 53: tidemark.v1.PeerService.WriteFinalRecord:input_type -> tidemark.v1.WriteFinalRecordRequest
+	30,  // 54: tidemark.v1.PeerService.RecoverShard:input_type -> tidemark.v1.RecoverShardRequest
+	33,  // 55: tidemark.v1.PeerService.Resync:input_type -> tidemark.v1.ResyncRequest
+	35,  // 56: tidemark.v1.PeerService.FindLinks:input_type -> tidemark.v1.FindLinksRequest
+	39,  // 57: tidemark.v1.PeerService.AnswerProbe:input_type -> tidemark.v1.AnswerProbeRequest
+	41,  // 58: tidemark.v1.PeerService.Witness:input_type -> tidemark.v1.WitnessRequest
+	38,  // 59: tidemark.v1.PeerService.DescribeNode:input_type -> tidemark.v1.DescribeNodeRequest
+	43,  // 60: tidemark.v1.PeerService.ReadReferences:input_type -> tidemark.v1.ReadReferencesRequest
+	46,  // 61: tidemark.v1.PeerService.FindHolds:input_type -> tidemark.v1.FindHoldsRequest
+	48,  // 62: tidemark.v1.PeerService.ReadHolders:input_type -> tidemark.v1.ReadHoldersRequest
+	50,  // 63: tidemark.v1.PeerService.WeighHolders:input_type -> tidemark.v1.WeighHoldersRequest
+	1,   // 64: tidemark.v1.PeerService.LookUpAge:input_type -> tidemark.v1.LookUpAgeRequest
+	2,   // 65: tidemark.v1.PeerService.ReportMoves:input_type -> tidemark.v1.ReportMovesRequest
+	5,   // 66: tidemark.v1.PeerService.ListMoves:input_type -> tidemark.v1.ListMovesRequest
+	7,   // 67: tidemark.v1.PeerService.SearchHolds:input_type -> tidemark.v1.SearchHoldsRequest
+	10,  // 68: tidemark.v1.PeerService.CheckCopy:input_type -> tidemark.v1.CheckCopyRequest
+	11,  // 69: tidemark.v1.PeerService.LookUpHold:input_type -> tidemark.v1.LookUpHoldRequest
+	51,  // 70: tidemark.v1.PeerService.PrepareSnapshot:input_type -> tidemark.v1.Intent
+	51,  // 71: tidemark.v1.PeerService.ClearSnapshot:input_type -> tidemark.v1.Intent
+	53,  // 72: tidemark.v1.PeerService.ReportUsage:input_type -> tidemark.v1.UsageReport
+	60,  // 73: tidemark.v1.PeerService.SyncUsage:input_type -> tidemark.v1.SyncUsageRequest
+	62,  // 74: tidemark.v1.PeerService.ReadRetention:input_type -> tidemark.v1.ReadRetentionRequest
+	64,  // 75: tidemark.v1.PeerService.ReadClock:input_type -> tidemark.v1.ReadClockRequest
+	66,  // 76: tidemark.v1.PeerService.CheckKept:input_type -> tidemark.v1.CheckKeptRequest
+	72,  // 77: tidemark.v1.PeerService.ConfirmSuccessors:input_type -> tidemark.v1.ConfirmSuccessorsRequest
+	68,  // 78: tidemark.v1.PeerService.ReportLosses:input_type -> tidemark.v1.ReportLossesRequest
+	70,  // 79: tidemark.v1.PeerService.ConfirmLosses:input_type -> tidemark.v1.ConfirmLossesRequest
+	74,  // 80: tidemark.v1.PeerService.DeleteDue:input_type -> tidemark.v1.DeleteDueRequest
+	77,  // 81: tidemark.v1.PeerService.ClearSnapshots:input_type -> tidemark.v1.ClearSnapshotsRequest
+	79,  // 82: tidemark.v1.PeerService.ListShardHolds:input_type -> tidemark.v1.ListShardHoldsRequest
+	81,  // 83: tidemark.v1.PeerService.ListShardSnapshots:input_type -> tidemark.v1.ListShardSnapshotsRequest
+	80,  // 84: tidemark.v1.PeerService.ListShardNamespaces:input_type -> tidemark.v1.ListShardNamespacesRequest
+	101, // 85: tidemark.v1.PeerService.AddForwarded:output_type -> tidemark.v1.AddLayersResponse
+	14,  // 86: tidemark.v1.PeerService.ExpireForwards:output_type -> tidemark.v1.ExpireForwardsResponse
+	102, // 87: tidemark.v1.PeerService.PinForLink:output_type -> tidemark.v1.PinResponse
+	103, // 88: tidemark.v1.PeerService.ReleaseLink:output_type -> tidemark.v1.ReleaseResponse
+	21,  // 89: tidemark.v1.PeerService.CountShards:output_type -> tidemark.v1.CountShardsResponse
+	23,  // 90: tidemark.v1.PeerService.CompareLoads:output_type -> tidemark.v1.CompareLoadsResponse
+	25,  // 91: tidemark.v1.PeerService.JoinShard:output_type -> tidemark.v1.JoinShardResponse
+	27,  // 92: tidemark.v1.PeerService.RefuseHolder:output_type -> tidemark.v1.RefuseHolderResponse
+	29,  // 93: tidemark.v1.PeerService.ListHosts:output_type -> tidemark.v1.ListHostsResponse
+	104, // 94: tidemark.v1.PeerService.GetOwnership:output_type -> tidemark.v1.Ownership
+	19,  // 95: tidemark.v1.PeerService.WriteFinalRecord:output_type -> tidemark.v1.WriteFinalRecordResponse
+	31,  // 96: tidemark.v1.PeerService.RecoverShard:output_type -> tidemark.v1.RecoverShardResponse
+	34,  // 97: tidemark.v1.PeerService.Resync:output_type -> tidemark.v1.ResyncResponse
+	36,  // 98: tidemark.v1.PeerService.FindLinks:output_type -> tidemark.v1.FindLinksResponse
+	40,  // 99: tidemark.v1.PeerService.AnswerProbe:output_type -> tidemark.v1.AnswerProbeResponse
+	42,  // 100: tidemark.v1.PeerService.Witness:output_type -> tidemark.v1.WitnessResponse
+	105, // 101: tidemark.v1.PeerService.DescribeNode:output_type -> tidemark.v1.NodeStatus
+	44,  // 102: tidemark.v1.PeerService.ReadReferences:output_type -> tidemark.v1.ReadReferencesResponse
+	47,  // 103: tidemark.v1.PeerService.FindHolds:output_type -> tidemark.v1.FindHoldsResponse
+	49,  // 104: tidemark.v1.PeerService.ReadHolders:output_type -> tidemark.v1.ReadHoldersResponse
+	106, // 105: tidemark.v1.PeerService.WeighHolders:output_type -> tidemark.v1.ListSuspectsResponse
+	96,  // 106: tidemark.v1.PeerService.LookUpAge:output_type -> tidemark.v1.Snapshot
+	3,   // 107: tidemark.v1.PeerService.ReportMoves:output_type -> tidemark.v1.ReportMovesResponse
+	6,   // 108: tidemark.v1.PeerService.ListMoves:output_type -> tidemark.v1.ListMovesResponse
+	8,   // 109: tidemark.v1.PeerService.SearchHolds:output_type -> tidemark.v1.SearchHoldsResponse
+	96,  // 110: tidemark.v1.PeerService.CheckCopy:output_type -> tidemark.v1.Snapshot
+	12,  // 111: tidemark.v1.PeerService.LookUpHold:output_type -> tidemark.v1.LookUpHoldResponse
+	52,  // 112: tidemark.v1.PeerService.PrepareSnapshot:output_type -> tidemark.v1.IntentResponse
+	52,  // 113: tidemark.v1.PeerService.ClearSnapshot:output_type -> tidemark.v1.IntentResponse
+	56,  // 114: tidemark.v1.PeerService.ReportUsage:output_type -> tidemark.v1.UsageReply
+	61,  // 115: tidemark.v1.PeerService.SyncUsage:output_type -> tidemark.v1.SyncUsageResponse
+	63,  // 116: tidemark.v1.PeerService.ReadRetention:output_type -> tidemark.v1.ReadRetentionResponse
+	65,  // 117: tidemark.v1.PeerService.ReadClock:output_type -> tidemark.v1.ReadClockResponse
+	67,  // 118: tidemark.v1.PeerService.CheckKept:output_type -> tidemark.v1.CheckKeptResponse
+	73,  // 119: tidemark.v1.PeerService.ConfirmSuccessors:output_type -> tidemark.v1.ConfirmSuccessorsResponse
+	69,  // 120: tidemark.v1.PeerService.ReportLosses:output_type -> tidemark.v1.ReportLossesResponse
+	71,  // 121: tidemark.v1.PeerService.ConfirmLosses:output_type -> tidemark.v1.ConfirmLossesResponse
+	76,  // 122: tidemark.v1.PeerService.DeleteDue:output_type -> tidemark.v1.DeleteDueResponse
+	78,  // 123: tidemark.v1.PeerService.ClearSnapshots:output_type -> tidemark.v1.ClearSnapshotsResponse
+	107, // 124: tidemark.v1.PeerService.ListShardHolds:output_type -> tidemark.v1.ListHoldsResponse
+	108, // 125: tidemark.v1.PeerService.ListShardSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
+	109, // 126: tidemark.v1.PeerService.ListShardNamespaces:output_type -> tidemark.v1.ListNamespacesResponse
+	85,  // [85:127] is the sub-list for method output_type
+	43,  // [43:85] is the sub-list for method input_type
+	43,  // [43:43] is the sub-list for extension type_name
+	43,  // [43:43] is the sub-list for extension extendee
+	0,   // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -5294,14 +5562,14 @@ func file_peer_proto_init() {
 	file_insight_proto_init()
 	file_repository_proto_init()
 	file_tenants_proto_init()
-	file_peer_proto_msgTypes[50].OneofWrappers = []any{}
+	file_peer_proto_msgTypes[53].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   85,
+			NumMessages:   89,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -184,6 +184,10 @@ func (c calls) LookUpAge(ctx context.Context, req *api.LookUpAgeRequest) (*api.S
 	return via((*Local).LookUpAge, (*peer).LookUpAge).byID(ctx, c, "id", req.Id, req)
 }
 
+func (c calls) SearchHolds(ctx context.Context, req *api.SearchHoldsRequest) (*api.SearchHoldsResponse, error) {
+	return via((*Local).SearchHolds, (*peer).SearchHolds).on(ctx, c, req.Shard, req)
+}
+
 func (c calls) ListMoves(ctx context.Context, req *api.ListMovesRequest) (*api.ListMovesResponse, error) {
 	return via((*Local).ListMoves, (*peer).ListMoves).on(ctx, c, req.Shard, req)
 }

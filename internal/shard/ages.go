@@ -46,7 +46,7 @@ func (s *Shard) LookUpAge(ctx context.Context, req *api.LookUpAgeRequest) (*api.
 	if f.err != nil {
 		return nil, f.err
 	}
-	return look(ctx, s, func(view catalog.Committed) (*api.Snapshot, error) {
+	age, err := look(ctx, s, func(view catalog.Committed) (*api.Snapshot, error) {
 		snapshot, err := view.Snapshot(id)
 		if err == schema.UnknownSnapshot {
 			return nil, err
@@ -55,6 +55,10 @@ func (s *Shard) LookUpAge(ctx context.Context, req *api.LookUpAgeRequest) (*api.
 		describeWriterOf(view.View, snapshot, age)
 		return age, nil
 	})
+	if err == nil && req.ForCopy {
+		s.searchForWriters(ctx, lookUpTimeout, []*api.Snapshot{age})
+	}
+	return age, err
 }
 
 // layerOrZero parses a layer's ID, and returns zero for any other text.
@@ -149,7 +153,7 @@ func (s *Shard) original(ctx context.Context, copyOf, namespace string, labels m
 	if copyOf == "" {
 		return nil, nil
 	}
-	found, err := lookUp(ctx, neededLookUpTimeout, s.Peers.LookUpAge, &api.LookUpAgeRequest{Id: copyOf})
+	found, err := lookUp(ctx, neededLookUpTimeout, s.Peers.LookUpAge, &api.LookUpAgeRequest{Id: copyOf, ForCopy: true})
 	switch {
 	case api.ReasonOf(err) == api.NotFound:
 		return &policy.Original{Refusal: schema.UnknownSnapshot}, nil

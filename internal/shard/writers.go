@@ -86,6 +86,7 @@ func noteReplacement(tx *catalog.Tx, id, by ids.Snapshot) {
 // askAboutWriters brings a listing up to date where a snapshot's writer may be open on another shard, or as
 // another writer. The listing does not fail if a shard is down. The writer then still counts as open.
 func (s *Shard) askAboutWriters(ctx context.Context, listed []*api.Snapshot) error {
+	s.searchForWriters(ctx, neededLookUpTimeout, listed)
 	q := inquiry{Shard: s, view: s.Arbiter.Committed(), sightings: map[uint64]policy.Sighting{}}
 	for _, snapshot := range listed {
 		if snapshot.WriterOpen {

@@ -31,4 +31,4 @@ The search of all shards goes round twice. To be missed, a volume would now have
 
 `TestAnOpenWriterKeepsItsCheckpointOnAShardThatMissedItsMove` wanted the pass to fail while the new shard could not reach the old one. Nothing fails now. It cuts both directions instead, and compares the exact set during the cut and after each half of its end.
 
-[A hold that was released before the upgrade](a-checkpoint-that-was-released-before-the-upgrade-has-no-writer.md) is another matter.
+[A hold that was released before the upgrade](a-checkpoint-that-was-released-before-the-upgrade-has-no-writer.md) is another matter, and so is [one that an agent replaces](a-replaced-hold-was-taken-for-a-close.md).

@@ -152,6 +152,10 @@ func (p peers) ReportMoves(_ context.Context, req *api.ReportMovesRequest) (*api
 	return relay(p, ids.Shard(req.Shard), (*shard.Shard).ReportMoves, req, saying("ReportMoves of %d writers", len(req.Moves)))
 }
 
+func (p peers) SearchHolds(_ context.Context, req *api.SearchHoldsRequest) (*api.SearchHoldsResponse, error) {
+	return relay(p, ids.Shard(req.Shard), (*shard.Shard).SearchHolds, req, saying("SearchHolds of %s", req.Holder))
+}
+
 func (p peers) ListMoves(_ context.Context, req *api.ListMovesRequest) (*api.ListMovesResponse, error) {
 	return relay(p, ids.Shard(req.Shard), (*shard.Shard).ListMoves, req, saying("ListMoves of %d writers", len(req.Released)))
 }

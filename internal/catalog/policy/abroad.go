@@ -37,7 +37,7 @@ func ShareWriter(tx *schema.Tx, s schema.Snapshot, publisher ids.Holder) {
 func followOriginal(tx *schema.Tx, id uint64, w *schema.Writer, original *Original) {
 	head := w.Head
 	w.Abroad = original.WriterIsOpen
-	addSuccessors(tx, w, original.WriterSuccessors)
+	addSuccessors(tx, id, w, original.WriterSuccessors)
 	if !w.Abroad || head.Serial == 0 || head.Shard != tx.Shard {
 		return
 	}
@@ -64,7 +64,7 @@ func NoteMove(tx *schema.Tx, move schema.Move) {
 		w.Head = move.From
 		w.Abroad = false
 		w.Closed = move.Closed
-		addSuccessors(tx, &w, move.Successors)
+		addSuccessors(tx, move.Writer, &w, move.Successors)
 		putWriter(tx, move.Writer, w)
 	}
 }
@@ -130,7 +130,7 @@ func NoteSighting(tx *schema.Tx, id uint64, lookedFrom ids.Layer, seen Sighting)
 		w.Closed = seen.Closed
 	}
 	if !seen.Open {
-		addSuccessors(tx, &w, seen.Successors)
+		addSuccessors(tx, id, &w, seen.Successors)
 	}
 	putWriter(tx, id, w)
 }

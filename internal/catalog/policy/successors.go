@@ -30,7 +30,7 @@ func noteSuccession(tx *schema.Tx, move schema.Move) (succeeds bool) {
 		if w.Holder != move.Holder {
 			continue
 		}
-		addSuccessor(tx, &w, move.Writer, move.To)
+		addSuccessor(tx, id, &w, move.Writer, move.To)
 		putWriter(tx, id, w)
 		succeeds = true
 	}
@@ -67,14 +67,20 @@ func writersAt(tx *schema.Tx, move schema.Move) (writers []uint64) {
 	return writers
 }
 
-// addSuccessor gives a row, which the caller must write, a successor. If that has no row here, it is abroad: at head, unless that is zero.
-func addSuccessor(tx *schema.Tx, w *schema.Writer, id uint64, head ids.Layer) {
+// addSuccessor gives the row of writer own, which the caller must write, a successor. If that has no row here, it is abroad: at head, unless that is zero.
+func addSuccessor(tx *schema.Tx, own uint64, w *schema.Writer, id uint64, head ids.Layer) {
 	if slices.Contains(w.Successors, id) {
 		return
 	}
 	successor, found := tx.Writer(id)
 	if !found {
 		successor = schema.Writer{First: tx.State.NextSerial(), Holder: w.Holder, Head: head, Abroad: true}
+	}
+	// A search may have found a stand-in for the very writer as which that then goes on. Two rows must not keep each other.
+	if slices.Contains(successor.Successors, own) {
+		successor.Abroad = !tx.WasLastHere(successor)
+		putWriter(tx, id, successor)
+		return
 	}
 	successor.Snapshots++
 	putWriter(tx, id, successor)
@@ -86,9 +92,9 @@ func addSuccessor(tx *schema.Tx, w *schema.Writer, id uint64, head ids.Layer) {
 }
 
 // addSuccessors is addSuccessor for those of which another shard has told.
-func addSuccessors(tx *schema.Tx, w *schema.Writer, successors []uint64) {
+func addSuccessors(tx *schema.Tx, own uint64, w *schema.Writer, successors []uint64) {
 	for _, id := range successors {
-		addSuccessor(tx, w, id, ids.Layer{})
+		addSuccessor(tx, own, w, id, ids.Layer{})
 	}
 }
 

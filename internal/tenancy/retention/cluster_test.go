@@ -256,6 +256,10 @@ func (c *testCluster) ReportMoves(_ context.Context, req *api.ReportMovesRequest
 	return send(c.nodes[req.Shard], "ReportMoves", (*shard.Shard).ReportMoves, req)
 }
 
+func (c *testCluster) SearchHolds(_ context.Context, req *api.SearchHoldsRequest) (*api.SearchHoldsResponse, error) {
+	return send(c.nodes[req.Shard], "SearchHolds", (*shard.Shard).SearchHolds, req)
+}
+
 func (c *testCluster) ListMoves(_ context.Context, req *api.ListMovesRequest) (*api.ListMovesResponse, error) {
 	return send(c.nodes[req.Shard], "ListMoves", (*shard.Shard).ListMoves, req)
 }

@@ -178,17 +178,142 @@ func TestACopyFromBeforeTheUpgradeIsKeptWhileItsVolumeIsOpen(t *testing.T) {
 	}
 }
 
-// A volume had released a checkpoint's hold before the upgrade, and somebody deletes all its later ones. Nothing leads from there to its hold.
+// listWriters lists every shard as a pass does.
+func (c *testCluster) listWriters() {
+	for _, n := range c.nodes {
+		must(c.ListShardSnapshots(c.t.Context(), &api.ListShardSnapshotsRequest{Shard: uint32(n.ID), Request: &api.ListSnapshotsRequest{KnowsWriters: true}}))
+	}
+}
+
+// A volume had released a checkpoint's hold before the upgrade, and its later ones are deleted or outside the rule.
 func TestAnEarlierCheckpointFromBeforeTheUpgradeIsKeptWhileItsVolumeIsOpen(t *testing.T) {
-	bug := knownbug.Open(t, "released-before-upgrade")
+	cases := map[string]func(*movedSandbox){}
+	for name, play := range map[string]func(s *movedSandbox, next *api.Snapshot, upgrade func()){
+		"TheNextIsDeletedBefore": func(s *movedSandbox, next *api.Snapshot, upgrade func()) { s.remove(next); upgrade() },
+		"TheNextIsDeletedAfter":  func(s *movedSandbox, next *api.Snapshot, upgrade func()) { upgrade(); s.remove(next) },
+		"TheNextIsDeletedAfterAPass": func(s *movedSandbox, next *api.Snapshot, upgrade func()) {
+			upgrade()
+			s.listWriters()
+			s.remove(next)
+		},
+		"ItGoesOnBeforeAPass": func(s *movedSandbox, next *api.Snapshot, upgrade func()) {
+			s.remove(next)
+			upgrade()
+			s.remove(s.b.saveOn(s.nodes[2], true))
+		},
+		"ItGoesOnAfterAPass": func(s *movedSandbox, next *api.Snapshot, upgrade func()) {
+			s.remove(next)
+			upgrade()
+			s.listWriters()
+			s.remove(s.b.save())
+			s.remove(s.b.saveOn(s.nodes[2], true))
+			s.remove(s.b.saveOn(s.nodes[1], false))
+		},
+		"ItsHoldIsReplaced": func(s *movedSandbox, next *api.Snapshot, upgrade func()) {
+			s.remove(next)
+			s.b.replaceHold()
+			upgrade()
+			s.listWriters()
+			s.b.replaceHold()
+		},
+		"ItIsSquashed": func(s *movedSandbox, next *api.Snapshot, upgrade func()) {
+			s.remove(next)
+			upgrade()
+			s.x = s.squash(s.x, 2)
+		},
+		"ItIsSquashedAndGoesOn": func(s *movedSandbox, next *api.Snapshot, upgrade func()) {
+			s.remove(next)
+			upgrade()
+			s.x = s.squash(s.x, 2)
+			s.remove(s.b.save())
+		},
+		"ItsHostHasManyLikeIt": func(s *movedSandbox, next *api.Snapshot, upgrade func()) {
+			s.remove(next)
+			var others []*agentVolume
+			for range 70 {
+				others = append(others, s.open("b", s.first))
+				s.remove(others[len(others)-1].saveOn(s.nodes[2], true))
+			}
+			upgrade()
+			s.listWriters()
+			for _, other := range others {
+				other.close()
+			}
+		},
+		"ItsShardIsCutOffAtFirst": func(s *movedSandbox, next *api.Snapshot, upgrade func()) {
+			s.remove(next)
+			upgrade()
+			s.nodes[1].Peers = cutOff{s.testCluster}
+			stale := s.open("stale", s.first)
+			y := stale.save()
+			s.wantLast(1, s.x, y)
+			stale.close()
+			s.nodes[1].Peers = s.testCluster
+		},
+	} {
+		for shard := range 2 {
+			cases[fmt.Sprint(name, "OnShard", shard)] = func(s *movedSandbox) {
+				play(s, s.b.saveOn(s.nodes[shard], true), func() { s.reportMoves(); s.rewriteIn(s.formerFormat()) })
+				s.wantKeptUntilOpenedAgain()
+			}
+		}
+	}
+	for name, play := range cases {
+		t.Run(name+"InFormat8", func(t *testing.T) { play(moveSandboxAmong(t, 3, true)) })
+		t.Run(name+"InFormat9", func(t *testing.T) { play(moveSandboxAmong(t, 3, false)) })
+	}
+}
+
+// The volume's next checkpoint has other labels, so it is the chain that leads to it, if the writer has no name.
+func TestAnEarlierCheckpointFromBeforeTheUpgradeIsKeptIfItsNextHasOtherLabels(t *testing.T) {
+	s := moveSandbox(t, true)
+	next := s.b.checkpointAs(s.nodes[0], false, &api.PublishRequest{Namespace: "debugging"})
+	s.reportMoves()
+	s.rewriteIn(8)
+	y := s.open("a", s.first).save()
+	s.keepsLast(y)
+	if _, kept := s.live()[s.x.Id]; !kept {
+		t.Fatalf("the rule deleted the checkpoint before %s", next.Id)
+	}
+}
+
+// Such a checkpoint goes if its volume was closed, whatever else its host runs, and once the host is fenced.
+func TestAnEarlierCheckpointFromBeforeTheUpgradeIsNotKeptForEver(t *testing.T) {
+	withBothAgents(t, map[string]func(*movedSandbox){
+		"ItsHostRunsAnotherSandbox": func(s *movedSandbox) {
+			s.b.close()
+			s.open("b", s.first).checkpointAs(s.nodes[0], false, &api.PublishRequest{Namespace: "other"})
+			s.reportMoves()
+			s.rewriteIn(s.formerFormat())
+			s.open("a", s.first).save()
+			if s.keepsLast(s.x) {
+				s.t.Fatal("the closed volume's checkpoint stays")
+			}
+		},
+		"ItsHostIsFenced": func(s *movedSandbox) {
+			s.remove(s.b.saveOn(s.nodes[0], true))
+			s.reportMoves()
+			s.rewriteIn(s.formerFormat())
+			y := s.open("a", s.first).save()
+			s.wantLast(1, s.x, y)
+			s.fence(s.b.holder, "it is dead")
+			s.wantLast(1, y)
+		},
+	})
+}
+
+// The volume is closed after a stale host has begun, and before any listing has looked for it. Nothing records that close.
+func TestAnEarlierCheckpointFromBeforeTheUpgradeIsKeptIfItsVolumeClosesBeforeAPass(t *testing.T) {
+	bug := knownbug.Open(t, "closed-before-first-pass")
 	for _, format := range []int{8, 9} {
 		s := moveSandbox(t, format == 8)
 		s.remove(s.b.saveOn(s.nodes[0], true))
 		s.reportMoves()
 		s.rewriteIn(format)
 		s.open("a", s.first).save()
+		s.b.close()
 		if !s.keepsLast(s.x) {
-			bug.Errorf("the rule deleted the last checkpoint that is left of an open volume of format %d", format)
+			bug.Errorf("the rule deleted the last checkpoint that is left of a volume of format %d", format)
 		}
 	}
 }

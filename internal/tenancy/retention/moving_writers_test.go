@@ -240,6 +240,10 @@ func (cutOff) LookUpAge(context.Context, *api.LookUpAgeRequest) (*api.Snapshot, 
 	return nil, errDown
 }
 
+func (cutOff) SearchHolds(context.Context, *api.SearchHoldsRequest) (*api.SearchHoldsResponse, error) {
+	return nil, errDown
+}
+
 func (cutOff) ListMoves(context.Context, *api.ListMovesRequest) (*api.ListMovesResponse, error) {
 	return nil, errDown
 }

@@ -43,19 +43,24 @@ func published(s *api.Snapshot) int64 { return max(s.CreatedUnixMs, s.LatestCrea
 type ending struct {
 	closed int64  // a time that is not before it closed, or 0 if it is not known to have
 	head   string // of its last snapshot
+	dated  int64  // the date of the snapshot that has told of that head
 }
 
 // endingOf returns what a snapshot's shard says about its writer.
 func endingOf(s *api.Snapshot) ending {
 	if s.WriterOpen {
-		return ending{math.MaxInt64, s.WriterHead}
+		return ending{math.MaxInt64, s.WriterHead, s.CreatedUnixMs}
 	}
-	return ending{s.WriterClosedUnixMs, s.WriterHead}
+	return ending{s.WriterClosedUnixMs, s.WriterHead, s.CreatedUnixMs}
 }
 
 // and adds what another shard or an older snapshot says.
 func (e ending) and(other ending) ending {
-	return ending{max(e.closed, other.closed), cmp.Or(e.head, other.head)}
+	if e.head == "" {
+		e.head, e.dated = other.head, other.dated
+	}
+	e.closed = max(e.closed, other.closed)
+	return e
 }
 
 // lineageOf is empty unless a snapshot's writer has not named itself. Such a writer may go on under another ID, but keeps its holder and its beginning.
@@ -179,8 +184,10 @@ func chooseBy(snapshots []*api.Snapshot, key func(*api.Snapshot) string, choose 
 func (r ranking) ending(s *api.Snapshot) ending {
 	all := r.endings[s.Writer].and(endingOf(s))
 	all.closed = max(all.closed, r.endings[lineageOf(s)].closed)
-	if s.BeganUnixMs == 0 && !s.WriterOpen {
-		return r.endings[holderOf(s)].and(all)
+	ofHolder := r.endings[holderOf(s)]
+	wentOn := s.WriterHead == "" && s.WriterHolder != "" && ofHolder.dated > s.CreatedUnixMs
+	if s.BeganUnixMs == 0 && (!s.WriterOpen || wentOn) {
+		return ofHolder.and(all)
 	}
 	return all
 }

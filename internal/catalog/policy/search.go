@@ -1,0 +1,109 @@
+package policy
+
+import (
+	"slices"
+
+	"github.com/tidemark/tidemark/internal/catalog/schema"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// If a former snapshot's hold was released before the upgrade, nothing says whether its volume had closed or gone on. So before
+// a shard first describes such a snapshot, all shards search its publisher's holds for volumes that it may be from. Those
+// get rows, and become its successors. The snapshot gets a row even if there are none, so that the search is made only once.
+
+// NeedsSearch reports whether a snapshot is such a one, and the search has yet to be made.
+func NeedsSearch(v *schema.View, s schema.Snapshot, publisher ids.Holder) bool {
+	if !IsFormer(v, &s) || IsRecentCopy(v, s) || v.Has(schema.Table(schema.TableFenced).Holder(publisher.Number)) {
+		return false
+	}
+	return !IsHeldByPublisher(v, s, publisher) && !v.Has(schema.WriterKey(FormerID(s.ID))) // second, since the hold may end between the reads
+}
+
+// A Trace is what a search needs to know about a former snapshot.
+type Trace struct {
+	Head    ids.Layer
+	Created int64
+	Writer  uint64
+	Named   bool   // its writer has named itself
+	Labels  uint64 // a hash of its namespace and labels
+}
+
+// TraceOf returns a snapshot's trace.
+func TraceOf(s schema.Snapshot) Trace {
+	labels := schema.Key(nil).Text(s.Namespace)
+	for _, l := range s.Labels {
+		labels = labels.Text(l.Name).Text(l.Value)
+	}
+	return Trace{Head: s.Head, Created: s.Created, Writer: s.Origin.Writer, Named: isNamed(s.Origin), Labels: WriterID("labels", string(labels))}
+}
+
+// standInID identifies a writer of which only a hold is left, since its last snapshot is deleted and it has no row.
+func standInID(layer ids.Layer) uint64 { return WriterID("holder of", layer.String()) }
+
+// writerOfHold returns the writer that is open under a hold, which may have no row yet, and the hold's snapshot if that is not deleted.
+func writerOfHold(v *schema.View, hold schema.Hold) (id uint64, _ schema.Snapshot, lives bool) {
+	s, lives := firstSnapshot(v, hold.Layer)
+	var writer schema.Pointer
+	switch {
+	case v.Get(schema.WritersHoldKey(hold.ID.Serial), &writer):
+		return writer.To, s, lives
+	case lives:
+		return WriterOfCopy(s.ID, s.Origin), s, true
+	}
+	return standInID(hold.Layer), s, false
+}
+
+// MayFollow returns the indexes of the traces whose volumes may now have a hold. If the hold's snapshot
+// is deleted, its chain may have been merged too, and only the name of its writer can rule a trace out.
+func MayFollow(v *schema.View, hold schema.Hold, traces []Trace) (indexes []uint32) {
+	if hold.Snapshot != 0 {
+		return nil
+	}
+	layer, _ := v.LayerOrLink(hold.Layer.Serial)
+	if layer.Published == 0 || !layer.State.Usable() {
+		return nil
+	}
+	id, s, lives := writerOfHold(v, hold)
+	if id == 0 { // it is a push
+		return nil
+	}
+	standsIn := id == standInID(hold.Layer)
+	labels := TraceOf(s).Labels
+	chain := v.Chain(hold.Layer)
+	for i, t := range traces {
+		inChain := func(e schema.Entry) bool { return e.ID == t.Head }
+		if t.Created > layer.Published {
+			continue
+		}
+		if t.Writer == id || standsIn || !t.Named && (!lives || t.Labels == labels || slices.ContainsFunc(chain, inChain)) {
+			indexes = append(indexes, uint32(i))
+		}
+	}
+	return indexes
+}
+
+// ShareHold gives a row to the writer that is open under a hold, and returns it. Other shards are told how it ends.
+func ShareHold(tx *schema.Tx, hold schema.Hold, holder ids.Holder) (id uint64) {
+	id, s, _ := writerOfHold(&tx.View, hold)
+	w, found := tx.Writer(id)
+	if !found {
+		w = schema.Writer{First: tx.State.NextSerial(), Holder: holder.String(), Head: hold.Layer, Named: isNamed(s.Origin)}
+		openUnder(tx, id, &w, hold)
+	}
+	w.Shared = true
+	putWriter(tx, id, w)
+	return id
+}
+
+// NoteSearch records the writers that a search has found for a snapshot. If they do not fit in its row, the search must be made again later.
+func NoteSearch(tx *schema.Tx, s schema.Snapshot, publisher ids.Holder, writers []uint64) {
+	if len(writers) >= mostSuccessors || !NeedsSearch(&tx.View, s, publisher) {
+		return
+	}
+	w := schema.Writer{Snapshots: 1, Holder: publisher.String()}
+	addSuccessors(tx, FormerID(s.ID), &w, writers)
+	if _, found := tx.Writer(s.Origin.Writer); found { // its later snapshots must not take that row with them
+		addSuccessor(tx, FormerID(s.ID), &w, s.Origin.Writer, ids.Layer{})
+	}
+	putWriter(tx, FormerID(s.ID), w)
+}
