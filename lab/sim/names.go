@@ -98,6 +98,9 @@ func (w *world) beginChange(s *naming) clientCall {
 // tookEffect checks that a naming has undone none that was begun after it.
 func (o *oracle) tookEffect(s *naming) {
 	for _, later := range o.namings {
+		if later.done.before(s.begun) {
+			continue // It was over by then, even if the network has delayed its BeginChange.
+		}
 		if later.req.Name == s.req.Name && s.begun.before(later.beginArrived) && later.done.before(s.arrived) && s.begun.before(s.arrived) {
 			o.w.failf("late naming: %s has undone %s, which was begun after it", s.req.Token, later.req.Token)
 		}
