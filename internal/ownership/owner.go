@@ -110,7 +110,7 @@ type Owner struct {
 	wait      uint64        // the number of the wait that waitBegan is for
 	waitBegan time.Duration // when it would have begun, had all of it been in this epoch
 
-	unconfirmed    recovery.RecordWrite // the latest record of a round, until it counts as written
+	unconfirmed    recovery.RecordWrite // the latest record of a round, until its witnesses have been asked
 	confirmFailure error                // why the last record did not count
 
 	needed   recovery.Record // the latest committed record for which an answer has waited
@@ -278,14 +278,15 @@ func (o *Owner) confirmLatest(ctx context.Context) (time.Duration, error) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.confirmFailure = err
+	// A record gets one try. At a later one its deniers might be down, and this node might by then know its bucket for a copy.
+	if o.unconfirmed.Number == write.Number {
+		o.unconfirmed = recovery.RecordWrite{}
+	}
 	if err != nil {
 		return 0, err
 	}
 	o.covered = o.covered.Later(covered)
 	o.writtenAt = o.Clock.Monotonic()
-	if o.unconfirmed.Number == write.Number {
-		o.unconfirmed = recovery.RecordWrite{}
-	}
 	return o.Period, nil
 }
 

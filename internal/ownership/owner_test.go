@@ -31,6 +31,7 @@ type testShard struct {
 	writes  int
 	delay   time.Duration // how long the witnesses take
 	verdict error         // what they then say
+	refusal error         // why the node writes no record, if it does not
 }
 
 func startShard(t *testing.T) *testShard {
@@ -85,6 +86,9 @@ func (s *testShard) ReadRecords(context.Context, ids.Shard) ([]store.Record, err
 func (s *testShard) WriteRecords(_ context.Context, _ ids.Shard, _ []store.Record, data []byte) ([]store.Record, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if s.refusal != nil {
+		return nil, s.refusal
+	}
 	s.record = store.Record{Data: data}
 	s.writes++
 	return []store.Record{s.record}, nil
@@ -152,6 +156,25 @@ func TestARecordThatWitnessesDenyDoesNotCountAsWritten(t *testing.T) {
 		reply, err = s.owner.GetOwnership(t.Context(), nil)
 		if err != nil || reply.Problem != nil || s.written() == written {
 			t.Errorf("the shard has not recovered: %v, %v", reply, err)
+		}
+	})
+}
+
+// The witnesses may be down at the second try, and a node goes on without those.
+func TestARecordThatWitnessesHaveDeniedIsNotPutToThemAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startShard(t)
+		written := s.written()
+		s.setWitnesses(0, errors.New("the witnesses do not find it"))
+		time.Sleep(2 * DefaultPeriod)
+		s.mu.Lock()
+		s.refusal = errors.New("this node's bucket is a copy")
+		s.mu.Unlock()
+		time.Sleep(2 * DefaultPeriod)
+		s.setWitnesses(0, nil)
+		time.Sleep(time.Minute)
+		if s.written() != written {
+			t.Error("a record counts as written that is only in the copy")
 		}
 	})
 }
