@@ -263,9 +263,16 @@ func TestWitnesses(t *testing.T) {
 			if !a.sealsIn(c.original) {
 				t.Fatal("the node seals nothing")
 			}
-			began := time.Now()
-			if !a.confirmsRecord(1) || !a.sealsIn(c.original) || time.Since(began) > 2*(witnessLate+witnessTimeout) {
-				t.Errorf("the node refuses, or goes on waiting: %v of virtual time", time.Since(began))
+			// The documents promise the frozen peer 3 s, and state the cost.
+			for what, goesOn := range map[string]func() bool{
+				"record": func() bool { return a.confirmsRecord(1) },
+				"seal":   func() bool { return a.sealsIn(c.original) },
+			} {
+				began := time.Now()
+				wentOn := goesOn()
+				if waited := time.Since(began); !wentOn || waited < 3*time.Second || waited > 3250*time.Millisecond {
+					t.Errorf("the %s was refused, or waited for %v of virtual time", what, waited)
+				}
 			}
 			// A peer has a vote again as soon as it answers.
 			nodes[1].frozen.Store(false)
