@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/lab/knownbug"
 	"github.com/tidemark/tidemark/lab/loopdisk"
 	"github.com/tidemark/tidemark/volume"
 )
@@ -46,6 +47,35 @@ func TestATokenWhoseSnapshotWasDeletedUnseenMakesNoOther(t *testing.T) {
 		}
 	}
 	expectSnapshot(t, r, publish(t, h, h.Volume("sandbox")), files{"disk": {1}})
+}
+
+// The process dies once the catalog has the snapshot, and an operator releases its holds before it is back.
+func TestATokenMakesOneSnapshotIfItsHoldIsReleasedDuringARestart(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Open(t, "token-of-a-released-hold")
+	r := startRepository(t, 1, 1)
+	h := newHost(t, r)
+	o := volume.PublishOptions{Namespace: "token", Token: "once"}
+	v := create(t, h, "sandbox", map[string]int64{"disk": 1})
+	write(t, v, "disk", []byte{1}, 0)
+	dieInCheckpoint(t, h, v, o, "link a snapshot", 1)
+	h.kill()
+	for hold, err := range r.sdk.Host(h.holder).Holds(t.Context()) {
+		must(t, err)
+		_, err = r.sdk.Raw().Release(t.Context(), &api.ReleaseRequest{Hold: hold.Id})
+		must(t, err)
+	}
+	h.start()
+	checkpoint, err := h.Volume("sandbox").Freeze()
+	must(t, err)
+	repeated, err := checkpoint.Publish(h.ctx(), o)
+	must(t, err)
+	for snapshot, err := range r.sdk.Snapshots(t.Context(), o.Namespace) {
+		must(t, err)
+		if snapshot.Id != repeated.Id {
+			bug.Errorf("the token has made both %s and %s", snapshot.Id, repeated.Id)
+		}
+	}
 }
 
 // The process that writes the receipt is not the one that was told the mode.
