@@ -130,7 +130,9 @@ type LookUpAgeRequest struct {
 	// whether it is open on this shard, or else whether the holder still has the hold under which it uploaded the layer.
 	Writer string `protobuf:"bytes,3,opt,name=writer,proto3" json:"writer,omitempty"`
 	// With a snapshot's ID: its writer is to be handed on to a copy, so the shard may first have to search for that.
-	ForCopy       bool `protobuf:"varint,4,opt,name=for_copy,json=forCopy,proto3" json:"for_copy,omitempty"`
+	ForCopy bool `protobuf:"varint,4,opt,name=for_copy,json=forCopy,proto3" json:"for_copy,omitempty"`
+	// With a snapshot's ID, the reply need not describe its writer or its original, which would take more reads.
+	RowOnly       bool `protobuf:"varint,5,opt,name=row_only,json=rowOnly,proto3" json:"row_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -189,6 +191,13 @@ func (x *LookUpAgeRequest) GetWriter() string {
 func (x *LookUpAgeRequest) GetForCopy() bool {
 	if x != nil {
 		return x.ForCopy
+	}
+	return false
+}
+
+func (x *LookUpAgeRequest) GetRowOnly() bool {
+	if x != nil {
+		return x.RowOnly
 	}
 	return false
 }
@@ -4906,12 +4915,13 @@ const file_peer_proto_rawDesc = "" +
 	"\x05terms\x18\x14 \x01(\v2\x12.tidemark.v1.TermsR\x05terms\x12\x18\n" +
 	"\arefusal\x18\x15 \x01(\tR\arefusal\x12'\n" +
 	"\x0frefusal_message\x18\x16 \x01(\tR\x0erefusalMessage\x12\x1c\n" +
-	"\tnamespace\x18\x17 \x01(\tR\tnamespace\"z\n" +
+	"\tnamespace\x18\x17 \x01(\tR\tnamespace\"\x95\x01\n" +
 	"\x10LookUpAgeRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12#\n" +
 	"\rholder_number\x18\x02 \x01(\rR\fholderNumber\x12\x16\n" +
 	"\x06writer\x18\x03 \x01(\tR\x06writer\x12\x19\n" +
-	"\bfor_copy\x18\x04 \x01(\bR\aforCopy\"Y\n" +
+	"\bfor_copy\x18\x04 \x01(\bR\aforCopy\x12\x19\n" +
+	"\brow_only\x18\x05 \x01(\bR\arowOnly\"Y\n" +
 	"\x12ReportMovesRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12-\n" +
 	"\x05moves\x18\x02 \x03(\v2\x17.tidemark.v1.WriterMoveR\x05moves\"\x15\n" +

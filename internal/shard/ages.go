@@ -52,7 +52,9 @@ func (s *Shard) LookUpAge(ctx context.Context, req *api.LookUpAgeRequest) (*api.
 			return nil, err
 		}
 		age := snapshotReply(snapshot)
-		describeWriterOf(view.View, snapshot, age)
+		if !req.RowOnly {
+			describeWriterOf(view.View, snapshot, age)
+		}
 		return age, nil
 	})
 	if err == nil && req.ForCopy {

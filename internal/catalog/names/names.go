@@ -81,11 +81,12 @@ func move(tx *catalog.Tx, req Request, old schema.Name, prepared Prepared) error
 			return err
 		}
 	}
-	original := cmp.Or(prepared.Original, originalOf(&tx.View, req.To))
+	original, hasName := originalOf(&tx.View, req.To)
+	original = cmp.Or(prepared.Original, original)
 	if original.Serial != 0 && original == old.Snapshot && !prepared.Noted {
 		return NeedNote{original}
 	}
-	if req.To.Serial != 0 && !named(&tx.View, req.To) {
+	if req.To.Serial != 0 && !hasName {
 		if err := commitIntent(tx, req, prepared); err != nil {
 			return err
 		}
@@ -117,14 +118,14 @@ const longestPath = 16
 
 // originalOf returns what a snapshot's shard has said that it is a copy of, if it has a name, for it is not
 // prepared again then. That name's path would not do, since it may rest on the word of its own caller.
-func originalOf(v *schema.View, id ids.Snapshot) ids.Snapshot {
+func originalOf(v *schema.View, id ids.Snapshot) (_ ids.Snapshot, hasName bool) {
 	var copied schema.Copy
-	v.Scan(schema.NamedKey(id), schema.NamedKey(id).End(), 1, func(k schema.Key, data []byte) {
+	rows := v.Scan(schema.NamedKey(id), schema.NamedKey(id).End(), 1, func(k schema.Key, data []byte) {
 		if len(data) > 0 {
 			v.DecodeRow(k, data, &copied)
 		}
 	})
-	return copied.Of
+	return copied.Of, rows > 0
 }
 
 // MovesOf returns the moves of a name that exists.
