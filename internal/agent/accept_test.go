@@ -3,12 +3,14 @@ package agent_test
 import (
 	"bytes"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 // The pages of a failed writeback stay in the cache, where they are the only copy of their stores.
@@ -87,6 +89,80 @@ func TestAcceptingALossLeavesADirectlyWrittenFileAlone(t *testing.T) {
 	w.check(err)
 	w.wantSnapshot(h.volume("checkpoint", "vm", "--accept-loss"), files{"disk": served})
 	w.wantBytes("the mapping", pages, stored)
+}
+
+// Either would do: to save the cached stores, or to refuse until the file has been copied.
+func TestAnAcceptedCheckpointHasWhatADirectlyWrittenFileReads(t *testing.T) {
+	w := newWorld(t, 1)
+	bug := knownbug.Open(t, "direct-file-differs")
+	h := w.startHost("--no-resend")
+	served := make([]byte, 64*mib)
+	h.create("vm", map[string]int64{"disk": int64(len(served))})
+	disk, err := os.OpenFile(h.Path("vm", "disk"), os.O_RDWR|unix.O_DIRECT, 0)
+	w.check(err)
+	defer disk.Close()
+	_, err = disk.WriteAt(noise(page), 0)
+	w.check(err)
+	pages := w.mapShared(h.Path("vm", "disk"))
+	h.loseWriteback(h.Path("vm", "disk"), pages)
+	_, err = h.CheckpointVolume(w.ctx, &api.CheckpointVolumeRequest{Name: "vm", AcceptLoss: true})
+	if err != nil {
+		return
+	}
+	_, err = disk.ReadAt(served, 0)
+	w.check(err)
+	if !bytes.Equal(served, pages) {
+		bug.Fatalf("the loss is accepted, but processes still read stores that no checkpoint will have")
+	}
+}
+
+func TestALossCanBeAcceptedOnceAFullDiskHasRoom(t *testing.T) {
+	w := newWorld(t, 1)
+	bug := knownbug.Open(t, "accept-on-full-disk")
+	h := w.newHost("--no-resend", "--cache", filepath.Join(t.TempDir(), "cache"))
+	setFull := w.diskOfSize(h.State, 256*mib)
+	h.start()
+	h.create("vm", map[string]int64{"disk": 64 * mib})
+	stored := h.loseWriteback(h.Path("vm", "disk"), w.mapShared(h.Path("vm", "disk")))
+	setFull(true)
+	_, _ = h.CheckpointVolume(w.ctx, &api.CheckpointVolumeRequest{Name: "vm", AcceptLoss: true}) // it may be refused
+	setFull(false)
+	saved, err := h.CheckpointVolume(w.ctx, &api.CheckpointVolumeRequest{Name: "vm", AcceptLoss: true})
+	if err != nil {
+		bug.Fatalf("the disk has room and the cache has every store, but: %v", err)
+	}
+	w.wantSnapshot(saved.Snapshot.Id, files{"disk": stored})
+}
+
+// The volume has a hole before the kernel drops its pages, which then look like lost stores.
+func TestAcceptingALossUndoesNoZeroing(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.startHost("--no-resend")
+	content, zeros, got := noise(64*page), make([]byte, 64*page), make([]byte, 64*page)
+	h.create("vm", map[string]int64{"disk": int64(len(content))})
+	disk, err := os.OpenFile(h.Path("vm", "disk"), os.O_RDWR, 0)
+	w.check(err)
+	defer disk.Close()
+	for range 50 {
+		h.KillServer()
+		h.wantRefusal(1, "--accept-loss", "checkpoint", "vm")
+		accept := w.begin("the checkpoint", func() ([]byte, error) {
+			_, err := h.CheckpointVolume(w.ctx, &api.CheckpointVolumeRequest{Name: "vm", AcceptLoss: true})
+			return nil, err
+		})
+		for !accept.isDone() {
+			_, err = disk.WriteAt(content, 0)
+			w.check(err)
+			w.check(unix.Fallocate(int(disk.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, 0, int64(len(content))))
+			_, err = disk.ReadAt(got, 0)
+			w.check(err)
+			w.wantBytes("the hole", got, zeros)
+		}
+		if err := accept.await(); err != nil && !strings.Contains(err.Error(), "pause that process") {
+			t.Fatal(err)
+		}
+	}
+	w.wantSnapshot(h.volume("checkpoint", "vm", "--accept-loss"), files{"disk": zeros})
 }
 
 // Whoever accepts a loss has not checked the files for a later one.

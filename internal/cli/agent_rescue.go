@@ -11,7 +11,7 @@ import (
 
 func init() {
 	root.AddCommand(&cobra.Command{
-		Use:    fusedev.RescueCommand + " FILE DEVICE INODE UNLESS",
+		Use:    fusedev.RescueCommand + " FILE DEVICE INODE PERMIT",
 		Short:  "Write a file's cached pages back again for the agent",
 		Hidden: true,
 		Args:   cobra.ExactArgs(4),

@@ -23,12 +23,12 @@ const rescueWindow = 1 << 30
 
 // Rescue has the kernel write back those cached pages of a file that differ from what the server
 // has, although they count as clean. The file must have the given device and inode numbers. Rescue
-// writes no more once something exists at the path unless.
+// fails instead of writing a page once nothing exists at the path permit.
 //
 // Another process does the work. A page fault can wait for the server while it holds a lock on its
 // address space, so a server that mapped its own files could deadlock.
-func Rescue(ctx context.Context, path string, device, inode uint64, unless string) error {
-	cmd := exec.CommandContext(ctx, "/proc/self/exe", RescueCommand, path, fmt.Sprint(device), fmt.Sprint(inode), unless)
+func Rescue(ctx context.Context, path string, device, inode uint64, permit string) error {
+	cmd := exec.CommandContext(ctx, "/proc/self/exe", RescueCommand, path, fmt.Sprint(device), fmt.Sprint(inode), permit)
 	done := make(chan error, 1)
 	go func() {
 		output, err := cmd.CombinedOutput()
@@ -46,7 +46,7 @@ func Rescue(ctx context.Context, path string, device, inode uint64, unless strin
 }
 
 // RunRescue is the work of Rescue. A server must not call it.
-func RunRescue(path string, device, inode uint64, unless string) (err error) {
+func RunRescue(path string, device, inode uint64, permit string) (err error) {
 	debug.SetPanicOnFault(true)
 	defer func() {
 		if cause := recover(); cause != nil {
@@ -59,10 +59,11 @@ func RunRescue(path string, device, inode uint64, unless string) (err error) {
 	}
 	file := os.NewFile(uintptr(fd), path)
 	defer file.Close()
-	_ = file.Sync() // it may report the very writebacks that we are about to repeat
+	// This waits for any hole that is being punched. It may report the very writebacks that we are about to repeat.
+	_ = file.Sync()
 	size, err := file.Seek(0, io.SeekEnd)
 	for offset := int64(0); err == nil && offset < size; offset += rescueWindow {
-		err = rescueRange(file, offset, int(min(rescueWindow, size-offset)), unless)
+		err = rescueRange(file, offset, int(min(rescueWindow, size-offset)), permit)
 	}
 	if err != nil {
 		return err
@@ -72,7 +73,7 @@ func RunRescue(path string, device, inode uint64, unless string) (err error) {
 
 // rescueRange makes dirty each cached page that differs from a direct read. It adds zero to the page
 // atomically, so the kernel orders that with other processes' stores and writes, and none is undone.
-func rescueRange(file *os.File, offset int64, length int, unless string) error {
+func rescueRange(file *os.File, offset int64, length int, permit string) error {
 	pages, err := unix.Mmap(int(file.Fd()), offset, length, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 	if err != nil {
 		return err
@@ -104,8 +105,8 @@ func rescueRange(file *os.File, offset int64, length int, unless string) error {
 			if bytes.Equal(cached, served[at:at+len(cached)]) {
 				continue
 			}
-			if _, err := os.Lstat(unless); err == nil {
-				return nil
+			if _, err := os.Lstat(permit); err != nil {
+				return errors.New("a process has zeroed a part of the file, or written to it directly, meanwhile; pause that process")
 			}
 			atomic.AddUint32((*uint32)(unsafe.Pointer(&cached[0])), 0)
 		}

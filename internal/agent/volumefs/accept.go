@@ -2,6 +2,7 @@ package volumefs
 
 import (
 	"context"
+	"crypto/rand"
 	"crypto/sha256"
 	"fmt"
 	"slices"
@@ -62,11 +63,30 @@ func acceptanceKey(v *volume.Volume, token string) string {
 // rescue repeats the writebacks that have failed with a server, as far as their pages are still cached.
 // It leaves alone a file that is also changed past the cache, where a page that differs may be stale.
 func (fs *FS) rescue(ctx context.Context, f *file) error {
-	mayBeStale := !fs.isCached(f) || f.isWrittenDirectly.Load() || fs.o.Notes.get(directKey(f)) != ""
-	if mayBeStale || !f.outlivedServer() || fs.o.Notes.get(lossKey(f)) != "" {
+	if !f.outlivedServer() || fs.o.Notes.get(lossKey(f)) != "" {
 		return nil
 	}
-	return fusedev.Rescue(ctx, fs.pathOf(f), fs.o.Device, f.id, fs.o.Notes.path(directKey(f)))
+	permit := permitPrefix(f) + rand.Text()
+	err := fs.o.Notes.replace(permit, "yes")
+	if err != nil {
+		return err
+	}
+	defer fs.o.Notes.remove(permit)
+	if !fs.isCached(f) || f.isWrittenDirectly.Load() || fs.o.Notes.get(directKey(f)) != "" {
+		return nil
+	}
+	return fusedev.Rescue(ctx, fs.pathOf(f), fs.o.Device, f.id, fs.o.Notes.path(permit))
+}
+
+// permitPrefix begins the key of each note that lets a rescue write a file's pages.
+func permitPrefix(f *file) string { return fmt.Sprintf("%d.permit.%x.", f.directory.volume.ID(), f.id) }
+
+// stopRescues must be called before a change that reaches the volume before it reaches the page
+// cache. A rescue would take the older pages for lost stores, and undo the change.
+func (fs *FS) stopRescues(f *file) {
+	for _, key := range fs.o.Notes.keysWith(permitPrefix(f)) {
+		fs.o.Notes.remove(key)
+	}
 }
 
 // directKey is the key of a note that says that a file has been written with O_DIRECT.
@@ -77,5 +97,6 @@ func (fs *FS) noteDirectWrite(f *file) {
 	if !f.isWrittenDirectly.Load() {
 		_ = fs.o.Notes.replace(directKey(f), "yes") // if it fails, the next server learns it from the next write
 		f.isWrittenDirectly.Store(true)
+		fs.stopRescues(f)
 	}
 }

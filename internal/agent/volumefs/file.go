@@ -255,6 +255,9 @@ func (fs *FS) Fallocate(_ <-chan struct{}, in *fuse.FallocateIn) fuse.Status {
 	}
 	ctx := newCallerContext(&in.InHeader)
 	defer ctx.finish()
+	if in.Mode&zeroing != 0 {
+		fs.stopRescues(f)
+	}
 	err := f.fallocate(ctx, in)
 	if err != nil && in.Mode&zeroing != 0 {
 		fs.undoInPageCache(f, int64(in.Offset), int64(in.Length))

@@ -126,8 +126,9 @@ func (n *Notes) remove(key string) {
 	delete(n.values, key)
 }
 
-func (n *Notes) keysAbout(v *volume.Volume) []string {
-	prefix := prefixOf(v)
+func (n *Notes) keysAbout(v *volume.Volume) []string { return n.keysWith(prefixOf(v)) }
+
+func (n *Notes) keysWith(prefix string) []string {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	var keys []string
