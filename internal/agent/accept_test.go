@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -143,7 +144,7 @@ func TestAcceptingALossUndoesNoZeroing(t *testing.T) {
 	disk, err := os.OpenFile(h.Path("vm", "disk"), os.O_RDWR, 0)
 	w.check(err)
 	defer disk.Close()
-	for range 50 {
+	for began := time.Now(); time.Since(began) < 20*time.Second; {
 		h.KillServer()
 		h.wantRefusal(1, "--accept-loss", "checkpoint", "vm")
 		accept := w.begin("the checkpoint", func() ([]byte, error) {
