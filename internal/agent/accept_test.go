@@ -135,6 +135,28 @@ func TestALossCanBeAcceptedOnceAFullDiskHasRoom(t *testing.T) {
 	w.wantSnapshot(saved.Snapshot.Id, files{"disk": stored})
 }
 
+// A server that cannot adopt a volume fails its writebacks, and the next may find it whole.
+func TestARepairedVolumeIsNotCheckpointedWithoutItsMappedStores(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.startHost()
+	h.create("vm", map[string]int64{"disk": mib})
+	pages := w.mapShared(h.Path("vm", "disk"))
+	dirs, err := filepath.Glob(filepath.Join(h.State, "volumes", "volumes", "*"))
+	w.check(err)
+	away := filepath.Join(h.State, "away")
+	w.check(os.Rename(dirs[0], away))
+	h.KillServer()
+	h.wantRefusal(1, "damaged", "checkpoint", "vm")
+	stored := noise(mib)
+	copy(pages, stored)
+	w.wantError("writing the pages back", unix.Msync(pages, unix.MS_SYNC), unix.ESTALE)
+
+	w.check(os.Rename(away, dirs[0]))
+	h.KillServer()
+	h.wantRefusal(1, "--accept-loss", "checkpoint", "vm")
+	w.wantSnapshot(h.volume("checkpoint", "vm", "--accept-loss"), files{"disk": stored})
+}
+
 // The volume has a hole before the kernel drops its pages, which then look like lost stores.
 func TestAcceptingALossUndoesNoZeroing(t *testing.T) {
 	w := newWorld(t, 1)

@@ -152,7 +152,8 @@ func (fs *FS) Loss(v *volume.Volume) error {
 				"remove that file, after copying it if you can still use it, or close the volume and open its last snapshot", fs.pathOf(f), cause)
 		}
 		if f.wasAbandoned() {
-			return fmt.Errorf("the agent's mount ended, or its server died on a kernel before 6.9, while %s may have been open for reading and writing, "+
+			return fmt.Errorf("the agent's mount ended, or its server died on a kernel before 6.9 or could not read the volume, "+
+				"while %s may have been open for reading and writing, "+
 				"so it may lack what was stored through a shared mapping; "+
 				"to save the files as they are, take a checkpoint with --accept-loss (a disk that no process has mapped has lost nothing), "+
 				"or close the volume and open its last snapshot", fs.pathOf(f))

@@ -45,6 +45,9 @@ func (fs *FS) writerKey(f *file, handle uint64) string {
 // adoptWriters finds out which files of a volume processes have opened through earlier servers.
 func (fs *FS) adoptWriters(d *directory) error {
 	keys := fs.o.Notes.keysAbout(d.volume)
+	if d.volume.Broken() != nil {
+		return fs.abandonUnservedWriters(keys)
+	}
 	files := slices.DeleteFunc(d.allFiles(), func(f *file) bool { return IsHidden(f.name) })
 	for _, f := range files {
 		f.mappable.Store(true)
@@ -70,6 +73,22 @@ func (fs *FS) adoptWriters(d *directory) error {
 		_, err := fs.addWriter(f, untrackedHandle)
 		if err != nil {
 			return fmt.Errorf("%s: %w", fs.pathOf(f), err)
+		}
+	}
+	return nil
+}
+
+// abandonUnservedWriters is abandonOpenWriters for the notes of a broken volume. It has no files, so
+// their writebacks will fail without a trace, and a later server may find the volume whole again.
+func (fs *FS) abandonUnservedWriters(keys []string) error {
+	for _, key := range keys {
+		prefix, _, isOpen := strings.Cut(key, "."+fs.o.Handles.mountID+".")
+		if !isOpen {
+			continue
+		}
+		err := fs.o.Notes.addDurably(prefix+"."+killedSuffix, "open")
+		if err != nil {
+			return err
 		}
 	}
 	return nil
@@ -131,7 +150,9 @@ func (fs *FS) forgetWriters(f *file) {
 
 // killedKey is the key of the note of abandonOpenWriters. No mount has the ID in it, so every server
 // takes the note as abandoned.
-func killedKey(f *file) string { return writerPrefix(f) + "killed" }
+func killedKey(f *file) string { return writerPrefix(f) + killedSuffix }
+
+const killedSuffix = "killed"
 
 // abandonOpenWriters records that a file may lack stores, if a process could have it mapped now.
 func (fs *FS) abandonOpenWriters(f *file) error {
