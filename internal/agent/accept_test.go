@@ -141,14 +141,15 @@ func TestARepairedVolumeIsNotCheckpointedWithoutItsMappedStores(t *testing.T) {
 	h := w.startHost()
 	h.create("vm", map[string]int64{"disk": mib})
 	pages := w.mapShared(h.Path("vm", "disk"))
+	stored := noise(mib)
+	copy(pages, stored)
 	dirs, err := filepath.Glob(filepath.Join(h.State, "volumes", "volumes", "*"))
 	w.check(err)
 	away := filepath.Join(h.State, "away")
 	w.check(os.Rename(dirs[0], away))
 	h.KillServer()
 	h.wantRefusal(1, "damaged", "checkpoint", "vm")
-	stored := noise(mib)
-	copy(pages, stored)
+	copy(pages, stored) // the kernel may have written them back already
 	w.wantError("writing the pages back", unix.Msync(pages, unix.MS_SYNC), unix.ESTALE)
 
 	w.check(os.Rename(away, dirs[0]))
