@@ -17,3 +17,7 @@ A simulated client goes on if its `BeginChange` gets no answer. That request arr
 ## How it was fixed
 
 The oracle no longer accuses a naming on account of one that was confirmed before it was begun. A correct shard must accept such a naming. The system is unchanged.
+
+## Review
+
+A second engineer agreed that the oracle was wrong. With the check of the order removed from the catalog, the old and the new oracle accused the same six seeds of the first 3,643.
