@@ -45,6 +45,7 @@ class Upgrade(NewestBackup):
             for host in self.run.hosts:
                 self.inflict("upgrade_host", host)
             install(self.run, "cli", self.run.binary)
+            self.run.note("CommandsUpgraded")
         finally:
             open(self.run.path("upgraded"), "w").close()
 
