@@ -59,6 +59,12 @@ class Upgrade(NewestBackup):
         install(self.run, host, self.run.binary)
         send(self.w.procs[host].pid, signal.SIGHUP)
 
+    def finish_runbook(self, *resume_flags):
+        """A restored cluster refuses the disks of the one before, so a node's old disk must now be a later one."""
+        super().finish_runbook(*resume_flags)
+        for node in self.w.nodes:
+            self.copy_disk(node)
+
     def finish(self):
         if "recovery" in self.run.loads:
             super().finish()
