@@ -10,6 +10,7 @@ import (
 	"github.com/tidemark/tidemark/internal/catalog/recovery"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 // lagging is a shard's replicas, of which one lags if it is true.
@@ -200,7 +201,8 @@ func TestAReserveNamesTheCopyOnceTheTombstoneHasGone(t *testing.T) {
 
 // A reserve may wait for a replica for longer than its copy's tombstone lasts, and must still learn what has become of that copy.
 func TestACopysFateIsKnownOnceItsTombstoneHasGone(t *testing.T) {
-	for _, squashed := range []bool{false, true} {
+	bug := knownbug.Open(t, "reserve-outlives-tombstone")
+	for squashed, report := range map[bool]func(string, ...any){false: bug.Errorf, true: t.Errorf} {
 		s := newSuperseding(t, false, false)
 		var by ids.Snapshot
 		want := ""
@@ -216,7 +218,7 @@ func TestACopysFateIsKnownOnceItsTombstoneHasGone(t *testing.T) {
 		req := &api.ConfirmSuccessorsRequest{Shard: 1, Snapshots: []string{s.old.String(), unknown.String()}}
 		deleted := must(s.shards[1].ConfirmSuccessors(t.Context(), req)).Deleted
 		if got, found := deleted[s.old.String()]; !found || got != want || len(deleted) != 1 {
-			t.Errorf("the deleted snapshots are %v, but only %v was deleted, in favour of %q", deleted, s.old, want)
+			report("the deleted snapshots are %v, but only %v was deleted, in favour of %q", deleted, s.old, want)
 		}
 	}
 }

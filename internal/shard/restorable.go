@@ -320,7 +320,8 @@ func sortGone(view catalog.Committed, snapshots []ids.Snapshot) (lost []string, 
 	state := view.State()
 	deleted = map[string]string{}
 	for _, id := range snapshots {
-		if _, gone := view.Snapshot(id); gone == nil {
+		row, gone := view.Snapshot(id)
+		if gone == nil {
 			continue
 		}
 		if r, _ := view.Reserve(id.Serial); r.AwaitsBackup() {
@@ -330,7 +331,7 @@ func sortGone(view catalog.Committed, snapshots []ids.Snapshot) (lost []string, 
 			lost = append(lost, id.String())
 		} else if copied := view.ReplacementOf(id.Serial); copied.Serial != 0 {
 			deleted[id.String()] = copied.String()
-		} else {
+		} else if row.Deleted { // Without its tombstone, nothing shows that no copy has replaced it (I13).
 			deleted[id.String()] = ""
 		}
 	}

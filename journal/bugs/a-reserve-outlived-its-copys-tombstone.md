@@ -1,9 +1,9 @@
 # A reserve outlived its copy's tombstone
 
-- **Bugs:** new
-- **Status:** fixed
+- **Bugs:** reserve-outlives-tombstone
+- **Status:** open
 - **Tests:** `TestACopysFateIsKnownOnceItsTombstoneHasGone` in `internal/recoverer`
-- **Cost:** None.
+- **Cost:** Less than a loss: a squashed snapshot's layers stay until the next backup, although its copy is deleted.
 - **Found by:** A tester of the core.
 
 ## How it showed
@@ -14,7 +14,9 @@ While one node of three was down, a snapshot was squashed and its copy deleted. 
 
 A reserve does not end while a replica lags. By the time that none did, the copy's tombstone was gone, and a snapshot that a shard does not know did not count as deleted.
 
-## How it was fixed
+## What was tried, and what is left
 
-A snapshot with no row counts as deleted if the shard's history has issued its serial, as it already did in a recovery. If it was squashed in turn, its own reserve names the next copy.
-The test and the tester's script failed without the fix, and pass with it.
+A snapshot with no row was counted as deleted if the shard's history had issued its serial. That ended the leak, but **it could lose data, and was undone.** In seed 1243 of `TestBackups` in `lab/sim`, a squash's deletion stalled
+for longer than the window. Its copy had been squashed in turn meanwhile, and was forgotten. The reserve then ended, although the newest backup needed it. That seed passes again.
+
+A copy that is still in reserve itself does name the next one. Not tried: a reserve could note that it has seen its copy's tombstone while it waits for the replica.
