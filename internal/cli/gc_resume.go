@@ -36,6 +36,9 @@ its disks were rolled back, and pauses. If you know that they were not, use
 	restored := cmd.Flags().Bool("restored", false, "end the pause that a restore began")
 	alarm := cmd.Flags().Bool("alarm", false, "end an alarm's pause together with that of gc pause")
 	uncleanStop := cmd.Flags().Bool("unclean-stop", false, "end only the pause that follows an unclean stop")
+	// This frees space again while a host that has reported a volume at risk is dead or cannot save it, which is not a
+	// gain that was measured. It is off because resuming deletes the layers of such volumes. Use it only if you do not
+	// need them. See journal/bugs/a-volume-whose-ancestor-was-lost-was-not-reported.md.
 	abandon := cmd.Flags().Bool("abandon-volumes", false, "do not wait for the volumes that agents report as at risk; they may lose all their data")
 	cmd.MarkFlagsMutuallyExclusive("unclean-stop", "restored")
 	cmd.MarkFlagsMutuallyExclusive("unclean-stop", "alarm")
