@@ -3,6 +3,7 @@ package agent_test
 import (
 	"bytes"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -11,7 +12,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tidemark/tidemark/api"
-	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 // The pages of a failed writeback stay in the cache, where they are the only copy of their stores.
@@ -45,9 +45,14 @@ func (h host) loseWriteback(path string, pages []byte) (stored []byte) {
 	file, err := os.OpenFile(path, os.O_RDONLY|unix.O_DIRECT, 0)
 	h.w.check(err)
 	defer file.Close()
+	return h.loseWritebackOf(file, pages)
+}
+
+// loseWritebackOf is loseWriteback with a descriptor whose reads bypass the cache.
+func (h host) loseWritebackOf(file *os.File, pages []byte) (stored []byte) {
 	for served := make([]byte, len(pages)); stored == nil || bytes.Equal(served, stored); {
 		stored = h.killInWriteback(pages)
-		_, err = file.ReadAt(served, 0)
+		_, err := file.ReadAt(served, 0)
 		h.w.check(err)
 	}
 	return stored
@@ -73,11 +78,11 @@ func TestAcceptingALossWritesNoPageThatTheVolumeHas(t *testing.T) {
 }
 
 // A page that is read into the cache during a direct write can be older than the volume's. So in a file
-// that has had such writes, neither copy of a page may replace the other.
+// that has had such writes, neither copy of a page may replace the other, until the caller has chosen.
 func TestAcceptingALossLeavesADirectlyWrittenFileAlone(t *testing.T) {
 	w := newWorld(t, 1)
 	h := w.startHost("--no-resend")
-	served := make([]byte, 64*mib)
+	served, after := make([]byte, 64*mib), make([]byte, 64*mib)
 	h.create("vm", map[string]int64{"disk": int64(len(served))})
 	disk, err := os.OpenFile(h.Path("vm", "disk"), os.O_RDWR|unix.O_DIRECT, 0)
 	w.check(err)
@@ -88,14 +93,22 @@ func TestAcceptingALossLeavesADirectlyWrittenFileAlone(t *testing.T) {
 	stored := h.loseWriteback(h.Path("vm", "disk"), pages)
 	_, err = disk.ReadAt(served, 0)
 	w.check(err)
-	w.wantSnapshot(h.volume("checkpoint", "vm", "--accept-loss"), files{"disk": served})
+	h.wantRefusal(1, "iflag=nocache", "checkpoint", "vm", "--accept-loss")
+	h.wantRefusal(1, "--accept-loss", "checkpoint", "vm")
+	_, err = disk.ReadAt(after, 0)
+	w.check(err)
+	w.wantBytes("the volume", after, served)
 	w.wantBytes("the mapping", pages, stored)
+
+	w.check(unix.Madvise(pages, unix.MADV_DONTNEED)) // as if its process had stopped
+	w.check(exec.Command("dd", "if="+h.Path("vm", "disk"), "iflag=nocache", "count=0").Run())
+	w.wantSnapshot(h.volume("checkpoint", "vm", "--accept-loss"), files{"disk": served})
+	w.wantBytes("the mapping", pages, served)
 }
 
 // Either would do: to save the cached stores, or to refuse until the file has been copied.
 func TestAnAcceptedCheckpointHasWhatADirectlyWrittenFileReads(t *testing.T) {
 	w := newWorld(t, 1)
-	bug := knownbug.Open(t, "direct-file-differs")
 	h := w.startHost("--no-resend")
 	served := make([]byte, 64*mib)
 	h.create("vm", map[string]int64{"disk": int64(len(served))})
@@ -113,13 +126,61 @@ func TestAnAcceptedCheckpointHasWhatADirectlyWrittenFileReads(t *testing.T) {
 	_, err = disk.ReadAt(served, 0)
 	w.check(err)
 	if !bytes.Equal(served, pages) {
-		bug.Fatalf("the loss is accepted, but processes still read stores that no checkpoint will have")
+		t.Fatal("the loss is accepted, but processes still read stores that no checkpoint will have")
 	}
+}
+
+// The kernel caches the file state only for mappings, and drops those pages whenever a process opens it.
+func TestAcceptingALossNeitherDropsNorIgnoresStoresToAnUncachedFile(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.startHost("--no-resend")
+	h.create("vm", map[string]int64{"state": 64 * mib})
+	file, err := os.Open(h.Path("vm", "state"))
+	w.check(err)
+	defer file.Close()
+	pages := w.mapShared(h.Path("vm", "state"))
+	stored := h.loseWritebackOf(file, pages)
+	h.wantRefusal(1, "iflag=nocache", "checkpoint", "vm", "--accept-loss", "--as-is")
+	w.wantBytes("the mapping", pages, stored)
+}
+
+// A VM that has lost nothing need not be paused, however it writes to its disk.
+func TestALossCanBeAcceptedWhileAFileIsWritten(t *testing.T) {
+	for name, flags := range map[string]int{"ThroughTheCache": 0, "Directly": unix.O_DIRECT} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 1)
+			h := w.startHost("--no-resend")
+			content := noise(16 * page)
+			h.open("vm", w.push(files{"disk": content}))
+			disk, err := os.OpenFile(h.Path("vm", "disk"), os.O_RDWR|flags, 0)
+			w.check(err)
+			defer disk.Close()
+			for range 3 {
+				h.KillServer()
+				accept := h.beginAccepting("vm")
+				for i := 0; !accept.isDone(); i++ {
+					w.wantFile(h.Path("vm", "disk"), content)
+					offset := i % 4 * page / 2
+					copy(content[offset:], noise(512))
+					_, err = disk.WriteAt(content[offset:offset+512], int64(offset))
+					w.check(err)
+				}
+				w.check(accept.await())
+				w.wantSnapshot(h.checkpoint("vm"), files{"disk": content})
+			}
+		})
+	}
+}
+
+func (h host) beginAccepting(name string) *pending {
+	return h.w.begin("the checkpoint", func() ([]byte, error) {
+		_, err := h.CheckpointVolume(h.w.ctx, &api.CheckpointVolumeRequest{Name: name, AcceptLoss: true})
+		return nil, err
+	})
 }
 
 func TestALossCanBeAcceptedOnceAFullDiskHasRoom(t *testing.T) {
 	w := newWorld(t, 1)
-	bug := knownbug.Open(t, "accept-on-full-disk")
 	h := w.newHost("--no-resend", "--cache", filepath.Join(t.TempDir(), "cache"))
 	setFull := w.diskOfSize(h.State, 256*mib)
 	h.start()
@@ -130,7 +191,7 @@ func TestALossCanBeAcceptedOnceAFullDiskHasRoom(t *testing.T) {
 	setFull(false)
 	saved, err := h.CheckpointVolume(w.ctx, &api.CheckpointVolumeRequest{Name: "vm", AcceptLoss: true})
 	if err != nil {
-		bug.Fatalf("the disk has room and the cache has every store, but: %v", err)
+		t.Fatalf("the disk has room and the cache has every store, but: %v", err)
 	}
 	w.wantSnapshot(saved.Snapshot.Id, files{"disk": stored})
 }
@@ -182,11 +243,47 @@ func TestAcceptingALossUndoesNoZeroing(t *testing.T) {
 			w.check(err)
 			w.wantBytes("the hole", got, zeros)
 		}
-		if err := accept.await(); err != nil && !strings.Contains(err.Error(), "pause that process") {
-			t.Fatal(err)
-		}
+		w.check(accept.await())
 	}
 	w.wantSnapshot(h.volume("checkpoint", "vm", "--accept-loss"), files{"disk": zeros})
+}
+
+// The hole arrives while lost stores are being saved, and while the kernel writes back every dirty page at once.
+func TestSavingLostStoresUndoesNoZeroing(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.startHost("--no-resend")
+	zeros, served := make([]byte, 64*mib), make([]byte, 64*mib)
+	h.create("vm", map[string]int64{"disk": int64(len(zeros))})
+	disk, err := os.OpenFile(h.Path("vm", "disk"), os.O_RDWR|unix.O_DIRECT, 0)
+	w.check(err)
+	defer disk.Close()
+	fd := int(disk.Fd())
+	pages := w.mapShared(h.Path("vm", "disk"))
+	for range 8 {
+		stored := h.loseWritebackOf(disk, pages)
+		_, err = disk.ReadAt(served, 0)
+		w.check(err)
+		lost := 0
+		for bytes.Equal(served[lost:lost+page], stored[lost:lost+page]) {
+			lost += page
+		}
+		accept := h.beginAccepting("vm")
+		flusher := w.begin("the writebacks", func() (_ []byte, err error) {
+			for err == nil && !accept.isDone() {
+				err = unix.SyncFileRange(fd, 0, 0, unix.SYNC_FILE_RANGE_WRITE)
+			}
+			return nil, err
+		})
+		for !accept.isDone() && !bytes.Equal(served[:page], stored[lost:lost+page]) {
+			_, err = disk.ReadAt(served[:page], int64(lost))
+			w.check(err)
+		}
+		w.check(unix.Fallocate(fd, unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, 0, int64(len(zeros))))
+		w.check(flusher.await())
+		w.wantFile(h.Path("vm", "disk"), zeros)
+		w.check(accept.await())
+		w.wantSnapshot(h.checkpoint("vm"), files{"disk": zeros})
+	}
 }
 
 // Whoever accepts a loss has not checked the files for a later one.

@@ -1,9 +1,9 @@
 # Accepting a loss on a full disk makes it final
 
 - **Bugs:** accept-on-full-disk
-- **Status:** open
+- **Status:** fixed
 - **Tests:** `TestALossCanBeAcceptedOnceAFullDiskHasRoom` in `internal/agent`
-- **Cost:** Availability. The file still reads right, and can be copied and removed, but a process that has it open must stop for that.
+- **Cost:** None.
 - **Found by:** the tester of the fix that saves cached stores when a loss is accepted
 
 ## How it showed
@@ -12,8 +12,10 @@ With `--no-resend`, the server was killed during a writeback. The state disk was
 
 ## What caused it
 
-The rescue's own writebacks fail, and the server records that as it does any lost page. No file with that note is rescued, although its cache is no worse than before.
+The rescue's own writebacks failed, and the server recorded that as it does any lost page. No file with that note is rescued, although its cache was no worse than before.
 
-## How it could be fixed
+## How it was fixed
 
-A failed writeback of a file whose loss is yet to be accepted could be left to the next rescue, without a note. The acceptance would then have to notice one that fails while it runs. This has not been tried.
+The rescue causes no writebacks any more. [The server writes the pages to the volume itself](a-rescued-page-could-land-on-a-hole.md), so a full disk only fails the call, and the next one compares the file again.
+
+A process's own new store that cannot be written back is still a final loss, as on any kernel.

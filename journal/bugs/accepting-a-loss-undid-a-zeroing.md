@@ -3,7 +3,7 @@
 - **Bugs:** new
 - **Status:** fixed
 - **Tests:** `TestAcceptingALossUndoesNoZeroing` in `internal/agent`
-- **Cost:** After a kill without resends, a checkpoint with `accept_loss` is refused if a process zeroes a part of the file meanwhile and a page then differs. Each zeroing looks through the agent's notes.
+- **Cost:** None.
 - **Found by:** the tester of the fix that saves cached stores when a loss is accepted
 
 ## How it showed
@@ -16,7 +16,5 @@ The server makes a hole before the kernel drops the pages under it. In between, 
 
 ## How it was fixed
 
-A rescue writes a page only while a note permits that. The server removes the note before it zeroes anything, and before the first direct write. The rescue then fails, and no loss is accepted.
+At first, a rescue wrote a page only while a note permitted that, and the server removed the note before it zeroed anything. That left [a race](a-rescued-page-could-land-on-a-hole.md), whose fix has replaced the note: a rescue now leaves out the bytes that have been changed since it began.
 The server cannot make the zeroing wait instead, because that holds the file's lock in the kernel, which the rescue needs in order to sync.
-
-A narrow race is left, which no test has provoked. The rescue can find a page different and see its permit just before the first zeroing arrives, and that page can be written back before the kernel drops it. Pausing the writer rules that out.

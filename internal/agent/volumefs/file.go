@@ -33,7 +33,7 @@ func (fs *FS) isCached(f *file) bool { return !f.isDiff && f.name != fs.o.StateF
 // stale is the status for a file that was removed, or whose volume was closed.
 const stale = fuse.Status(unix.ESTALE)
 
-// ownHandle is the handle of a file that the server has opened itself, to have it written back.
+// ownHandle is the handle of a file that the server has opened itself, to have it written back or compared.
 const ownHandle = 1
 
 func (fs *FS) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
@@ -41,6 +41,11 @@ func (fs *FS) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.S
 	case *file:
 		out.OpenFlags = fs.openFlags(node)
 		pid := processOf(in.Pid)
+		if node.isComparedBy(pid) {
+			// With the flags of a file that is not cached, opening or mapping it would drop its pages.
+			out.OpenFlags, out.Fh = fuse.FOPEN_KEEP_CACHE|fuse.FOPEN_NOFLUSH, ownHandle
+			return fuse.OK
+		}
 		if pid == os.Getpid() {
 			out.Fh = ownHandle
 			return fuse.OK
@@ -163,6 +168,7 @@ func (fs *FS) writeAt(ctx *callerContext, f *file, data []byte, offset int64) (i
 	if fs.node(f.id) != f {
 		return 0, iofs.ErrNotExist
 	}
+	f.noteChange(offset, offset+int64(len(data)))
 	if !f.isDiff {
 		return f.content.WriteAt(ctx, data, offset)
 	}
@@ -234,7 +240,12 @@ func (fs *FS) truncate(f *file, size int64) fuse.Status {
 	case size == f.content.Size():
 		return fuse.OK
 	case !f.isDiff:
-		return fs.fileStatus(f, f.content.Truncate(size))
+		before := f.content.Size()
+		err := f.content.Truncate(size)
+		if after := f.content.Size(); after < before {
+			f.noteChange(after, before)
+		}
+		return fs.fileStatus(f, err)
 	case size == 0:
 		return fuse.OK
 	}
@@ -255,9 +266,6 @@ func (fs *FS) Fallocate(_ <-chan struct{}, in *fuse.FallocateIn) fuse.Status {
 	}
 	ctx := newCallerContext(&in.InHeader)
 	defer ctx.finish()
-	if in.Mode&zeroing != 0 {
-		fs.stopRescues(f)
-	}
 	err := f.fallocate(ctx, in)
 	if err != nil && in.Mode&zeroing != 0 {
 		fs.undoInPageCache(f, int64(in.Offset), int64(in.Length))
@@ -274,6 +282,7 @@ func (f *file) fallocate(ctx context.Context, in *fuse.FallocateIn) error {
 	f.changes.Add(1)
 	var err error
 	if in.Mode&zeroing != 0 {
+		f.noteChange(int64(in.Offset), int64(in.Offset+in.Length))
 		err = f.content.PunchHole(ctx, int64(in.Offset), int64(in.Length))
 	}
 	end := int64(in.Offset + in.Length)

@@ -99,6 +99,8 @@ type directory struct {
 	diffWriters atomic.Pointer[diffWriters]
 	// syncing has an element while the server syncs a file, so a volume takes at most one thread.
 	syncing chan struct{}
+	// accepting has an element while a loss is being accepted, so a file has one rescue at a time.
+	accepting chan struct{}
 
 	mu    sync.Mutex
 	files map[string]*file // by name
@@ -118,8 +120,10 @@ type file struct {
 	mappable atomic.Bool
 	// isWrittenDirectly says that this server has seen a write with O_DIRECT.
 	isWrittenDirectly atomic.Bool
-	writers           writerNotes
-	// access is read-locked during a change, and locked by a removal and by Exclusively. The volume
+	// comparison is the one that a rescue is making, or nil.
+	comparison atomic.Pointer[comparison]
+	writers    writerNotes
+	// access is read-locked during a change, and locked by a removal, a rescue and Exclusively. The volume
 	// knows a file only by its name, so a write that outlasted the file could reach the next one.
 	access sync.RWMutex
 }
@@ -182,7 +186,7 @@ func (fs *FS) Add(v *volume.Volume) { fs.show(v) }
 func (fs *FS) show(v *volume.Volume) *directory {
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
-	d := &directory{id: nodeID(v.ID(), ""), volume: v, syncing: make(chan struct{}, 1), files: map[string]*file{}}
+	d := &directory{id: nodeID(v.ID(), ""), volume: v, syncing: make(chan struct{}, 1), accepting: make(chan struct{}, 1), files: map[string]*file{}}
 	if content := v.Mapped(); content != nil {
 		d.image = fs.retainImage(content)
 		d.image.paths = append(d.image.paths, fs.imagePath(d))

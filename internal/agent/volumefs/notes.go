@@ -126,9 +126,8 @@ func (n *Notes) remove(key string) {
 	delete(n.values, key)
 }
 
-func (n *Notes) keysAbout(v *volume.Volume) []string { return n.keysWith(prefixOf(v)) }
-
-func (n *Notes) keysWith(prefix string) []string {
+func (n *Notes) keysAbout(v *volume.Volume) []string {
+	prefix := prefixOf(v)
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	var keys []string

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"errors"
+	"os"
 	"strconv"
 
 	"github.com/spf13/cobra"
@@ -11,17 +12,17 @@ import (
 
 func init() {
 	root.AddCommand(&cobra.Command{
-		Use:    fusedev.RescueCommand + " FILE DEVICE INODE PERMIT",
-		Short:  "Write a file's cached pages back again for the agent",
+		Use:    fusedev.ReadCachedCommand + " FILE DEVICE INODE",
+		Short:  "Read a file's cached pages for the agent",
 		Hidden: true,
-		Args:   cobra.ExactArgs(4),
+		Args:   cobra.ExactArgs(3),
 		RunE: func(_ *cobra.Command, args []string) error {
 			device, deviceErr := strconv.ParseUint(args[1], 10, 64)
 			inode, inodeErr := strconv.ParseUint(args[2], 10, 64)
 			if err := errors.Join(deviceErr, inodeErr); err != nil {
 				return err
 			}
-			return fusedev.RunRescue(args[0], device, inode, args[3])
+			return fusedev.SendCached(os.Stdin, os.Stdout, args[0], device, inode)
 		},
 	})
 }
