@@ -2,6 +2,7 @@ package agent_test
 
 import (
 	"bytes"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -182,13 +183,18 @@ func (h host) beginAccepting(name string) *pending {
 func TestALossCanBeAcceptedOnceAFullDiskHasRoom(t *testing.T) {
 	w := newWorld(t, 1)
 	h := w.newHost("--no-resend", "--cache", filepath.Join(t.TempDir(), "cache"))
-	setFull := w.diskOfSize(h.State, 256*mib)
+	const roomy = 16 << 30 // each try of loseWriteback takes another 64 MiB, and none may find the disk full
+	w.diskOfSize(h.State, roomy)
+	resize := func(size uint64) { w.check(unix.Mount("", h.State, "", unix.MS_REMOUNT, fmt.Sprint("size=", size))) }
 	h.start()
 	h.create("vm", map[string]int64{"disk": 64 * mib})
 	stored := h.loseWriteback(h.Path("vm", "disk"), w.mapShared(h.Path("vm", "disk")))
-	setFull(true)
+	var disk unix.Statfs_t
+	w.check(unix.Statfs(h.State, &disk))
+	resize((disk.Blocks-disk.Bfree)*uint64(disk.Bsize) + mib)
+	w.wantError("filling the disk", os.WriteFile(filepath.Join(h.State, "filler"), make([]byte, 64*mib), 0o600), unix.ENOSPC)
 	_, _ = h.CheckpointVolume(w.ctx, &api.CheckpointVolumeRequest{Name: "vm", AcceptLoss: true}) // it may be refused
-	setFull(false)
+	resize(roomy)
 	saved, err := h.CheckpointVolume(w.ctx, &api.CheckpointVolumeRequest{Name: "vm", AcceptLoss: true})
 	if err != nil {
 		t.Fatalf("the disk has room and the cache has every store, but: %v", err)

@@ -19,3 +19,5 @@ The rescue's own writebacks failed, and the server recorded that as it does any 
 The rescue causes no writebacks any more. [The server writes the pages to the volume itself](a-rescued-page-could-land-on-a-hole.md), so a full disk only fails the call, and the next one compares the file again.
 
 A process's own new store that cannot be written back is still a final loss, as on any kernel.
+
+The test's disk used to have 256 MiB. Each try at losing a writeback takes 64 MiB, so on a busy machine the disk could fill before the test meant it to. It is now large, and shrinks when it is to be full.
