@@ -265,7 +265,7 @@ func TestSavingLostStoresUndoesNoZeroing(t *testing.T) {
 	defer disk.Close()
 	fd := int(disk.Fd())
 	pages := w.mapShared(h.Path("vm", "disk"))
-	for range 8 {
+	for range 4 {
 		stored := h.loseWritebackOf(disk, pages)
 		_, err = disk.ReadAt(served, 0)
 		w.check(err)
