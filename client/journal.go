@@ -37,9 +37,10 @@ type Journal struct {
 	inherited  map[string][]byte // the entries that Recover has not yet handled, by token
 	takenOver  bool
 
-	// These are set by KeepDoubtful and OnRelease, or are nil.
-	chainOf   func(owner string) ([]*api.Layer, []byte)
-	onRelease func(hold string)
+	// These are set by KeepDoubtful, KeepPublishes and OnRelease, or are nil.
+	isPublishing func(owner string) bool
+	chainOf      func(owner string) ([]*api.Layer, []byte)
+	onRelease    func(hold string)
 }
 
 // An entry is the journal's record of one hold.
@@ -106,6 +107,11 @@ func (j *Journal) TakeOver() {
 	defer j.recovering.Unlock()
 	j.takenOver = true
 }
+
+// KeepPublishes names the owners that have yet to learn the outcome of a Publish. Recover returns their
+// Drafts even if somebody has ended the holds, because a repeat of Publish needs no hold to find its
+// snapshot. Such a Draft protects nothing, and must still be released. Call this before Recover.
+func (j *Journal) KeepPublishes(isPublishing func(owner string) bool) { j.isPublishing = isPublishing }
 
 // Close unlocks the journal, and removes its file if no hold is left in it.
 // Close the Client first, so that the releases under way are noted.
@@ -338,6 +344,14 @@ func (n *note) recover(ctx context.Context, keep bool) (*Kept, error) {
 	kept, h, err := n.repeat(route.Repeating(ctx))
 	// A catalog that has lost an AddLayers makes other layers when it is repeated.
 	remade := err == nil && kept.Draft != nil && n.entry.Hold != "" && h.hold.GetId() != n.entry.Hold
+	// The catalog forgets an ended hold after the token window.
+	hasEnded := err == nil && !remade && h.hold.GetReleased() || errors.Is(err, api.TokenExpired)
+	if hasEnded && keep && n.awaitsOutcome(kept) {
+		if err != nil {
+			h.hold = &api.Hold{Id: kept.Draft.publish.CitedHolds[0], Layer: kept.Draft.publish.Head, Released: true}
+		}
+		return kept, nil
+	}
 	if remade || grantedNothing(err) {
 		doubtful, err := n.recoverForgotten(ctx, keep, h)
 		if doubtful != nil || err != nil {
@@ -361,6 +375,12 @@ func (n *note) recover(ctx context.Context, keep bool) (*Kept, error) {
 		return nil, nil
 	}
 	return nil, h.Release(ctx)
+}
+
+// awaitsOutcome reports whether the entry has a Publish that its owner wants to repeat. The first hold
+// that such a request cites is its Draft's.
+func (n *note) awaitsOutcome(k *Kept) bool {
+	return k.Draft != nil && !k.Foreign && len(k.Draft.publish.GetCitedHolds()) > 0 && n.j.isPublishing != nil && n.j.isPublishing(k.Owner)
 }
 
 // recoverForgotten deals with the recorded hold of a request that the catalog no longer knows. That

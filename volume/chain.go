@@ -22,6 +22,8 @@ type chain struct {
 	// rescued marks a checkpoint that a new grant has allowed after the base's hold was lost. No
 	// hold covers the base any more, so the checkpoint may not name it in PublishOptions.Follows.
 	rescued bool
+	// wasNext marks a chain that was adopted as a volume's next one, so its Publish may have been sent.
+	wasNext bool
 
 	// inherited is closed once draft and hold say what became of the chain's hold.
 	inherited chan struct{}

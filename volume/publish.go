@@ -289,7 +289,7 @@ func (v *Volume) finishEarlier(ctx context.Context) error {
 	}
 	draft := v.next.chain.draft
 	if draft == nil || draft.PublishRequest() == nil {
-		return v.abandonNext() // its hold is lost, or its request was never sent
+		return v.abandonNext() // the catalog has lost its hold, or its request was never sent
 	}
 	sent := draft.PublishRequest()
 	ttl := time.Duration(sent.TtlMs) * time.Millisecond

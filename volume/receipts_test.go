@@ -3,14 +3,19 @@ package volume_test
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/tidemark/tidemark/api"
-	"github.com/tidemark/tidemark/lab/knownbug"
+	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/config"
+	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/lab/loopdisk"
 	"github.com/tidemark/tidemark/volume"
 )
@@ -52,30 +57,115 @@ func TestATokenWhoseSnapshotWasDeletedUnseenMakesNoOther(t *testing.T) {
 // The process dies once the catalog has the snapshot, and an operator releases its holds before it is back.
 func TestATokenMakesOneSnapshotIfItsHoldIsReleasedDuringARestart(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Open(t, "token-of-a-released-hold")
+	for name, c := range map[string]struct {
+		fatalStep              string
+		isForgotten, isDeleted bool
+	}{
+		"BeforeTheLink":                {fatalStep: "link a snapshot"},
+		"BeforeTheReceipt":             {fatalStep: "write a receipt"},
+		"WithItsSnapshot":              {fatalStep: "link a snapshot", isDeleted: true},
+		"AndForgottenBeforeTheLink":    {fatalStep: "link a snapshot", isForgotten: true},
+		"AndForgottenBeforeTheReceipt": {fatalStep: "write a receipt", isForgotten: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := startRepositoryWith(t, local.Options{Nodes: 1, Shards: 1, Configure: func(_ int, n *config.Node) {
+				if c.isForgotten {
+					n.Collector.TokenWindow = 10 * time.Second
+				}
+			}})
+			h := newHost(t, r)
+			o := volume.PublishOptions{Namespace: "token", Token: "once"}
+			listed := func() (ids []string) {
+				for snapshot, err := range r.sdk.Snapshots(t.Context(), o.Namespace) {
+					must(t, err)
+					ids = append(ids, snapshot.Id)
+				}
+				return ids
+			}
+			v := create(t, h, "sandbox", map[string]int64{"disk": 1})
+			write(t, v, "disk", []byte{1}, 0)
+			dieInCheckpoint(t, h, v, o, c.fatalStep, 1)
+			h.kill()
+			first := listed()[0]
+			for hold, err := range r.sdk.Host(h.holder).Holds(t.Context()) {
+				must(t, err)
+				_, err = r.sdk.Raw().Release(t.Context(), &api.ReleaseRequest{Hold: hold.Id})
+				must(t, err)
+			}
+			if c.isForgotten {
+				r.outlastTokenWindow(t, r.sdk.Host(h.holder))
+			}
+			want := []string{first}
+			if c.isDeleted {
+				must(t, r.sdk.DeleteSnapshot(t.Context(), first))
+				want = nil
+			}
+
+			for range 2 {
+				h.start()
+				checkpoint, err := h.Volume("sandbox").Freeze()
+				must(t, err)
+				repeated, err := checkpoint.Publish(h.ctx(), o)
+				isRight := !c.isDeleted && repeated.GetId() == first || c.isDeleted && errors.Is(err, api.SnapshotDeleted)
+				if got := listed(); !isRight || !slices.Equal(got, want) {
+					t.Fatalf("the token of %s has answered %q with the error %v, and the namespace has %v", first, repeated.GetId(), err, got)
+				}
+				h.kill()
+			}
+			h.start()
+			expectSnapshot(t, r, publish(t, h, h.Volume("sandbox")), files{"disk": {1}})
+		})
+	}
+}
+
+// The request may also be in the journal and never have been sent, or have been carried out with no reply.
+func TestATokenMakesOneSnapshotIfHoldsAreReleasedAfterADeathAtAnyStep(t *testing.T) {
+	t.Parallel()
 	r := startRepository(t, 1, 1)
 	h := newHost(t, r)
-	o := volume.PublishOptions{Namespace: "token", Token: "once"}
-	v := create(t, h, "sandbox", map[string]int64{"disk": 1})
-	write(t, v, "disk", []byte{1}, 0)
-	dieInCheckpoint(t, h, v, o, "link a snapshot", 1)
-	h.kill()
-	for hold, err := range r.sdk.Host(h.holder).Holds(t.Context()) {
+	for step, hasDied := int64(1), true; hasDied; step++ {
+		o := volume.PublishOptions{Namespace: fmt.Sprint("step-", step), Token: "once"}
+		v := create(t, h, "sandbox", map[string]int64{"disk": 1})
+		write(t, v, "disk", []byte{byte(step)}, 0)
+		checkpoint, err := v.Freeze()
 		must(t, err)
-		_, err = r.sdk.Raw().Release(t.Context(), &api.ReleaseRequest{Hold: hold.Id})
+		h.dieAt.Store(h.steps.Load() + step)
+		_, _ = checkpoint.Publish(h.ctx(), o) // a dead process tells nobody
+		hasDied = h.dead()
+		h.kill()
+		r.releaseAll(t)
+
+		h.start()
+		v = h.Volume("sandbox")
+		checkpoint, err = v.Freeze()
 		must(t, err)
-	}
-	h.start()
-	checkpoint, err := h.Volume("sandbox").Freeze()
-	must(t, err)
-	repeated, err := checkpoint.Publish(h.ctx(), o)
-	must(t, err)
-	for snapshot, err := range r.sdk.Snapshots(t.Context(), o.Namespace) {
+		repeated, err := checkpoint.Publish(h.ctx(), o)
 		must(t, err)
-		if snapshot.Id != repeated.Id {
-			bug.Errorf("the token has made both %s and %s", snapshot.Id, repeated.Id)
+		for snapshot, err := range r.sdk.Snapshots(t.Context(), o.Namespace) {
+			must(t, err)
+			if snapshot.Id != repeated.Id {
+				t.Fatalf("after a death at step %d, the token has made both %s and %s", step, snapshot.Id, repeated.Id)
+			}
 		}
+		expectSnapshot(t, r, repeated, files{"disk": {byte(step)}})
+		must(t, v.Close(h.ctx()))
+		h.awaitClean()
 	}
+}
+
+// outlastTokenWindow waits until the catalog has forgotten the requests for the holds that have ended by now.
+func (r *repository) outlastTokenWindow(t *testing.T, host *client.Host) {
+	draft, err := host.AddLayers(t.Context(), "", client.Bytes("probe", []byte{1}))
+	must(t, err)
+	must(t, draft.Release(t.Context()))
+	eventually(t, func() error {
+		_, err := r.sdk.Raw().AddLayers(t.Context(), draft.Request())
+		if errors.Is(err, api.TokenExpired) {
+			return nil
+		}
+		return fmt.Errorf("a repeat still ends with %v", err)
+	})
 }
 
 // The process that writes the receipt is not the one that was told the mode.

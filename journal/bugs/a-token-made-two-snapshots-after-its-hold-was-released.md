@@ -1,9 +1,9 @@
-# A checkpoint's token makes two snapshots if its hold is released while the agent is down
+# A checkpoint's token made two snapshots if its hold was released while the agent was down
 
 - **Bugs:** token-of-a-released-hold
-- **Status:** open
-- **Tests:** `TestATokenMakesOneSnapshotIfItsHoldIsReleasedDuringARestart` in `volume`
-- **Cost:** No data is lost. A snapshot of which the caller has not heard stays until somebody deletes it, and a retention rule counts it.
+- **Status:** fixed
+- **Tests:** `TestATokenMakesOneSnapshotIfItsHoldIsReleasedDuringARestart` and `TestATokenMakesOneSnapshotIfHoldsAreReleasedAfterADeathAtAnyStep` in `volume`
+- **Cost:** The Go SDK has one more call, `Journal.KeepPublishes`. No format has changed.
 - **Found by:** the tester of the fixes for the confirmation of checkpoints
 
 ## How it showed
@@ -13,10 +13,10 @@ The command repeated its token, and got a second snapshot. With only the release
 
 ## What caused it
 
-Until there is a receipt, only the journal of holds has the publish's request. `Journal.Recover` drops an entry whose hold has been released, and that request with it.
-`Volume.finishEarlier` then finds no draft, and gives the checkpoint up as if it had never been sent.
+Until there is a receipt, only the journal of holds has the publish's request. `Journal.Recover` dropped an entry whose hold had been released, and that request with it.
+`Volume.finishEarlier` then found no draft, and gave the checkpoint up as if it had never been sent.
 
-## How it could be fixed
+## How it was fixed
 
-`Recover` could return the request with a lost hold, and keep the entry until the volume has repeated the request and written the receipt. The catalog answers a repeat without a hold.
-That changes when the journal may drop an entry, and it has not been tried.
+The manager tells the journal which chains are a volume's next one, with `Journal.KeepPublishes`. For those, `Recover` returns the draft although its hold has ended, and also if the catalog has forgotten that hold since, as it does after the token window.
+The volume then goes on as if the hold had been released while it was running: it repeats the request, which needs no hold, writes the receipt, and pins the chain again. The entry stays until the draft is released.
