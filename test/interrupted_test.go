@@ -139,13 +139,25 @@ func TestAnRmThatASquashOvertakesLeavesTheName(t *testing.T) {
 // Prune is retention by hand. If it deletes an original whose name a squash has moved, the newest backup must not lose that name.
 func TestARestoreHasANameWhoseOriginalWasPrunedDuringItsSquash(t *testing.T) {
 	t.Parallel()
+	restoreAfterDeletionDuringSquash(t, func(w *world, original string) {
+		time.Sleep(2 * time.Second)
+		w.wantText(w.cli(0, "prune", "--yes", "--namespace", w.namespace(), "--older-than", "1s"), original)
+	})
+}
+
+// The request of `rm` is also that of an earlier version's `prune`. Both would have spared the original a moment earlier.
+func TestARestoreHasANameWhoseOriginalWasDeletedDuringItsSquash(t *testing.T) {
+	t.Parallel()
+	restoreAfterDeletionDuringSquash(t, func(w *world, original string) { w.cli(0, "rm", "--yes", original) })
+}
+
+func restoreAfterDeletionDuringSquash(t *testing.T, deleteOriginal func(w *world, original string)) {
 	w := enter(t, localtest.Start(t, local.Options{Nodes: 1, Shards: 1}))
 	original := w.pushText(w.pushText("", "1").Id, "2").Id
 	w.check(w.sdk.MoveName(w.ctx, "app:kept", "", original))
 	backup := w.cli(0, "backup", "take")
 	w.check(w.sdk.MoveName(w.ctx, "app:kept", original, w.cli(0, "squash", "--keep", original)))
-	time.Sleep(2 * time.Second)
-	w.wantText(w.cli(0, "prune", "--yes", "--namespace", w.namespace(), "--older-than", "1s"), original)
+	deleteOriginal(w, original)
 	garbage := w.pushText("", "garbage").Id
 	layer := w.chain(garbage)[0]
 	w.check(w.sdk.DeleteSnapshot(w.ctx, garbage))

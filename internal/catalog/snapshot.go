@@ -157,6 +157,18 @@ func (tx *Tx) ReplaceSnapshot(id, by ids.Snapshot, cleared uint64) (toClear uint
 	return toClear
 }
 
+// DeleteOriginal is DeleteSnapshotRow for a deletion that names no successor. If some copies have taken the snapshot's names, that
+// is all that lets it go, so it leaves the reserve that the squash would have left. The tombstone names no copy, since the caller did not.
+func (tx *Tx) DeleteOriginal(s schema.Snapshot, copies []ids.Snapshot, cleared uint64) (toClear uint64) {
+	toClear = tx.DeleteSnapshotRow(s, cleared)
+	if toClear == 0 && len(copies) > 0 {
+		last := len(copies) - 1
+		s.NamedCopies = copies[:last]
+		tx.putReserve(schema.Reserve{Original: s, Copy: copies[last]})
+	}
+	return toClear
+}
+
 // DisplaceSnapshot is DeleteSnapshotRow for retention and prune. The chain stays in reserve if a squash has moved a name
 // to the snapshot's copy, or if a forced start could lose some of the newer snapshots that are kept, which atRisk lists.
 func (tx *Tx) DisplaceSnapshot(s schema.Snapshot, atRisk []ids.Snapshot, cleared uint64) (toClear uint64) {

@@ -1,6 +1,8 @@
 package recoverer
 
 import (
+	"context"
+	"errors"
 	"math"
 	"testing"
 
@@ -355,5 +357,66 @@ func TestARevivedOriginalExpiresNoSoonerThanItsCopy(t *testing.T) {
 		if got := must(p.shards[1].Arbiter.Committed().Snapshot(original)).Expires; got != c.want {
 			t.Errorf("with %+v, the original expires at %d", c, got)
 		}
+	}
+}
+
+// silentPeers is a pair whose shards cannot ask each other about successors.
+type silentPeers struct{ *pair }
+
+func (silentPeers) ConfirmSuccessors(context.Context, *api.ConfirmSuccessorsRequest) (*api.ConfirmSuccessorsResponse, error) {
+	return nil, errors.New("the shard is down")
+}
+
+// A plain deletion of an original whose name has moved leaves the squash's reserve, but only while a copy has the files.
+func TestAPlainDeletionLeavesAReserveForTheCopyThatHasTheName(t *testing.T) {
+	var none ids.Snapshot
+	// Each case does something to the copy, and returns the snapshot that the reserve must follow.
+	cases := map[string]func(s superseding, copied ids.Snapshot) ids.Snapshot{
+		"ItIsThere": func(_ superseding, copied ids.Snapshot) ids.Snapshot { return copied },
+		"ItsShardIsDown": func(s superseding, copied ids.Snapshot) ids.Snapshot {
+			s.shards[1].Peers = silentPeers{s.pair}
+			return copied
+		},
+		"ItWasSquashedInTurn": func(s superseding, copied ids.Snapshot) ids.Snapshot {
+			next := must(ids.ParseSnapshot(s.copyOf(copied.String())))
+			s.do(1, func(tx *catalog.Tx) { tx.ReplaceSnapshot(copied, next, math.MaxUint64) })
+			return next
+		},
+		"ItWasWithdrawn": func(s superseding, copied ids.Snapshot) ids.Snapshot {
+			s.do(1, func(tx *catalog.Tx) { tx.ReplaceSnapshot(copied, s.old, math.MaxUint64) })
+			return none
+		},
+		"ItWasDeleted": func(s superseding, copied ids.Snapshot) ids.Snapshot {
+			s.do(1, func(tx *catalog.Tx) { tx.DeleteSnapshot(copied, math.MaxUint64) })
+			return none
+		},
+		"ItWasDeletedLongAgo": func(s superseding, copied ids.Snapshot) ids.Snapshot {
+			s.do(1, func(tx *catalog.Tx) {
+				tx.DeleteSnapshot(copied, math.MaxUint64)
+				tx.DeleteRow(schema.SnapshotKey(copied.Serial))
+			})
+			return none
+		},
+		"ItWasGivenUp": func(s superseding, copied ids.Snapshot) ids.Snapshot {
+			s.do(1, func(tx *catalog.Tx) { tx.DropSnapshot(copied) })
+			return none
+		},
+	}
+	for name, befall := range cases {
+		t.Run(name, func(t *testing.T) {
+			s := newSuperseding(t, false, false)
+			s.name(s.old.String())
+			copied := must(ids.ParseSnapshot(s.copyOf(s.old.String())))
+			s.name(copied.String())
+			want := befall(s, copied)
+			reply := must(s.shards[1].DeleteSnapshot(t.Context(), &api.DeleteSnapshotRequest{Snapshot: s.old.String()}))
+			if reply.ReplacedBy != "" {
+				t.Errorf("the caller's own deletion is reported as a replacement by %s", reply.ReplacedBy)
+			}
+			r, found := s.shards[1].Arbiter.Committed().Reserve(s.old.Serial)
+			if found != (want != none) || r.Copy != want || r.AwaitsBackup() {
+				t.Errorf("the reserve is %+v, and should follow %v", r, want)
+			}
+		})
 	}
 }

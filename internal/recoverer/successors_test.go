@@ -18,10 +18,7 @@ type lagging bool
 
 func (l lagging) AwaitReplicas(context.Context) bool { return !bool(l) }
 
-// successorPeers is a pair whose shards can also ask each other about successors.
-type successorPeers struct{ *pair }
-
-func (p successorPeers) ConfirmSuccessors(ctx context.Context, req *api.ConfirmSuccessorsRequest) (*api.ConfirmSuccessorsResponse, error) {
+func (p *pair) ConfirmSuccessors(ctx context.Context, req *api.ConfirmSuccessorsRequest) (*api.ConfirmSuccessorsResponse, error) {
 	return p.shards[req.Shard].ConfirmSuccessors(ctx, req)
 }
 
@@ -34,7 +31,6 @@ type superseding struct {
 func newSuperseding(t *testing.T, lags ...lagging) superseding {
 	p := newPair(t)
 	for id, s := range p.shards {
-		s.Peers = successorPeers{p}
 		s.Replicas = lags[id]
 	}
 	return superseding{p, must(ids.ParseSnapshot(p.publish(must(p.child("")))))}
