@@ -65,10 +65,12 @@ func Begin(ctx context.Context, shard engine.Shard, settings Settings) (*Order, 
 		return nil, err
 	}
 	cached := newCache(shard, settings.CachedRows)
-	return &Order{
+	o := &Order{
 		settings: settings, shard: cached, epoch: epoch, began: settings.Clock.Monotonic(),
 		rows: overlay{committed: cached}, state: state, open: &Group{},
-	}, nil
+	}
+	o.state.GuessTrail(settings.TokenWindow.Milliseconds(), max(settings.Clock.Wall().UnixMilli(), o.storeTime()))
+	return o, nil
 }
 
 // Decide runs a decision after all earlier ones. It calls answer with nil only when the decision's

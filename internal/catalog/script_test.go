@@ -158,6 +158,9 @@ func (s *script) run(words []string) (out string) {
 		s.window, _ = time.ParseDuration(words[1])
 		s.begin()
 		return "ok"
+	case "upgrade": // restarts with another window, on rows that an earlier version has written
+		s.decide(func(tx *catalog.Tx) { tx.State.Trail = 0 })
+		return s.run([]string{"window", words[1]})
 	case "reached":
 		var reached, latest int64
 		s.decide(func(tx *catalog.Tx) {

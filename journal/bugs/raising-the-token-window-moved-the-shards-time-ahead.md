@@ -22,4 +22,4 @@ The test and the tester's script failed without the fix, and pass with it.
 
 ## Limits
 
-An earlier version has not stored the distance, so raise the window after an upgrade, and not with it. While the horizon stands still, deleted layers that still count against a quota go on counting.
+An earlier version has not stored the distance, so an upgraded leader [guesses it](raising-the-token-window-with-an-upgrade-moved-time-ahead.md). While the horizon stands still, deleted layers that still count against a quota go on counting.

@@ -14,6 +14,7 @@ func Found(tx *catalog.Tx, secret string, shards int) { FoundAt(tx, secret, shar
 // starts from the earlier of the two.
 func FoundAt(tx *catalog.Tx, secret string, shards int, now int64) {
 	if !tx.State.Ready {
+		tx.State.Trail = tx.Env.Window
 		Join(tx, secret, shards, min(tx.Env.Now, now)-tx.Env.Window)
 	}
 }
@@ -30,6 +31,7 @@ func LearnHorizon(tx *catalog.Tx, horizon, trail int64) {
 	if horizon > tx.State.Horizon {
 		tx.State.Horizon = horizon
 		tx.State.Trail = trail
+		tx.State.GuessTrail(tx.Env.Window, max(tx.Env.Now, tx.Env.StoreTime))
 	}
 }
 
