@@ -4268,6 +4268,7 @@ type ConfirmSuccessorsResponse struct {
 	ReplicasLag   bool                   `protobuf:"varint,4,opt,name=replicas_lag,json=replicasLag,proto3" json:"replicas_lag,omitempty"`                                               // some replica may lack one of them or a part of its chain, so a forced start could lose it
 	Lost          []string               `protobuf:"bytes,5,rep,name=lost,proto3" json:"lost,omitempty"`                                                                                 // those that the shard has never published, or has given up with a lost layer
 	Unusable      []string               `protobuf:"bytes,6,rep,name=unusable,proto3" json:"unusable,omitempty"`                                                                         // those that exist, but cannot be restored now
+	NamedCopies   []string               `protobuf:"bytes,15,rep,name=named_copies,json=namedCopies,proto3" json:"named_copies,omitempty"`                                               // the copies to which names of any of them may have moved
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4340,6 +4341,13 @@ func (x *ConfirmSuccessorsResponse) GetLost() []string {
 func (x *ConfirmSuccessorsResponse) GetUnusable() []string {
 	if x != nil {
 		return x.Unusable
+	}
+	return nil
+}
+
+func (x *ConfirmSuccessorsResponse) GetNamedCopies() []string {
+	if x != nil {
+		return x.NamedCopies
 	}
 	return nil
 }
@@ -5214,7 +5222,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x18ConfirmSuccessorsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1c\n" +
 	"\tsnapshots\x18\x02 \x03(\tR\tsnapshots\x12(\n" +
-	"\x10replicas_wait_ms\x18\x03 \x01(\x03R\x0ereplicasWaitMs\"\xcf\x02\n" +
+	"\x10replicas_wait_ms\x18\x03 \x01(\x03R\x0ereplicasWaitMs\"\xf2\x02\n" +
 	"\x19ConfirmSuccessorsResponse\x123\n" +
 	"\tsnapshots\x18\x01 \x03(\v2\x15.tidemark.v1.SnapshotR\tsnapshots\x12M\n" +
 	"\adeleted\x18\x02 \x03(\v23.tidemark.v1.ConfirmSuccessorsResponse.DeletedEntryR\adeleted\x12\x1f\n" +
@@ -5222,7 +5230,8 @@ const file_peer_proto_rawDesc = "" +
 	"lastBackup\x12!\n" +
 	"\freplicas_lag\x18\x04 \x01(\bR\vreplicasLag\x12\x12\n" +
 	"\x04lost\x18\x05 \x03(\tR\x04lost\x12\x1a\n" +
-	"\bunusable\x18\x06 \x03(\tR\bunusable\x1a:\n" +
+	"\bunusable\x18\x06 \x03(\tR\bunusable\x12!\n" +
+	"\fnamed_copies\x18\x0f \x03(\tR\vnamedCopies\x1a:\n" +
 	"\fDeletedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xe2\x01\n" +

@@ -22,7 +22,7 @@ import (
 // A squash moves the names before it deletes. Meanwhile retention, prune or a second squash may delete the original, and the
 // newest backup still has the names on it. So a snapshot notes the copies to which its names move. If it has such a note, other
 // than of the copy that replaces it, its reserve lasts until a newer backup, and it is revived if a name comes back to it.
-// A plain deletion, such as a user's or an earlier version's prune, leaves the reserve that follows the noted copy, if that still has the files.
+// A plain deletion, such as a user's or an earlier version's prune, leaves a squash's reserve if a noted copy, or a copy of that, has a name.
 
 func (tx *Tx) putReserve(r schema.Reserve) {
 	r.Original.ReplacedBy = r.Copy

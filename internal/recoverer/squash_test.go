@@ -8,6 +8,7 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/names"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/shard"
@@ -367,38 +368,53 @@ func (silentPeers) ConfirmSuccessors(context.Context, *api.ConfirmSuccessorsRequ
 	return nil, errors.New("the shard is down")
 }
 
-// A plain deletion of an original whose name has moved leaves the squash's reserve, but only while a copy has the files.
+// A plain deletion of an original whose name has moved leaves the squash's reserve, but only while a copy has a name.
 func TestAPlainDeletionLeavesAReserveForTheCopyThatHasTheName(t *testing.T) {
 	var none ids.Snapshot
+	moveOn := func(s superseding, copied ids.Snapshot) ids.Snapshot {
+		next := s.copyOf(copied.String())
+		s.name(next)
+		return must(ids.ParseSnapshot(next))
+	}
 	// Each case does something to the copy, and returns the snapshot that the reserve must follow.
 	cases := map[string]func(s superseding, copied ids.Snapshot) ids.Snapshot{
 		"ItIsThere": func(_ superseding, copied ids.Snapshot) ids.Snapshot { return copied },
 		"ItsShardIsDown": func(s superseding, copied ids.Snapshot) ids.Snapshot {
+			s.name(s.copyOf(copied.String()))
 			s.shards[1].Peers = silentPeers{s.pair}
 			return copied
 		},
-		"ItWasSquashedInTurn": func(s superseding, copied ids.Snapshot) ids.Snapshot {
-			next := must(ids.ParseSnapshot(s.copyOf(copied.String())))
+		"AnotherMoveHasFailed": func(s superseding, copied ids.Snapshot) ids.Snapshot {
+			twin := must(ids.ParseSnapshot(s.copyOf(s.old.String())))
+			s.do(1, func(tx *catalog.Tx) { names.NoteCopy(tx, s.old, twin) })
+			return copied
+		},
+		"ItIsBeingSquashed": moveOn,
+		"ItWasSquashed": func(s superseding, copied ids.Snapshot) ids.Snapshot {
+			next := moveOn(s, copied)
 			s.do(1, func(tx *catalog.Tx) { tx.ReplaceSnapshot(copied, next, math.MaxUint64) })
 			return next
 		},
+		"ItWasPrunedDuringItsSquash": func(s superseding, copied ids.Snapshot) ids.Snapshot {
+			next := moveOn(s, copied)
+			must(s.shards[1].DeleteSnapshot(s.t.Context(), &api.DeleteSnapshotRequest{Snapshot: copied.String(), Pruning: true}))
+			return next
+		},
+		"TheNameHasGoneToOtherFiles": func(s superseding, _ ids.Snapshot) ids.Snapshot {
+			s.name(s.publish(must(s.child(""))))
+			return none
+		},
 		"ItWasWithdrawn": func(s superseding, copied ids.Snapshot) ids.Snapshot {
+			s.name("")
 			s.do(1, func(tx *catalog.Tx) { tx.ReplaceSnapshot(copied, s.old, math.MaxUint64) })
 			return none
 		},
-		"ItWasDeleted": func(s superseding, copied ids.Snapshot) ids.Snapshot {
-			s.do(1, func(tx *catalog.Tx) { tx.DeleteSnapshot(copied, math.MaxUint64) })
-			return none
-		},
 		"ItWasDeletedLongAgo": func(s superseding, copied ids.Snapshot) ids.Snapshot {
+			s.name("")
 			s.do(1, func(tx *catalog.Tx) {
 				tx.DeleteSnapshot(copied, math.MaxUint64)
 				tx.DeleteRow(schema.SnapshotKey(copied.Serial))
 			})
-			return none
-		},
-		"ItWasGivenUp": func(s superseding, copied ids.Snapshot) ids.Snapshot {
-			s.do(1, func(tx *catalog.Tx) { tx.DropSnapshot(copied) })
 			return none
 		},
 	}

@@ -96,8 +96,8 @@ type deletion struct {
 	copied *api.Snapshot
 	// atRisk lists those of kept that a forced start could lose, as the last step 3 has found.
 	atRisk []ids.Snapshot
-	// followed has the result of followCopy for the copies to which the snapshot's names have moved. It is only for a plain deletion.
-	followed map[ids.Snapshot]ids.Snapshot
+	// named and asked are the last result of findNamedCopies, which only a plain deletion needs.
+	named, asked []ids.Snapshot
 }
 
 // isPlain reports whether the caller has named no successor, and has not chosen the snapshot as retention would.
@@ -107,7 +107,7 @@ func (d deletion) isPlain() bool { return d.replacement.Serial == 0 && len(d.kep
 func (d deletion) apply(tx *catalog.Tx, cleared uint64) (toClear uint64) {
 	doomed, gone := tx.Snapshot(d.id)
 	if gone == nil && d.isPlain() {
-		return tx.DeleteOriginal(doomed, d.livingCopies(doomed), cleared)
+		return tx.DeleteOriginal(doomed, d.heirs(doomed), cleared)
 	}
 	if len(d.kept) == 0 && !d.pruning {
 		noteReplacement(tx, d.id, d.replacement)
@@ -119,61 +119,51 @@ func (d deletion) apply(tx *catalog.Tx, cleared uint64) (toClear uint64) {
 	return tx.DisplaceSnapshot(doomed, d.atRisk, cleared)
 }
 
-// livingCopies returns the copies that may have a snapshot's files under its former names. One that was noted too late to be followed counts.
-func (d deletion) livingCopies(doomed schema.Snapshot) (living []ids.Snapshot) {
-	for _, copied := range doomed.NamedCopies {
-		if latest, followed := d.followed[copied]; followed {
-			copied = latest
-		}
-		if copied.Serial != 0 && !slices.Contains(living, copied) {
-			living = append(living, copied)
-		}
-	}
-	return living
+// heirs returns the copies that may have a snapshot's former names. One that was noted too late to be asked about counts.
+func (d deletion) heirs(doomed schema.Snapshot) []ids.Snapshot {
+	late := slices.DeleteFunc(slices.Clone(doomed.NamedCopies), func(id ids.Snapshot) bool { return slices.Contains(d.asked, id) })
+	return slices.Concat(d.named, late)
 }
 
-// followCopies asks what has become of the copies to which a snapshot's names have moved. A reserve
-// for one that is long gone would keep the layers for nothing, or bring the snapshot back.
-func (s *Shard) followCopies(ctx context.Context, id ids.Snapshot) map[ids.Snapshot]ids.Snapshot {
-	original, _ := s.Arbiter.Committed().Snapshot(id)
-	if len(original.NamedCopies) == 0 {
-		return nil
+// findNamedCopies follows a snapshot's names from copy to copy, and returns the copies that have names now, and all that it has asked
+// about. One counts as named if a shard does not answer. The notes alone would not do, because they outlast the names and the copies.
+func (s *Shard) findNamedCopies(ctx context.Context, id ids.Snapshot) (named, asked []ids.Snapshot) {
+	original, gone := s.Arbiter.Committed().Snapshot(id)
+	if gone != nil || len(original.NamedCopies) == 0 {
+		return nil, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, lookUpTimeout)
 	defer cancel()
-	followed := map[ids.Snapshot]ids.Snapshot{}
-	for _, copied := range original.NamedCopies {
-		followed[copied] = s.followCopy(ctx, id, copied)
+	asked = slices.Clone(original.NamedCopies)
+	for i := 0; i < len(asked); i++ {
+		further, err := s.copiesOfNameless(ctx, asked[i])
+		if err != nil {
+			named = append(named, asked[i])
+		}
+		for _, text := range further {
+			if next, err := ids.ParseSnapshot(text); err == nil && next != id && !slices.Contains(asked, next) {
+				asked = append(asked, next)
+			}
+		}
 	}
-	return followed
+	return named, asked
 }
 
-// followCopy returns a copy, or the one that has replaced it, or zero if only the original has the files. If a shard does not answer, its copy counts as there.
-func (s *Shard) followCopy(ctx context.Context, original, copied ids.Snapshot) ids.Snapshot {
-	for seen := []ids.Snapshot{original, {}}; !slices.Contains(seen, copied); {
-		seen = append(seen, copied)
-		id := copied.String()
-		reply, err := s.Peers.ConfirmSuccessors(ctx, &api.ConfirmSuccessorsRequest{Shard: uint32(copied.Shard), Snapshots: []string{id}})
-		if err != nil || len(reply.Snapshots) > 0 {
-			return copied
-		}
-		if replacement, deleted := reply.Deleted[id]; deleted || len(reply.Lost) > 0 {
-			copied, _ = ids.ParseSnapshot(replacement) // It is zero if there is none.
-			continue
-		}
-		// It is damaged, or is being replaced, or was deleted so long ago that it has no tombstone.
-		_, err = s.Peers.LookUpAge(ctx, &api.LookUpAgeRequest{Id: id, RowOnly: true})
-		if api.ReasonOf(Explain(err)) != api.NotFound {
-			return copied
-		}
+// copiesOfNameless fails unless a snapshot has no name, and returns the copies to which its names may have gone.
+// It asks in that order, because a move is noted before it is made.
+func (s *Shard) copiesOfNameless(ctx context.Context, id ids.Snapshot) ([]string, error) {
+	_, err := s.Peers.ClearSnapshot(ctx, &api.Intent{Snapshot: id.String()}) // With no intent, this changes nothing.
+	if err != nil {
+		return nil, err
 	}
-	return ids.Snapshot{}
+	reply, err := s.Peers.ConfirmSuccessors(ctx, &api.ConfirmSuccessorsRequest{Shard: uint32(id.Shard), Snapshots: []string{id.String()}})
+	return reply.GetNamedCopies(), err
 }
 
 // prepareDeletion takes steps 1 to 3. The check fails once done has been called.
 func (s *Shard) prepareDeletion(ctx context.Context, d *deletion) (check func(*catalog.Tx) error, done func()) {
-	if d.isPlain() && d.followed == nil {
-		d.followed = s.followCopies(ctx, d.id)
+	if d.isPlain() {
+		d.named, d.asked = s.findNamedCopies(ctx, d.id)
 	}
 	if d.replacement.Serial == 0 && len(d.kept) == 0 {
 		return func(*catalog.Tx) error { return nil }, func() {}

@@ -299,6 +299,7 @@ func (s *Shard) ConfirmSuccessors(ctx context.Context, req *api.ConfirmSuccessor
 	view := s.Arbiter.Committed()
 	reply := &api.ConfirmSuccessorsResponse{LastBackup: view.LastBackup()}
 	reply.Lost, reply.Deleted = sortGone(view, snapshots)
+	reply.NamedCopies = namedCopiesOf(view, snapshots)
 	if view.Err() != nil {
 		return nil, view.Err()
 	}
@@ -313,6 +314,24 @@ func (s *Shard) ConfirmSuccessors(ctx context.Context, req *api.ConfirmSuccessor
 		}
 	}
 	return reply, nil
+}
+
+// namedCopiesOf returns the copies to which the names of some snapshots may have moved, even if those are only in reserve.
+func namedCopiesOf(view catalog.Committed, snapshots []ids.Snapshot) (copies []string) {
+	for _, id := range snapshots {
+		row, gone := view.Snapshot(id)
+		noted := row.NamedCopies
+		if gone != nil {
+			r, _ := view.Reserve(id.Serial)
+			noted = append(r.Original.NamedCopies, view.ReplacementOf(id.Serial))
+		}
+		for _, copied := range noted {
+			if copied.Serial != 0 {
+				copies = append(copies, copied.String())
+			}
+		}
+	}
+	return copies
 }
 
 // sortGone divides those of some snapshots that are gone into the lost and the deleted. Each of the latter has the copy that has replaced it, or "".

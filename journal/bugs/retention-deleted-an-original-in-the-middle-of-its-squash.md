@@ -22,7 +22,7 @@ Shard 0 does this by itself, so it holds for older SDKs too. The test and the te
 
 ## Limits
 
-A user's own `rm` of the original leaves no reserve, like any other, and nor does an earlier version's `prune` without `--keep-last`. At first it did, and the simulation showed that its layers then stayed until the next backup.
+A user's own `rm` of the original, and an earlier version's `prune`, were left out at first. They now [leave a squash's reserve](a-plain-deletion-during-a-squash-left-no-reserve.md).
 A copy that was published without `copy_of`, or by a node of an earlier version, is not known to be one.
 
 ## Review
