@@ -3728,6 +3728,8 @@ type ListNamesResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Names         []*Name                `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
 	NextPageToken string                 `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	// This page leaves out a name of `snapshot` that you may not see. It is set only if you may delete that snapshot, whose deletion would be refused.
+	HasHidden     bool `protobuf:"varint,3,opt,name=has_hidden,json=hasHidden,proto3" json:"has_hidden,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3774,6 +3776,13 @@ func (x *ListNamesResponse) GetNextPageToken() string {
 		return x.NextPageToken
 	}
 	return ""
+}
+
+func (x *ListNamesResponse) GetHasHidden() bool {
+	if x != nil {
+		return x.HasHidden
+	}
+	return false
 }
 
 // Where to send a call to save a hop. It is only a hint. A reply that took the extra hop has
@@ -4280,10 +4289,12 @@ const file_repository_proto_rawDesc = "" +
 	"\bsnapshot\x18\x02 \x01(\tR\bsnapshot\x12\x1b\n" +
 	"\tpage_size\x18\x03 \x01(\x05R\bpageSize\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x04 \x01(\tR\tpageToken\"d\n" +
+	"page_token\x18\x04 \x01(\tR\tpageToken\"\x83\x01\n" +
 	"\x11ListNamesResponse\x12'\n" +
 	"\x05names\x18\x01 \x03(\v2\x11.tidemark.v1.NameR\x05names\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"B\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12\x1d\n" +
+	"\n" +
+	"has_hidden\x18\x03 \x01(\bR\thasHidden\"B\n" +
 	"\x12GetTopologyRequest\x12\x14\n" +
 	"\x05brief\x182 \x01(\bR\x05brief\x12\x16\n" +
 	"\x06shards\x183 \x03(\rR\x06shards\"\x8f\x02\n" +

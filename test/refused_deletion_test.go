@@ -2,7 +2,10 @@ package test
 
 import (
 	"errors"
+	"net/http"
 	"path/filepath"
+	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/tidemark/tidemark/api"
@@ -61,21 +64,53 @@ func TestARefusedDeletionLeavesTheNames(t *testing.T) {
 	}
 }
 
-// The names are removed before the deletion is asked for, and a namespace that is over its quota takes none back.
+// A namespace that is over its quota takes no name back, so a deletion that will be refused must not remove any.
 func TestARefusedDeletionLeavesTheNamesOfANamespaceThatIsOverItsQuota(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Open(t, "refused-rm-over-quota")
 	w := enter(t, startSecureCluster(t, 1))
 	secret := w.cli(0, "api-key", "create", "ada", "--write", "ml")
-	id := w.cli(0, "push", "--namespace", "ml", "disk="+w.file([]byte("data")))
+	id := w.cli(0, "push", "--namespace", "ml", "--label", "a=b", "disk="+w.file([]byte("data")))
 	for _, name := range []string{"ml/image:1", "secret/image:1"} {
 		w.check(w.sdk.MoveName(w.ctx, name, "", id))
 	}
 	w.setQuota(client.NamespaceScope("ml"), &api.Quota{Names: new(int64(0))})
-	ada := w.command(localtest.Binary(w), "rm", "--yes", "--named", id)
-	ada.Env = append(ada.Env, "TIDEMARK_CREDENTIAL=", "TIDEMARK_HOLDER=", "TIDEMARK_API_KEY="+secret, "TIDEMARK_AUTHORITY="+w.authorityFile())
-	w.expect(ada.Run() != nil, "a snapshot with a hidden name to be deleted")
+	run := func(secret string, code int, args ...string) string {
+		user := w.command(localtest.Binary(w), args...)
+		user.Env = append(user.Env, "TIDEMARK_CREDENTIAL=", "TIDEMARK_HOLDER=", "TIDEMARK_API_KEY="+secret, "TIDEMARK_AUTHORITY="+w.authorityFile())
+		return w.run(user, code)
+	}
+	run(secret, 4, "rm", "--yes", "--named", id)
+	w.wantText(run(secret, 0, "prune", "--yes", "--named", "--namespace", "ml", "--label", "a=b"), "spared")
+	named, err := w.sdk.Resolve(w.ctx, "ml/image:1")
+	w.check(err)
+	w.expect(named == id, "the name to have moved")
+}
+
+// A refusal that cannot be foreseen still comes after the names have been removed.
+func TestADeletionThatIsRefusedAtTheLastMomentLeavesTheNames(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Open(t, "refused-rm-over-quota")
+	var beforeDeletion atomic.Pointer[func()]
+	w := startIntercepted(t, func(w http.ResponseWriter, r *http.Request, node http.Handler) {
+		if strings.HasSuffix(r.URL.Path, "/DeleteSnapshot") {
+			if f := beforeDeletion.Swap(nil); f != nil {
+				(*f)()
+			}
+		}
+		node.ServeHTTP(w, r)
+	})
+	id := w.cli(0, "push", "--namespace", "ml", "disk="+w.file([]byte("data")))
+	w.check(w.sdk.MoveName(w.ctx, "ml/image:1", "", id))
+	w.setQuota(client.NamespaceScope("ml"), &api.Quota{Names: new(int64(0))})
+	beforeDeletion.Store(new(func() {
+		if err := w.sdk.MoveName(w.ctx, "other/image:1", "", id); err != nil {
+			t.Errorf("naming the snapshot failed: %v", err)
+		}
+	}))
+	said, failure := w.command(localtest.Binary(w), "rm", "--yes", "ml/image:1").CombinedOutput()
+	w.expect(failure != nil, "a snapshot with a new name to be deleted")
 	if _, err := w.sdk.Resolve(w.ctx, "ml/image:1"); errors.Is(err, api.NotFound) {
+		w.wantText(string(said), "may have lost its name ml/image:1")
 		bug.Errorf("the snapshot has stayed, and its name has not")
 	} else {
 		w.check(err)

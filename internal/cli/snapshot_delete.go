@@ -88,6 +88,9 @@ func (d deletion) carryOut(ctx context.Context, r *remote) error {
 	if err != nil {
 		return err
 	}
+	if err := d.requireNoOtherName(ctx, r); err != nil {
+		return err
+	}
 	removed, err := d.moveNames(ctx, r, "")
 	if err == nil {
 		err = d.deleteUnnamed(ctx, r)
@@ -110,6 +113,30 @@ func (d deletion) carryOut(ctx context.Context, r *remote) error {
 		return fmt.Errorf("%v\n%w", err, lost) // this must not pass for a snapshot that was merely spared
 	}
 	return err
+}
+
+// requireNoOtherName foresees that the node would refuse the deletion. It comes before any name is removed,
+// because a quota or a kill may keep that name from being put back.
+func (d deletion) requireNoOtherName(ctx context.Context, r *remote) error {
+	req := &api.ListNamesRequest{Snapshot: d.id, PageSize: 1000}
+	for more := len(d.names) > 0; more; more = req.PageToken != "" {
+		page, err := r.Raw().ListNames(ctx, req)
+		if reason := api.ReasonOf(err); reason == api.NotFound || reason == api.SnapshotDeleted {
+			return nil // The next steps say what has become of it.
+		} else if err != nil {
+			return fmt.Errorf("%s was not deleted: %w", d.id, err)
+		}
+		if page.HasHidden {
+			return fmt.Errorf("%w: %s has a name that this credential may not see; ask an administrator to remove it", api.SnapshotNamed, d.id)
+		}
+		for _, n := range page.Names {
+			if !slices.Contains(d.names, n.Name) {
+				return fmt.Errorf("%w: %s is now also called %s, and was not deleted", api.SnapshotNamed, d.id, n.Name)
+			}
+		}
+		req.PageToken = page.NextPageToken
+	}
+	return nil
 }
 
 // moveNames points the snapshot's names at another, or removes them if that is empty. It returns

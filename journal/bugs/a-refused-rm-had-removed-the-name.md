@@ -26,4 +26,4 @@ Asking for the deletion first would not do, since it would succeed if a squash h
 
 ## Limits
 
-The names and the snapshot are on different shards, and do not go in one step. A command that is killed or times out between the two leaves the snapshot without its names.
+The names and the snapshot are on different shards, and do not go in one step. A command that is killed or times out between the two leaves the snapshot without its names, which [breaks no promise](a-killed-rm-leaves-the-snapshot-without-its-names.md).

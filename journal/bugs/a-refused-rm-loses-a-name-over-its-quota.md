@@ -2,8 +2,8 @@
 
 - **Bugs:** refused-rm-over-quota
 - **Status:** open
-- **Tests:** `TestARefusedDeletionLeavesTheNamesOfANamespaceThatIsOverItsQuota` in `test`
-- **Cost:** Less than a loss by itself: the error names what was lost, but a rule may delete the snapshot if it has no other name.
+- **Tests:** `TestADeletionThatIsRefusedAtTheLastMomentLeavesTheNames` in `test` shows what is left, and `TestARefusedDeletionLeavesTheNamesOfANamespaceThatIsOverItsQuota` protects what is fixed
+- **Cost:** Less than a loss by itself: the error names what was lost, but a rule may delete the snapshot if it has no other name. Deleting a named snapshot takes one more call, and `ListNames` has a new field.
 - **Found by:** The tester of the fix for a refused `rm`.
 
 ## How it showed
@@ -14,6 +14,15 @@ An administrator had lowered a namespace's quota below the names that it had. `r
 
 `rm` removes names first, and setting one again counts as a new name.
 
+## What was fixed
+
+`rm` and `prune --named` now list the snapshot's names once more just before they remove any, and stop if there is another. A node tells a caller who may delete the snapshot that it has left one out.
+The refusal would have told her as much. So the case that first showed the bug is fixed, and so is a name that is added while the command asks for confirmation.
+
 ## What is left
 
-Nothing has been tried yet. The node could say beforehand whether a snapshot has names that the caller cannot see, or remove the names and the snapshot in one call.
+A refusal that cannot be foreseen still comes after the names have gone: the snapshot gets another name or is squashed in that moment, or one that `prune` keeps in its place is deleted.
+The names then cannot go back if the namespace is over its quota, or if the command is killed just then. The user had agreed to lose both the names and the snapshot.
+
+Letting a name back past the quota would break the promise that names never pass it, and refusing the deletion would break the promise that a quota refuses none.
+Not tried: shard 0 could hide the names until the snapshot's shard has decided. That needs a new row, and a new step in recovery.

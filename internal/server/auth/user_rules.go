@@ -110,7 +110,12 @@ func (g *Guard) listsNames(ctx context.Context, who *certs.Identity, req *api.Li
 func (g *Guard) keepToOwnNames(ctx context.Context, who *certs.Identity, req *api.ListNamesRequest, listing *api.ListNamesResponse) error {
 	const largestPage = 1000
 	scope := readable(who)
-	isOthers := func(n *api.Name) bool { return nameInScope(who, scope, n.Name) != nil }
+	hides := false
+	isOthers := func(n *api.Name) bool {
+		others := nameInScope(who, scope, n.Name) != nil
+		hides = hides || others
+		return others
+	}
 	listing.Names = slices.DeleteFunc(listing.Names, isOthers)
 	for len(listing.Names) == 0 && listing.NextPageToken != "" {
 		next, err := g.catalog.ListNames(ctx, &api.ListNamesRequest{
@@ -127,6 +132,14 @@ func (g *Guard) keepToOwnNames(ctx context.Context, who *certs.Identity, req *ap
 	}
 	if listing.NextPageToken != "" {
 		listing.NextPageToken = listing.Names[len(listing.Names)-1].Name
+	}
+	if hides && req.Snapshot != "" {
+		// Whoever may delete the snapshot would learn this from the refusal, but only after giving up their own names.
+		err := g.snapshotInScope(ctx, who, writable(who), req.Snapshot)
+		listing.HasHidden = err == nil
+		if err != nil && api.ReasonOf(err).Retryable() {
+			return err
+		}
 	}
 	return nil
 }

@@ -575,6 +575,8 @@ export interface ListNamesRequest {
 export interface ListNamesResponse {
   names: Name[];
   nextPageToken: string;
+  /** This page leaves out a name of `snapshot` that you may not see. It is set only if you may delete that snapshot, whose deletion would be refused. */
+  hasHidden: boolean;
 }
 
 /** Lists namespaces in the order of their names. A user is shown only their own. */

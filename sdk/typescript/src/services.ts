@@ -493,6 +493,7 @@ const schema: Schema = {
   ListNamesResponse: {
     names: { type: "Name", shape: "list" },
     nextPageToken: { type: "string" },
+    hasHidden: { type: "boolean" },
   },
   ListNamespacesRequest: {
     prefix: { type: "string" },

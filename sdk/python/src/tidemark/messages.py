@@ -619,6 +619,8 @@ class ListNamesRequest:
 class ListNamesResponse:
     names: list[Name] = field(default_factory=list)
     next_page_token: str = ""
+    has_hidden: bool = False
+    """This page leaves out a name of `snapshot` that you may not see. It is set only if you may delete that snapshot, whose deletion would be refused."""
 
 
 @dataclass(frozen=True, kw_only=True)
