@@ -16,6 +16,7 @@ import (
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/engine/raft"
+	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/local/localtest"
 	"github.com/tidemark/tidemark/internal/security/certs"
@@ -266,8 +267,12 @@ func (w *world) publishOnShard(shard int) (s saved) {
 // stopOnlyShardZero kills two voters of shard 0 that have no replica of shard 1,
 // and returns the other nodes.
 func (w *world) stopOnlyShardZero() (survivors []*local.Process) {
-	admin := w.issue(certs.Order{Role: certs.Admin, Name: "root"})
-	_, text := w.ask(admin.http, "GET", w.cluster.Nodes()[0].URL+"/cluster/status", "")
+	first := w.cluster.Nodes()[0].URL
+	admin := http.DefaultClient
+	if strings.HasPrefix(first, "https:") {
+		admin = w.issue(certs.Order{Role: certs.Admin, Name: "root"}).http
+	}
+	_, text := w.ask(admin, "GET", first+"/cluster/status", "")
 	var status raft.Status
 	w.check(json.Unmarshal([]byte(text), &status))
 	for _, node := range w.cluster.Nodes() {
@@ -281,4 +286,33 @@ func (w *world) stopOnlyShardZero() (survivors []*local.Process) {
 		w.Fatalf("the shards should share one node, and are placed like this: %v", status.Members)
 	}
 	return survivors
+}
+
+// Without TLS too, a node that starts while shard 0 is down learns from the others whose holder a new caller has.
+func TestANodeThatStartsWithoutShardZeroCopiesTheListOfHosts(t *testing.T) {
+	t.Parallel()
+	w := enter(t, localtest.Start(t, local.Options{Nodes: 5, Shards: 2, Configure: func(_ int, c *config.Node) {
+		c.CacheMiB = 32
+	}}))
+	base := w.publishOnShard(1)
+	idle := w.register(token(), "boot")
+	holder, err := ids.ParseHolder(idle.ID())
+	w.check(err)
+	awaitHolder := func(node *local.Process) {
+		peer := api.NewPeerServiceClient(http.DefaultClient, node.URL)
+		eventually(w, node.Name+" knows the holder", func() bool {
+			page, _ := peer.ListHosts(w.ctx, &api.ListHostsRequest{AfterHolder: holder.Number - 1, FromCopy: true})
+			return len(page.GetHosts()) > 0
+		})
+	}
+	for _, node := range w.cluster.Nodes() {
+		awaitHolder(node)
+	}
+	for _, node := range w.stopOnlyShardZero() {
+		node.Kill()
+		w.restart(node)
+		awaitHolder(node)
+	}
+	_, err = idle.Pin(w.ctx, base.Id)
+	w.check(err)
 }

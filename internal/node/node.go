@@ -109,6 +109,7 @@ func Run(ctx context.Context, c config.Node, log *slog.Logger) error {
 		n.guard.Start(ctx)
 	}
 	followHosts := n.openHostList()
+	n.router.Hosts = n.hosts
 	n.router.Mount(mux, rejoined, n.guard, &n.health)
 	log.Info("serving", "url", c.URL, "repository", n.layers.Repository())
 

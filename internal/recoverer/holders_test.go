@@ -11,6 +11,7 @@ import (
 	"github.com/tidemark/tidemark/internal/catalog/registry"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/shard"
 )
 
 // currentHosts is a node's list of hosts that is never behind shard 0.
@@ -22,6 +23,11 @@ func (c currentHosts) Known(holder uint32) (string, bool) {
 		return "", false
 	}
 	return hosts[0], true
+}
+
+func (c currentHosts) Of(_ context.Context, holder uint32) (string, error) {
+	host, _ := c.Known(holder)
+	return host, nil
 }
 
 func (currentHosts) Holders() iter.Seq[uint32] { return func(func(uint32) bool) {} }
@@ -86,6 +92,52 @@ func TestANumberThatIsInUseIsNotIssuedAgain(t *testing.T) {
 		use(p, lost)
 		if successor := must(ids.ParseHolder(p.register("bob"))); successor.Number == lost.Number {
 			t.Errorf("after a %s, %v has the number of %v", name, successor, lost)
+		}
+	}
+}
+
+// withoutShard0 is the peers and the list of hosts of a node that has just started, and cannot reach shard 0.
+type withoutShard0 struct {
+	*pair
+	currentHosts
+}
+
+var errShard0 = errors.New("shard 0 is down")
+
+func (withoutShard0) Known(uint32) (string, bool)                { return "", false }
+func (withoutShard0) Of(context.Context, uint32) (string, error) { return "", errShard0 }
+
+func (withoutShard0) Resync(context.Context, *api.ResyncRequest) (*api.ResyncResponse, error) {
+	return nil, errShard0
+}
+
+// Shard 0 could give a lost holder's number to another host, whose fence would end the holds of both (P2).
+func TestAHolderTakesNoFirstHoldUntilShard0HasKeptItsNumber(t *testing.T) {
+	for _, listAnswers := range []bool{false, true} {
+		p := newPair(t)
+		p.holder = p.loseInRollback("alice").String()
+		add := func() error {
+			_, err := p.shards[1].AddLayers(t.Context(), p.request(""))
+			return shard.Explain(err)
+		}
+		down := withoutShard0{pair: p}
+		p.shards[1].Peers = down
+		if !listAnswers {
+			p.shards[1].KnownHosts = down
+		}
+		if err := add(); api.ReasonOf(err) != api.Unavailable {
+			t.Errorf("while shard 0 is down, the first hold got %v", err)
+		}
+		p.shards[1].Peers = p
+		p.shards[1].KnownHosts = currentHosts{p}
+		if err := add(); err != nil {
+			t.Errorf("once shard 0 is back, the first hold got %v", err)
+		}
+		p.start(1, p.copyRows(1)(), 0)
+		p.shards[1].Peers = down
+		p.shards[1].KnownHosts = down
+		if err := add(); err != nil {
+			t.Errorf("while shard 0 is down, a further hold got %v", err)
 		}
 	}
 }

@@ -9,15 +9,12 @@ import (
 )
 
 // copyOfHosts answers ListHosts without shard 0. If another node is asking, it returns this node's
-// copy. If this node's own guard is asking, it asks the other nodes and returns the longest of
+// copy. If this node itself is asking, it asks the other nodes and returns the longest of
 // their copies.
 func (c calls) copyOfHosts(ctx context.Context, req *api.ListHostsRequest) *api.ListHostsResponse {
 	longest := &api.ListHostsResponse{}
-	if c.guard == nil {
-		return longest
-	}
 	if c.inbound {
-		return c.guard.KnownHosts(req.AfterHolder)
+		return c.Hosts.Page(req.AfterHolder)
 	}
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()

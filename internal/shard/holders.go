@@ -34,9 +34,9 @@ func (s *Shard) RegisterHost(ctx context.Context, req *api.RegisterHostRequest) 
 
 // checkNumber refuses a holder whose number another machine has. That happens after a rollback of
 // both catalog and bucket, and the other's fence would end the holds of both (I14).
-// It goes by the node's list of hosts, so it lets a holder pass that only shard 0 could speak for.
+// It goes by the node's list of hosts. A holder that is newer than that list waits for shard 0, unless it has a hold here already.
 func (s *Shard) checkNumber(ctx context.Context, holder ids.Holder) error {
-	if s.KnownHosts == nil || s.HostOf == nil {
+	if s.KnownHosts == nil {
 		return nil
 	}
 	host, listed := s.KnownHosts.Known(holder.Number)
@@ -46,30 +46,48 @@ func (s *Shard) checkNumber(ctx context.Context, holder ids.Holder) error {
 	if _, kept := s.keptNumbers.Load(holder); kept && !listed {
 		return nil
 	}
-	if tag, _ := holder.Verify([]byte(s.Arbiter.Committed().State().Secret)); tag == 0 {
+	view := s.Arbiter.Committed()
+	tag, _ := holder.Verify([]byte(view.State().Secret))
+	if tag == 0 {
 		return nil
 	}
-	unissued := s.HostOf(ctx, holder.Number) == ""
-	if _, listed := s.KnownHosts.Known(holder.Number); unissued && !listed {
-		s.keepNumber(ctx, holder)
+	holds := view.Holds(holder.Number, 0, 1)
+	checkedBefore := len(holds) > 0 && holds[0].Tag == tag
+	patience := neededLookUpTimeout
+	if checkedBefore {
+		patience = briefLookUpTimeout
 	}
-	if host, _ := s.KnownHosts.Known(holder.Number); host != "" && !holder.TaggedFor(host) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	host, err := s.keepNumber(ctx, holder)
+	if err != nil && !checkedBefore {
+		return fmt.Errorf("asking shard 0 whose holder this is: %v", err)
+	}
+	if host != "" && !holder.TaggedFor(host) {
 		return schema.UnknownHolder
 	}
 	return nil
 }
 
-// keepNumber reminds shard 0 of a holder whose number it has yet to issue, so that it will skip that
-// number. It then brings the list of hosts up to date, in case the reminder has come too late.
-func (s *Shard) keepNumber(ctx context.Context, holder ids.Holder) {
-	ctx, cancel := context.WithTimeout(ctx, time.Second)
-	defer cancel()
-	_, err := s.Peers.Resync(ctx, &api.ResyncRequest{Holders: []uint32{holder.Number}, HolderIds: map[uint32]string{holder.Number: holder.String()}})
-	if err != nil {
-		return // The holder's next call tries again.
+// briefLookUpTimeout is how long a call waits for shard 0 if it can do without.
+const briefLookUpTimeout = 250 * time.Millisecond
+
+// keepNumber returns the host that has a holder's number, or "". If shard 0 has yet to issue that number, it is reminded of
+// the holder, so that it will skip the number. The list of hosts is then read again, in case the reminder has come too late.
+func (s *Shard) keepNumber(ctx context.Context, holder ids.Holder) (host string, _ error) {
+	_, err := s.KnownHosts.Of(ctx, holder.Number)
+	if host, listed := s.KnownHosts.Known(holder.Number); listed || err != nil {
+		return host, err
 	}
-	s.HostOf(ctx, holder.Number)
-	s.keptNumbers.Store(holder, true)
+	_, err = s.Peers.Resync(ctx, &api.ResyncRequest{Holders: []uint32{holder.Number}, HolderIds: map[uint32]string{holder.Number: holder.String()}})
+	if err != nil {
+		return "", err
+	}
+	host, err = s.KnownHosts.Of(ctx, holder.Number)
+	if err == nil {
+		s.keptNumbers.Store(holder, true)
+	}
+	return host, err
 }
 
 // ListHolders lists the holders of a host, or of all hosts. It runs on shard 0. A page takes too

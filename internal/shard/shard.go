@@ -38,6 +38,8 @@ type Store interface {
 // A HostList is a node's copy of which host each holder belongs to.
 type HostList interface {
 	Known(holder uint32) (host string, known bool)
+	// Of is Known, but first brings a list that lacks the holder up to date, from shard 0 or from other nodes.
+	Of(ctx context.Context, holder uint32) (host string, _ error)
 	Holders() iter.Seq[uint32]
 }
 

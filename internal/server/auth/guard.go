@@ -105,11 +105,6 @@ func New(o Options) *Guard {
 // for lack of it. If that fails, Run tries again and reports the failure.
 func (g *Guard) Start(ctx context.Context) { _, _ = g.revoked.refresh(ctx) }
 
-// KnownHosts answers ListHosts from this node's copy.
-func (g *Guard) KnownHosts(afterHolder uint32) *api.ListHostsResponse {
-	return g.hosts.page(afterHolder)
-}
-
 // Vet returns an error if another node should not be called, because its credential is revoked or
 // has expired.
 func (g *Guard) Vet(node *certs.Identity) error { return g.authenticate(node) }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"iter"
 
+	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/base/task"
 )
 
@@ -31,6 +32,9 @@ func (l HostList) Of(ctx context.Context, holder uint32) (string, error) {
 func (l HostList) Known(holder uint32) (host string, known bool) {
 	return l.hosts.copy.Load().lookUp(holder)
 }
+
+// Page answers ListHosts from the copy.
+func (l HostList) Page(afterHolder uint32) *api.ListHostsResponse { return l.hosts.page(afterHolder) }
 
 // Holders returns the holders whose hosts are known, in rising order.
 func (l HostList) Holders() iter.Seq[uint32] {
