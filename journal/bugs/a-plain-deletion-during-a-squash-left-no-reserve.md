@@ -21,3 +21,6 @@ Such a deletion now leaves the reserve that the squash would have left, which fo
 The original's notes outlast the names, so its shard first asks which of the noted copies, or of their copies, has a name now. If none has, it leaves no reserve. A copy counts as named if a shard does not answer.
 
 Two simpler forms were tried first, which kept a reserve for every noted copy that still existed, or for the last. Seed 5 of `TestBackups` in `lab/sim` showed that both kept layers after everything had been deleted.
+
+A throwaway change to that family deleted most originals plainly once their names had moved to their copies. It lost a snapshot in seed 14 without the fix, and none in 2,000 schedules with it.
+A name that moves back from a copy to its original is not noted, so the copy leaves no reserve. The original has the files then.
