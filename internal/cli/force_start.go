@@ -23,6 +23,7 @@ func init() {
 because any of them may hold the only copy of a write. For the same reason it
 waits if most of them come back with empty disks. Force-start ends the wait: the
 best log in reach becomes the truth, and the other replicas are rebuilt from it.
+It is refused if a node has set aside a later log, and says how to bring that back.
 
 A shard whose ownership record is of another history, stale or gone is stopped by
 that. Force-start shows the records, and lets the shard take over exactly those.
@@ -65,6 +66,11 @@ func (r *remote) forceStalled(ctx context.Context, cmd *cobra.Command, wanted fu
 	stalled := slices.DeleteFunc(status.Stalled, func(o cluster.Override) bool { return !wanted(o.Shard) })
 	if len(stalled) == 0 {
 		return nil, nil
+	}
+	for _, o := range stalled {
+		if err := o.CheckSetAside(); err != nil {
+			return nil, fmt.Errorf("shard %d: %w", o.Shard, err)
+		}
 	}
 	if i := slices.IndexFunc(stalled, func(o cluster.Override) bool { return o.Survivor == "" }); i >= 0 {
 		return nil, fmt.Errorf("no node in reach has a usable log of shard %d; bring one back, or name the other shards with --shard", stalled[i].Shard)
@@ -111,6 +117,11 @@ func forcePlan(stalled []cluster.Override) string {
 		}
 		if len(o.Absent) > 0 {
 			fmt.Fprintf(&plan, "  There may be later writes on %s.\n", strings.Join(o.Absent, " and "))
+		}
+		for _, files := range o.SetAside {
+			if files.Error != "" {
+				fmt.Fprintf(&plan, "  There may be later writes in %s on %s, which cannot be read: %s\n", files.Dir, files.URL, files.Error)
+			}
 		}
 		if o.Committed > o.Log.Index {
 			fmt.Fprintf(&plan, "  Entries up to %d were committed, so writes WILL be lost.\n", o.Committed)

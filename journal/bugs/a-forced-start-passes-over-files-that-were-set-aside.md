@@ -1,9 +1,9 @@
-# A forced start passes over files that were set aside
+# A forced start passed over files that were set aside
 
 - **Bugs:** aside-not-forced
-- **Status:** open
-- **Tests:** `TestAForcedStartCanBeginFromFilesThatWereSetAside` in `internal/engine/raft`
-- **Cost:** A loss of the commits that only those files have, after all of a shard's present voters are lost. The files are kept.
+- **Status:** fixed
+- **Tests:** `TestAForcedStartCanBeginFromFilesThatWereSetAside`, `TestFilesCanBeBroughtBackOnANodeThatWasGivenAnotherReplica`, `TestFilesThatWereBroughtBackGoOnceTheShardHasALeader`, `TestFilesThatAreSetAsideDisplaceNoneWhileTheShardHasNoLeader` in `internal/engine/raft`
+- **Cost:** Nodes have one more call among themselves. `force-start` is refused until an operator has renamed or moved such files, and while a node that is up does not answer that call.
 - **Found by:** The tester of the fix for a forced start that passed over a learner's log.
 
 ## How it showed
@@ -13,8 +13,20 @@ All the present voters are lost, and another disk returns with an older log. `fo
 
 ## What caused it
 
-A node reports only the log of its present replica.
+A node reported only the log of its present replica.
 
-## What was tried, and what is left
+## How it was fixed
 
-The files [are no longer deleted](files-set-aside-were-deleted-after-a-forced-start.md). Not tried: a node could report their log while the shard has no leader, or such a replica could wait at the start gate. Either needs a change to the model of the gate.
+The plan and the survivor both ask every node in reach for the ends of the logs that it keeps beside its replica, under whatever name. If one is later than the survivor's, the start is refused.
+The error names the directory, and what to rename it to. Such files may also be damaged, or of a second history, so they are not chosen without an operator.
+
+The new name has an ID that the shard has not used. So the files count as a removed replica, from which a start could be forced already, and the gate needs no new rule.
+Such a replica now stays until the shard has a leader, even if its node has been given another, or its files were given up.
+
+A node also used to delete `aside` when it set a second replica aside. While the shard has no leader, it now keeps the first as `given-up-…`.
+
+`TestFilesThatWereSetAsideOutliveAForcedStart` now starts their node after the forced start, which would otherwise be refused.
+
+## Limits
+
+A node that is down or runs an earlier version is not asked. Files whose log cannot be read are named in the plan, and do not stop the start.

@@ -23,4 +23,4 @@ The directory's name now has the number of the shard's last forced start. Under 
 A removed replica that cannot be opened is no longer set aside before the shard has a leader, so after a repair the start can be forced from it.
 
 ## Limits
-A forced start [still does not look](a-forced-start-passes-over-files-that-were-set-aside.md) at files that have been set aside. In the second and third case the shard therefore loses the snapshot, and only its files are kept.
+In the second and third case this only kept the files. [A later fix](a-forced-start-passes-over-files-that-were-set-aside.md) lets the shard start from them.

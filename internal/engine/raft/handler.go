@@ -27,6 +27,7 @@ const (
 	confirmQuorumPath = "/cluster/vouch/"
 	forcePath         = "/cluster/force/"
 	storedListPath    = "/cluster/stored-list/"
+	setAsidePath      = "/cluster/set-aside/"
 
 	// planQuery asks for a status as PlanOf does. Earlier versions ignore it.
 	planQuery = "plan"
@@ -60,6 +61,10 @@ func (e *Engine) Handler() http.Handler {
 	mux.HandleFunc("GET "+storedListPath+"{shard}", func(w http.ResponseWriter, req *http.Request) {
 		stored, err := e.consultBucket(req.Context(), shardOf(req))
 		gossip.Answer(w, stored, err)
+	})
+	mux.HandleFunc("GET "+setAsidePath+"{shard}", func(w http.ResponseWriter, req *http.Request) {
+		found, err := e.listSetAside(shardOf(req))
+		gossip.Answer(w, found, err)
 	})
 	return http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
 		switch theirs := gossip.CallerOf(req).Repository; {
@@ -106,15 +111,17 @@ func (e *Engine) serveStatus(w http.ResponseWriter, req *http.Request) {
 	gossip.Answer(w, status, nil)
 }
 
-// completePlan adds what the bucket knows to each override. The replicas report that too, but only
-// those that wait at the gate, and only once they have got round to reading it.
+// completePlan adds to each override what the nodes have set aside, and what the bucket knows. The
+// replicas report the latter too, but only those that wait at the gate, and only once they have got round to reading it.
 func (e *Engine) completePlan(ctx context.Context, view cluster.View, stalled []cluster.Override) {
-	if e.opts.Lists == nil {
-		return
-	}
 	var reads sync.WaitGroup
 	for i, o := range stalled {
 		reads.Go(func() {
+			o = e.withSetAside(ctx, o)
+			stalled[i] = o
+			if e.opts.Lists == nil {
+				return
+			}
 			stored, err := e.fetchList(ctx, o.Shard, view)
 			if err != nil {
 				stalled[i].ListError = err.Error()
@@ -130,8 +137,12 @@ func (e *Engine) completePlan(ctx context.Context, view cluster.View, stalled []
 // it in time, it is withdrawn.
 func (e *Engine) force(ctx context.Context, shard ids.Shard) error {
 	k := e.supervisor(shard)
-	if o, stalled := e.peers.View().Override(shard); !stalled || o.Survivor != e.self.URL {
+	o, stalled := e.peers.View().Override(shard)
+	if !stalled || o.Survivor != e.self.URL {
 		return errStateChanged
+	}
+	if err := e.withSetAside(ctx, o).CheckSetAside(); err != nil {
+		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()

@@ -111,13 +111,15 @@ func (k *supervisor) removed() bool {
 
 // obsolete reports whether a removed replica's files may be set aside. While the shard has no leader,
 // they may have the best log that is left, if only after a repair. So the replica stays at the gate,
-// where a forced start finds it, unless its node has been given another.
+// where a forced start finds it, unless it was given up or its node has been given another. Even then
+// it stays if an operator has brought it back, which is done with an ID that the shard has not used.
 func (k *supervisor) obsolete(d *disk) bool {
 	if !k.removed() {
 		return false
 	}
 	members := k.members()
-	return k.givenUp(d, members.Era()) || members.At(k.e.self.URL) != 0 || k.e.Leader(k.shard) != ""
+	superseded := k.givenUp(d, members.Era()) || members.At(k.e.self.URL) != 0
+	return superseded && members.Removed(k.id) || k.e.Leader(k.shard) != ""
 }
 
 func (k *supervisor) run(ctx context.Context, lead engine.Lead) {
@@ -289,8 +291,14 @@ func (k *supervisor) givenUp(d *disk, era uint64) bool {
 	return cluster.Era(last.Term) < era || d.log != nil && d.log.Members().MayRival(k.members())
 }
 
-// setAside moves the replica's files out of the way.
+// setAside moves the replica's files out of the way. Earlier ones in that place are deleted only
+// under a leader, as in dropAside.
 func (k *supervisor) setAside(aside string) error {
+	if last, _ := raftlog.ReadEnd(aside, k.log); last.Index > 0 && k.e.Leader(k.shard) == "" {
+		if err := os.Rename(aside, k.placeGivenUp(last)); err != nil {
+			return err
+		}
+	}
 	if err := dirs.RemoveAll(context.Background(), aside); err != nil {
 		return err
 	}
@@ -307,7 +315,8 @@ func (k *supervisor) setAside(aside string) error {
 
 // dropAside deletes some of the files that were set aside. It takes about a tick at most, because the
 // replica's other work waits for it. If a start has been forced since, the leader may lack their
-// commits, so they are kept like all else that it gave up.
+// commits, so they are kept like all else that it gave up. So is a replica whose place was taken by
+// files that an operator has brought back.
 func (k *supervisor) dropAside() {
 	if !k.hasAside || k.e.Leader(k.shard) == "" {
 		return
@@ -320,6 +329,12 @@ func (k *supervisor) dropAside() {
 	for _, entry := range entries {
 		if dir := k.dir(entry.Name()); strings.HasPrefix(entry.Name(), asideDir) && dir != present {
 			err = errors.Join(err, os.Rename(dir, k.placeGivenUp(cluster.Position{})))
+		}
+	}
+	replicas, _ := numbered(k.dir(""), replicaDir)
+	for _, id := range replicas {
+		if id != k.id && k.members().Removed(id) {
+			err = errors.Join(err, os.Rename(k.replicaDir(id), k.placeGivenUp(cluster.Position{})))
 		}
 	}
 	k.hasAside = err != nil

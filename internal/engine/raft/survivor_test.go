@@ -4,11 +4,12 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/tidemark/tidemark/internal/engine/raft/cluster"
-	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 // forceFrom waits until a forced start would begin from this node's log, and carries it out.
@@ -210,9 +211,10 @@ func TestFilesThatWereSetAsideOutliveAForcedStart(t *testing.T) {
 	removed, old, joiner := removeWhileDown(c)
 	c.must(os.Rename(removed.replicaPath(), filepath.Join(removed.dir, "shard-0", "aside")))
 	c.must(os.RemoveAll(filepath.Join(joiner.dir, "shard-0")))
-	c.start(old, joiner, removed)
+	c.start(old, joiner)
 	c.forceFrom(old)
 	c.want(0, "k", "old")
+	removed.start()
 	removed.awaitGivenUp()
 }
 
@@ -263,23 +265,149 @@ func TestFilesThatAreSetAsideAfterAForcedStartAreDeleted(t *testing.T) {
 	})
 }
 
+// awaitRefusal waits until a forced start is refused because of what this node has set aside, and returns the reason.
+func (c *testCluster) awaitRefusal(keeper *testNode) (refusal error) {
+	c.Helper()
+	c.eventually(func() error {
+		status, err := PlanOf(c.Context(), nil, keeper.url)
+		if err != nil || len(status.Stalled) == 0 {
+			return fmt.Errorf("the operator is offered %+v (%v)", status.Stalled, err)
+		}
+		o := status.Stalled[0]
+		refusal = o.CheckSetAside()
+		if o.Survivor != "" { // the survivor must refuse too, since the command may be of an earlier version
+			if refusal = Force(c.Context(), nil, status.Repository, o); refusal == nil {
+				c.Fatalf("the shard was forced to start, and has k=%q", c.read(0, "k"))
+			}
+		}
+		if !strings.Contains(fmt.Sprint(refusal), keeper.url+" has set aside") {
+			return fmt.Errorf("the operator is told: %v", refusal)
+		}
+		return nil
+	})
+	return refusal
+}
+
+// bringBack does what a refusal says.
+func (n *testNode) bringBack(refusal error) {
+	n.c.Helper()
+	names := regexp.MustCompile(`rename (\S+) to (\S+),`).FindStringSubmatch(refusal.Error())
+	n.stop()
+	n.c.must(os.Rename(names[1], names[2]))
+	n.start()
+}
+
 // Files that were set aside may have the best log that is left.
 func TestAForcedStartCanBeginFromFilesThatWereSetAside(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Open(t, "aside-not-forced")
+	for name, test := range map[string]struct {
+		dir   string
+		alone bool
+	}{
+		"beside an older log":  {dir: "aside"},
+		"with no other log":    {dir: "aside", alone: true},
+		"that were given up":   {dir: "given-up-0-0-1"},
+		"that have a lower ID": {dir: "replica-50"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, 3, 1, 3)
+			removed, old, joiner := removeWhileDown(c)
+			c.must(os.Rename(removed.replicaPath(), filepath.Join(removed.dir, "shard-0", test.dir)))
+			if test.dir == "replica-50" {
+				c.must(os.Mkdir(filepath.Join(removed.dir, "shard-0", "replica-51"), 0o700))
+			}
+			c.must(os.RemoveAll(filepath.Join(joiner.dir, "shard-0")))
+			if test.alone {
+				c.must(os.RemoveAll(filepath.Join(old.dir, "shard-0")))
+			}
+			c.start(old, joiner, removed)
+			removed.bringBack(c.awaitRefusal(removed))
+			c.forceFrom(removed)
+			c.want(0, "k", "acknowledged")
+			c.wantEra(true)
+
+			c.restart(removed)
+			c.write(0, "later", "v")
+			for _, n := range []*testNode{old, joiner} {
+				n.awaitRow("later", "v")
+				n.awaitRow("k", "acknowledged")
+			}
+		})
+	}
+}
+
+// returnWithOldVolume has a replaced voter's node run without its volume, and get another replica.
+// All nodes then stop, the volume is mounted again, and the joiner's replica is lost.
+func returnWithOldVolume(c *testCluster) (removed, old, joiner *testNode) {
+	removed, old, joiner = removeWhileDown(c)
+	rollBackOld, mount := old.backUp(), removed.backUp()
+	c.must(os.RemoveAll(filepath.Join(removed.dir, "shard-0")))
+	third := c.nodes[2]
+	c.start(c.nodes...)
+	for url, state := range map[string]cluster.NodeState{removed.url: cluster.InService, third.url: cluster.Removed} {
+		c.eventually(func() error {
+			_, err := joiner.engine.Load().SetNodeState(c.Context(), url, state)
+			return err
+		})
+	}
+	removed.awaitRow("k", "acknowledged")
+	c.awaitBalance(3)
+	c.awaitStored(removed, old, joiner)
+	c.stop(c.nodes...)
+	rollBackOld()
+	mount()
+	c.must(os.RemoveAll(filepath.Join(joiner.dir, "shard-0")))
+	return removed, old, joiner
+}
+
+func TestFilesCanBeBroughtBackOnANodeThatWasGivenAnotherReplica(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 1, 3)
+	removed, old, joiner := returnWithOldVolume(c)
+	c.start(old, joiner, removed)
+	c.eventually(func() error {
+		_, err := os.Stat(filepath.Join(removed.dir, "shard-0", "aside"))
+		return err
+	})
+	removed.bringBack(c.awaitRefusal(removed))
+	c.forceFrom(removed)
+	c.want(0, "k", "acknowledged")
+	old.awaitRow("k", "acknowledged")
+	removed.awaitGivenUp()
+	removed.stop()
+	removed.replicaPath() // there is only one
+}
+
+// The shard's own disks return in the middle of the procedure.
+func TestFilesThatWereBroughtBackGoOnceTheShardHasALeader(t *testing.T) {
+	t.Parallel()
 	c := newCluster(t, 3, 1, 3)
 	removed, old, joiner := removeWhileDown(c)
 	c.must(os.Rename(removed.replicaPath(), filepath.Join(removed.dir, "shard-0", "aside")))
-	c.must(os.RemoveAll(filepath.Join(joiner.dir, "shard-0")))
-	c.start(old, joiner, removed)
+	c.start(old, removed)
+	removed.bringBack(c.awaitRefusal(removed))
+	c.start(joiner, c.nodes[2])
+	c.want(0, "k", "acknowledged")
+	c.wantEra(false)
 	c.eventually(func() error {
-		status, err := StatusOf(c.Context(), nil, old.url)
-		if err != nil || len(status.Stalled) == 0 || status.Stalled[0].Survivor == "" {
-			return fmt.Errorf("the operator is offered %+v (%v)", status.Stalled, err)
+		if left, _ := filepath.Glob(filepath.Join(removed.dir, "shard-0", "replica-*")); len(left) > 0 {
+			return fmt.Errorf("%v is left", left)
 		}
-		return Force(c.Context(), nil, status.Repository, status.Stalled[0])
+		return nil
 	})
-	if got := c.read(0, "k"); got != "acknowledged" {
-		bug.Errorf("the shard has started with k=%q", got)
-	}
+}
+
+func TestFilesThatAreSetAsideDisplaceNoneWhileTheShardHasNoLeader(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 1, 3)
+	removed, old, joiner := returnWithOldVolume(c)
+	present := removed.replicaPath()
+	c.must(os.Rename(present, filepath.Join(removed.dir, "shard-0", "aside")))
+	c.must(os.Mkdir(present, 0o700))
+	c.start(old, joiner, removed)
+	removed.awaitGivenUp()
+	removed.bringBack(c.awaitRefusal(removed))
+	c.forceFrom(removed)
+	c.want(0, "k", "acknowledged")
 }

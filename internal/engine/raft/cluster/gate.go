@@ -182,6 +182,10 @@ type Override struct {
 	RecordAhead bool `json:",omitempty"`
 	// ListError is why the bucket's member list could not be read. Absent may then be incomplete.
 	ListError string `json:",omitempty"`
+	// SetAside has the files that the nodes in reach keep beside their replicas, and SetAsideError is
+	// why that may be incomplete. A View knows neither.
+	SetAside      []SetAside `json:",omitempty"`
+	SetAsideError string     `json:",omitempty"`
 	// Absent has the members that have not said what they hold, and so may have later writes.
 	Absent []string
 	// Drop has the nodes whose replicas are given up, which is all but the survivor. If one kept its

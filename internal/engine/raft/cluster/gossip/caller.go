@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -65,11 +66,17 @@ func (c Caller) Call(ctx context.Context, method, url string, answer any) error 
 	if err != nil {
 		return err
 	}
+	if response.StatusCode == http.StatusNotFound {
+		return fmt.Errorf("%s: %w: %.300s", url, ErrUnknownCall, strings.TrimSpace(string(body)))
+	}
 	if response.StatusCode != http.StatusOK {
-		return fmt.Errorf("%s: %.300s", url, strings.TrimSpace(string(body)))
+		return fmt.Errorf("%s: %.2000s", url, strings.TrimSpace(string(body)))
 	}
 	return json.Unmarshal(body, answer)
 }
+
+// ErrUnknownCall is what a Call gets from a version that does not have its path.
+var ErrUnknownCall = errors.New("the node does not know that call")
 
 // Answer writes the answer to a Call.
 func Answer(w http.ResponseWriter, answer any, err error) {
