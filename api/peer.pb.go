@@ -1725,11 +1725,13 @@ func (x *ListHostsResponse) GetMore() bool {
 // One step of a shard's recovery. Admins cannot call it, because finishing too soon lets a layer be
 // deleted early. A request with no step set only asks for the shard's state.
 type RecoverShardRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Repair        bool                   `protobuf:"varint,3,opt,name=repair,proto3" json:"repair,omitempty"`                     // repair one page of rows
-	From          []byte                 `protobuf:"bytes,4,opt,name=from,proto3" json:"from,omitempty"`                          // the last page's `next`
-	FinishAt      uint64                 `protobuf:"varint,5,opt,name=finish_at,json=finishAt,proto3" json:"finish_at,omitempty"` // finish recovery and let the shard grant, if this is still its `version`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Shard    uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Repair   bool                   `protobuf:"varint,3,opt,name=repair,proto3" json:"repair,omitempty"`                     // repair one page of rows
+	From     []byte                 `protobuf:"bytes,4,opt,name=from,proto3" json:"from,omitempty"`                          // the last page's `next`
+	FinishAt uint64                 `protobuf:"varint,5,opt,name=finish_at,json=finishAt,proto3" json:"finish_at,omitempty"` // finish recovery and let the shard grant, if this is still its `version`
+	// Every shard's `version`, once all have recovered. Shard 0 then has the agents check their holds.
+	RollCallAfter []uint64 `protobuf:"varint,7,rep,packed,name=roll_call_after,json=rollCallAfter,proto3" json:"roll_call_after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1792,18 +1794,26 @@ func (x *RecoverShardRequest) GetFinishAt() uint64 {
 	return 0
 }
 
+func (x *RecoverShardRequest) GetRollCallAfter() []uint64 {
+	if x != nil {
+		return x.RollCallAfter
+	}
+	return nil
+}
+
 type RecoverShardResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Recovering    bool                   `protobuf:"varint,1,opt,name=recovering,proto3" json:"recovering,omitempty"`
-	Shards        uint32                 `protobuf:"varint,2,opt,name=shards,proto3" json:"shards,omitempty"` // exact on shard 0
-	Dropped       *Dropped               `protobuf:"bytes,4,opt,name=dropped,proto3" json:"dropped,omitempty"`
-	Next          []byte                 `protobuf:"bytes,5,opt,name=next,proto3" json:"next,omitempty"`                                           // empty at the end of a pass
-	UnderWay      bool                   `protobuf:"varint,6,opt,name=under_way,json=underWay,proto3" json:"under_way,omitempty"`                  // an operator has not yet resumed the collector
-	Missing       int64                  `protobuf:"varint,9,opt,name=missing,proto3" json:"missing,omitempty"`                                    // layers and parents that recovery has found missing
-	Version       uint64                 `protobuf:"varint,8,opt,name=version,proto3" json:"version,omitempty"`                                    // changes with every repair, and is not 0 after a complete pass
-	VolumesAtRisk string                 `protobuf:"bytes,10,opt,name=volumes_at_risk,json=volumesAtRisk,proto3" json:"volumes_at_risk,omitempty"` // only on shard 0: names the hosts whose agents report such volumes, if any do
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Recovering     bool                   `protobuf:"varint,1,opt,name=recovering,proto3" json:"recovering,omitempty"`
+	Shards         uint32                 `protobuf:"varint,2,opt,name=shards,proto3" json:"shards,omitempty"` // exact on shard 0
+	Dropped        *Dropped               `protobuf:"bytes,4,opt,name=dropped,proto3" json:"dropped,omitempty"`
+	Next           []byte                 `protobuf:"bytes,5,opt,name=next,proto3" json:"next,omitempty"`                                            // empty at the end of a pass
+	UnderWay       bool                   `protobuf:"varint,6,opt,name=under_way,json=underWay,proto3" json:"under_way,omitempty"`                   // an operator has not yet resumed the collector
+	Missing        int64                  `protobuf:"varint,9,opt,name=missing,proto3" json:"missing,omitempty"`                                     // layers and parents that recovery has found missing
+	Version        uint64                 `protobuf:"varint,8,opt,name=version,proto3" json:"version,omitempty"`                                     // changes with every repair, and is not 0 after a complete pass
+	VolumesAtRisk  string                 `protobuf:"bytes,10,opt,name=volumes_at_risk,json=volumesAtRisk,proto3" json:"volumes_at_risk,omitempty"`  // only on shard 0: names the hosts whose agents report such volumes, if any do
+	UncheckedHosts string                 `protobuf:"bytes,11,opt,name=unchecked_hosts,json=uncheckedHosts,proto3" json:"unchecked_hosts,omitempty"` // after `roll_call_after`: names the hosts whose agents have yet to find their volumes safe
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RecoverShardResponse) Reset() {
@@ -1888,6 +1898,13 @@ func (x *RecoverShardResponse) GetVersion() uint64 {
 func (x *RecoverShardResponse) GetVolumesAtRisk() string {
 	if x != nil {
 		return x.VolumesAtRisk
+	}
+	return ""
+}
+
+func (x *RecoverShardResponse) GetUncheckedHosts() string {
+	if x != nil {
+		return x.UncheckedHosts
 	}
 	return ""
 }
@@ -5026,12 +5043,13 @@ const file_peer_proto_rawDesc = "" +
 	"\tfrom_copy\x18\x02 \x01(\bR\bfromCopy\"=\n" +
 	"\x11ListHostsResponse\x12\x14\n" +
 	"\x05hosts\x18\x01 \x03(\tR\x05hosts\x12\x12\n" +
-	"\x04more\x18\x02 \x01(\bR\x04more\"z\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\"\xa2\x01\n" +
 	"\x13RecoverShardRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06repair\x18\x03 \x01(\bR\x06repair\x12\x12\n" +
 	"\x04from\x18\x04 \x01(\fR\x04from\x12\x1b\n" +
-	"\tfinish_at\x18\x05 \x01(\x04R\bfinishAtJ\x04\b\x06\x10\a\"\x91\x02\n" +
+	"\tfinish_at\x18\x05 \x01(\x04R\bfinishAt\x12&\n" +
+	"\x0froll_call_after\x18\a \x03(\x04R\rrollCallAfterJ\x04\b\x06\x10\a\"\xba\x02\n" +
 	"\x14RecoverShardResponse\x12\x1e\n" +
 	"\n" +
 	"recovering\x18\x01 \x01(\bR\n" +
@@ -5043,7 +5061,8 @@ const file_peer_proto_rawDesc = "" +
 	"\amissing\x18\t \x01(\x03R\amissing\x12\x18\n" +
 	"\aversion\x18\b \x01(\x04R\aversion\x12&\n" +
 	"\x0fvolumes_at_risk\x18\n" +
-	" \x01(\tR\rvolumesAtRiskJ\x04\b3\x104\"d\n" +
+	" \x01(\tR\rvolumesAtRisk\x12'\n" +
+	"\x0funchecked_hosts\x18\v \x01(\tR\x0euncheckedHostsJ\x04\b3\x104\"d\n" +
 	"\x04Link\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\fR\x05token\x12!\n" +
 	"\fparent_shard\x18\x02 \x01(\rR\vparentShard\x12#\n" +

@@ -1260,9 +1260,12 @@ func (x *ListHoldersResponse) GetNextPageToken() string {
 // Heartbeats are optional. A holder that has sent one is expected to keep sending them, and becomes
 // a suspect if it stops. Only a suspect is ever given to the fence agent.
 type HeartbeatRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Holder        string                 `protobuf:"bytes,1,opt,name=holder,proto3" json:"holder,omitempty"`
-	Problems      []string               `protobuf:"bytes,50,rep,name=problems,proto3" json:"problems,omitempty"` // the kinds of the present problems of the host's agent, such as "agent_disk_low"
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Holder   string                 `protobuf:"bytes,1,opt,name=holder,proto3" json:"holder,omitempty"`
+	Problems []string               `protobuf:"bytes,50,rep,name=problems,proto3" json:"problems,omitempty"` // the kinds of the present problems of the host's agent, such as "agent_disk_low"
+	// The sender is an agent. After a recovery, deletion then waits until it has answered a roll call or is fenced.
+	Agent         bool   `protobuf:"varint,51,opt,name=agent,proto3" json:"agent,omitempty"`
+	RollCall      uint64 `protobuf:"varint,52,opt,name=roll_call,json=rollCall,proto3" json:"roll_call,omitempty"` // the last one since which the agent has checked all its holds; `problems` has the result
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1311,9 +1314,24 @@ func (x *HeartbeatRequest) GetProblems() []string {
 	return nil
 }
 
+func (x *HeartbeatRequest) GetAgent() bool {
+	if x != nil {
+		return x.Agent
+	}
+	return false
+}
+
+func (x *HeartbeatRequest) GetRollCall() uint64 {
+	if x != nil {
+		return x.RollCall
+	}
+	return 0
+}
+
 type HeartbeatResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	IntervalMs    int64                  `protobuf:"varint,1,opt,name=interval_ms,json=intervalMs,proto3" json:"interval_ms,omitempty"` // when to send the next
+	RollCall      uint64                 `protobuf:"varint,2,opt,name=roll_call,json=rollCall,proto3" json:"roll_call,omitempty"`       // for agents: a new number, other than 0, asks them to check all their holds
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1351,6 +1369,13 @@ func (*HeartbeatResponse) Descriptor() ([]byte, []int) {
 func (x *HeartbeatResponse) GetIntervalMs() int64 {
 	if x != nil {
 		return x.IntervalMs
+	}
+	return 0
+}
+
+func (x *HeartbeatResponse) GetRollCall() uint64 {
+	if x != nil {
+		return x.RollCall
 	}
 	return 0
 }
@@ -4082,13 +4107,16 @@ const file_repository_proto_rawDesc = "" +
 	"page_token\x18\x03 \x01(\tR\tpageToken\"l\n" +
 	"\x13ListHoldersResponse\x12-\n" +
 	"\aholders\x18\x01 \x03(\v2\x13.tidemark.v1.HolderR\aholders\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"F\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"y\n" +
 	"\x10HeartbeatRequest\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\tR\x06holder\x12\x1a\n" +
-	"\bproblems\x182 \x03(\tR\bproblems\"4\n" +
+	"\bproblems\x182 \x03(\tR\bproblems\x12\x14\n" +
+	"\x05agent\x183 \x01(\bR\x05agent\x12\x1b\n" +
+	"\troll_call\x184 \x01(\x04R\brollCall\"Q\n" +
 	"\x11HeartbeatResponse\x12\x1f\n" +
 	"\vinterval_ms\x18\x01 \x01(\x03R\n" +
-	"intervalMs\"\x8b\x01\n" +
+	"intervalMs\x12\x1b\n" +
+	"\troll_call\x18\x02 \x01(\x04R\brollCall\"\x8b\x01\n" +
 	"\x10FenceHostRequest\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\tR\x06holder\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x1a\n" +

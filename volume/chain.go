@@ -38,8 +38,8 @@ type chain struct {
 	holdLost atomic.Bool
 	// missing is set if the hold's shard last said that a layer of the chain is missing.
 	missing atomic.Bool
-	// confirmed is set if a shard that was not recovering has confirmed the hold, so that missing can be believed.
-	confirmed atomic.Bool
+	// confirmed is the last assessment since which a shard that was not recovering has confirmed the hold, so that missing can be believed.
+	confirmed atomic.Uint64
 	watched   atomic.Bool // a call of checkHold is checking the hold again and again
 	// foreignHold is the ID of the hold that the chain had before its directory was copied or
 	// moved. If hosts need grants, the chain cites that hold to get one of its own. It is set

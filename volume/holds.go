@@ -36,6 +36,8 @@ type holds struct {
 	released releasedHolds
 	rescue   task.Notifier // wakes Manager.rescueImages
 
+	assessments atomic.Uint64 // counts the calls of Manager.AssessRisks
+
 	// adoptedCounted is closed once the adopted chains' indexes are in the cache's pool, or are late.
 	adoptedCounted <-chan struct{}
 

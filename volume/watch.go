@@ -46,11 +46,12 @@ func (m *Manager) chainsInUse() []*chain {
 }
 
 // AssessRisks returns once the catalog has said of every volume whether it is at risk, or ctx has ended.
-// Until then, the Status of a volume that was adopted may not show it.
+// Only its answers to calls that begin after this one count. Until then, a volume's Status may not show the risk.
 func (m *Manager) AssessRisks(ctx context.Context) {
+	assessment := m.holds.assessments.Add(1)
 	chains := m.chainsInUse()
 	isKnown := func(c *chain) bool {
-		return c.confirmed.Load() || c.atRisk() || c.problem() != nil || c.users.Load() == 0
+		return c.confirmed.Load() >= assessment || c.atRisk() || c.problem() != nil || c.users.Load() == 0
 	}
 	for _, c := range chains {
 		m.tasks.start(func() {
@@ -105,6 +106,7 @@ func (c *chain) confirmHold(ctx context.Context) (settled bool) {
 	}
 	asking, cancel := context.WithTimeout(ctx, checkTimeout)
 	defer cancel()
+	assessment := c.holds.assessments.Load()
 	answer, err := c.holds.host.Load().Client().Raw().GetHold(asking, &api.GetHoldRequest{Hold: hold.ID()})
 	switch {
 	case err != nil:
@@ -119,11 +121,20 @@ func (c *chain) confirmHold(ctx context.Context) (settled bool) {
 	default:
 		c.noteHeld()
 		c.missing.Store(answer.Missing)
-		c.confirmed.Store(!answer.Recovering)
+		if !answer.Recovering {
+			c.noteConfirmed(assessment)
+		}
 		return !answer.Missing && !answer.Recovering
 	}
 	// A new hold, or a shard that answers again, may have other news of a layer that was missing.
 	return !c.missing.Load() || c.problem() != nil || c.users.Load() == 0
+}
+
+// noteConfirmed raises confirmed. The answer to an earlier check may come last.
+func (c *chain) noteConfirmed(assessment uint64) {
+	for last := c.confirmed.Load(); last < assessment && !c.confirmed.CompareAndSwap(last, assessment); {
+		last = c.confirmed.Load()
+	}
 }
 
 // noteLost notes that a hold is lost, unless it has been replaced meanwhile.

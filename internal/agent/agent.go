@@ -88,7 +88,8 @@ type agent struct {
 	captures *vmm.Allowance
 	kinds    atomic.Pointer[[]string] // the kinds of the present problems, for heartbeats
 
-	riskInherited atomic.Bool // the last server reported a volume at risk, and this one has yet to ask the catalog
+	riskInherited atomic.Bool   // the last server reported a volume at risk, and this one has yet to ask the catalog
+	assessedFor   atomic.Uint64 // the last roll call since which it has asked the catalog about every volume
 
 	// ready is closed once the fields below it are set.
 	ready      chan struct{}
@@ -172,6 +173,7 @@ func (a *agent) start(ctx context.Context, from supervisor.Inheritance, pusher *
 	// Work goes on after ctx has ended, for the requests that are being finished.
 	background := context.WithoutCancel(ctx)
 	go a.noteKinds(background)
+	go a.assessOnRollCall(ctx)
 	go a.life.KeepAlive(background)
 	go a.life.FenceEarlier(background)
 

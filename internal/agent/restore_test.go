@@ -9,6 +9,8 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -18,6 +20,7 @@ import (
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/local/localtest"
+	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 func (w *world) backUp() string {
@@ -203,6 +206,60 @@ func TestAVolumeStaysAtRiskWhenItsAgentRestarts(t *testing.T) {
 	h.checkpoint("vm")
 	<-resumed
 	w.wantSnapshot(h.checkpoint("vm"), content)
+}
+
+// freeze stops the agent's server until thaw is called.
+func (h host) freeze() (thaw func()) {
+	pid := int(h.Status().ServerPid)
+	h.w.check(syscall.Kill(pid, syscall.SIGSTOP))
+	thaw = sync.OnceFunc(func() { _ = syscall.Kill(pid, syscall.SIGCONT) }) // it may have been killed
+	h.w.Cleanup(thaw)
+	return thaw
+}
+
+// The agent's first heartbeat after its silence reports no risk, because it has not looked yet.
+func TestDeletionWaitsForAnAgentThatIsSilentThroughARestore(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.startHost()
+	backup := w.backUp()
+	content := files{"disk": noise(mib)}
+	snapshot := w.push(content)
+	lost := w.chainOf(snapshot)
+	h.open("vm", snapshot)
+	w.writeAt(h.Path("vm", "disk"), content["disk"], noise(page), 0)
+	thaw := h.freeze()
+	w.restore(backup)
+	w.run("gc", "accept-loss", "--yes")
+	awaitRefusal := func(reason string) {
+		w.eventually("gc resume says: "+reason, func() bool {
+			output, err := w.tidemark("gc", "resume", "--restored", "--yes", "--timeout", "5s")
+			if err == nil {
+				t.Fatal("deletion has resumed while the volume is at risk")
+			}
+			return strings.Contains(output, reason)
+		})
+	}
+	awaitRefusal("have not checked")
+	thaw()
+	awaitRefusal("save those")
+	h.checkpoint("vm")
+	w.run("gc", "resume", "--restored", "--yes")
+	w.eventually("the lost layers are deleted", func() bool { return !slices.ContainsFunc(lost, w.isStored) })
+	w.wantFile(h.Path("vm", "disk"), content["disk"])
+	w.wantSnapshot(h.checkpoint("vm"), content)
+}
+
+func TestDeletionWaitsForASilentAgentThatIsYoungerThanTheBackup(t *testing.T) {
+	bug := knownbug.Open(t, "unknown-silent-agent")
+	w := newWorld(t, 1)
+	backup := w.backUp()
+	h := w.startHost()
+	h.open("vm", w.push(files{"disk": noise(mib)}))
+	h.freeze()
+	w.restore(backup)
+	if _, err := w.tidemark("gc", "resume", "--restored", "--yes", "--timeout", "5s"); err == nil {
+		bug.Errorf("deletion has resumed although a volume reads layers that the catalog has lost")
+	}
 }
 
 // The backup has a fork's layer on shard 0, but not its template on shard 1. One volume's hold is in the

@@ -45,3 +45,26 @@ func (a *agent) inheritRisk(ctx context.Context) {
 		}
 	}()
 }
+
+// assessOnRollCall checks all volumes whenever gc resume asks for that. noteKinds passes the result on.
+func (a *agent) assessOnRollCall(ctx context.Context) {
+	select {
+	case <-ctx.Done():
+		return
+	case <-a.ready:
+	}
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case rollCall := <-a.life.RollCalls():
+			if rollCall == a.assessedFor.Load() {
+				continue
+			}
+			a.manager.AssessRisks(ctx)
+			if ctx.Err() == nil {
+				a.assessedFor.Store(rollCall)
+			}
+		}
+	}
+}

@@ -144,9 +144,11 @@ func (a *agent) problems() []*api.Problem {
 // fenced.
 func (a *agent) noteKinds(ctx context.Context) {
 	for clock.Sleep(ctx, noteInterval) {
+		rollCall := a.assessedFor.Load() // This is read first, so that the kinds are those after its check.
 		kinds := a.kindsToReport()
 		a.rememberRisk(slices.Contains(kinds, atRiskKind))
 		a.kinds.Store(&kinds)
+		a.life.Answer(rollCall)
 	}
 }
 

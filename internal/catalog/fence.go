@@ -60,6 +60,9 @@ func (tx *Tx) RecordFence(id ids.Holder, reason string, disowns bool) {
 		tx.PutRow(schema.Table(schema.TableHolder).Holder(id.Number), &h)
 		tx.PutKey(schema.Table(schema.TableDriving).Holder(id.Number))
 		tx.DeleteRow(schema.WatchedKey(id.Number))
+		if tx.Has(schema.AgentKey(id.Number)) {
+			tx.DeleteRow(schema.AgentKey(id.Number))
+		}
 		tx.RefuseFor(id.Number, disowns)
 		policy.UncountHolder(&tx.Tx, h)
 	}

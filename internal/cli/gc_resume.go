@@ -20,8 +20,8 @@ func init() {
 		Long: `Resume ends a pause, also one that an alarm began. See gc status for the reason
 first. While an alarm still rings, as it does while replicas differ, it waits.
 After force-start or a restore, run fsck first, and gc accept-loss if it finds
-missing layers. It then waits while an agent reports a volume at risk, which a
-checkpoint on that host saves.
+missing layers. It then waits until every agent has checked its volumes or is fenced,
+and while one reports a volume at risk, which a checkpoint on that host saves.
 
 A shard that both gc pause and an alarm have paused needs --alarm, so that a script
 which only means to end its own pause cannot end the alarm's.
@@ -39,7 +39,7 @@ its disks were rolled back, and pauses. If you know that they were not, use
 	// This frees space again while a host that has reported a volume at risk is dead or cannot save it, which is not a
 	// gain that was measured. It is off because resuming deletes the layers of such volumes. Use it only if you do not
 	// need them. See journal/bugs/a-volume-whose-ancestor-was-lost-was-not-reported.md.
-	abandon := cmd.Flags().Bool("abandon-volumes", false, "do not wait for the volumes that agents report as at risk; they may lose all their data")
+	abandon := cmd.Flags().Bool("abandon-volumes", false, "do not wait for silent agents, nor for the volumes that agents report as at risk; they may lose all their data")
 	cmd.MarkFlagsMutuallyExclusive("unclean-stop", "restored")
 	cmd.MarkFlagsMutuallyExclusive("unclean-stop", "alarm")
 	r := newRemote(cmd, shortTimeout, func(ctx context.Context, r *remote, _ []string) error {

@@ -49,6 +49,7 @@ type Detector struct {
 
 	// problems has the kinds that each holder gave in its last heartbeat, if it gave any.
 	problems map[uint32][]string
+	roll     rollCall
 
 	// The machine of each holder that was watched at the last check. The map is replaced, never
 	// changed.
@@ -78,7 +79,9 @@ func (w *Detector) Heartbeat(ctx context.Context, req *api.HeartbeatRequest) (*a
 	if row, watched := view.Watched(holder.Number); watched && view.KnowsAs([]byte(view.State().Secret), holder) {
 		// A node that may no longer be the leader must not accept heartbeats that the real leader
 		// needs. So it goes through the arbiter, which will tell it if it has been replaced.
-		if leads := w.hear(holder.Number, req.Problems); leads && row.SuspectSince == 0 && row.AtRisk == atRisk {
+		if leads := w.hear(holder.Number, req.Problems); leads && row.SuspectSince == 0 && row.AtRisk == atRisk &&
+			view.Has(schema.AgentKey(holder.Number)) == req.Agent {
+			reply.RollCall = w.takeRollCall(holder.Number, req)
 			return reply, nil
 		}
 	}
@@ -86,7 +89,9 @@ func (w *Detector) Heartbeat(ctx context.Context, req *api.HeartbeatRequest) (*a
 		err := registry.Heard(tx, holder)
 		if err == nil {
 			registry.NoteRisk(tx, holder.Number, atRisk)
+			registry.NoteAgent(tx, holder.Number, req.Agent)
 			w.hear(holder.Number, req.Problems)
+			reply.RollCall = w.takeRollCall(holder.Number, req)
 		}
 		return reply, err
 	})

@@ -23,6 +23,9 @@ func (l *Local) RecoverShard(ctx context.Context, req *api.RecoverShardRequest) 
 	if err == nil && l.Detector != nil {
 		reply.VolumesAtRisk, err = l.Detector.VolumesAtRisk()
 	}
+	if err == nil && l.Detector != nil && len(req.RollCallAfter) > 0 {
+		reply.UncheckedHosts, err = l.Detector.UncheckedHosts(req.RollCallAfter)
+	}
 	return reply, err
 }
 

@@ -29,5 +29,5 @@ The same cause had four more effects, which are mended too:
 The model `force` has new shapes with learners and removals. The simulation has no members.
 
 ## Limits
-A forced start does not look at files that have been set aside. Those are of a damaged replica, of a history that was given up or may be a second one, or of a removed replica whose node has been given another. They [are kept](files-set-aside-were-deleted-after-a-forced-start.md).
+Files that have been set aside needed [a later fix](a-forced-start-passes-over-files-that-were-set-aside.md). Those are of a damaged replica, of a history that was given up or may be a second one, or of a removed replica whose node has been given another. They [are kept](files-set-aside-were-deleted-after-a-forced-start.md).
 A cold start does not wait for a learner that is down, so if the disks of all voters have gone back meanwhile, that is [another bug](all-disks-of-a-replicated-shard-go-back.md).

@@ -24,4 +24,4 @@ The runbooks save volumes after `gc accept-loss`, since a checkpoint on a missin
 
 ## Limits
 
-The operator must still give agents five minutes after `fsck`. An agent that is stopped or cut off for all that time reports nothing. A report that has been made [stands](gc-resume-forgot-a-volume-at-risk.md).
+An agent that is stopped or cut off reports nothing, so [a later fix](gc-resume-did-not-wait-for-a-silent-agent.md) waits for it. A report that has been made [stands](gc-resume-forgot-a-volume-at-risk.md).

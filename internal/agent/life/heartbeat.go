@@ -9,7 +9,6 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
-	"github.com/tidemark/tidemark/internal/base/clock"
 	"github.com/tidemark/tidemark/internal/base/health"
 )
 
@@ -30,7 +29,10 @@ func (l *Life) KeepAlive(ctx context.Context) {
 			wait = l.heartbeatInterval()
 			wait -= rand.N(wait / 5)
 		}
-		if !clock.Sleep(ctx, wait) {
+		select {
+		case <-time.After(wait):
+		case <-l.hasten:
+		case <-ctx.Done():
 			return
 		}
 	}
@@ -57,14 +59,34 @@ func (l *Life) Confirm(ctx context.Context) (*client.Host, error) {
 }
 
 func (l *Life) heartbeat(ctx context.Context, holder string) error {
-	resp, err := l.o.Client.Raw().Heartbeat(ctx, &api.HeartbeatRequest{Holder: holder, Problems: l.o.Problems()})
+	answered := l.answered.Load() // This is read first, so that the problems are no older.
+	resp, err := l.o.Client.Raw().Heartbeat(ctx, &api.HeartbeatRequest{Holder: holder, Agent: true, RollCall: answered, Problems: l.o.Problems()})
 	if err != nil {
 		return err
+	}
+	if resp.RollCall != 0 && resp.RollCall != answered {
+		select {
+		case l.rollCalls <- resp.RollCall:
+		default: // the next heartbeat is told again
+		}
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.interval = time.Duration(max(resp.IntervalMs, 100)) * time.Millisecond
 	return nil
+}
+
+// RollCalls returns a channel that gets a number when the catalog wants all holds checked. It may get one more than once.
+func (l *Life) RollCalls() <-chan uint64 { return l.rollCalls }
+
+// Answer tells the catalog that Options.Problems has the result of the check for a roll call.
+func (l *Life) Answer(rollCall uint64) {
+	if l.answered.Swap(rollCall) != rollCall {
+		select {
+		case l.hasten <- struct{}{}:
+		default:
+		}
+	}
 }
 
 func (l *Life) heartbeatInterval() time.Duration {

@@ -12,6 +12,7 @@ import (
 	"log/slog"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tidemark/tidemark/api"
@@ -67,6 +68,10 @@ type Life struct {
 	o       Options
 	renewed chan struct{}
 
+	rollCalls chan uint64
+	answered  atomic.Uint64 // the last roll call whose result Options.Problems includes
+	hasten    chan struct{} // asks for a heartbeat at once
+
 	mu       sync.Mutex
 	current  identity
 	record   record
@@ -82,7 +87,7 @@ func Begin(ctx context.Context, o Options) (*Life, error) {
 	if boot == "" {
 		return nil, errors.New("the agent needs /proc/sys/kernel/random/boot_id to tell a restart from a reboot")
 	}
-	l := &Life{o: o, renewed: make(chan struct{}, 1)}
+	l := &Life{o: o, renewed: make(chan struct{}, 1), rollCalls: make(chan uint64, 1), hasten: make(chan struct{}, 1)}
 	l.load()
 	if l.record.Current != nil && l.record.Current.Boot == boot {
 		l.current = *l.record.Current

@@ -10,7 +10,7 @@ import (
 )
 
 // Heartbeats are not stored. Shard 0 keeps only what must outlast a failover:
-// which holders send them, which have stopped, and which have volumes at risk. None of it ends a hold (I9).
+// which holders send them, which have stopped, which are agents, and which have volumes at risk. None of it ends a hold (I9).
 
 // Heard records a holder's first heartbeat, or the first since it became a suspect.
 func Heard(tx *catalog.Tx, holder ids.Holder) error {
@@ -36,6 +36,17 @@ func NoteRisk(tx *catalog.Tx, holder uint32, atRisk bool) {
 	if w, found := tx.Watched(holder); found && w.AtRisk != atRisk {
 		w.AtRisk = atRisk
 		tx.PutRow(schema.WatchedKey(holder), &w)
+	}
+}
+
+// NoteAgent records whether a holder's heartbeats come from an agent that answers roll calls.
+func NoteAgent(tx *catalog.Tx, holder uint32, isAgent bool) {
+	switch k := schema.AgentKey(holder); {
+	case tx.Has(k) == isAgent:
+	case isAgent:
+		tx.PutKey(k)
+	default:
+		tx.DeleteRow(k)
 	}
 }
 

@@ -77,6 +77,7 @@ const (
 	TableTagging = 'Z' // one row, once a holder has had a tag
 	TableDriving = 'F' // fenced holder that some shard may not yet refuse
 	TableWatched = 'W' // holder → Watched
+	TableAgent   = 'j' // holder whose heartbeats are an agent's; unlike its watch, this outlasts a recovery
 	TableName    = 'N' // name, 0 → Name
 	TableNamed   = 'S' // shard and serial of a snapshot, one of its names, 0 → Copy, if the snapshot is one
 	TableMoved   = 'Y' // name, 0 → Moves
@@ -206,6 +207,9 @@ func LabelKey(namespace string, l Label) Key {
 }
 
 func WatchedKey(holder uint32) Key { return Table(TableWatched).Holder(holder) }
+
+// AgentKey returns the key that marks a holder as an agent's.
+func AgentKey(holder uint32) Key   { return Table(TableAgent).Holder(holder) }
 func NameKey(name string) Key      { return Table(TableName).Text(name) }
 func NamedKey(s ids.Snapshot) Key  { return Table(TableNamed).Shard(s.Shard).Serial(s.Serial) }
 func IntentKey(s ids.Snapshot) Key { return Table(TableIntent).Shard(s.Shard).Serial(s.Serial) }

@@ -450,11 +450,17 @@ export interface HeartbeatRequest {
   holder: string;
   /** the kinds of the present problems of the host's agent, such as "agent_disk_low" */
   problems: string[];
+  /** The sender is an agent. After a recovery, deletion then waits until it has answered a roll call or is fenced. */
+  agent: boolean;
+  /** the last one since which the agent has checked all its holds; `problems` has the result */
+  rollCall: bigint;
 }
 
 export interface HeartbeatResponse {
   /** when to send the next */
   intervalMs: number;
+  /** for agents: a new number, other than 0, asks them to check all their holds */
+  rollCall: bigint;
 }
 
 export interface Hold {

@@ -411,9 +411,12 @@ const schema: Schema = {
   HeartbeatRequest: {
     holder: { type: "string" },
     problems: { type: "string", shape: "list" },
+    agent: { type: "boolean" },
+    rollCall: { type: "bigint" },
   },
   HeartbeatResponse: {
     intervalMs: { type: "number" },
+    rollCall: { type: "bigint" },
   },
   Hold: {
     id: { type: "string" },

@@ -479,12 +479,18 @@ class HeartbeatRequest:
     holder: str = ""
     problems: list[str] = field(default_factory=list)
     """the kinds of the present problems of the host's agent, such as "agent_disk_low" """
+    agent: bool = False
+    """The sender is an agent. After a recovery, deletion then waits until it has answered a roll call or is fenced."""
+    roll_call: int = 0
+    """the last one since which the agent has checked all its holds; `problems` has the result"""
 
 
 @dataclass(frozen=True, kw_only=True)
 class HeartbeatResponse:
     interval_ms: int = 0
     """when to send the next"""
+    roll_call: int = 0
+    """for agents: a new number, other than 0, asks them to check all their holds"""
 
 
 @dataclass(frozen=True, kw_only=True)

@@ -1,0 +1,57 @@
+package hosts
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/arbiter"
+	"github.com/tidemark/tidemark/internal/catalog/registry"
+)
+
+func TestARollCallWaitsForEveryAgentThatIsNotFenced(t *testing.T) {
+	f := newFleet(t, 4)
+	beat := func(holder int, answer uint64, problems ...string) (rollCall uint64) {
+		t.Helper()
+		reply, err := f.watch.Heartbeat(f.Context(), &api.HeartbeatRequest{Holder: f.holders[holder], Agent: true, RollCall: answer, Problems: problems})
+		f.check(err)
+		return reply.RollCall
+	}
+	want := func(version uint64, hosts string) {
+		t.Helper()
+		got, err := f.watch.UncheckedHosts([]uint64{1, version})
+		f.check(err)
+		f.same(got, hosts)
+	}
+	beat(0, 0)
+	beat(1, 0)
+	f.pass(2*time.Minute, 2)
+	f.check(f.watch.arbiter.Do(f.Context(), arbiter.Background, registry.UnwatchAll)) // as in a forced start
+	want(1, `"h0", "h1"`)
+
+	first := beat(0, 0)
+	want(1, `"h0", "h1"`)
+	beat(0, first, atRiskKind)
+	want(1, `"h0", "h1"`)
+	beat(0, first)
+	want(1, `"h1"`)
+	_, err := f.shard.FenceHost(f.Context(), &api.FenceHostRequest{Holder: f.holders[1], Reason: "it is off"})
+	f.check(err)
+	want(1, "")
+
+	// An answer does not count after another recovery, or for another leader.
+	want(2, `"h0"`)
+	second := beat(0, first)
+	want(2, `"h0"`)
+	f.failOver()
+	want(2, `"h0"`)
+	third := beat(0, second)
+	want(2, `"h0"`)
+	beat(0, third)
+	want(2, "")
+
+	// An agent that goes back to an earlier version would never answer.
+	want(3, `"h0"`)
+	f.report(0)
+	want(3, "")
+}
