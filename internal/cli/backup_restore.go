@@ -85,7 +85,7 @@ It refuses a bucket whose cluster is running. It takes up to 20 seconds to make 
 					return err
 				}
 			}
-			attempt, err := layers.ClaimAttempt(ctx, records)
+			attempt, err := layers.ClaimAttempt(ctx)
 			if err != nil {
 				return err
 			}

@@ -13,7 +13,6 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/tidemark/tidemark/internal/catalog/recovery"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
@@ -32,8 +31,8 @@ type Restore struct {
 // Generation returns how many restores came before this cluster.
 func (l *Layers) Generation() int { return l.generation }
 
-// Attempt tells apart the clusters that have had this generation. It is 0 for the first, and higher
-// for each that follows a restore which was undone.
+// Attempt tells apart the clusters that have had this generation. It rises with each restore that
+// follows one which was undone. It is 0 if there was no restore, and may be after one by an earlier version.
 func (l *Layers) Attempt() int { return l.attempt }
 
 // Cluster returns the name by which nodes and disks know that they belong together. It is the
@@ -121,19 +120,11 @@ func (l *Layers) RestoredFrom(ctx context.Context) (Restore, error) {
 	return l.readRestore(ctx, l.generation)
 }
 
-// ClaimAttempt returns an attempt at the next generation that no other restore has had. It is given
-// the ownership records that the restore has found.
-func (l *Layers) ClaimAttempt(ctx context.Context, records [][]string) (attempt int, _ error) {
-	// Earlier versions claimed nothing, so only a record can show that one has made an attempt.
-	isOfLaterGeneration := func(value string) bool {
-		record, err := recovery.ParseRecord(value)
-		return err == nil && record.Generation > l.generation
-	}
-	if slices.ContainsFunc(slices.Concat(records...), isOfLaterGeneration) {
-		attempt = 1
-	}
+// ClaimAttempt returns an attempt at the next generation that no other restore has had. That is never 0,
+// which earlier versions took with no claim. If such a restore was undone, it may have left no trace.
+func (l *Layers) ClaimAttempt(ctx context.Context) (int, error) {
 	claim := []byte(rand.Text())
-	for ; ; attempt++ {
+	for attempt := 1; ; attempt++ {
 		name := fmt.Sprintf("attempts/%d.%d", l.generation+1, attempt)
 		err := Patiently(ctx, func() error { return l.createAgain(ctx, name, claim) })
 		if !errors.Is(err, ErrExists) {

@@ -102,16 +102,16 @@ func TestAShardIsFoundedOnlyInTheClustersInWhichItHasServed(t *testing.T) {
 	want("the old cluster after the second restore", old, 2)
 }
 
-// An earlier version has claimed no attempt, and is known by the records of its cluster.
+// An earlier version has claimed no attempt, and the old cluster may have replaced all the records of its cluster.
 func TestARestoreAfterAnUndoneOneIsAnotherCluster(t *testing.T) {
-	for _, trace := range []string{"claim", "record"} {
+	for _, trace := range []string{"claim", "record", "nothing"} {
 		bucket := newMemoryBucket()
 		old := NewLayers(found(t, bucket), []Bucket{bucket})
 		if err := old.Check(t.Context()); err != nil {
 			t.Fatal(err)
 		}
 		restore := func(records ...[]string) *Layers {
-			attempt, err := old.ClaimAttempt(t.Context(), records)
+			attempt, err := old.ClaimAttempt(t.Context())
 			if err := cmp.Or(err, old.Supersede(t.Context(), Restore{Founders: founders, Records: records, Attempt: attempt})); err != nil {
 				t.Fatal(err)
 			}
@@ -125,19 +125,17 @@ func TestARestoreAfterAnUndoneOneIsAnotherCluster(t *testing.T) {
 		var records [][]string
 		switch trace {
 		case "claim":
-			if first := restore(); first.Cluster() != undone.Cluster() {
-				t.Errorf("the first attempt is called %s, which earlier versions do not know", first.Cluster())
-			}
+			undone = restore()
 			delete(bucket.objects, old.ownKey(restoreName(1)))
 		case "record":
 			records = [][]string{{recovery.Record{Epoch: "epoch", Number: 1, Generation: 1}.String()}}
 		}
 		second := restore(records...)
 		if err := undone.Check(t.Context()); !errors.Is(err, ErrForeign) {
-			t.Errorf("with a %s, the undone cluster's check gave %v", trace, err)
+			t.Errorf("with the trace %q, the undone cluster's check gave %v", trace, err)
 		}
 		if err := second.Check(t.Context()); err != nil {
-			t.Errorf("with a %s, the second cluster's check gave %v", trace, err)
+			t.Errorf("with the trace %q, the second cluster's check gave %v", trace, err)
 		}
 	}
 }

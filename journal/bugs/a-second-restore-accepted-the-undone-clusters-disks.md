@@ -23,5 +23,4 @@ A node stops if its generation's restore names another attempt. First attempts a
 
 ## Limits
 
-A restore by an earlier version has claimed nothing. It is known by its ownership records, and is missed if the old cluster has replaced all of those since.
-The next restore then accepts its disks, but they stop at those records until an operator forces a start.
+A restore by an earlier version has claimed nothing, and could be missed. Since [a later fix](a-restore-reused-the-name-of-an-earlier-versions.md), no restore takes the first attempt.
