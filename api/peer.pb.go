@@ -484,7 +484,7 @@ func (x *ListMovesResponse) GetMoves() []*WriterMove {
 type SearchHoldsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Holder        string                 `protobuf:"bytes,2,opt,name=holder,proto3" json:"holder,omitempty"`
+	Holder        string                 `protobuf:"bytes,2,opt,name=holder,proto3" json:"holder,omitempty"` // if empty, the snapshots are copies, and the question is who holds their deleted originals
 	Traces        []*Trace               `protobuf:"bytes,3,rep,name=traces,proto3" json:"traces,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -542,10 +542,12 @@ func (x *SearchHoldsRequest) GetTraces() []*Trace {
 }
 
 type SearchHoldsResponse struct {
-	state         protoimpl.MessageState       `protogen:"open.v1"`
-	Matches       []*SearchHoldsResponse_Match `protobuf:"bytes,1,rep,name=matches,proto3" json:"matches,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState       `protogen:"open.v1"`
+	Matches []*SearchHoldsResponse_Match `protobuf:"bytes,1,rep,name=matches,proto3" json:"matches,omitempty"`
+	// When one of the holder's writers last closed on this shard, or left it. It grows with each, and is read after the search.
+	LastCloseUnixMs int64 `protobuf:"varint,2,opt,name=last_close_unix_ms,json=lastCloseUnixMs,proto3" json:"last_close_unix_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *SearchHoldsResponse) Reset() {
@@ -583,6 +585,13 @@ func (x *SearchHoldsResponse) GetMatches() []*SearchHoldsResponse_Match {
 		return x.Matches
 	}
 	return nil
+}
+
+func (x *SearchHoldsResponse) GetLastCloseUnixMs() int64 {
+	if x != nil {
+		return x.LastCloseUnixMs
+	}
+	return 0
 }
 
 // What a search needs to know about a snapshot.
@@ -4970,9 +4979,10 @@ const file_peer_proto_rawDesc = "" +
 	"\x12SearchHoldsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12*\n" +
-	"\x06traces\x18\x03 \x03(\v2\x12.tidemark.v1.TraceR\x06traces\"\x90\x01\n" +
+	"\x06traces\x18\x03 \x03(\v2\x12.tidemark.v1.TraceR\x06traces\"\xbd\x01\n" +
 	"\x13SearchHoldsResponse\x12@\n" +
-	"\amatches\x18\x01 \x03(\v2&.tidemark.v1.SearchHoldsResponse.MatchR\amatches\x1a7\n" +
+	"\amatches\x18\x01 \x03(\v2&.tidemark.v1.SearchHoldsResponse.MatchR\amatches\x12+\n" +
+	"\x12last_close_unix_ms\x18\x02 \x01(\x03R\x0flastCloseUnixMs\x1a7\n" +
 	"\x05Match\x12\x16\n" +
 	"\x06writer\x18\x01 \x01(\tR\x06writer\x12\x16\n" +
 	"\x06traces\x18\x02 \x03(\rR\x06traces\"\x89\x01\n" +

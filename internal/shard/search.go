@@ -44,11 +44,7 @@ func (s *Shard) searchForWriters(ctx context.Context, limit time.Duration, descr
 	}
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
-	for _, publisher := range publishers {
-		if err := s.searchHoldsOf(ctx, publisher, snapshots[publisher]); err != nil {
-			break
-		}
-	}
+	_ = s.searchAndNote(ctx, publishers, snapshots) // what is left counts as open
 	// All are described again, since another listing may have made the search after the first description.
 	view = s.Arbiter.Committed()
 	for id, reply := range replies {
@@ -63,8 +59,13 @@ func (s *Shard) searchForWriters(ctx context.Context, limit time.Duration, descr
 	}
 }
 
-// searchHoldsOf asks all shards about some snapshots of one publisher, and twice, since a volume may move in between.
-func (s *Shard) searchHoldsOf(ctx context.Context, publisher ids.Holder, snapshots []schema.Snapshot) error {
+// findings are the results of searches so far, by snapshot.
+type findings map[ids.Snapshot]policy.Finding
+
+// searchHoldsOf asks all shards about some snapshots of one holder, or about copies if that is empty. A volume that moves
+// meanwhile may be missed, so it asks until no shard has seen one leave since the round before. It reports whether it got that far.
+func (s *Shard) searchHoldsOf(ctx context.Context, holder string, snapshots []schema.Snapshot, found findings) (complete bool, _ error) {
+	const mostRounds = 5
 	var traces []*api.Trace
 	for _, snapshot := range snapshots {
 		t := policy.TraceOf(snapshot)
@@ -72,37 +73,89 @@ func (s *Shard) searchHoldsOf(ctx context.Context, publisher ids.Holder, snapsho
 			Head: t.Head.String(), CreatedUnixMs: t.Created, Writer: formatWriter(t.Writer), Named: t.Named, Labels: t.Labels,
 		})
 	}
-	writers := make([][]uint64, len(snapshots))
-	shards := s.Arbiter.Committed().State().Shards
-	for i := range 2 * shards {
-		req := &api.SearchHoldsRequest{Shard: uint32(i % shards), Holder: publisher.String(), Traces: traces}
-		reply, err := lookUp(ctx, lookUpTimeout, s.Peers.SearchHolds, req)
+	var before []int64
+	for range mostRounds {
+		matches, lastCloses, err := s.searchRound(ctx, holder, traces)
+		if err != nil {
+			return false, err
+		}
+		add := func(snapshot schema.Snapshot, writers ...uint64) {
+			f := found[snapshot.ID]
+			found[snapshot.ID] = policy.Finding{Writers: append(f.Writers, writers...), Closed: max(f.Closed, slices.Max(lastCloses))}
+		}
+		for _, match := range matches {
+			for _, index := range match.Traces {
+				add(snapshots[index], parseWriter(match.Writer))
+			}
+		}
+		if slices.Equal(lastCloses, before) {
+			for _, snapshot := range snapshots {
+				add(snapshot)
+			}
+			return true, nil
+		}
+		before = lastCloses
+	}
+	return false, nil
+}
+
+// searchRound asks each shard once. With no traces, that only gives the times of the holder's last closes, by shard.
+func (s *Shard) searchRound(ctx context.Context, holder string, traces []*api.Trace) (matches []*api.SearchHoldsResponse_Match, lastCloses []int64, _ error) {
+	for shard := range max(s.Arbiter.Committed().State().Shards, 1) {
+		reply, err := lookUp(ctx, lookUpTimeout, s.Peers.SearchHolds, &api.SearchHoldsRequest{Shard: uint32(shard), Holder: holder, Traces: traces})
+		if err != nil {
+			return nil, nil, err
+		}
+		matches = append(matches, reply.Matches...)
+		lastCloses = append(lastCloses, reply.LastCloseUnixMs)
+	}
+	return matches, lastCloses, nil
+}
+
+// searchAndNote makes the searches for the snapshots of some publishers, and records those that are complete.
+func (s *Shard) searchAndNote(ctx context.Context, publishers []ids.Holder, snapshots map[ids.Holder][]schema.Snapshot) error {
+	found := findings{}
+	var copies []schema.Snapshot
+	for _, publisher := range publishers {
+		for _, snapshot := range snapshots[publisher] {
+			if policy.MayBeCopy(snapshot) {
+				copies = append(copies, snapshot)
+			}
+		}
+	}
+	var copiesAreDone bool
+	if len(copies) > 0 {
+		copiesAreDone, _ = s.searchHoldsOf(ctx, "", copies, found) // it reads all holds, and its failure must not hold up the others
+	}
+	for _, publisher := range publishers {
+		own := snapshots[publisher]
+		if !copiesAreDone {
+			own = slices.DeleteFunc(own, policy.MayBeCopy)
+		}
+		if len(own) == 0 {
+			continue
+		}
+		complete, err := s.searchHoldsOf(ctx, publisher.String(), own, found)
+		if complete {
+			err = s.do(ctx, func(tx *catalog.Tx) {
+				for _, snapshot := range own {
+					if _, gone := tx.Snapshot(snapshot.ID); gone == nil {
+						policy.NoteSearch(&tx.Tx, snapshot, publisher, found[snapshot.ID])
+					}
+				}
+			})
+		}
 		if err != nil {
 			return err
 		}
-		for _, match := range reply.Matches {
-			for _, index := range match.Traces {
-				writers[index] = append(writers[index], parseWriter(match.Writer))
-			}
-		}
 	}
-	for i := range writers {
-		slices.Sort(writers[i])
-		writers[i] = slices.Compact(writers[i])
-	}
-	return s.do(ctx, func(tx *catalog.Tx) {
-		for i, snapshot := range snapshots {
-			if _, gone := tx.Snapshot(snapshot.ID); gone == nil {
-				policy.NoteSearch(&tx.Tx, snapshot, publisher, writers[i])
-			}
-		}
-	})
+	return nil
 }
 
 // SearchHolds returns a holder's open writers that may have published some snapshots before the upgrade.
 func (s *Shard) SearchHolds(ctx context.Context, req *api.SearchHoldsRequest) (*api.SearchHoldsResponse, error) {
 	f := newForm("search")
-	holder := field(f, "holder", req.Holder, ids.ParseHolder)
+	holder := optional(f, "holder", req.Holder, ids.ParseHolder) // the zero holder is policy.AnyHolder
 	if f.err != nil {
 		return nil, f.err
 	}
@@ -114,14 +167,11 @@ func (s *Shard) SearchHolds(ctx context.Context, req *api.SearchHoldsRequest) (*
 	}
 	var holds []schema.Hold // one for each match
 	reply, err := peek(ctx, s, func(view catalog.Committed) (*api.SearchHoldsResponse, error) {
-		reply := &api.SearchHoldsResponse{}
-		for page := view.Holds(holder.Number, 0, maxPage); len(page) > 0; page = view.Holds(holder.Number, page[len(page)-1].ID.Serial, maxPage) {
-			for _, hold := range page {
-				if indexes := policy.MayFollow(view.View, hold, traces); len(indexes) > 0 {
-					holds = append(holds, hold)
-					reply.Matches = append(reply.Matches, &api.SearchHoldsResponse_Match{Traces: indexes})
-				}
-			}
+		var indexes [][]uint32
+		holds, indexes = policy.Matches(view.View, holder.Number, traces)
+		reply := &api.SearchHoldsResponse{LastCloseUnixMs: view.LastClose(holder.Number)} // second, since a hold may end during the search
+		for _, some := range indexes {
+			reply.Matches = append(reply.Matches, &api.SearchHoldsResponse_Match{Traces: some})
 		}
 		return reply, cmp.Or(view.State().Recovery.Answering(), ctx.Err())
 	})
@@ -135,7 +185,7 @@ func (s *Shard) SearchHolds(ctx context.Context, req *api.SearchHoldsRequest) (*
 			}
 		}
 		for i, hold := range holds {
-			reply.Matches[i].Writer = formatWriter(policy.ShareHold(&tx.Tx, hold, holder))
+			reply.Matches[i].Writer = formatWriter(policy.ShareHold(&tx.Tx, hold, req.Holder))
 		}
 		return reply, nil
 	})

@@ -3,6 +3,7 @@ package shard
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/tidemark/tidemark/api"
@@ -135,7 +136,11 @@ func (q *inquiry) describe(ctx context.Context, id uint64, reply *api.Snapshot) 
 
 // describeFormer is describe for a snapshot whose writer has no row. Until its hold is released, that alone says that it is open.
 func (q *inquiry) describeFormer(ctx context.Context, snapshot ids.Snapshot, reply *api.Snapshot) {
-	if writer, _ := q.view.Writer(policy.FormerID(snapshot)); writer.Closed != 0 {
+	writer, _ := q.view.Writer(policy.FormerID(snapshot))
+	if writer.Closed == 0 || writer.Head.Serial == 0 { // a search's row has no head, and is never closing
+		return
+	}
+	if _, pinnedAgain := policy.UploadHold(q.view.View, writer.Hold.Holder, writer.Head); !pinnedAgain {
 		q.describe(ctx, policy.FormerID(snapshot), reply)
 	}
 }
@@ -164,8 +169,24 @@ func (s *Shard) noteSighting(ctx context.Context, id uint64, writer schema.Write
 }
 
 // findWriter asks the shard on which a writer was last known to be. It may have moved on from there, so if that shard cannot say,
-// all are asked, and twice, since it may move in between. If any of them does not answer, the writer counts as open where it was.
+// all are asked. It may be missed if it moves meanwhile, so it counts as unknown only after a search during
+// which none of its holder's writers has left a shard. Otherwise, or if any shard does not answer, it counts as open where it was.
 func (s *Shard) findWriter(ctx context.Context, id uint64, writer schema.Writer) policy.Sighting {
+	seen := s.askAbout(ctx, id, writer)
+	if seen.Open || seen.Head.Serial != 0 || seen.Closed != 0 {
+		return seen
+	}
+	_, before, errBefore := s.searchRound(ctx, writer.Holder, nil)
+	seen = s.askAbout(ctx, id, writer)
+	_, after, errAfter := s.searchRound(ctx, writer.Holder, nil)
+	if seen.Head.Serial == 0 && (errBefore != nil || errAfter != nil || !slices.Equal(before, after)) {
+		return policy.Sighting{Open: true}
+	}
+	return seen
+}
+
+// askAbout is one try of findWriter. It goes round twice, since shards of the previous version do not say whether a writer has left.
+func (s *Shard) askAbout(ctx context.Context, id uint64, writer schema.Writer) policy.Sighting {
 	var questions []*api.LookUpAgeRequest
 	if holder, _ := ids.ParseHolder(writer.Holder); writer.Head.Serial != 0 {
 		questions = append(questions, &api.LookUpAgeRequest{Id: writer.Head.String(), HolderNumber: holder.Number})

@@ -29,4 +29,4 @@ If the volume has merged its chain and its later checkpoints are deleted, the ro
 
 The deletion of a later checkpoint could have handed its writer on instead. That would have missed deletions from before the upgrade, and checkpoints that are outside the rule.
 
-The squash of a checkpoint of format 8 in the middle of which the volume goes on was not tested. [The search can also come too late.](a-volume-can-close-before-it-is-searched-for.md)
+The squash of a checkpoint of format 8 in the middle of which the volume goes on was not tested. [The search could also come too late.](a-volume-can-close-before-it-is-searched-for.md)

@@ -25,7 +25,7 @@ So no shard passes on a close that is none. This replaces the reports that a lis
 
 A writer that has not named itself, or has no row, remembers the writers that its holder has begun on its last head while it held that. It counts as open while any of those *successors* does (`internal/catalog/policy/successors.go`).
 
-The search of all shards goes round twice. To be missed, a volume would now have to move once in each round, both times from a shard that is yet to be asked to one that has answered.
+The search of all shards goes round twice, and [checks that no volume has moved meanwhile](a-volume-that-kept-moving-escaped-the-search.md).
 
 `Release` could have said that the volume goes on. That would not have helped an older agent or a caller of the plain API, and needed a change to the journal of holds.
 

@@ -2,8 +2,8 @@
 
 - **Bugs:** stale-host-opens-again
 - **Status:** open
-- **Tests:** `TestAStaleHostDisplacesNothingOfAWriterThatHasEnded` and `TestACopyFromBeforeTheUpgradeIsKeptWhileItsVolumeIsOpen` in `internal/tenancy/retention`
-- **Cost:** Loss: `--keep-last` deletes the new host's checkpoint if that host had closed the volume or rebooted before the stale one began, or is fenced while it is open, or if an earlier version squashed the checkpoint over a week ago, unless the stale host was fenced first.
+- **Tests:** `TestAStaleHostDisplacesNothingOfAWriterThatHasEnded` in `internal/tenancy/retention`
+- **Cost:** Loss: `--keep-last` deletes the new host's checkpoint if that host had closed the volume or rebooted before the stale one began, or is fenced while it is open, or closed it before the nodes' upgrade, unless the stale host was fenced first.
 - **Found by:** An engineer who was fixing or reviewing another bug. Which one was not recorded.
 
 ## How it showed
@@ -25,8 +25,9 @@ So no fix can both keep X and leave a single sandbox with one snapshot. `TestASa
   It does not help to ask whether A has had the sandbox before, and overlapped with B. So has a host to which a sandbox goes back after a move that has failed.
 - **B is fenced while it is open.** Either A was stale and B has died since, or B had died and the scheduler has resumed the sandbox on A from the last checkpoint that it had heard of. Again the requests are the same.
   A heartbeat from B does not settle it, because a host that was only cut off sends one too.
-- **X is a copy that an earlier version's squash has made,** and B has made no checkpoint since. Either B is still open, or it closed long ago. The copy's row names neither its original nor B, and the original's
-  tombstone is soon forgotten, so nothing leads to B's hold. [Such a copy counts as open for a week after the squash](checkpoints-from-before-the-upgrade-were-not-known-to-be-open.md). With no limit, every such sandbox that is rolled back would keep it for ever.
+- **B closed its volume while its shard ran an earlier version,** which recorded no time. The rows are the same whether A began before that or after. To keep X, the first `prune` after an upgrade would have to keep a snapshot of every host that has ever written the sandbox.
+
+This list once had a copy that an earlier version's squash had made. [The argument for that was wrong, and it is fixed.](an-old-copy-was-not-traced-to-its-open-volume.md)
 
 Only the scheduler knows which host should be writing, and it says so by fencing the other, whose requests are then refused.
 If a rollback had to say that it is one, the loss would end, but every push, and every volume that is opened from a template, would have to say so too, or `--keep-last` would keep them all.

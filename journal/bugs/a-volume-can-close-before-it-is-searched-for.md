@@ -1,9 +1,9 @@
-# A volume can close before it is searched for
+# A volume could close before it was searched for
 
 - **Bugs:** closed-before-first-pass
-- **Status:** open
+- **Status:** fixed
 - **Tests:** `TestAnEarlierCheckpointFromBeforeTheUpgradeIsKeptIfItsVolumeClosesBeforeAPass` in `internal/tenancy/retention`
-- **Cost:** Loss: an unfenced stale host displaces a checkpoint from before the upgrade, if its later ones are deleted, and its volume closes before the first listing by a rule or `prune`.
+- **Cost:** A table with a row for each holder that has closed a volume on the shard, a write with each close, and a field in a call between nodes; the checkpoints of fenced hosts are searched for too; one from before the upgrade stays until its sandbox is next opened, if its host has closed any volume between the beginning of its would-be successor and its first listing.
 - **Found by:** a tester of the fixes to retention for open volumes, while fixing the case of a volume that stays open
 
 ## How it showed
@@ -12,10 +12,19 @@ A volume confirms X and a later checkpoint before the upgrade, and the later one
 
 ## What caused it
 
-[The search for the volume](a-checkpoint-that-was-released-before-the-upgrade-has-no-writer.md) finds only holds that still exist. By reading, it also misses a volume that has named no writer, has merged its chain, and has given its last checkpoint other labels.
+[The search for the volume](a-checkpoint-that-was-released-before-the-upgrade-has-no-writer.md) found only holds that still existed. It was not made at all for a host that had been fenced, as by a reboot.
 
-## What was tried, and what is left
+## How it was fixed
 
-Counting every such checkpoint as closed at its first listing would keep it. But then no writer from before that listing would displace anything from before the upgrade, and a sandbox that never runs again would keep all its hosts' checkpoints.
+Each shard remembers when any of a holder's volumes last closed there (`noteEndOfHold` in `internal/catalog/policy/search.go`). The search collects those times, and the checkpoint counts as closed at the latest of them.
+Whichever volume it was from, that is either still open and found, or was closed by then.
 
-Not tried: each shard could make the search for all its snapshots just after the upgrade, which would leave a short window.
+The table needs no new format. A leader of the previous version neither reads nor writes it, and is as safe as it was.
+Its rows last, as those of holders and fences do. The simulator's check for leaks therefore lists it among the lasting tables, and allows one row for each holder.
+
+Counting every such checkpoint as closed at its first listing would have been simpler. But then the first `prune` after an upgrade would keep a snapshot of every host that has ever pushed or run the sandbox, even beside one that was pushed just before it.
+
+## Limits
+
+A close that an earlier version has handled left no record. That is part of [the bug of a writer that has ended](a-stale-host-that-opens-again-looks-like-a-rollback.md).
+By reading, the search also misses a volume that is open, has named no writer, has merged its chain, and has given its last checkpoint other labels. Nothing tells that from another sandbox of the same host.

@@ -19,5 +19,5 @@ Only a publish gave a writer its row. Without one, only a snapshot of format 8 w
 Any snapshot that is older than its writer's row is open while its publisher has the hold of its upload (`internal/catalog/policy/former.go`). One of format 8 names no writer,
 so it also counts as open while another of its holder's does. A squash hands what is known on to the copy, and gives the writer a row.
 
-A copy that an earlier version has made, or that was made from a shard which still ran one, has nothing that leads to the hold. It is known by its token, which is later than its date, and counts as open for a week.
-[After that, it cannot be told from a closed volume's.](a-stale-host-that-opens-again-looks-like-a-rollback.md)
+A copy that an earlier version has made, or that was made from a shard which still ran one, does not name the holder. It is known by its token, which is later than its date, and counts as open for a week.
+[After that, its date leads to the hold.](an-old-copy-was-not-traced-to-its-open-volume.md)

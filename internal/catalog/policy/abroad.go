@@ -52,6 +52,9 @@ func NoteMove(tx *schema.Tx, move schema.Move) {
 	w, found := tx.Writer(move.Writer)
 	switch {
 	case found && move.To.Serial != 0 && w.Head == move.From:
+		if tx.WasLastHere(w) {
+			noteClose(tx, w.Hold.Holder)
+		}
 		w.Head = move.To
 		w.Abroad = true
 		w.Closing = false

@@ -40,21 +40,23 @@ func IsHeldByPublisher(v *schema.View, s schema.Snapshot, publisher ids.Holder) 
 	return held
 }
 
-// IsRecentCopy reports whether a former snapshot was published as a copy within the grace, which its token shows by being later than its date.
-// Nothing leads from such a copy to the hold on its original, so its writer may be open.
+// MayBeCopy reports whether a former snapshot may have been published as a copy, which its token shows by being later than its date.
+func MayBeCopy(s schema.Snapshot) bool { return s.Token.UnixMilli() > max(s.Created, s.LatestCreated) }
+
+// IsRecentCopy reports whether that was within the grace. Such a copy names neither its original nor that one's holder, so it counts as open.
+// After the grace, a search looks for the hold on its original.
 func IsRecentCopy(v *schema.View, s schema.Snapshot) bool {
-	sent := s.Token.UnixMilli()
-	return sent > max(s.Created, s.LatestCreated) && sent+UpgradeGrace.Milliseconds() > v.State().Horizon
+	return MayBeCopy(s) && s.Token.UnixMilli()+UpgradeGrace.Milliseconds() > v.State().Horizon
 }
 
 // formerRow returns the row of the former snapshot that was uploaded under a hold, if there is such a snapshot. The row may be new.
 func formerRow(v *schema.View, hold schema.Hold) (id uint64, _ schema.Writer, found bool) {
 	s, found := firstSnapshot(v, hold.Layer)
-	if !found || !IsFormer(v, &s) {
+	if !found || !IsFormer(v, &s) || IsRecentCopy(v, s) { // a squash's release closes no volume
 		return 0, schema.Writer{}, false
 	}
 	w, found := v.Writer(FormerID(s.ID))
-	if hold.ID.Serial > s.ID.Serial && hold.ID.Serial != w.Hold.Serial { // it is neither that of the upload, nor its replacement
+	if hold.ID.Serial > s.ID.Serial && hold.ID.Holder != w.Hold.Holder { // it is neither that of the upload, nor its replacement
 		return 0, schema.Writer{}, false
 	}
 	if !found {

@@ -153,10 +153,14 @@ func EndWritersHold(tx *schema.Tx, hold schema.Hold, closes bool) {
 	if hold.Snapshot != 0 || hold.ID.Holder == schema.LinkHolder {
 		return
 	}
+	if closes {
+		noteEndOfHold(tx, hold)
+	}
 	if id, w, found := formerRow(&tx.View, hold); found && closes {
 		if replacement, replaced := replacementOf(&tx.View, hold); replaced {
 			w.Hold = replacement.ID
 		} else {
+			w.Hold = hold.ID
 			beginClosing(tx, id, &w)
 		}
 		putWriter(tx, id, w)

@@ -49,6 +49,7 @@ const (
 	tableWritersHold = 'B' // serial of a hold under which a snapshot was uploaded → its writer
 	tableMove        = 'P' // serial of a writer's first snapshot after a move, or of its last hold → Move, until it is reported
 	tableClosing     = 'C' // serial of a writer's last head, writer; until all shards have said whether it has gone on
+	tableLastClose   = 'L' // holder → when one of its writers last closed here, or left
 
 	TableToken      = 't' // token, and the holder unless it was the first to send it → TokenRecord
 	TableOldForward = 'w' // forwarded token below the horizon → shard

@@ -149,6 +149,15 @@ func (v *View) Holds(holder uint32, after uint64, limit int) []Hold {
 	return found
 }
 
+// NextHolderWithHolds returns the first holder after a number that has any holds here.
+func (v *View) NextHolderWithHolds(after uint32) (_ uint32, found bool) {
+	keys := v.Keys(Table(TableHold).Holder(after).End(), Table(TableHold).End(), 1)
+	if len(keys) == 0 {
+		return 0, false
+	}
+	return keys[0].HolderAt(1), true
+}
+
 // PageOfHolds is Holds for a caller's listing. It ends early if the holds have large terms.
 func (v *View) PageOfHolds(holder uint32, after uint64, limit int) (page []Hold, more bool) {
 	const step = 32

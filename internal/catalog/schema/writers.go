@@ -123,3 +123,18 @@ func (v *View) IsOpen(w Writer) bool { return w.Hold.Serial != 0 && v.Has(HoldKe
 func (v *View) WasLastHere(w Writer) bool {
 	return w.Hold.Serial != 0 && w.Head.Serial != 0 && w.Head.Shard == v.Shard && !w.Abroad
 }
+
+// A LastClose is the time, in Unix milliseconds, at which one of a holder's writers last closed on a shard or left it. It grows
+// with each such event, and outlasts the writers' rows. A leader that ignores it only fails to add to it, so it needs no new format.
+type LastClose struct{ At int64 }
+
+func (l *LastClose) fields(c *codec) { number(c, &l.At) }
+
+func LastCloseKey(holder uint32) Key { return Table(tableLastClose).Holder(holder) }
+
+// LastClose returns the time in a holder's row, or 0.
+func (v *View) LastClose(holder uint32) int64 {
+	var last LastClose
+	v.Get(LastCloseKey(holder), &last)
+	return last.At
+}

@@ -9,10 +9,10 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/names"
+	"github.com/tidemark/tidemark/internal/catalog/policy"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/catalog/tenants"
 	"github.com/tidemark/tidemark/internal/ids"
-	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 // rewriteIn leaves the rows as nodes of format 8 or 9 would have written them.
@@ -20,7 +20,7 @@ func (s *movedSandbox) rewriteIn(format int) {
 	for _, n := range s.nodes {
 		snapshots, _ := names.FindSnapshots(n.Committed().View, names.Query{Namespace: tenants.DefaultNamespace, Limit: 1000})
 		n.do(func(tx *catalog.Tx) {
-			for _, table := range []schema.Key{schema.WriterKey(0)[:1], schema.WritersHoldKey(0)[:1]} {
+			for _, table := range []schema.Key{schema.WriterKey(0)[:1], schema.WritersHoldKey(0)[:1], schema.LastCloseKey(0)[:1]} {
 				for _, key := range tx.Keys(table, table.End(), 1000) {
 					tx.DeleteRow(key)
 				}
@@ -118,13 +118,15 @@ func TestASandboxOfAnEarlierFormatEndsWithOneSnapshot(t *testing.T) {
 	}
 }
 
-// A checkpoint was squashed before the upgrade, so nothing says whether its volume is open. The copy stays, but not for ever.
+// A checkpoint was squashed before the upgrade, so it does not say whether its volume is open. The copy stays for a while, even if that is closed.
 func TestACopyFromBeforeTheUpgradeIsKeptForAWhile(t *testing.T) {
 	for _, format := range []int{8, 9} {
 		s := moveSandbox(t, format == 8)
 		s.pass(window)
 		copied := s.squash(s.x, 0)
 		s.fence(s.holder, "its squash is done")
+		s.b.close()
+		s.reportMoves()
 		s.rewriteIn(format)
 		y := s.open("a", s.first).save()
 		s.wantLast(1, copied, y)
@@ -163,19 +165,52 @@ func TestACopyFromAShardOfThePreviousVersionIsKeptForAWhile(t *testing.T) {
 	}
 }
 
-// The volume is still open when that while is over. Nothing leads from the copy to its hold.
-func TestACopyFromBeforeTheUpgradeIsKeptWhileItsVolumeIsOpen(t *testing.T) {
-	bug := knownbug.Open(t, "stale-host-opens-again")
-	s := moveSandbox(t, false)
-	s.pass(time.Minute)
-	copied := s.squash(s.x, 0)
-	s.fence(s.holder, "its squash is done")
-	s.rewriteIn(9)
-	s.pass(upgradeGrace + window)
-	s.open("a", s.first).save()
-	if !s.keepsLast(copied) {
-		bug.Fatalf("the rule deleted the copy of the open volume's checkpoint")
+// releaseUploadOf ends the hold under which a squash has uploaded a copy.
+func (c *testCluster) releaseUploadOf(copied *api.Snapshot) {
+	hold, _ := policy.UploadHold(c.nodeOf(copied.Id).Committed().View, must(ids.ParseHolder(c.holder)).Number, must(ids.ParseLayer(copied.Head)))
+	c.release(hold.ID.String())
+}
+
+// The squash's release of the copy says nothing about the volume.
+func TestASquashDuringTheUpgradeClosesNoVolume(t *testing.T) {
+	for _, format := range []int{8, 9} {
+		s := moveSandbox(t, format == 8)
+		s.rewriteIn(format)
+		s.pass(time.Minute)
+		s.nodes[0].Peers = previousNodes{s.testCluster}
+		copied := s.squash(s.x, 0)
+		s.nodes[0].Peers = s.testCluster
+		s.releaseUploadOf(copied)
+		s.wantLast(1, copied, s.open("a", s.first).save())
 	}
+}
+
+// The volume is still open when that while is over. The copy's date leads to its hold.
+func TestACopyFromBeforeTheUpgradeIsKeptWhileItsVolumeIsOpen(t *testing.T) {
+	squashLongAgo := func(s *movedSandbox) {
+		s.pass(time.Minute)
+		s.x = s.squash(s.x, 0)
+		s.releaseUploadOf(s.x)
+		s.rewriteIn(s.formerFormat())
+		s.pass(upgradeGrace + window)
+	}
+	withBothAgents(t, map[string]func(*movedSandbox){
+		"StaysOpen": func(s *movedSandbox) { squashLongAgo(s); s.wantKeptUntilOpenedAgain() },
+		"GoesOnAfterAPass": func(s *movedSandbox) {
+			squashLongAgo(s)
+			s.listWriters()
+			s.remove(s.b.save())
+			s.wantKeptUntilOpenedAgain()
+		},
+		"ClosesBeforeAPass": func(s *movedSandbox) { squashLongAgo(s); s.wantKeptAfterALateEnd((*agentVolume).close) },
+		"IsFenced": func(s *movedSandbox) {
+			squashLongAgo(s)
+			y := s.open("a", s.first).save()
+			s.wantLast(1, s.x, y)
+			s.fence(s.b.holder, "it is dead")
+			s.wantLast(1, y)
+		},
+	})
 }
 
 // listWriters lists every shard as a pass does.
@@ -302,18 +337,78 @@ func TestAnEarlierCheckpointFromBeforeTheUpgradeIsNotKeptForEver(t *testing.T) {
 	})
 }
 
-// The volume is closed after a stale host has begun, and before any listing has looked for it. Nothing records that close.
+// wantKeptAfterALateEnd ends B's volume after a stale host has begun, with no pass between. Its checkpoint must stay until the next opening.
+func (s *movedSandbox) wantKeptAfterALateEnd(end func(*agentVolume)) {
+	s.t.Helper()
+	a := s.open("a", s.first)
+	y := a.save()
+	end(s.b)
+	s.reportMoves()
+	s.wantLast(1, s.x, y)
+	a.close()
+	s.wantLast(1, s.open("c", s.first).save())
+}
+
+// The volume ends after a stale host has begun, and before any listing has looked for it.
 func TestAnEarlierCheckpointFromBeforeTheUpgradeIsKeptIfItsVolumeClosesBeforeAPass(t *testing.T) {
-	bug := knownbug.Open(t, "closed-before-first-pass")
-	for _, format := range []int{8, 9} {
-		s := moveSandbox(t, format == 8)
-		s.remove(s.b.saveOn(s.nodes[0], true))
-		s.reportMoves()
-		s.rewriteIn(format)
-		s.open("a", s.first).save()
-		s.b.close()
-		if !s.keepsLast(s.x) {
-			bug.Errorf("the rule deleted the last checkpoint that is left of a volume of format %d", format)
+	cases := map[string]func(*movedSandbox){}
+	for name, play := range map[string]func(s *movedSandbox, next *api.Snapshot, upgrade func()){
+		"ItCloses": func(s *movedSandbox, next *api.Snapshot, upgrade func()) {
+			s.remove(next)
+			upgrade()
+			s.wantKeptAfterALateEnd((*agentVolume).close)
+		},
+		"ItsHostReboots": func(s *movedSandbox, next *api.Snapshot, upgrade func()) {
+			s.remove(next)
+			upgrade()
+			s.wantKeptAfterALateEnd(s.reboot)
+		},
+		"TheNextIsDeletedAfterTheClose": func(s *movedSandbox, next *api.Snapshot, upgrade func()) {
+			upgrade()
+			s.wantKeptAfterALateEnd(func(v *agentVolume) { v.close(); s.remove(next) })
+		},
+		"ItGoesOnFirst": func(s *movedSandbox, next *api.Snapshot, upgrade func()) {
+			s.remove(next)
+			upgrade()
+			s.remove(s.b.save())
+			s.remove(s.b.saveOn(s.nodes[1], true))
+			s.wantKeptAfterALateEnd((*agentVolume).close)
+		},
+		"ItsHoldIsReplacedFirst": func(s *movedSandbox, next *api.Snapshot, upgrade func()) {
+			s.remove(next)
+			upgrade()
+			s.b.replaceHold()
+			s.wantKeptAfterALateEnd((*agentVolume).close)
+		},
+		"ItIsSquashedAfterTheClose": func(s *movedSandbox, next *api.Snapshot, upgrade func()) {
+			s.remove(next)
+			upgrade()
+			s.wantKeptAfterALateEnd(func(v *agentVolume) { v.close(); s.x = s.squash(s.x, 0) })
+		},
+		"ButNotIfItClosesBeforeTheOtherBegins": func(s *movedSandbox, next *api.Snapshot, upgrade func()) {
+			s.remove(next)
+			upgrade()
+			s.b.close()
+			s.wantLast(1, s.open("a", s.first).save())
+		},
+	} {
+		for shard := range 2 {
+			cases[fmt.Sprint(name, "OnShard", shard)] = func(s *movedSandbox) {
+				play(s, s.b.saveOn(s.nodes[shard], true), func() { s.reportMoves(); s.rewriteIn(s.formerFormat()) })
+			}
 		}
+	}
+	withBothAgents(t, cases)
+}
+
+// The volume keeps moving from a shard that the search is about to ask to one that has answered.
+func TestAVolumeThatKeepsMovingWhileItIsSearchedForStaysOpen(t *testing.T) {
+	for _, moves := range []int{2, 3, 20} {
+		s := moveSandboxAmong(t, 3, false)
+		s.remove(s.b.saveOn(s.nodes[2], true))
+		s.reportMoves()
+		s.rewriteIn(9)
+		s.listWhileItEvades(1, moves)
+		s.wantKeptUntilOpenedAgain()
 	}
 }

@@ -218,6 +218,56 @@ func TestAVolumeThatMovesWhileItIsLookedForStaysOpen(t *testing.T) {
 	s.wantLast(1, copied, s.open("a", s.first).save())
 }
 
+// However often it does so, it is not taken for a writer that all shards have forgotten.
+func TestAVolumeThatKeepsMovingWhileItIsLookedForStaysOpen(t *testing.T) {
+	for _, moves := range []int{3, 5, 20} {
+		s := moveSandboxAmong(t, 3, false)
+		s.x = s.squash(s.x, 0)
+		s.remove(s.b.saveOn(s.nodes[2], true))
+		s.listWhileItEvades(0, moves)
+		s.wantKeptUntilOpenedAgain()
+	}
+}
+
+// listWhileItEvades lists a shard. Up to a number of times, B's volume leaves a shard just before that one asks it.
+func (s *movedSandbox) listWhileItEvades(shard uint32, moves int) {
+	peers := &evadedPeers{movedSandbox: s, listed: s.nodes[shard], moves: moves}
+	s.nodes[shard].Peers = peers
+	must(s.ListShardSnapshots(s.t.Context(), &api.ListShardSnapshotsRequest{Shard: shard, Request: &api.ListSnapshotsRequest{KnowsWriters: true}}))
+	s.nodes[shard].Peers = s.testCluster
+	if peers.moves > moves-2 {
+		s.t.Fatal("the volume has not moved twice")
+	}
+}
+
+type evadedPeers struct {
+	*movedSandbox
+	listed *testNode
+	moves  int
+}
+
+// evade moves the volume between the two shards that are not listed.
+func (p *evadedPeers) evade(asked *testNode) {
+	if p.moves == 0 || asked != p.nodeOf(p.b.base) {
+		return
+	}
+	p.moves--
+	other := slices.IndexFunc(p.nodes, func(n *testNode) bool { return n != asked && n != p.listed })
+	p.remove(p.b.saveOn(p.nodes[other], true))
+}
+
+func (p *evadedPeers) LookUpAge(ctx context.Context, req *api.LookUpAgeRequest) (*api.Snapshot, error) {
+	p.evade(p.nodeOf(req.Id))
+	return p.testCluster.LookUpAge(ctx, req)
+}
+
+func (p *evadedPeers) SearchHolds(ctx context.Context, req *api.SearchHoldsRequest) (*api.SearchHoldsResponse, error) {
+	if len(req.Traces) > 0 {
+		p.evade(p.nodes[req.Shard])
+	}
+	return p.testCluster.SearchHolds(ctx, req)
+}
+
 // interruptedPeers runs a function before the first question to a shard.
 type interruptedPeers struct {
 	*testCluster

@@ -314,11 +314,11 @@ func TestAWriterLeavesNoRows(t *testing.T) {
 	}
 }
 
-// The new host has closed the sandbox before the stale one opens it, or is fenced afterwards. The requests are
-// then those of a rollback, or of a resume after the new host's death, and there its checkpoint must go.
+// The new host has closed the sandbox before the stale one opens it, or is fenced afterwards, or closes it before the upgrade. The requests
+// or the rows are then those of a rollback, or of a resume after the new host's death, and there its checkpoint must go.
 func TestAStaleHostDisplacesNothingOfAWriterThatHasEnded(t *testing.T) {
 	bug := knownbug.Open(t, "stale-host-opens-again")
-	for _, end := range []string{"closed", "fenced"} {
+	for _, end := range []string{"closed", "fenced", "closed under an earlier version"} {
 		s := moveSandbox(t, false)
 		if end == "closed" {
 			s.b.close()
@@ -326,6 +326,11 @@ func TestAStaleHostDisplacesNothingOfAWriterThatHasEnded(t *testing.T) {
 		s.open("a", s.first).save()
 		if end == "fenced" {
 			s.fence(s.b.holder, "it is dead")
+		}
+		if end == "closed under an earlier version" {
+			s.b.close()
+			s.reportMoves()
+			s.rewriteIn(9)
 		}
 		if !s.keepsLast(s.x) {
 			bug.Errorf("the rule deleted the checkpoint of the new host, which was %s", end)

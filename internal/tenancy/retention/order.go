@@ -185,6 +185,9 @@ func (r ranking) ending(s *api.Snapshot) ending {
 	all := r.endings[s.Writer].and(endingOf(s))
 	all.closed = max(all.closed, r.endings[lineageOf(s)].closed)
 	ofHolder := r.endings[holderOf(s)]
+	if ofHolder.dated < s.CreatedUnixMs { // an older snapshot is not the last of this one's writer
+		ofHolder.head = ""
+	}
 	wentOn := s.WriterHead == "" && s.WriterHolder != "" && ofHolder.dated > s.CreatedUnixMs
 	if s.BeganUnixMs == 0 && (!s.WriterOpen || wentOn) {
 		return ofHolder.and(all)

@@ -34,6 +34,12 @@ func TestAVolumeWhoseHoldIsReplacedStaysOpen(t *testing.T) {
 			s.reportMoves()
 			s.b.baseBy = s.b.pinBase()
 		},
+		"AfterTheUpgradeAndAnOperatorsRelease": func(s *movedSandbox) {
+			s.rewriteIn(s.formerFormat())
+			s.release(s.b.baseBy)
+			s.reportMoves()
+			s.b.baseBy = s.b.pinBase()
+		},
 		"AndTheNewOneIsGivenUp": func(s *movedSandbox) { s.release(s.b.pinBase()) },
 		"AmongManyForks": func(s *movedSandbox) {
 			for range 300 {
