@@ -2164,8 +2164,11 @@ func (x *PackedChain) GetPartSizes() []int64 {
 
 // Idempotent: releasing a released or forgotten hold succeeds.
 type ReleaseRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Hold          string                 `protobuf:"bytes,1,opt,name=hold,proto3" json:"hold,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Hold  string                 `protobuf:"bytes,1,opt,name=hold,proto3" json:"hold,omitempty"`
+	// Set this if the hold may still be in use. If it is a volume's, that then counts as open for ten more minutes, in which its
+	// agent takes another. See "Which snapshot is newer" in docs/how-to/files.md.
+	ByOperator    bool `protobuf:"varint,2,opt,name=by_operator,json=byOperator,proto3" json:"by_operator,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2205,6 +2208,13 @@ func (x *ReleaseRequest) GetHold() string {
 		return x.Hold
 	}
 	return ""
+}
+
+func (x *ReleaseRequest) GetByOperator() bool {
+	if x != nil {
+		return x.ByOperator
+	}
+	return false
 }
 
 type ReleaseResponse struct {
@@ -4189,9 +4199,11 @@ const file_repository_proto_rawDesc = "" +
 	"\x05sizes\x18\x06 \x03(\x03R\x05sizes\x12\x18\n" +
 	"\asha256s\x18\a \x01(\fR\asha256s\x12\x1d\n" +
 	"\n" +
-	"part_sizes\x18\b \x03(\x03R\tpartSizes\"$\n" +
+	"part_sizes\x18\b \x03(\x03R\tpartSizes\"E\n" +
 	"\x0eReleaseRequest\x12\x12\n" +
-	"\x04hold\x18\x01 \x01(\tR\x04hold\"\x11\n" +
+	"\x04hold\x18\x01 \x01(\tR\x04hold\x12\x1f\n" +
+	"\vby_operator\x18\x02 \x01(\bR\n" +
+	"byOperator\"\x11\n" +
 	"\x0fReleaseResponse\"f\n" +
 	"\x10ListHoldsRequest\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\tR\x06holder\x12\x1b\n" +

@@ -112,9 +112,24 @@ func (tx *Tx) Release(id ids.Hold) {
 	}
 }
 
+// TakeAway is Release by somebody other than the holder, which may still be using the hold.
+func (tx *Tx) TakeAway(id ids.Hold) {
+	if id.Holder != schema.LinkHolder {
+		tx.endHold(id, policy.TakenAway, schema.Reason{Cause: schema.CauseReleased}, tx.Env.Now)
+	}
+}
+
 // ReleaseHold ends any hold, and proposes its layer for deletion. The reason and the time since
 // which the layer counts as garbage are only for reports.
 func (tx *Tx) ReleaseHold(id ids.Hold, why schema.Reason, since int64) {
+	how := policy.Released
+	if why.Cause == schema.CauseHolderFenced && tx.isDisowned(id.Holder) {
+		how = policy.Disowned
+	}
+	tx.endHold(id, how, why, since)
+}
+
+func (tx *Tx) endHold(id ids.Hold, how policy.HoldEnd, why schema.Reason, since int64) {
 	h := schema.Hold{ID: id}
 	found := tx.Get(schema.HoldKey(id), &h)
 	if !found {
@@ -124,7 +139,7 @@ func (tx *Tx) ReleaseHold(id ids.Hold, why schema.Reason, since int64) {
 	tx.DeleteRow(schema.HeldKey(h.Layer.Serial, id.Serial))
 	tx.State.Counts.Holds--
 	tx.retireToken(h.Token, id.Holder)
-	policy.EndWritersHold(&tx.Tx, h, why.Cause != schema.CauseHolderFenced || !tx.isDisowned(id.Holder))
+	policy.EndWritersHold(&tx.Tx, h, how)
 	// Most holds end while the snapshot that they pinned still exists. There is no need to
 	// propose the layer then, because deleting that snapshot will do so.
 	pinned := schema.TokenRecord{Outcome: schema.OutcomePublished, Serial: h.Snapshot}

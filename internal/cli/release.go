@@ -20,7 +20,7 @@ seconds. Releasing a hold twice is harmless.`,
 	}
 	newRemote(cmd, shortTimeout, func(ctx context.Context, r *remote, args []string) error {
 		for _, hold := range args {
-			resp, err := r.Raw().Release(ctx, &api.ReleaseRequest{Hold: hold})
+			resp, err := r.Raw().Release(ctx, &api.ReleaseRequest{Hold: hold, ByOperator: true})
 			if err == nil {
 				r.row("released " + hold)
 				err = r.object(resp, map[string]any{"hold": hold})

@@ -104,6 +104,9 @@ func (s *Shard) pin(ctx context.Context, req *api.PinRequest, grant func(*catalo
 
 // Release ends a hold.
 func (s *Shard) Release(ctx context.Context, req *api.ReleaseRequest) (*api.ReleaseResponse, error) {
+	if req.ByOperator {
+		return s.release(ctx, req.Hold, (*catalog.Tx).TakeAway)
+	}
 	return s.release(ctx, req.Hold, (*catalog.Tx).Release)
 }
 

@@ -20,4 +20,4 @@ If a shard does not confirm a hold within five seconds, the agent pins the layer
 When a writer's hold ends, and its holder has a pin of the same layer, the writer stays open under that. Such a pin that comes after the end opens the writer again.
 A pin of the snapshot does neither, since that is how another volume begins. The fix is in the catalog, so it also covers agents of earlier versions.
 
-Between an operator's release and the agent's next check, the volume has no hold, and counts as closed.
+[Between an operator's release and the agent's next check](an-operators-release-closed-a-volume-at-once.md), the volume has no hold. A checkpoint from before the upgrade at first stayed closed after the new pin, and no longer does.

@@ -73,8 +73,11 @@ func NoteMove(tx *schema.Tx, move schema.Move) {
 }
 
 // beginClosing notes in a row, which the caller must write, that a writer has released its last hold here.
-func beginClosing(tx *schema.Tx, id uint64, w *schema.Writer) {
+func beginClosing(tx *schema.Tx, id uint64, w *schema.Writer, how HoldEnd) {
 	w.Closed = closingTime(tx)
+	if how == TakenAway && w.Named { // a script that names no writer ends its own holds with the operator's command
+		w.Closed += timeToPinAgain.Milliseconds()
+	}
 	if tx.State.Shards > 1 && !w.Abroad && (w.Snapshots > 0 || w.Shared) {
 		w.Closing = true
 		closing := schema.Closing{Writer: id, Head: w.Head}

@@ -2,6 +2,7 @@ package policy
 
 import (
 	"cmp"
+	"time"
 
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
@@ -148,11 +149,24 @@ func PublishedAncestor(v *schema.View, head ids.Layer) ids.Layer {
 	return ids.Layer{}
 }
 
-// EndWritersHold notes that a hold has been deleted, which may be a writer's. If closes is set, the writer counts as open until now.
-func EndWritersHold(tx *schema.Tx, hold schema.Hold, closes bool) {
+// A HoldEnd is the way in which a hold has ended. It says until when a writer under that hold counts as open.
+type HoldEnd int
+
+const (
+	Released  HoldEnd = iota // until now
+	TakenAway                // until its agent has had the time to take another, if it has named itself
+	Disowned                 // never; its snapshots count by their dates
+)
+
+// timeToPinAgain is over twice the time between an agent's checks of its holds.
+const timeToPinAgain = 10 * time.Minute
+
+// EndWritersHold notes that a hold has been deleted, which may be a writer's.
+func EndWritersHold(tx *schema.Tx, hold schema.Hold, how HoldEnd) {
 	if hold.Snapshot != 0 || hold.ID.Holder == schema.LinkHolder {
 		return
 	}
+	closes := how != Disowned
 	if closes {
 		noteEndOfHold(tx, hold)
 	}
@@ -161,7 +175,7 @@ func EndWritersHold(tx *schema.Tx, hold schema.Hold, closes bool) {
 			w.Hold = replacement.ID
 		} else {
 			w.Hold = hold.ID
-			beginClosing(tx, id, &w)
+			beginClosing(tx, id, &w, how)
 		}
 		putWriter(tx, id, w)
 	}
@@ -179,7 +193,7 @@ func EndWritersHold(tx *schema.Tx, hold schema.Hold, closes bool) {
 	if replaced && !w.Abroad && !tx.Has(schema.WritersHoldKey(replacement.ID.Serial)) {
 		changeHold(tx, writer.To, &w, replacement.ID)
 	} else if closes {
-		beginClosing(tx, writer.To, &w)
+		beginClosing(tx, writer.To, &w, how)
 	}
 	putWriter(tx, writer.To, w)
 }

@@ -2,8 +2,10 @@ package retention
 
 import (
 	"testing"
+	"time"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 // pinBase takes another hold on a volume's last layer, and returns it.
@@ -63,6 +65,63 @@ func TestAVolumeWhoseHoldIsReplacedStaysOpen(t *testing.T) {
 		}
 	}
 	withBothAgents(t, cases)
+}
+
+// takeAway releases a hold as the command release does.
+func (c *testCluster) takeAway(hold string) {
+	must(c.nodeOf(hold).Release(c.t.Context(), &api.ReleaseRequest{Hold: hold, ByOperator: true}))
+}
+
+// An operator releases an open volume's hold, and a stale host begins before the agent has noticed.
+func TestAVolumeStaysOpenUntilItsAgentCanReplaceAHoldThatWasTakenAway(t *testing.T) {
+	for name, prepare := range map[string]func(*movedSandbox){
+		"Plain":           func(*movedSandbox) {},
+		"Squashed":        func(s *movedSandbox) { s.x = s.squash(s.x, 0) },
+		"Moved":           func(s *movedSandbox) { s.remove(s.b.saveOn(s.nodes[0], true)) },
+		"AfterTheUpgrade": func(s *movedSandbox) { s.rewriteIn(9) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := moveSandbox(t, false)
+			prepare(s)
+			s.takeAway(s.b.baseBy)
+			s.pass(4 * time.Minute)
+			a := s.open("a", s.first)
+			s.wantLast(1, s.x, a.save())
+			a.close()
+			s.pass(10 * time.Minute) // nobody pins it again, so its agent was dead
+			s.wantLast(1, s.open("c", s.first).save())
+		})
+	}
+}
+
+// A script that names no writer ends its own holds with the same command. That is a close.
+func TestAScriptsOwnReleaseIsAClose(t *testing.T) {
+	s := moveSandbox(t, true)
+	s.takeAway(s.b.baseBy)
+	s.wantLast(1, s.push())
+}
+
+// Somebody else has ended an open volume's hold, and the shard cannot tell that from a close, or does not hear of the next hold.
+func TestAVolumeStaysOpenWhoeverEndsItsHold(t *testing.T) {
+	bug := knownbug.Open(t, "foreign-release-closes")
+	for name, play := range map[string]func(*movedSandbox){
+		"the release does not say that it is an operator's": func(s *movedSandbox) { s.release(s.b.baseBy) },
+		"the agent is away for long":                        func(s *movedSandbox) { s.takeAway(s.b.baseBy); s.pass(time.Hour) },
+		"the checkpoint is squashed, and the agent pins its layer again": func(s *movedSandbox) {
+			s.x = s.squash(s.x, 0)
+			s.takeAway(s.b.baseBy)
+			s.reportMoves()
+			s.b.baseBy = s.b.pinBase()
+			s.pass(time.Hour)
+		},
+	} {
+		s := moveSandbox(t, false)
+		play(s)
+		s.open("a", s.first).save()
+		if !s.keepsLast(s.x) {
+			bug.Errorf("%s: the rule deleted the open volume's checkpoint", name)
+		}
+	}
 }
 
 // formerFormat returns the row format of the version of the sandbox's agents, or the one before.

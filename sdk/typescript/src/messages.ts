@@ -916,6 +916,9 @@ export interface RegisterHostResponse {
 /** Idempotent: releasing a released or forgotten hold succeeds. */
 export interface ReleaseRequest {
   hold: string;
+  /** Set this if the hold may still be in use. If it is a volume's, that then counts as open for ten more minutes, in which its
+   * agent takes another. See "Which snapshot is newer" in docs/how-to/files.md. */
+  byOperator: boolean;
 }
 
 export interface ReleaseResponse {

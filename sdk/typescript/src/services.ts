@@ -678,6 +678,7 @@ const schema: Schema = {
   },
   ReleaseRequest: {
     hold: { type: "string" },
+    byOperator: { type: "boolean" },
   },
   ReleaseResponse: {
   },

@@ -990,6 +990,9 @@ class RegisterHostResponse:
 class ReleaseRequest:
     """Idempotent: releasing a released or forgotten hold succeeds."""
     hold: str = ""
+    by_operator: bool = False
+    """Set this if the hold may still be in use. If it is a volume's, that then counts as open for ten more minutes, in which its
+    agent takes another. See "Which snapshot is newer" in docs/how-to/files.md."""
 
 
 @dataclass(frozen=True, kw_only=True)

@@ -1,0 +1,28 @@
+# A release by somebody else can close a volume
+
+- **Bugs:** foreign-release-closes
+- **Status:** open
+- **Tests:** `TestAVolumeStaysOpenWhoeverEndsItsHold` in `internal/tenancy/retention`
+- **Cost:** Loss: if somebody releases an open volume's hold, and an unfenced stale host then opens the sandbox, `--keep-last` can delete the volume's checkpoint.
+- **Found by:** the author of the fix for an operator's release
+
+## How it showed
+
+Only in a test. Somebody other than its agent releases an open volume's hold, and a stale host then opens the sandbox again. The volume's checkpoint is displaced in these cases:
+
+1. The release does not set `by_operator`, or the volume has named no writer, and the agent has not yet taken another hold.
+2. The agent takes no other hold for ten minutes, as when it is stopped or cut off.
+3. The volume's last checkpoint is squashed or deleted, the ten minutes are over, and the volume has made no other. By reading, the same goes for its earlier checkpoints on other shards.
+
+## What caused it
+
+A volume is known to be open only by its hold. In the third case the agent has one again, but a pin finds its writer only through the layer's snapshot, and other shards have been told that the writer has ended.
+
+## What was tried, and what is left
+
+[Ten minutes of grace](an-operators-release-closed-a-volume-at-once.md) cover `tidemark release` with a running agent.
+
+No fix is possible for the first case, since the requests are those of a close and a rollback. In the second, they are those of an operator who cleans up after a dead agent. A longer grace would only move the limit.
+
+Not tried, for the third: the writer's row could outlast its hold, with an index from its last layer, and a pin could tell all shards that it is open again.
+That is a new kind of report, which would have to be ordered with those of moves and endings.
