@@ -106,16 +106,14 @@ func (tx *Tx) holdOf(token ids.Token, rec schema.TokenRecord, err error) (schema
 }
 
 // Release ends a hold, and does nothing if it has already ended. It cannot end a link's hold.
-func (tx *Tx) Release(id ids.Hold) {
-	if id.Holder != schema.LinkHolder {
-		tx.ReleaseHold(id, schema.Reason{Cause: schema.CauseReleased}, tx.Env.Now)
-	}
-}
+func (tx *Tx) Release(id ids.Hold) { tx.release(id, policy.Released) }
 
 // TakeAway is Release by somebody other than the holder, which may still be using the hold.
-func (tx *Tx) TakeAway(id ids.Hold) {
+func (tx *Tx) TakeAway(id ids.Hold) { tx.release(id, policy.TakenAway) }
+
+func (tx *Tx) release(id ids.Hold, how policy.HoldEnd) {
 	if id.Holder != schema.LinkHolder {
-		tx.endHold(id, policy.TakenAway, schema.Reason{Cause: schema.CauseReleased}, tx.Env.Now)
+		tx.endHold(id, how, schema.Reason{Cause: schema.CauseReleased}, tx.Env.Now)
 	}
 }
 

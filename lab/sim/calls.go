@@ -57,6 +57,7 @@ func (w *world) register(h *holder) clientCall {
 		case h.name == "":
 			h.name = reply.Holder
 			w.oracle.holders = append(w.oracle.holders, h)
+			w.registered++
 		case h.name != reply.Holder:
 			w.failf("executed twice: %s was registered as %s, and then as %s", h.host, h.name, reply.Holder)
 		}

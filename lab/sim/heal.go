@@ -249,8 +249,8 @@ func (w *world) leftovers() string {
 			}
 		}
 		// One more is for the holders that are not known.
-		if closes := c.ledger.view(c.id).Count(schema.LastCloseKey(0)[:1], 1000); closes > len(w.oracle.holders)+1 {
-			return fmt.Sprintf("leak: shard %d has %d times of a last close, for %d holders", c.id, closes, len(w.oracle.holders))
+		if closes := c.ledger.view(c.id).Count(schema.LastCloseKey(0)[:1], 1000); closes > w.registered+1 {
+			return fmt.Sprintf("leak: shard %d has %d times of a last close, for %d holders", c.id, closes, w.registered)
 		}
 		if problems := inspect.RecountUsage(c.ledger.view(c.id)); len(problems) > 0 {
 			return fmt.Sprintf("wrong counts: on shard %d, %s", c.id, problems[0])

@@ -126,6 +126,8 @@ type world struct {
 	reached    Paths
 	tracing    bool
 	trace      []string
+
+	registered int // how many holders there have been, also under earlier oracles
 }
 
 func (f Family) run(seed uint64, tracing bool) Result {
