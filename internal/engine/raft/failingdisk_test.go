@@ -88,8 +88,10 @@ func mountFailingDisk(t *testing.T) *failingDisk {
 	}
 	go server.Serve()
 	t.Cleanup(func() {
-		if server.Unmount() != nil {
-			_ = syscall.Unmount(d.dir, syscall.MNT_DETACH) // a halted replica keeps its files open
+		// A halted replica keeps its files open, and a mount namespace that was made meanwhile keeps
+		// a copy of the mount. So it is detached, which waits for neither, but needs root.
+		if syscall.Unmount(d.dir, syscall.MNT_DETACH) != nil {
+			_ = server.Unmount()
 		}
 	})
 	if err := server.WaitMount(); err != nil {

@@ -61,8 +61,9 @@ func behindFailingDevice(t *testing.T, image string) (*failingDevice, string) {
 	mustSucceed(t, err)
 	go server.Serve()
 	t.Cleanup(func() {
-		if server.Unmount() != nil {
-			_ = syscall.Unmount(dir, syscall.MNT_DETACH)
+		// Unmount would wait for every mount namespace that has been made meanwhile.
+		if syscall.Unmount(dir, syscall.MNT_DETACH) != nil {
+			_ = server.Unmount()
 		}
 	})
 	mustSucceed(t, server.WaitMount())
