@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"path/filepath"
 	"runtime"
 	"runtime/debug"
@@ -107,6 +108,10 @@ type agent struct {
 // Serve runs a server until ctx ends, the mount ends, or the host needs a new holder. The process
 // must then exit, which releases what the next server waits for.
 func Serve(ctx context.Context, from supervisor.Inheritance, o Options) error {
+	err := from.CheckState(o.State)
+	if err != nil {
+		return err // the supervisor tries again
+	}
 	// The heap leaves room for captured pages, and for the program's code, its threads' stacks and FUSE's buffers.
 	captureBytes := (o.MemoryBytes - MinMemoryBytes) / 3
 	debug.SetMemoryLimit(o.MemoryBytes - captureBytes - 128<<20)
@@ -199,7 +204,7 @@ func (a *agent) start(ctx context.Context, from supervisor.Inheritance, pusher *
 	if err != nil {
 		return err
 	}
-	a.notes, err = volumefs.LoadNotes(filepath.Join(a.State, "files"), a.manager.Volumes())
+	a.notes, err = volumefs.LoadNotes(a.notesDir(), a.manager.Volumes())
 	if err != nil {
 		return err
 	}
@@ -246,17 +251,7 @@ func (a *agent) adoptVolumes(ctx context.Context, handles *volumefs.Handles) err
 	}
 	// The first tries may find locks that a dying server is about to release.
 	for delay := time.Millisecond; ; delay = min(2*delay, time.Second) {
-		a.manager, err = volume.NewManager(ctx, volume.Options{
-			Dir:          filepath.Join(a.State, "volumes"),
-			Host:         a.life.Host(),
-			ConfirmHost:  a.life.Confirm,
-			Cache:        a.layers,
-			MemoryBytes:  a.MemoryBytes / 4,
-			MapBytes:     a.MemoryBytes / 8,
-			NoEncryption: a.NoEncryption,
-			KeepImage:    handles.Uses,
-			Log:          a.Log,
-		})
+		a.manager, err = a.newManager(ctx, handles)
 		if err == nil {
 			return nil
 		}
@@ -272,6 +267,34 @@ func (a *agent) adoptVolumes(ctx context.Context, handles *volumefs.Handles) err
 			return ctx.Err()
 		}
 	}
+}
+
+func (a *agent) notesDir() string { return filepath.Join(a.State, "files") }
+
+func (a *agent) newManager(ctx context.Context, handles *volumefs.Handles) (*volume.Manager, error) {
+	dir := filepath.Join(a.State, "volumes")
+	// A Manager would start afresh. The notes would then be dropped, and the volumes might come back without them.
+	if isEmpty(dir) && !isEmpty(a.notesDir()) {
+		return nil, fmt.Errorf("%s is missing or empty, although there have been volumes; if its disk is not mounted, mount it; if they are lost, remove %s",
+			dir, a.notesDir())
+	}
+	return volume.NewManager(ctx, volume.Options{
+		Dir:          dir,
+		Host:         a.life.Host(),
+		ConfirmHost:  a.life.Confirm,
+		Cache:        a.layers,
+		MemoryBytes:  a.MemoryBytes / 4,
+		MapBytes:     a.MemoryBytes / 8,
+		NoEncryption: a.NoEncryption,
+		KeepImage:    handles.Uses,
+		Log:          a.Log,
+	})
+}
+
+// isEmpty reports whether a directory has no entries, does not exist, or cannot be read.
+func isEmpty(dir string) bool {
+	entries, _ := os.ReadDir(dir)
+	return len(entries) == 0
 }
 
 // followHolder gives the volumes the host's new holder after each restore of the catalog.

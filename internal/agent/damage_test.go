@@ -84,3 +84,33 @@ func TestUnsavedWritesOutliveAnUpgrade(t *testing.T) {
 	_, err := os.ReadFile(path)
 	w.wantError("a read of a block that was zeroed on the disk", err, unix.EIO)
 }
+
+// A server must not take the empty mount point of a disk that is away for a new state directory.
+// It would fail the writebacks of the volumes that it does not know, and keep no note of that.
+func TestAServerWaitsForAStateDirectoryThatIsAway(t *testing.T) {
+	for name, part := range map[string]string{"all of it": "", "its volumes": "volumes"} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 1)
+			h := w.startHost()
+			h.needResend()
+			h.create("vm", map[string]int64{"disk": mib})
+			pages := w.mapShared(h.Path("vm", "disk"))
+			stored := noise(mib)
+			copy(pages, stored)
+			server := h.Status().ServerPid
+			dir := filepath.Join(h.State, part)
+			w.check(os.Rename(dir, dir+".away"))
+			w.check(os.Mkdir(dir, 0o700))
+			w.check(unix.Kill(int(server), unix.SIGKILL))
+			written := make(chan error, 1)
+			go func() { written <- unix.Msync(pages, unix.MS_SYNC) }()
+			h.wantInLog("if its disk is not mounted")
+
+			w.check(os.Remove(dir)) // this fails if a server has begun to use it
+			w.check(os.Rename(dir+".away", dir))
+			h.AwaitSuccessor(server)
+			w.check(<-written)
+			w.wantSnapshot(h.volume("checkpoint", "vm"), files{"disk": stored})
+		})
+	}
+}

@@ -1,6 +1,7 @@
 package supervisor
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"syscall"
@@ -35,6 +36,21 @@ func Inherit() (Inheritance, bool) {
 	syscall.CloseOnExec(aliveFD)
 	os.Unsetenv(mountIDVariable)
 	return Inheritance{Device: deviceFD, MountID: id}, true
+}
+
+// CheckState returns an error unless a state directory is the one of the inherited mount. With any other,
+// such as the empty mount point of a disk that is away, a server would not know the volumes that are in use.
+// It would fail their requests and their writebacks, and no later server would learn of that.
+func (i Inheritance) CheckState(state string) error {
+	id, _, err := readRecord(state)
+	if err == nil && id != i.MountID {
+		err = errors.New("it is that of another mount")
+	}
+	if err != nil {
+		return fmt.Errorf("%s is not the state directory with which the agent was started, so VMs wait: %w; "+
+			"if its disk is not mounted, mount it; if it is lost, stop the VMs and the agent, unmount the agent's mount, and start the agent again", state, err)
+	}
+	return nil
 }
 
 // BecomeServer asks any earlier server to stop, and waits until no thread of it can read a request

@@ -49,7 +49,13 @@ func (s *supervisor) obtainMount() error {
 }
 
 // recordPath returns the file that has the ID and the path of the state directory's latest mount.
-func (s *supervisor) recordPath() string { return filepath.Join(s.State, "mount") }
+func recordPath(state string) string { return filepath.Join(state, "mount") }
+
+func readRecord(state string) (id, path string, err error) {
+	record, err := os.ReadFile(recordPath(state))
+	id, path, _ = strings.Cut(string(record), " ")
+	return id, path, err
+}
 
 func (s *supervisor) mount() error {
 	err := os.MkdirAll(s.Mount, 0o700)
@@ -57,7 +63,7 @@ func (s *supervisor) mount() error {
 		return err
 	}
 	s.mountID = rand.Text()
-	err = dirs.WriteFile(s.recordPath(), []byte(s.mountID+" "+s.Mount))
+	err = dirs.WriteFile(recordPath(s.State), []byte(s.mountID+" "+s.Mount))
 	if err != nil {
 		return err
 	}
@@ -67,11 +73,10 @@ func (s *supervisor) mount() error {
 
 // adopt takes over the existing mount that s.device belongs to.
 func (s *supervisor) adopt(from string) error {
-	record, err := os.ReadFile(s.recordPath())
+	id, path, err := readRecord(s.State)
 	if err != nil {
 		return fmt.Errorf("%s has a mount that this state directory does not know: %w", from, err)
 	}
-	id, path, _ := strings.Cut(string(record), " ")
 	if path != s.Mount {
 		return fmt.Errorf("this agent is still mounted at %s; give that as --mount, or unmount it first", path)
 	}
