@@ -280,3 +280,27 @@ func TestAttachOutlastsAForcedStartThatLosesItsHold(t *testing.T) {
 	w.expect(len(holds) == 1 && holds[0] != lost, holds)
 	a.interrupt()
 }
+
+// A run that had to pin again still waits for the VM of the run before, and so must its successor.
+func TestAttachWaitsForTheVMOfAHoldThatWasLost(t *testing.T) {
+	t.Parallel()
+	w, _ := startOwned(t, local.Options{Nodes: 1, Shards: 1})
+	a := pushDisk(w)
+	id := a.snapshot
+	a.snapshot = "image:latest"
+	w.check(w.sdk.MoveName(w.ctx, a.snapshot, "", id))
+	backup := w.cli(0, "backup", "take")
+	socket := w.socketPath()
+	a.start("--socket", socket).crash()
+
+	w.restoreFrom(backup)
+	w.cli(0, "fsck")
+	w.host = w.register(t.Name(), "first")
+	a.start("--socket", socket)
+	w.check(a.cmd.Process.Signal(syscall.SIGTERM))
+	a.ends(0)
+
+	w.check(w.sdk.MoveName(w.ctx, a.snapshot, id, pushDisk(w).snapshot))
+	w.run(a.start("--socket", socket).compare(), identical)
+	a.interrupt()
+}

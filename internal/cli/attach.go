@@ -41,7 +41,7 @@ type attachment struct {
 
 	// users counts the clients that are connected. It is no longer updated once attach is stopping.
 	users atomic.Int64
-	// awaited is set from when we take over an earlier run's hold until that run's VM reads again.
+	// awaited is set from when we take over an earlier run's hold or address until that run's VM reads again.
 	awaited atomic.Bool
 }
 
@@ -176,6 +176,9 @@ func (a *attachment) serve(ctx context.Context, chain *cache.Chain, names []stri
 		return errors.Join(err, listener.Close())
 	}
 	a.listening = true
+	if a.served.resumed { // the earlier run's hold may be lost, but its VM can return all the same
+		a.awaited.Store(true)
+	}
 	if err := a.announce(base, names, exports); err != nil {
 		return errors.Join(err, listener.Close())
 	}

@@ -31,6 +31,8 @@ type served struct {
 	Hold   string `json:"hold"`
 
 	path string // empty if no VM can return to the address
+	// resumed says that an earlier run has served the same here, to a VM that may still be running.
+	resumed bool
 }
 
 // checkServed returns an error if a VM that may still be running was served different bytes for the
@@ -50,7 +52,8 @@ func (a *attachment) checkServed(ctx context.Context, target, hold, head string)
 	if err != nil {
 		return served{}, err
 	}
-	if earlier.Boot == now.Boot && earlier.Target == target && earlier.Head != head {
+	now.resumed = earlier.Boot == now.Boot && earlier.Target == target
+	if now.resumed && earlier.Head != head {
 		return served{}, fmt.Errorf(
 			"%w: %s was layer %s when it was last attached at %s; "+
 				"if that VM still runs, attach that layer, and otherwise run tidemark release %s on this machine",
