@@ -114,3 +114,30 @@ func TestAServerWaitsForAStateDirectoryThatIsAway(t *testing.T) {
 		})
 	}
 }
+
+// The kernel caches the bytes of a write before it sends them, and keeps them if the write fails.
+func TestARepairedVolumeReadsNoWriteThatHasFailed(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.startHost()
+	h.needResend()
+	h.create("vm", nil)
+	content := noise(mib)
+	path := h.Path("vm", "disk")
+	disk, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
+	w.check(err)
+	defer disk.Close()
+	_, err = disk.Write(content)
+	w.check(err)
+	dirs, err := filepath.Glob(filepath.Join(h.State, "volumes", "volumes", "*"))
+	w.check(err)
+	away := filepath.Join(h.State, "away")
+	w.check(os.Rename(dirs[0], away))
+	h.KillServer()
+	_, err = disk.WriteAt(noise(4*page), 100)
+	w.wantError("writing to the broken volume", err, unix.ESTALE)
+
+	w.check(os.Rename(away, dirs[0]))
+	h.KillServer()
+	w.wantFile(path, content)
+	w.wantSnapshot(h.volume("checkpoint", "vm"), files{"disk": content})
+}

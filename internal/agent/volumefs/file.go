@@ -115,6 +115,11 @@ func (fs *FS) writable(header *fuse.InHeader, change string) (*file, fuse.Status
 
 func (fs *FS) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
 	f, status := fs.writable(&in.InHeader, "write")
+	// The file may be of a broken volume, and come back. If this descriptor can read too, its note
+	// leads to AcceptLoss, which needs the cached pages.
+	if status == stale && fs.foundBroken && in.Flags&unix.O_ACCMODE == unix.O_WRONLY {
+		fs.undoInPageCache(in.NodeId, int64(in.Offset), int64(len(data)))
+	}
 	if !status.Ok() {
 		return 0, status
 	}
@@ -147,7 +152,7 @@ func (fs *FS) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, f
 		}
 		f.directory.writebacks.Add(1)
 	} else if !status.Ok() {
-		fs.undoInPageCache(f, int64(in.Offset), int64(len(data)))
+		fs.undoInPageCache(f.id, int64(in.Offset), int64(len(data)))
 	}
 	return uint32(n), status
 }
@@ -204,9 +209,9 @@ func (fs *FS) Exclusively(v *volume.Volume, name string, use func(*volume.File) 
 // have been made in part. The kernel has already put all of a write into its cache, and drops the
 // pages under a hole only if all of it was punched. The wait is bounded, because a write
 // may keep its last page locked until it has an answer. Such a page is never read.
-func (fs *FS) undoInPageCache(f *file, offset, length int64) {
+func (fs *FS) undoInPageCache(node uint64, offset, length int64) {
 	select {
-	case <-fs.o.Pusher.Invalidate(f.id, offset, length):
+	case <-fs.o.Pusher.Invalidate(node, offset, length):
 	case <-time.After(time.Second):
 	}
 }
@@ -268,7 +273,7 @@ func (fs *FS) Fallocate(_ <-chan struct{}, in *fuse.FallocateIn) fuse.Status {
 	defer ctx.finish()
 	err := f.fallocate(ctx, in)
 	if err != nil && in.Mode&zeroing != 0 {
-		fs.undoInPageCache(f, int64(in.Offset), int64(in.Length))
+		fs.undoInPageCache(f.id, int64(in.Offset), int64(in.Length))
 	}
 	return fs.fileStatus(f, err)
 }

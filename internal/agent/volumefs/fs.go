@@ -75,6 +75,8 @@ type FS struct {
 	// hasUnrecordedLoss says that BeginServing could not make a note. The notes from which it drew
 	// its conclusion must then stay, so that the next server draws it too.
 	hasUnrecordedLoss bool
+	// foundBroken says that this server could not adopt some volume, and so does not know all files that exist.
+	foundBroken bool
 
 	nodes sync.Map // node IDs to *directory, *file or *image
 
@@ -148,6 +150,7 @@ func New(manager *volume.Manager, o Options) *FS {
 	}
 	var err error
 	for _, v := range manager.Volumes() {
+		fs.foundBroken = fs.foundBroken || v.Broken() != nil
 		err = errors.Join(err, fs.adoptWriters(fs.show(v)))
 	}
 	if err == nil {
