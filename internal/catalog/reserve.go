@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/tidemark/tidemark/internal/catalog/policy"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
 )
@@ -24,10 +25,17 @@ import (
 // than of the copy that replaces it, its reserve lasts until a newer backup, and it is revived if a name comes back to it.
 // A plain deletion, such as a user's or an earlier version's prune, leaves a squash's reserve if a noted copy, or a copy of that, has a name.
 
-func (tx *Tx) putReserve(r schema.Reserve) {
+// putReserve follows a snapshot's deletion. That may have taken its writer's row along, so the
+// reference keeps what policy.WriterOf returned before. Earlier versions never read that value.
+func (tx *Tx) putReserve(r schema.Reserve, writer *schema.Writer) {
 	r.Original.ReplacedBy = r.Copy
 	tx.PutRow(schema.ReserveKey(r.Original.ID.Serial), &r)
-	tx.PutKey(schema.ReservedKey(r.Original.Head.Serial, r.Original.ID.Serial))
+	reference := schema.ReservedKey(r.Original.Head.Serial, r.Original.ID.Serial)
+	if writer != nil {
+		tx.PutRow(reference, writer)
+	} else {
+		tx.PutKey(reference)
+	}
 }
 
 // NoteBackup must be committed before a backup reads this shard. The highest ID stays, unless
@@ -117,6 +125,7 @@ func (tx *Tx) ReviveForName(serial uint64) bool {
 
 func (tx *Tx) revive(r schema.Reserve) bool {
 	id := r.Original.ID
+	writer := tx.ReservedWriter(r)
 	tx.EndReserve(id.Serial)
 	if _, err := tx.SealedLayer(r.Original.Head); err != nil {
 		r.Original.Deleter = schema.ByLoss
@@ -127,6 +136,7 @@ func (tx *Tx) revive(r schema.Reserve) bool {
 		r.Original.NamedCopies = append(r.Original.NamedCopies, r.Original.ReplacedBy)
 	}
 	r.Original.ReplacedBy = ids.Snapshot{}
+	policy.RecallWriter(&tx.Tx, r.Original.Origin.Writer, writer)
 	tx.PutSnapshot(r.Original, id.Serial)
 	return true
 }

@@ -146,10 +146,14 @@ func (tx *Tx) ReplaceSnapshot(id, by ids.Snapshot, cleared uint64) (toClear uint
 		}
 		return 0
 	}
+	if by.Serial == 0 {
+		return tx.DeleteSnapshotRow(original, cleared)
+	}
+	writer := policy.WriterOf(&tx.View, original)
 	toClear = tx.DeleteSnapshotRow(original, cleared)
-	if toClear == 0 && by.Serial != 0 {
+	if toClear == 0 {
 		original.NamedCopies = slices.DeleteFunc(original.NamedCopies, func(id ids.Snapshot) bool { return id == by })
-		tx.putReserve(schema.Reserve{Original: original, Copy: by})
+		tx.putReserve(schema.Reserve{Original: original, Copy: by}, writer)
 		tombstone, _ := tx.Snapshot(id)
 		tombstone.ReplacedBy = by
 		tx.PutRow(schema.SnapshotKey(id.Serial), &tombstone)
@@ -160,11 +164,15 @@ func (tx *Tx) ReplaceSnapshot(id, by ids.Snapshot, cleared uint64) (toClear uint
 // DeleteOriginal is DeleteSnapshotRow for a deletion that names no successor. If some copies have taken the snapshot's names, that
 // is all that lets it go, so it leaves the reserve that the squash would have left. The tombstone names no copy, since the caller did not.
 func (tx *Tx) DeleteOriginal(s schema.Snapshot, copies []ids.Snapshot, cleared uint64) (toClear uint64) {
+	if len(copies) == 0 {
+		return tx.DeleteSnapshotRow(s, cleared)
+	}
+	writer := policy.WriterOf(&tx.View, s)
 	toClear = tx.DeleteSnapshotRow(s, cleared)
-	if toClear == 0 && len(copies) > 0 {
+	if toClear == 0 {
 		last := len(copies) - 1
 		s.NamedCopies = copies[:last]
-		tx.putReserve(schema.Reserve{Original: s, Copy: copies[last]})
+		tx.putReserve(schema.Reserve{Original: s, Copy: copies[last]}, writer)
 	}
 	return toClear
 }
@@ -172,8 +180,12 @@ func (tx *Tx) DeleteOriginal(s schema.Snapshot, copies []ids.Snapshot, cleared u
 // DisplaceSnapshot is DeleteSnapshotRow for retention and prune. The chain stays in reserve if a squash has moved a name
 // to the snapshot's copy, or if a forced start could lose some of the newer snapshots that are kept, which atRisk lists.
 func (tx *Tx) DisplaceSnapshot(s schema.Snapshot, atRisk []ids.Snapshot, cleared uint64) (toClear uint64) {
+	if len(atRisk)+len(s.NamedCopies) == 0 {
+		return tx.DeleteSnapshotRow(s, cleared)
+	}
+	writer := policy.WriterOf(&tx.View, s)
 	toClear = tx.DeleteSnapshotRow(s, cleared)
-	if toClear != 0 || len(atRisk)+len(s.NamedCopies) == 0 {
+	if toClear != 0 {
 		return toClear
 	}
 	s.Deleter = 0
@@ -182,7 +194,7 @@ func (tx *Tx) DisplaceSnapshot(s schema.Snapshot, atRisk []ids.Snapshot, cleared
 		r.Copy = atRisk[0]
 		r.Others = atRisk[1:]
 	}
-	tx.putReserve(r)
+	tx.putReserve(r, writer)
 	return 0
 }
 

@@ -47,6 +47,25 @@ func followOriginal(tx *schema.Tx, id uint64, w *schema.Writer, original *Origin
 	}
 }
 
+// WriterOf returns the row of a snapshot's writer, or nil if it has none, or is older than that.
+func WriterOf(v *schema.View, s schema.Snapshot) *schema.Writer {
+	if w, found := v.Writer(s.Origin.Writer); found && s.ID.Serial >= w.First {
+		return &w
+	}
+	return nil
+}
+
+// RecallWriter gives a writer a row again, before one of its snapshots comes back from its reserve. It may
+// have gone on since it had the old row, so it is abroad until a listing has found out how it ended.
+func RecallWriter(tx *schema.Tx, id uint64, old *schema.Writer) {
+	if old == nil || tx.Has(schema.WriterKey(id)) {
+		return
+	}
+	w := schema.Writer{First: old.First, Holder: old.Holder, Base: old.Base, Head: old.Head, Named: old.Named, Abroad: true}
+	addSuccessors(tx, id, &w, old.Successors)
+	tx.PutRow(schema.WriterKey(id), &w)
+}
+
 // NoteMove applies another shard's report. A writer that moves releases its hold here, and that must not be taken for its closing.
 func NoteMove(tx *schema.Tx, move schema.Move) {
 	w, found := tx.Writer(move.Writer)

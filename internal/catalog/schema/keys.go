@@ -31,7 +31,7 @@ const (
 	TableReserve  = 'V' // serial of a snapshot that a copy has replaced → Reserve
 
 	// The references. A layer is garbage when it has no row in either.
-	TableReference = 'r' // layer, ByHead, ByChild or ByReserve, serial of the snapshot or child → Copy, if the snapshot is one
+	TableReference = 'r' // layer, ByHead, ByChild or ByReserve, serial of the snapshot or child → Copy, if the snapshot is one; for a reserve, its Writer
 	TableHeld      = 'h' // layer, serial of the hold → its holder, if it has a key
 
 	// A condemned child no longer keeps its parent, but must be deleted before it.

@@ -85,6 +85,16 @@ func (v *View) Reserve(serial uint64) (r Reserve, found bool) {
 	return r, found
 }
 
+// ReservedWriter returns the row that the writer of a reserve's snapshot had when that was deleted, or nil.
+func (v *View) ReservedWriter(r Reserve) *Writer {
+	reference := ReservedKey(r.Original.Head.Serial, r.Original.ID.Serial)
+	var w Writer
+	if value, _ := v.GetBytes(reference); len(value) > 0 && v.DecodeRow(reference, value, &w) {
+		return &w
+	}
+	return nil
+}
+
 // KeptHead returns the head of a snapshot of this shard that exists, or whose layers are in reserve.
 func (v *View) KeptHead(serial uint64) (head ids.Layer, kept bool) {
 	s, gone := v.Snapshot(ids.Snapshot{Shard: v.Shard, Serial: serial})
