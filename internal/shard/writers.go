@@ -158,6 +158,16 @@ func (q *inquiry) includeSuccessors(ctx context.Context, reply *api.Snapshot) {
 		reply.WriterHead = "" // it is not known whose last snapshot is its own
 		successors = append(successors, successor.WriterSuccessors...)
 	}
+	if len(successors) == 0 || reply.WriterOpen {
+		return
+	}
+	// A successor may have gone on as a writer that was described before it. Only that one's row shows it (see policy.addSuccessor).
+	for _, id := range append(successors, reply.Writer) {
+		again := &api.Snapshot{}
+		describeWriter(q.view.View, parseWriter(id), again)
+		reply.WriterOpen = reply.WriterOpen || again.WriterOpen
+		reply.WriterClosedUnixMs = max(reply.WriterClosedUnixMs, again.WriterClosedUnixMs)
+	}
 }
 
 // noteSighting commits what is now known about a writer that is abroad, unless it may be open where it was.

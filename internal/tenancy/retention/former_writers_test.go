@@ -412,3 +412,23 @@ func TestAVolumeThatKeepsMovingWhileItIsSearchedForStaysOpen(t *testing.T) {
 		s.wantKeptUntilOpenedAgain()
 	}
 }
+
+// The search finds only a hold, which the host's other checkpoints keep track of too. The volume then goes on under its own name.
+func TestACopyFromBeforeTheUpgradeIsKeptOnceItsStandInHasEnded(t *testing.T) {
+	s := moveSandboxAmong(t, 3, false)
+	other := s.open("b", s.first)
+	request := &api.PublishRequest{Namespace: "other", BeganUnixMs: other.began, BeganConfirmed: true, Writer: other.name, Step: 1}
+	other.checkpointAs(s.nodes[1], false, request)
+	other.close()
+	s.remove(s.b.saveOn(s.nodes[1], true))
+	s.reportMoves()
+	s.rewriteIn(9)
+	listing := &api.ListSnapshotsRequest{Namespace: "other", KnowsWriters: true}
+	must(s.ListShardSnapshots(t.Context(), &api.ListShardSnapshotsRequest{Shard: 1, Request: listing}))
+	copied := s.squash(s.x, 2)
+	s.remove(s.b.save())
+	s.open("a", s.first).save()
+	if !s.keepsLast(copied) {
+		t.Fatal("the rule deleted the copy of the open volume's checkpoint")
+	}
+}
