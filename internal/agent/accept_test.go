@@ -142,7 +142,11 @@ func TestAcceptingALossNeitherDropsNorIgnoresStoresToAnUncachedFile(t *testing.T
 	pages := w.mapShared(h.Path("vm", "state"))
 	stored := h.loseWritebackOf(file, pages)
 	h.wantRefusal(1, "iflag=nocache", "checkpoint", "vm", "--accept-loss", "--as-is")
+	h.wantRefusal(1, "do not open or copy it", "checkpoint", "vm", "--accept-loss", "--as-is")
 	w.wantBytes("the mapping", pages, stored)
+
+	copy(pages, stored) // as the error advises
+	w.wantSnapshot(h.volume("checkpoint", "vm", "--accept-loss", "--as-is"), files{"state": stored})
 }
 
 // A VM that has lost nothing need not be paused, however it writes to its disk.

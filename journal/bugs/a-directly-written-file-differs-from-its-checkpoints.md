@@ -23,3 +23,5 @@ The error gives both ways out: to copy the file and remove it, or to drop its ca
 `state` and the memory diff had the same fault. Opening or mapping one of them drops its cached pages, so the server opens it as a cached file for the process that reads those.
 
 `TestAcceptingALossLeavesADirectlyWrittenFileAlone` had demanded the wrong checkpoint. It now demands the refusal, still checks that neither copy has changed, and then follows the error's advice.
+
+A second engineer checked that test, which is stricter than before. It keeps the fault, both comparisons and the snapshot of what the volume had. It adds that both kinds of checkpoint are refused, and that the mapping and the snapshot agree in the end.

@@ -19,3 +19,5 @@ The rescue had the kernel write lost stores again, by making their pages dirty. 
 The child process now only reads the cached pages, and sends them to the server. The server compares them with the volume, and writes what differs itself, under the lock that keeps out other changes. It leaves out each byte that a write, a hole or a truncation has changed since the comparison began, because the cache gets that change too. So a zeroing no longer stops a rescue, and the notes that permitted one are gone.
 
 A sync before the comparison completes the changes that the server has made and the kernel has not. A sync after it brings in those that only the cache had, which then do not count as differences. The loss is accepted only after a comparison that has found none.
+
+A second engineer ran four processes that wrote, stored, zeroed and truncated while losses were accepted, also with further kills of the server. Each snapshot had what its file read. Lost stores stayed lost only in runs with a truncation, at which the kernel drops all of a file's cached pages.

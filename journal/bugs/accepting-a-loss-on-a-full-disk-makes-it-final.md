@@ -21,3 +21,5 @@ The rescue causes no writebacks any more. [The server writes the pages to the vo
 A process's own new store that cannot be written back is still a final loss, as on any kernel.
 
 The test's disk used to have 256 MiB. Each try at losing a writeback takes 64 MiB, so on a busy machine the disk could fill before the test meant it to. It is now large, and shrinks when it is to be full.
+
+A second engineer checked that change, and found the test as strict. It still proves that the disk is full before the first call, and demands a snapshot of every store from the second. It still fails at the release before the fix.

@@ -18,3 +18,5 @@ The server makes a hole before the kernel drops the pages under it. In between, 
 
 At first, a rescue wrote a page only while a note permitted that, and the server removed the note before it zeroed anything. That left [a race](a-rescued-page-could-land-on-a-hole.md), whose fix has replaced the note: a rescue now leaves out the bytes that have been changed since it began.
 The server cannot make the zeroing wait instead, because that holds the file's lock in the kernel, which the rescue needs in order to sync.
+
+A second engineer checked the change to `TestAcceptingALossUndoesNoZeroing`, which is stricter than before. Its workload, its time and its checks are the same, and it no longer allows a refusal.

@@ -45,15 +45,23 @@ func (fs *FS) rescue(ctx context.Context, f *file) error {
 			return nil
 		}
 		if err != nil {
-			return fmt.Errorf("%w; try again, or copy that file and remove it", err)
+			return fmt.Errorf("%w; try again, or %s", err, fs.howToKeepPages(f))
 		}
 	}
 	if fs.mayBeStale(f) {
 		return fmt.Errorf("some differ from the volume's, and may be either newer or older, because the file is also written past the cache, as with O_DIRECT; "+
-			"to keep what it reads now, copy that file and remove it; to keep only what the volume has, stop the processes that map it, "+
-			"run `dd if=%s iflag=nocache count=0`, and try again", fs.pathOf(f))
+			"%s; to keep only what the volume has, stop the processes that map it, "+
+			"run `dd if=%s iflag=nocache count=0`, and try again", fs.howToKeepPages(f), fs.pathOf(f))
 	}
 	return errors.New("they keep differing from the volume's; pause the processes that use that file, and try again")
+}
+
+// howToKeepPages tells an operator how to save cached pages that a rescue cannot.
+func (fs *FS) howToKeepPages(f *file) string {
+	if fs.isCached(f) {
+		return "to keep what it reads now, copy that file and remove it"
+	}
+	return "to keep what its mappings show, do not open or copy it, which drops those pages, but have its process store them again"
 }
 
 // compare makes one comparison, and reports whether it has found no difference.
