@@ -195,7 +195,7 @@ func (a *adoption) intact(id uint64, record volumeRecord) error {
 	}
 	if record.Next != nil {
 		v.next = &uploaded{chain: a.chain(record.Next.Chain), generation: record.Next.Generation}
-		v.next.chain.wasNext = true
+		v.next.chain.isNext.Store(true)
 		v.next.chain.Retain()
 	}
 	if record.Extension != nil {
@@ -234,7 +234,7 @@ func (a *adoption) keepHolds(v *Volume) {
 	records := []chainRecord{v.record.Base.Chain}
 	if v.record.Next != nil {
 		records = append(records, v.record.Next.Chain)
-		a.chain(v.record.Next.Chain).wasNext = true
+		a.chain(v.record.Next.Chain).isNext.Store(true)
 	}
 	if v.record.Extension != nil {
 		records = append(records, *v.record.Extension)

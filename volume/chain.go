@@ -22,16 +22,18 @@ type chain struct {
 	// rescued marks a checkpoint that a new grant has allowed after the base's hold was lost. No
 	// hold covers the base any more, so the checkpoint may not name it in PublishOptions.Follows.
 	rescued bool
-	// wasNext marks a chain that was adopted as a volume's next one, so its Publish may have been sent.
-	wasNext bool
+	// isNext is set while the chain is a volume's next one. Its Publish may have been sent, so the
+	// journal must keep its draft's entry, which has the only copy of that request.
+	isNext atomic.Bool
 
 	// inherited is closed once draft and hold say what became of the chain's hold.
 	inherited chan struct{}
 	draft     *client.Draft // the hold as AddLayers granted it, or nil
 	hold      atomic.Pointer[client.Hold]
-	holding   turn // the lock for changing hold, and for draftOpened
+	holding   turn // the lock for changing hold, and for draftOpened and draftHold
 	// draftOpened says that the draft has become a hold to read from, and so needs no release of its own.
 	draftOpened bool
+	draftHold   *client.Hold          // that hold, if it was replaced while isNext was set
 	unheld      atomic.Pointer[error] // why the chain has no hold, or nil
 	// holdLost is set from the news that the hold has ended or is lost, until there is one again. Unlike
 	// unheld, it does not wait for a refusal, which a chain with a missing layer gets only from an operator.
@@ -102,10 +104,23 @@ func (c *chain) endHold(ctx context.Context) error {
 	if hold := c.hold.Load(); hold != nil {
 		err = hold.Release(ctx)
 	}
+	if c.draftHold != nil {
+		err = errors.Join(err, c.draftHold.Release(ctx))
+	}
 	if c.draft != nil && !c.draftOpened {
 		err = errors.Join(err, c.draft.Release(ctx))
 	}
 	return err
+}
+
+// retire takes a hold that is being replaced out of the journal, unless Volume.finish may still have to
+// repeat its publish. The caller must hold the lock holding.
+func (c *chain) retire(ctx context.Context, hold *client.Hold) {
+	if c.isNext.Load() && c.draft != nil && hold.ID() == c.draft.ID() {
+		c.draftHold = hold
+		return
+	}
+	_ = hold.Release(ctx) // after an error the SDK goes on in the background
 }
 
 // connect gets a hold to read from, in the background, before any read needs one. That replaces a
@@ -158,7 +173,7 @@ func (c *chain) reader(ctx context.Context, ended *client.Hold) (*client.Hold, e
 	case hold != nil && hold != ended:
 		return hold, nil
 	case hold != nil:
-		_ = hold.Release(ctx) // this takes it out of the journal
+		c.retire(ctx, hold)
 		c.hold.Store(nil)
 	}
 	hold, err := c.newReader(ctx)

@@ -134,7 +134,7 @@ func (h *holds) recoverSome(ctx context.Context, path string, adopted map[string
 			return nil, err
 		}
 		journal.KeepDoubtful(func(owner string) ([]*api.Layer, []byte) { return adopted[owner].readable() })
-		journal.KeepPublishes(func(owner string) bool { return adopted[owner] != nil && adopted[owner].wasNext })
+		journal.KeepPublishes(func(owner string) bool { return adopted[owner] != nil && adopted[owner].isNext.Load() })
 		journal.OnRelease(h.noteRelease)
 		h.journal = journal
 		close(h.journalOpen)

@@ -65,6 +65,7 @@ func (v *Volume) publish(ctx context.Context, generation uint64, o PublishOption
 		next.Release()
 		return nil, err
 	}
+	next.isNext.Store(true)
 	v.setNext(&uploaded{chain: next, generation: generation})
 
 	options := client.PublishOptions{Namespace: o.Namespace, Labels: o.Labels, TTL: o.TTL}
@@ -239,6 +240,7 @@ func (v *Volume) advance(snapshot *api.Snapshot) error {
 	if err := v.saveDurably(record); err != nil {
 		return err
 	}
+	next.chain.isNext.Store(false)
 	if !v.extendsBase(next.chain) {
 		v.dropMerge()
 	}

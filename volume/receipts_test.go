@@ -154,6 +154,41 @@ func TestATokenMakesOneSnapshotIfHoldsAreReleasedAfterADeathAtAnyStep(t *testing
 	}
 }
 
+// The volume replaces the hold while it still lacks the receipt, and the process dies only then.
+func TestATokenMakesOneSnapshotIfItsHoldIsReplacedBeforeARestart(t *testing.T) {
+	t.Parallel()
+	r := startRepository(t, 1, 1)
+	h := newHost(t, r)
+	o := volume.PublishOptions{Token: "once"}
+	v := create(t, h, "sandbox", map[string]int64{"disk": 1})
+	write(t, v, "disk", []byte{1}, 0)
+	try := func() (*api.Snapshot, error) {
+		checkpoint, err := h.Volume("sandbox").Freeze()
+		must(t, err)
+		return checkpoint.Publish(h.ctx(), o)
+	}
+	refuse := func(step string) bool { return step == "write a receipt" }
+	h.refuse.Store(&refuse)
+	first, err := try()
+	must(t, err)
+	for range 2 {
+		r.releaseAll(t)
+		if _, err := try(); !errors.Is(err, syscall.ENOSPC) {
+			t.Fatalf("a repeat with no room for the receipt said: %v", err)
+		}
+		h.restart()
+	}
+
+	h.refuse.Store(nil)
+	repeated, err := try()
+	if err != nil || repeated.Id != first.Id {
+		t.Fatalf("the token of %s has answered %q with the error %v", first.Id, repeated.GetId(), err)
+	}
+	expectSnapshot(t, r, repeated, files{"disk": {1}})
+	must(t, h.Volume("sandbox").Close(h.ctx()))
+	h.awaitClean()
+}
+
 // outlastTokenWindow waits until the catalog has forgotten the requests for the holds that have ended by now.
 func (r *repository) outlastTokenWindow(t *testing.T, host *client.Host) {
 	draft, err := host.AddLayers(t.Context(), "", client.Bytes("probe", []byte{1}))

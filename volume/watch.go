@@ -159,6 +159,6 @@ func (c *chain) replaceDoubtful(ctx context.Context, doubtful *client.Hold) {
 		return
 	}
 	c.hold.Store(hold)
-	c.noteHeld()              // another check may have found the old hold lost since the pin
-	_ = doubtful.Release(ctx) // after an error the SDK goes on in the background
+	c.noteHeld() // another check may have found the old hold lost since the pin
+	c.retire(ctx, doubtful)
 }
