@@ -108,7 +108,7 @@ func (c *Client) newHold(n *note, req *api.PinRequest, resp *api.PinResponse) *H
 	h.holder = req.GetHolder()
 	h.urls = urls{layers: h.layers, packed: resp.GetPackedUrls(), renewal: resp.GetRenewal()}
 	n.proved(h.hold.GetId(), h.urls.renewal.GetProof())
-	h.scheduleRenewal()
+	h.scheduleRenewal(confirmEvery)
 	return h
 }
 

@@ -19,6 +19,10 @@ import (
 // lost. The runbook gives hosts five minutes before deletion resumes.
 const confirmEvery = 4 * time.Minute
 
+// reconfirmEvery takes its place after a renewal that the hold's shard has not confirmed, since the next
+// regular one would be too late.
+const reconfirmEvery = 20 * time.Second
+
 // replacesItself reports whether it is up to the Hold to replace a hold that is lost. The caller must hold
 // the lock signing.
 func (h *Hold) replacesItself() bool {
@@ -185,6 +189,6 @@ func (n *note) doubtful() *Kept {
 	hold := &api.Hold{Id: e.Hold, Layer: layers[len(layers)-1].Id}
 	h := &Hold{held: held{c: n.j.c, note: n, hold: hold, layers: layers, key: key}}
 	h.urls.renewal = &api.Renewal{Proof: e.Proof, AfterMs: confirmEvery.Milliseconds()}
-	h.scheduleRenewal()
+	h.scheduleRenewal(confirmEvery)
 	return &Kept{Owner: e.Owner, Hold: h, Doubtful: true}
 }

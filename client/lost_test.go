@@ -28,6 +28,28 @@ func TestAHoldThatIsLostReplacesItself(t *testing.T) {
 	wantHolds(t, f, 2, 0)
 }
 
+// The operator waits only five minutes, so a renewal that the shard has missed cannot be left to the next one.
+func TestAHoldAsksAgainSoonIfItsShardWasDown(t *testing.T) {
+	t.Parallel()
+	f, _, host := start(t)
+	f.with(func() {
+		f.renewAfter = 20 * time.Millisecond
+		f.shardDown = true
+	})
+	hold, err := host.Pin(patient(t), snapshot)
+	check(t, err)
+	lost := hold.ID()
+	eventually(t, "it has been renewed", func() bool { return f.count("GetHold") > 0 })
+	f.with(func() { f.renewAfter = time.Hour })
+	time.Sleep(15 * time.Second) // The renewal that was due has found the shard down.
+	f.with(func() {
+		f.shardDown = false
+		f.holds[lost].Released = true
+		f.inDoubt = map[string]bool{lost: true}
+	})
+	eventually(t, "the hold is replaced", func() bool { return hold.ID() != lost })
+}
+
 // Another process may be reading through the hold's ID, so a hold that is alive must never be replaced.
 func TestAHoldThatIsOnlyUnconfirmedStays(t *testing.T) {
 	f, _, host := start(t)

@@ -158,8 +158,8 @@ func (h *Hold) sign(ctx context.Context) (*api.Hold, *urls, error) {
 
 // scheduleRenewal arranges for the URLs to be renewed long before they expire, whether or not
 // anybody reads. That way no read waits for a node, and when an outage begins, the URLs and the
-// proof have most of their lifetime left.
-func (h *Hold) scheduleRenewal() {
+// proof have most of their lifetime left. A Hold that must notice its own loss waits no longer than atMost.
+func (h *Hold) scheduleRenewal(atMost time.Duration) {
 	h.signing.Lock()
 	defer h.signing.Unlock()
 	after := time.Duration(h.urls.renewal.GetAfterMs()) * time.Millisecond
@@ -167,7 +167,7 @@ func (h *Hold) scheduleRenewal() {
 		return
 	}
 	if h.replacesItself() {
-		after = min(after, confirmEvery)
+		after = min(after, atMost)
 	}
 	// The jitter spreads out VMs that were started together.
 	h.renewTimer = time.AfterFunc(after-rand.N(after/5), h.renewAhead)
@@ -182,15 +182,19 @@ func (h *Hold) renewAhead() {
 		h.asking = make(chan struct{})
 	}
 	h.signing.Unlock()
+	next := reconfirmEvery
 	if idle {
 		_, err := h.renew(context.Background(), h.sign)
 		if errors.Is(err, ErrClosed) {
 			return
 		}
+		if err == nil && !h.unconfirmed() {
+			next = confirmEvery
+		}
 		_, n := h.current()
 		n.compact()
 	}
-	h.scheduleRenewal()
+	h.scheduleRenewal(next)
 }
 
 // earlyRenewalEvery limits the renewals that an outage of the store causes.

@@ -43,6 +43,7 @@ type chain struct {
 	// confirmed is the last assessment since which a shard that was not recovering has confirmed the hold, so that missing can be believed.
 	confirmed atomic.Uint64
 	watched   atomic.Bool // a call of checkHold is checking the hold again and again
+	overdue   atomic.Bool // checkSoon is waiting for the hold's shard to answer
 	// foreignHold is the ID of the hold that the chain had before its directory was copied or
 	// moved. If hosts need grants, the chain cites that hold to get one of its own. It is set
 	// before inherited is closed.

@@ -2,6 +2,7 @@ package volume_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -182,5 +183,47 @@ func (r *repository) releaseAll(t *testing.T) {
 		must(t, err)
 		_, err = r.sdk.Raw().Release(t.Context(), &api.ReleaseRequest{Hold: hold.Id})
 		must(t, err)
+	}
+}
+
+// The operator waits only five minutes, so a check that a restart or an outage has prevented cannot be left to the next one.
+func TestAMissedCheckOfTheHoldsIsMadeUpFor(t *testing.T) {
+	t.Parallel()
+	for _, fault := range []string{"Restart", "Outage"} {
+		t.Run(fault, func(t *testing.T) {
+			t.Parallel()
+			h := newRestorableHost(t)
+			h.options = volume.WithCheckEvery(h.options, time.Hour)
+			h.restart()
+			v := create(t, h, "vm", map[string]int64{"disk": 0})
+			write(t, v, "disk", noise(4*block), 0)
+			head := publish(t, h, v).Head
+			backup := h.repository.takeBackup(t)
+			found, err := h.repository.sdk.Raw().GetLayer(t.Context(), &api.GetLayerRequest{Layer: head})
+			must(t, err)
+			store := h.repository.File().Stores()[0]
+			must(t, os.Remove(filepath.Join(store.Dir, store.Bucket, found.Layer.Key)))
+
+			node := h.repository.Nodes()[0]
+			node.Kill()
+			if fault == "Outage" {
+				h.CheckHolds()
+				time.Sleep(7 * time.Second) // The check gives up meanwhile.
+			}
+			must(t, os.RemoveAll(node.Dir))
+			must(t, h.repository.command(t, "backup", "restore", backup, "--config", node.Config, "--yes"))
+			must(t, node.Start())
+			must(t, node.Ready(t.Context()))
+			_ = h.repository.command(t, "fsck") // It fails, because the layer is missing.
+			if fault == "Restart" {
+				h.restart()
+			}
+			eventually(t, func() error {
+				if !h.Volume("vm").Status().AtRisk {
+					return errors.New("the volume is not at risk")
+				}
+				return nil
+			})
+		})
 	}
 }

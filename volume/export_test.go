@@ -23,6 +23,9 @@ func WithWitnessUnder(o Options, base string) Options {
 // CloseJournal stops all writes to the journal of holds, as the death of the process would.
 func (m *Manager) CloseJournal() { _ = m.holds.close() }
 
+// CheckHolds begins a regular check of the holds.
+func (m *Manager) CheckHolds() { m.checkHolds() }
+
 // ForgetWriter saves the volume's record as the previous version did, with nothing about its writer.
 func (v *Volume) ForgetWriter() error {
 	if err := v.publishing.take(v.ctx); err != nil {

@@ -26,6 +26,9 @@ const (
 // A read would do that too, but only one that needs the store, and by then the
 // collector may have deleted the layers.
 func (m *Manager) watchHolds() {
+	for _, c := range m.chainsInUse() {
+		c.checkSoon() // The last Manager may have been about to check it.
+	}
 	for clock.Sleep(m.tasks.ctx, m.options.checkEvery) {
 		m.checkHolds()
 	}
@@ -104,10 +107,11 @@ func (c *chain) confirmHold(ctx context.Context) (settled bool) {
 	if err != nil {
 		return true
 	}
-	asking, cancel := context.WithTimeout(ctx, checkTimeout)
-	defer cancel()
 	assessment := c.holds.assessments.Load()
-	answer, err := c.holds.host.Load().Client().Raw().GetHold(asking, &api.GetHoldRequest{Hold: hold.ID()})
+	answer, err := c.askAbout(ctx, hold)
+	if isSilence(err) {
+		c.checkSoon()
+	}
 	switch {
 	case err != nil:
 		// Treat an error as doubt. A shard that has lost a hold does not say so until deletion is
@@ -135,6 +139,39 @@ func (c *chain) noteConfirmed(assessment uint64) {
 	for last := c.confirmed.Load(); last < assessment && !c.confirmed.CompareAndSwap(last, assessment); {
 		last = c.confirmed.Load()
 	}
+}
+
+func (c *chain) askAbout(ctx context.Context, hold *client.Hold) (*api.GetHoldResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
+	defer cancel()
+	return c.holds.host.Load().Client().Raw().GetHold(ctx, &api.GetHoldRequest{Hold: hold.ID()})
+}
+
+// isSilence reports whether an error says nothing about a hold.
+func isSilence(err error) bool {
+	return err != nil && api.ReasonOf(err).Retryable() && !api.HoldInDoubt.In(err)
+}
+
+// checkSoon checks the hold as soon as its shard answers. It makes up for a check that a restart or an outage
+// has prevented, since the next regular one would come too late for an operator who is waiting to resume deletion.
+func (c *chain) checkSoon() {
+	if c.overdue.Swap(true) {
+		return
+	}
+	ctx := c.holds.tasks.ctx
+	c.holds.tasks.start(func() {
+		for c.users.Load() > 0 && clock.Sleep(ctx, missingCheckEvery) {
+			hold, err := c.reader(ctx, nil)
+			if err == nil {
+				_, err = c.askAbout(ctx, hold)
+			}
+			if !isSilence(err) {
+				c.overdue.Store(false)
+				c.checkHold(ctx)
+				return
+			}
+		}
+	})
 }
 
 // noteLost notes that a hold is lost, unless it has been replaced meanwhile.
