@@ -1264,8 +1264,12 @@ type HeartbeatRequest struct {
 	Holder   string                 `protobuf:"bytes,1,opt,name=holder,proto3" json:"holder,omitempty"`
 	Problems []string               `protobuf:"bytes,50,rep,name=problems,proto3" json:"problems,omitempty"` // the kinds of the present problems of the host's agent, such as "agent_disk_low"
 	// The sender is an agent. After a recovery, deletion then waits until it has answered a roll call or is fenced.
-	Agent         bool   `protobuf:"varint,51,opt,name=agent,proto3" json:"agent,omitempty"`
-	RollCall      uint64 `protobuf:"varint,52,opt,name=roll_call,json=rollCall,proto3" json:"roll_call,omitempty"` // the last one since which the agent has checked all its holds; `problems` has the result
+	Agent    bool   `protobuf:"varint,51,opt,name=agent,proto3" json:"agent,omitempty"`
+	RollCall uint64 `protobuf:"varint,52,opt,name=roll_call,json=rollCall,proto3" json:"roll_call,omitempty"` // the last one since which the agent has checked all its holds; `problems` has the result
+	// Several programs may send one holder's heartbeats. Each names itself with a random number, and an agent counts its
+	// heartbeats upwards. Only a later heartbeat of that sender withdraws its report of a volume at risk.
+	Sender        uint64 `protobuf:"varint,2,opt,name=sender,proto3" json:"sender,omitempty"`
+	Sequence      uint64 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1324,6 +1328,20 @@ func (x *HeartbeatRequest) GetAgent() bool {
 func (x *HeartbeatRequest) GetRollCall() uint64 {
 	if x != nil {
 		return x.RollCall
+	}
+	return 0
+}
+
+func (x *HeartbeatRequest) GetSender() uint64 {
+	if x != nil {
+		return x.Sender
+	}
+	return 0
+}
+
+func (x *HeartbeatRequest) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
 	}
 	return 0
 }
@@ -4117,12 +4135,14 @@ const file_repository_proto_rawDesc = "" +
 	"page_token\x18\x03 \x01(\tR\tpageToken\"l\n" +
 	"\x13ListHoldersResponse\x12-\n" +
 	"\aholders\x18\x01 \x03(\v2\x13.tidemark.v1.HolderR\aholders\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"y\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xad\x01\n" +
 	"\x10HeartbeatRequest\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\tR\x06holder\x12\x1a\n" +
 	"\bproblems\x182 \x03(\tR\bproblems\x12\x14\n" +
 	"\x05agent\x183 \x01(\bR\x05agent\x12\x1b\n" +
-	"\troll_call\x184 \x01(\x04R\brollCall\"Q\n" +
+	"\troll_call\x184 \x01(\x04R\brollCall\x12\x16\n" +
+	"\x06sender\x18\x02 \x01(\x04R\x06sender\x12\x1a\n" +
+	"\bsequence\x18\x03 \x01(\x04R\bsequence\"Q\n" +
 	"\x11HeartbeatResponse\x12\x1f\n" +
 	"\vinterval_ms\x18\x01 \x01(\x03R\n" +
 	"intervalMs\x12\x1b\n" +

@@ -262,6 +262,20 @@ func TestDeletionWaitsForASilentAgentThatIsYoungerThanTheBackup(t *testing.T) {
 	}
 }
 
+// Two agents with one name on one machine have one holder, and only one of them knows of the risk.
+func TestAnotherAgentsHeartbeatsWithdrawNoReport(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.startHost("--host", "web")
+	w.startHost("--host", "web")
+	backup := w.backUp()
+	content := files{"disk": noise(mib)}
+	h.open("vm", w.push(content))
+	w.restore(backup)
+	w.wantResumeRefused("--restored", "--yes")
+	w.wantSnapshot(h.checkpoint("vm"), content)
+	w.run("gc", "resume", "--restored", "--yes")
+}
+
 // The backup has a fork's layer on shard 0, but not its template on shard 1. One volume's hold is in the
 // backup, and is confirmed. The other's is not, and its pin is neither granted nor refused.
 func TestAVolumeWhoseAncestorIsLostIsReportedInTime(t *testing.T) {

@@ -59,7 +59,7 @@ func (tx *Tx) RecordFence(id ids.Holder, reason string, disowns bool) {
 		h.Disowned = disowns
 		tx.PutRow(schema.Table(schema.TableHolder).Holder(id.Number), &h)
 		tx.PutKey(schema.Table(schema.TableDriving).Holder(id.Number))
-		tx.DeleteRow(schema.WatchedKey(id.Number))
+		tx.Unwatch(id.Number)
 		if tx.Has(schema.AgentKey(id.Number)) {
 			tx.DeleteRow(schema.AgentKey(id.Number))
 		}

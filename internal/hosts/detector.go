@@ -66,8 +66,8 @@ func New(a arbiter.Arbiter, c clock.Clock, hosts config.Hosts, log *slog.Logger)
 	}
 }
 
-// Heartbeat records a heartbeat. In the usual case, when the holder is already watched and is not a
-// suspect, it commits nothing.
+// Heartbeat records a heartbeat. In the usual case, when the holder is already watched, is not a
+// suspect and has no volume at risk, it commits nothing.
 func (w *Detector) Heartbeat(ctx context.Context, req *api.HeartbeatRequest) (*api.HeartbeatResponse, error) {
 	holder, err := ids.ParseHolder(req.Holder)
 	if err != nil {
@@ -75,12 +75,14 @@ func (w *Detector) Heartbeat(ctx context.Context, req *api.HeartbeatRequest) (*a
 	}
 	reply := &api.HeartbeatResponse{IntervalMs: w.interval.Milliseconds()}
 	atRisk := slices.Contains(req.Problems, atRiskKind)
+	// A command may send heartbeats while the agent is stopped. One with no sender may be an agent of an earlier version.
+	isBystander := !req.Agent && req.Sender != 0
 	view := w.arbiter.Committed()
 	if row, watched := view.Watched(holder.Number); watched && view.KnowsAs([]byte(view.State().Secret), holder) {
 		// A node that may no longer be the leader must not accept heartbeats that the real leader
 		// needs. So it goes through the arbiter, which will tell it if it has been replaced.
-		if leads := w.hear(holder.Number, req.Problems); leads && row.SuspectSince == 0 && row.AtRisk == atRisk &&
-			view.Has(schema.AgentKey(holder.Number)) == req.Agent {
+		if leads := w.hear(holder.Number, req.Problems); leads && row.SuspectSince == 0 && !row.AtRisk && !atRisk &&
+			(isBystander || view.Has(schema.AgentKey(holder.Number)) == req.Agent) {
 			reply.RollCall = w.takeRollCall(holder.Number, req)
 			return reply, nil
 		}
@@ -88,8 +90,10 @@ func (w *Detector) Heartbeat(ctx context.Context, req *api.HeartbeatRequest) (*a
 	return arbiter.Decide(ctx, w.arbiter, arbiter.Grant, func(tx *catalog.Tx) (*api.HeartbeatResponse, error) {
 		err := registry.Heard(tx, holder)
 		if err == nil {
-			registry.NoteRisk(tx, holder.Number, atRisk)
-			registry.NoteAgent(tx, holder.Number, req.Agent)
+			registry.NoteRisk(tx, holder.Number, schema.Beat{Sender: req.Sender, Sequence: req.Sequence}, atRisk)
+			if !isBystander {
+				registry.NoteAgent(tx, holder.Number, req.Agent)
+			}
 			w.hear(holder.Number, req.Problems)
 			reply.RollCall = w.takeRollCall(holder.Number, req)
 		}

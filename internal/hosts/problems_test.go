@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/arbiter"
+	"github.com/tidemark/tidemark/internal/catalog/registry"
 )
 
 func (f *fleet) report(holder int, kinds ...string) {
@@ -62,4 +64,35 @@ func TestAVolumeStaysAtRiskThroughSilenceAndFailover(t *testing.T) {
 	_, err := f.shard.FenceHost(f.Context(), &api.FenceHostRequest{Holder: f.holders[0], Reason: "it is off"})
 	f.check(err)
 	want("")
+}
+
+// Two agents on one machine have one holder, and so does a command that sends heartbeats while an agent is stopped.
+func TestOnlyALaterHeartbeatOfItsSenderWithdrawsAReport(t *testing.T) {
+	f := newFleet(t, 4)
+	f.pass(interval, 0)
+	send := func(sender, sequence uint64, wantAtRisk string, kinds ...string) {
+		t.Helper()
+		_, err := f.watch.Heartbeat(f.Context(), &api.HeartbeatRequest{Holder: f.holders[0], Sender: sender, Sequence: sequence, Problems: kinds})
+		f.check(err)
+		got, err := f.watch.VolumesAtRisk()
+		f.check(err)
+		f.same(got, wantAtRisk)
+	}
+	const first, second, command = 1, 2, 0
+	send(first, 10, `"h0"`, atRiskKind)
+	send(second, 11, `"h0"`)
+	send(command, 0, `"h0"`)
+	send(first, 20, `"h0"`, atRiskKind)
+	send(first, 12, `"h0"`, atRiskKind) // This one and the next are late.
+	send(first, 15, `"h0"`)
+	f.failOver()
+	send(second, 21, `"h0"`, atRiskKind)
+	send(second, 22, `"h0"`)
+	send(first, 23, "")
+
+	// A recovery ends the reports, and they do not come back with the next one.
+	send(first, 30, `"h0"`, atRiskKind)
+	f.check(f.watch.arbiter.Do(f.Context(), arbiter.Grant, registry.UnwatchAll))
+	send(second, 31, `"h0"`, atRiskKind)
+	send(second, 32, "")
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/arbiter"
 	"github.com/tidemark/tidemark/internal/catalog/registry"
+	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 func TestARollCallWaitsForEveryAgentThatIsNotFenced(t *testing.T) {
@@ -54,4 +55,37 @@ func TestARollCallWaitsForEveryAgentThatIsNotFenced(t *testing.T) {
 	want(3, `"h0"`)
 	f.report(0)
 	want(3, "")
+}
+
+func (f *fleet) send(req *api.HeartbeatRequest) (rollCall uint64) {
+	req.Holder = f.holders[0]
+	reply, err := f.watch.Heartbeat(f.Context(), req)
+	f.check(err)
+	return reply.RollCall
+}
+
+func (f *fleet) unchecked() string {
+	hosts, err := f.watch.UncheckedHosts([]uint64{1})
+	f.check(err)
+	return hosts
+}
+
+// The guide for hosts has a command send heartbeats while an agent is stopped.
+func TestARollCallWaitsForAnAgentWhileACommandSendsItsHeartbeats(t *testing.T) {
+	f := newFleet(t, 1)
+	f.send(&api.HeartbeatRequest{Agent: true, Sender: 1})
+	f.send(&api.HeartbeatRequest{Sender: 2})
+	f.same(f.unchecked(), `"h0"`)
+}
+
+func TestARollCallWaitsForASilentAgentThatSharesItsHolder(t *testing.T) {
+	bug := knownbug.Open(t, "unknown-silent-agent")
+	f := newFleet(t, 1)
+	f.send(&api.HeartbeatRequest{Agent: true, Sender: 1})
+	f.same(f.unchecked(), `"h0"`)
+	rollCall := f.send(&api.HeartbeatRequest{Agent: true, Sender: 2})
+	f.send(&api.HeartbeatRequest{Agent: true, Sender: 2, RollCall: rollCall})
+	if f.unchecked() == "" {
+		bug.Errorf("one agent has answered for another")
+	}
 }

@@ -7,6 +7,8 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/base/health"
@@ -26,7 +28,7 @@ func (l *Life) KeepAlive(ctx context.Context) {
 		if err == nil {
 			// The jitter spreads out the heartbeats of a fleet after an outage has synchronised
 			// them.
-			wait = l.heartbeatInterval()
+			wait = min(l.heartbeatInterval(), longestInterval)
 			wait -= rand.N(wait / 5)
 		}
 		select {
@@ -59,12 +61,12 @@ func (l *Life) Confirm(ctx context.Context) (*client.Host, error) {
 }
 
 func (l *Life) heartbeat(ctx context.Context, holder string) error {
-	answered := l.answered.Load() // This is read first, so that the problems are no older.
-	resp, err := l.o.Client.Raw().Heartbeat(ctx, &api.HeartbeatRequest{Holder: holder, Agent: true, RollCall: answered, Problems: l.o.Problems()})
+	req := l.nextHeartbeat(holder)
+	resp, err := l.o.Client.Raw().Heartbeat(ctx, req)
 	if err != nil {
 		return err
 	}
-	if resp.RollCall != 0 && resp.RollCall != answered {
+	if resp.RollCall != 0 && resp.RollCall != req.RollCall {
 		select {
 		case l.rollCalls <- resp.RollCall:
 		default: // the next heartbeat is told again
@@ -87,6 +89,16 @@ func (l *Life) Answer(rollCall uint64) {
 		default:
 		}
 	}
+}
+
+// nextHeartbeat numbers a heartbeat by the time since the boot, which goes on counting when the server restarts.
+func (l *Life) nextHeartbeat(holder string) *api.HeartbeatRequest {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	var uptime unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &uptime) // It fails only for a clock that does not exist.
+	answered := l.answered.Load()                       // This is read first, so that the problems are no older.
+	return &api.HeartbeatRequest{Holder: holder, Agent: true, Sender: l.record.Sender, Sequence: uint64(uptime.Nano()), RollCall: answered, Problems: l.o.Problems()}
 }
 
 func (l *Life) heartbeatInterval() time.Duration {

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
@@ -21,6 +22,8 @@ type catalog struct {
 	restores atomic.Int64
 	// restoresSoon has it restored just after the next registration.
 	restoresSoon atomic.Bool
+	lastBeat     atomic.Pointer[api.HeartbeatRequest]
+	beats        atomic.Int64
 }
 
 func (c *catalog) holder() string { return fmt.Sprint("h0-", c.restores.Load()) }
@@ -41,13 +44,13 @@ func (c *catalog) Heartbeat(_ context.Context, req *api.HeartbeatRequest) (*api.
 	if req.Holder != c.holder() {
 		return nil, api.Errorf(api.NotFound, "this repository does not know that holder")
 	}
-	return &api.HeartbeatResponse{}, nil
+	c.lastBeat.Store(req)
+	c.beats.Add(1)
+	return &api.HeartbeatResponse{IntervalMs: time.Hour.Milliseconds()}, nil
 }
 
-// A second restore comes between registering again and the new holder's first heartbeat. That is
-// no fence, and no reason for a final refusal of the call that is waiting.
-func TestASecondRestoreWhileRegisteringEndsNoLife(t *testing.T) {
-	c := &catalog{}
+// begin begins a life that is recorded in a directory.
+func (c *catalog) begin(t *testing.T, dir string) *life.Life {
 	_, service := api.NewRepositoryServiceHandler(c)
 	node := httptest.NewServer(service)
 	t.Cleanup(node.Close)
@@ -57,12 +60,20 @@ func TestASecondRestoreWhileRegisteringEndsNoLife(t *testing.T) {
 	}
 	t.Cleanup(func() { _ = sdk.Close(t.Context()) })
 	l, err := life.Begin(t.Context(), life.Options{
-		Path: filepath.Join(t.TempDir(), "life.json"), Client: sdk, Host: "web",
+		Path: filepath.Join(dir, "life.json"), Client: sdk, Host: "web",
 		Health: &health.Registry{}, Problems: func() []string { return nil }, Log: slog.New(slog.DiscardHandler),
 	})
 	if err != nil {
 		t.Fatal(err)
 	}
+	return l
+}
+
+// A second restore comes between registering again and the new holder's first heartbeat. That is
+// no fence, and no reason for a final refusal of the call that is waiting.
+func TestASecondRestoreWhileRegisteringEndsNoLife(t *testing.T) {
+	c := &catalog{}
+	l := c.begin(t, t.TempDir())
 
 	c.restores.Add(1)
 	c.restoresSoon.Store(true)
@@ -75,5 +86,34 @@ func TestASecondRestoreWhileRegisteringEndsNoLife(t *testing.T) {
 	}
 	if host.ID() != c.holder() {
 		t.Errorf("the holder is %s, and not %s", host.ID(), c.holder())
+	}
+}
+
+// The catalog lets only a later heartbeat of the same sender withdraw a report.
+func TestARestartedAgentIsTheSameSenderAndAnotherIsNot(t *testing.T) {
+	c := &catalog{}
+	beatOf := func(dir string) *api.HeartbeatRequest {
+		if _, err := c.begin(t, dir).Confirm(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+		return c.lastBeat.Load()
+	}
+	dir := t.TempDir()
+	first, restarted, other := beatOf(dir), beatOf(dir), beatOf(t.TempDir())
+	if first.Sender == 0 || restarted.Sender != first.Sender || restarted.Sequence <= first.Sequence || other.Sender == first.Sender {
+		t.Errorf("an agent sent {%v} and then {%v}, and another sent {%v}", first, restarted, other)
+	}
+}
+
+// Heartbeats carry the reports for which an operator waits five minutes, however long a host may be silent.
+func TestHeartbeatsAreFrequentWhateverTheCatalogAllows(t *testing.T) {
+	c := &catalog{}
+	l := c.begin(t, t.TempDir())
+	before := c.beats.Load()
+	go l.KeepAlive(t.Context())
+	for deadline := time.Now().Add(2 * time.Minute); c.beats.Load() < before+2; time.Sleep(100 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("no second heartbeat has come")
+		}
 	}
 }

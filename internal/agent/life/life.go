@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"math/rand/v2"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -27,6 +28,9 @@ const (
 	// callTimeout is how long a call may take before the agent reports a problem.
 	callTimeout   = 5 * time.Second
 	retryInterval = time.Second
+	// longestInterval is the most time between heartbeats, whatever the catalog allows. They carry the
+	// reports of volumes at risk, for which the runbooks leave one minute after the check of the holds.
+	longestInterval = 30 * time.Second
 )
 
 // ErrWrongRepository ends a life whose agent was started with the nodes of another repository.
@@ -61,6 +65,8 @@ type record struct {
 	Current *identity `json:"current,omitempty"`
 	// Earlier lists the earlier lives that may still have holds.
 	Earlier []identity `json:"earlier,omitempty"`
+	// Sender tells this agent's heartbeats from those of other programs with the same holder.
+	Sender uint64 `json:"sender,omitempty"`
 }
 
 // A Life is the agent's identity for the current boot. It is safe for concurrent use.
@@ -89,6 +95,7 @@ func Begin(ctx context.Context, o Options) (*Life, error) {
 	}
 	l := &Life{o: o, renewed: make(chan struct{}, 1), rollCalls: make(chan uint64, 1), hasten: make(chan struct{}, 1)}
 	l.load()
+	l.nameSender()
 	if l.record.Current != nil && l.record.Current.Boot == boot {
 		l.current = *l.record.Current
 		return l, nil
@@ -116,6 +123,19 @@ func (l *Life) load() {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		l.record = record{}
 		l.o.Log.Error("cannot read the record of this host's lives, so no earlier one will be fenced", "path", l.o.Path, "error", err)
+	}
+}
+
+// nameSender gives the record a Sender if it has none. It uses none that it could not save, because
+// the next server could then never withdraw this one's reports.
+func (l *Life) nameSender() {
+	if l.record.Sender != 0 {
+		return
+	}
+	l.record.Sender = rand.Uint64() | 1
+	if err := l.save(); err != nil {
+		l.record.Sender = 0
+		l.o.Log.Warn("cannot update the record of this host's lives", "error", err)
 	}
 }
 

@@ -29,7 +29,7 @@ func Export(c catalog.Committed, visit func(key, value []byte) error) (stored []
 // Import adds an exported row to a batch for a shard that has no state yet.
 func Import(batch *engine.Batch, k, value []byte) {
 	switch {
-	case k[0] == schema.TableWatched:
+	case k[0] == schema.TableWatched, k[0] == schema.TableRisks:
 		// No host can send a heartbeat under its old ID, and the fence agent would turn them all off.
 		return
 	case k[0] == schema.TableRounds:

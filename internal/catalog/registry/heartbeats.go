@@ -2,6 +2,7 @@ package registry
 
 import (
 	"math"
+	"slices"
 	"strings"
 
 	"github.com/tidemark/tidemark/internal/catalog"
@@ -31,11 +32,31 @@ func Heard(tx *catalog.Tx, holder ids.Holder) error {
 	return nil
 }
 
-// NoteRisk records whether a watched holder reports a volume that deletion could destroy.
-func NoteRisk(tx *catalog.Tx, holder uint32, atRisk bool) {
-	if w, found := tx.Watched(holder); found && w.AtRisk != atRisk {
-		w.AtRisk = atRisk
-		tx.PutRow(schema.WatchedKey(holder), &w)
+// maxReports bounds how many senders are told apart for one holder, so that a hostile host cannot grow its row.
+const maxReports = 64
+
+// NoteRisk records whether a heartbeat of a watched holder reports a volume that deletion could destroy.
+// A report stands until a later heartbeat of its sender lacks it. Any heartbeat ends one that has no sender.
+func NoteRisk(tx *catalog.Tx, holder uint32, beat schema.Beat, atRisk bool) {
+	w, found := tx.Watched(holder)
+	if !found || !w.AtRisk && !atRisk {
+		return
+	}
+	var risks schema.Risks
+	if w.AtRisk {
+		tx.Get(schema.RisksKey(holder), &risks)
+	}
+	risks.Reports = slices.DeleteFunc(risks.Reports, func(r schema.Beat) bool { return r.Sender == beat.Sender && r.Sequence < beat.Sequence })
+	isOvertaken := slices.ContainsFunc(risks.Reports, func(r schema.Beat) bool { return r.Sender == beat.Sender })
+	if atRisk && beat.Sender != 0 && !isOvertaken && len(risks.Reports) < maxReports {
+		risks.Reports = append(risks.Reports, beat)
+	}
+	w.AtRisk = atRisk || len(risks.Reports) > 0
+	tx.PutRow(schema.WatchedKey(holder), &w)
+	if len(risks.Reports) > 0 {
+		tx.PutRow(schema.RisksKey(holder), &risks)
+	} else {
+		tx.DeleteRow(schema.RisksKey(holder))
 	}
 }
 
@@ -55,7 +76,7 @@ func NoteAgent(tx *catalog.Tx, holder uint32, isAgent bool) {
 // live are watched again from their next heartbeat, and the others are left to an operator.
 func UnwatchAll(tx *catalog.Tx) {
 	for _, w := range tx.AllWatched() {
-		tx.DeleteRow(schema.WatchedKey(w.Number))
+		tx.Unwatch(w.Number)
 	}
 }
 
@@ -64,7 +85,7 @@ func UnwatchAll(tx *catalog.Tx) {
 func unwatchNamed(tx *catalog.Tx) {
 	for _, w := range tx.AllWatched() {
 		if tx.HolderRow(w.Number).Host != "" {
-			tx.DeleteRow(schema.WatchedKey(w.Number))
+			tx.Unwatch(w.Number)
 		}
 	}
 }

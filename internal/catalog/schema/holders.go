@@ -90,7 +90,7 @@ type Watched struct {
 	Number       uint32
 	SuspectSince int64  // Unix milliseconds, or 0
 	NotFenced    string // what came of the fence agent's last turn
-	AtRisk       bool   // its last heartbeat reported a volume that deletion could destroy
+	AtRisk       bool   // a volume that deletion could destroy has been reported; see Risks
 }
 
 func (w *Watched) fields(c *codec) {
@@ -98,6 +98,32 @@ func (w *Watched) fields(c *codec) {
 	c.text(&w.NotFenced)
 	if c.optional(w.AtRisk) {
 		c.flags(&w.AtRisk)
+	}
+}
+
+// Risks has the standing reports of a holder that is AtRisk. It is a row of its own, because earlier
+// versions would take a longer Watched for damaged. They leave it behind, so it counts only while AtRisk is set.
+type Risks struct {
+	Reports []Beat
+}
+
+// A Beat identifies a heartbeat among those of its holder. Sender is 0 if that has not named itself.
+type Beat struct {
+	Sender, Sequence uint64
+}
+
+func (r *Risks) fields(c *codec) {
+	list(c, &r.Reports, func(b *Beat, c *codec) {
+		number(c, &b.Sender)
+		number(c, &b.Sequence)
+	})
+}
+
+// Unwatch forgets all that a holder's heartbeats have said.
+func (tx *Tx) Unwatch(holder uint32) {
+	tx.DeleteRow(WatchedKey(holder))
+	if tx.Has(RisksKey(holder)) {
+		tx.DeleteRow(RisksKey(holder))
 	}
 }
 

@@ -79,6 +79,7 @@ const (
 	TableDriving = 'F' // fenced holder that some shard may not yet refuse
 	TableWatched = 'W' // holder → Watched
 	TableAgent   = 'j' // holder whose heartbeats are an agent's; unlike its watch, this outlasts a recovery
+	TableRisks   = 'D' // holder → Risks
 	TableName    = 'N' // name, 0 → Name
 	TableNamed   = 'S' // shard and serial of a snapshot, one of its names, 0 → Copy, if the snapshot is one
 	TableMoved   = 'Y' // name, 0 → Moves
@@ -208,6 +209,7 @@ func LabelKey(namespace string, l Label) Key {
 }
 
 func WatchedKey(holder uint32) Key { return Table(TableWatched).Holder(holder) }
+func RisksKey(holder uint32) Key   { return Table(TableRisks).Holder(holder) }
 
 // AgentKey returns the key that marks a holder as an agent's.
 func AgentKey(holder uint32) Key   { return Table(TableAgent).Holder(holder) }

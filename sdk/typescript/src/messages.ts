@@ -454,6 +454,10 @@ export interface HeartbeatRequest {
   agent: boolean;
   /** the last one since which the agent has checked all its holds; `problems` has the result */
   rollCall: bigint;
+  /** Several programs may send one holder's heartbeats. Each names itself with a random number, and an agent counts its
+   * heartbeats upwards. Only a later heartbeat of that sender withdraws its report of a volume at risk. */
+  sender: bigint;
+  sequence: bigint;
 }
 
 export interface HeartbeatResponse {

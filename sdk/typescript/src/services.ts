@@ -413,6 +413,8 @@ const schema: Schema = {
     problems: { type: "string", shape: "list" },
     agent: { type: "boolean" },
     rollCall: { type: "bigint" },
+    sender: { type: "bigint" },
+    sequence: { type: "bigint" },
   },
   HeartbeatResponse: {
     intervalMs: { type: "number" },

@@ -483,6 +483,10 @@ class HeartbeatRequest:
     """The sender is an agent. After a recovery, deletion then waits until it has answered a roll call or is fenced."""
     roll_call: int = 0
     """the last one since which the agent has checked all its holds; `problems` has the result"""
+    sender: int = 0
+    """Several programs may send one holder's heartbeats. Each names itself with a random number, and an agent counts its
+    heartbeats upwards. Only a later heartbeat of that sender withdraws its report of a volume at risk."""
+    sequence: int = 0
 
 
 @dataclass(frozen=True, kw_only=True)
