@@ -24,6 +24,7 @@ import (
 // newest backup still has the names on it. So a snapshot notes the copies to which its names move. If it has such a note, other
 // than of the copy that replaces it, its reserve lasts until a newer backup, and it is revived if a name comes back to it.
 // A plain deletion, such as a user's or an earlier version's prune, leaves a squash's reserve if a noted copy, or a copy of that, has a name.
+// If a shard does not say whether one has, the note stays in the reserve, as above.
 
 // putReserve follows a snapshot's deletion. That may have taken its writer's row along, so the
 // reference keeps what policy.WriterOf returned before. Earlier versions never read that value.

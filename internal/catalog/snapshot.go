@@ -163,16 +163,19 @@ func (tx *Tx) ReplaceSnapshot(id, by ids.Snapshot, cleared uint64) (toClear uint
 
 // DeleteOriginal is DeleteSnapshotRow for a deletion that names no successor. If some copies have taken the snapshot's names, that
 // is all that lets it go, so it leaves the reserve that the squash would have left. The tombstone names no copy, since the caller did not.
-func (tx *Tx) DeleteOriginal(s schema.Snapshot, copies []ids.Snapshot, cleared uint64) (toClear uint64) {
-	if len(copies) == 0 {
-		return tx.DeleteSnapshotRow(s, cleared)
+//
+// The reserve follows no copy that is in doubt. That one may have been lost long ago, which must not undo this deletion.
+func (tx *Tx) DeleteOriginal(s schema.Snapshot, named, inDoubt []ids.Snapshot, cleared uint64) (toClear uint64) {
+	if len(named) == 0 {
+		s.NamedCopies = inDoubt
+		return tx.DisplaceSnapshot(s, nil, cleared)
 	}
 	writer := policy.WriterOf(&tx.View, s)
 	toClear = tx.DeleteSnapshotRow(s, cleared)
 	if toClear == 0 {
-		last := len(copies) - 1
-		s.NamedCopies = copies[:last]
-		tx.putReserve(schema.Reserve{Original: s, Copy: copies[last]}, writer)
+		last := len(named) - 1
+		s.NamedCopies = slices.Concat(named[:last], inDoubt)
+		tx.putReserve(schema.Reserve{Original: s, Copy: named[last]}, writer)
 	}
 	return toClear
 }

@@ -369,6 +369,25 @@ func (silentPeers) ConfirmSuccessors(context.Context, *api.ConfirmSuccessorsRequ
 }
 
 // A plain deletion of an original whose name has moved leaves the squash's reserve, but only while a copy has a name.
+// A copy that has no name may have been lost long before the deletion. Its shard's silence must keep the layers for a
+// name that may have moved on, but its later answer must not bring the deleted snapshot back.
+func TestANamelessCopyThatIsLostDoesNotUndoADeletion(t *testing.T) {
+	s := newSuperseding(t, false, false)
+	s.name(s.old.String())
+	copied := must(ids.ParseSnapshot(s.copyOf(s.old.String())))
+	s.name(copied.String())
+	s.name("")
+	s.shards[1].Peers = silentPeers{s.pair}
+	must(s.shards[1].DeleteSnapshot(t.Context(), &api.DeleteSnapshotRequest{Snapshot: s.old.String()}))
+	s.do(1, func(tx *catalog.Tx) {
+		if tx.Revive(s.old.Serial, copied) {
+			t.Error("the loss of the copy has brought the deleted snapshot back")
+		} else if !tx.ReviveForName(s.old.Serial) {
+			t.Error("a name could not come back to the snapshot")
+		}
+	})
+}
+
 func TestAPlainDeletionLeavesAReserveForTheCopyThatHasTheName(t *testing.T) {
 	var none ids.Snapshot
 	moveOn := func(s superseding, copied ids.Snapshot) ids.Snapshot {
@@ -380,7 +399,6 @@ func TestAPlainDeletionLeavesAReserveForTheCopyThatHasTheName(t *testing.T) {
 	cases := map[string]func(s superseding, copied ids.Snapshot) ids.Snapshot{
 		"ItIsThere": func(_ superseding, copied ids.Snapshot) ids.Snapshot { return copied },
 		"ItsShardIsDown": func(s superseding, copied ids.Snapshot) ids.Snapshot {
-			s.name(s.copyOf(copied.String()))
 			s.shards[1].Peers = silentPeers{s.pair}
 			return copied
 		},

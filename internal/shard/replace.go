@@ -96,8 +96,8 @@ type deletion struct {
 	copied *api.Snapshot
 	// atRisk lists those of kept that a forced start could lose, as the last step 3 has found.
 	atRisk []ids.Snapshot
-	// named and asked are the last result of findNamedCopies, which only a plain deletion needs.
-	named, asked []ids.Snapshot
+	// These are the last result of findNamedCopies, which only a plain deletion needs.
+	named, inDoubt, asked []ids.Snapshot
 }
 
 // isPlain reports whether the caller has named no successor, and has not chosen the snapshot as retention would.
@@ -107,7 +107,7 @@ func (d deletion) isPlain() bool { return d.replacement.Serial == 0 && len(d.kep
 func (d deletion) apply(tx *catalog.Tx, cleared uint64) (toClear uint64) {
 	doomed, gone := tx.Snapshot(d.id)
 	if gone == nil && d.isPlain() {
-		return tx.DeleteOriginal(doomed, d.heirs(doomed), cleared)
+		return tx.DeleteOriginal(doomed, d.heirs(doomed), d.inDoubt, cleared)
 	}
 	if len(d.kept) == 0 && !d.pruning {
 		noteReplacement(tx, d.id, d.replacement)
@@ -125,20 +125,22 @@ func (d deletion) heirs(doomed schema.Snapshot) []ids.Snapshot {
 	return slices.Concat(d.named, late)
 }
 
-// findNamedCopies follows a snapshot's names from copy to copy, and returns the copies that have names now, and all that it has asked
-// about. One counts as named if a shard does not answer. The notes alone would not do, because they outlast the names and the copies.
-func (s *Shard) findNamedCopies(ctx context.Context, id ids.Snapshot) (named, asked []ids.Snapshot) {
+// findNamedCopies follows a snapshot's names from copy to copy, and returns the copies that have names now, those about which a
+// shard has not answered, and all that it has asked about. The notes alone would not do, because they outlast the names and the copies.
+func (s *Shard) findNamedCopies(ctx context.Context, id ids.Snapshot) (named, inDoubt, asked []ids.Snapshot) {
 	original, gone := s.Arbiter.Committed().Snapshot(id)
 	if gone != nil || len(original.NamedCopies) == 0 {
-		return nil, nil
+		return nil, nil, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, lookUpTimeout)
 	defer cancel()
 	asked = slices.Clone(original.NamedCopies)
 	for i := 0; i < len(asked); i++ {
 		further, err := s.copiesOfNameless(ctx, asked[i])
-		if err != nil {
+		if api.ReasonOf(err) == api.SnapshotNamed {
 			named = append(named, asked[i])
+		} else if err != nil {
+			inDoubt = append(inDoubt, asked[i])
 		}
 		for _, text := range further {
 			if next, err := ids.ParseSnapshot(text); err == nil && next != id && !slices.Contains(asked, next) {
@@ -146,7 +148,7 @@ func (s *Shard) findNamedCopies(ctx context.Context, id ids.Snapshot) (named, as
 			}
 		}
 	}
-	return named, asked
+	return named, inDoubt, asked
 }
 
 // copiesOfNameless fails unless a snapshot has no name, and returns the copies to which its names may have gone.
@@ -163,7 +165,7 @@ func (s *Shard) copiesOfNameless(ctx context.Context, id ids.Snapshot) ([]string
 // prepareDeletion takes steps 1 to 3. The check fails once done has been called.
 func (s *Shard) prepareDeletion(ctx context.Context, d *deletion) (check func(*catalog.Tx) error, done func()) {
 	if d.isPlain() {
-		d.named, d.asked = s.findNamedCopies(ctx, d.id)
+		d.named, d.inDoubt, d.asked = s.findNamedCopies(ctx, d.id)
 	}
 	if d.replacement.Serial == 0 && len(d.kept) == 0 {
 		return func(*catalog.Tx) error { return nil }, func() {}

@@ -18,7 +18,7 @@ Its layers went. After a restore, the copy was unknown and the original had no l
 ## How it was fixed
 
 Such a deletion now leaves the reserve that the squash would have left, which follows the copy and ends with it. No rule for ending a reserve has changed, and no row has a new form.
-The original's notes outlast the names, so its shard first asks which of the noted copies, or of their copies, has a name now. If none has, it leaves no reserve. A copy counts as named if a shard does not answer.
+The original's notes outlast the names, so its shard first asks which of the noted copies, or of their copies, has a name now. If none has, it leaves no reserve. If a shard does not answer, the reserve [lasts until the next backup](a-lost-copy-undid-a-later-deletion.md).
 
 Two simpler forms were tried first, which kept a reserve for every noted copy that still existed, or for the last. Seed 5 of `TestBackups` in `lab/sim` showed that both kept layers after everything had been deleted.
 
