@@ -1,11 +1,15 @@
 """Disasters that do lose commits, each followed by its runbook. `Loss` in the record says which commits may be gone."""
+import contextlib
 import datetime
 import os
+import re
 import shutil
 import signal
 import time
-from client import now
+from client import Agent, Refused, now
 from world import Faults, sh
+
+AT_RISK = "agent_volume_at_risk"
 
 
 class Disasters(Faults):
@@ -152,11 +156,14 @@ class Disasters(Faults):
         self.run.note("Accepting")
         operator.accept_losses()
         self.w.check_listed_chains()
-        self.load_does("checkpoint")
+        self.save_volumes(*resume_flags)
         if "tenants" in self.run.loads:
             self.load_does("check retention")
         operator.resume(*resume_flags)
         self.run.note("Recovered")
+
+    def save_volumes(self, *resume_flags):
+        self.load_does("checkpoint")
 
     def load_does(self, step):
         """Asks a load for a step of the runbook, and waits until it has removed the request."""
@@ -172,6 +179,75 @@ class Disasters(Faults):
         for host in self.run.hosts:
             self.host = host
             self.reboot_host()
+
+
+class HastyOperator(Disasters):
+    """The sandboxes are idle from just before each restore, and the operator tries to resume deletion before saving them."""
+
+    OF_REPLICAS = []
+    OF_DATABASE = []
+
+    def kill_nodes(self):
+        open(self.run.path("no checkpoints"), "w").close()
+        time.sleep(2)  # for the checkpoints that are under way
+        super().kill_nodes()
+
+    def volumes_at_risk(self):
+        """Returns those that the agents name. An agent that does not answer names none."""
+        named = set()
+        for host in self.run.hosts:
+            with contextlib.suppress(Refused):
+                problems = Agent(self.run, host).once("GetAgentStatus", {}).get("problems", [])
+                named |= {re.match(r"volume (\S+):", p["what"])[1] for p in problems if p["kind"] == AT_RISK}
+        return named
+
+    def await_reports(self, limit=60):
+        """Returns the volumes at risk once `status` names every host. One that was frozen since the backup may have none."""
+        t0 = now()
+        while now() < t0 + limit:
+            lines = [line for line in self.w.operator.command("status", "--timeout", "10s").stdout.splitlines() if AT_RISK in line]
+            if all(host in " ".join(lines) for host in self.run.hosts):
+                break
+            time.sleep(2)
+        return self.volumes_at_risk()
+
+    def save_volumes(self, *resume_flags):
+        at_risk = self.await_reports()
+        for fault in (contextlib.nullcontext, self.new_servers, self.frozen_agents, self.new_leaders) if at_risk else ():
+            t0 = now()
+            with fault():
+                done = self.w.operator.command("gc", "resume", "--alarm", "--yes", "--timeout", "8s", *resume_flags)
+            shards = (self.w.status() or {}).get("shards", [])
+            running = [i for i, shard in enumerate(shards) if "collector" in shard and not shard["collector"].get("paused")]
+            self.run.note("HastyResume", t0, code=done.returncode, running=running, at_risk=sorted(at_risk & self.volumes_at_risk()))
+        os.unlink(self.run.path("no checkpoints"))
+        super().save_volumes(*resume_flags)
+
+    @contextlib.contextmanager
+    def new_servers(self):
+        self.time = 0
+        for self.host in self.run.hosts:
+            self.kill_server()
+        yield
+
+    @contextlib.contextmanager
+    def frozen_agents(self):
+        pids = [pid for host in self.run.hosts for pid in self.w.agent_pids(host)]
+        freezing = self.run.spawn(self.frozen, pids, 20)
+        time.sleep(10)
+        yield
+        freezing.join()
+
+    @contextlib.contextmanager
+    def new_leaders(self):
+        """Each node is killed in turn while the agents are cut off, so that no leader has heard from them."""
+        pairs = [(host, node) for host in self.run.hosts for node in self.w.nodes]
+        self.w.cut(pairs)
+        for node in self.w.nodes:
+            self.down([node])
+            self.w.wait_until_well()
+        yield
+        self.w.cut(pairs, on=False)
 
 
 class NewestBackup(Disasters):

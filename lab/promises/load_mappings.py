@@ -15,7 +15,13 @@ MAPPER = """
 import mmap
 import os
 import sys
-mapping = mmap.mmap(os.open(sys.argv[1], os.O_RDWR), 0, mmap.MAP_SHARED)
+mapping = None
+while mapping is None:
+    try:
+        mapping = mmap.mmap(os.open(sys.argv[1], os.O_RDWR), 0, mmap.MAP_SHARED)
+    except ConnectionAbortedError:
+        if "--no-resend" not in sys.argv:
+            raise
 for line in sys.stdin:
     at, data = line.split()
     data = bytes.fromhex(data)
@@ -31,7 +37,9 @@ class Died(Exception):
 class MappingSandbox(Sandbox):
     def map(self):
         self.path = os.path.join(self.volume["path"], "disk")
-        self.mapper = subprocess.Popen([sys.executable, "-c", MAPPER, self.path], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+        run.note("Mapping", volume=self.volume["name"])
+        command = [sys.executable, "-c", MAPPER, self.path, *["--no-resend"] * run.no_resend]
+        self.mapper = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
 
     def unmap(self):
         self.mapper.communicate()

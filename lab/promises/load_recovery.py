@@ -155,7 +155,7 @@ class Survivor(Sandbox):
         drops = []  # threads
         while not over():
             t0 = now()
-            if may_upload() and self.work():
+            if may_upload() and not os.path.exists(run.path("no checkpoints")) and self.work():
                 self.saved_since = t0
             if self.refusal == "not_granted" and os.path.exists(run.path("please checkpoint")):
                 run.spawn(self.extend).join()
