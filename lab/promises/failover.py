@@ -1,4 +1,5 @@
 """PostgreSQL with a synchronous standby, and failovers that keep every acknowledged commit, as docs/how-to/postgres.md demands."""
+import math
 import subprocess
 import time
 from client import now
@@ -26,6 +27,14 @@ class FailoverFaults(Faults):
                 raise RuntimeError(f"{server} never answered {answer} to {statement}")
             time.sleep(0.1)
 
+    def start_standby(self):
+        """The primary can commit nothing until that has caught up, which takes half a minute on a busy disk."""
+        primary, standby = self.w.databases
+        self.w.standby_starts.append([now(), math.inf])
+        self.w.start(standby)
+        self.until(primary, "select sync_state from pg_stat_replication", "quorum")
+        self.w.standby_starts[-1][1] = now()
+
     def rebuild_standby(self):
         primary, standby = self.w.databases
         self.until(primary, "select pg_is_in_recovery()", "f")
@@ -33,8 +42,7 @@ class FailoverFaults(Faults):
         self.sql(primary, "alter system set synchronous_standby_names = 'ANY 1 (walreceiver)'")
         self.sql(primary, "select pg_reload_conf()")
         self.w.copy_database(primary, self.run.path(standby), "--write-recovery-conf")
-        self.w.start(standby)
-        self.until(primary, "select sync_state from pg_stat_replication", "quorum")
+        self.start_standby()
 
     def promote(self):
         """The old primary has no other standby, so it can confirm nothing from now on."""
@@ -69,8 +77,6 @@ class FailoverFaults(Faults):
         self.failover_beside_the_old()
 
     def kill_standby(self):
-        primary, standby = self.w.databases
-        self.w.kill_database(standby)
+        self.w.kill_database(self.w.databases[1])
         time.sleep(self.time)
-        self.w.start(standby)
-        self.until(primary, "select sync_state from pg_stat_replication", "quorum")
+        self.start_standby()
