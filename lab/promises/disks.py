@@ -5,10 +5,9 @@ import fcntl
 import os
 import signal
 import struct
-import threading
 import time
 from client import now
-from retention import be_pruned
+from retention import PatientFaults
 from world import Faults, send, sh
 
 EXT4_IOC_SHUTDOWN, WITHOUT_FLUSHING_THE_JOURNAL = 0x8004587D, 2
@@ -152,7 +151,7 @@ class DiskFaults(Faults):
         self.fill_disks([self.host])
 
 
-class SyncFaults(DiskFaults):
+class SyncFaults(PatientFaults, DiskFaults):
     """Only some syncs fail, and the power is cut soon afterwards, so that whatever was confirmed without a sync is lost. Hosts lose power too.
 
     The program must be tidemark-lab, which reads the share of its syncs that fail from a file beside its configuration."""
@@ -163,35 +162,8 @@ class SyncFaults(DiskFaults):
     @staticmethod
     def prepare(world):
         DiskFaults.prepare(world)
-        world.patient_faults = 0
-        world.may_begin = threading.Event()
-        world.may_begin.set()
+        PatientFaults.prepare(world)
         set_failing_syncs(world.run, ["store", *world.nodes], 0)
-
-    @staticmethod
-    def prolong(world, storm):
-        """Most of these faults pause deletion, and the next begins as soon as it has resumed. So some more follow that wait for the rule."""
-        world.patient_faults = 7
-        while world.patient_faults and world.run.going() and storm.is_alive():
-            time.sleep(0.2)
-
-    def inflict(self, kind):
-        patient = self.series == "nodes" and self.w.patient_faults
-        if patient:
-            self.wait_for_the_rule()
-        self.w.may_begin.wait()
-        super().inflict(kind)
-        if patient:
-            self.w.patient_faults -= 1
-
-    def wait_for_the_rule(self, limit=90):
-        """No fault of the other series begins meanwhile."""
-        self.w.may_begin.clear()
-        if self.w.wait_until_well():
-            t0, pruning = now(), self.run.spawn(be_pruned, self.w.admin)
-            pruning.join(limit)
-            self.w.waited(t0, "the rule to delete between two faults", not pruning.is_alive())
-        self.w.may_begin.set()
 
     def fail_syncs(self, names):
         for name in names:

@@ -3,10 +3,11 @@ import math
 import subprocess
 import time
 from client import now
-from world import AS_POSTGRES, Faults
+from retention import PatientFaults
+from world import AS_POSTGRES
 
 
-class FailoverFaults(Faults):
+class FailoverFaults(PatientFaults):
     """The two servers take turns as the primary. The old one is rebuilt as the standby of the new one."""
 
     OF_NODES = "kill freeze isolate failover failover failover_beside_the_old failover_beside_the_old failover_from_read_only failover_with_a_kill kill_standby".split()
@@ -14,6 +15,7 @@ class FailoverFaults(Faults):
 
     @staticmethod
     def prepare(world):
+        PatientFaults.prepare(world)
         FailoverFaults(world, "setup").rebuild_standby()
 
     def sql(self, server, statement):

@@ -1,4 +1,5 @@
 """Faults that wait for a retention rule, which shows that they do not starve it."""
+import threading
 import time
 from client import now, token
 from host import Host
@@ -18,6 +19,40 @@ def be_pruned(client):
         parent = made["head"]
     while len(client.look("keep", line)) > 2:
         time.sleep(0.5)
+
+
+class PatientFaults(Faults):
+    """For faults that follow each other so closely that the rule hardly gets its turn. After the usual time, some more follow that wait for it."""
+
+    @staticmethod
+    def prepare(world):
+        world.patient_faults = 0
+        world.may_begin = threading.Event()
+        world.may_begin.set()
+
+    @staticmethod
+    def prolong(world, storm):
+        world.patient_faults = 7
+        while world.patient_faults and world.run.going() and storm.is_alive():
+            time.sleep(0.2)
+
+    def inflict(self, kind):
+        patient = self.series == "nodes" and self.w.patient_faults
+        if patient:
+            self.wait_for_the_rule()
+        self.w.may_begin.wait()
+        super().inflict(kind)
+        if patient:
+            self.w.patient_faults -= 1
+
+    def wait_for_the_rule(self, limit=90):
+        """No fault of the other series begins meanwhile."""
+        self.w.may_begin.clear()
+        if self.w.wait_until_well():
+            t0, pruning = now(), self.run.spawn(be_pruned, self.w.admin)
+            pruning.join(limit)
+            self.w.waited(t0, "the rule to delete between two faults", not pruning.is_alive())
+        self.w.may_begin.set()
 
 
 class RuleFaults(Faults):
