@@ -44,6 +44,31 @@ func TestACommandThatARestoreInterruptsDoesNotCallItsSnapshotGone(t *testing.T) 
 	w.cli(3, "squash", original.Id)
 }
 
+// Code 4 tells a script not to ask again. A change whose beginning a restore has lost is refused, but the next one is not.
+func TestAChangeThatARestoreInterruptsCanBeAskedForAgain(t *testing.T) {
+	t.Parallel()
+	var beforeSetting atomic.Pointer[func()]
+	w := startIntercepted(t, func(w http.ResponseWriter, r *http.Request, node http.Handler) {
+		if strings.HasSuffix(r.URL.Path, "/SetName") {
+			if f := beforeSetting.Swap(nil); f != nil {
+				(*f)()
+			}
+		}
+		node.ServeHTTP(w, r)
+	})
+	first := w.pushText("", "1").Id
+	second := w.pushText(first, "2").Id
+	w.cli(0, "name", "set", "app:main", first)
+	backup := w.cli(0, "backup", "take")
+	restore := func() {
+		w.restoreFrom(backup)
+		time.Sleep(time.Second) // The SDK sends a change again by itself only if it is refused at once.
+	}
+	beforeSetting.Store(&restore)
+	w.wantText(w.cli(1, "name", "set", "app:main", second), "run it again")
+	w.cli(0, "name", "set", "app:main", second)
+}
+
 // A forced start may lose a push's new layer, and keep its holder and its parent.
 func TestAPushWhoseLayerIsLostDoesNotCallItsParentGone(t *testing.T) {
 	t.Parallel()

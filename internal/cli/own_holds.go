@@ -77,8 +77,14 @@ func lacksHolder(err error) bool {
 	return errors.Is(err, api.NotFound) && strings.Contains(err.Error(), schema.UnknownHolder.Error())
 }
 
-// interrupted explains a refusal that is about something of the run's own. It hides the reason,
-// whose exit code would say that what the user has named does not exist.
+// isOvertaken reports whether a node has refused a setting because another may have come after it.
+// That is also the answer if a recovery has lost the beginning of the change.
+func isOvertaken(err error) bool {
+	return errors.Is(err, api.TokenExpired) && strings.Contains(err.Error(), schema.Overtaken.Error())
+}
+
+// interrupted explains a refusal that is about something of the run's own. It hides the reason, whose exit
+// code would say that what the user has named does not exist, or that asking again will not help.
 func interrupted(refusal error) error {
 	return fmt.Errorf("%v; if a restore or a forced start has interrupted the command, run it again", refusal)
 }

@@ -64,7 +64,7 @@ func newRemote(cmd *cobra.Command, timeout time.Duration, run func(ctx context.C
 		if errors.Is(err, api.Unauthenticated) && strings.HasPrefix(r.nodes[0], "https:") {
 			err = r.adviseOnCredentials(err)
 		}
-		if r.journal != nil && lacksHolder(err) {
+		if r.journal != nil && lacksHolder(err) || isOvertaken(err) {
 			err = interrupted(err)
 		}
 		// Close the client even after Ctrl-C, so that an interrupted request leaves no hold.
