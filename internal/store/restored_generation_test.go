@@ -102,6 +102,22 @@ func TestAShardIsFoundedOnlyInTheClustersInWhichItHasServed(t *testing.T) {
 	want("the old cluster after the second restore", old, 2)
 }
 
+// The disks of such a cluster have that name, so with any other an upgrade would refuse them.
+func TestAClusterThatAnEarlierVersionRestoredKeepsItsName(t *testing.T) {
+	bucket := newMemoryBucket()
+	old := NewLayers(found(t, bucket), []Bucket{bucket})
+	if err := cmp.Or(old.Check(t.Context()), old.Supersede(t.Context(), Restore{Founders: founders})); err != nil {
+		t.Fatal(err)
+	}
+	restored, _, err := Find(t.Context(), []Bucket{bucket})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if want := old.Cluster() + ".1"; restored.Cluster() != want {
+		t.Errorf("the cluster is called %s, want %s", restored.Cluster(), want)
+	}
+}
+
 // An earlier version has claimed no attempt, and the old cluster may have replaced all the records of its cluster.
 func TestARestoreAfterAnUndoneOneIsAnotherCluster(t *testing.T) {
 	for _, trace := range []string{"claim", "record", "nothing"} {

@@ -218,6 +218,20 @@ func TestFilesThatWereSetAsideOutliveAForcedStart(t *testing.T) {
 	removed.awaitGivenUp()
 }
 
+// Files whose log is no later than the survivor's do not stop the start, so their node may run all along.
+func TestFilesThatWereSetAsideOutliveAForcedStartThatTheirNodeSees(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 1, 3)
+	removed, old, joiner := removeWhileDown(c)
+	c.must(os.RemoveAll(removed.replicaPath()))
+	c.must(os.CopyFS(filepath.Join(removed.dir, "shard-0", "aside"), os.DirFS(old.replicaPath())))
+	c.must(os.RemoveAll(filepath.Join(joiner.dir, "shard-0")))
+	c.start(old, joiner, removed)
+	c.forceFrom(old)
+	c.want(0, "k", "old")
+	removed.awaitGivenUp()
+}
+
 // replicaPath returns the directory of a stopped node's replica of shard 0.
 func (n *testNode) replicaPath() string {
 	n.c.Helper()
