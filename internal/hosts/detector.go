@@ -75,14 +75,12 @@ func (w *Detector) Heartbeat(ctx context.Context, req *api.HeartbeatRequest) (*a
 	}
 	reply := &api.HeartbeatResponse{IntervalMs: w.interval.Milliseconds()}
 	atRisk := slices.Contains(req.Problems, atRiskKind)
-	// A command may send heartbeats while the agent is stopped. One with no sender may be an agent of an earlier version.
-	isBystander := !req.Agent && req.Sender != 0
 	view := w.arbiter.Committed()
 	if row, watched := view.Watched(holder.Number); watched && view.KnowsAs([]byte(view.State().Secret), holder) {
 		// A node that may no longer be the leader must not accept heartbeats that the real leader
 		// needs. So it goes through the arbiter, which will tell it if it has been replaced.
 		if leads := w.hear(holder.Number, req.Problems); leads && row.SuspectSince == 0 && !row.AtRisk && !atRisk &&
-			(isBystander || view.Has(schema.AgentKey(holder.Number)) == req.Agent) {
+			(!req.Agent || slices.Contains(view.Agents(holder.Number), req.Sender)) {
 			reply.RollCall = w.takeRollCall(holder.Number, req)
 			return reply, nil
 		}
@@ -91,8 +89,8 @@ func (w *Detector) Heartbeat(ctx context.Context, req *api.HeartbeatRequest) (*a
 		err := registry.Heard(tx, holder)
 		if err == nil {
 			registry.NoteRisk(tx, holder.Number, schema.Beat{Sender: req.Sender, Sequence: req.Sequence}, atRisk)
-			if !isBystander {
-				registry.NoteAgent(tx, holder.Number, req.Agent)
+			if req.Agent {
+				registry.NoteAgent(tx, holder.Number, req.Sender)
 			}
 			w.hear(holder.Number, req.Problems)
 			reply.RollCall = w.takeRollCall(holder.Number, req)

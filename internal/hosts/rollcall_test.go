@@ -1,14 +1,19 @@
 package hosts
 
 import (
+	"fmt"
+	"regexp"
 	"testing"
 	"time"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/arbiter"
 	"github.com/tidemark/tidemark/internal/catalog/registry"
-	"github.com/tidemark/tidemark/lab/knownbug"
 )
+
+func withoutDetails(hosts string) string {
+	return regexp.MustCompile(` \(.*?\)`).ReplaceAllString(hosts, "")
+}
 
 func TestARollCallWaitsForEveryAgentThatIsNotFenced(t *testing.T) {
 	f := newFleet(t, 4)
@@ -22,7 +27,7 @@ func TestARollCallWaitsForEveryAgentThatIsNotFenced(t *testing.T) {
 		t.Helper()
 		got, err := f.watch.UncheckedHosts([]uint64{1, version})
 		f.check(err)
-		f.same(got, hosts)
+		f.same(withoutDetails(got), hosts)
 	}
 	beat(0, 0)
 	beat(1, 0)
@@ -50,11 +55,6 @@ func TestARollCallWaitsForEveryAgentThatIsNotFenced(t *testing.T) {
 	want(2, `"h0"`)
 	beat(0, third)
 	want(2, "")
-
-	// An agent that goes back to an earlier version would never answer.
-	want(3, `"h0"`)
-	f.report(0)
-	want(3, "")
 }
 
 func (f *fleet) send(req *api.HeartbeatRequest) (rollCall uint64) {
@@ -70,22 +70,30 @@ func (f *fleet) unchecked() string {
 	return hosts
 }
 
-// The guide for hosts has a command send heartbeats while an agent is stopped.
+// The guide for hosts has a command send heartbeats while an agent is stopped. One of an earlier version names no sender.
 func TestARollCallWaitsForAnAgentWhileACommandSendsItsHeartbeats(t *testing.T) {
-	f := newFleet(t, 1)
-	f.send(&api.HeartbeatRequest{Agent: true, Sender: 1})
-	f.send(&api.HeartbeatRequest{Sender: 2})
-	f.same(f.unchecked(), `"h0"`)
+	for _, sender := range []uint64{2, 0} {
+		f := newFleet(t, 1)
+		f.send(&api.HeartbeatRequest{Agent: true, Sender: 1})
+		f.send(&api.HeartbeatRequest{Sender: sender})
+		f.same(withoutDetails(f.unchecked()), `"h0"`)
+	}
 }
 
 func TestARollCallWaitsForASilentAgentThatSharesItsHolder(t *testing.T) {
-	bug := knownbug.Open(t, "unknown-silent-agent")
 	f := newFleet(t, 1)
 	f.send(&api.HeartbeatRequest{Agent: true, Sender: 1})
-	f.same(f.unchecked(), `"h0"`)
+	f.same(withoutDetails(f.unchecked()), `"h0"`)
 	rollCall := f.send(&api.HeartbeatRequest{Agent: true, Sender: 2})
 	f.send(&api.HeartbeatRequest{Agent: true, Sender: 2, RollCall: rollCall})
-	if f.unchecked() == "" {
-		bug.Errorf("one agent has answered for another")
-	}
+	f.same(f.unchecked(), `"h0" (1 of its 2 agents)`) // the holder lives, so it is not offered for a fence
+	f.send(&api.HeartbeatRequest{Agent: true, Sender: 1, RollCall: rollCall})
+	f.same(f.unchecked(), "")
+}
+
+// The host may be running under a later holder, which must not be the one that is fenced.
+func TestARollCallNamesTheHolderThatItWaitsFor(t *testing.T) {
+	f := newFleet(t, 1)
+	f.send(&api.HeartbeatRequest{Agent: true, Sender: 1})
+	f.same(f.unchecked(), fmt.Sprintf(`"h0" (holder %s)`, f.holders[0]))
 }

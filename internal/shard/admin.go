@@ -110,7 +110,7 @@ func (s *Shard) allWhole(ctx context.Context, req *api.ResumeCollectorRequest) e
 	}
 	if roll.UncheckedHosts != "" {
 		return api.Errorf(api.Unavailable, "deletion could destroy volumes on %s, whose agents have not checked them since the recovery; "+
-			"bring those agents back and run this again, or fence the hosts that are off for good, or give their volumes up with gc resume --abandon-volumes", roll.UncheckedHosts)
+			"bring those agents back, upgraded, and run this again, or fence those holders that can run no VM any more, or give their volumes up with gc resume --abandon-volumes", roll.UncheckedHosts)
 	}
 	return nil
 }

@@ -27,6 +27,16 @@ A node also used to delete `aside` when it set a second replica aside. While the
 
 `TestFilesThatWereSetAsideOutliveAForcedStart` now starts their node after the forced start, which would otherwise be refused.
 
+## Review of the changed tests
+
+Somebody who did not write the fix has read them.
+
+- `TestFilesThatWereSetAsideOutliveAForcedStart` had to change, but **it no longer covered a node that runs during the forced start.** That can still happen if its files are no later than the survivor's.
+  `TestFilesThatWereSetAsideOutliveAForcedStartThatTheirNodeSees` now covers it.
+- `TestAForcedStartCanBeginFromFilesThatWereSetAside`, which was expected to fail, is as strict. It demands the same value, fails at once if the start is forced from the older log, and does only what the refusal says.
+
+The procedure also kept the snapshot on real processes, with `kill -9` as the stop, and with the older log on a node of the previous version.
+
 ## Limits
 
-A node that is down or runs an earlier version is not asked. Files whose log cannot be read are named in the plan, and do not stop the start.
+A node that is down or runs an earlier version is not asked. So the refusal says to wait for the restarted node, which it [did not at first](a-refused-forced-start-was-repeated-too-soon.md). Files whose log cannot be read are named in the plan, and do not stop the start.

@@ -19,6 +19,11 @@ Such a restore has claimed no [attempt](a-second-restore-accepted-the-undone-clu
 
 A restore no longer looks for traces. It claims attempts from 1, and leaves 0 to earlier versions. Clusters that are already restored keep their names.
 
+## Review of the changed test
+
+Somebody who did not write the fix has read it. It is right to drop the demand that a first restore takes attempt 0, since that was the bug, and the test is stricter about the undone cluster.
+But **that demand was also the only check of the name of a cluster with attempt 0,** which upgraded nodes must keep. `TestAClusterThatAnEarlierVersionRestoredKeepsItsName` now checks it.
+
 ## Limits
 
 Nodes from before attempts cannot be kept from starting after this version's restore. They take attempt 0, so after an upgrade their directories are refused like an undone cluster's. Nothing is deleted.

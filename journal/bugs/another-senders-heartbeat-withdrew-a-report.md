@@ -19,7 +19,7 @@ Shard 0 [stored one bit](gc-resume-forgot-a-volume-at-risk.md) for each holder, 
 
 An agent names itself in its heartbeats with a random number from its state directory, and numbers them by the time since the boot.
 Shard 0 keeps each sender's last report, and only a later heartbeat of that sender ends it.
-`tidemark heartbeat` and the Go SDK name themselves too, so their heartbeats do not excuse a stopped agent from [the roll call](gc-resume-did-not-wait-for-a-silent-agent.md).
+The roll call [tells senders apart](another-senders-heartbeat-excused-a-silent-agent.md) too.
 
 ## Limits
 

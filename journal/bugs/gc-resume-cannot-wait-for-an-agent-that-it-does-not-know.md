@@ -2,7 +2,7 @@
 
 - **Bugs:** unknown-silent-agent
 - **Status:** open
-- **Tests:** `TestDeletionWaitsForASilentAgentThatIsYoungerThanTheBackup` in `internal/agent`, `TestARollCallWaitsForASilentAgentThatSharesItsHolder` in `internal/hosts`
+- **Tests:** `TestDeletionWaitsForASilentAgentThatIsYoungerThanTheBackup` in `internal/agent`
 - **Cost:** A loss of the volumes on a host that the recovered catalog does not know as an agent's, if that agent is silent until an operator has resumed deletion.
 - **Found by:** the engineer who made `gc resume` wait for silent agents
 
@@ -21,6 +21,3 @@ For the rest, nothing in the catalog or the bucket differs from a cluster that n
 
 Not tried: a list of agents in the bucket, written before an agent may open a volume. That is a new format, would make registering depend on the store, and needs a way to fence a host that has no holder.
 Until then, the runbook has the operator compare `tidemark holders` with their own list of hosts.
-
-Two agents with one name on one machine have one holder, so either answers the roll call for both. A report that the other [has made stands](another-senders-heartbeat-withdrew-a-report.md), but nothing waits for one that is silent all along.
-Storing every sender of a holder would mend that. It was not done, because a state directory that was thrown away would then hold up every later `gc resume`, and no fence could end that while the machine runs.

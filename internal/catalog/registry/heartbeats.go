@@ -32,8 +32,8 @@ func Heard(tx *catalog.Tx, holder ids.Holder) error {
 	return nil
 }
 
-// maxReports bounds how many senders are told apart for one holder, so that a hostile host cannot grow its row.
-const maxReports = 64
+// maxSenders bounds how many senders are told apart for one holder, so that a hostile host cannot grow its rows.
+const maxSenders = 64
 
 // NoteRisk records whether a heartbeat of a watched holder reports a volume that deletion could destroy.
 // A report stands until a later heartbeat of its sender lacks it. Any heartbeat ends one that has no sender.
@@ -48,7 +48,7 @@ func NoteRisk(tx *catalog.Tx, holder uint32, beat schema.Beat, atRisk bool) {
 	}
 	risks.Reports = slices.DeleteFunc(risks.Reports, func(r schema.Beat) bool { return r.Sender == beat.Sender && r.Sequence < beat.Sequence })
 	isOvertaken := slices.ContainsFunc(risks.Reports, func(r schema.Beat) bool { return r.Sender == beat.Sender })
-	if atRisk && beat.Sender != 0 && !isOvertaken && len(risks.Reports) < maxReports {
+	if atRisk && beat.Sender != 0 && !isOvertaken && len(risks.Reports) < maxSenders {
 		risks.Reports = append(risks.Reports, beat)
 	}
 	w.AtRisk = atRisk || len(risks.Reports) > 0
@@ -60,14 +60,10 @@ func NoteRisk(tx *catalog.Tx, holder uint32, beat schema.Beat, atRisk bool) {
 	}
 }
 
-// NoteAgent records whether a holder's heartbeats come from an agent that answers roll calls.
-func NoteAgent(tx *catalog.Tx, holder uint32, isAgent bool) {
-	switch k := schema.AgentKey(holder); {
-	case tx.Has(k) == isAgent:
-	case isAgent:
-		tx.PutKey(k)
-	default:
-		tx.DeleteRow(k)
+// NoteAgent records that one sender of a holder's heartbeats is an agent, which answers roll calls.
+func NoteAgent(tx *catalog.Tx, holder uint32, sender uint64) {
+	if senders := tx.Agents(holder); !slices.Contains(senders, sender) && len(senders) < maxSenders {
+		tx.PutRow(schema.AgentKey(holder), &schema.Agents{Senders: append(senders, sender)})
 	}
 }
 

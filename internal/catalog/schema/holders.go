@@ -119,6 +119,22 @@ func (r *Risks) fields(c *codec) {
 	})
 }
 
+// Agents has the senders of a holder's heartbeats that have said that they are agents. Only a fence ends it.
+type Agents struct {
+	Senders []uint64
+}
+
+func (a *Agents) fields(c *codec) {
+	list(c, &a.Senders, func(sender *uint64, c *codec) { number(c, sender) })
+}
+
+// Agents returns the senders that are a holder's agents.
+func (v *View) Agents(holder uint32) []uint64 {
+	var a Agents
+	v.Get(AgentKey(holder), &a)
+	return a.Senders
+}
+
 // Unwatch forgets all that a holder's heartbeats have said.
 func (tx *Tx) Unwatch(holder uint32) {
 	tx.DeleteRow(WatchedKey(holder))

@@ -78,7 +78,7 @@ const (
 	TableTagging = 'Z' // one row, once a holder has had a tag
 	TableDriving = 'F' // fenced holder that some shard may not yet refuse
 	TableWatched = 'W' // holder → Watched
-	TableAgent   = 'j' // holder whose heartbeats are an agent's; unlike its watch, this outlasts a recovery
+	TableAgent   = 'j' // holder → Agents; unlike its watch, this outlasts a recovery
 	TableRisks   = 'D' // holder → Risks
 	TableName    = 'N' // name, 0 → Name
 	TableNamed   = 'S' // shard and serial of a snapshot, one of its names, 0 → Copy, if the snapshot is one
@@ -211,7 +211,7 @@ func LabelKey(namespace string, l Label) Key {
 func WatchedKey(holder uint32) Key { return Table(TableWatched).Holder(holder) }
 func RisksKey(holder uint32) Key   { return Table(TableRisks).Holder(holder) }
 
-// AgentKey returns the key that marks a holder as an agent's.
+// AgentKey returns the key of a holder's Agents.
 func AgentKey(holder uint32) Key   { return Table(TableAgent).Holder(holder) }
 func NameKey(name string) Key      { return Table(TableName).Text(name) }
 func NamedKey(s ids.Snapshot) Key  { return Table(TableNamed).Shard(s.Shard).Serial(s.Serial) }

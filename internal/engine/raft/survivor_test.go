@@ -306,6 +306,9 @@ func (c *testCluster) awaitRefusal(keeper *testNode) (refusal error) {
 func (n *testNode) bringBack(refusal error) {
 	n.c.Helper()
 	names := regexp.MustCompile(`rename (\S+) to (\S+),`).FindStringSubmatch(refusal.Error())
+	if !strings.Contains(refusal.Error(), "confirm only a start from that node") {
+		n.c.Errorf("an operator could force the start before the node is back: %v", refusal)
+	}
 	n.stop()
 	n.c.must(os.Rename(names[1], names[2]))
 	n.start()

@@ -37,7 +37,8 @@ func (o Override) CheckSetAside() error {
 		return nil
 	}
 	return fmt.Errorf("%s has set aside a later log than any replica in reach has, so nothing was forced. "+
-		"To start from it, stop that node, rename %s to %s, start the node, and run this again. "+
+		"To start from it, stop that node, rename %s to %s, and start the node. Once it answers in tidemark status, "+
+		"run this again without --yes, and confirm only a start from that node. "+
 		"To give up its writes instead, move it out of %s",
 		best.URL, best.Dir, best.BringBackAs, filepath.Dir(best.Dir))
 }
