@@ -362,12 +362,14 @@ func returnWithOldVolume(c *testCluster) (removed, old, joiner *testNode) {
 	c.must(os.RemoveAll(filepath.Join(removed.dir, "shard-0")))
 	third := c.nodes[2]
 	c.start(c.nodes...)
-	for url, state := range map[string]cluster.NodeState{removed.url: cluster.InService, third.url: cluster.Removed} {
+	order := func(n *testNode, state cluster.NodeState) {
 		c.eventually(func() error {
-			_, err := joiner.engine.Load().SetNodeState(c.Context(), url, state)
+			_, err := joiner.engine.Load().SetNodeState(c.Context(), n.url, state)
 			return err
 		})
 	}
+	order(removed, cluster.InService) // until then, there are too few nodes to remove another
+	order(third, cluster.Removed)
 	removed.awaitRow("k", "acknowledged")
 	c.awaitBalance(3)
 	c.awaitStored(removed, old, joiner)
