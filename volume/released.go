@@ -9,10 +9,13 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
+	"time"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/base/clock"
 )
 
 const (
@@ -96,8 +99,12 @@ func (h *holds) noteRelease(hold string) {
 }
 
 // releaseReturned releases again the holds that the catalog has brought back. It saves itself the search for those that are in use.
-func (h *holds) releaseReturned(ctx context.Context, inUse map[string]bool) error {
-	host := h.host.Load()
+//
+// If the catalog has lost a volume's last checkpoints, only such a hold still shows that the volume is open, so
+// that retention keeps the checkpoint that is left. So the releases wait until each volume at risk is saved or closed.
+func (m *Manager) releaseReturned(ctx context.Context, inUse map[string]bool) error {
+	host := m.holds.host.Load()
+	var returned []string
 	for hold, err := range host.Holds(ctx) {
 		if err != nil {
 			return err
@@ -105,13 +112,37 @@ func (h *holds) releaseReturned(ctx context.Context, inUse map[string]bool) erro
 		if inUse[hold.Id] {
 			continue
 		}
-		released, err := h.released.has(hold.Id)
-		if released {
-			_, err = host.Client().Raw().Release(ctx, &api.ReleaseRequest{Hold: hold.Id})
-		}
+		released, err := m.holds.released.has(hold.Id)
 		if err != nil {
+			return err
+		}
+		if released {
+			returned = append(returned, hold.Id)
+		}
+	}
+	for len(returned) > 0 && !m.holdsAllVolumes(ctx) {
+		if !clock.Sleep(ctx, time.Second) {
+			return ctx.Err()
+		}
+	}
+	for _, hold := range returned {
+		if _, err := host.Client().Raw().Release(ctx, &api.ReleaseRequest{Hold: hold}); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// holdsAllVolumes reports whether the catalog confirms a hold on the last checkpoint of each volume.
+func (m *Manager) holdsAllVolumes(ctx context.Context) bool {
+	var bases []*chain
+	for _, v := range m.Volumes() {
+		v.mu.Lock()
+		if v.base != nil && v.base.depth() > 0 {
+			bases = append(bases, v.base)
+		}
+		v.mu.Unlock()
+	}
+	unconfirmed := func(c *chain) bool { return c.awaitProof(ctx) != nil }
+	return !slices.ContainsFunc(bases, (*chain).atRisk) && !slices.ContainsFunc(bases, unconfirmed)
 }

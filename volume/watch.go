@@ -83,7 +83,7 @@ func (m *Manager) checkHolds() {
 	m.tasks.start(func() {
 		ctx, cancel := context.WithTimeout(m.tasks.ctx, defaultCheckEvery)
 		defer cancel()
-		_ = m.holds.releaseReturned(ctx, inUse) // the next check tries again
+		_ = m.releaseReturned(ctx, inUse) // the next check tries again
 	})
 }
 

@@ -443,6 +443,30 @@ func TestAnAgentReleasesTheHoldsThatARestoreBringsBack(t *testing.T) {
 	}
 }
 
+// A restore loses a volume's last checkpoint, and brings back its hold on the one before. Only that hold says that the volume is open.
+func TestAVolumeStaysOpenIfARestoreLosesItsLastCheckpoint(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.startHost()
+	content := files{"disk": noise(2 * page)}
+	h.open("vm", w.push(content))
+	w.writeAt(h.Path("vm", "disk"), content["disk"], noise(page), 0)
+	left := h.checkpoint("vm")
+	backup := w.backUp()
+	w.writeAt(h.Path("vm", "disk"), slices.Clone(content["disk"]), noise(page), page)
+	h.checkpoint("vm")
+
+	w.restore(backup)
+	h.awaitProblem("agent_volume_at_risk")
+	time.Sleep(3 * time.Second) // for the agent to find the hold, and for the push to begin clearly after that
+	w.push(files{"disk": noise(page)})
+	h.close("vm")
+	w.eventually("the hold is released again", func() bool { return w.holds(h.Status().Holder) == 0 })
+	w.run("gc", "accept-loss", "--yes")
+	w.run("gc", "resume", "--restored", "--yes")
+	w.run("prune", "--keep-last", "1", "--yes")
+	w.wantSnapshot(left, content)
+}
+
 // However many holds a busy agent has released since the backup, it releases the first one again.
 func TestAnAgentReleasesAHoldThatComesBackFromLongAgo(t *testing.T) {
 	w := newWorld(t, 1)

@@ -71,6 +71,11 @@ func describeWriterHere(view *schema.View, req *api.LookUpAgeRequest, reply *api
 		reply.WriterOpen = true
 		reply.WriterHead = cmp.Or(reply.WriterHead, req.Id)
 	}
+	// A shard that has gone back in time may have lost the writer's arrival. The resume waits until such volumes are saved or given up.
+	isSearch := req.Writer != "" && req.HolderNumber == 0
+	if isSearch && reply.WriterHead == "" && view.State().Recovery.NotResumed() {
+		reply.WriterOpen = true
+	}
 }
 
 // noteReplacement must come before a snapshot is deleted in favour of a copy, which may be on another shard.

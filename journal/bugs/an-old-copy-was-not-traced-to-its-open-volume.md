@@ -22,6 +22,8 @@ Its writer becomes a successor of the copy, as in any other search. A close that
 The new test also showed that an older snapshot of the same publisher could pass for the last of a writer of format 8, so that opening it counted as a resume. It no longer can.
 
 `TestACopyFromBeforeTheUpgradeIsKeptForAWhile` left its volume open, and wanted the copy to go after the week, which was this bug. It now closes the volume first, and its assertions are the same.
+A second engineer checked that change. The old test contradicted the guarantee for open volumes. The new one is as strict: the copy must stay within the week with nothing else to keep it, and must go afterwards.
+The open volume is now the case `StaysOpen`, and `TestASquashDuringTheUpgradeClosesNoVolume` has it within the week.
 
 ## Limits
 

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/recovery"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
 )
@@ -57,6 +59,29 @@ func TestAnOpenWriterKeepsItsCheckpointIfItHasNoneOnItsNewShard(t *testing.T) {
 	s.remove(s.b.saveOn(s.nodes[2], true))
 	s.wantLast(1, s.x)
 	s.wantLast(1, s.x, s.open("a", s.first).save())
+}
+
+// A forced start loses a volume's move, so no shard has its hold. It counts as open until an operator has resumed that shard.
+func TestAVolumeStaysOpenWhileAShardMayHaveLostIt(t *testing.T) {
+	for _, previousVersion := range []bool{false, true} {
+		s := moveSandboxAmong(t, 3, previousVersion)
+		lossy := s.nodes[2]
+		old := lossy.rows.Copy()
+		s.b.saveOn(lossy, true)
+		s.reportMoves()
+		lossy.forceStart(old, 1)
+		s.listWriters()
+		a := s.open("a", s.first)
+		y := a.saveOn(s.nodes[1], false)
+		s.wantLast(1, s.x, y)
+		lossy.do(func(tx *catalog.Tx) {
+			must(0, recovery.End(tx, false))
+			recovery.Resume(tx)
+		})
+		s.wantLast(1, s.x, y)
+		a.close()
+		s.wantLast(1, s.open("c", s.first).save())
+	}
 }
 
 // The same holds if its checkpoint on the new shard stays, but is outside the rule by its expiry or its labels.
