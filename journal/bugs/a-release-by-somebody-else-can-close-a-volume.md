@@ -8,11 +8,13 @@
 
 ## How it showed
 
-Only in a test. Somebody other than its agent releases an open volume's hold, and a stale host then opens the sandbox again. The volume's checkpoint is displaced in these cases:
+First in a test. Somebody other than its agent releases an open volume's hold, and a stale host then opens the sandbox again. The volume's checkpoint is displaced in these cases:
 
 1. The release does not set `by_operator`, or the volume has named no writer, and the agent has not yet taken another hold.
 2. The agent takes no other hold for ten minutes, as when it is stopped or cut off.
 3. The volume's last checkpoint is squashed or deleted, the ten minutes are over, and the volume has made no other. By reading, the same goes for its earlier checkpoints on other shards.
+4. The hold's shard is led by an earlier version, which ignores `by_operator`. A tester saw this with real nodes.
+5. The volume's last checkpoint is from before the upgrade, and is deleted. Nothing then says that its writer has named itself, so it is the first case.
 
 ## What caused it
 

@@ -107,6 +107,12 @@ func TestAVolumeStaysOpenWhoeverEndsItsHold(t *testing.T) {
 	for name, play := range map[string]func(*movedSandbox){
 		"the release does not say that it is an operator's": func(s *movedSandbox) { s.release(s.b.baseBy) },
 		"the agent is away for long":                        func(s *movedSandbox) { s.takeAway(s.b.baseBy); s.pass(time.Hour) },
+		"the last checkpoint was deleted before the upgrade": func(s *movedSandbox) {
+			s.remove(s.b.save())
+			s.reportMoves()
+			s.rewriteIn(9)
+			s.takeAway(s.b.baseBy)
+		},
 		"the checkpoint is squashed, and the agent pins its layer again": func(s *movedSandbox) {
 			s.x = s.squash(s.x, 0)
 			s.takeAway(s.b.baseBy)
