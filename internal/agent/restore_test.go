@@ -454,10 +454,14 @@ func TestAVolumeStaysOpenIfARestoreLosesItsLastCheckpoint(t *testing.T) {
 	backup := w.backUp()
 	w.writeAt(h.Path("vm", "disk"), slices.Clone(content["disk"]), noise(page), page)
 	h.checkpoint("vm")
+	w.eventually("the hold on the one before is released", func() bool { return !h.isHolding(left) })
 
 	w.restore(backup)
 	h.awaitProblem("agent_volume_at_risk")
 	time.Sleep(3 * time.Second) // for the agent to find the hold, and for the push to begin clearly after that
+	if !h.isHolding(left) {
+		t.Error("the agent has released the hold that came back, while its volume is at risk")
+	}
 	w.push(files{"disk": noise(page)})
 	h.close("vm")
 	w.eventually("the hold is released again", func() bool { return w.holds(h.Status().Holder) == 0 })

@@ -3,7 +3,7 @@
 - **Bugs:** returned-hold-closes, lost-move-closes
 - **Status:** fixed
 - **Tests:** `TestAVolumeStaysOpenIfARestoreLosesItsLastCheckpoint` in `internal/agent`; `TestAVolumeStaysOpenWhileAShardMayHaveLostIt` in `internal/tenancy/retention`
-- **Cost:** The holds that a recovery has brought back stay while any volume of their host is at risk; a volume that has left a shard, and that no shard has, keeps its checkpoints there until every shard is resumed.
+- **Cost:** The holds that a recovery has brought back stay while any volume of their host is at risk, and up to four minutes longer if its agent restarts meanwhile; a volume that has left a shard, and that no shard has, keeps its checkpoints there until every shard is resumed.
 - **Found by:** a tester of the fixes to retention for open volumes
 
 ## How it showed
@@ -25,5 +25,5 @@ A volume is known to be open by its hold, and that was lost with its checkpoint.
 
 ## Limits
 
-The first fix needs an upgraded agent, and the second an upgraded leader of the shard that has lost commits.
+The first fix [does not stop an older agent, or a release that is already on its way](a-release-can-outlive-the-checkpoint-that-allowed-it.md). The second needs an upgraded leader of the shard that has lost commits.
 In the second case, a volume that an operator gives up with `--abandon-volumes` counts as closed at the first listing after the resume.

@@ -12,6 +12,7 @@ import (
 	"github.com/tidemark/tidemark/internal/catalog/recovery"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 func (c *testCluster) remove(s *api.Snapshot) {
@@ -61,6 +62,32 @@ func TestAnOpenWriterKeepsItsCheckpointIfItHasNoneOnItsNewShard(t *testing.T) {
 	s.wantLast(1, s.x, s.open("a", s.first).save())
 }
 
+// resume is what an operator does after forceStart.
+func (n *testNode) resume() {
+	n.do(func(tx *catalog.Tx) {
+		must(0, recovery.End(tx, false))
+		recovery.Resume(tx)
+	})
+}
+
+// A forced start loses a volume's checkpoint, and the release of the hold on the one before arrives afterwards.
+func TestAVolumeStaysOpenIfAReleaseOutlivesTheCheckpointThatAllowedIt(t *testing.T) {
+	bug := knownbug.Open(t, "release-outlives-checkpoint")
+	s := moveSandbox(t, false)
+	lossy := s.nodes[1]
+	old, held := lossy.rows.Copy(), s.b.baseBy
+	s.b.saveOn(lossy, false)
+	lossy.forceStart(old, 1)
+	s.release(held)
+	s.pass(2 * window)
+	s.open("a", s.first).saveOn(s.nodes[0], false)
+	s.pass(time.Minute)
+	lossy.resume()
+	if !s.keepsLast(s.x) {
+		bug.Errorf("the rule deleted the last checkpoint that the open volume had left")
+	}
+}
+
 // A forced start loses a volume's move, so no shard has its hold. It counts as open until an operator has resumed that shard.
 func TestAVolumeStaysOpenWhileAShardMayHaveLostIt(t *testing.T) {
 	for _, previousVersion := range []bool{false, true} {
@@ -74,10 +101,7 @@ func TestAVolumeStaysOpenWhileAShardMayHaveLostIt(t *testing.T) {
 		a := s.open("a", s.first)
 		y := a.saveOn(s.nodes[1], false)
 		s.wantLast(1, s.x, y)
-		lossy.do(func(tx *catalog.Tx) {
-			must(0, recovery.End(tx, false))
-			recovery.Resume(tx)
-		})
+		lossy.resume()
 		s.wantLast(1, s.x, y)
 		a.close()
 		s.wantLast(1, s.open("c", s.first).save())
