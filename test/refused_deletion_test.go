@@ -116,3 +116,58 @@ func TestADeletionThatIsRefusedAtTheLastMomentLeavesTheNames(t *testing.T) {
 		w.check(err)
 	}
 }
+
+// The names that a refused deletion has removed go to the copy that has the files by then.
+func TestADeletionThatASquashOvertakesLeavesTheNamesOnTheCopy(t *testing.T) {
+	t.Parallel()
+	names := []string{"image:1", "image:2"}
+	for what, c := range map[string]struct {
+		call          string // the squashes come before the nth of these
+		nth, squashes int
+	}{
+		"BetweenTheNames":      {"/SetName", 4, 1}, // the command first points each name at the snapshot that it has already
+		"TwiceBetweenTheNames": {"/SetName", 4, 2},
+		"TwiceAfterTheNames":   {"/DeleteSnapshot", 1, 2},
+	} {
+		t.Run(what, func(t *testing.T) {
+			var calls atomic.Int32
+			var armed atomic.Bool
+			reached, resume := make(chan struct{}), make(chan struct{})
+			w := startIntercepted(t, func(w http.ResponseWriter, r *http.Request, node http.Handler) {
+				if armed.Load() && strings.HasSuffix(r.URL.Path, c.call) && int(calls.Add(1)) == c.nth {
+					close(reached)
+					select {
+					case <-resume:
+					case <-t.Context().Done():
+					}
+				}
+				node.ServeHTTP(w, r)
+			})
+			base := w.cli(0, "push", "disk="+w.file([]byte("base")))
+			id := w.cli(0, "push", "--parent", base, "disk="+w.file([]byte("data")))
+			for _, name := range names {
+				w.check(w.sdk.MoveName(w.ctx, name, "", id))
+			}
+			armed.Store(true)
+			rm := w.command(localtest.Binary(w), "rm", "--yes", "--named", id)
+			w.check(rm.Start())
+			select {
+			case <-reached:
+			case <-w.ctx.Done():
+				t.Fatal("the command has not removed the names")
+			}
+			for range c.squashes {
+				copied := w.cli(0, "squash", id)
+				w.expect(copied != id, "a squash to make no copy")
+				id = copied
+			}
+			close(resume)
+			w.expect(rm.Wait() != nil, "the deletion of a squashed snapshot to succeed")
+			for _, name := range names {
+				named, err := w.sdk.Resolve(w.ctx, name)
+				w.check(err)
+				w.expect(named == id, name+" to point to "+named)
+			}
+		})
+	}
+}

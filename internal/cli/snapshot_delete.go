@@ -98,13 +98,13 @@ func (d deletion) carryOut(ctx context.Context, r *remote) error {
 	if err == nil {
 		return nil
 	}
-	stays := d.id
+	stays := d
 	if replaced, wasSquashed := errors.AsType[*client.ReplacedError](err); wasSquashed {
-		stays = replaced.By
+		stays.id = replaced.By
 	}
 	var lost error
 	for _, name := range removed {
-		failure := r.MoveName(ctx, name, "", stays)
+		failure := stays.putBack(ctx, r, name)
 		if failure != nil && !errors.Is(failure, api.NameMoved) { // somebody else may have taken the name
 			lost = errors.Join(lost, fmt.Errorf("%s may have lost its name %s: %w", d.id, name, failure))
 		}
@@ -113,6 +113,23 @@ func (d deletion) carryOut(ctx context.Context, r *remote) error {
 		return fmt.Errorf("%v\n%w", err, lost) // this must not pass for a snapshot that was merely spared
 	}
 	return err
+}
+
+// putBack gives a name back to the snapshot, or to the copy that has its files now.
+func (d deletion) putBack(ctx context.Context, r *remote, name string) error {
+	const mostSquashes = 10
+	d.pruning = true // The repeat of a deletion names the copy, and that of a prune's changes nothing.
+	for squashes := 0; ; squashes++ {
+		err := r.MoveName(ctx, name, "", d.id)
+		if !errors.Is(err, api.SnapshotDeleted) || squashes == mostSquashes {
+			return err
+		}
+		replaced, wasSquashed := errors.AsType[*client.ReplacedError](d.deleteUnnamed(ctx, r))
+		if !wasSquashed {
+			return err
+		}
+		d.id = replaced.By
+	}
 }
 
 // requireNoOtherName foresees that the node would refuse the deletion. It comes before any name is removed,
