@@ -60,9 +60,15 @@ func (tx *Tx) ExtendReserve(serial uint64, backup string, copied ids.Snapshot) {
 // EndReserve ends a snapshot's reserve, if it has one, and proposes its head.
 func (tx *Tx) EndReserve(serial uint64) {
 	r, found := tx.Reserve(serial)
-	if !found {
-		return
+	if found {
+		tx.deleteReserve(r)
+		tx.retireToken(r.Original.Token, 0)
 	}
+}
+
+// deleteReserve is EndReserve for a snapshot that comes back, and so keeps its token's record.
+func (tx *Tx) deleteReserve(r schema.Reserve) {
+	serial := r.Original.ID.Serial
 	head := r.Original.Head.Serial
 	tx.DeleteRow(schema.ReserveKey(serial))
 	if !tx.Has(schema.ReservedKey(head, serial)) {
@@ -127,8 +133,9 @@ func (tx *Tx) ReviveForName(serial uint64) bool {
 func (tx *Tx) revive(r schema.Reserve) bool {
 	id := r.Original.ID
 	writer := tx.ReservedWriter(r)
-	tx.EndReserve(id.Serial)
+	tx.deleteReserve(r)
 	if _, err := tx.SealedLayer(r.Original.Head); err != nil {
+		tx.retireToken(r.Original.Token, 0)
 		r.Original.Deleter = schema.ByLoss
 		tx.putTombstone(r.Original)
 		return true

@@ -76,6 +76,9 @@ func (tx *Tx) Publish(req Publish, verdicts Verdicts) (schema.Snapshot, error) {
 		return today, nil
 	}
 	// This is a retry, and the snapshot has been deleted since the first attempt.
+	if r, reserved := tx.Reserve(rec.Serial); reserved { // It may outlast the tombstone.
+		today = r.Original
+	}
 	s.ID = today.ID
 	s.Namespace = cmp.Or(today.Namespace, s.Namespace)
 	s.PublishedBy = today.PublishedBy
@@ -150,7 +153,7 @@ func (tx *Tx) ReplaceSnapshot(id, by ids.Snapshot, cleared uint64) (toClear uint
 		return tx.DeleteSnapshotRow(original, cleared)
 	}
 	writer := policy.WriterOf(&tx.View, original)
-	toClear = tx.DeleteSnapshotRow(original, cleared)
+	toClear = tx.unpublish(original, cleared)
 	if toClear == 0 {
 		original.NamedCopies = slices.DeleteFunc(original.NamedCopies, func(id ids.Snapshot) bool { return id == by })
 		tx.putReserve(schema.Reserve{Original: original, Copy: by}, writer)
@@ -171,7 +174,7 @@ func (tx *Tx) DeleteOriginal(s schema.Snapshot, named, inDoubt []ids.Snapshot, c
 		return tx.DisplaceSnapshot(s, nil, cleared)
 	}
 	writer := policy.WriterOf(&tx.View, s)
-	toClear = tx.DeleteSnapshotRow(s, cleared)
+	toClear = tx.unpublish(s, cleared)
 	if toClear == 0 {
 		last := len(named) - 1
 		s.NamedCopies = slices.Concat(named[:last], inDoubt)
@@ -187,7 +190,7 @@ func (tx *Tx) DisplaceSnapshot(s schema.Snapshot, atRisk []ids.Snapshot, cleared
 		return tx.DeleteSnapshotRow(s, cleared)
 	}
 	writer := policy.WriterOf(&tx.View, s)
-	toClear = tx.DeleteSnapshotRow(s, cleared)
+	toClear = tx.unpublish(s, cleared)
 	if toClear != 0 {
 		return toClear
 	}
@@ -217,6 +220,15 @@ func (tx *Tx) DeleteSnapshot(id ids.Snapshot, cleared uint64) (toClear uint64) {
 
 // DeleteSnapshotRow is DeleteSnapshot for a snapshot that this decision has just read.
 func (tx *Tx) DeleteSnapshotRow(s schema.Snapshot, cleared uint64) (toClear uint64) {
+	toClear = tx.unpublish(s, cleared)
+	if toClear == 0 {
+		tx.retireToken(s.Token, 0)
+	}
+	return toClear
+}
+
+// unpublish is DeleteSnapshotRow for a snapshot that goes into reserve. It may come back from there, so its token's record stays.
+func (tx *Tx) unpublish(s schema.Snapshot, cleared uint64) (toClear uint64) {
 	id := s.ID
 	if s.Intent > cleared {
 		return s.Intent
@@ -224,7 +236,6 @@ func (tx *Tx) DeleteSnapshotRow(s schema.Snapshot, cleared uint64) (toClear uint
 	policy.UnlistSnapshot(&tx.Tx, &s)
 	tx.DeleteRow(schema.HeadKey(s.Head.Serial, id.Serial))
 	tx.State.Cache.Deleted(id.Serial, tx.State.NextSerial())
-	tx.retireToken(s.Token, 0)
 	tx.putTombstone(s)
 	tx.referenceDropped(s.Head.Serial, schema.Reason{Cause: schema.CauseSnapshotDeleted, Serial: id.Serial}, tx.Env.Now)
 	return 0

@@ -227,19 +227,19 @@ func (tx *Tx) ExpireTokens(limit int) (more bool) {
 	return len(old) >= limit
 }
 
-// lives reports whether the hold or snapshot that a record made still exists.
+// lives reports whether the hold or snapshot that a record made still exists, or may come back from its reserve.
 func lives(v *schema.View, rec schema.TokenRecord) bool {
 	switch rec.Outcome {
 	case schema.OutcomeHeld:
 		return v.Has(schema.HoldKey(ids.Hold{Holder: rec.Holder, Serial: rec.Serial}))
 	case schema.OutcomePublished:
 		_, err := v.Snapshot(ids.Snapshot{Shard: v.Shard, Serial: rec.Serial})
-		return err == nil
+		return err == nil || v.Has(schema.ReserveKey(rec.Serial))
 	}
 	return false
 }
 
-// retireToken drops the record of a hold or snapshot that has just ended, if ExpireTokens has
+// retireToken drops the record of a hold, snapshot or reserve that has just ended, if ExpireTokens has
 // already visited the record and will not come back to it.
 // A publish never gets a further record, so a snapshot's holder may be given as 0.
 func (tx *Tx) retireToken(token ids.Token, holder uint32) {
