@@ -212,7 +212,8 @@ class HastyOperator(Disasters):
         return self.volumes_at_risk()
 
     def save_volumes(self, *resume_flags):
-        at_risk = self.await_reports()
+        t0, at_risk = now(), self.await_reports()
+        self.run.note("AtRisk", t0, volumes=sorted(at_risk))
         for fault in (contextlib.nullcontext, self.new_servers, self.frozen_agents, self.new_leaders) if at_risk else ():
             t0 = now()
             with fault():

@@ -19,9 +19,9 @@ mapping = None
 while mapping is None:
     try:
         mapping = mmap.mmap(os.open(sys.argv[1], os.O_RDWR), 0, mmap.MAP_SHARED)
-    except ConnectionAbortedError:
-        if "--no-resend" not in sys.argv:
-            raise
+    except ConnectionAbortedError as e:
+        print(e, flush=True)
+print("mapped", flush=True)
 for line in sys.stdin:
     at, data = line.split()
     data = bytes.fromhex(data)
@@ -38,8 +38,10 @@ class MappingSandbox(Sandbox):
     def map(self):
         self.path = os.path.join(self.volume["path"], "disk")
         run.note("Mapping", volume=self.volume["name"])
-        command = [sys.executable, "-c", MAPPER, self.path, *["--no-resend"] * run.no_resend]
-        self.mapper = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+        t0 = now()
+        self.mapper = subprocess.Popen([sys.executable, "-c", MAPPER, self.path], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+        while (answer := self.mapper.stdout.readline().strip()) not in ("mapped", ""):  # `only_time` judges each try that was aborted
+            run.note("FileError", t0, host=self.agent.host, path=self.path, text=answer)
 
     def unmap(self):
         self.mapper.communicate()
