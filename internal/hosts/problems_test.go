@@ -96,3 +96,28 @@ func TestOnlyALaterHeartbeatOfItsSenderWithdrawsAReport(t *testing.T) {
 	send(second, 31, `"h0"`, atRiskKind)
 	send(second, 32, "")
 }
+
+// An agent of an earlier version names no sender, and a leader of that version stores none.
+func TestACommandsHeartbeatWithdrawsNoReportOfAnEarlierVersion(t *testing.T) {
+	for name, withdrawal := range map[string]*api.HeartbeatRequest{
+		"TheSameAgent":    {},
+		"AnUpgradedAgent": {Agent: true, Sender: 1, Sequence: 10},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFleet(t, 4)
+			f.pass(interval, 0)
+			send := func(req *api.HeartbeatRequest, wantAtRisk string) {
+				t.Helper()
+				req.Holder = f.holders[0]
+				_, err := f.watch.Heartbeat(f.Context(), req)
+				f.check(err)
+				got, err := f.watch.VolumesAtRisk()
+				f.check(err)
+				f.same(got, wantAtRisk)
+			}
+			send(&api.HeartbeatRequest{Problems: []string{atRiskKind}}, `"h0"`)
+			send(&api.HeartbeatRequest{Sender: 3}, `"h0"`)
+			send(withdrawal, "")
+		})
+	}
+}

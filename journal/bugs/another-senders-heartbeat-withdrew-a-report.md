@@ -23,4 +23,5 @@ The roll call [tells senders apart](another-senders-heartbeat-excused-a-silent-a
 
 ## Limits
 
-It takes an upgraded agent and an upgraded leader of shard 0. A report with no sender ends as before. Two agents on one machine count as one sender if one's state directory is a copy of the other's.
+It takes an upgraded agent and an upgraded leader of shard 0. A report with no sender [outlasts only the heartbeats of an upgraded command or SDK](a-command-withdrew-an-older-agents-report.md).
+An agent that is taken back to an earlier version cannot withdraw the report that it has made, until it is upgraded again. Two agents on one machine count as one sender if one's state directory is a copy of the other's.

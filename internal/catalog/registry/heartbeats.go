@@ -36,10 +36,12 @@ func Heard(tx *catalog.Tx, holder ids.Holder) error {
 const maxSenders = 64
 
 // NoteRisk records whether a heartbeat of a watched holder reports a volume that deletion could destroy.
-// A report stands until a later heartbeat of its sender lacks it. Any heartbeat ends one that has no sender.
+// A report stands until a later heartbeat of its sender lacks it. One that has no sender, because the agent or
+// the leader was of an earlier version, stands until any heartbeat that could be that agent's lacks it.
 func NoteRisk(tx *catalog.Tx, holder uint32, beat schema.Beat, atRisk bool) {
 	w, found := tx.Watched(holder)
-	if !found || !w.AtRisk && !atRisk {
+	isCommand := beat.Sender != 0 && beat.Sequence == 0 // An agent that names itself also counts its heartbeats.
+	if !found || !atRisk && (!w.AtRisk || isCommand) {
 		return
 	}
 	var risks schema.Risks
