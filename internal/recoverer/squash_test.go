@@ -368,7 +368,6 @@ func (silentPeers) ConfirmSuccessors(context.Context, *api.ConfirmSuccessorsRequ
 	return nil, errors.New("the shard is down")
 }
 
-// A plain deletion of an original whose name has moved leaves the squash's reserve, but only while a copy has a name.
 // A copy that has no name may have been lost long before the deletion. Its shard's silence must keep the layers for a
 // name that may have moved on, but its later answer must not bring the deleted snapshot back.
 func TestANamelessCopyThatIsLostDoesNotUndoADeletion(t *testing.T) {
@@ -388,6 +387,23 @@ func TestANamelessCopyThatIsLostDoesNotUndoADeletion(t *testing.T) {
 	})
 }
 
+// Only the first copy's shard knows that the name has moved on, and it is down.
+func TestANameOnACopyOfASilentCopyCanGoBackToTheDeletedOriginal(t *testing.T) {
+	s := newSuperseding(t, false, false)
+	s.name(s.old.String())
+	first := s.copyOf(s.old.String())
+	s.name(first)
+	s.name(s.copyOf(first))
+	s.shards[1].Peers = silentPeers{s.pair}
+	must(s.shards[1].DeleteSnapshot(t.Context(), &api.DeleteSnapshotRequest{Snapshot: s.old.String()}))
+	s.do(1, func(tx *catalog.Tx) {
+		if !tx.ReviveForName(s.old.Serial) {
+			t.Error("the name could not come back to the snapshot")
+		}
+	})
+}
+
+// A plain deletion of an original whose name has moved leaves the squash's reserve, but only while a copy has a name.
 func TestAPlainDeletionLeavesAReserveForTheCopyThatHasTheName(t *testing.T) {
 	var none ids.Snapshot
 	moveOn := func(s superseding, copied ids.Snapshot) ids.Snapshot {

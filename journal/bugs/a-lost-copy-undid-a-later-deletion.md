@@ -20,3 +20,8 @@ Later the user deleted the original with `rm --named`, while the copy's shard wa
 A copy about which a shard does not answer is now only noted in the reserve, as it is when a rule deletes the original. The layers stay until a newer backup, and the snapshot comes back only if a name does.
 
 The test and the tester's script failed without the fix, and pass with it. The case `ItsShardIsDown` of the first fix's test now leaves the name on the copy, and the new test takes the case in which it has none.
+
+## Review of the changed test
+
+Somebody who did not write the fix has read it. The old case demanded that the reserve follow a nameless copy whose shard is silent, which was this bug. The new test is as strict about what matters: the layers stay, and a name can bring the snapshot back.
+`ItsShardIsDown` now shows that a named copy is followed without a word from its shard. Neither test had the name on a copy of the silent copy any more, so `TestANameOnACopyOfASilentCopyCanGoBackToTheDeletedOriginal` has.

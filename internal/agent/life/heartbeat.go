@@ -98,7 +98,7 @@ func (l *Life) nextHeartbeat(holder string) *api.HeartbeatRequest {
 	var uptime unix.Timespec
 	_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &uptime) // It fails only for a clock that does not exist.
 	answered := l.answered.Load()                       // This is read first, so that the problems are no older.
-	return &api.HeartbeatRequest{Holder: holder, Agent: true, Sender: l.record.Sender, Sequence: uint64(uptime.Nano()), RollCall: answered, Problems: l.o.Problems()}
+	return &api.HeartbeatRequest{Holder: holder, Agent: true, Sender: l.sender, Sequence: uint64(uptime.Nano()), RollCall: answered, Problems: l.o.Problems()}
 }
 
 func (l *Life) heartbeatInterval() time.Duration {

@@ -2,9 +2,12 @@ package life_test
 
 import (
 	"context"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net/http/httptest"
+	"os"
 	"path/filepath"
 	"sync/atomic"
 	"testing"
@@ -102,6 +105,39 @@ func TestARestartedAgentIsTheSameSenderAndAnotherIsNot(t *testing.T) {
 	first, restarted, other := beatOf(dir), beatOf(dir), beatOf(t.TempDir())
 	if first.Sender == 0 || restarted.Sender != first.Sender || restarted.Sequence <= first.Sequence || other.Sender == first.Sender {
 		t.Errorf("an agent sent {%v} and then {%v}, and another sent {%v}", first, restarted, other)
+	}
+}
+
+// A roll call waits for every sender that a holder has had, so an agent must not become a new one.
+func TestAnAgentIsTheSameSenderAfterItsRecordIsRewritten(t *testing.T) {
+	for name, rewrite := range map[string]func(record map[string]any) any{
+		"ByAnEarlierVersion": func(record map[string]any) any { return map[string]any{"current": record["current"]} },
+		"ByDamage":           func(map[string]any) any { return "nonsense" },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := &catalog{}
+			dir := t.TempDir()
+			c.begin(t, dir)
+			before := c.lastBeat.Load().Sender
+
+			path := filepath.Join(dir, "life.json")
+			var record map[string]any
+			text, err := os.ReadFile(path)
+			if err = errors.Join(err, json.Unmarshal(text, &record)); err != nil {
+				t.Fatal(err)
+			}
+			text, err = json.Marshal(rewrite(record))
+			if err = errors.Join(err, os.WriteFile(path, text, 0o600)); err != nil {
+				t.Fatal(err)
+			}
+
+			if _, err := c.begin(t, dir).Confirm(t.Context()); err != nil {
+				t.Fatal(err)
+			}
+			if after := c.lastBeat.Load().Sender; after != before {
+				t.Errorf("the agent was sender %d, and is now %d", before, after)
+			}
+		})
 	}
 }
 

@@ -12,6 +12,8 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -65,14 +67,14 @@ type record struct {
 	Current *identity `json:"current,omitempty"`
 	// Earlier lists the earlier lives that may still have holds.
 	Earlier []identity `json:"earlier,omitempty"`
-	// Sender tells this agent's heartbeats from those of other programs with the same holder.
-	Sender uint64 `json:"sender,omitempty"`
 }
 
 // A Life is the agent's identity for the current boot. It is safe for concurrent use.
 type Life struct {
 	o       Options
 	renewed chan struct{}
+	// sender tells this agent's heartbeats from those of other programs with the same holder.
+	sender uint64
 
 	rollCalls chan uint64
 	answered  atomic.Uint64 // the last roll call whose result Options.Problems includes
@@ -126,17 +128,21 @@ func (l *Life) load() {
 	}
 }
 
-// nameSender gives the record a Sender if it has none. It uses none that it could not save, because
-// the next server could then never withdraw this one's reports.
+// nameSender reads the sender from its file, or makes one. It uses none that it could not save, because
+// the next server could then never withdraw this one's reports. The file is not that of the lives,
+// since an earlier version would rewrite that without it.
 func (l *Life) nameSender() {
-	if l.record.Sender != 0 {
+	path := filepath.Join(filepath.Dir(l.o.Path), "sender")
+	sender, err := strconv.ParseUint(readWord(path), 10, 64)
+	if err != nil {
+		sender = rand.Uint64() | 1
+		err = dirs.WriteFile(path, fmt.Appendln(nil, sender))
+	}
+	if err != nil {
+		l.o.Log.Warn("cannot record the sender of this agent's heartbeats", "error", err)
 		return
 	}
-	l.record.Sender = rand.Uint64() | 1
-	if err := l.save(); err != nil {
-		l.record.Sender = 0
-		l.o.Log.Warn("cannot update the record of this host's lives", "error", err)
-	}
+	l.sender = sender
 }
 
 func (l *Life) save() error {
