@@ -8,6 +8,7 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/arbiter"
 	"github.com/tidemark/tidemark/internal/catalog/registry"
+	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 func (f *fleet) report(holder int, kinds ...string) {
@@ -119,5 +120,23 @@ func TestACommandsHeartbeatWithdrawsNoReportOfAnEarlierVersion(t *testing.T) {
 			send(&api.HeartbeatRequest{Sender: 3}, `"h0"`)
 			send(withdrawal, "")
 		})
+	}
+}
+
+// The heartbeats of an earlier version's command look just like those of its agent.
+func TestAnEarlierVersionsCommandWithdrawsNoReportOfItsAgent(t *testing.T) {
+	bug := knownbug.Open(t, "older-report-withdrawn")
+	f := newFleet(t, 4)
+	f.pass(interval, 0)
+	agent := &api.HeartbeatRequest{Holder: f.holders[0], Problems: []string{atRiskKind}}
+	command := &api.HeartbeatRequest{Holder: f.holders[0]}
+	for _, req := range []*api.HeartbeatRequest{agent, command} {
+		_, err := f.watch.Heartbeat(f.Context(), req)
+		f.check(err)
+	}
+	atRisk, err := f.watch.VolumesAtRisk()
+	f.check(err)
+	if len(atRisk) == 0 {
+		bug.Fatalf("the agent's report is gone")
 	}
 }

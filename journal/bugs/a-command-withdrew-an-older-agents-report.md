@@ -21,5 +21,4 @@ The command and the Go SDK name themselves but do not count their heartbeats, wh
 
 ## Limits
 
-The heartbeats of the older command are the same, byte for byte, as those of an older agent that has no problem. Those of another agent with the same holder look like the first one's after an upgrade.
-So both still end a report that has no sender. If they did not, such a report could never be withdrawn. The README's known issues say so.
+[The older command, or another agent, can still withdraw it.](an-older-command-withdraws-an-older-agents-report.md)
