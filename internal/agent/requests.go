@@ -20,7 +20,7 @@ func openRequestLog(dir string) (*requestLog, error) {
 }
 
 // record must be called before the volume is made.
-func (l *requestLog) record(name string, req proto.Message) error {
+func (l *requestLog) record(name string, req volumeRequest) error {
 	encoded, err := proto.Marshal(req)
 	if err != nil {
 		return err
@@ -29,7 +29,7 @@ func (l *requestLog) record(name string, req proto.Message) error {
 }
 
 // isRepeat reports whether req equals the request that is recorded for a name.
-func (l *requestLog) isRepeat(name string, req proto.Message) bool {
+func (l *requestLog) isRepeat(name string, req volumeRequest) bool {
 	text, _ := os.ReadFile(filepath.Join(l.dir, name)) // what cannot be read equals nothing
 	encoded, sameKind := bytes.CutPrefix(text, kindOf(req))
 	recorded := req.ProtoReflect().New().Interface()
@@ -55,4 +55,12 @@ func (l *requestLog) forget(name string) {
 	_ = l.remove(name) // the next volume of that name replaces it
 }
 
-func kindOf(req proto.Message) []byte { return []byte(proto.MessageName(req) + "\n") }
+// kindOf returns the first line of a request's record. Without a token, a record counts only until the request is
+// answered (see handOver). Earlier agents kept theirs after that, so those must match nothing.
+func kindOf(req volumeRequest) []byte {
+	kind := string(proto.MessageName(req)) + "\n"
+	if req.GetToken() == "" {
+		kind = "unanswered " + kind
+	}
+	return []byte(kind)
+}

@@ -23,7 +23,7 @@ The test of repeats without a token now puts the record back to stand for a try 
 
 ## Limits
 
-A volume that an earlier agent opened still has its record, so one more request can get it after an upgrade, if it has never been changed or checkpointed.
+A volume that an earlier agent opened still has its record, so at first [one more request could get it](an-upgrade-gave-a-volume-to-a-second-open.md). That is fixed.
 
 ## Review
 
