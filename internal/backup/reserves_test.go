@@ -16,6 +16,7 @@ import (
 	"github.com/tidemark/tidemark/internal/engine/memory"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/store"
+	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 // A reserving is one shard and its bucket, in which no copy is ever deleted.
@@ -357,4 +358,37 @@ func TestAReserveWaitsForACopyThatCannotBeRestored(t *testing.T) {
 	r.want(true, "while the copy has a missing layer")
 	r.unusable = nil
 	r.want(false, "once that is back")
+}
+
+// A reserve's shard may be down until the tombstone of a lost copy of its copy has gone. It then hears of neither a loss nor a deletion.
+func TestAReserveOutlastsACopyOfWhichNothingIsKnown(t *testing.T) {
+	r := newReserving(t)
+	r.backUp(1)
+	copied := r.publishCopy()
+	r.replaceBy(copied)
+	var copiedAgain ids.Snapshot
+	r.do(func(tx *catalog.Tx) { copiedAgain.Serial = tx.NewID() })
+	r.deleted = map[string]string{copied.String(): copiedAgain.String()}
+	r.want(true, "after the second squash")
+	r.deleted = nil
+	r.want(true, "once nothing is known of the second copy")
+	r.backUp(2)
+	r.want(false, "after the next backup")
+}
+
+// An earlier version's backup is known only from the listing. A reserve that it needs must outlast a short one (I13).
+func TestAShortListingEndsNoReserveOfAnEarlierVersionsBackup(t *testing.T) {
+	bug := knownbug.Open(t, "unlisted-earlier-backup")
+	for hidden, report := range map[string]func(string, ...any){"": t.Errorf, prefix: bug.Errorf} {
+		r := newReserving(t)
+		manifest, err := json.Marshal(Manifest{Shards: 1})
+		must(t, err)
+		r.objects[donePrefix+reservingBegan.Format(idFormat)] = compress(manifest)
+		r.hidden = hidden
+		r.squash()
+		must(t, r.shard.review(t.Context(), r, r.shard.Arbiter.Committed().Reserves(0, reservesPage)))
+		if _, stays := r.shard.Arbiter.Committed().Reserve(r.serial); !stays {
+			report("the reserve has ended, although the only backup needs the original")
+		}
+	}
 }

@@ -23,6 +23,7 @@ import (
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/engine/memory"
 	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 // TestScripts runs the scenarios in testdata. A script names things itself: a
@@ -40,6 +41,24 @@ func TestScripts(t *testing.T) {
 			return out.String()
 		})
 	})
+}
+
+// A token is answered for the whole window, even if an upgrade has raised that while the leader's clock was fast (P3).
+func TestAFastClockShortensNoWindowThatAnUpgradeHasRaised(t *testing.T) {
+	bug := knownbug.Open(t, "guessed-window")
+	for skew, report := range map[string]func(string, ...any){"0s": t.Errorf, "50m": bug.Errorf} {
+		s := newScript(t)
+		var last string
+		for _, line := range []string{
+			"window 10m", "add a - A", "wait 10m", "add b - B", "wait 10m", "skew " + skew, "upgrade 1h",
+			"add c - C", "release c", "wait 15m", "add c - C",
+		} {
+			last = s.run(strings.Fields(line))
+		}
+		if last != "holds C, released=true" {
+			report("with a clock that is %s fast, a retry after 15 minutes got %q", skew, last)
+		}
+	}
 }
 
 var start = time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)

@@ -12,6 +12,7 @@ import (
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/shard"
+	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 // currentHosts is a node's list of hosts that is never behind shard 0.
@@ -75,6 +76,30 @@ func TestTwoHostsNeverShareAHolderAfterARollback(t *testing.T) {
 	}
 	p.holder = successor.String()
 	must(p.shards[0].AddLayers(ctx, p.request(parent)))
+}
+
+// A holder that an earlier version has issued has no tag. It must not hold anything under another host's number either (P2).
+func TestAHolderWithNoTagSharesNoNumberAfterARollback(t *testing.T) {
+	bug := knownbug.Open(t, "untagged-holder")
+	p := newPair(t)
+	lost := p.loseInRollback("alice")
+	p.do(0, func(tx *catalog.Tx) {
+		p.holder = ids.SignHolder([]byte(tx.State.Secret), lost.Home, lost.Number).String()
+	})
+	if successor := must(ids.ParseHolder(p.register("bob"))); successor.Number != lost.Number {
+		t.Fatalf("%v does not have the number of %v", successor, lost)
+	}
+	var refusal error
+	p.do(0, func(tx *catalog.Tx) { refusal = registry.Heard(tx, must(ids.ParseHolder(p.holder))) })
+	if !errors.Is(refusal, schema.UnknownHolder) {
+		t.Errorf("the lost holder's heartbeat got %v", refusal)
+	}
+	for id, s := range p.shards {
+		_, err := s.AddLayers(t.Context(), p.request(""))
+		if !errors.Is(err, schema.UnknownHolder) {
+			bug.Errorf("on shard %d, the lost holder's new layer got %v", id, err)
+		}
+	}
 }
 
 func TestANumberThatIsInUseIsNotIssuedAgain(t *testing.T) {

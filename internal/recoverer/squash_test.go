@@ -12,6 +12,7 @@ import (
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/shard"
+	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 // If a forced start loses the copies to which squashes have moved a name, the name goes back to the original, and keeps it.
@@ -468,5 +469,53 @@ func TestAPlainDeletionLeavesAReserveForTheCopyThatHasTheName(t *testing.T) {
 				t.Errorf("the reserve is %+v, and should follow %v", r, want)
 			}
 		})
+	}
+}
+
+// A name goes back to its original, however many squashes a recovery has lost.
+func TestANameGoesBackFromManyLostCopies(t *testing.T) {
+	bug := knownbug.Open(t, "sixteen-lost-squashes")
+	for lost, report := range map[int]func(string, ...any){15: t.Errorf, 16: bug.Errorf} {
+		p := newPair(t)
+		last := p.publish(must(p.child("")))
+		p.name(last)
+		squash := func() {
+			last = p.copyOf(last)
+			p.name(last)
+		}
+		first := must(ids.ParseSnapshot(last))
+		squash()
+		p.do(1, func(tx *catalog.Tx) { // That was long ago, so the name's first snapshot leads nowhere.
+			tx.DeleteSnapshot(first, math.MaxUint64)
+			tx.DeleteRow(schema.SnapshotKey(first.Serial))
+		})
+		original := last
+		force := p.remember(1)
+		for range lost {
+			squash()
+		}
+		force()
+		p.recoverShards()
+		reply, err := p.shards[0].GetName(t.Context(), &api.GetNameRequest{Name: "a:b"})
+		if err != nil || reply.Snapshot != original {
+			report("after %d lost squashes, the name is not on its original (error: %v)", lost, err)
+		}
+	}
+}
+
+// An earlier version has not stored what a copy is a copy of. Its original needs a reserve all the same once the name has moved.
+func TestRetentionKeepsTheOriginalOfAnEarlierVersionsCopyInReserve(t *testing.T) {
+	bug := knownbug.Open(t, "unrecorded-copy")
+	p := newPair(t)
+	original := must(ids.ParseSnapshot(p.publish(must(p.child("")))))
+	p.name(original.String())
+	copied := must(ids.ParseSnapshot(p.copyOf(original.String())))
+	head := must(p.shards[1].Arbiter.Committed().Snapshot(copied)).Head
+	p.do(1, func(tx *catalog.Tx) { tx.PutKey(schema.HeadKey(head.Serial, copied.Serial)) })
+	p.name(copied.String())
+	row := must(p.shards[1].Arbiter.Committed().Snapshot(original))
+	p.do(1, func(tx *catalog.Tx) { tx.DisplaceSnapshot(row, nil, math.MaxUint64) })
+	if r, _ := p.shards[1].Arbiter.Committed().Reserve(original.Serial); !r.AwaitsBackup() {
+		bug.Errorf("nothing keeps the layers of the snapshot that has the name in the newest backup")
 	}
 }

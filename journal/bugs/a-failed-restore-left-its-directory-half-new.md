@@ -21,4 +21,4 @@ If that fails too, the error says where the old file is. The scenario `AFileCann
 
 ## Limits
 
-A kill between two renames still leaves a mixture, as the guide says.
+A kill between two renames still leaves a mixture, which is [an open bug](a-killed-restore-leaves-old-and-new-files.md).

@@ -23,7 +23,7 @@ about its bearer for only an hour, which is as long as the URLs work that were s
 
 ## Limits
 
-For that hour, a leaked proof of the previous version works for any host, on a node that cannot look its holder up. A leader that cannot either renews it, for as long as that outage lasts. If a restore has lost its holder, its bearer can also use it to pin that chain again, for reading, until deletion is resumed. That new hold lasts like any other. Refusing it sooner would stop honest VMs in an outage during the upgrade.
+For that hour, a leaked proof of the previous version works for any host, on a node that cannot look its holder up. A leader that cannot either renews it, for as long as that outage lasts. If a restore has lost its holder, its bearer can also use it to pin that chain again, for reading, until deletion is resumed. That new hold lasts like any other. Refusing it sooner would stop honest VMs in an outage during the upgrade. This is [an open bug](a-proof-that-names-nobody-works-for-any-host.md).
 
 ## Review
 

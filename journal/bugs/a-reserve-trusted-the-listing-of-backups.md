@@ -25,4 +25,4 @@ A store that denies that object and also lists nothing cannot be told from one w
 
 ## Review
 
-A second engineer put the reserves into the simulation, which showed that [a short listing could still end one](a-short-listing-still-ended-a-reserve.md). That is fixed, and the limit above now holds only for backups that earlier versions took.
+A second engineer put the reserves into the simulation, which showed that [a short listing could still end one](a-short-listing-still-ended-a-reserve.md). That is fixed, and the limit above now holds only for backups that earlier versions took, where it is [an open bug](a-short-listing-hides-an-earlier-versions-backup.md).

@@ -21,7 +21,7 @@ A shard that is asked about a named snapshot revives it first, since its own pas
 
 ## Limits
 
-The path has at most 15 originals, so that is how often one snapshot's files may be squashed again during one backup.
+The path has at most 15 originals, so that is how often one snapshot's files may be squashed again during one backup. That is [an open bug](a-name-forgets-its-original-after-sixteen-squashes.md).
 
 ## Review
 

@@ -21,6 +21,7 @@ The command first claims the number with a create-only object, `roots/N`. If tha
 ## Limits
 
 If the claims go back with the keyring, or the lost key was added by an earlier version, nothing in the bucket knows of it. The nodes then report the conflict and take no new key, and the runbook saves both sides.
+That breaks no promise, because it takes a store that has lost confirmed writes, and even then no node replaces a root key or gives wrong bytes (`TestANodeWithOtherRootKeysStoresNoKey`).
 
 ## Review
 

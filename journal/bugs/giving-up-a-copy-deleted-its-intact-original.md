@@ -29,4 +29,5 @@ if the last copy was lost later, nothing led back to the original. The reserve n
 
 ## Limits
 
-If a reserve's shard is down from the end of the recovery until the copy's tombstone has expired, the copy of a copy still counts as deleted.
+A reserve's shard may be down from the end of the recovery until the tombstone of the copy's copy has expired. That loses nothing, because a snapshot with no tombstone
+[no longer counts as deleted](a-reserve-outlived-its-copys-tombstone.md), so the reserve stays until the next backup (`TestAReserveOutlastsACopyOfWhichNothingIsKnown` in `internal/backup`).

@@ -27,7 +27,7 @@ We first refused such a holder too, but the audit showed that a forced start lea
 
 ## Limits
 
-Nothing survives such a rollback, so chance cannot be done without: two machines have the same hash once in 65,536 times. Holders from before the upgrade have no tag until their hosts reboot, and only shard 0 tells them from newer ones.
+Nothing survives such a rollback, so chance cannot be done without: two machines have the same hash once in 65,536 times. Holders from before the upgrade have no tag until their hosts reboot, and only their heartbeats and fences are told from newer ones, which is [an open bug](a-holder-with-no-tag-can-share-its-number.md).
 The other shards go by a list of hosts, and a holder that is newer than that [waits for shard 0](a-lost-holder-passed-while-shard-0-was-down.md). Under TLS, a request that cites a hold of the lost holder is denied once another machine has its number.
 
 The 40 bits guard against mistakes, and are no credential: without TLS anybody can list the IDs, and with it a host can act only under its own numbers. A host that guessed one, in 2³⁹ calls on average,

@@ -20,4 +20,4 @@ An earlier version has not stored how far its horizon trails, and the present wi
 A leader that finds no such distance now guesses one that errs on the early side (`State.GuessTrail`). It takes the shortest of the present window, the earlier versions' default of an hour, and the
 horizon's distance from the later of the node's clock and the store's. So does a new shard that joins under an earlier version's shard 0. Too early a time is what any downtime leaves, and it is made up in the same way.
 
-If the old window was under an hour, only the clocks show that. The time can then be ahead by less than an hour, and only if one of them is ahead just then too. An expiry still needs several nodes' clocks to have reached it.
+If the old window was under an hour, only the clocks show that. The time can then be ahead by less than an hour, and only if one of them is ahead just then too. An expiry still needs several nodes' clocks to have reached it. Tokens can expire early, though, which is [an open bug](a-fast-clock-shortens-a-window-that-an-upgrade-has-raised.md).

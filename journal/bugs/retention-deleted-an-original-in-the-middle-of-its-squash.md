@@ -23,7 +23,8 @@ Shard 0 does this by itself, so it holds for older SDKs too. The test and the te
 ## Limits
 
 A user's own `rm` of the original, and an earlier version's `prune`, were left out at first. They now [leave a squash's reserve](a-plain-deletion-during-a-squash-left-no-reserve.md).
-A copy that was published without `copy_of`, or by a node of an earlier version, is not known to be one.
+A copy that a node of an earlier version has published is not known to be one, which is [an open bug](an-earlier-versions-copy-is-not-known-to-be-one.md).
+One without `copy_of` breaks no promise, because it is an ordinary publish, and a restore keeps neither that nor a snapshot that has since lost its name and been deleted.
 
 ## Review
 

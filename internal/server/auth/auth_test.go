@@ -338,6 +338,21 @@ func TestAProofThatNamesNobodyDoesNotGetItsBearerNamed(t *testing.T) {
 	}
 }
 
+// A host reads only what it was granted, even with another's proof that an earlier version has just signed.
+func TestAProofThatNamesNobodyIsOfNoUseToAnotherHost(t *testing.T) {
+	bug := knownbug.Open(t, "nameless-proof")
+	o := &outside{hosts: []string{"owner"}, err: errors.New("down")}
+	g := start(t, o, t.TempDir())
+	g.Proofs = proof.NewSigner("secret", "r", time.Now)
+	hold := ids.Hold{Holder: 1, Serial: 1}
+	req := &api.GetHoldRequest{Hold: hold.String(), Proof: g.Proofs.Sign(hold, "", nil)}
+	if g.getsOwnHold(t.Context(), caller(certs.Host, "thief"), req) == nil {
+		bug.Errorf("while shard 0 is down, another host may renew the hold's URLs")
+	}
+	o.err = nil
+	wantReason(t, "with shard 0 back", g.getsOwnHold(t.Context(), caller(certs.Host, "thief"), req), api.PermissionDenied)
+}
+
 // A node that has started while the store is down has no second clock but those of its peers.
 func TestASlowNodeWithoutTheStoreAcceptsNoExpiredKey(t *testing.T) {
 	dir := t.TempDir()
