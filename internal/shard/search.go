@@ -68,10 +68,7 @@ func (s *Shard) searchHoldsOf(ctx context.Context, holder string, snapshots []sc
 	const mostRounds = 5
 	var traces []*api.Trace
 	for _, snapshot := range snapshots {
-		t := policy.TraceOf(snapshot)
-		traces = append(traces, &api.Trace{
-			Head: t.Head.String(), CreatedUnixMs: t.Created, Writer: formatWriter(t.Writer), Named: t.Named, Labels: t.Labels,
-		})
+		traces = append(traces, traceOf(snapshot))
 	}
 	var before []int64
 	for range mostRounds {
@@ -97,6 +94,11 @@ func (s *Shard) searchHoldsOf(ctx context.Context, holder string, snapshots []sc
 		before = lastCloses
 	}
 	return false, nil
+}
+
+func traceOf(snapshot schema.Snapshot) *api.Trace {
+	t := policy.TraceOf(snapshot)
+	return &api.Trace{Head: t.Head.String(), CreatedUnixMs: t.Created, Writer: formatWriter(t.Writer), Named: t.Named, Labels: t.Labels}
 }
 
 // searchRound asks each shard once. With no traces, that only gives the times of the holder's last closes, by shard.

@@ -128,7 +128,7 @@ func (q *inquiry) describe(ctx context.Context, id uint64, reply *api.Snapshot) 
 		q.deadline = cmp.Or(q.deadline, time.Now().Add(lookUpTimeout))
 		asking, cancel := context.WithDeadline(ctx, q.deadline)
 		defer cancel()
-		q.sightings[id] = q.findWriter(asking, id, writer)
+		q.sightings[id] = q.findWriter(asking, id, writer, q.traceOfUnnamed(id, writer, reply))
 		q.failure = cmp.Or(q.failure, q.noteSighting(ctx, id, writer, q.sightings[id]))
 	}
 	writer, found = describeWriter(q.view.View, id, reply)
@@ -137,6 +137,19 @@ func (q *inquiry) describe(ctx context.Context, id uint64, reply *api.Snapshot) 
 		reply.WriterHead = formatLayer(q.sightings[id].Head)
 	}
 	return found
+}
+
+// traceOfUnnamed returns the trace of a listed snapshot, if this is its own writer and may go on as another.
+func (q *inquiry) traceOfUnnamed(id uint64, writer schema.Writer, listed *api.Snapshot) []*api.Trace {
+	snapshotID, err := ids.ParseSnapshot(listed.Id)
+	if err != nil || writer.Named {
+		return nil
+	}
+	snapshot, gone := q.view.Snapshot(snapshotID)
+	if gone != nil || snapshot.Origin.Writer != id {
+		return nil
+	}
+	return []*api.Trace{traceOf(snapshot)}
 }
 
 // describeFormer is describe for a snapshot whose writer has no row. Until its hold is released, that alone says that it is open.
@@ -186,15 +199,17 @@ func (s *Shard) noteSighting(ctx context.Context, id uint64, writer schema.Write
 // findWriter asks the shard on which a writer was last known to be. It may have moved on from there, so if that shard cannot say,
 // all are asked. It may be missed if it moves meanwhile, so it counts as unknown only after a search during
 // which none of its holder's writers has left a shard. Otherwise, or if any shard does not answer, it counts as open where it was.
-func (s *Shard) findWriter(ctx context.Context, id uint64, writer schema.Writer) policy.Sighting {
+//
+// If it is unknown, so are its successors. It then counts as open while its holder has a volume that matches one of the traces.
+func (s *Shard) findWriter(ctx context.Context, id uint64, writer schema.Writer, traces []*api.Trace) policy.Sighting {
 	seen := s.askAbout(ctx, id, writer)
 	if seen.Open || seen.Head.Serial != 0 || seen.Closed != 0 {
 		return seen
 	}
 	_, before, errBefore := s.searchRound(ctx, writer.Holder, nil)
 	seen = s.askAbout(ctx, id, writer)
-	_, after, errAfter := s.searchRound(ctx, writer.Holder, nil)
-	if seen.Head.Serial == 0 && (errBefore != nil || errAfter != nil || !slices.Equal(before, after)) {
+	matches, after, errAfter := s.searchRound(ctx, writer.Holder, traces)
+	if seen.Head.Serial == 0 && (errBefore != nil || errAfter != nil || len(matches) > 0 || !slices.Equal(before, after)) {
 		return policy.Sighting{Open: true}
 	}
 	return seen

@@ -14,7 +14,8 @@ import (
 // open after a release until every other shard has been asked for its moves. Until then, the row says that it is closing.
 //
 // Before the shard on which it has ended forgets it, that shard tells all the others how it ended. A
-// writer that no shard remembers all the same counts as having closed at that listing, which keeps more.
+// writer that no shard remembers all the same counts as having closed at that listing, which keeps more. If it has
+// not named itself, it may have gone on as another writer, so the listing first searches its holder's volumes.
 
 // ShareWriter notes that a snapshot has a copy on another shard. A writer from before the upgrade gets a row for that, if it is open.
 func ShareWriter(tx *schema.Tx, s schema.Snapshot, publisher ids.Holder) {

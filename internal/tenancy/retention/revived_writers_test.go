@@ -78,3 +78,33 @@ func TestARevivedCheckpointIsKeptFromAHostThatOverlappedItsVolume(t *testing.T) 
 		},
 	})
 }
+
+// The volume goes on as another writer after the reserve has copied its row, and only the shard that is forced remembers that.
+func TestARevivedCheckpointIsKeptWhileItsVolumeIsOpenAsAnotherWriter(t *testing.T) {
+	s := moveSandbox(t, true)
+	lossy := s.nodes[0]
+	old := lossy.rows.Copy()
+	copied := s.squash(s.x, 0)
+	s.b.name, s.b.began = "adopted", s.now // its agent is upgraded
+	s.remove(s.b.save())
+	s.listWriters()
+	s.reportMoves()
+	lossy.forceStart(old, 1)
+	s.nodes[1].do(func(tx *catalog.Tx) {
+		tx.Revive(must(ids.ParseSnapshot(s.x.Id)).Serial, must(ids.ParseSnapshot(copied.Id)))
+	})
+	lossy.resume()
+	s.wantLast(1, s.x)
+	a := s.open("a", s.first)
+	y := a.save()
+	s.wantLast(1, s.x, y)
+	s.b.close()
+	s.wantLast(1, s.x, y)
+	a.close()
+	c := s.open("c", s.first)
+	z := c.save()
+	s.wantLast(1, z)
+	c.close()
+	s.remove(z)
+	s.wantNoWriters("at the end")
+}
