@@ -200,11 +200,15 @@ func (a *agent) start(ctx context.Context, from supervisor.Inheritance, pusher *
 	if err != nil {
 		return err
 	}
-	err = a.adoptVolumes(ctx, handles)
+	err = a.adoptVolumes(ctx, from, handles)
 	if err != nil {
 		return err
 	}
 	a.notes, err = volumefs.LoadNotes(a.notesDir(), a.manager.Volumes())
+	if err != nil {
+		return err
+	}
+	err = from.CheckState(a.State) // the disk may have been unmounted while it was being read
 	if err != nil {
 		return err
 	}
@@ -238,8 +242,9 @@ func (a *agent) start(ctx context.Context, from supervisor.Inheritance, pusher *
 	return nil
 }
 
-// adoptVolumes tries until it succeeds, while VMs wait and the status says why.
-func (a *agent) adoptVolumes(ctx context.Context, handles *volumefs.Handles) error {
+// adoptVolumes tries until it succeeds, while VMs wait and the status says why. It gives up
+// if the state directory goes away, as when its disk is unmounted for a repair.
+func (a *agent) adoptVolumes(ctx context.Context, from supervisor.Inheritance, handles *volumefs.Handles) error {
 	const key = "start"
 	defer a.health.Clear(key)
 	var err error
@@ -251,6 +256,10 @@ func (a *agent) adoptVolumes(ctx context.Context, handles *volumefs.Handles) err
 	}
 	// The first tries may find locks that a dying server is about to release.
 	for delay := time.Millisecond; ; delay = min(2*delay, time.Second) {
+		err = from.CheckState(a.State)
+		if err != nil {
+			return err
+		}
 		a.manager, err = a.newManager(ctx, handles)
 		if err == nil {
 			return nil
@@ -273,10 +282,11 @@ func (a *agent) notesDir() string { return filepath.Join(a.State, "files") }
 
 func (a *agent) newManager(ctx context.Context, handles *volumefs.Handles) (*volume.Manager, error) {
 	dir := filepath.Join(a.State, "volumes")
-	// A Manager would start afresh. The notes would then be dropped, and the volumes might come back without them.
-	if isEmpty(dir) && !isEmpty(a.notesDir()) {
-		return nil, fmt.Errorf("%s is missing or empty, although there have been volumes; if its disk is not mounted, mount it; if they are lost, remove %s",
-			dir, a.notesDir())
+	// A Manager would start afresh. Requests for the open files would then fail, the notes would be
+	// dropped, and the volumes might come back without them.
+	if isEmpty(dir) && (handles.WasServed() || !isEmpty(a.notesDir())) {
+		return nil, fmt.Errorf("%s is missing or empty, although it has been in use; if its disk is not mounted, mount it; "+
+			"if it is lost, stop the VMs and the agent, unmount the agent's mount, remove %s, and start the agent again", dir, a.notesDir())
 	}
 	return volume.NewManager(ctx, volume.Options{
 		Dir:          dir,

@@ -141,3 +141,51 @@ func TestARepairedVolumeReadsNoWriteThatHasFailed(t *testing.T) {
 	w.wantFile(path, content)
 	w.wantSnapshot(h.volume("checkpoint", "vm"), files{"disk": content})
 }
+
+// An operator who is told to repair the state directory may unmount it for that.
+func TestAServerThatCannotStartWaitsWhileItsDiskIsRepaired(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.startHost()
+	h.needResend()
+	h.create("vm", map[string]int64{"disk": mib})
+	pages := w.mapShared(h.Path("vm", "disk"))
+	stored := noise(mib)
+	copy(pages, stored)
+	server := h.Status().ServerPid
+	images := filepath.Join("volumes", "images")
+	w.check(os.Remove(filepath.Join(h.State, images)))
+	w.check(os.WriteFile(filepath.Join(h.State, images), nil, 0o600))
+	w.check(unix.Kill(int(server), unix.SIGKILL))
+	written := make(chan error, 1)
+	go func() { written <- unix.Msync(pages, unix.MS_SYNC) }()
+	h.wantInLog("cannot adopt the volumes yet")
+
+	away := h.State + ".away"
+	w.check(os.Rename(h.State, away))
+	w.check(os.Mkdir(h.State, 0o700))
+	h.wantInLog("if its disk is not mounted")
+	w.check(os.Remove(filepath.Join(away, images)))
+	w.check(os.Remove(h.State)) // this fails if a server has begun to use it
+	w.check(os.Rename(away, h.State))
+	h.AwaitSuccessor(server)
+	w.check(<-written)
+	w.wantSnapshot(h.volume("checkpoint", "vm"), files{"disk": stored})
+}
+
+// A mapped memory file has no notes, and a failed read of it would kill its VM.
+func TestAServerWaitsForVolumesThatHaveNoNotes(t *testing.T) {
+	w := newWorld(t, 1)
+	memory := noise(mib)
+	h := w.startHost()
+	h.open("vm", w.push(files{"memory": memory}))
+	vm := w.mapMemory(h.Path("vm", "memory"))
+	server := h.Status().ServerPid
+	dir := filepath.Join(h.State, "volumes")
+	w.check(os.Rename(dir, dir+".away"))
+	w.check(unix.Kill(int(server), unix.SIGKILL))
+	h.wantInLog("if its disk is not mounted")
+
+	w.check(os.Rename(dir+".away", dir))
+	h.AwaitSuccessor(server)
+	vm.want("the mapped memory", memory)
+}

@@ -19,4 +19,4 @@ Only a supervisor that took a mount over checked that the state directory knew i
 ## How it was fixed
 
 A server exits at once unless the state directory has the record of the mount that it has inherited, and the supervisor tries again. A server also waits, with `agent_cannot_start`, while there are notes about files and `volumes` is missing or empty.
-The requests wait in the kernel meanwhile, so nothing is lost, and no checkpoint needs `--accept-loss` for it.
+The requests wait in the kernel meanwhile, so nothing is lost, and no checkpoint needs `--accept-loss` for it. [A later fix](a-waiting-server-lost-its-state-directory.md) closed two gaps in this one.

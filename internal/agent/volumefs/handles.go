@@ -39,6 +39,12 @@ func (h *Handles) markTracked() error {
 	return err
 }
 
+// WasServed reports whether an earlier server is known to have shown its volumes in this mount.
+func (h *Handles) WasServed() bool {
+	_, err := os.Lstat(h.dir + trackedSuffix)
+	return err == nil
+}
+
 // LoadHandles returns the handles of a mount, which it keeps under dir. It removes
 // those of earlier mounts, which can no longer be read from.
 func LoadHandles(dir, mountID string) (*Handles, error) {
