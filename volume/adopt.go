@@ -20,11 +20,11 @@ type adoption struct {
 // adopt loads all images and volumes, and has their holds recovered in the background.
 func (m *Manager) adopt(journal string) error {
 	a := adoption{m: m, chains: map[string]*chain{}}
-	images, err := m.disk.list(imagesDir)
+	volumes, err := m.listVolumes()
 	if err != nil {
 		return err
 	}
-	volumes, err := m.listVolumes()
+	images, err := m.listImages()
 	if err != nil {
 		return err
 	}
@@ -69,11 +69,21 @@ func (m *Manager) listVolumes() ([]uint64, error) {
 	if err := m.disk.openWitness(m.options.witnessBase, m.options.BootID, found); err != nil {
 		m.log.Warn("the volumes' local files cannot be checked; set RUNTIME_DIRECTORY to a directory on a tmpfs", "error", err)
 	}
-	witnessed, err := m.disk.listWitnessed()
+	return m.disk.withWitnessed(volumesDir, found)
+}
+
+// listImages does the same for images, once the witness is open.
+func (m *Manager) listImages() ([]uint64, error) {
+	found, err := m.disk.list(imagesDir)
 	if err != nil {
 		return nil, err
 	}
-	return slices.Compact(slices.Sorted(slices.Values(append(found, witnessed...)))), nil
+	for _, id := range found {
+		if entry := entryOf(imagesDir, id); m.disk.witness.Excludes(entry) { // the witness is new, or is an earlier version's
+			m.disk.witness.Add(entry)
+		}
+	}
+	return m.disk.withWitnessed(imagesDir, found)
 }
 
 // chain returns the chain for a record. All records that name the same owner share one chain. The
@@ -111,6 +121,11 @@ func (a *adoption) image(id uint64) error {
 	err := a.m.disk.read(imagesDir, id, &record)
 	if unreadable(err) {
 		return err
+	}
+	// An image has no other files, so the witness's copy is all that it needs.
+	if err != nil && json.Unmarshal(a.m.disk.witnessOf(imagesDir, id).Copy(recordFile), &record) == nil {
+		a.m.log.Warn("the record of a memory image cannot be read, so its copy is used", "image", id, "error", err)
+		err = nil
 	}
 	if damagedFile(err) {
 		a.m.log.Error("the record of a memory image cannot be read", "image", id, "error", err)
@@ -202,6 +217,10 @@ func (a *adoption) intact(id uint64, record volumeRecord) error {
 		v.extension = a.chain(*record.Extension)
 		v.extension.Retain()
 	}
+	if record.Published != nil {
+		v.published = a.chain(*record.Published)
+		v.published.Retain()
+	}
 	m.disk.markUsed(volumesDir, id)
 	m.volumes[record.Name] = v
 	return nil
@@ -238,6 +257,9 @@ func (a *adoption) keepHolds(v *Volume) {
 	}
 	if v.record.Extension != nil {
 		records = append(records, *v.record.Extension)
+	}
+	if v.record.Published != nil {
+		records = append(records, *v.record.Published)
 	}
 	for _, record := range records {
 		c := a.chain(record)

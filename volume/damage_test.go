@@ -427,3 +427,42 @@ func discardCheckpoint(t *testing.T, v *volume.Volume) {
 	must(t, err)
 	checkpoint.Discard()
 }
+
+// A VM may map an image whose hold nothing else names, so the image must outlast damage to its record.
+func TestAnImageOutlivesItsRecord(t *testing.T) {
+	t.Parallel()
+	r := startRepository(t, 1, 1)
+	for name, damage := range map[string]func(record string) error{
+		"Unreadable":  func(record string) error { return errors.Join(os.Remove(record), os.Mkdir(record, 0o700)) },
+		"Empty":       func(record string) error { return os.Truncate(record, 0) },
+		"NoDirectory": func(record string) error { return os.RemoveAll(filepath.Dir(record)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHost(t, r)
+			l, v := newLineage(t, h)
+			id := v.Mapped().ID()
+			v.Mapped().Retain()
+			must(t, v.Close(h.ctx()))
+			must(t, r.sdk.DeleteSnapshot(t.Context(), l.newest.Id))
+			h.options.KeepImage = func(asked uint64) bool { return asked == id }
+			must(t, damage(filepath.Join(h.dir, "state", "images", fmt.Sprint(id), "record")))
+			h.restartCold()
+			h.restartCold()
+			image := h.Image(id)
+			if image == nil {
+				t.Fatal("the image is gone")
+			}
+			got := make([]byte, image.Size())
+			_, err := image.ReadAt(h.ctx(), got, 0)
+			must(t, err)
+			must(t, files{"memory": got}.equal(files{"memory": l.files["memory"]}))
+			h.awaitHolds(l.newest.Head)
+			image.Release()
+			h.awaitClean()
+			h.restart()
+			if h.Image(id) != nil {
+				t.Error("an image that was released has come back")
+			}
+		})
+	}
+}

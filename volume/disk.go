@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -89,6 +90,8 @@ type volumeRecord struct {
 	// Next is a checkpoint that is uploaded, and whose Publish may have been sent.
 	Next     *position `json:"next,omitempty"`
 	Receipts []receipt `json:"receipts,omitempty"` // only the previous version wrote them here
+	// Published is the last checkpoint, if the volume could not build on it; see keepWrites.
+	Published *chainRecord `json:"published,omitempty"`
 	// Writer is zero in a volume that the previous version opened, until it is adopted.
 	Writer writerRecord `json:"writer,omitzero"`
 	// Made is when the volume was made, in Unix microseconds. It is 0 if the previous version opened it.
@@ -118,7 +121,7 @@ const (
 // disk is a Manager's directory.
 type disk struct {
 	dir     string
-	witness witness.Dir // has an entry for each volume
+	witness witness.Dir // has an entry for each volume and image
 	fault   overlay.Fault
 
 	mu        sync.Mutex
@@ -160,19 +163,15 @@ func (d *disk) openWitness(base, boot string, volumes []uint64) (err error) {
 	return err
 }
 
-// witnessOf returns the witness of a volume. An image has none, since its record never changes.
-func (d *disk) witnessOf(kind string, id uint64) witness.Dir {
-	if kind != volumesDir {
-		return witness.Dir{}
-	}
-	return d.witness.Sub(nameOf(id))
-}
+// entryPrefixes begin the names of the witness's entries.
+var entryPrefixes = map[string]string{volumesDir: "", imagesDir: "image-"}
 
-func (d *disk) dropWitness(kind string, id uint64) {
-	if kind == volumesDir {
-		d.witness.Drop(nameOf(id))
-	}
-}
+func entryOf(kind string, id uint64) string { return entryPrefixes[kind] + nameOf(id) }
+
+// witnessOf returns the witness of a volume or an image.
+func (d *disk) witnessOf(kind string, id uint64) witness.Dir { return d.witness.Sub(entryOf(kind, id)) }
+
+func (d *disk) dropWitness(kind string, id uint64) { d.witness.Drop(entryOf(kind, id)) }
 
 func nameOf(id uint64) string { return strconv.FormatUint(id, 10) }
 
@@ -193,9 +192,7 @@ func (d *disk) create(kind string) (uint64, error) {
 	}
 	id := d.nextID
 	d.nextID++
-	if kind == volumesDir {
-		d.witness.Add(nameOf(id))
-	}
+	d.witness.Add(entryOf(kind, id))
 	if err := os.Mkdir(d.path(kind, id), 0o700); err != nil {
 		d.dropWitness(kind, id)
 		return 0, err
@@ -226,10 +223,16 @@ func (d *disk) list(kind string) ([]uint64, error) {
 	return d.parseIDs(names), err
 }
 
-// listWitnessed returns the IDs of the volumes that the disk should have.
-func (d *disk) listWitnessed() ([]uint64, error) {
-	names, err := d.witness.Entries()
-	return d.parseIDs(names), err
+// withWitnessed returns, in order, the IDs that were found and those that the disk should have.
+func (d *disk) withWitnessed(kind string, found []uint64) ([]uint64, error) {
+	entries, err := d.witness.Entries()
+	var names []string
+	for _, entry := range entries {
+		if name, isOfKind := strings.CutPrefix(entry, entryPrefixes[kind]); isOfKind {
+			names = append(names, name)
+		}
+	}
+	return slices.Compact(slices.Sorted(slices.Values(append(found, d.parseIDs(names)...)))), err
 }
 
 func (d *disk) parseIDs(names []string) (ids []uint64) {

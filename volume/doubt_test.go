@@ -227,3 +227,48 @@ func TestAMissedCheckOfTheHoldsIsMadeUpFor(t *testing.T) {
 		})
 	}
 }
+
+// A layer goes missing between a checkpoint's publish and its confirmation, and comes back. If the volume counted
+// as closed from then on, a stale host would displace all its checkpoints.
+func TestAVolumeStaysOpenAfterACheckpointWithAMissingLayer(t *testing.T) {
+	t.Parallel()
+	h := newRestorableHost(t)
+	r := h.repository
+	want := files{"disk": noise(4 * block)}
+	v := create(t, h, "vm", map[string]int64{"disk": 0})
+	write(t, v, "disk", want["disk"], 0)
+	onlySnapshot := func() *api.Snapshot {
+		listed, err := r.sdk.Raw().ListSnapshots(t.Context(), &api.ListSnapshotsRequest{KnowsWriters: true})
+		must(t, err)
+		return listed.Snapshots[0]
+	}
+	var object string
+	h.once("link a snapshot", func() {
+		found, err := r.sdk.Raw().GetLayer(t.Context(), &api.GetLayerRequest{Layer: onlySnapshot().Head})
+		must(t, err)
+		object = filepath.Join(r.File().Store.Dir, r.File().Store.Bucket, found.Layer.Key)
+		must(t, os.Rename(object, filepath.Join(h.dir, "object")))
+		_ = r.command(t, "fsck") // it reports the loss
+	})
+	if err := tryCheckpoint(h, v); !errors.Is(err, client.ErrMissing) {
+		t.Fatalf("the checkpoint said: %v", err)
+	}
+	must(t, os.Rename(filepath.Join(h.dir, "object"), object))
+	must(t, r.command(t, "fsck"))
+	for range 2 {
+		other := create(t, h, "other", nil)
+		must(t, r.sdk.DeleteSnapshot(t.Context(), publish(t, h, other).Id))
+		must(t, other.Close(h.ctx())) // this waits for all releases
+		if !onlySnapshot().WriterOpen {
+			t.Fatal("the volume counts as closed")
+		}
+		h.restart()
+	}
+
+	v = h.Volume("vm")
+	last := publish(t, h, v)
+	expectSnapshot(t, r, last, want)
+	h.awaitHolds(last.Head)
+	must(t, v.Close(h.ctx()))
+	h.awaitClean()
+}

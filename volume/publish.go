@@ -219,11 +219,35 @@ func (v *Volume) link(snapshot *api.Snapshot) error {
 
 // keepWrites takes the place of step 5 for a published checkpoint that the volume cannot build on.
 // The next checkpoint has its changes again. The snapshot is nil if it has been deleted.
+//
+// If only a layer is missing, the checkpoint still has its hold. The volume keeps that until it has a later
+// one, because retention takes the release of a writer's last hold for its closing.
 func (v *Volume) keepWrites(snapshot *api.Snapshot) error {
 	if err := v.writeReceipt(snapshot); err != nil {
 		return err
 	}
-	return v.abandonNext()
+	if !snapshot.GetMissing() {
+		return v.abandonNext()
+	}
+	record := v.record
+	record.Published = &record.Next.Chain
+	record.Next = nil
+	if err := v.saveDurably(record); err != nil {
+		return err
+	}
+	v.next.chain.isNext.Store(false)
+	v.next.chain.Retain()
+	v.setPublished(v.next.chain)
+	v.setNext(nil)
+	return nil
+}
+
+// setPublished takes over the caller's use of a chain, which may be nil, and releases the one before.
+func (v *Volume) setPublished(published *chain) {
+	if v.published != nil {
+		v.published.Release()
+	}
+	v.published = published
 }
 
 // advance is step 5. The snapshot is nil if it has been deleted.
@@ -236,6 +260,7 @@ func (v *Volume) advance(snapshot *api.Snapshot) error {
 	record.Snapshot = snapshot.GetId()
 	record.Base = *record.Next
 	record.Next = nil
+	record.Published = nil
 	record.Extension = nil // the new base has its terms
 	if err := v.saveDurably(record); err != nil {
 		return err
@@ -253,6 +278,7 @@ func (v *Volume) advance(snapshot *api.Snapshot) error {
 	v.mu.Unlock()
 	_ = v.overlay.Rebase(next.chain, next.generation) // it fails only once the volume is closed
 	old.Release()
+	v.setPublished(nil)
 	v.setExtension(nil)
 	return nil
 }

@@ -35,6 +35,7 @@ type Volume struct {
 	// Changing record, base and next takes mu too, so either is enough to read them.
 	publishing turn
 	merge      *merge // the one that is running or waits to be used, or nil
+	published  *chain // as in the record
 	namespace  string // of the latest checkpoint
 	closed     bool
 	// receiptsWritten counts this process's calls of writeReceipt.
@@ -292,6 +293,7 @@ func (v *Volume) letGo() {
 		v.overlay.Close()
 	}
 	v.setNext(nil)
+	v.setPublished(nil)
 	v.setExtension(nil)
 	if v.base != nil {
 		v.base.Release()
