@@ -438,7 +438,9 @@ func (x *ListMovesRequest) GetReleased() []*WriterMove {
 
 type ListMovesResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Moves         []*WriterMove          `protobuf:"bytes,1,rep,name=moves,proto3" json:"moves,omitempty"` // those that are not reported yet, and one for each of `released` that is open on this shard
+	Moves         []*WriterMove          `protobuf:"bytes,1,rep,name=moves,proto3" json:"moves,omitempty"`                                         // those that are not reported yet, and one for each of `released` that is open on this shard
+	ResumedUnixMs int64                  `protobuf:"varint,2,opt,name=resumed_unix_ms,json=resumedUnixMs,proto3" json:"resumed_unix_ms,omitempty"` // not before the end of this shard's last recovery, which may have lost a move; 0 from an earlier version
+	NotResumed    bool                   `protobuf:"varint,3,opt,name=not_resumed,json=notResumed,proto3" json:"not_resumed,omitempty"`            // that recovery has not ended, so no release may be taken for a close yet
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -478,6 +480,20 @@ func (x *ListMovesResponse) GetMoves() []*WriterMove {
 		return x.Moves
 	}
 	return nil
+}
+
+func (x *ListMovesResponse) GetResumedUnixMs() int64 {
+	if x != nil {
+		return x.ResumedUnixMs
+	}
+	return 0
+}
+
+func (x *ListMovesResponse) GetNotResumed() bool {
+	if x != nil {
+		return x.NotResumed
+	}
+	return false
 }
 
 // Asks which of a holder's open writers may have published some snapshots before the upgrade to row format 10.
@@ -4973,9 +4989,12 @@ const file_peer_proto_rawDesc = "" +
 	"\x10ListMovesRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\rR\x04from\x123\n" +
-	"\breleased\x18\x03 \x03(\v2\x17.tidemark.v1.WriterMoveR\breleased\"B\n" +
+	"\breleased\x18\x03 \x03(\v2\x17.tidemark.v1.WriterMoveR\breleased\"\x8b\x01\n" +
 	"\x11ListMovesResponse\x12-\n" +
-	"\x05moves\x18\x01 \x03(\v2\x17.tidemark.v1.WriterMoveR\x05moves\"n\n" +
+	"\x05moves\x18\x01 \x03(\v2\x17.tidemark.v1.WriterMoveR\x05moves\x12&\n" +
+	"\x0fresumed_unix_ms\x18\x02 \x01(\x03R\rresumedUnixMs\x12\x1f\n" +
+	"\vnot_resumed\x18\x03 \x01(\bR\n" +
+	"notResumed\"n\n" +
 	"\x12SearchHoldsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12*\n" +

@@ -107,7 +107,8 @@ func (s *Shard) ListMoves(ctx context.Context, req *api.ListMovesRequest) (*api.
 		if len(unreported) == maxPage {
 			return nil, api.Errorf(api.Unavailable, "shard %d has many moves of writers to report first", s.ID)
 		}
-		reply := &api.ListMovesResponse{}
+		reply := &api.ListMovesResponse{NotResumed: view.State().Recovery.NotResumed()}
+		reply.ResumedUnixMs = policy.LastResume(view.View) // second, since the resume may come between the reads
 		for _, move := range inOrder(unreported) {
 			if move.To.Serial != 0 && move.From.Shard == ids.Shard(req.From) {
 				reply.Moves = append(reply.Moves, formatMove(move))
@@ -125,6 +126,7 @@ func (s *Shard) ListMoves(ctx context.Context, req *api.ListMovesRequest) (*api.
 }
 
 // finishClosings asks all other shards whether the writers that have released their holds here have gone on.
+// While any shard has yet to be resumed, it only notes the moves.
 func (s *Shard) finishClosings(ctx context.Context) error {
 	for {
 		view := s.Arbiter.Committed()
@@ -132,16 +134,23 @@ func (s *Shard) finishClosings(ctx context.Context) error {
 		if len(closings) == 0 {
 			return view.Err()
 		}
-		moves, err := s.collectMoves(ctx, closings)
+		others, err := s.collectMoves(ctx, closings)
 		if err != nil {
 			return err
+		}
+		if others.NotResumed || view.State().Recovery.NotResumed() {
+			closings = nil
+		}
+		moves := parseMoves(others.Moves)
+		if len(moves) == 0 && len(closings) == 0 {
+			return view.Err()
 		}
 		err = s.do(ctx, func(tx *catalog.Tx) {
 			for _, move := range moves {
 				policy.NoteMove(&tx.Tx, move)
 			}
 			for _, closing := range closings {
-				policy.FinishClosing(&tx.Tx, closing)
+				policy.FinishClosing(&tx.Tx, closing, others.ResumedUnixMs)
 			}
 		})
 		if err != nil || len(closings) < maxPage {
@@ -150,7 +159,9 @@ func (s *Shard) finishClosings(ctx context.Context) error {
 	}
 }
 
-func (s *Shard) collectMoves(ctx context.Context, closings []schema.Closing) (moves []schema.Move, _ error) {
+// collectMoves returns the answers of all other shards as one.
+func (s *Shard) collectMoves(ctx context.Context, closings []schema.Closing) (*api.ListMovesResponse, error) {
+	all := &api.ListMovesResponse{}
 	view := s.Arbiter.Committed()
 	var released []*api.WriterMove
 	for _, closing := range closings {
@@ -165,9 +176,11 @@ func (s *Shard) collectMoves(ctx context.Context, closings []schema.Closing) (mo
 		if err != nil {
 			return nil, err
 		}
-		moves = append(moves, parseMoves(reply.Moves)...)
+		all.Moves = append(all.Moves, reply.Moves...)
+		all.NotResumed = all.NotResumed || reply.NotResumed
+		all.ResumedUnixMs = max(all.ResumedUnixMs, reply.ResumedUnixMs)
 	}
-	return moves, nil
+	return all, nil
 }
 
 // MoveReports returns the task that finishes closings, reports moves, and then forgets them.

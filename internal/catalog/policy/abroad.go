@@ -13,6 +13,9 @@ import (
 // A writer releases its hold both when it is closed and when it has moved, and the report of a move may be late. So it counts as
 // open after a release until every other shard has been asked for its moves. Until then, the row says that it is closing.
 //
+// A shard that has gone back in time may have lost the checkpoint that allowed a release, here or on another shard. Its resume waits until
+// such volumes are saved or given up. So no closing is finished before every shard is resumed, and it then counts as of the last resume.
+//
 // Before the shard on which it has ended forgets it, that shard tells all the others how it ended. A
 // writer that no shard remembers all the same counts as having closed at that listing, which keeps more. If it has
 // not named itself, it may have gone on as another writer, so the listing first searches its holder's volumes.
@@ -98,18 +101,36 @@ func beginClosing(tx *schema.Tx, id uint64, w *schema.Writer, how HoldEnd) {
 	if how == TakenAway && w.Named { // a script that names no writer ends its own holds with the operator's command
 		w.Closed += timeToPinAgain.Milliseconds()
 	}
-	if tx.State.Shards > 1 && !w.Abroad && (w.Snapshots > 0 || w.Shared) {
+	inDoubt := tx.State.Shards > 1 || tx.State.Recovery.NotResumed()
+	if inDoubt && !w.Abroad && (w.Snapshots > 0 || w.Shared) {
 		w.Closing = true
 		closing := schema.Closing{Writer: id, Head: w.Head}
 		tx.PutRow(closing.Key(), &closing)
 	}
 }
 
+// NoteResume records the end of a recovery. It is the close of the volumes that were given up, whose holders are not known.
+func NoteResume(tx *schema.Tx) {
+	at := closingTime(tx)
+	if knowsNoOtherClock(tx) { // that time is then up to a window ahead, which would postpone the closes on all shards
+		at = min(at, tx.Env.Now)
+	}
+	noteCloseAt(tx, AnyHolder, at)
+}
+
+// LastResume returns a time that is not before the end of the shard's last recovery, or 0.
+func LastResume(v *schema.View) int64 { return v.LastClose(AnyHolder) }
+
 // FinishClosing is for a closing that began before all other shards were asked for their moves. Those must be noted first.
-func FinishClosing(tx *schema.Tx, closing schema.Closing) {
+// The latest of those shards' answers for LastResume is othersResumed.
+func FinishClosing(tx *schema.Tx, closing schema.Closing, othersResumed int64) {
+	if tx.State.Recovery.NotResumed() {
+		return
+	}
 	tx.DeleteRow(closing.Key())
 	if w, _ := tx.Writer(closing.Writer); w.Closing && w.Head == closing.Head {
 		w.Closing = false
+		w.Closed = max(w.Closed, othersResumed, LastResume(&tx.View))
 		putWriter(tx, closing.Writer, w)
 	}
 }

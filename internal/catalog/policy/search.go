@@ -34,8 +34,10 @@ func noteEndOfHold(tx *schema.Tx, hold schema.Hold) {
 	}
 }
 
-func noteClose(tx *schema.Tx, holder uint32) {
-	tx.PutRow(schema.LastCloseKey(holder), &schema.LastClose{At: max(closingTime(tx), tx.LastClose(holder)+1)})
+func noteClose(tx *schema.Tx, holder uint32) { noteCloseAt(tx, holder, closingTime(tx)) }
+
+func noteCloseAt(tx *schema.Tx, holder uint32, at int64) {
+	tx.PutRow(schema.LastCloseKey(holder), &schema.LastClose{At: max(at, tx.LastClose(holder)+1)})
 }
 
 // NeedsSearch reports whether a snapshot is such a one, and the search has yet to be made.

@@ -209,12 +209,16 @@ func closingTime(tx *schema.Tx) int64 {
 	reached := max(carried, tx.State.Reached(tx.Env.Window), tx.Env.StoreTime)
 	latest := reached + tx.Env.Window
 	switch {
-	case tx.Env.StoreTime == 0 && tx.State.Cache.ConfirmedStart == 0:
-		return latest // no other clock is known, and this one may always have been slow
+	case knowsNoOtherClock(tx):
+		return latest // this one may always have been slow
 	case now < reached && reached == tx.Env.StoreTime:
 		return reached + storePrecision
 	}
 	return min(max(now, reached), latest)
+}
+
+func knowsNoOtherClock(tx *schema.Tx) bool {
+	return tx.Env.StoreTime == 0 && tx.State.Cache.ConfirmedStart == 0
 }
 
 // countForWriter adds a snapshot to its writer's count, or takes it away.

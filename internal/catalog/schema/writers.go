@@ -20,7 +20,7 @@ type Writer struct {
 	Abroad bool
 	// Shared says that it may have snapshots on other shards, which must be told how it has ended before the row goes.
 	Shared bool
-	// Closing says that it has released Hold, and that other shards have yet to say whether it has gone on there.
+	// Closing says that it has released Hold, and that other shards have yet to say whether it has gone on there, or some shard has yet to be resumed.
 	Closing bool
 	// Named says that it has named itself, and so never goes on as another writer.
 	Named bool

@@ -12,7 +12,6 @@ import (
 	"github.com/tidemark/tidemark/internal/catalog/recovery"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
-	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 func (c *testCluster) remove(s *api.Snapshot) {
@@ -72,7 +71,6 @@ func (n *testNode) resume() {
 
 // A forced start loses a volume's checkpoint, and the release of the hold on the one before arrives afterwards.
 func TestAVolumeStaysOpenIfAReleaseOutlivesTheCheckpointThatAllowedIt(t *testing.T) {
-	bug := knownbug.Open(t, "release-outlives-checkpoint")
 	s := moveSandbox(t, false)
 	lossy := s.nodes[1]
 	old, held := lossy.rows.Copy(), s.b.baseBy
@@ -84,7 +82,55 @@ func TestAVolumeStaysOpenIfAReleaseOutlivesTheCheckpointThatAllowedIt(t *testing
 	s.pass(time.Minute)
 	lossy.resume()
 	if !s.keepsLast(s.x) {
-		bug.Errorf("the rule deleted the last checkpoint that the open volume had left")
+		t.Errorf("the rule deleted the last checkpoint that the open volume had left")
+	}
+}
+
+// Whichever shard has gone back in time, it may have lost the checkpoint that allowed a release.
+// So the volume counts as open until the resume, and as closed from then on.
+func TestAReleaseBeforeTheResumeIsACloseAsOfTheResume(t *testing.T) {
+	for name, c := range map[string]struct{ shards, held, lossy int }{
+		"OnTheSameShard": {2, 1, 1},
+		"OnTheOnlyShard": {1, 0, 0},
+		"OnAnotherShard": {3, 1, 2},
+	} {
+		for _, previousVersion := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, "/previousVersion=", previousVersion), func(t *testing.T) {
+				s := &movedSandbox{testCluster: newTestCluster(t, c.shards), previousVersion: previousVersion}
+				s.first = s.push()
+				must(s.nodes[0].SetName(t.Context(), &api.SetNameRequest{Token: s.token(0), Name: "sandbox:first", Snapshot: s.first.Id}))
+				s.b = s.open("b", s.first)
+				s.x = s.b.saveOn(s.nodes[c.held], false)
+				s.reportMoves()
+
+				// The lost checkpoint has left no trace on any shard, so it need not be made.
+				lossy := s.nodes[c.lossy]
+				lossy.forceStart(lossy.rows, 1)
+				s.release(s.b.baseBy)
+				s.reportMoves()
+				s.pass(2 * window)
+				a := s.open("a", s.first)
+				y := a.saveOn(s.nodes[0], false)
+				listed := must(s.ListShardSnapshots(t.Context(), &api.ListShardSnapshotsRequest{Shard: uint32(c.held), Request: &api.ListSnapshotsRequest{KnowsWriters: true}}))
+				if !slices.ContainsFunc(listed.Snapshots, func(x *api.Snapshot) bool { return x.Id == s.x.Id && x.WriterOpen }) {
+					t.Error("before the resume, prune is told that the volume is closed")
+				}
+				s.pass(time.Minute)
+				lossy.resume()
+				if !s.keepsLast(s.x) {
+					t.Fatal("the rule deleted the last checkpoint that the open volume had left")
+				}
+				s.wantLast(1, s.x, y)
+
+				a.close()
+				later := s.open("c", s.first)
+				z := later.saveOn(s.nodes[0], false)
+				s.wantLast(1, z)
+				later.close()
+				s.remove(z)
+				s.wantNoWriters("at the end")
+			})
+		}
 	}
 }
 
