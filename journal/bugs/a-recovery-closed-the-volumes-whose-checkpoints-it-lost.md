@@ -25,5 +25,5 @@ A volume is known to be open by its hold, and that was lost with its checkpoint.
 
 ## Limits
 
-The first fix [does not stop an older agent, or a release that is already on its way](a-release-can-outlive-the-checkpoint-that-allowed-it.md). The second needs an upgraded leader of the shard that has lost commits.
+The first fix does not stop an older agent, or a release that is already on its way. [The catalog deals with those](a-release-can-outlive-the-checkpoint-that-allowed-it.md). The second needs an upgraded leader of the shard that has lost commits.
 In the second case, a volume that an operator gives up with `--abandon-volumes` counts as closed at the first listing after the resume.

@@ -26,5 +26,14 @@ A volume is known to be open only by its hold. In the third case the agent has o
 
 No fix is possible for the first case, since the requests are those of a close and a rollback. In the second, they are those of an operator who cleans up after a dead agent. A longer grace would only move the limit.
 
+Two changes in the catalog were tried, and neither was kept:
+
+- **A grace without end.** After an operator's release, a writer that has named itself counted as open for a hundred years. The test's second and third cases then passed.
+  But all four cases of `TestAVolumeStaysOpenUntilItsAgentCanReplaceAHoldThatWasTakenAway` failed: after the cleanup of a dead agent, no later opening from another snapshot ever displaces its checkpoint.
+  That is a trade of space for safety which could still be made. It was left because it withdraws a documented behaviour, and needs that test to be weakened and the change reviewed.
+- **The same for writers that have not named themselves,** for the fifth case. That case still failed, and so did `TestAScriptsOwnReleaseIsAClose`.
+
+[Doubting releases until a resume](a-release-can-outlive-the-checkpoint-that-allowed-it.md) does not help here, since no later event ends the doubt.
+
 Not tried, for the third: the writer's row could outlast its hold, with an index from its last layer, and a pin could tell all shards that it is open again.
 That is a new kind of report, which would have to be ordered with those of moves and endings.
