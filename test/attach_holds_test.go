@@ -304,3 +304,33 @@ func TestAttachWaitsForTheVMOfAHoldThatWasLost(t *testing.T) {
 	w.run(a.start("--socket", socket).compare(), identical)
 	a.interrupt()
 }
+
+// The refusal of a name that has moved says to attach its layer. A service manager may run the first command again after that.
+func TestAttachRemembersANameAfterItHasServedTheLayer(t *testing.T) {
+	t.Parallel()
+	w, _ := startOwned(t, local.Options{Nodes: 1, Shards: 1})
+	const name = "image:latest"
+	a := pushDisk(w)
+	id := a.snapshot
+	a.snapshot = name
+	w.check(w.sdk.MoveName(w.ctx, name, "", id))
+	backup := w.cli(0, "backup", "take")
+	socket := w.socketPath()
+	a.start("--socket", socket).crash()
+
+	w.restoreFrom(backup)
+	w.cli(0, "fsck")
+	w.host = w.register(t.Name(), "first")
+	w.check(w.sdk.MoveName(w.ctx, name, id, pushDisk(w).snapshot))
+	a.snapshot = a.chain[len(a.chain)-1].Id
+	// No snapshot has a file of this name, so a run that is not refused ends too.
+	refused := func() { w.cli(4, "attach", name, "absent", "--socket", socket) }
+	refused()
+	a.start("--socket", socket).crash()
+	refused()
+
+	w.run(a.start("--socket", socket).compare(), identical)
+	a.interrupt()
+	a.snapshot = name
+	a.start("--socket", socket).interrupt()
+}

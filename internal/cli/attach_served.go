@@ -29,6 +29,8 @@ type served struct {
 	Target string `json:"target"`
 	Head   string `json:"head"`
 	Hold   string `json:"hold"`
+	// Aliases are the other targets under which earlier runs have served the same head here.
+	Aliases []string `json:"aliases,omitempty"`
 
 	path string // empty if no VM can return to the address
 	// resumed says that an earlier run has served the same here, to a VM that may still be running.
@@ -52,8 +54,14 @@ func (a *attachment) checkServed(ctx context.Context, target, hold, head string)
 	if err != nil {
 		return served{}, err
 	}
-	now.resumed = earlier.Boot == now.Boot && earlier.Target == target
-	if now.resumed && earlier.Head != head {
+	if earlier.Boot != now.Boot {
+		return now, nil
+	}
+	targets := append(earlier.Aliases, earlier.Target)
+	if earlier.Head == head {
+		now.resumed = true
+		now.Aliases = slices.DeleteFunc(targets, func(other string) bool { return other == target })
+	} else if slices.Contains(targets, target) {
 		return served{}, fmt.Errorf(
 			"%w: %s was layer %s when it was last attached at %s; "+
 				"if that VM still runs, attach that layer, and otherwise run tidemark release %s on this machine",
