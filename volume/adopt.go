@@ -15,6 +15,8 @@ import (
 type adoption struct {
 	m      *Manager
 	chains map[string]*chain // by the owner of their hold
+	// unknown has a channel for each volume of which no record can be read. It is closed with that volume.
+	unknown []chan struct{}
 }
 
 // adopt loads all images and volumes, and has their holds recovered in the background.
@@ -39,7 +41,7 @@ func (m *Manager) adopt(journal string) error {
 			return err
 		}
 	}
-	m.tasks.start(func() { m.holds.recover(journal, a.chains) })
+	m.tasks.start(func() { m.holds.recover(journal, a.chains, a.unknown) })
 	for _, image := range m.Images() {
 		if m.options.KeepImage == nil || !m.options.KeepImage(image.id) {
 			image.Release()
@@ -160,8 +162,11 @@ func (a *adoption) volume(id uint64) error {
 		return a.remove(volumesDir, id)
 	case err != nil:
 		var copied volumeRecord
-		_ = json.Unmarshal(m.disk.witnessOf(volumesDir, id).Copy(recordFile), &copied) // with no copy, its name is lost
-		a.broken(id, copied, fmt.Errorf("%w: its record cannot be read: %w", ErrDamaged, err))
+		noCopy := json.Unmarshal(m.disk.witnessOf(volumesDir, id).Copy(recordFile), &copied) != nil // its name is then lost
+		v := a.broken(id, copied, fmt.Errorf("%w: its record cannot be read: %w", ErrDamaged, err))
+		if noCopy {
+			a.keepUnknownHolds(v)
+		}
 	case record.Boot == m.options.BootID:
 		return a.intact(id, record)
 	case overlay.HasChanges(m.disk.path(volumesDir, id), record.Base.Generation):
@@ -228,7 +233,7 @@ func (a *adoption) intact(id uint64, record volumeRecord) error {
 
 // broken registers a volume that cannot be used, and can only be closed. Its files stay until then,
 // for whoever wants to salvage them.
-func (a *adoption) broken(id uint64, record volumeRecord, why error) {
+func (a *adoption) broken(id uint64, record volumeRecord, why error) *Volume {
 	if record.Name == "" || a.m.volumes[record.Name] != nil {
 		record.Name = fmt.Sprintf("damaged-%d", id)
 	}
@@ -245,6 +250,18 @@ func (a *adoption) broken(id uint64, record volumeRecord, why error) {
 		a.keepHolds(v)
 	}
 	a.m.volumes[record.Name] = v
+	return v
+}
+
+// keepUnknownHolds is keepHolds for a volume that may need any image, and any hold that no record names.
+func (a *adoption) keepUnknownHolds(v *Volume) {
+	closed := make(chan struct{})
+	a.unknown = append(a.unknown, closed)
+	v.kept = append(v.kept, func() { close(closed) })
+	for _, image := range a.m.images {
+		image.Retain()
+		v.kept = append(v.kept, image.Release)
+	}
 }
 
 // keepHolds keeps a broken volume's chains and image until it is closed. Its holds may be all that

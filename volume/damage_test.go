@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/tidemark/tidemark/internal/base/testreport"
+	"github.com/tidemark/tidemark/lab/knownbug"
 	"github.com/tidemark/tidemark/lab/loopdisk"
 	"github.com/tidemark/tidemark/volume"
 )
@@ -463,6 +464,66 @@ func TestAnImageOutlivesItsRecord(t *testing.T) {
 			if h.Image(id) != nil {
 				t.Error("an image that was released has come back")
 			}
+		})
+	}
+}
+
+// The same damage ends an image on a host that has no copy of its record.
+func TestAnImageOutlivesItsRecordWithNoWitness(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.Open(t, "image-with-no-witness")
+	r := startRepository(t, 1, 1)
+	h := newHost(t, r)
+	h.options = volume.WithWitnessUnder(h.options, noTmpfs)
+	h.restart()
+	l, v := newLineage(t, h)
+	id := v.Mapped().ID()
+	v.Mapped().Retain()
+	must(t, v.Close(h.ctx()))
+	must(t, r.sdk.DeleteSnapshot(t.Context(), l.newest.Id))
+	h.options.KeepImage = func(asked uint64) bool { return asked == id }
+	record := filepath.Join(h.dir, "state", "images", fmt.Sprint(id), "record")
+	must(t, errors.Join(os.Remove(record), os.Mkdir(record, 0o700)))
+	h.restartCold()
+	if h.Image(id) == nil {
+		bug.Fatalf("the image is gone")
+	}
+	h.awaitHolds(l.newest.Head)
+}
+
+// With no copy of a record, nothing says which holds and which image its volume needs.
+func TestAVolumeWithNoReadableRecordKeepsItsHolds(t *testing.T) {
+	t.Parallel()
+	for _, ending := range []string{"Repaired", "Closed"} {
+		t.Run(ending, func(t *testing.T) {
+			r := startRepository(t, 1, 1)
+			h := newHost(t, r)
+			h.options = volume.WithWitnessUnder(h.options, noTmpfs)
+			h.restart()
+			l, v := newLineage(t, h)
+			name, record, away := v.Name(), h.pathIn(v, "record"), filepath.Join(h.dir, "away")
+			image := l.newest.Head
+			l.step(h, v, volume.PublishOptions{})
+			want := l.files.written("memory", noise(10), 0)
+			write(t, v, "memory", want["memory"][:10], 0)
+			must(t, r.sdk.DeleteSnapshot(t.Context(), l.newest.Id))
+			must(t, errors.Join(os.Rename(record, away), os.Mkdir(record, 0o700)))
+			h.restartCold()
+			for range 2 { // this gives the holds time to be recovered
+				other := create(t, h, "other", nil)
+				publish(t, h, other)
+				must(t, other.Close(h.ctx()))
+			}
+			h.awaitHolds(image, l.newest.Head)
+
+			if ending == "Repaired" {
+				must(t, errors.Join(os.Remove(record), os.Rename(away, record)))
+				h.restartCold()
+				must(t, h.Volume(name).Broken())
+				expectSnapshot(t, r, publish(t, h, h.Volume(name)), want)
+			}
+			must(t, h.Volumes()[0].Close(h.ctx()))
+			h.awaitClean()
 		})
 	}
 }

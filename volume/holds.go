@@ -65,14 +65,15 @@ func newHolds(o Options, tasks *tasks, log *slog.Logger) *holds {
 }
 
 // recover opens the journal, gives the adopted chains their holds, and releases all
-// others. It goes on until that is done, or the Manager is closed.
-func (h *holds) recover(path string, adopted map[string]*chain) {
+// others. It goes on until that is done, or the Manager is closed. The others may belong
+// to volumes whose records are unknown, so they stay until those volumes' channels are closed.
+func (h *holds) recover(path string, adopted map[string]*chain, unknown []chan struct{}) {
 	ctx := h.tasks.ctx
 	var pause backoff.Backoff
 	found := map[string]bool{}
 	var doubtful []client.Kept
 	unclaimed := h.inheritGrantRequests(path, adopted)
-	running := func(owner string) bool { return adopted[owner] != nil || unclaimed[owner] != nil }
+	running := func(owner string) bool { return adopted[owner] != nil || unclaimed[owner] != nil || len(unknown) > 0 }
 	for {
 		kept, err := h.recoverSome(ctx, path, adopted, running)
 		for _, k := range kept {
@@ -83,6 +84,8 @@ func (h *holds) recover(path string, adopted map[string]*chain) {
 			case unclaimed[k.Owner] != nil && !k.Foreign:
 				h.answer(k.Owner, unclaimed[k.Owner], k, nil)
 				delete(unclaimed, k.Owner)
+			case adopted[k.Owner] == nil && len(unknown) > 0:
+				h.tasks.start(func() { h.releaseAfter(ctx, unknown, k) })
 			case found[k.Owner] || adopted[k.Owner] == nil || headOfKept(k) != adopted[k.Owner].head():
 				h.releaseUseless(k)
 			case k.Foreign:
@@ -169,6 +172,16 @@ func (h *holds) releaseUseless(k client.Kept) {
 	c := h.newChain(chainRecord{Owner: k.Owner})
 	c.inherit(k)
 	c.Release()
+}
+
+// releaseAfter releases a recovered hold once all the channels are closed.
+func (h *holds) releaseAfter(ctx context.Context, channels []chan struct{}, k client.Kept) {
+	for _, closed := range channels {
+		if await(ctx, closed) != nil {
+			return
+		}
+	}
+	h.releaseUseless(k)
 }
 
 func (h *holds) recoveryProblem() error {

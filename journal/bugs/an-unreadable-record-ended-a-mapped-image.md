@@ -3,7 +3,7 @@
 - **Bugs:** new
 - **Status:** fixed
 - **Tests:** `TestAnImageOutlivesItsRecord` in `volume`
-- **Cost:** The witness has one more small file for each image. Where [there is no witness](../../docs/internals/volumes.md#damage), the disk is still trusted, and such a record still ends its image.
+- **Cost:** The witness has one more small file for each image. Where [there is no witness](../../docs/internals/volumes.md#damage), the disk is still trusted, and such a record [still ends its image](an-unreadable-record-ends-an-image-with-no-witness.md).
 - **Found by:** a tester of the clients, by reading, and the reviewer of that tester's fixes
 
 ## How it showed
