@@ -33,7 +33,8 @@ func up(t *testing.T, dir string, flags ...string) (file clusterfile.File, stop 
 		check(t, cmd.Process.Signal(syscall.SIGTERM))
 		check(t, cmd.Wait())
 		for _, node := range file.Nodes {
-			if syscall.Kill(node.PID, 0) == nil {
+			// Another process or thread may have that ID by now.
+			if command, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", node.PID)); bytes.Contains(command, []byte(dir)) {
 				t.Errorf("%s outlived tidemark up", node.URL)
 			}
 		}

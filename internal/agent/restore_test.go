@@ -168,10 +168,16 @@ func (w *world) wantResumeRefused(flags ...string) {
 		status, _ := w.tidemark("status") // it fails if there are problems
 		return strings.Contains(status, "agent_volume_at_risk")
 	})
-	output, err := w.tidemark(append([]string{"gc", "resume", "--timeout", "5s"}, flags...)...)
-	if err == nil || !strings.Contains(output, "could destroy volumes") {
-		w.Fatalf("gc resume did not wait for the volume: %v\n%s", err, output)
-	}
+	w.eventually("gc resume says why it waits", func() bool {
+		output, err := w.tidemark(append([]string{"gc", "resume", "--timeout", "5s"}, flags...)...)
+		// The command reports only its last try, which its own timeout may have cut off.
+		_, lastTry, _ := strings.Cut(output, "the last try said: ")
+		wasCutOff := strings.HasSuffix(lastTry, "context deadline exceeded") || strings.HasSuffix(lastTry, "no reply in time")
+		if err == nil || !wasCutOff && !strings.Contains(output, "could destroy volumes") {
+			w.Fatalf("gc resume did not wait for the volume: %v\n%s", err, output)
+		}
+		return !wasCutOff
+	})
 }
 
 // A server that has just started does not know yet which holds are lost, and must not say that none is.
