@@ -12,6 +12,7 @@ import (
 	"github.com/tidemark/tidemark/internal/catalog/recovery"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 func (c *testCluster) remove(s *api.Snapshot) {
@@ -558,5 +559,27 @@ func TestAnOpenWriterKeepsItsCheckpointsWhileAShardThatIsNotListedIsDown(t *test
 	must(0, Apply(t.Context(), s, DefaultSizes, "default", s.now))
 	if _, kept := s.live()[s.x.Id]; !kept {
 		t.Fatal("the rule deleted the open volume's second newest checkpoint")
+	}
+}
+
+// With no recovery, a volume is closed as of its release, whichever other holds end before the other shards have answered.
+func TestAnotherHoldsEndPostponesNoClose(t *testing.T) {
+	bug := knownbug.Open(t, "postponed-close")
+	s := moveSandbox(t, false)
+	other := s.open("other", s.first)
+	deleted := other.save()
+	pin := s.open("reader", deleted).pinBase()
+	s.remove(deleted)
+	other.close()
+	s.reportMoves()
+	s.b.close()
+	s.pass(time.Minute)
+	a := s.open("a", s.first)
+	s.pass(time.Minute)
+	s.release(pin)
+	s.reportMoves()
+	a.save()
+	if s.keepsLast(s.x) {
+		bug.Errorf("the rule kept the checkpoint of a volume that was closed before the rollback")
 	}
 }
