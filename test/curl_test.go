@@ -33,8 +33,9 @@ func up(t *testing.T, dir string, flags ...string) (file clusterfile.File, stop 
 		check(t, cmd.Process.Signal(syscall.SIGTERM))
 		check(t, cmd.Wait())
 		for _, node := range file.Nodes {
-			// Another process or thread may have that ID by now.
-			if command, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", node.PID)); bytes.Contains(command, []byte(dir)) {
+			// Another process or thread may have that ID by now. A node that is dying, or was not waited for, has no command line.
+			command, err := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", node.PID))
+			if err == nil && (len(command) == 0 || bytes.Contains(command, []byte(dir))) {
 				t.Errorf("%s outlived tidemark up", node.URL)
 			}
 		}

@@ -176,7 +176,7 @@ func (w *world) wantResumeRefused(flags ...string) {
 		if err == nil || !wasCutOff && !strings.Contains(output, "could destroy volumes") {
 			w.Fatalf("gc resume did not wait for the volume: %v\n%s", err, output)
 		}
-		return !wasCutOff
+		return strings.Contains(output, "volumes that are in use") // the roll call's refusal says nothing of the report
 	})
 }
 

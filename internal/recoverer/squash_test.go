@@ -444,6 +444,16 @@ func TestAPlainDeletionLeavesAReserveForTheCopyThatHasTheName(t *testing.T) {
 			s.do(1, func(tx *catalog.Tx) { tx.ReplaceSnapshot(copied, s.old, math.MaxUint64) })
 			return none
 		},
+		"ItWasDeleted": func(s superseding, copied ids.Snapshot) ids.Snapshot {
+			s.name("")
+			s.do(1, func(tx *catalog.Tx) { tx.DeleteSnapshot(copied, math.MaxUint64) })
+			return none
+		},
+		"ItWasGivenUp": func(s superseding, copied ids.Snapshot) ids.Snapshot {
+			s.name("")
+			s.do(1, func(tx *catalog.Tx) { tx.DropSnapshot(copied) })
+			return none
+		},
 		"ItWasDeletedLongAgo": func(s superseding, copied ids.Snapshot) ids.Snapshot {
 			s.name("")
 			s.do(1, func(tx *catalog.Tx) {

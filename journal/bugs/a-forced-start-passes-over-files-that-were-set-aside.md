@@ -35,6 +35,7 @@ Somebody who did not write the fix has read them.
   `TestFilesThatWereSetAsideOutliveAForcedStartThatTheirNodeSees` now covers it.
 - `TestAForcedStartCanBeginFromFilesThatWereSetAside`, which was expected to fail, is as strict. It demands the same value, fails at once if the start is forced from the older log, and does only what the refusal says.
 - Two of the new tests failed now and then. Their helper gave two orders in a map's random order, and one is rightly refused until the other is given. They now come in the order that works.
+  Another reader found that as strict: `MayLeave` must refuse to leave a shard with too few nodes, and the two orders, the faults and the checks are the same.
 
 The procedure also kept the snapshot on real processes, with `kill -9` as the stop, and with the older log on a node of the previous version.
 

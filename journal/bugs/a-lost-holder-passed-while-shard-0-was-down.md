@@ -19,3 +19,5 @@ A shard reminds shard 0 of a holder that its node's list lacks, [so that the num
 The call now waits for shard 0, since such a holder looks just like one that has only just registered. A holder that has a hold on the shard was checked before it got that, so running VMs go on.
 Nodes without TLS now copy the list of hosts from each other while shard 0 is down, as those with TLS did. Otherwise one node's restart would have stopped every idle host.
 The wait that is left breaks promise 37, and is [an open bug](an-idle-host-waits-for-shard-0-after-all-nodes-restart.md).
+
+The helper `stopOnlyShardZero` now also works without TLS. Somebody who did not write the change found that its earlier tests, which use TLS, kill the same nodes and make the same checks.

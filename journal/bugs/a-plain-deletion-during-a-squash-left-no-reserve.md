@@ -24,3 +24,6 @@ Two simpler forms were tried first, which kept a reserve for every noted copy th
 
 A throwaway change to that family deleted most originals plainly once their names had moved to their copies. It lost a snapshot in seed 14 without the fix, and none in 2,000 schedules with it.
 A name that moves back from a copy to its original is not noted, so the copy leaves no reserve. The original has the files then.
+
+The test's cases were rewritten when the reserve came to go by names. Somebody who did not write that found the change right, since the old cases deleted copies that still had their names.
+But it had also dropped the cases of a copy that is deleted or given up. They are back, with the name removed first, and pass.

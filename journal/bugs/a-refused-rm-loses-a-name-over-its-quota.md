@@ -18,6 +18,7 @@ An administrator had lowered a namespace's quota below the names that it had. `r
 
 `rm` and `prune --named` now list the snapshot's names once more just before they remove any, and stop if there is another. A node tells a caller who may delete the snapshot that it has left one out.
 The refusal would have told her as much. So the case that first showed the bug is fixed, and so is a name that is added while the command asks for confirmation.
+Somebody who did not write the fix found the test of that case stricter than before: it has the same setup, and also demands the exit code, and that `prune` spares the snapshot.
 
 ## What is left
 

@@ -21,3 +21,5 @@ The child process now only reads the cached pages, and sends them to the server.
 A sync before the comparison completes the changes that the server has made and the kernel has not. A sync after it brings in those that only the cache had, which then do not count as differences. The loss is accepted only after a comparison that has found none.
 
 A second engineer ran four processes that wrote, stored, zeroed and truncated while losses were accepted, also with further kills of the server. Each snapshot had what its file read. Lost stores stayed lost only in runs with a truncation, at which the kernel drops all of a file's cached pages.
+
+`TestSavingLostStoresUndoesNoZeroing` was cut from eight rounds to four soon after it was written, only to save time. Somebody else ran the shorter test three times on the code from before the fix. It failed each time, twice with old pages in the hole, and once because the rescue was refused.

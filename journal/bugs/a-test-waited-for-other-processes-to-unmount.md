@@ -20,3 +20,5 @@ The agent's tests make such namespaces.
 The cleanup detaches the mount, and does not wait. The local store's test of failed syncs had the same cleanup. No check, limit or workload has changed.
 
 With `unshare -m sleep 200` started once the disk was mounted, the first test hung in `Unmount` before the change, and passes after it.
+
+Somebody who did not write the change has read it, and found both tests as strict. Only the order of two ways to unmount has changed, after the last check, and the result of neither was ever checked.

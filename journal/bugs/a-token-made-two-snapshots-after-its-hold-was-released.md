@@ -20,3 +20,5 @@ Until there is a receipt, only the journal of holds has the publish's request. `
 
 The manager tells the journal which chains are a volume's next one, with `Journal.KeepPublishes`. For those, `Recover` returns the draft although its hold has ended, and also if the catalog has forgotten that hold since, as it does after the token window.
 The volume then goes on as if the hold had been released while it was running: it repeats the request, which needs no hold, writes the receipt, and pins the chain again. The entry stays until the draft is released.
+
+Somebody who did not write the fix found the first test stricter than the one that was expected to fail. That is its case `BeforeTheLink`, which now also demands the first snapshot, after each of two restarts.

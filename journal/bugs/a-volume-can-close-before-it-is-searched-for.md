@@ -23,6 +23,7 @@ The table needs no new format. A leader of the previous version neither reads no
 Its rows last, as those of holders and fences do. The simulator's check for leaks therefore lists it among the lasting tables, and allows one row for each holder.
 A second engineer checked that change. The check is as strict as before for every other table, and it failed at once for a build that wrote a row for each close.
 That engineer also ran real nodes of the previous version on rows with this table: beside upgraded ones, after going back, and from a backup. `fsck` found nothing, and retention was right after another upgrade.
+The test that was expected to fail was rewritten with more cases. Another reader found it as strict, and its old text passes too.
 
 Counting every such checkpoint as closed at its first listing would have been simpler. But then the first `prune` after an upgrade would keep a snapshot of every host that has ever pushed or run the sandbox, even beside one that was pushed just before it.
 

@@ -24,6 +24,7 @@ The new test also showed that an older snapshot of the same publisher could pass
 `TestACopyFromBeforeTheUpgradeIsKeptForAWhile` left its volume open, and wanted the copy to go after the week, which was this bug. It now closes the volume first, and its assertions are the same.
 A second engineer checked that change. The old test contradicted the guarantee for open volumes. The new one is as strict: the copy must stay within the week with nothing else to keep it, and must go afterwards.
 The open volume is now the case `StaysOpen`, and `TestASquashDuringTheUpgradeClosesNoVolume` has it within the week.
+`TestACopyFromBeforeTheUpgradeIsKeptWhileItsVolumeIsOpen` now releases the squash's hold, where it had fenced its holder. Another reader found it as strict, and its old text passes too.
 
 ## Limits
 

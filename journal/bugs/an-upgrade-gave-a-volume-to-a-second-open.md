@@ -17,3 +17,5 @@ An earlier agent opened a volume for a request with no token. After the upgrade,
 ## How it was fixed
 
 The record of a request with no token now begins with the word `unanswered`, so an earlier agent's matches nothing. Records with tokens are as before. The test writes the earlier record itself, and failed without the fix.
+
+The helper `leaveUnanswered` now writes that word too. Somebody who did not write the change found its test as strict: it makes the same checks, and its repeats would be refused if the agent did not accept the helper's record.

@@ -22,3 +22,10 @@ By our reading, another had got the ID meanwhile. That was not reproduced.
 
 The first test runs the command again if its last try was cut off. It still fails at once if deletion resumes or for any other error, and in the end if no refusal names the volume.
 The second also looks for the cluster's directory in the command line of the process.
+
+## Review of the changed tests
+
+Somebody who did not write the changes has read them. Both old checks were wrong: a call that times out need not say why it was refused, and `tidemark up` reaps each node before it exits.
+
+- The first is as strict as before. But since [the roll call](gc-resume-did-not-wait-for-a-silent-agent.md), the words that it looked for were also in that one's refusal, which needs no report. It now waits for the refusal that names volumes in use.
+- The second **had become weaker.** The kernel kills the nodes of a `tidemark up` that has not waited for them, and a dying process has no command line. Such a process now counts too.
