@@ -7,6 +7,7 @@ import (
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 // displace deletes a snapshot as a rule does while a replica lacks its successor.
@@ -107,4 +108,25 @@ func TestARevivedCheckpointIsKeptWhileItsVolumeIsOpenAsAnotherWriter(t *testing.
 	c.close()
 	s.remove(z)
 	s.wantNoWriters("at the end")
+}
+
+// As above, but the first writer's ending has not been reported when the shard is forced.
+func TestARevivedCheckpointIsKeptIfItsWritersEndingWasNotReported(t *testing.T) {
+	bug := knownbug.Open(t, "revived-before-report")
+	s := moveSandboxAmong(t, 3, true)
+	lossy := s.nodes[0]
+	old := lossy.rows.Copy()
+	copied := s.squash(s.x, 0)
+	s.b.name, s.b.began = "adopted", s.now // its agent is upgraded
+	s.remove(s.b.saveOn(s.nodes[1], false))
+	lossy.forceStart(old, 1)
+	s.nodes[1].do(func(tx *catalog.Tx) {
+		tx.Revive(must(ids.ParseSnapshot(s.x.Id)).Serial, must(ids.ParseSnapshot(copied.Id)))
+	})
+	lossy.resume()
+	s.wantLast(1, s.x)
+	s.open("a", s.first).save()
+	if !s.keepsLast(s.x) {
+		bug.Errorf("the rule deleted the last checkpoint that the open volume had left")
+	}
 }
