@@ -1,9 +1,9 @@
 # Another hold's end postponed a close
 
 - **Bugs:** postponed-close
-- **Status:** open
+- **Status:** fixed
 - **Tests:** `TestAnotherHoldsEndPostponesNoClose` in `internal/tenancy/retention`
-- **Cost:** Nothing is lost. `--keep-last` keeps a closed volume's last checkpoints until its sandbox is next opened.
+- **Cost:** A shard that has been resumed has one more row.
 - **Found by:** the tester of the fix for [a release that outlives its checkpoint](a-release-can-outlive-the-checkpoint-that-allowed-it.md), which caused it
 
 ## How it showed
@@ -15,6 +15,6 @@ In 7 of 10 tries, `prune --keep-last 1` kept the closed volume's checkpoint. Wit
 
 A volume counts as closed no earlier than the last resume, as read when the other shards have answered. That time shared its row with the last close by an unknown holder, which also grows when such a pin ends.
 
-## Why it is open
+## How it was fixed
 
-A row of its own for the resume makes the test pass. The simulator counts those rows, so its check must change too, and there was no time left to review that. The fix that caused this stays, because the bug before it lost data.
+The time of the last resume has a row of its own. The simulator allows for that one more row when it looks for leaks.

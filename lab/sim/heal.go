@@ -248,8 +248,8 @@ func (w *world) leftovers() string {
 				return fmt.Sprintf("leak: shard %d still has the row %c %x", c.id, key[0], key[1:])
 			}
 		}
-		// One more is for the holders that are not known.
-		if closes := c.ledger.view(c.id).Count(schema.LastCloseKey(0)[:1], 1000); closes > w.registered+1 {
+		// One more is for the holders that are not known, and one for the last resume.
+		if closes := c.ledger.view(c.id).Count(schema.LastCloseKey(0)[:1], 1000); closes > w.registered+2 {
 			return fmt.Sprintf("leak: shard %d has %d times of a last close, for %d holders", c.id, closes, w.registered)
 		}
 		if problems := inspect.RecountUsage(c.ledger.view(c.id)); len(problems) > 0 {

@@ -109,6 +109,9 @@ func beginClosing(tx *schema.Tx, id uint64, w *schema.Writer, how HoldEnd) {
 	}
 }
 
+// resumes takes the place of a holder's number in the row for the last resume. That of AnyHolder also grows in plain use.
+const resumes = 1<<32 - 1
+
 // NoteResume records the end of a recovery. It is the close of the volumes that were given up, whose holders are not known.
 func NoteResume(tx *schema.Tx) {
 	at := closingTime(tx)
@@ -116,10 +119,11 @@ func NoteResume(tx *schema.Tx) {
 		at = min(at, tx.Env.Now)
 	}
 	noteCloseAt(tx, AnyHolder, at)
+	noteCloseAt(tx, resumes, at)
 }
 
 // LastResume returns a time that is not before the end of the shard's last recovery, or 0.
-func LastResume(v *schema.View) int64 { return v.LastClose(AnyHolder) }
+func LastResume(v *schema.View) int64 { return v.LastClose(resumes) }
 
 // FinishClosing is for a closing that began before all other shards were asked for their moves. Those must be noted first.
 // The latest of those shards' answers for LastResume is othersResumed.

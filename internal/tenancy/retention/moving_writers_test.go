@@ -12,7 +12,6 @@ import (
 	"github.com/tidemark/tidemark/internal/catalog/recovery"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
-	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 func (c *testCluster) remove(s *api.Snapshot) {
@@ -564,7 +563,6 @@ func TestAnOpenWriterKeepsItsCheckpointsWhileAShardThatIsNotListedIsDown(t *test
 
 // With no recovery, a volume is closed as of its release, whichever other holds end before the other shards have answered.
 func TestAnotherHoldsEndPostponesNoClose(t *testing.T) {
-	bug := knownbug.Open(t, "postponed-close")
 	s := moveSandbox(t, false)
 	other := s.open("other", s.first)
 	deleted := other.save()
@@ -578,8 +576,5 @@ func TestAnotherHoldsEndPostponesNoClose(t *testing.T) {
 	s.pass(time.Minute)
 	s.release(pin)
 	s.reportMoves()
-	a.save()
-	if s.keepsLast(s.x) {
-		bug.Errorf("the rule kept the checkpoint of a volume that was closed before the rollback")
-	}
+	s.wantLast(1, a.save())
 }
