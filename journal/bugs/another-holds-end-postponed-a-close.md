@@ -18,3 +18,5 @@ A volume counts as closed no earlier than the last resume, as read when the othe
 ## How it was fixed
 
 The time of the last resume has a row of its own. The simulator allows for that one more row when it looks for leaks.
+
+A second engineer checked that change to the simulator. The bound has grown by exactly the new row, so a row for each close or each resume still breaks it.
