@@ -16,7 +16,12 @@ On real processes, 2 of 15 runs of 20 volumes each still lost one checkpoint aft
 That is not established. The test loses the checkpoint if no shard has reported its moves between the volume's last checkpoint and the forced start, and keeps it otherwise.
 The real runs waited five seconds there, so they may have another cause.
 
-## Why it is open
+## What was tried, and what is left
 
-The earlier fix was the only attempt. It searches for the volume only if no shard knows that the first writer has closed. This was found too late to make and test another.
-Not tried: the search could also be made for a revived snapshot whose unnamed writer is said to have closed.
+The earlier fix searches for the volume only if no shard knows that the first writer has closed. Three more changes were tried, and none was kept.
+
+- The search was also made for an unnamed writer that is abroad and is said to have closed. The test still failed, because the writer's row is closing on the snapshot's own shard.
+- A revival also marked the row of a closed, unnamed writer as abroad. The test still failed, for the same reason.
+- It also ended the closing. The test then passed, but only because the row was deleted while it had a snapshot, which other code does not expect.
+
+A sound fix probably makes that last change once the snapshot counts in the row again. It would still have to be shown to end the loss on real processes.
