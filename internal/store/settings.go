@@ -64,14 +64,28 @@ type datedTransport struct {
 type clockReading struct{ date, at time.Time }
 
 func (t *datedTransport) RoundTrip(req *http.Request) (*http.Response, error) {
+	sent := time.Now()
 	resp, err := t.Transport.RoundTrip(req)
 	if err != nil {
 		return nil, err
 	}
 	if date, err := http.ParseTime(resp.Header.Get("Date")); err == nil {
-		t.last.Store(&clockReading{date: date, at: time.Now()})
+		t.note(clockReading{date: date, at: time.Now()}, sent)
 	}
 	return resp, nil
+}
+
+// note takes a reply's reading, unless the reply was slow and that explains why its date is behind the last reading.
+func (t *datedTransport) note(reading clockReading, sent time.Time) {
+	const precision = time.Second // of a Date header
+	took := reading.at.Sub(sent)
+	if last := t.last.Load(); last != nil && took > precision {
+		behind := last.date.Add(reading.at.Sub(last.at)).Sub(reading.date)
+		if 0 < behind && behind <= took+precision {
+			return
+		}
+	}
+	t.last.Store(&reading)
 }
 
 // ClockOffset implements Bucket. It notices at once if the system's clock jumps, because it follows
