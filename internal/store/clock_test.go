@@ -5,6 +5,8 @@ import (
 	"net/http/httptest"
 	"testing"
 	"time"
+
+	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 // A reply's date is from before its delay, so it is out of date when it arrives.
@@ -33,6 +35,13 @@ func TestASlowReplyDoesNotSetTheStoresTimeBack(t *testing.T) {
 		return s.ClockOffset()
 	}
 
+	first := offsetAfter("?slow")
+	t.Run("IfItIsTheFirst", func(t *testing.T) {
+		bug := knownbug.Open(t, "only-slow-replies")
+		if first > 2*time.Second {
+			bug.Errorf("the store's clock is right, and is said to be behind by %v", first)
+		}
+	})
 	before := offsetAfter("")
 	if after := offsetAfter("?slow"); after > before+delay/2 {
 		t.Errorf("the store's clock was behind by %v, and after a slow reply by %v", before, after)

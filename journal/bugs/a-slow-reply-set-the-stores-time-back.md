@@ -20,4 +20,4 @@ A reply that has taken over a second does not replace a later reading, if its de
 
 ## Limits
 
-A node that has had only slow replies since it started has no better reading.
+A node that has had [only slow replies](only-slow-replies-leave-the-stores-time-behind.md) since it started has no better reading.
