@@ -54,7 +54,8 @@ func (in *Injector) caughtUp(ctx context.Context, n *process) bool {
 	if err == nil {
 		err = json.Unmarshal(text, &r)
 	}
-	if err != nil || len(r.Members) == 0 {
+	// A node with an empty disk learns the members of one shard after another.
+	if err != nil || len(r.Members) < in.currentUsers().Shards() {
 		return false
 	}
 	for shard, members := range r.Members {
