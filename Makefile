@@ -49,8 +49,8 @@ test-tutorial: guest ## Run every command of docs/tutorial.md, with its VM (need
 	lab/guest/image/build.sh $(@D)
 
 # These packages start clusters or take many seconds, so only `make test` runs them.
-SLOW := client examples/.* lab/(audit|bench|benchvm|model|sim|torture|tidemark-lab).* test test/sdk volume volume/cache \
-	internal/(agent|agent/vmm|cli|hosts|local|node|store|store/localstore|tenancy/retention|transport/mux) \
+SLOW := client examples/.* lab/(audit|bench|benchvm|model|sim|torture|tidemark-lab).* test test/sdk volume/cache \
+	internal/(agent|agent/volume|agent/vmm|cli|hosts|local|node|store|store/localstore|tenancy/retention|transport/mux) \
 	internal/engine/(postgres|raft|raft/cluster)
 
 .PHONY: quick
@@ -147,7 +147,7 @@ model-others:
 	nice go test $(if $(V),-v) -timeout 0 -skip 'TestModels/[Rr]elink' ./lab/model/... $(if $(LARGE),-large)
 
 power-cut: ## Cut the power under the local store, a volume and the Raft engine, on loop devices (5 minutes; needs root and e2fsprogs)
-	go test -tags powercut -count=1 -timeout 30m -v -run PowerCut ./internal/store/localstore ./volume ./internal/engine/raft
+	go test -tags powercut -count=1 -timeout 30m -v -run PowerCut ./internal/store/localstore ./internal/agent/volume ./internal/engine/raft
 
 conformance: ## Run the store's conformance suite against each [[store]] of CONFIG=FILE, without the checks that match SKIP
 	@test -f "$(CONFIG)" || { echo "give CONFIG=FILE; docs/how-to/stores.md has an example"; exit 2; }
@@ -218,8 +218,8 @@ bench-generations: build ## Take 2,500 checkpoints and keep only the newest, on 
 	go run ./lab/generations -moving
 
 volumes: ## Compare volumes with byte arrays through 40 long random runs, with deaths, full disks and kills of nodes
-	go test -count=1 -timeout 0 -parallel 4 -v -run ByteArrays ./volume -seeds 40 -moves 10000
-	unshare -rm sh -c 'mount -t tmpfs -o size=48m tmpfs /mnt && go test -count=1 -v -run RealDisk ./volume -small-disk /mnt -moves 20000'
+	go test -count=1 -timeout 0 -parallel 4 -v -run ByteArrays ./internal/agent/volume -seeds 40 -moves 10000
+	unshare -rm sh -c 'mount -t tmpfs -o size=48m tmpfs /mnt && go test -count=1 -v -run RealDisk ./internal/agent/volume -small-disk /mnt -moves 20000'
 
 .PHONY: audit
 audit: ## Break clusters under users of every kind for half an hour, and check their record; see docs/evidence/audit.md

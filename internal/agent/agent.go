@@ -25,10 +25,10 @@ import (
 	"github.com/tidemark/tidemark/internal/agent/resume"
 	"github.com/tidemark/tidemark/internal/agent/supervisor"
 	"github.com/tidemark/tidemark/internal/agent/vmm"
+	"github.com/tidemark/tidemark/internal/agent/volume"
 	"github.com/tidemark/tidemark/internal/agent/volumefs"
 	"github.com/tidemark/tidemark/internal/base/clock"
 	"github.com/tidemark/tidemark/internal/base/health"
-	"github.com/tidemark/tidemark/volume"
 	"github.com/tidemark/tidemark/volume/cache"
 )
 

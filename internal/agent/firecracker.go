@@ -9,7 +9,7 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/agent/firecracker"
 	"github.com/tidemark/tidemark/internal/agent/vmm"
-	"github.com/tidemark/tidemark/volume"
+	"github.com/tidemark/tidemark/internal/agent/volume"
 )
 
 func (a *agent) firecrackers() firecracker.Capturer {

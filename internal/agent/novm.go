@@ -9,9 +9,9 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/agent/vmm"
+	"github.com/tidemark/tidemark/internal/agent/volume"
 	"github.com/tidemark/tidemark/internal/agent/volumefs"
 	"github.com/tidemark/tidemark/layer"
-	"github.com/tidemark/tidemark/volume"
 )
 
 // maxStateBytes bounds the files that a checkpoint without the VM has to copy.

@@ -14,9 +14,9 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/agent/vmm"
+	"github.com/tidemark/tidemark/internal/agent/volume"
 	"github.com/tidemark/tidemark/internal/agent/volumefs"
 	"github.com/tidemark/tidemark/internal/base/clock"
-	"github.com/tidemark/tidemark/volume"
 )
 
 // qemuWorkDir returns the directory that holds captured pages, the notes that mark paused VMs, and

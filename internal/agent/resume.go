@@ -4,8 +4,8 @@ import (
 	"github.com/tidemark/tidemark/internal/agent/fusedev"
 	"github.com/tidemark/tidemark/internal/agent/resume"
 	"github.com/tidemark/tidemark/internal/agent/vmm"
+	"github.com/tidemark/tidemark/internal/agent/volume"
 	"github.com/tidemark/tidemark/internal/agent/volumefs"
-	"github.com/tidemark/tidemark/volume"
 )
 
 // newPrefetcher connects package resume to the file system, which need not exist yet.

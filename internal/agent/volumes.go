@@ -15,9 +15,9 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/agent/life"
 	"github.com/tidemark/tidemark/internal/agent/vmm"
+	"github.com/tidemark/tidemark/internal/agent/volume"
 	"github.com/tidemark/tidemark/internal/agent/volumefs"
 	"github.com/tidemark/tidemark/layer"
-	"github.com/tidemark/tidemark/volume"
 )
 
 // defaultMemory is the name of the file that is mapped, unless a request says otherwise.

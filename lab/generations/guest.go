@@ -13,8 +13,8 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/agent/resume"
+	"github.com/tidemark/tidemark/internal/agent/volume"
 	"github.com/tidemark/tidemark/layer"
-	"github.com/tidemark/tidemark/volume"
 )
 
 const (

@@ -15,8 +15,8 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/agent/volume"
 	"github.com/tidemark/tidemark/internal/local"
-	"github.com/tidemark/tidemark/volume"
 )
 
 var (

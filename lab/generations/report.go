@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/agent/volume"
 	"github.com/tidemark/tidemark/layer"
-	"github.com/tidemark/tidemark/volume"
 	"github.com/tidemark/tidemark/volume/cache"
 )
 

@@ -16,8 +16,8 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client/agentclient"
+	"github.com/tidemark/tidemark/internal/agent/witness"
 	"github.com/tidemark/tidemark/lab/guest"
-	"github.com/tidemark/tidemark/volume/witness"
 )
 
 // A Host is an agent with a mount and a cache of its own, and the VMs on its volumes.

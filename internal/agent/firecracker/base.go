@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tidemark/tidemark/internal/agent/vmm"
-	"github.com/tidemark/tidemark/volume"
+	"github.com/tidemark/tidemark/internal/agent/volume"
 )
 
 // A diff has the pages that a VM has written since its last snapshot, which anybody may have taken,

@@ -18,8 +18,8 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/internal/agent/vmm"
+	"github.com/tidemark/tidemark/internal/agent/volume"
 	"github.com/tidemark/tidemark/internal/agent/volumefs"
-	"github.com/tidemark/tidemark/volume"
 )
 
 // stateFile is the volume's file for the state of the devices and processors.

@@ -1,8 +1,8 @@
 package resume
 
 import (
+	"github.com/tidemark/tidemark/internal/agent/volume"
 	"github.com/tidemark/tidemark/layer"
-	"github.com/tidemark/tidemark/volume"
 	"github.com/tidemark/tidemark/volume/cache"
 )
 

@@ -9,8 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/agent/volume"
 	"github.com/tidemark/tidemark/internal/base/clock"
-	"github.com/tidemark/tidemark/volume"
 )
 
 const (

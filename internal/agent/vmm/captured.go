@@ -9,7 +9,7 @@ import (
 	"hash/crc32"
 	"io/fs"
 
-	"github.com/tidemark/tidemark/volume"
+	"github.com/tidemark/tidemark/internal/agent/volume"
 )
 
 // capturedFile lists the pages in which a volume's memory may differ from the file that its VM

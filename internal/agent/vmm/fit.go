@@ -15,7 +15,7 @@ import (
 	"github.com/klauspost/cpuid/v2"
 
 	"github.com/tidemark/tidemark/api"
-	"github.com/tidemark/tidemark/volume"
+	"github.com/tidemark/tidemark/internal/agent/volume"
 )
 
 // DescriptionFile is the file of a snapshot that says what its VM ran on.

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/tidemark/tidemark/volume"
+	"github.com/tidemark/tidemark/internal/agent/volume"
 )
 
 // AcceptLoss allows checkpoints of a volume again, although its files may lack what was stored in

@@ -14,8 +14,8 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/tidemark/tidemark/internal/agent/fusedev"
+	"github.com/tidemark/tidemark/internal/agent/volume"
 	"github.com/tidemark/tidemark/layer"
-	"github.com/tidemark/tidemark/volume"
 )
 
 const (

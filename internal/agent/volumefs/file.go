@@ -13,8 +13,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tidemark/tidemark/internal/agent/fusedev"
-	"github.com/tidemark/tidemark/volume"
-	"github.com/tidemark/tidemark/volume/overlay"
+	"github.com/tidemark/tidemark/internal/agent/overlay"
+	"github.com/tidemark/tidemark/internal/agent/volume"
 )
 
 // openFlags returns the flags for opening a file. They let the kernel cache the file's pages, as it

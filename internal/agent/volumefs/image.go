@@ -13,8 +13,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tidemark/tidemark/internal/agent/fusedev"
+	"github.com/tidemark/tidemark/internal/agent/volume"
 	"github.com/tidemark/tidemark/internal/base/clock"
-	"github.com/tidemark/tidemark/volume"
 )
 
 // readRetryInterval is the time between tries at a read of memory that has failed.

@@ -1,6 +1,6 @@
 package volumefs
 
-import "github.com/tidemark/tidemark/volume"
+import "github.com/tidemark/tidemark/internal/agent/volume"
 
 // ImageInode returns the inode number of a mapped memory file.
 func ImageInode(image *volume.Image) uint64 { return nodeID(image.ID(), "") }

@@ -10,8 +10,8 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/tidemark/tidemark/internal/agent/volume"
 	"github.com/tidemark/tidemark/internal/base/dirs"
-	"github.com/tidemark/tidemark/volume"
 )
 
 // Notes keeps what the next server must know about the files of volumes. Each note is a symbolic

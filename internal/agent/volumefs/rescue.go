@@ -11,7 +11,7 @@ import (
 	"sync/atomic"
 
 	"github.com/tidemark/tidemark/internal/agent/fusedev"
-	"github.com/tidemark/tidemark/volume/overlay"
+	"github.com/tidemark/tidemark/internal/agent/overlay"
 )
 
 // The pages of a writeback that has failed with its server stay in the kernel's cache, and count as

@@ -8,7 +8,7 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"github.com/tidemark/tidemark/volume"
+	"github.com/tidemark/tidemark/internal/agent/volume"
 )
 
 // The functions in this file find out how a VMM uses a volume without touching the mount, for

@@ -1,0 +1,290 @@
+package volume
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"syscall"
+
+	"github.com/tidemark/tidemark/internal/agent/overlay"
+)
+
+// An adoption loads the volumes and images that an earlier Manager left in the directory.
+type adoption struct {
+	m      *Manager
+	chains map[string]*chain // by the owner of their hold
+	// unknown has a channel for each volume of which no record can be read. It is closed with that volume.
+	unknown []chan struct{}
+}
+
+// adopt loads all images and volumes, and has their holds recovered in the background.
+func (m *Manager) adopt(journal string) error {
+	a := adoption{m: m, chains: map[string]*chain{}}
+	volumes, err := m.listVolumes()
+	if err != nil {
+		return err
+	}
+	images, err := m.listImages()
+	if err != nil {
+		return err
+	}
+	for _, id := range images {
+		if err := a.image(id); err != nil {
+			return err
+		}
+	}
+	// The newest comes first. If a volume that was closed has come back, its successor keeps the name.
+	for _, id := range slices.Backward(volumes) {
+		if err := a.volume(id); err != nil {
+			return err
+		}
+	}
+	m.tasks.start(func() { m.holds.recover(journal, a.chains, a.unknown) })
+	for _, image := range m.Images() {
+		if m.options.KeepImage == nil || !m.options.KeepImage(image.id) {
+			image.Release()
+		}
+	}
+	for _, c := range a.chains {
+		c.Release()
+	}
+	for _, v := range m.Volumes() {
+		if v.next != nil {
+			v.finishInBackground()
+		}
+		if v.base != nil && v.base.depth() > 0 {
+			v.base.connect()
+		}
+	}
+	m.holds.adoptedCounted = m.openAdopted(a.chains)
+	return nil
+}
+
+// listVolumes returns, in order, the IDs of the volumes that the disk has or should have.
+func (m *Manager) listVolumes() ([]uint64, error) {
+	found, err := m.disk.list(volumesDir)
+	if err != nil {
+		return nil, err
+	}
+	if err := m.disk.openWitness(m.options.witnessBase, m.options.BootID, found); err != nil {
+		m.log.Warn("the volumes' local files cannot be checked; set RUNTIME_DIRECTORY to a directory on a tmpfs", "error", err)
+	}
+	return m.disk.withWitnessed(volumesDir, found)
+}
+
+// listImages does the same for images, once the witness is open.
+func (m *Manager) listImages() ([]uint64, error) {
+	found, err := m.disk.list(imagesDir)
+	if err != nil {
+		return nil, err
+	}
+	for _, id := range found {
+		if entry := entryOf(imagesDir, id); m.disk.witness.Excludes(entry) { // the witness is new, or is an earlier version's
+			m.disk.witness.Add(entry)
+		}
+	}
+	return m.disk.withWitnessed(imagesDir, found)
+}
+
+// chain returns the chain for a record. All records that name the same owner share one chain. The
+// adoption counts as a user of it until all records are loaded.
+func (a *adoption) chain(record chainRecord) *chain {
+	if record.Owner == "" {
+		return a.m.holds.empty()
+	}
+	if a.chains[record.Owner] == nil {
+		a.chains[record.Owner] = a.m.holds.newChain(record)
+	}
+	return a.chains[record.Owner]
+}
+
+// unreadable reports whether an error comes from the system and says nothing about one file, as
+// when the process has too many files open. Adoption must then fail without dropping anything.
+func unreadable(err error) bool {
+	_, ofSystem := errors.AsType[*fs.PathError](err)
+	return ofSystem && !errors.Is(err, fs.ErrNotExist) && !damagedFile(err)
+}
+
+// damagedFile reports whether the system says that one file cannot be read, or is not of the kind
+// that it should be. That breaks only its volume, and only for this Manager: the next one tries again.
+func damagedFile(err error) bool {
+	number, _ := errors.AsType[syscall.Errno](err)
+	switch number {
+	case syscall.EIO, syscall.EUCLEAN, syscall.EBADMSG, syscall.ESTALE, syscall.ENODATA, syscall.EISDIR, syscall.ENOTDIR, syscall.ELOOP, syscall.EINVAL:
+		return true
+	}
+	return false
+}
+
+func (a *adoption) image(id uint64) error {
+	var record imageRecord
+	err := a.m.disk.read(imagesDir, id, &record)
+	if unreadable(err) {
+		return err
+	}
+	// An image has no other files, so the witness's copy is all that it needs.
+	if err != nil && json.Unmarshal(a.m.disk.witnessOf(imagesDir, id).Copy(recordFile), &record) == nil {
+		a.m.log.Warn("the record of a memory image cannot be read, so its copy is used", "image", id, "error", err)
+		err = nil
+	}
+	if damagedFile(err) {
+		a.m.log.Error("the record of a memory image cannot be read", "image", id, "error", err)
+		return nil
+	}
+	if err != nil || record.Boot != a.m.options.BootID {
+		return a.remove(imagesDir, id)
+	}
+	c := a.chain(record.Chain)
+	c.Retain()
+	a.m.images[id] = &Image{m: a.m, id: id, file: record.File, size: record.Size, chain: c, users: 1}
+	return nil
+}
+
+// remove removes a directory that is no longer needed, unless it is damaged.
+func (a *adoption) remove(kind string, id uint64) error {
+	err := a.m.disk.remove(kind, id)
+	if damagedFile(err) {
+		a.m.log.Warn("a directory that is no longer needed cannot be removed", "error", err)
+		return nil
+	}
+	return err
+}
+
+func (a *adoption) volume(id uint64) error {
+	m := a.m
+	record, err := m.disk.readVolume(id)
+	switch {
+	case unreadable(err):
+		return err
+	case err == errUnused:
+		return a.remove(volumesDir, id)
+	case err != nil:
+		var copied volumeRecord
+		noCopy := json.Unmarshal(m.disk.witnessOf(volumesDir, id).Copy(recordFile), &copied) != nil // its name is then lost
+		v := a.broken(id, copied, fmt.Errorf("%w: its record cannot be read: %w", ErrDamaged, err))
+		if noCopy {
+			a.keepUnknownHolds(v)
+		}
+	case record.Boot == m.options.BootID:
+		return a.intact(id, record)
+	case overlay.HasChanges(m.disk.path(volumesDir, id), record.Base.Generation):
+		a.broken(id, record, ErrRebooted)
+	default:
+		m.log.Info("dropped a volume of an earlier boot", "volume", record.Name, "snapshot", record.Snapshot)
+		return a.remove(volumesDir, id)
+	}
+	return nil
+}
+
+func (a *adoption) intact(id uint64, record volumeRecord) error {
+	m := a.m
+	if m.disk.witness.Excludes(nameOf(id)) || m.volumes[record.Name] != nil {
+		a.broken(id, record, fmt.Errorf("%w: volume %s had been closed, and the disk has brought it back", ErrDamaged, record.Name))
+		return nil
+	}
+	image := m.images[record.Image]
+	if image == nil && record.Image != 0 {
+		a.broken(id, record, fmt.Errorf("%w: the record of its memory image is gone", ErrDamaged))
+		return nil
+	}
+	options := overlay.Options{Included: record.Base.Generation, HasInventory: record.HasInventory, Fault: m.options.fault}
+	options.MapBytes = m.options.MapBytes
+	options.Pool = &m.overlays
+	options.Witness = m.disk.witnessOf(volumesDir, id)
+	if record.Next != nil {
+		options.Frozen = record.Next.Generation
+	}
+	base := a.chain(record.Base.Chain)
+	changes, err := overlay.Open(m.disk.path(volumesDir, id), base, options)
+	if unreadable(err) {
+		return err
+	}
+	if err != nil {
+		a.broken(id, record, err)
+		return nil
+	}
+	v := m.blankVolume(id, record)
+	v.overlay = changes
+	v.base = base
+	base.Retain()
+	if image != nil {
+		v.image = image
+		image.Retain()
+	}
+	if record.Next != nil {
+		v.next = &uploaded{chain: a.chain(record.Next.Chain), generation: record.Next.Generation}
+		v.next.chain.isNext.Store(true)
+		v.next.chain.Retain()
+	}
+	if record.Extension != nil {
+		v.extension = a.chain(*record.Extension)
+		v.extension.Retain()
+	}
+	if record.Published != nil {
+		v.published = a.chain(*record.Published)
+		v.published.Retain()
+	}
+	m.disk.markUsed(volumesDir, id)
+	m.volumes[record.Name] = v
+	return nil
+}
+
+// broken registers a volume that cannot be used, and can only be closed. Its files stay until then,
+// for whoever wants to salvage them.
+func (a *adoption) broken(id uint64, record volumeRecord, why error) *Volume {
+	if record.Name == "" || a.m.volumes[record.Name] != nil {
+		record.Name = fmt.Sprintf("damaged-%d", id)
+	}
+	if record.Next != nil {
+		// If the disk was full, that checkpoint may even have been confirmed to its caller.
+		why = fmt.Errorf("%w; it was publishing layer %s, so its last snapshot is the one with that head if there is one, and otherwise %q",
+			why, headOf(record.Next.Chain.Layers), record.Snapshot)
+		record.Snapshot = ""
+	}
+	a.m.log.Error("a volume cannot be used", "volume", record.Name, "snapshot", record.Snapshot, "error", why)
+	v := a.m.blankVolume(id, record)
+	v.broken = why
+	if record.Boot == a.m.options.BootID {
+		a.keepHolds(v)
+	}
+	a.m.volumes[record.Name] = v
+	return v
+}
+
+// keepUnknownHolds is keepHolds for a volume that may need any image, and any hold that no record names.
+func (a *adoption) keepUnknownHolds(v *Volume) {
+	closed := make(chan struct{})
+	a.unknown = append(a.unknown, closed)
+	v.kept = append(v.kept, func() { close(closed) })
+	for _, image := range a.m.images {
+		image.Retain()
+		v.kept = append(v.kept, image.Release)
+	}
+}
+
+// keepHolds keeps a broken volume's chains and image until it is closed. Its holds may be all that
+// protects its layers, and the next Manager may find that its files can be read again.
+func (a *adoption) keepHolds(v *Volume) {
+	records := []chainRecord{v.record.Base.Chain}
+	if v.record.Next != nil {
+		records = append(records, v.record.Next.Chain)
+		a.chain(v.record.Next.Chain).isNext.Store(true)
+	}
+	if v.record.Extension != nil {
+		records = append(records, *v.record.Extension)
+	}
+	if v.record.Published != nil {
+		records = append(records, *v.record.Published)
+	}
+	for _, record := range records {
+		c := a.chain(record)
+		c.Retain()
+		v.kept = append(v.kept, c.Release)
+	}
+	if image := a.m.images[v.record.Image]; image != nil {
+		image.Retain()
+		v.kept = append(v.kept, image.Release)
+	}
+}

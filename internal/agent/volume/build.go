@@ -1,0 +1,158 @@
+package volume
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/agent/overlay"
+	"github.com/tidemark/tidemark/layer"
+	"github.com/tidemark/tidemark/volume/cache"
+)
+
+// Building and storing a layer may take leastTime, plus a second for each slowestRate bytes.
+const (
+	leastTime   = 15 * time.Minute
+	slowestRate = 256 << 10
+)
+
+// wrongBytesPatience is how long work that holds memory which all volumes share waits for a corrupt
+// layer to come right. It then fails, and may be tried again.
+const wrongBytesPatience = 5 * time.Second
+
+// errNoRoomForIndex refuses a chain that no reader could open, or that this host has no room for.
+var errNoRoomForIndex = fmt.Errorf("with its new layer: %w", layer.ErrIndexTooLarge)
+
+// A parent is the chain on which a checkpoint's layer will lie. It is either the volume's base, or
+// a merged copy of the base as it was earlier. Its files are the same as those of the base's first
+// layers, and covers is the number of those layers.
+type parent struct {
+	chain  *chain
+	covers int
+}
+
+// uploadOn makes and stores the layer that turns a parent's files into a view's.
+func (v *Volume) uploadOn(ctx context.Context, p parent, view *overlay.View) (*chain, error) {
+	base, err := v.base.indexes(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if err := checkRecordedFiles(base, v.base.Sizes()); err != nil {
+		return nil, err
+	}
+	below, err := p.chain.indexes(ctx)
+	if err != nil {
+		return nil, err
+	}
+	cited, err := v.citations(ctx, p.chain)
+	if err != nil {
+		return nil, err
+	}
+	difference := difference{view: view, base: base, parent: below, covers: p.covers}
+	return v.m.store(ctx, newLayer{
+		namespace: v.namespace,
+		cited:     cited,
+		relative:  p.chain,
+		above:     p.chain.depth(),
+		sizes:     view.Sizes(),
+		data:      layer.DataSize(difference.inputs(ctx)),
+		memory:    v.m.memory.checkpoints,
+		perWorker: buildWorkerMemory,
+		build: func(ctx context.Context, b layer.Builder) (*layer.Object, error) {
+			b.Parent = below
+			// The layer may have the data of encrypted layers that the catalog has lost.
+			b.Encrypt = b.Encrypt || len(v.base.record.Key) > 0
+			object, err := b.Build(ctx, difference.inputs(ctx)...)
+			if err != nil {
+				return nil, err
+			}
+			budget := cmp.Or(v.m.options.indexBudget, layer.DefaultIndexBudget)
+			if below == nil && object.IndexCost > budget {
+				return nil, fmt.Errorf("its only layer: %w", layer.ErrIndexTooLarge)
+			}
+			if below != nil && below.IndexCost(below.Depth())+object.IndexCost > budget {
+				return nil, errNoRoomForIndex
+			}
+			if err := v.checkGrowth(below, object); err != nil {
+				return nil, err
+			}
+			return object, v.overlay.Check()
+		},
+	})
+}
+
+// checkRecordedFiles returns an error unless a chain has the files that its record says. The previous
+// version garbled names that are not UTF-8, and a checkpoint would save zeros in place of such a file.
+func checkRecordedFiles(c *layer.Chain, recorded map[string]int64) error {
+	if c == nil {
+		return nil
+	}
+	for _, image := range c.Images() {
+		if size, known := recorded[image.Name]; !known || size != image.Size {
+			return fmt.Errorf("%w: the volume's record is wrong about the file %q; copy out what you need, and close it", api.InvalidArgument, image.Name)
+		}
+	}
+	return nil
+}
+
+// A newLayer describes the layer of a checkpoint or of a merge.
+type newLayer struct {
+	namespace string   // the namespace that pays for it
+	cited     []string // the holds that allow it
+	// The layer lies on the first layers of the chain relative, and above is the number of those
+	// layers.
+	relative  *chain
+	above     int
+	sizes     map[string]int64 // of the new chain's files
+	data      int64            // about how many bytes it is made from
+	memory    pool
+	perWorker int64 // how much of the memory each worker takes
+	build     func(context.Context, layer.Builder) (*layer.Object, error)
+}
+
+// store builds a layer, adds it to the catalog, and puts it in the store and the
+// cache. It returns the new chain, which is not sealed yet and must be released.
+func (m *Manager) store(ctx context.Context, l newLayer) (*chain, error) {
+	workers, bytes := l.memory.plan(l.data, l.perWorker)
+	release, err := l.memory.take(ctx, bytes)
+	if err != nil {
+		return nil, fmt.Errorf("waiting for memory: %w", err)
+	}
+	defer release()
+	// A layer that can never be read or stored must not keep its memory from the others for ever.
+	ctx, cancel := context.WithTimeout(ctx, leastTime+time.Duration(l.data/slowestRate)*time.Second)
+	defer cancel()
+	ctx = cache.GivingUpOnWrongBytes(ctx, wrongBytesPatience)
+	scratch := &scratch{disk: m.disk}
+	defer scratch.close()
+	object, err := l.build(ctx, layer.Builder{NewScratch: scratch.add, Workers: workers, Encrypt: !m.options.NoEncryption})
+	if err != nil {
+		return nil, err
+	}
+	below := l.relative.record.Layers[:l.above]
+	if err := object.CheckAncestors(layer.Kinds(below)); err != nil {
+		return nil, err
+	}
+	source, err := client.Split(ctx, object.Kind, object, object.Size)
+	if err != nil {
+		return nil, err
+	}
+	source.Key = object.Key.Bytes()
+	c, err := m.holds.addLayer(ctx, l.namespace, l.cited, below, source, l.sizes)
+	if err != nil {
+		return nil, err
+	}
+	var seeding sync.WaitGroup
+	seeding.Go(func() { c.seed(ctx, l.relative, object) })
+	err = c.draft.Upload(ctx)
+	seeding.Wait()
+	if err != nil {
+		c.Release()
+		return nil, err
+	}
+	return c, nil
+}

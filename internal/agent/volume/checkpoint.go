@@ -1,0 +1,256 @@
+package volume
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"sync"
+	"time"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/agent/overlay"
+	"github.com/tidemark/tidemark/layer"
+)
+
+// errEnded is returned by a Checkpoint's methods after Publish or Discard.
+var errEnded = errors.New("the checkpoint has been published or discarded")
+
+// A Checkpoint is the state of all of a volume's files at one instant. Checkpoints
+// are published in the order of Freeze, so each must end in Publish or Discard.
+type Checkpoint struct {
+	v          *Volume
+	generation uint64
+	previous   <-chan struct{} // closed once all earlier checkpoints have ended
+	done       chan struct{}   // closed once this one has too
+
+	mu      sync.Mutex // held while something is added
+	ended   bool
+	failure error // the first error from adding to it
+}
+
+// Freeze begins a checkpoint, which has every write that has returned and none
+// that begins later. It takes constant time, and does no I/O.
+func (v *Volume) Freeze() (*Checkpoint, error) {
+	if v.broken != nil {
+		return nil, v.broken
+	}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	generation, err := v.overlay.Freeze()
+	if err != nil {
+		return nil, err
+	}
+	c := &Checkpoint{v: v, generation: generation, previous: v.last, done: make(chan struct{})}
+	v.last = c.done
+	return c, nil
+}
+
+// UseReserve lets the volume's changes go beyond their budget until done is called. It is for the files
+// that must be written before Freeze, such as a VM's state; see overlay.Overlay.UseReserve.
+func (v *Volume) UseReserve(files ...string) (done func()) {
+	if v.broken != nil {
+		return func() {}
+	}
+	return v.overlay.UseReserve(files...)
+}
+
+// Volume returns the volume of which this is a checkpoint.
+func (c *Checkpoint) Volume() *Volume { return c.v }
+
+// add makes a change that counts as made just before Freeze. If it fails, the
+// checkpoint may have half of it, and so can no longer be published.
+func (c *Checkpoint) add(change func(overlay.Writer) error) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.ended {
+		return errEnded
+	}
+	if c.failure == nil {
+		c.failure = change(c.v.overlay.WriterOf(c.generation))
+	}
+	return c.failure
+}
+
+// copyBuffers are small enough to stay in a core's cache.
+var copyBuffers = sync.Pool{New: func() any { return new([256 << 10]byte) }}
+
+// Add gives the checkpoint more changes to a file, such as a VM's dirty pages. It
+// reads each extent from data, at the extent's own offset, before it returns. From
+// then on the changes are the volume's, like any write. If it fails, so will Publish.
+func (c *Checkpoint) Add(file string, extents []layer.Extent, data io.ReaderAt) error {
+	buffer := copyBuffers.Get().(*[256 << 10]byte)
+	defer copyBuffers.Put(buffer)
+	return c.add(func(w overlay.Writer) error {
+		for _, e := range extents {
+			if err := copyExtent(c.v.ctx, w, file, e, data, buffer[:]); err != nil {
+				return fmt.Errorf("adding to %s: %w", file, err)
+			}
+		}
+		return nil
+	})
+}
+
+func copyExtent(ctx context.Context, w overlay.Writer, file string, e layer.Extent, data io.ReaderAt, buffer []byte) error {
+	if e.Zero {
+		return w.PunchHole(ctx, file, e.Offset, e.Length)
+	}
+	end := e.Offset + e.Length
+	for at := e.Offset; at < end; at += int64(len(buffer)) {
+		part := buffer[:min(int64(len(buffer)), end-at)]
+		n, err := data.ReadAt(part, at)
+		if n < len(part) {
+			return cmp.Or(err, io.ErrUnexpectedEOF)
+		}
+		if err := w.WriteAt(ctx, file, part, at); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// SetFile is Add for the whole of a file, which need not exist yet.
+func (c *Checkpoint) SetFile(file string, content []byte) error {
+	return c.add(func(w overlay.Writer) error {
+		err := w.Create(file)
+		if errors.Is(err, fs.ErrExist) {
+			err = w.Truncate(file, 0)
+		}
+		if err != nil {
+			return err
+		}
+		return w.WriteAt(c.v.ctx, file, content, 0)
+	})
+}
+
+// RemoveFile takes a file out of the checkpoint, if it has it.
+func (c *Checkpoint) RemoveFile(file string) error {
+	return c.add(func(w overlay.Writer) error {
+		if err := w.Remove(file); !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		return nil
+	})
+}
+
+// PublishOptions describe a checkpoint's snapshot.
+type PublishOptions struct {
+	// Namespace lists the snapshot, and pays for its layer and for the merges that follow it.
+	Namespace string
+	Labels    map[string]string
+	// TTL, if set, has the cluster delete the snapshot after this long, unless it has a name.
+	TTL time.Duration
+	// Last says that the volume is about to leave this host. A merge in the background
+	// would come too late, so the checkpoint merges first if the chain needs it.
+	//
+	// The next host then opens a shorter chain, a gain that was not measured by itself. It is off because the
+	// checkpoint waits for the merge. Set it for the checkpoint before a move or a close. journal/merge-policy.md
+	// describes merges, and no entry is about the option itself.
+	Last bool
+	// Token, if set, makes a checkpoint safe to repeat. If an earlier checkpoint with the same token
+	// has made a snapshot, Publish answers as Volume.Published does, and acts like Discard.
+	Token string
+	// Mode is the caller's word for how it has made the checkpoint's content, such as with a VM or without.
+	// If it is set, a repeat of the token must give the same.
+	Mode string
+}
+
+// Publish makes a snapshot of the checkpoint, and returns once that is durable. It
+// waits for earlier checkpoints, and through faults, until ctx ends.
+//
+// After an error nothing is lost: the next checkpoint has this one's changes. If ctx
+// ended during the last request, the snapshot may appear all the same, whole.
+func (c *Checkpoint) Publish(ctx context.Context, o PublishOptions) (*api.Snapshot, error) {
+	if err := c.end(); err != nil {
+		return nil, err
+	}
+	defer c.letNextGo()
+	snapshot, err := c.publish(ctx, o)
+	if err != nil {
+		err = fmt.Errorf("checkpoint of volume %s: %w", c.v.name, explain(err))
+	}
+	c.v.mu.Lock()
+	defer c.v.mu.Unlock()
+	err = c.v.explainDamage(err, c.v.record.Snapshot)
+	c.v.failure = err
+	return snapshot, err
+}
+
+func (c *Checkpoint) publish(ctx context.Context, o PublishOptions) (*api.Snapshot, error) {
+	v := c.v
+	if c.failure != nil {
+		return nil, c.failure
+	}
+	if err := v.m.tasks.begin(); err != nil {
+		return nil, err
+	}
+	defer v.m.tasks.end()
+	ctx, cancel := within(ctx, v.ctx)
+	defer cancel()
+	if err := await(ctx, c.previous); err != nil {
+		return nil, fmt.Errorf("waiting for the checkpoint before: %w", err)
+	}
+	if err := v.publishing.take(ctx); err != nil {
+		return nil, fmt.Errorf("waiting for the checkpoint before: %w", err)
+	}
+	defer v.publishing.give()
+	if v.ctx.Err() != nil {
+		return nil, ErrClosed
+	}
+	snapshot, err := outlastRecovery(ctx, v.m.holds, func() (*api.Snapshot, error) { return v.publish(ctx, c.generation, o) })
+	if err != nil && v.ctx.Err() != nil {
+		return nil, ErrClosed
+	}
+	return snapshot, err
+}
+
+// Discard gives up a checkpoint, and leaves its changes to the next one. It does
+// nothing after Publish, so it can be deferred.
+func (c *Checkpoint) Discard() {
+	if err := c.end(); err == nil {
+		c.letNextGo()
+	}
+}
+
+// end refuses all further additions. It fails if that was done before.
+func (c *Checkpoint) end() error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.ended {
+		return errEnded
+	}
+	c.ended = true
+	return nil
+}
+
+// letNextGo lets the next checkpoint be published, once all earlier ones have ended too.
+func (c *Checkpoint) letNextGo() {
+	go func() {
+		_ = await(c.v.ctx, c.previous) // once the volume is closed, order no longer matters
+		c.v.foldThrough(c.generation)
+		close(c.done)
+	}()
+}
+
+// foldThrough combines the overlay generations that failed checkpoints have left into one.
+func (v *Volume) foldThrough(generation uint64) {
+	if err := v.m.tasks.begin(); err != nil {
+		return
+	}
+	defer v.m.tasks.end()
+	if err := v.publishing.take(v.ctx); err != nil {
+		return
+	}
+	defer v.publishing.give()
+	// Leave out the generations of a checkpoint that may yet be published. They must stay separate
+	// from later ones.
+	taken := v.record.Base.Generation
+	if v.next != nil {
+		taken = v.next.generation
+	}
+	if generation > taken {
+		_ = v.overlay.Fold(v.ctx, taken+1, generation) // it only saves space
+	}
+}

@@ -1,0 +1,102 @@
+package volume
+
+import (
+	"context"
+
+	"github.com/tidemark/tidemark/internal/agent/overlay"
+	"github.com/tidemark/tidemark/layer"
+)
+
+// A difference describes where a view's files may differ from a parent's. That is all changes in
+// the overlay, and everything that is set by the base's layers above those that the parent covers.
+type difference struct {
+	view         *overlay.View
+	base, parent *layer.Chain // nil if they have no layers
+	covers       int
+}
+
+// inputs describes the new layer, whose reads end with ctx.
+func (d difference) inputs(ctx context.Context) (inputs []layer.Input) {
+	sizes := d.view.Sizes()
+	for name, size := range sizes {
+		input := layer.Input{Name: name, Size: size, Data: viewFile{ctx, d.view, name}, Extents: d.extents(name, size)}
+		if d.parent != nil {
+			input.Base = d.parent.Image(name)
+		}
+		input.Whole = input.Base == nil
+		if !input.Whole && input.Base.Size == size && len(input.Extents) == 0 {
+			continue
+		}
+		inputs = append(inputs, input)
+	}
+	if d.parent != nil {
+		for _, image := range d.parent.Images() {
+			if _, exists := sizes[image.Name]; !exists {
+				inputs = append(inputs, layer.Input{Name: image.Name, Removed: true})
+			}
+		}
+	}
+	return inputs
+}
+
+// extents returns the blocks of a file that may differ from the parent's.
+func (d difference) extents(name string, size int64) []layer.Extent {
+	list := extentList{size: size}
+	for piece := range d.view.Pieces(name, 0, size) {
+		switch {
+		case piece.Kind != overlay.Inherited:
+			list.add(piece.From, piece.To, piece.Kind == overlay.Zeros)
+		case d.covers < d.base.Depth():
+			for p := range d.base.Image(name).Pieces(piece.From, piece.To-piece.From) {
+				if p.Layer >= d.covers {
+					list.add(p.Offset, p.Offset+p.Length, p.Chunk == nil)
+				}
+			}
+		}
+	}
+	return list.extents
+}
+
+// An extentList turns ranges of bytes, given in order, into extents of whole blocks.
+type extentList struct {
+	size    int64 // of the file
+	end     int64 // of the last extent
+	extents []layer.Extent
+}
+
+// add notes a range. A block that it covers only in part has other sources too, as where a file was
+// once truncated, and so must be read even if the range is zeros.
+func (l *extentList) add(from, to int64, zero bool) {
+	if to == l.size {
+		to = layer.RoundUp(to)
+	}
+	l.addBlocks(layer.RoundDown(from), layer.RoundUp(from), false)
+	l.addBlocks(layer.RoundUp(from), layer.RoundDown(to), zero)
+	l.addBlocks(layer.RoundDown(to), layer.RoundUp(to), false)
+}
+
+func (l *extentList) addBlocks(from, to int64, zero bool) {
+	from = max(from, l.end)
+	to = min(to, l.size)
+	if from >= to {
+		return
+	}
+	last := len(l.extents) - 1
+	if last >= 0 && from == l.end && l.extents[last].Zero == zero {
+		l.extents[last].Length += to - from
+	} else {
+		l.extents = append(l.extents, layer.Extent{Offset: from, Length: to - from, Zero: zero})
+	}
+	l.end = to
+}
+
+// A viewFile is one file of a view, as an io.ReaderAt.
+type viewFile struct {
+	ctx  context.Context
+	view *overlay.View
+	name string
+}
+
+func (f viewFile) ReadAt(p []byte, offset int64) (int, error) {
+	return f.view.ReadAt(f.ctx, f.name, p, offset)
+}

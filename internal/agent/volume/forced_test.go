@@ -1,0 +1,125 @@
+package volume_test
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"testing"
+	"time"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/agent/volume"
+	"github.com/tidemark/tidemark/internal/config"
+	"github.com/tidemark/tidemark/internal/engine/raft"
+	"github.com/tidemark/tidemark/internal/local"
+	"github.com/tidemark/tidemark/internal/local/localtest"
+)
+
+func (r *repository) command(t *testing.T, args ...string) error {
+	_, err := r.output(t, args...)
+	return err
+}
+
+func (r *repository) output(t *testing.T, args ...string) (string, error) {
+	cmd := exec.CommandContext(t.Context(), localtest.BinaryFor(t, args), args...)
+	cmd.Env = append(os.Environ(), "TIDEMARK_CLUSTER="+r.Path(), "TIDEMARK_STATE="+t.TempDir(), "TIDEMARK_CREDENTIAL="+r.Admin())
+	output, err := cmd.CombinedOutput()
+	if err != nil {
+		return "", fmt.Errorf("tidemark %v: %w\n%s", args, err, output)
+	}
+	return string(output), nil
+}
+
+// The only disk that is left has both snapshots, but neither the volumes' holds nor the checkpoint.
+func TestVolumesOutliveTheLossOfAMajority(t *testing.T) {
+	t.Parallel()
+	r := startRepositoryWith(t, local.Options{Nodes: 3, Shards: 1, Configure: func(_ int, c *config.Node) {
+		c.CacheMiB = 32
+		c.Testing.RecordEvery = time.Second
+	}})
+	h := newHost(t, r)
+	h.options = volume.WithCheckEvery(h.options, time.Second)
+	h.restart()
+	want := map[string]files{"idle": {"disk": noise(4 * block)}, "busy": {"disk": noise(4 * block)}}
+	snapshots := map[string]*api.Snapshot{}
+	maker := newHost(t, r)
+	for name, content := range want {
+		v := create(t, maker, name, map[string]int64{"disk": 0})
+		write(t, v, "disk", content["disk"], 0)
+		snapshots[name] = publish(t, maker, v)
+		must(t, v.Close(maker.ctx()))
+	}
+	nodes := r.Nodes()
+	time.Sleep(time.Second) // so that the first node has them
+	nodes[0].Kill()
+	idle := open(t, h, "idle", snapshots["idle"])
+	busy := open(t, h, "busy", snapshots["busy"])
+	change := func(offset int64) {
+		data := noise(block)
+		copy(want["busy"]["disk"][offset:], data)
+		write(t, busy, "disk", data, offset)
+	}
+	change(0)
+	publish(t, h, busy)
+	change(block)
+
+	for _, node := range nodes[1:] {
+		node.Kill()
+		must(t, os.RemoveAll(node.Dir))
+	}
+	for _, node := range nodes {
+		must(t, node.Start())
+	}
+	eventually(t, func() error {
+		status, err := raft.StatusOf(t.Context(), nil, nodes[0].URL)
+		if err != nil || len(status.Stalled) == 0 || len(status.Stalled[0].Absent) > 0 || status.Hosted[0].Why == "" {
+			return fmt.Errorf("the shard does not wait for an operator yet: %+v, %v", status.Stalled, err)
+		}
+		return nil
+	})
+	eventually(t, func() error {
+		_ = r.command(t, "force-start", "--yes") // the first starts the shard; a takeover is needed only if the lost commits reached the record
+		status, err := r.sdk.Raw().GetCollector(t.Context(), &api.GetCollectorRequest{})
+		if err == nil && status.Ownership.State != api.OwnershipState_OWNERSHIP_STATE_OWNER {
+			err = errors.New("the shard does not own the bucket")
+		}
+		return err
+	})
+	must(t, r.command(t, "fsck"))
+	h.awaitHolds(snapshots["idle"].Head) // before the resume, after which it could be too late
+	saved := publish(t, h, busy)
+	for _, snapshot := range snapshots {
+		must(t, r.sdk.DeleteSnapshot(t.Context(), snapshot.Id))
+	}
+	must(t, r.command(t, "gc", "accept-loss", "--yes"))
+	must(t, r.command(t, "gc", "resume"))
+	expect(t, idle, want["idle"])
+	expectSnapshot(t, r, saved, want["busy"])
+}
+
+// A checkpoint replaces the volume's base. If the catalog is lost just after it, only the new hold's
+// URLs and proof can still reach the data.
+func TestAVolumeCanBeReadIfTheCatalogIsLostJustAfterACheckpoint(t *testing.T) {
+	t.Parallel()
+	r := startRepository(t, 1, 1)
+	want := files{"disk": noise(8 << 20)}
+	maker := newHost(t, r)
+	template := create(t, maker, "template", map[string]int64{"disk": 0})
+	write(t, template, "disk", want["disk"], 0)
+	h := newHost(t, r)
+	v := open(t, h, "vm", publish(t, maker, template))
+	copy(want["disk"], noise(block))
+	write(t, v, "disk", want["disk"][:block], 0)
+
+	// No request that is sent in the background reaches the node before it dies.
+	slow := func(step string) {
+		if step == "send to a node" {
+			time.Sleep(200 * time.Millisecond)
+		}
+	}
+	h.onStep.Store(&slow)
+	publish(t, h, v)
+	r.Nodes()[0].Kill()
+	expect(t, v, want)
+}

@@ -1,0 +1,81 @@
+//go:build powercut
+
+package volume_test
+
+import (
+	"os"
+	"os/exec"
+	"syscall"
+	"testing"
+
+	"github.com/tidemark/tidemark/internal/agent/volume"
+	"github.com/tidemark/tidemark/lab/loopdisk"
+)
+
+func mountImage(t *testing.T, image string) string {
+	dir := t.TempDir()
+	loopdisk.Mount(t, image, dir)
+	t.Cleanup(func() { _ = syscall.Unmount(dir, syscall.MNT_DETACH) })
+	return dir
+}
+
+// A copy of a loop device's file has what the kernel had written, and nothing that was
+// only in memory. The test needs root; `make power-cut` runs it.
+func TestPowerCutLeavesTheLastCheckpointsName(t *testing.T) {
+	r := startRepository(t, 1, 1)
+	image := loopdisk.Create(t, "1G")
+	h := newHostIn(t, r, mountImage(t, image))
+	v := create(t, h, "sandbox", map[string]int64{"disk": block})
+	for range 5 {
+		write(t, v, "disk", noise(block), 0)
+		checkpoint, err := v.Freeze()
+		must(t, err)
+		write(t, v, "disk", noise(block), 0) // a volume with no unsaved writes would be dropped
+		last, err := checkpoint.Publish(h.ctx(), volume.PublishOptions{})
+		must(t, err)
+		cut := loopdisk.Copy(t, image)
+
+		rebooted := &host{t: t, repository: r, dir: mountImage(t, cut)}
+		rebooted.options.BootID = "second"
+		rebooted.register()
+		rebooted.start()
+		found := rebooted.Volume("sandbox")
+		if found == nil {
+			t.Error("the volume is not listed")
+		} else if status := found.Status(); status.Snapshot != last.Id {
+			t.Errorf("the last checkpoint is %s, and the volume shows %q and says: %v", last.Id, status.Snapshot, status.Err)
+		}
+		rebooted.kill()
+	}
+}
+
+// Nobody closes a volume twice, so one that came back would keep its name and raise an alarm for ever.
+func TestAClosedVolumeStaysClosedAfterAPowerCut(t *testing.T) {
+	for name, before := range map[string]func(*host, *volume.Volume){
+		"with unsaved writes": func(*host, *volume.Volume) {},
+		"with no record": func(h *host, v *volume.Volume) {
+			must(h.t, os.Remove(h.pathIn(v, "record")))
+			h.restart()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := startRepository(t, 1, 1)
+			image := loopdisk.Create(t, "1G")
+			h := newHostIn(t, r, mountImage(t, image))
+			v := create(t, h, "sandbox", map[string]int64{"disk": block})
+			write(t, v, "disk", noise(block), 0)
+			before(h, v)
+			must(t, exec.Command("sync", "--file-system", h.dir).Run()) // the kernel may write the files back at any time
+			must(t, h.Volume("sandbox").Close(h.ctx()))
+
+			rebooted := &host{t: t, repository: r, dir: mountImage(t, loopdisk.Copy(t, image))}
+			rebooted.options.BootID = "second"
+			rebooted.register()
+			rebooted.start()
+			defer rebooted.kill()
+			for _, found := range rebooted.Volumes() {
+				t.Errorf("the volume is back, and says: %v", found.Status().Err)
+			}
+		})
+	}
+}

@@ -1,0 +1,415 @@
+package volume
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/agent/overlay"
+	"github.com/tidemark/tidemark/internal/base/backoff"
+	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/layer"
+)
+
+// A checkpoint takes these steps, and the process may die between any two:
+//
+//  1. Build a layer, add it to the catalog, and upload it. No record names its
+//     hold yet, so the next Manager would release that.
+//  2. Record it as the volume's next chain.
+//  3. Publish it. The journal has the request before it is sent, so the next
+//     Manager would repeat it under its token, and learn the one outcome.
+//  4. Name its snapshot in a link. Ask the catalog for its hold's proof, and then for the snapshot.
+//  5. Record it as the volume's base, and drop the generations that it includes.
+//
+// A restore or a forced start can undo step 3, so the later steps go only by what the catalog says in
+// step 4. The caller hears of no snapshot that the catalog has not shown then, and the volume drops no
+// writes for a chain on which the catalog has not confirmed a hold. Silence counts for neither.
+//
+// The caller also hears of the snapshot only once the link is made and the directory is synced, so that
+// the volume never names an earlier one after a restart or a reboot.
+//
+// The caller of any function in this file must hold the lock Volume.publishing.
+
+// An uploaded is a checkpoint between steps 2 and 5.
+type uploaded struct {
+	chain      *chain
+	generation uint64
+}
+
+// finishRound is the timeout of each background try at step 3.
+const finishRound = 5 * time.Second
+
+func (v *Volume) publish(ctx context.Context, generation uint64, o PublishOptions) (*api.Snapshot, error) {
+	if err := v.finishEarlier(ctx); err != nil {
+		return nil, fmt.Errorf("the checkpoint before has no outcome yet: %w", err)
+	}
+	if earlier, err := v.Published(ctx, o); earlier != nil || err != nil {
+		return earlier, err
+	}
+	if err := cmp.Or(v.checkTerms(), v.checkLabels(o.Labels)); err != nil {
+		return nil, err
+	}
+	v.chargeTo(o.Namespace)
+	next, err := v.upload(ctx, generation, o.Last)
+	if err != nil {
+		return nil, err
+	}
+	record := v.record
+	record.Next = &position{Chain: next.record, Generation: generation, Token: o.Token, Mode: o.Mode}
+	record.Writer.Holder = cmp.Or(record.Writer.Holder, next.draft.Request().Holder)
+	if err := v.save(record); err != nil {
+		next.Release()
+		return nil, err
+	}
+	next.isNext.Store(true)
+	v.setNext(&uploaded{chain: next, generation: generation})
+
+	options := client.PublishOptions{Namespace: o.Namespace, Labels: o.Labels, TTL: o.TTL}
+	v.describeWriter(&options, generation)
+	if !v.extendsBase(next) && !next.rescued {
+		options.Follows = v.base.head()
+	}
+	snapshot, err := v.finish(ctx, options)
+	if v.next != nil {
+		v.finishInBackground()
+	} else if err == nil && !o.Last {
+		v.mergeInBackground()
+	}
+	if snapshot == nil || v.next == nil {
+		return snapshot, err
+	}
+	// Step 5 has to wait for the hold's proof, or for room on the disk.
+	if err := v.m.disk.syncVolume(v.id); err != nil {
+		return nil, notRecorded(snapshot, err)
+	}
+	return snapshot, nil
+}
+
+func notRecorded(snapshot *api.Snapshot, err error) error {
+	return fmt.Errorf("snapshot %s is published, but the volume cannot record that: %w", snapshot.Id, err)
+}
+
+// chargeTo makes a namespace pay for the layers that the volume adds from now on.
+func (v *Volume) chargeTo(namespace string) {
+	if namespace != v.namespace {
+		// otherwise the earlier namespace would pay for a layer that only this one uses
+		v.dropMerge()
+		v.namespace = namespace
+	}
+}
+
+// extendsBase reports whether a chain is the base and one more layer. If not, it is on a merged one.
+func (v *Volume) extendsBase(c *chain) bool {
+	return headOf(c.record.Layers[:c.depth()-1]) == v.base.head()
+}
+
+func (v *Volume) save(record volumeRecord) error {
+	if err := v.m.disk.write(volumesDir, v.id, record); err != nil {
+		return err
+	}
+	v.setRecord(record)
+	return nil
+}
+
+func (v *Volume) saveDurably(record volumeRecord) error {
+	if err := v.m.disk.write(volumesDir, v.id, record); err != nil {
+		return err
+	}
+	if err := v.m.disk.syncVolume(v.id); err != nil {
+		return err
+	}
+	v.setRecord(record)
+	return nil
+}
+
+func (v *Volume) setRecord(record volumeRecord) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.record = record
+}
+
+// finish takes steps 3 to 5. It leaves v.next set if they must be tried again, and then returns an error.
+// It returns the snapshot if the caller may hear of it.
+func (v *Volume) finish(ctx context.Context, o client.PublishOptions) (*api.Snapshot, error) {
+	snapshot, unheld, err := v.publishNext(ctx, o)
+	if err != nil {
+		return nil, err
+	}
+	switch {
+	case snapshot.GetMissing():
+		err = fmt.Errorf("snapshot %s is published; keep the volume open, and run tidemark fsck: %w", snapshot.Id, client.ErrMissing)
+		return nil, errors.Join(err, v.keepWrites(snapshot))
+	case unheld == nil:
+		err = v.advance(snapshot)
+	case api.ReasonOf(unheld).Retryable() && !api.HoldInDoubt.In(unheld):
+		err = unheld // the next try asks again
+	default:
+		err = v.keepWrites(snapshot)
+	}
+	if snapshot == nil {
+		return nil, errors.Join(fmt.Errorf("%w: %w", api.SnapshotDeleted, client.ErrDeleted), err)
+	}
+	return snapshot, err
+}
+
+// publishNext takes steps 3 and 4. It returns a nil snapshot if somebody has deleted it already, and
+// says in unheld why the catalog has not confirmed a hold on its chain.
+//
+// After any doubt it repeats the publish, whose answer is final. A catalog that has gone back in time
+// refuses that, or makes another snapshot, which is checked in its turn.
+func (v *Volume) publishNext(ctx context.Context, o client.PublishOptions) (snapshot *api.Snapshot, unheld, err error) {
+	next := v.next.chain
+	var doubted *api.Snapshot
+	for {
+		snapshot, err = next.draft.PublishWith(ctx, o)
+		switch {
+		case errors.Is(err, client.ErrDeleted):
+			return nil, next.awaitProof(ctx), nil
+		case err != nil && refused(err) && doubted != nil:
+			// This reason has the checkpoint repeated from what it has frozen.
+			err = fmt.Errorf("%w: the catalog has lost snapshot %s just after it published it: %v", api.NotFound, doubted.Id, err)
+			return nil, nil, errors.Join(err, v.abandonNext())
+		case err != nil && refused(err), api.FutureToken.In(err) && ids.FarAhead(next.draft.PublishRequest().GetToken()):
+			return nil, nil, errors.Join(err, v.abandonNext())
+		case err != nil:
+			return nil, nil, err
+		case snapshot.Id == doubted.GetId():
+			return snapshot, unheld, nil
+		}
+		if err := v.link(snapshot); err != nil {
+			return nil, nil, notRecorded(snapshot, err)
+		}
+		unheld = next.awaitProof(ctx)
+		if unheld == nil {
+			asking, cancel := context.WithTimeout(ctx, checkTimeout)
+			shown, err := v.findSnapshot(asking, snapshot.Id)
+			cancel()
+			if err == nil && shown.Id == snapshot.Id {
+				snapshot.Missing = shown.Missing
+				return snapshot, nil, nil
+			}
+		}
+		doubted = snapshot
+	}
+}
+
+// refused reports whether err is a node's final answer to a token.
+func refused(err error) bool {
+	reason := api.ReasonOf(err)
+	return !reason.Retryable() && reason != api.Unauthenticated && reason != api.PermissionDenied
+}
+
+// link makes a snapshot the one that the volume names.
+func (v *Volume) link(snapshot *api.Snapshot) error {
+	record := v.record
+	if record.Snapshot == snapshot.Id {
+		return nil
+	}
+	record.Snapshot = snapshot.Id
+	if err := v.m.disk.linkSnapshot(v.id, record); err != nil {
+		return err
+	}
+	v.setRecord(record)
+	return nil
+}
+
+// keepWrites takes the place of step 5 for a published checkpoint that the volume cannot build on.
+// The next checkpoint has its changes again. The snapshot is nil if it has been deleted.
+//
+// If only a layer is missing, the checkpoint still has its hold. The volume keeps that until it has a later
+// one, because retention takes the release of a writer's last hold for its closing.
+func (v *Volume) keepWrites(snapshot *api.Snapshot) error {
+	if err := v.writeReceipt(snapshot); err != nil {
+		return err
+	}
+	if !snapshot.GetMissing() {
+		return v.abandonNext()
+	}
+	record := v.record
+	record.Published = &record.Next.Chain
+	record.Next = nil
+	if err := v.saveDurably(record); err != nil {
+		return err
+	}
+	v.next.chain.isNext.Store(false)
+	v.next.chain.Retain()
+	v.setPublished(v.next.chain)
+	v.setNext(nil)
+	return nil
+}
+
+// setPublished takes over the caller's use of a chain, which may be nil, and releases the one before.
+func (v *Volume) setPublished(published *chain) {
+	if v.published != nil {
+		v.published.Release()
+	}
+	v.published = published
+}
+
+// advance is step 5. The snapshot is nil if it has been deleted.
+func (v *Volume) advance(snapshot *api.Snapshot) error {
+	if err := v.writeReceipt(snapshot); err != nil {
+		return err
+	}
+	next := v.next
+	record := v.record
+	record.Snapshot = snapshot.GetId()
+	record.Base = *record.Next
+	record.Next = nil
+	record.Published = nil
+	record.Extension = nil // the new base has its terms
+	if err := v.saveDurably(record); err != nil {
+		return err
+	}
+	next.chain.isNext.Store(false)
+	if !v.extendsBase(next.chain) {
+		v.dropMerge()
+	}
+	// The head must change before the overlay drops the changes that it includes. In the other order,
+	// the volume would for a moment look like the old head with no changes.
+	old := v.base
+	v.mu.Lock()
+	v.base = next.chain
+	v.next = nil
+	v.mu.Unlock()
+	_ = v.overlay.Rebase(next.chain, next.generation) // it fails only once the volume is closed
+	old.Release()
+	v.setPublished(nil)
+	v.setExtension(nil)
+	return nil
+}
+
+// setNext takes over the caller's use of a checkpoint's chain, if there is one, and releases the one before.
+func (v *Volume) setNext(next *uploaded) {
+	v.mu.Lock()
+	old := v.next
+	v.next = next
+	v.mu.Unlock()
+	if old != nil {
+		old.chain.Release()
+	}
+}
+
+// abandonNext gives up the next chain, and leaves its changes to a later checkpoint.
+func (v *Volume) abandonNext() error {
+	record := v.record
+	record.Next = nil
+	if err := v.saveDurably(record); err != nil {
+		return err
+	}
+	v.setNext(nil)
+	return nil
+}
+
+// finishEarlier finds the outcome of a checkpoint whose caller gave up or died in step 3. The data
+// would be safe without that outcome. But if the checkpoint was published, it could end up dated
+// after its successor, and retention would then keep the wrong one.
+func (v *Volume) finishEarlier(ctx context.Context) error {
+	if v.next == nil {
+		return nil
+	}
+	if err := await(ctx, v.next.chain.inherited); err != nil {
+		return errors.Join(err, v.m.holds.recoveryProblem())
+	}
+	draft := v.next.chain.draft
+	if draft == nil || draft.PublishRequest() == nil {
+		return v.abandonNext() // the catalog has lost its hold, or its request was never sent
+	}
+	sent := draft.PublishRequest()
+	ttl := time.Duration(sent.TtlMs) * time.Millisecond
+	_, err := v.finish(ctx, client.PublishOptions{Namespace: sent.Namespace, Labels: sent.Labels, Follows: sent.Follows, TTL: ttl})
+	if v.next != nil {
+		return err
+	}
+	return nil
+}
+
+// finishInBackground calls finishEarlier until it succeeds. It takes the lock Volume.publishing
+// itself for each try.
+func (v *Volume) finishInBackground() {
+	v.m.tasks.start(func() {
+		var pause backoff.Backoff
+		for {
+			if err := v.publishing.take(v.ctx); err != nil {
+				return
+			}
+			ctx, cancel := context.WithTimeout(v.ctx, finishRound)
+			err := v.finishEarlier(ctx)
+			cancel()
+			v.publishing.give()
+			if err == nil || v.ctx.Err() != nil {
+				return
+			}
+			_ = pause.Wait(v.ctx) // the next round sees that the volume is closed
+		}
+	})
+}
+
+// upload is step 1. It returns the new chain, which the caller must release.
+func (v *Volume) upload(ctx context.Context, generation uint64, last bool) (*chain, error) {
+	view, err := v.overlay.View(generation)
+	if err != nil {
+		return nil, err
+	}
+	defer view.Release()
+	if v.base.problem() == nil {
+		next, err := v.uploadOnHeldChain(ctx, view, last)
+		// NotGranted can also mean that the base is lost, because a request that cites a lost hold
+		// is refused before its layer is looked up.
+		if !errors.Is(err, api.NotGranted) && !errors.Is(err, api.NotFound) && !errors.Is(err, api.LayerCondemned) {
+			return next, err
+		}
+	}
+	return v.uploadOnSurvivors(ctx, view)
+}
+
+// uploadOnHeldChain puts the layer on the base, or on a merged copy of it.
+func (v *Volume) uploadOnHeldChain(ctx context.Context, view *overlay.View, last bool) (*chain, error) {
+	urgency := layer.Background
+	if last {
+		urgency = layer.Leaving
+	}
+	var noRoom error
+	for {
+		parent, err := v.chooseParent(ctx, urgency)
+		if err != nil {
+			return nil, errors.Join(noRoom, err)
+		}
+		next, err := v.uploadOn(ctx, parent, view)
+		if !errors.Is(err, errNoRoomForIndex) || urgency == layer.Forced {
+			return next, err
+		}
+		noRoom = err
+		urgency = layer.Forced
+	}
+}
+
+// uploadOnSurvivors is for a base whose last layers the catalog has lost, in a restore or
+// a forced start. The new layer lies on those that are left, and includes what the others
+// had. That comes from the cache, or from the store until the operator resumes deletion.
+func (v *Volume) uploadOnSurvivors(ctx context.Context, view *overlay.View) (*chain, error) {
+	v.dropMerge()
+	cited, err := v.citations(ctx)
+	if err != nil {
+		return nil, err
+	}
+	survivors, err := v.m.holds.pinSurvivors(ctx, v.base, cited, v.extension != nil)
+	if err != nil {
+		return nil, err
+	}
+	defer survivors.Release()
+	if survivors.depth() < v.base.depth() {
+		v.m.log.Warn("the catalog has lost layers of a volume, so its checkpoint includes their data",
+			"volume", v.name, "lost", v.base.depth()-survivors.depth())
+	}
+	next, err := v.uploadOn(ctx, parent{survivors, survivors.depth()}, view)
+	if err != nil {
+		return nil, err
+	}
+	next.rescued = v.extension != nil
+	return next, nil
+}

@@ -1,0 +1,54 @@
+package volume_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/agent/volume"
+)
+
+// The previous version's lists of released holds still count after an upgrade. No list outlasts a reboot.
+func TestReleasedHoldsAreRememberedThroughAnUpgradeUntilAReboot(t *testing.T) {
+	t.Parallel()
+	r := startRepository(t, 1, 1)
+	h := newHost(t, r)
+	v := create(t, h, "sandbox", map[string]int64{"disk": block})
+	snapshot := publish(t, h, v)
+	must(t, v.Close(h.ctx()))
+	h.awaitClean()
+	h.kill()
+	pin := func() string {
+		hold, err := r.sdk.Host(h.holder).Pin(t.Context(), snapshot.Id)
+		must(t, err)
+		return hold.ID()
+	}
+	for _, name := range []string{"released", "released.old"} {
+		must(t, os.WriteFile(filepath.Join(h.dir, "state", name), []byte("\n"+pin()+";"), 0o600))
+	}
+	others := pin() // This stands for the hold of another agent with the same holder.
+
+	h.options = volume.WithCheckEvery(h.options, 100*time.Millisecond)
+	h.start()
+	eventually(t, func() error {
+		for hold, err := range r.sdk.Host(h.holder).Holds(t.Context()) {
+			must(t, err)
+			if hold.Id != others {
+				return fmt.Errorf("hold %s is not released again", hold.Id)
+			}
+		}
+		return nil
+	})
+	h.awaitHolds(snapshot.Head)
+
+	h.options.BootID = "second"
+	h.register()
+	h.restart()
+	lists, err := filepath.Glob(filepath.Join(h.dir, "state", "released*"))
+	must(t, err)
+	if len(lists) > 0 {
+		t.Errorf("the reboot has left %v", lists)
+	}
+}

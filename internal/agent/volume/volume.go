@@ -1,0 +1,307 @@
+package volume
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/agent/overlay"
+	"github.com/tidemark/tidemark/volume/cache"
+)
+
+// A Volume is a set of files that can be read, written and checkpointed. It is safe
+// for concurrent use.
+type Volume struct {
+	m       *Manager
+	id      uint64
+	name    string
+	made    time.Time
+	image   *Image           // may be nil
+	overlay *overlay.Overlay // nil if it is broken
+	broken  error            // why it could not be adopted
+	kept    []func()         // each releases a chain or an image that a broken volume keeps
+	synced  atomic.Uint64    // a generation whose directory is known to outlast a power cut
+	syncing sync.Mutex       // held while synced is raised
+
+	ctx    context.Context // ends when the volume or its Manager is closed
+	cancel context.CancelCauseFunc
+
+	// publishing is held by whoever moves the volume from one chain to the next.
+	// Changing record, base and next takes mu too, so either is enough to read them.
+	publishing turn
+	merge      *merge // the one that is running or waits to be used, or nil
+	published  *chain // as in the record
+	namespace  string // of the latest checkpoint
+	closed     bool
+	// receiptsWritten counts this process's calls of writeReceipt.
+	receiptsWritten int
+
+	mu        sync.Mutex
+	record    volumeRecord
+	base      *chain
+	next      *uploaded       // as in the record
+	extension *chain          // as in the record; changing it takes publishing too
+	last      <-chan struct{} // closed once all checkpoints so far have ended
+	failure   error           // of the last checkpoint
+}
+
+func (m *Manager) blankVolume(id uint64, record volumeRecord) *Volume {
+	none := make(chan struct{})
+	close(none)
+	if record.Writer.Began == 0 {
+		record.Writer = m.disk.adoptedWriter(id)
+	}
+	v := &Volume{m: m, id: id, name: record.Name, record: record, publishing: newTurn(), last: none}
+	now := time.Now()
+	age := now.Sub(time.UnixMicro(record.Made))
+	v.made = now.Add(-max(age, 0)) // the clock may have been set back
+	v.ctx, v.cancel = context.WithCancelCause(m.tasks.ctx)
+	return v
+}
+
+// Made returns when the volume was made, with a monotonic reading.
+func (v *Volume) Made() time.Time { return v.made }
+
+// newVolume makes a volume of a chain and some new files. It exists once its record
+// is written, which is the last step.
+func (m *Manager) newVolume(record volumeRecord, base *chain, newFiles map[string]int64, o OpenOptions) (*Volume, error) {
+	id, err := m.disk.create(volumesDir)
+	if err != nil {
+		return nil, err
+	}
+	record.Boot = m.options.BootID
+	record.Base.Chain = base.record
+	record.HasInventory = true
+	record.Made = time.Now().UnixMicro()
+	v := m.blankVolume(id, record)
+	v.base = base
+	base.Retain()
+	if err := v.setUp(newFiles, o); err != nil {
+		_ = m.disk.remove(volumesDir, id) // if this fails, the next Manager removes it, since it has no record
+		v.letGo()
+		return nil, err
+	}
+	return v, nil
+}
+
+func (v *Volume) setUp(newFiles map[string]int64, o OpenOptions) (err error) {
+	dir := v.m.disk.path(volumesDir, v.id)
+	if err := overlay.Init(dir, v.m.options.fault); err != nil {
+		return err
+	}
+	v.overlay, err = overlay.Open(dir, v.base, overlay.Options{
+		HasInventory: true, Witness: v.m.disk.witnessOf(volumesDir, v.id), Fault: v.m.options.fault,
+		MapBytes: v.m.options.MapBytes, Pool: &v.m.overlays,
+	})
+	if err != nil {
+		return err
+	}
+	for name, size := range newFiles {
+		if err := v.overlay.Create(name); err != nil {
+			return err
+		}
+		if err := v.overlay.Truncate(name, size); err != nil {
+			return err
+		}
+	}
+	if memory := v.File(o.Memory); memory != nil {
+		v.image, err = v.m.retainImage(v.base, o.Memory, memory.Size())
+		if err != nil {
+			return err
+		}
+		v.record.Image = v.image.id
+	}
+	return v.m.disk.write(volumesDir, v.id, v.record)
+}
+
+// prefetchSums fetches the blocks' sums, which checkpoints need to tell which blocks have really
+// changed.
+func (v *Volume) prefetchSums(base *chain) {
+	base.Retain()
+	v.m.tasks.start(func() {
+		defer base.Release()
+		_ = base.opened.Load().PrefetchSums(v.ctx, cache.Background) // a checkpoint fetches what is missing
+	})
+}
+
+// ID identifies the Volume across restarts. No other Volume or Image ever has it.
+func (v *Volume) ID() uint64 { return v.id }
+
+// Name returns the name under which the Volume was opened.
+func (v *Volume) Name() string { return v.name }
+
+// Mapped returns the memory file as it was when the volume was opened, or nil if it
+// has none. That is what a VM maps. The File of the same name is what the next
+// checkpoint will have.
+func (v *Volume) Mapped() *Image { return v.image }
+
+// A Status describes a Volume.
+type Status struct {
+	// Origin is the ID or the name that Open was given, or else the ID that it chose. It is empty after Create.
+	Origin string
+	// Snapshot is the ID of the last checkpoint, or of the snapshot that was opened.
+	// It may have been deleted since. It is empty if a volume that cannot be used does not
+	// know, and Err then says how to find it. Head is the ID of its last layer.
+	Snapshot, Head string
+	Depth          int
+	// DirtyBytes have been written, zeroed, cut off or removed since the last checkpoint.
+	DirtyBytes int64
+	// StoredBytes are those of the chain's layers. VisibleBytes is the part of them
+	// that can still be read, or 0 if nothing has been read since a restart.
+	StoredBytes, VisibleBytes int64
+	// Layers has the same for each layer, root first.
+	Layers []LayerStatus
+	// Terms are those of the volume's latest grant, or nil.
+	Terms *api.Terms
+	// Err says why the volume cannot be used, or why its last checkpoint failed.
+	Err error
+	// AtRisk says that the catalog no longer keeps all the layers that the volume reads, or may be about to give some up.
+	AtRisk bool
+	// Unchecked says why some unsaved writes have no checksums, so that their loss could go unnoticed.
+	Unchecked error
+}
+
+// Status describes the volume. It makes no request.
+func (v *Volume) Status() Status {
+	v.mu.Lock()
+	status := Status{Origin: v.record.Origin, Err: cmp.Or(v.failure, v.m.holds.recoveryProblem())}
+	status.Snapshot = v.record.Snapshot
+	status.Terms = v.record.Terms
+	base := v.base
+	v.mu.Unlock()
+	view, err := v.view()
+	if err != nil {
+		status.Err = v.explainDamage(err, status.Snapshot)
+		return status
+	}
+	defer view.Release()
+	if v.image != nil {
+		status.Err = cmp.Or(v.image.holding().problem(), status.Err)
+	}
+	status.Err = cmp.Or(base.problem(), v.checkTerms(), status.Err)
+	status.AtRisk = base.atRisk() || v.image != nil && v.image.holding().atRisk()
+	status.Unchecked = view.Unchecked()
+	status.DirtyBytes = view.WrittenBytes() + view.DroppedBytes()
+	status.Head = base.head()
+	status.Depth = base.depth()
+	status.Layers = base.status()
+	for _, l := range status.Layers {
+		status.StoredBytes += l.Stored
+		status.VisibleBytes += l.Visible
+	}
+	return status
+}
+
+// A LayerStatus says how many bytes a layer has, and how many of those can still be read.
+type LayerStatus struct {
+	ID              string
+	Stored, Visible int64
+}
+
+func (c *chain) status() []LayerStatus {
+	layers := make([]LayerStatus, c.depth())
+	for i, l := range c.record.Layers {
+		layers[i] = LayerStatus{ID: l.Id, Stored: l.Spec.Size}
+	}
+	if opened := c.opened.Load(); opened != nil {
+		for i, usage := range opened.Layers().Usage() {
+			layers[i].Visible = usage.Visible
+		}
+	}
+	return layers
+}
+
+// Broken returns why the volume could not be adopted from an earlier Manager, or nil. A broken volume
+// does not know its files, and can only be closed.
+func (v *Volume) Broken() error { return v.broken }
+
+// MarkDamaged is for a caller who knows that the volume lacks a write which has been acknowledged.
+// Its reads, changes and checkpoints fail with ErrDamaged from then on, also after a restart.
+func (v *Volume) MarkDamaged(why error) {
+	if v.broken == nil {
+		v.overlay.MarkDamaged(why)
+	}
+}
+
+// explainDamage adds to ErrDamaged what is left of the volume.
+func (v *Volume) explainDamage(err error, snapshot string) error {
+	if !errors.Is(err, ErrDamaged) || snapshot == "" {
+		return err
+	}
+	return fmt.Errorf("%w; what was written to %s since snapshot %s cannot be saved", err, v.name, snapshot)
+}
+
+// view returns the files as they are now. The caller must release it.
+func (v *Volume) view() (*overlay.View, error) {
+	if v.broken != nil {
+		return nil, v.broken
+	}
+	return v.overlay.View(overlay.Newest)
+}
+
+// releaseWait is how long Close waits for the catalog.
+const releaseWait = 5 * time.Second
+
+// Close removes the volume, with all that was written since its last checkpoint. It
+// fails the checkpoints that are under way. It waits a little for the holds to be
+// released, and then leaves that to the background.
+func (v *Volume) Close(ctx context.Context) error {
+	if err := v.m.tasks.begin(); err != nil {
+		return err
+	}
+	defer v.m.tasks.end()
+	v.cancel(ErrClosed)
+	if err := v.remove(); err != nil {
+		return fmt.Errorf("closing volume %s: %w", v.name, err)
+	}
+	ctx, cancel := context.WithTimeout(ctx, releaseWait)
+	defer cancel()
+	_ = v.m.holds.awaitReleases(ctx)
+	return nil
+}
+
+func (v *Volume) remove() error {
+	_ = v.publishing.take(context.Background()) // whoever holds the lock has been cancelled
+	defer v.publishing.give()
+	if v.closed {
+		return nil
+	}
+	if v.overlay != nil {
+		v.overlay.Close()
+	}
+	if err := v.m.disk.remove(volumesDir, v.id); err != nil {
+		return err
+	}
+	v.closed = true
+	v.letGo()
+	v.m.mu.Lock()
+	defer v.m.mu.Unlock()
+	delete(v.m.volumes, v.name)
+	return nil
+}
+
+// letGo releases all that a volume uses, once it has no record.
+func (v *Volume) letGo() {
+	v.cancel(ErrClosed)
+	v.dropMerge()
+	if v.overlay != nil {
+		v.overlay.Close()
+	}
+	v.setNext(nil)
+	v.setPublished(nil)
+	v.setExtension(nil)
+	if v.base != nil {
+		v.base.Release()
+	}
+	if v.image != nil {
+		v.image.Release()
+	}
+	for _, release := range v.kept {
+		release()
+	}
+}
