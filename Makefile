@@ -14,8 +14,8 @@ stamp = $(foreach tool,$(1),.tools/stamps/$(tool))
 .PHONY: bench plots build bench-baselines demo demo-vm torture race-torture hardship renewal test lint model simulate mutants fuzz power-cut seaweedfs large-layer throughput generate system-packages clean help
 .PHONY: conformance alerts console release dist/tidemark
 
-build: ## Build bin/tidemark
-	go build -o bin/tidemark ./cmd/tidemark
+build: ## Build bin/tidemark, and bin/tidemark-store for local clusters
+	go build -o bin/ ./cmd/...
 
 .PHONY: lab
 lab: ## Build bin/tidemark-lab: the product with bench, torture and the [testing] settings
@@ -297,13 +297,13 @@ GOARCH ?= $(shell go env GOARCH)
 # Without cgo, the cache of rows would be on Go's heap, which lengthens the p99 (journal/cache-without-cgo.md).
 dist/tidemark:
 	rm -rf dist
-	CGO_ENABLED=1 go build -trimpath -ldflags '-X github.com/tidemark/tidemark/internal/base/version.release=$(VERSION)' -o $@ ./cmd/tidemark
+	CGO_ENABLED=1 go build -trimpath -ldflags '-X github.com/tidemark/tidemark/internal/base/version.release=$(VERSION)' -o dist/ ./cmd/...
 
 release: dist/tidemark $(call stamp,$(NFPM)) ## Make an archive, a .deb and an .rpm in dist/, for this machine's architecture, and the SDKs' packages
 	for shell in bash zsh fish; do dist/tidemark completion $$shell > dist/completion.$$shell || exit; done
 	deploy/notices.sh > dist/NOTICES
 	for kind in deb rpm; do VERSION=$(VERSION) GOARCH=$(GOARCH) .tools/nfpm package -f deploy/nfpm.yaml -p $$kind -t dist || exit; done
-	tar czf dist/tidemark_$(VERSION)_linux_$(GOARCH).tar.gz LICENSE -C dist tidemark NOTICES -C ../deploy node.toml tidemark.service agent.env tidemark-agent.service alerts.yml prometheus.yml grafana.json
+	tar czf dist/tidemark_$(VERSION)_linux_$(GOARCH).tar.gz LICENSE -C dist tidemark tidemark-store NOTICES -C ../deploy node.toml tidemark.service agent.env tidemark-agent.service alerts.yml prometheus.yml grafana.json
 	cd dist && sha256sum *.deb *.rpm *.tar.gz > SHA256SUMS
 	$(MAKE) sdk
 

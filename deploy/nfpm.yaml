@@ -7,6 +7,7 @@ description: A snapshot repository for microVM sandboxes that reclaims storage w
 license: Apache-2.0
 contents:
   - {src: dist/tidemark, dst: /usr/bin/tidemark}
+  - {src: dist/tidemark-store, dst: /usr/bin/tidemark-store}
   - {src: deploy/tidemark.service, dst: /usr/lib/systemd/system/tidemark.service}
   - {src: deploy/node.toml, dst: /etc/tidemark/node.toml, type: config|noreplace, file_info: {mode: 0600}}
   - {src: deploy/tidemark-agent.service, dst: /usr/lib/systemd/system/tidemark-agent.service}

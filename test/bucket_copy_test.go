@@ -20,7 +20,7 @@ import (
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/local/localtest"
-	"github.com/tidemark/tidemark/internal/store"
+	"github.com/tidemark/tidemark/internal/store/s3"
 	"github.com/tidemark/tidemark/lab/storetap"
 )
 
@@ -214,7 +214,7 @@ func (r *redirectable) redirectLeader(w *world) (leader *local.Process) {
 	w.restart(server)
 	copied := original
 	copied.URL = server.URL
-	buckets, err := store.OpenAll([]config.Store{original, copied})
+	buckets, err := s3.OpenAll([]config.Store{original, copied})
 	w.check(err)
 	target, err := url.Parse(server.URL)
 	w.check(err)

@@ -23,7 +23,7 @@ import (
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/local/localtest"
-	"github.com/tidemark/tidemark/internal/store"
+	"github.com/tidemark/tidemark/internal/store/s3"
 	"github.com/tidemark/tidemark/internal/store/storetest"
 	"github.com/tidemark/tidemark/lab/localceph"
 )
@@ -39,7 +39,7 @@ func TestCeph(t *testing.T) {
 	t.Run("Conformance", func(t *testing.T) {
 		settings, err := ceph.NewBucket(t.Context())
 		check(t, err)
-		bucket, err := store.NewS3(settings)
+		bucket, err := s3.New(settings)
 		check(t, err)
 		storetest.Run(t, bucket)
 	})
@@ -89,7 +89,7 @@ func (w onCeph) collectInCeph() { w.admin("gc", "process", "--include-all") }
 
 func (w onCeph) waitUntilNoLayerIsStored() {
 	w.Helper()
-	bucket, err := store.NewS3(w.bucket)
+	bucket, err := s3.New(w.bucket)
 	w.check(err)
 	eventually(w, "the bucket has no layer", func() bool {
 		objects, _, err := bucket.List(w.ctx, "layers/", "")
@@ -312,7 +312,7 @@ func (w onCeph) uploadCannotCopy() {
 	victim := w.add("", client.Bytes("disk", secret))
 	w.check(victim.Seal(w.ctx))
 	source := w.bucket.Bucket + "/" + victim.Layers()[0].Key
-	bucket, err := store.NewS3(w.bucket)
+	bucket, err := s3.New(w.bucket)
 	w.check(err)
 	send := func(method, url string, body []byte, headers ...map[string]string) int {
 		req, err := http.NewRequestWithContext(w.ctx, method, url, bytes.NewReader(body))

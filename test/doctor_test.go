@@ -13,6 +13,7 @@ import (
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/local/localtest"
 	"github.com/tidemark/tidemark/internal/store"
+	"github.com/tidemark/tidemark/internal/store/s3"
 	"github.com/tidemark/tidemark/lab/storetap"
 )
 
@@ -36,7 +37,7 @@ func (w *world) hostsKey() config.Store {
 func hostsCannotDelete(w *world) {
 	s := w.publish("", 1)
 	key := s.layers[0].Key
-	hosts, err := store.NewS3(w.hostsKey())
+	hosts, err := s3.New(w.hostsKey())
 	w.check(err)
 	body, err := hosts.Open(w.ctx, key)
 	w.check(err)

@@ -16,7 +16,7 @@ import (
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/local/localtest"
-	"github.com/tidemark/tidemark/internal/store"
+	"github.com/tidemark/tidemark/internal/store/s3"
 	"github.com/tidemark/tidemark/lab/storetap"
 )
 
@@ -222,7 +222,7 @@ func TestARecoveryListsNoSnapshotWithOtherBytes(t *testing.T) {
 	nodes[2].Kill()
 
 	// The uploader's URL works for an hour, and Ceph 16 takes any bytes of the right size under it.
-	bucket, err := store.NewS3(w.cluster.Buckets()[0])
+	bucket, err := s3.New(w.cluster.Buckets()[0])
 	w.check(err)
 	w.check(bucket.Create(w.ctx, s.layers[0].Key, bytes.Repeat([]byte{0}, int(s.layers[0].Spec.Size))))
 

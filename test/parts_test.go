@@ -22,8 +22,8 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/files"
-	"github.com/tidemark/tidemark/internal/store"
 	"github.com/tidemark/tidemark/internal/store/parts"
+	"github.com/tidemark/tidemark/internal/store/s3"
 	"github.com/tidemark/tidemark/volume/cache"
 )
 
@@ -57,7 +57,7 @@ func (w *world) split(data []byte) client.Source {
 // objectsOf returns the keys in the bucket that begin with a layer's.
 func (w *world) objectsOf(l *api.Layer) (keys []string) {
 	w.Helper()
-	bucket, err := store.NewS3(w.cluster.Buckets()[0])
+	bucket, err := s3.New(w.cluster.Buckets()[0])
 	w.check(err)
 	objects, _, err := bucket.List(w.ctx, l.Key, "")
 	w.check(err)

@@ -63,3 +63,13 @@ func TestTheProductRefusesWhatIsOnlyForTheLab(t *testing.T) {
 	serve.Env = append(serve.Env, "TIDEMARK_SERVE_TESTING_FILLER=true")
 	w.wantText(w.run(serve, 1), refusal)
 }
+
+func TestTheProgramThatHostsRunHasNoS3Server(t *testing.T) {
+	listed, err := exec.Command("go", "list", "-deps", "../cmd/tidemark").Output()
+	if err != nil {
+		t.Fatal(err)
+	}
+	if strings.Contains(string(listed), "versitygw") {
+		t.Error("tidemark links the local store's gateway, which belongs in tidemark-store")
+	}
+}

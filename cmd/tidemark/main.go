@@ -1,4 +1,4 @@
-// Command tidemark is the whole product: a node, a local cluster, the client
+// Command tidemark is the product: a node, a local cluster, the client
 // and the host's agent. Its commands are in internal/cli.
 package main
 

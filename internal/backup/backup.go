@@ -29,6 +29,7 @@ import (
 	"github.com/tidemark/tidemark/internal/base/panics"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/store"
+	"github.com/tidemark/tidemark/internal/store/s3"
 )
 
 // A backup's ID is the time at which it began.
@@ -56,7 +57,7 @@ const atOnce = 4
 type Store interface {
 	CreateOwn(ctx context.Context, name string, data []byte) error
 	ReadOwn(ctx context.Context, name string) ([]byte, error)
-	ListOwn(ctx context.Context, prefix string) ([]store.Object, error)
+	ListOwn(ctx context.Context, prefix string) ([]s3.Object, error)
 	Generation() int
 	Attempt() int
 }
@@ -102,7 +103,7 @@ func partName(id string, shard ids.Shard, p part) string {
 	return fmt.Sprintf("%s%s/%d/%s", prefix, id, shard, p.SHA256)
 }
 
-// ReadManifest reads the manifest of one shard. It fails with store.ErrMissing if the backup lacks
+// ReadManifest reads the manifest of one shard. It fails with s3.ErrMissing if the backup lacks
 // that shard.
 func ReadManifest(ctx context.Context, s Store, id string, shard ids.Shard) (m Manifest, err error) {
 	text, err := s.ReadOwn(ctx, manifestName(id, shard))
@@ -139,7 +140,7 @@ func list(ctx context.Context, s Store) ([]listed, error) {
 		if written := time.UnixMilli(o.Written); o.Written > 0 && b.at.Sub(written) > precision {
 			b.at = written
 		}
-		if !slices.ContainsFunc(pruned, func(note store.Object) bool { return note.Key == b.id }) {
+		if !slices.ContainsFunc(pruned, func(note s3.Object) bool { return note.Key == b.id }) {
 			all = append(all, b)
 		}
 	}
@@ -205,7 +206,7 @@ func create(ctx context.Context, s Store, name string, data []byte) (err error) 
 		attempt, cancel := context.WithTimeout(ctx, storeTimeout)
 		err = s.CreateOwn(attempt, name, data)
 		cancel()
-		if err == nil || errors.Is(err, store.ErrExists) {
+		if err == nil || errors.Is(err, s3.ErrExists) {
 			return nil
 		}
 	}

@@ -21,6 +21,7 @@ import (
 	"github.com/tidemark/tidemark/internal/engine/memory"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/store"
+	"github.com/tidemark/tidemark/internal/store/s3"
 )
 
 const testID = "20270101T000000.000Z"
@@ -44,7 +45,7 @@ func (b *bucket) ReadOwn(_ context.Context, name string) ([]byte, error) {
 	if data, found := b.objects[name]; found {
 		return data, nil
 	}
-	return nil, store.ErrMissing
+	return nil, s3.ErrMissing
 }
 
 func (*bucket) Generation() int { return 1 }

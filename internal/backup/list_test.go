@@ -14,7 +14,7 @@ import (
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/registry"
 	"github.com/tidemark/tidemark/internal/engine/memory"
-	"github.com/tidemark/tidemark/internal/store"
+	"github.com/tidemark/tidemark/internal/store/s3"
 )
 
 // An archive is a bucket with a clock, a shard that is backed up to it, and a schedule that keeps one backup.
@@ -48,10 +48,10 @@ func (a *archive) CreateOwn(ctx context.Context, name string, data []byte) error
 	return a.bucket.CreateOwn(ctx, name, data)
 }
 
-func (a *archive) ListOwn(_ context.Context, prefix string) (objects []store.Object, _ error) {
+func (a *archive) ListOwn(_ context.Context, prefix string) (objects []s3.Object, _ error) {
 	for _, name := range slices.Sorted(maps.Keys(a.objects)) {
 		if rest, found := strings.CutPrefix(name, prefix); found {
-			objects = append(objects, store.Object{Key: rest, Written: a.written[name].UnixMilli()})
+			objects = append(objects, s3.Object{Key: rest, Written: a.written[name].UnixMilli()})
 		}
 	}
 	return objects, nil

@@ -15,7 +15,7 @@ import (
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
-	"github.com/tidemark/tidemark/internal/store"
+	"github.com/tidemark/tidemark/internal/store/s3"
 )
 
 // A reserve keeps the layers of a squashed snapshot (see catalog/reserve.go). No clock says when it may end.
@@ -228,7 +228,7 @@ func lastBackups(ctx context.Context, s Store) (begun, complete string, _ error)
 		return begun, complete, nil
 	}
 	_, err = s.ReadOwn(ctx, anyBegun)
-	if errors.Is(err, store.ErrMissing) {
+	if errors.Is(err, s3.ErrMissing) {
 		return "", "", nil
 	}
 	return "", "", cmp.Or(err, errNoneListed)

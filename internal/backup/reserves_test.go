@@ -16,6 +16,7 @@ import (
 	"github.com/tidemark/tidemark/internal/engine/memory"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/store"
+	"github.com/tidemark/tidemark/internal/store/s3"
 	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
@@ -48,11 +49,11 @@ func newReserving(t *testing.T) *reserving {
 	return r
 }
 
-func (r *reserving) ListOwn(_ context.Context, prefix string) (found []store.Object, _ error) {
+func (r *reserving) ListOwn(_ context.Context, prefix string) (found []s3.Object, _ error) {
 	for name := range r.objects {
 		key, isUnder := strings.CutPrefix(name, prefix)
 		if isUnder && (r.hidden == "" || !strings.Contains(name, r.hidden)) {
-			found = append(found, store.Object{Key: key, Written: reservingBegan.UnixMilli()})
+			found = append(found, s3.Object{Key: key, Written: reservingBegan.UnixMilli()})
 		}
 	}
 	return found, nil
@@ -60,7 +61,7 @@ func (r *reserving) ListOwn(_ context.Context, prefix string) (found []store.Obj
 
 func (r *reserving) ReadOwn(ctx context.Context, name string) ([]byte, error) {
 	if r.denies && strings.HasPrefix(name, begunPrefix) {
-		return nil, store.ErrMissing
+		return nil, s3.ErrMissing
 	}
 	return r.bucket.ReadOwn(ctx, name)
 }

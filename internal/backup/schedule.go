@@ -10,7 +10,7 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/base/clock"
-	"github.com/tidemark/tidemark/internal/store"
+	"github.com/tidemark/tidemark/internal/store/s3"
 )
 
 // An Archive is a Store whose backups can be deleted.
@@ -155,7 +155,7 @@ func (s *Schedule) prune(ctx context.Context, surplus, kept []listed) error {
 
 // deleteBackups deletes those of the objects that belong to doomed backups. One of those may still be
 // being written, so each first gets a note. Shard 0's manifests go next, and old notes go last.
-func (s *Schedule) deleteBackups(ctx context.Context, objects []store.Object, doomed func(id string) bool) error {
+func (s *Schedule) deleteBackups(ctx context.Context, objects []s3.Object, doomed func(id string) bool) error {
 	var manifests, rest []string
 	noted := map[string]bool{}
 	for _, o := range objects {

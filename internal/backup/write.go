@@ -21,7 +21,7 @@ import (
 	"github.com/tidemark/tidemark/internal/engine"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/ownership"
-	"github.com/tidemark/tidemark/internal/store"
+	"github.com/tidemark/tidemark/internal/store/s3"
 )
 
 // PartSize is how many bytes of rows make a part. One part is in memory at a time.
@@ -117,7 +117,7 @@ func (s *Shard) backUp(ctx context.Context, id string) (Manifest, error) {
 	}
 	for other := 1; s.ID == 0 && other < before.Shards; other++ {
 		_, err := ReadManifest(ctx, s.Store, id, ids.Shard(other))
-		if errors.Is(err, store.ErrMissing) {
+		if errors.Is(err, s3.ErrMissing) {
 			return Manifest{}, api.Errorf(api.InvalidArgument, "shard 0 goes last, and the backup lacks shard %d; take a new one", other)
 		}
 		if err != nil {
@@ -155,7 +155,7 @@ func (s *Shard) noteBeginning(ctx context.Context, id string) error {
 	var deleted string
 	if last := s.Arbiter.Committed().LastBackup(); last > id && s.isMisdated(last) {
 		_, err := s.Store.ReadOwn(ctx, begunPrefix+last)
-		if errors.Is(err, store.ErrMissing) {
+		if errors.Is(err, s3.ErrMissing) {
 			deleted = last
 		}
 	}
@@ -165,7 +165,7 @@ func (s *Shard) noteBeginning(ctx context.Context, id string) error {
 // checkNotPruned fails if the schedule may have deleted parts of a backup while it was written.
 func (s *Shard) checkNotPruned(ctx context.Context, id string) error {
 	_, err := s.Store.ReadOwn(ctx, prunedPrefix+id)
-	if errors.Is(err, store.ErrMissing) {
+	if errors.Is(err, s3.ErrMissing) {
 		return nil
 	}
 	if err != nil {

@@ -11,6 +11,7 @@ import (
 	"github.com/tidemark/tidemark/internal/backup"
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/store"
+	"github.com/tidemark/tidemark/internal/store/s3"
 )
 
 var backupGroup = commandGroup("backup", "Back up the catalog to the bucket, and restore it")
@@ -87,12 +88,12 @@ func onBucket(cmd *cobra.Command, run func(context.Context, config.Node, *store.
 		if err != nil {
 			return err
 		}
-		buckets, err := store.OpenAll(c.Stores)
+		buckets, err := s3.OpenAll(c.Stores)
 		if err != nil {
 			return err
 		}
 		layers, _, err := store.Find(cmd.Context(), store.Patient(buckets))
-		if errors.Is(err, store.ErrMissing) {
+		if errors.Is(err, s3.ErrMissing) {
 			return fmt.Errorf("looking for the repository: %w; if this is its bucket, run tidemark doctor --restore-marker", err)
 		} else if err != nil {
 			return fmt.Errorf("looking for the repository: %w", err)

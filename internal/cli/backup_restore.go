@@ -19,6 +19,7 @@ import (
 	"github.com/tidemark/tidemark/internal/ownership"
 	"github.com/tidemark/tidemark/internal/security/keyring"
 	"github.com/tidemark/tidemark/internal/store"
+	"github.com/tidemark/tidemark/internal/store/s3"
 )
 
 const restorePlan = `The repository passes to a new cluster, founded by %s, which starts from backup %s.
@@ -173,7 +174,7 @@ func checkUnlistedDeletes(ctx context.Context, layers *store.Layers, id string, 
 			continue
 		}
 		idle, err := layers.SinceLastRecord(ctx, shard)
-		if err != nil && !errors.Is(err, store.ErrMissing) {
+		if err != nil && !errors.Is(err, s3.ErrMissing) {
 			return err
 		}
 		if err == nil && idle < store.RequestLife {

@@ -12,6 +12,7 @@ import (
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/security/certs"
 	"github.com/tidemark/tidemark/internal/store"
+	"github.com/tidemark/tidemark/internal/store/s3"
 )
 
 func init() {
@@ -63,7 +64,7 @@ TIDEMARK_HOST_SECRET_KEY, and doctor checks that it can neither delete nor overw
 func restoreMarkers(ctx context.Context, out io.Writer, c config.Node) error {
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
-	buckets, err := store.OpenAll(c.Stores)
+	buckets, err := s3.OpenAll(c.Stores)
 	if err != nil {
 		return err
 	}

@@ -13,8 +13,9 @@ var isLab bool
 
 // LabMain is Main for tidemark-lab. It adds the lab's commands, and accepts the
 // [testing] settings, one of which lets nodes answer the call LoadFiller.
-func LabMain(commands ...*cobra.Command) {
+func LabMain(store StoreMain, commands ...*cobra.Command) {
 	isLab = true
+	serveStore = store
 	root.Use = "tidemark-lab"
 	group := &cobra.Group{ID: "lab", Title: "Measuring and testing it:"}
 	root.AddGroup(group)

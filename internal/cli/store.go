@@ -1,12 +1,13 @@
 package cli
 
 import (
-	"runtime/debug"
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"syscall"
 
 	"github.com/spf13/cobra"
-
-	"github.com/tidemark/tidemark/internal/config"
-	"github.com/tidemark/tidemark/internal/store/localstore"
 )
 
 func init() {
@@ -16,6 +17,7 @@ func init() {
 		Short: "Serve one S3 bucket from a directory",
 		Long: `Store is the object store of a local cluster, and "tidemark up" starts it for
 you. It syncs every object before it answers, but keeps only one copy.
+It runs the program tidemark-store, which must be installed beside tidemark.
 
 The file has five keys:
 
@@ -30,16 +32,27 @@ With quota_kib, it refuses any PUT that does not fit beside the objects that it 
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			outliveLogReader()
-			settings, err := config.LoadLocalStore(path)
-			if err != nil {
-				return err
-			}
-			// The heap is small and each request makes much garbage.
-			debug.SetGCPercent(800)
-			return localstore.Serve(cmd.Context(), settings)
+			return serveStore(cmd.Context(), path)
 		},
 	}
 	cmd.Flags().StringVar(&path, "config", "", "the configuration file")
 	cobra.CheckErr(cmd.MarkFlagRequired("config"))
 	root.AddCommand(cmd)
+}
+
+// A StoreMain serves the bucket that a configuration file describes.
+type StoreMain func(ctx context.Context, configPath string) error
+
+// serveStore is replaced in tidemark-lab, which has the store built in so that it can make its syncs fail.
+var serveStore StoreMain = execStore
+
+// execStore replaces this process by tidemark-store, so that signals reach the store itself.
+func execStore(_ context.Context, configPath string) error {
+	self, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	program := filepath.Join(filepath.Dir(self), "tidemark-store")
+	err = syscall.Exec(program, []string{program, "--config", configPath}, os.Environ())
+	return fmt.Errorf("run %s: %w; install tidemark-store beside tidemark, as the package and \"make build\" do", program, err)
 }

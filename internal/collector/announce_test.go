@@ -14,6 +14,7 @@ import (
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/store"
+	"github.com/tidemark/tidemark/internal/store/s3"
 )
 
 // firstDeleted is a serial from which on the catalog has no rows.
@@ -157,7 +158,7 @@ func TestARecoveryHeedsEverySegmentOfTheList(t *testing.T) {
 		}
 		return view.State().Recovery.Scanned()
 	}
-	lists.segmentErr = store.ErrMissing
+	lists.segmentErr = s3.ErrMissing
 	if scan() {
 		t.Fatal("the recovery has believed that a segment does not exist")
 	}

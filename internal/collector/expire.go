@@ -6,14 +6,14 @@ import (
 
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/expiry"
-	"github.com/tidemark/tidemark/internal/store"
+	"github.com/tidemark/tidemark/internal/store/s3"
 )
 
 // advance moves the horizon, and updates which layers count as recent.
 func (c *Collector) advance(ctx context.Context) (time.Duration, error) {
 	return slowInterval / 4, c.do(ctx, func(tx *catalog.Tx) {
 		tx.AdvanceHorizon()
-		tx.AgeRecent(store.TransferLife.Milliseconds())
+		tx.AgeRecent(s3.TransferLife.Milliseconds())
 	})
 }
 

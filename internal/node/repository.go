@@ -20,13 +20,14 @@ import (
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/security/keyring"
 	"github.com/tidemark/tidemark/internal/store"
+	"github.com/tidemark/tidemark/internal/store/s3"
 )
 
 // openRepository finds out which repository the node belongs to. A directory
 // remembers it, so that a node can restart while the store is down. An empty
 // or damaged one learns it from the bucket.
 func openRepository(ctx context.Context, c config.Node, log *slog.Logger) (*store.Layers, error) {
-	buckets, err := store.OpenAll(c.Stores)
+	buckets, err := s3.OpenAll(c.Stores)
 	if err != nil {
 		return nil, err
 	}
@@ -139,7 +140,7 @@ func askStore(ctx context.Context, log *slog.Logger, ask func(context.Context) e
 		askCtx, cancel := context.WithTimeout(ctx, 15*time.Second)
 		err := ask(askCtx)
 		cancel()
-		if err == nil || errors.Is(err, store.ErrForeign) || errors.Is(err, store.ErrUnfit) || errors.Is(err, store.ErrRegion) || keyring.Fatal(err) {
+		if err == nil || errors.Is(err, store.ErrForeign) || errors.Is(err, s3.ErrUnfit) || errors.Is(err, s3.ErrRegion) || keyring.Fatal(err) {
 			return err
 		}
 		if attempt%40 == 0 {

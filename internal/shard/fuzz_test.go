@@ -18,7 +18,7 @@ import (
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/engine/memory"
 	"github.com/tidemark/tidemark/internal/ids"
-	"github.com/tidemark/tidemark/internal/store"
+	"github.com/tidemark/tidemark/internal/store/s3"
 )
 
 // fullStore has every object.
@@ -26,14 +26,14 @@ type fullStore struct{}
 
 func (fullStore) Repository() ids.Repository { return "r" }
 
-func (fullStore) PresignPut(l schema.Layer, _ [][32]byte) ([]store.Transfer, error) {
-	return make([]store.Transfer, l.Spec.Objects()), nil
+func (fullStore) PresignPut(l schema.Layer, _ [][32]byte) ([]s3.Transfer, error) {
+	return make([]s3.Transfer, l.Spec.Objects()), nil
 }
 
 func (fullStore) RenewAfter() time.Duration { return time.Minute }
 
-func (fullStore) PresignGet(l schema.Layer) ([]store.Transfer, error) {
-	return make([]store.Transfer, l.Spec.Objects()), nil
+func (fullStore) PresignGet(l schema.Layer) ([]s3.Transfer, error) {
+	return make([]s3.Transfer, l.Spec.Objects()), nil
 }
 
 func (s fullStore) ReadTails(ctx context.Context, layers []schema.Layer) (catalog.Verdicts, error) {

@@ -13,7 +13,7 @@ import (
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/security/proof"
-	"github.com/tidemark/tidemark/internal/store"
+	"github.com/tidemark/tidemark/internal/store/s3"
 )
 
 // This file gives URLs to holds that exist. Nothing in it makes a hold.
@@ -134,7 +134,7 @@ func (s *Shard) packedURLs(chain []schema.Entry) (*api.PackedURLs, error) {
 }
 
 // packURL adds the URL of an object to p, and reports whether it could.
-func packURL(p *api.PackedURLs, get store.Transfer, key string) bool {
+func packURL(p *api.PackedURLs, get s3.Transfer, key string) bool {
 	const signatureDigits = 2 * sha256.Size
 	prefix, rest, found := strings.Cut(get.URL, key)
 	if !found || len(rest) < signatureDigits || len(get.Headers) > 0 {

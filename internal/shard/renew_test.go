@@ -15,6 +15,7 @@ import (
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/security/proof"
 	"github.com/tidemark/tidemark/internal/store"
+	"github.com/tidemark/tidemark/internal/store/s3"
 )
 
 // A signingStore is a fullStore whose URLs are real, for two buckets.
@@ -25,14 +26,14 @@ type signingStore struct {
 
 func (s signingStore) Repository() ids.Repository { return s.layers.Repository() }
 
-func (s signingStore) PresignGet(l schema.Layer) ([]store.Transfer, error) {
+func (s signingStore) PresignGet(l schema.Layer) ([]s3.Transfer, error) {
 	return s.layers.PresignGet(l)
 }
 
 // deepChain returns a shard, and the request that has added and sealed a chain on it.
 func deepChain(t testing.TB, depth int) (*Shard, *api.AddLayersRequest, *api.Hold) {
 	s, _ := newShard(t.Context())
-	buckets := must(store.OpenAll([]config.Store{
+	buckets := must(s3.OpenAll([]config.Store{
 		{URL: "http://one:9000", Bucket: "tidemark", AccessKey: "AKIAAAAAAAAAAAAAAAAA", SecretKey: "secret"},
 		{URL: "http://two:9000", Bucket: "tidemark", AccessKey: "AKIABBBBBBBBBBBBBBBB", SecretKey: "secret"},
 	}))

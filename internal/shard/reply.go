@@ -7,7 +7,7 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
-	"github.com/tidemark/tidemark/internal/store"
+	"github.com/tidemark/tidemark/internal/store/s3"
 )
 
 func (s *Shard) layerReply(l schema.Layer) *api.Layer {
@@ -85,7 +85,7 @@ func presignGets(objects Store, replies []*api.Layer, layers []schema.Layer) err
 }
 
 // transferReply builds a layer's Transfer from the presigned requests for its objects.
-func transferReply(objects []store.Transfer) *api.Transfer {
+func transferReply(objects []s3.Transfer) *api.Transfer {
 	if len(objects) == 1 {
 		return &api.Transfer{Url: objects[0].URL, Headers: objects[0].Headers}
 	}

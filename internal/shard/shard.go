@@ -21,14 +21,14 @@ import (
 	"github.com/tidemark/tidemark/internal/security/keyring"
 	"github.com/tidemark/tidemark/internal/security/proof"
 	"github.com/tidemark/tidemark/internal/server/auth/grants"
-	"github.com/tidemark/tidemark/internal/store"
+	"github.com/tidemark/tidemark/internal/store/s3"
 )
 
 // Store is the part of store.Layers that is needed to answer calls. It cannot delete.
 type Store interface {
 	Repository() ids.Repository
-	PresignPut(layer schema.Layer, sums [][32]byte) ([]store.Transfer, error)
-	PresignGet(layer schema.Layer) ([]store.Transfer, error)
+	PresignPut(layer schema.Layer, sums [][32]byte) ([]s3.Transfer, error)
+	PresignGet(layer schema.Layer) ([]s3.Transfer, error)
 	RenewAfter() time.Duration
 	Verify(ctx context.Context, layers []schema.Layer) (catalog.Verdicts, error)
 	ReadTails(ctx context.Context, layers []schema.Layer) (catalog.Verdicts, error)

@@ -7,13 +7,15 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/tidemark/tidemark/internal/store/s3"
 )
 
 // The ballast is a set of objects full of zeros, which exist only to be deleted when the bucket is
 // full. Think of it as a grid. It is deleted one piece (a column) at a time, and it grows one row
 // at a time, which adds one object to every piece. journal/full-bucket.md has the reasons.
 const (
-	ballastPrefix = ownPrefix + "ballast/"
+	ballastPrefix = s3.OwnPrefix + "ballast/"
 	ballastPieces = 16
 	// maxRows keeps all the ballast on one page of a listing.
 	maxRows = 60
@@ -36,7 +38,7 @@ const (
 // anything: all delete the same pieces in the same order, and a second deletion
 // of a piece costs nothing.
 type ballast struct {
-	bucket Bucket
+	bucket s3.Bucket
 	// full begins when the store refuses a write for lack of room, and lasts
 	// until the ballast is whole again.
 	full fault
@@ -72,7 +74,7 @@ func pieceDelay(piece int) time.Duration {
 // notice records that the bucket is full, if the error of a write says so. It returns the error
 // unchanged.
 func (b *ballast) notice(err error) error {
-	if errors.Is(err, ErrFull) {
+	if errors.Is(err, s3.ErrFull) {
 		b.full.set(err)
 	}
 	return err
@@ -82,7 +84,7 @@ func (b *ballast) notice(err error) error {
 // deletes a piece and tries again, as far as pieceDelay allows.
 func (b *ballast) withRoom(ctx context.Context, write func() error) error {
 	err := b.notice(write())
-	for piece := 0; piece < ballastPieces && errors.Is(err, ErrFull); piece++ {
+	for piece := 0; piece < ballastPieces && errors.Is(err, s3.ErrFull); piece++ {
 		if b.full.after(pieceDelay(piece)) == nil {
 			break
 		}
@@ -97,7 +99,7 @@ func (b *ballast) withRoom(ctx context.Context, write func() error) error {
 // often.
 func (b *ballast) isWhole(ctx context.Context) (bool, error) {
 	_, _, err := b.bucket.Read(ctx, wholeKey)
-	if errors.Is(err, ErrMissing) {
+	if errors.Is(err, s3.ErrMissing) {
 		return false, nil
 	}
 	return err == nil, err
@@ -108,7 +110,7 @@ func (b *ballast) isWhole(ctx context.Context) (bool, error) {
 // an eighth of the size of the objects on the first page of a listing. That covers 125 uploads in a
 // large repository, and never takes much room from a small one.
 func (b *ballast) rowsNeeded(ctx context.Context, rowSize int64) (int, error) {
-	layers, _, err := b.bucket.List(ctx, layersPrefix, "")
+	layers, _, err := b.bucket.List(ctx, s3.LayersPrefix, "")
 	var total int64
 	for _, o := range layers {
 		total += o.Size
@@ -117,7 +119,7 @@ func (b *ballast) rowsNeeded(ctx context.Context, rowSize int64) (int, error) {
 }
 
 // rowsIn returns how many rows a ballast has, or had before pieces were deleted.
-func rowsIn(listed []Object) (rows int) {
+func rowsIn(listed []s3.Object) (rows int) {
 	for _, o := range listed {
 		var piece, row int
 		if _, err := fmt.Sscanf(o.Key, ballastKeyFormat, &piece, &row); err == nil {
@@ -171,14 +173,14 @@ func (b *ballast) refill(ctx context.Context, size int64) error {
 	return nil
 }
 
-func hasKey(objects []Object, key string) bool {
-	return slices.ContainsFunc(objects, func(o Object) bool { return o.Key == key })
+func hasKey(objects []s3.Object, key string) bool {
+	return slices.ContainsFunc(objects, func(o s3.Object) bool { return o.Key == key })
 }
 
 // create writes one object of the ballast. It also succeeds if another node has already written it.
 func (b *ballast) create(ctx context.Context, key string, size int64) error {
 	err := b.notice(b.bucket.Create(ctx, key, make([]byte, size)))
-	if errors.Is(err, ErrExists) {
+	if errors.Is(err, s3.ErrExists) {
 		return nil
 	}
 	return err
@@ -189,7 +191,7 @@ func (b *ballast) create(ctx context.Context, key string, size int64) error {
 func (b *ballast) tryRoom(ctx context.Context, size int64) error {
 	err := b.notice(b.bucket.Create(ctx, trialKey, make([]byte, size)))
 	keys := []string{trialKey}
-	if errors.Is(err, ErrFull) {
+	if errors.Is(err, s3.ErrFull) {
 		keys = append(keys, wholeKey)
 	}
 	b.bucket.Delete(ctx, keys) // if this fails, the next trial deletes them

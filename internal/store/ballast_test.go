@@ -4,6 +4,8 @@ import (
 	"errors"
 	"testing"
 	"time"
+
+	"github.com/tidemark/tidemark/internal/store/s3"
 )
 
 func fillUp(b *memoryBucket) {
@@ -39,8 +41,8 @@ func TestAFullBucketCanBeEmptied(t *testing.T) {
 			for _, n := range nodes {
 				n.wantProblems("bucket_full")
 				n.wantUsable(true)
-				wantError(t, "an upload", n.allowUpload(1), ErrFull)
-				wantError(t, "a backup", n.CreateOwn(t.Context(), BackupPrefix+"x", []byte("x")), ErrFull)
+				wantError(t, "an upload", n.allowUpload(1), s3.ErrFull)
+				wantError(t, "a backup", n.CreateOwn(t.Context(), BackupPrefix+"x", []byte("x")), s3.ErrFull)
 				wantError(t, "a record", n.advance(), nil)
 			}
 			time.Sleep(time.Minute)
@@ -65,8 +67,8 @@ func TestBallastOutlastsUploadsInFlight(t *testing.T) {
 		second := startNode(t, first.Repository(), b)
 		fillUp(b)
 		b.with(func() { b.greedy = true })
-		for began := time.Now(); time.Since(began) < TransferLife+time.Minute; time.Sleep(time.Second) {
-			wantError(t, "a record", errors.Join(first.advance(), second.advance()), ErrFull)
+		for began := time.Now(); time.Since(began) < s3.TransferLife+time.Minute; time.Sleep(time.Second) {
+			wantError(t, "a record", errors.Join(first.advance(), second.advance()), s3.ErrFull)
 		}
 		b.with(func() { b.greedy = false })
 		time.Sleep(10 * time.Minute)

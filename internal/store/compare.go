@@ -15,6 +15,7 @@ import (
 	"github.com/tidemark/tidemark/internal/base/clock"
 	"github.com/tidemark/tidemark/internal/base/health"
 	"github.com/tidemark/tidemark/internal/base/task"
+	"github.com/tidemark/tidemark/internal/store/s3"
 )
 
 // A copy of a bucket that is up to date looks just like the original, and one bucket may have
@@ -330,10 +331,10 @@ func (l *Layers) AnswerProbe(ctx context.Context, probe string) (ProbeAnswer, er
 	value := rand.Text()
 	for _, g := range l.guards {
 		_, version, err := g.Bucket.Read(ctx, key)
-		if errors.Is(err, ErrMissing) {
+		if errors.Is(err, s3.ErrMissing) {
 			// A 404 proves nothing (I13), but this write fails if there is a probe after all. removeOldProbes deletes what it leaves.
 			err = g.writeScratch(ctx, func() error { return g.Bucket.Create(ctx, key, []byte(value)) })
-			if errors.Is(err, ErrExists) {
+			if errors.Is(err, s3.ErrExists) {
 				return ProbeAnswer{}, errors.New("the store denies a probe that it has")
 			}
 			return ProbeAnswer{InUse: l.inUse()}, nil

@@ -17,6 +17,7 @@ import (
 	"github.com/tidemark/tidemark/internal/base/clock"
 	"github.com/tidemark/tidemark/internal/base/task"
 	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/store/s3"
 )
 
 // A comparingCluster has the nodes a, b and c, unless a test gives it other names, and two buckets that begin with the same objects.
@@ -85,12 +86,12 @@ func (n *comparingNode) Witness(ctx context.Context, name string, sought Sought)
 }
 
 // start starts a node, or restarts it, and gives all nodes time to compare.
-func (c *comparingCluster) start(name string, bucket Bucket) *comparingNode {
+func (c *comparingCluster) start(name string, bucket s3.Bucket) *comparingNode {
 	return c.startMoved(name, bucket, false)
 }
 
 // startMoved is start for a node that may have had other buckets before.
-func (c *comparingCluster) startMoved(name string, bucket Bucket, moved bool) *comparingNode {
+func (c *comparingCluster) startMoved(name string, bucket s3.Bucket, moved bool) *comparingNode {
 	n := &comparingNode{testNode: startNode(c.t, c.repository, bucket), cluster: c, name: name}
 	n.Comparison = n.CompareWith(n, &n.health)
 	n.Moved = moved
@@ -147,11 +148,11 @@ func (r redirected) Read(ctx context.Context, key string) ([]byte, string, error
 	return r.target.Load().Read(ctx, key)
 }
 
-func (r redirected) Head(ctx context.Context, key string) (Head, error) {
+func (r redirected) Head(ctx context.Context, key string) (s3.Head, error) {
 	return r.target.Load().Head(ctx, key)
 }
 
-func (r redirected) List(ctx context.Context, prefix, after string) ([]Object, bool, error) {
+func (r redirected) List(ctx context.Context, prefix, after string) ([]s3.Object, bool, error) {
 	return r.target.Load().List(ctx, prefix, after)
 }
 
@@ -317,7 +318,7 @@ func (b *deniesProbes) Read(ctx context.Context, key string) ([]byte, string, er
 	}
 	left := b.left.Add(-1)
 	if left >= 0 {
-		err = ErrMissing
+		err = s3.ErrMissing
 	}
 	return data, version, err
 }

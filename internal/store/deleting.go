@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/store/s3"
 )
 
 // RequestLife is how long a request may take effect after the date of its signature. Stores refuse
@@ -41,7 +42,7 @@ func (l *Layers) segmentPrefix(shard ids.Shard) string {
 // damaged, it returns what can be read.
 func (l *Layers) ReadDeleteList(ctx context.Context, shard ids.Shard) (DeleteList, error) {
 	data, version, err := l.buckets[0].Read(ctx, l.deleteListKey(shard))
-	if errors.Is(err, ErrMissing) {
+	if errors.Is(err, s3.ErrMissing) {
 		return DeleteList{}, nil
 	}
 	serials, rest := decodeSerials(data)
@@ -145,7 +146,7 @@ func (l *Layers) presentDates() signingDates {
 	dates := signingDates{}
 	for i, bucket := range l.buckets {
 		ahead := max(bucket.ClockOffset(), 0)
-		if ahead > clockLimit {
+		if ahead > s3.ClockLimit {
 			ahead = 0 // If that were true, the store would refuse the record.
 		}
 		dates[i] = time.Now().Add(-ahead)
@@ -169,7 +170,7 @@ func datedFor(ctx context.Context, bucket int) context.Context {
 	if !backdated {
 		return ctx
 	}
-	return context.WithValue(ctx, signingDateKey{}, dates[bucket])
+	return s3.WithSigningDate(ctx, dates[bucket])
 }
 
 // SinceLastRecord returns how long ago a shard's ownership record was written, by the first store's clock.

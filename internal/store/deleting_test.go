@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/tidemark/tidemark/internal/store/s3"
 )
 
 // A segment is listed for as long as the store accepts the DELETEs of its layers, even if the writer's
@@ -35,6 +37,6 @@ func TestASegmentOfTheDeleteListExpires(t *testing.T) {
 		time.Sleep(RequestLife)
 		wantError(t, "remove", n.RemoveOldSegments(t.Context(), 0), nil)
 		_, err = n.ReadSegment(t.Context(), 0, name)
-		wantError(t, "read the removed segment", err, ErrMissing)
+		wantError(t, "read the removed segment", err, s3.ErrMissing)
 	})
 }

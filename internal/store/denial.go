@@ -12,6 +12,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/base/clock"
 	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/store/s3"
 )
 
 // A store can say that an object does not exist although it does (I13). This file decides when
@@ -29,7 +30,7 @@ const (
 )
 
 // errNewAndMissing is an ErrMissing for an object that the listing shows as just uploaded.
-var errNewAndMissing = fmt.Errorf("%w, although the bucket lists it as just uploaded", ErrMissing)
+var errNewAndMissing = fmt.Errorf("%w, although the bucket lists it as just uploaded", s3.ErrMissing)
 
 // doubtIfNew turns errNewAndMissing into an error that gives no verdict, since the store may only be lagging.
 func doubtIfNew(err error) error {
@@ -52,7 +53,7 @@ func AfterUpload(ctx context.Context) context.Context {
 
 // doubtIfUploaded turns a denial into an error that gives no verdict, in a context from AfterUpload.
 func doubtIfUploaded(ctx context.Context, err error) error {
-	if errors.Is(err, ErrMissing) && ctx.Value(uploadedKey{}) != nil {
+	if errors.Is(err, s3.ErrMissing) && ctx.Value(uploadedKey{}) != nil {
 		return ErrHidden
 	}
 	return err
@@ -62,7 +63,7 @@ func doubtIfUploaded(ctx context.Context, err error) error {
 // that the object is missing. It returns ErrMissing only once that is to be believed.
 func (l *Layers) confirmDenial(ctx context.Context, id ids.Layer, key string, request func() error) error {
 	denial := request()
-	if !errors.Is(denial, ErrMissing) {
+	if !errors.Is(denial, s3.ErrMissing) {
 		return denial
 	}
 	bucket := l.bucket(id)
@@ -80,7 +81,7 @@ func (l *Layers) confirmDenial(ctx context.Context, id ids.Layer, key string, re
 			return fmt.Errorf("%v, which is not confirmed yet: %w", denial, ctx.Err())
 		}
 		denial = request()
-		if !errors.Is(denial, ErrMissing) {
+		if !errors.Is(denial, s3.ErrMissing) {
 			return denial
 		}
 	}
@@ -97,26 +98,26 @@ func (l *Layers) Responds(ctx context.Context, id ids.Layer) error {
 }
 
 // askBeside asks for an object that does not exist, next to a key. It returns nil if the store says so.
-func askBeside(ctx context.Context, bucket Bucket, key string) error {
+func askBeside(ctx context.Context, bucket s3.Bucket, key string) error {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
 	absent := path.Dir(key) + "/absent"
 	_, err := bucket.Head(ctx, absent)
-	if err != nil && !errors.Is(err, ErrMissing) {
+	if err != nil && !errors.Is(err, s3.ErrMissing) {
 		return err
 	}
 	body, err := bucket.Open(ctx, absent)
 	if err == nil {
 		return body.Close()
 	}
-	if errors.Is(err, ErrMissing) {
+	if errors.Is(err, s3.ErrMissing) {
 		return nil
 	}
 	return err
 }
 
 // putBeside returns an error if the store denies a PUT beside a key. Its condition keeps it from storing anything.
-func putBeside(ctx context.Context, bucket Bucket, key string) error {
+func putBeside(ctx context.Context, bucket s3.Bucket, key string) error {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
 	_, err := bucket.Replace(ctx, path.Dir(key)+"/unwritten", []byte("probe\n"), "none")
@@ -124,7 +125,7 @@ func putBeside(ctx context.Context, bucket Bucket, key string) error {
 }
 
 // deleteBeside returns an error if the store denies the DELETE of an absent key beside a key.
-func deleteBeside(ctx context.Context, bucket Bucket, key string) error {
+func deleteBeside(ctx context.Context, bucket s3.Bucket, key string) error {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
 	errs := bucket.Delete(ctx, []string{path.Dir(key) + "/absent"})
@@ -140,15 +141,15 @@ func onlyDenial(err error) error {
 }
 
 // A headFunc describes object n of a layer.
-type headFunc func(ctx context.Context, id ids.Layer, n int) (Head, error)
+type headFunc func(ctx context.Context, id ids.Layer, n int) (s3.Head, error)
 
 // headOnce is the headFunc that believes the first denial.
-func (l *Layers) headOnce(ctx context.Context, id ids.Layer, n int) (Head, error) {
+func (l *Layers) headOnce(ctx context.Context, id ids.Layer, n int) (s3.Head, error) {
 	return l.bucket(id).Head(ctx, l.repository.PartKey(id, n))
 }
 
 // head is the headFunc that confirms a denial, and believes none about a new object that is listed.
-func (l *Layers) head(ctx context.Context, id ids.Layer, n int) (head Head, err error) {
+func (l *Layers) head(ctx context.Context, id ids.Layer, n int) (head s3.Head, err error) {
 	key := l.repository.PartKey(id, n)
 	err = l.confirmDenial(ctx, id, key, func() (err error) {
 		head, err = l.bucket(id).Head(ctx, key)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
+	"github.com/tidemark/tidemark/internal/store/s3"
 )
 
 // A fickle bucket answers some requests for an object that it has with a 404.
@@ -19,10 +20,10 @@ type fickle struct {
 	written     time.Time
 }
 
-func (f *fickle) Head(ctx context.Context, key string) (Head, error) {
+func (f *fickle) Head(ctx context.Context, key string) (s3.Head, error) {
 	if f.heads > 0 {
 		f.heads--
-		return Head{}, ErrMissing
+		return s3.Head{}, s3.ErrMissing
 	}
 	return f.meagre.Head(ctx, key)
 }
@@ -30,16 +31,16 @@ func (f *fickle) Head(ctx context.Context, key string) (Head, error) {
 func (f *fickle) OpenFrom(ctx context.Context, key string, offset int64) (io.ReadCloser, string, error) {
 	if f.gets > 0 {
 		f.gets--
-		return nil, "", ErrMissing
+		return nil, "", s3.ErrMissing
 	}
 	return f.meagre.OpenFrom(ctx, key, offset)
 }
 
-func (f *fickle) List(_ context.Context, prefix, _ string) ([]Object, bool, error) {
+func (f *fickle) List(_ context.Context, prefix, _ string) ([]s3.Object, bool, error) {
 	if f.unlisted {
 		return nil, false, nil
 	}
-	return []Object{{Key: prefix, Written: f.written.UnixMilli()}}, false, nil
+	return []s3.Object{{Key: prefix, Written: f.written.UnixMilli()}}, false, nil
 }
 
 // A false 404 costs only time, and a true one gets its verdict in the end.

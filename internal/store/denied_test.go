@@ -14,6 +14,7 @@ import (
 	"github.com/minio/minio-go/v7"
 
 	"github.com/tidemark/tidemark/internal/base/panics"
+	"github.com/tidemark/tidemark/internal/store/s3"
 )
 
 // A narrowRole is a bucket whose role may have lost one kind of write to some keys.
@@ -58,7 +59,7 @@ func TestARoleThatHasLostOneKindOfWriteMakesItsNodeUnusable(t *testing.T) {
 		b.deletes.Store(&key)
 		n.buckets[0].Delete(t.Context(), []string{key})
 		afterAWhile(true)
-		b.deletes.Store(new(layersPrefix))
+		b.deletes.Store(new(s3.LayersPrefix))
 		n.buckets[0].Delete(t.Context(), []string{key})
 		afterAWhile(false)
 		b.deletes.Store(nil)
@@ -66,7 +67,7 @@ func TestARoleThatHasLostOneKindOfWriteMakesItsNodeUnusable(t *testing.T) {
 
 		wantError(t, "an upload that is abandoned", n.allowUpload(1), nil)
 		afterAWhile(true)
-		b.puts.Store(new(layersPrefix))
+		b.puts.Store(new(s3.LayersPrefix))
 		wantError(t, "an upload that the store denies", n.allowUpload(1), nil)
 		afterAWhile(false)
 		b.puts.Store(nil)
@@ -79,13 +80,13 @@ func TestAPatientBucketBelievesNo404AboutWhatIsListed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		b := newMemoryBucket()
 		b.objects["tidemark/owners/10"] = []byte("x")
-		patient := Patient([]Bucket{deniesAll{b}})[0]
+		patient := Patient([]s3.Bucket{deniesAll{b}})[0]
 		for key, missing := range map[string]bool{"tidemark/owners/1": true, "tidemark/owners/10": false} {
 			_, _, readErr := patient.Read(t.Context(), key)
 			_, openErr := patient.Open(t.Context(), key)
 			_, headErr := patient.Head(t.Context(), key)
 			for _, err := range []error{readErr, openErr, headErr} {
-				if errors.Is(err, ErrMissing) != missing {
+				if errors.Is(err, s3.ErrMissing) != missing {
 					t.Errorf("%s: %v", key, err)
 				}
 			}
@@ -93,11 +94,11 @@ func TestAPatientBucketBelievesNo404AboutWhatIsListed(t *testing.T) {
 	})
 }
 
-type deniesAll struct{ Bucket }
+type deniesAll struct{ s3.Bucket }
 
-func (deniesAll) Read(context.Context, string) ([]byte, string, error) { return nil, "", ErrMissing }
-func (deniesAll) Head(context.Context, string) (Head, error)           { return Head{}, ErrMissing }
-func (deniesAll) Open(context.Context, string) (io.ReadCloser, error)  { return nil, ErrMissing }
+func (deniesAll) Read(context.Context, string) ([]byte, string, error) { return nil, "", s3.ErrMissing }
+func (deniesAll) Head(context.Context, string) (s3.Head, error)        { return s3.Head{}, s3.ErrMissing }
+func (deniesAll) Open(context.Context, string) (io.ReadCloser, error)  { return nil, s3.ErrMissing }
 
 // The callers of the store recover from a panic, which they can do only in their own goroutine.
 func TestAPanicInARequestReachesItsCaller(t *testing.T) {

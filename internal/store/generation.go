@@ -14,6 +14,7 @@ import (
 	"strings"
 
 	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/store/s3"
 )
 
 // A Restore hands the repository to a new cluster. Each begins a generation, and only the cluster
@@ -49,7 +50,7 @@ func (l *Layers) Cluster() ids.Repository {
 
 // NewLayers returns the Layers for a name that Cluster has returned. It makes no request to the
 // buckets.
-func NewLayers(cluster ids.Repository, buckets []Bucket) *Layers {
+func NewLayers(cluster ids.Repository, buckets []s3.Bucket) *Layers {
 	repository, suffix, _ := strings.Cut(string(cluster), ".")
 	generation, attempt, _ := strings.Cut(suffix, ".")
 	l := &Layers{repository: ids.Repository(repository)}
@@ -61,7 +62,7 @@ func NewLayers(cluster ids.Repository, buckets []Bucket) *Layers {
 
 // Find returns the repository that has the buckets, in its last generation, and
 // that generation's founders.
-func Find(ctx context.Context, buckets []Bucket) (*Layers, []string, error) {
+func Find(ctx context.Context, buckets []s3.Bucket) (*Layers, []string, error) {
 	m, err := readMarker(ctx, buckets[0])
 	if err != nil {
 		return nil, nil, err
@@ -70,7 +71,7 @@ func Find(ctx context.Context, buckets []Bucket) (*Layers, []string, error) {
 	founders := m.Founders
 	for ; ; l.generation++ {
 		next, err := l.readRestore(ctx, l.generation+1)
-		if errors.Is(err, ErrMissing) {
+		if errors.Is(err, s3.ErrMissing) {
 			break
 		} else if err != nil {
 			return nil, nil, err
@@ -97,7 +98,7 @@ func (l *Layers) confirmUnlisted(ctx context.Context, prefix, name string) error
 	if err != nil {
 		return err
 	}
-	if slices.ContainsFunc(listed, func(o Object) bool { return prefix+o.Key == name }) {
+	if slices.ContainsFunc(listed, func(o s3.Object) bool { return prefix+o.Key == name }) {
 		return fmt.Errorf("the store lists %s, but has just said that it does not exist; try again", l.ownKey(name))
 	}
 	return nil
@@ -127,7 +128,7 @@ func (l *Layers) ClaimAttempt(ctx context.Context) (int, error) {
 	for attempt := 1; ; attempt++ {
 		name := fmt.Sprintf("attempts/%d.%d", l.generation+1, attempt)
 		err := Patiently(ctx, func() error { return l.createAgain(ctx, name, claim) })
-		if !errors.Is(err, ErrExists) {
+		if !errors.Is(err, s3.ErrExists) {
 			return attempt, err
 		}
 	}
@@ -155,7 +156,7 @@ func (l *Layers) Supersede(ctx context.Context, r Restore) error {
 // createAgain is CreateOwn, but succeeds if the object is there with the same text, as after a lost reply.
 func (l *Layers) createAgain(ctx context.Context, name string, text []byte) error {
 	err := l.CreateOwn(ctx, name, text)
-	if !errors.Is(err, ErrExists) {
+	if !errors.Is(err, s3.ErrExists) {
 		return err
 	}
 	stored, readErr := l.ReadOwn(ctx, name)
@@ -168,13 +169,13 @@ func (l *Layers) createAgain(ctx context.Context, name string, text []byte) erro
 // CheckGeneration returns ErrForeign if a later generation has begun, or another attempt at this one.
 func (l *Layers) CheckGeneration(ctx context.Context) error {
 	r, err := l.readRestore(ctx, l.generation+1)
-	if errors.Is(err, ErrMissing) && l.generation > 0 {
+	if errors.Is(err, s3.ErrMissing) && l.generation > 0 {
 		r, err = l.readRestore(ctx, l.generation)
 		if err == nil && r.Attempt == l.attempt {
 			return nil
 		}
 	}
-	if errors.Is(err, ErrMissing) {
+	if errors.Is(err, s3.ErrMissing) {
 		return nil
 	} else if err != nil {
 		return err
@@ -205,7 +206,7 @@ func (l *Layers) ReadOwn(ctx context.Context, name string) ([]byte, error) {
 
 // ListOwn lists the repository's own objects whose names have a prefix, in order. Their keys
 // are the names without that prefix.
-func (l *Layers) ListOwn(ctx context.Context, prefix string) ([]Object, error) {
+func (l *Layers) ListOwn(ctx context.Context, prefix string) ([]s3.Object, error) {
 	return l.objectsUnder(ctx, l.ownKey(prefix))
 }
 
@@ -242,7 +243,7 @@ func (l *Layers) under(ctx context.Context, prefix string) (names []string, err 
 }
 
 // objectsUnder is under, with the objects' sizes and times.
-func (l *Layers) objectsUnder(ctx context.Context, prefix string) (all []Object, err error) {
+func (l *Layers) objectsUnder(ctx context.Context, prefix string) (all []s3.Object, err error) {
 	for after := ""; ; {
 		objects, more, err := l.buckets[0].List(ctx, prefix, after)
 		for _, o := range objects {

@@ -10,6 +10,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/tidemark/tidemark/internal/store/s3"
 )
 
 // errUnchecked is a guard's state until its first check has an outcome.
@@ -31,7 +33,7 @@ var errUnchecked = errors.New("its marker and its conditional writes have not be
 //   - While the bucket is full, it refuses uploads and backups, and deletes
 //     ballast to make room for the small writes without which nothing is deleted.
 type guard struct {
-	Bucket
+	s3.Bucket
 	layers *Layers
 	index  int
 
@@ -82,7 +84,7 @@ func (f *fault) after(d time.Duration) error {
 }
 
 // guard gives Layers its buckets, each behind a guard.
-func (l *Layers) guard(buckets []Bucket) {
+func (l *Layers) guard(buckets []s3.Bucket) {
 	for i, bucket := range buckets {
 		g := &guard{Bucket: bucket, layers: l, index: i}
 		g.ballast.bucket = bucket
@@ -122,7 +124,7 @@ func (l *Layers) mayUseLayers() error {
 // mayRead lets Tidemark's own objects be read at any time, because their keys
 // name the repository, or their contents do.
 func (g *guard) mayRead(key string) error {
-	if strings.HasPrefix(key, ownPrefix) {
+	if strings.HasPrefix(key, s3.OwnPrefix) {
 		return nil
 	}
 	return g.layers.mayUseLayers()
@@ -130,7 +132,7 @@ func (g *guard) mayRead(key string) error {
 
 // mayList allows the listing of a stale bucket, which a takeover needs for its new block of IDs.
 func (g *guard) mayList(prefix string) error {
-	if strings.HasPrefix(prefix, ownPrefix) {
+	if strings.HasPrefix(prefix, s3.OwnPrefix) {
 		return nil
 	}
 	return g.layers.Checked()
@@ -141,7 +143,7 @@ func (g *guard) mayUpload() error {
 		return err
 	}
 	if g.ballast.full.err() != nil {
-		return fmt.Errorf("%s takes no uploads: %w; delete snapshots, or raise its quota", g.name(), ErrFull)
+		return fmt.Errorf("%s takes no uploads: %w; delete snapshots, or raise its quota", g.name(), s3.ErrFull)
 	}
 	return nil
 }
@@ -165,7 +167,7 @@ func (g *guard) mayClaim() error {
 func (l *Layers) recognised() error {
 	for _, g := range l.guards {
 		cause := g.unchecked.err()
-		if cause != nil && !(g.recognised.Load() && errors.Is(cause, ErrMissing)) {
+		if cause != nil && !(g.recognised.Load() && errors.Is(cause, s3.ErrMissing)) {
 			return g.refuse(cause)
 		}
 	}
@@ -174,7 +176,7 @@ func (l *Layers) recognised() error {
 
 // notice records that the bucket has become unfit, if err says so. It returns err unchanged.
 func (g *guard) notice(err error) error {
-	if errors.Is(err, ErrUnfit) {
+	if errors.Is(err, s3.ErrUnfit) {
 		g.unfit.set(err)
 	}
 	return err
@@ -191,7 +193,7 @@ func (g *guard) Create(ctx context.Context, key string, data []byte) error {
 			return err
 		}
 		err := ignoreVersioning(g.ballast.notice(create()))
-		if err != nil && !errors.Is(err, ErrExists) {
+		if err != nil && !errors.Is(err, s3.ErrExists) {
 			return err
 		}
 		return cmp.Or(g.layers.witnesses.confirm(ctx, Sought{Keys: []string{key}}), err)
@@ -209,7 +211,7 @@ func (g *guard) Create(ctx context.Context, key string, data []byte) error {
 
 // ignoreVersioning accepts a write that the bucket stored as a new version.
 func ignoreVersioning(err error) error {
-	if errors.Is(err, ErrVersioned) {
+	if errors.Is(err, s3.ErrVersioned) {
 		return nil
 	}
 	return err
@@ -237,16 +239,16 @@ func (g *guard) Delete(ctx context.Context, keys []string) []error {
 	errs := g.Bucket.Delete(ctx, keys)
 	for i, err := range errs {
 		_ = g.notice(err)
-		if onlyDenial(err) != nil && strings.HasPrefix(keys[i], layersPrefix) {
+		if onlyDenial(err) != nil && strings.HasPrefix(keys[i], s3.LayersPrefix) {
 			g.doubtedDelete.Store(&keys[i])
 		}
 	}
 	return errs
 }
 
-func (g *guard) PresignPut(key string, size int64, sum [32]byte, valid time.Duration) (Transfer, error) {
+func (g *guard) PresignPut(key string, size int64, sum [32]byte, valid time.Duration) (s3.Transfer, error) {
 	if err := g.mayUpload(); err != nil {
-		return Transfer{}, err
+		return s3.Transfer{}, err
 	}
 	g.lastUpload.Store(new(key))
 	g.ballast.expect(size)
@@ -276,12 +278,12 @@ func (g *guard) OpenFrom(ctx context.Context, key string, offset int64) (io.Read
 // noteUnclear has the monitor find out whether a failed request for a layer is one of many. The
 // failure itself does not count, or one bad object would make every node unfit.
 func (g *guard) noteUnclear(key string, err error) {
-	if err != nil && !isDefinite(err) && strings.HasPrefix(key, layersPrefix) {
+	if err != nil && !isDefinite(err) && strings.HasPrefix(key, s3.LayersPrefix) {
 		g.doubtedKey.Store(new(key))
 	}
 }
 
-func (g *guard) Head(ctx context.Context, key string) (Head, error) {
+func (g *guard) Head(ctx context.Context, key string) (s3.Head, error) {
 	head, err := g.head(ctx, key)
 	if err == nil {
 		g.ballast.arrived(head.Size)
@@ -290,9 +292,9 @@ func (g *guard) Head(ctx context.Context, key string) (Head, error) {
 }
 
 // head is Head, but does not take the object for an upload that has arrived.
-func (g *guard) head(ctx context.Context, key string) (Head, error) {
+func (g *guard) head(ctx context.Context, key string) (s3.Head, error) {
 	if err := g.mayRead(key); err != nil {
-		return Head{}, err
+		return s3.Head{}, err
 	}
 	head, err := g.Bucket.Head(ctx, key)
 	g.noteUnclear(key, err)
@@ -306,7 +308,7 @@ func (g *guard) Open(ctx context.Context, key string) (io.ReadCloser, error) {
 	return g.Bucket.Open(ctx, key)
 }
 
-func (g *guard) List(ctx context.Context, prefix, after string) ([]Object, bool, error) {
+func (g *guard) List(ctx context.Context, prefix, after string) ([]s3.Object, bool, error) {
 	if err := g.mayList(prefix); err != nil {
 		return nil, false, err
 	}

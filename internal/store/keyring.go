@@ -6,6 +6,8 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+
+	"github.com/tidemark/tidemark/internal/store/s3"
 )
 
 // keyringName is the object that has the repository's wrapped root keys. It names no
@@ -17,7 +19,7 @@ const keyringName = "keyring.json"
 // the caller neither waits for it nor writes it there.
 func (l *Layers) ReadKeyring(ctx context.Context) (data []byte, version string, err error) {
 	data, version, err = l.buckets[0].Read(ctx, l.ownKey(keyringName))
-	if errors.Is(err, ErrMissing) {
+	if errors.Is(err, s3.ErrMissing) {
 		markerErr := l.guards[0].checkMarker(ctx)
 		if errors.Is(markerErr, ErrForeign) {
 			return nil, "", markerErr
@@ -41,7 +43,7 @@ func (l *Layers) ClaimRootKey(ctx context.Context, number int) error {
 	name := fmt.Sprint("roots/", number)
 	claim := []byte(rand.Text())
 	err := Patiently(ctx, func() error { return l.CreateOwn(ctx, name, claim) })
-	if !errors.Is(err, ErrExists) {
+	if !errors.Is(err, s3.ErrExists) {
 		return err
 	}
 	stored, err := l.ReadOwn(ctx, name)

@@ -1,3 +1,4 @@
+// Package store keeps a repository's layers and records in its buckets, and watches those buckets.
 package store
 
 import (
@@ -13,10 +14,8 @@ import (
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/store/s3"
 )
-
-// TransferLife is how long a presigned URL works, unless the session that signed it ends sooner.
-const TransferLife = time.Hour
 
 // leastRenewal keeps hosts from asking all the time while a session is running out.
 const leastRenewal = time.Second
@@ -29,8 +28,8 @@ type Layers struct {
 	attempt    int
 	readings   readings
 	stale      staleRecords
-	unshared   fault    // why the buckets are not known to be those of the other nodes
-	buckets    []Bucket // each is the guard with the same index
+	unshared   fault       // why the buckets are not known to be those of the other nodes
+	buckets    []s3.Bucket // each is the guard with the same index
 	guards     []*guard
 	witnesses  *witnesses
 
@@ -44,17 +43,17 @@ func (l *Layers) Repository() ids.Repository { return l.repository }
 // Key returns the key of a layer's first object.
 func (l *Layers) Key(id ids.Layer) string { return l.repository.Key(id) }
 
-func (l *Layers) bucket(id ids.Layer) Bucket { return l.buckets[id.Bucket(len(l.buckets))] }
+func (l *Layers) bucket(id ids.Layer) s3.Bucket { return l.buckets[id.Bucket(len(l.buckets))] }
 
 // PresignPut allows the upload of exactly the declared bytes, once. It takes
 // the checksum of each of the layer's objects, and returns a request for each.
-func (l *Layers) PresignPut(layer schema.Layer, sums [][32]byte) (puts []Transfer, err error) {
-	puts = make([]Transfer, layer.Spec.Objects())
+func (l *Layers) PresignPut(layer schema.Layer, sums [][32]byte) (puts []s3.Transfer, err error) {
+	puts = make([]s3.Transfer, layer.Spec.Objects())
 	if len(sums) != len(puts) || layerChecksum(layer.Spec, sums) != layer.Spec.SHA256 {
 		return nil, fmt.Errorf("these are not the checksums of layer %v", layer.ID)
 	}
 	for n := range puts {
-		puts[n], err = l.bucket(layer.ID).PresignPut(l.repository.PartKey(layer.ID, n), layer.Spec.ObjectSize(n), sums[n], TransferLife)
+		puts[n], err = l.bucket(layer.ID).PresignPut(l.repository.PartKey(layer.ID, n), layer.Spec.ObjectSize(n), sums[n], s3.TransferLife)
 		if err != nil {
 			return nil, err
 		}
@@ -63,10 +62,10 @@ func (l *Layers) PresignPut(layer schema.Layer, sums [][32]byte) (puts []Transfe
 }
 
 // PresignGet allows a layer to be read. It returns a request for each of its objects.
-func (l *Layers) PresignGet(layer schema.Layer) (gets []Transfer, err error) {
-	gets = make([]Transfer, layer.Spec.Objects())
+func (l *Layers) PresignGet(layer schema.Layer) (gets []s3.Transfer, err error) {
+	gets = make([]s3.Transfer, layer.Spec.Objects())
 	for n := range gets {
-		gets[n], err = l.bucket(layer.ID).PresignGet(l.repository.PartKey(layer.ID, n), TransferLife)
+		gets[n], err = l.bucket(layer.ID).PresignGet(l.repository.PartKey(layer.ID, n), s3.TransferLife)
 		if err != nil {
 			return nil, err
 		}
@@ -77,7 +76,7 @@ func (l *Layers) PresignGet(layer schema.Layer) (gets []Transfer, err error) {
 // RenewAfter says when a host should ask for new URLs in place of those that are signed
 // next. It leaves two thirds of their life in which to reach any node.
 func (l *Layers) RenewAfter() time.Duration {
-	life := TransferLife
+	life := s3.TransferLife
 	for _, bucket := range l.buckets {
 		life = min(life, bucket.Session().Left)
 	}
@@ -92,7 +91,7 @@ func (l *Layers) Exists(ctx context.Context, id ids.Layer) (bool, error) {
 	}
 	// A listing may be stale, so only a HEAD counts.
 	for _, key := range keys {
-		if _, err := l.bucket(id).Head(ctx, key); !errors.Is(err, ErrMissing) {
+		if _, err := l.bucket(id).Head(ctx, key); !errors.Is(err, s3.ErrMissing) {
 			return err == nil, err
 		}
 	}
@@ -152,7 +151,7 @@ func (l *Layers) Delete(ctx context.Context, doomed []catalog.Doomed) (gone []ca
 	inParallel(len(batches), func(bucket int) {
 		b := batches[bucket]
 		done := 0
-		for some := range slices.Chunk(b.keys, pageSize) {
+		for some := range slices.Chunk(b.keys, s3.PageSize) {
 			request := func(ctx context.Context) []error { return l.buckets[bucket].Delete(ctx, some) }
 			answer := hedge(datedFor(ctx, bucket), &l.guards[bucket].deletes, request)
 			for k, err := range answer {
@@ -207,7 +206,7 @@ func (l *Layers) List(ctx context.Context, after ids.Layer, hashPrefix int) (lis
 }
 
 // addListed adds a page of objects to the layers that they belong to.
-func (l *Layers) addListed(listed []Listed, objects []Object) []Listed {
+func (l *Layers) addListed(listed []Listed, objects []s3.Object) []Listed {
 	for _, o := range objects {
 		id, ours := l.repository.ParseKey(o.Key)
 		if !ours {

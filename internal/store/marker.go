@@ -13,11 +13,12 @@ import (
 
 	"github.com/tidemark/tidemark/internal/catalog/recovery"
 	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/store/s3"
 )
 
 // markerKey is the object that says whose bucket this is. Without it, a node with
 // a mistake in its config would seal and delete layers in the wrong place.
-const markerKey = ownPrefix + "repository.json"
+const markerKey = s3.OwnPrefix + "repository.json"
 
 // markerFormat is the only format that this version reads. Format 1 had no ownership records.
 const markerFormat = 2
@@ -37,7 +38,7 @@ var ErrForeign = errors.New("wrong bucket")
 // Claim is for a node that has no catalog yet. It returns the repository that
 // these founders have made in the buckets, and makes one if they are unclaimed.
 // Founders that race agree, because the marker can be created only once.
-func Claim(ctx context.Context, buckets []Bucket, founders []string) (*Layers, error) {
+func Claim(ctx context.Context, buckets []s3.Bucket, founders []string) (*Layers, error) {
 	m := marker{
 		Repository: ids.Repository(strings.ToLower(rand.Text()[:12])),
 		Founders:   slices.Sorted(slices.Values(founders)),
@@ -47,7 +48,7 @@ func Claim(ctx context.Context, buckets []Bucket, founders []string) (*Layers, e
 	for i, bucket := range buckets {
 		m.Bucket = i
 		_, err := readMarker(ctx, bucket)
-		if errors.Is(err, ErrMissing) {
+		if errors.Is(err, s3.ErrMissing) {
 			err = markUnused(ctx, bucket, m)
 		}
 		if err != nil {
@@ -76,7 +77,7 @@ func Claim(ctx context.Context, buckets []Bucket, founders []string) (*Layers, e
 // markUnused writes the marker of a bucket that has never had one. It first checks that the bucket
 // really is unused, which a missing marker does not prove. It also checks that create-only writes
 // work, because they decide the race between founders.
-func markUnused(ctx context.Context, bucket Bucket, m marker) error {
+func markUnused(ctx context.Context, bucket s3.Bucket, m marker) error {
 	if err := checkUnused(ctx, bucket); err != nil {
 		return fmt.Errorf("store %d: %w", m.Bucket+1, err)
 	}
@@ -87,11 +88,11 @@ func markUnused(ctx context.Context, bucket Bucket, m marker) error {
 }
 
 // createMarker writes the marker. It also succeeds if somebody else has written one first.
-func createMarker(ctx context.Context, bucket Bucket, m marker) error {
+func createMarker(ctx context.Context, bucket s3.Bucket, m marker) error {
 	m.Format = markerFormat
 	text, _ := json.Marshal(m)
 	err := bucket.Create(ctx, markerKey, text)
-	if errors.Is(err, ErrExists) {
+	if errors.Is(err, s3.ErrExists) {
 		return nil
 	}
 	return err
@@ -125,7 +126,7 @@ func (g *guard) checkTraces(ctx context.Context) error {
 		ErrForeign, g.layers.repository, g.name(), markerKey)
 }
 
-func readMarker(ctx context.Context, bucket Bucket) (m marker, err error) {
+func readMarker(ctx context.Context, bucket s3.Bucket) (m marker, err error) {
 	text, _, err := bucket.Read(ctx, markerKey)
 	if err != nil {
 		return m, err
@@ -145,9 +146,9 @@ var ownedKey = regexp.MustCompile(`^(?:tidemark|layers)/([a-z2-7]{12})(?:\.[0-9]
 
 // repositoriesIn returns the repositories that have objects in a bucket. It looks
 // only at the first page of each listing.
-func repositoriesIn(ctx context.Context, bucket Bucket) ([]ids.Repository, error) {
+func repositoriesIn(ctx context.Context, bucket s3.Bucket) ([]ids.Repository, error) {
 	var found []ids.Repository
-	for _, prefix := range []string{ownPrefix, layersPrefix} {
+	for _, prefix := range []string{s3.OwnPrefix, s3.LayersPrefix} {
 		objects, _, err := bucket.List(ctx, prefix, "")
 		if err != nil {
 			return nil, err
@@ -163,7 +164,7 @@ func repositoriesIn(ctx context.Context, bucket Bucket) ([]ids.Repository, error
 }
 
 // checkUnused is for a bucket with no marker. It fails if the bucket must have had one.
-func checkUnused(ctx context.Context, bucket Bucket) error {
+func checkUnused(ctx context.Context, bucket s3.Bucket) error {
 	users, err := repositoriesIn(ctx, bucket)
 	if err != nil || len(users) == 0 {
 		return err
@@ -174,12 +175,12 @@ func checkUnused(ctx context.Context, bucket Bucket) error {
 
 // RestoreMarkers writes the markers that are missing, and returns how many were.
 // The other objects in the buckets must show that they are one repository's.
-func RestoreMarkers(ctx context.Context, buckets []Bucket, founders []string) (restored int, err error) {
+func RestoreMarkers(ctx context.Context, buckets []s3.Bucket, founders []string) (restored int, err error) {
 	m := marker{Founders: slices.Sorted(slices.Values(founders)), Buckets: len(buckets)}
 	var unmarked []int
 	for i, bucket := range buckets {
 		present, err := readMarker(ctx, bucket)
-		if errors.Is(err, ErrMissing) {
+		if errors.Is(err, s3.ErrMissing) {
 			unmarked = append(unmarked, i)
 			present, err = inferMarker(ctx, bucket, i, len(buckets))
 		} else if err == nil {
@@ -206,7 +207,7 @@ func RestoreMarkers(ctx context.Context, buckets []Bucket, founders []string) (r
 
 // inferMarker works out which repository a bucket belongs to, and checks that its layers fit this
 // position among the buckets.
-func inferMarker(ctx context.Context, bucket Bucket, index, count int) (marker, error) {
+func inferMarker(ctx context.Context, bucket s3.Bucket, index, count int) (marker, error) {
 	users, err := repositoriesIn(ctx, bucket)
 	if err != nil {
 		return marker{}, err
@@ -217,7 +218,7 @@ func inferMarker(ctx context.Context, bucket Bucket, index, count int) (marker, 
 	if err := checkBucketCount(ctx, bucket, users[0], count); err != nil {
 		return marker{}, err
 	}
-	objects, _, err := bucket.List(ctx, layersPrefix+string(users[0])+"/", "")
+	objects, _, err := bucket.List(ctx, s3.LayersPrefix+string(users[0])+"/", "")
 	if err != nil {
 		return marker{}, err
 	}
@@ -234,9 +235,9 @@ func inferMarker(ctx context.Context, bucket Bucket, index, count int) (marker, 
 // checkBucketCount compares the number of buckets with shard 0's ownership record, if there is one.
 // The layers alone cannot show that a bucket was left out: the layers in the first of two buckets
 // would also be in place if it were the only one.
-func checkBucketCount(ctx context.Context, bucket Bucket, repository ids.Repository, count int) error {
+func checkBucketCount(ctx context.Context, bucket s3.Bucket, repository ids.Repository, count int) error {
 	text, _, err := bucket.Read(ctx, NewLayers(repository, nil).recordKey(0))
-	if errors.Is(err, ErrMissing) {
+	if errors.Is(err, s3.ErrMissing) {
 		return nil
 	}
 	if err != nil {
@@ -254,7 +255,7 @@ func checkBucketCount(ctx context.Context, bucket Bucket, repository ids.Reposit
 // no earlier call has claimed.
 func (l *Layers) ClaimHolders(ctx context.Context, lowest uint32) (block uint32, err error) {
 	for block = lowest; ; block++ {
-		if err := l.CreateOwn(ctx, fmt.Sprint("holders/", block), []byte("claimed\n")); !errors.Is(err, ErrExists) {
+		if err := l.CreateOwn(ctx, fmt.Sprint("holders/", block), []byte("claimed\n")); !errors.Is(err, s3.ErrExists) {
 			return block, err
 		}
 	}

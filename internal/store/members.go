@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/store/s3"
 )
 
 // memberObjects names the objects in which the first bucket keeps a shard's member list.
@@ -40,7 +41,7 @@ func (l *Layers) ReadMembers(ctx context.Context, shard ids.Shard) (list []byte,
 		return nil, "", err
 	}
 	text, version, err := l.buckets[0].Read(ctx, l.ownKey(objects.list))
-	if errors.Is(err, ErrMissing) {
+	if errors.Is(err, s3.ErrMissing) {
 		list, err = l.missingMembers(ctx, objects)
 		return list, "", err
 	}
@@ -56,7 +57,7 @@ func (l *Layers) missingMembers(ctx context.Context, objects memberObjects) (lis
 	// The mark is read first. Otherwise a list that is just being stored could seem to be gone.
 	_, err = l.ReadOwn(ctx, objects.mark)
 	stored := err == nil
-	if !stored && !errors.Is(err, ErrMissing) {
+	if !stored && !errors.Is(err, s3.ErrMissing) {
 		return nil, err
 	}
 	if err := l.confirmUnlisted(ctx, objects.prefix, objects.list); err != nil {
@@ -67,7 +68,7 @@ func (l *Layers) missingMembers(ctx context.Context, objects memberObjects) (lis
 	}
 	// The node may not have checked its buckets yet, and a wrong one has no list either.
 	err = l.guards[0].checkMarker(ctx)
-	if errors.Is(err, ErrMissing) {
+	if errors.Is(err, s3.ErrMissing) {
 		err = l.guards[0].checkTraces(ctx)
 	}
 	return nil, err
@@ -77,7 +78,7 @@ func (l *Layers) missingMembers(ctx context.Context, objects memberObjects) (lis
 // another cluster's, or a listing agrees that there is none. It stands in for a member list that was never stored.
 func (l *Layers) ReadFirstRecord(ctx context.Context, shard ids.Shard) ([]byte, error) {
 	text, _, err := l.buckets[0].Read(ctx, l.recordKey(shard))
-	if errors.Is(err, ErrMissing) {
+	if errors.Is(err, s3.ErrMissing) {
 		return nil, l.confirmUnlisted(ctx, recordPrefix, recordName(shard))
 	}
 	if err != nil {
@@ -110,7 +111,7 @@ func (l *Layers) WriteMembers(ctx context.Context, shard ids.Shard, list []byte,
 		return err
 	}
 	err = l.CreateOwn(ctx, objects.mark, []byte("listed\n"))
-	if errors.Is(err, ErrExists) {
+	if errors.Is(err, s3.ErrExists) {
 		return nil
 	}
 	return err

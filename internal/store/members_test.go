@@ -6,10 +6,11 @@ import (
 	"testing"
 
 	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/store/s3"
 )
 
-func checkedLayers(t *testing.T, cluster ids.Repository, bucket Bucket) *Layers {
-	layers := NewLayers(cluster, []Bucket{bucket})
+func checkedLayers(t *testing.T, cluster ids.Repository, bucket s3.Bucket) *Layers {
+	layers := NewLayers(cluster, []s3.Bucket{bucket})
 	if err := layers.Check(t.Context()); err != nil {
 		t.Fatal(err)
 	}
@@ -70,14 +71,14 @@ func TestMemberListsOutliveTheRecordOfTheirRestore(t *testing.T) {
 func TestOnlyTheFirstBucketCanSayThatThereIsNoMemberList(t *testing.T) {
 	first := newMemoryBucket()
 	second := newMemoryBucket()
-	layers, err := Claim(t.Context(), []Bucket{first, second}, []string{"a"})
+	layers, err := Claim(t.Context(), []s3.Bucket{first, second}, []string{"a"})
 	if err != nil {
 		t.Fatal(err)
 	}
 	foreign := newMemoryBucket()
 	found(t, foreign)
-	for name, wrong := range map[string]Bucket{"empty": newMemoryBucket(), "foreign": foreign, "second": second} {
-		_, _, err := NewLayers(layers.Cluster(), []Bucket{wrong, first}).ReadMembers(t.Context(), 0)
+	for name, wrong := range map[string]s3.Bucket{"empty": newMemoryBucket(), "foreign": foreign, "second": second} {
+		_, _, err := NewLayers(layers.Cluster(), []s3.Bucket{wrong, first}).ReadMembers(t.Context(), 0)
 		if err == nil {
 			t.Errorf("the %s bucket was believed", name)
 		}
@@ -118,16 +119,18 @@ func TestAMemberListThatIsDamagedOrGoneIsNotTakenForNone(t *testing.T) {
 }
 
 // A readDenier says that no object exists, but lists them.
-type readDenier struct{ Bucket }
+type readDenier struct{ s3.Bucket }
 
-func (readDenier) Read(context.Context, string) ([]byte, string, error) { return nil, "", ErrMissing }
+func (readDenier) Read(context.Context, string) ([]byte, string, error) {
+	return nil, "", s3.ErrMissing
+}
 
 func TestAFalse404HidesNoMemberList(t *testing.T) {
 	bucket := newMemoryBucket()
 	repository := found(t, bucket)
 	replaceMembers(t, checkedLayers(t, repository, bucket), "", "1")
-	_, _, err := NewLayers(repository, []Bucket{readDenier{bucket}}).ReadMembers(t.Context(), 0)
-	if err == nil || errors.Is(err, ErrMissing) {
+	_, _, err := NewLayers(repository, []s3.Bucket{readDenier{bucket}}).ReadMembers(t.Context(), 0)
+	if err == nil || errors.Is(err, s3.ErrMissing) {
 		t.Errorf("the read gave %v", err)
 	}
 }

@@ -11,7 +11,10 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"testing"
 	"time"
+
+	"github.com/tidemark/tidemark/internal/store/s3"
 )
 
 var errDown = errors.New("connection refused")
@@ -19,7 +22,7 @@ var errDown = errors.New("connection refused")
 // A memoryBucket can have each fault that the monitor looks for. It needs no
 // network, so its tests run in virtual time.
 type memoryBucket struct {
-	Bucket // the calls that no test here makes
+	s3.Bucket // the calls that no test here makes
 
 	mu      sync.Mutex
 	objects map[string][]byte
@@ -68,14 +71,14 @@ func (b *memoryBucket) put(key string, data []byte, condition func() error) erro
 		return errDown
 	}
 	if b.quota > 0 && b.used()+len(data) > b.quota {
-		return ErrFull
+		return s3.ErrFull
 	}
 	if err := condition(); err != nil {
 		return err
 	}
 	b.objects[key] = data
 	if b.versioned {
-		return ErrVersioned
+		return s3.ErrVersioned
 	}
 	return nil
 }
@@ -83,7 +86,7 @@ func (b *memoryBucket) put(key string, data []byte, condition func() error) erro
 func (b *memoryBucket) Create(_ context.Context, key string, data []byte) error {
 	return b.put(key, data, func() error {
 		if b.objects[key] != nil && !b.ignoresCreateOnly {
-			return ErrExists
+			return s3.ErrExists
 		}
 		return nil
 	})
@@ -92,7 +95,7 @@ func (b *memoryBucket) Create(_ context.Context, key string, data []byte) error 
 func (b *memoryBucket) Replace(_ context.Context, key string, data []byte, version string) (string, error) {
 	return versionOf(data), b.put(key, data, func() error {
 		if b.refusesIfMatch || versionOf(b.objects[key]) != version && !b.ignoresIfMatch {
-			return errStale
+			return s3.ErrStale
 		}
 		return nil
 	})
@@ -107,9 +110,9 @@ func (b *memoryBucket) Read(_ context.Context, key string) ([]byte, string, erro
 		return nil, "", errDown
 	case b.false404s > 0 && key == markerKey:
 		b.false404s--
-		return nil, "", ErrMissing
+		return nil, "", s3.ErrMissing
 	case b.objects[key] == nil:
-		return nil, "", ErrMissing
+		return nil, "", s3.ErrMissing
 	}
 	return b.objects[key], versionOf(b.objects[key]), nil
 }
@@ -119,9 +122,9 @@ func (b *memoryBucket) Open(ctx context.Context, key string) (io.ReadCloser, err
 	return io.NopCloser(bytes.NewReader(data)), err
 }
 
-func (b *memoryBucket) Head(ctx context.Context, key string) (Head, error) {
+func (b *memoryBucket) Head(ctx context.Context, key string) (s3.Head, error) {
 	data, _, err := b.Read(ctx, key)
-	return Head{Size: int64(len(data)), SHA256: sha256.Sum256(data), HasChecksum: true}, err
+	return s3.Head{Size: int64(len(data)), SHA256: sha256.Sum256(data), HasChecksum: true}, err
 }
 
 func (b *memoryBucket) Delete(_ context.Context, keys []string) []error {
@@ -135,7 +138,7 @@ func (b *memoryBucket) Delete(_ context.Context, keys []string) []error {
 		}
 		delete(b.objects, key)
 		if b.versioned {
-			errs[i] = ErrVersioned
+			errs[i] = s3.ErrVersioned
 		}
 	}
 	if b.greedy {
@@ -144,7 +147,7 @@ func (b *memoryBucket) Delete(_ context.Context, keys []string) []error {
 	return errs
 }
 
-func (b *memoryBucket) List(_ context.Context, prefix, after string) (objects []Object, more bool, err error) {
+func (b *memoryBucket) List(_ context.Context, prefix, after string) (objects []s3.Object, more bool, err error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.writes++ // it has the same price
@@ -153,7 +156,7 @@ func (b *memoryBucket) List(_ context.Context, prefix, after string) (objects []
 	}
 	for _, key := range slices.Sorted(maps.Keys(b.objects)) {
 		if strings.HasPrefix(key, prefix) && key > after {
-			objects = append(objects, Object{Key: key, Size: int64(len(b.objects[key])), Written: time.Now().UnixMilli()})
+			objects = append(objects, s3.Object{Key: key, Size: int64(len(b.objects[key])), Written: time.Now().UnixMilli()})
 		}
 	}
 	return objects, false, nil
@@ -164,7 +167,7 @@ func (b *memoryBucket) CheckVersioning(context.Context) error {
 	defer b.mu.Unlock()
 	b.reads++
 	if b.versioned && !b.hidesVersioningSetting {
-		return ErrVersioned
+		return s3.ErrVersioned
 	}
 	return nil
 }
@@ -175,10 +178,19 @@ func (b *memoryBucket) ClockOffset() time.Duration {
 	return b.offset
 }
 
-func (b *memoryBucket) PresignPut(string, int64, [32]byte, time.Duration) (Transfer, error) {
-	return Transfer{}, nil
+func (b *memoryBucket) PresignPut(string, int64, [32]byte, time.Duration) (s3.Transfer, error) {
+	return s3.Transfer{}, nil
 }
 
-func (b *memoryBucket) Session() Session { return Session{Left: TransferLife} }
+func (b *memoryBucket) Session() s3.Session { return s3.Session{Left: s3.TransferLife} }
 
-func (b *memoryBucket) PresignGet(string, time.Duration) (Transfer, error) { return Transfer{}, nil }
+func (b *memoryBucket) PresignGet(string, time.Duration) (s3.Transfer, error) {
+	return s3.Transfer{}, nil
+}
+
+func wantError(t *testing.T, what string, got, want error) {
+	t.Helper()
+	if !errors.Is(got, want) {
+		t.Errorf("%s: got %v, want %v", what, got, want)
+	}
+}

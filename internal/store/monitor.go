@@ -14,6 +14,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/base/clock"
 	"github.com/tidemark/tidemark/internal/base/health"
+	"github.com/tidemark/tidemark/internal/store/s3"
 )
 
 const (
@@ -34,7 +35,6 @@ const (
 
 	// Stores refuse a signature whose time is off by 15 minutes.
 	clockWarning = 2 * time.Minute
-	clockLimit   = 14 * time.Minute
 )
 
 // Check checks the markers and probes the buckets, once. Until it has succeeded,
@@ -67,7 +67,7 @@ func (g *guard) probe(ctx context.Context) error {
 	p := newProbe(g.Bucket)
 	p.write = g.ballast.withRoom
 	err := p.run(ctx)
-	if err == nil || errors.Is(err, ErrUnfit) {
+	if err == nil || errors.Is(err, s3.ErrUnfit) {
 		g.unfit.set(err)
 	}
 	return err
@@ -79,7 +79,7 @@ func (g *guard) probe(ctx context.Context) error {
 // requests would be refused. It does not use the network, and needs Monitor to run.
 func (l *Layers) Unusable() error {
 	for _, g := range l.guards {
-		cause := cmp.Or(wrongClock(g, clockLimit), g.silent.after(faultGrace), g.refusesLayers.after(faultGrace), g.unchecked.after(faultGrace))
+		cause := cmp.Or(wrongClock(g, s3.ClockLimit), g.silent.after(faultGrace), g.refusesLayers.after(faultGrace), g.unchecked.after(faultGrace))
 		if cause != nil {
 			return g.refuse(cause)
 		}
@@ -104,7 +104,7 @@ func (l *Layers) EarliestTime() time.Time {
 	return time.Now().Add(-ahead)
 }
 
-func wrongClock(bucket Bucket, limit time.Duration) error {
+func wrongClock(bucket s3.Bucket, limit time.Duration) error {
 	ahead := bucket.ClockOffset().Round(time.Second)
 	switch {
 	case ahead > limit:
@@ -212,22 +212,22 @@ func (m *monitor) poll(ctx context.Context) error {
 
 // checkUploadsCannotCopy makes that check of Examine's with a probe.
 func (m *monitor) checkUploadsCannotCopy(ctx context.Context) error {
-	bucket, isS3 := m.Bucket.(*s3)
+	bucket, isS3 := m.Bucket.(*s3.Client)
 	if !isS3 || !m.DistrustsHosts {
 		return nil
 	}
-	e := &examination{s3: bucket, key: probePrefix + rand.Text(), data: []byte(rand.Text())}
-	defer bucket.Delete(ctx, []string{e.key}) // removeOldProbes deletes what this leaves
-	if err := m.writeScratch(ctx, func() error { return bucket.Create(ctx, e.key, e.data) }); err != nil {
+	e := s3.NewExamination(bucket, probePrefix+rand.Text())
+	defer bucket.Delete(ctx, []string{e.Key}) // removeOldProbes deletes what this leaves
+	if err := m.writeScratch(ctx, func() error { return bucket.Create(ctx, e.Key, e.Data) }); err != nil {
 		return err
 	}
-	return e.cannotCopy(ctx, probePrefix+rand.Text())
+	return e.CannotCopy(ctx, probePrefix+rand.Text())
 }
 
 // pollLayers finds out whether the store fails all of this node's requests for layers, as when its role has
 // lost their prefix. It asks only after such a request has failed, and then until it gets an answer.
 func (m *monitor) pollLayers(ctx context.Context) {
-	ask := func(doubted *atomic.Pointer[string], try func(context.Context, Bucket, string) error) error {
+	ask := func(doubted *atomic.Pointer[string], try func(context.Context, s3.Bucket, string) error) error {
 		key := doubted.Load()
 		if key == nil {
 			return nil
@@ -247,15 +247,15 @@ func (m *monitor) pollLayers(ctx context.Context) {
 // pollRules reads the bucket's lifecycle rules now and then. A node's role need not allow that, so
 // if they cannot be read, the last result stays.
 func (m *monitor) pollRules(ctx context.Context) {
-	bucket, hasRules := m.Bucket.(*s3)
+	bucket, hasRules := m.Bucket.(*s3.Client)
 	if !hasRules || time.Since(m.rulesRead) < probeEvery {
 		return
 	}
 	m.rulesRead = time.Now()
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
-	if rules, err := bucket.rules(ctx); err == nil {
-		m.harmfulRules = bucket.harmOf(rules)
+	if rules, err := bucket.Rules(ctx); err == nil {
+		m.harmfulRules = bucket.HarmOf(rules)
 	}
 }
 
@@ -263,7 +263,7 @@ func (m *monitor) pollMarker(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
 	err := m.checkMarker(ctx)
-	missing := errors.Is(err, ErrMissing)
+	missing := errors.Is(err, s3.ErrMissing)
 	foreign := errors.Is(err, ErrForeign)
 	if foreign || err != nil && m.unchecked.err() != nil {
 		m.unchecked.set(err)
@@ -291,7 +291,7 @@ func (m *monitor) recognise(ctx context.Context) error {
 	}
 	err := m.checkTraces(ctx)
 	if errors.Is(err, ErrForeign) && m.CheckedBefore {
-		return ErrMissing
+		return s3.ErrMissing
 	}
 	if err == nil && m.index == 0 {
 		err = m.layers.CheckGeneration(ctx)
@@ -366,7 +366,7 @@ func (m *monitor) tendBallast(ctx context.Context, count bool) bool {
 func (m *monitor) report() {
 	unfit := m.unfit.err()
 	var versioned, foreign, unprobed error
-	if errors.Is(unfit, ErrVersioned) {
+	if errors.Is(unfit, s3.ErrVersioned) {
 		versioned = unfit
 		unfit = nil
 	}

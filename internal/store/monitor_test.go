@@ -14,6 +14,7 @@ import (
 	"github.com/tidemark/tidemark/internal/base/health"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/store/s3"
 )
 
 const testBallast = 16 << 10
@@ -30,7 +31,7 @@ type testNode struct {
 }
 
 // found makes a repository, which has an ownership record in each bucket.
-func found(t *testing.T, buckets ...Bucket) ids.Repository {
+func found(t *testing.T, buckets ...s3.Bucket) ids.Repository {
 	t.Helper()
 	l, err := Claim(t.Context(), buckets, founders)
 	if err != nil {
@@ -41,11 +42,11 @@ func found(t *testing.T, buckets ...Bucket) ids.Repository {
 	return l.Repository()
 }
 
-func startNode(t *testing.T, repository ids.Repository, buckets ...Bucket) *testNode {
+func startNode(t *testing.T, repository ids.Repository, buckets ...s3.Bucket) *testNode {
 	return startNodeWith(t, MonitorOptions{}, repository, buckets...)
 }
 
-func startNodeWith(t *testing.T, o MonitorOptions, repository ids.Repository, buckets ...Bucket) *testNode {
+func startNodeWith(t *testing.T, o MonitorOptions, repository ids.Repository, buckets ...s3.Bucket) *testNode {
 	ctx, stop := context.WithCancel(t.Context())
 	n := &testNode{Layers: NewLayers(repository, buckets), t: t, ended: make(chan error, 1), stop: stop}
 	o.Health = &n.health
@@ -132,7 +133,7 @@ func (n *testNode) wantShut() {
 func (n *testNode) wantRefusals(errs map[string]error) {
 	n.t.Helper()
 	for what, err := range errs {
-		if err == nil || errors.Is(err, ErrMissing) || errors.Is(err, ErrExists) {
+		if err == nil || errors.Is(err, s3.ErrMissing) || errors.Is(err, s3.ErrExists) {
 			n.t.Errorf("%s: got %v, want a refusal that decides nothing", what, err)
 		}
 	}
@@ -186,8 +187,8 @@ func TestAStoreThatMishandlesAConditionIsRefused(t *testing.T) {
 			onOneBucket(t, func(t *testing.T, b *memoryBucket, running *testNode) {
 				unused := newMemoryBucket()
 				*flaw(unused) = true
-				_, err := Claim(t.Context(), []Bucket{unused}, founders)
-				wantError(t, "founding", err, ErrUnfit)
+				_, err := Claim(t.Context(), []s3.Bucket{unused}, founders)
+				wantError(t, "founding", err, s3.ErrUnfit)
 				if len(unused.objects) > 0 {
 					t.Errorf("a refused founding left %d objects", len(unused.objects))
 				}
@@ -217,7 +218,7 @@ func TestVersioningIsNoticedFromTheFirstReply(t *testing.T) {
 			b.versioned = true
 			b.hidesVersioningSetting = true
 		})
-		wantError(t, "a claim", n.claimSerials(), ErrVersioned)
+		wantError(t, "a claim", n.claimSerials(), s3.ErrVersioned)
 		b.with(func() { b.objects["layers/filler"] = []byte("x") })
 		time.Sleep(faultGrace)
 		n.wantProblems("bucket_versioned")
@@ -291,15 +292,15 @@ func TestAMissingMarkerIsReportedAndCanBePutBack(t *testing.T) {
 		started.wantProblems("bucket_marker_missing", "bucket_marker_missing")
 		started.wantNoLayerTouched()
 		wantError(t, "a record and a claim, which pins need after a cold start", errors.Join(started.advance(), started.claimSerials()), nil)
-		if _, err := Claim(t.Context(), []Bucket{first, second}, founders); err == nil || errors.Is(err, ErrForeign) {
+		if _, err := Claim(t.Context(), []s3.Bucket{first, second}, founders); err == nil || errors.Is(err, ErrForeign) {
 			t.Errorf("a node with an empty directory got %v, and should wait", err)
 		}
 
-		for what, buckets := range map[string][]Bucket{"another order": {second, first}, "an empty bucket": {first, newMemoryBucket()}} {
+		for what, buckets := range map[string][]s3.Bucket{"another order": {second, first}, "an empty bucket": {first, newMemoryBucket()}} {
 			_, err := RestoreMarkers(t.Context(), buckets, founders)
 			wantError(t, "restoring with "+what, err, ErrForeign)
 		}
-		if restored, err := RestoreMarkers(t.Context(), []Bucket{first, second}, founders); restored != 2 || err != nil {
+		if restored, err := RestoreMarkers(t.Context(), []s3.Bucket{first, second}, founders); restored != 2 || err != nil {
 			t.Fatalf("restored %d markers: %v", restored, err)
 		}
 		time.Sleep(faultGrace)
@@ -312,7 +313,7 @@ func TestTheWrongBucket(t *testing.T) {
 	onOneBucket(t, func(t *testing.T, b *memoryBucket, running *testNode) {
 		another := newMemoryBucket()
 		found(t, another)
-		for what, wrong := range map[string]Bucket{"an empty bucket": newMemoryBucket(), "another repository's": another} {
+		for what, wrong := range map[string]s3.Bucket{"an empty bucket": newMemoryBucket(), "another repository's": another} {
 			n := startNode(t, running.Repository(), wrong)
 			n.wantShut()
 			wantError(t, "starting on "+what, <-n.ended, ErrForeign)

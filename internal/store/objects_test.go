@@ -20,11 +20,12 @@ import (
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/store/s3"
 )
 
 // A meagre bucket keeps no checksums, has short pages, and breaks long reads.
 type meagre struct {
-	Bucket
+	s3.Bucket
 	objects map[string][]byte
 	page    int
 	perRead int64
@@ -36,17 +37,17 @@ type meagre struct {
 
 func (m *meagre) etag(key string) string { return fmt.Sprintf("%x", sha256.Sum256(m.objects[key])) }
 
-func (m *meagre) Head(_ context.Context, key string) (Head, error) {
+func (m *meagre) Head(_ context.Context, key string) (s3.Head, error) {
 	data, found := m.objects[key]
 	if !found {
-		return Head{}, ErrMissing
+		return s3.Head{}, s3.ErrMissing
 	}
-	return Head{Size: int64(len(data)), ETag: m.etag(key)}, nil
+	return s3.Head{Size: int64(len(data)), ETag: m.etag(key)}, nil
 }
 
 func (m *meagre) OpenFrom(_ context.Context, key string, offset int64) (io.ReadCloser, string, error) {
 	if key == m.hollow {
-		return nil, "", ErrMissing
+		return nil, "", s3.ErrMissing
 	}
 	data := m.objects[key][offset:]
 	data = data[:min(int64(len(data)), m.perRead)]
@@ -56,10 +57,10 @@ func (m *meagre) OpenFrom(_ context.Context, key string, offset int64) (io.ReadC
 	return io.NopCloser(io.MultiReader(bytes.NewReader(data), iotest.ErrReader(io.ErrUnexpectedEOF))), m.etag(key), nil
 }
 
-func (m *meagre) List(_ context.Context, prefix, after string) (objects []Object, more bool, err error) {
+func (m *meagre) List(_ context.Context, prefix, after string) (objects []s3.Object, more bool, err error) {
 	for _, key := range slices.Sorted(maps.Keys(m.objects)) {
 		if strings.HasPrefix(key, prefix) && key > after {
-			objects = append(objects, Object{Key: key, Size: int64(len(m.objects[key]))})
+			objects = append(objects, s3.Object{Key: key, Size: int64(len(m.objects[key]))})
 		}
 	}
 	return objects[:min(len(objects), m.page)], len(objects) >= m.page, nil
@@ -69,7 +70,7 @@ func (*meagre) ClockOffset() time.Duration { return 0 }
 
 func meagreLayers() (*Layers, *meagre) {
 	m := &meagre{objects: map[string][]byte{}, page: 3, perRead: 100}
-	return &Layers{repository: "r", buckets: []Bucket{m}}, m
+	return &Layers{repository: "r", buckets: []s3.Bucket{m}}, m
 }
 
 // add stores a layer, in parts of 1 KiB if it is larger than that.

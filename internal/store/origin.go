@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/catalog/recovery"
 	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/store/s3"
 )
 
 // An origin tells a cluster from the others that have had the repository. The generation alone
@@ -25,7 +26,7 @@ func (l *Layers) origin(ctx context.Context) (origin, error) {
 	}
 	name := restoreName(l.generation)
 	restore, err := l.ReadOwn(ctx, name)
-	if errors.Is(err, ErrMissing) {
+	if errors.Is(err, s3.ErrMissing) {
 		// The bucket was rolled back, and an operator must still be able to take it over.
 		err = l.confirmUnlisted(ctx, restorePrefix, name)
 	}
@@ -79,7 +80,7 @@ func (l *Layers) Founded(ctx context.Context, shard ids.Shard) (bool, error) {
 		return own, err
 	}
 	_, err = l.ReadOwn(ctx, origin.servedMark(shard))
-	if errors.Is(err, ErrMissing) {
+	if errors.Is(err, s3.ErrMissing) {
 		return false, nil
 	}
 	return err == nil, err
@@ -100,7 +101,7 @@ func (l *Layers) markServed(ctx context.Context, records [][]string) error {
 		}
 		err := Patiently(ctx, func() error {
 			err := l.CreateOwn(ctx, origin.servedMark(shard), []byte("served\n"))
-			if errors.Is(err, ErrExists) {
+			if errors.Is(err, s3.ErrExists) {
 				return nil
 			}
 			return err

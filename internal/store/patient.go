@@ -13,6 +13,7 @@ import (
 	"github.com/minio/minio-go/v7"
 
 	"github.com/tidemark/tidemark/internal/base/clock"
+	"github.com/tidemark/tidemark/internal/store/s3"
 )
 
 // A node comes back to whatever has failed, but a command has only one run. So it repeats its
@@ -46,19 +47,19 @@ func isOutage(err error) bool {
 
 // Patient returns buckets that repeat each read which fails or finds nothing. They read each object
 // into memory, so they are not for layers.
-func Patient(buckets []Bucket) []Bucket {
-	var wrapped []Bucket
+func Patient(buckets []s3.Bucket) []s3.Bucket {
+	var wrapped []s3.Bucket
 	for _, b := range buckets {
 		wrapped = append(wrapped, patientBucket{b})
 	}
 	return wrapped
 }
 
-type patientBucket struct{ Bucket }
+type patientBucket struct{ s3.Bucket }
 
 // confirm returns the error of a read, but ErrMissing only if a listing agrees.
 func (b patientBucket) confirm(ctx context.Context, key string, err error) error {
-	if !errors.Is(err, ErrMissing) {
+	if !errors.Is(err, s3.ErrMissing) {
 		return err
 	}
 	objects, _, listErr := b.Bucket.List(ctx, key, "")
@@ -79,7 +80,7 @@ func (b patientBucket) Read(ctx context.Context, key string) (data []byte, versi
 	return data, version, err
 }
 
-func (b patientBucket) Head(ctx context.Context, key string) (head Head, err error) {
+func (b patientBucket) Head(ctx context.Context, key string) (head s3.Head, err error) {
 	err = Patiently(ctx, func() (err error) {
 		head, err = b.Bucket.Head(ctx, key)
 		return b.confirm(ctx, key, err)
@@ -104,7 +105,7 @@ func (b patientBucket) Open(ctx context.Context, key string) (io.ReadCloser, err
 	return io.NopCloser(bytes.NewReader(data)), nil
 }
 
-func (b patientBucket) List(ctx context.Context, prefix, after string) (objects []Object, more bool, err error) {
+func (b patientBucket) List(ctx context.Context, prefix, after string) (objects []s3.Object, more bool, err error) {
 	err = Patiently(ctx, func() (err error) {
 		objects, more, err = b.Bucket.List(ctx, prefix, after)
 		return err

@@ -6,22 +6,24 @@ import (
 	"errors"
 	"fmt"
 	"time"
+
+	"github.com/tidemark/tidemark/internal/store/s3"
 )
 
 // probePrefix is where probes put their objects, each for a moment.
-const probePrefix = ownPrefix + "probes/"
+const probePrefix = s3.OwnPrefix + "probes/"
 
 // A probe tries a bucket's conditional writes on an object of its own. Each check
 // fails with ErrUnfit if the store gave a wrong answer. Any other error means
 // that the check could not run.
 type probe struct {
-	bucket Bucket
+	bucket s3.Bucket
 	key    string
 	// write makes each of the probe's writes.
 	write func(context.Context, func() error) error
 }
 
-func newProbe(bucket Bucket) *probe {
+func newProbe(bucket s3.Bucket) *probe {
 	return &probe{
 		bucket: bucket,
 		key:    probePrefix + rand.Text(),
@@ -33,7 +35,7 @@ func newProbe(bucket Bucket) *probe {
 func (p *probe) run(ctx context.Context) error {
 	// Only a clear answer counts here. The store may refuse this request, since its replies to the
 	// writes below reveal versioning too.
-	if err := p.bucket.CheckVersioning(ctx); errors.Is(err, ErrUnfit) {
+	if err := p.bucket.CheckVersioning(ctx); errors.Is(err, s3.ErrUnfit) {
 		return err
 	}
 	defer p.bucket.Delete(ctx, []string{p.key})
@@ -62,8 +64,8 @@ func (p *probe) createOnly(ctx context.Context) error {
 	err := p.create(ctx)
 	switch {
 	case err == nil:
-		return fmt.Errorf("%w: it ignores If-None-Match on a PUT", ErrUnfit)
-	case errors.Is(err, ErrExists):
+		return fmt.Errorf("%w: it ignores If-None-Match on a PUT", s3.ErrUnfit)
+	case errors.Is(err, s3.ErrExists):
 		return nil
 	}
 	return err
@@ -77,23 +79,23 @@ func (p *probe) ifMatch(ctx context.Context) error {
 		return err
 	}
 	err = p.replace(ctx, version)
-	if errors.Is(err, errStale) {
-		return fmt.Errorf("%w: it refuses If-Match on a PUT with the right ETag, with and without quotes", ErrUnfit)
+	if errors.Is(err, s3.ErrStale) {
+		return fmt.Errorf("%w: it refuses If-Match on a PUT with the right ETag, with and without quotes", s3.ErrUnfit)
 	} else if err != nil {
 		return err
 	}
 	err = p.replace(ctx, version)
 	switch {
 	case err == nil:
-		return fmt.Errorf("%w: it ignores If-Match on a PUT", ErrUnfit)
-	case errors.Is(err, errStale):
+		return fmt.Errorf("%w: it ignores If-Match on a PUT", s3.ErrUnfit)
+	case errors.Is(err, s3.ErrStale):
 		return nil
 	}
 	return err
 }
 
 // removeOldProbes deletes the objects of probes that were cut short.
-func removeOldProbes(ctx context.Context, bucket Bucket) {
+func removeOldProbes(ctx context.Context, bucket s3.Bucket) {
 	objects, _, _ := bucket.List(ctx, probePrefix, "") // the next call finds what this one misses
 	var old []string
 	for _, o := range objects {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/store/s3"
 )
 
 const (
@@ -118,7 +119,7 @@ func newCallStreams() *semaphore.Weighted { return semaphore.NewWeighted(maxCall
 
 // read hashes what is left of a layer, and returns nil if its checksum is the
 // declared one. The heads are what the store has just said about its objects.
-func (l *Layers) read(ctx context.Context, layer schema.Layer, heads []Head, callStreams *semaphore.Weighted) error {
+func (l *Layers) read(ctx context.Context, layer schema.Layer, heads []s3.Head, callStreams *semaphore.Weighted) error {
 	r := l.readings.of(layer.ID)
 	if err := r.turn.Acquire(ctx, 1); err != nil {
 		return fmt.Errorf("%w by another call: %v", ErrUnfinished, err)
@@ -146,13 +147,13 @@ func (l *Layers) read(ctx context.Context, layer schema.Layer, heads []Head, cal
 		sums[n] = [sha256.Size]byte(o.hash.Sum(nil))
 	}
 	if layerChecksum(layer.Spec, sums) != layer.Spec.SHA256 {
-		return ErrMismatch
+		return s3.ErrMismatch
 	}
 	return nil
 }
 
 // keepOnly discards the progress on each object whose ETag has changed.
-func (r *reading) keepOnly(heads []Head) {
+func (r *reading) keepOnly(heads []s3.Head) {
 	if len(r.objects) != len(heads) {
 		r.objects = make([]objectReading, len(heads))
 	}

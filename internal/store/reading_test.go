@@ -10,12 +10,13 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/internal/catalog/schema"
+	"github.com/tidemark/tidemark/internal/store/s3"
 )
 
 // A rotting bucket keeps an object's ETag when its bytes change.
 type rotting struct{ *meagre }
 
-func (r rotting) Head(ctx context.Context, key string) (Head, error) {
+func (r rotting) Head(ctx context.Context, key string) (s3.Head, error) {
 	head, err := r.meagre.Head(ctx, key)
 	head.ETag = key
 	return head, err

@@ -12,11 +12,12 @@ import (
 
 	"github.com/tidemark/tidemark/internal/catalog/recovery"
 	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/store/s3"
 )
 
 // A restoreDenier says that the first restore does not exist, either once or always.
 type restoreDenier struct {
-	Bucket
+	s3.Bucket
 	always bool
 	denied bool
 }
@@ -24,7 +25,7 @@ type restoreDenier struct {
 func (b *restoreDenier) Open(ctx context.Context, key string) (io.ReadCloser, error) {
 	if strings.HasSuffix(key, restoreName(1)) && (b.always || !b.denied) {
 		b.denied = true
-		return nil, ErrMissing
+		return nil, s3.ErrMissing
 	}
 	return b.Bucket.Open(ctx, key)
 }
@@ -32,10 +33,10 @@ func (b *restoreDenier) Open(ctx context.Context, key string) (io.ReadCloser, er
 // A new node writes its generation into its directory, and never starts again if that is the wrong one.
 func TestAFalse404BindsNoNewNodeToAnEarlierGeneration(t *testing.T) {
 	bucket := newMemoryBucket()
-	old := NewLayers(found(t, bucket), []Bucket{bucket})
+	old := NewLayers(found(t, bucket), []s3.Bucket{bucket})
 	restore, _ := json.Marshal(Restore{Backup: "backup", Founders: founders}) // these fields cannot fail
 	bucket.objects[old.ownKey(restoreName(1))] = restore
-	denier := []Bucket{&restoreDenier{Bucket: bucket}}
+	denier := []s3.Bucket{&restoreDenier{Bucket: bucket}}
 	joined, err := Claim(t.Context(), denier, founders)
 	if err != nil && !errors.Is(err, ErrForeign) { // a node tries again after any other error
 		joined, err = Claim(t.Context(), denier, founders)
@@ -51,7 +52,7 @@ func TestAFalse404BindsNoNewNodeToAnEarlierGeneration(t *testing.T) {
 // The new cluster may still be loading a backup that the old one's schedule would prune.
 func TestAFalse404LetsNoEarlierGenerationDeleteABackup(t *testing.T) {
 	bucket := newMemoryBucket()
-	old := NewLayers(found(t, bucket), []Bucket{&restoreDenier{Bucket: bucket, always: true}})
+	old := NewLayers(found(t, bucket), []s3.Bucket{&restoreDenier{Bucket: bucket, always: true}})
 	if err := old.Check(t.Context()); err != nil {
 		t.Fatal(err)
 	}
@@ -67,7 +68,7 @@ func TestAFalse404LetsNoEarlierGenerationDeleteABackup(t *testing.T) {
 // After an undo, a shard of the old cluster must not start empty, and one of the new cluster must not be waited for.
 func TestAShardIsFoundedOnlyInTheClustersInWhichItHasServed(t *testing.T) {
 	bucket := newMemoryBucket()
-	old := NewLayers(found(t, bucket), []Bucket{bucket})
+	old := NewLayers(found(t, bucket), []s3.Bucket{bucket})
 	write := func(generation, shards int) (records [][]string) {
 		for shard := range ids.Shard(shards) {
 			value := recovery.Record{Epoch: rand.Text(), Number: 1, Generation: generation}.String()
@@ -80,7 +81,7 @@ func TestAShardIsFoundedOnlyInTheClustersInWhichItHasServed(t *testing.T) {
 		if err := cmp.Or(old.Check(t.Context()), old.Supersede(t.Context(), Restore{Founders: founders, Records: records})); err != nil {
 			t.Fatal(err)
 		}
-		return NewLayers(old.Cluster()+".1", []Bucket{bucket})
+		return NewLayers(old.Cluster()+".1", []s3.Bucket{bucket})
 	}
 	want := func(cluster string, l *Layers, shards ids.Shard) {
 		for shard := range ids.Shard(4) {
@@ -105,11 +106,11 @@ func TestAShardIsFoundedOnlyInTheClustersInWhichItHasServed(t *testing.T) {
 // The disks of such a cluster have that name, so with any other an upgrade would refuse them.
 func TestAClusterThatAnEarlierVersionRestoredKeepsItsName(t *testing.T) {
 	bucket := newMemoryBucket()
-	old := NewLayers(found(t, bucket), []Bucket{bucket})
+	old := NewLayers(found(t, bucket), []s3.Bucket{bucket})
 	if err := cmp.Or(old.Check(t.Context()), old.Supersede(t.Context(), Restore{Founders: founders})); err != nil {
 		t.Fatal(err)
 	}
-	restored, _, err := Find(t.Context(), []Bucket{bucket})
+	restored, _, err := Find(t.Context(), []s3.Bucket{bucket})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -122,7 +123,7 @@ func TestAClusterThatAnEarlierVersionRestoredKeepsItsName(t *testing.T) {
 func TestARestoreAfterAnUndoneOneIsAnotherCluster(t *testing.T) {
 	for _, trace := range []string{"claim", "record", "nothing"} {
 		bucket := newMemoryBucket()
-		old := NewLayers(found(t, bucket), []Bucket{bucket})
+		old := NewLayers(found(t, bucket), []s3.Bucket{bucket})
 		if err := old.Check(t.Context()); err != nil {
 			t.Fatal(err)
 		}
@@ -131,13 +132,13 @@ func TestARestoreAfterAnUndoneOneIsAnotherCluster(t *testing.T) {
 			if err := cmp.Or(err, old.Supersede(t.Context(), Restore{Founders: founders, Records: records, Attempt: attempt})); err != nil {
 				t.Fatal(err)
 			}
-			restored, _, err := Find(t.Context(), []Bucket{bucket})
+			restored, _, err := Find(t.Context(), []s3.Bucket{bucket})
 			if err != nil {
 				t.Fatal(err)
 			}
-			return NewLayers(restored.Cluster(), []Bucket{bucket})
+			return NewLayers(restored.Cluster(), []s3.Bucket{bucket})
 		}
-		undone := NewLayers(old.Cluster()+".1", []Bucket{bucket})
+		undone := NewLayers(old.Cluster()+".1", []s3.Bucket{bucket})
 		var records [][]string
 		switch trace {
 		case "claim":

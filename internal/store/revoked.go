@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+
+	"github.com/tidemark/tidemark/internal/store/s3"
 )
 
 // revokedPrefix does not name the repository, so that a revocation holds for
@@ -12,7 +14,7 @@ const revokedPrefix = "tidemark/revoked/"
 
 // Revoke records that a credential is revoked. It can be repeated.
 func (l *Layers) Revoke(ctx context.Context, credential, by string) error {
-	if err := l.buckets[0].Create(ctx, revokedPrefix+credential, fmt.Appendf(nil, "revoked by %s\n", by)); !errors.Is(err, ErrExists) {
+	if err := l.buckets[0].Create(ctx, revokedPrefix+credential, fmt.Appendf(nil, "revoked by %s\n", by)); !errors.Is(err, s3.ErrExists) {
 		return err
 	}
 	return nil

@@ -5,6 +5,8 @@ import (
 	"crypto/rand"
 	"errors"
 	"strings"
+
+	"github.com/tidemark/tidemark/internal/store/s3"
 )
 
 // A restore must not end a cluster that is running, and that cluster may be writing nothing at the
@@ -22,7 +24,7 @@ func (l *Layers) CallRoll(ctx context.Context) error {
 	key := l.ownKey(rollCallName)
 	question := []byte(rollCallQuestion + rand.Text())
 	_, version, err := l.buckets[0].Read(ctx, key)
-	if errors.Is(err, ErrMissing) {
+	if errors.Is(err, s3.ErrMissing) {
 		return l.buckets[0].Create(ctx, key, question)
 	}
 	if err != nil {
@@ -47,7 +49,7 @@ func (l *Layers) AnswerRollCall(ctx context.Context, url string) error {
 	g := l.guards[0]
 	key := l.ownKey(rollCallName)
 	text, version, err := g.Bucket.Read(ctx, key)
-	if errors.Is(err, ErrMissing) {
+	if errors.Is(err, s3.ErrMissing) {
 		return nil
 	}
 	if err != nil || !strings.HasPrefix(string(text), rollCallQuestion) {

@@ -20,13 +20,13 @@ import (
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/local/localtest"
-	"github.com/tidemark/tidemark/internal/store"
+	"github.com/tidemark/tidemark/internal/store/s3"
 	"github.com/tidemark/tidemark/internal/store/storetest"
 )
 
-func connect(t *testing.T, c config.Store) store.Bucket {
+func connect(t *testing.T, c config.Store) s3.Bucket {
 	t.Helper()
-	b, err := store.NewS3(c)
+	b, err := s3.New(c)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -34,7 +34,7 @@ func connect(t *testing.T, c config.Store) store.Bucket {
 }
 
 // scripted returns a bucket whose server is a handler.
-func scripted(t *testing.T, handler http.HandlerFunc) store.Bucket {
+func scripted(t *testing.T, handler http.HandlerFunc) s3.Bucket {
 	server := httptest.NewServer(handler)
 	t.Cleanup(server.Close)
 	return connect(t, config.Store{URL: server.URL, Bucket: "bucket", AccessKey: "a", SecretKey: "s"})
@@ -75,7 +75,7 @@ func TestS3OnConfiguredStores(t *testing.T) {
 
 func TestCurlCanTransfer(t *testing.T) {
 	bucket := connect(t, localtest.Bucket(t))
-	curl := func(transfer store.Transfer, args ...string) string {
+	curl := func(transfer s3.Transfer, args ...string) string {
 		for name, value := range transfer.Headers {
 			args = append(args, "-H", name+": "+value)
 		}
@@ -183,11 +183,11 @@ func TestVerifyHashesTheBodyWithoutAWholeChecksum(t *testing.T) {
 			t.Errorf("the right bytes: %v", err)
 		}
 		body = "other"
-		if err := bucket.Verify(t.Context(), "key", 5, sum); !errors.Is(err, store.ErrMismatch) {
+		if err := bucket.Verify(t.Context(), "key", 5, sum); !errors.Is(err, s3.ErrMismatch) {
 			t.Errorf("other bytes: %v", err)
 		}
 		body = "by"
-		if err := bucket.Verify(t.Context(), "key", 5, sum); err == nil || errors.Is(err, store.ErrMismatch) {
+		if err := bucket.Verify(t.Context(), "key", 5, sum); err == nil || errors.Is(err, s3.ErrMismatch) {
 			t.Errorf("a broken connection: got %v, want an error that decides nothing", err)
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/store/parts"
+	"github.com/tidemark/tidemark/internal/store/s3"
 )
 
 const (
@@ -31,7 +32,7 @@ const (
 // A layer whose object the bucket lists as just uploaded is never called missing, however long
 // the store denies it, because the refusal of a seal is final. Nor is any layer in a context from AfterUpload.
 func (l *Layers) Verify(ctx context.Context, layers []schema.Layer) (catalog.Verdicts, error) {
-	heads, answers := l.heads(ctx, layers, func(ctx context.Context, id ids.Layer, n int) (Head, error) {
+	heads, answers := l.heads(ctx, layers, func(ctx context.Context, id ids.Layer, n int) (s3.Head, error) {
 		head, err := l.head(ctx, id, n)
 		return head, doubtIfUploaded(ctx, err)
 	})
@@ -66,7 +67,7 @@ func (l *Layers) VerifyNewer(ctx context.Context, layers []schema.Layer, since i
 	streams := newCallStreams()
 	return l.readAndJudge(layers, answers, func(i int) error {
 		margin := clockWarning + max(l.bucket(layers[i].ID).ClockOffset(), 0)
-		isNewer := func(h Head) bool { return h.Written == 0 || h.Written >= since-margin.Milliseconds() }
+		isNewer := func(h s3.Head) bool { return h.Written == 0 || h.Written >= since-margin.Milliseconds() }
 		if hasChecksums(heads[i]) || !slices.ContainsFunc(heads[i], isNewer) {
 			return nil
 		}
@@ -93,7 +94,7 @@ func (l *Layers) ReadTails(ctx context.Context, layers []schema.Layer) (catalog.
 
 // headAndTail is the headFunc that also reads the object's end. Each object's requests follow each
 // other, so an object that hangs does not use up the time of the others.
-func (l *Layers) headAndTail(ctx context.Context, id ids.Layer, n int) (Head, error) {
+func (l *Layers) headAndTail(ctx context.Context, id ids.Layer, n int) (s3.Head, error) {
 	head, err := l.head(ctx, id, n)
 	if err != nil {
 		return head, err
@@ -134,34 +135,34 @@ func (l *Layers) readAndJudge(layers []schema.Layer, answers []error, check func
 
 // heads asks about every object of the layers. A layer's answer is nil if all
 // that the store says agrees with its row.
-func (l *Layers) heads(ctx context.Context, layers []schema.Layer, head headFunc) (heads [][]Head, answers []error) {
-	heads = make([][]Head, len(layers))
+func (l *Layers) heads(ctx context.Context, layers []schema.Layer, head headFunc) (heads [][]s3.Head, answers []error) {
+	heads = make([][]s3.Head, len(layers))
 	for i, layer := range layers {
-		heads[i] = make([]Head, layer.Spec.Objects())
+		heads[i] = make([]s3.Head, layer.Spec.Objects())
 	}
 	answers = make([]error, len(layers))
 	eachObject(layers, answers, func(i, n int) (err error) {
 		heads[i][n], err = head(ctx, layers[i].ID, n)
 		if err == nil && heads[i][n].Size != layers[i].Spec.ObjectSize(n) {
-			return ErrMismatch
+			return s3.ErrMismatch
 		}
 		return err
 	})
 	for i, layer := range layers {
 		sum, stored := storedChecksum(layer.Spec, heads[i])
 		if answers[i] == nil && stored && sum != layer.Spec.SHA256 {
-			answers[i] = ErrMismatch
+			answers[i] = s3.ErrMismatch
 		}
 	}
 	return heads, answers
 }
 
-func hasChecksums(heads []Head) bool {
-	return !slices.ContainsFunc(heads, func(h Head) bool { return !h.HasChecksum })
+func hasChecksums(heads []s3.Head) bool {
+	return !slices.ContainsFunc(heads, func(h s3.Head) bool { return !h.HasChecksum })
 }
 
 // storedChecksum returns a layer's checksum, if the store keeps one for each of its objects.
-func storedChecksum(spec schema.Spec, heads []Head) (sum [sha256.Size]byte, stored bool) {
+func storedChecksum(spec schema.Spec, heads []s3.Head) (sum [sha256.Size]byte, stored bool) {
 	sums := make([][sha256.Size]byte, len(heads))
 	for n, head := range heads {
 		if !head.HasChecksum {
@@ -217,7 +218,9 @@ func clearest(errs []error) error {
 }
 
 // isDefinite reports whether an error proves that a layer is not stored as it was declared.
-func isDefinite(err error) bool { return errors.Is(err, ErrMissing) || errors.Is(err, ErrMismatch) }
+func isDefinite(err error) bool {
+	return errors.Is(err, s3.ErrMissing) || errors.Is(err, s3.ErrMismatch)
+}
 
 // judge turns each clear answer into a verdict.
 func judge(layers []schema.Layer, answers []error) (catalog.Verdicts, error) {

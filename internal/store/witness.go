@@ -14,6 +14,7 @@ import (
 	"github.com/tidemark/tidemark/internal/catalog/recovery"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/store/s3"
 )
 
 // A node's address for a bucket can come to lead to a copy at any moment, as through DNS, and perhaps
@@ -249,12 +250,12 @@ func (l *Layers) Witness(ctx context.Context, sought Sought) (found bool, _ erro
 	errs := make([]error, len(sought.Keys))
 	inParallel(len(errs), func(i int) {
 		errs[i] = l.lookFor(ctx, sought.Keys[i])
-		if errors.Is(errs[i], ErrMissing) {
+		if errors.Is(errs[i], s3.ErrMissing) {
 			cancel()
 		}
 	})
 	err := clearest(errs)
-	if errors.Is(err, ErrMissing) {
+	if errors.Is(err, s3.ErrMissing) {
 		return false, nil
 	}
 	return err == nil, err

@@ -10,6 +10,7 @@ import (
 	"github.com/tidemark/tidemark/internal/base/clock"
 	"github.com/tidemark/tidemark/internal/catalog/recovery"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
+	"github.com/tidemark/tidemark/internal/store/s3"
 	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
@@ -61,9 +62,9 @@ func (c *comparingCluster) startRedirectable() (nodes []*comparingNode, addresse
 // hidesLayers denies every layer, but lists them.
 type hidesLayers struct{ *memoryBucket }
 
-func (b hidesLayers) Head(ctx context.Context, key string) (Head, error) {
-	if strings.HasPrefix(key, layersPrefix) {
-		return Head{}, ErrMissing
+func (b hidesLayers) Head(ctx context.Context, key string) (s3.Head, error) {
+	if strings.HasPrefix(key, s3.LayersPrefix) {
+		return s3.Head{}, s3.ErrMissing
 	}
 	return b.memoryBucket.Head(ctx, key)
 }
@@ -71,15 +72,15 @@ func (b hidesLayers) Head(ctx context.Context, key string) (Head, error) {
 // slowReads takes a while to describe an object, and longer to list it.
 type slowReads struct{ *memoryBucket }
 
-func (b slowReads) Head(ctx context.Context, key string) (Head, error) {
-	if strings.HasPrefix(key, layersPrefix) && !clock.Sleep(ctx, 100*time.Millisecond) {
-		return Head{}, ctx.Err()
+func (b slowReads) Head(ctx context.Context, key string) (s3.Head, error) {
+	if strings.HasPrefix(key, s3.LayersPrefix) && !clock.Sleep(ctx, 100*time.Millisecond) {
+		return s3.Head{}, ctx.Err()
 	}
 	return b.memoryBucket.Head(ctx, key)
 }
 
-func (b slowReads) List(ctx context.Context, prefix, after string) ([]Object, bool, error) {
-	if strings.HasPrefix(prefix, layersPrefix) && !clock.Sleep(ctx, 200*time.Millisecond) {
+func (b slowReads) List(ctx context.Context, prefix, after string) ([]s3.Object, bool, error) {
+	if strings.HasPrefix(prefix, s3.LayersPrefix) && !clock.Sleep(ctx, 200*time.Millisecond) {
 		return nil, false, ctx.Err()
 	}
 	return b.memoryBucket.List(ctx, prefix, after)

@@ -13,7 +13,7 @@ import (
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/local/clusterfile"
-	"github.com/tidemark/tidemark/internal/store"
+	"github.com/tidemark/tidemark/internal/store/s3"
 	"github.com/tidemark/tidemark/lab/baselines/plain"
 	"github.com/tidemark/tidemark/lab/bench/worker"
 )
@@ -61,7 +61,7 @@ func (o options) runCluster(ctx context.Context, system string) (summary, error)
 // the same three PostgreSQL servers that the engine gets.
 func (o options) runPlain(ctx context.Context, cluster *local.Cluster) (summary, error) {
 	defer debug.SetGCPercent(debug.SetGCPercent(800)) // its heap is tiny, and would be collected all the time
-	buckets, err := store.OpenAll(cluster.Buckets())
+	buckets, err := s3.OpenAll(cluster.Buckets())
 	if err != nil {
 		return summary{}, err
 	}

@@ -16,7 +16,7 @@ import (
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/local/localtest"
-	"github.com/tidemark/tidemark/internal/store"
+	"github.com/tidemark/tidemark/internal/store/s3"
 	"github.com/tidemark/tidemark/lab/bench/forest"
 	"github.com/tidemark/tidemark/lab/bench/worker"
 )
@@ -101,16 +101,16 @@ func TestACrashIsAViolationAndARunWithoutGarbageIsNotHeld(t *testing.T) {
 
 // A monotone bucket says the same of every object.
 type monotone struct {
-	store.Bucket
+	s3.Bucket
 	answer error
 }
 
 func (m monotone) Verify(context.Context, string, int64, [32]byte) error { return m.answer }
 
 func TestOnlyAMissingObjectIsGone(t *testing.T) {
-	for _, answer := range []error{nil, store.ErrMissing, store.ErrMismatch, context.DeadlineExceeded} {
-		g := chainSet{buckets: []store.Bucket{monotone{answer: answer}}, chains: [][]forest.Layer{{{}}}}
-		if err := g.expectGone(t.Context()); (err == nil) != errors.Is(answer, store.ErrMissing) {
+	for _, answer := range []error{nil, s3.ErrMissing, s3.ErrMismatch, context.DeadlineExceeded} {
+		g := chainSet{buckets: []s3.Bucket{monotone{answer: answer}}, chains: [][]forest.Layer{{{}}}}
+		if err := g.expectGone(t.Context()); (err == nil) != errors.Is(answer, s3.ErrMissing) {
 			t.Errorf("the store said %v, and the check %v", answer, err)
 		}
 	}

@@ -10,7 +10,7 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/ids"
-	"github.com/tidemark/tidemark/internal/store"
+	"github.com/tidemark/tidemark/internal/store/s3"
 	"github.com/tidemark/tidemark/lab/bench/forest"
 	"github.com/tidemark/tidemark/lab/bench/worker"
 	"github.com/tidemark/tidemark/lab/latency"
@@ -130,7 +130,7 @@ func inLanes(n, lanes int, do func(i int) error) error {
 type chainSet struct {
 	client     *client.Client
 	repository ids.Repository
-	buckets    []store.Bucket
+	buckets    []s3.Bucket
 	chains     [][]forest.Layer
 	snapshots  []ids.Snapshot
 }
@@ -144,7 +144,7 @@ func (t *target) publishChains(ctx context.Context, chains, depth int) (*chainSe
 		client: t.client, repository: ids.Repository(topology.Repository),
 		chains: make([][]forest.Layer, chains), snapshots: make([]ids.Snapshot, chains),
 	}
-	g.buckets, err = store.OpenAll(t.stores)
+	g.buckets, err = s3.OpenAll(t.stores)
 	if err != nil {
 		return nil, err
 	}
@@ -176,7 +176,7 @@ func (g *chainSet) look(ctx context.Context, l forest.Layer) error {
 func (g *chainSet) awaitRoot(ctx context.Context, i int) error {
 	ctx, cancel := context.WithTimeout(ctx, reclaimPromise)
 	defer cancel()
-	for !errors.Is(g.look(ctx, g.chains[i][0]), store.ErrMissing) {
+	for !errors.Is(g.look(ctx, g.chains[i][0]), s3.ErrMissing) {
 		if ctx.Err() != nil {
 			return fmt.Errorf("waiting for layer %s to go: %w", g.chains[i][0].ID, ctx.Err())
 		}
@@ -192,7 +192,7 @@ func (g *chainSet) expectGone(ctx context.Context) error {
 		for _, l := range g.chains[i*len(g.chains)/n] {
 			if err := g.look(ctx, l); err == nil {
 				return fmt.Errorf("layer %s has outlived the root of its chain", l.ID)
-			} else if !errors.Is(err, store.ErrMissing) {
+			} else if !errors.Is(err, s3.ErrMissing) {
 				return fmt.Errorf("layer %s is not known to be gone: %w", l.ID, err)
 			}
 		}

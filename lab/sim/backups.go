@@ -18,6 +18,7 @@ import (
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/shard"
 	"github.com/tidemark/tidemark/internal/store"
+	"github.com/tidemark/tidemark/internal/store/s3"
 )
 
 // A backupChecker checks that squashes take nothing from the newest backup. It loads each one as a
@@ -297,7 +298,7 @@ func (a archive) CreateOwn(_ context.Context, name string, data []byte) error {
 	w := a.w
 	w.sleep(w.delay())
 	if a.objects[name] != nil {
-		return store.ErrExists
+		return s3.ErrExists
 	}
 	w.logf("PUT %s lands", name)
 	a.objects[name] = data
@@ -315,16 +316,16 @@ func (a archive) ReadOwn(ctx context.Context, name string) ([]byte, error) {
 		return nil, errStore
 	}
 	if strings.Contains(name, "begun/") && a.w.chance(a.w.faults.ShortListing) {
-		return nil, store.ErrMissing
+		return nil, s3.ErrMissing
 	}
 	return data, err
 }
 
-func (a archive) ListOwn(_ context.Context, prefix string) (listed []store.Object, _ error) {
+func (a archive) ListOwn(_ context.Context, prefix string) (listed []s3.Object, _ error) {
 	w := a.w
 	for _, name := range slices.Sorted(maps.Keys(a.objects)) {
 		if key, isUnder := strings.CutPrefix(name, prefix); isUnder && !w.chance(w.faults.ShortListing) {
-			listed = append(listed, store.Object{Key: key})
+			listed = append(listed, s3.Object{Key: key})
 		}
 	}
 	w.sleep(w.delay())
@@ -342,7 +343,7 @@ type restoreSource struct{ archive }
 
 func (r restoreSource) ReadOwn(_ context.Context, name string) ([]byte, error) {
 	if r.objects[name] == nil {
-		return nil, store.ErrMissing
+		return nil, s3.ErrMissing
 	}
 	return r.objects[name], nil
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/store"
+	"github.com/tidemark/tidemark/internal/store/s3"
 )
 
 var errStore = errors.New("the store answered 503")
@@ -88,14 +89,14 @@ func (b *bucket) put(l *layer, intact bool) {
 func (b *bucket) fails() bool { return b.w.chance(b.w.faults.StoreFails) }
 
 func (b *bucket) Repository() ids.Repository { return "sim" }
-func (b *bucket) PresignPut(l schema.Layer, _ [][32]byte) ([]store.Transfer, error) {
-	return make([]store.Transfer, l.Spec.Objects()), nil
+func (b *bucket) PresignPut(l schema.Layer, _ [][32]byte) ([]s3.Transfer, error) {
+	return make([]s3.Transfer, l.Spec.Objects()), nil
 }
 
-func (b *bucket) RenewAfter() time.Duration { return store.TransferLife / 3 }
+func (b *bucket) RenewAfter() time.Duration { return s3.TransferLife / 3 }
 
-func (b *bucket) PresignGet(l schema.Layer) ([]store.Transfer, error) {
-	return make([]store.Transfer, l.Spec.Objects()), nil
+func (b *bucket) PresignGet(l schema.Layer) ([]s3.Transfer, error) {
+	return make([]s3.Transfer, l.Spec.Objects()), nil
 }
 
 // ClaimHolders may claim a block even when it returns an error.

@@ -8,6 +8,7 @@ import (
 	"os"
 
 	"github.com/tidemark/tidemark/internal/cli"
+	"github.com/tidemark/tidemark/internal/store/localstore"
 	"github.com/tidemark/tidemark/lab/torture/failingsync"
 )
 
@@ -17,5 +18,5 @@ func main() {
 			log.Fatal(err)
 		}
 	}
-	cli.LabMain(benchCommand(), tortureCommand())
+	cli.LabMain(localstore.Main, benchCommand(), tortureCommand())
 }

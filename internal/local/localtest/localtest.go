@@ -49,8 +49,13 @@ func BinaryFor(t testing.TB, args []string) string {
 }
 
 var (
-	buildProduct = sync.OnceValues(func() (string, error) { return build("./cmd/tidemark") })
-	buildLab     = sync.OnceValues(func() (string, error) { return build("./lab/tidemark-lab") })
+	buildProduct = sync.OnceValues(func() (string, error) {
+		if _, err := build("./cmd/tidemark-store"); err != nil {
+			return "", err
+		}
+		return build("./cmd/tidemark")
+	})
+	buildLab = sync.OnceValues(func() (string, error) { return build("./lab/tidemark-lab") })
 )
 
 func mustBuild(t testing.TB, build func() (string, error)) string {

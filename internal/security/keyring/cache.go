@@ -16,7 +16,7 @@ import (
 	"github.com/tidemark/tidemark/internal/base/dirs"
 	"github.com/tidemark/tidemark/internal/base/health"
 	"github.com/tidemark/tidemark/internal/ids"
-	"github.com/tidemark/tidemark/internal/store"
+	"github.com/tidemark/tidemark/internal/store/s3"
 )
 
 const (
@@ -27,10 +27,10 @@ const (
 // Bucket is the part of store.Layers that keeps the keyring.
 type Bucket interface {
 	Repository() ids.Repository
-	// ReadKeyring returns the object and its version, or fails with store.ErrMissing.
+	// ReadKeyring returns the object and its version, or fails with s3.ErrMissing.
 	ReadKeyring(ctx context.Context) (data []byte, version string, err error)
 	// WriteKeyring replaces that version. With no version, it creates the object
-	// or fails with store.ErrExists.
+	// or fails with s3.ErrExists.
 	WriteKeyring(ctx context.Context, data []byte, version string) error
 	// CheckNew fails unless the repository has never been used, and can be written to.
 	CheckNew(ctx context.Context) error
@@ -125,7 +125,7 @@ func Fatal(err error) bool {
 // has on its disk and cannot open, since that copy is about to be overwritten.
 func (c *Cache) fetch(ctx context.Context, masters []Key, cached []string) error {
 	stored, _, err := read(ctx, c.Bucket)
-	if errors.Is(err, store.ErrMissing) && len(cached) == 0 {
+	if errors.Is(err, s3.ErrMissing) && len(cached) == 0 {
 		if err := c.createFirst(ctx, masters[len(masters)-1]); err != nil {
 			return err
 		}
@@ -153,7 +153,7 @@ func (c *Cache) createFirst(ctx context.Context, master Key) error {
 		return fmt.Errorf("the bucket has no keyring, and no new one may be made: %w", err)
 	}
 	err := c.Bucket.WriteKeyring(ctx, encode(c.Bucket.Repository(), []Key{newKey()}, master), "")
-	if errors.Is(err, store.ErrExists) {
+	if errors.Is(err, s3.ErrExists) {
 		return nil
 	}
 	return err
@@ -221,7 +221,7 @@ func (c *Cache) compare(ctx context.Context) error {
 	mine := c.ring.all()
 	number := c.ring.readsBegun.Add(1)
 	stored, version, err := read(ctx, c.Bucket)
-	if errors.Is(err, store.ErrMissing) {
+	if errors.Is(err, s3.ErrMissing) {
 		c.forgetLostMaster()
 		return c.putBack(ctx, "")
 	}

@@ -14,7 +14,7 @@ import (
 	"testing"
 
 	"github.com/tidemark/tidemark/internal/ids"
-	"github.com/tidemark/tidemark/internal/store"
+	"github.com/tidemark/tidemark/internal/store/s3"
 )
 
 var errDown = errors.New("the bucket is down")
@@ -40,9 +40,9 @@ func (b *fakeBucket) ReadKeyring(context.Context) ([]byte, string, error) {
 		return nil, "", errDown
 	case b.false404s > 0:
 		b.false404s--
-		return nil, "", store.ErrMissing
+		return nil, "", s3.ErrMissing
 	case b.data == nil:
-		return nil, "", store.ErrMissing
+		return nil, "", s3.ErrMissing
 	}
 	return b.data, fmt.Sprint(b.writes), nil
 }
@@ -54,7 +54,7 @@ func (b *fakeBucket) WriteKeyring(_ context.Context, data []byte, version string
 	case b.down:
 		return errDown
 	case version == "" && b.data != nil:
-		return store.ErrExists
+		return s3.ErrExists
 	case version != "" && version != fmt.Sprint(b.writes):
 		return errors.New("the object has another version")
 	}
@@ -169,7 +169,7 @@ func TestAFalse404MakesNoSecondKey(t *testing.T) {
 	wantSameKeys(t, start(t, late), first)
 
 	bucket.false404s = 1
-	wantError(t, first.refresh(t.Context()), store.ErrExists)
+	wantError(t, first.refresh(t.Context()), s3.ErrExists)
 	if bucket.writes != 1 {
 		t.Fatalf("the keyring was written %d times", bucket.writes)
 	}

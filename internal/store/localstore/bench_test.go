@@ -19,7 +19,7 @@ import (
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/local/localtest"
-	"github.com/tidemark/tidemark/internal/store"
+	"github.com/tidemark/tidemark/internal/store/s3"
 )
 
 // BenchmarkLifeOfAnObject reports the rate of each kind of request, and the
@@ -30,7 +30,7 @@ import (
 func BenchmarkLifeOfAnObject(b *testing.B) {
 	const objects, batch = 20_000, 100
 	cluster := localtest.Start(b, local.Options{StoresOnly: true})
-	bucket, err := store.NewS3(cluster.Buckets()[0])
+	bucket, err := s3.New(cluster.Buckets()[0])
 	if err != nil {
 		b.Fatal(err)
 	}
@@ -93,12 +93,12 @@ func cpuTime(b *testing.B, p *local.Process) time.Duration {
 
 var client = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 256}}
 
-func upload(bucket store.Bucket, key string, data []byte) error {
+func upload(bucket s3.Bucket, key string, data []byte) error {
 	put, err := bucket.PresignPut(key, int64(len(data)), sha256.Sum256(data), time.Hour)
 	return errors.Join(err, send(http.MethodPut, put, data))
 }
 
-func send(method string, t store.Transfer, body []byte) error {
+func send(method string, t s3.Transfer, body []byte) error {
 	req, err := http.NewRequest(method, t.URL, bytes.NewReader(body))
 	if err != nil {
 		return err

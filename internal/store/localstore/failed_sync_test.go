@@ -14,7 +14,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/local/localtest"
-	"github.com/tidemark/tidemark/internal/store"
+	"github.com/tidemark/tidemark/internal/store/s3"
 	"github.com/tidemark/tidemark/lab/loopdisk"
 )
 
@@ -71,14 +71,14 @@ func behindFailingDevice(t *testing.T, image string) (*failingDevice, string) {
 }
 
 // startOnImage starts a store whose data is on an image.
-func startOnImage(t *testing.T, image string) (*local.Process, store.Bucket) {
+func startOnImage(t *testing.T, image string) (*local.Process, s3.Bucket) {
 	dir := t.TempDir()
 	mustSucceed(t, localtest.Start(t, local.Options{Dir: dir, StoresOnly: true}).Close())
 	data := filepath.Join(dir, "store1")
 	loopdisk.Mount(t, image, data)
 	t.Cleanup(func() { _ = syscall.Unmount(data, syscall.MNT_DETACH) })
 	cluster := localtest.Start(t, local.Options{Dir: dir, StoresOnly: true})
-	bucket, err := store.NewS3(cluster.Buckets()[0])
+	bucket, err := s3.New(cluster.Buckets()[0])
 	mustSucceed(t, err)
 	return cluster.Stores()[0], bucket
 }
@@ -104,7 +104,7 @@ func TestAnObjectOutlastsAFailedSyncAndAPowerCut(t *testing.T) {
 	mustSucceed(t, errors.Join(process.Start(), process.Ready(t.Context())))
 
 	// The host repeats its upload, and the node checks the object before it seals the layer.
-	if err := bucket.Create(t.Context(), key, unwritableLayer); !errors.Is(err, store.ErrExists) {
+	if err := bucket.Create(t.Context(), key, unwritableLayer); !errors.Is(err, s3.ErrExists) {
 		mustSucceed(t, err)
 	}
 	mustSucceed(t, bucket.Verify(t.Context(), key, int64(len(unwritableLayer)), sum))
@@ -114,7 +114,7 @@ func TestAnObjectOutlastsAFailedSyncAndAPowerCut(t *testing.T) {
 	loopdisk.Repair(t, afterTheCut)
 	_, bucket = startOnImage(t, afterTheCut)
 	err = bucket.Verify(t.Context(), key, int64(len(unwritableLayer)), sum)
-	if errors.Is(err, store.ErrMissing) || errors.Is(err, store.ErrMismatch) {
+	if errors.Is(err, s3.ErrMissing) || errors.Is(err, s3.ErrMismatch) {
 		t.Fatal("the store vouched for an object, and after a power cut it says: ", err)
 	}
 	mustSucceed(t, err)

@@ -13,7 +13,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/local/localtest"
-	"github.com/tidemark/tidemark/internal/store"
+	"github.com/tidemark/tidemark/internal/store/s3"
 )
 
 // Uploads that never finish take what those behind a stalled disk do: a socket
@@ -31,7 +31,7 @@ func TestMoreUploadsThanFileDescriptors(t *testing.T) {
 	}
 	defer cluster.Close()
 	p := cluster.Stores()[0]
-	bucket, err := store.NewS3(cluster.Buckets()[0])
+	bucket, err := s3.New(cluster.Buckets()[0])
 	if err != nil {
 		t.Fatal(err)
 	}

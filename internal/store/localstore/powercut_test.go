@@ -18,7 +18,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/local/localtest"
-	"github.com/tidemark/tidemark/internal/store"
+	"github.com/tidemark/tidemark/internal/store/s3"
 	"github.com/tidemark/tidemark/lab/loopdisk"
 )
 
@@ -82,7 +82,7 @@ func restart(t *testing.T, p *local.Process) {
 }
 
 // cut starts a store on a repaired copy of an image.
-func cut(t *testing.T, image string) (string, *local.Cluster, store.Bucket) {
+func cut(t *testing.T, image string) (string, *local.Cluster, s3.Bucket) {
 	image = loopdisk.Copy(t, image)
 	loopdisk.Repair(t, image)
 	cluster, bucket := startOn(t, image)
@@ -90,7 +90,7 @@ func cut(t *testing.T, image string) (string, *local.Cluster, store.Bucket) {
 }
 
 // startOn starts a store whose data, and nothing else, is on a disk image.
-func startOn(t *testing.T, image string) (*local.Cluster, store.Bucket) {
+func startOn(t *testing.T, image string) (*local.Cluster, s3.Bucket) {
 	dir := t.TempDir()
 	// A new cluster refuses a store that has files, so the cluster is made first, and resumed on the image.
 	if err := localtest.Start(t, local.Options{Dir: dir, StoresOnly: true}).Close(); err != nil {
@@ -104,7 +104,7 @@ func startOn(t *testing.T, image string) (*local.Cluster, store.Bucket) {
 		}
 	})
 	cluster := localtest.Start(t, local.Options{Dir: dir, StoresOnly: true})
-	bucket, err := store.NewS3(cluster.Buckets()[0])
+	bucket, err := s3.New(cluster.Buckets()[0])
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -113,7 +113,7 @@ func startOn(t *testing.T, image string) (*local.Cluster, store.Bucket) {
 
 // A workload writes numbered objects and records which the store vouched for.
 type workload struct {
-	bucket           store.Bucket
+	bucket           s3.Bucket
 	length, pause    time.Duration // of a run, and between a writer's objects
 	next             atomic.Int64
 	vouched, deleted sync.Map
@@ -167,7 +167,7 @@ func (w *workload) ask(t *testing.T, i int64) {
 	key, data := numbered(i)
 	if i%2 == 0 && w.bucket.Verify(t.Context(), key, int64(len(data)), sha256.Sum256(data)) == nil {
 		w.vouched.Store(i, "a HEAD")
-	} else if i%2 == 1 && errors.Is(w.bucket.Create(t.Context(), key, data), store.ErrExists) {
+	} else if i%2 == 1 && errors.Is(w.bucket.Create(t.Context(), key, data), s3.ErrExists) {
 		w.vouched.Store(i, "a 412")
 	}
 }
@@ -189,7 +189,7 @@ func (w *workload) check(t *testing.T) {
 			t.Errorf("%s is back", key)
 		} else if err == nil && string(got) == string(want) {
 			kept[by]++
-		} else if vouched || !errors.Is(err, store.ErrMissing) {
+		} else if vouched || !errors.Is(err, s3.ErrMissing) {
 			wrong++
 			if wrong <= 3 {
 				t.Errorf("%s, vouched for by %v, is lost or torn: %v", key, by, err)

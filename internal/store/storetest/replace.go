@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"sync"
 
-	"github.com/tidemark/tidemark/internal/store"
+	"github.com/tidemark/tidemark/internal/store/s3"
 )
 
 func (t trial) version(key string) string {
@@ -17,7 +17,7 @@ func (t trial) version(key string) string {
 func (t trial) replace() {
 	key := t.prefix + "key"
 	_, _, err := t.Read(t.ctx, key)
-	t.want("read before the create", err, store.ErrMissing)
+	t.want("read before the create", err, s3.ErrMissing)
 	t.want("create", t.Create(t.ctx, key, []byte("first")), nil)
 	first := t.version(key)
 	told, err := t.Replace(t.ctx, key, []byte("second"), first)

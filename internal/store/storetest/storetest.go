@@ -21,12 +21,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tidemark/tidemark/internal/store"
+	"github.com/tidemark/tidemark/internal/store/s3"
 )
 
-// Run checks all that store.Bucket promises. The bucket need not be empty, and
+// Run checks all that s3.Bucket promises. The bucket need not be empty, and
 // Run removes what it has written.
-func Run(t *testing.T, b store.Bucket) {
+func Run(t *testing.T, b s3.Bucket) {
 	for name, check := range map[string]func(trial){
 		"Create":              trial.create,
 		"CreateRace":          trial.createRace,
@@ -55,7 +55,7 @@ func Run(t *testing.T, b store.Bucket) {
 // A trial is one check, with keys of its own.
 type trial struct {
 	*testing.T
-	store.Bucket
+	s3.Bucket
 	ctx    context.Context
 	prefix string
 }
@@ -93,15 +93,15 @@ func (t trial) wantBytes(key string, want []byte) {
 func (t trial) wantMissing(key string) {
 	t.Helper()
 	_, err := t.Open(t.ctx, key)
-	t.want("open", err, store.ErrMissing)
-	t.want("verify", t.Verify(t.ctx, key, 0, sha256.Sum256(nil)), store.ErrMissing)
+	t.want("open", err, s3.ErrMissing)
+	t.want("verify", t.Verify(t.ctx, key, 0, sha256.Sum256(nil)), s3.ErrMissing)
 }
 
 func (t trial) create() {
 	key := t.prefix + "a/b"
 	t.wantMissing(key)
 	t.want("create", t.Create(t.ctx, key, []byte("first")), nil)
-	t.want("create again", t.Create(t.ctx, key, []byte("second")), store.ErrExists)
+	t.want("create again", t.Create(t.ctx, key, []byte("second")), s3.ErrExists)
 	t.wantBytes(key, []byte("first"))
 	t.wantMissing(t.prefix + "a")
 	t.wantMissing(key + "/c")
@@ -131,14 +131,14 @@ func (t trial) verify() {
 	key := t.prefix + "key"
 	data := []byte("bytes")
 	t.want("create", t.Create(t.ctx, key, data), nil)
-	t.want("a wrong size", t.Verify(t.ctx, key, 6, sha256.Sum256(data)), store.ErrMismatch)
-	t.want("a wrong checksum", t.Verify(t.ctx, key, 5, sha256.Sum256([]byte("other"))), store.ErrMismatch)
+	t.want("a wrong size", t.Verify(t.ctx, key, 6, sha256.Sum256(data)), s3.ErrMismatch)
+	t.want("a wrong checksum", t.Verify(t.ctx, key, 5, sha256.Sum256([]byte("other"))), s3.ErrMismatch)
 }
 
 func (t trial) openFrom() {
 	key := t.prefix + "key"
 	_, _, err := t.OpenFrom(t.ctx, key, 2)
-	t.want("open too early", err, store.ErrMissing)
+	t.want("open too early", err, s3.ErrMissing)
 	t.want("create", t.Create(t.ctx, key, []byte("bytes")), nil)
 	head, err := t.Head(t.ctx, key)
 	t.want("head", err, nil)
@@ -170,10 +170,10 @@ func (t trial) delete() {
 	t.wantBytes(kept, []byte("k"))
 }
 
-func (t trial) listAll(prefix, after string) (all []store.Object, pages int) {
+func (t trial) listAll(prefix, after string) (all []s3.Object, pages int) {
 	t.Helper()
 	for more := true; more; pages++ {
-		var page []store.Object
+		var page []s3.Object
 		var err error
 		page, more, err = t.List(t.ctx, prefix, after)
 		t.want("list", err, nil)
@@ -189,12 +189,12 @@ func (t trial) listAll(prefix, after string) (all []store.Object, pages int) {
 }
 
 func (t trial) list() {
-	var want []store.Object
+	var want []s3.Object
 	var keys []string
 	var puts errgroup.Group
 	puts.SetLimit(64)
 	for i := range 1100 {
-		o := store.Object{Key: fmt.Sprintf("%sin/%d/%04d", t.prefix, i/400, i), Size: int64(i % 7)}
+		o := s3.Object{Key: fmt.Sprintf("%sin/%d/%04d", t.prefix, i/400, i), Size: int64(i % 7)}
 		want = append(want, o)
 		keys = append(keys, o.Key)
 		puts.Go(func() error { return t.Create(t.ctx, o.Key, make([]byte, o.Size)) })
@@ -232,7 +232,7 @@ func (t trial) churn() {
 					return err
 				}
 				t.undate(page)
-				if !slices.Contains(page, store.Object{Key: key}) || !slices.Contains(page, store.Object{Key: anchor}) {
+				if !slices.Contains(page, s3.Object{Key: key}) || !slices.Contains(page, s3.Object{Key: anchor}) {
 					return fmt.Errorf("%v lacks %s or the anchor", page, key)
 				}
 			}
@@ -243,7 +243,7 @@ func (t trial) churn() {
 }
 
 // send makes a presigned request, and returns the reply's status and body.
-func (t trial) send(method string, transfer store.Transfer, body []byte) (int, []byte) {
+func (t trial) send(method string, transfer s3.Transfer, body []byte) (int, []byte) {
 	t.Helper()
 	req, err := http.NewRequestWithContext(t.ctx, method, transfer.URL, bytes.NewReader(body))
 	t.want("request", err, nil)
@@ -258,7 +258,7 @@ func (t trial) send(method string, transfer store.Transfer, body []byte) (int, [
 	return resp.StatusCode, reply
 }
 
-func (t trial) presignPut(key string, data []byte, valid time.Duration) store.Transfer {
+func (t trial) presignPut(key string, data []byte, valid time.Duration) s3.Transfer {
 	t.Helper()
 	put, err := t.PresignPut(key, int64(len(data)), sha256.Sum256(data), valid)
 	t.want("presign", err, nil)
@@ -303,7 +303,7 @@ func (t trial) boundPut() {
 	data := []byte("declared")
 	other := []byte("imposter")
 	put := t.presignPut(key, data, time.Hour)
-	refused := func(what string, transfer store.Transfer, body []byte) {
+	refused := func(what string, transfer s3.Transfer, body []byte) {
 		t.Helper()
 		if status, reply := t.send(http.MethodPut, transfer, body); status/100 != 4 {
 			t.Fatalf("PUT with %s: got %d %s, want a refusal", what, status, reply)
@@ -312,7 +312,7 @@ func (t trial) boundPut() {
 	}
 	refused("too few bytes", put, data[:7])
 	refused("too many bytes", put, append(other, 0))
-	refused("another key", store.Transfer{URL: strings.Replace(put.URL, "/key", "/kez", 1), Headers: put.Headers}, data)
+	refused("another key", s3.Transfer{URL: strings.Replace(put.URL, "/key", "/kez", 1), Headers: put.Headers}, data)
 
 	wrongSize, err := t.PresignPut(key, int64(len(data))+1, sha256.Sum256(data), time.Hour)
 	t.want("presign", err, nil)
@@ -320,7 +320,7 @@ func (t trial) boundPut() {
 
 	sum := sha256.Sum256(other)
 	for name := range put.Headers {
-		changed := store.Transfer{URL: put.URL, Headers: maps.Clone(put.Headers)}
+		changed := s3.Transfer{URL: put.URL, Headers: maps.Clone(put.Headers)}
 		if strings.EqualFold(name, "X-Amz-Checksum-Sha256") {
 			changed.Headers[name] = base64.StdEncoding.EncodeToString(sum[:])
 			refused("other bytes and their checksum", changed, other)
@@ -358,7 +358,7 @@ func (t trial) cancelled() {
 
 // WantUndecided checks that every call fails, and that none claims to know
 // anything. It is for a bucket that cannot be reached.
-func WantUndecided(ctx context.Context, t *testing.T, b store.Bucket) {
+func WantUndecided(ctx context.Context, t *testing.T, b s3.Bucket) {
 	t.Helper()
 	const key = "storetest/undecided"
 	errs := map[string]error{
@@ -373,14 +373,14 @@ func WantUndecided(ctx context.Context, t *testing.T, b store.Bucket) {
 	_, errs["Head"] = b.Head(ctx, key)
 	_, _, errs["OpenFrom"] = b.OpenFrom(ctx, key, 1)
 	for call, err := range errs {
-		if err == nil || errors.Is(err, store.ErrMissing) || errors.Is(err, store.ErrExists) || errors.Is(err, store.ErrMismatch) {
+		if err == nil || errors.Is(err, s3.ErrMissing) || errors.Is(err, s3.ErrExists) || errors.Is(err, s3.ErrMismatch) {
 			t.Errorf("%s: got %v, want an error that decides nothing", call, err)
 		}
 	}
 }
 
 // undate checks that the objects of a listing are new, and clears their times.
-func (t trial) undate(page []store.Object) {
+func (t trial) undate(page []s3.Object) {
 	for i, o := range page {
 		if age := time.Since(time.UnixMilli(o.Written)); age.Abs() > time.Hour {
 			t.Errorf("%s is listed as written %v ago", o.Key, age)

@@ -19,7 +19,7 @@ import (
 	"github.com/tidemark/tidemark/internal/engine/memory"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/shard"
-	"github.com/tidemark/tidemark/internal/store"
+	"github.com/tidemark/tidemark/internal/store/s3"
 )
 
 const window = time.Hour
@@ -105,7 +105,7 @@ type fullStore struct{ shard.Store }
 
 func (fullStore) Repository() ids.Repository { return "repository" }
 
-func (fullStore) PresignGet(schema.Layer) ([]store.Transfer, error) { return nil, nil }
+func (fullStore) PresignGet(schema.Layer) ([]s3.Transfer, error) { return nil, nil }
 
 func (s fullStore) ReadTails(ctx context.Context, layers []schema.Layer) (catalog.Verdicts, error) {
 	return s.Verify(ctx, layers)

@@ -9,7 +9,7 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/catalog/expiry"
 	"github.com/tidemark/tidemark/internal/catalog/tenants"
-	"github.com/tidemark/tidemark/internal/store"
+	"github.com/tidemark/tidemark/internal/store/s3"
 )
 
 func TestClocksNeedASecondWitness(t *testing.T) {
@@ -152,7 +152,7 @@ func TestARuleWithMoreSurvivorsThanMemory(t *testing.T) {
 }
 
 func TestAnAbandonedUploadCountsForAsLongAsItsURLWorks(t *testing.T) {
-	if tenants.LingerFor < store.TransferLife {
-		t.Fatalf("it counts for %v, and its URL works for %v", tenants.LingerFor, store.TransferLife)
+	if tenants.LingerFor < s3.TransferLife {
+		t.Fatalf("it counts for %v, and its URL works for %v", tenants.LingerFor, s3.TransferLife)
 	}
 }

@@ -13,7 +13,7 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/ids"
-	"github.com/tidemark/tidemark/internal/store"
+	"github.com/tidemark/tidemark/internal/store/s3"
 )
 
 const transferLife = time.Hour
@@ -42,7 +42,7 @@ func (l *layer) reply(state api.LayerState) *api.Layer {
 	}
 }
 
-func transfer(t store.Transfer, err error) (*api.Transfer, error) {
+func transfer(t s3.Transfer, err error) (*api.Transfer, error) {
 	return &api.Transfer{Url: t.URL, Headers: t.Headers}, err
 }
 

@@ -22,7 +22,7 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/ids"
-	"github.com/tidemark/tidemark/internal/store"
+	"github.com/tidemark/tidemark/internal/store/s3"
 	"github.com/tidemark/tidemark/internal/transport/mux"
 )
 
@@ -42,11 +42,11 @@ type Server struct {
 
 	url     string
 	db      *pgxpool.Pool
-	buckets []store.Bucket
+	buckets []s3.Bucket
 }
 
 // Create makes the tables in an empty database. The server is to be reached at url.
-func Create(ctx context.Context, url, database string, connections int, buckets []store.Bucket) (*Server, error) {
+func Create(ctx context.Context, url, database string, connections int, buckets []s3.Bucket) (*Server, error) {
 	settings, err := pgxpool.ParseConfig(database)
 	if err != nil {
 		return nil, errors.New("the database's URL is malformed")
@@ -75,7 +75,7 @@ func Create(ctx context.Context, url, database string, connections int, buckets 
 	return s, nil
 }
 
-func (s *Server) bucket(serial uint64) store.Bucket {
+func (s *Server) bucket(serial uint64) s3.Bucket {
 	return s.buckets[ids.Layer{Serial: serial}.Bucket(len(s.buckets))]
 }
 

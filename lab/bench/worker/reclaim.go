@@ -6,7 +6,7 @@ import (
 	"math"
 	"time"
 
-	"github.com/tidemark/tidemark/internal/store"
+	"github.com/tidemark/tidemark/internal/store/s3"
 	"github.com/tidemark/tidemark/lab/bench/forest"
 	"github.com/tidemark/tidemark/lab/bench/score"
 )
@@ -47,7 +47,7 @@ func (w *worker) look(o *object) error {
 // expectPresent checks that an object exists while it is still published. Without this, looking for
 // the wrong key would be mistaken for instant reclamation.
 func (w *worker) expectPresent(o *object) {
-	if err := w.look(o); errors.Is(err, store.ErrMissing) || errors.Is(err, store.ErrMismatch) {
+	if err := w.look(o); errors.Is(err, s3.ErrMissing) || errors.Is(err, s3.ErrMismatch) {
 		w.violation("published object "+o.key, err)
 	}
 }
@@ -71,7 +71,7 @@ func (w *worker) follow(o *object, dropped time.Time) {
 			return
 		case <-time.After(min(max(firstLook, time.Since(dropped)/4), longestLook)):
 		}
-		gone := errors.Is(w.look(o), store.ErrMissing)
+		gone := errors.Is(w.look(o), s3.ErrMissing)
 		waited := time.Since(dropped)
 		w.mu.Lock()
 		giveUp := w.ending && waited > w.Workload.GiveUpAfter

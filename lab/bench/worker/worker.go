@@ -18,7 +18,7 @@ import (
 
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/config"
-	"github.com/tidemark/tidemark/internal/store"
+	"github.com/tidemark/tidemark/internal/store/s3"
 	"github.com/tidemark/tidemark/lab/bench/forest"
 	"github.com/tidemark/tidemark/lab/bench/score"
 )
@@ -76,7 +76,7 @@ type worker struct {
 	ctx       context.Context // ends with the run
 	clients   []*client.Client
 	scheduler *scheduler // nil without grants
-	buckets   []store.Bucket
+	buckets   []s3.Bucket
 	hosts     []*client.Host
 	snapshots *population
 	log       log
@@ -141,7 +141,7 @@ func Main(ctx context.Context, in io.Reader, out io.Writer) error {
 }
 
 func (w *worker) connect() (err error) {
-	w.buckets, err = store.OpenAll(w.Stores)
+	w.buckets, err = s3.OpenAll(w.Stores)
 	if err != nil {
 		return err
 	}

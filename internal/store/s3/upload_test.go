@@ -1,4 +1,4 @@
-package store
+package s3
 
 import (
 	"strings"
@@ -11,7 +11,7 @@ import (
 // TestCeph shows what these headers prevent.
 func TestAnUploadFixesTheHeadersOfACopy(t *testing.T) {
 	for where, wanted := range map[string]bool{"http://ceph:7480": true, "https://s3.eu-west-1.amazonaws.com": false} {
-		bucket, err := NewS3(config.Store{URL: where, Bucket: "bucket", Region: "eu-west-1", AccessKey: "a", SecretKey: "secret"})
+		bucket, err := New(config.Store{URL: where, Bucket: "bucket", Region: "eu-west-1", AccessKey: "a", SecretKey: "secret"})
 		if err != nil {
 			t.Fatal(err)
 		}

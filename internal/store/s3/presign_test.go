@@ -1,4 +1,4 @@
-package store
+package s3
 
 import (
 	"net/http"
@@ -14,11 +14,11 @@ import (
 func TestPresignedURLsAreThoseOfMinio(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		for _, where := range []string{"http://127.0.0.1:7400", "http://store:80", "https://[::1]:443", "https://s3.eu-west-1.amazonaws.com"} {
-			bucket, err := NewS3(config.Store{URL: where, Bucket: "bucket", Region: "eu-west-1", AccessKey: "a+b/c", SecretKey: "secret"})
+			bucket, err := New(config.Store{URL: where, Bucket: "bucket", Region: "eu-west-1", AccessKey: "a+b/c", SecretKey: "secret"})
 			if err != nil {
 				t.Fatal(err)
 			}
-			s := bucket.(*s3)
+			s := bucket.(*Client)
 			for _, c := range []struct {
 				method, key string
 				query       url.Values
@@ -46,7 +46,7 @@ func TestPresignedURLsAreThoseOfMinio(t *testing.T) {
 }
 
 func BenchmarkPresignPut(b *testing.B) {
-	bucket, err := NewS3(config.Store{URL: "http://127.0.0.1:7400", Bucket: "bucket", AccessKey: "a", SecretKey: "s"})
+	bucket, err := New(config.Store{URL: "http://127.0.0.1:7400", Bucket: "bucket", AccessKey: "a", SecretKey: "s"})
 	for b.Loop() && err == nil {
 		_, err = bucket.PresignPut("layers/0123456789abcdef/0/a/0-0000000000001", 8192, [32]byte{}, time.Hour)
 	}
@@ -57,12 +57,12 @@ func BenchmarkPresignPut(b *testing.B) {
 
 func TestAWrongClockSignsByTheStores(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		bucket, err := NewS3(config.Store{URL: "http://store", Bucket: "bucket", AccessKey: "a", SecretKey: "secret"})
+		bucket, err := New(config.Store{URL: "http://store", Bucket: "bucket", AccessKey: "a", SecretKey: "secret"})
 		if err != nil {
 			t.Fatal(err)
 		}
 		for offset, correction := range map[time.Duration]time.Duration{time.Minute: 0, 2 * time.Hour: -2 * time.Hour, -2 * time.Hour: 2 * time.Hour} {
-			bucket.(*s3).transport.last.Store(&clockReading{date: time.Now().Add(-offset).Round(0), at: time.Now()})
+			bucket.(*Client).transport.last.Store(&clockReading{date: time.Now().Add(-offset).Round(0), at: time.Now()})
 			get, err := bucket.PresignGet("key", time.Hour)
 			want := "X-Amz-Date=" + time.Now().Add(correction).UTC().Format("20060102T150405Z")
 			if err != nil || !strings.Contains(get.URL, want) {

@@ -1,4 +1,4 @@
-package store
+package s3
 
 import (
 	"net/http"
@@ -24,7 +24,7 @@ func TestASlowReplyDoesNotSetTheStoresTimeBack(t *testing.T) {
 		}
 	}))
 	defer server.Close()
-	s := &s3{transport: &datedTransport{Transport: &http.Transport{}}}
+	s := &Client{transport: &datedTransport{Transport: &http.Transport{}}}
 	defer s.transport.CloseIdleConnections()
 	offsetAfter := func(query string) time.Duration {
 		resp, err := (&http.Client{Transport: s.transport}).Get(server.URL + query)

@@ -1,4 +1,4 @@
-package store
+package s3
 
 import (
 	"context"
@@ -15,18 +15,18 @@ import (
 )
 
 // answering returns a bucket whose requests all reach a handler, whatever their host.
-func answering(t *testing.T, c config.Store, handler http.HandlerFunc) *s3 {
+func answering(t *testing.T, c config.Store, handler http.HandlerFunc) *Client {
 	server := httptest.NewServer(handler)
 	t.Cleanup(server.Close)
 	c.URL = "http://store.test"
 	c.Bucket = "bucket"
 	c.AccessKey = "a"
 	c.SecretKey = "s"
-	bucket, err := NewS3(c)
+	bucket, err := New(c)
 	if err != nil {
 		t.Fatal(err)
 	}
-	s := bucket.(*s3)
+	s := bucket.(*Client)
 	s.transport.Proxy = nil
 	s.transport.DialContext = func(context.Context, string, string) (net.Conn, error) {
 		return net.Dial("tcp", server.Listener.Addr().String())
@@ -58,7 +58,7 @@ func TestAddressingAndPrefix(t *testing.T) {
 
 func TestRegion(t *testing.T) {
 	c := config.Store{URL: "https://s3.eu-west-1.amazonaws.com", Bucket: "bucket", AccessKey: "a", SecretKey: "s"}
-	bucket, err := NewS3(c)
+	bucket, err := New(c)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -66,7 +66,7 @@ func TestRegion(t *testing.T) {
 		t.Errorf("the URL's region is not used for both host and signature: %s", get.URL)
 	}
 	c.Region = "us-east-1"
-	if _, err := NewS3(c); !errors.Is(err, ErrRegion) {
+	if _, err := New(c); !errors.Is(err, ErrRegion) {
 		t.Errorf("a region that is not the URL's: %v", err)
 	}
 	redirected := answering(t, config.Store{}, func(w http.ResponseWriter, _ *http.Request) {
@@ -79,7 +79,7 @@ func TestRegion(t *testing.T) {
 }
 
 func TestGoogleIsRefused(t *testing.T) {
-	if _, err := NewS3(config.Store{URL: "https://storage.googleapis.com", Bucket: "bucket"}); !errors.Is(err, ErrUnfit) {
+	if _, err := New(config.Store{URL: "https://storage.googleapis.com", Bucket: "bucket"}); !errors.Is(err, ErrUnfit) {
 		t.Errorf("got %v", err)
 	}
 }

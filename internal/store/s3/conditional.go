@@ -1,4 +1,4 @@
-package store
+package s3
 
 import (
 	"bytes"
@@ -26,10 +26,10 @@ const (
 	etagBare
 )
 
-// errStale means that the store answered a Replace with 412.
-var errStale = errors.New("the object has another version")
+// ErrStale means that the store answered a Replace with 412.
+var ErrStale = errors.New("the object has another version")
 
-func (s *s3) Read(ctx context.Context, key string) ([]byte, string, error) {
+func (s *Client) Read(ctx context.Context, key string) ([]byte, string, error) {
 	body, _, header, err := s.core.GetObject(ctx, s.bucket, s.prefix+key, minio.GetObjectOptions{})
 	if code(err) == minio.NoSuchKey {
 		err = s.confirmMissing(ctx)
@@ -50,7 +50,7 @@ func (s *s3) Read(ctx context.Context, key string) ([]byte, string, error) {
 
 // Replace tries both forms of the ETag until the store has accepted one, and
 // from then on only that one.
-func (s *s3) Replace(ctx context.Context, key string, data []byte, version string) (string, error) {
+func (s *Client) Replace(ctx context.Context, key string, data []byte, version string) (string, error) {
 	if version == "" {
 		// A store would take an empty If-Match for no condition at all.
 		return "", s.failed("replace", key, errors.New("the store gave the object no ETag"))
@@ -72,11 +72,11 @@ func (s *s3) Replace(ctx context.Context, key string, data []byte, version strin
 			return newVersion, s.failed("replace", key, err)
 		}
 	}
-	return "", s.failed("replace", key, errStale)
+	return "", s.failed("replace", key, ErrStale)
 }
 
 // put sends a PUT without the S3 client library, because that puts quotes around every ETag.
-func (s *s3) put(ctx context.Context, key string, data []byte, headers map[string]string) (version string, _ error) {
+func (s *Client) put(ctx context.Context, key string, data []byte, headers map[string]string) (version string, _ error) {
 	sum := md5.Sum(data) // the one checksum that every store checks
 	headers["Content-Md5"] = base64.StdEncoding.EncodeToString(sum[:])
 	t, err := s.presign(http.MethodPut, key, nil, headers, TransferLife)

@@ -1,5 +1,5 @@
-// Package store talks to S3-compatible buckets.
-package store
+// Package s3 talks to S3-compatible buckets.
+package s3
 
 import (
 	"context"
@@ -29,9 +29,15 @@ var (
 
 // All of a repository's keys begin with one of these, after the store's own prefix.
 const (
-	layersPrefix = "layers/"
-	ownPrefix    = "tidemark/"
+	LayersPrefix = "layers/"
+	OwnPrefix    = "tidemark/"
 )
+
+// TransferLife is how long a presigned URL works, unless the session that signed it ends sooner.
+const TransferLife = time.Hour
+
+// ClockLimit is how wrong a clock may be. Stores refuse a signature whose time is off by 15 minutes.
+const ClockLimit = 14 * time.Minute
 
 // An Object is an entry of a listing.
 type Object struct {

@@ -1,6 +1,7 @@
-package store
+package s3
 
 import (
+	"context"
 	"net/http"
 	"time"
 
@@ -12,7 +13,7 @@ type signingDateKey struct{}
 
 // A backdatingTransport signs a request again if its context has a date for that. The S3 client
 // can sign only with the present time.
-type backdatingTransport struct{ bucket *s3 }
+type backdatingTransport struct{ bucket *Client }
 
 func (t backdatingTransport) RoundTrip(req *http.Request) (*http.Response, error) {
 	date, backdated := req.Context().Value(signingDateKey{}).(time.Time)
@@ -38,4 +39,9 @@ func (t backdatingTransport) sign(req *http.Request, date time.Time) error {
 	// The signer keeps each day's key, and would not notice that the secret has been replaced.
 	signer := v4.NewSigner(func(o *v4.SignerOptions) { o.DisableURIPathEscaping = true })
 	return signer.SignHTTP(req.Context(), *credentials, req, req.Header.Get("X-Amz-Content-Sha256"), "s3", t.bucket.region, date)
+}
+
+// WithSigningDate returns a context in which requests are signed as of the date.
+func WithSigningDate(ctx context.Context, date time.Time) context.Context {
+	return context.WithValue(ctx, signingDateKey{}, date)
 }

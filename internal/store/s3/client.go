@@ -1,4 +1,4 @@
-package store
+package s3
 
 import (
 	"bytes"
@@ -27,14 +27,14 @@ import (
 )
 
 const (
-	// pageSize is the most keys that S3 lists or deletes in one request.
-	pageSize       = 1000
+	// PageSize is the most keys that S3 lists or deletes in one request.
+	PageSize       = 1000
 	checksumHeader = "X-Amz-Checksum-Sha256"
 )
 
 var errUnmentioned = errors.New("the store's reply does not mention the key")
 
-type s3 struct {
+type Client struct {
 	core        *minio.Core
 	transport   *datedTransport
 	credentials *credentialCache
@@ -50,8 +50,8 @@ type s3 struct {
 	suspended atomic.Bool  // CheckVersioning has accepted suspended versioning
 }
 
-// NewS3 returns a bucket of an S3-compatible store. It does not use the network.
-func NewS3(c config.Store) (Bucket, error) {
+// New returns a bucket of an S3-compatible store. It does not use the network.
+func New(c config.Store) (Bucket, error) {
 	u, err := url.Parse(c.URL)
 	if err != nil {
 		return nil, fmt.Errorf("store: %w", err)
@@ -71,7 +71,7 @@ func NewS3(c config.Store) (Bucket, error) {
 		IdleConnTimeout:     time.Minute,
 		DisableCompression:  true,
 	}}
-	s := &s3{transport: transport, bucket: c.Bucket, prefix: c.KeyPrefix(), region: region, where: c.URL + "/" + c.Bucket}
+	s := &Client{transport: transport, bucket: c.Bucket, prefix: c.KeyPrefix(), region: region, where: c.URL + "/" + c.Bucket}
 	s.isAmazon = s3utils.IsAmazonEndpoint(*u)
 	s.credentials = newCredentialCache(c, region, s.ClockOffset)
 	options := minio.Options{
@@ -106,7 +106,7 @@ func locate(host string, options minio.Options, bucket string) (bucketURL, error
 }
 
 // signer returns the presigner of the present credentials.
-func (s *s3) signer() (*presigner, error) {
+func (s *Client) signer() (*presigner, error) {
 	present, err := s.credentials.get()
 	if err != nil {
 		return nil, err
@@ -124,13 +124,13 @@ func (s *s3) signer() (*presigner, error) {
 	return signer, nil
 }
 
-func (s *s3) Session() Session { return s.credentials.session() }
+func (s *Client) Session() Session { return s.credentials.session() }
 
-// OpenAll is NewS3 for each of a repository's stores.
+// OpenAll is New for each of a repository's stores.
 func OpenAll(stores []config.Store) (buckets []Bucket, err error) {
 	buckets = make([]Bucket, len(stores))
 	for i, s := range stores {
-		buckets[i], err = NewS3(s)
+		buckets[i], err = New(s)
 		if err != nil {
 			return nil, err
 		}
@@ -139,7 +139,7 @@ func OpenAll(stores []config.Store) (buckets []Bucket, err error) {
 }
 
 // failed adds the request and the store to an error. It returns nil for nil.
-func (s *s3) failed(verb, key string, err error) error {
+func (s *Client) failed(verb, key string, err error) error {
 	if err == nil {
 		return nil
 	}
@@ -148,7 +148,7 @@ func (s *s3) failed(verb, key string, err error) error {
 
 func code(err error) string { return minio.ToErrorResponse(err).Code }
 
-func (s *s3) Create(ctx context.Context, key string, data []byte) error {
+func (s *Client) Create(ctx context.Context, key string, data []byte) error {
 	sum := sha256.Sum256(data)
 	options := minio.PutObjectOptions{
 		DisableContentSha256: true, // this turns off chunked signing; the whole body is signed
@@ -164,7 +164,7 @@ func (s *s3) Create(ctx context.Context, key string, data []byte) error {
 	return s.failed("create", key, err)
 }
 
-func (s *s3) Open(ctx context.Context, key string) (io.ReadCloser, error) {
+func (s *Client) Open(ctx context.Context, key string) (io.ReadCloser, error) {
 	body, _, _, err := s.core.GetObject(ctx, s.bucket, s.prefix+key, minio.GetObjectOptions{})
 	if code(err) == minio.NoSuchKey {
 		err = s.confirmMissing(ctx)
@@ -172,7 +172,7 @@ func (s *s3) Open(ctx context.Context, key string) (io.ReadCloser, error) {
 	return body, s.failed("read", key, err)
 }
 
-func (s *s3) OpenFrom(ctx context.Context, key string, offset int64) (io.ReadCloser, string, error) {
+func (s *Client) OpenFrom(ctx context.Context, key string, offset int64) (io.ReadCloser, string, error) {
 	var options minio.GetObjectOptions
 	from := fmt.Sprintf("%d-", offset)
 	if offset > 0 {
@@ -194,7 +194,7 @@ func (s *s3) OpenFrom(ctx context.Context, key string, offset int64) (io.ReadClo
 
 // confirmMissing returns ErrMissing if the bucket is there. The client reports
 // any 404 that it cannot parse as a missing key, even one from a wrong server.
-func (s *s3) confirmMissing(ctx context.Context) error {
+func (s *Client) confirmMissing(ctx context.Context) error {
 	exists, err := s.core.BucketExists(ctx, s.bucket)
 	switch {
 	case err != nil:
@@ -205,7 +205,7 @@ func (s *s3) confirmMissing(ctx context.Context) error {
 	return ErrMissing
 }
 
-func (s *s3) Verify(ctx context.Context, key string, size int64, sum [32]byte) error {
+func (s *Client) Verify(ctx context.Context, key string, size int64, sum [32]byte) error {
 	head, err := s.Head(ctx, key)
 	switch {
 	case err != nil:
@@ -218,7 +218,7 @@ func (s *s3) Verify(ctx context.Context, key string, size int64, sum [32]byte) e
 	return nil
 }
 
-func (s *s3) Head(ctx context.Context, key string) (Head, error) {
+func (s *Client) Head(ctx context.Context, key string) (Head, error) {
 	resp, err := s.head(ctx, key)
 	switch {
 	case err != nil:
@@ -249,7 +249,7 @@ var askForChecksum = map[string]string{"X-Amz-Checksum-Mode": "ENABLED"}
 
 // head sends a HEAD without the S3 client library. One is sent for every layer that is sealed, and
 // the library would double its cost.
-func (s *s3) head(ctx context.Context, key string) (*http.Response, error) {
+func (s *Client) head(ctx context.Context, key string) (*http.Response, error) {
 	t, err := s.presign(http.MethodHead, key, nil, askForChecksum, TransferLife)
 	if err != nil {
 		return nil, err
@@ -268,7 +268,7 @@ func (s *s3) head(ctx context.Context, key string) (*http.Response, error) {
 	return resp, resp.Body.Close()
 }
 
-func (s *s3) verifyBytes(ctx context.Context, key string, size int64, sum [32]byte) error {
+func (s *Client) verifyBytes(ctx context.Context, key string, size int64, sum [32]byte) error {
 	body, err := s.Open(ctx, key)
 	if err != nil {
 		return err
@@ -282,7 +282,7 @@ func (s *s3) verifyBytes(ctx context.Context, key string, size int64, sum [32]by
 	return s.failed("verify", key, err)
 }
 
-func (s *s3) Delete(ctx context.Context, keys []string) []error {
+func (s *Client) Delete(ctx context.Context, keys []string) []error {
 	objects := make(chan minio.ObjectInfo, len(keys))
 	for _, key := range keys {
 		objects <- minio.ObjectInfo{Key: s.prefix + key}
@@ -313,18 +313,18 @@ func (s *s3) Delete(ctx context.Context, keys []string) []error {
 	return errs
 }
 
-func (s *s3) List(ctx context.Context, prefix, after string) (objects []Object, more bool, err error) {
+func (s *Client) List(ctx context.Context, prefix, after string) (objects []Object, more bool, err error) {
 	noOwners := false
 	if after != "" {
 		after = s.prefix + after
 	}
-	options := minio.ListObjectsOptions{Prefix: s.prefix + prefix, StartAfter: after, Recursive: true, MaxKeys: pageSize, FetchOwner: &noOwners}
+	options := minio.ListObjectsOptions{Prefix: s.prefix + prefix, StartAfter: after, Recursive: true, MaxKeys: PageSize, FetchOwner: &noOwners}
 	for info := range s.core.ListObjectsIter(ctx, s.bucket, options) {
 		if info.Err != nil {
 			return nil, false, s.failed("list", prefix, info.Err)
 		}
 		objects = append(objects, Object{Key: strings.TrimPrefix(info.Key, s.prefix), Size: info.Size, Written: info.LastModified.UnixMilli()})
-		if len(objects) == pageSize {
+		if len(objects) == PageSize {
 			return objects, true, nil
 		}
 	}
@@ -335,7 +335,7 @@ func (s *s3) List(ctx context.Context, prefix, after string) (objects []Object, 
 	return objects, false, nil
 }
 
-func (s *s3) PresignPut(key string, size int64, sum [32]byte, valid time.Duration) (Transfer, error) {
+func (s *Client) PresignPut(key string, size int64, sum [32]byte, valid time.Duration) (Transfer, error) {
 	headers := boundTo(size, sum)
 	headers["If-None-Match"] = "*"
 	if !s.isAmazon {
@@ -359,11 +359,11 @@ func boundTo(size int64, sum [32]byte) map[string]string {
 	return map[string]string{"Content-Length": strconv.FormatInt(size, 10), checksumHeader: base64.StdEncoding.EncodeToString(sum[:])}
 }
 
-func (s *s3) PresignGet(key string, valid time.Duration) (Transfer, error) {
+func (s *Client) PresignGet(key string, valid time.Duration) (Transfer, error) {
 	return s.presign(http.MethodGet, key, nil, nil, valid)
 }
 
-func (s *s3) presign(method, key string, query url.Values, headers map[string]string, valid time.Duration) (Transfer, error) {
+func (s *Client) presign(method, key string, query url.Values, headers map[string]string, valid time.Duration) (Transfer, error) {
 	signer, err := s.signer()
 	if err != nil {
 		return Transfer{}, s.failed("presign", key, err)

@@ -1,4 +1,4 @@
-package store
+package s3
 
 import (
 	"cmp"
@@ -41,7 +41,7 @@ var lookups = map[string]minio.BucketLookupType{
 var errGoogle = fmt.Errorf("%w: Google Cloud Storage wants x-goog-if-generation-match in place of If-Match and If-None-Match, which Tidemark does not send", ErrUnfit)
 
 // classify wraps the store's errors that callers act on in ErrFull or ErrRegion.
-func (s *s3) classify(err error) error {
+func (s *Client) classify(err error) error {
 	reply := minio.ToErrorResponse(err)
 	switch {
 	case reply.Code == "QuotaExceeded", reply.Code == "XMinioAdminBucketQuotaExceeded", reply.StatusCode == http.StatusInsufficientStorage:
@@ -90,7 +90,7 @@ func (t *datedTransport) note(reading clockReading, sent time.Time) {
 
 // ClockOffset implements Bucket. It notices at once if the system's clock jumps, because it follows
 // the store's clock by monotonic time between replies.
-func (s *s3) ClockOffset() time.Duration {
+func (s *Client) ClockOffset() time.Duration {
 	last := s.transport.last.Load()
 	if last == nil {
 		return 0
@@ -103,9 +103,9 @@ func (s *s3) ClockOffset() time.Duration {
 // URL would be refused. It is then the store's, so that hosts can go on reading
 // until another node leads. A smaller offset is ignored, because a Date header is
 // coarse and may come from a proxy.
-func (s *s3) signingTime() time.Time {
+func (s *Client) signingTime() time.Time {
 	offset := s.ClockOffset()
-	if offset.Abs() <= clockLimit {
+	if offset.Abs() <= ClockLimit {
 		return time.Now()
 	}
 	return time.Now().Add(-offset)
@@ -113,14 +113,14 @@ func (s *s3) signingTime() time.Time {
 
 // CheckVersioning implements Bucket. It accepts suspended versioning if a lifecycle rule removes
 // the old versions, because a bucket that was once versioned can never be made unversioned.
-func (s *s3) CheckVersioning(ctx context.Context) error {
+func (s *Client) CheckVersioning(ctx context.Context) error {
 	versioning, err := s.core.GetBucketVersioning(ctx, s.bucket)
 	if err != nil {
 		return s.failed("ask about versioning of", "", err)
 	}
 	tolerated := false
 	if versioning.Suspended() {
-		rules, err := s.rules(ctx)
+		rules, err := s.Rules(ctx)
 		if err != nil {
 			return fmt.Errorf("%w; it is suspended, but the lifecycle rules cannot be read: %v", ErrVersioned, err)
 		}
@@ -147,15 +147,15 @@ func versioned(version string) error {
 
 // deleted returns nil if an entry in the reply to a deletion means that the bytes will really be
 // freed.
-func (s *s3) deleted(result minio.RemoveObjectResult) error {
+func (s *Client) deleted(result minio.RemoveObjectResult) error {
 	if result.DeleteMarker && !s.suspended.Load() {
 		return ErrVersioned
 	}
 	return versioned(result.DeleteMarkerVersionID)
 }
 
-// rules returns the lifecycle rules that are in force.
-func (s *s3) rules(ctx context.Context) ([]lifecycle.Rule, error) {
+// Rules returns the lifecycle rules that are in force.
+func (s *Client) Rules(ctx context.Context) ([]lifecycle.Rule, error) {
 	all, err := s.core.GetBucketLifecycle(ctx, s.bucket)
 	if code(err) == "NoSuchLifecycleConfiguration" || minio.ToErrorResponse(err).StatusCode == http.StatusNotImplemented {
 		return nil, nil
@@ -174,27 +174,27 @@ func needsTag(r lifecycle.Rule) bool {
 	return !r.RuleFilter.Tag.IsEmpty() || len(r.RuleFilter.And.Tags) > 0
 }
 
-func (s *s3) expiresOldVersions(r lifecycle.Rule) bool {
-	return r.NoncurrentVersionExpiration.NoncurrentDays > 0 && !needsTag(r) && strings.HasPrefix(s.prefix+layersPrefix, rulePrefix(r))
+func (s *Client) expiresOldVersions(r lifecycle.Rule) bool {
+	return r.NoncurrentVersionExpiration.NoncurrentDays > 0 && !needsTag(r) && strings.HasPrefix(s.prefix+LayersPrefix, rulePrefix(r))
 }
 
-// checkRules fails if a lifecycle rule would take one of the repository's objects away.
-func (s *s3) checkRules(ctx context.Context) error {
-	rules, err := s.rules(ctx)
+// CheckRules fails if a lifecycle rule would take one of the repository's objects away.
+func (s *Client) CheckRules(ctx context.Context) error {
+	rules, err := s.Rules(ctx)
 	if err != nil {
 		return adviseIfDenied(err, "allow s3:GetLifecycleConfiguration")
 	}
-	return s.harmOf(rules)
+	return s.HarmOf(rules)
 }
 
-// harmOf returns what some lifecycle rules would do to the repository, or nil if they leave it alone.
-func (s *s3) harmOf(rules []lifecycle.Rule) error {
+// HarmOf returns what some lifecycle rules would do to the repository, or nil if they leave it alone.
+func (s *Client) HarmOf(rules []lifecycle.Rule) error {
 	var errs []error
 	for _, r := range rules {
 		overlaps := func(ours string) bool {
 			return strings.HasPrefix(ours, rulePrefix(r)) || strings.HasPrefix(rulePrefix(r), ours)
 		}
-		if needsTag(r) || !overlaps(s.prefix+layersPrefix) && !overlaps(s.prefix+ownPrefix) {
+		if needsTag(r) || !overlaps(s.prefix+LayersPrefix) && !overlaps(s.prefix+OwnPrefix) {
 			continue
 		}
 		if !r.Expiration.IsDaysNull() || !r.Expiration.IsDateNull() {
