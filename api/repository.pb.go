@@ -593,6 +593,10 @@ type Snapshot struct {
 	OriginalHead       string   `protobuf:"bytes,51,opt,name=original_head,json=originalHead,proto3" json:"original_head,omitempty"`                        // if it is a copy: the head that its writer published, if that is known
 	WriterSuccessors   []string `protobuf:"bytes,52,rep,name=writer_successors,json=writerSuccessors,proto3" json:"writer_successors,omitempty"`            // only between nodes: the writers as which its writer may have gone on
 	PublishedBy        *Actor   `protobuf:"bytes,20,opt,name=published_by,json=publishedBy,proto3" json:"published_by,omitempty"`
+	Marks              []*Mark  `protobuf:"bytes,60,rep,name=marks,proto3" json:"marks,omitempty"`                                                          // the steps of other writers from which it descends
+	Sandbox            string   `protobuf:"bytes,61,opt,name=sandbox,proto3" json:"sandbox,omitempty"`                                                      // the ID of the sandbox of which it is a checkpoint, if any
+	Sequence           uint64   `protobuf:"varint,62,opt,name=sequence,proto3" json:"sequence,omitempty"`                                                   // its number among that sandbox's checkpoints
+	TrashedUntilUnixMs int64    `protobuf:"varint,63,opt,name=trashed_until_unix_ms,json=trashedUntilUnixMs,proto3" json:"trashed_until_unix_ms,omitempty"` // if it is in the trash: the time until which its deletion can be undone
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -788,6 +792,87 @@ func (x *Snapshot) GetPublishedBy() *Actor {
 	return nil
 }
 
+func (x *Snapshot) GetMarks() []*Mark {
+	if x != nil {
+		return x.Marks
+	}
+	return nil
+}
+
+func (x *Snapshot) GetSandbox() string {
+	if x != nil {
+		return x.Sandbox
+	}
+	return ""
+}
+
+func (x *Snapshot) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *Snapshot) GetTrashedUntilUnixMs() int64 {
+	if x != nil {
+		return x.TrashedUntilUnixMs
+	}
+	return 0
+}
+
+// One step of one writer.
+type Mark struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Writer        string                 `protobuf:"bytes,1,opt,name=writer,proto3" json:"writer,omitempty"`
+	Step          int64                  `protobuf:"varint,2,opt,name=step,proto3" json:"step,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Mark) Reset() {
+	*x = Mark{}
+	mi := &file_repository_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Mark) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Mark) ProtoMessage() {}
+
+func (x *Mark) ProtoReflect() protoreflect.Message {
+	mi := &file_repository_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Mark.ProtoReflect.Descriptor instead.
+func (*Mark) Descriptor() ([]byte, []int) {
+	return file_repository_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Mark) GetWriter() string {
+	if x != nil {
+		return x.Writer
+	}
+	return ""
+}
+
+func (x *Mark) GetStep() int64 {
+	if x != nil {
+		return x.Step
+	}
+	return 0
+}
+
 // What a host may do on the strength of a hold. They come from a grant; see docs/how-to/grants.md.
 type Terms struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -805,7 +890,7 @@ type Terms struct {
 
 func (x *Terms) Reset() {
 	*x = Terms{}
-	mi := &file_repository_proto_msgTypes[6]
+	mi := &file_repository_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -817,7 +902,7 @@ func (x *Terms) String() string {
 func (*Terms) ProtoMessage() {}
 
 func (x *Terms) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[6]
+	mi := &file_repository_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -830,7 +915,7 @@ func (x *Terms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Terms.ProtoReflect.Descriptor instead.
 func (*Terms) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{6}
+	return file_repository_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Terms) GetKey() string {
@@ -902,7 +987,7 @@ type Actor struct {
 
 func (x *Actor) Reset() {
 	*x = Actor{}
-	mi := &file_repository_proto_msgTypes[7]
+	mi := &file_repository_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -914,7 +999,7 @@ func (x *Actor) String() string {
 func (*Actor) ProtoMessage() {}
 
 func (x *Actor) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[7]
+	mi := &file_repository_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -927,7 +1012,7 @@ func (x *Actor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Actor.ProtoReflect.Descriptor instead.
 func (*Actor) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{7}
+	return file_repository_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Actor) GetCredential() string {
@@ -976,7 +1061,7 @@ type Caller struct {
 
 func (x *Caller) Reset() {
 	*x = Caller{}
-	mi := &file_repository_proto_msgTypes[8]
+	mi := &file_repository_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -988,7 +1073,7 @@ func (x *Caller) String() string {
 func (*Caller) ProtoMessage() {}
 
 func (x *Caller) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[8]
+	mi := &file_repository_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1001,7 +1086,7 @@ func (x *Caller) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Caller.ProtoReflect.Descriptor instead.
 func (*Caller) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{8}
+	return file_repository_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Caller) GetCredential() string {
@@ -1058,7 +1143,7 @@ type RegisterHostRequest struct {
 
 func (x *RegisterHostRequest) Reset() {
 	*x = RegisterHostRequest{}
-	mi := &file_repository_proto_msgTypes[9]
+	mi := &file_repository_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1070,7 +1155,7 @@ func (x *RegisterHostRequest) String() string {
 func (*RegisterHostRequest) ProtoMessage() {}
 
 func (x *RegisterHostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[9]
+	mi := &file_repository_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1083,7 +1168,7 @@ func (x *RegisterHostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterHostRequest.ProtoReflect.Descriptor instead.
 func (*RegisterHostRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{9}
+	return file_repository_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RegisterHostRequest) GetHost() string {
@@ -1109,7 +1194,7 @@ type RegisterHostResponse struct {
 
 func (x *RegisterHostResponse) Reset() {
 	*x = RegisterHostResponse{}
-	mi := &file_repository_proto_msgTypes[10]
+	mi := &file_repository_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1121,7 +1206,7 @@ func (x *RegisterHostResponse) String() string {
 func (*RegisterHostResponse) ProtoMessage() {}
 
 func (x *RegisterHostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[10]
+	mi := &file_repository_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1134,7 +1219,7 @@ func (x *RegisterHostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterHostResponse.ProtoReflect.Descriptor instead.
 func (*RegisterHostResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{10}
+	return file_repository_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RegisterHostResponse) GetHolder() string {
@@ -1156,7 +1241,7 @@ type ListHoldersRequest struct {
 
 func (x *ListHoldersRequest) Reset() {
 	*x = ListHoldersRequest{}
-	mi := &file_repository_proto_msgTypes[11]
+	mi := &file_repository_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1168,7 +1253,7 @@ func (x *ListHoldersRequest) String() string {
 func (*ListHoldersRequest) ProtoMessage() {}
 
 func (x *ListHoldersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[11]
+	mi := &file_repository_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1181,7 +1266,7 @@ func (x *ListHoldersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHoldersRequest.ProtoReflect.Descriptor instead.
 func (*ListHoldersRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{11}
+	return file_repository_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListHoldersRequest) GetHost() string {
@@ -1215,7 +1300,7 @@ type ListHoldersResponse struct {
 
 func (x *ListHoldersResponse) Reset() {
 	*x = ListHoldersResponse{}
-	mi := &file_repository_proto_msgTypes[12]
+	mi := &file_repository_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1227,7 +1312,7 @@ func (x *ListHoldersResponse) String() string {
 func (*ListHoldersResponse) ProtoMessage() {}
 
 func (x *ListHoldersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[12]
+	mi := &file_repository_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1240,7 +1325,7 @@ func (x *ListHoldersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHoldersResponse.ProtoReflect.Descriptor instead.
 func (*ListHoldersResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{12}
+	return file_repository_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListHoldersResponse) GetHolders() []*Holder {
@@ -1276,7 +1361,7 @@ type HeartbeatRequest struct {
 
 func (x *HeartbeatRequest) Reset() {
 	*x = HeartbeatRequest{}
-	mi := &file_repository_proto_msgTypes[13]
+	mi := &file_repository_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1288,7 +1373,7 @@ func (x *HeartbeatRequest) String() string {
 func (*HeartbeatRequest) ProtoMessage() {}
 
 func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[13]
+	mi := &file_repository_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1301,7 +1386,7 @@ func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatRequest.ProtoReflect.Descriptor instead.
 func (*HeartbeatRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{13}
+	return file_repository_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *HeartbeatRequest) GetHolder() string {
@@ -1356,7 +1441,7 @@ type HeartbeatResponse struct {
 
 func (x *HeartbeatResponse) Reset() {
 	*x = HeartbeatResponse{}
-	mi := &file_repository_proto_msgTypes[14]
+	mi := &file_repository_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1368,7 +1453,7 @@ func (x *HeartbeatResponse) String() string {
 func (*HeartbeatResponse) ProtoMessage() {}
 
 func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[14]
+	mi := &file_repository_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1381,7 +1466,7 @@ func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatResponse.ProtoReflect.Descriptor instead.
 func (*HeartbeatResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{14}
+	return file_repository_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *HeartbeatResponse) GetIntervalMs() int64 {
@@ -1414,7 +1499,7 @@ type FenceHostRequest struct {
 
 func (x *FenceHostRequest) Reset() {
 	*x = FenceHostRequest{}
-	mi := &file_repository_proto_msgTypes[15]
+	mi := &file_repository_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1426,7 +1511,7 @@ func (x *FenceHostRequest) String() string {
 func (*FenceHostRequest) ProtoMessage() {}
 
 func (x *FenceHostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[15]
+	mi := &file_repository_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1439,7 +1524,7 @@ func (x *FenceHostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceHostRequest.ProtoReflect.Descriptor instead.
 func (*FenceHostRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{15}
+	return file_repository_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *FenceHostRequest) GetHolder() string {
@@ -1478,7 +1563,7 @@ type FenceHostResponse struct {
 
 func (x *FenceHostResponse) Reset() {
 	*x = FenceHostResponse{}
-	mi := &file_repository_proto_msgTypes[16]
+	mi := &file_repository_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1490,7 +1575,7 @@ func (x *FenceHostResponse) String() string {
 func (*FenceHostResponse) ProtoMessage() {}
 
 func (x *FenceHostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[16]
+	mi := &file_repository_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1503,7 +1588,7 @@ func (x *FenceHostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceHostResponse.ProtoReflect.Descriptor instead.
 func (*FenceHostResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{16}
+	return file_repository_proto_rawDescGZIP(), []int{17}
 }
 
 type PinRequest struct {
@@ -1535,13 +1620,15 @@ type PinRequest struct {
 	// The key of an encrypted `layer`. It may be left out if a snapshot or a hold has that very layer
 	// as its head. It is not compared when the token is retried.
 	EncryptionKey []byte `protobuf:"bytes,30,opt,name=encryption_key,json=encryptionKey,proto3" json:"encryption_key,omitempty"`
+	// Answers only once the bucket has the hold, so that it outlasts the loss of every catalog disk. A retry may change it.
+	Durable       bool `protobuf:"varint,70,opt,name=durable,proto3" json:"durable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PinRequest) Reset() {
 	*x = PinRequest{}
-	mi := &file_repository_proto_msgTypes[17]
+	mi := &file_repository_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1553,7 +1640,7 @@ func (x *PinRequest) String() string {
 func (*PinRequest) ProtoMessage() {}
 
 func (x *PinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[17]
+	mi := &file_repository_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1566,7 +1653,7 @@ func (x *PinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinRequest.ProtoReflect.Descriptor instead.
 func (*PinRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{17}
+	return file_repository_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PinRequest) GetToken() string {
@@ -1671,6 +1758,13 @@ func (x *PinRequest) GetEncryptionKey() []byte {
 	return nil
 }
 
+func (x *PinRequest) GetDurable() bool {
+	if x != nil {
+		return x.Durable
+	}
+	return false
+}
+
 type isPinRequest_Target interface {
 	isPinRequest_Target()
 }
@@ -1690,6 +1784,7 @@ func (*PinRequest_Layer) isPinRequest_Target() {}
 type PinResponse struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Hold        *Hold                  `protobuf:"bytes,1,opt,name=hold,proto3" json:"hold,omitempty"`
+	Marks       []*Mark                `protobuf:"bytes,60,rep,name=marks,proto3" json:"marks,omitempty"`    // those of the pinned snapshot, with its own first; see PublishRequest
 	Chain       []*Layer               `protobuf:"bytes,2,rep,name=chain,proto3" json:"chain,omitempty"`     // root first; empty if the hold is released
 	Renewal     *Renewal               `protobuf:"bytes,3,opt,name=renewal,proto3" json:"renewal,omitempty"` // only with URLs
 	PackedUrls  *PackedURLs            `protobuf:"bytes,14,opt,name=packed_urls,json=packedUrls,proto3" json:"packed_urls,omitempty"`
@@ -1702,7 +1797,7 @@ type PinResponse struct {
 
 func (x *PinResponse) Reset() {
 	*x = PinResponse{}
-	mi := &file_repository_proto_msgTypes[18]
+	mi := &file_repository_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1714,7 +1809,7 @@ func (x *PinResponse) String() string {
 func (*PinResponse) ProtoMessage() {}
 
 func (x *PinResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[18]
+	mi := &file_repository_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1727,12 +1822,19 @@ func (x *PinResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinResponse.ProtoReflect.Descriptor instead.
 func (*PinResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{18}
+	return file_repository_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *PinResponse) GetHold() *Hold {
 	if x != nil {
 		return x.Hold
+	}
+	return nil
+}
+
+func (x *PinResponse) GetMarks() []*Mark {
+	if x != nil {
+		return x.Marks
 	}
 	return nil
 }
@@ -1783,7 +1885,7 @@ type Renewal struct {
 
 func (x *Renewal) Reset() {
 	*x = Renewal{}
-	mi := &file_repository_proto_msgTypes[19]
+	mi := &file_repository_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1795,7 +1897,7 @@ func (x *Renewal) String() string {
 func (*Renewal) ProtoMessage() {}
 
 func (x *Renewal) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[19]
+	mi := &file_repository_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1808,7 +1910,7 @@ func (x *Renewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renewal.ProtoReflect.Descriptor instead.
 func (*Renewal) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{19}
+	return file_repository_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Renewal) GetAfterMs() int64 {
@@ -1839,7 +1941,7 @@ type PackedURLs struct {
 
 func (x *PackedURLs) Reset() {
 	*x = PackedURLs{}
-	mi := &file_repository_proto_msgTypes[20]
+	mi := &file_repository_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1851,7 +1953,7 @@ func (x *PackedURLs) String() string {
 func (*PackedURLs) ProtoMessage() {}
 
 func (x *PackedURLs) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[20]
+	mi := &file_repository_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1864,7 +1966,7 @@ func (x *PackedURLs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PackedURLs.ProtoReflect.Descriptor instead.
 func (*PackedURLs) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{20}
+	return file_repository_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *PackedURLs) GetPrefixes() []string {
@@ -1909,7 +2011,7 @@ type GetHoldRequest struct {
 
 func (x *GetHoldRequest) Reset() {
 	*x = GetHoldRequest{}
-	mi := &file_repository_proto_msgTypes[21]
+	mi := &file_repository_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1921,7 +2023,7 @@ func (x *GetHoldRequest) String() string {
 func (*GetHoldRequest) ProtoMessage() {}
 
 func (x *GetHoldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[21]
+	mi := &file_repository_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1934,7 +2036,7 @@ func (x *GetHoldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHoldRequest.ProtoReflect.Descriptor instead.
 func (*GetHoldRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{21}
+	return file_repository_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetHoldRequest) GetHold() string {
@@ -1988,7 +2090,7 @@ type GetHoldResponse struct {
 
 func (x *GetHoldResponse) Reset() {
 	*x = GetHoldResponse{}
-	mi := &file_repository_proto_msgTypes[22]
+	mi := &file_repository_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2000,7 +2102,7 @@ func (x *GetHoldResponse) String() string {
 func (*GetHoldResponse) ProtoMessage() {}
 
 func (x *GetHoldResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[22]
+	mi := &file_repository_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2013,7 +2115,7 @@ func (x *GetHoldResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHoldResponse.ProtoReflect.Descriptor instead.
 func (*GetHoldResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{22}
+	return file_repository_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetHoldResponse) GetHold() *Hold {
@@ -2096,7 +2198,7 @@ type PackedChain struct {
 
 func (x *PackedChain) Reset() {
 	*x = PackedChain{}
-	mi := &file_repository_proto_msgTypes[23]
+	mi := &file_repository_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2108,7 +2210,7 @@ func (x *PackedChain) String() string {
 func (*PackedChain) ProtoMessage() {}
 
 func (x *PackedChain) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[23]
+	mi := &file_repository_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2121,7 +2223,7 @@ func (x *PackedChain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PackedChain.ProtoReflect.Descriptor instead.
 func (*PackedChain) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{23}
+	return file_repository_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *PackedChain) GetRepository() string {
@@ -2187,13 +2289,14 @@ type ReleaseRequest struct {
 	// Set this if the hold may still be in use. If it is a volume's, that then counts as open for ten more minutes, in which its
 	// agent takes another. See "Which snapshot is newer" in docs/how-to/files.md.
 	ByOperator    bool `protobuf:"varint,2,opt,name=by_operator,json=byOperator,proto3" json:"by_operator,omitempty"`
+	Durable       bool `protobuf:"varint,70,opt,name=durable,proto3" json:"durable,omitempty"` // as in PinRequest
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReleaseRequest) Reset() {
 	*x = ReleaseRequest{}
-	mi := &file_repository_proto_msgTypes[24]
+	mi := &file_repository_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2205,7 +2308,7 @@ func (x *ReleaseRequest) String() string {
 func (*ReleaseRequest) ProtoMessage() {}
 
 func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[24]
+	mi := &file_repository_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2218,7 +2321,7 @@ func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{24}
+	return file_repository_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ReleaseRequest) GetHold() string {
@@ -2235,6 +2338,13 @@ func (x *ReleaseRequest) GetByOperator() bool {
 	return false
 }
 
+func (x *ReleaseRequest) GetDurable() bool {
+	if x != nil {
+		return x.Durable
+	}
+	return false
+}
+
 type ReleaseResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -2243,7 +2353,7 @@ type ReleaseResponse struct {
 
 func (x *ReleaseResponse) Reset() {
 	*x = ReleaseResponse{}
-	mi := &file_repository_proto_msgTypes[25]
+	mi := &file_repository_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2255,7 +2365,7 @@ func (x *ReleaseResponse) String() string {
 func (*ReleaseResponse) ProtoMessage() {}
 
 func (x *ReleaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[25]
+	mi := &file_repository_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2268,7 +2378,7 @@ func (x *ReleaseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseResponse.ProtoReflect.Descriptor instead.
 func (*ReleaseResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{25}
+	return file_repository_proto_rawDescGZIP(), []int{26}
 }
 
 type ListHoldsRequest struct {
@@ -2282,7 +2392,7 @@ type ListHoldsRequest struct {
 
 func (x *ListHoldsRequest) Reset() {
 	*x = ListHoldsRequest{}
-	mi := &file_repository_proto_msgTypes[26]
+	mi := &file_repository_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2294,7 +2404,7 @@ func (x *ListHoldsRequest) String() string {
 func (*ListHoldsRequest) ProtoMessage() {}
 
 func (x *ListHoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[26]
+	mi := &file_repository_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2307,7 +2417,7 @@ func (x *ListHoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHoldsRequest.ProtoReflect.Descriptor instead.
 func (*ListHoldsRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{26}
+	return file_repository_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListHoldsRequest) GetHolder() string {
@@ -2341,7 +2451,7 @@ type ListHoldsResponse struct {
 
 func (x *ListHoldsResponse) Reset() {
 	*x = ListHoldsResponse{}
-	mi := &file_repository_proto_msgTypes[27]
+	mi := &file_repository_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2353,7 +2463,7 @@ func (x *ListHoldsResponse) String() string {
 func (*ListHoldsResponse) ProtoMessage() {}
 
 func (x *ListHoldsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[27]
+	mi := &file_repository_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2366,7 +2476,7 @@ func (x *ListHoldsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHoldsResponse.ProtoReflect.Descriptor instead.
 func (*ListHoldsResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{27}
+	return file_repository_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListHoldsResponse) GetHolds() []*Hold {
@@ -2396,6 +2506,8 @@ type AddLayersRequest struct {
 	Hold string `protobuf:"bytes,14,opt,name=hold,proto3" json:"hold,omitempty"`
 	// the namespace that pays for the layers until they are deleted; empty means "default"
 	Namespace  string   `protobuf:"bytes,40,opt,name=namespace,proto3" json:"namespace,omitempty"`
+	Beside     string   `protobuf:"bytes,61,opt,name=beside,proto3" json:"beside,omitempty"`                           // the ID of a sandbox or a snapshot, on whose shard the layers are added
+	Durable    bool     `protobuf:"varint,70,opt,name=durable,proto3" json:"durable,omitempty"`                        // as in PinRequest
 	Grant      string   `protobuf:"bytes,20,opt,name=grant,proto3" json:"grant,omitempty"`                             // as in PinRequest; one that names no snapshot, to start a new chain
 	CitedHolds []string `protobuf:"bytes,21,rep,name=cited_holds,json=citedHolds,proto3" json:"cited_holds,omitempty"` // as in PinRequest
 	Caller     *Caller  `protobuf:"bytes,22,opt,name=caller,proto3" json:"caller,omitempty"`                           // set by nodes
@@ -2408,7 +2520,7 @@ type AddLayersRequest struct {
 
 func (x *AddLayersRequest) Reset() {
 	*x = AddLayersRequest{}
-	mi := &file_repository_proto_msgTypes[28]
+	mi := &file_repository_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2420,7 +2532,7 @@ func (x *AddLayersRequest) String() string {
 func (*AddLayersRequest) ProtoMessage() {}
 
 func (x *AddLayersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[28]
+	mi := &file_repository_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2433,7 +2545,7 @@ func (x *AddLayersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddLayersRequest.ProtoReflect.Descriptor instead.
 func (*AddLayersRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{28}
+	return file_repository_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *AddLayersRequest) GetToken() string {
@@ -2485,6 +2597,20 @@ func (x *AddLayersRequest) GetNamespace() string {
 	return ""
 }
 
+func (x *AddLayersRequest) GetBeside() string {
+	if x != nil {
+		return x.Beside
+	}
+	return ""
+}
+
+func (x *AddLayersRequest) GetDurable() bool {
+	if x != nil {
+		return x.Durable
+	}
+	return false
+}
+
 func (x *AddLayersRequest) GetGrant() string {
 	if x != nil {
 		return x.Grant
@@ -2523,7 +2649,7 @@ type AddLayersResponse struct {
 
 func (x *AddLayersResponse) Reset() {
 	*x = AddLayersResponse{}
-	mi := &file_repository_proto_msgTypes[29]
+	mi := &file_repository_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2535,7 +2661,7 @@ func (x *AddLayersResponse) String() string {
 func (*AddLayersResponse) ProtoMessage() {}
 
 func (x *AddLayersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[29]
+	mi := &file_repository_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2548,7 +2674,7 @@ func (x *AddLayersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddLayersResponse.ProtoReflect.Descriptor instead.
 func (*AddLayersResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{29}
+	return file_repository_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *AddLayersResponse) GetHold() *Hold {
@@ -2581,7 +2707,7 @@ type SealRequest struct {
 
 func (x *SealRequest) Reset() {
 	*x = SealRequest{}
-	mi := &file_repository_proto_msgTypes[30]
+	mi := &file_repository_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2593,7 +2719,7 @@ func (x *SealRequest) String() string {
 func (*SealRequest) ProtoMessage() {}
 
 func (x *SealRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[30]
+	mi := &file_repository_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2606,7 +2732,7 @@ func (x *SealRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealRequest.ProtoReflect.Descriptor instead.
 func (*SealRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{30}
+	return file_repository_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SealRequest) GetLayer() string {
@@ -2645,7 +2771,7 @@ type SealResponse struct {
 
 func (x *SealResponse) Reset() {
 	*x = SealResponse{}
-	mi := &file_repository_proto_msgTypes[31]
+	mi := &file_repository_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2657,7 +2783,7 @@ func (x *SealResponse) String() string {
 func (*SealResponse) ProtoMessage() {}
 
 func (x *SealResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[31]
+	mi := &file_repository_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2670,7 +2796,7 @@ func (x *SealResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealResponse.ProtoReflect.Descriptor instead.
 func (*SealResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{31}
+	return file_repository_proto_rawDescGZIP(), []int{32}
 }
 
 type GetLayerRequest struct {
@@ -2683,7 +2809,7 @@ type GetLayerRequest struct {
 
 func (x *GetLayerRequest) Reset() {
 	*x = GetLayerRequest{}
-	mi := &file_repository_proto_msgTypes[32]
+	mi := &file_repository_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2695,7 +2821,7 @@ func (x *GetLayerRequest) String() string {
 func (*GetLayerRequest) ProtoMessage() {}
 
 func (x *GetLayerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[32]
+	mi := &file_repository_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2708,7 +2834,7 @@ func (x *GetLayerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLayerRequest.ProtoReflect.Descriptor instead.
 func (*GetLayerRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{32}
+	return file_repository_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GetLayerRequest) GetLayer() string {
@@ -2734,7 +2860,7 @@ type GetLayerResponse struct {
 
 func (x *GetLayerResponse) Reset() {
 	*x = GetLayerResponse{}
-	mi := &file_repository_proto_msgTypes[33]
+	mi := &file_repository_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2746,7 +2872,7 @@ func (x *GetLayerResponse) String() string {
 func (*GetLayerResponse) ProtoMessage() {}
 
 func (x *GetLayerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[33]
+	mi := &file_repository_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2759,7 +2885,7 @@ func (x *GetLayerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetLayerResponse.ProtoReflect.Descriptor instead.
 func (*GetLayerResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{33}
+	return file_repository_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GetLayerResponse) GetLayer() *Layer {
@@ -2797,8 +2923,10 @@ type PublishRequest struct {
 	FirstHolder string `protobuf:"bytes,45,opt,name=first_holder,json=firstHolder,proto3" json:"first_holder,omitempty"`
 	// Says that the writer first called GetTopology, and that `began_unix_ms` is the earlier of its own time and `now_unix_ms` of the reply.
 	// Otherwise that time is by the clock that made the token, and is only as right as that clock was.
-	BeganConfirmed bool `protobuf:"varint,46,opt,name=began_confirmed,json=beganConfirmed,proto3" json:"began_confirmed,omitempty"`
-	Uploaded       bool `protobuf:"varint,50,opt,name=uploaded,proto3" json:"uploaded,omitempty"` // as in SealRequest; a retry with the same token may change it
+	BeganConfirmed bool               `protobuf:"varint,46,opt,name=began_confirmed,json=beganConfirmed,proto3" json:"began_confirmed,omitempty"`
+	Marks          []*Mark            `protobuf:"bytes,60,rep,name=marks,proto3" json:"marks,omitempty"`           // from the reply to the pin with which the writer began; a fork sends none
+	Checkpoint     *SandboxCheckpoint `protobuf:"bytes,61,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"` // makes the snapshot the head of a sandbox, in the same decision
+	Uploaded       bool               `protobuf:"varint,50,opt,name=uploaded,proto3" json:"uploaded,omitempty"`    // as in SealRequest; a retry with the same token may change it
 	// As in PinRequest. Under a grant, `namespace` and `labels` may be left out, and are those of the terms.
 	CitedHolds    []string `protobuf:"bytes,21,rep,name=cited_holds,json=citedHolds,proto3" json:"cited_holds,omitempty"`
 	Caller        *Caller  `protobuf:"bytes,22,opt,name=caller,proto3" json:"caller,omitempty"`                                    // set by nodes
@@ -2809,7 +2937,7 @@ type PublishRequest struct {
 
 func (x *PublishRequest) Reset() {
 	*x = PublishRequest{}
-	mi := &file_repository_proto_msgTypes[34]
+	mi := &file_repository_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2821,7 +2949,7 @@ func (x *PublishRequest) String() string {
 func (*PublishRequest) ProtoMessage() {}
 
 func (x *PublishRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[34]
+	mi := &file_repository_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2834,7 +2962,7 @@ func (x *PublishRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublishRequest.ProtoReflect.Descriptor instead.
 func (*PublishRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{34}
+	return file_repository_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *PublishRequest) GetToken() string {
@@ -2928,6 +3056,20 @@ func (x *PublishRequest) GetBeganConfirmed() bool {
 	return false
 }
 
+func (x *PublishRequest) GetMarks() []*Mark {
+	if x != nil {
+		return x.Marks
+	}
+	return nil
+}
+
+func (x *PublishRequest) GetCheckpoint() *SandboxCheckpoint {
+	if x != nil {
+		return x.Checkpoint
+	}
+	return nil
+}
+
 func (x *PublishRequest) GetUploaded() bool {
 	if x != nil {
 		return x.Uploaded
@@ -2965,7 +3107,7 @@ type PublishResponse struct {
 
 func (x *PublishResponse) Reset() {
 	*x = PublishResponse{}
-	mi := &file_repository_proto_msgTypes[35]
+	mi := &file_repository_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2977,7 +3119,7 @@ func (x *PublishResponse) String() string {
 func (*PublishResponse) ProtoMessage() {}
 
 func (x *PublishResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[35]
+	mi := &file_repository_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2990,7 +3132,7 @@ func (x *PublishResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublishResponse.ProtoReflect.Descriptor instead.
 func (*PublishResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{35}
+	return file_repository_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *PublishResponse) GetSnapshot() *Snapshot {
@@ -2998,6 +3140,67 @@ func (x *PublishResponse) GetSnapshot() *Snapshot {
 		return x.Snapshot
 	}
 	return nil
+}
+
+// The condition on which a publish moves a sandbox's head.
+type SandboxCheckpoint struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Sandbox          string                 `protobuf:"bytes,1,opt,name=sandbox,proto3" json:"sandbox,omitempty"`                                            // its ID
+	Generation       uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`                                     // from the writer's open
+	ExpectedSequence uint64                 `protobuf:"varint,3,opt,name=expected_sequence,json=expectedSequence,proto3" json:"expected_sequence,omitempty"` // that of the head which this checkpoint replaces
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *SandboxCheckpoint) Reset() {
+	*x = SandboxCheckpoint{}
+	mi := &file_repository_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SandboxCheckpoint) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SandboxCheckpoint) ProtoMessage() {}
+
+func (x *SandboxCheckpoint) ProtoReflect() protoreflect.Message {
+	mi := &file_repository_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SandboxCheckpoint.ProtoReflect.Descriptor instead.
+func (*SandboxCheckpoint) Descriptor() ([]byte, []int) {
+	return file_repository_proto_rawDescGZIP(), []int{37}
+}
+
+func (x *SandboxCheckpoint) GetSandbox() string {
+	if x != nil {
+		return x.Sandbox
+	}
+	return ""
+}
+
+func (x *SandboxCheckpoint) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *SandboxCheckpoint) GetExpectedSequence() uint64 {
+	if x != nil {
+		return x.ExpectedSequence
+	}
+	return 0
 }
 
 // Idempotent, also once the snapshot is forgotten. It succeeds while the chain is held, and
@@ -3015,14 +3218,15 @@ type DeleteSnapshotRequest struct {
 	// Set this if you chose it by its age or labels, and because it has no name. If a squash has just moved a name
 	// away from it, its layers then stay for the newest backup, which has that name on it. `in_favour_of` implies this.
 	Pruning       bool    `protobuf:"varint,4,opt,name=pruning,proto3" json:"pruning,omitempty"`
-	Caller        *Caller `protobuf:"bytes,22,opt,name=caller,proto3" json:"caller,omitempty"` // set by nodes
+	Caller        *Caller `protobuf:"bytes,22,opt,name=caller,proto3" json:"caller,omitempty"`                              // set by nodes
+	TrashForMs    int64   `protobuf:"varint,63,opt,name=trash_for_ms,json=trashForMs,proto3" json:"trash_for_ms,omitempty"` // how long the deletion can be undone; the snapshot keeps its layers and its quota until then
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DeleteSnapshotRequest) Reset() {
 	*x = DeleteSnapshotRequest{}
-	mi := &file_repository_proto_msgTypes[36]
+	mi := &file_repository_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3034,7 +3238,7 @@ func (x *DeleteSnapshotRequest) String() string {
 func (*DeleteSnapshotRequest) ProtoMessage() {}
 
 func (x *DeleteSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[36]
+	mi := &file_repository_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3047,7 +3251,7 @@ func (x *DeleteSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*DeleteSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{36}
+	return file_repository_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *DeleteSnapshotRequest) GetSnapshot() string {
@@ -3085,6 +3289,13 @@ func (x *DeleteSnapshotRequest) GetCaller() *Caller {
 	return nil
 }
 
+func (x *DeleteSnapshotRequest) GetTrashForMs() int64 {
+	if x != nil {
+		return x.TrashForMs
+	}
+	return 0
+}
+
 type DeleteSnapshotResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ReplacedBy    string                 `protobuf:"bytes,1,opt,name=replaced_by,json=replacedBy,proto3" json:"replaced_by,omitempty"` // as given by the request that deleted it, which may be an earlier one
@@ -3096,7 +3307,7 @@ type DeleteSnapshotResponse struct {
 
 func (x *DeleteSnapshotResponse) Reset() {
 	*x = DeleteSnapshotResponse{}
-	mi := &file_repository_proto_msgTypes[37]
+	mi := &file_repository_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3108,7 +3319,7 @@ func (x *DeleteSnapshotResponse) String() string {
 func (*DeleteSnapshotResponse) ProtoMessage() {}
 
 func (x *DeleteSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[37]
+	mi := &file_repository_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3121,7 +3332,7 @@ func (x *DeleteSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*DeleteSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{37}
+	return file_repository_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *DeleteSnapshotResponse) GetReplacedBy() string {
@@ -3162,7 +3373,7 @@ type GetSnapshotRequest struct {
 
 func (x *GetSnapshotRequest) Reset() {
 	*x = GetSnapshotRequest{}
-	mi := &file_repository_proto_msgTypes[38]
+	mi := &file_repository_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3174,7 +3385,7 @@ func (x *GetSnapshotRequest) String() string {
 func (*GetSnapshotRequest) ProtoMessage() {}
 
 func (x *GetSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[38]
+	mi := &file_repository_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3187,7 +3398,7 @@ func (x *GetSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*GetSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{38}
+	return file_repository_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *GetSnapshotRequest) GetSnapshot() string {
@@ -3229,7 +3440,7 @@ type GetSnapshotResponse struct {
 
 func (x *GetSnapshotResponse) Reset() {
 	*x = GetSnapshotResponse{}
-	mi := &file_repository_proto_msgTypes[39]
+	mi := &file_repository_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3241,7 +3452,7 @@ func (x *GetSnapshotResponse) String() string {
 func (*GetSnapshotResponse) ProtoMessage() {}
 
 func (x *GetSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[39]
+	mi := &file_repository_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3254,7 +3465,7 @@ func (x *GetSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*GetSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{39}
+	return file_repository_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *GetSnapshotResponse) GetSnapshot() *Snapshot {
@@ -3299,7 +3510,7 @@ type ListSnapshotsRequest struct {
 
 func (x *ListSnapshotsRequest) Reset() {
 	*x = ListSnapshotsRequest{}
-	mi := &file_repository_proto_msgTypes[40]
+	mi := &file_repository_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3311,7 +3522,7 @@ func (x *ListSnapshotsRequest) String() string {
 func (*ListSnapshotsRequest) ProtoMessage() {}
 
 func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[40]
+	mi := &file_repository_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3324,7 +3535,7 @@ func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{40}
+	return file_repository_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ListSnapshotsRequest) GetNamespace() string {
@@ -3393,7 +3604,7 @@ type ListSnapshotsResponse struct {
 
 func (x *ListSnapshotsResponse) Reset() {
 	*x = ListSnapshotsResponse{}
-	mi := &file_repository_proto_msgTypes[41]
+	mi := &file_repository_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3405,7 +3616,7 @@ func (x *ListSnapshotsResponse) String() string {
 func (*ListSnapshotsResponse) ProtoMessage() {}
 
 func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[41]
+	mi := &file_repository_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3418,7 +3629,7 @@ func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsResponse.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{41}
+	return file_repository_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ListSnapshotsResponse) GetSnapshots() []*Snapshot {
@@ -3447,7 +3658,7 @@ type Name struct {
 
 func (x *Name) Reset() {
 	*x = Name{}
-	mi := &file_repository_proto_msgTypes[42]
+	mi := &file_repository_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3459,7 +3670,7 @@ func (x *Name) String() string {
 func (*Name) ProtoMessage() {}
 
 func (x *Name) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[42]
+	mi := &file_repository_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3472,7 +3683,7 @@ func (x *Name) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Name.ProtoReflect.Descriptor instead.
 func (*Name) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{42}
+	return file_repository_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Name) GetName() string {
@@ -3504,7 +3715,7 @@ type SetNameRequest struct {
 
 func (x *SetNameRequest) Reset() {
 	*x = SetNameRequest{}
-	mi := &file_repository_proto_msgTypes[43]
+	mi := &file_repository_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3516,7 +3727,7 @@ func (x *SetNameRequest) String() string {
 func (*SetNameRequest) ProtoMessage() {}
 
 func (x *SetNameRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[43]
+	mi := &file_repository_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3529,7 +3740,7 @@ func (x *SetNameRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNameRequest.ProtoReflect.Descriptor instead.
 func (*SetNameRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{43}
+	return file_repository_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *SetNameRequest) GetToken() string {
@@ -3576,7 +3787,7 @@ type SetNameResponse struct {
 
 func (x *SetNameResponse) Reset() {
 	*x = SetNameResponse{}
-	mi := &file_repository_proto_msgTypes[44]
+	mi := &file_repository_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3588,7 +3799,7 @@ func (x *SetNameResponse) String() string {
 func (*SetNameResponse) ProtoMessage() {}
 
 func (x *SetNameResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[44]
+	mi := &file_repository_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3601,7 +3812,7 @@ func (x *SetNameResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNameResponse.ProtoReflect.Descriptor instead.
 func (*SetNameResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{44}
+	return file_repository_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *SetNameResponse) GetPrevious() string {
@@ -3623,7 +3834,7 @@ type GetNameRequest struct {
 
 func (x *GetNameRequest) Reset() {
 	*x = GetNameRequest{}
-	mi := &file_repository_proto_msgTypes[45]
+	mi := &file_repository_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3635,7 +3846,7 @@ func (x *GetNameRequest) String() string {
 func (*GetNameRequest) ProtoMessage() {}
 
 func (x *GetNameRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[45]
+	mi := &file_repository_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3648,7 +3859,7 @@ func (x *GetNameRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNameRequest.ProtoReflect.Descriptor instead.
 func (*GetNameRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{45}
+	return file_repository_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *GetNameRequest) GetName() string {
@@ -3674,7 +3885,7 @@ type GetNameResponse struct {
 
 func (x *GetNameResponse) Reset() {
 	*x = GetNameResponse{}
-	mi := &file_repository_proto_msgTypes[46]
+	mi := &file_repository_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3686,7 +3897,7 @@ func (x *GetNameResponse) String() string {
 func (*GetNameResponse) ProtoMessage() {}
 
 func (x *GetNameResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[46]
+	mi := &file_repository_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3699,7 +3910,7 @@ func (x *GetNameResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNameResponse.ProtoReflect.Descriptor instead.
 func (*GetNameResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{46}
+	return file_repository_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *GetNameResponse) GetSnapshot() string {
@@ -3721,7 +3932,7 @@ type ListNamesRequest struct {
 
 func (x *ListNamesRequest) Reset() {
 	*x = ListNamesRequest{}
-	mi := &file_repository_proto_msgTypes[47]
+	mi := &file_repository_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3733,7 +3944,7 @@ func (x *ListNamesRequest) String() string {
 func (*ListNamesRequest) ProtoMessage() {}
 
 func (x *ListNamesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[47]
+	mi := &file_repository_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3746,7 +3957,7 @@ func (x *ListNamesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNamesRequest.ProtoReflect.Descriptor instead.
 func (*ListNamesRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{47}
+	return file_repository_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ListNamesRequest) GetPrefix() string {
@@ -3789,7 +4000,7 @@ type ListNamesResponse struct {
 
 func (x *ListNamesResponse) Reset() {
 	*x = ListNamesResponse{}
-	mi := &file_repository_proto_msgTypes[48]
+	mi := &file_repository_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3801,7 +4012,7 @@ func (x *ListNamesResponse) String() string {
 func (*ListNamesResponse) ProtoMessage() {}
 
 func (x *ListNamesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[48]
+	mi := &file_repository_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3814,7 +4025,7 @@ func (x *ListNamesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNamesResponse.ProtoReflect.Descriptor instead.
 func (*ListNamesResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{48}
+	return file_repository_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ListNamesResponse) GetNames() []*Name {
@@ -3851,7 +4062,7 @@ type GetTopologyRequest struct {
 
 func (x *GetTopologyRequest) Reset() {
 	*x = GetTopologyRequest{}
-	mi := &file_repository_proto_msgTypes[49]
+	mi := &file_repository_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3863,7 +4074,7 @@ func (x *GetTopologyRequest) String() string {
 func (*GetTopologyRequest) ProtoMessage() {}
 
 func (x *GetTopologyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[49]
+	mi := &file_repository_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3876,7 +4087,7 @@ func (x *GetTopologyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTopologyRequest.ProtoReflect.Descriptor instead.
 func (*GetTopologyRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{49}
+	return file_repository_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *GetTopologyRequest) GetBrief() bool {
@@ -3906,7 +4117,7 @@ type GetTopologyResponse struct {
 
 func (x *GetTopologyResponse) Reset() {
 	*x = GetTopologyResponse{}
-	mi := &file_repository_proto_msgTypes[50]
+	mi := &file_repository_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3918,7 +4129,7 @@ func (x *GetTopologyResponse) String() string {
 func (*GetTopologyResponse) ProtoMessage() {}
 
 func (x *GetTopologyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[50]
+	mi := &file_repository_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3931,7 +4142,7 @@ func (x *GetTopologyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTopologyResponse.ProtoReflect.Descriptor instead.
 func (*GetTopologyResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{50}
+	return file_repository_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *GetTopologyResponse) GetRepository() string {
@@ -3979,7 +4190,7 @@ type ErrorDetail struct {
 
 func (x *ErrorDetail) Reset() {
 	*x = ErrorDetail{}
-	mi := &file_repository_proto_msgTypes[51]
+	mi := &file_repository_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3991,7 +4202,7 @@ func (x *ErrorDetail) String() string {
 func (*ErrorDetail) ProtoMessage() {}
 
 func (x *ErrorDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[51]
+	mi := &file_repository_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4004,7 +4215,7 @@ func (x *ErrorDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErrorDetail.ProtoReflect.Descriptor instead.
 func (*ErrorDetail) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{51}
+	return file_repository_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ErrorDetail) GetReason() string {
@@ -4062,7 +4273,7 @@ const file_repository_proto_rawDesc = "" +
 	"\x05layer\x18\x03 \x01(\tR\x05layer\x12\x14\n" +
 	"\x05token\x18\x04 \x01(\tR\x05token\x12\x1a\n" +
 	"\breleased\x18\x05 \x01(\bR\breleased\x12(\n" +
-	"\x05terms\x18\x14 \x01(\v2\x12.tidemark.v1.TermsR\x05terms\"\xea\x06\n" +
+	"\x05terms\x18\x14 \x01(\v2\x12.tidemark.v1.TermsR\x05terms\"\xfc\a\n" +
 	"\bSnapshot\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\tR\x04head\x12\x1c\n" +
@@ -4089,10 +4300,17 @@ const file_repository_proto_rawDesc = "" +
 	"\rwriter_holder\x182 \x01(\tR\fwriterHolder\x12#\n" +
 	"\roriginal_head\x183 \x01(\tR\foriginalHead\x12+\n" +
 	"\x11writer_successors\x184 \x03(\tR\x10writerSuccessors\x125\n" +
-	"\fpublished_by\x18\x14 \x01(\v2\x12.tidemark.v1.ActorR\vpublishedBy\x1a9\n" +
+	"\fpublished_by\x18\x14 \x01(\v2\x12.tidemark.v1.ActorR\vpublishedBy\x12'\n" +
+	"\x05marks\x18< \x03(\v2\x11.tidemark.v1.MarkR\x05marks\x12\x18\n" +
+	"\asandbox\x18= \x01(\tR\asandbox\x12\x1a\n" +
+	"\bsequence\x18> \x01(\x04R\bsequence\x121\n" +
+	"\x15trashed_until_unix_ms\x18? \x01(\x03R\x12trashedUntilUnixMs\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xca\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"2\n" +
+	"\x04Mark\x12\x16\n" +
+	"\x06writer\x18\x01 \x01(\tR\x06writer\x12\x12\n" +
+	"\x04step\x18\x02 \x01(\x03R\x04step\"\xca\x02\n" +
 	"\x05Terms\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12\x1a\n" +
@@ -4152,7 +4370,7 @@ const file_repository_proto_rawDesc = "" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x1a\n" +
 	"\brebooted\x18\x03 \x01(\bR\brebooted\x12+\n" +
 	"\x06caller\x18\x16 \x01(\v2\x13.tidemark.v1.CallerR\x06caller\"\x13\n" +
-	"\x11FenceHostResponse\"\x90\x03\n" +
+	"\x11FenceHostResponse\"\xaa\x03\n" +
 	"\n" +
 	"PinRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x16\n" +
@@ -4169,10 +4387,12 @@ const file_repository_proto_rawDesc = "" +
 	"\tlost_hold\x18\x17 \x01(\tR\blostHold\x12\x1d\n" +
 	"\n" +
 	"lost_proof\x18\x18 \x01(\fR\tlostProof\x12%\n" +
-	"\x0eencryption_key\x18\x1e \x01(\fR\rencryptionKeyB\b\n" +
-	"\x06target\"\xac\x02\n" +
+	"\x0eencryption_key\x18\x1e \x01(\fR\rencryptionKey\x12\x18\n" +
+	"\adurable\x18F \x01(\bR\adurableB\b\n" +
+	"\x06target\"\xd5\x02\n" +
 	"\vPinResponse\x12%\n" +
-	"\x04hold\x18\x01 \x01(\v2\x11.tidemark.v1.HoldR\x04hold\x12(\n" +
+	"\x04hold\x18\x01 \x01(\v2\x11.tidemark.v1.HoldR\x04hold\x12'\n" +
+	"\x05marks\x18< \x03(\v2\x11.tidemark.v1.MarkR\x05marks\x12(\n" +
 	"\x05chain\x18\x02 \x03(\v2\x12.tidemark.v1.LayerR\x05chain\x12.\n" +
 	"\arenewal\x18\x03 \x01(\v2\x14.tidemark.v1.RenewalR\arenewal\x128\n" +
 	"\vpacked_urls\x18\x0e \x01(\v2\x17.tidemark.v1.PackedURLsR\n" +
@@ -4219,11 +4439,12 @@ const file_repository_proto_rawDesc = "" +
 	"\x05sizes\x18\x06 \x03(\x03R\x05sizes\x12\x18\n" +
 	"\asha256s\x18\a \x01(\fR\asha256s\x12\x1d\n" +
 	"\n" +
-	"part_sizes\x18\b \x03(\x03R\tpartSizes\"E\n" +
+	"part_sizes\x18\b \x03(\x03R\tpartSizes\"_\n" +
 	"\x0eReleaseRequest\x12\x12\n" +
 	"\x04hold\x18\x01 \x01(\tR\x04hold\x12\x1f\n" +
 	"\vby_operator\x18\x02 \x01(\bR\n" +
-	"byOperator\"\x11\n" +
+	"byOperator\x12\x18\n" +
+	"\adurable\x18F \x01(\bR\adurable\"\x11\n" +
 	"\x0fReleaseResponse\"f\n" +
 	"\x10ListHoldsRequest\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\tR\x06holder\x12\x1b\n" +
@@ -4232,7 +4453,7 @@ const file_repository_proto_rawDesc = "" +
 	"page_token\x18\x03 \x01(\tR\tpageToken\"d\n" +
 	"\x11ListHoldsResponse\x12'\n" +
 	"\x05holds\x18\x01 \x03(\v2\x11.tidemark.v1.HoldR\x05holds\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xdf\x02\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\x91\x03\n" +
 	"\x10AddLayersRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12\x16\n" +
@@ -4240,7 +4461,9 @@ const file_repository_proto_rawDesc = "" +
 	"\x06layers\x18\x04 \x03(\v2\x16.tidemark.v1.LayerSpecR\x06layers\x12\x18\n" +
 	"\apresign\x18\x05 \x01(\bR\apresign\x12\x12\n" +
 	"\x04hold\x18\x0e \x01(\tR\x04hold\x12\x1c\n" +
-	"\tnamespace\x18( \x01(\tR\tnamespace\x12\x14\n" +
+	"\tnamespace\x18( \x01(\tR\tnamespace\x12\x16\n" +
+	"\x06beside\x18= \x01(\tR\x06beside\x12\x18\n" +
+	"\adurable\x18F \x01(\bR\adurable\x12\x14\n" +
 	"\x05grant\x18\x14 \x01(\tR\x05grant\x12\x1f\n" +
 	"\vcited_holds\x18\x15 \x03(\tR\n" +
 	"citedHolds\x12+\n" +
@@ -4261,7 +4484,7 @@ const file_repository_proto_rawDesc = "" +
 	"\vcited_holds\x18\x15 \x03(\tR\n" +
 	"citedHolds\"<\n" +
 	"\x10GetLayerResponse\x12(\n" +
-	"\x05layer\x18\x01 \x01(\v2\x12.tidemark.v1.LayerR\x05layer\"\xe3\x04\n" +
+	"\x05layer\x18\x01 \x01(\v2\x12.tidemark.v1.LayerR\x05layer\"\xcc\x05\n" +
 	"\x0ePublishRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12\x12\n" +
@@ -4275,7 +4498,11 @@ const file_repository_proto_rawDesc = "" +
 	"\x06writer\x18+ \x01(\tR\x06writer\x12\x12\n" +
 	"\x04step\x18, \x01(\x03R\x04step\x12!\n" +
 	"\ffirst_holder\x18- \x01(\tR\vfirstHolder\x12'\n" +
-	"\x0fbegan_confirmed\x18. \x01(\bR\x0ebeganConfirmed\x12\x1a\n" +
+	"\x0fbegan_confirmed\x18. \x01(\bR\x0ebeganConfirmed\x12'\n" +
+	"\x05marks\x18< \x03(\v2\x11.tidemark.v1.MarkR\x05marks\x12>\n" +
+	"\n" +
+	"checkpoint\x18= \x01(\v2\x1e.tidemark.v1.SandboxCheckpointR\n" +
+	"checkpoint\x12\x1a\n" +
 	"\buploaded\x182 \x01(\bR\buploaded\x12\x1f\n" +
 	"\vcited_holds\x18\x15 \x03(\tR\n" +
 	"citedHolds\x12+\n" +
@@ -4285,7 +4512,13 @@ const file_repository_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"D\n" +
 	"\x0fPublishResponse\x121\n" +
-	"\bsnapshot\x18\x01 \x01(\v2\x15.tidemark.v1.SnapshotR\bsnapshot\"\xbd\x01\n" +
+	"\bsnapshot\x18\x01 \x01(\v2\x15.tidemark.v1.SnapshotR\bsnapshot\"z\n" +
+	"\x11SandboxCheckpoint\x12\x18\n" +
+	"\asandbox\x18\x01 \x01(\tR\asandbox\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x02 \x01(\x04R\n" +
+	"generation\x12+\n" +
+	"\x11expected_sequence\x18\x03 \x01(\x04R\x10expectedSequence\"\xdf\x01\n" +
 	"\x15DeleteSnapshotRequest\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\tR\bsnapshot\x12\x1f\n" +
 	"\vreplaced_by\x18\x02 \x01(\tR\n" +
@@ -4293,7 +4526,9 @@ const file_repository_proto_rawDesc = "" +
 	"\fin_favour_of\x18\x03 \x03(\tR\n" +
 	"inFavourOf\x12\x18\n" +
 	"\apruning\x18\x04 \x01(\bR\apruning\x12+\n" +
-	"\x06caller\x18\x16 \x01(\v2\x13.tidemark.v1.CallerR\x06caller\"k\n" +
+	"\x06caller\x18\x16 \x01(\v2\x13.tidemark.v1.CallerR\x06caller\x12 \n" +
+	"\ftrash_for_ms\x18? \x01(\x03R\n" +
+	"trashForMs\"k\n" +
 	"\x16DeleteSnapshotResponse\x12\x1f\n" +
 	"\vreplaced_by\x18\x01 \x01(\tR\n" +
 	"replacedBy\x12\x18\n" +
@@ -4412,7 +4647,7 @@ func file_repository_proto_rawDescGZIP() []byte {
 }
 
 var file_repository_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_repository_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
+var file_repository_proto_msgTypes = make([]protoimpl.MessageInfo, 60)
 var file_repository_proto_goTypes = []any{
 	(LayerState)(0),                // 0: tidemark.v1.LayerState
 	(*LayerSpec)(nil),              // 1: tidemark.v1.LayerSpec
@@ -4421,142 +4656,148 @@ var file_repository_proto_goTypes = []any{
 	(*Holder)(nil),                 // 4: tidemark.v1.Holder
 	(*Hold)(nil),                   // 5: tidemark.v1.Hold
 	(*Snapshot)(nil),               // 6: tidemark.v1.Snapshot
-	(*Terms)(nil),                  // 7: tidemark.v1.Terms
-	(*Actor)(nil),                  // 8: tidemark.v1.Actor
-	(*Caller)(nil),                 // 9: tidemark.v1.Caller
-	(*RegisterHostRequest)(nil),    // 10: tidemark.v1.RegisterHostRequest
-	(*RegisterHostResponse)(nil),   // 11: tidemark.v1.RegisterHostResponse
-	(*ListHoldersRequest)(nil),     // 12: tidemark.v1.ListHoldersRequest
-	(*ListHoldersResponse)(nil),    // 13: tidemark.v1.ListHoldersResponse
-	(*HeartbeatRequest)(nil),       // 14: tidemark.v1.HeartbeatRequest
-	(*HeartbeatResponse)(nil),      // 15: tidemark.v1.HeartbeatResponse
-	(*FenceHostRequest)(nil),       // 16: tidemark.v1.FenceHostRequest
-	(*FenceHostResponse)(nil),      // 17: tidemark.v1.FenceHostResponse
-	(*PinRequest)(nil),             // 18: tidemark.v1.PinRequest
-	(*PinResponse)(nil),            // 19: tidemark.v1.PinResponse
-	(*Renewal)(nil),                // 20: tidemark.v1.Renewal
-	(*PackedURLs)(nil),             // 21: tidemark.v1.PackedURLs
-	(*GetHoldRequest)(nil),         // 22: tidemark.v1.GetHoldRequest
-	(*GetHoldResponse)(nil),        // 23: tidemark.v1.GetHoldResponse
-	(*PackedChain)(nil),            // 24: tidemark.v1.PackedChain
-	(*ReleaseRequest)(nil),         // 25: tidemark.v1.ReleaseRequest
-	(*ReleaseResponse)(nil),        // 26: tidemark.v1.ReleaseResponse
-	(*ListHoldsRequest)(nil),       // 27: tidemark.v1.ListHoldsRequest
-	(*ListHoldsResponse)(nil),      // 28: tidemark.v1.ListHoldsResponse
-	(*AddLayersRequest)(nil),       // 29: tidemark.v1.AddLayersRequest
-	(*AddLayersResponse)(nil),      // 30: tidemark.v1.AddLayersResponse
-	(*SealRequest)(nil),            // 31: tidemark.v1.SealRequest
-	(*SealResponse)(nil),           // 32: tidemark.v1.SealResponse
-	(*GetLayerRequest)(nil),        // 33: tidemark.v1.GetLayerRequest
-	(*GetLayerResponse)(nil),       // 34: tidemark.v1.GetLayerResponse
-	(*PublishRequest)(nil),         // 35: tidemark.v1.PublishRequest
-	(*PublishResponse)(nil),        // 36: tidemark.v1.PublishResponse
-	(*DeleteSnapshotRequest)(nil),  // 37: tidemark.v1.DeleteSnapshotRequest
-	(*DeleteSnapshotResponse)(nil), // 38: tidemark.v1.DeleteSnapshotResponse
-	(*GetSnapshotRequest)(nil),     // 39: tidemark.v1.GetSnapshotRequest
-	(*GetSnapshotResponse)(nil),    // 40: tidemark.v1.GetSnapshotResponse
-	(*ListSnapshotsRequest)(nil),   // 41: tidemark.v1.ListSnapshotsRequest
-	(*ListSnapshotsResponse)(nil),  // 42: tidemark.v1.ListSnapshotsResponse
-	(*Name)(nil),                   // 43: tidemark.v1.Name
-	(*SetNameRequest)(nil),         // 44: tidemark.v1.SetNameRequest
-	(*SetNameResponse)(nil),        // 45: tidemark.v1.SetNameResponse
-	(*GetNameRequest)(nil),         // 46: tidemark.v1.GetNameRequest
-	(*GetNameResponse)(nil),        // 47: tidemark.v1.GetNameResponse
-	(*ListNamesRequest)(nil),       // 48: tidemark.v1.ListNamesRequest
-	(*ListNamesResponse)(nil),      // 49: tidemark.v1.ListNamesResponse
-	(*GetTopologyRequest)(nil),     // 50: tidemark.v1.GetTopologyRequest
-	(*GetTopologyResponse)(nil),    // 51: tidemark.v1.GetTopologyResponse
-	(*ErrorDetail)(nil),            // 52: tidemark.v1.ErrorDetail
-	nil,                            // 53: tidemark.v1.Transfer.HeadersEntry
-	nil,                            // 54: tidemark.v1.Snapshot.LabelsEntry
-	nil,                            // 55: tidemark.v1.Terms.LabelsEntry
-	nil,                            // 56: tidemark.v1.PublishRequest.LabelsEntry
-	nil,                            // 57: tidemark.v1.ListSnapshotsRequest.LabelsEntry
-	nil,                            // 58: tidemark.v1.GetTopologyResponse.LeaderOfEntry
+	(*Mark)(nil),                   // 7: tidemark.v1.Mark
+	(*Terms)(nil),                  // 8: tidemark.v1.Terms
+	(*Actor)(nil),                  // 9: tidemark.v1.Actor
+	(*Caller)(nil),                 // 10: tidemark.v1.Caller
+	(*RegisterHostRequest)(nil),    // 11: tidemark.v1.RegisterHostRequest
+	(*RegisterHostResponse)(nil),   // 12: tidemark.v1.RegisterHostResponse
+	(*ListHoldersRequest)(nil),     // 13: tidemark.v1.ListHoldersRequest
+	(*ListHoldersResponse)(nil),    // 14: tidemark.v1.ListHoldersResponse
+	(*HeartbeatRequest)(nil),       // 15: tidemark.v1.HeartbeatRequest
+	(*HeartbeatResponse)(nil),      // 16: tidemark.v1.HeartbeatResponse
+	(*FenceHostRequest)(nil),       // 17: tidemark.v1.FenceHostRequest
+	(*FenceHostResponse)(nil),      // 18: tidemark.v1.FenceHostResponse
+	(*PinRequest)(nil),             // 19: tidemark.v1.PinRequest
+	(*PinResponse)(nil),            // 20: tidemark.v1.PinResponse
+	(*Renewal)(nil),                // 21: tidemark.v1.Renewal
+	(*PackedURLs)(nil),             // 22: tidemark.v1.PackedURLs
+	(*GetHoldRequest)(nil),         // 23: tidemark.v1.GetHoldRequest
+	(*GetHoldResponse)(nil),        // 24: tidemark.v1.GetHoldResponse
+	(*PackedChain)(nil),            // 25: tidemark.v1.PackedChain
+	(*ReleaseRequest)(nil),         // 26: tidemark.v1.ReleaseRequest
+	(*ReleaseResponse)(nil),        // 27: tidemark.v1.ReleaseResponse
+	(*ListHoldsRequest)(nil),       // 28: tidemark.v1.ListHoldsRequest
+	(*ListHoldsResponse)(nil),      // 29: tidemark.v1.ListHoldsResponse
+	(*AddLayersRequest)(nil),       // 30: tidemark.v1.AddLayersRequest
+	(*AddLayersResponse)(nil),      // 31: tidemark.v1.AddLayersResponse
+	(*SealRequest)(nil),            // 32: tidemark.v1.SealRequest
+	(*SealResponse)(nil),           // 33: tidemark.v1.SealResponse
+	(*GetLayerRequest)(nil),        // 34: tidemark.v1.GetLayerRequest
+	(*GetLayerResponse)(nil),       // 35: tidemark.v1.GetLayerResponse
+	(*PublishRequest)(nil),         // 36: tidemark.v1.PublishRequest
+	(*PublishResponse)(nil),        // 37: tidemark.v1.PublishResponse
+	(*SandboxCheckpoint)(nil),      // 38: tidemark.v1.SandboxCheckpoint
+	(*DeleteSnapshotRequest)(nil),  // 39: tidemark.v1.DeleteSnapshotRequest
+	(*DeleteSnapshotResponse)(nil), // 40: tidemark.v1.DeleteSnapshotResponse
+	(*GetSnapshotRequest)(nil),     // 41: tidemark.v1.GetSnapshotRequest
+	(*GetSnapshotResponse)(nil),    // 42: tidemark.v1.GetSnapshotResponse
+	(*ListSnapshotsRequest)(nil),   // 43: tidemark.v1.ListSnapshotsRequest
+	(*ListSnapshotsResponse)(nil),  // 44: tidemark.v1.ListSnapshotsResponse
+	(*Name)(nil),                   // 45: tidemark.v1.Name
+	(*SetNameRequest)(nil),         // 46: tidemark.v1.SetNameRequest
+	(*SetNameResponse)(nil),        // 47: tidemark.v1.SetNameResponse
+	(*GetNameRequest)(nil),         // 48: tidemark.v1.GetNameRequest
+	(*GetNameResponse)(nil),        // 49: tidemark.v1.GetNameResponse
+	(*ListNamesRequest)(nil),       // 50: tidemark.v1.ListNamesRequest
+	(*ListNamesResponse)(nil),      // 51: tidemark.v1.ListNamesResponse
+	(*GetTopologyRequest)(nil),     // 52: tidemark.v1.GetTopologyRequest
+	(*GetTopologyResponse)(nil),    // 53: tidemark.v1.GetTopologyResponse
+	(*ErrorDetail)(nil),            // 54: tidemark.v1.ErrorDetail
+	nil,                            // 55: tidemark.v1.Transfer.HeadersEntry
+	nil,                            // 56: tidemark.v1.Snapshot.LabelsEntry
+	nil,                            // 57: tidemark.v1.Terms.LabelsEntry
+	nil,                            // 58: tidemark.v1.PublishRequest.LabelsEntry
+	nil,                            // 59: tidemark.v1.ListSnapshotsRequest.LabelsEntry
+	nil,                            // 60: tidemark.v1.GetTopologyResponse.LeaderOfEntry
 }
 var file_repository_proto_depIdxs = []int32{
 	1,  // 0: tidemark.v1.Layer.spec:type_name -> tidemark.v1.LayerSpec
 	0,  // 1: tidemark.v1.Layer.state:type_name -> tidemark.v1.LayerState
 	3,  // 2: tidemark.v1.Layer.transfer:type_name -> tidemark.v1.Transfer
-	53, // 3: tidemark.v1.Transfer.headers:type_name -> tidemark.v1.Transfer.HeadersEntry
+	55, // 3: tidemark.v1.Transfer.headers:type_name -> tidemark.v1.Transfer.HeadersEntry
 	3,  // 4: tidemark.v1.Transfer.parts:type_name -> tidemark.v1.Transfer
-	8,  // 5: tidemark.v1.Holder.fenced_by:type_name -> tidemark.v1.Actor
-	7,  // 6: tidemark.v1.Hold.terms:type_name -> tidemark.v1.Terms
-	54, // 7: tidemark.v1.Snapshot.labels:type_name -> tidemark.v1.Snapshot.LabelsEntry
-	8,  // 8: tidemark.v1.Snapshot.published_by:type_name -> tidemark.v1.Actor
-	55, // 9: tidemark.v1.Terms.labels:type_name -> tidemark.v1.Terms.LabelsEntry
-	4,  // 10: tidemark.v1.ListHoldersResponse.holders:type_name -> tidemark.v1.Holder
-	9,  // 11: tidemark.v1.FenceHostRequest.caller:type_name -> tidemark.v1.Caller
-	9,  // 12: tidemark.v1.PinRequest.caller:type_name -> tidemark.v1.Caller
-	5,  // 13: tidemark.v1.PinResponse.hold:type_name -> tidemark.v1.Hold
-	2,  // 14: tidemark.v1.PinResponse.chain:type_name -> tidemark.v1.Layer
-	20, // 15: tidemark.v1.PinResponse.renewal:type_name -> tidemark.v1.Renewal
-	21, // 16: tidemark.v1.PinResponse.packed_urls:type_name -> tidemark.v1.PackedURLs
-	24, // 17: tidemark.v1.PinResponse.packed_chain:type_name -> tidemark.v1.PackedChain
-	9,  // 18: tidemark.v1.GetHoldRequest.caller:type_name -> tidemark.v1.Caller
-	5,  // 19: tidemark.v1.GetHoldResponse.hold:type_name -> tidemark.v1.Hold
-	2,  // 20: tidemark.v1.GetHoldResponse.chain:type_name -> tidemark.v1.Layer
-	20, // 21: tidemark.v1.GetHoldResponse.renewal:type_name -> tidemark.v1.Renewal
-	5,  // 22: tidemark.v1.ListHoldsResponse.holds:type_name -> tidemark.v1.Hold
-	1,  // 23: tidemark.v1.AddLayersRequest.layers:type_name -> tidemark.v1.LayerSpec
-	9,  // 24: tidemark.v1.AddLayersRequest.caller:type_name -> tidemark.v1.Caller
-	5,  // 25: tidemark.v1.AddLayersResponse.hold:type_name -> tidemark.v1.Hold
-	2,  // 26: tidemark.v1.AddLayersResponse.layers:type_name -> tidemark.v1.Layer
-	9,  // 27: tidemark.v1.SealRequest.caller:type_name -> tidemark.v1.Caller
-	2,  // 28: tidemark.v1.GetLayerResponse.layer:type_name -> tidemark.v1.Layer
-	56, // 29: tidemark.v1.PublishRequest.labels:type_name -> tidemark.v1.PublishRequest.LabelsEntry
-	9,  // 30: tidemark.v1.PublishRequest.caller:type_name -> tidemark.v1.Caller
-	6,  // 31: tidemark.v1.PublishResponse.snapshot:type_name -> tidemark.v1.Snapshot
-	9,  // 32: tidemark.v1.DeleteSnapshotRequest.caller:type_name -> tidemark.v1.Caller
-	6,  // 33: tidemark.v1.GetSnapshotResponse.snapshot:type_name -> tidemark.v1.Snapshot
-	2,  // 34: tidemark.v1.GetSnapshotResponse.chain:type_name -> tidemark.v1.Layer
-	57, // 35: tidemark.v1.ListSnapshotsRequest.labels:type_name -> tidemark.v1.ListSnapshotsRequest.LabelsEntry
-	6,  // 36: tidemark.v1.ListSnapshotsResponse.snapshots:type_name -> tidemark.v1.Snapshot
-	43, // 37: tidemark.v1.ListNamesResponse.names:type_name -> tidemark.v1.Name
-	58, // 38: tidemark.v1.GetTopologyResponse.leader_of:type_name -> tidemark.v1.GetTopologyResponse.LeaderOfEntry
-	10, // 39: tidemark.v1.RepositoryService.RegisterHost:input_type -> tidemark.v1.RegisterHostRequest
-	12, // 40: tidemark.v1.RepositoryService.ListHolders:input_type -> tidemark.v1.ListHoldersRequest
-	14, // 41: tidemark.v1.RepositoryService.Heartbeat:input_type -> tidemark.v1.HeartbeatRequest
-	16, // 42: tidemark.v1.RepositoryService.FenceHost:input_type -> tidemark.v1.FenceHostRequest
-	18, // 43: tidemark.v1.RepositoryService.Pin:input_type -> tidemark.v1.PinRequest
-	22, // 44: tidemark.v1.RepositoryService.GetHold:input_type -> tidemark.v1.GetHoldRequest
-	25, // 45: tidemark.v1.RepositoryService.Release:input_type -> tidemark.v1.ReleaseRequest
-	27, // 46: tidemark.v1.RepositoryService.ListHolds:input_type -> tidemark.v1.ListHoldsRequest
-	29, // 47: tidemark.v1.RepositoryService.AddLayers:input_type -> tidemark.v1.AddLayersRequest
-	31, // 48: tidemark.v1.RepositoryService.Seal:input_type -> tidemark.v1.SealRequest
-	33, // 49: tidemark.v1.RepositoryService.GetLayer:input_type -> tidemark.v1.GetLayerRequest
-	35, // 50: tidemark.v1.RepositoryService.Publish:input_type -> tidemark.v1.PublishRequest
-	37, // 51: tidemark.v1.RepositoryService.DeleteSnapshot:input_type -> tidemark.v1.DeleteSnapshotRequest
-	39, // 52: tidemark.v1.RepositoryService.GetSnapshot:input_type -> tidemark.v1.GetSnapshotRequest
-	41, // 53: tidemark.v1.RepositoryService.ListSnapshots:input_type -> tidemark.v1.ListSnapshotsRequest
-	44, // 54: tidemark.v1.RepositoryService.SetName:input_type -> tidemark.v1.SetNameRequest
-	46, // 55: tidemark.v1.RepositoryService.GetName:input_type -> tidemark.v1.GetNameRequest
-	48, // 56: tidemark.v1.RepositoryService.ListNames:input_type -> tidemark.v1.ListNamesRequest
-	50, // 57: tidemark.v1.RepositoryService.GetTopology:input_type -> tidemark.v1.GetTopologyRequest
-	11, // 58: tidemark.v1.RepositoryService.RegisterHost:output_type -> tidemark.v1.RegisterHostResponse
-	13, // 59: tidemark.v1.RepositoryService.ListHolders:output_type -> tidemark.v1.ListHoldersResponse
-	15, // 60: tidemark.v1.RepositoryService.Heartbeat:output_type -> tidemark.v1.HeartbeatResponse
-	17, // 61: tidemark.v1.RepositoryService.FenceHost:output_type -> tidemark.v1.FenceHostResponse
-	19, // 62: tidemark.v1.RepositoryService.Pin:output_type -> tidemark.v1.PinResponse
-	23, // 63: tidemark.v1.RepositoryService.GetHold:output_type -> tidemark.v1.GetHoldResponse
-	26, // 64: tidemark.v1.RepositoryService.Release:output_type -> tidemark.v1.ReleaseResponse
-	28, // 65: tidemark.v1.RepositoryService.ListHolds:output_type -> tidemark.v1.ListHoldsResponse
-	30, // 66: tidemark.v1.RepositoryService.AddLayers:output_type -> tidemark.v1.AddLayersResponse
-	32, // 67: tidemark.v1.RepositoryService.Seal:output_type -> tidemark.v1.SealResponse
-	34, // 68: tidemark.v1.RepositoryService.GetLayer:output_type -> tidemark.v1.GetLayerResponse
-	36, // 69: tidemark.v1.RepositoryService.Publish:output_type -> tidemark.v1.PublishResponse
-	38, // 70: tidemark.v1.RepositoryService.DeleteSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
-	40, // 71: tidemark.v1.RepositoryService.GetSnapshot:output_type -> tidemark.v1.GetSnapshotResponse
-	42, // 72: tidemark.v1.RepositoryService.ListSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
-	45, // 73: tidemark.v1.RepositoryService.SetName:output_type -> tidemark.v1.SetNameResponse
-	47, // 74: tidemark.v1.RepositoryService.GetName:output_type -> tidemark.v1.GetNameResponse
-	49, // 75: tidemark.v1.RepositoryService.ListNames:output_type -> tidemark.v1.ListNamesResponse
-	51, // 76: tidemark.v1.RepositoryService.GetTopology:output_type -> tidemark.v1.GetTopologyResponse
-	58, // [58:77] is the sub-list for method output_type
-	39, // [39:58] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	9,  // 5: tidemark.v1.Holder.fenced_by:type_name -> tidemark.v1.Actor
+	8,  // 6: tidemark.v1.Hold.terms:type_name -> tidemark.v1.Terms
+	56, // 7: tidemark.v1.Snapshot.labels:type_name -> tidemark.v1.Snapshot.LabelsEntry
+	9,  // 8: tidemark.v1.Snapshot.published_by:type_name -> tidemark.v1.Actor
+	7,  // 9: tidemark.v1.Snapshot.marks:type_name -> tidemark.v1.Mark
+	57, // 10: tidemark.v1.Terms.labels:type_name -> tidemark.v1.Terms.LabelsEntry
+	4,  // 11: tidemark.v1.ListHoldersResponse.holders:type_name -> tidemark.v1.Holder
+	10, // 12: tidemark.v1.FenceHostRequest.caller:type_name -> tidemark.v1.Caller
+	10, // 13: tidemark.v1.PinRequest.caller:type_name -> tidemark.v1.Caller
+	5,  // 14: tidemark.v1.PinResponse.hold:type_name -> tidemark.v1.Hold
+	7,  // 15: tidemark.v1.PinResponse.marks:type_name -> tidemark.v1.Mark
+	2,  // 16: tidemark.v1.PinResponse.chain:type_name -> tidemark.v1.Layer
+	21, // 17: tidemark.v1.PinResponse.renewal:type_name -> tidemark.v1.Renewal
+	22, // 18: tidemark.v1.PinResponse.packed_urls:type_name -> tidemark.v1.PackedURLs
+	25, // 19: tidemark.v1.PinResponse.packed_chain:type_name -> tidemark.v1.PackedChain
+	10, // 20: tidemark.v1.GetHoldRequest.caller:type_name -> tidemark.v1.Caller
+	5,  // 21: tidemark.v1.GetHoldResponse.hold:type_name -> tidemark.v1.Hold
+	2,  // 22: tidemark.v1.GetHoldResponse.chain:type_name -> tidemark.v1.Layer
+	21, // 23: tidemark.v1.GetHoldResponse.renewal:type_name -> tidemark.v1.Renewal
+	5,  // 24: tidemark.v1.ListHoldsResponse.holds:type_name -> tidemark.v1.Hold
+	1,  // 25: tidemark.v1.AddLayersRequest.layers:type_name -> tidemark.v1.LayerSpec
+	10, // 26: tidemark.v1.AddLayersRequest.caller:type_name -> tidemark.v1.Caller
+	5,  // 27: tidemark.v1.AddLayersResponse.hold:type_name -> tidemark.v1.Hold
+	2,  // 28: tidemark.v1.AddLayersResponse.layers:type_name -> tidemark.v1.Layer
+	10, // 29: tidemark.v1.SealRequest.caller:type_name -> tidemark.v1.Caller
+	2,  // 30: tidemark.v1.GetLayerResponse.layer:type_name -> tidemark.v1.Layer
+	58, // 31: tidemark.v1.PublishRequest.labels:type_name -> tidemark.v1.PublishRequest.LabelsEntry
+	7,  // 32: tidemark.v1.PublishRequest.marks:type_name -> tidemark.v1.Mark
+	38, // 33: tidemark.v1.PublishRequest.checkpoint:type_name -> tidemark.v1.SandboxCheckpoint
+	10, // 34: tidemark.v1.PublishRequest.caller:type_name -> tidemark.v1.Caller
+	6,  // 35: tidemark.v1.PublishResponse.snapshot:type_name -> tidemark.v1.Snapshot
+	10, // 36: tidemark.v1.DeleteSnapshotRequest.caller:type_name -> tidemark.v1.Caller
+	6,  // 37: tidemark.v1.GetSnapshotResponse.snapshot:type_name -> tidemark.v1.Snapshot
+	2,  // 38: tidemark.v1.GetSnapshotResponse.chain:type_name -> tidemark.v1.Layer
+	59, // 39: tidemark.v1.ListSnapshotsRequest.labels:type_name -> tidemark.v1.ListSnapshotsRequest.LabelsEntry
+	6,  // 40: tidemark.v1.ListSnapshotsResponse.snapshots:type_name -> tidemark.v1.Snapshot
+	45, // 41: tidemark.v1.ListNamesResponse.names:type_name -> tidemark.v1.Name
+	60, // 42: tidemark.v1.GetTopologyResponse.leader_of:type_name -> tidemark.v1.GetTopologyResponse.LeaderOfEntry
+	11, // 43: tidemark.v1.RepositoryService.RegisterHost:input_type -> tidemark.v1.RegisterHostRequest
+	13, // 44: tidemark.v1.RepositoryService.ListHolders:input_type -> tidemark.v1.ListHoldersRequest
+	15, // 45: tidemark.v1.RepositoryService.Heartbeat:input_type -> tidemark.v1.HeartbeatRequest
+	17, // 46: tidemark.v1.RepositoryService.FenceHost:input_type -> tidemark.v1.FenceHostRequest
+	19, // 47: tidemark.v1.RepositoryService.Pin:input_type -> tidemark.v1.PinRequest
+	23, // 48: tidemark.v1.RepositoryService.GetHold:input_type -> tidemark.v1.GetHoldRequest
+	26, // 49: tidemark.v1.RepositoryService.Release:input_type -> tidemark.v1.ReleaseRequest
+	28, // 50: tidemark.v1.RepositoryService.ListHolds:input_type -> tidemark.v1.ListHoldsRequest
+	30, // 51: tidemark.v1.RepositoryService.AddLayers:input_type -> tidemark.v1.AddLayersRequest
+	32, // 52: tidemark.v1.RepositoryService.Seal:input_type -> tidemark.v1.SealRequest
+	34, // 53: tidemark.v1.RepositoryService.GetLayer:input_type -> tidemark.v1.GetLayerRequest
+	36, // 54: tidemark.v1.RepositoryService.Publish:input_type -> tidemark.v1.PublishRequest
+	39, // 55: tidemark.v1.RepositoryService.DeleteSnapshot:input_type -> tidemark.v1.DeleteSnapshotRequest
+	41, // 56: tidemark.v1.RepositoryService.GetSnapshot:input_type -> tidemark.v1.GetSnapshotRequest
+	43, // 57: tidemark.v1.RepositoryService.ListSnapshots:input_type -> tidemark.v1.ListSnapshotsRequest
+	46, // 58: tidemark.v1.RepositoryService.SetName:input_type -> tidemark.v1.SetNameRequest
+	48, // 59: tidemark.v1.RepositoryService.GetName:input_type -> tidemark.v1.GetNameRequest
+	50, // 60: tidemark.v1.RepositoryService.ListNames:input_type -> tidemark.v1.ListNamesRequest
+	52, // 61: tidemark.v1.RepositoryService.GetTopology:input_type -> tidemark.v1.GetTopologyRequest
+	12, // 62: tidemark.v1.RepositoryService.RegisterHost:output_type -> tidemark.v1.RegisterHostResponse
+	14, // 63: tidemark.v1.RepositoryService.ListHolders:output_type -> tidemark.v1.ListHoldersResponse
+	16, // 64: tidemark.v1.RepositoryService.Heartbeat:output_type -> tidemark.v1.HeartbeatResponse
+	18, // 65: tidemark.v1.RepositoryService.FenceHost:output_type -> tidemark.v1.FenceHostResponse
+	20, // 66: tidemark.v1.RepositoryService.Pin:output_type -> tidemark.v1.PinResponse
+	24, // 67: tidemark.v1.RepositoryService.GetHold:output_type -> tidemark.v1.GetHoldResponse
+	27, // 68: tidemark.v1.RepositoryService.Release:output_type -> tidemark.v1.ReleaseResponse
+	29, // 69: tidemark.v1.RepositoryService.ListHolds:output_type -> tidemark.v1.ListHoldsResponse
+	31, // 70: tidemark.v1.RepositoryService.AddLayers:output_type -> tidemark.v1.AddLayersResponse
+	33, // 71: tidemark.v1.RepositoryService.Seal:output_type -> tidemark.v1.SealResponse
+	35, // 72: tidemark.v1.RepositoryService.GetLayer:output_type -> tidemark.v1.GetLayerResponse
+	37, // 73: tidemark.v1.RepositoryService.Publish:output_type -> tidemark.v1.PublishResponse
+	40, // 74: tidemark.v1.RepositoryService.DeleteSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
+	42, // 75: tidemark.v1.RepositoryService.GetSnapshot:output_type -> tidemark.v1.GetSnapshotResponse
+	44, // 76: tidemark.v1.RepositoryService.ListSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
+	47, // 77: tidemark.v1.RepositoryService.SetName:output_type -> tidemark.v1.SetNameResponse
+	49, // 78: tidemark.v1.RepositoryService.GetName:output_type -> tidemark.v1.GetNameResponse
+	51, // 79: tidemark.v1.RepositoryService.ListNames:output_type -> tidemark.v1.ListNamesResponse
+	53, // 80: tidemark.v1.RepositoryService.GetTopology:output_type -> tidemark.v1.GetTopologyResponse
+	62, // [62:81] is the sub-list for method output_type
+	43, // [43:62] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_repository_proto_init() }
@@ -4564,18 +4805,18 @@ func file_repository_proto_init() {
 	if File_repository_proto != nil {
 		return
 	}
-	file_repository_proto_msgTypes[17].OneofWrappers = []any{
+	file_repository_proto_msgTypes[18].OneofWrappers = []any{
 		(*PinRequest_Snapshot)(nil),
 		(*PinRequest_Layer)(nil),
 	}
-	file_repository_proto_msgTypes[43].OneofWrappers = []any{}
+	file_repository_proto_msgTypes[45].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_repository_proto_rawDesc), len(file_repository_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   58,
+			NumMessages:   60,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -111,6 +111,7 @@ Each bug has a file in [a folder of its own](bugs/), and [one table](../docs/evi
 - [Bounding a caller's holds](bounding-holds.md)
 - [Usage and quotas](quotas.md)
 - [Retention inside the cluster](retention.md)
+- [Sandboxes](sandboxes.md)
 - [Letting tenants into the console](console-for-tenants.md)
 
 ## Testing, measuring and the repository

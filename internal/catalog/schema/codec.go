@@ -123,7 +123,7 @@ func list[T any](c *codec, items *[]T, fields func(*T, *codec)) {
 			c.damaged = true
 			return
 		}
-		*items = make([]T, n)
+		*items = slices.Grow([]T(nil), int(n))[:n]
 	}
 	for i := range *items {
 		fields(&(*items)[i], c)

@@ -40,7 +40,7 @@ func (tx *Tx) AgeRecent(life int64) {
 // FormatVersion must be raised with every change to how rows are stored, and with every rule that
 // an older leader would break. That includes a new table which protects something, since an older
 // leader would ignore it. The rows of format 9 are read like those of format 10.
-const FormatVersion = 10
+const FormatVersion = 11
 
 // oldestFormat is the oldest format that is read. Those before it were never released.
 const oldestFormat = 8
@@ -127,9 +127,13 @@ func (s *State) fields(c *codec) {
 	for _, count := range []*int64{&n.Layers, &n.Bytes, &n.DeletedLayers, &n.DeletedBytes, &n.Snapshots, &n.Holds, &n.Links, &n.Expired} {
 		number(c, count)
 	}
-	if c.optional(s.Trail != 0) {
-		number(c, &s.Trail)
+	if s.Version < 11 {
+		if c.optional(s.Trail != 0) {
+			number(c, &s.Trail)
+		}
+		return
 	}
+	number(c, &s.Trail)
 }
 
 // Reached returns a time that has certainly passed, and that no one clock can move. It is a window after the horizon,

@@ -52,6 +52,10 @@ export interface AddLayersRequest {
   hold: string;
   /** the namespace that pays for the layers until they are deleted; empty means "default" */
   namespace: string;
+  /** the ID of a sandbox or a snapshot, on whose shard the layers are added */
+  beside: string;
+  /** as in PinRequest */
+  durable: boolean;
   /** as in PinRequest; one that names no snapshot, to start a new chain */
   grant: string;
   /** as in PinRequest */
@@ -230,6 +234,8 @@ export interface DeleteSnapshotRequest {
   pruning: boolean;
   /** set by nodes */
   caller?: Caller;
+  /** how long the deletion can be undone; the snapshot keeps its layers and its quota until then */
+  trashForMs: number;
 }
 
 export interface DeleteSnapshotResponse {
@@ -653,6 +659,12 @@ export interface ListVolumesResponse {
   volumes: Volume[];
 }
 
+/** One step of one writer. */
+export interface Mark {
+  writer: string;
+  step: number;
+}
+
 /** A name, such as "python:latest" or "team/app:1.2", always points to a snapshot that is not
  * deleted. Names belong to the whole repository, not to a namespace. */
 export interface Name {
@@ -763,10 +775,14 @@ export interface PinRequest {
   /** The key of an encrypted `layer`. It may be left out if a snapshot or a hold has that very layer
    * as its head. It is not compared when the token is retried. */
   encryptionKey: Uint8Array;
+  /** Answers only once the bucket has the hold, so that it outlasts the loss of every catalog disk. A retry may change it. */
+  durable: boolean;
 }
 
 export interface PinResponse {
   hold?: Hold;
+  /** those of the pinned snapshot, with its own first; see PublishRequest */
+  marks: Mark[];
   /** root first; empty if the hold is released */
   chain: Layer[];
   /** only with URLs */
@@ -860,6 +876,10 @@ export interface PublishRequest {
   /** Says that the writer first called GetTopology, and that `began_unix_ms` is the earlier of its own time and `now_unix_ms` of the reply.
    * Otherwise that time is by the clock that made the token, and is only as right as that clock was. */
   beganConfirmed: boolean;
+  /** from the reply to the pin with which the writer began; a fork sends none */
+  marks: Mark[];
+  /** makes the snapshot the head of a sandbox, in the same decision */
+  checkpoint?: SandboxCheckpoint;
   /** as in SealRequest; a retry with the same token may change it */
   uploaded: boolean;
   /** As in PinRequest. Under a grant, `namespace` and `labels` may be left out, and are those of the terms. */
@@ -923,6 +943,8 @@ export interface ReleaseRequest {
   /** Set this if the hold may still be in use. If it is a volume's, that then counts as open for ten more minutes, in which its
    * agent takes another. See "Which snapshot is newer" in docs/how-to/files.md. */
   byOperator: boolean;
+  /** as in PinRequest */
+  durable: boolean;
 }
 
 export interface ReleaseResponse {
@@ -964,6 +986,16 @@ export interface RevokeRequest {
 }
 
 export interface RevokeResponse {
+}
+
+/** The condition on which a publish moves a sandbox's head. */
+export interface SandboxCheckpoint {
+  /** its ID */
+  sandbox: string;
+  /** from the writer's open */
+  generation: bigint;
+  /** that of the head which this checkpoint replaces */
+  expectedSequence: bigint;
 }
 
 /** Verifies the stored bytes of the layer and of its open ancestors, and makes them pinnable.
@@ -1090,6 +1122,14 @@ export interface Snapshot {
   /** only between nodes: the writers as which its writer may have gone on */
   writerSuccessors: string[];
   publishedBy?: Actor;
+  /** the steps of other writers from which it descends */
+  marks: Mark[];
+  /** the ID of the sandbox of which it is a checkpoint, if any */
+  sandbox: string;
+  /** its number among that sandbox's checkpoints */
+  sequence: bigint;
+  /** if it is in the trash: the time until which its deletion can be undone */
+  trashedUntilUnixMs: number;
 }
 
 /** What a host may do on the strength of a hold. They come from a grant; see docs/how-to/grants.md. */

@@ -200,6 +200,8 @@ const schema: Schema = {
     presign: { type: "boolean" },
     hold: { type: "string" },
     namespace: { type: "string" },
+    beside: { type: "string" },
+    durable: { type: "boolean" },
     grant: { type: "string" },
     citedHolds: { type: "string", shape: "list" },
     caller: { type: "Caller", shape: "optional" },
@@ -287,6 +289,7 @@ const schema: Schema = {
     inFavourOf: { type: "string", shape: "list" },
     pruning: { type: "boolean" },
     caller: { type: "Caller", shape: "optional" },
+    trashForMs: { type: "number" },
   },
   DeleteSnapshotResponse: {
     replacedBy: { type: "string" },
@@ -538,6 +541,10 @@ const schema: Schema = {
   ListVolumesResponse: {
     volumes: { type: "Volume", shape: "list" },
   },
+  Mark: {
+    writer: { type: "string" },
+    step: { type: "number" },
+  },
   Name: {
     name: { type: "string" },
     snapshot: { type: "string" },
@@ -595,9 +602,11 @@ const schema: Schema = {
     lostHold: { type: "string" },
     lostProof: { type: "Uint8Array" },
     encryptionKey: { type: "Uint8Array" },
+    durable: { type: "boolean" },
   },
   PinResponse: {
     hold: { type: "Hold", shape: "optional" },
+    marks: { type: "Mark", shape: "list" },
     chain: { type: "Layer", shape: "list" },
     renewal: { type: "Renewal", shape: "optional" },
     packedUrls: { type: "PackedURLs", shape: "optional" },
@@ -647,6 +656,8 @@ const schema: Schema = {
     step: { type: "number" },
     firstHolder: { type: "string" },
     beganConfirmed: { type: "boolean" },
+    marks: { type: "Mark", shape: "list" },
+    checkpoint: { type: "SandboxCheckpoint", shape: "optional" },
     uploaded: { type: "boolean" },
     citedHolds: { type: "string", shape: "list" },
     caller: { type: "Caller", shape: "optional" },
@@ -681,6 +692,7 @@ const schema: Schema = {
   ReleaseRequest: {
     hold: { type: "string" },
     byOperator: { type: "boolean" },
+    durable: { type: "boolean" },
   },
   ReleaseResponse: {
   },
@@ -699,6 +711,11 @@ const schema: Schema = {
     stored: { type: "boolean" },
   },
   RevokeResponse: {
+  },
+  SandboxCheckpoint: {
+    sandbox: { type: "string" },
+    generation: { type: "bigint" },
+    expectedSequence: { type: "bigint" },
   },
   SealRequest: {
     layer: { type: "string" },
@@ -767,6 +784,10 @@ const schema: Schema = {
     originalHead: { type: "string" },
     writerSuccessors: { type: "string", shape: "list" },
     publishedBy: { type: "Actor", shape: "optional" },
+    marks: { type: "Mark", shape: "list" },
+    sandbox: { type: "string" },
+    sequence: { type: "bigint" },
+    trashedUntilUnixMs: { type: "number" },
   },
   Terms: {
     key: { type: "string" },

@@ -38,6 +38,10 @@ class AddLayersRequest:
     makes a hold, even if the catalog has lost the first one, which it reports as released."""
     namespace: str = ""
     """the namespace that pays for the layers until they are deleted; empty means "default" """
+    beside: str = ""
+    """the ID of a sandbox or a snapshot, on whose shard the layers are added"""
+    durable: bool = False
+    """as in PinRequest"""
     grant: str = ""
     """as in PinRequest; one that names no snapshot, to start a new chain"""
     cited_holds: list[str] = field(default_factory=list)
@@ -231,6 +235,8 @@ class DeleteSnapshotRequest:
     away from it, its layers then stay for the newest backup, which has that name on it. `in_favour_of` implies this."""
     caller: Caller | None = None
     """set by nodes"""
+    trash_for_ms: int = 0
+    """how long the deletion can be undone; the snapshot keeps its layers and its quota until then"""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -706,6 +712,13 @@ class ListVolumesResponse:
 
 
 @dataclass(frozen=True, kw_only=True)
+class Mark:
+    """One step of one writer."""
+    writer: str = ""
+    step: int = 0
+
+
+@dataclass(frozen=True, kw_only=True)
 class Name:
     """A name, such as "python:latest" or "team/app:1.2", always points to a snapshot that is not
     deleted. Names belong to the whole repository, not to a namespace."""
@@ -823,11 +836,15 @@ class PinRequest:
     encryption_key: builtins.bytes = b""
     """The key of an encrypted `layer`. It may be left out if a snapshot or a hold has that very layer
     as its head. It is not compared when the token is retried."""
+    durable: bool = False
+    """Answers only once the bucket has the hold, so that it outlasts the loss of every catalog disk. A retry may change it."""
 
 
 @dataclass(frozen=True, kw_only=True)
 class PinResponse:
     hold: Hold | None = None
+    marks: list[Mark] = field(default_factory=list)
+    """those of the pinned snapshot, with its own first; see PublishRequest"""
     chain: list[Layer] = field(default_factory=list)
     """root first; empty if the hold is released"""
     renewal: Renewal | None = None
@@ -927,6 +944,10 @@ class PublishRequest:
     began_confirmed: bool = False
     """Says that the writer first called GetTopology, and that `began_unix_ms` is the earlier of its own time and `now_unix_ms` of the reply.
     Otherwise that time is by the clock that made the token, and is only as right as that clock was."""
+    marks: list[Mark] = field(default_factory=list)
+    """from the reply to the pin with which the writer began; a fork sends none"""
+    checkpoint: SandboxCheckpoint | None = None
+    """makes the snapshot the head of a sandbox, in the same decision"""
     uploaded: bool = False
     """as in SealRequest; a retry with the same token may change it"""
     cited_holds: list[str] = field(default_factory=list)
@@ -997,6 +1018,8 @@ class ReleaseRequest:
     by_operator: bool = False
     """Set this if the hold may still be in use. If it is a volume's, that then counts as open for ten more minutes, in which its
     agent takes another. See "Which snapshot is newer" in docs/how-to/files.md."""
+    durable: bool = False
+    """as in PinRequest"""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -1045,6 +1068,17 @@ class RevokeRequest:
 @dataclass(frozen=True, kw_only=True)
 class RevokeResponse:
     pass
+
+
+@dataclass(frozen=True, kw_only=True)
+class SandboxCheckpoint:
+    """The condition on which a publish moves a sandbox's head."""
+    sandbox: str = ""
+    """its ID"""
+    generation: int = 0
+    """from the writer's open"""
+    expected_sequence: int = 0
+    """that of the head which this checkpoint replaces"""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -1184,6 +1218,14 @@ class Snapshot:
     writer_successors: list[str] = field(default_factory=list)
     """only between nodes: the writers as which its writer may have gone on"""
     published_by: Actor | None = None
+    marks: list[Mark] = field(default_factory=list)
+    """the steps of other writers from which it descends"""
+    sandbox: str = ""
+    """the ID of the sandbox of which it is a checkpoint, if any"""
+    sequence: int = 0
+    """its number among that sandbox's checkpoints"""
+    trashed_until_unix_ms: int = 0
+    """if it is in the trash: the time until which its deletion can be undone"""
 
 
 @dataclass(frozen=True, kw_only=True)

@@ -1,0 +1,87 @@
+package schema
+
+import "github.com/tidemark/tidemark/internal/ids"
+
+// A Hold keeps a layer for a holder. A released hold has no row.
+type Hold struct {
+	ID       ids.Hold
+	Layer    ids.Layer
+	Token    ids.Token
+	Released bool
+	Terms    string // as in catalog.Request
+	Key      string // the wrapped key of its layer, if that is encrypted and this is no link's hold
+
+	Snapshot uint64 // that it was pinned by, if any
+
+	// Home and Tag complete the holder's ID, in case shard 0 forgets it. Links' holds and those of format 8 have none.
+	Home    ids.Shard
+	Tag     ids.HolderTag
+	HasHome bool
+
+	// Lead is how many milliseconds Token was ahead of the present. Since is set once the holder has published
+	// the layer without saying when its writer began, and is what was assumed. Both need HasHome. See policy/origin.go.
+	Lead, Since int64
+}
+
+// HolderID returns the ID of the hold's holder, if the hold knows it.
+func (h *Hold) HolderID(secret string) (_ ids.Holder, known bool) {
+	return ids.SignTaggedHolder([]byte(secret), h.Home, h.ID.Holder, h.Tag), h.HasHome
+}
+
+func (h *Hold) fields(c *codec) {
+	h.Layer.Shard = h.ID.Shard
+	older(c, h.ID.Serial, &h.Layer.Serial)
+	older(c, h.ID.Serial, &h.Snapshot)
+	c.fixed(h.Token[:])
+	if c.optional(h.Terms != "" || h.Key != "" || h.HasHome) {
+		c.text(&h.Terms)
+	}
+	if c.optional(h.Key != "" || h.HasHome) {
+		c.text(&h.Key)
+	}
+	h.HasHome = c.optional(h.HasHome)
+	if h.HasHome {
+		homeAndTag(c, &h.Home, &h.Tag)
+	}
+	if c.optional(h.HasHome && (h.Lead != 0 || h.Since != 0)) {
+		number(c, &h.Lead)
+		number(c, &h.Since)
+	}
+}
+
+// A Holder is one boot of one host, and is what holds belong to.
+type Holder struct {
+	ID           ids.Holder
+	Tag          ids.HolderTag
+	Host, BootID string
+	Fenced       bool
+	FencedFor    string
+	FencedAt     int64
+	FencedBy     string // a copy of Tx.Actor
+	Disowned     bool   // see RefuseFor in package catalog
+
+	// From a row of its own.
+	Watched bool
+	Watch   Watched
+}
+
+func (h *Holder) fields(c *codec) {
+	homeAndTag(c, &h.ID.Home, &h.Tag)
+	c.text(&h.Host)
+	c.text(&h.BootID)
+	c.flags(&h.Fenced, &h.Disowned)
+	c.text(&h.FencedFor)
+	number(c, &h.FencedAt)
+	c.text(&h.FencedBy)
+}
+
+// homeAndTag stores both in one number, so a row with no tag is as earlier versions wrote it.
+func homeAndTag(c *codec, home *ids.Shard, tag *ids.HolderTag) {
+	const homeBits = 16
+	both := uint64(*tag)<<homeBits | uint64(*home)
+	number(c, &both)
+	if c.reading {
+		*home = ids.Shard(both)
+		*tag = ids.HolderTag(both >> homeBits)
+	}
+}

@@ -1,0 +1,146 @@
+package schema
+
+import "github.com/tidemark/tidemark/internal/ids"
+
+// A Label is a name and a value on a snapshot.
+type Label struct {
+	Name, Value string
+}
+
+// An Origin says who wrote a snapshot's data, and since when. Retention orders snapshots by it,
+// because a publish can arrive at any time. It is zero in the rows of format 8. See policy/age.go.
+type Origin struct {
+	Began  int64  // Unix milliseconds
+	Writer uint64 // 0 for a writer that publishes only once
+	Step   int64
+	// Uploaded is when its upload began. It is set only if the caller said nothing about its writer, and so gave no Step.
+	Uploaded int64
+}
+
+// A Snapshot is a published head, or its tombstone.
+type Snapshot struct {
+	ID        ids.Snapshot
+	Head      ids.Layer
+	Namespace string
+	Labels    []Label // sorted by name
+	Deleted   bool
+	Created   int64 // Unix milliseconds; see policy/age.go
+
+	// Expires is 0 for never. LatestCreated is set only if Created may be too early. See policy/age.go.
+	Expires, LatestCreated int64
+	Deleter                Deleter
+	Origin                 Origin
+
+	// ReplacedBy is the copy in favour of which it was deleted, if any.
+	ReplacedBy ids.Snapshot
+	// These are copies of Tx.Actor.
+	PublishedBy, DeletedBy string
+	// Key is the wrapped key of its head, if that is encrypted. A tombstone has none.
+	Key string
+
+	Token  ids.Token
+	Intent uint64 // the latest intent under which it may have been named; see package names
+	// NamedCopies are the copies to which its names may have moved. See catalog/reserve.go.
+	NamedCopies []ids.Snapshot
+
+	// Stamp is the shard's counter at the row's last change that answers wait for.
+	Stamp uint64
+	// Marks are the steps of other writers from which it descends.
+	Marks []Mark
+	// Checkpoint is zero unless it belongs to a sandbox.
+	Checkpoint Checkpoint
+}
+
+// A Mark names one step of one writer.
+type Mark struct {
+	Writer uint64
+	Step   int64
+}
+
+func (m *Mark) fields(c *codec) {
+	number(c, &m.Writer)
+	number(c, &m.Step)
+}
+
+// A Checkpoint is a snapshot's place in a sandbox of its own shard.
+type Checkpoint struct {
+	Sandbox  uint64 // the sandbox's serial
+	Sequence uint64
+}
+
+func (s *Snapshot) fields(c *codec) {
+	// The time of creation is stored as its distance from that of the token.
+	late := s.Created - s.Token.UnixMilli()
+	isLate := late != 0
+	prepared := s.Intent != 0
+	replaced := s.ReplacedBy.Serial != 0
+	hasActors := s.PublishedBy != "" || s.DeletedBy != ""
+	retained := s.Expires != 0 || s.LatestCreated != 0 || s.Deleter != byCaller
+	hasKey := s.Key != ""
+	hasOrigin := s.Origin != Origin{}
+	c.flags(&s.Deleted, &isLate, &prepared, &replaced, &hasActors, &hasKey, &retained, &hasOrigin)
+	if hasOrigin {
+		number(c, &s.Origin.Began)
+		number(c, &s.Origin.Writer)
+		number(c, &s.Origin.Step)
+		number(c, &s.Origin.Uploaded)
+	}
+	if hasKey {
+		c.text(&s.Key)
+	}
+	if hasActors {
+		c.text(&s.PublishedBy)
+		c.text(&s.DeletedBy)
+	}
+	if retained {
+		number(c, &s.Expires)
+		number(c, &s.LatestCreated)
+		number(c, &s.Deleter)
+	}
+	if isLate {
+		number(c, &late)
+	} else {
+		late = 0
+	}
+	if replaced {
+		snapshotID(&s.ReplacedBy, c)
+	}
+	if prepared {
+		number(c, &s.Intent)
+	}
+	s.Head.Shard = s.ID.Shard
+	older(c, s.ID.Serial, &s.Head.Serial)
+	c.fixed(s.Token[:])
+	s.Created = s.Token.UnixMilli() + late
+	c.text(&s.Namespace)
+	list(c, &s.Labels, func(l *Label, c *codec) {
+		c.text(&l.Name)
+		c.text(&l.Value)
+	})
+	s.lastFields(c)
+}
+
+// lastFields codes the fields that rows of earlier formats may lack.
+func (s *Snapshot) lastFields(c *codec) {
+	stamped := s.Stamp != 0
+	marked := len(s.Marks) > 0
+	inSandbox := s.Checkpoint != Checkpoint{}
+	hasFormat11Fields := stamped || marked || inSandbox
+	if c.optional(len(s.NamedCopies) > 0 || hasFormat11Fields) {
+		list(c, &s.NamedCopies, snapshotID)
+	}
+	if !c.optional(hasFormat11Fields) {
+		return
+	}
+	c.flags(&stamped, &marked, &inSandbox)
+	if stamped {
+		newer(c, s.ID.Serial, &s.Stamp)
+	}
+	if marked {
+		list(c, &s.Marks, (*Mark).fields)
+	}
+	if inSandbox {
+		older(c, s.ID.Serial, &s.Checkpoint.Sandbox)
+		number(c, &s.Checkpoint.Sequence)
+	}
+}
