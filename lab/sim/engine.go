@@ -8,6 +8,7 @@ import (
 	"github.com/tidwall/btree"
 
 	"github.com/tidemark/tidemark/internal/engine"
+	"github.com/tidemark/tidemark/internal/engine/memory"
 )
 
 var (
@@ -19,6 +20,7 @@ var (
 type version struct {
 	rows   *btree.Map[string, []byte]
 	index  int
+	log    *memory.History
 	era    uint64  // how many forced starts came before it
 	commit *commit // the last commit that wrote anything; set only for the ownership checker
 }
@@ -38,6 +40,7 @@ func newLedger() ledger {
 
 func (l *ledger) begin() uint64 {
 	l.guard = engine.Guard{Epoch: l.guard.Epoch + 1}
+	l.log = l.log.Begin(l.coldStart, l.guard.Epoch)
 	return l.guard.Epoch
 }
 
@@ -48,6 +51,7 @@ func (l *ledger) apply(guard engine.Guard, batch *engine.Batch) error {
 	before := l.version
 	l.rows = before.rows.Copy()
 	l.index++
+	l.log = l.log.Commit(guard, batch)
 	l.guard.Seq++
 	var keys []string
 	err := batch.Each(func(op engine.Op, key, value []byte) error {
@@ -91,7 +95,8 @@ type replica struct {
 }
 
 func (r *replica) learn(v version) {
-	if v.index >= r.seen.index {
+	lacksBegin := v.index == r.seen.index && v.log.End().Before(r.seen.log.End())
+	if v.index >= r.seen.index && !lacksBegin {
 		r.seen = v
 	}
 }
@@ -158,9 +163,9 @@ func (r *replica) Begin(context.Context) (uint64, error) {
 	} else if r.off {
 		return 0, errTimeout
 	}
-	r.learn(r.ledger.version)
 	r.coldStart = r.ledger.coldStart
 	r.epoch = r.ledger.begin()
+	r.learn(r.ledger.version)
 	return r.epoch, nil
 }
 

@@ -133,7 +133,7 @@ func (w *world) force(c *shardHistory, table byte) {
 		w.bucket.put(l, false) // a late upload of wrong bytes, for a layer that the old log may have as sealed
 	}
 	// The nodes that knew of a later era than the log's may all be gone.
-	c.ledger.version = version{log.rows, lost.index + 1, oneOf(w, log.era, max(log.era, lost.era)) + 1, log.commit}
+	c.ledger.version = version{log.rows, lost.index + 1, log.log, oneOf(w, log.era, max(log.era, lost.era)) + 1, log.commit}
 	w.coldStarts++
 	c.ledger.coldStart = w.coldStarts
 	c.mayPause = w.replicated

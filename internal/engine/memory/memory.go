@@ -16,13 +16,14 @@ type Shard struct {
 	mu    sync.Mutex
 	rows  *btree.Map[string, []byte]
 	guard engine.Guard
+	log   *History
 
-	coldStart uint64
+	coldStart, group uint64
 }
 
 // New returns an empty shard.
 func New() *Shard {
-	return &Shard{rows: new(btree.Map[string, []byte]), coldStart: engine.NewColdStart()}
+	return &Shard{rows: new(btree.Map[string, []byte]), coldStart: engine.NewColdStart(), group: 1}
 }
 
 // Copy returns a shard with the same rows after a cold start, as if it had been
@@ -30,7 +31,10 @@ func New() *Shard {
 func (s *Shard) Copy() *Shard {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return &Shard{rows: s.rows.Copy(), guard: engine.Guard{Epoch: s.guard.Epoch + 1}, coldStart: engine.NewColdStart()}
+	return &Shard{
+		rows: s.rows.Copy(), guard: engine.Guard{Epoch: s.guard.Epoch + 1}, log: s.log,
+		coldStart: engine.NewColdStart(), group: s.group + 1,
+	}
 }
 
 // Get implements engine.Reader.
@@ -58,6 +62,7 @@ func (s *Shard) Begin(context.Context) (uint64, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.guard = engine.Guard{Epoch: s.guard.Epoch + 1}
+	s.log = s.log.Begin(s.group, s.guard.Epoch)
 	return s.guard.Epoch, nil
 }
 
@@ -97,6 +102,7 @@ func (s *Shard) commit(guard engine.Guard, batch *engine.Batch) error {
 	})
 	if err == nil {
 		s.rows = next
+		s.log = s.log.Commit(guard, batch)
 		s.guard.Seq++
 	}
 	return err

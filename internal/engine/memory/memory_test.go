@@ -10,6 +10,7 @@ import (
 
 func TestConformance(t *testing.T) {
 	enginetest.Run(t, func(*testing.T) engine.Shard { return memory.New() })
+	enginetest.RunLog(t, func(*testing.T) engine.Shard { return memory.New() })
 }
 
 func TestStarts(t *testing.T) {

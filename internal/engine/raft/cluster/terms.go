@@ -37,3 +37,6 @@ func ColdStarts(term uint64) uint64 { return term >> coldStartShift }
 
 // raise returns the first term after this one in which the counter at shift is higher.
 func raise(term uint64, shift int) uint64 { return (term>>shift + 1) << shift }
+
+// FirstTerm returns the lowest term with this count of cold starts.
+func FirstTerm(coldStarts uint64) uint64 { return coldStarts << coldStartShift }
