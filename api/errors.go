@@ -4,10 +4,8 @@ package api
 
 import (
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
-	"strings"
 
 	"connectrpc.com/connect"
 )
@@ -15,28 +13,6 @@ import (
 // LeaderHeader is set on a reply that was relayed. It has the URL of the node
 // that answered, where the next call for that shard should go.
 const LeaderHeader = "Tidemark-Leader"
-
-// A Cause says why a node has answered Unavailable, where a caller must act on that. It travels as a phrase
-// in the node's message, which is all that every version and every relay passes on. So its value must never change.
-type Cause string
-
-const (
-	// FutureToken means that the token is too far ahead to be run yet, and so has not been run.
-	FutureToken Cause = "the token is from the future"
-	// HoldInDoubt means that the hold's shard has answered, and may have lost the hold.
-	HoldInDoubt Cause = "the shard has gone back in time and has no such hold"
-	// UnreadableLayers means that the store fails to send some layers, although it answers otherwise. That
-	// proves no loss, but it may last until an operator acts.
-	UnreadableLayers Cause = "layers that cannot be read"
-)
-
-// In reports whether a node has given this cause for an error. Text that a caller has added does not
-// count, and nor does a refusal, which may quote its request.
-func (c Cause) In(err error) bool {
-	reason, _ := StatedReason(err)
-	stated, _ := errors.AsType[*connect.Error](err)
-	return reason == Unavailable && strings.Contains(stated.Message(), string(c))
-}
 
 // A Reason says why a call failed. It starts the error's message.
 type Reason string
@@ -102,11 +78,7 @@ func (r Reason) Retryable() bool { return r == Unavailable || r == Overloaded }
 
 // Errorf returns an error with the reason's code, prefix and typed detail.
 func Errorf(r Reason, format string, args ...any) error {
-	err := connect.NewError(codes[r], errors.New(string(r)+": "+fmt.Sprintf(format, args...)))
-	if detail, bad := connect.NewErrorDetail(&ErrorDetail{Reason: string(r)}); bad == nil {
-		err.AddDetail(detail)
-	}
-	return err
+	return Cause("").Errorf(r, format, args...)
 }
 
 // elsewhereHeader marks the error of a node that does not lead the shard.
@@ -141,15 +113,8 @@ func ReasonOf(err error) Reason {
 
 // StatedReason returns the reason in err's typed detail, if it has one.
 func StatedReason(err error) (Reason, bool) {
-	if ce, ok := errors.AsType[*connect.Error](err); ok {
-		for _, d := range ce.Details() {
-			value, _ := d.Value()
-			if detail, ok := value.(*ErrorDetail); ok {
-				return Reason(detail.Reason), true
-			}
-		}
-	}
-	return "", false
+	detail := detailOf(err)
+	return Reason(detail.GetReason()), detail != nil
 }
 
 // ReasonIn returns the reason that err matches with errors.Is, if there is one.

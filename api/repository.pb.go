@@ -4184,6 +4184,7 @@ func (x *GetTopologyResponse) GetLeaderOf() map[uint32]string {
 type ErrorDetail struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Reason        string                 `protobuf:"bytes,1,opt,name=reason,proto3" json:"reason,omitempty"` // such as "layer_condemned"
+	Cause         string                 `protobuf:"bytes,67,opt,name=cause,proto3" json:"cause,omitempty"`  // tells apart some errors with one reason, such as "unknown_holder" for "not_found"; usually empty
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4221,6 +4222,13 @@ func (*ErrorDetail) Descriptor() ([]byte, []int) {
 func (x *ErrorDetail) GetReason() string {
 	if x != nil {
 		return x.Reason
+	}
+	return ""
+}
+
+func (x *ErrorDetail) GetCause() string {
+	if x != nil {
+		return x.Cause
 	}
 	return ""
 }
@@ -4603,9 +4611,10 @@ const file_repository_proto_rawDesc = "" +
 	"\tleader_of\x182 \x03(\v2..tidemark.v1.GetTopologyResponse.LeaderOfEntryR\bleaderOf\x1a;\n" +
 	"\rLeaderOfEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"%\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\";\n" +
 	"\vErrorDetail\x12\x16\n" +
-	"\x06reason\x18\x01 \x01(\tR\x06reason*\x8b\x01\n" +
+	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x14\n" +
+	"\x05cause\x18C \x01(\tR\x05cause*\x8b\x01\n" +
 	"\n" +
 	"LayerState\x12\x1b\n" +
 	"\x17LAYER_STATE_UNSPECIFIED\x10\x00\x12\x14\n" +

@@ -13,7 +13,8 @@ import (
 // A mismatch is a failure caused by a client and a node being configured differently, such as with
 // certificates from different authorities. The node did not read the request.
 type mismatch struct {
-	why string
+	why   string
+	cause api.Cause
 }
 
 func (m *mismatch) Error() string { return m.why }
@@ -28,21 +29,21 @@ func (o observer) send(req *http.Request) (*http.Response, error) {
 	// Go's TLS server answers a plain request in this way, and a node's handlers never do.
 	if req.URL.Scheme == "http" && resp.StatusCode == http.StatusBadRequest && resp.Proto == "HTTP/1.0" && len(resp.Header) == 0 {
 		resp.Body.Close()
-		return nil, &mismatch{fmt.Sprintf("%s speaks TLS; use https://%s and a credential", node, req.URL.Host)}
+		return nil, &mismatch{why: fmt.Sprintf("%s speaks TLS; use https://%s and a credential", node, req.URL.Host)}
 	}
 	return resp, nil
 }
 
 func explainTLS(node string, err error) error {
 	if errors.Is(err, http.ErrSchemeMismatch) {
-		return &mismatch{node + " does not speak TLS; use http:// in its URL"}
+		return &mismatch{why: node + " does not speak TLS; use http:// in its URL"}
 	}
 	if unverified, ok := errors.AsType[*tls.CertificateVerificationError](err); ok {
-		return &mismatch{fmt.Sprintf("the certificate of %s is not trusted: %v; give a credential of this cluster, and use the URL that the node was given", node, unverified.Err)}
+		return &mismatch{why: fmt.Sprintf("the certificate of %s is not trusted: %v; give a credential of this cluster, and use the URL that the node was given", node, unverified.Err), cause: api.UntrustedNode}
 	}
 	// A TLS alert from the other side has this operation.
 	if alert, ok := errors.AsType[*net.OpError](err); ok && alert.Op == "remote error" {
-		return &mismatch{fmt.Sprintf("%s refused the TLS handshake: %v; check that the credential is of this cluster and in date", node, alert.Err)}
+		return &mismatch{why: fmt.Sprintf("%s refused the TLS handshake: %v; check that the credential is of this cluster and in date", node, alert.Err)}
 	}
 	return err
 }
@@ -65,5 +66,5 @@ func (r *Router) misconfigured() *Error {
 	if 2*len(found) <= len(r.nodes) {
 		return nil
 	}
-	return refusal(api.Errorf(api.Unauthenticated, "%v", found[0]), false)
+	return refusal(found[0].cause.Errorf(api.Unauthenticated, "%v", found[0]), false)
 }

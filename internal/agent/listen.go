@@ -73,7 +73,7 @@ func stateReason(err error) error {
 		return api.Errorf(api.Unavailable, "%v", err)
 	}
 	if reason, found := api.ReasonIn(err); found {
-		return api.Errorf(reason, "%s", strings.TrimPrefix(err.Error(), string(reason)+": "))
+		return api.CauseOf(err).Errorf(reason, "%s", strings.TrimPrefix(err.Error(), string(reason)+": "))
 	}
 	if _, isStated := api.StatedReason(err); isStated {
 		return err

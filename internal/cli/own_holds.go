@@ -20,7 +20,6 @@ import (
 	"github.com/tidemark/tidemark/internal/agent/life"
 	"github.com/tidemark/tidemark/internal/base/dirs"
 	"github.com/tidemark/tidemark/internal/base/kvfile"
-	"github.com/tidemark/tidemark/internal/catalog/schema"
 )
 
 // A run's holds are its own until it releases them, or hands them over to the user. Each run has a
@@ -70,17 +69,6 @@ func (r *remote) ownHostFor(ctx context.Context, owner string) (*client.Host, er
 	}
 	err = r.startJournal(ctx, dir)
 	return host.Citing(r.cited...).WithGrant(r.grant).Journalled(r.journal, owner), err
-}
-
-// lacksHolder reports whether a node has refused a request because it does not know the holder.
-func lacksHolder(err error) bool {
-	return errors.Is(err, api.NotFound) && strings.Contains(err.Error(), schema.UnknownHolder.Error())
-}
-
-// isOvertaken reports whether a node has refused a setting because another may have come after it.
-// That is also the answer if a recovery has lost the beginning of the change.
-func isOvertaken(err error) bool {
-	return errors.Is(err, api.TokenExpired) && strings.Contains(err.Error(), schema.Overtaken.Error())
 }
 
 // interrupted explains a refusal that is about something of the run's own. It hides the reason, whose exit

@@ -64,7 +64,7 @@ func newRemote(cmd *cobra.Command, timeout time.Duration, run func(ctx context.C
 		if errors.Is(err, api.Unauthenticated) && strings.HasPrefix(r.nodes[0], "https:") {
 			err = r.adviseOnCredentials(err)
 		}
-		if r.journal != nil && lacksHolder(err) || isOvertaken(err) {
+		if r.journal != nil && api.UnknownHolder.In(err) || api.Overtaken.In(err) {
 			err = interrupted(err)
 		}
 		// Close the client even after Ctrl-C, so that an interrupted request leaves no hold.
@@ -164,7 +164,7 @@ func (r *remote) adviseOnCredentials(err error) error {
 	switch {
 	case r.who == nil:
 		return fmt.Errorf("%w\na node with TLS wants --credential or TIDEMARK_CREDENTIAL, or else %s", err, apiKeyVariable)
-	case r.who.IsKey && strings.Contains(err.Error(), "not trusted"):
+	case r.who.IsKey && api.UntrustedNode.In(err):
 		return fmt.Errorf("%w\nwith an API key, name the cluster's %s with --authority or TIDEMARK_AUTHORITY", err, certs.PublicFile)
 	}
 	return err

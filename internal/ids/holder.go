@@ -65,7 +65,3 @@ func (h Holder) SignedBy(secret []byte) bool {
 	_, issued := h.Verify(secret)
 	return issued
 }
-
-// RebootedReason is the reason with which an agent fences its machine's earlier boot, up to the ID of its new holder.
-// Agents of earlier versions do not set the request's field rebooted, so nodes know their fences by this sentence.
-const RebootedReason = "the machine has rebooted, and is now holder "

@@ -103,6 +103,9 @@ func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) er
 	local.Scrubber = &collector.Scrubber{Collector: local.Collector, Reader: n.layers}
 	group.Go(func() error { return loop.Run(ctx) })
 	group.Go(func() error {
+		if err := local.MigrateBeforeServing(ctx); err != nil {
+			return err
+		}
 		if err := local.Start(ctx, n.config.Shards); err != nil {
 			return err
 		}
@@ -115,7 +118,7 @@ func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) er
 		defer n.router.Lead(local)()
 		task.Run(ctx, log, slices.Concat(
 			owner.Tasks(), local.Tasks(collector.DefaultSizes.Batch), local.Recoverer.Tasks(),
-			local.Collector.Tasks(), local.Scrubber.Tasks(), []task.Task{local.Collector.Brake(), local.KeyScan(), local.LossReports(), local.MoveReports()},
+			local.Collector.Tasks(), local.Scrubber.Tasks(), []task.Task{local.Collector.Brake(), local.Migration(), local.KeyScan(), local.LossReports(), local.MoveReports()},
 			[]task.Task{local.Backup.EndReserves(local.Peers, &n.clock)},
 		))
 		return nil

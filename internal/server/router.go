@@ -83,8 +83,6 @@ type Router struct {
 	listed               atomic.Int32 // shard 0 has listed at least this many
 	peers                sync.Map     // URL → *peer
 
-	upgraded upgradedNodes
-
 	syncs    syncRounds
 	plans    atomic.Int32 // dry runs of retention that are under way
 	planning sync.Map     // their namespaces

@@ -177,7 +177,7 @@ func (l *Local) SyncUsage(ctx context.Context, _ *api.SyncUsageRequest) (*api.Sy
 // ListShardSnapshots.
 func (l *Local) CheckKept(ctx context.Context, req *api.CheckKeptRequest) (*api.CheckKeptResponse, error) {
 	if len(l.Scrubber.Problems()) > 0 {
-		return nil, api.Errorf(api.Unavailable, "shard %d has layers that cannot be read, so the newest snapshots may not be restorable", l.ID)
+		return nil, api.UnreadableLayers.Errorf(api.Unavailable, "shard %d has layers that cannot be read, so the newest snapshots may not be restorable", l.ID)
 	}
 	return l.Shard.CheckKept(ctx, req)
 }

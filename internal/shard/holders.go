@@ -3,7 +3,6 @@ package shard
 import (
 	"context"
 	"fmt"
-	"strings"
 	"time"
 
 	"github.com/tidemark/tidemark/api"
@@ -24,11 +23,7 @@ func (s *Shard) RegisterHost(ctx context.Context, req *api.RegisterHostRequest) 
 	if f.err != nil {
 		return nil, f.err
 	}
-	var tag ids.HolderTag
-	if s.MayTagHolders == nil || registry.HasTagged(s.Arbiter.Committed().View) || s.MayTagHolders(ctx) {
-		tag = ids.TagOfBoot(host, boot)
-	}
-	holder, err := decide(ctx, s, func(tx *catalog.Tx) (ids.Holder, error) { return registry.RegisterWithTag(tx, host, boot, tag) })
+	holder, err := decide(ctx, s, func(tx *catalog.Tx) (ids.Holder, error) { return registry.Register(tx, host, boot) })
 	return &api.RegisterHostResponse{Holder: holder.String()}, err
 }
 
@@ -140,7 +135,7 @@ func (s *Shard) FenceHost(ctx context.Context, req *api.FenceHostRequest) (*api.
 	shards, err := decide(ctx, s, func(tx *catalog.Tx) (int, error) {
 		tx.Actor = actorOf(req.Caller)
 		fence := tx.Fence
-		if req.Rebooted || strings.HasPrefix(reason, ids.RebootedReason) {
+		if req.Rebooted {
 			fence = tx.FenceRebooted
 		}
 		if driving, err := fence(holder, reason); !driving {

@@ -225,7 +225,7 @@ func (s *Shard) askAboutCopy(ctx context.Context, id, replacement ids.Snapshot, 
 	found, err := s.Peers.CheckCopy(ctx, &api.CheckCopyRequest{Snapshot: replacement.String(), Namespace: namespace})
 	switch reason := api.ReasonOf(err); {
 	case reason == api.NotFound || reason == api.SnapshotDeleted || reason == api.InvalidArgument:
-		return nil, api.Errorf(reason, "replaced_by: %v stays, since %v cannot take its place: %v", id, replacement, err)
+		return nil, api.CauseOf(err).Errorf(reason, "replaced_by: %v stays, since %v cannot take its place: %v", id, replacement, err)
 	case reason == api.LayerCondemned || reason == api.WrongKey:
 		return nil, api.Errorf(api.InvalidArgument, "replaced_by: %v stays, since %v cannot be restored: %v", id, replacement, err)
 	case err != nil:

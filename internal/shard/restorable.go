@@ -188,7 +188,7 @@ func (s *Shard) Unreadable(what, why string) error {
 	if s.Healthy != nil && !s.Healthy() {
 		return api.Errorf(api.Unavailable, "%s cannot be checked while this node cannot use the store: %s", what, why)
 	}
-	return api.Errorf(api.Unavailable, "%s has %s (%s); run tidemark fsck", what, api.UnreadableLayers, why)
+	return api.UnreadableLayers.Errorf(api.Unavailable, "%s has layers that cannot be read (%s); run tidemark fsck", what, why)
 }
 
 // checkRestorable returns a snapshot if it can be restored now, and so may take the place of some others.

@@ -76,8 +76,6 @@ type Shard struct {
 	HostOf func(ctx context.Context, holder uint32) string
 	// KnownHosts reads that copy without asking shard 0. It may be nil.
 	KnownHosts HostList
-	// MayTagHolders reports whether every node accepts the IDs of holders that have tags. Nil means that they do.
-	MayTagHolders func(context.Context) bool
 	// Reserver may be nil. A request that needs room from shard 0 then stays undecided.
 	Reserver Reserver
 
@@ -182,5 +180,5 @@ func Explain(err error) error {
 	} else if errors.Is(err, arbiter.ErrOverloaded) {
 		reason = api.Overloaded
 	}
-	return api.Errorf(reason, "%v", err)
+	return causeOf(err).Errorf(reason, "%v", err)
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/base/clock"
 	"github.com/tidemark/tidemark/internal/base/health"
-	"github.com/tidemark/tidemark/internal/ids"
 )
 
 const (
@@ -70,7 +69,7 @@ func (l *Life) resolve(ctx context.Context, old identity) bool {
 		case timesSilent < looksToProveSilent(holder):
 			timesSilent++
 		default:
-			fence := &api.FenceHostRequest{Holder: holder.Id, Reason: ids.RebootedReason + l.identity().Holder, Rebooted: true}
+			fence := &api.FenceHostRequest{Holder: holder.Id, Reason: "the machine has rebooted, and is now holder " + l.identity().Holder, Rebooted: true}
 			_, err = l.o.Client.Raw().FenceHost(ctx, fence)
 			l.o.Log.Info("fencing this machine's earlier life", "holder", holder.Id, "error", err)
 		}

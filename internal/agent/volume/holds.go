@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -206,7 +205,7 @@ func outlastRecovery[T any](ctx context.Context, h *holds, call func() (T, error
 	for repeated := false; ; repeated = true {
 		used := h.host.Load()
 		result, refusal := call()
-		if h.confirmHost == nil || !errors.Is(refusal, api.NotFound) || lacksSnapshot(refusal) {
+		if h.confirmHost == nil || !errors.Is(refusal, api.NotFound) || api.UnknownSnapshot.In(refusal) {
 			return result, refusal
 		}
 		confirmed, err := h.confirmHost(ctx)
@@ -221,10 +220,6 @@ func outlastRecovery[T any](ctx context.Context, h *holds, call func() (T, error
 		}
 	}
 }
-
-// lacksSnapshot reports whether a refusal says that a snapshot does not exist, which no other holder would
-// change. If a node says so in other words, the call only waits for shard 0 to confirm the holder.
-func lacksSnapshot(refusal error) bool { return strings.Contains(refusal.Error(), "no such snapshot") }
 
 // pinSurvivors pins and opens the longest prefix of a chain that the catalog still has. If the
 // volume has an extension (see terms.go), only the layers that the cited holds reach count.

@@ -28,11 +28,6 @@ func defaultHome(tx *catalog.Tx, number uint32) ids.Shard {
 
 // Register returns the holder for one boot of a host. It runs on shard 0.
 func Register(tx *catalog.Tx, host, bootID string) (ids.Holder, error) {
-	return RegisterWithTag(tx, host, bootID, ids.TagOfBoot(host, bootID))
-}
-
-// RegisterWithTag is Register for a caller that chooses the tag of a new holder.
-func RegisterWithTag(tx *catalog.Tx, host, bootID string, tag ids.HolderTag) (ids.Holder, error) {
 	boot := schema.Table(schema.TableBoot).Text(host).Text(bootID)
 	var known schema.Pointer
 	found := tx.Get(boot, &known)
@@ -61,16 +56,11 @@ func RegisterWithTag(tx *catalog.Tx, host, bootID string, tag ids.HolderTag) (id
 	if !found {
 		home = defaultHome(tx, tx.State.LastHolder)
 	}
+	tag := ids.TagOfBoot(host, bootID)
 	id := ids.SignTaggedHolder([]byte(tx.State.Secret), home, tx.State.LastHolder, tag)
 	tx.PutHolder(schema.Holder{ID: id, Tag: tag, Host: host, BootID: bootID})
-	if tag != 0 && !HasTagged(&tx.View) {
-		tx.PutKey(schema.Table(schema.TableTagging))
-	}
 	return id, nil
 }
-
-// HasTagged reports whether a holder has been given a tag, so that every node has been upgraded.
-func HasTagged(v *schema.View) bool { return v.Has(schema.Table(schema.TableTagging)) }
 
 // homeOfMachine returns the home of an earlier holder of the same machine. They all share one,
 // because a token is decided once on each shard. With many, a host could start as many chains with one grant.

@@ -75,7 +75,6 @@ const (
 	// Only on shard 0.
 	TableHolder  = 'o' // holder → Holder
 	TableBoot    = 'i' // host, 0, boot ID → holder
-	TableTagging = 'Z' // one row, once a holder has had a tag
 	TableDriving = 'F' // fenced holder that some shard may not yet refuse
 	TableWatched = 'W' // holder → Watched
 	TableAgent   = 'j' // holder → Agents; unlike its watch, this outlasts a recovery

@@ -60,6 +60,7 @@ type State struct {
 	Recovery        Recovery
 	Ownership       Ownership
 	Losses          Losses
+	Migration       Migration
 
 	Version     int
 	Serials     Serials
@@ -134,6 +135,7 @@ func (s *State) fields(c *codec) {
 		return
 	}
 	number(c, &s.Trail)
+	s.Migration.fields(c)
 }
 
 // Reached returns a time that has certainly passed, and that no one clock can move. It is a window after the horizon,
@@ -171,7 +173,7 @@ func Load(rows engine.Reader) (State, error) {
 	if v.err != nil {
 		return State{}, v.err
 	}
-	s.Version = FormatVersion
+	s.raiseFormat()
 	s.Serials.Next = max(s.Serials.Next, 1)
 	s.HorizonPace = HorizonPace{FirstHorizon: s.Horizon, FirstTrail: s.Trail}
 	s.Cache = &Cache{began: s.Serials.Next, Loads: map[ids.Shard]HeardLoad{}}

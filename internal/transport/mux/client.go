@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -181,7 +182,7 @@ func call[Req, Reply any](ctx context.Context, c *Client, method byte, req *Req,
 
 func decodeReply(ctx context.Context, f frame, reply proto.Message) error {
 	payload := *f.payload
-	if f.kind > failedElsewhere || len(payload) < 2 || len(payload) < 2+int(be.Uint16(payload)) {
+	if f.kind > failedWithCause || len(payload) < 2 || len(payload) < 2+int(be.Uint16(payload)) {
 		return errGarbled
 	}
 	leader := payload[2 : 2+int(be.Uint16(payload))]
@@ -192,11 +193,15 @@ func decodeReply(ctx context.Context, f frame, reply proto.Message) error {
 	if f.kind == succeeded {
 		return proto.Unmarshal(body, reply)
 	}
-	reason, message, _ := strings.Cut(string(body), ": ")
+	cause, text := "", string(body)
+	if f.kind == failedWithCause {
+		cause, text, _ = strings.Cut(text, " ")
+	}
+	reason, message, _ := strings.Cut(text, ": ")
 	if f.kind == failedElsewhere {
 		return api.Elsewhere("%s", message)
 	}
-	return api.Errorf(api.Reason(reason), "%s", message)
+	return api.Cause(cause).Errorf(api.Reason(reason), "%s", message)
 }
 
 // startDial starts to dial in the background, unless that is already under way. It returns
@@ -245,6 +250,7 @@ func (c *Client) connect() error {
 	}
 	req.Header.Set("Connection", "Upgrade")
 	req.Header.Set("Upgrade", protocol)
+	req.Header.Set(api.ProtocolHeader, strconv.Itoa(api.Protocol))
 	resp, err := c.http.Do(req)
 	if err != nil {
 		return err

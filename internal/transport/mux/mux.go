@@ -58,6 +58,7 @@ const (
 	failed
 	failedElsewhere // the node does not lead the shard
 	replyTooLarge   // the caller repeats the call over plain HTTP
+	failedWithCause // the message follows the cause and a space; a client of protocol 1 never gets this
 )
 
 const (

@@ -38,6 +38,8 @@ func (n *node) Pin(ctx context.Context, req *api.PinRequest) (*api.PinResponse, 
 	switch req.Holder {
 	case "refuse":
 		return nil, api.Errorf(api.HolderFenced, "%s", req.Token)
+	case "unknown":
+		return nil, api.UnknownHolder.Errorf(api.NotFound, "%s", req.Token)
 	case "quote":
 		return nil, api.Errorf(api.InvalidArgument, "%q", req.Token)
 	case "elsewhere":
@@ -429,4 +431,14 @@ func (t *mux) idle() bool {
 	t.calls.Lock()
 	defer t.calls.Unlock()
 	return len(t.waiting) == 0
+}
+
+func TestACauseArrivesOnEitherTransport(t *testing.T) {
+	c := newNode(t, nil).connected(t)
+	for _, service := range []api.RepositoryServiceClient{c, c.RepositoryServiceClient} {
+		_, err := service.Pin(t.Context(), &api.PinRequest{Holder: "unknown", Token: "any words"})
+		if !api.UnknownHolder.In(err) || api.ReasonOf(err) != api.NotFound || !strings.HasSuffix(err.Error(), ": not_found: any words") {
+			t.Errorf("got %v, with the cause %q", err, api.CauseOf(err))
+		}
+	}
 }

@@ -360,6 +360,10 @@ func (s *session) reply(call uint32, leader string, reply proto.Message, err err
 		if api.IsElsewhere(err) {
 			kind = failedElsewhere
 		}
+		if cause := api.CauseOf(err); cause != "" && s.header.Get(api.ProtocolHeader) != "" {
+			kind = failedWithCause
+			message = string(cause) + " " + message
+		}
 	}
 	if errors.Is(err, errTooLarge) {
 		kind = replyTooLarge

@@ -87,7 +87,7 @@ func (c *Checker) pinOnGrant(ctx context.Context, catalog Catalog, req *api.PinR
 	}
 	absent := errNotForGrant
 	if key.MayRead("*") { // nothing is hidden from such a key
-		absent = api.Errorf(api.NotFound, "no such snapshot; it never existed here, or was deleted long ago")
+		absent = api.UnknownSnapshot.Errorf(api.NotFound, "no such snapshot; it never existed here, or was deleted long ago")
 	}
 	if _, err := find(ctx, catalog, terms.Snapshot, absent, key.MayRead); err != nil {
 		return Permit{}, err

@@ -15,7 +15,7 @@ import (
 // has been forgotten. A host is denied, because which snapshots it may see depends on the holds
 // that it cites, and it must not take the want of a hold for a deletion.
 var (
-	errNotForUser  = api.Errorf(api.NotFound, "no such snapshot in the namespaces that this credential may read; it never existed there, or was deleted long ago")
+	errNotForUser  = api.UnknownSnapshot.Errorf(api.NotFound, "no such snapshot in the namespaces that this credential may read; it never existed there, or was deleted long ago")
 	errNotForHost  = notGranted("the grant neither names that snapshot nor has its namespace, or there is no such snapshot")
 	errNotForGrant = notGranted("the key that signed the grant may not read that snapshot, or there is no such snapshot")
 )

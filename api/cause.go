@@ -1,0 +1,64 @@
+package api
+
+import (
+	"errors"
+	"fmt"
+
+	"connectrpc.com/connect"
+)
+
+// A Cause tells apart errors that have one reason, where a caller must act on the difference. It travels in the
+// error's typed detail. Most errors have none, and neither has any error of a node that speaks protocol 1.
+type Cause string
+
+// These are causes of Unavailable.
+const (
+	// FutureToken means that the token is too far ahead to be run yet, and so has not been run.
+	FutureToken Cause = "future_token"
+	// HoldInDoubt means that the hold's shard has answered, and may have lost the hold.
+	HoldInDoubt Cause = "hold_in_doubt"
+	// UnreadableLayers means that the store fails to send some layers, although it answers otherwise. That
+	// proves no loss, but it may last until an operator acts.
+	UnreadableLayers Cause = "unreadable_layers"
+)
+
+// These are causes of NotFound, and say what was not found.
+const (
+	UnknownHolder   Cause = "unknown_holder"
+	UnknownSnapshot Cause = "unknown_snapshot"
+)
+
+// Overtaken is a cause of TokenExpired. Another change of the same setting may have been made after this one.
+const Overtaken Cause = "overtaken"
+
+// UntrustedNode is a cause of Unauthenticated, which the client gives if it does not trust the nodes' certificates.
+const UntrustedNode Cause = "untrusted_node"
+
+// Errorf is the package's Errorf for an error with this cause.
+func (c Cause) Errorf(r Reason, format string, args ...any) error {
+	err := connect.NewError(codes[r], errors.New(string(r)+": "+fmt.Sprintf(format, args...)))
+	if detail, bad := connect.NewErrorDetail(&ErrorDetail{Reason: string(r), Cause: string(c)}); bad == nil {
+		err.AddDetail(detail)
+	}
+	return err
+}
+
+// In reports whether err has this cause.
+func (c Cause) In(err error) bool { return CauseOf(err) == c }
+
+// CauseOf returns the cause in err's typed detail, or "".
+func CauseOf(err error) Cause { return Cause(detailOf(err).GetCause()) }
+
+func detailOf(err error) *ErrorDetail {
+	ce, ok := errors.AsType[*connect.Error](err)
+	if !ok {
+		return nil
+	}
+	for _, d := range ce.Details() {
+		value, _ := d.Value()
+		if detail, ok := value.(*ErrorDetail); ok {
+			return detail
+		}
+	}
+	return nil
+}

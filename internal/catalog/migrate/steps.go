@@ -1,0 +1,24 @@
+package migrate
+
+import (
+	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
+)
+
+// steps lead to format 11. A step finds the format that the rows had in tx.State.Migration.From.
+// The stored position is an index into this table, so the table of a released format must not change.
+var steps = pass{
+	// The shard answers nothing until these are finished, so no reader sees what they replace.
+	// A step that visits a large table stops the shard for that long, and belongs below if at all possible.
+	beforeServing: []step{},
+
+	// These run beside the shard's calls, so a visit may also find a row of the present format.
+	whileServing: []step{
+		drop('Z'), // said that a holder had been given a tag
+	},
+}
+
+// drop deletes a table that the present format does not have. Its letter must not be used again.
+func drop(table byte) step {
+	return step{table: table, visit: func(tx *catalog.Tx, k schema.Key, _ []byte) { tx.DeleteRow(k) }}
+}

@@ -1,0 +1,26 @@
+package schema
+
+// A Migration says how far package migrate has brought the rows of an earlier format. It is zero on a shard that
+// has no such rows. It is part of the state, so a backup that is taken meanwhile resumes it.
+type Migration struct {
+	From  int    // the format that the rows had
+	Step  int    // how many steps are finished
+	After string // the last key that the next step has visited
+}
+
+func (m *Migration) fields(c *codec) {
+	number(c, &m.From)
+	number(c, &m.Step)
+	c.text(&m.After)
+}
+
+// Migrating reports whether some rows may still be in an earlier format.
+func (s State) Migrating() bool { return s.Migration.From != 0 }
+
+// raiseFormat gives the state the present format. The commit that stores this also stores that the rows have yet to follow.
+func (s *State) raiseFormat() {
+	if s.Version != 0 && s.Version < FormatVersion {
+		s.Migration = Migration{From: s.Version}
+	}
+	s.Version = FormatVersion
+}
