@@ -78,8 +78,18 @@ func (f *fault) keepCondemned() (allowDeletes func()) {
 	allowDeletes = f.network.Disturb(proxy.Disturbance{MessageFault: proxy.FailKeys, Share: 1})
 	ctx, cancel := context.WithTimeout(f.ctx, longestFault)
 	defer cancel()
-	noneCondemned := func(c *api.GetCollectorResponse) bool { return c.Condemned == 0 }
-	for f.everyShard(ctx, f.users.Admin(), noneCondemned) {
+	// A layer that is condemned already may have been deleted just before, so only a later one counts.
+	before := map[int]int64{}
+	var shard int
+	noneCondemnedSince := func(c *api.GetCollectorResponse) bool {
+		ever := c.Condemned + c.DeletedLayers
+		shard++
+		if _, known := before[shard]; !known {
+			before[shard] = ever
+		}
+		return c.Condemned == 0 || ever == before[shard]
+	}
+	for ; f.everyShard(ctx, f.users.Admin(), noneCondemnedSince); shard = 0 {
 		clock.Sleep(ctx, 100*time.Millisecond)
 	}
 	return allowDeletes
