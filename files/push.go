@@ -5,11 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"hash/maphash"
-	"os"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
@@ -30,6 +26,8 @@ type File struct {
 	Name, Path string
 	// Diff says that the file's holes mean "as in the parent", not zeros.
 	Diff bool
+	// Whole says that its holes mean zeros. A file needs one of the two if it has a hole where the parent's has data.
+	Whole bool
 }
 
 // PushOptions describe a new snapshot.
@@ -51,6 +49,11 @@ type PushOptions struct {
 	// faster. It is off because whoever can read the bucket could read the files. Turn it on only for data that is
 	// public. See journal/encryption-keys.md.
 	NoEncryption bool
+	// AsIs lets the push change a file under the parent's saved VM.
+	//
+	// That spares pushing the memory and the state again. It is off because a guest corrupts a disk that has changed
+	// while it slept. Turn it on if the VM had never read that file. See journal/push-does-not-guess.md.
+	AsIs bool
 	// TempDir gets the compressed data until it is uploaded. The default is os.TempDir.
 	TempDir string
 	// PartSize is the largest layer that is stored as one object, and the smallest size of a part;
@@ -145,14 +148,8 @@ func (j *job) buildOn(ctx context.Context, hold *client.Hold, o PushOptions, inp
 	if err != nil {
 		return 0, nil, err
 	}
-	for i, f := range o.Files {
-		switch base := chain.Image(f.Name); {
-		case f.Diff && base == nil:
-			return 0, nil, noSuchFile(chain, f.Name)
-		case !f.Diff && base != nil:
-			inputs[i].Base = base
-			inputs[i].Whole = false
-		}
+	if err := o.placeOn(chain, inputs); err != nil {
+		return 0, nil, err
 	}
 	top, err := j.build(ctx, chain, inputs)
 	if err != nil {
@@ -179,6 +176,31 @@ func (j *job) buildOn(ctx context.Context, hold *client.Hold, o PushOptions, inp
 	return 0, nil, errUnreadable
 }
 
+// placeOn gives the inputs their bases in the parent, and checks that they fit it.
+func (o PushOptions) placeOn(parent *layer.Chain, inputs []layer.Input) error {
+	for i, f := range o.Files {
+		base := parent.Image(f.Name)
+		if f.Diff && base == nil {
+			return noSuchFile(parent, f.Name)
+		}
+		if f.Diff || base == nil {
+			continue
+		}
+		inputs[i].Base = base
+		inputs[i].Whole = false
+		if f.Whole {
+			continue
+		}
+		if err := checkHolesAreClear(f, inputs[i].Extents, base); err != nil {
+			return err
+		}
+	}
+	if o.AsIs {
+		return nil
+	}
+	return checkVMStillFits(parent, o.Files)
+}
+
 func (j *job) openChain(ctx context.Context, hold *client.Hold, o layer.OpenOptions) (*layer.Chain, error) {
 	if j.cache == nil {
 		return layer.OpenWith(ctx, hold, o)
@@ -189,73 +211,4 @@ func (j *job) openChain(ctx context.Context, hold *client.Hold, o layer.OpenOpti
 		return nil, err
 	}
 	return chain.Layers(), nil
-}
-
-// openAll opens the files as inputs for a layer, and begins to watch them for changes.
-func (j *job) openAll(files []File) (inputs []layer.Input, err error) {
-	for _, f := range files {
-		if err := layer.CheckNewName(f.Name); err != nil {
-			return nil, err
-		}
-		// Without O_NONBLOCK, a pipe would hang here instead of being refused.
-		file, err := os.OpenFile(f.Path, os.O_RDONLY|unix.O_NONBLOCK, 0)
-		if err != nil {
-			return nil, err
-		}
-		j.open = append(j.open, file)
-		info, err := file.Stat()
-		if err != nil {
-			return nil, err
-		}
-		if !info.Mode().IsRegular() {
-			return nil, fmt.Errorf("%s is not a regular file", f.Path)
-		}
-		extents, err := extentsOf(file, info.Size(), f.Diff)
-		if err != nil {
-			return nil, err
-		}
-		watched := &watchedFile{file: file, before: info, extents: extents, seed: maphash.MakeSeed()}
-		j.inputs = append(j.inputs, watched)
-		inputs = append(inputs, layer.Input{Name: f.Name, Size: info.Size(), Data: watched, Extents: extents, Whole: !f.Diff})
-	}
-	return inputs, nil
-}
-
-// extentsOf asks the file system where a file has data. Its holes become
-// zeros, unless it is a diff.
-func extentsOf(file *os.File, size int64, diff bool) (extents []layer.Extent, err error) {
-	for at := int64(0); at < size; {
-		start, end, err := nextData(file, at, size)
-		if err != nil {
-			return nil, err
-		}
-		from := layer.RoundDown(start)
-		to := min(size, layer.RoundUp(end))
-		if start == size {
-			from = size
-		}
-		if diff && (from != start || to != end) {
-			return nil, fmt.Errorf("%s has data from byte %d to %d, and a diff must be made of %d-byte blocks", file.Name(), start, end, layer.BlockSize)
-		}
-		if at < from && !diff {
-			extents = append(extents, layer.Extent{Offset: at, Length: from - at, Zero: true})
-		}
-		if from < to {
-			extents = append(extents, layer.Extent{Offset: from, Length: to - from})
-		}
-		at = to
-	}
-	return extents, nil
-}
-
-// nextData returns the next range that is not a hole, or an empty one at size.
-func nextData(file *os.File, at, size int64) (start, end int64, err error) {
-	start, err = file.Seek(at, unix.SEEK_DATA)
-	if err == nil {
-		end, err = file.Seek(start, unix.SEEK_HOLE)
-	}
-	if errors.Is(err, unix.ENXIO) {
-		return size, size, nil
-	}
-	return min(start, size), min(end, size), err
 }

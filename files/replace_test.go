@@ -4,13 +4,10 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-
-	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
-// A restore that is killed undoes nothing, so after each of its steps the directory must have all the old files or all the new ones.
+// A restore that is killed undoes nothing, so no step may leave an old file beside a new one.
 func TestAKilledRestoreLeavesNoMixture(t *testing.T) {
-	bug := knownbug.Open(t, "killed-restore-mixes")
 	check := func(err error) {
 		t.Helper()
 		if err != nil {
@@ -18,21 +15,32 @@ func TestAKilledRestoreLeavesNoMixture(t *testing.T) {
 		}
 	}
 	dir := t.TempDir()
-	var steps []*replacement
-	for _, name := range []string{"disk", "memory"} {
+	var replacements []*replacement
+	for _, name := range []string{"disk", "memory", "state"} {
 		r := &replacement{staged: filepath.Join(dir, ".tidemark-"+name), path: filepath.Join(dir, name)}
 		check(os.WriteFile(r.path, []byte("old"), 0o600))
 		check(os.WriteFile(r.staged, []byte("new"), 0o600))
-		steps = append(steps, r)
+		replacements = append(replacements, r)
 	}
-	for _, r := range steps {
-		check(r.apply())
-		disk, err := os.ReadFile(steps[0].path)
-		check(err)
-		memory, err := os.ReadFile(steps[1].path)
-		check(err)
-		if string(disk) != string(memory) {
-			bug.Errorf("a kill now would leave the %s disk beside the %s memory", disk, memory)
+	count := func(want string) (n int) {
+		for _, r := range replacements {
+			if data, _ := os.ReadFile(r.path); string(data) == want {
+				n++
+			}
 		}
+		return n
+	}
+	for i, step := range replacementSteps(dir, replacements) {
+		check(step())
+		if count("old") > 0 && count("new") > 0 {
+			t.Errorf("a kill after step %d would leave %d old files beside %d new ones", i, count("old"), count("new"))
+		}
+	}
+	if count("new") != len(replacements) {
+		t.Errorf("only %d files were replaced", count("new"))
+	}
+	check(undoAll(dir, replacements))
+	if count("old") != len(replacements) {
+		t.Errorf("only %d files were put back", count("old"))
 	}
 }

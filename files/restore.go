@@ -85,25 +85,19 @@ func Restore(ctx context.Context, hold layer.Source, dir string, o RestoreOption
 	return images, nil
 }
 
-// checkNoOtherVM refuses a directory with a saved VM that a restore would leave there. It could be resumed on disks that it does not fit.
-func checkNoOtherVM(chain *layer.Chain, dir string) error {
-	isThere := func(name string) bool {
-		_, err := os.Lstat(filepath.Join(dir, name))
-		return err == nil
-	}
-	if chain.Image("state") == nil && isThere("state") && (isThere("memory") || chain.Image("memory") != nil) {
-		return fmt.Errorf("%s has a saved VM, which would not fit this snapshot's files; remove its file \"state\", or use another directory", dir)
-	}
-	return nil
-}
-
 // stage writes an image to a temporary file in dir. It returns that file's path even with an error.
 func stage(ctx context.Context, chain *layer.Chain, image *layer.Image, dir string, advance func(int64)) (string, error) {
 	file, err := os.CreateTemp(dir, ".tidemark-*")
 	if err != nil {
 		return "", err
 	}
-	err = synced(file, func() error { return fill(ctx, chain, image, file, advance) })
+	err = synced(file, func() error {
+		err := fill(ctx, chain, image, file, advance)
+		if err != nil || image.Name != stateFile {
+			return err
+		}
+		return attachVMM(ctx, chain, file, image.Size)
+	})
 	err = errors.Join(err, file.Close())
 	if err != nil {
 		err = fmt.Errorf("restoring %s: %w", image.Name, err)

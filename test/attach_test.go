@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -30,9 +31,10 @@ type attached struct {
 	chain    []*api.Layer
 	disk     string // a file with the right bytes
 
-	cmd    *exec.Cmd
-	stderr strings.Builder
-	uri    string
+	launcher []string // the command through which it is run, if any
+	cmd      *exec.Cmd
+	stderr   strings.Builder
+	uri      string
 }
 
 func pushDisk(w *world) *attached {
@@ -61,7 +63,8 @@ func pushDisk(w *world) *attached {
 // start keeps no cache, so that every read goes to the store.
 func (a *attached) start(flags ...string) *attached {
 	// Unlike a.command, it may live as long as the test.
-	a.cmd = exec.CommandContext(a.ctx, localtest.Binary(a), append([]string{"attach", a.snapshot, "--cache-mib=0"}, flags...)...)
+	args := slices.Concat(a.launcher, []string{localtest.Binary(a), "attach", a.snapshot, "--cache-mib=0"}, flags)
+	a.cmd = exec.CommandContext(a.ctx, args[0], args[1:]...)
 	a.cmd.Env = a.command("").Env
 	a.cmd.Stderr = &a.stderr
 	a.cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
@@ -124,7 +127,6 @@ func TestAttach(t *testing.T) {
 	cluster := localtest.Start(t, local.Options{Shards: 2, Front: tap.Front})
 	for _, s := range []scenario{
 		{"Sockets", attachSockets},
-		{"Corrupt", attachCorrupt},
 		{"Fenced", attachFenced},
 		{"Restarted", attachRestarted},
 		{"Terminated", attachTerminated},
@@ -134,6 +136,8 @@ func TestAttach(t *testing.T) {
 	} {
 		t.Run(s.name, func(t *testing.T) { s.run(enter(t, cluster)) })
 	}
+	// The alarm about a damaged layer pauses deletion, so no other case may share this one's cluster.
+	t.Run("Corrupt", func(t *testing.T) { attachCorrupt(enter(t, localtest.Start(t, local.Options{Shards: 2}))) })
 }
 
 func attachSockets(w *world) {

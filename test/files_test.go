@@ -115,7 +115,7 @@ func pushAndRestore(w *world) {
 	clear(disk[1<<20:][:block])
 	disk[1<<20+3*block]++
 	child := w.cli(0, "push", "--parent", base, "--diff", "memory="+diff,
-		"disk="+w.sparse(len(disk), map[int][]byte{1<<20 + block: disk[1<<20+block : 2<<20]}))
+		"--whole", "disk="+w.sparse(len(disk), map[int][]byte{1<<20 + block: disk[1<<20+block : 2<<20]}))
 	chain := w.chain(child)
 	w.expect(len(chain) == 2 && chain[1].Spec.Size < 3*block, fmt.Sprint("two changed blocks to make ", chain))
 

@@ -30,6 +30,7 @@ import (
 type attachment struct {
 	*remote
 	socket, listen string
+	insecure       bool
 	cacheDir       string
 	cacheMiB       uint32
 	giveUpAfter    time.Duration
@@ -68,7 +69,7 @@ Given the ID of a HOLD, attach reads from that hold and never releases it. If th
 catalog loses that hold, attach takes one of its own, which ends as above.
 
 NBD has no authentication. By default the socket is in a new directory that
-only you can enter.`,
+only you can enter. An address that other machines can reach needs --insecure.`,
 		Example: `  tidemark attach $SNAPSHOT disk --socket /run/vm1/nbd &
   qemu-img create -f qcow2 -F raw -b 'nbd+unix:///disk?socket=/run/vm1/nbd' overlay.qcow2`,
 		Args: cobra.MinimumNArgs(1),
@@ -89,12 +90,18 @@ only you can enter.`,
 	cmd.Flags().StringVar(&a.cacheDir, "cache", "", "keep what was read in the cache in this `DIR` too, which the agent and others may share")
 	// See cache.Options.GiveUpAfter for what this gains, and when to set it.
 	cmd.Flags().DurationVar(&a.giveUpAfter, "give-up-after", 0, "fail a read whose bytes have been missing or wrong for this long; 0 is never")
+	// With this, VMs on other machines can read the disk. It is off because anybody else there can read the decrypted
+	// bytes too. Turn it on only in a network that you trust. See journal/push-does-not-guess.md.
+	cmd.Flags().BoolVar(&a.insecure, "insecure", false, "listen beyond loopback, so that whoever reaches the port can read the snapshot")
 	cmd.MarkFlagsMutuallyExclusive("socket", "listen")
 	root.AddCommand(cmd)
 }
 
 // run starts under one context, and serves under another.
 func (a *attachment) run(starting, serving context.Context, target string, names []string) error {
+	if err := a.checkExposure(); err != nil {
+		return err
+	}
 	interrupts := make(chan os.Signal, 1)
 	signal.Notify(interrupts, os.Interrupt)
 	defer signal.Stop(interrupts)
@@ -187,6 +194,21 @@ func (a *attachment) serve(ctx context.Context, chain *cache.Chain, names []stri
 		return cause
 	}
 	return err
+}
+
+// checkExposure refuses an address at which other machines could read the snapshot.
+func (a *attachment) checkExposure() error {
+	if a.listen == "" || a.insecure {
+		return nil
+	}
+	address, err := net.ResolveTCPAddr("tcp", a.listen)
+	if err != nil {
+		return fmt.Errorf("%w: --listen: %w", ErrUsage, err)
+	}
+	if !address.IP.IsLoopback() {
+		return fmt.Errorf("%w: anybody who reaches %s could read the decrypted snapshot; listen on loopback, or give --insecure", ErrUsage, a.listen)
+	}
+	return nil
 }
 
 // bind starts to listen. It also returns the URI of the exports, without an export's name.

@@ -71,6 +71,9 @@ func (a *attachment) hold(ctx context.Context, target string) (*client.Hold, err
 	if err != nil {
 		return nil, err
 	}
+	if client.IsName(target) && !servedInThisBoot(dir, address, earlier) {
+		return pinName(ctx, host, target, earlier)
+	}
 	if earlier != nil {
 		return host.Citing(earlier.Hold.ID()).PinLayerWithKey(ctx, earlier.Hold.Head(), earlier.Hold.EncryptionKey())
 	}
@@ -83,6 +86,19 @@ func (a *attachment) hold(ctx context.Context, target string) (*client.Hold, err
 		}
 	}
 	return hold, err
+}
+
+// pinName pins what a name points to now. The hold of an earlier boot says nothing about that, and its VM has ended.
+func pinName(ctx context.Context, host *client.Host, name string, earlier *client.Kept) (*client.Hold, error) {
+	hold, err := host.PinAny(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	if earlier != nil && earlier.Hold.Head() != hold.Head() {
+		fmt.Fprintf(os.Stderr, "tidemark: %s has moved since an earlier boot served layer %s here; serving layer %s\n",
+			name, earlier.Hold.Head(), hold.Head())
+	}
+	return hold, nil
 }
 
 // earlierAt returns the hold of target that a dead run served at an address, or

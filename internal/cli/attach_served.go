@@ -12,6 +12,7 @@ import (
 	"slices"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/base/dirs"
 	"github.com/tidemark/tidemark/internal/base/kvfile"
 )
@@ -49,7 +50,7 @@ func (a *attachment) checkServed(ctx context.Context, target, hold, head string)
 		return served{}, err
 	}
 	now := served{Boot: kvfile.BootID(), Target: target, Head: head, Hold: hold}
-	now.path = filepath.Join(dir, fmt.Sprintf("%x%s", sha256.Sum256([]byte(address)), servedSuffix))
+	now.path = servedPath(dir, address)
 	earlier, err := readServed(now.path)
 	if err != nil {
 		return served{}, err
@@ -68,6 +69,19 @@ func (a *attachment) checkServed(ctx context.Context, target, hold, head string)
 			api.NameMoved, target, earlier.Head, address, earlier.Hold)
 	}
 	return now, nil
+}
+
+func servedPath(dir, address string) string {
+	return filepath.Join(dir, fmt.Sprintf("%x%s", sha256.Sum256([]byte(address)), servedSuffix))
+}
+
+// servedInThisBoot reports whether a VM that may still be running was served an earlier run's hold at the address.
+func servedInThisBoot(dir, address string, earlier *client.Kept) bool {
+	if earlier == nil {
+		return false
+	}
+	s, _ := readServed(servedPath(dir, address)) // checkServed reports the error
+	return s.Boot == kvfile.BootID() && s.Head == earlier.Hold.Head()
 }
 
 // readServed returns the zero value if there is no file.

@@ -21,15 +21,17 @@ import (
 
 func init() {
 	var o files.PushOptions
-	var diffs []string
+	var diffs, wholes []string
 	var keepHold bool
 	var cacheDir string
 	cmd := &cobra.Command{
-		Use:   "push [--parent SNAPSHOT|LAYER|HOLD] [--diff NAME=FILE]... NAME=FILE...",
+		Use:   "push [--parent SNAPSHOT|LAYER|HOLD] [--diff|--whole NAME=FILE]... NAME=FILE...",
 		Short: "Store files as a snapshot, and print its ID",
 		Long: `Push publishes a snapshot of some files. Each replaces the parent's file of that
 name, and only the blocks that changed are stored. The parent's other files carry
-over. In a file given with --diff, a hole means "as in the parent".
+over. In a file given with --diff, a hole means "as in the parent", and with
+--whole it means zeros. A file needs one of them if it has a hole where the
+parent's file has data.
 
 A VM that holds a chain should give its hold, or the held layer, as the parent.
 That works even if the snapshot that it started from has been deleted.
@@ -44,7 +46,7 @@ in a cache, so that the next push on this machine need not fetch them again.`,
 	r := newRemote(cmd, untilDone, func(ctx context.Context, r *remote, args []string) (err error) {
 		o.Started = time.Now()
 		o.TTL = time.Duration(*ttl)
-		o.Files, err = parseFiles(args, diffs)
+		o.Files, err = parseFiles(args, wholes, diffs)
 		if err != nil {
 			return fmt.Errorf("%w: %w", ErrUsage, err)
 		}
@@ -75,6 +77,9 @@ in a cache, so that the next push on this machine need not fetch them again.`,
 	flags.StringVar(&o.Parent, "parent", "", "the `SNAPSHOT`, layer or hold to build on")
 	flags.BoolVar(&keepHold, "hold", false, "keep a hold on the new chain, and print its ID after the snapshot's")
 	flags.StringArrayVar(&diffs, "diff", nil, "a sparse diff, as `NAME=FILE`; repeat it for more")
+	flags.StringArrayVar(&wholes, "whole", nil, "a sparse file whose holes are zeros, as `NAME=FILE`; repeat it for more")
+	// See files.PushOptions.AsIs for what this gains, and when to turn it on.
+	flags.BoolVar(&o.AsIs, "as-is", false, "change files although the parent's saved VM carries over")
 	flags.StringVar(&o.Namespace, "namespace", "", `where to list it (default "default")`)
 	flags.StringToStringVar(&o.Labels, "label", nil, "a `NAME=VALUE` to attach; repeat it for more")
 	flags.StringVar(&cacheDir, "cache", "", "the `DIR` of a cache to share, such as the agent's (default: 256 MiB in $TIDEMARK_STATE)")
@@ -108,8 +113,8 @@ func openPushCache(ctx context.Context, r *remote, dir string) (*cache.Cache, er
 	return cache.Open(filepath.Join(filepath.Dir(journals), "cache"), o)
 }
 
-func parseFiles(whole, diffs []string) (all []files.File, err error) {
-	for i, arg := range slices.Concat(whole, diffs) {
+func parseFiles(plain, wholes, diffs []string) (all []files.File, err error) {
+	for i, arg := range slices.Concat(wholes, plain, diffs) {
 		name, path, ok := strings.Cut(arg, "=")
 		if !ok || path == "" {
 			return nil, fmt.Errorf("%q is not like disk=rootfs.img", arg)
@@ -120,7 +125,7 @@ func parseFiles(whole, diffs []string) (all []files.File, err error) {
 		if slices.ContainsFunc(all, func(f files.File) bool { return f.Name == name }) {
 			return nil, fmt.Errorf("two files are named %s", name)
 		}
-		all = append(all, files.File{Name: name, Path: path, Diff: i >= len(whole)})
+		all = append(all, files.File{Name: name, Path: path, Whole: i < len(wholes), Diff: i >= len(wholes)+len(plain)})
 	}
 	if len(all) == 0 {
 		return nil, errors.New("give at least one file, like disk=rootfs.img")

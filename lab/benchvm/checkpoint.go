@@ -144,7 +144,7 @@ func (p *pusher) stopAndPush(ctx context.Context) (time.Duration, error) {
 func pushArguments(dir string) []string {
 	args := []string{"push"}
 	for _, name := range vmFiles {
-		args = append(args, name+"="+filepath.Join(dir, name))
+		args = append(args, "--whole", name+"="+filepath.Join(dir, name))
 	}
 	return args
 }
