@@ -956,6 +956,7 @@ type PinForLinkRequest struct {
 	Token         string                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
 	Layer         string                 `protobuf:"bytes,2,opt,name=layer,proto3" json:"layer,omitempty"`
 	ForChild      bool                   `protobuf:"varint,3,opt,name=for_child,json=forChild,proto3" json:"for_child,omitempty"` // the link is new, so it must be refused if a layer of the chain is missing
+	Durable       bool                   `protobuf:"varint,70,opt,name=durable,proto3" json:"durable,omitempty"`                  // as in PinRequest
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1007,6 +1008,13 @@ func (x *PinForLinkRequest) GetLayer() string {
 func (x *PinForLinkRequest) GetForChild() bool {
 	if x != nil {
 		return x.ForChild
+	}
+	return false
+}
+
+func (x *PinForLinkRequest) GetDurable() bool {
+	if x != nil {
+		return x.Durable
 	}
 	return false
 }
@@ -5025,11 +5033,12 @@ const file_peer_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06tokens\x18\x02 \x03(\fR\x06tokens\"2\n" +
 	"\x16ExpireForwardsResponse\x12\x18\n" +
-	"\aexpired\x18\x01 \x03(\fR\aexpired\"\\\n" +
+	"\aexpired\x18\x01 \x03(\fR\aexpired\"v\n" +
 	"\x11PinForLinkRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x14\n" +
 	"\x05layer\x18\x02 \x01(\tR\x05layer\x12\x1b\n" +
-	"\tfor_child\x18\x03 \x01(\bR\bforChild\"G\n" +
+	"\tfor_child\x18\x03 \x01(\bR\bforChild\x12\x18\n" +
+	"\adurable\x18F \x01(\bR\adurable\"G\n" +
 	"\x12ReleaseLinkRequest\x12\x12\n" +
 	"\x04hold\x18\x01 \x01(\tR\x04hold\x12\x1d\n" +
 	"\n" +

@@ -55,3 +55,11 @@ func Decide[T any](ctx context.Context, a Arbiter, priority Priority, decide fun
 	}
 	return result.value, result.err
 }
+
+// Housekeep runs a background decision on whose writes no answer depends, such as a cursor's (W1).
+func Housekeep(ctx context.Context, a Arbiter, decide func(*catalog.Tx)) error {
+	return a.Do(ctx, Background, func(tx *catalog.Tx) {
+		tx.Housekeeping()
+		decide(tx)
+	})
+}

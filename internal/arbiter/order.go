@@ -99,6 +99,7 @@ func (o *Order) Decide(decide func(*catalog.Tx), answer func(error)) {
 		answer(tx.Err())
 		return
 	}
+	tx.NoteWrites(&before)
 	o.open.keys = o.rows.keep(o.open.keys)
 	o.open.answers = append(o.open.answers, answer)
 	o.backlog.add(1, uptime)

@@ -36,7 +36,7 @@ type Pin struct {
 // Pin grants a hold on a sealed layer, so that the holder can read the layer's chain. The check
 // that the layer is usable and the writing of the reference are one decision.
 func (tx *Tx) Pin(req Pin) (schema.Hold, error) {
-	rec, err := tx.DecideOnce(req.Request, func() (schema.TokenRecord, error) {
+	return tx.pinOnce(req.Request, func() (schema.TokenRecord, error) {
 		if err := tx.AdmitHolder(req.Holder); err != nil {
 			return schema.TokenRecord{}, err
 		}
@@ -45,6 +45,7 @@ func (tx *Tx) Pin(req Pin) (schema.Hold, error) {
 			if err != nil {
 				return schema.TokenRecord{}, err
 			}
+			tx.RestsOn(layer.SealStamp)
 			req.Key.Wrapped, err = policy.KeyFor(&tx.View, layer, req.Key)
 			if err != nil {
 				return schema.TokenRecord{}, err
@@ -55,11 +56,34 @@ func (tx *Tx) Pin(req Pin) (schema.Hold, error) {
 		if err != nil {
 			return schema.TokenRecord{}, err
 		}
+		tx.RestsOn(snapshot.Stamp)
 		req.Key.Wrapped = snapshot.Key
 		// A snapshot keeps its head, which was sealed when it was published.
 		return tx.holdWhole(req.Request, snapshot.Head, snapshot.ID.Serial)
 	})
-	return tx.holdOf(req.Token, rec, err)
+}
+
+// pinOnce is DecideOnce for a pin. The function pin says what a new hold rests on. A retry rests on
+// the same row, because the first attempt may still be waiting for that to be shipped.
+func (tx *Tx) pinOnce(req Request, pin func() (schema.TokenRecord, error)) (schema.Hold, error) {
+	firstNew := tx.State.NextSerial()
+	rec, err := tx.DecideOnce(req, pin)
+	h, err := tx.holdOf(req, rec, err)
+	isRetry := err == nil && h.ID.Serial < firstNew
+	if isRetry && !tx.State.Shipped(h.ID.Serial) {
+		tx.RestsOn(tx.stampUnder(h))
+	}
+	return h, err
+}
+
+// stampUnder returns the stamp of the snapshot or layer that a hold has pinned.
+func (tx *Tx) stampUnder(h schema.Hold) uint64 {
+	if h.Snapshot != 0 {
+		snapshot, _ := tx.Snapshot(ids.Snapshot{Shard: tx.Shard, Serial: h.Snapshot}) // A tombstone has a stamp too.
+		return snapshot.Stamp
+	}
+	layer, _ := tx.LayerOrLink(h.Layer.Serial)
+	return layer.SealStamp
 }
 
 // holdWhole grants a hold if the chain is whole, which means that none of its layers is known to
@@ -88,20 +112,27 @@ func (tx *Tx) putHold(req Request, layer ids.Layer, snapshot uint64) schema.Toke
 	tx.PutRow(schema.HoldKey(id), h)
 	tx.markHeld(h)
 	tx.State.Counts.Holds++
+	tx.State.Shipping.Hold = id.Serial
 	return schema.TokenRecord{Outcome: schema.OutcomeHeld, Serial: id.Serial, Layer: layer.Serial}
 }
 
 // holdOf turns the result of DecideOnce into a hold. It reads the hold as it is now, so a late
 // retry learns that its hold has been released.
-func (tx *Tx) holdOf(token ids.Token, rec schema.TokenRecord, err error) (schema.Hold, error) {
+func (tx *Tx) holdOf(req Request, rec schema.TokenRecord, err error) (schema.Hold, error) {
 	if err != nil {
 		return schema.Hold{}, err
 	}
 	if rec.Outcome != schema.OutcomeHeld {
 		return schema.Hold{}, schema.TokenMismatch
 	}
-	h := schema.Hold{ID: ids.Hold{Shard: tx.Shard, Holder: rec.Holder, Serial: rec.Serial}, Layer: tx.LayerID(rec.Layer), Token: token}
+	h := schema.Hold{ID: ids.Hold{Shard: tx.Shard, Holder: rec.Holder, Serial: rec.Serial}, Layer: tx.LayerID(rec.Layer), Token: req.Token}
 	h.Released = !tx.Get(schema.HoldKey(h.ID), &h)
+	if req.Durable {
+		tx.RestsOn(h.ID.Serial)
+		if h.Released {
+			tx.RestsOnItself()
+		}
+	}
 	return h, nil
 }
 
@@ -176,11 +207,11 @@ type Added struct {
 // uploaded, so an upload is protected from its start (I4). Add runs on the shard of the parent,
 // or on the holder's home shard for a root, and may forward the request (link.go).
 func (tx *Tx) Add(req Add) (Added, error) {
+	var parent schema.Layer
 	rec, err := tx.DecideOnce(req.Request, func() (schema.TokenRecord, error) {
 		if err := tx.AdmitHolder(req.Holder); err != nil {
 			return schema.TokenRecord{}, err
 		}
-		var parent schema.Layer
 		if req.Parent.Serial != 0 {
 			var err error
 			parent, err = tx.UsableLayer(req.Parent)
@@ -211,10 +242,32 @@ func (tx *Tx) Add(req Add) (Added, error) {
 		}
 		return tx.stack(req, parent), nil
 	})
+	if err == nil && req.Parent.Serial != 0 {
+		if parent.ID.Serial == 0 { // This is a retry.
+			parent, _ = tx.LayerOrLink(req.Parent.Serial)
+		}
+		tx.restOnParent(parent, rec)
+	}
 	if err == nil && rec.Outcome == schema.OutcomeForwarded {
+		if req.Durable {
+			tx.RestsOnItself()
+		}
 		return Added{Forwarded: true, To: rec.Shard}, nil
 	}
 	return tx.addedOf(req, rec, err)
+}
+
+// restOnParent lets an Add be early only if its parent's seal is shipped (W2). An open parent may
+// itself be lost, and a lost layer is never restored, so the Add could not be sent again.
+func (tx *Tx) restOnParent(parent schema.Layer, rec schema.TokenRecord) {
+	held := rec.Outcome == schema.OutcomeHeld
+	if held && tx.State.Shipped(rec.Serial) {
+		return
+	}
+	tx.RestsOn(parent.SealStamp)
+	if parent.NeverSealed {
+		tx.RestsOnItself()
+	}
 }
 
 // stack writes the new layers and their hold. The layers get consecutive serials, so the token's
@@ -251,7 +304,7 @@ func (tx *Tx) AddChild(parent, l schema.Layer) schema.Layer {
 // an upload URL to each open layer, so a retry must match the stored rows exactly. Only a layer
 // that is condemned or gone is described from the request alone.
 func (tx *Tx) addedOf(req Add, rec schema.TokenRecord, err error) (Added, error) {
-	hold, err := tx.holdOf(req.Token, rec, err)
+	hold, err := tx.holdOf(req.Request, rec, err)
 	if err != nil {
 		return Added{}, err
 	}
@@ -293,6 +346,7 @@ func (tx *Tx) Seal(head ids.Layer, verdicts Verdicts) error {
 			return schema.LayerNotSealed
 		}
 		l.State = schema.Sealed
+		l.SealStamp = tx.Stamp()
 		policy.CountSealing(&tx.Tx, &l)
 		tx.PutLayer(l)
 	}

@@ -135,13 +135,14 @@ func (tx *Tx) newLink(request ids.Token, parent ids.Layer) LinkPin {
 // with a missing layer, which must keep its references (I13).
 func (tx *Tx) PinForLink(pin LinkPin) (schema.Hold, error) {
 	req := Request{Token: pin.Token, Holder: ids.Holder{Number: schema.LinkHolder}, ofLink: true}
-	rec, err := tx.DecideOnce(req, func() (schema.TokenRecord, error) {
-		if _, err := tx.SealedLayer(pin.Parent); err != nil {
+	return tx.pinOnce(req, func() (schema.TokenRecord, error) {
+		parent, err := tx.SealedLayer(pin.Parent)
+		if err != nil {
 			return schema.TokenRecord{}, err
 		}
+		tx.RestsOn(parent.SealStamp)
 		return tx.putHold(req, pin.Parent, 0), nil
 	})
-	return tx.holdOf(pin.Token, rec, err)
 }
 
 // PinForNewLink is PinForLink for a link that is about to get its first child. Unlike PinForLink,

@@ -31,6 +31,9 @@ type Request struct {
 
 	Key policy.OfferedKey
 
+	// Durable says that the answer must not be early. A retry may change it.
+	Durable bool
+
 	// SameMachine is set if the request comes with a grant. It reports whether another holder is of the
 	// same machine as Holder. See findRecord.
 	SameMachine func(holder uint32) (bool, error)
@@ -80,6 +83,7 @@ func (tx *Tx) DecideOnce(req Request, decide func() (schema.TokenRecord, error))
 		return rec, nil
 	}
 	if req.Token.UnixMilli() < tx.State.Horizon {
+		tx.RestsOnItself() // The horizon moves as housekeeping, so the watermark does not cover it.
 		return rec, schema.TokenExpired
 	}
 	if !req.ofLink && req.Token.UnixMilli() > tx.LatestTime()+futureSlack {

@@ -59,6 +59,9 @@ var DefaultSizes = Sizes{Batch: 128, Page: 1024, Segment: 25_000}
 
 // A Collector collects the garbage of one shard, for one epoch.
 type Collector struct {
+	// SideBySide runs the releases of links, each of which waits for the bucket. It may be nil.
+	SideBySide task.Runner
+
 	Shard   ids.Shard
 	Arbiter arbiter.Arbiter
 	Store   Store

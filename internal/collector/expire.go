@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/arbiter"
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/expiry"
 	"github.com/tidemark/tidemark/internal/store/s3"
@@ -11,7 +12,7 @@ import (
 
 // advance moves the horizon, and updates which layers count as recent.
 func (c *Collector) advance(ctx context.Context) (time.Duration, error) {
-	return slowInterval / 4, c.do(ctx, func(tx *catalog.Tx) {
+	return slowInterval / 4, arbiter.Housekeep(ctx, c.Arbiter, func(tx *catalog.Tx) {
 		tx.AdvanceHorizon()
 		tx.AgeRecent(s3.TransferLife.Milliseconds())
 	})
@@ -23,6 +24,7 @@ func (c *Collector) expire(ctx context.Context) (time.Duration, error) {
 	c.Arbiter.Committed().PrefetchExpiry(c.Sizes.Page)
 	expiry.PrefetchTombstones(c.Arbiter.Committed(), c.Sizes.Batch, c.Config.KeepDeletions.Milliseconds())
 	more, err := c.ask(ctx, func(tx *catalog.Tx) bool {
+		tx.Housekeeping()
 		tokens := tx.ExpireTokens(c.Sizes.Page)
 		tombstones := expiry.ForgetTombstones(tx, c.Sizes.Batch, c.Config.KeepDeletions.Milliseconds())
 		settings := tx.ExpireSettings(c.Sizes.Batch)

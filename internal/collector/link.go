@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/tidemark/tidemark/api"
@@ -37,20 +38,7 @@ func (u *unlink) step(ctx context.Context) (time.Duration, error) {
 		return 4 * pollInterval, view.Err()
 	}
 	u.after = page.Last
-	var gone []catalog.DyingLink
-	var failed error
-	for _, link := range page.Links {
-		// A shard that is down must not hold up the links to the others.
-		if slices.Contains(u.down, link.Parent.Shard) || link.Place() <= u.failedAt[link.Parent.Shard] {
-			continue
-		}
-		if err := u.release(ctx, link); err != nil {
-			failed = err
-			u.noteFailure(link, err)
-			continue
-		}
-		gone = append(gone, link)
-	}
+	gone, failed := u.releaseAll(ctx, page.Links)
 	if len(gone) == 0 {
 		return 0, failed
 	}
@@ -59,6 +47,34 @@ func (u *unlink) step(ctx context.Context) (time.Duration, error) {
 			tx.ConfirmLink(link)
 		}
 	})
+}
+
+// releaseAll returns the links whose holds are gone, and the error of one of the others.
+func (u *unlink) releaseAll(ctx context.Context, links []catalog.DyingLink) (gone []catalog.DyingLink, failed error) {
+	var mu sync.Mutex
+	var calls []func()
+	for _, link := range links {
+		calls = append(calls, func() {
+			mu.Lock()
+			// A shard that is down must not hold up the links to the others.
+			skipped := slices.Contains(u.down, link.Parent.Shard) || link.Place() <= u.failedAt[link.Parent.Shard]
+			mu.Unlock()
+			if skipped {
+				return
+			}
+			err := u.release(ctx, link)
+			mu.Lock()
+			defer mu.Unlock()
+			if err != nil {
+				failed = err
+				u.noteFailure(link, err)
+				return
+			}
+			gone = append(gone, link)
+		})
+	}
+	u.SideBySide.Run(calls)
+	return gone, failed
 }
 
 // noteFailure skips a link's shard for the remainder of this pass, unless the shard has answered
@@ -73,7 +89,7 @@ func (u *unlink) noteFailure(link catalog.DyingLink, err error) {
 // release repeats a link's pin, and releases the hold if there is one. After
 // that, no late copy of the pin can be granted (I10).
 func (u *unlink) release(ctx context.Context, pin catalog.DyingLink) error {
-	pinned, err := u.Peers.PinForLink(ctx, &api.PinForLinkRequest{Token: pin.Token.String(), Layer: pin.Parent.String()})
+	pinned, err := u.Peers.PinForLink(ctx, &api.PinForLinkRequest{Token: pin.Token.String(), Layer: pin.Parent.String(), Durable: true})
 	switch api.ReasonOf(err) {
 	case "":
 		age := u.Clock.Wall().UnixMilli() - pin.Since()

@@ -58,7 +58,7 @@ func (m *mark) step(ctx context.Context) (time.Duration, error) {
 		pause = max(m.Config.MarkRest, pollInterval)
 	}
 	if m.after == 0 || next == 0 || seen >= checkpointEvery*m.Sizes.Page {
-		if err := m.do(ctx, func(tx *catalog.Tx) { tx.Checkpoint(&tx.State.Mark, next, seen) }); err != nil {
+		if err := arbiter.Housekeep(ctx, m.Arbiter, func(tx *catalog.Tx) { tx.Checkpoint(&tx.State.Mark, next, seen) }); err != nil {
 			return 0, err
 		}
 		seen = 0

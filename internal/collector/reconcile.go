@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/tidemark/tidemark/internal/arbiter"
 	"github.com/tidemark/tidemark/internal/catalog"
 )
 
@@ -48,5 +49,5 @@ func (r *reconcile) step(ctx context.Context) (time.Duration, error) {
 		after = 0
 		pause = max(r.Config.ReconcileRest, pollInterval)
 	}
-	return pause, r.do(ctx, func(tx *catalog.Tx) { tx.Checkpoint(&tx.State.Reconcile, after, seen) })
+	return pause, arbiter.Housekeep(ctx, r.Arbiter, func(tx *catalog.Tx) { tx.Checkpoint(&tx.State.Reconcile, after, seen) })
 }

@@ -86,6 +86,7 @@ func (w *Detector) Heartbeat(ctx context.Context, req *api.HeartbeatRequest) (*a
 		}
 	}
 	return arbiter.Decide(ctx, w.arbiter, arbiter.Grant, func(tx *catalog.Tx) (*api.HeartbeatResponse, error) {
+		tx.AllowEarly()
 		err := registry.Heard(tx, holder)
 		if err == nil {
 			registry.NoteRisk(tx, holder.Number, schema.Beat{Sender: req.Sender, Sequence: req.Sequence}, atRisk)

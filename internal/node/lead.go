@@ -80,12 +80,12 @@ func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) er
 		Shard: &shard.Shard{
 			ID: id, Arbiter: loop, Owner: owner, Store: n.layers, Proofs: n.router.Proofs, Keys: n.keys.Ring(), Peers: n.router.Peers(),
 			Era: rows.Era(), ColdStart: rows.ColdStart(), KeptSince: rows.KeptSince(), Announce: owner.EnsureRecord,
-			StoreTime: n.layers.EarliestTime, Admission: shard.OpenAdmission(),
+			StoreTime: n.layers.EarliestTime, Admission: shard.OpenAdmission(), SideBySide: task.SideBySide,
 		},
 		Owner: owner,
 		Collector: &collector.Collector{
 			Shard: id, Arbiter: loop, Store: n.layers, Lists: n.layers, Owner: owner, Peers: n.router.Peers(), Clock: &n.clock,
-			Config: n.config.Collector, Sizes: collector.DefaultSizes, Log: log,
+			Config: n.config.Collector, Sizes: collector.DefaultSizes, Log: log, SideBySide: task.SideBySide,
 			Trouble: func() error { return n.engine.Trouble(id) },
 		},
 		Recoverer: &recoverer.Shard{

@@ -2,19 +2,22 @@ package ownership
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
+	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/arbiter"
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/recovery"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/store"
 )
 
 // Answer runs a decision whose result leaves the shard. It refuses every such decision, even a
-// read, unless this history may own the shard. If the shard waits for the store, Answer returns
-// only once the buckets have a record that names the decision's commit, or a later one. Disks that
-// lack the commit then find a foreign record, and stop (I15).
+// read, unless this history may own the shard. It returns only once the buckets have a record that
+// names all on which the result rests. Unless the decision says otherwise, that is the watermark (W1).
+// Disks that lack any of it then find a foreign record, and stop (I15).
 //
 // With a nil owner it waits for no record, which suits tests that have no bucket.
 func Answer[T any](ctx context.Context, a arbiter.Arbiter, o *Owner, priority arbiter.Priority, f func(*catalog.Tx) (T, error)) (T, error) {
@@ -22,15 +25,19 @@ func Answer[T any](ctx context.Context, a arbiter.Arbiter, o *Owner, priority ar
 	var outcome struct {
 		value  T
 		err    error
-		record recovery.Record
+		record recovery.RecordWrite
 	}
 	_, err := arbiter.Decide(ctx, a, priority, func(tx *catalog.Tx) (struct{}, error) {
 		if err := tx.State.Serving(); err != nil {
 			return struct{}{}, err
 		}
+		before := *tx.State
 		outcome.value, outcome.err = f(tx)
+		if isFinal(outcome.err) {
+			tx.RevokeExemption() // Only a success is ever early (W2).
+		}
 		if o != nil {
-			outcome.record = recovery.RecordForAnswer(tx, o.writer())
+			outcome.record = o.recordFor(tx, tx.NoteWrites(&before))
 		}
 		return struct{}{}, nil
 	})
@@ -41,6 +48,35 @@ func Answer[T any](ctx context.Context, a arbiter.Arbiter, o *Owner, priority ar
 		return none, err
 	}
 	return outcome.value, outcome.err
+}
+
+// isFinal reports whether an error is an answer. Any other leaves the call's outcome open.
+func isFinal(err error) bool {
+	if err == nil {
+		return false
+	}
+	if reason, stated := api.StatedReason(err); stated {
+		return !reason.Retryable()
+	}
+	_, refused := errors.AsType[schema.Refusal](err)
+	return refused
+}
+
+// recordFor returns the record for which a decision's answer must wait, if any. In an outage it
+// undoes the decision instead. Its caller then learns of the outage at once, and the decision leaves
+// no unshipped stamp, which would hold up the pins of that row until the outage ends.
+func (o *Owner) recordFor(tx *catalog.Tx, stamp uint64) recovery.RecordWrite {
+	record := recovery.RecordForAnswer(tx, o.writer(), stamp)
+	if cause := o.outage.Load(); record.Number != 0 && cause != nil {
+		tx.Abort(o.unwritten(*cause))
+	}
+	return record
+}
+
+// unwritten is the error of a call that needs a record which cannot be written.
+// The cause is not wrapped, because whatever it is, the call's outcome is open.
+func (o *Owner) unwritten(cause error) error {
+	return fmt.Errorf("shard %d answers this call only once it has written its ownership record to the bucket; retry with the same token, and see tidemark status: %v", o.Shard, cause)
 }
 
 // Confirm is Answer for something that was found in the bucket before the call. Another history may
@@ -65,8 +101,18 @@ type attempt struct {
 
 func newAttempt() *attempt { return &attempt{ended: make(chan struct{})} }
 
+// failuresOfAnOutage is how many attempts must fail in a row before answers stop waiting for the next.
+const failuresOfAnOutage = 2
+
 // endAttempt wakes the answers that are waiting. The caller has locked mu.
 func (o *Owner) endAttempt(err error) {
+	o.failures++
+	if err == nil {
+		o.failures = 0
+		o.outage.Store(nil)
+	} else if o.failures >= failuresOfAnOutage {
+		o.outage.Store(&err)
+	}
 	o.attempt.err = err
 	close(o.attempt.ended)
 	o.attempt = newAttempt()
@@ -74,7 +120,7 @@ func (o *Owner) endAttempt(err error) {
 
 // awaitRecord waits until a committed record, or a later one, is in every bucket. It gives up when
 // a round fails.
-func (o *Owner) awaitRecord(ctx context.Context, record recovery.Record) error {
+func (o *Owner) awaitRecord(ctx context.Context, record recovery.RecordWrite) error {
 	for {
 		next := o.need(record)
 		if next == nil {
@@ -85,15 +131,14 @@ func (o *Owner) awaitRecord(ctx context.Context, record recovery.Record) error {
 			return err
 		}
 		if next.err != nil {
-			// The cause is not wrapped, because whatever it is, the call's outcome is open.
-			return fmt.Errorf("shard %d answers only once it has written its ownership record; see tidemark status: %v", o.Shard, next.err)
+			return o.unwritten(next.err)
 		}
 	}
 }
 
 // need asks for a record to be written, and returns the attempt to wait for. It returns nil if that
 // record or a later one has been written.
-func (o *Owner) need(record recovery.Record) *attempt {
+func (o *Owner) need(record recovery.RecordWrite) *attempt {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if record.Number <= o.written {
@@ -103,6 +148,15 @@ func (o *Owner) need(record recovery.Record) *attempt {
 		o.needed = record
 	}
 	return o.attempt
+}
+
+// noteShipped commits that a record is in the buckets. No answer that waits for the record may leave before that (W3).
+func (o *Owner) noteShipped(ctx context.Context, record recovery.RecordWrite) error {
+	_, err := decide(ctx, o, func(tx *catalog.Tx) (struct{}, error) {
+		recovery.NoteShipped(tx, record)
+		return struct{}{}, nil
+	})
+	return err
 }
 
 // writeForAnswers writes the latest record that an answer needs, and so serves all who wait. Its
@@ -129,9 +183,12 @@ func (o *Owner) writeForAnswers(ctx context.Context, untilRound time.Duration) (
 }
 
 // write replaces the records, on condition that they are still the old ones.
-func (o *Owner) write(ctx context.Context, old []store.Record, record recovery.Record) error {
+func (o *Owner) write(ctx context.Context, old []store.Record, record recovery.RecordWrite) error {
 	written, err := o.Store.WriteRecords(ctx, o.Shard, old, []byte(record.String()))
 	if err != nil {
+		return err
+	}
+	if err := o.noteShipped(ctx, record); err != nil {
 		return err
 	}
 	o.mu.Lock()

@@ -163,7 +163,7 @@ func (o *Owner) WriteFinalRecord(ctx context.Context, _ *api.WriteFinalRecordReq
 	o.stoppedAt = o.Clock.Monotonic()
 	o.mu.Unlock()
 	o.asked.Notify() // This wakes keepRecord, which notices if the shard does not stop after all.
-	record, err := decide(ctx, o, func(tx *catalog.Tx) (recovery.Record, error) { return recovery.StopGranting(tx, o.writer()), nil })
+	record, err := decide(ctx, o, func(tx *catalog.Tx) (recovery.RecordWrite, error) { return recovery.StopGranting(tx, o.writer()), nil })
 	if err != nil {
 		return nil, err
 	}
@@ -175,7 +175,7 @@ func (o *Owner) WriteFinalRecord(ctx context.Context, _ *api.WriteFinalRecordReq
 }
 
 // firstFinal returns the first final record that it was given. All records after that one are final too.
-func (o *Owner) firstFinal(record recovery.Record) recovery.Record {
+func (o *Owner) firstFinal(record recovery.RecordWrite) recovery.RecordWrite {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.final = cmp.Or(o.final, record)

@@ -93,9 +93,10 @@ type Options struct {
 type Owner struct {
 	Options
 	asked, claims task.Notifier
-	writes        task.Notifier // a round has written a record
-	hasBlock      bool          // this epoch has claimed a block; only claim uses this field
-	rightBuckets  atomic.Bool   // the records have been read in this epoch, and were not stale
+	writes        task.Notifier         // a round has written a record
+	hasBlock      bool                  // this epoch has claimed a block; only claim uses this field
+	rightBuckets  atomic.Bool           // the records have been read in this epoch, and were not stale
+	outage        atomic.Pointer[error] // why the last attempt failed, if several have in a row
 
 	mu        sync.Mutex
 	covered   catalog.Covered
@@ -113,11 +114,12 @@ type Owner struct {
 	unconfirmed    recovery.RecordWrite // the latest record of a round, until its witnesses have been asked
 	confirmFailure error                // why the last record did not count
 
-	needed   recovery.Record // the latest committed record for which an answer has waited
-	final    recovery.Record // the first final record of this epoch that was committed
-	written  uint64          // the number of the latest record that this epoch has put in every bucket
-	inBucket []store.Record  // that record, unless a write has failed since
-	attempt  *attempt        // the write that ends next
+	needed   recovery.RecordWrite // the latest committed record for which an answer has waited
+	final    recovery.RecordWrite // the first final record of this epoch that was committed
+	written  uint64               // the number of the latest record that this epoch has put in every bucket
+	inBucket []store.Record       // that record, unless a write has failed since
+	attempt  *attempt             // the write that ends next
+	failures int                  // how many attempts have failed since the last that succeeded
 }
 
 // New returns an owner that does nothing until its tasks run.
@@ -259,7 +261,7 @@ func (o *Owner) replaceRecords(ctx context.Context) (recovery.RecordWrite, error
 	if err != nil {
 		return recovery.RecordWrite{}, err
 	}
-	if err := o.write(ctx, read, write.Record); err != nil {
+	if err := o.write(ctx, read, write); err != nil {
 		return recovery.RecordWrite{}, err
 	}
 	return write, nil
@@ -353,6 +355,10 @@ func (o *Owner) timeWaited(wait schema.Wait) time.Duration {
 }
 
 // decide runs a decision ahead of the collector's, because grants may be waiting for its result.
+// It is housekeeping, or else each record would call for another.
 func decide[T any](ctx context.Context, o *Owner, f func(*catalog.Tx) (T, error)) (T, error) {
-	return arbiter.Decide(ctx, o.Arbiter, arbiter.Grant, f)
+	return arbiter.Decide(ctx, o.Arbiter, arbiter.Grant, func(tx *catalog.Tx) (T, error) {
+		tx.Housekeeping()
+		return f(tx)
+	})
 }

@@ -242,7 +242,7 @@ func TestAnswersWaitUntilAFinalRecordIsReplaced(t *testing.T) {
 	waits := func() (waits bool) {
 		p.do(0, func(tx *catalog.Tx) {
 			tx.State.Ownership.Stopping = false // as in the next epoch
-			waits = recovery.RecordForAnswer(tx, recovery.Writer{Epoch: "next"}).Number != 0
+			waits = recovery.RecordForAnswer(tx, recovery.Writer{Epoch: "next"}, 0).Number != 0
 		})
 		return waits
 	}

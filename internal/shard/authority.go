@@ -133,7 +133,7 @@ func (l lookUps) LookUpAge(ctx context.Context, req *api.LookUpAgeRequest) (*api
 
 // LookUpHold tells another shard, or a node's guard, about a hold that a request cites.
 func (s *Shard) LookUpHold(ctx context.Context, req *api.LookUpHoldRequest) (*api.LookUpHoldResponse, error) {
-	return look(ctx, s, func(view catalog.Committed) (*api.LookUpHoldResponse, error) { return readCited(view, req) })
+	return lookAtHolds(ctx, s, func(view catalog.Committed) (*api.LookUpHoldResponse, error) { return readCited(view, req) })
 }
 
 func readCited(view catalog.Committed, req *api.LookUpHoldRequest) (*api.LookUpHoldResponse, error) {

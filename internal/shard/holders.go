@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -23,7 +24,7 @@ func (s *Shard) RegisterHost(ctx context.Context, req *api.RegisterHostRequest) 
 	if f.err != nil {
 		return nil, f.err
 	}
-	holder, err := decide(ctx, s, func(tx *catalog.Tx) (ids.Holder, error) { return registry.Register(tx, host, boot) })
+	holder, err := decide(ctx, s, early(func(tx *catalog.Tx) (ids.Holder, error) { return registry.Register(tx, host, boot) }))
 	return &api.RegisterHostResponse{Holder: holder.String()}, err
 }
 
@@ -158,11 +159,19 @@ func (s *Shard) deliverFence(ctx context.Context, holder uint32, shards int, dow
 	if view.Err() != nil {
 		return view.Err()
 	}
-	var failed error
+	errs := make([]error, shards)
+	var calls []func()
 	for shard := 1; shard < shards; shard++ {
 		if down[shard] == nil {
-			_, down[shard] = s.Peers.RefuseHolder(ctx, &api.RefuseHolderRequest{Shard: uint32(shard), Holder: holder, Disowns: fenced.Disowned})
+			calls = append(calls, func() {
+				_, errs[shard] = s.Peers.RefuseHolder(ctx, &api.RefuseHolderRequest{Shard: uint32(shard), Holder: holder, Disowns: fenced.Disowned})
+			})
 		}
+	}
+	s.SideBySide.Run(calls)
+	var failed error
+	for shard := 1; shard < shards; shard++ {
+		down[shard] = cmp.Or(down[shard], errs[shard])
 		if down[shard] != nil {
 			failed = fmt.Errorf("the fence is recorded, and has yet to reach shard %d: %v", shard, down[shard])
 		}
@@ -170,7 +179,10 @@ func (s *Shard) deliverFence(ctx context.Context, holder uint32, shards int, dow
 	if failed != nil {
 		return failed
 	}
-	return s.do(ctx, func(tx *catalog.Tx) { tx.FenceDriven(holder) })
+	return s.do(ctx, func(tx *catalog.Tx) {
+		tx.AllowEarly() // If this is lost, the fence is only delivered again.
+		tx.FenceDriven(holder)
+	})
 }
 
 // RefuseHolder applies a fence on this shard.
@@ -191,7 +203,12 @@ func (s *Shard) Tasks(batch int) []task.Task {
 	if s.ID != 0 {
 		return []task.Task{drain, compare}
 	}
-	return []task.Task{drain, compare, {Name: "drive fences", Step: s.deliverAllFences}, {Name: "expire tickets", Step: s.expireIntents}}
+	return []task.Task{
+		drain, compare,
+		{Name: "drive fences", Step: s.deliverAllFences},
+		{Name: "expire intents", Step: s.expireIntents},
+		{Name: "forget names' previous values", Step: s.forgetPrevious},
+	}
 }
 
 func (s *Shard) deliverAllFences(ctx context.Context) (time.Duration, error) {

@@ -29,6 +29,7 @@ func (s *Shard) Pin(ctx context.Context, req *api.PinRequest) (*api.PinResponse,
 		return nil, err
 	}
 	pin.Key = key
+	pin.Durable = req.Durable
 	pin.SameMachine = s.sameMachineAs(pin.Holder, req.Grant)
 	s.Arbiter.Committed().PrefetchPin(pin)
 	permit, denied := authorise(ctx, s, s.Grants.Pin, req)
@@ -45,7 +46,7 @@ func (s *Shard) Pin(ctx context.Context, req *api.PinRequest) (*api.PinResponse,
 	decided := s.limitHolds(req.Caller, &pin.Request)
 	defer decided()
 	s.replacements.beforePinning(pin.Snapshot, s.Admission.readersWait)
-	return s.pin(ctx, req, func(tx *catalog.Tx) (schema.Hold, error) { return tx.Pin(pin) })
+	return s.pin(ctx, req, early(func(tx *catalog.Tx) (schema.Hold, error) { return tx.Pin(pin) }))
 }
 
 func (s *Shard) pin(ctx context.Context, req *api.PinRequest, grant func(*catalog.Tx) (schema.Hold, error)) (*api.PinResponse, error) {
@@ -104,10 +105,17 @@ func (s *Shard) pin(ctx context.Context, req *api.PinRequest, grant func(*catalo
 
 // Release ends a hold.
 func (s *Shard) Release(ctx context.Context, req *api.ReleaseRequest) (*api.ReleaseResponse, error) {
-	if req.ByOperator {
-		return s.release(ctx, req.Hold, (*catalog.Tx).TakeAway)
-	}
-	return s.release(ctx, req.Hold, (*catalog.Tx).Release)
+	return s.release(ctx, req.Hold, func(tx *catalog.Tx, hold ids.Hold) {
+		tx.AllowEarly()
+		if req.ByOperator {
+			tx.TakeAway(hold)
+		} else {
+			tx.Release(hold)
+		}
+		if req.Durable {
+			tx.RestsOnItself()
+		}
+	})
 }
 
 func (s *Shard) release(ctx context.Context, id string, release func(*catalog.Tx, ids.Hold)) (*api.ReleaseResponse, error) {
@@ -134,7 +142,7 @@ func (s *Shard) ListShardHolds(ctx context.Context, shardReq *api.ListShardHolds
 	if err := s.checkNumber(ctx, holder); err != nil {
 		return nil, err
 	}
-	return look(ctx, s, func(view catalog.Committed) (*api.ListHoldsResponse, error) {
+	return lookAtHolds(ctx, s, func(view catalog.Committed) (*api.ListHoldsResponse, error) {
 		if !holder.SignedBy([]byte(view.State().Secret)) {
 			return nil, schema.UnknownHolder
 		}

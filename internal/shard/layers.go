@@ -45,7 +45,7 @@ func (s *Shard) AddLayers(ctx context.Context, req *api.AddLayersRequest) (*api.
 	defer turn.end()
 	decided := s.limitHolds(req.Caller, &add.Request)
 	defer decided()
-	added, err := decideWithinQuota(ctx, s, func(tx *catalog.Tx) (catalog.Added, error) { return tx.Add(add) })
+	added, err := decideWithinQuota(ctx, s, early(func(tx *catalog.Tx) (catalog.Added, error) { return tx.Add(add) }))
 	if err != nil {
 		return nil, err
 	}
@@ -78,6 +78,7 @@ func (s *Shard) parseAdd(req *api.AddLayersRequest) (catalog.Add, error) {
 	if s.Grants != nil { // without TLS, nobody has checked the caller
 		add.Payer.Credential = req.GetCaller().GetCredential()
 	}
+	add.Durable = req.GetDurable()
 	add.SameMachine = s.sameMachineAs(add.Holder, req.GetGrant())
 	var err error
 	add.Key, err = s.offer(req.GetEncryptionKey())

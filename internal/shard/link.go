@@ -29,6 +29,7 @@ func (s *Shard) AddForwarded(ctx context.Context, req *api.AddForwardedRequest) 
 	decided := s.limitHolds(req.Request.Caller, &add.Request)
 	defer decided()
 	added, err := linking(ctx, s, func(tx *catalog.Tx, answer catalog.LinkAnswer) (catalog.Added, error) {
+		tx.AllowEarly()
 		return tx.AddForwarded(add, answer)
 	})
 	if err != nil {
@@ -90,6 +91,7 @@ func (s *Shard) PinForLink(ctx context.Context, req *api.PinForLinkRequest) (*ap
 		return nil, f.err
 	}
 	return s.pin(ctx, &api.PinRequest{}, func(tx *catalog.Tx) (schema.Hold, error) {
+		tx.RestsOnItself()
 		if req.ForChild {
 			return tx.PinForNewLink(pin)
 		}
@@ -108,6 +110,7 @@ func (s *Shard) ExpireForwards(ctx context.Context, req *api.ExpireForwardsReque
 		reply := &api.ExpireForwardsResponse{}
 		for _, token := range req.Tokens {
 			if len(token) == len(ids.Token{}) && tx.ForwardExpired(ids.Token(token)) {
+				tx.RestsOnItself() // The watermark does not cover the horizon.
 				reply.Expired = append(reply.Expired, token)
 			}
 		}

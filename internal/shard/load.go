@@ -19,6 +19,7 @@ func (s *Shard) CompareLoads(ctx context.Context, req *api.ShardLoad) (*api.Comp
 		return nil, err
 	}
 	return decide(ctx, s, func(tx *catalog.Tx) (*api.CompareLoadsResponse, error) {
+		tx.Housekeeping()
 		registry.ListShard(tx, ids.Shard(req.Shard)) // in case a forced start has lost the record of its joining
 		policy.HearLoad(&tx.Tx, parseLoad(req))
 		reply := &api.CompareLoadsResponse{Shards: uint32(tx.State.Shards)}
@@ -38,6 +39,7 @@ func (s *Shard) compareLoads(ctx context.Context) (time.Duration, error) {
 	}
 	interval := time.Second
 	own, err := arbiter.Decide(ctx, s.Arbiter, arbiter.Background, func(tx *catalog.Tx) (report, error) {
+		tx.Housekeeping()
 		return report{policy.OwnLoad(&tx.Tx), policy.AwaitsLoads(&tx.Tx)}, nil
 	})
 	if err != nil {
@@ -54,7 +56,7 @@ func (s *Shard) compareLoads(ctx context.Context) (time.Duration, error) {
 	if err != nil || s.ID == 0 {
 		return interval, err
 	}
-	return interval, s.Arbiter.Do(ctx, arbiter.Background, func(tx *catalog.Tx) {
+	return interval, arbiter.Housekeep(ctx, s.Arbiter, func(tx *catalog.Tx) {
 		registry.LearnShards(tx, int(all.Shards))
 		for _, l := range all.Loads {
 			policy.HearLoad(&tx.Tx, parseLoad(l))

@@ -60,7 +60,11 @@ func (s *Shard) SetName(ctx context.Context, req *api.SetNameRequest) (*api.SetN
 
 // trySetName runs the decision, and again after it has told the original's shard that the name moves to a copy, if it does.
 func (s *Shard) trySetName(ctx context.Context, naming names.Request, prepared names.Prepared) (ids.Snapshot, error) {
-	previous, err := decide(ctx, s, func(tx *catalog.Tx) (ids.Snapshot, error) { return names.Set(tx, naming, prepared) })
+	set := func(tx *catalog.Tx) (ids.Snapshot, error) { return names.Set(tx, naming, prepared) }
+	previous, err := decide(ctx, s, set)
+	for errors.Is(err, names.ErrMoving) { // That answer has waited for the other move to be shipped.
+		previous, err = decide(ctx, s, set)
+	}
 	need, undecided := errors.AsType[names.NeedNote](err)
 	if !undecided {
 		return previous, err
@@ -120,8 +124,11 @@ func (s *Shard) GetName(ctx context.Context, req *api.GetNameRequest) (*api.GetN
 	if f.err != nil {
 		return nil, f.err
 	}
-	name, err := readSettled(ctx, s, func(tx *catalog.Tx) (schema.Name, error) { return names.Get(&tx.View, text) })
-	return &api.GetNameResponse{Snapshot: name.Snapshot.String()}, err
+	snapshot, err := readSettled(ctx, s, early(func(tx *catalog.Tx) (ids.Snapshot, error) { return names.Resolve(tx, text), nil }))
+	if err == nil && snapshot.Serial == 0 {
+		err = schema.UnknownName
+	}
+	return &api.GetNameResponse{Snapshot: snapshot.String()}, err
 }
 
 // ListNames runs on shard 0. A page token is the last name that it returned.
@@ -154,4 +161,19 @@ func (s *Shard) expireIntents(ctx context.Context) (time.Duration, error) {
 		return 10 * time.Second, view.Err()
 	}
 	return 10 * time.Second, s.Arbiter.Do(ctx, arbiter.Background, func(tx *catalog.Tx) { names.ExpireIntents(tx, maxPage) })
+}
+
+// forgetPrevious removes the previous values of names whose moves are shipped.
+func (s *Shard) forgetPrevious(ctx context.Context) (time.Duration, error) {
+	const interval = 10 * time.Second
+	if view := s.Arbiter.Committed(); !names.HasPrevious(view.View) {
+		return interval, view.Err()
+	}
+	return arbiter.Decide(ctx, s.Arbiter, arbiter.Background, func(tx *catalog.Tx) (time.Duration, error) {
+		tx.Housekeeping()
+		if names.ForgetPrevious(tx, maxPage) > maxPage/2 {
+			return 0, nil
+		}
+		return interval, nil
+	})
 }

@@ -25,7 +25,7 @@ func (s *Shard) GetHold(ctx context.Context, req *api.GetHoldRequest) (*api.GetH
 	if f.err != nil {
 		return nil, f.err
 	}
-	hold, err := decide(ctx, s, func(tx *catalog.Tx) (schema.Hold, error) { return tx.SealedHold(id) })
+	hold, err := decide(ctx, s, early(func(tx *catalog.Tx) (schema.Hold, error) { return tx.SealedHold(id) }))
 	if err != nil {
 		return nil, err
 	}
@@ -105,7 +105,7 @@ func (s *Shard) renewUploads(ctx context.Context, req *api.AddLayersRequest, add
 	if f.err != nil {
 		return nil, f.err
 	}
-	added, err := decide(ctx, s, func(tx *catalog.Tx) (catalog.Added, error) { return tx.AddedUnder(id, add) })
+	added, err := decide(ctx, s, early(func(tx *catalog.Tx) (catalog.Added, error) { return tx.AddedUnder(id, add) }))
 	if err != nil {
 		return nil, err
 	}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/arbiter"
+	"github.com/tidemark/tidemark/internal/base/task"
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/engine"
@@ -78,6 +79,8 @@ type Shard struct {
 	KnownHosts HostList
 	// Reserver may be nil. A request that needs room from shard 0 then stays undecided.
 	Reserver Reserver
+	// SideBySide runs the calls to several shards. It may be nil.
+	SideBySide task.Runner
 
 	recent recentChains
 	// recentParents has the serials of layers that were lately given a child.
@@ -90,9 +93,17 @@ type Shard struct {
 }
 
 // decide runs f as a decision of the arbiter, and returns its result once that may leave the shard
-// (I2, I15).
+// (I2, I15). By default that is when the bucket has every earlier write, and its own (W1).
 func decide[T any](ctx context.Context, s *Shard, f func(*catalog.Tx) (T, error)) (T, error) {
 	return ownership.Answer(ctx, s.Arbiter, s.Owner, arbiter.Grant, f)
+}
+
+// early lets a decision succeed as soon as the stamps on which it rests are shipped (W2).
+func early[T any](f func(*catalog.Tx) (T, error)) func(*catalog.Tx) (T, error) {
+	return func(tx *catalog.Tx) (T, error) {
+		tx.AllowEarly()
+		return f(tx)
+	}
 }
 
 func (s *Shard) do(ctx context.Context, f func(*catalog.Tx)) error {
@@ -116,11 +127,21 @@ func readSettled[T any](ctx context.Context, s *Shard, f func(*catalog.Tx) (T, e
 // look runs a read outside the arbiter's order, so that no grant waits for it. An empty decision
 // follows the read, so that the ownership record names all that it has seen (I15).
 func look[T any](ctx context.Context, s *Shard, read func(catalog.Committed) (*T, error)) (*T, error) {
+	return lookAnd(ctx, s, read, func(*catalog.Tx) {})
+}
+
+// lookAtHolds is look for a read that shows nothing but holds, and so rests on no stamp (W2).
+func lookAtHolds[T any](ctx context.Context, s *Shard, read func(catalog.Committed) (*T, error)) (*T, error) {
+	return lookAnd(ctx, s, read, (*catalog.Tx).AllowEarly)
+}
+
+// lookAnd is look with a decision that says what the answer waits for.
+func lookAnd[T any](ctx context.Context, s *Shard, read func(catalog.Committed) (*T, error), then func(*catalog.Tx)) (*T, error) {
 	reply, readErr := peek(ctx, s, read)
-	if err := s.do(ctx, func(*catalog.Tx) {}); err != nil {
-		return nil, err
-	}
-	return reply, readErr
+	return decide(ctx, s, func(tx *catalog.Tx) (*T, error) {
+		then(tx)
+		return reply, readErr
+	})
 }
 
 // peek is look without the wait for the record. Status reads that way, because it must work while

@@ -187,6 +187,8 @@ func (s *Shard) GetSnapshot(ctx context.Context, req *api.GetSnapshotRequest) (*
 	}
 	w, err := readSettled(ctx, s, func(tx *catalog.Tx) (w whole, err error) {
 		w.snapshot, err = tx.Snapshot(id)
+		tx.AllowEarly()
+		tx.RestsOn(w.snapshot.Stamp)
 		if err == nil {
 			w.chain = tx.Chain(w.snapshot.Head)
 			_, w.missing = s.findingIn(&tx.View, tx.State, w.snapshot.Head)

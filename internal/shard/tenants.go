@@ -95,6 +95,8 @@ func (s *Shard) ReportUsage(ctx context.Context, report *api.UsageReport) (*api.
 		s.Arbiter.Committed().Usage().PrepareRecord(ids.Shard(report.Shard), tenants.Account(account.Account))
 	}
 	return decideInBackground(ctx, s, func(tx *catalog.Tx) (*api.UsageReply, error) {
+		tx.Housekeeping()
+		tx.RestsOn(tx.State.Shipping.Policy) // The reply has quotas and rules.
 		return tx.Tenants().Record(report, tenants.ReportPage)
 	})
 }

@@ -2,14 +2,17 @@
 package catalogtest
 
 import (
+	"math"
+
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/recovery"
 )
 
 // Own lets a shard grant and issue IDs in this epoch, as if it had written its
-// ownership record and claimed the next blocks.
+// ownership record and claimed the next blocks. All its commits count as shipped at once.
 func Own(tx *catalog.Tx) {
 	Cover(tx)
+	tx.State.Shipping.Below = math.MaxUint64
 	block, _ := tx.State.WantsSerials(false)
 	recovery.TakeSerials(tx, block, 0, 1)
 	holders, _ := tx.State.WantsHolders()

@@ -61,6 +61,9 @@ type Prepared struct {
 // zero. It runs on shard 0.
 func Set(tx *catalog.Tx, req Request, prepared Prepared) (ids.Snapshot, error) {
 	rec, err := tx.DecideOnce(req.Request, func() (schema.TokenRecord, error) {
+		if _, moving := unshippedMove(tx, req.Name); moving {
+			return schema.TokenRecord{}, ErrMoving
+		}
 		old, _ := Get(&tx.View, req.Name)
 		if req.From != nil && *req.From != old.Snapshot {
 			return schema.TokenRecord{}, schema.NameMoved
@@ -217,7 +220,7 @@ func Prepare(tx *catalog.Tx, id ids.Snapshot, intent uint64) error {
 	s, err := tx.Snapshot(id)
 	if err == nil && intent > s.Intent {
 		s.Intent = intent
-		tx.PutRow(schema.SnapshotKey(id.Serial), &s)
+		tx.PutRowKeepingStamp(schema.SnapshotKey(id.Serial), &s)
 	}
 	return err
 }
@@ -227,7 +230,7 @@ func NoteCopy(tx *catalog.Tx, id, copied ids.Snapshot) {
 	s, gone := tx.Snapshot(id)
 	if gone == nil && !slices.Contains(s.NamedCopies, copied) {
 		s.NamedCopies = append(s.NamedCopies[max(len(s.NamedCopies)-longestPath, 0):], copied)
-		tx.PutRow(schema.SnapshotKey(id.Serial), &s)
+		tx.PutRowKeepingStamp(schema.SnapshotKey(id.Serial), &s)
 	}
 }
 

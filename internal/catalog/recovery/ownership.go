@@ -116,9 +116,9 @@ func accepts(o *schema.Ownership, bucket int, value string) bool {
 }
 
 // StopGranting ends this epoch's grants, and prepares a final record. Its later records are final too.
-func StopGranting(tx *catalog.Tx, w Writer) Record {
+func StopGranting(tx *catalog.Tx, w Writer) RecordWrite {
 	tx.State.Ownership.Stopping = true
-	return prepareRecord(tx, w).Record
+	return prepareRecord(tx, w)
 }
 
 // A Writer is what a leader says of itself in its records.
@@ -222,18 +222,8 @@ func prepareRecord(tx *catalog.Tx, w Writer) RecordWrite {
 	if next.Complete || next.Final {
 		o.LastComplete = o.Number
 	}
+	tx.NewSerial() // Later decisions get higher stamps than the earlier ones.
 	return RecordWrite{Record: next, covers: tx.State.NextSerial()}
-}
-
-// RecordForAnswer is part of each decision whose result leaves the shard. It returns the record
-// that must be in the buckets before the result may be told, unless a later one is there. The
-// record's number is 0 if the answer need not wait.
-func RecordForAnswer(tx *catalog.Tx, w Writer) Record {
-	o := &tx.State.Ownership
-	if !w.Complete && o.Written > o.LastComplete {
-		return Record{}
-	}
-	return prepareRecord(tx, w).Record
 }
 
 // inHistory reports whether this history contains the commit that prepared a record.

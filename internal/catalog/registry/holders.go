@@ -32,7 +32,9 @@ func Register(tx *catalog.Tx, host, bootID string) (ids.Holder, error) {
 	var known schema.Pointer
 	found := tx.Get(boot, &known)
 	if found {
-		return tx.HolderRow(uint32(known.To)).ID, nil
+		holder := tx.HolderRow(uint32(known.To))
+		tx.RestsOn(holder.Stamp)
+		return holder.ID, nil
 	}
 	// After a rollback of both catalog and bucket, a holder that was recalled may have the next number.
 	for tx.State.LastHolder < math.MaxUint32 && tx.HasHolder(tx.State.LastHolder+1) {

@@ -59,6 +59,7 @@ type Holder struct {
 	FencedAt     int64
 	FencedBy     string // a copy of Tx.Actor
 	Disowned     bool   // see RefuseFor in package catalog
+	Stamp        uint64 // see shipping.go
 
 	// From a row of its own.
 	Watched bool
@@ -73,6 +74,9 @@ func (h *Holder) fields(c *codec) {
 	c.text(&h.FencedFor)
 	number(c, &h.FencedAt)
 	c.text(&h.FencedBy)
+	if c.optional(h.Stamp != 0) {
+		number(c, &h.Stamp)
+	}
 }
 
 // homeAndTag stores both in one number, so a row with no tag is as earlier versions wrote it.

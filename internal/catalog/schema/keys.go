@@ -83,6 +83,8 @@ const (
 	TableNamed   = 'S' // shard and serial of a snapshot, one of its names, 0 → Copy, if the snapshot is one
 	TableMoved   = 'Y' // name, 0 → Moves
 	TableIntent  = 'T' // shard and serial of a snapshot → Intent
+
+	TablePrevious = '#' // name, 0 → Previous
 )
 
 // These say which kind of reference a row of TableReference is.

@@ -10,6 +10,21 @@ type Name struct {
 
 func (n *Name) fields(c *codec) { snapshotID(&n.Snapshot, c) }
 
+// Previous is what a name pointed to before its last move, which is zero if the name is new.
+// The row is dropped some time after that move is shipped.
+type Previous struct {
+	Snapshot ids.Snapshot
+	Stamp    uint64 // of the move
+}
+
+func (p *Previous) fields(c *codec) {
+	snapshotID(&p.Snapshot, c)
+	number(c, &p.Stamp)
+}
+
+// PreviousKey returns the key of a name's Previous.
+func PreviousKey(name string) Key { return Table(TablePrevious).Text(name) }
+
 // Moves has the snapshots with the same files to which a name can go back. A name has this row only if it
 // points to a copy, or a recovery has moved it.
 type Moves struct {

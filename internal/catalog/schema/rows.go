@@ -76,7 +76,8 @@ type Layer struct {
 	End       *End   // set once it is condemned, unless the row was made for an orphan object
 
 	Payer       Payer
-	NeverSealed bool // it is open, or was condemned while it was
+	NeverSealed bool   // it is open, or was condemned while it was
+	SealStamp   uint64 // the stamp of the decision that sealed it; see shipping.go
 
 	// Published is the creation time of its latest snapshot, or 0. A link has
 	// the time that the snapshots of its children must come after. See policy/age.go.
@@ -122,7 +123,7 @@ func (l *Layer) fields(c *codec) {
 	}
 	if !l.IsLink {
 		l.Spec.fields(c)
-		l.payerFields(c)
+		l.sealAndPayer(c)
 		if c.optional(l.End != nil) {
 			if c.reading {
 				l.End = &End{}
@@ -135,11 +136,15 @@ func (l *Layer) fields(c *codec) {
 	number(c, &l.Born)
 }
 
-// payerFields takes one byte for a sealed layer of the default namespace, and for a synthetic one.
-func (l *Layer) payerFields(c *codec) {
+// sealAndPayer takes one byte, besides the stamp, for a sealed layer of the default namespace.
+func (l *Layer) sealAndPayer(c *codec) {
 	named := l.Payer.Namespace != "" && l.Payer.Namespace != tenants.DefaultNamespace && !l.Synthetic
 	signed := l.Payer.Credential != ""
-	c.flags(&l.NeverSealed, &named, &signed)
+	stamped := l.SealStamp != 0
+	c.flags(&l.NeverSealed, &named, &signed, &stamped)
+	if stamped {
+		newer(c, l.ID.Serial, &l.SealStamp)
+	}
 	if named {
 		c.text(&l.Payer.Namespace)
 	} else if l.Synthetic {

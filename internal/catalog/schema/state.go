@@ -61,6 +61,7 @@ type State struct {
 	Ownership       Ownership
 	Losses          Losses
 	Migration       Migration
+	Shipping        Shipping
 
 	Version     int
 	Serials     Serials
@@ -136,6 +137,7 @@ func (s *State) fields(c *codec) {
 	}
 	number(c, &s.Trail)
 	s.Migration.fields(c)
+	s.Shipping.fields(c)
 }
 
 // Reached returns a time that has certainly passed, and that no one clock can move. It is a window after the horizon,
@@ -172,6 +174,9 @@ func Load(rows engine.Reader) (State, error) {
 	s := v.State()
 	if v.err != nil {
 		return State{}, v.err
+	}
+	if s.Version < 11 {
+		s.Shipping.Watermark = s.Serials.Next // Those formats did not record what the bucket lacked.
 	}
 	s.raiseFormat()
 	s.Serials.Next = max(s.Serials.Next, 1)

@@ -17,8 +17,8 @@ func (r *tenantReader) Scan(from, to []byte, limit int, visit func(k, data []byt
 
 func (w *tenantWriter) Get(k []byte) ([]byte, bool) { return w.GetBytes(k) }
 func (w *tenantWriter) Damaged(k []byte)            { w.FailDamaged(k) }
-func (w *tenantWriter) Put(k, data []byte)          { w.writes.Put(k, data) }
-func (w *tenantWriter) Delete(k []byte)             { w.writes.Delete(k) }
+func (w *tenantWriter) Put(k, data []byte)          { (*Tx)(w).put(k, data) }
+func (w *tenantWriter) Delete(k []byte)             { (*Tx)(w).DeleteRow(k) }
 func (w *tenantWriter) NewSerial() uint64           { return (*Tx)(w).NewSerial() }
 
 func (w *tenantWriter) Scan(from, to []byte, limit int, visit func(k, data []byte)) {

@@ -42,6 +42,11 @@ type Tx struct {
 
 	Env    Env
 	writes Rows
+
+	// These say what the decision's answer waits for. See shipping.go.
+	wrote     bool
+	exemption exemption
+	restsOn   uint64
 }
 
 // NewTx starts a decision.
@@ -52,14 +57,30 @@ func NewTx(rows Rows, state *State, env Env) Tx {
 // Abort makes the decision fail, so that it is undone.
 func (tx *Tx) Abort(err error) { tx.Fail(err) }
 
-// PutRow stores a row.
-func (tx *Tx) PutRow(k Key, r row) { tx.writes.Put(k, Encode(r)) }
+// PutRow stores a row. If it is of a kind that has a stamp, it gets this decision's.
+func (tx *Tx) PutRow(k Key, r row) {
+	if s, hasStamp := r.(stamped); hasStamp {
+		s.setStamp(tx.Stamp())
+	}
+	tx.put(k, Encode(r))
+}
+
+// PutRowKeepingStamp is PutRow for a change that no early answer shows or depends on.
+func (tx *Tx) PutRowKeepingStamp(k Key, r row) { tx.put(k, Encode(r)) }
 
 // PutKey stores a row that has no value, such as a reference or an entry of an index.
-func (tx *Tx) PutKey(k Key) { tx.writes.Put(k, nil) }
+func (tx *Tx) PutKey(k Key) { tx.put(k, nil) }
+
+func (tx *Tx) put(k Key, value []byte) {
+	tx.wrote = true
+	tx.writes.Put(k, value)
+}
 
 // DeleteRow removes a row, if it exists.
-func (tx *Tx) DeleteRow(k Key) { tx.writes.Delete(k) }
+func (tx *Tx) DeleteRow(k Key) {
+	tx.wrote = true
+	tx.writes.Delete(k)
+}
 
 // PutLayer stores a layer or a link.
 func (tx *Tx) PutLayer(l Layer) { tx.PutRow(LayerKey(l.ID.Serial), &l) }

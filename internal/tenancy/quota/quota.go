@@ -228,6 +228,7 @@ func (a *Accountant) round(ctx context.Context, wants []tenants.Want, syncs int)
 	reporter := a.reporter
 	sweep := syncs > 0 || !time.Now().Before(a.nextSweep)
 	round, err := arbiter.Decide(ctx, a.arbiter, arbiter.Background, func(tx *catalog.Tx) (*tenants.Round, error) {
+		tx.Housekeeping()
 		if tx.State.Serving() != nil { // a copy of the catalog must not report
 			return nil, errNotServing
 		}
@@ -249,6 +250,7 @@ func (a *Accountant) round(ctx context.Context, wants []tenants.Want, syncs int)
 		return tenants.Outcome{}, err
 	}
 	outcome, err := arbiter.Decide(ctx, a.arbiter, arbiter.Background, func(tx *catalog.Tx) (tenants.Outcome, error) {
+		tx.Housekeeping()
 		return reporter.Accept(tx.Tenants(), round, reply)
 	})
 	if err != nil {

@@ -1,0 +1,25 @@
+package recovery
+
+import "github.com/tidemark/tidemark/internal/catalog"
+
+// RecordForAnswer ends each decision whose result leaves the shard, given the stamp on which that
+// result rests. It returns the record that must be in the buckets before the result may be told,
+// unless a later one is there. The record's number is 0 if the answer need not wait.
+func RecordForAnswer(tx *catalog.Tx, w Writer, stamp uint64) RecordWrite {
+	o := &tx.State.Ownership
+	// A record that is complete or final promises that no later commit is answered (B6).
+	allWait := w.Complete || o.Written <= o.LastComplete
+	if !allWait {
+		return RecordWrite{}
+	}
+	tx.Housekeeping()
+	return prepareRecord(tx, w)
+}
+
+// NoteShipped records that the buckets have accepted a write. The answers that wait for the write
+// leave only after this is committed, so the next leader knows of it without asking the bucket (W3).
+func NoteShipped(tx *catalog.Tx, w RecordWrite) {
+	if w.Number > tx.State.Ownership.StartedAt {
+		tx.State.Shipping.Below = max(tx.State.Shipping.Below, w.covers)
+	}
+}

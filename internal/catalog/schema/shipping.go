@@ -1,0 +1,112 @@
+package schema
+
+// A commit is shipped once the bucket names it, or a later one. The shard's counter measures that.
+// A stamp is the counter's value at some decision, and each record takes a serial as it is prepared.
+// So a record covers exactly the stamps and serials from before it. See docs/internals/log.md.
+
+// Shipping is the part of the state that says what the bucket may lack.
+type Shipping struct {
+	// Below is above every stamp and serial that is shipped (W3).
+	Below uint64
+	// Watermark is the stamp of the last write that was neither early nor housekeeping (W1).
+	Watermark uint64
+	// Early is the stamp of the last early write, and Hold that of the last hold.
+	Early, Hold uint64
+	// Name is the stamp of the last change of a name, and Policy that of a quota or a rule.
+	Name, Policy uint64
+}
+
+func (s *Shipping) fields(c *codec) {
+	number(c, &s.Below)
+	for _, stamp := range []*uint64{&s.Watermark, &s.Early, &s.Hold, &s.Name, &s.Policy} {
+		number(c, stamp)
+	}
+}
+
+// Shipped reports whether the bucket has the decision with this stamp or serial.
+// The stamp 0 is that of the rows of earlier formats, and counts as shipped.
+func (s *State) Shipped(stamp uint64) bool { return stamp < s.Shipping.Below || stamp == 0 }
+
+// EpochShipped reports whether the bucket has a commit of this epoch. Until then, the decisions
+// that an earlier leader never committed may still take the place of this epoch's (G10).
+func (s *State) EpochShipped() bool { return s.Shipped(s.Cache.began) }
+
+// Unshipped is the most urgent kind of write that the bucket lacks.
+type Unshipped int
+
+// The kinds are in the order of their urgency.
+const (
+	NothingUnshipped Unshipped = iota // but for housekeeping
+	DecisionsUnshipped
+	HoldsUnshipped
+)
+
+// Unshipped says how urgent the next record is.
+func (s *State) Unshipped() Unshipped {
+	switch {
+	case !s.Shipped(s.Shipping.Hold):
+		return HoldsUnshipped
+	case !s.Shipped(s.Shipping.Watermark), !s.Shipped(s.Shipping.Early):
+		return DecisionsUnshipped
+	}
+	return NothingUnshipped
+}
+
+// An exemption keeps a decision's writes from raising the watermark.
+type exemption uint8
+
+const (
+	notExempt exemption = iota
+	early
+	housekeeping
+)
+
+// Housekeeping says that no answer depends on this decision's writes, and that they may be lost.
+func (tx *Tx) Housekeeping() { tx.exemption = housekeeping }
+
+// AllowEarly lets the decision's answer leave as soon as all that it RestsOn is shipped (W2).
+// The rules never call it, so a decision that combines them waits unless its author says otherwise.
+func (tx *Tx) AllowEarly() { tx.exemption = early }
+
+// RevokeExemption undoes AllowEarly and Housekeeping.
+func (tx *Tx) RevokeExemption() { tx.exemption = notExempt }
+
+// RestsOn makes the decision's answer wait until a stamp or a serial is shipped.
+func (tx *Tx) RestsOn(stamp uint64) { tx.restsOn = max(tx.restsOn, stamp) }
+
+// RestsOnItself makes the decision's answer wait until its own commit is shipped.
+func (tx *Tx) RestsOnItself() { tx.RestsOn(tx.State.NextSerial()) }
+
+// Stamp returns the stamp for a row that this decision changes. It raises the watermark, and
+// the decision's answer waits for it whatever its exemption.
+func (tx *Tx) Stamp() uint64 {
+	tx.State.Shipping.Watermark = tx.State.NextSerial()
+	tx.RestsOnItself()
+	return tx.State.Shipping.Watermark
+}
+
+// NoteWrites ends a decision, given the state before it. It raises the watermark if the decision
+// has changed anything and is not exempt. It returns the stamp for which an answer must wait.
+func (tx *Tx) NoteWrites(before *State) (awaited uint64) {
+	s := tx.State
+	switch tx.exemption {
+	case notExempt:
+		if tx.wrote || *s != *before {
+			tx.Stamp()
+		}
+		tx.RestsOn(s.Shipping.Watermark)
+	case early:
+		if tx.wrote {
+			s.Shipping.Early = s.NextSerial()
+		}
+	}
+	return tx.restsOn
+}
+
+// A stamped row is one on which early answers rest. PutRow sets its stamp.
+type stamped interface {
+	setStamp(uint64)
+}
+
+func (s *Snapshot) setStamp(stamp uint64) { s.Stamp = stamp }
+func (h *Holder) setStamp(stamp uint64)   { h.Stamp = stamp }
