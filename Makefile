@@ -6,6 +6,7 @@ BUF := github.com/bufbuild/buf/cmd/buf@v1.75.0
 PROTOC_GEN_GO := google.golang.org/protobuf/cmd/protoc-gen-go@v1.36.12
 PROTOC_GEN_CONNECT := connectrpc.com/connect/cmd/protoc-gen-connect-go@v1.21.1
 PROTOC_GEN_DOC := github.com/pseudomuto/protoc-gen-doc/cmd/protoc-gen-doc@v1.5.1
+RUFF := 0.17.9
 NFPM := github.com/goreleaser/nfpm/v2/cmd/nfpm@v2.48.0
 
 # A tool is installed again when its version changes, because that renames its stamp.
@@ -101,11 +102,24 @@ test-memory:
 test-baselines:
 	go test -C lab/baselines -count=1 ./...
 
-lint: $(call stamp,$(STATICCHECK)) ## Run gofmt, go vet and staticcheck
+lint: $(call stamp,$(STATICCHECK)) lint-scripts ## Run gofmt, go vet and staticcheck, and the linters for Python and TypeScript
 	@unformatted=$$(gofmt -l .); test -z "$$unformatted" || { echo "run gofmt -w on:" $$unformatted; exit 1; }
 	go vet -tags powercut,hardship,seaweedfs,large,browser,ceph ./...
 	.tools/staticcheck -tags powercut,hardship,seaweedfs,large,browser,ceph ./...
 	cd lab/baselines && go vet ./... && ../../.tools/staticcheck ./...
+
+# Files that are older than these linters are exempt.
+scripts = $(filter-out $(file <lab/lint/older-files.txt),$(shell find examples internal lab sdk test \( -name node_modules -o -name dist \) -prune -o -name '*.$(1)' -print))
+TYPED_PYTHON = $(filter-out test/% sdk/%,$(call scripts,py))
+
+.PHONY: lint-scripts
+lint-scripts: .tools/ruff-$(RUFF) lab/lint/node_modules/.package-lock.json
+	.tools/ruff-$(RUFF)/bin/ruff check --no-cache --config lab/lint/ruff.toml $(or $(call scripts,py),lab/lint)
+	$(foreach dir,$(sort $(dir $(TYPED_PYTHON))),MYPYPATH=sdk/python/src $(PYTHON) -m mypy --config-file lab/lint/mypy.ini $(filter $(wildcard $(dir)*.py),$(TYPED_PYTHON)) &&) true
+	lab/lint/node_modules/.bin/eslint --config lab/lint/eslint.config.mjs $(foreach kind,ts mts js mjs,$(call scripts,$(kind)))
+
+.tools/ruff-$(RUFF): | sdk-tools
+	$(PYTHON) -m pip install --quiet --target $@ ruff==$(RUFF)
 
 BASELINES := raft postgres plain
 CONTAINERD_LAYERS := 10000 100000 1000000
@@ -283,8 +297,8 @@ dist/sdk/SHA256SUMS: $(SDK_SOURCES) sdk/typescript/node_modules/.package-lock.js
 	cd .tools/sdk/typescript && rm -rf dist && npm pack --loglevel warn --pack-destination $(CURDIR)/$(@D)
 	cd $(@D) && sha256sum *.whl *.tgz > SHA256SUMS
 
-sdk/typescript/node_modules/.package-lock.json: sdk/typescript/package-lock.json | sdk-tools
-	cd sdk/typescript && npm ci --no-audit --no-fund
+%/node_modules/.package-lock.json: %/package-lock.json | sdk-tools
+	cd $* && npm ci --no-audit --no-fund
 
 sdk-tools:
 	@$(PYTHON) -c 'import setuptools, build, mypy, pip, wheel' 2>/dev/null \
