@@ -179,8 +179,9 @@ func TestAForcedStartCanBeginFromARemovedReplicaAlone(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, 1, 3)
 	removed, _, joiner := removeWhileDown(c)
-	joiner.start()
+	// The removed node has never heard of the joiner, which asks for it once and then forgets it.
 	removed.start()
+	joiner.start()
 	removed.wantStalled("was removed")
 	joiner.stop()
 	c.forceFrom(removed)

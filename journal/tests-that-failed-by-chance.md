@@ -1,0 +1,12 @@
+# Tests that failed by chance
+
+The whole suite failed in two of four runs at 1eaaa134. These tests were the cause. No limit, timing, workload or seed of theirs has changed.
+
+**`TestAttach/Faults`** shared its cluster with `TestAttach/Corrupt`, whose damaged layer can raise an alarm that pauses deletion. `Corrupt` now has its own cluster. The failure was not reproduced.
+
+**`TestACopyRunsBesideTheOriginal`** said "the copy had no reason to delete" in 1 of 61 runs. It made DELETEs fail and waited for any condemned layer, but the DELETE of that layer may have succeeded just before.
+It now waits for a layer that is condemned later. That cause was found by reading, and was not reproduced.
+
+**`TestAForcedStartCanBeginFromARemovedReplicaAlone`** failed 15 times in 180 runs, twelve at a time on four cores. The first guess was that the joiner stopped before it had learnt of the removal. That was wrong.
+The logs show that it knew. But a node asks once for a removed one and then forgets it, and the removed node had never heard of the joiner. So the two never met if the joiner's one request came first.
+The removed node now starts first, and 180 runs of 180 passed. The neighbouring tests also start a node that both know, so they do not have this race.
