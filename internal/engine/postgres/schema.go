@@ -58,7 +58,7 @@ func (e *Engine) prepare(ctx context.Context) error {
 				return err
 			}
 		}
-		return nil
+		return ensureLogs(ctx, tx)
 	})
 }
 

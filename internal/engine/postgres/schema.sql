@@ -22,6 +22,13 @@ CREATE TABLE IF NOT EXISTS tidemark.shards (
     written_in xid
 ) WITH (fillfactor = 10);
 
+-- What each shard's last logged epoch began with; see log.go.
+CREATE TABLE IF NOT EXISTS tidemark.logged (
+    id         integer PRIMARY KEY,
+    cold_start bigint NOT NULL,
+    rows_file  oid NOT NULL
+);
+
 -- Leases only say who should try (I1), so a crash or a failover may lose them.
 CREATE UNLOGGED TABLE IF NOT EXISTS tidemark.nodes (
     url      text PRIMARY KEY,
@@ -109,6 +116,35 @@ RETURNS TABLE (epoch bigint, cold_start bigint) AS $$
         home = tidemark.home(shard), written_in = pg_current_xact_id()::xid
         WHERE id = shard RETURNING epoch, cold_start;
 $$ LANGUAGE sql;
+
+-- Logs the epoch that this transaction has begun, in a new term. After a cold start that is the first
+-- term of a new group. It returns the entry's place, and the index of the oldest entry that is left.
+CREATE OR REPLACE FUNCTION tidemark.log_epoch(shard integer, kind bytea, group_terms bigint,
+    OUT new_index bigint, OUT new_term bigint, OUT new_total bigint, OUT oldest bigint) AS $$
+DECLARE
+    log     text := 'tidemark.log_' || shard;
+    file    oid := pg_relation_filenode(('tidemark.rows_' || shard)::regclass);
+    guard   tidemark.shards;
+    earlier tidemark.logged;
+    entry   bytea;
+BEGIN
+    SELECT * INTO guard FROM tidemark.shards WHERE id = shard;
+    SELECT * INTO earlier FROM tidemark.logged WHERE id = shard;
+    entry := kind || int8send(guard.epoch);
+    EXECUTE format('SELECT index + 1, term + 1, total + $1 FROM %s ORDER BY index DESC LIMIT 1', log)
+        INTO STRICT new_index, new_term, new_total USING length(entry);
+    IF earlier.cold_start IS DISTINCT FROM guard.cold_start THEN
+        new_term := ((new_term - 1) / group_terms + 1) * group_terms;
+    END IF;
+    -- The rows may have been replaced without the log, which then does not lead to them.
+    IF earlier.rows_file <> file THEN
+        EXECUTE format('DELETE FROM %s', log);
+    END IF;
+    EXECUTE format('INSERT INTO %s VALUES ($1, $2, $3, $4)', log) USING new_index, new_term, new_total, entry;
+    EXECUTE format('SELECT min(index) FROM %s', log) INTO oldest;
+    INSERT INTO tidemark.logged VALUES (shard, guard.cold_start, file)
+        ON CONFLICT (id) DO UPDATE SET cold_start = excluded.cold_start, rows_file = excluded.rows_file;
+END $$ LANGUAGE plpgsql;
 
 -- Counts commits, or aborts their transaction if the guard does not match (I1).
 -- No epoch outlives a cold start.

@@ -28,11 +28,15 @@ type shard struct {
 	end     context.CancelFunc
 	writers sync.WaitGroup
 	page    string // the statement that reads rows
+	// logLimit is maxUnshipped, except in tests.
+	logLimit int64
 
 	mu     sync.RWMutex
 	writer *writer // nil without an epoch
-	// lastToken and lastColdStart are those of the last writer.
+	// lastToken, lastColdStart and lastBegun are those of the last writer.
 	lastToken, lastColdStart uint64
+	lastBegun                engine.Position
+	shipped                  uint64 // the index that MarkShipped was given
 	// acknowledged is the guard that the database is known to have made durable.
 	// The cache has the rows as they were then.
 	acknowledged engine.Guard
@@ -41,7 +45,7 @@ type shard struct {
 }
 
 func (e *Engine) openShard(ctx context.Context, id ids.Shard) *shard {
-	s := &shard{Engine: e, id: id, page: fmt.Sprintf(selectPage, rowsTable(id), id), moved: make(chan struct{})}
+	s := &shard{Engine: e, id: id, page: fmt.Sprintf(selectPage, rowsTable(id), id), logLimit: maxUnshipped, moved: make(chan struct{})}
 	s.life, s.end = context.WithCancel(ctx)
 	return s
 }
@@ -89,6 +93,8 @@ func (s *shard) Begin(ctx context.Context) (uint64, error) {
 	s.acknowledged = engine.Guard{Epoch: w.epoch}
 	s.lastToken = w.token
 	s.lastColdStart = w.coldStart
+	s.lastBegun = w.begun
+	s.shipped = 0 // If the database has gone back in time, that index now names another entry.
 	s.announce()
 	s.writers.Go(w.run)
 	return w.epoch, nil
@@ -96,7 +102,7 @@ func (s *shard) Begin(ctx context.Context) (uint64, error) {
 
 // Commit implements engine.Shard.
 func (s *shard) Commit(guard engine.Guard, batch *engine.Batch) func() error {
-	c := &commit{guard: guard, done: make(chan error, 1)}
+	c := &commit{guard: guard, entry: engine.AppendCommit(nil, guard, batch), done: make(chan error, 1)}
 	err := c.decode(batch)
 	if err == nil {
 		err = s.enqueue(c)

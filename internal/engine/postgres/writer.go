@@ -23,6 +23,7 @@ type write struct {
 type commit struct {
 	guard  engine.Guard
 	writes []write
+	entry  []byte // for the log
 	done   chan error
 }
 
@@ -43,6 +44,9 @@ type writer struct {
 	token uint64 // distinguishes this epoch from one with the same number in another history
 	// coldStart is the shard's, as the transaction that began the epoch saw it.
 	coldStart uint64
+	begun     engine.Position // of the entry that began the epoch
+	logged    int64           // the column total of the last entry
+	trimmed   uint64          // the log has no entry before this index
 
 	conn *pgx.Conn
 	ctx  context.Context
@@ -72,6 +76,7 @@ func (s *shard) newWriter(ctx context.Context) (_ *writer, err error) {
 	var b pgx.Batch
 	b.Queue(`SELECT * FROM tidemark.begin_epoch($1, $2, $3)`, int(s.id), w.token, s.standbys()).
 		QueryRow(func(row pgx.Row) error { return row.Scan(&w.epoch, &w.coldStart) })
+	w.queueBeginEntry(&b)
 	if err := w.transact(ctx, &b); err != nil {
 		hangUp(w.conn)
 		return nil, err
@@ -152,9 +157,12 @@ func (w *writer) write(commits []*commit) error {
 		writes = append(writes, c.writes...)
 	}
 	w.queueWrites(&b, writes)
+	logged := w.queueEntries(&b, commits)
+	trimmed := w.queueTrim(&b)
 	if err := w.transact(ctx, &b); err != nil {
 		return err
 	}
+	w.logged, w.trimmed = logged, trimmed
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.shard.writer == w {
