@@ -112,6 +112,7 @@ type Node struct {
 	// Stores are the repository's buckets. Their number and order never change.
 	Stores    []Store   `toml:"store"`
 	Collector Collector `toml:"collector"`
+	Log       Log       `toml:"log,omitempty"`
 	Hosts     Hosts     `toml:"hosts"`
 	Access    Access    `toml:"access"`
 	Testing   Testing   `toml:"testing,omitempty"`
@@ -373,7 +374,7 @@ func (n *Node) complete() error {
 	case n.Collector.TokenWindow < time.Second:
 		return fmt.Errorf(`collector.token_window: use a duration of "1s" or more`)
 	}
-	return cmp.Or(n.checkEngine(), n.checkCredential(), n.Hosts.check())
+	return cmp.Or(n.checkEngine(), n.checkCredential(), n.Hosts.check(), n.Log.check())
 }
 
 func parseURL(key, text string) (*url.URL, error) {

@@ -19,7 +19,7 @@ import (
 
 // A node's address for a bucket can come to lead to a copy at any moment, as through DNS, and perhaps
 // on only some of its connections. The last comparison says nothing about that. So a layer is sealed,
-// and a backup or an ownership record counts as written, only once other nodes, its witnesses, have
+// and a backup, an object of a log or an ownership record counts as written, only once other nodes, its witnesses, have
 // found it in their own buckets. With the node itself they are a majority, because any smaller group
 // could have the copy. As in a comparison, a peer that cannot look has no vote. But each
 // peer gets the full time to look, however it has fared before, because it may just have come back.
@@ -43,13 +43,16 @@ const (
 	troubleLasts = 15 * time.Second
 )
 
-// A Sought is what a witness is to look for: some objects or, if Record is not 0, a
+// A Sought is what a witness is to look for: some objects or, if there are no keys, a
 // shard's ownership record with at least that number.
 type Sought struct {
 	Keys   []string
 	Shard  ids.Shard
 	Record uint64
 }
+
+// inLog is the Record of a Sought whose keys are those of the shard's log, which may be in any bucket.
+const inLog = 1
 
 // witnesses asks a node's peers what they find, and remembers which of them do not answer well.
 type witnesses struct {
@@ -241,15 +244,19 @@ func (l *Layers) Witness(ctx context.Context, sought Sought) (found bool, _ erro
 	if err := errors.Join(l.mayUseLayers(), l.Unusable()); err != nil {
 		return false, err
 	}
-	if sought.Record != 0 {
+	if sought.Record != 0 && len(sought.Keys) == 0 {
 		return l.hasRecord(ctx, sought.Shard, sought.Record)
+	}
+	own := l.guards[0]
+	if sought.Record == inLog {
+		own = l.Log(sought.Shard).guard
 	}
 	// A 404 takes longer than a find, and an answer that comes too late stops nothing. So the first one ends the search.
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	errs := make([]error, len(sought.Keys))
 	inParallel(len(errs), func(i int) {
-		errs[i] = l.lookFor(ctx, sought.Keys[i])
+		errs[i] = l.lookFor(ctx, own, sought.Keys[i])
 		if errors.Is(errs[i], s3.ErrMissing) {
 			cancel()
 		}
@@ -261,9 +268,8 @@ func (l *Layers) Witness(ctx context.Context, sought Sought) (found bool, _ erro
 	return err == nil, err
 }
 
-// lookFor returns ErrMissing only if a listing agrees. An object that is no layer's is in the first bucket.
-func (l *Layers) lookFor(ctx context.Context, key string) error {
-	g := l.guards[0]
+// lookFor returns ErrMissing only if a listing agrees. An object that is no layer's is in the given bucket.
+func (l *Layers) lookFor(ctx context.Context, g *guard, key string) error {
 	if id, isLayer := l.repository.ParseKey(key); isLayer {
 		g = l.guards[id.Bucket(len(l.guards))]
 	}

@@ -51,6 +51,7 @@ type Purpose string
 const (
 	APIKeys   Purpose = "API keys"
 	LayerKeys Purpose = "layer keys"
+	Logs      Purpose = "shards' logs"
 	Proofs    Purpose = "proofs of holds"
 )
 

@@ -14,6 +14,9 @@ import (
 	"github.com/tidemark/tidemark/internal/engine/bucketlog"
 )
 
+// ErrStale is the error of a ReplaceHead whose condition has failed.
+var ErrStale = errors.New("the head has another version")
+
 // A Bucket is a bucketlog.Bucket. The zero value is empty.
 type Bucket struct {
 	mu      sync.Mutex
@@ -73,7 +76,7 @@ func (b *Bucket) ReplaceHead(_ context.Context, data []byte, version string) err
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if version != versionOf(b.objects[bucketlog.HeadName]) {
-		return errors.New("the head has another version")
+		return ErrStale
 	}
 	b.set(bucketlog.HeadName, data)
 	return nil
