@@ -621,6 +621,7 @@ type Ownership struct {
 	Records       []string               `protobuf:"bytes,2,rep,name=records,proto3" json:"records,omitempty"` // what each bucket last said; empty where it has no record
 	Shards        uint32                 `protobuf:"varint,3,opt,name=shards,proto3" json:"shards,omitempty"`  // exact on shard 0
 	Problem       *Problem               `protobuf:"bytes,4,opt,name=problem,proto3" json:"problem,omitempty"`
+	Log           *LogStatus             `protobuf:"bytes,93,opt,name=log,proto3" json:"log,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -683,6 +684,148 @@ func (x *Ownership) GetProblem() *Problem {
 	return nil
 }
 
+func (x *Ownership) GetLog() *LogStatus {
+	if x != nil {
+		return x.Log
+	}
+	return nil
+}
+
+// LogStatus says how much of a shard's log is in the bucket.
+type LogStatus struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	ShippedIndex     uint64                 `protobuf:"varint,1,opt,name=shipped_index,json=shippedIndex,proto3" json:"shipped_index,omitempty"`             // the last entry that is there; 0 until the leader has written a head
+	UnshippedEntries uint64                 `protobuf:"varint,2,opt,name=unshipped_entries,json=unshippedEntries,proto3" json:"unshipped_entries,omitempty"` // committed since, housekeeping included
+	LagMs            int64                  `protobuf:"varint,3,opt,name=lag_ms,json=lagMs,proto3" json:"lag_ms,omitempty"`                                  // the time since the last head, or 0 if that has every decision
+	// The newest base, which is a copy of the rows. Its time is 0 if there is none yet.
+	BaseUnixMs  int64  `protobuf:"varint,4,opt,name=base_unix_ms,json=baseUnixMs,proto3" json:"base_unix_ms,omitempty"`
+	BaseIndex   uint64 `protobuf:"varint,5,opt,name=base_index,json=baseIndex,proto3" json:"base_index,omitempty"`
+	BaseRows    int64  `protobuf:"varint,6,opt,name=base_rows,json=baseRows,proto3" json:"base_rows,omitempty"`
+	BaseBytes   int64  `protobuf:"varint,7,opt,name=base_bytes,json=baseBytes,proto3" json:"base_bytes,omitempty"` // in the bucket
+	BaseEveryMs int64  `protobuf:"varint,8,opt,name=base_every_ms,json=baseEveryMs,proto3" json:"base_every_ms,omitempty"`
+	// What the shard has sent to the store since its leader last changed.
+	HeadPuts      int64 `protobuf:"varint,9,opt,name=head_puts,json=headPuts,proto3" json:"head_puts,omitempty"`
+	SegmentPuts   int64 `protobuf:"varint,10,opt,name=segment_puts,json=segmentPuts,proto3" json:"segment_puts,omitempty"`
+	BasePuts      int64 `protobuf:"varint,11,opt,name=base_puts,json=basePuts,proto3" json:"base_puts,omitempty"`
+	PutBytes      int64 `protobuf:"varint,12,opt,name=put_bytes,json=putBytes,proto3" json:"put_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogStatus) Reset() {
+	*x = LogStatus{}
+	mi := &file_admin_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogStatus) ProtoMessage() {}
+
+func (x *LogStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogStatus.ProtoReflect.Descriptor instead.
+func (*LogStatus) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *LogStatus) GetShippedIndex() uint64 {
+	if x != nil {
+		return x.ShippedIndex
+	}
+	return 0
+}
+
+func (x *LogStatus) GetUnshippedEntries() uint64 {
+	if x != nil {
+		return x.UnshippedEntries
+	}
+	return 0
+}
+
+func (x *LogStatus) GetLagMs() int64 {
+	if x != nil {
+		return x.LagMs
+	}
+	return 0
+}
+
+func (x *LogStatus) GetBaseUnixMs() int64 {
+	if x != nil {
+		return x.BaseUnixMs
+	}
+	return 0
+}
+
+func (x *LogStatus) GetBaseIndex() uint64 {
+	if x != nil {
+		return x.BaseIndex
+	}
+	return 0
+}
+
+func (x *LogStatus) GetBaseRows() int64 {
+	if x != nil {
+		return x.BaseRows
+	}
+	return 0
+}
+
+func (x *LogStatus) GetBaseBytes() int64 {
+	if x != nil {
+		return x.BaseBytes
+	}
+	return 0
+}
+
+func (x *LogStatus) GetBaseEveryMs() int64 {
+	if x != nil {
+		return x.BaseEveryMs
+	}
+	return 0
+}
+
+func (x *LogStatus) GetHeadPuts() int64 {
+	if x != nil {
+		return x.HeadPuts
+	}
+	return 0
+}
+
+func (x *LogStatus) GetSegmentPuts() int64 {
+	if x != nil {
+		return x.SegmentPuts
+	}
+	return 0
+}
+
+func (x *LogStatus) GetBasePuts() int64 {
+	if x != nil {
+		return x.BasePuts
+	}
+	return 0
+}
+
+func (x *LogStatus) GetPutBytes() int64 {
+	if x != nil {
+		return x.PutBytes
+	}
+	return 0
+}
+
 // Lets a shard replace ownership records that are foreign, missing or stale. It then recovers, as
 // after a forced start. It changes nothing on a shard that needs no takeover.
 type TakeOverRequest struct {
@@ -695,7 +838,7 @@ type TakeOverRequest struct {
 
 func (x *TakeOverRequest) Reset() {
 	*x = TakeOverRequest{}
-	mi := &file_admin_proto_msgTypes[7]
+	mi := &file_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -707,7 +850,7 @@ func (x *TakeOverRequest) String() string {
 func (*TakeOverRequest) ProtoMessage() {}
 
 func (x *TakeOverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[7]
+	mi := &file_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -720,7 +863,7 @@ func (x *TakeOverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeOverRequest.ProtoReflect.Descriptor instead.
 func (*TakeOverRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{7}
+	return file_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *TakeOverRequest) GetShard() uint32 {
@@ -745,7 +888,7 @@ type TakeOverResponse struct {
 
 func (x *TakeOverResponse) Reset() {
 	*x = TakeOverResponse{}
-	mi := &file_admin_proto_msgTypes[8]
+	mi := &file_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -757,7 +900,7 @@ func (x *TakeOverResponse) String() string {
 func (*TakeOverResponse) ProtoMessage() {}
 
 func (x *TakeOverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[8]
+	mi := &file_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -770,7 +913,7 @@ func (x *TakeOverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeOverResponse.ProtoReflect.Descriptor instead.
 func (*TakeOverResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{8}
+	return file_admin_proto_rawDescGZIP(), []int{9}
 }
 
 // Where a shard and the bucket disagree. Nothing is done about it until AcceptLoss.
@@ -786,7 +929,7 @@ type Losses struct {
 
 func (x *Losses) Reset() {
 	*x = Losses{}
-	mi := &file_admin_proto_msgTypes[9]
+	mi := &file_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -798,7 +941,7 @@ func (x *Losses) String() string {
 func (*Losses) ProtoMessage() {}
 
 func (x *Losses) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[9]
+	mi := &file_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -811,7 +954,7 @@ func (x *Losses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Losses.ProtoReflect.Descriptor instead.
 func (*Losses) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{9}
+	return file_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Losses) GetMissingLayers() int64 {
@@ -855,7 +998,7 @@ type AcceptLossRequest struct {
 
 func (x *AcceptLossRequest) Reset() {
 	*x = AcceptLossRequest{}
-	mi := &file_admin_proto_msgTypes[10]
+	mi := &file_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -867,7 +1010,7 @@ func (x *AcceptLossRequest) String() string {
 func (*AcceptLossRequest) ProtoMessage() {}
 
 func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[10]
+	mi := &file_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -880,7 +1023,7 @@ func (x *AcceptLossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLossRequest.ProtoReflect.Descriptor instead.
 func (*AcceptLossRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{10}
+	return file_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AcceptLossRequest) GetShard() uint32 {
@@ -913,7 +1056,7 @@ type AcceptLossResponse struct {
 
 func (x *AcceptLossResponse) Reset() {
 	*x = AcceptLossResponse{}
-	mi := &file_admin_proto_msgTypes[11]
+	mi := &file_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -925,7 +1068,7 @@ func (x *AcceptLossResponse) String() string {
 func (*AcceptLossResponse) ProtoMessage() {}
 
 func (x *AcceptLossResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[11]
+	mi := &file_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -938,7 +1081,7 @@ func (x *AcceptLossResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptLossResponse.ProtoReflect.Descriptor instead.
 func (*AcceptLossResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{11}
+	return file_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AcceptLossResponse) GetNext() []byte {
@@ -957,7 +1100,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_admin_proto_msgTypes[12]
+	mi := &file_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -969,7 +1112,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[12]
+	mi := &file_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -982,7 +1125,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{12}
+	return file_admin_proto_rawDescGZIP(), []int{13}
 }
 
 type GetStatusResponse struct {
@@ -999,7 +1142,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_admin_proto_msgTypes[13]
+	mi := &file_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1011,7 +1154,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[13]
+	mi := &file_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1024,7 +1167,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{13}
+	return file_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetStatusResponse) GetRepository() string {
@@ -1066,7 +1209,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_admin_proto_msgTypes[14]
+	mi := &file_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1078,7 +1221,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[14]
+	mi := &file_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1091,7 +1234,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{14}
+	return file_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ShardStatus) GetLeader() string {
@@ -1126,7 +1269,7 @@ type DryRunMarkRequest struct {
 
 func (x *DryRunMarkRequest) Reset() {
 	*x = DryRunMarkRequest{}
-	mi := &file_admin_proto_msgTypes[15]
+	mi := &file_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1138,7 +1281,7 @@ func (x *DryRunMarkRequest) String() string {
 func (*DryRunMarkRequest) ProtoMessage() {}
 
 func (x *DryRunMarkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[15]
+	mi := &file_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1151,7 +1294,7 @@ func (x *DryRunMarkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DryRunMarkRequest.ProtoReflect.Descriptor instead.
 func (*DryRunMarkRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{15}
+	return file_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DryRunMarkRequest) GetShard() uint32 {
@@ -1179,7 +1322,7 @@ type DeadLink struct {
 
 func (x *DeadLink) Reset() {
 	*x = DeadLink{}
-	mi := &file_admin_proto_msgTypes[16]
+	mi := &file_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1191,7 +1334,7 @@ func (x *DeadLink) String() string {
 func (*DeadLink) ProtoMessage() {}
 
 func (x *DeadLink) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[16]
+	mi := &file_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1204,7 +1347,7 @@ func (x *DeadLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeadLink.ProtoReflect.Descriptor instead.
 func (*DeadLink) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{16}
+	return file_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DeadLink) GetParentShard() uint32 {
@@ -1234,7 +1377,7 @@ type DryRunMarkResponse struct {
 
 func (x *DryRunMarkResponse) Reset() {
 	*x = DryRunMarkResponse{}
-	mi := &file_admin_proto_msgTypes[17]
+	mi := &file_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1246,7 +1389,7 @@ func (x *DryRunMarkResponse) String() string {
 func (*DryRunMarkResponse) ProtoMessage() {}
 
 func (x *DryRunMarkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[17]
+	mi := &file_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1259,7 +1402,7 @@ func (x *DryRunMarkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DryRunMarkResponse.ProtoReflect.Descriptor instead.
 func (*DryRunMarkResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{17}
+	return file_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *DryRunMarkResponse) GetScanned() int64 {
@@ -1311,7 +1454,7 @@ type CheckRequest struct {
 
 func (x *CheckRequest) Reset() {
 	*x = CheckRequest{}
-	mi := &file_admin_proto_msgTypes[18]
+	mi := &file_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1323,7 +1466,7 @@ func (x *CheckRequest) String() string {
 func (*CheckRequest) ProtoMessage() {}
 
 func (x *CheckRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[18]
+	mi := &file_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1336,7 +1479,7 @@ func (x *CheckRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckRequest.ProtoReflect.Descriptor instead.
 func (*CheckRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{18}
+	return file_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CheckRequest) GetShard() uint32 {
@@ -1384,7 +1527,7 @@ type CheckResponse struct {
 
 func (x *CheckResponse) Reset() {
 	*x = CheckResponse{}
-	mi := &file_admin_proto_msgTypes[19]
+	mi := &file_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1396,7 +1539,7 @@ func (x *CheckResponse) String() string {
 func (*CheckResponse) ProtoMessage() {}
 
 func (x *CheckResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[19]
+	mi := &file_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1409,7 +1552,7 @@ func (x *CheckResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckResponse.ProtoReflect.Descriptor instead.
 func (*CheckResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{19}
+	return file_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CheckResponse) GetLayers() int64 {
@@ -1480,7 +1623,7 @@ type SetNodeDutyRequest struct {
 
 func (x *SetNodeDutyRequest) Reset() {
 	*x = SetNodeDutyRequest{}
-	mi := &file_admin_proto_msgTypes[20]
+	mi := &file_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1492,7 +1635,7 @@ func (x *SetNodeDutyRequest) String() string {
 func (*SetNodeDutyRequest) ProtoMessage() {}
 
 func (x *SetNodeDutyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[20]
+	mi := &file_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1505,7 +1648,7 @@ func (x *SetNodeDutyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNodeDutyRequest.ProtoReflect.Descriptor instead.
 func (*SetNodeDutyRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{20}
+	return file_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SetNodeDutyRequest) GetNode() string {
@@ -1531,7 +1674,7 @@ type SetNodeDutyResponse struct {
 
 func (x *SetNodeDutyResponse) Reset() {
 	*x = SetNodeDutyResponse{}
-	mi := &file_admin_proto_msgTypes[21]
+	mi := &file_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1543,7 +1686,7 @@ func (x *SetNodeDutyResponse) String() string {
 func (*SetNodeDutyResponse) ProtoMessage() {}
 
 func (x *SetNodeDutyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[21]
+	mi := &file_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1556,7 +1699,7 @@ func (x *SetNodeDutyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNodeDutyResponse.ProtoReflect.Descriptor instead.
 func (*SetNodeDutyResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{21}
+	return file_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SetNodeDutyResponse) GetShards() []uint32 {
@@ -1578,7 +1721,7 @@ type BackUpShardRequest struct {
 
 func (x *BackUpShardRequest) Reset() {
 	*x = BackUpShardRequest{}
-	mi := &file_admin_proto_msgTypes[22]
+	mi := &file_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1590,7 +1733,7 @@ func (x *BackUpShardRequest) String() string {
 func (*BackUpShardRequest) ProtoMessage() {}
 
 func (x *BackUpShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[22]
+	mi := &file_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1603,7 +1746,7 @@ func (x *BackUpShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackUpShardRequest.ProtoReflect.Descriptor instead.
 func (*BackUpShardRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{22}
+	return file_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *BackUpShardRequest) GetShard() uint32 {
@@ -1630,7 +1773,7 @@ type BackUpShardResponse struct {
 
 func (x *BackUpShardResponse) Reset() {
 	*x = BackUpShardResponse{}
-	mi := &file_admin_proto_msgTypes[23]
+	mi := &file_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1642,7 +1785,7 @@ func (x *BackUpShardResponse) String() string {
 func (*BackUpShardResponse) ProtoMessage() {}
 
 func (x *BackUpShardResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[23]
+	mi := &file_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1655,7 +1798,7 @@ func (x *BackUpShardResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackUpShardResponse.ProtoReflect.Descriptor instead.
 func (*BackUpShardResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{23}
+	return file_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *BackUpShardResponse) GetRows() int64 {
@@ -1683,7 +1826,7 @@ type SettleRequest struct {
 
 func (x *SettleRequest) Reset() {
 	*x = SettleRequest{}
-	mi := &file_admin_proto_msgTypes[24]
+	mi := &file_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1695,7 +1838,7 @@ func (x *SettleRequest) String() string {
 func (*SettleRequest) ProtoMessage() {}
 
 func (x *SettleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[24]
+	mi := &file_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1708,7 +1851,7 @@ func (x *SettleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleRequest.ProtoReflect.Descriptor instead.
 func (*SettleRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{24}
+	return file_admin_proto_rawDescGZIP(), []int{25}
 }
 
 type SettleResponse struct {
@@ -1721,7 +1864,7 @@ type SettleResponse struct {
 
 func (x *SettleResponse) Reset() {
 	*x = SettleResponse{}
-	mi := &file_admin_proto_msgTypes[25]
+	mi := &file_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1733,7 +1876,7 @@ func (x *SettleResponse) String() string {
 func (*SettleResponse) ProtoMessage() {}
 
 func (x *SettleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[25]
+	mi := &file_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1746,7 +1889,7 @@ func (x *SettleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleResponse.ProtoReflect.Descriptor instead.
 func (*SettleResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{25}
+	return file_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SettleResponse) GetShards() []*Dropped {
@@ -1769,7 +1912,7 @@ type Dropped struct {
 
 func (x *Dropped) Reset() {
 	*x = Dropped{}
-	mi := &file_admin_proto_msgTypes[26]
+	mi := &file_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1781,7 +1924,7 @@ func (x *Dropped) String() string {
 func (*Dropped) ProtoMessage() {}
 
 func (x *Dropped) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[26]
+	mi := &file_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1794,7 +1937,7 @@ func (x *Dropped) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dropped.ProtoReflect.Descriptor instead.
 func (*Dropped) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{26}
+	return file_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Dropped) GetLayers() int64 {
@@ -1839,7 +1982,7 @@ type LoadFillerRequest struct {
 
 func (x *LoadFillerRequest) Reset() {
 	*x = LoadFillerRequest{}
-	mi := &file_admin_proto_msgTypes[27]
+	mi := &file_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1851,7 +1994,7 @@ func (x *LoadFillerRequest) String() string {
 func (*LoadFillerRequest) ProtoMessage() {}
 
 func (x *LoadFillerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[27]
+	mi := &file_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1864,7 +2007,7 @@ func (x *LoadFillerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadFillerRequest.ProtoReflect.Descriptor instead.
 func (*LoadFillerRequest) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{27}
+	return file_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *LoadFillerRequest) GetToken() string {
@@ -1907,7 +2050,7 @@ type Filler struct {
 
 func (x *Filler) Reset() {
 	*x = Filler{}
-	mi := &file_admin_proto_msgTypes[28]
+	mi := &file_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1919,7 +2062,7 @@ func (x *Filler) String() string {
 func (*Filler) ProtoMessage() {}
 
 func (x *Filler) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[28]
+	mi := &file_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1932,7 +2075,7 @@ func (x *Filler) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Filler.ProtoReflect.Descriptor instead.
 func (*Filler) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{28}
+	return file_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Filler) GetBack() uint32 {
@@ -1974,7 +2117,7 @@ type LoadFillerResponse struct {
 
 func (x *LoadFillerResponse) Reset() {
 	*x = LoadFillerResponse{}
-	mi := &file_admin_proto_msgTypes[29]
+	mi := &file_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1986,7 +2129,7 @@ func (x *LoadFillerResponse) String() string {
 func (*LoadFillerResponse) ProtoMessage() {}
 
 func (x *LoadFillerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[29]
+	mi := &file_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1999,7 +2142,7 @@ func (x *LoadFillerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadFillerResponse.ProtoReflect.Descriptor instead.
 func (*LoadFillerResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{29}
+	return file_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *LoadFillerResponse) GetFirstSerial() uint64 {
@@ -2053,12 +2196,30 @@ const file_admin_proto_rawDesc = "" +
 	"\townership\x18\x14 \x01(\v2\x16.tidemark.v1.OwnershipR\townership\x12+\n" +
 	"\x06losses\x18\x15 \x01(\v2\x13.tidemark.v1.LossesR\x06losses\x12+\n" +
 	"\x11expired_snapshots\x18( \x01(\x03R\x10expiredSnapshots\x12!\n" +
-	"\funclean_stop\x18) \x01(\bR\vuncleanStop\"\xa6\x01\n" +
+	"\funclean_stop\x18) \x01(\bR\vuncleanStop\"\xd0\x01\n" +
 	"\tOwnership\x121\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x1b.tidemark.v1.OwnershipStateR\x05state\x12\x18\n" +
 	"\arecords\x18\x02 \x03(\tR\arecords\x12\x16\n" +
 	"\x06shards\x18\x03 \x01(\rR\x06shards\x12.\n" +
-	"\aproblem\x18\x04 \x01(\v2\x14.tidemark.v1.ProblemR\aproblemJ\x04\b\x05\x10\x06\"A\n" +
+	"\aproblem\x18\x04 \x01(\v2\x14.tidemark.v1.ProblemR\aproblem\x12(\n" +
+	"\x03log\x18] \x01(\v2\x16.tidemark.v1.LogStatusR\x03logJ\x04\b\x05\x10\x06\"\x8f\x03\n" +
+	"\tLogStatus\x12#\n" +
+	"\rshipped_index\x18\x01 \x01(\x04R\fshippedIndex\x12+\n" +
+	"\x11unshipped_entries\x18\x02 \x01(\x04R\x10unshippedEntries\x12\x15\n" +
+	"\x06lag_ms\x18\x03 \x01(\x03R\x05lagMs\x12 \n" +
+	"\fbase_unix_ms\x18\x04 \x01(\x03R\n" +
+	"baseUnixMs\x12\x1d\n" +
+	"\n" +
+	"base_index\x18\x05 \x01(\x04R\tbaseIndex\x12\x1b\n" +
+	"\tbase_rows\x18\x06 \x01(\x03R\bbaseRows\x12\x1d\n" +
+	"\n" +
+	"base_bytes\x18\a \x01(\x03R\tbaseBytes\x12\"\n" +
+	"\rbase_every_ms\x18\b \x01(\x03R\vbaseEveryMs\x12\x1b\n" +
+	"\thead_puts\x18\t \x01(\x03R\bheadPuts\x12!\n" +
+	"\fsegment_puts\x18\n" +
+	" \x01(\x03R\vsegmentPuts\x12\x1b\n" +
+	"\tbase_puts\x18\v \x01(\x03R\bbasePuts\x12\x1b\n" +
+	"\tput_bytes\x18\f \x01(\x03R\bputBytes\"A\n" +
 	"\x0fTakeOverRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
 	"\arecords\x18\x02 \x03(\tR\arecords\"\x12\n" +
@@ -2194,7 +2355,7 @@ func file_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_admin_proto_goTypes = []any{
 	(OwnershipState)(0),             // 0: tidemark.v1.OwnershipState
 	(Duty)(0),                       // 1: tidemark.v1.Duty
@@ -2205,87 +2366,89 @@ var file_admin_proto_goTypes = []any{
 	(*GetCollectorRequest)(nil),     // 6: tidemark.v1.GetCollectorRequest
 	(*GetCollectorResponse)(nil),    // 7: tidemark.v1.GetCollectorResponse
 	(*Ownership)(nil),               // 8: tidemark.v1.Ownership
-	(*TakeOverRequest)(nil),         // 9: tidemark.v1.TakeOverRequest
-	(*TakeOverResponse)(nil),        // 10: tidemark.v1.TakeOverResponse
-	(*Losses)(nil),                  // 11: tidemark.v1.Losses
-	(*AcceptLossRequest)(nil),       // 12: tidemark.v1.AcceptLossRequest
-	(*AcceptLossResponse)(nil),      // 13: tidemark.v1.AcceptLossResponse
-	(*GetStatusRequest)(nil),        // 14: tidemark.v1.GetStatusRequest
-	(*GetStatusResponse)(nil),       // 15: tidemark.v1.GetStatusResponse
-	(*ShardStatus)(nil),             // 16: tidemark.v1.ShardStatus
-	(*DryRunMarkRequest)(nil),       // 17: tidemark.v1.DryRunMarkRequest
-	(*DeadLink)(nil),                // 18: tidemark.v1.DeadLink
-	(*DryRunMarkResponse)(nil),      // 19: tidemark.v1.DryRunMarkResponse
-	(*CheckRequest)(nil),            // 20: tidemark.v1.CheckRequest
-	(*CheckResponse)(nil),           // 21: tidemark.v1.CheckResponse
-	(*SetNodeDutyRequest)(nil),      // 22: tidemark.v1.SetNodeDutyRequest
-	(*SetNodeDutyResponse)(nil),     // 23: tidemark.v1.SetNodeDutyResponse
-	(*BackUpShardRequest)(nil),      // 24: tidemark.v1.BackUpShardRequest
-	(*BackUpShardResponse)(nil),     // 25: tidemark.v1.BackUpShardResponse
-	(*SettleRequest)(nil),           // 26: tidemark.v1.SettleRequest
-	(*SettleResponse)(nil),          // 27: tidemark.v1.SettleResponse
-	(*Dropped)(nil),                 // 28: tidemark.v1.Dropped
-	(*LoadFillerRequest)(nil),       // 29: tidemark.v1.LoadFillerRequest
-	(*Filler)(nil),                  // 30: tidemark.v1.Filler
-	(*LoadFillerResponse)(nil),      // 31: tidemark.v1.LoadFillerResponse
-	(*Problem)(nil),                 // 32: tidemark.v1.Problem
-	(*NodeStatus)(nil),              // 33: tidemark.v1.NodeStatus
-	(*ListSuspectsRequest)(nil),     // 34: tidemark.v1.ListSuspectsRequest
-	(*ExplainLayerRequest)(nil),     // 35: tidemark.v1.ExplainLayerRequest
-	(*ListDeletionsRequest)(nil),    // 36: tidemark.v1.ListDeletionsRequest
-	(*ListSuspectsResponse)(nil),    // 37: tidemark.v1.ListSuspectsResponse
-	(*ExplainLayerResponse)(nil),    // 38: tidemark.v1.ExplainLayerResponse
-	(*ListDeletionsResponse)(nil),   // 39: tidemark.v1.ListDeletionsResponse
+	(*LogStatus)(nil),               // 9: tidemark.v1.LogStatus
+	(*TakeOverRequest)(nil),         // 10: tidemark.v1.TakeOverRequest
+	(*TakeOverResponse)(nil),        // 11: tidemark.v1.TakeOverResponse
+	(*Losses)(nil),                  // 12: tidemark.v1.Losses
+	(*AcceptLossRequest)(nil),       // 13: tidemark.v1.AcceptLossRequest
+	(*AcceptLossResponse)(nil),      // 14: tidemark.v1.AcceptLossResponse
+	(*GetStatusRequest)(nil),        // 15: tidemark.v1.GetStatusRequest
+	(*GetStatusResponse)(nil),       // 16: tidemark.v1.GetStatusResponse
+	(*ShardStatus)(nil),             // 17: tidemark.v1.ShardStatus
+	(*DryRunMarkRequest)(nil),       // 18: tidemark.v1.DryRunMarkRequest
+	(*DeadLink)(nil),                // 19: tidemark.v1.DeadLink
+	(*DryRunMarkResponse)(nil),      // 20: tidemark.v1.DryRunMarkResponse
+	(*CheckRequest)(nil),            // 21: tidemark.v1.CheckRequest
+	(*CheckResponse)(nil),           // 22: tidemark.v1.CheckResponse
+	(*SetNodeDutyRequest)(nil),      // 23: tidemark.v1.SetNodeDutyRequest
+	(*SetNodeDutyResponse)(nil),     // 24: tidemark.v1.SetNodeDutyResponse
+	(*BackUpShardRequest)(nil),      // 25: tidemark.v1.BackUpShardRequest
+	(*BackUpShardResponse)(nil),     // 26: tidemark.v1.BackUpShardResponse
+	(*SettleRequest)(nil),           // 27: tidemark.v1.SettleRequest
+	(*SettleResponse)(nil),          // 28: tidemark.v1.SettleResponse
+	(*Dropped)(nil),                 // 29: tidemark.v1.Dropped
+	(*LoadFillerRequest)(nil),       // 30: tidemark.v1.LoadFillerRequest
+	(*Filler)(nil),                  // 31: tidemark.v1.Filler
+	(*LoadFillerResponse)(nil),      // 32: tidemark.v1.LoadFillerResponse
+	(*Problem)(nil),                 // 33: tidemark.v1.Problem
+	(*NodeStatus)(nil),              // 34: tidemark.v1.NodeStatus
+	(*ListSuspectsRequest)(nil),     // 35: tidemark.v1.ListSuspectsRequest
+	(*ExplainLayerRequest)(nil),     // 36: tidemark.v1.ExplainLayerRequest
+	(*ListDeletionsRequest)(nil),    // 37: tidemark.v1.ListDeletionsRequest
+	(*ListSuspectsResponse)(nil),    // 38: tidemark.v1.ListSuspectsResponse
+	(*ExplainLayerResponse)(nil),    // 39: tidemark.v1.ExplainLayerResponse
+	(*ListDeletionsResponse)(nil),   // 40: tidemark.v1.ListDeletionsResponse
 }
 var file_admin_proto_depIdxs = []int32{
-	32, // 0: tidemark.v1.GetCollectorResponse.problems:type_name -> tidemark.v1.Problem
+	33, // 0: tidemark.v1.GetCollectorResponse.problems:type_name -> tidemark.v1.Problem
 	8,  // 1: tidemark.v1.GetCollectorResponse.ownership:type_name -> tidemark.v1.Ownership
-	11, // 2: tidemark.v1.GetCollectorResponse.losses:type_name -> tidemark.v1.Losses
+	12, // 2: tidemark.v1.GetCollectorResponse.losses:type_name -> tidemark.v1.Losses
 	0,  // 3: tidemark.v1.Ownership.state:type_name -> tidemark.v1.OwnershipState
-	32, // 4: tidemark.v1.Ownership.problem:type_name -> tidemark.v1.Problem
-	33, // 5: tidemark.v1.GetStatusResponse.nodes:type_name -> tidemark.v1.NodeStatus
-	16, // 6: tidemark.v1.GetStatusResponse.shards:type_name -> tidemark.v1.ShardStatus
-	7,  // 7: tidemark.v1.ShardStatus.collector:type_name -> tidemark.v1.GetCollectorResponse
-	18, // 8: tidemark.v1.DryRunMarkRequest.dead_links:type_name -> tidemark.v1.DeadLink
-	18, // 9: tidemark.v1.DryRunMarkResponse.dead_links:type_name -> tidemark.v1.DeadLink
-	1,  // 10: tidemark.v1.SetNodeDutyRequest.duty:type_name -> tidemark.v1.Duty
-	28, // 11: tidemark.v1.SettleResponse.shards:type_name -> tidemark.v1.Dropped
-	30, // 12: tidemark.v1.LoadFillerRequest.layers:type_name -> tidemark.v1.Filler
-	14, // 13: tidemark.v1.AdminService.GetStatus:input_type -> tidemark.v1.GetStatusRequest
-	34, // 14: tidemark.v1.AdminService.ListSuspects:input_type -> tidemark.v1.ListSuspectsRequest
-	35, // 15: tidemark.v1.AdminService.ExplainLayer:input_type -> tidemark.v1.ExplainLayerRequest
-	36, // 16: tidemark.v1.AdminService.ListDeletions:input_type -> tidemark.v1.ListDeletionsRequest
-	2,  // 17: tidemark.v1.AdminService.PauseCollector:input_type -> tidemark.v1.PauseCollectorRequest
-	4,  // 18: tidemark.v1.AdminService.ResumeCollector:input_type -> tidemark.v1.ResumeCollectorRequest
-	6,  // 19: tidemark.v1.AdminService.GetCollector:input_type -> tidemark.v1.GetCollectorRequest
-	17, // 20: tidemark.v1.AdminService.DryRunMark:input_type -> tidemark.v1.DryRunMarkRequest
-	20, // 21: tidemark.v1.AdminService.Check:input_type -> tidemark.v1.CheckRequest
-	22, // 22: tidemark.v1.AdminService.SetNodeDuty:input_type -> tidemark.v1.SetNodeDutyRequest
-	24, // 23: tidemark.v1.AdminService.BackUpShard:input_type -> tidemark.v1.BackUpShardRequest
-	26, // 24: tidemark.v1.AdminService.Settle:input_type -> tidemark.v1.SettleRequest
-	9,  // 25: tidemark.v1.AdminService.TakeOver:input_type -> tidemark.v1.TakeOverRequest
-	12, // 26: tidemark.v1.AdminService.AcceptLoss:input_type -> tidemark.v1.AcceptLossRequest
-	29, // 27: tidemark.v1.AdminService.LoadFiller:input_type -> tidemark.v1.LoadFillerRequest
-	15, // 28: tidemark.v1.AdminService.GetStatus:output_type -> tidemark.v1.GetStatusResponse
-	37, // 29: tidemark.v1.AdminService.ListSuspects:output_type -> tidemark.v1.ListSuspectsResponse
-	38, // 30: tidemark.v1.AdminService.ExplainLayer:output_type -> tidemark.v1.ExplainLayerResponse
-	39, // 31: tidemark.v1.AdminService.ListDeletions:output_type -> tidemark.v1.ListDeletionsResponse
-	3,  // 32: tidemark.v1.AdminService.PauseCollector:output_type -> tidemark.v1.PauseCollectorResponse
-	5,  // 33: tidemark.v1.AdminService.ResumeCollector:output_type -> tidemark.v1.ResumeCollectorResponse
-	7,  // 34: tidemark.v1.AdminService.GetCollector:output_type -> tidemark.v1.GetCollectorResponse
-	19, // 35: tidemark.v1.AdminService.DryRunMark:output_type -> tidemark.v1.DryRunMarkResponse
-	21, // 36: tidemark.v1.AdminService.Check:output_type -> tidemark.v1.CheckResponse
-	23, // 37: tidemark.v1.AdminService.SetNodeDuty:output_type -> tidemark.v1.SetNodeDutyResponse
-	25, // 38: tidemark.v1.AdminService.BackUpShard:output_type -> tidemark.v1.BackUpShardResponse
-	27, // 39: tidemark.v1.AdminService.Settle:output_type -> tidemark.v1.SettleResponse
-	10, // 40: tidemark.v1.AdminService.TakeOver:output_type -> tidemark.v1.TakeOverResponse
-	13, // 41: tidemark.v1.AdminService.AcceptLoss:output_type -> tidemark.v1.AcceptLossResponse
-	31, // 42: tidemark.v1.AdminService.LoadFiller:output_type -> tidemark.v1.LoadFillerResponse
-	28, // [28:43] is the sub-list for method output_type
-	13, // [13:28] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	33, // 4: tidemark.v1.Ownership.problem:type_name -> tidemark.v1.Problem
+	9,  // 5: tidemark.v1.Ownership.log:type_name -> tidemark.v1.LogStatus
+	34, // 6: tidemark.v1.GetStatusResponse.nodes:type_name -> tidemark.v1.NodeStatus
+	17, // 7: tidemark.v1.GetStatusResponse.shards:type_name -> tidemark.v1.ShardStatus
+	7,  // 8: tidemark.v1.ShardStatus.collector:type_name -> tidemark.v1.GetCollectorResponse
+	19, // 9: tidemark.v1.DryRunMarkRequest.dead_links:type_name -> tidemark.v1.DeadLink
+	19, // 10: tidemark.v1.DryRunMarkResponse.dead_links:type_name -> tidemark.v1.DeadLink
+	1,  // 11: tidemark.v1.SetNodeDutyRequest.duty:type_name -> tidemark.v1.Duty
+	29, // 12: tidemark.v1.SettleResponse.shards:type_name -> tidemark.v1.Dropped
+	31, // 13: tidemark.v1.LoadFillerRequest.layers:type_name -> tidemark.v1.Filler
+	15, // 14: tidemark.v1.AdminService.GetStatus:input_type -> tidemark.v1.GetStatusRequest
+	35, // 15: tidemark.v1.AdminService.ListSuspects:input_type -> tidemark.v1.ListSuspectsRequest
+	36, // 16: tidemark.v1.AdminService.ExplainLayer:input_type -> tidemark.v1.ExplainLayerRequest
+	37, // 17: tidemark.v1.AdminService.ListDeletions:input_type -> tidemark.v1.ListDeletionsRequest
+	2,  // 18: tidemark.v1.AdminService.PauseCollector:input_type -> tidemark.v1.PauseCollectorRequest
+	4,  // 19: tidemark.v1.AdminService.ResumeCollector:input_type -> tidemark.v1.ResumeCollectorRequest
+	6,  // 20: tidemark.v1.AdminService.GetCollector:input_type -> tidemark.v1.GetCollectorRequest
+	18, // 21: tidemark.v1.AdminService.DryRunMark:input_type -> tidemark.v1.DryRunMarkRequest
+	21, // 22: tidemark.v1.AdminService.Check:input_type -> tidemark.v1.CheckRequest
+	23, // 23: tidemark.v1.AdminService.SetNodeDuty:input_type -> tidemark.v1.SetNodeDutyRequest
+	25, // 24: tidemark.v1.AdminService.BackUpShard:input_type -> tidemark.v1.BackUpShardRequest
+	27, // 25: tidemark.v1.AdminService.Settle:input_type -> tidemark.v1.SettleRequest
+	10, // 26: tidemark.v1.AdminService.TakeOver:input_type -> tidemark.v1.TakeOverRequest
+	13, // 27: tidemark.v1.AdminService.AcceptLoss:input_type -> tidemark.v1.AcceptLossRequest
+	30, // 28: tidemark.v1.AdminService.LoadFiller:input_type -> tidemark.v1.LoadFillerRequest
+	16, // 29: tidemark.v1.AdminService.GetStatus:output_type -> tidemark.v1.GetStatusResponse
+	38, // 30: tidemark.v1.AdminService.ListSuspects:output_type -> tidemark.v1.ListSuspectsResponse
+	39, // 31: tidemark.v1.AdminService.ExplainLayer:output_type -> tidemark.v1.ExplainLayerResponse
+	40, // 32: tidemark.v1.AdminService.ListDeletions:output_type -> tidemark.v1.ListDeletionsResponse
+	3,  // 33: tidemark.v1.AdminService.PauseCollector:output_type -> tidemark.v1.PauseCollectorResponse
+	5,  // 34: tidemark.v1.AdminService.ResumeCollector:output_type -> tidemark.v1.ResumeCollectorResponse
+	7,  // 35: tidemark.v1.AdminService.GetCollector:output_type -> tidemark.v1.GetCollectorResponse
+	20, // 36: tidemark.v1.AdminService.DryRunMark:output_type -> tidemark.v1.DryRunMarkResponse
+	22, // 37: tidemark.v1.AdminService.Check:output_type -> tidemark.v1.CheckResponse
+	24, // 38: tidemark.v1.AdminService.SetNodeDuty:output_type -> tidemark.v1.SetNodeDutyResponse
+	26, // 39: tidemark.v1.AdminService.BackUpShard:output_type -> tidemark.v1.BackUpShardResponse
+	28, // 40: tidemark.v1.AdminService.Settle:output_type -> tidemark.v1.SettleResponse
+	11, // 41: tidemark.v1.AdminService.TakeOver:output_type -> tidemark.v1.TakeOverResponse
+	14, // 42: tidemark.v1.AdminService.AcceptLoss:output_type -> tidemark.v1.AcceptLossResponse
+	32, // 43: tidemark.v1.AdminService.LoadFiller:output_type -> tidemark.v1.LoadFillerResponse
+	29, // [29:44] is the sub-list for method output_type
+	14, // [14:29] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }
@@ -2300,7 +2463,7 @@ func file_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_admin_proto_rawDesc), len(file_admin_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   30,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -29,6 +29,7 @@ Each bug has a file in [a folder of its own](bugs/), and [one table](../docs/evi
 ## Recovery
 
 - [Backup and restore](backup.md)
+- [Shipping the log](shipping-the-log.md)
 - [Forced starts](forced-start.md)
 - [Cold starts, and a majority of lost disks](cold-starts.md)
 - [Mistakes of an operator that lost data](operators-mistakes.md)
