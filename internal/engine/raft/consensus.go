@@ -329,7 +329,7 @@ func (r *replica) handOut(m *pb.Message) {
 		for len(r.proposals) > 0 && r.proposals[0].at.Index <= entry.GetIndex() {
 			p := r.proposals[0]
 			r.proposals = r.proposals[1:]
-			if p.at == (cluster.Position{Term: entry.GetTerm(), Index: entry.GetIndex()}) {
+			if p.at == positionOf(entry) {
 				t.done = p.done
 				awaited = true
 			}
@@ -365,7 +365,7 @@ func (r *replica) apply(stop <-chan struct{}) error {
 			if t.entry.GetType() == pb.EntryNormal {
 				data = t.entry.GetData()
 			}
-			result, err := r.rows.Apply(t.entry.GetIndex(), data)
+			result, err := r.rows.Apply(positionOf(t.entry), data)
 			if err != nil {
 				return err
 			}

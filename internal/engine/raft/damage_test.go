@@ -191,10 +191,10 @@ func TestReplicasThatDifferAreTrouble(t *testing.T) {
 	r := n.engine.Load().running(0)
 	c.write(0, "z", "right")
 	index := r.rows.Applied()
-	result, err := r.rows.Apply(index+1, rows.Begin(1, 1))
+	result, err := r.rows.Apply(engine.Position{Index: index + 1}, rows.Begin(1, 1))
 	c.must(err)
 	guard := engine.Guard{Epoch: uint64(result.Data[7])}
-	_, err = r.rows.Apply(index+2, rows.AppendCommit(nil, guard, put("zz", "wrong")))
+	_, err = r.rows.Apply(engine.Position{Index: index + 2}, engine.AppendCommit(nil, guard, put("zz", "wrong")))
 	c.must(err)
 	c.isolate("")
 	wantTrouble(true)

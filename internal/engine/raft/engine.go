@@ -59,6 +59,8 @@ type tuning struct {
 	// log for followers that lag.
 	checkpointBytes, checkpointEntries uint64
 	keptCheckpoints                    int
+	// A replica keeps up to maxUnshipped bytes of log that the bucket lacks.
+	maxUnshipped uint64
 	// rebuildRate is how many bytes of rows a node sends a second.
 	rebuildRate rate.Limit
 	space       func(dir string) (free, total uint64, err error)
@@ -73,10 +75,11 @@ type tuning struct {
 
 var defaults = tuning{
 	checkpointBytes: 64 << 20, checkpointEntries: 100_000, keptCheckpoints: 4,
-	rebuildRate: 48 << 20,
-	space:       diskSpace,
-	hangAfter:   10 * time.Second,
-	stuckAfter:  time.Minute,
+	maxUnshipped: 1 << 30,
+	rebuildRate:  48 << 20,
+	space:        diskSpace,
+	hangAfter:    10 * time.Second,
+	stuckAfter:   time.Minute,
 
 	silence:       silenceBounds{shortestSilence, longestSilence},
 	quorumTimeout: quorumTimeout,

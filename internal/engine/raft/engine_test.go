@@ -17,7 +17,7 @@ func TestConformance(t *testing.T) {
 	for _, nodes := range []int{1, 3} {
 		t.Run(fmt.Sprint(nodes, "nodes"), func(t *testing.T) {
 			t.Parallel()
-			c := newCluster(t, nodes, 9, 3)
+			c := newCluster(t, nodes, 12, 3)
 			c.steadyLeaders()
 			c.start(c.nodes...)
 			c.awaitBalance(nodes)
@@ -25,6 +25,10 @@ func TestConformance(t *testing.T) {
 			enginetest.Run(t, func(*testing.T) engine.Shard {
 				next++
 				return c.leading(next - 1)
+			})
+			enginetest.RunLog(t, func(*testing.T) engine.Shard {
+				next++
+				return c.leading(next - 1).Shard
 			})
 		})
 	}

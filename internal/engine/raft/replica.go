@@ -196,6 +196,7 @@ func (r *replica) tend(ctx context.Context, since time.Time) error {
 			r.k.log.Warn("cannot save which replicas differ", "error", err)
 		}
 		r.retention.catchingUp.Store(view.CatchingUp(r.k.shard))
+		r.log.MarkShipped(view.Shipped(r.k.shard))
 		wake(r.retention.due)
 		leaderController.work(view)
 	}

@@ -2,6 +2,7 @@ package raft
 
 import (
 	"context"
+	"math"
 	"math/rand/v2"
 	"sync/atomic"
 	"time"
@@ -90,15 +91,34 @@ func (r *replica) keepLog(ctx context.Context, flushed uint64) error {
 			}
 			t.noteFlush(time.Now(), applied, written, checkpoint)
 		}
-		keep := uint64(r.k.e.tuning.keptCheckpoints)
-		if t.rebuilding(time.Now(), t.catchingUp.Load()) {
-			keep = rebuildCheckpoints
-		}
-		if r.k.e.room.Load() != ample {
-			keep = 1
-		}
-		if err := r.log.Shorten(t.flushedIndex, raftlog.Size{Bytes: keep * checkpoint.Bytes, Entries: keep * checkpoint.Entries}); err != nil {
+		if err := r.shortenLog(); err != nil {
 			return err
 		}
 	}
+}
+
+// shortenLog drops the entries that neither the rows, a follower nor the bucket needs. Entries that
+// the bucket lacks go only if they are too many, or the disk is nearly full. That leaves a hole, which
+// the leader covers by shipping a base.
+func (r *replica) shortenLog() error {
+	t := &r.retention
+	tuning := r.k.e.tuning
+	checkpoints := func(count uint64) raftlog.Size {
+		return raftlog.Size{Bytes: count * tuning.checkpointBytes, Entries: count * tuning.checkpointEntries}
+	}
+	if r.k.e.room.Load() != ample {
+		return r.log.Shorten(t.flushedIndex, checkpoints(1))
+	}
+	keep := checkpoints(uint64(tuning.keptCheckpoints))
+	if t.rebuilding(time.Now(), t.catchingUp.Load()) {
+		keep = checkpoints(rebuildCheckpoints)
+	}
+	shipped := r.log.Status().Shipped.Index
+	if shipped == 0 {
+		return r.log.Shorten(t.flushedIndex, keep)
+	}
+	if err := r.log.Shorten(min(t.flushedIndex, shipped), keep); err != nil {
+		return err
+	}
+	return r.log.Shorten(t.flushedIndex, raftlog.Size{Bytes: max(keep.Bytes, tuning.maxUnshipped), Entries: math.MaxUint64})
 }

@@ -130,7 +130,7 @@ func (s *shard) Commit(guard engine.Guard, batch *engine.Batch) func() error {
 	}
 	s.order.Lock()
 	defer s.order.Unlock()
-	s.buffer = rows.AppendCommit(s.buffer[:0], guard, batch)
+	s.buffer = engine.AppendCommit(s.buffer[:0], guard, batch)
 	began := time.Now()
 	wait := s.propose(&pb.Entry{Data: s.buffer})
 	s.commits.Start(guard.Seq, began)

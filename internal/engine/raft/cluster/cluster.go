@@ -151,6 +151,8 @@ type Replica struct {
 	Log     Position
 	Commit  uint64 // the highest index that it knows to be committed
 	Version uint64 // the version of the last member list that it knows to be committed
+	// Shipped is how far it knows the bucket to have the log.
+	Shipped Position `json:",omitzero"`
 	// Promoting is the node that becomes a voter if the uncommitted part of this replica's log
 	// commits.
 	Promoting string `json:",omitempty"`
@@ -281,4 +283,14 @@ func (v View) Wanted() (shards, replicas int) {
 		}
 	}
 	return shards, replicas
+}
+
+// Shipped returns how far any node knows the bucket to have a shard's log.
+func (v View) Shipped(shard ids.Shard) (shipped Position) {
+	for _, node := range v.Nodes {
+		if at := node.Hosted[shard].Shipped; shipped.Before(at) {
+			shipped = at
+		}
+	}
+	return shipped
 }

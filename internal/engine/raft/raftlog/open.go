@@ -95,7 +95,7 @@ func (l *Log) findSegments(files []wal.Segment) error {
 		if err != nil {
 			return err
 		}
-		l.segments = slices.Insert(l.segments, 0, segment{file, b.At})
+		l.segments = slices.Insert(l.segments, 0, segment{file, b.At, b.Members})
 	}
 	return nil
 }

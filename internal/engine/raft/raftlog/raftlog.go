@@ -57,6 +57,7 @@ type Log struct {
 	dropped       uint64 // the stream has no file before this position
 	memberHistory memberHistory
 	floor         cluster.Position
+	shipped       cluster.Position // how far the bucket is known to have the log
 	refill        cluster.Position // see refillFile
 	written       uint64           // bytes of entries, since the segment that it was opened with
 
@@ -66,7 +67,8 @@ type Log struct {
 
 type segment struct {
 	wal.Segment
-	base cluster.Position
+	base    cluster.Position
+	members cluster.Members // as of the base
 }
 
 // A promise is the part of a log's state that must be durable before anybody is told of it.
@@ -156,7 +158,7 @@ func (l *Log) append(r record, always bool) error {
 		r.entries = l.recent.from(committed.At.Index + 1)
 	}
 	if r.base != nil {
-		l.segments = append(l.segments, segment{wal.Segment{Start: start, End: start}, r.base.At})
+		l.segments = append(l.segments, segment{wal.Segment{Start: start, End: start}, r.base.At, r.base.Members})
 	}
 	data := r.encode(start)
 	l.segments[len(l.segments)-1].End += uint64(len(data))
@@ -272,7 +274,7 @@ func (l *Log) Status() cluster.Replica {
 	return cluster.Replica{
 		ID: l.opts.ID, Term: l.state.Term, Log: end, Commit: l.state.Commit,
 		Version: l.memberHistory.members.Version, Promoting: l.memberHistory.promoting(), Learner: l.memberHistory.members.Learners[l.opts.ID] != "",
-		BelowFloor: end.Before(l.floor), Refill: l.refill,
+		BelowFloor: end.Before(l.floor), Refill: l.refill, Shipped: l.shipped,
 	}
 }
 

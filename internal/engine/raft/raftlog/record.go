@@ -118,6 +118,7 @@ func decodeRecord(data []byte, position uint64) (r record, size int, err error) 
 // A span is a part of the log in memory: the entries after a position.
 type span struct {
 	after   cluster.Position
+	members cluster.Members // as of that position
 	entries []*pb.Entry
 }
 
@@ -152,7 +153,7 @@ func (s *span) from(index uint64) []*pb.Entry { return s.entries[index-s.after.I
 // a rebuild, and replaces all that came before.
 func (s *span) add(r record) error {
 	if r.base != nil && !s.contains(r.base.At) {
-		*s = span{after: r.base.At}
+		*s = span{after: r.base.At, members: r.base.Members}
 	}
 	if len(r.entries) == 0 {
 		return nil

@@ -2,7 +2,6 @@ package raftlog
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -118,14 +117,9 @@ func (l *Log) spanAfter(index uint64) *span {
 // load reads a segment's entries up to the base of the next. If that fails, the log
 // is taken to begin at that base, and a follower that needs more is rebuilt.
 func (l *Log) load(from segment, until cluster.Position) {
-	var s span
-	_, err := l.readSegment(from.Segment, s.add)
-	if err == nil && !s.contains(until) {
-		err = errors.New("the replica was rebuilt after that")
-	}
+	s, err := l.readSpan(from, until)
 	l.mu.Lock()
 	if err == nil {
-		s.entries = s.entries[:until.Index-s.after.Index]
 		l.old.spans = append(l.old.spans[max(0, len(l.old.spans)+1-keptSpans):], s)
 		l.old.loadedAt = time.Now()
 	} else {
@@ -149,9 +143,17 @@ func (l *Log) Snapshot() (*pb.Snapshot, error) {
 		l.old.missed = false
 		return nil, raft.ErrSnapshotTemporarilyUnavailable
 	}
-	b := l.committed()
+	b := l.rebuildBase()
+	// Raft ignores a snapshot that does not name its receiver, which may have joined since the base.
+	conf := confState(b.Members)
+	now := confState(l.memberHistory.members)
+	for _, id := range slices.Concat(now.Voters, now.Learners) {
+		if b.Members.Voters[id] == "" && b.Members.Learners[id] == "" {
+			conf.Learners = append(conf.Learners, id)
+		}
+	}
 	data, err := json.Marshal(b.Members)
-	metadata := &pb.SnapshotMetadata{Index: &b.At.Index, Term: &b.At.Term, ConfState: confState(b.Members)}
+	metadata := &pb.SnapshotMetadata{Index: &b.At.Index, Term: &b.At.Term, ConfState: conf}
 	return &pb.Snapshot{Data: data, Metadata: metadata}, err
 }
 
@@ -173,7 +175,7 @@ func (l *Log) Release(applied uint64) {
 	}
 	for i := len(l.segments) - 2; i >= 0 && l.segments[i].base.Index > l.recent.after.Index; i-- {
 		if s := l.segments[i]; s.base.Index <= applied && s.End <= l.durable {
-			l.recent = span{s.base, slices.Clone(l.recent.from(s.base.Index + 1))}
+			l.recent = span{s.base, s.members, slices.Clone(l.recent.from(s.base.Index + 1))}
 			return
 		}
 	}
@@ -194,7 +196,7 @@ func (l *Log) Shorten(flushed uint64, keep Size) error {
 	l.segments = l.segments[drop:]
 	first := l.segments[0]
 	if first.base.Index > l.recent.after.Index {
-		l.recent = span{first.base, slices.Clone(l.recent.from(first.base.Index + 1))}
+		l.recent = span{first.base, first.members, slices.Clone(l.recent.from(first.base.Index + 1))}
 	}
 	// Files before the first segment are also left by a rebuild, and by damage.
 	due := first.Start > l.dropped && first.base.Index <= flushed && first.Start < l.durable

@@ -62,6 +62,9 @@ func (r *Rows) startDigest(index uint64, from []byte) {
 				digest.Next = bytes.Clone(key)
 				return false
 			}
+			if bytes.Equal(key, stateKey) {
+				value = value[:stateWithoutTerm] // so that replicas agree during an upgrade
+			}
 			size += len(key) + len(value)
 			sum.Write(binary.AppendUvarint(binary.AppendUvarint(sizes, uint64(len(key))), uint64(len(value))))
 			sum.Write(key)

@@ -13,8 +13,8 @@ import (
 // logs, and must not change.
 const (
 	barrierEntry         = 1
-	beginEntry           = 2
-	commitEntry          = 3
+	beginEntry           = engine.NextEpochEntry
+	commitEntry          = engine.CommitEntry
 	digestEntry          = 4
 	bootstrapConfigEntry = 5
 )
@@ -73,18 +73,13 @@ func (r *Rows) begin(args []byte, own *engine.Batch) ([]byte, error) {
 	return append(be.AppendUint64(nil, r.guard.Epoch), latest[8:]...), nil
 }
 
-// AppendCommit appends an entry that writes a batch if the guard matches.
-func AppendCommit(entry []byte, guard engine.Guard, batch *engine.Batch) []byte {
-	return append(appendGuard(append(entry, commitEntry), guard), batch.Bytes()...)
-}
-
 // Puts returns the values that an entry would give a row.
 func Puts(entry, key []byte) (values [][]byte) {
-	if len(entry) <= guardSize || entry[0] != commitEntry {
+	if len(entry) <= engine.GuardSize || entry[0] != commitEntry {
 		return nil
 	}
 	// Check has read the batch before it entered the log, so this cannot fail.
-	_ = engine.BatchOf(entry[1+guardSize:]).Each(func(op engine.Op, written, value []byte) error {
+	_ = engine.BatchOf(entry[1+engine.GuardSize:]).Each(func(op engine.Op, written, value []byte) error {
 		if op == engine.Put && bytes.Equal(written, key) {
 			values = append(values, value)
 		}
@@ -102,29 +97,35 @@ func BootstrapConfig(shard ids.Shard, bootstrapConfig []byte) []byte {
 	return append(be.AppendUint16([]byte{bootstrapConfigEntry}, uint16(shard)), bootstrapConfig...)
 }
 
-const guardSize = 16
-
-func appendGuard(data []byte, guard engine.Guard) []byte {
-	return be.AppendUint64(be.AppendUint64(data, guard.Epoch), guard.Seq)
+// IsReplayed reports whether an entry is one that engine.Replay knows. No other changes the guard or the catalog's rows.
+func IsReplayed(entry []byte) bool {
+	return len(entry) > 0 && (entry[0] == beginEntry || entry[0] == commitEntry)
 }
 
-func parseGuard(data []byte) engine.Guard {
-	return engine.Guard{Epoch: be.Uint64(data), Seq: be.Uint64(data[8:])}
+// The row at stateKey has the guard, and the index and the term of the last entry. It is empty before
+// the first entry. Row formats up to 10 have no term, and so end after stateWithoutTerm bytes.
+const stateWithoutTerm = engine.GuardSize + 8
+
+func appendState(state []byte, at engine.Position, guard engine.Guard) []byte {
+	return be.AppendUint64(be.AppendUint64(guard.Append(state), at.Index), at.Term)
 }
 
-// parseState reads the row at stateKey, which is empty before the first entry.
-func parseState(state []byte) (applied uint64, guard engine.Guard) {
+func parseState(state []byte) (applied engine.Position, guard engine.Guard) {
 	if len(state) == 0 {
-		return 0, engine.Guard{}
+		return applied, guard
 	}
-	return be.Uint64(state[guardSize:]), parseGuard(state)
+	applied.Index = be.Uint64(state[engine.GuardSize:])
+	if len(state) > stateWithoutTerm {
+		applied.Term = be.Uint64(state[stateWithoutTerm:])
+	}
+	return applied, engine.ParseGuard(state)
 }
 
 // Apply applies a committed entry, unless the rows have it already. One with no data is a barrier.
-func (r *Rows) Apply(index uint64, entry []byte) (Result, error) {
+func (r *Rows) Apply(at engine.Position, entry []byte) (Result, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if index <= r.Applied() {
+	if at.Index <= r.Applied() {
 		return Result{}, nil
 	}
 	db, err := r.use()
@@ -135,15 +136,16 @@ func (r *Rows) Apply(index uint64, entry []byte) (Result, error) {
 	if len(entry) == 0 {
 		entry = Barrier()
 	}
-	result, err := r.apply(db, index, entry)
+	result, err := r.apply(db, at, entry)
 	if err != nil {
-		return Result{}, fmt.Errorf("entry %d: %w", index, err)
+		return Result{}, fmt.Errorf("entry %d: %w", at.Index, err)
 	}
 	return result, nil
 }
 
-func (r *Rows) apply(db *database, index uint64, entry []byte) (Result, error) {
-	var commit, own engine.Batch
+func (r *Rows) apply(db *database, at engine.Position, entry []byte) (Result, error) {
+	var own engine.Batch
+	commit := new(engine.Batch)
 	var err error
 	result := Result{Value: Done}
 	kind := entry[0]
@@ -153,12 +155,11 @@ func (r *Rows) apply(db *database, index uint64, entry []byte) (Result, error) {
 	case beginEntry:
 		result.Data, err = r.begin(args, &own)
 	case commitEntry:
-		if parseGuard(args) != r.guard {
+		before := r.guard
+		r.guard, commit, err = engine.Replay(before, entry)
+		if r.guard == before {
 			result.Value = Stale
-			break
 		}
-		r.guard.Seq++
-		commit = *engine.BatchOf(args[guardSize:])
 	case bootstrapConfigEntry:
 		var found bool
 		key := append([]byte(bootstrapConfigPrefix), args[:2]...)
@@ -173,14 +174,14 @@ func (r *Rows) apply(db *database, index uint64, entry []byte) (Result, error) {
 	if err != nil {
 		return result, err
 	}
-	var state [guardSize + 8]byte
-	own.Add(engine.Put, stateKey, be.AppendUint64(appendGuard(state[:0], r.guard), index))
-	if err := db.Write(&commit, &own); err != nil {
+	var state [stateWithoutTerm + 8]byte
+	own.Add(engine.Put, stateKey, appendState(state[:0], at, r.guard))
+	if err := db.Write(commit, &own); err != nil {
 		return result, err
 	}
-	r.applied.Store(index)
+	r.applied.Store(&at)
 	if kind == digestEntry {
-		r.startDigest(index, args)
+		r.startDigest(at.Index, args)
 	}
 	return result, nil
 }

@@ -1,7 +1,6 @@
 package rows
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"os"
@@ -27,29 +26,15 @@ const pageBytes = 256 << 10
 // Export sends all rows as they are now, in pages. It reads rows and not
 // files, so that damage is found here instead of being copied.
 func (r *Rows) Export(send func(page []byte) error) error {
-	db, err := r.use()
+	view, err := r.View()
 	if err != nil {
 		return err
 	}
-	defer db.release()
-	view := db.Snapshot()
 	defer view.Close()
-	// Use a new iterator for each page, so that files which compaction has replaced are not kept
-	// until the export ends.
 	var from []byte
-	for more := true; more; {
-		page := engine.BatchOf(make([]byte, 0, pageBytes+pageBytes/8))
-		more = false
-		err := r.scan(db, view, from, nil, func(key, value []byte) bool {
-			more = len(page.Bytes()) >= pageBytes
-			if more {
-				from = bytes.Clone(key)
-			} else {
-				page.Add(engine.Put, key, value)
-			}
-			return !more
-		})
-		if err != nil {
+	for more := true; more; more = from != nil {
+		var page *engine.Batch
+		if page, from, err = view.page(from); err != nil {
 			return err
 		}
 		if err := send(page.Bytes()); err != nil {
@@ -108,8 +93,8 @@ func (r *Rows) fill(next func() ([]byte, error)) (applied uint64, err error) {
 	} else if err != nil {
 		return 0, err
 	}
-	applied, _ = parseState(state)
-	return applied, closer.Close()
+	at, _ := parseState(state)
+	return at.Index, closer.Close()
 }
 
 // swap puts the new rows in place, unless the old have overtaken them.

@@ -33,7 +33,7 @@ func commit(t *testing.T, r *Rows, from, to uint64) {
 	for index := from; index <= to; index++ {
 		var batch engine.Batch
 		batch.Add(engine.Put, fmt.Append(nil, "k", index), []byte(strings.Repeat("v", pageBytes/2)))
-		_, err := r.Apply(index, AppendCommit(nil, engine.Guard{Seq: index - 1}, &batch))
+		_, err := r.Apply(engine.Position{Term: 1, Index: index}, engine.AppendCommit(nil, engine.Guard{Seq: index - 1}, &batch))
 		must(t, err)
 	}
 	must(t, r.Flush())

@@ -48,7 +48,7 @@ type Options struct {
 type Rows struct {
 	opts    Options
 	current atomic.Pointer[database]
-	applied atomic.Uint64
+	applied atomic.Pointer[engine.Position]
 
 	mu    sync.Mutex // held to write, to swap the database and to close it
 	guard engine.Guard
@@ -69,6 +69,7 @@ type database struct {
 // Open opens or creates the rows.
 func Open(opts Options) (*Rows, error) {
 	r := &Rows{opts: opts}
+	r.applied.Store(new(engine.Position))
 	if err := r.finishInstall(); err != nil {
 		return nil, err
 	}
@@ -93,7 +94,7 @@ func (r *Rows) open() error {
 	}
 	applied, guard := parseState(state)
 	r.guard = guard
-	r.applied.Store(applied)
+	r.applied.Store(&applied)
 	r.current.Store(&database{DB: db})
 	return nil
 }
@@ -165,7 +166,10 @@ func (db *database) close() error {
 }
 
 // Applied returns the log index that the rows are at.
-func (r *Rows) Applied() uint64 { return r.applied.Load() }
+func (r *Rows) Applied() uint64 { return r.applied.Load().Index }
+
+// AppliedAt is Applied with the entry's term. The term is 0 if the rows are of a format that had none.
+func (r *Rows) AppliedAt() engine.Position { return *r.applied.Load() }
 
 // Flush makes all that has been applied durable. It does not hold up writes.
 func (r *Rows) Flush() error {

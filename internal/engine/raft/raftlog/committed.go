@@ -1,0 +1,95 @@
+package raftlog
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tidemark/tidemark/internal/engine"
+	"github.com/tidemark/tidemark/internal/engine/raft/cluster"
+)
+
+// Committed returns committed entries that follow a position, up to the index last, and the member
+// list as of the last one that it returns. It stops once it has maxBytes, or at the end of an old
+// segment. Unlike Entries it waits for the disk. It fails with engine.ErrHole or engine.ErrNotInLog.
+func (l *Log) Committed(after cluster.Position, last uint64, maxBytes int) ([]*pb.Entry, cluster.Members, error) {
+	l.mu.Lock()
+	last = min(last, l.state.Commit)
+	if after.Index >= l.recent.after.Index {
+		defer l.mu.Unlock()
+		return l.recent.read(after, last, maxBytes)
+	}
+	next := slices.IndexFunc(l.segments, func(s segment) bool { return s.base.Index > after.Index })
+	if next <= 0 {
+		l.mu.Unlock()
+		return nil, cluster.Members{}, engine.ErrHole
+	}
+	from, until := l.segments[next-1], l.segments[next].base
+	l.mu.Unlock()
+	old, err := l.readSpan(from, until)
+	if err != nil {
+		return nil, cluster.Members{}, fmt.Errorf("%w: %w", engine.ErrHole, err)
+	}
+	return old.read(after, min(last, until.Index), maxBytes)
+}
+
+// read is Committed for one span, which reaches the index last.
+func (s *span) read(after cluster.Position, last uint64, maxBytes int) ([]*pb.Entry, cluster.Members, error) {
+	if after.Index > last || !s.contains(after) {
+		return nil, cluster.Members{}, engine.ErrNotInLog
+	}
+	first := after.Index - s.after.Index
+	end := first
+	for end < last-s.after.Index {
+		maxBytes -= len(s.entries[end].GetData())
+		end++
+		if maxBytes <= 0 {
+			break
+		}
+	}
+	history := memberHistory{members: s.members}
+	if err := history.append(s.entries[:end]); err != nil {
+		return nil, cluster.Members{}, err
+	}
+	history.commit(last)
+	return slices.Clone(s.entries[first:end]), history.members, nil
+}
+
+// readSpan reads a segment's entries up to the base of the next.
+func (l *Log) readSpan(from segment, until cluster.Position) (span, error) {
+	var s span
+	if _, err := l.readSegment(from.Segment, s.add); err != nil {
+		return span{}, err
+	}
+	if !s.contains(until) {
+		return span{}, errors.New("the replica was rebuilt after that")
+	}
+	s.entries = s.entries[:until.Index-s.after.Index]
+	return s, nil
+}
+
+// MarkShipped says that the bucket has the log up to a position. An earlier one has no effect.
+func (l *Log) MarkShipped(at cluster.Position) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.shipped.Before(at) {
+		l.shipped = at
+	}
+}
+
+// rebuildBase returns where the log of a rebuilt replica begins. That is at or before the shipped
+// position if possible, so that the replica is sent the unshipped entries too, and can ship them
+// if it comes to lead. The caller holds mu.
+func (l *Log) rebuildBase() base {
+	if l.shipped.Index == 0 {
+		return l.committed()
+	}
+	for _, s := range slices.Backward(l.segments) {
+		if s.base.Index <= l.shipped.Index && s.base.Index > 0 {
+			return base{s.base, s.members}
+		}
+	}
+	return l.committed()
+}
