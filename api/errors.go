@@ -29,9 +29,13 @@ const (
 	HolderFenced     Reason = "holder_fenced"
 	NameMoved        Reason = "name_moved"
 	SnapshotNamed    Reason = "snapshot_named"
+	SandboxTaken     Reason = "sandbox_taken"
+	SandboxMoved     Reason = "sandbox_moved"
+	SandboxEmpty     Reason = "sandbox_empty"
+	SandboxHead      Reason = "sandbox_head"
 	QuotaExceeded    Reason = "quota_exceeded"
-	AlreadyExists    Reason = "already_exists" // only from a host's agent
-	DoesNotFit       Reason = "does_not_fit"   // only from a host's agent
+	AlreadyExists    Reason = "already_exists"
+	DoesNotFit       Reason = "does_not_fit" // only from a host's agent
 	NotFound         Reason = "not_found"
 	SnapshotDeleted  Reason = "snapshot_deleted"
 	NotGranted       Reason = "not_granted"
@@ -53,6 +57,10 @@ var codes = map[Reason]connect.Code{
 	HolderFenced:     connect.CodeFailedPrecondition,
 	NameMoved:        connect.CodeFailedPrecondition,
 	SnapshotNamed:    connect.CodeFailedPrecondition,
+	SandboxTaken:     connect.CodeFailedPrecondition,
+	SandboxMoved:     connect.CodeFailedPrecondition,
+	SandboxEmpty:     connect.CodeFailedPrecondition,
+	SandboxHead:      connect.CodeFailedPrecondition,
 	QuotaExceeded:    connect.CodeFailedPrecondition,
 	AlreadyExists:    connect.CodeAlreadyExists,
 	DoesNotFit:       connect.CodeFailedPrecondition,

@@ -44,6 +44,25 @@ const (
 	PeerServicePinForLinkProcedure = "/tidemark.v1.PeerService/PinForLink"
 	// PeerServiceReleaseLinkProcedure is the fully-qualified name of the PeerService's ReleaseLink RPC.
 	PeerServiceReleaseLinkProcedure = "/tidemark.v1.PeerService/ReleaseLink"
+	// PeerServiceCountAnchorsProcedure is the fully-qualified name of the PeerService's CountAnchors
+	// RPC.
+	PeerServiceCountAnchorsProcedure = "/tidemark.v1.PeerService/CountAnchors"
+	// PeerServicePlaceSandboxProcedure is the fully-qualified name of the PeerService's PlaceSandbox
+	// RPC.
+	PeerServicePlaceSandboxProcedure = "/tidemark.v1.PeerService/PlaceSandbox"
+	// PeerServiceFindSandboxProcedure is the fully-qualified name of the PeerService's FindSandbox RPC.
+	PeerServiceFindSandboxProcedure = "/tidemark.v1.PeerService/FindSandbox"
+	// PeerServiceFindVacantNamesProcedure is the fully-qualified name of the PeerService's
+	// FindVacantNames RPC.
+	PeerServiceFindVacantNamesProcedure = "/tidemark.v1.PeerService/FindVacantNames"
+	// PeerServiceListShardSandboxesProcedure is the fully-qualified name of the PeerService's
+	// ListShardSandboxes RPC.
+	PeerServiceListShardSandboxesProcedure = "/tidemark.v1.PeerService/ListShardSandboxes"
+	// PeerServiceLookUpSourceProcedure is the fully-qualified name of the PeerService's LookUpSource
+	// RPC.
+	PeerServiceLookUpSourceProcedure = "/tidemark.v1.PeerService/LookUpSource"
+	// PeerServicePinBaseProcedure is the fully-qualified name of the PeerService's PinBase RPC.
+	PeerServicePinBaseProcedure = "/tidemark.v1.PeerService/PinBase"
 	// PeerServiceCountShardsProcedure is the fully-qualified name of the PeerService's CountShards RPC.
 	PeerServiceCountShardsProcedure = "/tidemark.v1.PeerService/CountShards"
 	// PeerServiceCompareLoadsProcedure is the fully-qualified name of the PeerService's CompareLoads
@@ -146,6 +165,13 @@ type PeerServiceClient interface {
 	ExpireForwards(context.Context, *ExpireForwardsRequest) (*ExpireForwardsResponse, error)
 	PinForLink(context.Context, *PinForLinkRequest) (*PinResponse, error)
 	ReleaseLink(context.Context, *ReleaseLinkRequest) (*ReleaseResponse, error)
+	CountAnchors(context.Context, *CountAnchorsRequest) (*CountShardsResponse, error)
+	PlaceSandbox(context.Context, *PlaceSandboxRequest) (*SandboxResponse, error)
+	FindSandbox(context.Context, *FindSandboxRequest) (*SandboxResponse, error)
+	FindVacantNames(context.Context, *FindVacantNamesRequest) (*FindVacantNamesResponse, error)
+	ListShardSandboxes(context.Context, *ListShardSandboxesRequest) (*ListSandboxesResponse, error)
+	LookUpSource(context.Context, *LookUpSourceRequest) (*SandboxSource, error)
+	PinBase(context.Context, *PinBaseRequest) (*PinResponse, error)
 	CountShards(context.Context, *CountShardsRequest) (*CountShardsResponse, error)
 	CompareLoads(context.Context, *ShardLoad) (*CompareLoadsResponse, error)
 	JoinShard(context.Context, *JoinShardRequest) (*JoinShardResponse, error)
@@ -219,6 +245,48 @@ func NewPeerServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			httpClient,
 			baseURL+PeerServiceReleaseLinkProcedure,
 			connect.WithSchema(peerServiceMethods.ByName("ReleaseLink")),
+			connect.WithClientOptions(opts...),
+		),
+		countAnchors: connect.NewClient[CountAnchorsRequest, CountShardsResponse](
+			httpClient,
+			baseURL+PeerServiceCountAnchorsProcedure,
+			connect.WithSchema(peerServiceMethods.ByName("CountAnchors")),
+			connect.WithClientOptions(opts...),
+		),
+		placeSandbox: connect.NewClient[PlaceSandboxRequest, SandboxResponse](
+			httpClient,
+			baseURL+PeerServicePlaceSandboxProcedure,
+			connect.WithSchema(peerServiceMethods.ByName("PlaceSandbox")),
+			connect.WithClientOptions(opts...),
+		),
+		findSandbox: connect.NewClient[FindSandboxRequest, SandboxResponse](
+			httpClient,
+			baseURL+PeerServiceFindSandboxProcedure,
+			connect.WithSchema(peerServiceMethods.ByName("FindSandbox")),
+			connect.WithClientOptions(opts...),
+		),
+		findVacantNames: connect.NewClient[FindVacantNamesRequest, FindVacantNamesResponse](
+			httpClient,
+			baseURL+PeerServiceFindVacantNamesProcedure,
+			connect.WithSchema(peerServiceMethods.ByName("FindVacantNames")),
+			connect.WithClientOptions(opts...),
+		),
+		listShardSandboxes: connect.NewClient[ListShardSandboxesRequest, ListSandboxesResponse](
+			httpClient,
+			baseURL+PeerServiceListShardSandboxesProcedure,
+			connect.WithSchema(peerServiceMethods.ByName("ListShardSandboxes")),
+			connect.WithClientOptions(opts...),
+		),
+		lookUpSource: connect.NewClient[LookUpSourceRequest, SandboxSource](
+			httpClient,
+			baseURL+PeerServiceLookUpSourceProcedure,
+			connect.WithSchema(peerServiceMethods.ByName("LookUpSource")),
+			connect.WithClientOptions(opts...),
+		),
+		pinBase: connect.NewClient[PinBaseRequest, PinResponse](
+			httpClient,
+			baseURL+PeerServicePinBaseProcedure,
+			connect.WithSchema(peerServiceMethods.ByName("PinBase")),
 			connect.WithClientOptions(opts...),
 		),
 		countShards: connect.NewClient[CountShardsRequest, CountShardsResponse](
@@ -458,6 +526,13 @@ type peerServiceClient struct {
 	expireForwards      *connect.Client[ExpireForwardsRequest, ExpireForwardsResponse]
 	pinForLink          *connect.Client[PinForLinkRequest, PinResponse]
 	releaseLink         *connect.Client[ReleaseLinkRequest, ReleaseResponse]
+	countAnchors        *connect.Client[CountAnchorsRequest, CountShardsResponse]
+	placeSandbox        *connect.Client[PlaceSandboxRequest, SandboxResponse]
+	findSandbox         *connect.Client[FindSandboxRequest, SandboxResponse]
+	findVacantNames     *connect.Client[FindVacantNamesRequest, FindVacantNamesResponse]
+	listShardSandboxes  *connect.Client[ListShardSandboxesRequest, ListSandboxesResponse]
+	lookUpSource        *connect.Client[LookUpSourceRequest, SandboxSource]
+	pinBase             *connect.Client[PinBaseRequest, PinResponse]
 	countShards         *connect.Client[CountShardsRequest, CountShardsResponse]
 	compareLoads        *connect.Client[ShardLoad, CompareLoadsResponse]
 	joinShard           *connect.Client[JoinShardRequest, JoinShardResponse]
@@ -528,6 +603,69 @@ func (c *peerServiceClient) PinForLink(ctx context.Context, req *PinForLinkReque
 // ReleaseLink calls tidemark.v1.PeerService.ReleaseLink.
 func (c *peerServiceClient) ReleaseLink(ctx context.Context, req *ReleaseLinkRequest) (*ReleaseResponse, error) {
 	response, err := c.releaseLink.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// CountAnchors calls tidemark.v1.PeerService.CountAnchors.
+func (c *peerServiceClient) CountAnchors(ctx context.Context, req *CountAnchorsRequest) (*CountShardsResponse, error) {
+	response, err := c.countAnchors.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// PlaceSandbox calls tidemark.v1.PeerService.PlaceSandbox.
+func (c *peerServiceClient) PlaceSandbox(ctx context.Context, req *PlaceSandboxRequest) (*SandboxResponse, error) {
+	response, err := c.placeSandbox.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// FindSandbox calls tidemark.v1.PeerService.FindSandbox.
+func (c *peerServiceClient) FindSandbox(ctx context.Context, req *FindSandboxRequest) (*SandboxResponse, error) {
+	response, err := c.findSandbox.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// FindVacantNames calls tidemark.v1.PeerService.FindVacantNames.
+func (c *peerServiceClient) FindVacantNames(ctx context.Context, req *FindVacantNamesRequest) (*FindVacantNamesResponse, error) {
+	response, err := c.findVacantNames.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListShardSandboxes calls tidemark.v1.PeerService.ListShardSandboxes.
+func (c *peerServiceClient) ListShardSandboxes(ctx context.Context, req *ListShardSandboxesRequest) (*ListSandboxesResponse, error) {
+	response, err := c.listShardSandboxes.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// LookUpSource calls tidemark.v1.PeerService.LookUpSource.
+func (c *peerServiceClient) LookUpSource(ctx context.Context, req *LookUpSourceRequest) (*SandboxSource, error) {
+	response, err := c.lookUpSource.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// PinBase calls tidemark.v1.PeerService.PinBase.
+func (c *peerServiceClient) PinBase(ctx context.Context, req *PinBaseRequest) (*PinResponse, error) {
+	response, err := c.pinBase.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -882,6 +1020,13 @@ type PeerServiceHandler interface {
 	ExpireForwards(context.Context, *ExpireForwardsRequest) (*ExpireForwardsResponse, error)
 	PinForLink(context.Context, *PinForLinkRequest) (*PinResponse, error)
 	ReleaseLink(context.Context, *ReleaseLinkRequest) (*ReleaseResponse, error)
+	CountAnchors(context.Context, *CountAnchorsRequest) (*CountShardsResponse, error)
+	PlaceSandbox(context.Context, *PlaceSandboxRequest) (*SandboxResponse, error)
+	FindSandbox(context.Context, *FindSandboxRequest) (*SandboxResponse, error)
+	FindVacantNames(context.Context, *FindVacantNamesRequest) (*FindVacantNamesResponse, error)
+	ListShardSandboxes(context.Context, *ListShardSandboxesRequest) (*ListSandboxesResponse, error)
+	LookUpSource(context.Context, *LookUpSourceRequest) (*SandboxSource, error)
+	PinBase(context.Context, *PinBaseRequest) (*PinResponse, error)
 	CountShards(context.Context, *CountShardsRequest) (*CountShardsResponse, error)
 	CompareLoads(context.Context, *ShardLoad) (*CompareLoadsResponse, error)
 	JoinShard(context.Context, *JoinShardRequest) (*JoinShardResponse, error)
@@ -951,6 +1096,48 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 		PeerServiceReleaseLinkProcedure,
 		svc.ReleaseLink,
 		connect.WithSchema(peerServiceMethods.ByName("ReleaseLink")),
+		connect.WithHandlerOptions(opts...),
+	)
+	peerServiceCountAnchorsHandler := connect.NewUnaryHandlerSimple(
+		PeerServiceCountAnchorsProcedure,
+		svc.CountAnchors,
+		connect.WithSchema(peerServiceMethods.ByName("CountAnchors")),
+		connect.WithHandlerOptions(opts...),
+	)
+	peerServicePlaceSandboxHandler := connect.NewUnaryHandlerSimple(
+		PeerServicePlaceSandboxProcedure,
+		svc.PlaceSandbox,
+		connect.WithSchema(peerServiceMethods.ByName("PlaceSandbox")),
+		connect.WithHandlerOptions(opts...),
+	)
+	peerServiceFindSandboxHandler := connect.NewUnaryHandlerSimple(
+		PeerServiceFindSandboxProcedure,
+		svc.FindSandbox,
+		connect.WithSchema(peerServiceMethods.ByName("FindSandbox")),
+		connect.WithHandlerOptions(opts...),
+	)
+	peerServiceFindVacantNamesHandler := connect.NewUnaryHandlerSimple(
+		PeerServiceFindVacantNamesProcedure,
+		svc.FindVacantNames,
+		connect.WithSchema(peerServiceMethods.ByName("FindVacantNames")),
+		connect.WithHandlerOptions(opts...),
+	)
+	peerServiceListShardSandboxesHandler := connect.NewUnaryHandlerSimple(
+		PeerServiceListShardSandboxesProcedure,
+		svc.ListShardSandboxes,
+		connect.WithSchema(peerServiceMethods.ByName("ListShardSandboxes")),
+		connect.WithHandlerOptions(opts...),
+	)
+	peerServiceLookUpSourceHandler := connect.NewUnaryHandlerSimple(
+		PeerServiceLookUpSourceProcedure,
+		svc.LookUpSource,
+		connect.WithSchema(peerServiceMethods.ByName("LookUpSource")),
+		connect.WithHandlerOptions(opts...),
+	)
+	peerServicePinBaseHandler := connect.NewUnaryHandlerSimple(
+		PeerServicePinBaseProcedure,
+		svc.PinBase,
+		connect.WithSchema(peerServiceMethods.ByName("PinBase")),
 		connect.WithHandlerOptions(opts...),
 	)
 	peerServiceCountShardsHandler := connect.NewUnaryHandlerSimple(
@@ -1191,6 +1378,20 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 			peerServicePinForLinkHandler.ServeHTTP(w, r)
 		case PeerServiceReleaseLinkProcedure:
 			peerServiceReleaseLinkHandler.ServeHTTP(w, r)
+		case PeerServiceCountAnchorsProcedure:
+			peerServiceCountAnchorsHandler.ServeHTTP(w, r)
+		case PeerServicePlaceSandboxProcedure:
+			peerServicePlaceSandboxHandler.ServeHTTP(w, r)
+		case PeerServiceFindSandboxProcedure:
+			peerServiceFindSandboxHandler.ServeHTTP(w, r)
+		case PeerServiceFindVacantNamesProcedure:
+			peerServiceFindVacantNamesHandler.ServeHTTP(w, r)
+		case PeerServiceListShardSandboxesProcedure:
+			peerServiceListShardSandboxesHandler.ServeHTTP(w, r)
+		case PeerServiceLookUpSourceProcedure:
+			peerServiceLookUpSourceHandler.ServeHTTP(w, r)
+		case PeerServicePinBaseProcedure:
+			peerServicePinBaseHandler.ServeHTTP(w, r)
 		case PeerServiceCountShardsProcedure:
 			peerServiceCountShardsHandler.ServeHTTP(w, r)
 		case PeerServiceCompareLoadsProcedure:
@@ -1290,6 +1491,34 @@ func (UnimplementedPeerServiceHandler) PinForLink(context.Context, *PinForLinkRe
 
 func (UnimplementedPeerServiceHandler) ReleaseLink(context.Context, *ReleaseLinkRequest) (*ReleaseResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.ReleaseLink is not implemented"))
+}
+
+func (UnimplementedPeerServiceHandler) CountAnchors(context.Context, *CountAnchorsRequest) (*CountShardsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.CountAnchors is not implemented"))
+}
+
+func (UnimplementedPeerServiceHandler) PlaceSandbox(context.Context, *PlaceSandboxRequest) (*SandboxResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.PlaceSandbox is not implemented"))
+}
+
+func (UnimplementedPeerServiceHandler) FindSandbox(context.Context, *FindSandboxRequest) (*SandboxResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.FindSandbox is not implemented"))
+}
+
+func (UnimplementedPeerServiceHandler) FindVacantNames(context.Context, *FindVacantNamesRequest) (*FindVacantNamesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.FindVacantNames is not implemented"))
+}
+
+func (UnimplementedPeerServiceHandler) ListShardSandboxes(context.Context, *ListShardSandboxesRequest) (*ListSandboxesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.ListShardSandboxes is not implemented"))
+}
+
+func (UnimplementedPeerServiceHandler) LookUpSource(context.Context, *LookUpSourceRequest) (*SandboxSource, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.LookUpSource is not implemented"))
+}
+
+func (UnimplementedPeerServiceHandler) PinBase(context.Context, *PinBaseRequest) (*PinResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.PinBase is not implemented"))
 }
 
 func (UnimplementedPeerServiceHandler) CountShards(context.Context, *CountShardsRequest) (*CountShardsResponse, error) {

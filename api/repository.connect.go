@@ -20,6 +20,7 @@
 //   holder_fenced       FailedPrecondition
 //   name_moved          FailedPrecondition   it does not point to what was expected
 //   snapshot_named      FailedPrecondition   move or remove its names before deleting it
+//   sandbox_taken, sandbox_moved, sandbox_empty, sandbox_head, already_exists: see sandbox.proto
 //   quota_exceeded      FailedPrecondition   names the limit; delete something, or have it raised
 //   not_found           NotFound             unknown or forgotten; never from a stale shard map
 //   snapshot_deleted    NotFound

@@ -20,6 +20,7 @@
 //   holder_fenced       FailedPrecondition
 //   name_moved          FailedPrecondition   it does not point to what was expected
 //   snapshot_named      FailedPrecondition   move or remove its names before deleting it
+//   sandbox_taken, sandbox_moved, sandbox_empty, sandbox_head, already_exists: see sandbox.proto
 //   quota_exceeded      FailedPrecondition   names the limit; delete something, or have it raised
 //   not_found           NotFound             unknown or forgotten; never from a stale shard map
 //   snapshot_deleted    NotFound
@@ -883,6 +884,8 @@ type Terms struct {
 	Labels         map[string]string      `protobuf:"bytes,5,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // every snapshot that it publishes gets these
 	HostLabels     []string               `protobuf:"bytes,6,rep,name=host_labels,json=hostLabels,proto3" json:"host_labels,omitempty"`                                                 // the names of further labels, whose values the host may choose
 	DeadlineUnixMs int64                  `protobuf:"varint,7,opt,name=deadline_unix_ms,json=deadlineUnixMs,proto3" json:"deadline_unix_ms,omitempty"`                                  // the time after which the host may no longer write
+	Sandbox        string                 `protobuf:"bytes,61,opt,name=sandbox,proto3" json:"sandbox,omitempty"`                                                                        // the one that the grant named, if any
+	TakeOver       uint64                 `protobuf:"varint,62,opt,name=take_over,json=takeOver,proto3" json:"take_over,omitempty"`                                                     // the generation that its open could depose
 	RootVersion    uint32                 `protobuf:"varint,8,opt,name=root_version,json=rootVersion,proto3" json:"root_version,omitempty"`                                             // of the root key under which `key` was made; 0 in the holds of earlier versions
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -963,6 +966,20 @@ func (x *Terms) GetHostLabels() []string {
 func (x *Terms) GetDeadlineUnixMs() int64 {
 	if x != nil {
 		return x.DeadlineUnixMs
+	}
+	return 0
+}
+
+func (x *Terms) GetSandbox() string {
+	if x != nil {
+		return x.Sandbox
+	}
+	return ""
+}
+
+func (x *Terms) GetTakeOver() uint64 {
+	if x != nil {
+		return x.TakeOver
 	}
 	return 0
 }
@@ -1599,8 +1616,11 @@ type PinRequest struct {
 	//
 	//	*PinRequest_Snapshot
 	//	*PinRequest_Layer
-	Target  isPinRequest_Target `protobuf_oneof:"target"`
-	Presign bool                `protobuf:"varint,5,opt,name=presign,proto3" json:"presign,omitempty"` // asks for URLs and a renewal too; a retry with the same token may change it
+	//	*PinRequest_Sandbox
+	Target      isPinRequest_Target `protobuf_oneof:"target"`
+	TakeOver    uint64              `protobuf:"varint,62,opt,name=take_over,json=takeOver,proto3" json:"take_over,omitempty"`          // the generation of the sandbox's present writer, to depose it
+	SandboxName string              `protobuf:"bytes,105,opt,name=sandbox_name,json=sandboxName,proto3" json:"sandbox_name,omitempty"` // if set, the sandbox is not found unless it has this name
+	Presign     bool                `protobuf:"varint,5,opt,name=presign,proto3" json:"presign,omitempty"`                             // asks for URLs and a renewal too; a retry with the same token may change it
 	// lets the node send packed_urls in place of each layer's transfer; a retry may change it
 	PackUrls bool `protobuf:"varint,14,opt,name=pack_urls,json=packUrls,proto3" json:"pack_urls,omitempty"`
 	// lets the node send packed_chain in place of chain, unless it sends transfers; a retry may
@@ -1695,6 +1715,29 @@ func (x *PinRequest) GetLayer() string {
 	return ""
 }
 
+func (x *PinRequest) GetSandbox() string {
+	if x != nil {
+		if x, ok := x.Target.(*PinRequest_Sandbox); ok {
+			return x.Sandbox
+		}
+	}
+	return ""
+}
+
+func (x *PinRequest) GetTakeOver() uint64 {
+	if x != nil {
+		return x.TakeOver
+	}
+	return 0
+}
+
+func (x *PinRequest) GetSandboxName() string {
+	if x != nil {
+		return x.SandboxName
+	}
+	return ""
+}
+
 func (x *PinRequest) GetPresign() bool {
 	if x != nil {
 		return x.Presign
@@ -1777,13 +1820,21 @@ type PinRequest_Layer struct {
 	Layer string `protobuf:"bytes,4,opt,name=layer,proto3,oneof"`
 }
 
+type PinRequest_Sandbox struct {
+	// The ID of a sandbox. The holder becomes its writer, and the hold is on its head. See sandbox.proto.
+	Sandbox string `protobuf:"bytes,61,opt,name=sandbox,proto3,oneof"`
+}
+
 func (*PinRequest_Snapshot) isPinRequest_Target() {}
 
 func (*PinRequest_Layer) isPinRequest_Target() {}
 
+func (*PinRequest_Sandbox) isPinRequest_Target() {}
+
 type PinResponse struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Hold        *Hold                  `protobuf:"bytes,1,opt,name=hold,proto3" json:"hold,omitempty"`
+	Opened      *OpenedSandbox         `protobuf:"bytes,61,opt,name=opened,proto3" json:"opened,omitempty"`  // only if the request named a sandbox
 	Marks       []*Mark                `protobuf:"bytes,60,rep,name=marks,proto3" json:"marks,omitempty"`    // those of the pinned snapshot, with its own first; see PublishRequest
 	Chain       []*Layer               `protobuf:"bytes,2,rep,name=chain,proto3" json:"chain,omitempty"`     // root first; empty if the hold is released
 	Renewal     *Renewal               `protobuf:"bytes,3,opt,name=renewal,proto3" json:"renewal,omitempty"` // only with URLs
@@ -1828,6 +1879,13 @@ func (*PinResponse) Descriptor() ([]byte, []int) {
 func (x *PinResponse) GetHold() *Hold {
 	if x != nil {
 		return x.Hold
+	}
+	return nil
+}
+
+func (x *PinResponse) GetOpened() *OpenedSandbox {
+	if x != nil {
+		return x.Opened
 	}
 	return nil
 }
@@ -3101,6 +3159,7 @@ func (x *PublishRequest) GetEncryptionKey() []byte {
 type PublishResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Snapshot      *Snapshot              `protobuf:"bytes,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	Opened        *OpenedSandbox         `protobuf:"bytes,61,opt,name=opened,proto3" json:"opened,omitempty"` // only if its checkpoint has set `stay_open`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3142,12 +3201,21 @@ func (x *PublishResponse) GetSnapshot() *Snapshot {
 	return nil
 }
 
+func (x *PublishResponse) GetOpened() *OpenedSandbox {
+	if x != nil {
+		return x.Opened
+	}
+	return nil
+}
+
 // The condition on which a publish moves a sandbox's head.
 type SandboxCheckpoint struct {
-	state            protoimpl.MessageState `protogen:"open.v1"`
-	Sandbox          string                 `protobuf:"bytes,1,opt,name=sandbox,proto3" json:"sandbox,omitempty"`                                            // its ID
-	Generation       uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`                                     // from the writer's open
-	ExpectedSequence uint64                 `protobuf:"varint,3,opt,name=expected_sequence,json=expectedSequence,proto3" json:"expected_sequence,omitempty"` // that of the head which this checkpoint replaces
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Sandbox string                 `protobuf:"bytes,1,opt,name=sandbox,proto3" json:"sandbox,omitempty"` // its ID
+	// From the writer's open. With 0, the sandbox must have no writer, and is opened and closed in this same decision.
+	Generation       uint64 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	ExpectedSequence uint64 `protobuf:"varint,3,opt,name=expected_sequence,json=expectedSequence,proto3" json:"expected_sequence,omitempty"` // that of the head which this checkpoint replaces
+	StayOpen         bool   `protobuf:"varint,4,opt,name=stay_open,json=stayOpen,proto3" json:"stay_open,omitempty"`                         // with a generation of 0, leaves the holder as the writer
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -3203,6 +3271,90 @@ func (x *SandboxCheckpoint) GetExpectedSequence() uint64 {
 	return 0
 }
 
+func (x *SandboxCheckpoint) GetStayOpen() bool {
+	if x != nil {
+		return x.StayOpen
+	}
+	return false
+}
+
+// A sandbox as its writer opened it. A retry gets the same numbers, even after a takeover.
+type OpenedSandbox struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Generation    uint64                 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
+	Sequence      uint64                 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Head          string                 `protobuf:"bytes,5,opt,name=head,proto3" json:"head,omitempty"` // as in Sandbox
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OpenedSandbox) Reset() {
+	*x = OpenedSandbox{}
+	mi := &file_repository_proto_msgTypes[38]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OpenedSandbox) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OpenedSandbox) ProtoMessage() {}
+
+func (x *OpenedSandbox) ProtoReflect() protoreflect.Message {
+	mi := &file_repository_proto_msgTypes[38]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OpenedSandbox.ProtoReflect.Descriptor instead.
+func (*OpenedSandbox) Descriptor() ([]byte, []int) {
+	return file_repository_proto_rawDescGZIP(), []int{38}
+}
+
+func (x *OpenedSandbox) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *OpenedSandbox) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *OpenedSandbox) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *OpenedSandbox) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *OpenedSandbox) GetHead() string {
+	if x != nil {
+		return x.Head
+	}
+	return ""
+}
+
 // Idempotent, also once the snapshot is forgotten. It succeeds while the chain is held, and
 // those holds stay in force. It is refused while the snapshot has a name.
 type DeleteSnapshotRequest struct {
@@ -3226,7 +3378,7 @@ type DeleteSnapshotRequest struct {
 
 func (x *DeleteSnapshotRequest) Reset() {
 	*x = DeleteSnapshotRequest{}
-	mi := &file_repository_proto_msgTypes[38]
+	mi := &file_repository_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3238,7 +3390,7 @@ func (x *DeleteSnapshotRequest) String() string {
 func (*DeleteSnapshotRequest) ProtoMessage() {}
 
 func (x *DeleteSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[38]
+	mi := &file_repository_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3251,7 +3403,7 @@ func (x *DeleteSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*DeleteSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{38}
+	return file_repository_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *DeleteSnapshotRequest) GetSnapshot() string {
@@ -3307,7 +3459,7 @@ type DeleteSnapshotResponse struct {
 
 func (x *DeleteSnapshotResponse) Reset() {
 	*x = DeleteSnapshotResponse{}
-	mi := &file_repository_proto_msgTypes[39]
+	mi := &file_repository_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3319,7 +3471,7 @@ func (x *DeleteSnapshotResponse) String() string {
 func (*DeleteSnapshotResponse) ProtoMessage() {}
 
 func (x *DeleteSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[39]
+	mi := &file_repository_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3332,7 +3484,7 @@ func (x *DeleteSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*DeleteSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{39}
+	return file_repository_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *DeleteSnapshotResponse) GetReplacedBy() string {
@@ -3373,7 +3525,7 @@ type GetSnapshotRequest struct {
 
 func (x *GetSnapshotRequest) Reset() {
 	*x = GetSnapshotRequest{}
-	mi := &file_repository_proto_msgTypes[40]
+	mi := &file_repository_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3385,7 +3537,7 @@ func (x *GetSnapshotRequest) String() string {
 func (*GetSnapshotRequest) ProtoMessage() {}
 
 func (x *GetSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[40]
+	mi := &file_repository_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3398,7 +3550,7 @@ func (x *GetSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*GetSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{40}
+	return file_repository_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *GetSnapshotRequest) GetSnapshot() string {
@@ -3440,7 +3592,7 @@ type GetSnapshotResponse struct {
 
 func (x *GetSnapshotResponse) Reset() {
 	*x = GetSnapshotResponse{}
-	mi := &file_repository_proto_msgTypes[41]
+	mi := &file_repository_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3452,7 +3604,7 @@ func (x *GetSnapshotResponse) String() string {
 func (*GetSnapshotResponse) ProtoMessage() {}
 
 func (x *GetSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[41]
+	mi := &file_repository_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3465,7 +3617,7 @@ func (x *GetSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*GetSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{41}
+	return file_repository_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *GetSnapshotResponse) GetSnapshot() *Snapshot {
@@ -3510,7 +3662,7 @@ type ListSnapshotsRequest struct {
 
 func (x *ListSnapshotsRequest) Reset() {
 	*x = ListSnapshotsRequest{}
-	mi := &file_repository_proto_msgTypes[42]
+	mi := &file_repository_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3522,7 +3674,7 @@ func (x *ListSnapshotsRequest) String() string {
 func (*ListSnapshotsRequest) ProtoMessage() {}
 
 func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[42]
+	mi := &file_repository_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3535,7 +3687,7 @@ func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{42}
+	return file_repository_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ListSnapshotsRequest) GetNamespace() string {
@@ -3604,7 +3756,7 @@ type ListSnapshotsResponse struct {
 
 func (x *ListSnapshotsResponse) Reset() {
 	*x = ListSnapshotsResponse{}
-	mi := &file_repository_proto_msgTypes[43]
+	mi := &file_repository_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3616,7 +3768,7 @@ func (x *ListSnapshotsResponse) String() string {
 func (*ListSnapshotsResponse) ProtoMessage() {}
 
 func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[43]
+	mi := &file_repository_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3629,7 +3781,7 @@ func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsResponse.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{43}
+	return file_repository_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ListSnapshotsResponse) GetSnapshots() []*Snapshot {
@@ -3658,7 +3810,7 @@ type Name struct {
 
 func (x *Name) Reset() {
 	*x = Name{}
-	mi := &file_repository_proto_msgTypes[44]
+	mi := &file_repository_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3670,7 +3822,7 @@ func (x *Name) String() string {
 func (*Name) ProtoMessage() {}
 
 func (x *Name) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[44]
+	mi := &file_repository_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3683,7 +3835,7 @@ func (x *Name) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Name.ProtoReflect.Descriptor instead.
 func (*Name) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{44}
+	return file_repository_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Name) GetName() string {
@@ -3715,7 +3867,7 @@ type SetNameRequest struct {
 
 func (x *SetNameRequest) Reset() {
 	*x = SetNameRequest{}
-	mi := &file_repository_proto_msgTypes[45]
+	mi := &file_repository_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3727,7 +3879,7 @@ func (x *SetNameRequest) String() string {
 func (*SetNameRequest) ProtoMessage() {}
 
 func (x *SetNameRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[45]
+	mi := &file_repository_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3740,7 +3892,7 @@ func (x *SetNameRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNameRequest.ProtoReflect.Descriptor instead.
 func (*SetNameRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{45}
+	return file_repository_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *SetNameRequest) GetToken() string {
@@ -3787,7 +3939,7 @@ type SetNameResponse struct {
 
 func (x *SetNameResponse) Reset() {
 	*x = SetNameResponse{}
-	mi := &file_repository_proto_msgTypes[46]
+	mi := &file_repository_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3799,7 +3951,7 @@ func (x *SetNameResponse) String() string {
 func (*SetNameResponse) ProtoMessage() {}
 
 func (x *SetNameResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[46]
+	mi := &file_repository_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3812,7 +3964,7 @@ func (x *SetNameResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNameResponse.ProtoReflect.Descriptor instead.
 func (*SetNameResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{46}
+	return file_repository_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *SetNameResponse) GetPrevious() string {
@@ -3834,7 +3986,7 @@ type GetNameRequest struct {
 
 func (x *GetNameRequest) Reset() {
 	*x = GetNameRequest{}
-	mi := &file_repository_proto_msgTypes[47]
+	mi := &file_repository_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3846,7 +3998,7 @@ func (x *GetNameRequest) String() string {
 func (*GetNameRequest) ProtoMessage() {}
 
 func (x *GetNameRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[47]
+	mi := &file_repository_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3859,7 +4011,7 @@ func (x *GetNameRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNameRequest.ProtoReflect.Descriptor instead.
 func (*GetNameRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{47}
+	return file_repository_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *GetNameRequest) GetName() string {
@@ -3885,7 +4037,7 @@ type GetNameResponse struct {
 
 func (x *GetNameResponse) Reset() {
 	*x = GetNameResponse{}
-	mi := &file_repository_proto_msgTypes[48]
+	mi := &file_repository_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3897,7 +4049,7 @@ func (x *GetNameResponse) String() string {
 func (*GetNameResponse) ProtoMessage() {}
 
 func (x *GetNameResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[48]
+	mi := &file_repository_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3910,7 +4062,7 @@ func (x *GetNameResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNameResponse.ProtoReflect.Descriptor instead.
 func (*GetNameResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{48}
+	return file_repository_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *GetNameResponse) GetSnapshot() string {
@@ -3932,7 +4084,7 @@ type ListNamesRequest struct {
 
 func (x *ListNamesRequest) Reset() {
 	*x = ListNamesRequest{}
-	mi := &file_repository_proto_msgTypes[49]
+	mi := &file_repository_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3944,7 +4096,7 @@ func (x *ListNamesRequest) String() string {
 func (*ListNamesRequest) ProtoMessage() {}
 
 func (x *ListNamesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[49]
+	mi := &file_repository_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3957,7 +4109,7 @@ func (x *ListNamesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNamesRequest.ProtoReflect.Descriptor instead.
 func (*ListNamesRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{49}
+	return file_repository_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ListNamesRequest) GetPrefix() string {
@@ -4000,7 +4152,7 @@ type ListNamesResponse struct {
 
 func (x *ListNamesResponse) Reset() {
 	*x = ListNamesResponse{}
-	mi := &file_repository_proto_msgTypes[50]
+	mi := &file_repository_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4012,7 +4164,7 @@ func (x *ListNamesResponse) String() string {
 func (*ListNamesResponse) ProtoMessage() {}
 
 func (x *ListNamesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[50]
+	mi := &file_repository_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4025,7 +4177,7 @@ func (x *ListNamesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNamesResponse.ProtoReflect.Descriptor instead.
 func (*ListNamesResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{50}
+	return file_repository_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ListNamesResponse) GetNames() []*Name {
@@ -4062,7 +4214,7 @@ type GetTopologyRequest struct {
 
 func (x *GetTopologyRequest) Reset() {
 	*x = GetTopologyRequest{}
-	mi := &file_repository_proto_msgTypes[51]
+	mi := &file_repository_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4074,7 +4226,7 @@ func (x *GetTopologyRequest) String() string {
 func (*GetTopologyRequest) ProtoMessage() {}
 
 func (x *GetTopologyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[51]
+	mi := &file_repository_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4087,7 +4239,7 @@ func (x *GetTopologyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTopologyRequest.ProtoReflect.Descriptor instead.
 func (*GetTopologyRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{51}
+	return file_repository_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *GetTopologyRequest) GetBrief() bool {
@@ -4117,7 +4269,7 @@ type GetTopologyResponse struct {
 
 func (x *GetTopologyResponse) Reset() {
 	*x = GetTopologyResponse{}
-	mi := &file_repository_proto_msgTypes[52]
+	mi := &file_repository_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4129,7 +4281,7 @@ func (x *GetTopologyResponse) String() string {
 func (*GetTopologyResponse) ProtoMessage() {}
 
 func (x *GetTopologyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[52]
+	mi := &file_repository_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4142,7 +4294,7 @@ func (x *GetTopologyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTopologyResponse.ProtoReflect.Descriptor instead.
 func (*GetTopologyResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{52}
+	return file_repository_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *GetTopologyResponse) GetRepository() string {
@@ -4191,7 +4343,7 @@ type ErrorDetail struct {
 
 func (x *ErrorDetail) Reset() {
 	*x = ErrorDetail{}
-	mi := &file_repository_proto_msgTypes[53]
+	mi := &file_repository_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4203,7 +4355,7 @@ func (x *ErrorDetail) String() string {
 func (*ErrorDetail) ProtoMessage() {}
 
 func (x *ErrorDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[53]
+	mi := &file_repository_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4216,7 +4368,7 @@ func (x *ErrorDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErrorDetail.ProtoReflect.Descriptor instead.
 func (*ErrorDetail) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{53}
+	return file_repository_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ErrorDetail) GetReason() string {
@@ -4318,7 +4470,7 @@ const file_repository_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"2\n" +
 	"\x04Mark\x12\x16\n" +
 	"\x06writer\x18\x01 \x01(\tR\x06writer\x12\x12\n" +
-	"\x04step\x18\x02 \x01(\x03R\x04step\"\xca\x02\n" +
+	"\x04step\x18\x02 \x01(\x03R\x04step\"\x81\x03\n" +
 	"\x05Terms\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12\x1a\n" +
@@ -4327,7 +4479,9 @@ const file_repository_proto_rawDesc = "" +
 	"\x06labels\x18\x05 \x03(\v2\x1e.tidemark.v1.Terms.LabelsEntryR\x06labels\x12\x1f\n" +
 	"\vhost_labels\x18\x06 \x03(\tR\n" +
 	"hostLabels\x12(\n" +
-	"\x10deadline_unix_ms\x18\a \x01(\x03R\x0edeadlineUnixMs\x12!\n" +
+	"\x10deadline_unix_ms\x18\a \x01(\x03R\x0edeadlineUnixMs\x12\x18\n" +
+	"\asandbox\x18= \x01(\tR\asandbox\x12\x1b\n" +
+	"\ttake_over\x18> \x01(\x04R\btakeOver\x12!\n" +
 	"\froot_version\x18\b \x01(\rR\vrootVersion\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -4378,13 +4532,16 @@ const file_repository_proto_rawDesc = "" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x1a\n" +
 	"\brebooted\x18\x03 \x01(\bR\brebooted\x12+\n" +
 	"\x06caller\x18\x16 \x01(\v2\x13.tidemark.v1.CallerR\x06caller\"\x13\n" +
-	"\x11FenceHostResponse\"\xaa\x03\n" +
+	"\x11FenceHostResponse\"\x86\x04\n" +
 	"\n" +
 	"PinRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12\x1c\n" +
 	"\bsnapshot\x18\x03 \x01(\tH\x00R\bsnapshot\x12\x16\n" +
-	"\x05layer\x18\x04 \x01(\tH\x00R\x05layer\x12\x18\n" +
+	"\x05layer\x18\x04 \x01(\tH\x00R\x05layer\x12\x1a\n" +
+	"\asandbox\x18= \x01(\tH\x00R\asandbox\x12\x1b\n" +
+	"\ttake_over\x18> \x01(\x04R\btakeOver\x12!\n" +
+	"\fsandbox_name\x18i \x01(\tR\vsandboxName\x12\x18\n" +
 	"\apresign\x18\x05 \x01(\bR\apresign\x12\x1b\n" +
 	"\tpack_urls\x18\x0e \x01(\bR\bpackUrls\x12\x16\n" +
 	"\x06packed\x18\x0f \x01(\bR\x06packed\x12\x14\n" +
@@ -4397,9 +4554,10 @@ const file_repository_proto_rawDesc = "" +
 	"lost_proof\x18\x18 \x01(\fR\tlostProof\x12%\n" +
 	"\x0eencryption_key\x18\x1e \x01(\fR\rencryptionKey\x12\x18\n" +
 	"\adurable\x18F \x01(\bR\adurableB\b\n" +
-	"\x06target\"\xd5\x02\n" +
+	"\x06target\"\x89\x03\n" +
 	"\vPinResponse\x12%\n" +
-	"\x04hold\x18\x01 \x01(\v2\x11.tidemark.v1.HoldR\x04hold\x12'\n" +
+	"\x04hold\x18\x01 \x01(\v2\x11.tidemark.v1.HoldR\x04hold\x122\n" +
+	"\x06opened\x18= \x01(\v2\x1a.tidemark.v1.OpenedSandboxR\x06opened\x12'\n" +
 	"\x05marks\x18< \x03(\v2\x11.tidemark.v1.MarkR\x05marks\x12(\n" +
 	"\x05chain\x18\x02 \x03(\v2\x12.tidemark.v1.LayerR\x05chain\x12.\n" +
 	"\arenewal\x18\x03 \x01(\v2\x14.tidemark.v1.RenewalR\arenewal\x128\n" +
@@ -4518,15 +4676,25 @@ const file_repository_proto_rawDesc = "" +
 	"\x0eencryption_key\x18\x1e \x01(\fR\rencryptionKey\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"D\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"x\n" +
 	"\x0fPublishResponse\x121\n" +
-	"\bsnapshot\x18\x01 \x01(\v2\x15.tidemark.v1.SnapshotR\bsnapshot\"z\n" +
+	"\bsnapshot\x18\x01 \x01(\v2\x15.tidemark.v1.SnapshotR\bsnapshot\x122\n" +
+	"\x06opened\x18= \x01(\v2\x1a.tidemark.v1.OpenedSandboxR\x06opened\"\x97\x01\n" +
 	"\x11SandboxCheckpoint\x12\x18\n" +
 	"\asandbox\x18\x01 \x01(\tR\asandbox\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12+\n" +
-	"\x11expected_sequence\x18\x03 \x01(\x04R\x10expectedSequence\"\xdf\x01\n" +
+	"\x11expected_sequence\x18\x03 \x01(\x04R\x10expectedSequence\x12\x1b\n" +
+	"\tstay_open\x18\x04 \x01(\bR\bstayOpen\"\x83\x01\n" +
+	"\rOpenedSandbox\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x03 \x01(\x04R\n" +
+	"generation\x12\x1a\n" +
+	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12\x12\n" +
+	"\x04head\x18\x05 \x01(\tR\x04head\"\xdf\x01\n" +
 	"\x15DeleteSnapshotRequest\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\tR\bsnapshot\x12\x1f\n" +
 	"\vreplaced_by\x18\x02 \x01(\tR\n" +
@@ -4656,7 +4824,7 @@ func file_repository_proto_rawDescGZIP() []byte {
 }
 
 var file_repository_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_repository_proto_msgTypes = make([]protoimpl.MessageInfo, 60)
+var file_repository_proto_msgTypes = make([]protoimpl.MessageInfo, 61)
 var file_repository_proto_goTypes = []any{
 	(LayerState)(0),                // 0: tidemark.v1.LayerState
 	(*LayerSpec)(nil),              // 1: tidemark.v1.LayerSpec
@@ -4697,116 +4865,119 @@ var file_repository_proto_goTypes = []any{
 	(*PublishRequest)(nil),         // 36: tidemark.v1.PublishRequest
 	(*PublishResponse)(nil),        // 37: tidemark.v1.PublishResponse
 	(*SandboxCheckpoint)(nil),      // 38: tidemark.v1.SandboxCheckpoint
-	(*DeleteSnapshotRequest)(nil),  // 39: tidemark.v1.DeleteSnapshotRequest
-	(*DeleteSnapshotResponse)(nil), // 40: tidemark.v1.DeleteSnapshotResponse
-	(*GetSnapshotRequest)(nil),     // 41: tidemark.v1.GetSnapshotRequest
-	(*GetSnapshotResponse)(nil),    // 42: tidemark.v1.GetSnapshotResponse
-	(*ListSnapshotsRequest)(nil),   // 43: tidemark.v1.ListSnapshotsRequest
-	(*ListSnapshotsResponse)(nil),  // 44: tidemark.v1.ListSnapshotsResponse
-	(*Name)(nil),                   // 45: tidemark.v1.Name
-	(*SetNameRequest)(nil),         // 46: tidemark.v1.SetNameRequest
-	(*SetNameResponse)(nil),        // 47: tidemark.v1.SetNameResponse
-	(*GetNameRequest)(nil),         // 48: tidemark.v1.GetNameRequest
-	(*GetNameResponse)(nil),        // 49: tidemark.v1.GetNameResponse
-	(*ListNamesRequest)(nil),       // 50: tidemark.v1.ListNamesRequest
-	(*ListNamesResponse)(nil),      // 51: tidemark.v1.ListNamesResponse
-	(*GetTopologyRequest)(nil),     // 52: tidemark.v1.GetTopologyRequest
-	(*GetTopologyResponse)(nil),    // 53: tidemark.v1.GetTopologyResponse
-	(*ErrorDetail)(nil),            // 54: tidemark.v1.ErrorDetail
-	nil,                            // 55: tidemark.v1.Transfer.HeadersEntry
-	nil,                            // 56: tidemark.v1.Snapshot.LabelsEntry
-	nil,                            // 57: tidemark.v1.Terms.LabelsEntry
-	nil,                            // 58: tidemark.v1.PublishRequest.LabelsEntry
-	nil,                            // 59: tidemark.v1.ListSnapshotsRequest.LabelsEntry
-	nil,                            // 60: tidemark.v1.GetTopologyResponse.LeaderOfEntry
+	(*OpenedSandbox)(nil),          // 39: tidemark.v1.OpenedSandbox
+	(*DeleteSnapshotRequest)(nil),  // 40: tidemark.v1.DeleteSnapshotRequest
+	(*DeleteSnapshotResponse)(nil), // 41: tidemark.v1.DeleteSnapshotResponse
+	(*GetSnapshotRequest)(nil),     // 42: tidemark.v1.GetSnapshotRequest
+	(*GetSnapshotResponse)(nil),    // 43: tidemark.v1.GetSnapshotResponse
+	(*ListSnapshotsRequest)(nil),   // 44: tidemark.v1.ListSnapshotsRequest
+	(*ListSnapshotsResponse)(nil),  // 45: tidemark.v1.ListSnapshotsResponse
+	(*Name)(nil),                   // 46: tidemark.v1.Name
+	(*SetNameRequest)(nil),         // 47: tidemark.v1.SetNameRequest
+	(*SetNameResponse)(nil),        // 48: tidemark.v1.SetNameResponse
+	(*GetNameRequest)(nil),         // 49: tidemark.v1.GetNameRequest
+	(*GetNameResponse)(nil),        // 50: tidemark.v1.GetNameResponse
+	(*ListNamesRequest)(nil),       // 51: tidemark.v1.ListNamesRequest
+	(*ListNamesResponse)(nil),      // 52: tidemark.v1.ListNamesResponse
+	(*GetTopologyRequest)(nil),     // 53: tidemark.v1.GetTopologyRequest
+	(*GetTopologyResponse)(nil),    // 54: tidemark.v1.GetTopologyResponse
+	(*ErrorDetail)(nil),            // 55: tidemark.v1.ErrorDetail
+	nil,                            // 56: tidemark.v1.Transfer.HeadersEntry
+	nil,                            // 57: tidemark.v1.Snapshot.LabelsEntry
+	nil,                            // 58: tidemark.v1.Terms.LabelsEntry
+	nil,                            // 59: tidemark.v1.PublishRequest.LabelsEntry
+	nil,                            // 60: tidemark.v1.ListSnapshotsRequest.LabelsEntry
+	nil,                            // 61: tidemark.v1.GetTopologyResponse.LeaderOfEntry
 }
 var file_repository_proto_depIdxs = []int32{
 	1,  // 0: tidemark.v1.Layer.spec:type_name -> tidemark.v1.LayerSpec
 	0,  // 1: tidemark.v1.Layer.state:type_name -> tidemark.v1.LayerState
 	3,  // 2: tidemark.v1.Layer.transfer:type_name -> tidemark.v1.Transfer
-	55, // 3: tidemark.v1.Transfer.headers:type_name -> tidemark.v1.Transfer.HeadersEntry
+	56, // 3: tidemark.v1.Transfer.headers:type_name -> tidemark.v1.Transfer.HeadersEntry
 	3,  // 4: tidemark.v1.Transfer.parts:type_name -> tidemark.v1.Transfer
 	9,  // 5: tidemark.v1.Holder.fenced_by:type_name -> tidemark.v1.Actor
 	8,  // 6: tidemark.v1.Hold.terms:type_name -> tidemark.v1.Terms
-	56, // 7: tidemark.v1.Snapshot.labels:type_name -> tidemark.v1.Snapshot.LabelsEntry
+	57, // 7: tidemark.v1.Snapshot.labels:type_name -> tidemark.v1.Snapshot.LabelsEntry
 	9,  // 8: tidemark.v1.Snapshot.published_by:type_name -> tidemark.v1.Actor
 	7,  // 9: tidemark.v1.Snapshot.marks:type_name -> tidemark.v1.Mark
-	57, // 10: tidemark.v1.Terms.labels:type_name -> tidemark.v1.Terms.LabelsEntry
+	58, // 10: tidemark.v1.Terms.labels:type_name -> tidemark.v1.Terms.LabelsEntry
 	4,  // 11: tidemark.v1.ListHoldersResponse.holders:type_name -> tidemark.v1.Holder
 	10, // 12: tidemark.v1.FenceHostRequest.caller:type_name -> tidemark.v1.Caller
 	10, // 13: tidemark.v1.PinRequest.caller:type_name -> tidemark.v1.Caller
 	5,  // 14: tidemark.v1.PinResponse.hold:type_name -> tidemark.v1.Hold
-	7,  // 15: tidemark.v1.PinResponse.marks:type_name -> tidemark.v1.Mark
-	2,  // 16: tidemark.v1.PinResponse.chain:type_name -> tidemark.v1.Layer
-	21, // 17: tidemark.v1.PinResponse.renewal:type_name -> tidemark.v1.Renewal
-	22, // 18: tidemark.v1.PinResponse.packed_urls:type_name -> tidemark.v1.PackedURLs
-	25, // 19: tidemark.v1.PinResponse.packed_chain:type_name -> tidemark.v1.PackedChain
-	10, // 20: tidemark.v1.GetHoldRequest.caller:type_name -> tidemark.v1.Caller
-	5,  // 21: tidemark.v1.GetHoldResponse.hold:type_name -> tidemark.v1.Hold
-	2,  // 22: tidemark.v1.GetHoldResponse.chain:type_name -> tidemark.v1.Layer
-	21, // 23: tidemark.v1.GetHoldResponse.renewal:type_name -> tidemark.v1.Renewal
-	5,  // 24: tidemark.v1.ListHoldsResponse.holds:type_name -> tidemark.v1.Hold
-	1,  // 25: tidemark.v1.AddLayersRequest.layers:type_name -> tidemark.v1.LayerSpec
-	10, // 26: tidemark.v1.AddLayersRequest.caller:type_name -> tidemark.v1.Caller
-	5,  // 27: tidemark.v1.AddLayersResponse.hold:type_name -> tidemark.v1.Hold
-	2,  // 28: tidemark.v1.AddLayersResponse.layers:type_name -> tidemark.v1.Layer
-	10, // 29: tidemark.v1.SealRequest.caller:type_name -> tidemark.v1.Caller
-	2,  // 30: tidemark.v1.GetLayerResponse.layer:type_name -> tidemark.v1.Layer
-	58, // 31: tidemark.v1.PublishRequest.labels:type_name -> tidemark.v1.PublishRequest.LabelsEntry
-	7,  // 32: tidemark.v1.PublishRequest.marks:type_name -> tidemark.v1.Mark
-	38, // 33: tidemark.v1.PublishRequest.checkpoint:type_name -> tidemark.v1.SandboxCheckpoint
-	10, // 34: tidemark.v1.PublishRequest.caller:type_name -> tidemark.v1.Caller
-	6,  // 35: tidemark.v1.PublishResponse.snapshot:type_name -> tidemark.v1.Snapshot
-	10, // 36: tidemark.v1.DeleteSnapshotRequest.caller:type_name -> tidemark.v1.Caller
-	6,  // 37: tidemark.v1.GetSnapshotResponse.snapshot:type_name -> tidemark.v1.Snapshot
-	2,  // 38: tidemark.v1.GetSnapshotResponse.chain:type_name -> tidemark.v1.Layer
-	59, // 39: tidemark.v1.ListSnapshotsRequest.labels:type_name -> tidemark.v1.ListSnapshotsRequest.LabelsEntry
-	6,  // 40: tidemark.v1.ListSnapshotsResponse.snapshots:type_name -> tidemark.v1.Snapshot
-	45, // 41: tidemark.v1.ListNamesResponse.names:type_name -> tidemark.v1.Name
-	60, // 42: tidemark.v1.GetTopologyResponse.leader_of:type_name -> tidemark.v1.GetTopologyResponse.LeaderOfEntry
-	11, // 43: tidemark.v1.RepositoryService.RegisterHost:input_type -> tidemark.v1.RegisterHostRequest
-	13, // 44: tidemark.v1.RepositoryService.ListHolders:input_type -> tidemark.v1.ListHoldersRequest
-	15, // 45: tidemark.v1.RepositoryService.Heartbeat:input_type -> tidemark.v1.HeartbeatRequest
-	17, // 46: tidemark.v1.RepositoryService.FenceHost:input_type -> tidemark.v1.FenceHostRequest
-	19, // 47: tidemark.v1.RepositoryService.Pin:input_type -> tidemark.v1.PinRequest
-	23, // 48: tidemark.v1.RepositoryService.GetHold:input_type -> tidemark.v1.GetHoldRequest
-	26, // 49: tidemark.v1.RepositoryService.Release:input_type -> tidemark.v1.ReleaseRequest
-	28, // 50: tidemark.v1.RepositoryService.ListHolds:input_type -> tidemark.v1.ListHoldsRequest
-	30, // 51: tidemark.v1.RepositoryService.AddLayers:input_type -> tidemark.v1.AddLayersRequest
-	32, // 52: tidemark.v1.RepositoryService.Seal:input_type -> tidemark.v1.SealRequest
-	34, // 53: tidemark.v1.RepositoryService.GetLayer:input_type -> tidemark.v1.GetLayerRequest
-	36, // 54: tidemark.v1.RepositoryService.Publish:input_type -> tidemark.v1.PublishRequest
-	39, // 55: tidemark.v1.RepositoryService.DeleteSnapshot:input_type -> tidemark.v1.DeleteSnapshotRequest
-	41, // 56: tidemark.v1.RepositoryService.GetSnapshot:input_type -> tidemark.v1.GetSnapshotRequest
-	43, // 57: tidemark.v1.RepositoryService.ListSnapshots:input_type -> tidemark.v1.ListSnapshotsRequest
-	46, // 58: tidemark.v1.RepositoryService.SetName:input_type -> tidemark.v1.SetNameRequest
-	48, // 59: tidemark.v1.RepositoryService.GetName:input_type -> tidemark.v1.GetNameRequest
-	50, // 60: tidemark.v1.RepositoryService.ListNames:input_type -> tidemark.v1.ListNamesRequest
-	52, // 61: tidemark.v1.RepositoryService.GetTopology:input_type -> tidemark.v1.GetTopologyRequest
-	12, // 62: tidemark.v1.RepositoryService.RegisterHost:output_type -> tidemark.v1.RegisterHostResponse
-	14, // 63: tidemark.v1.RepositoryService.ListHolders:output_type -> tidemark.v1.ListHoldersResponse
-	16, // 64: tidemark.v1.RepositoryService.Heartbeat:output_type -> tidemark.v1.HeartbeatResponse
-	18, // 65: tidemark.v1.RepositoryService.FenceHost:output_type -> tidemark.v1.FenceHostResponse
-	20, // 66: tidemark.v1.RepositoryService.Pin:output_type -> tidemark.v1.PinResponse
-	24, // 67: tidemark.v1.RepositoryService.GetHold:output_type -> tidemark.v1.GetHoldResponse
-	27, // 68: tidemark.v1.RepositoryService.Release:output_type -> tidemark.v1.ReleaseResponse
-	29, // 69: tidemark.v1.RepositoryService.ListHolds:output_type -> tidemark.v1.ListHoldsResponse
-	31, // 70: tidemark.v1.RepositoryService.AddLayers:output_type -> tidemark.v1.AddLayersResponse
-	33, // 71: tidemark.v1.RepositoryService.Seal:output_type -> tidemark.v1.SealResponse
-	35, // 72: tidemark.v1.RepositoryService.GetLayer:output_type -> tidemark.v1.GetLayerResponse
-	37, // 73: tidemark.v1.RepositoryService.Publish:output_type -> tidemark.v1.PublishResponse
-	40, // 74: tidemark.v1.RepositoryService.DeleteSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
-	42, // 75: tidemark.v1.RepositoryService.GetSnapshot:output_type -> tidemark.v1.GetSnapshotResponse
-	44, // 76: tidemark.v1.RepositoryService.ListSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
-	47, // 77: tidemark.v1.RepositoryService.SetName:output_type -> tidemark.v1.SetNameResponse
-	49, // 78: tidemark.v1.RepositoryService.GetName:output_type -> tidemark.v1.GetNameResponse
-	51, // 79: tidemark.v1.RepositoryService.ListNames:output_type -> tidemark.v1.ListNamesResponse
-	53, // 80: tidemark.v1.RepositoryService.GetTopology:output_type -> tidemark.v1.GetTopologyResponse
-	62, // [62:81] is the sub-list for method output_type
-	43, // [43:62] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	39, // 15: tidemark.v1.PinResponse.opened:type_name -> tidemark.v1.OpenedSandbox
+	7,  // 16: tidemark.v1.PinResponse.marks:type_name -> tidemark.v1.Mark
+	2,  // 17: tidemark.v1.PinResponse.chain:type_name -> tidemark.v1.Layer
+	21, // 18: tidemark.v1.PinResponse.renewal:type_name -> tidemark.v1.Renewal
+	22, // 19: tidemark.v1.PinResponse.packed_urls:type_name -> tidemark.v1.PackedURLs
+	25, // 20: tidemark.v1.PinResponse.packed_chain:type_name -> tidemark.v1.PackedChain
+	10, // 21: tidemark.v1.GetHoldRequest.caller:type_name -> tidemark.v1.Caller
+	5,  // 22: tidemark.v1.GetHoldResponse.hold:type_name -> tidemark.v1.Hold
+	2,  // 23: tidemark.v1.GetHoldResponse.chain:type_name -> tidemark.v1.Layer
+	21, // 24: tidemark.v1.GetHoldResponse.renewal:type_name -> tidemark.v1.Renewal
+	5,  // 25: tidemark.v1.ListHoldsResponse.holds:type_name -> tidemark.v1.Hold
+	1,  // 26: tidemark.v1.AddLayersRequest.layers:type_name -> tidemark.v1.LayerSpec
+	10, // 27: tidemark.v1.AddLayersRequest.caller:type_name -> tidemark.v1.Caller
+	5,  // 28: tidemark.v1.AddLayersResponse.hold:type_name -> tidemark.v1.Hold
+	2,  // 29: tidemark.v1.AddLayersResponse.layers:type_name -> tidemark.v1.Layer
+	10, // 30: tidemark.v1.SealRequest.caller:type_name -> tidemark.v1.Caller
+	2,  // 31: tidemark.v1.GetLayerResponse.layer:type_name -> tidemark.v1.Layer
+	59, // 32: tidemark.v1.PublishRequest.labels:type_name -> tidemark.v1.PublishRequest.LabelsEntry
+	7,  // 33: tidemark.v1.PublishRequest.marks:type_name -> tidemark.v1.Mark
+	38, // 34: tidemark.v1.PublishRequest.checkpoint:type_name -> tidemark.v1.SandboxCheckpoint
+	10, // 35: tidemark.v1.PublishRequest.caller:type_name -> tidemark.v1.Caller
+	6,  // 36: tidemark.v1.PublishResponse.snapshot:type_name -> tidemark.v1.Snapshot
+	39, // 37: tidemark.v1.PublishResponse.opened:type_name -> tidemark.v1.OpenedSandbox
+	10, // 38: tidemark.v1.DeleteSnapshotRequest.caller:type_name -> tidemark.v1.Caller
+	6,  // 39: tidemark.v1.GetSnapshotResponse.snapshot:type_name -> tidemark.v1.Snapshot
+	2,  // 40: tidemark.v1.GetSnapshotResponse.chain:type_name -> tidemark.v1.Layer
+	60, // 41: tidemark.v1.ListSnapshotsRequest.labels:type_name -> tidemark.v1.ListSnapshotsRequest.LabelsEntry
+	6,  // 42: tidemark.v1.ListSnapshotsResponse.snapshots:type_name -> tidemark.v1.Snapshot
+	46, // 43: tidemark.v1.ListNamesResponse.names:type_name -> tidemark.v1.Name
+	61, // 44: tidemark.v1.GetTopologyResponse.leader_of:type_name -> tidemark.v1.GetTopologyResponse.LeaderOfEntry
+	11, // 45: tidemark.v1.RepositoryService.RegisterHost:input_type -> tidemark.v1.RegisterHostRequest
+	13, // 46: tidemark.v1.RepositoryService.ListHolders:input_type -> tidemark.v1.ListHoldersRequest
+	15, // 47: tidemark.v1.RepositoryService.Heartbeat:input_type -> tidemark.v1.HeartbeatRequest
+	17, // 48: tidemark.v1.RepositoryService.FenceHost:input_type -> tidemark.v1.FenceHostRequest
+	19, // 49: tidemark.v1.RepositoryService.Pin:input_type -> tidemark.v1.PinRequest
+	23, // 50: tidemark.v1.RepositoryService.GetHold:input_type -> tidemark.v1.GetHoldRequest
+	26, // 51: tidemark.v1.RepositoryService.Release:input_type -> tidemark.v1.ReleaseRequest
+	28, // 52: tidemark.v1.RepositoryService.ListHolds:input_type -> tidemark.v1.ListHoldsRequest
+	30, // 53: tidemark.v1.RepositoryService.AddLayers:input_type -> tidemark.v1.AddLayersRequest
+	32, // 54: tidemark.v1.RepositoryService.Seal:input_type -> tidemark.v1.SealRequest
+	34, // 55: tidemark.v1.RepositoryService.GetLayer:input_type -> tidemark.v1.GetLayerRequest
+	36, // 56: tidemark.v1.RepositoryService.Publish:input_type -> tidemark.v1.PublishRequest
+	40, // 57: tidemark.v1.RepositoryService.DeleteSnapshot:input_type -> tidemark.v1.DeleteSnapshotRequest
+	42, // 58: tidemark.v1.RepositoryService.GetSnapshot:input_type -> tidemark.v1.GetSnapshotRequest
+	44, // 59: tidemark.v1.RepositoryService.ListSnapshots:input_type -> tidemark.v1.ListSnapshotsRequest
+	47, // 60: tidemark.v1.RepositoryService.SetName:input_type -> tidemark.v1.SetNameRequest
+	49, // 61: tidemark.v1.RepositoryService.GetName:input_type -> tidemark.v1.GetNameRequest
+	51, // 62: tidemark.v1.RepositoryService.ListNames:input_type -> tidemark.v1.ListNamesRequest
+	53, // 63: tidemark.v1.RepositoryService.GetTopology:input_type -> tidemark.v1.GetTopologyRequest
+	12, // 64: tidemark.v1.RepositoryService.RegisterHost:output_type -> tidemark.v1.RegisterHostResponse
+	14, // 65: tidemark.v1.RepositoryService.ListHolders:output_type -> tidemark.v1.ListHoldersResponse
+	16, // 66: tidemark.v1.RepositoryService.Heartbeat:output_type -> tidemark.v1.HeartbeatResponse
+	18, // 67: tidemark.v1.RepositoryService.FenceHost:output_type -> tidemark.v1.FenceHostResponse
+	20, // 68: tidemark.v1.RepositoryService.Pin:output_type -> tidemark.v1.PinResponse
+	24, // 69: tidemark.v1.RepositoryService.GetHold:output_type -> tidemark.v1.GetHoldResponse
+	27, // 70: tidemark.v1.RepositoryService.Release:output_type -> tidemark.v1.ReleaseResponse
+	29, // 71: tidemark.v1.RepositoryService.ListHolds:output_type -> tidemark.v1.ListHoldsResponse
+	31, // 72: tidemark.v1.RepositoryService.AddLayers:output_type -> tidemark.v1.AddLayersResponse
+	33, // 73: tidemark.v1.RepositoryService.Seal:output_type -> tidemark.v1.SealResponse
+	35, // 74: tidemark.v1.RepositoryService.GetLayer:output_type -> tidemark.v1.GetLayerResponse
+	37, // 75: tidemark.v1.RepositoryService.Publish:output_type -> tidemark.v1.PublishResponse
+	41, // 76: tidemark.v1.RepositoryService.DeleteSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
+	43, // 77: tidemark.v1.RepositoryService.GetSnapshot:output_type -> tidemark.v1.GetSnapshotResponse
+	45, // 78: tidemark.v1.RepositoryService.ListSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
+	48, // 79: tidemark.v1.RepositoryService.SetName:output_type -> tidemark.v1.SetNameResponse
+	50, // 80: tidemark.v1.RepositoryService.GetName:output_type -> tidemark.v1.GetNameResponse
+	52, // 81: tidemark.v1.RepositoryService.ListNames:output_type -> tidemark.v1.ListNamesResponse
+	54, // 82: tidemark.v1.RepositoryService.GetTopology:output_type -> tidemark.v1.GetTopologyResponse
+	64, // [64:83] is the sub-list for method output_type
+	45, // [45:64] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_repository_proto_init() }
@@ -4817,15 +4988,16 @@ func file_repository_proto_init() {
 	file_repository_proto_msgTypes[18].OneofWrappers = []any{
 		(*PinRequest_Snapshot)(nil),
 		(*PinRequest_Layer)(nil),
+		(*PinRequest_Sandbox)(nil),
 	}
-	file_repository_proto_msgTypes[45].OneofWrappers = []any{}
+	file_repository_proto_msgTypes[46].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_repository_proto_rawDesc), len(file_repository_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   60,
+			NumMessages:   61,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -57,6 +57,7 @@ type Draft struct {
 	publish    *api.PublishRequest
 	// notSealed is a request that was refused with LayerNotSealed, so the next try needs a new token.
 	notSealed *api.PublishRequest
+	writer    *SandboxWriter
 }
 
 // Layers returns the new layers, in order, as they were granted. The caller
@@ -190,6 +191,8 @@ type PublishOptions struct {
 	CopyOf string
 	// TTL, if set, has the cluster delete the snapshot after this long, unless it has a name.
 	TTL time.Duration
+	// Checkpoint, if set, makes the snapshot the head of a sandbox. The layers must have been added with Host.Beside.
+	Checkpoint *api.SandboxCheckpoint
 	// Began is when the snapshot's writer began, before it chose the parent or read any data. Retention counts
 	// the snapshot as newer only than those that were published before then. The default is the time of AddLayers.
 	Began time.Time
@@ -205,7 +208,7 @@ type PublishOptions struct {
 
 // describes compares the fields that a node compares when a token is retried.
 func (o PublishOptions) describes(req *api.PublishRequest) bool {
-	return req.Namespace == o.Namespace && maps.Equal(req.Labels, o.Labels) &&
+	return req.Namespace == o.Namespace && maps.Equal(req.Labels, o.Labels) && proto.Equal(req.Checkpoint, o.Checkpoint) &&
 		req.Follows == o.Follows && req.CopyOf == o.CopyOf && req.TtlMs == milliseconds(o.TTL)
 }
 
@@ -273,7 +276,7 @@ func (d *Draft) sendPublish(ctx context.Context, o PublishOptions, uploaded bool
 	req := d.publish
 	if req == nil || req == d.notSealed || !o.describes(req) {
 		req = &api.PublishRequest{
-			Token: ids.NewToken().String(), Holder: d.req.Holder, Head: d.Head(), EncryptionKey: d.key,
+			Token: ids.NewToken().String(), Holder: d.req.Holder, Head: d.Head(), EncryptionKey: d.key, Checkpoint: o.Checkpoint,
 			Namespace: o.Namespace, Labels: maps.Clone(o.Labels), Follows: o.Follows, CopyOf: o.CopyOf, TtlMs: milliseconds(o.TTL),
 			BeganUnixMs: d.began(o), BeganConfirmed: o.BeganConfirmed, Writer: o.Writer, Step: o.Step, FirstHolder: o.FirstHolder,
 		}
@@ -293,6 +296,11 @@ func (d *Draft) sendPublish(ctx context.Context, o PublishOptions, uploaded bool
 	if errors.Is(err, api.LayerNotSealed) {
 		d.mu.Lock()
 		d.notSealed = req
+		d.mu.Unlock()
+	}
+	if resp.GetOpened() != nil {
+		d.mu.Lock()
+		d.writer = writerIn(resp.Opened, req.Holder)
 		d.mu.Unlock()
 	}
 	if resp.GetSnapshot().GetDeleted() {

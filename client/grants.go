@@ -29,6 +29,11 @@ type Grant struct {
 	Labels     map[string]string
 	HostLabels []string
 
+	// Sandbox is the ID of a sandbox to open, in place of a snapshot. It must be in Namespace.
+	Sandbox string
+	// TakeOver is the generation of the writer that the open may depose.
+	TakeOver uint64
+
 	// Token is made by Sign, unless it is given.
 	Token string
 }
@@ -52,7 +57,7 @@ func NewSigner(apiKey string) (*Signer, error) {
 // the cluster's token window.
 func (s *Signer) Sign(g Grant) (string, error) {
 	claims := apikey.Grant{
-		Host: g.Host, Token: g.Token, Snapshot: g.Snapshot,
+		Host: g.Host, Token: g.Token, Snapshot: g.Snapshot, Sandbox: g.Sandbox, TakeOver: g.TakeOver,
 		Namespace: g.Namespace, Labels: g.Labels, HostLabels: g.HostLabels,
 	}
 	if claims.Token == "" {
@@ -75,7 +80,7 @@ func ParseGrant(text string) (Grant, error) {
 		return Grant{}, fmt.Errorf("%w: %w", api.InvalidArgument, err)
 	}
 	g := Grant{
-		Host: claims.Host, Token: claims.Token, Snapshot: claims.Snapshot,
+		Host: claims.Host, Token: claims.Token, Snapshot: claims.Snapshot, Sandbox: claims.Sandbox, TakeOver: claims.TakeOver,
 		Namespace: claims.Namespace, Labels: claims.Labels, HostLabels: claims.HostLabels,
 	}
 	if claims.DeadlineMs != 0 {
@@ -110,7 +115,8 @@ func (h *Host) Citing(holds ...string) *Host {
 // has to be used soon, and this keeps its terms until there is something to upload. The hold
 // is on an empty layer, which is never uploaded. Release it once another hold has the terms.
 func (h *Host) Begin(ctx context.Context) (*Draft, error) {
-	return h.addLayers(ctx, &api.AddLayersRequest{}, []Source{Bytes("grant", nil)})
+	g, _ := ParseGrant(h.grant) // an invalid grant is reported when it is used
+	return h.Beside(g.Sandbox).addLayers(ctx, &api.AddLayersRequest{}, []Source{Bytes("grant", nil)})
 }
 
 // Snapshot is Client.Snapshot for a host that cites a hold on the snapshot's chain.

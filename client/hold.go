@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -95,6 +96,7 @@ type Hold struct {
 	req      *api.PinRequest // nil after OpenHold; guarded by signing
 	holder   string          // empty if it is unknown; guarded by signing
 	snapshot string
+	writer   *SandboxWriter
 	// A hold that Journal.OpenHold has opened is in no journal itself. These say where its replacement goes.
 	journal *Journal
 	owner   string
@@ -104,7 +106,8 @@ type Hold struct {
 // chain.
 func (c *Client) newHold(n *note, req *api.PinRequest, resp *api.PinResponse) *Hold {
 	h := &Hold{held: held{c: c, note: n, hold: resp.GetHold(), layers: resp.GetChain(), key: resp.GetEncryptionKey()}, req: req}
-	h.snapshot = req.GetSnapshot()
+	h.snapshot = cmp.Or(req.GetSnapshot(), resp.GetOpened().GetHead())
+	h.writer = writerIn(resp.GetOpened(), req.GetHolder())
 	h.holder = req.GetHolder()
 	h.urls = urls{layers: h.layers, packed: resp.GetPackedUrls(), renewal: resp.GetRenewal()}
 	n.proved(h.hold.GetId(), h.urls.renewal.GetProof())

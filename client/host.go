@@ -23,6 +23,8 @@ type Host struct {
 	// These are set by WithGrant and Citing.
 	grant string
 	cited []string
+	// beside is set by Beside.
+	beside string
 }
 
 // ID returns the holder's ID.
@@ -107,6 +109,7 @@ func (h *Host) addLayers(ctx context.Context, req *api.AddLayersRequest, sources
 	req.Holder = h.id
 	req.Grant = h.grant
 	req.CitedHolds = h.cited
+	req.Beside = h.beside
 	for _, s := range sources {
 		req.Layers = append(req.Layers, s.Spec)
 		req.EncryptionKey = s.Key

@@ -342,6 +342,12 @@ func (n *note) recover(ctx context.Context, keep bool) (*Kept, error) {
 		return nil, fmt.Errorf("the journal is from repository %s, and this is %s", n.entry.Repository, n.j.repository)
 	}
 	kept, h, err := n.repeat(route.Repeating(ctx))
+	if err == nil && !keep {
+		if err := n.closeOrphanedSandbox(ctx, kept); err != nil {
+			h.stopRenewing()
+			return nil, err
+		}
+	}
 	// A catalog that has lost an AddLayers makes other layers when it is repeated.
 	remade := err == nil && kept.Draft != nil && n.entry.Hold != "" && h.hold.GetId() != n.entry.Hold
 	// The catalog forgets an ended hold after the token window.

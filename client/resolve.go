@@ -70,6 +70,11 @@ func grant[Req any, Resp granted](ctx context.Context, c *Client, n *note, send 
 // abandon repeats a request whose caller has given up, and releases its hold.
 func abandon[Req any, Resp granted](ctx context.Context, c *Client, n *note, send func(context.Context, *Req) (Resp, error), req *Req) error {
 	resp, err := send(ctx, withoutUploadURLs(req))
+	if pinned, isPin := any(resp).(*api.PinResponse); isPin && err == nil {
+		if err := c.closeUnwanted(ctx, writerIn(pinned.Opened, pinned.Hold.GetHolder())); err != nil {
+			return err
+		}
+	}
 	if err == nil && !resp.GetHold().GetReleased() {
 		return c.sendRelease(ctx, n, resp.GetHold().GetId())
 	}

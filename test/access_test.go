@@ -195,6 +195,17 @@ var mayCall = map[protoreflect.Name]string{
 	"GetQuota":       "admin",
 	"SetQuota":       "admin",
 
+	// Most of these leave the namespace to the decision, which sandbox_access_test.go tests.
+	"CreateSandbox":    "admin host other-host user",
+	"GetSandbox":       "admin host other-host user other-user",
+	"ListSandboxes":    "admin user",
+	"CloseSandbox":     "admin host",
+	"ListCheckpoints":  "admin user other-user",
+	"RollBackSandbox":  "admin user other-user",
+	"SetSandboxExpiry": "admin user other-user",
+	"DeleteSandbox":    "admin user other-user",
+	"UndeleteSandbox":  "admin user other-user",
+
 	"AdminService":  "admin",
 	"AccessService": "admin",
 	"PeerService":   "",
@@ -262,13 +273,16 @@ func (c *cast) tryCall(method protoreflect.MethodDescriptor) {
 	service := method.Parent()
 	key := method.Parent().Name()
 	request := map[string]any{}
-	if key == "RepositoryService" || key == "TenantService" || method.Name() == "GetCaller" {
+	if key == "RepositoryService" || key == "TenantService" || key == "SandboxService" || method.Name() == "GetCaller" {
 		key = method.Name()
 		c.furnish()
 		for name, value := range c.fields {
 			if method.Input().Fields().ByName(protoreflect.Name(name)) != nil {
 				request[name] = value
 			}
+		}
+		if key == "CreateSandbox" {
+			request["name"] = "team/box"
 		}
 	} else if f := method.Input().Fields().ByName("shard"); f != nil && f.Kind() == protoreflect.Uint32Kind && !f.IsList() {
 		request["shard"] = 1 << 20 // so that those who may call it do no harm

@@ -75,7 +75,7 @@ func (r *Router) FenceHost(ctx context.Context, req *api.FenceHostRequest) (*api
 }
 
 func (r *Router) Pin(ctx context.Context, req *api.PinRequest) (*api.PinResponse, error) {
-	return call(ctx, r, shardOf(cmp.Or(req.GetSnapshot(), req.GetLayer())), (*mux.Client).Pin, req)
+	return call(ctx, r, shardOf(cmp.Or(req.GetSnapshot(), req.GetLayer(), req.GetSandbox())), (*mux.Client).Pin, req)
 }
 
 func (r *Router) GetHold(ctx context.Context, req *api.GetHoldRequest) (*api.GetHoldResponse, error) {
@@ -91,7 +91,7 @@ func (r *Router) ListHolds(ctx context.Context, req *api.ListHoldsRequest) (*api
 }
 
 func (r *Router) AddLayers(ctx context.Context, req *api.AddLayersRequest) (*api.AddLayersResponse, error) {
-	return call(ctx, r, shardOf(cmp.Or(req.GetHold(), req.GetParent(), req.GetHolder())), (*mux.Client).AddLayers, req)
+	return call(ctx, r, shardOf(cmp.Or(req.GetHold(), req.GetBeside(), req.GetParent(), req.GetHolder())), (*mux.Client).AddLayers, req)
 }
 
 func (r *Router) Seal(ctx context.Context, req *api.SealRequest) (*api.SealResponse, error) {

@@ -23,6 +23,8 @@ type Publish struct {
 	BeganConfirmed bool
 	// Confined says that the caller has no authority outside this namespace.
 	Confined bool
+	// Sequencer is nil unless the snapshot is a checkpoint of a sandbox.
+	Sequencer Sequencer
 
 	// These are what other shards have said about the snapshots that the request names.
 	After  int64            // the creation time of the one that it follows, or 0
@@ -44,6 +46,13 @@ func (tx *Tx) Publish(req Publish, verdicts Verdicts) (schema.Snapshot, error) {
 		if err := tx.AdmitHolder(req.Holder); err != nil {
 			return schema.TokenRecord{}, err
 		}
+		if req.Sequencer != nil {
+			after, err := req.Sequencer.Admit(tx, req.Holder, &s)
+			if err != nil {
+				return schema.TokenRecord{}, err
+			}
+			req.After = max(req.After, after)
+		}
 		if err := tx.Seal(req.Head, verdicts); err != nil {
 			return schema.TokenRecord{}, err
 		}
@@ -62,6 +71,9 @@ func (tx *Tx) Publish(req Publish, verdicts Verdicts) (schema.Snapshot, error) {
 		published := tx.PutSnapshot(s, serial)
 		if req.CopyOf != nil {
 			tx.PutRow(schema.HeadKey(s.Head.Serial, published.Serial), &schema.Copy{Of: req.CopyOf.ID, Head: req.CopyOf.Head})
+		}
+		if req.Sequencer != nil {
+			req.Sequencer.Advance(tx, req.Holder, ids.Snapshot{Shard: tx.Shard, Serial: published.Serial})
 		}
 		return published, nil
 	})

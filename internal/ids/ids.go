@@ -132,9 +132,9 @@ func ShardOf(id string) (Shard, bool) {
 func Check(id string) (Shard, error) {
 	kind := byte('l')
 	size := shortBody
-	if id != "" && strings.IndexByte("sph", id[0]) >= 0 {
+	if id != "" && strings.IndexByte("sbph", id[0]) >= 0 {
 		kind = id[0]
-		if kind != 's' {
+		if kind == 'p' || kind == 'h' {
 			size = longBody
 		}
 	}

@@ -53,6 +53,7 @@ func (r *Router) Mount(serveMux *http.ServeMux, rejoined func() error, guard *au
 	}
 	mount(api.NewRepositoryServiceHandler(services, options))
 	mount(api.NewTenantServiceHandler(services, options))
+	mount(api.NewSandboxServiceHandler(services, options))
 	mount(api.NewAdminServiceHandler(services, options))
 	mount(api.NewPeerServiceHandler(services, options))
 

@@ -83,6 +83,8 @@ type Router struct {
 	listed               atomic.Int32 // shard 0 has listed at least this many
 	peers                sync.Map     // URL → *peer
 
+	anchors atomic.Uint32 // how many shards resolve the names of sandboxes; 0 until that is known
+
 	syncs    syncRounds
 	plans    atomic.Int32 // dry runs of retention that are under way
 	planning sync.Map     // their namespaces
@@ -138,6 +140,9 @@ func (m method[Req, Reply]) byID(ctx context.Context, c calls, field, id string,
 // on routes a call to a shard. Every call can be repeated, so it tries again
 // while the shard is between leaders.
 func (m method[Req, Reply]) on(ctx context.Context, c calls, to uint32, req *Req) (*Reply, error) {
+	if err := c.refuseSandboxes(req); err != nil {
+		return nil, err
+	}
 	if c.inbound && !c.called.Load() {
 		c.called.Store(true)
 	}

@@ -33,6 +33,9 @@ func (c calls) FenceHost(ctx context.Context, req *api.FenceHostRequest) (*api.F
 }
 
 func (c calls) Pin(ctx context.Context, req *api.PinRequest) (*api.PinResponse, error) {
+	if req.GetSandbox() != "" {
+		return via((*Local).Pin, (*peer).Pin).byID(ctx, c, "sandbox", req.GetSandbox(), req)
+	}
 	if req.GetLayer() != "" {
 		return via((*Local).Pin, (*peer).Pin).byID(ctx, c, "layer", req.GetLayer(), req)
 	}
@@ -42,6 +45,9 @@ func (c calls) Pin(ctx context.Context, req *api.PinRequest) (*api.PinResponse, 
 func (c calls) AddLayers(ctx context.Context, req *api.AddLayersRequest) (*api.AddLayersResponse, error) {
 	if req.Hold != "" {
 		return via((*Local).AddLayers, (*peer).AddLayers).byID(ctx, c, "hold", req.Hold, req)
+	}
+	if req.Beside != "" {
+		return via((*Local).AddLayers, (*peer).AddLayers).byID(ctx, c, "beside", req.Beside, req)
 	}
 	if req.Parent == "" {
 		return via((*Local).AddLayers, (*peer).AddLayers).byID(ctx, c, "holder", req.Holder, req)

@@ -70,14 +70,19 @@ func (s *Shard) replacesLostHold(req *api.PinRequest, layer ids.Layer) bool {
 func forwardPermit(forward *api.AddForwardedRequest, permit grants.Permit, err error) {
 	forward.Terms = permit.Terms
 	forward.Namespace = permit.Namespace
+	forward.Refusal, forward.RefusalMessage = describeDenial(err)
+}
+
+// describeDenial splits an error, which may be nil, for a message to another shard.
+func describeDenial(err error) (reason, message string) {
 	if err == nil {
-		return
+		return "", ""
 	}
-	forward.Refusal = string(api.ReasonOf(err))
-	forward.RefusalMessage = err.Error()
+	reason = string(api.ReasonOf(err))
 	if stated, ok := errors.AsType[*connect.Error](err); ok {
-		forward.RefusalMessage = strings.TrimPrefix(stated.Message(), forward.Refusal+": ")
+		return reason, strings.TrimPrefix(stated.Message(), reason+": ")
 	}
+	return reason, err.Error()
 }
 
 // forwardedPermit undoes forwardPermit. It checks the terms again, by this node's clock and revocations.

@@ -12,6 +12,9 @@ import (
 
 // Pin grants a hold on a snapshot's head or on a sealed layer.
 func (s *Shard) Pin(ctx context.Context, req *api.PinRequest) (*api.PinResponse, error) {
+	if req.GetSandbox() != "" || req.TakeOver != 0 {
+		return s.openSandbox(ctx, req)
+	}
 	f := newForm("pin")
 	pin := catalog.Pin{
 		Snapshot: optional(f, "snapshot", req.GetSnapshot(), ids.ParseSnapshot),
@@ -54,6 +57,10 @@ func (s *Shard) pin(ctx context.Context, req *api.PinRequest, grant func(*catalo
 	if err != nil {
 		return nil, err
 	}
+	return s.pinReply(req, hold)
+}
+
+func (s *Shard) pinReply(req *api.PinRequest, hold schema.Hold) (_ *api.PinResponse, err error) {
 	reply := &api.PinResponse{Hold: holdReply(hold, req.Holder)}
 	if hold.Released {
 		return reply, nil

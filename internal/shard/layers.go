@@ -45,7 +45,7 @@ func (s *Shard) AddLayers(ctx context.Context, req *api.AddLayersRequest) (*api.
 	defer turn.end()
 	decided := s.limitHolds(req.Caller, &add.Request)
 	defer decided()
-	added, err := decideWithinQuota(ctx, s, early(func(tx *catalog.Tx) (catalog.Added, error) { return tx.Add(add) }))
+	added, err := s.addHere(ctx, add, req.Beside)
 	if err != nil {
 		return nil, err
 	}
@@ -65,6 +65,9 @@ func (s *Shard) AddLayers(ctx context.Context, req *api.AddLayersRequest) (*api.
 
 func (s *Shard) parseAdd(req *api.AddLayersRequest) (catalog.Add, error) {
 	f := newForm("add")
+	if req.GetBeside() != "" {
+		field(f, "beside", req.Beside, parseSource)
+	}
 	add := catalog.Add{
 		Parent:  optional(f, "parent", req.GetParent(), ids.ParseLayer),
 		Specs:   f.specs(req.GetLayers()),

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
+	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/store/s3"
 )
 
@@ -117,6 +118,10 @@ func snapshotReply(s schema.Snapshot) *api.Snapshot {
 	reply.Step = s.Origin.Step
 	reply.UploadBeganUnixMs = s.Origin.Uploaded
 	reply.PublishedBy = stored[api.Actor](s.PublishedBy)
+	if s.Checkpoint.Sandbox != 0 {
+		reply.Sandbox = ids.Sandbox{Shard: s.ID.Shard, Serial: s.Checkpoint.Sandbox}.String()
+		reply.Sequence = s.Checkpoint.Sequence
+	}
 	if len(s.Labels) > 0 {
 		reply.Labels = make(map[string]string, len(s.Labels))
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/names"
+	"github.com/tidemark/tidemark/internal/catalog/sandbox"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/server/auth/grants"
@@ -33,6 +34,7 @@ func (s *Shard) Publish(ctx context.Context, req *api.PublishRequest) (*api.Publ
 	if req.TtlMs != 0 && req.CopyOf != "" {
 		f.reject("ttl_ms", "a copy keeps the expiry of its original")
 	}
+	checkpoint := f.checkpoint(req, publish.Head)
 	publish.Request = f.request(req.Token, req.Holder)
 	if f.err != nil {
 		return nil, f.err
@@ -48,6 +50,7 @@ func (s *Shard) Publish(ctx context.Context, req *api.PublishRequest) (*api.Publ
 	publish.LostElsewhere = s.lostElsewhere
 	permit, denied := authorise(ctx, s, s.Grants.Publish, req)
 	applyPermit(&publish.Request, permit, denied)
+	publish.Sequencer = sequencer(checkpoint, permit)
 	publisher := publisherOf(req, permit.Terms)
 	decision := func(tx *catalog.Tx, verdicts catalog.Verdicts) (schema.Snapshot, error) {
 		tx.Actor = publisher
@@ -59,7 +62,8 @@ func (s *Shard) Publish(ctx context.Context, req *api.PublishRequest) (*api.Publ
 	}
 	defer turn.end()
 	if denied != nil { // only a retry can succeed, and that needs neither the store nor other shards
-		return publishReply(decide(ctx, s, func(tx *catalog.Tx) (schema.Snapshot, error) { return decision(tx, nil) }))
+		snapshot, err := decide(ctx, s, func(tx *catalog.Tx) (schema.Snapshot, error) { return decision(tx, nil) })
+		return s.publishReply(req, snapshot, err)
 	}
 	if err := s.completePublish(ctx, &publish, req.CopyOf, permit); err != nil {
 		return nil, err
@@ -71,7 +75,7 @@ func (s *Shard) Publish(ctx context.Context, req *api.PublishRequest) (*api.Publ
 	if err == nil && publish.Left.Serial != 0 && publish.Left.Shard != s.ID {
 		s.reportMoveOf(ctx, snapshot.ID)
 	}
-	return publishReply(snapshot, err)
+	return s.publishReply(req, snapshot, err)
 }
 
 // completePublish fills in what the permit decides, and what other shards know. None of
@@ -94,11 +98,11 @@ func (s *Shard) completePublish(ctx context.Context, publish *catalog.Publish, c
 	return err
 }
 
-func publishReply(snapshot schema.Snapshot, err error) (*api.PublishResponse, error) {
+func (s *Shard) publishReply(req *api.PublishRequest, snapshot schema.Snapshot, err error) (*api.PublishResponse, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &api.PublishResponse{Snapshot: snapshotReply(snapshot)}, nil
+	return &api.PublishResponse{Snapshot: snapshotReply(snapshot), Opened: s.openedBy(req.Checkpoint, snapshot.ID)}, nil
 }
 
 // DeleteSnapshot deletes a snapshot. It needs shard 0 only if the snapshot has ever been named.
@@ -127,6 +131,9 @@ func (s *Shard) DeleteSnapshot(ctx context.Context, req *api.DeleteSnapshotReque
 		checkSuccessors, done := s.prepareDeletion(ctx, d) // again each time, since shard 0 may have been slow
 		intent, err := decide(ctx, s, func(tx *catalog.Tx) (uint64, error) {
 			if err := tx.State.Recovery.Err(); err != nil { // the shard may have lost the record that the snapshot is named
+				return 0, err
+			}
+			if err := sandbox.MayDelete(&tx.View, id, req.ReplacedBy != ""); err != nil {
 				return 0, err
 			}
 			if err := checkSuccessors(tx); err != nil {

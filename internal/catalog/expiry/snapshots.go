@@ -121,6 +121,9 @@ func DeleteDue(tx *catalog.Tx, due Due, snapshots []Deleting) (deleted int, toCl
 		if gone != nil {
 			continue
 		}
+		if tx.IsSandboxHead(s) {
+			continue
+		}
 		switch {
 		case due.Rule != 0 && s.Namespace == due.Namespace && s.Expires == 0:
 			s.Deleter = schema.ByRule

@@ -77,6 +77,8 @@ func check(v *schema.View, k schema.Key, data []byte) string {
 		}
 	case schema.TableName:
 		return checkName(v, k, data)
+	case schema.TableSandbox, schema.TableSandboxName, schema.TableSandboxDue, schema.TableCheckpoint:
+		return checkSandboxRow(v, k, data)
 	}
 	return ""
 }
@@ -136,6 +138,8 @@ func checkSnapshot(v *schema.View, s schema.Snapshot) string {
 		return fmt.Sprintf("%v does not keep its head", s.ID)
 	case !v.Has(schema.NamespaceKey(s.Namespace, s.ID.Serial)):
 		return fmt.Sprintf("%v is not listed in its namespace", s.ID)
+	case isUnlistedCheckpoint(v, s):
+		return fmt.Sprintf("%v is not listed in its sandbox", s.ID)
 	case s.Expires != 0 && !v.Has(schema.ExpiryKey(s.Expires, s.ID.Serial)):
 		return fmt.Sprintf("%v is not listed under its expiry", s.ID)
 	}
@@ -165,6 +169,9 @@ func checkHold(v *schema.View, h schema.Hold) string {
 func checkReference(v *schema.View, k schema.Key) string {
 	layer := k.SerialAt(1)
 	by := k.LastSerial()
+	if isKeptBase(v, k) {
+		return ""
+	}
 	if string(k) == string(schema.HeadKey(layer, by)) {
 		if s, err := v.Snapshot(ids.Snapshot{Shard: v.Shard, Serial: by}); err == nil && s.Head.Serial == layer {
 			return ""

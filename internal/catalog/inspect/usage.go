@@ -16,7 +16,7 @@ func RecountUsage(v *schema.View) (problems []string) {
 	recount := tenants.NewRecount(v.Usage())
 	var state schema.State
 	var storedBytes int64
-	v.Scan(schema.Table(schema.TableName), schema.Table(tenants.TableRecords).End(), math.MaxInt, func(k schema.Key, data []byte) {
+	v.Scan(schema.Table(schema.TableSandbox), schema.Table(tenants.TableRecords).End(), math.MaxInt, func(k schema.Key, data []byte) {
 		switch k[0] {
 		case schema.TableState:
 			v.DecodeRow(k, data, &state)
@@ -50,6 +50,11 @@ func recountRow(v *schema.View, recount *tenants.Recount, k schema.Key, data []b
 		decoded := schema.Decode(data, &s)
 		if decoded && !s.Deleted {
 			recount.Count(tenants.Namespace(s.Namespace), policy.OneSnapshot)
+		}
+	case schema.TableSandbox:
+		var box schema.Sandbox
+		if decoded := schema.Decode(data, &box); decoded {
+			recount.Count(tenants.Namespace(box.Name.Namespace), policy.OneSnapshot)
 		}
 	case schema.TableName:
 		recount.Count(tenants.OwnerOfName(k.TextAt(1)), policy.OneName)

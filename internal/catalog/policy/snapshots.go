@@ -51,6 +51,7 @@ func AdmitSnapshot(tx *schema.Tx, s *schema.Snapshot, req Publication) error {
 func ListSnapshot(tx *schema.Tx, s *schema.Snapshot) {
 	serial := s.ID.Serial
 	tx.PutKey(schema.NamespaceKey(s.Namespace, serial))
+	tx.IndexCheckpoint(s)
 	for _, l := range s.Labels {
 		tx.PutKey(schema.LabelKey(s.Namespace, l).Serial(serial))
 	}
@@ -67,6 +68,7 @@ func UnlistSnapshot(tx *schema.Tx, s *schema.Snapshot) {
 		tx.DeleteRow(schema.LabelKey(s.Namespace, l).Serial(id.Serial))
 	}
 	tx.DeleteRow(schema.NamespaceKey(s.Namespace, id.Serial))
+	tx.UnindexCheckpoint(s)
 	UnindexExpiry(tx, s)
 	countForWriter(tx, s, -1)
 	tx.State.Counts.Snapshots--

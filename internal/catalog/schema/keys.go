@@ -70,7 +70,7 @@ const (
 	TableFenced   = 'f' // holder
 	TableDraining = 'g' // fenced holder that may still have holds here → 1, if it is disowned
 
-	// Package tenants has the tables 'u' and 'v'.
+	// Package tenants has the tables 'u' and 'v', and sandbox.go has '0' to '4'.
 
 	// Only on shard 0.
 	TableHolder  = 'o' // holder → Holder

@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"cmp"
 	"errors"
 )
 
@@ -73,7 +74,7 @@ func (r Refusal) Error() string {
 	case QuotaExceeded:
 		return "the quota is used up; delete something or have an admin raise it, and use a new token"
 	}
-	return "refused"
+	return cmp.Or(sandboxRefusals[r], "refused")
 }
 
 // These errors are not final answers, and the request may be sent again.

@@ -26,6 +26,7 @@ type TokenRecord struct {
 	Layer   uint64    // held
 	Added   uint8     // held: how many layers the request added, ending in that one
 	Shard   ids.Shard // forwarded, renamed
+	Opening Opening   // held or forwarded, if the request opened a sandbox
 }
 
 func (r *TokenRecord) fields(c *codec) {
@@ -39,10 +40,12 @@ func (r *TokenRecord) fields(c *codec) {
 		number(c, &r.Serial)
 		number(c, &r.Layer)
 		number(c, &r.Added)
-	case OutcomePublished, OutcomeLoaded:
+		r.Opening.lastFields(c)
+	case OutcomePublished, OutcomeLoaded, OutcomeSandbox:
 		number(c, &r.Serial)
 	case OutcomeForwarded:
 		number(c, &r.Shard)
+		r.Opening.lastFields(c)
 	case OutcomeRenamed:
 		number(c, &r.Shard)
 		number(c, &r.Serial)

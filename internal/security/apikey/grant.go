@@ -25,6 +25,10 @@ type Grant struct {
 	Labels     map[string]string `json:"labels,omitempty"`
 	HostLabels []string          `json:"host_labels,omitempty"`
 	DeadlineMs int64             `json:"deadline_unix_ms,omitempty"`
+
+	// Sandbox is the ID of one to open, in place of a snapshot. TakeOver is the generation that may be deposed.
+	Sandbox  string `json:"sandbox,omitempty"`
+	TakeOver uint64 `json:"take_over,omitempty,string"`
 }
 
 // GrantID returns the ID under which the grant with this token is revoked.
@@ -41,6 +45,9 @@ func (g *Grant) Check(key *Claims) error {
 			return fmt.Errorf("snapshot: give its ID, and resolve a name first: %w", err)
 		}
 	}
+	if err := g.checkSandbox(); err != nil {
+		return err
+	}
 	switch {
 	case !key.SignsGrants:
 		return fmt.Errorf("the key %s may not sign grants", key.ID)
@@ -56,6 +63,19 @@ func (g *Grant) Check(key *Claims) error {
 		return fmt.Errorf("the key %s may not write to the namespace %.64q", key.ID, g.Namespace)
 	}
 	return CheckNamespace(g.Namespace)
+}
+
+func (g *Grant) checkSandbox() error {
+	if g.Sandbox == "" && g.TakeOver == 0 {
+		return nil
+	}
+	if _, err := ids.ParseSandbox(g.Sandbox); err != nil {
+		return fmt.Errorf("sandbox: give its ID, and resolve a name first: %w", err)
+	}
+	if g.Snapshot != "" || g.Namespace == "" {
+		return errors.New("a grant for a sandbox has that sandbox's namespace, and no snapshot")
+	}
+	return nil
 }
 
 // CheckNamespace returns an error if no request could name this namespace. A key whose scope is a

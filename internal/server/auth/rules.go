@@ -12,6 +12,7 @@ import (
 const (
 	repositoryCalls = "/" + api.RepositoryServiceName + "/"
 	tenantCalls     = "/" + api.TenantServiceName + "/"
+	sandboxCalls    = "/" + api.SandboxServiceName + "/"
 	adminCalls      = "/" + api.AdminServiceName + "/"
 	accessCalls     = "/" + api.AccessServiceName + "/"
 	peerCalls       = "/" + api.PeerServiceName + "/"
@@ -20,7 +21,7 @@ const (
 // isPublicCall reports whether a path is in a service that is not only for nodes.
 func isPublicCall(path string) bool {
 	return strings.HasPrefix(path, repositoryCalls) || strings.HasPrefix(path, tenantCalls) ||
-		strings.HasPrefix(path, adminCalls) || strings.HasPrefix(path, accessCalls)
+		strings.HasPrefix(path, adminCalls) || strings.HasPrefix(path, accessCalls) || strings.HasPrefix(path, sandboxCalls)
 }
 
 func denied(who *certs.Identity, format string, args ...any) error {
@@ -55,12 +56,15 @@ var holderRules = map[string]rule{
 	api.RepositoryServiceListHoldersProcedure:  ruleFor((*Guard).listsOwnHolders),
 	api.RepositoryServiceSealProcedure:         ruleFor((*Guard).sealsHeldLayer),
 	api.RepositoryServiceGetLayerProcedure:     ruleFor((*Guard).getsHeldLayer),
+	api.SandboxServiceCloseSandboxProcedure:    ruleFor((*Guard).asOwnHolder),
 }
 
 // hostRules are the other calls that a host may make. It can neither list nor delete snapshots.
 var hostRules = map[string]rule{
 	api.RepositoryServiceGetSnapshotProcedure: ruleFor((*Guard).getsHeldSnapshot),
 	api.RepositoryServiceGetNameProcedure:     ruleFor((*Guard).getsHeldName),
+	api.SandboxServiceCreateSandboxProcedure:  (*Guard).needsNoGrant,
+	api.SandboxServiceGetSandboxProcedure:     (*Guard).needsNoGrant,
 	api.RepositoryServiceGetTopologyProcedure: always,
 	api.AccessServiceGetCallerProcedure:       always,
 }
@@ -81,6 +85,16 @@ var userRules = map[string]rule{
 	api.TenantServicePlanRetentionProcedure:      ruleFor((*Guard).changesNamespace),
 	api.TenantServiceSetExpiryProcedure:          ruleFor((*Guard).setsExpiry),
 	api.TenantServiceBeginChangeProcedure:        ruleFor((*Guard).beginsChange),
+
+	api.SandboxServiceCreateSandboxProcedure: ruleFor((*Guard).createsSandbox),
+	api.SandboxServiceListSandboxesProcedure: ruleFor((*Guard).readsNamespace),
+	// For these, the decision checks the namespace of the sandbox.
+	api.SandboxServiceGetSandboxProcedure:       always,
+	api.SandboxServiceListCheckpointsProcedure:  always,
+	api.SandboxServiceRollBackSandboxProcedure:  always,
+	api.SandboxServiceSetSandboxExpiryProcedure: always,
+	api.SandboxServiceDeleteSandboxProcedure:    always,
+	api.SandboxServiceUndeleteSandboxProcedure:  always,
 }
 
 // ruleOf returns the rule for a caller and a call, or nil if the caller may never make that call.
@@ -146,6 +160,8 @@ func setCaller(request any, who *certs.Identity) {
 		req.Caller = callerOf(who)
 	case *api.FenceHostRequest:
 		req.Caller = callerOf(who)
+	default:
+		setSandboxCaller(request, who)
 	}
 }
 

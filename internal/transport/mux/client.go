@@ -46,6 +46,7 @@ type Client struct {
 	api.RepositoryServiceClient
 	api.AdminServiceClient
 	api.TenantServiceClient
+	api.SandboxServiceClient
 	api.PeerServiceClient
 	url  string
 	http connect.HTTPClient
@@ -70,6 +71,7 @@ func NewClient(url string, httpClient connect.HTTPClient) *Client {
 	c := NewHostClient(url, httpClient)
 	c.AdminServiceClient = c.Admin()
 	c.TenantServiceClient = c.Tenants()
+	c.SandboxServiceClient = c.Sandboxes()
 	c.PeerServiceClient = api.NewPeerServiceClient(httpClient, url, noGzip)
 	return c
 }
@@ -95,6 +97,11 @@ func (c *Client) Admin() api.AdminServiceClient {
 // Tenants returns a new client of the same node's TenantService.
 func (c *Client) Tenants() api.TenantServiceClient {
 	return api.NewTenantServiceClient(c.http, c.url, noGzip)
+}
+
+// Sandboxes returns a new client of the same node's SandboxService.
+func (c *Client) Sandboxes() api.SandboxServiceClient {
+	return api.NewSandboxServiceClient(c.http, c.url, noGzip)
 }
 
 // Access returns a client for the node's AccessService.

@@ -16,6 +16,10 @@ export type Reason =
   | "overloaded"
   | "permission_denied"
   | "quota_exceeded"
+  | "sandbox_empty"
+  | "sandbox_head"
+  | "sandbox_moved"
+  | "sandbox_taken"
   | "snapshot_deleted"
   | "snapshot_named"
   | "token_expired"
@@ -175,6 +179,18 @@ export interface CheckpointVolumeResponse {
   dirtyMemoryBytes: number;
 }
 
+/** Frees the writer's place, and ends no hold. It succeeds and does nothing if that generation no longer has the place. */
+export interface CloseSandboxRequest {
+  /** its ID */
+  sandbox: string;
+  generation: bigint;
+  /** the one that opened it */
+  holder: string;
+}
+
+export interface CloseSandboxResponse {
+}
+
 /** Drops a volume, with all that was written since its last checkpoint, and releases its holds.
  * A process that has its memory file open or mapped can go on reading that file. Closing a name
  * that is not open succeeds. */
@@ -200,6 +216,19 @@ export interface CreateApiKeyResponse {
   secret: string;
 }
 
+/** Creates or forks a sandbox. A request with a new token succeeds too, if the sandbox
+ * that has the name starts from the same layers and has no checkpoint yet. */
+export interface CreateSandboxRequest {
+  token: string;
+  name: string;
+  /** The ID of a snapshot, or of a sandbox whose head to take. Without it, the sandbox is empty until its first checkpoint. */
+  source: string;
+  /** it expires after this long; 0 is never */
+  ttlMs: number;
+  /** set by nodes */
+  caller?: Caller;
+}
+
 /** Like OpenVolume, for files that are full of zeros. */
 export interface CreateVolumeRequest {
   name: string;
@@ -216,6 +245,20 @@ export interface CreateVolumeRequest {
 
 export interface CreateVolumeResponse {
   volume?: Volume;
+}
+
+/** Frees the name and deposes the writer. The checkpoints go once the deletion can no longer be undone.
+ * One that has a name stays until it has none. */
+export interface DeleteSandboxRequest {
+  token: string;
+  /** its ID */
+  sandbox: string;
+  expectedGeneration: bigint;
+  expectedSequence: bigint;
+  /** as in DeleteSnapshotRequest; it can only shorten the time of one that is in the trash */
+  trashForMs: number;
+  /** set by nodes */
+  caller?: Caller;
 }
 
 /** Idempotent, also once the snapshot is forgotten. It succeeds while the chain is held, and
@@ -409,6 +452,13 @@ export interface GetQuotaResponse {
   usage?: Usage;
 }
 
+export interface GetSandboxRequest {
+  /** its name or its ID; only its ID finds one that is in the trash */
+  sandbox: string;
+  /** set by nodes */
+  caller?: Caller;
+}
+
 export interface GetSnapshotRequest {
   snapshot: string;
   /** Set this before you delete others in its favour. The node reads the chain, and checks its checksums. It refuses
@@ -545,6 +595,16 @@ export interface ListApiKeysResponse {
   nextPageToken: string;
 }
 
+/** Lists the checkpoints that are not deleted, oldest first. */
+export interface ListCheckpointsRequest {
+  /** its ID */
+  sandbox: string;
+  pageSize: number;
+  pageToken: string;
+  /** set by nodes */
+  caller?: Caller;
+}
+
 /** The calls that this node has denied, oldest first. Ask every node for the whole record. A reply
  * may be incomplete. Ask again, starting just after the time of its last entry, until a reply is
  * empty. */
@@ -623,6 +683,19 @@ export interface ListRevokedResponse {
   /** The node has only its own disk's word for the list, because since it started it has reached
    * neither the store nor enough other nodes. */
   unconfirmed: boolean;
+}
+
+export interface ListSandboxesRequest {
+  namespace: string;
+  /** lists those in the trash instead */
+  deleted: boolean;
+  pageSize: number;
+  pageToken: string;
+}
+
+export interface ListSandboxesResponse {
+  sandboxes: Sandbox[];
+  nextPageToken: string;
 }
 
 export interface ListSnapshotsRequest {
@@ -720,6 +793,16 @@ export interface OpenVolumeResponse {
   volume?: Volume;
 }
 
+/** A sandbox as its writer opened it. A retry gets the same numbers, even after a takeover. */
+export interface OpenedSandbox {
+  id: string;
+  name: string;
+  generation: bigint;
+  sequence: bigint;
+  /** as in Sandbox */
+  head: string;
+}
+
 /** A chain of sealed layers in a quarter of the bytes, root first. The Go SDK unpacks it. */
 export interface PackedChain {
   repository: string;
@@ -753,6 +836,12 @@ export interface PinRequest {
   holder: string;
   snapshot?: string;
   layer?: string;
+  /** The ID of a sandbox. The holder becomes its writer, and the hold is on its head. See sandbox.proto. */
+  sandbox?: string;
+  /** the generation of the sandbox's present writer, to depose it */
+  takeOver: bigint;
+  /** if set, the sandbox is not found unless it has this name */
+  sandboxName: string;
   /** asks for URLs and a renewal too; a retry with the same token may change it */
   presign: boolean;
   /** lets the node send packed_urls in place of each layer's transfer; a retry may change it */
@@ -781,6 +870,8 @@ export interface PinRequest {
 
 export interface PinResponse {
   hold?: Hold;
+  /** only if the request named a sandbox */
+  opened?: OpenedSandbox;
   /** those of the pinned snapshot, with its own first; see PublishRequest */
   marks: Mark[];
   /** root first; empty if the hold is released */
@@ -892,6 +983,8 @@ export interface PublishRequest {
 
 export interface PublishResponse {
   snapshot?: Snapshot;
+  /** only if its checkpoint has set `stay_open` */
+  opened?: OpenedSandbox;
 }
 
 /** A running QEMU that maps the volume's memory file with share=off. */
@@ -988,14 +1081,59 @@ export interface RevokeRequest {
 export interface RevokeResponse {
 }
 
+/** Publishes an earlier checkpoint's layers again, under the next sequence. It deposes the writer, if there is one. */
+export interface RollBackSandboxRequest {
+  token: string;
+  /** its ID */
+  sandbox: string;
+  expectedGeneration: bigint;
+  expectedSequence: bigint;
+  toSequence: bigint;
+  /** set by nodes */
+  caller?: Caller;
+}
+
+export interface Sandbox {
+  id: string;
+  /** its namespace, a slash, and a name of its own, as in "acme/box" */
+  name: string;
+  namespace: string;
+  /** It rises with every open, push, rollback and deletion, by any amount. It never repeats. */
+  generation: bigint;
+  /** the number of its last checkpoint, or 0 if it has had none */
+  sequence: bigint;
+  /** The snapshot that an open starts from. Until the first checkpoint, it is the one from which the sandbox
+   * was created. That snapshot may be deleted, since the sandbox keeps its layers. */
+  head: string;
+  /** the holder that has it open; empty if there is none, or that one is fenced */
+  writer: string;
+  writerHost: string;
+  createdUnixMs: number;
+  /** it is deleted after this time, once it has no writer; 0 is never */
+  expiresUnixMs: number;
+  /** how often the expiry has been set since the creation */
+  expiryVersion: number;
+  deleted: boolean;
+  /** if it is in the trash: the time until which its deletion can be undone */
+  trashedUntilUnixMs: number;
+}
+
 /** The condition on which a publish moves a sandbox's head. */
 export interface SandboxCheckpoint {
   /** its ID */
   sandbox: string;
-  /** from the writer's open */
+  /** From the writer's open. With 0, the sandbox must have no writer, and is opened and closed in this same decision. */
   generation: bigint;
   /** that of the head which this checkpoint replaces */
   expectedSequence: bigint;
+  /** with a generation of 0, leaves the holder as the writer */
+  stayOpen: boolean;
+}
+
+/** The sandbox as it is now, which for a retry may be later than the request left it. */
+export interface SandboxResponse {
+  /** only `id` and `deleted`, if nothing is left of it */
+  sandbox?: Sandbox;
 }
 
 /** Verifies the stored bytes of the layer and of its open ancestors, and makes them pinnable.
@@ -1076,6 +1214,17 @@ export interface SetRetentionRequest {
 export interface SetRetentionResponse {
 }
 
+export interface SetSandboxExpiryRequest {
+  token: string;
+  /** its ID */
+  sandbox: string;
+  expectedExpiryVersion: number;
+  /** from now; 0 is never */
+  ttlMs: number;
+  /** set by nodes */
+  caller?: Caller;
+}
+
 export interface Snapshot {
   id: string;
   head: string;
@@ -1148,6 +1297,10 @@ export interface Terms {
   hostLabels: string[];
   /** the time after which the host may no longer write */
   deadlineUnixMs: number;
+  /** the one that the grant named, if any */
+  sandbox: string;
+  /** the generation that its open could depose */
+  takeOver: bigint;
   /** of the root key under which `key` was made; 0 in the holds of earlier versions */
   rootVersion: number;
 }
@@ -1158,6 +1311,17 @@ export interface Transfer {
   headers: Record<string, string>;
   /** A layer in parts has one request here for each part, in order, and no `url` of its own. */
   parts: Transfer[];
+}
+
+/** Takes a sandbox out of the trash, unless another has taken its name. */
+export interface UndeleteSandboxRequest {
+  token: string;
+  /** its ID */
+  sandbox: string;
+  /** the one that it has in the trash */
+  expectedGeneration: bigint;
+  /** set by nodes */
+  caller?: Caller;
 }
 
 /** What a namespace or a host uses. Shards report it every second, so it can be that much behind. */

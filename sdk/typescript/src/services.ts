@@ -149,6 +149,46 @@ export class RepositoryService {
   }
 }
 
+export class SandboxService {
+  constructor(private readonly transport: Transport) {}
+
+  async createSandbox(request: Init<messages.CreateSandboxRequest>, options?: CallOptions): Promise<messages.SandboxResponse> {
+    return decode(schema, "SandboxResponse", await this.transport.call("/tidemark.v1.SandboxService/CreateSandbox", request, options));
+  }
+
+  async getSandbox(request: Init<messages.GetSandboxRequest>, options?: CallOptions): Promise<messages.SandboxResponse> {
+    return decode(schema, "SandboxResponse", await this.transport.call("/tidemark.v1.SandboxService/GetSandbox", request, options));
+  }
+
+  async listSandboxes(request: Init<messages.ListSandboxesRequest>, options?: CallOptions): Promise<messages.ListSandboxesResponse> {
+    return decode(schema, "ListSandboxesResponse", await this.transport.call("/tidemark.v1.SandboxService/ListSandboxes", request, options));
+  }
+
+  async listCheckpoints(request: Init<messages.ListCheckpointsRequest>, options?: CallOptions): Promise<messages.ListSnapshotsResponse> {
+    return decode(schema, "ListSnapshotsResponse", await this.transport.call("/tidemark.v1.SandboxService/ListCheckpoints", request, options));
+  }
+
+  async closeSandbox(request: Init<messages.CloseSandboxRequest>, options?: CallOptions): Promise<messages.CloseSandboxResponse> {
+    return decode(schema, "CloseSandboxResponse", await this.transport.call("/tidemark.v1.SandboxService/CloseSandbox", request, options));
+  }
+
+  async rollBackSandbox(request: Init<messages.RollBackSandboxRequest>, options?: CallOptions): Promise<messages.SandboxResponse> {
+    return decode(schema, "SandboxResponse", await this.transport.call("/tidemark.v1.SandboxService/RollBackSandbox", request, options));
+  }
+
+  async setSandboxExpiry(request: Init<messages.SetSandboxExpiryRequest>, options?: CallOptions): Promise<messages.SandboxResponse> {
+    return decode(schema, "SandboxResponse", await this.transport.call("/tidemark.v1.SandboxService/SetSandboxExpiry", request, options));
+  }
+
+  async deleteSandbox(request: Init<messages.DeleteSandboxRequest>, options?: CallOptions): Promise<messages.SandboxResponse> {
+    return decode(schema, "SandboxResponse", await this.transport.call("/tidemark.v1.SandboxService/DeleteSandbox", request, options));
+  }
+
+  async undeleteSandbox(request: Init<messages.UndeleteSandboxRequest>, options?: CallOptions): Promise<messages.SandboxResponse> {
+    return decode(schema, "SandboxResponse", await this.transport.call("/tidemark.v1.SandboxService/UndeleteSandbox", request, options));
+  }
+}
+
 export class TenantService {
   constructor(private readonly transport: Transport) {}
 
@@ -258,6 +298,13 @@ const schema: Schema = {
     pauseUs: { type: "number" },
     dirtyMemoryBytes: { type: "number" },
   },
+  CloseSandboxRequest: {
+    sandbox: { type: "string" },
+    generation: { type: "bigint" },
+    holder: { type: "string" },
+  },
+  CloseSandboxResponse: {
+  },
   CloseVolumeRequest: {
     name: { type: "string" },
     id: { type: "bigint" },
@@ -272,6 +319,13 @@ const schema: Schema = {
     key: { type: "ApiKey", shape: "optional" },
     secret: { type: "string" },
   },
+  CreateSandboxRequest: {
+    token: { type: "string" },
+    name: { type: "string" },
+    source: { type: "string" },
+    ttlMs: { type: "number" },
+    caller: { type: "Caller", shape: "optional" },
+  },
   CreateVolumeRequest: {
     name: { type: "string" },
     files: { type: "number", shape: "map" },
@@ -282,6 +336,14 @@ const schema: Schema = {
   },
   CreateVolumeResponse: {
     volume: { type: "Volume", shape: "optional" },
+  },
+  DeleteSandboxRequest: {
+    token: { type: "string" },
+    sandbox: { type: "string" },
+    expectedGeneration: { type: "bigint" },
+    expectedSequence: { type: "bigint" },
+    trashForMs: { type: "number" },
+    caller: { type: "Caller", shape: "optional" },
   },
   DeleteSnapshotRequest: {
     snapshot: { type: "string" },
@@ -389,6 +451,10 @@ const schema: Schema = {
     inForce: { type: "Quota", shape: "optional" },
     usage: { type: "Usage", shape: "optional" },
   },
+  GetSandboxRequest: {
+    sandbox: { type: "string" },
+    caller: { type: "Caller", shape: "optional" },
+  },
   GetSnapshotRequest: {
     snapshot: { type: "string" },
     onlyIfIntact: { type: "boolean" },
@@ -468,6 +534,12 @@ const schema: Schema = {
     keys: { type: "ApiKey", shape: "list" },
     nextPageToken: { type: "string" },
   },
+  ListCheckpointsRequest: {
+    sandbox: { type: "string" },
+    pageSize: { type: "number" },
+    pageToken: { type: "string" },
+    caller: { type: "Caller", shape: "optional" },
+  },
   ListDenialsRequest: {
     sinceUnixMs: { type: "number" },
   },
@@ -521,6 +593,16 @@ const schema: Schema = {
     nowUnixMs: { type: "number" },
     unconfirmed: { type: "boolean" },
   },
+  ListSandboxesRequest: {
+    namespace: { type: "string" },
+    deleted: { type: "boolean" },
+    pageSize: { type: "number" },
+    pageToken: { type: "string" },
+  },
+  ListSandboxesResponse: {
+    sandboxes: { type: "Sandbox", shape: "list" },
+    nextPageToken: { type: "string" },
+  },
   ListSnapshotsRequest: {
     namespace: { type: "string" },
     pageSize: { type: "number" },
@@ -572,6 +654,13 @@ const schema: Schema = {
   OpenVolumeResponse: {
     volume: { type: "Volume", shape: "optional" },
   },
+  OpenedSandbox: {
+    id: { type: "string" },
+    name: { type: "string" },
+    generation: { type: "bigint" },
+    sequence: { type: "bigint" },
+    head: { type: "string" },
+  },
   PackedChain: {
     repository: { type: "string" },
     shards: { type: "number", shape: "list" },
@@ -593,6 +682,9 @@ const schema: Schema = {
     holder: { type: "string" },
     snapshot: { type: "string", shape: "optional" },
     layer: { type: "string", shape: "optional" },
+    sandbox: { type: "string", shape: "optional" },
+    takeOver: { type: "bigint" },
+    sandboxName: { type: "string" },
     presign: { type: "boolean" },
     packUrls: { type: "boolean" },
     packed: { type: "boolean" },
@@ -606,6 +698,7 @@ const schema: Schema = {
   },
   PinResponse: {
     hold: { type: "Hold", shape: "optional" },
+    opened: { type: "OpenedSandbox", shape: "optional" },
     marks: { type: "Mark", shape: "list" },
     chain: { type: "Layer", shape: "list" },
     renewal: { type: "Renewal", shape: "optional" },
@@ -665,6 +758,7 @@ const schema: Schema = {
   },
   PublishResponse: {
     snapshot: { type: "Snapshot", shape: "optional" },
+    opened: { type: "OpenedSandbox", shape: "optional" },
   },
   Qemu: {
     socket: { type: "string" },
@@ -712,10 +806,37 @@ const schema: Schema = {
   },
   RevokeResponse: {
   },
+  RollBackSandboxRequest: {
+    token: { type: "string" },
+    sandbox: { type: "string" },
+    expectedGeneration: { type: "bigint" },
+    expectedSequence: { type: "bigint" },
+    toSequence: { type: "bigint" },
+    caller: { type: "Caller", shape: "optional" },
+  },
+  Sandbox: {
+    id: { type: "string" },
+    name: { type: "string" },
+    namespace: { type: "string" },
+    generation: { type: "bigint" },
+    sequence: { type: "bigint" },
+    head: { type: "string" },
+    writer: { type: "string" },
+    writerHost: { type: "string" },
+    createdUnixMs: { type: "number" },
+    expiresUnixMs: { type: "number" },
+    expiryVersion: { type: "number" },
+    deleted: { type: "boolean" },
+    trashedUntilUnixMs: { type: "number" },
+  },
   SandboxCheckpoint: {
     sandbox: { type: "string" },
     generation: { type: "bigint" },
     expectedSequence: { type: "bigint" },
+    stayOpen: { type: "boolean" },
+  },
+  SandboxResponse: {
+    sandbox: { type: "Sandbox", shape: "optional" },
   },
   SealRequest: {
     layer: { type: "string" },
@@ -760,6 +881,13 @@ const schema: Schema = {
   },
   SetRetentionResponse: {
   },
+  SetSandboxExpiryRequest: {
+    token: { type: "string" },
+    sandbox: { type: "string" },
+    expectedExpiryVersion: { type: "number" },
+    ttlMs: { type: "number" },
+    caller: { type: "Caller", shape: "optional" },
+  },
   Snapshot: {
     id: { type: "string" },
     head: { type: "string" },
@@ -797,12 +925,20 @@ const schema: Schema = {
     labels: { type: "string", shape: "map" },
     hostLabels: { type: "string", shape: "list" },
     deadlineUnixMs: { type: "number" },
+    sandbox: { type: "string" },
+    takeOver: { type: "bigint" },
     rootVersion: { type: "number" },
   },
   Transfer: {
     url: { type: "string" },
     headers: { type: "string", shape: "map" },
     parts: { type: "Transfer", shape: "list" },
+  },
+  UndeleteSandboxRequest: {
+    token: { type: "string" },
+    sandbox: { type: "string" },
+    expectedGeneration: { type: "bigint" },
+    caller: { type: "Caller", shape: "optional" },
   },
   Usage: {
     storedBytes: { type: "number" },

@@ -113,10 +113,13 @@ func (c *Checker) authorityToAdd(ctx context.Context, catalog Catalog, req *api.
 	if err != nil {
 		return authority{}, err
 	}
-	// Each shard decides a token only once, but two shards could each decide it. These two
+	// Each shard decides a token only once, but two shards could each decide it. These
 	// conditions ensure that every use of a grant goes to the same shard.
 	if terms.Snapshot != "" || req.Parent != "" {
 		return authority{}, notGranted("a grant adds layers only if it names no snapshot, and they have no parent; otherwise cite a hold")
+	}
+	if req.Beside != terms.Sandbox {
+		return authority{}, notGranted("a grant adds layers beside the sandbox that it names, and beside nothing else")
 	}
 	return authority{checker: c, kind: byTerms, terms: terms}, nil
 }
@@ -134,6 +137,9 @@ func (c *Checker) Publish(ctx context.Context, catalog Catalog, req *api.Publish
 	}
 	permit.Labels, err = a.labels(req.Labels)
 	if err != nil {
+		return Permit{}, err
+	}
+	if err := a.mayCheckpoint(req.Checkpoint); err != nil {
 		return Permit{}, err
 	}
 	if req.CopyOf != "" {
@@ -223,6 +229,7 @@ func (c *Checker) verifyGrant(caller *api.Caller, text, token string) (*api.Term
 	terms := &api.Terms{
 		Key: key.ID, RootVersion: key.Version, Token: grant.Token, Snapshot: grant.Snapshot,
 		Namespace: grant.Namespace, Labels: grant.Labels, HostLabels: grant.HostLabels,
+		Sandbox: grant.Sandbox, TakeOver: grant.TakeOver,
 		DeadlineUnixMs: min(grant.DeadlineMs, key.ExpiresMs),
 	}
 	return terms, key, c.checkRevocation(terms)

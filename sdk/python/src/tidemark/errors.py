@@ -60,6 +60,22 @@ class QuotaExceededError(TidemarkError):
     reason = "quota_exceeded"
 
 
+class SandboxEmptyError(TidemarkError):
+    reason = "sandbox_empty"
+
+
+class SandboxHeadError(TidemarkError):
+    reason = "sandbox_head"
+
+
+class SandboxMovedError(TidemarkError):
+    reason = "sandbox_moved"
+
+
+class SandboxTakenError(TidemarkError):
+    reason = "sandbox_taken"
+
+
 class SnapshotDeletedError(TidemarkError):
     reason = "snapshot_deleted"
 

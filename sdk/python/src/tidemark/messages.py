@@ -170,6 +170,21 @@ class CheckpointVolumeResponse:
 
 
 @dataclass(frozen=True, kw_only=True)
+class CloseSandboxRequest:
+    """Frees the writer's place, and ends no hold. It succeeds and does nothing if that generation no longer has the place."""
+    sandbox: str = ""
+    """its ID"""
+    generation: int = 0
+    holder: str = ""
+    """the one that opened it"""
+
+
+@dataclass(frozen=True, kw_only=True)
+class CloseSandboxResponse:
+    pass
+
+
+@dataclass(frozen=True, kw_only=True)
 class CloseVolumeRequest:
     """Drops a volume, with all that was written since its last checkpoint, and releases its holds.
     A process that has its memory file open or mapped can go on reading that file. Closing a name
@@ -199,6 +214,20 @@ class CreateApiKeyResponse:
 
 
 @dataclass(frozen=True, kw_only=True)
+class CreateSandboxRequest:
+    """Creates or forks a sandbox. A request with a new token succeeds too, if the sandbox
+    that has the name starts from the same layers and has no checkpoint yet."""
+    token: str = ""
+    name: str = ""
+    source: str = ""
+    """The ID of a snapshot, or of a sandbox whose head to take. Without it, the sandbox is empty until its first checkpoint."""
+    ttl_ms: int = 0
+    """it expires after this long; 0 is never"""
+    caller: Caller | None = None
+    """set by nodes"""
+
+
+@dataclass(frozen=True, kw_only=True)
 class CreateVolumeRequest:
     """Like OpenVolume, for files that are full of zeros."""
     name: str = ""
@@ -216,6 +245,21 @@ class CreateVolumeRequest:
 @dataclass(frozen=True, kw_only=True)
 class CreateVolumeResponse:
     volume: Volume | None = None
+
+
+@dataclass(frozen=True, kw_only=True)
+class DeleteSandboxRequest:
+    """Frees the name and deposes the writer. The checkpoints go once the deletion can no longer be undone.
+    One that has a name stays until it has none."""
+    token: str = ""
+    sandbox: str = ""
+    """its ID"""
+    expected_generation: int = 0
+    expected_sequence: int = 0
+    trash_for_ms: int = 0
+    """as in DeleteSnapshotRequest; it can only shorten the time of one that is in the trash"""
+    caller: Caller | None = None
+    """set by nodes"""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -434,6 +478,14 @@ class GetQuotaResponse:
 
 
 @dataclass(frozen=True, kw_only=True)
+class GetSandboxRequest:
+    sandbox: str = ""
+    """its name or its ID; only its ID finds one that is in the trash"""
+    caller: Caller | None = None
+    """set by nodes"""
+
+
+@dataclass(frozen=True, kw_only=True)
 class GetSnapshotRequest:
     snapshot: str = ""
     only_if_intact: bool = False
@@ -582,6 +634,17 @@ class ListApiKeysResponse:
 
 
 @dataclass(frozen=True, kw_only=True)
+class ListCheckpointsRequest:
+    """Lists the checkpoints that are not deleted, oldest first."""
+    sandbox: str = ""
+    """its ID"""
+    page_size: int = 0
+    page_token: str = ""
+    caller: Caller | None = None
+    """set by nodes"""
+
+
+@dataclass(frozen=True, kw_only=True)
 class ListDenialsRequest:
     """The calls that this node has denied, oldest first. Ask every node for the whole record. A reply
     may be incomplete. Ask again, starting just after the time of its last entry, until a reply is
@@ -671,6 +734,21 @@ class ListRevokedResponse:
     unconfirmed: bool = False
     """The node has only its own disk's word for the list, because since it started it has reached
     neither the store nor enough other nodes."""
+
+
+@dataclass(frozen=True, kw_only=True)
+class ListSandboxesRequest:
+    namespace: str = ""
+    deleted: bool = False
+    """lists those in the trash instead"""
+    page_size: int = 0
+    page_token: str = ""
+
+
+@dataclass(frozen=True, kw_only=True)
+class ListSandboxesResponse:
+    sandboxes: list[Sandbox] = field(default_factory=list)
+    next_page_token: str = ""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -779,6 +857,17 @@ class OpenVolumeResponse:
 
 
 @dataclass(frozen=True, kw_only=True)
+class OpenedSandbox:
+    """A sandbox as its writer opened it. A retry gets the same numbers, even after a takeover."""
+    id: str = ""
+    name: str = ""
+    generation: int = 0
+    sequence: int = 0
+    head: str = ""
+    """as in Sandbox"""
+
+
+@dataclass(frozen=True, kw_only=True)
 class PackedChain:
     """A chain of sealed layers in a quarter of the bytes, root first. The Go SDK unpacks it."""
     repository: str = ""
@@ -814,6 +903,12 @@ class PinRequest:
     holder: str = ""
     snapshot: str | None = None
     layer: str | None = None
+    sandbox: str | None = None
+    """The ID of a sandbox. The holder becomes its writer, and the hold is on its head. See sandbox.proto."""
+    take_over: int = 0
+    """the generation of the sandbox's present writer, to depose it"""
+    sandbox_name: str = ""
+    """if set, the sandbox is not found unless it has this name"""
     presign: bool = False
     """asks for URLs and a renewal too; a retry with the same token may change it"""
     pack_urls: bool = False
@@ -843,6 +938,8 @@ class PinRequest:
 @dataclass(frozen=True, kw_only=True)
 class PinResponse:
     hold: Hold | None = None
+    opened: OpenedSandbox | None = None
+    """only if the request named a sandbox"""
     marks: list[Mark] = field(default_factory=list)
     """those of the pinned snapshot, with its own first; see PublishRequest"""
     chain: list[Layer] = field(default_factory=list)
@@ -961,6 +1058,8 @@ class PublishRequest:
 @dataclass(frozen=True, kw_only=True)
 class PublishResponse:
     snapshot: Snapshot | None = None
+    opened: OpenedSandbox | None = None
+    """only if its checkpoint has set `stay_open`"""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -1071,14 +1170,62 @@ class RevokeResponse:
 
 
 @dataclass(frozen=True, kw_only=True)
+class RollBackSandboxRequest:
+    """Publishes an earlier checkpoint's layers again, under the next sequence. It deposes the writer, if there is one."""
+    token: str = ""
+    sandbox: str = ""
+    """its ID"""
+    expected_generation: int = 0
+    expected_sequence: int = 0
+    to_sequence: int = 0
+    caller: Caller | None = None
+    """set by nodes"""
+
+
+@dataclass(frozen=True, kw_only=True)
+class Sandbox:
+    id: str = ""
+    name: str = ""
+    """its namespace, a slash, and a name of its own, as in "acme/box" """
+    namespace: str = ""
+    generation: int = 0
+    """It rises with every open, push, rollback and deletion, by any amount. It never repeats."""
+    sequence: int = 0
+    """the number of its last checkpoint, or 0 if it has had none"""
+    head: str = ""
+    """The snapshot that an open starts from. Until the first checkpoint, it is the one from which the sandbox
+    was created. That snapshot may be deleted, since the sandbox keeps its layers."""
+    writer: str = ""
+    """the holder that has it open; empty if there is none, or that one is fenced"""
+    writer_host: str = ""
+    created_unix_ms: int = 0
+    expires_unix_ms: int = 0
+    """it is deleted after this time, once it has no writer; 0 is never"""
+    expiry_version: int = 0
+    """how often the expiry has been set since the creation"""
+    deleted: bool = False
+    trashed_until_unix_ms: int = 0
+    """if it is in the trash: the time until which its deletion can be undone"""
+
+
+@dataclass(frozen=True, kw_only=True)
 class SandboxCheckpoint:
     """The condition on which a publish moves a sandbox's head."""
     sandbox: str = ""
     """its ID"""
     generation: int = 0
-    """from the writer's open"""
+    """From the writer's open. With 0, the sandbox must have no writer, and is opened and closed in this same decision."""
     expected_sequence: int = 0
     """that of the head which this checkpoint replaces"""
+    stay_open: bool = False
+    """with a generation of 0, leaves the holder as the writer"""
+
+
+@dataclass(frozen=True, kw_only=True)
+class SandboxResponse:
+    """The sandbox as it is now, which for a retry may be later than the request left it."""
+    sandbox: Sandbox | None = None
+    """only `id` and `deleted`, if nothing is left of it"""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -1172,6 +1319,18 @@ class SetRetentionResponse:
 
 
 @dataclass(frozen=True, kw_only=True)
+class SetSandboxExpiryRequest:
+    token: str = ""
+    sandbox: str = ""
+    """its ID"""
+    expected_expiry_version: int = 0
+    ttl_ms: int = 0
+    """from now; 0 is never"""
+    caller: Caller | None = None
+    """set by nodes"""
+
+
+@dataclass(frozen=True, kw_only=True)
 class Snapshot:
     id: str = ""
     head: str = ""
@@ -1245,6 +1404,10 @@ class Terms:
     """the names of further labels, whose values the host may choose"""
     deadline_unix_ms: int = 0
     """the time after which the host may no longer write"""
+    sandbox: str = ""
+    """the one that the grant named, if any"""
+    take_over: int = 0
+    """the generation that its open could depose"""
     root_version: int = 0
     """of the root key under which `key` was made; 0 in the holds of earlier versions"""
 
@@ -1256,6 +1419,18 @@ class Transfer:
     headers: dict[str, str] = field(default_factory=dict)
     parts: list[Transfer] = field(default_factory=list)
     """A layer in parts has one request here for each part, in order, and no `url` of its own."""
+
+
+@dataclass(frozen=True, kw_only=True)
+class UndeleteSandboxRequest:
+    """Takes a sandbox out of the trash, unless another has taken its name."""
+    token: str = ""
+    sandbox: str = ""
+    """its ID"""
+    expected_generation: int = 0
+    """the one that it has in the trash"""
+    caller: Caller | None = None
+    """set by nodes"""
 
 
 @dataclass(frozen=True, kw_only=True)

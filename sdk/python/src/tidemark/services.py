@@ -119,6 +119,38 @@ class RepositoryService:
         return self._transport.call("/tidemark.v1.RepositoryService/GetTopology", request, messages.GetTopologyResponse, timeout)
 
 
+class SandboxService:
+    def __init__(self, transport: Transport) -> None:
+        self._transport = transport
+
+    def create_sandbox(self, request: messages.CreateSandboxRequest, *, timeout: float | None = None) -> messages.SandboxResponse:
+        return self._transport.call("/tidemark.v1.SandboxService/CreateSandbox", request, messages.SandboxResponse, timeout)
+
+    def get_sandbox(self, request: messages.GetSandboxRequest, *, timeout: float | None = None) -> messages.SandboxResponse:
+        return self._transport.call("/tidemark.v1.SandboxService/GetSandbox", request, messages.SandboxResponse, timeout)
+
+    def list_sandboxes(self, request: messages.ListSandboxesRequest, *, timeout: float | None = None) -> messages.ListSandboxesResponse:
+        return self._transport.call("/tidemark.v1.SandboxService/ListSandboxes", request, messages.ListSandboxesResponse, timeout)
+
+    def list_checkpoints(self, request: messages.ListCheckpointsRequest, *, timeout: float | None = None) -> messages.ListSnapshotsResponse:
+        return self._transport.call("/tidemark.v1.SandboxService/ListCheckpoints", request, messages.ListSnapshotsResponse, timeout)
+
+    def close_sandbox(self, request: messages.CloseSandboxRequest, *, timeout: float | None = None) -> messages.CloseSandboxResponse:
+        return self._transport.call("/tidemark.v1.SandboxService/CloseSandbox", request, messages.CloseSandboxResponse, timeout)
+
+    def roll_back_sandbox(self, request: messages.RollBackSandboxRequest, *, timeout: float | None = None) -> messages.SandboxResponse:
+        return self._transport.call("/tidemark.v1.SandboxService/RollBackSandbox", request, messages.SandboxResponse, timeout)
+
+    def set_sandbox_expiry(self, request: messages.SetSandboxExpiryRequest, *, timeout: float | None = None) -> messages.SandboxResponse:
+        return self._transport.call("/tidemark.v1.SandboxService/SetSandboxExpiry", request, messages.SandboxResponse, timeout)
+
+    def delete_sandbox(self, request: messages.DeleteSandboxRequest, *, timeout: float | None = None) -> messages.SandboxResponse:
+        return self._transport.call("/tidemark.v1.SandboxService/DeleteSandbox", request, messages.SandboxResponse, timeout)
+
+    def undelete_sandbox(self, request: messages.UndeleteSandboxRequest, *, timeout: float | None = None) -> messages.SandboxResponse:
+        return self._transport.call("/tidemark.v1.SandboxService/UndeleteSandbox", request, messages.SandboxResponse, timeout)
+
+
 class TenantService:
     def __init__(self, transport: Transport) -> None:
         self._transport = transport

@@ -1,0 +1,56 @@
+package route
+
+import (
+	"context"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/transport/mux"
+)
+
+var _ api.SandboxServiceClient = (*Router)(nil)
+
+// sandbox adapts a method of SandboxService, as admin does for AdminService.
+func sandbox[Req, Resp any](m func(api.SandboxServiceClient, context.Context, *Req) (*Resp, error)) method[Req, Resp] {
+	return func(c *mux.Client, ctx context.Context, req *Req) (*Resp, error) { return m(c.Sandboxes(), ctx, req) }
+}
+
+func (r *Router) GetSandbox(ctx context.Context, req *api.GetSandboxRequest) (*api.SandboxResponse, error) {
+	to := anyShard
+	if !ids.IsSandboxName(req.GetSandbox()) {
+		to = shardOf(req.GetSandbox())
+	}
+	return call(ctx, r, to, sandbox(api.SandboxServiceClient.GetSandbox), req)
+}
+
+func (r *Router) CreateSandbox(ctx context.Context, req *api.CreateSandboxRequest) (*api.SandboxResponse, error) {
+	return call(ctx, r, anyShard, sandbox(api.SandboxServiceClient.CreateSandbox), req)
+}
+
+func (r *Router) ListSandboxes(ctx context.Context, req *api.ListSandboxesRequest) (*api.ListSandboxesResponse, error) {
+	return call(ctx, r, anyShard, sandbox(api.SandboxServiceClient.ListSandboxes), req)
+}
+
+func (r *Router) ListCheckpoints(ctx context.Context, req *api.ListCheckpointsRequest) (*api.ListSnapshotsResponse, error) {
+	return call(ctx, r, shardOf(req.GetSandbox()), sandbox(api.SandboxServiceClient.ListCheckpoints), req)
+}
+
+func (r *Router) CloseSandbox(ctx context.Context, req *api.CloseSandboxRequest) (*api.CloseSandboxResponse, error) {
+	return call(ctx, r, shardOf(req.GetSandbox()), sandbox(api.SandboxServiceClient.CloseSandbox), req)
+}
+
+func (r *Router) RollBackSandbox(ctx context.Context, req *api.RollBackSandboxRequest) (*api.SandboxResponse, error) {
+	return call(ctx, r, shardOf(req.GetSandbox()), sandbox(api.SandboxServiceClient.RollBackSandbox), req)
+}
+
+func (r *Router) SetSandboxExpiry(ctx context.Context, req *api.SetSandboxExpiryRequest) (*api.SandboxResponse, error) {
+	return call(ctx, r, shardOf(req.GetSandbox()), sandbox(api.SandboxServiceClient.SetSandboxExpiry), req)
+}
+
+func (r *Router) DeleteSandbox(ctx context.Context, req *api.DeleteSandboxRequest) (*api.SandboxResponse, error) {
+	return call(ctx, r, shardOf(req.GetSandbox()), sandbox(api.SandboxServiceClient.DeleteSandbox), req)
+}
+
+func (r *Router) UndeleteSandbox(ctx context.Context, req *api.UndeleteSandboxRequest) (*api.SandboxResponse, error) {
+	return call(ctx, r, shardOf(req.GetSandbox()), sandbox(api.SandboxServiceClient.UndeleteSandbox), req)
+}

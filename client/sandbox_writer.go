@@ -1,0 +1,109 @@
+package client
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// A SandboxWriter is a holder's place as the writer of a sandbox. It is plain data, which a caller may store.
+type SandboxWriter struct {
+	ID         string `json:"id"`
+	Name       string `json:"name"`
+	Holder     string `json:"holder"`
+	Generation uint64 `json:"generation"`
+	// Sequence is that of the head. After a checkpoint, set it to the new snapshot's.
+	Sequence uint64 `json:"sequence"`
+}
+
+// NextCheckpoint returns the value for PublishOptions.Checkpoint.
+func (w SandboxWriter) NextCheckpoint() *api.SandboxCheckpoint {
+	return &api.SandboxCheckpoint{Sandbox: w.ID, Generation: w.Generation, ExpectedSequence: w.Sequence}
+}
+
+// OpenSandbox makes the holder the writer of a sandbox, given by its name or its ID, and pins the head. If
+// the sandbox has a writer, it fails with api.SandboxTaken, unless takeOver is that writer's generation.
+// Under a grant, both arguments may be left empty, and are then the grant's.
+//
+// Releasing the Hold does not free the place. CloseSandbox does. After an error there is nothing to close.
+func (h *Host) OpenSandbox(ctx context.Context, sandbox string, takeOver uint64) (*Hold, error) {
+	if h.grant != "" {
+		return h.openGranted(ctx, sandbox, takeOver)
+	}
+	id, err := h.c.SandboxID(ctx, sandbox)
+	if err != nil {
+		return nil, err
+	}
+	return h.pin(ctx, &api.PinRequest{Target: &api.PinRequest_Sandbox{Sandbox: id}, TakeOver: takeOver})
+}
+
+func (h *Host) openGranted(ctx context.Context, sandbox string, takeOver uint64) (*Hold, error) {
+	g, err := ParseGrant(h.grant)
+	if err != nil {
+		return nil, err
+	}
+	req := &api.PinRequest{Target: &api.PinRequest_Sandbox{Sandbox: g.Sandbox}, TakeOver: g.TakeOver}
+	// A node would refuse these too, but that would use up the grant.
+	switch {
+	case g.Sandbox == "":
+		return nil, fmt.Errorf("%w: the grant names no sandbox", api.InvalidArgument)
+	case takeOver != 0 && takeOver != g.TakeOver:
+		return nil, fmt.Errorf("%w: the grant does not allow taking over generation %d", api.InvalidArgument, takeOver)
+	case ids.IsSandboxName(sandbox):
+		req.SandboxName = sandbox
+	case sandbox != "" && sandbox != g.Sandbox:
+		return nil, fmt.Errorf("%w: the grant is for the sandbox %q, and not for %q", api.InvalidArgument, g.Sandbox, sandbox)
+	}
+	return h.pin(ctx, req)
+}
+
+// Writer returns the place that OpenSandbox took with this hold, or nil for any other hold.
+func (h *Hold) Writer() *SandboxWriter { return h.writer }
+
+func writerIn(opened *api.OpenedSandbox, holder string) *SandboxWriter {
+	if opened == nil {
+		return nil
+	}
+	return &SandboxWriter{ID: opened.Id, Name: opened.Name, Holder: holder, Generation: opened.Generation, Sequence: opened.Sequence}
+}
+
+// Beside returns a Host for the same holder that adds its layers on the shard
+// of a sandbox, given by its ID. Only such layers can become its checkpoints.
+func (h *Host) Beside(sandbox string) *Host {
+	beside := *h
+	beside.beside = sandbox
+	return &beside
+}
+
+// CloseSandbox frees a writer's place. It does nothing if the writer has lost it already.
+func (c *Client) CloseSandbox(ctx context.Context, w SandboxWriter) error {
+	_, err := c.rpc.CloseSandbox(ctx, &api.CloseSandboxRequest{Sandbox: w.ID, Generation: w.Generation, Holder: w.Holder})
+	return err
+}
+
+// closeUnwanted frees the place of an open, if it was one, whose caller has given up or died.
+func (c *Client) closeUnwanted(ctx context.Context, w *SandboxWriter) error {
+	if w == nil {
+		return nil
+	}
+	return c.CloseSandbox(ctx, *w)
+}
+
+// closeOrphanedSandbox is closeUnwanted for a hold that Recover does not keep. A writer
+// that has released the hold of its open by itself has gone on with other holds.
+func (n *note) closeOrphanedSandbox(ctx context.Context, k *Kept) error {
+	wentOn := n.entry.Granted && n.entry.Unwanted
+	if k.Hold == nil || k.Foreign || wentOn {
+		return nil
+	}
+	return n.j.c.closeUnwanted(ctx, k.Hold.writer)
+}
+
+// Writer returns the place that a checkpoint with StayOpen has taken, or nil if the Draft has published none.
+func (d *Draft) Writer() *SandboxWriter {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.writer
+}

@@ -1,0 +1,69 @@
+package catalog
+
+import (
+	"github.com/tidemark/tidemark/internal/catalog/schema"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// This file has the steps of package sandbox that make or end a reference, so that all of those are in one package.
+
+// A Sequencer makes a publish a checkpoint of a sandbox, in the same decision.
+type Sequencer interface {
+	// Admit refuses the publish, or gives its snapshot a place. It returns the time after which that must be dated.
+	Admit(tx *Tx, holder ids.Holder, s *schema.Snapshot) (after int64, err error)
+	// Advance makes the snapshot, which has just been stored, the sandbox's head.
+	Advance(tx *Tx, holder ids.Holder, id ids.Snapshot)
+}
+
+// KeepBase makes the reference by which a new sandbox keeps box.Base.Layer, and sets box.Base.Row.
+// If the layer is on another shard, the error may be NeedLink.
+func (tx *Tx) KeepBase(box *schema.Sandbox, request ids.Token, answer LinkAnswer) error {
+	var row schema.Layer
+	var err error
+	if box.Base.Layer.Shard == tx.Shard {
+		row, err = tx.SealedLayer(box.Base.Layer)
+	} else {
+		row, err = tx.AttachLink(request, box.Base.Layer, answer)
+	}
+	if err != nil {
+		return err
+	}
+	if err := tx.requireWhole(row.ID); err != nil {
+		return err
+	}
+	box.Base.Row = row.ID.Serial
+	tx.PutKey(box.BaseKey())
+	return nil
+}
+
+// DropBase ends that reference, if the sandbox has one. The caller must store the sandbox.
+func (tx *Tx) DropBase(box *schema.Sandbox) {
+	if box.Base.Row != 0 {
+		tx.DeleteRow(box.BaseKey())
+		tx.referenceDropped(box.Base.Row, schema.Reason{Cause: schema.CauseReleased}, tx.Env.Now)
+		box.Base = schema.Base{}
+	}
+}
+
+// HoldForOpen grants the hold of an open, inside its DecideOnce. The snapshot is 0 for a base, or else is not deleted.
+func (tx *Tx) HoldForOpen(req Request, layer ids.Layer, snapshot uint64, wrappedKey string) (schema.TokenRecord, error) {
+	sealed, err := tx.SealedLayer(layer)
+	if err != nil {
+		return schema.TokenRecord{}, err
+	}
+	if sealed.Spec.KeyCheck() != "" && wrappedKey == "" { // The sandbox has dropped its base, and the key with it (I16).
+		return schema.TokenRecord{}, schema.SandboxTaken
+	}
+	req.Key.Wrapped = wrappedKey
+	return tx.holdWhole(req, layer, snapshot)
+}
+
+// OpenedHold returns the hold that HoldForOpen has granted, as it is now.
+func (tx *Tx) OpenedHold(token ids.Token, rec schema.TokenRecord) (schema.Hold, error) {
+	return tx.holdOf(token, rec, nil)
+}
+
+// IsFromFuture reports whether DecideOnce would find a token too far ahead to be run.
+func (tx *Tx) IsFromFuture(token ids.Token) bool {
+	return token.UnixMilli() > tx.LatestTime()+futureSlack
+}

@@ -1,0 +1,124 @@
+package sandbox
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/policy"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
+	"github.com/tidemark/tidemark/internal/catalog/tenants"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// A Source is what a sandbox starts from. The zero value is nothing.
+type Source struct {
+	Snapshot  ids.Snapshot
+	Layer     ids.Layer
+	Key       string // wrapped
+	Namespace string
+}
+
+// SourceOfSnapshot reads a snapshot as a Source.
+func SourceOfSnapshot(v *schema.View, id ids.Snapshot) (Source, error) {
+	s, err := v.Snapshot(id)
+	return Source{Snapshot: id, Layer: s.Head, Key: s.Key, Namespace: s.Namespace}, err
+}
+
+// SourceOfFork reads a sandbox's head as a Source.
+func SourceOfFork(v *schema.View, id ids.Sandbox) (Source, error) {
+	box, err := Live(v, id, nil)
+	if err != nil {
+		return Source{}, err
+	}
+	return headOf(v, box)
+}
+
+func headOf(v *schema.View, box schema.Sandbox) (Source, error) {
+	head := Source{Snapshot: box.Head, Layer: box.Base.Layer, Key: box.Base.Key, Namespace: box.Name.Namespace}
+	if box.Head.Serial == 0 {
+		return head, schema.SandboxEmpty
+	}
+	if box.Sequence == 0 {
+		return head, nil
+	}
+	checkpoint, err := SourceOfSnapshot(v, box.Head)
+	if err != nil { // Only the acceptance of a loss deletes a head.
+		return head, fmt.Errorf("the head of %v was lost, so roll it back: %w", box.Name, schema.LayerCondemned)
+	}
+	return checkpoint, nil
+}
+
+// A Creation asks for a new sandbox.
+type Creation struct {
+	catalog.Request
+	Name   ids.SandboxName
+	Source Source
+	IsFork bool  // the source was a sandbox's head, which may have moved since it was read
+	TTL    int64 // in milliseconds; 0 if it does not expire
+	// Anchors is the number of anchors.
+	Anchors int
+}
+
+// errSourceMoved is not final. A retry reads the source again.
+var errSourceMoved = errors.New("the sandbox that is being forked has moved on; retry with the same token")
+
+// Create makes a sandbox, which counts against its namespace's quota as one snapshot. The error may be Elsewhere or NeedLink.
+func Create(tx *catalog.Tx, req Creation, answer catalog.LinkAnswer) (schema.Sandbox, error) {
+	LearnAnchors(tx, req.Anchors)
+	if Anchor(req.Name, req.Anchors) == tx.Shard {
+		if err := place(tx, req.Name, req.Token); err != nil {
+			return schema.Sandbox{}, err
+		}
+	}
+	box, err := decideOnce(tx, req.Request, func() (ids.Sandbox, error) { return create(tx, req, answer) })
+	_, pending := errors.AsType[catalog.NeedLink](err)
+	if askedForLink := answer.Token != (ids.Token{}); askedForLink && !pending {
+		if link, found := tx.LinkTo(req.Source.Layer); found {
+			tx.ProposeRow(link.ID.Serial, schema.Reason{}, tx.Env.Now) // The request may not have used the link that it made.
+		}
+	}
+	return box, err
+}
+
+func create(tx *catalog.Tx, req Creation, answer catalog.LinkAnswer) (ids.Sandbox, error) {
+	if existing, found := named(&tx.View, req.Name); found {
+		if !req.wouldMake(existing) {
+			return ids.Sandbox{}, schema.SandboxExists
+		}
+		return existing.ID, nil
+	}
+	if err := tx.MayIssue(); err != nil {
+		return ids.Sandbox{}, err
+	}
+	account := tenants.Namespace(req.Name.Namespace)
+	if err := policy.WithinQuota(&tx.Tx, policy.OneSnapshot, account); err != nil {
+		return ids.Sandbox{}, err
+	}
+	serial := tx.NewID()
+	box := schema.Sandbox{
+		ID: ids.Sandbox{Shard: tx.Shard, Serial: serial}, Name: req.Name, Generation: serial,
+		Head: req.Source.Snapshot, Base: schema.Base{Layer: req.Source.Layer, Key: req.Source.Key},
+		Created: tx.Env.Now, Expires: policy.ExpiryAfter(&tx.Tx, req.Token, req.TTL),
+	}
+	if box.Base.Layer.Serial != 0 {
+		err := tx.KeepBase(&box, req.Token, answer)
+		if collected := err == schema.LayerCondemned || err == schema.UnknownLayer; collected && req.IsFork {
+			return ids.Sandbox{}, errSourceMoved
+		}
+		if err != nil {
+			return ids.Sandbox{}, err
+		}
+	}
+	tx.PutRow(schema.SandboxKey(serial), &box)
+	index(tx, &box)
+	tx.Tenants().Charge(account, policy.OneSnapshot)
+	return box.ID, nil
+}
+
+// wouldMake reports whether a sandbox is what the request asks for. A caller
+// that has crashed and lost its token can then simply ask again.
+func (req Creation) wouldMake(box schema.Sandbox) bool {
+	sameLayers := box.Sequence == 0 && box.Base.Layer == req.Source.Layer
+	return sameLayers && (box.Expires == 0) == (req.TTL == 0)
+}

@@ -1,0 +1,172 @@
+package sandbox
+
+import (
+	"fmt"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/expiry"
+	"github.com/tidemark/tidemark/internal/catalog/policy"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
+	"github.com/tidemark/tidemark/internal/catalog/tenants"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// purgeBatch is how many checkpoints one decision deletes.
+const purgeBatch = 32
+
+// MayDelete refuses the deletion of a sandbox's head. It also refuses to replace any
+// checkpoint by a copy, which would silently take it out of its sandbox.
+func MayDelete(v *schema.View, id ids.Snapshot, forCopy bool) error {
+	s, gone := v.Snapshot(id)
+	switch {
+	case gone != nil || s.Checkpoint.Sandbox == 0:
+		return nil
+	case forCopy:
+		return api.Errorf(api.InvalidArgument, "replaced_by: a sandbox's checkpoint cannot be squashed; its volume merges layers by itself")
+	case v.IsSandboxHead(s):
+		return schema.SandboxHead
+	}
+	return nil
+}
+
+// Delete frees a sandbox's name, deposes its writer, and puts it in the trash for some milliseconds.
+// For a sandbox that is there already, it can only shorten that time.
+func Delete(tx *catalog.Tx, req Change, expected Expected, trashFor int64) (schema.Sandbox, error) {
+	return decideOnce(tx, req.Request, func() (ids.Sandbox, error) {
+		box, err := Get(&tx.View, req.Sandbox, req.Access)
+		if err != nil {
+			return box.ID, err
+		}
+		if err := expected.check(box); err != nil {
+			return box.ID, err
+		}
+		trash(tx, box, policy.ExpiryAfter(&tx.Tx, req.Token, trashFor))
+		return box.ID, nil
+	})
+}
+
+// trash puts a sandbox in the trash until a time, or begins to purge it if that is 0.
+func trash(tx *catalog.Tx, box schema.Sandbox, until int64) {
+	if box.Stage == schema.SandboxTrashed {
+		until = min(until, box.TrashedUntil)
+	}
+	if until == 0 {
+		purge(tx, box)
+		return
+	}
+	update(tx, &box, func() {
+		depose(tx, &box)
+		box.Stage = schema.SandboxTrashed
+		box.TrashedUntil = until
+	})
+}
+
+// purge deletes a batch of a sandbox's checkpoints, and the sandbox itself with the last of them.
+func purge(tx *catalog.Tx, box schema.Sandbox) {
+	update(tx, &box, func() {
+		box.Stage = schema.SandboxPurging
+		box.Writer = ""
+		tx.DropBase(&box)
+	})
+	checkpoints, next := Checkpoints(&tx.View, box.ID, 0, purgeBatch)
+	for _, s := range checkpoints {
+		if intent := tx.DeleteSnapshotRow(s, 0); intent != 0 {
+			leaveToExpiry(tx, s)
+		}
+	}
+	if next == 0 {
+		unindex(tx, &box)
+		tx.DeleteRow(schema.SandboxKey(box.ID.Serial))
+		tx.Tenants().Charge(tenants.Namespace(box.Name.Namespace), policy.OneSnapshot.Negated())
+	}
+}
+
+// leaveToExpiry turns a checkpoint that may have a name into a plain snapshot that has
+// expired. Retention then asks shard 0, and deletes it once it has no name (I11).
+func leaveToExpiry(tx *catalog.Tx, s schema.Snapshot) {
+	tx.UnindexCheckpoint(&s)
+	policy.UnindexExpiry(&tx.Tx, &s)
+	s.Checkpoint = schema.Checkpoint{}
+	s.Expires = expiry.RetentionTime(tx)
+	policy.IndexExpiry(&tx.Tx, &s)
+	tx.PutRow(schema.SnapshotKey(s.ID.Serial), &s)
+}
+
+// Undelete takes a sandbox out of the trash. One that has expired loses its expiry, or it would be deleted again.
+func Undelete(tx *catalog.Tx, req Change, generation uint64) (schema.Sandbox, error) {
+	return decideOnce(tx, req.Request, func() (ids.Sandbox, error) {
+		box, err := Get(&tx.View, req.Sandbox, req.Access)
+		if err != nil || box.Stage == schema.SandboxLive {
+			return box.ID, err
+		}
+		if generation != box.Generation {
+			return box.ID, taken(box)
+		}
+		if _, inUse := named(&tx.View, box.Name); inUse {
+			return box.ID, schema.SandboxExists
+		}
+		update(tx, &box, func() {
+			depose(tx, &box)
+			box.Stage = schema.SandboxLive
+			box.TrashedUntil = 0
+			if box.Expires <= tx.LatestTime() {
+				box.Expires = 0
+			}
+		})
+		return box.ID, nil
+	})
+}
+
+// SetExpiry makes a sandbox expire so many milliseconds from now, or never if that is 0. The request names the
+// version that it replaces. Naming the time would let a late request shorten a life that was since made endless again.
+func SetExpiry(tx *catalog.Tx, req Change, expected, ttl int64) (schema.Sandbox, error) {
+	return decideOnce(tx, req.Request, func() (ids.Sandbox, error) {
+		box, err := Live(&tx.View, req.Sandbox, req.Access)
+		if err != nil {
+			return box.ID, err
+		}
+		if expected != box.ExpiryVersion {
+			return box.ID, fmt.Errorf("the expiry of %v has been set since: %w", box.Name, schema.SandboxMoved)
+		}
+		update(tx, &box, func() {
+			box.Expires = policy.ExpiryAfter(&tx.Tx, req.Token, ttl)
+			box.ExpiryVersion++
+		})
+		return box.ID, nil
+	})
+}
+
+// A Due is a place in the list of sandboxes by the time of their next stage. The zero value is its start.
+type Due struct {
+	At     int64
+	Serial uint64
+}
+
+// ListDue lists the sandboxes after a place that were due by a time.
+func ListDue(v *schema.View, after Due, now int64, limit int) (due []Due) {
+	from := schema.SandboxDueKey(after.At, after.Serial+1)
+	for _, k := range v.Keys(from, schema.SandboxDueKey(max(now, after.At+1), 0), limit) {
+		due = append(due, Due{At: int64(k.SerialAt(1)), Serial: k.LastSerial()})
+	}
+	return due
+}
+
+// Tidy moves a sandbox on if it is still due by a time that several nodes' clocks have reached. An expired
+// sandbox waits while it has a writer. Tidy reports whether the sandbox has more checkpoints to purge.
+func Tidy(tx *catalog.Tx, serial uint64, now int64) (more bool, err error) {
+	if err := expiry.MayRetain(tx.State); err != nil {
+		return false, err
+	}
+	box, found := tx.Sandbox(serial)
+	isDue := box.Due() != 0 && box.Due() < min(now, expiry.RetentionTime(tx))
+	switch {
+	case !found || !isDue:
+	case box.Stage != schema.SandboxLive:
+		purge(tx, box)
+	case !HasWriter(&tx.View, box):
+		trash(tx, box, 0)
+	}
+	box, found = tx.Sandbox(serial)
+	return found && box.Stage == schema.SandboxPurging, nil
+}

@@ -1,0 +1,218 @@
+package sandbox
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/policy"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// Opened is the answer to an open.
+type Opened struct {
+	schema.Opening
+	Name ids.SandboxName // zero if nothing is left of the sandbox
+	Hold schema.Hold
+
+	// BaseIsElsewhere says that there is no hold yet. The caller must get it with PinBase, on the shard of Layer.
+	BaseIsElsewhere bool
+	BaseKey         string
+}
+
+// An OpenRequest asks to write a sandbox.
+type OpenRequest struct {
+	Change
+	// TakeOver must be the generation of the writer, if there is one. A mere flag would let a late request depose the next writer.
+	TakeOver uint64
+	// Name, if set, is the one that the caller takes the sandbox to have.
+	Name ids.SandboxName
+}
+
+// Open makes the request's holder the writer under a new generation, and pins the head.
+func Open(tx *catalog.Tx, req OpenRequest) (Opened, error) {
+	rec, err := tx.DecideOnce(req.Request, func() (schema.TokenRecord, error) {
+		if err := tx.AdmitHolder(req.Holder); err != nil {
+			return schema.TokenRecord{}, err
+		}
+		box, err := Live(&tx.View, req.Sandbox, req.Access)
+		if err != nil {
+			return schema.TokenRecord{}, err
+		}
+		if req.Name.Own != "" && req.Name != box.Name {
+			return schema.TokenRecord{}, fmt.Errorf("%v is %v, and not %v: %w", box.ID, box.Name, req.Name, schema.UnknownSandbox)
+		}
+		if HasWriter(&tx.View, box) && req.TakeOver != box.Generation {
+			return schema.TokenRecord{}, taken(box)
+		}
+		rec, err := holdHead(tx, req.Request, box)
+		if err != nil {
+			return schema.TokenRecord{}, err
+		}
+		update(tx, &box, func() {
+			box.Generation = tx.NewSerial()
+			box.Writer = req.Holder.String()
+		})
+		rec.Opening.Generation = box.Generation
+		return rec, nil
+	})
+	if err != nil {
+		return Opened{}, err
+	}
+	if rec.Opening.Generation == 0 {
+		return Opened{}, schema.TokenMismatch
+	}
+	box, _ := tx.Sandbox(req.Sandbox.Serial)
+	opened := Opened{Opening: rec.Opening, Name: box.Name}
+	if rec.Outcome == schema.OutcomeForwarded {
+		opened.BaseIsElsewhere = true
+		opened.BaseKey = box.Base.Key
+		return opened, nil
+	}
+	opened.Hold, err = tx.OpenedHold(req.Token, rec)
+	return opened, err
+}
+
+// holdHead grants the hold of an open, or records that another shard has to.
+func holdHead(tx *catalog.Tx, req catalog.Request, box schema.Sandbox) (rec schema.TokenRecord, err error) {
+	head, err := headOf(&tx.View, box)
+	switch {
+	case err != nil:
+	case head.Layer.Shard != tx.Shard:
+		rec = schema.TokenRecord{Outcome: schema.OutcomeForwarded, Shard: head.Layer.Shard}
+	case box.Sequence == 0:
+		rec, err = tx.HoldForOpen(req, head.Layer, 0, head.Key)
+	default:
+		rec, err = tx.HoldForOpen(req, head.Layer, box.Head.Serial, head.Key)
+	}
+	rec.Opening = schema.Opening{Sequence: box.Sequence, Head: box.Head, Layer: head.Layer}
+	return rec, err
+}
+
+// PinBase grants the hold of an open that another shard has decided.
+func PinBase(tx *catalog.Tx, req catalog.Request, layer ids.Layer, wrappedKey string) (schema.Hold, error) {
+	rec, err := tx.DecideOnce(req, func() (schema.TokenRecord, error) {
+		if err := tx.AdmitHolder(req.Holder); err != nil {
+			return schema.TokenRecord{}, err
+		}
+		return tx.HoldForOpen(req, layer, 0, wrappedKey)
+	})
+	if err != nil {
+		return schema.Hold{}, err
+	}
+	return tx.OpenedHold(req.Token, rec)
+}
+
+func isWriter(box schema.Sandbox, holder ids.Holder, generation uint64) bool {
+	return box.Generation == generation && box.Writer == holder.String()
+}
+
+// Close frees the writer's place, if a generation still has it. It ends no hold.
+func Close(tx *catalog.Tx, id ids.Sandbox, holder ids.Holder, generation uint64) {
+	if box, found := tx.Sandbox(id.Serial); found && isWriter(box, holder, generation) {
+		update(tx, &box, func() { box.Writer = "" })
+	}
+}
+
+// A Checkpoint is the catalog.Sequencer that moves a sandbox's head.
+type Checkpoint struct {
+	Sandbox ids.Sandbox
+	// With a generation of 0, the publish is an open, a checkpoint and a close in one decision.
+	Expected
+	// StayOpen leaves out that close. The writer's generation is then the serial of the snapshot.
+	StayOpen bool
+	// OnlyIfEmpty confines that open to a sandbox that has nothing to lose.
+	OnlyIfEmpty bool
+}
+
+// Admit implements catalog.Sequencer.
+func (c Checkpoint) Admit(tx *catalog.Tx, holder ids.Holder, s *schema.Snapshot) (after int64, err error) {
+	box, err := Live(&tx.View, c.Sandbox, nil)
+	if err != nil || box.Name.Namespace != s.Namespace {
+		return 0, schema.UnknownSandbox
+	}
+	if !c.hasPlace(&tx.View, box, holder) {
+		return 0, taken(box)
+	}
+	if err := checkSequence(box, c.Sequence); err != nil {
+		return 0, err
+	}
+	if c.OnlyIfEmpty && box.Head.Serial != 0 {
+		return 0, fmt.Errorf("%v is not empty: %w", box.Name, schema.SandboxMoved)
+	}
+	s.Checkpoint = schema.Checkpoint{Sandbox: box.ID.Serial, Sequence: box.Sequence + 1}
+	return dateOfHead(&tx.View, box), nil
+}
+
+func (c Checkpoint) hasPlace(v *schema.View, box schema.Sandbox, holder ids.Holder) bool {
+	if c.Generation == 0 {
+		return !HasWriter(v, box)
+	}
+	return isWriter(box, holder, c.Generation)
+}
+
+// Advance implements catalog.Sequencer.
+func (c Checkpoint) Advance(tx *catalog.Tx, holder ids.Holder, id ids.Snapshot) {
+	box, _ := tx.Sandbox(c.Sandbox.Serial)
+	update(tx, &box, func() {
+		advance(tx, &box, id)
+		if c.Generation != 0 {
+			return
+		}
+		box.Generation = id.Serial
+		box.Writer = ""
+		if c.StayOpen {
+			box.Writer = holder.String()
+		}
+	})
+}
+
+func advance(tx *catalog.Tx, box *schema.Sandbox, head ids.Snapshot) {
+	box.Sequence++
+	box.Head = head
+	tx.DropBase(box)
+}
+
+// dateOfHead returns the time of the last checkpoint, or 0. The next is dated after it, so dates agree with sequences.
+func dateOfHead(v *schema.View, box schema.Sandbox) int64 {
+	if box.Sequence == 0 {
+		return 0
+	}
+	head, _ := v.Snapshot(box.Head)
+	return head.Created
+}
+
+// RollBack publishes the layers of an earlier checkpoint again under the next sequence, and deposes the writer.
+func RollBack(tx *catalog.Tx, req Change, expected Expected, to uint64) (schema.Sandbox, error) {
+	return decideOnce(tx, req.Request, func() (ids.Sandbox, error) {
+		box, err := Live(&tx.View, req.Sandbox, req.Access)
+		if err != nil {
+			return box.ID, err
+		}
+		if err := cmp.Or(expected.check(box), tx.MayIssue()); err != nil {
+			return box.ID, err
+		}
+		target, err := checkpointAt(&tx.View, box.ID, to)
+		if err != nil {
+			return box.ID, err
+		}
+		if _, lost := tx.FindingIn(tx.State, target.Head); lost {
+			return box.ID, schema.ErrMissing
+		}
+		again := schema.Snapshot{
+			Head: target.Head, Namespace: target.Namespace, Labels: target.Labels, PublishedBy: tx.Actor, Token: req.Token,
+			Checkpoint: schema.Checkpoint{Sandbox: box.ID.Serial, Sequence: box.Sequence + 1},
+		}
+		publication := policy.Publication{Token: req.Token, Namespace: target.Namespace, Confined: true, After: dateOfHead(&tx.View, box)}
+		if err := policy.AdmitSnapshot(&tx.Tx, &again, publication); err != nil {
+			return box.ID, err
+		}
+		published := tx.PutSnapshot(again, tx.NewID())
+		update(tx, &box, func() {
+			advance(tx, &box, ids.Snapshot{Shard: tx.Shard, Serial: published.Serial})
+			depose(tx, &box)
+		})
+		return box.ID, nil
+	})
+}

@@ -1,0 +1,42 @@
+package ids
+
+import (
+	"fmt"
+	"regexp"
+	"strings"
+)
+
+// A Sandbox is the ID of a sandbox. A sandbox that is created under the name of a deleted one has another.
+type Sandbox struct {
+	Shard  Shard
+	Serial uint64
+}
+
+func (s Sandbox) String() string { return format('b', s.Shard, be.AppendUint64(nil, s.Serial)) }
+
+// ParseSandbox reads a sandbox's ID.
+func ParseSandbox(s string) (Sandbox, error) {
+	shard, body, err := parse(s, 'b', "sandbox", shortBody)
+	return Sandbox{shard, be.Uint64(body[:])}, err
+}
+
+// A SandboxName is a name such as "acme/box".
+type SandboxName struct {
+	Namespace, Own string
+}
+
+func (n SandboxName) String() string { return n.Namespace + "/" + n.Own }
+
+var sandboxNameForm = regexp.MustCompile(`^([^\x00]+)/(\w[\w.-]*)$`)
+
+// IsSandboxName tells a sandbox's name from an ID, which has no slash.
+func IsSandboxName(s string) bool { return strings.Contains(s, "/") }
+
+// ParseSandboxName splits a sandbox's name at its last slash.
+func ParseSandboxName(s string) (SandboxName, error) {
+	parts := sandboxNameForm.FindStringSubmatch(s)
+	if parts == nil || max(len(parts[1]), len(parts[2])) > maxName {
+		return SandboxName{}, fmt.Errorf(`%.64q is not like "acme/box"; give a namespace, a slash, and up to %d letters, digits and "_.-"`, s, maxName)
+	}
+	return SandboxName{Namespace: parts[1], Own: parts[2]}, nil
+}

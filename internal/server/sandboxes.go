@@ -1,0 +1,116 @@
+package server
+
+import (
+	"context"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/catalog/sandbox"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// This file says which shard decides each call about sandboxes.
+
+// anchorOf returns the shard that resolves a sandbox's name, and the number of anchors. A node that has
+// yet to learn that number first asks the shard that most likely has the sandbox, so as not to need shard 0.
+func (r *Router) anchorOf(ctx context.Context, field, text string) (anchor, anchors uint32, _ error) {
+	name, err := ids.ParseSandboxName(text)
+	if err != nil {
+		return 0, 0, api.Errorf(api.InvalidArgument, "%s: %v", field, err)
+	}
+	if r.anchors.Load() == 0 {
+		likely := sandbox.Anchor(name, r.engine.Shards())
+		count, err := r.Peers().CountAnchors(ctx, &api.CountAnchorsRequest{Shard: uint32(likely)})
+		if err != nil && likely != 0 {
+			count, err = r.Peers().CountAnchors(ctx, &api.CountAnchorsRequest{})
+		}
+		if err != nil {
+			return 0, 0, err
+		}
+		r.anchors.Store(count.Shards)
+	}
+	anchors = r.anchors.Load()
+	return uint32(sandbox.Anchor(name, int(anchors))), anchors, nil
+}
+
+func (c calls) CreateSandbox(ctx context.Context, req *api.CreateSandboxRequest) (*api.SandboxResponse, error) {
+	anchor, anchors, err := c.anchorOf(ctx, "name", req.Name)
+	if err != nil {
+		return nil, err
+	}
+	return c.Peers().PlaceSandbox(ctx, &api.PlaceSandboxRequest{Shard: anchor, Request: req, Anchors: anchors})
+}
+
+func (c calls) GetSandbox(ctx context.Context, req *api.GetSandboxRequest) (*api.SandboxResponse, error) {
+	if id, notAnID := ids.ParseSandbox(req.Sandbox); notAnID == nil {
+		return via((*Local).GetSandbox, (*peer).GetSandbox).on(ctx, c, uint32(id.Shard), req)
+	}
+	anchor, _, err := c.anchorOf(ctx, "sandbox", req.Sandbox)
+	if err != nil {
+		return nil, err
+	}
+	return c.Peers().FindSandbox(ctx, &api.FindSandboxRequest{Shard: anchor, Request: req})
+}
+
+func (c calls) ListSandboxes(ctx context.Context, req *api.ListSandboxesRequest) (*api.ListSandboxesResponse, error) {
+	sandboxes, next, err := acrossShards(ctx, c.Router, req.PageSize, req.PageToken, func(shard uint32, size int32, after string) ([]*api.Sandbox, string, error) {
+		page, err := c.Peers().ListShardSandboxes(ctx, &api.ListShardSandboxesRequest{
+			Shard: shard, Request: &api.ListSandboxesRequest{Namespace: req.Namespace, Deleted: req.Deleted, PageSize: size, PageToken: after},
+		})
+		return page.GetSandboxes(), page.GetNextPageToken(), err
+	})
+	return &api.ListSandboxesResponse{Sandboxes: sandboxes, NextPageToken: next}, err
+}
+
+func (c calls) ListCheckpoints(ctx context.Context, req *api.ListCheckpointsRequest) (*api.ListSnapshotsResponse, error) {
+	return via((*Local).ListCheckpoints, (*peer).ListCheckpoints).byID(ctx, c, "sandbox", req.Sandbox, req)
+}
+
+func (c calls) CloseSandbox(ctx context.Context, req *api.CloseSandboxRequest) (*api.CloseSandboxResponse, error) {
+	return via((*Local).CloseSandbox, (*peer).CloseSandbox).byID(ctx, c, "sandbox", req.Sandbox, req)
+}
+
+func (c calls) RollBackSandbox(ctx context.Context, req *api.RollBackSandboxRequest) (*api.SandboxResponse, error) {
+	return via((*Local).RollBackSandbox, (*peer).RollBackSandbox).byID(ctx, c, "sandbox", req.Sandbox, req)
+}
+
+func (c calls) SetSandboxExpiry(ctx context.Context, req *api.SetSandboxExpiryRequest) (*api.SandboxResponse, error) {
+	return via((*Local).SetSandboxExpiry, (*peer).SetSandboxExpiry).byID(ctx, c, "sandbox", req.Sandbox, req)
+}
+
+func (c calls) DeleteSandbox(ctx context.Context, req *api.DeleteSandboxRequest) (*api.SandboxResponse, error) {
+	return via((*Local).DeleteSandbox, (*peer).DeleteSandbox).byID(ctx, c, "sandbox", req.Sandbox, req)
+}
+
+func (c calls) UndeleteSandbox(ctx context.Context, req *api.UndeleteSandboxRequest) (*api.SandboxResponse, error) {
+	return via((*Local).UndeleteSandbox, (*peer).UndeleteSandbox).byID(ctx, c, "sandbox", req.Sandbox, req)
+}
+
+// The calls between shards.
+
+func (c calls) CountAnchors(ctx context.Context, req *api.CountAnchorsRequest) (*api.CountShardsResponse, error) {
+	return via((*Local).CountAnchors, (*peer).CountAnchors).on(ctx, c, req.Shard, req)
+}
+
+func (c calls) PlaceSandbox(ctx context.Context, req *api.PlaceSandboxRequest) (*api.SandboxResponse, error) {
+	return via((*Local).PlaceSandbox, (*peer).PlaceSandbox).on(ctx, c, req.Shard, req)
+}
+
+func (c calls) FindSandbox(ctx context.Context, req *api.FindSandboxRequest) (*api.SandboxResponse, error) {
+	return via((*Local).FindSandbox, (*peer).FindSandbox).on(ctx, c, req.Shard, req)
+}
+
+func (c calls) FindVacantNames(ctx context.Context, req *api.FindVacantNamesRequest) (*api.FindVacantNamesResponse, error) {
+	return via((*Local).FindVacantNames, (*peer).FindVacantNames).on(ctx, c, req.Shard, req)
+}
+
+func (c calls) ListShardSandboxes(ctx context.Context, req *api.ListShardSandboxesRequest) (*api.ListSandboxesResponse, error) {
+	return via((*Local).ListShardSandboxes, (*peer).ListShardSandboxes).on(ctx, c, req.Shard, req)
+}
+
+func (c calls) LookUpSource(ctx context.Context, req *api.LookUpSourceRequest) (*api.SandboxSource, error) {
+	return via((*Local).LookUpSource, (*peer).LookUpSource).byID(ctx, c, "source", req.Source, req)
+}
+
+func (c calls) PinBase(ctx context.Context, req *api.PinBaseRequest) (*api.PinResponse, error) {
+	return via((*Local).PinBase, (*peer).PinBase).byID(ctx, c, "layer", req.Layer, req)
+}

@@ -1,0 +1,224 @@
+package shard
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/sandbox"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
+	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/server/auth/grants"
+)
+
+// This file has the calls that name a sandbox by its ID. Only the sandbox's row
+// tells its namespace, so the decision itself checks the caller's scope.
+
+// readAccess hides the sandboxes that a caller may not read, so that nobody can count another tenant's.
+func readAccess(caller *api.Caller) sandbox.Access {
+	return func(namespace string) error {
+		if !grants.MayRead(caller, namespace) {
+			return schema.UnknownSandbox
+		}
+		return nil
+	}
+}
+
+func writeAccess(caller *api.Caller) sandbox.Access {
+	return func(namespace string) error {
+		if !grants.MayWrite(caller, namespace) {
+			return cmp.Or(readAccess(caller)(namespace), error(schema.NotGranted))
+		}
+		return nil
+	}
+}
+
+// number adds a number to the fingerprint.
+func (f *form) number(n uint64) uint64 {
+	f.see(strconv.FormatUint(n, 10))
+	return n
+}
+
+type sandboxChange interface {
+	GetToken() string
+	GetSandbox() string
+	GetCaller() *api.Caller
+}
+
+// changeSandbox completes a form with the fields that all changes have, and decides the change.
+func (s *Shard) changeSandbox(ctx context.Context, f *form, req sandboxChange,
+	rule func(*catalog.Tx, sandbox.Change) (schema.Sandbox, error),
+) (*api.SandboxResponse, error) {
+	change := sandbox.Change{Sandbox: field(f, "sandbox", req.GetSandbox(), ids.ParseSandbox), Access: writeAccess(req.GetCaller())}
+	change.Request = f.fingerprint(req.GetToken())
+	if f.err != nil {
+		return nil, f.err
+	}
+	return s.sandboxResponse(decideWithinQuota(ctx, s, func(tx *catalog.Tx) (*api.Sandbox, error) {
+		tx.Actor = actorOf(req.GetCaller())
+		box, err := rule(tx, change)
+		return sandboxReply(&tx.View, box), err
+	}))
+}
+
+// RollBackSandbox makes an earlier checkpoint's layers the head.
+func (s *Shard) RollBackSandbox(ctx context.Context, req *api.RollBackSandboxRequest) (*api.SandboxResponse, error) {
+	f := newForm("roll back")
+	expected := sandbox.Expected{Generation: f.number(req.ExpectedGeneration), Sequence: f.number(req.ExpectedSequence)}
+	to := f.number(req.ToSequence)
+	if to == 0 {
+		f.reject("to_sequence", "give the number of a checkpoint; the first is 1")
+	}
+	return s.changeSandbox(ctx, f, req, func(tx *catalog.Tx, change sandbox.Change) (schema.Sandbox, error) {
+		return sandbox.RollBack(tx, change, expected, to)
+	})
+}
+
+// SetSandboxExpiry changes the time after which a sandbox is deleted.
+func (s *Shard) SetSandboxExpiry(ctx context.Context, req *api.SetSandboxExpiryRequest) (*api.SandboxResponse, error) {
+	f := newForm("expire sandbox")
+	f.number(uint64(req.ExpectedExpiryVersion))
+	ttl := f.lifetime("ttl_ms", req.TtlMs)
+	return s.changeSandbox(ctx, f, req, func(tx *catalog.Tx, change sandbox.Change) (schema.Sandbox, error) {
+		return sandbox.SetExpiry(tx, change, req.ExpectedExpiryVersion, ttl)
+	})
+}
+
+// DeleteSandbox deletes a sandbox, or puts it in the trash.
+func (s *Shard) DeleteSandbox(ctx context.Context, req *api.DeleteSandboxRequest) (*api.SandboxResponse, error) {
+	f := newForm("delete sandbox")
+	expected := sandbox.Expected{Generation: f.number(req.ExpectedGeneration), Sequence: f.number(req.ExpectedSequence)}
+	trashFor := f.lifetime("trash_for_ms", req.TrashForMs)
+	return s.changeSandbox(ctx, f, req, func(tx *catalog.Tx, change sandbox.Change) (schema.Sandbox, error) {
+		return sandbox.Delete(tx, change, expected, trashFor)
+	})
+}
+
+// UndeleteSandbox takes a sandbox out of the trash.
+func (s *Shard) UndeleteSandbox(ctx context.Context, req *api.UndeleteSandboxRequest) (*api.SandboxResponse, error) {
+	f := newForm("undelete sandbox")
+	generation := f.number(req.ExpectedGeneration)
+	return s.changeSandbox(ctx, f, req, func(tx *catalog.Tx, change sandbox.Change) (schema.Sandbox, error) {
+		return sandbox.Undelete(tx, change, generation)
+	})
+}
+
+// GetSandbox reads a sandbox by its ID.
+func (s *Shard) GetSandbox(ctx context.Context, req *api.GetSandboxRequest) (*api.SandboxResponse, error) {
+	f := newForm("get")
+	id := field(f, "sandbox", req.Sandbox, ids.ParseSandbox)
+	if f.err != nil {
+		return nil, f.err
+	}
+	return s.sandboxResponse(readSettled(ctx, s, func(tx *catalog.Tx) (*api.Sandbox, error) {
+		box, err := sandbox.Get(&tx.View, id, readAccess(req.Caller))
+		return sandboxReply(&tx.View, box), err
+	}))
+}
+
+// ListShardSandboxes lists a namespace's sandboxes on this shard.
+func (s *Shard) ListShardSandboxes(ctx context.Context, shardReq *api.ListShardSandboxesRequest) (*api.ListSandboxesResponse, error) {
+	f := newForm("list")
+	req := shardReq.Request
+	namespace := f.namespace(req.GetNamespace())
+	after := optional(f, "page_token", req.GetPageToken(), parseCursor)
+	size := f.pageSize(req.GetPageSize())
+	if f.err != nil {
+		return nil, f.err
+	}
+	return look(ctx, s, func(view catalog.Committed) (*api.ListSandboxesResponse, error) {
+		if err := view.State().Recovery.Answering(); err != nil {
+			return nil, err
+		}
+		reply := &api.ListSandboxesResponse{}
+		page, next := sandbox.List(view.View, namespace, req.GetDeleted(), after, size)
+		if next.Serial != 0 {
+			reply.NextPageToken = fmt.Sprintf("%d.%s", next.Serial, next.Own)
+		}
+		for _, box := range page {
+			reply.Sandboxes = append(reply.Sandboxes, s.withWriterHost(sandboxReply(view.View, box)))
+		}
+		return reply, nil
+	})
+}
+
+func parseCursor(token string) (sandbox.Cursor, error) {
+	number, own, _ := strings.Cut(token, ".")
+	serial, err := parsePageNumber(number)
+	return sandbox.Cursor{Own: own, Serial: serial}, err
+}
+
+func parsePageNumber(token string) (uint64, error) {
+	n, err := strconv.ParseUint(token, 10, 63)
+	if err != nil {
+		return 0, fmt.Errorf("%.64q is not from this listing; start again with none", token)
+	}
+	return n, nil
+}
+
+// ListCheckpoints lists a sandbox's checkpoints.
+func (s *Shard) ListCheckpoints(ctx context.Context, req *api.ListCheckpointsRequest) (*api.ListSnapshotsResponse, error) {
+	f := newForm("list")
+	id := field(f, "sandbox", req.Sandbox, ids.ParseSandbox)
+	after := optional(f, "page_token", req.PageToken, parsePageNumber)
+	size := f.pageSize(req.PageSize)
+	if f.err != nil {
+		return nil, f.err
+	}
+	return look(ctx, s, func(view catalog.Committed) (*api.ListSnapshotsResponse, error) {
+		state := view.State()
+		_, unknown := sandbox.Get(view.View, id, readAccess(req.Caller))
+		if err := cmp.Or(state.Recovery.Answering(), unknown); err != nil {
+			return nil, err
+		}
+		reply := &api.ListSnapshotsResponse{}
+		page, next := sandbox.Checkpoints(view.View, id, after, size)
+		if next != 0 {
+			reply.NextPageToken = strconv.FormatUint(next, 10)
+		}
+		for _, checkpoint := range page {
+			listed := snapshotReply(checkpoint)
+			_, listed.Missing = s.findingIn(view.View, &state, checkpoint.Head)
+			reply.Snapshots = append(reply.Snapshots, listed)
+		}
+		return reply, nil
+	})
+}
+
+func sandboxReply(v *schema.View, box schema.Sandbox) *api.Sandbox {
+	if box.Stage == schema.SandboxPurging {
+		return &api.Sandbox{Id: box.ID.String(), Deleted: true}
+	}
+	reply := &api.Sandbox{
+		Id: box.ID.String(), Name: box.Name.String(), Namespace: box.Name.Namespace,
+		Generation: box.Generation, Sequence: box.Sequence,
+		CreatedUnixMs: box.Created, ExpiresUnixMs: box.Expires, ExpiryVersion: box.ExpiryVersion,
+		Deleted: box.Stage != schema.SandboxLive, TrashedUntilUnixMs: box.TrashedUntil,
+	}
+	if box.Head.Serial != 0 {
+		reply.Head = box.Head.String()
+	}
+	if sandbox.HasWriter(v, box) {
+		reply.Writer = box.Writer
+	}
+	return reply
+}
+
+// withWriterHost names the writer's host, if this node has heard of it.
+func (s *Shard) withWriterHost(box *api.Sandbox) *api.Sandbox {
+	if writer, none := ids.ParseHolder(box.Writer); none == nil && s.KnownHosts != nil {
+		box.WriterHost, _ = s.KnownHosts.Known(writer.Number)
+	}
+	return box
+}
+
+func (s *Shard) sandboxResponse(box *api.Sandbox, err error) (*api.SandboxResponse, error) {
+	if err != nil {
+		return nil, err
+	}
+	return &api.SandboxResponse{Sandbox: s.withWriterHost(box)}, nil
+}

@@ -1,0 +1,147 @@
+package shard
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/sandbox"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
+	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/server/auth/grants"
+)
+
+// CountAnchors returns the number of anchors. Shard 0 fixes it when it is first asked, and the others keep a copy.
+func (s *Shard) CountAnchors(ctx context.Context, _ *api.CountAnchorsRequest) (*api.CountShardsResponse, error) {
+	count := sandbox.Anchors(s.Arbiter.Committed().View)
+	if count != 0 && s.ID != 0 { // Shard 0 has answered with it, so it is final.
+		return &api.CountShardsResponse{Shards: uint32(count)}, nil
+	}
+	if s.ID != 0 {
+		chosen, err := s.Peers.CountAnchors(ctx, &api.CountAnchorsRequest{})
+		if err != nil {
+			return nil, err
+		}
+		count = int(chosen.Shards)
+	}
+	return decide(ctx, s, func(tx *catalog.Tx) (*api.CountShardsResponse, error) {
+		if s.ID == 0 {
+			sandbox.LearnAnchors(tx, tx.State.Shards)
+		} else {
+			sandbox.LearnAnchors(tx, count)
+		}
+		return &api.CountShardsResponse{Shards: uint32(sandbox.Anchors(&tx.View))}, nil
+	})
+}
+
+// FindSandbox reads a sandbox by its name.
+func (s *Shard) FindSandbox(ctx context.Context, req *api.FindSandboxRequest) (*api.SandboxResponse, error) {
+	f := newForm("get")
+	name := field(f, "sandbox", req.Request.GetSandbox(), ids.ParseSandboxName)
+	if f.err != nil {
+		return nil, f.err
+	}
+	found, err := readSettled(ctx, s, func(tx *catalog.Tx) (*api.Sandbox, error) {
+		box, err := sandbox.Find(&tx.View, name, readAccess(req.Request.Caller))
+		return sandboxReply(&tx.View, box), err
+	})
+	if to, elsewhere := errors.AsType[sandbox.Elsewhere](err); elsewhere {
+		return s.Peers.FindSandbox(ctx, &api.FindSandboxRequest{Shard: uint32(to.Shard), Request: req.Request})
+	}
+	return s.sandboxResponse(found, err)
+}
+
+// PlaceSandbox creates a sandbox on this shard, or forwards the request to the shard that the catalog has chosen.
+func (s *Shard) PlaceSandbox(ctx context.Context, placed *api.PlaceSandboxRequest) (*api.SandboxResponse, error) {
+	f := newForm("create sandbox")
+	req := placed.Request
+	creation := sandbox.Creation{
+		Name:    field(f, "name", req.GetName(), ids.ParseSandboxName),
+		IsFork:  optional(f, "source", req.GetSource(), parseSource).sandbox.Serial != 0,
+		TTL:     f.lifetime("ttl_ms", req.GetTtlMs()),
+		Anchors: int(placed.Anchors),
+	}
+	creation.Request = f.fingerprint(req.GetToken())
+	if placed.Anchors == 0 || placed.Anchors > ids.MaxShards {
+		f.reject("anchors", "use 1 to %d", ids.MaxShards)
+	}
+	if f.err != nil {
+		return nil, f.err
+	}
+	if req.Source != "" { // A retry gets its first answer, whatever has become of the source (I8).
+		creation.Source, creation.Denied = s.askForSource(ctx, req, creation.IsFork)
+	}
+	created, err := linking(ctx, s, func(tx *catalog.Tx, answer catalog.LinkAnswer) (*api.Sandbox, error) {
+		box, err := sandbox.Create(tx, creation, answer)
+		return sandboxReply(&tx.View, box), err
+	})
+	if to, elsewhere := errors.AsType[sandbox.Elsewhere](err); elsewhere {
+		return s.Peers.PlaceSandbox(ctx, &api.PlaceSandboxRequest{Shard: uint32(to.Shard), Request: req, Anchors: placed.Anchors})
+	}
+	return s.sandboxResponse(created, err)
+}
+
+// A sourceID has one of its fields set.
+type sourceID struct {
+	sandbox  ids.Sandbox
+	snapshot ids.Snapshot
+}
+
+func parseSource(id string) (sourceID, error) {
+	if box, err := ids.ParseSandbox(id); err == nil {
+		return sourceID{sandbox: box}, nil
+	}
+	if snapshot, err := ids.ParseSnapshot(id); err == nil {
+		return sourceID{snapshot: snapshot}, nil
+	}
+	return sourceID{}, fmt.Errorf("%.64q is not the ID of a snapshot or of a sandbox", id)
+}
+
+// askForSource reads a creation's source from its shard. One that the caller may not read counts as unknown.
+func (s *Shard) askForSource(ctx context.Context, req *api.CreateSandboxRequest, isFork bool) (sandbox.Source, error) {
+	unknown := schema.UnknownSnapshot
+	if isFork {
+		unknown = schema.UnknownSandbox
+	}
+	found, err := lookUp(ctx, neededLookUpTimeout, s.Peers.LookUpSource, &api.LookUpSourceRequest{Source: req.Source})
+	switch {
+	case api.ReasonOf(err) == api.NotFound:
+		return sandbox.Source{}, unknown
+	case err != nil:
+		return sandbox.Source{}, fmt.Errorf("reading the source: %v", err)
+	case !grants.MayRead(req.Caller, found.Namespace):
+		return sandbox.Source{}, unknown
+	case found.Refusal != 0:
+		return sandbox.Source{}, schema.Refusal(found.Refusal)
+	}
+	f := newForm("source")
+	source := sandbox.Source{
+		Snapshot: field(f, "snapshot", found.Snapshot, ids.ParseSnapshot),
+		Layer:    field(f, "layer", found.Layer, ids.ParseLayer),
+		Key:      string(found.WrappedKey),
+	}
+	return source, f.err
+}
+
+// LookUpSource tells another shard what a new sandbox starts from.
+func (s *Shard) LookUpSource(ctx context.Context, req *api.LookUpSourceRequest) (*api.SandboxSource, error) {
+	f := newForm("source")
+	id := field(f, "source", req.Source, parseSource)
+	if f.err != nil {
+		return nil, f.err
+	}
+	return readSettled(ctx, s, func(tx *catalog.Tx) (*api.SandboxSource, error) {
+		source, err := sandbox.SourceOfSnapshot(&tx.View, id.snapshot)
+		if id.sandbox.Serial != 0 {
+			source, err = sandbox.SourceOfFork(&tx.View, id.sandbox)
+		}
+		if refusal, refused := errors.AsType[schema.Refusal](err); refused {
+			return &api.SandboxSource{Namespace: source.Namespace, Refusal: uint32(refusal)}, nil
+		}
+		return &api.SandboxSource{
+			Snapshot: source.Snapshot.String(), Layer: source.Layer.String(), WrappedKey: []byte(source.Key), Namespace: source.Namespace,
+		}, err
+	})
+}

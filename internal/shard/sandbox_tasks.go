@@ -1,0 +1,118 @@
+package shard
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/arbiter"
+	"github.com/tidemark/tidemark/internal/base/task"
+	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/expiry"
+	"github.com/tidemark/tidemark/internal/catalog/sandbox"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+const (
+	tidyEvery = time.Second
+	tidyPage  = 200
+	// A pointer that outlives its sandbox costs only a row, so the anchors are in no hurry.
+	pointerPage, pointerPagesEvery = 500, 5 * time.Second
+)
+
+// SandboxTasks returns the background work for sandboxes. The function now returns a time that several nodes' clocks have reached.
+func (s *Shard) SandboxTasks(now func(context.Context) (int64, error), tokenWindow time.Duration) []task.Task {
+	var due sandbox.Due
+	var pointer string
+	return []task.Task{
+		{Name: "expire and purge sandboxes", Step: func(ctx context.Context) (_ time.Duration, err error) {
+			due, err = s.tidySandboxes(ctx, due, now, tokenWindow)
+			if due == (sandbox.Due{}) {
+				return tidyEvery, err
+			}
+			return 0, err
+		}},
+		{Name: "drop the pointers to deleted sandboxes", Step: func(ctx context.Context) (_ time.Duration, err error) {
+			pointer, err = s.dropPointers(ctx, pointer)
+			return pointerPagesEvery, err
+		}},
+	}
+}
+
+// tidySandboxes deals with a page of the sandboxes that are due. It returns where to go on, which is zero at the end.
+func (s *Shard) tidySandboxes(ctx context.Context, after sandbox.Due, clocks func(context.Context) (int64, error), tokenWindow time.Duration) (sandbox.Due, error) {
+	view := s.Arbiter.Committed()
+	state := view.State()
+	page := sandbox.ListDue(view.View, after, state.Reached(tokenWindow.Milliseconds()), tidyPage)
+	if len(page) == 0 || expiry.MayRetain(&state) != nil {
+		return sandbox.Due{}, view.Err()
+	}
+	var now int64
+	for _, due := range page {
+		if box, _ := view.Sandbox(due.Serial); sandbox.HasWriter(view.View, box) {
+			continue // This only saves a decision, which would check it too.
+		}
+		var err error
+		if now == 0 {
+			now, err = clocks(ctx)
+		}
+		for more := true; more && err == nil; {
+			more, err = arbiter.Decide(ctx, s.Arbiter, arbiter.Background, func(tx *catalog.Tx) (bool, error) {
+				return sandbox.Tidy(tx, due.Serial, now)
+			})
+		}
+		if err != nil {
+			return after, err
+		}
+	}
+	return page[len(page)-1], nil
+}
+
+// dropPointers asks about a page of this anchor's pointers, and drops those that lead to no sandbox. It returns where to go on.
+func (s *Shard) dropPointers(ctx context.Context, after string) (next string, failure error) {
+	view := s.Arbiter.Committed()
+	old, next := sandbox.OldPointers(view.View, view.State().Horizon, after, pointerPage)
+	for _, shard := range slices.Sorted(maps.Keys(old)) {
+		vacant, err := s.Peers.FindVacantNames(ctx, &api.FindVacantNamesRequest{Shard: uint32(shard), Names: old[shard]})
+		if len(vacant.GetNames()) > 0 {
+			err = s.Arbiter.Do(ctx, arbiter.Background, func(tx *catalog.Tx) {
+				for _, text := range vacant.Names {
+					name, _ := ids.ParseSandboxName(text) // it is from a pointer's key
+					sandbox.DropPointer(tx, name, shard, vacant.HorizonUnixMs)
+				}
+			})
+		}
+		failure = cmp.Or(failure, err)
+	}
+	return next, cmp.Or(view.Err(), failure)
+}
+
+// FindVacantNames tells an anchor which of its pointers lead to no sandbox. It is a decision, so that the horizon is from the same moment.
+func (s *Shard) FindVacantNames(ctx context.Context, req *api.FindVacantNamesRequest) (*api.FindVacantNamesResponse, error) {
+	f := newForm("vacant")
+	if len(req.Names) > pointerPage {
+		f.reject("names", "use at most %d", pointerPage)
+	}
+	var likely []ids.SandboxName
+	view := s.Arbiter.Committed()
+	for _, text := range req.Names {
+		if name := field(f, "names", text, ids.ParseSandboxName); f.err == nil && sandbox.IsVacant(view.View, name) {
+			likely = append(likely, name)
+		}
+	}
+	if f.err != nil {
+		return nil, f.err
+	}
+	return readSettled(ctx, s, func(tx *catalog.Tx) (*api.FindVacantNamesResponse, error) {
+		reply := &api.FindVacantNamesResponse{HorizonUnixMs: tx.State.Horizon}
+		for _, name := range likely {
+			if sandbox.IsVacant(&tx.View, name) {
+				reply.Names = append(reply.Names, name.String())
+			}
+		}
+		return reply, nil
+	})
+}

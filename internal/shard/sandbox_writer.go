@@ -1,0 +1,192 @@
+package shard
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/sandbox"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
+	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/server/auth/grants"
+)
+
+// This file has the calls of a sandbox's writer. An open is a Pin, so that it
+// is journalled, retried, limited and renewed like any other hold.
+
+func (s *Shard) parseOpen(req *api.PinRequest) (sandbox.OpenRequest, error) {
+	f := newForm("open")
+	open := sandbox.OpenRequest{
+		Change:   sandbox.Change{Sandbox: field(f, "sandbox", req.GetSandbox(), ids.ParseSandbox)},
+		TakeOver: f.number(req.GetTakeOver()),
+		Name:     optional(f, "sandbox_name", req.GetSandboxName(), ids.ParseSandboxName),
+	}
+	open.Request = f.request(req.GetToken(), req.GetHolder())
+	open.SameMachine = s.sameMachineAs(open.Holder, req.GetGrant())
+	return open, f.err
+}
+
+// openSandbox makes a holder the writer of a sandbox, and pins its head.
+func (s *Shard) openSandbox(ctx context.Context, req *api.PinRequest) (*api.PinResponse, error) {
+	open, err := s.parseOpen(req)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.checkNumber(ctx, open.Holder); err != nil {
+		return nil, err
+	}
+	permit, denied := s.Grants.OpenSandbox(req)
+	applyPermit(&open.Request, permit, denied)
+	open.Access = accessToOpen(req.Caller, permit.Terms)
+	turn, err := s.Admission.admit(ctx, req.Caller, permit, denied, pinCost(req))
+	if err != nil {
+		return nil, err
+	}
+	defer turn.end()
+	decided := s.limitHolds(req.Caller, &open.Request)
+	defer decided()
+	opened, err := decide(ctx, s, func(tx *catalog.Tx) (sandbox.Opened, error) { return sandbox.Open(tx, open) })
+	if err != nil {
+		return nil, err
+	}
+	var reply *api.PinResponse
+	if opened.BaseIsElsewhere {
+		turn.end() // the request takes a new turn on the other shard
+		second := &api.PinBaseRequest{Request: req, Layer: opened.Layer.String(), WrappedKey: []byte(opened.BaseKey), Terms: permit.Terms}
+		second.Refusal, second.RefusalMessage = describeDenial(denied)
+		reply, err = s.pinBaseOrClose(ctx, second, open, opened.Generation)
+	} else {
+		reply, err = s.pinReply(req, opened.Hold)
+	}
+	if err != nil {
+		return nil, err
+	}
+	reply.Opened = &api.OpenedSandbox{Id: req.GetSandbox(), Generation: opened.Generation, Sequence: opened.Sequence, Head: opened.Head.String()}
+	if opened.Name.Own != "" {
+		reply.Opened.Name = opened.Name.String()
+	}
+	return reply, nil
+}
+
+func accessToOpen(caller *api.Caller, terms *api.Terms) sandbox.Access {
+	if terms == nil {
+		return writeAccess(caller)
+	}
+	return func(namespace string) error {
+		if namespace != terms.Namespace {
+			return schema.UnknownSandbox
+		}
+		return nil
+	}
+}
+
+// pinBaseOrClose takes the second step of an open. If that is refused, the caller never
+// learns its generation and so cannot close the sandbox. The place is freed for it first.
+func (s *Shard) pinBaseOrClose(ctx context.Context, req *api.PinBaseRequest, open sandbox.OpenRequest, generation uint64) (*api.PinResponse, error) {
+	reply, err := s.Peers.PinBase(ctx, req)
+	if err == nil || api.ReasonOf(err).Retryable() {
+		return reply, err
+	}
+	closeErr := s.do(ctx, func(tx *catalog.Tx) { sandbox.Close(tx, open.Sandbox, open.Holder, generation) })
+	return nil, cmp.Or(closeErr, err)
+}
+
+// PinBase grants the hold of an open that another shard has decided.
+func (s *Shard) PinBase(ctx context.Context, req *api.PinBaseRequest) (*api.PinResponse, error) {
+	f := newForm("base")
+	layer := field(f, "layer", req.Layer, ids.ParseLayer)
+	open, err := s.parseOpen(req.Request)
+	if err := cmp.Or(f.err, err); err != nil {
+		return nil, err
+	}
+	permit, denied := s.forwardedPermit(&api.AddForwardedRequest{Terms: req.Terms, Refusal: req.Refusal, RefusalMessage: req.RefusalMessage})
+	applyPermit(&open.Request, permit, denied)
+	turn, err := s.Admission.admit(ctx, req.Request.Caller, permit, denied, pinCost(req.Request))
+	if err != nil {
+		return nil, err
+	}
+	defer turn.end()
+	decided := s.limitHolds(req.Request.Caller, &open.Request)
+	defer decided()
+	hold, err := decide(ctx, s, func(tx *catalog.Tx) (schema.Hold, error) {
+		return sandbox.PinBase(tx, open.Request, layer, string(req.WrappedKey))
+	})
+	if err != nil {
+		return nil, err
+	}
+	return s.pinReply(req.Request, hold)
+}
+
+// CloseSandbox frees a writer's place.
+func (s *Shard) CloseSandbox(ctx context.Context, req *api.CloseSandboxRequest) (*api.CloseSandboxResponse, error) {
+	f := newForm("close")
+	id := field(f, "sandbox", req.Sandbox, ids.ParseSandbox)
+	holder := field(f, "holder", req.Holder, ids.ParseHolder)
+	if req.Generation == 0 {
+		f.reject("generation", "give the one that the open returned")
+	}
+	if f.err != nil {
+		return nil, f.err
+	}
+	return &api.CloseSandboxResponse{}, s.do(ctx, func(tx *catalog.Tx) { sandbox.Close(tx, id, holder, req.Generation) })
+}
+
+// checkpoint validates the condition on which a publish moves a sandbox's head. It returns nil if there is none.
+func (f *form) checkpoint(req *api.PublishRequest, head ids.Layer) *sandbox.Checkpoint {
+	asked := req.Checkpoint
+	if asked == nil {
+		return nil
+	}
+	c := &sandbox.Checkpoint{
+		Sandbox:  field(f, "checkpoint.sandbox", asked.Sandbox, ids.ParseSandbox),
+		Expected: sandbox.Expected{Generation: f.number(asked.Generation), Sequence: f.number(asked.ExpectedSequence)},
+		StayOpen: asked.StayOpen,
+	}
+	if c.StayOpen {
+		f.see("stay open")
+	}
+	switch {
+	case c.Sandbox.Shard != head.Shard:
+		f.reject("head", "it is not on the sandbox's shard; add a checkpoint's layers with beside")
+	case req.CopyOf != "":
+		f.reject("copy_of", "a copy cannot be a checkpoint")
+	case c.StayOpen && c.Generation != 0:
+		f.reject("checkpoint.stay_open", "it is only for a checkpoint with no generation")
+	}
+	return c
+}
+
+// sequencer returns catalog.Publish.Sequencer. A grant is used up by its open, and lets a host open
+// no sandbox again. So without a generation, a host may only fill the empty sandbox that its terms name.
+func sequencer(c *sandbox.Checkpoint, permit grants.Permit) catalog.Sequencer {
+	if c == nil {
+		return nil
+	}
+	c.OnlyIfEmpty = c.Generation == 0 && permit.Terms != nil
+	return c
+}
+
+// openedBy returns the place that a checkpoint has taken by staying open, or nil.
+func (s *Shard) openedBy(req *api.SandboxCheckpoint, snapshot ids.Snapshot) *api.OpenedSandbox {
+	if !req.GetStayOpen() {
+		return nil
+	}
+	opened := &api.OpenedSandbox{Id: req.Sandbox, Generation: snapshot.Serial, Sequence: req.ExpectedSequence + 1, Head: snapshot.String()}
+	id, _ := ids.ParseSandbox(req.Sandbox) // it has been validated
+	if box, found := s.Arbiter.Committed().Sandbox(id.Serial); found {
+		opened.Name = box.Name.String()
+	}
+	return opened
+}
+
+// addHere decides an AddLayers on the shard that it was routed to.
+func (s *Shard) addHere(ctx context.Context, add catalog.Add, beside string) (catalog.Added, error) {
+	if beside != "" && add.Parent.Serial != 0 && add.Parent.Shard != s.ID {
+		return linking(ctx, s, func(tx *catalog.Tx, answer catalog.LinkAnswer) (catalog.Added, error) {
+			return tx.AddForwarded(add, answer)
+		})
+	}
+	add.FewSiblings = add.FewSiblings || beside != "" // so it is not forwarded
+	return decideWithinQuota(ctx, s, early(func(tx *catalog.Tx) (catalog.Added, error) { return tx.Add(add) }))
+}
