@@ -4965,7 +4965,7 @@ var File_peer_proto protoreflect.FileDescriptor
 const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"peer.proto\x12\vtidemark.v1\x1a\vadmin.proto\x1a\rinsight.proto\x1a\x10repository.proto\x1a\rtenants.proto\"\xa8\x02\n" +
+	"peer.proto\x12\vtidemark.v1\x1a\vadmin.proto\x1a\rinsight.proto\x1a\x10repository.proto\x1a\rsandbox.proto\x1a\x12sandbox_peer.proto\x1a\rtenants.proto\"\xa8\x02\n" +
 	"\x13AddForwardedRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x127\n" +
 	"\arequest\x18\x02 \x01(\v2\x1d.tidemark.v1.AddLayersRequestR\arequest\x127\n" +
@@ -5322,13 +5322,20 @@ const file_peer_proto_rawDesc = "" +
 	"\x19ListShardSnapshotsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12;\n" +
 	"\arequest\x18\x02 \x01(\v2!.tidemark.v1.ListSnapshotsRequestR\arequest\x12\x14\n" +
-	"\x05share\x182 \x01(\tR\x05share2\xba\x1a\n" +
+	"\x05share\x182 \x01(\tR\x05share2\xfc\x1e\n" +
 	"\vPeerService\x12P\n" +
 	"\fAddForwarded\x12 .tidemark.v1.AddForwardedRequest\x1a\x1e.tidemark.v1.AddLayersResponse\x12Y\n" +
 	"\x0eExpireForwards\x12\".tidemark.v1.ExpireForwardsRequest\x1a#.tidemark.v1.ExpireForwardsResponse\x12F\n" +
 	"\n" +
 	"PinForLink\x12\x1e.tidemark.v1.PinForLinkRequest\x1a\x18.tidemark.v1.PinResponse\x12L\n" +
-	"\vReleaseLink\x12\x1f.tidemark.v1.ReleaseLinkRequest\x1a\x1c.tidemark.v1.ReleaseResponse\x12P\n" +
+	"\vReleaseLink\x12\x1f.tidemark.v1.ReleaseLinkRequest\x1a\x1c.tidemark.v1.ReleaseResponse\x12R\n" +
+	"\fCountAnchors\x12 .tidemark.v1.CountAnchorsRequest\x1a .tidemark.v1.CountShardsResponse\x12N\n" +
+	"\fPlaceSandbox\x12 .tidemark.v1.PlaceSandboxRequest\x1a\x1c.tidemark.v1.SandboxResponse\x12L\n" +
+	"\vFindSandbox\x12\x1f.tidemark.v1.FindSandboxRequest\x1a\x1c.tidemark.v1.SandboxResponse\x12\\\n" +
+	"\x0fFindVacantNames\x12#.tidemark.v1.FindVacantNamesRequest\x1a$.tidemark.v1.FindVacantNamesResponse\x12`\n" +
+	"\x12ListShardSandboxes\x12&.tidemark.v1.ListShardSandboxesRequest\x1a\".tidemark.v1.ListSandboxesResponse\x12L\n" +
+	"\fLookUpSource\x12 .tidemark.v1.LookUpSourceRequest\x1a\x1a.tidemark.v1.SandboxSource\x12@\n" +
+	"\aPinBase\x12\x1b.tidemark.v1.PinBaseRequest\x1a\x18.tidemark.v1.PinResponse\x12P\n" +
 	"\vCountShards\x12\x1f.tidemark.v1.CountShardsRequest\x1a .tidemark.v1.CountShardsResponse\x12I\n" +
 	"\fCompareLoads\x12\x16.tidemark.v1.ShardLoad\x1a!.tidemark.v1.CompareLoadsResponse\x12J\n" +
 	"\tJoinShard\x12\x1d.tidemark.v1.JoinShardRequest\x1a\x1e.tidemark.v1.JoinShardResponse\x12S\n" +
@@ -5484,15 +5491,26 @@ var file_peer_proto_goTypes = []any{
 	(*ListNamespacesRequest)(nil),      // 98: tidemark.v1.ListNamespacesRequest
 	(*ListSnapshotsRequest)(nil),       // 99: tidemark.v1.ListSnapshotsRequest
 	(*Holder)(nil),                     // 100: tidemark.v1.Holder
-	(*AddLayersResponse)(nil),          // 101: tidemark.v1.AddLayersResponse
-	(*PinResponse)(nil),                // 102: tidemark.v1.PinResponse
-	(*ReleaseResponse)(nil),            // 103: tidemark.v1.ReleaseResponse
-	(*Ownership)(nil),                  // 104: tidemark.v1.Ownership
-	(*NodeStatus)(nil),                 // 105: tidemark.v1.NodeStatus
-	(*ListSuspectsResponse)(nil),       // 106: tidemark.v1.ListSuspectsResponse
-	(*ListHoldsResponse)(nil),          // 107: tidemark.v1.ListHoldsResponse
-	(*ListSnapshotsResponse)(nil),      // 108: tidemark.v1.ListSnapshotsResponse
-	(*ListNamespacesResponse)(nil),     // 109: tidemark.v1.ListNamespacesResponse
+	(*CountAnchorsRequest)(nil),        // 101: tidemark.v1.CountAnchorsRequest
+	(*PlaceSandboxRequest)(nil),        // 102: tidemark.v1.PlaceSandboxRequest
+	(*FindSandboxRequest)(nil),         // 103: tidemark.v1.FindSandboxRequest
+	(*FindVacantNamesRequest)(nil),     // 104: tidemark.v1.FindVacantNamesRequest
+	(*ListShardSandboxesRequest)(nil),  // 105: tidemark.v1.ListShardSandboxesRequest
+	(*LookUpSourceRequest)(nil),        // 106: tidemark.v1.LookUpSourceRequest
+	(*PinBaseRequest)(nil),             // 107: tidemark.v1.PinBaseRequest
+	(*AddLayersResponse)(nil),          // 108: tidemark.v1.AddLayersResponse
+	(*PinResponse)(nil),                // 109: tidemark.v1.PinResponse
+	(*ReleaseResponse)(nil),            // 110: tidemark.v1.ReleaseResponse
+	(*SandboxResponse)(nil),            // 111: tidemark.v1.SandboxResponse
+	(*FindVacantNamesResponse)(nil),    // 112: tidemark.v1.FindVacantNamesResponse
+	(*ListSandboxesResponse)(nil),      // 113: tidemark.v1.ListSandboxesResponse
+	(*SandboxSource)(nil),              // 114: tidemark.v1.SandboxSource
+	(*Ownership)(nil),                  // 115: tidemark.v1.Ownership
+	(*NodeStatus)(nil),                 // 116: tidemark.v1.NodeStatus
+	(*ListSuspectsResponse)(nil),       // 117: tidemark.v1.ListSuspectsResponse
+	(*ListHoldsResponse)(nil),          // 118: tidemark.v1.ListHoldsResponse
+	(*ListSnapshotsResponse)(nil),      // 119: tidemark.v1.ListSnapshotsResponse
+	(*ListNamespacesResponse)(nil),     // 120: tidemark.v1.ListNamespacesResponse
 }
 var file_peer_proto_depIdxs = []int32{
 	89,  // 0: tidemark.v1.AddForwardedRequest.request:type_name -> tidemark.v1.AddLayersRequest
@@ -5542,88 +5560,102 @@ var file_peer_proto_depIdxs = []int32{
 	13,  // 44: tidemark.v1.PeerService.ExpireForwards:input_type -> tidemark.v1.ExpireForwardsRequest
 	15,  // 45: tidemark.v1.PeerService.PinForLink:input_type -> tidemark.v1.PinForLinkRequest
 	16,  // 46: tidemark.v1.PeerService.ReleaseLink:input_type -> tidemark.v1.ReleaseLinkRequest
-	20,  // 47: tidemark.v1.PeerService.CountShards:input_type -> tidemark.v1.CountShardsRequest
-	22,  // 48: tidemark.v1.PeerService.CompareLoads:input_type -> tidemark.v1.ShardLoad
-	24,  // 49: tidemark.v1.PeerService.JoinShard:input_type -> tidemark.v1.JoinShardRequest
-	26,  // 50: tidemark.v1.PeerService.RefuseHolder:input_type -> tidemark.v1.RefuseHolderRequest
-	28,  // 51: tidemark.v1.PeerService.ListHosts:input_type -> tidemark.v1.ListHostsRequest
-	17,  // 52: tidemark.v1.PeerService.GetOwnership:input_type -> tidemark.v1.GetOwnershipRequest
-	18,  // 53: tidemark.v1.PeerService.WriteFinalRecord:input_type -> tidemark.v1.WriteFinalRecordRequest
-	30,  // 54: tidemark.v1.PeerService.RecoverShard:input_type -> tidemark.v1.RecoverShardRequest
-	33,  // 55: tidemark.v1.PeerService.Resync:input_type -> tidemark.v1.ResyncRequest
-	35,  // 56: tidemark.v1.PeerService.FindLinks:input_type -> tidemark.v1.FindLinksRequest
-	39,  // 57: tidemark.v1.PeerService.AnswerProbe:input_type -> tidemark.v1.AnswerProbeRequest
-	41,  // 58: tidemark.v1.PeerService.Witness:input_type -> tidemark.v1.WitnessRequest
-	38,  // 59: tidemark.v1.PeerService.DescribeNode:input_type -> tidemark.v1.DescribeNodeRequest
-	43,  // 60: tidemark.v1.PeerService.ReadReferences:input_type -> tidemark.v1.ReadReferencesRequest
-	46,  // 61: tidemark.v1.PeerService.FindHolds:input_type -> tidemark.v1.FindHoldsRequest
-	48,  // 62: tidemark.v1.PeerService.ReadHolders:input_type -> tidemark.v1.ReadHoldersRequest
-	50,  // 63: tidemark.v1.PeerService.WeighHolders:input_type -> tidemark.v1.WeighHoldersRequest
-	1,   // 64: tidemark.v1.PeerService.LookUpAge:input_type -> tidemark.v1.LookUpAgeRequest
-	2,   // 65: tidemark.v1.PeerService.ReportMoves:input_type -> tidemark.v1.ReportMovesRequest
-	5,   // 66: tidemark.v1.PeerService.ListMoves:input_type -> tidemark.v1.ListMovesRequest
-	7,   // 67: tidemark.v1.PeerService.SearchHolds:input_type -> tidemark.v1.SearchHoldsRequest
-	10,  // 68: tidemark.v1.PeerService.CheckCopy:input_type -> tidemark.v1.CheckCopyRequest
-	11,  // 69: tidemark.v1.PeerService.LookUpHold:input_type -> tidemark.v1.LookUpHoldRequest
-	51,  // 70: tidemark.v1.PeerService.PrepareSnapshot:input_type -> tidemark.v1.Intent
-	51,  // 71: tidemark.v1.PeerService.ClearSnapshot:input_type -> tidemark.v1.Intent
-	53,  // 72: tidemark.v1.PeerService.ReportUsage:input_type -> tidemark.v1.UsageReport
-	60,  // 73: tidemark.v1.PeerService.SyncUsage:input_type -> tidemark.v1.SyncUsageRequest
-	62,  // 74: tidemark.v1.PeerService.ReadRetention:input_type -> tidemark.v1.ReadRetentionRequest
-	64,  // 75: tidemark.v1.PeerService.ReadClock:input_type -> tidemark.v1.ReadClockRequest
-	66,  // 76: tidemark.v1.PeerService.CheckKept:input_type -> tidemark.v1.CheckKeptRequest
-	72,  // 77: tidemark.v1.PeerService.ConfirmSuccessors:input_type -> tidemark.v1.ConfirmSuccessorsRequest
-	68,  // 78: tidemark.v1.PeerService.ReportLosses:input_type -> tidemark.v1.ReportLossesRequest
-	70,  // 79: tidemark.v1.PeerService.ConfirmLosses:input_type -> tidemark.v1.ConfirmLossesRequest
-	74,  // 80: tidemark.v1.PeerService.DeleteDue:input_type -> tidemark.v1.DeleteDueRequest
-	77,  // 81: tidemark.v1.PeerService.ClearSnapshots:input_type -> tidemark.v1.ClearSnapshotsRequest
-	79,  // 82: tidemark.v1.PeerService.ListShardHolds:input_type -> tidemark.v1.ListShardHoldsRequest
-	81,  // 83: tidemark.v1.PeerService.ListShardSnapshots:input_type -> tidemark.v1.ListShardSnapshotsRequest
-	80,  // 84: tidemark.v1.PeerService.ListShardNamespaces:input_type -> tidemark.v1.ListShardNamespacesRequest
-	101, // 85: tidemark.v1.PeerService.AddForwarded:output_type -> tidemark.v1.AddLayersResponse
-	14,  // 86: tidemark.v1.PeerService.ExpireForwards:output_type -> tidemark.v1.ExpireForwardsResponse
-	102, // 87: tidemark.v1.PeerService.PinForLink:output_type -> tidemark.v1.PinResponse
-	103, // 88: tidemark.v1.PeerService.ReleaseLink:output_type -> tidemark.v1.ReleaseResponse
-	21,  // 89: tidemark.v1.PeerService.CountShards:output_type -> tidemark.v1.CountShardsResponse
-	23,  // 90: tidemark.v1.PeerService.CompareLoads:output_type -> tidemark.v1.CompareLoadsResponse
-	25,  // 91: tidemark.v1.PeerService.JoinShard:output_type -> tidemark.v1.JoinShardResponse
-	27,  // 92: tidemark.v1.PeerService.RefuseHolder:output_type -> tidemark.v1.RefuseHolderResponse
-	29,  // 93: tidemark.v1.PeerService.ListHosts:output_type -> tidemark.v1.ListHostsResponse
-	104, // 94: tidemark.v1.PeerService.GetOwnership:output_type -> tidemark.v1.Ownership
-	19,  // 95: tidemark.v1.PeerService.WriteFinalRecord:output_type -> tidemark.v1.WriteFinalRecordResponse
-	31,  // 96: tidemark.v1.PeerService.RecoverShard:output_type -> tidemark.v1.RecoverShardResponse
-	34,  // 97: tidemark.v1.PeerService.Resync:output_type -> tidemark.v1.ResyncResponse
-	36,  // 98: tidemark.v1.PeerService.FindLinks:output_type -> tidemark.v1.FindLinksResponse
-	40,  // 99: tidemark.v1.PeerService.AnswerProbe:output_type -> tidemark.v1.AnswerProbeResponse
-	42,  // 100: tidemark.v1.PeerService.Witness:output_type -> tidemark.v1.WitnessResponse
-	105, // 101: tidemark.v1.PeerService.DescribeNode:output_type -> tidemark.v1.NodeStatus
-	44,  // 102: tidemark.v1.PeerService.ReadReferences:output_type -> tidemark.v1.ReadReferencesResponse
-	47,  // 103: tidemark.v1.PeerService.FindHolds:output_type -> tidemark.v1.FindHoldsResponse
-	49,  // 104: tidemark.v1.PeerService.ReadHolders:output_type -> tidemark.v1.ReadHoldersResponse
-	106, // 105: tidemark.v1.PeerService.WeighHolders:output_type -> tidemark.v1.ListSuspectsResponse
-	96,  // 106: tidemark.v1.PeerService.LookUpAge:output_type -> tidemark.v1.Snapshot
-	3,   // 107: tidemark.v1.PeerService.ReportMoves:output_type -> tidemark.v1.ReportMovesResponse
-	6,   // 108: tidemark.v1.PeerService.ListMoves:output_type -> tidemark.v1.ListMovesResponse
-	8,   // 109: tidemark.v1.PeerService.SearchHolds:output_type -> tidemark.v1.SearchHoldsResponse
-	96,  // 110: tidemark.v1.PeerService.CheckCopy:output_type -> tidemark.v1.Snapshot
-	12,  // 111: tidemark.v1.PeerService.LookUpHold:output_type -> tidemark.v1.LookUpHoldResponse
-	52,  // 112: tidemark.v1.PeerService.PrepareSnapshot:output_type -> tidemark.v1.IntentResponse
-	52,  // 113: tidemark.v1.PeerService.ClearSnapshot:output_type -> tidemark.v1.IntentResponse
-	56,  // 114: tidemark.v1.PeerService.ReportUsage:output_type -> tidemark.v1.UsageReply
-	61,  // 115: tidemark.v1.PeerService.SyncUsage:output_type -> tidemark.v1.SyncUsageResponse
-	63,  // 116: tidemark.v1.PeerService.ReadRetention:output_type -> tidemark.v1.ReadRetentionResponse
-	65,  // 117: tidemark.v1.PeerService.ReadClock:output_type -> tidemark.v1.ReadClockResponse
-	67,  // 118: tidemark.v1.PeerService.CheckKept:output_type -> tidemark.v1.CheckKeptResponse
-	73,  // 119: tidemark.v1.PeerService.ConfirmSuccessors:output_type -> tidemark.v1.ConfirmSuccessorsResponse
-	69,  // 120: tidemark.v1.PeerService.ReportLosses:output_type -> tidemark.v1.ReportLossesResponse
-	71,  // 121: tidemark.v1.PeerService.ConfirmLosses:output_type -> tidemark.v1.ConfirmLossesResponse
-	76,  // 122: tidemark.v1.PeerService.DeleteDue:output_type -> tidemark.v1.DeleteDueResponse
-	78,  // 123: tidemark.v1.PeerService.ClearSnapshots:output_type -> tidemark.v1.ClearSnapshotsResponse
-	107, // 124: tidemark.v1.PeerService.ListShardHolds:output_type -> tidemark.v1.ListHoldsResponse
-	108, // 125: tidemark.v1.PeerService.ListShardSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
-	109, // 126: tidemark.v1.PeerService.ListShardNamespaces:output_type -> tidemark.v1.ListNamespacesResponse
-	85,  // [85:127] is the sub-list for method output_type
-	43,  // [43:85] is the sub-list for method input_type
+	101, // 47: tidemark.v1.PeerService.CountAnchors:input_type -> tidemark.v1.CountAnchorsRequest
+	102, // 48: tidemark.v1.PeerService.PlaceSandbox:input_type -> tidemark.v1.PlaceSandboxRequest
+	103, // 49: tidemark.v1.PeerService.FindSandbox:input_type -> tidemark.v1.FindSandboxRequest
+	104, // 50: tidemark.v1.PeerService.FindVacantNames:input_type -> tidemark.v1.FindVacantNamesRequest
+	105, // 51: tidemark.v1.PeerService.ListShardSandboxes:input_type -> tidemark.v1.ListShardSandboxesRequest
+	106, // 52: tidemark.v1.PeerService.LookUpSource:input_type -> tidemark.v1.LookUpSourceRequest
+	107, // 53: tidemark.v1.PeerService.PinBase:input_type -> tidemark.v1.PinBaseRequest
+	20,  // 54: tidemark.v1.PeerService.CountShards:input_type -> tidemark.v1.CountShardsRequest
+	22,  // 55: tidemark.v1.PeerService.CompareLoads:input_type -> tidemark.v1.ShardLoad
+	24,  // 56: tidemark.v1.PeerService.JoinShard:input_type -> tidemark.v1.JoinShardRequest
+	26,  // 57: tidemark.v1.PeerService.RefuseHolder:input_type -> tidemark.v1.RefuseHolderRequest
+	28,  // 58: tidemark.v1.PeerService.ListHosts:input_type -> tidemark.v1.ListHostsRequest
+	17,  // 59: tidemark.v1.PeerService.GetOwnership:input_type -> tidemark.v1.GetOwnershipRequest
+	18,  // 60: tidemark.v1.PeerService.WriteFinalRecord:input_type -> tidemark.v1.WriteFinalRecordRequest
+	30,  // 61: tidemark.v1.PeerService.RecoverShard:input_type -> tidemark.v1.RecoverShardRequest
+	33,  // 62: tidemark.v1.PeerService.Resync:input_type -> tidemark.v1.ResyncRequest
+	35,  // 63: tidemark.v1.PeerService.FindLinks:input_type -> tidemark.v1.FindLinksRequest
+	39,  // 64: tidemark.v1.PeerService.AnswerProbe:input_type -> tidemark.v1.AnswerProbeRequest
+	41,  // 65: tidemark.v1.PeerService.Witness:input_type -> tidemark.v1.WitnessRequest
+	38,  // 66: tidemark.v1.PeerService.DescribeNode:input_type -> tidemark.v1.DescribeNodeRequest
+	43,  // 67: tidemark.v1.PeerService.ReadReferences:input_type -> tidemark.v1.ReadReferencesRequest
+	46,  // 68: tidemark.v1.PeerService.FindHolds:input_type -> tidemark.v1.FindHoldsRequest
+	48,  // 69: tidemark.v1.PeerService.ReadHolders:input_type -> tidemark.v1.ReadHoldersRequest
+	50,  // 70: tidemark.v1.PeerService.WeighHolders:input_type -> tidemark.v1.WeighHoldersRequest
+	1,   // 71: tidemark.v1.PeerService.LookUpAge:input_type -> tidemark.v1.LookUpAgeRequest
+	2,   // 72: tidemark.v1.PeerService.ReportMoves:input_type -> tidemark.v1.ReportMovesRequest
+	5,   // 73: tidemark.v1.PeerService.ListMoves:input_type -> tidemark.v1.ListMovesRequest
+	7,   // 74: tidemark.v1.PeerService.SearchHolds:input_type -> tidemark.v1.SearchHoldsRequest
+	10,  // 75: tidemark.v1.PeerService.CheckCopy:input_type -> tidemark.v1.CheckCopyRequest
+	11,  // 76: tidemark.v1.PeerService.LookUpHold:input_type -> tidemark.v1.LookUpHoldRequest
+	51,  // 77: tidemark.v1.PeerService.PrepareSnapshot:input_type -> tidemark.v1.Intent
+	51,  // 78: tidemark.v1.PeerService.ClearSnapshot:input_type -> tidemark.v1.Intent
+	53,  // 79: tidemark.v1.PeerService.ReportUsage:input_type -> tidemark.v1.UsageReport
+	60,  // 80: tidemark.v1.PeerService.SyncUsage:input_type -> tidemark.v1.SyncUsageRequest
+	62,  // 81: tidemark.v1.PeerService.ReadRetention:input_type -> tidemark.v1.ReadRetentionRequest
+	64,  // 82: tidemark.v1.PeerService.ReadClock:input_type -> tidemark.v1.ReadClockRequest
+	66,  // 83: tidemark.v1.PeerService.CheckKept:input_type -> tidemark.v1.CheckKeptRequest
+	72,  // 84: tidemark.v1.PeerService.ConfirmSuccessors:input_type -> tidemark.v1.ConfirmSuccessorsRequest
+	68,  // 85: tidemark.v1.PeerService.ReportLosses:input_type -> tidemark.v1.ReportLossesRequest
+	70,  // 86: tidemark.v1.PeerService.ConfirmLosses:input_type -> tidemark.v1.ConfirmLossesRequest
+	74,  // 87: tidemark.v1.PeerService.DeleteDue:input_type -> tidemark.v1.DeleteDueRequest
+	77,  // 88: tidemark.v1.PeerService.ClearSnapshots:input_type -> tidemark.v1.ClearSnapshotsRequest
+	79,  // 89: tidemark.v1.PeerService.ListShardHolds:input_type -> tidemark.v1.ListShardHoldsRequest
+	81,  // 90: tidemark.v1.PeerService.ListShardSnapshots:input_type -> tidemark.v1.ListShardSnapshotsRequest
+	80,  // 91: tidemark.v1.PeerService.ListShardNamespaces:input_type -> tidemark.v1.ListShardNamespacesRequest
+	108, // 92: tidemark.v1.PeerService.AddForwarded:output_type -> tidemark.v1.AddLayersResponse
+	14,  // 93: tidemark.v1.PeerService.ExpireForwards:output_type -> tidemark.v1.ExpireForwardsResponse
+	109, // 94: tidemark.v1.PeerService.PinForLink:output_type -> tidemark.v1.PinResponse
+	110, // 95: tidemark.v1.PeerService.ReleaseLink:output_type -> tidemark.v1.ReleaseResponse
+	21,  // 96: tidemark.v1.PeerService.CountAnchors:output_type -> tidemark.v1.CountShardsResponse
+	111, // 97: tidemark.v1.PeerService.PlaceSandbox:output_type -> tidemark.v1.SandboxResponse
+	111, // 98: tidemark.v1.PeerService.FindSandbox:output_type -> tidemark.v1.SandboxResponse
+	112, // 99: tidemark.v1.PeerService.FindVacantNames:output_type -> tidemark.v1.FindVacantNamesResponse
+	113, // 100: tidemark.v1.PeerService.ListShardSandboxes:output_type -> tidemark.v1.ListSandboxesResponse
+	114, // 101: tidemark.v1.PeerService.LookUpSource:output_type -> tidemark.v1.SandboxSource
+	109, // 102: tidemark.v1.PeerService.PinBase:output_type -> tidemark.v1.PinResponse
+	21,  // 103: tidemark.v1.PeerService.CountShards:output_type -> tidemark.v1.CountShardsResponse
+	23,  // 104: tidemark.v1.PeerService.CompareLoads:output_type -> tidemark.v1.CompareLoadsResponse
+	25,  // 105: tidemark.v1.PeerService.JoinShard:output_type -> tidemark.v1.JoinShardResponse
+	27,  // 106: tidemark.v1.PeerService.RefuseHolder:output_type -> tidemark.v1.RefuseHolderResponse
+	29,  // 107: tidemark.v1.PeerService.ListHosts:output_type -> tidemark.v1.ListHostsResponse
+	115, // 108: tidemark.v1.PeerService.GetOwnership:output_type -> tidemark.v1.Ownership
+	19,  // 109: tidemark.v1.PeerService.WriteFinalRecord:output_type -> tidemark.v1.WriteFinalRecordResponse
+	31,  // 110: tidemark.v1.PeerService.RecoverShard:output_type -> tidemark.v1.RecoverShardResponse
+	34,  // 111: tidemark.v1.PeerService.Resync:output_type -> tidemark.v1.ResyncResponse
+	36,  // 112: tidemark.v1.PeerService.FindLinks:output_type -> tidemark.v1.FindLinksResponse
+	40,  // 113: tidemark.v1.PeerService.AnswerProbe:output_type -> tidemark.v1.AnswerProbeResponse
+	42,  // 114: tidemark.v1.PeerService.Witness:output_type -> tidemark.v1.WitnessResponse
+	116, // 115: tidemark.v1.PeerService.DescribeNode:output_type -> tidemark.v1.NodeStatus
+	44,  // 116: tidemark.v1.PeerService.ReadReferences:output_type -> tidemark.v1.ReadReferencesResponse
+	47,  // 117: tidemark.v1.PeerService.FindHolds:output_type -> tidemark.v1.FindHoldsResponse
+	49,  // 118: tidemark.v1.PeerService.ReadHolders:output_type -> tidemark.v1.ReadHoldersResponse
+	117, // 119: tidemark.v1.PeerService.WeighHolders:output_type -> tidemark.v1.ListSuspectsResponse
+	96,  // 120: tidemark.v1.PeerService.LookUpAge:output_type -> tidemark.v1.Snapshot
+	3,   // 121: tidemark.v1.PeerService.ReportMoves:output_type -> tidemark.v1.ReportMovesResponse
+	6,   // 122: tidemark.v1.PeerService.ListMoves:output_type -> tidemark.v1.ListMovesResponse
+	8,   // 123: tidemark.v1.PeerService.SearchHolds:output_type -> tidemark.v1.SearchHoldsResponse
+	96,  // 124: tidemark.v1.PeerService.CheckCopy:output_type -> tidemark.v1.Snapshot
+	12,  // 125: tidemark.v1.PeerService.LookUpHold:output_type -> tidemark.v1.LookUpHoldResponse
+	52,  // 126: tidemark.v1.PeerService.PrepareSnapshot:output_type -> tidemark.v1.IntentResponse
+	52,  // 127: tidemark.v1.PeerService.ClearSnapshot:output_type -> tidemark.v1.IntentResponse
+	56,  // 128: tidemark.v1.PeerService.ReportUsage:output_type -> tidemark.v1.UsageReply
+	61,  // 129: tidemark.v1.PeerService.SyncUsage:output_type -> tidemark.v1.SyncUsageResponse
+	63,  // 130: tidemark.v1.PeerService.ReadRetention:output_type -> tidemark.v1.ReadRetentionResponse
+	65,  // 131: tidemark.v1.PeerService.ReadClock:output_type -> tidemark.v1.ReadClockResponse
+	67,  // 132: tidemark.v1.PeerService.CheckKept:output_type -> tidemark.v1.CheckKeptResponse
+	73,  // 133: tidemark.v1.PeerService.ConfirmSuccessors:output_type -> tidemark.v1.ConfirmSuccessorsResponse
+	69,  // 134: tidemark.v1.PeerService.ReportLosses:output_type -> tidemark.v1.ReportLossesResponse
+	71,  // 135: tidemark.v1.PeerService.ConfirmLosses:output_type -> tidemark.v1.ConfirmLossesResponse
+	76,  // 136: tidemark.v1.PeerService.DeleteDue:output_type -> tidemark.v1.DeleteDueResponse
+	78,  // 137: tidemark.v1.PeerService.ClearSnapshots:output_type -> tidemark.v1.ClearSnapshotsResponse
+	118, // 138: tidemark.v1.PeerService.ListShardHolds:output_type -> tidemark.v1.ListHoldsResponse
+	119, // 139: tidemark.v1.PeerService.ListShardSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
+	120, // 140: tidemark.v1.PeerService.ListShardNamespaces:output_type -> tidemark.v1.ListNamespacesResponse
+	92,  // [92:141] is the sub-list for method output_type
+	43,  // [43:92] is the sub-list for method input_type
 	43,  // [43:43] is the sub-list for extension type_name
 	43,  // [43:43] is the sub-list for extension extendee
 	0,   // [0:43] is the sub-list for field type_name
@@ -5637,6 +5669,8 @@ func file_peer_proto_init() {
 	file_admin_proto_init()
 	file_insight_proto_init()
 	file_repository_proto_init()
+	file_sandbox_proto_init()
+	file_sandbox_peer_proto_init()
 	file_tenants_proto_init()
 	file_peer_proto_msgTypes[53].OneofWrappers = []any{}
 	type x struct{}

@@ -59,8 +59,8 @@ func (tx *Tx) HoldForOpen(req Request, layer ids.Layer, snapshot uint64, wrapped
 }
 
 // OpenedHold returns the hold that HoldForOpen has granted, as it is now.
-func (tx *Tx) OpenedHold(token ids.Token, rec schema.TokenRecord) (schema.Hold, error) {
-	return tx.holdOf(token, rec, nil)
+func (tx *Tx) OpenedHold(req Request, rec schema.TokenRecord) (schema.Hold, error) {
+	return tx.holdOf(req, rec, nil)
 }
 
 // IsFromFuture reports whether DecideOnce would find a token too far ahead to be run.

@@ -116,8 +116,22 @@ func (s *Shard) GetSandbox(ctx context.Context, req *api.GetSandboxRequest) (*ap
 	}
 	return s.sandboxResponse(readSettled(ctx, s, func(tx *catalog.Tx) (*api.Sandbox, error) {
 		box, err := sandbox.Get(&tx.View, id, readAccess(req.Caller))
-		return sandboxReply(&tx.View, box), err
+		return showSandbox(tx, box, err)
 	}))
+}
+
+// showSandbox answers a read, which waits for the bucket only if the sandbox itself has just changed.
+func showSandbox(tx *catalog.Tx, box schema.Sandbox, err error) (*api.Sandbox, error) {
+	if err != nil {
+		return nil, err
+	}
+	tx.AllowEarly()
+	tx.RestsOn(box.Stamp)
+	reply := sandboxReply(&tx.View, box)
+	if writerIsFenced := reply.Writer != box.Writer; writerIsFenced {
+		tx.RevokeExemption()
+	}
+	return reply, nil
 }
 
 // ListShardSandboxes lists a namespace's sandboxes on this shard.

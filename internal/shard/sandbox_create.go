@@ -45,7 +45,7 @@ func (s *Shard) FindSandbox(ctx context.Context, req *api.FindSandboxRequest) (*
 	}
 	found, err := readSettled(ctx, s, func(tx *catalog.Tx) (*api.Sandbox, error) {
 		box, err := sandbox.Find(&tx.View, name, readAccess(req.Request.Caller))
-		return sandboxReply(&tx.View, box), err
+		return showSandbox(tx, box, err)
 	})
 	if to, elsewhere := errors.AsType[sandbox.Elsewhere](err); elsewhere {
 		return s.Peers.FindSandbox(ctx, &api.FindSandboxRequest{Shard: uint32(to.Shard), Request: req.Request})

@@ -70,7 +70,7 @@ func Open(tx *catalog.Tx, req OpenRequest) (Opened, error) {
 		opened.BaseKey = box.Base.Key
 		return opened, nil
 	}
-	opened.Hold, err = tx.OpenedHold(req.Token, rec)
+	opened.Hold, err = tx.OpenedHold(req.Request, rec)
 	return opened, err
 }
 
@@ -101,7 +101,7 @@ func PinBase(tx *catalog.Tx, req catalog.Request, layer ids.Layer, wrappedKey st
 	if err != nil {
 		return schema.Hold{}, err
 	}
-	return tx.OpenedHold(req.Token, rec)
+	return tx.OpenedHold(req, rec)
 }
 
 func isWriter(box schema.Sandbox, holder ids.Holder, generation uint64) bool {

@@ -52,7 +52,12 @@ type Sandbox struct {
 	ExpiryVersion    int64 // how often the expiry has been set since the creation
 	Stage            SandboxStage
 	TrashedUntil     int64
+
+	// Stamp is the shard's counter at the row's last change. A read waits for it, so none shows a sequence that could be lost.
+	Stamp uint64
 }
+
+func (s *Sandbox) setStamp(stamp uint64) { s.Stamp = stamp }
 
 // A SandboxStage says how far a sandbox's deletion has got. The values are stored.
 type SandboxStage uint8
@@ -86,6 +91,7 @@ func (s *Sandbox) fields(c *codec) {
 	number(c, &s.ExpiryVersion)
 	number(c, &s.Stage)
 	number(c, &s.TrashedUntil)
+	newer(c, s.ID.Serial, &s.Stamp)
 }
 
 // An Opening is what an open was answered, which the record of its token keeps for retries.
