@@ -23,6 +23,7 @@ Each bug has a file in [a folder of its own](bugs/), and [one table](../docs/evi
 - [Sharding](sharding.md)
 - [When to forward a child](forwarding.md)
 - [Names, labels and times](names.md)
+- [A sandbox is a row](sandboxes.md)
 - [A snapshot's age, and what a squash owes to a deletion](snapshot-ages.md)
 - [Explaining the catalog without slowing it](seeing.md)
 

@@ -1,3 +1,72 @@
-# Sandboxes
+# A sandbox is a row
 
-A sandbox is a row with one writer and a sequence of checkpoints. It stays switched off while a restore or a forced start can take that sequence back.
+## The problem
+
+The catalog did not know what a sandbox is. A scheduler had to make a checkpoint on a host and then move a name, which is two calls on two
+machines. In a service that was built as a new user would build it, one crash between them made a sandbox resume from its template, although
+a later checkpoint had been acknowledged. Nothing kept two hosts from running one sandbox, and retention had to guess which checkpoint was newer.
+
+## The rules
+
+A sandbox is one row, with a name, a *generation*, a writer, a *sequence* and a head. Each rule is one decision under a token.
+
+| Rule | Without it, in `lab/model` |
+|---|---|
+| Every open takes a new generation, from the shard's counter | `onlyTakeoverRaises`, `generationRestarts`: a late request deposes the wrong writer |
+| An open starts from the head that its own decision pins | `opensAnySnapshot`: a lost write |
+| A takeover and a close name a generation | `blindTakeover`, `blindClose` |
+| Releasing a hold frees no place | `releaseCloses` |
+| A checkpoint names the generation and the sequence | `noGeneration`, `noSequence` |
+| So do a rollback and a deletion, and they depose the writer | `rollbackIgnoresSequence`, `rollbackIgnoresGeneration`, `rollbackKeepsWriter` |
+| A push needs a free place, and names the sequence | `pushIgnoresWriter`, `pushIgnoresSequence` |
+| The head goes only with its sandbox | `headCanBeDeleted` |
+| Keep-last counts live checkpoints, in the deleting decision | `countsNumbers`, `noRecheck` |
+
+## Choices
+
+These were made by reasoning and by the models. No two designs were timed against each other.
+
+**An open is a `Pin`.** A call of its own was the first idea. But an open makes a hold, and a hold's request must be journalled, repeated after
+its caller has given up, limited, authorised by a grant and renewed. All of that exists once, for `Pin`. The SDK adds only that it closes an open
+whose caller has given up or died.
+
+**An open names the sandbox's ID, and not its name.** A retry by name could reach another shard once the sandbox had been deleted, be told
+`not_found`, and leave its first hold behind for ever. A grant has the ID, so only callers without grants pay a round trip for that.
+
+**A fork whose base is on another shard is opened in two steps.** A snapshot and a hold are always on the shard of their layer, so the sandbox's
+shard can neither publish nor pin that base.
+
+| Option | Why not |
+|---|---|
+| Put the sandbox on its base's shard | Every fork of one template would share a shard. |
+| Begin each sandbox with an empty layer of its own | Nodes write no layers, and every creation would cost a PUT and a level of depth. |
+| Let the client pin the base | Each SDK would repeat the protocol, and a grant would have to make two holds. |
+
+So the row keeps the base through a link. The open takes the place and is recorded as a forward, and the node then pins the base under the
+same token. If that is refused, the node frees the place before it answers, since the caller never learns the generation.
+
+**A push is one decision.** As an open, a checkpoint and a close, a push that was killed would leave a writer behind, and repeating it would
+need a takeover. A checkpoint with generation 0 does all three. With `stay_open` it leaves out the close, which is how a deposed volume
+becomes the writer of a new, empty sandbox. A host's terms outlive its open, so under a grant this may fill only an empty sandbox.
+
+**The number of anchors is fixed when sandboxes are first used,** and not at the founding. That needs no migration, and a cluster that has
+grown meanwhile needs no pointers. Shard 0 chooses it once, and each shard that has a sandbox keeps a copy. A pointer remembers the latest token that
+it has sent on, and is dropped only when both shards' horizons have passed that. The model `anchor` fails without either.
+
+**A deleted sandbox waits as one row,** and its checkpoints stay as they are until its time is over. Moving each of them to the trash would make
+both the deletion and its undoing unbounded, with states in between. A checkpoint that may have a name is then turned into a snapshot that has
+expired, so that retention's existing steps with shard 0 delete it.
+
+**An expiry has a version.** The first draft named the time that it replaces. But "never" repeats, so a late request could have shortened a life
+that had since been made endless again.
+
+**A creation under a new token succeeds if it would make the same sandbox.** Comparing the names of the sources was wrong: a fork of a sandbox
+that had moved on would have returned the older fork. It compares the layers.
+
+## Why it is switched off
+
+A restore or a forced start can take a sequence back. A running VM would then get `sandbox_moved`, and a resume would go back in time.
+`testing.sandboxes` goes once the bucket has the catalog's log.
+
+Opens and closes wait for the bucket. The model `resume` shows that they can be answered early, but only if a lost open can be restored from
+its receipt, and a host repeats its close until that is shipped. Neither is built. A read waits only for the sandbox's own last change.
