@@ -74,6 +74,7 @@ type PlaceSandboxRequest struct {
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	Request       *CreateSandboxRequest  `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
 	Anchors       uint32                 `protobuf:"varint,3,opt,name=anchors,proto3" json:"anchors,omitempty"`
+	OnlyRetry     bool                   `protobuf:"varint,4,opt,name=only_retry,json=onlyRetry,proto3" json:"only_retry,omitempty"` // the anchor finds the token too old, so it gets only an answer that it already has
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -127,6 +128,13 @@ func (x *PlaceSandboxRequest) GetAnchors() uint32 {
 		return x.Anchors
 	}
 	return 0
+}
+
+func (x *PlaceSandboxRequest) GetOnlyRetry() bool {
+	if x != nil {
+		return x.OnlyRetry
+	}
+	return false
 }
 
 // A GetSandbox by name, for the anchor of that name or for the shard to which the anchor points.
@@ -551,11 +559,13 @@ const file_sandbox_peer_proto_rawDesc = "" +
 	"\n" +
 	"\x12sandbox_peer.proto\x12\vtidemark.v1\x1a\x10repository.proto\x1a\rsandbox.proto\"+\n" +
 	"\x13CountAnchorsRequest\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\rR\x05shard\"\x82\x01\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\"\xa1\x01\n" +
 	"\x13PlaceSandboxRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12;\n" +
 	"\arequest\x18\x02 \x01(\v2!.tidemark.v1.CreateSandboxRequestR\arequest\x12\x18\n" +
-	"\aanchors\x18\x03 \x01(\rR\aanchors\"d\n" +
+	"\aanchors\x18\x03 \x01(\rR\aanchors\x12\x1d\n" +
+	"\n" +
+	"only_retry\x18\x04 \x01(\bR\tonlyRetry\"d\n" +
 	"\x12FindSandboxRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x128\n" +
 	"\arequest\x18\x02 \x01(\v2\x1e.tidemark.v1.GetSandboxRequestR\arequest\"n\n" +

@@ -52,6 +52,8 @@ becomes the writer of a new, empty sandbox. A host's terms outlive its open, so 
 **The number of anchors is fixed when sandboxes are first used,** and not at the founding. That needs no migration, and a cluster that has
 grown meanwhile needs no pointers. Shard 0 chooses it once, and each shard that has a sandbox keeps a copy. A pointer remembers the latest token that
 it has sent on, and is dropped only when both shards' horizons have passed that. The model `anchor` fails without either.
+It also found a bug in the first code, which was written before it: an anchor refused an old token only when it had no pointer. So a creation
+that the anchor had run and forgotten could run again on a new shard, through a pointer that another creation had made.
 
 **A deleted sandbox waits as one row,** and its checkpoints stay as they are until its time is over. Moving each of them to the trash would make
 both the deletion and its undoing unbounded, with states in between. A checkpoint that may have a name is then turned into a snapshot that has

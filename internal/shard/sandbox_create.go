@@ -70,7 +70,9 @@ func (s *Shard) PlaceSandbox(ctx context.Context, placed *api.PlaceSandboxReques
 	if f.err != nil {
 		return nil, f.err
 	}
-	if req.Source != "" { // A retry gets its first answer, whatever has become of the source (I8).
+	if placed.OnlyRetry {
+		creation.Denied = schema.TokenExpired
+	} else if req.Source != "" { // A retry gets its first answer, whatever has become of the source (I8).
 		creation.Source, creation.Denied = s.askForSource(ctx, req, creation.IsFork)
 	}
 	created, err := linking(ctx, s, func(tx *catalog.Tx, answer catalog.LinkAnswer) (*api.Sandbox, error) {
@@ -78,7 +80,7 @@ func (s *Shard) PlaceSandbox(ctx context.Context, placed *api.PlaceSandboxReques
 		return sandboxReply(&tx.View, box), err
 	})
 	if to, elsewhere := errors.AsType[sandbox.Elsewhere](err); elsewhere {
-		return s.Peers.PlaceSandbox(ctx, &api.PlaceSandboxRequest{Shard: uint32(to.Shard), Request: req, Anchors: placed.Anchors})
+		return s.Peers.PlaceSandbox(ctx, &api.PlaceSandboxRequest{Shard: uint32(to.Shard), Request: req, Anchors: placed.Anchors, OnlyRetry: to.OnlyRetry})
 	}
 	return s.sandboxResponse(created, err)
 }

@@ -45,6 +45,8 @@ func LearnAnchors(tx *catalog.Tx, count int) {
 // An Elsewhere error means that the request is undecided, and must be sent to another shard.
 type Elsewhere struct {
 	Shard ids.Shard
+	// OnlyRetry says that the anchor may have run the creation and forgotten its token, so the other shard must not run it.
+	OnlyRetry bool
 }
 
 func (e Elsewhere) Error() string { return fmt.Sprintf("the sandbox belongs on shard %d", e.Shard) }
@@ -59,7 +61,7 @@ func Find(v *schema.View, name ids.SandboxName, access Access) (schema.Sandbox, 
 	}
 	var pointer schema.Placement
 	if found := v.Get(schema.PlacementKey(name), &pointer); found {
-		return schema.Sandbox{}, Elsewhere{pointer.Shard}
+		return schema.Sandbox{}, Elsewhere{Shard: pointer.Shard}
 	}
 	return schema.Sandbox{}, schema.UnknownSandbox
 }
@@ -79,18 +81,22 @@ func place(tx *catalog.Tx, name ids.SandboxName, token ids.Token) error {
 		return err
 	}
 	var pointer schema.Placement
-	if found := tx.Get(schema.PlacementKey(name), &pointer); !found {
+	found := tx.Get(schema.PlacementKey(name), &pointer)
+	if token.UnixMilli() < tx.State.Horizon {
+		if !found {
+			return schema.TokenExpired
+		}
+		return Elsewhere{Shard: pointer.Shard, OnlyRetry: true}
+	}
+	if !found {
 		pointer.Shard = Anchor(name, max(tx.State.Shards, Anchors(&tx.View)))
 		if pointer.Shard == tx.Shard || !IsVacant(&tx.View, name) {
 			return nil
 		}
-		if token.UnixMilli() < tx.State.Horizon { // An earlier pointer may have sent it elsewhere.
-			return schema.TokenExpired
-		}
 	}
 	pointer.LatestToken = max(pointer.LatestToken, token.UnixMilli())
 	tx.PutRow(schema.PlacementKey(name), &pointer)
-	return Elsewhere{pointer.Shard}
+	return Elsewhere{Shard: pointer.Shard}
 }
 
 // OldPointers reads up to limit pointers after a name. It returns the names of those that are old enough
