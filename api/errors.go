@@ -46,6 +46,9 @@ const (
 	Unavailable      Reason = "unavailable"
 )
 
+// SnapshotUndeleted refuses a request that may be from before a snapshot last came back from the trash.
+const SnapshotUndeleted Reason = "snapshot_undeleted"
+
 var codes = map[Reason]connect.Code{
 	InvalidArgument:  connect.CodeInvalidArgument,
 	TokenMismatch:    connect.CodeInvalidArgument,
@@ -72,6 +75,8 @@ var codes = map[Reason]connect.Code{
 	PermissionDenied: connect.CodePermissionDenied,
 	Overloaded:       connect.CodeResourceExhausted,
 	Unavailable:      connect.CodeUnavailable,
+
+	SnapshotUndeleted: connect.CodeFailedPrecondition,
 }
 
 // Reasons returns all reasons, in alphabetical order.

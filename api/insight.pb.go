@@ -614,7 +614,7 @@ func (x *ExplainLayerResponse) GetHolders() []*Holder {
 type Relative struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Layer         *Layer                 `protobuf:"bytes,1,opt,name=layer,proto3" json:"layer,omitempty"`
-	Snapshots     []*Snapshot            `protobuf:"bytes,2,rep,name=snapshots,proto3" json:"snapshots,omitempty"` // the snapshots whose head it is, without their labels
+	Snapshots     []*Snapshot            `protobuf:"bytes,2,rep,name=snapshots,proto3" json:"snapshots,omitempty"` // the snapshots whose head it is, with those in the trash
 	Holds         []*Hold                `protobuf:"bytes,3,rep,name=holds,proto3" json:"holds,omitempty"`
 	More          bool                   `protobuf:"varint,4,opt,name=more,proto3" json:"more,omitempty"`        // it has children, snapshots or holds that were left out
 	Deletion      *Deletion              `protobuf:"bytes,5,opt,name=deletion,proto3" json:"deletion,omitempty"` // once it is condemned

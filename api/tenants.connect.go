@@ -55,6 +55,8 @@ const (
 	TenantServicePlanRetentionProcedure = "/tidemark.v1.TenantService/PlanRetention"
 	// TenantServiceSetExpiryProcedure is the fully-qualified name of the TenantService's SetExpiry RPC.
 	TenantServiceSetExpiryProcedure = "/tidemark.v1.TenantService/SetExpiry"
+	// TenantServiceSetTrashProcedure is the fully-qualified name of the TenantService's SetTrash RPC.
+	TenantServiceSetTrashProcedure = "/tidemark.v1.TenantService/SetTrash"
 	// TenantServiceBeginChangeProcedure is the fully-qualified name of the TenantService's BeginChange
 	// RPC.
 	TenantServiceBeginChangeProcedure = "/tidemark.v1.TenantService/BeginChange"
@@ -69,6 +71,7 @@ type TenantServiceClient interface {
 	SetRetention(context.Context, *SetRetentionRequest) (*SetRetentionResponse, error)
 	PlanRetention(context.Context, *PlanRetentionRequest) (*PlanRetentionResponse, error)
 	SetExpiry(context.Context, *SetExpiryRequest) (*SetExpiryResponse, error)
+	SetTrash(context.Context, *SetTrashRequest) (*SetTrashResponse, error)
 	BeginChange(context.Context, *BeginChangeRequest) (*BeginChangeResponse, error)
 }
 
@@ -125,6 +128,12 @@ func NewTenantServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(tenantServiceMethods.ByName("SetExpiry")),
 			connect.WithClientOptions(opts...),
 		),
+		setTrash: connect.NewClient[SetTrashRequest, SetTrashResponse](
+			httpClient,
+			baseURL+TenantServiceSetTrashProcedure,
+			connect.WithSchema(tenantServiceMethods.ByName("SetTrash")),
+			connect.WithClientOptions(opts...),
+		),
 		beginChange: connect.NewClient[BeginChangeRequest, BeginChangeResponse](
 			httpClient,
 			baseURL+TenantServiceBeginChangeProcedure,
@@ -143,6 +152,7 @@ type tenantServiceClient struct {
 	setRetention   *connect.Client[SetRetentionRequest, SetRetentionResponse]
 	planRetention  *connect.Client[PlanRetentionRequest, PlanRetentionResponse]
 	setExpiry      *connect.Client[SetExpiryRequest, SetExpiryResponse]
+	setTrash       *connect.Client[SetTrashRequest, SetTrashResponse]
 	beginChange    *connect.Client[BeginChangeRequest, BeginChangeResponse]
 }
 
@@ -209,6 +219,15 @@ func (c *tenantServiceClient) SetExpiry(ctx context.Context, req *SetExpiryReque
 	return nil, err
 }
 
+// SetTrash calls tidemark.v1.TenantService.SetTrash.
+func (c *tenantServiceClient) SetTrash(ctx context.Context, req *SetTrashRequest) (*SetTrashResponse, error) {
+	response, err := c.setTrash.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // BeginChange calls tidemark.v1.TenantService.BeginChange.
 func (c *tenantServiceClient) BeginChange(ctx context.Context, req *BeginChangeRequest) (*BeginChangeResponse, error) {
 	response, err := c.beginChange.CallUnary(ctx, connect.NewRequest(req))
@@ -227,6 +246,7 @@ type TenantServiceHandler interface {
 	SetRetention(context.Context, *SetRetentionRequest) (*SetRetentionResponse, error)
 	PlanRetention(context.Context, *PlanRetentionRequest) (*PlanRetentionResponse, error)
 	SetExpiry(context.Context, *SetExpiryRequest) (*SetExpiryResponse, error)
+	SetTrash(context.Context, *SetTrashRequest) (*SetTrashResponse, error)
 	BeginChange(context.Context, *BeginChangeRequest) (*BeginChangeResponse, error)
 }
 
@@ -279,6 +299,12 @@ func NewTenantServiceHandler(svc TenantServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(tenantServiceMethods.ByName("SetExpiry")),
 		connect.WithHandlerOptions(opts...),
 	)
+	tenantServiceSetTrashHandler := connect.NewUnaryHandlerSimple(
+		TenantServiceSetTrashProcedure,
+		svc.SetTrash,
+		connect.WithSchema(tenantServiceMethods.ByName("SetTrash")),
+		connect.WithHandlerOptions(opts...),
+	)
 	tenantServiceBeginChangeHandler := connect.NewUnaryHandlerSimple(
 		TenantServiceBeginChangeProcedure,
 		svc.BeginChange,
@@ -301,6 +327,8 @@ func NewTenantServiceHandler(svc TenantServiceHandler, opts ...connect.HandlerOp
 			tenantServicePlanRetentionHandler.ServeHTTP(w, r)
 		case TenantServiceSetExpiryProcedure:
 			tenantServiceSetExpiryHandler.ServeHTTP(w, r)
+		case TenantServiceSetTrashProcedure:
+			tenantServiceSetTrashHandler.ServeHTTP(w, r)
 		case TenantServiceBeginChangeProcedure:
 			tenantServiceBeginChangeHandler.ServeHTTP(w, r)
 		default:
@@ -338,6 +366,10 @@ func (UnimplementedTenantServiceHandler) PlanRetention(context.Context, *PlanRet
 
 func (UnimplementedTenantServiceHandler) SetExpiry(context.Context, *SetExpiryRequest) (*SetExpiryResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.TenantService.SetExpiry is not implemented"))
+}
+
+func (UnimplementedTenantServiceHandler) SetTrash(context.Context, *SetTrashRequest) (*SetTrashResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.TenantService.SetTrash is not implemented"))
 }
 
 func (UnimplementedTenantServiceHandler) BeginChange(context.Context, *BeginChangeRequest) (*BeginChangeResponse, error) {

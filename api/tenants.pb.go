@@ -32,8 +32,8 @@ type Usage struct {
 	// The size of the layers that the namespace added, from their sealing until their deletion from
 	// the bucket, even while only other namespaces' snapshots keep them.
 	StoredBytes int64 `protobuf:"varint,1,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
-	Snapshots   int64 `protobuf:"varint,2,opt,name=snapshots,proto3" json:"snapshots,omitempty"`
-	Names       int64 `protobuf:"varint,3,opt,name=names,proto3" json:"names,omitempty"` // "team/app:1" belongs to "team", and a name with no slash to "default"
+	Snapshots   int64 `protobuf:"varint,2,opt,name=snapshots,proto3" json:"snapshots,omitempty"` // with those in the trash
+	Names       int64 `protobuf:"varint,3,opt,name=names,proto3" json:"names,omitempty"`         // "team/app:1" belongs to "team", and a name with no slash to "default"
 	// Layers that are not sealed. An abandoned one counts until its URLs have expired.
 	OpenUploads     int64 `protobuf:"varint,4,opt,name=open_uploads,json=openUploads,proto3" json:"open_uploads,omitempty"`
 	OpenUploadBytes int64 `protobuf:"varint,5,opt,name=open_upload_bytes,json=openUploadBytes,proto3" json:"open_upload_bytes,omitempty"` // their declared sizes
@@ -272,8 +272,9 @@ type Namespace struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Usage         *Usage                 `protobuf:"bytes,2,opt,name=usage,proto3" json:"usage,omitempty"`
-	Quota         *Quota                 `protobuf:"bytes,3,opt,name=quota,proto3" json:"quota,omitempty"`         // the limits in force, with the defaults filled in; an absent one is no limit
-	Retention     *RetentionRule         `protobuf:"bytes,4,opt,name=retention,proto3" json:"retention,omitempty"` // absent if it has none
+	Quota         *Quota                 `protobuf:"bytes,3,opt,name=quota,proto3" json:"quota,omitempty"`                                       // the limits in force, with the defaults filled in; an absent one is no limit
+	Retention     *RetentionRule         `protobuf:"bytes,4,opt,name=retention,proto3" json:"retention,omitempty"`                               // absent if it has none
+	LeastTrashMs  int64                  `protobuf:"varint,63,opt,name=least_trash_ms,json=leastTrashMs,proto3" json:"least_trash_ms,omitempty"` // see SetTrash
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -336,6 +337,13 @@ func (x *Namespace) GetRetention() *RetentionRule {
 	return nil
 }
 
+func (x *Namespace) GetLeastTrashMs() int64 {
+	if x != nil {
+		return x.LeastTrashMs
+	}
+	return 0
+}
+
 // Lists namespaces in the order of their names. A user is shown only their own.
 type ListNamespacesRequest struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -346,6 +354,7 @@ type ListNamespacesRequest struct {
 	// Lists only the names of those that have snapshots, and is not behind as usage is. They come shard by
 	// shard, so a name may come more than once. It has no effect together with `namespaces`.
 	WithSnapshots bool `protobuf:"varint,5,opt,name=with_snapshots,json=withSnapshots,proto3" json:"with_snapshots,omitempty"`
+	Trashed       bool `protobuf:"varint,63,opt,name=trashed,proto3" json:"trashed,omitempty"` // with `with_snapshots`: lists those that have snapshots in the trash instead
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -411,6 +420,13 @@ func (x *ListNamespacesRequest) GetNamespaces() []string {
 func (x *ListNamespacesRequest) GetWithSnapshots() bool {
 	if x != nil {
 		return x.WithSnapshots
+	}
+	return false
+}
+
+func (x *ListNamespacesRequest) GetTrashed() bool {
+	if x != nil {
+		return x.Trashed
 	}
 	return false
 }
@@ -1005,6 +1021,113 @@ func (*SetRetentionResponse) Descriptor() ([]byte, []int) {
 	return file_tenants_proto_rawDescGZIP(), []int{14}
 }
 
+// Makes each snapshot that is deleted from a namespace stay in the trash for at least some time, whatever deletes it.
+// Only an admin may shorten the time. That empties nothing, but lets a purge go ahead sooner.
+// While a shard is down the call fails with `unavailable`, although it is recorded.
+type SetTrashRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Token         string                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"` // give it to BeginChange first
+	Namespace     string                 `protobuf:"bytes,2,opt,name=namespace,proto3" json:"namespace,omitempty"`
+	LeastTrashMs  int64                  `protobuf:"varint,3,opt,name=least_trash_ms,json=leastTrashMs,proto3" json:"least_trash_ms,omitempty"` // up to 366 days
+	Caller        *Caller                `protobuf:"bytes,22,opt,name=caller,proto3" json:"caller,omitempty"`                                   // set by nodes
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetTrashRequest) Reset() {
+	*x = SetTrashRequest{}
+	mi := &file_tenants_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetTrashRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetTrashRequest) ProtoMessage() {}
+
+func (x *SetTrashRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tenants_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetTrashRequest.ProtoReflect.Descriptor instead.
+func (*SetTrashRequest) Descriptor() ([]byte, []int) {
+	return file_tenants_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *SetTrashRequest) GetToken() string {
+	if x != nil {
+		return x.Token
+	}
+	return ""
+}
+
+func (x *SetTrashRequest) GetNamespace() string {
+	if x != nil {
+		return x.Namespace
+	}
+	return ""
+}
+
+func (x *SetTrashRequest) GetLeastTrashMs() int64 {
+	if x != nil {
+		return x.LeastTrashMs
+	}
+	return 0
+}
+
+func (x *SetTrashRequest) GetCaller() *Caller {
+	if x != nil {
+		return x.Caller
+	}
+	return nil
+}
+
+type SetTrashResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetTrashResponse) Reset() {
+	*x = SetTrashResponse{}
+	mi := &file_tenants_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetTrashResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetTrashResponse) ProtoMessage() {}
+
+func (x *SetTrashResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tenants_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetTrashResponse.ProtoReflect.Descriptor instead.
+func (*SetTrashResponse) Descriptor() ([]byte, []int) {
+	return file_tenants_proto_rawDescGZIP(), []int{16}
+}
+
 // A dry run. It says what a rule and the snapshots' own expiries would delete now, and changes nothing.
 type PlanRetentionRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1016,7 +1139,7 @@ type PlanRetentionRequest struct {
 
 func (x *PlanRetentionRequest) Reset() {
 	*x = PlanRetentionRequest{}
-	mi := &file_tenants_proto_msgTypes[15]
+	mi := &file_tenants_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1028,7 +1151,7 @@ func (x *PlanRetentionRequest) String() string {
 func (*PlanRetentionRequest) ProtoMessage() {}
 
 func (x *PlanRetentionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenants_proto_msgTypes[15]
+	mi := &file_tenants_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1041,7 +1164,7 @@ func (x *PlanRetentionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanRetentionRequest.ProtoReflect.Descriptor instead.
 func (*PlanRetentionRequest) Descriptor() ([]byte, []int) {
-	return file_tenants_proto_rawDescGZIP(), []int{15}
+	return file_tenants_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PlanRetentionRequest) GetNamespace() string {
@@ -1072,7 +1195,7 @@ type PlanRetentionResponse struct {
 
 func (x *PlanRetentionResponse) Reset() {
 	*x = PlanRetentionResponse{}
-	mi := &file_tenants_proto_msgTypes[16]
+	mi := &file_tenants_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1084,7 +1207,7 @@ func (x *PlanRetentionResponse) String() string {
 func (*PlanRetentionResponse) ProtoMessage() {}
 
 func (x *PlanRetentionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tenants_proto_msgTypes[16]
+	mi := &file_tenants_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1097,7 +1220,7 @@ func (x *PlanRetentionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanRetentionResponse.ProtoReflect.Descriptor instead.
 func (*PlanRetentionResponse) Descriptor() ([]byte, []int) {
-	return file_tenants_proto_rawDescGZIP(), []int{16}
+	return file_tenants_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PlanRetentionResponse) GetExamined() int64 {
@@ -1161,7 +1284,7 @@ type SetExpiryRequest struct {
 
 func (x *SetExpiryRequest) Reset() {
 	*x = SetExpiryRequest{}
-	mi := &file_tenants_proto_msgTypes[17]
+	mi := &file_tenants_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1173,7 +1296,7 @@ func (x *SetExpiryRequest) String() string {
 func (*SetExpiryRequest) ProtoMessage() {}
 
 func (x *SetExpiryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenants_proto_msgTypes[17]
+	mi := &file_tenants_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1186,7 +1309,7 @@ func (x *SetExpiryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetExpiryRequest.ProtoReflect.Descriptor instead.
 func (*SetExpiryRequest) Descriptor() ([]byte, []int) {
-	return file_tenants_proto_rawDescGZIP(), []int{17}
+	return file_tenants_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SetExpiryRequest) GetToken() string {
@@ -1233,7 +1356,7 @@ type SetExpiryResponse struct {
 
 func (x *SetExpiryResponse) Reset() {
 	*x = SetExpiryResponse{}
-	mi := &file_tenants_proto_msgTypes[18]
+	mi := &file_tenants_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1245,7 +1368,7 @@ func (x *SetExpiryResponse) String() string {
 func (*SetExpiryResponse) ProtoMessage() {}
 
 func (x *SetExpiryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tenants_proto_msgTypes[18]
+	mi := &file_tenants_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1258,7 +1381,7 @@ func (x *SetExpiryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetExpiryResponse.ProtoReflect.Descriptor instead.
 func (*SetExpiryResponse) Descriptor() ([]byte, []int) {
-	return file_tenants_proto_rawDescGZIP(), []int{18}
+	return file_tenants_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SetExpiryResponse) GetSnapshot() *Snapshot {
@@ -1289,7 +1412,7 @@ type BeginChangeRequest struct {
 
 func (x *BeginChangeRequest) Reset() {
 	*x = BeginChangeRequest{}
-	mi := &file_tenants_proto_msgTypes[19]
+	mi := &file_tenants_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1301,7 +1424,7 @@ func (x *BeginChangeRequest) String() string {
 func (*BeginChangeRequest) ProtoMessage() {}
 
 func (x *BeginChangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenants_proto_msgTypes[19]
+	mi := &file_tenants_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1314,7 +1437,7 @@ func (x *BeginChangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginChangeRequest.ProtoReflect.Descriptor instead.
 func (*BeginChangeRequest) Descriptor() ([]byte, []int) {
-	return file_tenants_proto_rawDescGZIP(), []int{19}
+	return file_tenants_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *BeginChangeRequest) GetToken() string {
@@ -1353,7 +1476,7 @@ type BeginChangeResponse struct {
 
 func (x *BeginChangeResponse) Reset() {
 	*x = BeginChangeResponse{}
-	mi := &file_tenants_proto_msgTypes[20]
+	mi := &file_tenants_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1365,7 +1488,7 @@ func (x *BeginChangeResponse) String() string {
 func (*BeginChangeResponse) ProtoMessage() {}
 
 func (x *BeginChangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tenants_proto_msgTypes[20]
+	mi := &file_tenants_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1378,7 +1501,7 @@ func (x *BeginChangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginChangeResponse.ProtoReflect.Descriptor instead.
 func (*BeginChangeResponse) Descriptor() ([]byte, []int) {
-	return file_tenants_proto_rawDescGZIP(), []int{20}
+	return file_tenants_proto_rawDescGZIP(), []int{22}
 }
 
 var File_tenants_proto protoreflect.FileDescriptor
@@ -1413,12 +1536,13 @@ const file_tenants_proto_rawDesc = "" +
 	"\tper_label\x18\x04 \x01(\tR\bperLabel\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xad\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xd3\x01\n" +
 	"\tNamespace\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12(\n" +
 	"\x05usage\x18\x02 \x01(\v2\x12.tidemark.v1.UsageR\x05usage\x12(\n" +
 	"\x05quota\x18\x03 \x01(\v2\x12.tidemark.v1.QuotaR\x05quota\x128\n" +
-	"\tretention\x18\x04 \x01(\v2\x1a.tidemark.v1.RetentionRuleR\tretention\"\xb2\x01\n" +
+	"\tretention\x18\x04 \x01(\v2\x1a.tidemark.v1.RetentionRuleR\tretention\x12$\n" +
+	"\x0eleast_trash_ms\x18? \x01(\x03R\fleastTrashMs\"\xcc\x01\n" +
 	"\x15ListNamespacesRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x1b\n" +
 	"\tpage_size\x18\x02 \x01(\x05R\bpageSize\x12\x1d\n" +
@@ -1427,7 +1551,8 @@ const file_tenants_proto_rawDesc = "" +
 	"\n" +
 	"namespaces\x18\x04 \x03(\tR\n" +
 	"namespaces\x12%\n" +
-	"\x0ewith_snapshots\x18\x05 \x01(\bR\rwithSnapshots\"x\n" +
+	"\x0ewith_snapshots\x18\x05 \x01(\bR\rwithSnapshots\x12\x18\n" +
+	"\atrashed\x18? \x01(\bR\atrashed\"x\n" +
 	"\x16ListNamespacesResponse\x126\n" +
 	"\n" +
 	"namespaces\x18\x01 \x03(\v2\x16.tidemark.v1.NamespaceR\n" +
@@ -1463,7 +1588,13 @@ const file_tenants_proto_rawDesc = "" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x1c\n" +
 	"\tnamespace\x18\x02 \x01(\tR\tnamespace\x12.\n" +
 	"\x04rule\x18\x03 \x01(\v2\x1a.tidemark.v1.RetentionRuleR\x04rule\"\x16\n" +
-	"\x14SetRetentionResponse\"d\n" +
+	"\x14SetRetentionResponse\"\x98\x01\n" +
+	"\x0fSetTrashRequest\x12\x14\n" +
+	"\x05token\x18\x01 \x01(\tR\x05token\x12\x1c\n" +
+	"\tnamespace\x18\x02 \x01(\tR\tnamespace\x12$\n" +
+	"\x0eleast_trash_ms\x18\x03 \x01(\x03R\fleastTrashMs\x12+\n" +
+	"\x06caller\x18\x16 \x01(\v2\x13.tidemark.v1.CallerR\x06caller\"\x12\n" +
+	"\x10SetTrashResponse\"d\n" +
 	"\x14PlanRetentionRequest\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12.\n" +
 	"\x04rule\x18\x02 \x01(\v2\x1a.tidemark.v1.RetentionRuleR\x04rule\"\xd4\x01\n" +
@@ -1490,7 +1621,7 @@ const file_tenants_proto_rawDesc = "" +
 	"\vignore_date\x18\x03 \x01(\bR\n" +
 	"ignoreDate\x12\x17\n" +
 	"\ato_copy\x18\x04 \x01(\bR\x06toCopy\"\x15\n" +
-	"\x13BeginChangeResponse2\x9c\x05\n" +
+	"\x13BeginChangeResponse2\xe5\x05\n" +
 	"\rTenantService\x12Y\n" +
 	"\x0eListNamespaces\x12\".tidemark.v1.ListNamespacesRequest\x1a#.tidemark.v1.ListNamespacesResponse\x12S\n" +
 	"\fGetNamespace\x12 .tidemark.v1.GetNamespaceRequest\x1a!.tidemark.v1.GetNamespaceResponse\x12G\n" +
@@ -1498,7 +1629,8 @@ const file_tenants_proto_rawDesc = "" +
 	"\bSetQuota\x12\x1c.tidemark.v1.SetQuotaRequest\x1a\x1d.tidemark.v1.SetQuotaResponse\x12S\n" +
 	"\fSetRetention\x12 .tidemark.v1.SetRetentionRequest\x1a!.tidemark.v1.SetRetentionResponse\x12V\n" +
 	"\rPlanRetention\x12!.tidemark.v1.PlanRetentionRequest\x1a\".tidemark.v1.PlanRetentionResponse\x12J\n" +
-	"\tSetExpiry\x12\x1d.tidemark.v1.SetExpiryRequest\x1a\x1e.tidemark.v1.SetExpiryResponse\x12P\n" +
+	"\tSetExpiry\x12\x1d.tidemark.v1.SetExpiryRequest\x1a\x1e.tidemark.v1.SetExpiryResponse\x12G\n" +
+	"\bSetTrash\x12\x1c.tidemark.v1.SetTrashRequest\x1a\x1d.tidemark.v1.SetTrashResponse\x12P\n" +
 	"\vBeginChange\x12\x1f.tidemark.v1.BeginChangeRequest\x1a .tidemark.v1.BeginChangeResponseB\"Z github.com/tidemark/tidemark/apib\x06proto3"
 
 var (
@@ -1513,7 +1645,7 @@ func file_tenants_proto_rawDescGZIP() []byte {
 	return file_tenants_proto_rawDescData
 }
 
-var file_tenants_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_tenants_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_tenants_proto_goTypes = []any{
 	(*Usage)(nil),                  // 0: tidemark.v1.Usage
 	(*Quota)(nil),                  // 1: tidemark.v1.Quota
@@ -1530,17 +1662,20 @@ var file_tenants_proto_goTypes = []any{
 	(*SetQuotaResponse)(nil),       // 12: tidemark.v1.SetQuotaResponse
 	(*SetRetentionRequest)(nil),    // 13: tidemark.v1.SetRetentionRequest
 	(*SetRetentionResponse)(nil),   // 14: tidemark.v1.SetRetentionResponse
-	(*PlanRetentionRequest)(nil),   // 15: tidemark.v1.PlanRetentionRequest
-	(*PlanRetentionResponse)(nil),  // 16: tidemark.v1.PlanRetentionResponse
-	(*SetExpiryRequest)(nil),       // 17: tidemark.v1.SetExpiryRequest
-	(*SetExpiryResponse)(nil),      // 18: tidemark.v1.SetExpiryResponse
-	(*BeginChangeRequest)(nil),     // 19: tidemark.v1.BeginChangeRequest
-	(*BeginChangeResponse)(nil),    // 20: tidemark.v1.BeginChangeResponse
-	nil,                            // 21: tidemark.v1.RetentionRule.LabelsEntry
-	(*Snapshot)(nil),               // 22: tidemark.v1.Snapshot
+	(*SetTrashRequest)(nil),        // 15: tidemark.v1.SetTrashRequest
+	(*SetTrashResponse)(nil),       // 16: tidemark.v1.SetTrashResponse
+	(*PlanRetentionRequest)(nil),   // 17: tidemark.v1.PlanRetentionRequest
+	(*PlanRetentionResponse)(nil),  // 18: tidemark.v1.PlanRetentionResponse
+	(*SetExpiryRequest)(nil),       // 19: tidemark.v1.SetExpiryRequest
+	(*SetExpiryResponse)(nil),      // 20: tidemark.v1.SetExpiryResponse
+	(*BeginChangeRequest)(nil),     // 21: tidemark.v1.BeginChangeRequest
+	(*BeginChangeResponse)(nil),    // 22: tidemark.v1.BeginChangeResponse
+	nil,                            // 23: tidemark.v1.RetentionRule.LabelsEntry
+	(*Caller)(nil),                 // 24: tidemark.v1.Caller
+	(*Snapshot)(nil),               // 25: tidemark.v1.Snapshot
 }
 var file_tenants_proto_depIdxs = []int32{
-	21, // 0: tidemark.v1.RetentionRule.labels:type_name -> tidemark.v1.RetentionRule.LabelsEntry
+	23, // 0: tidemark.v1.RetentionRule.labels:type_name -> tidemark.v1.RetentionRule.LabelsEntry
 	0,  // 1: tidemark.v1.Namespace.usage:type_name -> tidemark.v1.Usage
 	1,  // 2: tidemark.v1.Namespace.quota:type_name -> tidemark.v1.Quota
 	2,  // 3: tidemark.v1.Namespace.retention:type_name -> tidemark.v1.RetentionRule
@@ -1553,30 +1688,33 @@ var file_tenants_proto_depIdxs = []int32{
 	8,  // 10: tidemark.v1.SetQuotaRequest.scope:type_name -> tidemark.v1.QuotaScope
 	1,  // 11: tidemark.v1.SetQuotaRequest.quota:type_name -> tidemark.v1.Quota
 	2,  // 12: tidemark.v1.SetRetentionRequest.rule:type_name -> tidemark.v1.RetentionRule
-	2,  // 13: tidemark.v1.PlanRetentionRequest.rule:type_name -> tidemark.v1.RetentionRule
-	22, // 14: tidemark.v1.PlanRetentionResponse.snapshots:type_name -> tidemark.v1.Snapshot
-	22, // 15: tidemark.v1.SetExpiryResponse.snapshot:type_name -> tidemark.v1.Snapshot
-	4,  // 16: tidemark.v1.TenantService.ListNamespaces:input_type -> tidemark.v1.ListNamespacesRequest
-	6,  // 17: tidemark.v1.TenantService.GetNamespace:input_type -> tidemark.v1.GetNamespaceRequest
-	9,  // 18: tidemark.v1.TenantService.GetQuota:input_type -> tidemark.v1.GetQuotaRequest
-	11, // 19: tidemark.v1.TenantService.SetQuota:input_type -> tidemark.v1.SetQuotaRequest
-	13, // 20: tidemark.v1.TenantService.SetRetention:input_type -> tidemark.v1.SetRetentionRequest
-	15, // 21: tidemark.v1.TenantService.PlanRetention:input_type -> tidemark.v1.PlanRetentionRequest
-	17, // 22: tidemark.v1.TenantService.SetExpiry:input_type -> tidemark.v1.SetExpiryRequest
-	19, // 23: tidemark.v1.TenantService.BeginChange:input_type -> tidemark.v1.BeginChangeRequest
-	5,  // 24: tidemark.v1.TenantService.ListNamespaces:output_type -> tidemark.v1.ListNamespacesResponse
-	7,  // 25: tidemark.v1.TenantService.GetNamespace:output_type -> tidemark.v1.GetNamespaceResponse
-	10, // 26: tidemark.v1.TenantService.GetQuota:output_type -> tidemark.v1.GetQuotaResponse
-	12, // 27: tidemark.v1.TenantService.SetQuota:output_type -> tidemark.v1.SetQuotaResponse
-	14, // 28: tidemark.v1.TenantService.SetRetention:output_type -> tidemark.v1.SetRetentionResponse
-	16, // 29: tidemark.v1.TenantService.PlanRetention:output_type -> tidemark.v1.PlanRetentionResponse
-	18, // 30: tidemark.v1.TenantService.SetExpiry:output_type -> tidemark.v1.SetExpiryResponse
-	20, // 31: tidemark.v1.TenantService.BeginChange:output_type -> tidemark.v1.BeginChangeResponse
-	24, // [24:32] is the sub-list for method output_type
-	16, // [16:24] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	24, // 13: tidemark.v1.SetTrashRequest.caller:type_name -> tidemark.v1.Caller
+	2,  // 14: tidemark.v1.PlanRetentionRequest.rule:type_name -> tidemark.v1.RetentionRule
+	25, // 15: tidemark.v1.PlanRetentionResponse.snapshots:type_name -> tidemark.v1.Snapshot
+	25, // 16: tidemark.v1.SetExpiryResponse.snapshot:type_name -> tidemark.v1.Snapshot
+	4,  // 17: tidemark.v1.TenantService.ListNamespaces:input_type -> tidemark.v1.ListNamespacesRequest
+	6,  // 18: tidemark.v1.TenantService.GetNamespace:input_type -> tidemark.v1.GetNamespaceRequest
+	9,  // 19: tidemark.v1.TenantService.GetQuota:input_type -> tidemark.v1.GetQuotaRequest
+	11, // 20: tidemark.v1.TenantService.SetQuota:input_type -> tidemark.v1.SetQuotaRequest
+	13, // 21: tidemark.v1.TenantService.SetRetention:input_type -> tidemark.v1.SetRetentionRequest
+	17, // 22: tidemark.v1.TenantService.PlanRetention:input_type -> tidemark.v1.PlanRetentionRequest
+	19, // 23: tidemark.v1.TenantService.SetExpiry:input_type -> tidemark.v1.SetExpiryRequest
+	15, // 24: tidemark.v1.TenantService.SetTrash:input_type -> tidemark.v1.SetTrashRequest
+	21, // 25: tidemark.v1.TenantService.BeginChange:input_type -> tidemark.v1.BeginChangeRequest
+	5,  // 26: tidemark.v1.TenantService.ListNamespaces:output_type -> tidemark.v1.ListNamespacesResponse
+	7,  // 27: tidemark.v1.TenantService.GetNamespace:output_type -> tidemark.v1.GetNamespaceResponse
+	10, // 28: tidemark.v1.TenantService.GetQuota:output_type -> tidemark.v1.GetQuotaResponse
+	12, // 29: tidemark.v1.TenantService.SetQuota:output_type -> tidemark.v1.SetQuotaResponse
+	14, // 30: tidemark.v1.TenantService.SetRetention:output_type -> tidemark.v1.SetRetentionResponse
+	18, // 31: tidemark.v1.TenantService.PlanRetention:output_type -> tidemark.v1.PlanRetentionResponse
+	20, // 32: tidemark.v1.TenantService.SetExpiry:output_type -> tidemark.v1.SetExpiryResponse
+	16, // 33: tidemark.v1.TenantService.SetTrash:output_type -> tidemark.v1.SetTrashResponse
+	22, // 34: tidemark.v1.TenantService.BeginChange:output_type -> tidemark.v1.BeginChangeResponse
+	26, // [26:35] is the sub-list for method output_type
+	17, // [17:26] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_tenants_proto_init() }
@@ -1598,7 +1736,7 @@ func file_tenants_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tenants_proto_rawDesc), len(file_tenants_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -165,6 +165,8 @@ type Query struct {
 	// measured. It is off because the listing then waits or fails while any layer of a shard is in doubt. See
 	// journal/bugs/a-snapshot-was-deleted-in-favour-of-one-that-was-not-there.md.
 	OnlyIfIntact bool
+	// Trashed lists the namespace's trash instead.
+	Trashed bool
 }
 
 // Find lists the snapshots that a Query selects, shard by shard.
@@ -172,7 +174,7 @@ func (c *Client) Find(ctx context.Context, q Query) iter.Seq2[*api.Snapshot, err
 	return pages(func(token string) ([]*api.Snapshot, string, error) {
 		resp, err := c.rpc.ListSnapshots(ctx, &api.ListSnapshotsRequest{
 			Namespace: q.Namespace, Labels: q.Labels, Sizes: q.Sizes, OnlyIfIntact: q.OnlyIfIntact, KnowsWriters: q.OnlyIfIntact,
-			PageSize: pageSize, PageToken: token,
+			Trashed: q.Trashed, PageSize: pageSize, PageToken: token,
 		})
 		return resp.GetSnapshots(), resp.GetNextPageToken(), err
 	})
@@ -182,10 +184,7 @@ func (c *Client) Find(ctx context.Context, q Query) iter.Seq2[*api.Snapshot, err
 // its chain stay in force. If a squash has replaced the snapshot, its data lives on
 // under another ID, and the error is a *ReplacedError that has that ID.
 func (c *Client) DeleteSnapshot(ctx context.Context, id string) error {
-	deleted, err := c.rpc.DeleteSnapshot(ctx, &api.DeleteSnapshotRequest{Snapshot: id})
-	if deleted.GetReplacedBy() != "" {
-		return &ReplacedError{Snapshot: id, By: deleted.ReplacedBy}
-	}
+	_, err := c.Delete(ctx, id, Deletion{})
 	return err
 }
 

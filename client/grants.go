@@ -111,6 +111,14 @@ func (h *Host) Citing(holds ...string) *Host {
 	return &citing
 }
 
+// Merging returns a Host for the same holder whose new layers replace larger ones, which the caller will then release.
+// They may take the namespace to twice its quota of bytes, so a chain can shrink although the quota is full.
+func (h *Host) Merging() *Host {
+	merging := *h
+	merging.merge = true
+	return &merging
+}
+
 // Begin makes a hold with a grant that names no snapshot, for later calls to cite. A grant
 // has to be used soon, and this keeps its terms until there is something to upload. The hold
 // is on an empty layer, which is never uploaded. Release it once another hold has the terms.

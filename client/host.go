@@ -20,9 +20,10 @@ type Host struct {
 	journal *Journal // may be nil
 	owner   string
 
-	// These are set by WithGrant and Citing.
+	// These are set by WithGrant, Citing and Merging.
 	grant string
 	cited []string
+	merge bool
 	// beside is set by Beside.
 	beside string
 }
@@ -110,6 +111,7 @@ func (h *Host) addLayers(ctx context.Context, req *api.AddLayersRequest, sources
 	req.Grant = h.grant
 	req.CitedHolds = h.cited
 	req.Beside = h.beside
+	req.Merge = h.merge
 	for _, s := range sources {
 		req.Layers = append(req.Layers, s.Spec)
 		req.EncryptionKey = s.Key

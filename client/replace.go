@@ -72,7 +72,7 @@ func (c *Client) Replace(ctx context.Context, old, replacement string) error {
 // withdrawCopy deletes a copy that is not wanted after all, and adds the outcome to the reason. If the
 // data is to live on in a twin, and that has been deleted since, the copy may be the last, and the node refuses.
 func (c *Client) withdrawCopy(ctx context.Context, reason error, id, twin string) error {
-	_, err := c.rpc.DeleteSnapshot(ctx, &api.DeleteSnapshotRequest{Snapshot: id, ReplacedBy: twin})
+	_, err := c.deleteSnapshot(ctx, &api.DeleteSnapshotRequest{Snapshot: id, ReplacedBy: twin})
 	if err != nil {
 		return fmt.Errorf("%w, but its copy %s is still there: %w", reason, id, err)
 	}
@@ -84,7 +84,7 @@ func (c *Client) withdrawCopy(ctx context.Context, reason error, id, twin string
 func (c *Client) moveNamesAndDelete(ctx context.Context, old, replacement string) (_ *api.DeleteSnapshotResponse, moved []string, _ error) {
 	var pause backoff.Backoff
 	for tries := 0; ; tries++ {
-		deleted, err := c.rpc.DeleteSnapshot(ctx, &api.DeleteSnapshotRequest{Snapshot: old, ReplacedBy: replacement})
+		deleted, err := c.deleteSnapshot(ctx, &api.DeleteSnapshotRequest{Snapshot: old, ReplacedBy: replacement})
 		if tries == replaceTries || !errors.Is(err, api.SnapshotNamed) {
 			return deleted, moved, err
 		}

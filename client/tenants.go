@@ -20,8 +20,17 @@ func (c *Client) Namespaces(ctx context.Context, prefix string) iter.Seq2[*api.N
 // NamespacesWithSnapshots lists the names of the namespaces that start with a prefix and have snapshots. Unlike
 // Namespaces, it is never behind. A name may come more than once.
 func (c *Client) NamespacesWithSnapshots(ctx context.Context, prefix string) iter.Seq2[*api.Namespace, error] {
+	return c.namespacesWith(ctx, prefix, false)
+}
+
+// NamespacesWithTrash is NamespacesWithSnapshots for the snapshots in the trash.
+func (c *Client) NamespacesWithTrash(ctx context.Context, prefix string) iter.Seq2[*api.Namespace, error] {
+	return c.namespacesWith(ctx, prefix, true)
+}
+
+func (c *Client) namespacesWith(ctx context.Context, prefix string, trashed bool) iter.Seq2[*api.Namespace, error] {
 	return pages(func(token string) ([]*api.Namespace, string, error) {
-		resp, err := c.rpc.ListNamespaces(ctx, &api.ListNamespacesRequest{Prefix: prefix, WithSnapshots: true, PageSize: pageSize, PageToken: token})
+		resp, err := c.rpc.ListNamespaces(ctx, &api.ListNamespacesRequest{Prefix: prefix, WithSnapshots: true, Trashed: trashed, PageSize: pageSize, PageToken: token})
 		return resp.GetNamespaces(), resp.GetNextPageToken(), err
 	})
 }

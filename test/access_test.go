@@ -186,14 +186,16 @@ var mayCall = map[protoreflect.Name]string{
 
 	"GetCaller": "admin host other-host user other-user",
 
-	"ListNamespaces": "admin user other-user",
-	"GetNamespace":   "admin user",
-	"SetRetention":   "admin user",
-	"PlanRetention":  "admin user",
-	"SetExpiry":      "admin user",
-	"BeginChange":    "admin user other-user",
-	"GetQuota":       "admin",
-	"SetQuota":       "admin",
+	"ListNamespaces":   "admin user other-user",
+	"GetNamespace":     "admin user",
+	"SetRetention":     "admin user",
+	"PlanRetention":    "admin user",
+	"SetTrash":         "admin user",
+	"UndeleteSnapshot": "admin user",
+	"SetExpiry":        "admin user",
+	"BeginChange":      "admin user other-user",
+	"GetQuota":         "admin",
+	"SetQuota":         "admin",
 
 	// Most of these leave the namespace to the decision, which sandbox_access_test.go tests.
 	"CreateSandbox":    "admin host other-host user",
@@ -485,7 +487,7 @@ func secureCLI(c *cast) {
 	as(0, "prune --older-than 1h --yes")
 	as(6, "snapshot list --namespace team")
 	as(0, "name remove default/app:1")
-	as(0, "snapshot delete --yes "+snapshot)
+	as(0, "snapshot delete --now --yes "+snapshot)
 
 	c.cli(0, "status")
 	as(6, "status")

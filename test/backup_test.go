@@ -128,7 +128,7 @@ func (s *skew) happen() {
 	s.check(s.backUp(0))
 
 	s.newcomer, s.after = s.register("newcomer", "first"), s.publish("", 1)
-	s.cli(0, "snapshot", "delete", "emptied:name", "--yes")
+	s.cli(0, "snapshot", "delete", "--now", "emptied:name", "--yes")
 	s.waitUntilGone(s.emptied.layers...)
 }
 
@@ -197,7 +197,7 @@ func TestRestoreOfShardsFromDifferentMoments(t *testing.T) {
 	s.cli(0, "fsck")
 
 	// Nothing leaks: no link's hold, and none of the fenced holder's.
-	s.cli(0, "snapshot", "delete", "unstamped:name", s.early.Id, s.late.Id, "--yes")
+	s.cli(0, "snapshot", "delete", "--now", "unstamped:name", s.early.Id, s.late.Id, "--yes")
 	s.check(s.sdk.Fence(s.ctx, s.host.ID(), "done"))
 	s.waitUntilEmpty()
 }

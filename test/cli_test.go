@@ -95,11 +95,11 @@ func cliSession(w *world) {
 	}
 	fence := []string{"fence", w.host.ID(), "--reason", "test"}
 	for _, reply := range []string{"", "\n", "no\n"} {
-		w.wantText(answer(reply, 1, "snapshot", "delete", snapshot), snapshot, "2 layers", "--yes")
+		w.wantText(answer(reply, 1, "snapshot", "delete", "--now", snapshot), snapshot, "2 layers", "--yes")
 		w.wantText(answer(reply, 1, fence...), "its 1 hold.", "It is the host ", "--yes")
 	}
 	w.cli(0, "pin", snapshot)
-	answer("y\n", 0, "snapshot", "delete", snapshot)
+	answer("y\n", 0, "snapshot", "delete", "--now", snapshot)
 	w.cli(3, "snapshot", "get", snapshot)
 	w.cli(3, publish...)
 	w.cli(0, append(fence, "--yes")...)
@@ -123,7 +123,7 @@ func cliExitCodes(w *world) {
 
 // guides runs the shell blocks of each guide as one script.
 func guides(w *world) {
-	for _, guide := range []string{"../docs/how-to/api.md", "../docs/reference/cli.md", "../docs/how-to/files.md", "../docs/how-to/tenants.md"} {
+	for _, guide := range []string{"../docs/how-to/api.md", "../docs/reference/cli.md", "../docs/how-to/files.md", "../docs/how-to/tenants.md", "../docs/how-to/trash.md"} {
 		text, err := os.ReadFile(guide)
 		w.check(err)
 		script := ""

@@ -120,7 +120,7 @@ func pushAndRestore(w *world) {
 	w.expect(len(chain) == 2 && chain[1].Spec.Size < 3*block, fmt.Sprint("two changed blocks to make ", chain))
 
 	w.wantFiles(base, first)
-	w.cli(0, "snapshot", "delete", "--yes", base)
+	w.cli(0, "snapshot", "delete", "--now", "--yes", base)
 	dir := filepath.Join(w.TempDir(), "new")
 	w.cli(0, "restore", child, dir, "state")
 	w.wantDir(dir, map[string][]byte{"state": state})

@@ -156,7 +156,7 @@ func TestAnRmThatASquashOvertakesLeavesTheName(t *testing.T) {
 				t.Errorf("the squash's step failed: %v", err)
 			}
 		}})
-		w.cli(4, "rm", "--yes", name)
+		w.cli(4, "rm", "--now", "--yes", name)
 		w.wantFiles(name, map[string][]byte{"disk": []byte("2")})
 	}
 }
@@ -173,7 +173,7 @@ func TestARestoreHasANameWhoseOriginalWasPrunedDuringItsSquash(t *testing.T) {
 // The request of `rm` is also that of an earlier version's `prune`. Both would have spared the original a moment earlier.
 func TestARestoreHasANameWhoseOriginalWasDeletedDuringItsSquash(t *testing.T) {
 	t.Parallel()
-	restoreAfterDeletionDuringSquash(t, func(w *world, original string) { w.cli(0, "rm", "--yes", original) })
+	restoreAfterDeletionDuringSquash(t, func(w *world, original string) { w.cli(0, "rm", "--now", "--yes", original) })
 }
 
 func restoreAfterDeletionDuringSquash(t *testing.T, deleteOriginal func(w *world, original string)) {

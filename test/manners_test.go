@@ -69,8 +69,8 @@ func shortCommands(w *world) {
 	eventually(w, "a key's patterns are listed", func() bool { return withKey("--write", "c*,ci,m*", "--read", "web") == inCI+" "+inML })
 	w.expect(withKey("--read", "ml") == inML, "other than what a key that cannot write may read")
 
-	w.wantText(w.cli(1, "rm", inCI, "--credential", ada), "--yes")
-	w.cli(0, "rm", inCI, "--credential", ada, "--yes")
+	w.wantText(w.cli(1, "rm", "--now", inCI, "--credential", ada), "--yes")
+	w.cli(0, "rm", "--now", inCI, "--credential", ada, "--yes")
 	w.expect(listed("ls", "--credential", ada) == inML, "a snapshot that was removed")
 }
 

@@ -132,8 +132,8 @@ func cliNames(w *world) {
 	w.cli(3, "pin", "linux:2")
 
 	w.wantError(w.sdk.DeleteSnapshot(w.ctx, a.Id), api.SnapshotNamed)
-	w.wantText(w.cli(4, "snapshot", "delete", a.Id, "--yes"), "linux:1", "--named")
-	w.cli(0, "snapshot", "delete", "linux:1", "--yes")
+	w.wantText(w.cli(4, "snapshot", "delete", "--now", a.Id, "--yes"), "linux:1", "--named")
+	w.cli(0, "snapshot", "delete", "--now", "linux:1", "--yes")
 	w.wantText(w.cli(3, "name", "set", "linux:1", a.Id), "snapshot_deleted")
 	w.cli(0, "name", "remove", "linux:latest")
 	w.expect(w.jq(`length`, "name", "list", "linux:") == "0", "a name")

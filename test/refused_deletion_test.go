@@ -1,7 +1,6 @@
 package test
 
 import (
-	"errors"
 	"net/http"
 	"path/filepath"
 	"strings"
@@ -11,7 +10,6 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/local/localtest"
-	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 // A name may be all that keeps a snapshot from retention, so a command that is refused must leave it in place.
@@ -86,10 +84,9 @@ func TestARefusedDeletionLeavesTheNamesOfANamespaceThatIsOverItsQuota(t *testing
 	w.expect(named == id, "the name to have moved")
 }
 
-// A refusal that cannot be foreseen still comes after the names have been removed.
+// A refusal that cannot be foreseen must leave the names too.
 func TestADeletionThatIsRefusedAtTheLastMomentLeavesTheNames(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Open(t, "refused-rm-over-quota")
 	var beforeDeletion atomic.Pointer[func()]
 	w := startIntercepted(t, func(w http.ResponseWriter, r *http.Request, node http.Handler) {
 		if strings.HasSuffix(r.URL.Path, "/DeleteSnapshot") {
@@ -107,17 +104,13 @@ func TestADeletionThatIsRefusedAtTheLastMomentLeavesTheNames(t *testing.T) {
 			t.Errorf("naming the snapshot failed: %v", err)
 		}
 	}))
-	said, failure := w.command(localtest.Binary(w), "rm", "--yes", "ml/image:1").CombinedOutput()
-	w.expect(failure != nil, "a snapshot with a new name to be deleted")
-	if _, err := w.sdk.Resolve(w.ctx, "ml/image:1"); errors.Is(err, api.NotFound) {
-		w.wantText(string(said), "may have lost its name ml/image:1")
-		bug.Errorf("the snapshot has stayed, and its name has not")
-	} else {
-		w.check(err)
-	}
+	w.cli(4, "rm", "--yes", "ml/image:1")
+	named, err := w.sdk.Resolve(w.ctx, "ml/image:1")
+	w.check(err)
+	w.expect(named == id, "the name to have moved")
 }
 
-// The names that a refused deletion has removed go to the copy that has the files by then.
+// A deletion that comes after a squash must leave the names with the copy that has the files by then.
 func TestADeletionThatASquashOvertakesLeavesTheNamesOnTheCopy(t *testing.T) {
 	t.Parallel()
 	names := []string{"image:1", "image:2"}
@@ -125,9 +118,8 @@ func TestADeletionThatASquashOvertakesLeavesTheNamesOnTheCopy(t *testing.T) {
 		call          string // the squashes come before the nth of these
 		nth, squashes int
 	}{
-		"BetweenTheNames":      {"/SetName", 4, 1}, // the command first points each name at the snapshot that it has already
-		"TwiceBetweenTheNames": {"/SetName", 4, 2},
-		"TwiceAfterTheNames":   {"/DeleteSnapshot", 1, 2},
+		"Once":  {"/DeleteSnapshot", 1, 1},
+		"Twice": {"/DeleteSnapshot", 1, 2},
 	} {
 		t.Run(what, func(t *testing.T) {
 			var calls atomic.Int32
@@ -154,7 +146,7 @@ func TestADeletionThatASquashOvertakesLeavesTheNamesOnTheCopy(t *testing.T) {
 			select {
 			case <-reached:
 			case <-w.ctx.Done():
-				t.Fatal("the command has not removed the names")
+				t.Fatal("the command has not sent its deletion")
 			}
 			for range c.squashes {
 				copied := w.cli(0, "squash", id)

@@ -36,7 +36,7 @@ func TestPruneSparesASnapshotWhoseSuccessorGoes(t *testing.T) {
 	t.Parallel()
 	cluster := startTenants(t, local.Options{Nodes: 1, Shards: 2})
 	for name, meanwhile := range map[string]func(*world, saved){
-		"NewestIsDeleted":    func(w *world, newest saved) { w.cli(0, "rm", "--yes", newest.Id) },
+		"NewestIsDeleted":    func(w *world, newest saved) { w.cli(0, "rm", "--now", "--yes", newest.Id) },
 		"NewestGetsAnExpiry": func(w *world, newest saved) { w.cli(0, "snapshot", "expire", newest.Id, "--ttl", "1h") },
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -133,7 +133,7 @@ func usageFollowsALayer(w *world) {
 	w.wantUsage("forker", &api.Usage{StoredBytes: 10 * int64(len(forks)), Snapshots: int64(len(forks))})
 
 	// The maker pays for as long as they keep its layer.
-	w.cli(0, "snapshot", "delete", "maker/template:1", "--yes")
+	w.cli(0, "snapshot", "delete", "--now", "maker/template:1", "--yes")
 	w.wantUsage("maker", &api.Usage{StoredBytes: 1000})
 	w.delete(forks...)
 	w.waitUntilGone(template.layers...)

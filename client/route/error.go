@@ -15,6 +15,9 @@ import (
 // that the call's hold is in doubt (api.HoldInDoubt).
 type Error struct {
 	Reason api.Reason
+	// Repeated says that a refusal came after earlier tries, which may have taken effect.
+	Repeated bool
+
 	text   string
 	causes []error
 }
@@ -31,7 +34,7 @@ func refusal(err error, unencodable bool) *Error {
 		return nil
 	}
 	if reason, ok := api.StatedReason(err); ok {
-		return &Error{reason, ce.Message(), []error{err}}
+		return &Error{Reason: reason, text: ce.Message(), causes: []error{err}}
 	}
 	// A request that is too large or cannot be encoded never reaches the code
 	// that states reasons, and sending it again would not help.

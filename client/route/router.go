@@ -171,7 +171,7 @@ func call[Req, Resp any](ctx context.Context, r *Router, to target, send method[
 	}
 	slot := laneSlot{lane: r.lane(to)}
 	defer slot.leave()
-	for {
+	for repeated := false; ; repeated = true {
 		if err := slot.take(ctx); err != nil {
 			return nil, unanswered(err, last)
 		}
@@ -196,6 +196,7 @@ func call[Req, Resp any](ctx context.Context, r *Router, to target, send method[
 			r.reconnect(a.started)
 			continue
 		case refused != nil && !refused.Reason.Retryable():
+			refused.Repeated = repeated
 			return nil, refused
 		case refused != nil && api.HoldInDoubt.In(refused):
 			// The doubt lasts until an operator resumes deletion, and the caller must save its data before then.

@@ -16,7 +16,7 @@ import (
 )
 
 func (d *demo) deleteAndKillNode(ctx context.Context) error {
-	args := []string{"snapshot", "delete", "--yes"}
+	args := []string{"snapshot", "delete", "--now", "--yes"}
 	for _, s := range d.snapshots {
 		args = append(args, s.id)
 	}

@@ -184,6 +184,8 @@ type Add struct {
 	Parent ids.Layer
 	Specs  []schema.Spec
 	Payer  schema.Payer
+	// Merge says that the layers replace larger ones. Only the quota depends on it.
+	Merge bool
 
 	// ParentPublished comes with a forwarded request: it is policy.LastPublished of
 	// the parent, which only the parent's shard knows.
@@ -237,7 +239,7 @@ func (tx *Tx) Add(req Add) (Added, error) {
 		if err := tx.MayIssue(); err != nil {
 			return schema.TokenRecord{}, err
 		}
-		if err := policy.AdmitUploads(&tx.Tx, req.Specs, req.Payer); err != nil {
+		if err := policy.AdmitUploads(&tx.Tx, req.Specs, req.Payer, req.Merge); err != nil {
 			return schema.TokenRecord{}, err
 		}
 		return tx.stack(req, parent), nil

@@ -51,7 +51,7 @@ func (tx *Tx) AddForwarded(req Add, answer LinkAnswer) (Added, error) {
 		if err := tx.MayIssue(); err != nil {
 			return schema.TokenRecord{}, err
 		}
-		if err := policy.AdmitUploads(&tx.Tx, req.Specs, req.Payer); err != nil {
+		if err := policy.AdmitUploads(&tx.Tx, req.Specs, req.Payer, req.Merge); err != nil {
 			return schema.TokenRecord{}, err
 		}
 		parent, err := tx.AttachLink(req.Token, req.Parent, answer)

@@ -62,7 +62,7 @@ func (tx *Tx) EndReserve(serial uint64) {
 	r, found := tx.Reserve(serial)
 	if found {
 		tx.deleteReserve(r)
-		tx.retireToken(r.Original.Token, 0)
+		tx.retirePublish(r.Original)
 	}
 }
 
@@ -101,6 +101,7 @@ func (tx *Tx) HasLost(serial uint64) bool {
 // since what was deleted in its favour must then come back.
 func (tx *Tx) DropSnapshot(id ids.Snapshot) {
 	tx.DeleteSnapshot(id, math.MaxUint64)
+	tx.DropTrashed(id.Serial)
 	if tombstone, _ := tx.Snapshot(id); tombstone.Deleted {
 		tombstone.Deleter = schema.ByLoss
 		tx.PutRow(schema.SnapshotKey(id.Serial), &tombstone)
@@ -135,7 +136,7 @@ func (tx *Tx) revive(r schema.Reserve) bool {
 	writer := tx.ReservedWriter(r)
 	tx.deleteReserve(r)
 	if _, err := tx.SealedLayer(r.Original.Head); err != nil {
-		tx.retireToken(r.Original.Token, 0)
+		tx.retirePublish(r.Original)
 		r.Original.Deleter = schema.ByLoss
 		tx.putTombstone(r.Original)
 		return true
@@ -146,5 +147,6 @@ func (tx *Tx) revive(r schema.Reserve) bool {
 	r.Original.ReplacedBy = ids.Snapshot{}
 	policy.RecallWriter(&tx.Tx, r.Original.Origin.Writer, writer)
 	tx.PutSnapshot(r.Original, id.Serial)
+	tx.DropTrashed(id.Serial)
 	return true
 }

@@ -234,7 +234,7 @@ func (tx *Tx) DeleteSnapshot(id ids.Snapshot, cleared uint64) (toClear uint64) {
 func (tx *Tx) DeleteSnapshotRow(s schema.Snapshot, cleared uint64) (toClear uint64) {
 	toClear = tx.unpublish(s, cleared)
 	if toClear == 0 {
-		tx.retireToken(s.Token, 0)
+		tx.retirePublish(s)
 	}
 	return toClear
 }
@@ -245,6 +245,7 @@ func (tx *Tx) unpublish(s schema.Snapshot, cleared uint64) (toClear uint64) {
 	if s.Intent > cleared {
 		return s.Intent
 	}
+	tx.keepInTrash(s)
 	policy.UnlistSnapshot(&tx.Tx, &s)
 	tx.DeleteRow(schema.HeadKey(s.Head.Serial, id.Serial))
 	tx.State.Cache.Deleted(id.Serial, tx.State.NextSerial())
@@ -255,11 +256,8 @@ func (tx *Tx) unpublish(s schema.Snapshot, cleared uint64) (toClear uint64) {
 
 // putTombstone replaces a snapshot's row by a tombstone, which is forgotten in time.
 func (tx *Tx) putTombstone(s schema.Snapshot) {
-	s.Deleted = true
-	s.Labels = nil
+	s = s.Tombstone()
 	s.DeletedBy = tx.Actor
-	s.Key = ""
-	s.NamedCopies = nil
 	tx.PutRow(schema.SnapshotKey(s.ID.Serial), &s)
 	tx.PutTombstones(schema.Tombstones{Snapshots: []uint64{s.ID.Serial}})
 }

@@ -231,12 +231,15 @@ func (tx *Tx) ExpireTokens(limit int) (more bool) {
 	return len(old) >= limit
 }
 
-// lives reports whether the hold or snapshot that a record made still exists, or may come back from its reserve.
+// lives reports whether the hold or snapshot that a record made still exists, or may come back from its reserve or the trash.
 func lives(v *schema.View, rec schema.TokenRecord) bool {
 	switch rec.Outcome {
 	case schema.OutcomeHeld:
 		return v.Has(schema.HoldKey(ids.Hold{Holder: rec.Holder, Serial: rec.Serial}))
 	case schema.OutcomePublished:
+		if v.Has(schema.TrashKey(rec.Serial)) {
+			return true
+		}
 		_, err := v.Snapshot(ids.Snapshot{Shard: v.Shard, Serial: rec.Serial})
 		return err == nil || v.Has(schema.ReserveKey(rec.Serial))
 	}
@@ -245,10 +248,17 @@ func lives(v *schema.View, rec schema.TokenRecord) bool {
 
 // retireToken drops the record of a hold, snapshot or reserve that has just ended, if ExpireTokens has
 // already visited the record and will not come back to it.
-// A publish never gets a further record, so a snapshot's holder may be given as 0.
 func (tx *Tx) retireToken(token ids.Token, holder uint32) {
 	if bytes.Compare(token[:], tx.State.ExpiredTo[:]) <= 0 {
 		tx.DeleteRow(tx.RecordKey(token, holder))
+	}
+}
+
+// retirePublish is retireToken for a snapshot, unless that exists or may still come back.
+func (tx *Tx) retirePublish(s schema.Snapshot) {
+	visited := bytes.Compare(s.Token[:], tx.State.ExpiredTo[:]) <= 0
+	if visited && !lives(&tx.View, schema.TokenRecord{Outcome: schema.OutcomePublished, Serial: s.ID.Serial}) {
+		tx.retireToken(s.Token, 0) // A publish never gets a further record, so its holder does not matter.
 	}
 }
 

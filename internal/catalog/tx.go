@@ -6,6 +6,8 @@ import "github.com/tidemark/tidemark/internal/catalog/schema"
 // decisions one after another, so nothing changes between a rule's reads and its writes (I1).
 type Tx struct {
 	schema.Tx
+	// Stay applies to the snapshots that this decision deletes.
+	Stay Stay
 }
 
 // NewTx starts a decision.

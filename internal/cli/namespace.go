@@ -65,7 +65,7 @@ func namespaceCells(n *api.Namespace) []any {
 	}
 	return []any{
 		n.Name, usedOf(used.GetStoredBytes(), quota.Bytes, byteCount), usedOf(used.GetSnapshots(), quota.Snapshots, humanize.Comma),
-		usedOf(used.GetNames(), quota.Names, humanize.Comma), uploads, describeRule(n.Retention),
+		usedOf(used.GetNames(), quota.Names, humanize.Comma), uploads, describeRule(n.Retention) + describeTrash(n),
 	}
 }
 

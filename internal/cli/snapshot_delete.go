@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/dustin/go-humanize/english"
 	"github.com/spf13/cobra"
@@ -20,13 +21,18 @@ func init() {
 }
 
 func deleteCommand(name string) *cobra.Command {
-	var named bool
+	var named, now bool
+	trashFor := age(api.DefaultTrash)
 	cmd := &cobra.Command{
 		Use:   name + " SNAPSHOT...",
 		Short: "Delete snapshots",
-		Long: `Delete removes snapshots for good. Their layers go within seconds, except those
-that another snapshot or a hold still needs. Given a name, it removes that name
-and its snapshot. A snapshot with any other name is refused, unless --named.
+		Long: `Delete moves snapshots to the trash, from which "tidemark undelete" brings them back.
+They stay there for 30 minutes, or until their quota or the bucket is full. Then their
+layers go, except those that another snapshot or a hold still needs. A namespace may
+require a longer stay, even with --now; see "tidemark namespace set".
+
+Given a name, it removes that name and its snapshot. A snapshot with any other name is
+refused, unless --named.
 
 "tidemark rm" and "tidemark snapshot delete" are the same.`,
 		Example: `  tidemark rm $SNAPSHOT python:3.11
@@ -34,7 +40,14 @@ and its snapshot. A snapshot with any other name is refused, unless --named.
 		Args: cobra.MinimumNArgs(1),
 	}
 	r := newRemote(cmd, shortTimeout, func(ctx context.Context, r *remote, args []string) error {
-		plan := "This deletes for good, with the layers that nothing else needs:"
+		how := client.Deletion{TrashFor: time.Duration(trashFor), Mode: api.TrashMode_TRASH_MODE_WHILE_ROOM}
+		plan := fmt.Sprintf("This moves to the trash, and deletes for good after %s:", trashFor.String())
+		if now || trashFor == 0 {
+			how = client.Deletion{Mode: api.TrashMode_TRASH_MODE_PURGE}
+			plan = "This deletes for good, with the layers that nothing else needs:"
+		} else if cmd.Flags().Changed("trash-for") {
+			how.Mode = api.TrashMode_TRASH_MODE_UNSPECIFIED
+		}
 		var doomed []deletion
 		for _, arg := range args {
 			d, line, err := planDeletion(ctx, r, arg)
@@ -51,11 +64,7 @@ and its snapshot. A snapshot with any other name is refused, unless --named.
 		}
 		return r.confirmed(cmd, plan, func(ctx context.Context) error {
 			for _, d := range doomed {
-				if err := d.carryOut(ctx, r); err != nil {
-					return err
-				}
-				r.row("deleted " + d.id)
-				if err := r.object(&api.DeleteSnapshotResponse{}, map[string]any{"snapshot": d.id}); err != nil {
+				if err := d.remove(ctx, r, how); err != nil {
 					return err
 				}
 			}
@@ -64,6 +73,9 @@ and its snapshot. A snapshot with any other name is refused, unless --named.
 	})
 	r.addYesFlag(cmd)
 	cmd.Flags().BoolVar(&named, "named", false, "remove the snapshots' names too")
+	cmd.Flags().BoolVar(&now, "now", false, "delete for good, even what is in the trash already")
+	cmd.Flags().Var(&trashFor, "trash-for", "keep them in the trash for this long, such as 12h or 7d; a time that you give holds even if room runs out")
+	cmd.MarkFlagsMutuallyExclusive("now", "trash-for")
 	return cmd
 }
 
@@ -71,6 +83,8 @@ and its snapshot. A snapshot with any other name is refused, unless --named.
 type deletion struct {
 	id    string
 	names []string
+	// undeletions is the snapshot's count when the user was asked.
+	undeletions uint64
 	// inFavourOf are the snapshots that must still be there, if it is deleted only because of them.
 	inFavourOf []string
 	pruning    bool
@@ -78,106 +92,28 @@ type deletion struct {
 
 var errSpared = errors.New("a snapshot that was to be kept in its place has gone, or expires sooner")
 
-// carryOut fails if the snapshot has gained a name since the plan was made. It
-// also fails if a name has moved or the snapshot has been squashed, because the
-// data then may live on under another ID. A snapshot that stays gets its names back, or its copy does.
-func (d deletion) carryOut(ctx context.Context, r *remote) error {
-	// It takes more rights to put a name back than to remove it, so we first point each name at
-	// the snapshot that it has already. Whoever may do that may also delete the snapshot.
-	_, err := d.moveNames(ctx, r, d.id)
+// remove fails if the snapshot has gained a name since the plan was made. It also fails if a name has
+// moved or the snapshot has been squashed, because the data then may live on under another ID.
+func (d deletion) remove(ctx context.Context, r *remote, how client.Deletion) error {
+	how.Names = d.names
+	how.Undeletions = &d.undeletions
+	until, err := r.Delete(ctx, d.id, how)
 	if err != nil {
-		return err
+		return fmt.Errorf("deleting %s: %w", d.id, err)
 	}
-	if err := d.requireNoOtherName(ctx, r); err != nil {
-		return err
+	reply := &api.DeleteSnapshotResponse{}
+	if !until.IsZero() {
+		reply.TrashedUntilUnixMs = until.UnixMilli()
+		r.row(fmt.Sprintf("deleted %s; it is in the trash until %s", d.id, timeOf(reply.TrashedUntilUnixMs)))
+	} else {
+		r.row("deleted " + d.id)
 	}
-	removed, err := d.moveNames(ctx, r, "")
-	if err == nil {
-		err = d.deleteUnnamed(ctx, r)
-	}
-	if err == nil {
-		return nil
-	}
-	stays := d
-	if replaced, wasSquashed := errors.AsType[*client.ReplacedError](err); wasSquashed {
-		stays.id = replaced.By
-	}
-	var lost error
-	for _, name := range removed {
-		failure := stays.putBack(ctx, r, name)
-		if failure != nil && !errors.Is(failure, api.NameMoved) { // somebody else may have taken the name
-			lost = errors.Join(lost, fmt.Errorf("%s may have lost its name %s: %w", d.id, name, failure))
-		}
-	}
-	if lost != nil {
-		return fmt.Errorf("%v\n%w", err, lost) // this must not pass for a snapshot that was merely spared
-	}
-	return err
+	return r.object(reply, map[string]any{"snapshot": d.id})
 }
 
-// putBack gives a name back to the snapshot, or to the copy that has its files now.
-func (d deletion) putBack(ctx context.Context, r *remote, name string) error {
-	const mostSquashes = 10
-	d.pruning = true // The repeat of a deletion names the copy, and that of a prune's changes nothing.
-	for squashes := 0; ; squashes++ {
-		err := r.MoveName(ctx, name, "", d.id)
-		if !errors.Is(err, api.SnapshotDeleted) || squashes == mostSquashes {
-			return err
-		}
-		replaced, wasSquashed := errors.AsType[*client.ReplacedError](d.deleteUnnamed(ctx, r))
-		if !wasSquashed {
-			return err
-		}
-		d.id = replaced.By
-	}
-}
-
-// requireNoOtherName foresees that the node would refuse the deletion. It comes before any name is removed,
-// because a quota or a kill may keep that name from being put back.
-func (d deletion) requireNoOtherName(ctx context.Context, r *remote) error {
-	req := &api.ListNamesRequest{Snapshot: d.id, PageSize: 1000}
-	for more := len(d.names) > 0; more; more = req.PageToken != "" {
-		page, err := r.Raw().ListNames(ctx, req)
-		if reason := api.ReasonOf(err); reason == api.NotFound || reason == api.SnapshotDeleted {
-			return nil // The next steps say what has become of it.
-		} else if err != nil {
-			return fmt.Errorf("%s was not deleted: %w", d.id, err)
-		}
-		if page.HasHidden {
-			return fmt.Errorf("%w: %s has a name that this credential may not see; ask an administrator to remove it", api.SnapshotNamed, d.id)
-		}
-		for _, n := range page.Names {
-			if !slices.Contains(d.names, n.Name) {
-				return fmt.Errorf("%w: %s is now also called %s, and was not deleted", api.SnapshotNamed, d.id, n.Name)
-			}
-		}
-		req.PageToken = page.NextPageToken
-	}
-	return nil
-}
-
-// moveNames points the snapshot's names at another, or removes them if that is empty. It returns
-// the names that it has changed, even if it then fails.
-func (d deletion) moveNames(ctx context.Context, r *remote, to string) (changed []string, _ error) {
-	for _, name := range d.names {
-		err := r.MoveName(ctx, name, d.id, to)
-		if err == nil {
-			changed = append(changed, name)
-			continue
-		}
-		if !api.ReasonOf(err).Retryable() {
-			_, gone := r.Resolve(ctx, name)
-			if errors.Is(gone, api.NotFound) {
-				continue // somebody else has removed it
-			}
-		}
-		return changed, fmt.Errorf("%s was not deleted: %s: %w", d.id, name, err)
-	}
-	return changed, nil
-}
-
-func (d deletion) deleteUnnamed(ctx context.Context, r *remote) error {
-	deleted, err := r.Raw().DeleteSnapshot(ctx, &api.DeleteSnapshotRequest{Snapshot: d.id, InFavourOf: d.inFavourOf, Pruning: d.pruning})
+// carryOut is remove for prune.
+func (d deletion) carryOut(ctx context.Context, r *remote) error {
+	deleted, err := r.Raw().DeleteSnapshot(ctx, &api.DeleteSnapshotRequest{Snapshot: d.id, InFavourOf: d.inFavourOf, Pruning: d.pruning, Names: d.names})
 	switch {
 	case deleted.GetSpared():
 		return errSpared
@@ -187,14 +123,24 @@ func (d deletion) deleteUnnamed(ctx context.Context, r *remote) error {
 	return err
 }
 
+// evenIfTrashed reads a snapshot by its name or its ID. The ID may be that of one in the trash.
+func (r *remote) evenIfTrashed(ctx context.Context, arg string) (*api.GetSnapshotResponse, error) {
+	if client.IsName(arg) {
+		s, chain, err := r.Snapshot(ctx, arg)
+		return &api.GetSnapshotResponse{Snapshot: s, Chain: chain}, err
+	}
+	return r.Raw().GetSnapshot(ctx, &api.GetSnapshotRequest{Snapshot: arg, OrTrashed: true})
+}
+
 func planDeletion(ctx context.Context, r *remote, arg string) (deletion, string, error) {
-	s, chain, err := r.Snapshot(ctx, arg)
+	found, err := r.evenIfTrashed(ctx, arg)
 	if gone := errors.Is(err, api.SnapshotDeleted) || errors.Is(err, api.NotFound); gone && !client.IsName(arg) {
 		return deletion{id: arg}, arg + ", which is gone already", nil
 	} else if err != nil {
 		return deletion{}, "", err
 	}
-	for _, l := range chain {
+	s := found.Snapshot
+	for _, l := range found.Chain {
 		s.Size = s.Size + l.Spec.GetSize()
 		s.Depth = s.Depth + 1
 	}
@@ -203,7 +149,7 @@ func planDeletion(ctx context.Context, r *remote, arg string) (deletion, string,
 	if client.IsName(arg) && !slices.Contains(names, arg) { // It has just moved, which the deletion must notice.
 		names = append(names, arg)
 	}
-	return deletion{id: s.Id, names: names}, describeSnapshot(s, names), err
+	return deletion{id: s.Id, names: names, undeletions: s.Undeletions}, describeSnapshot(s, names), err
 }
 
 func describeSnapshot(s *api.Snapshot, names []string) string {

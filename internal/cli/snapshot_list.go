@@ -30,6 +30,7 @@ their namespaces, and anybody else sees "default".
 		Args: cobra.NoArgs,
 	}
 	query := addQueryFlags(cmd)
+	cmd.Flags().BoolVar(&query.Trashed, "deleted", false, "list the trash instead: the deleted snapshots that undelete can bring back")
 	newRemote(cmd, shortTimeout, func(ctx context.Context, r *remote, _ []string) error {
 		names, err := r.namesOf(ctx, "")
 		if err != nil {
@@ -37,12 +38,16 @@ their namespaces, and anybody else sees "default".
 		}
 		namespaces := []string{query.Namespace}
 		if !cmd.Flags().Changed("namespace") && r.who != nil && r.who.Role == certs.User {
-			namespaces, err = r.ownNamespaces(ctx)
+			namespaces, err = r.ownNamespaces(ctx, query.Trashed)
 			if err != nil {
 				return err
 			}
 		}
-		r.heading("SNAPSHOT", "NAMESPACE", "HEAD", "CREATED", "LAYERS", "SIZE", "NAMES", "LABELS")
+		if query.Trashed {
+			r.heading("SNAPSHOT", "NAMESPACE", "CREATED", "DELETED", "KEPT UNTIL", "SIZE", "FORMER NAMES", "LABELS")
+		} else {
+			r.heading("SNAPSHOT", "NAMESPACE", "HEAD", "CREATED", "LAYERS", "SIZE", "NAMES", "LABELS")
+		}
 		for _, namespace := range namespaces {
 			query.Namespace = namespace
 			if err := r.listSnapshots(ctx, *query, names); err != nil {
@@ -55,7 +60,11 @@ their namespaces, and anybody else sees "default".
 }
 
 // ownNamespaces returns those that a user may write, or else those that they may read.
-func (r *remote) ownNamespaces(ctx context.Context) ([]string, error) {
+func (r *remote) ownNamespaces(ctx context.Context, trashed bool) ([]string, error) {
+	matching := r.NamespacesWithSnapshots
+	if trashed {
+		matching = r.NamespacesWithTrash
+	}
 	scope := r.who.Namespaces
 	if len(scope) == 0 {
 		scope = r.who.ReadOnly
@@ -67,7 +76,7 @@ func (r *remote) ownNamespaces(ctx context.Context) ([]string, error) {
 			namespaces = append(namespaces, entry)
 			continue
 		}
-		for namespace, err := range r.NamespacesWithSnapshots(ctx, prefix) {
+		for namespace, err := range matching(ctx, prefix) {
 			if err != nil {
 				return nil, err
 			}
@@ -83,8 +92,13 @@ func (r *remote) listSnapshots(ctx context.Context, query client.Query, names ma
 		if err != nil {
 			return err
 		}
-		called := styled{green, strings.Join(names[s.Id], ",")}
-		r.row(s.Id, s.Namespace, s.Head, timeOf(s.CreatedUnixMs), s.Depth, byteCount(s.Size), called, labelList(s.Labels))
+		if query.Trashed {
+			former := strings.Join(s.FormerNames, ",")
+			r.row(s.Id, s.Namespace, timeOf(s.CreatedUnixMs), timeOf(s.DeletedUnixMs), timeOf(s.TrashedUntilUnixMs), byteCount(s.Size), former, labelList(s.Labels))
+		} else {
+			called := styled{green, strings.Join(names[s.Id], ",")}
+			r.row(s.Id, s.Namespace, s.Head, timeOf(s.CreatedUnixMs), s.Depth, byteCount(s.Size), called, labelList(s.Labels))
+		}
 		if err := r.object(s, map[string]any{"names": append([]string{}, names[s.Id]...)}); err != nil {
 			return err
 		}

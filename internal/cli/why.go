@@ -9,21 +9,27 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/ids"
 )
 
 func init() {
 	var limit int32
 	cmd := &cobra.Command{
-		Use:   "why LAYER",
+		Use:   "why LAYER|SNAPSHOT",
 		Short: "Say what keeps a layer, or when and why it was deleted",
 		Long: `Why names the snapshots and holds that keep a layer, on it or on any descendant.
+Given a snapshot, even one in the trash, it does so for that snapshot's head.
 A template can have millions, so it stops at --limit, and says so.`,
 		Example: `  tidemark why $LAYER
   tidemark why $LAYER --json | jq -r '.holders[].host'`,
 		Args: cobra.ExactArgs(1),
 	}
 	newRemote(cmd, shortTimeout, func(ctx context.Context, r *remote, args []string) error {
-		tree, err := r.Raw().ExplainLayer(ctx, &api.ExplainLayerRequest{Layer: args[0], Limit: limit})
+		layer, err := r.layerOrHead(ctx, args[0])
+		if err != nil {
+			return err
+		}
+		tree, err := r.Raw().ExplainLayer(ctx, &api.ExplainLayerRequest{Layer: layer, Limit: limit})
 		if err != nil {
 			return err
 		}
@@ -43,6 +49,15 @@ A template can have millions, so it stops at --limit, and says so.`,
 	root.AddCommand(cmd)
 }
 
+// layerOrHead returns the head of a snapshot that is given by its ID or name. Anything else is taken for a layer's ID.
+func (r *remote) layerOrHead(ctx context.Context, arg string) (string, error) {
+	if _, notAnID := ids.ParseSnapshot(arg); notAnID != nil && !ids.IsName(arg) {
+		return arg, nil
+	}
+	found, err := r.evenIfTrashed(ctx, arg)
+	return found.GetSnapshot().GetHead(), err
+}
+
 func (r *remote) printReferences(tree *api.ExplainLayerResponse) {
 	hosts := map[string]string{}
 	for _, h := range tree.Holders {
@@ -52,6 +67,10 @@ func (r *remote) printReferences(tree *api.ExplainLayerResponse) {
 	var rows [][]any
 	for _, relative := range tree.Relatives {
 		for _, s := range relative.Snapshots {
+			if s.TrashedUntilUnixMs != 0 {
+				rows = append(rows, []any{"trash", s.Id, s.Head, fmt.Sprintf("namespace %s, until %s", s.Namespace, timeOf(s.TrashedUntilUnixMs))})
+				continue
+			}
 			if s.Deleted {
 				rows = append(rows, []any{"reserve", s.Id, s.Head, "deleted in favour of another, which a backup or a replica lacks"})
 				continue

@@ -94,6 +94,7 @@ func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) er
 		},
 	}
 	local.Replicas, _ = rows.(engine.Replicated)
+	local.BucketFull = n.layers.AnyFull
 	if n.guard != nil {
 		local.Grants = n.guard.Grants
 		local.Collector.Revoked = n.guard.IsRevoked

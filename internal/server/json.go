@@ -33,7 +33,7 @@ func (jsonCodec) MarshalAppend(b []byte, reply any) ([]byte, error) {
 		reply = &api.PinResponse{Hold: r.Hold, Renewal: r.Renewal, PackedUrls: r.PackedUrls, PackedChain: r.PackedChain, EncryptionKey: r.EncryptionKey}
 	case *api.GetSnapshotResponse:
 		chain = r.Chain
-		reply = &api.GetSnapshotResponse{Snapshot: r.Snapshot, Intact: r.Intact}
+		reply = &api.GetSnapshotResponse{Snapshot: r.Snapshot, Intact: r.Intact, UndeletedAgoMs: r.UndeletedAgoMs}
 	}
 	b, err := protojson.MarshalOptions{}.MarshalAppend(b, reply.(proto.Message))
 	if err != nil || len(chain) == 0 {

@@ -29,6 +29,7 @@ func (c calls) ListSnapshots(ctx context.Context, req *api.ListSnapshotsRequest)
 			Shard: shard, Request: &api.ListSnapshotsRequest{
 				Namespace: req.Namespace, Labels: req.Labels, Sizes: req.Sizes, WithMissing: req.WithMissing, OnlyIfIntact: req.OnlyIfIntact,
 				KnowsWriters: req.KnowsWriters, PageSize: size, PageToken: after,
+				Trashed: req.Trashed,
 			},
 		})
 		return page.GetSnapshots(), page.GetNextPageToken(), err
@@ -39,7 +40,7 @@ func (c calls) ListSnapshots(ctx context.Context, req *api.ListSnapshotsRequest)
 func (c calls) listNamespacesWithSnapshots(ctx context.Context, req *api.ListNamespacesRequest) (*api.ListNamespacesResponse, error) {
 	namespaces, next, err := acrossShards(ctx, c.Router, req.PageSize, req.PageToken, func(shard uint32, size int32, after string) ([]*api.Namespace, string, error) {
 		page, err := c.Peers().ListShardNamespaces(ctx, &api.ListShardNamespacesRequest{
-			Shard: shard, Share: auth.ShareOf(ctx), Request: &api.ListNamespacesRequest{Prefix: req.Prefix, PageSize: size, PageToken: after},
+			Shard: shard, Share: auth.ShareOf(ctx), Request: &api.ListNamespacesRequest{Prefix: req.Prefix, Trashed: req.Trashed, PageSize: size, PageToken: after},
 		})
 		return page.GetNamespaces(), page.GetNextPageToken(), err
 	})

@@ -200,11 +200,13 @@ func (s *Shard) Tasks(batch int) []task.Task {
 		return 0, s.Arbiter.Do(ctx, arbiter.Background, func(tx *catalog.Tx) { tx.Drain(batch) })
 	}}
 	compare := task.Task{Name: "compare loads", Step: s.compareLoads}
+	trash := task.Task{Name: "empty the trash", Step: s.emptyTrash}
 	if s.ID != 0 {
-		return []task.Task{drain, compare}
+		return []task.Task{drain, compare, trash}
 	}
 	return []task.Task{
-		drain, compare,
+		drain, compare, trash,
+		{Name: "drive deletions", Step: s.driveUnnamings()},
 		{Name: "drive fences", Step: s.deliverAllFences},
 		{Name: "expire intents", Step: s.expireIntents},
 		{Name: "forget names' previous values", Step: s.forgetPrevious},

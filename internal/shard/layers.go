@@ -72,6 +72,7 @@ func (s *Shard) parseAdd(req *api.AddLayersRequest) (catalog.Add, error) {
 		Parent:  optional(f, "parent", req.GetParent(), ids.ParseLayer),
 		Specs:   f.specs(req.GetLayers()),
 		Payer:   schema.Payer{Namespace: f.namespace(req.GetNamespace())},
+		Merge:   req.GetMerge(),
 		Request: f.request(req.GetToken(), req.GetHolder()),
 	}
 	f.checkParts(req.GetLayers(), add.Specs)

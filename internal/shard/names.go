@@ -104,6 +104,9 @@ func (s *Shard) PrepareSnapshot(ctx context.Context, req *api.Intent) (*api.Inte
 // ClearSnapshot is the step of a deletion that runs on shard 0.
 func (s *Shard) ClearSnapshot(ctx context.Context, req *api.Intent) (*api.IntentResponse, error) {
 	return s.withIntent(ctx, req, func(tx *catalog.Tx, id ids.Snapshot) (*api.IntentResponse, error) {
+		if req.Unnaming != 0 {
+			return &api.IntentResponse{}, names.ClearForUnnaming(tx, id, req.Unnaming)
+		}
 		return &api.IntentResponse{}, names.Clear(tx, id, req.Intent)
 	})
 }

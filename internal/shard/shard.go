@@ -81,6 +81,8 @@ type Shard struct {
 	Reserver Reserver
 	// SideBySide runs the calls to several shards. It may be nil.
 	SideBySide task.Runner
+	// BucketFull reports whether a bucket refuses uploads for lack of room. It may be nil.
+	BucketFull func() bool
 
 	recent recentChains
 	// recentParents has the serials of layers that were lately given a child.
@@ -90,6 +92,8 @@ type Shard struct {
 	// hasForeignLosses is false only if TableForeignLoss is empty, as it nearly always is.
 	hasForeignLosses atomic.Bool
 	keptNumbers      sync.Map // the holders of which keepNumber has reminded shard 0
+	// These have the namespaces whose trash this shard has just emptied, and those for which it has just asked in vain.
+	madeRoom, foundNoRoom recentNamespaces
 }
 
 // decide runs f as a decision of the arbiter, and returns its result once that may leave the shard
@@ -204,6 +208,8 @@ func Explain(err error) error {
 	reason := api.Unavailable
 	if refusal, ok := errors.AsType[schema.Refusal](err); ok {
 		reason = reasons[refusal]
+	} else if errors.Is(err, schema.ErrUndeleted) {
+		reason = api.SnapshotUndeleted
 	} else if errors.Is(err, arbiter.ErrOverloaded) {
 		reason = api.Overloaded
 	}

@@ -107,7 +107,23 @@ func (s *Shard) publishReply(req *api.PublishRequest, snapshot schema.Snapshot, 
 
 // DeleteSnapshot deletes a snapshot. It needs shard 0 only if the snapshot has ever been named.
 func (s *Shard) DeleteSnapshot(ctx context.Context, req *api.DeleteSnapshotRequest) (*api.DeleteSnapshotResponse, error) {
+	reply, err := s.deleteSnapshot(ctx, req, 0)
+	if !errors.Is(err, schema.SnapshotNamed) || len(req.Names) == 0 {
+		return reply, err
+	}
+	// Only the names stand in the way, so they will seldom have to be put back.
+	reply, err = s.Peers.DeleteNamedSnapshot(ctx, req)
+	if api.ReasonOf(err).Retryable() {
+		return nil, fmt.Errorf("asking shard 0 to remove the snapshot's names: %v", err)
+	}
+	return reply, err
+}
+
+// deleteSnapshot removes no names. Unnaming is the serial of shard 0's record, if shard 0 has removed them and sends the request.
+func (s *Shard) deleteSnapshot(ctx context.Context, req *api.DeleteSnapshotRequest, unnaming uint64) (*api.DeleteSnapshotResponse, error) {
 	f := newForm("delete")
+	stay := f.stay(req)
+	needsUnnaming := len(req.Names) > 0 && unnaming == 0
 	id := field(f, "snapshot", req.Snapshot, ids.ParseSnapshot)
 	replacement := optional(f, "replaced_by", req.ReplacedBy, ids.ParseSnapshot)
 	if replacement == id {
@@ -136,11 +152,22 @@ func (s *Shard) DeleteSnapshot(ctx context.Context, req *api.DeleteSnapshotReque
 			if err := sandbox.MayDelete(&tx.View, id, req.ReplacedBy != ""); err != nil {
 				return 0, err
 			}
+			if err := tx.CheckUndeletions(id, req.Undeletions); err != nil {
+				return 0, err
+			}
 			if err := checkSuccessors(tx); err != nil {
 				return 0, err
 			}
+			if _, gone := tx.Snapshot(id); gone == nil && needsUnnaming {
+				return 0, schema.SnapshotNamed
+			}
 			tx.Actor = actorOf(req.Caller)
-			return d.apply(tx, cleared), nil
+			tx.Stay = stay
+			toClear := d.apply(tx, cleared)
+			if req.TrashMode == api.TrashMode_TRASH_MODE_PURGE {
+				tx.Purge(id.Serial)
+			}
+			return toClear, nil
 		})
 		done()
 		if errors.Is(err, errSpared) {
@@ -152,7 +179,7 @@ func (s *Shard) DeleteSnapshot(ctx context.Context, req *api.DeleteSnapshotReque
 		if intent == 0 {
 			return s.deletedReply(id)
 		}
-		if _, err := s.Peers.ClearSnapshot(ctx, &api.Intent{Snapshot: req.Snapshot, Intent: intent}); api.ReasonOf(err) == api.SnapshotNamed {
+		if _, err := s.Peers.ClearSnapshot(ctx, &api.Intent{Snapshot: req.Snapshot, Intent: intent, Unnaming: unnaming}); api.ReasonOf(err) == api.SnapshotNamed {
 			return nil, schema.SnapshotNamed
 		} else if err != nil {
 			return nil, fmt.Errorf("asking shard 0 for the snapshot's names: %v", err)
@@ -162,13 +189,16 @@ func (s *Shard) DeleteSnapshot(ctx context.Context, req *api.DeleteSnapshotReque
 	return nil, errors.New("the snapshot is being named")
 }
 
-// deletedReply reads the tombstone of a snapshot, which never changes.
+// deletedReply reads what remains of a snapshot that has just been deleted.
 func (s *Shard) deletedReply(id ids.Snapshot) (*api.DeleteSnapshotResponse, error) {
 	view := s.Arbiter.Committed()
 	tombstone, err := view.Snapshot(id)
 	reply := &api.DeleteSnapshotResponse{Unknown: err == schema.UnknownSnapshot}
 	if tombstone.ReplacedBy.Serial != 0 {
 		reply.ReplacedBy = tombstone.ReplacedBy.String()
+	}
+	if t, found := view.Trashed(id.Serial); found {
+		reply.TrashedUntilUnixMs = t.Until
 	}
 	return reply, view.Err()
 }
@@ -178,8 +208,14 @@ func (s *Shard) GetSnapshot(ctx context.Context, req *api.GetSnapshotRequest) (*
 	f := newForm("get")
 	id := field(f, "snapshot", req.Snapshot, ids.ParseSnapshot)
 	insteadOf := f.successors("instead_of", req.InsteadOf)
+	if req.OrTrashed && req.OnlyIfIntact {
+		f.reject("or_trashed", "nothing may be deleted in favour of a snapshot in the trash, so leave out only_if_intact")
+	}
 	if f.err != nil {
 		return nil, f.err
+	}
+	if req.OrTrashed {
+		return s.getEvenIfTrashed(ctx, id)
 	}
 	if req.OnlyIfIntact {
 		if _, err := s.checkRestorable(ctx, id, insteadOf); err != nil {
@@ -244,6 +280,9 @@ func (s *Shard) ListShardSnapshots(ctx context.Context, shardReq *api.ListShardS
 func (s *Shard) snapshotsReply(view catalog.Committed, query names.Query, req *api.ListSnapshotsRequest) (*api.ListSnapshotsResponse, error) {
 	if err := view.State().Recovery.Answering(); err != nil {
 		return nil, err
+	}
+	if req.GetTrashed() {
+		return s.trashReply(view, query, req.Sizes)
 	}
 	reply := &api.ListSnapshotsResponse{}
 	snapshots, next := names.FindSnapshots(view.View, query)

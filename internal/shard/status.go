@@ -25,8 +25,9 @@ func (s *Shard) ReadReferences(ctx context.Context, req *api.ReadReferencesReque
 	return look(ctx, s, func(view catalog.Committed) (*api.ReadReferencesResponse, error) {
 		f := newForm("keepers")
 		reply := &api.ReadReferencesResponse{}
+		room := schema.MaxPageBytes
 		for _, id := range req.Layers {
-			reply.References = append(reply.References, s.referencesReply(view, field(f, "layer", id, ids.ParseLayer)))
+			reply.References = append(reply.References, s.referencesReply(view, field(f, "layer", id, ids.ParseLayer), &room))
 		}
 		return reply, f.err
 	})
@@ -44,7 +45,8 @@ func (s *Shard) beforeShowingSnapshotsOf(layers []string) {
 	}
 }
 
-func (s *Shard) referencesReply(view catalog.Committed, id ids.Layer) *api.References {
+// referencesReply leaves out snapshots once their labels have used up the room, which is in bytes.
+func (s *Shard) referencesReply(view catalog.Committed, id ids.Layer, room *int) *api.References {
 	k := inspect.ReadReferences(view.View, id, maxReferences)
 	reply := &api.References{Relative: &api.Relative{More: k.More}, Holds: k.Holds}
 	if l, err := view.Layer(id); err == nil {
@@ -53,9 +55,21 @@ func (s *Shard) referencesReply(view catalog.Committed, id ids.Layer) *api.Refer
 			reply.Relative.Deletion = deletionReply(inspect.DeletionOf(&l))
 		}
 	}
+	add := func(snapshot *api.Snapshot) {
+		if *room <= 0 {
+			reply.Relative.More = true
+			return
+		}
+		for name, value := range snapshot.Labels {
+			*room -= len(name) + len(value)
+		}
+		reply.Relative.Snapshots = append(reply.Relative.Snapshots, snapshot)
+	}
 	for _, snapshot := range k.Snapshots {
-		snapshot.Labels = nil
-		reply.Relative.Snapshots = append(reply.Relative.Snapshots, snapshotReply(snapshot))
+		add(snapshotReply(snapshot))
+	}
+	for _, t := range k.Trashed {
+		add(trashedReply(t))
 	}
 	for _, child := range k.Children {
 		reply.Children = append(reply.Children, child.String())

@@ -7,10 +7,13 @@ import (
 	"slices"
 	"strings"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/arbiter"
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/names"
+	"github.com/tidemark/tidemark/internal/catalog/policy"
 	"github.com/tidemark/tidemark/internal/catalog/registry"
 	"github.com/tidemark/tidemark/internal/catalog/tenants"
 	"github.com/tidemark/tidemark/internal/ids"
@@ -27,7 +30,27 @@ type Reserver interface {
 
 // decideWithinQuota is decide for a request that a quota may refuse. Most need no room
 // from shard 0, and take one decision.
+// A namespace that is full first loses the trash that may go early.
 func decideWithinQuota[T any](ctx context.Context, s *Shard, f func(*catalog.Tx) (T, error)) (T, error) {
+	result, err := decideWithRoom(ctx, s, func(tx *catalog.Tx) (T, error) {
+		tx.MayMakeRoom = func(namespace string) bool { return !s.foundNoRoom.has(namespace, tx.Env.Uptime) }
+		return f(tx)
+	})
+	need, undecided := errors.AsType[policy.NeedEmptying](err)
+	if !undecided {
+		return result, err
+	}
+	if mayCome := s.askForRoom(ctx, need.Namespace); mayCome {
+		return result, err
+	}
+	return decideWithRoom(ctx, s, func(tx *catalog.Tx) (T, error) {
+		s.foundNoRoom.note(need.Namespace, tx.Env.Uptime, askAgainAfter)
+		return f(tx)
+	})
+}
+
+// decideWithRoom runs a decision, and again once shard 0 has reserved or refused the room that it needs.
+func decideWithRoom[T any](ctx context.Context, s *Shard, f func(*catalog.Tx) (T, error)) (T, error) {
 	const attempts = 4 // more than one only if other requests take the room first
 	result, err := decide(ctx, s, f)
 	for range attempts {
@@ -72,7 +95,7 @@ func (s *Shard) ListShardNamespaces(ctx context.Context, req *api.ListShardNames
 			return nil, err
 		}
 		var found []string
-		err := s.Admission.listInTurn(ctx, req.Share, func() { found = names.FindNamespaces(view.View, prefix, after, size) })
+		err := s.Admission.listInTurn(ctx, req.Share, func() { found = names.FindNamespaces(view.View, prefix, after, req.Request.GetTrashed(), size) })
 		reply := &api.ListNamespacesResponse{}
 		for _, name := range found {
 			reply.Namespaces = append(reply.Namespaces, &api.Namespace{Name: name})
@@ -152,7 +175,16 @@ func (s *Shard) ListNamespaces(ctx context.Context, req *api.ListNamespacesReque
 	})
 }
 
-func (f *form) account(scope *api.QuotaScope) (a tenants.Account) {
+// settingsNamespace refuses to set something for a pattern such as "team-*". API keys take those, so the caller would
+// believe that "team-a" is covered. A setting that was stored under such a name can still be read and removed.
+func (f *form) settingsNamespace(value string, sets bool) string {
+	if sets && strings.HasSuffix(value, "*") {
+		f.reject("namespace", "a setting is for one namespace, and takes no pattern; name each namespace")
+	}
+	return f.namespace(value)
+}
+
+func (f *form) account(scope *api.QuotaScope, sets bool) (a tenants.Account) {
 	switch _, isHost := scope.GetScope().(*api.QuotaScope_Host); {
 	case scope.GetNamespaceDefault():
 		a = tenants.NamespaceDefault
@@ -160,13 +192,15 @@ func (f *form) account(scope *api.QuotaScope) (a tenants.Account) {
 		a = tenants.HostDefault
 	case isHost && strings.Contains(scope.GetHost(), "/"):
 		f.reject("scope.host", "name the machine without a slash; its parts share its quota")
+	case isHost && sets && strings.HasSuffix(scope.GetHost(), "*"):
+		f.reject("scope.host", "a quota is for one machine, and takes no pattern; name each, or set the default for hosts")
 	case isHost:
 		a = tenants.Host(f.text("scope.host", scope.GetHost(), 1, maxName))
 	default:
 		if _, isNamespace := scope.GetScope().(*api.QuotaScope_Namespace); !isNamespace {
 			f.reject("scope", "name a namespace or a host, or one of the two defaults")
 		}
-		a = tenants.Namespace(f.namespace(scope.GetNamespace()))
+		a = tenants.Namespace(f.settingsNamespace(scope.GetNamespace(), sets))
 	}
 	f.see(string(a))
 	return a
@@ -175,7 +209,7 @@ func (f *form) account(scope *api.QuotaScope) (a tenants.Account) {
 // GetQuota describes the limits of a namespace or a host, or the defaults.
 func (s *Shard) GetQuota(ctx context.Context, req *api.GetQuotaRequest) (*api.GetQuotaResponse, error) {
 	f := newForm("get")
-	account := f.account(req.Scope)
+	account := f.account(req.Scope, false)
 	if f.err != nil {
 		return nil, f.err
 	}
@@ -185,7 +219,7 @@ func (s *Shard) GetQuota(ctx context.Context, req *api.GetQuotaRequest) (*api.Ge
 // SetQuota records a quota. The other shards hear of it with their next report.
 func (s *Shard) SetQuota(ctx context.Context, req *api.SetQuotaRequest) (*api.SetQuotaResponse, error) {
 	f := newForm("quota")
-	account := f.account(req.Scope)
+	account := f.account(req.Scope, proto.Size(req.Quota) > 0)
 	if err := tenants.CheckQuota(account, req.Quota); err != nil {
 		f.reject("quota", "%v", err)
 	}
@@ -197,7 +231,7 @@ func (s *Shard) SetQuota(ctx context.Context, req *api.SetQuotaRequest) (*api.Se
 // SetRetention records a namespace's rule. The other shards hear of it with their next report.
 func (s *Shard) SetRetention(ctx context.Context, req *api.SetRetentionRequest) (*api.SetRetentionResponse, error) {
 	f := newForm("retention")
-	namespace := f.namespace(req.Namespace)
+	namespace := f.settingsNamespace(req.Namespace, req.Rule != nil)
 	f.rule(req.Rule)
 	encoded := f.message(req.Rule)
 	setting := catalog.Setting("rule " + namespace)

@@ -118,7 +118,7 @@ func DeleteDue(tx *catalog.Tx, due Due, snapshots []Deleting) (deleted int, toCl
 	}
 	for _, d := range snapshots {
 		s, gone := tx.Snapshot(d.ID)
-		if gone != nil {
+		if gone != nil || tx.JustUndeleted(s) {
 			continue
 		}
 		if tx.IsSandboxHead(s) {

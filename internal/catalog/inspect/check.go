@@ -62,6 +62,8 @@ func check(v *schema.View, k schema.Key, data []byte) string {
 			return "the snapshot is damaged"
 		}
 		return checkSnapshot(v, s)
+	case schema.TableTrash:
+		return checkTrashed(v, k, data)
 	case schema.TableHold:
 		h := schema.Hold{ID: ids.Hold{Shard: v.Shard, Holder: k.HolderAt(1), Serial: k.LastSerial()}}
 		decoded := schema.Decode(data, &h)
@@ -151,6 +153,26 @@ func checkSnapshot(v *schema.View, s schema.Snapshot) string {
 	return checkKey(v, s.ID, s.Head, s.Key)
 }
 
+func checkTrashed(v *schema.View, k schema.Key, data []byte) string {
+	id := ids.Snapshot{Shard: v.Shard, Serial: k.LastSerial()}
+	t := schema.Trashed{Snapshot: schema.Snapshot{ID: id}}
+	if decoded := schema.Decode(data, &t); !decoded {
+		return "the snapshot in the trash is damaged"
+	}
+	if _, gone := v.Snapshot(id); gone == nil {
+		return fmt.Sprintf("%v is in the trash, although it is not deleted", id)
+	}
+	if head, err := v.Layer(t.Snapshot.Head); err != nil || head.State != schema.Sealed {
+		return fmt.Sprintf("the head of %v, which is in the trash, is not sealed", id)
+	}
+	for _, entry := range t.Keys() {
+		if !v.Has(entry) {
+			return fmt.Sprintf("%v is in the trash, and does not keep its head or is not listed", id)
+		}
+	}
+	return checkKey(v, id, t.Snapshot.Head, t.Snapshot.Key)
+}
+
 func checkHold(v *schema.View, h schema.Hold) string {
 	switch layer, err := v.Layer(h.Layer); {
 	case err != nil || !layer.State.Usable():
@@ -178,6 +200,10 @@ func checkReference(v *schema.View, k schema.Key) string {
 		}
 	} else if string(k) == string(schema.ReservedKey(layer, by)) {
 		if r, found := v.Reserve(by); found && r.Original.Head.Serial == layer {
+			return ""
+		}
+	} else if string(k) == string(schema.TrashedKey(layer, by)) {
+		if t, found := v.Trashed(by); found && t.Snapshot.Head.Serial == layer {
 			return ""
 		}
 	} else if child, found := v.LayerOrLink(by); found && child.ParentRow == layer && child.State.Usable() {

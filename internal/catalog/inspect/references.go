@@ -15,6 +15,7 @@ import (
 // References are the references to one layer.
 type References struct {
 	Snapshots []schema.Snapshot // one that is deleted is in reserve
+	Trashed   []schema.Trashed
 	Children  []ids.Layer
 	Holds     []uint64    // serials, for FindHolds
 	Links     []ids.Shard // that have children of it
@@ -53,6 +54,11 @@ func ReadReferences(v *schema.View, id ids.Layer, limit int) (k References) {
 		if r, found := v.Reserve(serial); found {
 			r.Original.Deleted = true
 			k.Snapshots = append(k.Snapshots, r.Original)
+		}
+	}
+	for _, serial := range serials(schema.Table(schema.TableReference).Serial(id.Serial).Tag(schema.ByTrash)) {
+		if t, found := v.Trashed(serial); found {
+			k.Trashed = append(k.Trashed, t)
 		}
 	}
 	addChildren(schema.Table(schema.TableReference).Serial(id.Serial).Tag(schema.ByChild))

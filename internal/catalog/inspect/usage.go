@@ -56,6 +56,11 @@ func recountRow(v *schema.View, recount *tenants.Recount, k schema.Key, data []b
 		if decoded := schema.Decode(data, &box); decoded {
 			recount.Count(tenants.Namespace(box.Name.Namespace), policy.OneSnapshot)
 		}
+	case schema.TableTrash:
+		var t schema.Trashed
+		if decoded := schema.Decode(data, &t); decoded {
+			recount.Count(tenants.Namespace(t.Snapshot.Namespace), policy.OneSnapshot)
+		}
 	case schema.TableName:
 		recount.Count(tenants.OwnerOfName(k.TextAt(1)), policy.OneName)
 	case schema.TableHolder:

@@ -85,9 +85,14 @@ func intersect(v *schema.View, q Query) (serials []uint64, stoppedAt uint64) {
 }
 
 // FindNamespaces lists, in order, up to limit namespaces with a prefix that come after another, and have snapshots.
-func FindNamespaces(v *schema.View, prefix, after string, limit int) (found []string) {
+// If trashed is set, they are those that have snapshots in the trash.
+func FindNamespaces(v *schema.View, prefix, after string, trashed bool, limit int) (found []string) {
+	index := schema.Table(schema.TableNamespace)
+	if trashed {
+		index = schema.TrashByNamespace()
+	}
 	const serialSize = 8
-	under := func(text string) schema.Key { return append(schema.Table(schema.TableNamespace), text...) }
+	under := func(text string) schema.Key { return append(slices.Clone(index), text...) }
 	for len(found) < limit {
 		from := under(max(prefix, after+"\x01"))
 		if !bytes.HasPrefix(from, under(prefix)) {
@@ -97,7 +102,7 @@ func FindNamespaces(v *schema.View, prefix, after string, limit int) (found []st
 		if len(next) == 0 {
 			break
 		}
-		after = next[0][:len(next[0])-serialSize].TextAt(1)
+		after = next[0][:len(next[0])-serialSize].TextAt(len(index))
 		found = append(found, after)
 	}
 	return found

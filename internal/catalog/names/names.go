@@ -79,6 +79,9 @@ func Set(tx *catalog.Tx, req Request, prepared Prepared) (ids.Snapshot, error) {
 
 // move replaces what a name was, which is zero if it is new.
 func move(tx *catalog.Tx, req Request, old schema.Name, prepared Prepared) error {
+	if err := requireNoUnnaming(&tx.View, req.To); err != nil {
+		return err
+	}
 	if req.To.Serial != 0 && old.Snapshot.Serial == 0 {
 		if err := policy.WithinQuota(&tx.Tx, policy.OneName, tenants.OwnerOfName(req.Name)); err != nil {
 			return err
@@ -237,6 +240,9 @@ func NoteCopy(tx *catalog.Tx, id, copied ids.Snapshot) {
 // Clear makes sure that a snapshot has no name, and can get none under the
 // intents up to this one. It runs on shard 0.
 func Clear(tx *catalog.Tx, id ids.Snapshot, upTo uint64) error {
+	if tx.Has(schema.UnnamingKey(id)) { // Its names may yet come back.
+		return schema.SnapshotNamed
+	}
 	if named(&tx.View, id) {
 		return schema.SnapshotNamed
 	}

@@ -11,20 +11,39 @@ import (
 // This file tells package tenants what the rules have added and removed. A quota can
 // only refuse a new layer, snapshot, name or holder, so no invariant depends on any of it.
 
-// WithinQuota returns a refusal, or a *tenants.NeedRoom that leaves the request undecided, or nil.
+// WithinQuota returns a refusal, or nil. It may also leave the request undecided, with a *tenants.NeedRoom or a NeedEmptying.
 func WithinQuota(tx *schema.Tx, asked tenants.Amounts, accounts ...tenants.Account) error {
-	err := tx.Tenants().Admit(asked, accounts...)
-	if exceeded, ok := errors.AsType[*tenants.Exceeded](err); ok {
-		return fmt.Errorf("%v; %w", exceeded, schema.QuotaExceeded)
+	return quotaAnswer(tx, tx.Tenants().Admit(asked, accounts...))
+}
+
+// NeedEmptying leaves a request undecided until the shards have emptied the trash that yields to a full quota.
+type NeedEmptying struct{ Namespace string }
+
+func (n NeedEmptying) Error() string {
+	return fmt.Sprintf("the quota of the namespace %q is full, and its trash is being emptied to make room", n.Namespace)
+}
+
+func quotaAnswer(tx *schema.Tx, err error) error {
+	exceeded, ok := errors.AsType[*tenants.Exceeded](err)
+	if !ok {
+		return err
 	}
-	return err
+	if tx.MayMakeRoom != nil && exceeded.TrashMayHelp() {
+		if namespace := exceeded.Account.Name(); tx.MayMakeRoom(namespace) {
+			return NeedEmptying{namespace}
+		}
+	}
+	return fmt.Errorf("%v; %w", exceeded, schema.QuotaExceeded)
 }
 
 // AdmitUploads checks the payer's quotas for new layers, which count as uploads until they are sealed.
-func AdmitUploads(tx *schema.Tx, specs []schema.Spec, payer schema.Payer) error {
+func AdmitUploads(tx *schema.Tx, specs []schema.Spec, payer schema.Payer, merge bool) error {
 	var sum tenants.Amounts
 	for _, spec := range specs {
 		sum = sum.Plus(tenants.Upload(spec.Size))
+	}
+	if merge {
+		return quotaAnswer(tx, tx.Tenants().AdmitMerge(sum, payer.Accounts()...))
 	}
 	return WithinQuota(tx, sum, payer.Accounts()...)
 }
@@ -75,17 +94,23 @@ func CountSealing(tx *schema.Tx, l *schema.Layer) {
 }
 
 // UncountLayer ends the charge for a layer that is deleted. An abandoned upload goes on
-// counting for a while, because its URL still works.
+// counting for a while, because its URL still works. An empty one does not, since
+// its URL can store no byte. Each new volume has one, and would otherwise use up the room of all its host's tenants.
 func UncountLayer(tx *schema.Tx, l *schema.Layer) {
 	tx.State.Counts.Layers--
 	tx.State.Counts.Bytes -= StoredBytes(l)
 	for _, a := range l.Payer.Accounts() {
-		if l.NeverSealed {
+		if l.NeverSealed && l.Spec.Size > 0 {
 			tx.Tenants().LingerUnlessRevoked(a, LayerCharge(l), l.Payer.Credential)
 		} else {
 			tx.Tenants().Charge(a, LayerCharge(l).Negated())
 		}
 	}
+}
+
+// ChargeSnapshots changes how many snapshots count against a namespace's quota.
+func ChargeSnapshots(tx *schema.Tx, namespace string, change int64) {
+	tx.Tenants().Charge(tenants.Namespace(namespace), tenants.Amounts{tenants.Snapshots: change})
 }
 
 // These are what a snapshot, a name and a holder count as.

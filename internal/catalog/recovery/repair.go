@@ -186,6 +186,8 @@ func dropDependents(tx *catalog.Tx, lost uint64, limit int, page *RepairPage) in
 			page.Lost = append(page.Lost, id)
 			tx.State.Recovery.Snapshots++
 			noteChange(tx)
+		case schema.ByTrash:
+			tx.DropTrashed(k.LastSerial())
 		case schema.ByReserve:
 			// The reserve stays without its layers, since those before it learn from it what becomes of its successors.
 		default:

@@ -72,10 +72,15 @@ func (r Refusal) Error() string {
 	case SnapshotNamed:
 		return "the snapshot has a name; move or remove its names first"
 	case QuotaExceeded:
-		return "the quota is used up; delete something or have an admin raise it, and use a new token"
+		return "the quota is used up; have an admin raise it, or delete what you can spare, and use a new token; " +
+			"a snapshot's bytes go only once nothing else needs its layers, so keep a running sandbox's last checkpoint"
 	}
 	return cmp.Or(sandboxRefusals[r], "refused")
 }
+
+// ErrUndeleted is final too. It is never stored, since the requests that get it have no token.
+var ErrUndeleted = errors.New("the snapshot has come back from the trash, and this request may be from before that; " +
+	"if you still mean it, read the snapshot again, and state its count of undeletions")
 
 // These errors are not final answers, and the request may be sent again.
 var (

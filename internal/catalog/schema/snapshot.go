@@ -49,6 +49,9 @@ type Snapshot struct {
 	Marks []Mark
 	// Checkpoint is zero unless it belongs to a sandbox.
 	Checkpoint Checkpoint
+	// Undeletions is how often it has come back from the trash, and Undeleted is when it last did.
+	Undeletions uint64
+	Undeleted   int64
 }
 
 // A Mark names one step of one writer.
@@ -125,14 +128,19 @@ func (s *Snapshot) lastFields(c *codec) {
 	stamped := s.Stamp != 0
 	marked := len(s.Marks) > 0
 	inSandbox := s.Checkpoint != Checkpoint{}
-	hasFormat11Fields := stamped || marked || inSandbox
+	undeleted := s.Undeletions != 0
+	hasFormat11Fields := stamped || marked || inSandbox || undeleted
 	if c.optional(len(s.NamedCopies) > 0 || hasFormat11Fields) {
 		list(c, &s.NamedCopies, snapshotID)
 	}
 	if !c.optional(hasFormat11Fields) {
 		return
 	}
-	c.flags(&stamped, &marked, &inSandbox)
+	c.flags(&stamped, &marked, &inSandbox, &undeleted)
+	if undeleted {
+		number(c, &s.Undeletions)
+		number(c, &s.Undeleted)
+	}
 	if stamped {
 		newer(c, s.ID.Serial, &s.Stamp)
 	}

@@ -130,7 +130,7 @@ func (v *View) Snapshot(id ids.Snapshot) (Snapshot, error) {
 	found := v.Get(SnapshotKey(id.Serial), &s)
 	switch {
 	case !found:
-		return s, UnknownSnapshot
+		return v.tombstoneFromTrash(id)
 	case s.Deleted:
 		return s, SnapshotDeleted
 	}

@@ -3,6 +3,7 @@ package tenants
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"strings"
 
 	"github.com/dustin/go-humanize"
@@ -203,6 +204,15 @@ func (l limits) quota() *api.Quota {
 	return q
 }
 
+// allowing returns the limits for one request. A merge may use twice the bytes, because its layer must be stored
+// before the larger ones that it replaces can go. No shard can check that they will, so this bound is all that a false claim gains.
+func (l limits) allowing(merge bool) limits {
+	if merge && l[Bytes].binds() {
+		l[Bytes].most += min(l[Bytes].most, math.MaxInt64-l[Bytes].most)
+	}
+	return l
+}
+
 // binding returns only the limits that restrict something.
 func (l limits) binding() limits {
 	for r := range l {
@@ -234,9 +244,21 @@ type Exceeded struct {
 	Account      Account
 	Resource     Resource
 	Limit, Asked int64
+	Merge        bool // Limit is the one for merges
 }
 
 func (e *Exceeded) Error() string {
 	r := e.Resource
+	if e.Merge && r == Bytes {
+		return fmt.Sprintf("merges may take %v to %s, which is twice its limit on bytes, and it has no room for %s more", e.Account, r.format(e.Limit), r.format(e.Asked))
+	}
 	return fmt.Sprintf("%v has a limit of %s on %v, and no room for %s more", e.Account, r.format(e.Limit), r, r.format(e.Asked))
+}
+
+// TrashMayHelp reports whether the request could fit once the namespace's trash has been emptied.
+func (e *Exceeded) TrashMayHelp() bool {
+	if e.Account.IsHost() || e.Asked > e.Limit {
+		return false
+	}
+	return e.Resource == Bytes || e.Resource == Snapshots
 }

@@ -28,6 +28,8 @@ type balance struct {
 	// full has a bit for each resource whose total was at its limit when shard 0 last answered.
 	full   uint64
 	policy policy // a copy of shard 0's
+	// leastTrash is a copy of shard 0's too. It is stored only if it is not 0.
+	leastTrash int64
 }
 
 func (b *balance) fields(c *codec) {
@@ -35,6 +37,9 @@ func (b *balance) fields(c *codec) {
 	c.amounts(&b.counted)
 	c.unsigned(&b.full)
 	b.policy.fields(c)
+	if b.leastTrash != 0 || c.hasMore() {
+		c.signed(&b.leastTrash)
+	}
 }
 
 // Every checkpoint reads and writes several balances, inside its decisions. So these functions
@@ -119,6 +124,7 @@ func (tx Tx) Charge(a Account, change Amounts) {
 type Want struct {
 	Account Account
 	Amounts Amounts
+	Merge   bool // see limits.allowing
 }
 
 // NeedRoom leaves a request undecided until shard 0 has been asked to reserve room for it.
@@ -135,15 +141,22 @@ const overshoot = 10
 
 // Admit returns nil if each of some accounts has room for a request. Otherwise it
 // returns *Exceeded or *NeedRoom. It changes nothing.
-func (tx Tx) Admit(asked Amounts, accounts ...Account) error {
+func (tx Tx) Admit(asked Amounts, accounts ...Account) error { return tx.admit(asked, false, accounts) }
+
+// AdmitMerge is Admit for layers that replace larger ones.
+func (tx Tx) AdmitMerge(asked Amounts, accounts ...Account) error {
+	return tx.admit(asked, true, accounts)
+}
+
+func (tx Tx) admit(asked Amounts, merge bool, accounts []Account) error {
 	var wants []Want
 	for _, a := range accounts {
-		fits, err := tx.fits(a, asked)
+		fits, err := tx.fits(a, asked, merge)
 		if err != nil {
 			return err
 		}
 		if !fits {
-			wants = append(wants, Want{a, asked})
+			wants = append(wants, Want{a, asked, merge})
 		}
 	}
 	switch {
@@ -157,10 +170,10 @@ func (tx Tx) Admit(asked Amounts, accounts ...Account) error {
 
 // fits reports whether this shard may grant a request without asking shard 0. It
 // returns an error if this shard's usage alone leaves no room for it.
-func (tx Tx) fits(a Account, asked Amounts) (bool, error) {
+func (tx Tx) fits(a Account, asked Amounts, merge bool) (bool, error) {
 	b := tx.balance(a)
 	fits := true
-	for i, l := range inForce(a, b.policy.own, tx.defaultsFor(a), tx.Shards) {
+	for i, l := range inForce(a, b.policy.own, tx.defaultsFor(a), tx.Shards).allowing(merge) {
 		r := Resource(i)
 		if !l.binds() || asked[r] <= 0 {
 			continue
@@ -172,6 +185,9 @@ func (tx Tx) fits(a Account, asked Amounts) (bool, error) {
 		var slack int64
 		if b.full&(1<<r) == 0 {
 			slack = l.most / int64(overshoot*max(tx.Shards, 1))
+		}
+		if merge && r == Bytes {
+			slack /= 2 // It is a share of the limit itself.
 		}
 		if !r.onlyOnShard0() && wanted > b.counted[r]+slack {
 			fits = false

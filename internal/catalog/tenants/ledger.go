@@ -136,7 +136,7 @@ func (tx Tx) recordShare(shard ids.Shard, report *api.AccountReport) *api.Accoun
 	present := share{used: amountsOf(report.Used), counted: amountsOf(report.Used)}
 	for _, want := range report.Wants {
 		asked := amountsOf(want.Amounts)
-		answer := limits.answer(others.Plus(present.counted), asked)
+		answer := limits.allowing(want.Merge).answer(others.Plus(present.counted), asked)
 		if answer.Granted {
 			present.counted = present.counted.Plus(asked)
 		}
@@ -151,7 +151,7 @@ func (tx Tx) recordShare(shard ids.Shard, report *api.AccountReport) *api.Accoun
 	store(tx, totalKey(a), before, after)
 
 	reply.Counted = present.counted[:]
-	reply.Policy = after.policyReply(a, limits)
+	reply.Policy = tx.policyReply(a, after, limits)
 	return reply
 }
 
@@ -166,8 +166,9 @@ func (l limits) answer(taken, asked Amounts) *api.WantAnswer {
 	return &api.WantAnswer{Granted: true}
 }
 
-func (t total) policyReply(a Account, inForce limits) *api.AccountPolicy {
+func (tx Tx) policyReply(a Account, t total, inForce limits) *api.AccountPolicy {
 	reply := &api.AccountPolicy{Account: string(a), Quota: t.policy.own.quota(), RuleVersion: t.policy.rule, Changed: t.changed}
+	reply.LeastTrashMs = tx.leastTrashOf(a, t)
 	for r, l := range inForce {
 		if l.binds() && t.sum.counted[r] >= l.most {
 			reply.Full |= 1 << r
@@ -184,7 +185,7 @@ func (tx Tx) changesAfter(serial uint64, limit int) (policies []*api.AccountPoli
 	})
 	for _, a := range accounts {
 		t := tx.total(a)
-		policies = append(policies, t.policyReply(a, tx.limitsInForce(a, t)))
+		policies = append(policies, tx.policyReply(a, t, tx.limitsInForce(a, t)))
 	}
 	return policies
 }
@@ -263,7 +264,7 @@ func (v View) Namespace(name string) *api.Namespace {
 
 func (v View) describe(a Account, t total, defaults limits) *api.Namespace {
 	return &api.Namespace{
-		Name: a.Name(), Usage: t.sum.used.Usage(), Retention: v.rule(a, t),
+		Name: a.Name(), Usage: t.sum.used.Usage(), Retention: v.rule(a, t), LeastTrashMs: v.leastTrashOf(a, t),
 		Quota: inForce(a, t.policy.own, defaults, 0).binding().quota(), // the number of shards matters only to hosts
 	}
 }
@@ -283,7 +284,8 @@ func (v View) Namespaces(prefix, after string, limit int) (found []*api.Namespac
 	})
 	defaults := v.total(NamespaceDefault).policy.own
 	for i, t := range totals {
-		if t.sum.used != (Amounts{}) || t.policy != (policy{}) {
+		hasSettings := t.policy != (policy{}) || v.leastTrashOf(accounts[i], t) != 0
+		if t.sum.used != (Amounts{}) || hasSettings {
 			found = append(found, v.describe(accounts[i], t, defaults))
 		}
 	}

@@ -81,7 +81,7 @@ func (r *Reporter) Prepare(tx Tx, wants []Want, sweep bool) *Round {
 	}
 	for _, want := range wants {
 		account := include(want.Account)
-		account.Wants = append(account.Wants, &api.UsageWant{Amounts: want.Amounts[:]})
+		account.Wants = append(account.Wants, &api.UsageWant{Amounts: want.Amounts[:], Merge: want.Merge})
 	}
 	round.fromQueue = fitting(r.queue.inOrder[:min(len(r.queue.inOrder), r.page)])
 	for _, a := range r.queue.inOrder[:round.fromQueue] {
@@ -216,7 +216,7 @@ func denial(want Want, answer *api.WantAnswer) *Exceeded {
 		return nil
 	}
 	r := Resource(answer.Resource) % resources
-	return &Exceeded{Account: want.Account, Resource: r, Limit: answer.Limit, Asked: want.Amounts[r]}
+	return &Exceeded{Account: want.Account, Resource: r, Limit: answer.Limit, Asked: want.Amounts[r], Merge: want.Merge}
 }
 
 func (r *Reporter) copyPolicy(tx Tx, p *api.AccountPolicy) {
@@ -224,6 +224,7 @@ func (r *Reporter) copyPolicy(tx Tx, p *api.AccountPolicy) {
 	tx.changeBalance(a, func(b balance) balance {
 		b.policy = policy{own: limitsOf(p.Quota), rule: p.RuleVersion}
 		b.full = p.Full
+		b.leastTrash = p.LeastTrashMs
 		if b == (balance{full: b.full}) {
 			return balance{} // nothing would ever remove a row that had only this
 		}

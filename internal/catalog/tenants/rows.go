@@ -22,6 +22,7 @@ const (
 	partTotal    = 't' // account → total
 	partShare    = 's' // shard, account → share
 	partRule     = 'r' // account → api.RetentionRule
+	partTrash    = 'k' // account → leastTrash
 	partChange   = 'c' // serial → the account whose policy was last changed then
 	partReporter = 'q' // shard → lastReport
 )
@@ -162,6 +163,9 @@ func (c *codec) rest(v *string) {
 		c.data = append(c.data, *v...)
 	}
 }
+
+// hasMore reports whether a row that is being read has further fields.
+func (c *codec) hasMore() bool { return c.reading && len(c.data) > 0 }
 
 func (c *codec) intact() bool { return !c.damaged && len(c.data) == 0 }
 

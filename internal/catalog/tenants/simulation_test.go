@@ -210,7 +210,7 @@ func (c *cluster) step(largest int64) {
 	size := 1 + c.random.Int64N(1+c.random.Int64N(largest))
 	switch n := c.random.IntN(100); {
 	case n < 40:
-		_ = c.request(s, Want{a, Amounts{Bytes: size}}, nil)
+		_ = c.request(s, Want{Account: a, Amounts: Amounts{Bytes: size}}, nil)
 	case n < 44:
 		s.tx().Charge(a, Amounts{Bytes: -min(3*size, s.tx().Used(a)[Bytes])})
 	case n < 62:
@@ -307,7 +307,7 @@ func TestAQuotaCanBeUsedToTheLastByte(t *testing.T) {
 	settle := func(s *simulatedShard, size int64) {
 		for range 10 { // sync drops a request now and then
 			before := c.used(a)
-			_ = c.request(s, Want{a, Amounts{Bytes: size}}, nil)
+			_ = c.request(s, Want{Account: a, Amounts: Amounts{Bytes: size}}, nil)
 			c.syncAll()
 			if c.used(a) != before {
 				return
@@ -352,7 +352,7 @@ func TestReportsAreIncremental(t *testing.T) {
 	c := newCluster(t, 1, shards, ReportPage)
 	c.ledger().SetQuota(NamespaceDefault, bytesQuota(1<<40))
 	write := func(namespace int) {
-		want := Want{Namespace(fmt.Sprint("tenant-", namespace)), Amounts{Bytes: 20 << 20, Snapshots: 1}}
+		want := Want{Account: Namespace(fmt.Sprint("tenant-", Amounts: namespace)), Amounts{Bytes: 20 << 20, Snapshots: 1}}
 		if err := c.request(c.shards[c.random.IntN(shards)], want, nil); err != nil {
 			t.Fatalf("a namespace that is far below its quota needs shard 0: %v", err)
 		}

@@ -73,7 +73,7 @@ var hostRules = map[string]rule{
 var userRules = map[string]rule{
 	api.RepositoryServiceListSnapshotsProcedure:  ruleFor((*Guard).readsNamespace),
 	api.RepositoryServiceGetSnapshotProcedure:    ruleFor((*Guard).getsSnapshot),
-	api.RepositoryServiceDeleteSnapshotProcedure: always, // the shard asks package grants, which saves a commit
+	api.RepositoryServiceDeleteSnapshotProcedure: ruleFor((*Guard).removesNames), // for the snapshot, the shard asks package grants, which saves a commit
 	api.RepositoryServiceGetNameProcedure:        ruleFor((*Guard).getsName),
 	api.RepositoryServiceListNamesProcedure:      ruleFor((*Guard).listsNames),
 	api.RepositoryServiceSetNameProcedure:        ruleFor((*Guard).setsName),
@@ -95,6 +95,9 @@ var userRules = map[string]rule{
 	api.SandboxServiceSetSandboxExpiryProcedure: always,
 	api.SandboxServiceDeleteSandboxProcedure:    always,
 	api.SandboxServiceUndeleteSandboxProcedure:  always,
+
+	api.RepositoryServiceUndeleteSnapshotProcedure: ruleFor((*Guard).undeletes),
+	api.TenantServiceSetTrashProcedure:             ruleFor((*Guard).changesNamespace), // the shard lets only an admin shorten it
 }
 
 // ruleOf returns the rule for a caller and a call, or nil if the caller may never make that call.
@@ -158,6 +161,8 @@ func setCaller(request any, who *certs.Identity) {
 		req.Caller = callerOf(who)
 	case *api.DeleteSnapshotRequest:
 		req.Caller = callerOf(who)
+	case *api.SetTrashRequest:
+		req.Caller = callerOf(who)
 	case *api.FenceHostRequest:
 		req.Caller = callerOf(who)
 	default:
@@ -172,11 +177,14 @@ func callerOf(who *certs.Identity) *api.Caller {
 	}
 }
 
-// checkReply is for the two calls that cannot be judged by their requests alone. It is
+// checkReply is for the calls that cannot be judged by their requests alone. It is
 // given a call's outcome, and returns the error for the caller.
 func (g *Guard) checkReply(ctx context.Context, who *certs.Identity, request, reply any, failure error) error {
 	if req, ok := request.(*api.GetNameRequest); ok && who.Role == certs.Host && g.Grants.Required {
 		return g.checkNameOfHost(ctx, who, req, reply, failure)
+	}
+	if who.Role == certs.User && failure == nil {
+		keepToOwnFormerNames(who, reply)
 	}
 	if listing, ok := reply.(*api.ListNamesResponse); ok && who.Role == certs.User && failure == nil {
 		return g.keepToOwnNames(ctx, who, request.(*api.ListNamesRequest), listing)

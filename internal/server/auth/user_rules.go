@@ -65,6 +65,19 @@ func (g *Guard) getsSnapshot(ctx context.Context, who *certs.Identity, req *api.
 	return g.snapshotInScope(ctx, who, readable(who), req.Snapshot)
 }
 
+func (*Guard) removesNames(_ context.Context, who *certs.Identity, req *api.DeleteSnapshotRequest) error {
+	for _, name := range req.Names {
+		if err := nameInScope(who, writable(who), name); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (g *Guard) undeletes(ctx context.Context, who *certs.Identity, req *api.UndeleteSnapshotRequest) error {
+	return g.snapshotInScope(ctx, who, writable(who), req.Snapshot)
+}
+
 // beginsChange needs no scope, because the call affects only the request that has its token.
 func (*Guard) beginsChange(_ context.Context, who *certs.Identity, _ *api.BeginChangeRequest) error {
 	if len(writable(who)) == 0 {
@@ -142,6 +155,22 @@ func (g *Guard) keepToOwnNames(ctx context.Context, who *certs.Identity, req *ap
 		}
 	}
 	return nil
+}
+
+// keepToOwnFormerNames is keepToOwnNames for the snapshots in the trash that a reply shows.
+func keepToOwnFormerNames(who *certs.Identity, reply any) {
+	var shown []*api.Snapshot
+	switch reply := reply.(type) {
+	case *api.GetSnapshotResponse:
+		shown = append(shown, reply.GetSnapshot())
+	case *api.ListSnapshotsResponse:
+		shown = reply.GetSnapshots()
+	}
+	for _, s := range shown {
+		if len(s.GetFormerNames()) > 0 {
+			s.FormerNames = slices.DeleteFunc(s.FormerNames, func(name string) bool { return nameInScope(who, readable(who), name) != nil })
+		}
+	}
 }
 
 // setsName also requires the right to write to the snapshot's namespace, because a name prevents

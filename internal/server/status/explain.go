@@ -84,7 +84,7 @@ func (o *Observer) subjects(ctx context.Context, req *api.ExplainLayerRequest) (
 		}
 		snapshot = name.Snapshot
 	}
-	whole, err := o.Cluster.GetSnapshot(ctx, &api.GetSnapshotRequest{Snapshot: snapshot})
+	whole, err := o.Cluster.GetSnapshot(ctx, &api.GetSnapshotRequest{Snapshot: snapshot, OrTrashed: true})
 	for _, l := range whole.GetChain() {
 		layers = append(layers, l.Id)
 	}

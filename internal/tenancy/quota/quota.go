@@ -108,7 +108,11 @@ func (a *Accountant) recentDenial(wants []tenants.Want) *tenants.Exceeded {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for _, want := range wants {
-		if last := a.denials[want.Account]; last != nil && want.Amounts[last.Resource] >= last.Asked {
+		last := a.denials[want.Account]
+		if last == nil || last.Merge != want.Merge {
+			continue
+		}
+		if want.Amounts[last.Resource] >= last.Asked {
 			denied := *last
 			denied.Asked = want.Amounts[last.Resource]
 			return &denied

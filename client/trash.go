@@ -1,0 +1,86 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/client/route"
+)
+
+// A Deletion says how to delete a snapshot. The zero value deletes it for good, unless its namespace has a least time in the trash.
+type Deletion struct {
+	// TrashFor is for how long Undelete can bring the snapshot back. It counts against its quota until then.
+	TrashFor time.Duration
+	// Mode can let the trash be emptied early if room is needed, or can purge a snapshot that is in the trash already.
+	Mode api.TrashMode
+	// Names are removed with the snapshot. If it has any other, or one of these has moved, nothing changes.
+	Names []string
+	// Undeletions, if set, is the snapshot's count when you decided to delete it. The call fails with
+	// api.SnapshotUndeleted if it has been undeleted since. Set it if you may repeat the call after a crash.
+	Undeletions *uint64
+}
+
+// Delete is DeleteSnapshot with options. It returns the time until which the snapshot is in the trash, or zero if it is gone for good.
+func (c *Client) Delete(ctx context.Context, id string, how Deletion) (trashedUntil time.Time, _ error) {
+	deleted, err := c.deleteSnapshot(ctx, &api.DeleteSnapshotRequest{
+		Snapshot: id, TrashForMs: milliseconds(how.TrashFor), TrashMode: how.Mode, Names: how.Names, Undeletions: how.Undeletions,
+	})
+	if deleted.GetTrashedUntilUnixMs() != 0 {
+		trashedUntil = time.UnixMilli(deleted.TrashedUntilUnixMs)
+	}
+	if deleted.GetReplacedBy() != "" {
+		return trashedUntil, &ReplacedError{Snapshot: id, By: deleted.ReplacedBy}
+	}
+	return trashedUntil, err
+}
+
+// deleteSnapshot sends a deletion, and fills in its count of undeletions if it has none. That is nearly always 0, so it reads
+// the count only after a refusal. The refusal stands if an earlier try of this very call may be what was undone.
+func (c *Client) deleteSnapshot(ctx context.Context, req *api.DeleteSnapshotRequest) (*api.DeleteSnapshotResponse, error) {
+	if req.Undeletions != nil {
+		return c.rpc.DeleteSnapshot(ctx, req)
+	}
+	began := time.Now()
+	req.Undeletions = new(uint64(0))
+	deleted, refusal := c.rpc.DeleteSnapshot(ctx, req)
+	refused, stated := errors.AsType[*route.Error](refusal)
+	if !stated || refused.Reason != api.SnapshotUndeleted {
+		return deleted, refusal
+	}
+	found, err := c.rpc.GetSnapshot(ctx, &api.GetSnapshotRequest{Snapshot: req.Snapshot, OrTrashed: true})
+	if err != nil && !errors.Is(err, api.SnapshotDeleted) {
+		return nil, err
+	}
+	if refused.Repeated && found.GetUndeletedAgoMs() <= time.Since(began).Milliseconds() {
+		return nil, refusal
+	}
+	req.Undeletions = new(found.GetSnapshot().GetUndeletions())
+	return c.rpc.DeleteSnapshot(ctx, req)
+}
+
+// Undelete brings a snapshot back from the trash, with its ID, labels and key, and returns it. The names
+// that were removed with it are in the result's FormerNames, and are not set again. A snapshot that
+// is not deleted is returned as it is. One that is gone for good gives api.SnapshotDeleted or api.NotFound.
+func (c *Client) Undelete(ctx context.Context, id string) (*api.Snapshot, error) {
+	found, err := c.rpc.GetSnapshot(ctx, &api.GetSnapshotRequest{Snapshot: id, OrTrashed: true})
+	if err != nil || !found.Snapshot.Deleted {
+		return found.GetSnapshot(), err
+	}
+	reply, err := c.rpc.UndeleteSnapshot(ctx, &api.UndeleteSnapshotRequest{Snapshot: id, Undeletions: found.Snapshot.Undeletions})
+	if err != nil {
+		return nil, err
+	}
+	reply.Snapshot.FormerNames = found.Snapshot.FormerNames
+	return reply.Snapshot, nil
+}
+
+// SetTrash makes every snapshot that is deleted from a namespace stay in the trash for at least some time, whoever
+// deletes it and however. Only an admin may shorten that time.
+func (c *Client) SetTrash(ctx context.Context, namespace string, least time.Duration) error {
+	_, err := changeSetting(ctx, c, nil, func(token string) (*api.SetTrashResponse, error) {
+		return c.rpc.SetTrash(ctx, &api.SetTrashRequest{Token: token, Namespace: namespace, LeastTrashMs: milliseconds(least)})
+	})
+	return err
+}

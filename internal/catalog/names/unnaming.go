@@ -1,0 +1,105 @@
+package names
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// Shard 0 deletes a snapshot together with its names, so that either both go or both stay:
+//
+//  1. It removes the names, and records the deletion (BeginUnnaming). Until that record ends, the
+//     snapshot gets no name, and counts as named for every other deletion.
+//  2. It sends the deletion to the snapshot's shard, until that gives a final answer.
+//  3. If the snapshot is deleted, it ends the record (EndUnnaming).
+//  4. Otherwise it takes a new intent (GiveUpUnnaming), has the snapshot prepared with that, and puts the names back
+//     (EndUnnaming). The intent stops a duplicate of step 2 that is still on its way (I11).
+
+// ErrUnnaming leaves a request undecided until a deletion of its snapshot has ended.
+var ErrUnnaming = errors.New("the snapshot is being deleted together with its names")
+
+// BeginUnnaming takes step 1. It changes nothing if the snapshot has a name that is not
+// allowed, or if one of the allowed names has moved to another snapshot, where the data may live on.
+func BeginUnnaming(tx *catalog.Tx, id ids.Snapshot, allowed []string, request string) (schema.Unnaming, error) {
+	if err := requireNoUnnaming(&tx.View, id); err != nil {
+		return schema.Unnaming{}, err
+	}
+	for _, name := range allowed {
+		if _, moving := unshippedMove(tx, name); moving {
+			return schema.Unnaming{}, ErrMoving
+		}
+		if n, err := Get(&tx.View, name); err == nil && n.Snapshot != id {
+			return schema.Unnaming{}, fmt.Errorf("%s: %w", name, schema.NameMoved)
+		}
+	}
+	present := List(&tx.View, id, "", "", len(allowed)+1)
+	if slices.ContainsFunc(present, func(n schema.Name) bool { return !slices.Contains(allowed, n.Name) }) {
+		return schema.Unnaming{}, schema.SnapshotNamed
+	}
+	u := schema.Unnaming{Snapshot: id, Serial: tx.NewSerial(), Request: request}
+	for _, n := range present {
+		keepPrevious(tx, n.Name, id)
+		Remove(tx, n)
+		u.Names = append(u.Names, n.Name)
+	}
+	tx.DeleteRow(schema.IntentKey(id))
+	tx.PutRow(schema.UnnamingKey(id), &u)
+	return u, nil
+}
+
+func requireNoUnnaming(v *schema.View, id ids.Snapshot) error {
+	if v.Has(schema.UnnamingKey(id)) {
+		return ErrUnnaming
+	}
+	return nil
+}
+
+// ClearForUnnaming is Clear for the deletion of step 2.
+func ClearForUnnaming(tx *catalog.Tx, id ids.Snapshot, serial uint64) error {
+	u, _ := tx.Unnaming(id)
+	if u.Serial != serial || u.PutBack != 0 {
+		return schema.SnapshotNamed
+	}
+	return nil
+}
+
+// GiveUpUnnaming begins step 4, and returns the intent. It returns 0 if the record has ended.
+func GiveUpUnnaming(tx *catalog.Tx, begun schema.Unnaming) (intent uint64) {
+	u, _ := tx.Unnaming(begun.Snapshot)
+	if u.Serial != begun.Serial {
+		return 0
+	}
+	if u.PutBack == 0 {
+		u.PutBack = tx.NewSerial()
+		tx.PutRow(schema.UnnamingKey(u.Snapshot), &u)
+	}
+	return u.PutBack
+}
+
+// EndUnnaming ends the record. If the snapshot stays, it gets back the names that nobody has taken meanwhile, whatever their quota says.
+func EndUnnaming(tx *catalog.Tx, begun schema.Unnaming, stays bool) error {
+	u, _ := tx.Unnaming(begun.Snapshot)
+	if u.Serial != begun.Serial {
+		return nil
+	}
+	if !stays {
+		u.Names = nil
+	}
+	for _, name := range u.Names {
+		if _, moving := unshippedMove(tx, name); moving {
+			return ErrMoving
+		}
+	}
+	tx.DeleteRow(schema.UnnamingKey(u.Snapshot))
+	for _, name := range u.Names {
+		if _, unknown := Get(&tx.View, name); unknown != nil {
+			keepPrevious(tx, name, ids.Snapshot{})
+			put(tx, name, schema.Moves{Path: []ids.Snapshot{u.Snapshot}}, ids.Snapshot{})
+		}
+	}
+	return nil
+}

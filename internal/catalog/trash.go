@@ -1,0 +1,201 @@
+package catalog
+
+import (
+	"time"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/catalog/policy"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// A snapshot in the trash is deleted like any other: it has a tombstone, no name and no place in a listing, so it
+// displaces nothing. Beside that, the trash keeps its row, a reference to its head, and its charge in the quota.
+//
+// A snapshot counts its undeletions. Each request to delete, purge or undelete it states the count that its sender
+// knew, so a late or repeated one cannot undo what came after it (I17). See journal/trash.md.
+
+// A Stay says how a deleted snapshot stays in the trash. Its namespace may require a longer one.
+type Stay struct {
+	For    int64    // in milliseconds
+	Yields bool     // it may end early if a quota or the bucket is full
+	Names  []string // those that were removed for the deletion's sake
+}
+
+// DefaultStay is for the deletions that a person has just asked for.
+var DefaultStay = Stay{For: api.DefaultTrash.Milliseconds(), Yields: true}
+
+// undeletionGrace is for how long an undeleted snapshot is spared by the deletions that state no count.
+const undeletionGrace = time.Hour
+
+// latestNow returns a time that is not before the present, unless both this node's clock and the store's are slow.
+func (tx *Tx) latestNow() int64 { return max(tx.LatestTime(), tx.Env.StoreTime) }
+
+// StayTimes applies tx.Stay and a namespace's least time to something that this decision deletes. It stays until the
+// second result, or not at all if that is 0. Once the first has passed, it may go early to make room.
+func (tx *Tx) StayTimes(namespace string) (firm, until int64) {
+	least := tx.Usage().LeastTrash(namespace)
+	longest := max(least, tx.Stay.For)
+	now := tx.latestNow()
+	switch {
+	case longest == 0:
+		return 0, 0
+	case !tx.Stay.Yields:
+		return now + longest, now + longest
+	case least == 0:
+		return 0, now + longest // It must not wait for a horizon that lags.
+	}
+	return now + least, now + longest
+}
+
+// keepInTrash is part of every deletion. It comes before the snapshot's reference is dropped.
+func (tx *Tx) keepInTrash(s schema.Snapshot) {
+	firm, until := tx.StayTimes(s.Namespace)
+	if until != 0 {
+		tx.putTrashed(schema.Trashed{Snapshot: s, Copy: tx.CopyOf(s), Names: tx.Stay.Names, Since: tx.latestNow(), Firm: firm, Until: until})
+	}
+}
+
+func (tx *Tx) putTrashed(t schema.Trashed) {
+	tx.PutRow(schema.TrashKey(t.Snapshot.ID.Serial), &t)
+	for _, k := range t.Keys() {
+		tx.PutKey(k)
+	}
+	policy.ChargeSnapshots(&tx.Tx, t.Snapshot.Namespace, 1)
+}
+
+func (tx *Tx) deleteTrashed(t schema.Trashed) {
+	tx.DeleteRow(schema.TrashKey(t.Snapshot.ID.Serial))
+	for _, k := range t.Keys() {
+		tx.DeleteRow(k)
+	}
+	policy.ChargeSnapshots(&tx.Tx, t.Snapshot.Namespace, -1)
+}
+
+// Undelete brings a snapshot back from the trash, and returns it. One that is not deleted is returned as it is.
+// An expiry that has passed is removed, for it would only delete the snapshot again.
+func (tx *Tx) Undelete(id ids.Snapshot, undeletions uint64) (schema.Snapshot, error) {
+	t, found := tx.Trashed(id.Serial)
+	if !found {
+		return tx.Snapshot(id)
+	}
+	s := t.Snapshot
+	if s.Undeletions != undeletions {
+		return schema.Snapshot{}, schema.ErrUndeleted
+	}
+	s.Undeletions++
+	s.Undeleted = tx.latestNow()
+	s.Deleter = 0
+	if s.Expires <= s.Undeleted {
+		s.Expires = 0
+	}
+	tx.deleteTrashed(t)
+	tx.PutSnapshot(s, id.Serial)
+	if t.Copy != (schema.Copy{}) {
+		tx.PutRow(schema.HeadKey(s.Head.Serial, id.Serial), &t.Copy)
+	}
+	tx.EndReserve(id.Serial)
+	return tx.Snapshot(id)
+}
+
+// JustUndeleted reports whether retention must spare a snapshot. Its choice may be from before the undeletion,
+// and the user needs time to change the rule.
+func (tx *Tx) JustUndeleted(s schema.Snapshot) bool {
+	grace := max(undeletionGrace.Milliseconds(), tx.Env.Window)
+	return s.Undeletions > 0 && tx.State.Reached(tx.Env.Window) < s.Undeleted+grace
+}
+
+// CheckUndeletions refuses a request to delete or purge a snapshot that may be from before its last undeletion.
+// The count is nil if the request states none.
+func (tx *Tx) CheckUndeletions(id ids.Snapshot, count *uint64) error {
+	s, gone := tx.Snapshot(id)
+	if gone != nil && !tx.Has(schema.TrashKey(id.Serial)) {
+		return nil
+	}
+	if count == nil && tx.JustUndeleted(s) {
+		return schema.ErrUndeleted
+	}
+	if count != nil && *count != s.Undeletions {
+		return schema.ErrUndeleted
+	}
+	return nil
+}
+
+// Purge ends a snapshot's stay in the trash as soon as its namespace's present setting allows.
+func (tx *Tx) Purge(serial uint64) {
+	t, found := tx.Trashed(serial)
+	if !found {
+		return
+	}
+	least := tx.Usage().LeastTrash(t.Snapshot.Namespace)
+	if least == 0 {
+		tx.DropTrashed(serial)
+		return
+	}
+	tx.deleteTrashed(t)
+	t.Until = min(t.Until, t.Since+least)
+	t.Firm = min(t.Firm, t.Until)
+	tx.putTrashed(t)
+}
+
+// DropTrashed deletes a snapshot from the trash for good, if it is there, and proposes its head.
+func (tx *Tx) DropTrashed(serial uint64) {
+	t, found := tx.Trashed(serial)
+	if !found {
+		return
+	}
+	tx.deleteTrashed(t)
+	tx.retirePublish(t.Snapshot)
+	tx.referenceDropped(t.Snapshot.Head.Serial, schema.Reason{Cause: schema.CauseSnapshotDeleted, Serial: serial}, tx.Env.Now)
+}
+
+// DueTrash lists up to limit snapshots whose stay had ended by a time.
+func DueTrash(v *schema.View, passed int64, limit int) []uint64 {
+	return lastSerials(v.Keys(schema.TrashDueAt(0), schema.TrashDueAt(max(passed, 0)), limit))
+}
+
+// YieldingTrash lists up to limit snapshots that could go early at a time, in one namespace or, if that is "", in all.
+func YieldingTrash(v *schema.View, namespace string, passed int64, limit int) (serials []uint64) {
+	of := func(namespace string, firm int64) schema.Key {
+		return schema.YieldingTrash().Text(namespace).Serial(uint64(max(firm, 0)))
+	}
+	if namespace != "" {
+		return lastSerials(v.Keys(of(namespace, 0), of(namespace, passed), limit))
+	}
+	const firmAndSerial = 8 + 8
+	for from := schema.YieldingTrash(); len(serials) < limit; {
+		first := v.Keys(from, schema.YieldingTrash().End(), 1)
+		if len(first) == 0 {
+			break
+		}
+		next := first[0][:len(first[0])-firmAndSerial].TextAt(len(schema.YieldingTrash()))
+		serials = append(serials, lastSerials(v.Keys(of(next, 0), of(next, passed), limit-len(serials)))...)
+		from = schema.YieldingTrash().Text(next).End()
+	}
+	return serials
+}
+
+// EmptyTrash drops those of some snapshots whose stay has ended or, if room is needed, may end. It returns how many.
+// It goes by the horizon, which no one clock can move.
+func (tx *Tx) EmptyTrash(serials []uint64, needRoom bool) (dropped int) {
+	passed := tx.State.Reached(tx.Env.Window)
+	for _, serial := range serials {
+		t, found := tx.Trashed(serial)
+		end := t.Until
+		if needRoom {
+			end = t.Firm
+		}
+		if found && end < passed {
+			tx.DropTrashed(serial)
+			dropped++
+		}
+	}
+	return dropped
+}
+
+func lastSerials(keys []schema.Key) (serials []uint64) {
+	for _, k := range keys {
+		serials = append(serials, k.LastSerial())
+	}
+	return serials
+}

@@ -1,0 +1,120 @@
+package shard
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/names"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// This file takes the steps that names/unnaming.go describes.
+
+// maxRemovedNames is how many names one deletion may remove.
+const maxRemovedNames = 1000
+
+func (f *form) removedNames(texts []string) (parsed []string) {
+	if len(texts) > maxRemovedNames {
+		f.reject("names", "use at most %d, and remove any others first", maxRemovedNames)
+	}
+	for _, text := range texts {
+		parsed = append(parsed, field(f, "names", text, ids.ParseName))
+	}
+	return parsed
+}
+
+// DeleteNamedSnapshot removes a snapshot's names and has it deleted. It runs on shard 0.
+func (s *Shard) DeleteNamedSnapshot(ctx context.Context, req *api.DeleteSnapshotRequest) (*api.DeleteSnapshotResponse, error) {
+	f := newForm("delete")
+	id := field(f, "snapshot", req.Snapshot, ids.ParseSnapshot)
+	allowed := f.removedNames(req.Names)
+	encoded, err := proto.Marshal(req)
+	if err := cmp.Or(f.err, err); err != nil {
+		return nil, err
+	}
+	begun, err := decide(ctx, s, func(tx *catalog.Tx) (schema.Unnaming, error) {
+		if err := cmp.Or(tx.State.Serving(), tx.State.Recovery.Err()); err != nil {
+			return schema.Unnaming{}, err
+		}
+		return names.BeginUnnaming(tx, id, allowed, string(encoded))
+	})
+	if err != nil {
+		return nil, err
+	}
+	return s.finishUnnaming(ctx, begun)
+}
+
+// DeleteUnnamedSnapshot is the deletion that shard 0 sends once it has removed the names.
+func (s *Shard) DeleteUnnamedSnapshot(ctx context.Context, req *api.DeleteUnnamedSnapshotRequest) (*api.DeleteSnapshotResponse, error) {
+	if req.Request == nil || req.Unnaming == 0 {
+		return nil, api.Errorf(api.InvalidArgument, "request: give the deletion, and the serial of its record")
+	}
+	return s.deleteSnapshot(ctx, req.Request, req.Unnaming)
+}
+
+// finishUnnaming takes the steps after the first, and returns the deletion's outcome. It may run several times at once.
+func (s *Shard) finishUnnaming(ctx context.Context, u schema.Unnaming) (*api.DeleteSnapshotResponse, error) {
+	end := func(stays bool) error {
+		_, err := decide(ctx, s, func(tx *catalog.Tx) (struct{}, error) { return struct{}{}, names.EndUnnaming(tx, u, stays) })
+		return err
+	}
+	deletion := &api.DeleteUnnamedSnapshotRequest{Request: stored[api.DeleteSnapshotRequest](u.Request), Unnaming: u.Serial}
+	deletion.Request.Names = u.Names
+	reply, refusal := s.Peers.DeleteUnnamedSnapshot(ctx, deletion)
+	if api.ReasonOf(refusal).Retryable() {
+		return nil, fmt.Errorf("asking the snapshot's shard: %v", refusal)
+	}
+	if refusal == nil && !reply.Spared {
+		return reply, end(false)
+	}
+	intent, err := decide(ctx, s, func(tx *catalog.Tx) (uint64, error) { return names.GiveUpUnnaming(tx, u), nil })
+	if intent == 0 || err != nil {
+		return nil, cmp.Or(err, errFinishedElsewhere)
+	}
+	_, err = s.Peers.PrepareSnapshot(ctx, &api.Intent{Snapshot: u.Snapshot.String(), Intent: intent})
+	switch api.ReasonOf(err) {
+	case "":
+		return reply, cmp.Or(end(true), refusal)
+	case api.SnapshotDeleted, api.NotFound:
+		return nil, cmp.Or(end(false), errFinishedElsewhere)
+	}
+	return nil, fmt.Errorf("asking the snapshot's shard: %v", err)
+}
+
+var errFinishedElsewhere = errors.New("another attempt has finished this deletion; ask again for its outcome")
+
+// driveUnnamings returns the step of a task that finishes the deletions whose requests have stopped half way.
+func (s *Shard) driveUnnamings() func(context.Context) (time.Duration, error) {
+	var seenBelow uint64 // A newer record is left to its own request for one more step.
+	return func(ctx context.Context) (time.Duration, error) {
+		view := s.Arbiter.Committed()
+		var failure error
+		failed := map[ids.Shard]bool{}
+		for _, u := range view.Unnamings(maxPage) {
+			if u.Serial >= seenBelow || failed[u.Snapshot.Shard] {
+				continue
+			}
+			if err := s.do(ctx, func(*catalog.Tx) {}); err != nil { // The record must be safe before it has an effect (I15).
+				return 0, err
+			}
+			asking, cancel := context.WithTimeout(ctx, 2*verifyTimeout)
+			_, err := s.finishUnnaming(asking, u)
+			cancel()
+			if api.ReasonOf(err).Retryable() && !errors.Is(err, errFinishedElsewhere) {
+				failed[u.Snapshot.Shard] = true
+				failure = err
+			}
+		}
+		state := view.State()
+		seenBelow = state.NextSerial()
+		return time.Second, cmp.Or(view.Err(), failure)
+	}
+}

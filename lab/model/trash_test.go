@@ -1,0 +1,38 @@
+//go:build !race
+
+package model
+
+import "testing"
+
+func TestTrashAndUnnaming(t *testing.T) {
+	trashModel := func() Result { return explore(trash{live: true}, trashNext, trashClean) }
+	unnamingModel := func() Result { return explore(unnaming{named: true}, unnamingNext, unnamingClean) }
+	for _, c := range []struct {
+		check              func() Result
+		variant, violation string
+		states             int
+	}{
+		{trashModel, "", "", 912},
+		{trashModel, "deleteIgnoresCount", "undeletion undone", 0},
+		{trashModel, "undeleteIgnoresCount", "deletion undone", 0},
+		{trashModel, "purgeIgnoresCount", "emptied early", 0},
+		{trashModel, "repeatPurges", "emptied early", 0},
+		{trashModel, "allTrashYields", "emptied early", 0},
+		{trashModel, "yieldIgnoresLeast", "emptied before the namespace's least time", 0},
+		{trashModel, "purgeIgnoresLeast", "emptied before the namespace's least time", 0},
+		{trashModel, "trashIsNoReference", "protected bytes missing", 0},
+		{unnamingModel, "", "", 16},
+		{unnamingModel, "noBar", "dangling name", 0},
+		{unnamingModel, "putBackUnprepared", "dangling name", 0},
+		{unnamingModel, "quotaRefusesPutBack", "name lost", 0},
+	} {
+		variant = c.variant
+		got := c.check()
+		if got.Violation != c.violation {
+			t.Errorf("the variant %q gives %q, and not %q, after %v", c.variant, got.Violation, c.violation, got.Trace)
+		}
+		if c.violation == "" && got.States != c.states {
+			t.Errorf("a model has %d states, and not %d", got.States, c.states)
+		}
+	}
+}
