@@ -123,6 +123,14 @@ const (
 	// PeerServiceClearSnapshotProcedure is the fully-qualified name of the PeerService's ClearSnapshot
 	// RPC.
 	PeerServiceClearSnapshotProcedure = "/tidemark.v1.PeerService/ClearSnapshot"
+	// PeerServiceDeleteNamedSnapshotProcedure is the fully-qualified name of the PeerService's
+	// DeleteNamedSnapshot RPC.
+	PeerServiceDeleteNamedSnapshotProcedure = "/tidemark.v1.PeerService/DeleteNamedSnapshot"
+	// PeerServiceDeleteUnnamedSnapshotProcedure is the fully-qualified name of the PeerService's
+	// DeleteUnnamedSnapshot RPC.
+	PeerServiceDeleteUnnamedSnapshotProcedure = "/tidemark.v1.PeerService/DeleteUnnamedSnapshot"
+	// PeerServiceMakeRoomProcedure is the fully-qualified name of the PeerService's MakeRoom RPC.
+	PeerServiceMakeRoomProcedure = "/tidemark.v1.PeerService/MakeRoom"
 	// PeerServiceReportUsageProcedure is the fully-qualified name of the PeerService's ReportUsage RPC.
 	PeerServiceReportUsageProcedure = "/tidemark.v1.PeerService/ReportUsage"
 	// PeerServiceSyncUsageProcedure is the fully-qualified name of the PeerService's SyncUsage RPC.
@@ -197,6 +205,9 @@ type PeerServiceClient interface {
 	LookUpHold(context.Context, *LookUpHoldRequest) (*LookUpHoldResponse, error)
 	PrepareSnapshot(context.Context, *Intent) (*IntentResponse, error)
 	ClearSnapshot(context.Context, *Intent) (*IntentResponse, error)
+	DeleteNamedSnapshot(context.Context, *DeleteSnapshotRequest) (*DeleteSnapshotResponse, error)
+	DeleteUnnamedSnapshot(context.Context, *DeleteUnnamedSnapshotRequest) (*DeleteSnapshotResponse, error)
+	MakeRoom(context.Context, *MakeRoomRequest) (*MakeRoomResponse, error)
 	ReportUsage(context.Context, *UsageReport) (*UsageReply, error)
 	SyncUsage(context.Context, *SyncUsageRequest) (*SyncUsageResponse, error)
 	ReadRetention(context.Context, *ReadRetentionRequest) (*ReadRetentionResponse, error)
@@ -439,6 +450,24 @@ func NewPeerServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(peerServiceMethods.ByName("ClearSnapshot")),
 			connect.WithClientOptions(opts...),
 		),
+		deleteNamedSnapshot: connect.NewClient[DeleteSnapshotRequest, DeleteSnapshotResponse](
+			httpClient,
+			baseURL+PeerServiceDeleteNamedSnapshotProcedure,
+			connect.WithSchema(peerServiceMethods.ByName("DeleteNamedSnapshot")),
+			connect.WithClientOptions(opts...),
+		),
+		deleteUnnamedSnapshot: connect.NewClient[DeleteUnnamedSnapshotRequest, DeleteSnapshotResponse](
+			httpClient,
+			baseURL+PeerServiceDeleteUnnamedSnapshotProcedure,
+			connect.WithSchema(peerServiceMethods.ByName("DeleteUnnamedSnapshot")),
+			connect.WithClientOptions(opts...),
+		),
+		makeRoom: connect.NewClient[MakeRoomRequest, MakeRoomResponse](
+			httpClient,
+			baseURL+PeerServiceMakeRoomProcedure,
+			connect.WithSchema(peerServiceMethods.ByName("MakeRoom")),
+			connect.WithClientOptions(opts...),
+		),
 		reportUsage: connect.NewClient[UsageReport, UsageReply](
 			httpClient,
 			baseURL+PeerServiceReportUsageProcedure,
@@ -522,55 +551,58 @@ func NewPeerServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 
 // peerServiceClient implements PeerServiceClient.
 type peerServiceClient struct {
-	addForwarded        *connect.Client[AddForwardedRequest, AddLayersResponse]
-	expireForwards      *connect.Client[ExpireForwardsRequest, ExpireForwardsResponse]
-	pinForLink          *connect.Client[PinForLinkRequest, PinResponse]
-	releaseLink         *connect.Client[ReleaseLinkRequest, ReleaseResponse]
-	countAnchors        *connect.Client[CountAnchorsRequest, CountShardsResponse]
-	placeSandbox        *connect.Client[PlaceSandboxRequest, SandboxResponse]
-	findSandbox         *connect.Client[FindSandboxRequest, SandboxResponse]
-	findVacantNames     *connect.Client[FindVacantNamesRequest, FindVacantNamesResponse]
-	listShardSandboxes  *connect.Client[ListShardSandboxesRequest, ListSandboxesResponse]
-	lookUpSource        *connect.Client[LookUpSourceRequest, SandboxSource]
-	pinBase             *connect.Client[PinBaseRequest, PinResponse]
-	countShards         *connect.Client[CountShardsRequest, CountShardsResponse]
-	compareLoads        *connect.Client[ShardLoad, CompareLoadsResponse]
-	joinShard           *connect.Client[JoinShardRequest, JoinShardResponse]
-	refuseHolder        *connect.Client[RefuseHolderRequest, RefuseHolderResponse]
-	listHosts           *connect.Client[ListHostsRequest, ListHostsResponse]
-	getOwnership        *connect.Client[GetOwnershipRequest, Ownership]
-	writeFinalRecord    *connect.Client[WriteFinalRecordRequest, WriteFinalRecordResponse]
-	recoverShard        *connect.Client[RecoverShardRequest, RecoverShardResponse]
-	resync              *connect.Client[ResyncRequest, ResyncResponse]
-	findLinks           *connect.Client[FindLinksRequest, FindLinksResponse]
-	answerProbe         *connect.Client[AnswerProbeRequest, AnswerProbeResponse]
-	witness             *connect.Client[WitnessRequest, WitnessResponse]
-	describeNode        *connect.Client[DescribeNodeRequest, NodeStatus]
-	readReferences      *connect.Client[ReadReferencesRequest, ReadReferencesResponse]
-	findHolds           *connect.Client[FindHoldsRequest, FindHoldsResponse]
-	readHolders         *connect.Client[ReadHoldersRequest, ReadHoldersResponse]
-	weighHolders        *connect.Client[WeighHoldersRequest, ListSuspectsResponse]
-	lookUpAge           *connect.Client[LookUpAgeRequest, Snapshot]
-	reportMoves         *connect.Client[ReportMovesRequest, ReportMovesResponse]
-	listMoves           *connect.Client[ListMovesRequest, ListMovesResponse]
-	searchHolds         *connect.Client[SearchHoldsRequest, SearchHoldsResponse]
-	checkCopy           *connect.Client[CheckCopyRequest, Snapshot]
-	lookUpHold          *connect.Client[LookUpHoldRequest, LookUpHoldResponse]
-	prepareSnapshot     *connect.Client[Intent, IntentResponse]
-	clearSnapshot       *connect.Client[Intent, IntentResponse]
-	reportUsage         *connect.Client[UsageReport, UsageReply]
-	syncUsage           *connect.Client[SyncUsageRequest, SyncUsageResponse]
-	readRetention       *connect.Client[ReadRetentionRequest, ReadRetentionResponse]
-	readClock           *connect.Client[ReadClockRequest, ReadClockResponse]
-	checkKept           *connect.Client[CheckKeptRequest, CheckKeptResponse]
-	confirmSuccessors   *connect.Client[ConfirmSuccessorsRequest, ConfirmSuccessorsResponse]
-	reportLosses        *connect.Client[ReportLossesRequest, ReportLossesResponse]
-	confirmLosses       *connect.Client[ConfirmLossesRequest, ConfirmLossesResponse]
-	deleteDue           *connect.Client[DeleteDueRequest, DeleteDueResponse]
-	clearSnapshots      *connect.Client[ClearSnapshotsRequest, ClearSnapshotsResponse]
-	listShardHolds      *connect.Client[ListShardHoldsRequest, ListHoldsResponse]
-	listShardSnapshots  *connect.Client[ListShardSnapshotsRequest, ListSnapshotsResponse]
-	listShardNamespaces *connect.Client[ListShardNamespacesRequest, ListNamespacesResponse]
+	addForwarded          *connect.Client[AddForwardedRequest, AddLayersResponse]
+	expireForwards        *connect.Client[ExpireForwardsRequest, ExpireForwardsResponse]
+	pinForLink            *connect.Client[PinForLinkRequest, PinResponse]
+	releaseLink           *connect.Client[ReleaseLinkRequest, ReleaseResponse]
+	countAnchors          *connect.Client[CountAnchorsRequest, CountShardsResponse]
+	placeSandbox          *connect.Client[PlaceSandboxRequest, SandboxResponse]
+	findSandbox           *connect.Client[FindSandboxRequest, SandboxResponse]
+	findVacantNames       *connect.Client[FindVacantNamesRequest, FindVacantNamesResponse]
+	listShardSandboxes    *connect.Client[ListShardSandboxesRequest, ListSandboxesResponse]
+	lookUpSource          *connect.Client[LookUpSourceRequest, SandboxSource]
+	pinBase               *connect.Client[PinBaseRequest, PinResponse]
+	countShards           *connect.Client[CountShardsRequest, CountShardsResponse]
+	compareLoads          *connect.Client[ShardLoad, CompareLoadsResponse]
+	joinShard             *connect.Client[JoinShardRequest, JoinShardResponse]
+	refuseHolder          *connect.Client[RefuseHolderRequest, RefuseHolderResponse]
+	listHosts             *connect.Client[ListHostsRequest, ListHostsResponse]
+	getOwnership          *connect.Client[GetOwnershipRequest, Ownership]
+	writeFinalRecord      *connect.Client[WriteFinalRecordRequest, WriteFinalRecordResponse]
+	recoverShard          *connect.Client[RecoverShardRequest, RecoverShardResponse]
+	resync                *connect.Client[ResyncRequest, ResyncResponse]
+	findLinks             *connect.Client[FindLinksRequest, FindLinksResponse]
+	answerProbe           *connect.Client[AnswerProbeRequest, AnswerProbeResponse]
+	witness               *connect.Client[WitnessRequest, WitnessResponse]
+	describeNode          *connect.Client[DescribeNodeRequest, NodeStatus]
+	readReferences        *connect.Client[ReadReferencesRequest, ReadReferencesResponse]
+	findHolds             *connect.Client[FindHoldsRequest, FindHoldsResponse]
+	readHolders           *connect.Client[ReadHoldersRequest, ReadHoldersResponse]
+	weighHolders          *connect.Client[WeighHoldersRequest, ListSuspectsResponse]
+	lookUpAge             *connect.Client[LookUpAgeRequest, Snapshot]
+	reportMoves           *connect.Client[ReportMovesRequest, ReportMovesResponse]
+	listMoves             *connect.Client[ListMovesRequest, ListMovesResponse]
+	searchHolds           *connect.Client[SearchHoldsRequest, SearchHoldsResponse]
+	checkCopy             *connect.Client[CheckCopyRequest, Snapshot]
+	lookUpHold            *connect.Client[LookUpHoldRequest, LookUpHoldResponse]
+	prepareSnapshot       *connect.Client[Intent, IntentResponse]
+	clearSnapshot         *connect.Client[Intent, IntentResponse]
+	deleteNamedSnapshot   *connect.Client[DeleteSnapshotRequest, DeleteSnapshotResponse]
+	deleteUnnamedSnapshot *connect.Client[DeleteUnnamedSnapshotRequest, DeleteSnapshotResponse]
+	makeRoom              *connect.Client[MakeRoomRequest, MakeRoomResponse]
+	reportUsage           *connect.Client[UsageReport, UsageReply]
+	syncUsage             *connect.Client[SyncUsageRequest, SyncUsageResponse]
+	readRetention         *connect.Client[ReadRetentionRequest, ReadRetentionResponse]
+	readClock             *connect.Client[ReadClockRequest, ReadClockResponse]
+	checkKept             *connect.Client[CheckKeptRequest, CheckKeptResponse]
+	confirmSuccessors     *connect.Client[ConfirmSuccessorsRequest, ConfirmSuccessorsResponse]
+	reportLosses          *connect.Client[ReportLossesRequest, ReportLossesResponse]
+	confirmLosses         *connect.Client[ConfirmLossesRequest, ConfirmLossesResponse]
+	deleteDue             *connect.Client[DeleteDueRequest, DeleteDueResponse]
+	clearSnapshots        *connect.Client[ClearSnapshotsRequest, ClearSnapshotsResponse]
+	listShardHolds        *connect.Client[ListShardHoldsRequest, ListHoldsResponse]
+	listShardSnapshots    *connect.Client[ListShardSnapshotsRequest, ListSnapshotsResponse]
+	listShardNamespaces   *connect.Client[ListShardNamespacesRequest, ListNamespacesResponse]
 }
 
 // AddForwarded calls tidemark.v1.PeerService.AddForwarded.
@@ -897,6 +929,33 @@ func (c *peerServiceClient) ClearSnapshot(ctx context.Context, req *Intent) (*In
 	return nil, err
 }
 
+// DeleteNamedSnapshot calls tidemark.v1.PeerService.DeleteNamedSnapshot.
+func (c *peerServiceClient) DeleteNamedSnapshot(ctx context.Context, req *DeleteSnapshotRequest) (*DeleteSnapshotResponse, error) {
+	response, err := c.deleteNamedSnapshot.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// DeleteUnnamedSnapshot calls tidemark.v1.PeerService.DeleteUnnamedSnapshot.
+func (c *peerServiceClient) DeleteUnnamedSnapshot(ctx context.Context, req *DeleteUnnamedSnapshotRequest) (*DeleteSnapshotResponse, error) {
+	response, err := c.deleteUnnamedSnapshot.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// MakeRoom calls tidemark.v1.PeerService.MakeRoom.
+func (c *peerServiceClient) MakeRoom(ctx context.Context, req *MakeRoomRequest) (*MakeRoomResponse, error) {
+	response, err := c.makeRoom.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ReportUsage calls tidemark.v1.PeerService.ReportUsage.
 func (c *peerServiceClient) ReportUsage(ctx context.Context, req *UsageReport) (*UsageReply, error) {
 	response, err := c.reportUsage.CallUnary(ctx, connect.NewRequest(req))
@@ -1052,6 +1111,9 @@ type PeerServiceHandler interface {
 	LookUpHold(context.Context, *LookUpHoldRequest) (*LookUpHoldResponse, error)
 	PrepareSnapshot(context.Context, *Intent) (*IntentResponse, error)
 	ClearSnapshot(context.Context, *Intent) (*IntentResponse, error)
+	DeleteNamedSnapshot(context.Context, *DeleteSnapshotRequest) (*DeleteSnapshotResponse, error)
+	DeleteUnnamedSnapshot(context.Context, *DeleteUnnamedSnapshotRequest) (*DeleteSnapshotResponse, error)
+	MakeRoom(context.Context, *MakeRoomRequest) (*MakeRoomResponse, error)
 	ReportUsage(context.Context, *UsageReport) (*UsageReply, error)
 	SyncUsage(context.Context, *SyncUsageRequest) (*SyncUsageResponse, error)
 	ReadRetention(context.Context, *ReadRetentionRequest) (*ReadRetentionResponse, error)
@@ -1290,6 +1352,24 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(peerServiceMethods.ByName("ClearSnapshot")),
 		connect.WithHandlerOptions(opts...),
 	)
+	peerServiceDeleteNamedSnapshotHandler := connect.NewUnaryHandlerSimple(
+		PeerServiceDeleteNamedSnapshotProcedure,
+		svc.DeleteNamedSnapshot,
+		connect.WithSchema(peerServiceMethods.ByName("DeleteNamedSnapshot")),
+		connect.WithHandlerOptions(opts...),
+	)
+	peerServiceDeleteUnnamedSnapshotHandler := connect.NewUnaryHandlerSimple(
+		PeerServiceDeleteUnnamedSnapshotProcedure,
+		svc.DeleteUnnamedSnapshot,
+		connect.WithSchema(peerServiceMethods.ByName("DeleteUnnamedSnapshot")),
+		connect.WithHandlerOptions(opts...),
+	)
+	peerServiceMakeRoomHandler := connect.NewUnaryHandlerSimple(
+		PeerServiceMakeRoomProcedure,
+		svc.MakeRoom,
+		connect.WithSchema(peerServiceMethods.ByName("MakeRoom")),
+		connect.WithHandlerOptions(opts...),
+	)
 	peerServiceReportUsageHandler := connect.NewUnaryHandlerSimple(
 		PeerServiceReportUsageProcedure,
 		svc.ReportUsage,
@@ -1442,6 +1522,12 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 			peerServicePrepareSnapshotHandler.ServeHTTP(w, r)
 		case PeerServiceClearSnapshotProcedure:
 			peerServiceClearSnapshotHandler.ServeHTTP(w, r)
+		case PeerServiceDeleteNamedSnapshotProcedure:
+			peerServiceDeleteNamedSnapshotHandler.ServeHTTP(w, r)
+		case PeerServiceDeleteUnnamedSnapshotProcedure:
+			peerServiceDeleteUnnamedSnapshotHandler.ServeHTTP(w, r)
+		case PeerServiceMakeRoomProcedure:
+			peerServiceMakeRoomHandler.ServeHTTP(w, r)
 		case PeerServiceReportUsageProcedure:
 			peerServiceReportUsageHandler.ServeHTTP(w, r)
 		case PeerServiceSyncUsageProcedure:
@@ -1619,6 +1705,18 @@ func (UnimplementedPeerServiceHandler) PrepareSnapshot(context.Context, *Intent)
 
 func (UnimplementedPeerServiceHandler) ClearSnapshot(context.Context, *Intent) (*IntentResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.ClearSnapshot is not implemented"))
+}
+
+func (UnimplementedPeerServiceHandler) DeleteNamedSnapshot(context.Context, *DeleteSnapshotRequest) (*DeleteSnapshotResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.DeleteNamedSnapshot is not implemented"))
+}
+
+func (UnimplementedPeerServiceHandler) DeleteUnnamedSnapshot(context.Context, *DeleteUnnamedSnapshotRequest) (*DeleteSnapshotResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.DeleteUnnamedSnapshot is not implemented"))
+}
+
+func (UnimplementedPeerServiceHandler) MakeRoom(context.Context, *MakeRoomRequest) (*MakeRoomResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.MakeRoom is not implemented"))
 }
 
 func (UnimplementedPeerServiceHandler) ReportUsage(context.Context, *UsageReport) (*UsageReply, error) {

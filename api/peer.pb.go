@@ -3063,6 +3063,7 @@ type Intent struct {
 	Snapshot      string                 `protobuf:"bytes,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	Intent        uint64                 `protobuf:"varint,2,opt,name=intent,proto3" json:"intent,omitempty"`
 	NamedCopy     string                 `protobuf:"bytes,3,opt,name=named_copy,json=namedCopy,proto3" json:"named_copy,omitempty"` // for PrepareSnapshot: a copy of the snapshot, to which one of its names is about to move
+	Unnaming      uint64                 `protobuf:"varint,63,opt,name=unnaming,proto3" json:"unnaming,omitempty"`                  // for ClearSnapshot: as in DeleteUnnamedSnapshotRequest
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3118,6 +3119,13 @@ func (x *Intent) GetNamedCopy() string {
 	return ""
 }
 
+func (x *Intent) GetUnnaming() uint64 {
+	if x != nil {
+		return x.Unnaming
+	}
+	return 0
+}
+
 type IntentResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	CopyOf        string                 `protobuf:"bytes,1,opt,name=copy_of,json=copyOf,proto3" json:"copy_of,omitempty"` // from PrepareSnapshot, if the snapshot was published as a copy
@@ -3162,6 +3170,156 @@ func (x *IntentResponse) GetCopyOf() string {
 	return ""
 }
 
+// Shard 0 has removed a snapshot's names, and asks its shard to delete it.
+type DeleteUnnamedSnapshotRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Request       *DeleteSnapshotRequest `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
+	Unnaming      uint64                 `protobuf:"varint,2,opt,name=unnaming,proto3" json:"unnaming,omitempty"` // the serial of shard 0's record of this deletion
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeleteUnnamedSnapshotRequest) Reset() {
+	*x = DeleteUnnamedSnapshotRequest{}
+	mi := &file_peer_proto_msgTypes[53]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteUnnamedSnapshotRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteUnnamedSnapshotRequest) ProtoMessage() {}
+
+func (x *DeleteUnnamedSnapshotRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[53]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteUnnamedSnapshotRequest.ProtoReflect.Descriptor instead.
+func (*DeleteUnnamedSnapshotRequest) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{53}
+}
+
+func (x *DeleteUnnamedSnapshotRequest) GetRequest() *DeleteSnapshotRequest {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+func (x *DeleteUnnamedSnapshotRequest) GetUnnaming() uint64 {
+	if x != nil {
+		return x.Unnaming
+	}
+	return 0
+}
+
+// A namespace's quota is full, so the shard empties the part of its trash that may go early.
+type MakeRoomRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Namespace     string                 `protobuf:"bytes,2,opt,name=namespace,proto3" json:"namespace,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MakeRoomRequest) Reset() {
+	*x = MakeRoomRequest{}
+	mi := &file_peer_proto_msgTypes[54]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MakeRoomRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MakeRoomRequest) ProtoMessage() {}
+
+func (x *MakeRoomRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[54]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MakeRoomRequest.ProtoReflect.Descriptor instead.
+func (*MakeRoomRequest) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{54}
+}
+
+func (x *MakeRoomRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *MakeRoomRequest) GetNamespace() string {
+	if x != nil {
+		return x.Namespace
+	}
+	return ""
+}
+
+type MakeRoomResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RoomMayCome   bool                   `protobuf:"varint,1,opt,name=room_may_come,json=roomMayCome,proto3" json:"room_may_come,omitempty"` // it has emptied some so lately that the usage may not show it yet
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MakeRoomResponse) Reset() {
+	*x = MakeRoomResponse{}
+	mi := &file_peer_proto_msgTypes[55]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MakeRoomResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MakeRoomResponse) ProtoMessage() {}
+
+func (x *MakeRoomResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[55]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MakeRoomResponse.ProtoReflect.Descriptor instead.
+func (*MakeRoomResponse) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{55}
+}
+
+func (x *MakeRoomResponse) GetRoomMayCome() bool {
+	if x != nil {
+		return x.RoomMayCome
+	}
+	return false
+}
+
 // A shard tells shard 0 what some accounts use, and asks for room. See internal/catalog/tenants,
 // which defines the accounts and the order of the amounts.
 type UsageReport struct {
@@ -3178,7 +3336,7 @@ type UsageReport struct {
 
 func (x *UsageReport) Reset() {
 	*x = UsageReport{}
-	mi := &file_peer_proto_msgTypes[53]
+	mi := &file_peer_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3190,7 +3348,7 @@ func (x *UsageReport) String() string {
 func (*UsageReport) ProtoMessage() {}
 
 func (x *UsageReport) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[53]
+	mi := &file_peer_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3203,7 +3361,7 @@ func (x *UsageReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageReport.ProtoReflect.Descriptor instead.
 func (*UsageReport) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{53}
+	return file_peer_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *UsageReport) GetShard() uint32 {
@@ -3259,7 +3417,7 @@ type AccountReport struct {
 
 func (x *AccountReport) Reset() {
 	*x = AccountReport{}
-	mi := &file_peer_proto_msgTypes[54]
+	mi := &file_peer_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3271,7 +3429,7 @@ func (x *AccountReport) String() string {
 func (*AccountReport) ProtoMessage() {}
 
 func (x *AccountReport) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[54]
+	mi := &file_peer_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3284,7 +3442,7 @@ func (x *AccountReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountReport.ProtoReflect.Descriptor instead.
 func (*AccountReport) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{54}
+	return file_peer_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *AccountReport) GetAccount() string {
@@ -3311,13 +3469,14 @@ func (x *AccountReport) GetWants() []*UsageWant {
 type UsageWant struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Amounts       []int64                `protobuf:"varint,1,rep,packed,name=amounts,proto3" json:"amounts,omitempty"`
+	Merge         bool                   `protobuf:"varint,63,opt,name=merge,proto3" json:"merge,omitempty"` // as in AddLayersRequest
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *UsageWant) Reset() {
 	*x = UsageWant{}
-	mi := &file_peer_proto_msgTypes[55]
+	mi := &file_peer_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3329,7 +3488,7 @@ func (x *UsageWant) String() string {
 func (*UsageWant) ProtoMessage() {}
 
 func (x *UsageWant) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[55]
+	mi := &file_peer_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3342,7 +3501,7 @@ func (x *UsageWant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageWant.ProtoReflect.Descriptor instead.
 func (*UsageWant) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{55}
+	return file_peer_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *UsageWant) GetAmounts() []int64 {
@@ -3350,6 +3509,13 @@ func (x *UsageWant) GetAmounts() []int64 {
 		return x.Amounts
 	}
 	return nil
+}
+
+func (x *UsageWant) GetMerge() bool {
+	if x != nil {
+		return x.Merge
+	}
+	return false
 }
 
 type UsageReply struct {
@@ -3367,7 +3533,7 @@ type UsageReply struct {
 
 func (x *UsageReply) Reset() {
 	*x = UsageReply{}
-	mi := &file_peer_proto_msgTypes[56]
+	mi := &file_peer_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3379,7 +3545,7 @@ func (x *UsageReply) String() string {
 func (*UsageReply) ProtoMessage() {}
 
 func (x *UsageReply) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[56]
+	mi := &file_peer_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3392,7 +3558,7 @@ func (x *UsageReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageReply.ProtoReflect.Descriptor instead.
 func (*UsageReply) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{56}
+	return file_peer_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *UsageReply) GetColdStart() uint64 {
@@ -3448,7 +3614,7 @@ type AccountReply struct {
 
 func (x *AccountReply) Reset() {
 	*x = AccountReply{}
-	mi := &file_peer_proto_msgTypes[57]
+	mi := &file_peer_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3460,7 +3626,7 @@ func (x *AccountReply) String() string {
 func (*AccountReply) ProtoMessage() {}
 
 func (x *AccountReply) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[57]
+	mi := &file_peer_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3473,7 +3639,7 @@ func (x *AccountReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountReply.ProtoReflect.Descriptor instead.
 func (*AccountReply) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{57}
+	return file_peer_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *AccountReply) GetCounted() []int64 {
@@ -3508,7 +3674,7 @@ type WantAnswer struct {
 
 func (x *WantAnswer) Reset() {
 	*x = WantAnswer{}
-	mi := &file_peer_proto_msgTypes[58]
+	mi := &file_peer_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3520,7 +3686,7 @@ func (x *WantAnswer) String() string {
 func (*WantAnswer) ProtoMessage() {}
 
 func (x *WantAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[58]
+	mi := &file_peer_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3533,7 +3699,7 @@ func (x *WantAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WantAnswer.ProtoReflect.Descriptor instead.
 func (*WantAnswer) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{58}
+	return file_peer_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *WantAnswer) GetGranted() bool {
@@ -3564,13 +3730,14 @@ type AccountPolicy struct {
 	RuleVersion   uint64                 `protobuf:"varint,3,opt,name=rule_version,json=ruleVersion,proto3" json:"rule_version,omitempty"` // 0 if it has no retention rule
 	Changed       uint64                 `protobuf:"varint,4,opt,name=changed,proto3" json:"changed,omitempty"`                            // the serial number on shard 0 of the last change
 	Full          uint64                 `protobuf:"varint,5,opt,name=full,proto3" json:"full,omitempty"`                                  // a bit for each resource that is at its limit
+	LeastTrashMs  int64                  `protobuf:"varint,63,opt,name=least_trash_ms,json=leastTrashMs,proto3" json:"least_trash_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AccountPolicy) Reset() {
 	*x = AccountPolicy{}
-	mi := &file_peer_proto_msgTypes[59]
+	mi := &file_peer_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3582,7 +3749,7 @@ func (x *AccountPolicy) String() string {
 func (*AccountPolicy) ProtoMessage() {}
 
 func (x *AccountPolicy) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[59]
+	mi := &file_peer_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3595,7 +3762,7 @@ func (x *AccountPolicy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountPolicy.ProtoReflect.Descriptor instead.
 func (*AccountPolicy) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{59}
+	return file_peer_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *AccountPolicy) GetAccount() string {
@@ -3633,6 +3800,13 @@ func (x *AccountPolicy) GetFull() uint64 {
 	return 0
 }
 
+func (x *AccountPolicy) GetLeastTrashMs() int64 {
+	if x != nil {
+		return x.LeastTrashMs
+	}
+	return 0
+}
+
 // The reply says that the shard has reported all earlier usage, and has copied all earlier policies.
 type SyncUsageRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3643,7 +3817,7 @@ type SyncUsageRequest struct {
 
 func (x *SyncUsageRequest) Reset() {
 	*x = SyncUsageRequest{}
-	mi := &file_peer_proto_msgTypes[60]
+	mi := &file_peer_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3655,7 +3829,7 @@ func (x *SyncUsageRequest) String() string {
 func (*SyncUsageRequest) ProtoMessage() {}
 
 func (x *SyncUsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[60]
+	mi := &file_peer_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3668,7 +3842,7 @@ func (x *SyncUsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncUsageRequest.ProtoReflect.Descriptor instead.
 func (*SyncUsageRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{60}
+	return file_peer_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *SyncUsageRequest) GetShard() uint32 {
@@ -3686,7 +3860,7 @@ type SyncUsageResponse struct {
 
 func (x *SyncUsageResponse) Reset() {
 	*x = SyncUsageResponse{}
-	mi := &file_peer_proto_msgTypes[61]
+	mi := &file_peer_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3698,7 +3872,7 @@ func (x *SyncUsageResponse) String() string {
 func (*SyncUsageResponse) ProtoMessage() {}
 
 func (x *SyncUsageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[61]
+	mi := &file_peer_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3711,7 +3885,7 @@ func (x *SyncUsageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncUsageResponse.ProtoReflect.Descriptor instead.
 func (*SyncUsageResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{61}
+	return file_peer_proto_rawDescGZIP(), []int{64}
 }
 
 type ReadRetentionRequest struct {
@@ -3723,7 +3897,7 @@ type ReadRetentionRequest struct {
 
 func (x *ReadRetentionRequest) Reset() {
 	*x = ReadRetentionRequest{}
-	mi := &file_peer_proto_msgTypes[62]
+	mi := &file_peer_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3735,7 +3909,7 @@ func (x *ReadRetentionRequest) String() string {
 func (*ReadRetentionRequest) ProtoMessage() {}
 
 func (x *ReadRetentionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[62]
+	mi := &file_peer_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3748,7 +3922,7 @@ func (x *ReadRetentionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRetentionRequest.ProtoReflect.Descriptor instead.
 func (*ReadRetentionRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{62}
+	return file_peer_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *ReadRetentionRequest) GetNamespace() string {
@@ -3772,7 +3946,7 @@ type ReadRetentionResponse struct {
 
 func (x *ReadRetentionResponse) Reset() {
 	*x = ReadRetentionResponse{}
-	mi := &file_peer_proto_msgTypes[63]
+	mi := &file_peer_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3784,7 +3958,7 @@ func (x *ReadRetentionResponse) String() string {
 func (*ReadRetentionResponse) ProtoMessage() {}
 
 func (x *ReadRetentionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[63]
+	mi := &file_peer_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3797,7 +3971,7 @@ func (x *ReadRetentionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRetentionResponse.ProtoReflect.Descriptor instead.
 func (*ReadRetentionResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{63}
+	return file_peer_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *ReadRetentionResponse) GetNamespace() string {
@@ -3851,7 +4025,7 @@ type ReadClockRequest struct {
 
 func (x *ReadClockRequest) Reset() {
 	*x = ReadClockRequest{}
-	mi := &file_peer_proto_msgTypes[64]
+	mi := &file_peer_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3863,7 +4037,7 @@ func (x *ReadClockRequest) String() string {
 func (*ReadClockRequest) ProtoMessage() {}
 
 func (x *ReadClockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[64]
+	mi := &file_peer_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3876,7 +4050,7 @@ func (x *ReadClockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadClockRequest.ProtoReflect.Descriptor instead.
 func (*ReadClockRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{64}
+	return file_peer_proto_rawDescGZIP(), []int{67}
 }
 
 type ReadClockResponse struct {
@@ -3888,7 +4062,7 @@ type ReadClockResponse struct {
 
 func (x *ReadClockResponse) Reset() {
 	*x = ReadClockResponse{}
-	mi := &file_peer_proto_msgTypes[65]
+	mi := &file_peer_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3900,7 +4074,7 @@ func (x *ReadClockResponse) String() string {
 func (*ReadClockResponse) ProtoMessage() {}
 
 func (x *ReadClockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[65]
+	mi := &file_peer_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3913,7 +4087,7 @@ func (x *ReadClockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadClockResponse.ProtoReflect.Descriptor instead.
 func (*ReadClockResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{65}
+	return file_peer_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *ReadClockResponse) GetNowUnixMs() int64 {
@@ -3939,7 +4113,7 @@ type CheckKeptRequest struct {
 
 func (x *CheckKeptRequest) Reset() {
 	*x = CheckKeptRequest{}
-	mi := &file_peer_proto_msgTypes[66]
+	mi := &file_peer_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3951,7 +4125,7 @@ func (x *CheckKeptRequest) String() string {
 func (*CheckKeptRequest) ProtoMessage() {}
 
 func (x *CheckKeptRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[66]
+	mi := &file_peer_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3964,7 +4138,7 @@ func (x *CheckKeptRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckKeptRequest.ProtoReflect.Descriptor instead.
 func (*CheckKeptRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{66}
+	return file_peer_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *CheckKeptRequest) GetShard() uint32 {
@@ -4006,7 +4180,7 @@ type CheckKeptResponse struct {
 
 func (x *CheckKeptResponse) Reset() {
 	*x = CheckKeptResponse{}
-	mi := &file_peer_proto_msgTypes[67]
+	mi := &file_peer_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4018,7 +4192,7 @@ func (x *CheckKeptResponse) String() string {
 func (*CheckKeptResponse) ProtoMessage() {}
 
 func (x *CheckKeptResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[67]
+	mi := &file_peer_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4031,7 +4205,7 @@ func (x *CheckKeptResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckKeptResponse.ProtoReflect.Descriptor instead.
 func (*CheckKeptResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{67}
+	return file_peer_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *CheckKeptResponse) GetKept() []string {
@@ -4067,7 +4241,7 @@ type ReportLossesRequest struct {
 
 func (x *ReportLossesRequest) Reset() {
 	*x = ReportLossesRequest{}
-	mi := &file_peer_proto_msgTypes[68]
+	mi := &file_peer_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4079,7 +4253,7 @@ func (x *ReportLossesRequest) String() string {
 func (*ReportLossesRequest) ProtoMessage() {}
 
 func (x *ReportLossesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[68]
+	mi := &file_peer_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4092,7 +4266,7 @@ func (x *ReportLossesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportLossesRequest.ProtoReflect.Descriptor instead.
 func (*ReportLossesRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{68}
+	return file_peer_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *ReportLossesRequest) GetShard() uint32 {
@@ -4124,7 +4298,7 @@ type ReportLossesResponse struct {
 
 func (x *ReportLossesResponse) Reset() {
 	*x = ReportLossesResponse{}
-	mi := &file_peer_proto_msgTypes[69]
+	mi := &file_peer_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4136,7 +4310,7 @@ func (x *ReportLossesResponse) String() string {
 func (*ReportLossesResponse) ProtoMessage() {}
 
 func (x *ReportLossesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[69]
+	mi := &file_peer_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4149,7 +4323,7 @@ func (x *ReportLossesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportLossesResponse.ProtoReflect.Descriptor instead.
 func (*ReportLossesResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{69}
+	return file_peer_proto_rawDescGZIP(), []int{72}
 }
 
 // Asks which of a shard's own layers are still missing or damaged.
@@ -4163,7 +4337,7 @@ type ConfirmLossesRequest struct {
 
 func (x *ConfirmLossesRequest) Reset() {
 	*x = ConfirmLossesRequest{}
-	mi := &file_peer_proto_msgTypes[70]
+	mi := &file_peer_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4175,7 +4349,7 @@ func (x *ConfirmLossesRequest) String() string {
 func (*ConfirmLossesRequest) ProtoMessage() {}
 
 func (x *ConfirmLossesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[70]
+	mi := &file_peer_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4188,7 +4362,7 @@ func (x *ConfirmLossesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmLossesRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmLossesRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{70}
+	return file_peer_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *ConfirmLossesRequest) GetShard() uint32 {
@@ -4214,7 +4388,7 @@ type ConfirmLossesResponse struct {
 
 func (x *ConfirmLossesResponse) Reset() {
 	*x = ConfirmLossesResponse{}
-	mi := &file_peer_proto_msgTypes[71]
+	mi := &file_peer_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4226,7 +4400,7 @@ func (x *ConfirmLossesResponse) String() string {
 func (*ConfirmLossesResponse) ProtoMessage() {}
 
 func (x *ConfirmLossesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[71]
+	mi := &file_peer_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4239,7 +4413,7 @@ func (x *ConfirmLossesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmLossesResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmLossesResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{71}
+	return file_peer_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *ConfirmLossesResponse) GetLayers() []string {
@@ -4261,7 +4435,7 @@ type ConfirmSuccessorsRequest struct {
 
 func (x *ConfirmSuccessorsRequest) Reset() {
 	*x = ConfirmSuccessorsRequest{}
-	mi := &file_peer_proto_msgTypes[72]
+	mi := &file_peer_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4273,7 +4447,7 @@ func (x *ConfirmSuccessorsRequest) String() string {
 func (*ConfirmSuccessorsRequest) ProtoMessage() {}
 
 func (x *ConfirmSuccessorsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[72]
+	mi := &file_peer_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4286,7 +4460,7 @@ func (x *ConfirmSuccessorsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmSuccessorsRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmSuccessorsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{72}
+	return file_peer_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *ConfirmSuccessorsRequest) GetShard() uint32 {
@@ -4325,7 +4499,7 @@ type ConfirmSuccessorsResponse struct {
 
 func (x *ConfirmSuccessorsResponse) Reset() {
 	*x = ConfirmSuccessorsResponse{}
-	mi := &file_peer_proto_msgTypes[73]
+	mi := &file_peer_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4337,7 +4511,7 @@ func (x *ConfirmSuccessorsResponse) String() string {
 func (*ConfirmSuccessorsResponse) ProtoMessage() {}
 
 func (x *ConfirmSuccessorsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[73]
+	mi := &file_peer_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4350,7 +4524,7 @@ func (x *ConfirmSuccessorsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmSuccessorsResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmSuccessorsResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{73}
+	return file_peer_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *ConfirmSuccessorsResponse) GetSnapshots() []*Snapshot {
@@ -4417,7 +4591,7 @@ type DeleteDueRequest struct {
 
 func (x *DeleteDueRequest) Reset() {
 	*x = DeleteDueRequest{}
-	mi := &file_peer_proto_msgTypes[74]
+	mi := &file_peer_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4429,7 +4603,7 @@ func (x *DeleteDueRequest) String() string {
 func (*DeleteDueRequest) ProtoMessage() {}
 
 func (x *DeleteDueRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[74]
+	mi := &file_peer_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4442,7 +4616,7 @@ func (x *DeleteDueRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteDueRequest.ProtoReflect.Descriptor instead.
 func (*DeleteDueRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{74}
+	return file_peer_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *DeleteDueRequest) GetShard() uint32 {
@@ -4498,7 +4672,7 @@ type Succession struct {
 
 func (x *Succession) Reset() {
 	*x = Succession{}
-	mi := &file_peer_proto_msgTypes[75]
+	mi := &file_peer_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4510,7 +4684,7 @@ func (x *Succession) String() string {
 func (*Succession) ProtoMessage() {}
 
 func (x *Succession) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[75]
+	mi := &file_peer_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4523,7 +4697,7 @@ func (x *Succession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Succession.ProtoReflect.Descriptor instead.
 func (*Succession) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{75}
+	return file_peer_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *Succession) GetSnapshots() []string {
@@ -4549,7 +4723,7 @@ type DeleteDueResponse struct {
 
 func (x *DeleteDueResponse) Reset() {
 	*x = DeleteDueResponse{}
-	mi := &file_peer_proto_msgTypes[76]
+	mi := &file_peer_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4561,7 +4735,7 @@ func (x *DeleteDueResponse) String() string {
 func (*DeleteDueResponse) ProtoMessage() {}
 
 func (x *DeleteDueResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[76]
+	mi := &file_peer_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4574,7 +4748,7 @@ func (x *DeleteDueResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteDueResponse.ProtoReflect.Descriptor instead.
 func (*DeleteDueResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{76}
+	return file_peer_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *DeleteDueResponse) GetDeleted() int64 {
@@ -4593,7 +4767,7 @@ type ClearSnapshotsRequest struct {
 
 func (x *ClearSnapshotsRequest) Reset() {
 	*x = ClearSnapshotsRequest{}
-	mi := &file_peer_proto_msgTypes[77]
+	mi := &file_peer_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4605,7 +4779,7 @@ func (x *ClearSnapshotsRequest) String() string {
 func (*ClearSnapshotsRequest) ProtoMessage() {}
 
 func (x *ClearSnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[77]
+	mi := &file_peer_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4618,7 +4792,7 @@ func (x *ClearSnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearSnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*ClearSnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{77}
+	return file_peer_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *ClearSnapshotsRequest) GetIntents() []*Intent {
@@ -4638,7 +4812,7 @@ type ClearSnapshotsResponse struct {
 
 func (x *ClearSnapshotsResponse) Reset() {
 	*x = ClearSnapshotsResponse{}
-	mi := &file_peer_proto_msgTypes[78]
+	mi := &file_peer_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4650,7 +4824,7 @@ func (x *ClearSnapshotsResponse) String() string {
 func (*ClearSnapshotsResponse) ProtoMessage() {}
 
 func (x *ClearSnapshotsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[78]
+	mi := &file_peer_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4663,7 +4837,7 @@ func (x *ClearSnapshotsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearSnapshotsResponse.ProtoReflect.Descriptor instead.
 func (*ClearSnapshotsResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{78}
+	return file_peer_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *ClearSnapshotsResponse) GetNamed() []bool {
@@ -4691,7 +4865,7 @@ type ListShardHoldsRequest struct {
 
 func (x *ListShardHoldsRequest) Reset() {
 	*x = ListShardHoldsRequest{}
-	mi := &file_peer_proto_msgTypes[79]
+	mi := &file_peer_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4703,7 +4877,7 @@ func (x *ListShardHoldsRequest) String() string {
 func (*ListShardHoldsRequest) ProtoMessage() {}
 
 func (x *ListShardHoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[79]
+	mi := &file_peer_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4716,7 +4890,7 @@ func (x *ListShardHoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardHoldsRequest.ProtoReflect.Descriptor instead.
 func (*ListShardHoldsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{79}
+	return file_peer_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *ListShardHoldsRequest) GetShard() uint32 {
@@ -4745,7 +4919,7 @@ type ListShardNamespacesRequest struct {
 
 func (x *ListShardNamespacesRequest) Reset() {
 	*x = ListShardNamespacesRequest{}
-	mi := &file_peer_proto_msgTypes[80]
+	mi := &file_peer_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4757,7 +4931,7 @@ func (x *ListShardNamespacesRequest) String() string {
 func (*ListShardNamespacesRequest) ProtoMessage() {}
 
 func (x *ListShardNamespacesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[80]
+	mi := &file_peer_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4770,7 +4944,7 @@ func (x *ListShardNamespacesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardNamespacesRequest.ProtoReflect.Descriptor instead.
 func (*ListShardNamespacesRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{80}
+	return file_peer_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *ListShardNamespacesRequest) GetShard() uint32 {
@@ -4807,7 +4981,7 @@ type ListShardSnapshotsRequest struct {
 
 func (x *ListShardSnapshotsRequest) Reset() {
 	*x = ListShardSnapshotsRequest{}
-	mi := &file_peer_proto_msgTypes[81]
+	mi := &file_peer_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4819,7 +4993,7 @@ func (x *ListShardSnapshotsRequest) String() string {
 func (*ListShardSnapshotsRequest) ProtoMessage() {}
 
 func (x *ListShardSnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[81]
+	mi := &file_peer_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4832,7 +5006,7 @@ func (x *ListShardSnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardSnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*ListShardSnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{81}
+	return file_peer_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *ListShardSnapshotsRequest) GetShard() uint32 {
@@ -4866,7 +5040,7 @@ type SearchHoldsResponse_Match struct {
 
 func (x *SearchHoldsResponse_Match) Reset() {
 	*x = SearchHoldsResponse_Match{}
-	mi := &file_peer_proto_msgTypes[82]
+	mi := &file_peer_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4878,7 +5052,7 @@ func (x *SearchHoldsResponse_Match) String() string {
 func (*SearchHoldsResponse_Match) ProtoMessage() {}
 
 func (x *SearchHoldsResponse_Match) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[82]
+	mi := &file_peer_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4918,7 +5092,7 @@ type ResyncRequest_Moved struct {
 
 func (x *ResyncRequest_Moved) Reset() {
 	*x = ResyncRequest_Moved{}
-	mi := &file_peer_proto_msgTypes[84]
+	mi := &file_peer_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4930,7 +5104,7 @@ func (x *ResyncRequest_Moved) String() string {
 func (*ResyncRequest_Moved) ProtoMessage() {}
 
 func (x *ResyncRequest_Moved) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[84]
+	mi := &file_peer_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5193,14 +5367,23 @@ const file_peer_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x13.tidemark.v1.HolderR\x05value:\x028\x01\"E\n" +
 	"\x13WeighHoldersRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x18\n" +
-	"\anumbers\x18\x02 \x03(\rR\anumbers\"[\n" +
+	"\anumbers\x18\x02 \x03(\rR\anumbers\"w\n" +
 	"\x06Intent\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\tR\bsnapshot\x12\x16\n" +
 	"\x06intent\x18\x02 \x01(\x04R\x06intent\x12\x1d\n" +
 	"\n" +
-	"named_copy\x18\x03 \x01(\tR\tnamedCopy\")\n" +
+	"named_copy\x18\x03 \x01(\tR\tnamedCopy\x12\x1a\n" +
+	"\bunnaming\x18? \x01(\x04R\bunnaming\")\n" +
 	"\x0eIntentResponse\x12\x17\n" +
-	"\acopy_of\x18\x01 \x01(\tR\x06copyOf\"\xf2\x01\n" +
+	"\acopy_of\x18\x01 \x01(\tR\x06copyOf\"x\n" +
+	"\x1cDeleteUnnamedSnapshotRequest\x12<\n" +
+	"\arequest\x18\x01 \x01(\v2\".tidemark.v1.DeleteSnapshotRequestR\arequest\x12\x1a\n" +
+	"\bunnaming\x18\x02 \x01(\x04R\bunnaming\"E\n" +
+	"\x0fMakeRoomRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1c\n" +
+	"\tnamespace\x18\x02 \x01(\tR\tnamespace\"6\n" +
+	"\x10MakeRoomResponse\x12\"\n" +
+	"\rroom_may_come\x18\x01 \x01(\bR\vroomMayCome\"\xf2\x01\n" +
 	"\vUsageReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +
@@ -5213,9 +5396,10 @@ const file_peer_proto_rawDesc = "" +
 	"\rAccountReport\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x12\n" +
 	"\x04used\x18\x02 \x03(\x03R\x04used\x12,\n" +
-	"\x05wants\x18\x03 \x03(\v2\x16.tidemark.v1.UsageWantR\x05wants\"%\n" +
+	"\x05wants\x18\x03 \x03(\v2\x16.tidemark.v1.UsageWantR\x05wants\";\n" +
 	"\tUsageWant\x12\x18\n" +
-	"\aamounts\x18\x01 \x03(\x03R\aamounts\"\xed\x01\n" +
+	"\aamounts\x18\x01 \x03(\x03R\aamounts\x12\x14\n" +
+	"\x05merge\x18? \x01(\bR\x05merge\"\xed\x01\n" +
 	"\n" +
 	"UsageReply\x12\x1d\n" +
 	"\n" +
@@ -5233,13 +5417,14 @@ const file_peer_proto_rawDesc = "" +
 	"WantAnswer\x12\x18\n" +
 	"\agranted\x18\x01 \x01(\bR\agranted\x12\x1a\n" +
 	"\bresource\x18\x02 \x01(\rR\bresource\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\x03R\x05limit\"\xa4\x01\n" +
+	"\x05limit\x18\x03 \x01(\x03R\x05limit\"\xca\x01\n" +
 	"\rAccountPolicy\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12(\n" +
 	"\x05quota\x18\x02 \x01(\v2\x12.tidemark.v1.QuotaR\x05quota\x12!\n" +
 	"\frule_version\x18\x03 \x01(\x04R\vruleVersion\x12\x18\n" +
 	"\achanged\x18\x04 \x01(\x04R\achanged\x12\x12\n" +
-	"\x04full\x18\x05 \x01(\x04R\x04full\"(\n" +
+	"\x04full\x18\x05 \x01(\x04R\x04full\x12$\n" +
+	"\x0eleast_trash_ms\x18? \x01(\x03R\fleastTrashMs\"(\n" +
 	"\x10SyncUsageRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\"\x13\n" +
 	"\x11SyncUsageResponse\"4\n" +
@@ -5322,7 +5507,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x19ListShardSnapshotsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12;\n" +
 	"\arequest\x18\x02 \x01(\v2!.tidemark.v1.ListSnapshotsRequestR\arequest\x12\x14\n" +
-	"\x05share\x182 \x01(\tR\x05share2\xfc\x1e\n" +
+	"\x05share\x182 \x01(\tR\x05share2\x8e!\n" +
 	"\vPeerService\x12P\n" +
 	"\fAddForwarded\x12 .tidemark.v1.AddForwardedRequest\x1a\x1e.tidemark.v1.AddLayersResponse\x12Y\n" +
 	"\x0eExpireForwards\x12\".tidemark.v1.ExpireForwardsRequest\x1a#.tidemark.v1.ExpireForwardsResponse\x12F\n" +
@@ -5361,7 +5546,10 @@ const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"LookUpHold\x12\x1e.tidemark.v1.LookUpHoldRequest\x1a\x1f.tidemark.v1.LookUpHoldResponse\x12C\n" +
 	"\x0fPrepareSnapshot\x12\x13.tidemark.v1.Intent\x1a\x1b.tidemark.v1.IntentResponse\x12A\n" +
-	"\rClearSnapshot\x12\x13.tidemark.v1.Intent\x1a\x1b.tidemark.v1.IntentResponse\x12@\n" +
+	"\rClearSnapshot\x12\x13.tidemark.v1.Intent\x1a\x1b.tidemark.v1.IntentResponse\x12^\n" +
+	"\x13DeleteNamedSnapshot\x12\".tidemark.v1.DeleteSnapshotRequest\x1a#.tidemark.v1.DeleteSnapshotResponse\x12g\n" +
+	"\x15DeleteUnnamedSnapshot\x12).tidemark.v1.DeleteUnnamedSnapshotRequest\x1a#.tidemark.v1.DeleteSnapshotResponse\x12G\n" +
+	"\bMakeRoom\x12\x1c.tidemark.v1.MakeRoomRequest\x1a\x1d.tidemark.v1.MakeRoomResponse\x12@\n" +
 	"\vReportUsage\x12\x18.tidemark.v1.UsageReport\x1a\x17.tidemark.v1.UsageReply\x12J\n" +
 	"\tSyncUsage\x12\x1d.tidemark.v1.SyncUsageRequest\x1a\x1e.tidemark.v1.SyncUsageResponse\x12V\n" +
 	"\rReadRetention\x12!.tidemark.v1.ReadRetentionRequest\x1a\".tidemark.v1.ReadRetentionResponse\x12J\n" +
@@ -5388,277 +5576,289 @@ func file_peer_proto_rawDescGZIP() []byte {
 	return file_peer_proto_rawDescData
 }
 
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 89)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 92)
 var file_peer_proto_goTypes = []any{
-	(*AddForwardedRequest)(nil),        // 0: tidemark.v1.AddForwardedRequest
-	(*LookUpAgeRequest)(nil),           // 1: tidemark.v1.LookUpAgeRequest
-	(*ReportMovesRequest)(nil),         // 2: tidemark.v1.ReportMovesRequest
-	(*ReportMovesResponse)(nil),        // 3: tidemark.v1.ReportMovesResponse
-	(*WriterMove)(nil),                 // 4: tidemark.v1.WriterMove
-	(*ListMovesRequest)(nil),           // 5: tidemark.v1.ListMovesRequest
-	(*ListMovesResponse)(nil),          // 6: tidemark.v1.ListMovesResponse
-	(*SearchHoldsRequest)(nil),         // 7: tidemark.v1.SearchHoldsRequest
-	(*SearchHoldsResponse)(nil),        // 8: tidemark.v1.SearchHoldsResponse
-	(*Trace)(nil),                      // 9: tidemark.v1.Trace
-	(*CheckCopyRequest)(nil),           // 10: tidemark.v1.CheckCopyRequest
-	(*LookUpHoldRequest)(nil),          // 11: tidemark.v1.LookUpHoldRequest
-	(*LookUpHoldResponse)(nil),         // 12: tidemark.v1.LookUpHoldResponse
-	(*ExpireForwardsRequest)(nil),      // 13: tidemark.v1.ExpireForwardsRequest
-	(*ExpireForwardsResponse)(nil),     // 14: tidemark.v1.ExpireForwardsResponse
-	(*PinForLinkRequest)(nil),          // 15: tidemark.v1.PinForLinkRequest
-	(*ReleaseLinkRequest)(nil),         // 16: tidemark.v1.ReleaseLinkRequest
-	(*GetOwnershipRequest)(nil),        // 17: tidemark.v1.GetOwnershipRequest
-	(*WriteFinalRecordRequest)(nil),    // 18: tidemark.v1.WriteFinalRecordRequest
-	(*WriteFinalRecordResponse)(nil),   // 19: tidemark.v1.WriteFinalRecordResponse
-	(*CountShardsRequest)(nil),         // 20: tidemark.v1.CountShardsRequest
-	(*CountShardsResponse)(nil),        // 21: tidemark.v1.CountShardsResponse
-	(*ShardLoad)(nil),                  // 22: tidemark.v1.ShardLoad
-	(*CompareLoadsResponse)(nil),       // 23: tidemark.v1.CompareLoadsResponse
-	(*JoinShardRequest)(nil),           // 24: tidemark.v1.JoinShardRequest
-	(*JoinShardResponse)(nil),          // 25: tidemark.v1.JoinShardResponse
-	(*RefuseHolderRequest)(nil),        // 26: tidemark.v1.RefuseHolderRequest
-	(*RefuseHolderResponse)(nil),       // 27: tidemark.v1.RefuseHolderResponse
-	(*ListHostsRequest)(nil),           // 28: tidemark.v1.ListHostsRequest
-	(*ListHostsResponse)(nil),          // 29: tidemark.v1.ListHostsResponse
-	(*RecoverShardRequest)(nil),        // 30: tidemark.v1.RecoverShardRequest
-	(*RecoverShardResponse)(nil),       // 31: tidemark.v1.RecoverShardResponse
-	(*Link)(nil),                       // 32: tidemark.v1.Link
-	(*ResyncRequest)(nil),              // 33: tidemark.v1.ResyncRequest
-	(*ResyncResponse)(nil),             // 34: tidemark.v1.ResyncResponse
-	(*FindLinksRequest)(nil),           // 35: tidemark.v1.FindLinksRequest
-	(*FindLinksResponse)(nil),          // 36: tidemark.v1.FindLinksResponse
-	(*RecordChallenge)(nil),            // 37: tidemark.v1.RecordChallenge
-	(*DescribeNodeRequest)(nil),        // 38: tidemark.v1.DescribeNodeRequest
-	(*AnswerProbeRequest)(nil),         // 39: tidemark.v1.AnswerProbeRequest
-	(*AnswerProbeResponse)(nil),        // 40: tidemark.v1.AnswerProbeResponse
-	(*WitnessRequest)(nil),             // 41: tidemark.v1.WitnessRequest
-	(*WitnessResponse)(nil),            // 42: tidemark.v1.WitnessResponse
-	(*ReadReferencesRequest)(nil),      // 43: tidemark.v1.ReadReferencesRequest
-	(*ReadReferencesResponse)(nil),     // 44: tidemark.v1.ReadReferencesResponse
-	(*References)(nil),                 // 45: tidemark.v1.References
-	(*FindHoldsRequest)(nil),           // 46: tidemark.v1.FindHoldsRequest
-	(*FindHoldsResponse)(nil),          // 47: tidemark.v1.FindHoldsResponse
-	(*ReadHoldersRequest)(nil),         // 48: tidemark.v1.ReadHoldersRequest
-	(*ReadHoldersResponse)(nil),        // 49: tidemark.v1.ReadHoldersResponse
-	(*WeighHoldersRequest)(nil),        // 50: tidemark.v1.WeighHoldersRequest
-	(*Intent)(nil),                     // 51: tidemark.v1.Intent
-	(*IntentResponse)(nil),             // 52: tidemark.v1.IntentResponse
-	(*UsageReport)(nil),                // 53: tidemark.v1.UsageReport
-	(*AccountReport)(nil),              // 54: tidemark.v1.AccountReport
-	(*UsageWant)(nil),                  // 55: tidemark.v1.UsageWant
-	(*UsageReply)(nil),                 // 56: tidemark.v1.UsageReply
-	(*AccountReply)(nil),               // 57: tidemark.v1.AccountReply
-	(*WantAnswer)(nil),                 // 58: tidemark.v1.WantAnswer
-	(*AccountPolicy)(nil),              // 59: tidemark.v1.AccountPolicy
-	(*SyncUsageRequest)(nil),           // 60: tidemark.v1.SyncUsageRequest
-	(*SyncUsageResponse)(nil),          // 61: tidemark.v1.SyncUsageResponse
-	(*ReadRetentionRequest)(nil),       // 62: tidemark.v1.ReadRetentionRequest
-	(*ReadRetentionResponse)(nil),      // 63: tidemark.v1.ReadRetentionResponse
-	(*ReadClockRequest)(nil),           // 64: tidemark.v1.ReadClockRequest
-	(*ReadClockResponse)(nil),          // 65: tidemark.v1.ReadClockResponse
-	(*CheckKeptRequest)(nil),           // 66: tidemark.v1.CheckKeptRequest
-	(*CheckKeptResponse)(nil),          // 67: tidemark.v1.CheckKeptResponse
-	(*ReportLossesRequest)(nil),        // 68: tidemark.v1.ReportLossesRequest
-	(*ReportLossesResponse)(nil),       // 69: tidemark.v1.ReportLossesResponse
-	(*ConfirmLossesRequest)(nil),       // 70: tidemark.v1.ConfirmLossesRequest
-	(*ConfirmLossesResponse)(nil),      // 71: tidemark.v1.ConfirmLossesResponse
-	(*ConfirmSuccessorsRequest)(nil),   // 72: tidemark.v1.ConfirmSuccessorsRequest
-	(*ConfirmSuccessorsResponse)(nil),  // 73: tidemark.v1.ConfirmSuccessorsResponse
-	(*DeleteDueRequest)(nil),           // 74: tidemark.v1.DeleteDueRequest
-	(*Succession)(nil),                 // 75: tidemark.v1.Succession
-	(*DeleteDueResponse)(nil),          // 76: tidemark.v1.DeleteDueResponse
-	(*ClearSnapshotsRequest)(nil),      // 77: tidemark.v1.ClearSnapshotsRequest
-	(*ClearSnapshotsResponse)(nil),     // 78: tidemark.v1.ClearSnapshotsResponse
-	(*ListShardHoldsRequest)(nil),      // 79: tidemark.v1.ListShardHoldsRequest
-	(*ListShardNamespacesRequest)(nil), // 80: tidemark.v1.ListShardNamespacesRequest
-	(*ListShardSnapshotsRequest)(nil),  // 81: tidemark.v1.ListShardSnapshotsRequest
-	(*SearchHoldsResponse_Match)(nil),  // 82: tidemark.v1.SearchHoldsResponse.Match
-	nil,                                // 83: tidemark.v1.ResyncRequest.HolderIdsEntry
-	(*ResyncRequest_Moved)(nil),        // 84: tidemark.v1.ResyncRequest.Moved
-	nil,                                // 85: tidemark.v1.ResyncResponse.ReplacedByEntry
-	nil,                                // 86: tidemark.v1.ResyncResponse.LostExpiriesEntry
-	nil,                                // 87: tidemark.v1.ReadHoldersResponse.HoldersEntry
-	nil,                                // 88: tidemark.v1.ConfirmSuccessorsResponse.DeletedEntry
-	(*AddLayersRequest)(nil),           // 89: tidemark.v1.AddLayersRequest
-	(*Terms)(nil),                      // 90: tidemark.v1.Terms
-	(*Dropped)(nil),                    // 91: tidemark.v1.Dropped
-	(*Relative)(nil),                   // 92: tidemark.v1.Relative
-	(*Hold)(nil),                       // 93: tidemark.v1.Hold
-	(*Quota)(nil),                      // 94: tidemark.v1.Quota
-	(*RetentionRule)(nil),              // 95: tidemark.v1.RetentionRule
-	(*Snapshot)(nil),                   // 96: tidemark.v1.Snapshot
-	(*ListHoldsRequest)(nil),           // 97: tidemark.v1.ListHoldsRequest
-	(*ListNamespacesRequest)(nil),      // 98: tidemark.v1.ListNamespacesRequest
-	(*ListSnapshotsRequest)(nil),       // 99: tidemark.v1.ListSnapshotsRequest
-	(*Holder)(nil),                     // 100: tidemark.v1.Holder
-	(*CountAnchorsRequest)(nil),        // 101: tidemark.v1.CountAnchorsRequest
-	(*PlaceSandboxRequest)(nil),        // 102: tidemark.v1.PlaceSandboxRequest
-	(*FindSandboxRequest)(nil),         // 103: tidemark.v1.FindSandboxRequest
-	(*FindVacantNamesRequest)(nil),     // 104: tidemark.v1.FindVacantNamesRequest
-	(*ListShardSandboxesRequest)(nil),  // 105: tidemark.v1.ListShardSandboxesRequest
-	(*LookUpSourceRequest)(nil),        // 106: tidemark.v1.LookUpSourceRequest
-	(*PinBaseRequest)(nil),             // 107: tidemark.v1.PinBaseRequest
-	(*AddLayersResponse)(nil),          // 108: tidemark.v1.AddLayersResponse
-	(*PinResponse)(nil),                // 109: tidemark.v1.PinResponse
-	(*ReleaseResponse)(nil),            // 110: tidemark.v1.ReleaseResponse
-	(*SandboxResponse)(nil),            // 111: tidemark.v1.SandboxResponse
-	(*FindVacantNamesResponse)(nil),    // 112: tidemark.v1.FindVacantNamesResponse
-	(*ListSandboxesResponse)(nil),      // 113: tidemark.v1.ListSandboxesResponse
-	(*SandboxSource)(nil),              // 114: tidemark.v1.SandboxSource
-	(*Ownership)(nil),                  // 115: tidemark.v1.Ownership
-	(*NodeStatus)(nil),                 // 116: tidemark.v1.NodeStatus
-	(*ListSuspectsResponse)(nil),       // 117: tidemark.v1.ListSuspectsResponse
-	(*ListHoldsResponse)(nil),          // 118: tidemark.v1.ListHoldsResponse
-	(*ListSnapshotsResponse)(nil),      // 119: tidemark.v1.ListSnapshotsResponse
-	(*ListNamespacesResponse)(nil),     // 120: tidemark.v1.ListNamespacesResponse
+	(*AddForwardedRequest)(nil),          // 0: tidemark.v1.AddForwardedRequest
+	(*LookUpAgeRequest)(nil),             // 1: tidemark.v1.LookUpAgeRequest
+	(*ReportMovesRequest)(nil),           // 2: tidemark.v1.ReportMovesRequest
+	(*ReportMovesResponse)(nil),          // 3: tidemark.v1.ReportMovesResponse
+	(*WriterMove)(nil),                   // 4: tidemark.v1.WriterMove
+	(*ListMovesRequest)(nil),             // 5: tidemark.v1.ListMovesRequest
+	(*ListMovesResponse)(nil),            // 6: tidemark.v1.ListMovesResponse
+	(*SearchHoldsRequest)(nil),           // 7: tidemark.v1.SearchHoldsRequest
+	(*SearchHoldsResponse)(nil),          // 8: tidemark.v1.SearchHoldsResponse
+	(*Trace)(nil),                        // 9: tidemark.v1.Trace
+	(*CheckCopyRequest)(nil),             // 10: tidemark.v1.CheckCopyRequest
+	(*LookUpHoldRequest)(nil),            // 11: tidemark.v1.LookUpHoldRequest
+	(*LookUpHoldResponse)(nil),           // 12: tidemark.v1.LookUpHoldResponse
+	(*ExpireForwardsRequest)(nil),        // 13: tidemark.v1.ExpireForwardsRequest
+	(*ExpireForwardsResponse)(nil),       // 14: tidemark.v1.ExpireForwardsResponse
+	(*PinForLinkRequest)(nil),            // 15: tidemark.v1.PinForLinkRequest
+	(*ReleaseLinkRequest)(nil),           // 16: tidemark.v1.ReleaseLinkRequest
+	(*GetOwnershipRequest)(nil),          // 17: tidemark.v1.GetOwnershipRequest
+	(*WriteFinalRecordRequest)(nil),      // 18: tidemark.v1.WriteFinalRecordRequest
+	(*WriteFinalRecordResponse)(nil),     // 19: tidemark.v1.WriteFinalRecordResponse
+	(*CountShardsRequest)(nil),           // 20: tidemark.v1.CountShardsRequest
+	(*CountShardsResponse)(nil),          // 21: tidemark.v1.CountShardsResponse
+	(*ShardLoad)(nil),                    // 22: tidemark.v1.ShardLoad
+	(*CompareLoadsResponse)(nil),         // 23: tidemark.v1.CompareLoadsResponse
+	(*JoinShardRequest)(nil),             // 24: tidemark.v1.JoinShardRequest
+	(*JoinShardResponse)(nil),            // 25: tidemark.v1.JoinShardResponse
+	(*RefuseHolderRequest)(nil),          // 26: tidemark.v1.RefuseHolderRequest
+	(*RefuseHolderResponse)(nil),         // 27: tidemark.v1.RefuseHolderResponse
+	(*ListHostsRequest)(nil),             // 28: tidemark.v1.ListHostsRequest
+	(*ListHostsResponse)(nil),            // 29: tidemark.v1.ListHostsResponse
+	(*RecoverShardRequest)(nil),          // 30: tidemark.v1.RecoverShardRequest
+	(*RecoverShardResponse)(nil),         // 31: tidemark.v1.RecoverShardResponse
+	(*Link)(nil),                         // 32: tidemark.v1.Link
+	(*ResyncRequest)(nil),                // 33: tidemark.v1.ResyncRequest
+	(*ResyncResponse)(nil),               // 34: tidemark.v1.ResyncResponse
+	(*FindLinksRequest)(nil),             // 35: tidemark.v1.FindLinksRequest
+	(*FindLinksResponse)(nil),            // 36: tidemark.v1.FindLinksResponse
+	(*RecordChallenge)(nil),              // 37: tidemark.v1.RecordChallenge
+	(*DescribeNodeRequest)(nil),          // 38: tidemark.v1.DescribeNodeRequest
+	(*AnswerProbeRequest)(nil),           // 39: tidemark.v1.AnswerProbeRequest
+	(*AnswerProbeResponse)(nil),          // 40: tidemark.v1.AnswerProbeResponse
+	(*WitnessRequest)(nil),               // 41: tidemark.v1.WitnessRequest
+	(*WitnessResponse)(nil),              // 42: tidemark.v1.WitnessResponse
+	(*ReadReferencesRequest)(nil),        // 43: tidemark.v1.ReadReferencesRequest
+	(*ReadReferencesResponse)(nil),       // 44: tidemark.v1.ReadReferencesResponse
+	(*References)(nil),                   // 45: tidemark.v1.References
+	(*FindHoldsRequest)(nil),             // 46: tidemark.v1.FindHoldsRequest
+	(*FindHoldsResponse)(nil),            // 47: tidemark.v1.FindHoldsResponse
+	(*ReadHoldersRequest)(nil),           // 48: tidemark.v1.ReadHoldersRequest
+	(*ReadHoldersResponse)(nil),          // 49: tidemark.v1.ReadHoldersResponse
+	(*WeighHoldersRequest)(nil),          // 50: tidemark.v1.WeighHoldersRequest
+	(*Intent)(nil),                       // 51: tidemark.v1.Intent
+	(*IntentResponse)(nil),               // 52: tidemark.v1.IntentResponse
+	(*DeleteUnnamedSnapshotRequest)(nil), // 53: tidemark.v1.DeleteUnnamedSnapshotRequest
+	(*MakeRoomRequest)(nil),              // 54: tidemark.v1.MakeRoomRequest
+	(*MakeRoomResponse)(nil),             // 55: tidemark.v1.MakeRoomResponse
+	(*UsageReport)(nil),                  // 56: tidemark.v1.UsageReport
+	(*AccountReport)(nil),                // 57: tidemark.v1.AccountReport
+	(*UsageWant)(nil),                    // 58: tidemark.v1.UsageWant
+	(*UsageReply)(nil),                   // 59: tidemark.v1.UsageReply
+	(*AccountReply)(nil),                 // 60: tidemark.v1.AccountReply
+	(*WantAnswer)(nil),                   // 61: tidemark.v1.WantAnswer
+	(*AccountPolicy)(nil),                // 62: tidemark.v1.AccountPolicy
+	(*SyncUsageRequest)(nil),             // 63: tidemark.v1.SyncUsageRequest
+	(*SyncUsageResponse)(nil),            // 64: tidemark.v1.SyncUsageResponse
+	(*ReadRetentionRequest)(nil),         // 65: tidemark.v1.ReadRetentionRequest
+	(*ReadRetentionResponse)(nil),        // 66: tidemark.v1.ReadRetentionResponse
+	(*ReadClockRequest)(nil),             // 67: tidemark.v1.ReadClockRequest
+	(*ReadClockResponse)(nil),            // 68: tidemark.v1.ReadClockResponse
+	(*CheckKeptRequest)(nil),             // 69: tidemark.v1.CheckKeptRequest
+	(*CheckKeptResponse)(nil),            // 70: tidemark.v1.CheckKeptResponse
+	(*ReportLossesRequest)(nil),          // 71: tidemark.v1.ReportLossesRequest
+	(*ReportLossesResponse)(nil),         // 72: tidemark.v1.ReportLossesResponse
+	(*ConfirmLossesRequest)(nil),         // 73: tidemark.v1.ConfirmLossesRequest
+	(*ConfirmLossesResponse)(nil),        // 74: tidemark.v1.ConfirmLossesResponse
+	(*ConfirmSuccessorsRequest)(nil),     // 75: tidemark.v1.ConfirmSuccessorsRequest
+	(*ConfirmSuccessorsResponse)(nil),    // 76: tidemark.v1.ConfirmSuccessorsResponse
+	(*DeleteDueRequest)(nil),             // 77: tidemark.v1.DeleteDueRequest
+	(*Succession)(nil),                   // 78: tidemark.v1.Succession
+	(*DeleteDueResponse)(nil),            // 79: tidemark.v1.DeleteDueResponse
+	(*ClearSnapshotsRequest)(nil),        // 80: tidemark.v1.ClearSnapshotsRequest
+	(*ClearSnapshotsResponse)(nil),       // 81: tidemark.v1.ClearSnapshotsResponse
+	(*ListShardHoldsRequest)(nil),        // 82: tidemark.v1.ListShardHoldsRequest
+	(*ListShardNamespacesRequest)(nil),   // 83: tidemark.v1.ListShardNamespacesRequest
+	(*ListShardSnapshotsRequest)(nil),    // 84: tidemark.v1.ListShardSnapshotsRequest
+	(*SearchHoldsResponse_Match)(nil),    // 85: tidemark.v1.SearchHoldsResponse.Match
+	nil,                                  // 86: tidemark.v1.ResyncRequest.HolderIdsEntry
+	(*ResyncRequest_Moved)(nil),          // 87: tidemark.v1.ResyncRequest.Moved
+	nil,                                  // 88: tidemark.v1.ResyncResponse.ReplacedByEntry
+	nil,                                  // 89: tidemark.v1.ResyncResponse.LostExpiriesEntry
+	nil,                                  // 90: tidemark.v1.ReadHoldersResponse.HoldersEntry
+	nil,                                  // 91: tidemark.v1.ConfirmSuccessorsResponse.DeletedEntry
+	(*AddLayersRequest)(nil),             // 92: tidemark.v1.AddLayersRequest
+	(*Terms)(nil),                        // 93: tidemark.v1.Terms
+	(*Dropped)(nil),                      // 94: tidemark.v1.Dropped
+	(*Relative)(nil),                     // 95: tidemark.v1.Relative
+	(*Hold)(nil),                         // 96: tidemark.v1.Hold
+	(*DeleteSnapshotRequest)(nil),        // 97: tidemark.v1.DeleteSnapshotRequest
+	(*Quota)(nil),                        // 98: tidemark.v1.Quota
+	(*RetentionRule)(nil),                // 99: tidemark.v1.RetentionRule
+	(*Snapshot)(nil),                     // 100: tidemark.v1.Snapshot
+	(*ListHoldsRequest)(nil),             // 101: tidemark.v1.ListHoldsRequest
+	(*ListNamespacesRequest)(nil),        // 102: tidemark.v1.ListNamespacesRequest
+	(*ListSnapshotsRequest)(nil),         // 103: tidemark.v1.ListSnapshotsRequest
+	(*Holder)(nil),                       // 104: tidemark.v1.Holder
+	(*CountAnchorsRequest)(nil),          // 105: tidemark.v1.CountAnchorsRequest
+	(*PlaceSandboxRequest)(nil),          // 106: tidemark.v1.PlaceSandboxRequest
+	(*FindSandboxRequest)(nil),           // 107: tidemark.v1.FindSandboxRequest
+	(*FindVacantNamesRequest)(nil),       // 108: tidemark.v1.FindVacantNamesRequest
+	(*ListShardSandboxesRequest)(nil),    // 109: tidemark.v1.ListShardSandboxesRequest
+	(*LookUpSourceRequest)(nil),          // 110: tidemark.v1.LookUpSourceRequest
+	(*PinBaseRequest)(nil),               // 111: tidemark.v1.PinBaseRequest
+	(*AddLayersResponse)(nil),            // 112: tidemark.v1.AddLayersResponse
+	(*PinResponse)(nil),                  // 113: tidemark.v1.PinResponse
+	(*ReleaseResponse)(nil),              // 114: tidemark.v1.ReleaseResponse
+	(*SandboxResponse)(nil),              // 115: tidemark.v1.SandboxResponse
+	(*FindVacantNamesResponse)(nil),      // 116: tidemark.v1.FindVacantNamesResponse
+	(*ListSandboxesResponse)(nil),        // 117: tidemark.v1.ListSandboxesResponse
+	(*SandboxSource)(nil),                // 118: tidemark.v1.SandboxSource
+	(*Ownership)(nil),                    // 119: tidemark.v1.Ownership
+	(*NodeStatus)(nil),                   // 120: tidemark.v1.NodeStatus
+	(*ListSuspectsResponse)(nil),         // 121: tidemark.v1.ListSuspectsResponse
+	(*DeleteSnapshotResponse)(nil),       // 122: tidemark.v1.DeleteSnapshotResponse
+	(*ListHoldsResponse)(nil),            // 123: tidemark.v1.ListHoldsResponse
+	(*ListSnapshotsResponse)(nil),        // 124: tidemark.v1.ListSnapshotsResponse
+	(*ListNamespacesResponse)(nil),       // 125: tidemark.v1.ListNamespacesResponse
 }
 var file_peer_proto_depIdxs = []int32{
-	89,  // 0: tidemark.v1.AddForwardedRequest.request:type_name -> tidemark.v1.AddLayersRequest
-	90,  // 1: tidemark.v1.AddForwardedRequest.terms:type_name -> tidemark.v1.Terms
+	92,  // 0: tidemark.v1.AddForwardedRequest.request:type_name -> tidemark.v1.AddLayersRequest
+	93,  // 1: tidemark.v1.AddForwardedRequest.terms:type_name -> tidemark.v1.Terms
 	4,   // 2: tidemark.v1.ReportMovesRequest.moves:type_name -> tidemark.v1.WriterMove
 	4,   // 3: tidemark.v1.ListMovesRequest.released:type_name -> tidemark.v1.WriterMove
 	4,   // 4: tidemark.v1.ListMovesResponse.moves:type_name -> tidemark.v1.WriterMove
 	9,   // 5: tidemark.v1.SearchHoldsRequest.traces:type_name -> tidemark.v1.Trace
-	82,  // 6: tidemark.v1.SearchHoldsResponse.matches:type_name -> tidemark.v1.SearchHoldsResponse.Match
-	90,  // 7: tidemark.v1.LookUpHoldResponse.terms:type_name -> tidemark.v1.Terms
+	85,  // 6: tidemark.v1.SearchHoldsResponse.matches:type_name -> tidemark.v1.SearchHoldsResponse.Match
+	93,  // 7: tidemark.v1.LookUpHoldResponse.terms:type_name -> tidemark.v1.Terms
 	22,  // 8: tidemark.v1.CompareLoadsResponse.loads:type_name -> tidemark.v1.ShardLoad
-	91,  // 9: tidemark.v1.RecoverShardResponse.dropped:type_name -> tidemark.v1.Dropped
+	94,  // 9: tidemark.v1.RecoverShardResponse.dropped:type_name -> tidemark.v1.Dropped
 	32,  // 10: tidemark.v1.ResyncRequest.links:type_name -> tidemark.v1.Link
-	83,  // 11: tidemark.v1.ResyncRequest.holder_ids:type_name -> tidemark.v1.ResyncRequest.HolderIdsEntry
-	84,  // 12: tidemark.v1.ResyncRequest.moved:type_name -> tidemark.v1.ResyncRequest.Moved
+	86,  // 11: tidemark.v1.ResyncRequest.holder_ids:type_name -> tidemark.v1.ResyncRequest.HolderIdsEntry
+	87,  // 12: tidemark.v1.ResyncRequest.moved:type_name -> tidemark.v1.ResyncRequest.Moved
 	32,  // 13: tidemark.v1.ResyncResponse.unheld:type_name -> tidemark.v1.Link
 	32,  // 14: tidemark.v1.ResyncResponse.broken:type_name -> tidemark.v1.Link
-	85,  // 15: tidemark.v1.ResyncResponse.replaced_by:type_name -> tidemark.v1.ResyncResponse.ReplacedByEntry
+	88,  // 15: tidemark.v1.ResyncResponse.replaced_by:type_name -> tidemark.v1.ResyncResponse.ReplacedByEntry
 	32,  // 16: tidemark.v1.ResyncResponse.parents_gone:type_name -> tidemark.v1.Link
-	86,  // 17: tidemark.v1.ResyncResponse.lost_expiries:type_name -> tidemark.v1.ResyncResponse.LostExpiriesEntry
+	89,  // 17: tidemark.v1.ResyncResponse.lost_expiries:type_name -> tidemark.v1.ResyncResponse.LostExpiriesEntry
 	32,  // 18: tidemark.v1.FindLinksRequest.links:type_name -> tidemark.v1.Link
 	37,  // 19: tidemark.v1.FindLinksRequest.challenge:type_name -> tidemark.v1.RecordChallenge
 	32,  // 20: tidemark.v1.FindLinksResponse.present:type_name -> tidemark.v1.Link
 	37,  // 21: tidemark.v1.FindLinksResponse.challenge:type_name -> tidemark.v1.RecordChallenge
 	45,  // 22: tidemark.v1.ReadReferencesResponse.references:type_name -> tidemark.v1.References
-	92,  // 23: tidemark.v1.References.relative:type_name -> tidemark.v1.Relative
-	93,  // 24: tidemark.v1.FindHoldsResponse.holds:type_name -> tidemark.v1.Hold
-	87,  // 25: tidemark.v1.ReadHoldersResponse.holders:type_name -> tidemark.v1.ReadHoldersResponse.HoldersEntry
-	54,  // 26: tidemark.v1.UsageReport.accounts:type_name -> tidemark.v1.AccountReport
-	55,  // 27: tidemark.v1.AccountReport.wants:type_name -> tidemark.v1.UsageWant
-	57,  // 28: tidemark.v1.UsageReply.accounts:type_name -> tidemark.v1.AccountReply
-	59,  // 29: tidemark.v1.UsageReply.policies:type_name -> tidemark.v1.AccountPolicy
-	58,  // 30: tidemark.v1.AccountReply.answers:type_name -> tidemark.v1.WantAnswer
-	59,  // 31: tidemark.v1.AccountReply.policy:type_name -> tidemark.v1.AccountPolicy
-	94,  // 32: tidemark.v1.AccountPolicy.quota:type_name -> tidemark.v1.Quota
-	95,  // 33: tidemark.v1.ReadRetentionResponse.rule:type_name -> tidemark.v1.RetentionRule
-	75,  // 34: tidemark.v1.CheckKeptRequest.successions:type_name -> tidemark.v1.Succession
-	96,  // 35: tidemark.v1.ConfirmSuccessorsResponse.snapshots:type_name -> tidemark.v1.Snapshot
-	88,  // 36: tidemark.v1.ConfirmSuccessorsResponse.deleted:type_name -> tidemark.v1.ConfirmSuccessorsResponse.DeletedEntry
-	75,  // 37: tidemark.v1.DeleteDueRequest.successions:type_name -> tidemark.v1.Succession
-	51,  // 38: tidemark.v1.ClearSnapshotsRequest.intents:type_name -> tidemark.v1.Intent
-	97,  // 39: tidemark.v1.ListShardHoldsRequest.request:type_name -> tidemark.v1.ListHoldsRequest
-	98,  // 40: tidemark.v1.ListShardNamespacesRequest.request:type_name -> tidemark.v1.ListNamespacesRequest
-	99,  // 41: tidemark.v1.ListShardSnapshotsRequest.request:type_name -> tidemark.v1.ListSnapshotsRequest
-	100, // 42: tidemark.v1.ReadHoldersResponse.HoldersEntry.value:type_name -> tidemark.v1.Holder
-	0,   // 43: tidemark.v1.PeerService.AddForwarded:input_type -> tidemark.v1.AddForwardedRequest
-	13,  // 44: tidemark.v1.PeerService.ExpireForwards:input_type -> tidemark.v1.ExpireForwardsRequest
-	15,  // 45: tidemark.v1.PeerService.PinForLink:input_type -> tidemark.v1.PinForLinkRequest
-	16,  // 46: tidemark.v1.PeerService.ReleaseLink:input_type -> tidemark.v1.ReleaseLinkRequest
-	101, // 47: tidemark.v1.PeerService.CountAnchors:input_type -> tidemark.v1.CountAnchorsRequest
-	102, // 48: tidemark.v1.PeerService.PlaceSandbox:input_type -> tidemark.v1.PlaceSandboxRequest
-	103, // 49: tidemark.v1.PeerService.FindSandbox:input_type -> tidemark.v1.FindSandboxRequest
-	104, // 50: tidemark.v1.PeerService.FindVacantNames:input_type -> tidemark.v1.FindVacantNamesRequest
-	105, // 51: tidemark.v1.PeerService.ListShardSandboxes:input_type -> tidemark.v1.ListShardSandboxesRequest
-	106, // 52: tidemark.v1.PeerService.LookUpSource:input_type -> tidemark.v1.LookUpSourceRequest
-	107, // 53: tidemark.v1.PeerService.PinBase:input_type -> tidemark.v1.PinBaseRequest
-	20,  // 54: tidemark.v1.PeerService.CountShards:input_type -> tidemark.v1.CountShardsRequest
-	22,  // 55: tidemark.v1.PeerService.CompareLoads:input_type -> tidemark.v1.ShardLoad
-	24,  // 56: tidemark.v1.PeerService.JoinShard:input_type -> tidemark.v1.JoinShardRequest
-	26,  // 57: tidemark.v1.PeerService.RefuseHolder:input_type -> tidemark.v1.RefuseHolderRequest
-	28,  // 58: tidemark.v1.PeerService.ListHosts:input_type -> tidemark.v1.ListHostsRequest
-	17,  // 59: tidemark.v1.PeerService.GetOwnership:input_type -> tidemark.v1.GetOwnershipRequest
-	18,  // 60: tidemark.v1.PeerService.WriteFinalRecord:input_type -> tidemark.v1.WriteFinalRecordRequest
-	30,  // 61: tidemark.v1.PeerService.RecoverShard:input_type -> tidemark.v1.RecoverShardRequest
-	33,  // 62: tidemark.v1.PeerService.Resync:input_type -> tidemark.v1.ResyncRequest
-	35,  // 63: tidemark.v1.PeerService.FindLinks:input_type -> tidemark.v1.FindLinksRequest
-	39,  // 64: tidemark.v1.PeerService.AnswerProbe:input_type -> tidemark.v1.AnswerProbeRequest
-	41,  // 65: tidemark.v1.PeerService.Witness:input_type -> tidemark.v1.WitnessRequest
-	38,  // 66: tidemark.v1.PeerService.DescribeNode:input_type -> tidemark.v1.DescribeNodeRequest
-	43,  // 67: tidemark.v1.PeerService.ReadReferences:input_type -> tidemark.v1.ReadReferencesRequest
-	46,  // 68: tidemark.v1.PeerService.FindHolds:input_type -> tidemark.v1.FindHoldsRequest
-	48,  // 69: tidemark.v1.PeerService.ReadHolders:input_type -> tidemark.v1.ReadHoldersRequest
-	50,  // 70: tidemark.v1.PeerService.WeighHolders:input_type -> tidemark.v1.WeighHoldersRequest
-	1,   // 71: tidemark.v1.PeerService.LookUpAge:input_type -> tidemark.v1.LookUpAgeRequest
-	2,   // 72: tidemark.v1.PeerService.ReportMoves:input_type -> tidemark.v1.ReportMovesRequest
-	5,   // 73: tidemark.v1.PeerService.ListMoves:input_type -> tidemark.v1.ListMovesRequest
-	7,   // 74: tidemark.v1.PeerService.SearchHolds:input_type -> tidemark.v1.SearchHoldsRequest
-	10,  // 75: tidemark.v1.PeerService.CheckCopy:input_type -> tidemark.v1.CheckCopyRequest
-	11,  // 76: tidemark.v1.PeerService.LookUpHold:input_type -> tidemark.v1.LookUpHoldRequest
-	51,  // 77: tidemark.v1.PeerService.PrepareSnapshot:input_type -> tidemark.v1.Intent
-	51,  // 78: tidemark.v1.PeerService.ClearSnapshot:input_type -> tidemark.v1.Intent
-	53,  // 79: tidemark.v1.PeerService.ReportUsage:input_type -> tidemark.v1.UsageReport
-	60,  // 80: tidemark.v1.PeerService.SyncUsage:input_type -> tidemark.v1.SyncUsageRequest
-	62,  // 81: tidemark.v1.PeerService.ReadRetention:input_type -> tidemark.v1.ReadRetentionRequest
-	64,  // 82: tidemark.v1.PeerService.ReadClock:input_type -> tidemark.v1.ReadClockRequest
-	66,  // 83: tidemark.v1.PeerService.CheckKept:input_type -> tidemark.v1.CheckKeptRequest
-	72,  // 84: tidemark.v1.PeerService.ConfirmSuccessors:input_type -> tidemark.v1.ConfirmSuccessorsRequest
-	68,  // 85: tidemark.v1.PeerService.ReportLosses:input_type -> tidemark.v1.ReportLossesRequest
-	70,  // 86: tidemark.v1.PeerService.ConfirmLosses:input_type -> tidemark.v1.ConfirmLossesRequest
-	74,  // 87: tidemark.v1.PeerService.DeleteDue:input_type -> tidemark.v1.DeleteDueRequest
-	77,  // 88: tidemark.v1.PeerService.ClearSnapshots:input_type -> tidemark.v1.ClearSnapshotsRequest
-	79,  // 89: tidemark.v1.PeerService.ListShardHolds:input_type -> tidemark.v1.ListShardHoldsRequest
-	81,  // 90: tidemark.v1.PeerService.ListShardSnapshots:input_type -> tidemark.v1.ListShardSnapshotsRequest
-	80,  // 91: tidemark.v1.PeerService.ListShardNamespaces:input_type -> tidemark.v1.ListShardNamespacesRequest
-	108, // 92: tidemark.v1.PeerService.AddForwarded:output_type -> tidemark.v1.AddLayersResponse
-	14,  // 93: tidemark.v1.PeerService.ExpireForwards:output_type -> tidemark.v1.ExpireForwardsResponse
-	109, // 94: tidemark.v1.PeerService.PinForLink:output_type -> tidemark.v1.PinResponse
-	110, // 95: tidemark.v1.PeerService.ReleaseLink:output_type -> tidemark.v1.ReleaseResponse
-	21,  // 96: tidemark.v1.PeerService.CountAnchors:output_type -> tidemark.v1.CountShardsResponse
-	111, // 97: tidemark.v1.PeerService.PlaceSandbox:output_type -> tidemark.v1.SandboxResponse
-	111, // 98: tidemark.v1.PeerService.FindSandbox:output_type -> tidemark.v1.SandboxResponse
-	112, // 99: tidemark.v1.PeerService.FindVacantNames:output_type -> tidemark.v1.FindVacantNamesResponse
-	113, // 100: tidemark.v1.PeerService.ListShardSandboxes:output_type -> tidemark.v1.ListSandboxesResponse
-	114, // 101: tidemark.v1.PeerService.LookUpSource:output_type -> tidemark.v1.SandboxSource
-	109, // 102: tidemark.v1.PeerService.PinBase:output_type -> tidemark.v1.PinResponse
-	21,  // 103: tidemark.v1.PeerService.CountShards:output_type -> tidemark.v1.CountShardsResponse
-	23,  // 104: tidemark.v1.PeerService.CompareLoads:output_type -> tidemark.v1.CompareLoadsResponse
-	25,  // 105: tidemark.v1.PeerService.JoinShard:output_type -> tidemark.v1.JoinShardResponse
-	27,  // 106: tidemark.v1.PeerService.RefuseHolder:output_type -> tidemark.v1.RefuseHolderResponse
-	29,  // 107: tidemark.v1.PeerService.ListHosts:output_type -> tidemark.v1.ListHostsResponse
-	115, // 108: tidemark.v1.PeerService.GetOwnership:output_type -> tidemark.v1.Ownership
-	19,  // 109: tidemark.v1.PeerService.WriteFinalRecord:output_type -> tidemark.v1.WriteFinalRecordResponse
-	31,  // 110: tidemark.v1.PeerService.RecoverShard:output_type -> tidemark.v1.RecoverShardResponse
-	34,  // 111: tidemark.v1.PeerService.Resync:output_type -> tidemark.v1.ResyncResponse
-	36,  // 112: tidemark.v1.PeerService.FindLinks:output_type -> tidemark.v1.FindLinksResponse
-	40,  // 113: tidemark.v1.PeerService.AnswerProbe:output_type -> tidemark.v1.AnswerProbeResponse
-	42,  // 114: tidemark.v1.PeerService.Witness:output_type -> tidemark.v1.WitnessResponse
-	116, // 115: tidemark.v1.PeerService.DescribeNode:output_type -> tidemark.v1.NodeStatus
-	44,  // 116: tidemark.v1.PeerService.ReadReferences:output_type -> tidemark.v1.ReadReferencesResponse
-	47,  // 117: tidemark.v1.PeerService.FindHolds:output_type -> tidemark.v1.FindHoldsResponse
-	49,  // 118: tidemark.v1.PeerService.ReadHolders:output_type -> tidemark.v1.ReadHoldersResponse
-	117, // 119: tidemark.v1.PeerService.WeighHolders:output_type -> tidemark.v1.ListSuspectsResponse
-	96,  // 120: tidemark.v1.PeerService.LookUpAge:output_type -> tidemark.v1.Snapshot
-	3,   // 121: tidemark.v1.PeerService.ReportMoves:output_type -> tidemark.v1.ReportMovesResponse
-	6,   // 122: tidemark.v1.PeerService.ListMoves:output_type -> tidemark.v1.ListMovesResponse
-	8,   // 123: tidemark.v1.PeerService.SearchHolds:output_type -> tidemark.v1.SearchHoldsResponse
-	96,  // 124: tidemark.v1.PeerService.CheckCopy:output_type -> tidemark.v1.Snapshot
-	12,  // 125: tidemark.v1.PeerService.LookUpHold:output_type -> tidemark.v1.LookUpHoldResponse
-	52,  // 126: tidemark.v1.PeerService.PrepareSnapshot:output_type -> tidemark.v1.IntentResponse
-	52,  // 127: tidemark.v1.PeerService.ClearSnapshot:output_type -> tidemark.v1.IntentResponse
-	56,  // 128: tidemark.v1.PeerService.ReportUsage:output_type -> tidemark.v1.UsageReply
-	61,  // 129: tidemark.v1.PeerService.SyncUsage:output_type -> tidemark.v1.SyncUsageResponse
-	63,  // 130: tidemark.v1.PeerService.ReadRetention:output_type -> tidemark.v1.ReadRetentionResponse
-	65,  // 131: tidemark.v1.PeerService.ReadClock:output_type -> tidemark.v1.ReadClockResponse
-	67,  // 132: tidemark.v1.PeerService.CheckKept:output_type -> tidemark.v1.CheckKeptResponse
-	73,  // 133: tidemark.v1.PeerService.ConfirmSuccessors:output_type -> tidemark.v1.ConfirmSuccessorsResponse
-	69,  // 134: tidemark.v1.PeerService.ReportLosses:output_type -> tidemark.v1.ReportLossesResponse
-	71,  // 135: tidemark.v1.PeerService.ConfirmLosses:output_type -> tidemark.v1.ConfirmLossesResponse
-	76,  // 136: tidemark.v1.PeerService.DeleteDue:output_type -> tidemark.v1.DeleteDueResponse
-	78,  // 137: tidemark.v1.PeerService.ClearSnapshots:output_type -> tidemark.v1.ClearSnapshotsResponse
-	118, // 138: tidemark.v1.PeerService.ListShardHolds:output_type -> tidemark.v1.ListHoldsResponse
-	119, // 139: tidemark.v1.PeerService.ListShardSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
-	120, // 140: tidemark.v1.PeerService.ListShardNamespaces:output_type -> tidemark.v1.ListNamespacesResponse
-	92,  // [92:141] is the sub-list for method output_type
-	43,  // [43:92] is the sub-list for method input_type
-	43,  // [43:43] is the sub-list for extension type_name
-	43,  // [43:43] is the sub-list for extension extendee
-	0,   // [0:43] is the sub-list for field type_name
+	95,  // 23: tidemark.v1.References.relative:type_name -> tidemark.v1.Relative
+	96,  // 24: tidemark.v1.FindHoldsResponse.holds:type_name -> tidemark.v1.Hold
+	90,  // 25: tidemark.v1.ReadHoldersResponse.holders:type_name -> tidemark.v1.ReadHoldersResponse.HoldersEntry
+	97,  // 26: tidemark.v1.DeleteUnnamedSnapshotRequest.request:type_name -> tidemark.v1.DeleteSnapshotRequest
+	57,  // 27: tidemark.v1.UsageReport.accounts:type_name -> tidemark.v1.AccountReport
+	58,  // 28: tidemark.v1.AccountReport.wants:type_name -> tidemark.v1.UsageWant
+	60,  // 29: tidemark.v1.UsageReply.accounts:type_name -> tidemark.v1.AccountReply
+	62,  // 30: tidemark.v1.UsageReply.policies:type_name -> tidemark.v1.AccountPolicy
+	61,  // 31: tidemark.v1.AccountReply.answers:type_name -> tidemark.v1.WantAnswer
+	62,  // 32: tidemark.v1.AccountReply.policy:type_name -> tidemark.v1.AccountPolicy
+	98,  // 33: tidemark.v1.AccountPolicy.quota:type_name -> tidemark.v1.Quota
+	99,  // 34: tidemark.v1.ReadRetentionResponse.rule:type_name -> tidemark.v1.RetentionRule
+	78,  // 35: tidemark.v1.CheckKeptRequest.successions:type_name -> tidemark.v1.Succession
+	100, // 36: tidemark.v1.ConfirmSuccessorsResponse.snapshots:type_name -> tidemark.v1.Snapshot
+	91,  // 37: tidemark.v1.ConfirmSuccessorsResponse.deleted:type_name -> tidemark.v1.ConfirmSuccessorsResponse.DeletedEntry
+	78,  // 38: tidemark.v1.DeleteDueRequest.successions:type_name -> tidemark.v1.Succession
+	51,  // 39: tidemark.v1.ClearSnapshotsRequest.intents:type_name -> tidemark.v1.Intent
+	101, // 40: tidemark.v1.ListShardHoldsRequest.request:type_name -> tidemark.v1.ListHoldsRequest
+	102, // 41: tidemark.v1.ListShardNamespacesRequest.request:type_name -> tidemark.v1.ListNamespacesRequest
+	103, // 42: tidemark.v1.ListShardSnapshotsRequest.request:type_name -> tidemark.v1.ListSnapshotsRequest
+	104, // 43: tidemark.v1.ReadHoldersResponse.HoldersEntry.value:type_name -> tidemark.v1.Holder
+	0,   // 44: tidemark.v1.PeerService.AddForwarded:input_type -> tidemark.v1.AddForwardedRequest
+	13,  // 45: tidemark.v1.PeerService.ExpireForwards:input_type -> tidemark.v1.ExpireForwardsRequest
+	15,  // 46: tidemark.v1.PeerService.PinForLink:input_type -> tidemark.v1.PinForLinkRequest
+	16,  // 47: tidemark.v1.PeerService.ReleaseLink:input_type -> tidemark.v1.ReleaseLinkRequest
+	105, // 48: tidemark.v1.PeerService.CountAnchors:input_type -> tidemark.v1.CountAnchorsRequest
+	106, // 49: tidemark.v1.PeerService.PlaceSandbox:input_type -> tidemark.v1.PlaceSandboxRequest
+	107, // 50: tidemark.v1.PeerService.FindSandbox:input_type -> tidemark.v1.FindSandboxRequest
+	108, // 51: tidemark.v1.PeerService.FindVacantNames:input_type -> tidemark.v1.FindVacantNamesRequest
+	109, // 52: tidemark.v1.PeerService.ListShardSandboxes:input_type -> tidemark.v1.ListShardSandboxesRequest
+	110, // 53: tidemark.v1.PeerService.LookUpSource:input_type -> tidemark.v1.LookUpSourceRequest
+	111, // 54: tidemark.v1.PeerService.PinBase:input_type -> tidemark.v1.PinBaseRequest
+	20,  // 55: tidemark.v1.PeerService.CountShards:input_type -> tidemark.v1.CountShardsRequest
+	22,  // 56: tidemark.v1.PeerService.CompareLoads:input_type -> tidemark.v1.ShardLoad
+	24,  // 57: tidemark.v1.PeerService.JoinShard:input_type -> tidemark.v1.JoinShardRequest
+	26,  // 58: tidemark.v1.PeerService.RefuseHolder:input_type -> tidemark.v1.RefuseHolderRequest
+	28,  // 59: tidemark.v1.PeerService.ListHosts:input_type -> tidemark.v1.ListHostsRequest
+	17,  // 60: tidemark.v1.PeerService.GetOwnership:input_type -> tidemark.v1.GetOwnershipRequest
+	18,  // 61: tidemark.v1.PeerService.WriteFinalRecord:input_type -> tidemark.v1.WriteFinalRecordRequest
+	30,  // 62: tidemark.v1.PeerService.RecoverShard:input_type -> tidemark.v1.RecoverShardRequest
+	33,  // 63: tidemark.v1.PeerService.Resync:input_type -> tidemark.v1.ResyncRequest
+	35,  // 64: tidemark.v1.PeerService.FindLinks:input_type -> tidemark.v1.FindLinksRequest
+	39,  // 65: tidemark.v1.PeerService.AnswerProbe:input_type -> tidemark.v1.AnswerProbeRequest
+	41,  // 66: tidemark.v1.PeerService.Witness:input_type -> tidemark.v1.WitnessRequest
+	38,  // 67: tidemark.v1.PeerService.DescribeNode:input_type -> tidemark.v1.DescribeNodeRequest
+	43,  // 68: tidemark.v1.PeerService.ReadReferences:input_type -> tidemark.v1.ReadReferencesRequest
+	46,  // 69: tidemark.v1.PeerService.FindHolds:input_type -> tidemark.v1.FindHoldsRequest
+	48,  // 70: tidemark.v1.PeerService.ReadHolders:input_type -> tidemark.v1.ReadHoldersRequest
+	50,  // 71: tidemark.v1.PeerService.WeighHolders:input_type -> tidemark.v1.WeighHoldersRequest
+	1,   // 72: tidemark.v1.PeerService.LookUpAge:input_type -> tidemark.v1.LookUpAgeRequest
+	2,   // 73: tidemark.v1.PeerService.ReportMoves:input_type -> tidemark.v1.ReportMovesRequest
+	5,   // 74: tidemark.v1.PeerService.ListMoves:input_type -> tidemark.v1.ListMovesRequest
+	7,   // 75: tidemark.v1.PeerService.SearchHolds:input_type -> tidemark.v1.SearchHoldsRequest
+	10,  // 76: tidemark.v1.PeerService.CheckCopy:input_type -> tidemark.v1.CheckCopyRequest
+	11,  // 77: tidemark.v1.PeerService.LookUpHold:input_type -> tidemark.v1.LookUpHoldRequest
+	51,  // 78: tidemark.v1.PeerService.PrepareSnapshot:input_type -> tidemark.v1.Intent
+	51,  // 79: tidemark.v1.PeerService.ClearSnapshot:input_type -> tidemark.v1.Intent
+	97,  // 80: tidemark.v1.PeerService.DeleteNamedSnapshot:input_type -> tidemark.v1.DeleteSnapshotRequest
+	53,  // 81: tidemark.v1.PeerService.DeleteUnnamedSnapshot:input_type -> tidemark.v1.DeleteUnnamedSnapshotRequest
+	54,  // 82: tidemark.v1.PeerService.MakeRoom:input_type -> tidemark.v1.MakeRoomRequest
+	56,  // 83: tidemark.v1.PeerService.ReportUsage:input_type -> tidemark.v1.UsageReport
+	63,  // 84: tidemark.v1.PeerService.SyncUsage:input_type -> tidemark.v1.SyncUsageRequest
+	65,  // 85: tidemark.v1.PeerService.ReadRetention:input_type -> tidemark.v1.ReadRetentionRequest
+	67,  // 86: tidemark.v1.PeerService.ReadClock:input_type -> tidemark.v1.ReadClockRequest
+	69,  // 87: tidemark.v1.PeerService.CheckKept:input_type -> tidemark.v1.CheckKeptRequest
+	75,  // 88: tidemark.v1.PeerService.ConfirmSuccessors:input_type -> tidemark.v1.ConfirmSuccessorsRequest
+	71,  // 89: tidemark.v1.PeerService.ReportLosses:input_type -> tidemark.v1.ReportLossesRequest
+	73,  // 90: tidemark.v1.PeerService.ConfirmLosses:input_type -> tidemark.v1.ConfirmLossesRequest
+	77,  // 91: tidemark.v1.PeerService.DeleteDue:input_type -> tidemark.v1.DeleteDueRequest
+	80,  // 92: tidemark.v1.PeerService.ClearSnapshots:input_type -> tidemark.v1.ClearSnapshotsRequest
+	82,  // 93: tidemark.v1.PeerService.ListShardHolds:input_type -> tidemark.v1.ListShardHoldsRequest
+	84,  // 94: tidemark.v1.PeerService.ListShardSnapshots:input_type -> tidemark.v1.ListShardSnapshotsRequest
+	83,  // 95: tidemark.v1.PeerService.ListShardNamespaces:input_type -> tidemark.v1.ListShardNamespacesRequest
+	112, // 96: tidemark.v1.PeerService.AddForwarded:output_type -> tidemark.v1.AddLayersResponse
+	14,  // 97: tidemark.v1.PeerService.ExpireForwards:output_type -> tidemark.v1.ExpireForwardsResponse
+	113, // 98: tidemark.v1.PeerService.PinForLink:output_type -> tidemark.v1.PinResponse
+	114, // 99: tidemark.v1.PeerService.ReleaseLink:output_type -> tidemark.v1.ReleaseResponse
+	21,  // 100: tidemark.v1.PeerService.CountAnchors:output_type -> tidemark.v1.CountShardsResponse
+	115, // 101: tidemark.v1.PeerService.PlaceSandbox:output_type -> tidemark.v1.SandboxResponse
+	115, // 102: tidemark.v1.PeerService.FindSandbox:output_type -> tidemark.v1.SandboxResponse
+	116, // 103: tidemark.v1.PeerService.FindVacantNames:output_type -> tidemark.v1.FindVacantNamesResponse
+	117, // 104: tidemark.v1.PeerService.ListShardSandboxes:output_type -> tidemark.v1.ListSandboxesResponse
+	118, // 105: tidemark.v1.PeerService.LookUpSource:output_type -> tidemark.v1.SandboxSource
+	113, // 106: tidemark.v1.PeerService.PinBase:output_type -> tidemark.v1.PinResponse
+	21,  // 107: tidemark.v1.PeerService.CountShards:output_type -> tidemark.v1.CountShardsResponse
+	23,  // 108: tidemark.v1.PeerService.CompareLoads:output_type -> tidemark.v1.CompareLoadsResponse
+	25,  // 109: tidemark.v1.PeerService.JoinShard:output_type -> tidemark.v1.JoinShardResponse
+	27,  // 110: tidemark.v1.PeerService.RefuseHolder:output_type -> tidemark.v1.RefuseHolderResponse
+	29,  // 111: tidemark.v1.PeerService.ListHosts:output_type -> tidemark.v1.ListHostsResponse
+	119, // 112: tidemark.v1.PeerService.GetOwnership:output_type -> tidemark.v1.Ownership
+	19,  // 113: tidemark.v1.PeerService.WriteFinalRecord:output_type -> tidemark.v1.WriteFinalRecordResponse
+	31,  // 114: tidemark.v1.PeerService.RecoverShard:output_type -> tidemark.v1.RecoverShardResponse
+	34,  // 115: tidemark.v1.PeerService.Resync:output_type -> tidemark.v1.ResyncResponse
+	36,  // 116: tidemark.v1.PeerService.FindLinks:output_type -> tidemark.v1.FindLinksResponse
+	40,  // 117: tidemark.v1.PeerService.AnswerProbe:output_type -> tidemark.v1.AnswerProbeResponse
+	42,  // 118: tidemark.v1.PeerService.Witness:output_type -> tidemark.v1.WitnessResponse
+	120, // 119: tidemark.v1.PeerService.DescribeNode:output_type -> tidemark.v1.NodeStatus
+	44,  // 120: tidemark.v1.PeerService.ReadReferences:output_type -> tidemark.v1.ReadReferencesResponse
+	47,  // 121: tidemark.v1.PeerService.FindHolds:output_type -> tidemark.v1.FindHoldsResponse
+	49,  // 122: tidemark.v1.PeerService.ReadHolders:output_type -> tidemark.v1.ReadHoldersResponse
+	121, // 123: tidemark.v1.PeerService.WeighHolders:output_type -> tidemark.v1.ListSuspectsResponse
+	100, // 124: tidemark.v1.PeerService.LookUpAge:output_type -> tidemark.v1.Snapshot
+	3,   // 125: tidemark.v1.PeerService.ReportMoves:output_type -> tidemark.v1.ReportMovesResponse
+	6,   // 126: tidemark.v1.PeerService.ListMoves:output_type -> tidemark.v1.ListMovesResponse
+	8,   // 127: tidemark.v1.PeerService.SearchHolds:output_type -> tidemark.v1.SearchHoldsResponse
+	100, // 128: tidemark.v1.PeerService.CheckCopy:output_type -> tidemark.v1.Snapshot
+	12,  // 129: tidemark.v1.PeerService.LookUpHold:output_type -> tidemark.v1.LookUpHoldResponse
+	52,  // 130: tidemark.v1.PeerService.PrepareSnapshot:output_type -> tidemark.v1.IntentResponse
+	52,  // 131: tidemark.v1.PeerService.ClearSnapshot:output_type -> tidemark.v1.IntentResponse
+	122, // 132: tidemark.v1.PeerService.DeleteNamedSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
+	122, // 133: tidemark.v1.PeerService.DeleteUnnamedSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
+	55,  // 134: tidemark.v1.PeerService.MakeRoom:output_type -> tidemark.v1.MakeRoomResponse
+	59,  // 135: tidemark.v1.PeerService.ReportUsage:output_type -> tidemark.v1.UsageReply
+	64,  // 136: tidemark.v1.PeerService.SyncUsage:output_type -> tidemark.v1.SyncUsageResponse
+	66,  // 137: tidemark.v1.PeerService.ReadRetention:output_type -> tidemark.v1.ReadRetentionResponse
+	68,  // 138: tidemark.v1.PeerService.ReadClock:output_type -> tidemark.v1.ReadClockResponse
+	70,  // 139: tidemark.v1.PeerService.CheckKept:output_type -> tidemark.v1.CheckKeptResponse
+	76,  // 140: tidemark.v1.PeerService.ConfirmSuccessors:output_type -> tidemark.v1.ConfirmSuccessorsResponse
+	72,  // 141: tidemark.v1.PeerService.ReportLosses:output_type -> tidemark.v1.ReportLossesResponse
+	74,  // 142: tidemark.v1.PeerService.ConfirmLosses:output_type -> tidemark.v1.ConfirmLossesResponse
+	79,  // 143: tidemark.v1.PeerService.DeleteDue:output_type -> tidemark.v1.DeleteDueResponse
+	81,  // 144: tidemark.v1.PeerService.ClearSnapshots:output_type -> tidemark.v1.ClearSnapshotsResponse
+	123, // 145: tidemark.v1.PeerService.ListShardHolds:output_type -> tidemark.v1.ListHoldsResponse
+	124, // 146: tidemark.v1.PeerService.ListShardSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
+	125, // 147: tidemark.v1.PeerService.ListShardNamespaces:output_type -> tidemark.v1.ListNamespacesResponse
+	96,  // [96:148] is the sub-list for method output_type
+	44,  // [44:96] is the sub-list for method input_type
+	44,  // [44:44] is the sub-list for extension type_name
+	44,  // [44:44] is the sub-list for extension extendee
+	0,   // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -5672,14 +5872,14 @@ func file_peer_proto_init() {
 	file_sandbox_proto_init()
 	file_sandbox_peer_proto_init()
 	file_tenants_proto_init()
-	file_peer_proto_msgTypes[53].OneofWrappers = []any{}
+	file_peer_proto_msgTypes[56].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   89,
+			NumMessages:   92,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

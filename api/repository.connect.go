@@ -21,6 +21,7 @@
 //   name_moved          FailedPrecondition   it does not point to what was expected
 //   snapshot_named      FailedPrecondition   move or remove its names before deleting it
 //   sandbox_taken, sandbox_moved, sandbox_empty, sandbox_head, already_exists: see sandbox.proto
+//   snapshot_undeleted  FailedPrecondition   the request may be from before its last undeletion
 //   quota_exceeded      FailedPrecondition   names the limit; delete something, or have it raised
 //   not_found           NotFound             unknown or forgotten; never from a stale shard map
 //   snapshot_deleted    NotFound
@@ -101,6 +102,9 @@ const (
 	// RepositoryServiceDeleteSnapshotProcedure is the fully-qualified name of the RepositoryService's
 	// DeleteSnapshot RPC.
 	RepositoryServiceDeleteSnapshotProcedure = "/tidemark.v1.RepositoryService/DeleteSnapshot"
+	// RepositoryServiceUndeleteSnapshotProcedure is the fully-qualified name of the RepositoryService's
+	// UndeleteSnapshot RPC.
+	RepositoryServiceUndeleteSnapshotProcedure = "/tidemark.v1.RepositoryService/UndeleteSnapshot"
 	// RepositoryServiceGetSnapshotProcedure is the fully-qualified name of the RepositoryService's
 	// GetSnapshot RPC.
 	RepositoryServiceGetSnapshotProcedure = "/tidemark.v1.RepositoryService/GetSnapshot"
@@ -136,6 +140,7 @@ type RepositoryServiceClient interface {
 	GetLayer(context.Context, *GetLayerRequest) (*GetLayerResponse, error)
 	Publish(context.Context, *PublishRequest) (*PublishResponse, error)
 	DeleteSnapshot(context.Context, *DeleteSnapshotRequest) (*DeleteSnapshotResponse, error)
+	UndeleteSnapshot(context.Context, *UndeleteSnapshotRequest) (*UndeleteSnapshotResponse, error)
 	GetSnapshot(context.Context, *GetSnapshotRequest) (*GetSnapshotResponse, error)
 	ListSnapshots(context.Context, *ListSnapshotsRequest) (*ListSnapshotsResponse, error)
 	SetName(context.Context, *SetNameRequest) (*SetNameResponse, error)
@@ -233,6 +238,12 @@ func NewRepositoryServiceClient(httpClient connect.HTTPClient, baseURL string, o
 			connect.WithSchema(repositoryServiceMethods.ByName("DeleteSnapshot")),
 			connect.WithClientOptions(opts...),
 		),
+		undeleteSnapshot: connect.NewClient[UndeleteSnapshotRequest, UndeleteSnapshotResponse](
+			httpClient,
+			baseURL+RepositoryServiceUndeleteSnapshotProcedure,
+			connect.WithSchema(repositoryServiceMethods.ByName("UndeleteSnapshot")),
+			connect.WithClientOptions(opts...),
+		),
 		getSnapshot: connect.NewClient[GetSnapshotRequest, GetSnapshotResponse](
 			httpClient,
 			baseURL+RepositoryServiceGetSnapshotProcedure,
@@ -274,25 +285,26 @@ func NewRepositoryServiceClient(httpClient connect.HTTPClient, baseURL string, o
 
 // repositoryServiceClient implements RepositoryServiceClient.
 type repositoryServiceClient struct {
-	registerHost   *connect.Client[RegisterHostRequest, RegisterHostResponse]
-	listHolders    *connect.Client[ListHoldersRequest, ListHoldersResponse]
-	heartbeat      *connect.Client[HeartbeatRequest, HeartbeatResponse]
-	fenceHost      *connect.Client[FenceHostRequest, FenceHostResponse]
-	pin            *connect.Client[PinRequest, PinResponse]
-	getHold        *connect.Client[GetHoldRequest, GetHoldResponse]
-	release        *connect.Client[ReleaseRequest, ReleaseResponse]
-	listHolds      *connect.Client[ListHoldsRequest, ListHoldsResponse]
-	addLayers      *connect.Client[AddLayersRequest, AddLayersResponse]
-	seal           *connect.Client[SealRequest, SealResponse]
-	getLayer       *connect.Client[GetLayerRequest, GetLayerResponse]
-	publish        *connect.Client[PublishRequest, PublishResponse]
-	deleteSnapshot *connect.Client[DeleteSnapshotRequest, DeleteSnapshotResponse]
-	getSnapshot    *connect.Client[GetSnapshotRequest, GetSnapshotResponse]
-	listSnapshots  *connect.Client[ListSnapshotsRequest, ListSnapshotsResponse]
-	setName        *connect.Client[SetNameRequest, SetNameResponse]
-	getName        *connect.Client[GetNameRequest, GetNameResponse]
-	listNames      *connect.Client[ListNamesRequest, ListNamesResponse]
-	getTopology    *connect.Client[GetTopologyRequest, GetTopologyResponse]
+	registerHost     *connect.Client[RegisterHostRequest, RegisterHostResponse]
+	listHolders      *connect.Client[ListHoldersRequest, ListHoldersResponse]
+	heartbeat        *connect.Client[HeartbeatRequest, HeartbeatResponse]
+	fenceHost        *connect.Client[FenceHostRequest, FenceHostResponse]
+	pin              *connect.Client[PinRequest, PinResponse]
+	getHold          *connect.Client[GetHoldRequest, GetHoldResponse]
+	release          *connect.Client[ReleaseRequest, ReleaseResponse]
+	listHolds        *connect.Client[ListHoldsRequest, ListHoldsResponse]
+	addLayers        *connect.Client[AddLayersRequest, AddLayersResponse]
+	seal             *connect.Client[SealRequest, SealResponse]
+	getLayer         *connect.Client[GetLayerRequest, GetLayerResponse]
+	publish          *connect.Client[PublishRequest, PublishResponse]
+	deleteSnapshot   *connect.Client[DeleteSnapshotRequest, DeleteSnapshotResponse]
+	undeleteSnapshot *connect.Client[UndeleteSnapshotRequest, UndeleteSnapshotResponse]
+	getSnapshot      *connect.Client[GetSnapshotRequest, GetSnapshotResponse]
+	listSnapshots    *connect.Client[ListSnapshotsRequest, ListSnapshotsResponse]
+	setName          *connect.Client[SetNameRequest, SetNameResponse]
+	getName          *connect.Client[GetNameRequest, GetNameResponse]
+	listNames        *connect.Client[ListNamesRequest, ListNamesResponse]
+	getTopology      *connect.Client[GetTopologyRequest, GetTopologyResponse]
 }
 
 // RegisterHost calls tidemark.v1.RepositoryService.RegisterHost.
@@ -412,6 +424,15 @@ func (c *repositoryServiceClient) DeleteSnapshot(ctx context.Context, req *Delet
 	return nil, err
 }
 
+// UndeleteSnapshot calls tidemark.v1.RepositoryService.UndeleteSnapshot.
+func (c *repositoryServiceClient) UndeleteSnapshot(ctx context.Context, req *UndeleteSnapshotRequest) (*UndeleteSnapshotResponse, error) {
+	response, err := c.undeleteSnapshot.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // GetSnapshot calls tidemark.v1.RepositoryService.GetSnapshot.
 func (c *repositoryServiceClient) GetSnapshot(ctx context.Context, req *GetSnapshotRequest) (*GetSnapshotResponse, error) {
 	response, err := c.getSnapshot.CallUnary(ctx, connect.NewRequest(req))
@@ -481,6 +502,7 @@ type RepositoryServiceHandler interface {
 	GetLayer(context.Context, *GetLayerRequest) (*GetLayerResponse, error)
 	Publish(context.Context, *PublishRequest) (*PublishResponse, error)
 	DeleteSnapshot(context.Context, *DeleteSnapshotRequest) (*DeleteSnapshotResponse, error)
+	UndeleteSnapshot(context.Context, *UndeleteSnapshotRequest) (*UndeleteSnapshotResponse, error)
 	GetSnapshot(context.Context, *GetSnapshotRequest) (*GetSnapshotResponse, error)
 	ListSnapshots(context.Context, *ListSnapshotsRequest) (*ListSnapshotsResponse, error)
 	SetName(context.Context, *SetNameRequest) (*SetNameResponse, error)
@@ -574,6 +596,12 @@ func NewRepositoryServiceHandler(svc RepositoryServiceHandler, opts ...connect.H
 		connect.WithSchema(repositoryServiceMethods.ByName("DeleteSnapshot")),
 		connect.WithHandlerOptions(opts...),
 	)
+	repositoryServiceUndeleteSnapshotHandler := connect.NewUnaryHandlerSimple(
+		RepositoryServiceUndeleteSnapshotProcedure,
+		svc.UndeleteSnapshot,
+		connect.WithSchema(repositoryServiceMethods.ByName("UndeleteSnapshot")),
+		connect.WithHandlerOptions(opts...),
+	)
 	repositoryServiceGetSnapshotHandler := connect.NewUnaryHandlerSimple(
 		RepositoryServiceGetSnapshotProcedure,
 		svc.GetSnapshot,
@@ -638,6 +666,8 @@ func NewRepositoryServiceHandler(svc RepositoryServiceHandler, opts ...connect.H
 			repositoryServicePublishHandler.ServeHTTP(w, r)
 		case RepositoryServiceDeleteSnapshotProcedure:
 			repositoryServiceDeleteSnapshotHandler.ServeHTTP(w, r)
+		case RepositoryServiceUndeleteSnapshotProcedure:
+			repositoryServiceUndeleteSnapshotHandler.ServeHTTP(w, r)
 		case RepositoryServiceGetSnapshotProcedure:
 			repositoryServiceGetSnapshotHandler.ServeHTTP(w, r)
 		case RepositoryServiceListSnapshotsProcedure:
@@ -709,6 +739,10 @@ func (UnimplementedRepositoryServiceHandler) Publish(context.Context, *PublishRe
 
 func (UnimplementedRepositoryServiceHandler) DeleteSnapshot(context.Context, *DeleteSnapshotRequest) (*DeleteSnapshotResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.RepositoryService.DeleteSnapshot is not implemented"))
+}
+
+func (UnimplementedRepositoryServiceHandler) UndeleteSnapshot(context.Context, *UndeleteSnapshotRequest) (*UndeleteSnapshotResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.RepositoryService.UndeleteSnapshot is not implemented"))
 }
 
 func (UnimplementedRepositoryServiceHandler) GetSnapshot(context.Context, *GetSnapshotRequest) (*GetSnapshotResponse, error) {

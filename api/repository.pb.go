@@ -21,6 +21,7 @@
 //   name_moved          FailedPrecondition   it does not point to what was expected
 //   snapshot_named      FailedPrecondition   move or remove its names before deleting it
 //   sandbox_taken, sandbox_moved, sandbox_empty, sandbox_head, already_exists: see sandbox.proto
+//   snapshot_undeleted  FailedPrecondition   the request may be from before its last undeletion
 //   quota_exceeded      FailedPrecondition   names the limit; delete something, or have it raised
 //   not_found           NotFound             unknown or forgotten; never from a stale shard map
 //   snapshot_deleted    NotFound
@@ -106,6 +107,55 @@ func (x LayerState) Number() protoreflect.EnumNumber {
 // Deprecated: Use LayerState.Descriptor instead.
 func (LayerState) EnumDescriptor() ([]byte, []int) {
 	return file_repository_proto_rawDescGZIP(), []int{0}
+}
+
+type TrashMode int32
+
+const (
+	TrashMode_TRASH_MODE_UNSPECIFIED TrashMode = 0 // the snapshot stays for all of `trash_for_ms`
+	TrashMode_TRASH_MODE_WHILE_ROOM  TrashMode = 1 // it may go sooner, if its namespace's quota or the bucket is full
+	TrashMode_TRASH_MODE_PURGE       TrashMode = 2 // it goes as soon as its namespace allows, even if it is in the trash already
+)
+
+// Enum value maps for TrashMode.
+var (
+	TrashMode_name = map[int32]string{
+		0: "TRASH_MODE_UNSPECIFIED",
+		1: "TRASH_MODE_WHILE_ROOM",
+		2: "TRASH_MODE_PURGE",
+	}
+	TrashMode_value = map[string]int32{
+		"TRASH_MODE_UNSPECIFIED": 0,
+		"TRASH_MODE_WHILE_ROOM":  1,
+		"TRASH_MODE_PURGE":       2,
+	}
+)
+
+func (x TrashMode) Enum() *TrashMode {
+	p := new(TrashMode)
+	*p = x
+	return p
+}
+
+func (x TrashMode) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (TrashMode) Descriptor() protoreflect.EnumDescriptor {
+	return file_repository_proto_enumTypes[1].Descriptor()
+}
+
+func (TrashMode) Type() protoreflect.EnumType {
+	return &file_repository_proto_enumTypes[1]
+}
+
+func (x TrashMode) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use TrashMode.Descriptor instead.
+func (TrashMode) EnumDescriptor() ([]byte, []int) {
+	return file_repository_proto_rawDescGZIP(), []int{1}
 }
 
 // What a layer is, fixed before its bytes are uploaded.
@@ -598,6 +648,9 @@ type Snapshot struct {
 	Sandbox            string   `protobuf:"bytes,61,opt,name=sandbox,proto3" json:"sandbox,omitempty"`                                                      // the ID of the sandbox of which it is a checkpoint, if any
 	Sequence           uint64   `protobuf:"varint,62,opt,name=sequence,proto3" json:"sequence,omitempty"`                                                   // its number among that sandbox's checkpoints
 	TrashedUntilUnixMs int64    `protobuf:"varint,63,opt,name=trashed_until_unix_ms,json=trashedUntilUnixMs,proto3" json:"trashed_until_unix_ms,omitempty"` // if it is in the trash: the time until which its deletion can be undone
+	DeletedUnixMs      int64    `protobuf:"varint,64,opt,name=deleted_unix_ms,json=deletedUnixMs,proto3" json:"deleted_unix_ms,omitempty"`                  // if it is in the trash: when it was deleted
+	FormerNames        []string `protobuf:"bytes,65,rep,name=former_names,json=formerNames,proto3" json:"former_names,omitempty"`                           // if it is in the trash: the names that were removed with it
+	Undeletions        uint64   `protobuf:"varint,66,opt,name=undeletions,proto3" json:"undeletions,omitempty"`                                             // how often it has come back from the trash
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -817,6 +870,27 @@ func (x *Snapshot) GetSequence() uint64 {
 func (x *Snapshot) GetTrashedUntilUnixMs() int64 {
 	if x != nil {
 		return x.TrashedUntilUnixMs
+	}
+	return 0
+}
+
+func (x *Snapshot) GetDeletedUnixMs() int64 {
+	if x != nil {
+		return x.DeletedUnixMs
+	}
+	return 0
+}
+
+func (x *Snapshot) GetFormerNames() []string {
+	if x != nil {
+		return x.FormerNames
+	}
+	return nil
+}
+
+func (x *Snapshot) GetUndeletions() uint64 {
+	if x != nil {
+		return x.Undeletions
 	}
 	return 0
 }
@@ -2563,7 +2637,10 @@ type AddLayersRequest struct {
 	// makes a hold, even if the catalog has lost the first one, which it reports as released.
 	Hold string `protobuf:"bytes,14,opt,name=hold,proto3" json:"hold,omitempty"`
 	// the namespace that pays for the layers until they are deleted; empty means "default"
-	Namespace  string   `protobuf:"bytes,40,opt,name=namespace,proto3" json:"namespace,omitempty"`
+	Namespace string `protobuf:"bytes,40,opt,name=namespace,proto3" json:"namespace,omitempty"`
+	// Says that the layers replace larger ones, which you will then release. They may take the namespace to
+	// twice its quota of bytes, since it could otherwise never shrink. Other layers are refused until it has.
+	Merge      bool     `protobuf:"varint,63,opt,name=merge,proto3" json:"merge,omitempty"`
 	Beside     string   `protobuf:"bytes,61,opt,name=beside,proto3" json:"beside,omitempty"`                           // the ID of a sandbox or a snapshot, on whose shard the layers are added
 	Durable    bool     `protobuf:"varint,70,opt,name=durable,proto3" json:"durable,omitempty"`                        // as in PinRequest
 	Grant      string   `protobuf:"bytes,20,opt,name=grant,proto3" json:"grant,omitempty"`                             // as in PinRequest; one that names no snapshot, to start a new chain
@@ -2653,6 +2730,13 @@ func (x *AddLayersRequest) GetNamespace() string {
 		return x.Namespace
 	}
 	return ""
+}
+
+func (x *AddLayersRequest) GetMerge() bool {
+	if x != nil {
+		return x.Merge
+	}
+	return false
 }
 
 func (x *AddLayersRequest) GetBeside() string {
@@ -3369,9 +3453,18 @@ type DeleteSnapshotRequest struct {
 	InFavourOf []string `protobuf:"bytes,3,rep,name=in_favour_of,json=inFavourOf,proto3" json:"in_favour_of,omitempty"`
 	// Set this if you chose it by its age or labels, and because it has no name. If a squash has just moved a name
 	// away from it, its layers then stay for the newest backup, which has that name on it. `in_favour_of` implies this.
-	Pruning       bool    `protobuf:"varint,4,opt,name=pruning,proto3" json:"pruning,omitempty"`
-	Caller        *Caller `protobuf:"bytes,22,opt,name=caller,proto3" json:"caller,omitempty"`                              // set by nodes
-	TrashForMs    int64   `protobuf:"varint,63,opt,name=trash_for_ms,json=trashForMs,proto3" json:"trash_for_ms,omitempty"` // how long the deletion can be undone; the snapshot keeps its layers and its quota until then
+	Pruning bool    `protobuf:"varint,4,opt,name=pruning,proto3" json:"pruning,omitempty"`
+	Caller  *Caller `protobuf:"bytes,22,opt,name=caller,proto3" json:"caller,omitempty"` // set by nodes
+	// How long the deletion can be undone, up to 366 days. The snapshot keeps its layers and its quota until then.
+	// Its namespace may require a longer time; see SetTrash. The repeat of a deletion does not change the time.
+	TrashForMs int64     `protobuf:"varint,63,opt,name=trash_for_ms,json=trashForMs,proto3" json:"trash_for_ms,omitempty"`
+	TrashMode  TrashMode `protobuf:"varint,64,opt,name=trash_mode,json=trashMode,proto3,enum=tidemark.v1.TrashMode" json:"trash_mode,omitempty"`
+	// The snapshot's `undeletions` when you decided to delete it. With any other count the request is refused with
+	// `snapshot_undeleted`, so it cannot undo an undeletion. With none, it is refused for an hour after an undeletion.
+	Undeletions *uint64 `protobuf:"varint,65,opt,name=undeletions,proto3,oneof" json:"undeletions,omitempty"`
+	// Up to 1,000 names that are removed with the snapshot. If it has any other, or one of these points elsewhere,
+	// nothing changes. Once the names are removed the cluster finishes the deletion by itself, or else puts them back.
+	Names         []string `protobuf:"bytes,66,rep,name=names,proto3" json:"names,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3448,13 +3541,35 @@ func (x *DeleteSnapshotRequest) GetTrashForMs() int64 {
 	return 0
 }
 
+func (x *DeleteSnapshotRequest) GetTrashMode() TrashMode {
+	if x != nil {
+		return x.TrashMode
+	}
+	return TrashMode_TRASH_MODE_UNSPECIFIED
+}
+
+func (x *DeleteSnapshotRequest) GetUndeletions() uint64 {
+	if x != nil && x.Undeletions != nil {
+		return *x.Undeletions
+	}
+	return 0
+}
+
+func (x *DeleteSnapshotRequest) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
 type DeleteSnapshotResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ReplacedBy    string                 `protobuf:"bytes,1,opt,name=replaced_by,json=replacedBy,proto3" json:"replaced_by,omitempty"` // as given by the request that deleted it, which may be an earlier one
-	Unknown       bool                   `protobuf:"varint,2,opt,name=unknown,proto3" json:"unknown,omitempty"`                        // it never existed or is forgotten, so nobody knows what replaced it
-	Spared        bool                   `protobuf:"varint,3,opt,name=spared,proto3" json:"spared,omitempty"`                          // it was not deleted, because of `in_favour_of`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	ReplacedBy         string                 `protobuf:"bytes,1,opt,name=replaced_by,json=replacedBy,proto3" json:"replaced_by,omitempty"`                               // as given by the request that deleted it, which may be an earlier one
+	Unknown            bool                   `protobuf:"varint,2,opt,name=unknown,proto3" json:"unknown,omitempty"`                                                      // it never existed or is forgotten, so nobody knows what replaced it
+	Spared             bool                   `protobuf:"varint,3,opt,name=spared,proto3" json:"spared,omitempty"`                                                        // it was not deleted, because of `in_favour_of`
+	TrashedUntilUnixMs int64                  `protobuf:"varint,63,opt,name=trashed_until_unix_ms,json=trashedUntilUnixMs,proto3" json:"trashed_until_unix_ms,omitempty"` // 0 unless it is in the trash
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *DeleteSnapshotResponse) Reset() {
@@ -3508,6 +3623,113 @@ func (x *DeleteSnapshotResponse) GetSpared() bool {
 	return false
 }
 
+func (x *DeleteSnapshotResponse) GetTrashedUntilUnixMs() int64 {
+	if x != nil {
+		return x.TrashedUntilUnixMs
+	}
+	return 0
+}
+
+// Brings a snapshot back from the trash, with its ID, labels and key, but without its names or an expiry that has passed.
+// No quota refuses that, and retention spares the snapshot for an hour. It succeeds if the snapshot is not deleted.
+type UndeleteSnapshotRequest struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Snapshot string                 `protobuf:"bytes,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	// The snapshot's `undeletions`, as read while it was in the trash. With any other count the request is refused
+	// with `snapshot_undeleted`, so it cannot undo a later deletion.
+	Undeletions   uint64 `protobuf:"varint,2,opt,name=undeletions,proto3" json:"undeletions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UndeleteSnapshotRequest) Reset() {
+	*x = UndeleteSnapshotRequest{}
+	mi := &file_repository_proto_msgTypes[41]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UndeleteSnapshotRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UndeleteSnapshotRequest) ProtoMessage() {}
+
+func (x *UndeleteSnapshotRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_repository_proto_msgTypes[41]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UndeleteSnapshotRequest.ProtoReflect.Descriptor instead.
+func (*UndeleteSnapshotRequest) Descriptor() ([]byte, []int) {
+	return file_repository_proto_rawDescGZIP(), []int{41}
+}
+
+func (x *UndeleteSnapshotRequest) GetSnapshot() string {
+	if x != nil {
+		return x.Snapshot
+	}
+	return ""
+}
+
+func (x *UndeleteSnapshotRequest) GetUndeletions() uint64 {
+	if x != nil {
+		return x.Undeletions
+	}
+	return 0
+}
+
+type UndeleteSnapshotResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Snapshot      *Snapshot              `protobuf:"bytes,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UndeleteSnapshotResponse) Reset() {
+	*x = UndeleteSnapshotResponse{}
+	mi := &file_repository_proto_msgTypes[42]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UndeleteSnapshotResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UndeleteSnapshotResponse) ProtoMessage() {}
+
+func (x *UndeleteSnapshotResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_repository_proto_msgTypes[42]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UndeleteSnapshotResponse.ProtoReflect.Descriptor instead.
+func (*UndeleteSnapshotResponse) Descriptor() ([]byte, []int) {
+	return file_repository_proto_rawDescGZIP(), []int{42}
+}
+
+func (x *UndeleteSnapshotResponse) GetSnapshot() *Snapshot {
+	if x != nil {
+		return x.Snapshot
+	}
+	return nil
+}
+
 type GetSnapshotRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Snapshot string                 `protobuf:"bytes,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
@@ -3518,6 +3740,7 @@ type GetSnapshotRequest struct {
 	// With `only_if_intact`, up to 1,000 snapshots that you mean to delete in its favour. If it descends from them all,
 	// the node may read only the end of each object that they all have, since damage there would be theirs too.
 	InsteadOf     []string `protobuf:"bytes,3,rep,name=instead_of,json=insteadOf,proto3" json:"instead_of,omitempty"`
+	OrTrashed     bool     `protobuf:"varint,63,opt,name=or_trashed,json=orTrashed,proto3" json:"or_trashed,omitempty"`   // also finds it in the trash, and then sets its `deleted`; not with `only_if_intact`
 	CitedHolds    []string `protobuf:"bytes,21,rep,name=cited_holds,json=citedHolds,proto3" json:"cited_holds,omitempty"` // as in PinRequest
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3525,7 +3748,7 @@ type GetSnapshotRequest struct {
 
 func (x *GetSnapshotRequest) Reset() {
 	*x = GetSnapshotRequest{}
-	mi := &file_repository_proto_msgTypes[41]
+	mi := &file_repository_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3537,7 +3760,7 @@ func (x *GetSnapshotRequest) String() string {
 func (*GetSnapshotRequest) ProtoMessage() {}
 
 func (x *GetSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[41]
+	mi := &file_repository_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3550,7 +3773,7 @@ func (x *GetSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*GetSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{41}
+	return file_repository_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *GetSnapshotRequest) GetSnapshot() string {
@@ -3574,6 +3797,13 @@ func (x *GetSnapshotRequest) GetInsteadOf() []string {
 	return nil
 }
 
+func (x *GetSnapshotRequest) GetOrTrashed() bool {
+	if x != nil {
+		return x.OrTrashed
+	}
+	return false
+}
+
 func (x *GetSnapshotRequest) GetCitedHolds() []string {
 	if x != nil {
 		return x.CitedHolds
@@ -3582,17 +3812,18 @@ func (x *GetSnapshotRequest) GetCitedHolds() []string {
 }
 
 type GetSnapshotResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Snapshot      *Snapshot              `protobuf:"bytes,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
-	Chain         []*Layer               `protobuf:"bytes,2,rep,name=chain,proto3" json:"chain,omitempty"`    // the whole chain, from one consistent view; reading it takes no hold
-	Intact        bool                   `protobuf:"varint,3,opt,name=intact,proto3" json:"intact,omitempty"` // `only_if_intact` was set, and the node has made that check
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Snapshot       *Snapshot              `protobuf:"bytes,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	Chain          []*Layer               `protobuf:"bytes,2,rep,name=chain,proto3" json:"chain,omitempty"`                                             // the whole chain, from one consistent view; reading it takes no hold
+	Intact         bool                   `protobuf:"varint,3,opt,name=intact,proto3" json:"intact,omitempty"`                                          // `only_if_intact` was set, and the node has made that check
+	UndeletedAgoMs int64                  `protobuf:"varint,63,opt,name=undeleted_ago_ms,json=undeletedAgoMs,proto3" json:"undeleted_ago_ms,omitempty"` // with `or_trashed`: at least this much time has passed since its last undeletion, if any
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetSnapshotResponse) Reset() {
 	*x = GetSnapshotResponse{}
-	mi := &file_repository_proto_msgTypes[42]
+	mi := &file_repository_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3604,7 +3835,7 @@ func (x *GetSnapshotResponse) String() string {
 func (*GetSnapshotResponse) ProtoMessage() {}
 
 func (x *GetSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[42]
+	mi := &file_repository_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3617,7 +3848,7 @@ func (x *GetSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*GetSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{42}
+	return file_repository_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *GetSnapshotResponse) GetSnapshot() *Snapshot {
@@ -3641,6 +3872,13 @@ func (x *GetSnapshotResponse) GetIntact() bool {
 	return false
 }
 
+func (x *GetSnapshotResponse) GetUndeletedAgoMs() int64 {
+	if x != nil {
+		return x.UndeletedAgoMs
+	}
+	return 0
+}
+
 type ListSnapshotsRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Namespace   string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
@@ -3648,6 +3886,7 @@ type ListSnapshotsRequest struct {
 	PageToken   string                 `protobuf:"bytes,3,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
 	Labels      map[string]string      `protobuf:"bytes,4,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // only snapshots that have all of these
 	Sizes       bool                   `protobuf:"varint,5,opt,name=sizes,proto3" json:"sizes,omitempty"`                                                                            // it costs a few more reads for each
+	Trashed     bool                   `protobuf:"varint,63,opt,name=trashed,proto3" json:"trashed,omitempty"`                                                                       // lists the namespace's trash instead
 	WithMissing bool                   `protobuf:"varint,15,opt,name=with_missing,json=withMissing,proto3" json:"with_missing,omitempty"`                                            // also list the snapshots that are `missing`
 	// Set this if you delete all but the newest snapshots. The listing waits while a shard is
 	// recovering or cannot read a layer, and is refused while one has an alarm for a layer, since it could then show
@@ -3662,7 +3901,7 @@ type ListSnapshotsRequest struct {
 
 func (x *ListSnapshotsRequest) Reset() {
 	*x = ListSnapshotsRequest{}
-	mi := &file_repository_proto_msgTypes[43]
+	mi := &file_repository_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3674,7 +3913,7 @@ func (x *ListSnapshotsRequest) String() string {
 func (*ListSnapshotsRequest) ProtoMessage() {}
 
 func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[43]
+	mi := &file_repository_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3687,7 +3926,7 @@ func (x *ListSnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{43}
+	return file_repository_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ListSnapshotsRequest) GetNamespace() string {
@@ -3725,6 +3964,13 @@ func (x *ListSnapshotsRequest) GetSizes() bool {
 	return false
 }
 
+func (x *ListSnapshotsRequest) GetTrashed() bool {
+	if x != nil {
+		return x.Trashed
+	}
+	return false
+}
+
 func (x *ListSnapshotsRequest) GetWithMissing() bool {
 	if x != nil {
 		return x.WithMissing
@@ -3756,7 +4002,7 @@ type ListSnapshotsResponse struct {
 
 func (x *ListSnapshotsResponse) Reset() {
 	*x = ListSnapshotsResponse{}
-	mi := &file_repository_proto_msgTypes[44]
+	mi := &file_repository_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3768,7 +4014,7 @@ func (x *ListSnapshotsResponse) String() string {
 func (*ListSnapshotsResponse) ProtoMessage() {}
 
 func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[44]
+	mi := &file_repository_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3781,7 +4027,7 @@ func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSnapshotsResponse.ProtoReflect.Descriptor instead.
 func (*ListSnapshotsResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{44}
+	return file_repository_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ListSnapshotsResponse) GetSnapshots() []*Snapshot {
@@ -3810,7 +4056,7 @@ type Name struct {
 
 func (x *Name) Reset() {
 	*x = Name{}
-	mi := &file_repository_proto_msgTypes[45]
+	mi := &file_repository_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3822,7 +4068,7 @@ func (x *Name) String() string {
 func (*Name) ProtoMessage() {}
 
 func (x *Name) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[45]
+	mi := &file_repository_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3835,7 +4081,7 @@ func (x *Name) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Name.ProtoReflect.Descriptor instead.
 func (*Name) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{45}
+	return file_repository_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Name) GetName() string {
@@ -3867,7 +4113,7 @@ type SetNameRequest struct {
 
 func (x *SetNameRequest) Reset() {
 	*x = SetNameRequest{}
-	mi := &file_repository_proto_msgTypes[46]
+	mi := &file_repository_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3879,7 +4125,7 @@ func (x *SetNameRequest) String() string {
 func (*SetNameRequest) ProtoMessage() {}
 
 func (x *SetNameRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[46]
+	mi := &file_repository_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3892,7 +4138,7 @@ func (x *SetNameRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNameRequest.ProtoReflect.Descriptor instead.
 func (*SetNameRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{46}
+	return file_repository_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *SetNameRequest) GetToken() string {
@@ -3939,7 +4185,7 @@ type SetNameResponse struct {
 
 func (x *SetNameResponse) Reset() {
 	*x = SetNameResponse{}
-	mi := &file_repository_proto_msgTypes[47]
+	mi := &file_repository_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3951,7 +4197,7 @@ func (x *SetNameResponse) String() string {
 func (*SetNameResponse) ProtoMessage() {}
 
 func (x *SetNameResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[47]
+	mi := &file_repository_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3964,7 +4210,7 @@ func (x *SetNameResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNameResponse.ProtoReflect.Descriptor instead.
 func (*SetNameResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{47}
+	return file_repository_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *SetNameResponse) GetPrevious() string {
@@ -3986,7 +4232,7 @@ type GetNameRequest struct {
 
 func (x *GetNameRequest) Reset() {
 	*x = GetNameRequest{}
-	mi := &file_repository_proto_msgTypes[48]
+	mi := &file_repository_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3998,7 +4244,7 @@ func (x *GetNameRequest) String() string {
 func (*GetNameRequest) ProtoMessage() {}
 
 func (x *GetNameRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[48]
+	mi := &file_repository_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4011,7 +4257,7 @@ func (x *GetNameRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNameRequest.ProtoReflect.Descriptor instead.
 func (*GetNameRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{48}
+	return file_repository_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *GetNameRequest) GetName() string {
@@ -4037,7 +4283,7 @@ type GetNameResponse struct {
 
 func (x *GetNameResponse) Reset() {
 	*x = GetNameResponse{}
-	mi := &file_repository_proto_msgTypes[49]
+	mi := &file_repository_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4049,7 +4295,7 @@ func (x *GetNameResponse) String() string {
 func (*GetNameResponse) ProtoMessage() {}
 
 func (x *GetNameResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[49]
+	mi := &file_repository_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4062,7 +4308,7 @@ func (x *GetNameResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNameResponse.ProtoReflect.Descriptor instead.
 func (*GetNameResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{49}
+	return file_repository_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *GetNameResponse) GetSnapshot() string {
@@ -4084,7 +4330,7 @@ type ListNamesRequest struct {
 
 func (x *ListNamesRequest) Reset() {
 	*x = ListNamesRequest{}
-	mi := &file_repository_proto_msgTypes[50]
+	mi := &file_repository_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4096,7 +4342,7 @@ func (x *ListNamesRequest) String() string {
 func (*ListNamesRequest) ProtoMessage() {}
 
 func (x *ListNamesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[50]
+	mi := &file_repository_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4109,7 +4355,7 @@ func (x *ListNamesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNamesRequest.ProtoReflect.Descriptor instead.
 func (*ListNamesRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{50}
+	return file_repository_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ListNamesRequest) GetPrefix() string {
@@ -4152,7 +4398,7 @@ type ListNamesResponse struct {
 
 func (x *ListNamesResponse) Reset() {
 	*x = ListNamesResponse{}
-	mi := &file_repository_proto_msgTypes[51]
+	mi := &file_repository_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4164,7 +4410,7 @@ func (x *ListNamesResponse) String() string {
 func (*ListNamesResponse) ProtoMessage() {}
 
 func (x *ListNamesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[51]
+	mi := &file_repository_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4177,7 +4423,7 @@ func (x *ListNamesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNamesResponse.ProtoReflect.Descriptor instead.
 func (*ListNamesResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{51}
+	return file_repository_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ListNamesResponse) GetNames() []*Name {
@@ -4214,7 +4460,7 @@ type GetTopologyRequest struct {
 
 func (x *GetTopologyRequest) Reset() {
 	*x = GetTopologyRequest{}
-	mi := &file_repository_proto_msgTypes[52]
+	mi := &file_repository_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4226,7 +4472,7 @@ func (x *GetTopologyRequest) String() string {
 func (*GetTopologyRequest) ProtoMessage() {}
 
 func (x *GetTopologyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[52]
+	mi := &file_repository_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4239,7 +4485,7 @@ func (x *GetTopologyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTopologyRequest.ProtoReflect.Descriptor instead.
 func (*GetTopologyRequest) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{52}
+	return file_repository_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *GetTopologyRequest) GetBrief() bool {
@@ -4269,7 +4515,7 @@ type GetTopologyResponse struct {
 
 func (x *GetTopologyResponse) Reset() {
 	*x = GetTopologyResponse{}
-	mi := &file_repository_proto_msgTypes[53]
+	mi := &file_repository_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4281,7 +4527,7 @@ func (x *GetTopologyResponse) String() string {
 func (*GetTopologyResponse) ProtoMessage() {}
 
 func (x *GetTopologyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[53]
+	mi := &file_repository_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4294,7 +4540,7 @@ func (x *GetTopologyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTopologyResponse.ProtoReflect.Descriptor instead.
 func (*GetTopologyResponse) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{53}
+	return file_repository_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *GetTopologyResponse) GetRepository() string {
@@ -4343,7 +4589,7 @@ type ErrorDetail struct {
 
 func (x *ErrorDetail) Reset() {
 	*x = ErrorDetail{}
-	mi := &file_repository_proto_msgTypes[54]
+	mi := &file_repository_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4355,7 +4601,7 @@ func (x *ErrorDetail) String() string {
 func (*ErrorDetail) ProtoMessage() {}
 
 func (x *ErrorDetail) ProtoReflect() protoreflect.Message {
-	mi := &file_repository_proto_msgTypes[54]
+	mi := &file_repository_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4368,7 +4614,7 @@ func (x *ErrorDetail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErrorDetail.ProtoReflect.Descriptor instead.
 func (*ErrorDetail) Descriptor() ([]byte, []int) {
-	return file_repository_proto_rawDescGZIP(), []int{54}
+	return file_repository_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *ErrorDetail) GetReason() string {
@@ -4433,7 +4679,7 @@ const file_repository_proto_rawDesc = "" +
 	"\x05layer\x18\x03 \x01(\tR\x05layer\x12\x14\n" +
 	"\x05token\x18\x04 \x01(\tR\x05token\x12\x1a\n" +
 	"\breleased\x18\x05 \x01(\bR\breleased\x12(\n" +
-	"\x05terms\x18\x14 \x01(\v2\x12.tidemark.v1.TermsR\x05terms\"\xfc\a\n" +
+	"\x05terms\x18\x14 \x01(\v2\x12.tidemark.v1.TermsR\x05terms\"\xe9\b\n" +
 	"\bSnapshot\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\tR\x04head\x12\x1c\n" +
@@ -4464,7 +4710,10 @@ const file_repository_proto_rawDesc = "" +
 	"\x05marks\x18< \x03(\v2\x11.tidemark.v1.MarkR\x05marks\x12\x18\n" +
 	"\asandbox\x18= \x01(\tR\asandbox\x12\x1a\n" +
 	"\bsequence\x18> \x01(\x04R\bsequence\x121\n" +
-	"\x15trashed_until_unix_ms\x18? \x01(\x03R\x12trashedUntilUnixMs\x1a9\n" +
+	"\x15trashed_until_unix_ms\x18? \x01(\x03R\x12trashedUntilUnixMs\x12&\n" +
+	"\x0fdeleted_unix_ms\x18@ \x01(\x03R\rdeletedUnixMs\x12!\n" +
+	"\fformer_names\x18A \x03(\tR\vformerNames\x12 \n" +
+	"\vundeletions\x18B \x01(\x04R\vundeletions\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"2\n" +
@@ -4619,7 +4868,7 @@ const file_repository_proto_rawDesc = "" +
 	"page_token\x18\x03 \x01(\tR\tpageToken\"d\n" +
 	"\x11ListHoldsResponse\x12'\n" +
 	"\x05holds\x18\x01 \x03(\v2\x11.tidemark.v1.HoldR\x05holds\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\x91\x03\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xa7\x03\n" +
 	"\x10AddLayersRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12\x16\n" +
@@ -4627,7 +4876,8 @@ const file_repository_proto_rawDesc = "" +
 	"\x06layers\x18\x04 \x03(\v2\x16.tidemark.v1.LayerSpecR\x06layers\x12\x18\n" +
 	"\apresign\x18\x05 \x01(\bR\apresign\x12\x12\n" +
 	"\x04hold\x18\x0e \x01(\tR\x04hold\x12\x1c\n" +
-	"\tnamespace\x18( \x01(\tR\tnamespace\x12\x16\n" +
+	"\tnamespace\x18( \x01(\tR\tnamespace\x12\x14\n" +
+	"\x05merge\x18? \x01(\bR\x05merge\x12\x16\n" +
 	"\x06beside\x18= \x01(\tR\x06beside\x12\x18\n" +
 	"\adurable\x18F \x01(\bR\adurable\x12\x14\n" +
 	"\x05grant\x18\x14 \x01(\tR\x05grant\x12\x1f\n" +
@@ -4694,7 +4944,7 @@ const file_repository_proto_rawDesc = "" +
 	"generation\x18\x03 \x01(\x04R\n" +
 	"generation\x12\x1a\n" +
 	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12\x12\n" +
-	"\x04head\x18\x05 \x01(\tR\x04head\"\xdf\x01\n" +
+	"\x04head\x18\x05 \x01(\tR\x04head\"\xe3\x02\n" +
 	"\x15DeleteSnapshotRequest\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\tR\bsnapshot\x12\x1f\n" +
 	"\vreplaced_by\x18\x02 \x01(\tR\n" +
@@ -4704,30 +4954,45 @@ const file_repository_proto_rawDesc = "" +
 	"\apruning\x18\x04 \x01(\bR\apruning\x12+\n" +
 	"\x06caller\x18\x16 \x01(\v2\x13.tidemark.v1.CallerR\x06caller\x12 \n" +
 	"\ftrash_for_ms\x18? \x01(\x03R\n" +
-	"trashForMs\"k\n" +
+	"trashForMs\x125\n" +
+	"\n" +
+	"trash_mode\x18@ \x01(\x0e2\x16.tidemark.v1.TrashModeR\ttrashMode\x12%\n" +
+	"\vundeletions\x18A \x01(\x04H\x00R\vundeletions\x88\x01\x01\x12\x14\n" +
+	"\x05names\x18B \x03(\tR\x05namesB\x0e\n" +
+	"\f_undeletions\"\x9e\x01\n" +
 	"\x16DeleteSnapshotResponse\x12\x1f\n" +
 	"\vreplaced_by\x18\x01 \x01(\tR\n" +
 	"replacedBy\x12\x18\n" +
 	"\aunknown\x18\x02 \x01(\bR\aunknown\x12\x16\n" +
-	"\x06spared\x18\x03 \x01(\bR\x06spared\"\x96\x01\n" +
+	"\x06spared\x18\x03 \x01(\bR\x06spared\x121\n" +
+	"\x15trashed_until_unix_ms\x18? \x01(\x03R\x12trashedUntilUnixMs\"W\n" +
+	"\x17UndeleteSnapshotRequest\x12\x1a\n" +
+	"\bsnapshot\x18\x01 \x01(\tR\bsnapshot\x12 \n" +
+	"\vundeletions\x18\x02 \x01(\x04R\vundeletions\"M\n" +
+	"\x18UndeleteSnapshotResponse\x121\n" +
+	"\bsnapshot\x18\x01 \x01(\v2\x15.tidemark.v1.SnapshotR\bsnapshot\"\xb5\x01\n" +
 	"\x12GetSnapshotRequest\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\tR\bsnapshot\x12$\n" +
 	"\x0eonly_if_intact\x18\x02 \x01(\bR\fonlyIfIntact\x12\x1d\n" +
 	"\n" +
-	"instead_of\x18\x03 \x03(\tR\tinsteadOf\x12\x1f\n" +
+	"instead_of\x18\x03 \x03(\tR\tinsteadOf\x12\x1d\n" +
+	"\n" +
+	"or_trashed\x18? \x01(\bR\torTrashed\x12\x1f\n" +
 	"\vcited_holds\x18\x15 \x03(\tR\n" +
-	"citedHolds\"\x8a\x01\n" +
+	"citedHolds\"\xb4\x01\n" +
 	"\x13GetSnapshotResponse\x121\n" +
 	"\bsnapshot\x18\x01 \x01(\v2\x15.tidemark.v1.SnapshotR\bsnapshot\x12(\n" +
 	"\x05chain\x18\x02 \x03(\v2\x12.tidemark.v1.LayerR\x05chain\x12\x16\n" +
-	"\x06intact\x18\x03 \x01(\bR\x06intact\"\xf6\x02\n" +
+	"\x06intact\x18\x03 \x01(\bR\x06intact\x12(\n" +
+	"\x10undeleted_ago_ms\x18? \x01(\x03R\x0eundeletedAgoMs\"\x90\x03\n" +
 	"\x14ListSnapshotsRequest\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x1b\n" +
 	"\tpage_size\x18\x02 \x01(\x05R\bpageSize\x12\x1d\n" +
 	"\n" +
 	"page_token\x18\x03 \x01(\tR\tpageToken\x12E\n" +
 	"\x06labels\x18\x04 \x03(\v2-.tidemark.v1.ListSnapshotsRequest.LabelsEntryR\x06labels\x12\x14\n" +
-	"\x05sizes\x18\x05 \x01(\bR\x05sizes\x12!\n" +
+	"\x05sizes\x18\x05 \x01(\bR\x05sizes\x12\x18\n" +
+	"\atrashed\x18? \x01(\bR\atrashed\x12!\n" +
 	"\fwith_missing\x18\x0f \x01(\bR\vwithMissing\x12$\n" +
 	"\x0eonly_if_intact\x18\x10 \x01(\bR\fonlyIfIntact\x12#\n" +
 	"\rknows_writers\x18\x11 \x01(\bR\fknowsWriters\x1a9\n" +
@@ -4789,7 +5054,11 @@ const file_repository_proto_rawDesc = "" +
 	"\x10LAYER_STATE_OPEN\x10\x01\x12\x16\n" +
 	"\x12LAYER_STATE_SEALED\x10\x02\x12\x19\n" +
 	"\x15LAYER_STATE_CONDEMNED\x10\x03\x12\x17\n" +
-	"\x13LAYER_STATE_DELETED\x10\x042\xab\v\n" +
+	"\x13LAYER_STATE_DELETED\x10\x04*X\n" +
+	"\tTrashMode\x12\x1a\n" +
+	"\x16TRASH_MODE_UNSPECIFIED\x10\x00\x12\x19\n" +
+	"\x15TRASH_MODE_WHILE_ROOM\x10\x01\x12\x14\n" +
+	"\x10TRASH_MODE_PURGE\x10\x022\x8c\f\n" +
 	"\x11RepositoryService\x12S\n" +
 	"\fRegisterHost\x12 .tidemark.v1.RegisterHostRequest\x1a!.tidemark.v1.RegisterHostResponse\x12P\n" +
 	"\vListHolders\x12\x1f.tidemark.v1.ListHoldersRequest\x1a .tidemark.v1.ListHoldersResponse\x12J\n" +
@@ -4803,7 +5072,8 @@ const file_repository_proto_rawDesc = "" +
 	"\x04Seal\x12\x18.tidemark.v1.SealRequest\x1a\x19.tidemark.v1.SealResponse\x12G\n" +
 	"\bGetLayer\x12\x1c.tidemark.v1.GetLayerRequest\x1a\x1d.tidemark.v1.GetLayerResponse\x12D\n" +
 	"\aPublish\x12\x1b.tidemark.v1.PublishRequest\x1a\x1c.tidemark.v1.PublishResponse\x12Y\n" +
-	"\x0eDeleteSnapshot\x12\".tidemark.v1.DeleteSnapshotRequest\x1a#.tidemark.v1.DeleteSnapshotResponse\x12P\n" +
+	"\x0eDeleteSnapshot\x12\".tidemark.v1.DeleteSnapshotRequest\x1a#.tidemark.v1.DeleteSnapshotResponse\x12_\n" +
+	"\x10UndeleteSnapshot\x12$.tidemark.v1.UndeleteSnapshotRequest\x1a%.tidemark.v1.UndeleteSnapshotResponse\x12P\n" +
 	"\vGetSnapshot\x12\x1f.tidemark.v1.GetSnapshotRequest\x1a .tidemark.v1.GetSnapshotResponse\x12V\n" +
 	"\rListSnapshots\x12!.tidemark.v1.ListSnapshotsRequest\x1a\".tidemark.v1.ListSnapshotsResponse\x12D\n" +
 	"\aSetName\x12\x1b.tidemark.v1.SetNameRequest\x1a\x1c.tidemark.v1.SetNameResponse\x12D\n" +
@@ -4823,161 +5093,168 @@ func file_repository_proto_rawDescGZIP() []byte {
 	return file_repository_proto_rawDescData
 }
 
-var file_repository_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_repository_proto_msgTypes = make([]protoimpl.MessageInfo, 61)
+var file_repository_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_repository_proto_msgTypes = make([]protoimpl.MessageInfo, 63)
 var file_repository_proto_goTypes = []any{
-	(LayerState)(0),                // 0: tidemark.v1.LayerState
-	(*LayerSpec)(nil),              // 1: tidemark.v1.LayerSpec
-	(*Layer)(nil),                  // 2: tidemark.v1.Layer
-	(*Transfer)(nil),               // 3: tidemark.v1.Transfer
-	(*Holder)(nil),                 // 4: tidemark.v1.Holder
-	(*Hold)(nil),                   // 5: tidemark.v1.Hold
-	(*Snapshot)(nil),               // 6: tidemark.v1.Snapshot
-	(*Mark)(nil),                   // 7: tidemark.v1.Mark
-	(*Terms)(nil),                  // 8: tidemark.v1.Terms
-	(*Actor)(nil),                  // 9: tidemark.v1.Actor
-	(*Caller)(nil),                 // 10: tidemark.v1.Caller
-	(*RegisterHostRequest)(nil),    // 11: tidemark.v1.RegisterHostRequest
-	(*RegisterHostResponse)(nil),   // 12: tidemark.v1.RegisterHostResponse
-	(*ListHoldersRequest)(nil),     // 13: tidemark.v1.ListHoldersRequest
-	(*ListHoldersResponse)(nil),    // 14: tidemark.v1.ListHoldersResponse
-	(*HeartbeatRequest)(nil),       // 15: tidemark.v1.HeartbeatRequest
-	(*HeartbeatResponse)(nil),      // 16: tidemark.v1.HeartbeatResponse
-	(*FenceHostRequest)(nil),       // 17: tidemark.v1.FenceHostRequest
-	(*FenceHostResponse)(nil),      // 18: tidemark.v1.FenceHostResponse
-	(*PinRequest)(nil),             // 19: tidemark.v1.PinRequest
-	(*PinResponse)(nil),            // 20: tidemark.v1.PinResponse
-	(*Renewal)(nil),                // 21: tidemark.v1.Renewal
-	(*PackedURLs)(nil),             // 22: tidemark.v1.PackedURLs
-	(*GetHoldRequest)(nil),         // 23: tidemark.v1.GetHoldRequest
-	(*GetHoldResponse)(nil),        // 24: tidemark.v1.GetHoldResponse
-	(*PackedChain)(nil),            // 25: tidemark.v1.PackedChain
-	(*ReleaseRequest)(nil),         // 26: tidemark.v1.ReleaseRequest
-	(*ReleaseResponse)(nil),        // 27: tidemark.v1.ReleaseResponse
-	(*ListHoldsRequest)(nil),       // 28: tidemark.v1.ListHoldsRequest
-	(*ListHoldsResponse)(nil),      // 29: tidemark.v1.ListHoldsResponse
-	(*AddLayersRequest)(nil),       // 30: tidemark.v1.AddLayersRequest
-	(*AddLayersResponse)(nil),      // 31: tidemark.v1.AddLayersResponse
-	(*SealRequest)(nil),            // 32: tidemark.v1.SealRequest
-	(*SealResponse)(nil),           // 33: tidemark.v1.SealResponse
-	(*GetLayerRequest)(nil),        // 34: tidemark.v1.GetLayerRequest
-	(*GetLayerResponse)(nil),       // 35: tidemark.v1.GetLayerResponse
-	(*PublishRequest)(nil),         // 36: tidemark.v1.PublishRequest
-	(*PublishResponse)(nil),        // 37: tidemark.v1.PublishResponse
-	(*SandboxCheckpoint)(nil),      // 38: tidemark.v1.SandboxCheckpoint
-	(*OpenedSandbox)(nil),          // 39: tidemark.v1.OpenedSandbox
-	(*DeleteSnapshotRequest)(nil),  // 40: tidemark.v1.DeleteSnapshotRequest
-	(*DeleteSnapshotResponse)(nil), // 41: tidemark.v1.DeleteSnapshotResponse
-	(*GetSnapshotRequest)(nil),     // 42: tidemark.v1.GetSnapshotRequest
-	(*GetSnapshotResponse)(nil),    // 43: tidemark.v1.GetSnapshotResponse
-	(*ListSnapshotsRequest)(nil),   // 44: tidemark.v1.ListSnapshotsRequest
-	(*ListSnapshotsResponse)(nil),  // 45: tidemark.v1.ListSnapshotsResponse
-	(*Name)(nil),                   // 46: tidemark.v1.Name
-	(*SetNameRequest)(nil),         // 47: tidemark.v1.SetNameRequest
-	(*SetNameResponse)(nil),        // 48: tidemark.v1.SetNameResponse
-	(*GetNameRequest)(nil),         // 49: tidemark.v1.GetNameRequest
-	(*GetNameResponse)(nil),        // 50: tidemark.v1.GetNameResponse
-	(*ListNamesRequest)(nil),       // 51: tidemark.v1.ListNamesRequest
-	(*ListNamesResponse)(nil),      // 52: tidemark.v1.ListNamesResponse
-	(*GetTopologyRequest)(nil),     // 53: tidemark.v1.GetTopologyRequest
-	(*GetTopologyResponse)(nil),    // 54: tidemark.v1.GetTopologyResponse
-	(*ErrorDetail)(nil),            // 55: tidemark.v1.ErrorDetail
-	nil,                            // 56: tidemark.v1.Transfer.HeadersEntry
-	nil,                            // 57: tidemark.v1.Snapshot.LabelsEntry
-	nil,                            // 58: tidemark.v1.Terms.LabelsEntry
-	nil,                            // 59: tidemark.v1.PublishRequest.LabelsEntry
-	nil,                            // 60: tidemark.v1.ListSnapshotsRequest.LabelsEntry
-	nil,                            // 61: tidemark.v1.GetTopologyResponse.LeaderOfEntry
+	(LayerState)(0),                  // 0: tidemark.v1.LayerState
+	(TrashMode)(0),                   // 1: tidemark.v1.TrashMode
+	(*LayerSpec)(nil),                // 2: tidemark.v1.LayerSpec
+	(*Layer)(nil),                    // 3: tidemark.v1.Layer
+	(*Transfer)(nil),                 // 4: tidemark.v1.Transfer
+	(*Holder)(nil),                   // 5: tidemark.v1.Holder
+	(*Hold)(nil),                     // 6: tidemark.v1.Hold
+	(*Snapshot)(nil),                 // 7: tidemark.v1.Snapshot
+	(*Mark)(nil),                     // 8: tidemark.v1.Mark
+	(*Terms)(nil),                    // 9: tidemark.v1.Terms
+	(*Actor)(nil),                    // 10: tidemark.v1.Actor
+	(*Caller)(nil),                   // 11: tidemark.v1.Caller
+	(*RegisterHostRequest)(nil),      // 12: tidemark.v1.RegisterHostRequest
+	(*RegisterHostResponse)(nil),     // 13: tidemark.v1.RegisterHostResponse
+	(*ListHoldersRequest)(nil),       // 14: tidemark.v1.ListHoldersRequest
+	(*ListHoldersResponse)(nil),      // 15: tidemark.v1.ListHoldersResponse
+	(*HeartbeatRequest)(nil),         // 16: tidemark.v1.HeartbeatRequest
+	(*HeartbeatResponse)(nil),        // 17: tidemark.v1.HeartbeatResponse
+	(*FenceHostRequest)(nil),         // 18: tidemark.v1.FenceHostRequest
+	(*FenceHostResponse)(nil),        // 19: tidemark.v1.FenceHostResponse
+	(*PinRequest)(nil),               // 20: tidemark.v1.PinRequest
+	(*PinResponse)(nil),              // 21: tidemark.v1.PinResponse
+	(*Renewal)(nil),                  // 22: tidemark.v1.Renewal
+	(*PackedURLs)(nil),               // 23: tidemark.v1.PackedURLs
+	(*GetHoldRequest)(nil),           // 24: tidemark.v1.GetHoldRequest
+	(*GetHoldResponse)(nil),          // 25: tidemark.v1.GetHoldResponse
+	(*PackedChain)(nil),              // 26: tidemark.v1.PackedChain
+	(*ReleaseRequest)(nil),           // 27: tidemark.v1.ReleaseRequest
+	(*ReleaseResponse)(nil),          // 28: tidemark.v1.ReleaseResponse
+	(*ListHoldsRequest)(nil),         // 29: tidemark.v1.ListHoldsRequest
+	(*ListHoldsResponse)(nil),        // 30: tidemark.v1.ListHoldsResponse
+	(*AddLayersRequest)(nil),         // 31: tidemark.v1.AddLayersRequest
+	(*AddLayersResponse)(nil),        // 32: tidemark.v1.AddLayersResponse
+	(*SealRequest)(nil),              // 33: tidemark.v1.SealRequest
+	(*SealResponse)(nil),             // 34: tidemark.v1.SealResponse
+	(*GetLayerRequest)(nil),          // 35: tidemark.v1.GetLayerRequest
+	(*GetLayerResponse)(nil),         // 36: tidemark.v1.GetLayerResponse
+	(*PublishRequest)(nil),           // 37: tidemark.v1.PublishRequest
+	(*PublishResponse)(nil),          // 38: tidemark.v1.PublishResponse
+	(*SandboxCheckpoint)(nil),        // 39: tidemark.v1.SandboxCheckpoint
+	(*OpenedSandbox)(nil),            // 40: tidemark.v1.OpenedSandbox
+	(*DeleteSnapshotRequest)(nil),    // 41: tidemark.v1.DeleteSnapshotRequest
+	(*DeleteSnapshotResponse)(nil),   // 42: tidemark.v1.DeleteSnapshotResponse
+	(*UndeleteSnapshotRequest)(nil),  // 43: tidemark.v1.UndeleteSnapshotRequest
+	(*UndeleteSnapshotResponse)(nil), // 44: tidemark.v1.UndeleteSnapshotResponse
+	(*GetSnapshotRequest)(nil),       // 45: tidemark.v1.GetSnapshotRequest
+	(*GetSnapshotResponse)(nil),      // 46: tidemark.v1.GetSnapshotResponse
+	(*ListSnapshotsRequest)(nil),     // 47: tidemark.v1.ListSnapshotsRequest
+	(*ListSnapshotsResponse)(nil),    // 48: tidemark.v1.ListSnapshotsResponse
+	(*Name)(nil),                     // 49: tidemark.v1.Name
+	(*SetNameRequest)(nil),           // 50: tidemark.v1.SetNameRequest
+	(*SetNameResponse)(nil),          // 51: tidemark.v1.SetNameResponse
+	(*GetNameRequest)(nil),           // 52: tidemark.v1.GetNameRequest
+	(*GetNameResponse)(nil),          // 53: tidemark.v1.GetNameResponse
+	(*ListNamesRequest)(nil),         // 54: tidemark.v1.ListNamesRequest
+	(*ListNamesResponse)(nil),        // 55: tidemark.v1.ListNamesResponse
+	(*GetTopologyRequest)(nil),       // 56: tidemark.v1.GetTopologyRequest
+	(*GetTopologyResponse)(nil),      // 57: tidemark.v1.GetTopologyResponse
+	(*ErrorDetail)(nil),              // 58: tidemark.v1.ErrorDetail
+	nil,                              // 59: tidemark.v1.Transfer.HeadersEntry
+	nil,                              // 60: tidemark.v1.Snapshot.LabelsEntry
+	nil,                              // 61: tidemark.v1.Terms.LabelsEntry
+	nil,                              // 62: tidemark.v1.PublishRequest.LabelsEntry
+	nil,                              // 63: tidemark.v1.ListSnapshotsRequest.LabelsEntry
+	nil,                              // 64: tidemark.v1.GetTopologyResponse.LeaderOfEntry
 }
 var file_repository_proto_depIdxs = []int32{
-	1,  // 0: tidemark.v1.Layer.spec:type_name -> tidemark.v1.LayerSpec
+	2,  // 0: tidemark.v1.Layer.spec:type_name -> tidemark.v1.LayerSpec
 	0,  // 1: tidemark.v1.Layer.state:type_name -> tidemark.v1.LayerState
-	3,  // 2: tidemark.v1.Layer.transfer:type_name -> tidemark.v1.Transfer
-	56, // 3: tidemark.v1.Transfer.headers:type_name -> tidemark.v1.Transfer.HeadersEntry
-	3,  // 4: tidemark.v1.Transfer.parts:type_name -> tidemark.v1.Transfer
-	9,  // 5: tidemark.v1.Holder.fenced_by:type_name -> tidemark.v1.Actor
-	8,  // 6: tidemark.v1.Hold.terms:type_name -> tidemark.v1.Terms
-	57, // 7: tidemark.v1.Snapshot.labels:type_name -> tidemark.v1.Snapshot.LabelsEntry
-	9,  // 8: tidemark.v1.Snapshot.published_by:type_name -> tidemark.v1.Actor
-	7,  // 9: tidemark.v1.Snapshot.marks:type_name -> tidemark.v1.Mark
-	58, // 10: tidemark.v1.Terms.labels:type_name -> tidemark.v1.Terms.LabelsEntry
-	4,  // 11: tidemark.v1.ListHoldersResponse.holders:type_name -> tidemark.v1.Holder
-	10, // 12: tidemark.v1.FenceHostRequest.caller:type_name -> tidemark.v1.Caller
-	10, // 13: tidemark.v1.PinRequest.caller:type_name -> tidemark.v1.Caller
-	5,  // 14: tidemark.v1.PinResponse.hold:type_name -> tidemark.v1.Hold
-	39, // 15: tidemark.v1.PinResponse.opened:type_name -> tidemark.v1.OpenedSandbox
-	7,  // 16: tidemark.v1.PinResponse.marks:type_name -> tidemark.v1.Mark
-	2,  // 17: tidemark.v1.PinResponse.chain:type_name -> tidemark.v1.Layer
-	21, // 18: tidemark.v1.PinResponse.renewal:type_name -> tidemark.v1.Renewal
-	22, // 19: tidemark.v1.PinResponse.packed_urls:type_name -> tidemark.v1.PackedURLs
-	25, // 20: tidemark.v1.PinResponse.packed_chain:type_name -> tidemark.v1.PackedChain
-	10, // 21: tidemark.v1.GetHoldRequest.caller:type_name -> tidemark.v1.Caller
-	5,  // 22: tidemark.v1.GetHoldResponse.hold:type_name -> tidemark.v1.Hold
-	2,  // 23: tidemark.v1.GetHoldResponse.chain:type_name -> tidemark.v1.Layer
-	21, // 24: tidemark.v1.GetHoldResponse.renewal:type_name -> tidemark.v1.Renewal
-	5,  // 25: tidemark.v1.ListHoldsResponse.holds:type_name -> tidemark.v1.Hold
-	1,  // 26: tidemark.v1.AddLayersRequest.layers:type_name -> tidemark.v1.LayerSpec
-	10, // 27: tidemark.v1.AddLayersRequest.caller:type_name -> tidemark.v1.Caller
-	5,  // 28: tidemark.v1.AddLayersResponse.hold:type_name -> tidemark.v1.Hold
-	2,  // 29: tidemark.v1.AddLayersResponse.layers:type_name -> tidemark.v1.Layer
-	10, // 30: tidemark.v1.SealRequest.caller:type_name -> tidemark.v1.Caller
-	2,  // 31: tidemark.v1.GetLayerResponse.layer:type_name -> tidemark.v1.Layer
-	59, // 32: tidemark.v1.PublishRequest.labels:type_name -> tidemark.v1.PublishRequest.LabelsEntry
-	7,  // 33: tidemark.v1.PublishRequest.marks:type_name -> tidemark.v1.Mark
-	38, // 34: tidemark.v1.PublishRequest.checkpoint:type_name -> tidemark.v1.SandboxCheckpoint
-	10, // 35: tidemark.v1.PublishRequest.caller:type_name -> tidemark.v1.Caller
-	6,  // 36: tidemark.v1.PublishResponse.snapshot:type_name -> tidemark.v1.Snapshot
-	39, // 37: tidemark.v1.PublishResponse.opened:type_name -> tidemark.v1.OpenedSandbox
-	10, // 38: tidemark.v1.DeleteSnapshotRequest.caller:type_name -> tidemark.v1.Caller
-	6,  // 39: tidemark.v1.GetSnapshotResponse.snapshot:type_name -> tidemark.v1.Snapshot
-	2,  // 40: tidemark.v1.GetSnapshotResponse.chain:type_name -> tidemark.v1.Layer
-	60, // 41: tidemark.v1.ListSnapshotsRequest.labels:type_name -> tidemark.v1.ListSnapshotsRequest.LabelsEntry
-	6,  // 42: tidemark.v1.ListSnapshotsResponse.snapshots:type_name -> tidemark.v1.Snapshot
-	46, // 43: tidemark.v1.ListNamesResponse.names:type_name -> tidemark.v1.Name
-	61, // 44: tidemark.v1.GetTopologyResponse.leader_of:type_name -> tidemark.v1.GetTopologyResponse.LeaderOfEntry
-	11, // 45: tidemark.v1.RepositoryService.RegisterHost:input_type -> tidemark.v1.RegisterHostRequest
-	13, // 46: tidemark.v1.RepositoryService.ListHolders:input_type -> tidemark.v1.ListHoldersRequest
-	15, // 47: tidemark.v1.RepositoryService.Heartbeat:input_type -> tidemark.v1.HeartbeatRequest
-	17, // 48: tidemark.v1.RepositoryService.FenceHost:input_type -> tidemark.v1.FenceHostRequest
-	19, // 49: tidemark.v1.RepositoryService.Pin:input_type -> tidemark.v1.PinRequest
-	23, // 50: tidemark.v1.RepositoryService.GetHold:input_type -> tidemark.v1.GetHoldRequest
-	26, // 51: tidemark.v1.RepositoryService.Release:input_type -> tidemark.v1.ReleaseRequest
-	28, // 52: tidemark.v1.RepositoryService.ListHolds:input_type -> tidemark.v1.ListHoldsRequest
-	30, // 53: tidemark.v1.RepositoryService.AddLayers:input_type -> tidemark.v1.AddLayersRequest
-	32, // 54: tidemark.v1.RepositoryService.Seal:input_type -> tidemark.v1.SealRequest
-	34, // 55: tidemark.v1.RepositoryService.GetLayer:input_type -> tidemark.v1.GetLayerRequest
-	36, // 56: tidemark.v1.RepositoryService.Publish:input_type -> tidemark.v1.PublishRequest
-	40, // 57: tidemark.v1.RepositoryService.DeleteSnapshot:input_type -> tidemark.v1.DeleteSnapshotRequest
-	42, // 58: tidemark.v1.RepositoryService.GetSnapshot:input_type -> tidemark.v1.GetSnapshotRequest
-	44, // 59: tidemark.v1.RepositoryService.ListSnapshots:input_type -> tidemark.v1.ListSnapshotsRequest
-	47, // 60: tidemark.v1.RepositoryService.SetName:input_type -> tidemark.v1.SetNameRequest
-	49, // 61: tidemark.v1.RepositoryService.GetName:input_type -> tidemark.v1.GetNameRequest
-	51, // 62: tidemark.v1.RepositoryService.ListNames:input_type -> tidemark.v1.ListNamesRequest
-	53, // 63: tidemark.v1.RepositoryService.GetTopology:input_type -> tidemark.v1.GetTopologyRequest
-	12, // 64: tidemark.v1.RepositoryService.RegisterHost:output_type -> tidemark.v1.RegisterHostResponse
-	14, // 65: tidemark.v1.RepositoryService.ListHolders:output_type -> tidemark.v1.ListHoldersResponse
-	16, // 66: tidemark.v1.RepositoryService.Heartbeat:output_type -> tidemark.v1.HeartbeatResponse
-	18, // 67: tidemark.v1.RepositoryService.FenceHost:output_type -> tidemark.v1.FenceHostResponse
-	20, // 68: tidemark.v1.RepositoryService.Pin:output_type -> tidemark.v1.PinResponse
-	24, // 69: tidemark.v1.RepositoryService.GetHold:output_type -> tidemark.v1.GetHoldResponse
-	27, // 70: tidemark.v1.RepositoryService.Release:output_type -> tidemark.v1.ReleaseResponse
-	29, // 71: tidemark.v1.RepositoryService.ListHolds:output_type -> tidemark.v1.ListHoldsResponse
-	31, // 72: tidemark.v1.RepositoryService.AddLayers:output_type -> tidemark.v1.AddLayersResponse
-	33, // 73: tidemark.v1.RepositoryService.Seal:output_type -> tidemark.v1.SealResponse
-	35, // 74: tidemark.v1.RepositoryService.GetLayer:output_type -> tidemark.v1.GetLayerResponse
-	37, // 75: tidemark.v1.RepositoryService.Publish:output_type -> tidemark.v1.PublishResponse
-	41, // 76: tidemark.v1.RepositoryService.DeleteSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
-	43, // 77: tidemark.v1.RepositoryService.GetSnapshot:output_type -> tidemark.v1.GetSnapshotResponse
-	45, // 78: tidemark.v1.RepositoryService.ListSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
-	48, // 79: tidemark.v1.RepositoryService.SetName:output_type -> tidemark.v1.SetNameResponse
-	50, // 80: tidemark.v1.RepositoryService.GetName:output_type -> tidemark.v1.GetNameResponse
-	52, // 81: tidemark.v1.RepositoryService.ListNames:output_type -> tidemark.v1.ListNamesResponse
-	54, // 82: tidemark.v1.RepositoryService.GetTopology:output_type -> tidemark.v1.GetTopologyResponse
-	64, // [64:83] is the sub-list for method output_type
-	45, // [45:64] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	4,  // 2: tidemark.v1.Layer.transfer:type_name -> tidemark.v1.Transfer
+	59, // 3: tidemark.v1.Transfer.headers:type_name -> tidemark.v1.Transfer.HeadersEntry
+	4,  // 4: tidemark.v1.Transfer.parts:type_name -> tidemark.v1.Transfer
+	10, // 5: tidemark.v1.Holder.fenced_by:type_name -> tidemark.v1.Actor
+	9,  // 6: tidemark.v1.Hold.terms:type_name -> tidemark.v1.Terms
+	60, // 7: tidemark.v1.Snapshot.labels:type_name -> tidemark.v1.Snapshot.LabelsEntry
+	10, // 8: tidemark.v1.Snapshot.published_by:type_name -> tidemark.v1.Actor
+	8,  // 9: tidemark.v1.Snapshot.marks:type_name -> tidemark.v1.Mark
+	61, // 10: tidemark.v1.Terms.labels:type_name -> tidemark.v1.Terms.LabelsEntry
+	5,  // 11: tidemark.v1.ListHoldersResponse.holders:type_name -> tidemark.v1.Holder
+	11, // 12: tidemark.v1.FenceHostRequest.caller:type_name -> tidemark.v1.Caller
+	11, // 13: tidemark.v1.PinRequest.caller:type_name -> tidemark.v1.Caller
+	6,  // 14: tidemark.v1.PinResponse.hold:type_name -> tidemark.v1.Hold
+	40, // 15: tidemark.v1.PinResponse.opened:type_name -> tidemark.v1.OpenedSandbox
+	8,  // 16: tidemark.v1.PinResponse.marks:type_name -> tidemark.v1.Mark
+	3,  // 17: tidemark.v1.PinResponse.chain:type_name -> tidemark.v1.Layer
+	22, // 18: tidemark.v1.PinResponse.renewal:type_name -> tidemark.v1.Renewal
+	23, // 19: tidemark.v1.PinResponse.packed_urls:type_name -> tidemark.v1.PackedURLs
+	26, // 20: tidemark.v1.PinResponse.packed_chain:type_name -> tidemark.v1.PackedChain
+	11, // 21: tidemark.v1.GetHoldRequest.caller:type_name -> tidemark.v1.Caller
+	6,  // 22: tidemark.v1.GetHoldResponse.hold:type_name -> tidemark.v1.Hold
+	3,  // 23: tidemark.v1.GetHoldResponse.chain:type_name -> tidemark.v1.Layer
+	22, // 24: tidemark.v1.GetHoldResponse.renewal:type_name -> tidemark.v1.Renewal
+	6,  // 25: tidemark.v1.ListHoldsResponse.holds:type_name -> tidemark.v1.Hold
+	2,  // 26: tidemark.v1.AddLayersRequest.layers:type_name -> tidemark.v1.LayerSpec
+	11, // 27: tidemark.v1.AddLayersRequest.caller:type_name -> tidemark.v1.Caller
+	6,  // 28: tidemark.v1.AddLayersResponse.hold:type_name -> tidemark.v1.Hold
+	3,  // 29: tidemark.v1.AddLayersResponse.layers:type_name -> tidemark.v1.Layer
+	11, // 30: tidemark.v1.SealRequest.caller:type_name -> tidemark.v1.Caller
+	3,  // 31: tidemark.v1.GetLayerResponse.layer:type_name -> tidemark.v1.Layer
+	62, // 32: tidemark.v1.PublishRequest.labels:type_name -> tidemark.v1.PublishRequest.LabelsEntry
+	8,  // 33: tidemark.v1.PublishRequest.marks:type_name -> tidemark.v1.Mark
+	39, // 34: tidemark.v1.PublishRequest.checkpoint:type_name -> tidemark.v1.SandboxCheckpoint
+	11, // 35: tidemark.v1.PublishRequest.caller:type_name -> tidemark.v1.Caller
+	7,  // 36: tidemark.v1.PublishResponse.snapshot:type_name -> tidemark.v1.Snapshot
+	40, // 37: tidemark.v1.PublishResponse.opened:type_name -> tidemark.v1.OpenedSandbox
+	11, // 38: tidemark.v1.DeleteSnapshotRequest.caller:type_name -> tidemark.v1.Caller
+	1,  // 39: tidemark.v1.DeleteSnapshotRequest.trash_mode:type_name -> tidemark.v1.TrashMode
+	7,  // 40: tidemark.v1.UndeleteSnapshotResponse.snapshot:type_name -> tidemark.v1.Snapshot
+	7,  // 41: tidemark.v1.GetSnapshotResponse.snapshot:type_name -> tidemark.v1.Snapshot
+	3,  // 42: tidemark.v1.GetSnapshotResponse.chain:type_name -> tidemark.v1.Layer
+	63, // 43: tidemark.v1.ListSnapshotsRequest.labels:type_name -> tidemark.v1.ListSnapshotsRequest.LabelsEntry
+	7,  // 44: tidemark.v1.ListSnapshotsResponse.snapshots:type_name -> tidemark.v1.Snapshot
+	49, // 45: tidemark.v1.ListNamesResponse.names:type_name -> tidemark.v1.Name
+	64, // 46: tidemark.v1.GetTopologyResponse.leader_of:type_name -> tidemark.v1.GetTopologyResponse.LeaderOfEntry
+	12, // 47: tidemark.v1.RepositoryService.RegisterHost:input_type -> tidemark.v1.RegisterHostRequest
+	14, // 48: tidemark.v1.RepositoryService.ListHolders:input_type -> tidemark.v1.ListHoldersRequest
+	16, // 49: tidemark.v1.RepositoryService.Heartbeat:input_type -> tidemark.v1.HeartbeatRequest
+	18, // 50: tidemark.v1.RepositoryService.FenceHost:input_type -> tidemark.v1.FenceHostRequest
+	20, // 51: tidemark.v1.RepositoryService.Pin:input_type -> tidemark.v1.PinRequest
+	24, // 52: tidemark.v1.RepositoryService.GetHold:input_type -> tidemark.v1.GetHoldRequest
+	27, // 53: tidemark.v1.RepositoryService.Release:input_type -> tidemark.v1.ReleaseRequest
+	29, // 54: tidemark.v1.RepositoryService.ListHolds:input_type -> tidemark.v1.ListHoldsRequest
+	31, // 55: tidemark.v1.RepositoryService.AddLayers:input_type -> tidemark.v1.AddLayersRequest
+	33, // 56: tidemark.v1.RepositoryService.Seal:input_type -> tidemark.v1.SealRequest
+	35, // 57: tidemark.v1.RepositoryService.GetLayer:input_type -> tidemark.v1.GetLayerRequest
+	37, // 58: tidemark.v1.RepositoryService.Publish:input_type -> tidemark.v1.PublishRequest
+	41, // 59: tidemark.v1.RepositoryService.DeleteSnapshot:input_type -> tidemark.v1.DeleteSnapshotRequest
+	43, // 60: tidemark.v1.RepositoryService.UndeleteSnapshot:input_type -> tidemark.v1.UndeleteSnapshotRequest
+	45, // 61: tidemark.v1.RepositoryService.GetSnapshot:input_type -> tidemark.v1.GetSnapshotRequest
+	47, // 62: tidemark.v1.RepositoryService.ListSnapshots:input_type -> tidemark.v1.ListSnapshotsRequest
+	50, // 63: tidemark.v1.RepositoryService.SetName:input_type -> tidemark.v1.SetNameRequest
+	52, // 64: tidemark.v1.RepositoryService.GetName:input_type -> tidemark.v1.GetNameRequest
+	54, // 65: tidemark.v1.RepositoryService.ListNames:input_type -> tidemark.v1.ListNamesRequest
+	56, // 66: tidemark.v1.RepositoryService.GetTopology:input_type -> tidemark.v1.GetTopologyRequest
+	13, // 67: tidemark.v1.RepositoryService.RegisterHost:output_type -> tidemark.v1.RegisterHostResponse
+	15, // 68: tidemark.v1.RepositoryService.ListHolders:output_type -> tidemark.v1.ListHoldersResponse
+	17, // 69: tidemark.v1.RepositoryService.Heartbeat:output_type -> tidemark.v1.HeartbeatResponse
+	19, // 70: tidemark.v1.RepositoryService.FenceHost:output_type -> tidemark.v1.FenceHostResponse
+	21, // 71: tidemark.v1.RepositoryService.Pin:output_type -> tidemark.v1.PinResponse
+	25, // 72: tidemark.v1.RepositoryService.GetHold:output_type -> tidemark.v1.GetHoldResponse
+	28, // 73: tidemark.v1.RepositoryService.Release:output_type -> tidemark.v1.ReleaseResponse
+	30, // 74: tidemark.v1.RepositoryService.ListHolds:output_type -> tidemark.v1.ListHoldsResponse
+	32, // 75: tidemark.v1.RepositoryService.AddLayers:output_type -> tidemark.v1.AddLayersResponse
+	34, // 76: tidemark.v1.RepositoryService.Seal:output_type -> tidemark.v1.SealResponse
+	36, // 77: tidemark.v1.RepositoryService.GetLayer:output_type -> tidemark.v1.GetLayerResponse
+	38, // 78: tidemark.v1.RepositoryService.Publish:output_type -> tidemark.v1.PublishResponse
+	42, // 79: tidemark.v1.RepositoryService.DeleteSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
+	44, // 80: tidemark.v1.RepositoryService.UndeleteSnapshot:output_type -> tidemark.v1.UndeleteSnapshotResponse
+	46, // 81: tidemark.v1.RepositoryService.GetSnapshot:output_type -> tidemark.v1.GetSnapshotResponse
+	48, // 82: tidemark.v1.RepositoryService.ListSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
+	51, // 83: tidemark.v1.RepositoryService.SetName:output_type -> tidemark.v1.SetNameResponse
+	53, // 84: tidemark.v1.RepositoryService.GetName:output_type -> tidemark.v1.GetNameResponse
+	55, // 85: tidemark.v1.RepositoryService.ListNames:output_type -> tidemark.v1.ListNamesResponse
+	57, // 86: tidemark.v1.RepositoryService.GetTopology:output_type -> tidemark.v1.GetTopologyResponse
+	67, // [67:87] is the sub-list for method output_type
+	47, // [47:67] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_repository_proto_init() }
@@ -4990,14 +5267,15 @@ func file_repository_proto_init() {
 		(*PinRequest_Layer)(nil),
 		(*PinRequest_Sandbox)(nil),
 	}
-	file_repository_proto_msgTypes[46].OneofWrappers = []any{}
+	file_repository_proto_msgTypes[39].OneofWrappers = []any{}
+	file_repository_proto_msgTypes[48].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_repository_proto_rawDesc), len(file_repository_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   61,
+			NumEnums:      2,
+			NumMessages:   63,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

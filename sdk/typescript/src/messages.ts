@@ -22,6 +22,7 @@ export type Reason =
   | "sandbox_taken"
   | "snapshot_deleted"
   | "snapshot_named"
+  | "snapshot_undeleted"
   | "token_expired"
   | "token_mismatch"
   | "unauthenticated"
@@ -29,6 +30,8 @@ export type Reason =
   | "wrong_key"
 
 export type LayerState = "LAYER_STATE_UNSPECIFIED" | "LAYER_STATE_OPEN" | "LAYER_STATE_SEALED" | "LAYER_STATE_CONDEMNED" | "LAYER_STATE_DELETED";
+
+export type TrashMode = "TRASH_MODE_UNSPECIFIED" | "TRASH_MODE_WHILE_ROOM" | "TRASH_MODE_PURGE";
 
 /** Who did something. On a cluster with no credentials, only `holder` is known. */
 export interface Actor {
@@ -56,6 +59,9 @@ export interface AddLayersRequest {
   hold: string;
   /** the namespace that pays for the layers until they are deleted; empty means "default" */
   namespace: string;
+  /** Says that the layers replace larger ones, which you will then release. They may take the namespace to
+   * twice its quota of bytes, since it could otherwise never shrink. Other layers are refused until it has. */
+  merge: boolean;
   /** the ID of a sandbox or a snapshot, on whose shard the layers are added */
   beside: string;
   /** as in PinRequest */
@@ -277,8 +283,16 @@ export interface DeleteSnapshotRequest {
   pruning: boolean;
   /** set by nodes */
   caller?: Caller;
-  /** how long the deletion can be undone; the snapshot keeps its layers and its quota until then */
+  /** How long the deletion can be undone, up to 366 days. The snapshot keeps its layers and its quota until then.
+   * Its namespace may require a longer time; see SetTrash. The repeat of a deletion does not change the time. */
   trashForMs: number;
+  trashMode: TrashMode;
+  /** The snapshot's `undeletions` when you decided to delete it. With any other count the request is refused with
+   * `snapshot_undeleted`, so it cannot undo an undeletion. With none, it is refused for an hour after an undeletion. */
+  undeletions?: bigint;
+  /** Up to 1,000 names that are removed with the snapshot. If it has any other, or one of these points elsewhere,
+   * nothing changes. Once the names are removed the cluster finishes the deletion by itself, or else puts them back. */
+  names: string[];
 }
 
 export interface DeleteSnapshotResponse {
@@ -288,6 +302,8 @@ export interface DeleteSnapshotResponse {
   unknown: boolean;
   /** it was not deleted, because of `in_favour_of` */
   spared: boolean;
+  /** 0 unless it is in the trash */
+  trashedUntilUnixMs: number;
 }
 
 /** One Denial summarises all calls of one kind that one caller was denied within a few seconds. */
@@ -468,6 +484,8 @@ export interface GetSnapshotRequest {
   /** With `only_if_intact`, up to 1,000 snapshots that you mean to delete in its favour. If it descends from them all,
    * the node may read only the end of each object that they all have, since damage there would be theirs too. */
   insteadOf: string[];
+  /** also finds it in the trash, and then sets its `deleted`; not with `only_if_intact` */
+  orTrashed: boolean;
   /** as in PinRequest */
   citedHolds: string[];
 }
@@ -478,6 +496,8 @@ export interface GetSnapshotResponse {
   chain: Layer[];
   /** `only_if_intact` was set, and the node has made that check */
   intact: boolean;
+  /** with `or_trashed`: at least this much time has passed since its last undeletion, if any */
+  undeletedAgoMs: number;
 }
 
 /** Where to send a call to save a hop. It is only a hint. A reply that took the extra hop has
@@ -665,6 +685,8 @@ export interface ListNamespacesRequest {
   /** Lists only the names of those that have snapshots, and is not behind as usage is. They come shard by
    * shard, so a name may come more than once. It has no effect together with `namespaces`. */
   withSnapshots: boolean;
+  /** with `with_snapshots`: lists those that have snapshots in the trash instead */
+  trashed: boolean;
 }
 
 export interface ListNamespacesResponse {
@@ -706,6 +728,8 @@ export interface ListSnapshotsRequest {
   labels: Record<string, string>;
   /** it costs a few more reads for each */
   sizes: boolean;
+  /** lists the namespace's trash instead */
+  trashed: boolean;
   /** also list the snapshots that are `missing` */
   withMissing: boolean;
   /** Set this if you delete all but the newest snapshots. The listing waits while a shard is
@@ -752,6 +776,8 @@ export interface Namespace {
   quota?: Quota;
   /** absent if it has none */
   retention?: RetentionRule;
+  /** see SetTrash */
+  leastTrashMs: number;
 }
 
 /** Leaves the saved VM out, so that the snapshot is one to boot from. The memory file keeps its bytes. */
@@ -1225,6 +1251,22 @@ export interface SetSandboxExpiryRequest {
   caller?: Caller;
 }
 
+/** Makes each snapshot that is deleted from a namespace stay in the trash for at least some time, whatever deletes it.
+ * Only an admin may shorten the time. That empties nothing, but lets a purge go ahead sooner.
+ * While a shard is down the call fails with `unavailable`, although it is recorded. */
+export interface SetTrashRequest {
+  /** give it to BeginChange first */
+  token: string;
+  namespace: string;
+  /** up to 366 days */
+  leastTrashMs: number;
+  /** set by nodes */
+  caller?: Caller;
+}
+
+export interface SetTrashResponse {
+}
+
 export interface Snapshot {
   id: string;
   head: string;
@@ -1279,6 +1321,12 @@ export interface Snapshot {
   sequence: bigint;
   /** if it is in the trash: the time until which its deletion can be undone */
   trashedUntilUnixMs: number;
+  /** if it is in the trash: when it was deleted */
+  deletedUnixMs: number;
+  /** if it is in the trash: the names that were removed with it */
+  formerNames: string[];
+  /** how often it has come back from the trash */
+  undeletions: bigint;
 }
 
 /** What a host may do on the strength of a hold. They come from a grant; see docs/how-to/grants.md. */
@@ -1324,11 +1372,25 @@ export interface UndeleteSandboxRequest {
   caller?: Caller;
 }
 
+/** Brings a snapshot back from the trash, with its ID, labels and key, but without its names or an expiry that has passed.
+ * No quota refuses that, and retention spares the snapshot for an hour. It succeeds if the snapshot is not deleted. */
+export interface UndeleteSnapshotRequest {
+  snapshot: string;
+  /** The snapshot's `undeletions`, as read while it was in the trash. With any other count the request is refused
+   * with `snapshot_undeleted`, so it cannot undo a later deletion. */
+  undeletions: bigint;
+}
+
+export interface UndeleteSnapshotResponse {
+  snapshot?: Snapshot;
+}
+
 /** What a namespace or a host uses. Shards report it every second, so it can be that much behind. */
 export interface Usage {
   /** The size of the layers that the namespace added, from their sealing until their deletion from
    * the bucket, even while only other namespaces' snapshots keep them. */
   storedBytes: number;
+  /** with those in the trash */
   snapshots: number;
   /** "team/app:1" belongs to "team", and a name with no slash to "default" */
   names: number;

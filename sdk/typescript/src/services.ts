@@ -124,6 +124,10 @@ export class RepositoryService {
     return decode(schema, "DeleteSnapshotResponse", await this.transport.call("/tidemark.v1.RepositoryService/DeleteSnapshot", request, options));
   }
 
+  async undeleteSnapshot(request: Init<messages.UndeleteSnapshotRequest>, options?: CallOptions): Promise<messages.UndeleteSnapshotResponse> {
+    return decode(schema, "UndeleteSnapshotResponse", await this.transport.call("/tidemark.v1.RepositoryService/UndeleteSnapshot", request, options));
+  }
+
   async getSnapshot(request: Init<messages.GetSnapshotRequest>, options?: CallOptions): Promise<messages.GetSnapshotResponse> {
     return decode(schema, "GetSnapshotResponse", await this.transport.call("/tidemark.v1.RepositoryService/GetSnapshot", request, options));
   }
@@ -220,6 +224,10 @@ export class TenantService {
     return decode(schema, "SetExpiryResponse", await this.transport.call("/tidemark.v1.TenantService/SetExpiry", request, options));
   }
 
+  async setTrash(request: Init<messages.SetTrashRequest>, options?: CallOptions): Promise<messages.SetTrashResponse> {
+    return decode(schema, "SetTrashResponse", await this.transport.call("/tidemark.v1.TenantService/SetTrash", request, options));
+  }
+
   async beginChange(request: Init<messages.BeginChangeRequest>, options?: CallOptions): Promise<messages.BeginChangeResponse> {
     return decode(schema, "BeginChangeResponse", await this.transport.call("/tidemark.v1.TenantService/BeginChange", request, options));
   }
@@ -240,6 +248,7 @@ const schema: Schema = {
     presign: { type: "boolean" },
     hold: { type: "string" },
     namespace: { type: "string" },
+    merge: { type: "boolean" },
     beside: { type: "string" },
     durable: { type: "boolean" },
     grant: { type: "string" },
@@ -352,11 +361,15 @@ const schema: Schema = {
     pruning: { type: "boolean" },
     caller: { type: "Caller", shape: "optional" },
     trashForMs: { type: "number" },
+    trashMode: { type: "string", zero: "TRASH_MODE_UNSPECIFIED" },
+    undeletions: { type: "bigint", shape: "optional" },
+    names: { type: "string", shape: "list" },
   },
   DeleteSnapshotResponse: {
     replacedBy: { type: "string" },
     unknown: { type: "boolean" },
     spared: { type: "boolean" },
+    trashedUntilUnixMs: { type: "number" },
   },
   Denial: {
     unixMs: { type: "number" },
@@ -459,12 +472,14 @@ const schema: Schema = {
     snapshot: { type: "string" },
     onlyIfIntact: { type: "boolean" },
     insteadOf: { type: "string", shape: "list" },
+    orTrashed: { type: "boolean" },
     citedHolds: { type: "string", shape: "list" },
   },
   GetSnapshotResponse: {
     snapshot: { type: "Snapshot", shape: "optional" },
     chain: { type: "Layer", shape: "list" },
     intact: { type: "boolean" },
+    undeletedAgoMs: { type: "number" },
   },
   GetTopologyRequest: {
     brief: { type: "boolean" },
@@ -581,6 +596,7 @@ const schema: Schema = {
     pageToken: { type: "string" },
     namespaces: { type: "string", shape: "list" },
     withSnapshots: { type: "boolean" },
+    trashed: { type: "boolean" },
   },
   ListNamespacesResponse: {
     namespaces: { type: "Namespace", shape: "list" },
@@ -609,6 +625,7 @@ const schema: Schema = {
     pageToken: { type: "string" },
     labels: { type: "string", shape: "map" },
     sizes: { type: "boolean" },
+    trashed: { type: "boolean" },
     withMissing: { type: "boolean" },
     onlyIfIntact: { type: "boolean" },
     knowsWriters: { type: "boolean" },
@@ -636,6 +653,7 @@ const schema: Schema = {
     usage: { type: "Usage", shape: "optional" },
     quota: { type: "Quota", shape: "optional" },
     retention: { type: "RetentionRule", shape: "optional" },
+    leastTrashMs: { type: "number" },
   },
   NoVm: {
   },
@@ -888,6 +906,14 @@ const schema: Schema = {
     ttlMs: { type: "number" },
     caller: { type: "Caller", shape: "optional" },
   },
+  SetTrashRequest: {
+    token: { type: "string" },
+    namespace: { type: "string" },
+    leastTrashMs: { type: "number" },
+    caller: { type: "Caller", shape: "optional" },
+  },
+  SetTrashResponse: {
+  },
   Snapshot: {
     id: { type: "string" },
     head: { type: "string" },
@@ -916,6 +942,9 @@ const schema: Schema = {
     sandbox: { type: "string" },
     sequence: { type: "bigint" },
     trashedUntilUnixMs: { type: "number" },
+    deletedUnixMs: { type: "number" },
+    formerNames: { type: "string", shape: "list" },
+    undeletions: { type: "bigint" },
   },
   Terms: {
     key: { type: "string" },
@@ -939,6 +968,13 @@ const schema: Schema = {
     sandbox: { type: "string" },
     expectedGeneration: { type: "bigint" },
     caller: { type: "Caller", shape: "optional" },
+  },
+  UndeleteSnapshotRequest: {
+    snapshot: { type: "string" },
+    undeletions: { type: "bigint" },
+  },
+  UndeleteSnapshotResponse: {
+    snapshot: { type: "Snapshot", shape: "optional" },
   },
   Usage: {
     storedBytes: { type: "number" },

@@ -84,6 +84,10 @@ class SnapshotNamedError(TidemarkError):
     reason = "snapshot_named"
 
 
+class SnapshotUndeletedError(TidemarkError):
+    reason = "snapshot_undeleted"
+
+
 class TokenExpiredError(TidemarkError):
     reason = "token_expired"
 

@@ -9,6 +9,8 @@ from typing import Literal
 
 LayerState = Literal["LAYER_STATE_UNSPECIFIED", "LAYER_STATE_OPEN", "LAYER_STATE_SEALED", "LAYER_STATE_CONDEMNED", "LAYER_STATE_DELETED"]
 
+TrashMode = Literal["TRASH_MODE_UNSPECIFIED", "TRASH_MODE_WHILE_ROOM", "TRASH_MODE_PURGE"]
+
 
 @dataclass(frozen=True, kw_only=True)
 class Actor:
@@ -38,6 +40,9 @@ class AddLayersRequest:
     makes a hold, even if the catalog has lost the first one, which it reports as released."""
     namespace: str = ""
     """the namespace that pays for the layers until they are deleted; empty means "default" """
+    merge: bool = False
+    """Says that the layers replace larger ones, which you will then release. They may take the namespace to
+    twice its quota of bytes, since it could otherwise never shrink. Other layers are refused until it has."""
     beside: str = ""
     """the ID of a sandbox or a snapshot, on whose shard the layers are added"""
     durable: bool = False
@@ -280,7 +285,15 @@ class DeleteSnapshotRequest:
     caller: Caller | None = None
     """set by nodes"""
     trash_for_ms: int = 0
-    """how long the deletion can be undone; the snapshot keeps its layers and its quota until then"""
+    """How long the deletion can be undone, up to 366 days. The snapshot keeps its layers and its quota until then.
+    Its namespace may require a longer time; see SetTrash. The repeat of a deletion does not change the time."""
+    trash_mode: TrashMode = "TRASH_MODE_UNSPECIFIED"
+    undeletions: int | None = None
+    """The snapshot's `undeletions` when you decided to delete it. With any other count the request is refused with
+    `snapshot_undeleted`, so it cannot undo an undeletion. With none, it is refused for an hour after an undeletion."""
+    names: list[str] = field(default_factory=list)
+    """Up to 1,000 names that are removed with the snapshot. If it has any other, or one of these points elsewhere,
+    nothing changes. Once the names are removed the cluster finishes the deletion by itself, or else puts them back."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -291,6 +304,8 @@ class DeleteSnapshotResponse:
     """it never existed or is forgotten, so nobody knows what replaced it"""
     spared: bool = False
     """it was not deleted, because of `in_favour_of`"""
+    trashed_until_unix_ms: int = 0
+    """0 unless it is in the trash"""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -495,6 +510,8 @@ class GetSnapshotRequest:
     instead_of: list[str] = field(default_factory=list)
     """With `only_if_intact`, up to 1,000 snapshots that you mean to delete in its favour. If it descends from them all,
     the node may read only the end of each object that they all have, since damage there would be theirs too."""
+    or_trashed: bool = False
+    """also finds it in the trash, and then sets its `deleted`; not with `only_if_intact`"""
     cited_holds: list[str] = field(default_factory=list)
     """as in PinRequest"""
 
@@ -506,6 +523,8 @@ class GetSnapshotResponse:
     """the whole chain, from one consistent view; reading it takes no hold"""
     intact: bool = False
     """`only_if_intact` was set, and the node has made that check"""
+    undeleted_ago_ms: int = 0
+    """with `or_trashed`: at least this much time has passed since its last undeletion, if any"""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -713,6 +732,8 @@ class ListNamespacesRequest:
     with_snapshots: bool = False
     """Lists only the names of those that have snapshots, and is not behind as usage is. They come shard by
     shard, so a name may come more than once. It has no effect together with `namespaces`."""
+    trashed: bool = False
+    """with `with_snapshots`: lists those that have snapshots in the trash instead"""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -760,6 +781,8 @@ class ListSnapshotsRequest:
     """only snapshots that have all of these"""
     sizes: bool = False
     """it costs a few more reads for each"""
+    trashed: bool = False
+    """lists the namespace's trash instead"""
     with_missing: bool = False
     """also list the snapshots that are `missing`"""
     only_if_intact: bool = False
@@ -812,6 +835,8 @@ class Namespace:
     """the limits in force, with the defaults filled in; an absent one is no limit"""
     retention: RetentionRule | None = None
     """absent if it has none"""
+    least_trash_ms: int = 0
+    """see SetTrash"""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -1331,6 +1356,25 @@ class SetSandboxExpiryRequest:
 
 
 @dataclass(frozen=True, kw_only=True)
+class SetTrashRequest:
+    """Makes each snapshot that is deleted from a namespace stay in the trash for at least some time, whatever deletes it.
+    Only an admin may shorten the time. That empties nothing, but lets a purge go ahead sooner.
+    While a shard is down the call fails with `unavailable`, although it is recorded."""
+    token: str = ""
+    """give it to BeginChange first"""
+    namespace: str = ""
+    least_trash_ms: int = 0
+    """up to 366 days"""
+    caller: Caller | None = None
+    """set by nodes"""
+
+
+@dataclass(frozen=True, kw_only=True)
+class SetTrashResponse:
+    pass
+
+
+@dataclass(frozen=True, kw_only=True)
 class Snapshot:
     id: str = ""
     head: str = ""
@@ -1385,6 +1429,12 @@ class Snapshot:
     """its number among that sandbox's checkpoints"""
     trashed_until_unix_ms: int = 0
     """if it is in the trash: the time until which its deletion can be undone"""
+    deleted_unix_ms: int = 0
+    """if it is in the trash: when it was deleted"""
+    former_names: list[str] = field(default_factory=list)
+    """if it is in the trash: the names that were removed with it"""
+    undeletions: int = 0
+    """how often it has come back from the trash"""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -1434,12 +1484,28 @@ class UndeleteSandboxRequest:
 
 
 @dataclass(frozen=True, kw_only=True)
+class UndeleteSnapshotRequest:
+    """Brings a snapshot back from the trash, with its ID, labels and key, but without its names or an expiry that has passed.
+    No quota refuses that, and retention spares the snapshot for an hour. It succeeds if the snapshot is not deleted."""
+    snapshot: str = ""
+    undeletions: int = 0
+    """The snapshot's `undeletions`, as read while it was in the trash. With any other count the request is refused
+    with `snapshot_undeleted`, so it cannot undo a later deletion."""
+
+
+@dataclass(frozen=True, kw_only=True)
+class UndeleteSnapshotResponse:
+    snapshot: Snapshot | None = None
+
+
+@dataclass(frozen=True, kw_only=True)
 class Usage:
     """What a namespace or a host uses. Shards report it every second, so it can be that much behind."""
     stored_bytes: int = 0
     """The size of the layers that the namespace added, from their sealing until their deletion from
     the bucket, even while only other namespaces' snapshots keep them."""
     snapshots: int = 0
+    """with those in the trash"""
     names: int = 0
     """"team/app:1" belongs to "team", and a name with no slash to "default" """
     open_uploads: int = 0

@@ -100,6 +100,9 @@ class RepositoryService:
     def delete_snapshot(self, request: messages.DeleteSnapshotRequest, *, timeout: float | None = None) -> messages.DeleteSnapshotResponse:
         return self._transport.call("/tidemark.v1.RepositoryService/DeleteSnapshot", request, messages.DeleteSnapshotResponse, timeout)
 
+    def undelete_snapshot(self, request: messages.UndeleteSnapshotRequest, *, timeout: float | None = None) -> messages.UndeleteSnapshotResponse:
+        return self._transport.call("/tidemark.v1.RepositoryService/UndeleteSnapshot", request, messages.UndeleteSnapshotResponse, timeout)
+
     def get_snapshot(self, request: messages.GetSnapshotRequest, *, timeout: float | None = None) -> messages.GetSnapshotResponse:
         return self._transport.call("/tidemark.v1.RepositoryService/GetSnapshot", request, messages.GetSnapshotResponse, timeout)
 
@@ -175,6 +178,9 @@ class TenantService:
 
     def set_expiry(self, request: messages.SetExpiryRequest, *, timeout: float | None = None) -> messages.SetExpiryResponse:
         return self._transport.call("/tidemark.v1.TenantService/SetExpiry", request, messages.SetExpiryResponse, timeout)
+
+    def set_trash(self, request: messages.SetTrashRequest, *, timeout: float | None = None) -> messages.SetTrashResponse:
+        return self._transport.call("/tidemark.v1.TenantService/SetTrash", request, messages.SetTrashResponse, timeout)
 
     def begin_change(self, request: messages.BeginChangeRequest, *, timeout: float | None = None) -> messages.BeginChangeResponse:
         return self._transport.call("/tidemark.v1.TenantService/BeginChange", request, messages.BeginChangeResponse, timeout)
