@@ -352,7 +352,7 @@ func TestReportsAreIncremental(t *testing.T) {
 	c := newCluster(t, 1, shards, ReportPage)
 	c.ledger().SetQuota(NamespaceDefault, bytesQuota(1<<40))
 	write := func(namespace int) {
-		want := Want{Account: Namespace(fmt.Sprint("tenant-", Amounts: namespace)), Amounts{Bytes: 20 << 20, Snapshots: 1}}
+		want := Want{Account: Namespace(fmt.Sprint("tenant-", namespace)), Amounts: Amounts{Bytes: 20 << 20, Snapshots: 1}}
 		if err := c.request(c.shards[c.random.IntN(shards)], want, nil); err != nil {
 			t.Fatalf("a namespace that is far below its quota needs shard 0: %v", err)
 		}
