@@ -273,11 +273,6 @@ dashboard: ## Test the queries of the Grafana dashboard on Debian's Prometheus, 
 mutants: ## Plant each known bug, require a test to catch it, and update docs/evidence/mutants.md
 	go test -v -count=1 -timeout 0 -parallel 4 ./lab/mutants -plant
 
-.PHONY: previous-version
-previous-version: ## Make the commit FROM=REV the version from which TestUpgrade upgrades; see CONTRIBUTING.md
-	@test -n "$(FROM)" || { echo "give FROM=REV, the last commit that has the previous format"; exit 2; }
-	git archive -9 -o test/testdata/previous-version.tar.gz $(FROM) -- go.mod go.sum api client cmd files internal layer volume ':!*_test.go' ':!*/testdata/*'
-
 generate: $(call stamp,$(BUF) $(PROTOC_GEN_GO) $(PROTOC_GEN_CONNECT) $(PROTOC_GEN_DOC)) ## Make the Go, Python and TypeScript code of api/*.proto, and docs/reference/calls.md
 	cd api && ../.tools/buf generate && ../.tools/buf generate --template buf.doc.yaml
 	go run ./sdk/generate

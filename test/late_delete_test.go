@@ -8,7 +8,6 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -179,43 +178,4 @@ func TestADeleteIsDatedFromBeforeTheLastOwnershipRecord(t *testing.T) {
 	if stopped := *recordsStopped.Load(); date.After(stopped) {
 		t.Errorf("the DELETE is dated %v after the last record", date.Sub(stopped))
 	}
-}
-
-// In the middle of an upgrade, a backup has the newer format only for the shards that upgraded nodes have led.
-func TestARestoreWaitsForTheDeletesOfAShardThatWasNotUpgraded(t *testing.T) {
-	t.Parallel()
-	previous := buildPrevious(t)
-	w := enter(t, localtest.Start(t, local.Options{
-		Nodes: 2, Shards: 2, SaveNode: saveWithoutDefaults,
-		NodeBinary: func(config.Node) string { return previous },
-		Configure:  func(_ int, c *config.Node) { c.Replicas = 1 },
-	}))
-	w.publishOnEveryShard()
-	nodes := w.cluster.Nodes()
-	first := nodes[slices.IndexFunc(nodes, func(p *local.Process) bool { return p.URL == w.leaderOf(0) })]
-	w.expect(w.leaderOf(1) != first.URL, "one node that has both shards")
-	first.Stop()
-	first.Command[0] = localtest.Binary(w)
-	w.restart(first)
-	backup := w.cli(0, "backup", "take")
-	w.killAll()
-	w.wantText(w.cli(1, "backup", "restore", backup, "--config", w.rehearsalFile(first), "--yes"), "may still be on their way")
-}
-
-// A cluster of the previous version kept no list, so a restore waits until its DELETEs are too old for the store.
-func TestARestoreWaitsForTheDeletesOfThePreviousVersion(t *testing.T) {
-	t.Parallel()
-	previous := buildPrevious(t)
-	w := enter(t, localtest.Start(t, local.Options{
-		Nodes: 1, Shards: 1, SaveNode: saveWithoutDefaults,
-		NodeBinary: func(config.Node) string { return previous },
-	}))
-	output, err := w.command(previous, "backup", "take").Output()
-	w.check(err)
-	w.killAll()
-	restore := []string{"backup", "restore", strings.TrimSpace(string(output)), "--config", w.rehearsalFile(w.cluster.Nodes()[0]), "--yes"}
-	w.wantText(w.cli(1, restore...), "may still be on their way")
-	anHourAgo := time.Now().Add(-time.Hour)
-	w.check(os.Chtimes(w.recordPath("0"), anHourAgo, anHourAgo))
-	w.wantText(w.cli(0, restore...), "now start the new nodes")
 }

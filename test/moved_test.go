@@ -49,42 +49,6 @@ func TestOldDisksOfAShardThatHasMovedWait(t *testing.T) {
 	w.restore(after)
 }
 
-// The previous version has moved the shard, and stored no list. Only the ownership record shows that
-// the founders' disks are old.
-func TestOldDisksOfAShardThatMovedBeforeTheUpgradeWait(t *testing.T) {
-	t.Parallel()
-	previous := buildPrevious(t)
-	u := &upgrade{world: enter(t, localtest.Start(t, local.Options{
-		Nodes: 3, Shards: 1, NodeBinary: func(config.Node) string { return previous }, SaveNode: saveWithoutDefaults,
-	}))}
-	founders := u.cluster.Nodes()
-	before := u.publish("", 1)
-	u.copyRunningDirs(".old")
-	joiner, err := u.cluster.AddNode()
-	u.check(err)
-	u.check(joiner.Ready(u.within(timeout)))
-	u.cli(0, "node", "drain", founders[0].URL)
-	after := u.publish("", 1)
-	record := objectPath(u.store, "tidemark/"+u.topology().Repository+"/owners/0")
-	earlier, err := os.ReadFile(record)
-	u.check(err)
-	eventually(u.world, "the shard has replaced its record", func() bool {
-		now, err := os.ReadFile(record)
-		return err == nil && string(now) != string(earlier)
-	})
-
-	u.killAll()
-	u.swapWithOld(founders)
-	u.switchTo(localtest.Binary(u), founders...)
-	u.waitForStatus(1, "names a commit that no voter's disk has")
-	u.wantText(u.cli(1, "force-start"), "may have moved to nodes that are down", "nothing was changed")
-
-	u.swapWithOld(founders)
-	u.switchTo(localtest.Binary(u), u.cluster.Nodes()...)
-	u.restore(before)
-	u.restore(after)
-}
-
 // With no list, old disks wait at the gate and not under the record. One command must still start them.
 func TestOldDisksWithoutAMemberListCanTakeOver(t *testing.T) {
 	t.Parallel()
@@ -136,7 +100,6 @@ func TestAShardWhoseMemberListIsGoneWaits(t *testing.T) {
 	w.restore(saved)
 }
 
-// An earlier version has stored no member list. That must not hold up a cold start.
 func TestAllNodesCanBeUpgradedAtOnce(t *testing.T) {
 	t.Parallel()
 	u := beginUpgrade(t, buildPrevious(t), config.EngineRaft)

@@ -1,6 +1,7 @@
 package test
 
 import (
+	"bytes"
 	"fmt"
 	"iter"
 	"os"
@@ -19,10 +20,6 @@ import (
 	"github.com/tidemark/tidemark/internal/local/localtest"
 )
 
-// previousSource is the source code of the version from which clusters must be able to
-// upgrade. "Changing a format" in CONTRIBUTING.md says when to replace it.
-const previousSource = "testdata/previous-version.tar.gz"
-
 // TestUpgrade starts a cluster of the previous version, fills it, and replaces its nodes one at
 // a time under load. No request may fail, and nothing that was stored may change.
 func TestUpgrade(t *testing.T) {
@@ -36,6 +33,8 @@ func TestUpgrade(t *testing.T) {
 			u.replaceNodesUnderLoad()
 			u.checkWhatWasStored()
 			u.checkRetention()
+			u.rollBackOneNodeUnderLoad()
+			u.checkThatARollbackIsRefused()
 			u.checkCollection()
 			u.checkTheOldBackup()
 		})
@@ -44,20 +43,26 @@ func TestUpgrade(t *testing.T) {
 
 // beginUpgrade starts a cluster of an older program.
 func beginUpgrade(t *testing.T, previous, engine string) *upgrade {
-	cluster := localtest.Start(t, local.Options{
-		Nodes: 3, Shards: 3, Secure: true, Engine: engine,
-		NodeBinary: func(config.Node) string { return previous },
-		SaveNode:   saveWithoutDefaults,
-		Configure: func(_ int, c *config.Node) {
-			c.CacheMiB = 32
-			c.Collector.MarkRest = 200 * time.Millisecond
-			c.Collector.ReconcileRest = time.Second
-		},
-	})
-	return &upgrade{world: enter(t, cluster), previous: previous}
+	return beginUpgradeWith(t, previous, local.Options{Engine: engine})
 }
 
-func buildPrevious(t *testing.T) string { return localtest.BuildArchive(t, previousSource) }
+func beginUpgradeWith(t *testing.T, previous string, o local.Options) *upgrade {
+	o.Nodes = 3
+	o.Shards = 3
+	o.Secure = true
+	o.NodeBinary = func(config.Node) string { return previous }
+	o.SaveNode = saveWithoutDefaults
+	o.Configure = quickPasses
+	return &upgrade{world: enter(t, localtest.Start(t, o)), previous: previous}
+}
+
+func quickPasses(_ int, c *config.Node) {
+	c.CacheMiB = 32
+	c.Collector.MarkRest = 200 * time.Millisecond
+	c.Collector.ReconcileRest = time.Second
+}
+
+func buildPrevious(t *testing.T) string { return localtest.LastRelease(t) }
 
 // saveWithoutDefaults leaves out the settings that have their default values, because the
 // previous version would refuse a file that names a newer setting.
@@ -136,7 +141,7 @@ func (u *upgrade) fillBeforeUpgrade() {
 	u.linked = u.popularOn(1)
 	u.linked = append(u.linked, u.publishOn(2, u.linked[0].Head))
 
-	u.disk = noise(300_000)
+	u.disk = append(noise(5000), bytes.Repeat([]byte("a sample stays small"), 15_000)...)
 	base := u.previousCLI("push", "disk="+u.file(u.disk))
 	copy(u.disk[100_000:], noise(5000))
 	u.files = u.previousCLI("push", "--parent", base, "disk="+u.file(u.disk))
@@ -156,13 +161,14 @@ func (u *upgrade) fillBeforeUpgrade() {
 	u.fenced = u.register("fenced-host", "first")
 	u.check(u.sdk.Fence(u.ctx, u.fenced.ID(), "it was powered off"))
 
-	u.tenant = u.newTenant()
-	u.grantedOn, err = u.checkpoint(u.tenant.host, "", client.PublishOptions{Labels: map[string]string{"sandbox": "42"}, TTL: 24 * time.Hour})
+	const century = 100 * 365 * 24 * time.Hour // nothing in a sample may expire
+	u.tenant = u.newTenant("--valid", century.String())
+	u.grantedOn, err = u.checkpoint(u.tenant.host, "", client.PublishOptions{Labels: map[string]string{"sandbox": "42"}, TTL: century})
 	u.check(err)
-	u.name(u.tenant.namespace+"/template:latest", u.grantedOn)
+	u.previousCLI("name", "set", u.tenant.namespace+"/template:latest", u.grantedOn.Id)
 	_, u.granted = u.schedule(u.tenant, u.newMachine(), u.grantedOn)
-	u.setQuota(client.NamespaceScope(u.tenant.namespace), &api.Quota{Bytes: new(int64(1 << 30)), Snapshots: new(int64(77))})
-	u.check(u.sdk.SetRetention(u.ctx, u.tenant.namespace, &api.RetentionRule{KeepLast: 5, PerLabel: "sandbox"}))
+	u.previousCLI("quota", "set", "--namespace", u.tenant.namespace, "--bytes", "1GiB", "--snapshots", "77")
+	u.previousCLI("retention", "set", u.tenant.namespace, "--keep-last", "5", "--per-label", "sandbox", "--yes")
 
 	u.listings = u.list()
 	u.backup = u.previousCLI("backup", "take")
@@ -246,7 +252,7 @@ func (u *upgrade) pushCheckpoint(program string) string {
 	return u.run(u.command(program, "push", "--namespace", "sandbox", "disk="+u.file(noise(100))), 0)
 }
 
-// checkRetention wants snapshots whose writers are unknown to be kept until one is certainly newer.
+// checkRetention wants the pushes of both versions to displace each other in their order.
 func (u *upgrade) checkRetention() {
 	pruneLeaves := func(want ...string) {
 		u.Helper()
@@ -260,8 +266,7 @@ func (u *upgrade) checkRetention() {
 		slices.Sort(want)
 		u.expect(slices.Equal(left, want), fmt.Sprint("the snapshots ", left, " instead of ", want))
 	}
-	u.wantText(u.run(u.command(u.previous, "prune", "--yes", "--namespace", "sandbox", "--keep-last", "1"), 2), "upgrade")
-	pruneLeaves(u.checkpoints...)
+	pruneLeaves(u.checkpoints[1])
 	pruneLeaves(u.pushCheckpoint(u.previous)) // its host has not been upgraded yet
 	pruneLeaves(u.pushCheckpoint(localtest.Binary(u)))
 }

@@ -53,13 +53,13 @@ func TestADamagedVolumeGivesErrorsAndIsNotSaved(t *testing.T) {
 	}
 }
 
-// The previous version keeps no checksums. Its unsaved writes outlive an upgrade, and also a downgrade
+// The last release's unsaved writes outlive an upgrade, and also a downgrade
 // and a second upgrade, and the writes after that are checked.
 func TestUnsavedWritesOutliveAnUpgrade(t *testing.T) {
 	w := newWorld(t, 1)
 	h := w.newHost()
 	present := h.Command[0]
-	previous := localtest.BuildArchive(t, "../../test/testdata/previous-version.tar.gz")
+	previous := localtest.LastRelease(t)
 	content := noise(mib)
 	snapshot := w.push(files{"disk": content})
 	path := h.Path("vm", "disk")

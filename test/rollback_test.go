@@ -2,38 +2,13 @@ package test
 
 import (
 	"bytes"
-	"testing"
 	"time"
 
 	"github.com/tidemark/tidemark/api"
-	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/local/localtest"
 )
-
-// format9Source is the source code of the first version that wrote row format 9.
-const format9Source = "testdata/format-9.tar.gz"
-
-// TestUpgradeFromFormat9 upgrades a cluster under load, and then goes back. The older version knows nothing
-// of some protections that the present one stores, so it must refuse the shards and not decide without them.
-func TestUpgradeFromFormat9(t *testing.T) {
-	t.Parallel()
-	previous := localtest.BuildArchive(t, format9Source)
-	for _, engine := range []string{config.EngineRaft, config.EnginePostgres} {
-		t.Run(engine, func(t *testing.T) {
-			t.Parallel()
-			u := beginUpgrade(t, previous, engine)
-			u.fillBeforeUpgrade()
-			u.replaceNodesUnderLoad()
-			u.checkWhatWasStored()
-			u.rollBackOneNodeUnderLoad()
-			u.checkThatARollbackIsRefused()
-			u.checkCollection()
-			u.checkTheOldBackup()
-		})
-	}
-}
 
 func (u *upgrade) switchTo(program string, nodes ...*local.Process) {
 	for _, node := range nodes {
@@ -62,7 +37,7 @@ func (u *upgrade) rollBackOneNodeUnderLoad() {
 }
 
 // checkThatARollbackIsRefused sends the older version a late request from a fast clock, which would
-// make a snapshot expire. Only the present version can read that a later request has overtaken it.
+// make a snapshot expire. That version knows nothing of some protections that the present one stores, so it must refuse the shards.
 func (u *upgrade) checkThatARollbackIsRefused() {
 	kept := u.publishOn(0, "")
 	begin := func(lead time.Duration) string {
