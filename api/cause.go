@@ -31,6 +31,9 @@ const (
 // Overtaken is a cause of TokenExpired. Another change of the same setting may have been made after this one.
 const Overtaken Cause = "overtaken"
 
+// UnsupportedProtocol is a cause of InvalidArgument. The caller's release is too far from that of the node or agent.
+const UnsupportedProtocol Cause = "unsupported_protocol"
+
 // UntrustedNode is a cause of Unauthenticated, which the client gives if it does not trust the nodes' certificates.
 const UntrustedNode Cause = "untrusted_node"
 

@@ -28,7 +28,7 @@ func changeSetting[Reply any](ctx context.Context, c *Client, begin *api.BeginCh
 		sent := time.Now()
 		token := ids.NewToken().String()
 		_, err := c.rpc.BeginChange(ctx, &api.BeginChangeRequest{Token: token, ExpiryOf: begin.GetExpiryOf(), ToCopy: begin.GetToCopy(), IgnoreDate: again})
-		// An older node permits no call that it does not know. If the caller may not make the change, send says so.
+		// If the caller may not make the change, send says so.
 		if err != nil && !errors.Is(err, api.PermissionDenied) {
 			return nil, err
 		}

@@ -54,7 +54,14 @@ func New(path string) *Client {
 	}
 	client := &http.Client{Transport: &http.Transport{DialContext: dial, MaxIdleConnsPerHost: 32}}
 	retries := connect.WithInterceptors(connect.UnaryInterceptorFunc(retrying))
-	return &Client{AgentServiceClient: api.NewAgentServiceClient(client, "http://agent", retries), http: client}
+	return &Client{AgentServiceClient: api.NewAgentServiceClient(statingProtocol{client}, "http://agent", retries), http: client}
+}
+
+type statingProtocol struct{ http *http.Client }
+
+func (s statingProtocol) Do(req *http.Request) (*http.Response, error) {
+	api.StateProtocol(req.Header)
+	return s.http.Do(req)
 }
 
 // OpenVolume sends a new token if the request has none, so that only the repeats of this call find

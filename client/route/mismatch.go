@@ -21,6 +21,7 @@ func (m *mismatch) Error() string { return m.why }
 
 // send is the HTTP client's Do, except that it returns a mismatch where that is the cause.
 func (o observer) send(req *http.Request) (*http.Response, error) {
+	api.StateProtocol(req.Header)
 	resp, err := o.http.Do(req)
 	node := req.URL.Scheme + "://" + req.URL.Host
 	if err != nil {

@@ -43,7 +43,7 @@ func (a *agent) listen() (stop func(), err error) {
 		connect.WithReadMaxBytes(maxRequestBytes),
 		connect.WithInterceptors(connect.UnaryInterceptorFunc(withReasons))))
 	mux.Handle("GET /metrics", a.metricsHandler())
-	server := &http.Server{Handler: mux, ReadHeaderTimeout: time.Minute}
+	server := &http.Server{Handler: api.RequireProtocol(mux), ReadHeaderTimeout: time.Minute}
 	go func() { _ = server.Serve(listener) }() // it ends only when stop is called
 	return func() {
 		ctx, cancel := context.WithTimeout(context.Background(), callGrace)

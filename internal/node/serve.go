@@ -44,7 +44,7 @@ func (n *node) serve(ctx context.Context, listener net.Listener, handler http.Ha
 	protocols.SetUnencryptedHTTP2(true)
 	calls, endCalls := context.WithCancel(context.WithoutCancel(ctx))
 	s := &http.Server{
-		Handler: allowLongCalls(handler), Protocols: &protocols,
+		Handler: api.RequireProtocol(allowLongCalls(handler)), Protocols: &protocols,
 		ReadHeaderTimeout: headerTimeout, ReadTimeout: requestTimeout, WriteTimeout: replyTimeout, IdleTimeout: idleTimeout,
 		MaxHeaderBytes: 16 << 10,
 		ErrorLog:       log.New(&serverLog{log: n.log, limiter: rate.NewLimiter(1, 20)}, "", 0),

@@ -114,7 +114,7 @@ func (c calls) SetExpiry(ctx context.Context, req *api.SetExpiryRequest) (*api.S
 }
 
 func (c calls) BeginChange(ctx context.Context, req *api.BeginChangeRequest) (*api.BeginChangeResponse, error) {
-	begin := via((*Local).BeginChange, (*peer).BeginChangeIfKnown)
+	begin := via((*Local).BeginChange, (*peer).BeginChange)
 	if req.ExpiryOf == "" {
 		return begin.on(ctx, c, 0, req)
 	}

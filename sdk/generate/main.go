@@ -41,11 +41,13 @@ func generate(protoDir string) (map[string]string, error) {
 		return nil, err
 	}
 	return map[string]string{
-		"python/src/tidemark/messages.py": pythonMessages(c),
-		"python/src/tidemark/services.py": pythonServices(c),
-		"python/src/tidemark/errors.py":   pythonErrors(),
-		"typescript/src/messages.ts":      typescriptMessages(c),
-		"typescript/src/services.ts":      typescriptServices(c),
+		"python/src/tidemark/messages.py":  pythonMessages(c),
+		"python/src/tidemark/services.py":  pythonServices(c),
+		"python/src/tidemark/errors.py":    pythonErrors(),
+		"python/src/tidemark/_protocol.py": pythonProtocol(),
+		"typescript/src/protocol.ts":       typescriptProtocol(),
+		"typescript/src/messages.ts":       typescriptMessages(c),
+		"typescript/src/services.ts":       typescriptServices(c),
 	}, nil
 }
 

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -257,7 +256,7 @@ func (c *Client) connect() error {
 	}
 	req.Header.Set("Connection", "Upgrade")
 	req.Header.Set("Upgrade", protocol)
-	req.Header.Set(api.ProtocolHeader, strconv.Itoa(api.Protocol))
+	api.StateProtocol(req.Header)
 	resp, err := c.http.Do(req)
 	if err != nil {
 		return err
@@ -371,14 +370,4 @@ func (t *mux) ping() <-chan frame {
 	number, pong := t.expect()
 	_ = t.send(number, ping, nil, nil) // a frame with no payload cannot fail to encode
 	return pong
-}
-
-// BeginChangeIfKnown is BeginChange, but succeeds if the node is too old to know that call.
-// Such a node orders changes by the dates of their tokens.
-func (c *Client) BeginChangeIfKnown(ctx context.Context, req *api.BeginChangeRequest) (*api.BeginChangeResponse, error) {
-	reply, err := c.Tenants().BeginChange(ctx, req)
-	if connect.CodeOf(err) == connect.CodeUnimplemented {
-		return &api.BeginChangeResponse{}, nil
-	}
-	return reply, err
 }

@@ -5,7 +5,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 
 import { type Init, milliseconds, present } from "./codec.js";
 import { NodeEndpoint } from "./endpoint.js";
-import { ConfigurationError, hasReason, TidemarkError } from "./errors.js";
+import { ConfigurationError, hasReason } from "./errors.js";
 import { type GrantOptions, signGrant, splitKey } from "./grants.js";
 import type * as messages from "./messages.js";
 import { AccessService, RepositoryService, TenantService } from "./services.js";
@@ -219,9 +219,8 @@ export class Cluster {
     try {
       await this.tenants.beginChange(request, options);
     } catch (error) {
-      // An older node does not know the call. If the caller may not make the change, the request itself says so.
-      const unknownCall = error instanceof TidemarkError && error.reason === "unimplemented";
-      if (!unknownCall && !hasReason(error, "permission_denied")) throw error;
+      // If the caller may not make the change, the request itself says so.
+      if (!hasReason(error, "permission_denied")) throw error;
     }
   }
 

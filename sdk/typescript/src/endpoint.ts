@@ -6,6 +6,7 @@ import https from "node:https";
 import { join } from "node:path";
 
 import { ConfigurationError, TidemarkError } from "./errors.js";
+import { protocolHeader } from "./protocol.js";
 
 export interface Reply {
   status: number;
@@ -27,7 +28,7 @@ export interface Certificates {
 
 // Node closes an idle connection after this timeout, which is shorter than a node's.
 const pooling = { keepAlive: true, maxFreeSockets: 64, timeout: 60_000 };
-const json = { "Content-Type": "application/json" };
+const json = { "Content-Type": "application/json", ...protocolHeader };
 
 function exchange(request: http.ClientRequest, body: string): Promise<Reply> {
   return new Promise((resolve, reject) => {

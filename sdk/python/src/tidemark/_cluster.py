@@ -207,8 +207,8 @@ class Cluster:
         try:
             self.tenants.begin_change(request)
         except TidemarkError as error:
-            # An older node does not know the call. If the caller may not make the change, the request itself says so.
-            if error.reason not in ("unimplemented", "permission_denied"):
+            # If the caller may not make the change, the request itself says so.
+            if error.reason != "permission_denied":
                 raise
 
     # Grants and API keys

@@ -8,6 +8,7 @@ import threading
 import urllib.parse
 
 from ._failure import ConfigurationError
+from ._protocol import PROTOCOL_HEADER
 from .errors import PermissionDeniedError
 
 _CONNECT_TIMEOUT = 3.0
@@ -23,7 +24,7 @@ class Endpoint:
 
     def __init__(self, name: str) -> None:
         self.name = name
-        self._headers = {"Content-Type": "application/json"}
+        self._headers = {"Content-Type": "application/json", **PROTOCOL_HEADER}
         self._lock = threading.Lock()
         self._idle: list[http.client.HTTPConnection] = []
 

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/transport/socket"
 )
@@ -31,6 +32,7 @@ type Caller struct {
 // Header returns the headers that name the caller.
 func (c Caller) Header() http.Header {
 	header := http.Header{repositoryHeader: {string(c.Repository)}}
+	api.StateProtocol(header)
 	if c.URL != "" {
 		header.Set(fromHeader, c.URL)
 	}
