@@ -34,7 +34,7 @@ type Volume struct {
 	Files         map[string]int64       `protobuf:"bytes,5,rep,name=files,proto3" json:"files,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // their sizes, by name
 	Memory        string                 `protobuf:"bytes,6,opt,name=memory,proto3" json:"memory,omitempty"`                                                                          // the file that is read-only and shared by forks, if there is one
 	Depth         int32                  `protobuf:"varint,7,opt,name=depth,proto3" json:"depth,omitempty"`                                                                           // the number of layers in its chain
-	DirtyBytes    int64                  `protobuf:"varint,8,opt,name=dirty_bytes,json=dirtyBytes,proto3" json:"dirty_bytes,omitempty"`                                               // written, zeroed, cut off or removed since the last checkpoint
+	DirtyBytes    int64                  `protobuf:"varint,8,opt,name=dirty_bytes,json=dirtyBytes,proto3" json:"dirty_bytes,omitempty"`                                               // written, stored through a mapping, zeroed, cut off or removed since the last checkpoint
 	StoredBytes   int64                  `protobuf:"varint,9,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`                                            // the size of its chain in the bucket
 	VisibleBytes  int64                  `protobuf:"varint,10,opt,name=visible_bytes,json=visibleBytes,proto3" json:"visible_bytes,omitempty"`                                        // the part of that which can still be read
 	Error         string                 `protobuf:"bytes,11,opt,name=error,proto3" json:"error,omitempty"`                                                                           // why it cannot be used, if it cannot
@@ -1102,13 +1102,16 @@ func (x *Firecracker) GetDirectory() string {
 	return ""
 }
 
-// Drops a volume, with all that was written since its last checkpoint, and releases its holds.
-// A process that has its memory file open or mapped can go on reading that file. Closing a name
+// Removes a volume, and releases its holds. It is refused with `volume_in_use` while a VM runs on the
+// volume, and with `unsaved_writes` if the volume has changes that no checkpoint has. Closing a name
 // that is not open succeeds.
 type CloseVolumeRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Id            uint64                 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"` // if set, a volume with another ID is left alone, so a late repeat is harmless
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Id    uint64                 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"` // if set, a volume with another ID is left alone, so a late repeat is harmless
+	// Close it all the same, and lose what was written since its last checkpoint. A process can go on
+	// reading a memory file that it has open or mapped, but no other file.
+	Discard       bool `protobuf:"varint,110,opt,name=discard,proto3" json:"discard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1155,6 +1158,13 @@ func (x *CloseVolumeRequest) GetId() uint64 {
 		return x.Id
 	}
 	return 0
+}
+
+func (x *CloseVolumeRequest) GetDiscard() bool {
+	if x != nil {
+		return x.Discard
+	}
+	return false
 }
 
 type CloseVolumeResponse struct {
@@ -1205,6 +1215,7 @@ type ListVolumesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// If set, volumes that were made after this time of the host's clock are left out. A call that looks
 	// an ID up sends its own start, so that a repeat of the lookup finds no later volume of the same name.
+	// Such a lookup does not wait for the stores in shared mappings, so `dirty_bytes` may lack them.
 	StartedUnixMs int64 `protobuf:"varint,1,opt,name=started_unix_ms,json=startedUnixMs,proto3" json:"started_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1524,10 +1535,11 @@ const file_agent_proto_rawDesc = "" +
 	"\x04NoVm\"C\n" +
 	"\vFirecracker\x12\x16\n" +
 	"\x06socket\x18\x01 \x01(\tR\x06socket\x12\x1c\n" +
-	"\tdirectory\x18\x02 \x01(\tR\tdirectory\"8\n" +
+	"\tdirectory\x18\x02 \x01(\tR\tdirectory\"R\n" +
 	"\x12CloseVolumeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\x04R\x02id\"0\n" +
+	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x18\n" +
+	"\adiscard\x18n \x01(\bR\adiscard\"0\n" +
 	"\x13CloseVolumeResponse\x12\x19\n" +
 	"\bwas_open\x18\x01 \x01(\bR\awasOpen\"<\n" +
 	"\x12ListVolumesRequest\x12&\n" +

@@ -35,7 +35,9 @@ const (
 	SandboxHead      Reason = "sandbox_head"
 	QuotaExceeded    Reason = "quota_exceeded"
 	AlreadyExists    Reason = "already_exists"
-	DoesNotFit       Reason = "does_not_fit" // only from a host's agent
+	DoesNotFit       Reason = "does_not_fit"   // only from a host's agent
+	UnsavedWrites    Reason = "unsaved_writes" // only from a host's agent
+	VolumeInUse      Reason = "volume_in_use"  // only from a host's agent
 	NotFound         Reason = "not_found"
 	SnapshotDeleted  Reason = "snapshot_deleted"
 	NotGranted       Reason = "not_granted"
@@ -67,6 +69,8 @@ var codes = map[Reason]connect.Code{
 	QuotaExceeded:    connect.CodeFailedPrecondition,
 	AlreadyExists:    connect.CodeAlreadyExists,
 	DoesNotFit:       connect.CodeFailedPrecondition,
+	UnsavedWrites:    connect.CodeFailedPrecondition,
+	VolumeInUse:      connect.CodeFailedPrecondition,
 	NotFound:         connect.CodeNotFound,
 	SnapshotDeleted:  connect.CodeNotFound,
 	NotGranted:       connect.CodePermissionDenied,

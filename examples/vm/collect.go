@@ -57,7 +57,7 @@ func (d *demo) verifyAndStop(ctx context.Context) error {
 		return err
 	}
 	say("The VM on the volume finds nothing wrong: %s.", digest)
-	say("$ tidemark volume close sandbox")
+	say("$ tidemark volume close sandbox --discard")
 	err = d.host.CloseVolumes(ctx)
 	if err != nil {
 		return err

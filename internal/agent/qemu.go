@@ -36,6 +36,16 @@ func (a *agent) hasHadQEMU(v *volume.Volume) bool {
 
 func (a *agent) qemuSocket(v *volume.Volume) string { return filepath.Join(a.qemuDir(v), "qmp") }
 
+// isQEMURunning reports whether a QEMU listens on a volume's socket.
+func (a *agent) isQEMURunning(v *volume.Volume) bool {
+	conn, err := net.Dial("unix", a.qemuSocket(v))
+	if err != nil {
+		return errors.Is(err, unix.EAGAIN) // its queue of connections is full
+	}
+	_ = conn.Close()
+	return true
+}
+
 func (a *agent) PrepareQemu(ctx context.Context, req *api.PrepareQemuRequest) (*api.PrepareQemuResponse, error) {
 	unlock, err := a.lockName(ctx, req.Name)
 	if err != nil {
@@ -52,11 +62,7 @@ func (a *agent) PrepareQemu(ctx context.Context, req *api.PrepareQemuRequest) (*
 	}
 	// We refuse to prepare for a second QEMU, because it would replace the first one's socket
 	// before it failed to start. One that does not listen yet is known only by its lock (vmm.LockMonitor).
-	conn, err := net.Dial("unix", a.qemuSocket(v))
-	if err == nil {
-		_ = conn.Close()
-	}
-	if err == nil || errors.Is(err, unix.EAGAIN) {
+	if a.isQEMURunning(v) {
 		return nil, api.Errorf(api.AlreadyExists, "QEMU is running on volume %s; for another VM, open another volume", req.Name)
 	}
 	resp := &api.PrepareQemuResponse{
@@ -114,7 +120,7 @@ func (a *agent) refuseMisfit(ctx context.Context, v *volume.Volume, req *api.Ope
 	if _, isRefusal := api.StatedReason(misfit); !isRefusal {
 		return misfit
 	}
-	_, err := a.CloseVolume(ctx, &api.CloseVolumeRequest{Name: v.Name(), Id: v.ID()})
+	_, err := a.CloseVolume(ctx, &api.CloseVolumeRequest{Name: v.Name(), Id: v.ID(), Discard: true})
 	if err != nil {
 		return err
 	}

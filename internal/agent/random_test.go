@@ -279,7 +279,7 @@ func (s *sandbox) fork() error {
 
 // leave closes the volume first, and only then lets go of its memory.
 func (s *sandbox) leave() error {
-	_, err := s.h.CloseVolume(s.h.w.ctx, &api.CloseVolumeRequest{Name: s.name})
+	_, err := s.h.CloseVolume(s.h.w.ctx, &api.CloseVolumeRequest{Name: s.name, Discard: true})
 	if s.mapping == nil {
 		return err
 	}

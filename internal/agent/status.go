@@ -63,14 +63,20 @@ func residentBytes() int64 {
 	return int64(stat.ResidentMemory())
 }
 
+// freeDisk returns the room on the state directory's disk, and whether writes to volumes are about to fail.
+func (a *agent) freeDisk() (free int64, isLow bool) {
+	var disk unix.Statfs_t
+	err := unix.Statfs(a.State, &disk)
+	free = int64(disk.Bavail) * disk.Bsize
+	return free, err == nil && free < lowDiskBytes
+}
+
 func (a *agent) problems() []*api.Problem {
 	var problems []*api.Problem
 	for _, p := range a.health.Problems() {
 		problems = append(problems, &api.Problem{Kind: p.Kind, What: p.What, Advice: p.Advice})
 	}
-	var disk unix.Statfs_t
-	err := unix.Statfs(a.State, &disk)
-	if free := int64(disk.Bavail) * disk.Bsize; err == nil && free < lowDiskBytes {
+	if free, isLow := a.freeDisk(); isLow {
 		problems = append(problems, &api.Problem{
 			Kind:   "agent_disk_low",
 			What:   fmt.Sprintf("the disk of %s has %d MiB free, and writes to volumes fail when it is full", a.State, free>>20),
@@ -132,7 +138,7 @@ func (a *agent) problems() []*api.Problem {
 				Kind: "agent_volume_failed",
 				What: fmt.Sprintf("volume %s: %v", v.Name(), err),
 				Advice: "If a checkpoint failed or a layer cannot be pinned again, take a checkpoint, and do so before deletion is resumed. " +
-					"Mend the agent's other problems first. Only if this one stays, copy out what you need, close the volume, which drops its unsaved writes, and open its last snapshot.",
+					"Mend the agent's other problems first. Only if this one stays, copy out what you need, close the volume with --discard, which drops its unsaved writes, and open its last snapshot.",
 			})
 		}
 	}

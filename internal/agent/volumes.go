@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"strings"
 	"time"
@@ -22,10 +21,6 @@ import (
 
 // defaultMemory is the name of the file that is mapped, unless a request says otherwise.
 const defaultMemory = "memory"
-
-// releaseGrace is how long a close waits for its holds to be released. After that
-// it succeeds, and releasing goes on in the background.
-const releaseGrace = 2 * time.Second
 
 func (a *agent) OpenVolume(ctx context.Context, req *api.OpenVolumeRequest) (*api.OpenVolumeResponse, error) {
 	if req.Snapshot == "" && req.Grant == "" && req.ForkOf == "" {
@@ -244,8 +239,8 @@ func (a *agent) checkRepeat(ctx context.Context, v *volume.Volume, req volumeReq
 		return nil
 	}
 	// With no token, a repeat looks like a new call. Both are served right only by a volume that is still fresh.
-	create, _ := req.(*api.CreateVolumeRequest)
-	fresh, err := v.IsFresh(ctx, create.GetFiles())
+	a.collectMappedStores(ctx, v)
+	fresh, err := v.IsFresh(ctx)
 	if err == nil && !fresh {
 		return api.Errorf(api.AlreadyExists, "volume %s is open, and has been used or its snapshot's name has moved; close it, or choose another name", v.Name())
 	}
@@ -267,39 +262,14 @@ func checkMemory(v *volume.Volume, memory string) error {
 	return nil
 }
 
-func (a *agent) CloseVolume(ctx context.Context, req *api.CloseVolumeRequest) (*api.CloseVolumeResponse, error) {
-	unlock, err := a.lockName(ctx, req.Name)
-	if err != nil {
-		return nil, err
-	}
-	defer unlock()
-	v, err := a.findVolume(req.Name, req.Id)
-	if err != nil {
-		return &api.CloseVolumeResponse{}, nil
-	}
-	return &api.CloseVolumeResponse{WasOpen: true}, a.removeVolume(ctx, v)
-}
-
-func (a *agent) removeVolume(ctx context.Context, v *volume.Volume) error {
-	ctx, cancel := context.WithTimeout(ctx, releaseGrace)
-	defer cancel()
-	a.prefetcher.Forget(v)
-	a.fs.Remove(v)
-	err := v.Close(ctx)
-	if err == nil {
-		a.requests.forget(v.Name())
-		a.notes.Forget(v)
-		a.firecrackers().Forget(v)
-		err = os.RemoveAll(a.qemuDir(v))
-	}
-	return err
-}
-
 func (a *agent) ListVolumes(ctx context.Context, req *api.ListVolumesRequest) (*api.ListVolumesResponse, error) {
 	started := startOf(req.StartedUnixMs)
 	err := a.awaitReady(ctx)
 	if err != nil {
 		return nil, err
+	}
+	if req.StartedUnixMs == 0 {
+		a.collectMappedStores(ctx, a.manager.Volumes()...)
 	}
 	resp := &api.ListVolumesResponse{}
 	for _, v := range a.manager.Volumes() {

@@ -319,9 +319,10 @@ func (h host) checkpoint(name string) string {
 	return resp.Snapshot.Id
 }
 
+// close drops a volume, whatever it has.
 func (h host) close(name string) {
 	h.w.Helper()
-	_, err := h.CloseVolume(h.w.ctx, &api.CloseVolumeRequest{Name: name})
+	_, err := h.CloseVolume(h.w.ctx, &api.CloseVolumeRequest{Name: name, Discard: true})
 	h.w.check(err)
 }
 

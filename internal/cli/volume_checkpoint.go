@@ -19,7 +19,7 @@ func init() {
 The volume stays open, and can be written meanwhile. If a checkpoint fails, nothing is
 lost: the next one has the same changes.`,
 		Example: `  tidemark volume checkpoint vm1 --label sandbox=17
-  tidemark volume checkpoint vm1 --last && tidemark volume close vm1`,
+  tidemark volume checkpoint vm1 --last && kill $VM && tidemark volume close vm1`,
 		Args: cobra.ExactArgs(1),
 	}
 	flags := cmd.Flags()

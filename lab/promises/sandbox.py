@@ -100,7 +100,7 @@ class Sandbox:
         if self.volume:
             if self.lost():
                 self.note_shown(self.agent.call)
-            self.agent.call("CloseVolume", {"name": self.volume["name"], "id": self.volume["id"]})
+            self.agent.call("CloseVolume", {"name": self.volume["name"], "id": self.volume["id"], "discard": True})
             self.volume = None
 
     def io(self, name, flags, action):

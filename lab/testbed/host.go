@@ -138,14 +138,14 @@ func (h *Host) ServerSeconds(ctx context.Context) (float64, error) {
 	return stat.CPUTime(), err
 }
 
-// CloseVolumes kills the host's VMs, and closes its volumes.
+// CloseVolumes kills the host's VMs, and discards its volumes.
 func (h *Host) CloseVolumes(ctx context.Context) error {
 	for _, vm := range h.vms {
 		vm.Kill()
 	}
 	list, err := h.Agent.ListVolumes(ctx, &api.ListVolumesRequest{})
 	for _, volume := range list.GetVolumes() {
-		_, closeErr := h.Agent.CloseVolume(ctx, &api.CloseVolumeRequest{Name: volume.Name})
+		_, closeErr := h.Agent.CloseVolume(ctx, &api.CloseVolumeRequest{Name: volume.Name, Discard: true})
 		err = errors.Join(err, closeErr)
 	}
 	return err

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -91,4 +92,31 @@ func (p *Pusher) Invalidate(node uint64, offset, length int64) <-chan struct{} {
 		}
 	}()
 	return done
+}
+
+// DropName makes the kernel forget a name that it has cached in a directory, and closes the channel
+// when it has. Processes that have the file open are not disturbed. It waits for the directory's lock.
+func (p *Pusher) DropName(directory uint64, name string) <-chan struct{} {
+	var message [16]byte // struct fuse_notify_inval_entry_out
+	binary.NativeEndian.PutUint64(message[0:], directory)
+	binary.NativeEndian.PutUint32(message[8:], uint32(len(name)))
+	done := make(chan struct{})
+	go func() {
+		p.jobs <- func() {
+			_ = notify(p.device, fuse.NOTIFY_INVAL_ENTRY, message[:], []byte(name+"\x00")) // it fails if the kernel has no such name
+			close(done)
+		}
+	}()
+	return done
+}
+
+// IsForgotten reports whether the kernel has no inode for a node. That proves that no process, in any
+// namespace, has the file open or mapped.
+func (p *Pusher) IsForgotten(node uint64) bool {
+	var message [24]byte // struct fuse_notify_inval_inode_out
+	binary.NativeEndian.PutUint64(message[0:], node)
+	binary.NativeEndian.PutUint64(message[8:], math.MaxUint64) // with a negative offset, no page is dropped
+	done := make(chan error, 1)
+	p.jobs <- func() { done <- notify(p.device, fuse.NOTIFY_INVAL_INODE, message[:]) }
+	return errors.Is(<-done, unix.ENOENT)
 }

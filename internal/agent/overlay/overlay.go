@@ -26,7 +26,7 @@ var (
 	// ErrClosed is returned by every call after Close.
 	ErrClosed = errors.New("the volume is closed")
 	// ErrDamaged means that the local disk has lost some of the changes.
-	ErrDamaged = errors.New("the volume's local files are damaged; close it, and open its last snapshot")
+	ErrDamaged = errors.New("the volume's local files are damaged; close it with --discard, and open its last snapshot")
 )
 
 // A Base is the files below an Overlay. They never change.
@@ -279,6 +279,24 @@ func (o *Overlay) Close() {
 	o.freezing.Lock()
 	defer o.freezing.Unlock()
 	_ = o.replace(func(*View) *View { return nil }) // it may be closed already
+}
+
+// CloseIf is Close, unless check returns an error for the files as they are. No change comes between the two.
+func (o *Overlay) CloseIf(check func(*View) error) error {
+	o.freezing.Lock()
+	defer o.freezing.Unlock()
+	v, err := o.View(Newest)
+	if errors.Is(err, ErrClosed) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	defer v.Release()
+	if err := check(v); err != nil {
+		return err
+	}
+	return o.replace(func(*View) *View { return nil })
 }
 
 // HasChanges reports whether a directory may have a generation after the given one, or has lost a change.

@@ -71,6 +71,9 @@ func (v *View) Sizes() map[string]int64 {
 	return sizes
 }
 
+// BaseSizes returns the size of each file of the base, in a map that the caller must not change.
+func (v *View) BaseSizes() map[string]int64 { return v.base.Sizes() }
+
 // A Piece is a range of a file whose bytes come from one place. In a View,
 // Inherited means that they come from the base.
 type Piece struct {

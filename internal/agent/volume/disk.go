@@ -87,6 +87,8 @@ type volumeRecord struct {
 	Image    uint64   `json:"image,omitempty"`
 	Snapshot string   `json:"snapshot,omitempty"` // the one that was opened, or the last checkpoint
 	Base     position `json:"base"`
+	// Created has the sizes of the files that Create has made.
+	Created map[string]int64 `json:"created,omitempty"`
 	// Next is a checkpoint that is uploaded, and whose Publish may have been sent.
 	Next     *position `json:"next,omitempty"`
 	Receipts []receipt `json:"receipts,omitempty"` // only the previous version wrote them here

@@ -3,27 +3,25 @@ package volume
 import (
 	"context"
 	"errors"
-	"maps"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
 )
 
 // IsFresh reports whether the volume is what the call that made it would make now. It is not once it
-// has been changed or checkpointed, or its snapshot's name has moved. The sizes are those given to Create.
-func (v *Volume) IsFresh(ctx context.Context, created map[string]int64) (bool, error) {
-	if v.broken != nil {
+// has been changed or checkpointed, or its snapshot's name has moved.
+func (v *Volume) IsFresh(ctx context.Context) (bool, error) {
+	view, err := v.view()
+	if err != nil {
 		return false, nil
 	}
+	unsaved := checkSaved(view, v.createdFiles())
+	view.Release()
 	status := v.Status()
 	v.mu.Lock()
 	checkpointed := v.record.Base.Generation > 0 || v.record.Next != nil
-	sizes := v.record.Base.Chain.Sizes
 	v.mu.Unlock()
-	if status.Snapshot == "" {
-		sizes = created
-	}
-	if checkpointed || status.DirtyBytes > 0 || !maps.Equal(sizes, v.overlay.Sizes()) {
+	if checkpointed || unsaved != nil {
 		return false, nil
 	}
 	if !client.IsName(status.Origin) {

@@ -76,6 +76,7 @@ func (m *Manager) newVolume(record volumeRecord, base *chain, newFiles map[strin
 	}
 	record.Boot = m.options.BootID
 	record.Base.Chain = base.record
+	record.Created = newFiles
 	record.HasInventory = true
 	record.Made = time.Now().UnixMicro()
 	v := m.blankVolume(id, record)

@@ -75,6 +75,14 @@ func (fs *FS) writeBack(ctx context.Context, d *directory) error {
 	return fs.Loss(d.volume)
 }
 
+// CollectStores gives a volume what has been stored in its mappings, as far as it can until ctx ends.
+func (fs *FS) CollectStores(ctx context.Context, v *volume.Volume) {
+	d := fs.directoryOf(v)
+	if d != nil && slices.ContainsFunc(d.allFiles(), (*file).mayBeMapped) {
+		_ = fs.writeBack(ctx, d) // Loss reports a page that did not arrive
+	}
+}
+
 // awaitSync is syncFile, but gives up when ctx ends. The kernel syncs a file only after any write
 // to it has returned, and that write may be waiting for the store.
 func (fs *FS) awaitSync(ctx context.Context, f *file) error {
@@ -149,14 +157,14 @@ func (fs *FS) Loss(v *volume.Volume) error {
 	for _, f := range d.allFiles() {
 		if cause := fs.o.Notes.get(lossKey(f)); cause != "" {
 			return fmt.Errorf("%s has lost what was stored through a shared mapping (%s), so its volume cannot be checkpointed; "+
-				"remove that file, after copying it if you can still use it, or close the volume and open its last snapshot", fs.pathOf(f), cause)
+				"remove that file, after copying it if you can still use it, or close the volume with --discard and open its last snapshot", fs.pathOf(f), cause)
 		}
 		if f.wasAbandoned() {
 			return fmt.Errorf("the agent's mount ended, or its server died on a kernel before 6.9 or could not read the volume, "+
 				"while %s may have been open for reading and writing, "+
 				"so it may lack what was stored through a shared mapping; "+
 				"to save the files as they are, take a checkpoint with --accept-loss (a disk that no process has mapped has lost nothing), "+
-				"or close the volume and open its last snapshot", fs.pathOf(f))
+				"or close the volume with --discard and open its last snapshot", fs.pathOf(f))
 		}
 	}
 	return nil

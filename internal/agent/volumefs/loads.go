@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
 	"github.com/tidemark/tidemark/internal/agent/volume"
@@ -17,6 +18,7 @@ import (
 // has changed, since the mapped memory is then older than the other files.
 
 // firecrackerKey is the key of a note that says that a Firecracker has opened a file of a volume.
+// Its value is from identifyProcess, for the last one that did.
 func firecrackerKey(v *volume.Volume) string { return fmt.Sprint(v.ID(), ".firecracker") }
 
 // HasHadFirecracker reports whether a Firecracker has ever opened a writable file of a volume.
@@ -24,12 +26,34 @@ func (fs *FS) HasHadFirecracker(v *volume.Volume) bool {
 	return fs.o.Notes.get(firecrackerKey(v)) != ""
 }
 
+// isFirecrackerRunning reports whether the last Firecracker that opened a file of a volume still runs.
+func (fs *FS) isFirecrackerRunning(v *volume.Volume) bool {
+	noted := fs.o.Notes.get(firecrackerKey(v))
+	var pid int
+	_, err := fmt.Sscan(noted, &pid)
+	return err == nil && noted == identifyProcess(pid)
+}
+
+// identifyProcess returns a running process's ID and the time of its start, or "exited".
+func identifyProcess(pid int) string {
+	const exited = "exited"
+	process, err := procfs.NewProc(pid)
+	if err != nil {
+		return exited
+	}
+	stat, err := process.Stat()
+	if err != nil || stat.State == "Z" {
+		return exited
+	}
+	return fmt.Sprint(pid, stat.Starttime)
+}
+
 // admit decides whether a process may open a file. Its pid is 0 if it is hidden from the agent.
 func (fs *FS) admit(f *file, pid int, flags uint32) fuse.Status {
 	v := f.directory.volume
 	isRecognised := isFirecracker(pid)
 	if isRecognised {
-		err := fs.o.Notes.replace(firecrackerKey(v), "yes")
+		err := fs.o.Notes.replace(firecrackerKey(v), identifyProcess(pid))
 		if err != nil {
 			return fs.fileStatus(f, err)
 		}

@@ -48,3 +48,34 @@ func (fs *FS) ImagesMappedIn(pid int) map[*volume.Image]bool {
 	}
 	return images
 }
+
+// DescribeUse says what shows that a VM may be running on a volume, or returns "".
+func (fs *FS) DescribeUse(v *volume.Volume) string {
+	d := fs.directoryOf(v)
+	if d == nil {
+		return ""
+	}
+	for _, f := range d.allFiles() {
+		if fs.isKnownToBeOpen(f) {
+			return fmt.Sprintf("a process has %s open for reading and writing", fs.pathOf(f))
+		}
+	}
+	if fs.isSoleImageOpen(d) {
+		return fmt.Sprintf("a process has %s open or mapped", fs.imagePath(d))
+	}
+	if fs.isFirecrackerRunning(v) {
+		return "its Firecracker is running"
+	}
+	return ""
+}
+
+// isSoleImageOpen reports whether a process uses a memory file that no other volume has. The kernel
+// does not say through which volume a shared one was opened.
+func (fs *FS) isSoleImageOpen(d *directory) bool {
+	if d.image == nil {
+		return false
+	}
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	return len(d.image.paths) == 1 && fs.o.Handles.Uses(d.image.content.ID())
+}

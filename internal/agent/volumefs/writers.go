@@ -188,3 +188,20 @@ func (fs *FS) acceptAbandoned(f *file) {
 	}
 	f.writers.abandoned = nil
 }
+
+// mayBeMapped reports whether a process may have a writable, shared mapping of the file now.
+func (f *file) mayBeMapped() bool {
+	f.writers.mu.Lock()
+	defer f.writers.mu.Unlock()
+	return len(f.writers.open) > 0
+}
+
+// isKnownToBeOpen is mayBeMapped without the note of untrackedHandle, which stays after its descriptors have gone.
+func (fs *FS) isKnownToBeOpen(f *file) bool {
+	f.writers.mu.Lock()
+	defer f.writers.mu.Unlock()
+	if f.writers.open[fs.writerKey(f, untrackedHandle)] {
+		return len(f.writers.open) > 1
+	}
+	return len(f.writers.open) > 0
+}

@@ -20,6 +20,7 @@ export interface AgentOptions {
 export type CreateVolumeOptions = TokenOptions & Init<Omit<messages.CreateVolumeRequest, "name" | "token">>;
 export type OpenVolumeOptions = TokenOptions & Init<Omit<messages.OpenVolumeRequest, "name" | "token">>;
 export type CheckpointOptions = TokenOptions & Init<Omit<messages.CheckpointVolumeRequest, "name" | "id" | "token">>;
+export type CloseOptions = CallOptions & { discard?: boolean };
 
 // A restart takes much less, so after this time the agent is not running.
 const maxAbsenceMs = 10_000;
@@ -70,7 +71,7 @@ export class Agent {
   }
 }
 
-/** A directory of writable files. Only a checkpoint makes them durable. `await using` closes it. */
+/** A directory of writable files. Only a checkpoint makes them durable. `await using` closes it, if it is saved. */
 export class Volume {
   readonly #service: AgentService;
 
@@ -113,9 +114,13 @@ export class Volume {
     this.info = present((await this.#service.extendVolume({ name: this.name, id: this.info.id, grant }, options)).volume);
   }
 
-  /** Drops the volume, with all that was written since its last checkpoint. A later volume of the same name is left alone. */
-  async close(options?: CallOptions): Promise<void> {
-    await this.#service.closeVolume({ name: this.name, id: this.info.id }, options);
+  /**
+   * Removes the volume. A later volume of the same name is left alone.
+   * It is refused with "volume_in_use" while a VM runs on the volume, and with "unsaved_writes" if anything
+   * has been written since the last checkpoint. `discard` closes it all the same, and loses those writes.
+   */
+  async close({ discard = false, ...options }: CloseOptions = {}): Promise<void> {
+    await this.#service.closeVolume({ name: this.name, id: this.info.id, discard }, options);
   }
 
   [Symbol.asyncDispose](): Promise<void> {

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import logging
 import os
 import time
 from collections.abc import Mapping
@@ -14,6 +15,9 @@ from ._endpoint import AgentEndpoint
 from ._failure import ConfigurationError
 from ._tokens import new_token
 from ._transport import Transport
+from .errors import UnsavedWritesError, VolumeInUseError
+
+_log = logging.getLogger("tidemark")
 
 # A restart takes much less, so after this many seconds the agent is not running.
 _MAX_ABSENCE = 10.0
@@ -89,7 +93,7 @@ class Agent:
 
 
 class Volume:
-    """A directory of writable files. Only a checkpoint makes them durable. A `with` block closes it."""
+    """A directory of writable files. Only a checkpoint makes them durable. A `with` block closes it, if it is saved."""
 
     def __init__(self, service: services.AgentService, info: messages.Volume) -> None:
         self._service = service
@@ -168,12 +172,22 @@ class Volume:
         """Gives the volume the deadline and labels of a new grant, which names its namespace and no snapshot."""
         self.info = present(self._service.extend_volume(messages.ExtendVolumeRequest(name=self.name, id=self.info.id, grant=grant)).volume)
 
-    def close(self) -> None:
-        """Drops the volume, with all that was written since its last checkpoint. A later volume of the same name is left alone."""
-        self._service.close_volume(messages.CloseVolumeRequest(name=self.name, id=self.info.id))
+    def close(self, *, discard: bool = False) -> None:
+        """Removes the volume. A later volume of the same name is left alone.
+
+        It raises VolumeInUseError while a VM runs on the volume, and UnsavedWritesError if anything has been
+        written since the last checkpoint. `discard` closes it all the same, and loses those writes.
+        """
+        self._service.close_volume(messages.CloseVolumeRequest(name=self.name, id=self.info.id, discard=discard))
 
     def __enter__(self) -> Volume:
         return self
 
-    def __exit__(self, *_: object) -> None:
-        self.close()
+    def __exit__(self, _kind: object, failure: BaseException | None, _traceback: object) -> None:
+        try:
+            self.close()
+        except (UnsavedWritesError, VolumeInUseError) as refusal:
+            if failure is None:
+                raise
+            # The caller's handlers expect the block's own exception.
+            _log.warning("%s", refusal)

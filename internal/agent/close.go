@@ -1,0 +1,105 @@
+package agent
+
+import (
+	"context"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/agent/volume"
+	"github.com/tidemark/tidemark/internal/base/clock"
+)
+
+const (
+	// exitGrace is how long a close waits for a volume's users to go. A VMM takes a moment to exit,
+	// and the kernel reports its files as closed only afterwards.
+	exitGrace = 3 * time.Second
+	// releaseGrace is how long a close waits for its holds to be released. After that
+	// it succeeds, and releasing goes on in the background.
+	releaseGrace = 2 * time.Second
+	// writeBackGrace is how long a listing waits for the pages of shared mappings.
+	writeBackGrace = time.Second
+)
+
+func (a *agent) CloseVolume(ctx context.Context, req *api.CloseVolumeRequest) (*api.CloseVolumeResponse, error) {
+	unlock, err := a.lockName(ctx, req.Name)
+	if err != nil {
+		return nil, err
+	}
+	defer unlock()
+	v, err := a.findVolume(req.Name, req.Id)
+	if err != nil {
+		return &api.CloseVolumeResponse{}, nil
+	}
+	if !req.Discard {
+		err = a.stopIfSaved(ctx, v)
+		if err != nil {
+			return nil, err
+		}
+	}
+	return &api.CloseVolumeResponse{WasOpen: true}, a.removeVolume(ctx, v)
+}
+
+// stopIfSaved makes a volume refuse all further use, unless closing it would lose something.
+//
+// Users come first. A shared mapping keeps its file open until its pages have been written back, so
+// the volume has every store once nobody has a file open for writing.
+func (a *agent) stopIfSaved(ctx context.Context, v *volume.Volume) error {
+	ctx, cancel := context.WithTimeout(ctx, exitGrace)
+	defer cancel()
+	for delay := time.Millisecond; ; delay = min(2*delay, 100*time.Millisecond) {
+		use := a.describeUse(v)
+		if use == "" {
+			a.fs.CollectStores(ctx, v) // a file can have more descriptors than are tracked
+			return v.StopIfSaved()
+		}
+		if !clock.Sleep(ctx, delay) {
+			return api.Errorf(api.VolumeInUse, "volume %s stays open, because %s; end its VM first, or close it with --discard", v.Name(), use)
+		}
+	}
+}
+
+// describeUse says what shows that a VM may be running on a volume, or returns "".
+func (a *agent) describeUse(v *volume.Volume) string {
+	if a.locks.isHeld(captureKey(v)) {
+		return "a checkpoint is being captured"
+	}
+	if use := a.fs.DescribeUse(v); use != "" {
+		return use
+	}
+	if a.isQEMURunning(v) {
+		return "its QEMU is running"
+	}
+	return ""
+}
+
+// collectMappedStores has the kernel hand over what processes have stored through shared mappings,
+// so that it counts as unsaved.
+func (a *agent) collectMappedStores(ctx context.Context, volumes ...*volume.Volume) {
+	if _, isLow := a.freeDisk(); isLow {
+		return // a page that finds no room is lost, and a listing must not cause that
+	}
+	ctx, cancel := context.WithTimeout(ctx, writeBackGrace)
+	defer cancel()
+	var all sync.WaitGroup
+	for _, v := range volumes {
+		all.Go(func() { a.fs.CollectStores(ctx, v) })
+	}
+	all.Wait()
+}
+
+func (a *agent) removeVolume(ctx context.Context, v *volume.Volume) error {
+	ctx, cancel := context.WithTimeout(ctx, releaseGrace)
+	defer cancel()
+	a.prefetcher.Forget(v)
+	a.fs.Remove(v)
+	err := v.Close(ctx)
+	if err == nil {
+		a.requests.forget(v.Name())
+		a.notes.Forget(v)
+		a.firecrackers().Forget(v)
+		err = os.RemoveAll(a.qemuDir(v))
+	}
+	return err
+}
