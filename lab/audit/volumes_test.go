@@ -195,7 +195,9 @@ func (s *sandbox) resume(snapshot string) {
 	s.end(e)
 }
 
-func (s *sandbox) close() { s.host.require("CloseVolume", fields{"name": s.volume, "discard": true}, nil) }
+func (s *sandbox) close() {
+	s.host.require("CloseVolume", fields{"name": s.volume, "discard": true}, nil)
+}
 
 type checkpointed struct {
 	Snapshot struct {

@@ -27,6 +27,8 @@ export type Reason =
   | "token_mismatch"
   | "unauthenticated"
   | "unavailable"
+  | "unsaved_writes"
+  | "volume_in_use"
   | "wrong_key"
 
 export type LayerState = "LAYER_STATE_UNSPECIFIED" | "LAYER_STATE_OPEN" | "LAYER_STATE_SEALED" | "LAYER_STATE_CONDEMNED" | "LAYER_STATE_DELETED";
@@ -197,13 +199,16 @@ export interface CloseSandboxRequest {
 export interface CloseSandboxResponse {
 }
 
-/** Drops a volume, with all that was written since its last checkpoint, and releases its holds.
- * A process that has its memory file open or mapped can go on reading that file. Closing a name
+/** Removes a volume, and releases its holds. It is refused with `volume_in_use` while a VM runs on the
+ * volume, and with `unsaved_writes` if the volume has changes that no checkpoint has. Closing a name
  * that is not open succeeds. */
 export interface CloseVolumeRequest {
   name: string;
   /** if set, a volume with another ID is left alone, so a late repeat is harmless */
   id: bigint;
+  /** Close it all the same, and lose what was written since its last checkpoint. A process can go on
+   * reading a memory file that it has open or mapped, but no other file. */
+  discard: boolean;
 }
 
 export interface CloseVolumeResponse {
@@ -748,7 +753,8 @@ export interface ListSnapshotsResponse {
 
 export interface ListVolumesRequest {
   /** If set, volumes that were made after this time of the host's clock are left out. A call that looks
-   * an ID up sends its own start, so that a repeat of the lookup finds no later volume of the same name. */
+   * an ID up sends its own start, so that a repeat of the lookup finds no later volume of the same name.
+   * Such a lookup does not wait for the stores in shared mappings, so `dirty_bytes` may lack them. */
   startedUnixMs: number;
 }
 
@@ -1417,7 +1423,7 @@ export interface Volume {
   memory: string;
   /** the number of layers in its chain */
   depth: number;
-  /** written, zeroed, cut off or removed since the last checkpoint */
+  /** written, stored through a mapping, zeroed, cut off or removed since the last checkpoint */
   dirtyBytes: number;
   /** the size of its chain in the bucket */
   storedBytes: number;

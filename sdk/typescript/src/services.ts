@@ -317,6 +317,7 @@ const schema: Schema = {
   CloseVolumeRequest: {
     name: { type: "string" },
     id: { type: "bigint" },
+    discard: { type: "boolean" },
   },
   CloseVolumeResponse: {
     wasOpen: { type: "boolean" },

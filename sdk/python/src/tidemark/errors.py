@@ -104,5 +104,13 @@ class UnavailableError(TidemarkError):
     reason = "unavailable"
 
 
+class UnsavedWritesError(TidemarkError):
+    reason = "unsaved_writes"
+
+
+class VolumeInUseError(TidemarkError):
+    reason = "volume_in_use"
+
+
 class WrongKeyError(TidemarkError):
     reason = "wrong_key"

@@ -191,12 +191,15 @@ class CloseSandboxResponse:
 
 @dataclass(frozen=True, kw_only=True)
 class CloseVolumeRequest:
-    """Drops a volume, with all that was written since its last checkpoint, and releases its holds.
-    A process that has its memory file open or mapped can go on reading that file. Closing a name
+    """Removes a volume, and releases its holds. It is refused with `volume_in_use` while a VM runs on the
+    volume, and with `unsaved_writes` if the volume has changes that no checkpoint has. Closing a name
     that is not open succeeds."""
     name: str = ""
     id: int = 0
     """if set, a volume with another ID is left alone, so a late repeat is harmless"""
+    discard: bool = False
+    """Close it all the same, and lose what was written since its last checkpoint. A process can go on
+    reading a memory file that it has open or mapped, but no other file."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -804,7 +807,8 @@ class ListSnapshotsResponse:
 class ListVolumesRequest:
     started_unix_ms: int = 0
     """If set, volumes that were made after this time of the host's clock are left out. A call that looks
-    an ID up sends its own start, so that a repeat of the lookup finds no later volume of the same name."""
+    an ID up sends its own start, so that a repeat of the lookup finds no later volume of the same name.
+    Such a lookup does not wait for the stores in shared mappings, so `dirty_bytes` may lack them."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -1533,7 +1537,7 @@ class Volume:
     depth: int = 0
     """the number of layers in its chain"""
     dirty_bytes: int = 0
-    """written, zeroed, cut off or removed since the last checkpoint"""
+    """written, stored through a mapping, zeroed, cut off or removed since the last checkpoint"""
     stored_bytes: int = 0
     """the size of its chain in the bucket"""
     visible_bytes: int = 0
