@@ -26,6 +26,7 @@ const (
 const (
 	UnknownHolder   Cause = "unknown_holder"
 	UnknownSnapshot Cause = "unknown_snapshot"
+	UnknownSandbox  Cause = "unknown_sandbox"
 )
 
 // Overtaken is a cause of TokenExpired. Another change of the same setting may have been made after this one.

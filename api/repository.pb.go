@@ -3299,7 +3299,8 @@ type SandboxCheckpoint struct {
 	// From the writer's open. With 0, the sandbox must have no writer, and is opened and closed in this same decision.
 	Generation       uint64 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
 	ExpectedSequence uint64 `protobuf:"varint,3,opt,name=expected_sequence,json=expectedSequence,proto3" json:"expected_sequence,omitempty"` // that of the head which this checkpoint replaces
-	StayOpen         bool   `protobuf:"varint,4,opt,name=stay_open,json=stayOpen,proto3" json:"stay_open,omitempty"`                         // with a generation of 0, leaves the holder as the writer
+	StayOpen         bool   `protobuf:"varint,4,opt,name=stay_open,json=stayOpen,proto3" json:"stay_open,omitempty"`                         // with a generation of 0, leaves the holder as the writer; the sandbox must be empty
+	Name             string `protobuf:"bytes,5,opt,name=name,proto3" json:"name,omitempty"`                                                  // if set, the sandbox is not found unless it has this name
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -3360,6 +3361,13 @@ func (x *SandboxCheckpoint) GetStayOpen() bool {
 		return x.StayOpen
 	}
 	return false
+}
+
+func (x *SandboxCheckpoint) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
 }
 
 // A sandbox as its writer opened it. A retry gets the same numbers, even after a takeover.
@@ -4929,14 +4937,15 @@ const file_repository_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"x\n" +
 	"\x0fPublishResponse\x121\n" +
 	"\bsnapshot\x18\x01 \x01(\v2\x15.tidemark.v1.SnapshotR\bsnapshot\x122\n" +
-	"\x06opened\x18= \x01(\v2\x1a.tidemark.v1.OpenedSandboxR\x06opened\"\x97\x01\n" +
+	"\x06opened\x18= \x01(\v2\x1a.tidemark.v1.OpenedSandboxR\x06opened\"\xab\x01\n" +
 	"\x11SandboxCheckpoint\x12\x18\n" +
 	"\asandbox\x18\x01 \x01(\tR\asandbox\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12+\n" +
 	"\x11expected_sequence\x18\x03 \x01(\x04R\x10expectedSequence\x12\x1b\n" +
-	"\tstay_open\x18\x04 \x01(\bR\bstayOpen\"\x83\x01\n" +
+	"\tstay_open\x18\x04 \x01(\bR\bstayOpen\x12\x12\n" +
+	"\x04name\x18\x05 \x01(\tR\x04name\"\x83\x01\n" +
 	"\rOpenedSandbox\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1e\n" +

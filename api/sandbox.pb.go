@@ -806,8 +806,9 @@ type DeleteSandboxRequest struct {
 	Sandbox            string                 `protobuf:"bytes,2,opt,name=sandbox,proto3" json:"sandbox,omitempty"` // its ID
 	ExpectedGeneration uint64                 `protobuf:"varint,3,opt,name=expected_generation,json=expectedGeneration,proto3" json:"expected_generation,omitempty"`
 	ExpectedSequence   uint64                 `protobuf:"varint,4,opt,name=expected_sequence,json=expectedSequence,proto3" json:"expected_sequence,omitempty"`
-	TrashForMs         int64                  `protobuf:"varint,5,opt,name=trash_for_ms,json=trashForMs,proto3" json:"trash_for_ms,omitempty"` // as in DeleteSnapshotRequest; it can only shorten the time of one that is in the trash
-	Caller             *Caller                `protobuf:"bytes,22,opt,name=caller,proto3" json:"caller,omitempty"`                             // set by nodes
+	TrashForMs         int64                  `protobuf:"varint,5,opt,name=trash_for_ms,json=trashForMs,proto3" json:"trash_for_ms,omitempty"` // as in DeleteSnapshotRequest
+	TrashMode          TrashMode              `protobuf:"varint,6,opt,name=trash_mode,json=trashMode,proto3,enum=tidemark.v1.TrashMode" json:"trash_mode,omitempty"`
+	Caller             *Caller                `protobuf:"bytes,22,opt,name=caller,proto3" json:"caller,omitempty"` // set by nodes
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -875,6 +876,13 @@ func (x *DeleteSandboxRequest) GetTrashForMs() int64 {
 		return x.TrashForMs
 	}
 	return 0
+}
+
+func (x *DeleteSandboxRequest) GetTrashMode() TrashMode {
+	if x != nil {
+		return x.TrashMode
+	}
+	return TrashMode_TRASH_MODE_UNSPECIFIED
 }
 
 func (x *DeleteSandboxRequest) GetCaller() *Caller {
@@ -1022,14 +1030,16 @@ const file_sandbox_proto_rawDesc = "" +
 	"\asandbox\x18\x02 \x01(\tR\asandbox\x126\n" +
 	"\x17expected_expiry_version\x18\x03 \x01(\x03R\x15expectedExpiryVersion\x12\x15\n" +
 	"\x06ttl_ms\x18\x04 \x01(\x03R\x05ttlMs\x12+\n" +
-	"\x06caller\x18\x16 \x01(\v2\x13.tidemark.v1.CallerR\x06caller\"\xf3\x01\n" +
+	"\x06caller\x18\x16 \x01(\v2\x13.tidemark.v1.CallerR\x06caller\"\xaa\x02\n" +
 	"\x14DeleteSandboxRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x18\n" +
 	"\asandbox\x18\x02 \x01(\tR\asandbox\x12/\n" +
 	"\x13expected_generation\x18\x03 \x01(\x04R\x12expectedGeneration\x12+\n" +
 	"\x11expected_sequence\x18\x04 \x01(\x04R\x10expectedSequence\x12 \n" +
 	"\ftrash_for_ms\x18\x05 \x01(\x03R\n" +
-	"trashForMs\x12+\n" +
+	"trashForMs\x125\n" +
+	"\n" +
+	"trash_mode\x18\x06 \x01(\x0e2\x16.tidemark.v1.TrashModeR\ttrashMode\x12+\n" +
 	"\x06caller\x18\x16 \x01(\v2\x13.tidemark.v1.CallerR\x06caller\"\xa6\x01\n" +
 	"\x16UndeleteSandboxRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x18\n" +
@@ -1076,7 +1086,8 @@ var file_sandbox_proto_goTypes = []any{
 	(*DeleteSandboxRequest)(nil),    // 11: tidemark.v1.DeleteSandboxRequest
 	(*UndeleteSandboxRequest)(nil),  // 12: tidemark.v1.UndeleteSandboxRequest
 	(*Caller)(nil),                  // 13: tidemark.v1.Caller
-	(*ListSnapshotsResponse)(nil),   // 14: tidemark.v1.ListSnapshotsResponse
+	(TrashMode)(0),                  // 14: tidemark.v1.TrashMode
+	(*ListSnapshotsResponse)(nil),   // 15: tidemark.v1.ListSnapshotsResponse
 }
 var file_sandbox_proto_depIdxs = []int32{
 	0,  // 0: tidemark.v1.SandboxResponse.sandbox:type_name -> tidemark.v1.Sandbox
@@ -1086,31 +1097,32 @@ var file_sandbox_proto_depIdxs = []int32{
 	13, // 4: tidemark.v1.ListCheckpointsRequest.caller:type_name -> tidemark.v1.Caller
 	13, // 5: tidemark.v1.RollBackSandboxRequest.caller:type_name -> tidemark.v1.Caller
 	13, // 6: tidemark.v1.SetSandboxExpiryRequest.caller:type_name -> tidemark.v1.Caller
-	13, // 7: tidemark.v1.DeleteSandboxRequest.caller:type_name -> tidemark.v1.Caller
-	13, // 8: tidemark.v1.UndeleteSandboxRequest.caller:type_name -> tidemark.v1.Caller
-	2,  // 9: tidemark.v1.SandboxService.CreateSandbox:input_type -> tidemark.v1.CreateSandboxRequest
-	3,  // 10: tidemark.v1.SandboxService.GetSandbox:input_type -> tidemark.v1.GetSandboxRequest
-	4,  // 11: tidemark.v1.SandboxService.ListSandboxes:input_type -> tidemark.v1.ListSandboxesRequest
-	6,  // 12: tidemark.v1.SandboxService.ListCheckpoints:input_type -> tidemark.v1.ListCheckpointsRequest
-	7,  // 13: tidemark.v1.SandboxService.CloseSandbox:input_type -> tidemark.v1.CloseSandboxRequest
-	9,  // 14: tidemark.v1.SandboxService.RollBackSandbox:input_type -> tidemark.v1.RollBackSandboxRequest
-	10, // 15: tidemark.v1.SandboxService.SetSandboxExpiry:input_type -> tidemark.v1.SetSandboxExpiryRequest
-	11, // 16: tidemark.v1.SandboxService.DeleteSandbox:input_type -> tidemark.v1.DeleteSandboxRequest
-	12, // 17: tidemark.v1.SandboxService.UndeleteSandbox:input_type -> tidemark.v1.UndeleteSandboxRequest
-	1,  // 18: tidemark.v1.SandboxService.CreateSandbox:output_type -> tidemark.v1.SandboxResponse
-	1,  // 19: tidemark.v1.SandboxService.GetSandbox:output_type -> tidemark.v1.SandboxResponse
-	5,  // 20: tidemark.v1.SandboxService.ListSandboxes:output_type -> tidemark.v1.ListSandboxesResponse
-	14, // 21: tidemark.v1.SandboxService.ListCheckpoints:output_type -> tidemark.v1.ListSnapshotsResponse
-	8,  // 22: tidemark.v1.SandboxService.CloseSandbox:output_type -> tidemark.v1.CloseSandboxResponse
-	1,  // 23: tidemark.v1.SandboxService.RollBackSandbox:output_type -> tidemark.v1.SandboxResponse
-	1,  // 24: tidemark.v1.SandboxService.SetSandboxExpiry:output_type -> tidemark.v1.SandboxResponse
-	1,  // 25: tidemark.v1.SandboxService.DeleteSandbox:output_type -> tidemark.v1.SandboxResponse
-	1,  // 26: tidemark.v1.SandboxService.UndeleteSandbox:output_type -> tidemark.v1.SandboxResponse
-	18, // [18:27] is the sub-list for method output_type
-	9,  // [9:18] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	14, // 7: tidemark.v1.DeleteSandboxRequest.trash_mode:type_name -> tidemark.v1.TrashMode
+	13, // 8: tidemark.v1.DeleteSandboxRequest.caller:type_name -> tidemark.v1.Caller
+	13, // 9: tidemark.v1.UndeleteSandboxRequest.caller:type_name -> tidemark.v1.Caller
+	2,  // 10: tidemark.v1.SandboxService.CreateSandbox:input_type -> tidemark.v1.CreateSandboxRequest
+	3,  // 11: tidemark.v1.SandboxService.GetSandbox:input_type -> tidemark.v1.GetSandboxRequest
+	4,  // 12: tidemark.v1.SandboxService.ListSandboxes:input_type -> tidemark.v1.ListSandboxesRequest
+	6,  // 13: tidemark.v1.SandboxService.ListCheckpoints:input_type -> tidemark.v1.ListCheckpointsRequest
+	7,  // 14: tidemark.v1.SandboxService.CloseSandbox:input_type -> tidemark.v1.CloseSandboxRequest
+	9,  // 15: tidemark.v1.SandboxService.RollBackSandbox:input_type -> tidemark.v1.RollBackSandboxRequest
+	10, // 16: tidemark.v1.SandboxService.SetSandboxExpiry:input_type -> tidemark.v1.SetSandboxExpiryRequest
+	11, // 17: tidemark.v1.SandboxService.DeleteSandbox:input_type -> tidemark.v1.DeleteSandboxRequest
+	12, // 18: tidemark.v1.SandboxService.UndeleteSandbox:input_type -> tidemark.v1.UndeleteSandboxRequest
+	1,  // 19: tidemark.v1.SandboxService.CreateSandbox:output_type -> tidemark.v1.SandboxResponse
+	1,  // 20: tidemark.v1.SandboxService.GetSandbox:output_type -> tidemark.v1.SandboxResponse
+	5,  // 21: tidemark.v1.SandboxService.ListSandboxes:output_type -> tidemark.v1.ListSandboxesResponse
+	15, // 22: tidemark.v1.SandboxService.ListCheckpoints:output_type -> tidemark.v1.ListSnapshotsResponse
+	8,  // 23: tidemark.v1.SandboxService.CloseSandbox:output_type -> tidemark.v1.CloseSandboxResponse
+	1,  // 24: tidemark.v1.SandboxService.RollBackSandbox:output_type -> tidemark.v1.SandboxResponse
+	1,  // 25: tidemark.v1.SandboxService.SetSandboxExpiry:output_type -> tidemark.v1.SandboxResponse
+	1,  // 26: tidemark.v1.SandboxService.DeleteSandbox:output_type -> tidemark.v1.SandboxResponse
+	1,  // 27: tidemark.v1.SandboxService.UndeleteSandbox:output_type -> tidemark.v1.SandboxResponse
+	19, // [19:28] is the sub-list for method output_type
+	10, // [10:19] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_sandbox_proto_init() }

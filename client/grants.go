@@ -123,8 +123,7 @@ func (h *Host) Merging() *Host {
 // has to be used soon, and this keeps its terms until there is something to upload. The hold
 // is on an empty layer, which is never uploaded. Release it once another hold has the terms.
 func (h *Host) Begin(ctx context.Context) (*Draft, error) {
-	g, _ := ParseGrant(h.grant) // an invalid grant is reported when it is used
-	return h.Beside(g.Sandbox).addLayers(ctx, &api.AddLayersRequest{}, []Source{Bytes("grant", nil)})
+	return h.Beside(h.GrantedSandbox()).addLayers(ctx, &api.AddLayersRequest{}, []Source{Bytes("grant", nil)})
 }
 
 // Snapshot is Client.Snapshot for a host that cites a hold on the snapshot's chain.

@@ -37,8 +37,9 @@ type Journal struct {
 	inherited  map[string][]byte // the entries that Recover has not yet handled, by token
 	takenOver  bool
 
-	// These are set by KeepDoubtful, KeepPublishes and OnRelease, or are nil.
+	// These are set by KeepDoubtful, KeepPublishes, KeepWriters and OnRelease, or are nil.
 	isPublishing func(owner string) bool
+	isWriting    func(SandboxWriter) bool
 	chainOf      func(owner string) ([]*api.Layer, []byte)
 	onRelease    func(hold string)
 }

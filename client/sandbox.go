@@ -97,10 +97,16 @@ func (c *Client) SetSandboxExpiry(ctx context.Context, seen *api.Sandbox, ttl ti
 	}))
 }
 
-// DeleteSandbox deletes a sandbox with its checkpoints, and deposes its writer. That can be undone for as long as trashFor.
-func (c *Client) DeleteSandbox(ctx context.Context, seen *api.Sandbox, trashFor time.Duration) (*api.Sandbox, error) {
+// A SandboxDeletion is to a sandbox what a Deletion is to a snapshot.
+type SandboxDeletion struct {
+	TrashFor time.Duration
+	Mode     api.TrashMode
+}
+
+// DeleteSandbox deletes a sandbox with its checkpoints, and deposes its writer.
+func (c *Client) DeleteSandbox(ctx context.Context, seen *api.Sandbox, how SandboxDeletion) (*api.Sandbox, error) {
 	return sandboxIn(c.rpc.DeleteSandbox(ctx, &api.DeleteSandboxRequest{
-		Token: ids.NewToken().String(), Sandbox: seen.GetId(), TrashForMs: milliseconds(trashFor),
+		Token: ids.NewToken().String(), Sandbox: seen.GetId(), TrashForMs: milliseconds(how.TrashFor), TrashMode: how.Mode,
 		ExpectedGeneration: seen.GetGeneration(), ExpectedSequence: seen.GetSequence(),
 	}))
 }

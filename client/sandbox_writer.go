@@ -39,6 +39,12 @@ func (h *Host) OpenSandbox(ctx context.Context, sandbox string, takeOver uint64)
 	return h.pin(ctx, &api.PinRequest{Target: &api.PinRequest_Sandbox{Sandbox: id}, TakeOver: takeOver})
 }
 
+// GrantedSandbox returns the ID of the sandbox that the Host's grant names, or "".
+func (h *Host) GrantedSandbox() string {
+	g, _ := ParseGrant(h.grant) // an invalid grant is reported when it is used
+	return g.Sandbox
+}
+
 func (h *Host) openGranted(ctx context.Context, sandbox string, takeOver uint64) (*Hold, error) {
 	g, err := ParseGrant(h.grant)
 	if err != nil {
@@ -98,8 +104,15 @@ func (n *note) closeOrphanedSandbox(ctx context.Context, k *Kept) error {
 	if k.Hold == nil || k.Foreign || wentOn {
 		return nil
 	}
+	if w := k.Hold.writer; w != nil && n.j.isWriting != nil && n.j.isWriting(*w) {
+		return nil
+	}
 	return n.j.c.closeUnwanted(ctx, k.Hold.writer)
 }
+
+// KeepWriters names the places that are still in use. Recover otherwise closes each sandbox whose open has
+// an owner that no longer runs. It is for a caller that gives each hold an owner of its own. Call it before Recover.
+func (j *Journal) KeepWriters(isWriting func(SandboxWriter) bool) { j.isWriting = isWriting }
 
 // Writer returns the place that a checkpoint with StayOpen has taken, or nil if the Draft has published none.
 func (d *Draft) Writer() *SandboxWriter {

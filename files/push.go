@@ -73,6 +73,8 @@ type PushOptions struct {
 	// OnHold, if set, is given a hold on the new chain, and is responsible for releasing it. A VM
 	// needs one for its next diff, and pinning after Push could come too late.
 	OnHold func(*client.Hold)
+
+	checkpoint *api.SandboxCheckpoint // set by PushToSandbox
 }
 
 // Push publishes files as a snapshot, and stores only the blocks that differ from the parent's. If
@@ -93,7 +95,7 @@ func Push(ctx context.Context, host *client.Host, o PushOptions) (_ *api.Snapsho
 	if err != nil {
 		return nil, err
 	}
-	publish := client.PublishOptions{Namespace: o.Namespace, Labels: o.Labels, TTL: o.TTL, Began: began, BeganConfirmed: true}
+	publish := client.PublishOptions{Namespace: o.Namespace, Labels: o.Labels, TTL: o.TTL, Checkpoint: o.checkpoint, Began: began, BeganConfirmed: true}
 	o.Parent = cmp.Or(o.Parent, host.GrantedSnapshot())
 	if o.Parent == "" {
 		object, err := j.buildRoot(ctx, o, inputs)

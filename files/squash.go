@@ -39,6 +39,9 @@ func Squash(ctx context.Context, host *client.Host, hold *client.Hold, old *api.
 	if old.Head != hold.Head() {
 		return nil, fmt.Errorf("%w: hold %s is not on snapshot %s", api.InvalidArgument, hold.ID(), old.Id)
 	}
+	if old.Sandbox != "" {
+		return nil, fmt.Errorf("%w: %s is a sandbox's checkpoint, and cannot be squashed; its volume merges layers by itself", api.InvalidArgument, old.Id)
+	}
 	kept := 1 + slices.IndexFunc(hold.Chain(), func(l *api.Layer) bool { return l.Id == o.Onto })
 	if o.Onto != "" && (kept == 0 || kept == len(hold.Chain())) {
 		return nil, fmt.Errorf("%w: layer %s is not an ancestor of layer %s", api.InvalidArgument, o.Onto, hold.Head())

@@ -44,7 +44,7 @@ func otherUsersOfSandbox(w *world, owner *tenant, box *api.Sandbox) {
 		_, opened := user.host.OpenSandbox(w.ctx, box.Id, 0)
 		_, rolledBack := user.sdk.RollBackSandbox(w.ctx, box, 1)
 		_, expired := user.sdk.SetSandboxExpiry(w.ctx, box, time.Second)
-		_, deleted := user.sdk.DeleteSandbox(w.ctx, box, 0)
+		_, deleted := user.sdk.DeleteSandbox(w.ctx, box, client.SandboxDeletion{})
 		_, undeleted := user.sdk.UndeleteSandbox(w.ctx, box)
 		for _, err := range []error{opened, rolledBack, expired, deleted, undeleted} {
 			w.wantError(err, want)

@@ -56,7 +56,7 @@ func (w *world) sandbox(name string) *api.Sandbox {
 
 func (w *world) deleteSandbox(name string) {
 	w.Helper()
-	_, err := w.sdk.DeleteSandbox(w.ctx, w.sandbox(name), 0)
+	_, err := w.sdk.DeleteSandbox(w.ctx, w.sandbox(name), client.SandboxDeletion{})
 	w.check(err)
 }
 
@@ -242,10 +242,10 @@ func forkSandbox(w *world, template saved, box *api.Sandbox) {
 
 func trashSandbox(w *world, template saved, box *api.Sandbox) {
 	writer := w.openSandbox(w.host, box.Name, 0)
-	_, err := w.sdk.DeleteSandbox(w.ctx, box, time.Hour)
+	_, err := w.sdk.DeleteSandbox(w.ctx, box, client.SandboxDeletion{TrashFor: time.Hour})
 	w.wantError(err, api.SandboxTaken)
 	saved := writer.save(template.Head)
-	deleted, err := w.sdk.DeleteSandbox(w.ctx, w.sandbox(box.Name), time.Hour)
+	deleted, err := w.sdk.DeleteSandbox(w.ctx, w.sandbox(box.Name), client.SandboxDeletion{TrashFor: time.Hour})
 	w.check(err)
 	writer.wantRefusal(api.NotFound)
 	_, err = w.host.OpenSandbox(w.ctx, box.Id, 0)
@@ -265,7 +265,7 @@ func trashSandbox(w *world, template saved, box *api.Sandbox) {
 	writer.wantRefusal(api.SandboxTaken)
 	w.openSandbox(w.host, box.Name, 0).wantOpened(saved.Head)
 
-	_, err = w.sdk.DeleteSandbox(w.ctx, w.sandbox(box.Name), time.Millisecond)
+	_, err = w.sdk.DeleteSandbox(w.ctx, w.sandbox(box.Name), client.SandboxDeletion{TrashFor: time.Millisecond})
 	w.check(err)
 	w.waitUntilSandboxIsGone(box)
 }
@@ -415,7 +415,7 @@ func TestSandboxesAreSwitchedOff(t *testing.T) {
 	_, found := w.sdk.Sandbox(w.ctx, "acme/box")
 	_, opened := w.host.OpenSandbox(w.ctx, id, 0)
 	_, added := w.host.Beside(id).AddLayers(w.ctx, "", randomLayers(1)...)
-	_, deleted := w.sdk.DeleteSandbox(w.ctx, &api.Sandbox{Id: id}, 0)
+	_, deleted := w.sdk.DeleteSandbox(w.ctx, &api.Sandbox{Id: id}, client.SandboxDeletion{})
 	_, listing := w.sdk.Raw().ListSandboxes(w.ctx, &api.ListSandboxesRequest{})
 	for _, err := range []error{created, found, opened, added, deleted, listing} {
 		w.wantError(err, api.InvalidArgument)

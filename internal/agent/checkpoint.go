@@ -16,6 +16,9 @@ func (a *agent) CheckpointVolume(ctx context.Context, req *api.CheckpointVolumeR
 	if len(req.Token) > maxTokenBytes {
 		return nil, api.Errorf(api.InvalidArgument, "a token has at most %d bytes", maxTokenBytes)
 	}
+	if err := checkSaveAs(req.SaveAs); err != nil {
+		return nil, err
+	}
 	started := startOf(req.StartedUnixMs)
 	err := a.awaitReady(ctx)
 	if err != nil {
@@ -41,8 +44,8 @@ func (a *agent) CheckpointVolume(ctx context.Context, req *api.CheckpointVolumeR
 		defer unlock()
 	}
 	options := volume.PublishOptions{
-		Namespace: req.Namespace, Labels: req.Labels, Last: req.Last, Token: req.Token,
-		TTL: time.Duration(req.TtlMs) * time.Millisecond, Mode: modeOf(req),
+		Namespace: req.Namespace, Labels: req.Labels, Last: req.Last, Token: req.Token, SaveAs: req.SaveAs,
+		TTL: time.Duration(req.TtlMs) * time.Millisecond, Mode: modeOf(req) + modeOfSaveAs(req.SaveAs),
 	}
 	earlier, err := v.Published(ctx, options)
 	if err != nil {

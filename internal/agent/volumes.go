@@ -23,7 +23,10 @@ import (
 const defaultMemory = "memory"
 
 func (a *agent) OpenVolume(ctx context.Context, req *api.OpenVolumeRequest) (*api.OpenVolumeResponse, error) {
-	if req.Snapshot == "" && req.Grant == "" && req.ForkOf == "" {
+	if err := checkSandboxFields(req); err != nil {
+		return nil, err
+	}
+	if cmp.Or(req.Snapshot, req.Grant, req.ForkOf, req.Sandbox) == "" {
 		return nil, api.Errorf(api.InvalidArgument, "give the snapshot to open")
 	}
 	if req.Grant != "" && req.ForkOf != "" {
@@ -33,6 +36,9 @@ func (a *agent) OpenVolume(ctx context.Context, req *api.OpenVolumeRequest) (*ap
 	v, err := a.addVolume(ctx, req.Name, req, req.Memory, func(o volume.OpenOptions) (*volume.Volume, error) {
 		o.Started = started
 		o.Grant = req.Grant
+		if opensSandbox(req) {
+			return a.openSandbox(ctx, req, o)
+		}
 		if req.ForkOf != "" {
 			original, err := a.findVolume(req.ForkOf, req.ForkOfId)
 			if err != nil {
@@ -297,6 +303,7 @@ func (a *agent) describe(v *volume.Volume) *api.Volume {
 		StoredBytes:  status.StoredBytes,
 		VisibleBytes: status.VisibleBytes,
 		Terms:        status.Terms,
+		Sandbox:      describeSandbox(status.Sandbox, status.Snapshot),
 	}
 	for _, file := range v.Files() {
 		if !volumefs.IsHidden(file.Name()) {

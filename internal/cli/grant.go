@@ -39,6 +39,8 @@ window, and only once. docs/how-to/grants.md has the rules.`,
 	flags := cmd.Flags()
 	flags.StringVar(&g.Host, "host", "", "the `name` in the host's certificate")
 	flags.StringVar(&g.Snapshot, "snapshot", "", "the `ID` of the snapshot that it may pin")
+	flags.StringVar(&g.Sandbox, "sandbox", "", "the `ID` of the sandbox that it may open; give its --namespace too")
+	flags.Uint64Var(&g.TakeOver, "take-over", 0, "the `GENERATION` of the sandbox's writer, which it may depose")
 	flags.StringVar(&g.Namespace, "namespace", "", "where it may publish")
 	flags.StringToStringVar(&g.Labels, "label", nil, "a `NAME=VALUE` that its snapshots get; repeat it for more")
 	flags.StringSliceVar(&g.HostLabels, "host-label", nil, "the `NAME` of a further label, whose value the host may choose")

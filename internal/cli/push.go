@@ -23,7 +23,8 @@ func init() {
 	var o files.PushOptions
 	var diffs, wholes []string
 	var keepHold bool
-	var cacheDir string
+	var cacheDir, sandbox string
+	var sequence uint64
 	cmd := &cobra.Command{
 		Use:   "push [--parent SNAPSHOT|LAYER|HOLD] [--diff|--whole NAME=FILE]... NAME=FILE...",
 		Short: "Store files as a snapshot, and print its ID",
@@ -66,7 +67,13 @@ in a cache, so that the next push on this machine need not fetch them again.`,
 		if keepHold {
 			o.OnHold = func(h *client.Hold) { hold = h }
 		}
-		snapshot, err := push(ctx, host, o)
+		send := files.Push
+		if sandbox != "" {
+			send = func(ctx context.Context, host *client.Host, o files.PushOptions) (*api.Snapshot, error) {
+				return files.PushToSandbox(ctx, host, sandbox, sequence, o)
+			}
+		}
+		snapshot, err := push(ctx, host, o, send)
 		if hold != nil {
 			return errors.Join(err, r.publishedAndHeld(ctx, snapshot, hold))
 		}
@@ -84,6 +91,9 @@ in a cache, so that the next push on this machine need not fetch them again.`,
 	flags.StringToStringVar(&o.Labels, "label", nil, "a `NAME=VALUE` to attach; repeat it for more")
 	flags.StringVar(&cacheDir, "cache", "", "the `DIR` of a cache to share, such as the agent's (default: 256 MiB in $TIDEMARK_STATE)")
 	flags.Int64Var(&o.PartSize, "part-size", client.DefaultPartSize, "store a layer of more `BYTES` than this in parts; a power of two")
+	flags.StringVar(&sandbox, "sandbox", "", "make it the next checkpoint of this `SANDBOX`, whose head is then the default parent")
+	flags.Uint64Var(&sequence, "sequence", 0, "the `NUMBER` of the sandbox's last checkpoint, which this one replaces as its head")
+	cmd.MarkFlagsRequiredTogether("sandbox", "sequence")
 	addNoEncryptionFlag(cmd, &o.NoEncryption)
 	root.AddCommand(cmd)
 }
@@ -151,8 +161,10 @@ func (p *printer) publishedAndHeld(ctx context.Context, snapshot *api.Snapshot, 
 	return p.object(&api.PublishResponse{Snapshot: snapshot}, map[string]any{"hold": hold.ID()})
 }
 
-// push is files.Push with progress bars, and with errors that tell a missing parent from the loss of its own work.
-func push(ctx context.Context, host *client.Host, o files.PushOptions) (*api.Snapshot, error) {
+type pusher func(context.Context, *client.Host, files.PushOptions) (*api.Snapshot, error)
+
+// push calls send with progress bars, and with errors that tell a missing parent from the loss of its own work.
+func push(ctx context.Context, host *client.Host, o files.PushOptions, send pusher) (*api.Snapshot, error) {
 	bars, erase := progressBars()
 	defer erase()
 	var hasParent atomic.Bool // No step begins before the parent is held.
@@ -163,10 +175,11 @@ func push(ctx context.Context, host *client.Host, o files.PushOptions) (*api.Sna
 		}
 		return bars(step, total)
 	}
-	snapshot, err := files.Push(ctx, host, o)
+	snapshot, err := send(ctx, host, o)
 	switch {
 	case errors.Is(err, api.SnapshotDeleted):
 		err = fmt.Errorf("%w; if you hold its chain, give that hold or its layer as --parent", err)
+	case api.UnknownSandbox.In(err):
 	case errors.Is(err, api.NotFound) && hasParent.Load():
 		err = interrupted(err)
 	}

@@ -39,6 +39,7 @@ lost: the next one has the same changes.`,
 	// See volume.PublishOptions.Last for what this gains, and when to turn it on.
 	flags.BoolVar(&req.Last, "last", false, "the volume is about to leave this host, so merge its layers first if they need it; its VM must be paused")
 	flags.StringVar(&req.Token, "token", "", "any new `string`; running the command again with it prints the same snapshot")
+	flags.StringVar(&req.SaveAs, "save-as", "", "make it the first checkpoint of this new `SANDBOX`, which the volume writes from then on")
 	ttl := addTTLFlag(cmd)
 	firecracker := &api.Firecracker{}
 	flags.StringVar(&firecracker.Socket, "firecracker", "", "pause the Firecracker at this API `socket`, take a diff, and resume it before the upload")

@@ -36,8 +36,12 @@ Where hosts need grants, give --grant or --fork-of. Either says which snapshot t
 	force := cmd.Flags().Bool("force", false, "open it even if its VM does not fit this host's CPU")
 	grant := cmd.Flags().String("grant", "", "the `GRANT` from a scheduler")
 	forkOf := cmd.Flags().String("fork-of", "", "inherit the terms of this open `VOLUME`, and by default open its latest snapshot")
+	sandbox := cmd.Flags().String("sandbox", "", "open the head of this `SANDBOX` in place of a snapshot, and become its one writer")
+	takeOver := cmd.Flags().Uint64("take-over", 0, "depose the sandbox's writer, if it has this `GENERATION`")
 	callsAgent(cmd, shortTimeout, func(ctx context.Context, a *localAgent, args []string) error {
 		req := &api.OpenVolumeRequest{Name: args[0], Memory: memory(), Vmm: *vmm, Force: *force, Grant: *grant, ForkOf: *forkOf, Token: *token}
+		req.Sandbox = *sandbox
+		req.TakeOver = *takeOver
 		if len(args) > 1 {
 			req.Snapshot = args[1]
 		}

@@ -17,6 +17,7 @@ var causes = []struct {
 	{catalog.ErrHoldInDoubt, api.HoldInDoubt},
 	{schema.UnknownHolder, api.UnknownHolder},
 	{schema.UnknownSnapshot, api.UnknownSnapshot},
+	{schema.UnknownSandbox, api.UnknownSandbox},
 	{schema.Overtaken, api.Overtaken},
 }
 

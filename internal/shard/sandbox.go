@@ -92,9 +92,12 @@ func (s *Shard) SetSandboxExpiry(ctx context.Context, req *api.SetSandboxExpiryR
 func (s *Shard) DeleteSandbox(ctx context.Context, req *api.DeleteSandboxRequest) (*api.SandboxResponse, error) {
 	f := newForm("delete sandbox")
 	expected := sandbox.Expected{Generation: f.number(req.ExpectedGeneration), Sequence: f.number(req.ExpectedSequence)}
-	trashFor := f.lifetime("trash_for_ms", req.TrashForMs)
+	stay := f.stay(&api.DeleteSnapshotRequest{TrashForMs: req.TrashForMs, TrashMode: req.TrashMode})
+	f.number(uint64(req.TrashForMs))
+	f.number(uint64(req.TrashMode))
 	return s.changeSandbox(ctx, f, req, func(tx *catalog.Tx, change sandbox.Change) (schema.Sandbox, error) {
-		return sandbox.Delete(tx, change, expected, trashFor)
+		tx.Stay = stay
+		return sandbox.Delete(tx, change, expected, req.TrashMode == api.TrashMode_TRASH_MODE_PURGE)
 	})
 }
 

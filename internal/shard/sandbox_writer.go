@@ -142,6 +142,7 @@ func (f *form) checkpoint(req *api.PublishRequest, head ids.Layer) *sandbox.Chec
 		Sandbox:  field(f, "checkpoint.sandbox", asked.Sandbox, ids.ParseSandbox),
 		Expected: sandbox.Expected{Generation: f.number(asked.Generation), Sequence: f.number(asked.ExpectedSequence)},
 		StayOpen: asked.StayOpen,
+		Name:     optional(f, "checkpoint.name", asked.Name, ids.ParseSandboxName),
 	}
 	if c.StayOpen {
 		f.see("stay open")
@@ -163,7 +164,7 @@ func sequencer(c *sandbox.Checkpoint, permit grants.Permit) catalog.Sequencer {
 	if c == nil {
 		return nil
 	}
-	c.OnlyIfEmpty = c.Generation == 0 && permit.Terms != nil
+	c.OnlyIfEmpty = c.StayOpen || c.Generation == 0 && permit.Terms != nil
 	return c
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/tidemark/tidemark/internal/arbiter"
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/expiry"
+	"github.com/tidemark/tidemark/internal/catalog/sandbox"
 )
 
 const (
@@ -59,17 +60,19 @@ func (s *Shard) MakeRoom(ctx context.Context, req *api.MakeRoomRequest) (*api.Ma
 	}
 	for {
 		var dropped int
+		var purgedSandboxes bool
 		reply, err := decideInBackground(ctx, s, func(tx *catalog.Tx) (*api.MakeRoomResponse, error) {
 			if expiry.MayRetain(tx.State) != nil {
 				return &api.MakeRoomResponse{}, nil
 			}
 			dropped = tx.EmptyTrash(catalog.YieldingTrash(&tx.View, namespace, expiry.RetentionTime(tx), emptyingBatch), true)
-			if dropped > 0 {
+			purgedSandboxes = sandbox.MakeRoom(tx, namespace)
+			if dropped > 0 || purgedSandboxes {
 				s.madeRoom.note(namespace, tx.Env.Uptime, roomTakes)
 			}
 			return &api.MakeRoomResponse{RoomMayCome: s.madeRoom.has(namespace, tx.Env.Uptime)}, nil
 		})
-		if err != nil || dropped < emptyingBatch {
+		if more := dropped == emptyingBatch || purgedSandboxes; err != nil || !more {
 			return reply, err
 		}
 	}

@@ -54,7 +54,7 @@ func (v *Volume) uploadOn(ctx context.Context, p parent, view *overlay.View) (*c
 	}
 	difference := difference{view: view, base: base, parent: below, covers: p.covers}
 	return v.m.store(ctx, newLayer{
-		namespace: v.namespace,
+		placement: v.placement,
 		cited:     cited,
 		relative:  p.chain,
 		above:     p.chain.depth(),
@@ -99,10 +99,16 @@ func checkRecordedFiles(c *layer.Chain, recorded map[string]int64) error {
 	return nil
 }
 
+// A placement says where a volume's new layers go.
+type placement struct {
+	namespace string // the one that pays for them
+	sandbox   string // the ID of the one on whose shard they must be, if any
+}
+
 // A newLayer describes the layer of a checkpoint or of a merge.
 type newLayer struct {
-	namespace string   // the namespace that pays for it
-	cited     []string // the holds that allow it
+	placement
+	cited []string // the holds that allow it
 	// The layer lies on the first layers of the chain relative, and above is the number of those
 	// layers.
 	relative  *chain
@@ -142,7 +148,7 @@ func (m *Manager) store(ctx context.Context, l newLayer) (*chain, error) {
 		return nil, err
 	}
 	source.Key = object.Key.Bytes()
-	c, err := m.holds.addLayer(ctx, l.namespace, l.cited, below, source, l.sizes)
+	c, err := m.holds.addLayer(ctx, l, below, source)
 	if err != nil {
 		return nil, err
 	}

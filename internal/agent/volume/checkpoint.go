@@ -155,6 +155,8 @@ type PublishOptions struct {
 	// Mode is the caller's word for how it has made the checkpoint's content, such as with a VM or without.
 	// If it is set, a repeat of the token must give the same.
 	Mode string
+	// SaveAs, if set, names a new sandbox. This is its first checkpoint, and the volume writes it from then on.
+	SaveAs string
 }
 
 // Publish makes a snapshot of the checkpoint, and returns once that is durable. It
@@ -169,7 +171,7 @@ func (c *Checkpoint) Publish(ctx context.Context, o PublishOptions) (*api.Snapsh
 	defer c.letNextGo()
 	snapshot, err := c.publish(ctx, o)
 	if err != nil {
-		err = fmt.Errorf("checkpoint of volume %s: %w", c.v.name, explain(err))
+		err = fmt.Errorf("checkpoint of volume %s: %w", c.v.name, adviseDeposed(explain(err)))
 	}
 	c.v.mu.Lock()
 	defer c.v.mu.Unlock()

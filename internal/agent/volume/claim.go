@@ -34,6 +34,11 @@ type grantRequest struct {
 // claim returns the hold of a grant, and requests it unless an earlier call already has. The hold
 // is on the grant's snapshot, or on an empty layer if the grant names none.
 func (h *holds) claim(ctx context.Context, grant string) (client.Kept, error) {
+	return h.claimWith(ctx, grant, askForHold)
+}
+
+// claimWith is claim for any use of a grant. The function ask is given the host with that grant.
+func (h *holds) claimWith(ctx context.Context, grant string, ask func(context.Context, *client.Host) (client.Kept, error)) (client.Kept, error) {
 	g, err := client.ParseGrant(grant)
 	if err != nil {
 		return client.Kept{}, err
@@ -46,7 +51,7 @@ func (h *holds) claim(ctx context.Context, grant string) (client.Kept, error) {
 	r, isNew := h.grantRequestOf(owner)
 	if isNew {
 		go func() {
-			kept, err := askForHold(context.WithoutCancel(ctx), host.WithGrant(grant), g.Snapshot) // closing the Client ends it
+			kept, err := ask(context.WithoutCancel(ctx), host.WithGrant(grant)) // closing the Client ends it
 			h.answer(owner, r, kept, err)
 		}()
 	}
@@ -66,8 +71,8 @@ func (h *holds) claim(ctx context.Context, grant string) (client.Kept, error) {
 	return r.kept, nil
 }
 
-func askForHold(ctx context.Context, host *client.Host, snapshot string) (kept client.Kept, err error) {
-	if snapshot == "" {
+func askForHold(ctx context.Context, host *client.Host) (kept client.Kept, err error) {
+	if snapshot := host.GrantedSnapshot(); snapshot == "" {
 		kept.Draft, err = host.Begin(ctx)
 	} else {
 		kept.Hold, err = host.Pin(ctx, snapshot)

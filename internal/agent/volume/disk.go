@@ -14,6 +14,7 @@ import (
 	"sync"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/agent/overlay"
 	"github.com/tidemark/tidemark/internal/agent/witness"
 	"github.com/tidemark/tidemark/internal/base/dirs"
@@ -25,6 +26,7 @@ import (
 //	holds                  the SDK's journal, in which each hold has an owner
 //	ids                    the first ID that has not been claimed
 //	released-BOOT.N        the holds that have been released in this boot
+//	closing.PLACE          a sandbox that has yet to be closed
 //	images/ID/record       an imageRecord
 //	volumes/ID/record      a volumeRecord
 //	volumes/ID/snapshot    a link that names the last checkpoint, before the record can
@@ -102,6 +104,9 @@ type volumeRecord struct {
 	HasInventory bool `json:"has_inventory,omitempty"`
 	// AdmittedIndexes is how much of the pool for indexes the chain took when the volume was opened.
 	AdmittedIndexes int64 `json:"admitted_indexes,omitempty"`
+
+	// Sandbox is the place that the volume has taken as a sandbox's writer, if any. It may have been deposed since.
+	Sandbox *client.SandboxWriter `json:"sandbox,omitempty"`
 
 	// Terms are those of the volume's latest grant. They are kept only for Status, since the nodes
 	// use the terms of its holds.

@@ -31,6 +31,8 @@ type holds struct {
 	log   *slog.Logger
 
 	confirmHost func(context.Context) (*client.Host, error) // as in Options
+	dir         string                                      // as in Options
+	isWriting   func(client.SandboxWriter) bool             // Manager.isWriting
 
 	released releasedHolds
 	rescue   task.Notifier // wakes Manager.rescueImages
@@ -53,6 +55,7 @@ func newHolds(o Options, tasks *tasks, log *slog.Logger) *holds {
 	h := &holds{
 		cache: o.Cache, tasks: tasks, log: log,
 		confirmHost:   o.ConfirmHost,
+		dir:           o.Dir,
 		released:      releasedHolds{dir: o.Dir, boot: o.BootID},
 		rescue:        task.NewNotifier(),
 		journalOpen:   make(chan struct{}),
@@ -137,6 +140,7 @@ func (h *holds) recoverSome(ctx context.Context, path string, adopted map[string
 		}
 		journal.KeepDoubtful(func(owner string) ([]*api.Layer, []byte) { return adopted[owner].readable() })
 		journal.KeepPublishes(func(owner string) bool { return adopted[owner] != nil && adopted[owner].isNext.Load() })
+		journal.KeepWriters(h.isWriting)
 		journal.OnRelease(h.noteRelease)
 		h.journal = journal
 		close(h.journalOpen)
@@ -168,6 +172,7 @@ func grantedHoldOf(k client.Kept) string {
 // repeated. Or it may come from a copied directory, whose original may release it at any time. The
 // SDK refuses to release that last kind, so we only stop using it.
 func (h *holds) releaseUseless(k client.Kept) {
+	h.closeUnclaimed(k)
 	c := h.newChain(chainRecord{Owner: k.Owner})
 	c.inherit(k)
 	c.Release()
@@ -279,18 +284,18 @@ func (h *holds) openHeld(ctx context.Context, open opener, owner string, hold *c
 	return c, nil
 }
 
-// addLayer begins a chain that has one layer above some others, and files of these sizes.
-func (h *holds) addLayer(ctx context.Context, namespace string, cited []string, below []*api.Layer, source client.Source, sizes map[string]int64) (*chain, error) {
+// addLayer begins a chain that has one layer above some others.
+func (h *holds) addLayer(ctx context.Context, l newLayer, below []*api.Layer, source client.Source) (*chain, error) {
 	owner := rand.Text()
 	host, err := h.journalled(ctx, owner)
 	if err != nil {
 		return nil, err
 	}
-	draft, err := host.Citing(cited...).AddLayersIn(ctx, namespace, headOf(below), source)
+	draft, err := host.Citing(l.cited...).Beside(l.sandbox).AddLayersIn(ctx, l.namespace, headOf(below), source)
 	if err != nil {
 		return nil, err
 	}
-	c := h.newChain(chainRecord{Owner: owner, Layers: slices.Concat(below, withoutURLs(draft.Layers())), Key: source.Key, Sizes: sizes})
+	c := h.newChain(chainRecord{Owner: owner, Layers: slices.Concat(below, withoutURLs(draft.Layers())), Key: source.Key, Sizes: l.sizes})
 	c.inherit(client.Kept{Draft: draft})
 	return c, nil
 }
@@ -322,14 +327,20 @@ func headOf(layers []*api.Layer) string {
 // release ends a chain's hold in the background. If the Manager is closed first,
 // the next one finds that no record names the hold.
 func (h *holds) release(c *chain) {
+	h.startReleasing(func(ctx context.Context) {
+		if err := c.endHold(ctx); err != nil && ctx.Err() == nil {
+			h.log.Warn("a hold was not released", "layer", c.head(), "error", err)
+		}
+	})
+}
+
+// startReleasing runs a task for which awaitReleases waits.
+func (h *holds) startReleasing(release func(context.Context)) {
 	done := make(chan struct{})
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	started := h.tasks.start(func() {
-		err := c.endHold(h.tasks.ctx)
-		if err != nil && h.tasks.ctx.Err() == nil {
-			h.log.Warn("a hold was not released", "layer", c.head(), "error", err)
-		}
+		release(h.tasks.ctx)
 		h.mu.Lock()
 		defer h.mu.Unlock()
 		delete(h.releasing, done)

@@ -134,6 +134,7 @@ func NewManager(ctx context.Context, o Options) (*Manager, error) {
 		images:  map[uint64]*Image{},
 	}
 	m.holds = newHolds(o, m.tasks, m.log)
+	m.holds.isWriting = m.isWriting
 	m.holds.released.forgetEarlierBoots()
 	m.disk, err = openDisk(o.Dir, o.fault)
 	if err == nil {
@@ -142,6 +143,7 @@ func NewManager(ctx context.Context, o Options) (*Manager, error) {
 	if err != nil {
 		return nil, errors.Join(err, m.Close())
 	}
+	m.holds.resumeClosing()
 	m.tasks.start(m.watchHolds)
 	m.tasks.start(m.rescueImages)
 	return m, nil
@@ -164,12 +166,17 @@ type OpenOptions struct {
 // Open makes a volume of a snapshot, which is given by its ID or its name. It
 // fetches the chain's indexes, and nothing else before it returns.
 func (m *Manager) Open(ctx context.Context, name, snapshot string, o OpenOptions) (*Volume, error) {
+	return m.open(ctx, name, snapshot, o, func() (*chain, error) { return m.holds.pin(ctx, snapshot, o) })
+}
+
+// open makes a volume of the chain that pin returns.
+func (m *Manager) open(ctx context.Context, name, snapshot string, o OpenOptions, pin func() (*chain, error)) (*Volume, error) {
 	return m.add(name, func() (*Volume, error) {
 		writer, err := m.beginWriter(ctx, o.Started) // before the snapshot's name is resolved
 		if err != nil {
 			return nil, err
 		}
-		base, err := outlastRecovery(ctx, m.holds, func() (*chain, error) { return m.holds.pin(ctx, snapshot, o) })
+		base, err := outlastRecovery(ctx, m.holds, pin)
 		if err != nil {
 			return nil, err
 		}
@@ -179,6 +186,7 @@ func (m *Manager) Open(ctx context.Context, name, snapshot string, o OpenOptions
 			return nil, fmt.Errorf("%w: snapshot %s can be restored, but cannot be a volume: %w", api.InvalidArgument, id, err)
 		}
 		record := volumeRecord{Name: name, Origin: cmp.Or(snapshot, id), Snapshot: id, Terms: base.terms(), Borrowed: o.ForkOf != nil, Writer: writer}
+		record.Sandbox = base.hold.Load().Writer()
 		record.AdmittedIndexes = base.opened.Load().Layers().PoolCost()
 		v, err := m.newVolume(record, base, nil, o)
 		if err != nil {

@@ -29,7 +29,7 @@ type merge struct {
 // startMerge merges the base if it needs that.
 func (v *Volume) startMerge(urgency layer.Urgency) {
 	base := v.base
-	namespace := v.namespace
+	where := v.placement
 	extension := v.extension
 	ctx, cancel := context.WithCancel(v.ctx)
 	m := &merge{covers: base.depth(), cancel: cancel, done: make(chan struct{})}
@@ -38,7 +38,7 @@ func (v *Volume) startMerge(urgency layer.Urgency) {
 	started := v.m.tasks.start(func() {
 		defer close(m.done)
 		defer base.Release()
-		m.merged, m.err = v.m.merge(ctx, namespace, extension, base, urgency)
+		m.merged, m.err = v.m.merge(ctx, where, extension, base, urgency)
 		if m.err != nil && ctx.Err() == nil {
 			v.m.log.Warn("a merge failed, and will be tried again after the next checkpoint", "volume", v.name, "error", m.err)
 		}
@@ -50,7 +50,7 @@ func (v *Volume) startMerge(urgency layer.Urgency) {
 }
 
 // merge returns a shorter chain with the same files, or nil if that is not worth making.
-func (m *Manager) merge(ctx context.Context, namespace string, extension, base *chain, urgency layer.Urgency) (*chain, error) {
+func (m *Manager) merge(ctx context.Context, where placement, extension, base *chain, urgency layer.Urgency) (*chain, error) {
 	indexes, err := base.indexes(ctx)
 	if indexes == nil {
 		return nil, err
@@ -77,7 +77,7 @@ func (m *Manager) merge(ctx context.Context, namespace string, extension, base *
 		memory = m.memory.checkpoints
 	}
 	merged, err := m.store(ctx, newLayer{
-		namespace: namespace,
+		placement: where,
 		cited:     cited,
 		relative:  base,
 		above:     from,

@@ -53,7 +53,11 @@ func (v *Volume) publish(ctx context.Context, generation uint64, o PublishOption
 	if err := cmp.Or(v.checkTerms(), v.checkLabels(o.Labels)); err != nil {
 		return nil, err
 	}
-	v.chargeTo(o.Namespace)
+	to, err := v.destinationOf(ctx, o)
+	if err != nil {
+		return nil, err
+	}
+	v.placeLayers(placement{namespace: to.namespace, sandbox: to.checkpoint.GetSandbox()})
 	next, err := v.upload(ctx, generation, o.Last)
 	if err != nil {
 		return nil, err
@@ -68,7 +72,7 @@ func (v *Volume) publish(ctx context.Context, generation uint64, o PublishOption
 	next.isNext.Store(true)
 	v.setNext(&uploaded{chain: next, generation: generation})
 
-	options := client.PublishOptions{Namespace: o.Namespace, Labels: o.Labels, TTL: o.TTL}
+	options := client.PublishOptions{Namespace: to.namespace, Labels: o.Labels, TTL: o.TTL, Checkpoint: to.checkpoint}
 	v.describeWriter(&options, generation)
 	if !v.extendsBase(next) && !next.rescued {
 		options.Follows = v.base.head()
@@ -93,12 +97,12 @@ func notRecorded(snapshot *api.Snapshot, err error) error {
 	return fmt.Errorf("snapshot %s is published, but the volume cannot record that: %w", snapshot.Id, err)
 }
 
-// chargeTo makes a namespace pay for the layers that the volume adds from now on.
-func (v *Volume) chargeTo(namespace string) {
-	if namespace != v.namespace {
+// placeLayers says where the layers go that the volume adds from now on.
+func (v *Volume) placeLayers(p placement) {
+	if p != v.placement {
 		// otherwise the earlier namespace would pay for a layer that only this one uses
 		v.dropMerge()
-		v.namespace = namespace
+		v.placement = p
 	}
 }
 
@@ -166,6 +170,9 @@ func (v *Volume) publishNext(ctx context.Context, o client.PublishOptions) (snap
 	var doubted *api.Snapshot
 	for {
 		snapshot, err = next.draft.PublishWith(ctx, o)
+		if err == nil || errors.Is(err, client.ErrDeleted) {
+			v.noteSequence(next.draft)
+		}
 		switch {
 		case errors.Is(err, client.ErrDeleted):
 			return nil, next.awaitProof(ctx), nil
@@ -321,7 +328,7 @@ func (v *Volume) finishEarlier(ctx context.Context) error {
 	}
 	sent := draft.PublishRequest()
 	ttl := time.Duration(sent.TtlMs) * time.Millisecond
-	_, err := v.finish(ctx, client.PublishOptions{Namespace: sent.Namespace, Labels: sent.Labels, Follows: sent.Follows, TTL: ttl})
+	_, err := v.finish(ctx, client.PublishOptions{Namespace: sent.Namespace, Labels: sent.Labels, Follows: sent.Follows, TTL: ttl, Checkpoint: sent.Checkpoint})
 	if v.next != nil {
 		return err
 	}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/agent/overlay"
 	"github.com/tidemark/tidemark/volume/cache"
 )
@@ -34,9 +35,9 @@ type Volume struct {
 	// publishing is held by whoever moves the volume from one chain to the next.
 	// Changing record, base and next takes mu too, so either is enough to read them.
 	publishing turn
-	merge      *merge // the one that is running or waits to be used, or nil
-	published  *chain // as in the record
-	namespace  string // of the latest checkpoint
+	merge      *merge    // the one that is running or waits to be used, or nil
+	published  *chain    // as in the record
+	placement  placement // of the latest checkpoint
 	closed     bool
 	// receiptsWritten counts this process's calls of writeReceipt.
 	receiptsWritten int
@@ -159,6 +160,8 @@ type Status struct {
 	Layers []LayerStatus
 	// Terms are those of the volume's latest grant, or nil.
 	Terms *api.Terms
+	// Sandbox is its place as a sandbox's writer, or nil. The caller must not change it.
+	Sandbox *client.SandboxWriter
 	// Err says why the volume cannot be used, or why its last checkpoint failed.
 	Err error
 	// AtRisk says that the catalog no longer keeps all the layers that the volume reads, or may be about to give some up.
@@ -173,6 +176,7 @@ func (v *Volume) Status() Status {
 	status := Status{Origin: v.record.Origin, Err: cmp.Or(v.failure, v.m.holds.recoveryProblem())}
 	status.Snapshot = v.record.Snapshot
 	status.Terms = v.record.Terms
+	status.Sandbox = v.record.Sandbox
 	base := v.base
 	v.mu.Unlock()
 	view, err := v.view()
@@ -275,6 +279,7 @@ func (v *Volume) remove() error {
 	if v.overlay != nil {
 		v.overlay.Close()
 	}
+	v.leaveSandbox()
 	if err := v.m.disk.remove(volumesDir, v.id); err != nil {
 		return err
 	}

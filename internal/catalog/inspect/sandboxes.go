@@ -3,6 +3,7 @@ package inspect
 import (
 	"bytes"
 	"fmt"
+	"slices"
 
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
@@ -19,7 +20,7 @@ func checkSandboxRow(v *schema.View, k schema.Key, data []byte) string {
 		return fmt.Sprintf("the sandbox %v is gone or damaged", box.ID)
 	case k[0] == schema.TableSandbox:
 		return checkSandbox(v, box)
-	case !bytes.Equal(k, box.NameKey()) && !bytes.Equal(k, schema.SandboxDueKey(box.Due(), box.ID.Serial)):
+	case !slices.ContainsFunc(box.IndexKeys(), func(own schema.Key) bool { return bytes.Equal(k, own) }):
 		return fmt.Sprintf("the sandbox %v is listed under a name or a time that it does not have", box.Name)
 	}
 	return ""
@@ -35,12 +36,10 @@ func intactSandbox(v *schema.View, serial uint64) (schema.Sandbox, bool) {
 
 func checkSandbox(v *schema.View, box schema.Sandbox) string {
 	switch {
-	case !v.Has(box.NameKey()):
-		return fmt.Sprintf("the sandbox %v is not listed under its name", box.Name)
+	case slices.ContainsFunc(box.IndexKeys(), func(k schema.Key) bool { return !v.Has(k) }):
+		return fmt.Sprintf("the sandbox %v is not listed under its name, or under the time at which it goes", box.Name)
 	case v.Count(schema.SandboxesKey(box.Name.Namespace, false).Text(box.Name.Own), 2) > 1:
 		return fmt.Sprintf("two sandboxes have the name %v", box.Name)
-	case box.Due() != 0 && !v.Has(schema.SandboxDueKey(box.Due(), box.ID.Serial)):
-		return fmt.Sprintf("the sandbox %v is not listed under the time at which it goes", box.Name)
 	case box.Stage == schema.SandboxPurging || box.Head.Serial == 0:
 		return ""
 	case box.Sequence == 0:

@@ -91,8 +91,7 @@ func create(tx *catalog.Tx, req Creation, answer catalog.LinkAnswer) (ids.Sandbo
 	if err := tx.MayIssue(); err != nil {
 		return ids.Sandbox{}, err
 	}
-	account := tenants.Namespace(req.Name.Namespace)
-	if err := policy.WithinQuota(&tx.Tx, policy.OneSnapshot, account); err != nil {
+	if err := policy.WithinQuota(&tx.Tx, policy.OneSnapshot, tenants.Namespace(req.Name.Namespace)); err != nil {
 		return ids.Sandbox{}, err
 	}
 	serial := tx.NewID()
@@ -112,7 +111,7 @@ func create(tx *catalog.Tx, req Creation, answer catalog.LinkAnswer) (ids.Sandbo
 	}
 	tx.PutRow(schema.SandboxKey(serial), &box)
 	index(tx, &box)
-	tx.Tenants().Charge(account, policy.OneSnapshot)
+	policy.ChargeSnapshots(&tx.Tx, req.Name.Namespace, 1)
 	return box.ID, nil
 }
 

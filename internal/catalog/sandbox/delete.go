@@ -8,7 +8,6 @@ import (
 	"github.com/tidemark/tidemark/internal/catalog/expiry"
 	"github.com/tidemark/tidemark/internal/catalog/policy"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
-	"github.com/tidemark/tidemark/internal/catalog/tenants"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
@@ -30,9 +29,9 @@ func MayDelete(v *schema.View, id ids.Snapshot, forCopy bool) error {
 	return nil
 }
 
-// Delete frees a sandbox's name, deposes its writer, and puts it in the trash for some milliseconds.
-// For a sandbox that is there already, it can only shorten that time.
-func Delete(tx *catalog.Tx, req Change, expected Expected, trashFor int64) (schema.Sandbox, error) {
+// Delete frees a sandbox's name and deposes its writer. The sandbox stays in the trash as a snapshot would, by tx.Stay
+// and its namespace's least time. For one that is there already, purging ends its stay as soon as that least time allows.
+func Delete(tx *catalog.Tx, req Change, expected Expected, purging bool) (schema.Sandbox, error) {
 	return decideOnce(tx, req.Request, func() (ids.Sandbox, error) {
 		box, err := Get(&tx.View, req.Sandbox, req.Access)
 		if err != nil {
@@ -41,16 +40,17 @@ func Delete(tx *catalog.Tx, req Change, expected Expected, trashFor int64) (sche
 		if err := expected.check(box); err != nil {
 			return box.ID, err
 		}
-		trash(tx, box, policy.ExpiryAfter(&tx.Tx, req.Token, trashFor))
+		if box.Stage == schema.SandboxLive {
+			trash(tx, box)
+		} else if purging {
+			shortenStay(tx, box)
+		}
 		return box.ID, nil
 	})
 }
 
-// trash puts a sandbox in the trash until a time, or begins to purge it if that is 0.
-func trash(tx *catalog.Tx, box schema.Sandbox, until int64) {
-	if box.Stage == schema.SandboxTrashed {
-		until = min(until, box.TrashedUntil)
-	}
+func trash(tx *catalog.Tx, box schema.Sandbox) {
+	firm, until := tx.StayTimes(box.Name.Namespace)
 	if until == 0 {
 		purge(tx, box)
 		return
@@ -58,8 +58,40 @@ func trash(tx *catalog.Tx, box schema.Sandbox, until int64) {
 	update(tx, &box, func() {
 		depose(tx, &box)
 		box.Stage = schema.SandboxTrashed
+		box.TrashedSince = max(tx.LatestTime(), tx.Env.StoreTime)
+		box.TrashedFirm = firm
 		box.TrashedUntil = until
 	})
+}
+
+func shortenStay(tx *catalog.Tx, box schema.Sandbox) {
+	least := tx.Usage().LeastTrash(box.Name.Namespace)
+	if least == 0 {
+		purge(tx, box)
+		return
+	}
+	update(tx, &box, func() {
+		box.TrashedUntil = min(box.TrashedUntil, box.TrashedSince+least)
+		box.TrashedFirm = min(box.TrashedFirm, box.TrashedUntil)
+	})
+}
+
+// Yielding lists a few of the trashed sandboxes that could go early at a time, in one namespace or, if that is "", in all.
+func Yielding(v *schema.View, namespace string, passed int64) []schema.Key {
+	const few = 4
+	return v.Keys(schema.YieldingSandboxesKey(namespace, 0), schema.YieldingSandboxesKey(namespace, passed), few)
+}
+
+// MakeRoom begins to purge some of the sandboxes that Yielding lists, and reports whether there were any.
+func MakeRoom(tx *catalog.Tx, namespace string) bool {
+	yielding := Yielding(&tx.View, namespace, expiry.RetentionTime(tx))
+	for _, k := range yielding {
+		if box, found := tx.Sandbox(k.LastSerial()); found && box.Stage == schema.SandboxTrashed {
+			purge(tx, box)
+		}
+		tx.DeleteRow(k) // A damaged row must not keep the caller going for ever.
+	}
+	return len(yielding) > 0
 }
 
 // purge deletes a batch of a sandbox's checkpoints, and the sandbox itself with the last of them.
@@ -74,11 +106,12 @@ func purge(tx *catalog.Tx, box schema.Sandbox) {
 		if intent := tx.DeleteSnapshotRow(s, 0); intent != 0 {
 			leaveToExpiry(tx, s)
 		}
+		tx.DropTrashed(s.ID.Serial) // It has had its stay with the sandbox.
 	}
 	if next == 0 {
 		unindex(tx, &box)
 		tx.DeleteRow(schema.SandboxKey(box.ID.Serial))
-		tx.Tenants().Charge(tenants.Namespace(box.Name.Namespace), policy.OneSnapshot.Negated())
+		policy.ChargeSnapshots(&tx.Tx, box.Name.Namespace, -1)
 	}
 }
 
@@ -109,7 +142,7 @@ func Undelete(tx *catalog.Tx, req Change, generation uint64) (schema.Sandbox, er
 		update(tx, &box, func() {
 			depose(tx, &box)
 			box.Stage = schema.SandboxLive
-			box.TrashedUntil = 0
+			box.TrashedSince, box.TrashedFirm, box.TrashedUntil = 0, 0, 0
 			if box.Expires <= tx.LatestTime() {
 				box.Expires = 0
 			}
@@ -165,7 +198,7 @@ func Tidy(tx *catalog.Tx, serial uint64, now int64) (more bool, err error) {
 	case box.Stage != schema.SandboxLive:
 		purge(tx, box)
 	case !HasWriter(&tx.View, box):
-		trash(tx, box, 0)
+		trash(tx, box)
 	}
 	box, found = tx.Sandbox(serial)
 	return found && box.Stage == schema.SandboxPurging, nil

@@ -118,7 +118,8 @@ func checkpointAt(v *schema.View, id ids.Sandbox, sequence uint64) (schema.Snaps
 func update(tx *catalog.Tx, box *schema.Sandbox, change func()) {
 	before := *box
 	change()
-	if box.Stage != before.Stage || box.Due() != before.Due() {
+	staysLive := before.Stage == schema.SandboxLive && box.Stage == schema.SandboxLive
+	if !staysLive || box.Expires != before.Expires {
 		unindex(tx, &before)
 		index(tx, box)
 	}
@@ -126,16 +127,14 @@ func update(tx *catalog.Tx, box *schema.Sandbox, change func()) {
 }
 
 func index(tx *catalog.Tx, box *schema.Sandbox) {
-	tx.PutKey(box.NameKey())
-	if box.Due() != 0 {
-		tx.PutKey(schema.SandboxDueKey(box.Due(), box.ID.Serial))
+	for _, k := range box.IndexKeys() {
+		tx.PutKey(k)
 	}
 }
 
 func unindex(tx *catalog.Tx, box *schema.Sandbox) {
-	tx.DeleteRow(box.NameKey())
-	if box.Due() != 0 {
-		tx.DeleteRow(schema.SandboxDueKey(box.Due(), box.ID.Serial))
+	for _, k := range box.IndexKeys() {
+		tx.DeleteRow(k)
 	}
 }
 

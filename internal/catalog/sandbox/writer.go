@@ -40,8 +40,8 @@ func Open(tx *catalog.Tx, req OpenRequest) (Opened, error) {
 		if err != nil {
 			return schema.TokenRecord{}, err
 		}
-		if req.Name.Own != "" && req.Name != box.Name {
-			return schema.TokenRecord{}, fmt.Errorf("%v is %v, and not %v: %w", box.ID, box.Name, req.Name, schema.UnknownSandbox)
+		if err := checkName(box, req.Name); err != nil {
+			return schema.TokenRecord{}, err
 		}
 		if HasWriter(&tx.View, box) && req.TakeOver != box.Generation {
 			return schema.TokenRecord{}, taken(box)
@@ -72,6 +72,13 @@ func Open(tx *catalog.Tx, req OpenRequest) (Opened, error) {
 	}
 	opened.Hold, err = tx.OpenedHold(req.Request, rec)
 	return opened, err
+}
+
+func checkName(box schema.Sandbox, expected ids.SandboxName) error {
+	if expected.Own != "" && expected != box.Name {
+		return fmt.Errorf("%v is %v, and not %v: %w", box.ID, box.Name, expected, schema.UnknownSandbox)
+	}
+	return nil
 }
 
 // holdHead grants the hold of an open, or records that another shard has to.
@@ -124,6 +131,7 @@ type Checkpoint struct {
 	StayOpen bool
 	// OnlyIfEmpty confines that open to a sandbox that has nothing to lose.
 	OnlyIfEmpty bool
+	Name        ids.SandboxName // as in OpenRequest
 }
 
 // Admit implements catalog.Sequencer.
@@ -131,6 +139,9 @@ func (c Checkpoint) Admit(tx *catalog.Tx, holder ids.Holder, s *schema.Snapshot)
 	box, err := Live(&tx.View, c.Sandbox, nil)
 	if err != nil || box.Name.Namespace != s.Namespace {
 		return 0, schema.UnknownSandbox
+	}
+	if err := checkName(box, c.Name); err != nil {
+		return 0, err
 	}
 	if !c.hasPlace(&tx.View, box, holder) {
 		return 0, taken(box)

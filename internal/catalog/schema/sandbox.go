@@ -5,7 +5,7 @@ import "github.com/tidemark/tidemark/internal/ids"
 // The tables of sandboxes. Package sandbox has their rules.
 const (
 	TableSandbox     = '0' // serial → Sandbox
-	TableSandboxName = '1' // whether it is deleted, namespace, 0, own name, 0, serial of the sandbox
+	TableSandboxName = '1' // whether it is deleted, namespace, 0, own name, 0, serial of the sandbox; also see YieldingSandboxesKey
 	TableCheckpoint  = '2' // serial of a sandbox, sequence → serial of a snapshot that is not deleted
 	TableSandboxDue  = '3' // time at which it expires or leaves the trash, serial of the sandbox
 	TableAnchor      = '4' // → the number of anchors; name of a sandbox, 0 → Placement
@@ -51,7 +51,8 @@ type Sandbox struct {
 	Created, Expires int64 // Unix milliseconds; an expiry of 0 is never
 	ExpiryVersion    int64 // how often the expiry has been set since the creation
 	Stage            SandboxStage
-	TrashedUntil     int64
+	// These are as in Trashed, and are 0 in a live sandbox.
+	TrashedSince, TrashedFirm, TrashedUntil int64
 
 	// Stamp is the shard's counter at the row's last change. A read waits for it, so none shows a sequence that could be lost.
 	Stamp uint64
@@ -90,6 +91,8 @@ func (s *Sandbox) fields(c *codec) {
 	number(c, &s.Expires)
 	number(c, &s.ExpiryVersion)
 	number(c, &s.Stage)
+	number(c, &s.TrashedSince)
+	number(c, &s.TrashedFirm)
 	number(c, &s.TrashedUntil)
 	newer(c, s.ID.Serial, &s.Stamp)
 }
@@ -136,6 +139,25 @@ func SandboxesKey(namespace string, deleted bool) Key {
 // NameKey returns the key that lists the sandbox.
 func (s *Sandbox) NameKey() Key {
 	return SandboxesKey(s.Name.Namespace, s.Stage != SandboxLive).Text(s.Name.Own).Serial(s.ID.Serial)
+}
+
+// YieldingSandboxesKey lists the trashed sandboxes that may go early after a time. Each is under its namespace, and under "".
+func YieldingSandboxesKey(namespace string, firm int64) Key {
+	return Table(TableSandboxName).Tag(2).Text(namespace).Serial(uint64(max(firm, 0)))
+}
+
+// IndexKeys returns the keys of all the rows that list the sandbox.
+func (s *Sandbox) IndexKeys() []Key {
+	keys := []Key{s.NameKey()}
+	if s.Due() != 0 {
+		keys = append(keys, SandboxDueKey(s.Due(), s.ID.Serial))
+	}
+	if s.Stage == SandboxTrashed && s.TrashedFirm < s.TrashedUntil {
+		for _, namespace := range []string{s.Name.Namespace, ""} {
+			keys = append(keys, YieldingSandboxesKey(namespace, s.TrashedFirm).Serial(s.ID.Serial))
+		}
+	}
+	return keys
 }
 
 // BaseKey returns the key of the reference by which the sandbox keeps its base.

@@ -1,0 +1,143 @@
+package volume
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// A volume may be the writer of a sandbox. It then starts from the head that its open has pinned, and each of its
+// checkpoints names its generation and the last sequence. It never gets another generation of that sandbox, because
+// its files would take the sandbox back in time. A volume that is deposed can only go on as a new, empty sandbox.
+
+// OpenSandbox makes a volume of a sandbox's head, and makes that volume the writer. See client.Host.OpenSandbox.
+func (m *Manager) OpenSandbox(ctx context.Context, name, sandbox string, takeOver uint64, o OpenOptions) (*Volume, error) {
+	var place *client.SandboxWriter
+	v, err := m.open(ctx, name, "", o, func() (*chain, error) {
+		kept, err := m.holds.openSandbox(ctx, sandbox, takeOver, o.Grant)
+		if err != nil {
+			return nil, err
+		}
+		place = kept.Hold.Writer()
+		return m.holds.openHeld(ctx, (*chain).admit, kept.Owner, kept.Hold)
+	})
+	if err != nil && place != nil {
+		m.holds.closeSandbox(*place)
+		ctx, cancel := context.WithTimeout(ctx, releaseWait)
+		defer cancel()
+		_ = m.holds.awaitReleases(ctx) // so that the caller can try another host at once
+	}
+	return v, err
+}
+
+// A destination is where a volume's next checkpoint goes.
+type destination struct {
+	namespace  string
+	checkpoint *api.SandboxCheckpoint // nil for a plain snapshot
+}
+
+// destinationOf needs the lock Volume.publishing.
+func (v *Volume) destinationOf(ctx context.Context, o PublishOptions) (destination, error) {
+	place := v.record.Sandbox
+	if place == nil && o.SaveAs == "" {
+		return destination{namespace: o.Namespace}, nil
+	}
+	text := o.SaveAs
+	if text == "" {
+		text = place.Name
+	}
+	name, err := ids.ParseSandboxName(text)
+	if err != nil {
+		return destination{}, fmt.Errorf("%w: %w", api.InvalidArgument, err)
+	}
+	if o.Namespace != "" && o.Namespace != name.Namespace {
+		return destination{}, fmt.Errorf("%w: the checkpoints of %v are in its own namespace, so name no other", api.InvalidArgument, name)
+	}
+	if o.SaveAs == "" {
+		return destination{name.Namespace, place.NextCheckpoint()}, nil
+	}
+	id, err := v.sandboxToSaveAs(ctx, o.SaveAs)
+	if err != nil {
+		return destination{}, err
+	}
+	checkpoint := &api.SandboxCheckpoint{Sandbox: id, StayOpen: true}
+	if place != nil && place.ID == id { // This is a repeat.
+		checkpoint = place.NextCheckpoint()
+	}
+	checkpoint.Name = o.SaveAs
+	return destination{name.Namespace, checkpoint}, nil
+}
+
+// sandboxToSaveAs returns the ID of the sandbox with a name, and creates that if need be. Under a grant, the scheduler does both.
+func (v *Volume) sandboxToSaveAs(ctx context.Context, name string) (string, error) {
+	if terms := v.record.Terms; terms != nil {
+		isAnother := v.record.Sandbox != nil && v.record.Sandbox.ID == terms.Sandbox && v.record.Sandbox.Name != name
+		if terms.Sandbox == "" || isAnother {
+			return "", fmt.Errorf("%w: first create %s with no source, and extend the volume with a grant that names it", api.NotGranted, name)
+		}
+		return terms.Sandbox, nil
+	}
+	sdk := v.m.holds.host.Load().Client()
+	box, err := sdk.Sandbox(ctx, name)
+	if err == nil && v.record.Sandbox != nil && box.Id == v.record.Sandbox.ID {
+		return box.Id, nil
+	}
+	if err == nil || errors.Is(err, api.NotFound) {
+		box, err = sdk.CreateSandbox(ctx, name, client.SandboxOptions{})
+	}
+	return box.GetId(), err
+}
+
+// noteSequence records in memory where a published checkpoint has left the sandbox. The disk
+// gets that with the record that drops Next. Until then, a restart repeats the publish and comes here again.
+func (v *Volume) noteSequence(published *client.Draft) {
+	sent := published.PublishRequest().GetCheckpoint()
+	if sent == nil {
+		return
+	}
+	if earlier := v.record.Sandbox; earlier != nil && earlier.ID != sent.Sandbox {
+		v.leaveSandbox()
+	}
+	record := v.record
+	if sent.StayOpen {
+		record.Sandbox = published.Writer()
+	} else {
+		place := *record.Sandbox
+		place.Sequence = sent.ExpectedSequence + 1
+		record.Sandbox = &place
+	}
+	v.setRecord(record)
+}
+
+// leaveSandbox frees the volume's place, if it has one. A place from another boot is left to the
+// fence of its holder, because the directory may be a copy of one whose machine still runs.
+func (v *Volume) leaveSandbox() {
+	if v.record.Sandbox != nil && v.record.Boot == v.m.options.BootID {
+		v.m.holds.closeSandbox(*v.record.Sandbox)
+	}
+}
+
+// isWriting reports whether one of the volumes has a place.
+func (m *Manager) isWriting(place client.SandboxWriter) bool {
+	for _, v := range m.Volumes() {
+		v.mu.Lock()
+		own := v.record.Sandbox
+		v.mu.Unlock()
+		if own != nil && own.ID == place.ID && own.Generation == place.Generation {
+			return true
+		}
+	}
+	return false
+}
+
+// adviseDeposed says what to do about a checkpoint that its sandbox has refused.
+func adviseDeposed(err error) error {
+	if errors.Is(err, api.SandboxTaken) || errors.Is(err, api.SandboxMoved) || api.UnknownSandbox.In(err) {
+		return fmt.Errorf("%w\nThe volume keeps its writes. Save them as a new sandbox with --save-as, or close it with --discard", err)
+	}
+	return err
+}

@@ -1,0 +1,96 @@
+package volume
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/base/backoff"
+)
+
+// A place as a sandbox's writer never expires, so it must not be forgotten. Until a volume's record has it, the
+// journal of holds does. From before that record goes until the catalog has freed it, an empty file does.
+// That file needs no sync, since a machine that reboots fences its earlier holder.
+
+// closingPrefix begins the name of such a file. The sandbox's ID, the generation and the holder follow, after dots.
+const closingPrefix = "closing."
+
+// openSandbox takes a place, and returns the hold that has it.
+func (h *holds) openSandbox(ctx context.Context, sandbox string, takeOver uint64, grant string) (client.Kept, error) {
+	ctx, cancel := within(ctx, h.tasks.ctx)
+	defer cancel()
+	open := func(ctx context.Context, host *client.Host) (kept client.Kept, err error) {
+		kept.Hold, err = host.OpenSandbox(ctx, sandbox, takeOver)
+		return kept, err
+	}
+	if grant != "" {
+		kept, err := h.claimWith(ctx, grant, open)
+		if err == nil && placeOf(kept) == nil { // An earlier call has used the grant for something else.
+			h.releaseUseless(kept)
+			return client.Kept{}, client.ErrGrantUsed
+		}
+		return kept, err
+	}
+	owner := rand.Text()
+	host, err := h.journalled(ctx, owner)
+	if err != nil {
+		return client.Kept{}, err
+	}
+	kept, err := open(ctx, host)
+	kept.Owner = owner
+	return kept, err
+}
+
+func placeOf(k client.Kept) *client.SandboxWriter {
+	if k.Hold == nil || k.Foreign {
+		return nil
+	}
+	return k.Hold.Writer()
+}
+
+// closeUnclaimed frees the place that came with a hold, unless a volume has gone on from that hold.
+func (h *holds) closeUnclaimed(k client.Kept) {
+	if place := placeOf(k); place != nil && !h.isWriting(*place) {
+		h.closeSandbox(*place)
+	}
+}
+
+// closeSandbox frees a place in the background, or leaves that to the next Manager.
+func (h *holds) closeSandbox(place client.SandboxWriter) {
+	path := filepath.Join(h.dir, fmt.Sprintf("%s%s.%d.%s", closingPrefix, place.ID, place.Generation, place.Holder))
+	if err := os.WriteFile(path, nil, 0o600); err != nil {
+		h.log.Warn("the closing of a sandbox was not recorded, so after a restart it may need a takeover", "sandbox", place.ID, "error", err)
+	}
+	h.startReleasing(func(ctx context.Context) {
+		var pause backoff.Backoff
+		for {
+			err := h.host.Load().Client().CloseSandbox(ctx, place)
+			if err == nil || errors.Is(err, api.NotFound) || errors.Is(err, api.InvalidArgument) {
+				_ = os.Remove(path) // if it stays, the next Manager closes the sandbox again, which does nothing
+				return
+			}
+			if pause.Wait(ctx) != nil { // The credential may be renewed meanwhile.
+				return
+			}
+		}
+	})
+}
+
+// resumeClosing frees the places that an earlier Manager could not.
+func (h *holds) resumeClosing() {
+	entries, _ := os.ReadDir(h.dir) // the Manager has just opened this directory
+	for _, entry := range entries {
+		rest, isClosing := strings.CutPrefix(entry.Name(), closingPrefix)
+		if parts := strings.Split(rest, "."); isClosing && len(parts) == 3 {
+			generation, _ := strconv.ParseUint(parts[1], 10, 64) // a node refuses 0
+			h.closeSandbox(client.SandboxWriter{ID: parts[0], Generation: generation, Holder: parts[2]})
+		}
+	}
+}

@@ -1,0 +1,43 @@
+package cli
+
+import (
+	"context"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tidemark/tidemark/client"
+)
+
+func init() {
+	create := &cobra.Command{
+		Use:   "create NAMESPACE/NAME [SNAPSHOT]",
+		Short: "Create a sandbox that starts from a snapshot",
+		Long: `The sandbox keeps the snapshot's layers, so the snapshot may be deleted. With no
+snapshot, it is empty until "push --sandbox" or "volume checkpoint --save-as" fills it.
+Running the command again succeeds, until the sandbox has a checkpoint.`,
+		Example: `  tidemark sandbox create acme/box python:latest`,
+		Args:    cobra.RangeArgs(1, 2),
+	}
+	createsSandbox(create, func(args []string) (name, source string) { return args[0], append(args, "")[1] })
+
+	fork := &cobra.Command{
+		Use:   "fork SANDBOX NAMESPACE/NAME",
+		Short: "Create a sandbox that starts from another's last checkpoint",
+		Long: `Fork copies no bytes, and does not disturb the original's writer. To fork an earlier
+checkpoint, give its snapshot to "sandbox create".`,
+		Example: `  tidemark sandbox fork acme/box acme/experiment`,
+		Args:    cobra.ExactArgs(2),
+	}
+	createsSandbox(fork, func(args []string) (name, source string) { return args[1], args[0] })
+	sandboxGroup.AddCommand(create, fork)
+}
+
+func createsSandbox(cmd *cobra.Command, parse func(args []string) (name, source string)) {
+	var ttl age
+	cmd.Flags().Var(&ttl, "ttl", "have the cluster delete the sandbox after this long, such as 12h or 30d, once it has no writer")
+	newRemote(cmd, shortTimeout, func(ctx context.Context, r *remote, args []string) error {
+		name, source := parse(args)
+		return r.printSandbox(r.CreateSandbox(ctx, name, client.SandboxOptions{Source: source, TTL: time.Duration(ttl)}))
+	})
+}

@@ -1,0 +1,124 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+func init() { sandboxGroup.AddCommand(sandboxDelete(), sandboxUndelete(), sandboxExpire()) }
+
+func sandboxDelete() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "delete SANDBOX",
+		Short: "Delete a sandbox with all its checkpoints",
+		Long: `Delete frees the name at once. "sandbox undelete" undoes it for 30 minutes, unless a quota
+or the bucket needs the room. Until then the checkpoints stay. One that has a name stays until it has none.
+
+It succeeds if there is no such sandbox. To delete one from the trash, give its ID and --now.`,
+		Example: `  tidemark sandbox delete acme/box`,
+		Args:    cobra.ExactArgs(1),
+	}
+	read := addSandboxConditions(cmd)
+	now := cmd.Flags().Bool("now", false, "skip the trash, so that it cannot be undone")
+	newRemote(cmd, shortTimeout, func(ctx context.Context, r *remote, args []string) error {
+		box, err := read(ctx, r, args[0])
+		if errors.Is(err, api.NotFound) {
+			r.row("there was no " + args[0])
+			return r.object(&api.Sandbox{Deleted: true}, nil)
+		}
+		if err != nil {
+			return err
+		}
+		how := client.SandboxDeletion{TrashFor: api.DefaultTrash, Mode: api.TrashMode_TRASH_MODE_WHILE_ROOM}
+		if *now {
+			how = client.SandboxDeletion{Mode: api.TrashMode_TRASH_MODE_PURGE}
+		}
+		deleted, err := r.DeleteSandbox(ctx, box, how)
+		if err != nil {
+			return err
+		}
+		if deleted.TrashedUntilUnixMs == 0 {
+			r.row("deleted " + box.Name)
+		} else {
+			r.row(fmt.Sprintf("deleted %s, which is %s in the trash until %s", box.Name, box.Id, timeOf(deleted.TrashedUntilUnixMs)))
+		}
+		return r.object(deleted, nil)
+	})
+	return cmd
+}
+
+func sandboxUndelete() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "undelete SANDBOX",
+		Short:   "Take a sandbox out of the trash",
+		Long:    `If several in the trash have the name, give an ID from "sandbox list --deleted".`,
+		Example: `  tidemark sandbox undelete acme/box`,
+		Args:    cobra.ExactArgs(1),
+	}
+	newRemote(cmd, shortTimeout, func(ctx context.Context, r *remote, args []string) error {
+		box, err := r.findDeletedSandbox(ctx, args[0])
+		if err != nil {
+			return err
+		}
+		return r.printSandbox(r.UndeleteSandbox(ctx, box))
+	})
+	return cmd
+}
+
+// findDeletedSandbox returns the sandbox that an ID or a name means, and prefers one in the trash to a live one.
+func (r *remote) findDeletedSandbox(ctx context.Context, sandbox string) (*api.Sandbox, error) {
+	name, notAName := ids.ParseSandboxName(sandbox)
+	if notAName != nil {
+		return r.Sandbox(ctx, sandbox)
+	}
+	var found *api.Sandbox
+	for box, err := range r.DeletedSandboxes(ctx, name.Namespace) {
+		switch {
+		case err != nil:
+			return nil, err
+		case box.Name != sandbox:
+		case found != nil:
+			return nil, fmt.Errorf("%w: both %s and %s in the trash were %s; give an ID", ErrUsage, found.Id, box.Id, sandbox)
+		default:
+			found = box
+		}
+	}
+	if found == nil {
+		return r.Sandbox(ctx, sandbox)
+	}
+	return found, nil
+}
+
+func sandboxExpire() *cobra.Command {
+	var ttl age
+	cmd := &cobra.Command{
+		Use:     "expire SANDBOX (--ttl AGE | --never)",
+		Short:   "Change when the cluster deletes a sandbox",
+		Long:    "An expired sandbox is deleted with its checkpoints, as soon as it has no writer.",
+		Example: `  tidemark sandbox expire acme/box --ttl 7d`,
+		Args:    cobra.ExactArgs(1),
+	}
+	cmd.Flags().Var(&ttl, "ttl", "it expires this long from now, such as 90m, 12h or 30d")
+	never := cmd.Flags().Bool("never", false, "remove its expiry")
+	cmd.MarkFlagsOneRequired("ttl", "never")
+	cmd.MarkFlagsMutuallyExclusive("ttl", "never")
+	newRemote(cmd, shortTimeout, func(ctx context.Context, r *remote, args []string) error {
+		if ttl == 0 && !*never {
+			return fmt.Errorf("%w: give a --ttl above 0, or --never", ErrUsage)
+		}
+		box, err := r.Sandbox(ctx, args[0])
+		if err != nil {
+			return err
+		}
+		return r.printSandbox(r.SetSandboxExpiry(ctx, box, time.Duration(ttl)))
+	})
+	return cmd
+}

@@ -1,0 +1,71 @@
+package cli
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tidemark/tidemark/api"
+)
+
+func init() { sandboxGroup.AddCommand(sandboxGet(), sandboxList(), sandboxLog()) }
+
+func sandboxGet() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "get SANDBOX",
+		Short:   "Show a sandbox's generation, sequence, head and writer",
+		Example: `  tidemark sandbox get acme/box --json | jq -r .generation`,
+		Args:    cobra.ExactArgs(1),
+	}
+	newRemote(cmd, shortTimeout, func(ctx context.Context, r *remote, args []string) error {
+		return r.printSandbox(r.Sandbox(ctx, args[0]))
+	})
+	return cmd
+}
+
+func sandboxList() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "list [NAMESPACE]",
+		Short:   "List the sandboxes of a namespace",
+		Example: `  tidemark sandbox list acme`,
+		Args:    cobra.MaximumNArgs(1),
+	}
+	namespace := cmd.Flags().String("namespace", "", `another way to give the namespace (default "default")`)
+	deleted := cmd.Flags().Bool("deleted", false, "list those in the trash instead")
+	newRemote(cmd, shortTimeout, func(ctx context.Context, r *remote, args []string) error {
+		if len(args) == 1 {
+			*namespace = args[0]
+		}
+		if *deleted {
+			r.heading("NAME", "ID", "SEQUENCE", "IN THE TRASH UNTIL")
+			return printAll(&r.printer, r.DeletedSandboxes(ctx, *namespace), func(box *api.Sandbox) []any {
+				return []any{box.Name, box.Id, box.Sequence, timeOf(box.TrashedUntilUnixMs)}
+			})
+		}
+		r.heading("NAME", "GENERATION", "SEQUENCE", "HEAD", "WRITER")
+		return printAll(&r.printer, r.Sandboxes(ctx, *namespace), func(box *api.Sandbox) []any {
+			return []any{box.Name, box.Generation, box.Sequence, box.Head, describeWriter(box)}
+		})
+	})
+	return cmd
+}
+
+func sandboxLog() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "log SANDBOX",
+		Short:   "List a sandbox's checkpoints, oldest first",
+		Example: `  tidemark sandbox log acme/box`,
+		Args:    cobra.ExactArgs(1),
+	}
+	newRemote(cmd, shortTimeout, func(ctx context.Context, r *remote, args []string) error {
+		box, err := r.Sandbox(ctx, args[0])
+		if err != nil {
+			return err
+		}
+		r.heading("SEQUENCE", "SNAPSHOT", "CREATED", "LABELS")
+		return printAll(&r.printer, r.Checkpoints(ctx, box.Id), func(s *api.Snapshot) []any {
+			return []any{s.Sequence, s.Id, timeOf(s.CreatedUnixMs), labelList(s.Labels)}
+		})
+	})
+	return cmd
+}

@@ -1,0 +1,97 @@
+"""A scheduler's calls about sandboxes. docs/how-to/sandboxes.md explains them."""
+
+from __future__ import annotations
+
+from collections.abc import Callable, Iterator
+from datetime import timedelta
+
+from . import messages, services
+from ._codec import milliseconds, present
+from ._listing import PAGE_SIZE, named, pages
+from ._tokens import new_token
+
+
+class Sandboxes:
+    """It is `Cluster.sandboxes`. Only tidemark-lab serves these calls for now.
+
+    A call that changes a sandbox takes it as you last read it, and raises SandboxTakenError
+    or SandboxMovedError if it has changed since. So it is safe to repeat after a crash.
+    With the same `token`, the repeat succeeds too.
+    """
+
+    def __init__(self, service: services.SandboxService, resolve: Callable[[str], str]) -> None:
+        self.service = service
+        self._resolve = resolve
+
+    def create(self, name: str, snapshot: str | None, *, ttl: timedelta | None = None, token: str | None = None) -> messages.Sandbox:
+        """Creates a sandbox with a name like "acme/box", from a snapshot's ID or name. With None, it is empty.
+
+        It raises AlreadyExistsError if the name is taken, unless that sandbox starts from the same layers and has no checkpoint yet.
+        """
+        if snapshot == "":
+            raise ValueError("give a snapshot, or None for an empty sandbox")
+        return self._create(name, self._resolve(snapshot or ""), ttl, token)
+
+    def fork(self, original: messages.Sandbox, name: str, *, ttl: timedelta | None = None, token: str | None = None) -> messages.Sandbox:
+        """It is `create` from the head that another sandbox has now."""
+        return self._create(name, original.id, ttl, token)
+
+    def _create(self, name: str, source: str, ttl: timedelta | None, token: str | None) -> messages.Sandbox:
+        request = messages.CreateSandboxRequest(token=token or new_token(), name=name, source=source, ttl_ms=milliseconds(ttl))
+        return present(self.service.create_sandbox(request).sandbox)
+
+    def get(self, sandbox: str) -> messages.Sandbox:
+        """Takes a name or an ID. Only its ID finds a sandbox that is in the trash."""
+        return present(self.service.get_sandbox(messages.GetSandboxRequest(sandbox=sandbox)).sandbox)
+
+    def list(self, namespace: str, *, deleted: bool = False) -> Iterator[messages.Sandbox]:
+        """Lists a namespace's sandboxes, or with `deleted` those in its trash."""
+        for page in pages(
+            lambda token: self.service.list_sandboxes(
+                messages.ListSandboxesRequest(namespace=named(namespace), deleted=deleted, page_size=PAGE_SIZE, page_token=token)
+            )
+        ):
+            yield from page.sandboxes
+
+    def log(self, sandbox: messages.Sandbox) -> Iterator[messages.Snapshot]:
+        """Lists its checkpoints, oldest first."""
+        for page in pages(
+            lambda token: self.service.list_checkpoints(
+                messages.ListCheckpointsRequest(sandbox=sandbox.id, page_size=PAGE_SIZE, page_token=token)
+            )
+        ):
+            yield from page.snapshots
+
+    def roll_back(self, seen: messages.Sandbox, to_sequence: int, *, token: str | None = None) -> messages.Sandbox:
+        """Adds a checkpoint with the files of an earlier one, and deposes the writer."""
+        request = messages.RollBackSandboxRequest(
+            token=token or new_token(),
+            sandbox=seen.id,
+            expected_generation=seen.generation,
+            expected_sequence=seen.sequence,
+            to_sequence=to_sequence,
+        )
+        return present(self.service.roll_back_sandbox(request).sandbox)
+
+    def set_expiry(self, seen: messages.Sandbox, ttl: timedelta | None, *, token: str | None = None) -> messages.Sandbox:
+        """Has the cluster delete it after `ttl`, once it has no writer. None is never."""
+        request = messages.SetSandboxExpiryRequest(
+            token=token or new_token(), sandbox=seen.id, expected_expiry_version=seen.expiry_version, ttl_ms=milliseconds(ttl)
+        )
+        return present(self.service.set_sandbox_expiry(request).sandbox)
+
+    def delete(self, seen: messages.Sandbox, *, trash_for: timedelta | None = None, token: str | None = None) -> messages.Sandbox:
+        """Deletes it with its checkpoints, and deposes the writer. `undelete` undoes that for as long as `trash_for`."""
+        request = messages.DeleteSandboxRequest(
+            token=token or new_token(),
+            sandbox=seen.id,
+            expected_generation=seen.generation,
+            expected_sequence=seen.sequence,
+            trash_for_ms=milliseconds(trash_for),
+        )
+        return present(self.service.delete_sandbox(request).sandbox)
+
+    def undelete(self, deleted: messages.Sandbox, *, token: str | None = None) -> messages.Sandbox:
+        """Takes it out of the trash, unless another sandbox has its name now."""
+        request = messages.UndeleteSandboxRequest(token=token or new_token(), sandbox=deleted.id, expected_generation=deleted.generation)
+        return present(self.service.undelete_sandbox(request).sandbox)

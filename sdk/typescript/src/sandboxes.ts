@@ -1,0 +1,105 @@
+// A scheduler's calls about sandboxes. docs/how-to/sandboxes.md explains them.
+
+import { milliseconds, present } from "./codec.js";
+import { named, pageSize, pages } from "./listing.js";
+import type { Sandbox, Snapshot } from "./messages.js";
+import type { SandboxService } from "./services.js";
+import { newToken } from "./tokens.js";
+import type { CallOptions, TokenOptions } from "./transport.js";
+
+export interface CreateSandboxOptions extends TokenOptions {
+  /** Has the cluster delete the sandbox after this long, once it has no writer. */
+  ttlMs?: number;
+}
+
+export interface DeleteSandboxOptions extends TokenOptions {
+  /** For how long the deletion can be undone. */
+  trashForMs?: number;
+}
+
+type Resolve = (snapshot: string, options?: CallOptions) => Promise<string>;
+
+/**
+ * It is Cluster.sandboxes. Only tidemark-lab serves these calls for now.
+ *
+ * A call that changes a sandbox takes it as you last read it, and fails with "sandbox_taken" or "sandbox_moved"
+ * if it has changed since. So it is safe to repeat after a crash. With the same token, the repeat succeeds too.
+ */
+export class Sandboxes {
+  readonly #resolve: Resolve;
+
+  constructor(
+    readonly service: SandboxService,
+    resolve: Resolve,
+  ) {
+    this.#resolve = resolve;
+  }
+
+  /**
+   * Creates a sandbox with a name like "acme/box", from a snapshot's ID or name. With null, it is empty. It fails
+   * with "already_exists" if the name is taken, unless that sandbox starts from the same layers and has no checkpoint yet.
+   */
+  async create(name: string, snapshot: string | null, options: CreateSandboxOptions = {}): Promise<Sandbox> {
+    if (snapshot === null) return this.#create(name, "", options);
+    if (!snapshot) throw new TypeError("give a snapshot, or null for an empty sandbox");
+    return this.#create(name, await this.#resolve(snapshot, options), options);
+  }
+
+  /** It is `create` from the head that another sandbox has now. */
+  async fork(original: Sandbox, name: string, options: CreateSandboxOptions = {}): Promise<Sandbox> {
+    if (!original.id) throw new TypeError("give the sandbox to fork, as `get` returns it");
+    return this.#create(name, original.id, options);
+  }
+
+  async #create(name: string, source: string, { token = newToken(), ttlMs, ...options }: CreateSandboxOptions): Promise<Sandbox> {
+    return present((await this.service.createSandbox({ token, name, source, ttlMs: milliseconds(ttlMs) }, options)).sandbox);
+  }
+
+  /** Takes a name or an ID. Only its ID finds a sandbox that is in the trash. */
+  async get(sandbox: string, options?: CallOptions): Promise<Sandbox> {
+    return present((await this.service.getSandbox({ sandbox }, options)).sandbox);
+  }
+
+  /** Lists a namespace's sandboxes, or with `deleted` those in its trash. */
+  async *list(namespace: string, { deleted = false, ...options }: CallOptions & { deleted?: boolean } = {}): AsyncGenerator<Sandbox> {
+    const request = { namespace: named(namespace), deleted, pageSize };
+    for await (const page of pages((pageToken) => this.service.listSandboxes({ ...request, pageToken }, options))) {
+      yield* page.sandboxes;
+    }
+  }
+
+  /** Lists its checkpoints, oldest first. */
+  async *log(sandbox: Sandbox, options?: CallOptions): AsyncGenerator<Snapshot> {
+    for await (const page of pages((pageToken) => this.service.listCheckpoints({ sandbox: sandbox.id, pageSize, pageToken }, options))) {
+      yield* page.snapshots;
+    }
+  }
+
+  /** Adds a checkpoint with the files of an earlier one, and deposes the writer. */
+  async rollBack(seen: Sandbox, toSequence: bigint | number, { token = newToken(), ...options }: TokenOptions = {}): Promise<Sandbox> {
+    return present((await this.service.rollBackSandbox({ ...expecting(seen), token, toSequence: BigInt(toSequence) }, options)).sandbox);
+  }
+
+  /** Has the cluster delete it after so long, once it has no writer. Null is never. */
+  async setExpiry(seen: Sandbox, ttlMs: number | null, { token = newToken(), ...options }: TokenOptions = {}): Promise<Sandbox> {
+    if (ttlMs === undefined) throw new TypeError("give a lifetime, or null for none");
+    const request = { token, sandbox: seen.id, expectedExpiryVersion: seen.expiryVersion, ttlMs: milliseconds(ttlMs ?? undefined) };
+    return present((await this.service.setSandboxExpiry(request, options)).sandbox);
+  }
+
+  /** Deletes it with its checkpoints, and deposes the writer. */
+  async delete(seen: Sandbox, { token = newToken(), trashForMs, ...options }: DeleteSandboxOptions = {}): Promise<Sandbox> {
+    const request = { ...expecting(seen), token, trashForMs: milliseconds(trashForMs) };
+    return present((await this.service.deleteSandbox(request, options)).sandbox);
+  }
+
+  /** Takes it out of the trash, unless another sandbox has its name now. */
+  async undelete(deleted: Sandbox, { token = newToken(), ...options }: TokenOptions = {}): Promise<Sandbox> {
+    const request = { token, sandbox: deleted.id, expectedGeneration: deleted.generation };
+    return present((await this.service.undeleteSandbox(request, options)).sandbox);
+  }
+}
+
+function expecting(seen: Sandbox): { sandbox: string; expectedGeneration: bigint; expectedSequence: bigint } {
+  return { sandbox: seen.id, expectedGeneration: seen.generation, expectedSequence: seen.sequence };
+}
