@@ -39,6 +39,7 @@ type Volume struct {
 	VisibleBytes  int64                  `protobuf:"varint,10,opt,name=visible_bytes,json=visibleBytes,proto3" json:"visible_bytes,omitempty"`                                        // the part of that which can still be read
 	Error         string                 `protobuf:"bytes,11,opt,name=error,proto3" json:"error,omitempty"`                                                                           // why it cannot be used, if it cannot
 	Terms         *Terms                 `protobuf:"bytes,20,opt,name=terms,proto3" json:"terms,omitempty"`                                                                           // the terms under which it is checkpointed, if it has a grant
+	Sandbox       *OpenedSandbox         `protobuf:"bytes,61,opt,name=sandbox,proto3" json:"sandbox,omitempty"`                                                                       // the one that it writes, if any, as it was after its last checkpoint
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -157,6 +158,13 @@ func (x *Volume) GetTerms() *Terms {
 	return nil
 }
 
+func (x *Volume) GetSandbox() *OpenedSandbox {
+	if x != nil {
+		return x.Sandbox
+	}
+	return nil
+}
+
 // Makes a snapshot's files appear under the name. Their bytes are fetched as they are read. If a
 // request with the same token and fields has already opened the name, the reply is that volume as it
 // is now. If a different request has, the error is `already_exists`.
@@ -183,6 +191,10 @@ type OpenVolumeRequest struct {
 	// When the call was first tried, by this host's clock. The volume's checkpoints displace nothing that others have saved
 	// since. The SDKs and the command line always send it. The default is when the agent reads the request. A repeat may have another.
 	StartedUnixMs int64 `protobuf:"varint,24,opt,name=started_unix_ms,json=startedUnixMs,proto3" json:"started_unix_ms,omitempty"`
+	// A sandbox's name or ID, in place of a snapshot. The volume starts from its head and becomes its writer; see sandbox.proto.
+	// The request needs a token. This field and the next may be left out if the grant has them.
+	Sandbox       string `protobuf:"bytes,61,opt,name=sandbox,proto3" json:"sandbox,omitempty"`
+	TakeOver      uint64 `protobuf:"varint,62,opt,name=take_over,json=takeOver,proto3" json:"take_over,omitempty"` // the generation of the sandbox's present writer, to depose it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -283,6 +295,20 @@ func (x *OpenVolumeRequest) GetToken() string {
 func (x *OpenVolumeRequest) GetStartedUnixMs() int64 {
 	if x != nil {
 		return x.StartedUnixMs
+	}
+	return 0
+}
+
+func (x *OpenVolumeRequest) GetSandbox() string {
+	if x != nil {
+		return x.Sandbox
+	}
+	return ""
+}
+
+func (x *OpenVolumeRequest) GetTakeOver() uint64 {
+	if x != nil {
+		return x.TakeOver
 	}
 	return 0
 }
@@ -747,6 +773,9 @@ type CheckpointVolumeRequest struct {
 	AcceptLoss bool `protobuf:"varint,43,opt,name=accept_loss,json=acceptLoss,proto3" json:"accept_loss,omitempty"`
 	// When the call was first tried, by this host's clock. The SDKs and the command line always send it.
 	StartedUnixMs int64 `protobuf:"varint,44,opt,name=started_unix_ms,json=startedUnixMs,proto3" json:"started_unix_ms,omitempty"`
+	// The name of a new sandbox. This is its first checkpoint, and the volume writes it from then on. Under a
+	// grant, first create the sandbox with no source, and extend the volume with a grant that names it.
+	SaveAs        string `protobuf:"bytes,61,opt,name=save_as,json=saveAs,proto3" json:"save_as,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -883,6 +912,13 @@ func (x *CheckpointVolumeRequest) GetStartedUnixMs() int64 {
 		return x.StartedUnixMs
 	}
 	return 0
+}
+
+func (x *CheckpointVolumeRequest) GetSaveAs() string {
+	if x != nil {
+		return x.SaveAs
+	}
+	return ""
 }
 
 type isCheckpointVolumeRequest_Vmm interface {
@@ -1442,7 +1478,7 @@ var File_agent_proto protoreflect.FileDescriptor
 
 const file_agent_proto_rawDesc = "" +
 	"\n" +
-	"\vagent.proto\x12\vtidemark.v1\x1a\rinsight.proto\x1a\x10repository.proto\"\xa3\x03\n" +
+	"\vagent.proto\x12\vtidemark.v1\x1a\rinsight.proto\x1a\x10repository.proto\"\xd9\x03\n" +
 	"\x06Volume\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x12\n" +
@@ -1457,11 +1493,12 @@ const file_agent_proto_rawDesc = "" +
 	"\rvisible_bytes\x18\n" +
 	" \x01(\x03R\fvisibleBytes\x12\x14\n" +
 	"\x05error\x18\v \x01(\tR\x05error\x12(\n" +
-	"\x05terms\x18\x14 \x01(\v2\x12.tidemark.v1.TermsR\x05terms\x1a8\n" +
+	"\x05terms\x18\x14 \x01(\v2\x12.tidemark.v1.TermsR\x05terms\x124\n" +
+	"\asandbox\x18= \x01(\v2\x1a.tidemark.v1.OpenedSandboxR\asandbox\x1a8\n" +
 	"\n" +
 	"FilesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x9e\x02\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xd5\x02\n" +
 	"\x11OpenVolumeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\tR\bsnapshot\x12\x1b\n" +
@@ -1473,7 +1510,9 @@ const file_agent_proto_rawDesc = "" +
 	"\n" +
 	"fork_of_id\x18\x16 \x01(\x04R\bforkOfId\x12\x14\n" +
 	"\x05token\x18\x17 \x01(\tR\x05token\x12&\n" +
-	"\x0fstarted_unix_ms\x18\x18 \x01(\x03R\rstartedUnixMsB\t\n" +
+	"\x0fstarted_unix_ms\x18\x18 \x01(\x03R\rstartedUnixMs\x12\x18\n" +
+	"\asandbox\x18= \x01(\tR\asandbox\x12\x1b\n" +
+	"\ttake_over\x18> \x01(\x04R\btakeOverB\t\n" +
 	"\a_memory\"A\n" +
 	"\x12OpenVolumeResponse\x12+\n" +
 	"\x06volume\x18\x01 \x01(\v2\x13.tidemark.v1.VolumeR\x06volume\"\xa2\x02\n" +
@@ -1506,7 +1545,7 @@ const file_agent_proto_rawDesc = "" +
 	"\x06memory\x18\x01 \x01(\tR\x06memory\x12!\n" +
 	"\fmemory_bytes\x18\x02 \x01(\x03R\vmemoryBytes\x12\x16\n" +
 	"\x06socket\x18\x03 \x01(\tR\x06socket\x12\x14\n" +
-	"\x05state\x18\x04 \x01(\tR\x05state\"\x97\x04\n" +
+	"\x05state\x18\x04 \x01(\tR\x05state\"\xb0\x04\n" +
 	"\x17CheckpointVolumeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18* \x01(\x04R\x02id\x12\x14\n" +
@@ -1521,7 +1560,8 @@ const file_agent_proto_rawDesc = "" +
 	"\x05as_is\x18) \x01(\bR\x04asIs\x12\x1f\n" +
 	"\vaccept_loss\x18+ \x01(\bR\n" +
 	"acceptLoss\x12&\n" +
-	"\x0fstarted_unix_ms\x18, \x01(\x03R\rstartedUnixMs\x1a9\n" +
+	"\x0fstarted_unix_ms\x18, \x01(\x03R\rstartedUnixMs\x12\x17\n" +
+	"\asave_as\x18= \x01(\tR\x06saveAs\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x05\n" +
@@ -1606,44 +1646,46 @@ var file_agent_proto_goTypes = []any{
 	nil,                              // 21: tidemark.v1.CreateVolumeRequest.FilesEntry
 	nil,                              // 22: tidemark.v1.CheckpointVolumeRequest.LabelsEntry
 	(*Terms)(nil),                    // 23: tidemark.v1.Terms
-	(*Snapshot)(nil),                 // 24: tidemark.v1.Snapshot
-	(*Problem)(nil),                  // 25: tidemark.v1.Problem
+	(*OpenedSandbox)(nil),            // 24: tidemark.v1.OpenedSandbox
+	(*Snapshot)(nil),                 // 25: tidemark.v1.Snapshot
+	(*Problem)(nil),                  // 26: tidemark.v1.Problem
 }
 var file_agent_proto_depIdxs = []int32{
 	20, // 0: tidemark.v1.Volume.files:type_name -> tidemark.v1.Volume.FilesEntry
 	23, // 1: tidemark.v1.Volume.terms:type_name -> tidemark.v1.Terms
-	0,  // 2: tidemark.v1.OpenVolumeResponse.volume:type_name -> tidemark.v1.Volume
-	21, // 3: tidemark.v1.CreateVolumeRequest.files:type_name -> tidemark.v1.CreateVolumeRequest.FilesEntry
-	0,  // 4: tidemark.v1.CreateVolumeResponse.volume:type_name -> tidemark.v1.Volume
-	0,  // 5: tidemark.v1.ExtendVolumeResponse.volume:type_name -> tidemark.v1.Volume
-	22, // 6: tidemark.v1.CheckpointVolumeRequest.labels:type_name -> tidemark.v1.CheckpointVolumeRequest.LabelsEntry
-	13, // 7: tidemark.v1.CheckpointVolumeRequest.firecracker:type_name -> tidemark.v1.Firecracker
-	11, // 8: tidemark.v1.CheckpointVolumeRequest.qemu:type_name -> tidemark.v1.Qemu
-	12, // 9: tidemark.v1.CheckpointVolumeRequest.no_vm:type_name -> tidemark.v1.NoVm
-	24, // 10: tidemark.v1.CheckpointVolumeResponse.snapshot:type_name -> tidemark.v1.Snapshot
-	0,  // 11: tidemark.v1.ListVolumesResponse.volumes:type_name -> tidemark.v1.Volume
-	25, // 12: tidemark.v1.GetAgentStatusResponse.problems:type_name -> tidemark.v1.Problem
-	1,  // 13: tidemark.v1.AgentService.OpenVolume:input_type -> tidemark.v1.OpenVolumeRequest
-	3,  // 14: tidemark.v1.AgentService.CreateVolume:input_type -> tidemark.v1.CreateVolumeRequest
-	5,  // 15: tidemark.v1.AgentService.ExtendVolume:input_type -> tidemark.v1.ExtendVolumeRequest
-	7,  // 16: tidemark.v1.AgentService.PrepareQemu:input_type -> tidemark.v1.PrepareQemuRequest
-	9,  // 17: tidemark.v1.AgentService.CheckpointVolume:input_type -> tidemark.v1.CheckpointVolumeRequest
-	14, // 18: tidemark.v1.AgentService.CloseVolume:input_type -> tidemark.v1.CloseVolumeRequest
-	16, // 19: tidemark.v1.AgentService.ListVolumes:input_type -> tidemark.v1.ListVolumesRequest
-	18, // 20: tidemark.v1.AgentService.GetAgentStatus:input_type -> tidemark.v1.GetAgentStatusRequest
-	2,  // 21: tidemark.v1.AgentService.OpenVolume:output_type -> tidemark.v1.OpenVolumeResponse
-	4,  // 22: tidemark.v1.AgentService.CreateVolume:output_type -> tidemark.v1.CreateVolumeResponse
-	6,  // 23: tidemark.v1.AgentService.ExtendVolume:output_type -> tidemark.v1.ExtendVolumeResponse
-	8,  // 24: tidemark.v1.AgentService.PrepareQemu:output_type -> tidemark.v1.PrepareQemuResponse
-	10, // 25: tidemark.v1.AgentService.CheckpointVolume:output_type -> tidemark.v1.CheckpointVolumeResponse
-	15, // 26: tidemark.v1.AgentService.CloseVolume:output_type -> tidemark.v1.CloseVolumeResponse
-	17, // 27: tidemark.v1.AgentService.ListVolumes:output_type -> tidemark.v1.ListVolumesResponse
-	19, // 28: tidemark.v1.AgentService.GetAgentStatus:output_type -> tidemark.v1.GetAgentStatusResponse
-	21, // [21:29] is the sub-list for method output_type
-	13, // [13:21] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	24, // 2: tidemark.v1.Volume.sandbox:type_name -> tidemark.v1.OpenedSandbox
+	0,  // 3: tidemark.v1.OpenVolumeResponse.volume:type_name -> tidemark.v1.Volume
+	21, // 4: tidemark.v1.CreateVolumeRequest.files:type_name -> tidemark.v1.CreateVolumeRequest.FilesEntry
+	0,  // 5: tidemark.v1.CreateVolumeResponse.volume:type_name -> tidemark.v1.Volume
+	0,  // 6: tidemark.v1.ExtendVolumeResponse.volume:type_name -> tidemark.v1.Volume
+	22, // 7: tidemark.v1.CheckpointVolumeRequest.labels:type_name -> tidemark.v1.CheckpointVolumeRequest.LabelsEntry
+	13, // 8: tidemark.v1.CheckpointVolumeRequest.firecracker:type_name -> tidemark.v1.Firecracker
+	11, // 9: tidemark.v1.CheckpointVolumeRequest.qemu:type_name -> tidemark.v1.Qemu
+	12, // 10: tidemark.v1.CheckpointVolumeRequest.no_vm:type_name -> tidemark.v1.NoVm
+	25, // 11: tidemark.v1.CheckpointVolumeResponse.snapshot:type_name -> tidemark.v1.Snapshot
+	0,  // 12: tidemark.v1.ListVolumesResponse.volumes:type_name -> tidemark.v1.Volume
+	26, // 13: tidemark.v1.GetAgentStatusResponse.problems:type_name -> tidemark.v1.Problem
+	1,  // 14: tidemark.v1.AgentService.OpenVolume:input_type -> tidemark.v1.OpenVolumeRequest
+	3,  // 15: tidemark.v1.AgentService.CreateVolume:input_type -> tidemark.v1.CreateVolumeRequest
+	5,  // 16: tidemark.v1.AgentService.ExtendVolume:input_type -> tidemark.v1.ExtendVolumeRequest
+	7,  // 17: tidemark.v1.AgentService.PrepareQemu:input_type -> tidemark.v1.PrepareQemuRequest
+	9,  // 18: tidemark.v1.AgentService.CheckpointVolume:input_type -> tidemark.v1.CheckpointVolumeRequest
+	14, // 19: tidemark.v1.AgentService.CloseVolume:input_type -> tidemark.v1.CloseVolumeRequest
+	16, // 20: tidemark.v1.AgentService.ListVolumes:input_type -> tidemark.v1.ListVolumesRequest
+	18, // 21: tidemark.v1.AgentService.GetAgentStatus:input_type -> tidemark.v1.GetAgentStatusRequest
+	2,  // 22: tidemark.v1.AgentService.OpenVolume:output_type -> tidemark.v1.OpenVolumeResponse
+	4,  // 23: tidemark.v1.AgentService.CreateVolume:output_type -> tidemark.v1.CreateVolumeResponse
+	6,  // 24: tidemark.v1.AgentService.ExtendVolume:output_type -> tidemark.v1.ExtendVolumeResponse
+	8,  // 25: tidemark.v1.AgentService.PrepareQemu:output_type -> tidemark.v1.PrepareQemuResponse
+	10, // 26: tidemark.v1.AgentService.CheckpointVolume:output_type -> tidemark.v1.CheckpointVolumeResponse
+	15, // 27: tidemark.v1.AgentService.CloseVolume:output_type -> tidemark.v1.CloseVolumeResponse
+	17, // 28: tidemark.v1.AgentService.ListVolumes:output_type -> tidemark.v1.ListVolumesResponse
+	19, // 29: tidemark.v1.AgentService.GetAgentStatus:output_type -> tidemark.v1.GetAgentStatusResponse
+	22, // [22:30] is the sub-list for method output_type
+	14, // [14:22] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_agent_proto_init() }

@@ -1,7 +1,6 @@
 package agent_test
 
 import (
-	"bytes"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -69,8 +68,6 @@ func (h host) scribble(name string, content files) {
 	h.w.writeAt(h.Path(name, "disk"), content["disk"], noise(page), page)
 }
 
-func (f files) clone() files { return files{"disk": bytes.Clone(f["disk"])} }
-
 func TestADeposedVolumeKeepsItsWritesAndGoesOnAsANewSandbox(t *testing.T) {
 	w := startWorld(t, 1, open, withSandboxes)
 	first, second := w.startHost(), w.startHost()
@@ -131,7 +128,7 @@ func TestTheCommandsOfSandboxes(t *testing.T) {
 	w.wantRefusal(api.SandboxMoved, push(0)...)
 	second := w.run(push(1)...)
 	w.wantSnapshot(second, content)
-	w.wantRefusal(api.SandboxHead, "rm", second)
+	w.wantRefusal(api.SandboxHead, "rm", second, "--yes")
 	w.wantRefusal(api.InvalidArgument, "squash", first)
 
 	w.run(h.command("open", "vm", "--sandbox", name)...)

@@ -177,6 +177,9 @@ export interface CheckpointVolumeRequest {
   acceptLoss: boolean;
   /** When the call was first tried, by this host's clock. The SDKs and the command line always send it. */
   startedUnixMs: number;
+  /** The name of a new sandbox. This is its first checkpoint, and the volume writes it from then on. Under a
+   * grant, first create the sandbox with no source, and extend the volume with a grant that names it. */
+  saveAs: string;
 }
 
 export interface CheckpointVolumeResponse {
@@ -266,8 +269,9 @@ export interface DeleteSandboxRequest {
   sandbox: string;
   expectedGeneration: bigint;
   expectedSequence: bigint;
-  /** as in DeleteSnapshotRequest; it can only shorten the time of one that is in the trash */
+  /** as in DeleteSnapshotRequest */
   trashForMs: number;
+  trashMode: TrashMode;
   /** set by nodes */
   caller?: Caller;
 }
@@ -819,6 +823,11 @@ export interface OpenVolumeRequest {
   /** When the call was first tried, by this host's clock. The volume's checkpoints displace nothing that others have saved
    * since. The SDKs and the command line always send it. The default is when the agent reads the request. A repeat may have another. */
   startedUnixMs: number;
+  /** A sandbox's name or ID, in place of a snapshot. The volume starts from its head and becomes its writer; see sandbox.proto.
+   * The request needs a token. This field and the next may be left out if the grant has them. */
+  sandbox: string;
+  /** the generation of the sandbox's present writer, to depose it */
+  takeOver: bigint;
 }
 
 export interface OpenVolumeResponse {
@@ -1158,8 +1167,10 @@ export interface SandboxCheckpoint {
   generation: bigint;
   /** that of the head which this checkpoint replaces */
   expectedSequence: bigint;
-  /** with a generation of 0, leaves the holder as the writer */
+  /** with a generation of 0, leaves the holder as the writer; the sandbox must be empty */
   stayOpen: boolean;
+  /** if set, the sandbox is not found unless it has this name */
+  name: string;
 }
 
 /** The sandbox as it is now, which for a retry may be later than the request left it. */
@@ -1433,4 +1444,6 @@ export interface Volume {
   error: string;
   /** the terms under which it is checkpointed, if it has a grant */
   terms?: Terms;
+  /** the one that it writes, if any, as it was after its last checkpoint */
+  sandbox?: OpenedSandbox;
 }

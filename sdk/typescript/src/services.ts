@@ -301,6 +301,7 @@ const schema: Schema = {
     asIs: { type: "boolean" },
     acceptLoss: { type: "boolean" },
     startedUnixMs: { type: "number" },
+    saveAs: { type: "string" },
   },
   CheckpointVolumeResponse: {
     snapshot: { type: "Snapshot", shape: "optional" },
@@ -353,6 +354,7 @@ const schema: Schema = {
     expectedGeneration: { type: "bigint" },
     expectedSequence: { type: "bigint" },
     trashForMs: { type: "number" },
+    trashMode: { type: "string", zero: "TRASH_MODE_UNSPECIFIED" },
     caller: { type: "Caller", shape: "optional" },
   },
   DeleteSnapshotRequest: {
@@ -669,6 +671,8 @@ const schema: Schema = {
     forkOfId: { type: "bigint" },
     token: { type: "string" },
     startedUnixMs: { type: "number" },
+    sandbox: { type: "string" },
+    takeOver: { type: "bigint" },
   },
   OpenVolumeResponse: {
     volume: { type: "Volume", shape: "optional" },
@@ -853,6 +857,7 @@ const schema: Schema = {
     generation: { type: "bigint" },
     expectedSequence: { type: "bigint" },
     stayOpen: { type: "boolean" },
+    name: { type: "string" },
   },
   SandboxResponse: {
     sandbox: { type: "Sandbox", shape: "optional" },
@@ -998,5 +1003,6 @@ const schema: Schema = {
     visibleBytes: { type: "number" },
     error: { type: "string" },
     terms: { type: "Terms", shape: "optional" },
+    sandbox: { type: "OpenedSandbox", shape: "optional" },
   },
 };

@@ -163,6 +163,9 @@ class CheckpointVolumeRequest:
     if the agent has restarted since it, or another call with its token, began."""
     started_unix_ms: int = 0
     """When the call was first tried, by this host's clock. The SDKs and the command line always send it."""
+    save_as: str = ""
+    """The name of a new sandbox. This is its first checkpoint, and the volume writes it from then on. Under a
+    grant, first create the sandbox with no source, and extend the volume with a grant that names it."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -265,7 +268,8 @@ class DeleteSandboxRequest:
     expected_generation: int = 0
     expected_sequence: int = 0
     trash_for_ms: int = 0
-    """as in DeleteSnapshotRequest; it can only shorten the time of one that is in the trash"""
+    """as in DeleteSnapshotRequest"""
+    trash_mode: TrashMode = "TRASH_MODE_UNSPECIFIED"
     caller: Caller | None = None
     """set by nodes"""
 
@@ -878,6 +882,11 @@ class OpenVolumeRequest:
     started_unix_ms: int = 0
     """When the call was first tried, by this host's clock. The volume's checkpoints displace nothing that others have saved
     since. The SDKs and the command line always send it. The default is when the agent reads the request. A repeat may have another."""
+    sandbox: str = ""
+    """A sandbox's name or ID, in place of a snapshot. The volume starts from its head and becomes its writer; see sandbox.proto.
+    The request needs a token. This field and the next may be left out if the grant has them."""
+    take_over: int = 0
+    """the generation of the sandbox's present writer, to depose it"""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -1247,7 +1256,9 @@ class SandboxCheckpoint:
     expected_sequence: int = 0
     """that of the head which this checkpoint replaces"""
     stay_open: bool = False
-    """with a generation of 0, leaves the holder as the writer"""
+    """with a generation of 0, leaves the holder as the writer; the sandbox must be empty"""
+    name: str = ""
+    """if set, the sandbox is not found unless it has this name"""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -1546,3 +1557,5 @@ class Volume:
     """why it cannot be used, if it cannot"""
     terms: Terms | None = None
     """the terms under which it is checkpointed, if it has a grant"""
+    sandbox: OpenedSandbox | None = None
+    """the one that it writes, if any, as it was after its last checkpoint"""
