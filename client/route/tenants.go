@@ -54,5 +54,5 @@ func (r *Router) BeginChange(ctx context.Context, req *api.BeginChangeRequest) (
 	if req.GetExpiryOf() != "" {
 		to = shardOf(req.GetExpiryOf())
 	}
-	return call(ctx, r, to, (*mux.Client).BeginChange, req)
+	return call(ctx, r, to, tenant(api.TenantServiceClient.BeginChange), req)
 }
