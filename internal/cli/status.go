@@ -87,11 +87,11 @@ func (r *remote) nodeTable(nodes []*api.NodeStatus) (troubles []error) {
 
 func (r *remote) shardTable(status *api.GetStatusResponse) (troubles []error) {
 	r.row("")
-	r.heading("SHARD", "LEADER", "SNAPSHOTS", "HOLDS", "LAYERS", "LIVE", "RECLAIMED", "BACKLOG", "OLDEST GARBAGE")
+	r.heading("SHARD", "LEADER", "SNAPSHOTS", "HOLDS", "LAYERS", "LIVE", "RECLAIMED", "BACKLOG", "OLDEST GARBAGE", "LOG LAG", "NEWEST BASE")
 	for id, s := range status.Shards {
 		c := s.Collector
 		if c == nil {
-			r.row(id, styled{red, "no answer"}, "-", "-", "-", "-", "-", "-", "-")
+			r.row(id, styled{red, "no answer"}, "-", "-", "-", "-", "-", "-", "-", "-", "-")
 			troubles = append(troubles, fmt.Errorf("shard %d: %s; %s", id, s.Error, adviceForSilentShard(status, id)))
 			continue
 		}
@@ -100,9 +100,19 @@ func (r *remote) shardTable(status *api.GetStatusResponse) (troubles []error) {
 			troubles = append(troubles, fmt.Errorf("shard %d: deletion is paused: %s", id, c.Paused))
 		}
 		oldest := time.Duration(c.OldestGarbageMs) * time.Millisecond
-		r.row(id, cmp.Or(s.Leader, "-"), c.Snapshots, c.Holds, c.Layers, byteCount(c.Bytes), byteCount(c.DeletedBytes), c.Proposed+c.Condemned, oldest)
+		log := c.Ownership.GetLog()
+		lag := time.Duration(log.GetLagMs()) * time.Millisecond
+		r.row(id, cmp.Or(s.Leader, "-"), c.Snapshots, c.Holds, c.Layers, byteCount(c.Bytes), byteCount(c.DeletedBytes), c.Proposed+c.Condemned, oldest,
+			lag, newestBase(log))
 	}
 	return troubles
+}
+
+func newestBase(log *api.LogStatus) string {
+	if log.GetBaseUnixMs() == 0 {
+		return "-"
+	}
+	return timeOf(log.BaseUnixMs)
 }
 
 // adviceForSilentShard says what to do about a shard that does not answer.

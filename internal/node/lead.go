@@ -69,9 +69,13 @@ func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) er
 	defer endEpoch(nil)
 	epoch := ctx
 	group, ctx := errgroup.WithContext(epoch)
+	name := rand.Text()
+	shipper := n.newShipper(id, rows, loop, name, log)
+	defer shipper.Close()
 	owner := ownership.New(ownership.Options{
+		Shipper: shipper, AnswerSpacing: n.config.Log.OrDefaults().Spacing,
 		Shard: id, Arbiter: loop, Store: n.layers, Clock: &n.clock, Log: log,
-		Period: cmp.Or(n.config.Testing.RecordEvery, ownership.DefaultPeriod), Epoch: rand.Text(), EndEpoch: endEpoch,
+		Period: cmp.Or(n.config.Testing.RecordEvery, ownership.DefaultPeriod), Epoch: name, EndEpoch: endEpoch,
 		FirstBlock: schema.FirstBlock(n.layers.Repository()), RandomBelow: mathrand.Uint64N, ConfirmRecord: n.layers.ConfirmRecord,
 		Spacing: cmp.Or(n.config.Testing.RecordEvery/10, ownership.DefaultPeriod), Await: awaitDuring(ctx),
 		WaitsForStore: func() bool { return n.config.WaitsForStore(rows.Voters()) },

@@ -4,14 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/arbiter"
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/recovery"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
-	"github.com/tidemark/tidemark/internal/store"
 )
 
 // Answer runs a decision whose result leaves the shard. It refuses every such decision, even a
@@ -157,52 +155,4 @@ func (o *Owner) noteShipped(ctx context.Context, record recovery.RecordWrite) er
 		return struct{}{}, nil
 	})
 	return err
-}
-
-// writeForAnswers writes the latest record that an answer needs, and so serves all who wait. Its
-// condition is that the buckets still have this epoch's last write, so it needs no read and no
-// commit. If that fails, a whole round finds out why.
-func (o *Owner) writeForAnswers(ctx context.Context, untilRound time.Duration) (time.Duration, error) {
-	o.mu.Lock()
-	needed := o.needed
-	due := needed.Number > o.written && o.failure == nil
-	inBucket := o.inBucket
-	o.mu.Unlock()
-	if !due {
-		return untilRound, nil
-	}
-	if inBucket != nil {
-		writeCtx, cancel := context.WithTimeout(ctx, roundTimeout)
-		defer cancel()
-		err := o.write(writeCtx, inBucket, needed)
-		if err == nil {
-			return 0, nil
-		}
-	}
-	return o.runRound(ctx)
-}
-
-// write replaces the records, on condition that they are still the old ones.
-func (o *Owner) write(ctx context.Context, old []store.Record, record recovery.RecordWrite) error {
-	written, err := o.Store.WriteRecords(ctx, o.Shard, old, []byte(record.String()))
-	if err != nil {
-		return err
-	}
-	if err := o.noteShipped(ctx, record); err != nil {
-		return err
-	}
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	if record.Number > o.written {
-		o.written = record.Number
-		o.inBucket = written
-	}
-	o.endAttempt(nil)
-	return nil
-}
-
-func (o *Owner) lastWritten() uint64 {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	return o.written
 }

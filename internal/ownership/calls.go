@@ -45,6 +45,7 @@ func (o *Owner) Describe(state schema.State) *api.Ownership {
 		reply.State = api.OwnershipState_OWNERSHIP_STATE_OWNER
 	}
 	reply.Problem = o.problem(reply.State, state.Ownership.Waiting)
+	o.describeLog(reply, state)
 	return reply
 }
 
@@ -103,6 +104,10 @@ func (o *Owner) reason() error {
 // also succeeds if a record has gone missing, because only a takeover can repair that, and waiting
 // would not help.
 func (o *Owner) EnsureRecord(ctx context.Context) error {
+	// A new shard whose leaders keep changing would never get beyond this step if each had to repeat it.
+	if o.Arbiter.Committed().State().Ownership.Founded {
+		return nil
+	}
 	err := o.round(ctx)
 	if errors.Is(err, recovery.ErrMustWait) || errors.Is(err, schema.ErrForeign) || errors.Is(err, recovery.ErrRecordMissing) {
 		return nil

@@ -5,8 +5,10 @@
 // The rules are in package catalog/recovery (ownership.go and blocks.go), and this package
 // carries out their reads and writes. It works in rounds. A round reads the record in every bucket,
 // decides in a commit whether they belong to this history, and then replaces them. Between
-// rounds it writes the records for which answers are waiting (answer.go). A round's record
+// rounds it writes the records for which answers are waiting (write.go). A round's record
 // counts as written once other nodes have found it, for which neither rounds nor answers wait.
+//
+// In one bucket the record is part of the head of the shard's log, which package shipper makes.
 //
 // The package starts no goroutine and never sleeps, so the simulation can run it.
 package ownership
@@ -29,6 +31,7 @@ import (
 	"github.com/tidemark/tidemark/internal/catalog/recovery"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/shipper"
 	"github.com/tidemark/tidemark/internal/store"
 )
 
@@ -66,12 +69,16 @@ type Options struct {
 	Shard   ids.Shard
 	Arbiter arbiter.Arbiter
 	Store   Store
+	// Shipper makes the heads. Without one only records are written, which suits tests that have no log.
+	Shipper *shipper.Shipper
 	Clock   clock.Clock
 	Log     *slog.Logger
 	Period  time.Duration
 	// Spacing is the least time between two rounds that the collector asks for. Some stores allow
 	// only one write a second to a key.
 	Spacing time.Duration
+	// AnswerSpacing is the longest time between two writes for which answers wait (P2).
+	AnswerSpacing time.Duration
 	// WaitsForStore reports whether answers wait until a record names their commits. It is called
 	// in decisions, so it must not block.
 	WaitsForStore func() bool
@@ -114,28 +121,34 @@ type Owner struct {
 	unconfirmed    recovery.RecordWrite // the latest record of a round, until its witnesses have been asked
 	confirmFailure error                // why the last record did not count
 
-	needed   recovery.RecordWrite // the latest committed record for which an answer has waited
-	final    recovery.RecordWrite // the first final record of this epoch that was committed
-	written  uint64               // the number of the latest record that this epoch has put in every bucket
-	inBucket []store.Record       // that record, unless a write has failed since
-	attempt  *attempt             // the write that ends next
-	failures int                  // how many attempts have failed since the last that succeeded
+	needed    recovery.RecordWrite // the latest committed record for which an answer has waited
+	final     recovery.RecordWrite // the first final record of this epoch that was committed
+	written   uint64               // the number of the latest record that this epoch has put in every bucket
+	inBucket  []store.Record       // that record, unless a write has failed since
+	shippedAt time.Duration        // when that write began, or else the epoch
+	nextWrite time.Duration        // no write for answers begins before this
+	attempt   *attempt             // the write that ends next
+	failures  int                  // how many attempts have failed since the last that succeeded
 }
 
 // New returns an owner that does nothing until its tasks run.
 func New(opts Options) *Owner {
 	opts.FirstBlock = max(opts.FirstBlock, 1)
 	now := opts.Clock.Monotonic()
-	return &Owner{Options: opts, writtenAt: now, asked: task.NewNotifier(), claims: task.NewNotifier(), writes: task.NewNotifier(), attempt: newAttempt()}
+	return &Owner{Options: opts, writtenAt: now, shippedAt: now, asked: task.NewNotifier(), claims: task.NewNotifier(), writes: task.NewNotifier(), attempt: newAttempt()}
 }
 
 // Tasks returns the owner's work.
 func (o *Owner) Tasks() []task.Task {
-	return []task.Task{
+	tasks := []task.Task{
 		{Name: "write the ownership record", Step: o.keepRecord, Notifier: o.asked},
 		{Name: "confirm the ownership record", Step: o.confirmLatest, Notifier: o.writes},
 		{Name: "claim IDs", Step: o.claim, Notifier: o.claims},
 	}
+	if o.Shipper != nil {
+		tasks = append(tasks, o.Shipper.Tasks(o.Ask)...)
+	}
+	return tasks
 }
 
 // Covered returns the proof that comes from the latest record that this epoch has written.
@@ -171,7 +184,8 @@ func (o *Owner) keepRecord(ctx context.Context) (time.Duration, error) {
 // runRound is a round as a step of keepRecord.
 func (o *Owner) runRound(ctx context.Context) (time.Duration, error) {
 	err := o.round(ctx)
-	if errors.Is(err, recovery.ErrMustWait) || errors.Is(err, schema.ErrForeign) {
+	switch {
+	case errors.Is(err, recovery.ErrMustWait), errors.Is(err, schema.ErrForeign), errors.Is(err, shipper.ErrAwaitsBase):
 		err = nil // These states last for a while, and GetOwnership reports them.
 	}
 	return o.Period / triesPerPeriod, err

@@ -243,7 +243,7 @@ func checkBucketCount(ctx context.Context, bucket s3.Bucket, repository ids.Repo
 	if err != nil {
 		return err
 	}
-	record, _ := recovery.ParseRecord(string(text)) // a damaged record is ignored
+	record, _ := recovery.ParseRecord(string(RecordIn(text, "").Data)) // a damaged record is ignored
 	if record.Buckets != 0 && record.Buckets != count {
 		return fmt.Errorf("%w: the repository has %d stores, and the file lists %d; use the stores that the nodes have, in the same order",
 			ErrForeign, record.Buckets, count)

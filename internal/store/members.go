@@ -88,6 +88,7 @@ func (l *Layers) ReadFirstRecord(ctx context.Context, shard ids.Shard) ([]byte, 
 	if err != nil {
 		return nil, err
 	}
+	text = RecordIn(text, "").Data
 	// A record that is damaged may have been this cluster's.
 	if own, err := origin.wrote(shard, string(text)); !own && err == nil {
 		return nil, nil

@@ -69,14 +69,18 @@ func (o origin) wrote(shard ids.Shard, value string) (bool, error) {
 // (I13).
 func (l *Layers) Founded(ctx context.Context, shard ids.Shard) (bool, error) {
 	records, err := l.ReadRecords(ctx, shard)
-	if err != nil || records[0].Data == nil {
+	if err != nil {
 		return false, err
+	}
+	first := records[LogBucket(shard, len(records))].Data
+	if first == nil {
+		return false, nil
 	}
 	origin, err := l.origin(ctx)
 	if err != nil {
 		return false, err
 	}
-	if own, err := origin.wrote(shard, string(records[0].Data)); own || err != nil {
+	if own, err := origin.wrote(shard, string(first)); own || err != nil {
 		return own, err
 	}
 	_, err = l.ReadOwn(ctx, origin.servedMark(shard))

@@ -286,7 +286,7 @@ func (r *ownershipChecker) stateWritten(c *shardHistory, before, now schema.Stat
 	wroteSinceGoingBack := func(l landing) bool {
 		return c.ledger.commit.contains(l.commit) && !l.view(c.id).State().Recovery.Scanned()
 	}
-	if !slices.ContainsFunc(r.landed[w.bucket.count-1][c.id], wroteSinceGoingBack) {
+	if !slices.ContainsFunc(r.landed[w.logOf(c.id).lastBucket()][c.id], wroteSinceGoingBack) {
 		w.breach("walked before the write: %s has looked for its layers while another history could delete them", c.name)
 	}
 }
@@ -307,7 +307,7 @@ func (r *ownershipChecker) recordSent(n *node, bucket int, old, value string) {
 	case w.operator.takenOver[takeover{c, bucket, old}]:
 	case old != "" && !this.contains(r.named(old)):
 		w.breach("foreign record replaced: %s writes %s over %s", c.name, value, old)
-	case old == "" && slices.ContainsFunc(r.landed[w.bucket.count-1][c.id], hadOne):
+	case old == "" && slices.ContainsFunc(r.landed[w.logOf(c.id).lastBucket()][c.id], hadOne):
 		w.breach("record made again: %s believes that it has none, and writes %s", c.name, value)
 	}
 }

@@ -96,6 +96,7 @@ func (w *world) newShardHistory(id ids.Shard) *shardHistory {
 		if w.recoveryChecker != nil {
 			w.recoveryChecker.committed(c, keys)
 		}
+		w.logOf(id).committed(c)
 	}
 	w.histories = append(w.histories, c)
 	return c
@@ -138,6 +139,7 @@ func (n *node) start() (err error) {
 	n.owner = ownership.New(ownership.Options{
 		Shard: id, Arbiter: n, Store: recorder{w.bucket, n}, Clock: n, Log: slog.New(slog.DiscardHandler),
 		Period: w.period(), Spacing: w.period() / 10, Epoch: n.name, EndEpoch: n.stop,
+		Shipper: n.newShipper(), AnswerSpacing: 40 * time.Millisecond,
 		WaitsForStore: func() bool { return !w.replicated }, Await: n.awaitClosed,
 		// Most claims leave out nothing, so that chance does not hide a claim that is not exclusive.
 		RandomBelow: func(bound uint64) uint64 { return oneOf(w, 0, 0, 0, w.rand.Uint64N(bound)) },

@@ -32,7 +32,7 @@ func (b *bucket) Buckets() int { return b.count }
 func (b *bucket) NoteMissing(ids.Shard, bool) {}
 
 func (b *bucket) Founded(_ context.Context, shard ids.Shard) (bool, error) {
-	founded := b.records[shard][0] != ""
+	founded := b.records[shard][b.w.logOf(shard).bucket()] != ""
 	b.w.sleep(b.w.stall())
 	if b.fails() {
 		return false, errStore
@@ -66,7 +66,7 @@ func (b *bucket) ReadRecords(_ context.Context, shard ids.Shard) ([]store.Record
 	if b.fails() {
 		return nil, errStore
 	}
-	return records, nil
+	return b.w.logOf(shard).withHead(records), nil
 }
 
 func (b *bucket) ReadDeleteList(_ context.Context, shard ids.Shard) (store.DeleteList, error) {
@@ -159,15 +159,19 @@ type recorder struct {
 	n *node
 }
 
-// WriteRecords writes to the buckets in order. A write that fails may have been lost, or may have
+// WriteRecords writes to the buckets in turn, the log's first. A write that fails may have been lost, or may have
 // taken effect. It may also take effect much later, if the record then still has the value that was
 // read.
 func (b recorder) WriteRecords(_ context.Context, shard ids.Shard, read []store.Record, data []byte) ([]store.Record, error) {
 	w := b.w
+	log := w.logOf(shard)
+	data = log.recordOf(data)
 	value := string(data)
 	began := w.now
-	for i, old := range read {
-		if i > 0 && b.n.stopped {
+	for turn := range read {
+		i := (log.bucket() + turn) % len(read)
+		old := read[i]
+		if turn > 0 && b.n.stopped {
 			return nil, errStore
 		}
 		if w.ownershipChecker != nil {
@@ -176,7 +180,7 @@ func (b recorder) WriteRecords(_ context.Context, shard ids.Shard, read []store.
 		b.writesSent++
 		sent := b.writesSent
 		land := func() bool {
-			if b.records[shard][i] != old.Version {
+			if b.records[shard][i] != old.Version || slices.Contains(log.fenced, b.n.shardHistory) {
 				return false
 			}
 			w.logf("%s lands in bucket %d", value, i)
@@ -188,11 +192,12 @@ func (b recorder) WriteRecords(_ context.Context, shard ids.Shard, read []store.
 			if w.ownershipChecker != nil {
 				w.ownershipChecker.recordLanded(b.n.shardHistory, i, old.Version, value)
 			}
+			log.recordLanded(i)
 			return true
 		}
 		w.sleep(w.delay())
 		if w.chance(w.faults.RecordLost) {
-			w.reachIf(i > 0, recordsDiffer)
+			w.reachIf(turn > 0, recordsDiffer)
 			if w.chance(0.6) {
 				w.after(oneOf(w, w.stall, w.late)(), func() { w.reachIf(land(), recordLandedLate) })
 			}
@@ -208,7 +213,7 @@ func (b recorder) WriteRecords(_ context.Context, shard ids.Shard, read []store.
 		}
 	}
 	b.n.beforeRecord = began
-	return slices.Repeat([]store.Record{{Data: data, Version: value}}, len(read)), nil
+	return log.withHead(slices.Repeat([]store.Record{{Data: data, Version: value}}, len(read))), nil
 }
 
 // denies reports whether the store says, falsely, that an object does not exist.

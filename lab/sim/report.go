@@ -96,6 +96,14 @@ const (
 	backupOvertaken
 	backupPruned
 	nameWentBack
+
+	holeForced
+	shippedWithoutBase
+	loadedFromBucket
+	segmentReplayed
+	logObjectLandedLate
+	logTrimmed
+	logTrimmedLate
 	pathCount
 )
 
@@ -185,6 +193,14 @@ var pathNames = [pathCount]string{
 	backupOvertaken: "a backup was completed after a newer one",
 	backupPruned:    "a backup was pruned",
 	nameWentBack:    "a backup had a name on a copy that it lacked",
+
+	holeForced:          "a log dropped its entries",
+	shippedWithoutBase:  "an upgraded shard shipped before its first base",
+	loadedFromBucket:    "a shard started from the bucket alone",
+	segmentReplayed:     "a segment was replayed",
+	logObjectLandedLate: "a segment or a part landed late",
+	logTrimmed:          "the bucket's log was trimmed",
+	logTrimmedLate:      "a DELETE of the log's objects landed late",
 }
 
 // Paths counts the schedules that reached each rare path.

@@ -15,18 +15,21 @@
 // cold starts (restarts.go, waits.go), copies of the cluster (copies.go, rollbacks.go), checks of
 // the dates of snapshots (ages.go), and backups that race with squashes (backups.go).
 //
-// Three checkers watch a schedule:
+// Four checkers watch a schedule:
 //
 //   - The oracle (oracle.go) checks each reply and each DELETE against what clients were told.
 //   - The recovery checker (check_recovery.go) takes over once a forced start has lost commits.
 //   - The ownership checker (check_ownership.go) requires proof for each deletion, in every
 //     schedule in which shards start cold or have more than one history.
+//   - The log checker (check_log.go) requires that the bucket alone gives each shard's rows.
 package sim
 
 import (
 	"fmt"
 	"math/rand/v2"
 	"time"
+
+	"github.com/tidemark/tidemark/internal/shipper"
 )
 
 // A Result is what one schedule found.
@@ -71,7 +74,11 @@ var (
 	// Ages are ordinary schedules with late publishes, copies and merges, whose dates are checked.
 	Ages = Family{(*world).ages, followedAcrossShards, keptInReserve}
 	// Backups are ordinary schedules with squashes and overlapping backups. The newest backup must stay whole.
-	Backups = Family{(*world).backups, keptInReserve, pathCount}
+	Backups = Family{(*world).backups, keptInReserve, holeForced}
+	// Shipping has logs with tiny segments and frequent bases, holes in them, and shards that start from the bucket alone.
+	Shipping = Family{(*world).shipping, holeForced, logTrimmedLate + 1}
+	// ShippingCopies are Copies with such logs.
+	ShippingCopies = Family{(*world).shippingCopies, segmentReplayed, logTrimmedLate + 1}
 )
 
 // Run runs the schedule that a seed chooses.
@@ -100,6 +107,11 @@ type world struct {
 	bucket   *bucket
 	oracle   *oracle
 	operator *operator
+
+	logs        [maxShards + 1]*shardLog
+	logSettings logSettings
+	shippers    []*shipper.Shipper
+	upgraded    [maxShards + 1]bool // the shard has had a record with no log
 
 	recoveryChecker  *recoveryChecker  // nil unless the schedule forces starts
 	ownershipChecker *ownershipChecker // nil unless shards start cold in the schedule
@@ -137,6 +149,9 @@ func (f Family) run(seed uint64, tracing bool) Result {
 	w.oracle = newOracle(w)
 	w.operator = newOperator()
 	w.runUntilEndOf("script", func() { f.script(w) })
+	for _, s := range w.shippers {
+		s.Close()
+	}
 	result := Result{Violation: w.violation, Steps: w.step, Reached: w.reached}
 	if tracing {
 		names := nicknames{}

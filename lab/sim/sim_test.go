@@ -56,7 +56,11 @@ func TestASecondHistoryOfAReplicatedShardDeletesNothingConfirmed(t *testing.T) {
 	try(t, ReplicatedRollbacks)
 }
 
-func try(t *testing.T, f Family) {
+func try(t *testing.T, f Family) { tryFewer(t, f, 1) }
+
+// tryFewer runs one schedule for every so many that are asked for, which suits a family whose schedules are slow.
+func tryFewer(t *testing.T, f Family, every uint64) {
+	count := max(*schedules/every, 1)
 	if *onlySeed != 0 {
 		r := f.Trace(*onlySeed)
 		t.Log("\n" + strings.Join(r.Trace, "\n"))
@@ -67,14 +71,14 @@ func try(t *testing.T, f Family) {
 	}
 	// The heap is tiny, and would otherwise be collected all the time.
 	defer debug.SetGCPercent(debug.SetGCPercent(2000))
-	total, failed := runSeeds(f, *firstSeed, *firstSeed+*schedules)
+	total, failed := runSeeds(f, *firstSeed, *firstSeed+count)
 	if len(failed) > 0 {
 		seed := slices.Min(failed)
 		r := f.Trace(seed)
 		t.Fatalf("seed %d: %s\n%s\nFor the whole trace: go test ./lab/sim -run %s -seed %[1]d",
 			seed, r.Violation, strings.Join(r.Trace[max(len(r.Trace)-traceTail, 0):], "\n"), t.Name())
 	}
-	t.Logf("%d schedules, %d steps. Schedules that reached each rare path:\n%v", *schedules, total.Steps, f.Table(total.Reached))
+	t.Logf("%d schedules, %d steps. Schedules that reached each rare path:\n%v", count, total.Steps, f.Table(total.Reached))
 	if missed := f.Missed(total.Reached); len(missed) > 0 && *schedules >= enough {
 		t.Errorf("no schedule reached: %q", missed)
 	}

@@ -109,8 +109,8 @@ func accept(s *schema.State, values []string) {
 	s.Ownership.Accepted = strings.Join(values, "\n") + "\n"
 }
 
-// accepts reports whether an operator has taken over exactly this value in a bucket.
-func accepts(o *schema.Ownership, bucket int, value string) bool {
+// Accepts reports whether an operator has taken over exactly this value in a bucket.
+func Accepts(o *schema.Ownership, bucket int, value string) bool {
 	lines := slices.Collect(strings.Lines(o.Accepted))
 	return bucket < len(lines) && lines[bucket] == value+"\n"
 }
@@ -161,23 +161,23 @@ func JudgeRecords(tx *catalog.Tx, read Reading) (RecordWrite, error) {
 	var unclean bool // Commits may have been answered after some record from before this start.
 	for bucket, value := range read.Values {
 		if value == "" {
-			absent = absent || !accepts(o, bucket, value)
+			absent = absent || !Accepts(o, bucket, value)
 			continue
 		}
 		record, err := ParseRecord(value)
-		if err != nil && !accepts(o, bucket, value) {
+		if err != nil && !Accepts(o, bucket, value) {
 			damaged = true
 			continue
 		}
 		own := inHistory(tx, record)
-		if !own && !accepts(o, bucket, value) {
+		if !own && !Accepts(o, bucket, value) {
 			// It may be the value that a takeover accepted, and that the shard has replaced since.
 			if read.WrittenBefore < o.Written && !o.Foreign {
 				return RecordWrite{}, errReadOvertaken
 			}
 			o.Foreign = true
 		}
-		stale = stale || own && record.Number < read.WrittenBefore && !accepts(o, bucket, value)
+		stale = stale || own && record.Number < read.WrittenBefore && !Accepts(o, bucket, value)
 		writtenSinceStart := own && record.Number > o.StartedAt
 		old = old || !writtenSinceStart && !record.Final
 		unclean = unclean || own && !writtenSinceStart && !record.Final && !record.Complete

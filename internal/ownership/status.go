@@ -1,0 +1,65 @@
+package ownership
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
+	"github.com/tidemark/tidemark/internal/shipper"
+)
+
+// describeLog adds the state of the shard's log in the bucket to a reply. The caller has locked mu.
+func (o *Owner) describeLog(reply *api.Ownership, state schema.State) {
+	if o.Shipper == nil {
+		return
+	}
+	log := o.Shipper.Status()
+	sinceHead := o.Clock.Monotonic() - o.shippedAt
+	reply.Log = &api.LogStatus{
+		ShippedIndex: log.Shipped.Index,
+		BaseUnixMs:   log.Base.Taken, BaseIndex: log.Base.At.Index, BaseRows: log.Base.Rows, BaseBytes: log.Base.Stored,
+		BaseEveryMs: o.Shipper.BaseEvery.Milliseconds(),
+		HeadPuts:    log.Puts.Heads, SegmentPuts: log.Puts.Segments, BasePuts: log.Puts.Bases, PutBytes: log.Puts.Bytes,
+	}
+	if log.Shipped.Index != 0 {
+		reply.Log.UnshippedEntries = max(log.Committed.Index, log.Shipped.Index) - log.Shipped.Index
+	}
+	if state.Unshipped() != schema.NothingUnshipped {
+		reply.Log.LagMs = sinceHead.Milliseconds()
+	}
+	if log.AwaitsBase && sinceHead > roundTimeout && errors.Is(o.failure, shipper.ErrAwaitsBase) {
+		reply.Problem = &api.Problem{
+			Kind:   "log_awaits_base",
+			What:   fmt.Sprintf("its log in the bucket begins anew, so it publishes and deletes nothing until its rows have been copied there (%v)", baseProgress(log)),
+			Advice: "wait, and mend the store if the copy fails; tidemark doctor tries it",
+		}
+	}
+	reply.Problem = cmp.Or(reply.Problem, o.baseProblem(log))
+}
+
+// baseProblem reports a log that lacks the base which it should have by now.
+func (o *Owner) baseProblem(log shipper.Status) *api.Problem {
+	switch {
+	case log.Shipped.Index == 0:
+	case log.Base.Name == "" && log.Puts.Bases > 2: // a small shard's base takes two, and is not worth a report
+		return &api.Problem{
+			Kind:   "log_has_no_base",
+			What:   fmt.Sprintf("it cannot be recovered from the bucket until its rows have been copied there for the first time (%v)", baseProgress(log)),
+			Advice: "keep the backup from before the upgrade, and mend the store if the copy fails",
+		}
+	case log.BaseFailure != nil && o.Shipper.Now().Sub(time.UnixMilli(log.Base.Taken)) > o.Shipper.BaseEvery+time.Hour && log.Base.Name != "":
+		return &api.Problem{
+			Kind:   "base_overdue",
+			What:   fmt.Sprintf("its rows cannot be copied to the bucket, so its log there grows, and a recovery would take longer (%v)", log.BaseFailure),
+			Advice: "mend the store, or make room in it; tidemark doctor tries it",
+		}
+	}
+	return nil
+}
+
+func baseProgress(log shipper.Status) error {
+	return cmp.Or(log.BaseFailure, errors.New("that is under way"))
+}

@@ -1,0 +1,104 @@
+package ownership
+
+import (
+	"context"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/catalog/recovery"
+	"github.com/tidemark/tidemark/internal/shipper"
+	"github.com/tidemark/tidemark/internal/store"
+)
+
+// spacingPerCaller is how much longer the next write waits for each further caller that the last has served (P2).
+const spacingPerCaller = 50 * time.Millisecond
+
+// writeForAnswers writes the latest record that an answer needs, and so serves all who wait. Its
+// condition is that the buckets still have this epoch's last write, so it needs no read and no
+// commit. If that fails, a whole round finds out why.
+func (o *Owner) writeForAnswers(ctx context.Context, untilRound time.Duration) (time.Duration, error) {
+	o.mu.Lock()
+	needed := o.needed
+	due := needed.Number > o.written && o.failure == nil
+	inBucket := o.inBucket
+	untilWrite := o.nextWrite - o.Clock.Monotonic()
+	o.mu.Unlock()
+	if !due {
+		return untilRound, nil
+	}
+	if untilWrite > 0 {
+		return min(untilRound, untilWrite), nil
+	}
+	if inBucket != nil {
+		writeCtx, cancel := context.WithTimeout(ctx, roundTimeout)
+		defer cancel()
+		err := o.write(writeCtx, inBucket, needed)
+		if err == nil {
+			return 0, nil
+		}
+	}
+	return o.runRound(ctx)
+}
+
+// write replaces the records, on condition that they are still the old ones. The record has been
+// committed, so the head that carries it has every entry up to that commit.
+func (o *Owner) write(ctx context.Context, old []store.Record, record recovery.RecordWrite) error {
+	began := o.Clock.Monotonic()
+	written, err := o.ship(ctx, old, record.Record)
+	if err != nil {
+		return err
+	}
+	if err := o.noteShipped(ctx, record); err != nil {
+		return err
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if record.Number > o.written {
+		o.nextWrite = began + o.spacingAfter(record.Record)
+		o.written, o.inBucket, o.shippedAt = record.Number, written, began
+	}
+	o.endAttempt(nil)
+	return nil
+}
+
+// spacingAfter applies P2 to a write that has just succeeded. The caller has locked mu.
+func (o *Owner) spacingAfter(record recovery.Record) time.Duration {
+	if record.Complete || o.written == 0 { // Under a complete record, pins wait too.
+		return 0
+	}
+	callers := record.Number - o.written // each has prepared a record of its own
+	return min(time.Duration(callers-1)*spacingPerCaller, o.AnswerSpacing)
+}
+
+// ship writes a record to every bucket, and to the log's bucket as part of a head.
+func (o *Owner) ship(ctx context.Context, old []store.Record, record recovery.Record) ([]store.Record, error) {
+	if o.Shipper == nil {
+		return o.Store.WriteRecords(ctx, o.Shard, old, []byte(record.String()))
+	}
+	view := o.Arbiter.Committed()
+	state := view.State()
+	if view.Err() != nil {
+		return nil, view.Err()
+	}
+	bucket := store.LogBucket(o.Shard, len(old))
+	found := shipper.Found{
+		Head:        old[bucket].Head,
+		PlainRecord: old[bucket].Head == nil && old[bucket].Data != nil,
+		TakenOver:   recovery.Accepts(&state.Ownership, bucket, Values(old)[bucket]),
+	}
+	head, err := o.Shipper.Next(ctx, found, shipper.Facts{Record: record.String(), Counter: state.NextSerial(), Others: true, Final: record.Final})
+	if err != nil {
+		return nil, err
+	}
+	written, err := o.Store.WriteRecords(ctx, o.Shard, old, head.Data)
+	if err != nil {
+		return nil, err
+	}
+	o.Shipper.Written(head)
+	return written, nil
+}
+
+func (o *Owner) lastWritten() uint64 {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.written
+}

@@ -1,0 +1,6 @@
+package sim
+
+import "testing"
+
+func TestTheBucketAloneGivesEveryAnswer(t *testing.T) { tryFewer(t, Shipping, 8) }
+func TestEachHistoryShipsALogOfItsOwn(t *testing.T)   { tryFewer(t, ShippingCopies, 8) }
