@@ -5,9 +5,12 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
 	"syscall"
+	"unsafe"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sys/unix"
 )
 
 func init() {
@@ -46,10 +49,22 @@ type StoreMain func(ctx context.Context, configPath string) error
 // serveStore is replaced in tidemark-lab, which has the store built in so that it can make its syncs fail.
 var serveStore StoreMain = execStore
 
+// parentDeathSignal is how the store ends with a killed "tidemark up". Only the main thread has it, on which
+// variables are initialised, and an exec from any other thread would lose it.
+var parentDeathSignal = func() uintptr {
+	var signal int32
+	_, _, _ = unix.Syscall(unix.SYS_PRCTL, unix.PR_GET_PDEATHSIG, uintptr(unsafe.Pointer(&signal)), 0) // it cannot fail
+	return uintptr(signal)
+}()
+
 // execStore replaces this process by tidemark-store, so that signals reach the store itself.
 func execStore(_ context.Context, configPath string) error {
 	self, err := os.Executable()
 	if err != nil {
+		return err
+	}
+	runtime.LockOSThread()
+	if err := unix.Prctl(unix.PR_SET_PDEATHSIG, parentDeathSignal, 0, 0, 0); err != nil {
 		return err
 	}
 	program := filepath.Join(filepath.Dir(self), "tidemark-store")
