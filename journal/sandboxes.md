@@ -43,7 +43,9 @@ shard can neither publish nor pin that base.
 | Let the client pin the base | Each SDK would repeat the protocol, and a grant would have to make two holds. |
 
 So the row keeps the base through a link. The open takes the place and is recorded as a forward, and the node then pins the base under the
-same token. If that is refused, the node frees the place before it answers, since the caller never learns the generation.
+same token. If that is refused, the node frees the place before it answers, since the caller never learns the generation. The first code did that for
+`token_expired` too. But a late copy of an open gets that answer once its writer has released the first hold, so it closed a sandbox that was in use.
+The simulation showed it in one of its first 3,809 schedules.
 
 **A push is one decision.** As an open, a checkpoint and a close, a push that was killed would leave a writer behind, and repeating it would
 need a takeover. A checkpoint with generation 0 does all three. With `stay_open` it leaves out the close, which is how a deposed volume

@@ -88,6 +88,9 @@ func (s *Shard) pinBaseOrClose(ctx context.Context, req *api.PinBaseRequest, ope
 	if err == nil || api.ReasonOf(err).Retryable() {
 		return reply, err
 	}
+	if api.ReasonOf(err) == api.TokenExpired { // This may be a late copy of an open whose writer has gone on with other holds.
+		return nil, err
+	}
 	closeErr := s.do(ctx, func(tx *catalog.Tx) { sandbox.Close(tx, open.Sandbox, open.Holder, generation) })
 	return nil, cmp.Or(closeErr, err)
 }

@@ -244,7 +244,8 @@ func (w *world) empty() {
 func (w *world) leftovers() string {
 	for _, c := range w.shards {
 		for _, key := range c.ledger.rows.Keys() {
-			if !strings.Contains(lastingTables, key[:1]) {
+			countsAnchors := key == string(schema.Table(schema.TableAnchor))
+			if !strings.Contains(lastingTables, key[:1]) && !countsAnchors {
 				return fmt.Sprintf("leak: shard %d still has the row %c %x", c.id, key[0], key[1:])
 			}
 		}

@@ -178,6 +178,7 @@ func (n *node) start() (err error) {
 	if w.backupChecker != nil {
 		tasks = append(tasks, n.backup.EndReserves(peers{n: n}, n))
 	}
+	tasks = append(tasks, n.sandboxTasks()...)
 	for _, c := range n.owner.Tasks() { // grants wait for these
 		w.spawn(n.name, 0, func() { n.repeat(c) })
 	}

@@ -117,6 +117,7 @@ type world struct {
 	ownershipChecker *ownershipChecker // nil unless shards start cold in the schedule
 	ageChecker       *ageChecker       // nil except in the families Ages and Backups
 	backupChecker    *backupChecker    // nil except in the family Backups
+	sandboxChecker   *sandboxChecker   // nil except in the family Sandboxes
 	trap             trap
 	// misled is set once commits may have been lost. From then on the oracle only remembers what
 	// clients know, and its objections are ignored.

@@ -27,6 +27,7 @@ type request struct {
 	snapshot    *ref   // set if the request names its target by a snapshot
 	follows     *ref   // the snapshot that a publish must be dated after, if any
 	copyOf      *ref   // the snapshot that a publish copies, if any
+	beside      string // the sandbox beside which layers are added, if any
 	specs       []*api.LayerSpec
 	reusesToken bool // the token is that of another request, already decided
 
@@ -66,6 +67,9 @@ func (r *request) clientCall(w *world) clientCall {
 	to := shardOf(r.holder.name)
 	if r.layer != nil {
 		to = r.layer.id.Shard
+	}
+	if r.beside != "" {
+		to = shardOf(r.beside)
 	}
 	return clientCall{to, r.String, func(n *node, asked moment) error {
 		if r.arrived == 0 {
@@ -114,7 +118,7 @@ func (r *request) serve(n *node, asked moment) error {
 		}
 		return nil
 	case add:
-		reply, err := n.AddLayers(ctx, &api.AddLayersRequest{Token: token, Holder: r.holder.name, Parent: target, Layers: r.specs})
+		reply, err := n.AddLayers(ctx, &api.AddLayersRequest{Token: token, Holder: r.holder.name, Parent: target, Beside: r.beside, Layers: r.specs})
 		if err != nil {
 			return err
 		}
