@@ -65,7 +65,7 @@ func (w *world) browse(url, credential string) tab {
 			}
 		},
 		func(e *proto.NetworkRequestWillBeSent) {
-			if !regexp.MustCompile(`^/(console/.*|tidemark\.v1\.(Admin|Access|Repository|Tenant)Service/(Get|List|Explain)\w+|)$`).MatchString(strings.TrimPrefix(e.Request.URL, url)) {
+			if !regexp.MustCompile(`^/(console/.*|tidemark\.v1\.(Admin|Access|Repository|Tenant|Sandbox)Service/(Get|List|Explain)\w+|)$`).MatchString(strings.TrimPrefix(e.Request.URL, url)) {
 				w.Errorf("the page asked for %s", e.Request.URL)
 			}
 		},

@@ -3,13 +3,14 @@
 import { watchCluster } from "./cluster.js";
 import { byID, el, untrusted, visible } from "./common.js";
 import { showFamily } from "./family.js";
+import { sandboxPage } from "./sandbox.js";
 import { forgetKey, identify, session, signIn, signOut } from "./session.js";
 import { snapshotPage } from "./snapshot.js";
 import { tenantPage } from "./tenant.js";
 import { tenantsPage } from "./tenants.js";
 
 // Each takes the address's parameters and a signal that the visitor has left, and returns its parts.
-const pages = new Map([["tenants", tenantsPage], ["tenant", tenantPage], ["snapshot", snapshotPage]]);
+const pages = new Map([["tenants", tenantsPage], ["tenant", tenantPage], ["snapshot", snapshotPage], ["sandbox", sandboxPage]]);
 let visit = new AbortController();
 
 function showOnly(id) {

@@ -30,6 +30,7 @@ async function call(service, method, request = {}) {
 
 export const admin = (method, request) => call("AdminService", method, request);
 export const repository = (method, request) => call("RepositoryService", method, request);
+export const sandboxes = (method, request) => call("SandboxService", method, request);
 export const tenants = (method, request) => call("TenantService", method, request);
 
 // listSome follows a listing until it has enough items or ends. A page may be short or empty before the last.

@@ -2,6 +2,7 @@
 
 import { bytes, el, linkTo, table, tag, time, total, untrusted } from "./common.js";
 import { fill, labelLinks, loading, nameTags, tenantAddress, trail } from "./parts.js";
+import { sandboxAddress } from "./sandbox.js";
 import { listSome, repository, session } from "./session.js";
 
 export function snapshotPage(parameters) {
@@ -29,6 +30,7 @@ function facts(snapshot, chain, names) {
     ["Names", names.length ? nameTags(names) : none("None")],
     ["Labels", snapshot.labels ? labelLinks(snapshot.namespace, snapshot.labels) : none("None")],
   ];
+  if (snapshot.sandbox) rows.push(["Sandbox", linkTo(sandboxAddress(snapshot.sandbox), `Checkpoint ${snapshot.sequence} of ${snapshot.sandbox}`)]);
   if (session.isAdmin) rows.push(["Family", linkTo(`#${snapshot.id}`, "Its relatives, and who holds them")]);
   return el("dl", "", ...rows.flatMap(([title, ...content]) => [el("dt", "", title), el("dd", "", ...content)]));
 }

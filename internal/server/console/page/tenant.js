@@ -4,6 +4,7 @@ import { bytes, count, el, linkTo, number, pageAddress, repeat, table, tag, time
 import {
   fill, isSnapshot, labelLinks, labelTag, loading, measures, nameTags, retentionOf, searchBox, snapshotAddress, tenantAddress, trail, usageOf,
 } from "./parts.js";
+import { sandboxSection } from "./sandbox.js";
 import { listSome, repository, session, tenants } from "./session.js";
 
 const snapshotsAtOnce = 200;
@@ -30,7 +31,7 @@ export function tenantPage(parameters, signal) {
   const filters = labels.map((label) => Object.assign(
     linkTo(tenantAddress(namespace, labels.filter((other) => other !== label)), labelTag(label), " ×"), { className: "link filter" }));
   const toolbar = el("div", "toolbar", el("h2", "", "Snapshots"), ...filters, searchBox("label=value, the start of a name, or an ID", named, search));
-  return [trail(untrusted(namespace)), usage, el("section", "", toolbar, list)];
+  return [trail(untrusted(namespace)), usage, sandboxSection(namespace), el("section", "", toolbar, list)];
 }
 
 async function usageCards(name) {
