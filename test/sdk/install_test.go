@@ -19,8 +19,8 @@ const root = "../.."
 // python is the interpreter for which the Makefile installs pip and mypy.
 var python = cmp.Or(os.Getenv("PYTHON"), "/usr/bin/python3")
 
-// A language is an SDK that is installed in a user's project. The project has two
-// programs that have passed the type checker: "driver", and "readme", which is the README's examples.
+// A language is an SDK that is installed in a user's project. The project has three
+// programs that have passed the type checker: "driver", "sandboxes", and "readme", which is the README's examples.
 type language struct {
 	name    string
 	project string
@@ -102,8 +102,9 @@ func installPython(t testing.TB) language {
 	site := filepath.Join(project, "site")
 	run(t, project, nil, python, "-m", "pip", "install", "--quiet", "--no-index", "--no-compile", "--target", site, packageFile(t, "*.whl"))
 	write(t, filepath.Join(project, "driver.py"), read(t, "testdata/driver.py"))
+	write(t, filepath.Join(project, "sandboxes.py"), read(t, "testdata/sandboxes.py"))
 	write(t, filepath.Join(project, "readme.py"), examples(t, "python", "python"))
-	run(t, project, []string{"PYTHONPATH=" + site}, python, "-m", "mypy", "--strict", "driver.py", "readme.py")
+	run(t, project, []string{"PYTHONPATH=" + site}, python, "-m", "mypy", "--strict", "driver.py", "sandboxes.py", "readme.py")
 	// With -S, nothing but the standard library and the wheel can be imported.
 	return language{"python", project, func(name string) []string {
 		return []string{"env", "PYTHONPATH=site", python, "-S", "-B", name + ".py"}
@@ -116,9 +117,10 @@ func installTypeScript(t testing.TB) language {
 	write(t, filepath.Join(project, "package.json"), `{"type": "module"}`)
 	run(t, project, nil, "npm", "install", "--offline", "--no-audit", "--no-fund", "--cache", t.TempDir(), packageFile(t, "*.tgz"))
 	write(t, filepath.Join(project, "driver.ts"), read(t, "testdata/driver.ts"))
+	write(t, filepath.Join(project, "sandboxes.ts"), read(t, "testdata/sandboxes.ts"))
 	write(t, filepath.Join(project, "readme.ts"), examples(t, "typescript", "ts"))
 	run(t, project, nil, tools+"/.bin/tsc", "--strict", "--target", "es2022", "--module", "nodenext",
-		"--typeRoots", tools+"/@types", "--types", "node", "driver.ts", "readme.ts")
+		"--typeRoots", tools+"/@types", "--types", "node", "driver.ts", "sandboxes.ts", "readme.ts")
 	return language{"typescript", project, func(name string) []string { return []string{"node", name + ".js"} }}
 }
 

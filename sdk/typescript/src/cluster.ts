@@ -7,8 +7,10 @@ import { type Init, milliseconds, present } from "./codec.js";
 import { NodeEndpoint } from "./endpoint.js";
 import { ConfigurationError, hasReason } from "./errors.js";
 import { type GrantOptions, signGrant, splitKey } from "./grants.js";
+import { named, pageSize, pages } from "./listing.js";
 import type * as messages from "./messages.js";
-import { AccessService, RepositoryService, TenantService } from "./services.js";
+import { Sandboxes } from "./sandboxes.js";
+import { AccessService, RepositoryService, SandboxService, TenantService } from "./services.js";
 import { newToken } from "./tokens.js";
 import { type CallOptions, type TokenOptions, Transport } from "./transport.js";
 
@@ -43,7 +45,6 @@ export interface NameOptions extends TokenOptions {
   expected?: string;
 }
 
-const pageSize = 1000;
 const promptRefusalMs = 1000;
 const settingPatienceMs = 5000;
 
@@ -55,6 +56,7 @@ export class Cluster {
   readonly repository: RepositoryService;
   readonly tenants: TenantService;
   readonly access: AccessService;
+  readonly sandboxes: Sandboxes;
   readonly #transport: Transport;
   readonly #apiKey: string | undefined;
 
@@ -75,6 +77,7 @@ export class Cluster {
     this.repository = new RepositoryService(this.#transport);
     this.tenants = new TenantService(this.#transport);
     this.access = new AccessService(this.#transport);
+    this.sandboxes = new Sandboxes(new SandboxService(this.#transport), (snapshot, call) => this.resolve(snapshot, call));
   }
 
   /** Closes the connections. Idle ones do not keep the process alive, so this is optional. */
@@ -227,10 +230,11 @@ export class Cluster {
   // Grants and API keys
 
   /** It is the function signGrant with this client's key. It makes a call only to resolve a name. */
-  async signGrant(options: GrantOptions & CallOptions): Promise<string> {
+  async signGrant(options: Omit<GrantOptions, "sandbox"> & { sandbox?: messages.Sandbox | string } & CallOptions): Promise<string> {
     if (this.#apiKey === undefined) throw new ConfigurationError("signing a grant takes an API key; give apiKey, or set TIDEMARK_API_KEY");
     const snapshot = options.snapshot && (await this.resolve(options.snapshot, options));
-    return signGrant(this.#apiKey, { ...options, snapshot });
+    const sandbox = typeof options.sandbox === "string" ? await this.sandboxes.get(options.sandbox, options) : options.sandbox;
+    return signGrant(this.#apiKey, { ...options, snapshot, sandbox });
   }
 
   /** Says who the nodes take this client for. */
@@ -266,20 +270,4 @@ function readPem(path: string | undefined): string | undefined {
 
 function scopeOf(scope: string | messages.QuotaScope): messages.QuotaScope {
   return typeof scope === "string" ? { namespace: scope } : scope;
-}
-
-/** A node takes an empty namespace for "default", but it is more likely a variable that was not set. */
-function named(namespace: string): string {
-  if (!namespace) throw new TypeError('give a namespace; the default one is "default"');
-  return namespace;
-}
-
-/** A page may be short or empty before the last. */
-async function* pages<Page extends { nextPageToken: string }>(fetch: (token: string) => Promise<Page>): AsyncGenerator<Page> {
-  let token = "";
-  do {
-    const page = await fetch(token);
-    yield page;
-    token = page.nextPageToken;
-  } while (token);
 }

@@ -4,6 +4,7 @@ import { createHmac } from "node:crypto";
 
 import { checkComplete, milliseconds } from "./codec.js";
 import { ConfigurationError } from "./errors.js";
+import type { Sandbox } from "./messages.js";
 import { newToken } from "./tokens.js";
 
 export interface GrantOptions {
@@ -11,6 +12,10 @@ export interface GrantOptions {
   host: string;
   /** The snapshot that the host may read. */
   snapshot?: string;
+  /** A sandbox that the host may open, in place of a snapshot. It may then checkpoint in that sandbox's namespace. */
+  sandbox?: Pick<Sandbox, "id" | "namespace">;
+  /** The generation of the sandbox's writer, which the host may depose. */
+  takeOver?: bigint;
   /** Where the host may checkpoint. */
   namespace?: string;
   /** Every checkpoint gets these. */
@@ -34,13 +39,17 @@ export function splitKey(apiKey: string): { claims: string; secret: Uint8Array }
 
 /** Lets one host open or create one volume. It makes no call, and the grant does not reveal the key. */
 export function signGrant(apiKey: string, options: GrantOptions): string {
-  const { host, snapshot, namespace, labels, hostLabels, validForMs = dayMs, token = newToken() } = options;
+  const { host, snapshot, sandbox, takeOver, labels, hostLabels, validForMs = dayMs, token = newToken() } = options;
+  const namespace = options.namespace ?? sandbox?.namespace;
+  if (sandbox && snapshot) throw new TypeError("a grant names a snapshot or a sandbox, and not both");
+  if (takeOver && !sandbox) throw new TypeError("takeOver needs a sandbox");
   if (!snapshot && !namespace) throw new TypeError("a grant needs a snapshot, a namespace or both");
   if (snapshot?.includes(":")) throw new TypeError(`a grant needs a snapshot's ID, and "${snapshot}" is a name; Cluster.resolve finds the ID`);
   if (!namespace && (labels || hostLabels)) throw new TypeError("a grant has labels only if it has a namespace");
   checkComplete("labels", labels ?? {});
   const deadline = namespace ? Date.now() + milliseconds(validForMs) : undefined;
-  const text = JSON.stringify({ host, token, snapshot, namespace, labels, host_labels: hostLabels, deadline_unix_ms: deadline });
+  const opens = { sandbox: sandbox?.id, take_over: takeOver ? String(takeOver) : undefined };
+  const text = JSON.stringify({ host, token, snapshot, namespace, labels, host_labels: hostLabels, deadline_unix_ms: deadline, ...opens });
   const { claims, secret } = splitKey(apiKey);
   const signed = `tmg1.${claims}.${Buffer.from(text).toString("base64url")}`;
   return `${signed}.${createHmac("sha256", secret).update(signed).digest("base64url")}`;

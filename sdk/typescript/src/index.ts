@@ -7,6 +7,7 @@ export type { Init } from "./codec.js";
 export { ConfigurationError, hasReason, TidemarkError } from "./errors.js";
 export { type GrantOptions, signGrant } from "./grants.js";
 export type * as messages from "./messages.js";
-export type { Namespace, Quota, QuotaScope, Reason, RetentionRule, Snapshot, Usage } from "./messages.js";
+export type { Namespace, Quota, QuotaScope, Reason, RetentionRule, Sandbox, Snapshot, Usage } from "./messages.js";
+export { type CreateSandboxOptions, type DeleteSandboxOptions, Sandboxes } from "./sandboxes.js";
 export { newToken } from "./tokens.js";
 export type { CallOptions, TokenOptions } from "./transport.js";

@@ -15,6 +15,8 @@ export interface CreateSandboxOptions extends TokenOptions {
 export interface DeleteSandboxOptions extends TokenOptions {
   /** For how long the deletion can be undone. */
   trashForMs?: number;
+  /** Deletes it even if it is in the trash, as soon as its namespace allows. */
+  purge?: boolean;
 }
 
 type Resolve = (snapshot: string, options?: CallOptions) => Promise<string>;
@@ -88,8 +90,9 @@ export class Sandboxes {
   }
 
   /** Deletes it with its checkpoints, and deposes the writer. */
-  async delete(seen: Sandbox, { token = newToken(), trashForMs, ...options }: DeleteSandboxOptions = {}): Promise<Sandbox> {
-    const request = { ...expecting(seen), token, trashForMs: milliseconds(trashForMs) };
+  async delete(seen: Sandbox, { token = newToken(), trashForMs, purge, ...options }: DeleteSandboxOptions = {}): Promise<Sandbox> {
+    const trashMode = purge ? ("TRASH_MODE_PURGE" as const) : undefined;
+    const request = { ...expecting(seen), token, trashForMs: milliseconds(trashForMs), trashMode };
     return present((await this.service.deleteSandbox(request, options)).sandbox);
   }
 

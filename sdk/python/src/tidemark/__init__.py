@@ -10,8 +10,9 @@ from ._agent import Agent, Volume
 from ._cluster import Cluster
 from ._failure import ConfigurationError, TidemarkError
 from ._grants import sign_grant
+from ._sandboxes import Sandboxes
 from ._tokens import new_token
-from .messages import Firecracker, Namespace, NoVm, Qemu, Quota, QuotaScope, RetentionRule, Snapshot, Usage
+from .messages import Firecracker, Namespace, NoVm, Qemu, Quota, QuotaScope, RetentionRule, Sandbox, Snapshot, Usage
 
 __all__ = [
     "Agent",
@@ -24,6 +25,8 @@ __all__ = [
     "Quota",
     "QuotaScope",
     "RetentionRule",
+    "Sandbox",
+    "Sandboxes",
     "Snapshot",
     "TidemarkError",
     "Usage",

@@ -68,6 +68,8 @@ class Agent:
         name: str,
         snapshot: str = "",
         *,
+        sandbox: str = "",
+        take_over: int = 0,
         grant: str = "",
         memory: str | None = None,
         vmm: str = "",
@@ -77,11 +79,23 @@ class Agent:
     ) -> Volume:
         """Makes the files of a snapshot appear. With a grant, which names it, `snapshot` may be left out.
 
+        With `sandbox` in place of a snapshot, the volume starts from that sandbox's head and becomes its one writer.
+        `take_over` is the generation of the writer to depose. A grant has both, so they may then be left out too.
+
         A VM that does not fit this CPU, or a `vmm` such as "firecracker/1.15.0", is refused unless `force` is set.
         A name that is already open is refused, unless this call repeats the one that opened it, with its `token`.
         """
         request = messages.OpenVolumeRequest(
-            name=name, snapshot=snapshot, grant=grant, memory=memory, vmm=vmm, force=force, token=token or new_token(), started_unix_ms=_now_ms()
+            name=name,
+            snapshot=snapshot,
+            sandbox=sandbox,
+            take_over=take_over,
+            grant=grant,
+            memory=memory,
+            vmm=vmm,
+            force=force,
+            token=token or new_token(),
+            started_unix_ms=_now_ms(),
         )
         return Volume(self.service, present(self.service.open_volume(request).volume))
 
@@ -123,6 +137,7 @@ class Volume:
         vmm: messages.Firecracker | messages.Qemu | messages.NoVm | None = None,
         as_is: bool = False,
         accept_loss: bool = False,
+        save_as: str = "",
         token: str | None = None,
     ) -> messages.Snapshot:
         """Publishes the files as they are at one instant, and returns once that is durable.
@@ -132,7 +147,8 @@ class Volume:
         it is not a QEMU that `tidemark volume qemu` has started. With no VMM, a volume that may
         have a VM's memory and state is refused, unless `as_is` says that you have made them match
         the disks. `accept_loss` takes the files although the end of the agent's mount may have lost
-        stores to their shared mappings.
+        stores to their shared mappings. `save_as` names a new sandbox, which the volume writes from this
+        checkpoint on.
         """
         request = messages.CheckpointVolumeRequest(
             name=self.name,
@@ -147,6 +163,7 @@ class Volume:
             no_vm=vmm if isinstance(vmm, messages.NoVm) else None,
             as_is=as_is,
             accept_loss=accept_loss,
+            save_as=save_as,
             started_unix_ms=_now_ms(),
         )
         return present(self._service.checkpoint_volume(request).snapshot)

@@ -8,17 +8,17 @@ import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import replace
 from datetime import timedelta
-from typing import Protocol, TypeVar
 
 from . import _grants, messages, services
 from ._codec import Message, milliseconds, present
 from ._endpoint import NodeEndpoint
 from ._failure import ConfigurationError, TidemarkError
+from ._listing import PAGE_SIZE, named, pages
+from ._sandboxes import Sandboxes
 from ._tokens import new_token
 from ._transport import Transport
 from .errors import NotFoundError, SnapshotDeletedError, TokenExpiredError
 
-_PAGE_SIZE = 1000
 _TRY_TIMEOUT = 2.0
 _MAX_IN_FLIGHT = 64
 _PROMPT_REFUSAL = 1.0
@@ -66,6 +66,7 @@ class Cluster:
         self.repository = services.RepositoryService(self._transport)
         self.tenants = services.TenantService(self._transport)
         self.access = services.AccessService(self._transport)
+        self.sandboxes = Sandboxes(services.SandboxService(self._transport), self.resolve)
 
     def close(self) -> None:
         """Closes the idle connections."""
@@ -95,10 +96,10 @@ class Cluster:
         self, namespace: str, *, labels: Mapping[str, str] | None = None, sizes: bool = False
     ) -> Iterator[messages.Snapshot]:
         """Lists those that have all of the labels, in no particular order."""
-        for page in _pages(
+        for page in pages(
             lambda token: self.repository.list_snapshots(
                 messages.ListSnapshotsRequest(
-                    namespace=namespace, labels=dict(labels or {}), sizes=sizes, page_size=_PAGE_SIZE, page_token=token
+                    namespace=namespace, labels=dict(labels or {}), sizes=sizes, page_size=PAGE_SIZE, page_token=token
                 )
             )
         ):
@@ -144,9 +145,9 @@ class Cluster:
 
     def list_names(self, prefix: str = "", *, snapshot_id: str = "") -> Iterator[messages.Name]:
         """Lists names in order. A tenant gives a snapshot, or a prefix that starts with "NAMESPACE/"."""
-        for page in _pages(
+        for page in pages(
             lambda token: self.repository.list_names(
-                messages.ListNamesRequest(prefix=prefix, snapshot=snapshot_id, page_size=_PAGE_SIZE, page_token=token)
+                messages.ListNamesRequest(prefix=prefix, snapshot=snapshot_id, page_size=PAGE_SIZE, page_token=token)
             )
         ):
             yield from page.names
@@ -159,8 +160,8 @@ class Cluster:
 
     def list_namespaces(self, prefix: str = "") -> Iterator[messages.Namespace]:
         """Lists them in order. A tenant gets its own, and must give a prefix if its key has a pattern among others."""
-        for page in _pages(
-            lambda token: self.tenants.list_namespaces(messages.ListNamespacesRequest(prefix=prefix, page_size=_PAGE_SIZE, page_token=token))
+        for page in pages(
+            lambda token: self.tenants.list_namespaces(messages.ListNamespacesRequest(prefix=prefix, page_size=PAGE_SIZE, page_token=token))
         ):
             yield from page.namespaces
 
@@ -175,12 +176,12 @@ class Cluster:
 
     def set_retention(self, namespace: str, rule: messages.RetentionRule | None, *, token: str | None = None) -> None:
         """Has the cluster delete what the rule selects, from now on. None removes the rule."""
-        request = messages.SetRetentionRequest(namespace=_named(namespace), rule=rule)
+        request = messages.SetRetentionRequest(namespace=named(namespace), rule=rule)
         self._change_setting(token, lambda token: self.tenants.set_retention(replace(request, token=token)))
 
     def plan_retention(self, namespace: str, rule: messages.RetentionRule | None = None) -> messages.PlanRetentionResponse:
         """Says what a rule, or else the namespace's own, would delete now. It changes nothing."""
-        return self.tenants.plan_retention(messages.PlanRetentionRequest(namespace=_named(namespace), rule=rule))
+        return self.tenants.plan_retention(messages.PlanRetentionRequest(namespace=named(namespace), rule=rule))
 
     def _change_setting(self, token: str | None, send: Callable[[str], Message], expiry_of: str = "") -> Message:
         """Begins and sends a request that overwrites a name, an expiry, a rule or a quota, under the caller's token or a new one.
@@ -218,6 +219,8 @@ class Cluster:
         host: str,
         *,
         snapshot: str | None = None,
+        sandbox: messages.Sandbox | str | None = None,
+        take_over: int = 0,
         namespace: str | None = None,
         labels: Mapping[str, str] | None = None,
         host_labels: Sequence[str] = (),
@@ -231,6 +234,8 @@ class Cluster:
             self._api_key,
             host,
             snapshot=snapshot and self.resolve(snapshot),
+            sandbox=self.sandboxes.get(sandbox) if isinstance(sandbox, str) else sandbox,
+            take_over=take_over,
             namespace=namespace,
             labels=labels,
             host_labels=host_labels,
@@ -261,7 +266,7 @@ class Cluster:
 
     def list_api_keys(self) -> Iterator[messages.ApiKey]:
         """For admins."""
-        for page in _pages(lambda token: self.access.list_api_keys(messages.ListApiKeysRequest(page_token=token))):
+        for page in pages(lambda token: self.access.list_api_keys(messages.ListApiKeysRequest(page_token=token))):
             yield from page.keys
 
     def revoke(self, credential_id: str) -> None:
@@ -289,28 +294,3 @@ def _tls_context(authority: str | os.PathLike[str] | None, credential: str | os.
 
 def _scope(scope: str | messages.QuotaScope) -> messages.QuotaScope:
     return messages.QuotaScope(namespace=scope) if isinstance(scope, str) else scope
-
-
-def _named(namespace: str) -> str:
-    """A node takes an empty namespace for "default", but it is more likely a variable that was not set."""
-    if not namespace:
-        raise ValueError('give a namespace; the default one is "default"')
-    return namespace
-
-
-class _HasNextPage(Protocol):
-    @property
-    def next_page_token(self) -> str:
-        ...
-
-
-_Page = TypeVar("_Page", bound=_HasNextPage)
-
-
-def _pages(fetch: Callable[[str], _Page]) -> Iterator[_Page]:
-    """A page may be short or empty before the last."""
-    page = fetch("")
-    yield page
-    while page.next_page_token:
-        page = fetch(page.next_page_token)
-        yield page

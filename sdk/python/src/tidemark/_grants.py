@@ -11,6 +11,7 @@ from datetime import timedelta
 from ._codec import complete, milliseconds
 from ._failure import ConfigurationError
 from ._tokens import new_token
+from .messages import Sandbox
 
 _KEY_FORM = re.compile(r"tmk1\.([\w-]+)\.([\w-]{43})", re.ASCII)
 
@@ -28,6 +29,8 @@ def sign_grant(
     host: str,
     *,
     snapshot: str | None = None,
+    sandbox: Sandbox | None = None,
+    take_over: int = 0,
     namespace: str | None = None,
     labels: Mapping[str, str] | None = None,
     host_labels: Sequence[str] = (),
@@ -40,7 +43,16 @@ def sign_grant(
     checkpoint there until `valid_for` has passed. Each checkpoint gets `labels`, and the
     host may add only those that `host_labels` names. Pass a `token` if you may want to
     revoke the grant, whose ID is "grant-" and its token.
+
+    With `sandbox` in place of a snapshot, the host may open that and checkpoint in its
+    namespace. It may depose the writer whose generation is `take_over`.
     """
+    if sandbox and snapshot:
+        raise ValueError("a grant names a snapshot or a sandbox, and not both")
+    if take_over and not sandbox:
+        raise ValueError("take_over needs a sandbox")
+    if sandbox:
+        namespace = namespace or sandbox.namespace
     if not snapshot and not namespace:
         raise ValueError("a grant needs a snapshot, a namespace or both")
     if snapshot and ":" in snapshot:
@@ -57,6 +69,8 @@ def sign_grant(
         "labels": complete(dict(labels or {})),
         "host_labels": list(host_labels),
         "deadline_unix_ms": time.time_ns() // 1_000_000 + milliseconds(valid_for) if namespace else None,
+        "sandbox": sandbox and sandbox.id,
+        "take_over": take_over and str(take_over),
     }
     text = json.dumps({name: value for name, value in fields.items() if value}, separators=(",", ":"))
     claims, secret = split_key(api_key)

@@ -80,14 +80,20 @@ class Sandboxes:
         )
         return present(self.service.set_sandbox_expiry(request).sandbox)
 
-    def delete(self, seen: messages.Sandbox, *, trash_for: timedelta | None = None, token: str | None = None) -> messages.Sandbox:
-        """Deletes it with its checkpoints, and deposes the writer. `undelete` undoes that for as long as `trash_for`."""
+    def delete(
+        self, seen: messages.Sandbox, *, trash_for: timedelta | None = None, purge: bool = False, token: str | None = None
+    ) -> messages.Sandbox:
+        """Deletes it with its checkpoints, and deposes the writer.
+
+        That can be undone for `trash_for`, or for its namespace's least time. With `purge`, it goes even if it is in the trash.
+        """
         request = messages.DeleteSandboxRequest(
             token=token or new_token(),
             sandbox=seen.id,
             expected_generation=seen.generation,
             expected_sequence=seen.sequence,
             trash_for_ms=milliseconds(trash_for),
+            trash_mode="TRASH_MODE_PURGE" if purge else "TRASH_MODE_UNSPECIFIED",
         )
         return present(self.service.delete_sandbox(request).sandbox)
 

@@ -1,0 +1,112 @@
+#!/usr/bin/env python3
+"""A small scheduler that keeps no state, because the catalog knows each sandbox's head and writer.
+
+Any command can be killed and run again. The cluster comes from the SDK's variables, and the
+hosts from TIDEMARK_AGENTS, such as "vm-1=/run/a/agent.sock,vm-2=/run/b/agent.sock". A real
+scheduler would reach those sockets through a daemon on each host, and would start and stop VMs.
+"""
+
+import argparse
+import contextlib
+import os
+import sys
+
+from tidemark import Agent, Cluster, Sandbox, TidemarkError, Volume, errors
+
+# A host that is silent for this many seconds loses its sandboxes. A wrong guess costs only what it has not saved.
+PATIENCE = float(os.environ.get("TIDEMARK_PATIENCE", "30"))
+
+
+class Scheduler:
+    def __init__(self, cluster: Cluster, sockets: dict[str, str]) -> None:
+        self.cluster = cluster
+        self.sandboxes = cluster.sandboxes
+        self.agents = {host: Agent(socket, timeout=PATIENCE) for host, socket in sockets.items()}
+
+    def create(self, name: str, template: str) -> None:
+        self.sandboxes.create(name, template)
+
+    def fork(self, name: str, new_name: str) -> None:
+        with contextlib.suppress(errors.AlreadyExistsError):  # an earlier run has made it
+            self.sandboxes.fork(self.sandboxes.get(name), new_name)
+
+    def run(self, name: str, host: str) -> str:
+        """Resumes a sandbox on a host, or moves it there. It returns the generation and the volume's directory."""
+        box = self.sandboxes.get(name)
+        if box.writer and box.writer_host != host:
+            self._stop(box, save=True)
+        volume = self._volume(box, host)
+        if volume and not writes(volume, box):
+            volume.close(discard=True)  # A host has come back with a volume that was deposed meanwhile.
+            volume = None
+        if not volume:
+            grant = self.cluster.sign_grant(host, sandbox=box, take_over=box.generation)
+            volume = self.agents[host].open_volume(box.id, grant=grant)
+        return f"{generation_of(volume)} {volume.path}"
+
+    def checkpoint(self, name: str, generation: str) -> int:
+        """Saves the volume that `run` has opened under a generation, and returns the checkpoint's number."""
+        box = self.sandboxes.get(name)
+        volume = self._volume(box, box.writer_host)
+        if not volume or generation_of(volume) != int(generation):
+            sys.exit(f"{name} no longer runs under generation {generation}")
+        return volume.checkpoint().sequence
+
+    def rollback(self, name: str, sequence: str) -> None:
+        box = self.sandboxes.get(name)
+        self.sandboxes.roll_back(box, int(sequence))
+        self._stop(box, save=False)
+
+    def delete(self, name: str) -> None:
+        with contextlib.suppress(errors.NotFoundError):  # an earlier run has deleted it
+            box = self.sandboxes.get(name)
+            self.sandboxes.delete(box)
+            self._stop(box, save=False)
+
+    def sweep(self, host: str) -> None:
+        """Closes a host's deposed volumes. Run it now and then, for their holds keep layers."""
+        for volume in self.agents[host].list_volumes():
+            if volume.info.sandbox:
+                with contextlib.suppress(errors.NotFoundError):
+                    if writes(volume, self.sandboxes.get(volume.info.sandbox.id)):
+                        continue
+                volume.close(discard=True)
+
+    def _stop(self, box: Sandbox, *, save: bool) -> None:
+        """Closes the writer's volume, if its host answers."""
+        with contextlib.suppress(errors.UnavailableError):
+            volume = self._volume(box, box.writer_host)
+            if volume and writes(volume, box):
+                if save:
+                    volume.checkpoint(last=True)
+                volume.close(discard=not save)
+
+    def _volume(self, box: Sandbox, host: str) -> Volume | None:
+        volumes = self.agents[host].list_volumes() if host in self.agents else []
+        return next((volume for volume in volumes if volume.name == box.id), None)
+
+
+def generation_of(volume: Volume) -> int:
+    return volume.info.sandbox.generation if volume.info.sandbox else 0
+
+
+def writes(volume: Volume, box: Sandbox) -> bool:
+    return bool(box.writer) and generation_of(volume) == box.generation
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("command", choices=["create", "fork", "run", "checkpoint", "rollback", "delete", "sweep"])
+    parser.add_argument("arguments", nargs="+")
+    given = parser.parse_args()
+    sockets = dict(pair.split("=", 1) for pair in os.environ["TIDEMARK_AGENTS"].split(","))
+    try:
+        result = getattr(Scheduler(Cluster(), sockets), given.command)(*given.arguments)
+    except TidemarkError as error:
+        sys.exit(str(error))
+    if result is not None:
+        print(result)
+
+
+if __name__ == "__main__":
+    main()
