@@ -107,12 +107,6 @@ const (
 	PeerServiceWeighHoldersProcedure = "/tidemark.v1.PeerService/WeighHolders"
 	// PeerServiceLookUpAgeProcedure is the fully-qualified name of the PeerService's LookUpAge RPC.
 	PeerServiceLookUpAgeProcedure = "/tidemark.v1.PeerService/LookUpAge"
-	// PeerServiceReportMovesProcedure is the fully-qualified name of the PeerService's ReportMoves RPC.
-	PeerServiceReportMovesProcedure = "/tidemark.v1.PeerService/ReportMoves"
-	// PeerServiceListMovesProcedure is the fully-qualified name of the PeerService's ListMoves RPC.
-	PeerServiceListMovesProcedure = "/tidemark.v1.PeerService/ListMoves"
-	// PeerServiceSearchHoldsProcedure is the fully-qualified name of the PeerService's SearchHolds RPC.
-	PeerServiceSearchHoldsProcedure = "/tidemark.v1.PeerService/SearchHolds"
 	// PeerServiceCheckCopyProcedure is the fully-qualified name of the PeerService's CheckCopy RPC.
 	PeerServiceCheckCopyProcedure = "/tidemark.v1.PeerService/CheckCopy"
 	// PeerServiceLookUpHoldProcedure is the fully-qualified name of the PeerService's LookUpHold RPC.
@@ -198,9 +192,6 @@ type PeerServiceClient interface {
 	ReadHolders(context.Context, *ReadHoldersRequest) (*ReadHoldersResponse, error)
 	WeighHolders(context.Context, *WeighHoldersRequest) (*ListSuspectsResponse, error)
 	LookUpAge(context.Context, *LookUpAgeRequest) (*Snapshot, error)
-	ReportMoves(context.Context, *ReportMovesRequest) (*ReportMovesResponse, error)
-	ListMoves(context.Context, *ListMovesRequest) (*ListMovesResponse, error)
-	SearchHolds(context.Context, *SearchHoldsRequest) (*SearchHoldsResponse, error)
 	CheckCopy(context.Context, *CheckCopyRequest) (*Snapshot, error)
 	LookUpHold(context.Context, *LookUpHoldRequest) (*LookUpHoldResponse, error)
 	PrepareSnapshot(context.Context, *Intent) (*IntentResponse, error)
@@ -408,24 +399,6 @@ func NewPeerServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(peerServiceMethods.ByName("LookUpAge")),
 			connect.WithClientOptions(opts...),
 		),
-		reportMoves: connect.NewClient[ReportMovesRequest, ReportMovesResponse](
-			httpClient,
-			baseURL+PeerServiceReportMovesProcedure,
-			connect.WithSchema(peerServiceMethods.ByName("ReportMoves")),
-			connect.WithClientOptions(opts...),
-		),
-		listMoves: connect.NewClient[ListMovesRequest, ListMovesResponse](
-			httpClient,
-			baseURL+PeerServiceListMovesProcedure,
-			connect.WithSchema(peerServiceMethods.ByName("ListMoves")),
-			connect.WithClientOptions(opts...),
-		),
-		searchHolds: connect.NewClient[SearchHoldsRequest, SearchHoldsResponse](
-			httpClient,
-			baseURL+PeerServiceSearchHoldsProcedure,
-			connect.WithSchema(peerServiceMethods.ByName("SearchHolds")),
-			connect.WithClientOptions(opts...),
-		),
 		checkCopy: connect.NewClient[CheckCopyRequest, Snapshot](
 			httpClient,
 			baseURL+PeerServiceCheckCopyProcedure,
@@ -580,9 +553,6 @@ type peerServiceClient struct {
 	readHolders           *connect.Client[ReadHoldersRequest, ReadHoldersResponse]
 	weighHolders          *connect.Client[WeighHoldersRequest, ListSuspectsResponse]
 	lookUpAge             *connect.Client[LookUpAgeRequest, Snapshot]
-	reportMoves           *connect.Client[ReportMovesRequest, ReportMovesResponse]
-	listMoves             *connect.Client[ListMovesRequest, ListMovesResponse]
-	searchHolds           *connect.Client[SearchHoldsRequest, SearchHoldsResponse]
 	checkCopy             *connect.Client[CheckCopyRequest, Snapshot]
 	lookUpHold            *connect.Client[LookUpHoldRequest, LookUpHoldResponse]
 	prepareSnapshot       *connect.Client[Intent, IntentResponse]
@@ -866,33 +836,6 @@ func (c *peerServiceClient) LookUpAge(ctx context.Context, req *LookUpAgeRequest
 	return nil, err
 }
 
-// ReportMoves calls tidemark.v1.PeerService.ReportMoves.
-func (c *peerServiceClient) ReportMoves(ctx context.Context, req *ReportMovesRequest) (*ReportMovesResponse, error) {
-	response, err := c.reportMoves.CallUnary(ctx, connect.NewRequest(req))
-	if response != nil {
-		return response.Msg, err
-	}
-	return nil, err
-}
-
-// ListMoves calls tidemark.v1.PeerService.ListMoves.
-func (c *peerServiceClient) ListMoves(ctx context.Context, req *ListMovesRequest) (*ListMovesResponse, error) {
-	response, err := c.listMoves.CallUnary(ctx, connect.NewRequest(req))
-	if response != nil {
-		return response.Msg, err
-	}
-	return nil, err
-}
-
-// SearchHolds calls tidemark.v1.PeerService.SearchHolds.
-func (c *peerServiceClient) SearchHolds(ctx context.Context, req *SearchHoldsRequest) (*SearchHoldsResponse, error) {
-	response, err := c.searchHolds.CallUnary(ctx, connect.NewRequest(req))
-	if response != nil {
-		return response.Msg, err
-	}
-	return nil, err
-}
-
 // CheckCopy calls tidemark.v1.PeerService.CheckCopy.
 func (c *peerServiceClient) CheckCopy(ctx context.Context, req *CheckCopyRequest) (*Snapshot, error) {
 	response, err := c.checkCopy.CallUnary(ctx, connect.NewRequest(req))
@@ -1104,9 +1047,6 @@ type PeerServiceHandler interface {
 	ReadHolders(context.Context, *ReadHoldersRequest) (*ReadHoldersResponse, error)
 	WeighHolders(context.Context, *WeighHoldersRequest) (*ListSuspectsResponse, error)
 	LookUpAge(context.Context, *LookUpAgeRequest) (*Snapshot, error)
-	ReportMoves(context.Context, *ReportMovesRequest) (*ReportMovesResponse, error)
-	ListMoves(context.Context, *ListMovesRequest) (*ListMovesResponse, error)
-	SearchHolds(context.Context, *SearchHoldsRequest) (*SearchHoldsResponse, error)
 	CheckCopy(context.Context, *CheckCopyRequest) (*Snapshot, error)
 	LookUpHold(context.Context, *LookUpHoldRequest) (*LookUpHoldResponse, error)
 	PrepareSnapshot(context.Context, *Intent) (*IntentResponse, error)
@@ -1310,24 +1250,6 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(peerServiceMethods.ByName("LookUpAge")),
 		connect.WithHandlerOptions(opts...),
 	)
-	peerServiceReportMovesHandler := connect.NewUnaryHandlerSimple(
-		PeerServiceReportMovesProcedure,
-		svc.ReportMoves,
-		connect.WithSchema(peerServiceMethods.ByName("ReportMoves")),
-		connect.WithHandlerOptions(opts...),
-	)
-	peerServiceListMovesHandler := connect.NewUnaryHandlerSimple(
-		PeerServiceListMovesProcedure,
-		svc.ListMoves,
-		connect.WithSchema(peerServiceMethods.ByName("ListMoves")),
-		connect.WithHandlerOptions(opts...),
-	)
-	peerServiceSearchHoldsHandler := connect.NewUnaryHandlerSimple(
-		PeerServiceSearchHoldsProcedure,
-		svc.SearchHolds,
-		connect.WithSchema(peerServiceMethods.ByName("SearchHolds")),
-		connect.WithHandlerOptions(opts...),
-	)
 	peerServiceCheckCopyHandler := connect.NewUnaryHandlerSimple(
 		PeerServiceCheckCopyProcedure,
 		svc.CheckCopy,
@@ -1508,12 +1430,6 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 			peerServiceWeighHoldersHandler.ServeHTTP(w, r)
 		case PeerServiceLookUpAgeProcedure:
 			peerServiceLookUpAgeHandler.ServeHTTP(w, r)
-		case PeerServiceReportMovesProcedure:
-			peerServiceReportMovesHandler.ServeHTTP(w, r)
-		case PeerServiceListMovesProcedure:
-			peerServiceListMovesHandler.ServeHTTP(w, r)
-		case PeerServiceSearchHoldsProcedure:
-			peerServiceSearchHoldsHandler.ServeHTTP(w, r)
 		case PeerServiceCheckCopyProcedure:
 			peerServiceCheckCopyHandler.ServeHTTP(w, r)
 		case PeerServiceLookUpHoldProcedure:
@@ -1677,18 +1593,6 @@ func (UnimplementedPeerServiceHandler) WeighHolders(context.Context, *WeighHolde
 
 func (UnimplementedPeerServiceHandler) LookUpAge(context.Context, *LookUpAgeRequest) (*Snapshot, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.LookUpAge is not implemented"))
-}
-
-func (UnimplementedPeerServiceHandler) ReportMoves(context.Context, *ReportMovesRequest) (*ReportMovesResponse, error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.ReportMoves is not implemented"))
-}
-
-func (UnimplementedPeerServiceHandler) ListMoves(context.Context, *ListMovesRequest) (*ListMovesResponse, error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.ListMoves is not implemented"))
-}
-
-func (UnimplementedPeerServiceHandler) SearchHolds(context.Context, *SearchHoldsRequest) (*SearchHoldsResponse, error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.SearchHolds is not implemented"))
 }
 
 func (UnimplementedPeerServiceHandler) CheckCopy(context.Context, *CheckCopyRequest) (*Snapshot, error) {

@@ -117,22 +117,15 @@ func (x *AddForwardedRequest) GetNamespace() string {
 	return ""
 }
 
-// Asks for a snapshot, even a deleted one, to learn its age. Given a layer's ID, the reply has only
-// a creation time: that of the latest snapshot of that layer, or of its nearest ancestor that has
-// had a snapshot.
+// Asks for a snapshot, even a deleted one. Given a layer's ID, the reply has a creation time: that of
+// the latest snapshot of that layer, or of its nearest ancestor that has had a snapshot.
 type LookUpAgeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	// With a layer's ID, `began_unix_ms` of the reply says since when this holder has held it, or is 0 if it does not.
-	// `writer` says which of the holder's writers that is, if that is known.
 	HolderNumber uint32 `protobuf:"varint,2,opt,name=holder_number,json=holderNumber,proto3" json:"holder_number,omitempty"`
-	// With a layer's ID, the reply also describes this writer, as far as the shard knows at first hand. `writer_open` says
-	// whether it is open on this shard, or else whether the holder still has the hold under which it uploaded the layer.
-	Writer string `protobuf:"bytes,3,opt,name=writer,proto3" json:"writer,omitempty"`
-	// With a snapshot's ID: its writer is to be handed on to a copy, so the shard may first have to search for that.
-	ForCopy bool `protobuf:"varint,4,opt,name=for_copy,json=forCopy,proto3" json:"for_copy,omitempty"`
-	// With a snapshot's ID, the reply need not describe its writer or its original, which would take more reads.
-	RowOnly       bool `protobuf:"varint,5,opt,name=row_only,json=rowOnly,proto3" json:"row_only,omitempty"`
+	// With a layer's ID, the reply has the `marks` of the last snapshot of this namespace on that layer's chain.
+	MarksIn       string `protobuf:"bytes,100,opt,name=marks_in,json=marksIn,proto3" json:"marks_in,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -181,510 +174,11 @@ func (x *LookUpAgeRequest) GetHolderNumber() uint32 {
 	return 0
 }
 
-func (x *LookUpAgeRequest) GetWriter() string {
+func (x *LookUpAgeRequest) GetMarksIn() string {
 	if x != nil {
-		return x.Writer
+		return x.MarksIn
 	}
 	return ""
-}
-
-func (x *LookUpAgeRequest) GetForCopy() bool {
-	if x != nil {
-		return x.ForCopy
-	}
-	return false
-}
-
-func (x *LookUpAgeRequest) GetRowOnly() bool {
-	if x != nil {
-		return x.RowOnly
-	}
-	return false
-}
-
-// Tells a shard what has become of writers that may have snapshots there. A repetition changes nothing.
-type ReportMovesRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Moves         []*WriterMove          `protobuf:"bytes,2,rep,name=moves,proto3" json:"moves,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ReportMovesRequest) Reset() {
-	*x = ReportMovesRequest{}
-	mi := &file_peer_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ReportMovesRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ReportMovesRequest) ProtoMessage() {}
-
-func (x *ReportMovesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ReportMovesRequest.ProtoReflect.Descriptor instead.
-func (*ReportMovesRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *ReportMovesRequest) GetShard() uint32 {
-	if x != nil {
-		return x.Shard
-	}
-	return 0
-}
-
-func (x *ReportMovesRequest) GetMoves() []*WriterMove {
-	if x != nil {
-		return x.Moves
-	}
-	return nil
-}
-
-type ReportMovesResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ReportMovesResponse) Reset() {
-	*x = ReportMovesResponse{}
-	mi := &file_peer_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ReportMovesResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ReportMovesResponse) ProtoMessage() {}
-
-func (x *ReportMovesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ReportMovesResponse.ProtoReflect.Descriptor instead.
-func (*ReportMovesResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{3}
-}
-
-type WriterMove struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Writer        string                 `protobuf:"bytes,1,opt,name=writer,proto3" json:"writer,omitempty"`
-	From          string                 `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`                                        // the head of its last snapshot before the move; empty if it has ended, and that is not known
-	To            string                 `protobuf:"bytes,3,opt,name=to,proto3" json:"to,omitempty"`                                            // the head of its next, on another shard; empty if it has ended instead
-	ClosedUnixMs  int64                  `protobuf:"varint,4,opt,name=closed_unix_ms,json=closedUnixMs,proto3" json:"closed_unix_ms,omitempty"` // if it has ended: when it closed, or 0 if a fence has disowned it
-	Holder        string                 `protobuf:"bytes,5,opt,name=holder,proto3" json:"holder,omitempty"`                                    // if it has moved: the holder that has published `to`
-	Successors    []string               `protobuf:"bytes,6,rep,name=successors,proto3" json:"successors,omitempty"`                            // if it has ended: the writers as which it may have gone on
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *WriterMove) Reset() {
-	*x = WriterMove{}
-	mi := &file_peer_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *WriterMove) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*WriterMove) ProtoMessage() {}
-
-func (x *WriterMove) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use WriterMove.ProtoReflect.Descriptor instead.
-func (*WriterMove) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *WriterMove) GetWriter() string {
-	if x != nil {
-		return x.Writer
-	}
-	return ""
-}
-
-func (x *WriterMove) GetFrom() string {
-	if x != nil {
-		return x.From
-	}
-	return ""
-}
-
-func (x *WriterMove) GetTo() string {
-	if x != nil {
-		return x.To
-	}
-	return ""
-}
-
-func (x *WriterMove) GetClosedUnixMs() int64 {
-	if x != nil {
-		return x.ClosedUnixMs
-	}
-	return 0
-}
-
-func (x *WriterMove) GetHolder() string {
-	if x != nil {
-		return x.Holder
-	}
-	return ""
-}
-
-func (x *WriterMove) GetSuccessors() []string {
-	if x != nil {
-		return x.Successors
-	}
-	return nil
-}
-
-// Asks whether writers have moved to a shard from the one that asks. It is refused if the answer would be incomplete.
-type ListMovesRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	From          uint32                 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
-	Released      []*WriterMove          `protobuf:"bytes,3,rep,name=released,proto3" json:"released,omitempty"` // the writers that have released their holds, each with only `writer` and `from`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ListMovesRequest) Reset() {
-	*x = ListMovesRequest{}
-	mi := &file_peer_proto_msgTypes[5]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ListMovesRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ListMovesRequest) ProtoMessage() {}
-
-func (x *ListMovesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[5]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ListMovesRequest.ProtoReflect.Descriptor instead.
-func (*ListMovesRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{5}
-}
-
-func (x *ListMovesRequest) GetShard() uint32 {
-	if x != nil {
-		return x.Shard
-	}
-	return 0
-}
-
-func (x *ListMovesRequest) GetFrom() uint32 {
-	if x != nil {
-		return x.From
-	}
-	return 0
-}
-
-func (x *ListMovesRequest) GetReleased() []*WriterMove {
-	if x != nil {
-		return x.Released
-	}
-	return nil
-}
-
-type ListMovesResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Moves         []*WriterMove          `protobuf:"bytes,1,rep,name=moves,proto3" json:"moves,omitempty"`                                         // those that are not reported yet, and one for each of `released` that is open on this shard
-	ResumedUnixMs int64                  `protobuf:"varint,2,opt,name=resumed_unix_ms,json=resumedUnixMs,proto3" json:"resumed_unix_ms,omitempty"` // not before the end of this shard's last recovery, which may have lost a move; 0 from an earlier version
-	NotResumed    bool                   `protobuf:"varint,3,opt,name=not_resumed,json=notResumed,proto3" json:"not_resumed,omitempty"`            // that recovery has not ended, so no release may be taken for a close yet
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ListMovesResponse) Reset() {
-	*x = ListMovesResponse{}
-	mi := &file_peer_proto_msgTypes[6]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ListMovesResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ListMovesResponse) ProtoMessage() {}
-
-func (x *ListMovesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[6]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ListMovesResponse.ProtoReflect.Descriptor instead.
-func (*ListMovesResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{6}
-}
-
-func (x *ListMovesResponse) GetMoves() []*WriterMove {
-	if x != nil {
-		return x.Moves
-	}
-	return nil
-}
-
-func (x *ListMovesResponse) GetResumedUnixMs() int64 {
-	if x != nil {
-		return x.ResumedUnixMs
-	}
-	return 0
-}
-
-func (x *ListMovesResponse) GetNotResumed() bool {
-	if x != nil {
-		return x.NotResumed
-	}
-	return false
-}
-
-// Asks which of a holder's open writers may have published some snapshots before the upgrade to row format 10.
-type SearchHoldsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Holder        string                 `protobuf:"bytes,2,opt,name=holder,proto3" json:"holder,omitempty"` // if empty, the snapshots are copies, and the question is who holds their deleted originals
-	Traces        []*Trace               `protobuf:"bytes,3,rep,name=traces,proto3" json:"traces,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *SearchHoldsRequest) Reset() {
-	*x = SearchHoldsRequest{}
-	mi := &file_peer_proto_msgTypes[7]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *SearchHoldsRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*SearchHoldsRequest) ProtoMessage() {}
-
-func (x *SearchHoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[7]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use SearchHoldsRequest.ProtoReflect.Descriptor instead.
-func (*SearchHoldsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{7}
-}
-
-func (x *SearchHoldsRequest) GetShard() uint32 {
-	if x != nil {
-		return x.Shard
-	}
-	return 0
-}
-
-func (x *SearchHoldsRequest) GetHolder() string {
-	if x != nil {
-		return x.Holder
-	}
-	return ""
-}
-
-func (x *SearchHoldsRequest) GetTraces() []*Trace {
-	if x != nil {
-		return x.Traces
-	}
-	return nil
-}
-
-type SearchHoldsResponse struct {
-	state   protoimpl.MessageState       `protogen:"open.v1"`
-	Matches []*SearchHoldsResponse_Match `protobuf:"bytes,1,rep,name=matches,proto3" json:"matches,omitempty"`
-	// When one of the holder's writers last closed on this shard, or left it. It grows with each, and is read after the search.
-	LastCloseUnixMs int64 `protobuf:"varint,2,opt,name=last_close_unix_ms,json=lastCloseUnixMs,proto3" json:"last_close_unix_ms,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
-}
-
-func (x *SearchHoldsResponse) Reset() {
-	*x = SearchHoldsResponse{}
-	mi := &file_peer_proto_msgTypes[8]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *SearchHoldsResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*SearchHoldsResponse) ProtoMessage() {}
-
-func (x *SearchHoldsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[8]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use SearchHoldsResponse.ProtoReflect.Descriptor instead.
-func (*SearchHoldsResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{8}
-}
-
-func (x *SearchHoldsResponse) GetMatches() []*SearchHoldsResponse_Match {
-	if x != nil {
-		return x.Matches
-	}
-	return nil
-}
-
-func (x *SearchHoldsResponse) GetLastCloseUnixMs() int64 {
-	if x != nil {
-		return x.LastCloseUnixMs
-	}
-	return 0
-}
-
-// What a search needs to know about a snapshot.
-type Trace struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Head          string                 `protobuf:"bytes,1,opt,name=head,proto3" json:"head,omitempty"`
-	CreatedUnixMs int64                  `protobuf:"varint,2,opt,name=created_unix_ms,json=createdUnixMs,proto3" json:"created_unix_ms,omitempty"`
-	Writer        string                 `protobuf:"bytes,3,opt,name=writer,proto3" json:"writer,omitempty"`
-	Named         bool                   `protobuf:"varint,4,opt,name=named,proto3" json:"named,omitempty"`    // its writer has named itself
-	Labels        uint64                 `protobuf:"fixed64,5,opt,name=labels,proto3" json:"labels,omitempty"` // a hash of its namespace and labels
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Trace) Reset() {
-	*x = Trace{}
-	mi := &file_peer_proto_msgTypes[9]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Trace) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Trace) ProtoMessage() {}
-
-func (x *Trace) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[9]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Trace.ProtoReflect.Descriptor instead.
-func (*Trace) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{9}
-}
-
-func (x *Trace) GetHead() string {
-	if x != nil {
-		return x.Head
-	}
-	return ""
-}
-
-func (x *Trace) GetCreatedUnixMs() int64 {
-	if x != nil {
-		return x.CreatedUnixMs
-	}
-	return 0
-}
-
-func (x *Trace) GetWriter() string {
-	if x != nil {
-		return x.Writer
-	}
-	return ""
-}
-
-func (x *Trace) GetNamed() bool {
-	if x != nil {
-		return x.Named
-	}
-	return false
-}
-
-func (x *Trace) GetLabels() uint64 {
-	if x != nil {
-		return x.Labels
-	}
-	return 0
 }
 
 // Asks about a snapshot that is to replace another. It is refused unless that snapshot can be restored.
@@ -698,7 +192,7 @@ type CheckCopyRequest struct {
 
 func (x *CheckCopyRequest) Reset() {
 	*x = CheckCopyRequest{}
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -710,7 +204,7 @@ func (x *CheckCopyRequest) String() string {
 func (*CheckCopyRequest) ProtoMessage() {}
 
 func (x *CheckCopyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[10]
+	mi := &file_peer_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -723,7 +217,7 @@ func (x *CheckCopyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckCopyRequest.ProtoReflect.Descriptor instead.
 func (*CheckCopyRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{10}
+	return file_peer_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *CheckCopyRequest) GetSnapshot() string {
@@ -751,7 +245,7 @@ type LookUpHoldRequest struct {
 
 func (x *LookUpHoldRequest) Reset() {
 	*x = LookUpHoldRequest{}
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -763,7 +257,7 @@ func (x *LookUpHoldRequest) String() string {
 func (*LookUpHoldRequest) ProtoMessage() {}
 
 func (x *LookUpHoldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[11]
+	mi := &file_peer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -776,7 +270,7 @@ func (x *LookUpHoldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookUpHoldRequest.ProtoReflect.Descriptor instead.
 func (*LookUpHoldRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{11}
+	return file_peer_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *LookUpHoldRequest) GetHold() string {
@@ -804,7 +298,7 @@ type LookUpHoldResponse struct {
 
 func (x *LookUpHoldResponse) Reset() {
 	*x = LookUpHoldResponse{}
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -816,7 +310,7 @@ func (x *LookUpHoldResponse) String() string {
 func (*LookUpHoldResponse) ProtoMessage() {}
 
 func (x *LookUpHoldResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[12]
+	mi := &file_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -829,7 +323,7 @@ func (x *LookUpHoldResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookUpHoldResponse.ProtoReflect.Descriptor instead.
 func (*LookUpHoldResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{12}
+	return file_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *LookUpHoldResponse) GetLive() bool {
@@ -864,7 +358,7 @@ type ExpireForwardsRequest struct {
 
 func (x *ExpireForwardsRequest) Reset() {
 	*x = ExpireForwardsRequest{}
-	mi := &file_peer_proto_msgTypes[13]
+	mi := &file_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -876,7 +370,7 @@ func (x *ExpireForwardsRequest) String() string {
 func (*ExpireForwardsRequest) ProtoMessage() {}
 
 func (x *ExpireForwardsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[13]
+	mi := &file_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -889,7 +383,7 @@ func (x *ExpireForwardsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpireForwardsRequest.ProtoReflect.Descriptor instead.
 func (*ExpireForwardsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{13}
+	return file_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ExpireForwardsRequest) GetShard() uint32 {
@@ -915,7 +409,7 @@ type ExpireForwardsResponse struct {
 
 func (x *ExpireForwardsResponse) Reset() {
 	*x = ExpireForwardsResponse{}
-	mi := &file_peer_proto_msgTypes[14]
+	mi := &file_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -927,7 +421,7 @@ func (x *ExpireForwardsResponse) String() string {
 func (*ExpireForwardsResponse) ProtoMessage() {}
 
 func (x *ExpireForwardsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[14]
+	mi := &file_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -940,7 +434,7 @@ func (x *ExpireForwardsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpireForwardsResponse.ProtoReflect.Descriptor instead.
 func (*ExpireForwardsResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{14}
+	return file_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ExpireForwardsResponse) GetExpired() [][]byte {
@@ -963,7 +457,7 @@ type PinForLinkRequest struct {
 
 func (x *PinForLinkRequest) Reset() {
 	*x = PinForLinkRequest{}
-	mi := &file_peer_proto_msgTypes[15]
+	mi := &file_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -975,7 +469,7 @@ func (x *PinForLinkRequest) String() string {
 func (*PinForLinkRequest) ProtoMessage() {}
 
 func (x *PinForLinkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[15]
+	mi := &file_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -988,7 +482,7 @@ func (x *PinForLinkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinForLinkRequest.ProtoReflect.Descriptor instead.
 func (*PinForLinkRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{15}
+	return file_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PinForLinkRequest) GetToken() string {
@@ -1029,7 +523,7 @@ type ReleaseLinkRequest struct {
 
 func (x *ReleaseLinkRequest) Reset() {
 	*x = ReleaseLinkRequest{}
-	mi := &file_peer_proto_msgTypes[16]
+	mi := &file_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1041,7 +535,7 @@ func (x *ReleaseLinkRequest) String() string {
 func (*ReleaseLinkRequest) ProtoMessage() {}
 
 func (x *ReleaseLinkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[16]
+	mi := &file_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1054,7 +548,7 @@ func (x *ReleaseLinkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseLinkRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseLinkRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{16}
+	return file_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReleaseLinkRequest) GetHold() string {
@@ -1080,7 +574,7 @@ type GetOwnershipRequest struct {
 
 func (x *GetOwnershipRequest) Reset() {
 	*x = GetOwnershipRequest{}
-	mi := &file_peer_proto_msgTypes[17]
+	mi := &file_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1092,7 +586,7 @@ func (x *GetOwnershipRequest) String() string {
 func (*GetOwnershipRequest) ProtoMessage() {}
 
 func (x *GetOwnershipRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[17]
+	mi := &file_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1105,7 +599,7 @@ func (x *GetOwnershipRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOwnershipRequest.ProtoReflect.Descriptor instead.
 func (*GetOwnershipRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{17}
+	return file_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GetOwnershipRequest) GetShard() uint32 {
@@ -1126,7 +620,7 @@ type WriteFinalRecordRequest struct {
 
 func (x *WriteFinalRecordRequest) Reset() {
 	*x = WriteFinalRecordRequest{}
-	mi := &file_peer_proto_msgTypes[18]
+	mi := &file_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1138,7 +632,7 @@ func (x *WriteFinalRecordRequest) String() string {
 func (*WriteFinalRecordRequest) ProtoMessage() {}
 
 func (x *WriteFinalRecordRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[18]
+	mi := &file_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1151,7 +645,7 @@ func (x *WriteFinalRecordRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteFinalRecordRequest.ProtoReflect.Descriptor instead.
 func (*WriteFinalRecordRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{18}
+	return file_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *WriteFinalRecordRequest) GetShard() uint32 {
@@ -1169,7 +663,7 @@ type WriteFinalRecordResponse struct {
 
 func (x *WriteFinalRecordResponse) Reset() {
 	*x = WriteFinalRecordResponse{}
-	mi := &file_peer_proto_msgTypes[19]
+	mi := &file_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1181,7 +675,7 @@ func (x *WriteFinalRecordResponse) String() string {
 func (*WriteFinalRecordResponse) ProtoMessage() {}
 
 func (x *WriteFinalRecordResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[19]
+	mi := &file_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1194,7 +688,7 @@ func (x *WriteFinalRecordResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteFinalRecordResponse.ProtoReflect.Descriptor instead.
 func (*WriteFinalRecordResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{19}
+	return file_peer_proto_rawDescGZIP(), []int{11}
 }
 
 type CountShardsRequest struct {
@@ -1205,7 +699,7 @@ type CountShardsRequest struct {
 
 func (x *CountShardsRequest) Reset() {
 	*x = CountShardsRequest{}
-	mi := &file_peer_proto_msgTypes[20]
+	mi := &file_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1217,7 +711,7 @@ func (x *CountShardsRequest) String() string {
 func (*CountShardsRequest) ProtoMessage() {}
 
 func (x *CountShardsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[20]
+	mi := &file_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1230,7 +724,7 @@ func (x *CountShardsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountShardsRequest.ProtoReflect.Descriptor instead.
 func (*CountShardsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{20}
+	return file_peer_proto_rawDescGZIP(), []int{12}
 }
 
 type CountShardsResponse struct {
@@ -1242,7 +736,7 @@ type CountShardsResponse struct {
 
 func (x *CountShardsResponse) Reset() {
 	*x = CountShardsResponse{}
-	mi := &file_peer_proto_msgTypes[21]
+	mi := &file_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1254,7 +748,7 @@ func (x *CountShardsResponse) String() string {
 func (*CountShardsResponse) ProtoMessage() {}
 
 func (x *CountShardsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[21]
+	mi := &file_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1267,7 +761,7 @@ func (x *CountShardsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountShardsResponse.ProtoReflect.Descriptor instead.
 func (*CountShardsResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{21}
+	return file_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CountShardsResponse) GetShards() uint32 {
@@ -1292,7 +786,7 @@ type ShardLoad struct {
 
 func (x *ShardLoad) Reset() {
 	*x = ShardLoad{}
-	mi := &file_peer_proto_msgTypes[22]
+	mi := &file_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1304,7 +798,7 @@ func (x *ShardLoad) String() string {
 func (*ShardLoad) ProtoMessage() {}
 
 func (x *ShardLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[22]
+	mi := &file_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1317,7 +811,7 @@ func (x *ShardLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardLoad.ProtoReflect.Descriptor instead.
 func (*ShardLoad) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{22}
+	return file_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ShardLoad) GetShard() uint32 {
@@ -1358,7 +852,7 @@ type CompareLoadsResponse struct {
 
 func (x *CompareLoadsResponse) Reset() {
 	*x = CompareLoadsResponse{}
-	mi := &file_peer_proto_msgTypes[23]
+	mi := &file_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1370,7 +864,7 @@ func (x *CompareLoadsResponse) String() string {
 func (*CompareLoadsResponse) ProtoMessage() {}
 
 func (x *CompareLoadsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[23]
+	mi := &file_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1383,7 +877,7 @@ func (x *CompareLoadsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareLoadsResponse.ProtoReflect.Descriptor instead.
 func (*CompareLoadsResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{23}
+	return file_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CompareLoadsResponse) GetShards() uint32 {
@@ -1411,7 +905,7 @@ type JoinShardRequest struct {
 
 func (x *JoinShardRequest) Reset() {
 	*x = JoinShardRequest{}
-	mi := &file_peer_proto_msgTypes[24]
+	mi := &file_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1423,7 +917,7 @@ func (x *JoinShardRequest) String() string {
 func (*JoinShardRequest) ProtoMessage() {}
 
 func (x *JoinShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[24]
+	mi := &file_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1436,7 +930,7 @@ func (x *JoinShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinShardRequest.ProtoReflect.Descriptor instead.
 func (*JoinShardRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{24}
+	return file_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *JoinShardRequest) GetShard() uint32 {
@@ -1469,7 +963,7 @@ type JoinShardResponse struct {
 
 func (x *JoinShardResponse) Reset() {
 	*x = JoinShardResponse{}
-	mi := &file_peer_proto_msgTypes[25]
+	mi := &file_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1481,7 +975,7 @@ func (x *JoinShardResponse) String() string {
 func (*JoinShardResponse) ProtoMessage() {}
 
 func (x *JoinShardResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[25]
+	mi := &file_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1494,7 +988,7 @@ func (x *JoinShardResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinShardResponse.ProtoReflect.Descriptor instead.
 func (*JoinShardResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{25}
+	return file_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *JoinShardResponse) GetSecret() []byte {
@@ -1557,14 +1051,13 @@ type RefuseHolderRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	Holder        uint32                 `protobuf:"varint,2,opt,name=holder,proto3" json:"holder,omitempty"`
-	Disowns       bool                   `protobuf:"varint,4,opt,name=disowns,proto3" json:"disowns,omitempty"` // the fence is known not to be for a reboot; see `rebooted` in FenceHostRequest
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RefuseHolderRequest) Reset() {
 	*x = RefuseHolderRequest{}
-	mi := &file_peer_proto_msgTypes[26]
+	mi := &file_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1576,7 +1069,7 @@ func (x *RefuseHolderRequest) String() string {
 func (*RefuseHolderRequest) ProtoMessage() {}
 
 func (x *RefuseHolderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[26]
+	mi := &file_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1589,7 +1082,7 @@ func (x *RefuseHolderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefuseHolderRequest.ProtoReflect.Descriptor instead.
 func (*RefuseHolderRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{26}
+	return file_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RefuseHolderRequest) GetShard() uint32 {
@@ -1606,13 +1099,6 @@ func (x *RefuseHolderRequest) GetHolder() uint32 {
 	return 0
 }
 
-func (x *RefuseHolderRequest) GetDisowns() bool {
-	if x != nil {
-		return x.Disowns
-	}
-	return false
-}
-
 type RefuseHolderResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1621,7 +1107,7 @@ type RefuseHolderResponse struct {
 
 func (x *RefuseHolderResponse) Reset() {
 	*x = RefuseHolderResponse{}
-	mi := &file_peer_proto_msgTypes[27]
+	mi := &file_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1633,7 +1119,7 @@ func (x *RefuseHolderResponse) String() string {
 func (*RefuseHolderResponse) ProtoMessage() {}
 
 func (x *RefuseHolderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[27]
+	mi := &file_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1646,7 +1132,7 @@ func (x *RefuseHolderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefuseHolderResponse.ProtoReflect.Descriptor instead.
 func (*RefuseHolderResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{27}
+	return file_peer_proto_rawDescGZIP(), []int{19}
 }
 
 // The host of each holder, in the order of their numbers. Shard 0 answers.
@@ -1661,7 +1147,7 @@ type ListHostsRequest struct {
 
 func (x *ListHostsRequest) Reset() {
 	*x = ListHostsRequest{}
-	mi := &file_peer_proto_msgTypes[28]
+	mi := &file_peer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1673,7 +1159,7 @@ func (x *ListHostsRequest) String() string {
 func (*ListHostsRequest) ProtoMessage() {}
 
 func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[28]
+	mi := &file_peer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1686,7 +1172,7 @@ func (x *ListHostsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsRequest.ProtoReflect.Descriptor instead.
 func (*ListHostsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{28}
+	return file_peer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListHostsRequest) GetAfterHolder() uint32 {
@@ -1713,7 +1199,7 @@ type ListHostsResponse struct {
 
 func (x *ListHostsResponse) Reset() {
 	*x = ListHostsResponse{}
-	mi := &file_peer_proto_msgTypes[29]
+	mi := &file_peer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1725,7 +1211,7 @@ func (x *ListHostsResponse) String() string {
 func (*ListHostsResponse) ProtoMessage() {}
 
 func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[29]
+	mi := &file_peer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1738,7 +1224,7 @@ func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHostsResponse.ProtoReflect.Descriptor instead.
 func (*ListHostsResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{29}
+	return file_peer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListHostsResponse) GetHosts() []string {
@@ -1771,7 +1257,7 @@ type RecoverShardRequest struct {
 
 func (x *RecoverShardRequest) Reset() {
 	*x = RecoverShardRequest{}
-	mi := &file_peer_proto_msgTypes[30]
+	mi := &file_peer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1783,7 +1269,7 @@ func (x *RecoverShardRequest) String() string {
 func (*RecoverShardRequest) ProtoMessage() {}
 
 func (x *RecoverShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[30]
+	mi := &file_peer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1796,7 +1282,7 @@ func (x *RecoverShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverShardRequest.ProtoReflect.Descriptor instead.
 func (*RecoverShardRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{30}
+	return file_peer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RecoverShardRequest) GetShard() uint32 {
@@ -1851,7 +1337,7 @@ type RecoverShardResponse struct {
 
 func (x *RecoverShardResponse) Reset() {
 	*x = RecoverShardResponse{}
-	mi := &file_peer_proto_msgTypes[31]
+	mi := &file_peer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1863,7 +1349,7 @@ func (x *RecoverShardResponse) String() string {
 func (*RecoverShardResponse) ProtoMessage() {}
 
 func (x *RecoverShardResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[31]
+	mi := &file_peer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1876,7 +1362,7 @@ func (x *RecoverShardResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverShardResponse.ProtoReflect.Descriptor instead.
 func (*RecoverShardResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{31}
+	return file_peer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RecoverShardResponse) GetRecovering() bool {
@@ -1954,7 +1440,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_peer_proto_msgTypes[32]
+	mi := &file_peer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1966,7 +1452,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[32]
+	mi := &file_peer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1979,7 +1465,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{32}
+	return file_peer_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Link) GetToken() []byte {
@@ -2022,7 +1508,7 @@ type ResyncRequest struct {
 
 func (x *ResyncRequest) Reset() {
 	*x = ResyncRequest{}
-	mi := &file_peer_proto_msgTypes[33]
+	mi := &file_peer_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2034,7 +1520,7 @@ func (x *ResyncRequest) String() string {
 func (*ResyncRequest) ProtoMessage() {}
 
 func (x *ResyncRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[33]
+	mi := &file_peer_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2047,7 +1533,7 @@ func (x *ResyncRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResyncRequest.ProtoReflect.Descriptor instead.
 func (*ResyncRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{33}
+	return file_peer_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ResyncRequest) GetShard() uint32 {
@@ -2129,7 +1615,7 @@ type ResyncResponse struct {
 
 func (x *ResyncResponse) Reset() {
 	*x = ResyncResponse{}
-	mi := &file_peer_proto_msgTypes[34]
+	mi := &file_peer_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2141,7 +1627,7 @@ func (x *ResyncResponse) String() string {
 func (*ResyncResponse) ProtoMessage() {}
 
 func (x *ResyncResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[34]
+	mi := &file_peer_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2154,7 +1640,7 @@ func (x *ResyncResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResyncResponse.ProtoReflect.Descriptor instead.
 func (*ResyncResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{34}
+	return file_peer_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ResyncResponse) GetUnheld() []*Link {
@@ -2227,7 +1713,7 @@ type FindLinksRequest struct {
 
 func (x *FindLinksRequest) Reset() {
 	*x = FindLinksRequest{}
-	mi := &file_peer_proto_msgTypes[35]
+	mi := &file_peer_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2239,7 +1725,7 @@ func (x *FindLinksRequest) String() string {
 func (*FindLinksRequest) ProtoMessage() {}
 
 func (x *FindLinksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[35]
+	mi := &file_peer_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2252,7 +1738,7 @@ func (x *FindLinksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindLinksRequest.ProtoReflect.Descriptor instead.
 func (*FindLinksRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{35}
+	return file_peer_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *FindLinksRequest) GetShard() uint32 {
@@ -2286,7 +1772,7 @@ type FindLinksResponse struct {
 
 func (x *FindLinksResponse) Reset() {
 	*x = FindLinksResponse{}
-	mi := &file_peer_proto_msgTypes[36]
+	mi := &file_peer_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2298,7 +1784,7 @@ func (x *FindLinksResponse) String() string {
 func (*FindLinksResponse) ProtoMessage() {}
 
 func (x *FindLinksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[36]
+	mi := &file_peer_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2311,7 +1797,7 @@ func (x *FindLinksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindLinksResponse.ProtoReflect.Descriptor instead.
 func (*FindLinksResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{36}
+	return file_peer_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *FindLinksResponse) GetPresent() []*Link {
@@ -2340,7 +1826,7 @@ type RecordChallenge struct {
 
 func (x *RecordChallenge) Reset() {
 	*x = RecordChallenge{}
-	mi := &file_peer_proto_msgTypes[37]
+	mi := &file_peer_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2352,7 +1838,7 @@ func (x *RecordChallenge) String() string {
 func (*RecordChallenge) ProtoMessage() {}
 
 func (x *RecordChallenge) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[37]
+	mi := &file_peer_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2365,7 +1851,7 @@ func (x *RecordChallenge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordChallenge.ProtoReflect.Descriptor instead.
 func (*RecordChallenge) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{37}
+	return file_peer_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RecordChallenge) GetEpoch() string {
@@ -2391,7 +1877,7 @@ type DescribeNodeRequest struct {
 
 func (x *DescribeNodeRequest) Reset() {
 	*x = DescribeNodeRequest{}
-	mi := &file_peer_proto_msgTypes[38]
+	mi := &file_peer_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2403,7 +1889,7 @@ func (x *DescribeNodeRequest) String() string {
 func (*DescribeNodeRequest) ProtoMessage() {}
 
 func (x *DescribeNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[38]
+	mi := &file_peer_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2416,7 +1902,7 @@ func (x *DescribeNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeNodeRequest.ProtoReflect.Descriptor instead.
 func (*DescribeNodeRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{38}
+	return file_peer_proto_rawDescGZIP(), []int{30}
 }
 
 // The caller has created a probe in each of its buckets. The node that gets this call overwrites it
@@ -2430,7 +1916,7 @@ type AnswerProbeRequest struct {
 
 func (x *AnswerProbeRequest) Reset() {
 	*x = AnswerProbeRequest{}
-	mi := &file_peer_proto_msgTypes[39]
+	mi := &file_peer_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2442,7 +1928,7 @@ func (x *AnswerProbeRequest) String() string {
 func (*AnswerProbeRequest) ProtoMessage() {}
 
 func (x *AnswerProbeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[39]
+	mi := &file_peer_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2455,7 +1941,7 @@ func (x *AnswerProbeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnswerProbeRequest.ProtoReflect.Descriptor instead.
 func (*AnswerProbeRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{39}
+	return file_peer_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *AnswerProbeRequest) GetProbe() string {
@@ -2479,7 +1965,7 @@ type AnswerProbeResponse struct {
 
 func (x *AnswerProbeResponse) Reset() {
 	*x = AnswerProbeResponse{}
-	mi := &file_peer_proto_msgTypes[40]
+	mi := &file_peer_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2491,7 +1977,7 @@ func (x *AnswerProbeResponse) String() string {
 func (*AnswerProbeResponse) ProtoMessage() {}
 
 func (x *AnswerProbeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[40]
+	mi := &file_peer_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2504,7 +1990,7 @@ func (x *AnswerProbeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnswerProbeResponse.ProtoReflect.Descriptor instead.
 func (*AnswerProbeResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{40}
+	return file_peer_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *AnswerProbeResponse) GetValue() string {
@@ -2543,7 +2029,7 @@ type WitnessRequest struct {
 
 func (x *WitnessRequest) Reset() {
 	*x = WitnessRequest{}
-	mi := &file_peer_proto_msgTypes[41]
+	mi := &file_peer_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2555,7 +2041,7 @@ func (x *WitnessRequest) String() string {
 func (*WitnessRequest) ProtoMessage() {}
 
 func (x *WitnessRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[41]
+	mi := &file_peer_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2568,7 +2054,7 @@ func (x *WitnessRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessRequest.ProtoReflect.Descriptor instead.
 func (*WitnessRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{41}
+	return file_peer_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *WitnessRequest) GetKeys() []string {
@@ -2601,7 +2087,7 @@ type WitnessResponse struct {
 
 func (x *WitnessResponse) Reset() {
 	*x = WitnessResponse{}
-	mi := &file_peer_proto_msgTypes[42]
+	mi := &file_peer_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2613,7 +2099,7 @@ func (x *WitnessResponse) String() string {
 func (*WitnessResponse) ProtoMessage() {}
 
 func (x *WitnessResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[42]
+	mi := &file_peer_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2626,7 +2112,7 @@ func (x *WitnessResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessResponse.ProtoReflect.Descriptor instead.
 func (*WitnessResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{42}
+	return file_peer_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *WitnessResponse) GetFound() bool {
@@ -2648,7 +2134,7 @@ type ReadReferencesRequest struct {
 
 func (x *ReadReferencesRequest) Reset() {
 	*x = ReadReferencesRequest{}
-	mi := &file_peer_proto_msgTypes[43]
+	mi := &file_peer_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2660,7 +2146,7 @@ func (x *ReadReferencesRequest) String() string {
 func (*ReadReferencesRequest) ProtoMessage() {}
 
 func (x *ReadReferencesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[43]
+	mi := &file_peer_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2673,7 +2159,7 @@ func (x *ReadReferencesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadReferencesRequest.ProtoReflect.Descriptor instead.
 func (*ReadReferencesRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{43}
+	return file_peer_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ReadReferencesRequest) GetShard() uint32 {
@@ -2699,7 +2185,7 @@ type ReadReferencesResponse struct {
 
 func (x *ReadReferencesResponse) Reset() {
 	*x = ReadReferencesResponse{}
-	mi := &file_peer_proto_msgTypes[44]
+	mi := &file_peer_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2711,7 +2197,7 @@ func (x *ReadReferencesResponse) String() string {
 func (*ReadReferencesResponse) ProtoMessage() {}
 
 func (x *ReadReferencesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[44]
+	mi := &file_peer_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2724,7 +2210,7 @@ func (x *ReadReferencesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadReferencesResponse.ProtoReflect.Descriptor instead.
 func (*ReadReferencesResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{44}
+	return file_peer_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ReadReferencesResponse) GetReferences() []*References {
@@ -2746,7 +2232,7 @@ type References struct {
 
 func (x *References) Reset() {
 	*x = References{}
-	mi := &file_peer_proto_msgTypes[45]
+	mi := &file_peer_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2758,7 +2244,7 @@ func (x *References) String() string {
 func (*References) ProtoMessage() {}
 
 func (x *References) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[45]
+	mi := &file_peer_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2771,7 +2257,7 @@ func (x *References) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use References.ProtoReflect.Descriptor instead.
 func (*References) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{45}
+	return file_peer_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *References) GetRelative() *Relative {
@@ -2812,7 +2298,7 @@ type FindHoldsRequest struct {
 
 func (x *FindHoldsRequest) Reset() {
 	*x = FindHoldsRequest{}
-	mi := &file_peer_proto_msgTypes[46]
+	mi := &file_peer_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2824,7 +2310,7 @@ func (x *FindHoldsRequest) String() string {
 func (*FindHoldsRequest) ProtoMessage() {}
 
 func (x *FindHoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[46]
+	mi := &file_peer_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2837,7 +2323,7 @@ func (x *FindHoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindHoldsRequest.ProtoReflect.Descriptor instead.
 func (*FindHoldsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{46}
+	return file_peer_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *FindHoldsRequest) GetShard() uint32 {
@@ -2863,7 +2349,7 @@ type FindHoldsResponse struct {
 
 func (x *FindHoldsResponse) Reset() {
 	*x = FindHoldsResponse{}
-	mi := &file_peer_proto_msgTypes[47]
+	mi := &file_peer_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2875,7 +2361,7 @@ func (x *FindHoldsResponse) String() string {
 func (*FindHoldsResponse) ProtoMessage() {}
 
 func (x *FindHoldsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[47]
+	mi := &file_peer_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2888,7 +2374,7 @@ func (x *FindHoldsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindHoldsResponse.ProtoReflect.Descriptor instead.
 func (*FindHoldsResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{47}
+	return file_peer_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *FindHoldsResponse) GetHolds() []*Hold {
@@ -2908,7 +2394,7 @@ type ReadHoldersRequest struct {
 
 func (x *ReadHoldersRequest) Reset() {
 	*x = ReadHoldersRequest{}
-	mi := &file_peer_proto_msgTypes[48]
+	mi := &file_peer_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2920,7 +2406,7 @@ func (x *ReadHoldersRequest) String() string {
 func (*ReadHoldersRequest) ProtoMessage() {}
 
 func (x *ReadHoldersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[48]
+	mi := &file_peer_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2933,7 +2419,7 @@ func (x *ReadHoldersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadHoldersRequest.ProtoReflect.Descriptor instead.
 func (*ReadHoldersRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{48}
+	return file_peer_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ReadHoldersRequest) GetNumbers() []uint32 {
@@ -2960,7 +2446,7 @@ type ReadHoldersResponse struct {
 
 func (x *ReadHoldersResponse) Reset() {
 	*x = ReadHoldersResponse{}
-	mi := &file_peer_proto_msgTypes[49]
+	mi := &file_peer_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2972,7 +2458,7 @@ func (x *ReadHoldersResponse) String() string {
 func (*ReadHoldersResponse) ProtoMessage() {}
 
 func (x *ReadHoldersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[49]
+	mi := &file_peer_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2985,7 +2471,7 @@ func (x *ReadHoldersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadHoldersResponse.ProtoReflect.Descriptor instead.
 func (*ReadHoldersResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{49}
+	return file_peer_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ReadHoldersResponse) GetHolders() map[uint32]*Holder {
@@ -3014,7 +2500,7 @@ type WeighHoldersRequest struct {
 
 func (x *WeighHoldersRequest) Reset() {
 	*x = WeighHoldersRequest{}
-	mi := &file_peer_proto_msgTypes[50]
+	mi := &file_peer_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3026,7 +2512,7 @@ func (x *WeighHoldersRequest) String() string {
 func (*WeighHoldersRequest) ProtoMessage() {}
 
 func (x *WeighHoldersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[50]
+	mi := &file_peer_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3039,7 +2525,7 @@ func (x *WeighHoldersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WeighHoldersRequest.ProtoReflect.Descriptor instead.
 func (*WeighHoldersRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{50}
+	return file_peer_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *WeighHoldersRequest) GetShard() uint32 {
@@ -3070,7 +2556,7 @@ type Intent struct {
 
 func (x *Intent) Reset() {
 	*x = Intent{}
-	mi := &file_peer_proto_msgTypes[51]
+	mi := &file_peer_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3082,7 +2568,7 @@ func (x *Intent) String() string {
 func (*Intent) ProtoMessage() {}
 
 func (x *Intent) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[51]
+	mi := &file_peer_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3095,7 +2581,7 @@ func (x *Intent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intent.ProtoReflect.Descriptor instead.
 func (*Intent) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{51}
+	return file_peer_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Intent) GetSnapshot() string {
@@ -3135,7 +2621,7 @@ type IntentResponse struct {
 
 func (x *IntentResponse) Reset() {
 	*x = IntentResponse{}
-	mi := &file_peer_proto_msgTypes[52]
+	mi := &file_peer_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3147,7 +2633,7 @@ func (x *IntentResponse) String() string {
 func (*IntentResponse) ProtoMessage() {}
 
 func (x *IntentResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[52]
+	mi := &file_peer_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3160,7 +2646,7 @@ func (x *IntentResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IntentResponse.ProtoReflect.Descriptor instead.
 func (*IntentResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{52}
+	return file_peer_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *IntentResponse) GetCopyOf() string {
@@ -3181,7 +2667,7 @@ type DeleteUnnamedSnapshotRequest struct {
 
 func (x *DeleteUnnamedSnapshotRequest) Reset() {
 	*x = DeleteUnnamedSnapshotRequest{}
-	mi := &file_peer_proto_msgTypes[53]
+	mi := &file_peer_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3193,7 +2679,7 @@ func (x *DeleteUnnamedSnapshotRequest) String() string {
 func (*DeleteUnnamedSnapshotRequest) ProtoMessage() {}
 
 func (x *DeleteUnnamedSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[53]
+	mi := &file_peer_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3206,7 +2692,7 @@ func (x *DeleteUnnamedSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteUnnamedSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*DeleteUnnamedSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{53}
+	return file_peer_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *DeleteUnnamedSnapshotRequest) GetRequest() *DeleteSnapshotRequest {
@@ -3234,7 +2720,7 @@ type MakeRoomRequest struct {
 
 func (x *MakeRoomRequest) Reset() {
 	*x = MakeRoomRequest{}
-	mi := &file_peer_proto_msgTypes[54]
+	mi := &file_peer_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3246,7 +2732,7 @@ func (x *MakeRoomRequest) String() string {
 func (*MakeRoomRequest) ProtoMessage() {}
 
 func (x *MakeRoomRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[54]
+	mi := &file_peer_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3259,7 +2745,7 @@ func (x *MakeRoomRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MakeRoomRequest.ProtoReflect.Descriptor instead.
 func (*MakeRoomRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{54}
+	return file_peer_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *MakeRoomRequest) GetShard() uint32 {
@@ -3285,7 +2771,7 @@ type MakeRoomResponse struct {
 
 func (x *MakeRoomResponse) Reset() {
 	*x = MakeRoomResponse{}
-	mi := &file_peer_proto_msgTypes[55]
+	mi := &file_peer_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3297,7 +2783,7 @@ func (x *MakeRoomResponse) String() string {
 func (*MakeRoomResponse) ProtoMessage() {}
 
 func (x *MakeRoomResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[55]
+	mi := &file_peer_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3310,7 +2796,7 @@ func (x *MakeRoomResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MakeRoomResponse.ProtoReflect.Descriptor instead.
 func (*MakeRoomResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{55}
+	return file_peer_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *MakeRoomResponse) GetRoomMayCome() bool {
@@ -3336,7 +2822,7 @@ type UsageReport struct {
 
 func (x *UsageReport) Reset() {
 	*x = UsageReport{}
-	mi := &file_peer_proto_msgTypes[56]
+	mi := &file_peer_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3348,7 +2834,7 @@ func (x *UsageReport) String() string {
 func (*UsageReport) ProtoMessage() {}
 
 func (x *UsageReport) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[56]
+	mi := &file_peer_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3361,7 +2847,7 @@ func (x *UsageReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageReport.ProtoReflect.Descriptor instead.
 func (*UsageReport) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{56}
+	return file_peer_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *UsageReport) GetShard() uint32 {
@@ -3417,7 +2903,7 @@ type AccountReport struct {
 
 func (x *AccountReport) Reset() {
 	*x = AccountReport{}
-	mi := &file_peer_proto_msgTypes[57]
+	mi := &file_peer_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3429,7 +2915,7 @@ func (x *AccountReport) String() string {
 func (*AccountReport) ProtoMessage() {}
 
 func (x *AccountReport) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[57]
+	mi := &file_peer_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3442,7 +2928,7 @@ func (x *AccountReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountReport.ProtoReflect.Descriptor instead.
 func (*AccountReport) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{57}
+	return file_peer_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *AccountReport) GetAccount() string {
@@ -3476,7 +2962,7 @@ type UsageWant struct {
 
 func (x *UsageWant) Reset() {
 	*x = UsageWant{}
-	mi := &file_peer_proto_msgTypes[58]
+	mi := &file_peer_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3488,7 +2974,7 @@ func (x *UsageWant) String() string {
 func (*UsageWant) ProtoMessage() {}
 
 func (x *UsageWant) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[58]
+	mi := &file_peer_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3501,7 +2987,7 @@ func (x *UsageWant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageWant.ProtoReflect.Descriptor instead.
 func (*UsageWant) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{58}
+	return file_peer_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *UsageWant) GetAmounts() []int64 {
@@ -3533,7 +3019,7 @@ type UsageReply struct {
 
 func (x *UsageReply) Reset() {
 	*x = UsageReply{}
-	mi := &file_peer_proto_msgTypes[59]
+	mi := &file_peer_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3545,7 +3031,7 @@ func (x *UsageReply) String() string {
 func (*UsageReply) ProtoMessage() {}
 
 func (x *UsageReply) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[59]
+	mi := &file_peer_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3558,7 +3044,7 @@ func (x *UsageReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageReply.ProtoReflect.Descriptor instead.
 func (*UsageReply) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{59}
+	return file_peer_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *UsageReply) GetColdStart() uint64 {
@@ -3614,7 +3100,7 @@ type AccountReply struct {
 
 func (x *AccountReply) Reset() {
 	*x = AccountReply{}
-	mi := &file_peer_proto_msgTypes[60]
+	mi := &file_peer_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3626,7 +3112,7 @@ func (x *AccountReply) String() string {
 func (*AccountReply) ProtoMessage() {}
 
 func (x *AccountReply) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[60]
+	mi := &file_peer_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3639,7 +3125,7 @@ func (x *AccountReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountReply.ProtoReflect.Descriptor instead.
 func (*AccountReply) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{60}
+	return file_peer_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *AccountReply) GetCounted() []int64 {
@@ -3674,7 +3160,7 @@ type WantAnswer struct {
 
 func (x *WantAnswer) Reset() {
 	*x = WantAnswer{}
-	mi := &file_peer_proto_msgTypes[61]
+	mi := &file_peer_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3686,7 +3172,7 @@ func (x *WantAnswer) String() string {
 func (*WantAnswer) ProtoMessage() {}
 
 func (x *WantAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[61]
+	mi := &file_peer_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3699,7 +3185,7 @@ func (x *WantAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WantAnswer.ProtoReflect.Descriptor instead.
 func (*WantAnswer) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{61}
+	return file_peer_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *WantAnswer) GetGranted() bool {
@@ -3737,7 +3223,7 @@ type AccountPolicy struct {
 
 func (x *AccountPolicy) Reset() {
 	*x = AccountPolicy{}
-	mi := &file_peer_proto_msgTypes[62]
+	mi := &file_peer_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3749,7 +3235,7 @@ func (x *AccountPolicy) String() string {
 func (*AccountPolicy) ProtoMessage() {}
 
 func (x *AccountPolicy) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[62]
+	mi := &file_peer_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3762,7 +3248,7 @@ func (x *AccountPolicy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountPolicy.ProtoReflect.Descriptor instead.
 func (*AccountPolicy) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{62}
+	return file_peer_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *AccountPolicy) GetAccount() string {
@@ -3817,7 +3303,7 @@ type SyncUsageRequest struct {
 
 func (x *SyncUsageRequest) Reset() {
 	*x = SyncUsageRequest{}
-	mi := &file_peer_proto_msgTypes[63]
+	mi := &file_peer_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3829,7 +3315,7 @@ func (x *SyncUsageRequest) String() string {
 func (*SyncUsageRequest) ProtoMessage() {}
 
 func (x *SyncUsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[63]
+	mi := &file_peer_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3842,7 +3328,7 @@ func (x *SyncUsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncUsageRequest.ProtoReflect.Descriptor instead.
 func (*SyncUsageRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{63}
+	return file_peer_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *SyncUsageRequest) GetShard() uint32 {
@@ -3860,7 +3346,7 @@ type SyncUsageResponse struct {
 
 func (x *SyncUsageResponse) Reset() {
 	*x = SyncUsageResponse{}
-	mi := &file_peer_proto_msgTypes[64]
+	mi := &file_peer_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3872,7 +3358,7 @@ func (x *SyncUsageResponse) String() string {
 func (*SyncUsageResponse) ProtoMessage() {}
 
 func (x *SyncUsageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[64]
+	mi := &file_peer_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3885,7 +3371,7 @@ func (x *SyncUsageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncUsageResponse.ProtoReflect.Descriptor instead.
 func (*SyncUsageResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{64}
+	return file_peer_proto_rawDescGZIP(), []int{56}
 }
 
 type ReadRetentionRequest struct {
@@ -3897,7 +3383,7 @@ type ReadRetentionRequest struct {
 
 func (x *ReadRetentionRequest) Reset() {
 	*x = ReadRetentionRequest{}
-	mi := &file_peer_proto_msgTypes[65]
+	mi := &file_peer_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3909,7 +3395,7 @@ func (x *ReadRetentionRequest) String() string {
 func (*ReadRetentionRequest) ProtoMessage() {}
 
 func (x *ReadRetentionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[65]
+	mi := &file_peer_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3922,7 +3408,7 @@ func (x *ReadRetentionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRetentionRequest.ProtoReflect.Descriptor instead.
 func (*ReadRetentionRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{65}
+	return file_peer_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *ReadRetentionRequest) GetNamespace() string {
@@ -3946,7 +3432,7 @@ type ReadRetentionResponse struct {
 
 func (x *ReadRetentionResponse) Reset() {
 	*x = ReadRetentionResponse{}
-	mi := &file_peer_proto_msgTypes[66]
+	mi := &file_peer_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3958,7 +3444,7 @@ func (x *ReadRetentionResponse) String() string {
 func (*ReadRetentionResponse) ProtoMessage() {}
 
 func (x *ReadRetentionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[66]
+	mi := &file_peer_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3971,7 +3457,7 @@ func (x *ReadRetentionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRetentionResponse.ProtoReflect.Descriptor instead.
 func (*ReadRetentionResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{66}
+	return file_peer_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *ReadRetentionResponse) GetNamespace() string {
@@ -4025,7 +3511,7 @@ type ReadClockRequest struct {
 
 func (x *ReadClockRequest) Reset() {
 	*x = ReadClockRequest{}
-	mi := &file_peer_proto_msgTypes[67]
+	mi := &file_peer_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4037,7 +3523,7 @@ func (x *ReadClockRequest) String() string {
 func (*ReadClockRequest) ProtoMessage() {}
 
 func (x *ReadClockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[67]
+	mi := &file_peer_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4050,7 +3536,7 @@ func (x *ReadClockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadClockRequest.ProtoReflect.Descriptor instead.
 func (*ReadClockRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{67}
+	return file_peer_proto_rawDescGZIP(), []int{59}
 }
 
 type ReadClockResponse struct {
@@ -4062,7 +3548,7 @@ type ReadClockResponse struct {
 
 func (x *ReadClockResponse) Reset() {
 	*x = ReadClockResponse{}
-	mi := &file_peer_proto_msgTypes[68]
+	mi := &file_peer_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4074,7 +3560,7 @@ func (x *ReadClockResponse) String() string {
 func (*ReadClockResponse) ProtoMessage() {}
 
 func (x *ReadClockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[68]
+	mi := &file_peer_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4087,7 +3573,7 @@ func (x *ReadClockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadClockResponse.ProtoReflect.Descriptor instead.
 func (*ReadClockResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{68}
+	return file_peer_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *ReadClockResponse) GetNowUnixMs() int64 {
@@ -4103,8 +3589,6 @@ type CheckKeptRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Shard     uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	Snapshots []string               `protobuf:"bytes,2,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
-	// Says that the caller orders snapshots by their writers, and not by their dates alone. A list is refused without it.
-	KnowsWriters bool `protobuf:"varint,3,opt,name=knows_writers,json=knowsWriters,proto3" json:"knows_writers,omitempty"`
 	// What is to be deleted in favour of those snapshots. Layers that it shares with them are not read in full.
 	Successions   []*Succession `protobuf:"bytes,4,rep,name=successions,proto3" json:"successions,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -4113,7 +3597,7 @@ type CheckKeptRequest struct {
 
 func (x *CheckKeptRequest) Reset() {
 	*x = CheckKeptRequest{}
-	mi := &file_peer_proto_msgTypes[69]
+	mi := &file_peer_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4125,7 +3609,7 @@ func (x *CheckKeptRequest) String() string {
 func (*CheckKeptRequest) ProtoMessage() {}
 
 func (x *CheckKeptRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[69]
+	mi := &file_peer_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4138,7 +3622,7 @@ func (x *CheckKeptRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckKeptRequest.ProtoReflect.Descriptor instead.
 func (*CheckKeptRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{69}
+	return file_peer_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *CheckKeptRequest) GetShard() uint32 {
@@ -4153,13 +3637,6 @@ func (x *CheckKeptRequest) GetSnapshots() []string {
 		return x.Snapshots
 	}
 	return nil
-}
-
-func (x *CheckKeptRequest) GetKnowsWriters() bool {
-	if x != nil {
-		return x.KnowsWriters
-	}
-	return false
 }
 
 func (x *CheckKeptRequest) GetSuccessions() []*Succession {
@@ -4180,7 +3657,7 @@ type CheckKeptResponse struct {
 
 func (x *CheckKeptResponse) Reset() {
 	*x = CheckKeptResponse{}
-	mi := &file_peer_proto_msgTypes[70]
+	mi := &file_peer_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4192,7 +3669,7 @@ func (x *CheckKeptResponse) String() string {
 func (*CheckKeptResponse) ProtoMessage() {}
 
 func (x *CheckKeptResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[70]
+	mi := &file_peer_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4205,7 +3682,7 @@ func (x *CheckKeptResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckKeptResponse.ProtoReflect.Descriptor instead.
 func (*CheckKeptResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{70}
+	return file_peer_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *CheckKeptResponse) GetKept() []string {
@@ -4241,7 +3718,7 @@ type ReportLossesRequest struct {
 
 func (x *ReportLossesRequest) Reset() {
 	*x = ReportLossesRequest{}
-	mi := &file_peer_proto_msgTypes[71]
+	mi := &file_peer_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4253,7 +3730,7 @@ func (x *ReportLossesRequest) String() string {
 func (*ReportLossesRequest) ProtoMessage() {}
 
 func (x *ReportLossesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[71]
+	mi := &file_peer_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4266,7 +3743,7 @@ func (x *ReportLossesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportLossesRequest.ProtoReflect.Descriptor instead.
 func (*ReportLossesRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{71}
+	return file_peer_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *ReportLossesRequest) GetShard() uint32 {
@@ -4298,7 +3775,7 @@ type ReportLossesResponse struct {
 
 func (x *ReportLossesResponse) Reset() {
 	*x = ReportLossesResponse{}
-	mi := &file_peer_proto_msgTypes[72]
+	mi := &file_peer_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4310,7 +3787,7 @@ func (x *ReportLossesResponse) String() string {
 func (*ReportLossesResponse) ProtoMessage() {}
 
 func (x *ReportLossesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[72]
+	mi := &file_peer_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4323,7 +3800,7 @@ func (x *ReportLossesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportLossesResponse.ProtoReflect.Descriptor instead.
 func (*ReportLossesResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{72}
+	return file_peer_proto_rawDescGZIP(), []int{64}
 }
 
 // Asks which of a shard's own layers are still missing or damaged.
@@ -4337,7 +3814,7 @@ type ConfirmLossesRequest struct {
 
 func (x *ConfirmLossesRequest) Reset() {
 	*x = ConfirmLossesRequest{}
-	mi := &file_peer_proto_msgTypes[73]
+	mi := &file_peer_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4349,7 +3826,7 @@ func (x *ConfirmLossesRequest) String() string {
 func (*ConfirmLossesRequest) ProtoMessage() {}
 
 func (x *ConfirmLossesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[73]
+	mi := &file_peer_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4362,7 +3839,7 @@ func (x *ConfirmLossesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmLossesRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmLossesRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{73}
+	return file_peer_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *ConfirmLossesRequest) GetShard() uint32 {
@@ -4388,7 +3865,7 @@ type ConfirmLossesResponse struct {
 
 func (x *ConfirmLossesResponse) Reset() {
 	*x = ConfirmLossesResponse{}
-	mi := &file_peer_proto_msgTypes[74]
+	mi := &file_peer_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4400,7 +3877,7 @@ func (x *ConfirmLossesResponse) String() string {
 func (*ConfirmLossesResponse) ProtoMessage() {}
 
 func (x *ConfirmLossesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[74]
+	mi := &file_peer_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4413,7 +3890,7 @@ func (x *ConfirmLossesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmLossesResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmLossesResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{74}
+	return file_peer_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *ConfirmLossesResponse) GetLayers() []string {
@@ -4435,7 +3912,7 @@ type ConfirmSuccessorsRequest struct {
 
 func (x *ConfirmSuccessorsRequest) Reset() {
 	*x = ConfirmSuccessorsRequest{}
-	mi := &file_peer_proto_msgTypes[75]
+	mi := &file_peer_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4447,7 +3924,7 @@ func (x *ConfirmSuccessorsRequest) String() string {
 func (*ConfirmSuccessorsRequest) ProtoMessage() {}
 
 func (x *ConfirmSuccessorsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[75]
+	mi := &file_peer_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4460,7 +3937,7 @@ func (x *ConfirmSuccessorsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmSuccessorsRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmSuccessorsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{75}
+	return file_peer_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *ConfirmSuccessorsRequest) GetShard() uint32 {
@@ -4499,7 +3976,7 @@ type ConfirmSuccessorsResponse struct {
 
 func (x *ConfirmSuccessorsResponse) Reset() {
 	*x = ConfirmSuccessorsResponse{}
-	mi := &file_peer_proto_msgTypes[76]
+	mi := &file_peer_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4511,7 +3988,7 @@ func (x *ConfirmSuccessorsResponse) String() string {
 func (*ConfirmSuccessorsResponse) ProtoMessage() {}
 
 func (x *ConfirmSuccessorsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[76]
+	mi := &file_peer_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4524,7 +4001,7 @@ func (x *ConfirmSuccessorsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmSuccessorsResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmSuccessorsResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{76}
+	return file_peer_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *ConfirmSuccessorsResponse) GetSnapshots() []*Snapshot {
@@ -4591,7 +4068,7 @@ type DeleteDueRequest struct {
 
 func (x *DeleteDueRequest) Reset() {
 	*x = DeleteDueRequest{}
-	mi := &file_peer_proto_msgTypes[77]
+	mi := &file_peer_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4603,7 +4080,7 @@ func (x *DeleteDueRequest) String() string {
 func (*DeleteDueRequest) ProtoMessage() {}
 
 func (x *DeleteDueRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[77]
+	mi := &file_peer_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4616,7 +4093,7 @@ func (x *DeleteDueRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteDueRequest.ProtoReflect.Descriptor instead.
 func (*DeleteDueRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{77}
+	return file_peer_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *DeleteDueRequest) GetShard() uint32 {
@@ -4672,7 +4149,7 @@ type Succession struct {
 
 func (x *Succession) Reset() {
 	*x = Succession{}
-	mi := &file_peer_proto_msgTypes[78]
+	mi := &file_peer_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4684,7 +4161,7 @@ func (x *Succession) String() string {
 func (*Succession) ProtoMessage() {}
 
 func (x *Succession) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[78]
+	mi := &file_peer_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4697,7 +4174,7 @@ func (x *Succession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Succession.ProtoReflect.Descriptor instead.
 func (*Succession) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{78}
+	return file_peer_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *Succession) GetSnapshots() []string {
@@ -4723,7 +4200,7 @@ type DeleteDueResponse struct {
 
 func (x *DeleteDueResponse) Reset() {
 	*x = DeleteDueResponse{}
-	mi := &file_peer_proto_msgTypes[79]
+	mi := &file_peer_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4735,7 +4212,7 @@ func (x *DeleteDueResponse) String() string {
 func (*DeleteDueResponse) ProtoMessage() {}
 
 func (x *DeleteDueResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[79]
+	mi := &file_peer_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4748,7 +4225,7 @@ func (x *DeleteDueResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteDueResponse.ProtoReflect.Descriptor instead.
 func (*DeleteDueResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{79}
+	return file_peer_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *DeleteDueResponse) GetDeleted() int64 {
@@ -4767,7 +4244,7 @@ type ClearSnapshotsRequest struct {
 
 func (x *ClearSnapshotsRequest) Reset() {
 	*x = ClearSnapshotsRequest{}
-	mi := &file_peer_proto_msgTypes[80]
+	mi := &file_peer_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4779,7 +4256,7 @@ func (x *ClearSnapshotsRequest) String() string {
 func (*ClearSnapshotsRequest) ProtoMessage() {}
 
 func (x *ClearSnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[80]
+	mi := &file_peer_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4792,7 +4269,7 @@ func (x *ClearSnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearSnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*ClearSnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{80}
+	return file_peer_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *ClearSnapshotsRequest) GetIntents() []*Intent {
@@ -4812,7 +4289,7 @@ type ClearSnapshotsResponse struct {
 
 func (x *ClearSnapshotsResponse) Reset() {
 	*x = ClearSnapshotsResponse{}
-	mi := &file_peer_proto_msgTypes[81]
+	mi := &file_peer_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4824,7 +4301,7 @@ func (x *ClearSnapshotsResponse) String() string {
 func (*ClearSnapshotsResponse) ProtoMessage() {}
 
 func (x *ClearSnapshotsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[81]
+	mi := &file_peer_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4837,7 +4314,7 @@ func (x *ClearSnapshotsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearSnapshotsResponse.ProtoReflect.Descriptor instead.
 func (*ClearSnapshotsResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{81}
+	return file_peer_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *ClearSnapshotsResponse) GetNamed() []bool {
@@ -4865,7 +4342,7 @@ type ListShardHoldsRequest struct {
 
 func (x *ListShardHoldsRequest) Reset() {
 	*x = ListShardHoldsRequest{}
-	mi := &file_peer_proto_msgTypes[82]
+	mi := &file_peer_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4877,7 +4354,7 @@ func (x *ListShardHoldsRequest) String() string {
 func (*ListShardHoldsRequest) ProtoMessage() {}
 
 func (x *ListShardHoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[82]
+	mi := &file_peer_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4890,7 +4367,7 @@ func (x *ListShardHoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardHoldsRequest.ProtoReflect.Descriptor instead.
 func (*ListShardHoldsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{82}
+	return file_peer_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *ListShardHoldsRequest) GetShard() uint32 {
@@ -4919,7 +4396,7 @@ type ListShardNamespacesRequest struct {
 
 func (x *ListShardNamespacesRequest) Reset() {
 	*x = ListShardNamespacesRequest{}
-	mi := &file_peer_proto_msgTypes[83]
+	mi := &file_peer_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4931,7 +4408,7 @@ func (x *ListShardNamespacesRequest) String() string {
 func (*ListShardNamespacesRequest) ProtoMessage() {}
 
 func (x *ListShardNamespacesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[83]
+	mi := &file_peer_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4944,7 +4421,7 @@ func (x *ListShardNamespacesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardNamespacesRequest.ProtoReflect.Descriptor instead.
 func (*ListShardNamespacesRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{83}
+	return file_peer_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *ListShardNamespacesRequest) GetShard() uint32 {
@@ -4981,7 +4458,7 @@ type ListShardSnapshotsRequest struct {
 
 func (x *ListShardSnapshotsRequest) Reset() {
 	*x = ListShardSnapshotsRequest{}
-	mi := &file_peer_proto_msgTypes[84]
+	mi := &file_peer_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4993,7 +4470,7 @@ func (x *ListShardSnapshotsRequest) String() string {
 func (*ListShardSnapshotsRequest) ProtoMessage() {}
 
 func (x *ListShardSnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[84]
+	mi := &file_peer_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5006,7 +4483,7 @@ func (x *ListShardSnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardSnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*ListShardSnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{84}
+	return file_peer_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *ListShardSnapshotsRequest) GetShard() uint32 {
@@ -5030,58 +4507,6 @@ func (x *ListShardSnapshotsRequest) GetShare() string {
 	return ""
 }
 
-type SearchHoldsResponse_Match struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Writer        string                 `protobuf:"bytes,1,opt,name=writer,proto3" json:"writer,omitempty"`         // the shard reports its ending to all others
-	Traces        []uint32               `protobuf:"varint,2,rep,packed,name=traces,proto3" json:"traces,omitempty"` // indexes into the request
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *SearchHoldsResponse_Match) Reset() {
-	*x = SearchHoldsResponse_Match{}
-	mi := &file_peer_proto_msgTypes[85]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *SearchHoldsResponse_Match) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*SearchHoldsResponse_Match) ProtoMessage() {}
-
-func (x *SearchHoldsResponse_Match) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[85]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use SearchHoldsResponse_Match.ProtoReflect.Descriptor instead.
-func (*SearchHoldsResponse_Match) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{8, 0}
-}
-
-func (x *SearchHoldsResponse_Match) GetWriter() string {
-	if x != nil {
-		return x.Writer
-	}
-	return ""
-}
-
-func (x *SearchHoldsResponse_Match) GetTraces() []uint32 {
-	if x != nil {
-		return x.Traces
-	}
-	return nil
-}
-
 type ResyncRequest_Moved struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Serial        uint64                 `protobuf:"varint,1,opt,name=serial,proto3" json:"serial,omitempty"`
@@ -5092,7 +4517,7 @@ type ResyncRequest_Moved struct {
 
 func (x *ResyncRequest_Moved) Reset() {
 	*x = ResyncRequest_Moved{}
-	mi := &file_peer_proto_msgTypes[87]
+	mi := &file_peer_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5104,7 +4529,7 @@ func (x *ResyncRequest_Moved) String() string {
 func (*ResyncRequest_Moved) ProtoMessage() {}
 
 func (x *ResyncRequest_Moved) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[87]
+	mi := &file_peer_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5117,7 +4542,7 @@ func (x *ResyncRequest_Moved) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResyncRequest_Moved.ProtoReflect.Descriptor instead.
 func (*ResyncRequest_Moved) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{33, 1}
+	return file_peer_proto_rawDescGZIP(), []int{25, 1}
 }
 
 func (x *ResyncRequest_Moved) GetSerial() uint64 {
@@ -5147,52 +4572,11 @@ const file_peer_proto_rawDesc = "" +
 	"\x05terms\x18\x14 \x01(\v2\x12.tidemark.v1.TermsR\x05terms\x12\x18\n" +
 	"\arefusal\x18\x15 \x01(\tR\arefusal\x12'\n" +
 	"\x0frefusal_message\x18\x16 \x01(\tR\x0erefusalMessage\x12\x1c\n" +
-	"\tnamespace\x18\x17 \x01(\tR\tnamespace\"\x95\x01\n" +
+	"\tnamespace\x18\x17 \x01(\tR\tnamespace\"h\n" +
 	"\x10LookUpAgeRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12#\n" +
-	"\rholder_number\x18\x02 \x01(\rR\fholderNumber\x12\x16\n" +
-	"\x06writer\x18\x03 \x01(\tR\x06writer\x12\x19\n" +
-	"\bfor_copy\x18\x04 \x01(\bR\aforCopy\x12\x19\n" +
-	"\brow_only\x18\x05 \x01(\bR\arowOnly\"Y\n" +
-	"\x12ReportMovesRequest\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\rR\x05shard\x12-\n" +
-	"\x05moves\x18\x02 \x03(\v2\x17.tidemark.v1.WriterMoveR\x05moves\"\x15\n" +
-	"\x13ReportMovesResponse\"\xa6\x01\n" +
-	"\n" +
-	"WriterMove\x12\x16\n" +
-	"\x06writer\x18\x01 \x01(\tR\x06writer\x12\x12\n" +
-	"\x04from\x18\x02 \x01(\tR\x04from\x12\x0e\n" +
-	"\x02to\x18\x03 \x01(\tR\x02to\x12$\n" +
-	"\x0eclosed_unix_ms\x18\x04 \x01(\x03R\fclosedUnixMs\x12\x16\n" +
-	"\x06holder\x18\x05 \x01(\tR\x06holder\x12\x1e\n" +
-	"\n" +
-	"successors\x18\x06 \x03(\tR\n" +
-	"successors\"q\n" +
-	"\x10ListMovesRequest\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
-	"\x04from\x18\x02 \x01(\rR\x04from\x123\n" +
-	"\breleased\x18\x03 \x03(\v2\x17.tidemark.v1.WriterMoveR\breleased\"\x8b\x01\n" +
-	"\x11ListMovesResponse\x12-\n" +
-	"\x05moves\x18\x01 \x03(\v2\x17.tidemark.v1.WriterMoveR\x05moves\x12&\n" +
-	"\x0fresumed_unix_ms\x18\x02 \x01(\x03R\rresumedUnixMs\x12\x1f\n" +
-	"\vnot_resumed\x18\x03 \x01(\bR\n" +
-	"notResumed\"n\n" +
-	"\x12SearchHoldsRequest\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
-	"\x06holder\x18\x02 \x01(\tR\x06holder\x12*\n" +
-	"\x06traces\x18\x03 \x03(\v2\x12.tidemark.v1.TraceR\x06traces\"\xbd\x01\n" +
-	"\x13SearchHoldsResponse\x12@\n" +
-	"\amatches\x18\x01 \x03(\v2&.tidemark.v1.SearchHoldsResponse.MatchR\amatches\x12+\n" +
-	"\x12last_close_unix_ms\x18\x02 \x01(\x03R\x0flastCloseUnixMs\x1a7\n" +
-	"\x05Match\x12\x16\n" +
-	"\x06writer\x18\x01 \x01(\tR\x06writer\x12\x16\n" +
-	"\x06traces\x18\x02 \x03(\rR\x06traces\"\x89\x01\n" +
-	"\x05Trace\x12\x12\n" +
-	"\x04head\x18\x01 \x01(\tR\x04head\x12&\n" +
-	"\x0fcreated_unix_ms\x18\x02 \x01(\x03R\rcreatedUnixMs\x12\x16\n" +
-	"\x06writer\x18\x03 \x01(\tR\x06writer\x12\x14\n" +
-	"\x05named\x18\x04 \x01(\bR\x05named\x12\x16\n" +
-	"\x06labels\x18\x05 \x01(\x06R\x06labels\"L\n" +
+	"\rholder_number\x18\x02 \x01(\rR\fholderNumber\x12\x19\n" +
+	"\bmarks_in\x18d \x01(\tR\amarksInJ\x04\b\x03\x10\x06\"L\n" +
 	"\x10CheckCopyRequest\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\tR\bsnapshot\x12\x1c\n" +
 	"\tnamespace\x18\x02 \x01(\tR\tnamespace\"=\n" +
@@ -5244,11 +4628,10 @@ const file_peer_proto_rawDesc = "" +
 	"\tgone_back\x18\x05 \x01(\bR\bgoneBack\x12(\n" +
 	"\x10horizon_trail_ms\x18\a \x01(\x03R\x0ehorizonTrailMs\x12'\n" +
 	"\x0foperators_pause\x18\b \x01(\tR\x0eoperatorsPause\x12\x1a\n" +
-	"\brestored\x18\t \x01(\bR\brestored\"c\n" +
+	"\brestored\x18\t \x01(\bR\brestored\"O\n" +
 	"\x13RefuseHolderRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
-	"\x06holder\x18\x02 \x01(\rR\x06holder\x12\x18\n" +
-	"\adisowns\x18\x04 \x01(\bR\adisownsJ\x04\b\x03\x10\x04\"\x16\n" +
+	"\x06holder\x18\x02 \x01(\rR\x06holderJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"\x16\n" +
 	"\x14RefuseHolderResponse\"R\n" +
 	"\x10ListHostsRequest\x12!\n" +
 	"\fafter_holder\x18\x01 \x01(\rR\vafterHolder\x12\x1b\n" +
@@ -5439,12 +4822,11 @@ const file_peer_proto_rawDesc = "" +
 	"\x06paused\x18\x06 \x01(\tR\x06paused\"\x12\n" +
 	"\x10ReadClockRequest\"3\n" +
 	"\x11ReadClockResponse\x12\x1e\n" +
-	"\vnow_unix_ms\x18\x01 \x01(\x03R\tnowUnixMs\"\xa6\x01\n" +
+	"\vnow_unix_ms\x18\x01 \x01(\x03R\tnowUnixMs\"\x87\x01\n" +
 	"\x10CheckKeptRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1c\n" +
-	"\tsnapshots\x18\x02 \x03(\tR\tsnapshots\x12#\n" +
-	"\rknows_writers\x18\x03 \x01(\bR\fknowsWriters\x129\n" +
-	"\vsuccessions\x18\x04 \x03(\v2\x17.tidemark.v1.SuccessionR\vsuccessions\"a\n" +
+	"\tsnapshots\x18\x02 \x03(\tR\tsnapshots\x129\n" +
+	"\vsuccessions\x18\x04 \x03(\v2\x17.tidemark.v1.SuccessionR\vsuccessionsJ\x04\b\x03\x10\x04\"a\n" +
 	"\x11CheckKeptResponse\x12\x12\n" +
 	"\x04kept\x18\x01 \x03(\tR\x04kept\x12\x18\n" +
 	"\aproblem\x18\x02 \x01(\tR\aproblem\x12\x1e\n" +
@@ -5507,7 +4889,7 @@ const file_peer_proto_rawDesc = "" +
 	"\x19ListShardSnapshotsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12;\n" +
 	"\arequest\x18\x02 \x01(\v2!.tidemark.v1.ListSnapshotsRequestR\arequest\x12\x14\n" +
-	"\x05share\x182 \x01(\tR\x05share2\x8e!\n" +
+	"\x05share\x182 \x01(\tR\x05share2\x9e\x1f\n" +
 	"\vPeerService\x12P\n" +
 	"\fAddForwarded\x12 .tidemark.v1.AddForwardedRequest\x1a\x1e.tidemark.v1.AddLayersResponse\x12Y\n" +
 	"\x0eExpireForwards\x12\".tidemark.v1.ExpireForwardsRequest\x1a#.tidemark.v1.ExpireForwardsResponse\x12F\n" +
@@ -5538,10 +4920,7 @@ const file_peer_proto_rawDesc = "" +
 	"\tFindHolds\x12\x1d.tidemark.v1.FindHoldsRequest\x1a\x1e.tidemark.v1.FindHoldsResponse\x12P\n" +
 	"\vReadHolders\x12\x1f.tidemark.v1.ReadHoldersRequest\x1a .tidemark.v1.ReadHoldersResponse\x12S\n" +
 	"\fWeighHolders\x12 .tidemark.v1.WeighHoldersRequest\x1a!.tidemark.v1.ListSuspectsResponse\x12A\n" +
-	"\tLookUpAge\x12\x1d.tidemark.v1.LookUpAgeRequest\x1a\x15.tidemark.v1.Snapshot\x12P\n" +
-	"\vReportMoves\x12\x1f.tidemark.v1.ReportMovesRequest\x1a .tidemark.v1.ReportMovesResponse\x12J\n" +
-	"\tListMoves\x12\x1d.tidemark.v1.ListMovesRequest\x1a\x1e.tidemark.v1.ListMovesResponse\x12P\n" +
-	"\vSearchHolds\x12\x1f.tidemark.v1.SearchHoldsRequest\x1a .tidemark.v1.SearchHoldsResponse\x12A\n" +
+	"\tLookUpAge\x12\x1d.tidemark.v1.LookUpAgeRequest\x1a\x15.tidemark.v1.Snapshot\x12A\n" +
 	"\tCheckCopy\x12\x1d.tidemark.v1.CheckCopyRequest\x1a\x15.tidemark.v1.Snapshot\x12M\n" +
 	"\n" +
 	"LookUpHold\x12\x1e.tidemark.v1.LookUpHoldRequest\x1a\x1f.tidemark.v1.LookUpHoldResponse\x12C\n" +
@@ -5576,289 +4955,269 @@ func file_peer_proto_rawDescGZIP() []byte {
 	return file_peer_proto_rawDescData
 }
 
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 92)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 83)
 var file_peer_proto_goTypes = []any{
 	(*AddForwardedRequest)(nil),          // 0: tidemark.v1.AddForwardedRequest
 	(*LookUpAgeRequest)(nil),             // 1: tidemark.v1.LookUpAgeRequest
-	(*ReportMovesRequest)(nil),           // 2: tidemark.v1.ReportMovesRequest
-	(*ReportMovesResponse)(nil),          // 3: tidemark.v1.ReportMovesResponse
-	(*WriterMove)(nil),                   // 4: tidemark.v1.WriterMove
-	(*ListMovesRequest)(nil),             // 5: tidemark.v1.ListMovesRequest
-	(*ListMovesResponse)(nil),            // 6: tidemark.v1.ListMovesResponse
-	(*SearchHoldsRequest)(nil),           // 7: tidemark.v1.SearchHoldsRequest
-	(*SearchHoldsResponse)(nil),          // 8: tidemark.v1.SearchHoldsResponse
-	(*Trace)(nil),                        // 9: tidemark.v1.Trace
-	(*CheckCopyRequest)(nil),             // 10: tidemark.v1.CheckCopyRequest
-	(*LookUpHoldRequest)(nil),            // 11: tidemark.v1.LookUpHoldRequest
-	(*LookUpHoldResponse)(nil),           // 12: tidemark.v1.LookUpHoldResponse
-	(*ExpireForwardsRequest)(nil),        // 13: tidemark.v1.ExpireForwardsRequest
-	(*ExpireForwardsResponse)(nil),       // 14: tidemark.v1.ExpireForwardsResponse
-	(*PinForLinkRequest)(nil),            // 15: tidemark.v1.PinForLinkRequest
-	(*ReleaseLinkRequest)(nil),           // 16: tidemark.v1.ReleaseLinkRequest
-	(*GetOwnershipRequest)(nil),          // 17: tidemark.v1.GetOwnershipRequest
-	(*WriteFinalRecordRequest)(nil),      // 18: tidemark.v1.WriteFinalRecordRequest
-	(*WriteFinalRecordResponse)(nil),     // 19: tidemark.v1.WriteFinalRecordResponse
-	(*CountShardsRequest)(nil),           // 20: tidemark.v1.CountShardsRequest
-	(*CountShardsResponse)(nil),          // 21: tidemark.v1.CountShardsResponse
-	(*ShardLoad)(nil),                    // 22: tidemark.v1.ShardLoad
-	(*CompareLoadsResponse)(nil),         // 23: tidemark.v1.CompareLoadsResponse
-	(*JoinShardRequest)(nil),             // 24: tidemark.v1.JoinShardRequest
-	(*JoinShardResponse)(nil),            // 25: tidemark.v1.JoinShardResponse
-	(*RefuseHolderRequest)(nil),          // 26: tidemark.v1.RefuseHolderRequest
-	(*RefuseHolderResponse)(nil),         // 27: tidemark.v1.RefuseHolderResponse
-	(*ListHostsRequest)(nil),             // 28: tidemark.v1.ListHostsRequest
-	(*ListHostsResponse)(nil),            // 29: tidemark.v1.ListHostsResponse
-	(*RecoverShardRequest)(nil),          // 30: tidemark.v1.RecoverShardRequest
-	(*RecoverShardResponse)(nil),         // 31: tidemark.v1.RecoverShardResponse
-	(*Link)(nil),                         // 32: tidemark.v1.Link
-	(*ResyncRequest)(nil),                // 33: tidemark.v1.ResyncRequest
-	(*ResyncResponse)(nil),               // 34: tidemark.v1.ResyncResponse
-	(*FindLinksRequest)(nil),             // 35: tidemark.v1.FindLinksRequest
-	(*FindLinksResponse)(nil),            // 36: tidemark.v1.FindLinksResponse
-	(*RecordChallenge)(nil),              // 37: tidemark.v1.RecordChallenge
-	(*DescribeNodeRequest)(nil),          // 38: tidemark.v1.DescribeNodeRequest
-	(*AnswerProbeRequest)(nil),           // 39: tidemark.v1.AnswerProbeRequest
-	(*AnswerProbeResponse)(nil),          // 40: tidemark.v1.AnswerProbeResponse
-	(*WitnessRequest)(nil),               // 41: tidemark.v1.WitnessRequest
-	(*WitnessResponse)(nil),              // 42: tidemark.v1.WitnessResponse
-	(*ReadReferencesRequest)(nil),        // 43: tidemark.v1.ReadReferencesRequest
-	(*ReadReferencesResponse)(nil),       // 44: tidemark.v1.ReadReferencesResponse
-	(*References)(nil),                   // 45: tidemark.v1.References
-	(*FindHoldsRequest)(nil),             // 46: tidemark.v1.FindHoldsRequest
-	(*FindHoldsResponse)(nil),            // 47: tidemark.v1.FindHoldsResponse
-	(*ReadHoldersRequest)(nil),           // 48: tidemark.v1.ReadHoldersRequest
-	(*ReadHoldersResponse)(nil),          // 49: tidemark.v1.ReadHoldersResponse
-	(*WeighHoldersRequest)(nil),          // 50: tidemark.v1.WeighHoldersRequest
-	(*Intent)(nil),                       // 51: tidemark.v1.Intent
-	(*IntentResponse)(nil),               // 52: tidemark.v1.IntentResponse
-	(*DeleteUnnamedSnapshotRequest)(nil), // 53: tidemark.v1.DeleteUnnamedSnapshotRequest
-	(*MakeRoomRequest)(nil),              // 54: tidemark.v1.MakeRoomRequest
-	(*MakeRoomResponse)(nil),             // 55: tidemark.v1.MakeRoomResponse
-	(*UsageReport)(nil),                  // 56: tidemark.v1.UsageReport
-	(*AccountReport)(nil),                // 57: tidemark.v1.AccountReport
-	(*UsageWant)(nil),                    // 58: tidemark.v1.UsageWant
-	(*UsageReply)(nil),                   // 59: tidemark.v1.UsageReply
-	(*AccountReply)(nil),                 // 60: tidemark.v1.AccountReply
-	(*WantAnswer)(nil),                   // 61: tidemark.v1.WantAnswer
-	(*AccountPolicy)(nil),                // 62: tidemark.v1.AccountPolicy
-	(*SyncUsageRequest)(nil),             // 63: tidemark.v1.SyncUsageRequest
-	(*SyncUsageResponse)(nil),            // 64: tidemark.v1.SyncUsageResponse
-	(*ReadRetentionRequest)(nil),         // 65: tidemark.v1.ReadRetentionRequest
-	(*ReadRetentionResponse)(nil),        // 66: tidemark.v1.ReadRetentionResponse
-	(*ReadClockRequest)(nil),             // 67: tidemark.v1.ReadClockRequest
-	(*ReadClockResponse)(nil),            // 68: tidemark.v1.ReadClockResponse
-	(*CheckKeptRequest)(nil),             // 69: tidemark.v1.CheckKeptRequest
-	(*CheckKeptResponse)(nil),            // 70: tidemark.v1.CheckKeptResponse
-	(*ReportLossesRequest)(nil),          // 71: tidemark.v1.ReportLossesRequest
-	(*ReportLossesResponse)(nil),         // 72: tidemark.v1.ReportLossesResponse
-	(*ConfirmLossesRequest)(nil),         // 73: tidemark.v1.ConfirmLossesRequest
-	(*ConfirmLossesResponse)(nil),        // 74: tidemark.v1.ConfirmLossesResponse
-	(*ConfirmSuccessorsRequest)(nil),     // 75: tidemark.v1.ConfirmSuccessorsRequest
-	(*ConfirmSuccessorsResponse)(nil),    // 76: tidemark.v1.ConfirmSuccessorsResponse
-	(*DeleteDueRequest)(nil),             // 77: tidemark.v1.DeleteDueRequest
-	(*Succession)(nil),                   // 78: tidemark.v1.Succession
-	(*DeleteDueResponse)(nil),            // 79: tidemark.v1.DeleteDueResponse
-	(*ClearSnapshotsRequest)(nil),        // 80: tidemark.v1.ClearSnapshotsRequest
-	(*ClearSnapshotsResponse)(nil),       // 81: tidemark.v1.ClearSnapshotsResponse
-	(*ListShardHoldsRequest)(nil),        // 82: tidemark.v1.ListShardHoldsRequest
-	(*ListShardNamespacesRequest)(nil),   // 83: tidemark.v1.ListShardNamespacesRequest
-	(*ListShardSnapshotsRequest)(nil),    // 84: tidemark.v1.ListShardSnapshotsRequest
-	(*SearchHoldsResponse_Match)(nil),    // 85: tidemark.v1.SearchHoldsResponse.Match
-	nil,                                  // 86: tidemark.v1.ResyncRequest.HolderIdsEntry
-	(*ResyncRequest_Moved)(nil),          // 87: tidemark.v1.ResyncRequest.Moved
-	nil,                                  // 88: tidemark.v1.ResyncResponse.ReplacedByEntry
-	nil,                                  // 89: tidemark.v1.ResyncResponse.LostExpiriesEntry
-	nil,                                  // 90: tidemark.v1.ReadHoldersResponse.HoldersEntry
-	nil,                                  // 91: tidemark.v1.ConfirmSuccessorsResponse.DeletedEntry
-	(*AddLayersRequest)(nil),             // 92: tidemark.v1.AddLayersRequest
-	(*Terms)(nil),                        // 93: tidemark.v1.Terms
-	(*Dropped)(nil),                      // 94: tidemark.v1.Dropped
-	(*Relative)(nil),                     // 95: tidemark.v1.Relative
-	(*Hold)(nil),                         // 96: tidemark.v1.Hold
-	(*DeleteSnapshotRequest)(nil),        // 97: tidemark.v1.DeleteSnapshotRequest
-	(*Quota)(nil),                        // 98: tidemark.v1.Quota
-	(*RetentionRule)(nil),                // 99: tidemark.v1.RetentionRule
-	(*Snapshot)(nil),                     // 100: tidemark.v1.Snapshot
-	(*ListHoldsRequest)(nil),             // 101: tidemark.v1.ListHoldsRequest
-	(*ListNamespacesRequest)(nil),        // 102: tidemark.v1.ListNamespacesRequest
-	(*ListSnapshotsRequest)(nil),         // 103: tidemark.v1.ListSnapshotsRequest
-	(*Holder)(nil),                       // 104: tidemark.v1.Holder
-	(*CountAnchorsRequest)(nil),          // 105: tidemark.v1.CountAnchorsRequest
-	(*PlaceSandboxRequest)(nil),          // 106: tidemark.v1.PlaceSandboxRequest
-	(*FindSandboxRequest)(nil),           // 107: tidemark.v1.FindSandboxRequest
-	(*FindVacantNamesRequest)(nil),       // 108: tidemark.v1.FindVacantNamesRequest
-	(*ListShardSandboxesRequest)(nil),    // 109: tidemark.v1.ListShardSandboxesRequest
-	(*LookUpSourceRequest)(nil),          // 110: tidemark.v1.LookUpSourceRequest
-	(*PinBaseRequest)(nil),               // 111: tidemark.v1.PinBaseRequest
-	(*AddLayersResponse)(nil),            // 112: tidemark.v1.AddLayersResponse
-	(*PinResponse)(nil),                  // 113: tidemark.v1.PinResponse
-	(*ReleaseResponse)(nil),              // 114: tidemark.v1.ReleaseResponse
-	(*SandboxResponse)(nil),              // 115: tidemark.v1.SandboxResponse
-	(*FindVacantNamesResponse)(nil),      // 116: tidemark.v1.FindVacantNamesResponse
-	(*ListSandboxesResponse)(nil),        // 117: tidemark.v1.ListSandboxesResponse
-	(*SandboxSource)(nil),                // 118: tidemark.v1.SandboxSource
-	(*Ownership)(nil),                    // 119: tidemark.v1.Ownership
-	(*NodeStatus)(nil),                   // 120: tidemark.v1.NodeStatus
-	(*ListSuspectsResponse)(nil),         // 121: tidemark.v1.ListSuspectsResponse
-	(*DeleteSnapshotResponse)(nil),       // 122: tidemark.v1.DeleteSnapshotResponse
-	(*ListHoldsResponse)(nil),            // 123: tidemark.v1.ListHoldsResponse
-	(*ListSnapshotsResponse)(nil),        // 124: tidemark.v1.ListSnapshotsResponse
-	(*ListNamespacesResponse)(nil),       // 125: tidemark.v1.ListNamespacesResponse
+	(*CheckCopyRequest)(nil),             // 2: tidemark.v1.CheckCopyRequest
+	(*LookUpHoldRequest)(nil),            // 3: tidemark.v1.LookUpHoldRequest
+	(*LookUpHoldResponse)(nil),           // 4: tidemark.v1.LookUpHoldResponse
+	(*ExpireForwardsRequest)(nil),        // 5: tidemark.v1.ExpireForwardsRequest
+	(*ExpireForwardsResponse)(nil),       // 6: tidemark.v1.ExpireForwardsResponse
+	(*PinForLinkRequest)(nil),            // 7: tidemark.v1.PinForLinkRequest
+	(*ReleaseLinkRequest)(nil),           // 8: tidemark.v1.ReleaseLinkRequest
+	(*GetOwnershipRequest)(nil),          // 9: tidemark.v1.GetOwnershipRequest
+	(*WriteFinalRecordRequest)(nil),      // 10: tidemark.v1.WriteFinalRecordRequest
+	(*WriteFinalRecordResponse)(nil),     // 11: tidemark.v1.WriteFinalRecordResponse
+	(*CountShardsRequest)(nil),           // 12: tidemark.v1.CountShardsRequest
+	(*CountShardsResponse)(nil),          // 13: tidemark.v1.CountShardsResponse
+	(*ShardLoad)(nil),                    // 14: tidemark.v1.ShardLoad
+	(*CompareLoadsResponse)(nil),         // 15: tidemark.v1.CompareLoadsResponse
+	(*JoinShardRequest)(nil),             // 16: tidemark.v1.JoinShardRequest
+	(*JoinShardResponse)(nil),            // 17: tidemark.v1.JoinShardResponse
+	(*RefuseHolderRequest)(nil),          // 18: tidemark.v1.RefuseHolderRequest
+	(*RefuseHolderResponse)(nil),         // 19: tidemark.v1.RefuseHolderResponse
+	(*ListHostsRequest)(nil),             // 20: tidemark.v1.ListHostsRequest
+	(*ListHostsResponse)(nil),            // 21: tidemark.v1.ListHostsResponse
+	(*RecoverShardRequest)(nil),          // 22: tidemark.v1.RecoverShardRequest
+	(*RecoverShardResponse)(nil),         // 23: tidemark.v1.RecoverShardResponse
+	(*Link)(nil),                         // 24: tidemark.v1.Link
+	(*ResyncRequest)(nil),                // 25: tidemark.v1.ResyncRequest
+	(*ResyncResponse)(nil),               // 26: tidemark.v1.ResyncResponse
+	(*FindLinksRequest)(nil),             // 27: tidemark.v1.FindLinksRequest
+	(*FindLinksResponse)(nil),            // 28: tidemark.v1.FindLinksResponse
+	(*RecordChallenge)(nil),              // 29: tidemark.v1.RecordChallenge
+	(*DescribeNodeRequest)(nil),          // 30: tidemark.v1.DescribeNodeRequest
+	(*AnswerProbeRequest)(nil),           // 31: tidemark.v1.AnswerProbeRequest
+	(*AnswerProbeResponse)(nil),          // 32: tidemark.v1.AnswerProbeResponse
+	(*WitnessRequest)(nil),               // 33: tidemark.v1.WitnessRequest
+	(*WitnessResponse)(nil),              // 34: tidemark.v1.WitnessResponse
+	(*ReadReferencesRequest)(nil),        // 35: tidemark.v1.ReadReferencesRequest
+	(*ReadReferencesResponse)(nil),       // 36: tidemark.v1.ReadReferencesResponse
+	(*References)(nil),                   // 37: tidemark.v1.References
+	(*FindHoldsRequest)(nil),             // 38: tidemark.v1.FindHoldsRequest
+	(*FindHoldsResponse)(nil),            // 39: tidemark.v1.FindHoldsResponse
+	(*ReadHoldersRequest)(nil),           // 40: tidemark.v1.ReadHoldersRequest
+	(*ReadHoldersResponse)(nil),          // 41: tidemark.v1.ReadHoldersResponse
+	(*WeighHoldersRequest)(nil),          // 42: tidemark.v1.WeighHoldersRequest
+	(*Intent)(nil),                       // 43: tidemark.v1.Intent
+	(*IntentResponse)(nil),               // 44: tidemark.v1.IntentResponse
+	(*DeleteUnnamedSnapshotRequest)(nil), // 45: tidemark.v1.DeleteUnnamedSnapshotRequest
+	(*MakeRoomRequest)(nil),              // 46: tidemark.v1.MakeRoomRequest
+	(*MakeRoomResponse)(nil),             // 47: tidemark.v1.MakeRoomResponse
+	(*UsageReport)(nil),                  // 48: tidemark.v1.UsageReport
+	(*AccountReport)(nil),                // 49: tidemark.v1.AccountReport
+	(*UsageWant)(nil),                    // 50: tidemark.v1.UsageWant
+	(*UsageReply)(nil),                   // 51: tidemark.v1.UsageReply
+	(*AccountReply)(nil),                 // 52: tidemark.v1.AccountReply
+	(*WantAnswer)(nil),                   // 53: tidemark.v1.WantAnswer
+	(*AccountPolicy)(nil),                // 54: tidemark.v1.AccountPolicy
+	(*SyncUsageRequest)(nil),             // 55: tidemark.v1.SyncUsageRequest
+	(*SyncUsageResponse)(nil),            // 56: tidemark.v1.SyncUsageResponse
+	(*ReadRetentionRequest)(nil),         // 57: tidemark.v1.ReadRetentionRequest
+	(*ReadRetentionResponse)(nil),        // 58: tidemark.v1.ReadRetentionResponse
+	(*ReadClockRequest)(nil),             // 59: tidemark.v1.ReadClockRequest
+	(*ReadClockResponse)(nil),            // 60: tidemark.v1.ReadClockResponse
+	(*CheckKeptRequest)(nil),             // 61: tidemark.v1.CheckKeptRequest
+	(*CheckKeptResponse)(nil),            // 62: tidemark.v1.CheckKeptResponse
+	(*ReportLossesRequest)(nil),          // 63: tidemark.v1.ReportLossesRequest
+	(*ReportLossesResponse)(nil),         // 64: tidemark.v1.ReportLossesResponse
+	(*ConfirmLossesRequest)(nil),         // 65: tidemark.v1.ConfirmLossesRequest
+	(*ConfirmLossesResponse)(nil),        // 66: tidemark.v1.ConfirmLossesResponse
+	(*ConfirmSuccessorsRequest)(nil),     // 67: tidemark.v1.ConfirmSuccessorsRequest
+	(*ConfirmSuccessorsResponse)(nil),    // 68: tidemark.v1.ConfirmSuccessorsResponse
+	(*DeleteDueRequest)(nil),             // 69: tidemark.v1.DeleteDueRequest
+	(*Succession)(nil),                   // 70: tidemark.v1.Succession
+	(*DeleteDueResponse)(nil),            // 71: tidemark.v1.DeleteDueResponse
+	(*ClearSnapshotsRequest)(nil),        // 72: tidemark.v1.ClearSnapshotsRequest
+	(*ClearSnapshotsResponse)(nil),       // 73: tidemark.v1.ClearSnapshotsResponse
+	(*ListShardHoldsRequest)(nil),        // 74: tidemark.v1.ListShardHoldsRequest
+	(*ListShardNamespacesRequest)(nil),   // 75: tidemark.v1.ListShardNamespacesRequest
+	(*ListShardSnapshotsRequest)(nil),    // 76: tidemark.v1.ListShardSnapshotsRequest
+	nil,                                  // 77: tidemark.v1.ResyncRequest.HolderIdsEntry
+	(*ResyncRequest_Moved)(nil),          // 78: tidemark.v1.ResyncRequest.Moved
+	nil,                                  // 79: tidemark.v1.ResyncResponse.ReplacedByEntry
+	nil,                                  // 80: tidemark.v1.ResyncResponse.LostExpiriesEntry
+	nil,                                  // 81: tidemark.v1.ReadHoldersResponse.HoldersEntry
+	nil,                                  // 82: tidemark.v1.ConfirmSuccessorsResponse.DeletedEntry
+	(*AddLayersRequest)(nil),             // 83: tidemark.v1.AddLayersRequest
+	(*Terms)(nil),                        // 84: tidemark.v1.Terms
+	(*Dropped)(nil),                      // 85: tidemark.v1.Dropped
+	(*Relative)(nil),                     // 86: tidemark.v1.Relative
+	(*Hold)(nil),                         // 87: tidemark.v1.Hold
+	(*DeleteSnapshotRequest)(nil),        // 88: tidemark.v1.DeleteSnapshotRequest
+	(*Quota)(nil),                        // 89: tidemark.v1.Quota
+	(*RetentionRule)(nil),                // 90: tidemark.v1.RetentionRule
+	(*Snapshot)(nil),                     // 91: tidemark.v1.Snapshot
+	(*ListHoldsRequest)(nil),             // 92: tidemark.v1.ListHoldsRequest
+	(*ListNamespacesRequest)(nil),        // 93: tidemark.v1.ListNamespacesRequest
+	(*ListSnapshotsRequest)(nil),         // 94: tidemark.v1.ListSnapshotsRequest
+	(*Holder)(nil),                       // 95: tidemark.v1.Holder
+	(*CountAnchorsRequest)(nil),          // 96: tidemark.v1.CountAnchorsRequest
+	(*PlaceSandboxRequest)(nil),          // 97: tidemark.v1.PlaceSandboxRequest
+	(*FindSandboxRequest)(nil),           // 98: tidemark.v1.FindSandboxRequest
+	(*FindVacantNamesRequest)(nil),       // 99: tidemark.v1.FindVacantNamesRequest
+	(*ListShardSandboxesRequest)(nil),    // 100: tidemark.v1.ListShardSandboxesRequest
+	(*LookUpSourceRequest)(nil),          // 101: tidemark.v1.LookUpSourceRequest
+	(*PinBaseRequest)(nil),               // 102: tidemark.v1.PinBaseRequest
+	(*AddLayersResponse)(nil),            // 103: tidemark.v1.AddLayersResponse
+	(*PinResponse)(nil),                  // 104: tidemark.v1.PinResponse
+	(*ReleaseResponse)(nil),              // 105: tidemark.v1.ReleaseResponse
+	(*SandboxResponse)(nil),              // 106: tidemark.v1.SandboxResponse
+	(*FindVacantNamesResponse)(nil),      // 107: tidemark.v1.FindVacantNamesResponse
+	(*ListSandboxesResponse)(nil),        // 108: tidemark.v1.ListSandboxesResponse
+	(*SandboxSource)(nil),                // 109: tidemark.v1.SandboxSource
+	(*Ownership)(nil),                    // 110: tidemark.v1.Ownership
+	(*NodeStatus)(nil),                   // 111: tidemark.v1.NodeStatus
+	(*ListSuspectsResponse)(nil),         // 112: tidemark.v1.ListSuspectsResponse
+	(*DeleteSnapshotResponse)(nil),       // 113: tidemark.v1.DeleteSnapshotResponse
+	(*ListHoldsResponse)(nil),            // 114: tidemark.v1.ListHoldsResponse
+	(*ListSnapshotsResponse)(nil),        // 115: tidemark.v1.ListSnapshotsResponse
+	(*ListNamespacesResponse)(nil),       // 116: tidemark.v1.ListNamespacesResponse
 }
 var file_peer_proto_depIdxs = []int32{
-	92,  // 0: tidemark.v1.AddForwardedRequest.request:type_name -> tidemark.v1.AddLayersRequest
-	93,  // 1: tidemark.v1.AddForwardedRequest.terms:type_name -> tidemark.v1.Terms
-	4,   // 2: tidemark.v1.ReportMovesRequest.moves:type_name -> tidemark.v1.WriterMove
-	4,   // 3: tidemark.v1.ListMovesRequest.released:type_name -> tidemark.v1.WriterMove
-	4,   // 4: tidemark.v1.ListMovesResponse.moves:type_name -> tidemark.v1.WriterMove
-	9,   // 5: tidemark.v1.SearchHoldsRequest.traces:type_name -> tidemark.v1.Trace
-	85,  // 6: tidemark.v1.SearchHoldsResponse.matches:type_name -> tidemark.v1.SearchHoldsResponse.Match
-	93,  // 7: tidemark.v1.LookUpHoldResponse.terms:type_name -> tidemark.v1.Terms
-	22,  // 8: tidemark.v1.CompareLoadsResponse.loads:type_name -> tidemark.v1.ShardLoad
-	94,  // 9: tidemark.v1.RecoverShardResponse.dropped:type_name -> tidemark.v1.Dropped
-	32,  // 10: tidemark.v1.ResyncRequest.links:type_name -> tidemark.v1.Link
-	86,  // 11: tidemark.v1.ResyncRequest.holder_ids:type_name -> tidemark.v1.ResyncRequest.HolderIdsEntry
-	87,  // 12: tidemark.v1.ResyncRequest.moved:type_name -> tidemark.v1.ResyncRequest.Moved
-	32,  // 13: tidemark.v1.ResyncResponse.unheld:type_name -> tidemark.v1.Link
-	32,  // 14: tidemark.v1.ResyncResponse.broken:type_name -> tidemark.v1.Link
-	88,  // 15: tidemark.v1.ResyncResponse.replaced_by:type_name -> tidemark.v1.ResyncResponse.ReplacedByEntry
-	32,  // 16: tidemark.v1.ResyncResponse.parents_gone:type_name -> tidemark.v1.Link
-	89,  // 17: tidemark.v1.ResyncResponse.lost_expiries:type_name -> tidemark.v1.ResyncResponse.LostExpiriesEntry
-	32,  // 18: tidemark.v1.FindLinksRequest.links:type_name -> tidemark.v1.Link
-	37,  // 19: tidemark.v1.FindLinksRequest.challenge:type_name -> tidemark.v1.RecordChallenge
-	32,  // 20: tidemark.v1.FindLinksResponse.present:type_name -> tidemark.v1.Link
-	37,  // 21: tidemark.v1.FindLinksResponse.challenge:type_name -> tidemark.v1.RecordChallenge
-	45,  // 22: tidemark.v1.ReadReferencesResponse.references:type_name -> tidemark.v1.References
-	95,  // 23: tidemark.v1.References.relative:type_name -> tidemark.v1.Relative
-	96,  // 24: tidemark.v1.FindHoldsResponse.holds:type_name -> tidemark.v1.Hold
-	90,  // 25: tidemark.v1.ReadHoldersResponse.holders:type_name -> tidemark.v1.ReadHoldersResponse.HoldersEntry
-	97,  // 26: tidemark.v1.DeleteUnnamedSnapshotRequest.request:type_name -> tidemark.v1.DeleteSnapshotRequest
-	57,  // 27: tidemark.v1.UsageReport.accounts:type_name -> tidemark.v1.AccountReport
-	58,  // 28: tidemark.v1.AccountReport.wants:type_name -> tidemark.v1.UsageWant
-	60,  // 29: tidemark.v1.UsageReply.accounts:type_name -> tidemark.v1.AccountReply
-	62,  // 30: tidemark.v1.UsageReply.policies:type_name -> tidemark.v1.AccountPolicy
-	61,  // 31: tidemark.v1.AccountReply.answers:type_name -> tidemark.v1.WantAnswer
-	62,  // 32: tidemark.v1.AccountReply.policy:type_name -> tidemark.v1.AccountPolicy
-	98,  // 33: tidemark.v1.AccountPolicy.quota:type_name -> tidemark.v1.Quota
-	99,  // 34: tidemark.v1.ReadRetentionResponse.rule:type_name -> tidemark.v1.RetentionRule
-	78,  // 35: tidemark.v1.CheckKeptRequest.successions:type_name -> tidemark.v1.Succession
-	100, // 36: tidemark.v1.ConfirmSuccessorsResponse.snapshots:type_name -> tidemark.v1.Snapshot
-	91,  // 37: tidemark.v1.ConfirmSuccessorsResponse.deleted:type_name -> tidemark.v1.ConfirmSuccessorsResponse.DeletedEntry
-	78,  // 38: tidemark.v1.DeleteDueRequest.successions:type_name -> tidemark.v1.Succession
-	51,  // 39: tidemark.v1.ClearSnapshotsRequest.intents:type_name -> tidemark.v1.Intent
-	101, // 40: tidemark.v1.ListShardHoldsRequest.request:type_name -> tidemark.v1.ListHoldsRequest
-	102, // 41: tidemark.v1.ListShardNamespacesRequest.request:type_name -> tidemark.v1.ListNamespacesRequest
-	103, // 42: tidemark.v1.ListShardSnapshotsRequest.request:type_name -> tidemark.v1.ListSnapshotsRequest
-	104, // 43: tidemark.v1.ReadHoldersResponse.HoldersEntry.value:type_name -> tidemark.v1.Holder
-	0,   // 44: tidemark.v1.PeerService.AddForwarded:input_type -> tidemark.v1.AddForwardedRequest
-	13,  // 45: tidemark.v1.PeerService.ExpireForwards:input_type -> tidemark.v1.ExpireForwardsRequest
-	15,  // 46: tidemark.v1.PeerService.PinForLink:input_type -> tidemark.v1.PinForLinkRequest
-	16,  // 47: tidemark.v1.PeerService.ReleaseLink:input_type -> tidemark.v1.ReleaseLinkRequest
-	105, // 48: tidemark.v1.PeerService.CountAnchors:input_type -> tidemark.v1.CountAnchorsRequest
-	106, // 49: tidemark.v1.PeerService.PlaceSandbox:input_type -> tidemark.v1.PlaceSandboxRequest
-	107, // 50: tidemark.v1.PeerService.FindSandbox:input_type -> tidemark.v1.FindSandboxRequest
-	108, // 51: tidemark.v1.PeerService.FindVacantNames:input_type -> tidemark.v1.FindVacantNamesRequest
-	109, // 52: tidemark.v1.PeerService.ListShardSandboxes:input_type -> tidemark.v1.ListShardSandboxesRequest
-	110, // 53: tidemark.v1.PeerService.LookUpSource:input_type -> tidemark.v1.LookUpSourceRequest
-	111, // 54: tidemark.v1.PeerService.PinBase:input_type -> tidemark.v1.PinBaseRequest
-	20,  // 55: tidemark.v1.PeerService.CountShards:input_type -> tidemark.v1.CountShardsRequest
-	22,  // 56: tidemark.v1.PeerService.CompareLoads:input_type -> tidemark.v1.ShardLoad
-	24,  // 57: tidemark.v1.PeerService.JoinShard:input_type -> tidemark.v1.JoinShardRequest
-	26,  // 58: tidemark.v1.PeerService.RefuseHolder:input_type -> tidemark.v1.RefuseHolderRequest
-	28,  // 59: tidemark.v1.PeerService.ListHosts:input_type -> tidemark.v1.ListHostsRequest
-	17,  // 60: tidemark.v1.PeerService.GetOwnership:input_type -> tidemark.v1.GetOwnershipRequest
-	18,  // 61: tidemark.v1.PeerService.WriteFinalRecord:input_type -> tidemark.v1.WriteFinalRecordRequest
-	30,  // 62: tidemark.v1.PeerService.RecoverShard:input_type -> tidemark.v1.RecoverShardRequest
-	33,  // 63: tidemark.v1.PeerService.Resync:input_type -> tidemark.v1.ResyncRequest
-	35,  // 64: tidemark.v1.PeerService.FindLinks:input_type -> tidemark.v1.FindLinksRequest
-	39,  // 65: tidemark.v1.PeerService.AnswerProbe:input_type -> tidemark.v1.AnswerProbeRequest
-	41,  // 66: tidemark.v1.PeerService.Witness:input_type -> tidemark.v1.WitnessRequest
-	38,  // 67: tidemark.v1.PeerService.DescribeNode:input_type -> tidemark.v1.DescribeNodeRequest
-	43,  // 68: tidemark.v1.PeerService.ReadReferences:input_type -> tidemark.v1.ReadReferencesRequest
-	46,  // 69: tidemark.v1.PeerService.FindHolds:input_type -> tidemark.v1.FindHoldsRequest
-	48,  // 70: tidemark.v1.PeerService.ReadHolders:input_type -> tidemark.v1.ReadHoldersRequest
-	50,  // 71: tidemark.v1.PeerService.WeighHolders:input_type -> tidemark.v1.WeighHoldersRequest
-	1,   // 72: tidemark.v1.PeerService.LookUpAge:input_type -> tidemark.v1.LookUpAgeRequest
-	2,   // 73: tidemark.v1.PeerService.ReportMoves:input_type -> tidemark.v1.ReportMovesRequest
-	5,   // 74: tidemark.v1.PeerService.ListMoves:input_type -> tidemark.v1.ListMovesRequest
-	7,   // 75: tidemark.v1.PeerService.SearchHolds:input_type -> tidemark.v1.SearchHoldsRequest
-	10,  // 76: tidemark.v1.PeerService.CheckCopy:input_type -> tidemark.v1.CheckCopyRequest
-	11,  // 77: tidemark.v1.PeerService.LookUpHold:input_type -> tidemark.v1.LookUpHoldRequest
-	51,  // 78: tidemark.v1.PeerService.PrepareSnapshot:input_type -> tidemark.v1.Intent
-	51,  // 79: tidemark.v1.PeerService.ClearSnapshot:input_type -> tidemark.v1.Intent
-	97,  // 80: tidemark.v1.PeerService.DeleteNamedSnapshot:input_type -> tidemark.v1.DeleteSnapshotRequest
-	53,  // 81: tidemark.v1.PeerService.DeleteUnnamedSnapshot:input_type -> tidemark.v1.DeleteUnnamedSnapshotRequest
-	54,  // 82: tidemark.v1.PeerService.MakeRoom:input_type -> tidemark.v1.MakeRoomRequest
-	56,  // 83: tidemark.v1.PeerService.ReportUsage:input_type -> tidemark.v1.UsageReport
-	63,  // 84: tidemark.v1.PeerService.SyncUsage:input_type -> tidemark.v1.SyncUsageRequest
-	65,  // 85: tidemark.v1.PeerService.ReadRetention:input_type -> tidemark.v1.ReadRetentionRequest
-	67,  // 86: tidemark.v1.PeerService.ReadClock:input_type -> tidemark.v1.ReadClockRequest
-	69,  // 87: tidemark.v1.PeerService.CheckKept:input_type -> tidemark.v1.CheckKeptRequest
-	75,  // 88: tidemark.v1.PeerService.ConfirmSuccessors:input_type -> tidemark.v1.ConfirmSuccessorsRequest
-	71,  // 89: tidemark.v1.PeerService.ReportLosses:input_type -> tidemark.v1.ReportLossesRequest
-	73,  // 90: tidemark.v1.PeerService.ConfirmLosses:input_type -> tidemark.v1.ConfirmLossesRequest
-	77,  // 91: tidemark.v1.PeerService.DeleteDue:input_type -> tidemark.v1.DeleteDueRequest
-	80,  // 92: tidemark.v1.PeerService.ClearSnapshots:input_type -> tidemark.v1.ClearSnapshotsRequest
-	82,  // 93: tidemark.v1.PeerService.ListShardHolds:input_type -> tidemark.v1.ListShardHoldsRequest
-	84,  // 94: tidemark.v1.PeerService.ListShardSnapshots:input_type -> tidemark.v1.ListShardSnapshotsRequest
-	83,  // 95: tidemark.v1.PeerService.ListShardNamespaces:input_type -> tidemark.v1.ListShardNamespacesRequest
-	112, // 96: tidemark.v1.PeerService.AddForwarded:output_type -> tidemark.v1.AddLayersResponse
-	14,  // 97: tidemark.v1.PeerService.ExpireForwards:output_type -> tidemark.v1.ExpireForwardsResponse
-	113, // 98: tidemark.v1.PeerService.PinForLink:output_type -> tidemark.v1.PinResponse
-	114, // 99: tidemark.v1.PeerService.ReleaseLink:output_type -> tidemark.v1.ReleaseResponse
-	21,  // 100: tidemark.v1.PeerService.CountAnchors:output_type -> tidemark.v1.CountShardsResponse
-	115, // 101: tidemark.v1.PeerService.PlaceSandbox:output_type -> tidemark.v1.SandboxResponse
-	115, // 102: tidemark.v1.PeerService.FindSandbox:output_type -> tidemark.v1.SandboxResponse
-	116, // 103: tidemark.v1.PeerService.FindVacantNames:output_type -> tidemark.v1.FindVacantNamesResponse
-	117, // 104: tidemark.v1.PeerService.ListShardSandboxes:output_type -> tidemark.v1.ListSandboxesResponse
-	118, // 105: tidemark.v1.PeerService.LookUpSource:output_type -> tidemark.v1.SandboxSource
-	113, // 106: tidemark.v1.PeerService.PinBase:output_type -> tidemark.v1.PinResponse
-	21,  // 107: tidemark.v1.PeerService.CountShards:output_type -> tidemark.v1.CountShardsResponse
-	23,  // 108: tidemark.v1.PeerService.CompareLoads:output_type -> tidemark.v1.CompareLoadsResponse
-	25,  // 109: tidemark.v1.PeerService.JoinShard:output_type -> tidemark.v1.JoinShardResponse
-	27,  // 110: tidemark.v1.PeerService.RefuseHolder:output_type -> tidemark.v1.RefuseHolderResponse
-	29,  // 111: tidemark.v1.PeerService.ListHosts:output_type -> tidemark.v1.ListHostsResponse
-	119, // 112: tidemark.v1.PeerService.GetOwnership:output_type -> tidemark.v1.Ownership
-	19,  // 113: tidemark.v1.PeerService.WriteFinalRecord:output_type -> tidemark.v1.WriteFinalRecordResponse
-	31,  // 114: tidemark.v1.PeerService.RecoverShard:output_type -> tidemark.v1.RecoverShardResponse
-	34,  // 115: tidemark.v1.PeerService.Resync:output_type -> tidemark.v1.ResyncResponse
-	36,  // 116: tidemark.v1.PeerService.FindLinks:output_type -> tidemark.v1.FindLinksResponse
-	40,  // 117: tidemark.v1.PeerService.AnswerProbe:output_type -> tidemark.v1.AnswerProbeResponse
-	42,  // 118: tidemark.v1.PeerService.Witness:output_type -> tidemark.v1.WitnessResponse
-	120, // 119: tidemark.v1.PeerService.DescribeNode:output_type -> tidemark.v1.NodeStatus
-	44,  // 120: tidemark.v1.PeerService.ReadReferences:output_type -> tidemark.v1.ReadReferencesResponse
-	47,  // 121: tidemark.v1.PeerService.FindHolds:output_type -> tidemark.v1.FindHoldsResponse
-	49,  // 122: tidemark.v1.PeerService.ReadHolders:output_type -> tidemark.v1.ReadHoldersResponse
-	121, // 123: tidemark.v1.PeerService.WeighHolders:output_type -> tidemark.v1.ListSuspectsResponse
-	100, // 124: tidemark.v1.PeerService.LookUpAge:output_type -> tidemark.v1.Snapshot
-	3,   // 125: tidemark.v1.PeerService.ReportMoves:output_type -> tidemark.v1.ReportMovesResponse
-	6,   // 126: tidemark.v1.PeerService.ListMoves:output_type -> tidemark.v1.ListMovesResponse
-	8,   // 127: tidemark.v1.PeerService.SearchHolds:output_type -> tidemark.v1.SearchHoldsResponse
-	100, // 128: tidemark.v1.PeerService.CheckCopy:output_type -> tidemark.v1.Snapshot
-	12,  // 129: tidemark.v1.PeerService.LookUpHold:output_type -> tidemark.v1.LookUpHoldResponse
-	52,  // 130: tidemark.v1.PeerService.PrepareSnapshot:output_type -> tidemark.v1.IntentResponse
-	52,  // 131: tidemark.v1.PeerService.ClearSnapshot:output_type -> tidemark.v1.IntentResponse
-	122, // 132: tidemark.v1.PeerService.DeleteNamedSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
-	122, // 133: tidemark.v1.PeerService.DeleteUnnamedSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
-	55,  // 134: tidemark.v1.PeerService.MakeRoom:output_type -> tidemark.v1.MakeRoomResponse
-	59,  // 135: tidemark.v1.PeerService.ReportUsage:output_type -> tidemark.v1.UsageReply
-	64,  // 136: tidemark.v1.PeerService.SyncUsage:output_type -> tidemark.v1.SyncUsageResponse
-	66,  // 137: tidemark.v1.PeerService.ReadRetention:output_type -> tidemark.v1.ReadRetentionResponse
-	68,  // 138: tidemark.v1.PeerService.ReadClock:output_type -> tidemark.v1.ReadClockResponse
-	70,  // 139: tidemark.v1.PeerService.CheckKept:output_type -> tidemark.v1.CheckKeptResponse
-	76,  // 140: tidemark.v1.PeerService.ConfirmSuccessors:output_type -> tidemark.v1.ConfirmSuccessorsResponse
-	72,  // 141: tidemark.v1.PeerService.ReportLosses:output_type -> tidemark.v1.ReportLossesResponse
-	74,  // 142: tidemark.v1.PeerService.ConfirmLosses:output_type -> tidemark.v1.ConfirmLossesResponse
-	79,  // 143: tidemark.v1.PeerService.DeleteDue:output_type -> tidemark.v1.DeleteDueResponse
-	81,  // 144: tidemark.v1.PeerService.ClearSnapshots:output_type -> tidemark.v1.ClearSnapshotsResponse
-	123, // 145: tidemark.v1.PeerService.ListShardHolds:output_type -> tidemark.v1.ListHoldsResponse
-	124, // 146: tidemark.v1.PeerService.ListShardSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
-	125, // 147: tidemark.v1.PeerService.ListShardNamespaces:output_type -> tidemark.v1.ListNamespacesResponse
-	96,  // [96:148] is the sub-list for method output_type
-	44,  // [44:96] is the sub-list for method input_type
-	44,  // [44:44] is the sub-list for extension type_name
-	44,  // [44:44] is the sub-list for extension extendee
-	0,   // [0:44] is the sub-list for field type_name
+	83,  // 0: tidemark.v1.AddForwardedRequest.request:type_name -> tidemark.v1.AddLayersRequest
+	84,  // 1: tidemark.v1.AddForwardedRequest.terms:type_name -> tidemark.v1.Terms
+	84,  // 2: tidemark.v1.LookUpHoldResponse.terms:type_name -> tidemark.v1.Terms
+	14,  // 3: tidemark.v1.CompareLoadsResponse.loads:type_name -> tidemark.v1.ShardLoad
+	85,  // 4: tidemark.v1.RecoverShardResponse.dropped:type_name -> tidemark.v1.Dropped
+	24,  // 5: tidemark.v1.ResyncRequest.links:type_name -> tidemark.v1.Link
+	77,  // 6: tidemark.v1.ResyncRequest.holder_ids:type_name -> tidemark.v1.ResyncRequest.HolderIdsEntry
+	78,  // 7: tidemark.v1.ResyncRequest.moved:type_name -> tidemark.v1.ResyncRequest.Moved
+	24,  // 8: tidemark.v1.ResyncResponse.unheld:type_name -> tidemark.v1.Link
+	24,  // 9: tidemark.v1.ResyncResponse.broken:type_name -> tidemark.v1.Link
+	79,  // 10: tidemark.v1.ResyncResponse.replaced_by:type_name -> tidemark.v1.ResyncResponse.ReplacedByEntry
+	24,  // 11: tidemark.v1.ResyncResponse.parents_gone:type_name -> tidemark.v1.Link
+	80,  // 12: tidemark.v1.ResyncResponse.lost_expiries:type_name -> tidemark.v1.ResyncResponse.LostExpiriesEntry
+	24,  // 13: tidemark.v1.FindLinksRequest.links:type_name -> tidemark.v1.Link
+	29,  // 14: tidemark.v1.FindLinksRequest.challenge:type_name -> tidemark.v1.RecordChallenge
+	24,  // 15: tidemark.v1.FindLinksResponse.present:type_name -> tidemark.v1.Link
+	29,  // 16: tidemark.v1.FindLinksResponse.challenge:type_name -> tidemark.v1.RecordChallenge
+	37,  // 17: tidemark.v1.ReadReferencesResponse.references:type_name -> tidemark.v1.References
+	86,  // 18: tidemark.v1.References.relative:type_name -> tidemark.v1.Relative
+	87,  // 19: tidemark.v1.FindHoldsResponse.holds:type_name -> tidemark.v1.Hold
+	81,  // 20: tidemark.v1.ReadHoldersResponse.holders:type_name -> tidemark.v1.ReadHoldersResponse.HoldersEntry
+	88,  // 21: tidemark.v1.DeleteUnnamedSnapshotRequest.request:type_name -> tidemark.v1.DeleteSnapshotRequest
+	49,  // 22: tidemark.v1.UsageReport.accounts:type_name -> tidemark.v1.AccountReport
+	50,  // 23: tidemark.v1.AccountReport.wants:type_name -> tidemark.v1.UsageWant
+	52,  // 24: tidemark.v1.UsageReply.accounts:type_name -> tidemark.v1.AccountReply
+	54,  // 25: tidemark.v1.UsageReply.policies:type_name -> tidemark.v1.AccountPolicy
+	53,  // 26: tidemark.v1.AccountReply.answers:type_name -> tidemark.v1.WantAnswer
+	54,  // 27: tidemark.v1.AccountReply.policy:type_name -> tidemark.v1.AccountPolicy
+	89,  // 28: tidemark.v1.AccountPolicy.quota:type_name -> tidemark.v1.Quota
+	90,  // 29: tidemark.v1.ReadRetentionResponse.rule:type_name -> tidemark.v1.RetentionRule
+	70,  // 30: tidemark.v1.CheckKeptRequest.successions:type_name -> tidemark.v1.Succession
+	91,  // 31: tidemark.v1.ConfirmSuccessorsResponse.snapshots:type_name -> tidemark.v1.Snapshot
+	82,  // 32: tidemark.v1.ConfirmSuccessorsResponse.deleted:type_name -> tidemark.v1.ConfirmSuccessorsResponse.DeletedEntry
+	70,  // 33: tidemark.v1.DeleteDueRequest.successions:type_name -> tidemark.v1.Succession
+	43,  // 34: tidemark.v1.ClearSnapshotsRequest.intents:type_name -> tidemark.v1.Intent
+	92,  // 35: tidemark.v1.ListShardHoldsRequest.request:type_name -> tidemark.v1.ListHoldsRequest
+	93,  // 36: tidemark.v1.ListShardNamespacesRequest.request:type_name -> tidemark.v1.ListNamespacesRequest
+	94,  // 37: tidemark.v1.ListShardSnapshotsRequest.request:type_name -> tidemark.v1.ListSnapshotsRequest
+	95,  // 38: tidemark.v1.ReadHoldersResponse.HoldersEntry.value:type_name -> tidemark.v1.Holder
+	0,   // 39: tidemark.v1.PeerService.AddForwarded:input_type -> tidemark.v1.AddForwardedRequest
+	5,   // 40: tidemark.v1.PeerService.ExpireForwards:input_type -> tidemark.v1.ExpireForwardsRequest
+	7,   // 41: tidemark.v1.PeerService.PinForLink:input_type -> tidemark.v1.PinForLinkRequest
+	8,   // 42: tidemark.v1.PeerService.ReleaseLink:input_type -> tidemark.v1.ReleaseLinkRequest
+	96,  // 43: tidemark.v1.PeerService.CountAnchors:input_type -> tidemark.v1.CountAnchorsRequest
+	97,  // 44: tidemark.v1.PeerService.PlaceSandbox:input_type -> tidemark.v1.PlaceSandboxRequest
+	98,  // 45: tidemark.v1.PeerService.FindSandbox:input_type -> tidemark.v1.FindSandboxRequest
+	99,  // 46: tidemark.v1.PeerService.FindVacantNames:input_type -> tidemark.v1.FindVacantNamesRequest
+	100, // 47: tidemark.v1.PeerService.ListShardSandboxes:input_type -> tidemark.v1.ListShardSandboxesRequest
+	101, // 48: tidemark.v1.PeerService.LookUpSource:input_type -> tidemark.v1.LookUpSourceRequest
+	102, // 49: tidemark.v1.PeerService.PinBase:input_type -> tidemark.v1.PinBaseRequest
+	12,  // 50: tidemark.v1.PeerService.CountShards:input_type -> tidemark.v1.CountShardsRequest
+	14,  // 51: tidemark.v1.PeerService.CompareLoads:input_type -> tidemark.v1.ShardLoad
+	16,  // 52: tidemark.v1.PeerService.JoinShard:input_type -> tidemark.v1.JoinShardRequest
+	18,  // 53: tidemark.v1.PeerService.RefuseHolder:input_type -> tidemark.v1.RefuseHolderRequest
+	20,  // 54: tidemark.v1.PeerService.ListHosts:input_type -> tidemark.v1.ListHostsRequest
+	9,   // 55: tidemark.v1.PeerService.GetOwnership:input_type -> tidemark.v1.GetOwnershipRequest
+	10,  // 56: tidemark.v1.PeerService.WriteFinalRecord:input_type -> tidemark.v1.WriteFinalRecordRequest
+	22,  // 57: tidemark.v1.PeerService.RecoverShard:input_type -> tidemark.v1.RecoverShardRequest
+	25,  // 58: tidemark.v1.PeerService.Resync:input_type -> tidemark.v1.ResyncRequest
+	27,  // 59: tidemark.v1.PeerService.FindLinks:input_type -> tidemark.v1.FindLinksRequest
+	31,  // 60: tidemark.v1.PeerService.AnswerProbe:input_type -> tidemark.v1.AnswerProbeRequest
+	33,  // 61: tidemark.v1.PeerService.Witness:input_type -> tidemark.v1.WitnessRequest
+	30,  // 62: tidemark.v1.PeerService.DescribeNode:input_type -> tidemark.v1.DescribeNodeRequest
+	35,  // 63: tidemark.v1.PeerService.ReadReferences:input_type -> tidemark.v1.ReadReferencesRequest
+	38,  // 64: tidemark.v1.PeerService.FindHolds:input_type -> tidemark.v1.FindHoldsRequest
+	40,  // 65: tidemark.v1.PeerService.ReadHolders:input_type -> tidemark.v1.ReadHoldersRequest
+	42,  // 66: tidemark.v1.PeerService.WeighHolders:input_type -> tidemark.v1.WeighHoldersRequest
+	1,   // 67: tidemark.v1.PeerService.LookUpAge:input_type -> tidemark.v1.LookUpAgeRequest
+	2,   // 68: tidemark.v1.PeerService.CheckCopy:input_type -> tidemark.v1.CheckCopyRequest
+	3,   // 69: tidemark.v1.PeerService.LookUpHold:input_type -> tidemark.v1.LookUpHoldRequest
+	43,  // 70: tidemark.v1.PeerService.PrepareSnapshot:input_type -> tidemark.v1.Intent
+	43,  // 71: tidemark.v1.PeerService.ClearSnapshot:input_type -> tidemark.v1.Intent
+	88,  // 72: tidemark.v1.PeerService.DeleteNamedSnapshot:input_type -> tidemark.v1.DeleteSnapshotRequest
+	45,  // 73: tidemark.v1.PeerService.DeleteUnnamedSnapshot:input_type -> tidemark.v1.DeleteUnnamedSnapshotRequest
+	46,  // 74: tidemark.v1.PeerService.MakeRoom:input_type -> tidemark.v1.MakeRoomRequest
+	48,  // 75: tidemark.v1.PeerService.ReportUsage:input_type -> tidemark.v1.UsageReport
+	55,  // 76: tidemark.v1.PeerService.SyncUsage:input_type -> tidemark.v1.SyncUsageRequest
+	57,  // 77: tidemark.v1.PeerService.ReadRetention:input_type -> tidemark.v1.ReadRetentionRequest
+	59,  // 78: tidemark.v1.PeerService.ReadClock:input_type -> tidemark.v1.ReadClockRequest
+	61,  // 79: tidemark.v1.PeerService.CheckKept:input_type -> tidemark.v1.CheckKeptRequest
+	67,  // 80: tidemark.v1.PeerService.ConfirmSuccessors:input_type -> tidemark.v1.ConfirmSuccessorsRequest
+	63,  // 81: tidemark.v1.PeerService.ReportLosses:input_type -> tidemark.v1.ReportLossesRequest
+	65,  // 82: tidemark.v1.PeerService.ConfirmLosses:input_type -> tidemark.v1.ConfirmLossesRequest
+	69,  // 83: tidemark.v1.PeerService.DeleteDue:input_type -> tidemark.v1.DeleteDueRequest
+	72,  // 84: tidemark.v1.PeerService.ClearSnapshots:input_type -> tidemark.v1.ClearSnapshotsRequest
+	74,  // 85: tidemark.v1.PeerService.ListShardHolds:input_type -> tidemark.v1.ListShardHoldsRequest
+	76,  // 86: tidemark.v1.PeerService.ListShardSnapshots:input_type -> tidemark.v1.ListShardSnapshotsRequest
+	75,  // 87: tidemark.v1.PeerService.ListShardNamespaces:input_type -> tidemark.v1.ListShardNamespacesRequest
+	103, // 88: tidemark.v1.PeerService.AddForwarded:output_type -> tidemark.v1.AddLayersResponse
+	6,   // 89: tidemark.v1.PeerService.ExpireForwards:output_type -> tidemark.v1.ExpireForwardsResponse
+	104, // 90: tidemark.v1.PeerService.PinForLink:output_type -> tidemark.v1.PinResponse
+	105, // 91: tidemark.v1.PeerService.ReleaseLink:output_type -> tidemark.v1.ReleaseResponse
+	13,  // 92: tidemark.v1.PeerService.CountAnchors:output_type -> tidemark.v1.CountShardsResponse
+	106, // 93: tidemark.v1.PeerService.PlaceSandbox:output_type -> tidemark.v1.SandboxResponse
+	106, // 94: tidemark.v1.PeerService.FindSandbox:output_type -> tidemark.v1.SandboxResponse
+	107, // 95: tidemark.v1.PeerService.FindVacantNames:output_type -> tidemark.v1.FindVacantNamesResponse
+	108, // 96: tidemark.v1.PeerService.ListShardSandboxes:output_type -> tidemark.v1.ListSandboxesResponse
+	109, // 97: tidemark.v1.PeerService.LookUpSource:output_type -> tidemark.v1.SandboxSource
+	104, // 98: tidemark.v1.PeerService.PinBase:output_type -> tidemark.v1.PinResponse
+	13,  // 99: tidemark.v1.PeerService.CountShards:output_type -> tidemark.v1.CountShardsResponse
+	15,  // 100: tidemark.v1.PeerService.CompareLoads:output_type -> tidemark.v1.CompareLoadsResponse
+	17,  // 101: tidemark.v1.PeerService.JoinShard:output_type -> tidemark.v1.JoinShardResponse
+	19,  // 102: tidemark.v1.PeerService.RefuseHolder:output_type -> tidemark.v1.RefuseHolderResponse
+	21,  // 103: tidemark.v1.PeerService.ListHosts:output_type -> tidemark.v1.ListHostsResponse
+	110, // 104: tidemark.v1.PeerService.GetOwnership:output_type -> tidemark.v1.Ownership
+	11,  // 105: tidemark.v1.PeerService.WriteFinalRecord:output_type -> tidemark.v1.WriteFinalRecordResponse
+	23,  // 106: tidemark.v1.PeerService.RecoverShard:output_type -> tidemark.v1.RecoverShardResponse
+	26,  // 107: tidemark.v1.PeerService.Resync:output_type -> tidemark.v1.ResyncResponse
+	28,  // 108: tidemark.v1.PeerService.FindLinks:output_type -> tidemark.v1.FindLinksResponse
+	32,  // 109: tidemark.v1.PeerService.AnswerProbe:output_type -> tidemark.v1.AnswerProbeResponse
+	34,  // 110: tidemark.v1.PeerService.Witness:output_type -> tidemark.v1.WitnessResponse
+	111, // 111: tidemark.v1.PeerService.DescribeNode:output_type -> tidemark.v1.NodeStatus
+	36,  // 112: tidemark.v1.PeerService.ReadReferences:output_type -> tidemark.v1.ReadReferencesResponse
+	39,  // 113: tidemark.v1.PeerService.FindHolds:output_type -> tidemark.v1.FindHoldsResponse
+	41,  // 114: tidemark.v1.PeerService.ReadHolders:output_type -> tidemark.v1.ReadHoldersResponse
+	112, // 115: tidemark.v1.PeerService.WeighHolders:output_type -> tidemark.v1.ListSuspectsResponse
+	91,  // 116: tidemark.v1.PeerService.LookUpAge:output_type -> tidemark.v1.Snapshot
+	91,  // 117: tidemark.v1.PeerService.CheckCopy:output_type -> tidemark.v1.Snapshot
+	4,   // 118: tidemark.v1.PeerService.LookUpHold:output_type -> tidemark.v1.LookUpHoldResponse
+	44,  // 119: tidemark.v1.PeerService.PrepareSnapshot:output_type -> tidemark.v1.IntentResponse
+	44,  // 120: tidemark.v1.PeerService.ClearSnapshot:output_type -> tidemark.v1.IntentResponse
+	113, // 121: tidemark.v1.PeerService.DeleteNamedSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
+	113, // 122: tidemark.v1.PeerService.DeleteUnnamedSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
+	47,  // 123: tidemark.v1.PeerService.MakeRoom:output_type -> tidemark.v1.MakeRoomResponse
+	51,  // 124: tidemark.v1.PeerService.ReportUsage:output_type -> tidemark.v1.UsageReply
+	56,  // 125: tidemark.v1.PeerService.SyncUsage:output_type -> tidemark.v1.SyncUsageResponse
+	58,  // 126: tidemark.v1.PeerService.ReadRetention:output_type -> tidemark.v1.ReadRetentionResponse
+	60,  // 127: tidemark.v1.PeerService.ReadClock:output_type -> tidemark.v1.ReadClockResponse
+	62,  // 128: tidemark.v1.PeerService.CheckKept:output_type -> tidemark.v1.CheckKeptResponse
+	68,  // 129: tidemark.v1.PeerService.ConfirmSuccessors:output_type -> tidemark.v1.ConfirmSuccessorsResponse
+	64,  // 130: tidemark.v1.PeerService.ReportLosses:output_type -> tidemark.v1.ReportLossesResponse
+	66,  // 131: tidemark.v1.PeerService.ConfirmLosses:output_type -> tidemark.v1.ConfirmLossesResponse
+	71,  // 132: tidemark.v1.PeerService.DeleteDue:output_type -> tidemark.v1.DeleteDueResponse
+	73,  // 133: tidemark.v1.PeerService.ClearSnapshots:output_type -> tidemark.v1.ClearSnapshotsResponse
+	114, // 134: tidemark.v1.PeerService.ListShardHolds:output_type -> tidemark.v1.ListHoldsResponse
+	115, // 135: tidemark.v1.PeerService.ListShardSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
+	116, // 136: tidemark.v1.PeerService.ListShardNamespaces:output_type -> tidemark.v1.ListNamespacesResponse
+	88,  // [88:137] is the sub-list for method output_type
+	39,  // [39:88] is the sub-list for method input_type
+	39,  // [39:39] is the sub-list for extension type_name
+	39,  // [39:39] is the sub-list for extension extendee
+	0,   // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -5872,14 +5231,14 @@ func file_peer_proto_init() {
 	file_sandbox_proto_init()
 	file_sandbox_peer_proto_init()
 	file_tenants_proto_init()
-	file_peer_proto_msgTypes[56].OneofWrappers = []any{}
+	file_peer_proto_msgTypes[48].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   92,
+			NumMessages:   83,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

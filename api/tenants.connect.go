@@ -53,6 +53,8 @@ const (
 	// TenantServicePlanRetentionProcedure is the fully-qualified name of the TenantService's
 	// PlanRetention RPC.
 	TenantServicePlanRetentionProcedure = "/tidemark.v1.TenantService/PlanRetention"
+	// TenantServicePruneProcedure is the fully-qualified name of the TenantService's Prune RPC.
+	TenantServicePruneProcedure = "/tidemark.v1.TenantService/Prune"
 	// TenantServiceSetExpiryProcedure is the fully-qualified name of the TenantService's SetExpiry RPC.
 	TenantServiceSetExpiryProcedure = "/tidemark.v1.TenantService/SetExpiry"
 	// TenantServiceSetTrashProcedure is the fully-qualified name of the TenantService's SetTrash RPC.
@@ -70,6 +72,7 @@ type TenantServiceClient interface {
 	SetQuota(context.Context, *SetQuotaRequest) (*SetQuotaResponse, error)
 	SetRetention(context.Context, *SetRetentionRequest) (*SetRetentionResponse, error)
 	PlanRetention(context.Context, *PlanRetentionRequest) (*PlanRetentionResponse, error)
+	Prune(context.Context, *PruneRequest) (*PruneResponse, error)
 	SetExpiry(context.Context, *SetExpiryRequest) (*SetExpiryResponse, error)
 	SetTrash(context.Context, *SetTrashRequest) (*SetTrashResponse, error)
 	BeginChange(context.Context, *BeginChangeRequest) (*BeginChangeResponse, error)
@@ -122,6 +125,12 @@ func NewTenantServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(tenantServiceMethods.ByName("PlanRetention")),
 			connect.WithClientOptions(opts...),
 		),
+		prune: connect.NewClient[PruneRequest, PruneResponse](
+			httpClient,
+			baseURL+TenantServicePruneProcedure,
+			connect.WithSchema(tenantServiceMethods.ByName("Prune")),
+			connect.WithClientOptions(opts...),
+		),
 		setExpiry: connect.NewClient[SetExpiryRequest, SetExpiryResponse](
 			httpClient,
 			baseURL+TenantServiceSetExpiryProcedure,
@@ -151,6 +160,7 @@ type tenantServiceClient struct {
 	setQuota       *connect.Client[SetQuotaRequest, SetQuotaResponse]
 	setRetention   *connect.Client[SetRetentionRequest, SetRetentionResponse]
 	planRetention  *connect.Client[PlanRetentionRequest, PlanRetentionResponse]
+	prune          *connect.Client[PruneRequest, PruneResponse]
 	setExpiry      *connect.Client[SetExpiryRequest, SetExpiryResponse]
 	setTrash       *connect.Client[SetTrashRequest, SetTrashResponse]
 	beginChange    *connect.Client[BeginChangeRequest, BeginChangeResponse]
@@ -210,6 +220,15 @@ func (c *tenantServiceClient) PlanRetention(ctx context.Context, req *PlanRetent
 	return nil, err
 }
 
+// Prune calls tidemark.v1.TenantService.Prune.
+func (c *tenantServiceClient) Prune(ctx context.Context, req *PruneRequest) (*PruneResponse, error) {
+	response, err := c.prune.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // SetExpiry calls tidemark.v1.TenantService.SetExpiry.
 func (c *tenantServiceClient) SetExpiry(ctx context.Context, req *SetExpiryRequest) (*SetExpiryResponse, error) {
 	response, err := c.setExpiry.CallUnary(ctx, connect.NewRequest(req))
@@ -245,6 +264,7 @@ type TenantServiceHandler interface {
 	SetQuota(context.Context, *SetQuotaRequest) (*SetQuotaResponse, error)
 	SetRetention(context.Context, *SetRetentionRequest) (*SetRetentionResponse, error)
 	PlanRetention(context.Context, *PlanRetentionRequest) (*PlanRetentionResponse, error)
+	Prune(context.Context, *PruneRequest) (*PruneResponse, error)
 	SetExpiry(context.Context, *SetExpiryRequest) (*SetExpiryResponse, error)
 	SetTrash(context.Context, *SetTrashRequest) (*SetTrashResponse, error)
 	BeginChange(context.Context, *BeginChangeRequest) (*BeginChangeResponse, error)
@@ -293,6 +313,12 @@ func NewTenantServiceHandler(svc TenantServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(tenantServiceMethods.ByName("PlanRetention")),
 		connect.WithHandlerOptions(opts...),
 	)
+	tenantServicePruneHandler := connect.NewUnaryHandlerSimple(
+		TenantServicePruneProcedure,
+		svc.Prune,
+		connect.WithSchema(tenantServiceMethods.ByName("Prune")),
+		connect.WithHandlerOptions(opts...),
+	)
 	tenantServiceSetExpiryHandler := connect.NewUnaryHandlerSimple(
 		TenantServiceSetExpiryProcedure,
 		svc.SetExpiry,
@@ -325,6 +351,8 @@ func NewTenantServiceHandler(svc TenantServiceHandler, opts ...connect.HandlerOp
 			tenantServiceSetRetentionHandler.ServeHTTP(w, r)
 		case TenantServicePlanRetentionProcedure:
 			tenantServicePlanRetentionHandler.ServeHTTP(w, r)
+		case TenantServicePruneProcedure:
+			tenantServicePruneHandler.ServeHTTP(w, r)
 		case TenantServiceSetExpiryProcedure:
 			tenantServiceSetExpiryHandler.ServeHTTP(w, r)
 		case TenantServiceSetTrashProcedure:
@@ -362,6 +390,10 @@ func (UnimplementedTenantServiceHandler) SetRetention(context.Context, *SetReten
 
 func (UnimplementedTenantServiceHandler) PlanRetention(context.Context, *PlanRetentionRequest) (*PlanRetentionResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.TenantService.PlanRetention is not implemented"))
+}
+
+func (UnimplementedTenantServiceHandler) Prune(context.Context, *PruneRequest) (*PruneResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.TenantService.Prune is not implemented"))
 }
 
 func (UnimplementedTenantServiceHandler) SetExpiry(context.Context, *SetExpiryRequest) (*SetExpiryResponse, error) {

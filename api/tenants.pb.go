@@ -200,14 +200,21 @@ type RetentionRule struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Labels      map[string]string      `protobuf:"bytes,1,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // only snapshots that have all of these
 	OlderThanMs int64                  `protobuf:"varint,2,opt,name=older_than_ms,json=olderThanMs,proto3" json:"older_than_ms,omitempty"`
-	// A snapshot stays until this many are certainly newer, so writers that overlap each keep their own.
+	// A snapshot stays until this many displace it. Those are its descendants and, if it is a push, later pushes.
+	// A sandbox's checkpoint is displaced only by that sandbox's later ones.
 	// Snapshots of the same age, such as one and its squashed copy, count as one.
 	KeepLast int32 `protobuf:"varint,3,opt,name=keep_last,json=keepLast,proto3" json:"keep_last,omitempty"`
 	// The name of a label, such as "sandbox". Then `keep_last` counts for each of its values,
 	// and snapshots without that label are left alone.
-	PerLabel      string `protobuf:"bytes,4,opt,name=per_label,json=perLabel,proto3" json:"per_label,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PerLabel string `protobuf:"bytes,4,opt,name=per_label,json=perLabel,proto3" json:"per_label,omitempty"`
+	// If a rule has neither `labels` nor `per_label`, another writer's snapshot displaces only those
+	// that have exactly its labels. This lifts that limit.
+	AcrossLabels bool `protobuf:"varint,100,opt,name=across_labels,json=acrossLabels,proto3" json:"across_labels,omitempty"`
+	// Deletes an abandoned branch once its last snapshot is this old. A branch is abandoned if a snapshot that counts
+	// against it is dated later, and does not displace it. That may be a stale host's, so the default of 0 keeps such branches.
+	AbandonedAfterMs int64 `protobuf:"varint,101,opt,name=abandoned_after_ms,json=abandonedAfterMs,proto3" json:"abandoned_after_ms,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RetentionRule) Reset() {
@@ -266,6 +273,20 @@ func (x *RetentionRule) GetPerLabel() string {
 		return x.PerLabel
 	}
 	return ""
+}
+
+func (x *RetentionRule) GetAcrossLabels() bool {
+	if x != nil {
+		return x.AcrossLabels
+	}
+	return false
+}
+
+func (x *RetentionRule) GetAbandonedAfterMs() int64 {
+	if x != nil {
+		return x.AbandonedAfterMs
+	}
+	return 0
 }
 
 type Namespace struct {
@@ -1182,15 +1203,17 @@ func (x *PlanRetentionRequest) GetRule() *RetentionRule {
 }
 
 type PlanRetentionResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Examined      int64                  `protobuf:"varint,1,opt,name=examined,proto3" json:"examined,omitempty"`                 // snapshots of the namespace
-	ByRule        int64                  `protobuf:"varint,2,opt,name=by_rule,json=byRule,proto3" json:"by_rule,omitempty"`       // how many the rule would delete
-	ByExpiry      int64                  `protobuf:"varint,3,opt,name=by_expiry,json=byExpiry,proto3" json:"by_expiry,omitempty"` // how many have expired, and would be deleted
-	Named         int64                  `protobuf:"varint,4,opt,name=named,proto3" json:"named,omitempty"`                       // how many more are spared only because they have a name
-	Snapshots     []*Snapshot            `protobuf:"bytes,5,rep,name=snapshots,proto3" json:"snapshots,omitempty"`                // the newest 1,000 of those that would be deleted, newest first
-	Incomplete    bool                   `protobuf:"varint,6,opt,name=incomplete,proto3" json:"incomplete,omitempty"`             // it ran out of time, so more would be deleted than it says
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	Examined           int64                  `protobuf:"varint,1,opt,name=examined,proto3" json:"examined,omitempty"`                                                // snapshots of the namespace
+	ByRule             int64                  `protobuf:"varint,2,opt,name=by_rule,json=byRule,proto3" json:"by_rule,omitempty"`                                      // how many the rule would delete
+	ByExpiry           int64                  `protobuf:"varint,3,opt,name=by_expiry,json=byExpiry,proto3" json:"by_expiry,omitempty"`                                // how many have expired, and would be deleted
+	Named              int64                  `protobuf:"varint,4,opt,name=named,proto3" json:"named,omitempty"`                                                      // how many more are spared only because they have a name
+	Snapshots          []*Snapshot            `protobuf:"bytes,5,rep,name=snapshots,proto3" json:"snapshots,omitempty"`                                               // the newest 1,000 of those that would be deleted, newest first
+	Incomplete         bool                   `protobuf:"varint,6,opt,name=incomplete,proto3" json:"incomplete,omitempty"`                                            // it ran out of time, so more would be deleted than it says
+	Abandoned          int64                  `protobuf:"varint,100,opt,name=abandoned,proto3" json:"abandoned,omitempty"`                                            // how many the rule keeps on abandoned branches
+	AbandonedSnapshots []*Snapshot            `protobuf:"bytes,101,rep,name=abandoned_snapshots,json=abandonedSnapshots,proto3" json:"abandoned_snapshots,omitempty"` // the newest 1,000 of those, newest first
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *PlanRetentionResponse) Reset() {
@@ -1265,6 +1288,276 @@ func (x *PlanRetentionResponse) GetIncomplete() bool {
 	return false
 }
 
+func (x *PlanRetentionResponse) GetAbandoned() int64 {
+	if x != nil {
+		return x.Abandoned
+	}
+	return 0
+}
+
+func (x *PlanRetentionResponse) GetAbandonedSnapshots() []*Snapshot {
+	if x != nil {
+		return x.AbandonedSnapshots
+	}
+	return nil
+}
+
+// Runs a rule once, and deletes up to 10,000 of the snapshots that it makes due, oldest first. It may be repeated.
+// Unlike a namespace's rule, it also selects snapshots that have an expiry, but never in favour of one that expires sooner.
+// With `keep_last` it waits for a recovery to settle, and is refused while layers are missing or damaged.
+type PruneRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Namespace     string                 `protobuf:"bytes,1,opt,name=namespace,proto3" json:"namespace,omitempty"`
+	Rule          *RetentionRule         `protobuf:"bytes,2,opt,name=rule,proto3" json:"rule,omitempty"`
+	KeepNone      bool                   `protobuf:"varint,3,opt,name=keep_none,json=keepNone,proto3" json:"keep_none,omitempty"` // allows a rule with neither `older_than_ms` nor `keep_last`, which selects all that have its labels
+	DryRun        bool                   `protobuf:"varint,4,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	Only          []string               `protobuf:"bytes,5,rep,name=only,proto3" json:"only,omitempty"`                               // if there are any, deletes no snapshots but these, such as one page of a dry run
+	NowUnixMs     int64                  `protobuf:"varint,6,opt,name=now_unix_ms,json=nowUnixMs,proto3" json:"now_unix_ms,omitempty"` // if set, ages count up to this time at the latest
+	PageToken     string                 `protobuf:"bytes,7,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	SkipTrash     bool                   `protobuf:"varint,8,opt,name=skip_trash,json=skipTrash,proto3" json:"skip_trash,omitempty"` // otherwise each deletion can be undone for 30 minutes
+	Caller        *Caller                `protobuf:"bytes,22,opt,name=caller,proto3" json:"caller,omitempty"`                        // set by nodes
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PruneRequest) Reset() {
+	*x = PruneRequest{}
+	mi := &file_tenants_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PruneRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PruneRequest) ProtoMessage() {}
+
+func (x *PruneRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tenants_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PruneRequest.ProtoReflect.Descriptor instead.
+func (*PruneRequest) Descriptor() ([]byte, []int) {
+	return file_tenants_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *PruneRequest) GetNamespace() string {
+	if x != nil {
+		return x.Namespace
+	}
+	return ""
+}
+
+func (x *PruneRequest) GetRule() *RetentionRule {
+	if x != nil {
+		return x.Rule
+	}
+	return nil
+}
+
+func (x *PruneRequest) GetKeepNone() bool {
+	if x != nil {
+		return x.KeepNone
+	}
+	return false
+}
+
+func (x *PruneRequest) GetDryRun() bool {
+	if x != nil {
+		return x.DryRun
+	}
+	return false
+}
+
+func (x *PruneRequest) GetOnly() []string {
+	if x != nil {
+		return x.Only
+	}
+	return nil
+}
+
+func (x *PruneRequest) GetNowUnixMs() int64 {
+	if x != nil {
+		return x.NowUnixMs
+	}
+	return 0
+}
+
+func (x *PruneRequest) GetPageToken() string {
+	if x != nil {
+		return x.PageToken
+	}
+	return ""
+}
+
+func (x *PruneRequest) GetSkipTrash() bool {
+	if x != nil {
+		return x.SkipTrash
+	}
+	return false
+}
+
+func (x *PruneRequest) GetCaller() *Caller {
+	if x != nil {
+		return x.Caller
+	}
+	return nil
+}
+
+type PruneResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Snapshots     []*Pruned              `protobuf:"bytes,1,rep,name=snapshots,proto3" json:"snapshots,omitempty"` // those that were due, and those of `only` that were still there
+	NextPageToken string                 `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	Examined      int64                  `protobuf:"varint,3,opt,name=examined,proto3" json:"examined,omitempty"`                      // how many have the rule's labels
+	Abandoned     int64                  `protobuf:"varint,4,opt,name=abandoned,proto3" json:"abandoned,omitempty"`                    // how many are kept on abandoned branches
+	NowUnixMs     int64                  `protobuf:"varint,5,opt,name=now_unix_ms,json=nowUnixMs,proto3" json:"now_unix_ms,omitempty"` // the time up to which ages counted; see GetNamespaceResponse
+	Incomplete    bool                   `protobuf:"varint,6,opt,name=incomplete,proto3" json:"incomplete,omitempty"`                  // it could not list them all in 40 s, so more may be due
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PruneResponse) Reset() {
+	*x = PruneResponse{}
+	mi := &file_tenants_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PruneResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PruneResponse) ProtoMessage() {}
+
+func (x *PruneResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tenants_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PruneResponse.ProtoReflect.Descriptor instead.
+func (*PruneResponse) Descriptor() ([]byte, []int) {
+	return file_tenants_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *PruneResponse) GetSnapshots() []*Pruned {
+	if x != nil {
+		return x.Snapshots
+	}
+	return nil
+}
+
+func (x *PruneResponse) GetNextPageToken() string {
+	if x != nil {
+		return x.NextPageToken
+	}
+	return ""
+}
+
+func (x *PruneResponse) GetExamined() int64 {
+	if x != nil {
+		return x.Examined
+	}
+	return 0
+}
+
+func (x *PruneResponse) GetAbandoned() int64 {
+	if x != nil {
+		return x.Abandoned
+	}
+	return 0
+}
+
+func (x *PruneResponse) GetNowUnixMs() int64 {
+	if x != nil {
+		return x.NowUnixMs
+	}
+	return 0
+}
+
+func (x *PruneResponse) GetIncomplete() bool {
+	if x != nil {
+		return x.Incomplete
+	}
+	return false
+}
+
+type Pruned struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Snapshot *Snapshot              `protobuf:"bytes,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"` // with its size in a dry run
+	// "deleted"; "due" in a dry run; "named" if only a name keeps it; or "spared" if it or a successor has changed meanwhile.
+	Outcome       string   `protobuf:"bytes,2,opt,name=outcome,proto3" json:"outcome,omitempty"`
+	InFavourOf    []string `protobuf:"bytes,3,rep,name=in_favour_of,json=inFavourOf,proto3" json:"in_favour_of,omitempty"` // if it is named and in `only`: its successors, just checked, for DeleteSnapshotRequest
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Pruned) Reset() {
+	*x = Pruned{}
+	mi := &file_tenants_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Pruned) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Pruned) ProtoMessage() {}
+
+func (x *Pruned) ProtoReflect() protoreflect.Message {
+	mi := &file_tenants_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Pruned.ProtoReflect.Descriptor instead.
+func (*Pruned) Descriptor() ([]byte, []int) {
+	return file_tenants_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *Pruned) GetSnapshot() *Snapshot {
+	if x != nil {
+		return x.Snapshot
+	}
+	return nil
+}
+
+func (x *Pruned) GetOutcome() string {
+	if x != nil {
+		return x.Outcome
+	}
+	return ""
+}
+
+func (x *Pruned) GetInFavourOf() []string {
+	if x != nil {
+		return x.InFavourOf
+	}
+	return nil
+}
+
 // Changes when a snapshot expires. An expired snapshot is deleted as soon as it has no name.
 //
 // A namespace's retention rule ignores a snapshot while it has an expiry, and may delete it at once
@@ -1284,7 +1577,7 @@ type SetExpiryRequest struct {
 
 func (x *SetExpiryRequest) Reset() {
 	*x = SetExpiryRequest{}
-	mi := &file_tenants_proto_msgTypes[19]
+	mi := &file_tenants_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1296,7 +1589,7 @@ func (x *SetExpiryRequest) String() string {
 func (*SetExpiryRequest) ProtoMessage() {}
 
 func (x *SetExpiryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenants_proto_msgTypes[19]
+	mi := &file_tenants_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1309,7 +1602,7 @@ func (x *SetExpiryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetExpiryRequest.ProtoReflect.Descriptor instead.
 func (*SetExpiryRequest) Descriptor() ([]byte, []int) {
-	return file_tenants_proto_rawDescGZIP(), []int{19}
+	return file_tenants_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SetExpiryRequest) GetToken() string {
@@ -1356,7 +1649,7 @@ type SetExpiryResponse struct {
 
 func (x *SetExpiryResponse) Reset() {
 	*x = SetExpiryResponse{}
-	mi := &file_tenants_proto_msgTypes[20]
+	mi := &file_tenants_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1368,7 +1661,7 @@ func (x *SetExpiryResponse) String() string {
 func (*SetExpiryResponse) ProtoMessage() {}
 
 func (x *SetExpiryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tenants_proto_msgTypes[20]
+	mi := &file_tenants_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1381,7 +1674,7 @@ func (x *SetExpiryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetExpiryResponse.ProtoReflect.Descriptor instead.
 func (*SetExpiryResponse) Descriptor() ([]byte, []int) {
-	return file_tenants_proto_rawDescGZIP(), []int{20}
+	return file_tenants_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SetExpiryResponse) GetSnapshot() *Snapshot {
@@ -1412,7 +1705,7 @@ type BeginChangeRequest struct {
 
 func (x *BeginChangeRequest) Reset() {
 	*x = BeginChangeRequest{}
-	mi := &file_tenants_proto_msgTypes[21]
+	mi := &file_tenants_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1424,7 +1717,7 @@ func (x *BeginChangeRequest) String() string {
 func (*BeginChangeRequest) ProtoMessage() {}
 
 func (x *BeginChangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tenants_proto_msgTypes[21]
+	mi := &file_tenants_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1437,7 +1730,7 @@ func (x *BeginChangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginChangeRequest.ProtoReflect.Descriptor instead.
 func (*BeginChangeRequest) Descriptor() ([]byte, []int) {
-	return file_tenants_proto_rawDescGZIP(), []int{21}
+	return file_tenants_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *BeginChangeRequest) GetToken() string {
@@ -1476,7 +1769,7 @@ type BeginChangeResponse struct {
 
 func (x *BeginChangeResponse) Reset() {
 	*x = BeginChangeResponse{}
-	mi := &file_tenants_proto_msgTypes[22]
+	mi := &file_tenants_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1488,7 +1781,7 @@ func (x *BeginChangeResponse) String() string {
 func (*BeginChangeResponse) ProtoMessage() {}
 
 func (x *BeginChangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tenants_proto_msgTypes[22]
+	mi := &file_tenants_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1501,7 +1794,7 @@ func (x *BeginChangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginChangeResponse.ProtoReflect.Descriptor instead.
 func (*BeginChangeResponse) Descriptor() ([]byte, []int) {
-	return file_tenants_proto_rawDescGZIP(), []int{22}
+	return file_tenants_proto_rawDescGZIP(), []int{25}
 }
 
 var File_tenants_proto protoreflect.FileDescriptor
@@ -1528,12 +1821,14 @@ const file_tenants_proto_rawDesc = "" +
 	"\x06_namesB\x0f\n" +
 	"\r_open_uploadsB\n" +
 	"\n" +
-	"\b_holders\"\xe8\x01\n" +
+	"\b_holders\"\xbb\x02\n" +
 	"\rRetentionRule\x12>\n" +
 	"\x06labels\x18\x01 \x03(\v2&.tidemark.v1.RetentionRule.LabelsEntryR\x06labels\x12\"\n" +
 	"\rolder_than_ms\x18\x02 \x01(\x03R\volderThanMs\x12\x1b\n" +
 	"\tkeep_last\x18\x03 \x01(\x05R\bkeepLast\x12\x1b\n" +
-	"\tper_label\x18\x04 \x01(\tR\bperLabel\x1a9\n" +
+	"\tper_label\x18\x04 \x01(\tR\bperLabel\x12#\n" +
+	"\racross_labels\x18d \x01(\bR\facrossLabels\x12,\n" +
+	"\x12abandoned_after_ms\x18e \x01(\x03R\x10abandonedAfterMs\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xd3\x01\n" +
@@ -1597,7 +1892,7 @@ const file_tenants_proto_rawDesc = "" +
 	"\x10SetTrashResponse\"d\n" +
 	"\x14PlanRetentionRequest\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12.\n" +
-	"\x04rule\x18\x02 \x01(\v2\x1a.tidemark.v1.RetentionRuleR\x04rule\"\xd4\x01\n" +
+	"\x04rule\x18\x02 \x01(\v2\x1a.tidemark.v1.RetentionRuleR\x04rule\"\xba\x02\n" +
 	"\x15PlanRetentionResponse\x12\x1a\n" +
 	"\bexamined\x18\x01 \x01(\x03R\bexamined\x12\x17\n" +
 	"\aby_rule\x18\x02 \x01(\x03R\x06byRule\x12\x1b\n" +
@@ -1606,7 +1901,35 @@ const file_tenants_proto_rawDesc = "" +
 	"\tsnapshots\x18\x05 \x03(\v2\x15.tidemark.v1.SnapshotR\tsnapshots\x12\x1e\n" +
 	"\n" +
 	"incomplete\x18\x06 \x01(\bR\n" +
-	"incomplete\"\xab\x01\n" +
+	"incomplete\x12\x1c\n" +
+	"\tabandoned\x18d \x01(\x03R\tabandoned\x12F\n" +
+	"\x13abandoned_snapshots\x18e \x03(\v2\x15.tidemark.v1.SnapshotR\x12abandonedSnapshots\"\xb1\x02\n" +
+	"\fPruneRequest\x12\x1c\n" +
+	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12.\n" +
+	"\x04rule\x18\x02 \x01(\v2\x1a.tidemark.v1.RetentionRuleR\x04rule\x12\x1b\n" +
+	"\tkeep_none\x18\x03 \x01(\bR\bkeepNone\x12\x17\n" +
+	"\adry_run\x18\x04 \x01(\bR\x06dryRun\x12\x12\n" +
+	"\x04only\x18\x05 \x03(\tR\x04only\x12\x1e\n" +
+	"\vnow_unix_ms\x18\x06 \x01(\x03R\tnowUnixMs\x12\x1d\n" +
+	"\n" +
+	"page_token\x18\a \x01(\tR\tpageToken\x12\x1d\n" +
+	"\n" +
+	"skip_trash\x18\b \x01(\bR\tskipTrash\x12+\n" +
+	"\x06caller\x18\x16 \x01(\v2\x13.tidemark.v1.CallerR\x06caller\"\xe4\x01\n" +
+	"\rPruneResponse\x121\n" +
+	"\tsnapshots\x18\x01 \x03(\v2\x13.tidemark.v1.PrunedR\tsnapshots\x12&\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12\x1a\n" +
+	"\bexamined\x18\x03 \x01(\x03R\bexamined\x12\x1c\n" +
+	"\tabandoned\x18\x04 \x01(\x03R\tabandoned\x12\x1e\n" +
+	"\vnow_unix_ms\x18\x05 \x01(\x03R\tnowUnixMs\x12\x1e\n" +
+	"\n" +
+	"incomplete\x18\x06 \x01(\bR\n" +
+	"incomplete\"w\n" +
+	"\x06Pruned\x121\n" +
+	"\bsnapshot\x18\x01 \x01(\v2\x15.tidemark.v1.SnapshotR\bsnapshot\x12\x18\n" +
+	"\aoutcome\x18\x02 \x01(\tR\aoutcome\x12 \n" +
+	"\fin_favour_of\x18\x03 \x03(\tR\n" +
+	"inFavourOf\"\xab\x01\n" +
 	"\x10SetExpiryRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\tR\bsnapshot\x12\x15\n" +
@@ -1621,14 +1944,15 @@ const file_tenants_proto_rawDesc = "" +
 	"\vignore_date\x18\x03 \x01(\bR\n" +
 	"ignoreDate\x12\x17\n" +
 	"\ato_copy\x18\x04 \x01(\bR\x06toCopy\"\x15\n" +
-	"\x13BeginChangeResponse2\xe5\x05\n" +
+	"\x13BeginChangeResponse2\xa5\x06\n" +
 	"\rTenantService\x12Y\n" +
 	"\x0eListNamespaces\x12\".tidemark.v1.ListNamespacesRequest\x1a#.tidemark.v1.ListNamespacesResponse\x12S\n" +
 	"\fGetNamespace\x12 .tidemark.v1.GetNamespaceRequest\x1a!.tidemark.v1.GetNamespaceResponse\x12G\n" +
 	"\bGetQuota\x12\x1c.tidemark.v1.GetQuotaRequest\x1a\x1d.tidemark.v1.GetQuotaResponse\x12G\n" +
 	"\bSetQuota\x12\x1c.tidemark.v1.SetQuotaRequest\x1a\x1d.tidemark.v1.SetQuotaResponse\x12S\n" +
 	"\fSetRetention\x12 .tidemark.v1.SetRetentionRequest\x1a!.tidemark.v1.SetRetentionResponse\x12V\n" +
-	"\rPlanRetention\x12!.tidemark.v1.PlanRetentionRequest\x1a\".tidemark.v1.PlanRetentionResponse\x12J\n" +
+	"\rPlanRetention\x12!.tidemark.v1.PlanRetentionRequest\x1a\".tidemark.v1.PlanRetentionResponse\x12>\n" +
+	"\x05Prune\x12\x19.tidemark.v1.PruneRequest\x1a\x1a.tidemark.v1.PruneResponse\x12J\n" +
 	"\tSetExpiry\x12\x1d.tidemark.v1.SetExpiryRequest\x1a\x1e.tidemark.v1.SetExpiryResponse\x12G\n" +
 	"\bSetTrash\x12\x1c.tidemark.v1.SetTrashRequest\x1a\x1d.tidemark.v1.SetTrashResponse\x12P\n" +
 	"\vBeginChange\x12\x1f.tidemark.v1.BeginChangeRequest\x1a .tidemark.v1.BeginChangeResponseB\"Z github.com/tidemark/tidemark/apib\x06proto3"
@@ -1645,7 +1969,7 @@ func file_tenants_proto_rawDescGZIP() []byte {
 	return file_tenants_proto_rawDescData
 }
 
-var file_tenants_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_tenants_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_tenants_proto_goTypes = []any{
 	(*Usage)(nil),                  // 0: tidemark.v1.Usage
 	(*Quota)(nil),                  // 1: tidemark.v1.Quota
@@ -1666,16 +1990,19 @@ var file_tenants_proto_goTypes = []any{
 	(*SetTrashResponse)(nil),       // 16: tidemark.v1.SetTrashResponse
 	(*PlanRetentionRequest)(nil),   // 17: tidemark.v1.PlanRetentionRequest
 	(*PlanRetentionResponse)(nil),  // 18: tidemark.v1.PlanRetentionResponse
-	(*SetExpiryRequest)(nil),       // 19: tidemark.v1.SetExpiryRequest
-	(*SetExpiryResponse)(nil),      // 20: tidemark.v1.SetExpiryResponse
-	(*BeginChangeRequest)(nil),     // 21: tidemark.v1.BeginChangeRequest
-	(*BeginChangeResponse)(nil),    // 22: tidemark.v1.BeginChangeResponse
-	nil,                            // 23: tidemark.v1.RetentionRule.LabelsEntry
-	(*Caller)(nil),                 // 24: tidemark.v1.Caller
-	(*Snapshot)(nil),               // 25: tidemark.v1.Snapshot
+	(*PruneRequest)(nil),           // 19: tidemark.v1.PruneRequest
+	(*PruneResponse)(nil),          // 20: tidemark.v1.PruneResponse
+	(*Pruned)(nil),                 // 21: tidemark.v1.Pruned
+	(*SetExpiryRequest)(nil),       // 22: tidemark.v1.SetExpiryRequest
+	(*SetExpiryResponse)(nil),      // 23: tidemark.v1.SetExpiryResponse
+	(*BeginChangeRequest)(nil),     // 24: tidemark.v1.BeginChangeRequest
+	(*BeginChangeResponse)(nil),    // 25: tidemark.v1.BeginChangeResponse
+	nil,                            // 26: tidemark.v1.RetentionRule.LabelsEntry
+	(*Caller)(nil),                 // 27: tidemark.v1.Caller
+	(*Snapshot)(nil),               // 28: tidemark.v1.Snapshot
 }
 var file_tenants_proto_depIdxs = []int32{
-	23, // 0: tidemark.v1.RetentionRule.labels:type_name -> tidemark.v1.RetentionRule.LabelsEntry
+	26, // 0: tidemark.v1.RetentionRule.labels:type_name -> tidemark.v1.RetentionRule.LabelsEntry
 	0,  // 1: tidemark.v1.Namespace.usage:type_name -> tidemark.v1.Usage
 	1,  // 2: tidemark.v1.Namespace.quota:type_name -> tidemark.v1.Quota
 	2,  // 3: tidemark.v1.Namespace.retention:type_name -> tidemark.v1.RetentionRule
@@ -1688,33 +2015,40 @@ var file_tenants_proto_depIdxs = []int32{
 	8,  // 10: tidemark.v1.SetQuotaRequest.scope:type_name -> tidemark.v1.QuotaScope
 	1,  // 11: tidemark.v1.SetQuotaRequest.quota:type_name -> tidemark.v1.Quota
 	2,  // 12: tidemark.v1.SetRetentionRequest.rule:type_name -> tidemark.v1.RetentionRule
-	24, // 13: tidemark.v1.SetTrashRequest.caller:type_name -> tidemark.v1.Caller
+	27, // 13: tidemark.v1.SetTrashRequest.caller:type_name -> tidemark.v1.Caller
 	2,  // 14: tidemark.v1.PlanRetentionRequest.rule:type_name -> tidemark.v1.RetentionRule
-	25, // 15: tidemark.v1.PlanRetentionResponse.snapshots:type_name -> tidemark.v1.Snapshot
-	25, // 16: tidemark.v1.SetExpiryResponse.snapshot:type_name -> tidemark.v1.Snapshot
-	4,  // 17: tidemark.v1.TenantService.ListNamespaces:input_type -> tidemark.v1.ListNamespacesRequest
-	6,  // 18: tidemark.v1.TenantService.GetNamespace:input_type -> tidemark.v1.GetNamespaceRequest
-	9,  // 19: tidemark.v1.TenantService.GetQuota:input_type -> tidemark.v1.GetQuotaRequest
-	11, // 20: tidemark.v1.TenantService.SetQuota:input_type -> tidemark.v1.SetQuotaRequest
-	13, // 21: tidemark.v1.TenantService.SetRetention:input_type -> tidemark.v1.SetRetentionRequest
-	17, // 22: tidemark.v1.TenantService.PlanRetention:input_type -> tidemark.v1.PlanRetentionRequest
-	19, // 23: tidemark.v1.TenantService.SetExpiry:input_type -> tidemark.v1.SetExpiryRequest
-	15, // 24: tidemark.v1.TenantService.SetTrash:input_type -> tidemark.v1.SetTrashRequest
-	21, // 25: tidemark.v1.TenantService.BeginChange:input_type -> tidemark.v1.BeginChangeRequest
-	5,  // 26: tidemark.v1.TenantService.ListNamespaces:output_type -> tidemark.v1.ListNamespacesResponse
-	7,  // 27: tidemark.v1.TenantService.GetNamespace:output_type -> tidemark.v1.GetNamespaceResponse
-	10, // 28: tidemark.v1.TenantService.GetQuota:output_type -> tidemark.v1.GetQuotaResponse
-	12, // 29: tidemark.v1.TenantService.SetQuota:output_type -> tidemark.v1.SetQuotaResponse
-	14, // 30: tidemark.v1.TenantService.SetRetention:output_type -> tidemark.v1.SetRetentionResponse
-	18, // 31: tidemark.v1.TenantService.PlanRetention:output_type -> tidemark.v1.PlanRetentionResponse
-	20, // 32: tidemark.v1.TenantService.SetExpiry:output_type -> tidemark.v1.SetExpiryResponse
-	16, // 33: tidemark.v1.TenantService.SetTrash:output_type -> tidemark.v1.SetTrashResponse
-	22, // 34: tidemark.v1.TenantService.BeginChange:output_type -> tidemark.v1.BeginChangeResponse
-	26, // [26:35] is the sub-list for method output_type
-	17, // [17:26] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	28, // 15: tidemark.v1.PlanRetentionResponse.snapshots:type_name -> tidemark.v1.Snapshot
+	28, // 16: tidemark.v1.PlanRetentionResponse.abandoned_snapshots:type_name -> tidemark.v1.Snapshot
+	2,  // 17: tidemark.v1.PruneRequest.rule:type_name -> tidemark.v1.RetentionRule
+	27, // 18: tidemark.v1.PruneRequest.caller:type_name -> tidemark.v1.Caller
+	21, // 19: tidemark.v1.PruneResponse.snapshots:type_name -> tidemark.v1.Pruned
+	28, // 20: tidemark.v1.Pruned.snapshot:type_name -> tidemark.v1.Snapshot
+	28, // 21: tidemark.v1.SetExpiryResponse.snapshot:type_name -> tidemark.v1.Snapshot
+	4,  // 22: tidemark.v1.TenantService.ListNamespaces:input_type -> tidemark.v1.ListNamespacesRequest
+	6,  // 23: tidemark.v1.TenantService.GetNamespace:input_type -> tidemark.v1.GetNamespaceRequest
+	9,  // 24: tidemark.v1.TenantService.GetQuota:input_type -> tidemark.v1.GetQuotaRequest
+	11, // 25: tidemark.v1.TenantService.SetQuota:input_type -> tidemark.v1.SetQuotaRequest
+	13, // 26: tidemark.v1.TenantService.SetRetention:input_type -> tidemark.v1.SetRetentionRequest
+	17, // 27: tidemark.v1.TenantService.PlanRetention:input_type -> tidemark.v1.PlanRetentionRequest
+	19, // 28: tidemark.v1.TenantService.Prune:input_type -> tidemark.v1.PruneRequest
+	22, // 29: tidemark.v1.TenantService.SetExpiry:input_type -> tidemark.v1.SetExpiryRequest
+	15, // 30: tidemark.v1.TenantService.SetTrash:input_type -> tidemark.v1.SetTrashRequest
+	24, // 31: tidemark.v1.TenantService.BeginChange:input_type -> tidemark.v1.BeginChangeRequest
+	5,  // 32: tidemark.v1.TenantService.ListNamespaces:output_type -> tidemark.v1.ListNamespacesResponse
+	7,  // 33: tidemark.v1.TenantService.GetNamespace:output_type -> tidemark.v1.GetNamespaceResponse
+	10, // 34: tidemark.v1.TenantService.GetQuota:output_type -> tidemark.v1.GetQuotaResponse
+	12, // 35: tidemark.v1.TenantService.SetQuota:output_type -> tidemark.v1.SetQuotaResponse
+	14, // 36: tidemark.v1.TenantService.SetRetention:output_type -> tidemark.v1.SetRetentionResponse
+	18, // 37: tidemark.v1.TenantService.PlanRetention:output_type -> tidemark.v1.PlanRetentionResponse
+	20, // 38: tidemark.v1.TenantService.Prune:output_type -> tidemark.v1.PruneResponse
+	23, // 39: tidemark.v1.TenantService.SetExpiry:output_type -> tidemark.v1.SetExpiryResponse
+	16, // 40: tidemark.v1.TenantService.SetTrash:output_type -> tidemark.v1.SetTrashResponse
+	25, // 41: tidemark.v1.TenantService.BeginChange:output_type -> tidemark.v1.BeginChangeResponse
+	32, // [32:42] is the sub-list for method output_type
+	22, // [22:32] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_tenants_proto_init() }
@@ -1736,7 +2070,7 @@ func file_tenants_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tenants_proto_rawDesc), len(file_tenants_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -173,7 +173,7 @@ type Query struct {
 func (c *Client) Find(ctx context.Context, q Query) iter.Seq2[*api.Snapshot, error] {
 	return pages(func(token string) ([]*api.Snapshot, string, error) {
 		resp, err := c.rpc.ListSnapshots(ctx, &api.ListSnapshotsRequest{
-			Namespace: q.Namespace, Labels: q.Labels, Sizes: q.Sizes, OnlyIfIntact: q.OnlyIfIntact, KnowsWriters: q.OnlyIfIntact,
+			Namespace: q.Namespace, Labels: q.Labels, Sizes: q.Sizes, OnlyIfIntact: q.OnlyIfIntact,
 			Trashed: q.Trashed, PageSize: pageSize, PageToken: token,
 		})
 		return resp.GetSnapshots(), resp.GetNextPageToken(), err

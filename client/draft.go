@@ -193,17 +193,21 @@ type PublishOptions struct {
 	TTL time.Duration
 	// Checkpoint, if set, makes the snapshot the head of a sandbox. The layers must have been added with Host.Beside.
 	Checkpoint *api.SandboxCheckpoint
-	// Began is when the snapshot's writer began, before it chose the parent or read any data. Retention counts
-	// the snapshot as newer only than those that were published before then. The default is the time of AddLayers.
+	// Began is when the snapshot's writer began, before it chose the parent or read any data. A push
+	// displaces the pushes that were published before then. The default is the time of AddLayers.
 	Began time.Time
 	// BeganConfirmed says that Began is from Client.Begin. Any other time is only as right as this machine's clock.
 	BeganConfirmed bool
 	// A writer that publishes more than once names itself, and gives each snapshot a higher Step. A
-	// snapshot then also counts as newer than those of its Writer's earlier steps.
+	// snapshot is then no push, and displaces its Writer's earlier steps.
 	Writer string
 	Step   int64
 	// FirstHolder is the holder under which the Writer first published, if that was another.
 	FirstHolder string
+	// Marks are those of the Hold with which the writer began. The snapshot displaces those from which it descends.
+	Marks []*api.Mark
+	// Fork says that the Writer displaces nothing from which it descends. It excludes Marks.
+	Fork bool
 }
 
 // describes compares the fields that a node compares when a token is retried.
@@ -279,6 +283,7 @@ func (d *Draft) sendPublish(ctx context.Context, o PublishOptions, uploaded bool
 			Token: ids.NewToken().String(), Holder: d.req.Holder, Head: d.Head(), EncryptionKey: d.key, Checkpoint: o.Checkpoint,
 			Namespace: o.Namespace, Labels: maps.Clone(o.Labels), Follows: o.Follows, CopyOf: o.CopyOf, TtlMs: milliseconds(o.TTL),
 			BeganUnixMs: d.began(o), BeganConfirmed: o.BeganConfirmed, Writer: o.Writer, Step: o.Step, FirstHolder: o.FirstHolder,
+			Marks: o.Marks, Fork: o.Fork,
 		}
 		req.CitedHolds = []string{d.ID()}
 		if o.Follows != "" || o.CopyOf != "" { // the cited holds cover that snapshot's chain

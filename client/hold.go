@@ -97,6 +97,7 @@ type Hold struct {
 	holder   string          // empty if it is unknown; guarded by signing
 	snapshot string
 	writer   *SandboxWriter
+	marks    []*api.Mark
 	// A hold that Journal.OpenHold has opened is in no journal itself. These say where its replacement goes.
 	journal *Journal
 	owner   string
@@ -108,12 +109,16 @@ func (c *Client) newHold(n *note, req *api.PinRequest, resp *api.PinResponse) *H
 	h := &Hold{held: held{c: c, note: n, hold: resp.GetHold(), layers: resp.GetChain(), key: resp.GetEncryptionKey()}, req: req}
 	h.snapshot = cmp.Or(req.GetSnapshot(), resp.GetOpened().GetHead())
 	h.writer = writerIn(resp.GetOpened(), req.GetHolder())
+	h.marks = resp.GetMarks()
 	h.holder = req.GetHolder()
 	h.urls = urls{layers: h.layers, packed: resp.GetPackedUrls(), renewal: resp.GetRenewal()}
 	n.proved(h.hold.GetId(), h.urls.renewal.GetProof())
 	h.scheduleRenewal(confirmEvery)
 	return h
 }
+
+// Marks returns the marks of the pinned snapshot, for PublishOptions.Marks. There are none after OpenHold, or the pin of a layer.
+func (h *Hold) Marks() []*api.Mark { return h.marks }
 
 // OpenHold returns a hold that exists, given its ID, as after a restart. It makes
 // no hold and journals nothing, and fails with ErrReleased if the hold has ended.

@@ -110,6 +110,7 @@ func Push(ctx context.Context, host *client.Host, o PushOptions) (_ *api.Snapsho
 	}
 	defer func() { err = errors.Join(err, hold.Release(ctx)) }()
 	j.host = host.Citing(hold.ID())
+	publish.Marks = hold.Marks()
 	kept, objects, err := j.buildOn(ctx, hold, o, inputs)
 	if err != nil {
 		return nil, err

@@ -189,6 +189,7 @@ var mayCall = map[protoreflect.Name]string{
 	"ListNamespaces":   "admin user other-user",
 	"GetNamespace":     "admin user",
 	"SetRetention":     "admin user",
+	"Prune":            "admin user",
 	"PlanRetention":    "admin user",
 	"SetTrash":         "admin user",
 	"UndeleteSnapshot": "admin user",

@@ -45,6 +45,10 @@ func (r *Router) PlanRetention(ctx context.Context, req *api.PlanRetentionReques
 	return call(ctx, r, allShards, tenant(api.TenantServiceClient.PlanRetention), req)
 }
 
+func (r *Router) Prune(ctx context.Context, req *api.PruneRequest) (*api.PruneResponse, error) {
+	return call(ctx, r, allShards, tenant(api.TenantServiceClient.Prune), req)
+}
+
 func (r *Router) SetExpiry(ctx context.Context, req *api.SetExpiryRequest) (*api.SetExpiryResponse, error) {
 	return call(ctx, r, shardOf(req.GetSnapshot()), tenant(api.TenantServiceClient.SetExpiry), req)
 }

@@ -30,40 +30,30 @@ func (tx *Tx) AdmitHolder(holder ids.Holder) error {
 	return nil
 }
 
-// Fence records a fence on shard 0, which disowns the holder. It reports whether some shard has yet to be told of it.
+// Fence records a fence on shard 0. It reports whether some shard has yet to be told of it.
 func (tx *Tx) Fence(id ids.Holder, reason string) (driving bool, err error) {
-	return tx.fence(id, reason, true)
-}
-
-// FenceRebooted is Fence for a holder whose own machine says that it has rebooted. That disowns nothing.
-func (tx *Tx) FenceRebooted(id ids.Holder, reason string) (driving bool, err error) {
-	return tx.fence(id, reason, false)
-}
-
-func (tx *Tx) fence(id ids.Holder, reason string, disowns bool) (driving bool, err error) {
 	if !tx.KnowsAs([]byte(tx.State.Secret), id) {
 		return false, schema.UnknownHolder
 	}
-	tx.RecordFence(id, reason, disowns)
+	tx.RecordFence(id, reason)
 	return tx.Has(schema.Table(schema.TableDriving).Holder(id.Number)), nil
 }
 
 // RecordFence records the fence of a holder that is known to have been issued.
-func (tx *Tx) RecordFence(id ids.Holder, reason string, disowns bool) {
+func (tx *Tx) RecordFence(id ids.Holder, reason string) {
 	tx.RecallHolder(id)
 	if h := tx.HolderRow(id.Number); !h.Fenced {
 		h.Fenced = true
 		h.FencedFor = reason
 		h.FencedAt = tx.Env.Now
 		h.FencedBy = tx.Actor
-		h.Disowned = disowns
 		tx.PutRow(schema.Table(schema.TableHolder).Holder(id.Number), &h)
 		tx.PutKey(schema.Table(schema.TableDriving).Holder(id.Number))
 		tx.Unwatch(id.Number)
 		if tx.Has(schema.AgentKey(id.Number)) {
 			tx.DeleteRow(schema.AgentKey(id.Number))
 		}
-		tx.RefuseFor(id.Number, disowns)
+		tx.Refuse(id.Number)
 		policy.UncountHolder(&tx.Tx, h)
 	}
 }
@@ -81,21 +71,6 @@ func (tx *Tx) Refuse(holder uint32) {
 		tx.State.Cache.Fenced(holder)
 		tx.PutKey(schema.Table(schema.TableDraining).Holder(holder))
 	}
-}
-
-// RefuseFor is Refuse for a fence that may disown the holder, which says that it is not the rightful writer of its open
-// volumes. After a reboot, or any fence of which this is not known, they count as closed instead, which keeps more of their checkpoints.
-func (tx *Tx) RefuseFor(holder uint32, disowns bool) {
-	tx.Refuse(holder)
-	if draining := schema.Table(schema.TableDraining).Holder(holder); disowns && tx.Has(draining) {
-		tx.PutRow(draining, &schema.Pointer{To: 1})
-	}
-}
-
-// isDisowned reports whether a holder that is being drained is disowned.
-func (tx *Tx) isDisowned(holder uint32) bool {
-	mark, _ := tx.GetBytes(schema.Table(schema.TableDraining).Holder(holder))
-	return len(mark) > 0
 }
 
 // Drain releases about limit holds of fenced holders, and reports whether

@@ -92,11 +92,7 @@ func (tx *Tx) holdWhole(req Request, layer ids.Layer, snapshot uint64) (schema.T
 	if err := tx.requireWhole(layer); err != nil {
 		return schema.TokenRecord{}, err
 	}
-	granted := tx.putHold(req, layer, snapshot)
-	if snapshot == 0 {
-		policy.NoteLayerPin(&tx.Tx, ids.Hold{Shard: tx.Shard, Holder: req.Holder.Number, Serial: granted.Serial}, layer)
-	}
-	return granted, nil
+	return tx.putHold(req, layer, snapshot), nil
 }
 
 // putHold writes a hold and its reference. The caller has checked that the layer is usable.
@@ -137,28 +133,15 @@ func (tx *Tx) holdOf(req Request, rec schema.TokenRecord, err error) (schema.Hol
 }
 
 // Release ends a hold, and does nothing if it has already ended. It cannot end a link's hold.
-func (tx *Tx) Release(id ids.Hold) { tx.release(id, policy.Released) }
-
-// TakeAway is Release by somebody other than the holder, which may still be using the hold.
-func (tx *Tx) TakeAway(id ids.Hold) { tx.release(id, policy.TakenAway) }
-
-func (tx *Tx) release(id ids.Hold, how policy.HoldEnd) {
+func (tx *Tx) Release(id ids.Hold) {
 	if id.Holder != schema.LinkHolder {
-		tx.endHold(id, how, schema.Reason{Cause: schema.CauseReleased}, tx.Env.Now)
+		tx.ReleaseHold(id, schema.Reason{Cause: schema.CauseReleased}, tx.Env.Now)
 	}
 }
 
 // ReleaseHold ends any hold, and proposes its layer for deletion. The reason and the time since
 // which the layer counts as garbage are only for reports.
 func (tx *Tx) ReleaseHold(id ids.Hold, why schema.Reason, since int64) {
-	how := policy.Released
-	if why.Cause == schema.CauseHolderFenced && tx.isDisowned(id.Holder) {
-		how = policy.Disowned
-	}
-	tx.endHold(id, how, why, since)
-}
-
-func (tx *Tx) endHold(id ids.Hold, how policy.HoldEnd, why schema.Reason, since int64) {
 	h := schema.Hold{ID: id}
 	found := tx.Get(schema.HoldKey(id), &h)
 	if !found {
@@ -168,7 +151,6 @@ func (tx *Tx) endHold(id ids.Hold, how policy.HoldEnd, why schema.Reason, since 
 	tx.DeleteRow(schema.HeldKey(h.Layer.Serial, id.Serial))
 	tx.State.Counts.Holds--
 	tx.retireToken(h.Token, id.Holder)
-	policy.EndWritersHold(&tx.Tx, h, how)
 	// Most holds end while the snapshot that they pinned still exists. There is no need to
 	// propose the layer then, because deleting that snapshot will do so.
 	pinned := schema.TokenRecord{Outcome: schema.OutcomePublished, Serial: h.Snapshot}

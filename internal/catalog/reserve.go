@@ -4,7 +4,6 @@ import (
 	"math"
 	"slices"
 
-	"github.com/tidemark/tidemark/internal/catalog/policy"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
 )
@@ -26,17 +25,11 @@ import (
 // A plain deletion, such as a user's or an earlier version's prune, leaves a squash's reserve if a noted copy, or a copy of that, has a name.
 // If a shard does not say whether one has, the note stays in the reserve, as above.
 
-// putReserve follows a snapshot's deletion. That may have taken its writer's row along, so the
-// reference keeps what policy.WriterOf returned before. Earlier versions never read that value.
-func (tx *Tx) putReserve(r schema.Reserve, writer *schema.Writer) {
+// putReserve follows a snapshot's deletion.
+func (tx *Tx) putReserve(r schema.Reserve) {
 	r.Original.ReplacedBy = r.Copy
 	tx.PutRow(schema.ReserveKey(r.Original.ID.Serial), &r)
-	reference := schema.ReservedKey(r.Original.Head.Serial, r.Original.ID.Serial)
-	if writer != nil {
-		tx.PutRow(reference, writer)
-	} else {
-		tx.PutKey(reference)
-	}
+	tx.PutKey(schema.ReservedKey(r.Original.Head.Serial, r.Original.ID.Serial))
 }
 
 // NoteBackup must be committed before a backup reads this shard. The highest ID stays, unless
@@ -133,7 +126,6 @@ func (tx *Tx) ReviveForName(serial uint64) bool {
 
 func (tx *Tx) revive(r schema.Reserve) bool {
 	id := r.Original.ID
-	writer := tx.ReservedWriter(r)
 	tx.deleteReserve(r)
 	if _, err := tx.SealedLayer(r.Original.Head); err != nil {
 		tx.retirePublish(r.Original)
@@ -145,7 +137,6 @@ func (tx *Tx) revive(r schema.Reserve) bool {
 		r.Original.NamedCopies = append(r.Original.NamedCopies, r.Original.ReplacedBy)
 	}
 	r.Original.ReplacedBy = ids.Snapshot{}
-	policy.RecallWriter(&tx.Tx, r.Original.Origin.Writer, writer)
 	tx.PutSnapshot(r.Original, id.Serial)
 	tx.DropTrashed(id.Serial)
 	return true

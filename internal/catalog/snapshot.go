@@ -21,6 +21,8 @@ type Publish struct {
 	Holdings policy.Holdings
 	// BeganConfirmed says that Origin.Began is no later than a node's clock was when the writer began.
 	BeganConfirmed bool
+	// Marks are those of the snapshot from which its writer began.
+	Marks []schema.Mark
 	// Confined says that the caller has no authority outside this namespace.
 	Confined bool
 	// Sequencer is nil unless the snapshot is a checkpoint of a sandbox.
@@ -28,8 +30,6 @@ type Publish struct {
 
 	// These are what other shards have said about the snapshots that the request names.
 	After  int64            // the creation time of the one that it follows, or 0
-	Base   ids.Layer        // from which its writer began, if it follows something, or comes from another shard
-	Left   ids.Layer        // the head of the last snapshot of its writer, or of one that its writer may succeed
 	CopyOf *policy.Original // nil unless it is a copy
 
 	// SaidToBeLost is whether another shard, or the store in its place, has just failed to vouch for a layer of the chain.
@@ -60,17 +60,16 @@ func (tx *Tx) Publish(req Publish, verdicts Verdicts) (schema.Snapshot, error) {
 			return schema.TokenRecord{}, err
 		}
 		publication := policy.Publication{
-			Token: req.Token, Key: req.Key, Namespace: req.Namespace, Confined: req.Confined, Base: req.Base, Left: req.Left,
+			Token: req.Token, Key: req.Key, Namespace: req.Namespace, Confined: req.Confined, Marks: req.Marks,
 			TTL: req.TTL, After: req.After, Origin: req.Origin, BeganConfirmed: req.BeganConfirmed, Holdings: req.Holdings, CopyOf: req.CopyOf,
 		}
 		if err := policy.AdmitSnapshot(&tx.Tx, &s, publication); err != nil {
 			return schema.TokenRecord{}, err
 		}
 		serial := tx.NewID()
-		policy.NoteWriter(&tx.Tx, s, serial, publication)
 		published := tx.PutSnapshot(s, serial)
 		if req.CopyOf != nil {
-			tx.PutRow(schema.HeadKey(s.Head.Serial, published.Serial), &schema.Copy{Of: req.CopyOf.ID, Head: req.CopyOf.Head})
+			tx.PutRow(schema.HeadKey(s.Head.Serial, published.Serial), &schema.Copy{Of: req.CopyOf.ID})
 		}
 		if req.Sequencer != nil {
 			req.Sequencer.Advance(tx, req.Holder, ids.Snapshot{Shard: tx.Shard, Serial: published.Serial})
@@ -99,6 +98,8 @@ func (tx *Tx) Publish(req Publish, verdicts Verdicts) (schema.Snapshot, error) {
 	s.Expires = today.Expires
 	s.LatestCreated = today.LatestCreated
 	s.Origin = today.Origin
+	s.Marks = today.Marks
+	s.CopiedWriter = today.CopiedWriter
 	return s, nil
 }
 
@@ -164,11 +165,10 @@ func (tx *Tx) ReplaceSnapshot(id, by ids.Snapshot, cleared uint64) (toClear uint
 	if by.Serial == 0 {
 		return tx.DeleteSnapshotRow(original, cleared)
 	}
-	writer := policy.WriterOf(&tx.View, original)
 	toClear = tx.unpublish(original, cleared)
 	if toClear == 0 {
 		original.NamedCopies = slices.DeleteFunc(original.NamedCopies, func(id ids.Snapshot) bool { return id == by })
-		tx.putReserve(schema.Reserve{Original: original, Copy: by}, writer)
+		tx.putReserve(schema.Reserve{Original: original, Copy: by})
 		tombstone, _ := tx.Snapshot(id)
 		tombstone.ReplacedBy = by
 		tx.PutRow(schema.SnapshotKey(id.Serial), &tombstone)
@@ -185,12 +185,11 @@ func (tx *Tx) DeleteOriginal(s schema.Snapshot, named, inDoubt []ids.Snapshot, c
 		s.NamedCopies = inDoubt
 		return tx.DisplaceSnapshot(s, nil, cleared)
 	}
-	writer := policy.WriterOf(&tx.View, s)
 	toClear = tx.unpublish(s, cleared)
 	if toClear == 0 {
 		last := len(named) - 1
 		s.NamedCopies = slices.Concat(named[:last], inDoubt)
-		tx.putReserve(schema.Reserve{Original: s, Copy: named[last]}, writer)
+		tx.putReserve(schema.Reserve{Original: s, Copy: named[last]})
 	}
 	return toClear
 }
@@ -201,7 +200,6 @@ func (tx *Tx) DisplaceSnapshot(s schema.Snapshot, atRisk []ids.Snapshot, cleared
 	if len(atRisk)+len(s.NamedCopies) == 0 {
 		return tx.DeleteSnapshotRow(s, cleared)
 	}
-	writer := policy.WriterOf(&tx.View, s)
 	toClear = tx.unpublish(s, cleared)
 	if toClear != 0 {
 		return toClear
@@ -212,7 +210,7 @@ func (tx *Tx) DisplaceSnapshot(s schema.Snapshot, atRisk []ids.Snapshot, cleared
 		r.Copy = atRisk[0]
 		r.Others = atRisk[1:]
 	}
-	tx.putReserve(r, writer)
+	tx.putReserve(r)
 	return 0
 }
 

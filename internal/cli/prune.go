@@ -1,67 +1,64 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
-	"github.com/tidemark/tidemark/internal/tenancy/retention"
 )
 
 // maxKeepLast is the limit of in_favour_of, and that of a rule.
 const maxKeepLast = 1000
 
-// A pruning is one run of prune: its rule, and the snapshots that the rule selects.
+// A pruning is one run of prune. A node applies its rule, first as a dry run and then to the snapshots that the user has seen.
 type pruning struct {
 	query     *client.Query
-	olderThan age
-	keepLast  uint
+	rule      ruleFlags
 	named     bool
 	dryRun    bool
+	skipTrash bool
 
 	names   map[string][]string // by snapshot
-	matched int
-	spared  int // how many are kept because they have names
+	summary *api.PruneResponse  // the last page of the dry run
+	spared  int                 // how many are kept because they have names
 	doomed  []*api.Snapshot
-	newer   map[string][]retention.Generation // by doomed snapshot, those that are kept in its place
 }
 
 func init() {
 	cmd := &cobra.Command{
 		Use:   "prune",
 		Short: "Delete the snapshots that a rule selects",
-		Long: `Prune looks at the snapshots of a namespace that have every --label. It keeps the
-newest --keep-last of them, those younger than --older-than, and those with a
-name, even one that they get while it runs. It deletes the rest, once you agree.
+		Long: `Prune runs a retention rule once, on the snapshots of a namespace that have every
+--label. It keeps the last --keep-last of them, those younger than --older-than, and
+those with a name. It moves the rest to the trash for 30 minutes, once you agree.
 
-Snapshots of the same age, such as one and its squashed copy, count as one. One that
-has an expiry does not count as newer than a snapshot that would outlast it.
-With --keep-last it first checks that those it keeps can be restored, and spares a
-snapshot if one that it was to keep in its place has gone. It waits for a recovery to
-settle, and refuses to run while layers are missing or damaged, or a snapshot's root
-key is lost. If the store keeps failing to send a layer, it gives up after 20 s.`,
+` + keepLastHelp + `
+
+No snapshot goes in favour of one that expires before it. With --keep-last, prune
+first checks that those it keeps can be restored, and spares a snapshot if one that it
+was to keep in its place has gone. It waits for a recovery to settle, and refuses to
+run while layers are missing or damaged, or a snapshot's root key is lost. If the
+store keeps failing to send a layer, it gives up after 20 s.`,
 		Example: `  tidemark prune --namespace ci --older-than 7d --dry-run
   tidemark prune --label image=python --keep-last 5 --yes`,
 		Args: cobra.NoArgs,
 	}
 	p := &pruning{query: addQueryFlags(cmd)}
 	r := newRemote(cmd, untilDone, func(ctx context.Context, r *remote, _ []string) error {
-		if cmd.Flags().Changed("older-than") && p.olderThan == 0 {
+		if cmd.Flags().Changed("older-than") && p.rule.olderThan == 0 {
 			return fmt.Errorf("%w: --older-than 0 would select every snapshot; if you mean that, use --keep-last 0", ErrUsage)
 		}
-		if p.keepLast > maxKeepLast {
+		if p.rule.keepLast > maxKeepLast {
 			return fmt.Errorf("%w: --keep-last can be at most %d, since each deletion checks all that are kept; narrow it with --label, or use --older-than", ErrUsage, maxKeepLast)
 		}
 		if err := p.choose(ctx, r); err != nil {
@@ -80,82 +77,57 @@ key is lost. If the store keeps failing to send a layer, it gives up after 20 s.
 	})
 	r.addYesFlag(cmd)
 	flags := cmd.Flags()
-	flags.Var(&p.olderThan, "older-than", "only snapshots older than this, such as 90m, 12h or 30d")
-	flags.UintVar(&p.keepLast, "keep-last", 0, "keep the newest `N` of those with the labels, whatever their age (at most 1,000)")
+	p.rule.addTo(cmd)
+	flags.BoolVar(&p.skipTrash, "now", false, "delete at once, so that it cannot be undone")
 	flags.BoolVar(&p.named, "named", false, "delete snapshots with names too, and those names")
 	flags.BoolVar(&p.dryRun, "dry-run", false, "list what would go, and change nothing")
 	cmd.MarkFlagsOneRequired("label", "older-than", "keep-last")
 	root.AddCommand(cmd)
 }
 
-// now returns the time that a rule would go by, or this machine's if that is earlier and so deletes
-// less. One node's clock would be no second witness, since that node may be on this machine.
-func (p *pruning) now(ctx context.Context, r *remote) (int64, error) {
-	reply, err := r.Raw().GetNamespace(ctx, &api.GetNamespaceRequest{Namespace: p.query.Namespace, WithTime: true})
-	if err != nil {
-		return 0, err
+func (p *pruning) request() *api.PruneRequest {
+	return &api.PruneRequest{
+		Namespace: p.query.Namespace, Rule: p.rule.rule(p.query.Labels), KeepNone: true, SkipTrash: p.skipTrash,
+		NowUnixMs: time.Now().UnixMilli(), // one more clock that must have reached a snapshot's age
 	}
-	if reply.NowUnixMs == 0 {
-		return 0, errors.New("the node is too old to confirm the time; upgrade the nodes, and run prune again")
-	}
-	if lag := time.Since(time.UnixMilli(reply.NowUnixMs)); lag > time.Minute && p.olderThan != 0 {
-		fmt.Fprintf(os.Stderr, "Ages count up to %s, the latest time that the cluster is sure of. It lags after an outage, or if this machine's clock is ahead.\n",
-			timeOf(reply.NowUnixMs))
-	}
-	return min(time.Now().UnixMilli(), reply.NowUnixMs), nil
 }
 
-func (p *pruning) choose(ctx context.Context, r *remote) error {
-	now, err := p.now(ctx, r)
-	if err != nil {
-		return err
-	}
-	all, err := p.list(ctx, r)
-	if err != nil {
-		return err
-	}
-	p.names, err = r.namesOf(ctx, "")
-	if err != nil {
-		return err
-	}
-	p.matched = len(all)
-	rule := &api.RetentionRule{OlderThanMs: p.olderThan.milliseconds(), KeepLast: int32(p.keepLast)}
-	due, newer := retention.Prunable(rule, now, all)
-	p.newer = newer
-	for _, s := range due {
-		if len(p.names[s.Id]) > 0 && !p.named {
-			p.spared++
-		} else {
-			p.doomed = append(p.doomed, s)
-		}
-	}
-	slices.Reverse(p.doomed)
-	return nil
-}
-
-func (p *pruning) list(ctx context.Context, r *remote) (all []*api.Snapshot, _ error) {
-	req := &api.ListSnapshotsRequest{
-		Namespace: p.query.Namespace, Labels: p.query.Labels, Sizes: p.query.Sizes, PageSize: 1000,
-		OnlyIfIntact: p.keepLast > 0, KnowsWriters: true,
-	}
-	for {
-		page, err := unlessUnreadable(ctx, r.Raw().ListSnapshots, req)
+// choose finds what the rule would delete.
+func (p *pruning) choose(ctx context.Context, r *remote) (err error) {
+	if p.named {
+		p.names, err = r.namesOf(ctx, "")
 		if err != nil {
-			return nil, err
+			return err
 		}
-		all = append(all, page.Snapshots...)
-		if page.NextPageToken == "" {
-			return all, nil
-		}
-		req.PageToken = page.NextPageToken
 	}
+	req := p.request()
+	req.DryRun = true
+	for more := true; more; more = req.PageToken != "" {
+		p.summary, err = unlessUnreadable(ctx, r.Raw().Prune, req)
+		if err != nil {
+			return err
+		}
+		for _, s := range p.summary.Snapshots {
+			if s.Outcome == api.PruneNamed && !p.named {
+				p.spared++
+			} else {
+				p.doomed = append(p.doomed, s.Snapshot)
+			}
+		}
+		req.PageToken = p.summary.NextPageToken
+	}
+	if lag := time.Since(time.UnixMilli(p.summary.NowUnixMs)); lag > time.Minute && p.rule.olderThan != 0 {
+		fmt.Fprintf(os.Stderr, "Ages count up to %s, the latest time that the cluster is sure of. It lags after an outage, or if this machine's clock is ahead.\n",
+			timeOf(p.summary.NowUnixMs))
+	}
+	return nil
 }
 
 // unlessUnreadable makes a call, which waits through any outage. But it gives up on a layer that
 // the store keeps failing to send, since that may never end.
 func unlessUnreadable[Req, Reply any](ctx context.Context, call func(context.Context, *Req) (*Reply, error), req *Req) (*Reply, error) {
-	const patience = 20 * time.Second
-	for {
+	const longestCall = 80 * time.Second
+	for patience := 20 * time.Second; ; patience = longestCall {
 		try, cancel := context.WithTimeout(ctx, patience)
 		reply, err := call(try, req)
 		cancel()
@@ -170,14 +142,19 @@ func (p *pruning) totals() string {
 	for _, s := range p.doomed {
 		size += s.Size
 	}
-	return fmt.Sprintf("%d of the %d snapshots that match, freeing at most %s. Spared for their names: %d.", len(p.doomed), p.matched, byteCount(size), p.spared)
+	totals := fmt.Sprintf("%d of the %d snapshots that match, freeing at most %s. Spared for their names: %d.",
+		len(p.doomed), p.summary.Examined, byteCount(size), p.spared)
+	if p.summary.Incomplete {
+		totals += " There are too many to list in time, so run prune again afterwards, or narrow it with --label."
+	}
+	return totals + describeAbandoned(p.summary.Abandoned)
 }
 
 // plan describes the deletions. It shows the newest snapshots, because deleting those is the most
 // likely to be a mistake.
 func (p *pruning) plan() string {
 	const shown = 20
-	plan := "This deletes for good " + p.totals()
+	plan := "This deletes " + p.totals()
 	unseen := max(len(p.doomed)-shown, 0)
 	if unseen > 0 {
 		plan += fmt.Sprintf("\n  %d older ones, which --dry-run lists, and:", unseen)
@@ -188,84 +165,65 @@ func (p *pruning) plan() string {
 	return plan
 }
 
-// carryOut deletes in batches, each just after it has checked the snapshots that are kept.
+// carryOut has a node delete those of the chosen snapshots that are still due.
 func (p *pruning) carryOut(ctx context.Context, r *remote) error {
-	const batchSize = 1000
-	for batch := range slices.Chunk(p.doomed, batchSize) {
-		intact, err := p.checkKept(ctx, r, batch)
-		if err != nil {
-			return err
-		}
-		if err := p.deleteBatch(ctx, r, batch, intact); err != nil {
+	for batch := range slices.Chunk(p.doomed, api.MaxPruned) {
+		if err := p.deleteBatch(ctx, r, batch); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// checkKept says, for each snapshot that is kept in place of some doomed ones, whether it is still
-// there, and expires no sooner than was planned. It fails if one is there, but cannot be restored.
-func (p *pruning) checkKept(ctx context.Context, r *remote, doomed []*api.Snapshot) (intact map[string]bool, _ error) {
-	displaces := map[string][]string{} // by kept snapshot
-	for _, s := range doomed {
-		for _, kept := range slices.Concat(p.newer[s.Id]...) {
-			displaces[kept.Id] = append(displaces[kept.Id], s.Id)
-		}
+func (p *pruning) deleteBatch(ctx context.Context, r *remote, batch []*api.Snapshot) error {
+	req := p.request()
+	unreported := map[string]*api.Snapshot{}
+	for _, s := range batch {
+		req.Only = append(req.Only, s.Id)
+		unreported[s.Id] = s
 	}
-	intact = map[string]bool{}
-	for _, s := range doomed {
-		for _, kept := range slices.Concat(p.newer[s.Id]...) {
-			if _, checked := intact[kept.Id]; checked {
-				continue
-			}
-			req := &api.GetSnapshotRequest{Snapshot: kept.Id, OnlyIfIntact: true, InsteadOf: displaces[kept.Id]}
-			reply, err := unlessUnreadable(ctx, r.Raw().GetSnapshot, req)
-			switch {
-			case errors.Is(err, api.SnapshotDeleted) || errors.Is(err, api.NotFound):
-			case err != nil:
-				return nil, fmt.Errorf("nothing more is deleted in favour of %s: %w", kept.Id, err)
-			case !reply.Intact:
-				return nil, fmt.Errorf("the node that has %s is too old to check that it can be restored; upgrade the cluster first", kept.Id)
-			}
-			// The node compares the expiries too, but by then the doomed snapshot has lost its names.
-			expires := reply.GetSnapshot().GetExpiresUnixMs()
-			intact[kept.Id] = err == nil && (expires == 0 || kept.ExpiresUnixMs != 0 && expires >= kept.ExpiresUnixMs)
+	unlisted := "gone" // somebody else has deleted or squashed it, or a reply was lost
+	for more := true; more; more = req.PageToken != "" {
+		page, err := unlessUnreadable(ctx, r.Raw().Prune, req)
+		if err != nil {
+			return err
 		}
-	}
-	return intact, nil
-}
-
-// delete deletes a snapshot, unless one that is kept in its place has gone.
-func (p *pruning) delete(ctx context.Context, r *remote, s *api.Snapshot, intact map[string]bool) error {
-	kept, all := retention.Successors(p.newer[s.Id], func(newer *api.Snapshot) bool { return intact[newer.Id] })
-	if !all {
-		return errSpared
-	}
-	return deletion{id: s.Id, names: p.names[s.Id], inFavourOf: kept, pruning: true}.carryOut(ctx, r)
-}
-
-func (p *pruning) deleteBatch(ctx context.Context, r *remote, doomed []*api.Snapshot, intact map[string]bool) error {
-	var printing sync.Mutex
-	group, failed := errgroup.WithContext(ctx)
-	group.SetLimit(64)
-	for _, s := range doomed {
-		if failed.Err() != nil {
-			break
-		}
-		group.Go(func() error {
-			outcome := "deleted"
-			err := p.delete(ctx, r, s, intact)
-			if errors.Is(err, api.SnapshotNamed) || errors.Is(err, api.NameMoved) || errors.Is(err, client.ErrReplaced) || errors.Is(err, errSpared) {
-				outcome = "spared"
-			} else if err != nil {
+		for _, pruned := range page.Snapshots {
+			outcome, err := p.deleteIfNamed(ctx, r, pruned)
+			if err != nil {
 				return err
 			}
-			printing.Lock()
-			defer printing.Unlock()
-			return p.report(r, outcome, s)
-		})
+			if err := p.report(r, outcome, unreported[pruned.Snapshot.Id]); err != nil {
+				return err
+			}
+			delete(unreported, pruned.Snapshot.Id)
+		}
+		if page.Incomplete {
+			unlisted = api.PruneSpared
+		}
+		req.PageToken = page.NextPageToken
 	}
-	return cmp.Or(group.Wait(), ctx.Err())
+	for _, id := range slices.Sorted(maps.Keys(unreported)) {
+		if err := p.report(r, unlisted, unreported[id]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// deleteIfNamed deletes a snapshot that only its names keep, with those of them that the user has seen. It returns the outcome.
+func (p *pruning) deleteIfNamed(ctx context.Context, r *remote, pruned *api.Pruned) (string, error) {
+	if pruned.Outcome != api.PruneNamed {
+		return pruned.Outcome, nil
+	}
+	id := pruned.Snapshot.Id
+	err := deletion{id: id, names: p.names[id], inFavourOf: pruned.InFavourOf, pruning: true}.carryOut(ctx, r)
+	for _, spares := range []error{api.SnapshotNamed, api.NameMoved, client.ErrReplaced, errSpared} {
+		if errors.Is(err, spares) {
+			return api.PruneSpared, nil
+		}
+	}
+	return api.PruneDeleted, err
 }
 
 func (p *pruning) report(r *remote, outcome string, s *api.Snapshot) error {

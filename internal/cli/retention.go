@@ -13,33 +13,60 @@ import (
 
 var retentionGroup = commandGroup("retention", "Have the cluster delete a namespace's old snapshots by itself")
 
+const keepLastHelp = `With --keep-last N, a snapshot stays until N others displace it. Those are its
+descendants and, if it was pushed, later pushes. So each sandbox, fork and abandoned
+branch keeps its own last N. Unless you give --label, --per-label or --across-labels,
+only a volume's own checkpoints count against each other across different labels.
+With --per-label, snapshots without that label are left alone.`
+
+// ruleFlags are the flags that describe a rule, apart from its labels.
+type ruleFlags struct {
+	olderThan, abandonedAfter age
+	keepLast                  int32
+	perLabel                  string
+	acrossLabels              bool
+}
+
+func (f *ruleFlags) addTo(cmd *cobra.Command) {
+	flags := cmd.Flags()
+	flags.Var(&f.olderThan, "older-than", "delete only snapshots older than this, such as 90m, 12h or 30d")
+	flags.Int32Var(&f.keepLast, "keep-last", 0, "keep the last `N`, whatever their age (at most 1,000)")
+	flags.StringVar(&f.perLabel, "per-label", "", "count for each value of the label with this `NAME`")
+	flags.BoolVar(&f.acrossLabels, "across-labels", false, "count snapshots against each other whatever their labels")
+	flags.Var(&f.abandonedAfter, "abandoned-after", "delete a branch that others have overtaken, once its last snapshot is this old")
+}
+
+func (f *ruleFlags) rule(labels map[string]string) *api.RetentionRule {
+	return &api.RetentionRule{
+		Labels: labels, OlderThanMs: f.olderThan.milliseconds(), KeepLast: f.keepLast, PerLabel: f.perLabel,
+		AcrossLabels: f.acrossLabels, AbandonedAfterMs: f.abandonedAfter.milliseconds(),
+	}
+}
+
 func init() {
-	rule := &api.RetentionRule{}
-	var olderThan age
+	var given ruleFlags
+	var labels map[string]string
 	cmd := &cobra.Command{
 		Use:   "set NAMESPACE",
 		Short: "Give a namespace a retention rule, in place of the one that it has",
 		Long: `Set shows what the rule would delete now, and then, once you agree, has the cluster
 apply it from now on. Of the snapshots that have every --label, the rule keeps the
-newest --keep-last, those younger than --older-than, and those with a name. It
+last --keep-last, those younger than --older-than, and those with a name. It
 ignores snapshots that have an expiry of their own, and never ends a hold.
 
-With --per-label, --keep-last counts for each value of that label, and snapshots
-without the label are left alone.`,
+` + keepLastHelp,
 		Example: `  tidemark retention set ci --older-than 30d --dry-run
   tidemark retention set agents --keep-last 3 --per-label sandbox --older-than 1h --yes`,
 		Args: cobra.ExactArgs(1),
 	}
 	flags := cmd.Flags()
-	flags.Var(&olderThan, "older-than", "delete only snapshots older than this, such as 90m, 12h or 30d")
-	flags.Int32Var(&rule.KeepLast, "keep-last", 0, "keep the newest `N`, whatever their age")
-	flags.StringVar(&rule.PerLabel, "per-label", "", "keep the newest for each value of the label with this `NAME`")
-	flags.StringToStringVar(&rule.Labels, "label", nil, "only snapshots with this `NAME=VALUE`; repeat it to require more")
+	given.addTo(cmd)
+	flags.StringToStringVar(&labels, "label", nil, "only snapshots with this `NAME=VALUE`; repeat it to require more")
 	dryRun := flags.Bool("dry-run", false, "list what would go, and change nothing")
 	cmd.MarkFlagsOneRequired("older-than", "keep-last")
 	r := newRemote(cmd, 2*time.Minute, func(ctx context.Context, r *remote, args []string) error {
-		rule.OlderThanMs = olderThan.milliseconds()
-		if flags.Changed("older-than") && olderThan == 0 || flags.Changed("keep-last") && rule.KeepLast == 0 {
+		rule := given.rule(labels)
+		if flags.Changed("older-than") && rule.OlderThanMs == 0 || flags.Changed("keep-last") && rule.KeepLast == 0 {
 			return fmt.Errorf("%w: 0 would keep nothing; leave the flag out if you mean that", ErrUsage)
 		}
 		plan, err := r.PlanRetention(ctx, args[0], rule)
@@ -104,6 +131,9 @@ func describeRule(rule *api.RetentionRule) string {
 		if rule.PerLabel != "" {
 			last += " of each " + rule.PerLabel
 		}
+		if rule.AcrossLabels {
+			last += " across labels"
+		}
 		kept = append(kept, last)
 	}
 	if rule.OlderThanMs > 0 {
@@ -114,6 +144,10 @@ func describeRule(rule *api.RetentionRule) string {
 	if len(rule.Labels) > 0 {
 		text += ", among those with " + labelList(rule.Labels)
 	}
+	if rule.AbandonedAfterMs > 0 {
+		after := age(time.Duration(rule.AbandonedAfterMs) * time.Millisecond)
+		text += ", but abandoned branches only for " + after.String()
+	}
 	return text
 }
 
@@ -123,7 +157,15 @@ func planTotals(plan *api.PlanRetentionResponse) string {
 	if plan.Incomplete {
 		totals += " The namespace is too large to list in time, so more would go than that."
 	}
-	return totals
+	return totals + describeAbandoned(plan.Abandoned)
+}
+
+// describeAbandoned returns a sentence to add to some totals, or nothing.
+func describeAbandoned(kept int64) string {
+	if kept == 0 {
+		return ""
+	}
+	return fmt.Sprintf(" Kept on branches that others have overtaken: %d; see --abandoned-after.", kept)
 }
 
 func describePlanned(s *api.Snapshot) string {
@@ -147,6 +189,9 @@ func (r *remote) printPlan(plan *api.PlanRetentionResponse) error {
 	}
 	if unseen := plan.ByRule + plan.ByExpiry - int64(len(plan.Snapshots)); unseen > 0 {
 		r.row(fmt.Sprintf("and %d older ones", unseen))
+	}
+	for _, s := range plan.AbandonedSnapshots {
+		r.row("keeps abandoned " + describePlanned(s))
 	}
 	r.row(planTotals(plan))
 	return r.object(plan, nil)

@@ -124,7 +124,7 @@ func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) er
 		task.Run(ctx, log, slices.Concat(
 			owner.Tasks(), local.Tasks(collector.DefaultSizes.Batch), local.Recoverer.Tasks(),
 			local.SandboxTasks(n.router.Clocks().Now, n.config.Collector.TokenWindow),
-			local.Collector.Tasks(), local.Scrubber.Tasks(), []task.Task{local.Collector.Brake(), local.Migration(), local.KeyScan(), local.LossReports(), local.MoveReports()},
+			local.Collector.Tasks(), local.Scrubber.Tasks(), []task.Task{local.Collector.Brake(), local.Migration(), local.KeyScan(), local.LossReports()},
 			[]task.Task{local.Backup.EndReserves(local.Peers, &n.clock)},
 		))
 		return nil

@@ -117,10 +117,6 @@ func (p *pair) LookUpAge(ctx context.Context, req *api.LookUpAgeRequest) (*api.S
 	return reply, shard.Explain(err)
 }
 
-func (p *pair) ReportMoves(ctx context.Context, req *api.ReportMovesRequest) (*api.ReportMovesResponse, error) {
-	return p.shards[req.Shard].ReportMoves(ctx, req)
-}
-
 func (p *pair) ConfirmLosses(ctx context.Context, req *api.ConfirmLossesRequest) (*api.ConfirmLossesResponse, error) {
 	return p.shards[req.Shard].ConfirmLosses(ctx, req)
 }

@@ -21,14 +21,11 @@ func (c calls) ListHolds(ctx context.Context, req *api.ListHoldsRequest) (*api.L
 }
 
 func (c calls) ListSnapshots(ctx context.Context, req *api.ListSnapshotsRequest) (*api.ListSnapshotsResponse, error) {
-	if req.OnlyIfIntact && req.Sizes && !req.KnowsWriters {
-		return nil, api.Errorf(api.InvalidArgument, "knows_writers: this caller might delete a snapshot in favour of older data that was published late; upgrade it")
-	}
 	snapshots, next, err := acrossShards(ctx, c.Router, req.PageSize, req.PageToken, func(shard uint32, size int32, after string) ([]*api.Snapshot, string, error) {
 		page, err := c.peersFor(ctx).ListShardSnapshots(ctx, &api.ListShardSnapshotsRequest{
 			Shard: shard, Request: &api.ListSnapshotsRequest{
 				Namespace: req.Namespace, Labels: req.Labels, Sizes: req.Sizes, WithMissing: req.WithMissing, OnlyIfIntact: req.OnlyIfIntact,
-				KnowsWriters: req.KnowsWriters, PageSize: size, PageToken: after,
+				KnowsWriters: req.KnowsWriters, FindPushes: req.FindPushes, PageSize: size, PageToken: after,
 				Trashed: req.Trashed,
 			},
 		})

@@ -190,18 +190,6 @@ func (c calls) LookUpAge(ctx context.Context, req *api.LookUpAgeRequest) (*api.S
 	return via((*Local).LookUpAge, (*peer).LookUpAge).byID(ctx, c, "id", req.Id, req)
 }
 
-func (c calls) SearchHolds(ctx context.Context, req *api.SearchHoldsRequest) (*api.SearchHoldsResponse, error) {
-	return via((*Local).SearchHolds, (*peer).SearchHolds).on(ctx, c, req.Shard, req)
-}
-
-func (c calls) ListMoves(ctx context.Context, req *api.ListMovesRequest) (*api.ListMovesResponse, error) {
-	return via((*Local).ListMoves, (*peer).ListMoves).on(ctx, c, req.Shard, req)
-}
-
-func (c calls) ReportMoves(ctx context.Context, req *api.ReportMovesRequest) (*api.ReportMovesResponse, error) {
-	return via((*Local).ReportMoves, (*peer).ReportMoves).on(ctx, c, req.Shard, req)
-}
-
 func (c calls) CheckCopy(ctx context.Context, req *api.CheckCopyRequest) (*api.Snapshot, error) {
 	return via((*Local).CheckCopy, (*peer).CheckCopy).byID(ctx, c, "snapshot", req.Snapshot, req)
 }

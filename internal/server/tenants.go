@@ -1,21 +1,11 @@
 package server
 
 import (
-	"cmp"
 	"context"
-	"time"
 
 	"github.com/tidemark/tidemark/api"
-	"github.com/tidemark/tidemark/internal/catalog/tenants"
 	"github.com/tidemark/tidemark/internal/shard"
 	"github.com/tidemark/tidemark/internal/tenancy/retention"
-)
-
-const (
-	// A dry run lists a whole namespace. It answers after planTimeout with what it has,
-	// which is before the server would give up on the reply.
-	planTimeout = 45 * time.Second
-	maxPlans    = 8
 )
 
 func (c calls) ListNamespaces(ctx context.Context, req *api.ListNamespacesRequest) (*api.ListNamespacesResponse, error) {
@@ -79,34 +69,6 @@ func (c calls) SetRetention(ctx context.Context, req *api.SetRetentionRequest) (
 		return nil, api.Errorf(api.Unavailable, "the rule is recorded, and has yet to reach %v", err)
 	}
 	return reply, nil
-}
-
-func (c calls) PlanRetention(ctx context.Context, req *api.PlanRetentionRequest) (*api.PlanRetentionResponse, error) {
-	if err := shard.CheckRule(req.Rule); err != nil {
-		return nil, err
-	}
-	namespace := cmp.Or(req.Namespace, tenants.DefaultNamespace)
-	_, running := c.planning.LoadOrStore(namespace, true)
-	if running {
-		return nil, api.Errorf(api.Overloaded, "this node is busy with another dry run for this namespace; back off and retry")
-	}
-	defer c.planning.Delete(namespace)
-	plans := c.plans.Add(1)
-	defer c.plans.Add(-1)
-	if plans > maxPlans {
-		return nil, api.Errorf(api.Overloaded, "this node is busy with other dry runs; back off and retry")
-	}
-	shards, err := c.countShards(ctx)
-	if err != nil {
-		return nil, err
-	}
-	now, err := c.Clocks().Now(ctx)
-	if err != nil {
-		return nil, shard.Explain(err)
-	}
-	question := retention.Question{Request: req, Shards: int(shards), Now: now, Until: time.Now().Add(planTimeout)}
-	reply, err := retention.Plan(ctx, c.peersFor(ctx), retention.DefaultSizes, question)
-	return reply, shard.Explain(err)
 }
 
 func (c calls) SetExpiry(ctx context.Context, req *api.SetExpiryRequest) (*api.SetExpiryResponse, error) {

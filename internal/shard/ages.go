@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"strconv"
 	"time"
 
 	"github.com/tidemark/tidemark/api"
@@ -24,19 +23,17 @@ const (
 	neededLookUpTimeout = 8 * time.Second
 )
 
-// LookUpAge returns the age of the snapshot or layer that a publish on another shard names.
+// LookUpAge describes the snapshot or layer that a publish on another shard names.
 func (s *Shard) LookUpAge(ctx context.Context, req *api.LookUpAgeRequest) (*api.Snapshot, error) {
 	if layer, err := ids.ParseLayer(req.Id); err == nil {
-		if writer, _ := s.Arbiter.Committed().Writer(parseWriter(req.Writer)); writer.Closing {
-			_ = s.finishClosings(ctx) // if that fails, the writer counts as open
-		}
 		return look(ctx, s, func(view catalog.Committed) (*api.Snapshot, error) {
 			age := &api.Snapshot{CreatedUnixMs: policy.LastPublished(view.View, layer)}
-			describeWriterHere(view.View, req, age)
 			if req.HolderNumber != 0 {
-				lineage := policy.LineageOf(view.View, req.HolderNumber, layer)
-				age.BeganUnixMs = lineage.Since
-				age.Writer = formatWriter(lineage.Writer)
+				age.BeganUnixMs = policy.HeldSince(view.View, req.HolderNumber, layer)
+			}
+			if req.MarksIn != "" {
+				marks, _ := policy.MarksOfChain(view.View, layer, req.MarksIn)
+				age.Marks = marksReply(marks)
 			}
 			return age, nil
 		})
@@ -46,38 +43,13 @@ func (s *Shard) LookUpAge(ctx context.Context, req *api.LookUpAgeRequest) (*api.
 	if f.err != nil {
 		return nil, f.err
 	}
-	age, err := look(ctx, s, func(view catalog.Committed) (*api.Snapshot, error) {
+	return look(ctx, s, func(view catalog.Committed) (*api.Snapshot, error) {
 		snapshot, err := view.Snapshot(id)
 		if err == schema.UnknownSnapshot {
 			return nil, err
 		}
-		age := snapshotReply(snapshot)
-		if !req.RowOnly {
-			describeWriterOf(view.View, snapshot, age)
-		}
-		return age, nil
+		return snapshotReply(snapshot), nil
 	})
-	if err == nil && req.ForCopy {
-		s.searchForWriters(ctx, lookUpTimeout, []*api.Snapshot{age})
-	}
-	return age, err
-}
-
-// layerOrZero parses a layer's ID, and returns zero for any other text.
-func layerOrZero(id string) ids.Layer {
-	layer, err := ids.ParseLayer(id)
-	if err != nil {
-		return ids.Layer{}
-	}
-	return layer
-}
-
-// formatLayer is the reverse of layerOrZero.
-func formatLayer(layer ids.Layer) string {
-	if layer.Serial == 0 {
-		return ""
-	}
-	return layer.String()
 }
 
 var errLookUpLate = errors.New("a shard has not answered in time")
@@ -103,35 +75,28 @@ func parseFollows(id string) (string, error) {
 	return id, err
 }
 
-// follow gives a publish the time that its snapshot must come after, the layer from which its writer began, and the one that it
-// leaves. A checkpoint does not fail if the lookup fails: the present is later anyway, unless several clocks are wrong at once.
-func (s *Shard) follow(ctx context.Context, publish *catalog.Publish, follows string) {
-	writer := cmp.Or(publish.Origin.Writer, publish.Holdings.Writer)
-	lookUpLast := func(id string, limit time.Duration) *api.Snapshot {
-		req := &api.LookUpAgeRequest{Id: id, Writer: formatWriter(writer), HolderNumber: publish.Holder.Number}
-		earlier, err := lookUp(ctx, limit, s.Peers.LookUpAge, req)
-		publish.Left = layerOrZero(earlier.GetWriterHead())
-		if err != nil || earlier.WriterOpen && earlier.WriterHead == "" {
-			publish.Left = layerOrZero(id)
+// follow gives a publish the time that its snapshot must come after and, if it is to inherit them, its marks. A checkpoint
+// does not fail if a lookup fails. The present is later anyway, and a snapshot with no marks only displaces less.
+func (s *Shard) follow(ctx context.Context, publish *catalog.Publish, follows string, inheritsMarks bool) {
+	req := &api.LookUpAgeRequest{Id: follows}
+	if inheritsMarks {
+		req.MarksIn = publish.Namespace
+	}
+	if inheritsMarks && follows == "" {
+		var elsewhere ids.Layer
+		publish.Marks, elsewhere = policy.MarksOfChain(s.Arbiter.Committed().View, publish.Head, publish.Namespace)
+		if elsewhere.Serial != 0 {
+			req.Id = elsewhere.String()
 		}
-		return earlier
 	}
-	if follows != "" {
-		earlier := lookUpLast(follows, lookUpTimeout)
-		publish.After = earlier.GetCreatedUnixMs()
-		// Only the answer about a snapshot has a head, and only that about a layer is about this writer.
-		publish.Base = layerOrZero(cmp.Or(earlier.GetHead(), earlier.GetWriterBase(), follows))
+	if req.Id == "" {
 		return
 	}
-	if writer == 0 && publish.Origin.Began != 0 || publish.Origin.Step == 1 || publish.CopyOf != nil { // it has not published before
-		return
+	earlier, _ := lookUp(ctx, lookUpTimeout, s.Peers.LookUpAge, req)
+	publish.After = earlier.GetCreatedUnixMs()
+	if inheritsMarks {
+		publish.Marks = parseMarks(earlier.GetMarks())
 	}
-	below := policy.PublishedAncestor(s.Arbiter.Committed().View, publish.Head)
-	if below.Serial == 0 || below.Shard == s.ID {
-		publish.Left = below
-		return
-	}
-	publish.Base = layerOrZero(lookUpLast(below.String(), lossPatience).GetWriterBase())
 }
 
 // WaitBeforeConfirming returns how long the answer to a publish must wait. A snapshot's date may be a little in the future.
@@ -155,7 +120,7 @@ func (s *Shard) original(ctx context.Context, copyOf, namespace string, labels m
 	if copyOf == "" {
 		return nil, nil
 	}
-	found, err := lookUp(ctx, neededLookUpTimeout, s.Peers.LookUpAge, &api.LookUpAgeRequest{Id: copyOf, ForCopy: true})
+	found, err := lookUp(ctx, neededLookUpTimeout, s.Peers.LookUpAge, &api.LookUpAgeRequest{Id: copyOf})
 	switch {
 	case api.ReasonOf(err) == api.NotFound:
 		return &policy.Original{Refusal: schema.UnknownSnapshot}, nil
@@ -168,21 +133,13 @@ func (s *Shard) original(ctx context.Context, copyOf, namespace string, labels m
 	}
 	id, _ := ids.ParseSnapshot(copyOf) // Publish has checked it
 	origin := schema.Origin{Began: found.BeganUnixMs, Writer: parseWriter(found.Writer), Step: found.Step, Uploaded: found.UploadBeganUnixMs}
-	if found.WriterHolder != "" {
-		origin.Writer = policy.WriterOfCopy(id, origin)
-	}
 	return &policy.Original{
 		ID: id, Created: found.CreatedUnixMs, Expires: found.ExpiresUnixMs, LatestCreated: found.LatestCreatedUnixMs,
-		Head: layerOrZero(cmp.Or(found.OriginalHead, found.Head)), Origin: origin,
-		Writer: schema.Writer{
-			Holder: found.WriterHolder, Base: layerOrZero(found.WriterBase), Head: layerOrZero(found.WriterHead), Closed: found.WriterClosedUnixMs,
-		},
-		WriterIsOpen: found.WriterOpen, WriterSuccessors: parseWriters(found.WriterSuccessors),
+		Origin: origin, Marks: parseMarks(found.Marks),
 	}, nil
 }
 
-// origin checks what a publish says about its writer. It adds nothing to the fingerprint, because a
-// node of the previous version may have decided the first try, and ignored these fields.
+// origin checks what a publish says about its writer. A retry may change those fields, so they are not in the fingerprint.
 func (f *form) origin(req *api.PublishRequest) schema.Origin {
 	if req.BeganUnixMs < 0 {
 		f.reject("began_unix_ms", "give a time in milliseconds since 1970, or 0 for the default")
@@ -200,41 +157,12 @@ func (f *form) origin(req *api.PublishRequest) schema.Origin {
 	return origin
 }
 
-// parseWriter returns 0 for none.
-func parseWriter(text string) uint64 {
-	writer, _ := strconv.ParseUint(text, 16, 64)
-	return writer
-}
-
-func formatWriter(writer uint64) string {
-	if writer == 0 {
-		return ""
-	}
-	return strconv.FormatUint(writer, 16)
-}
-
-func parseWriters(texts []string) (writers []uint64) {
-	for _, text := range texts {
-		writers = append(writers, parseWriter(text))
-	}
-	return writers
-}
-
-func formatWriters(writers []uint64) (texts []string) {
-	for _, writer := range writers {
-		texts = append(texts, formatWriter(writer))
-	}
-	return texts
-}
-
 // lookUpHoldings finds out what a publisher's holds say about its writer. See policy/origin.go.
 func (s *Shard) lookUpHoldings(ctx context.Context, publish *catalog.Publish, follows string) (policy.Holdings, error) {
 	view := s.Arbiter.Committed()
 	_ = policy.LastPublished(view.View, publish.Head) // prefetch the chain, so that the arbiter does not wait for it
 	held := policy.Holdings{Holder: publish.Holder}
-	if holds, _ := policy.HoldsOn(view.View, publish.Holder.Number, publish.Head); len(holds) > 0 {
-		held.Head = holds[0]
-	}
+	held.Head, _ = policy.OldestHold(view.View, publish.Holder.Number, publish.Head)
 	if publish.Origin.Began != 0 {
 		return held, view.Err()
 	}
@@ -243,23 +171,25 @@ func (s *Shard) lookUpHoldings(ctx context.Context, publish *catalog.Publish, fo
 	head, _ := view.LayerOrLink(publish.Head.Serial)
 	followed, _ := ids.ParseLayer(follows) // it is zero for a snapshot's ID
 	for _, layer := range []ids.Layer{publish.Head, head.Parent, followed} {
-		held.Lineage = held.After(s.lineageOf(ctx, view, publish.Holder, layer))
+		if since := s.heldSince(ctx, view, publish.Holder, layer); since != 0 {
+			held.Since = min(since, cmp.Or(held.Since, since))
+		}
 	}
 	return held, view.Err()
 }
 
-// lineageOf is policy.LineageOf for a layer of any shard, or for none. A checkpoint does not fail
-// if that shard is down. It then begins a writer that displaces nothing that another has published.
-func (s *Shard) lineageOf(ctx context.Context, view catalog.Committed, holder ids.Holder, layer ids.Layer) policy.Lineage {
+// heldSince is policy.HeldSince for a layer of any shard, or for none. A publish does not fail
+// if that shard is down. It then displaces no other push.
+func (s *Shard) heldSince(ctx context.Context, view catalog.Committed, holder ids.Holder, layer ids.Layer) int64 {
 	if layer.Serial == 0 {
-		return policy.Lineage{}
+		return 0
 	}
 	if layer.Shard == s.ID {
-		return policy.LineageOf(view.View, holder.Number, layer)
+		return policy.HeldSince(view.View, holder.Number, layer)
 	}
 	age, err := lookUp(ctx, lookUpTimeout, s.Peers.LookUpAge, &api.LookUpAgeRequest{Id: layer.String(), HolderNumber: holder.Number})
 	if err != nil {
-		return policy.Lineage{Since: policy.LongAgo}
+		return policy.LongAgo
 	}
-	return policy.Lineage{Since: age.BeganUnixMs, Writer: parseWriter(age.Writer)}
+	return age.BeganUnixMs
 }

@@ -135,11 +135,7 @@ func (s *Shard) FenceHost(ctx context.Context, req *api.FenceHostRequest) (*api.
 	}
 	shards, err := decide(ctx, s, func(tx *catalog.Tx) (int, error) {
 		tx.Actor = actorOf(req.Caller)
-		fence := tx.Fence
-		if req.Rebooted {
-			fence = tx.FenceRebooted
-		}
-		if driving, err := fence(holder, reason); !driving {
+		if driving, err := tx.Fence(holder, reason); !driving {
 			return 0, err
 		}
 		return tx.State.Shards, nil
@@ -154,17 +150,12 @@ func (s *Shard) FenceHost(ctx context.Context, req *api.FenceHostRequest) (*api.
 // later. A shard that is down does not stop delivery to the others. It is recorded in down, so that
 // the next fence need not wait for it.
 func (s *Shard) deliverFence(ctx context.Context, holder uint32, shards int, down map[int]error) error {
-	view := s.Arbiter.Committed()
-	fenced := view.SignedHolder([]byte(view.State().Secret), holder)
-	if view.Err() != nil {
-		return view.Err()
-	}
 	errs := make([]error, shards)
 	var calls []func()
 	for shard := 1; shard < shards; shard++ {
 		if down[shard] == nil {
 			calls = append(calls, func() {
-				_, errs[shard] = s.Peers.RefuseHolder(ctx, &api.RefuseHolderRequest{Shard: uint32(shard), Holder: holder, Disowns: fenced.Disowned})
+				_, errs[shard] = s.Peers.RefuseHolder(ctx, &api.RefuseHolderRequest{Shard: uint32(shard), Holder: holder})
 			})
 		}
 	}
@@ -187,7 +178,7 @@ func (s *Shard) deliverFence(ctx context.Context, holder uint32, shards int, dow
 
 // RefuseHolder applies a fence on this shard.
 func (s *Shard) RefuseHolder(ctx context.Context, req *api.RefuseHolderRequest) (*api.RefuseHolderResponse, error) {
-	return &api.RefuseHolderResponse{}, s.do(ctx, func(tx *catalog.Tx) { tx.RefuseFor(req.Holder, req.Disowns) })
+	return &api.RefuseHolderResponse{}, s.do(ctx, func(tx *catalog.Tx) { tx.Refuse(req.Holder) })
 }
 
 // Tasks returns the background tasks that finish fences, whoever started them, and that exchange

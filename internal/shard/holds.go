@@ -69,6 +69,7 @@ func (s *Shard) pinReply(req *api.PinRequest, hold schema.Hold) (_ *api.PinRespo
 	if err != nil {
 		return nil, err
 	}
+	reply.Marks = s.pinnedMarks(hold)
 	fullyPacked := req.Presign && req.PackUrls && req.Packed
 	if fullyPacked {
 		if recent := s.recentChain(hold.Layer); recent != nil {
@@ -114,11 +115,7 @@ func (s *Shard) pinReply(req *api.PinRequest, hold schema.Hold) (_ *api.PinRespo
 func (s *Shard) Release(ctx context.Context, req *api.ReleaseRequest) (*api.ReleaseResponse, error) {
 	return s.release(ctx, req.Hold, func(tx *catalog.Tx, hold ids.Hold) {
 		tx.AllowEarly()
-		if req.ByOperator {
-			tx.TakeAway(hold)
-		} else {
-			tx.Release(hold)
-		}
+		tx.Release(hold)
 		if req.Durable {
 			tx.RestsOnItself()
 		}

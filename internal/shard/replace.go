@@ -110,7 +110,6 @@ func (d deletion) apply(tx *catalog.Tx, cleared uint64) (toClear uint64) {
 		return tx.DeleteOriginal(doomed, d.heirs(doomed), d.inDoubt, cleared)
 	}
 	if len(d.kept) == 0 && !d.pruning {
-		noteReplacement(tx, d.id, d.replacement)
 		return tx.ReplaceSnapshot(d.id, d.replacement, cleared)
 	}
 	if gone != nil {

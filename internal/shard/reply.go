@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/catalog/policy"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/store/s3"
@@ -116,6 +117,7 @@ func snapshotReply(s schema.Snapshot) *api.Snapshot {
 	reply.BeganUnixMs = s.Origin.Began
 	reply.Writer = formatWriter(s.Origin.Writer)
 	reply.Step = s.Origin.Step
+	reply.Marks = marksReply(policy.MarksOf(s))
 	reply.UploadBeganUnixMs = s.Origin.Uploaded
 	reply.PublishedBy = stored[api.Actor](s.PublishedBy)
 	if s.Checkpoint.Sandbox != 0 {

@@ -225,9 +225,6 @@ func (s *Shard) CheckCopy(ctx context.Context, req *api.CheckCopyRequest) (*api.
 // older snapshots only after this confirmation. It fails if any shard that has a part of their
 // chains cannot confirm that it is intact.
 func (s *Shard) CheckKept(ctx context.Context, req *api.CheckKeptRequest) (*api.CheckKeptResponse, error) {
-	if len(req.Snapshots) > 0 && !req.KnowsWriters {
-		return nil, errors.New("the node that applies this rule must be upgraded first, because it may take a late publish for the newest")
-	}
 	snapshots, err := s.ownSnapshots(req.Snapshots)
 	if err != nil {
 		return nil, err

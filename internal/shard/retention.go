@@ -3,7 +3,6 @@ package shard
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -41,11 +40,21 @@ func (f *form) message(m proto.Message) []byte {
 	return encoded
 }
 
-// rule checks a retention rule, which may be absent.
+// rule checks a namespace's retention rule, which may be absent.
 func (f *form) rule(rule *api.RetentionRule) {
 	if rule == nil {
 		return
 	}
+	f.anyRule(rule)
+	if keepsNone(rule) {
+		f.reject("rule", "set older_than_ms or keep_last, or it would delete every snapshot; to remove a rule, send none")
+	}
+}
+
+func keepsNone(rule *api.RetentionRule) bool { return rule.KeepLast == 0 && rule.OlderThanMs == 0 }
+
+// anyRule checks a rule that may keep nothing.
+func (f *form) anyRule(rule *api.RetentionRule) {
 	f.labels(rule.Labels)
 	f.lifetime("rule.older_than_ms", rule.OlderThanMs)
 	f.text("rule.per_label", rule.PerLabel, 0, maxName)
@@ -54,11 +63,36 @@ func (f *form) rule(rule *api.RetentionRule) {
 		f.reject("rule", "it has a field that this version does not know, and which might spare some snapshots")
 	case rule.KeepLast < 0 || rule.KeepLast > maxKeepLast:
 		f.reject("rule.keep_last", "use 0 to %d", maxKeepLast)
-	case rule.KeepLast == 0 && rule.OlderThanMs == 0:
-		f.reject("rule", "set older_than_ms or keep_last, or it would delete every snapshot; to remove a rule, send none")
-	case rule.KeepLast == 0 && rule.PerLabel != "":
+	case rule.AbandonedAfterMs < 0 || rule.AbandonedAfterMs > maxLifetime.Milliseconds():
+		f.reject("rule.abandoned_after_ms", "use 0 for never, or up to 200 years in milliseconds")
+	case rule.KeepLast != 0:
+	case rule.PerLabel != "":
 		f.reject("rule.per_label", "it needs keep_last")
+	case rule.AcrossLabels:
+		f.reject("rule.across_labels", "it needs keep_last")
+	case rule.AbandonedAfterMs != 0:
+		f.reject("rule.abandoned_after_ms", "it needs keep_last")
 	}
+}
+
+// CheckPrune says what is wrong with a request to run a rule once, if anything is.
+func CheckPrune(req *api.PruneRequest) error {
+	var f form
+	f.namespace(req.Namespace)
+	f.anyRule(req.Rule)
+	if keepsNone(req.Rule) && !req.KeepNone {
+		f.reject("rule", "set older_than_ms or keep_last, or it would delete every snapshot that has its labels; if you mean that, set keep_none")
+	}
+	if len(req.Only) > api.MaxPruned {
+		f.reject("only", "name at most %d snapshots", api.MaxPruned)
+	}
+	for _, id := range req.Only {
+		field(&f, "only", id, ids.ParseSnapshot)
+	}
+	if req.NowUnixMs < 0 {
+		f.reject("now_unix_ms", "give a time in milliseconds since 1970, or 0 for the cluster's")
+	}
+	return f.err
 }
 
 // CheckRule says what is wrong with a retention rule, if anything is.
@@ -202,9 +236,6 @@ func (s *Shard) withoutAwaitedCopies(ctx context.Context, snapshots []ids.Snapsh
 
 // parseDue returns the snapshots that a request wants deleted, and the successors of each.
 func (s *Shard) parseDue(req *api.DeleteDueRequest) (snapshots []ids.Snapshot, successors map[ids.Snapshot][]ids.Snapshot, err error) {
-	if req.RuleVersion != 0 && len(req.Snapshots) > 0 {
-		return nil, nil, errors.New("the node that applies this rule must be upgraded first, because it does not say which snapshots the rule keeps")
-	}
 	snapshots, err = s.ownSnapshots(req.Snapshots)
 	if err != nil {
 		return nil, nil, err
@@ -266,6 +297,7 @@ func (s *Shard) deleteDue(ctx context.Context, due expiry.Due, batch []expiry.De
 		return dueResult{}, c.failure
 	}
 	for i := range batch {
+		batch[i].KeptInstead = len(successors[batch[i].ID])
 		batch[i].AtRisk = c.atRisk(successors[batch[i].ID])
 	}
 	return decideInBackground(ctx, s, func(tx *catalog.Tx) (dueResult, error) {

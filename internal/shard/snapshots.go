@@ -24,6 +24,7 @@ func (s *Shard) Publish(ctx context.Context, req *api.PublishRequest) (*api.Publ
 		Labels:    f.labels(req.Labels),
 		TTL:       f.lifetime("ttl_ms", req.TtlMs),
 		Origin:    f.origin(req),
+		Marks:     f.marks(req),
 	}
 	publish.BeganConfirmed = req.BeganConfirmed
 	optional(f, "follows", req.Follows, parseFollows)
@@ -65,22 +66,16 @@ func (s *Shard) Publish(ctx context.Context, req *api.PublishRequest) (*api.Publ
 		snapshot, err := decide(ctx, s, func(tx *catalog.Tx) (schema.Snapshot, error) { return decision(tx, nil) })
 		return s.publishReply(req, snapshot, err)
 	}
-	if err := s.completePublish(ctx, &publish, req.CopyOf, permit); err != nil {
+	if err := s.completePublish(ctx, &publish, req, permit); err != nil {
 		return nil, err
 	}
-	if permit.Follows == "" { // a shard that is down may have kept it from being checked, and a move affects only the holder's own writers
-		publish.Left = cmp.Or(layerOrZero(req.Follows), publish.Left)
-	}
 	snapshot, err := sealing(ctx, s, req, publish.Head, decision)
-	if err == nil && publish.Left.Serial != 0 && publish.Left.Shard != s.ID {
-		s.reportMoveOf(ctx, snapshot.ID)
-	}
 	return s.publishReply(req, snapshot, err)
 }
 
 // completePublish fills in what the permit decides, and what other shards know. None of
 // that is in the request's fingerprint, so a retry does not depend on it.
-func (s *Shard) completePublish(ctx context.Context, publish *catalog.Publish, copyOf string, permit grants.Permit) (err error) {
+func (s *Shard) completePublish(ctx context.Context, publish *catalog.Publish, req *api.PublishRequest, permit grants.Permit) (err error) {
 	f := newForm("publish")
 	publish.Namespace = f.namespace(permit.Namespace)
 	publish.Labels = f.labels(permit.Labels)
@@ -93,8 +88,8 @@ func (s *Shard) completePublish(ctx context.Context, publish *catalog.Publish, c
 		return err
 	}
 	publish.SaidToBeLost = s.askAboutLosses(ctx, publish.Head)
-	publish.CopyOf, err = s.original(ctx, copyOf, publish.Namespace, permit.Labels)
-	s.follow(ctx, publish, permit.Follows)
+	publish.CopyOf, err = s.original(ctx, req.CopyOf, publish.Namespace, permit.Labels)
+	s.follow(ctx, publish, permit.Follows, inheritsMarks(req))
 	return err
 }
 
@@ -258,23 +253,17 @@ func (s *Shard) ListShardSnapshots(ctx context.Context, shardReq *api.ListShardS
 		After:     optional(f, "page_token", req.GetPageToken(), ids.ParseSnapshot).Serial,
 		Limit:     f.pageSize(req.GetPageSize()),
 	}
+	f.needsNoWriters(req)
 	if f.err != nil {
 		return nil, f.err
 	}
 	s.replacements.beforeShowing(ids.Snapshot{}, query.Namespace, s.Admission.readersWait)
-	reply, err := look(ctx, s, func(view catalog.Committed) (*api.ListSnapshotsResponse, error) {
+	return look(ctx, s, func(view catalog.Committed) (*api.ListSnapshotsResponse, error) {
 		var page *api.ListSnapshotsResponse
 		var readErr error
 		waitErr := s.Admission.listInTurn(ctx, shardReq.Share, func() { page, readErr = s.snapshotsReply(view, query, req) })
 		return page, cmp.Or(waitErr, readErr)
 	})
-	if err != nil {
-		return nil, err
-	}
-	if !req.GetKnowsWriters() {
-		return reply, nil
-	}
-	return reply, s.askAboutWriters(ctx, reply.Snapshots)
 }
 
 func (s *Shard) snapshotsReply(view catalog.Committed, query names.Query, req *api.ListSnapshotsRequest) (*api.ListSnapshotsResponse, error) {
@@ -317,9 +306,8 @@ func (s *Shard) snapshotsReply(view catalog.Committed, query names.Query, req *a
 			}
 		}
 		listed := snapshotReply(snapshot)
-		if req.GetKnowsWriters() {
-			describeWriterOf(view.View, snapshot, listed)
-		}
+		listed.SandboxHead = view.IsSandboxHead(snapshot)
+		listed.FinishedPush = req.GetFindPushes() && isFinishedPush(view.View, snapshot, listed.PublishedBy)
 		_, listed.Missing = s.findingIn(view.View, &state, snapshot.Head)
 		for _, e := range chain {
 			listed.Size = listed.Size + e.Spec.Size

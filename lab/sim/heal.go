@@ -21,8 +21,8 @@ const (
 	// lastingTables are the first bytes of the keys of rows that are kept for ever: the state, the
 	// holders, their boots and the note that they have tags, the fences, the forced starts, the epochs
 	// that have written an ownership record, the ranges of IDs that were issued, and the last backup. Usage rows stay
-	// too, for holders and abandoned uploads, and a recount must explain all of them. So does the time of each holder's last close.
-	lastingTables = "moiZfEOIyuvL"
+	// too, for holders and abandoned uploads, and a recount must explain all of them.
+	lastingTables = "moiZfEOIyuv"
 )
 
 // eventually waits until problemNow returns "", and reports its last answer as a violation if that
@@ -248,10 +248,6 @@ func (w *world) leftovers() string {
 			if !strings.Contains(lastingTables, key[:1]) && !countsAnchors {
 				return fmt.Sprintf("leak: shard %d still has the row %c %x", c.id, key[0], key[1:])
 			}
-		}
-		// One more is for the holders that are not known, and one for the last resume.
-		if closes := c.ledger.view(c.id).Count(schema.LastCloseKey(0)[:1], 1000); closes > w.registered+2 {
-			return fmt.Sprintf("leak: shard %d has %d times of a last close, for %d holders", c.id, closes, w.registered)
 		}
 		if problems := inspect.RecountUsage(c.ledger.view(c.id)); len(problems) > 0 {
 			return fmt.Sprintf("wrong counts: on shard %d, %s", c.id, problems[0])

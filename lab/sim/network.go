@@ -148,18 +148,6 @@ func (p peers) ConfirmLosses(_ context.Context, req *api.ConfirmLossesRequest) (
 	return relay(p, ids.Shard(req.Shard), (*shard.Shard).ConfirmLosses, req, saying("ConfirmLosses %v", req.Layers))
 }
 
-func (p peers) ReportMoves(_ context.Context, req *api.ReportMovesRequest) (*api.ReportMovesResponse, error) {
-	return relay(p, ids.Shard(req.Shard), (*shard.Shard).ReportMoves, req, saying("ReportMoves of %d writers", len(req.Moves)))
-}
-
-func (p peers) SearchHolds(_ context.Context, req *api.SearchHoldsRequest) (*api.SearchHoldsResponse, error) {
-	return relay(p, ids.Shard(req.Shard), (*shard.Shard).SearchHolds, req, saying("SearchHolds of %s", req.Holder))
-}
-
-func (p peers) ListMoves(_ context.Context, req *api.ListMovesRequest) (*api.ListMovesResponse, error) {
-	return relay(p, ids.Shard(req.Shard), (*shard.Shard).ListMoves, req, saying("ListMoves of %d writers", len(req.Released)))
-}
-
 func relay[Q, R any](p peers, to ids.Shard, call func(*shard.Shard, context.Context, Q) (R, error), req Q, what func() string) (R, error) {
 	return post(p, to, what, func(n *node) (R, error) { return call(n.Shard, context.Background(), req) })
 }

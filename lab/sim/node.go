@@ -171,7 +171,6 @@ func (n *node) start() (err error) {
 	w.logf("serves")
 	n.serving = true
 	tasks := slices.Concat(n.Tasks(w.mix.Sizes.Batch), n.collector.Tasks())
-	tasks = append(tasks, n.MoveReports())
 	if w.ownershipChecker != nil { // in other schedules these tasks would never find any work
 		tasks = append(tasks, n.recoverer.Tasks()...)
 	}

@@ -96,8 +96,7 @@ type volumeRecord struct {
 	Receipts []receipt `json:"receipts,omitempty"` // only the previous version wrote them here
 	// Published is the last checkpoint, if the volume could not build on it; see keepWrites.
 	Published *chainRecord `json:"published,omitempty"`
-	// Writer is zero in a volume that the previous version opened, until it is adopted.
-	Writer writerRecord `json:"writer,omitzero"`
+	Writer    writerRecord `json:"writer,omitzero"`
 	// Made is when the volume was made, in Unix microseconds. It is 0 if the previous version opened it.
 	Made int64 `json:"made,omitempty"`
 	// HasInventory is false in a volume that the previous version opened.

@@ -238,7 +238,7 @@ func TestAVolumeStaysOpenAfterACheckpointWithAMissingLayer(t *testing.T) {
 	v := create(t, h, "vm", map[string]int64{"disk": 0})
 	write(t, v, "disk", want["disk"], 0)
 	onlySnapshot := func() *api.Snapshot {
-		listed, err := r.sdk.Raw().ListSnapshots(t.Context(), &api.ListSnapshotsRequest{KnowsWriters: true})
+		listed, err := r.sdk.Raw().ListSnapshots(t.Context(), &api.ListSnapshotsRequest{})
 		must(t, err)
 		return listed.Snapshots[0]
 	}
@@ -259,8 +259,8 @@ func TestAVolumeStaysOpenAfterACheckpointWithAMissingLayer(t *testing.T) {
 		other := create(t, h, "other", nil)
 		must(t, r.sdk.DeleteSnapshot(t.Context(), publish(t, h, other).Id))
 		must(t, other.Close(h.ctx())) // this waits for all releases
-		if !onlySnapshot().WriterOpen {
-			t.Fatal("the volume counts as closed")
+		if h.held()[onlySnapshot().Head] == 0 {
+			t.Fatal("the volume has let go of its checkpoint")
 		}
 		h.restart()
 	}

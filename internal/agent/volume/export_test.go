@@ -26,17 +26,6 @@ func (m *Manager) CloseJournal() { _ = m.holds.close() }
 // CheckHolds begins a regular check of the holds.
 func (m *Manager) CheckHolds() { m.checkHolds() }
 
-// ForgetWriter saves the volume's record as the previous version did, with nothing about its writer.
-func (v *Volume) ForgetWriter() error {
-	if err := v.publishing.take(v.ctx); err != nil {
-		return err
-	}
-	defer v.publishing.give()
-	record := v.record
-	record.Writer = writerRecord{}
-	return v.save(record)
-}
-
 // WitnessPath returns where the Manager's witness is.
 func (m *Manager) WitnessPath() string { return m.disk.witness.Path() }
 

@@ -182,6 +182,7 @@ func (m *Manager) open(ctx context.Context, name, snapshot string, o OpenOptions
 		}
 		defer base.Release()
 		id := base.hold.Load().Snapshot()
+		writer.Marks = base.hold.Load().Marks()
 		if err := checkFiles(base.Sizes()); err != nil {
 			return nil, fmt.Errorf("%w: snapshot %s can be restored, but cannot be a volume: %w", api.InvalidArgument, id, err)
 		}

@@ -54,9 +54,6 @@ type Volume struct {
 func (m *Manager) blankVolume(id uint64, record volumeRecord) *Volume {
 	none := make(chan struct{})
 	close(none)
-	if record.Writer.Began == 0 {
-		record.Writer = m.disk.adoptedWriter(id)
-	}
 	v := &Volume{m: m, id: id, name: record.Name, record: record, publishing: newTurn(), last: none}
 	now := time.Now()
 	age := now.Sub(time.UnixMicro(record.Made))

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -16,8 +17,18 @@ import (
 	"github.com/tidemark/tidemark/client"
 	localfiles "github.com/tidemark/tidemark/files"
 	"github.com/tidemark/tidemark/internal/agent/volume"
-	"github.com/tidemark/tidemark/internal/tenancy/retention"
 )
+
+// displaced returns the snapshots that a rule would delete which keeps the last one.
+func (h *host) displaced() (ids []string) {
+	h.t.Helper()
+	due, err := h.life.sdk.Prune(h.ctx(), &api.PruneRequest{Rule: &api.RetentionRule{KeepLast: 1}, DryRun: true})
+	must(h.t, err)
+	for _, s := range due {
+		ids = append(ids, s.Snapshot.Id)
+	}
+	return ids
+}
 
 // Whatever happens to its host, a sandbox's latest checkpoint counts as newer than all before it, so
 // a rule that keeps the last one leaves one.
@@ -31,14 +42,10 @@ func TestASandboxsLatestCheckpointDisplacesAllBeforeIt(t *testing.T) {
 		v = h.Volume("sandbox")
 		l.step(h, v, volume.PublishOptions{Last: v.Status().Depth > 30})
 		all = append(all, l.newest)
-		if due, _ := retention.Prunable(&api.RetentionRule{KeepLast: 1}, 0, all); len(due) != len(all)-1 {
+		if due := h.displaced(); len(due) != len(all)-1 {
 			t.Fatalf("after %s, only %d of these are due: %v", after, len(due), all)
 		}
 	}
-
-	must(t, v.ForgetWriter())
-	h.restart()
-	step("an upgrade")
 
 	h.restart()
 	step("a restart")
@@ -55,32 +62,40 @@ func TestASandboxsLatestCheckpointDisplacesAllBeforeIt(t *testing.T) {
 	must(t, v.Close(h.ctx()))
 	open(t, h, "sandbox", l.newest)
 	step("another opening")
+
+	// Only the volume's own record now says from what it descends.
+	must(t, v.Close(h.ctx()))
+	opened := l.newest
+	open(t, h, "sandbox", opened)
+	must(t, h.life.sdk.DeleteSnapshot(h.ctx(), opened.Id))
+	all = all[:len(all)-1]
+	h.restart()
+	step("the deletion of what was opened")
+	if !proto.Equal(l.newest.Marks[1], opened.Marks[0]) {
+		t.Fatalf("the marks are %v after opening %v", l.newest.Marks, opened.Marks)
+	}
 }
 
-// A sandbox that is rolled back ends with one snapshot too.
-func TestARollbackDisplacesTheCheckpointsThatItUndoes(t *testing.T) {
+func TestARollbackAndAForkDisplaceNoLastCheckpoint(t *testing.T) {
 	t.Parallel()
 	h := newHost(t, startRepository(t, 1, 1))
 	v := create(t, h, "sandbox", map[string]int64{"disk": block})
 	first := publish(t, h, v)
+	publish(t, h, v)
+	fork, err := h.Open(h.ctx(), "fork", publish(t, h, open(t, h, "rollback", first)).Id, volume.OpenOptions{ForkOf: h.Volume("rollback")})
+	must(t, err)
 	must(t, v.Close(h.ctx()))
-	time.Sleep(50 * time.Millisecond) // dates are in milliseconds
-	v = open(t, h, "sandbox", first)
-	undone := publish(t, h, v)
-	must(t, v.Close(h.ctx()))
-	time.Sleep(50 * time.Millisecond)
-	all := []*api.Snapshot{first, undone, publish(t, h, open(t, h, "sandbox", first))}
-	if due, _ := retention.Prunable(&api.RetentionRule{KeepLast: 1}, 0, all); len(due) != 2 {
-		t.Fatalf("only %d of these are due: %v", len(due), all)
+	publish(t, h, fork)
+	if due := h.displaced(); !slices.Equal(due, []string{first.Id}) {
+		t.Fatalf("%v are due, want only %s", due, first.Id)
 	}
 }
 
-// A second host opens a sandbox. The first one's checkpoint stays if, and only if, their
-// volumes overlap, the second did not start from it, and nobody has fenced the first.
+// A second host opens a sandbox. The first one's checkpoint stays if, and only if, the second did not start from it.
 func TestAnOpenVolumeKeepsItsCheckpointFromAnotherHost(t *testing.T) {
 	t.Parallel()
 	for event, wantKept := range map[string]bool{
-		"StaysOpen": true, "ClosesLater": true, "ClosesBefore": false, "IsFenced": false, "IsResumed": false,
+		"StaysOpen": true, "ClosesLater": true, "ClosesBefore": true, "IsFenced": true, "IsResumed": false,
 	} {
 		t.Run(event, func(t *testing.T) {
 			t.Parallel()
@@ -106,11 +121,8 @@ func TestAnOpenVolumeKeepsItsCheckpointFromAnotherHost(t *testing.T) {
 				must(t, a.life.sdk.Fence(a.ctx(), b.holder, "it is dead"))
 				b.awaitNoHolds()
 			}
-			page, err := a.life.sdk.Raw().ListSnapshots(a.ctx(), &api.ListSnapshotsRequest{Namespace: last.Namespace, KnowsWriters: true})
-			must(t, err)
-			_, newer := retention.Prunable(&api.RetentionRule{KeepLast: 1}, 0, page.Snapshots)
-			if kept := newer[last.Id] == nil; kept != wantKept {
-				t.Fatalf("whether %s is kept is %v, of %v", last.Id, kept, page.Snapshots)
+			if kept := !slices.Contains(a.displaced(), last.Id); kept != wantKept {
+				t.Fatalf("whether %s is kept is %v", last.Id, kept)
 			}
 		})
 	}
@@ -126,37 +138,20 @@ func (h *host) awaitNoHolds() {
 	})
 }
 
-// A sandbox has moved, and its old host goes on. Whatever then happens to that host, its checkpoints
-// never count as newer than the one that the new host has confirmed.
+// A sandbox has moved, and its old host goes on under a new holder. Its checkpoints never displace the new host's.
 func TestAStaleVolumeNeverBeginsAgain(t *testing.T) {
 	t.Parallel()
-	for name, event := range map[string]func(t *testing.T, h *host, move func()){
-		"ANewHolder": func(t *testing.T, h *host, move func()) {
-			move()
-			publish(t, h, h.Volume("sandbox"))
-			h.register()
-			h.ChangeHost(h.life.sdk.Host(h.holder))
-		},
-		"AnUpgrade": func(t *testing.T, h *host, move func()) {
-			must(t, h.Volume("sandbox").ForgetWriter())
-			time.Sleep(100 * time.Millisecond) // a file's time is not exact
-			move()
-			h.restart()
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			r := startRepository(t, 1, 2)
-			stale, successor := newHost(t, r), newHost(t, r)
-			first := publish(t, stale, create(t, stale, "sandbox", map[string]int64{"disk": block}))
-			var confirmed *api.Snapshot
-			event(t, stale, func() { confirmed = publish(t, successor, open(t, successor, "sandbox", first)) })
-
-			late := publish(t, stale, stale.Volume("sandbox"))
-			if due, _ := retention.Prunable(&api.RetentionRule{KeepLast: 1}, 0, []*api.Snapshot{confirmed, late}); len(due) != 0 {
-				t.Fatalf("%v is due, of the new host's %v and the stale host's %v", due[0].Id, confirmed, late)
-			}
-		})
+	r := startRepository(t, 1, 2)
+	stale, successor := newHost(t, r), newHost(t, r)
+	v := create(t, stale, "sandbox", map[string]int64{"disk": block})
+	first := publish(t, stale, v)
+	publish(t, successor, open(t, successor, "sandbox", first))
+	second := publish(t, stale, v)
+	stale.register()
+	stale.ChangeHost(stale.life.sdk.Host(stale.holder))
+	publish(t, stale, v)
+	if due := stale.displaced(); !slices.Equal(due, []string{first.Id, second.Id}) {
+		t.Fatalf("%v are due, want %s and %s", due, first.Id, second.Id)
 	}
 }
 
@@ -199,21 +194,15 @@ func TestAFastClockThatNoTokenShowsDisplacesNothing(t *testing.T) {
 	sdk, err := client.New(client.Config{Nodes: r.File().URLs(), NodeHTTP: &http.Client{Transport: &earlierNodes{}}})
 	must(t, err)
 	t.Cleanup(func() { _ = sdk.Close(t.Context()) })
-	stale.ChangeHost(sdk.Host(stale.holder))
-	sizes := map[string]int64{"disk": block}
-	confirmed := publish(t, successor, create(t, successor, "sandbox", sizes))
 
 	path := filepath.Join(t.TempDir(), "disk")
-	must(t, os.WriteFile(path, []byte("old data"), 0o600))
-	pushed, err := localfiles.Push(stale.ctx(), sdk.Host(stale.holder), localfiles.PushOptions{Files: []localfiles.File{{Name: "disk", Path: path}}})
-	must(t, err)
-	for writer, late := range map[string]*api.Snapshot{
-		"a push":             pushed,
-		"a new volume":       publish(t, stale, create(t, stale, "created", sizes)),
-		"a volume it opened": publish(t, stale, open(t, stale, "opened", confirmed)),
-	} {
-		if due, _ := retention.Prunable(&api.RetentionRule{KeepLast: 1}, 0, []*api.Snapshot{confirmed, late}); len(due) != 0 {
-			t.Errorf("%s displaces %v", writer, due)
-		}
+	must(t, os.WriteFile(path, []byte("data"), 0o600))
+	for _, host := range []*client.Host{successor.life.sdk.Host(successor.holder), sdk.Host(stale.holder)} {
+		_, err := localfiles.Push(stale.ctx(), host, localfiles.PushOptions{Files: []localfiles.File{{Name: "disk", Path: path}}})
+		must(t, err)
+		time.Sleep(50 * time.Millisecond) // dates are in milliseconds
+	}
+	if due := successor.displaced(); len(due) != 0 {
+		t.Errorf("the stale push displaces %v", due)
 	}
 }

@@ -105,6 +105,8 @@ type Deleting struct {
 	Intent uint64
 	// AtRisk lists the snapshots that are kept in its place, and that a forced start could lose.
 	AtRisk []ids.Snapshot
+	// KeptInstead is how many snapshots are kept in its place.
+	KeptInstead int
 }
 
 // DeleteDue deletes those of some snapshots that are still due, and says how many. It returns
@@ -121,7 +123,7 @@ func DeleteDue(tx *catalog.Tx, due Due, snapshots []Deleting) (deleted int, toCl
 		if gone != nil || tx.JustUndeleted(s) {
 			continue
 		}
-		if tx.IsSandboxHead(s) {
+		if tx.IsSandboxHead(s) || !tx.CheckpointDisplaced(s, d.KeptInstead) {
 			continue
 		}
 		switch {

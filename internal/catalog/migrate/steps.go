@@ -14,7 +14,8 @@ var steps = pass{
 
 	// These run beside the shard's calls, so a visit may also find a row of the present format.
 	whileServing: []step{
-		drop('Z'), // said that a holder had been given a tag
+		drop('Z'),                                             // said that a holder had been given a tag
+		drop('a'), drop('B'), drop('P'), drop('C'), drop('L'), // followed which writers were open, and where
 	},
 }
 

@@ -91,8 +91,8 @@ func MayHaveForeignDescendants(v *schema.View, id ids.Layer) bool {
 	const mostLayers = 2 * schema.MaxDepth // a larger family is not worth reading
 	family := []uint64{id.Serial}
 	for i := 0; i < len(family); i++ {
-		links, all := HoldsOn(v, schema.LinkHolder, ids.Layer{Shard: id.Shard, Serial: family[i]})
-		if len(links) > 0 || !all || len(family) > mostLayers {
+		_, linked := OldestHold(v, schema.LinkHolder, ids.Layer{Shard: id.Shard, Serial: family[i]})
+		if linked || len(family) > mostLayers {
 			return true
 		}
 		children := schema.Table(schema.TableReference).Serial(family[i]).Tag(schema.ByChild)
@@ -130,16 +130,11 @@ type Original struct {
 	Created int64          // 0 if that shard has not answered
 	Refusal schema.Refusal // if the snapshot is gone
 
-	Head ids.Layer // as in schema.Copy
-
 	// These are as in Snapshot.
 	Expires, LatestCreated int64
 	Origin                 schema.Origin
 
-	// Writer has the Holder, the Base, the Head and the time of closing of its writer.
-	Writer           schema.Writer
-	WriterIsOpen     bool
-	WriterSuccessors []uint64
+	Marks []schema.Mark // as from MarksOf
 }
 
 // creationTime decides the time of a new snapshot.

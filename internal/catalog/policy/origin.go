@@ -9,38 +9,22 @@ import (
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
-// A writer that counts as having begun too late displaces snapshots that are newer than its own. So a writer
+// A push that counts as having begun too late displaces pushes that are newer than itself. So a writer
 // asks a node for the time before it begins, and that time needs no correction. For other callers, their holds
-// are the evidence. They show how fast a clock was, even if the publish arrives late. And a
-// caller that does not say when it began, such as an agent of the previous version, has been writing for as long
-// as it has held what it builds on. Each of its publishes hands that time on to the hold on the new head, whose snapshot names the writer.
+// are the evidence. They show how fast a clock was, even if the publish arrives late. And a caller that does
+// not say when it began has been writing for as long as it has held what it builds on. Each of its publishes
+// hands that time on to the hold on the new head.
 
 // LongAgo is the beginning of a writer that is not known to have begun after anything.
 const LongAgo = 1
-
-// A Lineage is what a holder's hold on a layer says about the writer that builds on it. It is zero if there is no such hold.
-type Lineage struct {
-	// Since is not after the holder began to hold the layer, or the layers from which it made that one.
-	Since int64
-	// Writer is 0 if it is not known which of the holder's writers is building on the layer.
-	Writer uint64
-}
-
-// After returns the lineage of a layer that is made from one with another lineage.
-func (l Lineage) After(source Lineage) Lineage {
-	if source.Since == 0 {
-		return l
-	}
-	return Lineage{Since: min(source.Since, cmp.Or(l.Since, source.Since)), Writer: source.Writer}
-}
 
 // Holdings are what a publisher's holds say about its writer.
 type Holdings struct {
 	Holder ids.Holder
 	Head   schema.Hold // its oldest hold on the head, or zero
-	// Lineage comes from the holds on the head, on its parent, and on the layer that it follows.
+	// Since is the earliest HeldSince of the head, its parent, and the layer that it follows.
 	// It is needed only if the caller does not say when it began.
-	Lineage
+	Since int64
 }
 
 // WriterID identifies a holder's writer. Two hosts may choose the same name for theirs.
@@ -57,53 +41,40 @@ func ClockLead(tx *schema.Tx, token ids.Token) int64 {
 // mostHolds is how many holds of a layer are looked through. A new layer has one, and a template may have thousands.
 const mostHolds = 256
 
-// HoldsOn returns a holder's two oldest holds on a layer. It reports whether it has certainly found them all,
-// which it has not if there are two, or if the layer has too many holds to look through.
-func HoldsOn(v *schema.View, holder uint32, layer ids.Layer) (own []schema.Hold, all bool) {
+// OldestHold returns a holder's oldest hold on a layer, or zero. With zero, mayHold says
+// that the layer has too many holds to look through.
+func OldestHold(v *schema.View, holder uint32, layer ids.Layer) (_ schema.Hold, mayHold bool) {
 	holds := schema.Table(schema.TableHeld).Serial(layer.Serial)
 	keys := v.Keys(holds, holds.End(), mostHolds)
 	for _, key := range keys {
 		hold := schema.Hold{ID: ids.Hold{Shard: v.Shard, Holder: holder, Serial: key.LastSerial()}}
 		found := v.Get(schema.HoldKey(hold.ID), &hold)
 		if found {
-			own = append(own, hold)
-		}
-		if len(own) == 2 {
-			return own, false
+			return hold, true
 		}
 	}
-	return own, len(keys) < mostHolds
+	return schema.Hold{}, len(keys) == mostHolds
 }
 
-// LineageOf returns what a holder's holds on a layer say. Each volume has a hold of its own, so
-// with several holds, the next snapshot may be any of theirs, and must displace none of their checkpoints.
-func LineageOf(v *schema.View, holder uint32, layer ids.Layer) Lineage {
-	holds, all := HoldsOn(v, holder, layer)
+// HeldSince returns a time that is not after a holder began to hold a layer, or the layers from which
+// it made that one. It returns 0 if the holder does not hold the layer.
+func HeldSince(v *schema.View, holder uint32, layer ids.Layer) int64 {
+	hold, mayHold := OldestHold(v, holder, layer)
 	switch {
-	case len(holds) == 0 && all:
-		return Lineage{}
-	case len(holds) == 0:
-		return Lineage{Since: LongAgo}
-	case all:
-		return lineageOfHold(v, holds[0])
-	default:
-		return Lineage{Since: lineageOfHold(v, holds[0]).Since}
-	}
-}
-
-func lineageOfHold(v *schema.View, hold schema.Hold) Lineage {
-	own := WriterID(hold.ID.String(), "")
-	switch {
+	case !mayHold:
+		return 0
+	case hold.ID.Serial == 0:
+		return LongAgo
 	case hold.Since != 0:
-		var writer schema.Pointer // it outlasts the snapshot
-		v.Get(schema.WritersHoldKey(hold.ID.Serial), &writer)
-		return Lineage{Since: hold.Since, Writer: cmp.Or(writer.To, lineageOfSnapshot(v, hold).Writer, own)}
-	case pinsLayer(v, hold):
-		published := lineageOfSnapshot(v, hold)
-		return Lineage{Since: published.Since, Writer: cmp.Or(published.Writer, own)}
-	default:
-		return Lineage{Since: max(hold.Token.UnixMilli()-hold.Lead, LongAgo), Writer: own}
+		return hold.Since
+	case !pinsLayer(v, hold):
+		return max(hold.Token.UnixMilli()-hold.Lead, LongAgo)
 	}
+	first := snapshotsOf(v, layer.Serial, 1)
+	if len(first) == 0 {
+		return LongAgo
+	}
+	return max(first[0].Origin.Began, LongAgo)
 }
 
 // pinsLayer reports whether a hold is from a pin that named a layer, and no snapshot. That is how a writer
@@ -115,33 +86,6 @@ func pinsLayer(v *schema.View, hold schema.Hold) bool {
 	var decided schema.TokenRecord
 	found := v.Get(v.RecordKey(hold.Token, hold.ID.Holder), &decided)
 	return !found || decided.Added == 0
-}
-
-// lineageOfSnapshot returns the beginning of the first snapshot of a hold's layer, or LongAgo if there is none.
-// It returns the snapshot's writer only if the same holder has published it.
-func lineageOfSnapshot(v *schema.View, hold schema.Hold) Lineage {
-	snapshot, published := firstSnapshot(v, hold.Layer)
-	if !published {
-		return Lineage{Since: LongAgo}
-	}
-	lineage := Lineage{Since: max(snapshot.Origin.Began, LongAgo)}
-	var decided schema.TokenRecord
-	found := v.Get(v.RecordKey(snapshot.Token, hold.ID.Holder), &decided)
-	if found && decided.Holder == hold.ID.Holder {
-		lineage.Writer = snapshot.Origin.Writer
-	}
-	return lineage
-}
-
-// firstSnapshot returns the oldest of a layer's snapshots that are not deleted, if there is one.
-func firstSnapshot(v *schema.View, layer ids.Layer) (_ schema.Snapshot, found bool) {
-	heads := schema.Table(schema.TableReference).Serial(layer.Serial).Tag(schema.ByHead)
-	first := v.Keys(heads, heads.End(), 1)
-	if len(first) == 0 {
-		return schema.Snapshot{}, false
-	}
-	snapshot, _ := v.Snapshot(ids.Snapshot{Shard: v.Shard, Serial: first[0].LastSerial()})
-	return snapshot, true
 }
 
 // originOf returns the origin of a new snapshot that is no copy. Its Began is never 0.
@@ -166,7 +110,6 @@ func originOf(tx *schema.Tx, req Publication) schema.Origin {
 	}
 	origin.Began = min(uploaded, cmp.Or(held.Since, uploaded))
 	if origin.Writer == 0 {
-		origin.Writer = cmp.Or(held.Writer, WriterID(held.Holder.String(), req.Token.String()))
 		origin.Uploaded = uploaded
 	}
 	held.handOn(tx, origin.Began)

@@ -14,8 +14,7 @@ type Publication struct {
 	Confined  bool
 	TTL       int64
 	After     int64
-	Base      ids.Layer
-	Left      ids.Layer
+	Marks     []schema.Mark
 	Origin    schema.Origin
 	Holdings  Holdings
 	CopyOf    *Original
@@ -41,6 +40,7 @@ func AdmitSnapshot(tx *schema.Tx, s *schema.Snapshot, req Publication) error {
 	}
 	s.Created = created
 	setLifetime(tx, s, req)
+	setMarks(s, req)
 	if req.agesDescendants(head) {
 		NotePublished(tx, &head, created)
 	}
@@ -56,7 +56,6 @@ func ListSnapshot(tx *schema.Tx, s *schema.Snapshot) {
 		tx.PutKey(schema.LabelKey(s.Namespace, l).Serial(serial))
 	}
 	IndexExpiry(tx, s)
-	countForWriter(tx, s, 1)
 	tx.State.Counts.Snapshots++
 	tx.Tenants().Charge(tenants.Namespace(s.Namespace), OneSnapshot)
 }
@@ -70,7 +69,6 @@ func UnlistSnapshot(tx *schema.Tx, s *schema.Snapshot) {
 	tx.DeleteRow(schema.NamespaceKey(s.Namespace, id.Serial))
 	tx.UnindexCheckpoint(s)
 	UnindexExpiry(tx, s)
-	countForWriter(tx, s, -1)
 	tx.State.Counts.Snapshots--
 	tx.Tenants().Charge(tenants.Namespace(s.Namespace), OneSnapshot.Negated())
 }

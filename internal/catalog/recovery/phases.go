@@ -2,7 +2,6 @@ package recovery
 
 import (
 	"github.com/tidemark/tidemark/internal/catalog"
-	"github.com/tidemark/tidemark/internal/catalog/policy"
 	"github.com/tidemark/tidemark/internal/catalog/registry"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
@@ -125,9 +124,6 @@ func End(tx *catalog.Tx, restoreAccepted bool) error {
 	}
 	if r.Restored && !restoreAccepted {
 		return schema.ErrRestored
-	}
-	if r.NotResumed() {
-		policy.NoteResume(&tx.Tx)
 	}
 	*r = schema.Recovery{Version: r.Version}
 	return nil

@@ -274,7 +274,7 @@ func Unname(tx *catalog.Tx, gone, replacedBy ids.Snapshot) (removed []schema.Nam
 // RecallFence applies a fence that another shard has, and that this one may have lost (I9).
 func RecallFence(tx *catalog.Tx, holder uint32) {
 	if tx.Shard == 0 {
-		tx.RecordFence(registry.HolderID(tx, holder), "another shard had this fence, and shard 0 had lost it", false)
+		tx.RecordFence(registry.HolderID(tx, holder), "another shard had this fence, and shard 0 had lost it")
 	}
 	tx.Refuse(holder)
 }

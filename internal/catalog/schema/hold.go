@@ -58,7 +58,6 @@ type Holder struct {
 	FencedFor    string
 	FencedAt     int64
 	FencedBy     string // a copy of Tx.Actor
-	Disowned     bool   // see RefuseFor in package catalog
 	Stamp        uint64 // see shipping.go
 
 	// From a row of its own.
@@ -70,7 +69,8 @@ func (h *Holder) fields(c *codec) {
 	homeAndTag(c, &h.ID.Home, &h.Tag)
 	c.text(&h.Host)
 	c.text(&h.BootID)
-	c.flags(&h.Fenced, &h.Disowned)
+	var unused bool // it may be set in format 10
+	c.flags(&h.Fenced, &unused)
 	c.text(&h.FencedFor)
 	number(c, &h.FencedAt)
 	c.text(&h.FencedBy)

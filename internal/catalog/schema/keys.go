@@ -31,7 +31,7 @@ const (
 	TableReserve  = 'V' // serial of a snapshot that a copy has replaced → Reserve
 
 	// The references. A layer is garbage when it has no row in either.
-	TableReference = 'r' // layer, ByHead, ByChild or ByReserve, serial of the snapshot or child → Copy, if the snapshot is one; for a reserve, its Writer
+	TableReference = 'r' // layer, ByHead, ByChild or ByReserve, serial of the snapshot or child → Copy, if the snapshot is one
 	TableHeld      = 'h' // layer, serial of the hold → its holder, if it has a key
 
 	// A condemned child no longer keeps its parent, but must be deleted before it.
@@ -44,12 +44,6 @@ const (
 	tableExpiry    = 'X' // time of its expiry, serial of such a snapshot
 	TableLinkTo    = 'k' // shard and serial of a foreign parent → serial of its pending or live link
 	tableDyingTo   = 'K' // shard and serial of a foreign parent, serial of a dying link to it
-
-	tableWriter      = 'a' // writer → Writer
-	tableWritersHold = 'B' // serial of a hold under which a snapshot was uploaded → its writer
-	tableMove        = 'P' // serial of a writer's first snapshot after a move, or of its last hold → Move, until it is reported
-	tableClosing     = 'C' // serial of a writer's last head, writer; until all shards have said whether it has gone on
-	tableLastClose   = 'L' // holder → when one of its writers last closed here, or left
 
 	TableToken      = 't' // token, and the holder unless it was the first to send it → TokenRecord
 	TableOldForward = 'w' // forwarded token below the horizon → shard
@@ -68,7 +62,7 @@ const (
 	TableForeignLoss = 'Q' // shard and serial of a layer that its own shard has reported as missing
 
 	TableFenced   = 'f' // holder
-	TableDraining = 'g' // fenced holder that may still have holds here → 1, if it is disowned
+	TableDraining = 'g' // fenced holder that may still have holds here
 
 	// Package tenants has the tables 'u' and 'v', and sandbox.go has '0' to '4'.
 

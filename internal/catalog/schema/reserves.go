@@ -6,14 +6,12 @@ import "github.com/tidemark/tidemark/internal/ids"
 // rows that list its names. Earlier versions never read those values. They would take a longer Snapshot for damaged.
 type Copy struct {
 	Of ids.Snapshot
-	// Head is that of the first snapshot with these files, which is no copy. The rows of names do without it.
-	Head ids.Layer
 }
 
 func (r *Copy) fields(c *codec) {
 	snapshotID(&r.Of, c)
-	if c.optional(r.Head.Serial != 0) {
-		layerID(&r.Head, c)
+	if c.optional(false) { // format 10 also stored the original's head
+		layerID(new(ids.Layer), c)
 	}
 }
 
@@ -83,16 +81,6 @@ func (v *View) Reserve(serial uint64) (r Reserve, found bool) {
 	r.Original.ID = ids.Snapshot{Shard: v.Shard, Serial: serial}
 	found = v.Get(ReserveKey(serial), &r)
 	return r, found
-}
-
-// ReservedWriter returns the row that the writer of a reserve's snapshot had when that was deleted, or nil.
-func (v *View) ReservedWriter(r Reserve) *Writer {
-	reference := ReservedKey(r.Original.Head.Serial, r.Original.ID.Serial)
-	var w Writer
-	if value, _ := v.GetBytes(reference); len(value) > 0 && v.DecodeRow(reference, value, &w) {
-		return &w
-	}
-	return nil
 }
 
 // KeptHead returns the head of a snapshot of this shard that exists, or whose layers are in reserve.

@@ -204,12 +204,11 @@ func (v *View) IsSandboxHead(s Snapshot) bool {
 // CheckpointDisplaced reports whether a rule that keeps the last few may delete a snapshot, as far as its sandbox
 // is concerned. It counts the later checkpoints, since subtracting numbers is wrong once a user has deleted one.
 func (v *View) CheckpointDisplaced(s Snapshot, keepLast int) bool {
-	if s.Checkpoint.Sandbox == 0 {
+	if s.Checkpoint.Sandbox == 0 || keepLast == 0 {
 		return true
 	}
-	needed := max(keepLast, 1)
-	later := v.Keys(CheckpointKey(s.Checkpoint).End(), CheckpointsKey(s.Checkpoint.Sandbox).End(), needed)
-	return len(later) == needed
+	later := v.Keys(CheckpointKey(s.Checkpoint).End(), CheckpointsKey(s.Checkpoint.Sandbox).End(), keepLast)
+	return len(later) == keepLast
 }
 
 // IndexCheckpoint lists a snapshot in its sandbox, if it has one. A snapshot can come back after its sandbox has gone.

@@ -7,8 +7,7 @@ type Label struct {
 	Name, Value string
 }
 
-// An Origin says who wrote a snapshot's data, and since when. Retention orders snapshots by it,
-// because a publish can arrive at any time. It is zero in the rows of format 8. See policy/age.go.
+// An Origin says who wrote a snapshot's data, and since when. It is zero in the rows of format 8. See policy/origin.go.
 type Origin struct {
 	Began  int64  // Unix milliseconds
 	Writer uint64 // 0 for a writer that publishes only once
@@ -45,8 +44,10 @@ type Snapshot struct {
 
 	// Stamp is the shard's counter at the row's last change that answers wait for.
 	Stamp uint64
-	// Marks are the steps of other writers from which it descends.
+	// Marks are the steps of other writers from which it descends, nearest first. See policy/marks.go.
 	Marks []Mark
+	// CopiedWriter is the writer in its own mark, if it is the copy of a push.
+	CopiedWriter uint64
 	// Checkpoint is zero unless it belongs to a sandbox.
 	Checkpoint Checkpoint
 	// Undeletions is how often it has come back from the trash, and Undeleted is when it last did.
@@ -129,14 +130,18 @@ func (s *Snapshot) lastFields(c *codec) {
 	marked := len(s.Marks) > 0
 	inSandbox := s.Checkpoint != Checkpoint{}
 	undeleted := s.Undeletions != 0
-	hasFormat11Fields := stamped || marked || inSandbox || undeleted
+	copied := s.CopiedWriter != 0
+	hasFormat11Fields := copied || stamped || marked || inSandbox || undeleted
 	if c.optional(len(s.NamedCopies) > 0 || hasFormat11Fields) {
 		list(c, &s.NamedCopies, snapshotID)
 	}
 	if !c.optional(hasFormat11Fields) {
 		return
 	}
-	c.flags(&stamped, &marked, &inSandbox, &undeleted)
+	c.flags(&stamped, &marked, &inSandbox, &undeleted, &copied)
+	if copied {
+		number(c, &s.CopiedWriter)
+	}
 	if undeleted {
 		number(c, &s.Undeletions)
 		number(c, &s.Undeleted)

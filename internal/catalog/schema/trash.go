@@ -32,7 +32,6 @@ func (t *Trashed) fields(c *codec) {
 	number(c, &t.Firm)
 	number(c, &t.Until)
 	snapshotID(&t.Copy.Of, c)
-	layerID(&t.Copy.Head, c)
 	list(c, &t.Names, func(name *string, c *codec) { c.text(name) })
 	t.Snapshot.fields(c)
 }

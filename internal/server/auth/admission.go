@@ -133,7 +133,7 @@ func replyCost(call string) int {
 // listingPlaces returns how many of listingLimits' places a call takes. Mux connections carry no such call.
 func listingPlaces(call string) int {
 	switch {
-	case call == api.TenantServicePlanRetentionProcedure, call == api.TenantServiceSetRetentionProcedure:
+	case call == api.TenantServicePlanRetentionProcedure, call == api.TenantServiceSetRetentionProcedure, call == api.TenantServicePruneProcedure:
 		return listingLimits.Places // these keep every shard busy
 	case strings.Contains(call, "Service/List"), call == "/metrics":
 		return 1

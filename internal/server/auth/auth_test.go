@@ -473,27 +473,3 @@ func TestOnlyWhoMayDeleteCanHaveANodeReadAChain(t *testing.T) {
 	wantReason(t, "a reader's check", get(reader, true), api.PermissionDenied)
 	wantReason(t, "a host's check", get(caller(certs.Host, "a"), true), api.PermissionDenied)
 }
-
-// askedCatalog is oneSnapshot, and remembers the last question.
-type askedCatalog struct {
-	oneSnapshot
-	asked *api.LookUpAgeRequest
-}
-
-func (c *askedCatalog) LookUpAge(ctx context.Context, req *api.LookUpAgeRequest) (*api.Snapshot, error) {
-	c.asked = req
-	return c.oneSnapshot.LookUpAge(ctx, req)
-}
-
-// Every call of a user that names a snapshot makes this lookup. The row is cached, and what describes its writer is not.
-func TestAuthorizingACallAsksOnlyForTheSnapshotsRow(t *testing.T) {
-	catalog := &askedCatalog{}
-	g := start(t, &outside{Catalog: catalog}, t.TempDir())
-	owner := caller(certs.User, "owner")
-	owner.Namespaces = []string{"templates"}
-	req := &api.GetSnapshotRequest{Snapshot: ids.Snapshot{Serial: 1}.String()}
-	wantReason(t, "the owner's look", ruleOf(owner, api.RepositoryServiceGetSnapshotProcedure)(g, t.Context(), owner, req), "")
-	if !catalog.asked.GetRowOnly() {
-		t.Errorf("the guard asked %v, and needs only the namespace", catalog.asked)
-	}
-}

@@ -82,6 +82,7 @@ var userRules = map[string]rule{
 	api.TenantServiceListNamespacesProcedure:     ruleFor((*Guard).listsNamespaces),
 	api.TenantServiceGetNamespaceProcedure:       ruleFor((*Guard).getsNamespace),
 	api.TenantServiceSetRetentionProcedure:       ruleFor((*Guard).changesNamespace),
+	api.TenantServicePruneProcedure:              ruleFor((*Guard).changesNamespace),
 	api.TenantServicePlanRetentionProcedure:      ruleFor((*Guard).changesNamespace),
 	api.TenantServiceSetExpiryProcedure:          ruleFor((*Guard).setsExpiry),
 	api.TenantServiceBeginChangeProcedure:        ruleFor((*Guard).beginsChange),
@@ -156,6 +157,8 @@ func setCaller(request any, who *certs.Identity) {
 	case *api.AddLayersRequest:
 		req.Caller = callerOf(who)
 	case *api.SealRequest:
+		req.Caller = callerOf(who)
+	case *api.PruneRequest:
 		req.Caller = callerOf(who)
 	case *api.PublishRequest:
 		req.Caller = callerOf(who)

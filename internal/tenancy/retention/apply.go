@@ -48,7 +48,7 @@ type pass struct {
 	namespace string
 	version   uint64
 
-	due     []*api.Snapshot
+	due     []*candidate
 	failure error // the first error that the pass has continued after
 }
 
@@ -65,6 +65,8 @@ func (p *pass) readRule(ctx context.Context) (*api.ReadRetentionResponse, error)
 
 func (p *pass) begin() { p.due = nil }
 
+func (p *pass) keepsAbandoned([]*candidate) {}
+
 func (p *pass) shardFailed(err error) error {
 	p.goOnAfter(err)
 	return nil
@@ -72,17 +74,17 @@ func (p *pass) shardFailed(err error) error {
 
 func (p *pass) goOnAfter(err error) { p.failure = cmp.Or(p.failure, err) }
 
-func (p *pass) visit(ctx context.Context, selector *Selector, _ *api.Snapshot, due []*api.Snapshot) error {
+func (p *pass) visit(ctx context.Context, _ *api.Snapshot, due []*candidate) error {
 	p.due = append(p.due, due...)
 	if len(p.due) < batchesAtOnce*p.sizes.Batch {
 		return nil
 	}
-	return p.flush(ctx, selector)
+	return p.flush(ctx)
 }
 
 // flush deletes the snapshots that are due. The listing may be minutes old by now, so it
 // first asks again about the rule, and about the newer snapshots that made them due.
-func (p *pass) flush(ctx context.Context, selector *Selector) error {
+func (p *pass) flush(ctx context.Context) error {
 	due := p.due
 	p.due = nil
 	if len(due) == 0 {
@@ -101,11 +103,12 @@ func (p *pass) flush(ctx context.Context, selector *Selector) error {
 			return err
 		}
 	}
-	kept := p.checkNewer(ctx, selector, due)
+	kept := p.checkNewer(ctx, due)
 	successors := map[string][]string{} // of each snapshot that may go
 	for _, s := range due {
-		if found, all := Successors(selector.Newer(s), func(s *api.Snapshot) bool { return kept[s.Id] }); all {
-			successors[s.Id] = found
+		newer := idsOf(s.successors())
+		if !slices.ContainsFunc(newer, func(id string) bool { return !kept[id] }) {
+			successors[s.Id] = newer
 		}
 	}
 	p.inBatches(successors, func(shard uint32, batch []string) error {
@@ -118,8 +121,8 @@ func (p *pass) flush(ctx context.Context, selector *Selector) error {
 
 // withoutNamed leaves out the snapshots that have names. They are due at every pass, and
 // their successors would be read each time. The shard that deletes has the last word about names.
-func (p *pass) withoutNamed(ctx context.Context, due []*api.Snapshot) (nameless []*api.Snapshot, _ error) {
-	err := lookUpNames(ctx, p.cluster, p.sizes, due, func(s *api.Snapshot, named bool) {
+func (p *pass) withoutNamed(ctx context.Context, due []*candidate) (nameless []*candidate, _ error) {
+	err := lookUpNames(ctx, p.cluster, p.sizes, due, func(s *candidate, named bool) {
 		if !named {
 			nameless = append(nameless, s)
 		}
@@ -128,7 +131,7 @@ func (p *pass) withoutNamed(ctx context.Context, due []*api.Snapshot) (nameless 
 }
 
 // lookUpNames says of each of some snapshots whether it has a name.
-func lookUpNames(ctx context.Context, cluster Cluster, sizes Sizes, snapshots []*api.Snapshot, found func(s *api.Snapshot, named bool)) error {
+func lookUpNames(ctx context.Context, cluster Cluster, sizes Sizes, snapshots []*candidate, found func(s *candidate, named bool)) error {
 	for batch := range slices.Chunk(snapshots, sizes.Batch) {
 		ask := &api.ClearSnapshotsRequest{}
 		for _, s := range batch {
@@ -145,17 +148,15 @@ func lookUpNames(ctx context.Context, cluster Cluster, sizes Sizes, snapshots []
 	return nil
 }
 
-// Successors returns the ID of one snapshot that can be restored from each generation, and whether
-// all of them have one.
-func Successors(newer []Generation, restorable func(*api.Snapshot) bool) (found []string, all bool) {
-	for _, generation := range newer {
-		i := slices.IndexFunc(generation, restorable)
-		if i < 0 {
-			return nil, false
+// displacedBy returns, for each successor of some snapshots, those of them that are to go in its favour.
+func displacedBy(due []*candidate) map[string][]string {
+	displaces := map[string][]string{}
+	for _, s := range due {
+		for _, newer := range s.successors() {
+			displaces[newer.Id] = append(displaces[newer.Id], s.Id)
 		}
-		found = append(found, generation[i].Id)
 	}
-	return found, true
+	return displaces
 }
 
 // successions groups the snapshots that have the same successors.
@@ -172,18 +173,11 @@ func successions(snapshots []string, successors map[string][]string) (all []*api
 }
 
 // checkNewer returns those of the newer snapshots that can still be restored.
-func (p *pass) checkNewer(ctx context.Context, selector *Selector, due []*api.Snapshot) (kept map[string]bool) {
-	displaces := map[string][]string{} // by newer snapshot
-	for _, s := range due {
-		for _, generation := range selector.Newer(s) {
-			for _, n := range generation {
-				displaces[n.Id] = append(displaces[n.Id], s.Id)
-			}
-		}
-	}
+func (p *pass) checkNewer(ctx context.Context, due []*candidate) (kept map[string]bool) {
+	displaces := displacedBy(due)
 	kept = map[string]bool{}
 	p.inBatches(displaces, func(shard uint32, batch []string) error {
-		req := &api.CheckKeptRequest{Shard: shard, Snapshots: batch, KnowsWriters: true}
+		req := &api.CheckKeptRequest{Shard: shard, Snapshots: batch}
 		for _, same := range successions(batch, displaces) { // that groups them the other way round
 			req.Successions = append(req.Successions, &api.Succession{Snapshots: same.Successors, Successors: same.Snapshots})
 		}

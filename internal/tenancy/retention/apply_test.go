@@ -52,7 +52,7 @@ func TestARuleThatKeepsManySnapshotsOfManySandboxesDeletesTheRest(t *testing.T) 
 	for i := range int64(sandboxes * (keepLast + 1)) {
 		c.snapshots = append(c.snapshots, &api.Snapshot{
 			Id: ids.Snapshot{Serial: uint64(1000 + i)}.String(), Labels: map[string]string{"sandbox": fmt.Sprint(i % sandboxes)},
-			CreatedUnixMs: 1 + i, BeganUnixMs: 1 + i,
+			CreatedUnixMs: 1 + i, BeganUnixMs: 1 + i, FinishedPush: true, Marks: []*api.Mark{{Writer: fmt.Sprint(i), Step: 1}},
 		})
 	}
 	if err := Apply(t.Context(), c, DefaultSizes, "default", c.now); err != nil || c.deleted != sandboxes {

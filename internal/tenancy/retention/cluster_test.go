@@ -12,6 +12,7 @@ import (
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/catalogtest"
 	"github.com/tidemark/tidemark/internal/catalog/names"
+	"github.com/tidemark/tidemark/internal/catalog/policy"
 	"github.com/tidemark/tidemark/internal/catalog/recovery"
 	"github.com/tidemark/tidemark/internal/catalog/registry"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
@@ -154,8 +155,17 @@ func (c *testCluster) nodeOf(id string) *testNode {
 	return c.nodes[shard]
 }
 
-// publish puts a layer on any parent on a shard, and publishes it.
+// publish puts a layer on any parent on a shard, publishes it, and releases it.
 func (c *testCluster) publish(n *testNode, parent string, skew int64, req *api.PublishRequest) (*api.Snapshot, error) {
+	snapshot, err := c.publishAndHold(n, parent, skew, req)
+	if err == nil {
+		hold, _ := policy.OldestHold(n.Committed().View, must(ids.ParseHolder(c.holder)).Number, must(ids.ParseLayer(req.Head)))
+		c.release(hold.ID.String())
+	}
+	return snapshot, err
+}
+
+func (c *testCluster) publishAndHold(n *testNode, parent string, skew int64, req *api.PublishRequest) (*api.Snapshot, error) {
 	if err := c.upload(n, parent, skew, req); err != nil {
 		return nil, err
 	}
@@ -250,18 +260,6 @@ func (c *testCluster) PinForLink(ctx context.Context, req *api.PinForLinkRequest
 func (c *testCluster) LookUpAge(ctx context.Context, req *api.LookUpAgeRequest) (*api.Snapshot, error) {
 	reply, err := c.nodeOf(req.Id).LookUpAge(ctx, req)
 	return reply, shard.Explain(err)
-}
-
-func (c *testCluster) ReportMoves(_ context.Context, req *api.ReportMovesRequest) (*api.ReportMovesResponse, error) {
-	return send(c.nodes[req.Shard], "ReportMoves", (*shard.Shard).ReportMoves, req)
-}
-
-func (c *testCluster) SearchHolds(_ context.Context, req *api.SearchHoldsRequest) (*api.SearchHoldsResponse, error) {
-	return send(c.nodes[req.Shard], "SearchHolds", (*shard.Shard).SearchHolds, req)
-}
-
-func (c *testCluster) ListMoves(_ context.Context, req *api.ListMovesRequest) (*api.ListMovesResponse, error) {
-	return send(c.nodes[req.Shard], "ListMoves", (*shard.Shard).ListMoves, req)
 }
 
 func (c *testCluster) ReportLosses(_ context.Context, req *api.ReportLossesRequest) (*api.ReportLossesResponse, error) {

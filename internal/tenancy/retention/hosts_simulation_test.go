@@ -2,7 +2,6 @@ package retention
 
 import (
 	"fmt"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -12,7 +11,7 @@ import (
 )
 
 // A hostSimulation has several hosts open, save and close one sandbox, also between any two of
-// retention's calls. It judges each deletion by what the hosts have done, and when.
+// retention's calls. It judges each deletion by the writes that each checkpoint has.
 type hostSimulation struct {
 	*movedSandbox
 	seed   uint64
@@ -29,30 +28,29 @@ type hostSimulation struct {
 
 // A hostedVolume is the truth about a writer.
 type hostedVolume struct {
-	*agentVolume
+	*testVolume
 	host   int
-	from   *hostedCheckpoint // nil for the named snapshot
-	closed int64             // math.MaxInt64 while it is open, and 0 if it was fenced then
+	writes []*hostedCheckpoint // those that it was opened with, or has made
+	closed bool
 }
 
 // A hostedCheckpoint is the truth about a checkpoint. Its Snapshot changes if it is squashed.
 type hostedCheckpoint struct {
 	*api.Snapshot
 	by        *hostedVolume
+	earlier   []*hostedCheckpoint // whose writes it has
 	published int64
 	gone      bool
 }
 
-func (v *hostedVolume) isOpen() bool { return v.closed == math.MaxInt64 }
+func (v *hostedVolume) isOpen() bool { return !v.closed }
 
+// supersedes reports whether a checkpoint has another's writes. Those of scripts are pushes, so they
+// also go once they are not held, in favour of one that began after them.
 func (k *hostedCheckpoint) supersedes(older *hostedCheckpoint) bool {
-	v := k.by
-	if v == older.by {
-		return k.published > older.published
-	}
-	resumes := v.from != nil && v.from.by == older.by && v.from.published >= older.published
-	isOwnRollback := v.holder == older.by.holder && (!older.by.isOpen() || older.by.name == "")
-	return v.began >= older.published && (v.began >= older.by.closed || resumes || isOwnRollback)
+	v := older.by
+	held := v.isOpen() && v.writes[len(v.writes)-1] == older
+	return slices.Contains(k.earlier, older) || v.agent == saysNothing && !held && k.by.began >= older.published
 }
 
 func anyOf[T any](random *rand.Rand, all []*T, wanted func(*T) bool) *T {
@@ -69,7 +67,10 @@ func (s *hostSimulation) openOn(host int, from *hostedCheckpoint) *hostedVolume 
 		snapshot = from.Snapshot
 	}
 	opened := s.open(fmt.Sprint("host ", host, ", boot ", s.boots[host]), snapshot)
-	v := &hostedVolume{agentVolume: opened, host: host, from: from, closed: math.MaxInt64}
+	v := &hostedVolume{testVolume: opened, host: host}
+	if from != nil {
+		v.writes = append(slices.Clip(from.earlier), from)
+	}
 	s.volumes = append(s.volumes, v)
 	return v
 }
@@ -84,29 +85,24 @@ func (s *hostSimulation) save(v *hostedVolume) *hostedCheckpoint {
 		defer func() { n.Peers = s.testCluster }()
 	}
 	saved := v.saveOn(n, s.random.IntN(4) == 0)
-	k := &hostedCheckpoint{Snapshot: saved, by: v, published: s.now}
+	k := &hostedCheckpoint{Snapshot: saved, by: v, earlier: v.writes, published: s.now}
+	v.writes = append(slices.Clip(v.writes), k)
 	s.checkpoints = append(s.checkpoints, k)
 	return k
 }
 
 func (s *hostSimulation) close(v *hostedVolume) {
 	v.close()
-	v.closed = s.now
+	v.closed = true
 }
 
 // endHost ends a volume's holder, by a reboot or by a fence.
 func (s *hostSimulation) endHost(v *hostedVolume, reboots bool) {
-	var closed int64
-	if reboots {
-		s.reboot(v.agentVolume)
-		closed = s.now
-	} else {
-		s.fence(v.holder, "it is dead")
-	}
+	s.fence(v.holder, reboots)
 	s.boots[v.host]++
 	for _, other := range s.volumes {
 		if other.holder == v.holder && other.isOpen() {
-			other.closed = closed
+			other.closed = true
 		}
 	}
 }
@@ -133,8 +129,6 @@ func (s *hostSimulation) act() {
 	case roll < 96:
 		s.remove(k.Snapshot)
 		k.gone = true
-	case roll < 98:
-		s.reportMoves()
 	default:
 		s.pass(time.Duration(s.random.IntN(20)) * time.Minute)
 	}
@@ -172,54 +166,42 @@ func (s *hostSimulation) retainWithFaults(keepLast int) {
 
 func (s *hostSimulation) judge(k *hostedCheckpoint, keepLast int, counts func(*hostedCheckpoint) bool) {
 	var newer int
+	superseding := []*hostedCheckpoint{k}
 	for _, other := range s.checkpoints {
-		if counts(other) && other.supersedes(k) {
-			newer++
+		if slices.ContainsFunc(superseding, other.supersedes) {
+			superseding = append(superseding, other)
+			if counts(other) {
+				newer++
+			}
 		}
 	}
 	if newer < keepLast {
-		s.t.Fatalf("seed %d: %s was deleted with %d newer checkpoints, of %d; its volume closed at %d", s.seed, k.Id, newer, keepLast, k.by.closed)
+		s.t.Fatalf("seed %d: a write is lost: %s was deleted with %d newer checkpoints, of %d", s.seed, k.Id, newer, keepLast)
 	}
 }
 
 // judgePrune judges what prune would delete.
 func (s *hostSimulation) judgePrune(keepLast int) {
-	var listed []*api.Snapshot
-	for _, n := range s.nodes {
-		req := &api.ListShardSnapshotsRequest{Shard: uint32(n.ID), Request: &api.ListSnapshotsRequest{KnowsWriters: true, PageSize: 1000}}
-		listed = append(listed, must(s.ListShardSnapshots(s.t.Context(), req)).Snapshots...)
-	}
-	due, _ := Prunable(&api.RetentionRule{KeepLast: int32(keepLast)}, s.now, listed)
+	due := s.prune(&api.PruneRequest{Rule: &api.RetentionRule{KeepLast: int32(keepLast)}, DryRun: true})[api.PruneDue]
 	for _, k := range s.checkpoints {
-		if slices.ContainsFunc(due, func(d *api.Snapshot) bool { return d.Id == k.Id }) {
+		if slices.Contains(due, k.Id) {
 			s.judge(k, keepLast, func(other *hostedCheckpoint) bool { return !other.gone })
 			s.stats["pruned"]++
 		}
 	}
 }
 
-// finish opens the sandbox on a new host, and wants that to displace everything once the hosts that still have it open are fenced.
+// finish opens the sandbox on a new host, and wants only that one's checkpoints to be left once the other branches are old enough.
 func (s *hostSimulation) finish(keepLast int) {
 	s.partitions = false
-	s.pass(window) // for wrong clocks
-	stale := s.volumes
+	s.pass(2 * window) // for wrong clocks
 	s.boots[0] += 1000
 	v := s.openOn(0, nil)
-	var last []*api.Snapshot
+	last := []*api.Snapshot{s.first}
 	for range keepLast {
 		last = append(last, s.save(v).Snapshot)
 	}
-	for _, other := range stale {
-		if other.isOpen() {
-			s.endHost(other, false)
-		}
-	}
-	s.wantLast(int32(keepLast), last...)
-	s.close(v)
-	for _, snapshot := range last {
-		s.remove(snapshot)
-	}
-	s.wantNoWriters(fmt.Sprint("after seed ", s.seed))
+	s.wantLeftBy(&api.RetentionRule{KeepLast: int32(keepLast), AbandonedAfterMs: window.Milliseconds()}, last...)
 }
 
 // Hosts that overlap each keep their own last checkpoints, and nothing is kept for ever.
@@ -231,7 +213,7 @@ func TestRetentionWithSeveralHostsAndPartitions(t *testing.T) { simulateHosts(t,
 func simulateHosts(t *testing.T, partitions bool) {
 	stats := map[string]int{}
 	for seed := range *seeds / 2 {
-		s := &hostSimulation{movedSandbox: moveSandboxAmong(t, 3, seed%4 == 3), seed: seed, random: rand.New(rand.NewPCG(seed, 1)), stats: stats}
+		s := &hostSimulation{movedSandbox: moveSandbox(t, []agent{sendsMarks, sendsMarks, namesWriter, saysNothing}[seed%4]), seed: seed, random: rand.New(rand.NewPCG(seed, 1)), stats: stats}
 		s.partitions = partitions
 		s.b.close()
 		s.remove(s.x)

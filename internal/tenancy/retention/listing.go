@@ -26,10 +26,12 @@ type Sizes struct {
 	Page   int // snapshots in a page of a listing
 	Batch  int // snapshots in a decision
 	Memory int // bytes for the newest snapshots of a namespace
+	Pruned int // snapshots in a page of Prune
+	AtOnce int // deletions that Prune has in progress, which the shards commit in groups
 }
 
 // DefaultSizes keep a decision to about a millisecond.
-var DefaultSizes = Sizes{Page: 1000, Batch: 128, Memory: 128 << 20}
+var DefaultSizes = Sizes{Page: 1000, Batch: 128, Memory: 128 << 20, Pruned: api.MaxPruned, AtOnce: 64}
 
 const callTimeout = 30 * time.Second
 
@@ -39,7 +41,7 @@ func call[Req, Reply any](ctx context.Context, method func(context.Context, *Req
 	return method(ctx, req)
 }
 
-// A listing feeds a namespace's snapshots through a rule's Selector.
+// A listing feeds a namespace's snapshots through a rule's selector.
 type listing struct {
 	cluster   Cluster
 	sizes     Sizes
@@ -48,6 +50,22 @@ type listing struct {
 	shards    []uint32
 	rule      *api.RetentionRule // nil selects nothing
 	now       int64
+	once      bool // it is for Prune
+	withSizes bool
+}
+
+// A Scope is what a node knows when it runs a rule for a caller.
+type Scope struct {
+	Shards int       // how many the repository has
+	Now    int64     // a time that has certainly been reached
+	Until  time.Time // when to stop listing, and go on with what is known
+}
+
+func (s Scope) shards() (all []uint32) {
+	for shard := range uint32(s.Shards) {
+		all = append(all, shard)
+	}
+	return all
 }
 
 // A visitor takes the results of a listing.
@@ -55,17 +73,19 @@ type visitor interface {
 	// begin comes first, and comes again if the listing has to start over.
 	begin()
 	// visit is told of each listed snapshot once, and of each that is due. Either may be nil.
-	visit(ctx context.Context, selector *Selector, listed *api.Snapshot, due []*api.Snapshot) error
-	// flush comes before a selector is thrown away.
-	flush(ctx context.Context, selector *Selector) error
+	visit(ctx context.Context, listed *api.Snapshot, due []*candidate) error
+	// keepsAbandoned is told of the snapshots that are kept on abandoned branches.
+	keepsAbandoned(snapshots []*candidate)
+	// flush finishes with those that are due so far.
+	flush(ctx context.Context) error
 	// shardFailed returns nil to go on without the rest of a shard.
 	shardFailed(err error) error
 }
 
 var errTooMany = errors.New("the snapshots that the rule keeps do not fit in memory")
 
-// run lists the namespace. If the newest snapshots of all values of the rule's label do not
-// fit in memory, it divides the values into parts, and lists the namespace once for each.
+// run lists the namespace. If the newest snapshots of all families do not
+// fit in memory, it divides the families into parts, and lists the namespace once for each.
 func (l *listing) run(ctx context.Context, v visitor) error {
 	const mostParts = 4096
 	for parts := uint64(1); ; parts *= 4 {
@@ -73,26 +93,26 @@ func (l *listing) run(ctx context.Context, v visitor) error {
 		var err error
 		for part := uint64(0); part < parts && err == nil; part++ {
 			err = l.runPart(ctx, v, func(s *api.Snapshot) bool {
-				return parts == 1 || l.hash(s.Labels[l.rule.PerLabel])%parts == part
+				return parts == 1 || l.hash(familyOf(l.rule, s))%parts == part
 			})
 		}
-		if !errors.Is(err, errTooMany) || l.rule.PerLabel == "" || parts == mostParts {
+		if !errors.Is(err, errTooMany) || parts == mostParts {
 			return err
 		}
 	}
 }
 
-// hash differs from one pass to the next, so that nobody can choose values that no division separates.
-func (l *listing) hash(value string) uint64 {
-	sum := sha256.Sum256(fmt.Append(nil, l.now, " ", value))
+// hash differs from one pass to the next, so that nobody can choose labels that no division separates.
+func (l *listing) hash(f family) uint64 {
+	sum := sha256.Sum256(fmt.Append(nil, l.now, " ", f))
 	return binary.BigEndian.Uint64(sum[:])
 }
 
 func (l *listing) runPart(ctx context.Context, v visitor, inPart func(*api.Snapshot) bool) error {
-	selector := NewSelector(l.rule, l.now, l.sizes.Memory)
-	visitDue := func(due []*api.Snapshot) error {
+	selector := newSelector(l.rule, l.now, l.sizes.Memory)
+	visitDue := func(due []*candidate) error {
 		for batch := range slices.Chunk(due, l.sizes.Batch) {
-			if err := v.visit(ctx, selector, nil, batch); err != nil {
+			if err := v.visit(ctx, nil, batch); err != nil {
 				return err
 			}
 		}
@@ -102,16 +122,17 @@ func (l *listing) runPart(ctx context.Context, v visitor, inPart func(*api.Snaps
 		if !inPart(s) {
 			return nil
 		}
-		if err := v.visit(ctx, selector, s, nil); err != nil {
+		if err := v.visit(ctx, s, nil); err != nil {
 			return err
 		}
 		// A snapshot with its own expiry is deleted by that expiry, not by the rule. It also does
 		// not count as one of the newest, because it is about to be deleted.
-		if l.rule == nil || s.ExpiresUnixMs != 0 {
+		expires := s.ExpiresUnixMs != 0 && !l.once
+		if l.rule == nil || expires {
 			return nil
 		}
-		due := selector.Add(s)
-		if selector.Full() {
+		due := selector.add(s)
+		if selector.full() {
 			return errTooMany
 		}
 		return visitDue(due)
@@ -121,20 +142,30 @@ func (l *listing) runPart(ctx context.Context, v visitor, inPart func(*api.Snaps
 			return err
 		}
 	}
-	if err := visitDue(selector.Finish()); err != nil {
+	if err := visitDue(selector.dropDisplaced()); err != nil {
 		return err
 	}
-	return v.flush(ctx, selector)
+	if err := v.flush(ctx); err != nil { // their successors may be among the next
+		return err
+	}
+	due, abandoned := selector.abandoned()
+	v.keepsAbandoned(abandoned)
+	if err := visitDue(due); err != nil {
+		return err
+	}
+	return v.flush(ctx)
 }
 
-func (l *listing) listShard(ctx context.Context, v visitor, selector *Selector, shard uint32, take func(*api.Snapshot) error) error {
+func (l *listing) listShard(ctx context.Context, v visitor, selector *selector, shard uint32, take func(*api.Snapshot) error) error {
+	keepsLast := l.rule.GetKeepLast() > 0
 	for token := ""; ; {
 		page, err := call(ctx, l.cluster.ListShardSnapshots, &api.ListShardSnapshotsRequest{Shard: shard, Request: &api.ListSnapshotsRequest{
-			Namespace: l.namespace, Labels: l.labels, WithMissing: true, KnowsWriters: true, PageSize: int32(l.sizes.Page), PageToken: token,
+			Namespace: l.namespace, Labels: l.labels, WithMissing: true, Sizes: l.withSizes,
+			FindPushes: keepsLast, OnlyIfIntact: keepsLast && l.once, PageSize: int32(l.sizes.Page), PageToken: token,
 		}})
 		if err != nil {
-			selector.MissedShard = true
-			return v.shardFailed(fmt.Errorf("listing shard %d: %v", shard, err))
+			selector.partial = true
+			return v.shardFailed(during(fmt.Sprint("listing shard ", shard), err))
 		}
 		for _, s := range page.Snapshots {
 			if err := take(s); err != nil {

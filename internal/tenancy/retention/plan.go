@@ -13,31 +13,20 @@ import (
 // shown is how many snapshots a plan lists.
 const shown = 1000
 
-// A Question is what a dry run is about.
-type Question struct {
-	Request *api.PlanRetentionRequest
-	Shards  int       // how many the repository has
-	Now     int64     // by the nodes' clocks
-	Until   time.Time // when to stop, and answer with what is known
-}
-
 // Plan says what retention would delete, and changes nothing. It answers as if no shard were paused
 // or behind the time, since an operator asks in order to decide whether to let it run. It fails if
 // a shard is down, because its answer would then be incomplete.
-func Plan(ctx context.Context, cluster Cluster, sizes Sizes, q Question) (*api.PlanRetentionResponse, error) {
-	state, err := call(ctx, cluster.ReadRetention, &api.ReadRetentionRequest{Namespace: q.Request.Namespace})
+func Plan(ctx context.Context, cluster Cluster, sizes Sizes, req *api.PlanRetentionRequest, scope Scope) (*api.PlanRetentionResponse, error) {
+	state, err := call(ctx, cluster.ReadRetention, &api.ReadRetentionRequest{Namespace: req.Namespace})
 	if err != nil {
 		return nil, err
 	}
-	l := listing{cluster: cluster, sizes: sizes, namespace: state.Namespace, rule: cmp.Or(q.Request.Rule, state.Rule), now: q.Now}
-	for shard := range uint32(q.Shards) {
-		l.shards = append(l.shards, shard)
-	}
-	p := &plan{cluster: cluster, sizes: sizes, question: q}
+	l := listing{cluster: cluster, sizes: sizes, namespace: state.Namespace, rule: cmp.Or(req.Rule, state.Rule), now: scope.Now, shards: scope.shards()}
+	p := &plan{cluster: cluster, sizes: sizes, scope: scope}
 	err = l.run(ctx, p)
 	if errors.Is(err, errOutOfTime) {
 		p.reply.Incomplete = true
-		err = p.flush(ctx, nil)
+		err = p.flush(ctx)
 	}
 	if err != nil {
 		return nil, err
@@ -50,11 +39,11 @@ var errOutOfTime = errors.New("the dry run is out of time")
 
 // A plan is the visitor that only counts.
 type plan struct {
-	cluster  Cluster
-	sizes    Sizes
-	question Question
+	cluster Cluster
+	sizes   Sizes
+	scope   Scope
 
-	due   []*api.Snapshot // whose names have yet to be looked up
+	due   []*candidate // whose names have yet to be looked up
 	reply *api.PlanRetentionResponse
 }
 
@@ -65,24 +54,25 @@ func (p *plan) begin() {
 
 func (p *plan) shardFailed(err error) error { return err }
 
-func (p *plan) visit(ctx context.Context, selector *Selector, listed *api.Snapshot, due []*api.Snapshot) error {
+func (p *plan) visit(ctx context.Context, listed *api.Snapshot, due []*candidate) error {
 	if listed != nil {
 		p.reply.Examined++
 	}
 	p.due = append(p.due, due...)
-	if listed.GetExpiresUnixMs() != 0 && listed.ExpiresUnixMs < p.question.Now {
-		p.due = append(p.due, listed)
+	expired := listed.GetExpiresUnixMs() != 0 && listed.ExpiresUnixMs < p.scope.Now
+	if expired && !listed.SandboxHead {
+		p.due = append(p.due, &candidate{Snapshot: listed})
 	}
 	switch {
-	case time.Now().After(p.question.Until):
+	case time.Now().After(p.scope.Until):
 		return errOutOfTime
 	case len(p.due) >= p.sizes.Batch:
-		return p.flush(ctx, selector)
+		return p.flush(ctx)
 	}
 	return nil
 }
 
-func (p *plan) flush(ctx context.Context, _ *Selector) error {
+func (p *plan) flush(ctx context.Context) error {
 	due := p.due
 	p.due = nil
 	if err := lookUpNames(ctx, p.cluster, p.sizes, due, p.count); err != nil {
@@ -94,7 +84,7 @@ func (p *plan) flush(ctx context.Context, _ *Selector) error {
 	return nil
 }
 
-func (p *plan) count(s *api.Snapshot, named bool) {
+func (p *plan) count(s *candidate, named bool) {
 	switch {
 	case named:
 		p.reply.Named++
@@ -104,19 +94,21 @@ func (p *plan) count(s *api.Snapshot, named bool) {
 	default:
 		p.reply.ByRule++
 	}
-	p.reply.Snapshots = append(p.reply.Snapshots, s)
+	p.reply.Snapshots = append(p.reply.Snapshots, s.Snapshot)
 }
 
-// keepNewest cuts the list down to the newest snapshots, whose deletion is the most likely to be a
-// mistake.
+func (p *plan) keepsAbandoned(snapshots []*candidate) {
+	p.reply.Abandoned += int64(len(snapshots))
+	for _, s := range snapshots {
+		p.reply.AbandonedSnapshots = append(p.reply.AbandonedSnapshots, s.Snapshot)
+	}
+	p.keepNewest()
+}
+
+// keepNewest cuts the lists down to the newest snapshots, whose deletion is the most likely to be a mistake.
 func (p *plan) keepNewest() {
-	SortNewestFirst(p.reply.Snapshots)
-	p.reply.Snapshots = p.reply.Snapshots[:min(len(p.reply.Snapshots), shown)]
-}
-
-// SortNewestFirst sorts snapshots by their age, and then by their IDs.
-func SortNewestFirst(snapshots []*api.Snapshot) {
-	slices.SortFunc(snapshots, func(a, b *api.Snapshot) int {
-		return cmp.Or(cmp.Compare(b.CreatedUnixMs, a.CreatedUnixMs), cmp.Compare(b.Id, a.Id))
-	})
+	for _, list := range []*[]*api.Snapshot{&p.reply.Snapshots, &p.reply.AbandonedSnapshots} {
+		slices.SortFunc(*list, newestFirst)
+		*list = (*list)[:min(len(*list), shown)]
+	}
 }

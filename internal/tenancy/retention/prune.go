@@ -1,42 +1,267 @@
 package retention
 
 import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
 	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tidemark/tidemark/api"
 )
 
-// Prunable returns those of some snapshots that a rule makes due, newest first. Unlike a
-// namespace's rule, it also chooses snapshots that have an expiry. But a snapshot is never deleted
-// in favour of a newer one that expires before it, since neither would be left in the end.
-// The rule must have no per_label. By their IDs, it also returns the generations that make them due.
-func Prunable(rule *api.RetentionRule, now int64, snapshots []*api.Snapshot) (due []*api.Snapshot, newer map[string][]Generation) {
-	all := slices.DeleteFunc(slices.Clone(snapshots), func(s *api.Snapshot) bool { return !counts(rule, s) })
-	SortNewestFirst(all)
-	if rule.KeepLast == 0 {
-		return oldEnough(rule, now, all), nil
-	}
-	lasting := slices.DeleteFunc(slices.Clone(all), func(s *api.Snapshot) bool { return s.ExpiresUnixMs != 0 })
-	_, due, amongLasting := divide(lasting, int(rule.KeepLast), now, false)
-	newer = map[string][]Generation{}
-	for _, s := range due {
-		newer[s.Id] = amongLasting.newer(s)
-	}
-	_, displaced, amongAll := divide(all, int(rule.KeepLast), now, false)
-	for _, s := range displaced {
-		if s.ExpiresUnixMs != 0 && !outlastsAny(s, amongAll.newer(s)) {
-			due = append(due, s)
-			newer[s.Id] = amongAll.newer(s)
-		}
-	}
-	SortNewestFirst(due)
-	return oldEnough(rule, now, due), newer
+const (
+	// pageBytes bounds a reply of Prune, beside api.MaxPruned.
+	pageBytes = 16 << 20
+	// deleteFor is how long one call goes on to further batches. Each batch has its successors checked just before.
+	deleteFor = 10 * time.Second
+)
+
+// A Repository adds the calls with which Prune deletes. They are a user's, so it works while rules are paused.
+type Repository interface {
+	Cluster
+	GetSnapshot(context.Context, *api.GetSnapshotRequest) (*api.GetSnapshotResponse, error)
+	DeleteSnapshot(context.Context, *api.DeleteSnapshotRequest) (*api.DeleteSnapshotResponse, error)
 }
 
-// outlastsAny reports whether all of some generation expires before a snapshot does.
-func outlastsAny(s *api.Snapshot, generations []Generation) bool {
-	lastsAsLong := func(other *api.Snapshot) bool {
-		return other.ExpiresUnixMs == 0 || other.ExpiresUnixMs >= s.ExpiresUnixMs
+// Prune runs a rule once, and deals with one page of the snapshots that are due. Unlike a namespace's
+// rule, it also selects snapshots that have an expiry, and it fails if it cannot list a shard.
+func Prune(ctx context.Context, repository Repository, sizes Sizes, req *api.PruneRequest, scope Scope) (*api.PruneResponse, error) {
+	p := &pruning{repository: repository, sizes: sizes, req: req, until: scope.Until, only: map[string]bool{}}
+	for _, id := range req.Only {
+		p.only[id] = true
 	}
-	return slices.ContainsFunc(generations, func(g Generation) bool { return !slices.ContainsFunc(g, lastsAsLong) })
+	var err error
+	p.after, err = parsePageToken(req.PageToken)
+	if err != nil {
+		return nil, err
+	}
+	l := listing{
+		cluster: repository, sizes: sizes, namespace: req.Namespace, labels: req.Rule.Labels, shards: scope.shards(),
+		rule: req.Rule, now: scope.Now, once: true, withSizes: req.DryRun,
+	}
+	err = l.run(ctx, p)
+	reply := &api.PruneResponse{Examined: p.examined, NowUnixMs: scope.Now, Incomplete: errors.Is(err, errOutOfTime), Abandoned: p.abandoned}
+	if err != nil && !reply.Incomplete {
+		return nil, err
+	}
+	page := p.cutPage()
+	stop := time.Now().Add(deleteFor)
+	for batch := range slices.Chunk(page, sizes.Page) {
+		pruned, err := p.dealWith(ctx, batch)
+		if err != nil && len(reply.Snapshots) == 0 {
+			return nil, err
+		}
+		if err != nil { // The caller hears of what is done, and then meets this error on the next page.
+			break
+		}
+		reply.Snapshots = append(reply.Snapshots, pruned...)
+		if time.Now().After(stop) {
+			break
+		}
+	}
+	if done := len(reply.Snapshots); p.beyond != nil || done < len(page) {
+		reply.NextPageToken = fmt.Sprint(page[done-1].CreatedUnixMs, ".", page[done-1].Id)
+	}
+	return reply, nil
+}
+
+// parsePageToken returns the date and the ID of the last snapshot of the page before.
+func parsePageToken(token string) (*api.Snapshot, error) {
+	date, id, _ := strings.Cut(token, ".")
+	created, err := strconv.ParseInt(date, 10, 64)
+	if err != nil && token != "" {
+		return nil, api.Errorf(api.InvalidArgument, "page_token: it is not from Prune; start again with none")
+	}
+	return &api.Snapshot{Id: id, CreatedUnixMs: created}, nil
+}
+
+// A pruning is the visitor that collects one page. That has the oldest, so that no ancestor outlasts the marks which lead to it.
+type pruning struct {
+	repository Repository
+	sizes      Sizes
+	req        *api.PruneRequest
+	until      time.Time
+	only       map[string]bool
+	after      *api.Snapshot // the page begins after this one
+
+	examined, abandoned int64
+	page                map[string]selected
+	bytes               int           // of the page
+	beyond              *api.Snapshot // the first that has not fitted, or nil
+}
+
+// A selected is a snapshot of the page. It is not due if it is there only because the request names it.
+type selected struct {
+	*candidate
+	due bool
+}
+
+func (p *pruning) begin() {
+	p.examined = 0
+	p.abandoned = 0
+	p.page = map[string]selected{}
+	p.bytes = 0
+	p.beyond = nil
+}
+
+func (p *pruning) shardFailed(err error) error           { return err }
+func (p *pruning) flush(context.Context) error           { return nil }
+func (p *pruning) keepsAbandoned(snapshots []*candidate) { p.abandoned += int64(len(snapshots)) }
+
+func (p *pruning) visit(_ context.Context, listed *api.Snapshot, due []*candidate) error {
+	if listed != nil {
+		p.examined++
+		if p.only[listed.Id] {
+			p.offer(selected{&candidate{Snapshot: listed}, false})
+		}
+	}
+	for _, c := range due {
+		if len(p.only) == 0 || p.only[c.Id] {
+			p.offer(selected{c, true})
+		}
+	}
+	if time.Now().After(p.until) {
+		return errOutOfTime
+	}
+	return nil
+}
+
+func (p *pruning) offer(s selected) {
+	tooOld := newestFirst(s.Snapshot, p.after) >= 0
+	tooNew := p.beyond != nil && newestFirst(s.Snapshot, p.beyond) <= 0
+	if tooOld || tooNew {
+		return
+	}
+	p.page[s.Id] = s
+	p.bytes += s.size()
+	if len(p.page) > 2*p.sizes.Pruned || p.bytes > 2*pageBytes {
+		p.cutPage()
+	}
+}
+
+// cutPage drops what does not fit, and returns the rest, oldest first.
+func (p *pruning) cutPage() []selected {
+	all := slices.SortedFunc(maps.Values(p.page), func(a, b selected) int { return newestFirst(b.Snapshot, a.Snapshot) })
+	var fit int
+	for p.bytes = 0; fit < min(len(all), p.sizes.Pruned) && p.bytes < pageBytes; fit++ {
+		p.bytes += all[fit].size()
+	}
+	for _, s := range slices.Backward(all[fit:]) {
+		delete(p.page, s.Id)
+		p.beyond = s.Snapshot
+	}
+	return all[:fit]
+}
+
+// size is about how many bytes a snapshot may add to the reply.
+func (s selected) size() int { return proto.Size(s.Snapshot) + len(s.newer)*len(s.Id) }
+
+// dealWith decides the outcome for each of a batch, and deletes unless this is a dry run.
+func (p *pruning) dealWith(ctx context.Context, batch []selected) ([]*api.Pruned, error) {
+	var all []*api.Pruned
+	var due []*candidate
+	outcomes := map[*candidate]*api.Pruned{}
+	for _, s := range batch {
+		outcomes[s.candidate] = &api.Pruned{Snapshot: s.Snapshot, Outcome: api.PruneSpared}
+		all = append(all, outcomes[s.candidate])
+		if s.due {
+			due = append(due, s.candidate)
+		}
+	}
+	var doomed []*candidate
+	err := lookUpNames(ctx, p.repository, p.sizes, due, func(c *candidate, named bool) {
+		outcomes[c].Outcome = api.PruneDue
+		if named {
+			outcomes[c].Outcome = api.PruneNamed
+		}
+		if !named || p.only[c.Id] {
+			doomed = append(doomed, c)
+		}
+	})
+	if err != nil || p.req.DryRun {
+		return all, err
+	}
+	intact, err := p.checkSuccessors(ctx, doomed)
+	if err != nil {
+		return nil, err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(p.sizes.AtOnce)
+	for _, c := range doomed {
+		successors := idsOf(c.successors())
+		switch pruned := outcomes[c]; {
+		case slices.ContainsFunc(successors, func(id string) bool { return !intact[id] }):
+			pruned.Outcome = api.PruneSpared
+		case pruned.Outcome == api.PruneNamed:
+			pruned.InFavourOf = successors
+		default:
+			group.Go(func() error { return p.delete(ctx, pruned, successors) })
+		}
+	}
+	return all, group.Wait()
+}
+
+// checkSuccessors says, for each snapshot that is kept in place of some others, whether it is still
+// there, and expires no sooner than it did in the listing. It fails if one is there, but cannot be restored.
+func (p *pruning) checkSuccessors(ctx context.Context, doomed []*candidate) (intact map[string]bool, _ error) {
+	displaces := displacedBy(doomed)
+	intact = map[string]bool{}
+	for _, c := range doomed {
+		for _, kept := range c.successors() {
+			if _, checked := intact[kept.Id]; checked {
+				continue
+			}
+			reply, err := call(ctx, p.repository.GetSnapshot, &api.GetSnapshotRequest{Snapshot: kept.Id, OnlyIfIntact: true, InsteadOf: displaces[kept.Id]})
+			reason := api.ReasonOf(err)
+			gone := reason == api.SnapshotDeleted || reason == api.NotFound
+			if err != nil && !gone {
+				return nil, during("nothing more is deleted in favour of "+kept.Id, err)
+			}
+			expires := reply.GetSnapshot().GetExpiresUnixMs()
+			sooner := expires != 0 && (lasts(kept) || expires < kept.ExpiresUnixMs)
+			intact[kept.Id] = !gone && !sooner
+		}
+	}
+	return intact, nil
+}
+
+// spares are the reasons for which a shard keeps a snapshot that a rule has made due.
+var spares = []api.Reason{api.SnapshotNamed, api.SandboxHead, api.SnapshotUndeleted}
+
+func (p *pruning) delete(ctx context.Context, pruned *api.Pruned, successors []string) error {
+	req := &api.DeleteSnapshotRequest{
+		Snapshot: pruned.Snapshot.Id, InFavourOf: successors, Pruning: true, Caller: p.req.Caller,
+	}
+	if !p.req.SkipTrash {
+		req.TrashForMs = api.DefaultTrash.Milliseconds()
+		req.TrashMode = api.TrashMode_TRASH_MODE_WHILE_ROOM
+	}
+	reply, err := call(ctx, p.repository.DeleteSnapshot, req)
+	switch {
+	case slices.Contains(spares, api.ReasonOf(err)), reply.GetSpared(), reply.GetReplacedBy() != "":
+		pruned.Outcome = api.PruneSpared
+	case err != nil:
+		return during("deleting "+req.Snapshot, err)
+	default:
+		pruned.Outcome = api.PruneDeleted
+	}
+	return nil
+}
+
+// during says what a call was for. The error keeps its reason and its cause, by which the caller decides whether to retry.
+func during(what string, err error) error {
+	reason := api.ReasonOf(err)
+	message := err.Error()
+	if stated, ok := errors.AsType[*connect.Error](err); ok {
+		message = strings.TrimPrefix(stated.Message(), string(reason)+": ")
+	}
+	return api.CauseOf(err).Errorf(reason, "%s: %s", what, message)
 }

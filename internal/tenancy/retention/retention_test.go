@@ -134,12 +134,12 @@ func TestARuleWithMoreSurvivorsThanMemory(t *testing.T) {
 	}
 	c.setRule(&api.RetentionRule{KeepLast: 1, PerLabel: "sandbox"})
 	small := Sizes{Page: 50, Batch: 16, Memory: 20_000}
-	question := Question{Request: &api.PlanRetentionRequest{}, Shards: 3, Now: c.now, Until: time.Now().Add(time.Hour)}
-	if plan := must(Plan(t.Context(), c, small, question)); plan.Examined != 3*sandboxes || plan.ByRule != 2*sandboxes {
+	scope := c.scope()
+	if plan := must(Plan(t.Context(), c, small, &api.PlanRetentionRequest{}, scope)); plan.Examined != 3*sandboxes || plan.ByRule != 2*sandboxes {
 		t.Fatalf("the dry run examined %d, and would delete %d", plan.Examined, plan.ByRule)
 	}
-	question.Until = time.Time{}
-	if plan := must(Plan(t.Context(), c, small, question)); !plan.Incomplete {
+	scope.Until = time.Time{}
+	if plan := must(Plan(t.Context(), c, small, &api.PlanRetentionRequest{}, scope)); !plan.Incomplete {
 		t.Fatal("a dry run that had no time claims to be complete")
 	}
 	c.retain(small)

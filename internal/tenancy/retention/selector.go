@@ -1,10 +1,9 @@
-// Package retention deletes the snapshots that have expired, or that a namespace's rule no
-// longer keeps. It only proposes: the snapshot's shard checks again in the decision that
-// deletes, in catalog/expiry. The command prune shares its order of snapshots.
+// Package retention deletes the snapshots that have expired, or that a rule no longer keeps. A rule is
+// a namespace's own, or is run once by Prune. The package only proposes: the snapshot's shard checks
+// again in the decision that deletes.
 package retention
 
 import (
-	"maps"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -13,128 +12,163 @@ import (
 	"github.com/tidemark/tidemark/internal/catalog/expiry"
 )
 
-// A Selector applies a rule to snapshots that come in any order. It remembers at most about twice
+// A selector applies a rule to snapshots that come in any order. It remembers at most about twice
 // as many as the rule keeps, so a namespace need not fit in memory.
 //
-// A snapshot is due only once enough have been seen that are certainly newer. So a listing that is
-// partial can make fewer snapshots due, and never more. For that, a writer counts as
-// closed only once every shard has been seen, since it may have gone on elsewhere.
-type Selector struct {
+// A snapshot is due only once enough have been seen that displace it. So a listing that is
+// partial can make fewer snapshots due, and never more.
+type selector struct {
 	rule   *api.RetentionRule
 	now    int64
-	memory int               // the bytes that it may use
-	used   int               // the weight of all groups
-	groups map[string]*group // for each value of the rule's per_label
+	memory int // the bytes that it may use
 
-	// MissedShard must be set before Finish if a shard could not be listed.
-	MissedShard bool
+	kept     []*candidate // those that are not known to be displaced
+	used     int          // their weight
+	ranked   int          // their weight after the last ranking
+	families int          // how many they had then
+	// partial says that some snapshots were not listed, or have been forgotten.
+	partial bool
 }
 
-// A group is the snapshots that count against each other, and are not known to be displaced.
-type group struct {
-	snapshots []*api.Snapshot
-	weight    int
-	ranked    int // how many were left when it was last ranked
-	ranking   ranking
+// newSelector returns a selector for a rule. now must be a time that has certainly been reached.
+func newSelector(rule *api.RetentionRule, now int64, memory int) *selector {
+	return &selector{rule: rule, now: now, memory: memory}
 }
 
-// NewSelector returns a selector for a rule. now must be a time that has certainly been reached.
-func NewSelector(rule *api.RetentionRule, now int64, memory int) *Selector {
-	return &Selector{rule: rule, now: now, memory: memory, groups: map[string]*group{}}
-}
-
-// Add takes a snapshot, and returns some that are now known to be due. They may have names.
-func (s *Selector) Add(snapshot *api.Snapshot) (due []*api.Snapshot) {
-	if !counts(s.rule, snapshot) {
+// add takes a snapshot, and returns some that are now known to be due. They may have names.
+func (s *selector) add(snapshot *api.Snapshot) (due []*candidate) {
+	// One that cannot be restored must not be kept in place of one that can.
+	if snapshot.Missing || !expiry.Covers(s.rule, snapshot) {
 		return nil
 	}
+	c := &candidate{Snapshot: snapshot}
 	if s.rule.KeepLast == 0 {
-		return oldEnough(s.rule, s.now, []*api.Snapshot{snapshot})
+		return s.deletable([]*candidate{c})
 	}
-	value := snapshot.Labels[s.rule.PerLabel]
-	g := s.groups[value]
-	if g == nil {
-		g = &group{}
-		s.groups[value] = g
-	}
-	s.remember(g, snapshot)
-	// Ranking a group only once it has doubled bounds the work for each snapshot.
-	if len(g.snapshots) <= 2*g.ranked && g.weight <= s.memory/2 {
+	c.family = familyOf(s.rule, snapshot)
+	s.kept = append(s.kept, c)
+	s.used += weight(c)
+	// Ranking only once the weight has doubled bounds the work for each snapshot.
+	if s.used <= min(2*s.ranked+s.memory/16, s.memory) {
 		return nil
 	}
-	return s.rankGroup(g, true)
+	return s.dropDisplaced()
 }
 
-// Finish returns the rest of those that are due, once all snapshots have been added.
-func (s *Selector) Finish() (due []*api.Snapshot) {
-	for _, value := range slices.Sorted(maps.Keys(s.groups)) {
-		g := s.groups[value]
-		g.ranking.partial = s.MissedShard // Newer uses it for those that were due earlier
-		if len(g.snapshots) > min(g.ranked, int(s.rule.KeepLast)) {
-			due = append(due, s.rankGroup(g, s.MissedShard)...)
+// full reports whether what the rule keeps leaves too little memory to go on, and can be divided between several selectors.
+func (s *selector) full() bool { return s.ranked > s.memory/4*3 && s.families > 1 }
+
+// dropDisplaced drops the snapshots that are displaced, and returns those of them that are due. Call it after the last add.
+func (s *selector) dropDisplaced() (due []*candidate) {
+	if len(s.kept) == 0 {
+		return nil
+	}
+	sortNewestFirst(s.kept)
+	rank(s.kept, int(s.rule.KeepLast), lasts)
+	displaced := s.drop()
+	if slices.ContainsFunc(s.kept, func(c *candidate) bool { return !lasts(c) }) {
+		s.rankExpiring()
+		displaced = append(displaced, s.drop()...)
+	}
+	s.limitFamilies()
+	return s.deletable(displaced)
+}
+
+func lasts(c *candidate) bool { return c.ExpiresUnixMs == 0 }
+
+// rankExpiring lets snapshots with an expiry count too, which only Prune selects among. No snapshot
+// goes in favour of one that expires before it, since neither would be left in the end.
+func (s *selector) rankExpiring() {
+	rank(s.kept, int(s.rule.KeepLast), func(*candidate) bool { return true })
+	for _, c := range s.kept {
+		goesFirst := func(newer *candidate) bool { return !lasts(newer) && newer.ExpiresUnixMs < c.ExpiresUnixMs }
+		if lasts(c) || slices.ContainsFunc(c.newer, goesFirst) {
+			c.displaced = false
 		}
 	}
-	return due
 }
 
-// Full reports whether the selector uses more memory than it may. One group alone never makes it full
-// with the default sizes, so it always helps to divide the groups between several selectors.
-func (s *Selector) Full() bool { return s.used > s.memory }
-
-// Newer returns the generations because of which a snapshot is due. It may be deleted only while each of
-// them has a snapshot that can be restored. If they are no longer known, it returns one that is empty.
-func (s *Selector) Newer(due *api.Snapshot) []Generation {
-	if s.rule.KeepLast == 0 {
-		return nil
-	}
-	newer := s.groups[due.Labels[s.rule.PerLabel]].ranking.newer(due)
-	if newer == nil {
-		return []Generation{{}}
-	}
-	return newer
-}
-
-func (s *Selector) remember(g *group, snapshot *api.Snapshot) {
-	w := weight(snapshot)
-	g.snapshots = append(g.snapshots, snapshot)
-	g.weight += w
-	s.used += w
-}
-
-// rankGroup drops a group's displaced snapshots, and returns those of them that are due. Anybody can
-// publish any number that displace nothing, so a group that has a quarter of the memory forgets all
-// others but one of each of its newest generations. A snapshot that is forgotten is not deleted in this pass.
-func (s *Selector) rankGroup(g *group, partial bool) (due []*api.Snapshot) {
-	keepLast := int(s.rule.KeepLast)
-	kept, displaced, ranking := divide(g.snapshots, keepLast, s.now, partial)
-	s.used -= g.weight
-	*g = group{ranking: ranking}
-	for i, generation := range generations(kept) {
-		for j, snapshot := range generation {
-			if g.weight < s.memory/4 || i < keepLast && j == 0 {
-				s.remember(g, snapshot)
+// drop removes the displaced snapshots. Their ancestors may be listed later, so the oldest successor of each inherits what it covers.
+func (s *selector) drop() (displaced []*candidate) {
+	for _, c := range s.kept {
+		if !c.displaced {
+			continue
+		}
+		displaced = append(displaced, c)
+		heir := c.newer[len(c.newer)-1]
+		if heir.inherited == nil {
+			heir.inherited = map[line]int64{}
+		}
+		for _, covered := range c.covers() {
+			if at, found := heir.inherited[covered.line]; !found || at < covered.at {
+				heir.inherited[covered.line] = covered.at
 			}
 		}
+		c.inherited = nil
 	}
-	g.ranked = len(g.snapshots)
-	if g.ranked < len(kept) {
-		g.ranking = rank(g.snapshots, keepLast, s.now, partial)
+	s.kept = slices.DeleteFunc(s.kept, func(c *candidate) bool { return c.displaced })
+	return displaced
+}
+
+// limitFamilies bounds each family's memory, since anybody can publish any number of snapshots that displace nothing. A
+// family that has a quarter of the memory forgets all but its newest. What is forgotten is not deleted in this pass.
+func (s *selector) limitFamilies() {
+	type tally struct{ snapshots, weight int }
+	families := map[family]tally{}
+	all := s.kept
+	s.kept = nil
+	s.used = 0
+	for _, c := range all {
+		t := families[c.family]
+		if t.weight+weight(c) > s.memory/4 {
+			c.inherited = nil
+			s.partial = true
+			if t.snapshots >= int(s.rule.KeepLast) {
+				continue
+			}
+		}
+		weight := weight(c)
+		families[c.family] = tally{t.snapshots + 1, t.weight + weight}
+		s.kept = append(s.kept, c)
+		s.used += weight
 	}
-	return oldEnough(s.rule, s.now, displaced)
+	s.ranked = s.used
+	s.families = len(families)
 }
 
 // weight is about how much memory a snapshot takes.
-func weight(s *api.Snapshot) int { return 512 + 64*len(s.Labels) + proto.Size(s) }
-
-// counts reports whether a rule is about a snapshot. One that cannot be restored must not be
-// kept in place of one that can.
-func counts(rule *api.RetentionRule, s *api.Snapshot) bool {
-	return !s.Missing && expiry.Covers(rule, s)
+func weight(c *candidate) int {
+	return 512 + 64*len(c.Labels) + 128*(len(c.Marks)+len(c.inherited)) + len(c.family.labels) + proto.Size(c.Snapshot)
 }
 
-// oldEnough removes from a list the snapshots that may be too young for a rule to delete.
-func oldEnough(rule *api.RetentionRule, now int64, snapshots []*api.Snapshot) []*api.Snapshot {
-	return slices.DeleteFunc(snapshots, func(s *api.Snapshot) bool {
-		return rule.OlderThanMs != 0 && published(s) >= now-rule.OlderThanMs
+// abandoned comes last, and finds the kept snapshots that their family's newest does not displace. Those are due in its
+// favour if the rule says so, once the last snapshot of their branch is old enough. A partial listing may lack that one.
+func (s *selector) abandoned() (due, kept []*candidate) {
+	newest := map[family]*candidate{}
+	for _, c := range s.kept {
+		if newest[c.family] == nil && lasts(c) {
+			newest[c.family] = c
+		}
+		tip := newest[c.family]
+		overtaken := tip != nil && c.branchDate < tip.CreatedUnixMs
+		if !overtaken || c.Sandbox != "" {
+			continue
+		}
+		isOld := s.rule.AbandonedAfterMs != 0 && c.branchPublished < s.now-max(s.rule.AbandonedAfterMs, s.rule.OlderThanMs)
+		if !isOld || s.partial {
+			kept = append(kept, c)
+			continue
+		}
+		// This is a new candidate, so that what c has displaced still needs all of its own successors.
+		due = append(due, &candidate{Snapshot: c.Snapshot, newer: []*candidate{tip}})
+	}
+	return due, kept
+}
+
+// deletable removes from a list the heads of sandboxes, and the snapshots that may be too young for the rule.
+func (s *selector) deletable(candidates []*candidate) []*candidate {
+	return slices.DeleteFunc(candidates, func(c *candidate) bool {
+		tooYoung := s.rule.OlderThanMs != 0 && published(c.Snapshot) >= s.now-s.rule.OlderThanMs
+		return tooYoung || c.SandboxHead
 	})
 }

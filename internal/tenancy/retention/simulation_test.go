@@ -27,12 +27,13 @@ type simulation struct {
 	random *rand.Rand
 	acting bool // a user or a fault is at work, and is not to be disturbed
 
-	hostSkew int64
-	down     map[*testNode]bool
-	backups  map[*testNode]*memory.Shard
-	wentBack bool
-	late     []func() error // calls whose callers have given up
-	squashes [][2]*known    // originals and their copies
+	hostSkew  int64
+	down      map[*testNode]bool
+	backups   map[*testNode]*memory.Shard
+	wentBack  bool
+	finishing bool           // what is left is being judged
+	late      []func() error // calls whose callers have given up
+	squashes  [][2]*known    // originals and their copies
 
 	// overlapping is nil unless the schedule has writers that overlap; see writers_test.go.
 	overlapping *overlapping
@@ -54,7 +55,10 @@ type known struct {
 	published, expires int64
 	layers             []string
 	origin             origin
-	heldSince          int64 // since when its head has been held, or what that was made from
+	heldSince          int64    // since when its head has been held, or what that was made from
+	held               bool     // its publisher still holds its head
+	original           *known   // the first with its files, which is itself unless it is a copy
+	ancestors          []*known // the originals of those on which it was built, nearest first
 	// failedAt is the moment at which it was last deleted, damaged or given an expiry, or 0 while none of these holds.
 	failedAt         int
 	deleted, damaged bool
@@ -88,12 +92,16 @@ func (s *simulation) update(k *known) {
 func (s *simulation) remember(snapshot *api.Snapshot, parent *known, published, expires int64) *known {
 	k := &known{Snapshot: snapshot, published: published, expires: expires, layers: []string{snapshot.Head}}
 	k.heldSince = published
-	if parent != nil {
+	k.original = k
+	if parent != nil && parent.held {
 		k.heldSince = parent.heldSince
+	}
+	if parent != nil {
+		k.ancestors = append([]*known{parent.original}, parent.ancestors...)
 		k.layers = append(k.layers, parent.layers...)
 		k.damaged = parent.damaged
 	}
-	k.origin = origin{began: k.heldSince, uploaded: published, arrived: published}
+	k.origin = origin{began: k.heldSince, arrived: published}
 	if k.damaged || expires != 0 {
 		k.failedAt = -1 // it never counted
 	}
@@ -104,7 +112,8 @@ func (s *simulation) remember(snapshot *api.Snapshot, parent *known, published, 
 func (s *simulation) rememberCopy(snapshot *api.Snapshot, original *known) *known {
 	k := s.remember(snapshot, nil, original.published, original.expires)
 	k.origin = original.origin
-	k.heldSince = s.now
+	k.original = original.original
+	k.ancestors = original.ancestors
 	return k
 }
 
@@ -127,8 +136,12 @@ func (s *simulation) checkpoint() {
 		parent = nil
 	}
 	skew := s.hostSkew * int64(s.random.IntN(2)) // there is a second host, whose clock is right
-	if snapshot, err := s.publish(s.anyNode(), head, skew, req); err == nil {
-		s.remember(snapshot, parent, s.now, expires)
+	publish, held := s.publish, s.moment%3 == 0
+	if held {
+		publish = s.publishAndHold
+	}
+	if snapshot, err := publish(s.anyNode(), head, skew, req); err == nil {
+		s.remember(snapshot, parent, s.now, expires).held = held
 	}
 	s.pass(2 * time.Millisecond)
 }
@@ -190,6 +203,7 @@ func (s *simulation) setRule() {
 	if rule.KeepLast > 0 && s.chance(50) {
 		rule.PerLabel = "sandbox"
 	}
+	rule.AcrossLabels = rule.KeepLast > 0 && s.moment%2 == 0
 	if s.chance(20) {
 		rule.Labels = map[string]string{"sandbox": "0"}
 	}
@@ -368,9 +382,10 @@ func (s *simulation) whyKept(k *known, checkedAt int) string {
 func (s *simulation) whyRuleKeeps(rule *api.RetentionRule, k *known, checkedAt int) string {
 	covered := func(k *known) bool { return len(rule.Labels) == 0 || maps.Equal(rule.Labels, k.Labels) }
 	newer := map[int64]bool{}
-	for _, other := range s.snapshots {
-		restorable := other.failedAt == 0 || other.failedAt > checkedAt
-		if restorable && covered(other) && other.Labels[rule.PerLabel] == k.Labels[rule.PerLabel] && other.supersedes(k) {
+	// A deletion may rest on a snapshot between that has gone since the listing. But only those that count are sure to be listed.
+	between := func(k *known) bool { return covered(k) && (k.failedAt == 0 || !s.finishing) }
+	for _, other := range s.superseders(rule, k, between) {
+		if restorable := other.failedAt == 0 || other.failedAt > checkedAt; restorable {
 			newer[other.published] = true
 		}
 	}
@@ -449,17 +464,20 @@ func (s *simulation) finish() {
 			}
 		})
 	}
+	for _, k := range s.snapshots {
+		k.held = false
+	}
 	s.pass(24 * time.Hour)
 	s.reportAll()
 	s.rules = s.rules[max(len(s.rules)-1, 0):]
-	question := Question{Request: &api.PlanRetentionRequest{}, Shards: len(s.nodes), Now: s.now, Until: time.Now().Add(time.Hour)}
-	plan := must(Plan(s.t.Context(), s, DefaultSizes, question))
+	plan := must(Plan(s.t.Context(), s, DefaultSizes, &api.PlanRetentionRequest{}, s.scope()))
 	before := len(s.live())
 	must(0, s.runWorkers(DefaultSizes))
 	s.judge(s.moment)
 	if deleted := int64(before - len(s.live())); deleted != plan.ByRule+plan.ByExpiry {
 		s.t.Fatalf("seed %d: the dry run is wrong: %d were deleted after %v", s.seed, deleted, plan)
 	}
+	s.finishing = true
 	for _, k := range s.snapshots {
 		k.published = k.origin.arrived // the cluster cannot know that it was older
 	}

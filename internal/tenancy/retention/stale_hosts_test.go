@@ -3,7 +3,6 @@ package retention
 import (
 	"maps"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -24,11 +23,11 @@ func keepsAfterLatePublish(c *testCluster, publishLate func()) bool {
 	return kept
 }
 
-// An agent of the previous version names no writer. If its host thaws and goes on checkpointing, the
+// A script names no writer. If its host thaws and goes on checkpointing, the
 // checkpoint of the sandbox's new host must stay.
-func TestAStaleAgentOfThePreviousVersionDisplacesNothing(t *testing.T) {
+func TestAStaleScriptDisplacesNothing(t *testing.T) {
 	c := newTestCluster(t, 1)
-	first := must(c.publish(c.nodes[0], "", 0, &api.PublishRequest{}))
+	first := must(c.publishAndHold(c.nodes[0], "", 0, &api.PublishRequest{}))
 	goOn := func() { must(c.publish(c.nodes[0], first.Head, 0, &api.PublishRequest{})) }
 	if !keepsAfterLatePublish(c, goOn) {
 		t.Fatal("the rule deleted the new host's checkpoint")
@@ -84,13 +83,18 @@ func TestAFastHostWithAConfirmedBeginningDisplacesWhatCameBefore(t *testing.T) {
 	}
 }
 
-// A node of the previous version goes by the dates alone. It deletes nothing before it has asked about the
-// snapshots that it keeps, so an upgraded shard does not answer that.
-func TestARuleOnANodeOfThePreviousVersionIsRefused(t *testing.T) {
+// The previous version's rules and prune delete what they do not find to be open, and no listing says that any more.
+func TestTheKeepLastOfThePreviousVersionIsRefused(t *testing.T) {
 	c := newTestCluster(t, 1)
-	late := must(c.publish(c.nodes[0], "", 0, &api.PublishRequest{}))
-	if reply, err := c.CheckKept(t.Context(), &api.CheckKeptRequest{Snapshots: []string{late.Id}}); err == nil {
-		t.Fatalf("the answer is %v", reply)
+	for req, want := range map[*api.ListSnapshotsRequest]api.Reason{
+		{KnowsWriters: true, WithMissing: true}:               api.InvalidArgument,
+		{KnowsWriters: true, Sizes: true, OnlyIfIntact: true}: api.InvalidArgument,
+		{KnowsWriters: true, Sizes: true}:                     "", // prune --older-than
+		{KnowsWriters: true, OnlyIfIntact: true}:              "", // the Go SDK
+	} {
+		if _, err := c.ListShardSnapshots(t.Context(), &api.ListShardSnapshotsRequest{Request: req}); api.ReasonOf(err) != want {
+			t.Errorf("%v is answered with %v", req, err)
+		}
 	}
 }
 
@@ -106,21 +110,21 @@ func TestAStaleWriterThatOpensTheSandboxAgainDisplacesNothing(t *testing.T) {
 	}
 }
 
-// An agent of the previous version has two volumes with the same labels. Each must keep its last checkpoint.
-func TestTwoVolumesOfAnAgentOfThePreviousVersionAreTwoWriters(t *testing.T) {
+// A script has two volumes with the same labels. Each must keep its last checkpoint.
+func TestTwoVolumesOfAScriptAreTwoWriters(t *testing.T) {
 	for _, forksACheckpoint := range []bool{false, true} {
 		for first := range 2 {
 			c := newTestCluster(t, 1)
 			n := c.nodes[0]
 			base := c.push()
-			volumes := []*oldAgent{openWithOldAgent(c, "other host", 0, base)}
+			volumes := []*testVolume{c.openWith(saysNothing, "other host", 0, base)}
 			if forksACheckpoint {
-				base = volumes[0].checkpoint(n, false)
+				base = volumes[0].saveOn(n, false)
 			}
-			volumes = append(volumes, openWithOldAgent(c, "other host", 0, base))
+			volumes = append(volumes, c.openWith(saysNothing, "other host", 0, base))
 			for round := range 3 {
-				confirmed := volumes[first].checkpoint(n, false)
-				volumes[1-first].checkpoint(n, round == 1)
+				confirmed := volumes[first].saveOn(n, false)
+				volumes[1-first].saveOn(n, round == 1)
 				if !c.keepsLast(confirmed) || len(c.live()) != 2 {
 					t.Fatalf("with a fork of a checkpoint: %v, and volume %d first: %v are left, want %s and one more",
 						forksACheckpoint, first, slices.Collect(maps.Keys(c.live())), confirmed.Id)
@@ -130,16 +134,16 @@ func TestTwoVolumesOfAnAgentOfThePreviousVersionAreTwoWriters(t *testing.T) {
 	}
 }
 
-// A stale agent of the previous version has lost its hold, or its holder too, and pins its base again.
-func TestAnAgentOfThePreviousVersionDoesNotBeginAgainWithANewHold(t *testing.T) {
+// A stale script has lost its hold, or its holder too, and pins its base again.
+func TestAScriptDoesNotBeginAgainWithANewHold(t *testing.T) {
 	for _, host := range []string{"stale", "registered again"} {
 		for _, baseIsDeleted := range []bool{false, true} {
 			c := newTestCluster(t, 1)
 			n := c.nodes[0]
 			ctx := t.Context()
-			stale := openWithOldAgent(c, "stale", 0, c.push())
-			base := stale.checkpoint(n, false)
-			confirmed := openWithOldAgent(c, "successor", 0, base).checkpoint(n, false)
+			stale := c.openWith(saysNothing, "stale", 0, c.push())
+			base := stale.saveOn(n, false)
+			confirmed := c.openWith(saysNothing, "successor", 0, base).saveOn(n, false)
 			if baseIsDeleted {
 				must(n.DeleteSnapshot(ctx, &api.DeleteSnapshotRequest{Snapshot: base.Id}))
 			}
@@ -148,8 +152,8 @@ func TestAnAgentOfThePreviousVersionDoesNotBeginAgainWithANewHold(t *testing.T) 
 			stale.holder = must(n.RegisterHost(ctx, &api.RegisterHostRequest{Host: host, BootId: "boot"})).Holder
 			pin := &api.PinRequest{Token: c.token(0), Holder: stale.holder, Target: &api.PinRequest_Layer{Layer: stale.base}}
 			stale.baseBy = must(n.Pin(ctx, pin)).Hold.Id
-			stale.checkpoint(n, false)
-			stale.checkpoint(n, false)
+			stale.saveOn(n, false)
+			stale.saveOn(n, false)
 			if !c.keepsLast(confirmed) || len(c.live()) != 2 {
 				t.Errorf("as the host %q, with its base deleted: %v: %v are left, want %s and one more", host, baseIsDeleted, slices.Collect(maps.Keys(c.live())), confirmed.Id)
 			}
@@ -157,58 +161,9 @@ func TestAnAgentOfThePreviousVersionDoesNotBeginAgainWithANewHold(t *testing.T) 
 	}
 }
 
-// An oldAgent has one volume, and makes the requests of an agent of the previous version. It says nothing
-// about its writer, and releases the hold on its base once it has published the next one.
-type oldAgent struct {
-	c            *testCluster
-	holder       string
-	skew         int64
-	base, baseBy string // a layer, and the hold on it
-
-	beforePublish func() // if set, it runs between a checkpoint's upload and its publish
-}
-
-func openWithOldAgent(c *testCluster, host string, skew int64, snapshot *api.Snapshot) *oldAgent {
-	c.pass(time.Second)
-	ctx := c.t.Context()
-	holder := must(c.nodes[0].RegisterHost(ctx, &api.RegisterHostRequest{Host: host, BootId: "boot"})).Holder
-	pin := &api.PinRequest{Token: c.token(skew), Holder: holder, Target: &api.PinRequest_Snapshot{Snapshot: snapshot.Id}}
-	hold := must(c.nodeOf(snapshot.Id).Pin(ctx, pin)).Hold
-	return &oldAgent{c: c, holder: holder, skew: skew, base: hold.Layer, baseBy: hold.Id}
-}
-
-// checkpoint publishes a layer on a shard. After a merge, that does not descend from the base.
-func (a *oldAgent) checkpoint(n *testNode, merged bool) *api.Snapshot {
-	return a.checkpointAs(n, merged, &api.PublishRequest{})
-}
-
-// checkpointAs is checkpoint with a request that may describe its writer.
-func (a *oldAgent) checkpointAs(n *testNode, merged bool, publish *api.PublishRequest) *api.Snapshot {
-	c, ctx := a.c, a.c.t.Context()
-	c.pass(time.Second)
-	spec := &api.LayerSpec{Kind: "disk", Size: 1, Sha256: strings.Repeat("0", 64)}
-	add := &api.AddLayersRequest{Token: c.token(a.skew), Holder: a.holder, Parent: a.base, Layers: []*api.LayerSpec{spec}}
-	publish.Token = c.token(a.skew)
-	publish.Holder = a.holder
-	if merged {
-		add.Parent = ""
-		publish.Follows = a.base
-	}
-	hold := must(c.addLayers(n, add)).Hold
-	publish.Head = hold.Layer
-	if a.beforePublish != nil {
-		a.beforePublish()
-	}
-	snapshot := must(n.Publish(ctx, publish)).Snapshot
-	must(c.nodeOf(a.baseBy).Release(ctx, &api.ReleaseRequest{Hold: a.baseBy}))
-	a.base = hold.Layer
-	a.baseBy = hold.Id
-	return snapshot
-}
-
-// Two agents of the previous version write one sandbox. Whatever the stale one does, each keeps its own last
+// Two scripts that name no writer write one sandbox. Whatever the stale one does, each keeps its own last
 // checkpoint, and no more. An agent that opens the sandbox after both displaces them, once the stale one is fenced.
-func TestAgentsOfThePreviousVersionEachKeepTheirLastCheckpoint(t *testing.T) {
+func TestScriptsEachKeepTheirLastCheckpoint(t *testing.T) {
 	for name, stale := range map[string]struct {
 		skew                int64
 		merges, movesShards bool
@@ -236,31 +191,31 @@ func TestAgentsOfThePreviousVersionEachKeepTheirLastCheckpoint(t *testing.T) {
 				}
 			}
 			last := c.push()
-			old := openWithOldAgent(c, "stale", stale.skew, last)
+			old := c.openWith(saysNothing, "stale", stale.skew, last)
 			goOn := func() {
 				n := c.nodeOf(old.base)
 				if stale.movesShards {
 					n = c.nodes[1-n.ID]
 				}
-				last = old.checkpoint(n, stale.merges)
+				last = old.saveOn(n, stale.merges)
 			}
 			for range before {
 				goOn()
 			}
 			c.pass(time.Duration(stale.skew) * time.Millisecond)
-			successor := openWithOldAgent(c, "successor", 0, last)
-			successor.checkpoint(c.nodeOf(last.Id), false)
-			confirmed := successor.checkpoint(c.nodeOf(last.Id), false)
+			successor := c.openWith(saysNothing, "successor", 0, last)
+			successor.saveOn(c.nodeOf(last.Id), false)
+			confirmed := successor.saveOn(c.nodeOf(last.Id), false)
 			wantLeft("after the move", confirmed)
 			for range 3 {
 				goOn()
 				c.pass(time.Duration(stale.skew) * time.Millisecond)
 				wantLeft("after a stale checkpoint", confirmed, last)
 			}
-			third := openWithOldAgent(c, "third", 0, confirmed)
-			confirmed = third.checkpoint(c.nodeOf(confirmed.Id), false)
+			third := c.openWith(saysNothing, "third", 0, confirmed)
+			confirmed = third.saveOn(c.nodeOf(confirmed.Id), false)
 			wantLeft("after another move", confirmed, last)
-			c.fence(old.holder, "it is stale")
+			c.fence(old.holder, false)
 			wantLeft("after the fence", confirmed)
 		}
 	}

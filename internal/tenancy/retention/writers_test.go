@@ -1,6 +1,7 @@
 package retention
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -16,14 +17,32 @@ import (
 type origin struct {
 	writer               string
 	step, began, arrived int64
-	// uploaded is set only if the caller said nothing about its writer, which is then known by its beginning.
-	uploaded int64
 }
 
-func (k *known) supersedes(other *known) bool {
-	laterStep := k.origin.writer != "" && k.origin.writer == other.origin.writer && k.origin.step > other.origin.step
-	laterUpload := other.origin.uploaded != 0 && k.origin.began == other.origin.began && k.origin.uploaded >= other.published
-	return k.published > other.published && (laterStep || laterUpload || k.origin.began >= other.published)
+func (k *known) supersedes(other *known, rule *api.RetentionRule) bool {
+	switch {
+	case k.published <= other.published:
+		return false
+	case k.origin.writer != "" || other.origin.writer != "":
+		return k.origin.writer == other.origin.writer && k.origin.step > other.origin.step
+	case !maps.Equal(k.Labels, other.Labels) && (rule.PerLabel != "" || !rule.AcrossLabels):
+		return false
+	}
+	finished := !other.held && other.original == other
+	return slices.Contains(k.ancestors, other.original) || finished && k.origin.began >= other.published
+}
+
+// superseders returns those of some snapshots that supersede one, directly or through others of them.
+func (s *simulation) superseders(rule *api.RetentionRule, k *known, among func(*known) bool) []*known {
+	found := []*known{k}
+	for i := 0; i < len(found); i++ {
+		for _, other := range s.snapshots {
+			if among(other) && other.supersedes(found[i], rule) && !slices.Contains(found, other) {
+				found = append(found, other)
+			}
+		}
+	}
+	return found[1:]
 }
 
 // overlapping has a simulation's open volumes, and its publishes that are on their way.
@@ -75,7 +94,7 @@ func (s *simulation) save(v *simulatedVolume) {
 		req.Writer = v.writer
 		req.Step = v.step
 	} else { // a caller that says nothing about its writer
-		truth = origin{began: read, uploaded: read}
+		truth = origin{began: read}
 	}
 	n := s.anyNode()
 	if err := s.upload(n, "", v.skew, req); err != nil {
@@ -88,7 +107,9 @@ func (s *simulation) save(v *simulatedVolume) {
 		reply, err := n.Publish(s.t.Context(), req)
 		if err == nil {
 			truth.arrived = s.now
-			s.remember(reply.Snapshot, nil, read, 0).origin = truth
+			k := s.remember(reply.Snapshot, nil, read, 0)
+			k.origin = truth
+			k.held = true
 		}
 	}
 	if s.chance(30) {
@@ -127,7 +148,6 @@ func TestRetentionWithAFastHostWhoseBeginningsAreConfirmed(t *testing.T) {
 func TestWhatCountsAsNewer(t *testing.T) {
 	const now = 1 << 40
 	type s = api.Snapshot
-	longAgo := now - upgradeGrace.Milliseconds() - 100
 	for name, c := range map[string]struct {
 		keepLast  int32
 		snapshots []*s
@@ -139,7 +159,7 @@ func TestWhatCountsAsNewer(t *testing.T) {
 		}, "a"},
 		"a late publish": {1, []*s{
 			{Id: "a", CreatedUnixMs: 10, BeganUnixMs: 1, Writer: "A", Step: 1},
-			{Id: "b", CreatedUnixMs: 30, BeganUnixMs: 20, Writer: "B", Step: 1},
+			{Id: "b", CreatedUnixMs: 30, BeganUnixMs: 20, Writer: "B", Step: 1, Marks: []*api.Mark{{Writer: "A", Step: 1}}},
 			{Id: "c", CreatedUnixMs: 40, BeganUnixMs: 20, Writer: "B", Step: 2},
 			{Id: "d", CreatedUnixMs: 50, BeganUnixMs: 1, Writer: "A", Step: 2},
 		}, "ba"},
@@ -160,40 +180,49 @@ func TestWhatCountsAsNewer(t *testing.T) {
 			{Id: "a", CreatedUnixMs: 10, BeganUnixMs: 9, Writer: "A", Step: 1},
 			{Id: "b", CreatedUnixMs: 20, BeganUnixMs: 19, Writer: "A", Step: 2},
 		}, ""},
-		"the previous version's displace nothing at first": {1, []*s{
-			{Id: "a", CreatedUnixMs: now - 30},
-			{Id: "b", CreatedUnixMs: now - 20},
+		"an earlier step was opened": {1, []*s{
+			{Id: "a", CreatedUnixMs: 10, BeganUnixMs: 1, Writer: "A", Step: 2},
+			{Id: "b", CreatedUnixMs: 30, BeganUnixMs: 20, Writer: "B", Step: 1, Marks: []*api.Mark{{Writer: "A", Step: 1}}},
 		}, ""},
-		"the previous version's are displaced": {1, []*s{
-			{Id: "a", CreatedUnixMs: now - 30},
-			{Id: "b", CreatedUnixMs: now - 20},
-			{Id: "c", CreatedUnixMs: now - 10, BeganUnixMs: now - 11},
-		}, "ba"},
-		"the previous version's are not kept for ever": {1, []*s{
-			{Id: "a", CreatedUnixMs: longAgo},
-			{Id: "b", CreatedUnixMs: longAgo + 10},
+		"marks that form a cycle": {1, []*s{
+			{Id: "a", CreatedUnixMs: 10, BeganUnixMs: 1, Writer: "A", Step: 1, Marks: []*api.Mark{{Writer: "B", Step: 1}}},
+			{Id: "b", CreatedUnixMs: 10, BeganUnixMs: 1, Writer: "B", Step: 1, Marks: []*api.Mark{{Writer: "A", Step: 1}}},
+		}, ""},
+		"pushes and checkpoints": {1, []*s{
+			{Id: "a", CreatedUnixMs: 10, BeganUnixMs: 9},
+			{Id: "b", CreatedUnixMs: 20, BeganUnixMs: 19, Writer: "A", Step: 1},
+			{Id: "c", CreatedUnixMs: 30, BeganUnixMs: 29},
+			{Id: "d", CreatedUnixMs: 40, BeganUnixMs: 39, Writer: "B", Step: 1},
 		}, "a"},
+		"those of format 8 are no pushes": {1, []*s{
+			{Id: "a", CreatedUnixMs: 10},
+			{Id: "b", CreatedUnixMs: 20},
+			{Id: "c", CreatedUnixMs: 30, BeganUnixMs: 29},
+		}, ""},
+		"a sandbox counts only its own": {2, []*s{
+			{Id: "a", CreatedUnixMs: 10, BeganUnixMs: 1, Writer: "A", Step: 1},
+			{Id: "b", CreatedUnixMs: 20, BeganUnixMs: 1, Writer: "A", Step: 2, Sandbox: "box", Sequence: 1},
+			{Id: "c", CreatedUnixMs: 30, BeganUnixMs: 1, Writer: "B", Step: 1, Sandbox: "box", Sequence: 2},
+			{Id: "d", CreatedUnixMs: 40, BeganUnixMs: 1, Writer: "C", Step: 1, Sandbox: "box", Sequence: 9},
+			{Id: "e", CreatedUnixMs: 50, BeganUnixMs: 1, Writer: "A", Step: 3, Sandbox: "other", Sequence: 10},
+			{Id: "f", CreatedUnixMs: 60, BeganUnixMs: 1, Writer: "B", Step: 2},
+		}, "b"},
 	} {
-		rule := &api.RetentionRule{KeepLast: c.keepLast}
-		check := func(by string, due []*s) {
-			SortNewestFirst(due)
-			var got string
-			for _, snapshot := range due {
-				got += snapshot.Id
-			}
-			if got != c.wantDue {
-				t.Errorf("%s: %s would delete %q, want %q", name, by, got, c.wantDue)
-			}
+		for _, snapshot := range c.snapshots { // as its shard would
+			snapshot.FinishedPush = snapshot.Writer == "" && snapshot.BeganUnixMs != 0
+			snapshot.Marks = slices.Insert(snapshot.Marks, 0, &api.Mark{Writer: cmp.Or(snapshot.Writer, snapshot.Id), Step: snapshot.Step})
 		}
 		for range 2 {
-			prunable, _ := Prunable(rule, now, c.snapshots)
-			check("prune", prunable)
-			selector := NewSelector(rule, now, DefaultSizes.Memory)
-			var due []*s
+			selector := newSelector(&api.RetentionRule{KeepLast: c.keepLast}, now, DefaultSizes.Memory)
+			var due []*candidate
 			for _, snapshot := range c.snapshots {
-				due = append(due, selector.Add(snapshot)...)
+				due = append(due, selector.add(snapshot)...)
 			}
-			check("a rule", append(due, selector.Finish()...))
+			due = append(due, selector.dropDisplaced()...)
+			sortNewestFirst(due)
+			if got := strings.Join(idsOf(due), ""); got != c.wantDue {
+				t.Errorf("%s: a rule would delete %q, want %q", name, got, c.wantDue)
+			}
 			slices.Reverse(c.snapshots)
 		}
 	}
@@ -230,7 +259,7 @@ func TestSnapshotsThatDisplaceNothingHoldUpNoPass(t *testing.T) {
 			c.pass(time.Millisecond)
 			return must(c.publish(n, "", 0, req)).Id
 		}
-		original := publish(&api.PublishRequest{Labels: large})
+		original := publish(&api.PublishRequest{Labels: large, BeganUnixMs: c.now})
 		for range 100 {
 			if kind == "copies" {
 				publish(&api.PublishRequest{Labels: large, CopyOf: original})

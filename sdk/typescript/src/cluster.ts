@@ -196,6 +196,18 @@ export class Cluster {
     return this.tenants.planRetention({ namespace: named(namespace), rule }, options);
   }
 
+  /** Runs a rule once, and says what has become of each snapshot that was due. Deleted ones stay in the trash for 30 minutes. */
+  async prune(namespace: string, rule: Init<messages.RetentionRule>, options?: CallOptions & { dryRun?: boolean }): Promise<messages.Pruned[]> {
+    const request = { namespace: named(namespace), rule, dryRun: options?.dryRun ?? false, pageToken: "" };
+    const pruned: messages.Pruned[] = [];
+    do {
+      const page = await this.tenants.prune(request, options);
+      pruned.push(...page.snapshots);
+      request.pageToken = page.nextPageToken;
+    } while (request.pageToken);
+    return pruned;
+  }
+
   /**
    * Begins and sends a request that overwrites a name, an expiry, a rule or a quota, under the caller's token or a new one.
    * A node refuses it if a later request has changed the setting. If that happens at once, it has only lost a race, or the

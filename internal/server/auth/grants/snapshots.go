@@ -32,7 +32,7 @@ func find(ctx context.Context, catalog Catalog, id string, absent error, visible
 	if _, err := ids.ParseSnapshot(id); err != nil {
 		return nil, api.Errorf(api.InvalidArgument, "snapshot: %v", err)
 	}
-	snapshot, err := catalog.LookUpAge(ctx, &api.LookUpAgeRequest{Id: id, RowOnly: true})
+	snapshot, err := catalog.LookUpAge(ctx, &api.LookUpAgeRequest{Id: id})
 	if api.ReasonOf(err) == api.NotFound || err == nil && !visible(snapshot.Namespace) {
 		return nil, absent
 	}

@@ -183,6 +183,17 @@ class Cluster:
         """Says what a rule, or else the namespace's own, would delete now. It changes nothing."""
         return self.tenants.plan_retention(messages.PlanRetentionRequest(namespace=named(namespace), rule=rule))
 
+    def prune(self, namespace: str, rule: messages.RetentionRule, *, dry_run: bool = False) -> list[messages.Pruned]:
+        """Runs a rule once, and says what has become of each snapshot that was due. Deleted ones stay in the trash for 30 minutes."""
+        request = messages.PruneRequest(namespace=_named(namespace), rule=rule, dry_run=dry_run)
+        pruned: list[messages.Pruned] = []
+        while True:
+            page = self.tenants.prune(request)
+            pruned.extend(page.snapshots)
+            if not page.next_page_token:
+                return pruned
+            request = replace(request, page_token=page.next_page_token)
+
     def _change_setting(self, token: str | None, send: Callable[[str], Message], expiry_of: str = "") -> Message:
         """Begins and sends a request that overwrites a name, an expiry, a rule or a quota, under the caller's token or a new one.
 

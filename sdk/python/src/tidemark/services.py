@@ -176,6 +176,9 @@ class TenantService:
     def plan_retention(self, request: messages.PlanRetentionRequest, *, timeout: float | None = None) -> messages.PlanRetentionResponse:
         return self._transport.call("/tidemark.v1.TenantService/PlanRetention", request, messages.PlanRetentionResponse, timeout)
 
+    def prune(self, request: messages.PruneRequest, *, timeout: float | None = None) -> messages.PruneResponse:
+        return self._transport.call("/tidemark.v1.TenantService/Prune", request, messages.PruneResponse, timeout)
+
     def set_expiry(self, request: messages.SetExpiryRequest, *, timeout: float | None = None) -> messages.SetExpiryResponse:
         return self._transport.call("/tidemark.v1.TenantService/SetExpiry", request, messages.SetExpiryResponse, timeout)
 

@@ -1,0 +1,12 @@
+package api
+
+// MaxPruned is the most snapshots in one page of Prune, and in its request.
+const MaxPruned = 10_000
+
+// These are the values of Pruned.Outcome.
+const (
+	PruneDue     = "due"
+	PruneDeleted = "deleted"
+	PruneNamed   = "named"
+	PruneSpared  = "spared"
+)
