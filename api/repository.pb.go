@@ -627,24 +627,17 @@ type Snapshot struct {
 	// Set only if the clocks disagreed when it was published: the latest time at which that may
 	// have been. Retention counts its age from this.
 	LatestCreatedUnixMs int64 `protobuf:"varint,41,opt,name=latest_created_unix_ms,json=latestCreatedUnixMs,proto3" json:"latest_created_unix_ms,omitempty"`
-	// The earliest time at which its writer may have begun; see PublishRequest. To resume a sandbox, take the
-	// last snapshot of the writer that began last. It is 0 if an earlier version of Tidemark published it.
+	// The earliest time at which its writer may have begun; see PublishRequest. It is 0 if that was not recorded.
 	BeganUnixMs int64  `protobuf:"varint,42,opt,name=began_unix_ms,json=beganUnixMs,proto3" json:"began_unix_ms,omitempty"`
-	Writer      string `protobuf:"bytes,43,opt,name=writer,proto3" json:"writer,omitempty"` // the same in all snapshots of one writer; empty if the request gave only a beginning
+	Writer      string `protobuf:"bytes,43,opt,name=writer,proto3" json:"writer,omitempty"` // the same in all snapshots of one writer; empty if the request named none
 	Step        int64  `protobuf:"varint,44,opt,name=step,proto3" json:"step,omitempty"`    // as in PublishRequest
 	// Set only if the request said nothing about its writer: the earliest time at which its upload may have begun.
-	UploadBeganUnixMs int64 `protobuf:"varint,45,opt,name=upload_began_unix_ms,json=uploadBeganUnixMs,proto3" json:"upload_began_unix_ms,omitempty"`
-	// Its writer still holds its last snapshot, as a volume does until it is closed. This and the next five are only
-	// in a listing with `knows_writers`; see "Which snapshot is newer" in docs/how-to/files.md.
-	WriterOpen         bool     `protobuf:"varint,46,opt,name=writer_open,json=writerOpen,proto3" json:"writer_open,omitempty"`
-	WriterClosedUnixMs int64    `protobuf:"varint,47,opt,name=writer_closed_unix_ms,json=writerClosedUnixMs,proto3" json:"writer_closed_unix_ms,omitempty"` // when its writer released that hold; 0 if it has not, or was fenced
-	WriterBase         string   `protobuf:"bytes,48,opt,name=writer_base,json=writerBase,proto3" json:"writer_base,omitempty"`                              // the layer from which its writer began, if that is known
-	WriterHead         string   `protobuf:"bytes,49,opt,name=writer_head,json=writerHead,proto3" json:"writer_head,omitempty"`                              // the head of its writer's last snapshot
-	WriterHolder       string   `protobuf:"bytes,50,opt,name=writer_holder,json=writerHolder,proto3" json:"writer_holder,omitempty"`                        // its writer's holder, which a copy's publisher is not
-	OriginalHead       string   `protobuf:"bytes,51,opt,name=original_head,json=originalHead,proto3" json:"original_head,omitempty"`                        // if it is a copy: the head that its writer published, if that is known
-	WriterSuccessors   []string `protobuf:"bytes,52,rep,name=writer_successors,json=writerSuccessors,proto3" json:"writer_successors,omitempty"`            // only between nodes: the writers as which its writer may have gone on
-	PublishedBy        *Actor   `protobuf:"bytes,20,opt,name=published_by,json=publishedBy,proto3" json:"published_by,omitempty"`
-	Marks              []*Mark  `protobuf:"bytes,60,rep,name=marks,proto3" json:"marks,omitempty"`                                                          // the steps of other writers from which it descends
+	UploadBeganUnixMs int64   `protobuf:"varint,45,opt,name=upload_began_unix_ms,json=uploadBeganUnixMs,proto3" json:"upload_began_unix_ms,omitempty"`
+	PublishedBy       *Actor  `protobuf:"bytes,20,opt,name=published_by,json=publishedBy,proto3" json:"published_by,omitempty"`
+	Marks             []*Mark `protobuf:"bytes,60,rep,name=marks,proto3" json:"marks,omitempty"` // its own, and then those of up to eight other writers from which it descends, nearest first
+	// It is a push that later pushes can displace. Only in a listing with `find_pushes`.
+	FinishedPush       bool     `protobuf:"varint,100,opt,name=finished_push,json=finishedPush,proto3" json:"finished_push,omitempty"`
+	SandboxHead        bool     `protobuf:"varint,101,opt,name=sandbox_head,json=sandboxHead,proto3" json:"sandbox_head,omitempty"`                         // it is the head of its sandbox, so no rule deletes it; only in a listing
 	Sandbox            string   `protobuf:"bytes,61,opt,name=sandbox,proto3" json:"sandbox,omitempty"`                                                      // the ID of the sandbox of which it is a checkpoint, if any
 	Sequence           uint64   `protobuf:"varint,62,opt,name=sequence,proto3" json:"sequence,omitempty"`                                                   // its number among that sandbox's checkpoints
 	TrashedUntilUnixMs int64    `protobuf:"varint,63,opt,name=trashed_until_unix_ms,json=trashedUntilUnixMs,proto3" json:"trashed_until_unix_ms,omitempty"` // if it is in the trash: the time until which its deletion can be undone
@@ -790,55 +783,6 @@ func (x *Snapshot) GetUploadBeganUnixMs() int64 {
 	return 0
 }
 
-func (x *Snapshot) GetWriterOpen() bool {
-	if x != nil {
-		return x.WriterOpen
-	}
-	return false
-}
-
-func (x *Snapshot) GetWriterClosedUnixMs() int64 {
-	if x != nil {
-		return x.WriterClosedUnixMs
-	}
-	return 0
-}
-
-func (x *Snapshot) GetWriterBase() string {
-	if x != nil {
-		return x.WriterBase
-	}
-	return ""
-}
-
-func (x *Snapshot) GetWriterHead() string {
-	if x != nil {
-		return x.WriterHead
-	}
-	return ""
-}
-
-func (x *Snapshot) GetWriterHolder() string {
-	if x != nil {
-		return x.WriterHolder
-	}
-	return ""
-}
-
-func (x *Snapshot) GetOriginalHead() string {
-	if x != nil {
-		return x.OriginalHead
-	}
-	return ""
-}
-
-func (x *Snapshot) GetWriterSuccessors() []string {
-	if x != nil {
-		return x.WriterSuccessors
-	}
-	return nil
-}
-
 func (x *Snapshot) GetPublishedBy() *Actor {
 	if x != nil {
 		return x.PublishedBy
@@ -851,6 +795,20 @@ func (x *Snapshot) GetMarks() []*Mark {
 		return x.Marks
 	}
 	return nil
+}
+
+func (x *Snapshot) GetFinishedPush() bool {
+	if x != nil {
+		return x.FinishedPush
+	}
+	return false
+}
+
+func (x *Snapshot) GetSandboxHead() bool {
+	if x != nil {
+		return x.SandboxHead
+	}
+	return false
 }
 
 func (x *Snapshot) GetSandbox() string {
@@ -895,7 +853,7 @@ func (x *Snapshot) GetUndeletions() uint64 {
 	return 0
 }
 
-// One step of one writer.
+// One step of one writer. A push is a writer of one step.
 type Mark struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Writer        string                 `protobuf:"bytes,1,opt,name=writer,proto3" json:"writer,omitempty"`
@@ -1580,8 +1538,7 @@ type FenceHostRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Holder string                 `protobuf:"bytes,1,opt,name=holder,proto3" json:"holder,omitempty"`
 	Reason string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
-	// The holder's own machine has rebooted. Retention then counts the holder's volumes as closed
-	// now. After any other fence, their checkpoints count by their dates alone.
+	// The holder's own machine has rebooted.
 	Rebooted      bool    `protobuf:"varint,3,opt,name=rebooted,proto3" json:"rebooted,omitempty"`
 	Caller        *Caller `protobuf:"bytes,22,opt,name=caller,proto3" json:"caller,omitempty"` // set by nodes
 	unknownFields protoimpl.UnknownFields
@@ -2418,8 +2375,7 @@ func (x *PackedChain) GetPartSizes() []int64 {
 type ReleaseRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Hold  string                 `protobuf:"bytes,1,opt,name=hold,proto3" json:"hold,omitempty"`
-	// Set this if the hold may still be in use. If it is a volume's, that then counts as open for ten more minutes, in which its
-	// agent takes another. See "Which snapshot is newer" in docs/how-to/files.md.
+	// Set this if the hold is somebody else's, and may still be in use.
 	ByOperator    bool `protobuf:"varint,2,opt,name=by_operator,json=byOperator,proto3" json:"by_operator,omitempty"`
 	Durable       bool `protobuf:"varint,70,opt,name=durable,proto3" json:"durable,omitempty"` // as in PinRequest
 	unknownFields protoimpl.UnknownFields
@@ -3053,11 +3009,11 @@ type PublishRequest struct {
 	CopyOf string `protobuf:"bytes,7,opt,name=copy_of,json=copyOf,proto3" json:"copy_of,omitempty"`
 	TtlMs  int64  `protobuf:"varint,40,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"` // the snapshot expires after this long; 0 is never. A copy keeps the expiry of its original.
 	// When the snapshot's writer began; see `began_confirmed` for the clock. A writer is one push, or a volume from its
-	// opening to its closing. Take the time before you choose the parent or read any data. Retention counts the snapshot as
-	// newer only than those that were published before then, and than its own writer's earlier steps.
+	// opening to its closing. Take the time before you choose the parent or read any data. A push displaces
+	// the pushes that were published before then.
 	// The default is the time since which the holder has held `head`, its parent or the layer in `follows`, or what it made
-	// those from. Without `writer`, the snapshots that are so made under one hold have one writer, and each AddLayers is a step.
-	// This and the next four are not compared when the token is retried, and a copy has those of its original.
+	// those from. A push with no beginning is finished only once its holder no longer holds `head`.
+	// This and the next six are not compared when the token is retried, and a copy has those of its original.
 	BeganUnixMs int64  `protobuf:"varint,42,opt,name=began_unix_ms,json=beganUnixMs,proto3" json:"began_unix_ms,omitempty"`
 	Writer      string `protobuf:"bytes,43,opt,name=writer,proto3" json:"writer,omitempty"` // a name for a writer that publishes more than once; it must be unique among the holder's
 	Step        int64  `protobuf:"varint,44,opt,name=step,proto3" json:"step,omitempty"`    // it rises with each snapshot of that writer
@@ -3065,10 +3021,14 @@ type PublishRequest struct {
 	FirstHolder string `protobuf:"bytes,45,opt,name=first_holder,json=firstHolder,proto3" json:"first_holder,omitempty"`
 	// Says that the writer first called GetTopology, and that `began_unix_ms` is the earlier of its own time and `now_unix_ms` of the reply.
 	// Otherwise that time is by the clock that made the token, and is only as right as that clock was.
-	BeganConfirmed bool               `protobuf:"varint,46,opt,name=began_confirmed,json=beganConfirmed,proto3" json:"began_confirmed,omitempty"`
-	Marks          []*Mark            `protobuf:"bytes,60,rep,name=marks,proto3" json:"marks,omitempty"`           // from the reply to the pin with which the writer began; a fork sends none
-	Checkpoint     *SandboxCheckpoint `protobuf:"bytes,61,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"` // makes the snapshot the head of a sandbox, in the same decision
-	Uploaded       bool               `protobuf:"varint,50,opt,name=uploaded,proto3" json:"uploaded,omitempty"`    // as in SealRequest; a retry with the same token may change it
+	BeganConfirmed bool `protobuf:"varint,46,opt,name=began_confirmed,json=beganConfirmed,proto3" json:"began_confirmed,omitempty"`
+	// The marks in the reply to the pin with which the writer began. The snapshot displaces those from which it descends.
+	// If there are none, the node takes those of the snapshot that it follows, or else of the last snapshot on its chain,
+	// unless the request has a beginning and no writer.
+	Marks      []*Mark            `protobuf:"bytes,60,rep,name=marks,proto3" json:"marks,omitempty"`
+	Fork       bool               `protobuf:"varint,100,opt,name=fork,proto3" json:"fork,omitempty"`           // the writer begins a line of its own, and displaces none of the snapshots from which it descends
+	Checkpoint *SandboxCheckpoint `protobuf:"bytes,61,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"` // makes the snapshot the head of a sandbox, in the same decision
+	Uploaded   bool               `protobuf:"varint,50,opt,name=uploaded,proto3" json:"uploaded,omitempty"`    // as in SealRequest; a retry with the same token may change it
 	// As in PinRequest. Under a grant, `namespace` and `labels` may be left out, and are those of the terms.
 	CitedHolds    []string `protobuf:"bytes,21,rep,name=cited_holds,json=citedHolds,proto3" json:"cited_holds,omitempty"`
 	Caller        *Caller  `protobuf:"bytes,22,opt,name=caller,proto3" json:"caller,omitempty"`                                    // set by nodes
@@ -3203,6 +3163,13 @@ func (x *PublishRequest) GetMarks() []*Mark {
 		return x.Marks
 	}
 	return nil
+}
+
+func (x *PublishRequest) GetFork() bool {
+	if x != nil {
+		return x.Fork
+	}
+	return false
 }
 
 func (x *PublishRequest) GetCheckpoint() *SandboxCheckpoint {
@@ -3900,9 +3867,10 @@ type ListSnapshotsRequest struct {
 	// recovering or cannot read a layer, and is refused while one has an alarm for a layer, since it could then show
 	// snapshots that cannot be restored.
 	OnlyIfIntact bool `protobuf:"varint,16,opt,name=only_if_intact,json=onlyIfIntact,proto3" json:"only_if_intact,omitempty"`
-	// Says that the caller does not take the snapshot with the latest date for the newest; see `began_unix_ms`. Without
-	// it, `only_if_intact` together with `sizes` is refused, because that is what the previous version's `prune` asks for.
+	// Says that the caller needs to know which writers are open, which is not recorded. Together with `with_missing`, or with
+	// both `only_if_intact` and `sizes`, it is refused, since such a caller would delete the checkpoints of running volumes.
 	KnowsWriters  bool `protobuf:"varint,17,opt,name=knows_writers,json=knowsWriters,proto3" json:"knows_writers,omitempty"`
+	FindPushes    bool `protobuf:"varint,100,opt,name=find_pushes,json=findPushes,proto3" json:"find_pushes,omitempty"` // asks for `finished_push`, which may cost a few more reads for each
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3996,6 +3964,13 @@ func (x *ListSnapshotsRequest) GetOnlyIfIntact() bool {
 func (x *ListSnapshotsRequest) GetKnowsWriters() bool {
 	if x != nil {
 		return x.KnowsWriters
+	}
+	return false
+}
+
+func (x *ListSnapshotsRequest) GetFindPushes() bool {
+	if x != nil {
+		return x.FindPushes
 	}
 	return false
 }
@@ -4687,7 +4662,7 @@ const file_repository_proto_rawDesc = "" +
 	"\x05layer\x18\x03 \x01(\tR\x05layer\x12\x14\n" +
 	"\x05token\x18\x04 \x01(\tR\x05token\x12\x1a\n" +
 	"\breleased\x18\x05 \x01(\bR\breleased\x12(\n" +
-	"\x05terms\x18\x14 \x01(\v2\x12.tidemark.v1.TermsR\x05terms\"\xe9\b\n" +
+	"\x05terms\x18\x14 \x01(\v2\x12.tidemark.v1.TermsR\x05terms\"\xaa\a\n" +
 	"\bSnapshot\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\tR\x04head\x12\x1c\n" +
@@ -4703,19 +4678,11 @@ const file_repository_proto_rawDesc = "" +
 	"\rbegan_unix_ms\x18* \x01(\x03R\vbeganUnixMs\x12\x16\n" +
 	"\x06writer\x18+ \x01(\tR\x06writer\x12\x12\n" +
 	"\x04step\x18, \x01(\x03R\x04step\x12/\n" +
-	"\x14upload_began_unix_ms\x18- \x01(\x03R\x11uploadBeganUnixMs\x12\x1f\n" +
-	"\vwriter_open\x18. \x01(\bR\n" +
-	"writerOpen\x121\n" +
-	"\x15writer_closed_unix_ms\x18/ \x01(\x03R\x12writerClosedUnixMs\x12\x1f\n" +
-	"\vwriter_base\x180 \x01(\tR\n" +
-	"writerBase\x12\x1f\n" +
-	"\vwriter_head\x181 \x01(\tR\n" +
-	"writerHead\x12#\n" +
-	"\rwriter_holder\x182 \x01(\tR\fwriterHolder\x12#\n" +
-	"\roriginal_head\x183 \x01(\tR\foriginalHead\x12+\n" +
-	"\x11writer_successors\x184 \x03(\tR\x10writerSuccessors\x125\n" +
+	"\x14upload_began_unix_ms\x18- \x01(\x03R\x11uploadBeganUnixMs\x125\n" +
 	"\fpublished_by\x18\x14 \x01(\v2\x12.tidemark.v1.ActorR\vpublishedBy\x12'\n" +
-	"\x05marks\x18< \x03(\v2\x11.tidemark.v1.MarkR\x05marks\x12\x18\n" +
+	"\x05marks\x18< \x03(\v2\x11.tidemark.v1.MarkR\x05marks\x12#\n" +
+	"\rfinished_push\x18d \x01(\bR\ffinishedPush\x12!\n" +
+	"\fsandbox_head\x18e \x01(\bR\vsandboxHead\x12\x18\n" +
 	"\asandbox\x18= \x01(\tR\asandbox\x12\x1a\n" +
 	"\bsequence\x18> \x01(\x04R\bsequence\x121\n" +
 	"\x15trashed_until_unix_ms\x18? \x01(\x03R\x12trashedUntilUnixMs\x12&\n" +
@@ -4724,7 +4691,7 @@ const file_repository_proto_rawDesc = "" +
 	"\vundeletions\x18B \x01(\x04R\vundeletions\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"2\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01J\x04\b.\x105\"2\n" +
 	"\x04Mark\x12\x16\n" +
 	"\x06writer\x18\x01 \x01(\tR\x06writer\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\x03R\x04step\"\x81\x03\n" +
@@ -4908,7 +4875,7 @@ const file_repository_proto_rawDesc = "" +
 	"\vcited_holds\x18\x15 \x03(\tR\n" +
 	"citedHolds\"<\n" +
 	"\x10GetLayerResponse\x12(\n" +
-	"\x05layer\x18\x01 \x01(\v2\x12.tidemark.v1.LayerR\x05layer\"\xcc\x05\n" +
+	"\x05layer\x18\x01 \x01(\v2\x12.tidemark.v1.LayerR\x05layer\"\xe0\x05\n" +
 	"\x0ePublishRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12\x12\n" +
@@ -4923,7 +4890,8 @@ const file_repository_proto_rawDesc = "" +
 	"\x04step\x18, \x01(\x03R\x04step\x12!\n" +
 	"\ffirst_holder\x18- \x01(\tR\vfirstHolder\x12'\n" +
 	"\x0fbegan_confirmed\x18. \x01(\bR\x0ebeganConfirmed\x12'\n" +
-	"\x05marks\x18< \x03(\v2\x11.tidemark.v1.MarkR\x05marks\x12>\n" +
+	"\x05marks\x18< \x03(\v2\x11.tidemark.v1.MarkR\x05marks\x12\x12\n" +
+	"\x04fork\x18d \x01(\bR\x04fork\x12>\n" +
 	"\n" +
 	"checkpoint\x18= \x01(\v2\x1e.tidemark.v1.SandboxCheckpointR\n" +
 	"checkpoint\x12\x1a\n" +
@@ -4993,7 +4961,7 @@ const file_repository_proto_rawDesc = "" +
 	"\bsnapshot\x18\x01 \x01(\v2\x15.tidemark.v1.SnapshotR\bsnapshot\x12(\n" +
 	"\x05chain\x18\x02 \x03(\v2\x12.tidemark.v1.LayerR\x05chain\x12\x16\n" +
 	"\x06intact\x18\x03 \x01(\bR\x06intact\x12(\n" +
-	"\x10undeleted_ago_ms\x18? \x01(\x03R\x0eundeletedAgoMs\"\x90\x03\n" +
+	"\x10undeleted_ago_ms\x18? \x01(\x03R\x0eundeletedAgoMs\"\xb1\x03\n" +
 	"\x14ListSnapshotsRequest\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12\x1b\n" +
 	"\tpage_size\x18\x02 \x01(\x05R\bpageSize\x12\x1d\n" +
@@ -5004,7 +4972,9 @@ const file_repository_proto_rawDesc = "" +
 	"\atrashed\x18? \x01(\bR\atrashed\x12!\n" +
 	"\fwith_missing\x18\x0f \x01(\bR\vwithMissing\x12$\n" +
 	"\x0eonly_if_intact\x18\x10 \x01(\bR\fonlyIfIntact\x12#\n" +
-	"\rknows_writers\x18\x11 \x01(\bR\fknowsWriters\x1a9\n" +
+	"\rknows_writers\x18\x11 \x01(\bR\fknowsWriters\x12\x1f\n" +
+	"\vfind_pushes\x18d \x01(\bR\n" +
+	"findPushes\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"t\n" +

@@ -15,6 +15,7 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/tenancy/retention"
 )
 
 // maxKeepLast is the limit of in_favour_of, and that of a rule.
@@ -217,13 +218,8 @@ func (p *pruning) deleteIfNamed(ctx context.Context, r *remote, pruned *api.Prun
 		return pruned.Outcome, nil
 	}
 	id := pruned.Snapshot.Id
-	err := deletion{id: id, names: p.names[id], inFavourOf: pruned.InFavourOf, pruning: true}.carryOut(ctx, r)
-	for _, spares := range []error{api.SnapshotNamed, api.NameMoved, client.ErrReplaced, errSpared} {
-		if errors.Is(err, spares) {
-			return api.PruneSpared, nil
-		}
-	}
-	return api.PruneDeleted, err
+	req := &api.DeleteSnapshotRequest{Snapshot: id, Names: p.names[id], InFavourOf: pruned.InFavourOf}
+	return retention.DeletePruned(ctx, r.Raw().DeleteSnapshot, req, p.skipTrash)
 }
 
 func (p *pruning) report(r *remote, outcome string, s *api.Snapshot) error {

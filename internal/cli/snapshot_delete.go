@@ -85,12 +85,7 @@ type deletion struct {
 	names []string
 	// undeletions is the snapshot's count when the user was asked.
 	undeletions uint64
-	// inFavourOf are the snapshots that must still be there, if it is deleted only because of them.
-	inFavourOf []string
-	pruning    bool
 }
-
-var errSpared = errors.New("a snapshot that was to be kept in its place has gone, or expires sooner")
 
 // remove fails if the snapshot has gained a name since the plan was made. It also fails if a name has
 // moved or the snapshot has been squashed, because the data then may live on under another ID.
@@ -109,18 +104,6 @@ func (d deletion) remove(ctx context.Context, r *remote, how client.Deletion) er
 		r.row("deleted " + d.id)
 	}
 	return r.object(reply, map[string]any{"snapshot": d.id})
-}
-
-// carryOut is remove for prune.
-func (d deletion) carryOut(ctx context.Context, r *remote) error {
-	deleted, err := r.Raw().DeleteSnapshot(ctx, &api.DeleteSnapshotRequest{Snapshot: d.id, InFavourOf: d.inFavourOf, Pruning: d.pruning, Names: d.names})
-	switch {
-	case deleted.GetSpared():
-		return errSpared
-	case deleted.GetReplacedBy() != "":
-		return &client.ReplacedError{Snapshot: d.id, By: deleted.ReplacedBy}
-	}
-	return err
 }
 
 // evenIfTrashed reads a snapshot by its name or its ID. The ID may be that of one in the trash.

@@ -175,6 +175,9 @@ func (s *Shard) prepareDeletion(ctx context.Context, d *deletion) (check func(*c
 		if gone != nil {
 			return nil
 		}
+		if d.pruning && !tx.CheckpointDisplaced(doomed, len(d.kept)) {
+			return errSpared
+		}
 		return mayGo(doomed)
 	}, done
 }

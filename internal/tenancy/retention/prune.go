@@ -203,7 +203,13 @@ func (p *pruning) dealWith(ctx context.Context, batch []selected) ([]*api.Pruned
 		case pruned.Outcome == api.PruneNamed:
 			pruned.InFavourOf = successors
 		default:
-			group.Go(func() error { return p.delete(ctx, pruned, successors) })
+			group.Go(func() (err error) {
+				ctx, cancel := context.WithTimeout(ctx, callTimeout)
+				defer cancel()
+				req := &api.DeleteSnapshotRequest{Snapshot: c.Id, InFavourOf: successors, Caller: p.req.Caller}
+				pruned.Outcome, err = DeletePruned(ctx, p.repository.DeleteSnapshot, req, p.req.SkipTrash)
+				return err
+			})
 		}
 	}
 	return all, group.Wait()
@@ -234,26 +240,25 @@ func (p *pruning) checkSuccessors(ctx context.Context, doomed []*candidate) (int
 }
 
 // spares are the reasons for which a shard keeps a snapshot that a rule has made due.
-var spares = []api.Reason{api.SnapshotNamed, api.SandboxHead, api.SnapshotUndeleted}
+var spares = []api.Reason{api.SnapshotNamed, api.NameMoved, api.SandboxHead, api.SnapshotUndeleted}
 
-func (p *pruning) delete(ctx context.Context, pruned *api.Pruned, successors []string) error {
-	req := &api.DeleteSnapshotRequest{
-		Snapshot: pruned.Snapshot.Id, InFavourOf: successors, Pruning: true, Caller: p.req.Caller,
-	}
-	if !p.req.SkipTrash {
+// DeletePruned completes and sends the deletion of a snapshot that Prune has found to be due, and returns the outcome.
+func DeletePruned(ctx context.Context, send func(context.Context, *api.DeleteSnapshotRequest) (*api.DeleteSnapshotResponse, error),
+	req *api.DeleteSnapshotRequest, skipTrash bool,
+) (outcome string, _ error) {
+	req.Pruning = true
+	if !skipTrash {
 		req.TrashForMs = api.DefaultTrash.Milliseconds()
 		req.TrashMode = api.TrashMode_TRASH_MODE_WHILE_ROOM
 	}
-	reply, err := call(ctx, p.repository.DeleteSnapshot, req)
+	reply, err := send(ctx, req)
 	switch {
 	case slices.Contains(spares, api.ReasonOf(err)), reply.GetSpared(), reply.GetReplacedBy() != "":
-		pruned.Outcome = api.PruneSpared
+		return api.PruneSpared, nil
 	case err != nil:
-		return during("deleting "+req.Snapshot, err)
-	default:
-		pruned.Outcome = api.PruneDeleted
+		return "", err
 	}
-	return nil
+	return api.PruneDeleted, nil
 }
 
 // during says what a call was for. The error keeps its reason and its cause, by which the caller decides whether to retry.

@@ -345,8 +345,7 @@ export interface ExtendVolumeResponse {
 export interface FenceHostRequest {
   holder: string;
   reason: string;
-  /** The holder's own machine has rebooted. Retention then counts the holder's volumes as closed
-   * now. After any other fence, their checkpoints count by their dates alone. */
+  /** The holder's own machine has rebooted. */
   rebooted: boolean;
   /** set by nodes */
   caller?: Caller;
@@ -745,9 +744,11 @@ export interface ListSnapshotsRequest {
    * recovering or cannot read a layer, and is refused while one has an alarm for a layer, since it could then show
    * snapshots that cannot be restored. */
   onlyIfIntact: boolean;
-  /** Says that the caller does not take the snapshot with the latest date for the newest; see `began_unix_ms`. Without
-   * it, `only_if_intact` together with `sizes` is refused, because that is what the previous version's `prune` asks for. */
+  /** Says that the caller needs to know which writers are open, which is not recorded. Together with `with_missing`, or with
+   * both `only_if_intact` and `sizes`, it is refused, since such a caller would delete the checkpoints of running volumes. */
   knowsWriters: boolean;
+  /** asks for `finished_push`, which may cost a few more reads for each */
+  findPushes: boolean;
 }
 
 export interface ListSnapshotsResponse {
@@ -766,7 +767,7 @@ export interface ListVolumesResponse {
   volumes: Volume[];
 }
 
-/** One step of one writer. */
+/** One step of one writer. A push is a writer of one step. */
 export interface Mark {
   writer: string;
   step: number;
@@ -945,6 +946,10 @@ export interface PlanRetentionResponse {
   snapshots: Snapshot[];
   /** it ran out of time, so more would be deleted than it says */
   incomplete: boolean;
+  /** how many the rule keeps on abandoned branches */
+  abandoned: number;
+  /** the newest 1,000 of those, newest first */
+  abandonedSnapshots: Snapshot[];
 }
 
 /** Says how to start QEMU on a volume, and lets checkpoints of the volume find that QEMU.
@@ -977,6 +982,49 @@ export interface Problem {
   advice: string;
 }
 
+/** Runs a rule once, and deletes up to 10,000 of the snapshots that it makes due, oldest first. It may be repeated.
+ * Unlike a namespace's rule, it also selects snapshots that have an expiry, but never in favour of one that expires sooner.
+ * With `keep_last` it waits for a recovery to settle, and is refused while layers are missing or damaged. */
+export interface PruneRequest {
+  namespace: string;
+  rule?: RetentionRule;
+  /** allows a rule with neither `older_than_ms` nor `keep_last`, which selects all that have its labels */
+  keepNone: boolean;
+  dryRun: boolean;
+  /** if there are any, deletes no snapshots but these, such as one page of a dry run */
+  only: string[];
+  /** if set, ages count up to this time at the latest */
+  nowUnixMs: number;
+  pageToken: string;
+  /** otherwise each deletion can be undone for 30 minutes */
+  skipTrash: boolean;
+  /** set by nodes */
+  caller?: Caller;
+}
+
+export interface PruneResponse {
+  /** those that were due, and those of `only` that were still there */
+  snapshots: Pruned[];
+  nextPageToken: string;
+  /** how many have the rule's labels */
+  examined: number;
+  /** how many are kept on abandoned branches */
+  abandoned: number;
+  /** the time up to which ages counted; see GetNamespaceResponse */
+  nowUnixMs: number;
+  /** it could not list them all in 40 s, so more may be due */
+  incomplete: boolean;
+}
+
+export interface Pruned {
+  /** with its size in a dry run */
+  snapshot?: Snapshot;
+  /** "deleted"; "due" in a dry run; "named" if only a name keeps it; or "spared" if it or a successor has changed meanwhile. */
+  outcome: string;
+  /** if it is named and in `only`: its successors, just checked, for DeleteSnapshotRequest */
+  inFavourOf: string[];
+}
+
 export interface PublishRequest {
   token: string;
   holder: string;
@@ -993,11 +1041,11 @@ export interface PublishRequest {
   /** the snapshot expires after this long; 0 is never. A copy keeps the expiry of its original. */
   ttlMs: number;
   /** When the snapshot's writer began; see `began_confirmed` for the clock. A writer is one push, or a volume from its
-   * opening to its closing. Take the time before you choose the parent or read any data. Retention counts the snapshot as
-   * newer only than those that were published before then, and than its own writer's earlier steps.
+   * opening to its closing. Take the time before you choose the parent or read any data. A push displaces
+   * the pushes that were published before then.
    * The default is the time since which the holder has held `head`, its parent or the layer in `follows`, or what it made
-   * those from. Without `writer`, the snapshots that are so made under one hold have one writer, and each AddLayers is a step.
-   * This and the next four are not compared when the token is retried, and a copy has those of its original. */
+   * those from. A push with no beginning is finished only once its holder no longer holds `head`.
+   * This and the next six are not compared when the token is retried, and a copy has those of its original. */
   beganUnixMs: number;
   /** a name for a writer that publishes more than once; it must be unique among the holder's */
   writer: string;
@@ -1008,8 +1056,12 @@ export interface PublishRequest {
   /** Says that the writer first called GetTopology, and that `began_unix_ms` is the earlier of its own time and `now_unix_ms` of the reply.
    * Otherwise that time is by the clock that made the token, and is only as right as that clock was. */
   beganConfirmed: boolean;
-  /** from the reply to the pin with which the writer began; a fork sends none */
+  /** The marks in the reply to the pin with which the writer began. The snapshot displaces those from which it descends.
+   * If there are none, the node takes those of the snapshot that it follows, or else of the last snapshot on its chain,
+   * unless the request has a beginning and no writer. */
   marks: Mark[];
+  /** the writer begins a line of its own, and displaces none of the snapshots from which it descends */
+  fork: boolean;
   /** makes the snapshot the head of a sandbox, in the same decision */
   checkpoint?: SandboxCheckpoint;
   /** as in SealRequest; a retry with the same token may change it */
@@ -1074,8 +1126,7 @@ export interface RegisterHostResponse {
 /** Idempotent: releasing a released or forgotten hold succeeds. */
 export interface ReleaseRequest {
   hold: string;
-  /** Set this if the hold may still be in use. If it is a volume's, that then counts as open for ten more minutes, in which its
-   * agent takes another. See "Which snapshot is newer" in docs/how-to/files.md. */
+  /** Set this if the hold is somebody else's, and may still be in use. */
   byOperator: boolean;
   /** as in PinRequest */
   durable: boolean;
@@ -1099,12 +1150,19 @@ export interface RetentionRule {
   /** only snapshots that have all of these */
   labels: Record<string, string>;
   olderThanMs: number;
-  /** A snapshot stays until this many are certainly newer, so writers that overlap each keep their own.
+  /** A snapshot stays until this many displace it. Those are its descendants and, if it is a push, later pushes.
+   * A sandbox's checkpoint is displaced only by that sandbox's later ones.
    * Snapshots of the same age, such as one and its squashed copy, count as one. */
   keepLast: number;
   /** The name of a label, such as "sandbox". Then `keep_last` counts for each of its values,
    * and snapshots without that label are left alone. */
   perLabel: string;
+  /** If a rule has neither `labels` nor `per_label`, another writer's snapshot displaces only those
+   * that have exactly its labels. This lifts that limit. */
+  acrossLabels: boolean;
+  /** Deletes an abandoned branch once its last snapshot is this old. A branch is abandoned if a snapshot that counts
+   * against it is dated later, and does not displace it. That may be a stale host's, so the default of 0 keeps such branches. */
+  abandonedAfterMs: number;
 }
 
 /** Revokes a credential for ever. Repeating the call is harmless. After the reply this node refuses
@@ -1305,33 +1363,21 @@ export interface Snapshot {
   /** Set only if the clocks disagreed when it was published: the latest time at which that may
    * have been. Retention counts its age from this. */
   latestCreatedUnixMs: number;
-  /** The earliest time at which its writer may have begun; see PublishRequest. To resume a sandbox, take the
-   * last snapshot of the writer that began last. It is 0 if an earlier version of Tidemark published it. */
+  /** The earliest time at which its writer may have begun; see PublishRequest. It is 0 if that was not recorded. */
   beganUnixMs: number;
-  /** the same in all snapshots of one writer; empty if the request gave only a beginning */
+  /** the same in all snapshots of one writer; empty if the request named none */
   writer: string;
   /** as in PublishRequest */
   step: number;
   /** Set only if the request said nothing about its writer: the earliest time at which its upload may have begun. */
   uploadBeganUnixMs: number;
-  /** Its writer still holds its last snapshot, as a volume does until it is closed. This and the next five are only
-   * in a listing with `knows_writers`; see "Which snapshot is newer" in docs/how-to/files.md. */
-  writerOpen: boolean;
-  /** when its writer released that hold; 0 if it has not, or was fenced */
-  writerClosedUnixMs: number;
-  /** the layer from which its writer began, if that is known */
-  writerBase: string;
-  /** the head of its writer's last snapshot */
-  writerHead: string;
-  /** its writer's holder, which a copy's publisher is not */
-  writerHolder: string;
-  /** if it is a copy: the head that its writer published, if that is known */
-  originalHead: string;
-  /** only between nodes: the writers as which its writer may have gone on */
-  writerSuccessors: string[];
   publishedBy?: Actor;
-  /** the steps of other writers from which it descends */
+  /** its own, and then those of up to eight other writers from which it descends, nearest first */
   marks: Mark[];
+  /** It is a push that later pushes can displace. Only in a listing with `find_pushes`. */
+  finishedPush: boolean;
+  /** it is the head of its sandbox, so no rule deletes it; only in a listing */
+  sandboxHead: boolean;
   /** the ID of the sandbox of which it is a checkpoint, if any */
   sandbox: string;
   /** its number among that sandbox's checkpoints */

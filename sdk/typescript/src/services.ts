@@ -220,6 +220,10 @@ export class TenantService {
     return decode(schema, "PlanRetentionResponse", await this.transport.call("/tidemark.v1.TenantService/PlanRetention", request, options));
   }
 
+  async prune(request: Init<messages.PruneRequest>, options?: CallOptions): Promise<messages.PruneResponse> {
+    return decode(schema, "PruneResponse", await this.transport.call("/tidemark.v1.TenantService/Prune", request, options));
+  }
+
   async setExpiry(request: Init<messages.SetExpiryRequest>, options?: CallOptions): Promise<messages.SetExpiryResponse> {
     return decode(schema, "SetExpiryResponse", await this.transport.call("/tidemark.v1.TenantService/SetExpiry", request, options));
   }
@@ -632,6 +636,7 @@ const schema: Schema = {
     withMissing: { type: "boolean" },
     onlyIfIntact: { type: "boolean" },
     knowsWriters: { type: "boolean" },
+    findPushes: { type: "boolean" },
   },
   ListSnapshotsResponse: {
     snapshots: { type: "Snapshot", shape: "list" },
@@ -740,6 +745,8 @@ const schema: Schema = {
     named: { type: "number" },
     snapshots: { type: "Snapshot", shape: "list" },
     incomplete: { type: "boolean" },
+    abandoned: { type: "number" },
+    abandonedSnapshots: { type: "Snapshot", shape: "list" },
   },
   PrepareQemuRequest: {
     name: { type: "string" },
@@ -758,6 +765,30 @@ const schema: Schema = {
     what: { type: "string" },
     advice: { type: "string" },
   },
+  PruneRequest: {
+    namespace: { type: "string" },
+    rule: { type: "RetentionRule", shape: "optional" },
+    keepNone: { type: "boolean" },
+    dryRun: { type: "boolean" },
+    only: { type: "string", shape: "list" },
+    nowUnixMs: { type: "number" },
+    pageToken: { type: "string" },
+    skipTrash: { type: "boolean" },
+    caller: { type: "Caller", shape: "optional" },
+  },
+  PruneResponse: {
+    snapshots: { type: "Pruned", shape: "list" },
+    nextPageToken: { type: "string" },
+    examined: { type: "number" },
+    abandoned: { type: "number" },
+    nowUnixMs: { type: "number" },
+    incomplete: { type: "boolean" },
+  },
+  Pruned: {
+    snapshot: { type: "Snapshot", shape: "optional" },
+    outcome: { type: "string" },
+    inFavourOf: { type: "string", shape: "list" },
+  },
   PublishRequest: {
     token: { type: "string" },
     holder: { type: "string" },
@@ -773,6 +804,7 @@ const schema: Schema = {
     firstHolder: { type: "string" },
     beganConfirmed: { type: "boolean" },
     marks: { type: "Mark", shape: "list" },
+    fork: { type: "boolean" },
     checkpoint: { type: "SandboxCheckpoint", shape: "optional" },
     uploaded: { type: "boolean" },
     citedHolds: { type: "string", shape: "list" },
@@ -822,6 +854,8 @@ const schema: Schema = {
     olderThanMs: { type: "number" },
     keepLast: { type: "number" },
     perLabel: { type: "string" },
+    acrossLabels: { type: "boolean" },
+    abandonedAfterMs: { type: "number" },
   },
   RevokeRequest: {
     credential: { type: "string" },
@@ -936,15 +970,10 @@ const schema: Schema = {
     writer: { type: "string" },
     step: { type: "number" },
     uploadBeganUnixMs: { type: "number" },
-    writerOpen: { type: "boolean" },
-    writerClosedUnixMs: { type: "number" },
-    writerBase: { type: "string" },
-    writerHead: { type: "string" },
-    writerHolder: { type: "string" },
-    originalHead: { type: "string" },
-    writerSuccessors: { type: "string", shape: "list" },
     publishedBy: { type: "Actor", shape: "optional" },
     marks: { type: "Mark", shape: "list" },
+    finishedPush: { type: "boolean" },
+    sandboxHead: { type: "boolean" },
     sandbox: { type: "string" },
     sequence: { type: "bigint" },
     trashedUntilUnixMs: { type: "number" },

@@ -350,8 +350,7 @@ class FenceHostRequest:
     holder: str = ""
     reason: str = ""
     rebooted: bool = False
-    """The holder's own machine has rebooted. Retention then counts the holder's volumes as closed
-    now. After any other fence, their checkpoints count by their dates alone."""
+    """The holder's own machine has rebooted."""
     caller: Caller | None = None
     """set by nodes"""
 
@@ -797,8 +796,10 @@ class ListSnapshotsRequest:
     recovering or cannot read a layer, and is refused while one has an alarm for a layer, since it could then show
     snapshots that cannot be restored."""
     knows_writers: bool = False
-    """Says that the caller does not take the snapshot with the latest date for the newest; see `began_unix_ms`. Without
-    it, `only_if_intact` together with `sizes` is refused, because that is what the previous version's `prune` asks for."""
+    """Says that the caller needs to know which writers are open, which is not recorded. Together with `with_missing`, or with
+    both `only_if_intact` and `sizes`, it is refused, since such a caller would delete the checkpoints of running volumes."""
+    find_pushes: bool = False
+    """asks for `finished_push`, which may cost a few more reads for each"""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -822,7 +823,7 @@ class ListVolumesResponse:
 
 @dataclass(frozen=True, kw_only=True)
 class Mark:
-    """One step of one writer."""
+    """One step of one writer. A push is a writer of one step."""
     writer: str = ""
     step: int = 0
 
@@ -1012,6 +1013,10 @@ class PlanRetentionResponse:
     """the newest 1,000 of those that would be deleted, newest first"""
     incomplete: bool = False
     """it ran out of time, so more would be deleted than it says"""
+    abandoned: int = 0
+    """how many the rule keeps on abandoned branches"""
+    abandoned_snapshots: list[Snapshot] = field(default_factory=list)
+    """the newest 1,000 of those, newest first"""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -1048,6 +1053,52 @@ class Problem:
 
 
 @dataclass(frozen=True, kw_only=True)
+class PruneRequest:
+    """Runs a rule once, and deletes up to 10,000 of the snapshots that it makes due, oldest first. It may be repeated.
+    Unlike a namespace's rule, it also selects snapshots that have an expiry, but never in favour of one that expires sooner.
+    With `keep_last` it waits for a recovery to settle, and is refused while layers are missing or damaged."""
+    namespace: str = ""
+    rule: RetentionRule | None = None
+    keep_none: bool = False
+    """allows a rule with neither `older_than_ms` nor `keep_last`, which selects all that have its labels"""
+    dry_run: bool = False
+    only: list[str] = field(default_factory=list)
+    """if there are any, deletes no snapshots but these, such as one page of a dry run"""
+    now_unix_ms: int = 0
+    """if set, ages count up to this time at the latest"""
+    page_token: str = ""
+    skip_trash: bool = False
+    """otherwise each deletion can be undone for 30 minutes"""
+    caller: Caller | None = None
+    """set by nodes"""
+
+
+@dataclass(frozen=True, kw_only=True)
+class PruneResponse:
+    snapshots: list[Pruned] = field(default_factory=list)
+    """those that were due, and those of `only` that were still there"""
+    next_page_token: str = ""
+    examined: int = 0
+    """how many have the rule's labels"""
+    abandoned: int = 0
+    """how many are kept on abandoned branches"""
+    now_unix_ms: int = 0
+    """the time up to which ages counted; see GetNamespaceResponse"""
+    incomplete: bool = False
+    """it could not list them all in 40 s, so more may be due"""
+
+
+@dataclass(frozen=True, kw_only=True)
+class Pruned:
+    snapshot: Snapshot | None = None
+    """with its size in a dry run"""
+    outcome: str = ""
+    """"deleted"; "due" in a dry run; "named" if only a name keeps it; or "spared" if it or a successor has changed meanwhile."""
+    in_favour_of: list[str] = field(default_factory=list)
+    """if it is named and in `only`: its successors, just checked, for DeleteSnapshotRequest"""
+
+
+@dataclass(frozen=True, kw_only=True)
 class PublishRequest:
     token: str = ""
     holder: str = ""
@@ -1065,11 +1116,11 @@ class PublishRequest:
     """the snapshot expires after this long; 0 is never. A copy keeps the expiry of its original."""
     began_unix_ms: int = 0
     """When the snapshot's writer began; see `began_confirmed` for the clock. A writer is one push, or a volume from its
-    opening to its closing. Take the time before you choose the parent or read any data. Retention counts the snapshot as
-    newer only than those that were published before then, and than its own writer's earlier steps.
+    opening to its closing. Take the time before you choose the parent or read any data. A push displaces
+    the pushes that were published before then.
     The default is the time since which the holder has held `head`, its parent or the layer in `follows`, or what it made
-    those from. Without `writer`, the snapshots that are so made under one hold have one writer, and each AddLayers is a step.
-    This and the next four are not compared when the token is retried, and a copy has those of its original."""
+    those from. A push with no beginning is finished only once its holder no longer holds `head`.
+    This and the next six are not compared when the token is retried, and a copy has those of its original."""
     writer: str = ""
     """a name for a writer that publishes more than once; it must be unique among the holder's"""
     step: int = 0
@@ -1080,7 +1131,11 @@ class PublishRequest:
     """Says that the writer first called GetTopology, and that `began_unix_ms` is the earlier of its own time and `now_unix_ms` of the reply.
     Otherwise that time is by the clock that made the token, and is only as right as that clock was."""
     marks: list[Mark] = field(default_factory=list)
-    """from the reply to the pin with which the writer began; a fork sends none"""
+    """The marks in the reply to the pin with which the writer began. The snapshot displaces those from which it descends.
+    If there are none, the node takes those of the snapshot that it follows, or else of the last snapshot on its chain,
+    unless the request has a beginning and no writer."""
+    fork: bool = False
+    """the writer begins a line of its own, and displaces none of the snapshots from which it descends"""
     checkpoint: SandboxCheckpoint | None = None
     """makes the snapshot the head of a sandbox, in the same decision"""
     uploaded: bool = False
@@ -1153,8 +1208,7 @@ class ReleaseRequest:
     """Idempotent: releasing a released or forgotten hold succeeds."""
     hold: str = ""
     by_operator: bool = False
-    """Set this if the hold may still be in use. If it is a volume's, that then counts as open for ten more minutes, in which its
-    agent takes another. See "Which snapshot is newer" in docs/how-to/files.md."""
+    """Set this if the hold is somebody else's, and may still be in use."""
     durable: bool = False
     """as in PinRequest"""
 
@@ -1182,11 +1236,18 @@ class RetentionRule:
     """only snapshots that have all of these"""
     older_than_ms: int = 0
     keep_last: int = 0
-    """A snapshot stays until this many are certainly newer, so writers that overlap each keep their own.
+    """A snapshot stays until this many displace it. Those are its descendants and, if it is a push, later pushes.
+    A sandbox's checkpoint is displaced only by that sandbox's later ones.
     Snapshots of the same age, such as one and its squashed copy, count as one."""
     per_label: str = ""
     """The name of a label, such as "sandbox". Then `keep_last` counts for each of its values,
     and snapshots without that label are left alone."""
+    across_labels: bool = False
+    """If a rule has neither `labels` nor `per_label`, another writer's snapshot displaces only those
+    that have exactly its labels. This lifts that limit."""
+    abandoned_after_ms: int = 0
+    """Deletes an abandoned branch once its last snapshot is this old. A branch is abandoned if a snapshot that counts
+    against it is dated later, and does not displace it. That may be a stale host's, so the default of 0 keeps such branches."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -1412,32 +1473,20 @@ class Snapshot:
     """Set only if the clocks disagreed when it was published: the latest time at which that may
     have been. Retention counts its age from this."""
     began_unix_ms: int = 0
-    """The earliest time at which its writer may have begun; see PublishRequest. To resume a sandbox, take the
-    last snapshot of the writer that began last. It is 0 if an earlier version of Tidemark published it."""
+    """The earliest time at which its writer may have begun; see PublishRequest. It is 0 if that was not recorded."""
     writer: str = ""
-    """the same in all snapshots of one writer; empty if the request gave only a beginning"""
+    """the same in all snapshots of one writer; empty if the request named none"""
     step: int = 0
     """as in PublishRequest"""
     upload_began_unix_ms: int = 0
     """Set only if the request said nothing about its writer: the earliest time at which its upload may have begun."""
-    writer_open: bool = False
-    """Its writer still holds its last snapshot, as a volume does until it is closed. This and the next five are only
-    in a listing with `knows_writers`; see "Which snapshot is newer" in docs/how-to/files.md."""
-    writer_closed_unix_ms: int = 0
-    """when its writer released that hold; 0 if it has not, or was fenced"""
-    writer_base: str = ""
-    """the layer from which its writer began, if that is known"""
-    writer_head: str = ""
-    """the head of its writer's last snapshot"""
-    writer_holder: str = ""
-    """its writer's holder, which a copy's publisher is not"""
-    original_head: str = ""
-    """if it is a copy: the head that its writer published, if that is known"""
-    writer_successors: list[str] = field(default_factory=list)
-    """only between nodes: the writers as which its writer may have gone on"""
     published_by: Actor | None = None
     marks: list[Mark] = field(default_factory=list)
-    """the steps of other writers from which it descends"""
+    """its own, and then those of up to eight other writers from which it descends, nearest first"""
+    finished_push: bool = False
+    """It is a push that later pushes can displace. Only in a listing with `find_pushes`."""
+    sandbox_head: bool = False
+    """it is the head of its sandbox, so no rule deletes it; only in a listing"""
     sandbox: str = ""
     """the ID of the sandbox of which it is a checkpoint, if any"""
     sequence: int = 0
