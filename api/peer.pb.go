@@ -126,6 +126,7 @@ type LookUpAgeRequest struct {
 	HolderNumber uint32 `protobuf:"varint,2,opt,name=holder_number,json=holderNumber,proto3" json:"holder_number,omitempty"`
 	// With a layer's ID, the reply has the `marks` of the last snapshot of this namespace on that layer's chain.
 	MarksIn       string `protobuf:"bytes,100,opt,name=marks_in,json=marksIn,proto3" json:"marks_in,omitempty"`
+	FindPush      bool   `protobuf:"varint,101,opt,name=find_push,json=findPush,proto3" json:"find_push,omitempty"` // with a snapshot's ID, asks for `finished_push`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -179,6 +180,13 @@ func (x *LookUpAgeRequest) GetMarksIn() string {
 		return x.MarksIn
 	}
 	return ""
+}
+
+func (x *LookUpAgeRequest) GetFindPush() bool {
+	if x != nil {
+		return x.FindPush
+	}
+	return false
 }
 
 // Asks about a snapshot that is to replace another. It is refused unless that snapshot can be restored.
@@ -4572,11 +4580,12 @@ const file_peer_proto_rawDesc = "" +
 	"\x05terms\x18\x14 \x01(\v2\x12.tidemark.v1.TermsR\x05terms\x12\x18\n" +
 	"\arefusal\x18\x15 \x01(\tR\arefusal\x12'\n" +
 	"\x0frefusal_message\x18\x16 \x01(\tR\x0erefusalMessage\x12\x1c\n" +
-	"\tnamespace\x18\x17 \x01(\tR\tnamespace\"h\n" +
+	"\tnamespace\x18\x17 \x01(\tR\tnamespace\"\x85\x01\n" +
 	"\x10LookUpAgeRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12#\n" +
 	"\rholder_number\x18\x02 \x01(\rR\fholderNumber\x12\x19\n" +
-	"\bmarks_in\x18d \x01(\tR\amarksInJ\x04\b\x03\x10\x06\"L\n" +
+	"\bmarks_in\x18d \x01(\tR\amarksIn\x12\x1b\n" +
+	"\tfind_push\x18e \x01(\bR\bfindPushJ\x04\b\x03\x10\x06\"L\n" +
 	"\x10CheckCopyRequest\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\tR\bsnapshot\x12\x1c\n" +
 	"\tnamespace\x18\x02 \x01(\tR\tnamespace\"=\n" +

@@ -48,7 +48,9 @@ func (s *Shard) LookUpAge(ctx context.Context, req *api.LookUpAgeRequest) (*api.
 		if err == schema.UnknownSnapshot {
 			return nil, err
 		}
-		return snapshotReply(snapshot), nil
+		age := snapshotReply(snapshot)
+		age.FinishedPush = req.FindPush && isFinishedPush(view.View, snapshot, age.PublishedBy)
+		return age, nil
 	})
 }
 
@@ -120,7 +122,7 @@ func (s *Shard) original(ctx context.Context, copyOf, namespace string, labels m
 	if copyOf == "" {
 		return nil, nil
 	}
-	found, err := lookUp(ctx, neededLookUpTimeout, s.Peers.LookUpAge, &api.LookUpAgeRequest{Id: copyOf})
+	found, err := lookUp(ctx, neededLookUpTimeout, s.Peers.LookUpAge, &api.LookUpAgeRequest{Id: copyOf, FindPush: true})
 	switch {
 	case api.ReasonOf(err) == api.NotFound:
 		return &policy.Original{Refusal: schema.UnknownSnapshot}, nil
@@ -133,6 +135,9 @@ func (s *Shard) original(ctx context.Context, copyOf, namespace string, labels m
 	}
 	id, _ := ids.ParseSnapshot(copyOf) // Publish has checked it
 	origin := schema.Origin{Began: found.BeganUnixMs, Writer: parseWriter(found.Writer), Step: found.Step, Uploaded: found.UploadBeganUnixMs}
+	if found.FinishedPush { // no hold says anything about the copy
+		origin = schema.Origin{Began: origin.Began}
+	}
 	return &policy.Original{
 		ID: id, Created: found.CreatedUnixMs, Expires: found.ExpiresUnixMs, LatestCreated: found.LatestCreatedUnixMs,
 		Origin: origin, Marks: parseMarks(found.Marks),

@@ -62,7 +62,7 @@ func isFinishedPush(view *schema.View, snapshot schema.Snapshot, publisher *api.
 	if origin.Uploaded == 0 {
 		return true
 	}
-	if view.CopyOf(snapshot).Of.Serial != 0 { // nothing here says who may still hold its original's head
+	if view.CopyOf(snapshot).Of.Serial != 0 { // its original was not finished, and nothing here says who holds that one's head
 		return false
 	}
 	holder, _ := ids.ParseHolder(publisher.GetHolder()) // Publish has checked it

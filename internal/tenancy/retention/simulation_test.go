@@ -55,8 +55,9 @@ type known struct {
 	published, expires int64
 	layers             []string
 	origin             origin
-	heldSince          int64    // since when its head has been held, or what that was made from
-	held               bool     // its publisher still holds its head
+	heldSince          int64 // since when its head has been held, or what that was made from
+	held               bool  // its publisher still holds its head
+	copiedWhileHeld    bool
 	original           *known   // the first with its files, which is itself unless it is a copy
 	ancestors          []*known // the originals of those on which it was built, nearest first
 	// failedAt is the moment at which it was last deleted, damaged or given an expiry, or 0 while none of these holds.
@@ -113,6 +114,7 @@ func (s *simulation) rememberCopy(snapshot *api.Snapshot, original *known) *know
 	k := s.remember(snapshot, nil, original.published, original.expires)
 	k.origin = original.origin
 	k.original = original.original
+	k.copiedWhileHeld = original.held || original.copiedWhileHeld
 	k.ancestors = original.ancestors
 	return k
 }

@@ -23,12 +23,13 @@ func (k *known) supersedes(other *known, rule *api.RetentionRule) bool {
 	switch {
 	case k.published <= other.published:
 		return false
-	case k.origin.writer != "" || other.origin.writer != "":
-		return k.origin.writer == other.origin.writer && k.origin.step > other.origin.step
+	case k.origin.writer != "" && k.origin.writer == other.origin.writer:
+		return k.origin.step > other.origin.step
 	case !maps.Equal(k.Labels, other.Labels) && (rule.PerLabel != "" || !rule.AcrossLabels):
 		return false
 	}
-	finished := !other.held && other.original == other
+	pushes := k.origin.writer == "" && other.origin.writer == ""
+	finished := pushes && !other.held && !other.copiedWhileHeld
 	return slices.Contains(k.ancestors, other.original) || finished && k.origin.began >= other.published
 }
 
