@@ -381,7 +381,7 @@ func raceWithDeletion(w *world, namespace, by, seenBy string, slow *slowMessage)
 
 	name := strings.ToLower(namespace) + ":older"
 	var work sync.WaitGroup
-	prune := w.command(localtest.Binary(w), "prune", "--namespace", namespace, "--keep-last", "1", "--yes")
+	prune := w.command(localtest.Binary(w), "prune", "--namespace", namespace, "--keep-last", "1", "--yes", "--now")
 	start := func() {
 		switch by {
 		case "rule":
