@@ -25,6 +25,7 @@ Each bug has a file in [a folder of its own](bugs/), and [one table](../docs/evi
 - [Names, labels and times](names.md)
 - [A sandbox is a row](sandboxes.md)
 - [A snapshot's age, and what a squash owes to a deletion](snapshot-ages.md)
+- [Only a descendant displaces](descent.md): marks replace the inference of which snapshot is newer.
 - [Explaining the catalog without slowing it](seeing.md)
 
 ## Recovery
