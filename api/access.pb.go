@@ -329,8 +329,11 @@ func (x *ApiKey) GetMetrics() bool {
 
 // Each call makes another key. The cluster keeps no copy of the secret.
 type CreateApiKeyRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           *ApiKey                `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"` // without `id`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   *ApiKey                `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"` // without `id`
+	// While namespaces have a default quota, a key that writes to a pattern and signs no grants needs this.
+	// It accepts that the key gets that quota for each namespace that it invents.
+	ManyQuotas    bool `protobuf:"varint,63,opt,name=many_quotas,json=manyQuotas,proto3" json:"many_quotas,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -370,6 +373,13 @@ func (x *CreateApiKeyRequest) GetKey() *ApiKey {
 		return x.Key
 	}
 	return nil
+}
+
+func (x *CreateApiKeyRequest) GetManyQuotas() bool {
+	if x != nil {
+		return x.ManyQuotas
+	}
+	return false
 }
 
 type CreateApiKeyResponse struct {
@@ -802,9 +812,11 @@ const file_access_proto_rawDesc = "" +
 	"\x05admin\x18\x06 \x01(\bR\x05admin\x12&\n" +
 	"\x0fexpires_unix_ms\x18\a \x01(\x03R\rexpiresUnixMs\x12\x18\n" +
 	"\arevoked\x18\b \x01(\bR\arevoked\x12\x18\n" +
-	"\ametrics\x18\t \x01(\bR\ametrics\"<\n" +
+	"\ametrics\x18\t \x01(\bR\ametrics\"]\n" +
 	"\x13CreateApiKeyRequest\x12%\n" +
-	"\x03key\x18\x01 \x01(\v2\x13.tidemark.v1.ApiKeyR\x03key\"U\n" +
+	"\x03key\x18\x01 \x01(\v2\x13.tidemark.v1.ApiKeyR\x03key\x12\x1f\n" +
+	"\vmany_quotas\x18? \x01(\bR\n" +
+	"manyQuotas\"U\n" +
 	"\x14CreateApiKeyResponse\x12%\n" +
 	"\x03key\x18\x01 \x01(\v2\x13.tidemark.v1.ApiKeyR\x03key\x12\x16\n" +
 	"\x06secret\x18\x02 \x01(\tR\x06secret\"3\n" +

@@ -27,6 +27,7 @@ const (
 	ChainTooDeep     Reason = "chain_too_deep"
 	WrongKey         Reason = "wrong_key"
 	HolderFenced     Reason = "holder_fenced"
+	HolderAlive      Reason = "holder_alive"
 	NameMoved        Reason = "name_moved"
 	SnapshotNamed    Reason = "snapshot_named"
 	SandboxTaken     Reason = "sandbox_taken"
@@ -60,6 +61,7 @@ var codes = map[Reason]connect.Code{
 	ChainTooDeep:     connect.CodeFailedPrecondition,
 	WrongKey:         connect.CodeFailedPrecondition,
 	HolderFenced:     connect.CodeFailedPrecondition,
+	HolderAlive:      connect.CodeFailedPrecondition,
 	NameMoved:        connect.CodeFailedPrecondition,
 	SnapshotNamed:    connect.CodeFailedPrecondition,
 	SandboxTaken:     connect.CodeFailedPrecondition,

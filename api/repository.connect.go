@@ -18,6 +18,7 @@
 //   chain_too_deep      FailedPrecondition   more than 60 layers
 //   wrong_key           FailedPrecondition   an encrypted layer's key is missing or does not fit
 //   holder_fenced       FailedPrecondition
+//   holder_alive        FailedPrecondition   it still sends heartbeats, so its holds stay
 //   name_moved          FailedPrecondition   it does not point to what was expected
 //   snapshot_named      FailedPrecondition   move or remove its names before deleting it
 //   sandbox_taken, sandbox_moved, sandbox_empty, sandbox_head, already_exists: see sandbox.proto

@@ -128,8 +128,15 @@ func (c *Client) MachineHolders(ctx context.Context, host string) iter.Seq2[*api
 
 // Fence attests that the holder can no longer run its VMs. All its holds end, so fencing a host
 // that still runs can let the collector delete layers that its VMs are using.
+// It fails with api.HolderAlive if the holder goes on sending heartbeats, and waits up to two of their intervals to find out.
 func (c *Client) Fence(ctx context.Context, holder, reason string) error {
 	_, err := c.rpc.FenceHost(ctx, &api.FenceHostRequest{Holder: holder, Reason: reason})
+	return err
+}
+
+// FenceEvenIfAlive is Fence without the check of the heartbeats, as for a host that has been stolen.
+func (c *Client) FenceEvenIfAlive(ctx context.Context, holder, reason string) error {
+	_, err := c.rpc.FenceHost(ctx, &api.FenceHostRequest{Holder: holder, Reason: reason, EvenIfAlive: true})
 	return err
 }
 

@@ -234,7 +234,7 @@ func TestAFencedHoldIsNotTakenForALostOne(t *testing.T) {
 	renewed, err := m.sdk.Raw().GetHold(w.ctx, renew)
 	w.check(err)
 	renew.Proof = renewed.Renewal.Proof
-	w.cli(0, "fence", m.ID(), "--reason", "it is off", "--yes")
+	w.cli(0, "fence", m.ID(), "--reason", "it is off", "--even-if-alive", "--yes")
 	w.killAll()
 	w.startAll()
 	w.waitForStatus(1, endsThePause)

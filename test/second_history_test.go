@@ -240,7 +240,7 @@ func TestAHeartbeatTellsOfNoFenceThatTheRecordLacks(t *testing.T) {
 	eventually(w, "a heartbeat needs no record", func() bool { return heartbeat() == nil })
 	var err error
 	eventually(w, "the fence is committed", func() bool {
-		_, _ = w.sdk.Raw().FenceHost(w.within(time.Second), &api.FenceHostRequest{Holder: w.host.ID()})
+		_, _ = w.sdk.Raw().FenceHost(w.within(time.Second), &api.FenceHostRequest{Holder: w.host.ID(), EvenIfAlive: true})
 		err = heartbeat()
 		return err != nil
 	})

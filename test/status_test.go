@@ -145,7 +145,7 @@ func silentHost(w *world) {
 	w.wantText(w.cli(0, "why", base.Layers()[0].Id), "host bob, "+bob.ID()+", suspect")
 
 	for _, host := range []*client.Host{ann, bob} {
-		ask(w, w.sdk.Raw().FenceHost, &api.FenceHostRequest{Holder: host.ID(), Reason: "powered off"})
+		ask(w, w.sdk.Raw().FenceHost, &api.FenceHostRequest{Holder: host.ID(), Reason: "powered off", EvenIfAlive: true})
 	}
 	w.waitUntilGone(shared.Layers()...)
 	w.wantText(w.cli(0, "why", bobs.Layers()[0].Id), "a fence ended hold "+bobs.ID())

@@ -254,7 +254,7 @@ func TestAFencedHostWaitsOrFailsAndThenStartsAfresh(t *testing.T) {
 	h := w.startHost()
 	fenced := h.Status().Holder
 	h.openUnread("vm", snapshot)
-	w.check(w.sdk.Fence(w.ctx, fenced, "by mistake"))
+	w.check(w.sdk.FenceEvenIfAlive(w.ctx, fenced, "by mistake"))
 	h.awaitProblem("agent_fenced")
 	h.KillServer()
 	h.awaitProblem("agent_fenced")

@@ -303,7 +303,7 @@ func TestAGoodGrantMakesASharedMemoryFileReadableAgain(t *testing.T) {
 			w.check(err)
 			for hold, err := range w.sdk.Host(h.Status().Holder).Holds(w.ctx) {
 				w.check(err)
-				w.run("release", hold.Id)
+				w.run("release", "--even-if-alive", hold.Id)
 			}
 			// A new server finds out at once what the old one would within five minutes.
 			h.KillServer()

@@ -616,7 +616,7 @@ func TestAFencedHostSavesNothingJustAfterARestore(t *testing.T) {
 	w := startWorld(t, 1, open, rareHeartbeats)
 	h := w.startHost()
 	h.create("vm", map[string]int64{"disk": mib})
-	w.check(w.sdk.Fence(w.ctx, h.Status().Holder, "a test"))
+	w.check(w.sdk.FenceEvenIfAlive(w.ctx, h.Status().Holder, "a test"))
 
 	w.restore(w.backUp())
 	_, err := h.CheckpointVolume(w.ctx, &api.CheckpointVolumeRequest{Name: "vm"})
@@ -685,7 +685,7 @@ func TestARestoreLiftsNoFenceThatTheBackupHas(t *testing.T) {
 	h.create("vm", map[string]int64{"disk": mib})
 	holder := h.Status().Holder
 	h.KillAll()
-	w.check(w.sdk.Fence(w.ctx, holder, "a test"))
+	w.check(w.sdk.FenceEvenIfAlive(w.ctx, holder, "a test"))
 	w.restore(w.backUp())
 	h.start()
 	h.awaitProblem("agent_fenced")

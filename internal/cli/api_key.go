@@ -43,6 +43,7 @@ in * stands for all that begin with the rest. docs/how-to/grants.md says more.`,
 	flags.BoolVar(&key.SignsGrants, "sign-grants", false, "let it sign grants for hosts, within those namespaces")
 	flags.BoolVar(&key.Admin, "admin", false, "let it do all that an admin may")
 	flags.BoolVar(&key.Metrics, "metrics", false, "show it the metrics of every namespace, as Prometheus needs")
+	manyQuotas := flags.Bool("many-quotas", false, "accept that with a pattern it gets the default quota for each namespace that it invents")
 	valid := flags.Duration("valid", 365*24*time.Hour, "how long it works")
 	newRemote(cmd, shortTimeout, func(ctx context.Context, r *remote, args []string) error {
 		if *valid <= 0 {
@@ -50,7 +51,7 @@ in * stands for all that begin with the rest. docs/how-to/grants.md says more.`,
 		}
 		key.Name = args[0]
 		key.ExpiresUnixMs = time.Now().Add(*valid).UnixMilli()
-		made, err := onAnyNode(ctx, r, api.AccessServiceClient.CreateApiKey, &api.CreateApiKeyRequest{Key: key})
+		made, err := onAnyNode(ctx, r, api.AccessServiceClient.CreateApiKey, &api.CreateApiKeyRequest{Key: key, ManyQuotas: *manyQuotas})
 		if err != nil {
 			return err
 		}

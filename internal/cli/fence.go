@@ -14,11 +14,15 @@ import (
 
 func init() {
 	var reason string
+	var evenIfAlive bool
 	cmd := &cobra.Command{
 		Use:   "fence HOLDER --reason TEXT",
 		Short: "Attest that a holder is dead, and end all its holds",
 		Long: `Fence is the only way to end the holds of a host that crashed. Use it once you
-know that this life of the host can no longer run its VMs. It cannot be undone.`,
+know that this life of the host can no longer run its VMs. It cannot be undone.
+
+A holder that still sends heartbeats is refused. If it was heard from just now, the
+node waits for up to two of their intervals, or 20 s by default, to find out.`,
 		Example: `  tidemark holders web-17
   tidemark fence $HOLDER --reason "powered off through its BMC"`,
 		Args: cobra.ExactArgs(1),
@@ -38,7 +42,11 @@ know that this life of the host can no longer run its VMs. It cannot be undone.`
 			plan += r.identify(ctx, args[0])
 		}
 		return r.confirmed(cmd, plan, func(ctx context.Context) error {
-			if err := r.Fence(ctx, args[0], reason); err != nil {
+			fence := r.Fence
+			if evenIfAlive {
+				fence = r.FenceEvenIfAlive
+			}
+			if err := fence(ctx, args[0], reason); err != nil {
 				return err
 			}
 			r.row("fenced " + args[0])
@@ -47,6 +55,7 @@ know that this life of the host can no longer run its VMs. It cannot be undone.`
 	})
 	r.addYesFlag(cmd)
 	cmd.Flags().StringVar(&reason, "reason", "", "how you know that it is dead")
+	cmd.Flags().BoolVar(&evenIfAlive, "even-if-alive", false, "fence it although it may still send heartbeats, as a stolen host does")
 	cobra.CheckErr(cmd.MarkFlagRequired("reason"))
 	root.AddCommand(cmd)
 }

@@ -14,6 +14,7 @@ import (
 
 func init() {
 	group := commandGroup("node", "Take nodes out of service, and put them back")
+	group.AddCommand(mayStopCommand())
 	add := func(duty api.Duty, done string, cmd *cobra.Command) {
 		cmd.Args = cobra.ExactArgs(1)
 		cmd.Example = "  tidemark node " + cmd.Name() + " http://catalog-1:7401"

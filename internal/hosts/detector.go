@@ -46,6 +46,8 @@ type Detector struct {
 	heard       map[uint32]time.Duration
 	lastChecked time.Duration // when the last check proved that this node leads
 	lastDeaf    time.Duration // the last time at which this node may have been unable to hear heartbeats
+	lastStalled time.Duration // the last time at which that was because this node had stood still
+	questions   map[uint32]question
 
 	// problems has the kinds that each holder gave in its last heartbeat, if it gave any.
 	problems map[uint32][]string
@@ -62,7 +64,7 @@ func New(a arbiter.Arbiter, c clock.Clock, hosts config.Hosts, log *slog.Logger)
 	return &Detector{
 		arbiter: a, clock: c, log: log, interval: hosts.SuspectAfter / missedBeats,
 		began: now, heard: map[uint32]time.Duration{}, lastChecked: now, lastDeaf: now,
-		problems: map[uint32][]string{},
+		problems: map[uint32][]string{}, questions: map[uint32]question{},
 	}
 }
 
@@ -221,6 +223,9 @@ func (w *Detector) review(all []schema.Watched, machines map[uint32]string) (tru
 	}
 	if outage || w.stalled(now) {
 		w.lastDeaf = now
+	}
+	if w.stalled(now) {
+		w.lastStalled = now
 	}
 	w.heard = heard
 	w.lastChecked = now

@@ -170,7 +170,7 @@ func (f *Fencer) fenceBoot(ctx context.Context, h schema.Holder, reason string) 
 	var failed error
 	for _, holder := range append(parts, h) {
 		// An error may only mean that one shard is down, and the fence is recorded all the same.
-		_, err := f.Fence(ctx, &api.FenceHostRequest{Holder: holder.ID.String(), Reason: reason})
+		_, err := f.Fence(ctx, &api.FenceHostRequest{Holder: holder.ID.String(), Reason: reason, EvenIfAlive: true})
 		failed = cmp.Or(failed, err)
 	}
 	return failed

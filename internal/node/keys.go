@@ -15,6 +15,7 @@ import (
 func (n *node) openKeyring(ctx context.Context) error {
 	options := keyring.Options{
 		Bucket: n.layers, MasterFile: n.config.MasterKey, CacheFile: filepath.Join(n.config.Dir, "keyring.json"), Log: n.log,
+		FoundsOnlyWithMaster: n.config.Credential != "",
 	}
 	err := askStore(ctx, n.log, func(ctx context.Context) (err error) {
 		n.keys, err = keyring.Open(ctx, options)

@@ -115,6 +115,18 @@ func (d *goDriver) onCluster(ctx context.Context, c command) (r result, err erro
 		return listed(d.cluster.Find(ctx, client.Query{Namespace: c.Namespace, Labels: c.Labels}), (*api.Snapshot).GetId)
 	case "delete_snapshot":
 		return r, d.cluster.DeleteSnapshot(ctx, c.Snapshot)
+	case "trash_snapshot":
+		_, err := d.cluster.Delete(ctx, c.Snapshot, client.Deletion{TrashFor: time.Duration(c.Number) * time.Millisecond})
+		return r, err
+	case "purge_snapshot":
+		_, err := d.cluster.Delete(ctx, c.Snapshot, client.Deletion{Mode: api.TrashMode_TRASH_MODE_PURGE})
+		return r, err
+	case "undelete_snapshot":
+		return described(d.cluster.Undelete(ctx, c.Snapshot))
+	case "list_trash":
+		return listed(d.cluster.Find(ctx, client.Query{Namespace: c.Namespace, Trashed: true}), (*api.Snapshot).GetId)
+	case "set_trash":
+		return r, d.cluster.SetTrash(ctx, c.Namespace, time.Duration(c.Number)*time.Millisecond)
 	case "set_expiry":
 		return described(d.cluster.SetExpiry(ctx, c.Snapshot, time.Duration(c.Number)*time.Millisecond))
 	case "set_name", "remove_name":

@@ -42,6 +42,8 @@ type Options struct {
 	// MasterFile is the file of master keys. If it is empty, the root keys are stored without
 	// protection.
 	MasterFile string
+	// FoundsOnlyWithMaster refuses to make a repository's first root key if there is no master key.
+	FoundsOnlyWithMaster bool
 	// CacheFile is where the node keeps its copy of the keyring.
 	CacheFile string
 	Log       *slog.Logger
@@ -116,8 +118,16 @@ func Open(ctx context.Context, o Options) (*Cache, error) {
 	return c, nil
 }
 
+// ErrMasterNeeded refuses to found a repository whose root key would be in the bucket in the clear. A master key
+// that is added later cannot take that back.
+var ErrMasterNeeded = errors.New("a new cluster with credentials needs a master key, or whoever reads the bucket could read every snapshot " +
+	"and forge API keys; make one with tidemark keys add, and set master_key on every node")
+
 // Fatal reports whether an error from Open needs an operator.
 func Fatal(err error) bool {
+	if errors.Is(err, ErrMasterNeeded) {
+		return true
+	}
 	return errors.Is(err, ErrMasterFile) || errors.Is(err, ErrWrongMaster) || errors.Is(err, ErrConflict)
 }
 
@@ -151,6 +161,9 @@ func (c *Cache) fetch(ctx context.Context, masters []Key, cached []string) error
 func (c *Cache) createFirst(ctx context.Context, master Key) error {
 	if err := c.Bucket.CheckNew(ctx); err != nil {
 		return fmt.Errorf("the bucket has no keyring, and no new one may be made: %w", err)
+	}
+	if c.MasterFile == "" && c.FoundsOnlyWithMaster {
+		return ErrMasterNeeded
 	}
 	err := c.Bucket.WriteKeyring(ctx, encode(c.Bucket.Repository(), []Key{newKey()}, master), "")
 	if errors.Is(err, s3.ErrExists) {

@@ -520,3 +520,17 @@ func TestNoMasterKeyIsLostIfSeveralAreAddedAtOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyFoundingNeedsAMasterKey(t *testing.T) {
+	bucket := &fakeBucket{}
+	strict := newNode(t, bucket, "")
+	strict.FoundsOnlyWithMaster = true
+	_, err := Open(t.Context(), strict)
+	wantError(t, err, ErrMasterNeeded)
+	if !Fatal(err) {
+		t.Error("the node would wait, and not tell its operator")
+	}
+
+	founder := start(t, newNode(t, bucket, ""))
+	wantSameKeys(t, start(t, strict), founder)
+}

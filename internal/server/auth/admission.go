@@ -107,6 +107,7 @@ type visit struct {
 	address string
 	call    string
 	turn    *fair.Turn
+	listing *fair.Turn // its place among the caller's listings, if it needs one
 }
 
 // admit waits for the caller's turn. The size is that of the request, if it is known.
@@ -150,9 +151,18 @@ func (g *Guard) admitRequest(req *http.Request, who *certs.Identity) (_ visit, l
 	}
 	v, err = g.admit(req.Context(), v, share, plainCallCost, expectedSize(req))
 	if places := listingPlaces(v.call); places > 0 && err == nil {
-		listing, err = g.listingQueue.Enter(req.Context(), share, places)
+		v.listing, err = g.listingQueue.Enter(req.Context(), share, places)
 	}
-	return v, listing, err
+	return v, v.listing, err
+}
+
+// endIfLookUp frees a listing's place at once, if it has found only a few snapshots. Such a call spends its time waiting
+// for the shards, which charge for their own reads. A pause of four times that wait kept a scheduler to a tenth of an admin's rate.
+func (v visit) endIfLookUp(reply any) {
+	const few = 16
+	if page, ok := reply.(*api.ListSnapshotsResponse); ok && len(page.Snapshots) <= few {
+		v.listing.End()
+	}
 }
 
 // expectedSize estimates the size of a request before it is read. It assumes that a compressed

@@ -34,6 +34,8 @@ const FromHeader = "Tidemark-From"
 type Catalog interface {
 	ListHosts(context.Context, *api.ListHostsRequest) (*api.ListHostsResponse, error)
 	ListNames(context.Context, *api.ListNamesRequest) (*api.ListNamesResponse, error)
+	ListHolders(context.Context, *api.ListHoldersRequest) (*api.ListHoldersResponse, error)
+	GetQuota(context.Context, *api.GetQuotaRequest) (*api.GetQuotaResponse, error)
 	grants.Catalog
 }
 
@@ -265,6 +267,7 @@ func (g *Guard) Intercept(next connect.UnaryFunc) connect.UnaryFunc {
 		if err != nil {
 			return nil, err
 		}
+		v.endIfLookUp(reply.Any())
 		return reply, nil
 	}
 }

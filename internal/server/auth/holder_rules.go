@@ -41,6 +41,26 @@ func (*Guard) listsOwnHolders(_ context.Context, who *certs.Identity, req *api.L
 	return ownHost(who, req.Host)
 }
 
+// checkHoldersOfScheduler denies a scheduler that asks about a real host. Its request has been turned into one about a
+// machine of its own key, and an empty answer would tell it that the host has nothing left to fence.
+func (g *Guard) checkHoldersOfScheduler(ctx context.Context, who *certs.Identity, req *api.ListHoldersRequest, listing *api.ListHoldersResponse) error {
+	if who.Role != certs.User || !who.SignsGrants {
+		return nil
+	}
+	if len(listing.Holders) > 0 || req.PageToken != "" {
+		return nil
+	}
+	asked := strings.TrimPrefix(req.Host, who.ID+"/")
+	if asked == "" { // A program lists all its own holders like this, also before it has any.
+		return nil
+	}
+	others, err := g.catalog.ListHolders(ctx, &api.ListHoldersRequest{Host: asked, PageSize: 1})
+	if len(others.GetHolders()) > 0 {
+		return denied(who, "may list only the holders that it has registered itself; use an admin's credential for those of %q", asked)
+	}
+	return err
+}
+
 // ownHost returns an error unless a host name belongs to the caller. The host "a" owns "a" and
 // every name under it, such as "a/cli".
 func ownHost(who *certs.Identity, host string) error {

@@ -63,6 +63,9 @@ func (g *Guard) identifyKey(secret string) (*certs.Identity, error) {
 
 // CreateApiKey implements api.AccessServiceHandler.
 func (g *Guard) CreateApiKey(ctx context.Context, req *api.CreateApiKeyRequest) (*api.CreateApiKeyResponse, error) {
+	if err := g.checkPatterns(ctx, req); err != nil {
+		return nil, err
+	}
 	asked := req.GetKey()
 	claims := apikey.Claims{
 		ID: apikey.NewID(), Name: asked.GetName(), Version: uint32(g.ring.Current()),

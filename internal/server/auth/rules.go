@@ -189,6 +189,9 @@ func (g *Guard) checkReply(ctx context.Context, who *certs.Identity, request, re
 	if who.Role == certs.User && failure == nil {
 		keepToOwnFormerNames(who, reply)
 	}
+	if listing, ok := reply.(*api.ListHoldersResponse); ok && failure == nil {
+		return g.checkHoldersOfScheduler(ctx, who, request.(*api.ListHoldersRequest), listing)
+	}
 	if listing, ok := reply.(*api.ListNamesResponse); ok && who.Role == certs.User && failure == nil {
 		return g.keepToOwnNames(ctx, who, request.(*api.ListNamesRequest), listing)
 	}

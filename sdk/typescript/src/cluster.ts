@@ -32,6 +32,22 @@ export interface ListSnapshotsOptions extends CallOptions {
   labels?: Readonly<Record<string, string>>;
   /** Fill in each one's size and depth. */
   sizes?: boolean;
+  /** List the trash instead. */
+  trashed?: boolean;
+}
+
+export interface DeleteOptions extends CallOptions {
+  /** How long the deletion can be undone. The namespace may require a longer time. */
+  trashForMs?: number;
+  /** Delete it for good even if it is in the trash. */
+  purge?: boolean;
+  /** Names that are removed with it. */
+  names?: readonly string[];
+  /**
+   * The snapshot's count. Give it if you may repeat the call after a crash. The call then
+   * fails with "snapshot_undeleted" if somebody has brought the snapshot back meanwhile.
+   */
+  undeletions?: bigint;
 }
 
 export interface ListNamesOptions extends CallOptions {
@@ -105,15 +121,48 @@ export class Cluster {
   /** Lists a namespace's snapshots, in no particular order. */
   async *listSnapshots(namespace: string, options: ListSnapshotsOptions = {}): AsyncGenerator<messages.Snapshot> {
     if (typeof namespace !== "string") throw new TypeError(`the namespace is ${namespace}`);
-    const request = { namespace, labels: options.labels, sizes: options.sizes, pageSize };
+    const request = { namespace, labels: options.labels, sizes: options.sizes, trashed: options.trashed, pageSize };
     for await (const page of pages((pageToken) => this.repository.listSnapshots({ ...request, pageToken }, options))) {
       yield* page.snapshots;
     }
   }
 
-  /** It is refused while the snapshot has a name. Volumes that were opened from it run on. */
-  deleteSnapshot(id: string, options?: CallOptions): Promise<messages.DeleteSnapshotResponse> {
-    return this.repository.deleteSnapshot({ snapshot: id }, options);
+  /** It is refused while the snapshot has a name other than `names`. Volumes that were opened from it run on. */
+  async deleteSnapshot(id: string, options: DeleteOptions = {}): Promise<messages.DeleteSnapshotResponse> {
+    const began = performance.now();
+    const request: Init<messages.DeleteSnapshotRequest> = {
+      snapshot: id,
+      trashForMs: milliseconds(options.trashForMs) || undefined,
+      trashMode: options.purge ? "TRASH_MODE_PURGE" : undefined,
+      names: options.names?.slice(),
+      undeletions: options.undeletions ?? 0n,
+    };
+    try {
+      return await this.repository.deleteSnapshot(request, options);
+    } catch (refusal) {
+      if (options.undeletions !== undefined || !hasReason(refusal, "snapshot_undeleted")) throw refusal;
+      const found = await this.repository.getSnapshot({ snapshot: id, orTrashed: true }, options).catch((error: unknown): undefined => {
+        if (!hasReason(error, "snapshot_deleted")) throw error;
+      });
+      // An earlier try of this very call may be what was undone.
+      if (found && refusal.repeated && found.undeletedAgoMs <= performance.now() - began) throw refusal;
+      return this.repository.deleteSnapshot({ ...request, undeletions: found?.snapshot?.undeletions ?? 0n }, options);
+    }
+  }
+
+  /** Brings a snapshot back from the trash. Its `formerNames` are not set again. */
+  async undeleteSnapshot(id: string, options?: CallOptions): Promise<messages.Snapshot> {
+    const found = present((await this.repository.getSnapshot({ snapshot: id, orTrashed: true }, options)).snapshot);
+    if (!found.deleted) return found;
+    const reply = await this.repository.undeleteSnapshot({ snapshot: id, undeletions: found.undeletions }, options);
+    return { ...present(reply.snapshot), formerNames: found.formerNames };
+  }
+
+  /** Keeps each snapshot that is deleted from a namespace in the trash for at least this long. Only an admin may shorten that. */
+  async setTrash(namespace: string, leastMs: number | null, options: TokenOptions = {}): Promise<void> {
+    if (leastMs === undefined) throw new TypeError("give a time, or null for none");
+    const request = { namespace: named(namespace), leastTrashMs: milliseconds(leastMs) };
+    await this.#changeSetting(options, (token) => this.tenants.setTrash({ ...request, token }, options));
   }
 
   /**

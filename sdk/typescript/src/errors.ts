@@ -10,6 +10,9 @@ export class TidemarkError extends Error {
    */
   token?: string;
 
+  /** Whether a refusal came after earlier tries, which may have taken effect. */
+  repeated = false;
+
   constructor(
     /** A newer node may give a reason that this version does not know. */
     readonly reason: Reason | (string & {}),

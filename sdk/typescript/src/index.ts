@@ -2,7 +2,7 @@
 // of this host, and Cluster manages snapshots, names, grants and usage.
 
 export { Agent, type AgentOptions, type CheckpointOptions, type CloseOptions, type CreateVolumeOptions, type OpenVolumeOptions, Volume } from "./agent.js";
-export { Cluster, type ClusterOptions, type ListNamesOptions, type ListSnapshotsOptions, type NameOptions } from "./cluster.js";
+export { Cluster, type ClusterOptions, type DeleteOptions, type ListNamesOptions, type ListSnapshotsOptions, type NameOptions } from "./cluster.js";
 export type { Init } from "./codec.js";
 export { ConfigurationError, hasReason, TidemarkError } from "./errors.js";
 export { type GrantOptions, signGrant } from "./grants.js";

@@ -91,6 +91,7 @@ export class Transport {
         return reply;
       } catch (error) {
         signal?.throwIfAborted();
+        if (error instanceof TidemarkError) error.repeated = failures.size > 0;
         if (isFinal(error)) throw error;
         failure = error as Error;
       } finally {

@@ -58,6 +58,16 @@ def carry_out(c: Json) -> Json:
             return {"items": [snapshot.id for snapshot in cluster().list_snapshots(c["namespace"], labels=c["labels"])]}
         case "delete_snapshot":
             cluster().delete_snapshot(c["snapshot"])
+        case "trash_snapshot":
+            cluster().delete_snapshot(c["snapshot"], trash_for=timedelta(milliseconds=c["number"]))
+        case "purge_snapshot":
+            cluster().delete_snapshot(c["snapshot"], purge=True)
+        case "undelete_snapshot":
+            return described(cluster().undelete_snapshot(c["snapshot"]))
+        case "list_trash":
+            return {"items": [snapshot.id for snapshot in cluster().list_snapshots(c["namespace"], trashed=True)]}
+        case "set_trash":
+            cluster().set_trash(c["namespace"], timedelta(milliseconds=c["number"]) if c["number"] else None)
         case "set_expiry":
             return described(cluster().set_expiry(c["snapshot"], timedelta(milliseconds=c["number"]) if c["number"] else None))
         case "set_name":

@@ -63,6 +63,16 @@ async function carryOut(c: Command): Promise<object | void> {
       return listed(cluster().listSnapshots(c.namespace, { labels }), (snapshot) => snapshot.id);
     case "delete_snapshot":
       return cluster().deleteSnapshot(c.snapshot);
+    case "trash_snapshot":
+      return cluster().deleteSnapshot(c.snapshot, { trashForMs: c.number });
+    case "purge_snapshot":
+      return cluster().deleteSnapshot(c.snapshot, { purge: true });
+    case "undelete_snapshot":
+      return described(await cluster().undeleteSnapshot(c.snapshot));
+    case "list_trash":
+      return listed(cluster().listSnapshots(c.namespace, { trashed: true }), (snapshot) => snapshot.id);
+    case "set_trash":
+      return cluster().setTrash(c.namespace, c.number || null);
     case "set_expiry":
       return described(await cluster().setExpiry(c.snapshot, c.number || null));
     case "set_name":

@@ -49,7 +49,7 @@ function row({ layer, snapshots = [], holds = [], more, deletion, own }, hosts) 
     link(layer.id),
     el("span", "quiet", `${(layer.spec.kind ?? "").split(":")[0]} ${bytes(layer.spec.size)}`),
     tag({ sealed: "quiet", open: "warn" }[state] ?? "bad", state),
-    ...snapshots.map((s) => s.deleted ? tag("quiet", `reserve of ${s.id}, until its successor is safe`) : link(s.id, tag("sea", `snapshot ${s.id}`))),
+    ...snapshots.map(snapshotTag),
     ...holds.map((hold) => holdTag(hold, hosts.get(hold.holder))),
     more ? tag("quiet", "has more") : null,
     deletion ? el("span", "quiet", when + deletion.why) : null);
@@ -58,4 +58,10 @@ function row({ layer, snapshots = [], holds = [], more, deletion, own }, hosts) 
 function holdTag(hold, holder) {
   const trouble = holder.fenced ? ", fenced" : holder.suspect ? ", silent" : "";
   return Object.assign(tag(trouble ? "warn" : "good", `held by ${holder.host}${trouble}`), { title: `hold ${hold.id} of ${holder.id}` });
+}
+
+function snapshotTag(s) {
+  if (s.trashedUntilUnixMs) return link(s.id, tag("quiet", `${s.id}, in the trash`));
+  if (s.deleted) return tag("quiet", `reserve of ${s.id}, until its successor is safe`);
+  return link(s.id, tag("sea", `snapshot ${s.id}`));
 }

@@ -11,7 +11,7 @@ export function snapshotPage(parameters) {
   const details = Object.assign(loading(), { id: "snapshot" });
   fill(details, async () => {
     const id = wanted.includes(":") ? (await repository("GetName", { name: wanted })).snapshot : wanted;
-    const { snapshot, chain = [] } = await repository("GetSnapshot", { snapshot: id });
+    const { snapshot, chain = [] } = await repository("GetSnapshot", { snapshot: id, orTrashed: true });
     const names = await listSome(repository, "ListNames", "names", { snapshot: id }, 1000);
     heading.replaceChildren(trail(linkTo(tenantAddress(snapshot.namespace), untrusted(snapshot.namespace)), snapshot.id));
     return [facts(snapshot, chain, names.items.map(({ name }) => name)), el("h2", "later", "Chain, root first"), chainTable(chain)];
@@ -31,6 +31,10 @@ function facts(snapshot, chain, names) {
     ["Labels", snapshot.labels ? labelLinks(snapshot.namespace, snapshot.labels) : none("None")],
   ];
   if (snapshot.sandbox) rows.push(["Sandbox", linkTo(sandboxAddress(snapshot.sandbox), `Checkpoint ${snapshot.sequence} of ${snapshot.sandbox}`)]);
+  if (snapshot.trashedUntilUnixMs) {
+    const command = el("code", "", `tidemark undelete ${snapshot.id}`);
+    rows.unshift(["Deleted", "In the trash until ", time(snapshot.trashedUntilUnixMs), ". To bring it back: ", command]);
+  }
   if (session.isAdmin) rows.push(["Family", linkTo(`#${snapshot.id}`, "Its relatives, and who holds them")]);
   return el("dl", "", ...rows.flatMap(([title, ...content]) => [el("dt", "", title), el("dd", "", ...content)]));
 }

@@ -31,7 +31,28 @@ export function tenantPage(parameters, signal) {
   const filters = labels.map((label) => Object.assign(
     linkTo(tenantAddress(namespace, labels.filter((other) => other !== label)), labelTag(label), " ×"), { className: "link filter" }));
   const toolbar = el("div", "toolbar", el("h2", "", "Snapshots"), ...filters, searchBox("label=value, the start of a name, or an ID", named, search));
-  return [trail(untrusted(namespace)), usage, sandboxSection(namespace), el("section", "", toolbar, list)];
+  const trash = Object.assign(loading(), { id: "trash" });
+  fill(trash, () => trashTable(namespace, labels));
+  const trashSection = el("section", "", el("h2", "", "Trash"), trash);
+  return [trail(untrusted(namespace)), usage, sandboxSection(namespace), el("section", "", toolbar, list), trashSection];
+}
+
+// trashTable shows one page, because the trash has no index of labels and a search could be long.
+async function trashTable(namespace, labels) {
+  const request = { namespace, labels: Object.fromEntries(labels), trashed: true, pageSize: snapshotsAtOnce };
+  const { snapshots = [], nextPageToken } = await repository("ListSnapshots", request);
+  if (snapshots.length === 0 && !nextPageToken) return [el("p", "quiet", "There is nothing to undelete.")];
+  const latestFirst = snapshots.toSorted((a, b) => number(b.deletedUnixMs) - number(a.deletedUnixMs));
+  return [
+    table(["Snapshot", "Deleted (UTC)", "Kept until (UTC)", "Former names", "Labels"], latestFirst.map((s) => [
+      linkTo(snapshotAddress(s.id), el("code", "", s.id)),
+      time(s.deletedUnixMs),
+      time(s.trashedUntilUnixMs),
+      nameTags(s.formerNames ?? []),
+      labelLinks(s.namespace, s.labels, labels),
+    ])),
+    nextPageToken ? el("p", "warn", "There may be more. See them all with tidemark ls --deleted.") : null,
+  ];
 }
 
 async function usageCards(name) {

@@ -17,7 +17,7 @@ from ._listing import PAGE_SIZE, named, pages
 from ._sandboxes import Sandboxes
 from ._tokens import new_token
 from ._transport import Transport
-from .errors import NotFoundError, SnapshotDeletedError, TokenExpiredError
+from .errors import NotFoundError, SnapshotDeletedError, SnapshotUndeletedError, TokenExpiredError
 
 _TRY_TIMEOUT = 2.0
 _MAX_IN_FLIGHT = 64
@@ -93,21 +93,69 @@ class Cluster:
                 snapshot_id = moved_to
 
     def list_snapshots(
-        self, namespace: str, *, labels: Mapping[str, str] | None = None, sizes: bool = False
+        self, namespace: str, *, labels: Mapping[str, str] | None = None, sizes: bool = False, trashed: bool = False
     ) -> Iterator[messages.Snapshot]:
-        """Lists those that have all of the labels, in no particular order."""
+        """Lists those that have all of the labels, in no particular order. With `trashed`, it lists the trash instead."""
         for page in pages(
             lambda token: self.repository.list_snapshots(
                 messages.ListSnapshotsRequest(
-                    namespace=namespace, labels=dict(labels or {}), sizes=sizes, page_size=PAGE_SIZE, page_token=token
+                    namespace=namespace, labels=dict(labels or {}), sizes=sizes, trashed=trashed, page_size=PAGE_SIZE, page_token=token
                 )
             )
         ):
             yield from page.snapshots
 
-    def delete_snapshot(self, snapshot_id: str) -> messages.DeleteSnapshotResponse:
-        """It is refused while the snapshot has a name. Volumes that were opened from it run on."""
-        return self.repository.delete_snapshot(messages.DeleteSnapshotRequest(snapshot=snapshot_id))
+    def delete_snapshot(
+        self,
+        snapshot_id: str,
+        *,
+        trash_for: timedelta | None = None,
+        purge: bool = False,
+        names: Sequence[str] = (),
+        undeletions: int | None = None,
+    ) -> messages.DeleteSnapshotResponse:
+        """It is refused while the snapshot has a name other than `names`, which go with it. Volumes that were opened from it run on.
+
+        The deletion can be undone for `trash_for`, or for its namespace's least time. With `purge`, a snapshot goes
+        even if it is in the trash. If you may repeat the call after a crash, give the snapshot's `undeletions`.
+        It then raises SnapshotUndeletedError if somebody has brought the snapshot back meanwhile.
+        """
+        if isinstance(names, str):
+            raise TypeError("names is a list")
+        began = time.monotonic()
+        request = messages.DeleteSnapshotRequest(
+            snapshot=snapshot_id,
+            trash_for_ms=milliseconds(trash_for),
+            trash_mode="TRASH_MODE_PURGE" if purge else "TRASH_MODE_UNSPECIFIED",
+            names=list(names),
+            undeletions=undeletions or 0,
+        )
+        try:
+            return self.repository.delete_snapshot(request)
+        except SnapshotUndeletedError as refusal:
+            if undeletions is not None:
+                raise
+            try:
+                found = self.repository.get_snapshot(messages.GetSnapshotRequest(snapshot=snapshot_id, or_trashed=True))
+            except SnapshotDeletedError:
+                return self.repository.delete_snapshot(request)
+            # An earlier try of this very call may be what was undone.
+            if refusal.repeated and found.undeleted_ago_ms <= (time.monotonic() - began) * 1000:
+                raise
+        return self.repository.delete_snapshot(replace(request, undeletions=present(found.snapshot).undeletions))
+
+    def undelete_snapshot(self, snapshot_id: str) -> messages.Snapshot:
+        """Brings a snapshot back from the trash. Its `former_names` are not set again."""
+        found = present(self.repository.get_snapshot(messages.GetSnapshotRequest(snapshot=snapshot_id, or_trashed=True)).snapshot)
+        if not found.deleted:
+            return found
+        reply = self.repository.undelete_snapshot(messages.UndeleteSnapshotRequest(snapshot=snapshot_id, undeletions=found.undeletions))
+        return replace(present(reply.snapshot), former_names=found.former_names)
+
+    def set_trash(self, namespace: str, least: timedelta | None, *, token: str | None = None) -> None:
+        """Keeps each snapshot that is deleted from a namespace in the trash for at least this long. Only an admin may shorten that."""
+        request = messages.SetTrashRequest(namespace=_named(namespace), least_trash_ms=milliseconds(least))
+        self._change_setting(token, lambda token: self.tenants.set_trash(replace(request, token=token)))
 
     def set_expiry(self, snapshot_id: str, ttl: timedelta | None, *, token: str | None = None) -> messages.Snapshot:
         """Has the cluster delete a snapshot once `ttl` has passed and it has no name. None means never.

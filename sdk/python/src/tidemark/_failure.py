@@ -13,6 +13,9 @@ class TidemarkError(Exception):
     effect. Repeat it with this token to find out.
     """
 
+    repeated = False
+    """Whether a refusal came after earlier tries, which may have taken effect."""
+
 
 class ConfigurationError(TidemarkError):
     """The client is set up wrongly, as with an untrusted certificate. Trying again will not help."""

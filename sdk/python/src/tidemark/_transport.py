@@ -87,6 +87,9 @@ class Transport:
                 return reply
             except (UnavailableError, OverloadedError, ConfigurationError, OSError, http.client.HTTPException) as error:
                 failure = error
+            except TidemarkError as error:
+                error.repeated = bool(failures)
+                raise
             finally:
                 self._in_flight.release()
             failures[endpoint] = failure

@@ -1,0 +1,92 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/base/clock"
+)
+
+func mayStopCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "may-stop [URL]",
+		Short: "Check that every shard can go on without a node",
+		Long: `May-stop fails if a shard would lose its majority without the node, as it would
+while another node is down or still catching up. It changes nothing. Run it before
+each step of a rolling restart. The packaged service runs it before it stops.`,
+		Example: `  tidemark node may-stop http://catalog-1:7401 --wait 10m && ssh catalog-1 systemctl restart tidemark`,
+		Args:    cobra.MaximumNArgs(1),
+	}
+	wait := cmd.Flags().Duration("wait", 0, "how long to wait for the node to become dispensable")
+	path := cmd.Flags().String("config", "", "in place of URL, the node's configuration `file`, which also says how to reach it")
+	r := newRemote(cmd, untilDone, func(ctx context.Context, r *remote, args []string) error {
+		url := r.nodes[0]
+		if len(args) > 0 {
+			url = args[0]
+		}
+		for until := time.Now().Add(*wait); ; {
+			asking, cancel := context.WithTimeout(ctx, shortTimeout)
+			status, err := r.Raw().GetStatus(asking, &api.GetStatusRequest{})
+			cancel()
+			if err != nil {
+				return err
+			}
+			needy, err := shardsThatNeed(status, url)
+			if err != nil {
+				return err
+			}
+			if len(needy) == 0 {
+				r.row(url + " may stop")
+				return r.object(&api.NodeStatus{Url: url}, nil)
+			}
+			if time.Now().After(until) || !clock.Sleep(ctx, 500*time.Millisecond) {
+				return fmt.Errorf("the shards %v would stop with %s; bring the other nodes back first, and see tidemark status", needy, url)
+			}
+		}
+	})
+	cmd.PreRunE = func(_ *cobra.Command, args []string) error {
+		if (*path == "") == (len(args) == 0) {
+			return fmt.Errorf("%w: give either the node's URL or --config", ErrUsage)
+		}
+		if *path == "" {
+			return nil
+		}
+		c, err := loadConfig(*path)
+		r.nodes = []string{c.URL}
+		r.credentialFile = c.Credential
+		return err
+	}
+	return cmd
+}
+
+// shardsThatNeed returns the shards for which a node has a ready replica, and the other nodes have too few for a majority.
+func shardsThatNeed(status *api.GetStatusResponse, url string) (needy []uint32, _ error) {
+	at := slices.IndexFunc(status.Nodes, func(n *api.NodeStatus) bool { return n.Url == url })
+	if at < 0 {
+		return nil, fmt.Errorf("%w: no node is called %q; give its URL as tidemark topology shows it", api.NotFound, url)
+	}
+	ready := map[uint32]uint32{}
+	for _, node := range status.Nodes {
+		for _, replica := range node.Replicas {
+			if replica.Ready {
+				ready[replica.Shard]++
+			}
+		}
+	}
+	majority := status.Copies/2 + 1
+	if majority >= status.Copies { // Such a cluster never outlasts a stop, so there is nothing to wait for.
+		return nil, nil
+	}
+	for _, replica := range status.Nodes[at].Replicas {
+		if replica.Ready && ready[replica.Shard] == majority {
+			needy = append(needy, replica.Shard)
+		}
+	}
+	slices.Sort(needy)
+	return needy, nil
+}

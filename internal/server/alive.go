@@ -1,0 +1,75 @@
+package server
+
+import (
+	"context"
+	"time"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// This file keeps a mistaken ID from ending the holds of a host that runs. See journal/safe-defaults.md.
+
+// livenessTimeout is how long a release for another holder waits for shard 0.
+const livenessTimeout = 1500 * time.Millisecond
+
+func (c calls) ReadLiveness(ctx context.Context, req *api.ReadLivenessRequest) (*api.ReadLivenessResponse, error) {
+	return via((*Local).ReadLiveness, (*peer).ReadLiveness).on(ctx, c, 0, req)
+}
+
+// ReadLiveness says whether a holder still sends heartbeats. It runs on shard 0.
+func (l *Local) ReadLiveness(_ context.Context, req *api.ReadLivenessRequest) (*api.ReadLivenessResponse, error) {
+	liveness, err := l.Detector.Liveness(req.Holder)
+	return &api.ReadLivenessResponse{Liveness: liveness}, err
+}
+
+// FenceHost refuses to fence a holder that still sends heartbeats, unless the request overrides that.
+func (l *Local) FenceHost(ctx context.Context, req *api.FenceHostRequest) (*api.FenceHostResponse, error) {
+	if req.EvenIfAlive || req.Rebooted {
+		return l.Shard.FenceHost(ctx, req)
+	}
+	holder, _ := ids.ParseHolder(req.Holder) // The shard refuses an ID that is invalid or unknown.
+	view := l.Arbiter.Committed()
+	if view.KnowsAs([]byte(view.State().Secret), holder) {
+		liveness, err := l.Detector.Liveness(holder.Number)
+		if err != nil {
+			return nil, err
+		}
+		if err := requireSilent(liveness); err != nil {
+			return nil, err
+		}
+	}
+	if view.Err() != nil {
+		return nil, view.Err()
+	}
+	return l.Shard.FenceHost(ctx, req)
+}
+
+// Release refuses to end a hold for another holder that still sends heartbeats. If shard 0 does not answer, the
+// release goes ahead, because it must need only its own shard. Unlike a fence, it leaves the holder free to take another hold.
+func (l *Local) Release(ctx context.Context, req *api.ReleaseRequest) (*api.ReleaseResponse, error) {
+	if !req.ForAnother {
+		return l.Shard.Release(ctx, req)
+	}
+	hold, _ := ids.ParseHold(req.Hold) // The shard refuses an invalid ID.
+	if _, inForce := l.Arbiter.Committed().LiveHold(hold); inForce {
+		asking, cancel := context.WithTimeout(ctx, livenessTimeout)
+		reply, unanswered := l.Peers.ReadLiveness(asking, &api.ReadLivenessRequest{Holder: hold.Holder})
+		cancel()
+		if err := requireSilent(reply.GetLiveness()); err != nil && unanswered == nil {
+			return nil, err
+		}
+	}
+	return l.Shard.Release(ctx, req)
+}
+
+func requireSilent(liveness api.Liveness) error {
+	switch liveness {
+	case api.Liveness_LIVENESS_SILENT:
+		return nil
+	case api.Liveness_LIVENESS_ALIVE:
+		return api.Errorf(api.HolderAlive, "the holder still sends heartbeats, so its VMs may need its holds; "+
+			"check its ID with tidemark holders, and stop its host first, or pass --even-if-alive")
+	}
+	return api.Errorf(api.Unavailable, "the holder was heard from just now, so the node waits to see whether it goes on; retry, or pass --even-if-alive")
+}

@@ -1,0 +1,71 @@
+"""Snapshots that go into the trash and come back, while duplicates of all earlier requests arrive late."""
+import random
+import sys
+from typing import Any
+
+from client import Client, Refused, Run, now
+from host import Host
+
+NAMESPACE = "trash"
+
+
+class TrashRecord(Run):
+    """Records calls under other names, because the checker's other rules take a deletion for final."""
+
+    def note(self, op: str, t0: float | None = None, **fields: Any) -> None:
+        fields.pop("who", None)
+        super().note("Trash" + op, t0, **fields)
+
+
+run = Run(sys.argv[1], "trash")
+admin = Client(TrashRecord(sys.argv[1], "trash-calls"))
+host = Host(run, "trash")
+
+
+def send(method: str, request: dict[str, Any]) -> None:
+    """Makes a call, and repeats it soon and much later. The next look judges its effect."""
+    admin.attempt(method, request)
+    for delay in (random.uniform(0, 1), random.choice([2, 5, 20, 60])):
+        run.later(delay, lambda: admin.attempt(method, request))
+
+
+def look(snapshot: str, expected: str) -> None:
+    t0 = now()
+    try:
+        found = admin.call("GetSnapshot", {"snapshot": snapshot, "orTrashed": True})["snapshot"]
+        state = f"{'trashed' if found.get('deleted') else 'live'} {found.get('undeletions', 0)} {found.get('labels')}"
+    except Refused as refusal:
+        state = "gone" if refusal.reason in ("snapshot_deleted", "not_found") else refusal.reason
+    run.note("TrashLook", t0, snapshot=snapshot, expected=expected, found=state)
+
+
+def recycle() -> None:
+    labels = {"owner": "trash"}
+    snapshot = host.publish(host.add(count=2, namespace=NAMESPACE), namespace=NAMESPACE, labels=labels)["id"]
+    rounds = random.randint(1, 4)
+    for count in range(rounds):
+        send("DeleteSnapshot", {"snapshot": snapshot, "trashForMs": 24 * 3600_000, "undeletions": count})
+        run.rest(random.choice([0, 1, 8]))
+        look(snapshot, f"trashed {count} {labels}")
+        send("UndeleteSnapshot", {"snapshot": snapshot, "undeletions": count})
+        run.rest(random.choice([0, 1, 3]))
+        look(snapshot, f"live {count + 1} {labels}")
+        pinned = host.pin(snapshot)
+        host.read(pinned)
+        host.release(pinned)
+    send("DeleteSnapshot", {"snapshot": snapshot, "trashMode": "TRASH_MODE_PURGE", "undeletions": rounds})
+    look(snapshot, "gone")
+
+
+def purge_the_rest() -> None:
+    """A round stops half way if a token expires during a fault."""
+    for trashed in (False, True):
+        for left in admin.listing("ListSnapshots", "snapshots", namespace=NAMESPACE, trashed=trashed):
+            purge = {"snapshot": left["id"], "trashMode": "TRASH_MODE_PURGE", "undeletions": left.get("undeletions", 0)}
+            admin.call("DeleteSnapshot", purge)
+
+
+run.threads.append(run.spawn(run.deliver_late))
+run.loop(8, 0.2, recycle)
+run.finish()
+purge_the_rest()

@@ -1,0 +1,5 @@
+package sim
+
+import "testing"
+
+func TestTrash(t *testing.T) { try(t, Trash) }

@@ -1,0 +1,90 @@
+package sdk
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/local"
+	"github.com/tidemark/tidemark/internal/local/localtest"
+)
+
+// Each SDK deletes a snapshot that was undeleted before the call, but its own retry undoes no undeletion.
+func TestSDKsUseTheTrash(t *testing.T) {
+	for _, language := range []string{"go", "python", "typescript"} {
+		t.Run(language, func(t *testing.T) {
+			var beforeLostReply atomic.Pointer[func()]
+			cluster := localtest.Start(t, local.Options{Nodes: 1, Shards: 2, Front: losingDeletions(t, &beforeLostReply)})
+			c, err := client.New(client.Config{Nodes: cluster.File().URLs()})
+			check(t, err)
+			defer c.Close(t.Context())
+			sdk := install(t, language).start(t, settings{nodes: cluster.File().URLs()})
+			snapshot := publishBeyondFirstShard(t, c)
+			do := func(op string, number int64, wantTrash ...string) {
+				t.Helper()
+				_, err := sdk.try(command{Op: op, Snapshot: snapshot, Namespace: "default", Number: number})
+				check(t, err)
+				trash, err := sdk.try(command{Op: "list_trash", Namespace: "default"})
+				check(t, err)
+				if !slices.Equal(trash.Items, wantTrash) {
+					t.Fatalf("after %s the trash has %v, and not %v", op, trash.Items, wantTrash)
+				}
+			}
+			hour := time.Hour.Milliseconds()
+			beforeLostReply.Store(new(func() {
+				if _, err := c.Raw().UndeleteSnapshot(t.Context(), &api.UndeleteSnapshotRequest{Snapshot: snapshot}); err != nil {
+					t.Error(err)
+				}
+			}))
+			_, err = sdk.try(command{Op: "trash_snapshot", Snapshot: snapshot, Number: hour})
+			wantError(t, err, "snapshot_undeleted")
+
+			do("trash_snapshot", hour, snapshot)
+			do("undelete_snapshot", 0)
+			do("set_trash", hour)
+			do("delete_snapshot", 0, snapshot)
+			do("set_trash", 0, snapshot)
+			do("purge_snapshot", 0)
+			_, err = sdk.try(command{Op: "undelete_snapshot", Snapshot: snapshot})
+			wantError(t, err, "snapshot_deleted")
+		})
+	}
+}
+
+// losingDeletions returns a front for the nodes. While a function is set, it runs that after the next deletion, whose reply it then loses.
+func losingDeletions(t *testing.T, next *atomic.Pointer[func()]) func(name, listen string) (string, error) {
+	return func(name, listen string) (string, error) {
+		if !strings.HasPrefix(name, "node") {
+			return "http://" + listen, nil
+		}
+		node := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: listen})
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path == "/trunk" { // Each call is then a request of its own.
+				http.NotFound(w, r)
+				return
+			}
+			meanwhile := next.Load()
+			if !strings.HasSuffix(r.URL.Path, "/DeleteSnapshot") || meanwhile == nil {
+				node.ServeHTTP(w, r)
+				return
+			}
+			reply := httptest.NewRecorder()
+			node.ServeHTTP(reply, r)
+			if reply.Code == http.StatusOK {
+				(*meanwhile)()
+				next.Store(nil)
+			}
+			w.WriteHeader(http.StatusBadGateway)
+		}))
+		t.Cleanup(server.Close)
+		return server.URL, nil
+	}
+}

@@ -1,0 +1,201 @@
+package test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/local"
+)
+
+func TestTrash(t *testing.T) {
+	t.Parallel()
+	cluster := startTenants(t, local.Options{Nodes: 3, Shards: 3, Secure: true})
+	for _, s := range []scenario{
+		{"AMistakenRmIsUndone", aMistakenRmIsUndone},
+		{"LateRequestsUndoNothing", lateRequestsUndoNothing},
+		{"AStayEnds", aStayEnds},
+		{"ItYieldsToAQuota", theTrashYieldsToAQuota},
+		{"OnlyAnAdminShortensTheLeastTime", onlyAnAdminShortensTheLeastTime},
+		{"RetentionSparesWhatWasUndeleted", retentionSparesWhatWasUndeleted},
+		{"ItIsATenantsOwn", theTrashIsATenantsOwn},
+	} {
+		t.Run(s.name, func(t *testing.T) {
+			t.Parallel()
+			s.run(enter(t, cluster))
+		})
+	}
+}
+
+func (w *world) trashOf(namespace string) (ids []string) {
+	w.Helper()
+	for s, err := range w.sdk.Find(w.ctx, client.Query{Namespace: namespace, Trashed: true}) {
+		w.check(err)
+		ids = append(ids, s.Id)
+	}
+	return ids
+}
+
+func (w *world) trash(id string, how client.Deletion) time.Time {
+	w.Helper()
+	until, err := w.sdk.Delete(w.ctx, id, how)
+	w.check(err)
+	return until
+}
+
+func aMistakenRmIsUndone(w *world) {
+	namespace := "n" + token()
+	name := namespace + "/image:1"
+	id := w.cli(0, "push", "--namespace", namespace, "--label", "owner=ada", "disk="+w.file([]byte("the only copy")))
+	w.check(w.sdk.MoveName(w.ctx, name, "", id))
+	_, chain, err := w.sdk.Snapshot(w.ctx, id)
+	w.check(err)
+
+	w.wantText(w.cli(0, "rm", "--yes", name), "in the trash until")
+	w.wantError(failure(w.host.Pin(w.ctx, id)), api.SnapshotDeleted)
+	w.wantError(failure(w.sdk.Resolve(w.ctx, name)), api.NotFound)
+	w.expect(w.cli(0, "ls", "--json", "--namespace", namespace) == "", "a deleted snapshot to be listed")
+	w.wantText(w.cli(0, "ls", "--deleted", "--namespace", namespace, "--label", "owner=ada"), id, name)
+	w.expect(w.cli(0, "ls", "--deleted", "--json", "--namespace", namespace, "--label", "owner=bob") == "", "a label to be ignored")
+	w.wantText(w.cli(0, "why", id), "trash", id)
+	w.cli(0, "fsck")
+
+	w.wantText(w.cli(0, "undelete", name), id)
+	w.wantFiles(name, map[string][]byte{"disk": []byte("the only copy")})
+	w.wantText(w.cli(0, "why", "--json", id), `"owner"`, `"ada"`)
+	w.wantText(w.cli(0, "ls", "--namespace", namespace, "--label", "owner=ada"), id)
+
+	w.cli(0, "rm", "--yes", name)
+	w.cli(0, "rm", "--yes", "--now", id)
+	w.waitUntilGone(chain...)
+	w.wantText(w.cli(3, "undelete", id), "not in the trash")
+}
+
+func lateRequestsUndoNothing(w *world) {
+	s := w.publish("", 2)
+	raw := w.sdk.Raw()
+	deletion := &api.DeleteSnapshotRequest{Snapshot: s.Id, TrashForMs: time.Hour.Milliseconds(), Undeletions: new(uint64(0))}
+	undeletion := &api.UndeleteSnapshotRequest{Snapshot: s.Id}
+	purge := &api.DeleteSnapshotRequest{Snapshot: s.Id, TrashMode: api.TrashMode_TRASH_MODE_PURGE, Undeletions: new(uint64(0))}
+	bare := &api.DeleteSnapshotRequest{Snapshot: s.Id}
+
+	until := ask(w, raw.DeleteSnapshot, deletion).TrashedUntilUnixMs
+	w.expect(ask(w, raw.DeleteSnapshot, bare).TrashedUntilUnixMs == until, "a second deletion to change the stay")
+	ask(w, raw.UndeleteSnapshot, undeletion)
+	ask(w, raw.UndeleteSnapshot, undeletion)
+	for _, late := range []*api.DeleteSnapshotRequest{deletion, purge, bare} {
+		w.wantError(failure(raw.DeleteSnapshot(w.ctx, late)), api.SnapshotUndeleted)
+	}
+	w.restore(s)
+
+	w.trash(s.Id, client.Deletion{TrashFor: time.Hour})
+	w.wantError(failure(raw.UndeleteSnapshot(w.ctx, undeletion)), api.SnapshotUndeleted)
+	w.wantError(failure(raw.DeleteSnapshot(w.ctx, purge)), api.SnapshotUndeleted)
+	w.expect(slices.Equal(w.trashOf(s.Namespace), []string{s.Id}), "the snapshot to have left the trash")
+
+	for _, bad := range []*api.DeleteSnapshotRequest{
+		{TrashForMs: -1}, {TrashForMs: 1 << 62}, {TrashMode: 9}, {TrashMode: api.TrashMode_TRASH_MODE_PURGE, TrashForMs: 1}, {Names: []string{""}},
+	} {
+		bad.Snapshot = s.Id
+		w.wantError(failure(raw.DeleteSnapshot(w.ctx, bad)), api.InvalidArgument)
+	}
+}
+
+func aStayEnds(w *world) {
+	s := w.publish("", 2)
+	until := w.trash(s.Id, client.Deletion{TrashFor: 3 * time.Second})
+	eventually(w, "the trash is empty", func() bool { return len(w.trashOf(s.Namespace)) == 0 })
+	w.expect(time.Now().After(until), "the stay to end early")
+	w.waitUntilGone(s.layers...)
+}
+
+func theTrashYieldsToAQuota(w *world) {
+	for _, quota := range []*api.Quota{{Bytes: new(int64(2500))}, {Snapshots: new(int64(2))}} {
+		namespace := "n" + token()
+		w.setQuota(client.NamespaceScope(namespace), quota)
+		firm := w.saveIn(namespace, "", 1000)
+		yielding := w.saveIn(namespace, "", 1000)
+		w.cli(0, "rm", "--yes", "--trash-for", "1h", firm.Id)
+		w.cli(0, "rm", "--yes", yielding.Id)
+		w.wantUsage(namespace, &api.Usage{StoredBytes: 2000, Snapshots: 2})
+
+		for shardOf(w.host.ID()) == shardOf(yielding.Id) {
+			w.host = w.register("host"+token(), "1")
+		}
+		w.saveIn(namespace, "", 1000)
+		w.usageOf(namespace) // Every shard has reported, so none has slack left.
+		w.wantError(failure(w.trySave("", 1000, client.PublishOptions{Namespace: namespace})), api.QuotaExceeded)
+		w.expect(slices.Equal(w.trashOf(namespace), []string{firm.Id}), fmt.Sprint("the trash to have ", w.trashOf(namespace)))
+		w.check(failure(w.sdk.Undelete(w.ctx, firm.Id)))
+	}
+}
+
+func onlyAnAdminShortensTheLeastTime(w *world) {
+	ada := w.newTenant()
+	s := w.saveIn(ada.namespace, "", 1000)
+	w.check(ada.sdk.SetTrash(w.ctx, ada.namespace, 24*time.Hour))
+	w.wantError(ada.sdk.SetTrash(w.ctx, ada.namespace, time.Hour), api.PermissionDenied)
+	w.wantText(w.cli(0, "namespace", "get", ada.namespace), "trash for")
+
+	w.check(failure(ada.sdk.Delete(w.ctx, s.Id, client.Deletion{Mode: api.TrashMode_TRASH_MODE_WHILE_ROOM})))
+	until, err := ada.sdk.Delete(w.ctx, s.Id, client.Deletion{Mode: api.TrashMode_TRASH_MODE_PURGE})
+	w.check(err)
+	w.expect(time.Until(until) > 23*time.Hour, "a purge to pass over the least time")
+	w.setQuota(client.NamespaceScope(ada.namespace), &api.Quota{Bytes: new(int64(1000))})
+	w.wantError(failure(w.draftIn(ada.namespace, "", 1000)), api.QuotaExceeded)
+	w.expect(len(w.trashOf(ada.namespace)) == 1, "a quota to pass over the least time")
+
+	w.cli(0, "namespace", "set", ada.namespace, "--trash", "0")
+	w.cli(0, "rm", "--now", "--yes", s.Id)
+	w.waitUntilGone(s.layers...)
+}
+
+func retentionSparesWhatWasUndeleted(w *world) {
+	namespace := "n" + token()
+	w.check(w.sdk.SetTrash(w.ctx, namespace, time.Hour))
+	old := w.saveIn(namespace, "", 10)
+	expiring, err := w.trySave("", 10, client.PublishOptions{Namespace: namespace, TTL: time.Second})
+	w.check(err)
+	w.check(w.sdk.SetRetention(w.ctx, namespace, &api.RetentionRule{OlderThanMs: 1000}))
+	eventually(w, "the rule and the expiry have filled the trash", func() bool { return len(w.trashOf(namespace)) == 2 })
+	w.cli(0, "undelete", old.Id, expiring.Id)
+
+	later := w.saveIn(namespace, "", 10)
+	eventually(w, "the rule has run again", func() bool { return slices.Contains(w.trashOf(namespace), later.Id) })
+	for _, s := range []saved{old, expiring} {
+		found, _, err := w.sdk.Snapshot(w.ctx, s.Id)
+		w.check(err)
+		w.expect(found.ExpiresUnixMs == 0, "an expiry that has passed to come back")
+	}
+}
+
+func theTrashIsATenantsOwn(w *world) {
+	ada := w.newTenant()
+	reader := w.newTenant("--read", ada.namespace)
+	stranger := w.newTenant()
+	s := w.saveIn(ada.namespace, "", 10)
+	names := []string{ada.namespace + "/image:1", "secret/image:" + token()}
+	for _, name := range names {
+		w.check(w.sdk.MoveName(w.ctx, name, "", s.Id))
+	}
+	w.wantError(failure(ada.sdk.Delete(w.ctx, s.Id, client.Deletion{Names: names})), api.PermissionDenied)
+	w.trash(s.Id, client.Deletion{TrashFor: time.Hour, Names: names})
+
+	undeletion := &api.UndeleteSnapshotRequest{Snapshot: s.Id}
+	listing := &api.ListSnapshotsRequest{Namespace: ada.namespace, Trashed: true}
+	w.wantError(failure(stranger.sdk.Raw().UndeleteSnapshot(w.ctx, undeletion)), api.NotFound)
+	w.wantError(failure(stranger.sdk.Undelete(w.ctx, s.Id)), api.NotFound)
+	w.wantError(failure(stranger.sdk.Raw().ListSnapshots(w.ctx, listing)), api.PermissionDenied)
+	w.wantError(failure(reader.sdk.Raw().UndeleteSnapshot(w.ctx, undeletion)), api.PermissionDenied)
+	w.wantError(reader.sdk.SetTrash(w.ctx, ada.namespace, time.Hour), api.PermissionDenied)
+
+	listed := ask(w, ada.sdk.Raw().ListSnapshots, listing).Snapshots[0]
+	back, err := ada.sdk.Undelete(w.ctx, s.Id)
+	w.check(err)
+	for _, shown := range []*api.Snapshot{listed, back} {
+		w.expect(slices.Equal(shown.FormerNames, names[:1]), fmt.Sprint("the former names ", shown.FormerNames))
+	}
+}
