@@ -20,6 +20,10 @@ class GrantLapsedError(TidemarkError):
     reason = "grant_lapsed"
 
 
+class HolderAliveError(TidemarkError):
+    reason = "holder_alive"
+
+
 class HolderFencedError(TidemarkError):
     reason = "holder_fenced"
 
