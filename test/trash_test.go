@@ -1,13 +1,16 @@
 package test
 
 import (
+	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/local"
 )
 
@@ -198,4 +201,41 @@ func theTrashIsATenantsOwn(w *world) {
 	for _, shown := range []*api.Snapshot{listed, back} {
 		w.expect(slices.Equal(shown.FormerNames, names[:1]), fmt.Sprint("the former names ", shown.FormerNames))
 	}
+}
+
+func TestTheTrashYieldsToAFullBucket(t *testing.T) {
+	t.Parallel()
+	w := enter(t, startCluster(t, 1, 2, time.Hour))
+	firm := w.publish("", 1)
+	yielding := w.saveIn(w.namespace(), "", 4<<20)
+	w.cli(0, "rm", "--yes", "--trash-for", "1h", firm.Id)
+	w.cli(0, "rm", "--yes", yielding.Id)
+	eventually(w, "the ballast is there", func() bool { return failure(os.Stat(objectPath(w.store, "tidemark/ballast/whole"))) == nil })
+	w.expect(w.stored(yielding.layers[0]), "the trash to be emptied although there is room")
+
+	w.fillBucket()
+	node := w.cluster.Nodes()[0]
+	node.Stop()
+	w.restart(node) // Its probe finds the bucket full.
+	w.waitUntilGone(yielding.layers...)
+	w.cli(0, "undelete", firm.Id)
+	w.restore(firm)
+}
+
+// The trash outlasts a snapshot's tombstone, from which a node otherwise learns whose the snapshot is.
+func TestAUserUndeletesAfterTheTokenWindow(t *testing.T) {
+	t.Parallel()
+	w := enter(t, startTenants(t, local.Options{Nodes: 1, Shards: 1, Secure: true, Configure: func(_ int, c *config.Node) {
+		c.Collector.TokenWindow = 10 * time.Second
+		c.Collector.KeepDeletions = 0
+	}}))
+	ada := w.newTenant()
+	s := w.saveIn(ada.namespace, "", 10)
+	forgotten := w.saveIn(ada.namespace, "", 10)
+	w.trash(s.Id, client.Deletion{TrashFor: time.Hour})
+	w.delete(forgotten)
+	eventually(w, "the tombstones are forgotten", func() bool { return errors.Is(failure(w.sdk.Undelete(w.ctx, forgotten.Id)), api.NotFound) })
+	w.check(failure(ada.sdk.Undelete(w.ctx, s.Id)))
+	w.restore(s)
+	w.cli(0, "fsck")
 }

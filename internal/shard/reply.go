@@ -113,6 +113,7 @@ func holdReply(h schema.Hold, holder string) *api.Hold {
 func snapshotReply(s schema.Snapshot) *api.Snapshot {
 	reply := &api.Snapshot{Id: s.ID.String(), Head: s.Head.String(), Namespace: s.Namespace, Deleted: s.Deleted, CreatedUnixMs: s.Created}
 	reply.ExpiresUnixMs = s.Expires
+	reply.Undeletions = s.Undeletions
 	reply.LatestCreatedUnixMs = s.LatestCreated
 	reply.BeganUnixMs = s.Origin.Began
 	reply.Writer = formatWriter(s.Origin.Writer)
