@@ -235,7 +235,8 @@ func (w *world) updateGuard(s *recycled) {
 	}
 }
 
-// checkNameOf requires that a snapshot has its name if and only if it was never deleted. Shard 0 may need some time for that.
+// checkNameOf requires that a snapshot has no name while it is deleted, and has its name if it never was. One that was
+// undeleted may have it too, because shard 0 puts it back if the undeletion comes before it has heard of the deletion.
 func (w *world) checkNameOf(s *recycled) string {
 	if len(w.shards[0].ledger.view(0).Unnamings(1)) > 0 {
 		return "no progress: a deletion with names is not finished"
@@ -244,11 +245,11 @@ func (w *world) checkNameOf(s *recycled) string {
 	if s.name == "" {
 		return ""
 	}
-	w.retryUntilAnswered(clientCall{0, saying("GetName %s", s.name), func(n *node, _ moment) error {
+	w.retryUntilAnswered(clientCall{0, saying("ListNames of %s", s.id), func(n *node, _ moment) error {
 		reply, err := n.ListNames(context.Background(), &api.ListNamesRequest{Snapshot: s.id})
 		switch named := len(reply.GetNames()) > 0; {
 		case err != nil:
-		case named && s.reached > 0:
+		case named && s.reached%2 == 1:
 			w.failf("dangling name: %s points to %s, which was deleted with it", s.name, s.id)
 		case !named && s.reached == 0:
 			w.failf("name lost: %s is gone, and %s was never deleted", s.name, s.id)
