@@ -51,3 +51,9 @@ Only the full namespace's own trash is emptied. A trashed fork in another namesp
 
 `rm --named` removed the names, deleted, and put the names back if that was refused. A quota or a Ctrl-C could stop it from putting them back. Now shard 0 removes them and records the deletion in one decision, and drives it to its end.
 Putting the names back is still needed, as a successor may go meanwhile. It must prepare the snapshot again, or a duplicate of the deletion leaves a dangling name: that is the variant `putBackUnprepared` of the model `unnaming`.
+The names keep their room in the quota meanwhile, so names still never pass it.
+
+## What the simulation found
+
+The family `Trash` found two bugs of mine. Seed 2: replies left out the count of undeletions, so no SDK could have deleted a snapshot again. Seed 748: of two drivers of one deletion with names, one gave up,
+and the other then told its caller `snapshot_named`. It also showed that my checker was too strict. If an undeletion comes before shard 0 has heard that the deletion succeeded, the names come back too, which is harmless.

@@ -75,6 +75,9 @@ func (s *Shard) finishUnnaming(ctx context.Context, u schema.Unnaming) (*api.Del
 	if refusal == nil && !reply.Spared {
 		return reply, end(false)
 	}
+	if api.ReasonOf(refusal) == api.SnapshotNamed { // Another attempt has given up, and only it knows why.
+		refusal = errFinishedElsewhere
+	}
 	intent, err := decide(ctx, s, func(tx *catalog.Tx) (uint64, error) { return names.GiveUpUnnaming(tx, u), nil })
 	if intent == 0 || err != nil {
 		return nil, cmp.Or(err, errFinishedElsewhere)

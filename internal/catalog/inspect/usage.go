@@ -61,6 +61,13 @@ func recountRow(v *schema.View, recount *tenants.Recount, k schema.Key, data []b
 		if decoded := schema.Decode(data, &t); decoded {
 			recount.Count(tenants.Namespace(t.Snapshot.Namespace), policy.OneSnapshot)
 		}
+	case schema.TableUnnaming:
+		var u schema.Unnaming
+		if decoded := schema.Decode(data, &u); decoded {
+			for _, name := range u.Names {
+				recount.Count(tenants.OwnerOfName(name), policy.OneName)
+			}
+		}
 	case schema.TableName:
 		recount.Count(tenants.OwnerOfName(k.TextAt(1)), policy.OneName)
 	case schema.TableHolder:

@@ -6,7 +6,9 @@ import (
 	"slices"
 
 	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/policy"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
+	"github.com/tidemark/tidemark/internal/catalog/tenants"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
@@ -44,6 +46,7 @@ func BeginUnnaming(tx *catalog.Tx, id ids.Snapshot, allowed []string, request st
 	for _, n := range present {
 		keepPrevious(tx, n.Name, id)
 		Remove(tx, n)
+		tx.Tenants().Charge(tenants.OwnerOfName(n.Name), policy.OneName) // It keeps its room, in case it comes back.
 		u.Names = append(u.Names, n.Name)
 	}
 	tx.DeleteRow(schema.IntentKey(id))
@@ -80,23 +83,21 @@ func GiveUpUnnaming(tx *catalog.Tx, begun schema.Unnaming) (intent uint64) {
 	return u.PutBack
 }
 
-// EndUnnaming ends the record. If the snapshot stays, it gets back the names that nobody has taken meanwhile, whatever their quota says.
+// EndUnnaming ends the record. If the snapshot stays, it gets back the names that nobody has taken meanwhile.
 func EndUnnaming(tx *catalog.Tx, begun schema.Unnaming, stays bool) error {
 	u, _ := tx.Unnaming(begun.Snapshot)
 	if u.Serial != begun.Serial {
 		return nil
 	}
-	if !stays {
-		u.Names = nil
-	}
 	for _, name := range u.Names {
-		if _, moving := unshippedMove(tx, name); moving {
+		if _, moving := unshippedMove(tx, name); moving && stays {
 			return ErrMoving
 		}
 	}
 	tx.DeleteRow(schema.UnnamingKey(u.Snapshot))
 	for _, name := range u.Names {
-		if _, unknown := Get(&tx.View, name); unknown != nil {
+		tx.Tenants().Charge(tenants.OwnerOfName(name), policy.OneName.Negated())
+		if _, unknown := Get(&tx.View, name); stays && unknown != nil {
 			keepPrevious(tx, name, ids.Snapshot{})
 			put(tx, name, schema.Moves{Path: []ids.Snapshot{u.Snapshot}}, ids.Snapshot{})
 		}
