@@ -114,7 +114,8 @@ Each bug has a file in [a folder of its own](bugs/), and [one table](../docs/evi
 - [Fair admission](fair-admission.md)
 - [Bounding a caller's holds](bounding-holds.md)
 - [Usage and quotas](quotas.md)
-- [The trash](trash.md): how a deletion is undone, and why a late request cannot undo that.
+- [Warnings that stood in for safe defaults](safe-defaults.md)
+- [The trash](trash.md)
 - [Retention inside the cluster](retention.md)
 - [Sandboxes](sandboxes.md)
 - [Tests that failed by chance](tests-that-failed-by-chance.md)

@@ -22,3 +22,7 @@ The second made URLs short under a quota, and kept each layer until they had exp
 
 Nothing can recall a URL, and a tenant who keeps one looks like one who has thrown it away. So a layer would have to count for as long as its URL works, and a long life refuses a tenant who tidies up, while a short one refuses a slow link.
 Even that is not enough. A store looks at the expiry only when a request begins, so a tenant who held back the last byte of a PUT still stored a deleted layer under the second fix.
+
+Two more ideas were dropped unbuilt. Leaving an empty object in a deleted layer's place blocks the URL, but writes something else under a layer's key, which is what destroyed a snapshot before.
+Charging a tenant for the orphans that a scan finds comes after the bytes are there, and an honest late PUT looks the same. Only a proxy for all uploads closes it, and layer bytes never pass through a node.
+So [the guarantees](../../docs/reference/guarantees.md#where-it-ends) state it as a limit.

@@ -304,8 +304,11 @@ export class Cluster {
   }
 
   /** For admins. If a reply is lost, the retry makes another key, and nobody has the first one's secret. */
-  createApiKey(key: Init<Omit<messages.ApiKey, "id" | "revoked">>, options?: CallOptions): Promise<messages.CreateApiKeyResponse> {
-    return this.access.createApiKey({ key }, options);
+  createApiKey(
+    key: Init<Omit<messages.ApiKey, "id" | "revoked">>,
+    options?: CallOptions & { manyQuotas?: boolean },
+  ): Promise<messages.CreateApiKeyResponse> {
+    return this.access.createApiKey({ key, manyQuotas: options?.manyQuotas }, options);
   }
 
   /** For admins. */

@@ -314,6 +314,7 @@ class Cluster:
         write: Sequence[str] = (),
         signs_grants: bool = False,
         admin: bool = False,
+        many_quotas: bool = False,
         valid_for: timedelta = timedelta(days=365),
     ) -> messages.CreateApiKeyResponse:
         """For admins. If a reply is lost, the retry makes another key, and nobody has the first one's secret."""
@@ -321,7 +322,7 @@ class Cluster:
             raise TypeError("read and write are lists of namespaces")
         expires = time.time_ns() // 1_000_000 + milliseconds(valid_for)
         key = messages.ApiKey(name=name, read=list(read), write=list(write), signs_grants=signs_grants, admin=admin, expires_unix_ms=expires)
-        return self.access.create_api_key(messages.CreateApiKeyRequest(key=key))
+        return self.access.create_api_key(messages.CreateApiKeyRequest(key=key, many_quotas=many_quotas))
 
     def list_api_keys(self) -> Iterator[messages.ApiKey]:
         """For admins."""

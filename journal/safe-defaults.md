@@ -1,0 +1,74 @@
+# Warnings that stood in for safe defaults
+
+## The problem
+
+A reading of the manual at 1eaaa134 found 24 places where the default did harm, and a sentence warned of it. A script reproduced the first seven. A scheduler reads no warnings, and `--yes` hid one of them.
+The rule since is that the dangerous case needs the flag.
+
+## What became of each
+
+| | The default at 1eaaa134 | Now |
+|--:|---|---|
+| 1 | `--keep-last` counts across all sandboxes. | ROW1 |
+| 2 | `volume close` drops unsaved writes. | It is refused without `--discard`. |
+| 3 | `release` ends a live volume's hold. | It is refused while the holder sends heartbeats; see below. |
+| 4 | `fence --yes` fences a host that sends heartbeats. | The node refuses that without `--even-if-alive`; see below. |
+| 5 | There are no backups. | ROW5 |
+| 6 | A sparse diff without `--diff` zeroes the rest of the file. | With `--parent`, it must be declared as whole or as a diff. |
+| 7 | `attach --listen` serves decrypted bytes to anybody. | Beyond loopback it needs `--insecure`. |
+| 8 | A stale host displaces the newest checkpoint. | ROW8 |
+| 9 | A cluster with TLS starts with no master key. | It is not founded. One that exists still starts and reports the problem, or an upgrade would take it down. There is no override, since a key takes one command. |
+| 10 | `--no-vm` keeps the last saved memory. | ROW10 |
+| 11 | A late setting undoes a later one. | ROW11 |
+| 12 | The caller's clock decides what keep-last deletes. | As in rows 1 and 8. |
+| 13 | Disks that all go back forget about a second. | ROW13 |
+| 14 | After an unclean stop, the bucket grows until an operator vouches for the disks. | As in row 13. |
+| 15 | A restore takes over a stopped cluster's bucket. | As in row 13. A recovery from the log loses nothing even then. |
+| 16 | `gc resume` does not wait for hosts that the backup lacks. | As in row 13. The log has every host. |
+| 17 | `gc dry-run` leaves out what retention will delete after a restore. | As in row 13, since rules then never go back. A least time in [the trash](trash.md) makes such a deletion undoable. |
+| 18 | A second restart stops the shards. | `node may-stop` checks that, and the service waits for it; see below. |
+| 19 | An agent with no tmpfs runs unchecked. | ROW19 |
+| 20 | A cloned state directory can fence its original. | It stays a stated limit. Nothing tells a perfect clone from a reboot. |
+| 21 | One volume can fill the state directory's disk. | ROW21 |
+| 22 | A key with a pattern gets a new quota for each name. | Such a key needs `--many-quotas`; see below. |
+| 23 | Nodes can follow DNS to a copy of the bucket. | It stays an assumption. A copy that all nodes reach is the same as a move. |
+| 24 | Python and TypeScript do not replace a lost hold. | ROW24 |
+
+## Fences and releases
+
+| When is a holder alive? | Result |
+|---|---|
+| Until it is a suspect | Not built. A scheduler that powers a host off and fences it would be refused for a minute, and for ever if most hosts are silent, since nobody is suspected then. |
+| If it was heard lately | Not built. A host that was powered off a second ago was heard lately, and a final refusal breaks the program that fences it. |
+| **If it is heard after the request first arrived** | Built. Until that happens, or it has missed two heartbeats, the answer is `unavailable`, which every SDK retries. |
+
+So an older program still fences a dead host, up to 20 s later than before. One that knows better sets `even_if_alive`, as the fence agent does. A host's fence of its earlier boot says `rebooted`, and has made its own check.
+
+A node cannot tell whose release it gets. An agent may run with an admin's credential, or with none. My first plan was to use `by_operator`, but the earlier `tidemark release` sets that for a host's own holds too.
+So the command sets a new field, `for_another`, and a bare `Release` is not checked. If shard 0 does not answer within 1.5 s the release goes ahead, since releases must not depend on it.
+
+## Stopping a node
+
+`node drain` already refused to leave a shard too few nodes. systemd cannot refuse a stop, and a node that ignored SIGTERM could not tell a hasty rolling restart from the stop of a whole cluster.
+So there is a command for scripts, and the service waits up to a minute for it. Stopping three nodes one by one therefore takes a minute longer. The command is tested, and the service's line has not been run under systemd.
+
+## Keys with a pattern
+
+Charging the key was not built. Each layer and snapshot would have to store a second account, and no default limit fits both a customer's key and a scheduler's that serves thousands of tenants.
+So a key that signs no grants is refused a pattern while there is a default quota, unless its maker accepts that. Keys from before the default was set are not checked.
+
+## Other surprises in quotas and admission
+
+- **A full quota stopped a sandbox for good,** because the merge that would have shrunk its chain needed room too. A merge may now take a namespace to twice its bytes. Checking that the layer is smaller than a chain which the caller holds
+  would add nothing: a cheat need only keep that chain. Such a tenant can use twice its quota, and its usage shows that.
+- **Empty volumes blocked a host.** Each holds an empty layer, which went on counting as an open upload for an hour, so 5.6 a second filled the host's 20,000. An empty layer's URL can store no byte, and it now stops counting when it is deleted.
+- **A quota or a rule for `team-*` did nothing.** It is refused.
+- **A scheduler was shown no holders for a real host,** since a key's host names are its own. It is now denied. Denying every empty listing would break a program that lists its earlier boots before it first registers.
+- **Look-ups by label were slow for a scheduler.** After a listing, a caller pauses for four times its length, to bound its share of a core. But a look-up's time is spent waiting for commits. These are look-ups a second in empty
+  namespaces, from 16 Python threads, in three runs on three busy cores:
+
+  | | Scheduler | Admin |
+  |---|--:|--:|
+  | Before | 14 to 31 | 258 to 261 |
+  | No pause on the node after a reply with at most 16 snapshots | 74 to 104 | 205 to 263 |
+  | Nor on the shard after a read of under 0.5 ms | ROWL |
