@@ -9,30 +9,30 @@ The rule since is that the dangerous case needs the flag.
 
 | | The default at 1eaaa134 | Now |
 |--:|---|---|
-| 1 | `--keep-last` counts across all sandboxes. | ROW1 |
+| 1 | `--keep-last` counts across all sandboxes. | Unchanged. |
 | 2 | `volume close` drops unsaved writes. | It is refused without `--discard`. |
 | 3 | `release` ends a live volume's hold. | It is refused while the holder sends heartbeats; see below. |
 | 4 | `fence --yes` fences a host that sends heartbeats. | The node refuses that without `--even-if-alive`; see below. |
-| 5 | There are no backups. | ROW5 |
+| 5 | There are no backups. | Unchanged. |
 | 6 | A sparse diff without `--diff` zeroes the rest of the file. | With `--parent`, it must be declared as whole or as a diff. |
 | 7 | `attach --listen` serves decrypted bytes to anybody. | Beyond loopback it needs `--insecure`. |
-| 8 | A stale host displaces the newest checkpoint. | ROW8 |
+| 8 | A stale host displaces the newest checkpoint. | A sandbox has one writer, with a generation. |
 | 9 | A cluster with TLS starts with no master key. | It is not founded. One that exists still starts and reports the problem, or an upgrade would take it down. There is no override, since a key takes one command. |
-| 10 | `--no-vm` keeps the last saved memory. | ROW10 |
-| 11 | A late setting undoes a later one. | ROW11 |
+| 10 | `--no-vm` keeps the last saved memory. | Unchanged. |
+| 11 | A late setting undoes a later one. | Unchanged. |
 | 12 | The caller's clock decides what keep-last deletes. | As in rows 1 and 8. |
-| 13 | Disks that all go back forget about a second. | ROW13 |
+| 13 | Disks that all go back forget about a second. | Unchanged until a shard starts from its log in the bucket. |
 | 14 | After an unclean stop, the bucket grows until an operator vouches for the disks. | As in row 13. |
 | 15 | A restore takes over a stopped cluster's bucket. | As in row 13. A recovery from the log loses nothing even then. |
 | 16 | `gc resume` does not wait for hosts that the backup lacks. | As in row 13. The log has every host. |
 | 17 | `gc dry-run` leaves out what retention will delete after a restore. | As in row 13, since rules then never go back. A least time in [the trash](trash.md) makes such a deletion undoable. |
 | 18 | A second restart stops the shards. | `node may-stop` checks that, and the service waits for it; see below. |
-| 19 | An agent with no tmpfs runs unchecked. | ROW19 |
+| 19 | An agent with no tmpfs runs unchecked. | Unchanged. |
 | 20 | A cloned state directory can fence its original. | It stays a stated limit. Nothing tells a perfect clone from a reboot. |
-| 21 | One volume can fill the state directory's disk. | ROW21 |
+| 21 | One volume can fill the state directory's disk. | Unchanged. |
 | 22 | A key with a pattern gets a new quota for each name. | Such a key needs `--many-quotas`; see below. |
 | 23 | Nodes can follow DNS to a copy of the bucket. | It stays an assumption. A copy that all nodes reach is the same as a move. |
-| 24 | Python and TypeScript do not replace a lost hold. | ROW24 |
+| 24 | Python and TypeScript do not replace a lost hold. | Unchanged. |
 
 ## Fences and releases
 
@@ -71,4 +71,8 @@ So a key that signs no grants is refused a pattern while there is a default quot
   |---|--:|--:|
   | Before | 14 to 31 | 258 to 261 |
   | No pause on the node after a reply with at most 16 snapshots | 74 to 104 | 205 to 263 |
-  | Nor on the shard after a read of under 0.5 ms | ROWL |
+  | That, and no pause on the shard after a read of under 0.5 ms (dropped) | 61 to 82 | 202 to 215 |
+  | The first, and a cost of 6 places in place of 18 | 74 to 81 | 210 to 235 |
+  | Those two, and 16 listings of snapshots at once in place of 4 | 123 to 142 | 156 to 191 |
+
+  I guessed wrong twice about what was left after the first step. It was four calls at once, of 45 ms each. A long listing now pauses for longer, so it gets the same share as before.

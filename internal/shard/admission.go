@@ -157,9 +157,6 @@ func (s *Shard) verifyInTurn(ctx context.Context, caller *api.Caller, layers []s
 	return verdicts, err
 }
 
-// quickRead is the longest read after which a share need not pause. A timer would make that pause many times too long.
-const quickRead = 500 * time.Microsecond
-
 // listInTurn reads a page of a listing. That can keep a core busy for many milliseconds, so the share's next page must wait.
 func (a Admission) listInTurn(ctx context.Context, share string, read func()) error {
 	turn, err := a.listing.Enter(ctx, share, 1)
@@ -167,10 +164,6 @@ func (a Admission) listInTurn(ctx context.Context, share string, read func()) er
 		return err
 	}
 	defer turn.EndWithInterval()
-	began := time.Now()
 	read()
-	if time.Since(began) < quickRead {
-		turn.End()
-	}
 	return nil
 }

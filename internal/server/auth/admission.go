@@ -25,7 +25,7 @@ var (
 	userLimits = fair.Limits{Places: 64, MaxCalls: 8192, ShortestTurn: 10 * time.Millisecond, LongestTurn: 100 * time.Millisecond}
 	// A listing can keep a core busy for longer than LongestTurn above. So it also needs a place in
 	// this queue, which it keeps until it is done.
-	listingLimits = fair.Limits{Places: 4, MaxCalls: 256, LongestTurn: time.Minute}
+	listingLimits = fair.Limits{Places: 4 * usualListingPlaces, MaxCalls: 256, LongestTurn: time.Minute}
 )
 
 // callerAllowance is what a caller keeps while its node is short of CPU. The fixed limits above are
@@ -125,19 +125,27 @@ func replyCost(call string) int {
 	switch {
 	case call == api.RepositoryServiceGetHoldProcedure, call == api.RepositoryServiceGetSnapshotProcedure:
 		return chainCost
+	case call == api.RepositoryServiceListSnapshotsProcedure: // Most are look-ups, and a long one pays by its pause.
+		return chainCost
 	case listingPlaces(call) > 0:
 		return listingCost
 	}
 	return 0
 }
 
+// usualListingPlaces is what a listing takes, unless it is one of snapshots. Those take one place, so that
+// many look-ups can wait for the shards at once, and a long one keeps that place four times as long instead.
+const usualListingPlaces = 4
+
 // listingPlaces returns how many of listingLimits' places a call takes. Mux connections carry no such call.
 func listingPlaces(call string) int {
 	switch {
 	case call == api.TenantServicePlanRetentionProcedure, call == api.TenantServiceSetRetentionProcedure, call == api.TenantServicePruneProcedure:
 		return listingLimits.Places // these keep every shard busy
-	case strings.Contains(call, "Service/List"), call == "/metrics":
+	case call == api.RepositoryServiceListSnapshotsProcedure:
 		return 1
+	case strings.Contains(call, "Service/List"), call == "/metrics":
+		return usualListingPlaces
 	}
 	return 0
 }

@@ -193,7 +193,7 @@ func (g *Guard) Protect(next http.Handler) http.Handler {
 			w.Header().Set("Connection", "close")
 		}
 		v, listing, err := g.admitRequest(req, who)
-		defer listing.EndWithInterval()
+		defer listing.EndWithIntervalAs(usualListingPlaces)
 		if err == nil {
 			err = g.allowRequest(who, req)
 		}

@@ -121,12 +121,18 @@ func (t *Turn) endAt(when time.Time) {
 
 // EndWithInterval is End for a call that may have kept a core busy. It keeps its places for four times
 // as long as it has had them, so that each place gets at most a fifth of a core.
-func (t *Turn) EndWithInterval() {
+func (t *Turn) EndWithInterval() { t.EndWithIntervalAs(1) }
+
+// EndWithIntervalAs is EndWithInterval for a call that should have taken so many places. If it has taken fewer, it keeps them for longer.
+func (t *Turn) EndWithIntervalAs(places int) {
 	const (
 		pauseFactor     = 4
 		longestInterval = time.Second // a call that took this long was waiting, not using a core
 	)
-	if t != nil {
-		t.EndAfter(min(pauseFactor*time.Since(t.began), longestInterval))
+	if t == nil {
+		return
 	}
+	took := time.Since(t.began)
+	usual := took + min(pauseFactor*took, longestInterval)
+	t.EndAfter(usual*time.Duration(max(places/t.cost, 1)) - took)
 }
