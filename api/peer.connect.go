@@ -75,6 +75,9 @@ const (
 	PeerServiceRefuseHolderProcedure = "/tidemark.v1.PeerService/RefuseHolder"
 	// PeerServiceListHostsProcedure is the fully-qualified name of the PeerService's ListHosts RPC.
 	PeerServiceListHostsProcedure = "/tidemark.v1.PeerService/ListHosts"
+	// PeerServiceReadLivenessProcedure is the fully-qualified name of the PeerService's ReadLiveness
+	// RPC.
+	PeerServiceReadLivenessProcedure = "/tidemark.v1.PeerService/ReadLiveness"
 	// PeerServiceGetOwnershipProcedure is the fully-qualified name of the PeerService's GetOwnership
 	// RPC.
 	PeerServiceGetOwnershipProcedure = "/tidemark.v1.PeerService/GetOwnership"
@@ -179,6 +182,7 @@ type PeerServiceClient interface {
 	JoinShard(context.Context, *JoinShardRequest) (*JoinShardResponse, error)
 	RefuseHolder(context.Context, *RefuseHolderRequest) (*RefuseHolderResponse, error)
 	ListHosts(context.Context, *ListHostsRequest) (*ListHostsResponse, error)
+	ReadLiveness(context.Context, *ReadLivenessRequest) (*ReadLivenessResponse, error)
 	GetOwnership(context.Context, *GetOwnershipRequest) (*Ownership, error)
 	WriteFinalRecord(context.Context, *WriteFinalRecordRequest) (*WriteFinalRecordResponse, error)
 	RecoverShard(context.Context, *RecoverShardRequest) (*RecoverShardResponse, error)
@@ -319,6 +323,12 @@ func NewPeerServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			httpClient,
 			baseURL+PeerServiceListHostsProcedure,
 			connect.WithSchema(peerServiceMethods.ByName("ListHosts")),
+			connect.WithClientOptions(opts...),
+		),
+		readLiveness: connect.NewClient[ReadLivenessRequest, ReadLivenessResponse](
+			httpClient,
+			baseURL+PeerServiceReadLivenessProcedure,
+			connect.WithSchema(peerServiceMethods.ByName("ReadLiveness")),
 			connect.WithClientOptions(opts...),
 		),
 		getOwnership: connect.NewClient[GetOwnershipRequest, Ownership](
@@ -540,6 +550,7 @@ type peerServiceClient struct {
 	joinShard             *connect.Client[JoinShardRequest, JoinShardResponse]
 	refuseHolder          *connect.Client[RefuseHolderRequest, RefuseHolderResponse]
 	listHosts             *connect.Client[ListHostsRequest, ListHostsResponse]
+	readLiveness          *connect.Client[ReadLivenessRequest, ReadLivenessResponse]
 	getOwnership          *connect.Client[GetOwnershipRequest, Ownership]
 	writeFinalRecord      *connect.Client[WriteFinalRecordRequest, WriteFinalRecordResponse]
 	recoverShard          *connect.Client[RecoverShardRequest, RecoverShardResponse]
@@ -713,6 +724,15 @@ func (c *peerServiceClient) RefuseHolder(ctx context.Context, req *RefuseHolderR
 // ListHosts calls tidemark.v1.PeerService.ListHosts.
 func (c *peerServiceClient) ListHosts(ctx context.Context, req *ListHostsRequest) (*ListHostsResponse, error) {
 	response, err := c.listHosts.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ReadLiveness calls tidemark.v1.PeerService.ReadLiveness.
+func (c *peerServiceClient) ReadLiveness(ctx context.Context, req *ReadLivenessRequest) (*ReadLivenessResponse, error) {
+	response, err := c.readLiveness.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -1034,6 +1054,7 @@ type PeerServiceHandler interface {
 	JoinShard(context.Context, *JoinShardRequest) (*JoinShardResponse, error)
 	RefuseHolder(context.Context, *RefuseHolderRequest) (*RefuseHolderResponse, error)
 	ListHosts(context.Context, *ListHostsRequest) (*ListHostsResponse, error)
+	ReadLiveness(context.Context, *ReadLivenessRequest) (*ReadLivenessResponse, error)
 	GetOwnership(context.Context, *GetOwnershipRequest) (*Ownership, error)
 	WriteFinalRecord(context.Context, *WriteFinalRecordRequest) (*WriteFinalRecordResponse, error)
 	RecoverShard(context.Context, *RecoverShardRequest) (*RecoverShardResponse, error)
@@ -1170,6 +1191,12 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 		PeerServiceListHostsProcedure,
 		svc.ListHosts,
 		connect.WithSchema(peerServiceMethods.ByName("ListHosts")),
+		connect.WithHandlerOptions(opts...),
+	)
+	peerServiceReadLivenessHandler := connect.NewUnaryHandlerSimple(
+		PeerServiceReadLivenessProcedure,
+		svc.ReadLiveness,
+		connect.WithSchema(peerServiceMethods.ByName("ReadLiveness")),
 		connect.WithHandlerOptions(opts...),
 	)
 	peerServiceGetOwnershipHandler := connect.NewUnaryHandlerSimple(
@@ -1404,6 +1431,8 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 			peerServiceRefuseHolderHandler.ServeHTTP(w, r)
 		case PeerServiceListHostsProcedure:
 			peerServiceListHostsHandler.ServeHTTP(w, r)
+		case PeerServiceReadLivenessProcedure:
+			peerServiceReadLivenessHandler.ServeHTTP(w, r)
 		case PeerServiceGetOwnershipProcedure:
 			peerServiceGetOwnershipHandler.ServeHTTP(w, r)
 		case PeerServiceWriteFinalRecordProcedure:
@@ -1541,6 +1570,10 @@ func (UnimplementedPeerServiceHandler) RefuseHolder(context.Context, *RefuseHold
 
 func (UnimplementedPeerServiceHandler) ListHosts(context.Context, *ListHostsRequest) (*ListHostsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.ListHosts is not implemented"))
+}
+
+func (UnimplementedPeerServiceHandler) ReadLiveness(context.Context, *ReadLivenessRequest) (*ReadLivenessResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.ReadLiveness is not implemented"))
 }
 
 func (UnimplementedPeerServiceHandler) GetOwnership(context.Context, *GetOwnershipRequest) (*Ownership, error) {

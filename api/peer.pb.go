@@ -23,6 +23,55 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type Liveness int32
+
+const (
+	Liveness_LIVENESS_UNSPECIFIED Liveness = 0 // it is too early to tell
+	Liveness_LIVENESS_ALIVE       Liveness = 1
+	Liveness_LIVENESS_SILENT      Liveness = 2 // it has stopped, or has never sent any
+)
+
+// Enum value maps for Liveness.
+var (
+	Liveness_name = map[int32]string{
+		0: "LIVENESS_UNSPECIFIED",
+		1: "LIVENESS_ALIVE",
+		2: "LIVENESS_SILENT",
+	}
+	Liveness_value = map[string]int32{
+		"LIVENESS_UNSPECIFIED": 0,
+		"LIVENESS_ALIVE":       1,
+		"LIVENESS_SILENT":      2,
+	}
+)
+
+func (x Liveness) Enum() *Liveness {
+	p := new(Liveness)
+	*p = x
+	return p
+}
+
+func (x Liveness) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Liveness) Descriptor() protoreflect.EnumDescriptor {
+	return file_peer_proto_enumTypes[0].Descriptor()
+}
+
+func (Liveness) Type() protoreflect.EnumType {
+	return &file_peer_proto_enumTypes[0]
+}
+
+func (x Liveness) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Liveness.Descriptor instead.
+func (Liveness) EnumDescriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{0}
+}
+
 // An AddLayers that its own shard has handed to this one.
 type AddForwardedRequest struct {
 	state                 protoimpl.MessageState `protogen:"open.v1"`
@@ -2664,6 +2713,95 @@ func (x *IntentResponse) GetCopyOf() string {
 	return ""
 }
 
+// Asks shard 0 whether a holder still sends heartbeats. Repeat it until the answer is specified.
+type ReadLivenessRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Holder        uint32                 `protobuf:"varint,1,opt,name=holder,proto3" json:"holder,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadLivenessRequest) Reset() {
+	*x = ReadLivenessRequest{}
+	mi := &file_peer_proto_msgTypes[45]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadLivenessRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadLivenessRequest) ProtoMessage() {}
+
+func (x *ReadLivenessRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[45]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadLivenessRequest.ProtoReflect.Descriptor instead.
+func (*ReadLivenessRequest) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{45}
+}
+
+func (x *ReadLivenessRequest) GetHolder() uint32 {
+	if x != nil {
+		return x.Holder
+	}
+	return 0
+}
+
+type ReadLivenessResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Liveness      Liveness               `protobuf:"varint,1,opt,name=liveness,proto3,enum=tidemark.v1.Liveness" json:"liveness,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadLivenessResponse) Reset() {
+	*x = ReadLivenessResponse{}
+	mi := &file_peer_proto_msgTypes[46]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadLivenessResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadLivenessResponse) ProtoMessage() {}
+
+func (x *ReadLivenessResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_peer_proto_msgTypes[46]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadLivenessResponse.ProtoReflect.Descriptor instead.
+func (*ReadLivenessResponse) Descriptor() ([]byte, []int) {
+	return file_peer_proto_rawDescGZIP(), []int{46}
+}
+
+func (x *ReadLivenessResponse) GetLiveness() Liveness {
+	if x != nil {
+		return x.Liveness
+	}
+	return Liveness_LIVENESS_UNSPECIFIED
+}
+
 // Shard 0 has removed a snapshot's names, and asks its shard to delete it.
 type DeleteUnnamedSnapshotRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2675,7 +2813,7 @@ type DeleteUnnamedSnapshotRequest struct {
 
 func (x *DeleteUnnamedSnapshotRequest) Reset() {
 	*x = DeleteUnnamedSnapshotRequest{}
-	mi := &file_peer_proto_msgTypes[45]
+	mi := &file_peer_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2687,7 +2825,7 @@ func (x *DeleteUnnamedSnapshotRequest) String() string {
 func (*DeleteUnnamedSnapshotRequest) ProtoMessage() {}
 
 func (x *DeleteUnnamedSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[45]
+	mi := &file_peer_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2700,7 +2838,7 @@ func (x *DeleteUnnamedSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteUnnamedSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*DeleteUnnamedSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{45}
+	return file_peer_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *DeleteUnnamedSnapshotRequest) GetRequest() *DeleteSnapshotRequest {
@@ -2728,7 +2866,7 @@ type MakeRoomRequest struct {
 
 func (x *MakeRoomRequest) Reset() {
 	*x = MakeRoomRequest{}
-	mi := &file_peer_proto_msgTypes[46]
+	mi := &file_peer_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2740,7 +2878,7 @@ func (x *MakeRoomRequest) String() string {
 func (*MakeRoomRequest) ProtoMessage() {}
 
 func (x *MakeRoomRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[46]
+	mi := &file_peer_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2753,7 +2891,7 @@ func (x *MakeRoomRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MakeRoomRequest.ProtoReflect.Descriptor instead.
 func (*MakeRoomRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{46}
+	return file_peer_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *MakeRoomRequest) GetShard() uint32 {
@@ -2779,7 +2917,7 @@ type MakeRoomResponse struct {
 
 func (x *MakeRoomResponse) Reset() {
 	*x = MakeRoomResponse{}
-	mi := &file_peer_proto_msgTypes[47]
+	mi := &file_peer_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2791,7 +2929,7 @@ func (x *MakeRoomResponse) String() string {
 func (*MakeRoomResponse) ProtoMessage() {}
 
 func (x *MakeRoomResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[47]
+	mi := &file_peer_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2804,7 +2942,7 @@ func (x *MakeRoomResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MakeRoomResponse.ProtoReflect.Descriptor instead.
 func (*MakeRoomResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{47}
+	return file_peer_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *MakeRoomResponse) GetRoomMayCome() bool {
@@ -2830,7 +2968,7 @@ type UsageReport struct {
 
 func (x *UsageReport) Reset() {
 	*x = UsageReport{}
-	mi := &file_peer_proto_msgTypes[48]
+	mi := &file_peer_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2842,7 +2980,7 @@ func (x *UsageReport) String() string {
 func (*UsageReport) ProtoMessage() {}
 
 func (x *UsageReport) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[48]
+	mi := &file_peer_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2855,7 +2993,7 @@ func (x *UsageReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageReport.ProtoReflect.Descriptor instead.
 func (*UsageReport) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{48}
+	return file_peer_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *UsageReport) GetShard() uint32 {
@@ -2911,7 +3049,7 @@ type AccountReport struct {
 
 func (x *AccountReport) Reset() {
 	*x = AccountReport{}
-	mi := &file_peer_proto_msgTypes[49]
+	mi := &file_peer_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2923,7 +3061,7 @@ func (x *AccountReport) String() string {
 func (*AccountReport) ProtoMessage() {}
 
 func (x *AccountReport) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[49]
+	mi := &file_peer_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2936,7 +3074,7 @@ func (x *AccountReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountReport.ProtoReflect.Descriptor instead.
 func (*AccountReport) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{49}
+	return file_peer_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *AccountReport) GetAccount() string {
@@ -2970,7 +3108,7 @@ type UsageWant struct {
 
 func (x *UsageWant) Reset() {
 	*x = UsageWant{}
-	mi := &file_peer_proto_msgTypes[50]
+	mi := &file_peer_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2982,7 +3120,7 @@ func (x *UsageWant) String() string {
 func (*UsageWant) ProtoMessage() {}
 
 func (x *UsageWant) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[50]
+	mi := &file_peer_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2995,7 +3133,7 @@ func (x *UsageWant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageWant.ProtoReflect.Descriptor instead.
 func (*UsageWant) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{50}
+	return file_peer_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *UsageWant) GetAmounts() []int64 {
@@ -3027,7 +3165,7 @@ type UsageReply struct {
 
 func (x *UsageReply) Reset() {
 	*x = UsageReply{}
-	mi := &file_peer_proto_msgTypes[51]
+	mi := &file_peer_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3039,7 +3177,7 @@ func (x *UsageReply) String() string {
 func (*UsageReply) ProtoMessage() {}
 
 func (x *UsageReply) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[51]
+	mi := &file_peer_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3052,7 +3190,7 @@ func (x *UsageReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageReply.ProtoReflect.Descriptor instead.
 func (*UsageReply) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{51}
+	return file_peer_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *UsageReply) GetColdStart() uint64 {
@@ -3108,7 +3246,7 @@ type AccountReply struct {
 
 func (x *AccountReply) Reset() {
 	*x = AccountReply{}
-	mi := &file_peer_proto_msgTypes[52]
+	mi := &file_peer_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3120,7 +3258,7 @@ func (x *AccountReply) String() string {
 func (*AccountReply) ProtoMessage() {}
 
 func (x *AccountReply) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[52]
+	mi := &file_peer_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3133,7 +3271,7 @@ func (x *AccountReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountReply.ProtoReflect.Descriptor instead.
 func (*AccountReply) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{52}
+	return file_peer_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *AccountReply) GetCounted() []int64 {
@@ -3168,7 +3306,7 @@ type WantAnswer struct {
 
 func (x *WantAnswer) Reset() {
 	*x = WantAnswer{}
-	mi := &file_peer_proto_msgTypes[53]
+	mi := &file_peer_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3180,7 +3318,7 @@ func (x *WantAnswer) String() string {
 func (*WantAnswer) ProtoMessage() {}
 
 func (x *WantAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[53]
+	mi := &file_peer_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3193,7 +3331,7 @@ func (x *WantAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WantAnswer.ProtoReflect.Descriptor instead.
 func (*WantAnswer) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{53}
+	return file_peer_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *WantAnswer) GetGranted() bool {
@@ -3231,7 +3369,7 @@ type AccountPolicy struct {
 
 func (x *AccountPolicy) Reset() {
 	*x = AccountPolicy{}
-	mi := &file_peer_proto_msgTypes[54]
+	mi := &file_peer_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3243,7 +3381,7 @@ func (x *AccountPolicy) String() string {
 func (*AccountPolicy) ProtoMessage() {}
 
 func (x *AccountPolicy) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[54]
+	mi := &file_peer_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3256,7 +3394,7 @@ func (x *AccountPolicy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountPolicy.ProtoReflect.Descriptor instead.
 func (*AccountPolicy) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{54}
+	return file_peer_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *AccountPolicy) GetAccount() string {
@@ -3311,7 +3449,7 @@ type SyncUsageRequest struct {
 
 func (x *SyncUsageRequest) Reset() {
 	*x = SyncUsageRequest{}
-	mi := &file_peer_proto_msgTypes[55]
+	mi := &file_peer_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3323,7 +3461,7 @@ func (x *SyncUsageRequest) String() string {
 func (*SyncUsageRequest) ProtoMessage() {}
 
 func (x *SyncUsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[55]
+	mi := &file_peer_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3336,7 +3474,7 @@ func (x *SyncUsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncUsageRequest.ProtoReflect.Descriptor instead.
 func (*SyncUsageRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{55}
+	return file_peer_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *SyncUsageRequest) GetShard() uint32 {
@@ -3354,7 +3492,7 @@ type SyncUsageResponse struct {
 
 func (x *SyncUsageResponse) Reset() {
 	*x = SyncUsageResponse{}
-	mi := &file_peer_proto_msgTypes[56]
+	mi := &file_peer_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3366,7 +3504,7 @@ func (x *SyncUsageResponse) String() string {
 func (*SyncUsageResponse) ProtoMessage() {}
 
 func (x *SyncUsageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[56]
+	mi := &file_peer_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3379,7 +3517,7 @@ func (x *SyncUsageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncUsageResponse.ProtoReflect.Descriptor instead.
 func (*SyncUsageResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{56}
+	return file_peer_proto_rawDescGZIP(), []int{58}
 }
 
 type ReadRetentionRequest struct {
@@ -3391,7 +3529,7 @@ type ReadRetentionRequest struct {
 
 func (x *ReadRetentionRequest) Reset() {
 	*x = ReadRetentionRequest{}
-	mi := &file_peer_proto_msgTypes[57]
+	mi := &file_peer_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3403,7 +3541,7 @@ func (x *ReadRetentionRequest) String() string {
 func (*ReadRetentionRequest) ProtoMessage() {}
 
 func (x *ReadRetentionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[57]
+	mi := &file_peer_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3416,7 +3554,7 @@ func (x *ReadRetentionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRetentionRequest.ProtoReflect.Descriptor instead.
 func (*ReadRetentionRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{57}
+	return file_peer_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *ReadRetentionRequest) GetNamespace() string {
@@ -3440,7 +3578,7 @@ type ReadRetentionResponse struct {
 
 func (x *ReadRetentionResponse) Reset() {
 	*x = ReadRetentionResponse{}
-	mi := &file_peer_proto_msgTypes[58]
+	mi := &file_peer_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3452,7 +3590,7 @@ func (x *ReadRetentionResponse) String() string {
 func (*ReadRetentionResponse) ProtoMessage() {}
 
 func (x *ReadRetentionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[58]
+	mi := &file_peer_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3465,7 +3603,7 @@ func (x *ReadRetentionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRetentionResponse.ProtoReflect.Descriptor instead.
 func (*ReadRetentionResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{58}
+	return file_peer_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *ReadRetentionResponse) GetNamespace() string {
@@ -3519,7 +3657,7 @@ type ReadClockRequest struct {
 
 func (x *ReadClockRequest) Reset() {
 	*x = ReadClockRequest{}
-	mi := &file_peer_proto_msgTypes[59]
+	mi := &file_peer_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3531,7 +3669,7 @@ func (x *ReadClockRequest) String() string {
 func (*ReadClockRequest) ProtoMessage() {}
 
 func (x *ReadClockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[59]
+	mi := &file_peer_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3544,7 +3682,7 @@ func (x *ReadClockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadClockRequest.ProtoReflect.Descriptor instead.
 func (*ReadClockRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{59}
+	return file_peer_proto_rawDescGZIP(), []int{61}
 }
 
 type ReadClockResponse struct {
@@ -3556,7 +3694,7 @@ type ReadClockResponse struct {
 
 func (x *ReadClockResponse) Reset() {
 	*x = ReadClockResponse{}
-	mi := &file_peer_proto_msgTypes[60]
+	mi := &file_peer_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3568,7 +3706,7 @@ func (x *ReadClockResponse) String() string {
 func (*ReadClockResponse) ProtoMessage() {}
 
 func (x *ReadClockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[60]
+	mi := &file_peer_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3581,7 +3719,7 @@ func (x *ReadClockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadClockResponse.ProtoReflect.Descriptor instead.
 func (*ReadClockResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{60}
+	return file_peer_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *ReadClockResponse) GetNowUnixMs() int64 {
@@ -3605,7 +3743,7 @@ type CheckKeptRequest struct {
 
 func (x *CheckKeptRequest) Reset() {
 	*x = CheckKeptRequest{}
-	mi := &file_peer_proto_msgTypes[61]
+	mi := &file_peer_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3617,7 +3755,7 @@ func (x *CheckKeptRequest) String() string {
 func (*CheckKeptRequest) ProtoMessage() {}
 
 func (x *CheckKeptRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[61]
+	mi := &file_peer_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3630,7 +3768,7 @@ func (x *CheckKeptRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckKeptRequest.ProtoReflect.Descriptor instead.
 func (*CheckKeptRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{61}
+	return file_peer_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *CheckKeptRequest) GetShard() uint32 {
@@ -3665,7 +3803,7 @@ type CheckKeptResponse struct {
 
 func (x *CheckKeptResponse) Reset() {
 	*x = CheckKeptResponse{}
-	mi := &file_peer_proto_msgTypes[62]
+	mi := &file_peer_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3677,7 +3815,7 @@ func (x *CheckKeptResponse) String() string {
 func (*CheckKeptResponse) ProtoMessage() {}
 
 func (x *CheckKeptResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[62]
+	mi := &file_peer_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3690,7 +3828,7 @@ func (x *CheckKeptResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckKeptResponse.ProtoReflect.Descriptor instead.
 func (*CheckKeptResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{62}
+	return file_peer_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *CheckKeptResponse) GetKept() []string {
@@ -3726,7 +3864,7 @@ type ReportLossesRequest struct {
 
 func (x *ReportLossesRequest) Reset() {
 	*x = ReportLossesRequest{}
-	mi := &file_peer_proto_msgTypes[63]
+	mi := &file_peer_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3738,7 +3876,7 @@ func (x *ReportLossesRequest) String() string {
 func (*ReportLossesRequest) ProtoMessage() {}
 
 func (x *ReportLossesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[63]
+	mi := &file_peer_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3751,7 +3889,7 @@ func (x *ReportLossesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportLossesRequest.ProtoReflect.Descriptor instead.
 func (*ReportLossesRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{63}
+	return file_peer_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *ReportLossesRequest) GetShard() uint32 {
@@ -3783,7 +3921,7 @@ type ReportLossesResponse struct {
 
 func (x *ReportLossesResponse) Reset() {
 	*x = ReportLossesResponse{}
-	mi := &file_peer_proto_msgTypes[64]
+	mi := &file_peer_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3795,7 +3933,7 @@ func (x *ReportLossesResponse) String() string {
 func (*ReportLossesResponse) ProtoMessage() {}
 
 func (x *ReportLossesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[64]
+	mi := &file_peer_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3808,7 +3946,7 @@ func (x *ReportLossesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportLossesResponse.ProtoReflect.Descriptor instead.
 func (*ReportLossesResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{64}
+	return file_peer_proto_rawDescGZIP(), []int{66}
 }
 
 // Asks which of a shard's own layers are still missing or damaged.
@@ -3822,7 +3960,7 @@ type ConfirmLossesRequest struct {
 
 func (x *ConfirmLossesRequest) Reset() {
 	*x = ConfirmLossesRequest{}
-	mi := &file_peer_proto_msgTypes[65]
+	mi := &file_peer_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3834,7 +3972,7 @@ func (x *ConfirmLossesRequest) String() string {
 func (*ConfirmLossesRequest) ProtoMessage() {}
 
 func (x *ConfirmLossesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[65]
+	mi := &file_peer_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3847,7 +3985,7 @@ func (x *ConfirmLossesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmLossesRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmLossesRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{65}
+	return file_peer_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *ConfirmLossesRequest) GetShard() uint32 {
@@ -3873,7 +4011,7 @@ type ConfirmLossesResponse struct {
 
 func (x *ConfirmLossesResponse) Reset() {
 	*x = ConfirmLossesResponse{}
-	mi := &file_peer_proto_msgTypes[66]
+	mi := &file_peer_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3885,7 +4023,7 @@ func (x *ConfirmLossesResponse) String() string {
 func (*ConfirmLossesResponse) ProtoMessage() {}
 
 func (x *ConfirmLossesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[66]
+	mi := &file_peer_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3898,7 +4036,7 @@ func (x *ConfirmLossesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmLossesResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmLossesResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{66}
+	return file_peer_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *ConfirmLossesResponse) GetLayers() []string {
@@ -3920,7 +4058,7 @@ type ConfirmSuccessorsRequest struct {
 
 func (x *ConfirmSuccessorsRequest) Reset() {
 	*x = ConfirmSuccessorsRequest{}
-	mi := &file_peer_proto_msgTypes[67]
+	mi := &file_peer_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3932,7 +4070,7 @@ func (x *ConfirmSuccessorsRequest) String() string {
 func (*ConfirmSuccessorsRequest) ProtoMessage() {}
 
 func (x *ConfirmSuccessorsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[67]
+	mi := &file_peer_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3945,7 +4083,7 @@ func (x *ConfirmSuccessorsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmSuccessorsRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmSuccessorsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{67}
+	return file_peer_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *ConfirmSuccessorsRequest) GetShard() uint32 {
@@ -3984,7 +4122,7 @@ type ConfirmSuccessorsResponse struct {
 
 func (x *ConfirmSuccessorsResponse) Reset() {
 	*x = ConfirmSuccessorsResponse{}
-	mi := &file_peer_proto_msgTypes[68]
+	mi := &file_peer_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3996,7 +4134,7 @@ func (x *ConfirmSuccessorsResponse) String() string {
 func (*ConfirmSuccessorsResponse) ProtoMessage() {}
 
 func (x *ConfirmSuccessorsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[68]
+	mi := &file_peer_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4009,7 +4147,7 @@ func (x *ConfirmSuccessorsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmSuccessorsResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmSuccessorsResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{68}
+	return file_peer_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *ConfirmSuccessorsResponse) GetSnapshots() []*Snapshot {
@@ -4076,7 +4214,7 @@ type DeleteDueRequest struct {
 
 func (x *DeleteDueRequest) Reset() {
 	*x = DeleteDueRequest{}
-	mi := &file_peer_proto_msgTypes[69]
+	mi := &file_peer_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4088,7 +4226,7 @@ func (x *DeleteDueRequest) String() string {
 func (*DeleteDueRequest) ProtoMessage() {}
 
 func (x *DeleteDueRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[69]
+	mi := &file_peer_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4101,7 +4239,7 @@ func (x *DeleteDueRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteDueRequest.ProtoReflect.Descriptor instead.
 func (*DeleteDueRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{69}
+	return file_peer_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *DeleteDueRequest) GetShard() uint32 {
@@ -4157,7 +4295,7 @@ type Succession struct {
 
 func (x *Succession) Reset() {
 	*x = Succession{}
-	mi := &file_peer_proto_msgTypes[70]
+	mi := &file_peer_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4169,7 +4307,7 @@ func (x *Succession) String() string {
 func (*Succession) ProtoMessage() {}
 
 func (x *Succession) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[70]
+	mi := &file_peer_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4182,7 +4320,7 @@ func (x *Succession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Succession.ProtoReflect.Descriptor instead.
 func (*Succession) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{70}
+	return file_peer_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *Succession) GetSnapshots() []string {
@@ -4208,7 +4346,7 @@ type DeleteDueResponse struct {
 
 func (x *DeleteDueResponse) Reset() {
 	*x = DeleteDueResponse{}
-	mi := &file_peer_proto_msgTypes[71]
+	mi := &file_peer_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4220,7 +4358,7 @@ func (x *DeleteDueResponse) String() string {
 func (*DeleteDueResponse) ProtoMessage() {}
 
 func (x *DeleteDueResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[71]
+	mi := &file_peer_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4233,7 +4371,7 @@ func (x *DeleteDueResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteDueResponse.ProtoReflect.Descriptor instead.
 func (*DeleteDueResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{71}
+	return file_peer_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *DeleteDueResponse) GetDeleted() int64 {
@@ -4252,7 +4390,7 @@ type ClearSnapshotsRequest struct {
 
 func (x *ClearSnapshotsRequest) Reset() {
 	*x = ClearSnapshotsRequest{}
-	mi := &file_peer_proto_msgTypes[72]
+	mi := &file_peer_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4264,7 +4402,7 @@ func (x *ClearSnapshotsRequest) String() string {
 func (*ClearSnapshotsRequest) ProtoMessage() {}
 
 func (x *ClearSnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[72]
+	mi := &file_peer_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4277,7 +4415,7 @@ func (x *ClearSnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearSnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*ClearSnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{72}
+	return file_peer_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *ClearSnapshotsRequest) GetIntents() []*Intent {
@@ -4297,7 +4435,7 @@ type ClearSnapshotsResponse struct {
 
 func (x *ClearSnapshotsResponse) Reset() {
 	*x = ClearSnapshotsResponse{}
-	mi := &file_peer_proto_msgTypes[73]
+	mi := &file_peer_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4309,7 +4447,7 @@ func (x *ClearSnapshotsResponse) String() string {
 func (*ClearSnapshotsResponse) ProtoMessage() {}
 
 func (x *ClearSnapshotsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[73]
+	mi := &file_peer_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4322,7 +4460,7 @@ func (x *ClearSnapshotsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearSnapshotsResponse.ProtoReflect.Descriptor instead.
 func (*ClearSnapshotsResponse) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{73}
+	return file_peer_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *ClearSnapshotsResponse) GetNamed() []bool {
@@ -4350,7 +4488,7 @@ type ListShardHoldsRequest struct {
 
 func (x *ListShardHoldsRequest) Reset() {
 	*x = ListShardHoldsRequest{}
-	mi := &file_peer_proto_msgTypes[74]
+	mi := &file_peer_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4362,7 +4500,7 @@ func (x *ListShardHoldsRequest) String() string {
 func (*ListShardHoldsRequest) ProtoMessage() {}
 
 func (x *ListShardHoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[74]
+	mi := &file_peer_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4375,7 +4513,7 @@ func (x *ListShardHoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardHoldsRequest.ProtoReflect.Descriptor instead.
 func (*ListShardHoldsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{74}
+	return file_peer_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *ListShardHoldsRequest) GetShard() uint32 {
@@ -4404,7 +4542,7 @@ type ListShardNamespacesRequest struct {
 
 func (x *ListShardNamespacesRequest) Reset() {
 	*x = ListShardNamespacesRequest{}
-	mi := &file_peer_proto_msgTypes[75]
+	mi := &file_peer_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4416,7 +4554,7 @@ func (x *ListShardNamespacesRequest) String() string {
 func (*ListShardNamespacesRequest) ProtoMessage() {}
 
 func (x *ListShardNamespacesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[75]
+	mi := &file_peer_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4429,7 +4567,7 @@ func (x *ListShardNamespacesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardNamespacesRequest.ProtoReflect.Descriptor instead.
 func (*ListShardNamespacesRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{75}
+	return file_peer_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *ListShardNamespacesRequest) GetShard() uint32 {
@@ -4466,7 +4604,7 @@ type ListShardSnapshotsRequest struct {
 
 func (x *ListShardSnapshotsRequest) Reset() {
 	*x = ListShardSnapshotsRequest{}
-	mi := &file_peer_proto_msgTypes[76]
+	mi := &file_peer_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4478,7 +4616,7 @@ func (x *ListShardSnapshotsRequest) String() string {
 func (*ListShardSnapshotsRequest) ProtoMessage() {}
 
 func (x *ListShardSnapshotsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[76]
+	mi := &file_peer_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4491,7 +4629,7 @@ func (x *ListShardSnapshotsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListShardSnapshotsRequest.ProtoReflect.Descriptor instead.
 func (*ListShardSnapshotsRequest) Descriptor() ([]byte, []int) {
-	return file_peer_proto_rawDescGZIP(), []int{76}
+	return file_peer_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *ListShardSnapshotsRequest) GetShard() uint32 {
@@ -4525,7 +4663,7 @@ type ResyncRequest_Moved struct {
 
 func (x *ResyncRequest_Moved) Reset() {
 	*x = ResyncRequest_Moved{}
-	mi := &file_peer_proto_msgTypes[78]
+	mi := &file_peer_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4537,7 +4675,7 @@ func (x *ResyncRequest_Moved) String() string {
 func (*ResyncRequest_Moved) ProtoMessage() {}
 
 func (x *ResyncRequest_Moved) ProtoReflect() protoreflect.Message {
-	mi := &file_peer_proto_msgTypes[78]
+	mi := &file_peer_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4767,7 +4905,11 @@ const file_peer_proto_rawDesc = "" +
 	"named_copy\x18\x03 \x01(\tR\tnamedCopy\x12\x1a\n" +
 	"\bunnaming\x18? \x01(\x04R\bunnaming\")\n" +
 	"\x0eIntentResponse\x12\x17\n" +
-	"\acopy_of\x18\x01 \x01(\tR\x06copyOf\"x\n" +
+	"\acopy_of\x18\x01 \x01(\tR\x06copyOf\"-\n" +
+	"\x13ReadLivenessRequest\x12\x16\n" +
+	"\x06holder\x18\x01 \x01(\rR\x06holder\"I\n" +
+	"\x14ReadLivenessResponse\x121\n" +
+	"\bliveness\x18\x01 \x01(\x0e2\x15.tidemark.v1.LivenessR\bliveness\"x\n" +
 	"\x1cDeleteUnnamedSnapshotRequest\x12<\n" +
 	"\arequest\x18\x01 \x01(\v2\".tidemark.v1.DeleteSnapshotRequestR\arequest\x12\x1a\n" +
 	"\bunnaming\x18\x02 \x01(\x04R\bunnaming\"E\n" +
@@ -4898,7 +5040,11 @@ const file_peer_proto_rawDesc = "" +
 	"\x19ListShardSnapshotsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12;\n" +
 	"\arequest\x18\x02 \x01(\v2!.tidemark.v1.ListSnapshotsRequestR\arequest\x12\x14\n" +
-	"\x05share\x182 \x01(\tR\x05share2\x9e\x1f\n" +
+	"\x05share\x182 \x01(\tR\x05share*M\n" +
+	"\bLiveness\x12\x18\n" +
+	"\x14LIVENESS_UNSPECIFIED\x10\x00\x12\x12\n" +
+	"\x0eLIVENESS_ALIVE\x10\x01\x12\x13\n" +
+	"\x0fLIVENESS_SILENT\x10\x022\xf3\x1f\n" +
 	"\vPeerService\x12P\n" +
 	"\fAddForwarded\x12 .tidemark.v1.AddForwardedRequest\x1a\x1e.tidemark.v1.AddLayersResponse\x12Y\n" +
 	"\x0eExpireForwards\x12\".tidemark.v1.ExpireForwardsRequest\x1a#.tidemark.v1.ExpireForwardsResponse\x12F\n" +
@@ -4916,7 +5062,8 @@ const file_peer_proto_rawDesc = "" +
 	"\fCompareLoads\x12\x16.tidemark.v1.ShardLoad\x1a!.tidemark.v1.CompareLoadsResponse\x12J\n" +
 	"\tJoinShard\x12\x1d.tidemark.v1.JoinShardRequest\x1a\x1e.tidemark.v1.JoinShardResponse\x12S\n" +
 	"\fRefuseHolder\x12 .tidemark.v1.RefuseHolderRequest\x1a!.tidemark.v1.RefuseHolderResponse\x12J\n" +
-	"\tListHosts\x12\x1d.tidemark.v1.ListHostsRequest\x1a\x1e.tidemark.v1.ListHostsResponse\x12H\n" +
+	"\tListHosts\x12\x1d.tidemark.v1.ListHostsRequest\x1a\x1e.tidemark.v1.ListHostsResponse\x12S\n" +
+	"\fReadLiveness\x12 .tidemark.v1.ReadLivenessRequest\x1a!.tidemark.v1.ReadLivenessResponse\x12H\n" +
 	"\fGetOwnership\x12 .tidemark.v1.GetOwnershipRequest\x1a\x16.tidemark.v1.Ownership\x12_\n" +
 	"\x10WriteFinalRecord\x12$.tidemark.v1.WriteFinalRecordRequest\x1a%.tidemark.v1.WriteFinalRecordResponse\x12S\n" +
 	"\fRecoverShard\x12 .tidemark.v1.RecoverShardRequest\x1a!.tidemark.v1.RecoverShardResponse\x12A\n" +
@@ -4964,269 +5111,276 @@ func file_peer_proto_rawDescGZIP() []byte {
 	return file_peer_proto_rawDescData
 }
 
-var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 83)
+var file_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 85)
 var file_peer_proto_goTypes = []any{
-	(*AddForwardedRequest)(nil),          // 0: tidemark.v1.AddForwardedRequest
-	(*LookUpAgeRequest)(nil),             // 1: tidemark.v1.LookUpAgeRequest
-	(*CheckCopyRequest)(nil),             // 2: tidemark.v1.CheckCopyRequest
-	(*LookUpHoldRequest)(nil),            // 3: tidemark.v1.LookUpHoldRequest
-	(*LookUpHoldResponse)(nil),           // 4: tidemark.v1.LookUpHoldResponse
-	(*ExpireForwardsRequest)(nil),        // 5: tidemark.v1.ExpireForwardsRequest
-	(*ExpireForwardsResponse)(nil),       // 6: tidemark.v1.ExpireForwardsResponse
-	(*PinForLinkRequest)(nil),            // 7: tidemark.v1.PinForLinkRequest
-	(*ReleaseLinkRequest)(nil),           // 8: tidemark.v1.ReleaseLinkRequest
-	(*GetOwnershipRequest)(nil),          // 9: tidemark.v1.GetOwnershipRequest
-	(*WriteFinalRecordRequest)(nil),      // 10: tidemark.v1.WriteFinalRecordRequest
-	(*WriteFinalRecordResponse)(nil),     // 11: tidemark.v1.WriteFinalRecordResponse
-	(*CountShardsRequest)(nil),           // 12: tidemark.v1.CountShardsRequest
-	(*CountShardsResponse)(nil),          // 13: tidemark.v1.CountShardsResponse
-	(*ShardLoad)(nil),                    // 14: tidemark.v1.ShardLoad
-	(*CompareLoadsResponse)(nil),         // 15: tidemark.v1.CompareLoadsResponse
-	(*JoinShardRequest)(nil),             // 16: tidemark.v1.JoinShardRequest
-	(*JoinShardResponse)(nil),            // 17: tidemark.v1.JoinShardResponse
-	(*RefuseHolderRequest)(nil),          // 18: tidemark.v1.RefuseHolderRequest
-	(*RefuseHolderResponse)(nil),         // 19: tidemark.v1.RefuseHolderResponse
-	(*ListHostsRequest)(nil),             // 20: tidemark.v1.ListHostsRequest
-	(*ListHostsResponse)(nil),            // 21: tidemark.v1.ListHostsResponse
-	(*RecoverShardRequest)(nil),          // 22: tidemark.v1.RecoverShardRequest
-	(*RecoverShardResponse)(nil),         // 23: tidemark.v1.RecoverShardResponse
-	(*Link)(nil),                         // 24: tidemark.v1.Link
-	(*ResyncRequest)(nil),                // 25: tidemark.v1.ResyncRequest
-	(*ResyncResponse)(nil),               // 26: tidemark.v1.ResyncResponse
-	(*FindLinksRequest)(nil),             // 27: tidemark.v1.FindLinksRequest
-	(*FindLinksResponse)(nil),            // 28: tidemark.v1.FindLinksResponse
-	(*RecordChallenge)(nil),              // 29: tidemark.v1.RecordChallenge
-	(*DescribeNodeRequest)(nil),          // 30: tidemark.v1.DescribeNodeRequest
-	(*AnswerProbeRequest)(nil),           // 31: tidemark.v1.AnswerProbeRequest
-	(*AnswerProbeResponse)(nil),          // 32: tidemark.v1.AnswerProbeResponse
-	(*WitnessRequest)(nil),               // 33: tidemark.v1.WitnessRequest
-	(*WitnessResponse)(nil),              // 34: tidemark.v1.WitnessResponse
-	(*ReadReferencesRequest)(nil),        // 35: tidemark.v1.ReadReferencesRequest
-	(*ReadReferencesResponse)(nil),       // 36: tidemark.v1.ReadReferencesResponse
-	(*References)(nil),                   // 37: tidemark.v1.References
-	(*FindHoldsRequest)(nil),             // 38: tidemark.v1.FindHoldsRequest
-	(*FindHoldsResponse)(nil),            // 39: tidemark.v1.FindHoldsResponse
-	(*ReadHoldersRequest)(nil),           // 40: tidemark.v1.ReadHoldersRequest
-	(*ReadHoldersResponse)(nil),          // 41: tidemark.v1.ReadHoldersResponse
-	(*WeighHoldersRequest)(nil),          // 42: tidemark.v1.WeighHoldersRequest
-	(*Intent)(nil),                       // 43: tidemark.v1.Intent
-	(*IntentResponse)(nil),               // 44: tidemark.v1.IntentResponse
-	(*DeleteUnnamedSnapshotRequest)(nil), // 45: tidemark.v1.DeleteUnnamedSnapshotRequest
-	(*MakeRoomRequest)(nil),              // 46: tidemark.v1.MakeRoomRequest
-	(*MakeRoomResponse)(nil),             // 47: tidemark.v1.MakeRoomResponse
-	(*UsageReport)(nil),                  // 48: tidemark.v1.UsageReport
-	(*AccountReport)(nil),                // 49: tidemark.v1.AccountReport
-	(*UsageWant)(nil),                    // 50: tidemark.v1.UsageWant
-	(*UsageReply)(nil),                   // 51: tidemark.v1.UsageReply
-	(*AccountReply)(nil),                 // 52: tidemark.v1.AccountReply
-	(*WantAnswer)(nil),                   // 53: tidemark.v1.WantAnswer
-	(*AccountPolicy)(nil),                // 54: tidemark.v1.AccountPolicy
-	(*SyncUsageRequest)(nil),             // 55: tidemark.v1.SyncUsageRequest
-	(*SyncUsageResponse)(nil),            // 56: tidemark.v1.SyncUsageResponse
-	(*ReadRetentionRequest)(nil),         // 57: tidemark.v1.ReadRetentionRequest
-	(*ReadRetentionResponse)(nil),        // 58: tidemark.v1.ReadRetentionResponse
-	(*ReadClockRequest)(nil),             // 59: tidemark.v1.ReadClockRequest
-	(*ReadClockResponse)(nil),            // 60: tidemark.v1.ReadClockResponse
-	(*CheckKeptRequest)(nil),             // 61: tidemark.v1.CheckKeptRequest
-	(*CheckKeptResponse)(nil),            // 62: tidemark.v1.CheckKeptResponse
-	(*ReportLossesRequest)(nil),          // 63: tidemark.v1.ReportLossesRequest
-	(*ReportLossesResponse)(nil),         // 64: tidemark.v1.ReportLossesResponse
-	(*ConfirmLossesRequest)(nil),         // 65: tidemark.v1.ConfirmLossesRequest
-	(*ConfirmLossesResponse)(nil),        // 66: tidemark.v1.ConfirmLossesResponse
-	(*ConfirmSuccessorsRequest)(nil),     // 67: tidemark.v1.ConfirmSuccessorsRequest
-	(*ConfirmSuccessorsResponse)(nil),    // 68: tidemark.v1.ConfirmSuccessorsResponse
-	(*DeleteDueRequest)(nil),             // 69: tidemark.v1.DeleteDueRequest
-	(*Succession)(nil),                   // 70: tidemark.v1.Succession
-	(*DeleteDueResponse)(nil),            // 71: tidemark.v1.DeleteDueResponse
-	(*ClearSnapshotsRequest)(nil),        // 72: tidemark.v1.ClearSnapshotsRequest
-	(*ClearSnapshotsResponse)(nil),       // 73: tidemark.v1.ClearSnapshotsResponse
-	(*ListShardHoldsRequest)(nil),        // 74: tidemark.v1.ListShardHoldsRequest
-	(*ListShardNamespacesRequest)(nil),   // 75: tidemark.v1.ListShardNamespacesRequest
-	(*ListShardSnapshotsRequest)(nil),    // 76: tidemark.v1.ListShardSnapshotsRequest
-	nil,                                  // 77: tidemark.v1.ResyncRequest.HolderIdsEntry
-	(*ResyncRequest_Moved)(nil),          // 78: tidemark.v1.ResyncRequest.Moved
-	nil,                                  // 79: tidemark.v1.ResyncResponse.ReplacedByEntry
-	nil,                                  // 80: tidemark.v1.ResyncResponse.LostExpiriesEntry
-	nil,                                  // 81: tidemark.v1.ReadHoldersResponse.HoldersEntry
-	nil,                                  // 82: tidemark.v1.ConfirmSuccessorsResponse.DeletedEntry
-	(*AddLayersRequest)(nil),             // 83: tidemark.v1.AddLayersRequest
-	(*Terms)(nil),                        // 84: tidemark.v1.Terms
-	(*Dropped)(nil),                      // 85: tidemark.v1.Dropped
-	(*Relative)(nil),                     // 86: tidemark.v1.Relative
-	(*Hold)(nil),                         // 87: tidemark.v1.Hold
-	(*DeleteSnapshotRequest)(nil),        // 88: tidemark.v1.DeleteSnapshotRequest
-	(*Quota)(nil),                        // 89: tidemark.v1.Quota
-	(*RetentionRule)(nil),                // 90: tidemark.v1.RetentionRule
-	(*Snapshot)(nil),                     // 91: tidemark.v1.Snapshot
-	(*ListHoldsRequest)(nil),             // 92: tidemark.v1.ListHoldsRequest
-	(*ListNamespacesRequest)(nil),        // 93: tidemark.v1.ListNamespacesRequest
-	(*ListSnapshotsRequest)(nil),         // 94: tidemark.v1.ListSnapshotsRequest
-	(*Holder)(nil),                       // 95: tidemark.v1.Holder
-	(*CountAnchorsRequest)(nil),          // 96: tidemark.v1.CountAnchorsRequest
-	(*PlaceSandboxRequest)(nil),          // 97: tidemark.v1.PlaceSandboxRequest
-	(*FindSandboxRequest)(nil),           // 98: tidemark.v1.FindSandboxRequest
-	(*FindVacantNamesRequest)(nil),       // 99: tidemark.v1.FindVacantNamesRequest
-	(*ListShardSandboxesRequest)(nil),    // 100: tidemark.v1.ListShardSandboxesRequest
-	(*LookUpSourceRequest)(nil),          // 101: tidemark.v1.LookUpSourceRequest
-	(*PinBaseRequest)(nil),               // 102: tidemark.v1.PinBaseRequest
-	(*AddLayersResponse)(nil),            // 103: tidemark.v1.AddLayersResponse
-	(*PinResponse)(nil),                  // 104: tidemark.v1.PinResponse
-	(*ReleaseResponse)(nil),              // 105: tidemark.v1.ReleaseResponse
-	(*SandboxResponse)(nil),              // 106: tidemark.v1.SandboxResponse
-	(*FindVacantNamesResponse)(nil),      // 107: tidemark.v1.FindVacantNamesResponse
-	(*ListSandboxesResponse)(nil),        // 108: tidemark.v1.ListSandboxesResponse
-	(*SandboxSource)(nil),                // 109: tidemark.v1.SandboxSource
-	(*Ownership)(nil),                    // 110: tidemark.v1.Ownership
-	(*NodeStatus)(nil),                   // 111: tidemark.v1.NodeStatus
-	(*ListSuspectsResponse)(nil),         // 112: tidemark.v1.ListSuspectsResponse
-	(*DeleteSnapshotResponse)(nil),       // 113: tidemark.v1.DeleteSnapshotResponse
-	(*ListHoldsResponse)(nil),            // 114: tidemark.v1.ListHoldsResponse
-	(*ListSnapshotsResponse)(nil),        // 115: tidemark.v1.ListSnapshotsResponse
-	(*ListNamespacesResponse)(nil),       // 116: tidemark.v1.ListNamespacesResponse
+	(Liveness)(0),                        // 0: tidemark.v1.Liveness
+	(*AddForwardedRequest)(nil),          // 1: tidemark.v1.AddForwardedRequest
+	(*LookUpAgeRequest)(nil),             // 2: tidemark.v1.LookUpAgeRequest
+	(*CheckCopyRequest)(nil),             // 3: tidemark.v1.CheckCopyRequest
+	(*LookUpHoldRequest)(nil),            // 4: tidemark.v1.LookUpHoldRequest
+	(*LookUpHoldResponse)(nil),           // 5: tidemark.v1.LookUpHoldResponse
+	(*ExpireForwardsRequest)(nil),        // 6: tidemark.v1.ExpireForwardsRequest
+	(*ExpireForwardsResponse)(nil),       // 7: tidemark.v1.ExpireForwardsResponse
+	(*PinForLinkRequest)(nil),            // 8: tidemark.v1.PinForLinkRequest
+	(*ReleaseLinkRequest)(nil),           // 9: tidemark.v1.ReleaseLinkRequest
+	(*GetOwnershipRequest)(nil),          // 10: tidemark.v1.GetOwnershipRequest
+	(*WriteFinalRecordRequest)(nil),      // 11: tidemark.v1.WriteFinalRecordRequest
+	(*WriteFinalRecordResponse)(nil),     // 12: tidemark.v1.WriteFinalRecordResponse
+	(*CountShardsRequest)(nil),           // 13: tidemark.v1.CountShardsRequest
+	(*CountShardsResponse)(nil),          // 14: tidemark.v1.CountShardsResponse
+	(*ShardLoad)(nil),                    // 15: tidemark.v1.ShardLoad
+	(*CompareLoadsResponse)(nil),         // 16: tidemark.v1.CompareLoadsResponse
+	(*JoinShardRequest)(nil),             // 17: tidemark.v1.JoinShardRequest
+	(*JoinShardResponse)(nil),            // 18: tidemark.v1.JoinShardResponse
+	(*RefuseHolderRequest)(nil),          // 19: tidemark.v1.RefuseHolderRequest
+	(*RefuseHolderResponse)(nil),         // 20: tidemark.v1.RefuseHolderResponse
+	(*ListHostsRequest)(nil),             // 21: tidemark.v1.ListHostsRequest
+	(*ListHostsResponse)(nil),            // 22: tidemark.v1.ListHostsResponse
+	(*RecoverShardRequest)(nil),          // 23: tidemark.v1.RecoverShardRequest
+	(*RecoverShardResponse)(nil),         // 24: tidemark.v1.RecoverShardResponse
+	(*Link)(nil),                         // 25: tidemark.v1.Link
+	(*ResyncRequest)(nil),                // 26: tidemark.v1.ResyncRequest
+	(*ResyncResponse)(nil),               // 27: tidemark.v1.ResyncResponse
+	(*FindLinksRequest)(nil),             // 28: tidemark.v1.FindLinksRequest
+	(*FindLinksResponse)(nil),            // 29: tidemark.v1.FindLinksResponse
+	(*RecordChallenge)(nil),              // 30: tidemark.v1.RecordChallenge
+	(*DescribeNodeRequest)(nil),          // 31: tidemark.v1.DescribeNodeRequest
+	(*AnswerProbeRequest)(nil),           // 32: tidemark.v1.AnswerProbeRequest
+	(*AnswerProbeResponse)(nil),          // 33: tidemark.v1.AnswerProbeResponse
+	(*WitnessRequest)(nil),               // 34: tidemark.v1.WitnessRequest
+	(*WitnessResponse)(nil),              // 35: tidemark.v1.WitnessResponse
+	(*ReadReferencesRequest)(nil),        // 36: tidemark.v1.ReadReferencesRequest
+	(*ReadReferencesResponse)(nil),       // 37: tidemark.v1.ReadReferencesResponse
+	(*References)(nil),                   // 38: tidemark.v1.References
+	(*FindHoldsRequest)(nil),             // 39: tidemark.v1.FindHoldsRequest
+	(*FindHoldsResponse)(nil),            // 40: tidemark.v1.FindHoldsResponse
+	(*ReadHoldersRequest)(nil),           // 41: tidemark.v1.ReadHoldersRequest
+	(*ReadHoldersResponse)(nil),          // 42: tidemark.v1.ReadHoldersResponse
+	(*WeighHoldersRequest)(nil),          // 43: tidemark.v1.WeighHoldersRequest
+	(*Intent)(nil),                       // 44: tidemark.v1.Intent
+	(*IntentResponse)(nil),               // 45: tidemark.v1.IntentResponse
+	(*ReadLivenessRequest)(nil),          // 46: tidemark.v1.ReadLivenessRequest
+	(*ReadLivenessResponse)(nil),         // 47: tidemark.v1.ReadLivenessResponse
+	(*DeleteUnnamedSnapshotRequest)(nil), // 48: tidemark.v1.DeleteUnnamedSnapshotRequest
+	(*MakeRoomRequest)(nil),              // 49: tidemark.v1.MakeRoomRequest
+	(*MakeRoomResponse)(nil),             // 50: tidemark.v1.MakeRoomResponse
+	(*UsageReport)(nil),                  // 51: tidemark.v1.UsageReport
+	(*AccountReport)(nil),                // 52: tidemark.v1.AccountReport
+	(*UsageWant)(nil),                    // 53: tidemark.v1.UsageWant
+	(*UsageReply)(nil),                   // 54: tidemark.v1.UsageReply
+	(*AccountReply)(nil),                 // 55: tidemark.v1.AccountReply
+	(*WantAnswer)(nil),                   // 56: tidemark.v1.WantAnswer
+	(*AccountPolicy)(nil),                // 57: tidemark.v1.AccountPolicy
+	(*SyncUsageRequest)(nil),             // 58: tidemark.v1.SyncUsageRequest
+	(*SyncUsageResponse)(nil),            // 59: tidemark.v1.SyncUsageResponse
+	(*ReadRetentionRequest)(nil),         // 60: tidemark.v1.ReadRetentionRequest
+	(*ReadRetentionResponse)(nil),        // 61: tidemark.v1.ReadRetentionResponse
+	(*ReadClockRequest)(nil),             // 62: tidemark.v1.ReadClockRequest
+	(*ReadClockResponse)(nil),            // 63: tidemark.v1.ReadClockResponse
+	(*CheckKeptRequest)(nil),             // 64: tidemark.v1.CheckKeptRequest
+	(*CheckKeptResponse)(nil),            // 65: tidemark.v1.CheckKeptResponse
+	(*ReportLossesRequest)(nil),          // 66: tidemark.v1.ReportLossesRequest
+	(*ReportLossesResponse)(nil),         // 67: tidemark.v1.ReportLossesResponse
+	(*ConfirmLossesRequest)(nil),         // 68: tidemark.v1.ConfirmLossesRequest
+	(*ConfirmLossesResponse)(nil),        // 69: tidemark.v1.ConfirmLossesResponse
+	(*ConfirmSuccessorsRequest)(nil),     // 70: tidemark.v1.ConfirmSuccessorsRequest
+	(*ConfirmSuccessorsResponse)(nil),    // 71: tidemark.v1.ConfirmSuccessorsResponse
+	(*DeleteDueRequest)(nil),             // 72: tidemark.v1.DeleteDueRequest
+	(*Succession)(nil),                   // 73: tidemark.v1.Succession
+	(*DeleteDueResponse)(nil),            // 74: tidemark.v1.DeleteDueResponse
+	(*ClearSnapshotsRequest)(nil),        // 75: tidemark.v1.ClearSnapshotsRequest
+	(*ClearSnapshotsResponse)(nil),       // 76: tidemark.v1.ClearSnapshotsResponse
+	(*ListShardHoldsRequest)(nil),        // 77: tidemark.v1.ListShardHoldsRequest
+	(*ListShardNamespacesRequest)(nil),   // 78: tidemark.v1.ListShardNamespacesRequest
+	(*ListShardSnapshotsRequest)(nil),    // 79: tidemark.v1.ListShardSnapshotsRequest
+	nil,                                  // 80: tidemark.v1.ResyncRequest.HolderIdsEntry
+	(*ResyncRequest_Moved)(nil),          // 81: tidemark.v1.ResyncRequest.Moved
+	nil,                                  // 82: tidemark.v1.ResyncResponse.ReplacedByEntry
+	nil,                                  // 83: tidemark.v1.ResyncResponse.LostExpiriesEntry
+	nil,                                  // 84: tidemark.v1.ReadHoldersResponse.HoldersEntry
+	nil,                                  // 85: tidemark.v1.ConfirmSuccessorsResponse.DeletedEntry
+	(*AddLayersRequest)(nil),             // 86: tidemark.v1.AddLayersRequest
+	(*Terms)(nil),                        // 87: tidemark.v1.Terms
+	(*Dropped)(nil),                      // 88: tidemark.v1.Dropped
+	(*Relative)(nil),                     // 89: tidemark.v1.Relative
+	(*Hold)(nil),                         // 90: tidemark.v1.Hold
+	(*DeleteSnapshotRequest)(nil),        // 91: tidemark.v1.DeleteSnapshotRequest
+	(*Quota)(nil),                        // 92: tidemark.v1.Quota
+	(*RetentionRule)(nil),                // 93: tidemark.v1.RetentionRule
+	(*Snapshot)(nil),                     // 94: tidemark.v1.Snapshot
+	(*ListHoldsRequest)(nil),             // 95: tidemark.v1.ListHoldsRequest
+	(*ListNamespacesRequest)(nil),        // 96: tidemark.v1.ListNamespacesRequest
+	(*ListSnapshotsRequest)(nil),         // 97: tidemark.v1.ListSnapshotsRequest
+	(*Holder)(nil),                       // 98: tidemark.v1.Holder
+	(*CountAnchorsRequest)(nil),          // 99: tidemark.v1.CountAnchorsRequest
+	(*PlaceSandboxRequest)(nil),          // 100: tidemark.v1.PlaceSandboxRequest
+	(*FindSandboxRequest)(nil),           // 101: tidemark.v1.FindSandboxRequest
+	(*FindVacantNamesRequest)(nil),       // 102: tidemark.v1.FindVacantNamesRequest
+	(*ListShardSandboxesRequest)(nil),    // 103: tidemark.v1.ListShardSandboxesRequest
+	(*LookUpSourceRequest)(nil),          // 104: tidemark.v1.LookUpSourceRequest
+	(*PinBaseRequest)(nil),               // 105: tidemark.v1.PinBaseRequest
+	(*AddLayersResponse)(nil),            // 106: tidemark.v1.AddLayersResponse
+	(*PinResponse)(nil),                  // 107: tidemark.v1.PinResponse
+	(*ReleaseResponse)(nil),              // 108: tidemark.v1.ReleaseResponse
+	(*SandboxResponse)(nil),              // 109: tidemark.v1.SandboxResponse
+	(*FindVacantNamesResponse)(nil),      // 110: tidemark.v1.FindVacantNamesResponse
+	(*ListSandboxesResponse)(nil),        // 111: tidemark.v1.ListSandboxesResponse
+	(*SandboxSource)(nil),                // 112: tidemark.v1.SandboxSource
+	(*Ownership)(nil),                    // 113: tidemark.v1.Ownership
+	(*NodeStatus)(nil),                   // 114: tidemark.v1.NodeStatus
+	(*ListSuspectsResponse)(nil),         // 115: tidemark.v1.ListSuspectsResponse
+	(*DeleteSnapshotResponse)(nil),       // 116: tidemark.v1.DeleteSnapshotResponse
+	(*ListHoldsResponse)(nil),            // 117: tidemark.v1.ListHoldsResponse
+	(*ListSnapshotsResponse)(nil),        // 118: tidemark.v1.ListSnapshotsResponse
+	(*ListNamespacesResponse)(nil),       // 119: tidemark.v1.ListNamespacesResponse
 }
 var file_peer_proto_depIdxs = []int32{
-	83,  // 0: tidemark.v1.AddForwardedRequest.request:type_name -> tidemark.v1.AddLayersRequest
-	84,  // 1: tidemark.v1.AddForwardedRequest.terms:type_name -> tidemark.v1.Terms
-	84,  // 2: tidemark.v1.LookUpHoldResponse.terms:type_name -> tidemark.v1.Terms
-	14,  // 3: tidemark.v1.CompareLoadsResponse.loads:type_name -> tidemark.v1.ShardLoad
-	85,  // 4: tidemark.v1.RecoverShardResponse.dropped:type_name -> tidemark.v1.Dropped
-	24,  // 5: tidemark.v1.ResyncRequest.links:type_name -> tidemark.v1.Link
-	77,  // 6: tidemark.v1.ResyncRequest.holder_ids:type_name -> tidemark.v1.ResyncRequest.HolderIdsEntry
-	78,  // 7: tidemark.v1.ResyncRequest.moved:type_name -> tidemark.v1.ResyncRequest.Moved
-	24,  // 8: tidemark.v1.ResyncResponse.unheld:type_name -> tidemark.v1.Link
-	24,  // 9: tidemark.v1.ResyncResponse.broken:type_name -> tidemark.v1.Link
-	79,  // 10: tidemark.v1.ResyncResponse.replaced_by:type_name -> tidemark.v1.ResyncResponse.ReplacedByEntry
-	24,  // 11: tidemark.v1.ResyncResponse.parents_gone:type_name -> tidemark.v1.Link
-	80,  // 12: tidemark.v1.ResyncResponse.lost_expiries:type_name -> tidemark.v1.ResyncResponse.LostExpiriesEntry
-	24,  // 13: tidemark.v1.FindLinksRequest.links:type_name -> tidemark.v1.Link
-	29,  // 14: tidemark.v1.FindLinksRequest.challenge:type_name -> tidemark.v1.RecordChallenge
-	24,  // 15: tidemark.v1.FindLinksResponse.present:type_name -> tidemark.v1.Link
-	29,  // 16: tidemark.v1.FindLinksResponse.challenge:type_name -> tidemark.v1.RecordChallenge
-	37,  // 17: tidemark.v1.ReadReferencesResponse.references:type_name -> tidemark.v1.References
-	86,  // 18: tidemark.v1.References.relative:type_name -> tidemark.v1.Relative
-	87,  // 19: tidemark.v1.FindHoldsResponse.holds:type_name -> tidemark.v1.Hold
-	81,  // 20: tidemark.v1.ReadHoldersResponse.holders:type_name -> tidemark.v1.ReadHoldersResponse.HoldersEntry
-	88,  // 21: tidemark.v1.DeleteUnnamedSnapshotRequest.request:type_name -> tidemark.v1.DeleteSnapshotRequest
-	49,  // 22: tidemark.v1.UsageReport.accounts:type_name -> tidemark.v1.AccountReport
-	50,  // 23: tidemark.v1.AccountReport.wants:type_name -> tidemark.v1.UsageWant
-	52,  // 24: tidemark.v1.UsageReply.accounts:type_name -> tidemark.v1.AccountReply
-	54,  // 25: tidemark.v1.UsageReply.policies:type_name -> tidemark.v1.AccountPolicy
-	53,  // 26: tidemark.v1.AccountReply.answers:type_name -> tidemark.v1.WantAnswer
-	54,  // 27: tidemark.v1.AccountReply.policy:type_name -> tidemark.v1.AccountPolicy
-	89,  // 28: tidemark.v1.AccountPolicy.quota:type_name -> tidemark.v1.Quota
-	90,  // 29: tidemark.v1.ReadRetentionResponse.rule:type_name -> tidemark.v1.RetentionRule
-	70,  // 30: tidemark.v1.CheckKeptRequest.successions:type_name -> tidemark.v1.Succession
-	91,  // 31: tidemark.v1.ConfirmSuccessorsResponse.snapshots:type_name -> tidemark.v1.Snapshot
-	82,  // 32: tidemark.v1.ConfirmSuccessorsResponse.deleted:type_name -> tidemark.v1.ConfirmSuccessorsResponse.DeletedEntry
-	70,  // 33: tidemark.v1.DeleteDueRequest.successions:type_name -> tidemark.v1.Succession
-	43,  // 34: tidemark.v1.ClearSnapshotsRequest.intents:type_name -> tidemark.v1.Intent
-	92,  // 35: tidemark.v1.ListShardHoldsRequest.request:type_name -> tidemark.v1.ListHoldsRequest
-	93,  // 36: tidemark.v1.ListShardNamespacesRequest.request:type_name -> tidemark.v1.ListNamespacesRequest
-	94,  // 37: tidemark.v1.ListShardSnapshotsRequest.request:type_name -> tidemark.v1.ListSnapshotsRequest
-	95,  // 38: tidemark.v1.ReadHoldersResponse.HoldersEntry.value:type_name -> tidemark.v1.Holder
-	0,   // 39: tidemark.v1.PeerService.AddForwarded:input_type -> tidemark.v1.AddForwardedRequest
-	5,   // 40: tidemark.v1.PeerService.ExpireForwards:input_type -> tidemark.v1.ExpireForwardsRequest
-	7,   // 41: tidemark.v1.PeerService.PinForLink:input_type -> tidemark.v1.PinForLinkRequest
-	8,   // 42: tidemark.v1.PeerService.ReleaseLink:input_type -> tidemark.v1.ReleaseLinkRequest
-	96,  // 43: tidemark.v1.PeerService.CountAnchors:input_type -> tidemark.v1.CountAnchorsRequest
-	97,  // 44: tidemark.v1.PeerService.PlaceSandbox:input_type -> tidemark.v1.PlaceSandboxRequest
-	98,  // 45: tidemark.v1.PeerService.FindSandbox:input_type -> tidemark.v1.FindSandboxRequest
-	99,  // 46: tidemark.v1.PeerService.FindVacantNames:input_type -> tidemark.v1.FindVacantNamesRequest
-	100, // 47: tidemark.v1.PeerService.ListShardSandboxes:input_type -> tidemark.v1.ListShardSandboxesRequest
-	101, // 48: tidemark.v1.PeerService.LookUpSource:input_type -> tidemark.v1.LookUpSourceRequest
-	102, // 49: tidemark.v1.PeerService.PinBase:input_type -> tidemark.v1.PinBaseRequest
-	12,  // 50: tidemark.v1.PeerService.CountShards:input_type -> tidemark.v1.CountShardsRequest
-	14,  // 51: tidemark.v1.PeerService.CompareLoads:input_type -> tidemark.v1.ShardLoad
-	16,  // 52: tidemark.v1.PeerService.JoinShard:input_type -> tidemark.v1.JoinShardRequest
-	18,  // 53: tidemark.v1.PeerService.RefuseHolder:input_type -> tidemark.v1.RefuseHolderRequest
-	20,  // 54: tidemark.v1.PeerService.ListHosts:input_type -> tidemark.v1.ListHostsRequest
-	9,   // 55: tidemark.v1.PeerService.GetOwnership:input_type -> tidemark.v1.GetOwnershipRequest
-	10,  // 56: tidemark.v1.PeerService.WriteFinalRecord:input_type -> tidemark.v1.WriteFinalRecordRequest
-	22,  // 57: tidemark.v1.PeerService.RecoverShard:input_type -> tidemark.v1.RecoverShardRequest
-	25,  // 58: tidemark.v1.PeerService.Resync:input_type -> tidemark.v1.ResyncRequest
-	27,  // 59: tidemark.v1.PeerService.FindLinks:input_type -> tidemark.v1.FindLinksRequest
-	31,  // 60: tidemark.v1.PeerService.AnswerProbe:input_type -> tidemark.v1.AnswerProbeRequest
-	33,  // 61: tidemark.v1.PeerService.Witness:input_type -> tidemark.v1.WitnessRequest
-	30,  // 62: tidemark.v1.PeerService.DescribeNode:input_type -> tidemark.v1.DescribeNodeRequest
-	35,  // 63: tidemark.v1.PeerService.ReadReferences:input_type -> tidemark.v1.ReadReferencesRequest
-	38,  // 64: tidemark.v1.PeerService.FindHolds:input_type -> tidemark.v1.FindHoldsRequest
-	40,  // 65: tidemark.v1.PeerService.ReadHolders:input_type -> tidemark.v1.ReadHoldersRequest
-	42,  // 66: tidemark.v1.PeerService.WeighHolders:input_type -> tidemark.v1.WeighHoldersRequest
-	1,   // 67: tidemark.v1.PeerService.LookUpAge:input_type -> tidemark.v1.LookUpAgeRequest
-	2,   // 68: tidemark.v1.PeerService.CheckCopy:input_type -> tidemark.v1.CheckCopyRequest
-	3,   // 69: tidemark.v1.PeerService.LookUpHold:input_type -> tidemark.v1.LookUpHoldRequest
-	43,  // 70: tidemark.v1.PeerService.PrepareSnapshot:input_type -> tidemark.v1.Intent
-	43,  // 71: tidemark.v1.PeerService.ClearSnapshot:input_type -> tidemark.v1.Intent
-	88,  // 72: tidemark.v1.PeerService.DeleteNamedSnapshot:input_type -> tidemark.v1.DeleteSnapshotRequest
-	45,  // 73: tidemark.v1.PeerService.DeleteUnnamedSnapshot:input_type -> tidemark.v1.DeleteUnnamedSnapshotRequest
-	46,  // 74: tidemark.v1.PeerService.MakeRoom:input_type -> tidemark.v1.MakeRoomRequest
-	48,  // 75: tidemark.v1.PeerService.ReportUsage:input_type -> tidemark.v1.UsageReport
-	55,  // 76: tidemark.v1.PeerService.SyncUsage:input_type -> tidemark.v1.SyncUsageRequest
-	57,  // 77: tidemark.v1.PeerService.ReadRetention:input_type -> tidemark.v1.ReadRetentionRequest
-	59,  // 78: tidemark.v1.PeerService.ReadClock:input_type -> tidemark.v1.ReadClockRequest
-	61,  // 79: tidemark.v1.PeerService.CheckKept:input_type -> tidemark.v1.CheckKeptRequest
-	67,  // 80: tidemark.v1.PeerService.ConfirmSuccessors:input_type -> tidemark.v1.ConfirmSuccessorsRequest
-	63,  // 81: tidemark.v1.PeerService.ReportLosses:input_type -> tidemark.v1.ReportLossesRequest
-	65,  // 82: tidemark.v1.PeerService.ConfirmLosses:input_type -> tidemark.v1.ConfirmLossesRequest
-	69,  // 83: tidemark.v1.PeerService.DeleteDue:input_type -> tidemark.v1.DeleteDueRequest
-	72,  // 84: tidemark.v1.PeerService.ClearSnapshots:input_type -> tidemark.v1.ClearSnapshotsRequest
-	74,  // 85: tidemark.v1.PeerService.ListShardHolds:input_type -> tidemark.v1.ListShardHoldsRequest
-	76,  // 86: tidemark.v1.PeerService.ListShardSnapshots:input_type -> tidemark.v1.ListShardSnapshotsRequest
-	75,  // 87: tidemark.v1.PeerService.ListShardNamespaces:input_type -> tidemark.v1.ListShardNamespacesRequest
-	103, // 88: tidemark.v1.PeerService.AddForwarded:output_type -> tidemark.v1.AddLayersResponse
-	6,   // 89: tidemark.v1.PeerService.ExpireForwards:output_type -> tidemark.v1.ExpireForwardsResponse
-	104, // 90: tidemark.v1.PeerService.PinForLink:output_type -> tidemark.v1.PinResponse
-	105, // 91: tidemark.v1.PeerService.ReleaseLink:output_type -> tidemark.v1.ReleaseResponse
-	13,  // 92: tidemark.v1.PeerService.CountAnchors:output_type -> tidemark.v1.CountShardsResponse
-	106, // 93: tidemark.v1.PeerService.PlaceSandbox:output_type -> tidemark.v1.SandboxResponse
-	106, // 94: tidemark.v1.PeerService.FindSandbox:output_type -> tidemark.v1.SandboxResponse
-	107, // 95: tidemark.v1.PeerService.FindVacantNames:output_type -> tidemark.v1.FindVacantNamesResponse
-	108, // 96: tidemark.v1.PeerService.ListShardSandboxes:output_type -> tidemark.v1.ListSandboxesResponse
-	109, // 97: tidemark.v1.PeerService.LookUpSource:output_type -> tidemark.v1.SandboxSource
-	104, // 98: tidemark.v1.PeerService.PinBase:output_type -> tidemark.v1.PinResponse
-	13,  // 99: tidemark.v1.PeerService.CountShards:output_type -> tidemark.v1.CountShardsResponse
-	15,  // 100: tidemark.v1.PeerService.CompareLoads:output_type -> tidemark.v1.CompareLoadsResponse
-	17,  // 101: tidemark.v1.PeerService.JoinShard:output_type -> tidemark.v1.JoinShardResponse
-	19,  // 102: tidemark.v1.PeerService.RefuseHolder:output_type -> tidemark.v1.RefuseHolderResponse
-	21,  // 103: tidemark.v1.PeerService.ListHosts:output_type -> tidemark.v1.ListHostsResponse
-	110, // 104: tidemark.v1.PeerService.GetOwnership:output_type -> tidemark.v1.Ownership
-	11,  // 105: tidemark.v1.PeerService.WriteFinalRecord:output_type -> tidemark.v1.WriteFinalRecordResponse
-	23,  // 106: tidemark.v1.PeerService.RecoverShard:output_type -> tidemark.v1.RecoverShardResponse
-	26,  // 107: tidemark.v1.PeerService.Resync:output_type -> tidemark.v1.ResyncResponse
-	28,  // 108: tidemark.v1.PeerService.FindLinks:output_type -> tidemark.v1.FindLinksResponse
-	32,  // 109: tidemark.v1.PeerService.AnswerProbe:output_type -> tidemark.v1.AnswerProbeResponse
-	34,  // 110: tidemark.v1.PeerService.Witness:output_type -> tidemark.v1.WitnessResponse
-	111, // 111: tidemark.v1.PeerService.DescribeNode:output_type -> tidemark.v1.NodeStatus
-	36,  // 112: tidemark.v1.PeerService.ReadReferences:output_type -> tidemark.v1.ReadReferencesResponse
-	39,  // 113: tidemark.v1.PeerService.FindHolds:output_type -> tidemark.v1.FindHoldsResponse
-	41,  // 114: tidemark.v1.PeerService.ReadHolders:output_type -> tidemark.v1.ReadHoldersResponse
-	112, // 115: tidemark.v1.PeerService.WeighHolders:output_type -> tidemark.v1.ListSuspectsResponse
-	91,  // 116: tidemark.v1.PeerService.LookUpAge:output_type -> tidemark.v1.Snapshot
-	91,  // 117: tidemark.v1.PeerService.CheckCopy:output_type -> tidemark.v1.Snapshot
-	4,   // 118: tidemark.v1.PeerService.LookUpHold:output_type -> tidemark.v1.LookUpHoldResponse
-	44,  // 119: tidemark.v1.PeerService.PrepareSnapshot:output_type -> tidemark.v1.IntentResponse
-	44,  // 120: tidemark.v1.PeerService.ClearSnapshot:output_type -> tidemark.v1.IntentResponse
-	113, // 121: tidemark.v1.PeerService.DeleteNamedSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
-	113, // 122: tidemark.v1.PeerService.DeleteUnnamedSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
-	47,  // 123: tidemark.v1.PeerService.MakeRoom:output_type -> tidemark.v1.MakeRoomResponse
-	51,  // 124: tidemark.v1.PeerService.ReportUsage:output_type -> tidemark.v1.UsageReply
-	56,  // 125: tidemark.v1.PeerService.SyncUsage:output_type -> tidemark.v1.SyncUsageResponse
-	58,  // 126: tidemark.v1.PeerService.ReadRetention:output_type -> tidemark.v1.ReadRetentionResponse
-	60,  // 127: tidemark.v1.PeerService.ReadClock:output_type -> tidemark.v1.ReadClockResponse
-	62,  // 128: tidemark.v1.PeerService.CheckKept:output_type -> tidemark.v1.CheckKeptResponse
-	68,  // 129: tidemark.v1.PeerService.ConfirmSuccessors:output_type -> tidemark.v1.ConfirmSuccessorsResponse
-	64,  // 130: tidemark.v1.PeerService.ReportLosses:output_type -> tidemark.v1.ReportLossesResponse
-	66,  // 131: tidemark.v1.PeerService.ConfirmLosses:output_type -> tidemark.v1.ConfirmLossesResponse
-	71,  // 132: tidemark.v1.PeerService.DeleteDue:output_type -> tidemark.v1.DeleteDueResponse
-	73,  // 133: tidemark.v1.PeerService.ClearSnapshots:output_type -> tidemark.v1.ClearSnapshotsResponse
-	114, // 134: tidemark.v1.PeerService.ListShardHolds:output_type -> tidemark.v1.ListHoldsResponse
-	115, // 135: tidemark.v1.PeerService.ListShardSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
-	116, // 136: tidemark.v1.PeerService.ListShardNamespaces:output_type -> tidemark.v1.ListNamespacesResponse
-	88,  // [88:137] is the sub-list for method output_type
-	39,  // [39:88] is the sub-list for method input_type
-	39,  // [39:39] is the sub-list for extension type_name
-	39,  // [39:39] is the sub-list for extension extendee
-	0,   // [0:39] is the sub-list for field type_name
+	86,  // 0: tidemark.v1.AddForwardedRequest.request:type_name -> tidemark.v1.AddLayersRequest
+	87,  // 1: tidemark.v1.AddForwardedRequest.terms:type_name -> tidemark.v1.Terms
+	87,  // 2: tidemark.v1.LookUpHoldResponse.terms:type_name -> tidemark.v1.Terms
+	15,  // 3: tidemark.v1.CompareLoadsResponse.loads:type_name -> tidemark.v1.ShardLoad
+	88,  // 4: tidemark.v1.RecoverShardResponse.dropped:type_name -> tidemark.v1.Dropped
+	25,  // 5: tidemark.v1.ResyncRequest.links:type_name -> tidemark.v1.Link
+	80,  // 6: tidemark.v1.ResyncRequest.holder_ids:type_name -> tidemark.v1.ResyncRequest.HolderIdsEntry
+	81,  // 7: tidemark.v1.ResyncRequest.moved:type_name -> tidemark.v1.ResyncRequest.Moved
+	25,  // 8: tidemark.v1.ResyncResponse.unheld:type_name -> tidemark.v1.Link
+	25,  // 9: tidemark.v1.ResyncResponse.broken:type_name -> tidemark.v1.Link
+	82,  // 10: tidemark.v1.ResyncResponse.replaced_by:type_name -> tidemark.v1.ResyncResponse.ReplacedByEntry
+	25,  // 11: tidemark.v1.ResyncResponse.parents_gone:type_name -> tidemark.v1.Link
+	83,  // 12: tidemark.v1.ResyncResponse.lost_expiries:type_name -> tidemark.v1.ResyncResponse.LostExpiriesEntry
+	25,  // 13: tidemark.v1.FindLinksRequest.links:type_name -> tidemark.v1.Link
+	30,  // 14: tidemark.v1.FindLinksRequest.challenge:type_name -> tidemark.v1.RecordChallenge
+	25,  // 15: tidemark.v1.FindLinksResponse.present:type_name -> tidemark.v1.Link
+	30,  // 16: tidemark.v1.FindLinksResponse.challenge:type_name -> tidemark.v1.RecordChallenge
+	38,  // 17: tidemark.v1.ReadReferencesResponse.references:type_name -> tidemark.v1.References
+	89,  // 18: tidemark.v1.References.relative:type_name -> tidemark.v1.Relative
+	90,  // 19: tidemark.v1.FindHoldsResponse.holds:type_name -> tidemark.v1.Hold
+	84,  // 20: tidemark.v1.ReadHoldersResponse.holders:type_name -> tidemark.v1.ReadHoldersResponse.HoldersEntry
+	0,   // 21: tidemark.v1.ReadLivenessResponse.liveness:type_name -> tidemark.v1.Liveness
+	91,  // 22: tidemark.v1.DeleteUnnamedSnapshotRequest.request:type_name -> tidemark.v1.DeleteSnapshotRequest
+	52,  // 23: tidemark.v1.UsageReport.accounts:type_name -> tidemark.v1.AccountReport
+	53,  // 24: tidemark.v1.AccountReport.wants:type_name -> tidemark.v1.UsageWant
+	55,  // 25: tidemark.v1.UsageReply.accounts:type_name -> tidemark.v1.AccountReply
+	57,  // 26: tidemark.v1.UsageReply.policies:type_name -> tidemark.v1.AccountPolicy
+	56,  // 27: tidemark.v1.AccountReply.answers:type_name -> tidemark.v1.WantAnswer
+	57,  // 28: tidemark.v1.AccountReply.policy:type_name -> tidemark.v1.AccountPolicy
+	92,  // 29: tidemark.v1.AccountPolicy.quota:type_name -> tidemark.v1.Quota
+	93,  // 30: tidemark.v1.ReadRetentionResponse.rule:type_name -> tidemark.v1.RetentionRule
+	73,  // 31: tidemark.v1.CheckKeptRequest.successions:type_name -> tidemark.v1.Succession
+	94,  // 32: tidemark.v1.ConfirmSuccessorsResponse.snapshots:type_name -> tidemark.v1.Snapshot
+	85,  // 33: tidemark.v1.ConfirmSuccessorsResponse.deleted:type_name -> tidemark.v1.ConfirmSuccessorsResponse.DeletedEntry
+	73,  // 34: tidemark.v1.DeleteDueRequest.successions:type_name -> tidemark.v1.Succession
+	44,  // 35: tidemark.v1.ClearSnapshotsRequest.intents:type_name -> tidemark.v1.Intent
+	95,  // 36: tidemark.v1.ListShardHoldsRequest.request:type_name -> tidemark.v1.ListHoldsRequest
+	96,  // 37: tidemark.v1.ListShardNamespacesRequest.request:type_name -> tidemark.v1.ListNamespacesRequest
+	97,  // 38: tidemark.v1.ListShardSnapshotsRequest.request:type_name -> tidemark.v1.ListSnapshotsRequest
+	98,  // 39: tidemark.v1.ReadHoldersResponse.HoldersEntry.value:type_name -> tidemark.v1.Holder
+	1,   // 40: tidemark.v1.PeerService.AddForwarded:input_type -> tidemark.v1.AddForwardedRequest
+	6,   // 41: tidemark.v1.PeerService.ExpireForwards:input_type -> tidemark.v1.ExpireForwardsRequest
+	8,   // 42: tidemark.v1.PeerService.PinForLink:input_type -> tidemark.v1.PinForLinkRequest
+	9,   // 43: tidemark.v1.PeerService.ReleaseLink:input_type -> tidemark.v1.ReleaseLinkRequest
+	99,  // 44: tidemark.v1.PeerService.CountAnchors:input_type -> tidemark.v1.CountAnchorsRequest
+	100, // 45: tidemark.v1.PeerService.PlaceSandbox:input_type -> tidemark.v1.PlaceSandboxRequest
+	101, // 46: tidemark.v1.PeerService.FindSandbox:input_type -> tidemark.v1.FindSandboxRequest
+	102, // 47: tidemark.v1.PeerService.FindVacantNames:input_type -> tidemark.v1.FindVacantNamesRequest
+	103, // 48: tidemark.v1.PeerService.ListShardSandboxes:input_type -> tidemark.v1.ListShardSandboxesRequest
+	104, // 49: tidemark.v1.PeerService.LookUpSource:input_type -> tidemark.v1.LookUpSourceRequest
+	105, // 50: tidemark.v1.PeerService.PinBase:input_type -> tidemark.v1.PinBaseRequest
+	13,  // 51: tidemark.v1.PeerService.CountShards:input_type -> tidemark.v1.CountShardsRequest
+	15,  // 52: tidemark.v1.PeerService.CompareLoads:input_type -> tidemark.v1.ShardLoad
+	17,  // 53: tidemark.v1.PeerService.JoinShard:input_type -> tidemark.v1.JoinShardRequest
+	19,  // 54: tidemark.v1.PeerService.RefuseHolder:input_type -> tidemark.v1.RefuseHolderRequest
+	21,  // 55: tidemark.v1.PeerService.ListHosts:input_type -> tidemark.v1.ListHostsRequest
+	46,  // 56: tidemark.v1.PeerService.ReadLiveness:input_type -> tidemark.v1.ReadLivenessRequest
+	10,  // 57: tidemark.v1.PeerService.GetOwnership:input_type -> tidemark.v1.GetOwnershipRequest
+	11,  // 58: tidemark.v1.PeerService.WriteFinalRecord:input_type -> tidemark.v1.WriteFinalRecordRequest
+	23,  // 59: tidemark.v1.PeerService.RecoverShard:input_type -> tidemark.v1.RecoverShardRequest
+	26,  // 60: tidemark.v1.PeerService.Resync:input_type -> tidemark.v1.ResyncRequest
+	28,  // 61: tidemark.v1.PeerService.FindLinks:input_type -> tidemark.v1.FindLinksRequest
+	32,  // 62: tidemark.v1.PeerService.AnswerProbe:input_type -> tidemark.v1.AnswerProbeRequest
+	34,  // 63: tidemark.v1.PeerService.Witness:input_type -> tidemark.v1.WitnessRequest
+	31,  // 64: tidemark.v1.PeerService.DescribeNode:input_type -> tidemark.v1.DescribeNodeRequest
+	36,  // 65: tidemark.v1.PeerService.ReadReferences:input_type -> tidemark.v1.ReadReferencesRequest
+	39,  // 66: tidemark.v1.PeerService.FindHolds:input_type -> tidemark.v1.FindHoldsRequest
+	41,  // 67: tidemark.v1.PeerService.ReadHolders:input_type -> tidemark.v1.ReadHoldersRequest
+	43,  // 68: tidemark.v1.PeerService.WeighHolders:input_type -> tidemark.v1.WeighHoldersRequest
+	2,   // 69: tidemark.v1.PeerService.LookUpAge:input_type -> tidemark.v1.LookUpAgeRequest
+	3,   // 70: tidemark.v1.PeerService.CheckCopy:input_type -> tidemark.v1.CheckCopyRequest
+	4,   // 71: tidemark.v1.PeerService.LookUpHold:input_type -> tidemark.v1.LookUpHoldRequest
+	44,  // 72: tidemark.v1.PeerService.PrepareSnapshot:input_type -> tidemark.v1.Intent
+	44,  // 73: tidemark.v1.PeerService.ClearSnapshot:input_type -> tidemark.v1.Intent
+	91,  // 74: tidemark.v1.PeerService.DeleteNamedSnapshot:input_type -> tidemark.v1.DeleteSnapshotRequest
+	48,  // 75: tidemark.v1.PeerService.DeleteUnnamedSnapshot:input_type -> tidemark.v1.DeleteUnnamedSnapshotRequest
+	49,  // 76: tidemark.v1.PeerService.MakeRoom:input_type -> tidemark.v1.MakeRoomRequest
+	51,  // 77: tidemark.v1.PeerService.ReportUsage:input_type -> tidemark.v1.UsageReport
+	58,  // 78: tidemark.v1.PeerService.SyncUsage:input_type -> tidemark.v1.SyncUsageRequest
+	60,  // 79: tidemark.v1.PeerService.ReadRetention:input_type -> tidemark.v1.ReadRetentionRequest
+	62,  // 80: tidemark.v1.PeerService.ReadClock:input_type -> tidemark.v1.ReadClockRequest
+	64,  // 81: tidemark.v1.PeerService.CheckKept:input_type -> tidemark.v1.CheckKeptRequest
+	70,  // 82: tidemark.v1.PeerService.ConfirmSuccessors:input_type -> tidemark.v1.ConfirmSuccessorsRequest
+	66,  // 83: tidemark.v1.PeerService.ReportLosses:input_type -> tidemark.v1.ReportLossesRequest
+	68,  // 84: tidemark.v1.PeerService.ConfirmLosses:input_type -> tidemark.v1.ConfirmLossesRequest
+	72,  // 85: tidemark.v1.PeerService.DeleteDue:input_type -> tidemark.v1.DeleteDueRequest
+	75,  // 86: tidemark.v1.PeerService.ClearSnapshots:input_type -> tidemark.v1.ClearSnapshotsRequest
+	77,  // 87: tidemark.v1.PeerService.ListShardHolds:input_type -> tidemark.v1.ListShardHoldsRequest
+	79,  // 88: tidemark.v1.PeerService.ListShardSnapshots:input_type -> tidemark.v1.ListShardSnapshotsRequest
+	78,  // 89: tidemark.v1.PeerService.ListShardNamespaces:input_type -> tidemark.v1.ListShardNamespacesRequest
+	106, // 90: tidemark.v1.PeerService.AddForwarded:output_type -> tidemark.v1.AddLayersResponse
+	7,   // 91: tidemark.v1.PeerService.ExpireForwards:output_type -> tidemark.v1.ExpireForwardsResponse
+	107, // 92: tidemark.v1.PeerService.PinForLink:output_type -> tidemark.v1.PinResponse
+	108, // 93: tidemark.v1.PeerService.ReleaseLink:output_type -> tidemark.v1.ReleaseResponse
+	14,  // 94: tidemark.v1.PeerService.CountAnchors:output_type -> tidemark.v1.CountShardsResponse
+	109, // 95: tidemark.v1.PeerService.PlaceSandbox:output_type -> tidemark.v1.SandboxResponse
+	109, // 96: tidemark.v1.PeerService.FindSandbox:output_type -> tidemark.v1.SandboxResponse
+	110, // 97: tidemark.v1.PeerService.FindVacantNames:output_type -> tidemark.v1.FindVacantNamesResponse
+	111, // 98: tidemark.v1.PeerService.ListShardSandboxes:output_type -> tidemark.v1.ListSandboxesResponse
+	112, // 99: tidemark.v1.PeerService.LookUpSource:output_type -> tidemark.v1.SandboxSource
+	107, // 100: tidemark.v1.PeerService.PinBase:output_type -> tidemark.v1.PinResponse
+	14,  // 101: tidemark.v1.PeerService.CountShards:output_type -> tidemark.v1.CountShardsResponse
+	16,  // 102: tidemark.v1.PeerService.CompareLoads:output_type -> tidemark.v1.CompareLoadsResponse
+	18,  // 103: tidemark.v1.PeerService.JoinShard:output_type -> tidemark.v1.JoinShardResponse
+	20,  // 104: tidemark.v1.PeerService.RefuseHolder:output_type -> tidemark.v1.RefuseHolderResponse
+	22,  // 105: tidemark.v1.PeerService.ListHosts:output_type -> tidemark.v1.ListHostsResponse
+	47,  // 106: tidemark.v1.PeerService.ReadLiveness:output_type -> tidemark.v1.ReadLivenessResponse
+	113, // 107: tidemark.v1.PeerService.GetOwnership:output_type -> tidemark.v1.Ownership
+	12,  // 108: tidemark.v1.PeerService.WriteFinalRecord:output_type -> tidemark.v1.WriteFinalRecordResponse
+	24,  // 109: tidemark.v1.PeerService.RecoverShard:output_type -> tidemark.v1.RecoverShardResponse
+	27,  // 110: tidemark.v1.PeerService.Resync:output_type -> tidemark.v1.ResyncResponse
+	29,  // 111: tidemark.v1.PeerService.FindLinks:output_type -> tidemark.v1.FindLinksResponse
+	33,  // 112: tidemark.v1.PeerService.AnswerProbe:output_type -> tidemark.v1.AnswerProbeResponse
+	35,  // 113: tidemark.v1.PeerService.Witness:output_type -> tidemark.v1.WitnessResponse
+	114, // 114: tidemark.v1.PeerService.DescribeNode:output_type -> tidemark.v1.NodeStatus
+	37,  // 115: tidemark.v1.PeerService.ReadReferences:output_type -> tidemark.v1.ReadReferencesResponse
+	40,  // 116: tidemark.v1.PeerService.FindHolds:output_type -> tidemark.v1.FindHoldsResponse
+	42,  // 117: tidemark.v1.PeerService.ReadHolders:output_type -> tidemark.v1.ReadHoldersResponse
+	115, // 118: tidemark.v1.PeerService.WeighHolders:output_type -> tidemark.v1.ListSuspectsResponse
+	94,  // 119: tidemark.v1.PeerService.LookUpAge:output_type -> tidemark.v1.Snapshot
+	94,  // 120: tidemark.v1.PeerService.CheckCopy:output_type -> tidemark.v1.Snapshot
+	5,   // 121: tidemark.v1.PeerService.LookUpHold:output_type -> tidemark.v1.LookUpHoldResponse
+	45,  // 122: tidemark.v1.PeerService.PrepareSnapshot:output_type -> tidemark.v1.IntentResponse
+	45,  // 123: tidemark.v1.PeerService.ClearSnapshot:output_type -> tidemark.v1.IntentResponse
+	116, // 124: tidemark.v1.PeerService.DeleteNamedSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
+	116, // 125: tidemark.v1.PeerService.DeleteUnnamedSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
+	50,  // 126: tidemark.v1.PeerService.MakeRoom:output_type -> tidemark.v1.MakeRoomResponse
+	54,  // 127: tidemark.v1.PeerService.ReportUsage:output_type -> tidemark.v1.UsageReply
+	59,  // 128: tidemark.v1.PeerService.SyncUsage:output_type -> tidemark.v1.SyncUsageResponse
+	61,  // 129: tidemark.v1.PeerService.ReadRetention:output_type -> tidemark.v1.ReadRetentionResponse
+	63,  // 130: tidemark.v1.PeerService.ReadClock:output_type -> tidemark.v1.ReadClockResponse
+	65,  // 131: tidemark.v1.PeerService.CheckKept:output_type -> tidemark.v1.CheckKeptResponse
+	71,  // 132: tidemark.v1.PeerService.ConfirmSuccessors:output_type -> tidemark.v1.ConfirmSuccessorsResponse
+	67,  // 133: tidemark.v1.PeerService.ReportLosses:output_type -> tidemark.v1.ReportLossesResponse
+	69,  // 134: tidemark.v1.PeerService.ConfirmLosses:output_type -> tidemark.v1.ConfirmLossesResponse
+	74,  // 135: tidemark.v1.PeerService.DeleteDue:output_type -> tidemark.v1.DeleteDueResponse
+	76,  // 136: tidemark.v1.PeerService.ClearSnapshots:output_type -> tidemark.v1.ClearSnapshotsResponse
+	117, // 137: tidemark.v1.PeerService.ListShardHolds:output_type -> tidemark.v1.ListHoldsResponse
+	118, // 138: tidemark.v1.PeerService.ListShardSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
+	119, // 139: tidemark.v1.PeerService.ListShardNamespaces:output_type -> tidemark.v1.ListNamespacesResponse
+	90,  // [90:140] is the sub-list for method output_type
+	40,  // [40:90] is the sub-list for method input_type
+	40,  // [40:40] is the sub-list for extension type_name
+	40,  // [40:40] is the sub-list for extension extendee
+	0,   // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_peer_proto_init() }
@@ -5240,19 +5394,20 @@ func file_peer_proto_init() {
 	file_sandbox_proto_init()
 	file_sandbox_peer_proto_init()
 	file_tenants_proto_init()
-	file_peer_proto_msgTypes[48].OneofWrappers = []any{}
+	file_peer_proto_msgTypes[50].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peer_proto_rawDesc), len(file_peer_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   83,
+			NumEnums:      1,
+			NumMessages:   85,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
 		GoTypes:           file_peer_proto_goTypes,
 		DependencyIndexes: file_peer_proto_depIdxs,
+		EnumInfos:         file_peer_proto_enumTypes,
 		MessageInfos:      file_peer_proto_msgTypes,
 	}.Build()
 	File_peer_proto = out.File

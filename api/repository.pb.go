@@ -18,6 +18,7 @@
 //   chain_too_deep      FailedPrecondition   more than 60 layers
 //   wrong_key           FailedPrecondition   an encrypted layer's key is missing or does not fit
 //   holder_fenced       FailedPrecondition
+//   holder_alive        FailedPrecondition   it still sends heartbeats, so its holds stay
 //   name_moved          FailedPrecondition   it does not point to what was expected
 //   snapshot_named      FailedPrecondition   move or remove its names before deleting it
 //   sandbox_taken, sandbox_moved, sandbox_empty, sandbox_head, already_exists: see sandbox.proto
@@ -1539,8 +1540,11 @@ type FenceHostRequest struct {
 	Holder string                 `protobuf:"bytes,1,opt,name=holder,proto3" json:"holder,omitempty"`
 	Reason string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
 	// The holder's own machine has rebooted.
-	Rebooted      bool    `protobuf:"varint,3,opt,name=rebooted,proto3" json:"rebooted,omitempty"`
-	Caller        *Caller `protobuf:"bytes,22,opt,name=caller,proto3" json:"caller,omitempty"` // set by nodes
+	Rebooted bool    `protobuf:"varint,3,opt,name=rebooted,proto3" json:"rebooted,omitempty"`
+	Caller   *Caller `protobuf:"bytes,22,opt,name=caller,proto3" json:"caller,omitempty"` // set by nodes
+	// A holder that still sends heartbeats is refused with `holder_alive`, and one that has just stopped is answered with
+	// `unavailable` until it has missed two. This skips that check, and so does `rebooted`. Set it for a stolen host.
+	EvenIfAlive   bool `protobuf:"varint,63,opt,name=even_if_alive,json=evenIfAlive,proto3" json:"even_if_alive,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1601,6 +1605,13 @@ func (x *FenceHostRequest) GetCaller() *Caller {
 		return x.Caller
 	}
 	return nil
+}
+
+func (x *FenceHostRequest) GetEvenIfAlive() bool {
+	if x != nil {
+		return x.EvenIfAlive
+	}
+	return false
 }
 
 type FenceHostResponse struct {
@@ -2376,8 +2387,10 @@ type ReleaseRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Hold  string                 `protobuf:"bytes,1,opt,name=hold,proto3" json:"hold,omitempty"`
 	// Set this if the hold is somebody else's, and may still be in use.
-	ByOperator    bool `protobuf:"varint,2,opt,name=by_operator,json=byOperator,proto3" json:"by_operator,omitempty"`
-	Durable       bool `protobuf:"varint,70,opt,name=durable,proto3" json:"durable,omitempty"` // as in PinRequest
+	ByOperator bool `protobuf:"varint,2,opt,name=by_operator,json=byOperator,proto3" json:"by_operator,omitempty"`
+	Durable    bool `protobuf:"varint,70,opt,name=durable,proto3" json:"durable,omitempty"` // as in PinRequest
+	// Set this if the hold is not your own. The request is then checked as FenceHost is, unless shard 0 does not answer.
+	ForAnother    bool `protobuf:"varint,63,opt,name=for_another,json=forAnother,proto3" json:"for_another,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2429,6 +2442,13 @@ func (x *ReleaseRequest) GetByOperator() bool {
 func (x *ReleaseRequest) GetDurable() bool {
 	if x != nil {
 		return x.Durable
+	}
+	return false
+}
+
+func (x *ReleaseRequest) GetForAnother() bool {
+	if x != nil {
+		return x.ForAnother
 	}
 	return false
 }
@@ -4750,12 +4770,13 @@ const file_repository_proto_rawDesc = "" +
 	"\x11HeartbeatResponse\x12\x1f\n" +
 	"\vinterval_ms\x18\x01 \x01(\x03R\n" +
 	"intervalMs\x12\x1b\n" +
-	"\troll_call\x18\x02 \x01(\x04R\brollCall\"\x8b\x01\n" +
+	"\troll_call\x18\x02 \x01(\x04R\brollCall\"\xaf\x01\n" +
 	"\x10FenceHostRequest\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\tR\x06holder\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x1a\n" +
 	"\brebooted\x18\x03 \x01(\bR\brebooted\x12+\n" +
-	"\x06caller\x18\x16 \x01(\v2\x13.tidemark.v1.CallerR\x06caller\"\x13\n" +
+	"\x06caller\x18\x16 \x01(\v2\x13.tidemark.v1.CallerR\x06caller\x12\"\n" +
+	"\reven_if_alive\x18? \x01(\bR\vevenIfAlive\"\x13\n" +
 	"\x11FenceHostResponse\"\x86\x04\n" +
 	"\n" +
 	"PinRequest\x12\x14\n" +
@@ -4829,12 +4850,14 @@ const file_repository_proto_rawDesc = "" +
 	"\x05sizes\x18\x06 \x03(\x03R\x05sizes\x12\x18\n" +
 	"\asha256s\x18\a \x01(\fR\asha256s\x12\x1d\n" +
 	"\n" +
-	"part_sizes\x18\b \x03(\x03R\tpartSizes\"_\n" +
+	"part_sizes\x18\b \x03(\x03R\tpartSizes\"\x80\x01\n" +
 	"\x0eReleaseRequest\x12\x12\n" +
 	"\x04hold\x18\x01 \x01(\tR\x04hold\x12\x1f\n" +
 	"\vby_operator\x18\x02 \x01(\bR\n" +
 	"byOperator\x12\x18\n" +
-	"\adurable\x18F \x01(\bR\adurable\"\x11\n" +
+	"\adurable\x18F \x01(\bR\adurable\x12\x1f\n" +
+	"\vfor_another\x18? \x01(\bR\n" +
+	"forAnother\"\x11\n" +
 	"\x0fReleaseResponse\"f\n" +
 	"\x10ListHoldsRequest\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\tR\x06holder\x12\x1b\n" +

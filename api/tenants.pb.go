@@ -117,6 +117,7 @@ func (x *Usage) GetHolders() int64 {
 // Limits on usage. A limit that is absent is inherited from the default, and -1 means no limit.
 // A request that would pass one is refused with `quota_exceeded`. No quota refuses a pin, a release,
 // a seal or a deletion. Usage can pass a limit by at most a tenth; names and holders never pass it.
+// Layers with `merge` have twice the limit on bytes.
 type Quota struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Bytes         *int64                 `protobuf:"varint,1,opt,name=bytes,proto3,oneof" json:"bytes,omitempty"`         // limits stored_bytes and open_upload_bytes together

@@ -6,6 +6,7 @@ export type Reason =
   | "chain_too_deep"
   | "does_not_fit"
   | "grant_lapsed"
+  | "holder_alive"
   | "holder_fenced"
   | "invalid_argument"
   | "layer_condemned"
@@ -222,6 +223,9 @@ export interface CloseVolumeResponse {
 export interface CreateApiKeyRequest {
   /** without `id` */
   key?: ApiKey;
+  /** While namespaces have a default quota, a key that writes to a pattern and signs no grants needs this.
+   * It accepts that the key gets that quota for each namespace that it invents. */
+  manyQuotas: boolean;
 }
 
 export interface CreateApiKeyResponse {
@@ -349,6 +353,9 @@ export interface FenceHostRequest {
   rebooted: boolean;
   /** set by nodes */
   caller?: Caller;
+  /** A holder that still sends heartbeats is refused with `holder_alive`, and one that has just stopped is answered with
+   * `unavailable` until it has missed two. This skips that check, and so does `rebooted`. Set it for a stolen host. */
+  evenIfAlive: boolean;
 }
 
 export interface FenceHostResponse {
@@ -1088,7 +1095,8 @@ export interface Qemu {
 
 /** Limits on usage. A limit that is absent is inherited from the default, and -1 means no limit.
  * A request that would pass one is refused with `quota_exceeded`. No quota refuses a pin, a release,
- * a seal or a deletion. Usage can pass a limit by at most a tenth; names and holders never pass it. */
+ * a seal or a deletion. Usage can pass a limit by at most a tenth; names and holders never pass it.
+ * Layers with `merge` have twice the limit on bytes. */
 export interface Quota {
   /** limits stored_bytes and open_upload_bytes together */
   bytes?: number;
@@ -1130,6 +1138,8 @@ export interface ReleaseRequest {
   byOperator: boolean;
   /** as in PinRequest */
   durable: boolean;
+  /** Set this if the hold is not your own. The request is then checked as FenceHost is, unless shard 0 does not answer. */
+  forAnother: boolean;
 }
 
 export interface ReleaseResponse {

@@ -329,6 +329,7 @@ const schema: Schema = {
   },
   CreateApiKeyRequest: {
     key: { type: "ApiKey", shape: "optional" },
+    manyQuotas: { type: "boolean" },
   },
   CreateApiKeyResponse: {
     key: { type: "ApiKey", shape: "optional" },
@@ -398,6 +399,7 @@ const schema: Schema = {
     reason: { type: "string" },
     rebooted: { type: "boolean" },
     caller: { type: "Caller", shape: "optional" },
+    evenIfAlive: { type: "boolean" },
   },
   FenceHostResponse: {
   },
@@ -842,6 +844,7 @@ const schema: Schema = {
     hold: { type: "string" },
     byOperator: { type: "boolean" },
     durable: { type: "boolean" },
+    forAnother: { type: "boolean" },
   },
   ReleaseResponse: {
   },

@@ -215,6 +215,9 @@ class CreateApiKeyRequest:
     """Each call makes another key. The cluster keeps no copy of the secret."""
     key: ApiKey | None = None
     """without `id`"""
+    many_quotas: bool = False
+    """While namespaces have a default quota, a key that writes to a pattern and signs no grants needs this.
+    It accepts that the key gets that quota for each namespace that it invents."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -353,6 +356,9 @@ class FenceHostRequest:
     """The holder's own machine has rebooted."""
     caller: Caller | None = None
     """set by nodes"""
+    even_if_alive: bool = False
+    """A holder that still sends heartbeats is refused with `holder_alive`, and one that has just stopped is answered with
+    `unavailable` until it has missed two. This skips that check, and so does `rebooted`. Set it for a stolen host."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -1166,7 +1172,8 @@ class Qemu:
 class Quota:
     """Limits on usage. A limit that is absent is inherited from the default, and -1 means no limit.
     A request that would pass one is refused with `quota_exceeded`. No quota refuses a pin, a release,
-    a seal or a deletion. Usage can pass a limit by at most a tenth; names and holders never pass it."""
+    a seal or a deletion. Usage can pass a limit by at most a tenth; names and holders never pass it.
+    Layers with `merge` have twice the limit on bytes."""
     bytes: int | None = None
     """limits stored_bytes and open_upload_bytes together"""
     snapshots: int | None = None
@@ -1211,6 +1218,8 @@ class ReleaseRequest:
     """Set this if the hold is somebody else's, and may still be in use."""
     durable: bool = False
     """as in PinRequest"""
+    for_another: bool = False
+    """Set this if the hold is not your own. The request is then checked as FenceHost is, unless shard 0 does not answer."""
 
 
 @dataclass(frozen=True, kw_only=True)
