@@ -616,8 +616,9 @@ type Relative struct {
 	Layer         *Layer                 `protobuf:"bytes,1,opt,name=layer,proto3" json:"layer,omitempty"`
 	Snapshots     []*Snapshot            `protobuf:"bytes,2,rep,name=snapshots,proto3" json:"snapshots,omitempty"` // the snapshots whose head it is, with those in the trash
 	Holds         []*Hold                `protobuf:"bytes,3,rep,name=holds,proto3" json:"holds,omitempty"`
-	More          bool                   `protobuf:"varint,4,opt,name=more,proto3" json:"more,omitempty"`        // it has children, snapshots or holds that were left out
-	Deletion      *Deletion              `protobuf:"bytes,5,opt,name=deletion,proto3" json:"deletion,omitempty"` // once it is condemned
+	More          bool                   `protobuf:"varint,4,opt,name=more,proto3" json:"more,omitempty"`           // it has children, snapshots or holds that were left out
+	Deletion      *Deletion              `protobuf:"bytes,5,opt,name=deletion,proto3" json:"deletion,omitempty"`    // once it is condemned
+	Sandboxes     []*Sandbox             `protobuf:"bytes,61,rep,name=sandboxes,proto3" json:"sandboxes,omitempty"` // those that keep it as their base, until their first checkpoint
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -683,6 +684,13 @@ func (x *Relative) GetMore() bool {
 func (x *Relative) GetDeletion() *Deletion {
 	if x != nil {
 		return x.Deletion
+	}
+	return nil
+}
+
+func (x *Relative) GetSandboxes() []*Sandbox {
+	if x != nil {
+		return x.Sandboxes
 	}
 	return nil
 }
@@ -888,7 +896,7 @@ var File_insight_proto protoreflect.FileDescriptor
 
 const file_insight_proto_rawDesc = "" +
 	"\n" +
-	"\rinsight.proto\x12\vtidemark.v1\x1a\x10repository.proto\"\xc4\x02\n" +
+	"\rinsight.proto\x12\vtidemark.v1\x1a\x10repository.proto\x1a\rsandbox.proto\"\xc4\x02\n" +
 	"\n" +
 	"NodeStatus\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x14\n" +
@@ -932,13 +940,14 @@ const file_insight_proto_rawDesc = "" +
 	"\x14ExplainLayerResponse\x12\x14\n" +
 	"\x05layer\x18\x01 \x01(\tR\x05layer\x123\n" +
 	"\trelatives\x18\x02 \x03(\v2\x15.tidemark.v1.RelativeR\trelatives\x12-\n" +
-	"\aholders\x18\x03 \x03(\v2\x13.tidemark.v1.HolderR\aholders\"\xd9\x01\n" +
+	"\aholders\x18\x03 \x03(\v2\x13.tidemark.v1.HolderR\aholders\"\x8d\x02\n" +
 	"\bRelative\x12(\n" +
 	"\x05layer\x18\x01 \x01(\v2\x12.tidemark.v1.LayerR\x05layer\x123\n" +
 	"\tsnapshots\x18\x02 \x03(\v2\x15.tidemark.v1.SnapshotR\tsnapshots\x12'\n" +
 	"\x05holds\x18\x03 \x03(\v2\x11.tidemark.v1.HoldR\x05holds\x12\x12\n" +
 	"\x04more\x18\x04 \x01(\bR\x04more\x121\n" +
-	"\bdeletion\x18\x05 \x01(\v2\x15.tidemark.v1.DeletionR\bdeletion\"\x8c\x01\n" +
+	"\bdeletion\x18\x05 \x01(\v2\x15.tidemark.v1.DeletionR\bdeletion\x122\n" +
+	"\tsandboxes\x18= \x03(\v2\x14.tidemark.v1.SandboxR\tsandboxes\"\x8c\x01\n" +
 	"\x14ListDeletionsRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\"\n" +
 	"\rsince_unix_ms\x18\x02 \x01(\x03R\vsinceUnixMs\x12\x1b\n" +
@@ -986,7 +995,8 @@ var file_insight_proto_goTypes = []any{
 	(*Layer)(nil),                 // 14: tidemark.v1.Layer
 	(*Snapshot)(nil),              // 15: tidemark.v1.Snapshot
 	(*Hold)(nil),                  // 16: tidemark.v1.Hold
-	(*Actor)(nil),                 // 17: tidemark.v1.Actor
+	(*Sandbox)(nil),               // 17: tidemark.v1.Sandbox
+	(*Actor)(nil),                 // 18: tidemark.v1.Actor
 }
 var file_insight_proto_depIdxs = []int32{
 	2,  // 0: tidemark.v1.NodeStatus.replicas:type_name -> tidemark.v1.ReplicaStatus
@@ -1000,13 +1010,14 @@ var file_insight_proto_depIdxs = []int32{
 	15, // 8: tidemark.v1.Relative.snapshots:type_name -> tidemark.v1.Snapshot
 	16, // 9: tidemark.v1.Relative.holds:type_name -> tidemark.v1.Hold
 	12, // 10: tidemark.v1.Relative.deletion:type_name -> tidemark.v1.Deletion
-	12, // 11: tidemark.v1.ListDeletionsResponse.deletions:type_name -> tidemark.v1.Deletion
-	17, // 12: tidemark.v1.Deletion.by:type_name -> tidemark.v1.Actor
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	17, // 11: tidemark.v1.Relative.sandboxes:type_name -> tidemark.v1.Sandbox
+	12, // 12: tidemark.v1.ListDeletionsResponse.deletions:type_name -> tidemark.v1.Deletion
+	18, // 13: tidemark.v1.Deletion.by:type_name -> tidemark.v1.Actor
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_insight_proto_init() }
@@ -1015,6 +1026,7 @@ func file_insight_proto_init() {
 		return
 	}
 	file_repository_proto_init()
+	file_sandbox_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

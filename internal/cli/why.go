@@ -77,6 +77,9 @@ func (r *remote) printReferences(tree *api.ExplainLayerResponse) {
 			}
 			rows = append(rows, []any{"snapshot", s.Id, s.Head, fmt.Sprintf("namespace %s, %s", s.Namespace, timeOf(s.CreatedUnixMs))})
 		}
+		for _, box := range relative.Sandboxes {
+			rows = append(rows, []any{"sandbox", box.Id, relative.Layer.Id, box.Name + ", until its first checkpoint"})
+		}
 		for _, h := range relative.Holds {
 			rows = append(rows, []any{"hold", h.Id, h.Layer, hosts[h.Holder]})
 		}

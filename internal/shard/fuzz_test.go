@@ -73,6 +73,11 @@ func (a alone) ClearSnapshot(ctx context.Context, req *api.Intent) (*api.IntentR
 	return reply, Explain(err)
 }
 
+func (a alone) LookUpSource(ctx context.Context, req *api.LookUpSourceRequest) (*api.SandboxSource, error) {
+	reply, err := a.s.LookUpSource(ctx, req)
+	return reply, Explain(err)
+}
+
 func must[T any](v T, err error) T {
 	if err != nil {
 		panic(err)
@@ -95,7 +100,12 @@ func newShard(ctx context.Context) (*Shard, []proto.Message) {
 	snapshot := must(s.Publish(ctx, &api.PublishRequest{Token: token(2), Holder: holder, Head: hold.Layer})).Snapshot.Id
 	named := must(s.Publish(ctx, &api.PublishRequest{Token: token(4), Holder: holder, Head: hold.Layer, Labels: map[string]string{"a": "b"}})).Snapshot.Id
 	must(s.SetName(ctx, &api.SetNameRequest{Token: token(5), Name: "a:b", Snapshot: named}))
+	creation := &api.CreateSandboxRequest{Token: token(20), Name: "default/box", Source: snapshot}
+	box := must(s.PlaceSandbox(ctx, &api.PlaceSandboxRequest{Request: creation, Anchors: 1})).Sandbox
 	return s, []proto.Message{
+		&api.PinRequest{Token: token(3), Holder: holder, Target: &api.PinRequest_Sandbox{Sandbox: box.Id}},
+		&api.PublishRequest{Token: token(3), Holder: holder, Head: hold.Layer, Checkpoint: &api.SandboxCheckpoint{Sandbox: box.Id}},
+		&api.DeleteSandboxRequest{Token: token(3), Sandbox: box.Id, ExpectedGeneration: box.Generation, TrashForMs: 1},
 		&api.SetNameRequest{Token: token(3), Name: "a:b", Expected: &named},
 		&api.SetNameRequest{Token: token(3), Name: "c:d", Snapshot: snapshot},
 		&api.ListNamesRequest{Prefix: "a", Snapshot: named, PageToken: "a:a"},
@@ -141,6 +151,14 @@ func FuzzRequests(f *testing.F) {
 		try(t, data, s.GetLayer)
 		try(t, data, s.GetSnapshot)
 		try(t, data, s.GetName)
+		try(t, data, s.GetSandbox)
+		try(t, data, s.ListShardSandboxes)
+		try(t, data, s.ListCheckpoints)
+		try(t, data, s.CloseSandbox)
+		try(t, data, s.RollBackSandbox)
+		try(t, data, s.SetSandboxExpiry)
+		try(t, data, s.DeleteSandbox)
+		try(t, data, s.UndeleteSandbox)
 		try(t, data, s.ListNames)
 		try(t, data, s.BeginChange)
 		try(t, data, s.SetName)

@@ -71,6 +71,9 @@ func (s *Shard) referencesReply(view catalog.Committed, id ids.Layer, room *int)
 	for _, t := range k.Trashed {
 		add(trashedReply(t))
 	}
+	for _, box := range k.Sandboxes {
+		reply.Relative.Sandboxes = append(reply.Relative.Sandboxes, sandboxReply(view.View, box))
+	}
 	for _, child := range k.Children {
 		reply.Children = append(reply.Children, child.String())
 	}

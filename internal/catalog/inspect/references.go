@@ -16,6 +16,7 @@ import (
 type References struct {
 	Snapshots []schema.Snapshot // one that is deleted is in reserve
 	Trashed   []schema.Trashed
+	Sandboxes []schema.Sandbox // whose base it is
 	Children  []ids.Layer
 	Holds     []uint64    // serials, for FindHolds
 	Links     []ids.Shard // that have children of it
@@ -59,6 +60,11 @@ func ReadReferences(v *schema.View, id ids.Layer, limit int) (k References) {
 	for _, serial := range serials(schema.Table(schema.TableReference).Serial(id.Serial).Tag(schema.ByTrash)) {
 		if t, found := v.Trashed(serial); found {
 			k.Trashed = append(k.Trashed, t)
+		}
+	}
+	for _, serial := range serials(schema.Table(schema.TableReference).Serial(id.Serial).Tag(schema.BySandbox)) {
+		if box, found := v.Sandbox(serial); found {
+			k.Sandboxes = append(k.Sandboxes, box)
 		}
 	}
 	addChildren(schema.Table(schema.TableReference).Serial(id.Serial).Tag(schema.ByChild))

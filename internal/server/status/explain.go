@@ -139,7 +139,9 @@ func (w *walk) note(s step, k *api.References) {
 	} else if s.from != nil { // a link's children are those of the layer that it stands for
 		parent = s.from
 		parent.More = parent.More || k.Relative.More
+		parent.Sandboxes = append(parent.Sandboxes, k.Relative.Sandboxes...)
 	}
+	w.budget -= len(k.Relative.Sandboxes)
 	w.holds[s.shard] = append(w.holds[s.shard], k.Holds...)
 	for _, shard := range k.Links {
 		w.stack = append(w.stack, step{s.layer, shard, parent})
