@@ -343,6 +343,8 @@ func repeatSandboxCalls(w *world, template saved, box *api.Sandbox) {
 }
 
 func crashAfterOpen(w *world, _ saved, box *api.Sandbox) {
+	kept, err := w.sdk.CreateSandbox(w.ctx, box.Name+"-kept", client.SandboxOptions{Source: box.Id})
+	w.check(err)
 	path := filepath.Join(w.TempDir(), "journal")
 	inProcess := func(do func(context.Context, *client.Journal) error) {
 		journal, err := w.sdk.OpenJournal(w.ctx, path)
@@ -353,14 +355,22 @@ func crashAfterOpen(w *world, _ saved, box *api.Sandbox) {
 		_, err := w.host.Journalled(journal, "vm").OpenSandbox(ctx, box.Name, 0)
 		return err
 	})
+	inProcess(func(ctx context.Context, journal *client.Journal) error {
+		_, err := w.host.Journalled(journal, "first hold").OpenSandbox(ctx, kept.Name, 0)
+		return err
+	})
 	for _, stillRuns := range []bool{true, false} {
 		inProcess(func(ctx context.Context, journal *client.Journal) error {
+			journal.KeepWriters(func(place client.SandboxWriter) bool { return place.ID == kept.Id })
 			_, err := journal.Recover(ctx, func(string) bool { return stillRuns })
 			return err
 		})
 		if now := w.sandbox(box.Name); (now.Writer != "") != stillRuns {
 			w.Errorf("its VM runs: %v, and the sandbox is %v", stillRuns, now)
 		}
+	}
+	if w.sandbox(kept.Name).Writer == "" {
+		w.Error("a place was freed that is still in use")
 	}
 }
 
@@ -369,6 +379,8 @@ func namedCheckpointOutlivesSandbox(w *world, _ saved, box *api.Sandbox) {
 	name := fmt.Sprintf("%s:kept", token())
 	_, err := w.sdk.SetName(w.ctx, name, head.Id)
 	w.check(err)
+	_, err = w.sdk.Delete(w.ctx, head.Id, client.Deletion{Names: []string{name}})
+	w.wantError(err, api.SandboxHead)
 	w.deleteSandbox(box.Name)
 	hold := w.pin(name)
 	w.check(errors.Join(readAll(w.ctx, hold), hold.Release(w.ctx)))

@@ -30,7 +30,10 @@ func (jsonCodec) MarshalAppend(b []byte, reply any) ([]byte, error) {
 	switch r := reply.(type) {
 	case *api.PinResponse:
 		chain = r.Chain
-		reply = &api.PinResponse{Hold: r.Hold, Marks: r.Marks, Renewal: r.Renewal, PackedUrls: r.PackedUrls, PackedChain: r.PackedChain, EncryptionKey: r.EncryptionKey}
+		reply = &api.PinResponse{
+			Hold: r.Hold, Opened: r.Opened, Marks: r.Marks, Renewal: r.Renewal,
+			PackedUrls: r.PackedUrls, PackedChain: r.PackedChain, EncryptionKey: r.EncryptionKey,
+		}
 	case *api.GetSnapshotResponse:
 		chain = r.Chain
 		reply = &api.GetSnapshotResponse{Snapshot: r.Snapshot, Intact: r.Intact, UndeletedAgoMs: r.UndeletedAgoMs}
