@@ -90,6 +90,18 @@ groups:
 
   - name: tidemark-backups
     rules:
+      - alert: TidemarkLogLags
+        expr: max by (job, shard) (tidemark_log_lag_seconds) > 30
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Shard {{ $labels.shard }} cannot ship its log to the bucket, so it publishes and deletes nothing."
+      - alert: TidemarkBaseIsOld
+        expr: time() - max by (job, shard) (tidemark_log_base_timestamp_seconds) > 2 * max by (job, shard) (tidemark_log_base_every_seconds)
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "The log of shard {{ $labels.shard }} has had no new base for two periods, or has none at all."
       - alert: TidemarkBackupIsOld
         expr: time() - max by (job) (tidemark_backup_timestamp_seconds) > 2 * max by (job) (tidemark_backup_every_seconds)
         for: 30m

@@ -31,6 +31,12 @@ tests:
       - {series: 'tidemark_shard_problem{shard="0", kind="agent_disk_low"}', values: _x10 1+0x60}
       - {series: 'tidemark_shard_problem{shard="1", kind="any"}', values: _x10 1+0x60}
       - {series: 'tidemark_shard_problem{shard="2", kind="for_one_scrape"}', values: _x65 1 stale}
+      - {series: 'tidemark_log_lag_seconds{shard="0"}', values: 1+0x70}
+      - {series: 'tidemark_log_lag_seconds{shard="1"}', values: 0+0x60 60+60x9}
+      - {series: 'tidemark_log_base_every_seconds{shard="0"}', values: 600+0x70}
+      - {series: 'tidemark_log_base_every_seconds{shard="1"}', values: 600+0x70}
+      - {series: 'tidemark_log_base_timestamp_seconds{shard="0"}', values: 0+50x70}
+      - {series: 'tidemark_log_base_timestamp_seconds{shard="1"}', values: 0+0x70}
       - {series: 'tidemark_backup_every_seconds{job="late"}', values: 600+0x70}
       - {series: 'tidemark_backup_timestamp_seconds{job="late"}', values: 0+0x70}
       - {series: 'tidemark_backup_every_seconds{job="on time"}', values: 600+0x70}
@@ -53,6 +59,8 @@ tests:
           - {value: 1, labels: '{alertname="TidemarkGrantsFail"}'}
           - {value: 1, labels: '{alertname="TidemarkShardHasNoLeader", shard="1"}'}
           - {value: 1, labels: '{alertname="TidemarkReplicaNotReady", shard="1"}'}
+          - {value: 1, labels: '{alertname="TidemarkLogLags", shard="1"}'}
+          - {value: 1, labels: '{alertname="TidemarkBaseIsOld", shard="1"}'}
           - {value: 1, labels: '{alertname="TidemarkBackupIsOld"}'}
           - {value: 1, labels: '{alertname="TidemarkNodeHasProblem"}'}
           - {value: 1, labels: '{alertname="TidemarkAgentHasProblem"}'}

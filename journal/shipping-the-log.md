@@ -29,3 +29,33 @@ Instead every second segment names two predecessors, every fourth four, and so o
 
 The model knows an object by its range of positions. Positions repeat after a takeover or a restore, and a former leader would then trim its successor's objects as old ones.
 So the log has a number that rises whenever it begins anew, and that comes first in every key. A hole uses the same path, which left one case where there had been three.
+
+## The spacing of writes
+
+Every write of the head is a PUT, so a busy shard lets callers share one. `go test ./internal/ownership -v -run Spaces` runs the real owner and arbiter in virtual time,
+with a store that takes exactly 20 ms and commits that take none. So these figures show the rule, and not a machine. Each cell has the PUTs of a second, the median wait and the p99, for one shard.
+
+| Waiting calls a second | No spacing | 50 ms | 250 ms |
+|--:|---|---|---|
+| 4 | 5.7; 20 and 38 ms | 5.7; 20 and 38 ms | 5.7; 20 and 38 ms |
+| 40 | 33.3; 24 and 41 ms | 26.0; 31 and 69 ms | 5.9; 122 and 264 ms |
+| 250 | 49.0; 30 and 50 ms | 20.1; 45 and 69 ms | 4.1; 145 and 267 ms |
+
+At $5 for a million PUTs, one a second costs $13 a month. So 18 shards in the last row cost $4,700 with 50 ms, and $960 with 250 ms. In the first row, which is 3 million snapshots a day, the setting changes nothing.
+The default is 50 ms, because users wait for their checkpoints, and a publish is to take at most 60 ms longer than it did. Only that column meets this. Both designs are one setting, `log.spacing`.
+
+A shard on PostgreSQL, or with fewer than three voters, makes its pins wait too. It has no spacing, or no pin would meet its 50 ms.
+
+## The loader's speed
+
+`BenchmarkLoad` loads 18 shards side by side, with 20 million layers in 1.3 GB of bases and as many again in 71,424 segments, from memory with 20 ms for each GET. It throws the rows away.
+One run took 10.1 s, on four cores of a shared machine. So a recovery's time is the engine's, and the loader was not tuned.
+
+## What failed
+
+- Two readers took the record straight from the object, and were missed when it became a head. One of them stopped every restored cluster. All now go through `store.RecordIn`.
+- The buckets were first written in their order. A crash could then leave a record in the first bucket that was ahead of the head in the second, and the loaded shard took it for another history's.
+  The simulation had been written to step around that case, where it should have failed on it. The log's bucket now comes first, and the simulation makes no exception.
+- Seed 99 of `TestWaits` found a new shard that never joined while its leaders kept changing. Each leader announced the shard again, and shard 0's answers had become slow enough to use up the rest of its time. A shard now announces itself once.
+- The first plan for a recovery on PostgreSQL put an entry of the new group into its claim. A restart gives the old database a new group too, whose first entry would have had the same position.
+  Its leader would have continued a log that lacked its own Begin, and replay would have skipped every later commit. So that claim adds no entry.

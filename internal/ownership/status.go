@@ -42,15 +42,16 @@ func (o *Owner) describeLog(reply *api.Ownership, state schema.State) {
 
 // baseProblem reports a log that lacks the base which it should have by now.
 func (o *Owner) baseProblem(log shipper.Status) *api.Problem {
+	overdue := o.Shipper.Now().Sub(time.UnixMilli(log.Base.Taken)) > o.Shipper.BaseEvery+time.Hour
 	switch {
-	case log.Shipped.Index == 0:
-	case log.Base.Name == "" && log.Puts.Bases > 2: // a small shard's base takes two, and is not worth a report
+	case log.Shipped.Index == 0, log.Age < roundTimeout: // A small shard's first base is not worth a report.
+	case log.Base.Name == "":
 		return &api.Problem{
 			Kind:   "log_has_no_base",
 			What:   fmt.Sprintf("it cannot be recovered from the bucket until its rows have been copied there for the first time (%v)", baseProgress(log)),
 			Advice: "keep the backup from before the upgrade, and mend the store if the copy fails",
 		}
-	case log.BaseFailure != nil && o.Shipper.Now().Sub(time.UnixMilli(log.Base.Taken)) > o.Shipper.BaseEvery+time.Hour && log.Base.Name != "":
+	case overdue && log.BaseFailure != nil:
 		return &api.Problem{
 			Kind:   "base_overdue",
 			What:   fmt.Sprintf("its rows cannot be copied to the bucket, so its log there grows, and a recovery would take longer (%v)", log.BaseFailure),

@@ -66,6 +66,7 @@ type Options struct {
 // A Shipper ships one shard's log, for one epoch.
 type Shipper struct {
 	Options
+	began                  time.Time
 	term                   uint64
 	segments, bases, trims task.Notifier
 	trimmedTo              string // how far the present pass has listed; only trim uses this field
@@ -93,7 +94,7 @@ type Puts struct {
 // New returns a shipper for the epoch that has just begun.
 func New(opts Options) *Shipper {
 	return &Shipper{
-		Options: opts, term: opts.Engine.Term(),
+		Options: opts, began: opts.Now(), term: opts.Engine.Term(),
 		segments: task.NewNotifier(), bases: task.NewNotifier(), trims: task.NewNotifier(),
 	}
 }
@@ -122,6 +123,7 @@ func (s *Shipper) Close() {
 
 // Status says how far a shard has shipped.
 type Status struct {
+	Age time.Duration // of the epoch
 	// Shipped is zero until this epoch has written a head.
 	Shipped, Committed engine.Position
 	// Base is the newest from which the rows can be made again. It has no name if there is none.
@@ -134,7 +136,7 @@ type Status struct {
 
 // Status does not block.
 func (s *Shipper) Status() Status {
-	status := Status{Committed: s.Engine.Committed()}
+	status := Status{Age: s.Now().Sub(s.began), Committed: s.Engine.Committed()}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	status.BaseFailure, status.Puts = s.baseFailure, s.puts
