@@ -3,7 +3,6 @@ package backup
 import (
 	"context"
 	"crypto/sha256"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -18,7 +17,6 @@ import (
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/recovery"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
-	"github.com/tidemark/tidemark/internal/engine"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/ownership"
 	"github.com/tidemark/tidemark/internal/store/s3"
@@ -127,20 +125,20 @@ func (s *Shard) backUp(ctx context.Context, id string) (Manifest, error) {
 	if err := s.noteBeginning(ctx, id); err != nil {
 		return Manifest{}, err
 	}
-	m, err := s.writeParts(ctx, id)
-	if err != nil {
-		return m, err
+	w := partWriter{store: s.Store, backup: id, shard: s.ID, size: s.PartSize}
+	view := s.Arbiter.Committed()
+	stored, state := recovery.Export(view, func(key, value []byte) error { return w.add(ctx, key, value) })
+	if view.Err() != nil {
+		return w.manifest, view.Err()
 	}
-	if s.ID == 0 && m.Shards != before.Shards {
-		return m, errors.New("a shard was added during the backup")
+	if s.ID == 0 && state.Shards != before.Shards {
+		return w.manifest, errors.New("a shard was added during the backup")
 	}
-	m.Generation = s.Store.Generation()
-	m.Attempt = s.Store.Attempt()
-	text, _ := json.Marshal(m)
-	if err := create(ctx, s.Store, manifestName(id, s.ID), compress(text)); err != nil {
-		return m, err
+	w.manifest.State, w.manifest.Shards = stored, state.Shards
+	if err := w.finish(ctx); err != nil {
+		return w.manifest, err
 	}
-	return m, s.checkNotPruned(ctx, id)
+	return w.manifest, s.checkNotPruned(ctx, id)
 }
 
 // noteBeginning tells those who end reserves that a backup is about to read this shard (see reserves.go).
@@ -172,37 +170,6 @@ func (s *Shard) checkNotPruned(ctx context.Context, id string) error {
 		return err
 	}
 	return api.Errorf(api.InvalidArgument, "backup: the schedule has pruned it already, since newer ones were completed first; check the clock, and take a new one")
-}
-
-func (s *Shard) writeParts(ctx context.Context, id string) (m Manifest, err error) {
-	var rows engine.Batch
-	var last []byte
-	flush := func() error {
-		data := compress(rows.Bytes())
-		p := part{SHA256: sum(data), LastKey: last}
-		m.Parts = append(m.Parts, p)
-		m.Bytes += int64(len(data))
-		rows = *engine.BatchOf(rows.Bytes()[:0])
-		last = nil
-		return create(ctx, s.Store, partName(id, s.ID, p), data)
-	}
-	view := s.Arbiter.Committed()
-	stored, state := recovery.Export(view, func(key, value []byte) error {
-		rows.Add(engine.Put, key, value)
-		m.Rows++
-		last = append(last[:0], key...)
-		if len(rows.Bytes()) < s.PartSize {
-			return nil
-		}
-		return flush()
-	})
-	err = view.Err()
-	if err == nil && last != nil {
-		err = flush()
-	}
-	m.State = stored
-	m.Shards = state.Shards
-	return m, err
 }
 
 func (s *Shard) state(ctx context.Context) (schema.State, error) {

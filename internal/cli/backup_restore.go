@@ -22,7 +22,7 @@ import (
 	"github.com/tidemark/tidemark/internal/store/s3"
 )
 
-const restorePlan = `The repository passes to a new cluster, founded by %s, which starts from backup %s.
+const restorePlan = `The repository passes to a new cluster, founded by %s, which starts from %s.
 The old cluster of repository %s, in %s, can never run again. Turn it off first.
 Whatever was acknowledged after the backup began may be lost:
   - snapshots, holds, names and fences vanish, and deleted snapshots may return;
@@ -42,6 +42,34 @@ It refuses a bucket whose cluster is running. It takes up to 20 seconds to make 
 		Example: `  tidemark backup restore 20270104T110000.000Z --config new-node.toml`,
 		Args:    cobra.ExactArgs(1),
 	}
+	handsOver(cmd, func(ctx context.Context, layers *store.Layers, _ *keyring.Ring, args []string) (newStart, error) {
+		return startFromBackup(ctx, layers, args[0])
+	})
+	backupGroup.AddCommand(cmd)
+}
+
+// A newStart is what a new cluster is to start from.
+type newStart struct {
+	shards int
+	// name says what it is, and account has the lines that an operator must read before the plan.
+	name, account string
+	// seen has the ownership records from before it was read, if it depends on them.
+	seen [][]string
+	// backup returns the ID of the backup, which it may first have to write.
+	backup func(context.Context) (id string, err error)
+}
+
+func startFromBackup(ctx context.Context, layers *store.Layers, id string) (newStart, error) {
+	shards, err := backup.Verify(ctx, layers, id)
+	if err != nil {
+		return newStart{}, fmt.Errorf("%w; choose another from tidemark backup list", err)
+	}
+	existing := func(context.Context) (string, error) { return id, nil }
+	return newStart{shards: shards, name: "backup " + id, account: noteIfGivenUp(ctx, layers, id, true), backup: existing}, nil
+}
+
+// handsOver makes cmd pass the repository to a new cluster, which starts from what choose returns.
+func handsOver(cmd *cobra.Command, choose func(context.Context, *store.Layers, *keyring.Ring, []string) (newStart, error)) {
 	// This saves the check, which takes up to 20 s, and gets past its refusal. The gain was not measured
 	// otherwise. It is off because a file that names the wrong bucket would end a cluster that serves. Use it only
 	// if the old cluster cannot be turned off, and you accept the loss.
@@ -55,24 +83,27 @@ It refuses a bucket whose cluster is running. It takes up to 20 seconds to make 
 			return err
 		}
 		// A restore ends the old cluster for good, so the new one must be able to start.
-		if _, err := keyring.Inspect(ctx, layers, c.MasterKey); err != nil {
+		ring, err := keyring.Read(ctx, layers, c.MasterKey)
+		if err != nil {
 			return fmt.Errorf("opening the keyring: %w; see docs/how-to/encryption.md", err)
 		}
-		shards, err := backup.Verify(ctx, layers, args[0])
+		start, err := choose(ctx, layers, ring, args)
 		if err != nil {
-			return fmt.Errorf("%w; choose another from tidemark backup list", err)
+			return err
 		}
+		shards := start.shards
 		records, err := readAllRecords(ctx, layers, shards)
 		if err != nil {
 			return err
 		}
+		copy(records, start.seen)
 		// Nobody would ever report or delete the objects of a shard that was left out.
 		if c.Shards < len(records) {
 			return fmt.Errorf("%w: the backup has %d shards, and the repository has had %d; set shards to at least %[3]d in every node's file",
 				ErrUsage, shards, len(records))
 		}
 		bucket := strings.TrimSuffix(c.Stores[0].URL+"/"+c.Stores[0].Bucket+"/"+c.Stores[0].Prefix, "/")
-		plan := noteIfGivenUp(ctx, layers, args[0], true) + fmt.Sprintf(restorePlan, strings.Join(c.Founders, ", "), args[0], layers.Repository(), bucket)
+		plan := start.account + fmt.Sprintf(restorePlan, strings.Join(c.Founders, ", "), start.name, layers.Repository(), bucket)
 		return asker.confirmed(cmd, plan, func(ctx context.Context) error {
 			if !*evenIfRunning {
 				if err := callRoll(ctx, layers); err != nil {
@@ -82,15 +113,19 @@ It refuses a bucket whose cluster is running. It takes up to 20 seconds to make 
 				if err := checkStopped(ctx, layers, records, period); err != nil {
 					return err
 				}
-				if err := checkUnlistedDeletes(ctx, layers, args[0], shards); err != nil {
-					return err
-				}
+			}
+			id, err := start.backup(ctx)
+			if err == nil && !*evenIfRunning {
+				err = checkUnlistedDeletes(ctx, layers, id, shards)
+			}
+			if err != nil {
+				return err
 			}
 			attempt, err := layers.ClaimAttempt(ctx)
 			if err != nil {
 				return err
 			}
-			restore := store.Restore{Backup: args[0], Founders: c.Founders, Records: records, Attempt: attempt}
+			restore := store.Restore{Backup: id, Founders: c.Founders, Records: records, Attempt: attempt}
 			if err := store.Patiently(ctx, func() error { return layers.Supersede(ctx, restore) }); err != nil {
 				return err
 			}
@@ -98,7 +133,6 @@ It refuses a bucket whose cluster is running. It takes up to 20 seconds to make 
 			return nil
 		})
 	})
-	backupGroup.AddCommand(cmd)
 }
 
 // callRoll fails if a node answers through the bucket. That finds a cluster which writes no

@@ -139,3 +139,15 @@ func (l Log) keys(names []string) (keys []string) {
 	}
 	return keys
 }
+
+// CountLogs returns how many shards the repository has had, given some of which that is known.
+// It finds a shard whose head is gone by the other objects of its log.
+func (l *Layers) CountLogs(ctx context.Context, known int) (int, error) {
+	for ; known < ids.MaxShards; known++ {
+		objects, _, err := l.Log(ids.Shard(known)).List(ctx, "")
+		if err != nil || len(objects) == 0 {
+			return known, err
+		}
+	}
+	return known, nil
+}

@@ -93,26 +93,32 @@ func (a Archive) corrupt(name, format string, args ...any) error {
 
 func (a Archive) object(name string, contents []byte) (Object, error) {
 	data, err := a.seal(name, "", contents)
-	sum := sha256.Sum256(data)
-	return Object{Ref{name, sum[:]}, data}, err
+	return Object{refTo(name, data), data}, err
 }
 
 // read returns the contents of an object.
 func (a Archive) read(ctx context.Context, ref Ref) ([]byte, error) {
-	data, err := a.Bucket.Read(ctx, ref.Name)
-	if errors.Is(err, ErrMissing) {
-		return nil, a.damage(ref.Name, ErrMissing)
-	}
-	if err != nil {
-		return nil, err
-	}
 	// Opening it comes first, because that tells the cause more exactly than the hash does.
-	_, contents, err := a.open(ref.Name, data)
-	if err != nil {
-		return nil, err
-	}
-	if sum := sha256.Sum256(data); string(sum[:]) != string(ref.SHA256) {
+	found, contents, err := a.readByName(ctx, ref.Name)
+	if err == nil && string(found.SHA256) != string(ref.SHA256) {
 		return nil, a.corrupt(ref.Name, "the log names it with another hash")
 	}
-	return contents, nil
+	return contents, err
+}
+
+func (a Archive) readByName(ctx context.Context, name string) (_ Ref, contents []byte, _ error) {
+	data, err := a.Bucket.Read(ctx, name)
+	if errors.Is(err, ErrMissing) {
+		err = a.damage(name, ErrMissing)
+	}
+	if err != nil {
+		return Ref{}, nil, err
+	}
+	_, contents, err = a.open(name, data)
+	return refTo(name, data), contents, err
+}
+
+func refTo(name string, data []byte) Ref {
+	sum := sha256.Sum256(data)
+	return Ref{name, sum[:]}
 }

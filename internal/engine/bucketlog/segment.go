@@ -17,6 +17,8 @@ type Segment struct {
 }
 
 type segmentHeader struct {
+	After engine.Position `json:"after"`
+	End   engine.Position `json:"end"`
 	// Earlier has the segments just before this one, oldest first. It is empty in a lineage's first.
 	Earlier []Segment `json:"earlier,omitempty"`
 }
@@ -28,7 +30,7 @@ func (a Archive) SealSegment(lineage uint64, unique string, earlier []Segment, a
 	if err := errors.Join(checkChain(earlier, after), checkRun(after, entries, end)); err != nil {
 		return Segment{}, Object{}, fmt.Errorf("shard %d has made a wrong segment: %w", a.Shard, err)
 	}
-	object, err := a.object(objectName(lineage, end.Index, unique, "segment"), encodeRun(segmentHeader{earlier}, after, entries))
+	object, err := a.object(objectName(lineage, end.Index, unique, "segment"), encodeRun(segmentHeader{after, end, earlier}, after, entries))
 	return Segment{Ref: object.Ref, After: after, End: end}, object, err
 }
 

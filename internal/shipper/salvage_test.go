@@ -1,0 +1,99 @@
+package shipper
+
+import (
+	"errors"
+	"maps"
+	"testing"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/engine"
+	"github.com/tidemark/tidemark/internal/engine/bucketlog"
+	"github.com/tidemark/tidemark/internal/engine/enginetest"
+	"github.com/tidemark/tidemark/internal/salvage"
+)
+
+// Package salvage is tested here, on logs that a real shipper has written.
+
+// A chronicle is a log with two bases, and the rows at each of its positions.
+type chronicle struct {
+	*world
+	rows  map[engine.Position]map[string]string
+	times map[engine.Position]time.Time
+}
+
+func newChronicle(t *testing.T) chronicle {
+	c := chronicle{newWorld(t), map[engine.Position]map[string]string{}, map[engine.Position]time.Time{}}
+	l := c.elect()
+	for i := range 122 {
+		if i == 70 {
+			l = c.elect()
+			l.AskForBase()
+		}
+		c.now = c.now.Add(time.Minute)
+		l.run(1, 1)
+		now, err := enginetest.CopyOf(c.shard)
+		c.check(err)
+		c.rows[now.At], c.times[now.At] = now.Rows, c.now
+	}
+	return c
+}
+
+// salvage fails the test unless the result is the shard's rows as they once were.
+func (c chronicle) salvage(before time.Time) *salvage.Rows {
+	c.Helper()
+	found, err := salvage.Find(c.Context(), salvage.Log{Archive: c.archive(), List: c.List}, before)
+	c.check(err)
+	rows, last := map[string]string{}, ""
+	c.check(found.Each(c.Context(), func(key, value []byte) error {
+		if string(key) <= last {
+			c.Fatalf("%q follows %q", key, last)
+		}
+		last = string(key)
+		rows[last] = string(value)
+		return nil
+	}))
+	if want, known := c.rows[found.At]; !known || !maps.Equal(rows, want) {
+		c.Fatalf("the salvage gives other rows than the shard had at %v", found.At)
+	}
+	return found
+}
+
+func TestASalvageGetsAsFarAsTheDamageAllows(t *testing.T) {
+	c := newChronicle(t)
+	head := c.head()
+	base, _ := head.Base()
+	for _, name := range c.Names() {
+		want := head.End.Index
+		if segment, err := c.archive().DescribeSegment(t.Context(), name); bucketlog.IsSegment(name) && segment.End.Index > base.At.Index {
+			c.check(err)
+			want = max(segment.After.Index, base.At.Index)
+		}
+		if name == bucketlog.HeadName {
+			want = head.Segment.End.Index
+		}
+		whole, _ := c.Read(t.Context(), name)
+		for _, data := range [][]byte{nil, whole[:len(whole)/2]} {
+			c.Set(name, data)
+			found := c.salvage(time.Time{})
+			lost := want < head.End.Index
+			if found.At.Index != want || lost && (len(found.Damage) == 0 || found.Stored.IsZero()) {
+				t.Errorf("without %s it gets to %v as of %v, want index %d; it reports %v", name, found.At, found.Stored, want, found.Damage)
+			}
+		}
+		c.Set(name, whole)
+	}
+}
+
+func TestASalvageGoesBackToATime(t *testing.T) {
+	c := newChronicle(t)
+	for _, ago := range []time.Duration{20 * time.Minute, 90 * time.Minute} {
+		before := c.now.Add(-ago)
+		if early := before.Sub(c.times[c.salvage(before).At]); early <= 0 || early > 10*time.Minute {
+			t.Errorf("its rows are from %v before the time", early)
+		}
+	}
+	_, err := salvage.Find(t.Context(), salvage.Log{Archive: c.archive(), List: c.List}, c.now.Add(-day))
+	if !errors.Is(err, salvage.ErrNothing) {
+		t.Errorf("before the first base: %v", err)
+	}
+}
