@@ -29,12 +29,25 @@ func (s *Shipper) baseIsDue() bool {
 	}
 	base, found := d.head.Base()
 	switch {
-	case !found, base.At.Index < s.baseWanted:
-		return true
-	case d.head.SinceBase > max(base.Size, int64(s.Sizes.LeastLog)):
+	case !found, base.At.Index < s.baseWanted, s.outgrown():
 		return true
 	}
 	return s.Now().Sub(time.UnixMilli(base.Taken)) >= s.BaseEvery
+}
+
+// outgrown reports whether the log since the newest base is larger than a new base would be. The caller has locked mu.
+func (s *Shipper) outgrown() bool {
+	base, _ := s.draft.head.Base()
+	return s.draft.head.SinceBase > max(base.Size, int64(s.Sizes.LeastLog))
+}
+
+// keep returns how far back the log is to reach. In a full bucket it gives up its past, because no
+// snapshot could be deleted any more once the log had used up the ballast.
+func (s *Shipper) keep() time.Duration {
+	if s.Store.Full() {
+		return 0
+	}
+	return s.Keep
 }
 
 func (s *Shipper) keepBases(ctx context.Context, wantHead func()) (time.Duration, error) {
@@ -61,7 +74,8 @@ func (s *Shipper) stepBase(ctx context.Context) (finished bool, err error) {
 		return false, nil
 	}
 	job, due := s.baseJob, s.baseIsDue()
-	lineage, needed := s.draft.head.Lineage, s.draft.awaitsBase
+	// Only a new base lets a log be trimmed, so without one it would use up a full bucket's ballast.
+	lineage, needed := s.draft.head.Lineage, s.draft.awaitsBase || s.outgrown()
 	s.baseJob, s.baseBusy = nil, true
 	s.mu.Unlock()
 	defer func() { s.putBack(job, err) }()
@@ -126,7 +140,7 @@ func (s *Shipper) nameReadyBase(d *draft) {
 	if d.ready == nil || d.head.End.Index < d.ready.At.Index {
 		return
 	}
-	d.head.Bases = keptBases(append(slices.Clone(d.head.Bases), *d.ready), s.Now(), s.Keep)
+	d.head.Bases = append(slices.Clone(d.head.Bases), *d.ready)
 	d.head.SinceBase = 0
 	d.ready = nil
 }

@@ -40,6 +40,7 @@ type world struct {
 	refuse   func(name string, needed bool) error
 	denial   error // what the witnesses say
 	paused   bool
+	full     bool
 	sequence int
 }
 
@@ -81,6 +82,8 @@ func (w *world) Create(_ context.Context, name string, data []byte, needed bool)
 }
 
 func (w *world) Confirm(context.Context, []string) error { return w.denial }
+
+func (w *world) Full() bool { return w.full }
 
 func (w *world) List(_ context.Context, after string) (objects []s3.Object, more bool, _ error) {
 	const page = 5

@@ -32,6 +32,8 @@ type Store interface {
 	List(ctx context.Context, after string) (objects []s3.Object, more bool, err error)
 	// Delete deletes at most a page of objects.
 	Delete(ctx context.Context, names []string) error
+	// Full reports whether the bucket has been full for a while. It does not block.
+	Full() bool
 }
 
 // Sizes are in bytes, before compression.

@@ -10,6 +10,7 @@ import (
 	"github.com/tidemark/tidemark/internal/engine/bucketlog"
 	"github.com/tidemark/tidemark/internal/engine/bucketlog/logtest"
 	"github.com/tidemark/tidemark/internal/engine/memory"
+	"github.com/tidemark/tidemark/internal/store/s3"
 )
 
 func TestANewShardsFirstHeadHasABase(t *testing.T) {
@@ -252,6 +253,28 @@ func TestTrimmingKeepsTwoBasesAndSevenDays(t *testing.T) {
 	w.wantEveryBase()
 	if bases := w.count(".base"); bases != 2 {
 		t.Errorf("%d bases are left", bases)
+	}
+}
+
+// Pins go on in a full bucket, and so does the log.
+func TestTheLogDoesNotKeepGrowingInAFullBucket(t *testing.T) {
+	w := newWorld(t)
+	w.sizes.LeastLog = 2000
+	l := w.elect()
+	l.run(100, 4)
+	before := len(w.Names())
+	w.full = true
+	w.refuse = func(_ string, needed bool) error {
+		if !needed {
+			return s3.ErrFull
+		}
+		return nil
+	}
+	for range 100 {
+		l.run(3, 4)
+		if now := len(w.Names()); now > before/2 {
+			t.Fatalf("the log has %d objects, and had %d when the bucket filled", now, before)
+		}
 	}
 }
 

@@ -26,7 +26,8 @@ func (s *Shipper) trim(ctx context.Context) (time.Duration, error) {
 	s.mu.Lock()
 	boundary := s.boundary()
 	s.mu.Unlock()
-	rest := min(trimEvery, max(s.Keep, time.Second))
+	keep := s.keep()
+	rest := min(trimEvery, max(keep, time.Second))
 	if boundary == "" || !s.MayDelete() {
 		return rest, nil
 	}
@@ -44,7 +45,7 @@ func (s *Shipper) trim(ctx context.Context) (time.Duration, error) {
 		last = object.Key
 		// The bases' ages protect only the log that the head knows of, and not one whose head was lost.
 		_, ours := bucketlog.LineageOf(object.Key)
-		if ours && s.Now().Sub(time.UnixMilli(object.Written)) >= s.Keep {
+		if ours && s.Now().Sub(time.UnixMilli(object.Written)) >= keep {
 			doomed = append(doomed, object.Key)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/tidemark/tidemark/internal/engine/bucketlog"
 	"github.com/tidemark/tidemark/internal/ids"
@@ -105,6 +106,9 @@ func (g *guard) createIfRoom(ctx context.Context, key string, data []byte) error
 	}
 	return g.ballast.notice(g.notice(g.Bucket.Create(ctx, key, data)))
 }
+
+// Full reports whether the log's bucket has been full for longer than a passing fault would last.
+func (l Log) Full() bool { return l.guard.ballast.full.after(10*time.Second) != nil }
 
 // Confirm has the witnesses look for objects that this node has created.
 func (l Log) Confirm(ctx context.Context, names []string) error {

@@ -138,6 +138,8 @@ func (l *shardLog) Create(_ context.Context, name string, data []byte, _ bool) e
 
 func (l *shardLog) Confirm(context.Context, []string) error { return nil }
 
+func (l *shardLog) Full() bool { return false }
+
 func (l *shardLog) List(_ context.Context, after string) (objects []s3.Object, more bool, _ error) {
 	const page = 20
 	for _, name := range slices.Sorted(maps.Keys(l.objects)) {
