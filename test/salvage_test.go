@@ -7,25 +7,17 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/api"
-	"github.com/tidemark/tidemark/internal/config"
-	"github.com/tidemark/tidemark/internal/local"
-	"github.com/tidemark/tidemark/internal/local/localtest"
 )
 
 // Shard 0 loses its head and its segments, so it goes back behind shard 1, which knows of a later holder and name.
 func TestSalvageTakesEachShardAsFarAsItsLogCanBeRead(t *testing.T) {
 	t.Parallel()
-	w := enter(t, localtest.Start(t, local.Options{Nodes: 1, Shards: 2, Configure: func(_ int, c *config.Node) {
-		c.CacheMiB = 32
-		c.Log.BaseEvery = time.Second
-	}}))
+	w := enter(t, startCluster(t, 1, 2, time.Hour))
 	node := w.cluster.Nodes()[0]
 	kept := w.publishOnEveryShard()
 	shipped := w.collector(0).Ownership.Log.ShippedIndex
+	w.cli(0, "backup", "take")
 	eventually(w, "a base has the snapshot", func() bool { return w.collector(0).Ownership.Log.BaseIndex >= shipped })
-	node.Stop()
-	w.reconfigure(node, func(c *config.Node) { c.Log.BaseEvery = time.Hour })
-	w.restart(node)
 	late := w.publishOnEveryShard()
 	w.name("late:name", late[1])
 	_, err := w.register("newcomer", "first").Pin(w.ctx, late[1].Id)

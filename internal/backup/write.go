@@ -75,6 +75,9 @@ func (s *Shard) BackUpShard(ctx context.Context, req *api.BackUpShardRequest) (*
 	if err != nil && s.Epoch.Err() != nil {
 		err = arbiter.ErrEnded
 	}
+	if err == nil {
+		s.Owner.AskForBase()
+	}
 	return &api.BackUpShardResponse{Rows: m.Rows, Bytes: m.Bytes}, err
 }
 

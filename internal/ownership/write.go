@@ -97,6 +97,13 @@ func (o *Owner) ship(ctx context.Context, old []store.Record, record recovery.Re
 	return written, nil
 }
 
+// AskForBase has the shard's log get a new base soon, after which no older object of it is needed. A nil owner has no log.
+func (o *Owner) AskForBase() {
+	if o != nil && o.Shipper != nil {
+		o.Shipper.AskForBase()
+	}
+}
+
 func (o *Owner) lastWritten() uint64 {
 	o.mu.Lock()
 	defer o.mu.Unlock()

@@ -11,14 +11,13 @@ import (
 // restBetweenParts leaves the processor and the disk to the calls, unless those are waiting for the base.
 const restBetweenParts = 10 * time.Millisecond
 
-// AskForBase has a base taken of all that is committed now. It is there once the base in Status has reached the index.
-func (s *Shipper) AskForBase() (index uint64) {
-	index = s.Engine.Committed().Index
+// AskForBase has a base taken of all that is committed now.
+func (s *Shipper) AskForBase() {
+	index := s.Engine.Committed().Index
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.baseWanted = max(s.baseWanted, index)
 	s.bases.Notify()
-	return index
 }
 
 // baseIsDue applies B4. The caller has locked mu.

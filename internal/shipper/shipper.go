@@ -82,7 +82,7 @@ type Shipper struct {
 
 	baseJob     *baseJob // the base that is being written, between two steps
 	baseBusy    bool     // a step has taken baseJob
-	baseWanted  uint64   // somebody waits for a base at this index or later
+	baseWanted  uint64   // somebody has asked for a base at this index or later
 	baseFailure error    // why the last step of a base failed
 	closed      bool
 }
