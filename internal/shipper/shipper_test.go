@@ -2,6 +2,7 @@ package shipper
 
 import (
 	"errors"
+	"runtime"
 	"slices"
 	"sync"
 	"testing"
@@ -364,6 +365,7 @@ func TestHeadsAndTasksMayOverlap(t *testing.T) {
 				case <-done:
 					return
 				default:
+					runtime.Gosched()
 				}
 				if err := work(); err != nil && !errors.Is(err, logtest.ErrStale) {
 					t.Error(err)
@@ -372,7 +374,10 @@ func TestHeadsAndTasksMayOverlap(t *testing.T) {
 		})
 	}
 	for w.count(".base") < 10 && !t.Failed() {
-		l.commit(1)
+		if status := l.Status(); status.Committed.Index < status.Shipped.Index+30 {
+			l.commit(1)
+		}
+		runtime.Gosched()
 	}
 	close(done)
 	workers.Wait()
