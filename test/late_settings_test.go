@@ -165,11 +165,11 @@ func TestAUsersLateRetryIsNotFalselyRefused(t *testing.T) {
 	user := w.newTenant()
 	s := w.publishAs(user)
 	name := &api.SetNameRequest{Token: token(), Name: user.namespace + "/app:1", Snapshot: s.Id}
-	expiry := &api.SetExpiryRequest{Token: token(), Snapshot: s.Id, TtlMs: time.Hour.Milliseconds()}
+	expiry := &api.SetExpiryRequest{Token: w.begun(s.Id), Snapshot: s.Id, TtlMs: time.Hour.Milliseconds()}
 	w.check(failure(user.sdk.Raw().SetName(w.ctx, name)))
 	w.check(failure(user.sdk.Raw().SetExpiry(w.ctx, expiry)))
 
-	w.check(failure(user.sdk.Raw().SetName(w.ctx, &api.SetNameRequest{Token: token(), Name: name.Name})))
+	w.check(failure(user.sdk.Raw().SetName(w.ctx, &api.SetNameRequest{Token: w.begun(""), Name: name.Name})))
 	w.delete(s)
 	eventually(w, "the snapshot is forgotten", func() bool {
 		w.delete(w.publish("", 1)) // callers' tokens move the horizon
@@ -192,4 +192,12 @@ func TestAUsersLateRetryIsNotFalselyRefused(t *testing.T) {
 	w.wantError(failure(user.sdk.SetExpiry(w.ctx, s.Id, time.Hour)), api.NotFound)
 	others := &api.SetExpiryRequest{RetriedToken: token(), Snapshot: w.publish("", 1).Id, TtlMs: 1}
 	w.wantError(failure(user.sdk.Raw().SetExpiry(w.ctx, others)), api.NotFound)
+}
+
+// begun returns a token for a setting.
+func (w *world) begun(expiryOf string) string {
+	w.Helper()
+	made := token()
+	w.check(failure(w.sdk.Raw().BeginChange(w.ctx, &api.BeginChangeRequest{Token: made, ExpiryOf: expiryOf})))
+	return made
 }

@@ -6,7 +6,6 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/ids"
-	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 // A late request from a fast clock undoes no correction, even if a restore comes between its BeginChange and its arrival.
@@ -39,11 +38,5 @@ func TestARestoreLetsNoLateSettingUndoACorrection(t *testing.T) {
 		s.wantError(set(c.late, c.name, ""), api.TokenExpired)
 	}
 	s.check(set(lostCorrectionToo, "lost:lost", s.original.Id))
-	err := set(lostToo, "lost:lost", "")
-	t.Run("IfBothBeginningsAreLost", func(t *testing.T) {
-		bug := knownbug.Open(t, "unbegun-late-setting")
-		if api.ReasonOf(err) != api.TokenExpired {
-			bug.Fatalf("the late request got %v", err)
-		}
-	})
+	s.wantError(set(lostToo, "lost:lost", ""), api.TokenExpired)
 }

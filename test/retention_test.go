@@ -72,7 +72,7 @@ func snapshotsExpire(w *world) {
 	w.setExpiry(held.Id, time.Millisecond)
 
 	// A retry that comes late does not undo the change that followed it.
-	early := &api.SetExpiryRequest{Token: token(), Snapshot: reprieved.Id, TtlMs: 3_600_000}
+	early := &api.SetExpiryRequest{Token: w.begun(reprieved.Id), Snapshot: reprieved.Id, TtlMs: 3_600_000}
 	ask(w, w.sdk.Raw().SetExpiry, early)
 	w.wantText(w.cli(0, "snapshot", "expire", reprieved.Id, "--never"), "has no expiry")
 	w.expect(ask(w, w.sdk.Raw().SetExpiry, early).Snapshot.ExpiresUnixMs == 0, "an expiry that was removed")

@@ -89,14 +89,14 @@ func TestASquashKeepsNoOlderSDKFromItsName(t *testing.T) {
 	t.Parallel()
 	const name = "app:latest"
 	w := enter(t, startTenants(t, local.Options{Nodes: 1, Shards: 1}))
-	setUnbegun := func(snapshot string) error {
-		return failure(w.sdk.Raw().SetName(w.ctx, &api.SetNameRequest{Token: token(), Name: name, Snapshot: snapshot}))
+	setUnbegun := func(from, snapshot string) error {
+		return failure(w.sdk.Raw().SetName(w.ctx, &api.SetNameRequest{Token: token(), Name: name, Snapshot: snapshot, Expected: &from}))
 	}
-	w.check(setUnbegun(w.pushText("", "1").Id))
+	w.check(setUnbegun("", w.pushText("", "1").Id))
 	squashed := w.cli(0, "squash", name)
-	w.check(setUnbegun(""))
+	w.check(setUnbegun(squashed, ""))
 	w.cli(0, "name", "set", name, squashed)
-	w.wantError(setUnbegun(""), api.TokenExpired)
+	w.wantError(setUnbegun(squashed, ""), api.TokenExpired)
 }
 
 // A named release is usually due but for its name. So is its copy, which has no name until the node has read it.

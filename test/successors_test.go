@@ -417,7 +417,7 @@ func raceWithDeletion(w *world, namespace, by, seenBy string, slow *slowMessage)
 		case "pin":
 			w.check(w.pin(older.Id).Release(w.ctx))
 		case "expiry":
-			_, err := w.sdk.Raw().SetExpiry(w.ctx, &api.SetExpiryRequest{Token: token(), Snapshot: older.Id, TtlMs: time.Hour.Milliseconds()})
+			_, err := w.sdk.Raw().SetExpiry(w.ctx, &api.SetExpiryRequest{Token: w.begun(older.Id), Snapshot: older.Id, TtlMs: time.Hour.Milliseconds()})
 			w.check(err)
 		}
 	})

@@ -100,7 +100,7 @@ func TestOnlyTheRightCodeMakesProofs(t *testing.T) {
 }
 
 func TestOnlyTheRulesWriteRows(t *testing.T) {
-	writers := []string{"catalog", "schema", "policy", "registry", "names", "expiry", "recovery", "synthetic"}
+	writers := []string{"catalog", "schema", "policy", "registry", "names", "expiry", "recovery", "migrate", "synthetic"}
 	// A method that skips the rules' checks, and the catalog's packages that may call it.
 	allowed := map[string][]string{
 		"PutRow":            writers,

@@ -10,9 +10,11 @@ import (
 // and the shard gives its token a serial. Each setting remembers the serial of its last change, and refuses
 // lower ones. No clock has a part in that order.
 //
-// A token that was not begun has only its date, so each setting also remembers the latest date of the tokens
-// that have changed it. That date may be from a fast clock, so after a change that was begun, a setting also refuses
-// every such token that could have been made before that change. All these rows are forgotten once the horizon refuses the tokens that they would refuse.
+// A change that was not begun is refused, since nothing tells it from a late one. The exception is a change that
+// overwrites nothing, or only the value that it states. Such a change can still be late, and its date is the only sign of that.
+// So each setting also remembers the latest date of the tokens that have changed it. That date may be from a fast clock,
+// so after a change that was begun, a setting refuses every token that was not begun and could have been made before.
+// All these rows are forgotten once the horizon refuses the tokens that they would refuse.
 
 // A Setting names something that requests overwrite, such as one name or one namespace's rule.
 type Setting string
@@ -60,7 +62,7 @@ func (tx *Tx) BegunToCopy(token ids.Token) bool {
 // ChangeOnce is DecideOnce for a request that changes a setting and creates nothing.
 func (tx *Tx) ChangeOnce(req Request, setting Setting, change func() error) error {
 	rec, err := tx.DecideOnce(req, func() (schema.TokenRecord, error) {
-		return schema.TokenRecord{Outcome: schema.OutcomeChanged}, tx.ChangeInOrder(req.Token, setting, change)
+		return schema.TokenRecord{Outcome: schema.OutcomeChanged}, tx.ChangeInOrder(req.Token, setting, true, change)
 	})
 	if err == nil && rec.Outcome != schema.OutcomeChanged {
 		return schema.TokenMismatch
@@ -69,10 +71,14 @@ func (tx *Tx) ChangeOnce(req Request, setting Setting, change func() error) erro
 }
 
 // ChangeInOrder runs change, unless a later request has changed the setting.
-func (tx *Tx) ChangeInOrder(token ids.Token, setting Setting, change func() error) error {
+// A change is blind if it overwrites a value that its request does not state.
+func (tx *Tx) ChangeInOrder(token ids.Token, setting Setting, blind bool, change func() error) error {
 	// A token that was not begun comes after all that have been begun so far.
 	own := schema.Order{Serial: tx.State.NextSerial()}
 	begun := tx.Get(begunRow(token).key(), &own)
+	if blind && !begun {
+		return schema.NotBegun
+	}
 	var doubt schema.Order
 	tx.Get(setting.doubtRow().key(), &doubt)
 	if !begun && token.UnixMilli() < int64(doubt.Until) {

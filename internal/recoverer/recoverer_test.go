@@ -283,7 +283,9 @@ func (p *pair) publish(head string) string {
 }
 
 func (p *pair) name(snapshot string) {
-	must(p.shards[0].SetName(p.t.Context(), &api.SetNameRequest{Token: p.token(), Name: "a:b", Snapshot: snapshot}))
+	token := p.token()
+	must(p.shards[0].BeginChange(p.t.Context(), &api.BeginChangeRequest{Token: token}))
+	must(p.shards[0].SetName(p.t.Context(), &api.SetNameRequest{Token: token, Name: "a:b", Snapshot: snapshot}))
 }
 
 // collect returns how many layers of shard 0 are condemned once it has done its worst.

@@ -43,7 +43,9 @@ func TestANameGoesBackFromALostCopyWithoutTheCallersWord(t *testing.T) {
 	p := newPair(t)
 	ctx := t.Context()
 	set := func(name, snapshot string) {
-		must(p.shards[0].SetName(ctx, &api.SetNameRequest{Token: p.token(), Name: name, Snapshot: snapshot}))
+		token := p.token()
+		must(p.shards[0].BeginChange(ctx, &api.BeginChangeRequest{Token: token}))
+		must(p.shards[0].SetName(ctx, &api.SetNameRequest{Token: token, Name: name, Snapshot: snapshot}))
 	}
 	original := p.publish(must(p.child("")))
 	other := p.publish(must(p.child("")))

@@ -19,6 +19,7 @@ var causes = []struct {
 	{schema.UnknownSnapshot, api.UnknownSnapshot},
 	{schema.UnknownSandbox, api.UnknownSandbox},
 	{schema.Overtaken, api.Overtaken},
+	{schema.NotBegun, api.Overtaken},
 }
 
 func causeOf(err error) api.Cause {

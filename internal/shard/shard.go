@@ -168,6 +168,7 @@ var reasons = map[schema.Refusal]api.Reason{
 	schema.TokenMismatch:    api.TokenMismatch,
 	schema.TokenExpired:     api.TokenExpired,
 	schema.Overtaken:        api.TokenExpired,
+	schema.NotBegun:         api.TokenExpired,
 	schema.LayerCondemned:   api.LayerCondemned,
 	schema.LayerNotSealed:   api.LayerNotSealed,
 	schema.WrongKey:         api.WrongKey,

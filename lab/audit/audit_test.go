@@ -219,7 +219,7 @@ func (a *audit) clearUp() {
 	}
 	for _, n := range list[named](a, "ListNames", "names", fields{}) {
 		if strings.HasPrefix(n.Name, "squashed/") {
-			a.must("SetName", fields{"token": token(), "name": n.Name}, nil)
+			a.must("SetName", fields{"token": a.begun(""), "name": n.Name}, nil)
 		} else {
 			a.point(n.Name, "")
 		}

@@ -132,6 +132,13 @@ func (a *audit) callAs(via *http.Client, method string, req fields, reply any) s
 	return noAnswer
 }
 
+// begun returns a token for a setting, by rule 10 of the guide to the API.
+func (a *audit) begun(expiryOf string) string {
+	made := token()
+	a.call("TenantService/BeginChange", fields{"token": made, "expiryOf": expiryOf, "ignoreDate": true}, nil)
+	return made
+}
+
 // must is for a call that nothing may refuse.
 func (a *audit) must(method string, req fields, reply any) {
 	e := a.begin(event{Op: "call", Name: method})

@@ -137,7 +137,7 @@ func (l *lineage) squash(signal os.Signal) {
 	// A killed squash may move its name later, so each has a name of its own.
 	name := "squashed/" + token() + ":latest"
 	restored := make(chan struct{})
-	l.must("SetName", fields{"token": token(), "name": name, "snapshot": l.snapshot}, nil)
+	l.must("SetName", fields{"token": l.begun(""), "name": name, "snapshot": l.snapshot}, nil)
 	go func() {
 		defer close(restored)
 		time.Sleep(rand.N(100 * time.Millisecond))
@@ -158,7 +158,7 @@ func (l *lineage) squash(signal os.Signal) {
 		l.files = contents{}
 		return
 	}
-	l.must("SetName", fields{"token": token(), "name": name}, nil)
+	l.must("SetName", fields{"token": l.begun(""), "name": name}, nil)
 }
 
 // A vm reads a snapshot lazily.

@@ -29,7 +29,7 @@ func (f *fleet) newAccount(kind string, each int64) *account {
 	a.caller = f.newKey(fields{"write": []string{a.namespace}}).enrol("laptop")
 	f.await("every shard has the quota", func() bool {
 		var reply struct{ PendingShards []int }
-		f.must("TenantService/SetQuota", fields{"token": token(), "scope": fields{"namespace": a.namespace}, "quota": fields{kind: a.limit}}, &reply)
+		f.must("TenantService/SetQuota", fields{"token": f.begun(""), "scope": fields{"namespace": a.namespace}, "quota": fields{kind: a.limit}}, &reply)
 		return len(reply.PendingShards) == 0
 	})
 	return a
@@ -136,7 +136,7 @@ const (
 
 func (f *fleet) newRetainer() *retainer {
 	r := &retainer{caller: f.newKey(fields{"write": []string{retained}}).enrol("laptop"), due: map[string]bool{}}
-	r.require("TenantService/SetRetention", fields{"token": token(), "namespace": retained, "rule": fields{"keepLast": 2, "perLabel": "series"}}, nil)
+	r.require("TenantService/SetRetention", fields{"token": r.begun(""), "namespace": retained, "rule": fields{"keepLast": 2, "perLabel": "series"}}, nil)
 	return r
 }
 
@@ -163,9 +163,9 @@ func (r *retainer) expire() {
 	reason := "untouched"
 	switch rand.N(4) {
 	case 0:
-		reason = r.callAs(r.via, "TenantService/SetExpiry", fields{"token": token(), "snapshot": id}, nil)
+		reason = r.callAs(r.via, "TenantService/SetExpiry", fields{"token": r.begun(id), "snapshot": id}, nil)
 	case 1:
-		reason = r.callAs(r.via, "SetName", fields{"token": token(), "name": retained + "/" + id + ":1", "snapshot": id}, nil)
+		reason = r.callAs(r.via, "SetName", fields{"token": r.begun(""), "name": retained + "/" + id + ":1", "snapshot": id}, nil)
 	case 2:
 		var vm granted
 		if r.callAs(r.via, "Pin", r.with(fields{"snapshot": id, "presign": true}), &vm) == "" {
@@ -196,7 +196,7 @@ func (r *retainer) series() {
 		}
 		id, _ := r.save(retained, fields{"labels": labels})
 		if i == 0 {
-			r.require("SetName", fields{"token": token(), "name": retained + "/" + id + ":1", "snapshot": id}, nil)
+			r.require("SetName", fields{"token": r.begun(""), "name": retained + "/" + id + ":1", "snapshot": id}, nil)
 		}
 		ids = append(ids, id)
 		r.watch(id)
@@ -233,6 +233,6 @@ func (r *retainer) finish() {
 	r.awaitMatchAs("quota", "usage is exact", r.unlikeUsage(retained, int64(len(r.watched))))
 	r.look()
 	for _, n := range list[named](r.audit, "ListNames", "names", fields{"prefix": retained + "/"}) {
-		r.require("SetName", fields{"token": token(), "name": n.Name}, nil)
+		r.require("SetName", fields{"token": r.begun(""), "name": n.Name}, nil)
 	}
 }

@@ -68,10 +68,17 @@ func (a attacker) getName(ctx context.Context) error {
 	return err
 }
 
-// setName takes three commits on two shards.
+// begin returns a token for a setting.
+func (a attacker) begin(ctx context.Context, expiryOf string) string {
+	token := newToken()
+	_, _ = a.rules.BeginChange(ctx, &api.BeginChangeRequest{Token: token, ExpiryOf: expiryOf, IgnoreDate: true}) // if this fails, so does the setting
+	return token
+}
+
+// setName takes four commits on two shards.
 func (a attacker) setName(ctx context.Context) error {
 	name := a.Namespace + "/moved:" + rand.Text()[:2]
-	_, err := a.user.SetName(ctx, &api.SetNameRequest{Token: newToken(), Name: name, Snapshot: a.Snapshot})
+	_, err := a.user.SetName(ctx, &api.SetNameRequest{Token: a.begin(ctx, ""), Name: name, Snapshot: a.Snapshot})
 	return err
 }
 
@@ -84,7 +91,7 @@ func (a attacker) publishAndDelete(ctx context.Context) error {
 }
 
 func (a attacker) setExpiry(ctx context.Context) error {
-	_, err := a.rules.SetExpiry(ctx, &api.SetExpiryRequest{Token: newToken(), Snapshot: a.Snapshot, TtlMs: time.Hour.Milliseconds()})
+	_, err := a.rules.SetExpiry(ctx, &api.SetExpiryRequest{Token: a.begin(ctx, a.Snapshot), Snapshot: a.Snapshot, TtlMs: time.Hour.Milliseconds()})
 	return err
 }
 

@@ -197,7 +197,7 @@ func (a attacker) shakeHands(ctx context.Context) error {
 
 func (a attacker) setRule(ctx context.Context) error {
 	rule := &api.RetentionRule{OlderThanMs: time.Hour.Milliseconds()}
-	_, err := a.rules.SetRetention(ctx, &api.SetRetentionRequest{Token: newToken(), Namespace: a.Namespace, Rule: rule})
+	_, err := a.rules.SetRetention(ctx, &api.SetRetentionRequest{Token: a.begin(ctx, ""), Namespace: a.Namespace, Rule: rule})
 	return err
 }
 

@@ -24,7 +24,7 @@ type naming struct {
 
 var snapshotNames = []string{"a:latest", "b:latest", "c:latest"}
 
-// unbegunName is changed by callers that do not call BeginChange.
+// unbegunName is changed by callers that do not call BeginChange, and state what they replace instead.
 const unbegunName = "a:latest"
 
 // rename points a name at a snapshot, often just as that is being deleted, and
@@ -79,9 +79,24 @@ func (w *world) newNaming(name string, to *ref) *naming {
 	}
 	if name != unbegunName {
 		w.try(w.beginChange(s))
+	} else if s.req.Expected == nil {
+		s.req.Expected = new(w.readName(name))
 	}
 	w.oracle.namings = append(w.oracle.namings, s)
 	return s
+}
+
+// readName returns what a name points to, or "" if it is not set or there is no answer.
+func (w *world) readName(name string) string {
+	var snapshot string
+	w.try(clientCall{0, saying("GetName %s", name), func(n *node, _ moment) error {
+		reply, err := n.GetName(context.Background(), &api.GetNameRequest{Name: name})
+		if err == nil {
+			snapshot = reply.Snapshot
+		}
+		return err
+	}})
+	return snapshot
 }
 
 func (w *world) beginChange(s *naming) clientCall {

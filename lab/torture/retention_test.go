@@ -48,7 +48,10 @@ func TestALatePublishUnderARuleDeletesNothingNewer(t *testing.T) {
 		tenants := api.NewTenantServiceClient(r.users.HTTP(), r.cluster.File().URLs()[0])
 		rule := &api.SetRetentionRequest{Token: ids.NewToken().String(), Namespace: namespace, Rule: &api.RetentionRule{KeepLast: 1}}
 		err := await(ctx, "the rule is set", func() bool {
-			_, err := tenants.SetRetention(ctx, rule)
+			_, err := tenants.BeginChange(ctx, &api.BeginChangeRequest{Token: rule.Token})
+			if err == nil {
+				_, err = tenants.SetRetention(ctx, rule)
+			}
 			return err == nil
 		})
 		if err != nil {

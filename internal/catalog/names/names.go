@@ -68,7 +68,9 @@ func Set(tx *catalog.Tx, req Request, prepared Prepared) (ids.Snapshot, error) {
 		if req.From != nil && *req.From != old.Snapshot {
 			return schema.TokenRecord{}, schema.NameMoved
 		}
-		err := tx.ChangeInOrder(req.Token, catalog.Setting("name "+req.Name), func() error { return move(tx, req, old, prepared) })
+		overwrites := old.Snapshot.Serial != 0 && old.Snapshot != req.To
+		blind := overwrites && req.From == nil
+		err := tx.ChangeInOrder(req.Token, catalog.Setting("name "+req.Name), blind, func() error { return move(tx, req, old, prepared) })
 		if err != nil {
 			return schema.TokenRecord{}, err
 		}

@@ -29,6 +29,7 @@ const (
 	ClearOnEncrypted
 	QuotaExceeded
 	Overtaken
+	NotBegun
 )
 
 func (r Refusal) Error() string {
@@ -41,6 +42,9 @@ func (r Refusal) Error() string {
 		return "a request that was or may have been made later has already changed this setting, so this one will never be executed; " +
 			"if you still want the change, use a new token, and first give that to BeginChange with ignore_date; " +
 			"the SDKs and the command line do so, and an older one must be upgraded, or wait for five minutes"
+	case NotBegun:
+		return "this token was not given to BeginChange, or a recovery has lost that call, so the request could undo a later one and will never be executed; " +
+			"make a new token and give it to BeginChange first, as the SDKs do, or for a name set expected"
 	case LayerCondemned:
 		return "the layer had no references, and is deleted or about to be; hold a layer for as long as you need it"
 	case LayerNotSealed:

@@ -119,7 +119,7 @@ func TestASquashOfANamedSnapshotReadsItsCopyOnce(t *testing.T) {
 	copied := must(c.publish(n, "", 0, &api.PublishRequest{CopyOf: original.Id}))
 	for _, id := range []string{original.Id, copied.Id} {
 		c.pass(time.Second)
-		must(n.SetName(t.Context(), &api.SetNameRequest{Token: c.token(0), Name: "app:latest", Snapshot: id}))
+		must(n.SetName(t.Context(), &api.SetNameRequest{Token: n.begun(c.token(0)), Name: "app:latest", Snapshot: id}))
 	}
 	bucket.callsPerReading = 3
 	var err error

@@ -43,7 +43,7 @@ func TestClocksNeedASecondWitness(t *testing.T) {
 }
 
 func (c *testCluster) setRule(rule *api.RetentionRule) {
-	must(c.nodes[0].SetRetention(c.t.Context(), &api.SetRetentionRequest{Token: c.token(0), Rule: rule}))
+	must(c.nodes[0].SetRetention(c.t.Context(), &api.SetRetentionRequest{Token: c.nodes[0].begun(c.token(0)), Rule: rule}))
 	for _, n := range c.nodes {
 		n.report()
 	}
@@ -114,7 +114,7 @@ func TestAShardThatForgotALaterExpiryDeletesNothing(t *testing.T) {
 	n := c.nodes[1]
 	s := must(c.publish(n, "", 0, &api.PublishRequest{TtlMs: 1000}))
 	old := n.rows.Copy()
-	must(n.SetExpiry(t.Context(), &api.SetExpiryRequest{Token: c.token(0), Snapshot: s.Id}))
+	must(n.SetExpiry(t.Context(), &api.SetExpiryRequest{Token: n.begun(c.token(0)), Snapshot: s.Id}))
 	n.forceStart(old, 1)
 	c.pass(time.Minute)
 	_, err := c.worker(n, DefaultSizes).Expire(t.Context(), expiry.Position{})

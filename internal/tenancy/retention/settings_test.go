@@ -1,6 +1,8 @@
 package retention
 
 import (
+	"context"
+	"errors"
 	"testing"
 	"time"
 
@@ -8,7 +10,6 @@ import (
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/shard"
-	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 // A request that was made a millisecond before a confirmed one never undoes it, whatever their caller's clock says.
@@ -19,7 +20,7 @@ func TestNoLateSettingIsExecuted(t *testing.T) {
 	// Each correction leaves its setting as it was, so there is no row of the setting that could remember it.
 	settings := map[string]func(token string, mistaken bool) error{
 		"rule": func(token string, mistaken bool) error {
-			req := &api.SetRetentionRequest{Token: token}
+			req := &api.SetRetentionRequest{Token: c.nodes[0].begun(token)}
 			if mistaken {
 				req.Rule = &api.RetentionRule{OlderThanMs: 1}
 			}
@@ -27,7 +28,7 @@ func TestNoLateSettingIsExecuted(t *testing.T) {
 			return err
 		},
 		"expiry": func(token string, mistaken bool) error {
-			req := &api.SetExpiryRequest{Token: token, Snapshot: s.Id}
+			req := &api.SetExpiryRequest{Token: c.nodes[1].begun(token), Snapshot: s.Id}
 			if mistaken {
 				req.TtlMs = 1
 			}
@@ -43,7 +44,7 @@ func TestNoLateSettingIsExecuted(t *testing.T) {
 			return err
 		},
 		"quota": func(token string, mistaken bool) error {
-			req := &api.SetQuotaRequest{Token: token, Scope: &api.QuotaScope{Scope: &api.QuotaScope_Namespace{}}, Quota: &api.Quota{}}
+			req := &api.SetQuotaRequest{Token: c.nodes[0].begun(token), Scope: &api.QuotaScope{Scope: &api.QuotaScope_Namespace{}}, Quota: &api.Quota{}}
 			if mistaken {
 				req.Quota.Snapshots = new(int64(0))
 			}
@@ -70,6 +71,12 @@ func TestNoLateSettingIsExecuted(t *testing.T) {
 	}
 }
 
+// begun begins a change just before it is sent, so that only the token's date can show that it is late.
+func (n *testNode) begun(token string) string {
+	_, _ = n.BeginChange(context.Background(), &api.BeginChangeRequest{Token: token}) // if this fails, so does the change
+	return token
+}
+
 // begin makes a token by a clock that is off by skew, and begins a change with it on shard 0.
 func (c *testCluster) begin(skew int64, ignoreDate bool) string {
 	token := c.token(skew)
@@ -83,7 +90,7 @@ func TestNoClockLetsABegunChangeUndoALaterOne(t *testing.T) {
 	c := newTestCluster(t, 1)
 	n := c.nodes[0]
 	set := func(token string, rule *api.RetentionRule) error {
-		_, err := n.SetRetention(t.Context(), &api.SetRetentionRequest{Token: token, Rule: rule})
+		_, err := n.SetRetention(t.Context(), &api.SetRetentionRequest{Token: c.nodes[0].begun(token), Rule: rule})
 		return err
 	}
 	wait := func(d time.Duration) {
@@ -125,7 +132,7 @@ func TestAFastClockBlocksNoCorrection(t *testing.T) {
 	for _, skew := range []int64{0, -30 * 60_000} {
 		c := newTestCluster(t, 1)
 		set := func(token string, rule *api.RetentionRule) error {
-			_, err := c.nodes[0].SetRetention(t.Context(), &api.SetRetentionRequest{Token: token, Rule: rule})
+			_, err := c.nodes[0].SetRetention(t.Context(), &api.SetRetentionRequest{Token: c.nodes[0].begun(token), Rule: rule})
 			return err
 		}
 		mistake := &api.RetentionRule{OlderThanMs: 1}
@@ -171,7 +178,7 @@ func TestAnOldTokenThatIsBegunLateUndoesNothing(t *testing.T) {
 func TestASlowNodeExecutesNoLateSetting(t *testing.T) {
 	c := newTestCluster(t, 1)
 	set := func(token string) error {
-		_, err := c.nodes[0].SetRetention(t.Context(), &api.SetRetentionRequest{Token: token})
+		_, err := c.nodes[0].SetRetention(t.Context(), &api.SetRetentionRequest{Token: c.nodes[0].begun(token)})
 		return err
 	}
 	must(c.publish(c.nodes[0], "", 0, &api.PublishRequest{})) // a host confirms the node's clock
@@ -190,7 +197,7 @@ func TestALateSettingFromAFastClockUndoesNothing(t *testing.T) {
 	const fastBy = 30_000
 	c := newTestCluster(t, 1)
 	set := func(token string, rule *api.RetentionRule) error {
-		_, err := c.nodes[0].SetRetention(t.Context(), &api.SetRetentionRequest{Token: token, Rule: rule})
+		_, err := c.nodes[0].SetRetention(t.Context(), &api.SetRetentionRequest{Token: c.nodes[0].begun(token), Rule: rule})
 		return err
 	}
 	late := c.token(fastBy)
@@ -209,8 +216,9 @@ func TestALateSettingThatWasNotBegunUndoesNothing(t *testing.T) {
 	const mostLead = 5 * time.Minute
 	c := newTestCluster(t, 1)
 	n := c.nodes[0]
-	set := func(token string, rule *api.RetentionRule) error {
-		_, err := n.SetRetention(t.Context(), &api.SetRetentionRequest{Token: token, Rule: rule})
+	s := must(c.publish(n, "", 0, &api.PublishRequest{}))
+	set := func(token, snapshot string) error {
+		_, err := n.SetName(t.Context(), &api.SetNameRequest{Token: token, Name: "app:latest", Snapshot: snapshot, Expected: new("")})
 		return err
 	}
 	wait := func(d time.Duration) {
@@ -223,33 +231,38 @@ func TestALateSettingThatWasNotBegunUndoesNothing(t *testing.T) {
 			for _, delay := range []time.Duration{0, lead, 2 * mostLead, window} {
 				late := c.token(lead.Milliseconds())
 				wait(10 * time.Second)
-				must(0, set(c.begin(correctorSkew, true), nil))
+				must(0, set(c.begin(correctorSkew, true), ""))
 				wait(delay)
-				if err := set(late, &api.RetentionRule{OlderThanMs: 1}); api.ReasonOf(shard.Explain(err)) != api.TokenExpired {
+				if err := set(late, s.Id); api.ReasonOf(shard.Explain(err)) != api.TokenExpired {
 					t.Fatalf("a request that was %v late, from a clock that is %v fast, got %v", delay, lead, err)
 				}
 				wait(mostLead)
-				must(0, set(c.token(0), nil))
+				must(0, set(c.token(0), ""))
 				wait(2 * window)
 			}
 		}
 	}
 }
 
-// A late request should not undo another machine's correction, even if neither was begun and the first clock is fast.
-func TestOfTwoSettingsThatWereNotBegunTheLateOneUndoesNothing(t *testing.T) {
-	bug := knownbug.Open(t, "unbegun-late-setting")
+// Of two requests that were not begun, nothing says which is the late one. So neither may overwrite anything.
+func TestASettingThatWasNotBegunOverwritesNothing(t *testing.T) {
 	c := newTestCluster(t, 1)
 	n := c.nodes[0]
-	late := c.token(30_000)
-	c.pass(10 * time.Second)
-	must(n.SetRetention(t.Context(), &api.SetRetentionRequest{Token: c.token(0)}))
-	c.pass(20 * time.Second)
-	_, err := n.SetRetention(t.Context(), &api.SetRetentionRequest{Token: late, Rule: &api.RetentionRule{OlderThanMs: 1}})
-	if err == nil {
-		bug.Fatalf("the late request has undone its correction")
+	s := must(c.publish(n, "", 0, &api.PublishRequest{}))
+	other := must(c.publish(n, "", 0, &api.PublishRequest{}))
+	must(n.SetName(t.Context(), &api.SetNameRequest{Token: c.token(0), Name: "app:latest", Snapshot: s.Id}))
+	c.pass(time.Second)
+	wantRefused := func(_ any, err error) {
+		t.Helper()
+		if !errors.Is(err, schema.NotBegun) || api.ReasonOf(shard.Explain(err)) != api.TokenExpired {
+			t.Errorf("got %v", err)
+		}
 	}
-	if api.ReasonOf(shard.Explain(err)) != api.TokenExpired {
-		t.Fatalf("the late request got %v", err)
-	}
+	everyNamespace := &api.QuotaScope{Scope: &api.QuotaScope_Namespace{}}
+	wantRefused(n.SetRetention(t.Context(), &api.SetRetentionRequest{Token: c.token(30_000), Rule: &api.RetentionRule{OlderThanMs: 1}}))
+	wantRefused(n.SetExpiry(t.Context(), &api.SetExpiryRequest{Token: c.token(0), Snapshot: s.Id, TtlMs: 1}))
+	wantRefused(n.SetQuota(t.Context(), &api.SetQuotaRequest{Token: c.token(0), Scope: everyNamespace, Quota: &api.Quota{}}))
+	wantRefused(n.SetName(t.Context(), &api.SetNameRequest{Token: c.token(0), Name: "app:latest", Snapshot: other.Id}))
+	wantRefused(n.SetName(t.Context(), &api.SetNameRequest{Token: c.token(0), Name: "app:latest"}))
+	must(n.SetName(t.Context(), &api.SetNameRequest{Token: c.token(0), Name: "app:latest", Expected: &s.Id}))
 }

@@ -149,7 +149,7 @@ func (s *simulation) checkpoint() {
 }
 
 func (s *simulation) setExpiry(k *known) {
-	req := &api.SetExpiryRequest{Token: s.token(s.hostSkew), Snapshot: k.Id, AcceptRetention: true}
+	req := &api.SetExpiryRequest{Token: s.nodeOf(k.Id).begun(s.token(s.hostSkew)), Snapshot: k.Id, AcceptRetention: true}
 	var expires int64
 	if s.chance(60) {
 		req.TtlMs, expires = s.ttl()
@@ -161,7 +161,7 @@ func (s *simulation) setExpiry(k *known) {
 }
 
 func (s *simulation) setName(k *known) {
-	req := &api.SetNameRequest{Token: s.token(0), Name: fmt.Sprint("name:", s.random.IntN(3))}
+	req := &api.SetNameRequest{Token: s.nodes[0].begun(s.token(0)), Name: fmt.Sprint("name:", s.random.IntN(3))}
 	if s.chance(70) {
 		req.Snapshot = k.Id
 	} else {
@@ -212,7 +212,7 @@ func (s *simulation) setRule() {
 	if rule.KeepLast == 0 && rule.OlderThanMs == 0 || s.chance(15) {
 		rule = nil
 	}
-	if _, err := s.nodes[0].SetRetention(s.t.Context(), &api.SetRetentionRequest{Token: s.token(0), Rule: rule}); err != nil {
+	if _, err := s.nodes[0].SetRetention(s.t.Context(), &api.SetRetentionRequest{Token: s.nodes[0].begun(s.token(0)), Rule: rule}); err != nil {
 		return
 	}
 	s.rules = append(s.rules, rule)
