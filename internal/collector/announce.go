@@ -123,7 +123,10 @@ func (s *sweep) updateList(ctx context.Context, entries []schema.QueueEntry) ([]
 	}
 	slices.Sort(serials)
 	list := store.DeleteList{Serials: slices.Compact(serials), Segments: old.Segments, Version: old.Version}
-	if view.Err() != nil || slices.Equal(list.Serials, old.Serials) {
+	// A former leader's write may still be on its way, and lack these entries. Only a new version of the list makes that write fail.
+	mustFence := len(entries) > 0 && !s.wroteList
+	mustWrite := mustFence || !slices.Equal(list.Serials, old.Serials)
+	if view.Err() != nil || !mustWrite {
 		return entries, view.Err()
 	}
 	// This commit proves that the rows were current. A deposed leader's rows may lack what its
@@ -138,7 +141,11 @@ func (s *sweep) updateList(ctx context.Context, entries []schema.QueueEntry) ([]
 		}
 		list.Segments = slices.Concat(old.Segments, []string{name})
 	}
-	return entries, s.Lists.WriteDeleteList(ctx, s.Shard, list)
+	if err := s.Lists.WriteDeleteList(ctx, s.Shard, list); err != nil {
+		return nil, err
+	}
+	s.wroteList = true
+	return entries, nil
 }
 
 // stillListed returns the serials that must stay on the list. Those are the layers that may still be

@@ -30,6 +30,7 @@ type sweep struct {
 
 	// listedUntil says how long each deleted layer stays on the list. Only announce uses it.
 	listedUntil map[uint64]time.Duration
+	wroteList   bool // in this epoch; only announce uses it
 
 	mu        sync.Mutex
 	taken     uint64           // the last place in the delete queue that a sweeper has taken
