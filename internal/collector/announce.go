@@ -123,8 +123,9 @@ func (s *sweep) updateList(ctx context.Context, entries []schema.QueueEntry) ([]
 	}
 	slices.Sort(serials)
 	list := store.DeleteList{Serials: slices.Compact(serials), Segments: old.Segments, Version: old.Version}
-	// A former leader's write may still be on its way, and lack these entries. Only a new version of the list makes that write fail.
-	mustFence := len(entries) > 0 && !s.wroteList
+	// A former leader's write, or one that got no answer, may still be on its way and lack these entries.
+	// Only a new version of the list makes that write fail.
+	mustFence := len(entries) > 0 && !s.listIsFenced
 	mustWrite := mustFence || !slices.Equal(list.Serials, old.Serials)
 	if view.Err() != nil || !mustWrite {
 		return entries, view.Err()
@@ -141,11 +142,9 @@ func (s *sweep) updateList(ctx context.Context, entries []schema.QueueEntry) ([]
 		}
 		list.Segments = slices.Concat(old.Segments, []string{name})
 	}
-	if err := s.Lists.WriteDeleteList(ctx, s.Shard, list); err != nil {
-		return nil, err
-	}
-	s.wroteList = true
-	return entries, nil
+	err = s.Lists.WriteDeleteList(ctx, s.Shard, list)
+	s.listIsFenced = err == nil
+	return entries, err
 }
 
 // stillListed returns the serials that must stay on the list. Those are the layers that may still be

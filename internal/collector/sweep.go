@@ -30,7 +30,8 @@ type sweep struct {
 
 	// listedUntil says how long each deleted layer stays on the list. Only announce uses it.
 	listedUntil map[uint64]time.Duration
-	wroteList   bool // in this epoch; only announce uses it
+	// listIsFenced says that this leader's last write of the list has succeeded. Only announce uses it.
+	listIsFenced bool
 
 	mu        sync.Mutex
 	taken     uint64           // the last place in the delete queue that a sweeper has taken
