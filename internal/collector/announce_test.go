@@ -206,3 +206,14 @@ func TestARecoveryHeedsASegmentThatExpiresDuringItsScan(t *testing.T) {
 		t.Error("the layer can be granted, although a DELETE may have come after the scan saw it")
 	}
 }
+
+// A write that is still on its way can take a layer off the list, unless the list has got a new version since (I6).
+func TestALeaderReliesOnlyOnAListThatItHasWritten(t *testing.T) {
+	former, lists := newListingSweep(t)
+	announceDeleted(t, former, 0, 1)
+	lists.list.Version = "the former leader's"
+	announceDeleted(t, &sweep{Collector: former.Collector}, 0, 1)
+	if lists.list.Version != "written" {
+		t.Error("the layer counts as announced, although the former leader can still replace the list")
+	}
+}
