@@ -30,11 +30,12 @@ func Examine(ctx context.Context, c config.Store, hosts *config.Store) []Finding
 	}
 	probe := newProbe(bucket)
 	probe.key = e.Key + "-probe"
+	racer := newProbe(bucket)
 	findings := []Finding{
 		{"a presigned PUT works", nil},
 		{"a presigned GET works", e.Download(ctx)},
-		{"a PUT can be create-only", cmp.Or(probe.createOnly(ctx), e.CreateOnly(ctx))},
-		{"a PUT can be conditional on the ETag", probe.ifMatch(ctx)},
+		{"a PUT can be create-only", cmp.Or(probe.createOnly(ctx), e.CreateOnly(ctx), racer.raceCreates(ctx))},
+		{"a PUT can be conditional on the ETag", cmp.Or(probe.ifMatch(ctx), racer.raceReplaces(ctx))},
 		{"a PUT is bound to its checksum", e.ChecksumBinds(ctx)},
 		{"the checksum is kept", e.ChecksumKept(ctx)},
 		{"a presigned PUT cannot copy", e.CannotCopy(ctx, e.Key+"-copy")},

@@ -66,6 +66,10 @@ func (g *guard) check(ctx context.Context) error {
 func (g *guard) probe(ctx context.Context) error {
 	p := newProbe(g.Bucket)
 	p.write = g.ballast.withRoom
+	p.races = racesInRoutine
+	if g.unfit.err() != nil {
+		p.races = racesToAcquit
+	}
 	err := p.run(ctx)
 	if err == nil || errors.Is(err, s3.ErrUnfit) {
 		g.unfit.set(err)

@@ -19,6 +19,7 @@ const probePrefix = s3.OwnPrefix + "probes/"
 type probe struct {
 	bucket s3.Bucket
 	key    string
+	races  int // of each kind; see probe_races.go
 	// write makes each of the probe's writes.
 	write func(context.Context, func() error) error
 }
@@ -26,6 +27,7 @@ type probe struct {
 func newProbe(bucket s3.Bucket) *probe {
 	return &probe{
 		bucket: bucket,
+		races:  racesToAccept,
 		key:    probePrefix + rand.Text(),
 		write:  func(_ context.Context, write func() error) error { return write() },
 	}
@@ -39,10 +41,12 @@ func (p *probe) run(ctx context.Context) error {
 		return err
 	}
 	defer p.bucket.Delete(ctx, []string{p.key})
-	if err := p.createOnly(ctx); err != nil {
-		return err
+	for _, check := range []func(context.Context) error{p.createOnly, p.ifMatch, p.raceCreates, p.raceReplaces} {
+		if err := check(ctx); err != nil {
+			return err
+		}
 	}
-	return p.ifMatch(ctx)
+	return nil
 }
 
 func (p *probe) create(ctx context.Context) error {
