@@ -69,7 +69,6 @@ func Begin(ctx context.Context, shard engine.Shard, settings Settings) (*Order, 
 		settings: settings, shard: cached, epoch: epoch, began: settings.Clock.Monotonic(),
 		rows: overlay{committed: cached}, state: state, open: &Group{},
 	}
-	o.state.GuessTrail(settings.TokenWindow.Milliseconds(), max(settings.Clock.Wall().UnixMilli(), o.storeTime()))
 	return o, nil
 }
 

@@ -17,13 +17,13 @@ import (
 	"github.com/tidemark/tidemark/internal/catalog/catalogtest"
 	"github.com/tidemark/tidemark/internal/catalog/expiry"
 	"github.com/tidemark/tidemark/internal/catalog/inspect"
+	"github.com/tidemark/tidemark/internal/catalog/migrate"
 	"github.com/tidemark/tidemark/internal/catalog/names"
 	"github.com/tidemark/tidemark/internal/catalog/recovery"
 	"github.com/tidemark/tidemark/internal/catalog/registry"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/engine/memory"
 	"github.com/tidemark/tidemark/internal/ids"
-	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 // TestScripts runs the scenarios in testdata. A script names things itself: a
@@ -45,8 +45,7 @@ func TestScripts(t *testing.T) {
 
 // A token is answered for the whole window, even if an upgrade has raised that while the leader's clock was fast (P3).
 func TestAFastClockShortensNoWindowThatAnUpgradeHasRaised(t *testing.T) {
-	bug := knownbug.Open(t, "guessed-window")
-	for skew, report := range map[string]func(string, ...any){"0s": t.Errorf, "50m": bug.Errorf} {
+	for _, skew := range []string{"0s", "50m"} {
 		s := newScript(t)
 		var last string
 		for _, line := range []string{
@@ -56,7 +55,7 @@ func TestAFastClockShortensNoWindowThatAnUpgradeHasRaised(t *testing.T) {
 			last = s.run(strings.Fields(line))
 		}
 		if last != "holds C, released=true" {
-			report("with a clock that is %s fast, a retry after 15 minutes got %q", skew, last)
+			t.Errorf("with a clock that is %s fast, a retry after 15 minutes got %q", skew, last)
 		}
 	}
 }
@@ -178,8 +177,17 @@ func (s *script) run(words []string) (out string) {
 		s.begin()
 		return "ok"
 	case "upgrade": // restarts with another window, on rows that an earlier version has written
-		s.decide(func(tx *catalog.Tx) { tx.State.Trail = 0 })
-		return s.run([]string{"window", words[1]})
+		s.decide(func(tx *catalog.Tx) {
+			tx.State.Version = 8
+			tx.State.Trail = 0
+		})
+		s.run([]string{"window", words[1]})
+		s.decide(func(tx *catalog.Tx) {
+			for !migrate.MayServe(*tx.State) {
+				migrate.Advance(tx, 100)
+			}
+		})
+		return "ok"
 	case "reached":
 		var reached, latest int64
 		s.decide(func(tx *catalog.Tx) {

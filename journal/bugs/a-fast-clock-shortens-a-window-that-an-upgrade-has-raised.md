@@ -1,7 +1,7 @@
 # A fast clock shortens a window that an upgrade has raised
 
 - **Bugs:** guessed-window
-- **Status:** open
+- **Status:** fixed
 - **Tests:** `TestAFastClockShortensNoWindowThatAnUpgradeHasRaised` in `internal/catalog`
 - **Cost:** A retry gets `token_expired` too soon, though never within the old window. Nothing is executed twice.
 - **Found by:** An engineer who went through the limits in this journal.
@@ -18,3 +18,8 @@ An earlier version has not stored its window, so the leader [guesses it](raising
 
 We made the leader assume that only the horizon itself has passed. That needs no clock, but it puts the shard's time a whole window back at every such upgrade.
 `TestAForwardedRequestThatIsTooOldForALinkExpires` then failed: a leader with a slow clock refused good tokens as from the future. That takes one wrong clock and no change of the window, so it is the worse bug, and the change was dropped.
+
+## How it ended
+
+The guess is gone. A step of the migration stores that only the horizon has passed, so the horizon stands still for one whole window. That is the change which was dropped above.
+It now applies only to rows that really are of an earlier format, and those are upgraded with the cluster stopped, after which the shard's time lags in any case.

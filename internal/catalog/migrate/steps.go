@@ -10,7 +10,9 @@ import (
 var steps = pass{
 	// The shard answers nothing until these are finished, so no reader sees what they replace.
 	// A step that visits a large table stops the shard for that long, and belongs below if at all possible.
-	beforeServing: []step{},
+	beforeServing: []step{
+		{finish: storeTrail},
+	},
 
 	// These run beside the shard's calls, so a visit may also find a row of the present format.
 	whileServing: []step{

@@ -31,7 +31,6 @@ func LearnHorizon(tx *catalog.Tx, horizon, trail int64) {
 	if horizon > tx.State.Horizon {
 		tx.State.Horizon = horizon
 		tx.State.Trail = trail
-		tx.State.GuessTrail(tx.Env.Window, max(tx.Env.Now, tx.Env.StoreTime))
 	}
 }
 

@@ -76,7 +76,7 @@ type State struct {
 	// OperatorsPause is the reason of an operator's pause. Paused differs from it if there is an alarm too.
 	OperatorsPause string
 
-	// Trail is how far the horizon is behind the time that it has reached, or 0 if that is not known. See Reached.
+	// Trail is how far the horizon is behind the time that it has reached, or 0 while it has no horizon. See Reached.
 	Trail int64
 
 	// These are not stored.
@@ -145,22 +145,6 @@ func (s *State) fields(c *codec) {
 func (s State) Reached(window int64) int64 { return reached(s.Horizon, s.Trail, window) }
 
 func reached(horizon, trail, window int64) int64 { return horizon + min(cmp.Or(trail, window), window) }
-
-// earlierWindow is the default window of the versions that stored no Trail, in milliseconds.
-const earlierWindow = 60 * 60 * 1000
-
-// GuessTrail gives a Trail to a horizon that has none. The window may have been raised since an earlier version made that horizon,
-// so the guess is no longer than that version's default, and ends no later than now. Too short a guess only makes retention late, as downtime does.
-func (s *State) GuessTrail(window, now int64) {
-	if s.Horizon == 0 || s.Trail != 0 {
-		return
-	}
-	s.Trail = min(window, earlierWindow)
-	if now > s.Horizon { // or else the clock is certainly wrong
-		s.Trail = min(s.Trail, now-s.Horizon)
-	}
-	s.HorizonPace.FirstTrail = s.Trail
-}
 
 // Carried returns the time that was reached when this arbiter began, carried forward by the monotonic clock.
 func (tx *Tx) Carried() int64 {
