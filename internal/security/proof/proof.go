@@ -24,14 +24,10 @@ import (
 // former holder can use an outage to read the chain again.
 const Life = 7 * 24 * time.Hour
 
-// namelessLife is how long a proof that names no machine counts as evidence about its bearer. That
-// is as long as the URLs work that came with it, and its holder has a new proof well before.
-const namelessLife = time.Hour
-
 // The reasons why a proof is refused.
 var (
 	ErrInvalid = errors.New("the proof is not for this hold, or this node has another key for the first store than its signer")
-	ErrForeign = errors.New("the proof was given to another host")
+	ErrForeign = errors.New("the proof was not given to this host")
 	ErrExpired = errors.New("the proof is more than a week old")
 )
 
@@ -64,7 +60,7 @@ func (s *Signer) Sign(hold ids.Hold, machine string, chain []schema.Entry) []byt
 		body = binary.AppendVarint(body, int64(e.Spec.PartShift))
 		previous = e.ID.Serial
 	}
-	if machine != "" { // the previous version ignores a last number that is not part of a layer
+	if machine != "" {
 		body = binary.AppendVarint(body, hashOf(machine))
 	}
 	return append(body, s.mac(hold, body)...)
@@ -112,22 +108,13 @@ const numbersPerLayer = 4
 
 func namesMachine(numbers []int64) bool { return len(numbers[1:])%numbersPerLayer == 1 }
 
-// NamesMachine reports whether a proof is valid, and says whose the hold is.
-func (s *Signer) NamesMachine(hold ids.Hold, proof []byte) bool {
-	numbers, err := s.open(hold, proof)
-	return err == nil && namesMachine(numbers)
-}
-
-// CheckBearer returns an error unless a proof is valid, and names this machine, or is new and names none.
+// CheckBearer returns an error unless a proof is valid and names this machine.
 func (s *Signer) CheckBearer(hold ids.Hold, proof []byte, machine string) error {
 	numbers, err := s.open(hold, proof)
 	if err != nil {
 		return err
 	}
-	if namesMachine(numbers) && numbers[len(numbers)-1] != hashOf(machine) {
-		return ErrForeign
-	}
-	if !namesMachine(numbers) && s.now().Sub(time.Unix(numbers[0], 0)).Abs() > namelessLife {
+	if !namesMachine(numbers) || numbers[len(numbers)-1] != hashOf(machine) {
 		return ErrForeign
 	}
 	return nil

@@ -42,7 +42,7 @@ func TestAProofIsGoodForOneHoldAndOneWeek(t *testing.T) {
 	refuses("too old", other, hold, proof, ErrExpired)
 }
 
-// A proof that names no machine shows nothing about its bearer once the URLs that came with it have expired.
+// A proof that names no machine shows nothing about its bearer.
 func TestOnlyAProofThatNamesItsBearerIsEvidenceForLong(t *testing.T) {
 	now := time.Now()
 	s := NewSigner("secret", "r", func() time.Time { return now })
@@ -56,7 +56,7 @@ func TestOnlyAProofThatNamesItsBearerIsEvidenceForLong(t *testing.T) {
 		}
 	}
 	want("another's proof", named, "thief", ErrForeign)
-	want("a new proof of the previous version", nameless, "web-17", nil)
+	want("a new proof with no name", nameless, "web-17", ErrForeign)
 	now = now.Add(2 * time.Hour)
 	want("an old one", nameless, "thief", ErrForeign)
 	want("its own old proof", named, "web-17", nil)

@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -18,7 +19,6 @@ import (
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/security/certs"
 	"github.com/tidemark/tidemark/internal/security/proof"
-	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 // outside is shard 0 and the bucket.
@@ -245,12 +245,13 @@ func TestANodeWithoutTheStoreServesOnlyWithAMajority(t *testing.T) {
 	wantReason(t, "one that only a peer knows to be revoked", g.allow(caller(certs.Host, "bad"), api.RepositoryServicePinProcedure), api.Unauthenticated)
 }
 
-// While the store is down, restarts stop no pins as long as all nodes are up, or most have stayed up.
+// While the store is down, restarts stop no pins as long as most nodes have stayed up. They stop no pause if all are up.
 func TestNodesServeThroughRestartsWithoutTheStore(t *testing.T) {
 	// Each letter is a node: it is up, has restarted, is down, or is up and of an older version.
 	for nodes, want := range map[string]api.Reason{
-		"r": "", "ur": "", "rr": "", "uur": "", "urr": "", "rrr": "", "uud": "", "oor": "", "orr": "", "oud": "",
-		"uuurd": "", "uoord": "", "uuudd": "", "urrrr": "", "rrrrr": "",
+		"uur": "", "uud": "", "oor": "", "oud": "", "uuurd": "", "uoord": "", "uuudd": "",
+		"r": api.Unavailable, "ur": api.Unavailable, "rr": api.Unavailable, "urr": api.Unavailable, "rrr": api.Unavailable,
+		"orr": api.Unavailable, "urrrr": api.Unavailable, "rrrrr": api.Unavailable,
 		"ud": api.Unavailable, "urd": api.Unavailable, "ord": api.Unavailable, "uurd": api.Unavailable, "uurrd": api.Unavailable,
 	} {
 		all := make([]Peer, len(nodes))
@@ -278,6 +279,9 @@ func TestNodesServeThroughRestartsWithoutTheStore(t *testing.T) {
 		for _, g := range slices.Concat(guards, guards) {
 			_, _ = g.revoked.askPeers(t.Context())
 			wantReason(t, "a pin on the nodes "+nodes, g.allow(caller(certs.Host, "good"), api.RepositoryServicePinProcedure), want)
+			if !strings.Contains(nodes, "d") {
+				wantReason(t, "a pause on the nodes "+nodes, g.allow(caller(certs.Admin, "good"), api.AdminServicePauseCollectorProcedure), "")
+			}
 		}
 	}
 }
@@ -307,7 +311,6 @@ func TestANodeWithAnOldDiskServesNoCredentialWhoseRevocationItKnew(t *testing.T)
 
 // Both nodes that knew of a revocation come back with old disks, while the store is down.
 func TestNodesThatAllHaveOldDisksServeNoRevokedCredential(t *testing.T) {
-	bug := knownbug.Open(t, "revocation-lost-everywhere")
 	const stolen = "key-5d0c9a7e41b2f3860c17"
 	oldDisk := t.TempDir()
 	start(t, &outside{}, oldDisk)
@@ -317,7 +320,7 @@ func TestNodesThatAllHaveOldDisksServeNoRevokedCredential(t *testing.T) {
 	g.Start(t.Context())
 	_, _ = g.revoked.askPeers(t.Context())
 	if g.allow(caller(certs.Host, stolen), api.RepositoryServicePinProcedure) == nil {
-		bug.Errorf("the revoked credential is served")
+		t.Errorf("the revoked credential is served")
 	}
 }
 
@@ -340,14 +343,13 @@ func TestAProofThatNamesNobodyDoesNotGetItsBearerNamed(t *testing.T) {
 
 // A host reads only what it was granted, even with another's proof that an earlier version has just signed.
 func TestAProofThatNamesNobodyIsOfNoUseToAnotherHost(t *testing.T) {
-	bug := knownbug.Open(t, "nameless-proof")
 	o := &outside{hosts: []string{"owner"}, err: errors.New("down")}
 	g := start(t, o, t.TempDir())
 	g.Proofs = proof.NewSigner("secret", "r", time.Now)
 	hold := ids.Hold{Holder: 1, Serial: 1}
 	req := &api.GetHoldRequest{Hold: hold.String(), Proof: g.Proofs.Sign(hold, "", nil)}
 	if g.getsOwnHold(t.Context(), caller(certs.Host, "thief"), req) == nil {
-		bug.Errorf("while shard 0 is down, another host may renew the hold's URLs")
+		t.Errorf("while shard 0 is down, another host may renew the hold's URLs")
 	}
 	o.err = nil
 	wantReason(t, "with shard 0 back", g.getsOwnHold(t.Context(), caller(certs.Host, "thief"), req), api.PermissionDenied)

@@ -340,6 +340,10 @@ func (g *Guard) requireRecentList(who *certs.Identity, procedure string) error {
 	if who.Role == certs.Node || g.revoked.isRecent() || slices.Contains(servedOnAnOldList, procedure) {
 		return nil
 	}
+	// Most nodes have restarted, and all that knew of a revocation may have old disks. A pause must work even then, and can destroy nothing.
+	if procedure == api.AdminServicePauseCollectorProcedure && within(g.revoked.allAnswered.Load(), listLife) {
+		return nil
+	}
 	return api.Errorf(api.Unavailable, "this node reaches neither the store nor enough of the other nodes, so it cannot tell which credentials are revoked; try another node")
 }
 

@@ -27,9 +27,6 @@ func (g *Guard) getsOwnHold(ctx context.Context, who *certs.Identity, req *api.G
 	if err := g.Proofs.CheckBearer(hold, req.Proof, machineOf(who)); err != nil {
 		return unknown
 	}
-	if !g.Proofs.NamesMachine(hold, req.Proof) {
-		req.Caller = nil // the bearer may be anybody, so the shard must not put its name into the next proof
-	}
 	return nil
 }
 

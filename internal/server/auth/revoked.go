@@ -64,7 +64,9 @@ type revocations struct {
 	// These are the times at which the node began to ask, the last time that the bucket answered,
 	// and the last time that a majority of the nodes did.
 	listed, agreed atomic.Pointer[time.Time]
-	peersClock     peersClock
+	// allAnswered is the same for the last time that every node answered, whether or not its own list was confirmed.
+	allAnswered atomic.Pointer[time.Time]
+	peersClock  peersClock
 
 	mu     sync.Mutex
 	onDisk bool // the file has all of set
@@ -237,9 +239,11 @@ func (r *revocations) askPeers(ctx context.Context) (time.Duration, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	err = r.merge(all)
-	// If most nodes have restarted there are too few votes, and then all must answer, as at the start gate.
-	if 2*votes > len(peers)+1 || len(lists) == len(peers) {
+	if 2*votes > len(peers)+1 {
 		r.agreed.Store(&began)
+	}
+	if len(lists) == len(peers) {
+		r.allAnswered.Store(&began)
 	}
 	return askPeersEvery, err
 }
