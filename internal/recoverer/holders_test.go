@@ -12,7 +12,6 @@ import (
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/shard"
-	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 // currentHosts is a node's list of hosts that is never behind shard 0.
@@ -80,7 +79,6 @@ func TestTwoHostsNeverShareAHolderAfterARollback(t *testing.T) {
 
 // A holder that an earlier version has issued has no tag. It must not hold anything under another host's number either (P2).
 func TestAHolderWithNoTagSharesNoNumberAfterARollback(t *testing.T) {
-	bug := knownbug.Open(t, "untagged-holder")
 	p := newPair(t)
 	lost := p.loseInRollback("alice")
 	p.do(0, func(tx *catalog.Tx) {
@@ -97,7 +95,7 @@ func TestAHolderWithNoTagSharesNoNumberAfterARollback(t *testing.T) {
 	for id, s := range p.shards {
 		_, err := s.AddLayers(t.Context(), p.request(""))
 		if !errors.Is(err, schema.UnknownHolder) {
-			bug.Errorf("on shard %d, the lost holder's new layer got %v", id, err)
+			t.Errorf("on shard %d, the lost holder's new layer got %v", id, err)
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/tidemark/tidemark/api"
@@ -43,8 +44,11 @@ func (s *Shard) checkNumber(ctx context.Context, holder ids.Holder) error {
 		return nil
 	}
 	view := s.Arbiter.Committed()
-	tag, _ := holder.Verify([]byte(view.State().Secret))
-	if tag == 0 {
+	tag, issued := holder.Verify([]byte(view.State().Secret))
+	if !issued {
+		return nil // the decision refuses it
+	}
+	if _, vouched := s.untaggedHolders.Load(holder); vouched {
 		return nil
 	}
 	holds := view.Holds(holder.Number, 0, 1)
@@ -56,13 +60,29 @@ func (s *Shard) checkNumber(ctx context.Context, holder ids.Holder) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	host, err := s.keepNumber(ctx, holder)
+	foreign := host != "" && !holder.TaggedFor(host)
+	if foreign && tag == 0 {
+		foreign, err = s.untaggedIsForeign(ctx, holder)
+	}
 	if err != nil && !checkedBefore {
 		return fmt.Errorf("asking shard 0 whose holder this is: %v", err)
 	}
-	if host != "" && !holder.TaggedFor(host) {
+	if foreign {
 		return schema.UnknownHolder
 	}
 	return nil
+}
+
+// untaggedIsForeign asks shard 0 whether a holder's number belongs to another. An ID with no tag does not say which machine it is of.
+func (s *Shard) untaggedIsForeign(ctx context.Context, holder ids.Holder) (bool, error) {
+	reply, err := s.Peers.ListHosts(ctx, &api.ListHostsRequest{AfterHolder: math.MaxUint32, CheckHolder: holder.String()})
+	if err != nil {
+		return false, err
+	}
+	if !reply.ForeignNumber {
+		s.untaggedHolders.Store(holder, true)
+	}
+	return reply.ForeignNumber, nil
 }
 
 // briefLookUpTimeout is how long a call waits for shard 0 if it can do without.
@@ -120,7 +140,9 @@ func (s *Shard) ListHosts(ctx context.Context, req *api.ListHostsRequest) (*api.
 	// number to another host (I14).
 	return ownership.Answer(ctx, s.Arbiter, nil, arbiter.Grant, func(tx *catalog.Tx) (*api.ListHostsResponse, error) {
 		hosts, more := registry.Hosts(tx, req.AfterHolder, page)
-		return &api.ListHostsResponse{Hosts: hosts, More: more}, nil
+		checked, err := ids.ParseHolder(req.CheckHolder)
+		foreign := err == nil && !tx.KnowsAs([]byte(tx.State.Secret), checked)
+		return &api.ListHostsResponse{Hosts: hosts, More: more, ForeignNumber: foreign}, nil
 	})
 }
 

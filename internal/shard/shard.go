@@ -92,6 +92,7 @@ type Shard struct {
 	// hasForeignLosses is false only if TableForeignLoss is empty, as it nearly always is.
 	hasForeignLosses atomic.Bool
 	keptNumbers      sync.Map // the holders of which keepNumber has reminded shard 0
+	untaggedHolders  sync.Map // those whose numbers shard 0 has confirmed
 	// These have the namespaces whose trash this shard has just emptied, and those for which it has just asked in vain.
 	madeRoom, foundNoRoom recentNamespaces
 }
