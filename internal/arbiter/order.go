@@ -22,7 +22,8 @@ import (
 type Settings struct {
 	Shard        ids.Shard
 	Clock        clock.Clock
-	StoreTime    func() time.Time // as in schema.Env; it may be nil
+	StoreTime    func() time.Time     // as in schema.Env; it may be nil
+	StoreLag     func() time.Duration // likewise
 	TokenWindow  time.Duration
 	FullMarkOnly bool
 	CachedRows   int // how many rows of each table to cache; 0 means one, which suits tests
@@ -87,6 +88,7 @@ func (o *Order) Decide(decide func(*catalog.Tx), answer func(error)) {
 		Now:          o.settings.Clock.Wall().UnixMilli(),
 		Uptime:       uptime.Milliseconds(),
 		StoreTime:    o.storeTime(),
+		StoreLag:     o.storeLag(),
 		Backlog:      o.backlog.mean,
 		Window:       o.settings.TokenWindow.Milliseconds(),
 		FullMarkOnly: o.settings.FullMarkOnly,
@@ -118,6 +120,13 @@ func (o *Order) storeTime() int64 {
 		return 0
 	}
 	return o.settings.StoreTime().UnixMilli()
+}
+
+func (o *Order) storeLag() int64 {
+	if o.settings.StoreLag == nil {
+		return 0
+	}
+	return o.settings.StoreLag().Milliseconds()
 }
 
 func (o *Order) uptime() time.Duration { return o.settings.Clock.Monotonic() - o.began }

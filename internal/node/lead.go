@@ -56,7 +56,7 @@ func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) er
 		return err
 	}
 	order, err := arbiter.Begin(ctx, rows, arbiter.Settings{
-		Shard: id, Clock: &n.clock, StoreTime: n.layers.Time,
+		Shard: id, Clock: &n.clock, StoreTime: n.layers.Time, StoreLag: n.layers.TimeLag,
 		TokenWindow: n.config.Collector.TokenWindow, FullMarkOnly: n.config.Testing.FullMarkOnly,
 		CachedRows: cachedRows,
 	})

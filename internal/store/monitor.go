@@ -97,6 +97,9 @@ func (l *Layers) ClockOffset() time.Duration { return l.guards[0].ClockOffset() 
 // Time returns a time that the first store's clock has reached. It does not use the network.
 func (l *Layers) Time() time.Time { return time.Now().Add(-l.ClockOffset()) }
 
+// TimeLag returns how much later than Time that clock may be.
+func (l *Layers) TimeLag() time.Duration { return l.guards[0].ClockLag() }
+
 // EarliestTime returns the time by this machine's clock or a store's, whichever is clearly earlier.
 // So it is not in the future if one of them is wrong. It does not use the network.
 func (l *Layers) EarliestTime() time.Time {

@@ -1,7 +1,7 @@
 # Only slow replies leave the store's time behind
 
 - **Bugs:** only-slow-replies
-- **Status:** open
+- **Status:** fixed
 - **Tests:** `TestASlowReplyDoesNotSetTheStoresTimeBack/IfItIsTheFirst` in `internal/store`
 - **Cost:** Less than a loss: a leader whose own clock is slow too can date a snapshot early.
 - **Found by:** The promise check, with seed 52.
@@ -20,3 +20,7 @@ A reply's date is from some moment between the request and the reply. If every r
 
 Keeping the best reading helps only once there has been a prompt reply. Taking the start of the request instead would date snapshots in the future when the request is what is slow.
 Not tried: the catalog could be told how uncertain the reading is, and believe a caller within that range.
+
+## How it ended
+
+The store's time is now an interval: the reading, and how long its reply took. A caller whose time lies within it is believed. `TestSlowRepliesDateNoSnapshotEarly` covers the dating.

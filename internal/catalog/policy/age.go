@@ -63,6 +63,8 @@ func present(tx *schema.Tx, token ids.Token) int64 {
 	if tx.Env.Now < median && median == tx.Env.StoreTime {
 		latest = median + storePrecision
 	}
+	// If the store's replies are slow, its clock may agree with a caller that is later still.
+	latest = max(latest, tx.Env.StoreTime+tx.Env.StoreLag)
 	if caller := token.UnixMilli(); median < caller && caller <= latest {
 		return caller
 	}

@@ -19,9 +19,9 @@ type Env struct {
 	Shard  ids.Shard
 	Now    int64 // the wall clock, which may be wrong or may jump
 	Uptime int64 // monotonic, since the arbiter took its epoch
-	// StoreTime is a time that the store's clock has reached, or 0. It may be up to two seconds behind that clock.
-	StoreTime int64
-	Window    int64 // how long a token may be retried
+	// StoreTime is a time that the store's clock has reached, or 0. It may be up to StoreLag behind that clock.
+	StoreTime, StoreLag int64
+	Window              int64 // how long a token may be retried
 
 	Backlog float64 // how many decisions have lately been waiting for a commit
 

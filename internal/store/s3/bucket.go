@@ -102,6 +102,8 @@ type Bucket interface {
 	// ClockOffset returns how far the system's clock is ahead of the store's, going by
 	// the last reply, to within about a second. It does not use the network.
 	ClockOffset() time.Duration
+	// ClockLag returns how much later the store's clock may be than ClockOffset says.
+	ClockLag() time.Duration
 
 	// Session says how long the bucket's credentials last. It uses the network only
 	// if they have never been fetched.

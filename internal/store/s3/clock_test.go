@@ -5,8 +5,6 @@ import (
 	"net/http/httptest"
 	"testing"
 	"time"
-
-	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 // A reply's date is from before its delay, so it is out of date when it arrives.
@@ -37,9 +35,8 @@ func TestASlowReplyDoesNotSetTheStoresTimeBack(t *testing.T) {
 
 	first := offsetAfter("?slow")
 	t.Run("IfItIsTheFirst", func(t *testing.T) {
-		bug := knownbug.Open(t, "only-slow-replies")
-		if first > 2*time.Second {
-			bug.Errorf("the store's clock is right, and is said to be behind by %v", first)
+		if lag := s.ClockLag(); first < 0 || first > lag {
+			t.Errorf("the store's clock is right, and is said to be behind by %v, less up to %v", first, lag)
 		}
 	})
 	before := offsetAfter("")

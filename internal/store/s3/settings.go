@@ -61,7 +61,10 @@ type datedTransport struct {
 }
 
 // A clockReading is what the store's clock said at a moment of this process's monotonic clock.
-type clockReading struct{ date, at time.Time }
+type clockReading struct {
+	date, at time.Time
+	took     time.Duration // the date is from some moment within this time before at
+}
 
 func (t *datedTransport) RoundTrip(req *http.Request) (*http.Response, error) {
 	sent := time.Now()
@@ -85,6 +88,7 @@ func (t *datedTransport) note(reading clockReading, sent time.Time) {
 			return
 		}
 	}
+	reading.took = took
 	t.last.Store(&reading)
 }
 
@@ -97,6 +101,15 @@ func (s *Client) ClockOffset() time.Duration {
 	}
 	now := time.Now()
 	return now.Sub(last.date) - now.Sub(last.at) // the date has no monotonic reading, and the other two have one
+}
+
+// ClockLag implements Bucket.
+func (s *Client) ClockLag() time.Duration {
+	last := s.transport.last.Load()
+	if last == nil {
+		return 0
+	}
+	return last.took + time.Second // a Date header has whole seconds
 }
 
 // signingTime is the system's time, unless that is so far from the store's that a
