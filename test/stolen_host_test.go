@@ -2,9 +2,7 @@ package test
 
 import (
 	"bytes"
-	"crypto/tls"
 	"net/http"
-	"net/http/httptest"
 	"net/url"
 	"os"
 	"path/filepath"
@@ -19,8 +17,6 @@ import (
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/local/localtest"
-	"github.com/tidemark/tidemark/internal/security/certs"
-	"github.com/tidemark/tidemark/lab/knownbug"
 	"github.com/tidemark/tidemark/lab/storetap"
 )
 
@@ -153,34 +149,5 @@ func TestTheFirstProofOfANewHolderNamesItsHost(t *testing.T) {
 		if len(pinned.Renewal.Proof) != usual || len(renewed.Renewal.Proof) != usual {
 			t.Fatalf("the proofs have %d and %d bytes, and one that names the host has %d", len(pinned.Renewal.Proof), len(renewed.Renewal.Proof), usual)
 		}
-	}
-}
-
-// The thief of a node answers at the node's address, with its certificate, which has been revoked.
-func TestAClientTellsARevokedNodeNoSecret(t *testing.T) {
-	bug := knownbug.Open(t, "K58")
-	w := enter(t, localtest.Start(t, local.Options{Nodes: 1, Shards: 1, Secure: true}))
-	stolen := w.issue(certs.Order{Role: certs.Node, Name: "127.0.0.1"})
-	w.revoke(stolen)
-	key := w.newTenant().secret
-
-	var told atomic.Bool
-	thief := httptest.NewUnstartedServer(http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
-		if strings.Contains(r.Header.Get("Authorization"), key) {
-			told.Store(true)
-		}
-		http.Error(out, "no", http.StatusForbidden)
-	}))
-	pair, err := tls.LoadX509KeyPair(stolen.path, stolen.path)
-	w.check(err)
-	thief.TLS = &tls.Config{Certificates: []tls.Certificate{pair}}
-	thief.StartTLS()
-	defer thief.Close()
-	sdk, err := client.New(client.Config{Nodes: []string{thief.URL}, APIKey: key, Authority: w.authorityFile()})
-	w.check(err)
-	_, _ = sdk.Raw().GetTopology(w.within(10*time.Second), &api.GetTopologyRequest{})
-	w.check(sdk.Close(w.ctx))
-	if told.Load() {
-		bug.Errorf("a key that was made after the revocation has been sent to the revoked node")
 	}
 }

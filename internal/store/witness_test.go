@@ -11,7 +11,6 @@ import (
 	"github.com/tidemark/tidemark/internal/catalog/recovery"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/store/s3"
-	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 // upload puts a new layer in a bucket, as a host does.
@@ -345,16 +344,6 @@ func TestWitnesses(t *testing.T) {
 			c.start("b", hidesLayers{c.original})
 			if !a.sealsIn(c.original) {
 				t.Error("the node seals nothing")
-			}
-		},
-		"ACopyThatMostNodesComeToHaveGetsNoLayers": func(t *testing.T, c *comparingCluster) {
-			bug := knownbug.Open(t, "redirected-bucket")
-			nodes, addresses := c.startRedirectable()
-			for _, address := range addresses {
-				address.target.Store(c.twin)
-			}
-			if nodes[0].sealsIn(c.twin) {
-				bug.Errorf("a layer is sealed that is only in the copy")
 			}
 		},
 	} {

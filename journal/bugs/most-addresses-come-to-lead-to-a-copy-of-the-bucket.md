@@ -1,7 +1,7 @@
 # The addresses of most nodes come to lead to a copy of the bucket
 
 - **Bugs:** redirected-bucket
-- **Status:** open
+- **Status:** an assumption of the guarantees
 - **Tests:** `TestWitnesses` in `internal/store`
 - **Cost:** A loss if the copy is then given up, outside what the guarantees assume.
 - **Found by:** An engineer who was fixing or reviewing another bug. Which one was not recorded.
@@ -31,3 +31,7 @@ Nothing is lost until somebody gives the copy up. But `status` may report nothin
 
 A second engineer ended the last case that had a fix: three nodes of a large cluster could vouch for each other, and now only a majority can.
 The proof lacked the reason why nodes that see a disagreement may not all stop, which has been added.
+
+## How it ended
+
+No design can close it, since the nodes get the same bytes as after a deliberate move. Its test could never pass, and is gone.

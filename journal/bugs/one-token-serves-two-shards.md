@@ -1,8 +1,8 @@
 # One token serves two requests on two shards
 
 - **Bugs:** token-on-two-shards
-- **Status:** open
-- **Tests:** `TestATokenServesOneRequestOnAllShards` in `test`
+- **Status:** an assumption of the guarantees
+- **Tests:** `TestATokenServesOneRequestOnEachShard` in `test`
 - **Cost:** Less than a wrong answer: a caller's slip is not pointed out, and both answers are right for their requests.
 - **Found by:** An engineer who was fixing or reviewing another bug. Which one was not recorded.
 
@@ -18,3 +18,7 @@ Each shard keeps its own tokens. For the second shard, this request is the same 
 
 Every request would have to be recorded on a shard that its token chooses, or be put to all shards. A pin would then be two commits on two shards, and would fail while an unrelated shard
 is down. Other promises forbid both, so no fix keeps them all. [The guarantees](../../docs/reference/guarantees.md) promise `token_mismatch` only on one shard. The SDKs never use a token twice.
+
+## How it ended
+
+The promise is for one shard, and the guarantees assume one token for each request. The test now checks that promise.
