@@ -14,11 +14,13 @@ Each bug has a file in [a folder of its own](bugs/), and [one table](../docs/evi
 - [Deleting needs proof](deleting-needs-proof.md)
 - [What the models showed about "deleting needs proof"](modelling-ownership.md)
 - [The wait after a cold start, while leaders move](waiting-while-leaders-move.md)
+- [Racing the store's conditions](racing-the-stores-conditions.md)
 - [A collector that keeps up](collector-pace.md)
 
 ## The catalog
 
 - [The key layout](key-layout.md)
+- [One check of versions, one migration, and samples of data](versions.md)
 - [Dividing the catalog](dividing-the-catalog.md)
 - [Sharding](sharding.md)
 - [When to forward a child](forwarding.md)

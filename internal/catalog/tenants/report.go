@@ -92,8 +92,8 @@ func (r *Reporter) Prepare(tx Tx, wants []Want, sweep bool) *Round {
 	return round
 }
 
-// fitting returns how many of the first accounts fit in one report. The previous version let a grant
-// make accounts with names of up to 8 KiB, and a page of those is more than a node accepts.
+// fitting returns how many of the first accounts fit in one report. Rows of format 8 may have
+// accounts with names of up to 8 KiB, and a page of those is more than a node accepts.
 func fitting(accounts []Account) int {
 	room := 512 << 10
 	for i, a := range accounts {

@@ -91,7 +91,7 @@ func (g *Guard) setsExpiry(ctx context.Context, who *certs.Identity, req *api.Se
 }
 
 // changesSnapshot lets a request for an unknown snapshot through, but only as a retry, because its first try may
-// have succeeded (I8). It moves the token to another field, so a node of the previous version refuses the request.
+// have succeeded (I8). It moves the token to another field, which tells the shard so.
 func (g *Guard) changesSnapshot(ctx context.Context, who *certs.Identity, id string, token, retriedToken *string) error {
 	err := g.snapshotInScope(ctx, who, writable(who), id)
 	if api.ReasonOf(err) != api.NotFound {

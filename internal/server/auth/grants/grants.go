@@ -259,7 +259,7 @@ func (c *Checker) CheckWriting(terms *api.Terms) error {
 	if terms.Namespace == "" {
 		return notGranted("the grant is only for reading")
 	}
-	if err := apikey.CheckNamespace(terms.Namespace); err != nil { // the previous version put any name into a hold's terms
+	if err := apikey.CheckNamespace(terms.Namespace); err != nil { // the terms of a hold of format 8 may have any name
 		return notGranted("grant: %v", err)
 	}
 	if err := c.checkRevocation(terms); err != nil {
