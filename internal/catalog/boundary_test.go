@@ -100,23 +100,23 @@ func TestOnlyTheRightCodeMakesProofs(t *testing.T) {
 }
 
 func TestOnlyTheRulesWriteRows(t *testing.T) {
-	writers := []string{"catalog", "schema", "policy", "registry", "names", "expiry", "recovery", "migrate", "synthetic"}
+	writers := []string{"catalog", "schema", "policy", "registry", "names", "expiry", "recovery", "migrate", "sandbox", "synthetic"}
 	// A method that skips the rules' checks, and the catalog's packages that may call it.
 	allowed := map[string][]string{
 		"PutRow":            writers,
 		"PutKey":            writers,
 		"DeleteRow":         writers,
 		"PutLayer":          writers,
-		"DecideOnce":        {"catalog", "names", "synthetic"},
+		"DecideOnce":        {"catalog", "sandbox", "names", "synthetic"},
 		"PutTombstones":     {"catalog", "recovery"},
 		"UnmarkMissing":     {"catalog", "recovery"},
 		"CondemnRow":        {"catalog", "recovery"},
 		"ReleaseHold":       {"catalog", "recovery"},
 		"RecordFence":       {"catalog", "recovery"},
-		"DeleteSnapshotRow": {"catalog", "expiry"},
+		"DeleteSnapshotRow": {"catalog", "sandbox", "expiry"},
 		"AddChild":          {"catalog", "synthetic"},
 		"AttachLink":        {"catalog", "synthetic"},
-		"PutSnapshot":       {"catalog", "synthetic"},
+		"PutSnapshot":       {"catalog", "sandbox", "synthetic"},
 		// These make the keys under which references are written and removed.
 		"HeadKey":  {"catalog", "inspect"},
 		"HeldKey":  {"catalog", "inspect"},
