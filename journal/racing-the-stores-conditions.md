@@ -11,9 +11,11 @@ The figures are computed from one race in four. The new probe has been tested ag
 
 | Races of each kind | Misses such a store | PUTs | Verdict |
 |--:|--:|--:|---|
-| 2 | 56% | 10 | Each node, each minute. Three nodes miss it for five minutes once in 5,600 times. |
+| 2 | 56% | 10 | Each node, at its start and each half hour. Three nodes miss it for an hour 3 times in 100. |
 | 32 | 1 in 10,000 | 160 | A founding, and `doctor`. Each minute, it would cost a node about $35 a month on S3. |
 | 64 | 1 in 100 million | 320 | Only while the store counts as unfit. |
+
+Two races in each minute were tried first. They took an idle node from under 420 writes and listings an hour to 986, which its test of costs refused.
 
 One number cannot serve all three. A node probes an unfit store again and again, so with two races it would take the store back within seconds.
 

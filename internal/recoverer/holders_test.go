@@ -32,6 +32,10 @@ func (c currentHosts) Of(_ context.Context, holder uint32) (string, error) {
 
 func (currentHosts) Holders() iter.Seq[uint32] { return func(func(uint32) bool) {} }
 
+func (p *pair) ListHosts(ctx context.Context, req *api.ListHostsRequest) (*api.ListHostsResponse, error) {
+	return p.shards[0].ListHosts(ctx, req)
+}
+
 // loseInRollback registers a host, and takes catalog and bucket back to where its number is the next.
 func (p *pair) loseInRollback(host string) ids.Holder {
 	rollBack := p.remember(0)

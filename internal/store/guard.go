@@ -52,6 +52,8 @@ type guard struct {
 	recognised atomic.Bool
 	ballast    ballast
 	deletes    hedger
+
+	raced atomic.Pointer[time.Time] // when the bucket last passed a probe with races
 }
 
 // A fault is an ongoing error, with the time at which it began. It is safe for concurrent use.

@@ -66,11 +66,11 @@ func (g *guard) check(ctx context.Context) error {
 func (g *guard) probe(ctx context.Context) error {
 	p := newProbe(g.Bucket)
 	p.write = g.ballast.withRoom
-	p.races = racesInRoutine
-	if g.unfit.err() != nil {
-		p.races = racesToAcquit
-	}
+	p.races = g.racesDue()
 	err := p.run(ctx)
+	if err == nil && p.races > 0 {
+		g.raced.Store(new(time.Now()))
+	}
 	if err == nil || errors.Is(err, s3.ErrUnfit) {
 		g.unfit.set(err)
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -16,8 +17,9 @@ import (
 // MinIO with two pools does so in about one race of four, and a pool can be added at any time. These say how many
 // races a probe runs (journal/racing-the-stores-conditions.md).
 const (
-	// racesInRoutine is for each node's probe in each minute. Three nodes find such a store in about a minute.
+	// racesInRoutine is for a node's start, and then for each raceEvery. Three nodes nearly always find such a store within an hour.
 	racesInRoutine = 2
+	raceEvery      = 30 * time.Minute
 	// racesToAccept is for a founding and for doctor. They miss such a store once in 10,000 times.
 	racesToAccept = 32
 	// racesToAcquit is for a store that has failed. It is probed again and again, and must not pass by luck.
@@ -25,6 +27,18 @@ const (
 
 	racesAtOnce = 16
 )
+
+// racesDue returns how many races a node's next probe runs.
+func (g *guard) racesDue() int {
+	last := g.raced.Load()
+	switch {
+	case g.unfit.err() != nil:
+		return racesToAcquit
+	case last == nil, time.Since(*last) > raceEvery:
+		return racesInRoutine
+	}
+	return 0
+}
 
 // raceCreates checks that only one of two simultaneous create-only writes wins.
 func (p *probe) raceCreates(ctx context.Context) error {
@@ -49,6 +63,9 @@ func (p *probe) raceReplaces(ctx context.Context) error {
 
 // race runs p.races races, each on an object of its own, and removes those objects. Up to half of the races may fail to run.
 func (p *probe) race(ctx context.Context, run func(own *probe) error) error {
+	if p.races == 0 {
+		return nil
+	}
 	keys := make([]string, p.races)
 	outcomes := make([]error, p.races)
 	var running errgroup.Group

@@ -60,7 +60,7 @@ func TestAStoreOnWhichTwoConditionalWritesCanWinIsRefused(t *testing.T) {
 
 				// A running node finds it, and does not take it back when some races go well.
 				n := startNode(t, founder.Repository(), &racyBucket{memoryBucket: b, overlooked: overlooked})
-				time.Sleep(3 * probeEvery)
+				time.Sleep(raceEvery + 3*probeEvery)
 				for range 20 {
 					n.wantProblems("bucket_ignores_conditions")
 					if n.claimSerials() == nil {
