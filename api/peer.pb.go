@@ -1197,7 +1197,8 @@ type ListHostsRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	AfterHolder uint32                 `protobuf:"varint,1,opt,name=after_holder,json=afterHolder,proto3" json:"after_holder,omitempty"`
 	// Asks for the nodes' copies instead of shard 0's list. They may lack the newest holders.
-	FromCopy      bool `protobuf:"varint,2,opt,name=from_copy,json=fromCopy,proto3" json:"from_copy,omitempty"`
+	FromCopy      bool   `protobuf:"varint,2,opt,name=from_copy,json=fromCopy,proto3" json:"from_copy,omitempty"`
+	CheckHolder   string `protobuf:"bytes,67,opt,name=check_holder,json=checkHolder,proto3" json:"check_holder,omitempty"` // the ID of a holder, about which shard 0 is to answer in `foreign_number`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1246,8 +1247,16 @@ func (x *ListHostsRequest) GetFromCopy() bool {
 	return false
 }
 
+func (x *ListHostsRequest) GetCheckHolder() string {
+	if x != nil {
+		return x.CheckHolder
+	}
+	return ""
+}
+
 type ListHostsResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	ForeignNumber bool                   `protobuf:"varint,67,opt,name=foreign_number,json=foreignNumber,proto3" json:"foreign_number,omitempty"` // the number of `check_holder` belongs to another holder
 	Hosts         []string               `protobuf:"bytes,1,rep,name=hosts,proto3" json:"hosts,omitempty"`
 	More          bool                   `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1282,6 +1291,13 @@ func (x *ListHostsResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ListHostsResponse.ProtoReflect.Descriptor instead.
 func (*ListHostsResponse) Descriptor() ([]byte, []int) {
 	return file_peer_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *ListHostsResponse) GetForeignNumber() bool {
+	if x != nil {
+		return x.ForeignNumber
+	}
+	return false
 }
 
 func (x *ListHostsResponse) GetHosts() []string {
@@ -4779,11 +4795,13 @@ const file_peer_proto_rawDesc = "" +
 	"\x13RefuseHolderRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\rR\x06holderJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"\x16\n" +
-	"\x14RefuseHolderResponse\"R\n" +
+	"\x14RefuseHolderResponse\"u\n" +
 	"\x10ListHostsRequest\x12!\n" +
 	"\fafter_holder\x18\x01 \x01(\rR\vafterHolder\x12\x1b\n" +
-	"\tfrom_copy\x18\x02 \x01(\bR\bfromCopy\"=\n" +
-	"\x11ListHostsResponse\x12\x14\n" +
+	"\tfrom_copy\x18\x02 \x01(\bR\bfromCopy\x12!\n" +
+	"\fcheck_holder\x18C \x01(\tR\vcheckHolder\"d\n" +
+	"\x11ListHostsResponse\x12%\n" +
+	"\x0eforeign_number\x18C \x01(\bR\rforeignNumber\x12\x14\n" +
 	"\x05hosts\x18\x01 \x03(\tR\x05hosts\x12\x12\n" +
 	"\x04more\x18\x02 \x01(\bR\x04more\"\xa2\x01\n" +
 	"\x13RecoverShardRequest\x12\x14\n" +

@@ -1687,8 +1687,8 @@ func (x *SetExpiryResponse) GetSnapshot() *Snapshot {
 
 // Call this with the token of a SetName, SetExpiry, SetRetention or SetQuota before you first send that
 // request. The request is then refused with `token_expired` once one that was begun later has changed the
-// same setting, whatever the callers' clocks say. Without this call, only the date in its token shows that a
-// request is late, so it is refused for five minutes after a change that was begun.
+// same setting, whatever the callers' clocks say. Without this call the request is refused, unless it is a SetName
+// that has `expected` or makes a new name. Even that is refused for five minutes after a change that was begun.
 // A repeat changes nothing. The SDKs and the command line make this call by themselves.
 type BeginChangeRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
