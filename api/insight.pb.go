@@ -33,7 +33,7 @@ type NodeStatus struct {
 	Zone              string                 `protobuf:"bytes,6,opt,name=zone,proto3" json:"zone,omitempty"`
 	Duty              string                 `protobuf:"bytes,7,opt,name=duty,proto3" json:"duty,omitempty"` // draining or removed; empty while it is in service
 	Problems          []*Problem             `protobuf:"bytes,8,rep,name=problems,proto3" json:"problems,omitempty"`
-	AcceptsHolderTags bool                   `protobuf:"varint,15,opt,name=accepts_holder_tags,json=acceptsHolderTags,proto3" json:"accepts_holder_tags,omitempty"` // unset on nodes that would refuse the newer form of holder IDs
+	AcceptsHolderTags bool                   `protobuf:"varint,15,opt,name=accepts_holder_tags,json=acceptsHolderTags,proto3" json:"accepts_holder_tags,omitempty"` // always set; a node of protocol 1 gives holders no tags until all nodes have said this
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
