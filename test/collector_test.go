@@ -109,13 +109,16 @@ func storeOutage(w *world) {
 	garbage := w.publish("", 3)
 	uploaded := w.add(kept.Head, randomLayers(1)...)
 	w.check(uploaded.Upload(w.ctx))
+	last := w.pin(garbage.Id)
+	w.delete(garbage)
 	store := w.cluster.Stores()[0]
 	store.Kill()
 
 	// What needs only the catalog goes on, and the rest can be retried.
 	hold := w.pin(kept.Id)
 	pending := w.add(kept.Head, randomLayers(1)...)
-	w.delete(garbage)
+	deleted := w.collector(shardOf(garbage.Id)).DeletedLayers
+	w.check(last.Release(w.ctx))
 	w.wantError(readAll(w.within(time.Second), hold), api.Unavailable)
 	w.wantError(pending.Upload(w.within(time.Second)), api.Unavailable)
 	_, err := uploaded.Publish(w.within(time.Second), "", nil)
@@ -126,15 +129,14 @@ func storeOutage(w *world) {
 	w.expect(reason == api.Unavailable, err)
 
 	// Nothing counts as deleted until the store has said so.
-	stateOf := func(i int) api.LayerState {
-		return ask(w, w.sdk.Raw().GetLayer, &api.GetLayerRequest{Layer: garbage.layers[i].Id}).Layer.State
-	}
-	eventually(w, "the leaf is condemned", func() bool { return stateOf(2) == api.LayerState_LAYER_STATE_CONDEMNED })
+	eventually(w, "the whole chain is condemned", func() bool { return int(w.collector(shardOf(garbage.Id)).Condemned) >= len(garbage.layers) })
 	w.waitForMarks()
-	for i := range garbage.layers { // a dead chain is condemned at once
-		eventually(w, "the whole chain is condemned", func() bool { return stateOf(i) != api.LayerState_LAYER_STATE_SEALED })
-		w.expect(stateOf(i) == api.LayerState_LAYER_STATE_CONDEMNED, "a step without the store")
-	}
+	status := w.collector(shardOf(garbage.Id))
+	w.expect(int(status.Condemned) >= len(garbage.layers) && status.DeletedLayers == deleted, "a step without the store")
+	// Nor is a caller told of a condemnation, or of a deletion, that could still be undone.
+	_, err = w.sdk.Raw().GetLayer(w.within(time.Second), &api.GetLayerRequest{Layer: garbage.Head})
+	w.wantError(err, api.Unavailable)
+	w.wantError(w.sdk.DeleteSnapshot(w.within(time.Second), kept.Id), api.Unavailable)
 
 	w.restart(store)
 	for _, draft := range []*client.Draft{uploaded, pending} {

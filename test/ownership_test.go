@@ -338,14 +338,17 @@ func TestADeletedRecordStopsDeletionUntilATakeover(t *testing.T) {
 	w, _ := startOwned(t, local.Options{Nodes: 1, Shards: 1, Configure: neverWaitForStore})
 	kept := w.publish("", 1)
 	garbage := w.publish("", 1)
+	last := w.pin(garbage.Id)
+	w.delete(garbage)
 	records, err := filepath.Glob(objectPath(w.store, "tidemark/*/owners/0"))
 	w.expect(err == nil && len(records) == 1, records)
 	eventually(w, "the shard misses its record", func() bool {
 		_ = os.Remove(records[0]) // a write may be on its way
 		return w.collector(0).Ownership.State == api.OwnershipState_OWNERSHIP_STATE_MISSING
 	})
-	w.delete(garbage)
+	w.check(last.Release(w.ctx))
 	w.waitForStatus(1, "its ownership record is gone")
+	w.wantError(w.sdk.DeleteSnapshot(w.within(time.Second), kept.Id), api.Unavailable)
 	w.restore(kept)
 	w.wantStored(garbage)
 	w.cli(0, "force-start", "--yes")

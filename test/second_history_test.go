@@ -341,8 +341,8 @@ func TestOnlyAnUncleanStopPausesDeletion(t *testing.T) {
 	w.waitForStatus(0, "All is well")
 }
 
-// One machine returns with a disk that is a moment old, and its shard has lost its half of a name,
-// a fence and a link. Afterwards the name keeps its snapshot, the fence holds, and nothing leaks.
+// One machine returns with a disk that is a moment old, and its shard has lost its half of a link. Its halves of a name
+// and a fence were not acknowledged, since the bucket lacked them. Afterwards the name keeps its snapshot, the fence holds, and nothing leaks.
 func TestShardsAgreeAgainAfterLostCommits(t *testing.T) {
 	t.Parallel()
 	w, refusing := startRefusingRecords(t, local.Options{Nodes: 2, Shards: 2, Configure: func(_ int, c *config.Node) {
@@ -377,9 +377,11 @@ func TestShardsAgreeAgainAfterLostCommits(t *testing.T) {
 	time.Sleep(300 * time.Millisecond) // A thread stops only when its system call is over.
 	w.check(exec.Command("cp", "-a", machine.Dir, machine.Dir+".old").Run())
 	machine.Thaw()
-	w.name("keep:this", named)
-	w.check(w.sdk.Fence(w.ctx, zombie.ID(), "powered off"))
-	forks := w.forkAbroad(family[0])
+	_, err = w.sdk.SetName(w.within(2*time.Second), "keep:this", named.Id)
+	w.wantError(err, api.Unavailable)
+	w.wantError(w.sdk.Fence(w.within(2*time.Second), zombie.ID(), "powered off"), api.Unavailable)
+	lost := w.addAbroad(family[0])
+	w.check(lost.Upload(w.ctx))
 	machine.Kill()
 	refusing.Store(false)
 	w.check(errors.Join(os.RemoveAll(machine.Dir), os.Rename(machine.Dir+".old", machine.Dir)))
@@ -387,12 +389,12 @@ func TestShardsAgreeAgainAfterLostCommits(t *testing.T) {
 
 	w.waitForStatus(1, "deletion is paused", endsThePause)
 	w.cli(0, "fsck")
-	w.cli(0, "gc", "accept-loss", "--yes")
+	w.name("keep:this", named)
 	w.setExpiry(named.Id, time.Second)
 	w.setExpiry(unnamed.Id, 2*time.Second)
 	w.cli(0, "gc", "resume")
-	w.delete(append(family, forks[:len(forks)-1]...)...)
-	w.waitUntilGone(slices.Concat(family[0].layers, unnamed.layers)...)
+	w.delete(family...)
+	w.waitUntilGone(slices.Concat(family[0].layers, unnamed.layers, lost.Layers())...)
 	w.restore(named)
 	_, err = w.sdk.Raw().Pin(w.ctx, &api.PinRequest{Token: token(), Holder: zombie.ID(), Target: &api.PinRequest_Snapshot{Snapshot: other.Id}})
 	w.wantError(err, api.HolderFenced)

@@ -44,12 +44,14 @@ type Order struct {
 	open         *Group
 	failed       error
 	backlog      backlog
+	uncommitted  int // how many serials the groups that are not known to be committed have taken
 }
 
 // A Group has the decisions that are committed together.
 type Group struct {
 	seq     uint64
 	keys    []string
+	serials int
 	answers []func(error)
 	wait    func() error
 }
@@ -94,6 +96,9 @@ func (o *Order) Decide(decide func(*catalog.Tx), answer func(error)) {
 		FullMarkOnly: o.settings.FullMarkOnly,
 	})
 	decide(tx)
+	if o.uncommitted+tx.Issued() > schema.MostUncommitted { // The next epoch skips only that many (G21).
+		tx.Abort(ErrOverloaded)
+	}
 	if tx.Err() != nil {
 		o.rows.rollBack()
 		o.state = before
@@ -101,6 +106,8 @@ func (o *Order) Decide(decide func(*catalog.Tx), answer func(error)) {
 		return
 	}
 	tx.NoteWrites(&before)
+	o.uncommitted += tx.Issued()
+	o.open.serials += tx.Issued()
 	o.open.keys = o.rows.keep(o.open.keys)
 	o.open.answers = append(o.open.answers, answer)
 	o.backlog.add(1, uptime)
@@ -165,6 +172,7 @@ func (o *Order) Finish(g *Group, err error) (answer func()) {
 	}
 	if o.failed == nil {
 		o.rows.forget(g.keys, g.seq)
+		o.uncommitted -= g.serials
 		o.backlog.add(-len(g.answers), o.uptime())
 	}
 	outcome := o.failed

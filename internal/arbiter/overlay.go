@@ -80,6 +80,12 @@ func (o *overlay) Scan(from, to []byte, visit func(key, value []byte) bool) erro
 	return err
 }
 
+// Uncommitted implements schema.Rows.
+func (o *overlay) Uncommitted(from, to []byte) bool {
+	it := o.keysIn(from, to).Iter()
+	return it.Seek(string(from)) && it.Key() < string(to)
+}
+
 // keysIn returns the keys of all writes in [from, to), and perhaps of others too.
 func (o *overlay) keysIn(from, to []byte) *btree.Set[string] {
 	keys := new(btree.Set[string])

@@ -34,6 +34,8 @@ func newDiskRows(t testing.TB) *diskRows {
 func (r *diskRows) Put(key, value []byte) { _ = r.db.Set(key, value, pebble.NoSync) }
 func (r *diskRows) Delete(key []byte)     { _ = r.db.Delete(key, pebble.NoSync) }
 
+func (r *diskRows) Uncommitted([]byte, []byte) bool { return false }
+
 func (r *diskRows) Scan([]byte, []byte, func(key, value []byte) bool) error {
 	return errors.ErrUnsupported
 }

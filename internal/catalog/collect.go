@@ -65,6 +65,10 @@ func (tx *Tx) Condemn(proposals []Proposal) bool {
 		}
 		l, found := tx.LayerOrLink(p.entry.Serial)
 		if found && l.State.Usable() && !Referenced(&tx.View, p.entry.Serial) {
+			if tx.referencesInFlux(p.entry.Serial) {
+				tx.ProposeRow(p.entry.Serial, p.entry.Why, p.entry.Since)
+				continue
+			}
 			l.End = &schema.End{Why: p.entry.Why}
 			tx.CondemnRow(l, p.entry.Since)
 		} else if l.End != nil && l.End.Why.Cause != schema.CauseDropped && p.entry.Why.Cause != schema.CauseMarked && p.entry.Why != l.End.Why {
@@ -74,6 +78,14 @@ func (tx *Tx) Condemn(proposals []Proposal) bool {
 		}
 	}
 	return true
+}
+
+// referencesInFlux reports whether a reference to a layer has begun or ended without that being committed.
+// The next leader might then see the reference and pin the layer, although a condemnation that
+// was decided here could still come back (G10).
+func (tx *Tx) referencesInFlux(serial uint64) bool {
+	snapshotsAndChildren := schema.Table(schema.TableReference).Serial(serial)
+	return tx.Uncommitted(snapshotsAndChildren) || tx.Uncommitted(schema.Table(schema.TableHeld).Serial(serial))
 }
 
 // CondemnRow condemns a layer or link that its caller has found to be garbage, and queues it for

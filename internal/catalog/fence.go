@@ -41,6 +41,7 @@ func (tx *Tx) Fence(id ids.Holder, reason string) (driving bool, err error) {
 
 // RecordFence records the fence of a holder that is known to have been issued.
 func (tx *Tx) RecordFence(id ids.Holder, reason string) {
+	tx.StandsInOutage = true // It is then delivered as soon as the bucket is back, even if its caller has gone.
 	tx.RecallHolder(id)
 	if h := tx.HolderRow(id.Number); !h.Fenced {
 		h.Fenced = true

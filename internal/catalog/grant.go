@@ -26,6 +26,20 @@ func (tx *Tx) SealedLayer(id ids.Layer) (schema.Layer, error) {
 	return l, err
 }
 
+// pinnableLayer is SealedLayer for a pin. An earlier leader may have condemned a layer that has no reference,
+// and never committed that. Its decisions can come back until this epoch is shipped, so the pin must wait (G10).
+func (tx *Tx) pinnableLayer(id ids.Layer) (schema.Layer, error) {
+	l, err := tx.SealedLayer(id)
+	if err != nil {
+		return l, err
+	}
+	if !tx.State.EpochShipped() && !Referenced(&tx.View, id.Serial) {
+		return l, schema.ErrNewEpoch
+	}
+	tx.RestsOn(l.SealStamp)
+	return l, nil
+}
+
 // A Pin asks for a hold on a snapshot's head or, if Snapshot is zero, on Layer.
 type Pin struct {
 	Request
@@ -41,11 +55,10 @@ func (tx *Tx) Pin(req Pin) (schema.Hold, error) {
 			return schema.TokenRecord{}, err
 		}
 		if req.Snapshot.Serial == 0 {
-			layer, err := tx.SealedLayer(req.Layer)
+			layer, err := tx.pinnableLayer(req.Layer)
 			if err != nil {
 				return schema.TokenRecord{}, err
 			}
-			tx.RestsOn(layer.SealStamp)
 			req.Key.Wrapped, err = policy.KeyFor(&tx.View, layer, req.Key)
 			if err != nil {
 				return schema.TokenRecord{}, err
@@ -182,6 +195,8 @@ type Add struct {
 type Added struct {
 	Hold   schema.Hold
 	Layers []schema.Layer
+	// OnTentativeLink says that the grant is early even if its hold is shipped.
+	OnTentativeLink bool
 
 	Forwarded bool
 	To        ids.Shard
@@ -216,6 +231,11 @@ func (tx *Tx) Add(req Add) (Added, error) {
 		if !req.FewSiblings && !tx.Has(schema.TokenKey(req.Token)) {
 			if to := policy.ChooseShard(&tx.Tx, req.Token, parent); to != tx.Shard {
 				return schema.TokenRecord{Outcome: schema.OutcomeForwarded, Shard: to}, nil
+			}
+		}
+		if parent.State == schema.Open {
+			if err := tx.requireFirmLink(tx.Unsealed(parent.ID)); err != nil {
+				return schema.TokenRecord{}, err
 			}
 		}
 		if err := tx.MayIssue(); err != nil {
@@ -321,7 +341,11 @@ func (tx *Tx) Seal(head ids.Layer, verdicts Verdicts) error {
 	if _, err := tx.UsableLayer(head); err != nil {
 		return err
 	}
-	for _, l := range tx.Unsealed(head) {
+	open := tx.Unsealed(head)
+	if err := tx.requireFirmLink(open); err != nil {
+		return err
+	}
+	for _, l := range open {
 		intact, known := verdicts[l.ID]
 		if !known {
 			return schema.ErrUnchecked

@@ -30,14 +30,16 @@ type LinkPin struct {
 // made. The caller then tries again, with the answer.
 type NeedLink struct {
 	LinkPin
+	EarlyHold uint64 // as in schema.Layer; it is 0 unless the link is already live
 }
 
-func (n NeedLink) Error() string { return fmt.Sprintf("the link to %v is pending", n.Parent) }
+func (n NeedLink) Error() string { return fmt.Sprintf("the link to %v waits for its pin", n.Parent) }
 
 // A LinkAnswer is the final answer to a LinkPin. The zero value is no answer.
 type LinkAnswer struct {
 	Token      ids.Token
 	Chain      []schema.Entry // if the hold is in force
+	EarlyHold  uint64         // its serial, unless it is shipped
 	ParentGone bool
 	Expired    bool // the parent's shard finds the token too old
 }
@@ -79,7 +81,15 @@ func (tx *Tx) AddForwarded(req Add, answer LinkAnswer) (Added, error) {
 			tx.ProposeRow(link.ID.Serial, schema.Reason{}, tx.Env.Now)
 		}
 	}
-	return tx.addedOf(req, rec, err)
+	added, err := tx.addedOf(req, rec, err)
+	if err != nil || added.Hold.Released || req.Parent.Serial == 0 {
+		return added, err
+	}
+	// A retry rests on the link just as the first attempt did (L1).
+	link, _ := tx.LinkTo(req.Parent)
+	err = tx.confirmLink(&link, answer)
+	added.OnTentativeLink = link.Tentative()
+	return added, err
 }
 
 // AttachLink returns the live link to a parent on another shard, or zero for a root. If there is
@@ -95,11 +105,13 @@ func (tx *Tx) AttachLink(request ids.Token, parent ids.Layer, answer LinkAnswer)
 	switch {
 	case !found:
 	case link.State == schema.Sealed:
-		return link, nil
+		err := tx.confirmLink(&link, answer)
+		return link, err
 	case link.Token != answer.Token: // There is no answer yet, or it is for an earlier link.
-		return schema.Layer{}, NeedLink{LinkPin{parent, link.Token}}
+		return schema.Layer{}, NeedLink{LinkPin: LinkPin{parent, link.Token}}
 	case len(answer.Chain) > 0:
 		link.State = schema.Sealed
+		link.EarlyHold = answer.EarlyHold
 		link.Depth = uint8(len(answer.Chain))
 		link.SetCopies(answer.Chain)
 		tx.PutLayer(link)
@@ -112,7 +124,7 @@ func (tx *Tx) AttachLink(request ids.Token, parent ids.Layer, answer LinkAnswer)
 			return schema.Layer{}, schema.TokenExpired
 		}
 	}
-	return schema.Layer{}, NeedLink{tx.newLink(request, parent)}
+	return schema.Layer{}, NeedLink{LinkPin: tx.newLink(request, parent)}
 }
 
 // newLink writes a pending link. It is committed before its pin is sent, so the shard can never
@@ -136,11 +148,9 @@ func (tx *Tx) newLink(request ids.Token, parent ids.Layer) LinkPin {
 func (tx *Tx) PinForLink(pin LinkPin) (schema.Hold, error) {
 	req := Request{Token: pin.Token, Holder: ids.Holder{Number: schema.LinkHolder}, ofLink: true}
 	return tx.pinOnce(req, func() (schema.TokenRecord, error) {
-		parent, err := tx.SealedLayer(pin.Parent)
-		if err != nil {
+		if _, err := tx.pinnableLayer(pin.Parent); err != nil {
 			return schema.TokenRecord{}, err
 		}
-		tx.RestsOn(parent.SealStamp)
 		return tx.putHold(req, pin.Parent, 0), nil
 	})
 }

@@ -59,5 +59,8 @@ func (tx *Tx) AddedUnder(id ids.Hold, req Add) (Added, error) {
 	rec, err := tx.DecideOnce(req.Request, func() (schema.TokenRecord, error) {
 		return schema.TokenRecord{}, errors.New("the hold's token has no record")
 	})
-	return tx.addedOf(req, rec, err)
+	added, err := tx.addedOf(req, rec, err)
+	link, _ := tx.LinkTo(req.Parent)
+	added.OnTentativeLink = link.Tentative()
+	return added, err
 }

@@ -28,6 +28,9 @@ func (tx *Tx) KeepBase(box *schema.Sandbox, request ids.Token, answer LinkAnswer
 	if err != nil {
 		return err
 	}
+	if row.Tentative() { // No seal follows, which would make it firm (L2).
+		return repeatPin(row)
+	}
 	if err := tx.requireWhole(row.ID); err != nil {
 		return err
 	}
@@ -47,7 +50,7 @@ func (tx *Tx) DropBase(box *schema.Sandbox) {
 
 // HoldForOpen grants the hold of an open, inside its DecideOnce. The snapshot is 0 for a base, or else is not deleted.
 func (tx *Tx) HoldForOpen(req Request, layer ids.Layer, snapshot uint64, wrappedKey string) (schema.TokenRecord, error) {
-	sealed, err := tx.SealedLayer(layer)
+	sealed, err := tx.pinnableLayer(layer)
 	if err != nil {
 		return schema.TokenRecord{}, err
 	}

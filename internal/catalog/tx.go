@@ -8,6 +8,8 @@ type Tx struct {
 	schema.Tx
 	// Stay applies to the snapshots that this decision deletes.
 	Stay Stay
+	// LinkAnswer is the answer to the NeedLink that an earlier run of this decision has returned, if any.
+	LinkAnswer LinkAnswer
 }
 
 // NewTx starts a decision.

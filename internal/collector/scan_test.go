@@ -132,7 +132,12 @@ func TestObjectsThatThisHistoryNeverIssuedStayUntilTheirLossIsAccepted(t *testin
 	state := view.State()
 	bucket := &strewn{serials: []uint64{7, state.NextSerial(), schema.FirstSerial(9) + 1}}
 	c.Store = bucket
-	must(t, c.do(t.Context(), catalogtest.Own)) // the next epoch
+	must(t, c.do(t.Context(), func(tx *catalog.Tx) { // The copy takes the bucket over, and an operator resumes deletion.
+		recovery.TakeOver(tx, nil)
+		catalogtest.Own(tx)
+		tx.State.Recovery = schema.Recovery{}
+		recovery.Resume(tx)
+	}))
 	doomed := func() int { return len(view.Doomed(c.Owner.Covered(), schema.From(0), 100).Doomed) }
 	reconcileOnce(t, c, func() {})
 	shown, err := c.Status(t.Context())
@@ -151,6 +156,24 @@ func TestObjectsThatThisHistoryNeverIssuedStayUntilTheirLossIsAccepted(t *testin
 	}
 	if losses := view.State().Losses; losses.Unaccounted != 1 || doomed() != 3 {
 		t.Errorf("%d are doomed, and the losses are %+v", doomed(), losses)
+	}
+}
+
+// A shard that has not gone back in time can have lost only early grants, whose layers are never restored.
+func TestTheObjectOfALostEarlyGrantIsAnOrphan(t *testing.T) {
+	c := withGarbage(t, nil)
+	view := c.Arbiter.Committed()
+	state := view.State()
+	lost := state.NextSerial() + 100
+	c.Store = &strewn{serials: []uint64{7, lost, schema.FirstSerial(9) + 1}}
+	must(t, c.do(t.Context(), catalogtest.Own)) // the next epoch
+	reconcileOnce(t, c, func() {})
+	doomed := view.Doomed(c.Owner.Covered(), schema.From(0), 100).Doomed
+	if len(doomed) != 1 || doomed[0].Layer().Serial != lost {
+		t.Errorf("%v are doomed, and only the serial %d should be", doomed, lost)
+	}
+	if losses := view.State().Losses; losses.Unaccounted != 2 {
+		t.Errorf("the objects below the floor and above the counter must be unaccounted for, and the losses are %+v", losses)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/arbiter"
@@ -48,6 +49,15 @@ func Answer[T any](ctx context.Context, a arbiter.Arbiter, o *Owner, priority ar
 	return outcome.value, outcome.err
 }
 
+// ShippedBelow returns a bound below which every stamp and serial of this history is shipped. It is
+// at least as high as when the last Answer returned. A nil owner counts everything as shipped.
+func (o *Owner) ShippedBelow() uint64 {
+	if o == nil {
+		return math.MaxUint64
+	}
+	return o.shipped.Load()
+}
+
 // isFinal reports whether an error is an answer. Any other leaves the call's outcome open.
 func isFinal(err error) bool {
 	if err == nil {
@@ -64,11 +74,26 @@ func isFinal(err error) bool {
 // undoes the decision instead. Its caller then learns of the outage at once, and the decision leaves
 // no unshipped stamp, which would hold up the pins of that row until the outage ends.
 func (o *Owner) recordFor(tx *catalog.Tx, stamp uint64) recovery.RecordWrite {
+	o.shipped.Store(tx.State.Shipping.Below) // An earlier epoch may have committed this.
 	record := recovery.RecordForAnswer(tx, o.writer(), stamp)
-	if cause := o.outage.Load(); record.Number != 0 && cause != nil {
-		tx.Abort(o.unwritten(*cause))
+	if record.Number == 0 || tx.StandsInOutage {
+		return record
+	}
+	if err := o.Outage(); err != nil {
+		tx.Abort(err)
 	}
 	return record
+}
+
+// Outage returns the error of the calls that must wait for the bucket, if its last writes have failed.
+func (o *Owner) Outage() error {
+	if o == nil {
+		return nil
+	}
+	if cause := o.outage.Load(); cause != nil {
+		return o.unwritten(*cause)
+	}
+	return nil
 }
 
 // unwritten is the error of a call that needs a record which cannot be written.
@@ -84,10 +109,14 @@ func (o *Owner) Confirm(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	_, err = Answer(ctx, o.Arbiter, o, arbiter.Grant, func(tx *catalog.Tx) (struct{}, error) {
+	_, err = decide(ctx, o, func(tx *catalog.Tx) (struct{}, error) {
 		_, _ = recovery.JudgeRecords(tx, reading) // Only a foreign record matters here, and the state shows that.
-		return struct{}{}, tx.State.Serving()
+		return struct{}{}, nil
 	})
+	if err != nil {
+		return err
+	}
+	_, err = Answer(ctx, o.Arbiter, o, arbiter.Grant, func(*catalog.Tx) (struct{}, error) { return struct{}{}, nil })
 	return err
 }
 
@@ -152,6 +181,7 @@ func (o *Owner) need(record recovery.RecordWrite) *attempt {
 func (o *Owner) noteShipped(ctx context.Context, record recovery.RecordWrite) error {
 	_, err := decide(ctx, o, func(tx *catalog.Tx) (struct{}, error) {
 		recovery.NoteShipped(tx, record)
+		o.shipped.Store(tx.State.Shipping.Below)
 		return struct{}{}, nil
 	})
 	return err

@@ -56,6 +56,9 @@ func (o *Owner) problem(state api.OwnershipState, waiting bool) *api.Problem {
 	unwritten := (o.Clock.Monotonic() - o.writtenAt).Round(time.Second)
 	failure := cmp.Or(o.failure, o.confirmFailure)
 	effect := "it deletes nothing"
+	if o.failure != nil {
+		effect = "it deletes nothing, and answers only the calls that need no bucket"
+	}
 	if waiting || o.WaitsForStore() && o.failure != nil {
 		effect = "it answers no call and deletes nothing"
 	}

@@ -30,6 +30,9 @@ func (o *Owner) claim(ctx context.Context) (time.Duration, error) {
 		// The bucket may be a copy. An epoch that has no block can put no layer there.
 		return interval, nil
 	}
+	if o.lastWritten() == 0 {
+		return interval, nil // The block's reservation could not be shipped yet.
+	}
 	// A request that hangs must time out sooner than the callers who are waiting for the block.
 	const timeout = 10 * time.Second
 	ctx, cancel := context.WithTimeout(ctx, timeout)
@@ -62,8 +65,19 @@ func (o *Owner) claimSerials(ctx context.Context, lowest uint64, recovering bool
 	if err != nil {
 		return err
 	}
+	reservation, err := decide(ctx, o, func(tx *catalog.Tx) (recovery.RecordWrite, error) {
+		return recovery.ReserveSerials(tx, o.writer(), block), nil
+	})
+	if reservation.Number == 0 {
+		return err
+	}
+	if err := o.awaitRecord(ctx, reservation); err != nil {
+		return err
+	}
 	skip := o.RandomBelow(skippedSerials)
-	taken, err := decide(ctx, o, func(tx *catalog.Tx) (bool, error) { return recovery.TakeSerials(tx, block, skip, o.FirstBlock), nil })
+	taken, err := decide(ctx, o, func(tx *catalog.Tx) (bool, error) {
+		return recovery.TakeSerials(tx, reservation, block, skip, o.FirstBlock), nil
+	})
 	o.hasBlock = o.hasBlock || taken
 	return err
 }

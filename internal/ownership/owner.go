@@ -104,6 +104,7 @@ type Owner struct {
 	hasBlock      bool                  // this epoch has claimed a block; only claim uses this field
 	rightBuckets  atomic.Bool           // the records have been read in this epoch, and were not stale
 	outage        atomic.Pointer[error] // why the last attempt failed, if several have in a row
+	shipped       atomic.Uint64         // see ShippedBelow
 
 	mu        sync.Mutex
 	covered   catalog.Covered

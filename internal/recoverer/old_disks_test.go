@@ -234,10 +234,6 @@ func TestOldDisksCondemnNothingBeforeTheyHaveReadTheRecord(t *testing.T) {
 // would believe that, and not pause.
 func TestAnswersWaitUntilAFinalRecordIsReplaced(t *testing.T) {
 	p := newPair(t)
-	p.recoverers[0].Owner.Await = func(context.Context, <-chan struct{}) error {
-		p.record(0)
-		return nil
-	}
 	must(p.recoverers[0].Owner.WriteFinalRecord(t.Context(), &api.WriteFinalRecordRequest{}))
 	waits := func() (waits bool) {
 		p.do(0, func(tx *catalog.Tx) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"strings"
 	"testing"
@@ -169,9 +170,14 @@ func (p *pair) start(id int, rows *memory.Shard, era uint64) {
 		Shard: ids.Shard(id), Arbiter: loop, Store: &p.bucket, Clock: p, Log: log,
 		Period: time.Millisecond, Epoch: fmt.Sprint(p.elapsed), WaitsForStore: func() bool { return false },
 		RandomBelow: rand.Uint64N,
+		Await: func(context.Context, <-chan struct{}) error {
+			p.record(id)
+			return nil
+		},
 	})
 	p.recoverers[id] = &Shard{ID: ids.Shard(id), Arbiter: loop, Store: &p.bucket, Owner: owner, Peers: p, Batch: 2, Log: log}
 	p.do(id, func(tx *catalog.Tx) {
+		tx.State.Shipping.Below = math.MaxUint64 // These tests write records only where they say so.
 		recovery.EnterEra(tx, era)
 		if era != 0 {
 			recovery.TakeOver(tx, []string{string(p.bucket.records[id].Data)})

@@ -254,6 +254,8 @@ func (s *Shard) Resync(ctx context.Context, req *api.ResyncRequest) (*api.Resync
 		for _, link := range req.Links {
 			hold, err := tx.PinForLink(linkPin(link))
 			switch {
+			case errors.Is(err, schema.ErrNewEpoch):
+				return nil, err
 			case errors.Is(err, schema.TokenExpired), hold.Released:
 				reply.Unheld = append(reply.Unheld, link)
 			case err != nil: // The parent is unknown, is condemned, or is no longer sealed.

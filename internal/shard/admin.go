@@ -134,8 +134,8 @@ func (s *Shard) LoadFiller(ctx context.Context, req *api.LoadFillerRequest) (*ap
 	if f.err != nil {
 		return nil, f.err
 	}
-	first, err := linking(ctx, s, func(tx *catalog.Tx, answer catalog.LinkAnswer) (uint64, error) {
-		return synthetic.Load(tx, request, parent, batch, answer)
+	first, err := linking(ctx, s, firm, func(tx *catalog.Tx) (uint64, error) {
+		return synthetic.Load(tx, request, parent, batch, tx.LinkAnswer)
 	})
 	return &api.LoadFillerResponse{FirstSerial: first}, err
 }

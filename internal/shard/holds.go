@@ -49,11 +49,7 @@ func (s *Shard) Pin(ctx context.Context, req *api.PinRequest) (*api.PinResponse,
 	decided := s.limitHolds(req.Caller, &pin.Request)
 	defer decided()
 	s.replacements.beforePinning(pin.Snapshot, s.Admission.readersWait)
-	return s.pin(ctx, req, early(func(tx *catalog.Tx) (schema.Hold, error) { return tx.Pin(pin) }))
-}
-
-func (s *Shard) pin(ctx context.Context, req *api.PinRequest, grant func(*catalog.Tx) (schema.Hold, error)) (*api.PinResponse, error) {
-	hold, err := decide(ctx, s, grant)
+	hold, err := decide(ctx, s, early(func(tx *catalog.Tx) (schema.Hold, error) { return tx.Pin(pin) }))
 	if err != nil {
 		return nil, err
 	}

@@ -21,6 +21,7 @@ import (
 func (s *Shard) Start(ctx context.Context, shards int) error {
 	do := func(f func(*catalog.Tx)) error { return s.Arbiter.Do(ctx, arbiter.Grant, f) }
 	ready, err := arbiter.Decide(ctx, s.Arbiter, arbiter.Grant, func(tx *catalog.Tx) (bool, error) {
+		recovery.SkipSerials(tx)
 		recovery.NoteColdStart(tx, s.ColdStart, s.KeptSince)
 		recovery.EnterEra(tx, s.Era)
 		s.noteForeignLosses(tx)

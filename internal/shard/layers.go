@@ -58,7 +58,7 @@ func (s *Shard) AddLayers(ctx context.Context, req *api.AddLayersRequest) (*api.
 		forward := &api.AddForwardedRequest{Shard: uint32(added.To), Request: req, ParentPublishedUnixMs: published}
 		forwardPermit(forward, permit, denied)
 		turn.end() // the request takes a new turn on the other shard
-		return s.Peers.AddForwarded(ctx, forward)
+		return s.forwardAdd(ctx, forward)
 	}
 	return s.addedReply(ctx, req, added)
 }
@@ -133,8 +133,12 @@ func sealing[T any](ctx context.Context, s *Shard, req sealRequest, head ids.Lay
 	if req.GetUploaded() {
 		storeCtx = store.AfterUpload(storeCtx)
 	}
-	verdicts, storeErr := s.verifyInTurn(storeCtx, req.GetCaller(), s.Arbiter.Committed().Unsealed(head))
-	result, err := decideWithinQuota(ctx, s, func(tx *catalog.Tx) (T, error) { return f(tx, verdicts) })
+	var verdicts catalog.Verdicts
+	storeErr := s.Owner.Outage()
+	if storeErr == nil {
+		verdicts, storeErr = s.verifyInTurn(storeCtx, req.GetCaller(), s.Arbiter.Committed().Unsealed(head))
+	}
+	result, err := linking(ctx, s, firm, func(tx *catalog.Tx) (T, error) { return f(tx, verdicts) })
 	if errors.Is(err, schema.ErrUnchecked) && api.ReasonOf(storeErr) == api.Overloaded {
 		return result, storeErr
 	}

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,16 @@ import (
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
 )
+
+// forwardAdd sends an AddLayers on. The choice of its shard was early, and if that were lost, a retry
+// could be granted elsewhere. So a refusal waits until the choice is shipped (I8).
+func (s *Shard) forwardAdd(ctx context.Context, req *api.AddForwardedRequest) (*api.AddLayersResponse, error) {
+	reply, err := s.Peers.AddForwarded(ctx, req)
+	if err == nil || api.ReasonOf(err).Retryable() {
+		return reply, err
+	}
+	return nil, cmp.Or(s.do(ctx, (*catalog.Tx).RestsOnItself), err)
+}
 
 // AddForwarded stacks layers under a link to their parent, or as a new chain.
 func (s *Shard) AddForwarded(ctx context.Context, req *api.AddForwardedRequest) (*api.AddLayersResponse, error) {
@@ -28,29 +39,40 @@ func (s *Shard) AddForwarded(ctx context.Context, req *api.AddForwardedRequest) 
 	defer turn.end()
 	decided := s.limitHolds(req.Request.Caller, &add.Request)
 	defer decided()
-	added, err := linking(ctx, s, func(tx *catalog.Tx, answer catalog.LinkAnswer) (catalog.Added, error) {
-		tx.AllowEarly()
-		return tx.AddForwarded(add, answer)
-	})
+	added, err := s.addForwarded(ctx, add)
 	if err != nil {
 		return nil, err
 	}
 	return s.addedReply(ctx, req.Request, added)
 }
 
-// linking decides a request that may need a link. Each time the decision
-// names a pending link, it makes that link's pin, and decides again.
-func linking[T any](ctx context.Context, s *Shard, f func(*catalog.Tx, catalog.LinkAnswer) (T, error)) (T, error) {
+func (s *Shard) addForwarded(ctx context.Context, add catalog.Add) (catalog.Added, error) {
+	return linking(ctx, s, add.Durable, early(func(tx *catalog.Tx) (catalog.Added, error) { return tx.AddForwarded(add, tx.LinkAnswer) }))
+}
+
+// firm is the argument of linking for a decision that stands only on a firm link (L2).
+const firm = true
+
+// linking decides a request that may need a link. Each time the decision names a link that is
+// pending or tentative, it makes that link's pin, and decides again. A durable pin makes the link firm.
+func linking[T any](ctx context.Context, s *Shard, durable bool, f func(*catalog.Tx) (T, error)) (T, error) {
 	const attempts = 4 // more than two only if links are condemned meanwhile
 	var last catalog.LinkAnswer
 	for attempt := 1; ; attempt++ {
 		answer := last
-		result, err := decideWithinQuota(ctx, s, func(tx *catalog.Tx) (T, error) { return f(tx, answer) })
+		result, err := decideWithinQuota(ctx, s, func(tx *catalog.Tx) (T, error) {
+			tx.LinkAnswer = answer
+			result, err := f(tx)
+			if _, pending := errors.AsType[catalog.NeedLink](err); pending {
+				tx.AllowEarly() // The link's pin rests on nothing that this shard has written.
+			}
+			return result, err
+		})
 		need, pending := errors.AsType[catalog.NeedLink](err)
 		if !pending || attempt == attempts {
 			return result, err
 		}
-		last, err = s.askForLink(ctx, need.LinkPin)
+		last, err = s.askForLink(ctx, need, durable)
 		if err != nil {
 			// Use %v, so that the reason of the link's error is not mistaken for the request's
 			// final answer.
@@ -59,9 +81,11 @@ func linking[T any](ctx context.Context, s *Shard, f func(*catalog.Tx, catalog.L
 	}
 }
 
-func (s *Shard) askForLink(ctx context.Context, pin catalog.LinkPin) (catalog.LinkAnswer, error) {
+func (s *Shard) askForLink(ctx context.Context, pin catalog.NeedLink, durable bool) (catalog.LinkAnswer, error) {
 	answer := catalog.LinkAnswer{Token: pin.Token}
-	pinned, err := s.Peers.PinForLink(ctx, &api.PinForLinkRequest{Token: pin.Token.String(), Layer: pin.Parent.String(), ForChild: true})
+	pinned, err := s.Peers.PinForLink(ctx, &api.PinForLinkRequest{
+		Token: pin.Token.String(), Layer: pin.Parent.String(), ForChild: pin.EarlyHold == 0, Durable: durable,
+	})
 	switch api.ReasonOf(err) {
 	case "":
 	case api.LayerCondemned, api.NotFound, api.LayerNotSealed: // the last only after a forced start
@@ -74,6 +98,9 @@ func (s *Shard) askForLink(ctx context.Context, pin catalog.LinkPin) (catalog.Li
 		return answer, err
 	}
 	f := newForm("chain")
+	for _, progress := range pinned.Hold.GetSettlement().GetProgress() {
+		answer.EarlyHold = progress.Awaits
+	}
 	for _, l := range pinned.Chain {
 		answer.Chain = append(answer.Chain, schema.Entry{
 			ID:   field(f, "id", l.Id, ids.ParseLayer),
@@ -90,13 +117,27 @@ func (s *Shard) PinForLink(ctx context.Context, req *api.PinForLinkRequest) (*ap
 	if f.err != nil {
 		return nil, f.err
 	}
-	return s.pin(ctx, &api.PinRequest{}, func(tx *catalog.Tx) (schema.Hold, error) {
-		tx.RestsOnItself()
+	hold, err := decide(ctx, s, func(tx *catalog.Tx) (schema.Hold, error) {
+		tx.AllowEarly()
+		grant := tx.PinForLink
 		if req.ForChild {
-			return tx.PinForNewLink(pin)
+			grant = tx.PinForNewLink
 		}
-		return tx.PinForLink(pin)
+		hold, err := grant(pin)
+		if req.Durable {
+			tx.RestsOn(hold.ID.Serial)
+		}
+		return hold, err
 	})
+	if err != nil {
+		return nil, err
+	}
+	reply, err := s.pinReply(&api.PinRequest{}, hold)
+	if err != nil {
+		return nil, err
+	}
+	reply.Hold.Settlement = s.settlement(hold.ID.Serial)
+	return reply, nil
 }
 
 // ReleaseLink ends the hold of another shard's link.

@@ -75,8 +75,8 @@ func (s *Shard) PlaceSandbox(ctx context.Context, placed *api.PlaceSandboxReques
 	} else if req.Source != "" { // A retry gets its first answer, whatever has become of the source (I8).
 		creation.Source, creation.Denied = s.askForSource(ctx, req, creation.IsFork)
 	}
-	created, err := linking(ctx, s, func(tx *catalog.Tx, answer catalog.LinkAnswer) (*api.Sandbox, error) {
-		box, err := sandbox.Create(tx, creation, answer)
+	created, err := linking(ctx, s, firm, func(tx *catalog.Tx) (*api.Sandbox, error) {
+		box, err := sandbox.Create(tx, creation, tx.LinkAnswer)
 		return sandboxReply(&tx.View, box), err
 	})
 	if to, elsewhere := errors.AsType[sandbox.Elsewhere](err); elsewhere {

@@ -187,10 +187,8 @@ func (s *Shard) openedBy(req *api.SandboxCheckpoint, snapshot ids.Snapshot) *api
 // addHere decides an AddLayers on the shard that it was routed to.
 func (s *Shard) addHere(ctx context.Context, add catalog.Add, beside string) (catalog.Added, error) {
 	if beside != "" && add.Parent.Serial != 0 && add.Parent.Shard != s.ID {
-		return linking(ctx, s, func(tx *catalog.Tx, answer catalog.LinkAnswer) (catalog.Added, error) {
-			return tx.AddForwarded(add, answer)
-		})
+		return s.addForwarded(ctx, add)
 	}
 	add.FewSiblings = add.FewSiblings || beside != "" // so it is not forwarded
-	return decideWithinQuota(ctx, s, early(func(tx *catalog.Tx) (catalog.Added, error) { return tx.Add(add) }))
+	return linking(ctx, s, firm, early(func(tx *catalog.Tx) (catalog.Added, error) { return tx.Add(add) }))
 }

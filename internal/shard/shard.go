@@ -198,7 +198,7 @@ var reasons = map[schema.Refusal]api.Reason{
 // starting. That is usually over in a moment, so the call is worth repeating.
 func Transient(err error) bool {
 	return errors.Is(err, arbiter.ErrEnded) || errors.Is(err, schema.ErrStopping) ||
-		errors.Is(err, schema.ErrColdStart) || errors.Is(err, schema.ErrNoBlock)
+		errors.Is(err, schema.ErrColdStart) || errors.Is(err, schema.ErrNoBlock) || errors.Is(err, schema.ErrNewEpoch)
 }
 
 // Explain converts an error to an API error with a reason. Any error that is not known to be final

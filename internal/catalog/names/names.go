@@ -74,6 +74,7 @@ func Set(tx *catalog.Tx, req Request, prepared Prepared) (ids.Snapshot, error) {
 		if err != nil {
 			return schema.TokenRecord{}, err
 		}
+		keepPrevious(tx, req.Name, old.Snapshot)
 		return schema.TokenRecord{Outcome: schema.OutcomeRenamed, Shard: old.Snapshot.Shard, Serial: old.Snapshot.Serial}, nil
 	})
 	return ids.Snapshot{Shard: rec.Shard, Serial: rec.Serial}, err

@@ -9,7 +9,7 @@ func RecordForAnswer(tx *catalog.Tx, w Writer, stamp uint64) RecordWrite {
 	o := &tx.State.Ownership
 	// A record that is complete or final promises that no later commit is answered (B6).
 	allWait := w.Complete || o.Written <= o.LastComplete
-	if !allWait {
+	if !allWait && tx.State.Shipped(stamp) {
 		return RecordWrite{}
 	}
 	tx.Housekeeping()

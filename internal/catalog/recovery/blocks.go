@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"math"
 
 	"github.com/tidemark/tidemark/internal/catalog"
@@ -15,13 +16,36 @@ func TakeHolders(tx *catalog.Tx, block, skip uint32) {
 	}
 }
 
-// TakeSerials moves the counter to a block that this epoch has just claimed,
-// unless the shard has meanwhile learnt that it may not. firstBlock is the lowest
-// block that any history of the shard can claim. The counter begins skip serials into the block.
-func TakeSerials(tx *catalog.Tx, block, skip, firstBlock uint64) (taken bool) {
-	s := &tx.State.Serials
+// SkipSerials leaves out the serials that the last leader may have issued and never committed.
+// It must be committed before its epoch decides anything else (G21).
+func SkipSerials(tx *catalog.Tx) {
+	next := tx.State.NextSerial() + schema.MostUncommitted
+	if !tx.State.Serials.Exhausted() { // Otherwise the shard grants nothing more from this block.
+		tx.SkipTo(next)
+	}
+}
+
+// ReserveSerials reserves a block that this epoch has just claimed, unless the shard has meanwhile learnt that it
+// may not. It returns the record that must be shipped before TakeSerials, whose number is 0 if it may not (L5).
+func ReserveSerials(tx *catalog.Tx, w Writer, block uint64) RecordWrite {
 	lowest, due := tx.State.WantsSerials(false)
 	if !due || block < lowest {
+		return RecordWrite{}
+	}
+	tx.State.Serials.LowestBlock = block + 1
+	return prepareRecord(tx, w)
+}
+
+// TakeSerials moves the counter to a block whose reservation is shipped,
+// unless the shard has meanwhile learnt that it may not. firstBlock is the lowest
+// block that any history of the shard can claim. The counter begins skip serials into the block.
+func TakeSerials(tx *catalog.Tx, reservation RecordWrite, block, skip, firstBlock uint64) (taken bool) {
+	s := &tx.State.Serials
+	lowest, due := tx.State.WantsSerials(false)
+	if !due || lowest != block+1 {
+		return false
+	}
+	if reservation.Number <= tx.State.Ownership.StartedAt { // An operator has taken over since.
 		return false
 	}
 	if s.IssuedTo != 0 {
@@ -32,6 +56,7 @@ func TakeSerials(tx *catalog.Tx, block, skip, firstBlock uint64) (taken bool) {
 	if s.Inherited && block > firstBlock {
 		tx.State.LastHolder |= schema.HolderBlock - 1
 	}
-	*s = schema.Serials{Next: schema.FirstSerial(block) + skip, Claimed: true}
+	tx.SkipTo(schema.FirstSerial(block) + skip)
+	*s = schema.Serials{Next: s.Next, Floor: cmp.Or(s.Floor, s.Next), Claimed: true}
 	return true
 }

@@ -11,19 +11,19 @@ import (
 // Absence proves nothing (I13). When the catalog and the bucket disagree, the shard
 // only notes it, and nothing is dropped or deleted until an operator accepts the loss.
 //
-// An object that has no row is *unaccounted for*, unless this history issued its ID.
+// An object that has no row is *unaccounted for*, unless this history issued or skipped its ID.
 // A sealed layer whose object cannot be found is *missing*, and so is a link's parent
 // that its own shard cannot serve.
 
 // NoteObject handles an object that the store has, and that had no row or only a tombstone. If
-// this history issued its ID, its layer was deleted and an upload has landed late, so it is
+// this history accounts for its ID, its layer was deleted or was a lost early grant, so it is
 // condemned as an orphan object. Any other object is unaccounted for.
 func NoteObject(tx *catalog.Tx, id ids.Layer, size int64) (unaccounted bool) {
 	l, found := tx.LayerOrLink(id.Serial)
 	switch {
 	case found && l.State != schema.Deleted:
 		return false
-	case found || tx.WasIssued(tx.State, id.Serial):
+	case found || tx.AccountsFor(tx.State, id.Serial):
 		if tx.State.WhyPaused() == "" {
 			adoptOrphan(tx, l)
 		}

@@ -35,6 +35,7 @@ func goBack(tx *catalog.Tx, pause string) {
 	doubtHistory(s)
 	enterPhase(tx, schema.PhaseScanning, pause)
 	s.Recovery.Before = s.NextSerial()
+	s.Serials.Floor = 0
 	s.Reconcile.After = 0
 	registry.UnwatchAll(tx)
 }

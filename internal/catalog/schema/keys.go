@@ -24,6 +24,7 @@ const (
 
 	tableEpoch  = 'O' // an epoch's random value, 0 → the number of its last ownership record
 	tableIssued = 'I' // block of serials → one more than the last ID that was issued from it
+	TableGap    = '$' // the serial after a gap → its first
 
 	TableLayer    = 'l' // serial → Layer, which may be a link
 	TableSnapshot = 's' // serial → Snapshot

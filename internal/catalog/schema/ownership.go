@@ -89,7 +89,7 @@ func (s *State) Serving() error {
 		return ErrStopping
 	case !s.Ownership.checked(), s.Ownership.Waiting:
 		return ErrColdStart
-	case s.Serials.Inherited, s.Serials.exhausted():
+	case s.Serials.Inherited, s.Serials.Exhausted():
 		return ErrNoBlock
 	}
 	return nil

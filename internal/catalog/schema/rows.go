@@ -92,7 +92,12 @@ type Layer struct {
 	IsLink bool
 	Token  ids.Token // of its pin there
 	Born   int64     // the horizon when it was made
+	// EarlyHold is the serial of its hold there, until that is known to be shipped.
+	EarlyHold uint64
 }
+
+// Tentative reports whether this is a link whose hold the parent's shard may still lose (L1).
+func (l *Layer) Tentative() bool { return l.EarlyHold != 0 }
 
 // fields needs the ID to be set, because rows refer to older rows by distance.
 func (l *Layer) fields(c *codec) {
@@ -134,6 +139,9 @@ func (l *Layer) fields(c *codec) {
 	}
 	c.fixed(l.Token[:])
 	number(c, &l.Born)
+	if c.optional(l.Tentative()) {
+		number(c, &l.EarlyHold)
+	}
 }
 
 // sealAndPayer takes one byte, besides the stamp, for a sealed layer of the default namespace.

@@ -12,6 +12,7 @@ import (
 // A shard has one counter, which only rises. Its values are divided into blocks,
 // and each epoch claims a new block in the bucket and moves the counter to it.
 // Layers, links and snapshots take their serials only from the epoch's own block.
+// The counter enters that block only once its reservation is shipped (L5).
 //
 // Holds take theirs from the counter even before the epoch has a block, so that
 // pins go on after a failover while the bucket is down. That is safe because a
@@ -43,8 +44,11 @@ type Serials struct {
 	// IssuedTo is one more than the last serial of a layer, link or snapshot in
 	// the counter's block. Earlier blocks have rows in the table 'I'.
 	IssuedTo uint64
-	// LowestBlock is above every block that an ownership record has named.
+	// LowestBlock is above every block that an ownership record has named, or that an epoch has reserved.
 	LowestBlock uint64
+	// Floor is where the counter went after the shard was founded, was migrated or last went back in
+	// time. It is 0 until then. No history has had a seal answered above it that this one lacks (L5).
+	Floor uint64
 	// Inherited is set from a cold start until the next claim. Another history
 	// may be using the counter's block meanwhile.
 	Inherited bool
@@ -53,11 +57,14 @@ type Serials struct {
 	Claimed bool
 }
 
-func (s *Serials) fields(c *codec) {
+func (s *Serials) fields(c *codec, version int) {
 	number(c, &s.Next)
 	number(c, &s.IssuedTo)
 	number(c, &s.LowestBlock)
 	c.flags(&s.Inherited)
+	if version >= 11 {
+		number(c, &s.Floor)
+	}
 }
 
 // Block returns the block that the counter is in.
@@ -66,9 +73,9 @@ func (s *Serials) Block() uint64 { return BlockOf(s.Next) }
 // left returns how many serials the counter's block still has.
 func (s *Serials) left() uint64 { return FirstSerial(s.Block()+1) - s.Next }
 
-// exhausted reports whether the block is too nearly used up for more grants. The rest is kept for
+// Exhausted reports whether the block is too nearly used up for more grants. The rest is kept for
 // places in the collector's queues, which come from the same counter.
-func (s *Serials) exhausted() bool { return s.left() < 1<<(blockShift-2) }
+func (s *Serials) Exhausted() bool { return s.left() < 1<<(blockShift-2) }
 
 // NextSerial returns a bound above every serial issued so far.
 func (s *State) NextSerial() uint64 { return s.Serials.Next }
@@ -87,9 +94,13 @@ func (s *State) WantsSerials(hasBlock bool) (lowest uint64, due bool) {
 
 // NewSerial returns the counter's next value.
 func (tx *Tx) NewSerial() uint64 {
+	tx.issued++
 	tx.State.Serials.Next++
 	return tx.State.Serials.Next - 1
 }
+
+// Issued returns how many serials this decision has taken.
+func (tx *Tx) Issued() int { return tx.issued }
 
 // MayIssue returns nil if this epoch has a block of its own. A decision must check that before it
 // calls NewID.
@@ -117,6 +128,17 @@ func (v *View) WasIssued(state *State, serial uint64) bool {
 		v.Get(IssuedKey(block), &end)
 	}
 	return serial < end.To
+}
+
+// AccountsFor reports whether a layer that has no row is certainly garbage. Above the floor, it
+// was deleted or was an early grant that has been lost, and such a layer is never restored (L5).
+func (v *View) AccountsFor(state *State, serial uint64) bool {
+	s := &state.Serials
+	aboveFloor := s.Floor != 0 && serial >= s.Floor
+	if aboveFloor {
+		return serial < s.Next
+	}
+	return v.WasIssued(state, serial)
 }
 
 // Holder numbers come in blocks, and each block after the first is claimed in the

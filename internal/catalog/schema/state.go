@@ -108,7 +108,7 @@ func (s *State) fields(c *codec) {
 	s.Ownership.fields(c, s.Version)
 	s.Losses.fields(c)
 	s.Recent.fields(c)
-	s.Serials.fields(c)
+	s.Serials.fields(c, s.Version)
 	c.text(&s.Secret)
 	c.text(&s.FingerprintKey)
 	number(c, &s.Shards)

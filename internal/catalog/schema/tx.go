@@ -12,6 +12,8 @@ type Rows interface {
 	engine.Reader
 	Put(key, value []byte)
 	Delete(key []byte)
+	// Uncommitted reports whether a key in [from, to) has a write that is not known to be committed.
+	Uncommitted(from, to []byte) bool
 }
 
 // Env is all that a rule knows of the world. Times are in milliseconds.
@@ -41,9 +43,12 @@ type Tx struct {
 	NoRoom *tenants.Exceeded
 	// MayMakeRoom, if set, reports whether a namespace's trash must be asked for room before its quota refuses this request.
 	MayMakeRoom func(namespace string) bool
+	// StandsInOutage keeps the decision even if it cannot be answered, because the bucket is known to be down.
+	StandsInOutage bool
 
 	Env    Env
 	writes Rows
+	issued int
 
 	// These say what the decision's answer waits for. See shipping.go.
 	wrote     bool
@@ -83,6 +88,9 @@ func (tx *Tx) DeleteRow(k Key) {
 	tx.wrote = true
 	tx.writes.Delete(k)
 }
+
+// Uncommitted reports whether a row with this prefix has a change that is not known to be committed.
+func (tx *Tx) Uncommitted(prefix Key) bool { return tx.writes.Uncommitted(prefix, prefix.End()) }
 
 // PutLayer stores a layer or a link.
 func (tx *Tx) PutLayer(l Layer) { tx.PutRow(LayerKey(l.ID.Serial), &l) }

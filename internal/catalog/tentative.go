@@ -1,0 +1,60 @@
+package catalog
+
+import (
+	"errors"
+
+	"github.com/tidemark/tidemark/internal/catalog/schema"
+)
+
+// A link's pin may be answered early, and the parent's shard may then lose that hold. Such a link is
+// tentative. It becomes firm once a repetition of its pin says that this very hold is shipped.
+//
+// Every AddLayers on a tentative link repeats the pin, so its caller knows what it rests on (L1).
+// Nothing that cannot be made again, such as a seal, is decided until the link is firm (L2).
+
+var errLinkUnheld = errors.New("the parent's shard has lost the hold of its link, and has yet to be given it again")
+
+// confirmLink returns nil if a live link is firm, or if this answer says that its hold is in force.
+// Otherwise the request is refused, or is undecided until the link's pin has been repeated.
+func (tx *Tx) confirmLink(link *schema.Layer, answer LinkAnswer) error {
+	switch {
+	case !link.Tentative():
+	case answer.Token != link.Token:
+		return repeatPin(*link)
+	case answer.ParentGone:
+		return schema.LayerCondemned
+	case len(answer.Chain) == 0:
+		return errLinkUnheld
+	case answer.EarlyHold != link.EarlyHold:
+		link.EarlyHold = answer.EarlyHold
+		tx.PutLayer(*link)
+	}
+	return nil
+}
+
+func repeatPin(link schema.Layer) NeedLink {
+	return NeedLink{LinkPin: LinkPin{link.Parent, link.Token}, EarlyHold: link.EarlyHold}
+}
+
+// linkUnder returns the link whose child a layer is. It returns zero, which is not tentative, for any other layer.
+func (tx *Tx) linkUnder(l schema.Layer) schema.Layer {
+	if l.Parent.Serial == 0 || l.Parent.Shard == tx.Shard {
+		return schema.Layer{}
+	}
+	link, _ := tx.LayerOrLink(l.ParentRow)
+	return link
+}
+
+// requireFirmLink returns nil unless the open part of a chain stands on a tentative link.
+// A sealed layer never does, so the rest of the chain need not be looked at.
+func (tx *Tx) requireFirmLink(open []schema.Layer) error {
+	if len(open) == 0 {
+		return nil
+	}
+	link := tx.linkUnder(open[0])
+	err := tx.confirmLink(&link, tx.LinkAnswer)
+	if err == nil && link.Tentative() {
+		return repeatPin(link)
+	}
+	return err
+}
