@@ -27,7 +27,11 @@ const (
 	UnknownHolder   Cause = "unknown_holder"
 	UnknownSnapshot Cause = "unknown_snapshot"
 	UnknownSandbox  Cause = "unknown_sandbox"
+	UnknownTicket   Cause = "unknown_ticket"
 )
+
+// InvalidTicket is a cause of InvalidArgument. A ticket or a receipt is not genuine, or is from before a restore.
+const InvalidTicket Cause = "invalid_ticket"
 
 // Overtaken is a cause of TokenExpired. Another change of the same setting may have been made after this one.
 const Overtaken Cause = "overtaken"

@@ -78,6 +78,10 @@ const (
 	// PeerServiceReadLivenessProcedure is the fully-qualified name of the PeerService's ReadLiveness
 	// RPC.
 	PeerServiceReadLivenessProcedure = "/tidemark.v1.PeerService/ReadLiveness"
+	// PeerServiceReportDoubtProcedure is the fully-qualified name of the PeerService's ReportDoubt RPC.
+	PeerServiceReportDoubtProcedure = "/tidemark.v1.PeerService/ReportDoubt"
+	// PeerServiceVoidLinksProcedure is the fully-qualified name of the PeerService's VoidLinks RPC.
+	PeerServiceVoidLinksProcedure = "/tidemark.v1.PeerService/VoidLinks"
 	// PeerServiceGetOwnershipProcedure is the fully-qualified name of the PeerService's GetOwnership
 	// RPC.
 	PeerServiceGetOwnershipProcedure = "/tidemark.v1.PeerService/GetOwnership"
@@ -183,6 +187,8 @@ type PeerServiceClient interface {
 	RefuseHolder(context.Context, *RefuseHolderRequest) (*RefuseHolderResponse, error)
 	ListHosts(context.Context, *ListHostsRequest) (*ListHostsResponse, error)
 	ReadLiveness(context.Context, *ReadLivenessRequest) (*ReadLivenessResponse, error)
+	ReportDoubt(context.Context, *ReportDoubtRequest) (*ReportDoubtResponse, error)
+	VoidLinks(context.Context, *VoidLinksRequest) (*VoidLinksResponse, error)
 	GetOwnership(context.Context, *GetOwnershipRequest) (*Ownership, error)
 	WriteFinalRecord(context.Context, *WriteFinalRecordRequest) (*WriteFinalRecordResponse, error)
 	RecoverShard(context.Context, *RecoverShardRequest) (*RecoverShardResponse, error)
@@ -329,6 +335,18 @@ func NewPeerServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			httpClient,
 			baseURL+PeerServiceReadLivenessProcedure,
 			connect.WithSchema(peerServiceMethods.ByName("ReadLiveness")),
+			connect.WithClientOptions(opts...),
+		),
+		reportDoubt: connect.NewClient[ReportDoubtRequest, ReportDoubtResponse](
+			httpClient,
+			baseURL+PeerServiceReportDoubtProcedure,
+			connect.WithSchema(peerServiceMethods.ByName("ReportDoubt")),
+			connect.WithClientOptions(opts...),
+		),
+		voidLinks: connect.NewClient[VoidLinksRequest, VoidLinksResponse](
+			httpClient,
+			baseURL+PeerServiceVoidLinksProcedure,
+			connect.WithSchema(peerServiceMethods.ByName("VoidLinks")),
 			connect.WithClientOptions(opts...),
 		),
 		getOwnership: connect.NewClient[GetOwnershipRequest, Ownership](
@@ -551,6 +569,8 @@ type peerServiceClient struct {
 	refuseHolder          *connect.Client[RefuseHolderRequest, RefuseHolderResponse]
 	listHosts             *connect.Client[ListHostsRequest, ListHostsResponse]
 	readLiveness          *connect.Client[ReadLivenessRequest, ReadLivenessResponse]
+	reportDoubt           *connect.Client[ReportDoubtRequest, ReportDoubtResponse]
+	voidLinks             *connect.Client[VoidLinksRequest, VoidLinksResponse]
 	getOwnership          *connect.Client[GetOwnershipRequest, Ownership]
 	writeFinalRecord      *connect.Client[WriteFinalRecordRequest, WriteFinalRecordResponse]
 	recoverShard          *connect.Client[RecoverShardRequest, RecoverShardResponse]
@@ -733,6 +753,24 @@ func (c *peerServiceClient) ListHosts(ctx context.Context, req *ListHostsRequest
 // ReadLiveness calls tidemark.v1.PeerService.ReadLiveness.
 func (c *peerServiceClient) ReadLiveness(ctx context.Context, req *ReadLivenessRequest) (*ReadLivenessResponse, error) {
 	response, err := c.readLiveness.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ReportDoubt calls tidemark.v1.PeerService.ReportDoubt.
+func (c *peerServiceClient) ReportDoubt(ctx context.Context, req *ReportDoubtRequest) (*ReportDoubtResponse, error) {
+	response, err := c.reportDoubt.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// VoidLinks calls tidemark.v1.PeerService.VoidLinks.
+func (c *peerServiceClient) VoidLinks(ctx context.Context, req *VoidLinksRequest) (*VoidLinksResponse, error) {
+	response, err := c.voidLinks.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -1055,6 +1093,8 @@ type PeerServiceHandler interface {
 	RefuseHolder(context.Context, *RefuseHolderRequest) (*RefuseHolderResponse, error)
 	ListHosts(context.Context, *ListHostsRequest) (*ListHostsResponse, error)
 	ReadLiveness(context.Context, *ReadLivenessRequest) (*ReadLivenessResponse, error)
+	ReportDoubt(context.Context, *ReportDoubtRequest) (*ReportDoubtResponse, error)
+	VoidLinks(context.Context, *VoidLinksRequest) (*VoidLinksResponse, error)
 	GetOwnership(context.Context, *GetOwnershipRequest) (*Ownership, error)
 	WriteFinalRecord(context.Context, *WriteFinalRecordRequest) (*WriteFinalRecordResponse, error)
 	RecoverShard(context.Context, *RecoverShardRequest) (*RecoverShardResponse, error)
@@ -1197,6 +1237,18 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 		PeerServiceReadLivenessProcedure,
 		svc.ReadLiveness,
 		connect.WithSchema(peerServiceMethods.ByName("ReadLiveness")),
+		connect.WithHandlerOptions(opts...),
+	)
+	peerServiceReportDoubtHandler := connect.NewUnaryHandlerSimple(
+		PeerServiceReportDoubtProcedure,
+		svc.ReportDoubt,
+		connect.WithSchema(peerServiceMethods.ByName("ReportDoubt")),
+		connect.WithHandlerOptions(opts...),
+	)
+	peerServiceVoidLinksHandler := connect.NewUnaryHandlerSimple(
+		PeerServiceVoidLinksProcedure,
+		svc.VoidLinks,
+		connect.WithSchema(peerServiceMethods.ByName("VoidLinks")),
 		connect.WithHandlerOptions(opts...),
 	)
 	peerServiceGetOwnershipHandler := connect.NewUnaryHandlerSimple(
@@ -1433,6 +1485,10 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 			peerServiceListHostsHandler.ServeHTTP(w, r)
 		case PeerServiceReadLivenessProcedure:
 			peerServiceReadLivenessHandler.ServeHTTP(w, r)
+		case PeerServiceReportDoubtProcedure:
+			peerServiceReportDoubtHandler.ServeHTTP(w, r)
+		case PeerServiceVoidLinksProcedure:
+			peerServiceVoidLinksHandler.ServeHTTP(w, r)
 		case PeerServiceGetOwnershipProcedure:
 			peerServiceGetOwnershipHandler.ServeHTTP(w, r)
 		case PeerServiceWriteFinalRecordProcedure:
@@ -1574,6 +1630,14 @@ func (UnimplementedPeerServiceHandler) ListHosts(context.Context, *ListHostsRequ
 
 func (UnimplementedPeerServiceHandler) ReadLiveness(context.Context, *ReadLivenessRequest) (*ReadLivenessResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.ReadLiveness is not implemented"))
+}
+
+func (UnimplementedPeerServiceHandler) ReportDoubt(context.Context, *ReportDoubtRequest) (*ReportDoubtResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.ReportDoubt is not implemented"))
+}
+
+func (UnimplementedPeerServiceHandler) VoidLinks(context.Context, *VoidLinksRequest) (*VoidLinksResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.VoidLinks is not implemented"))
 }
 
 func (UnimplementedPeerServiceHandler) GetOwnership(context.Context, *GetOwnershipRequest) (*Ownership, error) {

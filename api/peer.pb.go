@@ -506,8 +506,11 @@ type PinForLinkRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Token         string                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
 	Layer         string                 `protobuf:"bytes,2,opt,name=layer,proto3" json:"layer,omitempty"`
-	ForChild      bool                   `protobuf:"varint,3,opt,name=for_child,json=forChild,proto3" json:"for_child,omitempty"` // the link is new, so it must be refused if a layer of the chain is missing
-	Durable       bool                   `protobuf:"varint,70,opt,name=durable,proto3" json:"durable,omitempty"`                  // as in PinRequest
+	ForChild      bool                   `protobuf:"varint,3,opt,name=for_child,json=forChild,proto3" json:"for_child,omitempty"`     // the link is new, so it must be refused if a layer of the chain is missing
+	Durable       bool                   `protobuf:"varint,70,opt,name=durable,proto3" json:"durable,omitempty"`                      // as in PinRequest
+	HasTicket     bool                   `protobuf:"varint,71,opt,name=has_ticket,json=hasTicket,proto3" json:"has_ticket,omitempty"` // the caller that needs the link has one
+	EarlyHold     uint64                 `protobuf:"varint,72,opt,name=early_hold,json=earlyHold,proto3" json:"early_hold,omitempty"` // the serial of the hold that an early answer has given the link
+	Dying         bool                   `protobuf:"varint,73,opt,name=dying,proto3" json:"dying,omitempty"`                          // the pin is repeated only so that its hold can be released
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -566,6 +569,27 @@ func (x *PinForLinkRequest) GetForChild() bool {
 func (x *PinForLinkRequest) GetDurable() bool {
 	if x != nil {
 		return x.Durable
+	}
+	return false
+}
+
+func (x *PinForLinkRequest) GetHasTicket() bool {
+	if x != nil {
+		return x.HasTicket
+	}
+	return false
+}
+
+func (x *PinForLinkRequest) GetEarlyHold() uint64 {
+	if x != nil {
+		return x.EarlyHold
+	}
+	return 0
+}
+
+func (x *PinForLinkRequest) GetDying() bool {
+	if x != nil {
+		return x.Dying
 	}
 	return false
 }
@@ -4726,7 +4750,7 @@ var File_peer_proto protoreflect.FileDescriptor
 const file_peer_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"peer.proto\x12\vtidemark.v1\x1a\vadmin.proto\x1a\rinsight.proto\x1a\x10repository.proto\x1a\rsandbox.proto\x1a\x12sandbox_peer.proto\x1a\rtenants.proto\"\xa8\x02\n" +
+	"peer.proto\x12\vtidemark.v1\x1a\vadmin.proto\x1a\rinsight.proto\x1a\x10repository.proto\x1a\rsandbox.proto\x1a\x12sandbox_peer.proto\x1a\rtenants.proto\x1a\x11ticket_peer.proto\"\xa8\x02\n" +
 	"\x13AddForwardedRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x127\n" +
 	"\arequest\x18\x02 \x01(\v2\x1d.tidemark.v1.AddLayersRequestR\arequest\x127\n" +
@@ -4754,12 +4778,17 @@ const file_peer_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06tokens\x18\x02 \x03(\fR\x06tokens\"2\n" +
 	"\x16ExpireForwardsResponse\x12\x18\n" +
-	"\aexpired\x18\x01 \x03(\fR\aexpired\"v\n" +
+	"\aexpired\x18\x01 \x03(\fR\aexpired\"\xca\x01\n" +
 	"\x11PinForLinkRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x14\n" +
 	"\x05layer\x18\x02 \x01(\tR\x05layer\x12\x1b\n" +
 	"\tfor_child\x18\x03 \x01(\bR\bforChild\x12\x18\n" +
-	"\adurable\x18F \x01(\bR\adurable\"G\n" +
+	"\adurable\x18F \x01(\bR\adurable\x12\x1d\n" +
+	"\n" +
+	"has_ticket\x18G \x01(\bR\thasTicket\x12\x1d\n" +
+	"\n" +
+	"early_hold\x18H \x01(\x04R\tearlyHold\x12\x14\n" +
+	"\x05dying\x18I \x01(\bR\x05dying\"G\n" +
 	"\x12ReleaseLinkRequest\x12\x12\n" +
 	"\x04hold\x18\x01 \x01(\tR\x04hold\x12\x1d\n" +
 	"\n" +
@@ -5062,7 +5091,7 @@ const file_peer_proto_rawDesc = "" +
 	"\bLiveness\x12\x18\n" +
 	"\x14LIVENESS_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eLIVENESS_ALIVE\x10\x01\x12\x13\n" +
-	"\x0fLIVENESS_SILENT\x10\x022\xf3\x1f\n" +
+	"\x0fLIVENESS_SILENT\x10\x022\x91!\n" +
 	"\vPeerService\x12P\n" +
 	"\fAddForwarded\x12 .tidemark.v1.AddForwardedRequest\x1a\x1e.tidemark.v1.AddLayersResponse\x12Y\n" +
 	"\x0eExpireForwards\x12\".tidemark.v1.ExpireForwardsRequest\x1a#.tidemark.v1.ExpireForwardsResponse\x12F\n" +
@@ -5081,7 +5110,9 @@ const file_peer_proto_rawDesc = "" +
 	"\tJoinShard\x12\x1d.tidemark.v1.JoinShardRequest\x1a\x1e.tidemark.v1.JoinShardResponse\x12S\n" +
 	"\fRefuseHolder\x12 .tidemark.v1.RefuseHolderRequest\x1a!.tidemark.v1.RefuseHolderResponse\x12J\n" +
 	"\tListHosts\x12\x1d.tidemark.v1.ListHostsRequest\x1a\x1e.tidemark.v1.ListHostsResponse\x12S\n" +
-	"\fReadLiveness\x12 .tidemark.v1.ReadLivenessRequest\x1a!.tidemark.v1.ReadLivenessResponse\x12H\n" +
+	"\fReadLiveness\x12 .tidemark.v1.ReadLivenessRequest\x1a!.tidemark.v1.ReadLivenessResponse\x12P\n" +
+	"\vReportDoubt\x12\x1f.tidemark.v1.ReportDoubtRequest\x1a .tidemark.v1.ReportDoubtResponse\x12J\n" +
+	"\tVoidLinks\x12\x1d.tidemark.v1.VoidLinksRequest\x1a\x1e.tidemark.v1.VoidLinksResponse\x12H\n" +
 	"\fGetOwnership\x12 .tidemark.v1.GetOwnershipRequest\x1a\x16.tidemark.v1.Ownership\x12_\n" +
 	"\x10WriteFinalRecord\x12$.tidemark.v1.WriteFinalRecordRequest\x1a%.tidemark.v1.WriteFinalRecordResponse\x12S\n" +
 	"\fRecoverShard\x12 .tidemark.v1.RecoverShardRequest\x1a!.tidemark.v1.RecoverShardResponse\x12A\n" +
@@ -5238,20 +5269,24 @@ var file_peer_proto_goTypes = []any{
 	(*ListShardSandboxesRequest)(nil),    // 103: tidemark.v1.ListShardSandboxesRequest
 	(*LookUpSourceRequest)(nil),          // 104: tidemark.v1.LookUpSourceRequest
 	(*PinBaseRequest)(nil),               // 105: tidemark.v1.PinBaseRequest
-	(*AddLayersResponse)(nil),            // 106: tidemark.v1.AddLayersResponse
-	(*PinResponse)(nil),                  // 107: tidemark.v1.PinResponse
-	(*ReleaseResponse)(nil),              // 108: tidemark.v1.ReleaseResponse
-	(*SandboxResponse)(nil),              // 109: tidemark.v1.SandboxResponse
-	(*FindVacantNamesResponse)(nil),      // 110: tidemark.v1.FindVacantNamesResponse
-	(*ListSandboxesResponse)(nil),        // 111: tidemark.v1.ListSandboxesResponse
-	(*SandboxSource)(nil),                // 112: tidemark.v1.SandboxSource
-	(*Ownership)(nil),                    // 113: tidemark.v1.Ownership
-	(*NodeStatus)(nil),                   // 114: tidemark.v1.NodeStatus
-	(*ListSuspectsResponse)(nil),         // 115: tidemark.v1.ListSuspectsResponse
-	(*DeleteSnapshotResponse)(nil),       // 116: tidemark.v1.DeleteSnapshotResponse
-	(*ListHoldsResponse)(nil),            // 117: tidemark.v1.ListHoldsResponse
-	(*ListSnapshotsResponse)(nil),        // 118: tidemark.v1.ListSnapshotsResponse
-	(*ListNamespacesResponse)(nil),       // 119: tidemark.v1.ListNamespacesResponse
+	(*ReportDoubtRequest)(nil),           // 106: tidemark.v1.ReportDoubtRequest
+	(*VoidLinksRequest)(nil),             // 107: tidemark.v1.VoidLinksRequest
+	(*AddLayersResponse)(nil),            // 108: tidemark.v1.AddLayersResponse
+	(*PinResponse)(nil),                  // 109: tidemark.v1.PinResponse
+	(*ReleaseResponse)(nil),              // 110: tidemark.v1.ReleaseResponse
+	(*SandboxResponse)(nil),              // 111: tidemark.v1.SandboxResponse
+	(*FindVacantNamesResponse)(nil),      // 112: tidemark.v1.FindVacantNamesResponse
+	(*ListSandboxesResponse)(nil),        // 113: tidemark.v1.ListSandboxesResponse
+	(*SandboxSource)(nil),                // 114: tidemark.v1.SandboxSource
+	(*ReportDoubtResponse)(nil),          // 115: tidemark.v1.ReportDoubtResponse
+	(*VoidLinksResponse)(nil),            // 116: tidemark.v1.VoidLinksResponse
+	(*Ownership)(nil),                    // 117: tidemark.v1.Ownership
+	(*NodeStatus)(nil),                   // 118: tidemark.v1.NodeStatus
+	(*ListSuspectsResponse)(nil),         // 119: tidemark.v1.ListSuspectsResponse
+	(*DeleteSnapshotResponse)(nil),       // 120: tidemark.v1.DeleteSnapshotResponse
+	(*ListHoldsResponse)(nil),            // 121: tidemark.v1.ListHoldsResponse
+	(*ListSnapshotsResponse)(nil),        // 122: tidemark.v1.ListSnapshotsResponse
+	(*ListNamespacesResponse)(nil),       // 123: tidemark.v1.ListNamespacesResponse
 }
 var file_peer_proto_depIdxs = []int32{
 	86,  // 0: tidemark.v1.AddForwardedRequest.request:type_name -> tidemark.v1.AddLayersRequest
@@ -5311,91 +5346,95 @@ var file_peer_proto_depIdxs = []int32{
 	19,  // 54: tidemark.v1.PeerService.RefuseHolder:input_type -> tidemark.v1.RefuseHolderRequest
 	21,  // 55: tidemark.v1.PeerService.ListHosts:input_type -> tidemark.v1.ListHostsRequest
 	46,  // 56: tidemark.v1.PeerService.ReadLiveness:input_type -> tidemark.v1.ReadLivenessRequest
-	10,  // 57: tidemark.v1.PeerService.GetOwnership:input_type -> tidemark.v1.GetOwnershipRequest
-	11,  // 58: tidemark.v1.PeerService.WriteFinalRecord:input_type -> tidemark.v1.WriteFinalRecordRequest
-	23,  // 59: tidemark.v1.PeerService.RecoverShard:input_type -> tidemark.v1.RecoverShardRequest
-	26,  // 60: tidemark.v1.PeerService.Resync:input_type -> tidemark.v1.ResyncRequest
-	28,  // 61: tidemark.v1.PeerService.FindLinks:input_type -> tidemark.v1.FindLinksRequest
-	32,  // 62: tidemark.v1.PeerService.AnswerProbe:input_type -> tidemark.v1.AnswerProbeRequest
-	34,  // 63: tidemark.v1.PeerService.Witness:input_type -> tidemark.v1.WitnessRequest
-	31,  // 64: tidemark.v1.PeerService.DescribeNode:input_type -> tidemark.v1.DescribeNodeRequest
-	36,  // 65: tidemark.v1.PeerService.ReadReferences:input_type -> tidemark.v1.ReadReferencesRequest
-	39,  // 66: tidemark.v1.PeerService.FindHolds:input_type -> tidemark.v1.FindHoldsRequest
-	41,  // 67: tidemark.v1.PeerService.ReadHolders:input_type -> tidemark.v1.ReadHoldersRequest
-	43,  // 68: tidemark.v1.PeerService.WeighHolders:input_type -> tidemark.v1.WeighHoldersRequest
-	2,   // 69: tidemark.v1.PeerService.LookUpAge:input_type -> tidemark.v1.LookUpAgeRequest
-	3,   // 70: tidemark.v1.PeerService.CheckCopy:input_type -> tidemark.v1.CheckCopyRequest
-	4,   // 71: tidemark.v1.PeerService.LookUpHold:input_type -> tidemark.v1.LookUpHoldRequest
-	44,  // 72: tidemark.v1.PeerService.PrepareSnapshot:input_type -> tidemark.v1.Intent
-	44,  // 73: tidemark.v1.PeerService.ClearSnapshot:input_type -> tidemark.v1.Intent
-	91,  // 74: tidemark.v1.PeerService.DeleteNamedSnapshot:input_type -> tidemark.v1.DeleteSnapshotRequest
-	48,  // 75: tidemark.v1.PeerService.DeleteUnnamedSnapshot:input_type -> tidemark.v1.DeleteUnnamedSnapshotRequest
-	49,  // 76: tidemark.v1.PeerService.MakeRoom:input_type -> tidemark.v1.MakeRoomRequest
-	51,  // 77: tidemark.v1.PeerService.ReportUsage:input_type -> tidemark.v1.UsageReport
-	58,  // 78: tidemark.v1.PeerService.SyncUsage:input_type -> tidemark.v1.SyncUsageRequest
-	60,  // 79: tidemark.v1.PeerService.ReadRetention:input_type -> tidemark.v1.ReadRetentionRequest
-	62,  // 80: tidemark.v1.PeerService.ReadClock:input_type -> tidemark.v1.ReadClockRequest
-	64,  // 81: tidemark.v1.PeerService.CheckKept:input_type -> tidemark.v1.CheckKeptRequest
-	70,  // 82: tidemark.v1.PeerService.ConfirmSuccessors:input_type -> tidemark.v1.ConfirmSuccessorsRequest
-	66,  // 83: tidemark.v1.PeerService.ReportLosses:input_type -> tidemark.v1.ReportLossesRequest
-	68,  // 84: tidemark.v1.PeerService.ConfirmLosses:input_type -> tidemark.v1.ConfirmLossesRequest
-	72,  // 85: tidemark.v1.PeerService.DeleteDue:input_type -> tidemark.v1.DeleteDueRequest
-	75,  // 86: tidemark.v1.PeerService.ClearSnapshots:input_type -> tidemark.v1.ClearSnapshotsRequest
-	77,  // 87: tidemark.v1.PeerService.ListShardHolds:input_type -> tidemark.v1.ListShardHoldsRequest
-	79,  // 88: tidemark.v1.PeerService.ListShardSnapshots:input_type -> tidemark.v1.ListShardSnapshotsRequest
-	78,  // 89: tidemark.v1.PeerService.ListShardNamespaces:input_type -> tidemark.v1.ListShardNamespacesRequest
-	106, // 90: tidemark.v1.PeerService.AddForwarded:output_type -> tidemark.v1.AddLayersResponse
-	7,   // 91: tidemark.v1.PeerService.ExpireForwards:output_type -> tidemark.v1.ExpireForwardsResponse
-	107, // 92: tidemark.v1.PeerService.PinForLink:output_type -> tidemark.v1.PinResponse
-	108, // 93: tidemark.v1.PeerService.ReleaseLink:output_type -> tidemark.v1.ReleaseResponse
-	14,  // 94: tidemark.v1.PeerService.CountAnchors:output_type -> tidemark.v1.CountShardsResponse
-	109, // 95: tidemark.v1.PeerService.PlaceSandbox:output_type -> tidemark.v1.SandboxResponse
-	109, // 96: tidemark.v1.PeerService.FindSandbox:output_type -> tidemark.v1.SandboxResponse
-	110, // 97: tidemark.v1.PeerService.FindVacantNames:output_type -> tidemark.v1.FindVacantNamesResponse
-	111, // 98: tidemark.v1.PeerService.ListShardSandboxes:output_type -> tidemark.v1.ListSandboxesResponse
-	112, // 99: tidemark.v1.PeerService.LookUpSource:output_type -> tidemark.v1.SandboxSource
-	107, // 100: tidemark.v1.PeerService.PinBase:output_type -> tidemark.v1.PinResponse
-	14,  // 101: tidemark.v1.PeerService.CountShards:output_type -> tidemark.v1.CountShardsResponse
-	16,  // 102: tidemark.v1.PeerService.CompareLoads:output_type -> tidemark.v1.CompareLoadsResponse
-	18,  // 103: tidemark.v1.PeerService.JoinShard:output_type -> tidemark.v1.JoinShardResponse
-	20,  // 104: tidemark.v1.PeerService.RefuseHolder:output_type -> tidemark.v1.RefuseHolderResponse
-	22,  // 105: tidemark.v1.PeerService.ListHosts:output_type -> tidemark.v1.ListHostsResponse
-	47,  // 106: tidemark.v1.PeerService.ReadLiveness:output_type -> tidemark.v1.ReadLivenessResponse
-	113, // 107: tidemark.v1.PeerService.GetOwnership:output_type -> tidemark.v1.Ownership
-	12,  // 108: tidemark.v1.PeerService.WriteFinalRecord:output_type -> tidemark.v1.WriteFinalRecordResponse
-	24,  // 109: tidemark.v1.PeerService.RecoverShard:output_type -> tidemark.v1.RecoverShardResponse
-	27,  // 110: tidemark.v1.PeerService.Resync:output_type -> tidemark.v1.ResyncResponse
-	29,  // 111: tidemark.v1.PeerService.FindLinks:output_type -> tidemark.v1.FindLinksResponse
-	33,  // 112: tidemark.v1.PeerService.AnswerProbe:output_type -> tidemark.v1.AnswerProbeResponse
-	35,  // 113: tidemark.v1.PeerService.Witness:output_type -> tidemark.v1.WitnessResponse
-	114, // 114: tidemark.v1.PeerService.DescribeNode:output_type -> tidemark.v1.NodeStatus
-	37,  // 115: tidemark.v1.PeerService.ReadReferences:output_type -> tidemark.v1.ReadReferencesResponse
-	40,  // 116: tidemark.v1.PeerService.FindHolds:output_type -> tidemark.v1.FindHoldsResponse
-	42,  // 117: tidemark.v1.PeerService.ReadHolders:output_type -> tidemark.v1.ReadHoldersResponse
-	115, // 118: tidemark.v1.PeerService.WeighHolders:output_type -> tidemark.v1.ListSuspectsResponse
-	94,  // 119: tidemark.v1.PeerService.LookUpAge:output_type -> tidemark.v1.Snapshot
-	94,  // 120: tidemark.v1.PeerService.CheckCopy:output_type -> tidemark.v1.Snapshot
-	5,   // 121: tidemark.v1.PeerService.LookUpHold:output_type -> tidemark.v1.LookUpHoldResponse
-	45,  // 122: tidemark.v1.PeerService.PrepareSnapshot:output_type -> tidemark.v1.IntentResponse
-	45,  // 123: tidemark.v1.PeerService.ClearSnapshot:output_type -> tidemark.v1.IntentResponse
-	116, // 124: tidemark.v1.PeerService.DeleteNamedSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
-	116, // 125: tidemark.v1.PeerService.DeleteUnnamedSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
-	50,  // 126: tidemark.v1.PeerService.MakeRoom:output_type -> tidemark.v1.MakeRoomResponse
-	54,  // 127: tidemark.v1.PeerService.ReportUsage:output_type -> tidemark.v1.UsageReply
-	59,  // 128: tidemark.v1.PeerService.SyncUsage:output_type -> tidemark.v1.SyncUsageResponse
-	61,  // 129: tidemark.v1.PeerService.ReadRetention:output_type -> tidemark.v1.ReadRetentionResponse
-	63,  // 130: tidemark.v1.PeerService.ReadClock:output_type -> tidemark.v1.ReadClockResponse
-	65,  // 131: tidemark.v1.PeerService.CheckKept:output_type -> tidemark.v1.CheckKeptResponse
-	71,  // 132: tidemark.v1.PeerService.ConfirmSuccessors:output_type -> tidemark.v1.ConfirmSuccessorsResponse
-	67,  // 133: tidemark.v1.PeerService.ReportLosses:output_type -> tidemark.v1.ReportLossesResponse
-	69,  // 134: tidemark.v1.PeerService.ConfirmLosses:output_type -> tidemark.v1.ConfirmLossesResponse
-	74,  // 135: tidemark.v1.PeerService.DeleteDue:output_type -> tidemark.v1.DeleteDueResponse
-	76,  // 136: tidemark.v1.PeerService.ClearSnapshots:output_type -> tidemark.v1.ClearSnapshotsResponse
-	117, // 137: tidemark.v1.PeerService.ListShardHolds:output_type -> tidemark.v1.ListHoldsResponse
-	118, // 138: tidemark.v1.PeerService.ListShardSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
-	119, // 139: tidemark.v1.PeerService.ListShardNamespaces:output_type -> tidemark.v1.ListNamespacesResponse
-	90,  // [90:140] is the sub-list for method output_type
-	40,  // [40:90] is the sub-list for method input_type
+	106, // 57: tidemark.v1.PeerService.ReportDoubt:input_type -> tidemark.v1.ReportDoubtRequest
+	107, // 58: tidemark.v1.PeerService.VoidLinks:input_type -> tidemark.v1.VoidLinksRequest
+	10,  // 59: tidemark.v1.PeerService.GetOwnership:input_type -> tidemark.v1.GetOwnershipRequest
+	11,  // 60: tidemark.v1.PeerService.WriteFinalRecord:input_type -> tidemark.v1.WriteFinalRecordRequest
+	23,  // 61: tidemark.v1.PeerService.RecoverShard:input_type -> tidemark.v1.RecoverShardRequest
+	26,  // 62: tidemark.v1.PeerService.Resync:input_type -> tidemark.v1.ResyncRequest
+	28,  // 63: tidemark.v1.PeerService.FindLinks:input_type -> tidemark.v1.FindLinksRequest
+	32,  // 64: tidemark.v1.PeerService.AnswerProbe:input_type -> tidemark.v1.AnswerProbeRequest
+	34,  // 65: tidemark.v1.PeerService.Witness:input_type -> tidemark.v1.WitnessRequest
+	31,  // 66: tidemark.v1.PeerService.DescribeNode:input_type -> tidemark.v1.DescribeNodeRequest
+	36,  // 67: tidemark.v1.PeerService.ReadReferences:input_type -> tidemark.v1.ReadReferencesRequest
+	39,  // 68: tidemark.v1.PeerService.FindHolds:input_type -> tidemark.v1.FindHoldsRequest
+	41,  // 69: tidemark.v1.PeerService.ReadHolders:input_type -> tidemark.v1.ReadHoldersRequest
+	43,  // 70: tidemark.v1.PeerService.WeighHolders:input_type -> tidemark.v1.WeighHoldersRequest
+	2,   // 71: tidemark.v1.PeerService.LookUpAge:input_type -> tidemark.v1.LookUpAgeRequest
+	3,   // 72: tidemark.v1.PeerService.CheckCopy:input_type -> tidemark.v1.CheckCopyRequest
+	4,   // 73: tidemark.v1.PeerService.LookUpHold:input_type -> tidemark.v1.LookUpHoldRequest
+	44,  // 74: tidemark.v1.PeerService.PrepareSnapshot:input_type -> tidemark.v1.Intent
+	44,  // 75: tidemark.v1.PeerService.ClearSnapshot:input_type -> tidemark.v1.Intent
+	91,  // 76: tidemark.v1.PeerService.DeleteNamedSnapshot:input_type -> tidemark.v1.DeleteSnapshotRequest
+	48,  // 77: tidemark.v1.PeerService.DeleteUnnamedSnapshot:input_type -> tidemark.v1.DeleteUnnamedSnapshotRequest
+	49,  // 78: tidemark.v1.PeerService.MakeRoom:input_type -> tidemark.v1.MakeRoomRequest
+	51,  // 79: tidemark.v1.PeerService.ReportUsage:input_type -> tidemark.v1.UsageReport
+	58,  // 80: tidemark.v1.PeerService.SyncUsage:input_type -> tidemark.v1.SyncUsageRequest
+	60,  // 81: tidemark.v1.PeerService.ReadRetention:input_type -> tidemark.v1.ReadRetentionRequest
+	62,  // 82: tidemark.v1.PeerService.ReadClock:input_type -> tidemark.v1.ReadClockRequest
+	64,  // 83: tidemark.v1.PeerService.CheckKept:input_type -> tidemark.v1.CheckKeptRequest
+	70,  // 84: tidemark.v1.PeerService.ConfirmSuccessors:input_type -> tidemark.v1.ConfirmSuccessorsRequest
+	66,  // 85: tidemark.v1.PeerService.ReportLosses:input_type -> tidemark.v1.ReportLossesRequest
+	68,  // 86: tidemark.v1.PeerService.ConfirmLosses:input_type -> tidemark.v1.ConfirmLossesRequest
+	72,  // 87: tidemark.v1.PeerService.DeleteDue:input_type -> tidemark.v1.DeleteDueRequest
+	75,  // 88: tidemark.v1.PeerService.ClearSnapshots:input_type -> tidemark.v1.ClearSnapshotsRequest
+	77,  // 89: tidemark.v1.PeerService.ListShardHolds:input_type -> tidemark.v1.ListShardHoldsRequest
+	79,  // 90: tidemark.v1.PeerService.ListShardSnapshots:input_type -> tidemark.v1.ListShardSnapshotsRequest
+	78,  // 91: tidemark.v1.PeerService.ListShardNamespaces:input_type -> tidemark.v1.ListShardNamespacesRequest
+	108, // 92: tidemark.v1.PeerService.AddForwarded:output_type -> tidemark.v1.AddLayersResponse
+	7,   // 93: tidemark.v1.PeerService.ExpireForwards:output_type -> tidemark.v1.ExpireForwardsResponse
+	109, // 94: tidemark.v1.PeerService.PinForLink:output_type -> tidemark.v1.PinResponse
+	110, // 95: tidemark.v1.PeerService.ReleaseLink:output_type -> tidemark.v1.ReleaseResponse
+	14,  // 96: tidemark.v1.PeerService.CountAnchors:output_type -> tidemark.v1.CountShardsResponse
+	111, // 97: tidemark.v1.PeerService.PlaceSandbox:output_type -> tidemark.v1.SandboxResponse
+	111, // 98: tidemark.v1.PeerService.FindSandbox:output_type -> tidemark.v1.SandboxResponse
+	112, // 99: tidemark.v1.PeerService.FindVacantNames:output_type -> tidemark.v1.FindVacantNamesResponse
+	113, // 100: tidemark.v1.PeerService.ListShardSandboxes:output_type -> tidemark.v1.ListSandboxesResponse
+	114, // 101: tidemark.v1.PeerService.LookUpSource:output_type -> tidemark.v1.SandboxSource
+	109, // 102: tidemark.v1.PeerService.PinBase:output_type -> tidemark.v1.PinResponse
+	14,  // 103: tidemark.v1.PeerService.CountShards:output_type -> tidemark.v1.CountShardsResponse
+	16,  // 104: tidemark.v1.PeerService.CompareLoads:output_type -> tidemark.v1.CompareLoadsResponse
+	18,  // 105: tidemark.v1.PeerService.JoinShard:output_type -> tidemark.v1.JoinShardResponse
+	20,  // 106: tidemark.v1.PeerService.RefuseHolder:output_type -> tidemark.v1.RefuseHolderResponse
+	22,  // 107: tidemark.v1.PeerService.ListHosts:output_type -> tidemark.v1.ListHostsResponse
+	47,  // 108: tidemark.v1.PeerService.ReadLiveness:output_type -> tidemark.v1.ReadLivenessResponse
+	115, // 109: tidemark.v1.PeerService.ReportDoubt:output_type -> tidemark.v1.ReportDoubtResponse
+	116, // 110: tidemark.v1.PeerService.VoidLinks:output_type -> tidemark.v1.VoidLinksResponse
+	117, // 111: tidemark.v1.PeerService.GetOwnership:output_type -> tidemark.v1.Ownership
+	12,  // 112: tidemark.v1.PeerService.WriteFinalRecord:output_type -> tidemark.v1.WriteFinalRecordResponse
+	24,  // 113: tidemark.v1.PeerService.RecoverShard:output_type -> tidemark.v1.RecoverShardResponse
+	27,  // 114: tidemark.v1.PeerService.Resync:output_type -> tidemark.v1.ResyncResponse
+	29,  // 115: tidemark.v1.PeerService.FindLinks:output_type -> tidemark.v1.FindLinksResponse
+	33,  // 116: tidemark.v1.PeerService.AnswerProbe:output_type -> tidemark.v1.AnswerProbeResponse
+	35,  // 117: tidemark.v1.PeerService.Witness:output_type -> tidemark.v1.WitnessResponse
+	118, // 118: tidemark.v1.PeerService.DescribeNode:output_type -> tidemark.v1.NodeStatus
+	37,  // 119: tidemark.v1.PeerService.ReadReferences:output_type -> tidemark.v1.ReadReferencesResponse
+	40,  // 120: tidemark.v1.PeerService.FindHolds:output_type -> tidemark.v1.FindHoldsResponse
+	42,  // 121: tidemark.v1.PeerService.ReadHolders:output_type -> tidemark.v1.ReadHoldersResponse
+	119, // 122: tidemark.v1.PeerService.WeighHolders:output_type -> tidemark.v1.ListSuspectsResponse
+	94,  // 123: tidemark.v1.PeerService.LookUpAge:output_type -> tidemark.v1.Snapshot
+	94,  // 124: tidemark.v1.PeerService.CheckCopy:output_type -> tidemark.v1.Snapshot
+	5,   // 125: tidemark.v1.PeerService.LookUpHold:output_type -> tidemark.v1.LookUpHoldResponse
+	45,  // 126: tidemark.v1.PeerService.PrepareSnapshot:output_type -> tidemark.v1.IntentResponse
+	45,  // 127: tidemark.v1.PeerService.ClearSnapshot:output_type -> tidemark.v1.IntentResponse
+	120, // 128: tidemark.v1.PeerService.DeleteNamedSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
+	120, // 129: tidemark.v1.PeerService.DeleteUnnamedSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
+	50,  // 130: tidemark.v1.PeerService.MakeRoom:output_type -> tidemark.v1.MakeRoomResponse
+	54,  // 131: tidemark.v1.PeerService.ReportUsage:output_type -> tidemark.v1.UsageReply
+	59,  // 132: tidemark.v1.PeerService.SyncUsage:output_type -> tidemark.v1.SyncUsageResponse
+	61,  // 133: tidemark.v1.PeerService.ReadRetention:output_type -> tidemark.v1.ReadRetentionResponse
+	63,  // 134: tidemark.v1.PeerService.ReadClock:output_type -> tidemark.v1.ReadClockResponse
+	65,  // 135: tidemark.v1.PeerService.CheckKept:output_type -> tidemark.v1.CheckKeptResponse
+	71,  // 136: tidemark.v1.PeerService.ConfirmSuccessors:output_type -> tidemark.v1.ConfirmSuccessorsResponse
+	67,  // 137: tidemark.v1.PeerService.ReportLosses:output_type -> tidemark.v1.ReportLossesResponse
+	69,  // 138: tidemark.v1.PeerService.ConfirmLosses:output_type -> tidemark.v1.ConfirmLossesResponse
+	74,  // 139: tidemark.v1.PeerService.DeleteDue:output_type -> tidemark.v1.DeleteDueResponse
+	76,  // 140: tidemark.v1.PeerService.ClearSnapshots:output_type -> tidemark.v1.ClearSnapshotsResponse
+	121, // 141: tidemark.v1.PeerService.ListShardHolds:output_type -> tidemark.v1.ListHoldsResponse
+	122, // 142: tidemark.v1.PeerService.ListShardSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
+	123, // 143: tidemark.v1.PeerService.ListShardNamespaces:output_type -> tidemark.v1.ListNamespacesResponse
+	92,  // [92:144] is the sub-list for method output_type
+	40,  // [40:92] is the sub-list for method input_type
 	40,  // [40:40] is the sub-list for extension type_name
 	40,  // [40:40] is the sub-list for extension extendee
 	0,   // [0:40] is the sub-list for field type_name
@@ -5412,6 +5451,7 @@ func file_peer_proto_init() {
 	file_sandbox_proto_init()
 	file_sandbox_peer_proto_init()
 	file_tenants_proto_init()
+	file_ticket_peer_proto_init()
 	file_peer_proto_msgTypes[50].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -89,6 +89,15 @@ const (
 	// RepositoryServiceListHoldsProcedure is the fully-qualified name of the RepositoryService's
 	// ListHolds RPC.
 	RepositoryServiceListHoldsProcedure = "/tidemark.v1.RepositoryService/ListHolds"
+	// RepositoryServiceTakeTicketProcedure is the fully-qualified name of the RepositoryService's
+	// TakeTicket RPC.
+	RepositoryServiceTakeTicketProcedure = "/tidemark.v1.RepositoryService/TakeTicket"
+	// RepositoryServiceAnswerRollCallProcedure is the fully-qualified name of the RepositoryService's
+	// AnswerRollCall RPC.
+	RepositoryServiceAnswerRollCallProcedure = "/tidemark.v1.RepositoryService/AnswerRollCall"
+	// RepositoryServiceReturnTicketProcedure is the fully-qualified name of the RepositoryService's
+	// ReturnTicket RPC.
+	RepositoryServiceReturnTicketProcedure = "/tidemark.v1.RepositoryService/ReturnTicket"
 	// RepositoryServiceAddLayersProcedure is the fully-qualified name of the RepositoryService's
 	// AddLayers RPC.
 	RepositoryServiceAddLayersProcedure = "/tidemark.v1.RepositoryService/AddLayers"
@@ -136,6 +145,9 @@ type RepositoryServiceClient interface {
 	GetHold(context.Context, *GetHoldRequest) (*GetHoldResponse, error)
 	Release(context.Context, *ReleaseRequest) (*ReleaseResponse, error)
 	ListHolds(context.Context, *ListHoldsRequest) (*ListHoldsResponse, error)
+	TakeTicket(context.Context, *TakeTicketRequest) (*TakeTicketResponse, error)
+	AnswerRollCall(context.Context, *AnswerRollCallRequest) (*AnswerRollCallResponse, error)
+	ReturnTicket(context.Context, *ReturnTicketRequest) (*ReturnTicketResponse, error)
 	AddLayers(context.Context, *AddLayersRequest) (*AddLayersResponse, error)
 	Seal(context.Context, *SealRequest) (*SealResponse, error)
 	GetLayer(context.Context, *GetLayerRequest) (*GetLayerResponse, error)
@@ -207,6 +219,24 @@ func NewRepositoryServiceClient(httpClient connect.HTTPClient, baseURL string, o
 			httpClient,
 			baseURL+RepositoryServiceListHoldsProcedure,
 			connect.WithSchema(repositoryServiceMethods.ByName("ListHolds")),
+			connect.WithClientOptions(opts...),
+		),
+		takeTicket: connect.NewClient[TakeTicketRequest, TakeTicketResponse](
+			httpClient,
+			baseURL+RepositoryServiceTakeTicketProcedure,
+			connect.WithSchema(repositoryServiceMethods.ByName("TakeTicket")),
+			connect.WithClientOptions(opts...),
+		),
+		answerRollCall: connect.NewClient[AnswerRollCallRequest, AnswerRollCallResponse](
+			httpClient,
+			baseURL+RepositoryServiceAnswerRollCallProcedure,
+			connect.WithSchema(repositoryServiceMethods.ByName("AnswerRollCall")),
+			connect.WithClientOptions(opts...),
+		),
+		returnTicket: connect.NewClient[ReturnTicketRequest, ReturnTicketResponse](
+			httpClient,
+			baseURL+RepositoryServiceReturnTicketProcedure,
+			connect.WithSchema(repositoryServiceMethods.ByName("ReturnTicket")),
 			connect.WithClientOptions(opts...),
 		),
 		addLayers: connect.NewClient[AddLayersRequest, AddLayersResponse](
@@ -294,6 +324,9 @@ type repositoryServiceClient struct {
 	getHold          *connect.Client[GetHoldRequest, GetHoldResponse]
 	release          *connect.Client[ReleaseRequest, ReleaseResponse]
 	listHolds        *connect.Client[ListHoldsRequest, ListHoldsResponse]
+	takeTicket       *connect.Client[TakeTicketRequest, TakeTicketResponse]
+	answerRollCall   *connect.Client[AnswerRollCallRequest, AnswerRollCallResponse]
+	returnTicket     *connect.Client[ReturnTicketRequest, ReturnTicketResponse]
 	addLayers        *connect.Client[AddLayersRequest, AddLayersResponse]
 	seal             *connect.Client[SealRequest, SealResponse]
 	getLayer         *connect.Client[GetLayerRequest, GetLayerResponse]
@@ -374,6 +407,33 @@ func (c *repositoryServiceClient) Release(ctx context.Context, req *ReleaseReque
 // ListHolds calls tidemark.v1.RepositoryService.ListHolds.
 func (c *repositoryServiceClient) ListHolds(ctx context.Context, req *ListHoldsRequest) (*ListHoldsResponse, error) {
 	response, err := c.listHolds.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// TakeTicket calls tidemark.v1.RepositoryService.TakeTicket.
+func (c *repositoryServiceClient) TakeTicket(ctx context.Context, req *TakeTicketRequest) (*TakeTicketResponse, error) {
+	response, err := c.takeTicket.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// AnswerRollCall calls tidemark.v1.RepositoryService.AnswerRollCall.
+func (c *repositoryServiceClient) AnswerRollCall(ctx context.Context, req *AnswerRollCallRequest) (*AnswerRollCallResponse, error) {
+	response, err := c.answerRollCall.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ReturnTicket calls tidemark.v1.RepositoryService.ReturnTicket.
+func (c *repositoryServiceClient) ReturnTicket(ctx context.Context, req *ReturnTicketRequest) (*ReturnTicketResponse, error) {
+	response, err := c.returnTicket.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -498,6 +558,9 @@ type RepositoryServiceHandler interface {
 	GetHold(context.Context, *GetHoldRequest) (*GetHoldResponse, error)
 	Release(context.Context, *ReleaseRequest) (*ReleaseResponse, error)
 	ListHolds(context.Context, *ListHoldsRequest) (*ListHoldsResponse, error)
+	TakeTicket(context.Context, *TakeTicketRequest) (*TakeTicketResponse, error)
+	AnswerRollCall(context.Context, *AnswerRollCallRequest) (*AnswerRollCallResponse, error)
+	ReturnTicket(context.Context, *ReturnTicketRequest) (*ReturnTicketResponse, error)
 	AddLayers(context.Context, *AddLayersRequest) (*AddLayersResponse, error)
 	Seal(context.Context, *SealRequest) (*SealResponse, error)
 	GetLayer(context.Context, *GetLayerRequest) (*GetLayerResponse, error)
@@ -565,6 +628,24 @@ func NewRepositoryServiceHandler(svc RepositoryServiceHandler, opts ...connect.H
 		RepositoryServiceListHoldsProcedure,
 		svc.ListHolds,
 		connect.WithSchema(repositoryServiceMethods.ByName("ListHolds")),
+		connect.WithHandlerOptions(opts...),
+	)
+	repositoryServiceTakeTicketHandler := connect.NewUnaryHandlerSimple(
+		RepositoryServiceTakeTicketProcedure,
+		svc.TakeTicket,
+		connect.WithSchema(repositoryServiceMethods.ByName("TakeTicket")),
+		connect.WithHandlerOptions(opts...),
+	)
+	repositoryServiceAnswerRollCallHandler := connect.NewUnaryHandlerSimple(
+		RepositoryServiceAnswerRollCallProcedure,
+		svc.AnswerRollCall,
+		connect.WithSchema(repositoryServiceMethods.ByName("AnswerRollCall")),
+		connect.WithHandlerOptions(opts...),
+	)
+	repositoryServiceReturnTicketHandler := connect.NewUnaryHandlerSimple(
+		RepositoryServiceReturnTicketProcedure,
+		svc.ReturnTicket,
+		connect.WithSchema(repositoryServiceMethods.ByName("ReturnTicket")),
 		connect.WithHandlerOptions(opts...),
 	)
 	repositoryServiceAddLayersHandler := connect.NewUnaryHandlerSimple(
@@ -657,6 +738,12 @@ func NewRepositoryServiceHandler(svc RepositoryServiceHandler, opts ...connect.H
 			repositoryServiceReleaseHandler.ServeHTTP(w, r)
 		case RepositoryServiceListHoldsProcedure:
 			repositoryServiceListHoldsHandler.ServeHTTP(w, r)
+		case RepositoryServiceTakeTicketProcedure:
+			repositoryServiceTakeTicketHandler.ServeHTTP(w, r)
+		case RepositoryServiceAnswerRollCallProcedure:
+			repositoryServiceAnswerRollCallHandler.ServeHTTP(w, r)
+		case RepositoryServiceReturnTicketProcedure:
+			repositoryServiceReturnTicketHandler.ServeHTTP(w, r)
 		case RepositoryServiceAddLayersProcedure:
 			repositoryServiceAddLayersHandler.ServeHTTP(w, r)
 		case RepositoryServiceSealProcedure:
@@ -720,6 +807,18 @@ func (UnimplementedRepositoryServiceHandler) Release(context.Context, *ReleaseRe
 
 func (UnimplementedRepositoryServiceHandler) ListHolds(context.Context, *ListHoldsRequest) (*ListHoldsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.RepositoryService.ListHolds is not implemented"))
+}
+
+func (UnimplementedRepositoryServiceHandler) TakeTicket(context.Context, *TakeTicketRequest) (*TakeTicketResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.RepositoryService.TakeTicket is not implemented"))
+}
+
+func (UnimplementedRepositoryServiceHandler) AnswerRollCall(context.Context, *AnswerRollCallRequest) (*AnswerRollCallResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.RepositoryService.AnswerRollCall is not implemented"))
+}
+
+func (UnimplementedRepositoryServiceHandler) ReturnTicket(context.Context, *ReturnTicketRequest) (*ReturnTicketResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.RepositoryService.ReturnTicket is not implemented"))
 }
 
 func (UnimplementedRepositoryServiceHandler) AddLayers(context.Context, *AddLayersRequest) (*AddLayersResponse, error) {

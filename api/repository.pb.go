@@ -534,8 +534,9 @@ type Hold struct {
 	Holder        string                 `protobuf:"bytes,2,opt,name=holder,proto3" json:"holder,omitempty"`
 	Layer         string                 `protobuf:"bytes,3,opt,name=layer,proto3" json:"layer,omitempty"`
 	Token         string                 `protobuf:"bytes,4,opt,name=token,proto3" json:"token,omitempty"`
-	Released      bool                   `protobuf:"varint,5,opt,name=released,proto3" json:"released,omitempty"` // a retry that comes after the release says so; it never holds again
-	Terms         *Terms                 `protobuf:"bytes,20,opt,name=terms,proto3" json:"terms,omitempty"`       // absent unless it comes from a grant
+	Released      bool                   `protobuf:"varint,5,opt,name=released,proto3" json:"released,omitempty"`     // a retry that comes after the release says so; it never holds again
+	Terms         *Terms                 `protobuf:"bytes,20,opt,name=terms,proto3" json:"terms,omitempty"`           // absent unless it comes from a grant
+	Settlement    *Settlement            `protobuf:"bytes,70,opt,name=settlement,proto3" json:"settlement,omitempty"` // only for a request with a ticket; a retry may find it changed
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -608,6 +609,13 @@ func (x *Hold) GetReleased() bool {
 func (x *Hold) GetTerms() *Terms {
 	if x != nil {
 		return x.Terms
+	}
+	return nil
+}
+
+func (x *Hold) GetSettlement() *Settlement {
+	if x != nil {
+		return x.Settlement
 	}
 	return nil
 }
@@ -1683,7 +1691,8 @@ type PinRequest struct {
 	// as its head. It is not compared when the token is retried.
 	EncryptionKey []byte `protobuf:"bytes,30,opt,name=encryption_key,json=encryptionKey,proto3" json:"encryption_key,omitempty"`
 	// Answers only once the bucket has the hold, so that it outlasts the loss of every catalog disk. A retry may change it.
-	Durable       bool `protobuf:"varint,70,opt,name=durable,proto3" json:"durable,omitempty"`
+	Durable       bool   `protobuf:"varint,70,opt,name=durable,proto3" json:"durable,omitempty"`
+	Ticket        []byte `protobuf:"bytes,71,opt,name=ticket,proto3" json:"ticket,omitempty"` // from TakeTicket; a retry may change it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1848,6 +1857,13 @@ func (x *PinRequest) GetDurable() bool {
 		return x.Durable
 	}
 	return false
+}
+
+func (x *PinRequest) GetTicket() []byte {
+	if x != nil {
+		return x.Ticket
+	}
+	return nil
 }
 
 type isPinRequest_Target interface {
@@ -2097,13 +2113,16 @@ func (x *PackedURLs) GetSignatures() []byte {
 	return nil
 }
 
-// Returns a hold on a sealed layer, with its chain and fresh URLs. It never makes a hold.
+// Returns a hold on a sealed layer, with its chain and fresh URLs. It never makes a new hold.
 // If the hold's shard does not answer, any node signs URLs for a proof up to a week old.
 type GetHoldRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Hold          string                 `protobuf:"bytes,1,opt,name=hold,proto3" json:"hold,omitempty"`
 	Proof         []byte                 `protobuf:"bytes,2,opt,name=proof,proto3" json:"proof,omitempty"`                                 // optional: from the latest renewal
 	CountShared   bool                   `protobuf:"varint,3,opt,name=count_shared,json=countShared,proto3" json:"count_shared,omitempty"` // asks for `shared_layers`, which costs the node some reads
+	Durable       bool                   `protobuf:"varint,70,opt,name=durable,proto3" json:"durable,omitempty"`                           // as in PinRequest; the proof alone then gets no answer
+	Ticket        []byte                 `protobuf:"bytes,71,opt,name=ticket,proto3" json:"ticket,omitempty"`                              // as in PinRequest
+	Receipt       []byte                 `protobuf:"bytes,72,opt,name=receipt,proto3" json:"receipt,omitempty"`                            // restores the hold, if its shard has lost it
 	Caller        *Caller                `protobuf:"bytes,22,opt,name=caller,proto3" json:"caller,omitempty"`                              // set by nodes
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2158,6 +2177,27 @@ func (x *GetHoldRequest) GetCountShared() bool {
 		return x.CountShared
 	}
 	return false
+}
+
+func (x *GetHoldRequest) GetDurable() bool {
+	if x != nil {
+		return x.Durable
+	}
+	return false
+}
+
+func (x *GetHoldRequest) GetTicket() []byte {
+	if x != nil {
+		return x.Ticket
+	}
+	return nil
+}
+
+func (x *GetHoldRequest) GetReceipt() []byte {
+	if x != nil {
+		return x.Receipt
+	}
+	return nil
 }
 
 func (x *GetHoldRequest) GetCaller() *Caller {
@@ -2390,7 +2430,9 @@ type ReleaseRequest struct {
 	ByOperator bool `protobuf:"varint,2,opt,name=by_operator,json=byOperator,proto3" json:"by_operator,omitempty"`
 	Durable    bool `protobuf:"varint,70,opt,name=durable,proto3" json:"durable,omitempty"` // as in PinRequest
 	// Set this if the hold is not your own. The request is then checked as FenceHost is, unless shard 0 does not answer.
-	ForAnother    bool `protobuf:"varint,63,opt,name=for_another,json=forAnother,proto3" json:"for_another,omitempty"`
+	ForAnother    bool   `protobuf:"varint,63,opt,name=for_another,json=forAnother,proto3" json:"for_another,omitempty"`
+	Ticket        []byte `protobuf:"bytes,71,opt,name=ticket,proto3" json:"ticket,omitempty"`   // as in PinRequest
+	Receipt       []byte `protobuf:"bytes,72,opt,name=receipt,proto3" json:"receipt,omitempty"` // of the hold, unless it is settled; if the hold was lost, this ends whatever its token has made since
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2453,8 +2495,23 @@ func (x *ReleaseRequest) GetForAnother() bool {
 	return false
 }
 
+func (x *ReleaseRequest) GetTicket() []byte {
+	if x != nil {
+		return x.Ticket
+	}
+	return nil
+}
+
+func (x *ReleaseRequest) GetReceipt() []byte {
+	if x != nil {
+		return x.Receipt
+	}
+	return nil
+}
+
 type ReleaseResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	Settlement    *Settlement            `protobuf:"bytes,70,opt,name=settlement,proto3" json:"settlement,omitempty"` // only with a ticket; repeat the release until it is settled
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2487,6 +2544,13 @@ func (x *ReleaseResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ReleaseResponse.ProtoReflect.Descriptor instead.
 func (*ReleaseResponse) Descriptor() ([]byte, []int) {
 	return file_repository_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *ReleaseResponse) GetSettlement() *Settlement {
+	if x != nil {
+		return x.Settlement
+	}
+	return nil
 }
 
 type ListHoldsRequest struct {
@@ -2616,9 +2680,12 @@ type AddLayersRequest struct {
 	Namespace string `protobuf:"bytes,40,opt,name=namespace,proto3" json:"namespace,omitempty"`
 	// Says that the layers replace larger ones, which you will then release. They may take the namespace to
 	// twice its quota of bytes, since it could otherwise never shrink. Other layers are refused until it has.
-	Merge      bool     `protobuf:"varint,63,opt,name=merge,proto3" json:"merge,omitempty"`
-	Beside     string   `protobuf:"bytes,61,opt,name=beside,proto3" json:"beside,omitempty"`                           // the ID of a sandbox or a snapshot, on whose shard the layers are added
-	Durable    bool     `protobuf:"varint,70,opt,name=durable,proto3" json:"durable,omitempty"`                        // as in PinRequest
+	Merge   bool   `protobuf:"varint,63,opt,name=merge,proto3" json:"merge,omitempty"`
+	Beside  string `protobuf:"bytes,61,opt,name=beside,proto3" json:"beside,omitempty"`    // the ID of a sandbox or a snapshot, on whose shard the layers are added
+	Durable bool   `protobuf:"varint,70,opt,name=durable,proto3" json:"durable,omitempty"` // as in PinRequest
+	Ticket  []byte `protobuf:"bytes,71,opt,name=ticket,proto3" json:"ticket,omitempty"`    // as in PinRequest
+	// Only with `hold`. If that hold was lost, the layers are added again: the reply has new IDs, and they must be uploaded again.
+	Receipt    []byte   `protobuf:"bytes,72,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	Grant      string   `protobuf:"bytes,20,opt,name=grant,proto3" json:"grant,omitempty"`                             // as in PinRequest; one that names no snapshot, to start a new chain
 	CitedHolds []string `protobuf:"bytes,21,rep,name=cited_holds,json=citedHolds,proto3" json:"cited_holds,omitempty"` // as in PinRequest
 	Caller     *Caller  `protobuf:"bytes,22,opt,name=caller,proto3" json:"caller,omitempty"`                           // set by nodes
@@ -2727,6 +2794,20 @@ func (x *AddLayersRequest) GetDurable() bool {
 		return x.Durable
 	}
 	return false
+}
+
+func (x *AddLayersRequest) GetTicket() []byte {
+	if x != nil {
+		return x.Ticket
+	}
+	return nil
+}
+
+func (x *AddLayersRequest) GetReceipt() []byte {
+	if x != nil {
+		return x.Receipt
+	}
+	return nil
 }
 
 func (x *AddLayersRequest) GetGrant() string {
@@ -4638,7 +4719,7 @@ var File_repository_proto protoreflect.FileDescriptor
 
 const file_repository_proto_rawDesc = "" +
 	"\n" +
-	"\x10repository.proto\x12\vtidemark.v1\"\x89\x01\n" +
+	"\x10repository.proto\x12\vtidemark.v1\x1a\fticket.proto\"\x89\x01\n" +
 	"\tLayerSpec\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x16\n" +
@@ -4675,14 +4756,17 @@ const file_repository_proto_rawDesc = "" +
 	" \x01(\x03R\x12suspectSinceUnixMs\x12,\n" +
 	"\x12not_fenced_because\x18\v \x01(\tR\x10notFencedBecause\x12\"\n" +
 	"\rnot_yet_heard\x18\f \x01(\bR\vnotYetHeard\x12/\n" +
-	"\tfenced_by\x18\x14 \x01(\v2\x12.tidemark.v1.ActorR\bfencedBy\"\xa0\x01\n" +
+	"\tfenced_by\x18\x14 \x01(\v2\x12.tidemark.v1.ActorR\bfencedBy\"\xd9\x01\n" +
 	"\x04Hold\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12\x14\n" +
 	"\x05layer\x18\x03 \x01(\tR\x05layer\x12\x14\n" +
 	"\x05token\x18\x04 \x01(\tR\x05token\x12\x1a\n" +
 	"\breleased\x18\x05 \x01(\bR\breleased\x12(\n" +
-	"\x05terms\x18\x14 \x01(\v2\x12.tidemark.v1.TermsR\x05terms\"\xaa\a\n" +
+	"\x05terms\x18\x14 \x01(\v2\x12.tidemark.v1.TermsR\x05terms\x127\n" +
+	"\n" +
+	"settlement\x18F \x01(\v2\x17.tidemark.v1.SettlementR\n" +
+	"settlement\"\xaa\a\n" +
 	"\bSnapshot\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\tR\x04head\x12\x1c\n" +
@@ -4777,7 +4861,7 @@ const file_repository_proto_rawDesc = "" +
 	"\brebooted\x18\x03 \x01(\bR\brebooted\x12+\n" +
 	"\x06caller\x18\x16 \x01(\v2\x13.tidemark.v1.CallerR\x06caller\x12\"\n" +
 	"\reven_if_alive\x18? \x01(\bR\vevenIfAlive\"\x13\n" +
-	"\x11FenceHostResponse\"\x86\x04\n" +
+	"\x11FenceHostResponse\"\x9e\x04\n" +
 	"\n" +
 	"PinRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x16\n" +
@@ -4798,7 +4882,8 @@ const file_repository_proto_rawDesc = "" +
 	"\n" +
 	"lost_proof\x18\x18 \x01(\fR\tlostProof\x12%\n" +
 	"\x0eencryption_key\x18\x1e \x01(\fR\rencryptionKey\x12\x18\n" +
-	"\adurable\x18F \x01(\bR\adurableB\b\n" +
+	"\adurable\x18F \x01(\bR\adurable\x12\x16\n" +
+	"\x06ticket\x18G \x01(\fR\x06ticketB\b\n" +
 	"\x06target\"\x89\x03\n" +
 	"\vPinResponse\x12%\n" +
 	"\x04hold\x18\x01 \x01(\v2\x11.tidemark.v1.HoldR\x04hold\x122\n" +
@@ -4820,11 +4905,14 @@ const file_repository_proto_rawDesc = "" +
 	"\x06places\x18\x03 \x03(\rR\x06places\x12\x1e\n" +
 	"\n" +
 	"signatures\x18\x04 \x01(\fR\n" +
-	"signatures\"\x8a\x01\n" +
+	"signatures\"\xd6\x01\n" +
 	"\x0eGetHoldRequest\x12\x12\n" +
 	"\x04hold\x18\x01 \x01(\tR\x04hold\x12\x14\n" +
 	"\x05proof\x18\x02 \x01(\fR\x05proof\x12!\n" +
-	"\fcount_shared\x18\x03 \x01(\bR\vcountShared\x12+\n" +
+	"\fcount_shared\x18\x03 \x01(\bR\vcountShared\x12\x18\n" +
+	"\adurable\x18F \x01(\bR\adurable\x12\x16\n" +
+	"\x06ticket\x18G \x01(\fR\x06ticket\x12\x18\n" +
+	"\areceipt\x18H \x01(\fR\areceipt\x12+\n" +
 	"\x06caller\x18\x16 \x01(\v2\x13.tidemark.v1.CallerR\x06caller\"\xce\x02\n" +
 	"\x0fGetHoldResponse\x12%\n" +
 	"\x04hold\x18\x01 \x01(\v2\x11.tidemark.v1.HoldR\x04hold\x12(\n" +
@@ -4850,15 +4938,20 @@ const file_repository_proto_rawDesc = "" +
 	"\x05sizes\x18\x06 \x03(\x03R\x05sizes\x12\x18\n" +
 	"\asha256s\x18\a \x01(\fR\asha256s\x12\x1d\n" +
 	"\n" +
-	"part_sizes\x18\b \x03(\x03R\tpartSizes\"\x80\x01\n" +
+	"part_sizes\x18\b \x03(\x03R\tpartSizes\"\xb2\x01\n" +
 	"\x0eReleaseRequest\x12\x12\n" +
 	"\x04hold\x18\x01 \x01(\tR\x04hold\x12\x1f\n" +
 	"\vby_operator\x18\x02 \x01(\bR\n" +
 	"byOperator\x12\x18\n" +
 	"\adurable\x18F \x01(\bR\adurable\x12\x1f\n" +
 	"\vfor_another\x18? \x01(\bR\n" +
-	"forAnother\"\x11\n" +
-	"\x0fReleaseResponse\"f\n" +
+	"forAnother\x12\x16\n" +
+	"\x06ticket\x18G \x01(\fR\x06ticket\x12\x18\n" +
+	"\areceipt\x18H \x01(\fR\areceipt\"J\n" +
+	"\x0fReleaseResponse\x127\n" +
+	"\n" +
+	"settlement\x18F \x01(\v2\x17.tidemark.v1.SettlementR\n" +
+	"settlement\"f\n" +
 	"\x10ListHoldsRequest\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\tR\x06holder\x12\x1b\n" +
 	"\tpage_size\x18\x02 \x01(\x05R\bpageSize\x12\x1d\n" +
@@ -4866,7 +4959,7 @@ const file_repository_proto_rawDesc = "" +
 	"page_token\x18\x03 \x01(\tR\tpageToken\"d\n" +
 	"\x11ListHoldsResponse\x12'\n" +
 	"\x05holds\x18\x01 \x03(\v2\x11.tidemark.v1.HoldR\x05holds\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xa7\x03\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xd9\x03\n" +
 	"\x10AddLayersRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\tR\x06holder\x12\x16\n" +
@@ -4877,7 +4970,9 @@ const file_repository_proto_rawDesc = "" +
 	"\tnamespace\x18( \x01(\tR\tnamespace\x12\x14\n" +
 	"\x05merge\x18? \x01(\bR\x05merge\x12\x16\n" +
 	"\x06beside\x18= \x01(\tR\x06beside\x12\x18\n" +
-	"\adurable\x18F \x01(\bR\adurable\x12\x14\n" +
+	"\adurable\x18F \x01(\bR\adurable\x12\x16\n" +
+	"\x06ticket\x18G \x01(\fR\x06ticket\x12\x18\n" +
+	"\areceipt\x18H \x01(\fR\areceipt\x12\x14\n" +
 	"\x05grant\x18\x14 \x01(\tR\x05grant\x12\x1f\n" +
 	"\vcited_holds\x18\x15 \x03(\tR\n" +
 	"citedHolds\x12+\n" +
@@ -5060,7 +5155,7 @@ const file_repository_proto_rawDesc = "" +
 	"\tTrashMode\x12\x1a\n" +
 	"\x16TRASH_MODE_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15TRASH_MODE_WHILE_ROOM\x10\x01\x12\x14\n" +
-	"\x10TRASH_MODE_PURGE\x10\x022\x8c\f\n" +
+	"\x10TRASH_MODE_PURGE\x10\x022\x8b\x0e\n" +
 	"\x11RepositoryService\x12S\n" +
 	"\fRegisterHost\x12 .tidemark.v1.RegisterHostRequest\x1a!.tidemark.v1.RegisterHostResponse\x12P\n" +
 	"\vListHolders\x12\x1f.tidemark.v1.ListHoldersRequest\x1a .tidemark.v1.ListHoldersResponse\x12J\n" +
@@ -5069,7 +5164,11 @@ const file_repository_proto_rawDesc = "" +
 	"\x03Pin\x12\x17.tidemark.v1.PinRequest\x1a\x18.tidemark.v1.PinResponse\x12D\n" +
 	"\aGetHold\x12\x1b.tidemark.v1.GetHoldRequest\x1a\x1c.tidemark.v1.GetHoldResponse\x12D\n" +
 	"\aRelease\x12\x1b.tidemark.v1.ReleaseRequest\x1a\x1c.tidemark.v1.ReleaseResponse\x12J\n" +
-	"\tListHolds\x12\x1d.tidemark.v1.ListHoldsRequest\x1a\x1e.tidemark.v1.ListHoldsResponse\x12J\n" +
+	"\tListHolds\x12\x1d.tidemark.v1.ListHoldsRequest\x1a\x1e.tidemark.v1.ListHoldsResponse\x12M\n" +
+	"\n" +
+	"TakeTicket\x12\x1e.tidemark.v1.TakeTicketRequest\x1a\x1f.tidemark.v1.TakeTicketResponse\x12Y\n" +
+	"\x0eAnswerRollCall\x12\".tidemark.v1.AnswerRollCallRequest\x1a#.tidemark.v1.AnswerRollCallResponse\x12S\n" +
+	"\fReturnTicket\x12 .tidemark.v1.ReturnTicketRequest\x1a!.tidemark.v1.ReturnTicketResponse\x12J\n" +
 	"\tAddLayers\x12\x1d.tidemark.v1.AddLayersRequest\x1a\x1e.tidemark.v1.AddLayersResponse\x12;\n" +
 	"\x04Seal\x12\x18.tidemark.v1.SealRequest\x1a\x19.tidemark.v1.SealResponse\x12G\n" +
 	"\bGetLayer\x12\x1c.tidemark.v1.GetLayerRequest\x1a\x1d.tidemark.v1.GetLayerResponse\x12D\n" +
@@ -5163,6 +5262,13 @@ var file_repository_proto_goTypes = []any{
 	nil,                              // 62: tidemark.v1.PublishRequest.LabelsEntry
 	nil,                              // 63: tidemark.v1.ListSnapshotsRequest.LabelsEntry
 	nil,                              // 64: tidemark.v1.GetTopologyResponse.LeaderOfEntry
+	(*Settlement)(nil),               // 65: tidemark.v1.Settlement
+	(*TakeTicketRequest)(nil),        // 66: tidemark.v1.TakeTicketRequest
+	(*AnswerRollCallRequest)(nil),    // 67: tidemark.v1.AnswerRollCallRequest
+	(*ReturnTicketRequest)(nil),      // 68: tidemark.v1.ReturnTicketRequest
+	(*TakeTicketResponse)(nil),       // 69: tidemark.v1.TakeTicketResponse
+	(*AnswerRollCallResponse)(nil),   // 70: tidemark.v1.AnswerRollCallResponse
+	(*ReturnTicketResponse)(nil),     // 71: tidemark.v1.ReturnTicketResponse
 }
 var file_repository_proto_depIdxs = []int32{
 	2,  // 0: tidemark.v1.Layer.spec:type_name -> tidemark.v1.LayerSpec
@@ -5172,91 +5278,99 @@ var file_repository_proto_depIdxs = []int32{
 	4,  // 4: tidemark.v1.Transfer.parts:type_name -> tidemark.v1.Transfer
 	10, // 5: tidemark.v1.Holder.fenced_by:type_name -> tidemark.v1.Actor
 	9,  // 6: tidemark.v1.Hold.terms:type_name -> tidemark.v1.Terms
-	60, // 7: tidemark.v1.Snapshot.labels:type_name -> tidemark.v1.Snapshot.LabelsEntry
-	10, // 8: tidemark.v1.Snapshot.published_by:type_name -> tidemark.v1.Actor
-	8,  // 9: tidemark.v1.Snapshot.marks:type_name -> tidemark.v1.Mark
-	61, // 10: tidemark.v1.Terms.labels:type_name -> tidemark.v1.Terms.LabelsEntry
-	5,  // 11: tidemark.v1.ListHoldersResponse.holders:type_name -> tidemark.v1.Holder
-	11, // 12: tidemark.v1.FenceHostRequest.caller:type_name -> tidemark.v1.Caller
-	11, // 13: tidemark.v1.PinRequest.caller:type_name -> tidemark.v1.Caller
-	6,  // 14: tidemark.v1.PinResponse.hold:type_name -> tidemark.v1.Hold
-	40, // 15: tidemark.v1.PinResponse.opened:type_name -> tidemark.v1.OpenedSandbox
-	8,  // 16: tidemark.v1.PinResponse.marks:type_name -> tidemark.v1.Mark
-	3,  // 17: tidemark.v1.PinResponse.chain:type_name -> tidemark.v1.Layer
-	22, // 18: tidemark.v1.PinResponse.renewal:type_name -> tidemark.v1.Renewal
-	23, // 19: tidemark.v1.PinResponse.packed_urls:type_name -> tidemark.v1.PackedURLs
-	26, // 20: tidemark.v1.PinResponse.packed_chain:type_name -> tidemark.v1.PackedChain
-	11, // 21: tidemark.v1.GetHoldRequest.caller:type_name -> tidemark.v1.Caller
-	6,  // 22: tidemark.v1.GetHoldResponse.hold:type_name -> tidemark.v1.Hold
-	3,  // 23: tidemark.v1.GetHoldResponse.chain:type_name -> tidemark.v1.Layer
-	22, // 24: tidemark.v1.GetHoldResponse.renewal:type_name -> tidemark.v1.Renewal
-	6,  // 25: tidemark.v1.ListHoldsResponse.holds:type_name -> tidemark.v1.Hold
-	2,  // 26: tidemark.v1.AddLayersRequest.layers:type_name -> tidemark.v1.LayerSpec
-	11, // 27: tidemark.v1.AddLayersRequest.caller:type_name -> tidemark.v1.Caller
-	6,  // 28: tidemark.v1.AddLayersResponse.hold:type_name -> tidemark.v1.Hold
-	3,  // 29: tidemark.v1.AddLayersResponse.layers:type_name -> tidemark.v1.Layer
-	11, // 30: tidemark.v1.SealRequest.caller:type_name -> tidemark.v1.Caller
-	3,  // 31: tidemark.v1.GetLayerResponse.layer:type_name -> tidemark.v1.Layer
-	62, // 32: tidemark.v1.PublishRequest.labels:type_name -> tidemark.v1.PublishRequest.LabelsEntry
-	8,  // 33: tidemark.v1.PublishRequest.marks:type_name -> tidemark.v1.Mark
-	39, // 34: tidemark.v1.PublishRequest.checkpoint:type_name -> tidemark.v1.SandboxCheckpoint
-	11, // 35: tidemark.v1.PublishRequest.caller:type_name -> tidemark.v1.Caller
-	7,  // 36: tidemark.v1.PublishResponse.snapshot:type_name -> tidemark.v1.Snapshot
-	40, // 37: tidemark.v1.PublishResponse.opened:type_name -> tidemark.v1.OpenedSandbox
-	11, // 38: tidemark.v1.DeleteSnapshotRequest.caller:type_name -> tidemark.v1.Caller
-	1,  // 39: tidemark.v1.DeleteSnapshotRequest.trash_mode:type_name -> tidemark.v1.TrashMode
-	7,  // 40: tidemark.v1.UndeleteSnapshotResponse.snapshot:type_name -> tidemark.v1.Snapshot
-	7,  // 41: tidemark.v1.GetSnapshotResponse.snapshot:type_name -> tidemark.v1.Snapshot
-	3,  // 42: tidemark.v1.GetSnapshotResponse.chain:type_name -> tidemark.v1.Layer
-	63, // 43: tidemark.v1.ListSnapshotsRequest.labels:type_name -> tidemark.v1.ListSnapshotsRequest.LabelsEntry
-	7,  // 44: tidemark.v1.ListSnapshotsResponse.snapshots:type_name -> tidemark.v1.Snapshot
-	49, // 45: tidemark.v1.ListNamesResponse.names:type_name -> tidemark.v1.Name
-	64, // 46: tidemark.v1.GetTopologyResponse.leader_of:type_name -> tidemark.v1.GetTopologyResponse.LeaderOfEntry
-	12, // 47: tidemark.v1.RepositoryService.RegisterHost:input_type -> tidemark.v1.RegisterHostRequest
-	14, // 48: tidemark.v1.RepositoryService.ListHolders:input_type -> tidemark.v1.ListHoldersRequest
-	16, // 49: tidemark.v1.RepositoryService.Heartbeat:input_type -> tidemark.v1.HeartbeatRequest
-	18, // 50: tidemark.v1.RepositoryService.FenceHost:input_type -> tidemark.v1.FenceHostRequest
-	20, // 51: tidemark.v1.RepositoryService.Pin:input_type -> tidemark.v1.PinRequest
-	24, // 52: tidemark.v1.RepositoryService.GetHold:input_type -> tidemark.v1.GetHoldRequest
-	27, // 53: tidemark.v1.RepositoryService.Release:input_type -> tidemark.v1.ReleaseRequest
-	29, // 54: tidemark.v1.RepositoryService.ListHolds:input_type -> tidemark.v1.ListHoldsRequest
-	31, // 55: tidemark.v1.RepositoryService.AddLayers:input_type -> tidemark.v1.AddLayersRequest
-	33, // 56: tidemark.v1.RepositoryService.Seal:input_type -> tidemark.v1.SealRequest
-	35, // 57: tidemark.v1.RepositoryService.GetLayer:input_type -> tidemark.v1.GetLayerRequest
-	37, // 58: tidemark.v1.RepositoryService.Publish:input_type -> tidemark.v1.PublishRequest
-	41, // 59: tidemark.v1.RepositoryService.DeleteSnapshot:input_type -> tidemark.v1.DeleteSnapshotRequest
-	43, // 60: tidemark.v1.RepositoryService.UndeleteSnapshot:input_type -> tidemark.v1.UndeleteSnapshotRequest
-	45, // 61: tidemark.v1.RepositoryService.GetSnapshot:input_type -> tidemark.v1.GetSnapshotRequest
-	47, // 62: tidemark.v1.RepositoryService.ListSnapshots:input_type -> tidemark.v1.ListSnapshotsRequest
-	50, // 63: tidemark.v1.RepositoryService.SetName:input_type -> tidemark.v1.SetNameRequest
-	52, // 64: tidemark.v1.RepositoryService.GetName:input_type -> tidemark.v1.GetNameRequest
-	54, // 65: tidemark.v1.RepositoryService.ListNames:input_type -> tidemark.v1.ListNamesRequest
-	56, // 66: tidemark.v1.RepositoryService.GetTopology:input_type -> tidemark.v1.GetTopologyRequest
-	13, // 67: tidemark.v1.RepositoryService.RegisterHost:output_type -> tidemark.v1.RegisterHostResponse
-	15, // 68: tidemark.v1.RepositoryService.ListHolders:output_type -> tidemark.v1.ListHoldersResponse
-	17, // 69: tidemark.v1.RepositoryService.Heartbeat:output_type -> tidemark.v1.HeartbeatResponse
-	19, // 70: tidemark.v1.RepositoryService.FenceHost:output_type -> tidemark.v1.FenceHostResponse
-	21, // 71: tidemark.v1.RepositoryService.Pin:output_type -> tidemark.v1.PinResponse
-	25, // 72: tidemark.v1.RepositoryService.GetHold:output_type -> tidemark.v1.GetHoldResponse
-	28, // 73: tidemark.v1.RepositoryService.Release:output_type -> tidemark.v1.ReleaseResponse
-	30, // 74: tidemark.v1.RepositoryService.ListHolds:output_type -> tidemark.v1.ListHoldsResponse
-	32, // 75: tidemark.v1.RepositoryService.AddLayers:output_type -> tidemark.v1.AddLayersResponse
-	34, // 76: tidemark.v1.RepositoryService.Seal:output_type -> tidemark.v1.SealResponse
-	36, // 77: tidemark.v1.RepositoryService.GetLayer:output_type -> tidemark.v1.GetLayerResponse
-	38, // 78: tidemark.v1.RepositoryService.Publish:output_type -> tidemark.v1.PublishResponse
-	42, // 79: tidemark.v1.RepositoryService.DeleteSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
-	44, // 80: tidemark.v1.RepositoryService.UndeleteSnapshot:output_type -> tidemark.v1.UndeleteSnapshotResponse
-	46, // 81: tidemark.v1.RepositoryService.GetSnapshot:output_type -> tidemark.v1.GetSnapshotResponse
-	48, // 82: tidemark.v1.RepositoryService.ListSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
-	51, // 83: tidemark.v1.RepositoryService.SetName:output_type -> tidemark.v1.SetNameResponse
-	53, // 84: tidemark.v1.RepositoryService.GetName:output_type -> tidemark.v1.GetNameResponse
-	55, // 85: tidemark.v1.RepositoryService.ListNames:output_type -> tidemark.v1.ListNamesResponse
-	57, // 86: tidemark.v1.RepositoryService.GetTopology:output_type -> tidemark.v1.GetTopologyResponse
-	67, // [67:87] is the sub-list for method output_type
-	47, // [47:67] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	65, // 7: tidemark.v1.Hold.settlement:type_name -> tidemark.v1.Settlement
+	60, // 8: tidemark.v1.Snapshot.labels:type_name -> tidemark.v1.Snapshot.LabelsEntry
+	10, // 9: tidemark.v1.Snapshot.published_by:type_name -> tidemark.v1.Actor
+	8,  // 10: tidemark.v1.Snapshot.marks:type_name -> tidemark.v1.Mark
+	61, // 11: tidemark.v1.Terms.labels:type_name -> tidemark.v1.Terms.LabelsEntry
+	5,  // 12: tidemark.v1.ListHoldersResponse.holders:type_name -> tidemark.v1.Holder
+	11, // 13: tidemark.v1.FenceHostRequest.caller:type_name -> tidemark.v1.Caller
+	11, // 14: tidemark.v1.PinRequest.caller:type_name -> tidemark.v1.Caller
+	6,  // 15: tidemark.v1.PinResponse.hold:type_name -> tidemark.v1.Hold
+	40, // 16: tidemark.v1.PinResponse.opened:type_name -> tidemark.v1.OpenedSandbox
+	8,  // 17: tidemark.v1.PinResponse.marks:type_name -> tidemark.v1.Mark
+	3,  // 18: tidemark.v1.PinResponse.chain:type_name -> tidemark.v1.Layer
+	22, // 19: tidemark.v1.PinResponse.renewal:type_name -> tidemark.v1.Renewal
+	23, // 20: tidemark.v1.PinResponse.packed_urls:type_name -> tidemark.v1.PackedURLs
+	26, // 21: tidemark.v1.PinResponse.packed_chain:type_name -> tidemark.v1.PackedChain
+	11, // 22: tidemark.v1.GetHoldRequest.caller:type_name -> tidemark.v1.Caller
+	6,  // 23: tidemark.v1.GetHoldResponse.hold:type_name -> tidemark.v1.Hold
+	3,  // 24: tidemark.v1.GetHoldResponse.chain:type_name -> tidemark.v1.Layer
+	22, // 25: tidemark.v1.GetHoldResponse.renewal:type_name -> tidemark.v1.Renewal
+	65, // 26: tidemark.v1.ReleaseResponse.settlement:type_name -> tidemark.v1.Settlement
+	6,  // 27: tidemark.v1.ListHoldsResponse.holds:type_name -> tidemark.v1.Hold
+	2,  // 28: tidemark.v1.AddLayersRequest.layers:type_name -> tidemark.v1.LayerSpec
+	11, // 29: tidemark.v1.AddLayersRequest.caller:type_name -> tidemark.v1.Caller
+	6,  // 30: tidemark.v1.AddLayersResponse.hold:type_name -> tidemark.v1.Hold
+	3,  // 31: tidemark.v1.AddLayersResponse.layers:type_name -> tidemark.v1.Layer
+	11, // 32: tidemark.v1.SealRequest.caller:type_name -> tidemark.v1.Caller
+	3,  // 33: tidemark.v1.GetLayerResponse.layer:type_name -> tidemark.v1.Layer
+	62, // 34: tidemark.v1.PublishRequest.labels:type_name -> tidemark.v1.PublishRequest.LabelsEntry
+	8,  // 35: tidemark.v1.PublishRequest.marks:type_name -> tidemark.v1.Mark
+	39, // 36: tidemark.v1.PublishRequest.checkpoint:type_name -> tidemark.v1.SandboxCheckpoint
+	11, // 37: tidemark.v1.PublishRequest.caller:type_name -> tidemark.v1.Caller
+	7,  // 38: tidemark.v1.PublishResponse.snapshot:type_name -> tidemark.v1.Snapshot
+	40, // 39: tidemark.v1.PublishResponse.opened:type_name -> tidemark.v1.OpenedSandbox
+	11, // 40: tidemark.v1.DeleteSnapshotRequest.caller:type_name -> tidemark.v1.Caller
+	1,  // 41: tidemark.v1.DeleteSnapshotRequest.trash_mode:type_name -> tidemark.v1.TrashMode
+	7,  // 42: tidemark.v1.UndeleteSnapshotResponse.snapshot:type_name -> tidemark.v1.Snapshot
+	7,  // 43: tidemark.v1.GetSnapshotResponse.snapshot:type_name -> tidemark.v1.Snapshot
+	3,  // 44: tidemark.v1.GetSnapshotResponse.chain:type_name -> tidemark.v1.Layer
+	63, // 45: tidemark.v1.ListSnapshotsRequest.labels:type_name -> tidemark.v1.ListSnapshotsRequest.LabelsEntry
+	7,  // 46: tidemark.v1.ListSnapshotsResponse.snapshots:type_name -> tidemark.v1.Snapshot
+	49, // 47: tidemark.v1.ListNamesResponse.names:type_name -> tidemark.v1.Name
+	64, // 48: tidemark.v1.GetTopologyResponse.leader_of:type_name -> tidemark.v1.GetTopologyResponse.LeaderOfEntry
+	12, // 49: tidemark.v1.RepositoryService.RegisterHost:input_type -> tidemark.v1.RegisterHostRequest
+	14, // 50: tidemark.v1.RepositoryService.ListHolders:input_type -> tidemark.v1.ListHoldersRequest
+	16, // 51: tidemark.v1.RepositoryService.Heartbeat:input_type -> tidemark.v1.HeartbeatRequest
+	18, // 52: tidemark.v1.RepositoryService.FenceHost:input_type -> tidemark.v1.FenceHostRequest
+	20, // 53: tidemark.v1.RepositoryService.Pin:input_type -> tidemark.v1.PinRequest
+	24, // 54: tidemark.v1.RepositoryService.GetHold:input_type -> tidemark.v1.GetHoldRequest
+	27, // 55: tidemark.v1.RepositoryService.Release:input_type -> tidemark.v1.ReleaseRequest
+	29, // 56: tidemark.v1.RepositoryService.ListHolds:input_type -> tidemark.v1.ListHoldsRequest
+	66, // 57: tidemark.v1.RepositoryService.TakeTicket:input_type -> tidemark.v1.TakeTicketRequest
+	67, // 58: tidemark.v1.RepositoryService.AnswerRollCall:input_type -> tidemark.v1.AnswerRollCallRequest
+	68, // 59: tidemark.v1.RepositoryService.ReturnTicket:input_type -> tidemark.v1.ReturnTicketRequest
+	31, // 60: tidemark.v1.RepositoryService.AddLayers:input_type -> tidemark.v1.AddLayersRequest
+	33, // 61: tidemark.v1.RepositoryService.Seal:input_type -> tidemark.v1.SealRequest
+	35, // 62: tidemark.v1.RepositoryService.GetLayer:input_type -> tidemark.v1.GetLayerRequest
+	37, // 63: tidemark.v1.RepositoryService.Publish:input_type -> tidemark.v1.PublishRequest
+	41, // 64: tidemark.v1.RepositoryService.DeleteSnapshot:input_type -> tidemark.v1.DeleteSnapshotRequest
+	43, // 65: tidemark.v1.RepositoryService.UndeleteSnapshot:input_type -> tidemark.v1.UndeleteSnapshotRequest
+	45, // 66: tidemark.v1.RepositoryService.GetSnapshot:input_type -> tidemark.v1.GetSnapshotRequest
+	47, // 67: tidemark.v1.RepositoryService.ListSnapshots:input_type -> tidemark.v1.ListSnapshotsRequest
+	50, // 68: tidemark.v1.RepositoryService.SetName:input_type -> tidemark.v1.SetNameRequest
+	52, // 69: tidemark.v1.RepositoryService.GetName:input_type -> tidemark.v1.GetNameRequest
+	54, // 70: tidemark.v1.RepositoryService.ListNames:input_type -> tidemark.v1.ListNamesRequest
+	56, // 71: tidemark.v1.RepositoryService.GetTopology:input_type -> tidemark.v1.GetTopologyRequest
+	13, // 72: tidemark.v1.RepositoryService.RegisterHost:output_type -> tidemark.v1.RegisterHostResponse
+	15, // 73: tidemark.v1.RepositoryService.ListHolders:output_type -> tidemark.v1.ListHoldersResponse
+	17, // 74: tidemark.v1.RepositoryService.Heartbeat:output_type -> tidemark.v1.HeartbeatResponse
+	19, // 75: tidemark.v1.RepositoryService.FenceHost:output_type -> tidemark.v1.FenceHostResponse
+	21, // 76: tidemark.v1.RepositoryService.Pin:output_type -> tidemark.v1.PinResponse
+	25, // 77: tidemark.v1.RepositoryService.GetHold:output_type -> tidemark.v1.GetHoldResponse
+	28, // 78: tidemark.v1.RepositoryService.Release:output_type -> tidemark.v1.ReleaseResponse
+	30, // 79: tidemark.v1.RepositoryService.ListHolds:output_type -> tidemark.v1.ListHoldsResponse
+	69, // 80: tidemark.v1.RepositoryService.TakeTicket:output_type -> tidemark.v1.TakeTicketResponse
+	70, // 81: tidemark.v1.RepositoryService.AnswerRollCall:output_type -> tidemark.v1.AnswerRollCallResponse
+	71, // 82: tidemark.v1.RepositoryService.ReturnTicket:output_type -> tidemark.v1.ReturnTicketResponse
+	32, // 83: tidemark.v1.RepositoryService.AddLayers:output_type -> tidemark.v1.AddLayersResponse
+	34, // 84: tidemark.v1.RepositoryService.Seal:output_type -> tidemark.v1.SealResponse
+	36, // 85: tidemark.v1.RepositoryService.GetLayer:output_type -> tidemark.v1.GetLayerResponse
+	38, // 86: tidemark.v1.RepositoryService.Publish:output_type -> tidemark.v1.PublishResponse
+	42, // 87: tidemark.v1.RepositoryService.DeleteSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
+	44, // 88: tidemark.v1.RepositoryService.UndeleteSnapshot:output_type -> tidemark.v1.UndeleteSnapshotResponse
+	46, // 89: tidemark.v1.RepositoryService.GetSnapshot:output_type -> tidemark.v1.GetSnapshotResponse
+	48, // 90: tidemark.v1.RepositoryService.ListSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
+	51, // 91: tidemark.v1.RepositoryService.SetName:output_type -> tidemark.v1.SetNameResponse
+	53, // 92: tidemark.v1.RepositoryService.GetName:output_type -> tidemark.v1.GetNameResponse
+	55, // 93: tidemark.v1.RepositoryService.ListNames:output_type -> tidemark.v1.ListNamesResponse
+	57, // 94: tidemark.v1.RepositoryService.GetTopology:output_type -> tidemark.v1.GetTopologyResponse
+	72, // [72:95] is the sub-list for method output_type
+	49, // [49:72] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_repository_proto_init() }
@@ -5264,6 +5378,7 @@ func file_repository_proto_init() {
 	if File_repository_proto != nil {
 		return
 	}
+	file_ticket_proto_init()
 	file_repository_proto_msgTypes[18].OneofWrappers = []any{
 		(*PinRequest_Snapshot)(nil),
 		(*PinRequest_Layer)(nil),

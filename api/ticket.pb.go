@@ -29,7 +29,7 @@ type Settlement struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The hold's own shard comes first. The other, if any, is that of a parent to which the new layers are linked.
 	Progress []*Progress `protobuf:"bytes,1,rep,name=progress,proto3" json:"progress,omitempty"`
-	// Only for a grant that is not settled. Journal it before you use the grant.
+	// Only for a grant that its own shard has yet to ship. Journal it before you use the grant.
 	Receipt       []byte `protobuf:"bytes,2,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -152,6 +152,326 @@ func (x *Progress) GetAwaits() uint64 {
 	return 0
 }
 
+// A ticket shows that a holder journals its receipts and answers the roll call. Its grants are then answered
+// early, and no operator is needed after a crash. A ticket that does not answer holds up deletion, until it is
+// returned or its holder is fenced. A holder has at most 64. Journal the token before you send this.
+type TakeTicketRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Token         string                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"` // names this enrolment; never use it again once the ticket is returned
+	Holder        string                 `protobuf:"bytes,2,opt,name=holder,proto3" json:"holder,omitempty"`
+	Journal       string                 `protobuf:"bytes,3,opt,name=journal,proto3" json:"journal,omitempty"` // up to 256 bytes that tell an operator whose ticket it is, such as the journal's path
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TakeTicketRequest) Reset() {
+	*x = TakeTicketRequest{}
+	mi := &file_ticket_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TakeTicketRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TakeTicketRequest) ProtoMessage() {}
+
+func (x *TakeTicketRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ticket_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TakeTicketRequest.ProtoReflect.Descriptor instead.
+func (*TakeTicketRequest) Descriptor() ([]byte, []int) {
+	return file_ticket_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *TakeTicketRequest) GetToken() string {
+	if x != nil {
+		return x.Token
+	}
+	return ""
+}
+
+func (x *TakeTicketRequest) GetHolder() string {
+	if x != nil {
+		return x.Holder
+	}
+	return ""
+}
+
+func (x *TakeTicketRequest) GetJournal() string {
+	if x != nil {
+		return x.Journal
+	}
+	return ""
+}
+
+type TakeTicketResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ticket        []byte                 `protobuf:"bytes,1,opt,name=ticket,proto3" json:"ticket,omitempty"` // empty if the cluster issues none; go on without one
+	Groups        []*Progress            `protobuf:"bytes,2,rep,name=groups,proto3" json:"groups,omitempty"` // only `shard` and `group`; journal them before you use the ticket
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TakeTicketResponse) Reset() {
+	*x = TakeTicketResponse{}
+	mi := &file_ticket_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TakeTicketResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TakeTicketResponse) ProtoMessage() {}
+
+func (x *TakeTicketResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_ticket_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TakeTicketResponse.ProtoReflect.Descriptor instead.
+func (*TakeTicketResponse) Descriptor() ([]byte, []int) {
+	return file_ticket_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *TakeTicketResponse) GetTicket() []byte {
+	if x != nil {
+		return x.Ticket
+	}
+	return nil
+}
+
+func (x *TakeTicketResponse) GetGroups() []*Progress {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+// Send this every few seconds for as long as you have a ticket. It needs no bucket, unless there is a call to answer.
+// `not_found` means that the ticket was returned, or was lost in a restore.
+type AnswerRollCallRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Holder string                 `protobuf:"bytes,1,opt,name=holder,proto3" json:"holder,omitempty"`
+	Ticket []byte                 `protobuf:"bytes,2,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	// A `roll_call` from an earlier reply, or 0. Before you give it, journal that reply's groups, and then settle
+	// every grant on every shard: a pin with GetHold and an add with AddLayers, each with `hold`, `durable` and any `receipt`.
+	Answers       uint64 `protobuf:"varint,3,opt,name=answers,proto3" json:"answers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AnswerRollCallRequest) Reset() {
+	*x = AnswerRollCallRequest{}
+	mi := &file_ticket_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AnswerRollCallRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AnswerRollCallRequest) ProtoMessage() {}
+
+func (x *AnswerRollCallRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ticket_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AnswerRollCallRequest.ProtoReflect.Descriptor instead.
+func (*AnswerRollCallRequest) Descriptor() ([]byte, []int) {
+	return file_ticket_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *AnswerRollCallRequest) GetHolder() string {
+	if x != nil {
+		return x.Holder
+	}
+	return ""
+}
+
+func (x *AnswerRollCallRequest) GetTicket() []byte {
+	if x != nil {
+		return x.Ticket
+	}
+	return nil
+}
+
+func (x *AnswerRollCallRequest) GetAnswers() uint64 {
+	if x != nil {
+		return x.Answers
+	}
+	return 0
+}
+
+type AnswerRollCallResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RollCall      uint64                 `protobuf:"varint,1,opt,name=roll_call,json=rollCall,proto3" json:"roll_call,omitempty"` // 0 unless there is one to answer; it may be one that you have answered before
+	Groups        []*Progress            `protobuf:"bytes,2,rep,name=groups,proto3" json:"groups,omitempty"`                      // only with a roll call; as in TakeTicketResponse
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AnswerRollCallResponse) Reset() {
+	*x = AnswerRollCallResponse{}
+	mi := &file_ticket_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AnswerRollCallResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AnswerRollCallResponse) ProtoMessage() {}
+
+func (x *AnswerRollCallResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_ticket_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AnswerRollCallResponse.ProtoReflect.Descriptor instead.
+func (*AnswerRollCallResponse) Descriptor() ([]byte, []int) {
+	return file_ticket_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *AnswerRollCallResponse) GetRollCall() uint64 {
+	if x != nil {
+		return x.RollCall
+	}
+	return 0
+}
+
+func (x *AnswerRollCallResponse) GetGroups() []*Progress {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+// Ends an enrolment. Settle or release every grant first, and repeat this until it succeeds.
+type ReturnTicketRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Holder        string                 `protobuf:"bytes,1,opt,name=holder,proto3" json:"holder,omitempty"`
+	Enrolment     string                 `protobuf:"bytes,2,opt,name=enrolment,proto3" json:"enrolment,omitempty"` // the token of TakeTicket, whether or not that was answered
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReturnTicketRequest) Reset() {
+	*x = ReturnTicketRequest{}
+	mi := &file_ticket_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReturnTicketRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReturnTicketRequest) ProtoMessage() {}
+
+func (x *ReturnTicketRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ticket_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReturnTicketRequest.ProtoReflect.Descriptor instead.
+func (*ReturnTicketRequest) Descriptor() ([]byte, []int) {
+	return file_ticket_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ReturnTicketRequest) GetHolder() string {
+	if x != nil {
+		return x.Holder
+	}
+	return ""
+}
+
+func (x *ReturnTicketRequest) GetEnrolment() string {
+	if x != nil {
+		return x.Enrolment
+	}
+	return ""
+}
+
+type ReturnTicketResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReturnTicketResponse) Reset() {
+	*x = ReturnTicketResponse{}
+	mi := &file_ticket_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReturnTicketResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReturnTicketResponse) ProtoMessage() {}
+
+func (x *ReturnTicketResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_ticket_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReturnTicketResponse.ProtoReflect.Descriptor instead.
+func (*ReturnTicketResponse) Descriptor() ([]byte, []int) {
+	return file_ticket_proto_rawDescGZIP(), []int{7}
+}
+
 var File_ticket_proto protoreflect.FileDescriptor
 
 const file_ticket_proto_rawDesc = "" +
@@ -165,7 +485,25 @@ const file_ticket_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\x04R\x05group\x12#\n" +
 	"\rshipped_below\x18\x03 \x01(\x04R\fshippedBelow\x12\x16\n" +
-	"\x06awaits\x18\x04 \x01(\x04R\x06awaitsB\"Z github.com/tidemark/tidemark/apib\x06proto3"
+	"\x06awaits\x18\x04 \x01(\x04R\x06awaits\"[\n" +
+	"\x11TakeTicketRequest\x12\x14\n" +
+	"\x05token\x18\x01 \x01(\tR\x05token\x12\x16\n" +
+	"\x06holder\x18\x02 \x01(\tR\x06holder\x12\x18\n" +
+	"\ajournal\x18\x03 \x01(\tR\ajournal\"[\n" +
+	"\x12TakeTicketResponse\x12\x16\n" +
+	"\x06ticket\x18\x01 \x01(\fR\x06ticket\x12-\n" +
+	"\x06groups\x18\x02 \x03(\v2\x15.tidemark.v1.ProgressR\x06groups\"a\n" +
+	"\x15AnswerRollCallRequest\x12\x16\n" +
+	"\x06holder\x18\x01 \x01(\tR\x06holder\x12\x16\n" +
+	"\x06ticket\x18\x02 \x01(\fR\x06ticket\x12\x18\n" +
+	"\aanswers\x18\x03 \x01(\x04R\aanswers\"d\n" +
+	"\x16AnswerRollCallResponse\x12\x1b\n" +
+	"\troll_call\x18\x01 \x01(\x04R\brollCall\x12-\n" +
+	"\x06groups\x18\x02 \x03(\v2\x15.tidemark.v1.ProgressR\x06groups\"K\n" +
+	"\x13ReturnTicketRequest\x12\x16\n" +
+	"\x06holder\x18\x01 \x01(\tR\x06holder\x12\x1c\n" +
+	"\tenrolment\x18\x02 \x01(\tR\tenrolment\"\x16\n" +
+	"\x14ReturnTicketResponseB\"Z github.com/tidemark/tidemark/apib\x06proto3"
 
 var (
 	file_ticket_proto_rawDescOnce sync.Once
@@ -179,18 +517,26 @@ func file_ticket_proto_rawDescGZIP() []byte {
 	return file_ticket_proto_rawDescData
 }
 
-var file_ticket_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_ticket_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_ticket_proto_goTypes = []any{
-	(*Settlement)(nil), // 0: tidemark.v1.Settlement
-	(*Progress)(nil),   // 1: tidemark.v1.Progress
+	(*Settlement)(nil),             // 0: tidemark.v1.Settlement
+	(*Progress)(nil),               // 1: tidemark.v1.Progress
+	(*TakeTicketRequest)(nil),      // 2: tidemark.v1.TakeTicketRequest
+	(*TakeTicketResponse)(nil),     // 3: tidemark.v1.TakeTicketResponse
+	(*AnswerRollCallRequest)(nil),  // 4: tidemark.v1.AnswerRollCallRequest
+	(*AnswerRollCallResponse)(nil), // 5: tidemark.v1.AnswerRollCallResponse
+	(*ReturnTicketRequest)(nil),    // 6: tidemark.v1.ReturnTicketRequest
+	(*ReturnTicketResponse)(nil),   // 7: tidemark.v1.ReturnTicketResponse
 }
 var file_ticket_proto_depIdxs = []int32{
 	1, // 0: tidemark.v1.Settlement.progress:type_name -> tidemark.v1.Progress
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	1, // 1: tidemark.v1.TakeTicketResponse.groups:type_name -> tidemark.v1.Progress
+	1, // 2: tidemark.v1.AnswerRollCallResponse.groups:type_name -> tidemark.v1.Progress
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_ticket_proto_init() }
@@ -204,7 +550,7 @@ func file_ticket_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ticket_proto_rawDesc), len(file_ticket_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

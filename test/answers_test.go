@@ -50,8 +50,8 @@ func TestResumesByNameGoOnWhileTheBucketIsDown(t *testing.T) {
 	family := w.popularOn(0)
 	template := family[0]
 	other := w.publishOnShard(1)
-	w.name("vm", template)
-	w.name("spare", other)
+	w.name("vm:latest", template)
+	w.name("vm:spare", other)
 	w.stopRecords(refusing)
 
 	// This client does not retry, and has a long deadline. So these are the shards' own answers.
@@ -61,12 +61,12 @@ func TestResumesByNameGoOnWhileTheBucketIsDown(t *testing.T) {
 		w.expect(api.ReasonOf(err) == api.Unavailable, err)
 		w.wantText(err.Error(), "see tidemark status")
 	}
-	move := &api.SetNameRequest{Token: token(), Name: "vm", Snapshot: other.Id, Expected: &template.Id}
+	move := &api.SetNameRequest{Token: token(), Name: "vm:latest", Snapshot: other.Id, Expected: &template.Id}
 	wantOutage(bare.SetName(w.ctx, move))
 	wantOutage(bare.DeleteSnapshot(w.ctx, &api.DeleteSnapshotRequest{Snapshot: family[1].Id}))
 	wantOutage(bare.RegisterHost(w.ctx, &api.RegisterHostRequest{Host: "new", BootId: "1"}))
 
-	named := ask(w, bare.GetName, &api.GetNameRequest{Name: "vm"}).Snapshot
+	named := ask(w, bare.GetName, &api.GetNameRequest{Name: "vm:latest"}).Snapshot
 	w.expect(named == template.Id, named)
 	ask(w, bare.GetSnapshot, &api.GetSnapshotRequest{Snapshot: named})
 	hold := w.pin(named)
@@ -82,7 +82,7 @@ func TestResumesByNameGoOnWhileTheBucketIsDown(t *testing.T) {
 	w.check(err)
 	w.restore(saved{snapshot, abroad.Layers()})
 	ask(w, w.sdk.Raw().SetName, move)
-	named = ask(w, bare.GetName, &api.GetNameRequest{Name: "vm"}).Snapshot
+	named = ask(w, bare.GetName, &api.GetNameRequest{Name: "vm:latest"}).Snapshot
 	w.expect(named == other.Id, named)
 }
 

@@ -79,7 +79,11 @@ func TestOldDisksThatWinTheRecordNoticeTheirLostLayers(t *testing.T) {
 	w.copyDirs(".old")
 	node.Thaw()
 	w.pin(held.Id)
-	later := w.publish("", 1)
+	draft := w.add("", randomLayers(1)...)
+	w.check(draft.Upload(w.ctx))
+	_, err := w.sdk.Raw().Publish(w.within(time.Second), &api.PublishRequest{Token: token(), Holder: w.host.ID(), Head: draft.Layers()[0].Id})
+	w.wantError(err, api.Unavailable)
+	later := saved{layers: draft.Layers()}
 	node.Kill()
 
 	w.swapDirs(".old")
@@ -89,8 +93,7 @@ func TestOldDisksThatWinTheRecordNoticeTheirLostLayers(t *testing.T) {
 	w.waitForOwnership(api.OwnershipState_OWNERSHIP_STATE_OWNER)
 	outlastTheWait()
 	w.wantStored(held, later)
-	w.waitForStatus(1, "unclean stop", "never issued")
-	w.cli(0, "gc", "accept-loss", "--yes")
+	w.waitForStatus(1, "unclean stop")
 	w.cli(0, "gc", "resume")
 	w.waitUntilGone(held.layers[0], later.layers[0])
 	w.waitForStatus(0, "All is well")

@@ -26,6 +26,8 @@ type Settings struct {
 	StoreLag     func() time.Duration // likewise
 	TokenWindow  time.Duration
 	FullMarkOnly bool
+	Doubts       bool // this and Others are as in schema.Env
+	Others       schema.OthersPolicy
 	CachedRows   int // how many rows of each table to cache; 0 means one, which suits tests
 }
 
@@ -94,6 +96,8 @@ func (o *Order) Decide(decide func(*catalog.Tx), answer func(error)) {
 		Backlog:      o.backlog.mean,
 		Window:       o.settings.TokenWindow.Milliseconds(),
 		FullMarkOnly: o.settings.FullMarkOnly,
+		Doubts:       o.settings.Doubts,
+		Others:       o.settings.Others,
 	})
 	decide(tx)
 	if o.uncommitted+tx.Issued() > schema.MostUncommitted { // The next epoch skips only that many (G21).

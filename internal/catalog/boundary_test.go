@@ -100,14 +100,14 @@ func TestOnlyTheRightCodeMakesProofs(t *testing.T) {
 }
 
 func TestOnlyTheRulesWriteRows(t *testing.T) {
-	writers := []string{"catalog", "schema", "policy", "registry", "names", "expiry", "recovery", "migrate", "sandbox", "synthetic"}
+	writers := []string{"catalog", "schema", "policy", "registry", "names", "expiry", "recovery", "migrate", "sandbox", "doubt", "synthetic"}
 	// A method that skips the rules' checks, and the catalog's packages that may call it.
 	allowed := map[string][]string{
 		"PutRow":            writers,
 		"PutKey":            writers,
 		"DeleteRow":         writers,
 		"PutLayer":          writers,
-		"DecideOnce":        {"catalog", "sandbox", "names", "synthetic"},
+		"DecideOnce":        {"catalog", "sandbox", "doubt", "names", "synthetic"},
 		"PutTombstones":     {"catalog", "recovery"},
 		"UnmarkMissing":     {"catalog", "recovery"},
 		"CondemnRow":        {"catalog", "recovery"},

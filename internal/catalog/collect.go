@@ -65,6 +65,10 @@ func (tx *Tx) Condemn(proposals []Proposal) bool {
 		}
 		l, found := tx.LayerOrLink(p.entry.Serial)
 		if found && l.State.Usable() && !Referenced(&tx.View, p.entry.Serial) {
+			if tx.State.Spares(p.entry.Serial) {
+				tx.PutRow(schema.Table(schema.TableSpared).Serial(p.entry.Serial), &p.entry)
+				continue
+			}
 			if tx.referencesInFlux(p.entry.Serial) {
 				tx.ProposeRow(p.entry.Serial, p.entry.Why, p.entry.Since)
 				continue

@@ -51,6 +51,7 @@ func (tx *Tx) RecordFence(id ids.Holder, reason string) {
 		tx.PutRow(schema.Table(schema.TableHolder).Holder(id.Number), &h)
 		tx.PutKey(schema.Table(schema.TableDriving).Holder(id.Number))
 		tx.Unwatch(id.Number)
+		tx.DeleteTickets(id.Number)
 		if tx.Has(schema.AgentKey(id.Number)) {
 			tx.DeleteRow(schema.AgentKey(id.Number))
 		}

@@ -136,11 +136,11 @@ func (tx *Tx) holdOf(req Request, rec schema.TokenRecord, err error) (schema.Hol
 	}
 	h := schema.Hold{ID: ids.Hold{Shard: tx.Shard, Holder: rec.Holder, Serial: rec.Serial}, Layer: tx.LayerID(rec.Layer), Token: req.Token}
 	h.Released = !tx.Get(schema.HoldKey(h.ID), &h)
-	if req.Durable {
-		tx.RestsOn(h.ID.Serial)
-		if h.Released {
-			tx.RestsOnItself()
-		}
+	if !h.Released {
+		h.Fingerprint = rec.Fingerprint
+		tx.restOnHold(&h, req.Caller)
+	} else if req.Durable {
+		tx.RestsOn(tx.LastWrite())
 	}
 	return h, nil
 }
@@ -148,6 +148,7 @@ func (tx *Tx) holdOf(req Request, rec schema.TokenRecord, err error) (schema.Hol
 // Release ends a hold, and does nothing if it has already ended. It cannot end a link's hold.
 func (tx *Tx) Release(id ids.Hold) {
 	if id.Holder != schema.LinkHolder {
+		tx.bar(id)
 		tx.ReleaseHold(id, schema.Reason{Cause: schema.CauseReleased}, tx.Env.Now)
 	}
 }
@@ -195,8 +196,8 @@ type Add struct {
 type Added struct {
 	Hold   schema.Hold
 	Layers []schema.Layer
-	// OnTentativeLink says that the grant is early even if its hold is shipped.
-	OnTentativeLink bool
+	// EarlyLink is the answer of the parent's shard, if the layers stand on a tentative link.
+	EarlyLink *LinkAnswer
 
 	Forwarded bool
 	To        ids.Shard
@@ -241,7 +242,7 @@ func (tx *Tx) Add(req Add) (Added, error) {
 		if err := tx.MayIssue(); err != nil {
 			return schema.TokenRecord{}, err
 		}
-		if err := policy.AdmitUploads(&tx.Tx, req.Specs, req.Payer, req.Merge); err != nil {
+		if err := tx.admitUploads(req); err != nil {
 			return schema.TokenRecord{}, err
 		}
 		return tx.stack(req, parent), nil
@@ -259,6 +260,13 @@ func (tx *Tx) Add(req Add) (Added, error) {
 		return Added{Forwarded: true, To: rec.Shard}, nil
 	}
 	return tx.addedOf(req, rec, err)
+}
+
+func (tx *Tx) admitUploads(req Add) error {
+	if req.hasReceipt {
+		return nil
+	}
+	return policy.AdmitUploads(&tx.Tx, req.Specs, req.Payer, req.Merge)
 }
 
 // restOnParent lets an Add be early only if its parent's seal is shipped (W2). An open parent may
@@ -325,6 +333,11 @@ func (tx *Tx) addedOf(req Add, rec schema.TokenRecord, err error) (Added, error)
 				return Added{}, schema.TokenMismatch
 			}
 			layers[i].State = l.State
+			layers[i].Payer = l.Payer
+			tx.RestsOn(l.SealStamp)
+		}
+		if !layers[i].State.Usable() {
+			tx.RestsOn(tx.State.Shipping.Watermark)
 		}
 		parent = id
 	}

@@ -40,6 +40,7 @@ type LinkAnswer struct {
 	Token      ids.Token
 	Chain      []schema.Entry // if the hold is in force
 	EarlyHold  uint64         // its serial, unless it is shipped
+	Group      uint64         // of the parent's shard
 	ParentGone bool
 	Expired    bool // the parent's shard finds the token too old
 }
@@ -53,10 +54,14 @@ func (tx *Tx) AddForwarded(req Add, answer LinkAnswer) (Added, error) {
 		if err := tx.MayIssue(); err != nil {
 			return schema.TokenRecord{}, err
 		}
-		if err := policy.AdmitUploads(&tx.Tx, req.Specs, req.Payer, req.Merge); err != nil {
+		if err := tx.admitUploads(req); err != nil {
 			return schema.TokenRecord{}, err
 		}
-		parent, err := tx.AttachLink(req.Token, req.Parent, answer)
+		date := req.Token
+		if req.hasReceipt { // Its token may be too old to date a new link.
+			date = ids.TokenAt(tx.State.Reached(tx.Env.Window), tx.Shard, 0)
+		}
+		parent, err := tx.AttachLink(date, req.Parent, answer)
 		if err != nil {
 			return schema.TokenRecord{}, err
 		}
@@ -82,14 +87,10 @@ func (tx *Tx) AddForwarded(req Add, answer LinkAnswer) (Added, error) {
 		}
 	}
 	added, err := tx.addedOf(req, rec, err)
-	if err != nil || added.Hold.Released || req.Parent.Serial == 0 {
+	if err != nil {
 		return added, err
 	}
-	// A retry rests on the link just as the first attempt did (L1).
-	link, _ := tx.LinkTo(req.Parent)
-	err = tx.confirmLink(&link, answer)
-	added.OnTentativeLink = link.Tentative()
-	return added, err
+	return tx.onConfirmedLink(added, req.Parent, answer) // A retry rests on the link just as the first attempt did (L1).
 }
 
 // AttachLink returns the live link to a parent on another shard, or zero for a root. If there is
@@ -143,25 +144,48 @@ func (tx *Tx) newLink(request ids.Token, parent ids.Layer) LinkPin {
 	return LinkPin{parent, link.Token}
 }
 
+// A LinkRequest is a LinkPin as its parent's shard gets it.
+type LinkRequest struct {
+	LinkPin
+	Caller // that of the request which needs the link
+	// ForChild says that the link is about to get its first child, and Dying that it will get no other.
+	ForChild, Dying bool
+	EarlyHold       uint64 // as in NeedLink
+}
+
+// AnswerLink is PinForLink for a pin that another shard has sent. For a link's first child, it grants
+// nothing on a chain with a missing layer. A lost hold stands in for its token's age (L2).
+func (tx *Tx) AnswerLink(req LinkRequest) (schema.Hold, error) {
+	if req.ForChild {
+		if _, err := tx.UsableLayer(req.Parent); err == nil && !tx.Whole(tx.State, req.Parent) {
+			return schema.Hold{}, schema.ErrMissing
+		}
+	}
+	if req.Dying && tx.State.InDoubt() {
+		tx.PutKey(schema.BarredLinkKey(req.Token))
+		tx.RestsOnItself()
+	}
+	lost := lostInThisDoubt(&tx.View, tx.State, req.EarlyHold) && !tx.Has(schema.BarredLinkKey(req.Token))
+	return tx.pinForLink(req.LinkPin, Request{Caller: req.Caller, hasReceipt: lost})
+}
+
 // PinForLink grants the hold of another shard's link. It does so even on a chain
 // with a missing layer, which must keep its references (I13).
-func (tx *Tx) PinForLink(pin LinkPin) (schema.Hold, error) {
-	req := Request{Token: pin.Token, Holder: ids.Holder{Number: schema.LinkHolder}, ofLink: true}
+func (tx *Tx) PinForLink(pin LinkPin) (schema.Hold, error) { return tx.pinForLink(pin, Request{}) }
+
+func (tx *Tx) pinForLink(pin LinkPin, req Request) (schema.Hold, error) {
+	if tx.IsVoid(pin.Token) {
+		return schema.Hold{}, schema.TokenExpired
+	}
+	req.Token = pin.Token
+	req.Holder = ids.Holder{Number: schema.LinkHolder}
+	req.ofLink = true
 	return tx.pinOnce(req, func() (schema.TokenRecord, error) {
 		if _, err := tx.pinnableLayer(pin.Parent); err != nil {
 			return schema.TokenRecord{}, err
 		}
 		return tx.putHold(req, pin.Parent, 0), nil
 	})
-}
-
-// PinForNewLink is PinForLink for a link that is about to get its first child. Unlike PinForLink,
-// it grants nothing on a chain with a missing layer.
-func (tx *Tx) PinForNewLink(pin LinkPin) (schema.Hold, error) {
-	if _, err := tx.UsableLayer(pin.Parent); err == nil && !tx.Whole(tx.State, pin.Parent) {
-		return schema.Hold{}, schema.ErrMissing
-	}
-	return tx.PinForLink(pin)
 }
 
 // ReleaseLink ends the hold of another shard's dying link. The age, which is only for reports, is

@@ -46,7 +46,7 @@ func TestAChainWithAMissingLayerGetsNoNewLink(t *testing.T) {
 		pin := func(link uint64) catalog.LinkPin {
 			return catalog.LinkPin{Parent: s.layers["Head"], Token: ids.LinkTokenAt(tx.Env.Now, 1, link)}
 		}
-		_, err := tx.PinForNewLink(pin(1))
+		_, err := tx.AnswerLink(catalog.LinkRequest{LinkPin: pin(1), ForChild: true})
 		if err != nil {
 			t.Errorf("while the chain was whole, a new link was refused: %v", err)
 		}
@@ -56,7 +56,7 @@ func TestAChainWithAMissingLayerGetsNoNewLink(t *testing.T) {
 		recovery.FinishScan(tx)
 		recovery.FinishRepair(tx, tx.State.Recovery.Version)
 
-		_, err = tx.PinForNewLink(pin(2))
+		_, err = tx.AnswerLink(catalog.LinkRequest{LinkPin: pin(2), ForChild: true})
 		if err == nil {
 			t.Error("a new link got a hold")
 		} else if !errors.Is(err, schema.ErrMissing) {

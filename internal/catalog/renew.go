@@ -20,7 +20,7 @@ func (tx *Tx) existingHold(id ids.Hold) (schema.Hold, error) {
 	if h, live := tx.LiveHold(id); live {
 		return h, nil
 	}
-	if mayHaveLost(&tx.View, tx.State.Recovery, id) {
+	if mayHaveLost(&tx.View, tx.State.Recovery, id) || restorable(&tx.View, tx.State, id) {
 		return schema.Hold{}, ErrHoldInDoubt
 	}
 	return schema.Hold{ID: id, Released: true}, nil
@@ -28,7 +28,9 @@ func (tx *Tx) existingHold(id ids.Hold) (schema.Hold, error) {
 
 // MayHaveLost reports whether a hold that has no row may have been lost, and not ended.
 func (c Committed) MayHaveLost(id ids.Hold) bool {
-	return mayHaveLost(c.View, c.State().Recovery, id) && c.Err() == nil
+	state := c.State()
+	lost := mayHaveLost(c.View, state.Recovery, id) || restorable(c.View, &state, id)
+	return lost && c.Err() == nil
 }
 
 // mayHaveLost is false for a fenced holder, because a fence ends the holds that were lost too (I9).
@@ -43,6 +45,20 @@ func (tx *Tx) SealedHold(id ids.Hold) (schema.Hold, error) {
 		_, err = tx.SealedLayer(h.Layer)
 	}
 	return h, err
+}
+
+// ShowHold is SealedHold for a caller that may want to know whether the hold is shipped, or to wait for that.
+func (tx *Tx) ShowHold(id ids.Hold, caller Caller) (schema.Hold, error) {
+	h, err := tx.SealedHold(id)
+	if err != nil || h.Released {
+		return h, err
+	}
+	tx.restOnHold(&h, caller)
+	if !tx.State.Shipped(h.Stamp) {
+		_, rec := tx.ownRecord(h.Token, id.Holder)
+		h.Fingerprint = rec.Fingerprint
+	}
+	return h, nil
 }
 
 // AddedUnder reads the hold and the layers that req was granted, to renew their upload URLs.
@@ -60,7 +76,8 @@ func (tx *Tx) AddedUnder(id ids.Hold, req Add) (Added, error) {
 		return schema.TokenRecord{}, errors.New("the hold's token has no record")
 	})
 	added, err := tx.addedOf(req, rec, err)
-	link, _ := tx.LinkTo(req.Parent)
-	added.OnTentativeLink = link.Tentative()
-	return added, err
+	if err != nil || req.Caller == (Caller{}) {
+		return added, err // A mere renewal needs no other shard.
+	}
+	return tx.onConfirmedLink(added, req.Parent, tx.LinkAnswer)
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"github.com/tidemark/tidemark/internal/catalog/schema"
+	"github.com/tidemark/tidemark/internal/ids"
 )
 
 // A link's pin may be answered early, and the parent's shard may then lose that hold. Such a link is
@@ -30,6 +31,20 @@ func (tx *Tx) confirmLink(link *schema.Layer, answer LinkAnswer) error {
 		tx.PutLayer(*link)
 	}
 	return nil
+}
+
+// onConfirmedLink applies confirmLink to the link that some added layers stand on, if there is one.
+func (tx *Tx) onConfirmedLink(added Added, parent ids.Layer, answer LinkAnswer) (Added, error) {
+	isLinked := parent.Serial != 0 && parent.Shard != tx.Shard
+	if !isLinked || added.Hold.Released {
+		return added, nil
+	}
+	link, _ := tx.LinkTo(parent)
+	err := tx.confirmLink(&link, answer)
+	if link.Tentative() {
+		added.EarlyLink = new(answer)
+	}
+	return added, err
 }
 
 func repeatPin(link schema.Layer) NeedLink {

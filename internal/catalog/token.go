@@ -31,14 +31,20 @@ type Request struct {
 
 	Key policy.OfferedKey
 
-	// Durable says that the answer must not be early. A retry may change it.
-	Durable bool
+	Caller
 
 	// SameMachine is set if the request comes with a grant. It reports whether another holder is of the
 	// same machine as Holder. See findRecord.
 	SameMachine func(holder uint32) (bool, error)
 
-	ofLink bool // A link's token has a node's time, and so is not refused for being in the future.
+	ofLink     bool // A link's token has a node's time, and so is not refused for being in the future.
+	hasReceipt bool // It was granted before, and that grant was lost.
+}
+
+// A Caller says how early a request may be answered. A retry may change that.
+type Caller struct {
+	Durable   bool // not at all
+	HasTicket bool // it can have a lost grant restored, and answers the roll call
 }
 
 // fingerprint shortens a request's digest to the eight bytes that its record
@@ -82,7 +88,8 @@ func (tx *Tx) DecideOnce(req Request, decide func() (schema.TokenRecord, error))
 	default:
 		return rec, nil
 	}
-	if req.Token.UnixMilli() < tx.State.Horizon {
+	expired := req.Token.UnixMilli() < tx.State.Horizon
+	if expired && !req.hasReceipt {
 		tx.RestsOnItself() // The horizon moves as housekeeping, so the watermark does not cover it.
 		return rec, schema.TokenExpired
 	}
@@ -104,7 +111,8 @@ func (tx *Tx) DecideOnce(req Request, decide func() (schema.TokenRecord, error))
 	} else if errors.Is(tx.AdmitHolder(req.Holder), schema.HolderFenced) {
 		err = schema.HolderFenced // a fence ends the holds that the request cites, and is the true reason
 	}
-	if refusal, ok := errors.AsType[schema.Refusal](err); ok {
+	// An expired token stays refused without a record, and nothing would drop one.
+	if refusal, ok := errors.AsType[schema.Refusal](err); ok && !expired {
 		rec = schema.TokenRecord{Outcome: schema.OutcomeRefused, Refusal: refusal}
 	} else if err != nil {
 		return rec, err

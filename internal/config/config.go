@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"net/url"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -68,7 +69,7 @@ type Node struct {
 	// commit. If it is empty, those shards wait that have fewer than three voters or use PostgreSQL.
 	//
 	// WaitAlways makes a replicated shard stop when its disks have been rolled back, where it would otherwise
-	// forget about the last second of confirmed commits, and spares it the pause of deletion after an unclean
+	// forget about the last second of holds, and spares it the pause of deletion after an unclean
 	// stop. It is off because every call then waits for a write to each bucket, and fails while one is down. Use
 	// it if the disks of most replicas could be rolled back together, or if no operator is at hand after a crash.
 	// See journal/bugs/all-disks-of-a-replicated-shard-go-back.md.
@@ -122,11 +123,13 @@ type Node struct {
 const (
 	WaitAlways = "always"
 	WaitNever  = "never"
+	// WaitOthers makes only the callers with no ticket wait. It needs Testing.Doubt.
+	WaitOthers = "others"
 )
 
 // WaitsForStore reports whether the answers of a shard with this many voters wait for the bucket.
 func (n *Node) WaitsForStore(voters int) bool {
-	return n.WaitForStore == WaitAlways || n.WaitForStore == "" && voters < 3
+	return n.WaitForStore == WaitAlways || n.WaitForStore != WaitNever && voters < 3
 }
 
 // Store is a bucket and the way to reach it.
@@ -242,6 +245,11 @@ type Testing struct {
 	// or a forced start can still take a sandbox's sequence back, after which its VM could not checkpoint. Turn it on
 	// to test sandboxes. See journal/sandboxes.md.
 	Sandboxes bool `toml:"sandboxes,omitempty"`
+	// Doubt has the node issue tickets and receipts, and follow an unclean stop with a roll call in place of the pause.
+	//
+	// Lost holds are then restored, and deletion resumes with no operator if all holders have tickets. It is off because
+	// the SDKs and the agent take no tickets yet. Turn it on, on all nodes, to test those. See journal/doubt.md.
+	Doubt bool `toml:"doubt,omitempty"`
 }
 
 // Default returns the settings that a file need not state.
@@ -345,7 +353,7 @@ func (n *Node) complete() error {
 		}
 	}
 	switch {
-	case n.WaitForStore != "" && n.WaitForStore != WaitAlways && n.WaitForStore != WaitNever:
+	case !slices.Contains([]string{"", WaitAlways, WaitNever, WaitOthers}, n.WaitForStore), n.WaitForStore == WaitOthers && !n.Testing.Doubt:
 		return fmt.Errorf("wait_for_store: use %q or %q, or leave it out", WaitAlways, WaitNever)
 	case n.Dir == "":
 		return fmt.Errorf("dir: name a directory for this node's replicas")

@@ -20,6 +20,7 @@ import (
 	"github.com/tidemark/tidemark/internal/base/task"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/collector"
+	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/engine"
 	"github.com/tidemark/tidemark/internal/hosts"
 	"github.com/tidemark/tidemark/internal/ids"
@@ -58,7 +59,7 @@ func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) er
 	order, err := arbiter.Begin(ctx, rows, arbiter.Settings{
 		Shard: id, Clock: &n.clock, StoreTime: n.layers.Time, StoreLag: n.layers.TimeLag,
 		TokenWindow: n.config.Collector.TokenWindow, FullMarkOnly: n.config.Testing.FullMarkOnly,
-		CachedRows: cachedRows,
+		CachedRows: cachedRows, Doubts: n.config.Testing.Doubt, Others: othersPolicies[n.config.WaitForStore],
 	})
 	if err != nil {
 		return err
@@ -84,7 +85,7 @@ func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) er
 		Shard: &shard.Shard{
 			ID: id, Arbiter: loop, Owner: owner, Store: n.layers, Proofs: n.router.Proofs, Keys: n.keys.Ring(), Peers: n.router.Peers(),
 			Era: rows.Era(), ColdStart: rows.ColdStart(), KeptSince: rows.KeptSince(), Announce: owner.EnsureRecord,
-			StoreTime: n.layers.EarliestTime, Admission: shard.OpenAdmission(), SideBySide: task.SideBySide,
+			StoreTime: n.layers.EarliestTime, Admission: shard.OpenAdmission(), SideBySide: task.SideBySide, Doubts: n.config.Testing.Doubt,
 		},
 		Owner: owner,
 		Collector: &collector.Collector{
@@ -122,7 +123,7 @@ func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) er
 		n.serveTenants(ctx, group, local, log)
 		defer n.router.Lead(local)()
 		task.Run(ctx, log, slices.Concat(
-			owner.Tasks(), local.Tasks(collector.DefaultSizes.Batch), local.Recoverer.Tasks(),
+			owner.Tasks(), local.Tasks(collector.DefaultSizes.Batch), local.DoubtTasks(collector.DefaultSizes.Batch), local.Recoverer.Tasks(),
 			local.SandboxTasks(n.router.Clocks().Now, n.config.Collector.TokenWindow),
 			local.Collector.Tasks(), local.Scrubber.Tasks(), []task.Task{local.Collector.Brake(), local.Migration(), local.KeyScan(), local.LossReports()},
 			[]task.Task{local.Backup.EndReserves(local.Peers, &n.clock)},
@@ -132,6 +133,9 @@ func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) er
 	err = group.Wait()
 	return cmp.Or(context.Cause(epoch), err)
 }
+
+// othersPolicies has the values of wait_for_store that fix the flag for callers with no ticket.
+var othersPolicies = map[string]schema.OthersPolicy{config.WaitNever: schema.OthersAlwaysEarly, config.WaitOthers: schema.OthersNeverEarly}
 
 // awaitDuring returns a function that waits for a channel to be closed, unless the epoch ends first.
 func awaitDuring(epoch context.Context) func(context.Context, <-chan struct{}) error {

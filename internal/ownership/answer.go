@@ -58,6 +58,14 @@ func (o *Owner) ShippedBelow() uint64 {
 	return o.shipped.Load()
 }
 
+// Group returns schema.Doubt.Group, once an Answer has returned. It is the same for all the answers of an epoch.
+func (o *Owner) Group() uint64 {
+	if o == nil {
+		return 0
+	}
+	return o.group.Load()
+}
+
 // isFinal reports whether an error is an answer. Any other leaves the call's outcome open.
 func isFinal(err error) bool {
 	if err == nil {
@@ -75,6 +83,7 @@ func isFinal(err error) bool {
 // no unshipped stamp, which would hold up the pins of that row until the outage ends.
 func (o *Owner) recordFor(tx *catalog.Tx, stamp uint64) recovery.RecordWrite {
 	o.shipped.Store(tx.State.Shipping.Below) // An earlier epoch may have committed this.
+	o.group.Store(tx.State.Doubt.Group)
 	record := recovery.RecordForAnswer(tx, o.writer(), stamp)
 	if record.Number == 0 || tx.StandsInOutage {
 		return record

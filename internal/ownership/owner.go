@@ -105,6 +105,7 @@ type Owner struct {
 	rightBuckets  atomic.Bool           // the records have been read in this epoch, and were not stale
 	outage        atomic.Pointer[error] // why the last attempt failed, if several have in a row
 	shipped       atomic.Uint64         // see ShippedBelow
+	group         atomic.Uint64         // see Group
 
 	mu        sync.Mutex
 	covered   catalog.Covered

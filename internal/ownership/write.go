@@ -85,7 +85,7 @@ func (o *Owner) ship(ctx context.Context, old []store.Record, record recovery.Re
 		PlainRecord: old[bucket].Head == nil && old[bucket].Data != nil,
 		TakenOver:   recovery.Accepts(&state.Ownership, bucket, Values(old)[bucket]),
 	}
-	head, err := o.Shipper.Next(ctx, found, shipper.Facts{Record: record.String(), Counter: state.NextSerial(), Others: true, Final: record.Final})
+	head, err := o.Shipper.Next(ctx, found, shipper.Facts{Record: record.String(), Counter: state.NextSerial(), Others: state.OthersMayHoldEarly(), Final: record.Final})
 	if err != nil {
 		return nil, err
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/arbiter"
 	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/doubt"
 	"github.com/tidemark/tidemark/internal/catalog/recovery"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/catalog/synthetic"
@@ -37,7 +38,12 @@ func (s *Shard) AwaitRecord(ctx context.Context) error { return s.do(ctx, func(*
 
 // ResumeCollector undoes a pause, an alarm's too. With UncleanStop it undoes only that pause.
 func (s *Shard) ResumeCollector(ctx context.Context, req *api.ResumeCollectorRequest) (*api.ResumeCollectorResponse, error) {
-	before, err := decide(ctx, s, func(tx *catalog.Tx) (schema.Recovery, error) { return tx.State.Recovery, nil })
+	before, err := decide(ctx, s, func(tx *catalog.Tx) (schema.Recovery, error) {
+		if req.GetUncleanStop() {
+			doubt.Vouch(tx)
+		}
+		return tx.State.Recovery, nil
+	})
 	if err != nil {
 		return nil, err
 	}

@@ -32,7 +32,10 @@ func (s *Shard) Pin(ctx context.Context, req *api.PinRequest) (*api.PinResponse,
 		return nil, err
 	}
 	pin.Key = key
-	pin.Durable = req.Durable
+	pin.Caller, err = s.callerOf(pin.Holder.Number, req)
+	if err != nil {
+		return nil, err
+	}
 	pin.SameMachine = s.sameMachineAs(pin.Holder, req.Grant)
 	s.Arbiter.Committed().PrefetchPin(pin)
 	permit, denied := authorise(ctx, s, s.Grants.Pin, req)
@@ -66,12 +69,16 @@ func (s *Shard) pinReply(req *api.PinRequest, hold schema.Hold) (_ *api.PinRespo
 		return nil, err
 	}
 	reply.Marks = s.pinnedMarks(hold)
+	receipt, err := s.settle(reply.Hold, schema.Receipt{Hold: hold}, req)
+	if err != nil {
+		return nil, err
+	}
 	fullyPacked := req.Presign && req.PackUrls && req.Packed
 	if fullyPacked {
 		if recent := s.recentChain(hold.Layer); recent != nil {
 			reply.PackedChain = recent.chain
 			reply.PackedUrls = recent.urls
-			reply.Renewal = s.renewal(hold.ID, req.Caller, recent.entries)
+			reply.Renewal = s.renewal(hold.ID, req.Caller, recent.entries, receipt)
 			return reply, nil
 		}
 	}
@@ -83,7 +90,7 @@ func (s *Shard) pinReply(req *api.PinRequest, hold schema.Hold) (_ *api.PinRespo
 		return nil, view.Err()
 	}
 	if req.Presign {
-		reply.Renewal = s.renewal(hold.ID, req.Caller, entries)
+		reply.Renewal = s.renewal(hold.ID, req.Caller, entries, receipt)
 	}
 	if req.Presign && req.PackUrls {
 		reply.PackedUrls, err = s.packedURLs(entries)
@@ -109,23 +116,31 @@ func (s *Shard) pinReply(req *api.PinRequest, hold schema.Hold) (_ *api.PinRespo
 
 // Release ends a hold.
 func (s *Shard) Release(ctx context.Context, req *api.ReleaseRequest) (*api.ReleaseResponse, error) {
-	return s.release(ctx, req.Hold, func(tx *catalog.Tx, hold ids.Hold) {
-		tx.AllowEarly()
-		tx.Release(hold)
-		if req.Durable {
-			tx.RestsOnItself()
-		}
-	})
-}
-
-func (s *Shard) release(ctx context.Context, id string, release func(*catalog.Tx, ids.Hold)) (*api.ReleaseResponse, error) {
 	f := newForm("release")
-	hold := field(f, "hold", id, ids.ParseHold)
+	hold := field(f, "hold", req.Hold, ids.ParseHold)
 	if f.err != nil {
 		return nil, f.err
 	}
+	receipt, err := s.openReceipt(hold, req.Receipt)
+	if err != nil {
+		return nil, err
+	}
 	s.Arbiter.Committed().PrefetchRelease(hold)
-	return &api.ReleaseResponse{}, s.do(ctx, func(tx *catalog.Tx) { release(tx, hold) })
+	stamp, err := decide(ctx, s, func(tx *catalog.Tx) (uint64, error) {
+		tx.AllowEarly()
+		tx.Release(hold)
+		if receipt != nil {
+			tx.ReleaseToken(*receipt)
+		}
+		if req.Durable {
+			tx.RestsOn(tx.LastWrite())
+		}
+		return tx.LastWrite(), nil
+	})
+	if err != nil || len(req.Ticket) == 0 {
+		return &api.ReleaseResponse{}, err
+	}
+	return &api.ReleaseResponse{Settlement: s.settlement(stamp)}, nil
 }
 
 // ListShardHolds lists a holder's holds on this shard. The scan may have to skip many that have

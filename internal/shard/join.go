@@ -9,6 +9,7 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/arbiter"
 	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/doubt"
 	"github.com/tidemark/tidemark/internal/catalog/recovery"
 	"github.com/tidemark/tidemark/internal/catalog/registry"
 	"github.com/tidemark/tidemark/internal/ids"
@@ -21,9 +22,10 @@ import (
 func (s *Shard) Start(ctx context.Context, shards int) error {
 	do := func(f func(*catalog.Tx)) error { return s.Arbiter.Do(ctx, arbiter.Grant, f) }
 	ready, err := arbiter.Decide(ctx, s.Arbiter, arbiter.Grant, func(tx *catalog.Tx) (bool, error) {
-		recovery.SkipSerials(tx)
 		recovery.NoteColdStart(tx, s.ColdStart, s.KeptSince)
 		recovery.EnterEra(tx, s.Era)
+		recovery.SkipSerials(tx)
+		doubt.ApplyOthersPolicy(tx)
 		s.noteForeignLosses(tx)
 		return tx.State.Ready, nil
 	})

@@ -75,6 +75,9 @@ func (s *Shard) parseAdd(req *api.AddLayersRequest) (catalog.Add, error) {
 		Merge:   req.GetMerge(),
 		Request: f.request(req.GetToken(), req.GetHolder()),
 	}
+	if len(req.GetReceipt()) > 0 && req.GetHold() == "" {
+		f.reject("receipt", "give it together with its hold")
+	}
 	f.checkParts(req.GetLayers(), add.Specs)
 	if f.err != nil {
 		return add, f.err
@@ -82,18 +85,30 @@ func (s *Shard) parseAdd(req *api.AddLayersRequest) (catalog.Add, error) {
 	if s.Grants != nil { // without TLS, nobody has checked the caller
 		add.Payer.Credential = req.GetCaller().GetCredential()
 	}
-	add.Durable = req.GetDurable()
 	add.SameMachine = s.sameMachineAs(add.Holder, req.GetGrant())
 	var err error
+	add.Caller, err = s.callerOf(add.Holder.Number, req)
+	if err != nil {
+		return add, err
+	}
 	add.Key, err = s.offer(req.GetEncryptionKey())
 	return add, err
 }
 
 func (s *Shard) addedReply(ctx context.Context, req *api.AddLayersRequest, added catalog.Added) (reply *api.AddLayersResponse, err error) {
 	reply = &api.AddLayersResponse{Hold: holdReply(added.Hold, req.Holder), Layers: s.layersReply(added.Layers)}
+	receipt := schema.Receipt{Hold: added.Hold, Added: uint8(len(added.Layers)), Namespace: added.Layers[0].Payer.Namespace}
+	if _, err := s.settle(reply.Hold, receipt, req); err != nil {
+		return nil, err
+	}
+	if settlement, link := reply.Hold.Settlement, added.EarlyLink; settlement != nil && link != nil {
+		parent := &api.Progress{Shard: uint32(added.Layers[0].Parent.Shard), Group: link.Group, Awaits: link.EarlyHold}
+		settlement.Progress = append(settlement.Progress, parent)
+	}
 	// Once its grant has lapsed, a retry is answered with no URLs, and a renewal of them is refused.
 	lapsed := s.Grants.CheckWriting(reply.Hold.Terms)
-	if lapsed != nil && req.Hold != "" {
+	onlySettles := req.Durable && !req.Presign
+	if renews := req.Hold != "" && !onlySettles; renews && lapsed != nil {
 		return nil, lapsed
 	}
 	if req.Presign && !added.Hold.Released && lapsed == nil {

@@ -47,15 +47,15 @@ func (s *Shard) AddForwarded(ctx context.Context, req *api.AddForwardedRequest) 
 }
 
 func (s *Shard) addForwarded(ctx context.Context, add catalog.Add) (catalog.Added, error) {
-	return linking(ctx, s, add.Durable, early(func(tx *catalog.Tx) (catalog.Added, error) { return tx.AddForwarded(add, tx.LinkAnswer) }))
+	return linking(ctx, s, add.Caller, early(func(tx *catalog.Tx) (catalog.Added, error) { return tx.AddForwarded(add, tx.LinkAnswer) }))
 }
 
 // firm is the argument of linking for a decision that stands only on a firm link (L2).
-const firm = true
+var firm = catalog.Caller{Durable: true}
 
 // linking decides a request that may need a link. Each time the decision names a link that is
 // pending or tentative, it makes that link's pin, and decides again. A durable pin makes the link firm.
-func linking[T any](ctx context.Context, s *Shard, durable bool, f func(*catalog.Tx) (T, error)) (T, error) {
+func linking[T any](ctx context.Context, s *Shard, caller catalog.Caller, f func(*catalog.Tx) (T, error)) (T, error) {
 	const attempts = 4 // more than two only if links are condemned meanwhile
 	var last catalog.LinkAnswer
 	for attempt := 1; ; attempt++ {
@@ -72,7 +72,7 @@ func linking[T any](ctx context.Context, s *Shard, durable bool, f func(*catalog
 		if !pending || attempt == attempts {
 			return result, err
 		}
-		last, err = s.askForLink(ctx, need, durable)
+		last, err = s.askForLink(ctx, need, caller)
 		if err != nil {
 			// Use %v, so that the reason of the link's error is not mistaken for the request's
 			// final answer.
@@ -81,10 +81,11 @@ func linking[T any](ctx context.Context, s *Shard, durable bool, f func(*catalog
 	}
 }
 
-func (s *Shard) askForLink(ctx context.Context, pin catalog.NeedLink, durable bool) (catalog.LinkAnswer, error) {
+func (s *Shard) askForLink(ctx context.Context, pin catalog.NeedLink, caller catalog.Caller) (catalog.LinkAnswer, error) {
 	answer := catalog.LinkAnswer{Token: pin.Token}
 	pinned, err := s.Peers.PinForLink(ctx, &api.PinForLinkRequest{
-		Token: pin.Token.String(), Layer: pin.Parent.String(), ForChild: pin.EarlyHold == 0, Durable: durable,
+		Token: pin.Token.String(), Layer: pin.Parent.String(), ForChild: pin.EarlyHold == 0, EarlyHold: pin.EarlyHold,
+		Durable: caller.Durable, HasTicket: caller.HasTicket,
 	})
 	switch api.ReasonOf(err) {
 	case "":
@@ -100,6 +101,7 @@ func (s *Shard) askForLink(ctx context.Context, pin catalog.NeedLink, durable bo
 	f := newForm("chain")
 	for _, progress := range pinned.Hold.GetSettlement().GetProgress() {
 		answer.EarlyHold = progress.Awaits
+		answer.Group = progress.Group
 	}
 	for _, l := range pinned.Chain {
 		answer.Chain = append(answer.Chain, schema.Entry{
@@ -117,18 +119,11 @@ func (s *Shard) PinForLink(ctx context.Context, req *api.PinForLinkRequest) (*ap
 	if f.err != nil {
 		return nil, f.err
 	}
-	hold, err := decide(ctx, s, func(tx *catalog.Tx) (schema.Hold, error) {
-		tx.AllowEarly()
-		grant := tx.PinForLink
-		if req.ForChild {
-			grant = tx.PinForNewLink
-		}
-		hold, err := grant(pin)
-		if req.Durable {
-			tx.RestsOn(hold.ID.Serial)
-		}
-		return hold, err
-	})
+	asked := catalog.LinkRequest{
+		LinkPin: pin, Caller: catalog.Caller{Durable: req.Durable, HasTicket: req.HasTicket},
+		ForChild: req.ForChild, Dying: req.Dying, EarlyHold: req.EarlyHold,
+	}
+	hold, err := decide(ctx, s, early(func(tx *catalog.Tx) (schema.Hold, error) { return tx.AnswerLink(asked) }))
 	if err != nil {
 		return nil, err
 	}
@@ -136,13 +131,19 @@ func (s *Shard) PinForLink(ctx context.Context, req *api.PinForLinkRequest) (*ap
 	if err != nil {
 		return nil, err
 	}
-	reply.Hold.Settlement = s.settlement(hold.ID.Serial)
+	reply.Hold.Settlement = s.settlement(hold.Stamp)
 	return reply, nil
 }
 
 // ReleaseLink ends the hold of another shard's link.
 func (s *Shard) ReleaseLink(ctx context.Context, req *api.ReleaseLinkRequest) (*api.ReleaseResponse, error) {
-	return s.release(ctx, req.Hold, func(tx *catalog.Tx, hold ids.Hold) { tx.ReleaseLink(hold, req.GarbageMs) })
+	f := newForm("release")
+	hold := field(f, "hold", req.Hold, ids.ParseHold)
+	if f.err != nil {
+		return nil, f.err
+	}
+	s.Arbiter.Committed().PrefetchRelease(hold)
+	return &api.ReleaseResponse{}, s.do(ctx, func(tx *catalog.Tx) { tx.ReleaseLink(hold, req.GarbageMs) })
 }
 
 // ExpireForwards returns the tokens that this shard will never answer for.

@@ -13,10 +13,11 @@ import (
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/security/proof"
+	"github.com/tidemark/tidemark/internal/server/auth/grants"
 	"github.com/tidemark/tidemark/internal/store/s3"
 )
 
-// This file gives URLs to holds that exist. Nothing in it makes a hold.
+// This file gives URLs to holds that exist. It makes a hold only in the place of one that was lost.
 
 // GetHold returns a hold on a sealed layer, with its chain and fresh URLs.
 func (s *Shard) GetHold(ctx context.Context, req *api.GetHoldRequest) (*api.GetHoldResponse, error) {
@@ -25,7 +26,7 @@ func (s *Shard) GetHold(ctx context.Context, req *api.GetHoldRequest) (*api.GetH
 	if f.err != nil {
 		return nil, f.err
 	}
-	hold, err := decide(ctx, s, early(func(tx *catalog.Tx) (schema.Hold, error) { return tx.SealedHold(id) }))
+	hold, err := s.showHold(ctx, id, req)
 	if err != nil {
 		return nil, err
 	}
@@ -39,7 +40,12 @@ func (s *Shard) GetHold(ctx context.Context, req *api.GetHoldRequest) (*api.GetH
 		return nil, view.Err()
 	}
 	chain := sealedLayers(entries)
-	reply := &api.GetHoldResponse{Hold: holdReply(hold, ""), Chain: s.layersReply(chain), Renewal: s.renewal(id, req.Caller, entries)}
+	reply := &api.GetHoldResponse{Hold: holdReply(hold, ""), Chain: s.layersReply(chain)}
+	receipt, err := s.settle(reply.Hold, schema.Receipt{Hold: hold}, req)
+	if err != nil {
+		return nil, err
+	}
+	reply.Renewal = s.renewal(id, req.Caller, entries, receipt)
 	reply.EncryptionKey, err = s.reveal(hold)
 	if err != nil {
 		return nil, err
@@ -56,12 +62,30 @@ func (s *Shard) GetHold(ctx context.Context, req *api.GetHoldRequest) (*api.GetH
 	return reply, presignGets(s.Store, reply.Chain, chain)
 }
 
-func (s *Shard) renewal(hold ids.Hold, caller *api.Caller, chain []schema.Entry) *api.Renewal {
+// showHold reads a hold, after restoring it if the request has its receipt.
+func (s *Shard) showHold(ctx context.Context, id ids.Hold, req *api.GetHoldRequest) (schema.Hold, error) {
+	caller, err := s.callerOf(id.Holder, req)
+	if err != nil {
+		return schema.Hold{}, err
+	}
+	receipt, err := s.openReceipt(id, req.Receipt)
+	if err != nil {
+		return schema.Hold{}, err
+	}
+	return decide(ctx, s, early(func(tx *catalog.Tx) (schema.Hold, error) {
+		if receipt != nil {
+			tx.Restore(*receipt)
+		}
+		return tx.ShowHold(id, caller)
+	}))
+}
+
+func (s *Shard) renewal(hold ids.Hold, caller *api.Caller, chain []schema.Entry, receipt []byte) *api.Renewal {
 	renewal := &api.Renewal{AfterMs: s.Store.RenewAfter().Milliseconds()}
 	if s.Proofs != nil {
 		// This node may not have heard of the holder, but a host or a user gets only its own holds.
 		machine := cmp.Or(limitedName(caller), s.machineOf(hold.Holder))
-		renewal.Proof = s.Proofs.Sign(hold, machine, chain)
+		renewal.Proof = proof.WithReceipt(s.Proofs.Sign(hold, machine, chain), receipt)
 	}
 	return renewal
 }
@@ -105,7 +129,19 @@ func (s *Shard) renewUploads(ctx context.Context, req *api.AddLayersRequest, add
 	if f.err != nil {
 		return nil, f.err
 	}
-	added, err := decide(ctx, s, early(func(tx *catalog.Tx) (catalog.Added, error) { return tx.AddedUnder(id, add) }))
+	receipt, err := s.openReceipt(id, req.Receipt)
+	if err != nil {
+		return nil, err
+	}
+	if receipt != nil {
+		s.setPayer(ctx, &add, grants.Permit{})
+	}
+	added, err := linking(ctx, s, add.Caller, early(func(tx *catalog.Tx) (catalog.Added, error) {
+		if receipt != nil {
+			return tx.AddAgain(*receipt, add)
+		}
+		return tx.AddedUnder(id, add)
+	}))
 	if err != nil {
 		return nil, err
 	}

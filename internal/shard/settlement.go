@@ -1,12 +1,102 @@
 package shard
 
-import "github.com/tidemark/tidemark/api"
+import (
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
+	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/security/ticket"
+)
 
-// settlement says whether the bucket has the decision with this stamp or serial.
+// This file checks the tickets and receipts of requests, and tells callers whether their grants can still be lost.
+
+// signer returns the signer of tickets and receipts. The repository's secret does not change while a shard serves.
+func (s *Shard) signer() (*ticket.Signer, error) {
+	if known := s.knownSigner.Load(); known != nil {
+		return known, nil
+	}
+	view := s.Arbiter.Committed()
+	signer := ticket.NewSigner(view.State().Secret)
+	if view.Err() != nil {
+		return nil, view.Err()
+	}
+	s.knownSigner.Store(signer)
+	return signer, nil
+}
+
+// A settleable request is one that may be answered early.
+type settleable interface {
+	GetTicket() []byte
+	GetDurable() bool
+}
+
+// callerOf checks a request's ticket, if it has one.
+func (s *Shard) callerOf(holder uint32, req settleable) (catalog.Caller, error) {
+	caller := catalog.Caller{Durable: req.GetDurable(), HasTicket: len(req.GetTicket()) > 0}
+	if !caller.HasTicket {
+		return caller, nil
+	}
+	_, err := s.openTicket(holder, req.GetTicket())
+	return caller, err
+}
+
+func (s *Shard) openTicket(holder uint32, signed []byte) (enrolment ids.Token, _ error) {
+	signer, err := s.signer()
+	if err != nil {
+		return enrolment, err
+	}
+	enrolment, err = signer.OpenTicket(holder, signed)
+	if err != nil {
+		return enrolment, api.InvalidTicket.Errorf(api.InvalidArgument, "ticket: %v", err)
+	}
+	return enrolment, nil
+}
+
+// openReceipt returns nil if the request has no receipt.
+func (s *Shard) openReceipt(hold ids.Hold, signed []byte) (*schema.Receipt, error) {
+	if len(signed) == 0 {
+		return nil, nil
+	}
+	signer, err := s.signer()
+	if err != nil {
+		return nil, err
+	}
+	receipt, err := signer.OpenReceipt(hold, signed)
+	if err != nil {
+		return nil, api.InvalidTicket.Errorf(api.InvalidArgument, "receipt: %v", err)
+	}
+	return &receipt, nil
+}
+
+// signReceipt returns nil for a grant that is shipped, and for one that no doubt would restore.
+func (s *Shard) signReceipt(r schema.Receipt, req settleable) ([]byte, error) {
+	restorable := s.Doubts || len(req.GetTicket()) > 0
+	if !restorable || r.Hold.Stamp < s.Owner.ShippedBelow() {
+		return nil, nil
+	}
+	signer, err := s.signer()
+	if err != nil {
+		return nil, err
+	}
+	return signer.Receipt(r), nil
+}
+
+// settlement says whether the bucket has the decision with this stamp.
 func (s *Shard) settlement(stamp uint64) *api.Settlement {
-	progress := &api.Progress{Shard: uint32(s.ID), ShippedBelow: s.Owner.ShippedBelow()}
+	progress := &api.Progress{Shard: uint32(s.ID), Group: s.Owner.Group(), ShippedBelow: s.Owner.ShippedBelow()}
 	if stamp >= progress.ShippedBelow {
 		progress.Awaits = stamp
 	}
 	return &api.Settlement{Progress: []*api.Progress{progress}}
+}
+
+// settle gives a reply's hold its settlement, if the request has a ticket. It returns the hold's receipt, if it needs one.
+func (s *Shard) settle(reply *api.Hold, r schema.Receipt, req settleable) (receipt []byte, err error) {
+	// This comes first, so that a grant which is shipped meanwhile is not left unsettled with no receipt.
+	receipt, err = s.signReceipt(r, req)
+	if len(req.GetTicket()) > 0 {
+		reply.Settlement = s.settlement(r.Hold.Stamp)
+		reply.Settlement.Receipt = receipt
+	}
+	return receipt, err
 }

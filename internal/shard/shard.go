@@ -21,6 +21,7 @@ import (
 	"github.com/tidemark/tidemark/internal/ownership"
 	"github.com/tidemark/tidemark/internal/security/keyring"
 	"github.com/tidemark/tidemark/internal/security/proof"
+	"github.com/tidemark/tidemark/internal/security/ticket"
 	"github.com/tidemark/tidemark/internal/server/auth/grants"
 	"github.com/tidemark/tidemark/internal/store/s3"
 )
@@ -79,10 +80,16 @@ type Shard struct {
 	KnownHosts HostList
 	// Reserver may be nil. A request that needs room from shard 0 then stays undecided.
 	Reserver Reserver
+	// Doubts is as in schema.Env. Without it, no tickets are issued.
+	Doubts bool
 	// SideBySide runs the calls to several shards. It may be nil.
 	SideBySide task.Runner
 	// BucketFull reports whether a bucket refuses uploads for lack of room. It may be nil.
 	BucketFull func() bool
+
+	knownSigner atomic.Pointer[ticket.Signer]
+	// rollCall is what shard 0 has last said about this shard's doubt.
+	rollCall atomic.Pointer[api.ReportDoubtResponse]
 
 	recent recentChains
 	// recentParents has the serials of layers that were lately given a child.

@@ -58,6 +58,9 @@ func (w *world) register(h *holder) clientCall {
 			h.name = reply.Holder
 			w.oracle.holders = append(w.oracle.holders, h)
 			w.registered++
+			if w.doubting && w.chance(0.8) {
+				w.spawn("client", 0, func() { w.keepTicket(h) })
+			}
 		case h.name != reply.Holder:
 			w.failf("executed twice: %s was registered as %s, and then as %s", h.host, h.name, reply.Holder)
 		}
@@ -85,9 +88,11 @@ func (w *world) end(r *ref) clientCall {
 	if w.backupChecker != nil {
 		w.backupChecker.endAsked(r)
 	}
+	release := &api.ReleaseRequest{Hold: r.name, Receipt: r.receipt, Durable: w.early != nil && w.chance(0.2)}
 	return clientCall{shardOf(r.name), saying("the end of %s", r.name), func(n *node, _ moment) (err error) {
 		if r.holder != nil {
-			_, err = n.Release(context.Background(), &api.ReleaseRequest{Hold: r.name})
+			_, err = n.Release(context.Background(), release)
+			r.endShipped = r.endShipped || err == nil && release.Durable
 		} else {
 			_, err = n.DeleteSnapshot(context.Background(), &api.DeleteSnapshotRequest{Snapshot: r.name})
 		}

@@ -115,16 +115,14 @@ func (l *shardLog) checkRows(head bucketlog.Head, loaded version) {
 			continue
 		}
 		_, absent := view.Snapshot(id)
-		if absent != nil && !r.endAsked && w.answersWait() {
+		if absent != nil && !r.endAsked {
 			w.failf("acknowledged decision lost: the log under %s lacks the publish of %s", head.Record, r.name)
 		}
-		if absent == nil && r.ended != 0 && w.answersWait() {
+		if absent == nil && r.ended != 0 {
 			w.failf("acknowledged decision lost: the log under %s lacks the deletion of %s", head.Record, r.name)
 		}
 	}
 }
-
-func (w *world) answersWait() bool { return !w.replicated && w.logSettings != (logSettings{}) }
 
 func sameRows(a, b *btree.Map[string, []byte]) bool {
 	same := a.Len() == b.Len()

@@ -20,6 +20,7 @@ type ownershipChecker struct {
 	parents  map[ids.Layer]ids.Layer
 	endAsked map[string]bool
 	linkPins map[ids.Token][]*commit // the commits that granted each link's hold
+	tokens   map[ids.Hold]ids.Token
 
 	prepared map[string][]preparation // by epoch
 	landed   [maxBuckets][maxShards][]landing
@@ -32,6 +33,7 @@ type commit struct {
 	parent *commit
 	depth  int
 	made   []ids.Layer
+	keys   []string // that it has written
 }
 
 // A preparation is a commit that reserved the numbers of an epoch's ownership records, up to and
@@ -50,6 +52,7 @@ type landing struct {
 func newOwnershipChecker(w *world) *ownershipChecker {
 	return &ownershipChecker{
 		w: w, issued: map[string]bool{}, hosts: map[uint32]string{}, parents: map[ids.Layer]ids.Layer{},
+		tokens:   map[ids.Hold]ids.Token{},
 		endAsked: map[string]bool{}, linkPins: map[ids.Token][]*commit{}, prepared: map[string][]preparation{},
 	}
 }
@@ -111,6 +114,7 @@ func (r *ownershipChecker) committed(c *shardHistory, before version, keys []str
 	is := this.view(c.id)
 	slices.Sort(keys)
 	keys = slices.Compact(keys)
+	this.keys = keys
 	for _, key := range keys {
 		if _, old := before.rows.Get(key); key[0] == 'l' && !old {
 			r.layerWritten(c, was, is, lastSerial(key))
@@ -189,13 +193,18 @@ func (r *ownershipChecker) holdWritten(c *shardHistory, was, is *schema.View, id
 	hold, stands := holdIn(is, id)
 	switch {
 	case stood == stands:
+	case stands && r.tokens[id] == hold.Token: // A receipt has restored it.
 	case stands:
 		r.issue(c, was, id.String())
+		if r.w.doubting {
+			r.tokens[id] = hold.Token
+		}
 		if id.Holder == 0 {
 			r.linkPins[hold.Token] = append(r.linkPins[hold.Token], c.ledger.commit)
 		}
 	case id.Holder == 0:
 		r.linkReleased(is, old)
+	case r.w.early.hasForgotten(old.Token): // A receipt may end the second hold of its token. The oracle knows the first.
 	case !slices.Contains(is.Fenced(0, maxSteps), id.Holder):
 		r.ended(id.String(), old.Layer)
 	}
@@ -322,7 +331,7 @@ func (r *ownershipChecker) requirePause(c *shardHistory, this *commit, old strin
 	}
 	now := this.view(c.id).State()
 	then := r.named(old).view(c.id).State()
-	if !r.w.keptBetween(then.Ownership.ColdStart, now.Ownership.ColdStart) && now.WhyPaused() == "" {
+	if !r.w.keptBetween(then.Ownership.ColdStart, now.Ownership.ColdStart) && now.WhyPaused() == "" && !now.InDoubt() {
 		r.w.breach("no pause: %s has started cold under %s, and may delete", c.name, old)
 	}
 }
@@ -346,13 +355,13 @@ func (r *ownershipChecker) recordLanded(c *shardHistory, bucket int, old, value 
 
 // deleteSent requires proof for a DELETE, in three parts:
 //
-//   - This history issued the layer, or an operator gave the object up (I13).
+//   - This history issued the layer, or it was an early grant that no history has shipped, or an operator gave the object up (I13).
 //   - In every bucket, a record has named a commit of this history in which the layer is condemned.
 //   - No history that contains the record still has a reference to the layer (I15).
 func (r *ownershipChecker) deleteSent(c *shardHistory, id ids.Layer) {
 	w := r.w
 	history := c.ledger.commit
-	if !history.issuedLayer(id) {
+	if !history.issuedLayer(id) && !r.wasLostUnshipped(id) {
 		w.reach(unaccountedDeleted)
 		if !w.operator.unaccounted[id] {
 			w.breach("deleted without acceptance: %s never issued %v, and sent a DELETE for it", c.name, id)
@@ -373,6 +382,18 @@ func (r *ownershipChecker) deleteSent(c *shardHistory, id ids.Layer) {
 			}
 		}
 	}
+}
+
+// wasLostUnshipped reports whether no record has ever named a commit with this layer, and none still can (L5).
+func (r *ownershipChecker) wasLostUnshipped(id ids.Layer) bool {
+	for bucket := range r.w.bucket.count {
+		if slices.ContainsFunc(r.landed[bucket][id.Shard], func(l landing) bool { return l.issuedLayer(id) }) {
+			return false
+		}
+	}
+	return !slices.ContainsFunc(r.w.histories, func(c *shardHistory) bool {
+		return c.id == id.Shard && c.ledger.commit.issuedLayer(id) && r.containsRecord(c)
+	})
 }
 
 // heads returns the layers to which a history's snapshots and holds point.

@@ -177,7 +177,7 @@ func (w *world) grant(r request) *request {
 	}
 	sent := w.newRequest(r)
 	granted := w.try(sent.clientCall(w))
-	if granted {
+	if granted && sent.made != nil && !sent.lost {
 		return sent
 	}
 	return nil
@@ -237,7 +237,7 @@ func (w *world) saveOn(parent *layer) {
 		if w.chance(0.15) {
 			w.endLater(added.made)
 		}
-		w.grant(request{verb: publish, layer: added.made.layer, holder: added.holder})
+		w.grant(request{verb: publish, layer: added.layers[len(added.layers)-1], holder: added.holder})
 	}
 	w.endLater(added.made)
 }

@@ -90,6 +90,7 @@ type replica struct {
 	cutOff bool          // it learns only of its own commits
 	off    bool          // its node was turned off, as before a forced start
 	landed time.Duration // when its last commit takes effect
+	tail   *tail         // if it is set, its commits may be stranded
 
 	epoch, coldStart uint64 // the ledger's, at its last Begin
 }
@@ -171,6 +172,12 @@ func (r *replica) Begin(context.Context) (uint64, error) {
 
 func (r *replica) Commit(guard engine.Guard, batch *engine.Batch) func() error {
 	w := r.w
+	if r.strands(guard, batch) {
+		return func() error {
+			w.sleep(maxSlow)
+			return errTimeout
+		}
+	}
 	var err error
 	var made version
 	land := func() {

@@ -20,9 +20,9 @@ const (
 
 	// lastingTables are the first bytes of the keys of rows that are kept for ever: the state, the
 	// holders, their boots and the note that they have tags, the fences, the forced starts, the epochs
-	// that have written an ownership record, the ranges of IDs that were issued or skipped, and the last backup. Usage rows stay
+	// that have written an ownership record, the ranges of IDs that were issued or skipped, the roll calls, and the last backup. Usage rows stay
 	// too, for holders and abandoned uploads, and a recount must explain all of them.
-	lastingTables = "$moiZfEOIyuv"
+	lastingTables = "$&*moiZfEOIyuv"
 )
 
 // eventually waits until problemNow returns "", and reports its last answer as a violation if that

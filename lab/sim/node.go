@@ -129,7 +129,7 @@ func (n *node) start() (err error) {
 	id := n.shardHistory.id
 	ctx := context.Background()
 	n.witnessed = w.now
-	settings := arbiter.Settings{Shard: id, Clock: n, TokenWindow: w.mix.Window, FullMarkOnly: w.mix.FullMarkOnly, CachedRows: 16}
+	settings := arbiter.Settings{Shard: id, Clock: n, TokenWindow: w.mix.Window, FullMarkOnly: w.mix.FullMarkOnly, CachedRows: 16, Doubts: w.doubting}
 	n.order, err = arbiter.Begin(ctx, &n.replica, settings)
 	if err != nil {
 		return err
@@ -145,6 +145,7 @@ func (n *node) start() (err error) {
 		RandomBelow: func(bound uint64) uint64 { return oneOf(w, 0, 0, 0, w.rand.Uint64N(bound)) },
 	})
 	n.Owner = n.owner
+	n.Doubts = w.doubting
 	n.Announce = n.owner.EnsureRecord
 	n.HostOf = func(_ context.Context, holder uint32) string { return fmt.Sprint("host", holder%3) }
 	n.collector = &collector.Collector{
@@ -173,6 +174,9 @@ func (n *node) start() (err error) {
 	tasks := slices.Concat(n.Tasks(w.mix.Sizes.Batch), n.collector.Tasks())
 	if w.ownershipChecker != nil { // in other schedules these tasks would never find any work
 		tasks = append(tasks, n.recoverer.Tasks()...)
+	}
+	if w.doubting {
+		tasks = append(tasks, n.DoubtTasks(w.mix.Sizes.Batch)...)
 	}
 	if w.backupChecker != nil {
 		tasks = append(tasks, n.backup.EndReserves(peers{n: n}, n))

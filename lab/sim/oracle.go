@@ -48,6 +48,7 @@ type holder struct {
 	name, host string
 	fenceAsked bool
 	fenced     moment // when FenceHost replied
+	ticket     []byte
 }
 
 // A pauseState is what an operator can know about whether a shard's collector is paused.
@@ -77,13 +78,15 @@ type layer struct {
 // A ref is a hold or a snapshot. It is in force from its grant until somebody asks for its end,
 // whether or not that request arrives.
 type ref struct {
-	name      string
-	layer     *layer
-	holder    *holder // nil for a snapshot
-	labels    map[string]string
-	nameAsked bool
-	endAsked  bool
-	ended     moment
+	name       string
+	layer      *layer
+	holder     *holder // nil for a snapshot
+	labels     map[string]string
+	nameAsked  bool
+	endAsked   bool
+	ended      moment
+	endShipped bool // a durable release has been answered
+	receipt    []byte
 }
 
 func newOracle(w *world) *oracle {
@@ -187,7 +190,7 @@ func (o *oracle) deleteSent(from *shardHistory, id ids.Layer) {
 	}
 	o.condemned(l, "a DELETE was sent for it")
 	for _, child := range l.children {
-		if !child.deleteConfirmed {
+		if !child.deleteConfirmed && !o.w.early.mayOutlive(child) {
 			o.w.failf("not leaves first: a DELETE was sent for %s before the store confirmed that of its child %s", l.name, child.name)
 		}
 	}

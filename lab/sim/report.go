@@ -104,6 +104,16 @@ const (
 	logObjectLandedLate
 	logTrimmed
 	logTrimmedLate
+
+	oldDisksRegrouped
+	emptyDisksRegrouped
+	tailWon
+	pinLost
+	addLost
+	pinRestored
+	addedAgain
+	addedAgainUnderLink
+	gapsVoided
 	pathCount
 )
 
@@ -187,6 +197,16 @@ var pathNames = [pathCount]string{
 	followedAcrossShards: "a snapshot followed one on another shard",
 	copiedAcrossShards:   "a snapshot was the copy of one on another shard",
 	datedByForeignHold:   "a late writer was dated by its hold on another shard",
+
+	oldDisksRegrouped:   "a shard regrouped on old disks",
+	emptyDisksRegrouped: "a shard regrouped from the bucket alone",
+	tailWon:             "a deposed leader's uncommitted decisions won",
+	pinLost:             "an early pin was lost",
+	addLost:             "an early add was lost",
+	pinRestored:         "a receipt restored a pin",
+	addedAgain:          "a receipt added layers again",
+	addedAgainUnderLink: "it did so under a link",
+	gapsVoided:          "a shard sent its gaps to another",
 
 	keptInReserve:   "the newest backup had a snapshot that was replaced since",
 	backupLacksCopy: "a backup had a replacement, and lacked its copy",

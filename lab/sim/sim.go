@@ -15,12 +15,13 @@
 // cold starts (restarts.go, waits.go), copies of the cluster (copies.go, rollbacks.go), checks of
 // the dates of snapshots (ages.go), and backups that race with squashes (backups.go).
 //
-// Four checkers watch a schedule:
+// These checkers watch a schedule:
 //
 //   - The oracle (oracle.go) checks each reply and each DELETE against what clients were told.
 //   - The recovery checker (check_recovery.go) takes over once a forced start has lost commits.
 //   - The ownership checker (check_ownership.go) requires proof for each deletion, in every
 //     schedule in which shards start cold or have more than one history.
+//   - The early checker (check_early.go) tells the oracle which early grants a shard has lost.
 //   - The log checker (check_log.go) requires that the bucket alone gives each shard's rows.
 package sim
 
@@ -77,6 +78,11 @@ var (
 	Backups = Family{(*world).backups, keptInReserve, holeForced}
 	// Shipping has logs with tiny segments and frequent bases, holes in them, and shards that start from the bucket alone.
 	Shipping = Family{(*world).shipping, holeForced, logTrimmedLate + 1}
+	// EarlyGrants have replicated shards regroup on old disks, on empty ones, and with a deposed leader's log. They may
+	// lose early grants and nothing else, and even those protect their chains until an operator resumes deletion.
+	EarlyGrants = Family{(*world).earlyGrants, oldDisksRegrouped, pinRestored}
+	// Doubts are EarlyGrants with tickets. Their holders must get every lost grant back, with no operator.
+	Doubts = Family{(*world).doubts, oldDisksRegrouped, gapsVoided + 1}
 	// ShippingCopies are Copies with such logs.
 	ShippingCopies = Family{(*world).shippingCopies, segmentReplayed, logTrimmedLate + 1}
 )
@@ -118,7 +124,10 @@ type world struct {
 	ageChecker       *ageChecker       // nil except in the families Ages and Backups
 	backupChecker    *backupChecker    // nil except in the family Backups
 	sandboxChecker   *sandboxChecker   // nil except in the family Sandboxes
+	early            *earlyChecker     // nil except in the families EarlyGrants and Doubts
 	trap             trap
+	// doubting is set if an unclean stop begins a doubt, and not a pause.
+	doubting bool
 	// misled is set once commits may have been lost. From then on the oracle only remembers what
 	// clients know, and its objections are ignored.
 	misled bool

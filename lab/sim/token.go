@@ -30,6 +30,8 @@ type request struct {
 	beside      string // the sandbox beside which layers are added, if any
 	specs       []*api.LayerSpec
 	reusesToken bool // the token is that of another request, already decided
+	durable     bool
+	ticket      []byte
 
 	copies   int    // how many copies have arrived
 	arrived  moment // when the first copy arrived
@@ -38,6 +40,11 @@ type request struct {
 	expired  moment
 	made     *ref
 	layers   []*layer
+
+	// These are for early grants.
+	settlement    *api.Settlement
+	settled, lost bool
+	again         *request // what its receipt has added in the place of its layers
 }
 
 func (r *request) String() string {
@@ -59,6 +66,7 @@ func (w *world) newRequest(r request) *request {
 		at += w.skew(w.mix.ClientsAhead)
 	}
 	r.token = ids.TokenAt(startTime.Add(at).UnixMilli(), clientShard, w.rand.Uint64()>>2)
+	w.early.prepare(&r)
 	w.oracle.requests = append(w.oracle.requests, &r)
 	return &r
 }
@@ -81,7 +89,7 @@ func (r *request) clientCall(w *world) clientCall {
 		honest := w.oracle.age(r) >= 0
 		w.oracle.sawFuture = w.oracle.sawFuture || !honest
 		err := r.serve(n, asked)
-		if reason := reasonOf(err); err != nil && !reason.Retryable() {
+		if reason := reasonOf(err); err != nil && !reason.Retryable() && !w.early.ignores(r, n) {
 			w.oracle.refused(r, reason, asked)
 		}
 		if honest && r.copies == 1 && r.outcome != "" && !r.reusesToken {
@@ -108,23 +116,26 @@ func (r *request) serve(n *node, asked moment) error {
 		if r.snapshot != nil {
 			req.Target = &api.PinRequest_Snapshot{Snapshot: r.snapshot.name}
 		}
+		req.Durable, req.Ticket = r.durable, r.ticket
 		reply, err := n.Pin(ctx, req)
-		if err != nil {
+		if err != nil || n.w.early.ignores(r, n) {
 			return err
 		}
 		consistent := o.granted(r, reply.Hold.Id, asked)
 		if consistent {
 			o.pinned(r, reply, asked)
+			n.w.noteSettlement(r, reply.Hold.Settlement)
 		}
 		return nil
 	case add:
-		reply, err := n.AddLayers(ctx, &api.AddLayersRequest{Token: token, Holder: r.holder.name, Parent: target, Beside: r.beside, Layers: r.specs})
-		if err != nil {
+		reply, err := n.AddLayers(ctx, r.addRequest())
+		if err != nil || n.w.early.ignores(r, n) {
 			return err
 		}
 		consistent := o.granted(r, reply.Hold.Id, asked)
 		if consistent {
 			o.added(r, reply, asked)
+			n.w.noteSettlement(r, reply.Hold.Settlement)
 		}
 		return nil
 	}
@@ -152,6 +163,14 @@ func (r *request) serve(n *node, asked moment) error {
 		}
 	}
 	return nil
+}
+
+func (r *request) addRequest() *api.AddLayersRequest {
+	req := &api.AddLayersRequest{Token: r.token.String(), Holder: r.holder.name, Beside: r.beside, Layers: r.specs, Durable: r.durable, Ticket: r.ticket}
+	if r.layer != nil {
+		req.Parent = r.layer.name
+	}
+	return req
 }
 
 func (r *request) labels() map[string]string {

@@ -19,9 +19,9 @@ func TakeHolders(tx *catalog.Tx, block, skip uint32) {
 // SkipSerials leaves out the serials that the last leader may have issued and never committed.
 // It must be committed before its epoch decides anything else (G21).
 func SkipSerials(tx *catalog.Tx) {
-	next := tx.State.NextSerial() + schema.MostUncommitted
-	if !tx.State.Serials.Exhausted() { // Otherwise the shard grants nothing more from this block.
-		tx.SkipTo(next)
+	s := &tx.State.Serials
+	if !s.Inherited && !s.Exhausted() { // Otherwise the shard grants nothing more from this block.
+		tx.SkipTo(s.Next + schema.MostUncommitted)
 	}
 }
 
@@ -57,6 +57,9 @@ func TakeSerials(tx *catalog.Tx, reservation RecordWrite, block, skip, firstBloc
 		tx.State.LastHolder |= schema.HolderBlock - 1
 	}
 	tx.SkipTo(schema.FirstSerial(block) + skip)
+	if s.Inherited || tx.State.Doubt.Group == 0 {
+		tx.State.Doubt.Group = s.Next
+	}
 	*s = schema.Serials{Next: s.Next, Floor: cmp.Or(s.Floor, s.Next), Claimed: true}
 	return true
 }

@@ -24,7 +24,7 @@ func NoteObject(tx *catalog.Tx, id ids.Layer, size int64) (unaccounted bool) {
 	case found && l.State != schema.Deleted:
 		return false
 	case found || tx.AccountsFor(tx.State, id.Serial):
-		if tx.State.WhyPaused() == "" {
+		if tx.State.WhyPaused() == "" && !tx.State.Spares(id.Serial) {
 			adoptOrphan(tx, l)
 		}
 		return false

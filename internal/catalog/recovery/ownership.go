@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -90,6 +91,7 @@ func doubtHistory(s *schema.State) {
 	o.Wait = schema.Wait{Number: o.Wait.Number + 1}
 	o.StartedAt = o.Number
 	s.Serials.Inherited = true
+	s.Serials.InheritedAt = cmp.Or(s.Serials.InheritedAt, s.Serials.Next)
 	s.Serials.Claimed = false
 }
 

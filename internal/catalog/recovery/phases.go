@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/doubt"
 	"github.com/tidemark/tidemark/internal/catalog/registry"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/ids"
@@ -68,6 +69,10 @@ func NoteGoingBack(tx *catalog.Tx) {
 // of each other. Those commits cannot have deleted anything, so the shard need not scan the bucket,
 // and it goes on granting.
 func noteUncleanStop(tx *catalog.Tx) {
+	if tx.Env.Doubts && tx.State.Recovery.Scanned() {
+		doubt.Begin(tx)
+		return
+	}
 	r := &tx.State.Recovery
 	// A shard that has yet to scan has granted nothing since it went back, and is paused for that.
 	r.UncleanStop = r.UncleanStop || r.Scanned()
@@ -166,7 +171,8 @@ func LinkHolds(v *schema.View, after uint64, limit int) (found []LinkHold) {
 //
 // Any other answer releases the hold, so it counts as a deletion (I15).
 func PresentPin(tx *catalog.Tx, old catalog.LinkPin) catalog.LinkPin {
-	if tx.State.WhyPaused() != "" || tx.Count(schema.DyingToKey(old.Parent), 1) > 0 {
+	mayHaveForgotten := tx.State.WhyPaused() != "" || tx.State.InDoubt()
+	if mayHaveForgotten || tx.Count(schema.DyingToKey(old.Parent), 1) > 0 {
 		return old
 	}
 	present, _ := PinOfLink(&tx.View, old.Parent)

@@ -13,6 +13,10 @@ type Hold struct {
 
 	Snapshot uint64 // that it was pinned by, if any
 
+	// These are not stored. The rules set them in a live hold that they return.
+	Stamp       uint64  // the hold is shipped once this is
+	Fingerprint [8]byte // of its request; it may be left out once the hold is shipped
+
 	// Home and Tag complete the holder's ID, in case shard 0 forgets it. Links' holds and those of format 8 have none.
 	Home    ids.Shard
 	Tag     ids.HolderTag

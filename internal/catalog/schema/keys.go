@@ -58,6 +58,10 @@ const (
 	TableDyingLink = 'e' // place → QueueEntry
 	TableLost      = 'z' // layer or link that recovery has dropped, and that may still have children or snapshots
 
+	TableSpared = '%' // serial of a layer or link that a doubt keeps from being condemned → QueueEntry
+	TableBarred = '+' // holder, and the serial of a hold or the token of a link, that must not be restored
+	TableVoid   = '*' // another shard, the serial after one of its gaps → that gap's first
+
 	TableMissing     = 'M' // shard and serial of a layer, or of a link's parent → Finding
 	TableUnaccounted = 'U' // serial of an object → Finding
 	TableForeignLoss = 'Q' // shard and serial of a layer that its own shard has reported as missing
@@ -80,6 +84,7 @@ const (
 	TableIntent  = 'T' // shard and serial of a snapshot → Intent
 
 	TablePrevious = '#' // name, 0 → Previous
+	TableRoll     = '&' // tickets and roll calls; see TicketsKey
 )
 
 // These say which kind of reference a row of TableReference is.

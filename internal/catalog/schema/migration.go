@@ -21,6 +21,9 @@ func (s State) Migrating() bool { return s.Migration.From != 0 }
 func (s *State) raiseFormat() {
 	if s.Version != 0 && s.Version < FormatVersion {
 		s.Migration = Migration{From: s.Version}
+		// Those formats did not record what the bucket lacked, and none of their callers had a ticket.
+		s.Shipping.Watermark = s.Serials.Next
+		s.Doubt.Others = Others{Admitted: true, Seen: s.Horizon}
 	}
 	s.Version = FormatVersion
 }

@@ -52,6 +52,9 @@ type Serials struct {
 	// Inherited is set from a cold start until the next claim. Another history
 	// may be using the counter's block meanwhile.
 	Inherited bool
+	// InheritedAt is 0, or what Next was when Inherited was set. Records and queues
+	// have taken serials since, but a lost grant may have one of those too.
+	InheritedAt uint64
 
 	// Claimed says that this epoch has claimed the counter's block. It is not stored.
 	Claimed bool
@@ -64,6 +67,7 @@ func (s *Serials) fields(c *codec, version int) {
 	c.flags(&s.Inherited)
 	if version >= 11 {
 		number(c, &s.Floor)
+		number(c, &s.InheritedAt)
 	}
 }
 

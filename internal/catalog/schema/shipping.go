@@ -14,11 +14,13 @@ type Shipping struct {
 	Early, Hold uint64
 	// Name is the stamp of the last change of a name, and Policy that of a quota or a rule.
 	Name, Policy uint64
+	// Restored is the stamp of the last hold that a receipt has brought back.
+	Restored uint64
 }
 
 func (s *Shipping) fields(c *codec) {
 	number(c, &s.Below)
-	for _, stamp := range []*uint64{&s.Watermark, &s.Early, &s.Hold, &s.Name, &s.Policy} {
+	for _, stamp := range []*uint64{&s.Watermark, &s.Early, &s.Hold, &s.Name, &s.Policy, &s.Restored} {
 		number(c, stamp)
 	}
 }
@@ -68,6 +70,9 @@ func (tx *Tx) Housekeeping() { tx.exemption = housekeeping }
 // The rules never call it, so a decision that combines them waits unless its author says otherwise.
 func (tx *Tx) AllowEarly() { tx.exemption = early }
 
+// IsEarly reports whether AllowEarly is in force.
+func (tx *Tx) IsEarly() bool { return tx.exemption == early }
+
 // RevokeExemption undoes AllowEarly and Housekeeping.
 func (tx *Tx) RevokeExemption() { tx.exemption = notExempt }
 
@@ -83,6 +88,14 @@ func (tx *Tx) Stamp() uint64 {
 	tx.State.Shipping.Watermark = tx.State.NextSerial()
 	tx.RestsOnItself()
 	return tx.State.Shipping.Watermark
+}
+
+// LastWrite returns the stamp of the latest write so far, this decision's included, but for housekeeping.
+func (tx *Tx) LastWrite() uint64 {
+	if tx.wrote {
+		return tx.State.NextSerial()
+	}
+	return max(tx.State.Shipping.Watermark, tx.State.Shipping.Early)
 }
 
 // NoteWrites ends a decision, given the state before it. It raises the watermark if the decision

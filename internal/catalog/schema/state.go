@@ -62,6 +62,7 @@ type State struct {
 	Losses          Losses
 	Migration       Migration
 	Shipping        Shipping
+	Doubt           Doubt
 
 	Version     int
 	Serials     Serials
@@ -138,6 +139,7 @@ func (s *State) fields(c *codec) {
 	number(c, &s.Trail)
 	s.Migration.fields(c)
 	s.Shipping.fields(c)
+	s.Doubt.fields(c)
 }
 
 // Reached returns a time that has certainly passed, and that no one clock can move. It is a window after the horizon,
@@ -158,9 +160,6 @@ func Load(rows engine.Reader) (State, error) {
 	s := v.State()
 	if v.err != nil {
 		return State{}, v.err
-	}
-	if s.Version < 11 {
-		s.Shipping.Watermark = s.Serials.Next // Those formats did not record what the bucket lacked.
 	}
 	s.raiseFormat()
 	s.Serials.Next = max(s.Serials.Next, 1)

@@ -28,6 +28,10 @@ type Env struct {
 	Backlog float64 // how many decisions have lately been waiting for a commit
 
 	FullMarkOnly bool // dropping a hold or a head proposes nothing
+
+	// Doubts says that an unclean stop begins a doubt, and not a pause. Others counts only then.
+	Doubts bool
+	Others OthersPolicy
 }
 
 // A Tx is one decision. If its Err is not nil afterwards, its writes and its

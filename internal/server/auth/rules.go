@@ -44,19 +44,22 @@ func always(*Guard, context.Context, *certs.Identity, any) error { return nil }
 // The shard, through package grants, decides what the caller may pin, add to and publish. That is
 // because a retry must get its first answer, whatever has happened to its grant since.
 var holderRules = map[string]rule{
-	api.RepositoryServicePinProcedure:          ruleFor((*Guard).pinsAsOwnHolder),
-	api.RepositoryServiceAddLayersProcedure:    ruleFor((*Guard).asOwnHolder),
-	api.RepositoryServicePublishProcedure:      ruleFor((*Guard).asOwnHolder),
-	api.RepositoryServiceListHoldsProcedure:    ruleFor((*Guard).asOwnHolder),
-	api.RepositoryServiceHeartbeatProcedure:    ruleFor((*Guard).asOwnHolder),
-	api.RepositoryServiceFenceHostProcedure:    ruleFor((*Guard).fencesOwnHolder),
-	api.RepositoryServiceGetHoldProcedure:      ruleFor((*Guard).getsOwnHold),
-	api.RepositoryServiceReleaseProcedure:      ruleFor((*Guard).ofOwnHold),
-	api.RepositoryServiceRegisterHostProcedure: ruleFor((*Guard).registersItself),
-	api.RepositoryServiceListHoldersProcedure:  ruleFor((*Guard).listsOwnHolders),
-	api.RepositoryServiceSealProcedure:         ruleFor((*Guard).sealsHeldLayer),
-	api.RepositoryServiceGetLayerProcedure:     ruleFor((*Guard).getsHeldLayer),
-	api.SandboxServiceCloseSandboxProcedure:    ruleFor((*Guard).asOwnHolder),
+	api.RepositoryServicePinProcedure:            ruleFor((*Guard).pinsAsOwnHolder),
+	api.RepositoryServiceAddLayersProcedure:      ruleFor((*Guard).asOwnHolder),
+	api.RepositoryServicePublishProcedure:        ruleFor((*Guard).asOwnHolder),
+	api.RepositoryServiceListHoldsProcedure:      ruleFor((*Guard).asOwnHolder),
+	api.RepositoryServiceHeartbeatProcedure:      ruleFor((*Guard).asOwnHolder),
+	api.RepositoryServiceTakeTicketProcedure:     ruleFor((*Guard).asOwnHolder),
+	api.RepositoryServiceAnswerRollCallProcedure: ruleFor((*Guard).asOwnHolder),
+	api.RepositoryServiceReturnTicketProcedure:   ruleFor((*Guard).asOwnHolder),
+	api.RepositoryServiceFenceHostProcedure:      ruleFor((*Guard).fencesOwnHolder),
+	api.RepositoryServiceGetHoldProcedure:        ruleFor((*Guard).getsOwnHold),
+	api.RepositoryServiceReleaseProcedure:        ruleFor((*Guard).ofOwnHold),
+	api.RepositoryServiceRegisterHostProcedure:   ruleFor((*Guard).registersItself),
+	api.RepositoryServiceListHoldersProcedure:    ruleFor((*Guard).listsOwnHolders),
+	api.RepositoryServiceSealProcedure:           ruleFor((*Guard).sealsHeldLayer),
+	api.RepositoryServiceGetLayerProcedure:       ruleFor((*Guard).getsHeldLayer),
+	api.SandboxServiceCloseSandboxProcedure:      ruleFor((*Guard).asOwnHolder),
 }
 
 // hostRules are the other calls that a host may make. It can neither list nor delete snapshots.

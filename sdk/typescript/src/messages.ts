@@ -69,6 +69,10 @@ export interface AddLayersRequest {
   beside: string;
   /** as in PinRequest */
   durable: boolean;
+  /** as in PinRequest */
+  ticket: Uint8Array;
+  /** Only with `hold`. If that hold was lost, the layers are added again: the reply has new IDs, and they must be uploaded again. */
+  receipt: Uint8Array;
   /** as in PinRequest; one that names no snapshot, to start a new chain */
   grant: string;
   /** as in PinRequest */
@@ -83,6 +87,23 @@ export interface AddLayersRequest {
 export interface AddLayersResponse {
   hold?: Hold;
   layers: Layer[];
+}
+
+/** Send this every few seconds for as long as you have a ticket. It needs no bucket, unless there is a call to answer.
+ * `not_found` means that the ticket was returned, or was lost in a restore. */
+export interface AnswerRollCallRequest {
+  holder: string;
+  ticket: Uint8Array;
+  /** A `roll_call` from an earlier reply, or 0. Before you give it, journal that reply's groups, and then settle
+   * every grant on every shard: a pin with GetHold and an add with AddLayers, each with `hold`, `durable` and any `receipt`. */
+  answers: bigint;
+}
+
+export interface AnswerRollCallResponse {
+  /** 0 unless there is one to answer; it may be one that you have answered before */
+  rollCall: bigint;
+  /** only with a roll call; as in TakeTicketResponse */
+  groups: Progress[];
 }
 
 /** What an API key may do. It is not secret. */
@@ -397,7 +418,7 @@ export interface GetCallerResponse {
   grants: boolean;
 }
 
-/** Returns a hold on a sealed layer, with its chain and fresh URLs. It never makes a hold.
+/** Returns a hold on a sealed layer, with its chain and fresh URLs. It never makes a new hold.
  * If the hold's shard does not answer, any node signs URLs for a proof up to a week old. */
 export interface GetHoldRequest {
   hold: string;
@@ -405,6 +426,12 @@ export interface GetHoldRequest {
   proof: Uint8Array;
   /** asks for `shared_layers`, which costs the node some reads */
   countShared: boolean;
+  /** as in PinRequest; the proof alone then gets no answer */
+  durable: boolean;
+  /** as in PinRequest */
+  ticket: Uint8Array;
+  /** restores the hold, if its shard has lost it */
+  receipt: Uint8Array;
   /** set by nodes */
   caller?: Caller;
 }
@@ -567,6 +594,8 @@ export interface Hold {
   released: boolean;
   /** absent unless it comes from a grant */
   terms?: Terms;
+  /** only for a request with a ticket; a retry may find it changed */
+  settlement?: Settlement;
 }
 
 export interface Holder {
@@ -915,6 +944,8 @@ export interface PinRequest {
   encryptionKey: Uint8Array;
   /** Answers only once the bucket has the hold, so that it outlasts the loss of every catalog disk. A retry may change it. */
   durable: boolean;
+  /** from TakeTicket; a retry may change it */
+  ticket: Uint8Array;
 }
 
 export interface PinResponse {
@@ -987,6 +1018,18 @@ export interface Problem {
   kind: string;
   what: string;
   advice: string;
+}
+
+/** How far one shard has shipped its log. The numbers of different groups cannot be compared. */
+export interface Progress {
+  shard: number;
+  /** It rises whenever the shard starts with no majority of its replicas running. Journal each new one,
+   * and then treat a reply that awaits a lower one as no reply. */
+  group: bigint;
+  shippedBelow: bigint;
+  /** 0 if the bucket has all that this reply needs of the shard. Otherwise it has that
+   * once any reply of the same shard and group has a `shipped_below` above this. */
+  awaits: bigint;
 }
 
 /** Runs a rule once, and deletes up to 10,000 of the snapshots that it makes due, oldest first. It may be repeated.
@@ -1140,9 +1183,15 @@ export interface ReleaseRequest {
   durable: boolean;
   /** Set this if the hold is not your own. The request is then checked as FenceHost is, unless shard 0 does not answer. */
   forAnother: boolean;
+  /** as in PinRequest */
+  ticket: Uint8Array;
+  /** of the hold, unless it is settled; if the hold was lost, this ends whatever its token has made since */
+  receipt: Uint8Array;
 }
 
 export interface ReleaseResponse {
+  /** only with a ticket; repeat the release until it is settled */
+  settlement?: Settlement;
 }
 
 /** When and how to get the next URLs for a hold, with GetHold. */
@@ -1173,6 +1222,16 @@ export interface RetentionRule {
   /** Deletes an abandoned branch once its last snapshot is this old. A branch is abandoned if a snapshot that counts
    * against it is dated later, and does not displace it. That may be a stale host's, so the default of 0 keeps such branches. */
   abandonedAfterMs: number;
+}
+
+/** Ends an enrolment. Settle or release every grant first, and repeat this until it succeeds. */
+export interface ReturnTicketRequest {
+  holder: string;
+  /** the token of TakeTicket, whether or not that was answered */
+  enrolment: string;
+}
+
+export interface ReturnTicketResponse {
 }
 
 /** Revokes a credential for ever. Repeating the call is harmless. After the reply this node refuses
@@ -1352,6 +1411,14 @@ export interface SetTrashRequest {
 export interface SetTrashResponse {
 }
 
+/** Says whether a grant or a release can still be lost. It is settled once no `awaits` is left. */
+export interface Settlement {
+  /** The hold's own shard comes first. The other, if any, is that of a parent to which the new layers are linked. */
+  progress: Progress[];
+  /** Only for a grant that its own shard has yet to ship. Journal it before you use the grant. */
+  receipt: Uint8Array;
+}
+
 export interface Snapshot {
   id: string;
   head: string;
@@ -1400,6 +1467,24 @@ export interface Snapshot {
   formerNames: string[];
   /** how often it has come back from the trash */
   undeletions: bigint;
+}
+
+/** A ticket shows that a holder journals its receipts and answers the roll call. Its grants are then answered
+ * early, and no operator is needed after a crash. A ticket that does not answer holds up deletion, until it is
+ * returned or its holder is fenced. A holder has at most 64. Journal the token before you send this. */
+export interface TakeTicketRequest {
+  /** names this enrolment; never use it again once the ticket is returned */
+  token: string;
+  holder: string;
+  /** up to 256 bytes that tell an operator whose ticket it is, such as the journal's path */
+  journal: string;
+}
+
+export interface TakeTicketResponse {
+  /** empty if the cluster issues none; go on without one */
+  ticket: Uint8Array;
+  /** only `shard` and `group`; journal them before you use the ticket */
+  groups: Progress[];
 }
 
 /** What a host may do on the strength of a hold. They come from a grant; see docs/how-to/grants.md. */

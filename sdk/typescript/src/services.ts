@@ -104,6 +104,18 @@ export class RepositoryService {
     return decode(schema, "ListHoldsResponse", await this.transport.call("/tidemark.v1.RepositoryService/ListHolds", request, options));
   }
 
+  async takeTicket(request: Init<messages.TakeTicketRequest>, options?: CallOptions): Promise<messages.TakeTicketResponse> {
+    return decode(schema, "TakeTicketResponse", await this.transport.call("/tidemark.v1.RepositoryService/TakeTicket", request, options));
+  }
+
+  async answerRollCall(request: Init<messages.AnswerRollCallRequest>, options?: CallOptions): Promise<messages.AnswerRollCallResponse> {
+    return decode(schema, "AnswerRollCallResponse", await this.transport.call("/tidemark.v1.RepositoryService/AnswerRollCall", request, options));
+  }
+
+  async returnTicket(request: Init<messages.ReturnTicketRequest>, options?: CallOptions): Promise<messages.ReturnTicketResponse> {
+    return decode(schema, "ReturnTicketResponse", await this.transport.call("/tidemark.v1.RepositoryService/ReturnTicket", request, options));
+  }
+
   async addLayers(request: Init<messages.AddLayersRequest>, options?: CallOptions): Promise<messages.AddLayersResponse> {
     return decode(schema, "AddLayersResponse", await this.transport.call("/tidemark.v1.RepositoryService/AddLayers", request, options));
   }
@@ -255,6 +267,8 @@ const schema: Schema = {
     merge: { type: "boolean" },
     beside: { type: "string" },
     durable: { type: "boolean" },
+    ticket: { type: "Uint8Array" },
+    receipt: { type: "Uint8Array" },
     grant: { type: "string" },
     citedHolds: { type: "string", shape: "list" },
     caller: { type: "Caller", shape: "optional" },
@@ -263,6 +277,15 @@ const schema: Schema = {
   AddLayersResponse: {
     hold: { type: "Hold", shape: "optional" },
     layers: { type: "Layer", shape: "list" },
+  },
+  AnswerRollCallRequest: {
+    holder: { type: "string" },
+    ticket: { type: "Uint8Array" },
+    answers: { type: "bigint" },
+  },
+  AnswerRollCallResponse: {
+    rollCall: { type: "bigint" },
+    groups: { type: "Progress", shape: "list" },
   },
   ApiKey: {
     id: { type: "string" },
@@ -429,6 +452,9 @@ const schema: Schema = {
     hold: { type: "string" },
     proof: { type: "Uint8Array" },
     countShared: { type: "boolean" },
+    durable: { type: "boolean" },
+    ticket: { type: "Uint8Array" },
+    receipt: { type: "Uint8Array" },
     caller: { type: "Caller", shape: "optional" },
   },
   GetHoldResponse: {
@@ -520,6 +546,7 @@ const schema: Schema = {
     token: { type: "string" },
     released: { type: "boolean" },
     terms: { type: "Terms", shape: "optional" },
+    settlement: { type: "Settlement", shape: "optional" },
   },
   Holder: {
     id: { type: "string" },
@@ -725,6 +752,7 @@ const schema: Schema = {
     lostProof: { type: "Uint8Array" },
     encryptionKey: { type: "Uint8Array" },
     durable: { type: "boolean" },
+    ticket: { type: "Uint8Array" },
   },
   PinResponse: {
     hold: { type: "Hold", shape: "optional" },
@@ -766,6 +794,12 @@ const schema: Schema = {
     kind: { type: "string" },
     what: { type: "string" },
     advice: { type: "string" },
+  },
+  Progress: {
+    shard: { type: "number" },
+    group: { type: "bigint" },
+    shippedBelow: { type: "bigint" },
+    awaits: { type: "bigint" },
   },
   PruneRequest: {
     namespace: { type: "string" },
@@ -845,8 +879,11 @@ const schema: Schema = {
     byOperator: { type: "boolean" },
     durable: { type: "boolean" },
     forAnother: { type: "boolean" },
+    ticket: { type: "Uint8Array" },
+    receipt: { type: "Uint8Array" },
   },
   ReleaseResponse: {
+    settlement: { type: "Settlement", shape: "optional" },
   },
   Renewal: {
     afterMs: { type: "number" },
@@ -859,6 +896,12 @@ const schema: Schema = {
     perLabel: { type: "string" },
     acrossLabels: { type: "boolean" },
     abandonedAfterMs: { type: "number" },
+  },
+  ReturnTicketRequest: {
+    holder: { type: "string" },
+    enrolment: { type: "string" },
+  },
+  ReturnTicketResponse: {
   },
   RevokeRequest: {
     credential: { type: "string" },
@@ -957,6 +1000,10 @@ const schema: Schema = {
   },
   SetTrashResponse: {
   },
+  Settlement: {
+    progress: { type: "Progress", shape: "list" },
+    receipt: { type: "Uint8Array" },
+  },
   Snapshot: {
     id: { type: "string" },
     head: { type: "string" },
@@ -983,6 +1030,15 @@ const schema: Schema = {
     deletedUnixMs: { type: "number" },
     formerNames: { type: "string", shape: "list" },
     undeletions: { type: "bigint" },
+  },
+  TakeTicketRequest: {
+    token: { type: "string" },
+    holder: { type: "string" },
+    journal: { type: "string" },
+  },
+  TakeTicketResponse: {
+    ticket: { type: "Uint8Array" },
+    groups: { type: "Progress", shape: "list" },
   },
   Terms: {
     key: { type: "string" },

@@ -47,6 +47,10 @@ class AddLayersRequest:
     """the ID of a sandbox or a snapshot, on whose shard the layers are added"""
     durable: bool = False
     """as in PinRequest"""
+    ticket: builtins.bytes = b""
+    """as in PinRequest"""
+    receipt: builtins.bytes = b""
+    """Only with `hold`. If that hold was lost, the layers are added again: the reply has new IDs, and they must be uploaded again."""
     grant: str = ""
     """as in PinRequest; one that names no snapshot, to start a new chain"""
     cited_holds: list[str] = field(default_factory=list)
@@ -62,6 +66,25 @@ class AddLayersRequest:
 class AddLayersResponse:
     hold: Hold | None = None
     layers: list[Layer] = field(default_factory=list)
+
+
+@dataclass(frozen=True, kw_only=True)
+class AnswerRollCallRequest:
+    """Send this every few seconds for as long as you have a ticket. It needs no bucket, unless there is a call to answer.
+    `not_found` means that the ticket was returned, or was lost in a restore."""
+    holder: str = ""
+    ticket: builtins.bytes = b""
+    answers: int = 0
+    """A `roll_call` from an earlier reply, or 0. Before you give it, journal that reply's groups, and then settle
+    every grant on every shard: a pin with GetHold and an add with AddLayers, each with `hold`, `durable` and any `receipt`."""
+
+
+@dataclass(frozen=True, kw_only=True)
+class AnswerRollCallResponse:
+    roll_call: int = 0
+    """0 unless there is one to answer; it may be one that you have answered before"""
+    groups: list[Progress] = field(default_factory=list)
+    """only with a roll call; as in TakeTicketResponse"""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -410,13 +433,19 @@ class GetCallerResponse:
 
 @dataclass(frozen=True, kw_only=True)
 class GetHoldRequest:
-    """Returns a hold on a sealed layer, with its chain and fresh URLs. It never makes a hold.
+    """Returns a hold on a sealed layer, with its chain and fresh URLs. It never makes a new hold.
     If the hold's shard does not answer, any node signs URLs for a proof up to a week old."""
     hold: str = ""
     proof: builtins.bytes = b""
     """optional: from the latest renewal"""
     count_shared: bool = False
     """asks for `shared_layers`, which costs the node some reads"""
+    durable: bool = False
+    """as in PinRequest; the proof alone then gets no answer"""
+    ticket: builtins.bytes = b""
+    """as in PinRequest"""
+    receipt: builtins.bytes = b""
+    """restores the hold, if its shard has lost it"""
     caller: Caller | None = None
     """set by nodes"""
 
@@ -596,6 +625,8 @@ class Hold:
     """a retry that comes after the release says so; it never holds again"""
     terms: Terms | None = None
     """absent unless it comes from a grant"""
+    settlement: Settlement | None = None
+    """only for a request with a ticket; a retry may find it changed"""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -978,6 +1009,8 @@ class PinRequest:
     as its head. It is not compared when the token is retried."""
     durable: bool = False
     """Answers only once the bucket has the hold, so that it outlasts the loss of every catalog disk. A retry may change it."""
+    ticket: builtins.bytes = b""
+    """from TakeTicket; a retry may change it"""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -1056,6 +1089,19 @@ class Problem:
     kind: str = ""
     what: str = ""
     advice: str = ""
+
+
+@dataclass(frozen=True, kw_only=True)
+class Progress:
+    """How far one shard has shipped its log. The numbers of different groups cannot be compared."""
+    shard: int = 0
+    group: int = 0
+    """It rises whenever the shard starts with no majority of its replicas running. Journal each new one,
+    and then treat a reply that awaits a lower one as no reply."""
+    shipped_below: int = 0
+    awaits: int = 0
+    """0 if the bucket has all that this reply needs of the shard. Otherwise it has that
+    once any reply of the same shard and group has a `shipped_below` above this."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -1220,11 +1266,16 @@ class ReleaseRequest:
     """as in PinRequest"""
     for_another: bool = False
     """Set this if the hold is not your own. The request is then checked as FenceHost is, unless shard 0 does not answer."""
+    ticket: builtins.bytes = b""
+    """as in PinRequest"""
+    receipt: builtins.bytes = b""
+    """of the hold, unless it is settled; if the hold was lost, this ends whatever its token has made since"""
 
 
 @dataclass(frozen=True, kw_only=True)
 class ReleaseResponse:
-    pass
+    settlement: Settlement | None = None
+    """only with a ticket; repeat the release until it is settled"""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -1257,6 +1308,19 @@ class RetentionRule:
     abandoned_after_ms: int = 0
     """Deletes an abandoned branch once its last snapshot is this old. A branch is abandoned if a snapshot that counts
     against it is dated later, and does not displace it. That may be a stale host's, so the default of 0 keeps such branches."""
+
+
+@dataclass(frozen=True, kw_only=True)
+class ReturnTicketRequest:
+    """Ends an enrolment. Settle or release every grant first, and repeat this until it succeeds."""
+    holder: str = ""
+    enrolment: str = ""
+    """the token of TakeTicket, whether or not that was answered"""
+
+
+@dataclass(frozen=True, kw_only=True)
+class ReturnTicketResponse:
+    pass
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -1460,6 +1524,15 @@ class SetTrashResponse:
 
 
 @dataclass(frozen=True, kw_only=True)
+class Settlement:
+    """Says whether a grant or a release can still be lost. It is settled once no `awaits` is left."""
+    progress: list[Progress] = field(default_factory=list)
+    """The hold's own shard comes first. The other, if any, is that of a parent to which the new layers are linked."""
+    receipt: builtins.bytes = b""
+    """Only for a grant that its own shard has yet to ship. Journal it before you use the grant."""
+
+
+@dataclass(frozen=True, kw_only=True)
 class Snapshot:
     id: str = ""
     head: str = ""
@@ -1508,6 +1581,26 @@ class Snapshot:
     """if it is in the trash: the names that were removed with it"""
     undeletions: int = 0
     """how often it has come back from the trash"""
+
+
+@dataclass(frozen=True, kw_only=True)
+class TakeTicketRequest:
+    """A ticket shows that a holder journals its receipts and answers the roll call. Its grants are then answered
+    early, and no operator is needed after a crash. A ticket that does not answer holds up deletion, until it is
+    returned or its holder is fenced. A holder has at most 64. Journal the token before you send this."""
+    token: str = ""
+    """names this enrolment; never use it again once the ticket is returned"""
+    holder: str = ""
+    journal: str = ""
+    """up to 256 bytes that tell an operator whose ticket it is, such as the journal's path"""
+
+
+@dataclass(frozen=True, kw_only=True)
+class TakeTicketResponse:
+    ticket: builtins.bytes = b""
+    """empty if the cluster issues none; go on without one"""
+    groups: list[Progress] = field(default_factory=list)
+    """only `shard` and `group`; journal them before you use the ticket"""
 
 
 @dataclass(frozen=True, kw_only=True)

@@ -85,6 +85,15 @@ class RepositoryService:
     def list_holds(self, request: messages.ListHoldsRequest, *, timeout: float | None = None) -> messages.ListHoldsResponse:
         return self._transport.call("/tidemark.v1.RepositoryService/ListHolds", request, messages.ListHoldsResponse, timeout)
 
+    def take_ticket(self, request: messages.TakeTicketRequest, *, timeout: float | None = None) -> messages.TakeTicketResponse:
+        return self._transport.call("/tidemark.v1.RepositoryService/TakeTicket", request, messages.TakeTicketResponse, timeout)
+
+    def answer_roll_call(self, request: messages.AnswerRollCallRequest, *, timeout: float | None = None) -> messages.AnswerRollCallResponse:
+        return self._transport.call("/tidemark.v1.RepositoryService/AnswerRollCall", request, messages.AnswerRollCallResponse, timeout)
+
+    def return_ticket(self, request: messages.ReturnTicketRequest, *, timeout: float | None = None) -> messages.ReturnTicketResponse:
+        return self._transport.call("/tidemark.v1.RepositoryService/ReturnTicket", request, messages.ReturnTicketResponse, timeout)
+
     def add_layers(self, request: messages.AddLayersRequest, *, timeout: float | None = None) -> messages.AddLayersResponse:
         return self._transport.call("/tidemark.v1.RepositoryService/AddLayers", request, messages.AddLayersResponse, timeout)
 

@@ -1,0 +1,141 @@
+package doubt
+
+import (
+	"errors"
+	"fmt"
+	"math"
+
+	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// This file runs on shard 0 (H2, G20). Each doubt that is reported gets a serial, which is the number of
+// its roll call. A holder hears of a number only once it is shipped, and with it of the groups of all
+// the roll calls so far. So one number says which groups a ticket has answered for.
+
+// MostTickets is how many tickets one holder may have.
+const MostTickets = 64
+
+// These are final answers.
+var (
+	ErrUnknownTicket  = errors.New("the ticket was returned, or was lost in a restore; take another with a new token")
+	ErrTooManyTickets = fmt.Errorf("a holder has at most %d tickets; return those that are no longer used", MostTickets)
+)
+
+// Enrol records a ticket. It has no grant yet, so it need not answer the roll calls so far.
+func Enrol(tx *catalog.Tx, req catalog.Request, journal string) error {
+	if err := tx.AdmitHolder(req.Holder); err != nil {
+		return err
+	}
+	if _, enrolled := ticketOf(&tx.View, req.Holder.Number, req.Token); enrolled {
+		return nil
+	}
+	outcome := ErrUnknownTicket // unless the token is new
+	_, err := tx.DecideOnce(req, func() (schema.TokenRecord, error) {
+		if tx.Count(schema.TicketsKey().Holder(req.Holder.Number), MostTickets) == MostTickets {
+			return schema.TokenRecord{}, ErrTooManyTickets
+		}
+		outcome = nil
+		tx.PutTicket(schema.Ticket{Holder: req.Holder.Number, Enrolment: req.Token, Journal: journal, Answered: latestCall(&tx.View)})
+		return schema.TokenRecord{Outcome: schema.OutcomeChanged}, nil
+	})
+	if err != nil {
+		return err
+	}
+	return outcome
+}
+
+// Return ends the enrolment that a request has asked for. It uses up the token, in case that request has yet to arrive.
+func Return(tx *catalog.Tx, enrolment catalog.Request) error {
+	if err := tx.AdmitHolder(enrolment.Holder); errors.Is(err, schema.UnknownHolder) {
+		return err
+	}
+	if t, enrolled := ticketOf(&tx.View, enrolment.Holder.Number, enrolment.Token); enrolled {
+		tx.DeleteTicket(t)
+	}
+	_, err := tx.DecideOnce(enrolment, func() (schema.TokenRecord, error) {
+		return schema.TokenRecord{Outcome: schema.OutcomeChanged}, nil
+	})
+	if errors.Is(err, schema.TokenExpired) {
+		return nil
+	}
+	return err
+}
+
+func ticketOf(v *schema.View, holder uint32, enrolment ids.Token) (schema.Ticket, bool) {
+	t := schema.Ticket{Holder: holder, Enrolment: enrolment}
+	found := v.Get(t.Key(), &t)
+	return t, found
+}
+
+func latestCall(v *schema.View) uint64 {
+	var latest schema.Pointer
+	v.Get(schema.LatestCallKey(), &latest)
+	return latest.To
+}
+
+// IsUpToDate reports whether a ticket exists, and has no roll call to answer.
+func IsUpToDate(v *schema.View, holder uint32, enrolment ids.Token) bool {
+	t, enrolled := ticketOf(v, holder, enrolment)
+	return enrolled && t.Answered >= latestCall(v)
+}
+
+// Answer records that a ticket has answered a roll call, unless that is 0. It returns the one that it must answer next, or 0.
+func Answer(tx *catalog.Tx, holder ids.Holder, enrolment ids.Token, answered uint64) (next uint64, _ error) {
+	if err := tx.AdmitHolder(holder); err != nil {
+		return 0, err
+	}
+	t, enrolled := ticketOf(&tx.View, holder.Number, enrolment)
+	if !enrolled {
+		return 0, ErrUnknownTicket
+	}
+	latest := latestCall(&tx.View)
+	if t.Answered < answered && answered <= latest {
+		tx.DeleteTicket(t)
+		t.Answered = answered
+		tx.PutTicket(t)
+	}
+	if t.Answered >= latest {
+		return 0, nil
+	}
+	tx.RestsOn(latest)
+	return latest, nil
+}
+
+// RollCalls returns the latest doubt of each shard that has had one.
+func RollCalls(v *schema.View) (calls []schema.RollCall) {
+	prefix := schema.RollCallsKey()
+	v.Scan(prefix, prefix.End(), math.MaxInt, func(k schema.Key, data []byte) {
+		call := schema.RollCall{Shard: k.ShardAt(len(prefix))}
+		v.DecodeRow(k, data, &call)
+		calls = append(calls, call)
+	})
+	return calls
+}
+
+var errEarlierGroup = errors.New("a later group of that shard has reported a doubt")
+
+// Report calls the roll for a shard's group, unless that has been done. It returns up to limit of the tickets that have yet to answer.
+func Report(tx *catalog.Tx, shard ids.Shard, group uint64, limit int) (silent []schema.Ticket, _ error) {
+	var call schema.RollCall
+	key := schema.RollCallsKey().Shard(shard)
+	tx.Get(key, &call)
+	if group < call.Group {
+		return nil, errEarlierGroup
+	}
+	if group > call.Group {
+		call = schema.RollCall{Group: group, Number: tx.NewSerial()}
+		tx.PutRow(key, &call)
+		tx.PutRow(schema.LatestCallKey(), &schema.Pointer{To: call.Number})
+	}
+	const holderAt = 2 + 8
+	for _, k := range tx.Keys(schema.AnswersKey(), schema.AnswersKey().Serial(call.Number), limit) {
+		t, _ := ticketOf(&tx.View, k.HolderAt(holderAt), k.TokenAt(holderAt+4))
+		silent = append(silent, t)
+	}
+	if len(silent) == 0 {
+		tx.RestsOnItself() // The answers were early, and a group of shard 0 that has been deposed may lack some tickets.
+	}
+	return silent, nil
+}

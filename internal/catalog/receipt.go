@@ -1,0 +1,159 @@
+package catalog
+
+import (
+	"cmp"
+
+	"github.com/tidemark/tidemark/internal/catalog/schema"
+	"github.com/tidemark/tidemark/internal/catalog/tenants"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// An early grant can be lost. Its holder then has a receipt, and the shard is in doubt, so it condemns
+// nothing that the grant may have kept. This file lets a grant be early, and makes it again from its receipt.
+
+// restOnHold says what an answer that shows a live hold waits for, and sets the hold's stamp.
+func (tx *Tx) restOnHold(h *schema.Hold, caller Caller) {
+	h.Stamp = h.ID.Serial
+	if h.ID.Serial < tx.State.Doubt.Group && h.ID.Holder != schema.LinkHolder {
+		// It may have been restored, and is then newer than its serial.
+		h.Stamp = max(h.Stamp, tx.State.Shipping.Restored)
+	}
+	switch {
+	case caller.Durable:
+		tx.RestsOn(h.Stamp)
+	case caller.HasTicket, !tx.Env.Doubts, !tx.IsEarly(), tx.State.Shipped(h.Stamp):
+	case tx.Env.Others == schema.OthersNeverEarly:
+		tx.RestsOn(h.Stamp)
+	default: // Whatever history survives must know that an operator is needed (H1).
+		tx.AdmitOthers(true)
+		tx.RestsOn(tx.State.Doubt.Others.Stamp)
+	}
+}
+
+// AdmitOthers sets or clears the flag that lets callers with no ticket have early grants.
+func (tx *Tx) AdmitOthers(admitted bool) {
+	others := &tx.State.Doubt.Others
+	others.Seen = tx.State.Horizon
+	if others.Admitted != admitted {
+		others.Admitted = admitted
+		others.Stamp = tx.Stamp()
+	}
+}
+
+// lostInThisDoubt reports whether a serial is one that the shard may have granted and lost.
+func lostInThisDoubt(v *schema.View, s *schema.State, serial uint64) bool {
+	if !s.InDoubt() || serial < s.Doubt.From {
+		return false
+	}
+	return serial < s.Doubt.Group && v.InGap(serial)
+}
+
+// restorable reports whether a receipt could bring back a hold that has no row (B11).
+func restorable(v *schema.View, s *schema.State, id ids.Hold) bool {
+	if !lostInThisDoubt(v, s, id.Serial) {
+		return false
+	}
+	fenced := v.Has(schema.Table(schema.TableFenced).Holder(id.Holder))
+	return !fenced && !v.Has(schema.BarredHoldKey(id))
+}
+
+// bar keeps a late copy of its receipt from bringing back a hold that has ended (H4).
+func (tx *Tx) bar(id ids.Hold) {
+	if restorable(&tx.View, tx.State, id) {
+		tx.PutKey(schema.BarredHoldKey(id))
+	}
+}
+
+// Restore brings back a lost pin under its old ID, and does nothing if the hold is not lost or has ended.
+// It does so even if the snapshot has been deleted, since the hold came first (B11).
+func (tx *Tx) Restore(r schema.Receipt) {
+	h := r.Hold
+	if r.Added > 0 || !restorable(&tx.View, tx.State, h.ID) {
+		return
+	}
+	if _, err := tx.SealedLayer(h.Layer); err != nil || tx.Has(schema.HoldKey(h.ID)) {
+		return
+	}
+	tx.PutRow(tx.reclaimToken(h), recordOf(r))
+	tx.PutRow(schema.HoldKey(h.ID), &h)
+	tx.markHeld(&h)
+	tx.State.Counts.Holds++
+	tx.State.Shipping.Restored = tx.State.NextSerial()
+	tx.State.Shipping.Hold = tx.State.NextSerial()
+}
+
+func recordOf(r schema.Receipt) *schema.TokenRecord {
+	h := r.Hold
+	return &schema.TokenRecord{
+		Fingerprint: h.Fingerprint, Holder: h.ID.Holder,
+		Outcome: schema.OutcomeHeld, Serial: h.ID.Serial, Layer: h.Layer.Serial, Added: r.Added,
+	}
+}
+
+// ownRecord returns the key for a holder's record of a token, and the record if there is one.
+func (tx *Tx) ownRecord(token ids.Token, holder uint32) (key schema.Key, rec schema.TokenRecord) {
+	key = tx.RecordKey(token, holder)
+	if tx.Get(key, &rec) && rec.Holder != holder {
+		return schema.FurtherTokenKey(token, holder), schema.TokenRecord{}
+	}
+	return key, rec
+}
+
+// reclaimToken undoes whatever a late copy of a lost hold's request has been decided as, and returns the key
+// for the token's record. The holder acts on the first outcome, so nobody would release a second hold.
+func (tx *Tx) reclaimToken(lost schema.Hold) schema.Key {
+	key, rec := tx.ownRecord(lost.Token, lost.ID.Holder)
+	switch rec.Outcome {
+	case schema.OutcomeHeld:
+		tx.Release(ids.Hold{Shard: tx.Shard, Holder: rec.Holder, Serial: rec.Serial})
+	case schema.OutcomeForwarded:
+		tx.DeleteRow(schema.Table(schema.TableOldForward).Token(lost.Token))
+	}
+	tx.DeleteRow(key)
+	return key
+}
+
+// ReleaseToken follows the release of a receipt's hold. If that hold had been lost, it ends any
+// other hold that its token has made since, and keeps the token from making one later (H4).
+func (tx *Tx) ReleaseToken(r schema.Receipt) {
+	if r.Hold.ID.Serial >= tx.State.Doubt.Group || !tx.InGap(r.Hold.ID.Serial) {
+		return
+	}
+	key := tx.reclaimToken(r.Hold)
+	if r.Hold.Token.UnixMilli() >= tx.State.Horizon {
+		tx.PutRow(key, recordOf(r))
+	}
+}
+
+// AddAgain is AddedUnder for a caller that has the grant's receipt. Lost layers are never restored, because their objects
+// count as orphans. So it adds new ones. The receipt stands in for the permission, the quota and the token's age (L3).
+func (tx *Tx) AddAgain(r schema.Receipt, req Add) (Added, error) {
+	lost := r.Hold
+	if lost.Token != req.Token || lost.Fingerprint != tx.fingerprint(req.Request) {
+		return Added{}, schema.TokenMismatch
+	}
+	if _, rec := tx.ownRecord(lost.Token, lost.ID.Holder); rec.Outcome == schema.OutcomeHeld {
+		// The hold was not lost, or has been made again already.
+		tx.bar(lost.ID)
+		return tx.AddedUnder(ids.Hold{Shard: tx.Shard, Holder: rec.Holder, Serial: rec.Serial}, req)
+	}
+	if !restorable(&tx.View, tx.State, lost.ID) {
+		return tx.AddedUnder(lost.ID, req)
+	}
+	tx.reclaimToken(lost)
+	req.hasReceipt = true
+	req.Terms = lost.Terms
+	req.Payer.Namespace = cmp.Or(r.Namespace, tenants.DefaultNamespace)
+	req.FewSiblings = true // so it is not forwarded
+	var added Added
+	var err error
+	if req.Parent.Serial == 0 || req.Parent.Shard == tx.Shard {
+		added, err = tx.Add(req)
+	} else {
+		added, err = tx.AddForwarded(req, tx.LinkAnswer)
+	}
+	if err == nil {
+		tx.bar(lost.ID)
+	}
+	return added, err
+}

@@ -1,0 +1,92 @@
+// Package ticket signs and checks tickets and receipts. Any shard can check them without asking another.
+//
+// A ticket shows that shard 0 has enrolled a holder for its roll calls. A receipt is the row of an
+// early grant, from which its shard makes the grant again if it has lost it.
+package ticket
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"hash"
+	"sync"
+
+	"github.com/tidemark/tidemark/internal/catalog/schema"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// ErrInvalid means that a ticket or a receipt is damaged or forged, or is shown for another holder or hold.
+var ErrInvalid = errors.New("this repository did not issue it for this holder and this hold")
+
+// The purposes keep a signature for one kind of thing from being taken for another.
+const (
+	forTicket  = "t"
+	forReceipt = "r"
+)
+
+const macSize = 16
+
+// A Signer makes and checks tickets and receipts. It is safe for concurrent use.
+type Signer struct {
+	macs sync.Pool // of hash.Hash, with the key
+}
+
+// NewSigner returns a Signer whose key derives from the repository's secret.
+func NewSigner(secret string) *Signer {
+	mac := hmac.New(sha256.New, []byte(secret))
+	mac.Write([]byte("tidemark tickets and receipts, version 1"))
+	key := mac.Sum(nil)
+	return &Signer{macs: sync.Pool{New: func() any { return hmac.New(sha256.New, key) }}}
+}
+
+func (s *Signer) mac(purpose string, body []byte) []byte {
+	mac := s.macs.Get().(hash.Hash)
+	defer s.macs.Put(mac)
+	mac.Reset()
+	mac.Write([]byte(purpose))
+	mac.Write(body)
+	return mac.Sum(nil)[:macSize]
+}
+
+func (s *Signer) sign(purpose string, body []byte) []byte {
+	return append(body, s.mac(purpose, body)...)
+}
+
+func (s *Signer) open(purpose string, signed []byte) (body []byte, genuine bool) {
+	size := len(signed) - macSize
+	if size < 0 {
+		return nil, false
+	}
+	return signed[:size], hmac.Equal(signed[size:], s.mac(purpose, signed[:size]))
+}
+
+// Ticket returns the ticket of an enrolment.
+func (s *Signer) Ticket(holder uint32, enrolment ids.Token) []byte {
+	return s.sign(forTicket, binary.BigEndian.AppendUint32(enrolment[:], holder))
+}
+
+// OpenTicket returns the enrolment of a ticket, if that is this holder's.
+func (s *Signer) OpenTicket(holder uint32, ticket []byte) (enrolment ids.Token, _ error) {
+	body, genuine := s.open(forTicket, ticket)
+	if !genuine || binary.BigEndian.Uint32(body[len(enrolment):]) != holder {
+		return enrolment, ErrInvalid
+	}
+	return ids.Token(body), nil
+}
+
+// Receipt returns a receipt as its holder keeps it.
+func (s *Signer) Receipt(r schema.Receipt) []byte { return s.sign(forReceipt, schema.Encode(&r)) }
+
+// OpenReceipt reads a receipt, if it is this hold's.
+func (s *Signer) OpenReceipt(hold ids.Hold, receipt []byte) (r schema.Receipt, _ error) {
+	body, genuine := s.open(forReceipt, receipt)
+	if !genuine {
+		return r, ErrInvalid
+	}
+	intact := schema.Decode(body, &r)
+	if !intact || r.Hold.ID != hold {
+		return r, ErrInvalid
+	}
+	return r, nil
+}

@@ -1,0 +1,148 @@
+package shard
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"time"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/arbiter"
+	"github.com/tidemark/tidemark/internal/base/task"
+	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/doubt"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// doubtInterval is how often a shard in doubt asks whether every ticket has answered.
+const doubtInterval = time.Second
+
+// DoubtTasks returns the background tasks that end a doubt and clean up after it. Each step handles up to batch items.
+func (s *Shard) DoubtTasks(batch int) []task.Task {
+	return []task.Task{
+		{Name: "end the doubt", Step: func(ctx context.Context) (time.Duration, error) { return s.endDoubt(ctx, batch) }},
+		{Name: "tidy up after doubts", Step: func(ctx context.Context) (time.Duration, error) { return s.tidyAfterDoubt(ctx, batch) }},
+	}
+}
+
+// endDoubt takes the steps that need other shards.
+func (s *Shard) endDoubt(ctx context.Context, batch int) (time.Duration, error) {
+	view := s.Arbiter.Committed()
+	state := view.State()
+	switch {
+	case view.Err() != nil, state.Serving() != nil:
+	case state.InDoubt():
+		return doubtInterval, s.callRoll(ctx)
+	case state.Doubt.Unvoided != 0:
+		return 0, s.voidLostLinks(ctx, batch)
+	}
+	return doubtInterval, view.Err()
+}
+
+func (s *Shard) callRoll(ctx context.Context) error {
+	group, err := decideInBackground(ctx, s, early(func(tx *catalog.Tx) (uint64, error) { return tx.State.Doubt.Group, nil }))
+	if err != nil {
+		return err
+	}
+	verdict, err := s.Peers.ReportDoubt(ctx, &api.ReportDoubtRequest{Shard: uint32(s.ID), Group: group})
+	if err != nil {
+		return err
+	}
+	s.rollCall.Store(verdict)
+	if !verdict.AllAnswered {
+		return nil
+	}
+	return s.Arbiter.Do(ctx, arbiter.Background, func(tx *catalog.Tx) { doubt.End(tx, group) })
+}
+
+// voidLostLinks tells every shard of the next gaps. That message waits until the end of the doubt is shipped (L4).
+func (s *Shard) voidLostLinks(ctx context.Context, batch int) error {
+	gaps, err := decideInBackground(ctx, s, func(tx *catalog.Tx) ([]schema.Gap, error) { return doubt.UnvoidedGaps(tx, batch), nil })
+	if len(gaps) == 0 {
+		return err
+	}
+	count, err := s.Peers.CountShards(ctx, &api.CountShardsRequest{})
+	if err != nil {
+		return err
+	}
+	var told []*api.Gap
+	for _, gap := range gaps {
+		told = append(told, &api.Gap{From: gap.From, To: gap.To})
+	}
+	errs := make([]error, count.Shards)
+	var calls []func()
+	for shard := range count.Shards {
+		if shard != uint32(s.ID) {
+			calls = append(calls, func() {
+				_, errs[shard] = s.Peers.VoidLinks(ctx, &api.VoidLinksRequest{Shard: shard, OfShard: uint32(s.ID), Gaps: told})
+			})
+		}
+	}
+	s.SideBySide.Run(calls)
+	if err := errors.Join(errs...); err != nil {
+		return err
+	}
+	return s.Arbiter.Do(ctx, arbiter.Background, func(tx *catalog.Tx) { doubt.NoteVoided(tx, gaps[len(gaps)-1]) })
+}
+
+// VoidLinks ends the holds of the links that another shard has lost.
+func (s *Shard) VoidLinks(ctx context.Context, req *api.VoidLinksRequest) (*api.VoidLinksResponse, error) {
+	if err := checkListable(req.OfShard); err != nil {
+		return nil, err
+	}
+	if len(req.Gaps) > maxPage {
+		return nil, api.Errorf(api.InvalidArgument, "gaps: give at most %d", maxPage)
+	}
+	var gaps []schema.Gap
+	for _, gap := range req.Gaps {
+		gaps = append(gaps, schema.Gap{From: gap.From, To: gap.To})
+	}
+	return decideInBackground(ctx, s, func(tx *catalog.Tx) (*api.VoidLinksResponse, error) {
+		doubt.Void(tx, ids.Shard(req.OfShard), gaps)
+		return &api.VoidLinksResponse{}, nil
+	})
+}
+
+// tidyAfterDoubt takes the steps that need no other shard.
+func (s *Shard) tidyAfterDoubt(ctx context.Context, batch int) (time.Duration, error) {
+	view := s.Arbiter.Committed()
+	state := view.State()
+	var step func(*catalog.Tx)
+	switch {
+	case doubt.NeedsTidying(view.View, &state):
+		step = func(tx *catalog.Tx) { doubt.Tidy(tx, batch) }
+	case state.Doubt.VoidFrom != 0:
+		step = func(tx *catalog.Tx) { doubt.ReleaseVoid(tx, batch) }
+	case doubt.OthersHaveLeft(&state):
+		step = doubt.ApplyOthersPolicy
+	default:
+		return doubtInterval, view.Err()
+	}
+	return 0, s.Arbiter.Do(ctx, arbiter.Background, step)
+}
+
+// DoubtProblems says what a shard in doubt waits for.
+func (s *Shard) DoubtProblems(state *schema.State) (problems []*api.Problem) {
+	if !state.InDoubt() {
+		return nil
+	}
+	const what = "it may have lost holds in an unclean stop, and deletes no layer from before that until "
+	if verdict := s.rollCall.Load(); verdict == nil {
+		problems = append(problems, &api.Problem{Kind: "doubt", What: what + "shard 0 has called the roll", Advice: "if this lasts, bring shard 0 back"})
+	} else if !verdict.AllAnswered {
+		problems = append(problems, &api.Problem{
+			Kind:   "doubt",
+			What:   what + "every ticket has answered; it waits at least for " + strings.Join(verdict.Silent, ", "),
+			Advice: "bring those hosts back, or fence the holders that can run no VM any more",
+		})
+	}
+	if state.Doubt.NeedsOperator {
+		problems = append(problems, &api.Problem{
+			Kind:   "doubt_needs_operator",
+			What:   what + "an operator vouches for the callers that have no ticket",
+			Advice: "if disks were lost or rolled back, let those callers renew their holds first; then run tidemark gc resume --unclean-stop",
+		})
+	}
+	return problems
+}

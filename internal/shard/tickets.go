@@ -1,0 +1,115 @@
+package shard
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/doubt"
+	"github.com/tidemark/tidemark/internal/catalog/schema"
+	"github.com/tidemark/tidemark/internal/ids"
+)
+
+// The calls in this file run on shard 0.
+
+// TakeTicket enrols a holder for the roll calls.
+func (s *Shard) TakeTicket(ctx context.Context, req *api.TakeTicketRequest) (*api.TakeTicketResponse, error) {
+	f := newForm("enrol")
+	enrolment := f.request(req.Token, req.Holder)
+	journal := f.text("journal", req.Journal, 0, maxName) // It is no part of the fingerprint, which ReturnTicket makes too.
+	if f.err != nil {
+		return nil, f.err
+	}
+	if !s.Doubts {
+		return &api.TakeTicketResponse{}, nil
+	}
+	signer, err := s.signer()
+	if err != nil {
+		return nil, err
+	}
+	groups, err := decide(ctx, s, func(tx *catalog.Tx) ([]*api.Progress, error) {
+		return groupsReply(&tx.View), explainTicket(doubt.Enrol(tx, enrolment, journal))
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &api.TakeTicketResponse{Ticket: signer.Ticket(enrolment.Holder.Number, enrolment.Token), Groups: groups}, nil
+}
+
+// ReturnTicket ends an enrolment.
+func (s *Shard) ReturnTicket(ctx context.Context, req *api.ReturnTicketRequest) (*api.ReturnTicketResponse, error) {
+	if _, err := ids.ParseToken(req.Enrolment); err != nil {
+		return nil, api.Errorf(api.InvalidArgument, "enrolment: %v", err)
+	}
+	f := newForm("enrol")
+	enrolment := f.request(req.Enrolment, req.Holder)
+	if f.err != nil {
+		return nil, f.err
+	}
+	return decide(ctx, s, func(tx *catalog.Tx) (*api.ReturnTicketResponse, error) {
+		return &api.ReturnTicketResponse{}, doubt.Return(tx, enrolment)
+	})
+}
+
+// AnswerRollCall takes a ticket's answer, if it has one, and says whether it is called.
+func (s *Shard) AnswerRollCall(ctx context.Context, req *api.AnswerRollCallRequest) (*api.AnswerRollCallResponse, error) {
+	f := newForm("answer")
+	holder := field(f, "holder", req.Holder, ids.ParseHolder)
+	if f.err != nil {
+		return nil, f.err
+	}
+	enrolment, err := s.openTicket(holder.Number, req.Ticket)
+	if err != nil {
+		return nil, err
+	}
+	// Nearly all of these calls find nothing, and need no commit. A stale read only delays the roll call.
+	if view := s.Arbiter.Committed(); doubt.IsUpToDate(view.View, holder.Number, enrolment) {
+		return &api.AnswerRollCallResponse{}, view.Err()
+	}
+	return decide(ctx, s, early(func(tx *catalog.Tx) (*api.AnswerRollCallResponse, error) {
+		next, err := doubt.Answer(tx, holder, enrolment, req.Answers)
+		if next == 0 {
+			return &api.AnswerRollCallResponse{}, explainTicket(err)
+		}
+		return &api.AnswerRollCallResponse{RollCall: next, Groups: groupsReply(&tx.View)}, nil
+	}))
+}
+
+// ReportDoubt calls the roll for a shard in doubt, and says who has yet to answer.
+func (s *Shard) ReportDoubt(ctx context.Context, req *api.ReportDoubtRequest) (*api.ReportDoubtResponse, error) {
+	const named = 5
+	if err := checkListable(req.Shard); err != nil {
+		return nil, err
+	}
+	return decideInBackground(ctx, s, func(tx *catalog.Tx) (*api.ReportDoubtResponse, error) {
+		silent, err := doubt.Report(tx, ids.Shard(req.Shard), req.Group, named)
+		if err != nil {
+			return nil, err
+		}
+		reply := &api.ReportDoubtResponse{AllAnswered: len(silent) == 0}
+		for _, t := range silent {
+			h := tx.HolderRow(t.Holder)
+			reply.Silent = append(reply.Silent, fmt.Sprintf("host %q (holder %v, journal %q)", h.Host, h.ID, t.Journal))
+		}
+		return reply, nil
+	})
+}
+
+func groupsReply(v *schema.View) (groups []*api.Progress) {
+	for _, call := range doubt.RollCalls(v) {
+		groups = append(groups, &api.Progress{Shard: uint32(call.Shard), Group: call.Group})
+	}
+	return groups
+}
+
+func explainTicket(err error) error {
+	switch {
+	case errors.Is(err, doubt.ErrUnknownTicket):
+		return api.UnknownTicket.Errorf(api.NotFound, "%v", err)
+	case errors.Is(err, doubt.ErrTooManyTickets):
+		return api.Errorf(api.InvalidArgument, "holder: %v", err)
+	}
+	return err
+}
