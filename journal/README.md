@@ -15,6 +15,8 @@ Each bug has a file in [a folder of its own](bugs/), and [one table](../docs/evi
 - [What the models showed about "deleting needs proof"](modelling-ownership.md)
 - [The wait after a cold start, while leaders move](waiting-while-leaders-move.md)
 - [Racing the store's conditions](racing-the-stores-conditions.md)
+- [What an answer waits for](early-answers.md)
+- [The doubt](doubt.md)
 - [A collector that keeps up](collector-pace.md)
 
 ## The catalog

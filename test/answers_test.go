@@ -52,6 +52,8 @@ func TestResumesByNameGoOnWhileTheBucketIsDown(t *testing.T) {
 	other := w.publishOnShard(1)
 	w.name("vm:latest", template)
 	w.name("vm:spare", other)
+	move := &api.SetNameRequest{Token: token(), Name: "vm:latest", Snapshot: other.Id}
+	ask(w, w.sdk.Raw().BeginChange, &api.BeginChangeRequest{Token: move.Token, IgnoreDate: true})
 	w.stopRecords(refusing)
 
 	// This client does not retry, and has a long deadline. So these are the shards' own answers.
@@ -61,7 +63,6 @@ func TestResumesByNameGoOnWhileTheBucketIsDown(t *testing.T) {
 		w.expect(api.ReasonOf(err) == api.Unavailable, err)
 		w.wantText(err.Error(), "see tidemark status")
 	}
-	move := &api.SetNameRequest{Token: token(), Name: "vm:latest", Snapshot: other.Id, Expected: &template.Id}
 	wantOutage(bare.SetName(w.ctx, move))
 	wantOutage(bare.DeleteSnapshot(w.ctx, &api.DeleteSnapshotRequest{Snapshot: family[1].Id}))
 	wantOutage(bare.RegisterHost(w.ctx, &api.RegisterHostRequest{Host: "new", BootId: "1"}))

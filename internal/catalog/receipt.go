@@ -1,10 +1,7 @@
 package catalog
 
 import (
-	"cmp"
-
 	"github.com/tidemark/tidemark/internal/catalog/schema"
-	"github.com/tidemark/tidemark/internal/catalog/tenants"
 	"github.com/tidemark/tidemark/internal/ids"
 )
 
@@ -143,7 +140,7 @@ func (tx *Tx) AddAgain(r schema.Receipt, req Add) (Added, error) {
 	tx.reclaimToken(lost)
 	req.hasReceipt = true
 	req.Terms = lost.Terms
-	req.Payer.Namespace = cmp.Or(r.Namespace, tenants.DefaultNamespace)
+	req.Payer.Namespace = r.Namespace
 	req.FewSiblings = true // so it is not forwarded
 	var added Added
 	var err error

@@ -30,6 +30,9 @@ func Answer[T any](ctx context.Context, a arbiter.Arbiter, o *Owner, priority ar
 		if err := tx.State.Serving(); err != nil {
 			return struct{}{}, err
 		}
+		if o != nil && o.unnoted.Load() != nil {
+			recovery.NoteShipped(tx, *o.unnoted.Load())
+		}
 		before := *tx.State
 		outcome.value, outcome.err = f(tx)
 		if isFinal(outcome.err) {
@@ -54,6 +57,9 @@ func Answer[T any](ctx context.Context, a arbiter.Arbiter, o *Owner, priority ar
 func (o *Owner) ShippedBelow() uint64 {
 	if o == nil {
 		return math.MaxUint64
+	}
+	if record := o.unnoted.Load(); record != nil {
+		return max(o.shipped.Load(), record.Covers())
 	}
 	return o.shipped.Load()
 }
@@ -187,7 +193,12 @@ func (o *Owner) need(record recovery.RecordWrite) *attempt {
 }
 
 // noteShipped commits that a record is in the buckets. No answer that waits for the record may leave before that (W3).
+// Under a complete record all answers wait, so the next leader need not know. The next answer's decision then notes it, which saves a commit.
 func (o *Owner) noteShipped(ctx context.Context, record recovery.RecordWrite) error {
+	if record.Complete {
+		o.unnoted.Store(&record)
+		return nil
+	}
 	_, err := decide(ctx, o, func(tx *catalog.Tx) (struct{}, error) {
 		recovery.NoteShipped(tx, record)
 		o.shipped.Store(tx.State.Shipping.Below)

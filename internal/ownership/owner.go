@@ -100,12 +100,13 @@ type Options struct {
 type Owner struct {
 	Options
 	asked, claims task.Notifier
-	writes        task.Notifier         // a round has written a record
-	hasBlock      bool                  // this epoch has claimed a block; only claim uses this field
-	rightBuckets  atomic.Bool           // the records have been read in this epoch, and were not stale
-	outage        atomic.Pointer[error] // why the last attempt failed, if several have in a row
-	shipped       atomic.Uint64         // see ShippedBelow
-	group         atomic.Uint64         // see Group
+	writes        task.Notifier                        // a round has written a record
+	hasBlock      bool                                 // this epoch has claimed a block; only claim uses this field
+	rightBuckets  atomic.Bool                          // the records have been read in this epoch, and were not stale
+	outage        atomic.Pointer[error]                // why the last attempt failed, if several have in a row
+	shipped       atomic.Uint64                        // see ShippedBelow
+	group         atomic.Uint64                        // see Group
+	unnoted       atomic.Pointer[recovery.RecordWrite] // the last complete record that was written; see noteShipped
 
 	mu        sync.Mutex
 	covered   catalog.Covered

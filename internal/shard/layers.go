@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -97,7 +98,7 @@ func (s *Shard) parseAdd(req *api.AddLayersRequest) (catalog.Add, error) {
 
 func (s *Shard) addedReply(ctx context.Context, req *api.AddLayersRequest, added catalog.Added) (reply *api.AddLayersResponse, err error) {
 	reply = &api.AddLayersResponse{Hold: holdReply(added.Hold, req.Holder), Layers: s.layersReply(added.Layers)}
-	receipt := schema.Receipt{Hold: added.Hold, Added: uint8(len(added.Layers)), Namespace: added.Layers[0].Payer.Namespace}
+	receipt := schema.Receipt{Hold: added.Hold, Added: uint8(len(added.Layers)), Namespace: cmp.Or(added.Layers[0].Payer.Namespace, defaultNamespace)}
 	if _, err := s.settle(reply.Hold, receipt, req); err != nil {
 		return nil, err
 	}

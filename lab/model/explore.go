@@ -83,6 +83,14 @@ type graph[S comparable] struct {
 	fairEdges [][2]int32
 }
 
+// Step and Explore are for the models in other packages.
+type Step[S any] = step[S]
+
+// Explore visits every state that can be reached from init.
+func Explore[S comparable](init S, next func(S, Step[S]), clean func(S) bool) Result {
+	return explore(init, next, clean)
+}
+
 func explore[S comparable](init S, next func(S, step[S]), clean func(S) bool) Result {
 	g := graph[S]{next: next, states: []S{init}, from: []int32{-1}}
 	index := map[S]int32{init: 0}

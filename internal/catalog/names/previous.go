@@ -18,7 +18,8 @@ var ErrMoving = errors.New("the name's last change has yet to reach the bucket")
 
 // Resolve returns what a name points to, leaving out a move that is not shipped. It returns zero if there is no such name.
 func Resolve(tx *catalog.Tx, name string) ids.Snapshot {
-	if previous, moving := unshippedMove(tx, name); moving {
+	// If this answer waits for its own commit, the move is shipped by then, and may have been acknowledged already.
+	if previous, moving := unshippedMove(tx, name); moving && !tx.State.Ownership.AllAnswersWait() {
 		return previous.Snapshot
 	}
 	n, _ := Get(&tx.View, name)

@@ -6,9 +6,7 @@ import "github.com/tidemark/tidemark/internal/catalog"
 // result rests. It returns the record that must be in the buckets before the result may be told,
 // unless a later one is there. The record's number is 0 if the answer need not wait.
 func RecordForAnswer(tx *catalog.Tx, w Writer, stamp uint64) RecordWrite {
-	o := &tx.State.Ownership
-	// A record that is complete or final promises that no later commit is answered (B6).
-	allWait := w.Complete || o.Written <= o.LastComplete
+	allWait := w.Complete || tx.State.Ownership.AllAnswersWait()
 	if !allWait && tx.State.Shipped(stamp) {
 		return RecordWrite{}
 	}
@@ -23,3 +21,6 @@ func NoteShipped(tx *catalog.Tx, w RecordWrite) {
 		tx.State.Shipping.Below = max(tx.State.Shipping.Below, w.covers)
 	}
 }
+
+// Covers returns the bound below which the write ships every stamp and serial.
+func (w RecordWrite) Covers() uint64 { return w.covers }

@@ -16,8 +16,9 @@ import (
 
 type rows map[string][]byte
 
-func (r rows) Put(key, value []byte) { r[string(key)] = value }
-func (r rows) Delete(key []byte)     { delete(r, string(key)) }
+func (r rows) Put(key, value []byte)        { r[string(key)] = value }
+func (r rows) Delete(key []byte)            { delete(r, string(key)) }
+func (r rows) Uncommitted(_, _ []byte) bool { return false }
 
 func (r rows) Get(key []byte) ([]byte, bool, error) {
 	value, found := r[string(key)]

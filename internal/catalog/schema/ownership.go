@@ -77,6 +77,9 @@ func (o *Ownership) fieldsOfFormat8(c *codec) {
 	}
 }
 
+// AllAnswersWait reports whether a complete or final record may stand, which promises that no later commit is answered (B6).
+func (o *Ownership) AllAnswersWait() bool { return o.Written <= o.LastComplete }
+
 // checked reports whether the records were this history's when they were last read.
 func (o *Ownership) checked() bool { return o.Founded && !o.Unchecked && !o.Foreign }
 

@@ -1,0 +1,40 @@
+# What an answer waits for
+
+## The problem
+
+A replicated shard answered as soon as Raft had committed. If the disks of its majority then went back by a second, it forgot acknowledged publishes, deletions, names and fences
+([the bug](bugs/all-disks-of-a-replicated-shard-go-back.md)). Reserves, revivals and recovery rounds exist to limit that damage, and many of the other bugs are in them.
+`wait_for_store = "always"` prevents it, but then every pin takes a PUT, and none works while the bucket is down.
+
+## The options
+
+| Option | What became of it |
+|---|---|
+| Every answer waits | It stays for one node and PostgreSQL. It ties the 50 ms of a pin to the store. |
+| One watermark for all answers | Safe, and simple. In a simulation of 18 shards it delayed 16% of pins at 35 publishes a second, and all of them at 2,000. In an outage one stuck write stops them all (`oneWatermark` in the model `stamp`). |
+| Track the rows that each decision reads | Not built. It costs every pin a set of keys, and a new leader would not know the unshipped ones. |
+| The watermark by default, and one stamp for a short list of calls | **Chosen.** A call whose author forgot about shipping is slow, and not unsafe. |
+
+[The log's page](../docs/internals/log.md#what-an-answer-waits-for) has the rules.
+
+## Choices in building it
+
+- **A stamp takes no serial. A record does.** So the counter alone orders stamps and records, and a hold's serial is its own stamp.
+- **Package `shard` opts in, and not the rules.** A rule only says what it rests on. If `Tx.Pin` made its decision early, any new call that pins something would become early by accident.
+- **`PutRow` stamps snapshots and holders,** so that no new way of changing one can forget to. Preparing a snapshot for a name keeps the stamp, or naming it would hold up its pins.
+- **A name's previous value has a table of its own.** A removed name then needs no tombstone, and `GetName` reads that table only while some name is moving.
+- **In a known outage, a decision that would wait is undone.** Otherwise each failed deletion or expiry would leave an unshipped stamp, and block that snapshot's pins until the outage ends.
+  The first version undid fences too, which `TestAHeartbeatTellsOfNoFenceThatTheRecordLacks` caught. A fence now stands, as a pause does.
+- **Fences and links' releases go to their shards side by side.** Each now takes a PUT, so in turn a fence of 180 shards would take 180 of them.
+
+## What went wrong
+
+The second and third were faults in the rules. The first came from letting a refusal that writes nothing wait only for the watermark, which saves a PUT for each `not_found`.
+
+| Fault | Found by | Now |
+|---|---|---|
+| `token_expired` rests on the horizon, which is housekeeping. If it waited only for the watermark, a regrouping could take the horizon back and execute the token. | Reading; `expiryWaitsForWatermark` in the model `refusal` | It waits for its own commit. So does `ExpireForwards`. |
+| A forwarded `AddLayers` was refused once the second shard had shipped that. The first could still lose its choice, and grant the same token elsewhere. | Writing the simulation's oracle; `forwardedRefusalIsEarly` | The refusal waits until the choice is shipped. |
+| A retry of `AddLayers` shows its layers' present states. It showed an unshipped seal, and gave no URL for that layer. | The simulation, with seed 3 of `TestDoubts`, as "seal lost" | A retry rests on those seals. |
+| Every reply had a flag that said whether its hold was early. A retry then differed from the first answer. | `TestThreeNodes/EveryCallOnEveryNode` | Only callers with a ticket are told. |
+| W3's commit came after every write of the head, also where all answers wait. Each call there took two commits and a PUT, in turn. | Tests on one node timed out, on a disk that was very busy | There the next answer's decision notes it. |
