@@ -34,6 +34,7 @@ func TestFiles(t *testing.T) {
 		{"AnotherVMIsInTheDirectory", anotherVMIsInTheDirectory},
 		{"Interrupted", interrupted},
 		{"SharedLayers", sharedLayers},
+		{"OwnCheckpointsAreNotShared", ownCheckpointsAreNotShared},
 	})
 }
 

@@ -3,6 +3,8 @@ package test
 import (
 	"errors"
 	"fmt"
+
+	"github.com/tidemark/tidemark/client"
 )
 
 func (w *world) wantShared(head saved, want int) {
@@ -35,4 +37,21 @@ func sharedLayers(w *world) {
 	w.check(hold.Release(w.ctx))
 	w.delete(template)
 	w.wantShared(newest, 0)
+}
+
+func ownCheckpointsAreNotShared(w *world) {
+	save := func(parent, sandbox string) saved {
+		s, err := w.trySave(parent, 1, client.PublishOptions{Namespace: w.namespace(), Labels: map[string]string{"sandbox": sandbox}})
+		w.check(err)
+		return s
+	}
+	draft := save("", "template")
+	all := []saved{save(draft.Head, "template")}
+	w.delete(draft)
+	for i := range 5 {
+		all = append(all, save(all[i].Head, "17"))
+	}
+	w.wantShared(all[5], 5) // so far it keeps them all
+	w.delete(all[1])
+	w.wantShared(all[5], 2)
 }

@@ -109,6 +109,12 @@ func (g *guest) hot() int { return int(g.heat.Uint64())*1237%(hotPages/4)*4 + g.
 // time in fifty it is eight times the median or more.
 func (g *guest) run() {
 	time.Sleep(*interval)
+	if *rewrite {
+		for i := range int(*medianDirty * blocksPerMiB) {
+			g.disk.set(userStart+i, g.fresh())
+		}
+		return
+	}
 	blocks := min(64*blocksPerMiB, int(*medianDirty*blocksPerMiB*math.Exp(g.random.NormFloat64())))
 	for range 64 + blocks*4/10 {
 		g.memory.set(g.hot(), g.fresh())

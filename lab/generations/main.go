@@ -1,5 +1,5 @@
 // Command generations measures a sandbox that is checkpointed thousands of times and
-// keeps only its newest snapshot: what it stores, what it uploads, and what its last
+// keeps only its newest snapshots: what it stores, what it uploads, and what its last
 // resume costs beside its first. It starts a cluster of its own, and checks every
 // byte of the last snapshot. docs/evidence/generations.md has results; `make bench-generations` runs it.
 package main
@@ -22,6 +22,9 @@ import (
 var (
 	program     = flag.String("tidemark", "bin/tidemark", "the program that the cluster runs")
 	checkpoints = flag.Int("checkpoints", 2500, "how many checkpoints to take")
+	keep        = flag.Int("keep", 1, "how many of the last checkpoints to keep")
+	rewrite     = flag.Bool("rewrite", false, "write the same blocks each time, as many as -dirty says")
+	resumes     = flag.Bool("resumes", true, "also compare the first resume with the last")
 	moving      = flag.Bool("moving", false, "move to a host with an empty cache after every checkpoint")
 	medianDirty = flag.Float64("dirty", 1, "the median of the MiB that are written between two checkpoints")
 	interval    = flag.Duration("interval", 0, "how long the guest runs between two checkpoints")
@@ -84,6 +87,9 @@ func measure(ctx context.Context) error {
 		return err
 	}
 	history.print()
+	if !*resumes {
+		return nil
+	}
 	return e.compareResumes(ctx, []subject{{"first", first, twin}, {"last", last, sandbox}})
 }
 
@@ -102,7 +108,7 @@ func (e *experiment) makeTemplate(ctx context.Context, g *guest) (err error) {
 	return err
 }
 
-// live resumes the template, and takes checkpoints. It returns the last, which is the only one left.
+// live resumes the template, and takes checkpoints. It returns the last.
 func (e *experiment) live(ctx context.Context, g *guest, checkpoints int) (*api.Snapshot, *history, error) {
 	history, err := e.newHistory(ctx)
 	if err != nil {
@@ -143,12 +149,10 @@ func (e *experiment) visit(ctx context.Context, g *guest, newest *api.Snapshot, 
 		if err != nil {
 			return nil, err
 		}
-		if newest != e.template {
-			if err := e.sdk.DeleteSnapshot(ctx, newest.Id); err != nil {
-				return nil, err
-			}
-		}
 		newest = snapshot
+		if err := history.keepLast(ctx, snapshot, v); err != nil {
+			return nil, err
+		}
 		if err := history.note(ctx, v, cost); err != nil {
 			return nil, err
 		}

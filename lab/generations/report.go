@@ -30,7 +30,9 @@ type history struct {
 
 	written, changed int64
 	// These have an element for each checkpoint.
-	waste, depths, milliseconds []float64
+	waste, keptWaste, depths, milliseconds []float64
+
+	kept []keptCheckpoint // oldest first
 }
 
 func (e *experiment) newHistory(ctx context.Context) (*history, error) {
@@ -106,6 +108,7 @@ func (h *history) print() {
 	checkpoints := float64(len(h.waste))
 	fmt.Println("\nStored over readable bytes, in its own layers:", spread(h.waste, 2))
 	fmt.Println("The same, from the middle of the run on:", spread(h.waste[len(h.waste)/2:], 2))
+	fmt.Println("Stored over readable bytes, in the chains of all kept checkpoints:", spread(h.keptWaste, 2), meanAndExcess(h.keptWaste))
 	fmt.Println("Depth:", spread(h.depths, 0))
 	fmt.Println("Milliseconds to publish:", spread(h.milliseconds, 0))
 	fmt.Printf("Uploaded %.0f MiB: %.2f times the %d MiB written, and %.2f times what the changed blocks take when compressed\n",
