@@ -78,8 +78,17 @@ func (c *Client) SetQuota(ctx context.Context, scope *api.QuotaScope, quota *api
 // SetRetention replaces a namespace's retention rule, or removes it if rule is nil. Once it
 // has returned nil, nothing more is deleted under the earlier rule. Try PlanRetention first.
 func (c *Client) SetRetention(ctx context.Context, namespace string, rule *api.RetentionRule) error {
+	return c.setRetention(ctx, namespace, rule, false)
+}
+
+// SetRetentionNow is SetRetention for a rule whose first deletions need not go to the trash.
+func (c *Client) SetRetentionNow(ctx context.Context, namespace string, rule *api.RetentionRule) error {
+	return c.setRetention(ctx, namespace, rule, true)
+}
+
+func (c *Client) setRetention(ctx context.Context, namespace string, rule *api.RetentionRule, skipTrash bool) error {
 	_, err := changeSetting(ctx, c, nil, func(token string) (*api.SetRetentionResponse, error) {
-		return c.rpc.SetRetention(ctx, &api.SetRetentionRequest{Token: token, Namespace: namespace, Rule: rule})
+		return c.rpc.SetRetention(ctx, &api.SetRetentionRequest{Token: token, Namespace: namespace, Rule: rule, SkipTrash: skipTrash})
 	})
 	return err
 }

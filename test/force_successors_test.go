@@ -72,7 +72,7 @@ var supersessions = map[string]func(s supersession, shard int){
 	},
 	"Rule": func(s supersession, shard int) {
 		s.pushNewerOnto(shard)
-		s.cli(0, "retention", "set", s.namespace(), "--keep-last", "1", "--yes")
+		s.cli(0, "retention", "set", s.namespace(), "--keep-last", "1", "--yes", "--now")
 	},
 }
 

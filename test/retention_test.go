@@ -16,6 +16,7 @@ import (
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/local"
+	"github.com/tidemark/tidemark/internal/local/localtest"
 )
 
 // checkpointWith publishes in the test's namespace. No two get the same time.
@@ -186,6 +187,9 @@ func retentionWaitsForTheCollector(w *world) {
 	letRetentionRun()
 	w.wantOnly(old, newest, expiring)
 	w.wantText(w.cli(0, "retention", "plan", w.namespace()), "would delete 1 now, and 1 have expired")
+	report, err := w.command(localtest.Binary(w), "gc", "dry-run").CombinedOutput()
+	w.check(err)
+	w.wantText(string(report), "In "+w.namespace()+": Of 3 snapshots, the rule would delete 1 now, and 1 have expired")
 	w.cli(0, "gc", "resume")
 	w.waitUntilListed(newest)
 }

@@ -385,7 +385,7 @@ func raceWithDeletion(w *world, namespace, by, seenBy string, slow *slowMessage)
 	start := func() {
 		switch by {
 		case "rule":
-			w.check(w.sdk.SetRetention(w.ctx, namespace, &api.RetentionRule{KeepLast: 1}))
+			w.check(w.sdk.SetRetentionNow(w.ctx, namespace, &api.RetentionRule{KeepLast: 1}))
 		case "squash":
 			work.Go(func() { _ = w.sdk.Replace(w.ctx, older.Id, successor.Id) }) // it fails if the copy goes
 		case "prune":

@@ -268,7 +268,12 @@ func (u *upgrade) checkRetention() {
 	}
 	pruneLeaves(u.checkpoints[1])
 	pruneLeaves(u.pushCheckpoint(u.previous)) // its host has not been upgraded yet
-	pruneLeaves(u.pushCheckpoint(localtest.Binary(u)))
+	last := u.pushCheckpoint(localtest.Binary(u))
+	refusal, err := u.command(u.previous, "prune", "--yes", "--namespace", "sandbox", "--keep-last", "1").CombinedOutput()
+	u.expect(err != nil, "the previous version's keep-last to run")
+	u.wantText(string(refusal), "upgrade it")
+	u.previousCLI("prune", "--yes", "--namespace", "sandbox", "--older-than", "1d")
+	pruneLeaves(last)
 }
 
 // checkCollection ends references that the previous version made, and waits for their layers to go.

@@ -162,7 +162,7 @@ func publishLateAfterAMove(t *testing.T, variant string) {
 	}
 	w.wantSnapshot(latest, files{"disk": onB})
 
-	// The next opening is newer than both hosts' checkpoints, so the sandbox ends with one snapshot.
+	// The next opening displaces the new host's checkpoint. The old host's stays until a rule gives up its branch.
 	if variant != "VolumeWasClosedFirst" {
 		a.close("vm")
 	}
@@ -170,6 +170,16 @@ func publishLateAfterAMove(t *testing.T, variant string) {
 	a.open("vm", latest)
 	last, err := checkpoint(ctx, a, onB)
 	w.check(err)
+	w.eventually("the rule has deleted what was opened", func() bool {
+		_, _, err := w.sdk.Snapshot(ctx, latest)
+		return errors.Is(err, api.SnapshotDeleted)
+	})
+	plan, err := w.sdk.PlanRetention(ctx, "", nil)
+	w.check(err)
+	if plan.Examined > 2 || plan.Abandoned != plan.Examined-1 {
+		t.Fatalf("the plan is %v, and should show no more than the old host's branch", plan)
+	}
+	w.run("retention", "set", "default", "--keep-last", "1", "--per-label", "sandbox", "--abandoned-after", "1s", "--yes")
 	w.waitForOnly(last)
 }
 

@@ -15,7 +15,9 @@ func init() {
 	cmd := &cobra.Command{
 		Use:     "dry-run",
 		Short:   "Say what the collector would reclaim, and change nothing",
-		Long:    `Dry-run runs a full mark on every shard. On a big catalog that takes minutes.`,
+		Long:    `Dry-run runs a full mark on every shard. On a big catalog that takes minutes.
+It then counts the snapshots that rules and expiries would delete, whose layers are
+not yet garbage.`,
 		Example: `  tidemark gc pause && tidemark gc dry-run`,
 		Args:    cobra.NoArgs,
 	}
@@ -30,7 +32,10 @@ func init() {
 		}, func(m *api.DryRunMarkResponse) []any {
 			return []any{m.Scanned, m.GarbageLayers, byteCount(m.GarbageBytes), strings.Join(m.Examples[:min(len(m.Examples), 3)], " ")}
 		})
-		return err
+		if err != nil {
+			return err
+		}
+		return r.printDueSnapshots(ctx)
 	})
 	gcGroup.AddCommand(cmd)
 }

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"os"
 	"strings"
 	"time"
 
@@ -63,6 +64,7 @@ ignores snapshots that have an expiry of their own, and never ends a hold.
 	given.addTo(cmd)
 	flags.StringToStringVar(&labels, "label", nil, "only snapshots with this `NAME=VALUE`; repeat it to require more")
 	dryRun := flags.Bool("dry-run", false, "list what would go, and change nothing")
+	now := flags.Bool("now", false, "skip the trash, to which a new rule's deletions go for 30 minutes")
 	cmd.MarkFlagsOneRequired("older-than", "keep-last")
 	r := newRemote(cmd, 2*time.Minute, func(ctx context.Context, r *remote, args []string) error {
 		rule := given.rule(labels)
@@ -77,7 +79,7 @@ ignores snapshots that have an expiry of their own, and never ends a hold.
 			return r.printPlan(plan)
 		}
 		return r.confirmed(cmd, describeNewRule(args[0], rule, plan), func(ctx context.Context) error {
-			return r.setRetention(ctx, args[0], rule)
+			return r.setRetention(ctx, args[0], rule, *now)
 		})
 	})
 	r.addYesFlag(cmd)
@@ -109,12 +111,16 @@ their own expiries.`,
 		Example: `  tidemark retention remove ci`,
 		Args:    cobra.ExactArgs(1),
 	}
-	newRemote(remove, shortTimeout, func(ctx context.Context, r *remote, args []string) error { return r.setRetention(ctx, args[0], nil) })
+	newRemote(remove, shortTimeout, func(ctx context.Context, r *remote, args []string) error { return r.setRetention(ctx, args[0], nil, false) })
 	retentionGroup.AddCommand(plan, remove)
 }
 
-func (r *remote) setRetention(ctx context.Context, namespace string, rule *api.RetentionRule) error {
-	if err := r.SetRetention(ctx, namespace, rule); err != nil {
+func (r *remote) setRetention(ctx context.Context, namespace string, rule *api.RetentionRule, skipTrash bool) error {
+	set := r.SetRetention
+	if skipTrash {
+		set = r.SetRetentionNow
+	}
+	if err := set(ctx, namespace, rule); err != nil {
 		return err
 	}
 	r.row(fmt.Sprintf("The retention of %s is now: %s.", namespace, describeRule(rule)))
@@ -176,7 +182,7 @@ func describePlanned(s *api.Snapshot) string {
 // deleting those is the most likely to be a mistake.
 func describeNewRule(namespace string, rule *api.RetentionRule, plan *api.PlanRetentionResponse) string {
 	const shown = 20
-	text := fmt.Sprintf("From now on, %s will %s. The others are deleted for good.\n%s", namespace, describeRule(rule), planTotals(plan))
+	text := fmt.Sprintf("From now on, %s will %s. The others are deleted.\n%s", namespace, describeRule(rule), planTotals(plan))
 	for _, s := range plan.Snapshots[:min(len(plan.Snapshots), shown)] {
 		text += "\n  " + escapeLine(describePlanned(s))
 	}
@@ -195,4 +201,32 @@ func (r *remote) printPlan(plan *api.PlanRetentionResponse) error {
 	}
 	r.row(planTotals(plan))
 	return r.object(plan, nil)
+}
+
+// printDueSnapshots says what retention would delete now, in each namespace where that is anything. It writes to
+// standard error, so that a script finds only its command's own rows on standard output.
+func (r *remote) printDueSnapshots(ctx context.Context) error {
+	seen := map[string]bool{}
+	req := &api.ListNamespacesRequest{WithSnapshots: true}
+	for more := true; more; more = req.PageToken != "" {
+		page, err := r.Raw().ListNamespaces(ctx, req)
+		if err != nil {
+			return err
+		}
+		for _, namespace := range page.Namespaces {
+			if seen[namespace.Name] {
+				continue
+			}
+			seen[namespace.Name] = true
+			plan, err := r.PlanRetention(ctx, namespace.Name, nil)
+			if err != nil {
+				return err
+			}
+			if plan.ByRule+plan.ByExpiry > 0 || plan.Incomplete {
+				fmt.Fprintln(os.Stderr, escapeLine("In "+namespace.Name+": "+planTotals(plan)))
+			}
+		}
+		req.PageToken = page.NextPageToken
+	}
+	return nil
 }

@@ -154,6 +154,7 @@ func (s *Shard) ReadRetention(ctx context.Context, req *api.ReadRetentionRequest
 		reply := tx.Tenants().Retention(namespace)
 		reply.Namespace = namespace
 		reply.NowUnixMs = expiry.RetentionTime(tx)
+		reply.ToTrash = reply.NowUnixMs < tx.Usage().RuleTrial(namespace)
 		reply.Paused = whyNotRetaining(tx.State)
 		return reply, nil
 	})
@@ -194,7 +195,7 @@ func (s *Shard) DeleteDue(ctx context.Context, req *api.DeleteDueRequest) (*api.
 		return nil, err
 	}
 	batch, unanswered := s.withoutAwaitedCopies(ctx, snapshots)
-	due := expiry.Due{Namespace: req.Namespace, Rule: req.RuleVersion, Now: req.NowUnixMs}
+	due := expiry.Due{Namespace: req.Namespace, Rule: req.RuleVersion, ToTrash: req.ToTrash, Now: req.NowUnixMs}
 	first, err := s.deleteDue(ctx, due, batch, successors)
 	if err != nil || len(first.toClear) == 0 {
 		return &api.DeleteDueResponse{Deleted: int64(first.deleted)}, cmp.Or(err, unanswered)

@@ -12,6 +12,7 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/arbiter"
 	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/expiry"
 	"github.com/tidemark/tidemark/internal/catalog/names"
 	"github.com/tidemark/tidemark/internal/catalog/policy"
 	"github.com/tidemark/tidemark/internal/catalog/registry"
@@ -225,7 +226,7 @@ func (s *Shard) SetQuota(ctx context.Context, req *api.SetQuotaRequest) (*api.Se
 	}
 	f.message(req.Quota)
 	setting := catalog.Setting("quota " + account)
-	return &api.SetQuotaResponse{}, s.changePolicy(ctx, f, req.Token, setting, func(tx tenants.Tx) { tx.SetQuota(account, req.Quota) })
+	return &api.SetQuotaResponse{}, s.changePolicy(ctx, f, req.Token, setting, func(tx *catalog.Tx) { tx.Tenants().SetQuota(account, req.Quota) })
 }
 
 // SetRetention records a namespace's rule. The other shards hear of it with their next report.
@@ -235,16 +236,19 @@ func (s *Shard) SetRetention(ctx context.Context, req *api.SetRetentionRequest) 
 	f.rule(req.Rule)
 	encoded := f.message(req.Rule)
 	setting := catalog.Setting("rule " + namespace)
-	return &api.SetRetentionResponse{}, s.changePolicy(ctx, f, req.Token, setting, func(tx tenants.Tx) { tx.SetRule(namespace, encoded) })
+	if req.SkipTrash {
+		f.see("skip_trash")
+	}
+	return &api.SetRetentionResponse{}, s.changePolicy(ctx, f, req.Token, setting, func(tx *catalog.Tx) { expiry.SetRule(tx, namespace, encoded, req.SkipTrash) })
 }
 
-func (s *Shard) changePolicy(ctx context.Context, f *form, token string, setting catalog.Setting, change func(tenants.Tx)) error {
+func (s *Shard) changePolicy(ctx context.Context, f *form, token string, setting catalog.Setting, change func(*catalog.Tx)) error {
 	request := f.fingerprint(token)
 	if f.err != nil {
 		return f.err
 	}
 	_, err := decide(ctx, s, func(tx *catalog.Tx) (struct{}, error) {
-		return struct{}{}, registry.ChangePolicy(tx, request, setting, change)
+		return struct{}{}, registry.ChangePolicy(tx, request, setting, func(tenants.Tx) { change(tx) })
 	})
 	return err
 }

@@ -177,7 +177,7 @@ func (a *audit) prune(holder string) {
 	a.point(round+":early", all[2])
 	run := func(flags ...string) event {
 		e := a.begin(event{Op: "prune", Name: strings.Join(flags, " "), List: all})
-		_, e.Err = a.command(nil, append(flags, "prune", "--namespace=pruned", "--label=round="+round, "--label=kind=cache")...)
+		_, e.Err = a.command(nil, append(flags, "prune", "--now=true", "--namespace=pruned", "--label=round="+round, "--label=kind=cache")...)
 		return e
 	}
 	survey := func(e event, want []string) {

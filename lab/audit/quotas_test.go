@@ -136,7 +136,7 @@ const (
 
 func (f *fleet) newRetainer() *retainer {
 	r := &retainer{caller: f.newKey(fields{"write": []string{retained}}).enrol("laptop"), due: map[string]bool{}}
-	r.require("TenantService/SetRetention", fields{"token": r.begun(""), "namespace": retained, "rule": fields{"keepLast": 2, "perLabel": "series"}}, nil)
+	r.require("TenantService/SetRetention", fields{"token": r.begun(""), "namespace": retained, "skipTrash": true, "rule": fields{"keepLast": 2, "perLabel": "series"}}, nil)
 	return r
 }
 

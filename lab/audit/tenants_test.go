@@ -65,7 +65,7 @@ func TestTenants(t *testing.T) {
 	thief := f.newHost(t, "bare-host-2")
 	accounts := []*account{f.newAccount("snapshots", 1), f.newAccount("bytes", layerBytes)}
 	retainer := f.newRetainer()
-	f.must("TenantService/SetRetention", fields{"token": f.begun(""), "namespace": ruledBoxes, "rule": fields{"keepLast": 1, "perLabel": "sandbox"}}, nil)
+	f.must("TenantService/SetRetention", fields{"token": f.begun(""), "namespace": ruledBoxes, "skipTrash": true, "rule": fields{"keepLast": 1, "perLabel": "sandbox"}}, nil)
 
 	f.storms += time.Since(f.began) // setting up took none of their time
 	t.Logf("the load began at %v", time.Now())

@@ -31,7 +31,7 @@ class LossFaults(Faults):
     def lost_under_prune(self):
         def prune(line):
             command = Commands(self.run).start(
-                "prune", "--namespace", "files", "--label", "line=" + line, "--keep-last", "2", "--yes", "--timeout", "10s"
+                "prune", "--namespace", "files", "--label", "line=" + line, "--keep-last", "2", "--yes", "--now", "--timeout", "10s"
             )
             command.communicate()  # it may refuse, or delete nothing
 

@@ -46,7 +46,7 @@ func TestALatePublishUnderARuleDeletesNothingNewer(t *testing.T) {
 			r.record.Add(history.Event{Op: history.DeleteSnapshot, Snapshot: id, Start: r.record.Now(), Result: history.Unavailable})
 		}
 		tenants := api.NewTenantServiceClient(r.users.HTTP(), r.cluster.File().URLs()[0])
-		rule := &api.SetRetentionRequest{Token: ids.NewToken().String(), Namespace: namespace, Rule: &api.RetentionRule{KeepLast: 1}}
+		rule := &api.SetRetentionRequest{Token: ids.NewToken().String(), Namespace: namespace, Rule: &api.RetentionRule{KeepLast: 1}, SkipTrash: true}
 		err := await(ctx, "the rule is set", func() bool {
 			_, err := tenants.BeginChange(ctx, &api.BeginChangeRequest{Token: rule.Token})
 			if err == nil {

@@ -152,6 +152,12 @@ func (d *goDriver) onCluster(ctx context.Context, c command) (r result, err erro
 			r.Items = append(r.Items, snapshot.Id)
 		}
 		return r, err
+	case "prune", "prune_dry_run":
+		pruned, err := d.cluster.Prune(ctx, &api.PruneRequest{Namespace: c.Namespace, Rule: rule, DryRun: c.Op != "prune"})
+		for _, one := range pruned {
+			r.Items = append(r.Items, one.Snapshot.Id)
+		}
+		return r, err
 	case "set_retention":
 		return r, d.cluster.SetRetention(ctx, c.Namespace, rule)
 	}

@@ -254,6 +254,14 @@ func (s *scenario) applyRetention() {
 	if len(doomed) != turnsEach-2 || len(s.snapshotsOf("sandbox0")) != turnsEach {
 		s.Fatalf("the plan is to delete %v of %v", doomed, all)
 	}
+	rule.Op = "prune_dry_run"
+	if due := s.do(rule).Items; !sameSet(due, doomed) || len(s.snapshotsOf("sandbox0")) != turnsEach {
+		s.Fatalf("prune would delete %v of %v", due, all)
+	}
+	oldest := s.do(command{Op: "prune", Namespace: s.namespace, Labels: rule.Labels, Number: turnsEach - 1}).Items
+	if len(oldest) != 1 || !sameSet(append(s.snapshotsOf("sandbox0"), oldest...), all) {
+		s.Fatalf("prune says that it has deleted %v of %v", oldest, all)
+	}
 	rule.Op = "set_retention"
 	s.do(rule)
 	s.eventually("the rule has done what the plan said", func() bool { return sameSet(append(s.snapshotsOf("sandbox0"), doomed...), all) })

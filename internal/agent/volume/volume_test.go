@@ -596,9 +596,10 @@ func (h *host) awaitHolds(layers ...string) {
 
 // A lineage rewrites the same few blocks, and keeps only its newest checkpoint.
 type lineage struct {
-	t      *testing.T
-	files  files
-	newest *api.Snapshot
+	t        *testing.T
+	files    files
+	newest   *api.Snapshot
+	keepsAll bool
 }
 
 func newLineage(t *testing.T, h *host) (*lineage, *volume.Volume) {
@@ -619,7 +620,7 @@ func (l *lineage) step(h *host, v *volume.Volume, o volume.PublishOptions) {
 	must(l.t, err)
 	snapshot, err := checkpoint.Publish(h.ctx(), o)
 	must(l.t, err)
-	if l.newest != nil {
+	if l.newest != nil && !l.keepsAll {
 		must(l.t, h.repository.sdk.DeleteSnapshot(l.t.Context(), l.newest.Id))
 	}
 	l.newest = snapshot

@@ -36,6 +36,7 @@ func TestASandboxsLatestCheckpointDisplacesAllBeforeIt(t *testing.T) {
 	t.Parallel()
 	h := newHost(t, startRepository(t, 1, 2))
 	l, v := newLineage(t, h)
+	l.keepsAll = true
 	all := []*api.Snapshot{l.newest}
 	step := func(after string) {
 		t.Helper()

@@ -41,6 +41,16 @@ func SetExpiry(tx *catalog.Tx, req catalog.Request, id ids.Snapshot, ttl int64, 
 	return today, nil
 }
 
+// SetRule replaces a namespace's rule, or removes it if encoded is empty. A new rule's deletions go to the trash at first.
+func SetRule(tx *catalog.Tx, namespace string, encoded []byte, skipTrash bool) {
+	var trial int64
+	if len(encoded) > 0 && !skipTrash {
+		trial = max(tx.Env.Now, RetentionTime(tx)) + api.DefaultTrash.Milliseconds()
+	}
+	tx.Tenants().SetRule(namespace, encoded)
+	tx.Tenants().SetRuleTrial(namespace, trial)
+}
+
 // Covers reports whether a snapshot has the labels to which a rule applies.
 func Covers(rule *api.RetentionRule, snapshot *api.Snapshot) bool {
 	for name, value := range rule.Labels {
@@ -95,6 +105,7 @@ type Due struct {
 	// If Rule is not 0, it is the version of the namespace's rule that chose them.
 	Namespace string
 	Rule      uint64
+	ToTrash   bool // the rule is new
 	// Otherwise they had expired by this time, which several nodes' clocks have reached.
 	Now int64
 }
@@ -117,6 +128,9 @@ func DeleteDue(tx *catalog.Tx, due Due, snapshots []Deleting) (deleted int, toCl
 	}
 	if due.Rule != 0 && due.Rule != tx.Usage().RuleVersion(due.Namespace) {
 		return 0, nil, ErrRuleChanged
+	}
+	if due.ToTrash {
+		tx.Stay = catalog.DefaultStay
 	}
 	for _, d := range snapshots {
 		s, gone := tx.Snapshot(d.ID)

@@ -22,6 +22,7 @@ const (
 	partTotal    = 't' // account → total
 	partShare    = 's' // shard, account → share
 	partRule     = 'r' // account → api.RetentionRule
+	partTrial    = 'p' // account → ruleTrial
 	partTrash    = 'k' // account → leastTrash
 	partChange   = 'c' // serial → the account whose policy was last changed then
 	partReporter = 'q' // shard → lastReport

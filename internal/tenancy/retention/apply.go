@@ -112,7 +112,7 @@ func (p *pass) flush(ctx context.Context) error {
 		}
 	}
 	p.inBatches(successors, func(shard uint32, batch []string) error {
-		req := &api.DeleteDueRequest{Shard: shard, Successions: successions(batch, successors), Namespace: p.namespace, RuleVersion: p.version}
+		req := &api.DeleteDueRequest{Shard: shard, Successions: successions(batch, successors), Namespace: p.namespace, RuleVersion: p.version, ToTrash: state.ToTrash}
 		_, err := call(ctx, p.cluster.DeleteDue, req)
 		return err
 	})

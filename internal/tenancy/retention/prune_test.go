@@ -95,3 +95,38 @@ func TestPruneDeletesNothingInFavourOfWhatExpiresSooner(t *testing.T) {
 	}
 	c.wantLeft(lasting, long, newest)
 }
+
+func (c *testCluster) isInTrash(s *api.Snapshot) bool {
+	reply, err := c.GetSnapshot(c.t.Context(), &api.GetSnapshotRequest{Snapshot: s.Id, OrTrashed: true})
+	return err == nil && reply.Snapshot.TrashedUntilUnixMs >= c.now+api.DefaultTrash.Milliseconds()
+}
+
+func TestAMistakenPruneOrANewRuleCanBeUndone(t *testing.T) {
+	rule := &api.RetentionRule{KeepLast: 1}
+	for _, skip := range []bool{false, true} {
+		c := newTestCluster(t, 2)
+		pruned, early := c.push(), c.push()
+		c.prune(&api.PruneRequest{Rule: rule, SkipTrash: skip})
+		if c.isInTrash(pruned) == skip {
+			t.Errorf("with skip_trash %v, prune has done the opposite", skip)
+		}
+		set := &api.SetRetentionRequest{Token: c.token(0), Rule: rule, SkipTrash: skip}
+		must(c.nodes[0].BeginChange(t.Context(), &api.BeginChangeRequest{Token: set.Token}))
+		must(c.nodes[0].SetRetention(t.Context(), set))
+		c.nodes[0].report()
+		c.nodes[1].report()
+		c.pass(api.DefaultTrash - time.Minute)
+		late := c.push()
+		c.retain(DefaultSizes)
+		if c.isInTrash(early) == skip {
+			t.Errorf("with skip_trash %v, a new rule has done the opposite", skip)
+		}
+		c.pass(time.Minute)
+		last := c.push()
+		c.retain(DefaultSizes)
+		c.wantLeft(last)
+		if c.isInTrash(late) {
+			t.Error("an old rule still fills the trash")
+		}
+	}
+}

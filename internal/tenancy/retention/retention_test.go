@@ -43,7 +43,7 @@ func TestClocksNeedASecondWitness(t *testing.T) {
 }
 
 func (c *testCluster) setRule(rule *api.RetentionRule) {
-	must(c.nodes[0].SetRetention(c.t.Context(), &api.SetRetentionRequest{Token: c.nodes[0].begun(c.token(0)), Rule: rule}))
+	must(c.nodes[0].SetRetention(c.t.Context(), &api.SetRetentionRequest{Token: c.nodes[0].begun(c.token(0)), Rule: rule, SkipTrash: true}))
 	for _, n := range c.nodes {
 		n.report()
 	}

@@ -88,6 +88,9 @@ def carry_out(c: Json) -> Json:
         case "plan_retention":
             plan = cluster().plan_retention(c["namespace"], RetentionRule(labels=c["labels"] or {}, keep_last=c["number"]))
             return {"items": [snapshot.id for snapshot in plan.snapshots]}
+        case "prune" | "prune_dry_run":
+            rule = RetentionRule(labels=c["labels"] or {}, keep_last=c["number"])
+            return {"items": [one.snapshot.id for one in cluster().prune(c["namespace"], rule, dry_run=c["op"] != "prune") if one.snapshot]}
         case "set_retention":
             cluster().set_retention(c["namespace"], RetentionRule(labels=c["labels"] or {}, keep_last=c["number"]))
         case "sign_grant":

@@ -93,6 +93,11 @@ async function carryOut(c: Command): Promise<object | void> {
       const plan = await cluster().planRetention(c.namespace, { labels, keepLast: c.number });
       return { items: plan.snapshots.map((snapshot) => snapshot.id) };
     }
+    case "prune":
+    case "prune_dry_run": {
+      const pruned = await cluster().prune(c.namespace, { labels, keepLast: c.number }, { dryRun: c.op !== "prune" });
+      return { items: pruned.map((one) => one.snapshot?.id ?? "") };
+    }
     case "set_retention":
       return cluster().setRetention(c.namespace, { labels, keepLast: c.number });
     case "sign_grant": {
