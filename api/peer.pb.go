@@ -3612,6 +3612,7 @@ type ReadRetentionResponse struct {
 	Shards        []uint32               `protobuf:"varint,4,rep,packed,name=shards,proto3" json:"shards,omitempty"`                   // the shards that have reported snapshots of the namespace
 	NowUnixMs     int64                  `protobuf:"varint,5,opt,name=now_unix_ms,json=nowUnixMs,proto3" json:"now_unix_ms,omitempty"` // the time, as derived from shard 0's horizon
 	Paused        string                 `protobuf:"bytes,6,opt,name=paused,proto3" json:"paused,omitempty"`                           // why shard 0's rules and names must not be acted on
+	ToTrash       bool                   `protobuf:"varint,100,opt,name=to_trash,json=toTrash,proto3" json:"to_trash,omitempty"`       // the rule is new, so what it deletes goes to the trash
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3686,6 +3687,13 @@ func (x *ReadRetentionResponse) GetPaused() string {
 		return x.Paused
 	}
 	return ""
+}
+
+func (x *ReadRetentionResponse) GetToTrash() bool {
+	if x != nil {
+		return x.ToTrash
+	}
+	return false
 }
 
 // The node that gets this call answers for itself.
@@ -4248,6 +4256,7 @@ type DeleteDueRequest struct {
 	RuleVersion   uint64                 `protobuf:"varint,4,opt,name=rule_version,json=ruleVersion,proto3" json:"rule_version,omitempty"` // the version of the rule that chose them, or 0 if they have expired
 	NowUnixMs     int64                  `protobuf:"varint,5,opt,name=now_unix_ms,json=nowUnixMs,proto3" json:"now_unix_ms,omitempty"`     // the time by which expiry is judged
 	Successions   []*Succession          `protobuf:"bytes,6,rep,name=successions,proto3" json:"successions,omitempty"`                     // those that the rule chose
+	ToTrash       bool                   `protobuf:"varint,100,opt,name=to_trash,json=toTrash,proto3" json:"to_trash,omitempty"`           // as in ReadRetentionResponse
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4322,6 +4331,13 @@ func (x *DeleteDueRequest) GetSuccessions() []*Succession {
 		return x.Successions
 	}
 	return nil
+}
+
+func (x *DeleteDueRequest) GetToTrash() bool {
+	if x != nil {
+		return x.ToTrash
+	}
+	return false
 }
 
 // Some snapshots that may be deleted only while all of some others are there.
@@ -5010,14 +5026,15 @@ const file_peer_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\"\x13\n" +
 	"\x11SyncUsageResponse\"4\n" +
 	"\x14ReadRetentionRequest\x12\x1c\n" +
-	"\tnamespace\x18\x01 \x01(\tR\tnamespace\"\xcf\x01\n" +
+	"\tnamespace\x18\x01 \x01(\tR\tnamespace\"\xea\x01\n" +
 	"\x15ReadRetentionResponse\x12\x1c\n" +
 	"\tnamespace\x18\x01 \x01(\tR\tnamespace\x12.\n" +
 	"\x04rule\x18\x02 \x01(\v2\x1a.tidemark.v1.RetentionRuleR\x04rule\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06shards\x18\x04 \x03(\rR\x06shards\x12\x1e\n" +
 	"\vnow_unix_ms\x18\x05 \x01(\x03R\tnowUnixMs\x12\x16\n" +
-	"\x06paused\x18\x06 \x01(\tR\x06paused\"\x12\n" +
+	"\x06paused\x18\x06 \x01(\tR\x06paused\x12\x19\n" +
+	"\bto_trash\x18d \x01(\bR\atoTrash\"\x12\n" +
 	"\x10ReadClockRequest\"3\n" +
 	"\x11ReadClockResponse\x12\x1e\n" +
 	"\vnow_unix_ms\x18\x01 \x01(\x03R\tnowUnixMs\"\x87\x01\n" +
@@ -5056,14 +5073,15 @@ const file_peer_proto_rawDesc = "" +
 	"\fnamed_copies\x18\x0f \x03(\tR\vnamedCopies\x1a:\n" +
 	"\fDeletedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xe2\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xfd\x01\n" +
 	"\x10DeleteDueRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1c\n" +
 	"\tsnapshots\x18\x02 \x03(\tR\tsnapshots\x12\x1c\n" +
 	"\tnamespace\x18\x03 \x01(\tR\tnamespace\x12!\n" +
 	"\frule_version\x18\x04 \x01(\x04R\vruleVersion\x12\x1e\n" +
 	"\vnow_unix_ms\x18\x05 \x01(\x03R\tnowUnixMs\x129\n" +
-	"\vsuccessions\x18\x06 \x03(\v2\x17.tidemark.v1.SuccessionR\vsuccessions\"J\n" +
+	"\vsuccessions\x18\x06 \x03(\v2\x17.tidemark.v1.SuccessionR\vsuccessions\x12\x19\n" +
+	"\bto_trash\x18d \x01(\bR\atoTrash\"J\n" +
 	"\n" +
 	"Succession\x12\x1c\n" +
 	"\tsnapshots\x18\x01 \x03(\tR\tsnapshots\x12\x1e\n" +

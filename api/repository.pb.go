@@ -2214,7 +2214,8 @@ type GetHoldResponse struct {
 	Renewal     *Renewal               `protobuf:"bytes,3,opt,name=renewal,proto3" json:"renewal,omitempty"`
 	Unconfirmed bool                   `protobuf:"varint,4,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"` // the URLs were signed on the proof alone, so the hold may have ended
 	// How many of the chain's first layers other snapshots use too. Snapshots whose head is one of the last
-	// two layers do not count. It is a hint for merging, and may be too high or out of date.
+	// two layers do not count, nor do a sandbox's last checkpoints once the one before them is deleted.
+	// It is a hint for merging, and may be too high or out of date.
 	SharedLayers int32 `protobuf:"varint,5,opt,name=shared_layers,json=sharedLayers,proto3" json:"shared_layers,omitempty"`
 	// It is unconfirmed because its shard has gone back in time and lacks it, and not because that shard is
 	// down or slow. Pin the chain again before deletion resumes.

@@ -951,7 +951,8 @@ type SetRetentionRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Token         string                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
 	Namespace     string                 `protobuf:"bytes,2,opt,name=namespace,proto3" json:"namespace,omitempty"`
-	Rule          *RetentionRule         `protobuf:"bytes,3,opt,name=rule,proto3" json:"rule,omitempty"` // absent removes the rule
+	Rule          *RetentionRule         `protobuf:"bytes,3,opt,name=rule,proto3" json:"rule,omitempty"`                               // absent removes the rule
+	SkipTrash     bool                   `protobuf:"varint,100,opt,name=skip_trash,json=skipTrash,proto3" json:"skip_trash,omitempty"` // otherwise, what the rule deletes in its first 30 minutes stays in the trash for 30 minutes
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1005,6 +1006,13 @@ func (x *SetRetentionRequest) GetRule() *RetentionRule {
 		return x.Rule
 	}
 	return nil
+}
+
+func (x *SetRetentionRequest) GetSkipTrash() bool {
+	if x != nil {
+		return x.SkipTrash
+	}
+	return false
 }
 
 type SetRetentionResponse struct {
@@ -1879,11 +1887,13 @@ const file_tenants_proto_rawDesc = "" +
 	"\x05scope\x18\x02 \x01(\v2\x17.tidemark.v1.QuotaScopeR\x05scope\x12(\n" +
 	"\x05quota\x18\x03 \x01(\v2\x12.tidemark.v1.QuotaR\x05quota\"9\n" +
 	"\x10SetQuotaResponse\x12%\n" +
-	"\x0epending_shards\x18\x01 \x03(\rR\rpendingShards\"y\n" +
+	"\x0epending_shards\x18\x01 \x03(\rR\rpendingShards\"\x98\x01\n" +
 	"\x13SetRetentionRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x1c\n" +
 	"\tnamespace\x18\x02 \x01(\tR\tnamespace\x12.\n" +
-	"\x04rule\x18\x03 \x01(\v2\x1a.tidemark.v1.RetentionRuleR\x04rule\"\x16\n" +
+	"\x04rule\x18\x03 \x01(\v2\x1a.tidemark.v1.RetentionRuleR\x04rule\x12\x1d\n" +
+	"\n" +
+	"skip_trash\x18d \x01(\bR\tskipTrash\"\x16\n" +
 	"\x14SetRetentionResponse\"\x98\x01\n" +
 	"\x0fSetTrashRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x1c\n" +

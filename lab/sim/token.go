@@ -40,6 +40,7 @@ type request struct {
 	expired  moment
 	made     *ref
 	layers   []*layer
+	marks    []*api.Mark // from the reply to a pin
 
 	// These are for early grants.
 	settlement    *api.Settlement
@@ -236,6 +237,7 @@ func (o *oracle) made(r *request, head *layer, h *holder, stands bool, asked mom
 
 func (o *oracle) pinned(r *request, reply *api.PinResponse, asked moment) {
 	o.made(r, r.layer, r.holder, !reply.Hold.Released, asked)
+	r.marks = reply.Marks
 	o.sealed(r.layer)
 	if !reply.Hold.Released {
 		o.chain(r.layer, reply.Chain, asked)

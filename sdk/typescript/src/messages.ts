@@ -445,7 +445,8 @@ export interface GetHoldResponse {
   /** the URLs were signed on the proof alone, so the hold may have ended */
   unconfirmed: boolean;
   /** How many of the chain's first layers other snapshots use too. Snapshots whose head is one of the last
-   * two layers do not count. It is a hint for merging, and may be too high or out of date. */
+   * two layers do not count, nor do a sandbox's last checkpoints once the one before them is deleted.
+   * It is a hint for merging, and may be too high or out of date. */
   sharedLayers: number;
   /** It is unconfirmed because its shard has gone back in time and lacks it, and not because that shard is
    * down or slow. Pin the chain again before deletion resumes. */
@@ -1379,6 +1380,8 @@ export interface SetRetentionRequest {
   namespace: string;
   /** absent removes the rule */
   rule?: RetentionRule;
+  /** otherwise, what the rule deletes in its first 30 minutes stays in the trash for 30 minutes */
+  skipTrash: boolean;
 }
 
 export interface SetRetentionResponse {

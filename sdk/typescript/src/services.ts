@@ -982,6 +982,7 @@ const schema: Schema = {
     token: { type: "string" },
     namespace: { type: "string" },
     rule: { type: "RetentionRule", shape: "optional" },
+    skipTrash: { type: "boolean" },
   },
   SetRetentionResponse: {
   },

@@ -461,7 +461,8 @@ class GetHoldResponse:
     """the URLs were signed on the proof alone, so the hold may have ended"""
     shared_layers: int = 0
     """How many of the chain's first layers other snapshots use too. Snapshots whose head is one of the last
-    two layers do not count. It is a hint for merging, and may be too high or out of date."""
+    two layers do not count, nor do a sandbox's last checkpoints once the one before them is deleted.
+    It is a hint for merging, and may be too high or out of date."""
     lost: bool = False
     """It is unconfirmed because its shard has gone back in time and lacks it, and not because that shard is
     down or slow. Pin the chain again before deletion resumes."""
@@ -1485,6 +1486,8 @@ class SetRetentionRequest:
     namespace: str = ""
     rule: RetentionRule | None = None
     """absent removes the rule"""
+    skip_trash: bool = False
+    """otherwise, what the rule deletes in its first 30 minutes stays in the trash for 30 minutes"""
 
 
 @dataclass(frozen=True, kw_only=True)

@@ -1,0 +1,5 @@
+package sim
+
+import "testing"
+
+func TestRetention(t *testing.T) { try(t, Retention) }
