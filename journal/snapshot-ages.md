@@ -74,7 +74,7 @@ and rejected them.
 | Never repeat a publish in the background | A host that is frozen during the call, or a request that is delayed, does the same harm. And the volume would not learn of a publish whose reply was lost until its next checkpoint. |
 
 They all force snapshots into one order, and some pairs have none. So a snapshot now records its writer, and when that began, and it counts only against
-those that it is [certainly newer](../docs/how-to/files.md#which-snapshot-is-newer) than. A model tried every interleaving of two writers with one wrong clock.
+those that it is [certainly newer](../docs/how-to/tenants.md#what-keep-last-keeps) than. A model tried every interleaving of two writers with one wrong clock.
 The rule lost nothing, except with a host whose clock was fast while the writers overlapped. So a writer asks a node for the time before it begins.
 The publish's own token will not do as the beginning, because it is made after the upload. Nor will descent alone, because builds from one template
 are siblings, and would never be pruned.

@@ -66,7 +66,7 @@ func (w *world) wantListed(want ...string) {
 
 func (w *world) prune(args ...string) {
 	w.Helper()
-	w.cli(0, append([]string{"prune", "--yes", "--namespace", w.namespace()}, args...)...)
+	w.cli(0, append([]string{"prune", "--yes", "--now", "--namespace", w.namespace()}, args...)...)
 }
 
 // publishAt publishes a layer as a host would whose clock is wrong.
@@ -321,7 +321,7 @@ func squashesAndPrunesUnderLoad(w *world) {
 		parent = w.pin(s.Id).ID()
 		race("squash", s.Id)
 		race("squash", s.Id)
-		race("prune", "--yes", "--namespace", w.namespace(), "--keep-last", "1")
+		race("prune", "--yes", "--now", "--namespace", w.namespace(), "--keep-last", "1")
 	}
 	racers.Wait()
 	w.prune("--keep-last", "1")

@@ -166,7 +166,7 @@ func TestARestoreHasANameWhoseOriginalWasPrunedDuringItsSquash(t *testing.T) {
 	t.Parallel()
 	restoreAfterDeletionDuringSquash(t, func(w *world, original string) {
 		time.Sleep(2 * time.Second)
-		w.wantText(w.cli(0, "prune", "--yes", "--namespace", w.namespace(), "--older-than", "1s"), original)
+		w.wantText(w.cli(0, "prune", "--yes", "--now", "--namespace", w.namespace(), "--older-than", "1s"), original)
 	})
 }
 

@@ -1,8 +1,8 @@
 # A release by somebody else can close a volume
 
 - **Bugs:** foreign-release-closes
-- **Status:** open
-- **Tests:** `TestAVolumeStaysOpenWhoeverEndsItsHold` in `internal/tenancy/retention`
+- **Status:** fixed
+- **Tests:** `TestAStaleHostThatOpensTheSandboxAgainDisplacesNothing` in `internal/tenancy/retention`
 - **Cost:** Loss: if somebody releases an open volume's hold, and an unfenced stale host then opens the sandbox, `--keep-last` can delete the volume's checkpoint.
 - **Found by:** the author of the fix for an operator's release
 
@@ -37,3 +37,8 @@ Two changes in the catalog were tried, and neither was kept:
 
 Not tried, for the third: the writer's row could outlast its hold, with an index from its last layer, and a pin could tell all shards that it is open again.
 That is a new kind of report, which would have to be ordered with those of moves and endings.
+
+## How it was closed
+
+Retention no longer asks whether a writer has closed: [only a descendant displaces](../descent.md) a volume's checkpoint.
+A caller that names no writer makes pushes, which later pushes displace.

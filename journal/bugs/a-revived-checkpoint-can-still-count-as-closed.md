@@ -1,8 +1,8 @@
 # A revived checkpoint of an open volume can still count as closed
 
 - **Bugs:** revived-before-report
-- **Status:** open
-- **Tests:** `TestARevivedCheckpointIsKeptIfItsWritersEndingWasNotReported` in `internal/tenancy/retention`
+- **Status:** fixed
+- **Tests:** `TestAStaleHostThatOpensTheSandboxAgainDisplacesNothing` in `internal/tenancy/retention`
 - **Cost:** Lost data: after a forced start, an unfenced stale host can displace the last checkpoint of an open volume.
 - **Found by:** the tester of the fix for [a volume that was open as another writer](a-revived-checkpoints-volume-was-open-as-another-writer.md)
 
@@ -25,3 +25,8 @@ The earlier fix searches for the volume only if no shard knows that the first wr
 - It also ended the closing. The test then passed, but only because the row was deleted while it had a snapshot, which other code does not expect.
 
 A sound fix probably makes that last change once the snapshot counts in the row again. It would still have to be shown to end the loss on real processes.
+
+## How it was closed
+
+Retention no longer asks whether a writer has closed: [only a descendant displaces](../descent.md) a volume's checkpoint.
+A caller that names no writer makes pushes, which later pushes displace.

@@ -1,8 +1,8 @@
 # A stale host that opens its sandbox again looks like a rollback
 
 - **Bugs:** stale-host-opens-again
-- **Status:** open
-- **Tests:** `TestAStaleHostDisplacesNothingOfAWriterThatHasEnded` in `internal/tenancy/retention`
+- **Status:** fixed
+- **Tests:** `TestAStaleHostThatOpensTheSandboxAgainDisplacesNothing` in `internal/tenancy/retention`
 - **Cost:** Loss: `--keep-last` deletes the new host's checkpoint if that host had closed the volume or rebooted before the stale one began, or is fenced while it is open, or closed it before the nodes' upgrade, unless the stale host was fenced first.
 - **Found by:** An engineer who was fixing or reviewing another bug. Which one was not recorded.
 
@@ -31,3 +31,8 @@ This list once had a copy that an earlier version's squash had made. [The argume
 
 Only the scheduler knows which host should be writing, and it says so by fencing the other, whose requests are then refused.
 If a rollback had to say that it is one, the loss would end, but every push, and every volume that is opened from a template, would have to say so too, or `--keep-last` would keep them all.
+
+## How it was closed
+
+Retention no longer asks whether a writer has closed: [only a descendant displaces](../descent.md) a volume's checkpoint.
+A caller that names no writer makes pushes, which later pushes displace.
