@@ -55,7 +55,7 @@ func (m *Manager) merge(ctx context.Context, where placement, extension, base *c
 	if indexes == nil {
 		return nil, err
 	}
-	if _, worthwhile := layer.PlanMerge(indexes, 0, urgency); !worthwhile {
+	if !mayNeedMerge(indexes, urgency) {
 		return nil, nil
 	}
 	shared, err := base.sharedLayers(ctx)
@@ -103,6 +103,17 @@ func (m *Manager) merge(ctx context.Context, where placement, extension, base *c
 		return nil, err
 	}
 	return merged, nil
+}
+
+// mayNeedMerge reports whether it is worth asking which layers are shared. It tries each answer,
+// because a large template would hide the waste in a sandbox's own layers if it counted as one of them.
+func mayNeedMerge(indexes *layer.Chain, urgency layer.Urgency) bool {
+	for shared := range indexes.Depth() {
+		if _, worthwhile := layer.PlanMerge(indexes, shared, urgency); worthwhile {
+			return true
+		}
+	}
+	return false
 }
 
 // sharedLayers asks how many of the chain's first layers other snapshots use too.

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/agent/volume"
 )
 
@@ -14,12 +13,14 @@ import (
 // after a merge it stores more, because its older checkpoints still use the layers that were replaced.
 func TestASandboxStoresAtMostTwiceWhatItsKeptCheckpointsRead(t *testing.T) {
 	t.Parallel()
-	const blocks, written, checkpoints = 400, 16, 120
+	const blocks, written, checkpoints = 100, 12, 48
 	for _, keep := range []int{1, 3, 10} {
 		t.Run(fmt.Sprint("Keep", keep), func(t *testing.T) {
 			t.Parallel()
 			h := newHost(t, startRepository(t, 1, 1))
-			v := create(t, h, "sandbox", map[string]int64{"disk": blocks * block})
+			template := create(t, h, "template", map[string]int64{"disk": 0})
+			write(t, template, "disk", noise(20*blocks*block), 0)
+			v := open(t, h, "sandbox", publish(t, h, template))
 			random := rand.New(rand.NewPCG(1, 0))
 			var kept []keptCheckpoint
 			var sum, worst float64
@@ -30,12 +31,13 @@ func TestASandboxStoresAtMostTwiceWhatItsKeptCheckpointsRead(t *testing.T) {
 					versions[at] = i
 					write(t, v, "disk", noise(block), int64(at)*block)
 				}
-				publish(t, h, v)
+				id := publish(t, h, v).Id
 				v.AwaitMerge()
-				_, err := h.life.sdk.Prune(h.ctx(), &api.PruneRequest{Rule: &api.RetentionRule{KeepLast: int32(keep)}, SkipTrash: true})
-				must(t, err)
-				kept = append(kept, keptCheckpoint{v.Status().Layers, slices.Clone(versions)})
-				kept = kept[max(len(kept)-keep, 0):]
+				kept = append(kept, keptCheckpoint{id, v.Status().Layers[1:], slices.Clone(versions)})
+				if len(kept) > keep {
+					must(t, h.life.sdk.DeleteSnapshot(h.ctx(), kept[0].id))
+					kept = kept[1:]
+				}
 				ratio := storedOverReadable(kept)
 				sum += ratio
 				worst = max(worst, ratio)
@@ -48,7 +50,27 @@ func TestASandboxStoresAtMostTwiceWhatItsKeptCheckpointsRead(t *testing.T) {
 	}
 }
 
+func TestALargeTemplateHidesNoWaste(t *testing.T) {
+	t.Parallel()
+	h := newHost(t, startRepository(t, 1, 1))
+	template := create(t, h, "template", map[string]int64{"disk": 0})
+	write(t, template, "disk", noise(200*block), 0)
+	v := open(t, h, "sandbox", publish(t, h, template))
+	last := publish(t, h, v)
+	for range 7 {
+		write(t, v, "disk", noise(block), 0)
+		next := publish(t, h, v)
+		v.AwaitMerge()
+		must(t, h.life.sdk.DeleteSnapshot(h.ctx(), last.Id))
+		last = next
+	}
+	if own := v.Status().Depth - 1; own > 4 {
+		t.Errorf("it has %d layers for one block", own)
+	}
+}
+
 type keptCheckpoint struct {
+	id       string
 	layers   []volume.LayerStatus
 	versions []int // for each block, the checkpoint that wrote it, or 0
 }
