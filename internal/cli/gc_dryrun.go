@@ -13,9 +13,9 @@ import (
 
 func init() {
 	cmd := &cobra.Command{
-		Use:     "dry-run",
-		Short:   "Say what the collector would reclaim, and change nothing",
-		Long:    `Dry-run runs a full mark on every shard. On a big catalog that takes minutes.
+		Use:   "dry-run",
+		Short: "Say what the collector would reclaim, and change nothing",
+		Long: `Dry-run runs a full mark on every shard. On a big catalog that takes minutes.
 It then counts the snapshots that rules and expiries would delete, whose layers are
 not yet garbage.`,
 		Example: `  tidemark gc pause && tidemark gc dry-run`,

@@ -111,7 +111,9 @@ their own expiries.`,
 		Example: `  tidemark retention remove ci`,
 		Args:    cobra.ExactArgs(1),
 	}
-	newRemote(remove, shortTimeout, func(ctx context.Context, r *remote, args []string) error { return r.setRetention(ctx, args[0], nil, false) })
+	newRemote(remove, shortTimeout, func(ctx context.Context, r *remote, args []string) error {
+		return r.setRetention(ctx, args[0], nil, false)
+	})
 	retentionGroup.AddCommand(plan, remove)
 }
 
