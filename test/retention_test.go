@@ -198,7 +198,7 @@ func retentionWaitsForTheCollector(w *world) {
 // to go back to its checkpoint before last, and in the end only its last two may be left.
 func retentionWhileLeadersDie(w *world) {
 	const sandboxes = 8
-	w.check(w.sdk.SetRetention(w.ctx, w.namespace(), &api.RetentionRule{KeepLast: 2, PerLabel: "sandbox"}))
+	w.check(w.sdk.SetRetentionNow(w.ctx, w.namespace(), &api.RetentionRule{KeepLast: 2, PerLabel: "sandbox"}))
 	histories := make([][]saved, sandboxes)
 	var stop atomic.Bool
 	var checkpoints atomic.Int64

@@ -106,7 +106,7 @@ func TestRetentionSparesACopyUntilItsSquashHasEnded(t *testing.T) {
 	ways := map[string]func(w *world, id string){
 		"Expiry": func(w *world, id string) { w.setExpiry(id, time.Millisecond) },
 		"Rule": func(w *world, _ string) {
-			w.check(w.sdk.SetRetention(w.ctx, w.namespace(), &api.RetentionRule{OlderThanMs: 1}))
+			w.check(w.sdk.SetRetentionNow(w.ctx, w.namespace(), &api.RetentionRule{OlderThanMs: 1}))
 		},
 	}
 	for way, makeDue := range ways {

@@ -46,7 +46,7 @@ func TestRetentionPace(t *testing.T) {
 					})
 				}
 				w.check(group.Wait())
-				w.check(w.sdk.SetRetention(w.ctx, c.namespace, c.rule))
+				w.check(w.sdk.SetRetentionNow(w.ctx, c.namespace, c.rule))
 				time.Sleep(3 * time.Second) // for the horizon to pass them all
 				began := time.Now()
 				plan, err := w.sdk.PlanRetention(w.ctx, c.namespace, nil)
@@ -103,6 +103,6 @@ func TestManyTenantsOnManyShards(t *testing.T) {
 	w.restart(node)
 	timed("fresh usage after a cold start", func() { w.usageOf("") })
 	wantAll()
-	timed("setting a rule", func() { w.check(w.sdk.SetRetention(w.ctx, "tenant-7", &api.RetentionRule{OlderThanMs: 1})) })
+	timed("setting a rule", func() { w.check(w.sdk.SetRetentionNow(w.ctx, "tenant-7", &api.RetentionRule{OlderThanMs: 1})) })
 	eventually(w, "the rule has run", func() bool { return w.usageOf("tenant-7").Snapshots == 0 })
 }
