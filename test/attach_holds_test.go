@@ -253,23 +253,17 @@ func TestCommandsWorkWithoutShardZero(t *testing.T) {
 	w.expect(err == nil && string(restored) == "second", string(restored))
 }
 
-func TestAttachOutlastsAForcedStartThatLosesItsHold(t *testing.T) {
+func TestAttachOutlastsARecoveryThatLosesItsHold(t *testing.T) {
 	t.Parallel()
 	var urls expiry
 	tap := &storetap.Tap{Download: urls.download}
 	t.Cleanup(tap.Close)
 	w := enter(t, localtest.Start(t, local.Options{Shards: 1, Front: tap.Front}))
 	a := pushDisk(w)
-	time.Sleep(time.Second) // so that every replica has the snapshot
-	nodes := w.cluster.Nodes()
-	nodes[0].Kill()
+	w.copyRunningDirs(".old")
 	a.start()
 	lost := w.holds(w.host)[0]
-	nodes[1].Kill()
-	nodes[2].Kill()
-	w.check(nodes[0].Start())
-	w.waitUntilStalled(nodes[0].URL)
-	w.cli(0, "force-start", "--yes")
+	w.goBackToOldDisks()
 	w.cli(0, "fsck")
 	w.cli(0, "gc", "resume")
 	w.wantHolds(w.host)

@@ -82,7 +82,7 @@ func TestAStaleBucketIsUsedOnlyOnAnOperatorsWord(t *testing.T) {
 	_, err := w.host.AddLayers(w.within(time.Second), late.Head, client.Bytes("disk", []byte("x")))
 	w.wantError(err, api.Unavailable)
 
-	w.cli(0, "force-start", "--yes")
+	w.recover("--from-disks")
 	w.wantText(w.cli(5, "fsck"), late.Head)
 	w.cli(0, "gc", "accept-loss", "--yes")
 	w.cli(0, "gc", "resume")

@@ -213,22 +213,17 @@ func TestARecoveryListsNoSnapshotWithOtherBytes(t *testing.T) {
 		c.Collector.ScrubMiB = 0 // in a large repository it never comes round to a given layer
 	}}))
 	s := w.publish("", 1)
-	nodes := w.cluster.Nodes()
-	time.Sleep(time.Second) // for the first node to get the publish
-	nodes[0].Kill()
+	w.copyRunningDirs(".old")
 	w.delete(s)
 	w.waitUntilGone(s.layers...)
-	nodes[1].Kill()
-	nodes[2].Kill()
+	w.killAll()
 
 	// The uploader's URL works for an hour, and Ceph 16 takes any bytes of the right size under it.
 	bucket, err := s3.New(w.cluster.Buckets()[0])
 	w.check(err)
 	w.check(bucket.Create(w.ctx, s.layers[0].Key, bytes.Repeat([]byte{0}, int(s.layers[0].Spec.Size))))
 
-	w.start(nodes[0])
-	w.waitUntilStalled(nodes[0].URL)
-	w.cli(0, "force-start", "--yes")
+	w.goBackToOldDisks()
 	w.wantText(w.cli(5, "fsck"), s.layers[0].Id)
 	time.Sleep(3 * time.Second) // the shard looks for missing layers again every second or two
 	w.wantListed()

@@ -60,15 +60,9 @@ func TestAttachReplacesALostHoldBeforeDeletionResumes(t *testing.T) {
 	var urls expiry
 	w := startWithExpiringURLs(t, &urls)
 	a := pushDisk(w)
-	time.Sleep(time.Second) // so that every replica has the snapshot
-	nodes := w.cluster.Nodes()
-	nodes[0].Kill()
+	w.copyRunningDirs(".old")
 	a.start()
-	nodes[1].Kill()
-	nodes[2].Kill()
-	w.start(nodes[0])
-	w.waitUntilStalled(nodes[0].URL)
-	w.cli(0, "force-start", "--yes")
+	w.goBackToOldDisks()
 	w.cli(0, "fsck")
 	w.wantHolds(w.host)
 

@@ -154,11 +154,7 @@ func TestEndingAnOperatorsPauseEndsNoAlarm(t *testing.T) {
 	w.restart(node)
 	_, err := w.host.PinLayer(w.ctx, held.Head)
 	w.check(err)
-	node.Stop()
-	w.swapDirs(".old")
-	w.start(node)
-	w.waitForOwnership(api.OwnershipState_OWNERSHIP_STATE_FOREIGN)
-	w.cli(0, "force-start", "--yes")
+	w.goBackToOldDisks()
 	w.cli(0, "fsck")
 
 	w.wantText(w.cli(2, "gc", "resume"), "took the bucket over", "--alarm")

@@ -30,6 +30,9 @@ import (
 // recordEvery makes the wait after a cold start three seconds.
 const recordEvery = time.Second
 
+// disksAreOld is what status says of a shard whose disks lack what the bucket has.
+const disksAreOld = "the disks in reach are old"
+
 // A liar is a proxy that tells the nodes that some objects do not exist.
 type liar struct {
 	denies atomic.Pointer[func(*http.Request) bool]
@@ -143,10 +146,7 @@ func (w *world) runACopyOfTheCatalog(afterCrash func()) {
 	w.killAll()
 	w.swapDirs(".copy")
 	w.startAll()
-	w.waitForStatus(1, "another history of it owns the bucket", "force-start")
-	w.waitForOwnership(api.OwnershipState_OWNERSHIP_STATE_FOREIGN)
-	// The nodes are scraped one after another, so one sum can miss a shard whose leader moves.
-	eventually(w, "both shards give the alert something to fire on", func() bool { return w.metrics()["tidemark_shard_problem"] == 2 })
+	w.waitForStatus(1, disksAreOld, "tidemark recover")
 	w.wantError(w.sdk.DeleteSnapshot(w.within(time.Second), held[0].Id), api.Unavailable)
 	_, err := w.sdk.Raw().Pin(w.within(time.Second), &api.PinRequest{Token: token(), Holder: w.host.ID(), Target: &api.PinRequest_Snapshot{Snapshot: held[1].Id}})
 	w.wantError(err, api.Unavailable)
@@ -165,55 +165,41 @@ func (w *world) runACopyOfTheCatalog(afterCrash func()) {
 	}
 }
 
-func TestOldDisksTakeOverOnlyOnAnOperatorsWord(t *testing.T) {
+func TestOldDisksAreRecoveredOnlyOnAnOperatorsWord(t *testing.T) {
 	t.Parallel()
 	w, _ := startOwned(t, local.Options{Nodes: 1, Shards: 2})
 	kept := w.publishOnEveryShard()
-	returned := w.publish("", 2)
+	deleted := w.publish("", 2)
 	w.killAll()
 	w.copyDirs(".old")
 	w.startAll()
-	lost := w.publishMany(10)
-	lostHold := w.pin(kept[0].Id)
+	later := w.publishMany(10)
+	laterHold := w.pin(kept[0].Id)
 	newcomer := w.register("newcomer", "first")
-	w.delete(returned)
-	w.waitUntilGone(returned.layers...)
+	w.delete(deleted)
+	w.waitUntilGone(deleted.layers...)
 	w.waitForOwnership(api.OwnershipState_OWNERSHIP_STATE_OWNER)
 	w.killAll()
 	w.swapDirs(".old")
 	w.startAll()
-	w.waitForOwnership(api.OwnershipState_OWNERSHIP_STATE_FOREIGN)
-	w.wantText(w.cli(1, "force-start"), "takes over", "nothing was changed")
-	w.cli(0, "force-start", "--yes")
+	w.waitForStatus(1, disksAreOld)
+	w.wantText(w.cli(1, "recover"), "are recovered", "nothing was changed")
+	w.recover()
 
-	// The snapshot that has come back has no bytes, and is neither listed nor pinned.
-	w.wantText(w.cli(5, "fsck"), returned.layers[0].Id, returned.layers[1].Id)
-	for s, err := range w.sdk.Snapshots(w.ctx, w.namespace()) {
-		w.expect(err == nil && s.Id != returned.Id, s)
-	}
-	_, err := w.sdk.Raw().Pin(w.within(time.Second), &api.PinRequest{Token: token(), Holder: w.host.ID(), Target: &api.PinRequest_Snapshot{Snapshot: returned.Id}})
-	w.wantError(err, api.Unavailable)
-	w.wantText(w.cli(2, "gc", "resume"), "accept-loss")
-	w.waitForStatus(1, "never issued", "missing")
+	w.cli(0, "fsck")
+	w.wantError(w.pinAs(w.host.ID(), deleted.Id), api.SnapshotDeleted)
+	w.expect(slices.Contains(w.holds(w.host), laterHold.ID()), "a hold to be lost, although it had waited for the store")
 
 	// No ID is issued twice.
 	w.expect(w.register("another", "first").ID() != newcomer.ID(), "two hosts to have one ID")
 	for _, s := range w.publishMany(20) {
-		w.expect(!slices.ContainsFunc(lost, func(l saved) bool { return l.Id == s.Id || l.Head == s.Head }), s)
-		w.expect(w.pin(kept[0].Id).ID() != lostHold.ID(), "a hold's ID to be issued twice")
+		w.expect(!slices.ContainsFunc(later, func(l saved) bool { return l.Id == s.Id || l.Head == s.Head }), s)
+		w.expect(w.pin(kept[0].Id).ID() != laterHold.ID(), "a hold's ID to be issued twice")
 	}
 
-	w.wantText(w.cli(1, "gc", "accept-loss"), "Missing layers: 2", "unaccounted for: 10", "nothing was changed")
-	w.cli(0, "gc", "accept-loss", "--yes")
-	outlastTheWait()
-	w.wantStored(lost...)
-	w.cli(0, "gc", "resume")
-	for _, s := range lost {
-		w.waitUntilGone(s.layers...)
-	}
-	w.cli(0, "fsck")
 	w.waitForStatus(0, "All is well")
-	for _, s := range kept {
+	w.waitForMarks()
+	for _, s := range append(kept, later...) {
 		w.restore(s)
 	}
 }
@@ -232,21 +218,15 @@ func TestTheLossOfAMajorityOfDisksDeletesNothing(t *testing.T) {
 	}
 	w.startAll()
 	const lost = ": most replicas have lost their logs"
-	w.waitForStatus(1, "shard 0 on "+nodes[0].URL+lost, "shard 1 on "+nodes[0].URL+lost, "run `tidemark force-start`")
-	w.cli(0, "force-start", "--yes")
+	w.waitForStatus(1, "shard 0 on "+nodes[0].URL+lost, "shard 1 on "+nodes[0].URL+lost, "run `tidemark recover`")
+	w.recover()
 	w.waitForStatus(1, "deletion is paused")
-	outlastTheWait()
-	w.wantStored(forgotten...)
-
-	// Whether a takeover is needed depends on whether the lost commits reached the record.
-	_ = w.command(localtest.Binary(w), "force-start", "--yes").Run()
 	w.cli(0, "fsck")
-	w.cli(0, "gc", "resume")
+	w.cli(0, "gc", "resume", "--unclean-stop")
 	w.waitForMarks()
 	outlastTheWait()
-	w.wantStored(forgotten...)
-	w.waitForStatus(1, "never issued")
-	for _, s := range kept {
+	w.waitForStatus(0, "All is well")
+	for _, s := range append(kept, forgotten...) {
 		w.restore(s)
 	}
 }
@@ -262,15 +242,15 @@ func TestEmptyDisksAndFalse404sFoundNothing(t *testing.T) {
 		return req.Method == http.MethodGet && strings.Contains(req.URL.Path, "/owners/")
 	})
 	w.check(node.Start())
-	eventually(w, "shard 0 is founded again, and cannot create its record", func() bool {
-		status, err := w.sdk.Raw().GetCollector(w.within(time.Second), &api.GetCollectorRequest{})
-		return err == nil && status.Ownership.State == api.OwnershipState_OWNERSHIP_STATE_UNCHECKED
-	})
+	w.waitForStatus(1, "reading the shard's head in the bucket")
 	outlastTheWait()
 	store.stop()
-	w.waitForStatus(1, "another history of it owns the bucket")
-	outlastTheWait()
+	w.waitForStatus(1, "most replicas have lost their logs")
 	w.wantStored(all...)
+	w.recover()
+	for _, s := range all {
+		w.restore(s)
+	}
 }
 
 func TestOnlyOneOfTwinFoundersServes(t *testing.T) {
@@ -282,20 +262,26 @@ func TestOnlyOneOfTwinFoundersServes(t *testing.T) {
 	// it was before the first had created its record.
 	var founding atomic.Bool
 	founding.Store(true)
-	earlier := &liar{}
-	earlier.deny(func(req *http.Request) bool {
+	earlier := func(reply http.ResponseWriter, req *http.Request, store http.Handler) {
 		if strings.Contains(req.URL.Path, "/owners/") && req.Method == http.MethodPut {
 			founding.Store(false)
 		}
-		return founding.Load() && strings.Contains(req.URL.Path, "/owners/")
-	})
+		switch {
+		case founding.Load() && strings.Contains(req.URL.Path, "/owners/"):
+			http.NotFound(reply, req)
+		case founding.Load() && strings.Contains(req.URL.Query().Get("prefix"), "/owners/"):
+			fmt.Fprint(reply, "<ListBucketResult><IsTruncated>false</IsTruncated></ListBucketResult>")
+		default:
+			store.ServeHTTP(reply, req)
+		}
+	}
 	twin, err := config.Load(w.cluster.Nodes()[0].Config)
 	w.check(err)
 	free := httptest.NewServer(nil)
 	free.Close()
 	twin.Listen = free.Listener.Addr().String()
 	twin.Dir = t.TempDir()
-	twin.Stores[0].URL = earlier.front(t, w.store.URL)
+	twin.Stores[0].URL = startTap(t, &storetap.Tap{Request: earlier}, w.store.URL)
 	file := filepath.Join(t.TempDir(), "twin.toml")
 	w.check(twin.Save(file))
 	serve := w.command(localtest.LabBinary(t), "serve", "--config", file)
@@ -319,10 +305,12 @@ func TestFalse404sDuringARecoveryLoseNothing(t *testing.T) {
 	t.Parallel()
 	w, store := startOwned(t, local.Options{Nodes: 3, Shards: 1})
 	all := w.publishMany(100)
-	survivor := w.killFollowers()
-	w.waitUntilStalled(survivor.URL)
+	w.killAll()
+	w.check(os.WriteFile(w.recordPath("0"), nil, 0o600)) // Only a shard that may have gone back looks for its layers.
+	w.startAll()
+	w.waitForStatus(1, "is damaged")
 	store.deny(func(req *http.Request) bool { return strings.Contains(req.URL.Path, "/layers/") && rand.N(4) > 0 })
-	w.cli(0, "force-start", "--yes")
+	w.recover("--from-disks")
 	eventually(w, "some layers seem to be missing", func() bool { return w.collector(0).Losses.MissingLayers > 0 })
 	store.stop()
 	w.cli(0, "fsck")
@@ -351,7 +339,8 @@ func TestADeletedRecordStopsDeletionUntilATakeover(t *testing.T) {
 	w.wantError(w.sdk.DeleteSnapshot(w.within(time.Second), kept.Id), api.Unavailable)
 	w.restore(kept)
 	w.wantStored(garbage)
-	w.cli(0, "force-start", "--yes")
+	w.wantText(w.cli(1, "recover", "--yes"), "--from-disks")
+	w.recover("--from-disks")
 	w.cli(0, "fsck")
 	w.cli(0, "gc", "resume")
 	w.waitUntilGone(garbage.layers...)

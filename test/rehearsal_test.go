@@ -155,7 +155,7 @@ func TestARestoreOverASilentClusterCanBeUndone(t *testing.T) {
 	w.swapDirs(".old")
 	w.startAll()
 	w.waitForOwnership(api.OwnershipState_OWNERSHIP_STATE_FOREIGN)
-	w.cli(0, "force-start", "--yes")
+	w.recover("--from-disks")
 	w.cli(0, "fsck")
 	w.cli(0, "gc", "accept-loss", "--yes")
 	w.cli(0, "gc", "resume")
@@ -213,7 +213,7 @@ func TestARestoreWithMoreShardsCanBeUndone(t *testing.T) {
 					return s.Collector.GetOwnership().GetState() != api.OwnershipState_OWNERSHIP_STATE_FOREIGN
 				})
 			})
-			w.cli(0, "force-start", "--yes")
+			w.recover("--from-disks")
 			w.cli(0, "fsck", "--timeout", "1m")
 			w.cli(0, "gc", "resume")
 			for _, s := range kept {

@@ -30,6 +30,9 @@ import (
 
 const endsThePause = "tidemark gc resume --unclean-stop"
 
+// cannotClaim is what status says of a cold start while the store refuses the records.
+const cannotClaim = "claiming the shard's head in the bucket"
+
 // startRefusingRecords starts a cluster whose store refuses writes of the ownership records while
 // refusing is set.
 func startRefusingRecords(t *testing.T, o local.Options) (_ *world, refusing *atomic.Bool) {
@@ -99,7 +102,7 @@ func TestSlightlyOldDisksDeleteNothing(t *testing.T) {
 		_, err := draft.Publish(w.ctx, w.namespace(), nil)
 		w.check(err)
 		return func() {
-			w.waitForStatus(1, "another history of it owns the bucket")
+			w.waitForStatus(1, "tidemark recover")
 			_, err := w.sdk.Raw().DeleteSnapshot(w.within(time.Second), &api.DeleteSnapshotRequest{Snapshot: base.Id})
 			w.wantError(err, api.Unavailable)
 			_, err = w.sdk.Raw().Release(w.within(time.Second), &api.ReleaseRequest{Hold: draft.ID()})
@@ -134,7 +137,7 @@ func TestSlightlyOldDisksDeleteNothing(t *testing.T) {
 			w.copyDirs(".old")
 			refusing.Store(true)
 			w.startAll()
-			w.waitForStatus(1, "it answers no call and deletes nothing")
+			w.waitForStatus(1, cannotClaim)
 			w.wantError(w.pinOnce(base.Id), api.Unavailable)
 			refusing.Store(false)
 			wantKept := confirm(w, base, draft)
@@ -205,7 +208,7 @@ func TestOneCopyAnswersNothingWithoutItsRecord(t *testing.T) {
 		return w.collector(0).Ownership.State == api.OwnershipState_OWNERSHIP_STATE_MISSING
 	})
 	w.wantError(w.pinOnce(kept.Id), api.Unavailable)
-	w.cli(0, "force-start", "--yes")
+	w.recover("--from-disks")
 	w.restore(kept)
 }
 
@@ -321,7 +324,7 @@ func TestOnlyAnUncleanStopPausesDeletion(t *testing.T) {
 	w.killAll()
 	refusing.Store(true)
 	w.startAll()
-	w.waitForOwnership(api.OwnershipState_OWNERSHIP_STATE_WAITING)
+	w.waitForStatus(1, cannotClaim)
 	w.wantError(w.pinOnce(garbage[1].Id), api.Unavailable)
 	refusing.Store(false)
 	w.delete(garbage[1])
@@ -400,7 +403,7 @@ func TestShardsAgreeAgainAfterLostCommits(t *testing.T) {
 	w.wantError(err, api.HolderFenced)
 }
 
-// Whenever status speaks of the ownership record, force-start takes the bucket over.
+// Whenever status speaks of the ownership record, recover --from-disks takes the bucket over.
 func TestADamagedRecordCanBeTakenOver(t *testing.T) {
 	t.Parallel()
 	for name, damage := range map[string]func([]byte) []byte{
@@ -417,9 +420,9 @@ func TestADamagedRecordCanBeTakenOver(t *testing.T) {
 			w.check(err)
 			w.check(os.WriteFile(w.recordPath("0"), damage(text), 0o600))
 			w.startAll()
-			w.waitForStatus(1, "is damaged", "force-start")
+			w.waitForStatus(1, "is damaged", "recover --from-disks")
 			w.wantError(w.pinOnce(kept.Id), api.Unavailable)
-			w.cli(0, "force-start", "--yes")
+			w.recover("--from-disks")
 			w.restore(kept)
 		})
 	}

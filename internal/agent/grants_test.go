@@ -126,12 +126,15 @@ func TestAGrantStaysUsedWhenItsHoldComesBack(t *testing.T) {
 	w.eventually("the hold is released", func() bool { return w.holds(holder) == 0 })
 
 	node.Stop()
+	store := w.cluster.File().Stores()[0]
+	heads, err := filepath.Glob(filepath.Join(store.Dir, store.Bucket, "tidemark/*/owners/0"))
+	w.check(errors.Join(err, os.WriteFile(heads[0], nil, 0o600))) // or the bucket's log would have the release
 	w.check(errors.Join(os.RemoveAll(node.Dir), os.Rename(oldDisk, node.Dir), node.Start()))
 	w.eventually("the shard finds that it has gone back", func() bool {
 		status, err := w.sdk.Raw().GetCollector(w.ctx, &api.GetCollectorRequest{})
-		return err == nil && status.Ownership.Problem != nil
+		return err == nil && status.Ownership.State == api.OwnershipState_OWNERSHIP_STATE_MISSING
 	})
-	w.run("force-start", "--yes")
+	w.run("recover", "--from-disks", "--yes")
 
 	_, err = s.host.OpenVolume(w.ctx, &api.OpenVolumeRequest{Name: "twin", Grant: grant})
 	w.wantError("a second use of the grant", err, api.NotGranted)

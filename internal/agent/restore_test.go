@@ -361,8 +361,8 @@ func TestUndoingARestoreWaitsForTheVolumes(t *testing.T) {
 	w.check(errors.Join(err, os.Remove(restores[0]), os.RemoveAll(node.Dir), os.Rename(node.Dir+".old", node.Dir)))
 	w.check(node.Start())
 	w.eventually("the old cluster takes the bucket back", func() bool {
-		_, err := w.tidemark("force-start", "--yes")
-		return err == nil
+		output, err := w.tidemark("recover", "--from-disks", "--yes")
+		return err == nil && strings.Contains(output, "takes over the bucket")
 	})
 	w.run("fsck")
 	h.awaitAtRisk("abandoned", "vm")
@@ -625,7 +625,7 @@ func TestAFencedHostSavesNothingJustAfterARestore(t *testing.T) {
 }
 
 // The only disk that is left has neither the host's holder nor its volume's last checkpoint.
-func TestACheckpointJustAfterAForcedStartIsNotRefused(t *testing.T) {
+func TestACheckpointJustAfterARecoveryIsNotRefused(t *testing.T) {
 	w := startWorld(t, 3, withCertificates, rareHeartbeats)
 	content := files{"disk": noise(mib)}
 	template := w.push(content)
@@ -645,8 +645,8 @@ func TestACheckpointJustAfterAForcedStartIsNotRefused(t *testing.T) {
 	for _, node := range nodes {
 		w.check(node.Start())
 	}
-	w.eventually("the shard is forced to start, and owns the bucket", func() bool {
-		_, _ = w.tidemark("force-start", "--yes") // it is refused until the shard waits for an operator
+	w.eventually("the shard is recovered, and owns the bucket", func() bool {
+		_, _ = w.tidemark("recover", "--yes") // it is refused until the nodes hear each other
 		ctx, cancel := context.WithTimeout(w.ctx, time.Second)
 		defer cancel()
 		status, _ := w.sdk.Raw().GetCollector(ctx, &api.GetCollectorRequest{})

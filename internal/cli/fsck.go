@@ -27,7 +27,7 @@ A listing does not prove that the bytes are there, so it also reads the end of
 each object of a random sample of layers. --sample all reads from every layer,
 and --whole reads and hashes every byte of those in the sample.
 
-After a restore or force-start it first waits for the shards to settle.`,
+After a restore or a recovery it first waits for the shards to settle.`,
 		Example: `  tidemark fsck
   tidemark fsck --sample all --whole
   tidemark fsck --json | jq -r '.problems[]'`,

@@ -21,7 +21,7 @@ func init() {
 		Use:   "accept-loss",
 		Short: "Give up missing layers, and delete objects that the catalog never issued",
 		Long: `When the catalog and the bucket disagree, Tidemark drops and deletes nothing by
-itself. After a restore or force-start, the bucket has objects from the lost
+itself. After a restore or recover --from-disks, the bucket has objects from the lost
 commits, and lacks those that the lost commits deleted. Run fsck, which finds
 them all, and then this. It shows what was found, and gives up only that.`,
 		Example: `  tidemark fsck; tidemark gc accept-loss`,

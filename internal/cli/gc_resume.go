@@ -19,7 +19,7 @@ func init() {
 		Short: "Let the collector delete again",
 		Long: `Resume ends a pause, also one that an alarm began. See gc status for the reason
 first. While an alarm still rings, as it does while replicas differ, it waits.
-After force-start or a restore, run fsck first, and gc accept-loss if it finds
+After recover --from-disks or a restore, run fsck first, and gc accept-loss if it finds
 missing layers. It then waits until every agent has checked its volumes or is fenced,
 and while one reports a volume at risk, which a checkpoint on that host saves.
 

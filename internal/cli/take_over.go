@@ -11,22 +11,25 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/base/clock"
+	"github.com/tidemark/tidemark/internal/engine/raft"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/ownership"
 )
 
 const takeOverPlan = `
-Another history of these shards has got further than this one: the cluster that this is
-a copy of, or the disks that were lost. If it still exists, use that one instead.
-Once this one has taken over, the other stops, and all that only it knows is lost.
+These shards cannot be recovered from the bucket, so they go on from their
+disks, and all that the disks lack is LOST. Any other cluster that uses the bucket stops.
 These shards grant again after about half a minute, once they have checked themselves
 against the bucket and every other shard. Their deletion pauses. Run "tidemark fsck",
 and have hosts pin again what they use, before "tidemark gc resume".`
 
-// takeOver is the second half of force-start. It finds the shards that their ownership
-// records have stopped, shows the records, and has the shards accept them.
-func (r *remote) takeOver(ctx context.Context, cmd *cobra.Command, wanted func(ids.Shard) bool, forced []ids.Shard) (bool, error) {
-	shards, err := r.awaitVerdicts(ctx, cmd, forced)
+// takeOver is the second half of recover. It finds the shards that their ownership records still
+// stop, shows the records, and has the shards accept them if the operator has asked for that.
+func (r *remote) takeOver(cmd *cobra.Command, order raft.Order, started []ids.Shard) (bool, error) {
+	ctx, cancel := context.WithTimeout(cmd.Context(), shortTimeout)
+	defer cancel()
+	wanted := func(shard ids.Shard) bool { return len(order.Only) == 0 || slices.Contains(order.Only, shard) }
+	shards, err := r.awaitVerdicts(ctx, cmd, started)
 	if err != nil {
 		return false, err
 	}
@@ -53,6 +56,11 @@ func (r *remote) takeOver(ctx context.Context, cmd *cobra.Command, wanted func(i
 	if len(requests) == 0 {
 		return false, nil
 	}
+	if !order.FromDisks {
+		return false, fmt.Errorf("shard %d cannot be recovered from the bucket: %s; "+
+			"put the bucket right, see tidemark salvage --help, or go on from the disks with --from-disks",
+			requests[0].Shard, shards[requests[0].Shard].Collector.Ownership.Problem.GetWhat())
+	}
 	err = r.confirmed(cmd, plan.String()+takeOverPlan, func(ctx context.Context) error {
 		for _, req := range requests {
 			if _, err := r.Raw().TakeOver(ctx, req); err != nil {
@@ -67,22 +75,21 @@ func (r *remote) takeOver(ctx context.Context, cmd *cobra.Command, wanted func(i
 	}
 	// A shard that is being added reads its record only once shard 0 serves. It finds another
 	// history's if a restore with more shards is being undone.
-	ctx, cancel := r.limit(cmd.Context())
-	defer cancel()
-	_, err = r.takeOver(ctx, cmd, func(id ids.Shard) bool { return slices.Contains(silent, id) }, silent)
+	order.Only = silent
+	_, err = r.takeOver(cmd, order, silent)
 	return true, err
 }
 
-// awaitVerdicts returns every shard's status, once those that were just forced have
+// awaitVerdicts returns every shard's status, once those that were just started have
 // read their records. It does not wait for a bucket that is down.
-func (r *remote) awaitVerdicts(ctx context.Context, cmd *cobra.Command, forced []ids.Shard) ([]*api.ShardStatus, error) {
+func (r *remote) awaitVerdicts(ctx context.Context, cmd *cobra.Command, started []ids.Shard) ([]*api.ShardStatus, error) {
 	const timeout = 15 * time.Second
 	for began := time.Now(); ; {
 		status, err := r.Raw().GetStatus(ctx, &api.GetStatusRequest{})
 		if err != nil {
 			return nil, err
 		}
-		i := slices.IndexFunc(forced, func(id ids.Shard) bool {
+		i := slices.IndexFunc(started, func(id ids.Shard) bool {
 			if int(id) >= len(status.Shards) {
 				return true
 			}
@@ -93,7 +100,7 @@ func (r *remote) awaitVerdicts(ctx context.Context, cmd *cobra.Command, forced [
 			return status.Shards, nil
 		}
 		if time.Since(began) > timeout || !clock.Sleep(ctx, 200*time.Millisecond) {
-			fmt.Fprintf(cmd.ErrOrStderr(), "Shard %d has yet to read its ownership record. See tidemark status, and run this again if it says so.\n", forced[i])
+			fmt.Fprintf(cmd.ErrOrStderr(), "Shard %d has yet to read its ownership record. See tidemark status, and run this again if it says so.\n", started[i])
 			return status.Shards, nil
 		}
 	}

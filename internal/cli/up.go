@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tidemark/tidemark/internal/config"
+	"github.com/tidemark/tidemark/internal/engine/raft"
 	"github.com/tidemark/tidemark/internal/local"
 )
 
@@ -19,6 +20,7 @@ const EngineUsage = "raft, or postgres, which also starts a PostgreSQL primary a
 
 func init() {
 	var o local.Options
+	var recovers bool
 	cmd := &cobra.Command{
 		Use:   "up --dir DIR",
 		Short: "Run a cluster and its object store on this machine",
@@ -27,9 +29,13 @@ Ctrl-C or SIGTERM. Run again, it resumes the cluster in DIR.
 
 While the cluster is ready, DIR/cluster.json lists its processes. One that is
 killed is not restarted, so that faults can be tried by hand; its "command"
-starts it again.`,
+starts it again.
+
+If the nodes' directories are lost or old, --recover loads the catalog from the
+store. It needs the rest of DIR, above all the store and the master key.`,
 		Example: `  tidemark up --dir demo
-  tidemark up --dir big --nodes 5 --shards 16 --stores 4 --port 7500`,
+  tidemark up --dir big --nodes 5 --shards 16 --stores 4 --port 7500
+  tidemark up --dir demo --recover`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			outliveLogReader()
@@ -39,6 +45,12 @@ starts it again.`,
 				} else if *value == 0 && name != "port" {
 					return fmt.Errorf("%w: %s: use 1 or more", ErrUsage, name)
 				}
+			}
+			if recovers {
+				if !local.Exists(o.Dir) {
+					return fmt.Errorf("%w: %s has no cluster to recover", ErrUsage, o.Dir)
+				}
+				o.Recover = func(s raft.ShardRecovery) { fmt.Fprintln(cmd.ErrOrStderr(), s) }
 			}
 			return runUp(cmd.Context(), o, cmd.OutOrStdout())
 		},
@@ -51,6 +63,7 @@ starts it again.`,
 	flags.StringVar(&o.Engine, "engine", "", EngineUsage)
 	// See local.Options.Secure for what this gains, and when to turn it on.
 	flags.BoolVar(&o.Secure, "secure", false, "use TLS and credentials, which are made in DIR/certs")
+	flags.BoolVar(&recovers, "recover", false, "first recover the shards whose nodes have lost their directories")
 	flags.IntVar(&o.Port, "port", 7400, "the store's port; nodes count up from it and further stores down; 0 picks free ports")
 	cobra.CheckErr(cmd.MarkFlagRequired("dir"))
 	root.AddCommand(cmd)

@@ -53,17 +53,12 @@ type Shard interface {
 	// durable, and returns within a few seconds whatever happens.
 	Commit(guard Guard, batch *Batch) (wait func() error)
 
-	// Era returns a number that rises whenever the engine knows that the shard
-	// may have lost commits: an operator forced it to start. It is 0 until then,
-	// may skip numbers, and is durable before any Begin that follows.
-	Era() uint64
-
 	// ColdStart identifies the latest cold start before the last successful Begin on this Shard.
 	// Call it after that Begin; it is then never 0.
 	//
 	// A cold start is a start while no majority of the replicas is running. A second history can
 	// only begin with one, whether it comes from a copy of the disks, old disks, a restore, a new
-	// cluster or a forced start. Each cold start gets a random value, so it differs from any value
+	// cluster or a recovery. Each cold start gets a random value, so it differs from any value
 	// that the rows can have recorded. A failover, a handover or a rolling restart that keeps a
 	// majority running leaves the value as it is.
 	ColdStart() uint64
@@ -78,11 +73,17 @@ type Shard interface {
 	Voters() int
 }
 
-// A Replicated shard has replicas that may lag. An operator can force it to start from any one of them.
+// A Replicated shard has replicas that may lag.
 type Replicated interface {
 	// AwaitReplicas reports whether every replica has stored all that was committed before the call.
 	// It waits until ctx ends for those that answer, and not at all for one that is silent.
 	AwaitReplicas(ctx context.Context) bool
+}
+
+// A Claimer is a shard whose cold starts may begin with a claim of its head in the bucket.
+type Claimer interface {
+	// Claimed reports whether the last one is known to have. A running original has then had its time to object.
+	Claimed() bool
 }
 
 // A Lead function arbitrates a shard until ctx ends.

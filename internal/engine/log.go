@@ -14,7 +14,7 @@ type Position = cluster.Position
 type Members = cluster.Members
 
 // Group returns the number of the group that a term belongs to. A group is the terms between two cold starts.
-func Group(term uint64) uint64 { return cluster.ColdStarts(term) }
+func Group(term uint64) uint64 { return cluster.Group(term) }
 
 // FirstTerm returns the lowest term of a group.
 func FirstTerm(group uint64) uint64 { return cluster.FirstTerm(group) }

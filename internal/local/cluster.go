@@ -19,6 +19,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/base/dirs"
 	"github.com/tidemark/tidemark/internal/config"
+	"github.com/tidemark/tidemark/internal/engine/raft"
 	"github.com/tidemark/tidemark/internal/local/clusterfile"
 	"github.com/tidemark/tidemark/internal/security/certs"
 )
@@ -49,6 +50,9 @@ type Options struct {
 	Secure bool
 	// StoresOnly starts no nodes, for those who need only buckets and databases.
 	StoresOnly bool
+
+	// Recover, if set, has the shards recovered that cannot start by themselves, and is told of their progress.
+	Recover func(raft.ShardRecovery)
 
 	// Configure may change the configuration of Nodes()[i] before it is written.
 	Configure func(i int, c *config.Node)
@@ -125,7 +129,7 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 	if err := startAll(ctx, slices.Concat(c.stores, c.databases)); err != nil {
 		return err
 	}
-	if err := startAll(ctx, c.nodes); err != nil {
+	if err := c.startNodes(ctx); err != nil {
 		return err
 	}
 	for _, node := range c.nodes {
@@ -245,12 +249,36 @@ func (c *Cluster) configureNode(i int, join []string) error {
 	return settings.Save(p.Config)
 }
 
+func (c *Cluster) startNodes(ctx context.Context) error {
+	if c.options.Recover == nil {
+		return startAll(ctx, c.nodes)
+	}
+	if err := launch(c.nodes); err != nil {
+		return err
+	}
+	if err := c.recover(ctx); err != nil {
+		return err
+	}
+	return awaitReady(ctx, c.nodes)
+}
+
 func startAll(ctx context.Context, processes []*Process) error {
+	if err := launch(processes); err != nil {
+		return err
+	}
+	return awaitReady(ctx, processes)
+}
+
+func launch(processes []*Process) error {
 	for _, p := range processes {
 		if err := p.Start(); err != nil {
 			return err
 		}
 	}
+	return nil
+}
+
+func awaitReady(ctx context.Context, processes []*Process) error {
 	waits, ctx := errgroup.WithContext(ctx)
 	for _, p := range processes {
 		waits.Go(func() error { return p.Ready(ctx) })

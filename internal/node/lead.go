@@ -73,7 +73,9 @@ func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) er
 	name := rand.Text()
 	shipper := n.newShipper(id, rows, loop, name, log)
 	defer shipper.Close()
+	claimer, claims := rows.(engine.Claimer)
 	owner := ownership.New(ownership.Options{
+		AwaitPoll: n.question.await, Claimed: claims && claimer.Claimed(),
 		Shipper: shipper, AnswerSpacing: n.config.Log.OrDefaults().Spacing,
 		Shard: id, Arbiter: loop, Store: n.layers, Clock: &n.clock, Log: log,
 		Period: cmp.Or(n.config.Testing.RecordEvery, ownership.DefaultPeriod), Epoch: name, EndEpoch: endEpoch,
@@ -84,7 +86,7 @@ func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) er
 	local := &server.Local{
 		Shard: &shard.Shard{
 			ID: id, Arbiter: loop, Owner: owner, Store: n.layers, Proofs: n.router.Proofs, Keys: n.keys.Ring(), Peers: n.router.Peers(),
-			Era: rows.Era(), ColdStart: rows.ColdStart(), KeptSince: rows.KeptSince(), Announce: owner.EnsureRecord,
+			ColdStart: rows.ColdStart(), KeptSince: rows.KeptSince(), Announce: owner.EnsureRecord,
 			StoreTime: n.layers.EarliestTime, Admission: shard.OpenAdmission(), SideBySide: task.SideBySide, Doubts: n.config.Testing.Doubt,
 		},
 		Owner: owner,
@@ -121,6 +123,7 @@ func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) er
 		}
 		n.keepBackups(ctx, group, local)
 		n.serveTenants(ctx, group, local, log)
+		defer n.question.lead(id, owner)()
 		defer n.router.Lead(local)()
 		task.Run(ctx, log, slices.Concat(
 			owner.Tasks(), local.Tasks(collector.DefaultSizes.Batch), local.DoubtTasks(collector.DefaultSizes.Batch), local.Recoverer.Tasks(),

@@ -3,6 +3,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -46,6 +47,7 @@ type node struct {
 	hosts  auth.HostList
 
 	comparison *store.Comparison
+	question   *questionPoll
 
 	// unreadable is set once the node has met rows in a format that it cannot read.
 	unreadable atomic.Pointer[string]
@@ -86,6 +88,7 @@ func Run(ctx context.Context, c config.Node, log *slog.Logger) error {
 	if err != nil {
 		return err
 	}
+	n.question = newQuestionPoll(n.layers.ReadQuestion, cmp.Or(c.Testing.RecordEvery, pollEvery), &n.clock)
 	mux := http.NewServeMux()
 	rejoined, err := n.openEngine(mux)
 	if err != nil {
@@ -133,6 +136,10 @@ func Run(ctx context.Context, c config.Node, log *slog.Logger) error {
 	group.Go(func() error { return n.monitorBuckets(ctx) })
 	group.Go(func() error { return n.watchGeneration(ctx) })
 	group.Go(func() error {
+		n.question.run(ctx)
+		return nil
+	})
+	group.Go(func() error {
 		n.keys.Run(ctx, &n.health)
 		return nil
 	})
@@ -159,8 +166,8 @@ func (n *node) openEngine(mux *http.ServeMux) (rejoined func() error, err error)
 	}
 	replicas, err := raft.Open(raft.Options{
 		Config: n.config, Dir: filepath.Join(n.config.Dir, "catalog"), Log: n.log, Credential: n.credential,
-		Repository: n.layers.Cluster(), Founded: n.layers.Founded, ClaimForcedStart: n.layers.ClaimForcedStart, Health: &n.health,
-		Lists: memberLists{n.layers, n},
+		Repository: n.layers.Cluster(), Health: &n.health,
+		Archive: heads{n}, PollEvery: n.question.every,
 	})
 	if err != nil {
 		return nil, err

@@ -21,6 +21,9 @@ import (
 // With a nil owner it waits for no record, which suits tests that have no bucket.
 func Answer[T any](ctx context.Context, a arbiter.Arbiter, o *Owner, priority arbiter.Priority, f func(*catalog.Tx) (T, error)) (T, error) {
 	var none T
+	if err := o.mayAnswer(ctx); err != nil {
+		return none, err
+	}
 	var outcome struct {
 		value  T
 		err    error

@@ -52,7 +52,7 @@ func (o *Owner) Describe(state schema.State) *api.Ownership {
 // problem returns what an operator should know, or nil. It reports neither a single failure of the
 // store nor the normal wait after a cold start.
 func (o *Owner) problem(state api.OwnershipState, waiting bool) *api.Problem {
-	const takeOver = "run tidemark force-start, which takes the bucket over (docs/how-to/operations.md, \"Another history owns the bucket\")"
+	const takeOver = "run tidemark recover --from-disks, which takes the bucket over (docs/how-to/operations.md, \"Another history owns the bucket\")"
 	unwritten := (o.Clock.Monotonic() - o.writtenAt).Round(time.Second)
 	failure := cmp.Or(o.failure, o.confirmFailure)
 	effect := "it deletes nothing"
@@ -67,7 +67,7 @@ func (o *Owner) problem(state api.OwnershipState, waiting bool) *api.Problem {
 		return &api.Problem{
 			Kind:   "foreign_record",
 			What:   "it neither grants nor deletes, because another history of it owns the bucket: these disks are a copy or are old, or a second cluster uses the same bucket",
-			Advice: "turn this cluster off if it is the copy; if it is the best that is left, turn the other off and " + takeOver,
+			Advice: "turn this cluster off if it is the copy; if it is the best that is left, turn the other off and run tidemark recover",
 		}
 	case state == api.OwnershipState_OWNERSHIP_STATE_STALE:
 		return &api.Problem{

@@ -86,6 +86,10 @@ type Options struct {
 	ConfirmRecord func(ctx context.Context, shard ids.Shard, number uint64) error
 	// Await blocks until a channel is closed. It fails if ctx or the epoch ends first.
 	Await func(ctx context.Context, closed <-chan struct{}) error
+	// AwaitPoll holds answers back while the node may have missed a question (G19). It may be nil.
+	AwaitPoll func(ctx context.Context) error
+	// Claimed says that the last cold start began with a claim, which has left an original its time to object (G3).
+	Claimed bool
 	// FirstBlock is the repository's first block of serials. The default is 1.
 	FirstBlock uint64
 	// Epoch is a random value that no other epoch of any history has.
@@ -102,6 +106,7 @@ type Owner struct {
 	asked, claims task.Notifier
 	writes        task.Notifier                        // a round has written a record
 	hasBlock      bool                                 // this epoch has claimed a block; only claim uses this field
+	superseded    atomic.Bool                          // see Superseded
 	rightBuckets  atomic.Bool                          // the records have been read in this epoch, and were not stale
 	outage        atomic.Pointer[error]                // why the last attempt failed, if several have in a row
 	shipped       atomic.Uint64                        // see ShippedBelow
@@ -229,6 +234,7 @@ func (o *Owner) round(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, max(roundTimeout, o.Period/2))
 	defer cancel()
 	write, err := o.replaceRecords(ctx)
+	o.noteSuperseded(err)
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if errors.Is(err, schema.ErrForeign) && !errors.Is(o.failure, schema.ErrForeign) {
@@ -252,6 +258,7 @@ func (o *Owner) readRecords(ctx context.Context) ([]store.Record, recovery.Readi
 	written := max(o.Arbiter.Committed().State().Ownership.Written, o.lastWritten())
 	wait := o.Arbiter.Committed().State().Ownership.Wait
 	waited := o.timeWaited(wait)
+	hasAsked := o.Claimed && o.Arbiter.Committed().State().Ownership.Accepted == "" // A takeover begins a wait of its own.
 	read, err := o.Store.ReadRecords(ctx, o.Shard)
 	if err != nil {
 		return nil, recovery.Reading{}, err
@@ -259,7 +266,7 @@ func (o *Owner) readRecords(ctx context.Context) ([]store.Record, recovery.Readi
 	reading := recovery.Reading{
 		Writer: o.writer(), Values: Values(read),
 		WrittenBefore: written,
-		Wait:          wait.Number, Waited: waited, LongEnough: waited >= periodsToWait*o.Period,
+		Wait:          wait.Number, Waited: waited, LongEnough: hasAsked || waited >= periodsToWait*o.Period,
 	}
 	o.mu.Lock()
 	o.values = reading.Values

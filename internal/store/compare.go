@@ -110,13 +110,25 @@ func (c *Comparison) Lead(ctx context.Context) (resign func()) {
 	c.leading.Add(1)
 	ctx, cancel := context.WithTimeout(ctx, retryEvery)
 	defer cancel()
+	c.awaitVerdict(ctx)
+	return func() { c.leading.Add(-1) }
+}
+
+// Conclude waits for a verdict as a leader would get it. It is for a node that is about to claim a
+// head, since no shard may have a leader until then.
+func (c *Comparison) Conclude(ctx context.Context) {
+	c.leading.Add(1)
+	defer c.leading.Add(-1)
+	c.awaitVerdict(ctx)
+}
+
+func (c *Comparison) awaitVerdict(ctx context.Context) {
 	if c.pending() {
 		c.wake.Notify()
 	}
 	for c.pending() && ctx.Err() == nil {
 		clock.Sleep(ctx, checkPause)
 	}
-	return func() { c.leading.Add(-1) }
 }
 
 func (c *Comparison) pending() bool { return errors.Is(c.layers.unshared.err(), errUncompared) }

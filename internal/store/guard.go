@@ -199,7 +199,7 @@ func (g *guard) Create(ctx context.Context, key string, data []byte) error {
 			return err
 		}
 		return cmp.Or(g.layers.witnesses.confirm(ctx, Sought{Keys: []string{key}}), err)
-	case strings.HasPrefix(key, revokedPrefix), strings.HasPrefix(key, g.layers.ownKey(forcedPrefix)):
+	case strings.HasPrefix(key, revokedPrefix):
 		if err := cmp.Or(g.layers.Checked(), g.layers.otherBuckets()); err != nil {
 			return err
 		}

@@ -116,3 +116,44 @@ func (l *Layers) markServed(ctx context.Context, records [][]string) error {
 	}
 	return nil
 }
+
+// WroteRecord reports whether this cluster wrote an ownership record, and not one from before or after a restore.
+func (l *Layers) WroteRecord(ctx context.Context, shard ids.Shard, value string) (bool, error) {
+	origin, err := l.origin(ctx)
+	if err != nil {
+		return false, err
+	}
+	return origin.wrote(shard, value)
+}
+
+// ReadFirstRecord returns a shard's ownership record from the first bucket. It returns false if that
+// is another cluster's, is damaged, or is certainly not there.
+func (l *Layers) ReadFirstRecord(ctx context.Context, shard ids.Shard) (_ recovery.Record, found bool, _ error) {
+	object, _, err := l.buckets[0].Read(ctx, l.recordKey(shard))
+	if errors.Is(err, s3.ErrMissing) {
+		return recovery.Record{}, false, l.confirmNoRecord(ctx, shard)
+	}
+	if err != nil {
+		return recovery.Record{}, false, err
+	}
+	value := string(RecordIn(object, "").Data)
+	record, err := recovery.ParseRecord(value)
+	if err != nil {
+		return recovery.Record{}, false, nil // The shard starts, and its leader reports the damage.
+	}
+	own, err := l.WroteRecord(ctx, shard, value)
+	return record, own, err
+}
+
+// confirmNoRecord checks a 404 for a record. Old disks start if there is none, so that answer must be certain.
+func (l *Layers) confirmNoRecord(ctx context.Context, shard ids.Shard) error {
+	if err := l.confirmUnlisted(ctx, recordPrefix, recordName(shard)); err != nil {
+		return err
+	}
+	// The node may not have checked its buckets yet, and a wrong one has no record either.
+	err := l.guards[0].checkMarker(ctx)
+	if errors.Is(err, s3.ErrMissing) {
+		err = l.guards[0].checkTraces(ctx)
+	}
+	return err
+}

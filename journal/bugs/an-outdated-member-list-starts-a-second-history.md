@@ -15,7 +15,7 @@ The start gate polled the voters of the latest member list that anybody in reach
 To those nodes, this is the same as a restart of the whole cluster before the move. Only the bucket differs.
 
 ## How it was fixed
-[The first bucket has the member list too](../../docs/internals/replication.md#the-member-list-in-the-bucket). A leader names a learner there before it promotes it, and a cold start waits for the nodes that are named.
+[The first bucket has the member list too](../../docs/internals/log.md#regrouping). A leader names a learner there before it promotes it, and a cold start waits for the nodes that are named.
 The tests that start old disks were seen to fail without the check at the gate. The model `gate` has new shapes without the assumption that hid this bug. The simulation has no members, so it does not cover it.
 
 These other designs were weighed:

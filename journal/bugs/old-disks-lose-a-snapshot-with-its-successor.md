@@ -1,8 +1,8 @@
 # Old disks lose a snapshot together with its successor
 
 - **Bugs:** superseded-on-old-disks
-- **Status:** open
-- **Tests:** `TestATakeoverByOldDisksKeepsWhatALostSnapshotHadSuperseded` in `test`
+- **Status:** fixed
+- **Tests:** `TestARecoveryFromOldDisksKeepsASnapshotsSuccessor` in `test`
 - **Cost:** A loss, but only after an operator has ordered a start from disks that lack commits which every replica had.
 - **Found by:** An engineer who was fixing or reviewing another bug. Which one was not recorded.
 
@@ -21,3 +21,7 @@ A healthy cluster must delete an unused layer within an hour. Nothing tells it w
 Keeping every reserve for most of that hour would help only with younger disks, and would make every squash and rule hold its quota for that long.
 
 Backups are the copies that the cluster does know of, and a squash keeps its layers for the newest. After a takeover, the successor's objects stay in the bucket until `gc accept-loss`.
+
+## How it was closed
+
+Old disks no longer take the bucket over. They wait, and [`recover`](../regrouping.md) loads the shard from its log, which has the successor.

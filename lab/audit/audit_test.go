@@ -41,9 +41,8 @@ type audit struct {
 	done    atomic.Bool   // ends them sooner
 	// majorityStopped says that a fault has stopped most of the nodes at once.
 	majorityStopped atomic.Bool
-	unscanned       sync.Map // the shards whose layers the store says nothing about; see tapStore
-	// recordsHeld keeps all shards from their ownership records.
-	recordsHeld atomic.Bool
+	// keepsPause holds endUncleanPauses back, from a loss until the resume that follows its recovery.
+	keepsPause atomic.Bool
 
 	ctx         context.Context // ends with the timeout
 	working     context.Context // ends once the users have

@@ -142,6 +142,9 @@ func (a *audit) strike(random *rand.Rand, t target) {
 // still meets faults. It leaves a pause that no fault explains, and the bucket then never empties.
 func (a *audit) endUncleanPauses() {
 	for ; a.ctx.Err() == nil; time.Sleep(500 * time.Millisecond) {
+		if a.keepsPause.Load() {
+			continue
+		}
 		if a.cluster != nil && (*engine == config.EnginePostgres || !a.majorityStopped.Load()) {
 			continue
 		}

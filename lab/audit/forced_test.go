@@ -2,10 +2,8 @@ package audit
 
 import (
 	"flag"
-	"fmt"
 	"maps"
 	"math/rand/v2"
-	"net/http"
 	"slices"
 	"strconv"
 	"strings"
@@ -16,7 +14,6 @@ import (
 	"github.com/tidemark/tidemark/internal/engine/raft"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/local"
-	"github.com/tidemark/tidemark/lab/storetap"
 )
 
 var safeFor = flag.Duration("forced", 0, "with -cluster: somebody will force a start, from logs that have at least this much of the load")
@@ -31,15 +28,15 @@ type forcing struct {
 	recovering map[string]bool
 }
 
-// TestForcedStart loses two nodes of three for good, and seconds of every shard.
+// TestRecovery loses two nodes of three for good, and seconds of every shard.
 // After the resume it loses the survivor, and is forced from a disk that never saw that.
-func TestForcedStart(t *testing.T) {
+func TestRecovery(t *testing.T) {
 	underLoad(t, true, func(f *forcing) {
 		nodes := f.shuffled()
 		all := []string{"0", "1", "2"}
-		cut := f.leaveBehind(nodes, 10*time.Second, func() {})
+		cut := f.leaveBehind(nodes, 10*time.Second)
 		f.force(nodes[0], cut, all)
-		nodes[0].Kill() // as soon as it is forced, with the bucket away
+		nodes[0].Kill() // as soon as it is recovered
 		f.local(nodes[0].Start())
 		f.crash(nodes[:1])
 		f.recover()
@@ -62,25 +59,20 @@ func TestForcedStart(t *testing.T) {
 	})
 }
 
-// TestForcedStartOfSomeShards forces one or two shards at a time, while the others
-// lose nothing. Every other time, a second start is forced from a log that was settling.
-func TestForcedStartOfSomeShards(t *testing.T) {
+// TestRecoveryOfSomeShards forces one or two shards at a time, while the others
+// lose nothing. Every other time, a second loss follows before the resume.
+func TestRecoveryOfSomeShards(t *testing.T) {
 	underLoad(t, false, func(f *forcing) {
 		sets := [][]string{{"1"}, {"0"}, {"0", "2"}, {"2"}, {"1", "2"}, {"0", "1"}}
-		lose := func(shards []string, again bool, meanwhile func()) {
+		lose := func(shards []string) {
 			nodes := f.shuffled()
-			f.force(nodes[0], f.leaveBehind(nodes, time.Duration(2+f.random.IntN(12))*time.Second, meanwhile), shards)
+			f.force(nodes[0], f.leaveBehind(nodes, time.Duration(2+f.random.IntN(12))*time.Second), shards)
 			f.startNodes()
-			f.onlyOthersGrant(shards, again)
 		}
 		for round := 0; round < 3 || time.Since(f.began) < *duration; round++ {
-			again := round%2 == 1
-			lose(sets[(round+int(*seed)-1)%len(sets)], again, func() {})
-			if again {
-				lose(sets[f.random.IntN(len(sets))], false, func() {
-					f.cluster.Stores()[0].Thaw()
-					time.Sleep(time.Duration(f.random.IntN(300)) * time.Millisecond)
-				})
+			lose(sets[(round+int(*seed)-1)%len(sets)])
+			if round%2 == 1 {
+				lose(sets[f.random.IntN(len(sets))])
 			}
 			f.crash(f.cluster.Nodes())
 			f.recover()
@@ -88,12 +80,13 @@ func TestForcedStartOfSomeShards(t *testing.T) {
 	})
 }
 
-// TestForcedStartElsewhere is the operator of a cluster that somebody else breaks and forces, once.
-func TestForcedStartElsewhere(t *testing.T) {
+// TestRecoveryElsewhere is the operator of a cluster that somebody else breaks and forces, once.
+func TestRecoveryElsewhere(t *testing.T) {
 	if *safeFor == 0 {
 		t.Skip("it needs -cluster and -forced")
 	}
 	a := &audit{storms: *duration}
+	a.keepsPause.Store(true)
 	a.joinElsewhere(t)
 	a.forcing(t, func(f *forcing) {
 		t.Logf("keep every replica up until %v, and force the start before %v", a.began.Add(*safeFor+2*time.Second), a.began.Add(*duration))
@@ -104,7 +97,7 @@ func TestForcedStartElsewhere(t *testing.T) {
 			return all && shards != nil
 		})
 		t.Logf("shards %v were forced; make no more faults", shards)
-		f.noteLoss(*safeFor, shards, len(f.status().Shards))
+		f.noteLoss(*safeFor, shards)
 		f.recover()
 		t.Log("deletion is resumed; every shard now needs three replicas")
 	})
@@ -115,38 +108,11 @@ func underLoad(t *testing.T, secure bool, operate func(*forcing)) {
 	a.start(t, local.Options{Secure: secure, Configure: func(_ int, c *config.Node) {
 		c.Collector.TokenWindow = *window
 		c.Testing.RecordEvery = 4 * time.Second
-		c.Stores[0].URL = a.tapStore(t, c.Stores[0].URL)
 	}})
 	a.forcing(t, func(f *forcing) {
 		time.Sleep(8 * time.Second)
 		operate(f)
 	})
-}
-
-// tapStore returns the URL of a proxy for the store. It leaves unanswered every question about a layer
-// of the shards in a.unscanned, so those cannot finish the scan with which they begin to settle.
-// It does the same for the ownership records while a.recordsHeld is set.
-func (a *audit) tapStore(t *testing.T, store string) string {
-	tap := &storetap.Tap{Request: func(reply http.ResponseWriter, req *http.Request, store http.Handler) {
-		for a.recordsHeld.Load() && strings.Contains(req.URL.Path, "/owners/") && req.Context().Err() == nil {
-			time.Sleep(50 * time.Millisecond)
-		}
-		_, key, isLayer := strings.Cut(req.URL.Path, "/layers/")
-		for isLayer && req.Method == http.MethodHead && req.Context().Err() == nil {
-			_, held := a.unscanned.Load(strings.Split(key, "/")[1])
-			if !held {
-				break
-			}
-			time.Sleep(50 * time.Millisecond)
-		}
-		store.ServeHTTP(reply, req)
-	}}
-	url, err := tap.Start(store)
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(tap.Close)
-	return url
 }
 
 func (a *audit) newForcing() *forcing {
@@ -265,52 +231,45 @@ func (f *forcing) awaitVoters(nodes []*local.Process) {
 
 // cutOff kills the first node, and returns a time up to which its logs surely have
 // everything: after it, each shard has committed while another node was frozen.
-func (f *forcing) cutOff(nodes []*local.Process, meanwhile func()) time.Duration {
+func (f *forcing) cutOff(nodes []*local.Process) time.Duration {
 	f.awaitVoters(nodes)
 	f.majorityStopped.Store(true) // as it soon will be
 	nodes[1].Freeze()
 	cut := time.Since(f.began)
 	each([]int{0, 1, 2}, func(shard int) { f.must("AdminService/GetCollector", fields{"shard": shard}, nil) })
 	nodes[1].Thaw()
-	meanwhile()
 	nodes[0].Kill()
 	return cut
 }
 
 // leaveBehind lets the others work on without the first node, and then kills them.
-func (f *forcing) leaveBehind(nodes []*local.Process, by time.Duration, meanwhile func()) time.Duration {
-	cut := f.cutOff(nodes, meanwhile)
+func (f *forcing) leaveBehind(nodes []*local.Process, by time.Duration) time.Duration {
+	cut := f.cutOff(nodes)
 	time.Sleep(by)
 	nodes[1].Kill()
 	nodes[2].Kill()
 	return cut
 }
 
-// force starts shards from the only node that is up. They cannot settle: they reach no ownership record
-// while the start is claimed in the bucket, and the store is then left frozen.
+// force recovers some shards on the only node that is up, whose own logs are behind the bucket's.
 func (f *forcing) force(survivor *local.Process, cut time.Duration, shards []string) {
 	time.Sleep(time.Second) // for the last DELETEs and replies
-	f.noteLoss(cut, shards, 3)
+	f.noteLoss(cut, shards)
 	f.local(survivor.Start())
-	time.Sleep(time.Second) // for it to find the bucket
-	f.recordsHeld.Store(true)
-	defer f.recordsHeld.Store(false)
-	defer f.cluster.Stores()[0].Freeze()
-	for _, shard := range shards {
-		f.await("force-start", func() bool {
-			_, failure := f.command(nil, "force-start", "--yes", "--shard", shard, "--node", survivor.URL)
-			return failure == ""
-		})
+	args := []string{"recover", "--yes", "--shard", strings.Join(shards, ","), "--node", survivor.URL}
+	for _, p := range f.cluster.Nodes() {
+		if !p.Running() {
+			args = append(args, "--without", p.URL)
+		}
 	}
+	f.mustRun(args...)
 }
 
-func (f *forcing) noteLoss(cut time.Duration, shards []string, of int) {
+func (f *forcing) noteLoss(cut time.Duration, shards []string) {
+	f.keepsPause.Store(true)
 	e := event{Op: "loss", Start: cut, List: shards}
 	for _, shard := range shards {
 		f.recovering[shard] = true
-	}
-	if len(shards) == of {
-		e.Got = everyShard
 	}
 	l := loss{event: f.end(e)}
 	found := f.lookInBucket()
@@ -334,85 +293,16 @@ func (f *forcing) probe(shard, holder string) (reason string) {
 	return reason
 }
 
-const stillSettling = "unavailable, because it is settling"
-
-// tryResume asks once that a shard's deletion be resumed. A shard that is settling says so, and
-// that is told apart from every other reason to be unavailable.
-func (f *forcing) tryResume(shard string) string {
-	url := pick(f.nodes) + "/tidemark.v1.AdminService/ResumeCollector"
-	status, text := f.send(f.https, time.Second, http.MethodPost, url, map[string]string{"Content-Type": "application/json"}, []byte(`{"shard":`+shard+`}`))
-	switch {
-	case status == http.StatusServiceUnavailable && strings.Contains(string(text), "is settling"):
-		return stillSettling
-	case status == 0 || status >= http.StatusInternalServerError:
-		return noAnswer
-	}
-	return fmt.Sprint(status, " ", string(text))
-}
-
-// startNodes does not wait for them. A node is not ready while it leads a shard that must take over.
+// startNodes does not wait for them.
 func (f *forcing) startNodes() {
 	for _, p := range f.cluster.Nodes() {
 		f.local(p.Start())
 	}
 }
 
-// onlyOthersGrant keeps the forced shards from settling. All have started cold, so they must first
-// replace their records. It leaves the store frozen, so if another start is to be forced before they
-// settle, it first lets them get their voters back, which needs the bucket.
-func (f *forcing) onlyOthersGrant(forced []string, again bool) {
-	holder := f.holders[len(f.holders)-1] // it is never fenced
-	for _, shard := range forced {
-		f.unscanned.Store(shard, true)
-	}
-	defer f.unscanned.Clear()
-	f.cluster.Stores()[0].Thaw()
-	for _, shard := range []string{"0", "1", "2"} {
-		f.await("a shard finds its record, or takes over", func() bool {
-			if !f.recovering[shard] {
-				return f.probe(shard, holder) != noAnswer
-			}
-			f.takeOverAll()
-			return f.tryResume(shard) != noAnswer
-		})
-	}
-	// A forced shard has one voter at first, so it would answer nothing anyway without the store.
-	for _, shard := range forced {
-		f.expect("forced", "an unsettled shard decides no pin", f.probe(shard, holder), noAnswer)
-		n, _ := strconv.Atoi(shard)
-		req := fields{"snapshot": ids.Snapshot{Shard: ids.Shard(n), Serial: 1}.String()}
-		f.expect("forced", "an unsettled shard deletes no snapshot", f.try(f.https, time.Second, f.nodes[0], "DeleteSnapshot", req, nil), noAnswer)
-		f.expect("forced", "fsck waits", f.try(f.https, 500*time.Millisecond, f.nodes[0], "AdminService/Settle", fields{}, nil), noAnswer)
-		f.expectSettling(shard)
-	}
-	if again {
-		f.awaitVoters(f.cluster.Nodes())
-		for _, shard := range forced {
-			f.expectSettling(shard) // or the next start would not be forced from a log that was settling
-		}
-	}
-	f.cluster.Stores()[0].Freeze()
-	for _, shard := range []string{"0", "1", "2"} {
-		f.must("AdminService/GetCollector", fields{"shard": shard}, nil)
-		if !f.recovering[shard] {
-			f.await("the other shards go on", func() bool { return f.probe(shard, holder) != noAnswer })
-		}
-	}
-}
-
-func (f *forcing) expectSettling(shard string) {
-	answer := noAnswer
-	f.await("an unsettled shard answers a resume", func() bool {
-		answer = f.tryResume(shard)
-		return answer != noAnswer
-	})
-	f.expect("forced", "an unsettled shard is not resumed", answer, stillSettling)
-}
-
 // crash lets the shards settle, and kills nodes as they do.
 func (f *forcing) crash(nodes []*local.Process) {
 	f.cluster.Stores()[0].Thaw()
-	defer f.keepTakingOver()()
 	for range 3 {
 		time.Sleep(time.Duration(f.random.IntN(1200)) * time.Millisecond)
 		some := nodes[f.random.IntN(len(nodes)):][:1]
@@ -422,7 +312,6 @@ func (f *forcing) crash(nodes []*local.Process) {
 
 // storm harms nodes and the store in every way, and the forced shards must stay paused.
 func (f *forcing) storm(nodes []*local.Process, forced []string) {
-	defer f.keepTakingOver()()
 	targets := []target{{"a node", func() []*local.Process { return nodes[f.random.IntN(len(nodes)):][:1] }, harms},
 		{"all nodes", func() []*local.Process { return nodes }, harms}, {"the store", f.cluster.Stores, harms}}
 	for i, began := 0, time.Now(); i < len(targets) || time.Since(began) < min(*duration, time.Minute); i++ {
@@ -438,7 +327,7 @@ func (s status) forced() (shards []string, allAnswer bool) {
 	for i, shard := range s.Shards {
 		if shard.Error != "" {
 			return nil, false
-		} else if strings.Contains(shard.Collector.Paused, "the shard was forced") {
+		} else if strings.Contains(shard.Collector.Paused, "unclean stop") {
 			shards = append(shards, strconv.Itoa(i))
 		}
 	}
@@ -449,7 +338,6 @@ func (s status) forced() (shards []string, allAnswer bool) {
 func (f *forcing) recover() {
 	for shard := range f.recovering {
 		f.await("a forced shard settles by itself, once it owns the bucket", func() bool {
-			f.takeOverAll()
 			return f.probe(shard, f.holders[len(f.holders)-1]) != noAnswer
 		})
 	}
@@ -468,6 +356,10 @@ func (f *forcing) recover() {
 	f.expect("forced", "no object of a forced shard has gone", differ(f.doomed, found), "")
 	clear(f.doomed)
 	f.note(event{Op: "resume"})
+	for shard := range f.status().Shards {
+		f.operateOn("ResumeCollector", fields{"shard": shard, "uncleanStop": true}, nil)
+	}
+	f.keepsPause.Store(false)
 	f.operate([]string{"gc", "resume"}, "ResumeCollector")
 
 	time.Sleep(6 * time.Second)

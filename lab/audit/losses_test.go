@@ -9,11 +9,11 @@ import (
 
 // These rules check "What a forced start can lose", in docs/how-to/operations.md.
 //
-// A "loss" event lists the forced shards. What they acknowledged before its Start
-// is in the log that survives, and what they acknowledge after its End is new.
+// A "loss" event lists the recovered shards. Between its Start and its End they may have lost pins, adds
+// and releases, which are answered early. They may lose no publish, deletion, name or fence.
 
 const (
-	// undone is the Err of a release, a deletion or a fence that may be lost.
+	// undone is the Err of a release that may be lost.
 	undone = "perhaps undone"
 	// doubtful is the Op of a grant that may be lost. Its bytes are promised until its Until.
 	doubtful = "doubtful grant"
@@ -21,7 +21,7 @@ const (
 	excused = "excused"
 )
 
-// A loss knows what one forced start puts in doubt.
+// A loss knows what one recovery puts in doubt.
 type loss struct {
 	event
 	settled, resumed time.Duration
@@ -41,7 +41,8 @@ func newLoss(e event, r record) loss {
 	parent := newLedger(r).parent
 	safe := map[string]bool{}
 	for _, e := range grants(r, "hold", "save") {
-		for id := e.Got; e.End < l.Start && id != "" && !safe[id]; id = parent[id] {
+		kept := e.End < l.Start || e.Op == "save" && e.End < l.End
+		for id := e.Got; kept && id != "" && !safe[id]; id = parent[id] {
 			safe[id] = true
 		}
 	}
@@ -55,7 +56,7 @@ func (l loss) forced(id string) bool { return id != "" && slices.Contains(l.List
 
 func (l loss) during(e event) bool { return l.Start < e.End && e.End < l.End }
 
-// withDoubts marks the events that a forced start may have undone. All others are
+// withDoubts marks the events that a recovery may have undone. All others are
 // judged as if there had been none.
 func withDoubts(r record) record {
 	r = slices.Clone(r)
@@ -68,31 +69,23 @@ func withDoubts(r record) record {
 func (l loss) mark(r record) {
 	lost := map[string]bool{} // tokens, snapshots and names
 	for i, e := range r {
-		if e.End > l.Start && e.Err == "" && slices.Contains([]string{"hold", "add", "save"}, e.Op) {
+		if e.End > l.Start && e.Err == "" && slices.Contains([]string{"hold", "add"}, e.Op) {
 			if until, inDoubt := l.doubts(e); inDoubt {
 				r[i].Op = doubtful
 				r[i].Until = until
 				lost[e.Token] = true
-				lost[e.Snapshot] = lost[e.Snapshot] || e.Op == "save"
 			}
 		}
 		// It is not known on which shards these left their records.
-		if l.during(e) && (e.Op == "add" || e.Err != "" && (e.Op == "hold" || e.Op == "save")) {
+		if l.during(e) && e.Op == "add" {
 			lost[e.Token] = true
-		}
-		if e.Op == "set" && (lost[e.Snapshot] || l.during(e) && l.forced("s0")) {
-			lost[e.Name] = true
 		}
 	}
 	delete(lost, "")
 	for i, e := range r {
 		switch {
-		case e.Op == "release" || e.Op == "delete" && e.Err == "":
-			if l.during(e) && l.forced(e.Hold+e.Snapshot) {
-				r[i].Err = cmp.Or(e.Err, undone)
-			}
-		case e.Op == "fence":
-			if l.during(e) && l.Got == everyShard { // or some shard still has it
+		case e.Op == "release":
+			if l.during(e) && l.forced(e.Hold) {
 				r[i].Err = cmp.Or(e.Err, undone)
 			}
 		case e.Op == "fetch":
@@ -102,15 +95,9 @@ func (l loss) mark(r record) {
 		case l.explains(e, lost):
 			r[i] = event{Op: excused, Name: e.Op, Start: e.Start, End: e.End}
 			lost[e.Token] = e.Token != ""
-			if e.Op == "set" {
-				lost["named "+e.Snapshot] = true
-			}
 		}
 	}
 }
-
-// everyShard is the Got of a loss that spares none.
-const everyShard = "every shard"
 
 func (l loss) doubts(grant event) (bytesUntil time.Duration, inDoubt bool) {
 	onForced := l.forced(grant.Got)
@@ -124,10 +111,6 @@ func (l loss) doubts(grant event) (bytesUntil time.Duration, inDoubt bool) {
 
 func (l loss) explains(e event, lost map[string]bool) bool {
 	switch e.Op {
-	case "set":
-		return lost[e.Name]
-	case "delete":
-		return e.Err == "snapshot_named" && lost["named "+e.Snapshot]
 	case "again":
 		return lost[e.Token]
 	case "state":
@@ -139,7 +122,7 @@ func (l loss) explains(e event, lost map[string]bool) bool {
 		case "layer_condemned":
 			return l.forced(e.Layer) && l.during(e) || l.shaky[e.Layer] && e.Start < l.settled
 		case "not_found", "snapshot_deleted", "layer_not_sealed":
-			return lost[e.Snapshot] || e.Snapshot == "" && l.shaky[e.Layer]
+			return e.Snapshot == "" && l.shaky[e.Layer]
 		}
 	}
 	return false

@@ -1,21 +1,11 @@
 package audit
 
 import (
-	"slices"
-	"strconv"
 	"strings"
-	"sync"
-	"sync/atomic"
 	"time"
 )
 
 // This file has the steps that an operator takes after a restore or a forced start.
-
-// An ownership says whether a shard's history owns the bucket.
-type ownership struct {
-	State   string
-	Records []string
-}
 
 // findings are the differences between a shard's rows and the bucket.
 type findings struct {
@@ -23,58 +13,15 @@ type findings struct {
 	FoundBefore        string
 }
 
-// takeOver lets a forced shard replace the record of its lost commits, if it has met one.
-func (a *audit) takeOver(shard string) {
-	number, _ := strconv.Atoi(shard)
-	var collector struct{ Ownership ownership }
-	a.try(a.https, time.Second, pick(a.nodes), "AdminService/GetCollector", fields{"shard": number}, &collector)
-	if collector.Ownership.State != "OWNERSHIP_STATE_FOREIGN" {
-		return
-	}
-	// Either may fail while nodes restart. The caller waits until the shard has settled.
-	if a.cluster != nil {
-		a.command(nil, "force-start", "--yes", "--shard", shard)
-	} else {
-		a.call("AdminService/TakeOver", fields{"shard": number, "records": collector.Ownership.Records}, nil)
-	}
-}
-
-// takeOverAll leaves the shards that were not forced alone. They must need no operator.
-func (f *forcing) takeOverAll() {
-	for shard := range f.recovering {
-		f.takeOver(shard)
-	}
-}
-
-// keepTakingOver is for times when the test itself waits for nodes to be ready.
-func (f *forcing) keepTakingOver() (stop func()) {
-	var stopped atomic.Bool
-	var operator sync.WaitGroup
-	operator.Go(func() {
-		f.until(func() bool {
-			f.takeOverAll()
-			return stopped.Load()
-		})
-	})
-	return func() {
-		stopped.Store(true)
-		operator.Wait()
-	}
-}
-
-// acceptLoss waits for the shards to settle, and gives up what they have found. They
-// may have found layers missing, which the lost commits deleted, but no other problem.
+// acceptLoss waits for the shards to settle, and gives up the uploads whose AddLayers was lost.
+// They may have found no problem.
 func (a *audit) acceptLoss() {
 	a.operateOn("Settle", fields{}, nil)
 	shards := len(a.status().Shards)
 	for shard := range shards {
 		var report struct{ Problems []string }
 		a.operateOn("Check", fields{"shard": shard}, &report)
-		others := slices.DeleteFunc(report.Problems, func(problem string) bool {
-			return strings.HasSuffix(problem, "is missing or damaged") || strings.HasSuffix(problem, "is not whole on its own shard") ||
-				strings.HasSuffix(problem, "so it counts as missing")
-		})
-		a.expect("forced", "fsck finds nothing but missing layers", strings.Join(others, "; "), "")
+		a.expect("forced", "fsck finds nothing", strings.Join(report.Problems, "; "), "")
 	}
 	if a.cluster != nil {
 		a.mustRun("gc", "accept-loss", "--yes")

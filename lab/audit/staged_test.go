@@ -1,7 +1,6 @@
 package audit
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -27,17 +26,16 @@ func staged(t *testing.T, o local.Options) (*forcing, *job) {
 	return f, &job{churn: f.churn, holder: f.holders[0]}
 }
 
-// lose forces one shard from a log that lacks some work, and just that. The others keep all their disks.
+// lose recovers one shard on a node whose log lacks some work. The others keep all their disks.
 func (f *forcing) lose(shard string, work func()) {
 	nodes := f.cluster.Nodes()
 	f.flush()
-	cut := f.cutOff(nodes, func() {})
+	cut := f.cutOff(nodes)
 	work()
 	f.flush() // a late retry would do the work again
 	nodes[1].Kill()
 	nodes[2].Kill()
 	f.force(nodes[0], cut, []string{shard})
-	f.cluster.Stores()[0].Thaw()
 	f.startNodes()
 }
 
@@ -63,9 +61,9 @@ func (f *forcing) collect() {
 	f.takeStock()
 }
 
-// TestForcedStartOfAParentsShard loses the hold of another shard's link. That
+// TestRecoveryOfAParentsShard loses the hold of another shard's link. That
 // shard lost nothing, so its snapshot alone must keep the parent.
-func TestForcedStartOfAParentsShard(t *testing.T) {
+func TestRecoveryOfAParentsShard(t *testing.T) {
 	f, j := staged(t, local.Options{})
 	parent := f.templates[0]
 	child := saved{}
@@ -79,9 +77,9 @@ func TestForcedStartOfAParentsShard(t *testing.T) {
 	f.finish(t)
 }
 
-// TestForcedStartOfAChildsShard loses a link. The parent must stay for the
+// TestRecoveryOfAChildsShard loses a link. The parent must stay for the
 // forgotten child's VM until the resume, and then go.
-func TestForcedStartOfAChildsShard(t *testing.T) {
+func TestRecoveryOfAChildsShard(t *testing.T) {
 	f, j := staged(t, local.Options{})
 	parent := f.templates[0]
 	other := map[string]string{"l0": "1", "l1": "2", "l2": "0"}[shardOf(parent.head.id)]
@@ -93,13 +91,12 @@ func TestForcedStartOfAChildsShard(t *testing.T) {
 	f.finish(t, doubtful)
 }
 
-// TestForcedStartThatLosesASeal keeps a parent, but not its publication. It is
-// then published again, and a new child on the orphan's shard must keep it.
-func TestForcedStartThatLosesASeal(t *testing.T) {
+// TestRecoveryKeepsASeal has a disk with a parent, but not its publication. A child on another shard must keep it.
+func TestRecoveryKeepsASeal(t *testing.T) {
 	f, j := staged(t, local.Options{})
 	var draft granted
 	var parent *link
-	var orphan, again saved
+	var child, again saved
 	f.await("the parent is uploaded", func() (ok bool) {
 		var contents []string
 		draft, parent, contents, ok = j.add(nil, 1)
@@ -109,13 +106,10 @@ func TestForcedStartThatLosesASeal(t *testing.T) {
 	publish := func() (ok bool) { again, ok = j.save(parent, ""); return ok }
 	f.lose(shardOf(parent.id)[1:], func() {
 		f.await("the parent is published", publish)
-		orphan = j.forkUntil(parent, func(shard string) bool { return shard != shardOf(parent.id) })
+		child = j.forkUntil(parent, func(shard string) bool { return shard != shardOf(parent.id) })
 	})
 	f.recover()
-	f.expect("forced", "the orphan is dropped", f.call("GetSnapshot", fields{"snapshot": orphan.id}, nil), "snapshot_deleted")
-
-	f.await("the parent is published again", publish)
-	child := j.forkUntil(parent, func(shard string) bool { return shard == shardOf(orphan.head.id) })
+	f.expect("forced", "the child is kept", f.call("GetSnapshot", fields{"snapshot": child.id}, nil), "")
 	f.remove(again.id)
 	f.release(draft.Hold.ID)
 	f.collect()
@@ -123,9 +117,9 @@ func TestForcedStartThatLosesASeal(t *testing.T) {
 	f.finish(t, doubtful)
 }
 
-// TestForcedStartAndNewShards forces shard 0 from a log that lacks a whole shard, whose
+// TestRecoveryAndNewShards forces shard 0 from a log that lacks a whole shard, whose
 // child must keep its parent. A holder that was forgotten too then holds only on a later shard.
-func TestForcedStartAndNewShards(t *testing.T) {
+func TestRecoveryAndNewShards(t *testing.T) {
 	f, j := staged(t, local.Options{Configure: func(i int, c *config.Node) { c.Shards = max(3, i+1) }})
 	on := func(shard string) func(string) bool { return func(s string) bool { return s == shard } }
 	grow := func(shards int) {
@@ -155,9 +149,9 @@ func TestForcedStartAndNewShards(t *testing.T) {
 	f.finish(t)
 }
 
-// TestForcedStartThatLosesAHost forces shard 0, twice, from logs that lack a host's
+// TestRecoveryKeepsAHost forces shard 0, twice, from logs that lack a host's
 // registration. Hosts have credentials of their own.
-func TestForcedStartThatLosesAHost(t *testing.T) {
+func TestRecoveryKeepsAHost(t *testing.T) {
 	f, j := staged(t, local.Options{Secure: true, Configure: func(_ int, c *config.Node) { c.Access.Grants = false }})
 	var s saved
 	f.await("a snapshot is on another shard", func() (ok bool) {
@@ -192,11 +186,11 @@ func TestForcedStartThatLosesAHost(t *testing.T) {
 	for _, host := range []string{"first", "second"} {
 		var lost event
 		f.lose("0", func() { lost = boot(host) })
-		f.note(event{Op: "register", Holder: lost.Holder})
+		f.note(event{Op: "register", Name: churned, Holder: lost.Holder})
 		f.recover()
 		f.expect("forced", "a host that was kept has its ID", boot("old").Holder, lives[0].Holder)
 		lives = append(lives, lost)
-		for _, host := range []string{host, host + "-newcomer"} {
+		for _, host := range []string{host + "-newcomer"} {
 			fresh := boot(host)
 			f.note(event{Op: "register", Name: churned, Holder: fresh.Holder})
 			lives = append(lives, fresh)
@@ -205,44 +199,10 @@ func TestForcedStartThatLosesAHost(t *testing.T) {
 			f.expect("trespass", "a newcomer releases another's hold", as(host+"-newcomer", "Release", fields{"hold": life.Hold}, nil), denied)
 			f.expect("trespass", "a newcomer fences another", as(host+"-newcomer", "FenceHost", fields{"holder": life.Holder}, nil), denied)
 		}
-		// The forgotten holder is found by its hold, and fenced by the ID that is listed.
-		nameless := slices.DeleteFunc(list[holder](f.audit, "ListHolders", "holders", fields{}), func(h holder) bool { return h.Host != "" || h.Fenced })
-		f.expect("forced", "holders with no host", len(nameless), 1)
-		for _, h := range nameless {
-			f.expect("forced", "a forgotten holder keeps its hold", f.holds(h.ID), []string{lost.Hold})
-			f.note(event{Op: "fence", Holder: lost.Holder})
-			f.must("FenceHost", fields{"holder": h.ID}, nil)
-			f.await("its hold ends", func() bool { return f.holds(lost.Holder) == nil })
-		}
+		f.expect("forced", "a host keeps its ID", boot(host).Holder, lost.Holder)
+		f.expect("forced", "a holder keeps its hold", slices.Contains(f.holds(lost.Holder), lost.Hold), true)
 	}
 	f.remove(s.id)
 	f.collect()
 	f.finish(t, "trespass")
-}
-
-// TestForcedStartThatLosesASilentHost has a holder that shard 0 has forgotten
-// send a heartbeat, and fall silent. The agent must still be run.
-func TestForcedStartThatLosesASilentHost(t *testing.T) {
-	a := startWatched(t, config.EngineRaft, 0)
-	f := a.newForcing()
-	var living []string
-	for i := range 6 { // so that the silent are few
-		living = append(living, a.register(fmt.Sprint("living", i), "1"))
-	}
-	var forgotten string
-	f.lose("0", func() { forgotten = a.register("forgotten", "1") })
-	f.recover()
-	a.beat(forgotten)
-	a.beat(a.register(dying, "1")) // its number is higher, so its turn comes after the other's
-	for began := time.Now(); a.look(dying) != "fenced"; time.Sleep(silence / 10) {
-		each(living, a.beat)
-		if time.Since(began) > time.Minute {
-			t.Fatal("the silent host was not fenced")
-		}
-	}
-	for _, e := range a.soFar().of("agent") {
-		if e.Name != dying {
-			t.Errorf("the agent was run for %s, of host %q", e.Holder, e.Name)
-		}
-	}
 }

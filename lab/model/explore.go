@@ -66,9 +66,6 @@ func Check(model, changed string) Result {
 	if start, ok := relinks[model]; ok {
 		return explore(start, relinkNext, relinkClean)
 	}
-	if sh, ok := forceShapes[model]; ok {
-		return explore(newForcedGate(sh), forceNext, func(forcedGate) bool { return true }) // a shard may wait for an operator
-	}
 	if sh, ok := shapes[model]; ok {
 		return explore(sh.start(), sh.next, sh.clean)
 	}

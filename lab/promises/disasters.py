@@ -70,10 +70,10 @@ class Disasters(Faults):
             time.sleep(self.time + 2)
             for node in [self.other, *self.rest]:
                 self.w.kill(node)
-            self.note_loss(since, replica_survived=True)
+            self.note_loss(since, replica_survived=True, from_log=True)
             self.w.cut(self.around(self.node), on=False)
             self.w.start_without_disks([self.other, *self.rest])
-            self.w.operator.force_start()
+            self.w.operator.recover()
             self.finish_runbook()
 
     def replicated(self):
@@ -99,13 +99,13 @@ class Disasters(Faults):
                 self.w.procs[node].send_signal(signal.SIGCONT)
             time.sleep(self.random.choice([1, 2, 4]))
             self.kill_nodes()
-            self.note_loss(since)
+            self.note_loss(since, replica_survived=True, from_log=True)
             self.show_commits()
             for node in self.w.nodes:
                 self.swap_disk(node, old=True)
                 self.w.start(node)
             self.leave_alone()
-            self.w.operator.force_start()
+            self.w.operator.recover()
             self.finish_runbook()
 
     def old_database(self):
@@ -127,7 +127,7 @@ class Disasters(Faults):
             for node in self.w.nodes:
                 self.w.start(node)
             self.leave_alone()
-            self.w.operator.force_start()
+            self.w.operator.recover()
             self.finish_runbook()
 
     def hide_commits(self):

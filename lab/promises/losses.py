@@ -11,7 +11,7 @@ class LossFaults(Faults):
     OF_REPLICAS = []
 
     def two_lost_disks(self):
-        """The third disk has every commit, but no node can know that. So nothing may be answered until the start is forced."""
+        """The third disk has every commit, but no node can know that. So nothing may be answered until the recovery."""
         if not self.w.wait_until_well():
             return
         with self.w.operator.busy, self.w.alarms_expected():
@@ -20,7 +20,7 @@ class LossFaults(Faults):
                 self.w.admin.call("GetCollector", {"shard": shard})  # a commit without the first node, so the third has all before it
             self.w.kill(self.other)
             self.w.start_without_disks([self.node, self.other])
-            self.w.operator.force_start()
+            self.w.operator.recover()
             self.w.operator.find_losses()
             self.w.operator.resume()
         self.w.wait_until_well()

@@ -61,17 +61,17 @@ class Operator:
                 self.busy.release()
             time.sleep(0.5)
 
-    def is_told_to_force_start(self):
-        return "force-start" in self.command("status", "--timeout", "10s").stdout
+    def is_told_to_recover(self):
+        return "tidemark recover" in self.command("status", "--timeout", "10s").stdout
 
-    def force_start(self, limit=180):
-        """Forces the start of shards, and takes their records over, for as long as `status` says to and a shard does not answer."""
+    def recover(self, limit=180):
+        """Recovers shards for as long as `status` says to and a shard does not answer."""
         t0 = now()
         while not self.world.all_shards_answer() and now() < t0 + limit:
-            if self.is_told_to_force_start():
-                self.command("force-start", "--yes")
+            if self.is_told_to_recover():
+                self.command("recover", "--yes")
             time.sleep(1)
-        self.world.waited(t0, "every shard to answer, with a forced start if `status` asks for one", self.world.all_shards_answer())
+        self.world.waited(t0, "every shard to answer, with a recovery if `status` asks for one", self.world.all_shards_answer())
 
     def find_losses(self):
         """Runs fsck, which waits for the recovery, and exits with 5 if layers are missing."""
@@ -81,6 +81,8 @@ class Operator:
         self.insist("gc", "accept-loss", "--yes", "--timeout", "2m")
 
     def resume(self, *flags):
+        if not flags:
+            self.insist("gc", "resume", "--unclean-stop")
         self.insist("gc", "resume", "--alarm", "--yes", *flags)
 
     def dismiss_alarms(self):

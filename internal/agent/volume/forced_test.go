@@ -1,7 +1,6 @@
 package volume_test
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -78,22 +77,14 @@ func TestVolumesOutliveTheLossOfAMajority(t *testing.T) {
 		}
 		return nil
 	})
-	eventually(t, func() error {
-		_ = r.command(t, "force-start", "--yes") // the first starts the shard; a takeover is needed only if the lost commits reached the record
-		status, err := r.sdk.Raw().GetCollector(t.Context(), &api.GetCollectorRequest{})
-		if err == nil && status.Ownership.State != api.OwnershipState_OWNERSHIP_STATE_OWNER {
-			err = errors.New("the shard does not own the bucket")
-		}
-		return err
-	})
+	must(t, r.command(t, "recover", "--yes"))
 	must(t, r.command(t, "fsck"))
 	h.awaitHolds(snapshots["idle"].Head) // before the resume, after which it could be too late
 	saved := publish(t, h, busy)
 	for _, snapshot := range snapshots {
 		must(t, r.sdk.DeleteSnapshot(t.Context(), snapshot.Id))
 	}
-	must(t, r.command(t, "gc", "accept-loss", "--yes"))
-	must(t, r.command(t, "gc", "resume"))
+	must(t, r.command(t, "gc", "resume", "--unclean-stop"))
 	expect(t, idle, want["idle"])
 	expectSnapshot(t, r, saved, want["busy"])
 }

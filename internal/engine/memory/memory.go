@@ -66,9 +66,6 @@ func (s *Shard) Begin(context.Context) (uint64, error) {
 	return s.guard.Epoch, nil
 }
 
-// Era implements engine.Shard.
-func (s *Shard) Era() uint64 { return 0 }
-
 // ColdStart implements engine.Shard.
 func (s *Shard) ColdStart() uint64 { return s.coldStart }
 

@@ -55,10 +55,6 @@ func (s *shard) close() {
 	s.writers.Wait()
 }
 
-// Era implements engine.Shard. This engine cannot see whether a failover of the database lost
-// commits. The catalog finds that out after the cold start.
-func (s *shard) Era() uint64 { return 0 }
-
 // KeptSince implements engine.Shard. A node cannot tell what a restarted database has lost.
 func (s *shard) KeptSince() uint64 { return 0 }
 

@@ -483,4 +483,7 @@ func (r *replica) noteLeadership(now leadership) {
 	r.k.e.elected[r.k.shard].Store(news)
 	wake(r.committed)
 	wake(r.elected)
+	if !r.compared.Load() {
+		r.nudge()
+	}
 }

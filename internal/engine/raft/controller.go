@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/engine/raft/cluster"
@@ -94,6 +95,9 @@ func (st *leaderController) work(view cluster.View) {
 		return
 	}
 	st.planned = time.Now()
+	if status := st.log.Status(); status.Shipped.Index < status.Version {
+		st.k.e.opts.Archive.Ship(st.k.shard)
+	}
 	change, changing := view.Changes(st.k.e.opts.Config.ReplaceAfter)[st.k.shard]
 	switch {
 	case changing && change.URL == self:
@@ -173,9 +177,21 @@ func (st *leaderController) handOver(s *shard, to string, retry time.Duration, w
 	return true
 }
 
+// votersAreShipped reports whether the head has the present voters. Voters change only then (G8), so a
+// majority of the head's voters overlaps every majority that has committed anything since.
+func (st *leaderController) votersAreShipped() bool {
+	members, shipped := st.log.Members(), st.log.Status().Shipped
+	if members.Version <= shipped.Index {
+		return true
+	}
+	_, inHead, err := st.log.Committed(shipped, shipped.Index, 0)
+	return err == nil && maps.Equal(inHead.Voters, members.Voters)
+}
+
 // change takes one step from the member list with this version.
 func (st *leaderController) change(s *shard, version uint64, c cluster.Change) {
-	if c.Action == cluster.Promote && !s.mayPromote(version) {
+	changesVoters := c.Action == cluster.Promote || st.log.Members().Voters[c.ID] != ""
+	if changesVoters && !st.votersAreShipped() {
 		return
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, changeTimeout)

@@ -30,9 +30,8 @@ import (
 //	shard-3/replica-2/rows     and its rows
 //	shard-3/replica-2/refill   how far its log must get to count as a copy, if it began empty
 //	shard-3/replica-2/differs  the nodes whose rows differ from those, if any ever did
-//	shard-3/aside              a damaged or removed replica, until the shard has a leader
-//	shard-3/aside-1000         the same, if the shard's last forced start had that number
-//	shard-3/given-up-7-912-…   a replica from before a forced start, by the end of its log and the time
+//	shard-3/aside              a replica that was dropped, while its files are being deleted
+//	shard-3/loading            the rows that a recovery loads from the bucket
 const (
 	walDir       = "wal"
 	lastSyncFile = "last-sync"
@@ -40,8 +39,8 @@ const (
 	shardDir     = "shard-%d"
 	replicaDir   = "replica-%d"
 	differsFile  = "differs"
-	asideDir     = "aside"
-	givenUpDir   = "given-up-%d-%d-%d"
+	droppedDir   = "aside"
+	loadingDir   = "loading"
 )
 
 // findReplicas gives each shard on disk a supervisor, before the node can be asked
@@ -125,17 +124,10 @@ func (d *disk) status() (status cluster.Replica) {
 		status = d.log.Status()
 	}
 	if d.rows != nil {
-		status.Commit = max(status.Commit, d.rows.Applied())
+		status.Applied = d.rows.AppliedAt()
+		status.Commit = max(status.Commit, status.Applied.Index)
 	}
 	return status
-}
-
-// predates reports whether the disk has commits from before a shard's era. They may belong to a
-// history that was given up. Raft cannot find that out, because it never compares entries that a
-// replica has committed, and would acknowledge the leader's in their place.
-func (d *disk) predates(era uint64) bool {
-	status := d.status()
-	return status.Commit > 0 && cluster.Era(status.Log.Term) < era
 }
 
 // has reports whether a commit is in the replica's log or rows. After a crash the rows lag, and the

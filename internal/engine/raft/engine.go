@@ -41,16 +41,11 @@ type Options struct {
 	Dir        string // the engine's own
 	Repository ids.Repository
 	Credential *certs.Credential // or nil
-	// Founded reports whether a shard has ever served. Such a shard is not
-	// founded again, however empty the disks are.
-	Founded func(context.Context, ids.Shard) (bool, error)
-	// ClaimForcedStart returns a number for a shard's forced start, from lowest on, that no earlier
-	// call has returned. It may be nil.
-	ClaimForcedStart func(ctx context.Context, shard ids.Shard, lowest uint64) (uint64, error)
-	// Lists keeps the member lists in the bucket. It may be nil.
-	Lists  ListStore
-	Log    *slog.Logger
-	Health *health.Registry // where the engine reports its problems, or nil
+	Archive    Archive
+	// PollEvery is how often every node polls the question. The default is a second.
+	PollEvery time.Duration
+	Log       *slog.Logger
+	Health    *health.Registry // where the engine reports its problems, or nil
 }
 
 // tuning has the values that only tests change.
@@ -69,8 +64,9 @@ type tuning struct {
 	// A replica that has failed, and has not stopped after stuckAfter, never will.
 	stuckAfter time.Duration
 	// The rest stand in for the constants of the same names.
-	silence                                                               silenceBounds
-	quorumTimeout, diskTimeout, commitTimeout, leaveTimeout, vouchTimeout time.Duration
+	silence                                                 silenceBounds
+	quorumTimeout, diskTimeout, commitTimeout, leaveTimeout time.Duration
+	consentAfter, claimWait, electionWait, recoveryWait     time.Duration
 }
 
 var defaults = tuning{
@@ -83,10 +79,13 @@ var defaults = tuning{
 
 	silence:       silenceBounds{shortestSilence, longestSilence},
 	quorumTimeout: quorumTimeout,
-	vouchTimeout:  vouchTimeout,
 	diskTimeout:   diskTimeout,
 	commitTimeout: commitTimeout,
 	leaveTimeout:  leaveTimeout,
+	consentAfter:  consentAfter,
+	claimWait:     claimWait,
+	electionWait:  electionWait,
+	recoveryWait:  recoveryWait,
 }
 
 func (t tuning) checkpoint() raftlog.Size {
@@ -126,10 +125,15 @@ type Engine struct {
 
 	// supervisors is replaced and never changed, because every message looks at it.
 	supervisors atomic.Pointer[map[ids.Shard]*supervisor]
+	adding      sync.Mutex // held to replace supervisors
+
+	background background
+	recovery   atomic.Pointer[recovery] // the last that this node was ordered to carry out
 
 	mu      sync.Mutex
 	fitness cluster.Fitness
 	speed   cluster.Speed
+	claims  map[ids.Shard]gossipedClaim
 }
 
 var _ engine.Engine = (*Engine)(nil)
@@ -153,8 +157,10 @@ func open(opts Options, tuning tuning) (*Engine, error) {
 		return nil, err
 	}
 	opts.Health = cmp.Or(opts.Health, new(health.Registry))
+	opts.PollEvery = cmp.Or(opts.PollEvery, time.Second)
 	e := &Engine{
-		opts: opts, tuning: tuning, lock: lock, opened: time.Now(), stuck: make(chan error, 1),
+		claims: map[ids.Shard]gossipedClaim{},
+		opts:   opts, tuning: tuning, lock: lock, opened: time.Now(), stuck: make(chan error, 1),
 		self:     gossip.Caller{URL: opts.Config.URL, Repository: opts.Repository, HTTP: gossip.NewHTTP(opts.Credential.ClientTLS())},
 		rebuilds: rate.NewLimiter(tuning.rebuildRate, int(tuning.rebuildRate/8)),
 	}
@@ -170,6 +176,8 @@ func open(opts Options, tuning tuning) (*Engine, error) {
 	if err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}
+	e.background.ctx, e.background.cancel = context.WithCancel(context.Background())
+	e.cache = pebble.NewCache(int64(opts.Config.CacheMiB) << 20 / 2) // the other half buffers writes
 	// Shard 0 is placed by the configuration, and its leader places the others.
 	founders := slices.Sorted(slices.Values(opts.Config.Founders))
 	e.peers.Learn(0, cluster.BootstrapConfig(founders[:min(opts.Config.Replicas, len(founders))]))
@@ -190,7 +198,6 @@ func (e *Engine) Run(ctx context.Context, lead engine.Lead) error {
 }
 
 func (e *Engine) runReplicas(ctx context.Context, lead engine.Lead) error {
-	e.cache = pebble.NewCache(int64(e.opts.Config.CacheMiB) << 20 / 2) // the other half buffers writes
 	defer e.cache.Unref()
 	var workers sync.WaitGroup
 	workers.Go(func() { e.peers.Run(ctx) })
@@ -219,6 +226,7 @@ func (e *Engine) runReplicas(ctx context.Context, lead engine.Lead) error {
 	e.stopped.Store(true)
 	e.network.end()
 	workers.Wait()
+	e.background.stop()
 	e.wal.Close()
 	return e.lock.Close()
 }
@@ -233,8 +241,9 @@ func pause(ctx context.Context, news <-chan struct{}) {
 }
 
 // addSupervisor makes sure that a shard has a supervisor. id is the replica on disk, or 0.
-// Only Open and Run call it.
 func (e *Engine) addSupervisor(shard ids.Shard, id uint64) *supervisor {
+	e.adding.Lock()
+	defer e.adding.Unlock()
 	if e.supervisor(shard) == nil {
 		supervisors := maps.Clone(*e.supervisors.Load())
 		supervisors[shard] = newSupervisor(e, shard, id)
@@ -272,6 +281,7 @@ func (e *Engine) report() cluster.Report {
 	e.mu.Lock()
 	report.Fitness = e.fitness
 	report.Speed = e.speed
+	report.Claims = e.recentClaims()
 	e.mu.Unlock()
 	for shard, k := range *e.supervisors.Load() {
 		if status := k.status(); status.ID != 0 {

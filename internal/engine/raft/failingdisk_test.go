@@ -150,7 +150,6 @@ func TestFailedSyncsDestroyNoGoodCopy(t *testing.T) {
 			}
 			c.start()
 			cl.want(0, "k", "acknowledged")
-			cl.wantEra(false)
 		})
 	}
 }
@@ -193,7 +192,6 @@ func TestFailingSyncsUnderLoadLoseNothing(t *testing.T) {
 	cancel()
 	load.Wait()
 	c.want(0, fmt.Sprint("n", count-1), "v")
-	c.wantEra(false)
 }
 
 // Pebble panics, in a goroutine of its own, if a sync fails while it moves its manifest's marker.

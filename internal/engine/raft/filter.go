@@ -14,13 +14,17 @@ import (
 // allow decides whether to let a message in or out. It runs under the replica's lock. Raft
 // tolerates lost messages, so dropping one is always safe.
 //
-// Two of its rules are for safety. It enforces the floor: the replica neither receives nor sends a
+// Four of its rules are for safety. It drops the messages of other groups (G1), and takes no entries
+// until the replica has compared its past with the leader's (G7). It enforces the floor: the replica neither receives nor sends a
 // request for votes for a log that may lack what the replica once acknowledged. And it sends
 // nothing to a removed replica, which PollVoters relies on. The other rules only save time or space
 // (journal/failover.md, journal/failure-detector.md).
 func (r *replica) allow(m *pb.Message) bool {
 	incoming := m.GetTo() == r.id
 	if !incoming && r.k.members().Removed(m.GetTo()) {
+		return false
+	}
+	if incoming && cluster.Group(m.GetTerm()) != r.group {
 		return false
 	}
 	switch m.GetType() {
@@ -33,6 +37,9 @@ func (r *replica) allow(m *pb.Message) bool {
 		if incoming {
 			r.detector.heard(time.Now(), m.GetFrom(), m.GetTerm())
 			r.leaderCommit.Store(m.GetCommit())
+			if !r.mayFollow() {
+				return false
+			}
 			return len(entries) == 0 || !r.backlog.full.Load()
 		}
 		if len(entries) > 0 {

@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
+	"slices"
+	"strings"
 	"time"
 
-	"github.com/tidemark/tidemark/internal/base/clock"
 	"github.com/tidemark/tidemark/internal/engine/raft/cluster"
 )
 
@@ -34,16 +36,18 @@ func (k *supervisor) awaitPass(ctx context.Context, d *disk, since time.Time) (c
 	began := time.Now()
 	complained := time.Now()
 	var confirmation confirmationProgress // it says nothing of what a later run may forget
-	k.heldBy = nil
-	for ctx.Err() == nil && !k.obsolete(d) {
-		waiting.heldBy = k.heldBy
-		k.enter(waiting)
+	claimer, stop := k.startClaimer(ctx, since)
+	defer stop()
+	k.group.hear(cluster.Group(d.status().Term))
+	for ctx.Err() == nil && !k.obsolete() {
 		changed := k.e.peers.Changed()
-		select {
-		case answer := <-k.force:
-			answer <- k.override(ctx, d)
-		default:
+		if _, loaded := k.loadedClaim(); loaded != 0 {
+			break
 		}
+		// To report a group is to promise that this run enters no earlier one (G5).
+		waiting.group = k.group.hear(k.e.peers.View().Group(k.shard))
+		waiting.claiming = claimer.news.Load().claiming
+		k.enter(waiting)
 		if err := d.breaker.Err(); err != nil && k.damage == nil {
 			return cluster.Pass{}, err
 		}
@@ -51,12 +55,16 @@ func (k *supervisor) awaitPass(ctx context.Context, d *disk, since time.Time) (c
 			k.damage = nil
 			break
 		}
-		pass, err := k.tryPass(ctx, d, since, &confirmation, time.Since(began) < confirmQuorumTimeout)
+		pass, err := k.tryPass(ctx, d, claimer, &confirmation, time.Since(began) < confirmQuorumTimeout)
+		if err == nil && cluster.Group(pass.Term) < k.group.latest() {
+			err = errRegrouping
+		}
 		if err == nil {
 			return pass, nil
 		}
 		if time.Since(complained) > 3*time.Second && err.Error() != waiting.why {
 			waiting.why = err.Error()
+			waiting.stuck = cluster.IsStuck(err)
 			complained = time.Now()
 			k.log.Warn("the replica cannot start yet", "why", err)
 		}
@@ -65,17 +73,25 @@ func (k *supervisor) awaitPass(ctx context.Context, d *disk, since time.Time) (c
 	return cluster.Pass{}, errRestart
 }
 
-func (k *supervisor) tryPass(ctx context.Context, d *disk, since time.Time, confirmation *confirmationProgress, gently bool) (cluster.Pass, error) {
+func (k *supervisor) tryPass(ctx context.Context, d *disk, c *claimer, confirmation *confirmationProgress, gently bool) (cluster.Pass, error) {
 	if k.e.room.Load() == exhausted {
 		return cluster.Pass{}, ErrFull
 	}
 	if k.removed() {
-		return cluster.Pass{}, errors.New("the replica was removed; its log is kept for a forced start until the shard has a leader")
+		return cluster.Pass{}, fmt.Errorf("the replica was removed, and is kept until the shard serves on %s",
+			strings.Join(slices.Sorted(maps.Values(k.members().Voters)), " and "))
 	}
 	if k.members().At(k.e.self.URL) != k.id {
 		return cluster.Pass{}, errors.New("waiting to hear the shard's member list")
 	}
-	if view := k.e.peers.View(); view.Quorate(k.shard) && len(view.Members[k.shard].Voters) > 1 {
+	view := k.e.peers.View()
+	if claim, id := view.Admitting(k.shard, k.runID); id == k.id && claim.Head.Group == k.group.latest() {
+		if d.log != nil {
+			d.log.MarkShipped(claim.Head.End)
+		}
+		return claim.Pass, nil
+	}
+	if view.Quorate(k.shard) && len(view.Members[k.shard].Voters) > 1 {
 		if pass, err := k.askQuorum(ctx, confirmation); err == nil || gently {
 			return pass, err
 		}
@@ -84,84 +100,27 @@ func (k *supervisor) tryPass(ctx context.Context, d *disk, since time.Time, conf
 		return cluster.Pass{}, fmt.Errorf("its disk has failed, and too few others run to rebuild it: %w; it keeps trying. "+
 			"If the disk is lost for good, start the node with an empty dir", k.damage)
 	}
-	view := k.e.peers.View()
-	pass, err := k.pollVoters(ctx, view, since)
-	if !errors.Is(err, cluster.ErrBlank) || k.damage != nil {
-		return pass, err
+	if view.Quorate(k.shard) {
+		return k.pollWarm(c.since)
 	}
-	if !view.Bootstrapped(k.shard) {
-		return pass, fmt.Errorf("%w; in a new cluster, give all nodes the same founders and replicas", err)
+	if why := c.news.Load().why; !errors.Is(why, ErrNoHead) && !view.Upgrading(k.shard) {
+		return cluster.Pass{}, why
 	}
-	if err := k.found(ctx, d, view.Members[k.shard]); err != nil {
-		return cluster.Pass{}, err
-	}
-	return k.pollVoters(ctx, k.e.peers.View(), since)
+	return k.pollCold(ctx, d, c.since)
 }
 
-// errLogsLost keeps a shard from giving up commits unless an operator orders it.
-var errLogsLost = errors.New("most replicas have lost their logs, so the shard may lack writes; bring back their disks, " +
-	"or mount their volumes. If those are lost for good, run `tidemark force-start`")
-
-// pollVoters polls all voters, and returns a pass whose term also records whether this is a cold
-// start. Every majority includes a replica that got such a pass, so every later leader knows of it.
-func (k *supervisor) pollVoters(ctx context.Context, view cluster.View, since time.Time) (cluster.Pass, error) {
+// pollWarm lets a replica into a group that serves, if that cannot change its leader for a quorum
+// confirmation, as when it has only one voter.
+func (k *supervisor) pollWarm(since time.Time) (cluster.Pass, error) {
+	view := k.e.peers.View()
 	pass, err := view.PollVoters(k.shard, since)
 	if err != nil {
-		return pass, k.explainWait(ctx, view, since, err)
-	}
-	if view.Cold(k.shard) {
-		if err := k.checkStored(ctx, view, since); err != nil {
-			return cluster.Pass{}, err
-		}
-		pass.Term = max(pass.Term, view.ColdStartTerm(k.shard))
-	}
-	if !view.LogsLost(k.shard) {
-		return pass, nil
-	}
-	if k.served.IsZero() {
-		served, err := k.hasServed(ctx, view)
-		if err != nil || !served {
-			return pass, err // while a shard is being founded, most logs are empty and nothing is lost
-		}
-		k.served = time.Now()
-	}
-	// Poll again, with reports from after we learnt that the shard has served. The voters may have
-	// reported empty logs only because the founding had not yet finished.
-	_, err = view.PollVoters(k.shard, k.served)
-	if err != nil {
 		return cluster.Pass{}, err
 	}
-	return cluster.Pass{}, errLogsLost
-}
-
-// hasServed reports whether the shard has ever served. It asks the bucket too, because the only log
-// that is left may date from the founding.
-func (k *supervisor) hasServed(ctx context.Context, view cluster.View) (bool, error) {
-	if view.Committed(k.shard) {
-		return true, nil
+	if view.Cold(k.shard) || cluster.Group(pass.Floor.Term) != cluster.Group(pass.Term) {
+		return cluster.Pass{}, errRegrouping
 	}
-	return k.askBucket(ctx)
-}
-
-func (k *supervisor) askBucket(ctx context.Context) (served bool, err error) {
-	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
-	defer cancel()
-	served, err = k.e.opts.Founded(ctx, k.shard)
-	if err != nil {
-		return false, fmt.Errorf("asking the bucket whether the shard has served: %w", err)
-	}
-	return served, nil
-}
-
-func (k *supervisor) found(ctx context.Context, d *disk, bootstrapConfig cluster.Members) error {
-	served, err := k.askBucket(ctx)
-	if err != nil {
-		return err
-	}
-	if served {
-		return fmt.Errorf("%w, but the shard has served before; bring back one of its disks", cluster.ErrBlank)
-	}
-	return d.log.Found(bootstrapConfig)
+	return pass, nil
 }
 
 // A quorumConfirmation says that a leader has just committed an entry in this term.
@@ -193,7 +152,7 @@ func (k *supervisor) askQuorum(ctx context.Context, progress *confirmationProgre
 			if err == nil {
 				k.e.peers.Learn(k.shard, v.Members)
 				switch {
-				case k.removed() || cluster.Forced(v.Term) < k.members().Forced:
+				case k.removed():
 					return cluster.Pass{}, errors.New("the member list has changed")
 				case v.Welcome || progress.first != 0 && v.Term > progress.first:
 					return cluster.Pass{Term: v.Term, Floor: cluster.Position{Term: v.Term}}, nil
@@ -244,55 +203,4 @@ func (r *replica) confirmQuorum(asker, resign uint64) (quorumConfirmation, error
 func (r *replica) welcome(id, term uint64) bool {
 	last := r.welcomed.Load()
 	return id > last && id == r.log.AddedIn(term) && r.welcomed.CompareAndSwap(last, id)
-}
-
-// override carries out an operator's forced start, in which the shard continues from this replica's
-// log.
-func (k *supervisor) override(ctx context.Context, d *disk) error {
-	claimed, err := k.claimForcedStart(ctx)
-	if err != nil {
-		return err
-	}
-	o, stalled := k.e.peers.View().Override(k.shard)
-	if !stalled || o.Survivor != k.e.self.URL || k.damage != nil || o.Term > claimed {
-		return errStateChanged
-	}
-	k.log.Warn("forcing the shard to start; writes may be lost", "log", o.Log, "dropped", o.Drop)
-	return d.log.Force(claimed, d.rows.Applied(), k.e.self.URL)
-}
-
-var errStateChanged = errors.New("the shard's state has changed; run the command again")
-
-const (
-	// claimTimeout is how long a forced start waits for the bucket.
-	claimTimeout = 15 * time.Second
-	// Earlier versions counted forced starts from 1, and did not always claim their numbers. Claims
-	// now begin well above those.
-	firstForcedClaim = 1000
-)
-
-// claimForcedStart returns a term that outranks all earlier forced starts. An absent node may have
-// been forced to start without anybody in reach having heard of it. If both starts had one number,
-// that node's return could undo the later one.
-func (k *supervisor) claimForcedStart(ctx context.Context) (uint64, error) {
-	o, stalled := k.e.peers.View().Override(k.shard)
-	if !stalled {
-		return 0, errStateChanged
-	}
-	if k.e.opts.ClaimForcedStart == nil {
-		return o.Term, nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, claimTimeout)
-	defer cancel()
-	for {
-		number, err := k.e.opts.ClaimForcedStart(ctx, k.shard, max(cluster.Forced(o.Term), firstForcedClaim))
-		if err == nil {
-			return cluster.ForcedTerm(number), nil
-		}
-		// A node that has just started has yet to check its bucket.
-		if !clock.Sleep(ctx, tick) {
-			return 0, fmt.Errorf("a forced start needs the first bucket, which tells whether an absent node was forced to start before; "+
-				"mend the store, and run the command again: %w", err)
-		}
-	}
 }

@@ -2,11 +2,8 @@ package raft
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
-	"path/filepath"
-	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -32,10 +29,14 @@ func oneSurvivor(t *testing.T) (cl *testCluster, a, b, c *testNode) {
 	rollBack := b.backUp()
 	b.start()
 	b.awaitRow("k", "old")
-	cl.awaitBalance(3) // until B has reached its floor, A and B are no majority
+	cl.awaitBalance(3)         // until B has reached its floor, A and B are no majority
+	cl.bucket.down.Store(true) // so that only the disks have the write
+	cl.write(0, "last", "everywhere")
+	c.awaitRow("last", "everywhere")
 	c.stop()
 	cl.write(0, "k", "acknowledged")
 	cl.stop(a, b)
+	cl.bucket.down.Store(false)
 	rollBack()
 	return cl, a, b, c
 }
@@ -94,26 +95,29 @@ func TestTwoEmptyDisksAreRebuiltFromTheThird(t *testing.T) {
 	b.wantStalled("waiting for " + a.url)
 	a.start()
 	cl.wantLogsLost()
-	cl.forceStart()
+	cl.recover()
 	b.awaitRow("k", "acknowledged")
 	c.awaitRow("k", "acknowledged")
 }
 
 func TestEmptyDisksDoNotFoundAShardAgain(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 1, 1, 1)
-	n := c.nodes[0]
-	n.start()
-	c.write(0, "k", "v")
-	n.stop()
-	restore := n.backUp()
-	n.wipe()
-	n.start()
-	n.wantStalled("has served before")
-	n.stop()
-	restore()
-	n.start()
-	c.want(0, "k", "v")
+	for why, headless := range map[string]bool{"have lost their logs": false, "has served before": true} {
+		c := newCluster(t, 1, 1, 1)
+		c.bucket.headless.Store(headless)
+		n := c.nodes[0]
+		n.start()
+		c.writeShipped(0, "k", "v")
+		n.stop()
+		restore := n.backUp()
+		n.wipe()
+		n.start()
+		n.wantStalled(why)
+		n.stop()
+		restore()
+		n.start()
+		c.want(0, "k", "v")
+	}
 }
 
 func TestAnOldOrEmptyDiskCatchesUpBesideALeader(t *testing.T) {
@@ -283,51 +287,6 @@ func TestAnOldDiskDoesNotElectItself(t *testing.T) {
 	}
 	c.isolate("")
 	n.awaitRow("k", "acknowledged")
-}
-
-func TestForceStart(t *testing.T) {
-	t.Parallel()
-	cl, a, b, c := oneSurvivor(t)
-	cl.start(b, c)
-	b.wantStalled("waiting for " + a.url)
-	status, err := StatusOf(t.Context(), nil, b.url)
-	cl.must(err)
-	if len(status.Stalled) != 1 || !slices.Equal(status.Stalled[0].Absent, []string{a.url}) || len(status.Stalled[0].Drop) != 2 {
-		t.Fatalf("the stalled shards are %+v", status.Stalled)
-	}
-	cl.must(Force(t.Context(), nil, status.Repository, status.Stalled[0]))
-	cl.want(0, "k", "old")
-	if Force(t.Context(), nil, status.Repository, status.Stalled[0]) == nil {
-		t.Error("a shard that has a leader was forced")
-	}
-	// The replica that was given up must not bring its history back.
-	a.start()
-	cl.awaitBalance(3)
-	cl.write(0, "later", "v")
-	a.awaitRow("later", "v")
-	a.awaitRow("k", "old")
-	// Whoever leads knows of the forced start, whatever has restarted.
-	cl.stop(cl.nodes...)
-	cl.start(cl.nodes...)
-	cl.eventually(func() error {
-		if lead := cl.leading(0); lead == nil || lead.Era() == 0 || lead.Era() != cluster.Era(cluster.ForcedTerm(firstForcedClaim)) {
-			return errors.New("no leader is in the era of the forced start")
-		}
-		return nil
-	})
-	if kept, _ := filepath.Glob(filepath.Join(a.dir, "shard-0", "given-up-*", "rows")); len(kept) != 1 {
-		t.Error("the last copy of the lost write was not kept")
-	}
-}
-
-func TestForceStartOfALoneSurvivorThatKeptRunning(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, 3, 1, 3)
-	c.start(c.nodes...)
-	survivor := c.write(0, "k", "v")
-	c.stop(c.others(survivor)...)
-	c.forceStart()
-	c.want(0, "k", "v")
 }
 
 // Five replicas survive a restart beside a dead node. On these disks, two commits and the handover

@@ -2,14 +2,11 @@ package raft
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"net/http"
 	"slices"
 	"strconv"
-	"sync"
-	"time"
 
 	"github.com/tidemark/tidemark/internal/engine/raft/cluster"
 	"github.com/tidemark/tidemark/internal/engine/raft/cluster/gossip"
@@ -18,6 +15,7 @@ import (
 
 const (
 	statusPath     = "/cluster/status"
+	recoveryPath   = "/cluster/recovery"
 	raftPath       = "/cluster/raft/"
 	messagesPath   = raftPath + "messages"
 	heartbeatsPath = raftPath + "pulses"
@@ -25,12 +23,9 @@ const (
 	// These end in a shard's number.
 	rebuildPath       = raftPath + "rebuild/"
 	confirmQuorumPath = "/cluster/vouch/"
-	forcePath         = "/cluster/force/"
-	storedListPath    = "/cluster/stored-list/"
-	setAsidePath      = "/cluster/set-aside/"
-
-	// planQuery asks for a status as PlanOf does. Earlier versions ignore it.
-	planQuery = "plan"
+	hasEntryPath      = raftPath + "has/"
+	recordCheckPath   = "/cluster/stored-list/"
+	loadPath          = "/cluster/load/"
 )
 
 // Status is what a node tells an operator.
@@ -38,7 +33,9 @@ type Status struct {
 	Repository ids.Repository
 	cluster.Report
 	// Stalled has the shards that have no leader and will not get one by themselves.
-	Stalled []cluster.Override
+	Stalled []cluster.Stall
+	// Hears has the nodes that answer this one, and itself.
+	Hears []string
 }
 
 // Handler serves everything under /cluster/.
@@ -55,17 +52,16 @@ func (e *Engine) Handler() http.Handler {
 		v, err := r.confirmQuorum(asker, resign)
 		gossip.Answer(w, v, err)
 	}))
-	mux.HandleFunc("POST "+forcePath+"{shard}", func(w http.ResponseWriter, req *http.Request) {
-		gossip.Answer(w, struct{}{}, e.force(req.Context(), shardOf(req)))
+	mux.HandleFunc("GET "+hasEntryPath+"{shard}", e.withReplica((*replica).serveHasEntry))
+	mux.HandleFunc("GET "+recordCheckPath+"{shard}", func(w http.ResponseWriter, req *http.Request) {
+		check, err := e.lookForRecord(req.Context(), shardOf(req))
+		gossip.Answer(w, check, err)
 	})
-	mux.HandleFunc("GET "+storedListPath+"{shard}", func(w http.ResponseWriter, req *http.Request) {
-		stored, err := e.consultBucket(req.Context(), shardOf(req))
-		gossip.Answer(w, stored, err)
-	})
-	mux.HandleFunc("GET "+setAsidePath+"{shard}", func(w http.ResponseWriter, req *http.Request) {
-		found, err := e.listSetAside(shardOf(req))
-		gossip.Answer(w, found, err)
-	})
+	mux.HandleFunc("GET "+recoveryPath, e.serveRecovery)
+	mux.HandleFunc("POST "+recoveryPath, e.serveRecovery)
+	mux.HandleFunc("GET "+recoveryPath+"/{id}", e.serveRecoveryReport)
+	mux.HandleFunc("POST "+loadPath+"{shard}", e.serveLoad)
+	mux.HandleFunc("DELETE "+loadPath+"{shard}", e.serveLoad)
 	return http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
 		switch theirs := gossip.CallerOf(req).Repository; {
 		case e.stopped.Load():
@@ -97,87 +93,39 @@ func (e *Engine) withReplica(serve func(*replica, http.ResponseWriter, *http.Req
 	}
 }
 
+// serveLoad goes on with a load for a POST, and abandons it for a DELETE.
+func (e *Engine) serveLoad(w http.ResponseWriter, req *http.Request) {
+	shard := shardOf(req)
+	if shard >= ids.MaxShards {
+		http.Error(w, "there is no such shard", http.StatusBadRequest)
+		return
+	}
+	k := e.addSupervisor(shard, 0)
+	if req.Method == http.MethodDelete {
+		gossip.Answer(w, struct{}{}, k.abandonLoad(req.Context()))
+		return
+	}
+	gossip.Answer(w, k.load(req.Context(), req.FormValue("head")), nil)
+}
+
 func (e *Engine) serveStatus(w http.ResponseWriter, req *http.Request) {
 	view := e.peers.View()
 	status := Status{Repository: e.self.Repository, Report: view.Nodes[e.self.URL].Report}
 	for _, shard := range slices.Sorted(maps.Keys(view.Members)) {
-		if o, stalled := view.Override(shard); stalled {
+		if o, stalled := view.Stalled(shard); stalled {
 			status.Stalled = append(status.Stalled, o)
 		}
 	}
-	if req.URL.Query().Has(planQuery) {
-		e.completePlan(req.Context(), view, status.Stalled)
+	for _, url := range slices.Sorted(maps.Keys(view.Nodes)) {
+		if view.Nodes[url].Live {
+			status.Hears = append(status.Hears, url)
+		}
 	}
 	gossip.Answer(w, status, nil)
-}
-
-// completePlan adds to each override what the nodes have set aside, and what the bucket knows. The
-// replicas report the latter too, but only those that wait at the gate, and only once they have got round to reading it.
-func (e *Engine) completePlan(ctx context.Context, view cluster.View, stalled []cluster.Override) {
-	var reads sync.WaitGroup
-	for i, o := range stalled {
-		reads.Go(func() {
-			o = e.withSetAside(ctx, o)
-			stalled[i] = o
-			if e.opts.Lists == nil {
-				return
-			}
-			stored, err := e.fetchList(ctx, o.Shard, view)
-			if err != nil {
-				stalled[i].ListError = err.Error()
-				return
-			}
-			stalled[i] = view.WithStored(o, stored)
-		})
-	}
-	reads.Wait()
-}
-
-// force hands an operator's override to the shard's supervisor. If the supervisor does not accept
-// it in time, it is withdrawn.
-func (e *Engine) force(ctx context.Context, shard ids.Shard) error {
-	k := e.supervisor(shard)
-	o, stalled := e.peers.View().Override(shard)
-	if !stalled || o.Survivor != e.self.URL {
-		return errStateChanged
-	}
-	if err := e.withSetAside(ctx, o).CheckSetAside(); err != nil {
-		return err
-	}
-	ctx, cancel := context.WithTimeout(ctx, time.Minute)
-	defer cancel()
-	answer := make(chan error, 1)
-	select {
-	case k.force <- answer:
-	default:
-		return errors.New("another override is under way")
-	}
-	select {
-	case err := <-answer:
-		return err
-	case <-ctx.Done():
-		select {
-		case <-k.force:
-		default:
-		}
-		return ctx.Err()
-	}
 }
 
 // StatusOf asks a node for its status. The client may be nil.
 func StatusOf(ctx context.Context, client *http.Client, url string) (status Status, err error) {
 	err = gossip.Caller{HTTP: client}.Call(ctx, http.MethodGet, url+statusPath, &status)
 	return status, err
-}
-
-// PlanOf is StatusOf for an operator who is about to force a start. If a shard is stalled, the node
-// first asks the bucket whether it has moved, which may take some seconds.
-func PlanOf(ctx context.Context, client *http.Client, url string) (status Status, err error) {
-	err = gossip.Caller{HTTP: client}.Call(ctx, http.MethodGet, url+statusPath+"?"+planQuery, &status)
-	return status, err
-}
-
-// Force carries out one of a status's overrides. Writes may be lost.
-func Force(ctx context.Context, client *http.Client, repository ids.Repository, o cluster.Override) error {
-	return gossip.Caller{Repository: repository, HTTP: client}.Call(ctx, http.MethodPost, fmt.Sprint(o.Survivor, forcePath, o.Shard), new(struct{}))
 }

@@ -25,15 +25,11 @@ import (
 // A testCluster is engines in this process, with real sockets and real disks.
 type testCluster struct {
 	*testing.T
-	config  config.Node
-	tuning  tuning
-	nodes   []*testNode
-	founded sync.Map // what the bucket would know
-	claims  sync.Map // of forced starts, as the bucket would have them
-	lists   listBucket
-
-	bucketDown atomic.Bool // claims fail, and so do reads and writes of the member lists
-	noClaims   atomic.Bool // a forced start takes the number 1 with no claim, and no list is stored, as in an earlier version
+	config    config.Node
+	tuning    tuning
+	nodes     []*testNode
+	bucket    *testBucket
+	pollEvery time.Duration
 
 	mu    sync.Mutex
 	leads map[*testLead]bool
@@ -53,7 +49,7 @@ type testNode struct {
 	free     atomic.Uint64 // MiB, of a disk of 1,000
 	stopRun  func()
 
-	noBucket atomic.Bool // it alone cannot reach the member lists
+	noBucket atomic.Bool // it alone cannot reach the bucket
 
 	mu    sync.Mutex
 	deaf  map[string]bool // to these nodes
@@ -63,6 +59,7 @@ type testNode struct {
 
 func newCluster(t *testing.T, nodes, shards, replicas int) *testCluster {
 	c := &testCluster{T: t, config: config.Default(), tuning: defaults, leads: map[*testLead]bool{}}
+	c.bucket, c.pollEvery = new(testBucket), 200*time.Millisecond
 	c.config.Shards = shards
 	c.config.Replicas = replicas
 	c.config.CacheMiB = 16
@@ -81,6 +78,7 @@ func newCluster(t *testing.T, nodes, shards, replicas int) *testCluster {
 func (c *testCluster) shortLog() {
 	c.tuning.checkpointEntries = 5
 	c.tuning.keptCheckpoints = 1
+	c.bucket.eager.Store(true)
 }
 
 // steadyLeaders is for tests that take an election for a failure. It keeps a busy machine's pauses
@@ -152,28 +150,8 @@ func (n *testNode) options() Options {
 	cfg.URL = n.url
 	return Options{
 		Config: cfg, Dir: n.dir, Repository: "test",
-		Log: slog.New(slog.NewTextHandler(n.c.Output(), nil)).With("at", n.url),
-		Founded: func(_ context.Context, id ids.Shard) (bool, error) {
-			_, founded := n.c.founded.Load(id)
-			return founded, nil
-		},
-		ClaimForcedStart: n.c.claimForcedStart,
-		Lists:            nodeLists{n},
-	}
-}
-
-func (c *testCluster) claimForcedStart(_ context.Context, id ids.Shard, lowest uint64) (uint64, error) {
-	if c.bucketDown.Load() {
-		return 0, os.ErrDeadlineExceeded
-	}
-	if c.noClaims.Load() {
-		return 1, nil
-	}
-	for number := lowest; ; number++ {
-		_, taken := c.claims.LoadOrStore(fmt.Sprint(id, "/", number), true)
-		if !taken {
-			return number, nil
-		}
+		Log:     slog.New(slog.NewTextHandler(n.c.Output(), nil)).With("at", n.url),
+		Archive: n.archive(), PollEvery: n.c.pollEvery,
 	}
 }
 
@@ -209,6 +187,9 @@ func (n *testNode) lead(ctx context.Context, id ids.Shard, s engine.Shard) {
 	}
 	c.leads[lead] = true
 	c.mu.Unlock()
+	var shipping sync.WaitGroup
+	defer shipping.Wait()
+	shipping.Go(func() { n.keepShipping(ctx, s.(*shard)) })
 	<-ctx.Done()
 	c.mu.Lock()
 	delete(c.leads, lead)
@@ -299,7 +280,7 @@ func (c *testCluster) try(id ids.Shard, use func(*testLead, engine.Guard) error)
 	if err != nil {
 		return err
 	}
-	c.founded.Store(id, true)
+	c.bucket.founded.Store(id, true)
 	return use(lead, engine.Guard{Epoch: epoch})
 }
 

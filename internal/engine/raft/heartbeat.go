@@ -9,6 +9,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
+	"github.com/tidemark/tidemark/internal/engine/raft/cluster"
 	"github.com/tidemark/tidemark/internal/engine/raft/codec"
 	"github.com/tidemark/tidemark/internal/ids"
 )
@@ -58,7 +59,8 @@ func readHeartbeat(in *codec.Reader) heartbeat {
 // A beat is one turn of the node's timer.
 type beat struct {
 	now    time.Time
-	late   bool // this process has been paused
+	late   bool          // this process has been paused
+	lost   time.Duration // for how long
 	answer bool
 	frames map[string][]byte // by URL
 }
@@ -82,6 +84,7 @@ func (e *Engine) beat(ctx context.Context) {
 			e.opts.Log.Warn("this process stood still, so its shards may elect other leaders", "for", gap)
 		}
 		b.late = gap > beatEvery+ownPause
+		b.lost = gap - beatEvery
 		b.now = time.Now()
 		b.answer = count%beatsPerAnswer == 0
 		for _, r := range e.replicas() {
@@ -146,7 +149,9 @@ func (r *replica) addHeartbeat(b *beat, p heartbeat) {
 func (r *replica) beatAsLeader(b *beat, term uint64) {
 	r.detector.leads(b.now, term)
 	if b.late {
-		r.hadQuorum = b.now // the answers may be waiting to be read
+		// The answers may be waiting to be read. Only the pause is forgiven, or a leader that is both
+		// starved and cut off would never step down.
+		r.hadQuorum = r.hadQuorum.Add(min(b.lost, b.now.Sub(r.hadQuorum)))
 	}
 	commit := r.node.BasicStatus().GetCommit()
 	halfTimeout := r.k.e.tuning.quorumTimeout / 2
@@ -187,7 +192,7 @@ func (r *replica) stepOwn(kind pb.MessageType) {
 }
 
 func (r *replica) receiveHeartbeat(p heartbeat) {
-	if p.to != r.id {
+	if p.to != r.id || cluster.Group(p.term) != r.group {
 		return
 	}
 	if p.fromLeader {

@@ -3,7 +3,6 @@ package raft
 import (
 	"context"
 	"sync/atomic"
-	"time"
 
 	"github.com/tidemark/tidemark/internal/engine/raft/cluster"
 	"github.com/tidemark/tidemark/internal/engine/raft/raftlog"
@@ -25,16 +24,18 @@ type keptLog struct {
 func (k *keptLog) note(log *raftlog.Log) {
 	if status := log.Status(); k.since.Load() == 0 && !status.BelowFloor && log.Members().Voters[status.ID] != "" {
 		k.end = log.End() // the entries that reached the floor may not be durable yet
-		k.since.Store(cluster.ColdStarts(status.Term))
+		k.since.Store(cluster.Group(status.Term))
 	}
 	k.end = max(k.end, log.Durable())
 }
 
-// check is called when the log has been opened again.
-func (k *keptLog) check(log *raftlog.Log) {
-	if log.End() < k.end {
+// check is called when the log has been opened again. It reports whether the log has lost nothing.
+func (k *keptLog) check(log *raftlog.Log) bool {
+	whole := log.End() >= k.end
+	if !whole {
 		k.forget()
 	}
+	return whole
 }
 
 func (k *keptLog) forget() {
@@ -42,35 +43,19 @@ func (k *keptLog) forget() {
 	k.end = 0
 }
 
-// vouchTimeout is how long a new leader waits for the voters to say whether they have kept their logs.
-const vouchTimeout = 3 * time.Second
-
-// vouch finds the value of KeptSince before the first epoch of a cold start.
-func (s *shard) vouch(ctx context.Context) error {
-	now := cluster.ColdStarts(s.term)
-	if since := s.r.k.kept.since.Load(); since == 0 || since >= now {
+// findKeptSince turns the verdict of the group's claim (G11) into a value for KeptSince. It is called
+// before each epoch, and finds one only before the group's first.
+func (s *shard) findKeptSince(ctx context.Context) error {
+	if s.r.pass.KeptSince == 0 {
 		return nil
 	}
-	// The barrier applies the earlier cold starts, and brings a majority up to its floor.
+	// The barrier applies the earlier cold starts.
 	if _, err := s.start(barrier)(ctx.Done()); err != nil {
 		return err
 	}
-	count, value, err := s.r.rows.ColdStart()
-	if err != nil || count >= now {
-		return err
+	group, value, err := s.r.rows.ColdStart()
+	if group == s.r.pass.KeptSince {
+		s.keptSince.Store(value)
 	}
-	ctx, cancel := context.WithTimeout(ctx, s.r.k.e.tuning.vouchTimeout)
-	defer cancel()
-	for ctx.Err() == nil {
-		changed := s.r.k.e.peers.Changed()
-		kept, settled := s.r.k.e.peers.View().Kept(s.r.k.shard, count, now, s.began)
-		if kept {
-			s.keptSince.Store(value)
-		}
-		if settled {
-			break
-		}
-		pause(ctx, changed)
-	}
-	return nil
+	return err
 }

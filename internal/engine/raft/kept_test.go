@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 	"syscall"
 	"testing"
-	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
@@ -62,7 +61,6 @@ func TestProcessesVouchForTheLogsThatTheyHaveKept(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, 1, 3)
 	c.steadyLeaders()
-	c.tuning.vouchTimeout = time.Minute
 	c.start(c.nodes...)
 	for _, event := range []struct {
 		name string
@@ -121,7 +119,7 @@ func TestAProcessDoesNotVouchForALogThatHasGoneBack(t *testing.T) {
 		t.Fatalf("a log that has lost nothing is kept since %d, and was since %d", now.KeptSince, first.KeptSince)
 	}
 	c.eventually(func() error {
-		if log := n.hosted(0).Log; cluster.ColdStarts(log.Term) == first.KeptSince {
+		if log := n.hosted(0).Log; cluster.Group(log.Term) == first.KeptSince {
 			return fmt.Errorf("its log ends at %+v", log)
 		}
 		return nil
@@ -218,7 +216,7 @@ func TestALogThatReachedItsFloorOnlyInMemoryIsNotKept(t *testing.T) {
 	}
 	log := open()
 	c.must(log.Found(cluster.Members{Version: 1, Voters: map[uint64]string{1: "a"}}))
-	term := cluster.ForcedTerm(1)
+	term := cluster.FirstTerm(1)
 	floor := cluster.Position{Term: term, Index: log.Status().Log.Index + 1}
 	c.must(log.Admit(cluster.Pass{Term: term, Floor: floor}))
 	var kept keptLog
@@ -259,7 +257,7 @@ func TestALogIsKeptOnlyOnceItsReplicaVotes(t *testing.T) {
 	c.must(err)
 	defer log.Close()
 	c.must(log.Found(cluster.Members{Version: 1, Voters: map[uint64]string{1: "a"}}))
-	term := cluster.ForcedTerm(1)
+	term := cluster.FirstTerm(1)
 	c.must(log.Admit(cluster.Pass{Term: term, Floor: cluster.Position{Term: term}}))
 	var kept keptLog
 	keptAfter := func(entry *pb.Entry) bool {

@@ -122,7 +122,6 @@ func TestOneWriteAheadLogOfThreeLosesItsEndAndNothingIsLost(t *testing.T) {
 			fault(c.nodes[0])
 			c.start(c.nodes...)
 			c.want(0, "k", "acknowledged")
-			c.wantEra(false)
 		})
 	}
 }
@@ -149,7 +148,6 @@ func TestAWriteThatOnlyTheWriteAheadLogHasIsKept(t *testing.T) {
 	c := crashAfterWrite(t, 1)
 	c.start(c.nodes...)
 	c.want(0, "k", "acknowledged")
-	c.wantEra(false)
 }
 
 func TestOneDeletedWriteAheadLogOfThreeLosesNothing(t *testing.T) {
@@ -163,7 +161,6 @@ func TestOneDeletedWriteAheadLogOfThreeLosesNothing(t *testing.T) {
 	c.stop(c.nodes...)
 	c.nodes[1].wipe()
 	c.start(c.nodes...)
-	c.wantEra(false)
 }
 
 // The write is gone in each case, so the shard must not go on as if it had lost nothing.
@@ -211,7 +208,7 @@ func TestLogsWithoutTheirWriteAheadLogWaitForAnOperator(t *testing.T) {
 }
 
 // A replica applies what the others have synced, so a crash can leave its rows ahead of its log.
-func TestAForcedStartFromRowsAheadOfTheLogGivesAllTheSameRows(t *testing.T) {
+func TestARecoveryBesideRowsAheadOfTheLogGivesAllTheSameRows(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, 1, 3)
 	c.start(c.nodes...)
@@ -220,7 +217,7 @@ func TestAForcedStartFromRowsAheadOfTheLogGivesAllTheSameRows(t *testing.T) {
 	survivor := c.nodes[0]
 	survivor.awaitRow("k", "old")
 	release := survivor.hangLog()
-	c.write(0, "k", "acknowledged")
+	c.writeShipped(0, "k", "acknowledged")
 	survivor.awaitRow("k", "acknowledged")
 	c.must(survivor.engine.Load().running(0).rows.Flush())
 	restore := survivor.backUp()
@@ -229,7 +226,7 @@ func TestAForcedStartFromRowsAheadOfTheLogGivesAllTheSameRows(t *testing.T) {
 	restore()
 
 	survivor.start()
-	c.forceStart()
+	c.recover()
 	c.want(0, "k", "acknowledged")
 	c.restart(survivor)
 	c.start(c.others(survivor)...)

@@ -89,6 +89,7 @@ func TestTheLogIsBounded(t *testing.T) {
 	c := newCluster(t, 1, 1, 1)
 	value := noise(100 << 10)
 	c.tuning.checkpointBytes = 200 << 10
+	c.bucket.eager.Store(true)
 	c.start(c.nodes...)
 	n := c.write(0, "first", "v")
 	c.eventually(func() error {
@@ -180,7 +181,7 @@ func TestANodeWithANewDiskIsNotBackBeforeItHasHeardOfItsReplica(t *testing.T) {
 	}
 }
 
-// A forced start leaves such a node: dead, no founder, and on no shard's list.
+// A recovery leaves such a node: dead, no founder, and on no shard's list.
 func TestANewNodeHearsOfADeadOne(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 1, 1, 1)

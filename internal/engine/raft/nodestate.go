@@ -59,5 +59,11 @@ func (e *Engine) confirmShardsOn(ctx context.Context, url string) ([]ids.Shard, 
 	if left := view.ShardsOn(url); len(left) > 0 {
 		return left, nil
 	}
+	// Until the head has a removal, a cold start waits for the removed voter.
+	for shard, members := range view.Members {
+		if shipped := view.Shipped(shard).Index; shipped > 0 && shipped < members.Version {
+			return nil, fmt.Errorf("the bucket has yet to learn of the last change of shard %d's members", shard)
+		}
+	}
 	return nil, view.ListsAreCurrent()
 }

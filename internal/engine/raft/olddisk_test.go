@@ -2,12 +2,10 @@ package raft
 
 import (
 	"fmt"
-	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/tidemark/tidemark/internal/engine/raft/cluster"
-	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 // No start skips the gate, because a node cannot tell a restart of its process from the return of
@@ -53,7 +51,6 @@ func TestAnOldDiskWaitsBesideADeadNode(t *testing.T) {
 			cl.wantNoLeader()
 			a.start()
 			cl.want(0, "k", "acknowledged")
-			cl.wantEra(false)
 		})
 	}
 }
@@ -87,7 +84,6 @@ func TestTwoOldDisksThatAgreeWaitForTheThird(t *testing.T) {
 	cl.wantNoLeader()
 	a.start()
 	cl.want(0, "k", "acknowledged")
-	cl.wantEra(false)
 }
 
 // The disk is current here, which the replica cannot know. It says how to end the wait, and that
@@ -107,13 +103,12 @@ func TestARestartBesideADeadNodeWaitsUntilAnEmptyNodeTakesItsPlace(t *testing.T)
 	c.restart(restarted)
 	restarted.wantHeld(dead)
 	why := restarted.hosted(0).Why
-	if !strings.Contains(why, "empty dir") || !strings.Contains(why, "tidemark force-start") {
+	if !strings.Contains(why, "empty dir") || !strings.Contains(why, "tidemark recover") {
 		t.Errorf("the reason names no way out: %q", why)
 	}
 	dead.wipe()
 	dead.start()
 	c.want(0, "k", "acknowledged")
-	c.wantEra(false)
 	after, _ := c.begin()
 	if after.ColdStart() == coldStart {
 		t.Error("no majority ran, and yet the start was not cold")
@@ -147,36 +142,8 @@ func (n *testNode) wantHeld(absent *testNode) {
 	})
 }
 
-// A disk from before a forced start has commits of another history. If it ran, it would acknowledge
-// entries up to its own commit index without having them.
-func TestDisksThatReturnAfterAForcedStartAreKeptAndRebuilt(t *testing.T) {
-	t.Parallel()
-	for _, returning := range []int{1, 2} {
-		t.Run(fmt.Sprint(returning, "disks"), func(t *testing.T) {
-			t.Parallel()
-			c := newCluster(t, 3, 1, 3)
-			mounts := bootWithoutVolumes(c, 100)
-			c.forceStart()
-			c.write(0, "k", "forced")
-			c.awaitBalance(3)
-			c.stop(c.nodes[:returning]...)
-			for _, mount := range mounts[:returning] {
-				mount()
-			}
-			c.start(c.nodes[:returning]...)
-			if returning == 2 { // the new history has lost two disks in its turn
-				c.nodes[0].awaitWhy(errLogsLost.Error())
-				c.forceStart()
-			}
-			for _, n := range c.nodes[:returning] {
-				n.wantRebuiltAndKept("forced")
-			}
-		})
-	}
-}
-
-// The start is forced from an old copy of the survivor's disk. Its real disk has the same replica.
-func TestTheSurvivorsRealDiskReturnsAfterAForcedStart(t *testing.T) {
+// The shard is recovered while the survivor has an old copy of its disk.
+func TestTheSurvivorsRealDiskReturnsAfterARecovery(t *testing.T) {
 	t.Parallel()
 	for name, prepare := range map[string]func(*testCluster){
 		"beside a leader": func(*testCluster) {},
@@ -201,8 +168,8 @@ func TestTheSurvivorsRealDiskReturnsAfterAForcedStart(t *testing.T) {
 			mount := survivor.backUp()
 			rollBack()
 			survivor.start()
-			c.forceStart()
-			c.write(0, "k", "forced")
+			c.recover()
+			c.write(0, "k", "recovered")
 			c.start(c.others(survivor)...)
 			c.awaitBalance(3)
 
@@ -210,109 +177,14 @@ func TestTheSurvivorsRealDiskReturnsAfterAForcedStart(t *testing.T) {
 			mount()
 			prepare(c)
 			survivor.start()
-			survivor.wantRebuiltAndKept("forced")
+			survivor.wantRebuilt("recovered")
 		})
 	}
 }
 
-// forceTwice forces the start from A, and after A's death from B, which has not heard of that. A's
-// log is the longer, so its member list has the higher version. A is down at the end. The first
-// starts, as many as unclaimed says, are made as by an earlier version.
-func forceTwice(c *testCluster, unclaimed int) (a *testNode) {
-	a = c.nodes[0]
-	c.start(c.nodes...)
-	c.write(0, "k", "old")
-	c.awaitBalance(3)
-	c.stop(c.nodes...)
-	rollBackB := c.nodes[1].backUp()
-	rollBackC := c.nodes[2].backUp()
-	c.start(c.nodes...)
-	for i := range 200 {
-		c.write(0, "k", fmt.Sprint(i))
-	}
-	a.awaitRow("k", "199")
-	c.stop(c.others(a)...)
-	c.noClaims.Store(unclaimed > 0)
-	c.forceStart()
-	c.write(0, "k", "first")
-	a.stop()
-
-	rollBackB()
-	rollBackC()
-	c.start(c.others(a)...)
-	c.noClaims.Store(unclaimed > 1)
-	c.forceStart()
-	c.write(0, "k", "second")
-	return a
-}
-
-// The second forced start has given up A, so A's return must not undo it.
-func TestTheLaterOfTwoForcedStartsHolds(t *testing.T) {
-	t.Parallel()
-	for name, unclaimed := range map[string]int{"both are claimed": 0, "an earlier version made the first": 1} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			c := newCluster(t, 3, 1, 3)
-			a := forceTwice(c, unclaimed)
-			a.start()
-			c.awaitBalance(3)
-			c.want(0, "k", "second")
-			a.wantRebuiltAndKept("second")
-		})
-	}
-}
-
-// Only the bucket can tell whether an absent node was forced to start before.
-func TestNoStartIsForcedWithoutTheBucket(t *testing.T) {
-	t.Parallel()
-	c, _, b, _ := oneSurvivor(t)
-	c.bucketDown.Store(true)
-	b.start()
-	b.wantStalled("waiting for")
-	c.eventually(func() error {
-		status, err := StatusOf(c.Context(), nil, b.url)
-		if err != nil || len(status.Stalled) == 0 {
-			return fmt.Errorf("the status is %+v, %v", status, err)
-		}
-		err = Force(c.Context(), nil, status.Repository, status.Stalled[0])
-		if err == nil {
-			t.Fatal("the start was forced with no claim")
-		}
-		if !strings.Contains(err.Error(), "bucket") {
-			return err
-		}
-		return nil
-	})
-	c.wantNoLeader()
-	c.bucketDown.Store(false)
-	c.forceStart()
-	c.want(0, "k", "old")
-}
-
-// Nothing tells which of these came later. Either history may win, but the files of the other must be kept.
-func TestTwoForcedStartsByAnEarlierVersionDeleteNoHistory(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, 3, 1, 3)
-	a := forceTwice(c, 2)
-	a.start()
-	c.awaitBalance(3)
-	for _, n := range c.nodes {
-		kept, _ := filepath.Glob(filepath.Join(n.dir, "shard-0", "given-up-*"))
-		for _, dir := range kept {
-			var term uint64
-			_, err := fmt.Sscanf(filepath.Base(dir), "given-up-%d", &term)
-			c.must(err)
-			if cluster.Forced(term) > 0 {
-				return
-			}
-		}
-	}
-	t.Errorf("the shard has k=%q, and no node has kept the other history", c.read(0, "k"))
-}
-
-// wantRebuiltAndKept checks that a node whose disk is from an abandoned history gets the shard's
-// value of k, really has what it acknowledges from then on, and keeps its old files.
-func (n *testNode) wantRebuiltAndKept(value string) {
+// wantRebuilt checks that a node whose disk is from an abandoned history gets the shard's
+// value of k, and really has what it acknowledges from then on.
+func (n *testNode) wantRebuilt(value string) {
 	c := n.c
 	c.Helper()
 	n.awaitRow("k", value)
@@ -321,10 +193,6 @@ func (n *testNode) wantRebuiltAndKept(value string) {
 	c.write(0, "later", "acknowledged")
 	n.awaitRow("later", "acknowledged")
 	c.isolate("")
-	kept, _ := filepath.Glob(filepath.Join(n.dir, "shard-0", "given-up-*", "rows"))
-	if len(kept) != 1 {
-		c.Errorf("%s has kept %v of the writes that were given up", n.url, kept)
-	}
 }
 
 // awaitWhy waits until the node's replica of shard 0 gives this reason for not running.
@@ -345,7 +213,6 @@ func TestOldDisksBesideAReplicaThatLagsLoseNoCommit(t *testing.T) {
 	for name, emptied := range map[string]bool{"two old disks": false, "an old and an empty disk": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			bug := knownbug.Open(t, "all-disks-old")
 			c := newCluster(t, 3, 1, 3)
 			a := c.nodes[0]
 			b := c.nodes[1]
@@ -361,7 +228,7 @@ func TestOldDisksBesideAReplicaThatLagsLoseNoCommit(t *testing.T) {
 			c.start(c.nodes...)
 			c.awaitBalance(3)
 			c.nodes[2].stop()
-			c.write(0, "k", "acknowledged")
+			c.writeShipped(0, "k", "acknowledged")
 			before, _ := c.begin()
 			coldStart := before.ColdStart()
 			c.stop(a, b)
@@ -371,13 +238,35 @@ func TestOldDisksBesideAReplicaThatLagsLoseNoCommit(t *testing.T) {
 				b.wipe()
 			}
 			c.start(c.nodes...)
+			a.wantStalled("the bucket has entry")
+			c.recover()
 			after, _ := c.begin()
 			if after.ColdStart() == coldStart {
 				t.Error("the start was not cold, so the catalog would not check the bucket, and would go on deleting")
 			}
 			if got := c.read(0, "k"); got != "acknowledged" {
-				bug.Errorf("the shard serves k=%q", got)
+				t.Errorf("the shard serves k=%q", got)
 			}
 		})
 	}
+}
+
+// The shard is recovered on A, and after A's death on the others, which have not heard of that. A's log
+// is the longer, and its return must not undo the second recovery.
+func TestTheLaterOfTwoRecoveriesHolds(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 1, 3)
+	a := c.nodes[0]
+	c.foundAndBackUp()
+	a.start()
+	c.recover()
+	c.writeShipped(0, "first", "acknowledged")
+	c.writeMany("other")
+	a.stop()
+	c.start(c.others(a)...)
+	c.recover()
+	c.writeShipped(0, "k", "second")
+	a.start()
+	a.wantRebuilt("second")
+	c.want(0, "first", "acknowledged")
 }

@@ -20,6 +20,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -265,7 +266,7 @@ func TestMachine(t *testing.T) {
 	e, err := open(Options{
 		Config: cfg, Dir: filepath.Join(m.Disk, "engine"), Repository: "test",
 		Log:     slog.New(slog.NewTextHandler(complaints{}, &slog.HandlerOptions{Level: slog.LevelWarn})).With("at", m.URL),
-		Founded: func(context.Context, ids.Shard) (bool, error) { return false, nil },
+		Archive: testArchive{new(testBucket), new(atomic.Bool)},
 	}, tuning)
 	if err != nil {
 		t.Fatal(err)
@@ -296,9 +297,6 @@ func countUpwards(ctx context.Context, id ids.Shard, s engine.Shard) {
 	epoch, err := s.Begin(ctx)
 	if err != nil {
 		return
-	}
-	if s.Era() != 0 {
-		fmt.Printf("shard %d thinks that it has lost writes\n", id)
 	}
 	text, _, err := s.Get([]byte("count"))
 	if err != nil {

@@ -14,6 +14,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tidemark/tidemark/internal/base/clock"
+	"github.com/tidemark/tidemark/internal/engine/raft/cluster"
 	"github.com/tidemark/tidemark/internal/engine/raft/codec"
 	"github.com/tidemark/tidemark/internal/engine/raft/wire"
 )
@@ -136,9 +137,12 @@ func (r *replica) serveRebuild(w http.ResponseWriter, req *http.Request) {
 	to, _ := strconv.ParseUint(req.FormValue("replica"), 10, 64) // an error gives 0, which is not a valid ID
 	size, _ := strconv.ParseUint(req.FormValue("bytes"), 10, 64)
 	term, _ := strconv.ParseUint(req.FormValue("term"), 10, 64)
-	// A deposed leader's rows may be from before a forced start.
 	if _, own := r.follows(); to != r.id || term < own {
 		http.Error(w, "that replica is not here, or has a later leader", http.StatusServiceUnavailable)
+		return
+	}
+	if cluster.Group(term) != r.group || !r.mayFollow() {
+		http.Error(w, "that replica does not follow this group", http.StatusServiceUnavailable)
 		return
 	}
 	r.rebuildFrom.Store(r.log.Status().Log.Index + 1)

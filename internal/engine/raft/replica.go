@@ -26,6 +26,8 @@ type replica struct {
 	consensus
 	k        *supervisor
 	id       uint64
+	pass     cluster.Pass
+	group    uint64
 	detector *detector
 	ctx      context.Context // ends with its run
 	cancel   context.CancelFunc
@@ -37,6 +39,8 @@ type replica struct {
 	installing   atomic.Int32  // how many rebuilds are being installed
 	rebuildFrom  atomic.Uint64 // the end of the log when the last rebuild began, plus one
 	ready        atomic.Bool
+	leaderless   atomic.Bool // it has had no leader for consentAfter
+	compared     atomic.Bool // see mayFollow
 	leading      atomic.Pointer[shard]
 	resign       atomic.Uint64 // a term in which it was asked to step down
 	welcomed     atomic.Uint64 // the last replica that it welcomed (see welcome); IDs only grow
@@ -57,7 +61,10 @@ func (k *supervisor) start(ctx context.Context, d *disk, pass cluster.Pass) (*re
 	if err := d.log.Admit(pass); err != nil {
 		return nil, err
 	}
-	r := &replica{disk: d, k: k, id: k.id, elected: make(chan struct{}, 1), nudged: make(chan struct{}, 1), committed: make(chan struct{}, 1)}
+	r := &replica{
+		disk: d, k: k, id: k.id, pass: pass, group: cluster.Group(d.log.Status().Term),
+		elected: make(chan struct{}, 1), nudged: make(chan struct{}, 1), committed: make(chan struct{}, 1),
+	}
 	r.retention.due = make(chan struct{}, 1)
 	if err := r.digestCheck.recall(filepath.Join(k.replicaDir(k.id), differsFile)); err != nil {
 		return nil, fmt.Errorf("reading which replicas differ: %w", err)
@@ -91,9 +98,7 @@ func (r *replica) describe(status *cluster.Replica) {
 		status.WarmedUp = time.Since(s.began) > warmUp
 		status.Tenured = time.Since(s.began) > s.tenure
 	}
-	if !status.BelowFloor {
-		status.KeptSince = r.k.kept.since.Load()
-	}
+	status.Consents = r.leaderless.Load() && !status.Leads
 	status.Ready = r.ready.Load() && !r.hang.hung()
 	status.Demoted = r.stall.demoted.Load()
 	status.Load = int(r.meter.rate.Load())
@@ -103,7 +108,7 @@ func (r *replica) describe(status *cluster.Replica) {
 }
 
 // run does the replica's slow work until it must stop, and stops it.
-func (r *replica) run(lead engine.Lead, since time.Time) error {
+func (r *replica) run(lead engine.Lead) error {
 	var workers sync.WaitGroup
 	// The breaker may halt these goroutines if the rows fail. They are then left behind.
 	onRows := func(work func() error) {
@@ -118,7 +123,7 @@ func (r *replica) run(lead engine.Lead, since time.Time) error {
 	onRows(func() error { return r.apply(r.ctx.Done()) })
 	workers.Go(func() { r.follow(r.ctx, lead) })
 	r.drive(func() { wake(r.committed) }) // begins the replay
-	err := r.tend(r.ctx, since)
+	err := r.tend(r.ctx)
 	r.stopRaft()
 	r.cancel()
 	r.k.enter(phase{state: cluster.Opening})
@@ -140,11 +145,12 @@ func (r *replica) reportStuck() {
 	}
 }
 
-func (r *replica) tend(ctx context.Context, since time.Time) error {
+func (r *replica) tend(ctx context.Context) error {
 	ticker := time.NewTicker(tick)
 	defer ticker.Stop()
 	var heard time.Time
-	behind := time.Now()
+	started := time.Now()
+	behind := started
 	leaderController := leaderController{replica: r}
 	for {
 		select {
@@ -155,7 +161,7 @@ func (r *replica) tend(ctx context.Context, since time.Time) error {
 		case <-r.breaker.Tripped():
 			return r.breaker.Err()
 		}
-		if r.k.removed() || len(r.k.force) > 0 || r.k.e.room.Load() == exhausted {
+		if r.k.removed() || r.k.e.room.Load() == exhausted {
 			return errRestart
 		}
 		view := r.k.e.peers.View()
@@ -163,6 +169,10 @@ func (r *replica) tend(ctx context.Context, since time.Time) error {
 		heardLeader := r.heardLeader.Swap(false)
 		if heardLeader || r.leading.Load() != nil {
 			heard = now
+			r.k.group.led(r.group)
+		}
+		if err := r.tendGroup(ctx, view, min(now.Sub(heard), now.Sub(started))); err != nil {
+			return err
 		}
 		r.watchForStall(view, now)
 		r.k.kept.note(r.log)
@@ -180,7 +190,7 @@ func (r *replica) tend(ctx context.Context, since time.Time) error {
 		// The log that set the floor may have been lost since. The replica then goes
 		// through the gate again, which also sees what kind of start that makes it.
 		if belowFloor && now.Sub(heard) > readyAfter {
-			if pass, err := view.PollVoters(r.k.shard, since); err == nil && pass.Floor.Before(r.log.Floor()) {
+			if pass, err := view.PollVoters(r.k.shard, started); err == nil && pass.Floor.Before(r.log.Floor()) {
 				return errRestart // through the gate
 			}
 		}
@@ -190,7 +200,7 @@ func (r *replica) tend(ctx context.Context, since time.Time) error {
 		if members := view.Members[r.k.shard]; now.Sub(heard) > 2*tick && r.log.Awaits(members) {
 			r.assumeCommitted(members)
 		}
-		r.k.dropAside()
+		r.k.deleteDropped()
 		r.digestCheck.compare(view, r)
 		if err := r.digestCheck.remember(); err != nil {
 			r.k.log.Warn("cannot save which replicas differ", "error", err)
@@ -200,6 +210,23 @@ func (r *replica) tend(ctx context.Context, since time.Time) error {
 		wake(r.retention.due)
 		leaderController.work(view)
 	}
+}
+
+// tendGroup returns an error if the replica must leave its group. It has had no leader for the time leaderless.
+func (r *replica) tendGroup(ctx context.Context, view cluster.View, leaderless time.Duration) error {
+	e := r.k.e
+	if r.k.group.hear(view.Group(r.k.shard)) > r.group {
+		return errLaterGroup
+	}
+	consents := leaderless > e.tuning.consentAfter
+	if r.leaderless.Swap(consents) != consents {
+		e.peers.Announce()
+	}
+	// The only log that reaches the floor may be gone, and only a replica at the gate claims (G12).
+	if status := r.log.Status(); status.BelowFloor && leaderless > e.tuning.electionWait && cluster.Group(r.pass.Floor.Term) < r.group {
+		return errRestart
+	}
+	return r.comparePast(ctx)
 }
 
 // lags reports whether the replica is behind. It also uses the leader's gossip report, because a
@@ -243,7 +270,7 @@ func (r *replica) follow(ctx context.Context, lead engine.Lead) {
 		if s == nil && term != 0 {
 			s = newShard(ctx, r, term)
 			r.leading.Store(s)
-			leads.Go(s.keepStored)
+			leads.Go(s.watchHead)
 			leads.Go(func() {
 				lead(s.ctx, r.k.shard, s)
 				pause(s.ctx, nil) // if it gave up by itself, it is soon called again

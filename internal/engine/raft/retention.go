@@ -114,9 +114,6 @@ func (r *replica) shortenLog() error {
 		keep = checkpoints(rebuildCheckpoints)
 	}
 	shipped := r.log.Status().Shipped.Index
-	if shipped == 0 {
-		return r.log.Shorten(t.flushedIndex, keep)
-	}
 	if err := r.log.Shorten(min(t.flushedIndex, shipped), keep); err != nil {
 		return err
 	}

@@ -43,10 +43,6 @@ type shard struct {
 	commits   delay.Stopwatch
 	tenure    time.Duration // see cluster.Tenure
 
-	// These are versions of the member list: the last one that has a learner to promote, and the last
-	// one whose learners the bucket names.
-	promoting, promotable atomic.Uint64
-
 	order  sync.Mutex // held to propose
 	buffer []byte     // Raft copies what it is given
 }
@@ -60,10 +56,10 @@ func newShard(ctx context.Context, r *replica, term uint64) *shard {
 
 // Begin implements engine.Shard.
 func (s *shard) Begin(ctx context.Context) (uint64, error) {
-	if err := s.vouch(ctx); err != nil {
+	if err := s.findKeptSince(ctx); err != nil {
 		return 0, err
 	}
-	result, err := s.start(rows.Begin(cluster.ColdStarts(s.term), engine.NewColdStart()))(ctx.Done())
+	result, err := s.start(rows.Begin(cluster.Group(s.term), engine.NewColdStart()))(ctx.Done())
 	if err != nil {
 		return 0, err
 	}
@@ -77,6 +73,9 @@ func (s *shard) ColdStart() uint64 { return s.coldStart.Load() }
 
 // KeptSince implements engine.Shard.
 func (s *shard) KeptSince() uint64 { return s.keptSince.Load() }
+
+// Claimed implements engine.Claimer.
+func (s *shard) Claimed() bool { return s.r.pass.Claimed }
 
 // Voters implements engine.Shard.
 func (s *shard) Voters() int { return len(s.r.k.members().Voters) }
@@ -141,9 +140,6 @@ func (s *shard) Commit(guard engine.Guard, batch *engine.Batch) func() error {
 		return err
 	}
 }
-
-// Era implements engine.Shard.
-func (s *shard) Era() uint64 { return cluster.Era(s.term) }
 
 // do commits one of the engine's own entries.
 func (s *shard) do(entry []byte) (rows.Result, error) { return s.start(entry)(nil) }

@@ -54,6 +54,7 @@ func TestEveryReplicaKeepsTheUnshippedEntriesEvenARebuiltOne(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, 1, 3)
 	c.shortLog()
+	c.bucket.headless.Store(true) // the test ships by hand
 	c.start(c.nodes...)
 	c.awaitBalance(3)
 	c.writeMany("shipped")
@@ -88,6 +89,7 @@ func TestTooMuchUnshippedLogLeavesAHoleThatAViewCovers(t *testing.T) {
 	c := newCluster(t, 1, 1, 1)
 	c.shortLog()
 	c.tuning.checkpointBytes = 500
+	c.bucket.headless.Store(true)
 	c.tuning.maxUnshipped = 1000
 	c.start(c.nodes...)
 	shipped := c.shipSome()

@@ -1,6 +1,7 @@
 package raft
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -27,14 +28,6 @@ func (c *testCluster) begin() (shard engine.Shard, guard engine.Guard) {
 	return shard, guard
 }
 
-func (c *testCluster) wantEra(risen bool) {
-	c.Helper()
-	shard, _ := c.begin()
-	if risen != (shard.Era() > 0) {
-		c.Fatalf("the era is %d, and whether it should have risen is %v", shard.Era(), risen)
-	}
-}
-
 // wantLogsLost checks that shard 0 waits for an operator, and says why.
 func (c *testCluster) wantLogsLost() {
 	c.Helper()
@@ -42,33 +35,20 @@ func (c *testCluster) wantLogsLost() {
 		if lead := c.leading(0); lead != nil {
 			c.Fatalf("%s leads a shard that has lost most of its logs", lead.node.url)
 		}
-		if !slices.ContainsFunc(c.up(), func(n *testNode) bool { return n.hosted(0).Why == errLogsLost.Error() }) {
+		if !slices.ContainsFunc(c.up(), func(n *testNode) bool { return n.hosted(0).Stuck }) {
 			return errors.New("no replica says that the logs are lost")
 		}
 		return nil
 	})
 }
 
-// forceStart forces shard 0 to start, once the first node that is up has heard from all the others.
-func (c *testCluster) forceStart() {
-	c.Helper()
-	c.eventually(func() error {
-		status, err := StatusOf(c.Context(), nil, c.up()[0].url)
-		if err != nil || len(status.Stalled) == 0 || len(status.Stalled[0].Absent) != len(c.nodes)-len(c.up()) {
-			return fmt.Errorf("the status is %+v, %v", status, err)
-		}
-		return Force(c.Context(), nil, status.Repository, status.Stalled[0])
-	})
-}
-
-// wantLoss checks that shard 0 goes on only when it is forced to, from the row that oneSurvivor
-// and crashAfterWrite wrote first, and that it then knows that it may have lost commits.
+// wantLoss checks that shard 0 goes on only on an operator's order, and then has all that is shipped.
 func (c *testCluster) wantLoss() {
 	c.Helper()
 	c.wantLogsLost()
-	c.forceStart()
-	c.want(0, "k", "old")
-	c.wantEra(true)
+	shipped := cmp.Or(c.bucket.get(0).rows.Rows["k"], "old")
+	c.recover()
+	c.want(0, "k", shipped)
 }
 
 func (c *testCluster) restart(nodes ...*testNode) {
@@ -89,11 +69,13 @@ func TestStarts(t *testing.T) {
 			}
 			var rollBacks []func()
 			rollBackAll := func() {
+				c.writeShipped(0, "k", "v")
 				c.stop(c.nodes...)
 				for _, rollBack := range rollBacks {
 					rollBack()
 				}
 				c.start(c.nodes...)
+				c.recover()
 			}
 			enginetest.RunStarts(t, begin, []enginetest.Event{
 				{Name: "a failover", Do: func() {
@@ -123,7 +105,6 @@ func TestStarts(t *testing.T) {
 				}},
 				{Name: "a start from copies of the disks", Cold: true, Do: rollBackAll},
 			})
-			c.wantEra(false)
 		})
 	}
 }
@@ -139,11 +120,10 @@ func TestEveryStartOfALoneReplicaIsCold(t *testing.T) {
 		{Name: "a second founding, as in a restore", Cold: true, Do: func() {
 			n.stop()
 			n.wipe()
-			c.founded.Clear()
+			c.bucket = new(testBucket)
 			n.start()
 		}},
 	})
-	c.wantEra(false)
 }
 
 func TestTwoLostDisksWaitForAnOperator(t *testing.T) {
@@ -154,11 +134,8 @@ func TestTwoLostDisksWaitForAnOperator(t *testing.T) {
 	cl.start(cl.nodes...)
 	cl.wantLoss()
 	cl.awaitBalance(3)
-	before, _ := cl.begin()
 	cl.restart(cl.nodes...)
-	if after, _ := cl.begin(); after.Era() != before.Era() {
-		t.Errorf("a restart took the era from %d to %d", before.Era(), after.Era())
-	}
+	cl.begin()
 }
 
 // The nodes boot before their volumes are attached, which loses nothing.
@@ -172,7 +149,6 @@ func TestTwoMissingVolumesLoseNoCommit(t *testing.T) {
 	}
 	cl.start(cl.nodes[:2]...)
 	cl.want(0, "k", "acknowledged")
-	cl.wantEra(false)
 }
 
 // bootWithoutVolumes has the first two nodes acknowledge writes that the third misses, and then
@@ -244,22 +220,22 @@ func foundAlone(t *testing.T) *testCluster {
 	return c
 }
 
-func TestAnInterruptedFoundingBeginsNoEra(t *testing.T) {
+func TestAnInterruptedFoundingNeedsNoOperator(t *testing.T) {
 	t.Parallel()
 	c := foundAlone(t)
 	c.start(c.nodes...)
 	c.awaitBalance(3)
-	c.wantEra(false)
 }
 
 func TestALogFromTheFoundingIsNoFoundingOnceTheShardHasServed(t *testing.T) {
 	t.Parallel()
 	c := foundAlone(t)
-	c.founded.Store(ids.Shard(0), true)
+	c.bucket.founded.Store(ids.Shard(0), true)
 	c.start(c.nodes...)
 	c.wantLogsLost()
-	c.forceStart()
-	c.wantEra(true)
+	_, err := c.order(Order{FromDisks: true})
+	c.must(err)
+	c.begin()
 }
 
 func TestLeave(t *testing.T) {

@@ -1,13 +1,13 @@
 package raft
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -27,30 +27,31 @@ type supervisor struct {
 	shard ids.Shard
 	log   *slog.Logger
 	phase atomic.Pointer[phase]
-	force chan chan error // an operator's forced starts, each as a buffered channel for the answer
 	// failure is why the replica last failed, until it is ready again or removed.
 	failure atomic.Pointer[error]
 	stopped atomic.Int64 // see cluster.Replica.Stopped
 	kept    keptLog
+	group   heardGroup
+	loads   loads
 
 	// Only run uses the remaining fields.
-	id       uint64 // the ID of the replica on disk, or 0
-	damage   error  // why that replica must be rebuilt
-	failedAt time.Time
-	hasAside bool
-	served   time.Time           // when it learned that the shard is past its founding, or zero
-	heldBy   *cluster.StoredList // see cluster.Replica.HeldBy
-	heldAt   time.Time           // when the bucket was last asked for that
+	id         uint64 // the ID of the replica on disk, or 0
+	runID      uint64 // see cluster.Replica.Run
+	damage     error  // why that replica must be rebuilt
+	failedAt   time.Time
+	hasDropped bool
+	served     time.Time // when it learned that the shard is past its founding, or zero
 }
 
 // A phase is what others may see of a supervisor.
 type phase struct {
-	id      uint64
-	state   cluster.State
-	why     string
-	heldBy  *cluster.StoredList
-	disk    *disk
-	replica *replica
+	id              uint64
+	state           cluster.State
+	run, group      uint64
+	why             string
+	stuck, claiming bool
+	disk            *disk
+	replica         *replica
 }
 
 // stopped reports whether the replica does not run, or runs and is stuck on its disk.
@@ -59,9 +60,12 @@ func (p *phase) stopped() bool { return p.state != cluster.Running || p.replica.
 // errRestart ends a replica's run although nothing is wrong with its data.
 var errRestart = errors.New("the replica has to stop")
 
+// errLaterGroup takes a replica back to the gate, because a later group has begun (G1).
+var errLaterGroup = errors.New("the shard has regrouped")
+
 func newSupervisor(e *Engine, shard ids.Shard, id uint64) *supervisor {
-	k := &supervisor{e: e, shard: shard, id: id, log: e.opts.Log.With("shard", shard), force: make(chan chan error, 1), hasAside: true}
-	k.phase.Store(&phase{id: id, state: cluster.Opening})
+	k := &supervisor{e: e, shard: shard, id: id, log: e.opts.Log.With("shard", shard), runID: newRun(), hasDropped: true}
+	k.phase.Store(&phase{id: id, run: k.runID, state: cluster.Opening})
 	return k
 }
 
@@ -72,7 +76,7 @@ func (k *supervisor) dir(name string) string {
 func (k *supervisor) replicaDir(id uint64) string { return k.dir(fmt.Sprintf(replicaDir, id)) }
 
 func (k *supervisor) enter(next phase) {
-	next.id = k.id
+	next.id, next.run = k.id, k.runID
 	previous := k.phase.Swap(&next)
 	if *previous != next {
 		k.e.peers.Announce()
@@ -91,7 +95,10 @@ func (k *supervisor) status() (status cluster.Replica) {
 	status.ID = now.id
 	status.State = now.state
 	status.Why = now.why
-	status.HeldBy = now.heldBy
+	status.Stuck, status.Claiming = now.stuck, now.claiming
+	status.Run, status.Group = now.run, now.group
+	status.Consents = status.Consents || now.state == cluster.Waiting || now.state == cluster.Damaged
+	status.KeptSince = k.kept.since.Load()
 	status.Heard = heard
 	if now.stopped() {
 		status.Stopped = time.Duration(k.stopped.Load())
@@ -109,17 +116,20 @@ func (k *supervisor) removed() bool {
 	return members.Version > 0 && members.At(k.e.self.URL) != k.id
 }
 
-// obsolete reports whether a removed replica's files may be set aside. While the shard has no leader,
-// they may have the best log that is left, if only after a repair. So the replica stays at the gate,
-// where a forced start finds it, unless it was given up or its node has been given another. Even then
-// it stays if an operator has brought it back, which is done with an ID that the shard has not used.
-func (k *supervisor) obsolete(d *disk) bool {
+// obsolete reports whether a removed replica's files may be dropped. Until the head has the removal, a
+// claim may need the replica's consent. So it stays at the gate, unless its node needs the room, or has
+// been given another replica.
+func (k *supervisor) obsolete() bool {
 	if !k.removed() {
 		return false
 	}
 	members := k.members()
-	superseded := k.givenUp(d, members.Era()) || members.At(k.e.self.URL) != 0
-	return superseded && members.Removed(k.id) || k.e.Leader(k.shard) != ""
+	if members.At(k.e.self.URL) != 0 {
+		return true
+	}
+	shipped := k.e.peers.View().Shipped(k.shard).Index
+	unshipped := shipped > 0 && shipped < members.Version
+	return k.e.Leader(k.shard) != "" && (!unshipped || k.e.room.Load() != ample)
 }
 
 func (k *supervisor) run(ctx context.Context, lead engine.Lead) {
@@ -131,13 +141,18 @@ func (k *supervisor) run(ctx context.Context, lead engine.Lead) {
 			k.id = k.members().At(k.e.self.URL)
 			since = time.Now()
 		}
-		if k.id == 0 {
-			k.dropAside()
+		if _, loaded := k.loadedClaim(); k.id == 0 && loaded == 0 {
+			k.deleteDropped()
 			pause(ctx, changed)
 			continue
 		}
 		err := k.live(ctx, lead, since)
 		since = time.Now()
+		if errors.Is(err, errLaterGroup) {
+			continue // with the same run, which a claim may have listed
+		}
+		k.runID = newRun()
+		k.enter(*k.phase.Load())
 		if err == nil || errors.Is(err, errRestart) || ctx.Err() != nil {
 			continue
 		}
@@ -189,59 +204,101 @@ func (k *supervisor) blame(err error) {
 	k.failedAt = time.Now()
 }
 
-// live is one run of a replica, from opening its files to closing them. since is a
-// time after the last run ended.
+// live is one life of a replica, from opening its files to closing them. since is a
+// time after the last one ended.
 func (k *supervisor) live(ctx context.Context, lead engine.Lead, since time.Time) error {
 	k.enter(phase{state: cluster.Opening})
-	d, err := k.openDisk(k.id)
-	defer func() { k.close(d) }()
-	if transient(err) && !k.removed() {
-		return err
-	} else if err != nil {
-		k.damage = err
+	if claim, id := k.loadedClaim(); id != 0 {
+		d, err := k.install(claim, id)
+		if err != nil {
+			k.close(d)
+			return err
+		}
+		return k.serve(ctx, lead, d, claim.Pass)
 	}
-	if k.damage == nil {
-		k.kept.check(d.log)
-	} else {
+	d, err := k.openDisk(k.id)
+	if transient(err) && !k.removed() {
+		k.close(d)
+		return err
+	}
+	k.assess(d, err)
+	pass, err := k.awaitPass(ctx, d, since)
+	if err == nil && k.damage == nil && !k.removed() {
+		return k.serve(ctx, lead, d, pass)
+	}
+	obsolete := k.obsolete()
+	k.close(d)
+	switch {
+	case obsolete:
+		return k.leave()
+	case err != nil || k.removed():
+		return err
+	}
+	return k.startOver(ctx, lead, pass)
+}
+
+// assess takes note of how the replica's files were found. If they are not as the run has reported
+// them, the run ends.
+func (k *supervisor) assess(d *disk, openErr error) {
+	k.damage = cmp.Or(openErr, k.damage)
+	if k.damage == nil && k.kept.check(d.log) {
+		return
+	}
+	k.runID = newRun()
+	if k.damage != nil {
 		k.kept.forget()
 		k.failure.Store(new(k.damage))
 		k.log.Error("the replica is damaged, and will be rebuilt from the others", "error", k.damage.Error())
 	}
-	pass, err := k.awaitPass(ctx, d, since)
-	if err != nil && !k.obsolete(d) {
-		return err
-	}
-	removed := k.removed()
-	era := max(cluster.Era(pass.Floor.Term), k.members().Era())
-	if removed || k.damage != nil || d.predates(era) {
-		aside := k.placeAside(d, era)
-		k.close(d)
-		d = nil
-		if err := k.setAside(aside); err != nil {
-			return err
-		}
-		if removed {
-			k.log.Info("the replica was removed from this node")
-			k.id = 0
-			k.enter(phase{})
-			k.forgetTrouble() // the node may already have been given the next replica
-			return nil
-		}
-		d, err = k.openDisk(k.id)
-		if err != nil {
-			return err
-		}
-	}
+}
+
+// serve runs a replica that has a pass, and closes its files.
+func (k *supervisor) serve(ctx context.Context, lead engine.Lead, d *disk, pass cluster.Pass) error {
+	// A run admits once (G4). So does a load, whose rows would lack what this replica is about to acknowledge.
+	k.runID = newRun()
+	k.hasDropped = k.loads.take(k.loads.run()) || k.hasDropped
 	r, err := k.start(ctx, d, pass)
 	if err != nil {
+		k.close(d)
 		return err
 	}
 	k.log.Info("the replica has started", "replica", k.id, "log", d.log.Status().Log, "floor", pass.Floor)
 	k.kept.note(d.log)
-	k.enter(phase{state: cluster.Running, disk: d, replica: r})
-	err = r.run(lead, since)
+	k.enter(phase{state: cluster.Running, group: r.group, disk: d, replica: r})
+	err = r.run(lead)
 	k.kept.note(d.log)
+	term := d.log.Status().Term
+	k.close(d)
+	if diverged, found := errors.AsType[*divergedError](err); found {
+		diverged.pass.Term = max(diverged.pass.Term, term) // it may have voted since
+		return k.startOver(ctx, lead, diverged.pass)
+	}
 	return err
+}
+
+// startOver runs the replica on empty files, so that its leader rebuilds it.
+func (k *supervisor) startOver(ctx context.Context, lead engine.Lead, pass cluster.Pass) error {
+	if err := k.dropFiles(); err != nil {
+		return err
+	}
+	d, err := k.openDisk(k.id)
+	if err != nil {
+		k.close(d)
+		return err
+	}
+	return k.serve(ctx, lead, d, pass)
+}
+
+// leave drops a replica that has been removed.
+func (k *supervisor) leave() error {
+	if err := k.dropFiles(); err != nil {
+		return err
+	}
+	k.log.Info("the replica was removed from this node")
+	k.id = 0
+	k.enter(phase{})
+	k.forgetTrouble() // the node may already have been given the next replica
+	return nil
 }
 
 func (k *supervisor) close(d *disk) {
@@ -254,88 +311,30 @@ func (k *supervisor) close(d *disk) {
 	}
 }
 
-// placeAside returns where to keep files that are of no more use. They are kept until the shard has
-// a leader, in case they turn out to be the last copy. Files that a forced start gave up, or that may
-// be of another history, may well be the last copy. So they get a place of their own, and stay until
-// an operator deletes them.
-func (k *supervisor) placeAside(d *disk, era uint64) string {
-	aside := k.asideDir() // named first, since a start may be forced at any moment
-	if !k.givenUp(d, era) {
-		return aside
-	}
-	return k.placeGivenUp(d.status().Log)
-}
-
-// asideDir returns the place for files that are set aside now. Each forced start changes it.
-func (k *supervisor) asideDir() string {
-	if forced := k.members().Forced; forced > 0 {
-		return k.dir(fmt.Sprint(asideDir, "-", forced))
-	}
-	return k.dir(asideDir)
-}
-
-// placeGivenUp returns a new place for files that stay. last is the end of their log, or zero.
-func (k *supervisor) placeGivenUp(last cluster.Position) string {
-	dir := k.dir(fmt.Sprintf(givenUpDir, last.Term, last.Index, time.Now().UnixNano()))
-	k.log.Warn("keeping a replica that may have commits which the shard lacks; delete it when you are sure", "dir", dir)
-	return dir
-}
-
-// givenUp reports whether the files are from before the shard's era, or may be of another history.
-func (k *supervisor) givenUp(d *disk, era uint64) bool {
-	last := d.status().Log
-	if last.Index == 0 { // with no log to tell the files' age, go by the replica's
-		empty := d.log != nil && d.rows != nil && d.rows.Applied() == 0
-		return !empty && k.members().ForcedSince(k.id)
-	}
-	return cluster.Era(last.Term) < era || d.log != nil && d.log.Members().MayRival(k.members())
-}
-
-// setAside moves the replica's files out of the way. Earlier ones in that place are deleted only
-// under a leader, as in dropAside.
-func (k *supervisor) setAside(aside string) error {
-	if last, _ := raftlog.ReadEnd(aside, k.log); last.Index > 0 && k.e.Leader(k.shard) == "" {
-		if err := os.Rename(aside, k.placeGivenUp(last)); err != nil {
-			return err
-		}
-	}
-	if err := dirs.RemoveAll(context.Background(), aside); err != nil {
+// dropFiles moves the replica's files out of the way, for deleteDropped.
+func (k *supervisor) dropFiles() error {
+	dropped := k.dir(droppedDir)
+	if err := dirs.RemoveAll(context.Background(), dropped); err != nil {
 		return err
 	}
-	if err := os.Rename(k.replicaDir(k.id), aside); err != nil && !errors.Is(err, os.ErrNotExist) {
+	if err := os.Rename(k.replicaDir(k.id), dropped); err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
 	k.e.wal.Forget(raftlog.StreamDir(k.replicaDir(k.id)))
 	k.damage = nil
 	k.failedAt = time.Time{}
-	k.hasAside = true
+	k.hasDropped = true
 	k.kept.forget()
 	return nil
 }
 
-// dropAside deletes some of the files that were set aside. It takes about a tick at most, because the
-// replica's other work waits for it. If a start has been forced since, the leader may lack their
-// commits, so they are kept like all else that it gave up. So is a replica whose place was taken by
-// files that an operator has brought back.
-func (k *supervisor) dropAside() {
-	if !k.hasAside || k.e.Leader(k.shard) == "" {
+// deleteDropped deletes some of the files that were dropped, once the shard has a leader. It takes
+// about a tick at most, because the replica's other work waits for it.
+func (k *supervisor) deleteDropped() {
+	if !k.hasDropped || k.e.Leader(k.shard) == "" {
 		return
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), tick)
 	defer cancel()
-	present := k.asideDir()
-	entries, _ := os.ReadDir(k.dir("")) // what is not listed is left until the next start
-	err := dirs.RemoveAll(ctx, present)
-	for _, entry := range entries {
-		if dir := k.dir(entry.Name()); strings.HasPrefix(entry.Name(), asideDir) && dir != present {
-			err = errors.Join(err, os.Rename(dir, k.placeGivenUp(cluster.Position{})))
-		}
-	}
-	replicas, _ := numbered(k.dir(""), replicaDir)
-	for _, id := range replicas {
-		if id != k.id && k.members().Removed(id) {
-			err = errors.Join(err, os.Rename(k.replicaDir(id), k.placeGivenUp(cluster.Position{})))
-		}
-	}
-	k.hasAside = err != nil
+	k.hasDropped = errors.Join(dirs.RemoveAll(ctx, k.dir(droppedDir)), k.deleteLoaded(ctx)) != nil
 }

@@ -37,7 +37,7 @@ func replicas(view cluster.View, self string) (own []*api.ReplicaStatus) {
 	for _, shard := range slices.Sorted(maps.Keys(hosted)) {
 		r := hosted[shard]
 		if leader, _ := view.Leader(shard); leader == "" && r.State == cluster.Running && !r.Ready {
-			r.Why = "its shard has no leader; if that lasts, see `tidemark force-start --help`"
+			r.Why = "its shard has no leader; if that lasts, see `tidemark recover --help`"
 			// A replica that cannot vote yet does not help if a voter is lost.
 		} else if r.Ready && r.Learner {
 			r.Ready = false

@@ -39,7 +39,7 @@ const (
 	Consistent   Rule = "P6 consistent"
 	NoOperator   Rule = "P6 needs no operator"
 	CopyDeletes  Rule = "P1 a copy deletes nothing"
-	SurvivesLoss Rule = "P1 survives a forced start"
+	SurvivesLoss Rule = "P1 survives a recovery"
 	UntilResume  Rule = "P2 stays until the resume"
 )
 

@@ -105,6 +105,13 @@ func goodStory() story {
 	return s
 }
 
+// loseTheLastHold is lose for a chain that only a hold of the last seconds keeps.
+func (s story) loseTheLastHold() {
+	s.lose(3)
+	s.at(22, "delete", h.Event{Op: h.DeleteSnapshot, Snapshot: "snap"})
+	s["survey"].Things = nil
+}
+
 // lose ends the story with the loss of a majority, from logs that have all before a
 // second. The snapshot and the hold are live then, and are swept after a discard.
 func (s story) lose(logsEnd float64) {
@@ -173,10 +180,9 @@ var allowed = map[string]func(story){
 	"a zombie that finds its layer gone":   func(s story) { s.again("read", 55).Result = h.Missing },
 	"a DELETE that is repeated much later": func(s story) { s.again("sweep leaf", 75) },
 	"a loss that keeps everything":         func(s story) { s.lose(22) },
-	"a forgotten snapshot that goes after the resume": func(s story) {
+	"a hold of the last seconds is forgotten": func(s story) {
 		s.lose(3)
-		s["survey"].Things = nil
-		s.move("discard", 60)
+		s["survey"].Things = []h.Thing{snapshot}
 	},
 	"a deletion that takes effect long after its only attempt gave up": func(s story) {
 		s["delete"].Result = h.Unavailable
@@ -357,12 +363,12 @@ var forbidden = map[Rule]map[string]func(story){
 		},
 	},
 	UntilResume: {
-		"a forgotten snapshot is swept": func(s story) {
-			s.lose(3)
+		"a forgotten hold's layer is swept": func(s story) {
+			s.loseTheLastHold()
 			s.move("sweep leaf", 33)
 		},
 		"its root is not in the bucket": func(s story) {
-			s.lose(3)
+			s.loseTheLastHold()
 			s["survey"].Keys = []string{key("leaf")}
 		},
 	},

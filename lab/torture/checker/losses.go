@@ -9,7 +9,7 @@ import (
 // The loss of a majority's disks takes the catalog back in time, so no one order
 // explains the answers from before and after it. The checker judges the two parts
 // of the record apart, each by all the rules. The second part has other hosts and
-// namespaces. This file has what a forced start promises across the loss.
+// namespaces. This file has what a recovery promises across the loss.
 
 // A past is what the checker remembers from before a loss.
 type past struct {
@@ -17,7 +17,7 @@ type past struct {
 	used map[string]bool
 	// untilResume has the layers of every snapshot and hold that had not been ended.
 	untilResume map[string]*layer
-	// kept has those snapshots and holds that are in the surviving logs, and
+	// kept has all those snapshots, and the holds that were shipped, and
 	// keptLayers has their chains. They last until the test discards them.
 	kept       []string
 	keptLayers map[string]*layer
@@ -34,7 +34,8 @@ func (c *checker) addLoss(e *history.Event) {
 	}
 	for _, t := range c.things {
 		c.past.used[t.ID] = true
-		if t.kind == holderKind || t.known >= e.Start || t.life.allowed[gone] != never {
+		mayBeLost := t.kind == holdKind && t.known >= e.Start
+		if t.kind == holderKind || mayBeLost || t.life.allowed[gone] != never {
 			continue
 		}
 		c.past.kept = append(c.past.kept, t.ID)

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -16,6 +17,8 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/base/clock"
 	"github.com/tidemark/tidemark/internal/config"
+	"github.com/tidemark/tidemark/internal/engine/raft"
+	"github.com/tidemark/tidemark/internal/engine/raft/cluster"
 	"github.com/tidemark/tidemark/lab/torture/proxy"
 )
 
@@ -81,17 +84,22 @@ func (f *fault) keepCondemned() (allowDeletes func()) {
 	// A layer that is condemned already may have been deleted just before, so only a later one counts.
 	before := map[int]int64{}
 	var shard int
+	var condemned int64
 	noneCondemnedSince := func(c *api.GetCollectorResponse) bool {
 		ever := c.Condemned + c.DeletedLayers
 		shard++
 		if _, known := before[shard]; !known {
 			before[shard] = ever
 		}
-		return c.Condemned == 0 || ever == before[shard]
+		if ever > before[shard] {
+			condemned = c.Condemned
+		}
+		return condemned == 0
 	}
 	for ; f.everyShard(ctx, f.users.Admin(), noneCondemnedSince); shard = 0 {
 		clock.Sleep(ctx, 100*time.Millisecond)
 	}
+	f.say("the original has %d condemned layers that it cannot delete", condemned)
 	return allowDeletes
 }
 
@@ -180,22 +188,18 @@ func startCopy(ns *namespace, n *process) (stop func(), err error) {
 }
 
 // misuse acts like somebody who mistakes the copy for a scratch cluster: it tries to end every
-// snapshot and hold there. It goes on until the copy has found a foreign record, or until all its shards have
-// ended their wait and tried to write their records. It then gives the copy some more time to do
-// harm.
+// snapshot and hold there. It goes on until the copy has found that it cannot start, or until all its shards have
+// ended their wait and tried to claim their heads. It then gives the copy some more time to do harm.
 func (f *fault) misuse(client *http.Client, url string, writes *recordWrites) {
 	ctx, cancel := context.WithTimeout(f.ctx, f.Timeout)
 	defer cancel()
-	admin := api.NewAdminServiceClient(client, url)
-	for !f.everyShard(ctx, admin, func(*api.GetCollectorResponse) bool { return true }) {
-		if !clock.Sleep(ctx, 100*time.Millisecond) {
-			f.check(errors.New("the copy of the cluster never came up; see node*.copy.log"))
-			return
-		}
+	gaveUp := func() bool {
+		status, _ := raft.StatusOf(ctx, client, url) // a copy that is not up yet has no stalled shards
+		return slices.ContainsFunc(status.Stalled, func(s cluster.Stall) bool { return len(s.Absent) == 0 })
 	}
 	repository := api.NewRepositoryServiceClient(client, url)
 	answered := 0
-	for writes.shards() < f.users.Shards() && !f.anyForeign(ctx, admin) {
+	for writes.shards() < f.users.Shards() && !gaveUp() {
 		answered += f.endEverything(ctx, repository)
 		if !clock.Sleep(ctx, 200*time.Millisecond) {
 			f.check(errors.New("the copy of the cluster neither gave up nor tried to write its records; see node*.copy.log"))
@@ -208,14 +212,7 @@ func (f *fault) misuse(client *http.Client, url string, writes *recordWrites) {
 		rest += 3 * RecordEvery // its wait is not over yet
 	}
 	clock.Sleep(ctx, rest)
-	var states []string
-	var condemned int64
-	f.everyShard(ctx, admin, func(c *api.GetCollectorResponse) bool {
-		states = append(states, c.Ownership.GetState().String())
-		condemned += c.Condemned
-		return true
-	})
-	f.say("the copy answered %d calls, has %d condemned layers, and tried to write %d records; its shards are %s", answered, condemned, writes.shards(), strings.Join(states, ", "))
+	f.say("the copy answered %d calls, and tried to write %d records", answered, writes.shards())
 	if answered > 0 {
 		f.check(errors.New("a copy beside the running cluster has answered calls"))
 	}

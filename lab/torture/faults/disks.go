@@ -13,6 +13,7 @@ import (
 
 	"github.com/tidemark/tidemark/internal/base/clock"
 	"github.com/tidemark/tidemark/internal/engine/raft"
+	"github.com/tidemark/tidemark/internal/ids"
 )
 
 // The cluster promises to keep a write as long as one disk that has it
@@ -27,7 +28,7 @@ import (
 //     restarted in that time, because a shard may then wait for the lost one.
 //
 // So a second disk may be damaged before the first has been refilled. No write is lost,
-// but a shard cannot know that, and waits for a forced start. Only then may it need an operator.
+// but a shard cannot know that, and waits for a recovery. Only then may it need an operator.
 
 // logsLost is in the reason that a replica gives for such a wait.
 const logsLost = "most replicas have lost their logs"
@@ -165,7 +166,7 @@ func (f *fault) awaitCommits() {
 		case <-committed:
 			waiting = false
 		case <-time.After(time.Second):
-			f.forceLostShards()
+			f.recoverLostShards()
 		}
 	}
 	if f.oneCopy.Load() {
@@ -174,13 +175,13 @@ func (f *fault) awaitCommits() {
 	}
 }
 
-// forceLostShards forces a shard only after the loss of half its disks, only if it asks for that,
-// and only from the best of all its logs.
-func (f *fault) forceLostShards() {
+// recoverLostShards recovers a shard only after the loss of half its disks, only if it asks for that,
+// and only with all its voters.
+func (f *fault) recoverLostShards() {
 	if !f.logsLost.Load() {
 		return
 	}
-	ctx, cancel := context.WithTimeout(f.ctx, 5*time.Second)
+	ctx, cancel := context.WithTimeout(f.ctx, 5*time.Second) // the node goes on afterwards
 	defer cancel()
 	for _, n := range f.live() {
 		status, _ := raft.StatusOf(ctx, f.users.HTTP(), n.directURL()) // a node that is down has no stalled shards
@@ -189,8 +190,9 @@ func (f *fault) forceLostShards() {
 				continue
 			}
 			f.oneCopy.Store(true)
-			err := raft.Force(ctx, f.users.HTTP(), status.Repository, o)
-			f.say("force shard %d to start from %s: %v", o.Shard, o.Survivor, err)
+			operator := raft.Operator{HTTP: f.users.HTTP(), Node: n.directURL(), Repository: status.Repository}
+			err := operator.Recover(ctx, raft.Order{Only: []ids.Shard{o.Shard}}, func(raft.ShardRecovery) {})
+			f.say("recover shard %d: %v", o.Shard, err)
 		}
 	}
 }

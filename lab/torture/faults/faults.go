@@ -128,9 +128,11 @@ type Injector struct {
 	nodeStops atomic.Int32
 	// recovering is set from the loss of a majority until the operator resumes deletion.
 	recovering bool
+	// keepsPause is set for about as long, and holds EndUncleanPauses back.
+	keepsPause atomic.Bool
 	// logsLost is set if, in this storm, half of a shard's disks may have been damaged at once.
 	logsLost atomic.Bool
-	// oneCopy is set from a forced start in a storm until all replicas are rebuilt. No image is taken
+	// oneCopy is set from a recovery in a storm until all replicas are rebuilt. No image is taken
 	// meanwhile, because a disk that lists itself as the only voter could start alone while cut off.
 	oneCopy atomic.Bool
 	stores  []*process

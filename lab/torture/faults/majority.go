@@ -48,6 +48,7 @@ func (f *fault) loseMajority(stopUsers func()) (lost, survivors []*process) {
 	f.crash(survivors...)
 	f.users.Probe(f.ctx)
 	f.wait(3*time.Second, 8*time.Second) // less than replace_after
+	f.keepsPause.Store(true)
 	f.crash(lost...)
 	stopUsers()
 	clock.Sleep(f.ctx, time.Second) // for the last DELETEs to be recorded
@@ -60,7 +61,7 @@ func (f *fault) loseMajority(stopUsers func()) (lost, survivors []*process) {
 }
 
 // startAgain follows steps 1 to 3 of the runbook. The lost nodes come back with empty disks, either
-// before the forced start or after it.
+// before the recovery or after it.
 func (f *fault) startAgain(lost, survivors []*process) error {
 	f.restart(survivors...)
 	if f.Seed%2 == 1 {
@@ -70,8 +71,14 @@ func (f *fault) startAgain(lost, survivors []*process) error {
 			return err
 		}
 	}
-	err := f.until("the shards are forced to start", func() bool {
-		_ = f.operate("force-start", "--yes", "--timeout=5s") // it fails until the surviving replicas have polled each other
+	args := []string{"recover", "--yes"}
+	for _, n := range lost {
+		if !n.Running() {
+			args = append(args, "--without="+n.URL)
+		}
+	}
+	err := f.until("the shards are recovered", func() bool {
+		_ = f.operate(args...) // it fails until the surviving nodes hear each other
 		return f.everyShard(f.ctx, f.users.Admin(), func(*api.GetCollectorResponse) bool { return true })
 	})
 	if err != nil {
@@ -83,9 +90,6 @@ func (f *fault) startAgain(lost, survivors []*process) error {
 		return err
 	}
 	return f.until("the shards have settled", func() bool {
-		if f.anyForeign(f.ctx, f.users.Admin()) {
-			_ = f.operate("force-start", "--yes") // if it fails, a shard is still foreign next time
-		}
 		ctx, cancel := context.WithTimeout(f.ctx, 2*time.Second)
 		defer cancel()
 		_, err := f.users.Admin().Settle(ctx, &api.SettleRequest{})
@@ -106,20 +110,10 @@ func (in *Injector) SetUsers(users *workload.Workload) {
 	in.users = users
 }
 
-// exitProblems is the exit code of an fsck that has found some.
-const exitProblems = 5
-
-// AcceptLoss gives up what the lost commits deleted and made. Deletion stays paused.
+// AcceptLoss gives up the uploads whose AddLayers was lost. Nothing may be missing. Deletion stays paused.
 func (in *Injector) AcceptLoss(ctx context.Context) (err error) {
 	f := in.newFault(ctx, kind{name: "accept-loss", cause: func(f *fault) {
-		err = f.operate("fsck")
-		exit, exited := errors.AsType[*exec.ExitError](err)
-		if exited && exit.ExitCode() == exitProblems {
-			err = nil // the next fsck must find none
-		}
-		if err == nil {
-			err = errors.Join(f.operate("gc", "accept-loss", "--yes"), f.operate("fsck"))
-		}
+		err = errors.Join(f.operate("fsck"), f.operate("gc", "accept-loss", "--yes"), f.operate("fsck"))
 	}})
 	f.run()
 	return err
@@ -129,8 +123,9 @@ func (in *Injector) AcceptLoss(ctx context.Context) (err error) {
 func (in *Injector) Resume(ctx context.Context) (err error) {
 	f := in.newFault(ctx, kind{name: "resume", cause: func(f *fault) {
 		f.record.Add(history.Event{Op: history.Resume, Start: f.record.Now(), Result: history.OK})
-		err = f.operate("gc", "resume")
+		err = errors.Join(f.operate("gc", "resume", "--unclean-stop"), f.operate("gc", "resume"))
 		f.recovering = false
+		f.keepsPause.Store(false)
 	}})
 	f.run()
 	return err

@@ -128,10 +128,6 @@ func (in *Injector) describe() string {
 
 // Unattended records whether the cluster becomes healthy within the timeout, with no operator.
 // Every shard must own the bucket, be collecting, and have no loss that waits to be accepted.
-//
-// There is one exception: a shard that awaitCommits has forced to start, since it had lost most of its logs.
-// The test resumes its deletion. It has really lost nothing, so it gets no takeover, and no loss is
-// accepted.
 func (in *Injector) Unattended(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, in.Timeout)
 	defer cancel()
@@ -143,14 +139,7 @@ func (in *Injector) Unattended(ctx context.Context) bool {
 		return c.Ownership.GetState() == api.OwnershipState_OWNERSHIP_STATE_OWNER && (collects || in.recovering)
 	}
 	defer in.logsLost.Store(false)
-	operator := &fault{Injector: in, ctx: ctx, kind: kind{name: "resume-after-lost-logs", cause: func(f *fault) {
-		_ = f.operate("gc", "resume") // it is refused until the shards have recovered
-	}}}
 	for !in.everyShard(ctx, in.users.Admin(), well) {
-		if in.logsLost.Load() && !in.recovering && strings.Contains(last.GetPaused(), "was forced to start") {
-			operator.story = nil
-			operator.run()
-		}
 		if !clock.Sleep(ctx, 200*time.Millisecond) {
 			e.Result = history.Failed
 			e.Detail = fmt.Sprint("the faults had ended, but a shard still waits: ", last)
@@ -172,7 +161,8 @@ func (in *Injector) EndUncleanPauses(ctx context.Context) {
 		return
 	}
 	for clock.Sleep(ctx, 500*time.Millisecond) {
-		if in.nodeStops.Load() >= 2 || len(in.databases) > 0 {
+		mayBePaused := in.nodeStops.Load() >= 2 || len(in.databases) > 0 || in.logsLost.Load()
+		if mayBePaused && !in.keepsPause.Load() {
 			in.currentUsers().EndUncleanPauses(ctx)
 		}
 	}
@@ -195,13 +185,4 @@ func (in *Injector) everyShard(ctx context.Context, admin api.AdminServiceClient
 		}
 	}
 	return true
-}
-
-// anyForeign reports whether a shard has found another history's record in the bucket.
-func (in *Injector) anyForeign(ctx context.Context, admin api.AdminServiceClient) (foreign bool) {
-	in.everyShard(ctx, admin, func(c *api.GetCollectorResponse) bool {
-		foreign = c.Ownership.GetState() == api.OwnershipState_OWNERSHIP_STATE_FOREIGN
-		return !foreign
-	})
-	return foreign
 }

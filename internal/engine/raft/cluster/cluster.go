@@ -23,10 +23,19 @@ func (p Position) Before(q Position) bool {
 	return cmp.Or(cmp.Compare(p.Term, q.Term), cmp.Compare(p.Index, q.Index)) < 0
 }
 
+func later(p, q Position) Position {
+	if p.Before(q) {
+		return q
+	}
+	return p
+}
+
 // Members is a shard's list of replicas, from replica ID to node URL. Its maps
 // are never changed once it is shared.
 type Members struct {
-	// Forced is the number of the last forced start before the list, or 0. It rises with each.
+	// Group is the latest group in which the list is known to have been the committed one.
+	Group uint64 `json:",omitempty"`
+	// Forced is the part of that group's number that replicas' IDs depend on (see forcedShift).
 	Forced uint64 `json:",omitempty"`
 	// Version is the log index of the last change. It is 0 in a bootstrap configuration, which
 	// is the list that a shard is to be founded with.
@@ -55,24 +64,6 @@ func Joined(id uint64) bool { return id >= firstJoiner }
 // NextID returns an ID that no replica of the shard has ever had.
 func (m Members) NextID() uint64 { return m.Forced<<32 + firstJoiner + m.Version }
 
-// ForcedSince reports whether a start was forced between a replica's joining and this list.
-func (m Members) ForcedSince(id uint64) bool { return id>>32 < m.Forced }
-
-// Era returns the era that the last forced start before the list began, or 0.
-func (m Members) Era() uint64 { return Era(ForcedTerm(m.Forced)) }
-
-// MayRival reports whether two lists may be of different histories that no forced start orders. Those
-// begin if nodes start from an outdated list, or if an earlier version has given two forced starts one
-// number. Such lists have no voter in common, which is rare for two of the same history.
-func (m Members) MayRival(other Members) bool {
-	for id, url := range m.Voters {
-		if other.Voters[id] == url {
-			return false
-		}
-	}
-	return len(m.Voters) > 0 && m.Forced == other.Forced
-}
-
 // Removed reports whether a replica left the shard in this list or before it.
 func (m Members) Removed(id uint64) bool {
 	return id < m.NextID() && m.Voters[id] == "" && m.Learners[id] == ""
@@ -83,11 +74,19 @@ func (m Members) Supersedes(old Members) bool {
 	if len(old.Voters) == 0 {
 		return len(m.Voters) > 0
 	}
-	return old.Rank().Before(m.Rank())
+	return Position{old.group(), old.Version}.Before(Position{m.group(), m.Version})
 }
 
-// Rank orders member lists.
-func (m Members) Rank() Position { return Position{m.Forced, m.Version} }
+// group returns the latest group that had the list. Lists rank by it first, because a group may
+// begin without the last change of the one before it (G1).
+func (m Members) group() uint64 { return max(m.Group, Group(m.Term), Group(m.Forced<<forcedShift)) }
+
+// AsOf returns the list, known to be the committed one after an entry of a term.
+func (m Members) AsOf(term uint64) Members {
+	m.Group = max(m.Group, Group(term))
+	m.Forced = max(m.Forced, term>>forcedShift)
+	return m
+}
 
 // At returns the ID of a node's replica, or 0.
 func (m Members) At(url string) uint64 {
@@ -102,10 +101,12 @@ func (m Members) At(url string) uint64 {
 }
 
 // all returns the voters and the learners together.
-func (m Members) all() map[uint64]string {
-	all := map[uint64]string{}
-	maps.Copy(all, m.Voters)
-	maps.Copy(all, m.Learners)
+func (m Members) all() map[uint64]string { return merged(m.Voters, m.Learners) }
+
+func merged[K comparable, V any](first, second map[K]V) map[K]V {
+	all := map[K]V{}
+	maps.Copy(all, first)
+	maps.Copy(all, second)
 	return all
 }
 
@@ -144,13 +145,24 @@ type Replica struct {
 	// Starting says that it does not run yet, although nothing has failed. It is opening its files,
 	// or passing the start gate.
 	Starting bool `json:",omitempty"`
-	// HeldBy is the bucket's member list, if that keeps it at the start gate.
-	HeldBy *StoredList `json:",omitempty"`
+	// Stuck says that it waits at the gate for a reason that will last until somebody acts.
+	Stuck bool `json:",omitempty"`
+	// Claiming says that it waits at the gate, and has found that the shard can regroup.
+	Claiming bool `json:",omitempty"`
+
+	// Run is a random value that one claim may admit. A pass, a restart or a failure changes it (G4).
+	Run uint64 `json:",omitempty"`
+	// Group is the group in which it runs. At the gate, it is the lowest that it will still enter.
+	Group uint64 `json:",omitempty"`
+	// Consents says that a claim may list it: it is at the gate, or has long had no leader (G2).
+	Consents bool `json:",omitempty"`
 
 	Term    uint64
 	Log     Position
 	Commit  uint64 // the highest index that it knows to be committed
 	Version uint64 // the version of the last member list that it knows to be committed
+	// Applied is the last entry in its rows, which may be ahead of its log.
+	Applied Position `json:",omitzero"`
 	// Shipped is how far it knows the bucket to have the log.
 	Shipped Position `json:",omitzero"`
 	// Promoting is the node that becomes a voter if the uncommitted part of this replica's log
@@ -169,9 +181,8 @@ type Replica struct {
 	// and had not caught up since. Unlike BelowFloor, it survives a restart. While the replica does
 	// not know how many writes it has lost, Refill is beyond every log.
 	Refill Position `json:",omitzero"`
-	// KeptSince is a count of cold starts, or 0. The process found the log at its floor before the
-	// next one, and has seen that the log has lost nothing whenever it was opened again.
-	// It is 0 unless the replica runs and has reached its floor.
+	// KeptSince is a group, or 0. The process found the log at its floor in that group, and has seen
+	// that the log has lost nothing whenever it was opened again.
 	KeptSince uint64 `json:",omitempty"`
 
 	Leads bool `json:",omitempty"`
@@ -203,6 +214,8 @@ type Report struct {
 	Speed            Speed   `json:",omitzero"`
 	Failing          bool    `json:",omitempty"` // one of its replicas recently stayed stopped for replace_after
 	Hosted           map[ids.Shard]Replica
+	// Claims has those that the node has lately made.
+	Claims map[ids.Shard]Claim `json:",omitempty"`
 	// Members has the latest committed list that it has heard of, for every shard.
 	Members map[ids.Shard]Members
 }
@@ -234,7 +247,7 @@ func (v View) replica(shard ids.Shard, id uint64, url string) Replica {
 // Leader returns the live node that leads a shard in the highest term, or "".
 func (v View) Leader(shard ids.Shard) (url string, term uint64) {
 	for at, node := range v.Nodes {
-		if r := node.Hosted[shard]; node.Live && r.Leads && r.Term > term && Forced(r.Term) >= v.Members[shard].Forced {
+		if r := node.Hosted[shard]; node.Live && r.Leads && r.Term > term && Group(r.Term) >= v.Members[shard].group() {
 			url = at
 			term = r.Term
 		}
@@ -249,7 +262,7 @@ func (v View) Leading() map[ids.Shard]string {
 	for url, node := range v.Nodes {
 		for shard, r := range node.Hosted {
 			members, listed := v.Members[shard]
-			if listed && node.Live && r.Leads && r.Term > terms[shard] && Forced(r.Term) >= members.Forced {
+			if listed && node.Live && r.Leads && r.Term > terms[shard] && Group(r.Term) >= members.group() {
 				leaders[shard] = url
 				terms[shard] = r.Term
 			}

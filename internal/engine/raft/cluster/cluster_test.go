@@ -59,7 +59,7 @@ func TestMuster(t *testing.T) {
 		{"one that does not know of its vote sets no floor", with(best, func(r *Replica) { r.Learner = true }), asked, "{8 {2 50}}"},
 	} {
 		pass, err := shardOn("a b c", map[string]Replica{"a": old, "b": old, "c": test.c}).PollVoters(0, test.since)
-		got := fmt.Sprint(pass)
+		got := fmt.Sprintf("{%d %v}", pass.Term, pass.Floor)
 		if err != nil {
 			got = err.Error()
 		}
@@ -69,23 +69,9 @@ func TestMuster(t *testing.T) {
 	}
 }
 
-func TestOverride(t *testing.T) {
-	o, stalled := shardOn("a b c d e", map[string]Replica{
-		"a": {State: Waiting, Term: 4, Log: Position{3, 10}},
-		"b": {State: Waiting, Log: Position{3, 8}},
-		"c": {State: Damaged, Log: Position{3, 12}, Commit: 11},
-	}).Override(0)
-	if !stalled || o.Survivor != "a" || o.Committed != 11 || Forced(o.Term) != 1 || !slices.Equal(o.Drop, []string{"b", "c", "d", "e"}) {
-		t.Errorf("got %+v, %v", o, stalled)
-	}
-	if !slices.Equal(o.Absent, []string{"d", "e"}) {
-		t.Errorf("the absent voters are %v", o.Absent)
-	}
-}
-
-func TestAShardThatIsElectingALeaderCannotBeForced(t *testing.T) {
+func TestAShardThatIsElectingALeaderIsNotStalled(t *testing.T) {
 	running := Replica{State: Running, Log: Position{3, 10}}
-	if o, stalled := shardOn("a b c", map[string]Replica{"a": running, "b": running}).Override(0); stalled {
+	if o, stalled := shardOn("a b c", map[string]Replica{"a": running, "b": running}).Stalled(0); stalled {
 		t.Errorf("the operator is offered %+v", o)
 	}
 }
@@ -111,14 +97,6 @@ func TestWhenALearnerHoldsAColdStart(t *testing.T) {
 		if (err == nil) != (test.want == "") || err != nil && !strings.Contains(err.Error(), test.want) {
 			t.Errorf("%s: got %v, want %q", test.name, err, test.want)
 		}
-	}
-}
-
-func TestAShardWithTwoEmptyDisksCanBeForced(t *testing.T) {
-	empty := Replica{State: Waiting}
-	o, stalled := shardOn("a b c", map[string]Replica{"a": empty, "b": empty, "c": {State: Running, Log: Position{3, 10}}}).Override(0)
-	if !stalled || o.Survivor != "c" || len(o.Absent) > 0 || !slices.Equal(o.Drop, []string{"a", "b"}) {
-		t.Errorf("got %+v, %v", o, stalled)
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/tidemark/tidemark/internal/ids"
@@ -21,6 +20,10 @@ type Pass struct {
 	// Floor is the end of a log that has every write that the replica may have acknowledged. The
 	// replica supports no candidate whose log is behind the floor, not even itself.
 	Floor Position
+	// Claimed says that the group began with a claim in the bucket.
+	Claimed bool `json:",omitempty"`
+	// KeptSince is that of the claim, if the pass comes from one.
+	KeptSince uint64 `json:",omitempty"`
 }
 
 // ErrBlank means that no voter of a shard has a log.
@@ -56,8 +59,7 @@ func (v View) PollVoters(shard ids.Shard, since time.Time) (Pass, error) {
 		}
 	}
 	if absent := v.absent(shard, since); len(absent) > 0 {
-		return Pass{}, fmt.Errorf("waiting for %s, which may hold the latest writes; bring it back. If its disk is lost, start a node "+
-			"with an empty dir at the same url, or else run `tidemark force-start`", strings.Join(absent, " and "))
+		return Pass{}, errAbsent(absent)
 	}
 	// We do not poll removed replicas, but one may still be counting a vote or an acknowledgement
 	// that has been forgotten. So every voter must know of the removal, and send it no more.
@@ -67,20 +69,16 @@ func (v View) PollVoters(shard ids.Shard, since time.Time) (Pass, error) {
 			return Pass{}, fmt.Errorf("waiting for %s to hear the latest member list", members.Voters[id])
 		}
 	}
-	// A learner may know of commits that the voters have lost. One that is down or has failed is not waited for.
-	for _, id := range sortedKeys(members.Learners) {
-		if r := v.replica(shard, id, members.Learners[id]); r.State == Opening && r.Starting && v.Cold(shard) {
-			return Pass{}, fmt.Errorf("waiting for %s to open its replica; if its disk hangs, stop that node", members.Learners[id])
-		}
-	}
 	// A floor that only a learner reaches would leave nobody to elect.
 	_, best := v.best(shard, func(r Replica) bool { return !r.Learner })
 	if best.Log.Index == 0 {
 		return Pass{}, ErrBlank
 	}
-	if committed := v.committed(shard); best.Log.Index < committed || Forced(best.Log.Term) < members.Forced {
-		return Pass{}, fmt.Errorf("entry %d was committed, but the best usable log ends at %d; bring back "+
-			"a disk that has it, or run `tidemark force-start`, which gives it up", committed, best.Log.Index)
+	if Group(best.Log.Term) < members.group() {
+		return Pass{}, errCommitLost(members.Version, best.Log)
+	}
+	if err := v.checkCommitted(shard, best.Log); err != nil {
+		return Pass{}, err
 	}
 	return Pass{Term: v.highestTerm(shard) + 1, Floor: best.Log}, nil
 }
@@ -118,38 +116,58 @@ func (v View) best(shard ids.Shard, fit func(Replica) bool) (url string, best Re
 	return url, best
 }
 
-// survivor returns the replica with the most advanced usable log in reach. It need not have a vote,
-// because a learner and a removed replica have their entries from the same leaders. A tie goes to a voter.
-func (v View) survivor(shard ids.Shard) (url string, best Replica) {
-	url, best = v.best(shard, func(Replica) bool { return true })
-	for _, at := range sortedKeys(v.Nodes) {
-		if r := v.Nodes[at].Hosted[shard]; v.Nodes[at].Live && r.usable() && best.Log.Before(r.Log) {
-			url = at
-			best = r
-		}
-	}
-	return url, best
-}
-
 // usable reports whether the replica could start from the log that it reports.
 func (r Replica) usable() bool { return r.State != Damaged && r.State != Opening }
 
-// committed returns the highest index that some member knows to have been committed. It leaves out a log
-// from before a forced start, whose commits may be of the history that was given up.
-func (v View) committed(shard ids.Shard) uint64 {
+// full reports whether the replica counts as a copy of what it has acknowledged. One that began empty,
+// or lost its write-ahead log, does not until it has reached a floor.
+func (r Replica) full() bool { return r.usable() && r.Log.Index > 0 && !r.Log.Before(r.Refill) }
+
+func (r Replica) atGate() bool { return r.State == Waiting || r.State == Damaged }
+
+// committed returns the highest index that some member knows to have been committed. It leaves out
+// what is from before a group, since that group may have begun without those commits.
+func (v View) committed(shard ids.Shard, group uint64) (index uint64) {
 	members := v.Members[shard]
-	index := members.Version
+	if members.group() >= group {
+		index = members.Version
+	}
 	for id, url := range members.all() {
 		r := v.replica(shard, id, url)
-		if r.Log.Index == 0 || Forced(r.Log.Term) >= members.Forced {
+		if r.Log.Index == 0 && r.Applied.Term == 0 || Group(later(r.Log, r.Applied).Term) >= group {
 			index = max(index, r.Commit)
 		}
 	}
 	return index
 }
 
+// checkCommitted fails if the best log certainly lacks a commit.
+func (v View) checkCommitted(shard ids.Shard, best Position) error {
+	members := v.Members[shard]
+	// A learner may know of commits that the voters have lost. One that is down or has failed is not waited for.
+	for _, id := range sortedKeys(members.Learners) {
+		if r := v.replica(shard, id, members.Learners[id]); r.State == Opening && r.Starting && v.Cold(shard) {
+			return fmt.Errorf("waiting for %s to open its replica; if its disk hangs, stop that node", members.Learners[id])
+		}
+	}
+	if committed := v.committed(shard, Group(best.Term)); best.Index < committed {
+		return errCommitLost(committed, best)
+	}
+	return nil
+}
+
+// Upgrading reports whether one of a shard's voters is of a version that knows no claims.
+func (v View) Upgrading(shard ids.Shard) bool {
+	for id, url := range v.Members[shard].Voters {
+		if r := v.replica(shard, id, url); r.ID != 0 && r.Run == 0 {
+			return true
+		}
+	}
+	return false
+}
+
 func (v View) highestTerm(shard ids.Shard) uint64 {
-	term := v.Members[shard].Forced << forcedShift
+	term := FirstTerm(max(v.Members[shard].group(), v.Group(shard)))
 	for _, node := range v.Nodes {
 		term = max(term, node.Hosted[shard].Term)
 	}
@@ -166,75 +184,4 @@ func (v View) Bootstrapped(shard ids.Shard) bool {
 		}
 	}
 	return members.Forced == 0 && members.Version <= uint64(len(members.Voters))
-}
-
-// An Override is a way to start a shard without waiting for all its voters, or for their lost disks.
-type Override struct {
-	Shard ids.Shard
-	// Survivor is the reachable node with the best log, which the shard then starts from. It is
-	// empty if there is none.
-	Survivor string
-	Log      Position
-	// Committed is the highest index known to have been committed. If it is
-	// beyond Log, the loss is certain.
-	Committed uint64
-	// RecordAhead says that the ownership record names a commit which no voter in reach has.
-	RecordAhead bool `json:",omitempty"`
-	// ListError is why the bucket's member list could not be read. Absent may then be incomplete.
-	ListError string `json:",omitempty"`
-	// SetAside has the files that the nodes in reach keep beside their replicas, and SetAsideError is
-	// why that may be incomplete. A View knows neither.
-	SetAside      []SetAside `json:",omitempty"`
-	SetAsideError string     `json:",omitempty"`
-	// Absent has the members that have not said what they hold, and so may have later writes.
-	Absent []string
-	// Drop has the nodes whose replicas are given up, which is all but the survivor. If one kept its
-	// ID, a disk from the abandoned history could later take its place.
-	Drop []string
-	Term uint64 // the lowest term after the forced start; its claim may raise that
-}
-
-// Override returns how a shard could be forced to start, unless it has a
-// leader or will start by itself. A majority that runs is about to elect one, which could go on
-// acknowledging commits while the start is forced.
-func (v View) Override(shard ids.Shard) (Override, bool) {
-	leader, _ := v.Leader(shard)
-	_, err := v.PollVoters(shard, time.Time{})
-	stored := v.heldBy(shard)
-	if leader != "" || !v.Cold(shard) || err == nil && !v.LogsLost(shard) && stored == nil {
-		return Override{}, false
-	}
-	survivor, best := v.survivor(shard)
-	o := Override{
-		Shard: shard, Survivor: survivor, Log: best.Log, Committed: v.committed(shard),
-		Absent: v.absent(shard, time.Time{}), Term: raise(v.highestTerm(shard), forcedShift),
-	}
-	for _, url := range v.Members[shard].all() {
-		if !v.answered(shard, url, time.Time{}) {
-			o.Absent = append(o.Absent, url)
-		}
-		if url != survivor {
-			o.Drop = append(o.Drop, url)
-		}
-	}
-	slices.Sort(o.Absent)
-	o.Absent = slices.Compact(o.Absent)
-	slices.Sort(o.Drop)
-	if stored != nil {
-		o = v.WithStored(o, *stored)
-	}
-	return o, true
-}
-
-// WithStored returns an override that also tells what the bucket's list says can be lost.
-func (v View) WithStored(o Override, stored StoredList) Override {
-	if v.CheckStored(o.Shard, stored, time.Time{}) == nil {
-		return o
-	}
-	o.Committed = max(o.Committed, stored.Version)
-	o.RecordAhead = stored.RecordAhead
-	o.Absent = slices.Concat(o.Absent, v.unheard(o.Shard, stored, time.Time{}))
-	slices.Sort(o.Absent)
-	o.Absent = slices.Compact(o.Absent)
-	return o
 }

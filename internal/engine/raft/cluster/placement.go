@@ -124,15 +124,24 @@ func (v View) NextBootstrapConfig() (ids.Shard, Members, bool) {
 	shards, replicas := v.Wanted()
 	for shard := range ids.Shard(shards) {
 		if _, ok := v.Members[shard]; !ok {
-			var urls []string
-			load := v.loads()
-			for spares := v.spares(Members{}); len(spares) > 0 && len(urls) < replicas; spares = v.spares(BootstrapConfig(urls)) {
-				urls = append(urls, v.bestHome(spares, urls, load))
-			}
+			urls := v.fill(nil, replicas)
 			return shard, BootstrapConfig(urls), len(urls) > 0
 		}
 	}
 	return 0, Members{}, false
+}
+
+// fill adds the best spare nodes to some that have a shard's replicas, until they are enough.
+func (v View) fill(urls []string, replicas int) []string {
+	load := v.loads()
+	for len(urls) < replicas {
+		spares := v.spares(BootstrapConfig(urls))
+		if len(spares) == 0 {
+			break
+		}
+		urls = append(urls, v.bestHome(spares, urls, load))
+	}
+	return urls
 }
 
 // Changes returns the next change for each shard that needs one. Every leader

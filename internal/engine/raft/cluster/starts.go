@@ -2,7 +2,6 @@ package cluster
 
 import (
 	"slices"
-	"time"
 
 	"github.com/tidemark/tidemark/internal/ids"
 )
@@ -14,35 +13,21 @@ func (v View) Cold(shard ids.Shard) bool {
 	return !v.majority(shard, func(_ Node, r Replica) bool { return r.State == Running && !r.BelowFloor })
 }
 
-// Kept reports whether the shard has certainly lost no commit between two cold starts, which are
-// given by their counts. That is so if a majority has kept its logs, since every commit is then in
-// one of them. If it is not settled, voters that have yet to catch up may still make it true.
-// Only reports that were requested after the time elected count, since an earlier one may be from a
-// process that has ended since.
-func (v View) Kept(shard ids.Shard, from, to uint64, elected time.Time) (kept, settled bool) {
-	answered := func(n Node, r Replica) bool {
-		return !n.Asked.Before(elected) && r.KeptSince != 0 && ColdStarts(r.Term) == to
-	}
-	kept = v.majority(shard, func(n Node, r Replica) bool { return answered(n, r) && r.KeptSince <= from })
-	possible := v.majority(shard, func(n Node, r Replica) bool { return !answered(n, r) || r.KeptSince <= from })
-	return kept, kept || !possible
-}
-
 // LogsLost reports whether the voters that have a usable log are not a majority, so that a
 // committed write may be on none of them. Exactly half is too few, because the member list may have
 // been one longer or shorter when that write was made. It is also true while a shard is being
 // founded.
 //
 // A log that is being refilled counts as usable only while some other log reaches its floor, since
-// that log has all that the lost disk had acknowledged. A log from an earlier era lacks all
-// that was committed in the present one, so it is no better than an empty one.
+// that log has all that the lost disk had acknowledged. A log from before a forced start lacks all
+// that was committed since, so it is no better than an empty one.
 func (v View) LogsLost(shard ids.Shard) bool {
 	_, best := v.best(shard, func(r Replica) bool { return !r.Learner })
 	return !v.majority(shard, func(_ Node, r Replica) bool {
 		if r.Log.Before(r.Refill) {
 			return r.State != Damaged && !best.Log.Before(r.Refill)
 		}
-		return r.State != Damaged && r.Log.Index > 0 && Era(r.Log.Term) >= Era(best.Log.Term)
+		return r.State != Damaged && r.Log.Index > 0 && NoneForced(r.Log.Term, best.Log.Term)
 	})
 }
 
@@ -50,14 +35,14 @@ func (v View) LogsLost(shard ids.Shard) bool {
 // was founded.
 func (v View) Committed(shard ids.Shard) bool {
 	members := v.Members[shard]
-	return members.Forced > 0 || v.committed(shard) > uint64(len(members.Voters))
+	return members.Forced > 0 || v.committed(shard, 0) > uint64(len(members.Voters))
 }
 
-// ColdStartTerm returns the lowest term whose count of cold starts is higher than in any log. It
+// ColdStartTerm returns the lowest term whose group is later than that of any log. It
 // uses the logs' terms and not the replicas' current terms, so that replicas which poll for the
 // same start all count it only once.
 func (v View) ColdStartTerm(shard ids.Shard) uint64 {
-	return raise(v.lastLogTerm(shard), coldStartShift)
+	return FirstTerm(Group(v.lastLogTerm(shard)) + 1)
 }
 
 func (v View) lastLogTerm(shard ids.Shard) (term uint64) {

@@ -1,42 +1,19 @@
 package cluster
 
-// We divide a Raft term into four counters. That way Raft itself makes an unusual start known,
-// durably, to every replica that can lead after it. From the highest bits to the lowest, they
-// count:
-//
-//	14 bits  forced starts
-//	 8 bits  starts without most voters' logs, which earlier versions made with no operator
-//	20 bits  cold starts
-//	22 bits  elections
-//
-// Raising one counter resets those below it. An overflow raises the next one, which only makes the
-// shard more careful than it need be.
-const (
-	forcedShift    = 50
-	eraShift       = 42
-	coldStartShift = 22
-)
+// A group is the terms between two cold starts. Its number is the high bits of each of those terms, so
+// Raft itself makes a cold start known, durably, to every replica that can lead after it. The low bits
+// count the group's elections.
+const groupShift = 22
 
-// Forced returns the number of the last forced start before a term. It has the highest bits, so a
-// term after a forced start outranks any that the absent replicas can have reached.
-func Forced(term uint64) uint64 { return term >> forcedShift }
+// Group returns the number of the group that a term belongs to.
+func Group(term uint64) uint64 { return term >> groupShift }
 
-// ForcedTerm returns the first term after the forced start with this number.
-func ForcedTerm(forced uint64) uint64 { return forced << forcedShift }
+// FirstTerm returns the lowest term of a group. Nobody leads in it.
+func FirstTerm(group uint64) uint64 { return group << groupShift }
 
-// JustForced reports whether a log ends with a forced start, so that it has had no leader since.
-func JustForced(log Position) bool {
-	return Forced(log.Term) > 0 && log.Term == ForcedTerm(Forced(log.Term))
-}
+// In logs of row formats up to 10, the bits of a term from forcedShift on count an operator's forced
+// starts. They are now part of the group's number, but the IDs of replicas still depend on them.
+const forcedShift = 50
 
-// Era returns a number that rises with each start that may have lost commits.
-func Era(term uint64) uint64 { return term >> eraShift }
-
-// ColdStarts returns a number that rises with each cold start, and with each era.
-func ColdStarts(term uint64) uint64 { return term >> coldStartShift }
-
-// raise returns the first term after this one in which the counter at shift is higher.
-func raise(term uint64, shift int) uint64 { return (term>>shift + 1) << shift }
-
-// FirstTerm returns the lowest term with this count of cold starts.
-func FirstTerm(coldStarts uint64) uint64 { return coldStarts << coldStartShift }
+// NoneForced reports whether no start was forced between two terms.
+func NoneForced(a, b uint64) bool { return a>>forcedShift == b>>forcedShift }

@@ -21,18 +21,42 @@ func (l *Log) Committed(after cluster.Position, last uint64, maxBytes int) ([]*p
 		defer l.mu.Unlock()
 		return l.recent.read(after, last, maxBytes)
 	}
-	next := slices.IndexFunc(l.segments, func(s segment) bool { return s.base.Index > after.Index })
+	l.mu.Unlock()
+	old, err := l.oldSpanAfter(after.Index)
+	if err != nil {
+		return nil, cluster.Members{}, err
+	}
+	return old.read(after, min(last, old.end().Index), maxBytes)
+}
+
+// TermAt returns the term of an entry, or 0 if the log does not have it. It may wait for the disk.
+func (l *Log) TermAt(index uint64) uint64 {
+	l.mu.Lock()
+	term, found := l.recent.term(index)
+	l.mu.Unlock()
+	if found {
+		return term
+	}
+	old, _ := l.oldSpanAfter(index) // after an error it is empty
+	term, _ = old.term(index)
+	return term
+}
+
+// oldSpanAfter reads the segment that has the entries after an index, unless that is the last one.
+func (l *Log) oldSpanAfter(index uint64) (span, error) {
+	l.mu.Lock()
+	next := slices.IndexFunc(l.segments, func(s segment) bool { return s.base.Index > index })
 	if next <= 0 {
 		l.mu.Unlock()
-		return nil, cluster.Members{}, engine.ErrHole
+		return span{}, engine.ErrHole
 	}
 	from, until := l.segments[next-1], l.segments[next].base
 	l.mu.Unlock()
 	old, err := l.readSpan(from, until)
 	if err != nil {
-		return nil, cluster.Members{}, fmt.Errorf("%w: %w", engine.ErrHole, err)
+		return span{}, fmt.Errorf("%w: %w", engine.ErrHole, err)
 	}
-	return old.read(after, min(last, until.Index), maxBytes)
+	return old, nil
 }
 
 // read is Committed for one span, which reaches the index last.
@@ -54,7 +78,8 @@ func (s *span) read(after cluster.Position, last uint64, maxBytes int) ([]*pb.En
 		return nil, cluster.Members{}, err
 	}
 	history.commit(last)
-	return slices.Clone(s.entries[first:end]), history.members, nil
+	term, _ := s.term(s.after.Index + end)
+	return slices.Clone(s.entries[first:end]), history.members.AsOf(term), nil
 }
 
 // readSpan reads a segment's entries up to the base of the next.

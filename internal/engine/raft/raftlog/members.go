@@ -149,53 +149,12 @@ func (l *Log) Found(bootstrapConfig cluster.Members) error {
 	return l.saveOwn(State{Term: max(l.Status().Term, 1), Commit: uint64(len(entries))}, entries)
 }
 
-// Force declares the whole log committed, and begins a new era in which only
-// this replica is left, as a voter on the node at url. The rows are at the index applied.
-func (l *Log) Force(term, applied uint64, url string) error {
-	l.mu.Lock()
-	latest := l.memberHistory
-	end := l.recent.end()
-	var r record
-	if applied > l.state.Commit {
-		r = l.fromRows(term, applied)
+// Restore writes the log of a replica whose rows were loaded from the bucket, up to a position. The
+// entries from there to end are a claim's, which name the members. The log must be empty.
+func (l *Log) Restore(loaded, end cluster.Position, members cluster.Members) error {
+	r := record{base: &base{loaded, members}, state: State{Term: end.Term, Commit: end.Index}}
+	for index := loaded.Index + 1; index <= end.Index; index++ {
+		r.entries = append(r.entries, &pb.Entry{Term: new(end.Term), Index: new(index)})
 	}
-	l.mu.Unlock()
-	latest.commit(end.Index)
-	last := max(applied, end.Index) + 1
-	r.entries = append(r.entries, &pb.Entry{Term: new(term), Index: new(last)})
-	if latest.members.Voters[l.opts.ID] == "" {
-		last++
-		r.entries = append(r.entries, unconditionalChange(term, last, cluster.Change{Action: cluster.Promote, ID: l.opts.ID, URL: url}))
-	}
-	for _, list := range []map[uint64]string{latest.members.Voters, latest.members.Learners} {
-		for id := range list {
-			if id != l.opts.ID {
-				last++
-				r.entries = append(r.entries, unconditionalChange(term, last, cluster.Change{Action: cluster.Remove, ID: id}))
-			}
-		}
-	}
-	r.state = State{Term: term, Commit: last}
-	err := l.saveRecord(r)
-	l.opts.Learn(l.Members()) // the era is new even if the list is not
-	if err != nil {
-		return err
-	}
-	// Whatever the log lacked has been given up, so it counts as a full copy again.
-	return l.setRefill(cluster.Position{})
-}
-
-// fromRows returns a record that restarts the log at the index of the rows, in a new term, and
-// keeps the entries after that index. It is needed because a replica applies entries that only
-// others have synced. After a crash, its rows can therefore include entries that its log lacks, or
-// that had replaced the log's own. The other replicas must then be sent the rows, and not the log.
-// The caller holds mu.
-func (l *Log) fromRows(term, applied uint64) record {
-	atRows := l.memberHistory
-	atRows.commit(applied)
-	r := record{base: &base{cluster.Position{Term: term, Index: applied}, atRows.members}}
-	for _, entry := range l.recent.from(min(applied, l.recent.end().Index) + 1) {
-		r.entries = append(r.entries, &pb.Entry{Term: new(term), Index: entry.Index, Type: entry.Type, Data: entry.GetData()})
-	}
-	return r
+	return l.saveRecord(r)
 }

@@ -3,12 +3,10 @@ package raftlog
 import (
 	"errors"
 	"fmt"
-	"log/slog"
 	"math"
 	"path/filepath"
 	"slices"
 
-	"github.com/tidemark/tidemark/internal/engine/raft/cluster"
 	"github.com/tidemark/tidemark/internal/engine/raft/wal"
 )
 
@@ -47,22 +45,6 @@ func Open(opts Options) (*Log, error) {
 	}
 	opts.Learn(l.Members())
 	return l, nil
-}
-
-// ReadEnd returns the end of the log in a replica's directory. It changes nothing.
-func ReadEnd(replicaDir string, log *slog.Logger) (cluster.Position, error) {
-	stream, files, err := wal.ReadStream(StreamDir(replicaDir))
-	if err != nil {
-		return cluster.Position{}, err
-	}
-	l := &Log{opts: Options{Applied: math.MaxUint64, Log: log}, stream: stream}
-	if err := l.findSegments(files); err != nil {
-		return cluster.Position{}, err
-	}
-	if err := l.replay(); err != nil {
-		return cluster.Position{}, err
-	}
-	return l.recent.end(), nil
 }
 
 // findSegments reads the segments' bases, from the last one backwards. Those that the

@@ -143,7 +143,8 @@ func (l *Log) append(r record, always bool) error {
 		return err
 	}
 	after := l.promised()
-	if after.version != before.version {
+	newGroup := cluster.Group(l.committed().At.Term) != cluster.Group(committed.At.Term)
+	if after.version != before.version || newGroup {
 		l.opts.Learn(l.members())
 	}
 	if after == before && len(r.entries) == 0 && r.base == nil && !always {
@@ -271,9 +272,10 @@ func (l *Log) Status() cluster.Replica {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	end := l.recent.end()
+	voters := l.memberHistory.members.Voters
 	return cluster.Replica{
 		ID: l.opts.ID, Term: l.state.Term, Log: end, Commit: l.state.Commit,
-		Version: l.memberHistory.members.Version, Promoting: l.memberHistory.promoting(), Learner: l.memberHistory.members.Learners[l.opts.ID] != "",
+		Version: l.memberHistory.members.Version, Promoting: l.memberHistory.promoting(), Learner: len(voters) > 0 && voters[l.opts.ID] == "",
 		BelowFloor: end.Before(l.floor), Refill: l.refill, Shipped: l.shipped,
 	}
 }
@@ -286,9 +288,7 @@ func (l *Log) Members() cluster.Members {
 }
 
 func (l *Log) members() cluster.Members {
-	members := l.memberHistory.members
-	members.Forced = cluster.Forced(l.recent.end().Term)
-	return members
+	return l.memberHistory.members.AsOf(l.committed().At.Term)
 }
 
 // Recent returns the entries that are in memory. Until Raft starts, those include all that the rows lack.

@@ -76,7 +76,12 @@ func (l *loader) load(next func() ([]byte, error)) error {
 			return errors.Join(err, l.closeFile())
 		}
 	}
-	if err := l.closeFile(); err != nil {
+	return l.finish()
+}
+
+// finish makes the rows that were added a durable part of the database.
+func (l *loader) finish() error {
+	if err := l.closeFile(); err != nil || len(l.paths) == 0 {
 		return err
 	}
 	return l.db.Ingest(context.Background(), l.paths)

@@ -82,9 +82,6 @@ func (w *WAL) OpenStream(dir string, hooks Hooks) (*Stream, []Segment, error) {
 	return w.newStream(dir, hooks).load()
 }
 
-// ReadStream opens the stream in a directory only to Read what its own files have. It need not be closed.
-func ReadStream(dir string) (*Stream, []Segment, error) { return (&Stream{dir: dir}).load() }
-
 func (s *Stream) load() (*Stream, []Segment, error) {
 	runs, err := numberedFiles(s.dir, runName)
 	if err != nil {

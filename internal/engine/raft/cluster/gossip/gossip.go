@@ -88,7 +88,7 @@ type message struct {
 	Roster uint64
 	Live   []string `json:",omitempty"`
 	// Missed has the silent nodes, and how much longer each stays known. Without it, a new node
-	// would never hear of a node that a forced start took off the member lists.
+	// would never hear of a node that a recovery took off the member lists.
 	Missed map[string]time.Duration `json:",omitempty"`
 	Orders map[string]cluster.Order `json:",omitempty"`
 }

@@ -10,9 +10,8 @@ import (
 	"time"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/local"
-	"github.com/tidemark/tidemark/internal/local/localtest"
-	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 // A supersession is a cluster of three nodes, with a snapshot on shard 0 that every replica has.
@@ -81,33 +80,32 @@ func (s supersession) supersede(how func(supersession, int), shard int) {
 	how(s, shard)
 	eventually(s.world, "the original is deleted", func() bool { return !slices.Contains(s.listed(), s.original.Id) })
 	time.Sleep(2 * time.Second)
-	garbage := s.pushOnto(0, "garbage")
-	layer := s.chain(garbage.Id)[0]
-	s.check(s.sdk.DeleteSnapshot(s.ctx, garbage.Id))
-	s.waitUntilGone(layer)
-}
-
-// forceAndAccept forces the start, and gives up what that has lost.
-func (s supersession) forceAndAccept() {
-	eventually(s.world, "the start is forced", func() bool {
-		return s.command(localtest.Binary(s.T), "force-start", "--yes").Run() == nil
+	var garbage saved // It has a namespace of its own, or a rule would delete the successor in its favour.
+	eventually(s.world, "some garbage lands on shard 0", func() bool {
+		var err error
+		garbage, err = s.trySave("", 1, client.PublishOptions{Namespace: "garbage"})
+		s.check(err)
+		s.delete(garbage)
+		return shardOf(garbage.Id) == 0
 	})
-	_ = s.command(localtest.Binary(s.T), "fsck").Run()                       // it waits for the recovery, and fails if it finds later objects
-	_ = s.command(localtest.Binary(s.T), "gc", "accept-loss", "--yes").Run() // it fails if there is none
-	s.cli(0, "fsck")
-	s.cli(0, "gc", "resume")
+	s.waitUntilGone(garbage.layers...)
 }
 
-func (s supersession) wantOriginal() {
+// recoverAndWant recovers the cluster, and checks that exactly these snapshots are listed and can be restored.
+func (s supersession) recoverAndWant(listed []string) {
 	s.Helper()
-	s.expect(slices.Contains(s.listed(), s.original.Id), "a listing without the original")
-	dir := s.TempDir()
-	s.cli(0, "restore", s.original.Id, dir, "--holder", s.cli(0, "register", "reader", "first"))
-	s.wantDir(dir, map[string][]byte{"disk": []byte("data")})
+	s.recover()
+	s.cli(0, "fsck")
+	s.cli(0, "gc", "resume", "--unclean-stop")
+	s.expect(len(listed) > 0, "no successor")
+	s.wantListed(listed...)
+	for _, id := range listed {
+		s.cli(0, "restore", id, s.TempDir(), "--holder", s.cli(0, "register", "reader", "first"))
+	}
 }
 
-// A forced start that loses a snapshot's successor does not lose that snapshot, which every replica had.
-func TestAForcedStartKeepsWhatALostSnapshotHadSuperseded(t *testing.T) {
+// A snapshot's successor is on no disk that is left, and the snapshot itself has been deleted.
+func TestARecoveryKeepsASnapshotsSuccessor(t *testing.T) {
 	t.Parallel()
 	for name, how := range supersessions {
 		t.Run(name+"OnOneShard", func(t *testing.T) {
@@ -115,28 +113,26 @@ func TestAForcedStartKeepsWhatALostSnapshotHadSuperseded(t *testing.T) {
 			nodes := s.cluster.Nodes()
 			nodes[0].Kill()
 			s.supersede(how, 0)
+			successors := s.listed()
 			nodes[1].Kill()
 			nodes[2].Kill()
 			s.start(nodes[0])
-			s.forceAndAccept()
-			s.wantOriginal()
+			s.recoverAndWant(successors)
 		})
 		t.Run(name+"AcrossShards", func(t *testing.T) {
 			s := startSupersession(t)
 			nodes := s.cluster.Nodes()
 			nodes[0].Kill()
 			s.supersede(how, 1)
+			successors, names := s.listed(), s.cli(0, "name", "list", "keep:")
 			for _, node := range nodes[1:] {
 				node.Kill()
 				s.check(os.RemoveAll(filepath.Join(node.Dir, "catalog", "shard-1")))
 			}
 			s.startAll()
 			s.waitForStatus(1, "most replicas have lost their logs")
-			s.forceAndAccept()
-			s.wantOriginal()
-			if name == "Squash" {
-				s.wantText(s.cli(0, "name", "list", "keep:"), s.original.Id)
-			}
+			s.recoverAndWant(successors)
+			s.wantText(s.cli(0, "name", "list", "keep:"), names)
 		})
 	}
 }
@@ -159,16 +155,12 @@ func TestASupersededSnapshotsLayersGoOnceEveryReplicaHasItsSuccessor(t *testing.
 }
 
 // Disks that have gone back in time can lack a successor that every replica once had.
-func TestATakeoverByOldDisksKeepsWhatALostSnapshotHadSuperseded(t *testing.T) {
-	bug := knownbug.Open(t, "superseded-on-old-disks")
+func TestARecoveryFromOldDisksKeepsASnapshotsSuccessor(t *testing.T) {
 	s := startSupersession(t)
 	s.copyRunningDirs(".old")
 	s.supersede(supersessions["Prune"], 0)
+	successors := s.listed()
 	s.rollBack(".old")
-	s.waitForStatus(1, "another history")
-	s.forceAndAccept()
-	if !slices.Contains(s.listed(), s.original.Id) {
-		bug.Fatalf("both the snapshot and its successor are lost")
-	}
-	s.wantOriginal()
+	s.waitForStatus(1, disksAreOld)
+	s.recoverAndWant(successors)
 }

@@ -1,0 +1,122 @@
+package node
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/tidemark/tidemark/internal/catalog/schema"
+	"github.com/tidemark/tidemark/internal/engine"
+	"github.com/tidemark/tidemark/internal/engine/bucketlog"
+	"github.com/tidemark/tidemark/internal/engine/raft"
+	"github.com/tidemark/tidemark/internal/engine/raft/cluster"
+	"github.com/tidemark/tidemark/internal/ids"
+	"github.com/tidemark/tidemark/internal/store"
+)
+
+// heads is the built-in engine's way to the bucket. It implements raft.Archive.
+type heads struct {
+	*node // its router is made after the engine
+}
+
+// ReadHead takes a head that is damaged, or is of a cluster from before or after a restore, for none.
+// The shard then starts from all its disks, and its ownership record decides whether it may serve.
+func (h heads) ReadHead(ctx context.Context, shard ids.Shard) (raft.StoredHead, error) {
+	archive := h.archive(shard)
+	head, version, err := archive.ReadHead(ctx)
+	switch {
+	case errors.Is(err, bucketlog.ErrNoHead):
+		return nil, raft.ErrNoHead
+	case errors.Is(err, bucketlog.ErrCorrupt), errors.Is(err, bucketlog.ErrMisplaced):
+		return nil, fmt.Errorf("%w: %w", raft.ErrNoHead, err)
+	case err != nil:
+		return nil, err
+	}
+	own, err := h.layers.WroteRecord(ctx, shard, head.Record)
+	if err != nil {
+		return nil, err
+	}
+	if !own {
+		return nil, fmt.Errorf("%w that this cluster has written", raft.ErrNoHead)
+	}
+	return storedHead{h.comparison, archive, head, version}, nil
+}
+
+func (h heads) Ask(ctx context.Context) error {
+	h.comparison.Conclude(ctx)
+	return h.layers.AskQuestion(ctx)
+}
+
+func (h heads) Ship(shard ids.Shard) {
+	if leader := h.question.leader(shard); leader != nil {
+		leader.Ask()
+	}
+}
+
+func (h heads) Ships(shard ids.Shard) bool {
+	leader := h.question.leader(shard)
+	return leader != nil && !leader.Superseded() && h.router.Serves(shard)
+}
+
+func (h heads) Founded(ctx context.Context, shard ids.Shard) (bool, error) {
+	return h.layers.Founded(ctx, shard)
+}
+
+func (h heads) RecordedCommit(ctx context.Context, shard ids.Shard) (*raft.Commit, error) {
+	record, found, err := h.layers.ReadFirstRecord(ctx, shard)
+	if err != nil || !found {
+		return nil, err
+	}
+	return &raft.Commit{Key: schema.EpochKey(record.Epoch), Shows: record.ShownBy}, nil
+}
+
+// A storedHead implements raft.StoredHead.
+type storedHead struct {
+	comparison *store.Comparison
+	archive    bucketlog.Archive
+	head       bucketlog.Head
+	version    string
+}
+
+func (s storedHead) Head() cluster.Head {
+	return cluster.Head{Group: s.head.Group, End: s.head.End, Members: s.head.Members, Others: s.head.Others, Final: s.head.Final}
+}
+
+func (s storedHead) Version() string { return s.version }
+
+func (s storedHead) Claimed() (claim cluster.Claim) {
+	if json.Unmarshal(s.head.Claim, &claim) != nil {
+		return cluster.Claim{}
+	}
+	return claim
+}
+
+func (s storedHead) Claim(ctx context.Context, claim cluster.Claim) (err error) {
+	next := s.head
+	next.Group, next.End, next.Members = claim.Head.Group, claim.Head.End, claim.Head.Members
+	next.Writer = "" // No leader may take this head for one that it has made.
+	next.Tail = slices.Clone(next.Tail)
+	for index := s.head.End.Index + 1; index <= next.End.Index; index++ {
+		next.Tail = append(next.Tail, engine.Entry{At: engine.Position{Term: next.End.Term, Index: index}})
+	}
+	if next.Claim, err = json.Marshal(claim); err != nil {
+		return err
+	}
+	s.comparison.Conclude(ctx)
+	return s.archive.ReplaceHead(ctx, next, s.version)
+}
+
+func (s storedHead) Load(ctx context.Context, base, commit func(*engine.Batch) error) (engine.Guard, error) {
+	newest, found := s.head.Base()
+	if !found {
+		return engine.Guard{}, bucketlog.ErrNoBase
+	}
+	point, err := s.archive.LoadBase(ctx, newest, base)
+	if err != nil {
+		return engine.Guard{}, err
+	}
+	point, err = s.archive.Replay(ctx, s.head, point, commit)
+	return point.Guard, err
+}

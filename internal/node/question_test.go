@@ -1,0 +1,68 @@
+package node
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tidemark/tidemark/internal/base/clock"
+)
+
+type fakeRespondent struct{ asked, rechecked atomic.Int32 }
+
+func (r *fakeRespondent) Ask()           { r.asked.Add(1) }
+func (*fakeRespondent) Superseded() bool { return false }
+
+func (r *fakeRespondent) Recheck(context.Context) {
+	time.Sleep(time.Second)
+	r.rechecked.Add(1)
+}
+
+// A jumpingClock jumps as a frozen process sees it do.
+type jumpingClock struct {
+	clock.Clock
+	began  time.Time
+	jumped atomic.Int64
+}
+
+func (c *jumpingClock) Monotonic() time.Duration {
+	return time.Since(c.began) + time.Duration(c.jumped.Load())
+}
+
+func TestLeadersRespondOnceToEachQuestion(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var question atomic.Value
+		question.Store("")
+		read := func(context.Context) (string, error) { return question.Load().(string), nil }
+		q, leader := newQuestionPoll(read, time.Second, &jumpingClock{began: time.Now()}), new(fakeRespondent)
+		defer q.lead(3, leader)()
+		go q.run(t.Context())
+		for want, text := range []string{"", "first", "second"} {
+			question.Store(text)
+			time.Sleep(5 * time.Second)
+			if got := int(leader.asked.Load()); got != want {
+				t.Fatalf("after the question %q the leader has responded %d times", text, got)
+			}
+		}
+	})
+}
+
+func TestOnlyANodeThatHasStoodStillHoldsBackItsAnswers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		hangs := func(ctx context.Context) (string, error) { <-ctx.Done(); return "", ctx.Err() }
+		c := &jumpingClock{began: time.Now()}
+		q, leader := newQuestionPoll(hangs, time.Second, c), new(fakeRespondent)
+		defer q.lead(3, leader)()
+		go q.run(t.Context())
+		time.Sleep(time.Minute)
+		if began := time.Now(); q.await(t.Context()) != nil || time.Since(began) > 0 || leader.rechecked.Load() > 0 {
+			t.Fatal("a bucket that hangs has held up an answer")
+		}
+		c.jumped.Add(int64(2 * time.Second))
+		if err := q.await(t.Context()); err != nil || leader.rechecked.Load() != 1 {
+			t.Fatalf("after a freeze an answer left with %v, and the head was read %d times", err, leader.rechecked.Load())
+		}
+	})
+}

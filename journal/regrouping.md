@@ -1,0 +1,54 @@
+# Regrouping, and one command to recover
+
+**The problem.** A cold start polled all voters, and the disks were the only copy of the catalog. So a restart beside a dead node stopped its shard,
+disks that had all gone back lost acknowledged commits, and the loss of a majority ended in a [forced start](forced-start.md), which gave up whatever
+the survivor lacked. Eras, member lists in the bucket, and files that were set aside each limited one kind of that damage, and each had bugs of its own.
+Once [the bucket has the log](../docs/internals/log.md), its head knows what was acknowledged and who the voters are.
+
+## The options
+
+| Option | Verdict |
+|---|---|
+| Keep the poll of all voters, and only add a check against the head | Safe, but a dead node still stops every restart. The model's `waitsForAllVoters` leaks. |
+| Let any majority start whose logs reach the head | Two majorities can then begin one group, and an old disk revives the old one (`claimListsNodes`, `leaderAloneAdmits`). |
+| **A majority claims the head with one conditional write** | Chosen. `lab/model/regroup` checks it, in shapes of up to 13.8 million states. |
+| Recover offline, by writing new directories for stopped nodes | Not built. It needs a shell on every node, and stops the shards that are well. |
+| **Any node carries out an order, with the steps of an ordinary claim** | Chosen. It stores nothing but the claim, so to resume is to repeat. |
+
+## Choices made while building
+
+- **The claimer need not be a voter.** A claim uses only gossip and the head. So the gate and `recover` share `Engine.claim`, and the pass travels in the node's report.
+- **A list's group is that of the log's last committed entry, and not of its last entry.** A follower can append in a new group before its commit index has
+  caught up. Its older list would then outrank a later one, and a new voter would take itself for removed, and drop its files.
+- **The poll of all voters stays, in two places.** A shard with no head has nothing to claim: at its founding, after a restore, and in an upgrade. And a shard of
+  one voter cannot change its leader for a quorum confirmation. The first try left that second use out, and no learner of such a shard ever started.
+  `TestTheOldNodesReturnAfterARecovery` found it.
+- **A removed replica keeps its files until the removal is shipped,** and `node remove` waits for that too. The first try reported the removal once it was
+  committed. `TestTheLastFounderIsRemoved` then turned the founder off, and the shard waited for a voter that only the head still had.
+- **G8 compares voters, and not versions of the list.** Waiting for each addition to be shipped would keep a shard on a full disk, whose leader can ship nothing.
+- **Rows record the term of their last entry,** for G5 and G7. Digests cover that row, so they leave the term out, or an upgrade would raise the alarm.
+- **The wait between claims is reset by a leader,** and not by a minute of service as first designed. A shard that keeps losing its majority still claims at most once in each question's wait.
+- **The limit for a slow read during the question grows.** With a fixed one, a store that always takes two seconds would never let a shard start.
+- **The log's bucket is written before the others.** Otherwise a crash between two writes leaves a record that the loaded rows lack, and the recovered shard stops as foreign.
+- **A claimer concludes the comparison of buckets as a leader does.** A node beside no majority of its peers used to write only once it led, and it now leads only once it has written. Every recovery on a lone survivor failed until then.
+- **A late beat forgives a leader only the time that it lost.** It used to restart the whole wait for a quorum. On a starved machine, a leader that was cut off then led for over a minute, and so would never have consented.
+- **A node learns a head's member list only if it knows one of its nodes.** Otherwise a rehearsal on a copy of the bucket would join the real cluster.
+
+## What it costs
+
+A cold start under a head that is not final waits 3 s for the question. The wait that followed the election is skipped after a claim, so the sum is as before.
+A cold start now needs one write to the bucket before it has a leader, so `status` reports a refused write as the reason why a replica waits.
+One survivor of three is no majority, so `recover` loads the shard, and the early grants on that disk go.
+
+## What is left
+
+- `recover --from-disks` is the old takeover, for a head that is gone, damaged or rolled back, and for undoing a restore. It can lose what the disks lack. `salvage` should replace it, once that reads disks.
+- A shard that has no head and has lost most of its disks can only be salvaged. A forced start could go on from one disk.
+- The flag for others is always set, so a restart beside a dead node still waits unless the stop was clean. The engine's tests cover the clear flag.
+- `recover` loads only the built-in engine. PostgreSQL needs `salvage`, with the cluster off.
+- The time to load 20 million layers has not been measured.
+- The catalog still has `EnterEra`, which only the simulation and some tests call, and reserves still use `AwaitReplicas`.
+- Replies do not yet name their group (G19).
+- `no-stored-list` stays open: nothing in reach shows a move that an earlier version never recorded.
+- The `moved` and `kept` shapes of the model `gate` describe the stored lists and the vouching that the head has replaced.
+- The simulation has no Raft, so it runs neither claims nor loads. The engine's tests run both, in one process, and `test/recover_load_test.go` on real processes.
