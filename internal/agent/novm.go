@@ -30,7 +30,11 @@ type stateSum [sha256.Size]byte
 // captureWithoutVM takes a checkpoint of the disks alone. The memory file stays in it, but cannot
 // be resumed without the state file. The volume keeps that file, because the checkpoint may fail.
 func (a *agent) captureWithoutVM(ctx context.Context, v *volume.Volume) (captured, error) {
-	if a.mayHaveUnknownState(v) {
+	otherState, err := findState(ctx, v, false)
+	if err != nil {
+		return captured{}, err
+	}
+	if otherState != "" || a.mayHaveUnknownState(v) {
 		return captured{}, api.Errorf(api.InvalidArgument,
 			"volume %s may have a saved VM, but has no file called %s to leave out; remove its state yourself if it has one, and give --as-is",
 			v.Name(), vmm.StateFile)

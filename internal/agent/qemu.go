@@ -7,7 +7,6 @@ import (
 	"net"
 	"os"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -136,10 +135,10 @@ func (a *agent) captureUnnamed(ctx context.Context, v *volume.Volume, req *api.C
 		return captured{}, api.Errorf(api.InvalidArgument,
 			"volume %s has the memory of a VM, which must be saved with its disks; name its VMM, or leave the VM out with --no-vm", v.Name())
 	}
-	if a.mayHaveSavedVM(v) && !req.AsIs {
-		return captured{}, api.Errorf(api.InvalidArgument,
-			"volume %s may have the memory and the state of a saved VM, which would be older than its disks; "+
-				"name its VMM with --firecracker or --qmp, leave the VM out with --no-vm, or give --as-is if you have made the files match", v.Name())
+	if !req.AsIs {
+		if err := a.refuseSavedVM(ctx, v); err != nil {
+			return captured{}, err
+		}
 	}
 	checkpoint, err := a.fs.Freeze(ctx, v)
 	if err != nil {
@@ -153,33 +152,6 @@ func (a *agent) captureUnnamed(ctx context.Context, v *volume.Volume, req *api.C
 		return captured{}, err
 	}
 	return captured{checkpoint: checkpoint}, nil
-}
-
-// mayHaveSavedVM reports whether a volume may have the memory of a VM that somebody could resume. A
-// snapshot that was pushed has no description of its VMM, so its files and their users are the only signs.
-func (a *agent) mayHaveSavedVM(v *volume.Volume) bool {
-	hasMemory := v.Mapped() != nil || v.File(defaultMemory) != nil
-	if hasMemory && v.File(vmm.StateFile) != nil {
-		return true
-	}
-	// A Firecracker's state may even be outside the volume.
-	return a.mayHaveVMMemory(v) && (a.fs.HasHadFirecracker(v) || hasRoomForState(v))
-}
-
-// mayHaveVMMemory reports whether a volume's memory file may be more than a VM's size, or plain data.
-func (a *agent) mayHaveVMMemory(v *volume.Volume) bool {
-	image := v.Mapped()
-	if image == nil {
-		return v.File(defaultMemory) != nil && a.fs.HasHadFirecracker(v)
-	}
-	return image.Head() != "" || a.fs.MemoryWriter(v) != "" && a.fs.HasHadFirecracker(v)
-}
-
-// hasRoomForState reports whether a volume with a memory file has enough others for a disk and a
-// state, which can have any name.
-func hasRoomForState(v *volume.Volume) bool {
-	shown := slices.DeleteFunc(v.Files(), func(file *volume.File) bool { return volumefs.IsHidden(file.Name()) })
-	return len(shown) > 2
 }
 
 func (a *agent) captureQEMU(ctx context.Context, v *volume.Volume, socket string, last bool) (captured, error) {
