@@ -27,6 +27,7 @@ import (
 	"github.com/tidemark/tidemark/internal/agent/vmm"
 	"github.com/tidemark/tidemark/internal/agent/volume"
 	"github.com/tidemark/tidemark/internal/agent/volumefs"
+	"github.com/tidemark/tidemark/internal/agent/witness"
 	"github.com/tidemark/tidemark/internal/base/clock"
 	"github.com/tidemark/tidemark/internal/base/health"
 	"github.com/tidemark/tidemark/volume/cache"
@@ -103,6 +104,16 @@ type agent struct {
 	fs         *volumefs.FS
 	fuse       *fusedev.Server
 	prefetcher *resume.Prefetcher
+}
+
+// CheckHost returns an error if an agent on this host could not tell when its disk loses a write. A
+// server does not call it, because VMs that are already running must be served all the same.
+func CheckHost() error {
+	if err := witness.CheckBase(witness.DefaultBase()); err != nil {
+		return fmt.Errorf("the agent needs a tmpfs for the checksums of unsaved writes: %w; "+
+			"set RUNTIME_DIRECTORY to a directory on a tmpfs that outlives the agent", err)
+	}
+	return nil
 }
 
 // Serve runs a server until ctx ends, the mount ends, or the host needs a new holder. The process

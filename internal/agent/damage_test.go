@@ -189,3 +189,20 @@ func TestAServerWaitsForVolumesThatHaveNoNotes(t *testing.T) {
 	h.AwaitSuccessor(server)
 	vm.want("the mapped memory", memory)
 }
+
+func TestAnAgentWithNoTmpfsDoesNotStart(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.newHost()
+	h.Env = []string{"RUNTIME_DIRECTORY=/proc"}
+	h.Launch()
+	select {
+	case <-h.Exited():
+	case <-w.within(timeout).Done():
+		t.Fatal("the agent runs")
+	}
+	log, err := os.ReadFile(h.Log)
+	w.check(err)
+	if !strings.Contains(string(log), "set RUNTIME_DIRECTORY") {
+		t.Errorf("it said: %s", log)
+	}
+}

@@ -30,7 +30,7 @@ var agentCommand = &cobra.Command{
 	Use:   "agent --mount DIR --state DIR",
 	Short: "Run this host's daemon, which serves snapshots as files",
 	Long: `The agent is a host's one holder. It sends the host's heartbeats, and shows each
-volume as a directory under --mount. It needs root and /dev/fuse.
+volume as a directory under --mount. It needs root, /dev/fuse and a tmpfs.
 
 Volumes and the VMs on them outlive the agent's processes. SIGHUP replaces the server
 with the program that is now on disk. After SIGINT or SIGTERM, the agent stops as soon
@@ -79,6 +79,9 @@ func (f *agentFlags) run(cmd *cobra.Command, _ []string) error {
 	outliveLogReader()
 	inherited, isServer := supervisor.Inherit()
 	err := f.complete()
+	if err == nil && !isServer {
+		err = agent.CheckHost()
+	}
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrUsage, err)
 	}

@@ -124,8 +124,8 @@ func (a *adoption) image(id uint64) error {
 	if unreadable(err) {
 		return err
 	}
-	// An image has no other files, so the witness's copy is all that it needs.
-	if err != nil && json.Unmarshal(a.m.disk.witnessOf(imagesDir, id).Copy(recordFile), &record) == nil {
+	// An image has no other files, so a copy of its record is all that it needs.
+	if err != nil && a.m.disk.readCopy(id, err, &record) {
 		a.m.log.Warn("the record of a memory image cannot be read, so its copy is used", "image", id, "error", err)
 		err = nil
 	}

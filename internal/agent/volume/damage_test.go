@@ -12,7 +12,6 @@ import (
 
 	"github.com/tidemark/tidemark/internal/agent/volume"
 	"github.com/tidemark/tidemark/internal/base/testreport"
-	"github.com/tidemark/tidemark/lab/knownbug"
 	"github.com/tidemark/tidemark/lab/loopdisk"
 )
 
@@ -468,10 +467,9 @@ func TestAnImageOutlivesItsRecord(t *testing.T) {
 	}
 }
 
-// The same damage ends an image on a host that has no copy of its record.
+// A host can lose its witness while VMs run.
 func TestAnImageOutlivesItsRecordWithNoWitness(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Open(t, "image-with-no-witness")
 	r := startRepository(t, 1, 1)
 	h := newHost(t, r)
 	h.options = volume.WithWitnessUnder(h.options, noTmpfs)
@@ -486,7 +484,7 @@ func TestAnImageOutlivesItsRecordWithNoWitness(t *testing.T) {
 	must(t, errors.Join(os.Remove(record), os.Mkdir(record, 0o700)))
 	h.restartCold()
 	if h.Image(id) == nil {
-		bug.Fatalf("the image is gone")
+		t.Fatal("the image is gone")
 	}
 	h.awaitHolds(l.newest.Head)
 }

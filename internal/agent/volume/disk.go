@@ -28,6 +28,7 @@ import (
 //	released-BOOT.N        the holds that have been released in this boot
 //	closing.PLACE          a sandbox that has yet to be closed
 //	images/ID/record       an imageRecord
+//	images/ID/spare        a copy of it
 //	volumes/ID/record      a volumeRecord
 //	volumes/ID/snapshot    a link that names the last checkpoint, before the record can
 //	volumes/ID/inventory   the files that the volume's overlay must have
@@ -49,6 +50,7 @@ const (
 	volumesDir  = "volumes"
 	scratchDir  = "tmp"
 	recordFile  = "record"
+	spareFile   = "spare"
 	receiptsDir = "receipts"
 	idsFile     = "ids"
 	unusedFile  = "unused"

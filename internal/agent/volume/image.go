@@ -3,9 +3,12 @@ package volume
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"fmt"
 	"io"
 	"maps"
+	"os"
+	"path/filepath"
 	"slices"
 	"syscall"
 
@@ -112,7 +115,33 @@ func (i *Image) Release() {
 
 // save writes the Image's record, with the chain that holds its layers.
 func (i *Image) save(c *chain) error {
-	return i.m.disk.write(imagesDir, i.id, imageRecord{Boot: i.m.options.BootID, File: i.file, Size: i.size, Chain: c.record})
+	record := imageRecord{Boot: i.m.options.BootID, File: i.file, Size: i.size, Chain: c.record}
+	if err := i.m.disk.writeSpare(i.id, record); err != nil {
+		return err
+	}
+	return i.m.disk.write(imagesDir, i.id, record)
+}
+
+// writeSpare keeps a second copy of an image's record. Only the record says what a running VM's memory
+// is, and the witness's copy goes with its tmpfs.
+func (d *disk) writeSpare(id uint64, record imageRecord) error {
+	text, err := json.Marshal(record)
+	if err != nil {
+		return err
+	}
+	return replaceFile(filepath.Join(d.path(imagesDir, id), spareFile), text)
+}
+
+// readCopy reads a copy of an image's record, given why the record itself was not read. It reports whether there is one.
+func (d *disk) readCopy(id uint64, why error, record *imageRecord) bool {
+	if json.Unmarshal(d.witnessOf(imagesDir, id).Copy(recordFile), record) == nil {
+		return true
+	}
+	if why == errUnused {
+		return false
+	}
+	spare, _ := os.ReadFile(filepath.Join(d.path(imagesDir, id), spareFile)) // what cannot be read does not parse
+	return json.Unmarshal(spare, record) == nil
 }
 
 // Image returns the Image with this ID, or nil.

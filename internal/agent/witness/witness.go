@@ -88,7 +88,7 @@ func find(base, link, boot string) (Dir, error) {
 // start makes empty notes, and points a link at them.
 func start(base, link, boot string) (Dir, error) {
 	prefix, err := prefixOf(base, filepath.Dir(link))
-	if err := errors.Join(err, os.RemoveAll(link), checkTmpfs(base)); err != nil {
+	if err := errors.Join(err, os.RemoveAll(link), CheckBase(base)); err != nil {
 		return Dir{}, err
 	}
 	name := rand.Text()
@@ -134,13 +134,17 @@ func (d Dir) isPrivate() bool {
 	return err == nil && info.IsDir() && info.Mode().Perm() == 0o700 && int(info.Sys().(*syscall.Stat_t).Uid) == os.Geteuid()
 }
 
-func checkTmpfs(base string) error {
+// CheckBase returns an error unless notes can be kept under base.
+func CheckBase(base string) error {
 	var system unix.Statfs_t
 	if err := unix.Statfs(base, &system); err != nil {
 		return fmt.Errorf("%s: %w", base, err)
 	}
 	if system.Type != unix.TMPFS_MAGIC {
 		return fmt.Errorf("%s is not on a tmpfs", base)
+	}
+	if err := unix.Access(base, unix.W_OK); err != nil {
+		return fmt.Errorf("%s: %w", base, err)
 	}
 	return nil
 }
