@@ -411,25 +411,7 @@ func stopWithAndWithoutForce(t *testing.T, flags ...string) {
 	h.wantRefusal(1, "--accept-loss", "checkpoint", "mapped")
 }
 
-// An earlier release kept no notes of descriptors, so any file that it has served may be mapped.
-// That is also true if it has come between two servers of this release.
-func TestAMappingFromBeforeAnUpgradeTearsNoCheckpoint(t *testing.T) {
-	w := newWorld(t, 1)
-	h := w.startHost()
-	h.create("vm", map[string]int64{"disk": page})
-	pages := w.mapShared(h.Path("vm", "disk"))
-	for _, note := range h.notes("writer") {
-		w.check(os.Remove(note))
-	}
-	h.removeLinksOfMount()
-	h.KillServer()
-	h.checkpoint("vm")
-	copy(pages, noise(page))
-	h.endMount()
-	h.wantRefusal(1, "--accept-loss", "checkpoint", "vm")
-}
-
-// removeLinksOfMount leaves only what an earlier release knows of a mount, which is its directory of handles.
+// removeLinksOfMount leaves only a mount's directory of handles, as if the disk had had no room for more.
 func (h host) removeLinksOfMount() {
 	h.w.Helper()
 	h.w.check(filepath.WalkDir(filepath.Join(h.State, "open"), func(path string, entry os.DirEntry, err error) error {
@@ -440,8 +422,7 @@ func (h host) removeLinksOfMount() {
 	}))
 }
 
-// An earlier release does not record whether it has answered all its requests.
-func TestAKilledServerOfAnEarlierReleaseRefusesCheckpoints(t *testing.T) {
+func TestAKilledServerThatLeftNoLinkRefusesCheckpoints(t *testing.T) {
 	w := newWorld(t, 1)
 	h := w.startHost("--no-resend")
 	h.create("vm", map[string]int64{"disk": page})
@@ -451,7 +432,7 @@ func TestAKilledServerOfAnEarlierReleaseRefusesCheckpoints(t *testing.T) {
 	h.wantRefusal(1, "--accept-loss", "checkpoint", "vm")
 }
 
-// The first server of this release has no link to rename, and the disk may have no inode for one.
+// A server may have no link to rename, and the disk may have no inode for one.
 func TestAnUpgradeWithoutResendsNeedsNoInode(t *testing.T) {
 	w := newWorld(t, 1)
 	h := w.newHost("--no-resend")

@@ -165,46 +165,6 @@ func TestQEMUSharesItsMemoryAndCannotChangeIt(t *testing.T) {
 	w.eventually("the opener has exited", func() bool { return !isHelped() })
 }
 
-// An earlier release let QEMU open its memory for writing, and nothing can take a descriptor back.
-func TestAnUpgradedHostSaysWhoseMemoryIsStillExposed(t *testing.T) {
-	w := newWorld(t, 1)
-	h := w.startHost()
-	holder := h.Status().Holder
-	snapshot := w.push(files{"memory": noise(mib)})
-	h.open("old", snapshot)
-	old := w.mapMemory(h.Path("old", "memory"))
-	exposure := func() string {
-		for _, problem := range h.Status().Problems {
-			if problem.Kind == "agent_memory_exposed" {
-				return problem.What
-			}
-		}
-		return ""
-	}
-	h.KillServer()
-	if said := exposure(); said != "" {
-		t.Fatalf("with only read-only descriptors, the status says: %s", said)
-	}
-
-	// This is how that release recorded an open file.
-	handles, err := filepath.Glob(filepath.Join(h.State, "open", "*", "*"))
-	w.check(err)
-	for _, handle := range handles {
-		w.check(os.Rename(handle, strings.TrimSuffix(handle, "-ro")))
-	}
-	h.KillServer()
-	h.open("fork", snapshot)
-	if said := exposure(); !strings.HasSuffix(said, "fork, old") {
-		t.Fatalf("the status says %q", said)
-	}
-	old.unmap()
-	w.eventually("the problem is over", func() bool { return exposure() == "" })
-	h.KillServer()
-	h.close("old")
-	h.close("fork")
-	w.eventually("the holds are released", func() bool { return w.holds(holder) == 0 })
-}
-
 func TestForksShareOneMemoryFile(t *testing.T) {
 	w := newWorld(t, 1)
 	memory := noise(mib)

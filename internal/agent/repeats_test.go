@@ -236,13 +236,9 @@ func TestTheClientsOwnRepeatReachesNoLaterVolume(t *testing.T) {
 
 // leaveUnanswered puts back the record of an open, as if the agent had made the volume and died before it answered.
 func (w *world) leaveUnanswered(h host, name string, req proto.Message) {
-	w.leaveRecord(h, name, "unanswered ", req)
-}
-
-func (w *world) leaveRecord(h host, name, mark string, req proto.Message) {
 	encoded, err := proto.Marshal(req)
 	w.check(err)
-	record := append([]byte(mark+string(proto.MessageName(req))+"\n"), encoded...)
+	record := append([]byte(string(proto.MessageName(req))+"\n"), encoded...)
 	w.check(os.WriteFile(filepath.Join(filepath.Dir(h.Socket()), "requests", name), record, 0o600))
 }
 
@@ -369,26 +365,6 @@ func TestTwoOpensWithNoTokenShareNoVolume(t *testing.T) {
 	for _, err := range append(refusals, err) {
 		w.wantError("another job's open", err, api.AlreadyExists)
 		w.wantErrorSaying(err, "upgrade the SDK")
-	}
-}
-
-// An earlier agent kept its record of a request after it had answered, so only a token can show that a request is a repeat of that.
-func TestAnUpgradeGivesNoVolumeToASecondOpenWithNoToken(t *testing.T) {
-	w := newWorld(t, 1)
-	h := w.startHost()
-	snapshot := w.push(files{"disk": noise(page)})
-	for name, token := range map[string]string{"without": "", "with": "its-token"} {
-		open := &api.OpenVolumeRequest{Name: name, Snapshot: snapshot, Token: token}
-		_, err := h.AgentServiceClient.OpenVolume(w.ctx, open)
-		w.check(err)
-		w.leaveRecord(h, name, "", open)
-		h.KillServer()
-		_, err = h.AgentServiceClient.OpenVolume(w.ctx, open)
-		if token == "" {
-			w.wantError("another job's open", err, api.AlreadyExists)
-		} else {
-			w.check(err)
-		}
 	}
 }
 

@@ -55,12 +55,5 @@ func (l *requestLog) forget(name string) {
 	_ = l.remove(name) // the next volume of that name replaces it
 }
 
-// kindOf returns the first line of a request's record. Without a token, a record counts only until the request is
-// answered (see handOver). Earlier agents kept theirs after that, so those must match nothing.
-func kindOf(req volumeRequest) []byte {
-	kind := string(proto.MessageName(req)) + "\n"
-	if req.GetToken() == "" {
-		kind = "unanswered " + kind
-	}
-	return []byte(kind)
-}
+// kindOf returns the first line of a request's record.
+func kindOf(req volumeRequest) []byte { return []byte(proto.MessageName(req) + "\n") }

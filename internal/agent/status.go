@@ -107,14 +107,6 @@ func (a *agent) problems() []*api.Problem {
 			Advice: "Close volumes, or raise --max-memory, of which the indexes get an eighth.",
 		})
 	}
-	if exposed := a.fs.ExposedVolumes(); len(exposed) > 0 {
-		problems = append(problems, &api.Problem{
-			Kind: "agent_memory_exposed",
-			What: "a VMM that was started before the agent's upgrade may be able to change the memory of the VMs in these volumes: " + strings.Join(exposed, ", "),
-			Advice: "Checkpoint and end each VM that was started before the upgrade, and resume it in a new volume. " +
-				"Until then, open no other tenant's fork of their snapshots on this host.",
-		})
-	}
 	for _, v := range a.manager.Volumes() {
 		status := v.Status()
 		if status.Unchecked != nil {

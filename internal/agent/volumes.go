@@ -219,7 +219,7 @@ func (a *agent) handOver(ctx context.Context, v *volume.Volume, req volumeReques
 func openFromAnother(v *volume.Volume, req volumeRequest) error {
 	advice := ""
 	if req.GetToken() == "" {
-		advice = "; that may have been an earlier try of this call, which has no token to show it, so send one, or upgrade the SDK"
+		advice = "; that may have been an earlier try of this call, which has no token to show it, so send one"
 	}
 	return api.Errorf(api.AlreadyExists, "volume %s is open from another request; close it, or choose another name%s", v.Name(), advice)
 }

@@ -223,5 +223,4 @@ func (c Capturer) ResumeInterrupted(v *volume.Volume) error {
 func (c Capturer) Forget(v *volume.Volume) {
 	// No later volume has its ID, so a note that stays does no harm.
 	_ = os.Remove(c.pausedNote(v))
-	_ = os.Remove(filepath.Join(c.Dir, fmt.Sprint(v.ID(), ".lost"))) // an earlier release may have made it
 }

@@ -129,8 +129,7 @@ func (l *Life) load() {
 }
 
 // nameSender reads the sender from its file, or makes one. It uses none that it could not save, because
-// the next server could then never withdraw this one's reports. The file is not that of the lives,
-// since an earlier version would rewrite that without it.
+// the next server could then never withdraw this one's reports.
 func (l *Life) nameSender() {
 	path := filepath.Join(filepath.Dir(l.o.Path), "sender")
 	sender, err := strconv.ParseUint(readWord(path), 10, 64)

@@ -51,7 +51,7 @@ func TestAFoldThatIsRepeatedLosesNoWrite(t *testing.T) {
 
 func foldTwice(t *testing.T, failAt, dieAt int) (failed, died bool) {
 	refuse := func() bool { return false }
-	options := Options{HasInventory: true, Fault: func(string) error {
+	options := Options{Fault: func(string) error {
 		if refuse() {
 			return errors.New("refused")
 		}
@@ -106,7 +106,8 @@ func mountTmpfs(t *testing.T, bytes int) string {
 func TestFoldsDoNotFillTheDisk(t *testing.T) {
 	const mib = 1 << 20
 	dir := mountTmpfs(t, 64*mib)
-	o, err := Open(dir, small{}, Options{Fault: func(string) error { return nil }})
+	must(t, Init(dir, noFault))
+	o, err := Open(dir, small{}, Options{Fault: noFault})
 	must(t, err)
 	defer o.Close()
 	want := make([]byte, 36*mib)

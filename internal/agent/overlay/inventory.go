@@ -2,9 +2,7 @@ package overlay
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
-	"io/fs"
 	"maps"
 	"os"
 	"path/filepath"
@@ -32,7 +30,7 @@ type inventory struct {
 // fileNames has the names of map files, by the number of their generation.
 type fileNames map[uint64][]string
 
-// Init prepares a new directory, so that every Open of it can set Options.HasInventory.
+// Init prepares a new directory for Open.
 func Init(dir string, fault Fault) error {
 	empty := inventory{dir: &directory{path: dir, fault: fault}}
 	return empty.write(fileNames{})
@@ -43,9 +41,6 @@ func Init(dir string, fault Fault) error {
 func (i *inventory) check(options Options) error {
 	path := filepath.Join(i.dir.path, inventoryFile)
 	text, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) && !options.HasInventory {
-		return i.dir.witness.Check(inventoryFile, nil)
-	}
 	if err != nil {
 		return fmt.Errorf("the list of its files cannot be read: %w", err)
 	}

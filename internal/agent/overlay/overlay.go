@@ -68,8 +68,6 @@ type Options struct {
 	// Frozen is the last generation that the caller may yet pass to Rebase. A generation with no
 	// changes leaves no trace in the directory, and its number must not be used again.
 	Frozen uint64
-	// HasInventory says that Init has prepared the directory. The previous version did not do that.
-	HasInventory bool
 	// Witness has the checksums against which the directory is checked.
 	Witness witness.Dir
 	// MapBytes bounds the memory of the block maps. A change that needs more fails with ENOSPC.
@@ -79,7 +77,7 @@ type Options struct {
 	Fault Fault
 }
 
-// Open loads the changes in a directory, which must exist. They stay frozen, below a new
+// Open loads the changes in a directory, which Init has prepared. They stay frozen, below a new
 // generation.
 func Open(path string, base Base, options Options) (*Overlay, error) {
 	dir := &directory{path: path, witness: options.Witness, fault: options.Fault, budget: newBudget(options.MapBytes, options.Pool)}

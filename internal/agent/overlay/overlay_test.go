@@ -42,6 +42,7 @@ func TestAWindowAcrossTwoPagesOfTheMapEqualsAnArray(t *testing.T) {
 	)
 	ctx := t.Context()
 	dir := t.TempDir()
+	must(t, Init(dir, noFault))
 	open := func() *Overlay {
 		o, err := Open(dir, ones{}, Options{Fault: func(string) error { return nil }})
 		must(t, err)
@@ -92,7 +93,7 @@ func TestAWindowAcrossTwoPagesOfTheMapEqualsAnArray(t *testing.T) {
 // writeGenerations makes a directory with one generation for each text, all written at the same place.
 func writeGenerations(t *testing.T, texts ...string) (dir string, options Options) {
 	dir = t.TempDir()
-	options = Options{Fault: func(string) error { return nil }, HasInventory: true}
+	options = Options{Fault: func(string) error { return nil }}
 	must(t, Init(dir, options.Fault))
 	for _, text := range texts {
 		o, err := Open(dir, ones{}, options)
@@ -141,13 +142,15 @@ func TestAnEmptiedMapIsAClearError(t *testing.T) {
 	}
 }
 
-// oversized is a base with a larger file than can be written to. The previous version opened those.
+// oversized is a base with a larger file than can be written to.
 type oversized struct{ ones }
 
 func (oversized) Sizes() map[string]int64 { return map[string]int64{"disk": MaxFileSize + hugeSize} }
 
 func TestAHoleIsPunchedWhereItWasAskedForOrRefused(t *testing.T) {
-	o, err := Open(t.TempDir(), oversized{}, Options{Fault: func(string) error { return nil }})
+	dir := t.TempDir()
+	must(t, Init(dir, noFault))
+	o, err := Open(dir, oversized{}, Options{Fault: noFault})
 	must(t, err)
 	defer o.Close()
 	if err := o.PunchHole(t.Context(), "disk", MaxFileSize+1<<30, blockSize); !errors.Is(err, syscall.EFBIG) {
@@ -163,3 +166,5 @@ func TestAHoleIsPunchedWhereItWasAskedForOrRefused(t *testing.T) {
 		}
 	}
 }
+
+func noFault(string) error { return nil }

@@ -43,7 +43,7 @@ func newWitnessed(t *testing.T, seed uint64, base string) *witnessed {
 	t.Cleanup(notes.Close)
 	t.Cleanup(notes.Remove)
 	notes.Add("volume")
-	w.options = Options{HasInventory: true, Witness: notes.Sub("volume"), Fault: func(string) error { return w.onStep() }}
+	w.options = Options{Witness: notes.Sub("volume"), Fault: func(string) error { return w.onStep() }}
 	must(t, Init(w.path, w.options.Fault))
 	must(t, w.open())
 	t.Cleanup(func() { w.Close() })

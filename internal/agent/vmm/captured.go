@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"hash/crc32"
 	"io/fs"
 
@@ -27,9 +26,6 @@ const MaxMemory = 1 << 40
 
 func readCaptured(ctx context.Context, v *volume.Volume) (pageSet, error) {
 	image := v.Mapped()
-	if image.Size() > MaxMemory { // an earlier release may have opened it
-		return nil, fmt.Errorf("a memory file of more than %d GiB cannot be captured", MaxMemory>>30)
-	}
 	set := newPageSet(image.Size())
 	file := v.File(capturedFile)
 	if file == nil {

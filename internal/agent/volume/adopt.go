@@ -81,7 +81,7 @@ func (m *Manager) listImages() ([]uint64, error) {
 		return nil, err
 	}
 	for _, id := range found {
-		if entry := entryOf(imagesDir, id); m.disk.witness.Excludes(entry) { // the witness is new, or is an earlier version's
+		if entry := entryOf(imagesDir, id); m.disk.witness.Excludes(entry) { // the witness is new
 			m.disk.witness.Add(entry)
 		}
 	}
@@ -189,7 +189,7 @@ func (a *adoption) intact(id uint64, record volumeRecord) error {
 		a.broken(id, record, fmt.Errorf("%w: the record of its memory image is gone", ErrDamaged))
 		return nil
 	}
-	options := overlay.Options{Included: record.Base.Generation, HasInventory: record.HasInventory, Fault: m.options.fault}
+	options := overlay.Options{Included: record.Base.Generation, Fault: m.options.fault}
 	options.MapBytes = m.options.MapBytes
 	options.Pool = &m.overlays
 	options.Witness = m.disk.witnessOf(volumesDir, id)

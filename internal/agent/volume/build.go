@@ -85,8 +85,8 @@ func (v *Volume) uploadOn(ctx context.Context, p parent, view *overlay.View) (*c
 	})
 }
 
-// checkRecordedFiles returns an error unless a chain has the files that its record says. The previous
-// version garbled names that are not UTF-8, and a checkpoint would save zeros in place of such a file.
+// checkRecordedFiles returns an error unless a chain has the files that its record says. A checkpoint
+// would save zeros in place of a file whose name a damaged record has garbled.
 func checkRecordedFiles(c *layer.Chain, recorded map[string]int64) error {
 	if c == nil {
 		return nil

@@ -56,8 +56,7 @@ const (
 	unusedFile  = "unused"
 	// snapshotLink is a symbolic link, because making one is atomic, and takes no block of a full disk.
 	snapshotLink = "snapshot"
-	// witnessLink has a name that the previous version removes whenever it starts. That version
-	// keeps no witness, so after a downgrade and an upgrade its changes would look like damage.
+	// witnessLink names the directory's witness.
 	witnessLink = "scratch"
 )
 
@@ -94,15 +93,12 @@ type volumeRecord struct {
 	// Created has the sizes of the files that Create has made.
 	Created map[string]int64 `json:"created,omitempty"`
 	// Next is a checkpoint that is uploaded, and whose Publish may have been sent.
-	Next     *position `json:"next,omitempty"`
-	Receipts []receipt `json:"receipts,omitempty"` // only the previous version wrote them here
+	Next *position `json:"next,omitempty"`
 	// Published is the last checkpoint, if the volume could not build on it; see keepWrites.
 	Published *chainRecord `json:"published,omitempty"`
 	Writer    writerRecord `json:"writer,omitzero"`
-	// Made is when the volume was made, in Unix microseconds. It is 0 if the previous version opened it.
+	// Made is when the volume was made, in Unix microseconds.
 	Made int64 `json:"made,omitempty"`
-	// HasInventory is false in a volume that the previous version opened.
-	HasInventory bool `json:"has_inventory,omitempty"`
 	// AdmittedIndexes is how much of the pool for indexes the chain took when the volume was opened.
 	AdmittedIndexes int64 `json:"admitted_indexes,omitempty"`
 

@@ -45,3 +45,6 @@ func (v *Volume) AwaitMerge() {
 		<-v.merge.done
 	}
 }
+
+// NoteRelease records that a hold has been released.
+func (m *Manager) NoteRelease(hold string) { m.holds.noteRelease(hold) }

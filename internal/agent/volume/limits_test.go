@@ -59,7 +59,7 @@ func TestFilesThatAVolumeCannotKeepAreRefused(t *testing.T) {
 		t.Errorf("a name that is not UTF-8 got the answers %v, %v and %v", pushing, naming, creating)
 	}
 
-	// This is what the previous version made of such a name.
+	// With no witness, nothing else notices a name that is garbled in the record.
 	h.kill()
 	h.forgetWitness()
 	record, err := os.ReadFile(h.pathIn(v, "record"))

@@ -27,9 +27,9 @@ type receipt struct {
 	Token string `json:"token"`
 	// Snapshot is nil if it was deleted before the volume heard of it.
 	Snapshot *api.Snapshot `json:"snapshot"`
-	// Request is the one that made the snapshot, without its key. The previous version kept none.
+	// Request is the one that made the snapshot, without its key.
 	Request *api.PublishRequest `json:"request,omitempty"`
-	// Mode is as in PublishOptions. The previous version kept none.
+	// Mode is as in PublishOptions.
 	Mode string `json:"mode,omitempty"`
 }
 
@@ -78,9 +78,6 @@ func deletedSince(token, snapshot string) error {
 // difference says how the receipt's snapshot differs from what the options ask for, or returns "". A repeat may leave
 // out the namespace and the labels. But one that leaves out the lifetime asks for a snapshot that never expires.
 func (r *receipt) difference(o PublishOptions) string {
-	if r.Request == nil {
-		return ""
-	}
 	lifetime := time.Duration(r.Request.TtlMs) * time.Millisecond
 	switch {
 	case o.Namespace != "" && o.Namespace != r.Request.Namespace:
@@ -101,7 +98,7 @@ func (r *receipt) difference(o PublishOptions) string {
 func (v *Volume) lookUp(ctx context.Context, r *receipt) (*api.Snapshot, error) {
 	snapshot, err := v.findSnapshot(ctx, r.Snapshot.Id)
 	forbidden := errors.Is(err, api.NotGranted) || errors.Is(err, api.GrantLapsed) || errors.Is(err, api.PermissionDenied)
-	if !forbidden || r.Request == nil {
+	if !forbidden {
 		return snapshot, err
 	}
 	// Where hosts need grants, they may not look up a snapshot from before a merge. But the retry
@@ -128,12 +125,6 @@ func (v *Volume) findSnapshot(ctx context.Context, snapshot string) (*api.Snapsh
 func (v *Volume) findReceipt(token string) (*receipt, error) {
 	if token == "" {
 		return nil, nil
-	}
-	v.mu.Lock()
-	inherited := v.record.Receipts
-	v.mu.Unlock()
-	if i := slices.IndexFunc(inherited, func(r receipt) bool { return r.Token == token }); i >= 0 {
-		return &inherited[i], nil
 	}
 	text, err := os.ReadFile(v.receiptPath(token))
 	if errors.Is(err, fs.ErrNotExist) {

@@ -25,9 +25,6 @@ const (
 	releasedFiles = 256
 )
 
-// earlierReleasedFiles are those in which the previous version kept its latest releases.
-var earlierReleasedFiles = []string{"released", "released.old"}
-
 // releasedHolds remembers the holds that this directory's Managers have released, because a restore
 // or a forced start can bring them back. A hold that merely has no record here may not be released,
 // since it can belong to another agent with the same holder.
@@ -54,27 +51,19 @@ func (r releasedHolds) add(hold string) error {
 
 // has reports whether a hold has been released.
 func (r releasedHolds) has(hold string) (bool, error) {
-	for _, name := range append([]string{r.fileOf(hold)}, earlierReleasedFiles...) {
-		text, err := os.ReadFile(filepath.Join(r.dir, name))
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return false, err
-		}
-		if bytes.Contains(text, []byte("\n"+hold+";")) {
-			return true, nil
-		}
+	text, err := os.ReadFile(filepath.Join(r.dir, r.fileOf(hold)))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return false, err
 	}
-	return false, nil
+	return bytes.Contains(text, []byte("\n"+hold+";")), nil
 }
 
 // forgetEarlierBoots ignores errors, since a file that stays only takes room until the next try.
 func (r releasedHolds) forgetEarlierBoots() {
 	entries, _ := os.ReadDir(r.dir)
 	for _, entry := range entries {
-		if !strings.HasPrefix(entry.Name(), releasedPrefix) || strings.HasPrefix(entry.Name(), r.prefix()) {
-			continue
-		}
-		for _, name := range append([]string{entry.Name()}, earlierReleasedFiles...) {
-			_ = os.Remove(filepath.Join(r.dir, name))
+		if strings.HasPrefix(entry.Name(), releasedPrefix) && !strings.HasPrefix(entry.Name(), r.prefix()) {
+			_ = os.Remove(filepath.Join(r.dir, entry.Name()))
 		}
 	}
 }

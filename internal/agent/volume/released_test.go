@@ -2,7 +2,6 @@ package volume_test
 
 import (
 	"fmt"
-	"os"
 	"path/filepath"
 	"testing"
 	"time"
@@ -10,8 +9,7 @@ import (
 	"github.com/tidemark/tidemark/internal/agent/volume"
 )
 
-// The previous version's lists of released holds still count after an upgrade. No list outlasts a reboot.
-func TestReleasedHoldsAreRememberedThroughAnUpgradeUntilAReboot(t *testing.T) {
+func TestReleasedHoldsAreRememberedThroughARestartUntilAReboot(t *testing.T) {
 	t.Parallel()
 	r := startRepository(t, 1, 1)
 	h := newHost(t, r)
@@ -19,15 +17,13 @@ func TestReleasedHoldsAreRememberedThroughAnUpgradeUntilAReboot(t *testing.T) {
 	snapshot := publish(t, h, v)
 	must(t, v.Close(h.ctx()))
 	h.awaitClean()
-	h.kill()
 	pin := func() string {
 		hold, err := r.sdk.Host(h.holder).Pin(t.Context(), snapshot.Id)
 		must(t, err)
 		return hold.ID()
 	}
-	for _, name := range []string{"released", "released.old"} {
-		must(t, os.WriteFile(filepath.Join(h.dir, "state", name), []byte("\n"+pin()+";"), 0o600))
-	}
+	h.NoteRelease(pin()) // This stands for a hold that a restore has brought back.
+	h.kill()
 	others := pin() // This stands for the hold of another agent with the same holder.
 
 	h.options = volume.WithCheckEvery(h.options, 100*time.Millisecond)

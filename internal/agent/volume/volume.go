@@ -75,7 +75,6 @@ func (m *Manager) newVolume(record volumeRecord, base *chain, newFiles map[strin
 	record.Boot = m.options.BootID
 	record.Base.Chain = base.record
 	record.Created = newFiles
-	record.HasInventory = true
 	record.Made = time.Now().UnixMicro()
 	v := m.blankVolume(id, record)
 	v.base = base
@@ -94,7 +93,7 @@ func (v *Volume) setUp(newFiles map[string]int64, o OpenOptions) (err error) {
 		return err
 	}
 	v.overlay, err = overlay.Open(dir, v.base, overlay.Options{
-		HasInventory: true, Witness: v.m.disk.witnessOf(volumesDir, v.id), Fault: v.m.options.fault,
+		Witness: v.m.disk.witnessOf(volumesDir, v.id), Fault: v.m.options.fault,
 		MapBytes: v.m.options.MapBytes, Pool: &v.m.overlays,
 	})
 	if err != nil {

@@ -154,7 +154,7 @@ func New(manager *volume.Manager, o Options) *FS {
 		err = errors.Join(err, fs.adoptWriters(fs.show(v)))
 	}
 	if err == nil {
-		err = o.Handles.markTracked()
+		err = o.Handles.markServed()
 	}
 	if err != nil {
 		o.Log.Error("cannot record which files may be mapped; the next server tries again", "error", err)

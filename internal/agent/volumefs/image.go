@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"path/filepath"
 	"slices"
 	"time"
 
@@ -78,34 +77,10 @@ func (fs *FS) openImage(i *image, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Statu
 	return fuse.ToStatus(err)
 }
 
-// ExposedVolumes returns the names of the volumes whose memory a process may be able to change,
-// because it opened that file under an earlier release. That release allowed O_RDWR, and did not
-// record who used it. An image whose volumes have all been closed is listed by its ID.
-func (fs *FS) ExposedVolumes() []string {
-	fs.mu.Lock()
-	defer fs.mu.Unlock()
-	var names []string
-	for _, id := range fs.o.Handles.exposedImages() {
-		i, exists := fs.node(nodeID(id, "")).(*image)
-		if !exists || len(i.paths) == 0 {
-			names = append(names, fmt.Sprintf("(closed, with memory file %d)", id))
-			continue
-		}
-		for _, path := range i.paths {
-			names = append(names, filepath.Base(filepath.Dir(path)))
-		}
-	}
-	slices.Sort(names)
-	return names
-}
-
 // closeImage is called once a descriptor has been closed and its mappings are gone.
 func (fs *FS) closeImage(i *image, handle uint64) {
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
-	if fs.o.Handles.mayBeWritable(i.content.ID(), handle) {
-		fs.o.Pusher.Invalidate(i.id, 0, 0) // so that no page that it may have changed outlives it
-	}
 	err := fs.o.Handles.remove(i.content.ID(), handle)
 	if err != nil {
 		fs.o.Log.Error("cannot record that a memory file was closed", "error", err)

@@ -14,8 +14,7 @@ import (
 
 // A link beside a mount's handles says how its last server has ended. It has the suffix undrained from
 // before such a server takes its first request until it has answered its last, and then drained.
-// An earlier release removes the link when it starts, and a full disk may have no room for one, so
-// without resends only drained shows that no request has failed.
+// A full disk may have no room for the link, so without resends only drained shows that no request has failed.
 const (
 	undrained = ".undrained"
 	drained   = ".drained"

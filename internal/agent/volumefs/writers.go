@@ -20,7 +20,7 @@ import (
 
 const (
 	// untrackedHandle stands for any number of descriptors whose release we would not recognise, so
-	// its note stays. An earlier release gave this handle to every descriptor.
+	// its note stays.
 	untrackedHandle = 0
 	// maxTrackedHandles bounds the notes of one file.
 	maxTrackedHandles = 64
@@ -64,15 +64,6 @@ func (fs *FS) adoptWriters(d *directory) error {
 			default:
 				f.writers.abandoned = append(f.writers.abandoned, key)
 			}
-		}
-	}
-	if !fs.o.Handles.mayBeUntracked {
-		return nil
-	}
-	for _, f := range files {
-		_, err := fs.addWriter(f, untrackedHandle)
-		if err != nil {
-			return fmt.Errorf("%s: %w", fs.pathOf(f), err)
 		}
 	}
 	return nil
