@@ -249,6 +249,7 @@ func (a *agent) start(ctx context.Context, from supervisor.Inheritance, pusher *
 		return err
 	}
 	a.resumeFirecrackers(background)
+	go a.fs.ReleaseForgotten(ctx)
 	close(a.ready)
 	return nil
 }

@@ -96,13 +96,16 @@ func (p *Pusher) Invalidate(node uint64, offset, length int64) <-chan struct{} {
 
 // DropName makes the kernel forget a name that it has cached in a directory, and closes the channel
 // when it has. Processes that have the file open are not disturbed. It waits for the directory's lock.
-func (p *Pusher) DropName(directory uint64, name string) <-chan struct{} {
+//
+// The kernel drops a file's cached pages with its last name, so DropName first looks up otherPath, unless that is empty.
+func (p *Pusher) DropName(directory uint64, name, otherPath string) <-chan struct{} {
 	var message [16]byte // struct fuse_notify_inval_entry_out
 	binary.NativeEndian.PutUint64(message[0:], directory)
 	binary.NativeEndian.PutUint32(message[8:], uint32(len(name)))
 	done := make(chan struct{})
 	go func() {
 		p.jobs <- func() {
+			_ = unix.Access(otherPath, unix.F_OK)                                          // if it fails, the pages are read again
 			_ = notify(p.device, fuse.NOTIFY_INVAL_ENTRY, message[:], []byte(name+"\x00")) // it fails if the kernel has no such name
 			close(done)
 		}

@@ -77,6 +77,8 @@ type FS struct {
 	hasUnrecordedLoss bool
 	// foundBroken says that this server could not adopt some volume, and so does not know all files that exist.
 	foundBroken bool
+	// losesRequests says that the kernel cannot resend the requests of a server that dies.
+	losesRequests bool
 
 	nodes sync.Map // node IDs to *directory, *file or *image
 
@@ -206,11 +208,22 @@ func (fs *FS) show(v *volume.Volume) *directory {
 // Remove makes a volume disappear. Its mapped memory file stays readable for the
 // processes that have it open.
 func (fs *FS) Remove(v *volume.Volume) {
+	d := fs.hide(v)
+	if d == nil || d.image == nil {
+		return
+	}
+	if fs.losesRequests {
+		fs.dropImageName(d)
+	}
+}
+
+// hide returns the node that a volume had, or nil.
+func (fs *FS) hide(v *volume.Volume) *directory {
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
 	d := fs.directories[v.Name()]
 	if d == nil {
-		return
+		return nil
 	}
 	delete(fs.directories, v.Name())
 	fs.nodes.Delete(d.id)
@@ -221,6 +234,7 @@ func (fs *FS) Remove(v *volume.Volume) {
 		d.image.removePath(fs.imagePath(d))
 		fs.releaseIfUnused(d.image)
 	}
+	return d
 }
 
 func (fs *FS) imagePath(d *directory) string {

@@ -4,8 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 )
@@ -77,6 +79,17 @@ func (h *Handles) Uses(image uint64) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	return len(h.open[image]) > 0
+}
+
+// all returns the open handles, by image.
+func (h *Handles) all() map[uint64][]uint64 {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	all := map[uint64][]uint64{}
+	for image, handles := range h.open {
+		all[image] = slices.Collect(maps.Keys(handles))
+	}
+	return all
 }
 
 func (h *Handles) remember(image, handle uint64) {

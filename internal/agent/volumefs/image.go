@@ -143,11 +143,5 @@ func (fs *FS) Push(content *volume.Image, runs []fusedev.Pages) error {
 	}
 	// If the image has no path left, some process still has it open, so the kernel already knows
 	// the node.
-	var path string
-	fs.mu.Lock()
-	if len(i.paths) > 0 {
-		path = i.paths[0]
-	}
-	fs.mu.Unlock()
-	return fs.o.Pusher.Push(i.id, path, runs...)
+	return fs.o.Pusher.Push(i.id, fs.anyPathOf(i), runs...)
 }

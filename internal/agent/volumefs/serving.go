@@ -37,6 +37,7 @@ func (fs *FS) servingLink(suffix string) string { return fs.o.Handles.dir + suff
 // failed with the last server. If resends is false, the next server does the same, unless this one
 // calls EndServing.
 func (fs *FS) BeginServing(resends bool) error {
+	fs.losesRequests = !resends
 	if MayHaveFailedRequests(filepath.Dir(fs.o.Handles.dir), fs.o.Handles.mountID, resends) {
 		fs.allowForFailedRequests()
 	}
