@@ -336,3 +336,37 @@ func TestAGuestCannotSpendTheReserve(t *testing.T) {
 	w.wantFile(h.Path("fork", "disk"), content["disk"])
 	w.wantFile(h.Path("fork", "memory"), f.memory)
 }
+
+func TestOneVolumeDoesNotFillTheDiskForAll(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.newHost("--cache", t.TempDir())
+	w.check(os.Mkdir(h.State, 0o700))
+	w.check(unix.Mount("state", h.State, "tmpfs", 0, "size=160m"))
+	w.Cleanup(func() { w.check(unix.Unmount(h.State, syscall.MNT_DETACH)) })
+	h.start()
+	h.create("greedy", map[string]int64{"disk": 0})
+	h.create("other", nil)
+	disk, err := os.OpenFile(h.Path("greedy", "disk"), os.O_WRONLY, 0)
+	w.check(err)
+	defer disk.Close()
+	content := noise(170 * mib)
+	written, err := disk.Write(content)
+	w.wantError("writing more than the disk has", err, unix.ENOSPC)
+	if written < 70*mib || written > 80*mib {
+		t.Fatalf("the volume got %d MiB of 160", written/mib)
+	}
+
+	h.KillServer()
+	_, err = disk.Write(noise(mib))
+	w.wantError("writing more after a restart", err, unix.ENOSPC)
+	w.check(disk.Truncate(int64(written)))
+	_, err = disk.WriteAt(content[:mib], 0) // this takes no more room
+	w.check(err)
+	w.check(os.WriteFile(h.Path("other", "disk"), noise(mib), 0o600))
+	h.checkpoint("other")
+	w.wantSnapshot(h.checkpoint("greedy"), files{"disk": content[:written]})
+	w.eventually("the checkpoint has made room", func() bool {
+		_, err := disk.WriteAt(content[:8*mib], int64(written))
+		return err == nil
+	})
+}

@@ -27,6 +27,7 @@ type Pool struct{ mapBytes, deltas atomic.Int64 }
 // to the newest generation are refused, so a checkpoint can always be made, and frees what it includes.
 type budget struct {
 	mapBytes, deltas quota
+	disk             diskShare
 	sumsBytes        atomic.Int64 // on the tmpfs; see sums.checkRoom
 
 	mu       sync.Mutex
@@ -148,6 +149,7 @@ func (b *budget) isShort() bool {
 func (b *budget) count(d *delta, sign int64) {
 	b.deltas.add(sign)
 	b.mapBytes.add(sign * d.blocks.cost())
+	b.disk.used.Add(sign * d.blocks.written())
 }
 
 // checkDelta returns an error if there is no room for another delta. A removal gets more, because

@@ -235,6 +235,7 @@ func (d *delta) mark(from, to int64, kind Kind) error {
 		if err := d.writeMap("mark blocks", edited, headerSize+offset, sum); err != nil {
 			return err
 		}
+		d.dir.budget.disk.used.Add(d.blocks.writtenGrowth(edited, offset))
 		d.mu.Lock()
 		d.blocks.set(number, &next)
 		d.mu.Unlock()
@@ -347,6 +348,9 @@ func (d *delta) write(p []byte, offset int64, below fetched) error {
 	end := offset + int64(len(p))
 	partial, err := d.partialBlocks(offset, end, below)
 	if err != nil {
+		return err
+	}
+	if err := d.checkWrite(offset, end); err != nil {
 		return err
 	}
 	size := d.header.Size
