@@ -39,6 +39,10 @@ type fakeFirecracker struct {
 	afterSync    func()   // it runs before the reply
 	kinds        []string // of the snapshots so far
 	config       string   // the answer to GET /vm/config, or "" to refuse that call
+	// receives makes a packet arrive during each snapshot, as in a VM that was loaded and has had no request to pause.
+	receives bool
+	// unplugged is how many pages at the end of the memory no snapshot writes.
+	unplugged int
 }
 
 func (w *world) startFirecracker(dir string, memory []byte) *fakeFirecracker {
@@ -116,6 +120,7 @@ func (f *fakeFirecracker) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 			f.beforePause()
 		}
 		f.state = strings.Replace(body["state"], "Resumed", "Running", 1)
+		f.receives = false
 		err = nil
 	case "PUT /snapshot/create":
 		if f.state == "Paused" {
@@ -155,7 +160,7 @@ func (f *fakeFirecracker) writeMemory(path string, full bool) error {
 	if f.duringCreate != nil {
 		f.duringCreate()
 	}
-	for number := 0; err == nil && number < len(f.memory)/page; number++ {
+	for number := 0; err == nil && number < len(f.memory)/page-f.unplugged; number++ {
 		if full || f.dirty[number] {
 			_, err = file.WriteAt(f.memory[number*page:][:page], int64(number*page))
 		}
@@ -164,6 +169,9 @@ func (f *fakeFirecracker) writeMemory(path string, full bool) error {
 		return err
 	}
 	clear(f.dirty)
+	if f.receives {
+		copy(f.memory, noise(page))
+	}
 	err = file.Sync()
 	if f.afterSync != nil {
 		f.afterSync()

@@ -101,6 +101,11 @@ func (c Capturer) Capture(ctx context.Context, v *volume.Volume, socket, directo
 		return Capture{}, err
 	}
 	if info.State == "Paused" {
+		// A VM that was loaded and never resumed counts as paused, but its devices run until this call.
+		err = p.setState(context.WithoutCancel(ctx), "Paused")
+		if err != nil {
+			return Capture{}, err
+		}
 		capture.Checkpoint, err = c.snapshot(ctx, v, todo, directory)
 		return capture, err
 	}
@@ -152,31 +157,9 @@ func (c Capturer) snapshot(ctx context.Context, v *volume.Volume, todo plan, dir
 			return nil, err
 		}
 	}
-	// Unless we see all of this snapshot arrive, only a full one can follow it.
-	err = c.FS.SetMemoryWriter(v, volumefs.UnknownWriter)
+	err = c.create(ctx, v, watch, todo, kind, directory)
 	if err != nil {
 		return nil, err
-	}
-	// Like the request to pause, this one must have its answer before we resume the VM.
-	err = todo.process.call(context.WithoutCancel(ctx), http.MethodPut, "/snapshot/create", map[string]string{
-		"snapshot_type": kind,
-		"snapshot_path": path.Join(directory, stateFile),
-		"mem_file_path": path.Join(directory, v.Mapped().Name()+volumefs.DiffSuffix),
-	}, nil)
-	if err != nil {
-		return nil, err
-	}
-	// Firecracker's last step is to sync the file that it has written. If we saw no sync, it wrote
-	// somewhere else.
-	if !watch.DiffSynced() {
-		return nil, fmt.Errorf("the snapshot went to %s, which for this Firecracker is not volume %s; the next checkpoint will read all memory", directory, v.Name())
-	}
-	if kind == "Diff" {
-		// Somebody may have taken another snapshot since the pages were copied.
-		err = todo.mirror.Compare(ctx)
-		if err != nil {
-			return nil, err
-		}
 	}
 	checkpoint, err := watch.Freeze(ctx)
 	if err != nil {
@@ -195,6 +178,42 @@ func (c Capturer) snapshot(ctx context.Context, v *volume.Volume, todo plan, dir
 			"leave the VM paused until the checkpoint has returned", name)
 	}
 	return checkpoint, nil
+}
+
+// create has a paused VM write a snapshot of some kind, and returns once the volume's memory is that VM's.
+func (c Capturer) create(ctx context.Context, v *volume.Volume, watch *volumefs.Watch, todo plan, kind, directory string) error {
+	// Unless we see all of this snapshot arrive, only a full one can follow it.
+	err := c.FS.SetMemoryWriter(v, volumefs.UnknownWriter)
+	if err != nil {
+		return err
+	}
+	if kind == "Full" {
+		watch.ExpectAllMemory()
+	}
+	// Like the request to pause, this one must have its answer before we resume the VM.
+	err = todo.process.call(context.WithoutCancel(ctx), http.MethodPut, "/snapshot/create", map[string]string{
+		"snapshot_type": kind,
+		"snapshot_path": path.Join(directory, stateFile),
+		"mem_file_path": path.Join(directory, v.Mapped().Name()+volumefs.DiffSuffix),
+	}, nil)
+	if wanted := watch.WantedMemory(); err != nil && wanted != 0 {
+		return fmt.Errorf("the VM has %d MiB of memory, including any that can be plugged in, but the file %s has %d MiB, so the VM cannot be saved here; "+
+			"save its disks with --no-vm, and boot it in a volume whose memory has that size", wanted>>20, v.Mapped().Name(), v.Mapped().Size()>>20)
+	}
+	if err != nil {
+		return err
+	}
+	// Firecracker's last step is to sync the file that it has written. If we saw no sync, it wrote
+	// somewhere else.
+	if !watch.DiffSynced() {
+		return fmt.Errorf("the snapshot went to %s, which for this Firecracker is not volume %s; the next checkpoint will read all memory", directory, v.Name())
+	}
+	if kind == "Full" {
+		// Firecracker skips the memory that has been unplugged, whose old bytes no fork may get.
+		return watch.ZeroUnwrittenMemory(ctx)
+	}
+	// Somebody may have taken another snapshot since the pages were copied.
+	return todo.mirror.Compare(ctx)
 }
 
 // ResumeInterrupted lets a volume's VM go on if an agent has left it paused.

@@ -6,8 +6,6 @@ import (
 	"io/fs"
 	"slices"
 	"sync/atomic"
-
-	"golang.org/x/sys/unix"
 )
 
 // Fold makes one generation of the frozen ones whose numbers lie between two, both
@@ -106,13 +104,13 @@ var reserved atomic.Int64
 // reserve lets all folds together take at most half of the disk's free space. A fold frees nothing
 // until its copy is complete, so one that filled the disk would leave it full.
 func (d *directory) reserve(bytes int64) (release func(), err error) {
-	var disk unix.Statfs_t
-	if err := unix.Statfs(d.path, &disk); err != nil {
+	free, err := d.freeBytes()
+	if err != nil {
 		return nil, err
 	}
 	release = func() { reserved.Add(-bytes) }
 	total := reserved.Add(bytes)
-	if bytes > 0 && total > int64(disk.Bavail)*disk.Bsize/2 {
+	if bytes > 0 && total > free/2 {
 		release()
 		return nil, errNoRoomToFold
 	}

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
 	"github.com/tidemark/tidemark/internal/agent/vmm/qmp"
@@ -58,6 +59,42 @@ func openFiles(pid int, files Files) ([]openFile, error) {
 		})
 	}
 	return open, nil
+}
+
+// withSharedMappings adds to a process's open files those that it can write through a mapping alone.
+// From 1.16 on, Firecracker keeps no descriptor of its persistent memory.
+func withSharedMappings(open []openFile, pid int, files Files) ([]openFile, error) {
+	process, err := procfs.NewProc(pid)
+	if err != nil {
+		return nil, err
+	}
+	areas, err := process.ProcMaps()
+	for _, area := range areas {
+		id := fileID{device: area.Dev, inode: area.Inode}
+		isListed := slices.ContainsFunc(open, func(f openFile) bool { return f.id == id && f.readWrite })
+		if isListed || !writesToFile(area) {
+			continue
+		}
+		inMount := id.device == files.Device
+		open = append(open, openFile{
+			name:      filepath.Base(strings.TrimSuffix(area.Pathname, " (deleted)")),
+			id:        id,
+			canBeDisk: true,
+			readWrite: true,
+			inMount:   inMount,
+			inVolume:  inMount && slices.Contains(files.Others, id.inode),
+		})
+	}
+	return open, err
+}
+
+// writesToFile reports whether stores to an area reach a file that is not just anonymous memory.
+func writesToFile(area *procfs.ProcMap) bool {
+	if !area.Perms.Shared || !area.Perms.Write {
+		return false
+	}
+	isAnonymous := strings.HasPrefix(area.Pathname, "/memfd:") || strings.HasPrefix(area.Pathname, "/dev/zero")
+	return strings.HasPrefix(area.Pathname, "/") && !isAnonymous
 }
 
 // A blockNode is a part of one of QEMU's disks.
@@ -127,6 +164,9 @@ type Drive struct {
 // CheckDrives is checkDisks for a VMM that lists its drives by their paths.
 func CheckDrives(pid int, files Files, drives []Drive) error {
 	open, err := openFiles(pid, files)
+	if err == nil {
+		open, err = withSharedMappings(open, pid, files)
+	}
 	if err != nil {
 		return fmt.Errorf("the VMM's drives cannot be checked; run the agent as root, in the host's PID namespace: %w", err)
 	}

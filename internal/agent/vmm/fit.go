@@ -80,11 +80,40 @@ func release(version string) string {
 	return regexp.MustCompile(`^[0-9]+\.[0-9]+`).FindString(version)
 }
 
+// canLoad reports whether a VMM reads the state that another has saved.
+func (d Description) canLoad(saved Description) bool {
+	if d.VMM != saved.VMM {
+		return false
+	}
+	if format, savedFormat := d.format(), saved.format(); format != 0 && savedFormat != 0 {
+		return format == savedFormat
+	}
+	return release(d.Version) == release(saved.Version)
+}
+
+// format returns the number of a Firecracker's snapshot format where that does not follow its releases,
+// and otherwise 0. Firecracker's API does not report it, so these are from its source.
+func (d Description) format() int {
+	var minor, patch int
+	_, err := fmt.Sscanf(d.Version, "1.%d.%d", &minor, &patch)
+	switch {
+	case d.VMM != "firecracker", err != nil:
+		return 0
+	case minor == 16 && patch < 2:
+		return 10
+	case minor == 16:
+		return 11
+	case minor == 17, minor == 18:
+		return 12
+	}
+	return 0
+}
+
 // Check returns an error with every reason why a VM that was saved on one host may fail on another.
 // It does not compare the VMMs if here does not name one.
 func Check(saved, here Description) error {
 	var reasons []string
-	if here.VMM != "" && (saved.VMM != here.VMM || release(saved.Version) != release(here.Version)) {
+	if here.VMM != "" && !here.canLoad(saved) {
 		reasons = append(reasons, fmt.Sprintf("it was saved by %s %s, and this is %s %s", saved.VMM, saved.Version, here.VMM, here.Version))
 	}
 	if !saved.Emulated {

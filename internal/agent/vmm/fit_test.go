@@ -37,3 +37,15 @@ func TestCheckGivesTheReason(t *testing.T) {
 		}
 	}
 }
+
+func TestFirecrackersFitByTheirSnapshotFormats(t *testing.T) {
+	for versions, fits := range map[[2]string]bool{
+		{"1.16.1", "1.16.2"}: false, {"1.16.2", "1.16.1"}: false, {"1.16.2", "1.17.0"}: false, {"1.15.1", "1.16.0"}: false,
+		{"1.17.0", "1.18.0"}: true, {"1.16.2", "1.16"}: true, {"1.18.0", "1.19.0"}: false,
+	} {
+		err := Check(Description{VMM: "firecracker", Version: versions[0]}, Description{VMM: "firecracker", Version: versions[1]})
+		if (err == nil) != fits {
+			t.Errorf("%v: %v", versions, err)
+		}
+	}
+}

@@ -43,14 +43,19 @@ func LockMonitor(socket string) (*os.File, error) {
 }
 
 // opensReadOnly reports whether QEMU can be told to map a read-only file as the VM's memory.
-func (l Launch) opensReadOnly() bool {
+func (l Launch) opensReadOnly() bool { return l.isAtLeast(8, 2) }
+
+// opensState reports whether QEMU can be told to resume from a path. QEMU 11 can resume from a plain file in no other way.
+func (l Launch) opensState() bool { return l.isAtLeast(8, 2) }
+
+func (l Launch) isAtLeast(leastMajor, leastMinor int) bool {
 	var major, minor int
 	_, _ = fmt.Sscanf(l.Version, "%d.%d", &major, &minor) // an unreadable version counts as old
-	return major > 8 || major == 8 && minor >= 2
+	return major > leastMajor || major == leastMajor && minor >= leastMinor
 }
 
 // Arguments returns what QEMU needs besides the description of its machine. If
-// there is a state to resume from, QEMU must inherit it as the descriptor stateFD.
+// there is a state to resume from, a QEMU before 8.2 must inherit it as the descriptor stateFD.
 func (l Launch) Arguments(stateFD int) []string {
 	// In QEMU's options, a comma that is part of a value is doubled.
 	escape := strings.NewReplacer(",", ",,").Replace
@@ -64,16 +69,19 @@ func (l Launch) Arguments(stateFD int) []string {
 		"-machine", "memory-backend=tidemark-memory",
 		"-qmp", "unix:" + escape(l.QMP) + ",server=on,wait=off",
 	}
-	if l.State != "" {
-		arguments = append(arguments, "-incoming", fmt.Sprintf("fd:%d", stateFD))
+	switch {
+	case l.State == "":
+		return arguments
+	case l.opensState():
+		return append(arguments, "-incoming", "file:"+l.State)
 	}
-	return arguments
+	return append(arguments, "-incoming", fmt.Sprintf("fd:%d", stateFD))
 }
 
 // Exec replaces this process with QEMU. It returns only if that fails.
 func (l Launch) Exec(program string, arguments []string) error {
 	stateFD := -1
-	if l.State != "" {
+	if l.State != "" && !l.opensState() {
 		// Unlike os.Open, this leaves the descriptor open across exec.
 		fd, err := unix.Open(l.State, unix.O_RDONLY, 0)
 		if err != nil {

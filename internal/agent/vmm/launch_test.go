@@ -13,3 +13,12 @@ func TestANewQEMUIsToldToOpenItsMemoryReadOnly(t *testing.T) {
 		}
 	}
 }
+
+func TestANewQEMUIsGivenItsStateByPath(t *testing.T) {
+	for version, want := range map[string]string{"7.2.22": "fd:3", "8.1.5": "fd:3", "8.2.0": "file:/vm/state", "11.0.0": "file:/vm/state"} {
+		arguments := strings.Join(Launch{State: "/vm/state", Version: version}.Arguments(3), " ")
+		if !strings.HasSuffix(arguments, " -incoming "+want) {
+			t.Errorf("QEMU %q gets %s", version, arguments)
+		}
+	}
+}

@@ -182,6 +182,9 @@ func (fs *FS) writeAt(ctx *callerContext, f *file, data []byte, offset int64) (i
 		return 0, err
 	}
 	n, err := f.content.WriteAt(ctx, data, offset)
+	if n > 0 {
+		f.directory.noteDiffRange(span{offset, offset + int64(n)})
+	}
 	// A capture may have begun while the write was waiting for the store.
 	return n, cmp.Or(err, fs.noteDiffWrite(f.directory, ctx.thread))
 }
@@ -253,6 +256,9 @@ func (fs *FS) truncate(f *file, size int64) fuse.Status {
 		return fs.fileStatus(f, err)
 	case size == 0:
 		return fuse.OK
+	}
+	if writers := f.directory.diffWriters.Load(); writers != nil {
+		writers.wantedSize.Store(size)
 	}
 	fs.o.Log.Warn("refused to resize a memory diff", "volume", f.directory.volume.Name(), "size", f.content.Size(), "wanted", size)
 	return fuse.EINVAL

@@ -1,0 +1,72 @@
+package agent_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"golang.org/x/sys/unix"
+)
+
+func TestAFirecrackerThatOnlyMapsItsPersistentMemoryIsSaved(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.startHost()
+	h.create("vm", map[string]int64{"memory": mib, "mapped-pmem": page})
+	f := w.startFirecracker(filepath.Dir(h.State), make([]byte, mib))
+	f.run(1)
+	attach := func(path string) []byte {
+		file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
+		w.check(err)
+		defer file.Close()
+		pages, err := unix.Mmap(int(file.Fd()), 0, page, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED|unix.MAP_POPULATE)
+		w.check(err)
+		w.Cleanup(func() { w.check(unix.Munmap(pages)) })
+		f.change(func() { f.config = fmt.Sprintf(`{"pmem": [{"path_on_host": %q}]}`, filepath.Base(path)) })
+		return pages
+	}
+	stored := noise(page)
+	copy(attach(h.Path("vm", "mapped-pmem")), stored)
+	w.wantSnapshot(h.volume("checkpoint", "vm", "--firecracker", f.socket), files{"memory": f.memory, "state": f.devices, "mapped-pmem": stored})
+
+	attach(filepath.Join(t.TempDir(), "mapped-pmem"))
+	h.wantRefusal(1, "is not a file of the volume", "checkpoint", "vm", "--firecracker", f.socket)
+}
+
+func TestAFirecrackerThatWasLoadedButNotResumedIsSavedWhilePacketsArrive(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.startHost()
+	h.open("vm", w.push(files{"memory": noise(mib)}))
+	f := w.loadFirecracker(filepath.Dir(h.State), h.Path("vm", "memory"))
+	f.run(1)
+	f.change(func() {
+		f.state = "Paused"
+		f.receives = true
+	})
+	w.wantSnapshot(h.volume("checkpoint", "vm", "--firecracker", f.socket), files{"memory": f.memory, "state": f.devices})
+	if f.isRunning() {
+		t.Error("the VM was resumed")
+	}
+}
+
+func TestUnpluggedMemoryIsZerosInTheSnapshot(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.startHost()
+	memory := noise(mib)
+	h.open("vm", w.push(files{"memory": memory}))
+	f := w.startFirecracker(filepath.Dir(h.State), memory)
+	f.run(1)
+	f.change(func() {
+		f.unplugged = 100
+		clear(f.memory[mib-100*page:])
+	})
+	w.wantSnapshot(h.volume("checkpoint", "vm", "--firecracker", f.socket), files{"memory": f.memory, "state": f.devices})
+}
+
+func TestAMemoryFileThatIsTooSmallIsExplained(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.startHost()
+	h.create("vm", map[string]int64{"memory": mib})
+	f := w.startFirecracker(filepath.Dir(h.State), make([]byte, 3*mib))
+	h.wantRefusal(1, "the VM has 3 MiB of memory", "checkpoint", "vm", "--firecracker", f.socket)
+}
