@@ -28,6 +28,9 @@ import (
 // SocketName is the name of the socket in the agent's state directory.
 const SocketName = "agent.sock"
 
+// NoVolume is an ID that no volume has. A call carries it if no volume had its name when it began.
+const NoVolume = math.MaxUint64
+
 const (
 	retryInterval = 20 * time.Millisecond
 	// maxAbsence is how long a call keeps retrying while nothing listens on the socket. A restart
@@ -140,7 +143,7 @@ func (c *Client) identify(ctx context.Context, name string, id *uint64) error {
 	if err != nil {
 		return err
 	}
-	*id = math.MaxUint64 // no volume has this ID, and the agent still checks the name
+	*id = NoVolume // the agent still checks the name
 	for _, v := range listed.Volumes {
 		if v.Name == name {
 			*id = v.Id

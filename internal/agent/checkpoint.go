@@ -1,11 +1,13 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/client/agentclient"
 	"github.com/tidemark/tidemark/internal/agent/vmm"
 	"github.com/tidemark/tidemark/internal/agent/volume"
 )
@@ -27,9 +29,13 @@ func (a *agent) CheckpointVolume(ctx context.Context, req *api.CheckpointVolumeR
 	if req.TtlMs < 0 || req.TtlMs > api.MaxLifetime.Milliseconds() {
 		return nil, api.Errorf(api.InvalidArgument, "ttl_ms: use 0 for none, or up to 200 years in milliseconds")
 	}
+	options := volume.PublishOptions{
+		Namespace: req.Namespace, Labels: req.Labels, Last: req.Last, Token: req.Token, SaveAs: req.SaveAs,
+		TTL: time.Duration(req.TtlMs) * time.Millisecond, Mode: modeOf(req) + modeOfSaveAs(req.SaveAs),
+	}
 	v, err := a.findVolume(req.Name, req.Id)
 	if err != nil {
-		return nil, err
+		return a.repeatAfterClose(ctx, req, options, err)
 	}
 	err = a.checkLife()
 	if err != nil {
@@ -42,10 +48,6 @@ func (a *agent) CheckpointVolume(ctx context.Context, req *api.CheckpointVolumeR
 			return nil, err
 		}
 		defer unlock()
-	}
-	options := volume.PublishOptions{
-		Namespace: req.Namespace, Labels: req.Labels, Last: req.Last, Token: req.Token, SaveAs: req.SaveAs,
-		TTL: time.Duration(req.TtlMs) * time.Millisecond, Mode: modeOf(req) + modeOfSaveAs(req.SaveAs),
 	}
 	earlier, err := v.Published(ctx, options)
 	if err != nil {
@@ -83,6 +85,19 @@ func (a *agent) CheckpointVolume(ctx context.Context, req *api.CheckpointVolumeR
 		}
 	}
 	return &api.CheckpointVolumeResponse{Snapshot: snapshot, PauseUs: c.stats.Pause.Microseconds(), DirtyMemoryBytes: c.stats.DirtyBytes}, nil
+}
+
+// repeatAfterClose answers a request whose volume is not open. Unless its token has made a snapshot, the error is notOpen.
+func (a *agent) repeatAfterClose(ctx context.Context, req *api.CheckpointVolumeRequest, o volume.PublishOptions, notOpen error) (*api.CheckpointVolumeResponse, error) {
+	id := req.Id
+	if id == agentclient.NoVolume {
+		id = 0
+	}
+	earlier, err := a.manager.PublishedBeforeClose(ctx, req.Name, id, o)
+	if earlier == nil {
+		return nil, cmp.Or(err, notOpen)
+	}
+	return &api.CheckpointVolumeResponse{Snapshot: earlier}, nil
 }
 
 // modeOf names what a request asks to be done about the volume's VM. Receipts keep these names, so they must not change.

@@ -2,12 +2,15 @@ package agent
 
 import (
 	"bytes"
+	"encoding/json"
 	"os"
 	"path/filepath"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/client"
 )
 
 // A requestLog records, for each volume's name, the request that opened the volume. That lets the
@@ -28,24 +31,44 @@ func (l *requestLog) record(name string, req volumeRequest) error {
 	return os.WriteFile(filepath.Join(l.dir, name), append(kindOf(req), encoded...), 0o600)
 }
 
-// isRepeat reports whether req equals the request that is recorded for a name.
+// isRepeat reports whether req repeats the request that is recorded for a name.
 func (l *requestLog) isRepeat(name string, req volumeRequest) bool {
 	text, _ := os.ReadFile(filepath.Join(l.dir, name)) // what cannot be read equals nothing
 	encoded, sameKind := bytes.CutPrefix(text, kindOf(req))
-	recorded := req.ProtoReflect().New().Interface()
-	return sameKind && proto.Unmarshal(encoded, recorded) == nil && proto.Equal(withoutLookups(recorded), withoutLookups(req))
+	recorded := req.ProtoReflect().New().Interface().(volumeRequest)
+	if !sameKind || proto.Unmarshal(encoded, recorded) != nil {
+		return false
+	}
+	return proto.Equal(essenceOf(recorded), essenceOf(req))
 }
 
-// withoutLookups leaves out the ID of the volume to fork from a request that has a token. A client looks
-// that up for each call, and the volume may have been closed before the caller repeats its token.
-func withoutLookups(req proto.Message) proto.Message {
-	open, isOpen := req.(*api.OpenVolumeRequest)
-	if !isOpen || open.Token == "" {
+// essenceOf leaves out of a request with a token what its caller may work out afresh for a repeat. That is the
+// ID of the volume to fork, which may have been closed since, and what differs in a grant that is signed again.
+func essenceOf(req volumeRequest) volumeRequest {
+	if req.GetToken() == "" {
 		return req
 	}
-	open = proto.CloneOf(open)
-	open.ForkOfId = 0
-	return open
+	req = proto.CloneOf(req)
+	switch req := req.(type) {
+	case *api.OpenVolumeRequest:
+		req.ForkOfId = 0
+		req.Grant = essenceOfGrant(req.Grant)
+	case *api.CreateVolumeRequest:
+		req.Grant = essenceOfGrant(req.Grant)
+	}
+	return req
+}
+
+// essenceOfGrant returns what a grant allows, without its token and its deadline.
+func essenceOfGrant(grant string) string {
+	g, err := client.ParseGrant(grant)
+	if err != nil {
+		return grant
+	}
+	g.Token = ""
+	g.Deadline = time.Time{}
+	essence, _ := json.Marshal(g) // it has only plain values
+	return string(essence)
 }
 
 // remove makes sure that no later request is taken for a repeat.

@@ -116,6 +116,9 @@ func (a *agent) problems() []*api.Problem {
 					"to a directory on a larger tmpfs that outlives the agent, and restart the agent.",
 			})
 		}
+		if lapse := lapseProblem(v.Name(), status.Terms, time.Now()); lapse != nil {
+			problems = append(problems, lapse)
+		}
 		if status.AtRisk {
 			problems = append(problems, &api.Problem{
 				Kind: atRiskKind,

@@ -13,7 +13,7 @@ func init() {
 		Use:   "extend NAME GRANT",
 		Short: "Give a volume the terms of a new grant, and print their deadline",
 		Long: `Extend lets a volume be checkpointed beyond its grant's deadline, or after that was
-revoked. The new grant must be for the same namespace, and need name no snapshot.`,
+revoked. The new grant must have its namespace and labels, and need name no snapshot.`,
 		Example: `  tidemark volume extend vm1 "$GRANT"`,
 		Args:    cobra.ExactArgs(2),
 	}

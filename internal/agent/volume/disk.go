@@ -23,6 +23,7 @@ import (
 
 // A Manager's directory has:
 //
+//	closed/                the receipts of closed volumes; see closed.go
 //	holds                  the SDK's journal, in which each hold has an owner
 //	ids                    the first ID that has not been claimed
 //	released-BOOT.N        the holds that have been released in this boot

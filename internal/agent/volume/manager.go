@@ -146,6 +146,7 @@ func NewManager(ctx context.Context, o Options) (*Manager, error) {
 	m.holds.resumeClosing()
 	m.tasks.start(m.watchHolds)
 	m.tasks.start(m.rescueImages)
+	m.tasks.start(m.sweepClosed)
 	return m, nil
 }
 
@@ -253,7 +254,11 @@ func (m *Manager) add(name string, makeVolume func() (*Volume, error)) (*Volume,
 		return nil, fmt.Errorf("%s: %w", name, ErrExists)
 	}
 
-	v, err := makeVolume()
+	var v *Volume
+	err := m.unlinkClosed(name)
+	if err == nil {
+		v, err = makeVolume()
+	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if err != nil {

@@ -46,7 +46,15 @@ const (
 // It fails with api.SnapshotDeleted if that snapshot is gone, and with api.TokenMismatch if o states
 // another namespace, other labels, another lifetime or another mode than the earlier checkpoint.
 func (v *Volume) Published(ctx context.Context, o PublishOptions) (*api.Snapshot, error) {
-	r, err := v.findReceipt(o.Token)
+	return v.m.published(ctx, v.receiptsPath(), o, v.findSnapshot)
+}
+
+// A snapshotFinder asks the catalog for a snapshot by its ID.
+type snapshotFinder func(ctx context.Context, snapshot string) (*api.Snapshot, error)
+
+// published is Volume.Published for the receipts in a directory.
+func (m *Manager) published(ctx context.Context, receipts string, o PublishOptions, find snapshotFinder) (*api.Snapshot, error) {
+	r, err := findReceipt(receipts, o.Token)
 	if r == nil {
 		return nil, err
 	}
@@ -57,7 +65,7 @@ func (v *Volume) Published(ctx context.Context, o PublishOptions) (*api.Snapshot
 	if r.Snapshot == nil {
 		return nil, deletedSince(o.Token, "a snapshot")
 	}
-	snapshot, err := v.lookUp(ctx, r)
+	snapshot, err := m.lookUp(ctx, r, find)
 	switch {
 	case snapshot.GetDeleted(), errors.Is(err, api.SnapshotDeleted), errors.Is(err, api.NotFound), errors.Is(err, api.TokenExpired):
 		// The catalog keeps a token's record for as long as its snapshot exists (I8).
@@ -95,15 +103,15 @@ func (r *receipt) difference(o PublishOptions) string {
 }
 
 // lookUp asks the catalog for a receipt's snapshot.
-func (v *Volume) lookUp(ctx context.Context, r *receipt) (*api.Snapshot, error) {
-	snapshot, err := v.findSnapshot(ctx, r.Snapshot.Id)
+func (m *Manager) lookUp(ctx context.Context, r *receipt, find snapshotFinder) (*api.Snapshot, error) {
+	snapshot, err := find(ctx, r.Snapshot.Id)
 	forbidden := errors.Is(err, api.NotGranted) || errors.Is(err, api.GrantLapsed) || errors.Is(err, api.PermissionDenied)
 	if !forbidden {
 		return snapshot, err
 	}
 	// Where hosts need grants, they may not look up a snapshot from before a merge. But the retry
 	// of a request needs no grant, and is answered from the snapshot's present row.
-	resp, err := v.m.holds.host.Load().Client().Raw().Publish(ctx, r.Request)
+	resp, err := m.holds.host.Load().Client().Raw().Publish(ctx, r.Request)
 	return resp.GetSnapshot(), err
 }
 
@@ -122,11 +130,11 @@ func (v *Volume) findSnapshot(ctx context.Context, snapshot string) (*api.Snapsh
 }
 
 // findReceipt returns the receipt of a token, or nil.
-func (v *Volume) findReceipt(token string) (*receipt, error) {
+func findReceipt(receipts, token string) (*receipt, error) {
 	if token == "" {
 		return nil, nil
 	}
-	text, err := os.ReadFile(v.receiptPath(token))
+	text, err := os.ReadFile(filepath.Join(receipts, hashedName(token)))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
@@ -140,9 +148,14 @@ func (v *Volume) findReceipt(token string) (*receipt, error) {
 	return r, nil
 }
 
-func (v *Volume) receiptPath(token string) string {
-	sum := sha256.Sum256([]byte(token))
-	return filepath.Join(v.m.disk.path(volumesDir, v.id), receiptsDir, hex.EncodeToString(sum[:16]))
+// hashedName returns a file's name for any text.
+func hashedName(text string) string {
+	sum := sha256.Sum256([]byte(text))
+	return hex.EncodeToString(sum[:16])
+}
+
+func (v *Volume) receiptsPath() string {
+	return filepath.Join(v.m.disk.path(volumesDir, v.id), receiptsDir)
 }
 
 // writeReceipt records the outcome of the next checkpoint, if that has a token. It syncs, because the volume's record is about
@@ -161,7 +174,7 @@ func (v *Volume) writeReceipt(snapshot *api.Snapshot) error {
 	if err != nil {
 		return err
 	}
-	path := v.receiptPath(token)
+	path := filepath.Join(v.receiptsPath(), hashedName(token))
 	if err := dirs.Make(filepath.Dir(path)); err != nil {
 		return err
 	}

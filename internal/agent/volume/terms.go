@@ -48,6 +48,9 @@ func (v *Volume) Extend(ctx context.Context, grant string) error {
 	case present != nil && present.Namespace != g.Namespace:
 		return fmt.Errorf("%w: the grant is for the namespace %q, and the volume's is %q", api.InvalidArgument, g.Namespace, present.Namespace)
 	}
+	if err := v.checkLabelsKept(g); err != nil {
+		return err
+	}
 	// Finish any earlier checkpoint first. If it finished later, it would release the extension
 	// without having used it.
 	if err := v.finishEarlier(ctx); err != nil {
@@ -68,6 +71,27 @@ func (v *Volume) Extend(ctx context.Context, grant string) error {
 	v.setExtension(extension)
 	v.m.holds.rescue.Notify()
 	return nil
+}
+
+// checkLabelsKept refuses a grant that says nothing of a label which the volume's checkpoints have had. Lookups
+// and retention rules would miss the later ones. Only a grant can give a label, so none can be carried over.
+// A fork's first grant is exempt, because the fork's labels are its original's.
+func (v *Volume) checkLabelsKept(g client.Grant) error {
+	if v.record.Borrowed {
+		return nil
+	}
+	var dropped []string
+	for name, value := range v.record.Terms.GetLabels() {
+		if _, fixed := g.Labels[name]; !fixed && !slices.Contains(g.HostLabels, name) {
+			dropped = append(dropped, name+"="+value)
+		}
+	}
+	if len(dropped) == 0 {
+		return nil
+	}
+	slices.Sort(dropped)
+	return fmt.Errorf("%w: the volume's checkpoints would lose the labels %q; sign the grant with them, or name them among its host labels to make them optional",
+		api.InvalidArgument, dropped)
 }
 
 // checkTerms returns an error if a volume could write until a recovery took its terms, and has no new grant yet.

@@ -276,6 +276,7 @@ func (v *Volume) remove() error {
 		v.overlay.Close()
 	}
 	v.leaveSandbox()
+	v.keepReceipts()
 	if err := v.m.disk.remove(volumesDir, v.id); err != nil {
 		return err
 	}

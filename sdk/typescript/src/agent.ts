@@ -109,7 +109,7 @@ export class Volume {
     return new Volume(this.#service, present(reply.volume));
   }
 
-  /** Gives the volume the deadline and labels of a new grant, which names its namespace and no snapshot. */
+  /** Gives the volume the terms of a new grant, which has its namespace and labels, and no snapshot. */
   async extend(grant: string, options?: CallOptions): Promise<void> {
     this.info = present((await this.#service.extendVolume({ name: this.name, id: this.info.id, grant }, options)).volume);
   }

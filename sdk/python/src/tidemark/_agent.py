@@ -186,7 +186,7 @@ class Volume:
         return Volume(self._service, present(self._service.open_volume(request).volume))
 
     def extend(self, grant: str) -> None:
-        """Gives the volume the deadline and labels of a new grant, which names its namespace and no snapshot."""
+        """Gives the volume the terms of a new grant, which has its namespace and labels, and no snapshot."""
         self.info = present(self._service.extend_volume(messages.ExtendVolumeRequest(name=self.name, id=self.info.id, grant=grant)).volume)
 
     def close(self, *, discard: bool = False) -> None:
