@@ -1048,7 +1048,8 @@ func (x *Qemu) GetSocket() string {
 	return ""
 }
 
-// Leaves the saved VM out, so that the snapshot is one to boot from. The memory file keeps its bytes.
+// Leaves the saved VM out, so that the snapshot is one to boot from. Its memory file is all zeros,
+// and none of its layers has the earlier bytes.
 type NoVm struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields

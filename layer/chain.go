@@ -65,6 +65,23 @@ func (c *Chain) prefix(layers int) *Chain {
 	return below
 }
 
+// LayersWithout returns how many of the chain's first layers have no bytes of a file, not even ones
+// that a later layer hides. The chain may be nil.
+func (c *Chain) LayersWithout(name string) int {
+	if c == nil {
+		return 0
+	}
+	hasBytes := func(e extent) bool { return e.at != zeros }
+	for i, x := range c.indexes {
+		for _, v := range x.versions {
+			if v.name == name && slices.ContainsFunc(v.extents, hasBytes) {
+				return i
+			}
+		}
+	}
+	return c.Depth()
+}
+
 // blame adds the ID of layer i to an error. It returns nil for nil.
 func (c *Chain) blame(i int, err error) error {
 	if err == nil {

@@ -244,6 +244,8 @@ func TestAVolumeThatHasSpentItsBudgetCanBeCheckpointed(t *testing.T) {
 				snapshot = h.volume("checkpoint", "vm", "--as-is")
 			case "no VM":
 				snapshot = h.volume("checkpoint", "vm", "--no-vm")
+				w.wantFile(h.Path("vm", "memory.diff"), content["memory"])
+				clear(content["memory"])
 			case "Firecracker":
 				f := w.startFirecracker(filepath.Dir(h.State), content["memory"])
 				w.mapMemory(h.Path("vm", "memory"))

@@ -71,6 +71,7 @@ func (a *agent) CheckpointVolume(ctx context.Context, req *api.CheckpointVolumeR
 	if err != nil {
 		return nil, err
 	}
+	options.Omit = c.omit
 	snapshot, err := c.checkpoint.Publish(ctx, options)
 	if err != nil {
 		return nil, err
@@ -123,6 +124,8 @@ type captured struct {
 	stats      vmm.Stats
 	// leftOut identifies the saved VM that the volume has and the checkpoint has not, or is nil.
 	leftOut *stateSum
+	// omit is as in volume.PublishOptions.
+	omit string
 }
 
 // capture freezes the content of a checkpoint, and returns for how long that paused the VM. A

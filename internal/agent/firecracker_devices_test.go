@@ -70,3 +70,16 @@ func TestAMemoryFileThatIsTooSmallIsExplained(t *testing.T) {
 	f := w.startFirecracker(filepath.Dir(h.State), make([]byte, 3*mib))
 	h.wantRefusal(1, "the VM has 3 MiB of memory", "checkpoint", "vm", "--firecracker", f.socket)
 }
+
+func TestARunningVMIsSavedRightlyAfterACheckpointWithoutIt(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.startHost()
+	h.open("vm", w.push(files{"memory": noise(mib)}))
+	f := w.loadFirecracker(filepath.Dir(h.State), h.Path("vm", "memory"))
+	for round := range 3 {
+		f.run(round, 10+round, 20+round)
+		w.wantSnapshot(h.volume("checkpoint", "vm", "--firecracker", f.socket), files{"memory": f.memory, "state": f.devices})
+		w.wantSnapshot(h.volume("checkpoint", "vm", "--no-vm"), files{"memory": make([]byte, mib)})
+	}
+	f.wantKinds(w, "Diff", "Diff", "Diff")
+}

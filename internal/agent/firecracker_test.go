@@ -285,7 +285,7 @@ func TestAPushedVMIsNotCheckpointedWithoutItsVMM(t *testing.T) {
 		t.Fatalf("the catalog has %d snapshots after the refusals", len(listed))
 	}
 	w.wantSnapshot(h.volume("checkpoint", "vm", "--as-is"), content)
-	w.wantSnapshot(h.volume("checkpoint", "vm", "--no-vm"), files{"memory": content["memory"], "disk": content["disk"]})
+	w.wantSnapshot(h.volume("checkpoint", "vm", "--no-vm"), files{"memory": make([]byte, mib), "disk": content["disk"]})
 }
 
 // A state file can have any name, and then only the caller knows whether the volume has a VM.
@@ -336,7 +336,7 @@ func TestAFailedCheckpointWithoutTheVMKeepsItsState(t *testing.T) {
 	w.wantSnapshot(h.volume("checkpoint", "vm", "--as-is"), content)
 
 	delete(content, "state")
-	w.wantSnapshot(h.volume("checkpoint", "vm", "--no-vm"), content)
+	w.wantSnapshot(h.volume("checkpoint", "vm", "--no-vm"), files{"memory": make([]byte, mib), "disk": content["disk"]})
 	w.wantSnapshot(h.checkpoint("vm"), content)
 }
 

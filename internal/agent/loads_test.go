@@ -8,8 +8,6 @@ import (
 	"strings"
 	"syscall"
 	"testing"
-
-	"github.com/tidemark/tidemark/lab/knownbug"
 )
 
 // firecrackerSteps names its threads and uses files as Firecracker does. Each argument is a step,
@@ -168,7 +166,6 @@ func TestACheckpointWithoutTheVMKeepsNoStateOfAnotherName(t *testing.T) {
 // Whoever is given a snapshot without the VM should not get what that VM had in its memory.
 func TestACheckpointWithoutTheVMHasNoneOfItsMemory(t *testing.T) {
 	w := newWorld(t, 1)
-	bug := knownbug.Open(t, "no-vm-memory")
 	content := files{"memory": noise(mib), "state": noise(100), "disk": noise(mib)}
 	h := w.startHost()
 	h.open("vm", w.push(content))
@@ -176,6 +173,6 @@ func TestACheckpointWithoutTheVMHasNoneOfItsMemory(t *testing.T) {
 	memory, err := os.ReadFile(h.Path("copy", "memory"))
 	w.check(err)
 	if bytes.Contains(memory, content["memory"][:page]) {
-		bug.Fatalf("a snapshot without the VM has its memory")
+		t.Fatal("a snapshot without the VM has its memory")
 	}
 }

@@ -56,7 +56,8 @@ func TestACheckpointHasTheStoresOfASharedMapping(t *testing.T) {
 	stored := store()
 	w.wantSnapshot(h.checkpoint("vm"), stored)
 	stored = store()
-	w.wantSnapshot(h.volume("checkpoint", "vm", "--no-vm"), stored)
+	w.wantSnapshot(h.volume("checkpoint", "vm", "--no-vm"), files{"memory": make([]byte, mib), "disk": stored["disk"], "new": stored["new"]})
+	w.wantSnapshot(h.checkpoint("vm"), stored)
 	// The next server has not seen the files being opened.
 	stored = store()
 	h.KillServer()

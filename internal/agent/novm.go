@@ -27,8 +27,8 @@ const noVMFile = layer.HiddenPrefix + "no-vm"
 // A stateSum is a hash of a volume's vmFiles.
 type stateSum [sha256.Size]byte
 
-// captureWithoutVM takes a checkpoint of the disks alone. The memory file stays in it, but cannot
-// be resumed without the state file. The volume keeps that file, because the checkpoint may fail.
+// captureWithoutVM takes a checkpoint of the disks alone. Its memory file is all zeros, and only gives the
+// next VM its size. The volume keeps the state file, because the checkpoint may fail.
 func (a *agent) captureWithoutVM(ctx context.Context, v *volume.Volume) (captured, error) {
 	otherState, err := findState(ctx, v, false)
 	if err != nil {
@@ -46,6 +46,10 @@ func (a *agent) captureWithoutVM(ctx context.Context, v *volume.Volume) (capture
 	// What is removed from a checkpoint leaves the volume too, unless it has been written since the
 	// freeze. So we write the files again, with the bytes that they have.
 	sum, err := a.readVMFiles(ctx, v, true)
+	memory := vmMemoryOf(v)
+	if err == nil {
+		err = a.fs.Exclusively(v, memory, func(file *volume.File) error { return file.RepeatChanges(ctx) })
+	}
 	for _, name := range vmFiles {
 		if err == nil {
 			err = checkpoint.RemoveFile(name)
@@ -58,7 +62,19 @@ func (a *agent) captureWithoutVM(ctx context.Context, v *volume.Volume) (capture
 		checkpoint.Discard()
 		return captured{}, err
 	}
-	return captured{checkpoint: checkpoint, leftOut: &sum}, nil
+	return captured{checkpoint: checkpoint, leftOut: &sum, omit: memory}, nil
+}
+
+// vmMemoryOf returns the name of the file that has a VM's memory, or "". A file that is not mapped may be
+// plain data, unless there is or has been a state beside it.
+func vmMemoryOf(v *volume.Volume) string {
+	if v.Mapped() != nil {
+		return v.Mapped().Name()
+	}
+	if v.File(vmm.StateFile) != nil {
+		return defaultMemory
+	}
+	return v.OmittedFile()
 }
 
 // mayHaveUnknownState reports whether a volume may have a VM's state under another name than the usual one.

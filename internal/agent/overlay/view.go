@@ -209,6 +209,19 @@ func (v *View) WrittenBytes() int64 {
 	return total
 }
 
+// HasWritten reports whether any generation has written bytes of a file, even ones that a later generation hides.
+func (v *View) HasWritten(name string) bool {
+	return slices.ContainsFunc(v.generations, func(g *generation) bool {
+		d := g.all()[name]
+		if d == nil {
+			return false
+		}
+		d.mu.RLock()
+		defer d.mu.RUnlock()
+		return d.blocks.written() > 0
+	})
+}
+
 // DroppedBytes returns how many bytes of the base's files have been zeroed, cut off or removed.
 func (v *View) DroppedBytes() int64 {
 	var total int64

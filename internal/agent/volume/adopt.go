@@ -197,7 +197,11 @@ func (a *adoption) intact(id uint64, record volumeRecord) error {
 		options.Frozen = record.Next.Generation
 	}
 	base := a.chain(record.Base.Chain)
-	changes, err := overlay.Open(m.disk.path(volumesDir, id), base, options)
+	var omitted *chain
+	if record.Omitted != nil {
+		omitted = a.chain(*record.Omitted)
+	}
+	changes, err := overlay.Open(m.disk.path(volumesDir, id), overlayBase(base, omitted, record.Base.Omits), options)
 	if unreadable(err) {
 		return err
 	}
@@ -209,6 +213,10 @@ func (a *adoption) intact(id uint64, record volumeRecord) error {
 	v.overlay = changes
 	v.base = base
 	base.Retain()
+	if omitted != nil {
+		v.omitted = omitted
+		omitted.Retain()
+	}
 	if image != nil {
 		v.image = image
 		image.Retain()
@@ -271,6 +279,9 @@ func (a *adoption) keepHolds(v *Volume) {
 	if v.record.Next != nil {
 		records = append(records, v.record.Next.Chain)
 		a.chain(v.record.Next.Chain).isNext.Store(true)
+	}
+	if v.record.Omitted != nil {
+		records = append(records, *v.record.Omitted)
 	}
 	if v.record.Extension != nil {
 		records = append(records, *v.record.Extension)

@@ -9,7 +9,6 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
-	"github.com/tidemark/tidemark/internal/agent/overlay"
 	"github.com/tidemark/tidemark/layer"
 	"github.com/tidemark/tidemark/volume/cache"
 )
@@ -27,16 +26,18 @@ const wrongBytesPatience = 5 * time.Second
 // errNoRoomForIndex refuses a chain that no reader could open, or that this host has no room for.
 var errNoRoomForIndex = fmt.Errorf("with its new layer: %w", layer.ErrIndexTooLarge)
 
-// A parent is the chain on which a checkpoint's layer will lie. It is either the volume's base, or
+// A parent is the chain on which a checkpoint's layer will lie. It is the volume's base, its first layers, or
 // a merged copy of the base as it was earlier. Its files are the same as those of the base's first
 // layers, and covers is the number of those layers.
 type parent struct {
 	chain  *chain
 	covers int
+	// replaces is as in newLayer.
+	replaces int64
 }
 
-// uploadOn makes and stores the layer that turns a parent's files into a view's.
-func (v *Volume) uploadOn(ctx context.Context, p parent, view *overlay.View) (*chain, error) {
+// uploadOn makes and stores the layer that turns a parent's files into a content.
+func (v *Volume) uploadOn(ctx context.Context, p parent, c content) (*chain, error) {
 	base, err := v.base.indexes(ctx)
 	if err != nil {
 		return nil, err
@@ -52,13 +53,18 @@ func (v *Volume) uploadOn(ctx context.Context, p parent, view *overlay.View) (*c
 	if err != nil {
 		return nil, err
 	}
-	difference := difference{view: view, base: base, parent: below, covers: p.covers}
+	omitted, err := v.omittedImage(ctx)
+	if err != nil {
+		return nil, err
+	}
+	difference := difference{view: c.view, base: base, parent: below, covers: p.covers, omit: c.omit, omitted: omitted}
 	return v.m.store(ctx, newLayer{
 		placement: v.placement,
 		cited:     cited,
 		relative:  p.chain,
 		above:     p.chain.depth(),
-		sizes:     view.Sizes(),
+		sizes:     c.view.Sizes(),
+		replaces:  p.replaces,
 		data:      layer.DataSize(difference.inputs(ctx)),
 		memory:    v.m.memory.checkpoints,
 		perWorker: buildWorkerMemory,
@@ -111,11 +117,13 @@ type newLayer struct {
 	cited []string // the holds that allow it
 	// The layer lies on the first layers of the chain relative, and above is the number of those
 	// layers.
-	relative  *chain
-	above     int
-	sizes     map[string]int64 // of the new chain's files
-	data      int64            // about how many bytes it is made from
-	memory    pool
+	relative *chain
+	above    int
+	sizes    map[string]int64 // of the new chain's files
+	data     int64            // about how many bytes it is made from
+	memory   pool
+	// replaces, if set, is the size of the layers that the volume will release for this one. If it is no larger, it may exceed the quota.
+	replaces  int64
 	perWorker int64 // how much of the memory each worker takes
 	build     func(context.Context, layer.Builder) (*layer.Object, error)
 }

@@ -155,6 +155,9 @@ type PublishOptions struct {
 	// Mode is the caller's word for how it has made the checkpoint's content, such as with a VM or without.
 	// If it is set, a repeat of the token must give the same.
 	Mode string
+	// Omit, if set, names a file that is all zeros in the snapshot, and of which none of its layers has a byte.
+	// It must be the same in all of a volume's checkpoints. The volume keeps the file; see File.RepeatChanges.
+	Omit string
 	// SaveAs, if set, names a new sandbox. This is its first checkpoint, and the volume writes it from then on.
 	SaveAs string
 }

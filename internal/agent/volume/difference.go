@@ -13,6 +13,10 @@ type difference struct {
 	view         *overlay.View
 	base, parent *layer.Chain // nil if they have no layers
 	covers       int
+	// omit names a file to leave as zeros. The parent has no bytes of it.
+	omit string
+	// omitted, if set, is what the view inherits of a file that is zeros in the base.
+	omitted *layer.Image
 }
 
 // inputs describes the new layer, whose reads end with ctx.
@@ -41,11 +45,18 @@ func (d difference) inputs(ctx context.Context) (inputs []layer.Input) {
 
 // extents returns the blocks of a file that may differ from the parent's.
 func (d difference) extents(name string, size int64) []layer.Extent {
+	if name == d.omit {
+		return nil
+	}
 	list := extentList{size: size}
 	for piece := range d.view.Pieces(name, 0, size) {
 		switch {
 		case piece.Kind != overlay.Inherited:
 			list.add(piece.From, piece.To, piece.Kind == overlay.Zeros)
+		case d.omitted != nil && d.omitted.Name == name:
+			for p := range d.omitted.Pieces(piece.From, piece.To-piece.From) {
+				list.add(p.Offset, p.Offset+p.Length, p.Chunk == nil)
+			}
 		case d.covers < d.base.Depth():
 			for p := range d.base.Image(name).Pieces(piece.From, piece.To-piece.From) {
 				if p.Layer >= d.covers {

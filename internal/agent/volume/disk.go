@@ -82,6 +82,8 @@ type position struct {
 	Generation uint64      `json:"generation"`
 	Token      string      `json:"token,omitempty"` // as in PublishOptions
 	Mode       string      `json:"mode,omitempty"`  // as in PublishOptions
+	// Omits names a file that the volume must read from an earlier chain than this one; see omit.go.
+	Omits string `json:"omits,omitempty"`
 }
 
 type volumeRecord struct {
@@ -91,6 +93,8 @@ type volumeRecord struct {
 	Image    uint64   `json:"image,omitempty"`
 	Snapshot string   `json:"snapshot,omitempty"` // the one that was opened, or the last checkpoint
 	Base     position `json:"base"`
+	// Omitted is the chain that has the file Base.Omits.
+	Omitted *chainRecord `json:"omitted,omitempty"`
 	// Created has the sizes of the files that Create has made.
 	Created map[string]int64 `json:"created,omitempty"`
 	// Next is a checkpoint that is uploaded, and whose Publish may have been sent.

@@ -226,16 +226,16 @@ func outlastRecovery[T any](ctx context.Context, h *holds, call func() (T, error
 	}
 }
 
-// pinSurvivors pins and opens the longest prefix of a chain that the catalog still has. If the
+// pinSurvivors pins and opens the longest prefix of a chain that the catalog still has, up to a depth. If the
 // volume has an extension (see terms.go), only the layers that the cited holds reach count.
-func (h *holds) pinSurvivors(ctx context.Context, of *chain, cited []string, extended bool) (*chain, error) {
+func (h *holds) pinSurvivors(ctx context.Context, of *chain, depth int, cited []string, extended bool) (*chain, error) {
 	// Take the layers' keys from the indexes. The catalog has no key for a layer that only its
 	// children keep.
 	indexes, err := of.indexes(ctx)
 	if err != nil {
 		return nil, err
 	}
-	for i, l := range slices.Backward(of.record.Layers) {
+	for i, l := range slices.Backward(of.record.Layers[:depth]) {
 		// Ask before pinning, because a refused pin would not say whether it is the layer or the
 		// holder that is unknown.
 		answer, err := h.host.Load().Client().Raw().GetLayer(ctx, &api.GetLayerRequest{Layer: l.Id, CitedHolds: cited})
@@ -290,6 +290,9 @@ func (h *holds) addLayer(ctx context.Context, l newLayer, below []*api.Layer, so
 	host, err := h.journalled(ctx, owner)
 	if err != nil {
 		return nil, err
+	}
+	if source.Spec.Size <= l.replaces {
+		host = host.Merging()
 	}
 	draft, err := host.Citing(l.cited...).Beside(l.sandbox).AddLayersIn(ctx, l.namespace, headOf(below), source)
 	if err != nil {

@@ -164,9 +164,9 @@ func (v *Volume) chooseParent(ctx context.Context, urgency layer.Urgency) (paren
 		_ = v.awaitMerge(ctx, layer.Leaving) // a failure is logged, and the next host tries again
 	}
 	if m := v.merge; m != nil && isClosed(m.done) && m.merged != nil {
-		return parent{m.merged, m.covers}, nil
+		return parent{chain: m.merged, covers: m.covers}, nil
 	}
-	return parent{v.base, v.base.depth()}, nil
+	return parent{chain: v.base, covers: v.base.depth()}, nil
 }
 
 // mergeOrFail is the last resort, for a chain that cannot take another layer.
@@ -177,7 +177,7 @@ func (v *Volume) mergeOrFail(ctx context.Context) (parent, error) {
 	if v.merge.merged == nil {
 		return parent{}, errors.New("the chain is full, and no merge can make room")
 	}
-	return parent{v.merge.merged, v.merge.covers}, nil
+	return parent{chain: v.merge.merged, covers: v.merge.covers}, nil
 }
 
 // awaitMerge waits for the merge that is running. If that yields nothing, it starts

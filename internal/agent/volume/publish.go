@@ -9,10 +9,8 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
-	"github.com/tidemark/tidemark/internal/agent/overlay"
 	"github.com/tidemark/tidemark/internal/base/backoff"
 	"github.com/tidemark/tidemark/internal/ids"
-	"github.com/tidemark/tidemark/layer"
 )
 
 // A checkpoint takes these steps, and the process may die between any two:
@@ -58,12 +56,12 @@ func (v *Volume) publish(ctx context.Context, generation uint64, o PublishOption
 		return nil, err
 	}
 	v.placeLayers(placement{namespace: to.namespace, sandbox: to.checkpoint.GetSandbox()})
-	next, err := v.upload(ctx, generation, o.Last)
+	next, omits, err := v.upload(ctx, generation, o)
 	if err != nil {
 		return nil, err
 	}
 	record := v.record
-	record.Next = &position{Chain: next.record, Generation: generation, Token: o.Token, Mode: o.Mode}
+	record.Next = &position{Chain: next.record, Generation: generation, Token: o.Token, Mode: o.Mode, Omits: omits}
 	record.Writer.Holder = cmp.Or(record.Writer.Holder, next.draft.Request().Holder)
 	if err := v.save(record); err != nil {
 		next.Release()
@@ -269,6 +267,12 @@ func (v *Volume) advance(snapshot *api.Snapshot) error {
 	record.Next = nil
 	record.Published = nil
 	record.Extension = nil // the new base has its terms
+	record.Omitted = nil
+	var omitted *chain
+	if record.Base.Omits != "" {
+		omitted = cmp.Or(v.omitted, v.base)
+		record.Omitted = &omitted.record
+	}
 	if err := v.saveDurably(record); err != nil {
 		return err
 	}
@@ -276,15 +280,23 @@ func (v *Volume) advance(snapshot *api.Snapshot) error {
 	if !v.extendsBase(next.chain) {
 		v.dropMerge()
 	}
+	if omitted != nil {
+		omitted.Retain()
+	}
+	earlier := v.omitted
 	// The head must change before the overlay drops the changes that it includes. In the other order,
 	// the volume would for a moment look like the old head with no changes.
 	old := v.base
 	v.mu.Lock()
 	v.base = next.chain
+	v.omitted = omitted
 	v.next = nil
 	v.mu.Unlock()
-	_ = v.overlay.Rebase(next.chain, next.generation) // it fails only once the volume is closed
+	_ = v.overlay.Rebase(overlayBase(next.chain, omitted, record.Base.Omits), next.generation) // it fails only once the volume is closed
 	old.Release()
+	if earlier != nil {
+		earlier.Release()
+	}
 	v.setPublished(nil)
 	v.setExtension(nil)
 	return nil
@@ -354,69 +366,4 @@ func (v *Volume) finishInBackground() {
 			_ = pause.Wait(v.ctx) // the next round sees that the volume is closed
 		}
 	})
-}
-
-// upload is step 1. It returns the new chain, which the caller must release.
-func (v *Volume) upload(ctx context.Context, generation uint64, last bool) (*chain, error) {
-	view, err := v.overlay.View(generation)
-	if err != nil {
-		return nil, err
-	}
-	defer view.Release()
-	if v.base.problem() == nil {
-		next, err := v.uploadOnHeldChain(ctx, view, last)
-		// NotGranted can also mean that the base is lost, because a request that cites a lost hold
-		// is refused before its layer is looked up.
-		if !errors.Is(err, api.NotGranted) && !errors.Is(err, api.NotFound) && !errors.Is(err, api.LayerCondemned) {
-			return next, err
-		}
-	}
-	return v.uploadOnSurvivors(ctx, view)
-}
-
-// uploadOnHeldChain puts the layer on the base, or on a merged copy of it.
-func (v *Volume) uploadOnHeldChain(ctx context.Context, view *overlay.View, last bool) (*chain, error) {
-	urgency := layer.Background
-	if last {
-		urgency = layer.Leaving
-	}
-	var noRoom error
-	for {
-		parent, err := v.chooseParent(ctx, urgency)
-		if err != nil {
-			return nil, errors.Join(noRoom, err)
-		}
-		next, err := v.uploadOn(ctx, parent, view)
-		if !errors.Is(err, errNoRoomForIndex) || urgency == layer.Forced {
-			return next, err
-		}
-		noRoom = err
-		urgency = layer.Forced
-	}
-}
-
-// uploadOnSurvivors is for a base whose last layers the catalog has lost, in a restore or
-// a forced start. The new layer lies on those that are left, and includes what the others
-// had. That comes from the cache, or from the store until the operator resumes deletion.
-func (v *Volume) uploadOnSurvivors(ctx context.Context, view *overlay.View) (*chain, error) {
-	v.dropMerge()
-	cited, err := v.citations(ctx)
-	if err != nil {
-		return nil, err
-	}
-	survivors, err := v.m.holds.pinSurvivors(ctx, v.base, cited, v.extension != nil)
-	if err != nil {
-		return nil, err
-	}
-	defer survivors.Release()
-	if survivors.depth() < v.base.depth() {
-		v.m.log.Warn("the catalog has lost layers of a volume, so its checkpoint includes their data",
-			"volume", v.name, "lost", v.base.depth()-survivors.depth())
-	}
-	next, err := v.uploadOn(ctx, parent{survivors, survivors.depth()}, view)
-	if err != nil {
-		return nil, err
-	}
-	next.rescued = v.extension != nil
-	return next, nil
 }

@@ -52,3 +52,34 @@ func TestAVolumeChargesItsNamespaceAndOutlivesARefusal(t *testing.T) {
 	h.restartCold()
 	expect(t, open(t, h, "fork", l.newest), l.files)
 }
+
+func TestAVolumeWhoseOwnLayersFillItsQuotaIsStillSaved(t *testing.T) {
+	t.Parallel()
+	const size = 64 * block
+	r := startRepository(t, 1, 1)
+	h := newHost(t, r)
+	v := create(t, h, "sandbox", map[string]int64{"disk": 4 * size})
+	want := files{"disk": make([]byte, 4*size)}
+	rewrite := func(length int) {
+		want = want.written("disk", noise(length), 0)
+		write(t, v, "disk", want["disk"][:length], 0)
+	}
+	for range 2 { // too few layers for a merge
+		rewrite(size)
+		must(t, r.sdk.DeleteSnapshot(t.Context(), publish(t, h, v).Id))
+	}
+	_, err := r.sdk.SetQuota(t.Context(), client.NamespaceScope("default"), &api.Quota{Bytes: new(int64(size * 11 / 4))})
+	must(t, err)
+
+	rewrite(size * 5 / 2)
+	if err := tryCheckpoint(h, v); !errors.Is(err, api.QuotaExceeded) {
+		t.Fatalf("a checkpoint that makes the chain larger ended with %v", err)
+	}
+	must(t, v.File("disk").PunchHole(h.ctx(), 0, 4*size))
+	clear(want["disk"])
+	rewrite(size)
+	expectSnapshot(t, r, publish(t, h, v), want)
+	if stored := v.Status().StoredBytes; stored > size*5/4 {
+		t.Errorf("the volume holds %d bytes for %d", stored, size)
+	}
+}

@@ -46,6 +46,7 @@ type Volume struct {
 	record    volumeRecord
 	base      *chain
 	next      *uploaded       // as in the record
+	omitted   *chain          // as in the record; changing it takes publishing too
 	extension *chain          // as in the record; changing it takes publishing too
 	last      <-chan struct{} // closed once all checkpoints so far have ended
 	failure   error           // of the last checkpoint
@@ -174,6 +175,7 @@ func (v *Volume) Status() Status {
 	status.Terms = v.record.Terms
 	status.Sandbox = v.record.Sandbox
 	base := v.base
+	omitted := v.omitted
 	v.mu.Unlock()
 	view, err := v.view()
 	if err != nil {
@@ -186,6 +188,9 @@ func (v *Volume) Status() Status {
 	}
 	status.Err = cmp.Or(base.problem(), v.checkTerms(), status.Err)
 	status.AtRisk = base.atRisk() || v.image != nil && v.image.holding().atRisk()
+	if omitted != nil && omitted.atRisk() {
+		status.AtRisk = true
+	}
 	status.Unchecked = view.Unchecked()
 	status.DirtyBytes = view.WrittenBytes() + view.DroppedBytes()
 	status.Head = base.head()
@@ -298,6 +303,7 @@ func (v *Volume) letGo() {
 	v.setNext(nil)
 	v.setPublished(nil)
 	v.setExtension(nil)
+	v.setOmitted(nil)
 	if v.base != nil {
 		v.base.Release()
 	}

@@ -43,6 +43,7 @@ func (m *Manager) chainsInUse() []*chain {
 	for _, v := range m.Volumes() {
 		v.mu.Lock()
 		chains[v.base] = true
+		chains[v.omitted] = true
 		v.mu.Unlock()
 	}
 	return slices.DeleteFunc(slices.Collect(maps.Keys(chains)), func(c *chain) bool { return c == nil || c.depth() == 0 })

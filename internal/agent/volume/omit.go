@@ -1,0 +1,161 @@
+package volume
+
+import (
+	"context"
+
+	"github.com/tidemark/tidemark/internal/agent/overlay"
+	"github.com/tidemark/tidemark/layer"
+)
+
+// A checkpoint can omit a file, such as a VM's memory with its secrets. The snapshot has zeros there, and its
+// layer lies only on layers that never had the file's bytes, because whoever reads a snapshot can read those too.
+//
+// The volume goes on from that chain, but its own file must not change, since a running VM's next diff builds on it.
+// So it keeps the chain that it had before, as Volume.omitted, and reads that one file from there. The next
+// checkpoint that does not omit the file has all of it, and ends that.
+
+// A splitBase is a volume's base after a checkpoint that has omitted a file.
+type splitBase struct {
+	base, omitted *chain
+	file          string
+}
+
+func (b splitBase) Sizes() map[string]int64 { return b.base.Sizes() }
+
+func (b splitBase) ReadAt(ctx context.Context, name string, p []byte, offset int64) error {
+	if name == b.file {
+		return b.omitted.ReadAt(ctx, name, p, offset)
+	}
+	return b.base.ReadAt(ctx, name, p, offset)
+}
+
+func (b splitBase) Retain() {
+	b.base.Retain()
+	b.omitted.Retain()
+}
+
+func (b splitBase) Release() {
+	b.base.Release()
+	b.omitted.Release()
+}
+
+// overlayBase returns what lies below a volume's overlay. The chain omitted may be nil.
+func overlayBase(base, omitted *chain, file string) overlay.Base {
+	if omitted == nil {
+		return base
+	}
+	return splitBase{base: base, omitted: omitted, file: file}
+}
+
+// A content is what a checkpoint's snapshot is to have.
+type content struct {
+	view *overlay.View
+	omit string // as in PublishOptions
+	// usable is how many of the base's first layers the checkpoint may lie on.
+	usable int
+}
+
+// contentOf returns the content of a view without a file, if one is named. The caller must hold the lock Volume.publishing.
+func (v *Volume) contentOf(ctx context.Context, view *overlay.View, omit string) (content, error) {
+	c := content{view: view, omit: omit, usable: v.base.depth()}
+	if omit == "" {
+		return c, nil
+	}
+	indexes, err := v.base.indexes(ctx)
+	c.usable = indexes.LayersWithout(omit)
+	return c, err
+}
+
+// fileToKeep returns the file that the volume will have to read from an earlier chain once it has published a content, or "".
+func (v *Volume) fileToKeep(c content) string {
+	_, exists := c.view.Size(c.omit)
+	isStored := v.omitted != nil || c.usable < v.base.depth()
+	if exists && isStored {
+		return c.omit
+	}
+	return ""
+}
+
+// OmittedFile returns the name of a file whose stored bytes the last checkpoint has omitted, or "".
+func (v *Volume) OmittedFile() string {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.record.Base.Omits
+}
+
+// omittedImage returns the file that the volume reads from an earlier chain, or nil.
+func (v *Volume) omittedImage(ctx context.Context) (*layer.Image, error) {
+	if v.omitted == nil {
+		return nil, nil
+	}
+	indexes, err := v.omitted.indexes(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return indexes.Image(v.record.Base.Omits), nil
+}
+
+// setOmitted takes over the caller's use of a chain, which may be nil, and releases the one before.
+func (v *Volume) setOmitted(omitted *chain) {
+	v.mu.Lock()
+	old := v.omitted
+	v.omitted = omitted
+	v.mu.Unlock()
+	if old != nil {
+		old.Release()
+	}
+}
+
+// RepeatChanges makes the file's unsaved changes again. Call it between Freeze and a Publish that omits the
+// file, which would otherwise drop them. Nobody else may change the file meanwhile.
+func (f *File) RepeatChanges(ctx context.Context) error {
+	view, err := f.v.view()
+	if err != nil {
+		return err
+	}
+	defer view.Release()
+	// The view comes first, because a checkpoint moves bytes from the overlay into the chain.
+	if !view.HasWritten(f.name) {
+		if isStored, err := f.isStored(ctx); !isStored {
+			return err // it is all zeros, as the checkpoint will have it
+		}
+	}
+	buffer := copyBuffers.Get().(*[256 << 10]byte)
+	defer copyBuffers.Put(buffer)
+	size, _ := view.Size(f.name)
+	// The list is made first, because the changes go into the view's own last generation.
+	var changed []layer.Extent
+	for piece := range view.Pieces(f.name, 0, size) {
+		if piece.Kind != overlay.Inherited {
+			changed = append(changed, layer.Extent{Offset: piece.From, Length: piece.To - piece.From, Zero: piece.Kind == overlay.Zeros})
+		}
+	}
+	for _, e := range changed {
+		if err := copyExtent(ctx, f.v.overlay.Writer, f.name, e, viewFile{ctx, view, f.name}, buffer[:]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// isStored reports whether a layer that the volume holds may have bytes of the file.
+func (f *File) isStored(ctx context.Context) (bool, error) {
+	v := f.v
+	v.mu.Lock()
+	base := v.base
+	isOmitted := v.omitted != nil
+	isOpen := v.ctx.Err() == nil // as in retainChains
+	if isOpen {
+		base.Retain()
+	}
+	v.mu.Unlock()
+	if !isOpen {
+		return false, ErrClosed
+	}
+	defer base.Release()
+	indexes, err := base.indexes(ctx)
+	if err != nil {
+		return false, err
+	}
+	return isOmitted || indexes.LayersWithout(f.name) < base.depth(), nil
+}
