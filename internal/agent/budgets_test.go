@@ -344,7 +344,7 @@ func TestOneVolumeDoesNotFillTheDiskForAll(t *testing.T) {
 	h := w.newHost("--cache", t.TempDir())
 	w.check(os.Mkdir(h.State, 0o700))
 	w.check(unix.Mount("state", h.State, "tmpfs", 0, "size=160m"))
-	w.Cleanup(func() { w.check(unix.Unmount(h.State, syscall.MNT_DETACH)) })
+	w.Cleanup(func() { w.check(unix.Unmount(h.State, unix.MNT_DETACH)) })
 	h.start()
 	h.create("greedy", map[string]int64{"disk": 0})
 	h.create("other", nil)

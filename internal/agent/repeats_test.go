@@ -242,19 +242,19 @@ func (w *world) leaveUnanswered(h host, name string, req proto.Message) {
 	w.check(os.WriteFile(filepath.Join(filepath.Dir(h.Socket()), "requests", name), record, 0o600))
 }
 
-// An earlier SDK sends no token with an open, and repeats a call that was not answered. It gets
+// A caller of the bare API may send no token with an open, and repeat a call that was not answered. It gets
 // the volume only while that is what a new open would make, since it may be another job.
 func TestAnOpenWithNoTokenIsStillSafeToRepeat(t *testing.T) {
 	w := newWorld(t, 1)
 	h := w.startHost()
-	earlierSDK := h.AgentServiceClient
+	bareAPI := h.AgentServiceClient
 	content := files{"disk": noise(mib)}
 	snapshot := w.push(content)
 	open := &api.OpenVolumeRequest{Name: "vm", Snapshot: snapshot}
 	create := &api.CreateVolumeRequest{Name: "new", Files: map[string]int64{"disk": mib}}
 	repeat := func() (opened, created uint64, _ []error) {
-		a, openErr := earlierSDK.OpenVolume(w.ctx, open)
-		b, createErr := earlierSDK.CreateVolume(w.ctx, create)
+		a, openErr := bareAPI.OpenVolume(w.ctx, open)
+		b, createErr := bareAPI.CreateVolume(w.ctx, create)
 		return a.GetVolume().GetId(), b.GetVolume().GetId(), []error{openErr, createErr}
 	}
 	wantRefused := func(when string) {
@@ -297,12 +297,12 @@ func TestAnOpenWithNoTokenIsStillSafeToRepeat(t *testing.T) {
 	w.check(w.sdk.MoveName(w.ctx, "app:latest", "", snapshot))
 	byName := &api.OpenVolumeRequest{Name: "named", Snapshot: "app:latest"}
 	for range 2 {
-		_, err = earlierSDK.OpenVolume(w.ctx, byName)
+		_, err = bareAPI.OpenVolume(w.ctx, byName)
 		w.check(err)
 		w.leaveUnanswered(h, "named", byName)
 	}
 	w.check(w.sdk.MoveName(w.ctx, "app:latest", snapshot, w.push(files{"disk": noise(page)})))
-	_, err = earlierSDK.OpenVolume(w.ctx, byName)
+	_, err = bareAPI.OpenVolume(w.ctx, byName)
 	w.wantError("the same request after its name has moved", err, api.AlreadyExists)
 }
 
@@ -310,14 +310,14 @@ func TestAnOpenWithNoTokenIsStillSafeToRepeat(t *testing.T) {
 func TestACallerWithNoTokenThatHungUpGetsItsVolume(t *testing.T) {
 	w := newWorld(t, 1)
 	h := w.startHost()
-	earlierSDK := h.AgentServiceClient
+	bareAPI := h.AgentServiceClient
 	create := &api.CreateVolumeRequest{Name: "vm", Files: map[string]int64{"disk": mib}}
 	node := w.cluster.Nodes()[0]
 	node.Freeze()
 	defer node.Thaw()
 	caller, hangUp := context.WithCancel(w.ctx)
 	defer hangUp()
-	go func() { _, _ = earlierSDK.CreateVolume(caller, create) }()
+	go func() { _, _ = bareAPI.CreateVolume(caller, create) }()
 	w.eventually("the agent has the request", func() bool {
 		_, err := os.Stat(filepath.Join(h.State, "requests", "vm"))
 		return err == nil
@@ -330,9 +330,9 @@ func TestACallerWithNoTokenThatHungUpGetsItsVolume(t *testing.T) {
 	})
 
 	h.KillServer()
-	_, err := earlierSDK.CreateVolume(w.ctx, create)
+	_, err := bareAPI.CreateVolume(w.ctx, create)
 	w.check(err)
-	_, err = earlierSDK.CreateVolume(w.ctx, create)
+	_, err = bareAPI.CreateVolume(w.ctx, create)
 	w.wantError("the same request after an answer", err, api.AlreadyExists)
 }
 
@@ -341,12 +341,12 @@ func TestTwoOpensWithNoTokenShareNoVolume(t *testing.T) {
 	const jobs = 8
 	w := newWorld(t, 1)
 	h := w.startHost()
-	earlierSDK := h.AgentServiceClient
+	bareAPI := h.AgentServiceClient
 	open := &api.OpenVolumeRequest{Name: "vm", Snapshot: w.push(files{"disk": noise(page)})}
 	outcomes := make(chan error)
 	for range jobs {
 		go func() {
-			_, err := earlierSDK.OpenVolume(w.ctx, open)
+			_, err := bareAPI.OpenVolume(w.ctx, open)
 			outcomes <- err
 		}()
 	}
@@ -361,10 +361,10 @@ func TestTwoOpensWithNoTokenShareNoVolume(t *testing.T) {
 		t.Fatalf("%d jobs have got the volume", jobs-len(refusals))
 	}
 	h.KillServer()
-	_, err := earlierSDK.OpenVolume(w.ctx, open)
+	_, err := bareAPI.OpenVolume(w.ctx, open)
 	for _, err := range append(refusals, err) {
 		w.wantError("another job's open", err, api.AlreadyExists)
-		w.wantErrorSaying(err, "upgrade the SDK")
+		w.wantErrorSaying(err, "so send one")
 	}
 }
 
