@@ -357,13 +357,13 @@ func TestOneVolumeDoesNotFillTheDiskForAll(t *testing.T) {
 	if written < 70*mib || written > 80*mib {
 		t.Fatalf("the volume got %d MiB of 160", written/mib)
 	}
+	_, err = disk.WriteAt(content[:mib], 0) // this takes no more room
+	w.check(err)
 
 	h.KillServer()
 	_, err = disk.Write(noise(mib))
 	w.wantError("writing more after a restart", err, unix.ENOSPC)
 	w.check(disk.Truncate(int64(written)))
-	_, err = disk.WriteAt(content[:mib], 0) // this takes no more room
-	w.check(err)
 	w.check(os.WriteFile(h.Path("other", "disk"), noise(mib), 0o600))
 	h.checkpoint("other")
 	w.wantSnapshot(h.checkpoint("greedy"), files{"disk": content[:written]})

@@ -46,13 +46,24 @@ func (a *agent) CloseVolume(ctx context.Context, req *api.CloseVolumeRequest) (*
 // Users come first. A shared mapping keeps its file open until its pages have been written back, so
 // the volume has every store once nobody has a file open for writing.
 func (a *agent) stopIfSaved(ctx context.Context, v *volume.Volume) error {
+	if err := a.awaitUnused(ctx, v); err != nil {
+		return err
+	}
+	// A file can have more descriptors than are tracked, and the page cache can have stores whose writeback was lost.
+	if err := a.fs.CollectStores(ctx, v); err != nil {
+		return api.Errorf(api.UnsavedWrites, "volume %s stays open: %v", v.Name(), err)
+	}
+	return v.StopIfSaved()
+}
+
+// awaitUnused waits briefly until no VM runs on a volume.
+func (a *agent) awaitUnused(ctx context.Context, v *volume.Volume) error {
 	ctx, cancel := context.WithTimeout(ctx, exitGrace)
 	defer cancel()
 	for delay := time.Millisecond; ; delay = min(2*delay, 100*time.Millisecond) {
 		use := a.describeUse(v)
 		if use == "" {
-			a.fs.CollectStores(ctx, v) // a file can have more descriptors than are tracked
-			return v.StopIfSaved()
+			return nil
 		}
 		if !clock.Sleep(ctx, delay) {
 			return api.Errorf(api.VolumeInUse, "volume %s stays open, because %s; end its VM first, or close it with --discard", v.Name(), use)
@@ -84,7 +95,7 @@ func (a *agent) collectMappedStores(ctx context.Context, volumes ...*volume.Volu
 	defer cancel()
 	var all sync.WaitGroup
 	for _, v := range volumes {
-		all.Go(func() { a.fs.CollectStores(ctx, v) })
+		all.Go(func() { _ = a.fs.CollectStores(ctx, v) }) // the listing shows a loss
 	}
 	all.Wait()
 }

@@ -113,3 +113,27 @@ func TestAStoreThroughASharedMappingCountsAsUnsaved(t *testing.T) {
 	w.wantError("a close", h.closeIfSaved("vm"), api.UnsavedWrites)
 	w.wantSnapshot(h.checkpoint("vm"), content)
 }
+
+func TestAVolumeThatMayLackStoresIsNotClosedUnasked(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.startHost("--no-resend")
+	h.open("vm", w.push(files{"disk": noise(page)}))
+	disk, err := os.OpenFile(h.Path("vm", "disk"), os.O_RDWR, 0)
+	w.check(err)
+	defer disk.Close()
+	h.KillServer()
+	w.wantError("a close under an open disk", h.closeIfSaved("vm"), api.VolumeInUse)
+	w.check(disk.Close())
+	w.wantError("a close before the loss is accepted", h.closeIfSaved("vm"), api.UnsavedWrites)
+	h.volume("checkpoint", "vm", "--accept-loss")
+	w.check(h.closeIfSaved("vm"))
+}
+
+func TestAVolumeIsNotClosedUnderARealQEMU(t *testing.T) {
+	w := newWorld(t, 1)
+	h := w.startHost()
+	h.create("vm", map[string]int64{"memory": qemuMemory, "disk": mib})
+	q := h.startQEMU("vm")
+	h.wantRefusal(4, "volume_in_use", "close", "vm")
+	q.wantCheckpoint(h, "vm")
+}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -114,12 +115,16 @@ func (p *Pusher) DropName(directory uint64, name, otherPath string) <-chan struc
 }
 
 // IsForgotten reports whether the kernel has no inode for a node. That proves that no process, in any
-// namespace, has the file open or mapped.
+// namespace, has the file open or mapped. It returns false if all threads are busy for a second.
 func (p *Pusher) IsForgotten(node uint64) bool {
 	var message [24]byte // struct fuse_notify_inval_inode_out
 	binary.NativeEndian.PutUint64(message[0:], node)
 	binary.NativeEndian.PutUint64(message[8:], math.MaxUint64) // with a negative offset, no page is dropped
 	done := make(chan error, 1)
-	p.jobs <- func() { done <- notify(p.device, fuse.NOTIFY_INVAL_INODE, message[:]) }
-	return errors.Is(<-done, unix.ENOENT)
+	select {
+	case p.jobs <- func() { done <- notify(p.device, fuse.NOTIFY_INVAL_INODE, message[:]) }:
+		return errors.Is(<-done, unix.ENOENT)
+	case <-time.After(time.Second):
+		return false
+	}
 }

@@ -16,12 +16,26 @@ import (
 // forgottenInterval is how often the kernel is asked about the images that no volume has.
 const forgottenInterval = time.Second
 
-// dropImageName has the kernel forget the memory file's name in the directory of a volume that has been removed.
+// dropImageName has the kernel forget the memory file's name in a volume's directory.
 func (fs *FS) dropImageName(d *directory) {
+	if !fs.losesRequests || d.image == nil {
+		return
+	}
 	select {
 	case <-fs.o.Pusher.DropName(d.id, d.image.content.Name(), fs.anyPathOf(d.image)):
 	case <-time.After(time.Second): // it goes on in the background
 	}
+}
+
+// hasOnlyLostHandles reports whether the kernel proves that a node which seems to be open is not.
+func (fs *FS) hasOnlyLostHandles(node uint64) bool {
+	return fs.losesRequests && fs.o.Pusher.IsForgotten(node)
+}
+
+// imageHasOnlyLostHandles is the same for the memory file of a volume that is about to be closed.
+func (fs *FS) imageHasOnlyLostHandles(d *directory) bool {
+	fs.dropImageName(d)
+	return fs.hasOnlyLostHandles(d.image.id)
 }
 
 // anyPathOf returns the path of an image in one of its volumes, or "" if it has none.
@@ -43,7 +57,7 @@ func (fs *FS) ReleaseForgotten(ctx context.Context) {
 			if !exists || fs.anyPathOf(i) != "" {
 				continue
 			}
-			if fs.o.Pusher.IsForgotten(i.id) {
+			if fs.hasOnlyLostHandles(i.id) {
 				for _, handle := range handles {
 					fs.closeImage(i, handle)
 				}

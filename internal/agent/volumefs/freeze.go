@@ -74,12 +74,13 @@ func (fs *FS) writeBack(ctx context.Context, d *directory) error {
 	return fs.Loss(d.volume)
 }
 
-// CollectStores gives a volume what has been stored in its mappings, as far as it can until ctx ends.
-func (fs *FS) CollectStores(ctx context.Context, v *volume.Volume) {
+// CollectStores gives a volume what has been stored in its mappings. It returns an error if the volume may lack some of that.
+func (fs *FS) CollectStores(ctx context.Context, v *volume.Volume) error {
 	d := fs.directoryOf(v)
 	if d != nil && slices.ContainsFunc(d.allFiles(), (*file).mayBeMapped) {
-		_ = fs.writeBack(ctx, d) // Loss reports a page that did not arrive
+		return fs.writeBack(ctx, d)
 	}
+	return fs.Loss(v)
 }
 
 // awaitSync is syncFile, but gives up when ctx ends. The kernel syncs a file only after any write

@@ -209,15 +209,12 @@ func (fs *FS) show(v *volume.Volume) *directory {
 // processes that have it open.
 func (fs *FS) Remove(v *volume.Volume) {
 	d := fs.hide(v)
-	if d == nil || d.image == nil {
-		return
-	}
-	if fs.losesRequests {
+	if d != nil {
 		fs.dropImageName(d)
 	}
 }
 
-// hide returns the node that a volume had, or nil.
+// hide takes a volume's nodes out of the file system, and returns its directory, or nil if it had none.
 func (fs *FS) hide(v *volume.Volume) *directory {
 	fs.mu.Lock()
 	defer fs.mu.Unlock()

@@ -56,11 +56,11 @@ func (fs *FS) DescribeUse(v *volume.Volume) string {
 		return ""
 	}
 	for _, f := range d.allFiles() {
-		if fs.isKnownToBeOpen(f) {
+		if fs.isKnownToBeOpen(f) && !fs.hasOnlyLostHandles(f.id) {
 			return fmt.Sprintf("a process has %s open for reading and writing", fs.pathOf(f))
 		}
 	}
-	if fs.isSoleImageOpen(d) {
+	if fs.isSoleImageOpen(d) && !fs.imageHasOnlyLostHandles(d) {
 		return fmt.Sprintf("a process has %s open or mapped", fs.imagePath(d))
 	}
 	if fs.isFirecrackerRunning(v) {
