@@ -97,6 +97,7 @@ Each bug has a file in [a folder of its own](bugs/), and [one table](../docs/evi
 - [Checkpointing a stock QEMU](qemu-checkpoints.md)
 - [Should the kernel cache a volume's disks?](disks-through-fuse.md)
 - [VMs must outlive the agent](surviving-the-agent.md)
+- [A volume's share of the disk](a-volumes-share-of-the-disk.md)
 - [Closing a volume](closing-a-volume.md)
 
 ## Hosts and SDKs
