@@ -109,11 +109,13 @@ type agent struct {
 // CheckHost returns an error if an agent on this host could not tell when its disk loses a write. A
 // server does not call it, because VMs that are already running must be served all the same.
 func CheckHost() error {
-	if err := witness.CheckBase(witness.DefaultBase()); err != nil {
-		return fmt.Errorf("the agent needs a tmpfs for the checksums of unsaved writes: %w; "+
-			"set RUNTIME_DIRECTORY to a directory on a tmpfs that outlives the agent", err)
+	err := witness.CheckBase(witness.DefaultBase())
+	if err == nil {
+		return nil
 	}
-	return nil
+	err = fmt.Errorf("the agent needs a tmpfs for the checksums of unsaved writes: %w; "+
+		"set RUNTIME_DIRECTORY to a directory on a tmpfs that outlives the agent", err)
+	return errors.Join(fusedev.CheckDevice(), err) // a bare container lacks both
 }
 
 // Serve runs a server until ctx ends, the mount ends, or the host needs a new holder. The process

@@ -47,13 +47,30 @@ func options() *fuse.MountOptions {
 	}
 }
 
+func openDevice() (fd int, err error) {
+	fd, err = unix.Open(devicePath, unix.O_RDWR|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return 0, fmt.Errorf("the agent needs FUSE, and cannot open %s: %w; run `modprobe fuse`, or give the container that device. "+
+			"Without FUSE, use push, restore and attach", devicePath, err)
+	}
+	return fd, nil
+}
+
+// CheckDevice returns an error if this process cannot open the FUSE device.
+func CheckDevice() error {
+	fd, err := openDevice()
+	if err != nil {
+		return err
+	}
+	return unix.Close(fd)
+}
+
 // Mount mounts a file system at dir and returns its device. Any process that uses the mount blocks
 // until a Server answers.
 func Mount(dir string) (*os.File, error) {
-	fd, err := unix.Open(devicePath, unix.O_RDWR|unix.O_CLOEXEC, 0)
+	fd, err := openDevice()
 	if err != nil {
-		return nil, fmt.Errorf("the agent needs FUSE, and cannot open %s: %w; run `modprobe fuse`, or give the container that device. "+
-			"Without FUSE, use push, restore and attach", devicePath, err)
+		return nil, err
 	}
 	device := os.NewFile(uintptr(fd), devicePath)
 	data := fmt.Sprintf("fd=%d,rootmode=%o,user_id=%d,group_id=%d,max_read=%d,allow_other,default_permissions",
