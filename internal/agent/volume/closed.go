@@ -68,20 +68,22 @@ func (m *Manager) unlinkClosed(name string) error {
 	return err
 }
 
-// sweepClosed removes the entries that are old, or of another boot. One that stays is tried again.
 func (m *Manager) sweepClosed() {
+	m.dropClosed(time.Now())
+	for clock.Sleep(m.tasks.ctx, closedSweepEvery) {
+		m.dropClosed(time.Now())
+	}
+}
+
+// dropClosed removes the entries that are old, or of another boot. One that stays is tried again.
+func (m *Manager) dropClosed(now time.Time) {
 	dir := filepath.Join(m.options.Dir, closedDir)
-	for {
-		entries, _ := os.ReadDir(dir)
-		for _, entry := range entries {
-			info, err := entry.Info()
-			isOld := err == nil && time.Since(info.ModTime()) > receiptLife
-			if isOld || !strings.HasPrefix(entry.Name(), m.closedPrefix()) {
-				_ = os.RemoveAll(filepath.Join(dir, entry.Name()))
-			}
-		}
-		if !clock.Sleep(m.tasks.ctx, closedSweepEvery) {
-			return
+	entries, _ := os.ReadDir(dir)
+	for _, entry := range entries {
+		info, err := entry.Info()
+		isOld := err == nil && now.Sub(info.ModTime()) > receiptLife
+		if isOld || !strings.HasPrefix(entry.Name(), m.closedPrefix()) {
+			_ = os.RemoveAll(filepath.Join(dir, entry.Name()))
 		}
 	}
 }

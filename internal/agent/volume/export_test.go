@@ -48,3 +48,6 @@ func (v *Volume) AwaitMerge() {
 
 // NoteRelease records that a hold has been released.
 func (m *Manager) NoteRelease(hold string) { m.holds.noteRelease(hold) }
+
+// OutliveClosedReceipts makes the sweep that would come once the receipts of closed volumes are old.
+func (m *Manager) OutliveClosedReceipts() { m.dropClosed(time.Now().Add(receiptLife + time.Second)) }

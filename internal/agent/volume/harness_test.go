@@ -233,6 +233,7 @@ func (h *host) held() map[string]int {
 // awaitClean waits until a host with no volumes has no holds and no files of theirs.
 func (h *host) awaitClean() {
 	h.t.Helper()
+	h.OutliveClosedReceipts()
 	eventually(h.t, func() error {
 		if held := h.held(); len(held) > 0 {
 			return fmt.Errorf("holds are left on %v", held)

@@ -226,7 +226,7 @@ func (v *Volume) link(snapshot *api.Snapshot) error {
 // The next checkpoint has its changes again. The snapshot is nil if it has been deleted.
 //
 // If only a layer is missing, the checkpoint still has its hold. The volume keeps that until it has a later
-// one, because retention takes the release of a writer's last hold for its closing.
+// one, as it does for any last checkpoint.
 func (v *Volume) keepWrites(snapshot *api.Snapshot) error {
 	if err := v.writeReceipt(snapshot); err != nil {
 		return err

@@ -89,8 +89,8 @@ func (h *holds) noteRelease(hold string) {
 
 // releaseReturned releases again the holds that the catalog has brought back. It saves itself the search for those that are in use.
 //
-// If the catalog has lost a volume's last checkpoints, only such a hold still shows that the volume is open, so
-// that retention keeps the checkpoint that is left. So the releases wait until each volume at risk is saved or closed.
+// If the catalog has lost a volume's last checkpoints, such a hold may be all that keeps the layers that are
+// left. So the releases wait until each volume at risk is saved or closed.
 func (m *Manager) releaseReturned(ctx context.Context, inUse map[string]bool) error {
 	host := m.holds.host.Load()
 	var returned []string

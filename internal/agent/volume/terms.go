@@ -107,15 +107,15 @@ func (v *Volume) checkTerms() error {
 	return fmt.Errorf("%w: the catalog has lost the volume's grant; its data is kept, but a checkpoint needs a new one from tidemark volume extend", api.NotGranted)
 }
 
-// checkLabels refuses a fork's checkpoint that would have only its original's labels. A retention
-// rule would take the two for one sandbox, and delete the last checkpoint of one in favour of the other's.
+// checkLabels refuses a fork's checkpoint that would have only its original's labels. A lookup
+// by label would take it for the original's.
 func (v *Volume) checkLabels(labels map[string]string) error {
 	inherited := v.record.Terms.GetLabels()
 	if !v.record.Borrowed || len(inherited) == 0 || len(labels) > 0 {
 		return nil
 	}
-	return fmt.Errorf("%w: it is a fork, and would have only its original's labels %v, so retention could delete the original's checkpoints "+
-		"in its favour; extend it with a grant of its own, or give the checkpoint labels (the same ones, if it replaces the original)",
+	return fmt.Errorf("%w: it is a fork, and would have only its original's labels %v, so a lookup would take its checkpoints for the original's; "+
+		"extend it with a grant of its own, or give the checkpoint labels (the same ones, if it replaces the original)",
 		api.InvalidArgument, inherited)
 }
 
