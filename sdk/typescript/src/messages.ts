@@ -828,7 +828,8 @@ export interface Namespace {
   leastTrashMs: number;
 }
 
-/** Leaves the saved VM out, so that the snapshot is one to boot from. The memory file keeps its bytes. */
+/** Leaves the saved VM out, so that the snapshot is one to boot from. Its memory file is all zeros,
+ * and none of its layers has the earlier bytes. */
 export interface NoVm {
 }
 
@@ -910,6 +911,8 @@ export interface PackedURLs {
   signatures: Uint8Array;
 }
 
+/** Pin is a low-level call. Its caller must release the hold, and replace it if a recovery loses it, as "After a
+ * recovery" in docs/how-to/api.md says. To read a snapshot, open a volume or use the Go SDK's Hold, which do both. */
 export interface PinRequest {
   token: string;
   holder: string;

@@ -888,7 +888,8 @@ class Namespace:
 
 @dataclass(frozen=True, kw_only=True)
 class NoVm:
-    """Leaves the saved VM out, so that the snapshot is one to boot from. The memory file keeps its bytes."""
+    """Leaves the saved VM out, so that the snapshot is one to boot from. Its memory file is all zeros,
+    and none of its layers has the earlier bytes."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -976,6 +977,8 @@ class PackedURLs:
 
 @dataclass(frozen=True, kw_only=True)
 class PinRequest:
+    """Pin is a low-level call. Its caller must release the hold, and replace it if a recovery loses it, as "After a
+    recovery" in docs/how-to/api.md says. To read a snapshot, open a volume or use the Go SDK's Hold, which do both."""
     token: str = ""
     holder: str = ""
     snapshot: str | None = None
