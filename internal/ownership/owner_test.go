@@ -34,7 +34,7 @@ type testShard struct {
 	refusal error         // why the node writes no record, if it does not
 }
 
-func startShard(t *testing.T) *testShard {
+func startShard(t *testing.T, changes ...func(*Options)) *testShard {
 	s := &testShard{began: time.Now()}
 	order, err := arbiter.Begin(t.Context(), memory.New(), arbiter.Settings{Clock: s, TokenWindow: time.Hour})
 	if err != nil {
@@ -46,7 +46,7 @@ func startShard(t *testing.T) *testShard {
 	if err != nil {
 		t.Fatal(err)
 	}
-	s.owner = New(Options{
+	options := Options{
 		Arbiter: loop, Store: s, Clock: s, Log: slog.New(slog.DiscardHandler), Period: DefaultPeriod, Epoch: "e",
 		WaitsForStore: func() bool { return true }, ConfirmRecord: s.confirmRecord, RandomBelow: rand.Uint64N,
 		Await: func(ctx context.Context, closed <-chan struct{}) error {
@@ -56,7 +56,11 @@ func startShard(t *testing.T) *testShard {
 			}
 			return ctx.Err()
 		},
-	})
+	}
+	for _, change := range changes {
+		change(&options)
+	}
+	s.owner = New(options)
 	go task.Run(t.Context(), s.owner.Log, s.owner.Tasks())
 	time.Sleep(5*DefaultPeriod + DefaultPeriod/2)
 	return s
