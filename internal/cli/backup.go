@@ -86,20 +86,29 @@ func noteIfGivenUp(ctx context.Context, layers *store.Layers, id string, passesF
 func onBucket(cmd *cobra.Command, run func(context.Context, config.Node, *store.Layers, []string) error) {
 	path := cmd.Flags().String("config", config.DefaultPath, "a node's configuration `file`")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		c, err := loadConfig(*path)
+		c, layers, err := openBucket(cmd.Context(), *path)
 		if err != nil {
 			return err
-		}
-		buckets, err := s3.OpenAll(c.Stores)
-		if err != nil {
-			return err
-		}
-		layers, _, err := store.Find(cmd.Context(), store.Patient(buckets))
-		if errors.Is(err, s3.ErrMissing) {
-			return fmt.Errorf("looking for the repository: %w; if this is its bucket, run tidemark doctor --restore-marker", err)
-		} else if err != nil {
-			return fmt.Errorf("looking for the repository: %w", err)
 		}
 		return run(cmd.Context(), c, layers, args)
 	}
+}
+
+// openBucket returns a node's settings, and the repository that they name.
+func openBucket(ctx context.Context, path string) (config.Node, *store.Layers, error) {
+	c, err := loadConfig(path)
+	if err != nil {
+		return c, nil, err
+	}
+	buckets, err := s3.OpenAll(c.Stores)
+	if err != nil {
+		return c, nil, err
+	}
+	layers, _, err := store.Find(ctx, store.Patient(buckets))
+	if errors.Is(err, s3.ErrMissing) {
+		return c, nil, fmt.Errorf("looking for the repository: %w; if this is its bucket, run tidemark doctor --restore-marker", err)
+	} else if err != nil {
+		return c, nil, fmt.Errorf("looking for the repository: %w", err)
+	}
+	return c, layers, nil
 }

@@ -28,7 +28,9 @@ setting or fence is lost. The holds of the last seconds may be, so deletion paus
 First start all the nodes that you have, with an empty dir where a disk is lost. Turn
 the others off, and name each with --without. They may be started again afterwards.
 
-The nodes do the work, and go on if you interrupt the command. It is safe to repeat.`,
+The nodes do the work, and go on if you interrupt the command. It is safe to repeat.
+
+With PostgreSQL, give --config instead. The command then loads the database itself.`,
 		Example: `  tidemark recover --node http://10.0.0.1:7401
   tidemark recover --without http://10.0.0.2:7401 --without http://10.0.0.3:7401`,
 		Args: cobra.NoArgs,
@@ -51,6 +53,7 @@ The nodes do the work, and go on if you interrupt the command. It is safe to rep
 		return r.recover(cmd, order)
 	})
 	r.addYesFlag(cmd)
+	r.addDatabaseFlag(cmd)
 	flags.Lookup("json").Hidden = true
 	root.AddCommand(cmd, &cobra.Command{
 		Use: "force-start", Hidden: true, DisableFlagParsing: true,

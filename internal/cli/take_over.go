@@ -58,7 +58,7 @@ func (r *remote) takeOver(cmd *cobra.Command, order raft.Order, started []ids.Sh
 	}
 	if !order.FromDisks {
 		return false, fmt.Errorf("shard %d cannot be recovered from the bucket: %s; "+
-			"put the bucket right, see tidemark salvage --help, or go on from the disks with --from-disks",
+			"put the bucket right, see tidemark salvage --help, or go on from the disks with --from-disks. With PostgreSQL, try --config first",
 			requests[0].Shard, shards[requests[0].Shard].Collector.Ownership.Problem.GetWhat())
 	}
 	err = r.confirmed(cmd, plan.String()+takeOverPlan, func(ctx context.Context) error {

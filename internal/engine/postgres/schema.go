@@ -34,24 +34,9 @@ func (e *Engine) prepare(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, 4*timeout)
 	defer cancel()
 	return pgx.BeginFunc(ctx, e.pool, func(tx pgx.Tx) error {
-		// While we hold this lock no other node can make a shard, so no shard can be founded twice.
-		if _, err := tx.Exec(ctx, `SELECT pg_advisory_xact_lock(hashtext('tidemark.prepare'));`+schema); err != nil {
+		shards, err := e.prepareSchema(ctx, tx)
+		if err != nil {
 			return err
-		}
-		var owner ids.Repository
-		var shards int
-		var b pgx.Batch
-		b.Queue(`SELECT tidemark.require_durable($1)`, e.standbys())
-		b.Queue(`INSERT INTO tidemark.repository (name) VALUES ($1) ON CONFLICT DO NOTHING`, e.Repository)
-		b.Queue(`UPDATE tidemark.nodes SET stopping = false WHERE url = $1`, e.Config.URL) // its last run may have died while stopping
-		b.Queue(`SELECT name, (SELECT count(*) FROM tidemark.shards) FROM tidemark.repository`).
-			QueryRow(func(row pgx.Row) error { return row.Scan(&owner, &shards) })
-		if err := tx.SendBatch(ctx, &b).Close(); err != nil {
-			return err
-		}
-		if owner != e.Repository {
-			return fmt.Errorf("%w: it belongs to repository %s, and the bucket to %s; use a database and a bucket that belong together",
-				errWrongDatabase, owner, e.Repository)
 		}
 		for id := shards; id < e.Config.Shards; id++ {
 			if err := e.createShard(ctx, tx, ids.Shard(id)); err != nil {
@@ -62,11 +47,35 @@ func (e *Engine) prepare(ctx context.Context) error {
 	})
 }
 
+// prepareSchema makes the schema, and returns how many shards the database has. It fails if the database is unsafe or is another repository's.
+func (e *Engine) prepareSchema(ctx context.Context, tx pgx.Tx) (shards int, _ error) {
+	// While we hold this lock no other node can make a shard, so no shard can be founded twice.
+	if _, err := tx.Exec(ctx, `SELECT pg_advisory_xact_lock(hashtext('tidemark.prepare'));`+schema); err != nil {
+		return 0, err
+	}
+	var owner ids.Repository
+	var b pgx.Batch
+	b.Queue(`SELECT tidemark.require_durable($1)`, e.standbys())
+	b.Queue(`INSERT INTO tidemark.repository (name) VALUES ($1) ON CONFLICT DO NOTHING`, e.Repository)
+	b.Queue(`UPDATE tidemark.nodes SET stopping = false WHERE url = $1`, e.Config.URL) // its last run may have died while stopping
+	b.Queue(`SELECT name, (SELECT count(*) FROM tidemark.shards) FROM tidemark.repository`).
+		QueryRow(func(row pgx.Row) error { return row.Scan(&owner, &shards) })
+	if err := tx.SendBatch(ctx, &b).Close(); err != nil {
+		return 0, err
+	}
+	if owner != e.Repository {
+		return 0, fmt.Errorf("%w: it belongs to repository %s, and the bucket to %s; use a database and a bucket that belong together",
+			errWrongDatabase, owner, e.Repository)
+	}
+	return shards, nil
+}
+
 func (e *Engine) createShard(ctx context.Context, tx pgx.Tx, id ids.Shard) error {
 	if founded, err := e.Founded(ctx, id); err != nil {
 		return fmt.Errorf("asking the store about shard %d: %w", id, err)
 	} else if founded {
-		return fmt.Errorf("%w: shard %d has served before, and this database has nothing of it; name the database that has", errWrongDatabase, id)
+		return fmt.Errorf("%w: shard %d has served before, and this database has nothing of it; "+
+			"name the database that has, or load this one from the bucket with `tidemark recover --config FILE`", errWrongDatabase, id)
 	}
 	_, err := tx.Exec(ctx, fmt.Sprintf(createRows+`; `+protectRows+`; INSERT INTO tidemark.shards (id) VALUES (%d)`, rowsTable(id), rowsTable(id), id))
 	return err

@@ -156,7 +156,7 @@ func (w *writer) write(commits []*commit) error {
 	for _, c := range commits {
 		writes = append(writes, c.writes...)
 	}
-	w.queueWrites(&b, writes)
+	queueWrites(&b, rowsTable(w.id), writes)
 	logged := w.queueEntries(&b, commits)
 	trimmed := w.queueTrim(&b)
 	if err := w.transact(ctx, &b); err != nil {
@@ -177,7 +177,7 @@ func (w *writer) write(commits []*commit) error {
 
 // queueWrites adds the last write to each key, in two statements at most. They
 // go in the order of their keys, so that neighbours share their pages.
-func (w *writer) queueWrites(b *pgx.Batch, writes []write) {
+func queueWrites(b *pgx.Batch, table string, writes []write) {
 	slices.SortStableFunc(writes, func(a, b write) int { return strings.Compare(a.key, b.key) })
 	var deleted, keys, values [][]byte
 	for i, each := range writes {
@@ -191,10 +191,10 @@ func (w *writer) queueWrites(b *pgx.Batch, writes []write) {
 		}
 	}
 	if len(deleted) > 0 {
-		b.Queue(`DELETE FROM `+rowsTable(w.id)+` WHERE key = ANY ($1)`, deleted)
+		b.Queue(`DELETE FROM `+table+` WHERE key = ANY ($1)`, deleted)
 	}
 	if len(keys) > 0 {
-		b.Queue(`INSERT INTO `+rowsTable(w.id)+` SELECT * FROM unnest($1::bytea[], $2::bytea[])
+		b.Queue(`INSERT INTO `+table+` SELECT * FROM unnest($1::bytea[], $2::bytea[])
 			ON CONFLICT (key) DO UPDATE SET value = excluded.value`, keys, values)
 	}
 }
