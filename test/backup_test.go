@@ -337,7 +337,7 @@ func TestFromHTTPToTLS(t *testing.T) {
 	w.wantText(w.cli(1, "serve", "--config", node.Config), "From http to TLS")
 
 	w.reconfigure(node, func(c *config.Node) { c.Dir = t.TempDir() })
-	w.cli(0, "backup", "restore", id, "--config", node.Config, "--yes")
+	w.cli(0, "backup", "restore", id, "--config", node.Config, "--yes", "--discard-logs")
 	w.check(node.Start())
 	defer node.Stop()
 	w.cli(0, "fsck", "--node", url, "--credential", admin)

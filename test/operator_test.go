@@ -138,7 +138,8 @@ func TestARestoreRefusesTheBucketOfARunningCluster(t *testing.T) {
 	w.restart(node)
 	w.restore(later)
 	node.Stop()
-	w.cli(0, restore...)
+	w.wantText(w.cli(1, restore...), "tidemark recover", "nothing was changed")
+	w.cli(0, append(restore, "--discard-logs")...)
 }
 
 // A script pauses deletion, works on the nodes, and resumes. It never looks at the status.

@@ -17,7 +17,6 @@ import (
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/local/localtest"
-	"github.com/tidemark/tidemark/lab/knownbug"
 	"github.com/tidemark/tidemark/lab/storetap"
 )
 
@@ -72,7 +71,6 @@ func TestARestoreRefusesANodeThatHasNoMajority(t *testing.T) {
 // A node that is frozen, or cut off from the bucket, answers no roll call.
 func TestARestoreRefusesAClusterThatIsFrozen(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Open(t, "silent-cluster")
 	w := enter(t, startCluster(t, 1, 1, time.Hour))
 	backup := w.cli(0, "backup", "take")
 	w.publish("", 1)
@@ -81,7 +79,7 @@ func TestARestoreRefusesAClusterThatIsFrozen(t *testing.T) {
 	err := w.command(localtest.Binary(w), "backup", "restore", backup, "--config", w.rehearsalFile(node), "--yes").Run()
 	node.Kill()
 	if err == nil {
-		bug.Errorf("the restore has ended a cluster that had a snapshot which the backup lacks")
+		t.Error("the restore has ended a cluster that had a snapshot which the backup lacks")
 	}
 }
 
@@ -125,7 +123,7 @@ func TestARestoreOutlastsFalse404sAndLostReplies(t *testing.T) {
 		return strings.Contains(kind, "/tidemark/tidemark/") && seen[kind]%2 == 1
 	}
 	mu.Unlock()
-	w.wantText(w.cli(0, "backup", "restore", backup, "--config", w.rehearsalFile(w.cluster.Nodes()[0]), "--yes"), "now start the new nodes")
+	w.wantText(w.cli(0, "backup", "restore", backup, "--config", w.rehearsalFile(w.cluster.Nodes()[0]), "--yes", "--discard-logs"), "now start the new nodes")
 }
 
 // A restore cannot see a cluster that is silent. So until deletion is resumed, the runbook can give

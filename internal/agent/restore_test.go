@@ -41,7 +41,7 @@ func (w *world) startFrom(backup string) {
 	node := w.cluster.Nodes()[0]
 	node.Kill()
 	w.check(os.RemoveAll(node.Dir))
-	w.run("backup", "restore", backup, "--config", node.Config, "--yes")
+	w.run("backup", "restore", backup, "--config", node.Config, "--yes", "--discard-logs")
 	w.check(node.Start())
 	w.check(node.Ready(w.ctx))
 }

@@ -15,9 +15,11 @@ import (
 	"github.com/tidemark/tidemark/internal/base/clock"
 	"github.com/tidemark/tidemark/internal/catalog/recovery"
 	"github.com/tidemark/tidemark/internal/config"
+	"github.com/tidemark/tidemark/internal/engine/bucketlog"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/ownership"
 	"github.com/tidemark/tidemark/internal/security/keyring"
+	"github.com/tidemark/tidemark/internal/shipper"
 	"github.com/tidemark/tidemark/internal/store"
 	"github.com/tidemark/tidemark/internal/store/s3"
 )
@@ -34,8 +36,9 @@ func init() {
 	cmd := &cobra.Command{
 		Use:   "restore BACKUP --config FILE",
 		Short: "Hand the repository to a new cluster, which starts from a backup",
-		Long: `Restore is for a catalog whose disks are all lost. Give it the configuration of a
-node of the new cluster, and then start that cluster with empty directories.
+		Long: `Restore loses all that was done since the backup. If the catalog's disks are lost,
+run "tidemark recover" instead. Give restore the configuration of a node of the new
+cluster, and then start that cluster with empty directories.
 Read docs/how-to/operations.md first.
 
 It refuses a bucket whose cluster is running. It takes up to 20 seconds to make sure.`,
@@ -53,6 +56,8 @@ type newStart struct {
 	shards int
 	// name says what it is, and account has the lines that an operator must read before the plan.
 	name, account string
+	// ignoresLogs says that it does not come from the shards' logs, which may have more.
+	ignoresLogs bool
 	// seen has the ownership records from before it was read, if it depends on them.
 	seen [][]string
 	// backup returns the ID of the backup, which it may first have to write.
@@ -65,7 +70,7 @@ func startFromBackup(ctx context.Context, layers *store.Layers, id string) (newS
 		return newStart{}, fmt.Errorf("%w; choose another from tidemark backup list", err)
 	}
 	existing := func(context.Context) (string, error) { return id, nil }
-	return newStart{shards: shards, name: "backup " + id, account: noteIfGivenUp(ctx, layers, id, true), backup: existing}, nil
+	return newStart{shards: shards, name: "backup " + id, account: noteIfGivenUp(ctx, layers, id, true), ignoresLogs: true, backup: existing}, nil
 }
 
 // handsOver makes cmd pass the repository to a new cluster, which starts from what choose returns.
@@ -76,6 +81,9 @@ func handsOver(cmd *cobra.Command, choose func(context.Context, *store.Layers, *
 	// journal/bugs/a-rehearsed-restore-ended-a-serving-cluster.md is about the check, and no entry is about the
 	// flag itself.
 	evenIfRunning := cmd.Flags().Bool("even-if-running", false, "do not check that the old cluster is off and its requests have ended; its nodes will exit, and all that they did since the backup is lost")
+	// This lets a backup replace a later catalog that is whole in the bucket, which is not a gain that was measured. It is off because a
+	// cluster that is frozen or stopped looks like one that is lost. Use it to go back on purpose. See journal/bugs/a-restore-ends-a-cluster-that-is-silent.md.
+	discardLogs := cmd.Flags().Bool("discard-logs", false, "start from a backup although the bucket's logs have a later catalog; all that was done since the backup is lost")
 	asker := &remote{}
 	asker.addYesFlag(cmd)
 	onBucket(cmd, func(ctx context.Context, c config.Node, layers *store.Layers, args []string) error {
@@ -114,6 +122,11 @@ func handsOver(cmd *cobra.Command, choose func(context.Context, *store.Layers, *
 					return err
 				}
 			}
+			if start.ignoresLogs && !*discardLogs && !*evenIfRunning {
+				if err := checkNoLogs(ctx, layers, ring, len(records)); err != nil {
+					return err
+				}
+			}
 			id, err := start.backup(ctx)
 			if err == nil && !*evenIfRunning {
 				err = checkUnlistedDeletes(ctx, layers, id, shards)
@@ -133,6 +146,22 @@ func handsOver(cmd *cobra.Command, choose func(context.Context, *store.Layers, *
 			return nil
 		})
 	})
+}
+
+// checkNoLogs fails if the bucket has a log of every shard. Nothing need be lost then, whether the old cluster is destroyed or only silent.
+func checkNoLogs(ctx context.Context, layers *store.Layers, ring *keyring.Ring, shards int) error {
+	for shard := range ids.Shard(shards) {
+		head, _, err := layers.Archive(shard, shipper.KeysOf(ring)).ReadHead(ctx)
+		_, damaged := errors.AsType[*bucketlog.DamageError](err)
+		if err != nil && !damaged && !errors.Is(err, bucketlog.ErrNoHead) {
+			return err
+		}
+		if _, found := head.Base(); !found {
+			return nil
+		}
+	}
+	return errors.New("the bucket's logs have all that was acknowledged, also since the backup, so nothing was changed; " +
+		"check that the file names the bucket that you mean, and run tidemark recover, which loses nothing. To go back all the same, add --discard-logs")
 }
 
 // callRoll fails if a node answers through the bucket. That finds a cluster which writes no

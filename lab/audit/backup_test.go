@@ -79,7 +79,7 @@ func (a *audit) loseCatalog(backup event) {
 		node.Kill()
 		a.local(os.RemoveAll(node.Dir))
 	}
-	a.mustRun("backup", "restore", backup.Got, "--config", nodes[0].Config, "--yes")
+	a.mustRun("backup", "restore", backup.Got, "--config", nodes[0].Config, "--yes", "--discard-logs")
 	a.end(event{Op: "restored", Start: backup.Start, Got: backup.Got})
 	for _, node := range nodes {
 		a.local(node.Start())

@@ -37,7 +37,7 @@ func (r *repository) restore(t *testing.T, backup string) {
 	node := r.Nodes()[0]
 	node.Kill()
 	must(t, os.RemoveAll(node.Dir))
-	must(t, r.command(t, "backup", "restore", backup, "--config", node.Config, "--yes"))
+	must(t, r.command(t, "backup", "restore", backup, "--config", node.Config, "--yes", "--discard-logs"))
 	must(t, node.Start())
 	must(t, node.Ready(t.Context()))
 	must(t, r.command(t, "fsck"))
@@ -211,7 +211,7 @@ func TestAMissedCheckOfTheHoldsIsMadeUpFor(t *testing.T) {
 				time.Sleep(7 * time.Second) // The check gives up meanwhile.
 			}
 			must(t, os.RemoveAll(node.Dir))
-			must(t, h.repository.command(t, "backup", "restore", backup, "--config", node.Config, "--yes"))
+			must(t, h.repository.command(t, "backup", "restore", backup, "--config", node.Config, "--yes", "--discard-logs"))
 			must(t, node.Start())
 			must(t, node.Ready(t.Context()))
 			_ = h.repository.command(t, "fsck") // It fails, because the layer is missing.
