@@ -22,7 +22,8 @@ import (
 )
 
 const databasePlan = `The database lacks what the bucket has of the shards %v. They are loaded from the bucket,
-in place of whatever the database has of them. They keep all that was acknowledged.
+in place of whatever the database has of them. They keep every acknowledged publish,
+deletion, name, setting and fence.
 A cluster that uses another database for this repository stops.`
 
 // addDatabaseFlag gives recover the flag with which it runs recoverDatabase, and calls no node.
