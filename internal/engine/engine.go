@@ -42,6 +42,7 @@ type Guard struct {
 // beyond that: only a later commit proves that a read was current.
 type Shard interface {
 	Reader
+	Log
 
 	// Begin commits a new epoch, higher than any before, with Seq 0.
 	Begin(ctx context.Context) (epoch uint64, err error)

@@ -19,7 +19,7 @@ func (n *node) archive(id ids.Shard) bucketlog.Archive {
 func (n *node) newShipper(id ids.Shard, rows engine.Shard, a arbiter.Arbiter, epoch string, log *slog.Logger) *shipper.Shipper {
 	settings := n.config.Log.OrDefaults()
 	return shipper.New(shipper.Options{
-		Archive: n.archive(id), Store: n.layers.Log(id), Engine: rows.(engine.Log), Log: log, Sizes: shipper.DefaultSizes,
+		Archive: n.archive(id), Store: n.layers.Log(id), Engine: rows, Log: log, Sizes: shipper.DefaultSizes,
 		Epoch: epoch, Now: n.layers.EarliestTime, BaseEvery: settings.BaseEvery, Keep: settings.Keep,
 		MayDelete: func() bool {
 			view := a.Committed()

@@ -22,7 +22,7 @@ func RunLog(t *testing.T, open func(*testing.T) engine.Shard) {
 		t.Run(test.name, func(t *testing.T) {
 			w := &writer{T: t, shard: open(t)}
 			w.begin()
-			test.run(w, w.shard.(engine.Log))
+			test.run(w, w.shard)
 		})
 	}
 }

@@ -63,7 +63,7 @@ func (c *testCluster) wantRows(id ids.Shard, head testHead) {
 	c.Helper()
 	c.eventually(func() error {
 		return c.try(id, func(lead *testLead, guard engine.Guard) error {
-			got, err := enginetest.CopyOf(lead.Shard.(engine.Log))
+			got, err := enginetest.CopyOf(lead.Shard)
 			if err == nil && (!maps.Equal(got.Rows, head.rows.Rows) || guard.Epoch <= head.rows.Guard.Epoch) {
 				c.Fatalf("shard %d has %v in epoch %d, and the bucket had %+v", id, got.Rows, guard.Epoch, head.rows)
 			}

@@ -15,7 +15,7 @@ func (c *testCluster) shipSome() (shipped *enginetest.Copy) {
 	c.Helper()
 	c.eventually(func() error {
 		return c.try(0, func(lead *testLead, _ engine.Guard) (err error) {
-			log := lead.Shard.(engine.Log)
+			log := lead.Shard
 			if shipped, err = enginetest.CopyOf(log); err == nil {
 				log.MarkShipped(shipped.At)
 			}
@@ -95,7 +95,7 @@ func TestTooMuchUnshippedLogLeavesAHoleThatAViewCovers(t *testing.T) {
 	shipped := c.shipSome()
 	c.writeMany("unshipped")
 	c.nodes[0].awaitTrimmed(shipped.At.Index + 1)
-	log := c.leading(0).Shard.(engine.Log)
+	log := c.leading(0).Shard
 	if err := shipped.CatchUp(log, 1<<20); !errors.Is(err, engine.ErrHole) {
 		t.Fatalf("reading dropped entries gave %v", err)
 	}
