@@ -58,5 +58,6 @@ One run took 10.1 s, on four cores of a shared machine. So a recovery's time is 
   The simulation had been written to step around that case, where it should have failed on it. The log's bucket now comes first, and the simulation makes no exception.
 - Seed 99 of `TestWaits` found a new shard that never joined while its leaders kept changing. Each leader announced the shard again, and shard 0's answers had become slow enough to use up the rest of its time. A shard now announces itself once.
 - In a full bucket the log first kept its seven days, and took no base. Pins go on there, so it would have used up the ballast, after which nothing could have been deleted. No test lasted long enough to show that; it was found by working out the rate.
+- A restore and a salvage kept the floor of L5. Layers that were published after the rows' time would have counted as orphans, and gone without `gc accept-loss`. The test of `salvage` on real processes passed all the same.
 - The first plan for a recovery on PostgreSQL put an entry of the new group into its claim. A restart gives the old database a new group too, whose first entry would have had the same position.
   Its leader would have continued a log that lacked its own Begin, and replay would have skipped every later commit. So that claim adds no entry.

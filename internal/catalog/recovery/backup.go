@@ -61,6 +61,7 @@ func ImportState(batch *engine.Batch, stored []byte, generation, attempt int, re
 	if stored != nil || len(records) > 0 {
 		s.Recovery = schema.Recovery{Restored: true, Phase: schema.PhaseScanning, Before: s.NextSerial()}
 		s.Paused = restoredPause
+		s.Serials.Floor = 0 // The old cluster may have had seals answered above it (L5).
 		s.Mark.After = 0
 		s.Reconcile.After = 0
 		accept(&s, records)
