@@ -216,6 +216,9 @@ func (u *upgrade) replaceNodesUnderLoad() {
 func (u *upgrade) checkWhatWasStored() {
 	u.waitForMarks()
 	for i, now := range u.list() {
+		if snapshot, ok := now.(*api.Snapshot); ok {
+			snapshot.Marks = nil // the last release does not show them
+		}
 		if !proto.Equal(now, u.listings[i]) {
 			u.Fatalf("the upgrade has changed {%v} to {%v}", u.listings[i], now)
 		}
