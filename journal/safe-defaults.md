@@ -9,18 +9,18 @@ The rule since is that the dangerous case needs the flag.
 
 | | The default at 1eaaa134 | Now |
 |--:|---|---|
-| 1 | `--keep-last` counts across all sandboxes. | Unchanged. |
+| 1 | `--keep-last` counts across all sandboxes. | Only a descendant or a later push displaces, and counting across different labels needs `--across-labels`. |
 | 2 | `volume close` drops unsaved writes. | It is refused without `--discard`. |
 | 3 | `release` ends a live volume's hold. | It is refused while the holder sends heartbeats; see below. |
 | 4 | `fence --yes` fences a host that sends heartbeats. | The node refuses that without `--even-if-alive`; see below. |
-| 5 | There are no backups. | Unchanged. |
+| 5 | There are no backups. | Unchanged. The log in the bucket is to take their place. |
 | 6 | A sparse diff without `--diff` zeroes the rest of the file. | With `--parent`, it must be declared as whole or as a diff. |
 | 7 | `attach --listen` serves decrypted bytes to anybody. | Beyond loopback it needs `--insecure`. |
-| 8 | A stale host displaces the newest checkpoint. | A sandbox has one writer, with a generation. |
+| 8 | A stale host displaces the newest checkpoint. | Its checkpoints displace nothing that they do not descend from. A sandbox also has one writer, with a generation. |
 | 9 | A cluster with TLS starts with no master key. | It is not founded. One that exists still starts and reports the problem, or an upgrade would take it down. There is no override, since a key takes one command. |
 | 10 | `--no-vm` keeps the last saved memory. | Unchanged. |
-| 11 | A late setting undoes a later one. | Unchanged. |
-| 12 | The caller's clock decides what keep-last deletes. | As in rows 1 and 8. |
+| 11 | A late setting undoes a later one. | A setting is refused unless it was begun, or states the value that it replaces. |
+| 12 | The caller's clock decides what keep-last deletes. | It matters only between pushes, and only for a bare caller that states its own beginning. |
 | 13 | Disks that all go back forget about a second. | Unchanged until a shard starts from its log in the bucket. |
 | 14 | After an unclean stop, the bucket grows until an operator vouches for the disks. | As in row 13. |
 | 15 | A restore takes over a stopped cluster's bucket. | As in row 13. A recovery from the log loses nothing even then. |

@@ -57,3 +57,6 @@ The names keep their room in the quota meanwhile, so names still never pass it.
 
 The family `Trash` found two bugs of mine. Seed 2: replies left out the count of undeletions, so no SDK could have deleted a snapshot again. Seed 748: of two drivers of one deletion with names, one gave up,
 and the other then told its caller `snapshot_named`. It also showed that my checker was too strict. If an undeletion comes before shard 0 has heard that the deletion succeeded, the names come back too, which is harmless.
+
+The first run of the promise check with the trash showed that the audit log read each deletion's author from the tombstone. So an undeletion took the deletion out of the log, and a second deletion changed the first one's author.
+The log's own row now has the author. An undeletion itself is not in that log.

@@ -201,6 +201,19 @@ func theTrashIsATenantsOwn(w *world) {
 	for _, shown := range []*api.Snapshot{listed, back} {
 		w.expect(slices.Equal(shown.FormerNames, names[:1]), fmt.Sprint("the former names ", shown.FormerNames))
 	}
+
+	deleters := func() (names []string) {
+		for _, d := range ask(w, w.sdk.Raw().ListDeletions, &api.ListDeletionsRequest{Shard: uint32(shardOf(s.Id)), PageSize: 1000}).Deletions {
+			if d.Id == s.Id {
+				names = append(names, d.By.GetName())
+			}
+		}
+		return names
+	}
+	first := deleters()
+	w.expect(len(first) == 1 && first[0] != "ada", fmt.Sprint("the audit log to name ", first))
+	w.check(ada.sdk.DeleteSnapshot(w.ctx, s.Id))
+	w.expect(slices.Equal(deleters(), append(first, "ada")), fmt.Sprint("the audit log to name ", deleters()))
 }
 
 func TestTheTrashYieldsToAFullBucket(t *testing.T) {

@@ -257,5 +257,9 @@ func (tx *Tx) putTombstone(s schema.Snapshot) {
 	s = s.Tombstone()
 	s.DeletedBy = tx.Actor
 	tx.PutRow(schema.SnapshotKey(s.ID.Serial), &s)
-	tx.PutTombstones(schema.Tombstones{Snapshots: []uint64{s.ID.Serial}})
+	record := schema.Tombstones{Snapshots: []uint64{s.ID.Serial}}
+	if _, until := tx.StayTimes(s.Namespace); until != 0 || s.Undeletions > 0 {
+		record.Undoable = &schema.UndoableDeletion{Undeletions: s.Undeletions, Deleter: s.Deleter, By: s.DeletedBy}
+	}
+	tx.PutTombstones(record)
 }

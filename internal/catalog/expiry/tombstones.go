@@ -48,8 +48,10 @@ func ForgetTombstones(tx *catalog.Tx, limit int, overdue int64) (more bool) {
 		tx.DeleteRow(keys[i])
 		tx.State.ForgottenTo = keys[i].SerialAt(1)
 		for _, serial := range t.Snapshots {
-			// The snapshot may have been revived since, from its reserve.
-			if _, gone := tx.Snapshot(ids.Snapshot{Shard: tx.Shard, Serial: serial}); gone != nil {
+			// The snapshot may have come back since, from its reserve or the trash.
+			tombstone, gone := tx.Snapshot(ids.Snapshot{Shard: tx.Shard, Serial: serial})
+			deletedAgain := t.Undoable != nil && t.Undoable.Undeletions != tombstone.Undeletions
+			if gone != nil && !deletedAgain {
 				tx.DeleteRow(schema.SnapshotKey(serial))
 			}
 		}

@@ -81,6 +81,10 @@ func Deletions(v *schema.View, since int64, after Bookmark, limit int) (found []
 	for _, t := range batches {
 		for _, serial := range t.Snapshots {
 			id := ids.Snapshot{Shard: v.Shard, Serial: serial}
+			if d := t.Undoable; d != nil {
+				found = append(found, Deletion{ID: id, At: t.At, Why: deleterText(d.Deleter), By: d.By})
+				continue
+			}
 			tombstone, gone := v.Snapshot(id)
 			if gone == nil { // a restore has revived it
 				continue

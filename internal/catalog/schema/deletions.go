@@ -6,6 +6,15 @@ package schema
 type Tombstones struct {
 	Layers, Snapshots []uint64
 	At                int64
+	// Undoable is set if the row is for one snapshot that has been or may be undeleted, which overwrites its tombstone.
+	Undoable *UndoableDeletion
+}
+
+// An UndoableDeletion has the fields of a snapshot's tombstone that tell one of its deletions from the others.
+type UndoableDeletion struct {
+	Undeletions uint64
+	Deleter     Deleter
+	By          string
 }
 
 func (t *Tombstones) fields(c *codec) {
@@ -13,6 +22,15 @@ func (t *Tombstones) fields(c *codec) {
 	list(c, &t.Layers, serial)
 	list(c, &t.Snapshots, serial)
 	number(c, &t.At)
+	if !c.optional(t.Undoable != nil) {
+		return
+	}
+	if c.reading {
+		t.Undoable = &UndoableDeletion{}
+	}
+	number(c, &t.Undoable.Undeletions)
+	number(c, &t.Undoable.Deleter)
+	c.text(&t.Undoable.By)
 }
 
 // PutTombstones schedules deleted rows to be forgotten when the horizon has moved on by a window.
