@@ -2900,6 +2900,7 @@ type MakeRoomRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	Namespace     string                 `protobuf:"bytes,2,opt,name=namespace,proto3" json:"namespace,omitempty"`
+	Everywhere    bool                   `protobuf:"varint,3,opt,name=everywhere,proto3" json:"everywhere,omitempty"` // only for shard 0, which then asks each shard that has snapshots of the namespace
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2946,6 +2947,13 @@ func (x *MakeRoomRequest) GetNamespace() string {
 		return x.Namespace
 	}
 	return ""
+}
+
+func (x *MakeRoomRequest) GetEverywhere() bool {
+	if x != nil {
+		return x.Everywhere
+	}
+	return false
 }
 
 type MakeRoomResponse struct {
@@ -4975,10 +4983,13 @@ const file_peer_proto_rawDesc = "" +
 	"\bliveness\x18\x01 \x01(\x0e2\x15.tidemark.v1.LivenessR\bliveness\"x\n" +
 	"\x1cDeleteUnnamedSnapshotRequest\x12<\n" +
 	"\arequest\x18\x01 \x01(\v2\".tidemark.v1.DeleteSnapshotRequestR\arequest\x12\x1a\n" +
-	"\bunnaming\x18\x02 \x01(\x04R\bunnaming\"E\n" +
+	"\bunnaming\x18\x02 \x01(\x04R\bunnaming\"e\n" +
 	"\x0fMakeRoomRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1c\n" +
-	"\tnamespace\x18\x02 \x01(\tR\tnamespace\"6\n" +
+	"\tnamespace\x18\x02 \x01(\tR\tnamespace\x12\x1e\n" +
+	"\n" +
+	"everywhere\x18\x03 \x01(\bR\n" +
+	"everywhere\"6\n" +
 	"\x10MakeRoomResponse\x12\"\n" +
 	"\rroom_may_come\x18\x01 \x01(\bR\vroomMayCome\"\xf2\x01\n" +
 	"\vUsageReport\x12\x14\n" +

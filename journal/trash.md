@@ -41,8 +41,9 @@ The model `trash` has 912 states. Each of its eight broken variants fails.
 ## Making room
 
 Deleting is the documented cure for a full quota or bucket, so the default trash must yield. Emptying it when usage *reaches* the limit does not work: a 5 GiB layer is refused at 96 of 100 GiB.
-Emptying it after a refusal comes too late, since a refusal is final, and `rm` followed by `push` used to succeed. So the decision is left open, the shard asks the shards that have the namespace's snapshots,
-and the caller gets `unavailable` for up to five seconds after any of them has dropped something. A shard asks in vain at most once a second for a namespace.
+Emptying it after a refusal comes too late, since a refusal is final, and `rm` followed by `push` used to succeed. So the decision is left open, shard 0 asks the shards that have the namespace's snapshots,
+and the caller gets `unavailable` for up to ten seconds after any of them has dropped something. At first each shard asked by itself. It then missed a shard that had dropped its last snapshot and still had the bytes, and refused too soon.
+A shard asks in vain at most once a second for a namespace.
 All of the yielding trash goes at once, because no shard knows how many bytes a snapshot alone keeps.
 
 Only the full namespace's own trash is emptied. A trashed fork in another namespace can keep its parent's bytes for its 30 minutes.

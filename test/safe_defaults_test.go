@@ -61,9 +61,7 @@ func aMergePassesAFullQuota(w *world) {
 	merge := func(size int) (*client.Draft, error) {
 		return w.host.Merging().AddLayersIn(w.ctx, namespace, "", client.Bytes("disk", make([]byte, size)))
 	}
-	for shardOf(w.host.ID()) == shardOf(old.Id) { // Only shard 0 then knows that the quota is full.
-		w.host = w.register("host"+token(), "1")
-	}
+	w.leaveShardOf(old.Id) // Only shard 0 then knows that the quota is full.
 	w.wantError(failure(w.draftIn(namespace, "", 1000)), api.QuotaExceeded)
 	merged, err := merge(1000)
 	w.check(err)

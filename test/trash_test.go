@@ -49,6 +49,13 @@ func (w *world) trash(id string, how client.Deletion) time.Time {
 	return until
 }
 
+// leaveShardOf goes on with a holder whose new chains begin on another shard.
+func (w *world) leaveShardOf(id string) {
+	for shardOf(w.host.ID()) == shardOf(id) {
+		w.host = w.register("host"+token(), "1")
+	}
+}
+
 func aMistakenRmIsUndone(w *world) {
 	namespace := "n" + token()
 	name := namespace + "/image:1"
@@ -120,14 +127,23 @@ func theTrashYieldsToAQuota(w *world) {
 		namespace := "n" + token()
 		w.setQuota(client.NamespaceScope(namespace), quota)
 		firm := w.saveIn(namespace, "", 1000)
+		w.leaveShardOf(firm.Id)
 		yielding := w.saveIn(namespace, "", 1000)
+		slow := w.pin(yielding.Id)
 		w.cli(0, "rm", "--yes", "--trash-for", "1h", firm.Id)
 		w.cli(0, "rm", "--yes", yielding.Id)
 		w.wantUsage(namespace, &api.Usage{StoredBytes: 2000, Snapshots: 2})
 
-		for shardOf(w.host.ID()) == shardOf(yielding.Id) {
-			w.host = w.register("host"+token(), "1")
+		// Its bytes outlast it, as they do while the collector is busy.
+		w.leaveShardOf(yielding.Id)
+		if quota.Bytes != nil {
+			eventually(w, "the trash has yielded", func() bool {
+				_, err := w.host.AddLayersIn(w.within(200*time.Millisecond), namespace, "", client.Bytes("disk", make([]byte, 2000)))
+				w.expect(err != nil, "a layer to pass the quota")
+				return w.usageOf(namespace).Snapshots == 1
+			})
 		}
+		defer time.AfterFunc(200*time.Millisecond, func() { _ = slow.Release(w.ctx) }).Stop()
 		w.saveIn(namespace, "", 1000)
 		w.usageOf(namespace) // Every shard has reported, so none has slack left.
 		w.wantError(failure(w.trySave("", 1000, client.PublishOptions{Namespace: namespace})), api.QuotaExceeded)

@@ -102,6 +102,8 @@ type Shard struct {
 	untaggedHolders  sync.Map // those whose numbers shard 0 has confirmed
 	// These have the namespaces whose trash this shard has just emptied, and those for which it has just asked in vain.
 	madeRoom, foundNoRoom recentNamespaces
+	// heardOfRoom is only on shard 0. It has those whose trash any shard has just emptied.
+	heardOfRoom recentNamespaces
 }
 
 // decide runs f as a decision of the arbiter, and returns its result once that may leave the shard

@@ -3,7 +3,6 @@ package shard
 import (
 	"context"
 	"maps"
-	"slices"
 	"sync"
 	"time"
 
@@ -58,6 +57,9 @@ func (s *Shard) MakeRoom(ctx context.Context, req *api.MakeRoomRequest) (*api.Ma
 	if f.err != nil {
 		return nil, f.err
 	}
+	if req.Everywhere {
+		return s.makeRoomEverywhere(ctx, namespace)
+	}
 	for {
 		var dropped int
 		var purgedSandboxes bool
@@ -78,21 +80,40 @@ func (s *Shard) MakeRoom(ctx context.Context, req *api.MakeRoomRequest) (*api.Ma
 	}
 }
 
-// askForRoom has the shards empty a namespace's yielding trash, and reports whether that may soon give room. A shard that
-// does not answer gives none, for a refusal must not depend on every shard.
+// askForRoom has the shards empty a namespace's yielding trash, and reports whether that may soon give room.
+// It begins with its own shard, which shard 0 may not yet know to have any.
 func (s *Shard) askForRoom(ctx context.Context, namespace string) (mayCome bool) {
-	asking, cancel := context.WithTimeout(ctx, lookUpTimeout)
-	where, _ := s.Peers.ReadRetention(asking, &api.ReadRetentionRequest{Namespace: namespace})
-	cancel()
-	shards := append(where.GetShards(), uint32(s.ID)) // Shard 0's list is a second behind.
-	slices.Sort(shards)
-	for _, shard := range slices.Compact(shards) {
-		asking, cancel := context.WithTimeout(ctx, lookUpTimeout)
-		reply, _ := s.Peers.MakeRoom(asking, &api.MakeRoomRequest{Shard: shard, Namespace: namespace})
-		cancel()
-		mayCome = mayCome || reply.GetRoomMayCome()
+	here := s.askShardForRoom(ctx, &api.MakeRoomRequest{Shard: uint32(s.ID), Namespace: namespace})
+	elsewhere := s.askShardForRoom(ctx, &api.MakeRoomRequest{Namespace: namespace, Everywhere: true})
+	return here || elsewhere
+}
+
+// askShardForRoom takes silence for a no, because a refusal must not depend on every shard.
+func (s *Shard) askShardForRoom(ctx context.Context, req *api.MakeRoomRequest) (mayCome bool) {
+	ctx, cancel := context.WithTimeout(ctx, lookUpTimeout)
+	defer cancel()
+	reply, _ := s.Peers.MakeRoom(ctx, req)
+	return reply.GetRoomMayCome()
+}
+
+// makeRoomEverywhere runs on shard 0. It remembers that room may come, because a shard that has dropped the
+// namespace's last snapshot leaves the list before its bytes are gone.
+func (s *Shard) makeRoomEverywhere(ctx context.Context, namespace string) (*api.MakeRoomResponse, error) {
+	where, err := s.ReadRetention(ctx, &api.ReadRetentionRequest{Namespace: namespace})
+	if err != nil {
+		return nil, err
 	}
-	return mayCome
+	var mayCome bool
+	for _, shard := range where.Shards {
+		there := s.askShardForRoom(ctx, &api.MakeRoomRequest{Shard: shard, Namespace: namespace})
+		mayCome = mayCome || there
+	}
+	return decideInBackground(ctx, s, func(tx *catalog.Tx) (*api.MakeRoomResponse, error) {
+		if mayCome {
+			s.heardOfRoom.note(namespace, tx.Env.Uptime, roomTakes)
+		}
+		return &api.MakeRoomResponse{RoomMayCome: s.heardOfRoom.has(namespace, tx.Env.Uptime)}, nil
+	})
 }
 
 // recentNamespaces remembers namespaces for a while, by the arbiter's uptime.

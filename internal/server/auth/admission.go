@@ -213,8 +213,8 @@ func (v visit) relayed(denial error) bool {
 		return false
 	}
 	reason := api.ReasonOf(denial)
-	if reason == api.PermissionDenied { // a shard returns this reason only for a user's deletion
-		return v.call == api.RepositoryServiceDeleteSnapshotProcedure
+	if reason == api.PermissionDenied { // a shard returns this reason only for these calls of a user
+		return v.call == api.RepositoryServiceDeleteSnapshotProcedure || v.call == api.TenantServiceSetTrashProcedure
 	}
 	return reason == api.NotGranted || reason == api.GrantLapsed
 }
