@@ -2427,11 +2427,10 @@ func (x *PackedChain) GetPartSizes() []int64 {
 
 // Idempotent: releasing a released or forgotten hold succeeds.
 type ReleaseRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Hold  string                 `protobuf:"bytes,1,opt,name=hold,proto3" json:"hold,omitempty"`
-	// Set this if the hold is somebody else's, and may still be in use.
-	ByOperator bool `protobuf:"varint,2,opt,name=by_operator,json=byOperator,proto3" json:"by_operator,omitempty"`
-	Durable    bool `protobuf:"varint,70,opt,name=durable,proto3" json:"durable,omitempty"` // as in PinRequest
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Hold       string                 `protobuf:"bytes,1,opt,name=hold,proto3" json:"hold,omitempty"`
+	ByOperator bool                   `protobuf:"varint,2,opt,name=by_operator,json=byOperator,proto3" json:"by_operator,omitempty"` // it is accepted, and has no effect; see `for_another`
+	Durable    bool                   `protobuf:"varint,70,opt,name=durable,proto3" json:"durable,omitempty"`                        // as in PinRequest
 	// Set this if the hold is not your own. The request is then checked as FenceHost is, unless shard 0 does not answer.
 	ForAnother    bool   `protobuf:"varint,63,opt,name=for_another,json=forAnother,proto3" json:"for_another,omitempty"`
 	Ticket        []byte `protobuf:"bytes,71,opt,name=ticket,proto3" json:"ticket,omitempty"`   // as in PinRequest

@@ -1181,7 +1181,7 @@ export interface RegisterHostResponse {
 /** Idempotent: releasing a released or forgotten hold succeeds. */
 export interface ReleaseRequest {
   hold: string;
-  /** Set this if the hold is somebody else's, and may still be in use. */
+  /** it is accepted, and has no effect; see `for_another` */
   byOperator: boolean;
   /** as in PinRequest */
   durable: boolean;

@@ -1265,7 +1265,7 @@ class ReleaseRequest:
     """Idempotent: releasing a released or forgotten hold succeeds."""
     hold: str = ""
     by_operator: bool = False
-    """Set this if the hold is somebody else's, and may still be in use."""
+    """it is accepted, and has no effect; see `for_another`"""
     durable: bool = False
     """as in PinRequest"""
     for_another: bool = False
