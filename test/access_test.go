@@ -375,9 +375,9 @@ func everyPage(c *cast) {
 		"GET /metrics": anyRole, "GET /trunk": anyRole, "POST /metrics": "admin", "POST /healthz": "admin",
 		"GET /debug/pprof/": "admin", "GET /debug/pprof/heap": "admin", "POST /": "admin", "GET /unheard-of": "admin",
 		"POST /console/main.js": "admin", "GET /console/../debug/pprof/": "admin", "GET /console/%2e%2e/debug/pprof/": "",
-		"GET /cluster/status": "admin", "POST /cluster/force/0": "admin",
+		"GET /cluster/status": "admin", "POST /cluster/recovery": "admin", "GET /cluster/recovery/1": "admin", "POST /cluster/load/0": "",
 		"GET /cluster/report": "", "GET /cluster/raft/0": "", "POST /cluster/vouch/0": "", "GET /%63luster/raft/0": "",
-		"GET /cluster/force/../raft/0": "", "GET /tidemark.v1.RepositoryService/../debug/pprof/": "admin",
+		"GET /cluster/recovery/../raft/0": "", "GET /tidemark.v1.RepositoryService/../debug/pprof/": "admin",
 	} {
 		method, path, _ := strings.Cut(page, " ")
 		for caller, over := range c.callers {

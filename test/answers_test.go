@@ -38,7 +38,7 @@ func TestThreeOldDisksForgetNoAcknowledgedDecision(t *testing.T) {
 			refusing.Store(false)
 			w.rollBack(".old")
 
-			w.waitForStatus(1, "another history of it owns the bucket")
+			w.waitForStatus(1, disksAreOld)
 			w.wantError(w.pinOnce(base.Id), api.Unavailable)
 		})
 	}

@@ -246,7 +246,7 @@ func (a *audit) tryOtherDoors(callers map[string]*http.Client) {
 	doors := map[string]string{
 		"GET /healthz": anyone, "GET /readyz": anyone, "GET /metrics": bearers,
 		"GET /": anyone, "POST /": admins, "GET /unheard-of": admins,
-		"GET /debug/pprof/": admins, "GET /debug/pprof/heap": admins, "GET /cluster/status": admins, "POST /cluster/force/99": admins,
+		"GET /debug/pprof/": admins, "GET /debug/pprof/heap": admins, "GET /cluster/status": admins, "POST /cluster/recovery": admins, "POST /cluster/load/0": "",
 		"GET /cluster/report": "", "GET /cluster/raft/0": "", "POST /cluster/vouch/0": "",
 	}
 	protoregistry.GlobalFiles.RangeFilesByPackage("tidemark.v1", func(f protoreflect.FileDescriptor) bool {
@@ -272,7 +272,7 @@ func (a *audit) tryOtherDoors(callers map[string]*http.Client) {
 				continue
 			}
 			for _, spelling := range []string{path, "/" + path, "/healthz/.." + path, "/tidemark.v1.RepositoryService/.." + path,
-				"/tidemark.v1.RepositoryService/%2e%2e" + path, "/cluster/force/../.." + path, "/" + strings.Replace(path[1:], "/", "%2F", 1)} {
+				"/tidemark.v1.RepositoryService/%2e%2e" + path, "/cluster/recovery/../.." + path, "/" + strings.Replace(path[1:], "/", "%2F", 1)} {
 				status, _ := a.send(via, 5*time.Second, method, a.nodes[0]+spelling, posing, []byte("{}"))
 				a.expect("trespass", fmt.Sprint(who, ": ", method, " ", spelling, ": ", status), status == http.StatusUnauthorized || status == http.StatusForbidden, true)
 			}

@@ -60,7 +60,7 @@ func TestVolumesOutliveTheLossOfAMajority(t *testing.T) {
 		write(t, busy, "disk", data, offset)
 	}
 	change(0)
-	publish(t, h, busy)
+	checkpoint := publish(t, h, busy)
 	change(block)
 
 	for _, node := range nodes[1:] {
@@ -79,7 +79,7 @@ func TestVolumesOutliveTheLossOfAMajority(t *testing.T) {
 	})
 	must(t, r.command(t, "recover", "--yes"))
 	must(t, r.command(t, "fsck"))
-	h.awaitHolds(snapshots["idle"].Head) // before the resume, after which it could be too late
+	h.awaitHolds(snapshots["idle"].Head, checkpoint.Head) // before the resume, after which it could be too late
 	saved := publish(t, h, busy)
 	for _, snapshot := range snapshots {
 		must(t, r.sdk.DeleteSnapshot(t.Context(), snapshot.Id))

@@ -144,7 +144,7 @@ func rolesFor(req *http.Request) []certs.Role {
 		return nil
 	case get && (path == "/metrics" || path == mux.Path), isPublicCall(path):
 		return everyone
-	case path == "/cluster/status", under("/cluster/force/"):
+	case path == "/cluster/status", path == "/cluster/recovery", under("/cluster/recovery/"):
 		return admins
 	case under("/cluster/"), under(peerCalls):
 		return nodes
