@@ -144,8 +144,8 @@ func (a *audit) tryRoles(t *testing.T, hostsNeedGrants bool) {
 		{"ListSnapshots", fields{}, "bob"},
 		{"GetName", fields{"name": "ml/app:1"}, hosts + "ada"},
 		{"GetName", fields{"name": "other/app:1"}, hosts},
-		{"SetName", fields{"token": a.begun(""), "name": "ml/app:2", "snapshot": id}, "ada"},
-		{"SetName", fields{"token": a.begun(""), "name": "ml/app:2"}, "ada"},
+		{"SetName", fields{"token": token(), "name": "ml/app:2", "snapshot": id}, "ada"},
+		{"SetName", fields{"token": token(), "name": "ml/app:2"}, "ada"},
 		{"SetName", fields{"token": token(), "name": "m/stolen:1", "snapshot": id}, ""},
 		{"SetName", fields{"token": token(), "name": "ml:1", "snapshot": id}, ""},
 		{"ListNames", fields{"prefix": "ml/"}, "ada"},
@@ -155,7 +155,7 @@ func (a *audit) tryRoles(t *testing.T, hostsNeedGrants bool) {
 		{"TenantService/ListNamespaces", fields{}, "ada bob"},
 		{"TenantService/PlanRetention", fields{"namespace": "ml"}, "ada"},
 		{"TenantService/SetRetention", fields{"token": a.begun(""), "namespace": "ml"}, "ada"},
-		{"TenantService/SetExpiry", fields{"token": a.begun(id), "snapshot": id}, "ada"},
+		{"TenantService/SetExpiry", fields{"token": token(), "snapshot": id}, "ada"},
 		{"TenantService/BeginChange", fields{"token": token()}, "ada bob"},
 		{"AccessService/GetCaller", fields{}, everyone},
 		{"DeleteSnapshot", fields{"snapshot": doomed}, "ada"},
@@ -169,8 +169,11 @@ func (a *audit) tryRoles(t *testing.T, hostsNeedGrants bool) {
 			if who == "bob" && row.req["snapshot"] != nil && lacksOnlyTheSnapshot(row.method, row.req) {
 				want = "not_found" // as for an ID that names nothing
 			}
-			if row.method == "SetName" || row.method == "TenantService/SetExpiry" {
-				row.req["token"] = token() // that refusal is final for its token
+			switch row.method { // that refusal is final for its token
+			case "SetName":
+				row.req["token"] = a.begun("")
+			case "TenantService/SetExpiry":
+				row.req["token"] = a.begun(id)
 			}
 			if slices.Contains(may, who) {
 				want = ""

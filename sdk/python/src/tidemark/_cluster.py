@@ -154,7 +154,7 @@ class Cluster:
 
     def set_trash(self, namespace: str, least: timedelta | None, *, token: str | None = None) -> None:
         """Keeps each snapshot that is deleted from a namespace in the trash for at least this long. Only an admin may shorten that."""
-        request = messages.SetTrashRequest(namespace=_named(namespace), least_trash_ms=milliseconds(least))
+        request = messages.SetTrashRequest(namespace=named(namespace), least_trash_ms=milliseconds(least))
         self._change_setting(token, lambda token: self.tenants.set_trash(replace(request, token=token)))
 
     def set_expiry(self, snapshot_id: str, ttl: timedelta | None, *, token: str | None = None) -> messages.Snapshot:
@@ -233,7 +233,7 @@ class Cluster:
 
     def prune(self, namespace: str, rule: messages.RetentionRule, *, dry_run: bool = False) -> list[messages.Pruned]:
         """Runs a rule once, and says what has become of each snapshot that was due. Deleted ones stay in the trash for 30 minutes."""
-        request = messages.PruneRequest(namespace=_named(namespace), rule=rule, dry_run=dry_run)
+        request = messages.PruneRequest(namespace=named(namespace), rule=rule, dry_run=dry_run)
         pruned: list[messages.Pruned] = []
         while True:
             page = self.tenants.prune(request)
