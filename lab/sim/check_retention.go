@@ -95,6 +95,12 @@ func (c *retentionChecker) deletionSent(id string, successors []string) {
 
 // problemAtTheEnd makes a pass, and describes a snapshot that should have gone by now, or returns "".
 func (c *retentionChecker) problemAtTheEnd() string {
+	for _, history := range c.w.shards { // a pass lists only the shards that have reported snapshots
+		swept := c.reportUsage(history.leader())
+		if !swept {
+			return fmt.Sprintf("no progress: shard %d has not reported its usage", history.id)
+		}
+	}
 	if err := c.applyRule(); err != nil {
 		return fmt.Sprintf("no progress: the rule fails with %v", err)
 	}

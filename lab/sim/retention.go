@@ -168,13 +168,14 @@ func (c *retentionChecker) applyRule() error {
 }
 
 // reportUsage takes the place of a node's quota.Accountant, which has one report in flight at a time.
-func (c *retentionChecker) reportUsage(n *node) {
+// It sends one, and says whether that was a whole sweep.
+func (c *retentionChecker) reportUsage(n *node) (swept bool) {
 	reporter, known := c.reporters[n]
 	if !known {
 		reporter = tenants.NewReporter(tenants.ReportPage)
 	}
 	if reporter == nil || !n.serving {
-		return
+		return false
 	}
 	c.reporters[n] = nil
 	defer func() { c.reporters[n] = reporter }()
@@ -182,12 +183,17 @@ func (c *retentionChecker) reportUsage(n *node) {
 	var round *tenants.Round
 	err := n.Do(ctx, arbiter.Background, func(tx *catalog.Tx) { round = reporter.Prepare(tx.Tenants(), nil, true) })
 	if err != nil {
-		return
+		return false
 	}
 	reply, err := relay(peers{n: n}, 0, (*shard.Shard).ReportUsage, round.Report, saying("ReportUsage"))
-	if err == nil { // after any failure, the next pass reports again
-		_ = n.Do(ctx, arbiter.Background, func(tx *catalog.Tx) { _, _ = reporter.Accept(tx.Tenants(), round, reply) })
+	if err != nil {
+		return false
 	}
+	err = n.Do(ctx, arbiter.Background, func(tx *catalog.Tx) {
+		accepted, err := reporter.Accept(tx.Tenants(), round, reply)
+		swept = err == nil && round.BeginsSweep && !accepted.More
+	})
+	return swept && err == nil
 }
 
 // rulePeers carries the calls of a pass, and shows them to the checker.

@@ -83,6 +83,7 @@ func (m *Manager) merge(ctx context.Context, where placement, extension, base *c
 		above:     from,
 		sizes:     base.Sizes(),
 		data:      data,
+		replaces:  base.storedAbove(from),
 		memory:    memory,
 		perWorker: mergeWorkerMemory,
 		build: func(ctx context.Context, b layer.Builder) (*layer.Object, error) {
@@ -114,6 +115,14 @@ func mayNeedMerge(indexes *layer.Chain, urgency layer.Urgency) bool {
 		}
 	}
 	return false
+}
+
+// storedAbove returns the size of all but the chain's first layers.
+func (c *chain) storedAbove(depth int) (size int64) {
+	for _, l := range c.record.Layers[depth:] {
+		size += l.Spec.Size
+	}
+	return size
 }
 
 // sharedLayers asks how many of the chain's first layers other snapshots use too.

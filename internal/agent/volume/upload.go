@@ -88,10 +88,7 @@ func (v *Volume) uploadSmaller(ctx context.Context, c content, refusal error) (*
 		return nil, refusal
 	}
 	depth := min(shared, c.usable)
-	var replaces int64
-	for _, l := range v.base.record.Layers[depth:] {
-		replaces += l.Spec.Size
-	}
+	replaces := v.base.storedAbove(depth)
 	if replaces == 0 {
 		return nil, refusal
 	}
