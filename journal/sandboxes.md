@@ -67,10 +67,24 @@ that had since been made endless again.
 **A creation under a new token succeeds if it would make the same sandbox.** Comparing the names of the sources was wrong: a fork of a sandbox
 that had moved on would have returned the older fork. It compares the layers.
 
+**The agent finishes an open whose caller has hung up,** for up to 30 s. Undoing it at once, as for a snapshot, would let the caller's repeat find its
+grant used up, or the place still taken by its own first try. A close is recorded as the name of an empty file, which fits on a full disk.
+
+## What the tests showed
+
+| Test | Result |
+|---|---|
+| The simulation | It catches each of 18 planted bugs, 17 of them within 700 schedules. |
+| The promise check, `sandboxes` with seed 1 for 150 s | 225 opens, 674 checkpoints and 224 refusals of deposed writers, through 37 faults. No promise broke. |
+| The scheduler in `examples`, in one run | 62 resumes and 42 checkpoints, through 62 kills of the scheduler and 7 of an agent. The bucket ended empty. |
+
+None of these sent a `Pin` in JSON at first, and the short cut that encodes that reply left out the generation. The test that counts that message's fields showed it.
+
 ## Why it is switched off
 
 A restore or a forced start can take a sequence back. A running VM would then get `sandbox_moved`, and a resume would go back in time.
-`testing.sandboxes` goes once the bucket has the catalog's log.
+`testing.sandboxes` goes once the bucket has the catalog's log. To switch sandboxes on, delete that setting and the two files
+`sandbox_switch.go`, in `internal/server` and `internal/cli`. The compiler then names each line to delete, except the one in `lab/promises/world.py`.
 
 Opens and closes wait for the bucket. The model `resume` shows that they can be answered early, but only if a lost open can be restored from
 its receipt, and a host repeats its close until that is shipped. Neither is built. A read waits only for the sandbox's own last change.

@@ -47,9 +47,9 @@ def may_end(box: Json, generation: int | str) -> None:
     run.note("MayEnd", box=box["id"], generation=int(generation))
 
 
-def note_open(t0: float, opened: Json) -> Json:
+def note_open(t0: float, opened: Json, host: str | None = None) -> Json:
     place = {"box": opened["id"], "generation": int(opened["generation"])}
-    run.note("Opened", t0, sequence=sequence_of(opened), head=opened["head"], **place)
+    run.note("Opened", t0, sequence=sequence_of(opened), head=opened["head"], host=host, **place)
     return place
 
 
@@ -124,7 +124,7 @@ def write_through_an_agent() -> None:
             may_end(box, box["generation"])
         t0 = now()
         opened = agent.call("OpenVolume", {**volume, "token": token(), "grant": sign(run.scheduler, **terms)})
-        place = note_open(t0, opened["volume"]["sandbox"])
+        place = note_open(t0, opened["volume"]["sandbox"], agent.host)
         for _ in range(random.randint(1, 6)):
             noting_checkpoint(place, lambda: agent.call("CheckpointVolume", {**volume, "token": token()}))
         may_end(box, place["generation"])

@@ -15,6 +15,12 @@ class Box:
     def __init__(self) -> None:
         self.of: dict[str, list[Event]] = collections.defaultdict(list)
 
+    def note_fences(self, faults: list[Event]) -> None:
+        """A host that is fenced or reboots loses its places."""
+        for e, fault in itertools.product(self.of["Opened"], faults):
+            if fault["kind"] in ("fence_host", "reboot_host") and fault["host"] == e.get("host") and e["t0"] < fault["t1"]:
+                self.of["MayEnd"].append({"generation": e["generation"], "t0": fault["t0"]})
+
     def may_have_ended(self, generation: int, by: float) -> bool:
         return any(e["generation"] == generation and e["t0"] < by for e in self.of["MayEnd"])
 
@@ -64,6 +70,7 @@ def violations(of: Mapping[str, list[Event]]) -> Iterator[str]:
             if e["box"]:
                 boxes[e["box"]].of[kind].append(e)
     for box in boxes.values():
+        box.note_fences(of.get("Fault", []))
         yield from box.never_back()
         yield from box.one_writer()
         yield from box.keeps_its_name(of.get("Sandbox.Resolved", []))
