@@ -36,7 +36,7 @@ func (tx *Tx) pinnableLayer(id ids.Layer) (schema.Layer, error) {
 	if !tx.State.EpochShipped() && !Referenced(&tx.View, id.Serial) {
 		return l, schema.ErrNewEpoch
 	}
-	tx.RestsOn(l.SealStamp)
+	tx.RestsOn(l.SealStamp) // W2
 	return l, nil
 }
 
@@ -139,8 +139,11 @@ func (tx *Tx) holdOf(req Request, rec schema.TokenRecord, err error) (schema.Hol
 	if !h.Released {
 		h.Fingerprint = rec.Fingerprint
 		tx.restOnHold(&h, req.Caller)
-	} else if req.Durable {
-		tx.RestsOn(tx.LastWrite())
+		return h, nil
+	}
+	h.Stamp = tx.LastWrite() // Its release may be as recent as that.
+	if req.Durable {
+		tx.RestsOn(h.Stamp)
 	}
 	return h, nil
 }
@@ -334,7 +337,7 @@ func (tx *Tx) addedOf(req Add, rec schema.TokenRecord, err error) (Added, error)
 			}
 			layers[i].State = l.State
 			layers[i].Payer = l.Payer
-			tx.RestsOn(l.SealStamp)
+			tx.RestsOn(l.SealStamp) // A retry must show no seal that can be lost.
 		}
 		if !layers[i].State.Usable() {
 			tx.RestsOn(tx.State.Shipping.Watermark)

@@ -68,9 +68,12 @@ func (s *Shard) openReceipt(hold ids.Hold, signed []byte) (*schema.Receipt, erro
 	return &receipt, nil
 }
 
-// signReceipt returns nil for a grant that is shipped, and for one that no doubt would restore.
+// signReceipt returns nil for a grant that is shipped or released, and for one that no doubt would restore.
 func (s *Shard) signReceipt(r schema.Receipt, req settleable) ([]byte, error) {
 	restorable := s.Doubts || len(req.GetTicket()) > 0
+	if r.Hold.Released {
+		return nil, nil
+	}
 	if !restorable || r.Hold.Stamp < s.Owner.ShippedBelow() {
 		return nil, nil
 	}

@@ -99,7 +99,7 @@ func (w *world) loseGrants() {
 		}
 	}
 	for range 6 {
-		w.client(w.upTo(maxSlow/5), oneOf(w, w.fork, w.keepFork, w.keepFork, w.restore, w.checkpoint, w.endOne, w.rename, w.stackDrafts))
+		w.client(w.upTo(maxSlow/5), oneOf(w, w.fork, w.keepFork, w.keepFork, w.pinTemplate, w.restore, w.checkpoint, w.endOne, w.rename, w.stackDrafts))
 	}
 	w.sleep(w.upTo(maxSlow))
 	for _, c := range losers {
@@ -107,6 +107,8 @@ func (w *world) loseGrants() {
 	}
 	w.afterLoss()
 }
+
+func (w *world) pinTemplate() { w.grant(request{verb: pin, layer: w.template}) }
 
 // keepFork adds a layer to the popular parent, and keeps its hold.
 func (w *world) keepFork() {

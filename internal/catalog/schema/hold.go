@@ -13,7 +13,7 @@ type Hold struct {
 
 	Snapshot uint64 // that it was pinned by, if any
 
-	// These are not stored. The rules set them in a live hold that they return.
+	// These are not stored. The rules set them in a hold that they return.
 	Stamp       uint64  // the hold is shipped once this is
 	Fingerprint [8]byte // of its request; it may be left out once the hold is shipped
 
