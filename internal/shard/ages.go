@@ -43,14 +43,24 @@ func (s *Shard) LookUpAge(ctx context.Context, req *api.LookUpAgeRequest) (*api.
 	if f.err != nil {
 		return nil, f.err
 	}
-	return look(ctx, s, func(view catalog.Committed) (*api.Snapshot, error) {
+	var stamp uint64
+	read := func(view catalog.Committed) (*api.Snapshot, error) {
 		snapshot, err := view.Snapshot(id)
+		stamp = snapshot.Stamp
 		if err == schema.UnknownSnapshot {
 			return nil, err
 		}
 		age := snapshotReply(snapshot)
 		age.FinishedPush = req.FindPush && isFinishedPush(view.View, snapshot, age.PublishedBy)
 		return age, nil
+	}
+	if req.FindPush {
+		return look(ctx, s, read)
+	}
+	// This shows no more than GetSnapshot does, and an AddLayers under a grant may be waiting for it.
+	return lookAnd(ctx, s, read, func(tx *catalog.Tx) {
+		tx.AllowEarly()
+		tx.RestsOn(stamp)
 	})
 }
 
