@@ -27,6 +27,18 @@ A replicated shard answered as soon as Raft had committed. If the disks of its m
   The first version undid fences too, which `TestAHeartbeatTellsOfNoFenceThatTheRecordLacks` caught. A fence now stands, as a pause does.
 - **Fences and links' releases go to their shards side by side.** Each now takes a PUT, so in turn a fence of 180 shards would take 180 of them.
 
+## What it costs a pin
+
+`BenchmarkEarlyGrants` makes a pin, an add and two releases, with a commit for each, on the engine in memory. These are five alternating runs of 20,000 rounds, on a machine that was very busy.
+
+| Change | Processor time for a round, before | After | Allocations, before and after |
+|---|--:|--:|--:|
+| The watermark and the stamps (166c8321) | 235 to 290 µs | 201 to 288 µs | 444, 455 |
+| Waiting, links, and the doubt's code while it is off (up to d44f58ab) | 190 to 250 µs | 212 to 260 µs | 444, 448 |
+
+So the noise hides any change. The further allocations are those of the longer state row, which a real shard writes once for a whole group of calls.
+An add on a tentative link costs one more call to the parent's shard. The latency of a cluster under load has not been measured.
+
 ## What went wrong
 
 The second and third were faults in the rules. The first came from letting a refusal that writes nothing wait only for the watermark, which saves a PUT for each `not_found`.

@@ -45,7 +45,9 @@ func newEarlyShard(t *testing.T) earlyShard {
 	return s
 }
 
-func (s earlyShard) commit(f func(*catalog.Tx)) { must(0, s.Arbiter.Do(s.t.Context(), arbiter.Grant, f)) }
+func (s earlyShard) commit(f func(*catalog.Tx)) {
+	must(0, s.Arbiter.Do(s.t.Context(), arbiter.Grant, f))
+}
 
 // ship makes exactly the commits so far count as shipped.
 func (s earlyShard) ship() {
@@ -225,4 +227,20 @@ func TestANameMovesOnceItsMoveIsShipped(t *testing.T) {
 	if shown() != "" {
 		t.Error("the name is still there")
 	}
+}
+
+// A lost link's hold may be all that keeps the parent of layers that are yet to be added again.
+func TestGapsAreSentOnlyOnceTheDoubtHasEnded(t *testing.T) {
+	newEarlyShard(t).commit(func(tx *catalog.Tx) {
+		recovery.NoteColdStart(tx, 2, 0)
+		doubt.Begin(tx)
+		catalogtest.Own(tx)
+		if gaps := doubt.UnvoidedGaps(tx, 10); len(gaps) > 0 {
+			t.Errorf("a shard in doubt sends the gaps %v", gaps)
+		}
+		doubt.End(tx, tx.State.Doubt.Group)
+		if gaps := doubt.UnvoidedGaps(tx, 10); len(gaps) != 1 {
+			t.Errorf("the doubt has ended, and the gaps are %v", gaps)
+		}
+	})
 }
