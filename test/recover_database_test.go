@@ -104,3 +104,22 @@ func TestRecoverOfADatabaseChangesNothingBesideARunningClusterOrWithADamagedLog(
 		w.restore(s)
 	}
 }
+
+// Rewriting a table ends its log, as a full disk would (G17).
+func TestNothingIsLostAcrossAHoleInTheLog(t *testing.T) {
+	t.Parallel()
+	w := enter(t, localtest.Start(t, local.Options{Nodes: 1, Shards: 1, Engine: config.EnginePostgres}))
+	node, archive := w.cluster.Nodes()[0], w.archives()[0]
+	churn := w.startChurn()
+	churn.awaitProgress(func() {})
+	w.execSQL("VACUUM FULL tidemark.rows_0")
+	churn.awaitProgress(func() {})
+	node.Kill()
+	head, _, err := archive.ReadHead(w.ctx)
+	w.check(err)
+	w.expect(head.Lineage == 2, "the log to have had no hole")
+	w.execSQL("DROP SCHEMA tidemark CASCADE")
+	w.cli(0, "recover", "--config", node.Config, "--yes")
+	w.restart(node)
+	churn.wantAllAnswersKept()
+}
