@@ -77,3 +77,9 @@ snapshots deleted that the user has seen and that are still due. Each page of 10
 For millions of snapshots, set a rule.
 
 The earlier `prune --keep-last` would find no writer open, and delete the checkpoints of running volumes. Its listing has a shape of its own, so that is refused.
+
+## The simulation
+
+`TestRetention` in `lab/sim` runs real passes beside volumes, forks, copies and pushes, under all faults but the loss of commits. Its checker knows only what each
+writer began from. Five planted bugs were each caught within 41 seeds. Seed 231 once failed because the schedule had sent one report of usage where a sweep needs
+several, so that the last pass did not list a shard.

@@ -58,6 +58,38 @@ are shared; a pin costs what it did. Three simpler answers were wrong on paper:
 We found no way to tell a sandbox's own third-newest checkpoint from somebody's template. One that keeps three or more is merged only at
 depth 40.
 
+## Keeping several checkpoints
+
+That last limit hit the guide's own example. A sandbox that rewrote 10 MiB each time, and kept three checkpoints, stored 411 MiB.
+
+| Its own checkpoints are not shared | Result |
+|---|---|
+| Ever | Not built. A sandbox that keeps them all would merge again and again, and each merge would only add bytes. |
+| If its namespace has a rule | Not built. Many schedulers delete old checkpoints themselves. |
+| **Once the one before them has been deleted** | That shows that they will go too. It also makes each merge wait until the layers of the last have gone. |
+
+Measuring that found a second bug. The agent first checked whether a merge could be worthwhile if nothing were shared, and took that for the most
+favourable case. But a large template then hid the waste, so a sandbox on one merged only for depth.
+
+These are from `lab/generations -keep N`, with one run each on a busy machine. A cell has the bytes in the kept checkpoints' chains over
+those that they can read, as mean (worst), and then the uploads over the changed bytes.
+
+| Guest | Keeps | Before | Own checkpoints | And the template |
+|---|--:|---|---|---|
+| Mixed, 250 checkpoints | 1 | 1.27 (1.52), 2.43 | 1.27 (1.51), 2.49 | 1.25 (1.50), 2.51 |
+| | 3 | 1.37 (2.39), 2.06 | 1.30 (2.48), 2.64 | 1.30 (2.46), 2.65 |
+| | 10 | 1.39 (2.31), 2.06 | 1.36 (2.37), 2.28 | 1.36 (2.38), 2.28 |
+| Rewrites 1 MiB, 100 checkpoints | 1 | 8.72 (16.99), 1.19 | 8.72 (16.99), 1.19 | 2.74 (4.00), 1.57 |
+| | 3 | 6.78 (14.34), 1.15 | 3.63 (6.67), 1.19 | 1.85 (2.67), 1.54 |
+| | 10 | 2.63 (5.00), 1.15 | 1.77 (2.70), 1.19 | 1.50 (2.50), 1.50 |
+
+The mixed guest gains little room for its extra uploads, but its median depth falls from 28 to 16.
+
+**We wanted at most 2 at every moment, and missed that.** After a merge, the older checkpoints keep the old layers beside the new one, which is
+1.5 + 1 times the readable bytes until they go. And a guest that rewrites everything and keeps one checkpoint misses it on average too, because a merged layer
+and the next checkpoint are already twice what it reads. Its checkpoint would have to replace the layers that it hides. That needs to know which
+blocks have really changed, and a mapped memory file reports all that its VM has ever written.
+
 ## The builder
 
 Streaming each old layer's living chunks into the new one would read and compress the least. We did not build it: after many merges,
