@@ -18,21 +18,21 @@ The rule since is that the dangerous case needs the flag.
 | 7 | `attach --listen` serves decrypted bytes to anybody. | Beyond loopback it needs `--insecure`. |
 | 8 | A stale host displaces the newest checkpoint. | Its checkpoints displace nothing that they do not descend from. A sandbox also has one writer, with a generation. |
 | 9 | A cluster with TLS starts with no master key. | It is not founded. One that exists still starts and reports the problem, or an upgrade would take it down. There is no override, since a key takes one command. |
-| 10 | `--no-vm` keeps the last saved memory. | Unchanged. |
+| 10 | `--no-vm` keeps the last saved memory. | The snapshot's memory is zeros, and none of its layers has the old bytes. |
 | 11 | A late setting undoes a later one. | A setting is refused unless it was begun, or states the value that it replaces. |
 | 12 | The caller's clock decides what keep-last deletes. | It matters only between pushes, and only for a bare caller that states its own beginning. |
-| 13 | Disks that all go back forget about a second. | Unchanged until a shard starts from its log in the bucket. |
-| 14 | After an unclean stop, the bucket grows until an operator vouches for the disks. | As in row 13. |
-| 15 | A restore takes over a stopped cluster's bucket. | As in row 13. A recovery from the log loses nothing even then. |
-| 16 | `gc resume` does not wait for hosts that the backup lacks. | As in row 13. The log has every host. |
-| 17 | `gc dry-run` leaves out what retention will delete after a restore. | As in row 13, since rules then never go back. A least time in [the trash](trash.md) makes such a deletion undoable. |
+| 13 | Disks that all go back forget about a second. | Whatever cannot be made again is answered only once the bucket has it, and old disks stop their shard. The rest is for the log in the bucket to close. |
+| 14 | After an unclean stop, the bucket grows until an operator vouches for the disks. | It is left to the log in the bucket, with which holders answer for their own holds. |
+| 15 | A restore takes over a stopped cluster's bucket. | It is left to `recover`, which loads the log and so loses nothing even then. `backup restore` is as before. |
+| 16 | `gc resume` does not wait for hosts that the backup lacks. | It is left to `recover`, since the log has every host. After `backup restore` it is as before. |
+| 17 | `gc dry-run` leaves out what retention will delete after a restore. | It is left to `recover`, after which rules never go back. A least time in [the trash](trash.md) makes such a deletion undoable. |
 | 18 | A second restart stops the shards. | `node may-stop` checks that, and the service waits for it; see below. |
-| 19 | An agent with no tmpfs runs unchecked. | Unchanged. |
+| 19 | An agent with no tmpfs runs unchecked. | It refuses to start. |
 | 20 | A cloned state directory can fence its original. | It stays a stated limit. Nothing tells a perfect clone from a reboot. |
-| 21 | One volume can fill the state directory's disk. | Unchanged. |
+| 21 | One volume can fill the state directory's disk. | A volume gets half of the room that the others leave. |
 | 22 | A key with a pattern gets a new quota for each name. | Such a key needs `--many-quotas`; see below. |
 | 23 | Nodes can follow DNS to a copy of the bucket. | It stays an assumption. A copy that all nodes reach is the same as a move. |
-| 24 | Python and TypeScript do not replace a lost hold. | Unchanged. |
+| 24 | Python and TypeScript do not replace a lost hold. | They still do not. `Pin` is marked as low-level, and volumes replace their own holds. |
 
 ## Fences and releases
 
@@ -61,6 +61,7 @@ So a key that signs no grants is refused a pattern while there is a default quot
 
 - **A full quota stopped a sandbox for good,** because the merge that would have shrunk its chain needed room too. A merge may now take a namespace to twice its bytes. Checking that the layer is smaller than a chain which the caller holds
   would add nothing: a cheat need only keep that chain. Such a tenant can use twice its quota, and its usage shows that.
+  A sandbox that rewrote 10 MiB and kept three checkpoints under 80 MiB used to stop at its eighth. It now made all 21 that were tried, and stored 40 to 100 MiB from its fourth on.
 - **Empty volumes blocked a host.** Each holds an empty layer, which went on counting as an open upload for an hour, so 5.6 a second filled the host's 20,000. An empty layer's URL can store no byte, and it now stops counting when it is deleted.
 - **A quota or a rule for `team-*` did nothing.** It is refused.
 - **A scheduler was shown no holders for a real host,** since a key's host names are its own. It is now denied. Denying every empty listing would break a program that lists its earlier boots before it first registers.

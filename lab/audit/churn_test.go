@@ -163,7 +163,7 @@ func (c *churn) fenceOne() {
 
 func (a *audit) fence(holder string) {
 	e := a.begin(event{Op: "fence", Holder: holder, Want: token()})
-	e.Err = a.call("FenceHost", fields{"holder": holder, "reason": e.Want}, nil)
+	e.Err = a.call("FenceHost", fields{"holder": holder, "reason": e.Want, "evenIfAlive": true}, nil)
 	a.end(e)
 }
 
