@@ -48,5 +48,6 @@ The second and third were faults in the rules. The first came from letting a ref
 | `token_expired` rests on the horizon, which is housekeeping. If it waited only for the watermark, a regrouping could take the horizon back and execute the token. | Reading; `expiryWaitsForWatermark` in the model `refusal` | It waits for its own commit. So does `ExpireForwards`. |
 | A forwarded `AddLayers` was refused once the second shard had shipped that. The first could still lose its choice, and grant the same token elsewhere. | Writing the simulation's oracle; `forwardedRefusalIsEarly` | The refusal waits until the choice is shipped. |
 | A retry of `AddLayers` shows its layers' present states. It showed an unshipped seal, and gave no URL for that layer. | The simulation, with seed 3 of `TestDoubts`, as "seal lost" | A retry rests on those seals. |
+| The floor was set as the counter entered its first block, which is not shipped at once. A shard that lost that commit took the objects of its lost adds for unaccounted. | The simulation, with seed 75 of `TestOnlyEarlyGrantsAreLost` | The reservation sets it. |
 | Every reply had a flag that said whether its hold was early. A retry then differed from the first answer. | `TestThreeNodes/EveryCallOnEveryNode` | Only callers with a ticket are told. |
 | W3's commit came after every write of the head, also where all answers wait. Each call there took two commits and a PUT, in turn. | Tests on one node timed out, on a disk that was very busy | There the next answer's decision notes it. |

@@ -32,7 +32,9 @@ func ReserveSerials(tx *catalog.Tx, w Writer, block uint64) RecordWrite {
 	if !due || block < lowest {
 		return RecordWrite{}
 	}
-	tx.State.Serials.LowestBlock = block + 1
+	s := &tx.State.Serials
+	s.LowestBlock = block + 1
+	s.Floor = cmp.Or(s.Floor, schema.FirstSerial(block)) // It must be shipped before any grant above it can be lost.
 	return prepareRecord(tx, w)
 }
 
@@ -60,6 +62,6 @@ func TakeSerials(tx *catalog.Tx, reservation RecordWrite, block, skip, firstBloc
 	if s.Inherited || tx.State.Doubt.Group == 0 {
 		tx.State.Doubt.Group = s.Next
 	}
-	*s = schema.Serials{Next: s.Next, Floor: cmp.Or(s.Floor, s.Next), Claimed: true}
+	*s = schema.Serials{Next: s.Next, Floor: s.Floor, Claimed: true}
 	return true
 }

@@ -46,7 +46,7 @@ type Serials struct {
 	IssuedTo uint64
 	// LowestBlock is above every block that an ownership record has named, or that an epoch has reserved.
 	LowestBlock uint64
-	// Floor is where the counter went after the shard was founded, was migrated or last went back in
+	// Floor begins the first block reserved after the shard was founded, was migrated or last went back in
 	// time. It is 0 until then. No history has had a seal answered above it that this one lacks (L5).
 	Floor uint64
 	// Inherited is set from a cold start until the next claim. Another history
