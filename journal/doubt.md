@@ -31,3 +31,4 @@ The operator cannot know more than the shard does. The holders can.
 | A new group writes records before it enters its block, and each takes a serial. Its gap began after those, so a lost hold with one of these serials was in no gap, and its receipt was refused. | The simulation, with seed 9 of `TestDoubts`; `gapBeginsAtTheClaim` in the model `serial` | The gap begins at the cold start. |
 | `durable` waited for a hold's serial. A restored hold keeps its old one, which counts as shipped at once, so a second regrouping lost a hold that was settled. | Reading; `restoredHoldSettlesBySerial` | It waits for the last restoration too. |
 | The flag for others was to be read from the rows that survive. A deposed leader's log may have cleared it, while its successor still granted to others. | Reading | A change of the flag that is not shipped counts as set. |
+| The link of a repeated `AddLayers` was dated by its shard's horizon, which lags after downtime. The parent's shard found it expired, and the receipt was refused for good. | The simulation, with seed 901 of `TestDoubts` | It is dated by the clock, and such a refusal is never final. |

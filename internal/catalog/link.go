@@ -59,9 +59,12 @@ func (tx *Tx) AddForwarded(req Add, answer LinkAnswer) (Added, error) {
 		}
 		date := req.Token
 		if req.hasReceipt { // Its token may be too old to date a new link.
-			date = ids.TokenAt(tx.State.Reached(tx.Env.Window), tx.Shard, 0)
+			date = ids.TokenAt(tx.LatestTime(), tx.Shard, 0)
 		}
 		parent, err := tx.AttachLink(date, req.Parent, answer)
+		if req.hasReceipt && errors.Is(err, schema.TokenExpired) {
+			return schema.TokenRecord{}, errors.New("the parent's shard finds a new link too old; check the nodes' clocks")
+		}
 		if err != nil {
 			return schema.TokenRecord{}, err
 		}
