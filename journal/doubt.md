@@ -32,3 +32,4 @@ The operator cannot know more than the shard does. The holders can.
 | `durable` waited for a hold's serial. A restored hold keeps its old one, which counts as shipped at once, so a second regrouping lost a hold that was settled. | Reading; `restoredHoldSettlesBySerial` | It waits for the last restoration too. |
 | The flag for others was to be read from the rows that survive. A deposed leader's log may have cleared it, while its successor still granted to others. | Reading | A change of the flag that is not shipped counts as set. |
 | The link of a repeated `AddLayers` was dated by its shard's horizon, which lags after downtime. The parent's shard found it expired, and the receipt was refused for good. | The simulation, with seed 901 of `TestDoubts` | It is dated by the clock, and such a refusal is never final. |
+| Another request had used a lost add's token since, and its hold was taken for the add made again. | The simulation, with seed 965 of `TestDoubts` | The fingerprints must match. |

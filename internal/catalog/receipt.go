@@ -129,7 +129,8 @@ func (tx *Tx) AddAgain(r schema.Receipt, req Add) (Added, error) {
 	if lost.Token != req.Token || lost.Fingerprint != tx.fingerprint(req.Request) {
 		return Added{}, schema.TokenMismatch
 	}
-	if _, rec := tx.ownRecord(lost.Token, lost.ID.Holder); rec.Outcome == schema.OutcomeHeld {
+	_, rec := tx.ownRecord(lost.Token, lost.ID.Holder)
+	if rec.Outcome == schema.OutcomeHeld && rec.Fingerprint == lost.Fingerprint {
 		// The hold was not lost, or has been made again already.
 		tx.bar(lost.ID)
 		return tx.AddedUnder(ids.Hold{Shard: tx.Shard, Holder: rec.Holder, Serial: rec.Serial}, req)

@@ -22,7 +22,7 @@ const (
 // ReadReferences reads some layers and their references.
 func (s *Shard) ReadReferences(ctx context.Context, req *api.ReadReferencesRequest) (*api.ReadReferencesResponse, error) {
 	s.beforeShowingSnapshotsOf(req.Layers)
-	return look(ctx, s, func(view catalog.Committed) (*api.ReadReferencesResponse, error) {
+	return lookForWhy(ctx, s, func(view catalog.Committed) (*api.ReadReferencesResponse, error) {
 		f := newForm("keepers")
 		reply := &api.ReadReferencesResponse{}
 		room := schema.MaxPageBytes
@@ -30,6 +30,15 @@ func (s *Shard) ReadReferences(ctx context.Context, req *api.ReadReferencesReque
 			reply.References = append(reply.References, s.referencesReply(view, field(f, "layer", id, ids.ParseLayer), &room))
 		}
 		return reply, f.err
+	})
+}
+
+// lookForWhy is look, but in an outage it shows what is not shipped. An operator needs `tidemark why` most when the store is failing.
+func lookForWhy[T any](ctx context.Context, s *Shard, read func(catalog.Committed) (*T, error)) (*T, error) {
+	return lookAnd(ctx, s, read, func(tx *catalog.Tx) {
+		if s.Owner.Outage() != nil {
+			tx.AllowEarly()
+		}
 	})
 }
 
@@ -85,7 +94,7 @@ func (s *Shard) referencesReply(view catalog.Committed, id ids.Layer, room *int)
 
 // FindHolds reads holds whose holders are not known.
 func (s *Shard) FindHolds(ctx context.Context, req *api.FindHoldsRequest) (*api.FindHoldsResponse, error) {
-	return look(ctx, s, func(view catalog.Committed) (*api.FindHoldsResponse, error) {
+	return lookAtHolds(ctx, s, func(view catalog.Committed) (*api.FindHoldsResponse, error) {
 		reply := &api.FindHoldsResponse{}
 		secret := view.State().Secret
 		for _, h := range inspect.FindHolds(view.View, req.Serials) {
