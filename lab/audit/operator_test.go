@@ -182,13 +182,22 @@ func TestStatus(t *testing.T) {
 	a.expect("status", "what the silent pin", suspects.PinnedBytes, strconv.Itoa(len(contents[0])))
 	says("what keeps a layer", 0, []string{"why", c.templates[0].head.id}, c.templates[0].id, draft.Hold.ID, "silent")
 
+	// A release needs no bucket, but a fence does.
+	var other granted
+	var otherHead *link
+	for ok := false; !ok && a.ctx.Err() == nil; {
+		other, otherHead, contents, ok = j.add(c.templates[0].head, 1)
+	}
+	c.upload(other, contents)
 	a.cluster.Stores()[0].Kill()
+	c.release(other.Hold.ID)
+	says("a layer waits", 0, []string{"why", otherHead.id}, "waits for the store")
+	out, _ := a.command(nil, "audit", "--timeout=2s")
+	a.expect("status", "a deletion is on record before the store confirms it", strings.Contains(out, otherHead.id), false)
+	a.local(a.cluster.Stores()[0].Start())
+	says("that it went", 0, []string{"why", otherHead.id}, "deleted")
 	a.note(event{Op: "fence", Holder: j.holder})
 	a.mustRun("fence", j.holder, "--reason=it-burned", "--yes")
-	says("a layer waits", 0, []string{"why", head.id}, "waits for the store")
-	out, _ := a.command(nil, "audit")
-	a.expect("status", "a deletion is on record before the store confirms it", strings.Contains(out, head.id), false)
-	a.local(a.cluster.Stores()[0].Start())
 	says("why a layer went", 0, []string{"why", head.id}, "deleted", "a fence ended hold "+draft.Hold.ID)
 	says("the record", 0, []string{"audit"}, j.holder, "it-burned", head.id)
 	says("all is well", 0, status, "All is well")

@@ -292,7 +292,7 @@ func (w *world) retry() {
 // reuseToken sends a different request under a token that already has an outcome.
 func (w *world) reuseToken() {
 	if r := pickRecent(w, w.oracle.requests); r != nil && r.outcome != "" {
-		other := request{verb: add, token: r.token, holder: r.holder, layer: r.layer, specs: w.specs(1), reusesToken: true}
+		other := request{verb: add, token: r.token, holder: r.holder, layer: r.layer, specs: w.specs(1), reusesToken: true, durable: r.durable, ticket: r.ticket}
 		w.try(other.clientCall(w))
 	}
 }
