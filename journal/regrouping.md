@@ -45,7 +45,7 @@ One survivor of three is no majority, so `recover` loads the shard, and the earl
 - `recover --from-disks` is the old takeover, for a head that is gone, damaged or rolled back, and for undoing a restore. It can lose what the disks lack. `salvage` should replace it, once that reads disks.
 - A shard that has no head and has lost most of its disks can only be salvaged. A forced start could go on from one disk.
 - The flag for others is always set, so a restart beside a dead node still waits unless the stop was clean. The engine's tests cover the clear flag.
-- `recover` loads only the built-in engine. PostgreSQL needs `salvage`, with the cluster off.
+- `up --recover` works only on the built-in engine.
 - The time to load 20 million layers has not been measured.
 - The catalog still has `EnterEra`, which only the simulation and some tests call, and reserves still use `AwaitReplicas`.
 - Replies do not yet name their group (G19).

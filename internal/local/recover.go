@@ -16,7 +16,7 @@ import (
 // recover has the nodes, which have just been started, recover the shards that cannot start by themselves.
 func (c *Cluster) recover(ctx context.Context) error {
 	if c.plan.engine() == config.EnginePostgres {
-		return errors.New("only a cluster on the built-in engine can be recovered this way; see tidemark salvage --help")
+		return errors.New("only a cluster on the built-in engine can be recovered this way; for PostgreSQL, see tidemark recover --help")
 	}
 	client := gossip.NewHTTP(c.admin.ClientTLS())
 	defer client.CloseIdleConnections()

@@ -51,7 +51,7 @@ func (o *operator) hasTakenOver(c *shardHistory) bool {
 	return false
 }
 
-// takeOver does what the command force-start does once a shard has started: it orders a takeover if
+// takeOver does what recover --from-disks does once a shard has started: it orders a takeover if
 // the shard's records are foreign, missing or stale. It reports whether the shard owned its
 // records already.
 func (w *world) takeOver(shard ids.Shard) (owns bool) {
