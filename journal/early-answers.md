@@ -51,3 +51,4 @@ The second and third were faults in the rules. The first came from letting a ref
 | The floor was set as the counter entered its first block, which is not shipped at once. A shard that lost that commit took the objects of its lost adds for unaccounted. | The simulation, with seed 75 of `TestOnlyEarlyGrantsAreLost` | The reservation sets it. |
 | Every reply had a flag that said whether its hold was early. A retry then differed from the first answer. | `TestThreeNodes/EveryCallOnEveryNode` | Only callers with a ticket are told. |
 | W3's commit came after every write of the head, also where all answers wait. Each call there took two commits and a PUT, in turn. | Tests on one node timed out, on a disk that was very busy | There the next answer's decision notes it. |
+| A listing asked one shard after another, and each busy shard made it wait for a write of its head. | Listings took seconds in the promise check; this cause was not confirmed there | Up to 32 shards are asked side by side, each for its share of the page. |

@@ -11,7 +11,7 @@ import (
 )
 
 func (c calls) ListHolds(ctx context.Context, req *api.ListHoldsRequest) (*api.ListHoldsResponse, error) {
-	holds, next, err := acrossShards(ctx, c.Router, req.PageSize, req.PageToken, func(shard uint32, size int32, after string) ([]*api.Hold, string, error) {
+	holds, next, err := acrossShards(ctx, c.Router, req.PageSize, req.PageToken, func(ctx context.Context, shard uint32, size int32, after string) ([]*api.Hold, string, error) {
 		page, err := c.Peers().ListShardHolds(ctx, &api.ListShardHoldsRequest{
 			Shard: shard, Request: &api.ListHoldsRequest{Holder: req.Holder, PageSize: size, PageToken: after},
 		})
@@ -21,7 +21,7 @@ func (c calls) ListHolds(ctx context.Context, req *api.ListHoldsRequest) (*api.L
 }
 
 func (c calls) ListSnapshots(ctx context.Context, req *api.ListSnapshotsRequest) (*api.ListSnapshotsResponse, error) {
-	snapshots, next, err := acrossShards(ctx, c.Router, req.PageSize, req.PageToken, func(shard uint32, size int32, after string) ([]*api.Snapshot, string, error) {
+	snapshots, next, err := acrossShards(ctx, c.Router, req.PageSize, req.PageToken, func(ctx context.Context, shard uint32, size int32, after string) ([]*api.Snapshot, string, error) {
 		page, err := c.peersFor(ctx).ListShardSnapshots(ctx, &api.ListShardSnapshotsRequest{
 			Shard: shard, Request: &api.ListSnapshotsRequest{
 				Namespace: req.Namespace, Labels: req.Labels, Sizes: req.Sizes, WithMissing: req.WithMissing, OnlyIfIntact: req.OnlyIfIntact,
@@ -35,7 +35,7 @@ func (c calls) ListSnapshots(ctx context.Context, req *api.ListSnapshotsRequest)
 }
 
 func (c calls) listNamespacesWithSnapshots(ctx context.Context, req *api.ListNamespacesRequest) (*api.ListNamespacesResponse, error) {
-	namespaces, next, err := acrossShards(ctx, c.Router, req.PageSize, req.PageToken, func(shard uint32, size int32, after string) ([]*api.Namespace, string, error) {
+	namespaces, next, err := acrossShards(ctx, c.Router, req.PageSize, req.PageToken, func(ctx context.Context, shard uint32, size int32, after string) ([]*api.Namespace, string, error) {
 		page, err := c.Peers().ListShardNamespaces(ctx, &api.ListShardNamespacesRequest{
 			Shard: shard, Share: auth.ShareOf(ctx), Request: &api.ListNamespacesRequest{Prefix: req.Prefix, Trashed: req.Trashed, PageSize: size, PageToken: after},
 		})
@@ -62,9 +62,7 @@ func (p sharedPeers) ListShardSnapshots(ctx context.Context, req *api.ListShardS
 
 // acrossShards fills a page from one shard after another. Its page token is a
 // shard's number, a dot, and that shard's own token.
-func acrossShards[T any](ctx context.Context, r *Router, pageSize int32, pageToken string,
-	list func(shard uint32, size int32, after string) ([]T, string, error),
-) (items []T, next string, err error) {
+func acrossShards[T any](ctx context.Context, r *Router, pageSize int32, pageToken string, list shardLister[T]) (items []T, next string, err error) {
 	size, err := shard.PageSize(pageSize)
 	if err != nil {
 		return nil, "", err
@@ -78,16 +76,30 @@ func acrossShards[T any](ctx context.Context, r *Router, pageSize int32, pageTok
 		}
 	}
 	shards, err := r.countShards(ctx)
-	for ; err == nil && at < uint64(shards); at++ {
-		if len(items) < size {
-			var page []T
-			page, after, err = list(uint32(at), int32(size-len(items)), after)
-			items = append(items, page...)
-			if after == "" {
-				continue
-			}
-		}
-		return items, strconv.FormatUint(at, 10) + "." + after, err
+	if err != nil {
+		return nil, "", err
 	}
-	return items, "", err
+	return fillPage(ctx, uint32(at), uint32(shards), size, after, list)
+}
+
+// fillPage is acrossShards for a page that begins at a shard, after that shard's own token.
+func fillPage[T any](ctx context.Context, at, shards uint32, size int, after string, list shardLister[T]) (items []T, next string, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	ahead := listingAhead(shards, list)
+	for ; at < shards && len(items) < size; at++ {
+		var page []T
+		page, after, err = ahead(ctx, at, int32(size-len(items)), after)
+		items = append(items, page...)
+		if err != nil {
+			return nil, "", err
+		}
+		if after != "" {
+			break
+		}
+	}
+	if at >= shards {
+		return items, "", nil
+	}
+	return items, strconv.Itoa(int(at)) + "." + after, nil
 }

@@ -52,7 +52,7 @@ func (c calls) GetSandbox(ctx context.Context, req *api.GetSandboxRequest) (*api
 }
 
 func (c calls) ListSandboxes(ctx context.Context, req *api.ListSandboxesRequest) (*api.ListSandboxesResponse, error) {
-	sandboxes, next, err := acrossShards(ctx, c.Router, req.PageSize, req.PageToken, func(shard uint32, size int32, after string) ([]*api.Sandbox, string, error) {
+	sandboxes, next, err := acrossShards(ctx, c.Router, req.PageSize, req.PageToken, func(ctx context.Context, shard uint32, size int32, after string) ([]*api.Sandbox, string, error) {
 		page, err := c.Peers().ListShardSandboxes(ctx, &api.ListShardSandboxesRequest{
 			Shard: shard, Request: &api.ListSandboxesRequest{Namespace: req.Namespace, Deleted: req.Deleted, PageSize: size, PageToken: after},
 		})
