@@ -47,7 +47,7 @@ class Disasters(Faults):
             if self.run.postgres:
                 self.w.kill_database("database")
                 self.w.create_database()
-            operator.insist("backup", "restore", backup, "--config", config, "--yes", remote=False)
+            operator.insist("backup", "restore", backup, "--config", config, "--discard-logs", "--yes", remote=False)
             for node in self.w.nodes:
                 self.w.start(node)
             self.finish_runbook("--restored")
