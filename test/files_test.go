@@ -362,6 +362,7 @@ func interrupted(w *world) {
 		w.expect(cmd.Wait() != nil && len(w.holds(w.host)) == 0, "success, or a hold, after Ctrl-C")
 	}
 	w.wantDir(dir, nil)
+	store.Thaw() // A listing of snapshots may need the bucket.
 	w.wantNoTrace()
 }
 
