@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/tidemark/tidemark/internal/catalog/recovery"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/engine"
 	"github.com/tidemark/tidemark/internal/engine/bucketlog"
@@ -27,6 +28,8 @@ func (h heads) ReadHead(ctx context.Context, shard ids.Shard) (raft.StoredHead, 
 	archive := h.archive(shard)
 	head, version, err := archive.ReadHead(ctx)
 	switch {
+	case errors.Is(err, bucketlog.ErrMissing):
+		return nil, fmt.Errorf("%w (%s: %w)", raft.ErrNoHead, archive.Bucket.Key(bucketlog.HeadName), bucketlog.ErrMissing)
 	case errors.Is(err, bucketlog.ErrNoHead):
 		return nil, raft.ErrNoHead
 	case errors.Is(err, bucketlog.ErrCorrupt), errors.Is(err, bucketlog.ErrMisplaced):
@@ -42,6 +45,19 @@ func (h heads) ReadHead(ctx context.Context, shard ids.Shard) (raft.StoredHead, 
 		return nil, fmt.Errorf("%w that this cluster has written", raft.ErrNoHead)
 	}
 	return storedHead{h.comparison, archive, head, version}, nil
+}
+
+// hasLog reports whether a shard has a head of this cluster that names a base.
+func (h heads) hasLog(ctx context.Context, shard ids.Shard) (bool, error) {
+	stored, err := h.ReadHead(ctx, shard)
+	if errors.Is(err, raft.ErrNoHead) || errors.Is(err, bucketlog.ErrKey) {
+		return false, nil
+	}
+	if err != nil {
+		return false, err
+	}
+	_, found := stored.(storedHead).head.Base()
+	return found, nil
 }
 
 func (h heads) Ask(ctx context.Context) error {
@@ -91,6 +107,14 @@ func (s storedHead) Claimed() (claim cluster.Claim) {
 		return cluster.Claim{}
 	}
 	return claim
+}
+
+func (s storedHead) Overtaken() *raft.Commit {
+	record, _ := recovery.ParseRecord(s.head.Record) // ReadHead has checked it
+	return &raft.Commit{Key: schema.Table(schema.TableState), Shows: func(value []byte) bool {
+		var state schema.State
+		return state.Decode(value) == nil && state.Ownership.Written > record.Number
+	}}
 }
 
 func (s storedHead) Claim(ctx context.Context, claim cluster.Claim) (err error) {

@@ -13,6 +13,7 @@ import (
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/recovery"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
+	"github.com/tidemark/tidemark/internal/store"
 )
 
 // GetOwnership says whether this history owns the shard. It answers even if the shard grants
@@ -149,6 +150,9 @@ func (o *Owner) TakeOver(ctx context.Context, req *api.TakeOverRequest) (*api.Ta
 	if !slices.Equal(req.Records, now.Records) || strings.Contains(strings.Join(req.Records, ""), "\n") {
 		return nil, api.Errorf(api.InvalidArgument, "the records have changed, so the other history is still running; turn it off, and run the command again")
 	}
+	if err := o.checkNoLaterLog(ctx, now.Records); err != nil {
+		return nil, err
+	}
 	// The epoch ends whatever the outcome, because everything that it has in memory may be from
 	// before the takeover.
 	defer o.EndEpoch(errTakenOver)
@@ -157,6 +161,23 @@ func (o *Owner) TakeOver(ctx context.Context, req *api.TakeOverRequest) (*api.Ta
 		recovery.TakeOver(tx, req.Records)
 		return &api.TakeOverResponse{}, nil
 	})
+}
+
+// checkNoLaterLog refuses a takeover that would discard commits which a recovery can load.
+func (o *Owner) checkNoLaterLog(ctx context.Context, records []string) error {
+	if o.HasLog == nil {
+		return nil
+	}
+	head := records[store.LogBucket(o.Shard, len(records))]
+	behind, err := decide(ctx, o, func(tx *catalog.Tx) (bool, error) { return recovery.Lacks(tx, head), nil })
+	if err != nil || !behind {
+		return err
+	}
+	if hasLog, err := o.HasLog(ctx, o.Shard); err != nil || !hasLog {
+		return err
+	}
+	return api.Errorf(api.InvalidArgument, "the bucket's log has commits that these disks lack, so nothing was changed; "+
+		"run tidemark recover without --from-disks, and with --config for PostgreSQL. If that refuses the log, see tidemark salvage --help")
 }
 
 // WriteFinalRecord is called before a clean stop that will leave the shard without a majority. The

@@ -88,6 +88,8 @@ type Options struct {
 	Await func(ctx context.Context, closed <-chan struct{}) error
 	// AwaitPoll holds answers back while the node may have missed a question (G19). It may be nil.
 	AwaitPoll func(ctx context.Context) error
+	// HasLog reports whether the bucket has a head from which this cluster could load the shard. It may be nil.
+	HasLog func(ctx context.Context, shard ids.Shard) (bool, error)
 	// Claimed says that the last cold start began with a claim, which has left an original its time to object (G3).
 	Claimed bool
 	// FirstBlock is the repository's first block of serials. The default is 1.

@@ -35,6 +35,8 @@ type Layers struct {
 
 	// beforeRecords has, for each shard, the signingDates from before this node last wrote its record.
 	beforeRecords sync.Map
+	// marked has the shards whose servedMark is known to exist.
+	marked sync.Map
 }
 
 // Repository returns the repository's ID.

@@ -42,7 +42,7 @@ func (o origin) root() string {
 	return fmt.Sprintf("restored/%d-%x/", o.generation, sum[:8])
 }
 
-// servedMark names the object which says that a shard had served in this cluster before a restore.
+// servedMark names the object which says that a shard has served in this cluster.
 func (o origin) servedMark(shard ids.Shard) string {
 	return fmt.Sprintf("%sserved/%d", o.root(), shard)
 }
@@ -63,8 +63,9 @@ func (o origin) wrote(shard ids.Shard, value string) (bool, error) {
 	return err == nil && record.Generation == o.generation, err
 }
 
-// Founded reports whether a shard has served in this cluster, which its first ownership record
-// shows. From then on, empty disks mean that the shard's data was lost, not that the shard is new.
+// Founded reports whether a shard has served in this cluster. From then on, empty disks mean that the
+// shard's data was lost, not that the shard is new. Its ownership record shows that, and so does its
+// mark, in case the record is gone, damaged or another cluster's.
 // If a false 404 makes this return false, a new shard is created, but the record then stops it
 // (I13).
 func (l *Layers) Founded(ctx context.Context, shard ids.Shard) (bool, error) {
@@ -72,22 +73,45 @@ func (l *Layers) Founded(ctx context.Context, shard ids.Shard) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	first := records[LogBucket(shard, len(records))].Data
-	if first == nil {
-		return false, nil
-	}
 	origin, err := l.origin(ctx)
 	if err != nil {
 		return false, err
 	}
-	if own, err := origin.wrote(shard, string(first)); own || err != nil {
-		return own, err
+	var damage error
+	if first := records[LogBucket(shard, len(records))].Data; first != nil {
+		var own bool
+		if own, damage = origin.wrote(shard, string(first)); own {
+			return true, nil
+		}
 	}
 	_, err = l.ReadOwn(ctx, origin.servedMark(shard))
 	if errors.Is(err, s3.ErrMissing) {
-		return false, nil
+		return false, damage
 	}
 	return err == nil, err
+}
+
+// noteServing makes sure that a shard has its mark. It asks the bucket only once for each shard.
+func (l *Layers) noteServing(ctx context.Context, shard ids.Shard) error {
+	if _, marked := l.marked.Load(shard); marked {
+		return nil
+	}
+	origin, err := l.origin(ctx)
+	if err == nil {
+		err = l.createServedMark(ctx, origin, shard)
+	}
+	if err == nil {
+		l.marked.Store(shard, true)
+	}
+	return err
+}
+
+func (l *Layers) createServedMark(ctx context.Context, origin origin, shard ids.Shard) error {
+	err := l.CreateOwn(ctx, origin.servedMark(shard), []byte("served\n"))
+	if errors.Is(err, s3.ErrExists) {
+		return nil
+	}
+	return err
 }
 
 // markServed keeps what the ownership records show of this cluster's shards, before a restored
@@ -103,13 +127,7 @@ func (l *Layers) markServed(ctx context.Context, records [][]string) error {
 		if own, err := origin.wrote(shard, values[0]); !own && err == nil {
 			continue
 		}
-		err := Patiently(ctx, func() error {
-			err := l.CreateOwn(ctx, origin.servedMark(shard), []byte("served\n"))
-			if errors.Is(err, s3.ErrExists) {
-				return nil
-			}
-			return err
-		})
+		err := Patiently(ctx, func() error { return l.createServedMark(ctx, origin, shard) })
 		if err != nil {
 			return err
 		}

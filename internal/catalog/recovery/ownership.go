@@ -234,6 +234,12 @@ func inHistory(tx *catalog.Tx, r Record) bool {
 	return tx.Get(schema.EpochKey(r.Epoch), &last) && r.Number <= last.To
 }
 
+// Lacks reports whether a value is a record of a commit that this history does not contain.
+func Lacks(tx *catalog.Tx, value string) bool {
+	record, err := ParseRecord(value)
+	return err == nil && !inHistory(tx, record)
+}
+
 // ShownBy is inHistory for a caller that has no catalog, but a value of the row at schema.EpochKey.
 func (r Record) ShownBy(value []byte) bool {
 	var last schema.Pointer

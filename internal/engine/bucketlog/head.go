@@ -120,7 +120,7 @@ func (a Archive) OpenHead(data []byte) (Head, error) {
 func (a Archive) ReadHead(ctx context.Context) (_ Head, version string, _ error) {
 	data, version, err := a.Bucket.ReadHead(ctx)
 	if errors.Is(err, ErrMissing) {
-		return Head{}, "", ErrNoHead
+		return Head{}, "", fmt.Errorf("%w (%s: %w)", ErrNoHead, a.Bucket.Key(HeadName), ErrMissing)
 	}
 	if err != nil {
 		return Head{}, "", err

@@ -69,6 +69,9 @@ func (e *Engine) findLost(ctx context.Context, r Recovery) (lost []*lostShard, _
 			return nil, fmt.Errorf("shard %d: %w", archive.Shard, err)
 		}
 		current, err := e.isCurrent(ctx, r, head, rowsTable(archive.Shard))
+		if err == nil && current {
+			current, err = e.isInGroup(ctx, archive.Shard, head.Group)
+		}
 		if err != nil {
 			return nil, fmt.Errorf("asking PostgreSQL about shard %d: %w", archive.Shard, err)
 		}
@@ -90,6 +93,14 @@ func (e *Engine) isCurrent(ctx context.Context, r Recovery, head bucketlog.Head,
 		return value
 	})
 	return current, failure
+}
+
+// isInGroup reports whether the database's log has reached a group. If not, a recovery has claimed the head, and
+// has then stopped or loaded another database. This one can never ship again, although it may have every commit.
+func (e *Engine) isInGroup(ctx context.Context, id ids.Shard, group uint64) (bool, error) {
+	var term uint64
+	err := e.pool.QueryRow(ctx, `SELECT coalesce(max(term), 0) FROM `+logTable(id)).Scan(&term)
+	return engine.Group(term) >= group, err
 }
 
 // Recover carries out a recovery. Nodes may be running on the database meanwhile.

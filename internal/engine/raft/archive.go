@@ -41,6 +41,8 @@ type StoredHead interface {
 	Version() string
 	// Claimed returns the claim that began the head's group, or zero if none did.
 	Claimed() cluster.Claim
+	// Overtaken describes a commit that only a history which has confirmed a later head can have, or is nil.
+	Overtaken() *Commit
 	// Claim replaces this version of the head with the claim's. After an error it may still take effect.
 	Claim(ctx context.Context, claim cluster.Claim) error
 	// Load gives base the rows of a base, in the order of their keys, and then gives commit the writes

@@ -130,6 +130,7 @@ func (a testArchive) RecordedCommit(context.Context, ids.Shard) (*Commit, error)
 
 func (h testHead) Head() cluster.Head     { return h.head }
 func (h testHead) Version() string        { return fmt.Sprint(h.version) }
+func (testHead) Overtaken() *Commit       { return nil }
 func (h testHead) Claimed() cluster.Claim { return h.claim }
 
 func (h testHead) Claim(_ context.Context, claim cluster.Claim) error {

@@ -88,6 +88,9 @@ func (k *supervisor) loadRows(ctx context.Context, version string) error {
 	if head.Version() != version {
 		return errHeadChanged
 	}
+	if err := k.checkNotAhead(head); err != nil {
+		return err
+	}
 	dir := k.dir(loadingDir)
 	if err := errors.Join(dirs.RemoveAll(ctx, dir), dirs.Make(dir)); err != nil {
 		return err
@@ -109,6 +112,20 @@ func (k *supervisor) loadRows(ctx context.Context, version string) error {
 			return head.Load(ctx, whileRoom(base), whileRoom(commit))
 		})
 	})
+}
+
+// checkNotAhead keeps a head that has gone back in time from replacing what may be the last copy of
+// later commits. Gossip cannot do that alone, because a restart forgets how far the log was shipped.
+func (k *supervisor) checkNotAhead(head StoredHead) error {
+	d, later := k.e.usableDisk(k.shard), head.Overtaken()
+	if d == nil || later == nil {
+		return nil
+	}
+	if ahead, err := d.has(*later); err != nil || !ahead {
+		return err
+	}
+	return errors.New("its disk has written a later head than the bucket has, so the bucket is a copy or has been rolled back; " +
+		"give the nodes the right bucket, or keep that disk by starting nodes with an empty dir at the lost ones' urls")
 }
 
 // end ends the latest load's run. The caller holds mu.
