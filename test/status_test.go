@@ -84,7 +84,8 @@ func whyAcrossLinks(w *world) {
 	w.wantText(w.cli(0, "why", root.Id), "was deleted at 20", "its child "+template.Head)
 	w.wantText(w.cli(0, "why", abroad.Head), "its last hold was released")
 	w.wantText(w.cli(3, "why", ids.Layer{Serial: 1}.String()), "no such layer")
-	w.wantText(w.cli(2, "why", template.Id), "not a layer ID")
+	w.wantText(w.cli(3, "why", template.Id), "deleted for good")
+	w.wantText(w.cli(2, "why", hold.ID()), "not a layer ID")
 }
 
 // loadForks gives a parent forks of filler on a shard, each published only at its end.
