@@ -61,3 +61,25 @@ One run took 10.1 s, on four cores of a shared machine. So a recovery's time is 
 - A restore and a salvage kept the floor of L5. Layers that were published after the rows' time would have counted as orphans, and gone without `gc accept-loss`. The test of `salvage` on real processes passed all the same.
 - The first plan for a recovery on PostgreSQL put an entry of the new group into its claim. A restart gives the old database a new group too, whose first entry would have had the same position.
   Its leader would have continued a log that lacked its own Begin, and replay would have skipped every later commit. So that claim adds no entry.
+
+## Which root key encrypts the log
+
+At first it was the newest. `TestEncryption/FsckFindsAKeyThatDoesNotOpen` rolls the keyring back, and the node then could not open its head, and led no shard at all. Before the log, that fault cost only the snapshots under the lost key.
+So the log is now always under the first root key. The price is that `keys add-root` does not hide later names and labels from somebody who has the old key and can read the bucket. Layers' keys are still wrapped under the newest.
+A keyring of the log's own would give both, and would be one more object that can be rolled back. It was not tried.
+
+## What it cost at 8,000 references a second
+
+1eaaa134 and 2c94cbf4 ran in turn on 32 shared cores: `tidemark-lab bench --layers 1000000 --rate 8000 --duration 30s`, with a local store and no tickets. Every answer was checked, and no run had a miss or a violation.
+The second commit also has descent, the trash and answers that wait for the bucket, so this is not the cost of shipping alone. Times are in ms.
+
+| Run | The cores waited for their host | Pin p99 | Add p99 | Publish p50 | Publish p99 | The nodes' CPU for a reference |
+|---|--:|--:|--:|--:|--:|--:|
+| Old 1 | 224 s | 71.2 | 87.6 | 66.6 | 246 | 1.37 |
+| New 1 | 143 s | 20.9 | 28.3 | 78.3 | 140 | 1.49 |
+| Old 2 | 34 s | 15.2 | 21.8 | 27.9 | 53 | 1.42 |
+| New 2 | 61 s | 27.1 | 31.6 | 79.9 | 169 | 1.40 |
+| Old 3 | 215 s | 72.7 | 90.6 | 67.1 | 289 | 1.35 |
+| New 3 | 46 s | 16.6 | 23.4 | 70.1 | 112 | 1.48 |
+
+Two of the old runs were spoilt by the host, and did not hold the rate. Between the calmest run of each, the p99 of pins and adds rose by 9% and 7%, and a publish's median by 42 ms. One pair is too few to call that within 10%.

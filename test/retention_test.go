@@ -281,7 +281,7 @@ func TestTenantsAfterARestore(t *testing.T) {
 	newest := w.checkpointWith(0, nil)
 	expiring := w.checkpointWith(time.Hour, nil)
 	w.cli(0, "gc", "pause", "--reason", "so that the backup has snapshots that are due")
-	w.check(w.sdk.SetRetention(w.ctx, w.namespace(), &api.RetentionRule{KeepLast: 1}))
+	w.check(w.sdk.SetRetentionNow(w.ctx, w.namespace(), &api.RetentionRule{KeepLast: 1}))
 	w.setExpiry(expiring.Id, time.Millisecond)
 	w.setQuota(client.NamespaceScope("limited"), &api.Quota{Snapshots: new(int64(0))})
 

@@ -27,6 +27,9 @@ func (o *Owner) describeLog(reply *api.Ownership, state schema.State) {
 	if log.Shipped.Index != 0 {
 		reply.Log.UnshippedEntries = max(log.Committed.Index, log.Shipped.Index) - log.Shipped.Index
 	}
+	if written := o.unnoted.Load(); written != nil { // only the next answer would tell the rows of it
+		state.Shipping.Below = max(state.Shipping.Below, written.Covers())
+	}
 	if state.Unshipped() != schema.NothingUnshipped {
 		reply.Log.LagMs = sinceHead.Milliseconds()
 	}

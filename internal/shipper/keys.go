@@ -13,17 +13,13 @@ func KeysOf(ring *keyring.Ring) bucketlog.Keys { return ringKeys{ring} }
 
 type ringKeys struct{ ring *keyring.Ring }
 
-// Current falls back on the first root key while the newest may be this node's alone.
-func (k ringKeys) Current() uint32 {
-	if k.ring.CheckShared() != nil {
-		return 1
-	}
-	return uint32(k.ring.Current())
-}
+// Current is always the first root key, which every copy of the keyring has. Under a later one, the
+// loss of that key would stop the shard and lose its whole log, and not only the snapshots under it.
+func (k ringKeys) Current() uint32 { return 1 }
 
 func (k ringKeys) Key(version uint32) ([32]byte, error) {
-	key, err := k.ring.LogKey(keyring.Version(version))
-	if errors.Is(err, keyring.ErrLostVersion) {
+	key, err := k.ring.Subkey(keyring.Logs, keyring.Version(version))
+	if errors.Is(err, keyring.ErrUnknownVersion) {
 		err = fmt.Errorf("%w: %w", bucketlog.ErrKey, err)
 	}
 	return key, err

@@ -59,8 +59,14 @@ func (r *Ring) Unwrap(wrapped []byte) ([]byte, error) {
 	}
 	lastRead := r.lastRead.Load() // before the lookup, so that the ring has what that read found
 	aead, err := r.layerAEAD(Version(version))
+	if errors.Is(err, ErrUnknownVersion) {
+		missedAt, _ := r.missed.LoadOrStore(Version(version), r.readsBegun.Load())
+		if lastRead > missedAt.(uint64) {
+			return nil, fmt.Errorf("%w: version %d", ErrLostVersion, version)
+		}
+	}
 	if err != nil {
-		return nil, r.lostIfMissedBefore(lastRead, Version(version), err)
+		return nil, err
 	}
 	nonce := wrapped[n:][:chacha20poly1305.NonceSizeX]
 	key, err := aead.Open(nil, nonce, wrapped[n+len(nonce):], nil)
@@ -68,26 +74,6 @@ func (r *Ring) Unwrap(wrapped []byte) ([]byte, error) {
 		return nil, ErrBadWrap
 	}
 	return key, nil
-}
-
-// LogKey returns the key of the shards' logs under one root key, or fails with ErrUnknownVersion or ErrLostVersion.
-func (r *Ring) LogKey(version Version) (Key, error) {
-	lastRead := r.lastRead.Load() // as in Unwrap
-	key, err := r.Subkey(Logs, version)
-	return key, r.lostIfMissedBefore(lastRead, version, err)
-}
-
-// lostIfMissedBefore turns ErrUnknownVersion into ErrLostVersion, if that version was already
-// wanted when the given read of the bucket's keyring began.
-func (r *Ring) lostIfMissedBefore(read uint64, version Version, err error) error {
-	if !errors.Is(err, ErrUnknownVersion) {
-		return err
-	}
-	missedAt, _ := r.missed.LoadOrStore(version, r.readsBegun.Load())
-	if read > missedAt.(uint64) {
-		return fmt.Errorf("%w: version %d", ErrLostVersion, version)
-	}
-	return err
 }
 
 // MayYetOpen reports whether an error from Unwrap may only mean that this node is about to learn
