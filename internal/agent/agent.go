@@ -106,9 +106,12 @@ type agent struct {
 	prefetcher *resume.Prefetcher
 }
 
-// CheckHost returns an error if an agent on this host could not tell when its disk loses a write. A
-// server does not call it, because VMs that are already running must be served all the same.
-func CheckHost() error {
+// CheckHost returns an error if an agent on this host could not tell when its disk loses a write, or could not
+// take over the volumes in its state directory. A server does not call it, because VMs that are already running must be served all the same.
+func CheckHost(state string) error {
+	if err := volume.CheckAdoptable(volumesDir(state)); err != nil {
+		return err
+	}
 	err := witness.CheckBase(witness.DefaultBase())
 	if err == nil {
 		return nil
@@ -292,10 +295,12 @@ func (a *agent) adoptVolumes(ctx context.Context, from supervisor.Inheritance, h
 	}
 }
 
+func volumesDir(state string) string { return filepath.Join(state, "volumes") }
+
 func (a *agent) notesDir() string { return filepath.Join(a.State, "files") }
 
 func (a *agent) newManager(ctx context.Context, handles *volumefs.Handles) (*volume.Manager, error) {
-	dir := filepath.Join(a.State, "volumes")
+	dir := volumesDir(a.State)
 	// A Manager would start afresh. Requests for the open files would then fail, the notes would be
 	// dropped, and the volumes might come back without them.
 	if isEmpty(dir) && (handles.WasServed() || !isEmpty(a.notesDir())) {

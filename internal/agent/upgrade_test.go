@@ -2,11 +2,14 @@ package agent_test
 
 import (
 	"os"
+	"os/exec"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 
 	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/base/kvfile"
 	"github.com/tidemark/tidemark/internal/local/localtest"
 )
 
@@ -52,4 +55,28 @@ func TestTheLastReleaseIsUpgradedUnderARunningVM(t *testing.T) {
 	w.check(disk.Close())
 	w.check(h.closeIfSaved("vm"))
 	w.eventually("all holds are released", func() bool { return w.holds(h.Status().Holder) == 0 })
+}
+
+// Releases before the last did not say when a volume was made, and kept no list of its files.
+func TestAnAgentDoesNotStartOnAVolumeThatIsTooOld(t *testing.T) {
+	state := t.TempDir()
+	dir := filepath.Join(state, "volumes", "volumes", "1")
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		t.Fatal(err)
+	}
+	for record, wantRefused := range map[string]bool{
+		`{"name":"old-vm","boot":"` + kvfile.BootID() + `"}`:          true,
+		`{"name":"old-vm","boot":"` + kvfile.BootID() + `","made":1}`: false,
+		`{"name":"old-vm","boot":"earlier"}`:                          false,
+		`damaged`:                                                     false,
+	} {
+		if err := os.WriteFile(filepath.Join(dir, "record"), []byte(record), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		check := exec.Command(localtest.Binary(t), "agent", "--check", "--state", state, "--mount", t.TempDir(), "--node", "http://127.0.0.1:1")
+		output, err := check.CombinedOutput()
+		if (err != nil) != wantRefused || strings.Contains(string(output), "old-vm") != wantRefused {
+			t.Errorf("with the record %s, the check ends with %v: %s", record, err, output)
+		}
+	}
 }

@@ -80,7 +80,7 @@ func (f *agentFlags) run(cmd *cobra.Command, _ []string) error {
 	inherited, isServer := supervisor.Inherit()
 	err := f.complete()
 	if err == nil && !isServer {
-		err = agent.CheckHost()
+		err = agent.CheckHost(f.State)
 	}
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrUsage, err)
