@@ -26,6 +26,12 @@ const (
 	vmmFile    = layer.HiddenPrefix + "vmm"
 )
 
+// A savedVM names the files of a saved VM.
+type savedVM struct{ state, memory string }
+
+// savedVMs has the usual names, and those that Cloud Hypervisor gives its files.
+var savedVMs = []savedVM{{stateFile, memoryFile}, {"state.json", "memory-ranges"}}
+
 // checkVMStillFits refuses a push that would change a file under a saved VM. The guest has its
 // disks cached in its memory, so it would corrupt a disk that was replaced while it slept.
 func checkVMStillFits(parent *layer.Chain, files []File) error {
@@ -33,7 +39,7 @@ func checkVMStillFits(parent *layer.Chain, files []File) error {
 	carriesOver := func(name string) bool {
 		return inParent(name) && !slices.ContainsFunc(files, func(f File) bool { return f.Name == name })
 	}
-	keepsOldVM := carriesOver(stateFile) && carriesOver(memoryFile)
+	keepsOldVM := slices.ContainsFunc(savedVMs, func(vm savedVM) bool { return carriesOver(vm.state) && carriesOver(vm.memory) })
 	// Whoever pushes their own VMs may know that one of the two has not changed. The agent's were saved together.
 	if inParent(vmmFile) && inParent(stateFile) {
 		keepsOldVM = carriesOver(stateFile) || carriesOver(memoryFile)
@@ -53,9 +59,11 @@ func checkNoOtherVM(chain *layer.Chain, dir string) error {
 		_, err := os.Lstat(filepath.Join(dir, name))
 		return err == nil
 	}
-	hasMemory := isThere(memoryFile) || chain.Image(memoryFile) != nil
-	if chain.Image(stateFile) == nil && isThere(stateFile) && hasMemory {
-		return fmt.Errorf("%s has a saved VM, which would not fit this snapshot's files; remove its file %q, or use another directory", dir, stateFile)
+	for _, vm := range savedVMs {
+		hasMemory := isThere(vm.memory) || chain.Image(vm.memory) != nil
+		if chain.Image(vm.state) == nil && isThere(vm.state) && hasMemory {
+			return fmt.Errorf("%s has a saved VM, which would not fit this snapshot's files; remove its file %q, or use another directory", dir, vm.state)
+		}
 	}
 	return nil
 }

@@ -19,6 +19,7 @@ func TestPushRefusesWhatItWouldHaveToGuess(t *testing.T) {
 		{"HolesOverData", pushHolesOverData},
 		{"ADiskUnderAPushedVM", pushUnderAPushedVM},
 		{"ADiskUnderAnAgentsVM", pushUnderAnAgentsVM},
+		{"ADiskUnderCloudHypervisorsVM", changeDiskUnderCloudHypervisorsVM},
 		{"TheRecordOfTheVMM", pushKeepsTheRecordOfTheVMM},
 		{"OddFiles", pushOddFiles},
 	} {
@@ -50,6 +51,19 @@ func pushUnderAPushedVM(w *world) {
 	w.cli(0, "push", "--parent", base, disk, "state="+file)
 	want := map[string][]byte{"disk": []byte("new"), "memory": []byte("old"), "state": []byte("old")}
 	w.wantFiles(w.cli(0, "push", "--parent", base, "--as-is", disk), want)
+}
+
+func changeDiskUnderCloudHypervisorsVM(w *world) {
+	file := w.file([]byte("old"))
+	base := w.cli(0, "push", "disk="+file, "memory-ranges="+file, "state.json="+file)
+	disk := "disk=" + w.file([]byte("new"))
+	w.wantText(w.cli(4, "push", "--parent", base, disk), "saved VM")
+	later := w.cli(0, "push", "--parent", base, disk, "memory-ranges="+file, "state.json="+file)
+
+	dir := w.TempDir()
+	w.cli(0, "restore", base, dir)
+	w.wantText(w.cli(1, "restore", w.cli(0, "push", disk), dir), "saved VM", "state.json")
+	w.cli(0, "restore", later, dir)
 }
 
 const vmmRecord = ".tidemark.vmm"
