@@ -130,6 +130,9 @@ const (
 	// PeerServiceDeleteUnnamedSnapshotProcedure is the fully-qualified name of the PeerService's
 	// DeleteUnnamedSnapshot RPC.
 	PeerServiceDeleteUnnamedSnapshotProcedure = "/tidemark.v1.PeerService/DeleteUnnamedSnapshot"
+	// PeerServiceGiveNameBackProcedure is the fully-qualified name of the PeerService's GiveNameBack
+	// RPC.
+	PeerServiceGiveNameBackProcedure = "/tidemark.v1.PeerService/GiveNameBack"
 	// PeerServiceMakeRoomProcedure is the fully-qualified name of the PeerService's MakeRoom RPC.
 	PeerServiceMakeRoomProcedure = "/tidemark.v1.PeerService/MakeRoom"
 	// PeerServiceReportUsageProcedure is the fully-qualified name of the PeerService's ReportUsage RPC.
@@ -208,6 +211,7 @@ type PeerServiceClient interface {
 	ClearSnapshot(context.Context, *Intent) (*IntentResponse, error)
 	DeleteNamedSnapshot(context.Context, *DeleteSnapshotRequest) (*DeleteSnapshotResponse, error)
 	DeleteUnnamedSnapshot(context.Context, *DeleteUnnamedSnapshotRequest) (*DeleteSnapshotResponse, error)
+	GiveNameBack(context.Context, *SetNameRequest) (*SetNameResponse, error)
 	MakeRoom(context.Context, *MakeRoomRequest) (*MakeRoomResponse, error)
 	ReportUsage(context.Context, *UsageReport) (*UsageReply, error)
 	SyncUsage(context.Context, *SyncUsageRequest) (*SyncUsageResponse, error)
@@ -463,6 +467,12 @@ func NewPeerServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(peerServiceMethods.ByName("DeleteUnnamedSnapshot")),
 			connect.WithClientOptions(opts...),
 		),
+		giveNameBack: connect.NewClient[SetNameRequest, SetNameResponse](
+			httpClient,
+			baseURL+PeerServiceGiveNameBackProcedure,
+			connect.WithSchema(peerServiceMethods.ByName("GiveNameBack")),
+			connect.WithClientOptions(opts...),
+		),
 		makeRoom: connect.NewClient[MakeRoomRequest, MakeRoomResponse](
 			httpClient,
 			baseURL+PeerServiceMakeRoomProcedure,
@@ -590,6 +600,7 @@ type peerServiceClient struct {
 	clearSnapshot         *connect.Client[Intent, IntentResponse]
 	deleteNamedSnapshot   *connect.Client[DeleteSnapshotRequest, DeleteSnapshotResponse]
 	deleteUnnamedSnapshot *connect.Client[DeleteUnnamedSnapshotRequest, DeleteSnapshotResponse]
+	giveNameBack          *connect.Client[SetNameRequest, SetNameResponse]
 	makeRoom              *connect.Client[MakeRoomRequest, MakeRoomResponse]
 	reportUsage           *connect.Client[UsageReport, UsageReply]
 	syncUsage             *connect.Client[SyncUsageRequest, SyncUsageResponse]
@@ -948,6 +959,15 @@ func (c *peerServiceClient) DeleteUnnamedSnapshot(ctx context.Context, req *Dele
 	return nil, err
 }
 
+// GiveNameBack calls tidemark.v1.PeerService.GiveNameBack.
+func (c *peerServiceClient) GiveNameBack(ctx context.Context, req *SetNameRequest) (*SetNameResponse, error) {
+	response, err := c.giveNameBack.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // MakeRoom calls tidemark.v1.PeerService.MakeRoom.
 func (c *peerServiceClient) MakeRoom(ctx context.Context, req *MakeRoomRequest) (*MakeRoomResponse, error) {
 	response, err := c.makeRoom.CallUnary(ctx, connect.NewRequest(req))
@@ -1114,6 +1134,7 @@ type PeerServiceHandler interface {
 	ClearSnapshot(context.Context, *Intent) (*IntentResponse, error)
 	DeleteNamedSnapshot(context.Context, *DeleteSnapshotRequest) (*DeleteSnapshotResponse, error)
 	DeleteUnnamedSnapshot(context.Context, *DeleteUnnamedSnapshotRequest) (*DeleteSnapshotResponse, error)
+	GiveNameBack(context.Context, *SetNameRequest) (*SetNameResponse, error)
 	MakeRoom(context.Context, *MakeRoomRequest) (*MakeRoomResponse, error)
 	ReportUsage(context.Context, *UsageReport) (*UsageReply, error)
 	SyncUsage(context.Context, *SyncUsageRequest) (*SyncUsageResponse, error)
@@ -1365,6 +1386,12 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(peerServiceMethods.ByName("DeleteUnnamedSnapshot")),
 		connect.WithHandlerOptions(opts...),
 	)
+	peerServiceGiveNameBackHandler := connect.NewUnaryHandlerSimple(
+		PeerServiceGiveNameBackProcedure,
+		svc.GiveNameBack,
+		connect.WithSchema(peerServiceMethods.ByName("GiveNameBack")),
+		connect.WithHandlerOptions(opts...),
+	)
 	peerServiceMakeRoomHandler := connect.NewUnaryHandlerSimple(
 		PeerServiceMakeRoomProcedure,
 		svc.MakeRoom,
@@ -1527,6 +1554,8 @@ func NewPeerServiceHandler(svc PeerServiceHandler, opts ...connect.HandlerOption
 			peerServiceDeleteNamedSnapshotHandler.ServeHTTP(w, r)
 		case PeerServiceDeleteUnnamedSnapshotProcedure:
 			peerServiceDeleteUnnamedSnapshotHandler.ServeHTTP(w, r)
+		case PeerServiceGiveNameBackProcedure:
+			peerServiceGiveNameBackHandler.ServeHTTP(w, r)
 		case PeerServiceMakeRoomProcedure:
 			peerServiceMakeRoomHandler.ServeHTTP(w, r)
 		case PeerServiceReportUsageProcedure:
@@ -1714,6 +1743,10 @@ func (UnimplementedPeerServiceHandler) DeleteNamedSnapshot(context.Context, *Del
 
 func (UnimplementedPeerServiceHandler) DeleteUnnamedSnapshot(context.Context, *DeleteUnnamedSnapshotRequest) (*DeleteSnapshotResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.DeleteUnnamedSnapshot is not implemented"))
+}
+
+func (UnimplementedPeerServiceHandler) GiveNameBack(context.Context, *SetNameRequest) (*SetNameResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tidemark.v1.PeerService.GiveNameBack is not implemented"))
 }
 
 func (UnimplementedPeerServiceHandler) MakeRoom(context.Context, *MakeRoomRequest) (*MakeRoomResponse, error) {

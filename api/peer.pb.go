@@ -5120,7 +5120,7 @@ const file_peer_proto_rawDesc = "" +
 	"\bLiveness\x12\x18\n" +
 	"\x14LIVENESS_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eLIVENESS_ALIVE\x10\x01\x12\x13\n" +
-	"\x0fLIVENESS_SILENT\x10\x022\x91!\n" +
+	"\x0fLIVENESS_SILENT\x10\x022\xdc!\n" +
 	"\vPeerService\x12P\n" +
 	"\fAddForwarded\x12 .tidemark.v1.AddForwardedRequest\x1a\x1e.tidemark.v1.AddLayersResponse\x12Y\n" +
 	"\x0eExpireForwards\x12\".tidemark.v1.ExpireForwardsRequest\x1a#.tidemark.v1.ExpireForwardsResponse\x12F\n" +
@@ -5161,7 +5161,8 @@ const file_peer_proto_rawDesc = "" +
 	"\x0fPrepareSnapshot\x12\x13.tidemark.v1.Intent\x1a\x1b.tidemark.v1.IntentResponse\x12A\n" +
 	"\rClearSnapshot\x12\x13.tidemark.v1.Intent\x1a\x1b.tidemark.v1.IntentResponse\x12^\n" +
 	"\x13DeleteNamedSnapshot\x12\".tidemark.v1.DeleteSnapshotRequest\x1a#.tidemark.v1.DeleteSnapshotResponse\x12g\n" +
-	"\x15DeleteUnnamedSnapshot\x12).tidemark.v1.DeleteUnnamedSnapshotRequest\x1a#.tidemark.v1.DeleteSnapshotResponse\x12G\n" +
+	"\x15DeleteUnnamedSnapshot\x12).tidemark.v1.DeleteUnnamedSnapshotRequest\x1a#.tidemark.v1.DeleteSnapshotResponse\x12I\n" +
+	"\fGiveNameBack\x12\x1b.tidemark.v1.SetNameRequest\x1a\x1c.tidemark.v1.SetNameResponse\x12G\n" +
 	"\bMakeRoom\x12\x1c.tidemark.v1.MakeRoomRequest\x1a\x1d.tidemark.v1.MakeRoomResponse\x12@\n" +
 	"\vReportUsage\x12\x18.tidemark.v1.UsageReport\x1a\x17.tidemark.v1.UsageReply\x12J\n" +
 	"\tSyncUsage\x12\x1d.tidemark.v1.SyncUsageRequest\x1a\x1e.tidemark.v1.SyncUsageResponse\x12V\n" +
@@ -5300,22 +5301,24 @@ var file_peer_proto_goTypes = []any{
 	(*PinBaseRequest)(nil),               // 105: tidemark.v1.PinBaseRequest
 	(*ReportDoubtRequest)(nil),           // 106: tidemark.v1.ReportDoubtRequest
 	(*VoidLinksRequest)(nil),             // 107: tidemark.v1.VoidLinksRequest
-	(*AddLayersResponse)(nil),            // 108: tidemark.v1.AddLayersResponse
-	(*PinResponse)(nil),                  // 109: tidemark.v1.PinResponse
-	(*ReleaseResponse)(nil),              // 110: tidemark.v1.ReleaseResponse
-	(*SandboxResponse)(nil),              // 111: tidemark.v1.SandboxResponse
-	(*FindVacantNamesResponse)(nil),      // 112: tidemark.v1.FindVacantNamesResponse
-	(*ListSandboxesResponse)(nil),        // 113: tidemark.v1.ListSandboxesResponse
-	(*SandboxSource)(nil),                // 114: tidemark.v1.SandboxSource
-	(*ReportDoubtResponse)(nil),          // 115: tidemark.v1.ReportDoubtResponse
-	(*VoidLinksResponse)(nil),            // 116: tidemark.v1.VoidLinksResponse
-	(*Ownership)(nil),                    // 117: tidemark.v1.Ownership
-	(*NodeStatus)(nil),                   // 118: tidemark.v1.NodeStatus
-	(*ListSuspectsResponse)(nil),         // 119: tidemark.v1.ListSuspectsResponse
-	(*DeleteSnapshotResponse)(nil),       // 120: tidemark.v1.DeleteSnapshotResponse
-	(*ListHoldsResponse)(nil),            // 121: tidemark.v1.ListHoldsResponse
-	(*ListSnapshotsResponse)(nil),        // 122: tidemark.v1.ListSnapshotsResponse
-	(*ListNamespacesResponse)(nil),       // 123: tidemark.v1.ListNamespacesResponse
+	(*SetNameRequest)(nil),               // 108: tidemark.v1.SetNameRequest
+	(*AddLayersResponse)(nil),            // 109: tidemark.v1.AddLayersResponse
+	(*PinResponse)(nil),                  // 110: tidemark.v1.PinResponse
+	(*ReleaseResponse)(nil),              // 111: tidemark.v1.ReleaseResponse
+	(*SandboxResponse)(nil),              // 112: tidemark.v1.SandboxResponse
+	(*FindVacantNamesResponse)(nil),      // 113: tidemark.v1.FindVacantNamesResponse
+	(*ListSandboxesResponse)(nil),        // 114: tidemark.v1.ListSandboxesResponse
+	(*SandboxSource)(nil),                // 115: tidemark.v1.SandboxSource
+	(*ReportDoubtResponse)(nil),          // 116: tidemark.v1.ReportDoubtResponse
+	(*VoidLinksResponse)(nil),            // 117: tidemark.v1.VoidLinksResponse
+	(*Ownership)(nil),                    // 118: tidemark.v1.Ownership
+	(*NodeStatus)(nil),                   // 119: tidemark.v1.NodeStatus
+	(*ListSuspectsResponse)(nil),         // 120: tidemark.v1.ListSuspectsResponse
+	(*DeleteSnapshotResponse)(nil),       // 121: tidemark.v1.DeleteSnapshotResponse
+	(*SetNameResponse)(nil),              // 122: tidemark.v1.SetNameResponse
+	(*ListHoldsResponse)(nil),            // 123: tidemark.v1.ListHoldsResponse
+	(*ListSnapshotsResponse)(nil),        // 124: tidemark.v1.ListSnapshotsResponse
+	(*ListNamespacesResponse)(nil),       // 125: tidemark.v1.ListNamespacesResponse
 }
 var file_peer_proto_depIdxs = []int32{
 	86,  // 0: tidemark.v1.AddForwardedRequest.request:type_name -> tidemark.v1.AddLayersRequest
@@ -5396,74 +5399,76 @@ var file_peer_proto_depIdxs = []int32{
 	44,  // 75: tidemark.v1.PeerService.ClearSnapshot:input_type -> tidemark.v1.Intent
 	91,  // 76: tidemark.v1.PeerService.DeleteNamedSnapshot:input_type -> tidemark.v1.DeleteSnapshotRequest
 	48,  // 77: tidemark.v1.PeerService.DeleteUnnamedSnapshot:input_type -> tidemark.v1.DeleteUnnamedSnapshotRequest
-	49,  // 78: tidemark.v1.PeerService.MakeRoom:input_type -> tidemark.v1.MakeRoomRequest
-	51,  // 79: tidemark.v1.PeerService.ReportUsage:input_type -> tidemark.v1.UsageReport
-	58,  // 80: tidemark.v1.PeerService.SyncUsage:input_type -> tidemark.v1.SyncUsageRequest
-	60,  // 81: tidemark.v1.PeerService.ReadRetention:input_type -> tidemark.v1.ReadRetentionRequest
-	62,  // 82: tidemark.v1.PeerService.ReadClock:input_type -> tidemark.v1.ReadClockRequest
-	64,  // 83: tidemark.v1.PeerService.CheckKept:input_type -> tidemark.v1.CheckKeptRequest
-	70,  // 84: tidemark.v1.PeerService.ConfirmSuccessors:input_type -> tidemark.v1.ConfirmSuccessorsRequest
-	66,  // 85: tidemark.v1.PeerService.ReportLosses:input_type -> tidemark.v1.ReportLossesRequest
-	68,  // 86: tidemark.v1.PeerService.ConfirmLosses:input_type -> tidemark.v1.ConfirmLossesRequest
-	72,  // 87: tidemark.v1.PeerService.DeleteDue:input_type -> tidemark.v1.DeleteDueRequest
-	75,  // 88: tidemark.v1.PeerService.ClearSnapshots:input_type -> tidemark.v1.ClearSnapshotsRequest
-	77,  // 89: tidemark.v1.PeerService.ListShardHolds:input_type -> tidemark.v1.ListShardHoldsRequest
-	79,  // 90: tidemark.v1.PeerService.ListShardSnapshots:input_type -> tidemark.v1.ListShardSnapshotsRequest
-	78,  // 91: tidemark.v1.PeerService.ListShardNamespaces:input_type -> tidemark.v1.ListShardNamespacesRequest
-	108, // 92: tidemark.v1.PeerService.AddForwarded:output_type -> tidemark.v1.AddLayersResponse
-	7,   // 93: tidemark.v1.PeerService.ExpireForwards:output_type -> tidemark.v1.ExpireForwardsResponse
-	109, // 94: tidemark.v1.PeerService.PinForLink:output_type -> tidemark.v1.PinResponse
-	110, // 95: tidemark.v1.PeerService.ReleaseLink:output_type -> tidemark.v1.ReleaseResponse
-	14,  // 96: tidemark.v1.PeerService.CountAnchors:output_type -> tidemark.v1.CountShardsResponse
-	111, // 97: tidemark.v1.PeerService.PlaceSandbox:output_type -> tidemark.v1.SandboxResponse
-	111, // 98: tidemark.v1.PeerService.FindSandbox:output_type -> tidemark.v1.SandboxResponse
-	112, // 99: tidemark.v1.PeerService.FindVacantNames:output_type -> tidemark.v1.FindVacantNamesResponse
-	113, // 100: tidemark.v1.PeerService.ListShardSandboxes:output_type -> tidemark.v1.ListSandboxesResponse
-	114, // 101: tidemark.v1.PeerService.LookUpSource:output_type -> tidemark.v1.SandboxSource
-	109, // 102: tidemark.v1.PeerService.PinBase:output_type -> tidemark.v1.PinResponse
-	14,  // 103: tidemark.v1.PeerService.CountShards:output_type -> tidemark.v1.CountShardsResponse
-	16,  // 104: tidemark.v1.PeerService.CompareLoads:output_type -> tidemark.v1.CompareLoadsResponse
-	18,  // 105: tidemark.v1.PeerService.JoinShard:output_type -> tidemark.v1.JoinShardResponse
-	20,  // 106: tidemark.v1.PeerService.RefuseHolder:output_type -> tidemark.v1.RefuseHolderResponse
-	22,  // 107: tidemark.v1.PeerService.ListHosts:output_type -> tidemark.v1.ListHostsResponse
-	47,  // 108: tidemark.v1.PeerService.ReadLiveness:output_type -> tidemark.v1.ReadLivenessResponse
-	115, // 109: tidemark.v1.PeerService.ReportDoubt:output_type -> tidemark.v1.ReportDoubtResponse
-	116, // 110: tidemark.v1.PeerService.VoidLinks:output_type -> tidemark.v1.VoidLinksResponse
-	117, // 111: tidemark.v1.PeerService.GetOwnership:output_type -> tidemark.v1.Ownership
-	12,  // 112: tidemark.v1.PeerService.WriteFinalRecord:output_type -> tidemark.v1.WriteFinalRecordResponse
-	24,  // 113: tidemark.v1.PeerService.RecoverShard:output_type -> tidemark.v1.RecoverShardResponse
-	27,  // 114: tidemark.v1.PeerService.Resync:output_type -> tidemark.v1.ResyncResponse
-	29,  // 115: tidemark.v1.PeerService.FindLinks:output_type -> tidemark.v1.FindLinksResponse
-	33,  // 116: tidemark.v1.PeerService.AnswerProbe:output_type -> tidemark.v1.AnswerProbeResponse
-	35,  // 117: tidemark.v1.PeerService.Witness:output_type -> tidemark.v1.WitnessResponse
-	118, // 118: tidemark.v1.PeerService.DescribeNode:output_type -> tidemark.v1.NodeStatus
-	37,  // 119: tidemark.v1.PeerService.ReadReferences:output_type -> tidemark.v1.ReadReferencesResponse
-	40,  // 120: tidemark.v1.PeerService.FindHolds:output_type -> tidemark.v1.FindHoldsResponse
-	42,  // 121: tidemark.v1.PeerService.ReadHolders:output_type -> tidemark.v1.ReadHoldersResponse
-	119, // 122: tidemark.v1.PeerService.WeighHolders:output_type -> tidemark.v1.ListSuspectsResponse
-	94,  // 123: tidemark.v1.PeerService.LookUpAge:output_type -> tidemark.v1.Snapshot
-	94,  // 124: tidemark.v1.PeerService.CheckCopy:output_type -> tidemark.v1.Snapshot
-	5,   // 125: tidemark.v1.PeerService.LookUpHold:output_type -> tidemark.v1.LookUpHoldResponse
-	45,  // 126: tidemark.v1.PeerService.PrepareSnapshot:output_type -> tidemark.v1.IntentResponse
-	45,  // 127: tidemark.v1.PeerService.ClearSnapshot:output_type -> tidemark.v1.IntentResponse
-	120, // 128: tidemark.v1.PeerService.DeleteNamedSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
-	120, // 129: tidemark.v1.PeerService.DeleteUnnamedSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
-	50,  // 130: tidemark.v1.PeerService.MakeRoom:output_type -> tidemark.v1.MakeRoomResponse
-	54,  // 131: tidemark.v1.PeerService.ReportUsage:output_type -> tidemark.v1.UsageReply
-	59,  // 132: tidemark.v1.PeerService.SyncUsage:output_type -> tidemark.v1.SyncUsageResponse
-	61,  // 133: tidemark.v1.PeerService.ReadRetention:output_type -> tidemark.v1.ReadRetentionResponse
-	63,  // 134: tidemark.v1.PeerService.ReadClock:output_type -> tidemark.v1.ReadClockResponse
-	65,  // 135: tidemark.v1.PeerService.CheckKept:output_type -> tidemark.v1.CheckKeptResponse
-	71,  // 136: tidemark.v1.PeerService.ConfirmSuccessors:output_type -> tidemark.v1.ConfirmSuccessorsResponse
-	67,  // 137: tidemark.v1.PeerService.ReportLosses:output_type -> tidemark.v1.ReportLossesResponse
-	69,  // 138: tidemark.v1.PeerService.ConfirmLosses:output_type -> tidemark.v1.ConfirmLossesResponse
-	74,  // 139: tidemark.v1.PeerService.DeleteDue:output_type -> tidemark.v1.DeleteDueResponse
-	76,  // 140: tidemark.v1.PeerService.ClearSnapshots:output_type -> tidemark.v1.ClearSnapshotsResponse
-	121, // 141: tidemark.v1.PeerService.ListShardHolds:output_type -> tidemark.v1.ListHoldsResponse
-	122, // 142: tidemark.v1.PeerService.ListShardSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
-	123, // 143: tidemark.v1.PeerService.ListShardNamespaces:output_type -> tidemark.v1.ListNamespacesResponse
-	92,  // [92:144] is the sub-list for method output_type
-	40,  // [40:92] is the sub-list for method input_type
+	108, // 78: tidemark.v1.PeerService.GiveNameBack:input_type -> tidemark.v1.SetNameRequest
+	49,  // 79: tidemark.v1.PeerService.MakeRoom:input_type -> tidemark.v1.MakeRoomRequest
+	51,  // 80: tidemark.v1.PeerService.ReportUsage:input_type -> tidemark.v1.UsageReport
+	58,  // 81: tidemark.v1.PeerService.SyncUsage:input_type -> tidemark.v1.SyncUsageRequest
+	60,  // 82: tidemark.v1.PeerService.ReadRetention:input_type -> tidemark.v1.ReadRetentionRequest
+	62,  // 83: tidemark.v1.PeerService.ReadClock:input_type -> tidemark.v1.ReadClockRequest
+	64,  // 84: tidemark.v1.PeerService.CheckKept:input_type -> tidemark.v1.CheckKeptRequest
+	70,  // 85: tidemark.v1.PeerService.ConfirmSuccessors:input_type -> tidemark.v1.ConfirmSuccessorsRequest
+	66,  // 86: tidemark.v1.PeerService.ReportLosses:input_type -> tidemark.v1.ReportLossesRequest
+	68,  // 87: tidemark.v1.PeerService.ConfirmLosses:input_type -> tidemark.v1.ConfirmLossesRequest
+	72,  // 88: tidemark.v1.PeerService.DeleteDue:input_type -> tidemark.v1.DeleteDueRequest
+	75,  // 89: tidemark.v1.PeerService.ClearSnapshots:input_type -> tidemark.v1.ClearSnapshotsRequest
+	77,  // 90: tidemark.v1.PeerService.ListShardHolds:input_type -> tidemark.v1.ListShardHoldsRequest
+	79,  // 91: tidemark.v1.PeerService.ListShardSnapshots:input_type -> tidemark.v1.ListShardSnapshotsRequest
+	78,  // 92: tidemark.v1.PeerService.ListShardNamespaces:input_type -> tidemark.v1.ListShardNamespacesRequest
+	109, // 93: tidemark.v1.PeerService.AddForwarded:output_type -> tidemark.v1.AddLayersResponse
+	7,   // 94: tidemark.v1.PeerService.ExpireForwards:output_type -> tidemark.v1.ExpireForwardsResponse
+	110, // 95: tidemark.v1.PeerService.PinForLink:output_type -> tidemark.v1.PinResponse
+	111, // 96: tidemark.v1.PeerService.ReleaseLink:output_type -> tidemark.v1.ReleaseResponse
+	14,  // 97: tidemark.v1.PeerService.CountAnchors:output_type -> tidemark.v1.CountShardsResponse
+	112, // 98: tidemark.v1.PeerService.PlaceSandbox:output_type -> tidemark.v1.SandboxResponse
+	112, // 99: tidemark.v1.PeerService.FindSandbox:output_type -> tidemark.v1.SandboxResponse
+	113, // 100: tidemark.v1.PeerService.FindVacantNames:output_type -> tidemark.v1.FindVacantNamesResponse
+	114, // 101: tidemark.v1.PeerService.ListShardSandboxes:output_type -> tidemark.v1.ListSandboxesResponse
+	115, // 102: tidemark.v1.PeerService.LookUpSource:output_type -> tidemark.v1.SandboxSource
+	110, // 103: tidemark.v1.PeerService.PinBase:output_type -> tidemark.v1.PinResponse
+	14,  // 104: tidemark.v1.PeerService.CountShards:output_type -> tidemark.v1.CountShardsResponse
+	16,  // 105: tidemark.v1.PeerService.CompareLoads:output_type -> tidemark.v1.CompareLoadsResponse
+	18,  // 106: tidemark.v1.PeerService.JoinShard:output_type -> tidemark.v1.JoinShardResponse
+	20,  // 107: tidemark.v1.PeerService.RefuseHolder:output_type -> tidemark.v1.RefuseHolderResponse
+	22,  // 108: tidemark.v1.PeerService.ListHosts:output_type -> tidemark.v1.ListHostsResponse
+	47,  // 109: tidemark.v1.PeerService.ReadLiveness:output_type -> tidemark.v1.ReadLivenessResponse
+	116, // 110: tidemark.v1.PeerService.ReportDoubt:output_type -> tidemark.v1.ReportDoubtResponse
+	117, // 111: tidemark.v1.PeerService.VoidLinks:output_type -> tidemark.v1.VoidLinksResponse
+	118, // 112: tidemark.v1.PeerService.GetOwnership:output_type -> tidemark.v1.Ownership
+	12,  // 113: tidemark.v1.PeerService.WriteFinalRecord:output_type -> tidemark.v1.WriteFinalRecordResponse
+	24,  // 114: tidemark.v1.PeerService.RecoverShard:output_type -> tidemark.v1.RecoverShardResponse
+	27,  // 115: tidemark.v1.PeerService.Resync:output_type -> tidemark.v1.ResyncResponse
+	29,  // 116: tidemark.v1.PeerService.FindLinks:output_type -> tidemark.v1.FindLinksResponse
+	33,  // 117: tidemark.v1.PeerService.AnswerProbe:output_type -> tidemark.v1.AnswerProbeResponse
+	35,  // 118: tidemark.v1.PeerService.Witness:output_type -> tidemark.v1.WitnessResponse
+	119, // 119: tidemark.v1.PeerService.DescribeNode:output_type -> tidemark.v1.NodeStatus
+	37,  // 120: tidemark.v1.PeerService.ReadReferences:output_type -> tidemark.v1.ReadReferencesResponse
+	40,  // 121: tidemark.v1.PeerService.FindHolds:output_type -> tidemark.v1.FindHoldsResponse
+	42,  // 122: tidemark.v1.PeerService.ReadHolders:output_type -> tidemark.v1.ReadHoldersResponse
+	120, // 123: tidemark.v1.PeerService.WeighHolders:output_type -> tidemark.v1.ListSuspectsResponse
+	94,  // 124: tidemark.v1.PeerService.LookUpAge:output_type -> tidemark.v1.Snapshot
+	94,  // 125: tidemark.v1.PeerService.CheckCopy:output_type -> tidemark.v1.Snapshot
+	5,   // 126: tidemark.v1.PeerService.LookUpHold:output_type -> tidemark.v1.LookUpHoldResponse
+	45,  // 127: tidemark.v1.PeerService.PrepareSnapshot:output_type -> tidemark.v1.IntentResponse
+	45,  // 128: tidemark.v1.PeerService.ClearSnapshot:output_type -> tidemark.v1.IntentResponse
+	121, // 129: tidemark.v1.PeerService.DeleteNamedSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
+	121, // 130: tidemark.v1.PeerService.DeleteUnnamedSnapshot:output_type -> tidemark.v1.DeleteSnapshotResponse
+	122, // 131: tidemark.v1.PeerService.GiveNameBack:output_type -> tidemark.v1.SetNameResponse
+	50,  // 132: tidemark.v1.PeerService.MakeRoom:output_type -> tidemark.v1.MakeRoomResponse
+	54,  // 133: tidemark.v1.PeerService.ReportUsage:output_type -> tidemark.v1.UsageReply
+	59,  // 134: tidemark.v1.PeerService.SyncUsage:output_type -> tidemark.v1.SyncUsageResponse
+	61,  // 135: tidemark.v1.PeerService.ReadRetention:output_type -> tidemark.v1.ReadRetentionResponse
+	63,  // 136: tidemark.v1.PeerService.ReadClock:output_type -> tidemark.v1.ReadClockResponse
+	65,  // 137: tidemark.v1.PeerService.CheckKept:output_type -> tidemark.v1.CheckKeptResponse
+	71,  // 138: tidemark.v1.PeerService.ConfirmSuccessors:output_type -> tidemark.v1.ConfirmSuccessorsResponse
+	67,  // 139: tidemark.v1.PeerService.ReportLosses:output_type -> tidemark.v1.ReportLossesResponse
+	69,  // 140: tidemark.v1.PeerService.ConfirmLosses:output_type -> tidemark.v1.ConfirmLossesResponse
+	74,  // 141: tidemark.v1.PeerService.DeleteDue:output_type -> tidemark.v1.DeleteDueResponse
+	76,  // 142: tidemark.v1.PeerService.ClearSnapshots:output_type -> tidemark.v1.ClearSnapshotsResponse
+	123, // 143: tidemark.v1.PeerService.ListShardHolds:output_type -> tidemark.v1.ListHoldsResponse
+	124, // 144: tidemark.v1.PeerService.ListShardSnapshots:output_type -> tidemark.v1.ListSnapshotsResponse
+	125, // 145: tidemark.v1.PeerService.ListShardNamespaces:output_type -> tidemark.v1.ListNamespacesResponse
+	93,  // [93:146] is the sub-list for method output_type
+	40,  // [40:93] is the sub-list for method input_type
 	40,  // [40:40] is the sub-list for extension type_name
 	40,  // [40:40] is the sub-list for extension extendee
 	0,   // [0:40] is the sub-list for field type_name

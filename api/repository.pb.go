@@ -646,6 +646,7 @@ type Snapshot struct {
 	Marks             []*Mark `protobuf:"bytes,60,rep,name=marks,proto3" json:"marks,omitempty"` // its own, and then those of up to eight other writers from which it descends, nearest first
 	// It is a push that later pushes can displace. Only in a listing with `find_pushes`.
 	FinishedPush       bool     `protobuf:"varint,100,opt,name=finished_push,json=finishedPush,proto3" json:"finished_push,omitempty"`
+	ReleasedUnixMs     int64    `protobuf:"varint,102,opt,name=released_unix_ms,json=releasedUnixMs,proto3" json:"released_unix_ms,omitempty"`              // with `finished_push`: if set, only pushes that began after this time displace it
 	SandboxHead        bool     `protobuf:"varint,101,opt,name=sandbox_head,json=sandboxHead,proto3" json:"sandbox_head,omitempty"`                         // it is the head of its sandbox, so no rule deletes it; only in a listing
 	Sandbox            string   `protobuf:"bytes,61,opt,name=sandbox,proto3" json:"sandbox,omitempty"`                                                      // the ID of the sandbox of which it is a checkpoint, if any
 	Sequence           uint64   `protobuf:"varint,62,opt,name=sequence,proto3" json:"sequence,omitempty"`                                                   // its number among that sandbox's checkpoints
@@ -811,6 +812,13 @@ func (x *Snapshot) GetFinishedPush() bool {
 		return x.FinishedPush
 	}
 	return false
+}
+
+func (x *Snapshot) GetReleasedUnixMs() int64 {
+	if x != nil {
+		return x.ReleasedUnixMs
+	}
+	return 0
 }
 
 func (x *Snapshot) GetSandboxHead() bool {
@@ -3708,14 +3716,17 @@ func (x *DeleteSnapshotResponse) GetTrashedUntilUnixMs() int64 {
 	return 0
 }
 
-// Brings a snapshot back from the trash, with its ID, labels and key, but without its names or an expiry that has passed.
+// Brings a snapshot back from the trash, with its ID, labels and key, but without an expiry that has passed.
 // No quota refuses that, and retention spares the snapshot for an hour. It succeeds if the snapshot is not deleted.
 type UndeleteSnapshotRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Snapshot string                 `protobuf:"bytes,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	// The snapshot's `undeletions`, as read while it was in the trash. With any other count the request is refused
 	// with `snapshot_undeleted`, so it cannot undo a later deletion.
-	Undeletions   uint64 `protobuf:"varint,2,opt,name=undeletions,proto3" json:"undeletions,omitempty"`
+	Undeletions uint64 `protobuf:"varint,2,opt,name=undeletions,proto3" json:"undeletions,omitempty"`
+	// Those of its `former_names` that it gets back, unless they are in use, over their quota, or not yours to set.
+	// Once the snapshot is back the cluster finishes that by itself, and retention spares it until then.
+	Names         []string `protobuf:"bytes,3,rep,name=names,proto3" json:"names,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3762,6 +3773,13 @@ func (x *UndeleteSnapshotRequest) GetUndeletions() uint64 {
 		return x.Undeletions
 	}
 	return 0
+}
+
+func (x *UndeleteSnapshotRequest) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
 }
 
 type UndeleteSnapshotResponse struct {
@@ -4595,6 +4613,7 @@ type GetTopologyResponse struct {
 	Leaders       []string               `protobuf:"bytes,3,rep,name=leaders,proto3" json:"leaders,omitempty"`                                                                                               // a URL for each shard, in order; empty while unknown
 	NowUnixMs     int64                  `protobuf:"varint,14,opt,name=now_unix_ms,json=nowUnixMs,proto3" json:"now_unix_ms,omitempty"`                                                                      // the time on the clock of the node that answered, or on the store's if that is clearly earlier
 	LeaderOf      map[uint32]string      `protobuf:"bytes,50,rep,name=leader_of,json=leaderOf,proto3" json:"leader_of,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // only in a brief reply, and only those that are known
+	Protocol      uint32                 `protobuf:"varint,67,opt,name=protocol,proto3" json:"protocol,omitempty"`                                                                                           // the one that the node speaks; 0 if that is the first
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4662,6 +4681,13 @@ func (x *GetTopologyResponse) GetLeaderOf() map[uint32]string {
 		return x.LeaderOf
 	}
 	return nil
+}
+
+func (x *GetTopologyResponse) GetProtocol() uint32 {
+	if x != nil {
+		return x.Protocol
+	}
+	return 0
 }
 
 // The typed detail on every error.
@@ -4768,7 +4794,7 @@ const file_repository_proto_rawDesc = "" +
 	"\x05terms\x18\x14 \x01(\v2\x12.tidemark.v1.TermsR\x05terms\x127\n" +
 	"\n" +
 	"settlement\x18F \x01(\v2\x17.tidemark.v1.SettlementR\n" +
-	"settlement\"\xaa\a\n" +
+	"settlement\"\xd4\a\n" +
 	"\bSnapshot\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04head\x18\x02 \x01(\tR\x04head\x12\x1c\n" +
@@ -4787,7 +4813,8 @@ const file_repository_proto_rawDesc = "" +
 	"\x14upload_began_unix_ms\x18- \x01(\x03R\x11uploadBeganUnixMs\x125\n" +
 	"\fpublished_by\x18\x14 \x01(\v2\x12.tidemark.v1.ActorR\vpublishedBy\x12'\n" +
 	"\x05marks\x18< \x03(\v2\x11.tidemark.v1.MarkR\x05marks\x12#\n" +
-	"\rfinished_push\x18d \x01(\bR\ffinishedPush\x12!\n" +
+	"\rfinished_push\x18d \x01(\bR\ffinishedPush\x12(\n" +
+	"\x10released_unix_ms\x18f \x01(\x03R\x0ereleasedUnixMs\x12!\n" +
 	"\fsandbox_head\x18e \x01(\bR\vsandboxHead\x12\x18\n" +
 	"\asandbox\x18= \x01(\tR\asandbox\x12\x1a\n" +
 	"\bsequence\x18> \x01(\x04R\bsequence\x121\n" +
@@ -5062,10 +5089,11 @@ const file_repository_proto_rawDesc = "" +
 	"replacedBy\x12\x18\n" +
 	"\aunknown\x18\x02 \x01(\bR\aunknown\x12\x16\n" +
 	"\x06spared\x18\x03 \x01(\bR\x06spared\x121\n" +
-	"\x15trashed_until_unix_ms\x18? \x01(\x03R\x12trashedUntilUnixMs\"W\n" +
+	"\x15trashed_until_unix_ms\x18? \x01(\x03R\x12trashedUntilUnixMs\"m\n" +
 	"\x17UndeleteSnapshotRequest\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\tR\bsnapshot\x12 \n" +
-	"\vundeletions\x18\x02 \x01(\x04R\vundeletions\"M\n" +
+	"\vundeletions\x18\x02 \x01(\x04R\vundeletions\x12\x14\n" +
+	"\x05names\x18\x03 \x03(\tR\x05names\"M\n" +
 	"\x18UndeleteSnapshotResponse\x121\n" +
 	"\bsnapshot\x18\x01 \x01(\v2\x15.tidemark.v1.SnapshotR\bsnapshot\"\xb5\x01\n" +
 	"\x12GetSnapshotRequest\x12\x1a\n" +
@@ -5132,7 +5160,7 @@ const file_repository_proto_rawDesc = "" +
 	"has_hidden\x18\x03 \x01(\bR\thasHidden\"B\n" +
 	"\x12GetTopologyRequest\x12\x14\n" +
 	"\x05brief\x182 \x01(\bR\x05brief\x12\x16\n" +
-	"\x06shards\x183 \x03(\rR\x06shards\"\x8f\x02\n" +
+	"\x06shards\x183 \x03(\rR\x06shards\"\xab\x02\n" +
 	"\x13GetTopologyResponse\x12\x1e\n" +
 	"\n" +
 	"repository\x18\x01 \x01(\tR\n" +
@@ -5140,7 +5168,8 @@ const file_repository_proto_rawDesc = "" +
 	"\x05nodes\x18\x02 \x03(\tR\x05nodes\x12\x18\n" +
 	"\aleaders\x18\x03 \x03(\tR\aleaders\x12\x1e\n" +
 	"\vnow_unix_ms\x18\x0e \x01(\x03R\tnowUnixMs\x12K\n" +
-	"\tleader_of\x182 \x03(\v2..tidemark.v1.GetTopologyResponse.LeaderOfEntryR\bleaderOf\x1a;\n" +
+	"\tleader_of\x182 \x03(\v2..tidemark.v1.GetTopologyResponse.LeaderOfEntryR\bleaderOf\x12\x1a\n" +
+	"\bprotocol\x18C \x01(\rR\bprotocol\x1a;\n" +
 	"\rLeaderOfEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\";\n" +

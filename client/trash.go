@@ -61,14 +61,14 @@ func (c *Client) deleteSnapshot(ctx context.Context, req *api.DeleteSnapshotRequ
 }
 
 // Undelete brings a snapshot back from the trash, with its ID, labels and key, and returns it. The names
-// that were removed with it are in the result's FormerNames, and are not set again. A snapshot that
+// that were removed with it are in the result's FormerNames, and it has those again that were free. A snapshot that
 // is not deleted is returned as it is. One that is gone for good gives api.SnapshotDeleted or api.NotFound.
 func (c *Client) Undelete(ctx context.Context, id string) (*api.Snapshot, error) {
 	found, err := c.rpc.GetSnapshot(ctx, &api.GetSnapshotRequest{Snapshot: id, OrTrashed: true})
 	if err != nil || !found.Snapshot.Deleted {
 		return found.GetSnapshot(), err
 	}
-	reply, err := c.rpc.UndeleteSnapshot(ctx, &api.UndeleteSnapshotRequest{Snapshot: id, Undeletions: found.Snapshot.Undeletions})
+	reply, err := c.rpc.UndeleteSnapshot(ctx, &api.UndeleteSnapshotRequest{Snapshot: id, Undeletions: found.Snapshot.Undeletions, Names: found.Snapshot.FormerNames})
 	if err != nil {
 		return nil, err
 	}

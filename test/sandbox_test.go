@@ -133,7 +133,8 @@ func TestSandboxes(t *testing.T) {
 	cluster := startClusterWithSandboxes(t, false)
 	cases := map[string]func(w *world, template saved, box *api.Sandbox){
 		"one writer": oneWriter, "a fence frees the place": fenceFreesThePlace, "rollback": rollBack, "fork": forkSandbox,
-		"trash": trashSandbox, "the head stays": headStays, "expiry": sandboxExpires, "repeated calls": repeatSandboxCalls,
+		"an undeleted checkpoint": undeleteCheckpoint,
+		"trash":                   trashSandbox, "the head stays": headStays, "expiry": sandboxExpires, "repeated calls": repeatSandboxCalls,
 		"a crash after the open": crashAfterOpen, "named checkpoints": namedCheckpointOutlivesSandbox, "many checkpoints": manyCheckpoints,
 		"checkpoints with no generation": checkpointWithoutOpen,
 	}
@@ -268,6 +269,20 @@ func trashSandbox(w *world, template saved, box *api.Sandbox) {
 	_, err = w.sdk.DeleteSandbox(w.ctx, w.sandbox(box.Name), client.SandboxDeletion{TrashFor: time.Millisecond})
 	w.check(err)
 	w.waitUntilSandboxIsGone(box)
+}
+
+// A checkpoint that is undeleted after its sandbox was deleted must not go with that sandbox.
+func undeleteCheckpoint(w *world, template saved, box *api.Sandbox) {
+	writer := w.openSandbox(w.host, box.Name, 0)
+	first := writer.save(template.Head)
+	writer.save(first.Head)
+	w.trash(first.Id, client.Deletion{TrashFor: time.Hour})
+	w.check(failure(w.sdk.DeleteSandbox(w.ctx, w.sandbox(box.Name), client.SandboxDeletion{TrashFor: 3 * time.Second})))
+	w.check(failure(w.sdk.Undelete(w.ctx, first.Id)))
+	eventually(w, "the sandbox is gone", func() bool { return errors.Is(failure(w.sdk.Sandbox(w.ctx, box.Id)), api.NotFound) })
+	back, _, err := w.sdk.Snapshot(w.ctx, first.Id)
+	w.check(err)
+	w.expect(back.Sandbox == "", "a snapshot to belong to a sandbox that is gone")
 }
 
 func (w *world) waitUntilSandboxIsGone(box *api.Sandbox) {

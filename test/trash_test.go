@@ -24,6 +24,7 @@ func TestTrash(t *testing.T) {
 		{"ItYieldsToAQuota", theTrashYieldsToAQuota},
 		{"OnlyAnAdminShortensTheLeastTime", onlyAnAdminShortensTheLeastTime},
 		{"RetentionSparesWhatWasUndeleted", retentionSparesWhatWasUndeleted},
+		{"AnUndeletionSetsOnlyItsCallersFormerNames", anUndeletionSetsOnlyItsCallersFormerNames},
 		{"ItIsATenantsOwn", theTrashIsATenantsOwn},
 	} {
 		t.Run(s.name, func(t *testing.T) {
@@ -218,6 +219,10 @@ func theTrashIsATenantsOwn(w *world) {
 		w.expect(slices.Equal(shown.FormerNames, names[:1]), fmt.Sprint("the former names ", shown.FormerNames))
 	}
 
+	w.check(failure(w.sdk.Resolve(w.ctx, names[0])))
+	w.wantError(failure(w.sdk.Resolve(w.ctx, names[1])), api.NotFound)
+	w.check(w.sdk.MoveName(w.ctx, names[0], s.Id, ""))
+
 	deleters := func() (names []string) {
 		for _, d := range ask(w, w.sdk.Raw().ListDeletions, &api.ListDeletionsRequest{Shard: uint32(shardOf(s.Id)), PageSize: 1000}).Deletions {
 			if d.Id == s.Id {
@@ -230,6 +235,24 @@ func theTrashIsATenantsOwn(w *world) {
 	w.expect(len(first) == 1 && first[0] != "ada", fmt.Sprint("the audit log to name ", first))
 	w.check(ada.sdk.DeleteSnapshot(w.ctx, s.Id))
 	w.expect(slices.Equal(deleters(), append(first, "ada")), fmt.Sprint("the audit log to name ", deleters()))
+}
+
+func anUndeletionSetsOnlyItsCallersFormerNames(w *world) {
+	ada := w.newTenant()
+	s := w.saveIn(ada.namespace, "", 10)
+	other := w.saveIn(ada.namespace, "", 10)
+	own, taken, invented, foreign := ada.namespace+"/own:1", ada.namespace+"/taken:1", ada.namespace+"/invented:1", "secret/image:"+token()
+	names := []string{foreign, taken, own}
+	for _, name := range names {
+		w.check(w.sdk.MoveName(w.ctx, name, "", s.Id))
+	}
+	w.trash(s.Id, client.Deletion{TrashFor: time.Hour, Names: names})
+	w.check(w.sdk.MoveName(w.ctx, taken, "", other.Id))
+	ask(w, ada.sdk.Raw().UndeleteSnapshot, &api.UndeleteSnapshotRequest{Snapshot: s.Id, Names: append(names, invented)})
+	for name, want := range map[string]string{own: s.Id, taken: other.Id, invented: "", foreign: ""} {
+		got, _ := w.sdk.Resolve(w.ctx, name)
+		w.expect(got == want, fmt.Sprintf("%s to point to %q", name, got))
+	}
 }
 
 func TestTheTrashYieldsToAFullBucket(t *testing.T) {

@@ -168,6 +168,7 @@ func (tx *Tx) ReleaseHold(id ids.Hold, why schema.Reason, since int64) {
 	tx.DeleteRow(schema.HeldKey(h.Layer.Serial, id.Serial))
 	tx.State.Counts.Holds--
 	tx.retireToken(h.Token, id.Holder)
+	policy.HoldEnded(&tx.Tx, h, tx.latestNow())
 	// Most holds end while the snapshot that they pinned still exists. There is no need to
 	// propose the layer then, because deleting that snapshot will do so.
 	pinned := schema.TokenRecord{Outcome: schema.OutcomePublished, Serial: h.Snapshot}

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tidemark/tidemark/api"
@@ -73,8 +74,8 @@ func (tx *Tx) deleteTrashed(t schema.Trashed) {
 }
 
 // Undelete brings a snapshot back from the trash, and returns it. One that is not deleted is returned as it is.
-// An expiry that has passed is removed, for it would only delete the snapshot again.
-func (tx *Tx) Undelete(id ids.Snapshot, undeletions uint64) (schema.Snapshot, error) {
+// An expiry that has passed is removed, for it would only delete the snapshot again. It is owed those of the names that it had.
+func (tx *Tx) Undelete(id ids.Snapshot, undeletions uint64, names []string) (schema.Snapshot, error) {
 	t, found := tx.Trashed(id.Serial)
 	if !found {
 		return tx.Snapshot(id)
@@ -86,6 +87,14 @@ func (tx *Tx) Undelete(id ids.Snapshot, undeletions uint64) (schema.Snapshot, er
 	s.Undeletions++
 	s.Undeleted = tx.latestNow()
 	s.Deleter = 0
+	if s.Origin.Uploaded != 0 { // Its hold may have ended while it was in the trash.
+		s.Released = s.Undeleted
+	}
+	if s.Checkpoint.Sandbox != 0 {
+		if box, found := tx.Sandbox(s.Checkpoint.Sandbox); !found || box.Stage != schema.SandboxLive {
+			s.Checkpoint = schema.Checkpoint{} // It would otherwise be purged with its sandbox.
+		}
+	}
 	if s.Expires <= s.Undeleted {
 		s.Expires = 0
 	}
@@ -95,12 +104,35 @@ func (tx *Tx) Undelete(id ids.Snapshot, undeletions uint64) (schema.Snapshot, er
 		tx.PutRow(schema.HeadKey(s.Head.Serial, id.Serial), &t.Copy)
 	}
 	tx.EndReserve(id.Serial)
+	tx.OweNames(id.Serial, slices.DeleteFunc(t.Names, func(name string) bool { return !slices.Contains(names, name) }))
 	return tx.Snapshot(id)
 }
 
+// OweNames records, with new tokens, the names that a snapshot has yet to get back.
+func (tx *Tx) OweNames(snapshot uint64, names []string) {
+	if len(names) == 0 {
+		tx.DeleteRow(schema.RenamingKey(snapshot))
+		return
+	}
+	var r schema.Renaming
+	for _, name := range names {
+		r.Names = append(r.Names, schema.OwedName{Name: name, Token: ids.TokenAt(tx.LatestTime(), tx.Shard, tx.NewSerial())})
+	}
+	tx.PutRow(schema.RenamingKey(snapshot), &r)
+}
+
+// AwaitingNames lists up to limit snapshots that have yet to get names back.
+func AwaitingNames(v *schema.View, limit int) []uint64 {
+	table := schema.Table(schema.TableRenaming)
+	return lastSerials(v.Keys(table, table.End(), limit))
+}
+
 // JustUndeleted reports whether retention must spare a snapshot. Its choice may be from before the undeletion,
-// and the user needs time to change the rule.
+// and the user needs time to change the rule. Or its names may have yet to come back.
 func (tx *Tx) JustUndeleted(s schema.Snapshot) bool {
+	if s.Undeletions > 0 && tx.Has(schema.RenamingKey(s.ID.Serial)) {
+		return true
+	}
 	grace := max(undeletionGrace.Milliseconds(), tx.Env.Window)
 	return s.Undeletions > 0 && tx.State.Reached(tx.Env.Window) < s.Undeleted+grace
 }

@@ -63,14 +63,16 @@ func (r *remote) undelete(ctx context.Context, arg, namespace string) (err error
 	r.row("undeleted " + id)
 	names := []string{}
 	for _, name := range s.FormerNames {
-		switch err := r.MoveName(ctx, name, "", id); {
-		case err == nil:
+		switch named, err := r.Resolve(ctx, name); {
+		case named == id:
 			names = append(names, name)
 			r.row(fmt.Sprintf("It is called %s again.", name))
-		case errors.Is(err, api.NameMoved):
+		case err == nil:
 			r.row(fmt.Sprintf("Its former name %s is in use, and was left as it is.", name))
+		case errors.Is(err, api.NotFound):
+			return fmt.Errorf("it is back, but without its name %s, which is over its quota or not yours to set; use tidemark name set", name)
 		default:
-			return fmt.Errorf("it is back, but without its name %s; use tidemark name set: %w", name, err)
+			return fmt.Errorf("it is back, but its name %s cannot be looked up: %w", name, err)
 		}
 	}
 	return r.object(s, map[string]any{"names": names})

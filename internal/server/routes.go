@@ -96,7 +96,7 @@ func (c calls) GetTopology(_ context.Context, req *api.GetTopologyRequest) (*api
 	if c.Buckets != nil { // a writer begins at this time, and its host may have the same clock as this node
 		now = c.Buckets.EarliestTime()
 	}
-	topology := &api.GetTopologyResponse{Repository: string(c.repository), NowUnixMs: now.UnixMilli()}
+	topology := &api.GetTopologyResponse{Repository: string(c.repository), NowUnixMs: now.UnixMilli(), Protocol: api.Protocol}
 	if req.GetBrief() {
 		topology.LeaderOf = map[uint32]string{}
 		for _, shard := range req.Shards {

@@ -51,7 +51,9 @@ func (s *Shard) LookUpAge(ctx context.Context, req *api.LookUpAgeRequest) (*api.
 			return nil, err
 		}
 		age := snapshotReply(snapshot)
-		age.FinishedPush = req.FindPush && isFinishedPush(view.View, snapshot, age.PublishedBy)
+		if req.FindPush {
+			showFinishedPush(age, view.View, snapshot)
+		}
 		return age, nil
 	}
 	if req.FindPush {
@@ -150,7 +152,7 @@ func (s *Shard) original(ctx context.Context, copyOf, namespace string, labels m
 	}
 	return &policy.Original{
 		ID: id, Created: found.CreatedUnixMs, Expires: found.ExpiresUnixMs, LatestCreated: found.LatestCreatedUnixMs,
-		Origin: origin, Marks: parseMarks(found.Marks),
+		Released: found.ReleasedUnixMs, Origin: origin, Marks: parseMarks(found.Marks),
 	}, nil
 }
 

@@ -214,11 +214,12 @@ func (s *Shard) Tasks(batch int) []task.Task {
 	}}
 	compare := task.Task{Name: "compare loads", Step: s.compareLoads}
 	trash := task.Task{Name: "empty the trash", Step: s.emptyTrash}
+	rename := task.Task{Name: "give names back", Step: s.DriveRenamings}
 	if s.ID != 0 {
-		return []task.Task{drain, compare, trash}
+		return []task.Task{drain, compare, trash, rename}
 	}
 	return []task.Task{
-		drain, compare, trash,
+		drain, compare, trash, rename,
 		{Name: "drive deletions", Step: s.driveUnnamings()},
 		{Name: "drive fences", Step: s.deliverAllFences},
 		{Name: "expire intents", Step: s.expireIntents},

@@ -67,7 +67,15 @@ func isFinishedPush(view *schema.View, snapshot schema.Snapshot, publisher *api.
 	}
 	holder, _ := ids.ParseHolder(publisher.GetHolder()) // Publish has checked it
 	_, mayHold := policy.OldestHold(view, holder.Number, snapshot.Head)
-	return !mayHold
+	return !mayHold && snapshot.Released != 0
+}
+
+// showFinishedPush adds to a reply whether, and from when on, a push may displace the snapshot.
+func showFinishedPush(reply *api.Snapshot, view *schema.View, snapshot schema.Snapshot) {
+	if isFinishedPush(view, snapshot, reply.PublishedBy) {
+		reply.FinishedPush = true
+		reply.ReleasedUnixMs = snapshot.Released
+	}
 }
 
 // needsNoWriters refuses the listings by which the keep-last of row format 10 chose what to delete. It would find no writer to be open.

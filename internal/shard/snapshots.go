@@ -307,7 +307,9 @@ func (s *Shard) snapshotsReply(view catalog.Committed, query names.Query, req *a
 		}
 		listed := snapshotReply(snapshot)
 		listed.SandboxHead = view.IsSandboxHead(snapshot)
-		listed.FinishedPush = req.GetFindPushes() && isFinishedPush(view.View, snapshot, listed.PublishedBy)
+		if req.GetFindPushes() {
+			showFinishedPush(listed, view.View, snapshot)
+		}
 		_, listed.Missing = s.findingIn(view.View, &state, snapshot.Head)
 		for _, e := range chain {
 			listed.Size = listed.Size + e.Spec.Size

@@ -45,6 +45,7 @@ func (f *form) stay(req *api.DeleteSnapshotRequest) catalog.Stay {
 func (s *Shard) UndeleteSnapshot(ctx context.Context, req *api.UndeleteSnapshotRequest) (*api.UndeleteSnapshotResponse, error) {
 	f := newForm("undelete")
 	id := field(f, "snapshot", req.Snapshot, ids.ParseSnapshot)
+	formerNames := f.removedNames(req.Names)
 	if f.err != nil {
 		return nil, f.err
 	}
@@ -52,13 +53,18 @@ func (s *Shard) UndeleteSnapshot(ctx context.Context, req *api.UndeleteSnapshotR
 		if err := cmp.Or(tx.State.Serving(), tx.State.Recovery.Err()); err != nil {
 			return schema.Snapshot{}, err
 		}
-		return tx.Undelete(id, req.Undeletions)
+		return tx.Undelete(id, req.Undeletions, formerNames)
 	})
 	if errors.Is(err, schema.SnapshotDeleted) {
 		return nil, errNotInTrash
 	}
 	if err != nil {
 		return nil, err
+	}
+	if len(formerNames) > 0 {
+		if err := s.finishRenaming(ctx, id); err != nil {
+			return nil, err
+		}
 	}
 	return &api.UndeleteSnapshotResponse{Snapshot: snapshotReply(snapshot)}, nil
 }

@@ -2,7 +2,9 @@ package migrate
 
 import (
 	"github.com/tidemark/tidemark/internal/catalog"
+	"github.com/tidemark/tidemark/internal/catalog/policy"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
+	"github.com/tidemark/tidemark/internal/ids"
 )
 
 // steps lead to format 11. A step finds the format that the rows had in tx.State.Migration.From.
@@ -18,10 +20,20 @@ var steps = pass{
 	whileServing: []step{
 		drop('Z'),                                             // said that a holder had been given a tag
 		drop('a'), drop('B'), drop('P'), drop('C'), drop('L'), // followed which writers were open, and where
+		{table: schema.TableSnapshot, visit: dateRelease},
 	},
 }
 
 // drop deletes a table that the present format does not have. Its letter must not be used again.
 func drop(table byte) step {
 	return step{table: table, visit: func(tx *catalog.Tx, k schema.Key, _ []byte) { tx.DeleteRow(k) }}
+}
+
+// dateRelease puts the present in place of the time at which a writer was closed, which was in a dropped table.
+func dateRelease(tx *catalog.Tx, k schema.Key, value []byte) {
+	s := schema.Snapshot{ID: ids.Snapshot{Shard: tx.Shard, Serial: k.LastSerial()}}
+	decoded := schema.Decode(value, &s)
+	if decoded && !s.Deleted && s.Released == 0 {
+		policy.NoteReleased(&tx.Tx, s, max(tx.LatestTime(), tx.Env.StoreTime))
+	}
 }

@@ -133,8 +133,8 @@ type Original struct {
 	Refusal schema.Refusal // if the snapshot is gone
 
 	// These are as in Snapshot.
-	Expires, LatestCreated int64
-	Origin                 schema.Origin
+	Expires, LatestCreated, Released int64
+	Origin                           schema.Origin
 
 	Marks []schema.Mark // as from MarksOf
 }
@@ -178,6 +178,7 @@ func setLifetime(tx *schema.Tx, s *schema.Snapshot, req Publication) {
 		s.Expires = req.CopyOf.Expires
 		s.LatestCreated = req.CopyOf.LatestCreated
 		s.Origin = req.CopyOf.Origin
+		s.Released = req.CopyOf.Released
 		return
 	}
 	s.Expires = ExpiryAfter(tx, req.Token, req.TTL)
@@ -185,4 +186,7 @@ func setLifetime(tx *schema.Tx, s *schema.Snapshot, req Publication) {
 		s.LatestCreated = latest
 	}
 	s.Origin = originOf(tx, req)
+	if s.Origin.Uploaded != 0 && !tx.Has(schema.HoldKey(req.Holdings.Head.ID)) {
+		s.Released = s.Created
+	}
 }

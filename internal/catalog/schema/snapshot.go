@@ -53,6 +53,8 @@ type Snapshot struct {
 	// Undeletions is how often it has come back from the trash, and Undeleted is when it last did.
 	Undeletions uint64
 	Undeleted   int64
+	// Released is when its publisher stopped holding its head, if that said nothing about its writer. See policy/released.go.
+	Released int64
 }
 
 // A Mark names one step of one writer.
@@ -131,14 +133,18 @@ func (s *Snapshot) lastFields(c *codec) {
 	inSandbox := s.Checkpoint != Checkpoint{}
 	undeleted := s.Undeletions != 0
 	copied := s.CopiedWriter != 0
-	hasFormat11Fields := copied || stamped || marked || inSandbox || undeleted
+	released := s.Released != 0
+	hasFormat11Fields := released || copied || stamped || marked || inSandbox || undeleted
 	if c.optional(len(s.NamedCopies) > 0 || hasFormat11Fields) {
 		list(c, &s.NamedCopies, snapshotID)
 	}
 	if !c.optional(hasFormat11Fields) {
 		return
 	}
-	c.flags(&stamped, &marked, &inSandbox, &undeleted, &copied)
+	c.flags(&stamped, &marked, &inSandbox, &undeleted, &copied, &released)
+	if released {
+		number(c, &s.Released)
+	}
 	if copied {
 		number(c, &s.CopiedWriter)
 	}

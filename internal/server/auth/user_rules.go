@@ -74,7 +74,9 @@ func (*Guard) removesNames(_ context.Context, who *certs.Identity, req *api.Dele
 	return nil
 }
 
+// undeletes leaves out the names that the user may not set, for a refusal would leave the snapshot in the trash.
 func (g *Guard) undeletes(ctx context.Context, who *certs.Identity, req *api.UndeleteSnapshotRequest) error {
+	req.Names = slices.DeleteFunc(req.Names, func(name string) bool { return nameInScope(who, writable(who), name) != nil })
 	return g.snapshotInScope(ctx, who, writable(who), req.Snapshot)
 }
 

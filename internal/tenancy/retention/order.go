@@ -14,7 +14,7 @@ import (
 //   - both are checkpoints of one sandbox, and Y has the higher sequence, or else neither is a sandbox's, and
 //   - Y is a later step of X's writer, or
 //   - one of Y's marks has X's writer, at X's step or later, or
-//   - both are pushes, and X was published before Y began, and is finished, or
+//   - both are pushes, and X was published and finished before Y began, or
 //   - Y displaces a snapshot that displaces X.
 //
 // Because of the dates there is no cycle, whatever callers claim. See journal/descent.md.
@@ -75,7 +75,7 @@ func (c *candidate) places() (places []point) {
 		return []point{{line{family: c.family}, int64(c.Sequence)}}
 	}
 	if c.FinishedPush {
-		places = append(places, point{line{family: c.family}, published(c.Snapshot)})
+		places = append(places, point{line{family: c.family}, max(published(c.Snapshot), c.ReleasedUnixMs)})
 	}
 	if len(c.Marks) > 0 {
 		own := c.Marks[0]

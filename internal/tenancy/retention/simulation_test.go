@@ -56,7 +56,7 @@ type known struct {
 	layers             []string
 	origin             origin
 	heldSince          int64 // since when its head has been held, or what that was made from
-	held               bool  // its publisher still holds its head
+	held               bool  // its publisher holds its head until every push of the schedule has begun
 	copiedWhileHeld    bool
 	original           *known   // the first with its files, which is itself unless it is a copy
 	ancestors          []*known // the originals of those on which it was built, nearest first
@@ -465,9 +465,6 @@ func (s *simulation) finish() {
 				tx.Release(hold.ID)
 			}
 		})
-	}
-	for _, k := range s.snapshots {
-		k.held = false
 	}
 	s.pass(24 * time.Hour)
 	s.reportAll()

@@ -162,7 +162,7 @@ func TestAScriptDoesNotBeginAgainWithANewHold(t *testing.T) {
 }
 
 // Two scripts that name no writer write one sandbox. Whatever the stale one does, each keeps its own last
-// checkpoint, and no more. An agent that opens the sandbox after both displaces them, once the stale one is fenced.
+// checkpoint, and no more. One that opens the sandbox after the stale one is fenced displaces both.
 func TestScriptsEachKeepTheirLastCheckpoint(t *testing.T) {
 	for name, stale := range map[string]struct {
 		skew                int64
@@ -216,7 +216,46 @@ func TestScriptsEachKeepTheirLastCheckpoint(t *testing.T) {
 			confirmed = third.saveOn(c.nodeOf(confirmed.Id), false)
 			wantLeft("after another move", confirmed, last)
 			c.fence(old.holder, false)
-			wantLeft("after the fence", confirmed)
+			wantLeft("after the fence", confirmed, last)
+			confirmed = c.openWith(saysNothing, "fourth", 0, confirmed).saveOn(c.nodeOf(confirmed.Id), false)
+			wantLeft("after a move that follows the fence", confirmed)
+		}
+	}
+}
+
+// A stale script opens an earlier snapshot while the rightful one runs. The rightful one's last checkpoint
+// must stay after that has ended, and so must a copy of it, until a push begins after that end.
+func TestAScriptKeepsItsLastCheckpointOnceItHasEnded(t *testing.T) {
+	for _, end := range []string{"a release", "a reboot", "a release and a squash", "the release of a second hold"} {
+		c := newTestCluster(t, 1)
+		n := c.nodes[0]
+		base := c.push()
+		rightful := c.openWith(saysNothing, "rightful", 0, base)
+		confirmed := rightful.saveOn(n, false)
+		hold := rightful.baseBy
+		if end == "the release of a second hold" {
+			hold = must(n.Pin(t.Context(), &api.PinRequest{Token: c.token(0), Holder: rightful.holder, Target: &api.PinRequest_Layer{Layer: confirmed.Head}})).Hold.Id
+			c.release(rightful.baseBy)
+		}
+		c.pass(time.Minute)
+		c.openWith(saysNothing, "stale", 0, base).saveOn(n, false)
+		c.pass(time.Minute)
+		if end == "a reboot" {
+			c.fence(rightful.holder, true)
+		} else {
+			c.release(hold)
+		}
+		if end == "a release and a squash" {
+			original := confirmed
+			confirmed = must(c.publish(n, "", 0, &api.PublishRequest{CopyOf: original.Id, Labels: original.Labels}))
+			must(n.DeleteSnapshot(t.Context(), &api.DeleteSnapshotRequest{Snapshot: original.Id}))
+		}
+		if !c.keepsLast(confirmed) {
+			t.Errorf("after %s, the rule deleted the rightful host's last checkpoint", end)
+		}
+		c.push()
+		if c.keepsLast(confirmed) {
+			t.Errorf("after %s, a later push does not displace the checkpoint", end)
 		}
 	}
 }

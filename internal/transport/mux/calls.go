@@ -40,6 +40,11 @@ func (c *Client) Publish(ctx context.Context, req *api.PublishRequest) (*api.Pub
 }
 
 func (c *Client) DeleteSnapshot(ctx context.Context, req *api.DeleteSnapshotRequest) (*api.DeleteSnapshotResponse, error) {
+	if req.GetTrashForMs() != 0 {
+		if err := c.RequireTrash(ctx); err != nil {
+			return nil, err
+		}
+	}
 	return call(ctx, c, deleteSnapshot, req, c.RepositoryServiceClient.DeleteSnapshot)
 }
 

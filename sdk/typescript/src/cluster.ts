@@ -150,11 +150,11 @@ export class Cluster {
     }
   }
 
-  /** Brings a snapshot back from the trash. Its `formerNames` are not set again. */
+  /** Brings a snapshot back from the trash, with those of its `formerNames` that are free. */
   async undeleteSnapshot(id: string, options?: CallOptions): Promise<messages.Snapshot> {
     const found = present((await this.repository.getSnapshot({ snapshot: id, orTrashed: true }, options)).snapshot);
     if (!found.deleted) return found;
-    const reply = await this.repository.undeleteSnapshot({ snapshot: id, undeletions: found.undeletions }, options);
+    const reply = await this.repository.undeleteSnapshot({ snapshot: id, undeletions: found.undeletions, names: found.formerNames }, options);
     return { ...present(reply.snapshot), formerNames: found.formerNames };
   }
 

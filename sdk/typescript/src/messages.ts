@@ -561,6 +561,8 @@ export interface GetTopologyResponse {
   nowUnixMs: number;
   /** only in a brief reply, and only those that are known */
   leaderOf: Record<string, string>;
+  /** the one that the node speaks; 0 if that is the first */
+  protocol: number;
 }
 
 /** Heartbeats are optional. A holder that has sent one is expected to keep sending them, and becomes
@@ -1459,6 +1461,8 @@ export interface Snapshot {
   marks: Mark[];
   /** It is a push that later pushes can displace. Only in a listing with `find_pushes`. */
   finishedPush: boolean;
+  /** with `finished_push`: if set, only pushes that began after this time displace it */
+  releasedUnixMs: number;
   /** it is the head of its sandbox, so no rule deletes it; only in a listing */
   sandboxHead: boolean;
   /** the ID of the sandbox of which it is a checkpoint, if any */
@@ -1536,13 +1540,16 @@ export interface UndeleteSandboxRequest {
   caller?: Caller;
 }
 
-/** Brings a snapshot back from the trash, with its ID, labels and key, but without its names or an expiry that has passed.
+/** Brings a snapshot back from the trash, with its ID, labels and key, but without an expiry that has passed.
  * No quota refuses that, and retention spares the snapshot for an hour. It succeeds if the snapshot is not deleted. */
 export interface UndeleteSnapshotRequest {
   snapshot: string;
   /** The snapshot's `undeletions`, as read while it was in the trash. With any other count the request is refused
    * with `snapshot_undeleted`, so it cannot undo a later deletion. */
   undeletions: bigint;
+  /** Those of its `former_names` that it gets back, unless they are in use, over their quota, or not yours to set.
+   * Once the snapshot is back the cluster finishes that by itself, and retention spares it until then. */
+  names: string[];
 }
 
 export interface UndeleteSnapshotResponse {

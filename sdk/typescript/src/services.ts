@@ -526,6 +526,7 @@ const schema: Schema = {
     leaders: { type: "string", shape: "list" },
     nowUnixMs: { type: "number" },
     leaderOf: { type: "string", shape: "map" },
+    protocol: { type: "number" },
   },
   HeartbeatRequest: {
     holder: { type: "string" },
@@ -1024,6 +1025,7 @@ const schema: Schema = {
     publishedBy: { type: "Actor", shape: "optional" },
     marks: { type: "Mark", shape: "list" },
     finishedPush: { type: "boolean" },
+    releasedUnixMs: { type: "number" },
     sandboxHead: { type: "boolean" },
     sandbox: { type: "string" },
     sequence: { type: "bigint" },
@@ -1067,6 +1069,7 @@ const schema: Schema = {
   UndeleteSnapshotRequest: {
     snapshot: { type: "string" },
     undeletions: { type: "bigint" },
+    names: { type: "string", shape: "list" },
   },
   UndeleteSnapshotResponse: {
     snapshot: { type: "Snapshot", shape: "optional" },

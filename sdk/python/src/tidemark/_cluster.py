@@ -145,11 +145,12 @@ class Cluster:
         return self.repository.delete_snapshot(replace(request, undeletions=present(found.snapshot).undeletions))
 
     def undelete_snapshot(self, snapshot_id: str) -> messages.Snapshot:
-        """Brings a snapshot back from the trash. Its `former_names` are not set again."""
+        """Brings a snapshot back from the trash, with those of its `former_names` that are free."""
         found = present(self.repository.get_snapshot(messages.GetSnapshotRequest(snapshot=snapshot_id, or_trashed=True)).snapshot)
         if not found.deleted:
             return found
-        reply = self.repository.undelete_snapshot(messages.UndeleteSnapshotRequest(snapshot=snapshot_id, undeletions=found.undeletions))
+        request = messages.UndeleteSnapshotRequest(snapshot=snapshot_id, undeletions=found.undeletions, names=found.former_names)
+        reply = self.repository.undelete_snapshot(request)
         return replace(present(reply.snapshot), former_names=found.former_names)
 
     def set_trash(self, namespace: str, least: timedelta | None, *, token: str | None = None) -> None:

@@ -589,6 +589,8 @@ class GetTopologyResponse:
     """the time on the clock of the node that answered, or on the store's if that is clearly earlier"""
     leader_of: dict[str, str] = field(default_factory=dict)
     """only in a brief reply, and only those that are known"""
+    protocol: int = 0
+    """the one that the node speaks; 0 if that is the first"""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -1573,6 +1575,8 @@ class Snapshot:
     """its own, and then those of up to eight other writers from which it descends, nearest first"""
     finished_push: bool = False
     """It is a push that later pushes can displace. Only in a listing with `find_pushes`."""
+    released_unix_ms: int = 0
+    """with `finished_push`: if set, only pushes that began after this time displace it"""
     sandbox_head: bool = False
     """it is the head of its sandbox, so no rule deletes it; only in a listing"""
     sandbox: str = ""
@@ -1657,12 +1661,15 @@ class UndeleteSandboxRequest:
 
 @dataclass(frozen=True, kw_only=True)
 class UndeleteSnapshotRequest:
-    """Brings a snapshot back from the trash, with its ID, labels and key, but without its names or an expiry that has passed.
+    """Brings a snapshot back from the trash, with its ID, labels and key, but without an expiry that has passed.
     No quota refuses that, and retention spares the snapshot for an hour. It succeeds if the snapshot is not deleted."""
     snapshot: str = ""
     undeletions: int = 0
     """The snapshot's `undeletions`, as read while it was in the trash. With any other count the request is refused
     with `snapshot_undeleted`, so it cannot undo a later deletion."""
+    names: list[str] = field(default_factory=list)
+    """Those of its `former_names` that it gets back, unless they are in use, over their quota, or not yours to set.
+    Once the snapshot is back the cluster finishes that by itself, and retention spares it until then."""
 
 
 @dataclass(frozen=True, kw_only=True)

@@ -1,0 +1,59 @@
+package retention
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/tidemark/tidemark/api"
+	"github.com/tidemark/tidemark/internal/shard"
+)
+
+func (c *testCluster) GiveNameBack(_ context.Context, req *api.SetNameRequest) (*api.SetNameResponse, error) {
+	return send(c.nodes[0], "GiveNameBack", (*shard.Shard).GiveNameBack, req)
+}
+
+func (c *testCluster) DeleteNamedSnapshot(_ context.Context, req *api.DeleteSnapshotRequest) (*api.DeleteSnapshotResponse, error) {
+	return send(c.nodes[0], "DeleteNamedSnapshot", (*shard.Shard).DeleteNamedSnapshot, req)
+}
+
+func (c *testCluster) DeleteUnnamedSnapshot(_ context.Context, req *api.DeleteUnnamedSnapshotRequest) (*api.DeleteSnapshotResponse, error) {
+	return send(c.nodeOf(req.Request.Snapshot), "DeleteUnnamedSnapshot", (*shard.Shard).DeleteUnnamedSnapshot, req)
+}
+
+// The caller dies once the snapshot is back, and shard 0 is out of reach for longer than a token or the hour of grace lasts.
+func TestAnInterruptedUndeletionGetsItsNamesBack(t *testing.T) {
+	c := newTestCluster(t, 2)
+	ctx := t.Context()
+	n := c.nodes[1]
+	s := must(c.publish(n, "", 0, &api.PublishRequest{}))
+	names := []string{"base:1"}
+	must(c.nodes[0].SetName(ctx, &api.SetNameRequest{Token: c.token(0), Name: names[0], Snapshot: s.Id}))
+	must(n.DeleteSnapshot(ctx, &api.DeleteSnapshotRequest{Snapshot: s.Id, Names: names, TrashForMs: time.Hour.Milliseconds()}))
+	c.around = func(_ *testNode, name string, call func() error) error {
+		if name == "GiveNameBack" {
+			return api.Errorf(api.Unavailable, "cut off")
+		}
+		return call()
+	}
+	if _, err := n.UndeleteSnapshot(ctx, &api.UndeleteSnapshotRequest{Snapshot: s.Id, Names: names}); err == nil {
+		t.Error("the undeletion was confirmed without its name")
+	}
+	c.pass(48 * time.Hour)
+	c.setRule(&api.RetentionRule{OlderThanMs: 1000})
+	c.retain(DefaultSizes)
+
+	c.around = nil
+	for range 2 { // The first finds that the tokens have expired.
+		_, _ = n.DriveRenamings(ctx)
+	}
+	c.retain(DefaultSizes)
+	if _, kept := c.live()[s.Id]; !kept {
+		t.Fatal("the rule deleted a snapshot that was to get its name back")
+	}
+	must(c.nodes[0].SetName(ctx, &api.SetNameRequest{Token: c.nodes[0].begun(c.token(0)), Name: names[0], Expected: &s.Id}))
+	c.retain(DefaultSizes)
+	if _, kept := c.live()[s.Id]; kept {
+		t.Fatal("the rule still spares the snapshot, although its name has been removed")
+	}
+}
