@@ -43,8 +43,8 @@ A fork must therefore say that it is one, since sending no marks means something
 it began. A volume that did so would lose a write, and so would a push that went by its arrival.
 
 A script that names no writer may be a build or a VM's host. If it displaced only its ancestors, the bucket would fill. So it counts as a push, and is
-safe from other pushes while it holds its head. **That is less than such a script had before:** once it has released the hold, a push that began after its publish displaces it, even
-one that began before the release. A host should name its writer, or use a sandbox.
+safe from other pushes while it holds its head. At first a push that began before the release then displaced it, which
+[lost a checkpoint](bugs/a-stale-push-displaced-a-scripts-checkpoint-after-its-release.md). The model does not have the time of the release, which mends that. A host should name its writer, or use a sandbox.
 
 ## Labels
 

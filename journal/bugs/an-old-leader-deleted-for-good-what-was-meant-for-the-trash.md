@@ -1,0 +1,15 @@
+# An old leader deleted for good what was meant for the trash
+
+- **Bugs:** trash-on-an-old-leader
+- **Status:** fixed
+- **Tests:** `TestNothingSkipsTheTrashDuringAnUpgrade` in `test`
+- **Cost:** A deletion into the trash takes one more round trip, and two if it is relayed.
+
+## How it showed
+
+During an upgrade, `rm` and `prune` promised 30 minutes in the trash. A leader of the last release ignored the fields that it did not know, and deleted for good.
+
+## The fix
+
+Whoever sends such a deletion first asks the node for its protocol, and gets `unavailable` from an old one. Nodes relay through the same client, so the check reaches the leader.
+A new rule's deletions and `SetTrash` have it too, though no test covers those two. The answer is not remembered, since a node can be rolled back.
