@@ -10,3 +10,8 @@ It now waits for a layer that is condemned later. That cause was found by readin
 **`TestAForcedStartCanBeginFromARemovedReplicaAlone`** failed 15 times in 180 runs, twelve at a time on four cores. The first guess was that the joiner stopped before it had learnt of the removal. That was wrong.
 The logs show that it knew. But a node asks once for a removed one and then forgets it, and the removed node had never heard of the joiner. So the two never met if the joiner's one request came first.
 The removed node now starts first, and 180 runs of 180 passed. The neighbouring tests also start a node that both know, so they do not have this race.
+
+**`TestPublishesThatWaitForTheStoreLeaveRoomForPins`** has [an entry of its own](pacing-calls-to-the-store.md).
+
+**`TestTheft`** can run out of time on a busy machine. The first guess was the 3,276 large holds of `holdsWithoutEnd`, but they took 9 s of one run's 86 s, and `builtInQuotas` took 70 s.
+That sets 10,000 names, 64 at a time, and each takes two calls and a write to the bucket. It has not been profiled or fixed.

@@ -28,7 +28,7 @@ import (
 )
 
 // FromHeader names the node that sent a request.
-const FromHeader = "Tidemark-From"
+const FromHeader = mux.FromHeader
 
 // Catalog is what the rules need to ask.
 type Catalog interface {

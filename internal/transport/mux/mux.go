@@ -22,6 +22,9 @@ import (
 // Path is where a node accepts mux connections.
 const Path = "/trunk"
 
+// FromHeader names the node that sent a request. Other clients do not send it.
+const FromHeader = "Tidemark-From"
+
 // protocol must change whenever the format of frames or the numbers of the methods change. A client
 // whose protocol is refused uses plain HTTP.
 const protocol = "tidemark-trunk/4"

@@ -161,6 +161,9 @@ type session struct {
 	// paidFrames is how many more pings or abandons are free. Only the goroutine that reads uses
 	// it.
 	paidFrames int
+	// backlog is nil if the client is a node. Its connection carries the calls of many callers,
+	// and the failures of one must not delay the others.
+	backlog *backlog
 
 	calls   sync.Mutex
 	running map[uint32]context.CancelFunc
@@ -172,10 +175,15 @@ type job struct {
 	ctx      context.Context
 	reserved int         // in the caller's account
 	ended    func(error) // from Allow
+	paced    bool        // it goes through the session's backlog
 }
 
 func (h *Handler) newSession(l *framedConn, header http.Header) *session {
-	return &session{Handler: h, framedConn: l, header: header, running: map[uint32]context.CancelFunc{}}
+	s := &session{Handler: h, framedConn: l, header: header, running: map[uint32]context.CancelFunc{}}
+	if header.Get(FromHeader) == "" {
+		s.backlog = newBacklog(time.Now())
+	}
+	return s
 }
 
 // serve answers calls until the connection or ctx ends, and then cancels the rest.
@@ -252,10 +260,7 @@ func (s *session) receiveCall(f frame, size int) error {
 	}
 	if refusal != nil {
 		ended(refusal)
-		mustFlush := s.reply(f.call, "", nil, refusal)
-		if mustFlush {
-			go s.flush(true)
-		}
+		s.refuse(f.call, refusal)
 		_, err := s.reader.Discard(size)
 		return err
 	}
@@ -270,7 +275,29 @@ func (s *session) receiveCall(f frame, size int) error {
 	return err
 }
 
+// refuse answers a call with an error, and does not wait for the connection.
+func (s *session) refuse(call uint32, refusal error) {
+	mustFlush := s.reply(call, "", nil, refusal)
+	if mustFlush {
+		go s.flush(true)
+	}
+}
+
 func (s *session) dispatch(j job) error {
+	if err := s.register(&j); err != nil {
+		return err
+	}
+	j.paced = s.backlog != nil && limit.NeedsStore(s.methods[j.kind].procedure)
+	if j.paced {
+		s.pace(j)
+	} else {
+		s.start(j)
+	}
+	return nil
+}
+
+// register gives a call its context. From then on its time runs, and it can be abandoned.
+func (s *session) register(j *job) error {
 	s.calls.Lock()
 	defer s.calls.Unlock()
 	if _, running := s.running[j.call]; running {
@@ -278,12 +305,15 @@ func (s *session) dispatch(j job) error {
 	}
 	// The calls have no parent context, whose lock they would all contend for.
 	j.ctx, s.running[j.call] = context.WithTimeout(context.Background(), TimeoutOf(s.methods[j.kind].procedure))
+	return nil
+}
+
+func (s *session) start(j job) {
 	select {
 	case s.idle <- j:
 	default:
 		go work(j, s.idle)
 	}
-	return nil
 }
 
 func work(j job, more <-chan job) {
@@ -331,6 +361,9 @@ func (s *session) finish(j job) {
 func (s *session) answer(j job) {
 	reply, leader, err := s.run(j)
 	j.ended(err)
+	if j.paced {
+		s.backlog.ended(err, time.Now())
+	}
 	mustFlush := s.reply(j.call, leader, reply, err)
 	if mustFlush {
 		s.flush(s.busy())
