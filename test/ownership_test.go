@@ -259,7 +259,7 @@ func TestOnlyOneOfTwinFoundersServes(t *testing.T) {
 	all := w.publishMany(10)
 
 	// The twin has the same file, but for where it listens, and reads the bucket as
-	// it was before the first had created its record.
+	// it was before the first had created its record and its mark.
 	var founding atomic.Bool
 	founding.Store(true)
 	earlier := func(reply http.ResponseWriter, req *http.Request, store http.Handler) {
@@ -267,7 +267,7 @@ func TestOnlyOneOfTwinFoundersServes(t *testing.T) {
 			founding.Store(false)
 		}
 		switch {
-		case founding.Load() && strings.Contains(req.URL.Path, "/owners/"):
+		case founding.Load() && strings.Contains(req.URL.Path, "/owners/"), founding.Load() && strings.Contains(req.URL.Path, "/served/"):
 			http.NotFound(reply, req)
 		case founding.Load() && strings.Contains(req.URL.Query().Get("prefix"), "/owners/"):
 			fmt.Fprint(reply, "<ListBucketResult><IsTruncated>false</IsTruncated></ListBucketResult>")
