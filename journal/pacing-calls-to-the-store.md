@@ -43,6 +43,7 @@ Those cores cannot hold 8,000: the first 10 s served 711 a second with pacing, a
 
 A client whose calls fail or hang at more than 256 a second delays its own other publishes and `AddLayers` on that connection, even those for a healthy shard.
 `tidemark_call_seconds` counts neither the wait nor these refusals.
+The test's one connection no longer fills a shard, so `TestAShardThatIsFullOfPublishesAdmitsAPin` now catches the planted bug `publishesShareWithPins`.
 
 ## What is left
 
