@@ -147,6 +147,10 @@ func (w *world) runACopyOfTheCatalog(afterCrash func()) {
 	w.swapDirs(".copy")
 	w.startAll()
 	w.waitForStatus(1, disksAreOld, "tidemark recover")
+	eventually(w, "the alert about a shard with no leader has something to fire on", func() bool {
+		leading, exported := w.metrics()["tidemark_shard_leading"]
+		return exported && leading == 0
+	})
 	w.wantError(w.sdk.DeleteSnapshot(w.within(time.Second), held[0].Id), api.Unavailable)
 	_, err := w.sdk.Raw().Pin(w.within(time.Second), &api.PinRequest{Token: token(), Holder: w.host.ID(), Target: &api.PinRequest_Snapshot{Snapshot: held[1].Id}})
 	w.wantError(err, api.Unavailable)

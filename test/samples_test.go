@@ -146,6 +146,36 @@ func (s sample) restoreBackup(t *testing.T, dir, backup string) {
 		check(t, os.RemoveAll(filepath.Join(dir, node)))
 	}
 	cluster := localtest.Start(t, local.Options{Dir: dir, StoresOnly: true})
+	mustRun(t, exec.Command(localtest.Binary(t), "backup", "restore", backup, "--config", s.nodeFile(t, dir, cluster), "--yes", "--even-if-running"))
+	check(t, cluster.Close())
+}
+
+// A cluster of format 8 kept no list of its DELETEs, so a restore waits until they are too old for the store.
+func TestARestoreWaitsForTheDeletesOfFormat8(t *testing.T) {
+	t.Parallel()
+	s := samples[0]
+	dir, contents := s.unpack(t)
+	path := s.nodeFile(t, dir, localtest.Start(t, local.Options{Dir: dir, StoresOnly: true}))
+	records, err := filepath.Glob(filepath.Join(dir, "store1/tidemark/tidemark/*/owners/*"))
+	check(t, err)
+	restoreAfter := func(silences ...time.Duration) *exec.Cmd {
+		for shard, silence := range silences {
+			written := time.Now().Add(-silence)
+			check(t, os.Chtimes(records[shard], written, written))
+		}
+		return exec.Command(localtest.Binary(t), "backup", "restore", contents.Backup, "--config", path, "--yes")
+	}
+	for _, silences := range [][]time.Duration{{0, 0, 0}, {time.Hour, time.Hour, 10 * time.Minute}} {
+		output, err := restoreAfter(silences...).CombinedOutput()
+		if err == nil || !strings.Contains(string(output), "may still be on their way") {
+			t.Fatalf("with shards that were silent for %v, the restore ended with %v: %s", silences, err, output)
+		}
+	}
+	mustRun(t, restoreAfter(time.Hour, time.Hour, time.Hour))
+}
+
+// nodeFile returns the path of the settings for a new first node.
+func (s sample) nodeFile(t *testing.T, dir string, cluster *local.Cluster) string {
 	settings := config.Default()
 	for node := range 3 {
 		settings.Founders = append(settings.Founders, fmt.Sprint("https://127.0.0.1:", s.port+1+node))
@@ -161,8 +191,7 @@ func (s sample) restoreBackup(t *testing.T, dir, backup string) {
 	settings.Stores = cluster.Buckets()
 	path := filepath.Join(t.TempDir(), "node.toml")
 	check(t, settings.Save(path))
-	mustRun(t, exec.Command(localtest.Binary(t), "backup", "restore", backup, "--config", path, "--yes", "--even-if-running"))
-	check(t, cluster.Close())
+	return path
 }
 
 // describeCatalog returns a line for each snapshot and name, and for each namespace's settings.

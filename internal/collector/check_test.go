@@ -36,3 +36,20 @@ func TestTheSampleOfALosingHistoryReportsNoLoss(t *testing.T) {
 		t.Errorf("the sample gave %v, with the problems %q", err, report.Problems)
 	}
 }
+
+// What such a history finds wrong may be the rightful work of the owner.
+func TestFsckOnALosingHistoryReportsNoLoss(t *testing.T) {
+	c := withGarbage(t, nil)
+	layers, _ := c.Arbiter.Committed().Layers(0, 1)
+	layers[0].Synthetic = false
+	must(t, c.do(t.Context(), func(tx *catalog.Tx) { tx.PutLayer(layers[0]) }))
+	c.Store = &emptiedBucket{}
+	report, err := c.Check(t.Context())
+	if err != nil || report.ProblemCount == 0 {
+		t.Fatalf("the owner's fsck found nothing: %v, %v", report, err)
+	}
+	c.Owner = losingOwner{c.Owner}
+	if report, err := c.Check(t.Context()); !errors.Is(err, schema.ErrForeign) {
+		t.Fatalf("the losing history has reported %v, %v", report, err)
+	}
+}

@@ -85,7 +85,11 @@ func (h heads) RecordedCommit(ctx context.Context, shard ids.Shard) (*raft.Commi
 	if err != nil || !found {
 		return nil, err
 	}
-	return &raft.Commit{Key: schema.EpochKey(record.Epoch), Shows: record.ShownBy}, nil
+	listed, err := h.layers.LastListedChange(ctx, shard)
+	if err != nil {
+		return nil, err
+	}
+	return &raft.Commit{Key: schema.EpochKey(record.Epoch), Shows: record.ShownBy, Listed: listed}, nil
 }
 
 // A storedHead implements raft.StoredHead.

@@ -2,7 +2,7 @@
 
 - **Bugs:** new
 - **Status:** fixed
-- **Tests:** `TestFsckOnALosingHistoryReportsNoLoss` in `lab/sim`, `TestTheSampleOfALosingHistoryReportsNoLoss` in `internal/collector`, `TestNoFindingIsConfirmedOnceAnotherHistoryOwnsTheBucket` in `internal/recoverer`
+- **Tests:** `TestFsckOnALosingHistoryReportsNoLoss` in `internal/collector`, `TestTheSampleOfALosingHistoryReportsNoLoss` in `internal/collector`, `TestNoFindingIsConfirmedOnceAnotherHistoryOwnsTheBucket` in `internal/recoverer`
 - **Cost:** Where answers wait for the store, an `fsck` that has found a problem gets `unavailable` while the ownership record cannot be written; on any shard it must be able to read that record.
 - **Found by:** The simulation.
 

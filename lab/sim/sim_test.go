@@ -44,14 +44,6 @@ func TestBackups(t *testing.T)      { try(t, Backups) }
 
 func TestASecondHistoryGivesNoWrongAnswer(t *testing.T) { try(t, Rollbacks) }
 
-// In this schedule fsck runs on a history that has lost the record, and does not know yet. It must not
-// report the layers that the winner has deleted as lost.
-func TestFsckOnALosingHistoryReportsNoLoss(t *testing.T) {
-	if r := Rollbacks.Run(6286); r.Violation != "" {
-		t.Fatal(r.Violation)
-	}
-}
-
 func TestASecondHistoryOfAReplicatedShardDeletesNothingConfirmed(t *testing.T) {
 	try(t, ReplicatedRollbacks)
 }

@@ -2,8 +2,11 @@ package volume_test
 
 import (
 	"fmt"
+	"net/http"
 	"os"
 	"os/exec"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -13,6 +16,7 @@ import (
 	"github.com/tidemark/tidemark/internal/engine/raft"
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/local/localtest"
+	"github.com/tidemark/tidemark/lab/storetap"
 )
 
 func (r *repository) command(t *testing.T, args ...string) error {
@@ -31,11 +35,28 @@ func (r *repository) output(t *testing.T, args ...string) (string, error) {
 }
 
 // The only disk that is left has both snapshots, but neither the volumes' holds nor the checkpoint.
+// The bucket has the checkpoint, but not the idle volume's hold.
 func TestVolumesOutliveTheLossOfAMajority(t *testing.T) {
 	t.Parallel()
+	var refusesHeads atomic.Bool
+	tap := &storetap.Tap{Request: func(reply http.ResponseWriter, req *http.Request, store http.Handler) {
+		if refusesHeads.Load() && req.Method == http.MethodPut && strings.Contains(req.URL.Path, "/owners/") {
+			http.Error(reply, "slow down", http.StatusServiceUnavailable)
+			return
+		}
+		store.ServeHTTP(reply, req)
+	}}
+	var tapURL string
 	r := startRepositoryWith(t, local.Options{Nodes: 3, Shards: 1, Configure: func(_ int, c *config.Node) {
 		c.CacheMiB = 32
 		c.Testing.RecordEvery = time.Second
+		if tapURL == "" {
+			var err error
+			tapURL, err = tap.Start(c.Stores[0].URL)
+			must(t, err)
+			t.Cleanup(tap.Close)
+		}
+		c.Stores[0].URL = tapURL
 	}})
 	h := newHost(t, r)
 	h.options = volume.WithCheckEvery(h.options, time.Second)
@@ -52,7 +73,6 @@ func TestVolumesOutliveTheLossOfAMajority(t *testing.T) {
 	nodes := r.Nodes()
 	time.Sleep(time.Second) // so that the first node has them
 	nodes[0].Kill()
-	idle := open(t, h, "idle", snapshots["idle"])
 	busy := open(t, h, "busy", snapshots["busy"])
 	change := func(offset int64) {
 		data := noise(block)
@@ -62,11 +82,14 @@ func TestVolumesOutliveTheLossOfAMajority(t *testing.T) {
 	change(0)
 	checkpoint := publish(t, h, busy)
 	change(block)
+	refusesHeads.Store(true)
+	idle := open(t, h, "idle", snapshots["idle"])
 
 	for _, node := range nodes[1:] {
 		node.Kill()
 		must(t, os.RemoveAll(node.Dir))
 	}
+	refusesHeads.Store(false)
 	for _, node := range nodes {
 		must(t, node.Start())
 	}

@@ -55,6 +55,9 @@ type Commit struct {
 	Key []byte
 	// Shows reports whether a value of the row was written by that commit or by a later one.
 	Shows func(value []byte) bool
+	// Listed is the last change of members that an earlier format has noted in the bucket, or zero.
+	// It may be later than the commit, so a disk needs both.
+	Listed engine.Position
 }
 
 func (e *Engine) readHead(ctx context.Context, shard ids.Shard) (StoredHead, error) {

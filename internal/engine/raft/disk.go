@@ -31,6 +31,7 @@ import (
 //	shard-3/replica-2/refill   how far its log must get to count as a copy, if it began empty
 //	shard-3/replica-2/differs  the nodes whose rows differ from those, if any ever did
 //	shard-3/aside              a replica that was dropped, while its files are being deleted
+//	shard-3/given-up-TIME      a replica that may be of another history, until an operator deletes it
 //	shard-3/loading            the rows that a recovery loads from the bucket
 const (
 	walDir       = "wal"
@@ -40,6 +41,7 @@ const (
 	replicaDir   = "replica-%d"
 	differsFile  = "differs"
 	droppedDir   = "aside"
+	givenUpDir   = "given-up-%d"
 	loadingDir   = "loading"
 )
 
@@ -133,6 +135,9 @@ func (d *disk) status() (status cluster.Replica) {
 // has reports whether a commit is in the replica's log or rows. After a crash the rows lag, and the
 // log may not know that its last entries were committed.
 func (d *disk) has(commit Commit) (bool, error) {
+	if end := d.log.Status().Log; end.Index < commit.Listed.Index || end.Term < commit.Listed.Term {
+		return false, nil
+	}
 	for _, entry := range d.log.Recent() {
 		if entry.GetType() == pb.EntryNormal && slices.ContainsFunc(rows.Puts(entry.GetData(), commit.Key), commit.Shows) {
 			return true, nil
@@ -142,6 +147,27 @@ func (d *disk) has(commit Commit) (bool, error) {
 		value, found, err := d.rows.Get(commit.Key)
 		return found && commit.Shows(value), err
 	})
+}
+
+// mayBeOfEarlierFormat reports whether the files may be of a version that shipped no commits to the bucket.
+// Rows that were never flushed do not show their format.
+func (d *disk) mayBeOfEarlierFormat() bool {
+	status := d.status()
+	return status.Commit > 0 && status.Applied.Term == 0
+}
+
+// mayBeLastCopy reports whether a removed replica may have acknowledged commits that its shard and the bucket lack.
+// Two lists of one history rarely have no voter in common.
+func (d *disk) mayBeLastCopy(present cluster.Members) bool {
+	if !d.mayBeOfEarlierFormat() || d.log == nil {
+		return false
+	}
+	for id, url := range d.log.Members().Voters {
+		if present.Voters[id] == url {
+			return false
+		}
+	}
+	return true
 }
 
 func (d *disk) close() error {

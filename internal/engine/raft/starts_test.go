@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -35,11 +36,18 @@ func (c *testCluster) wantLogsLost() {
 		if lead := c.leading(0); lead != nil {
 			c.Fatalf("%s leads a shard that has lost most of its logs", lead.node.url)
 		}
-		if !slices.ContainsFunc(c.up(), func(n *testNode) bool { return n.hosted(0).Stuck }) {
+		if !slices.ContainsFunc(c.up(), (*testNode).saysLogsAreLost) {
 			return errors.New("no replica says that the logs are lost")
 		}
 		return nil
 	})
+}
+
+// saysLogsAreLost reports whether the node blames logs that are missing, or that lack a committed entry.
+func (n *testNode) saysLogsAreLost() bool {
+	status := n.hosted(0)
+	blamesLogs := status.Why == cluster.ErrLogsLost.Error() || strings.Contains(status.Why, "the best usable log ends")
+	return status.Stuck && blamesLogs
 }
 
 // wantLoss checks that shard 0 goes on only on an operator's order, and then has all that is shipped.

@@ -227,10 +227,13 @@ func (k *supervisor) live(ctx context.Context, lead engine.Lead, since time.Time
 		return k.serve(ctx, lead, d, pass)
 	}
 	obsolete := k.obsolete()
+	mayBeLastCopy := d.mayBeLastCopy(k.members())
 	k.close(d)
 	switch {
+	case obsolete && mayBeLastCopy:
+		return k.leave(k.placeGivenUp())
 	case obsolete:
-		return k.leave()
+		return k.leave(k.dir(droppedDir))
 	case err != nil || k.removed():
 		return err
 	}
@@ -257,6 +260,7 @@ func (k *supervisor) serve(ctx context.Context, lead engine.Lead, d *disk, pass 
 	// A run admits once (G4). So does a load, whose rows would lack what this replica is about to acknowledge.
 	k.runID = newRun()
 	k.hasDropped = k.loads.take(k.loads.run()) || k.hasDropped
+	neverShipped := d.mayBeOfEarlierFormat() // The first entry that is applied changes the format.
 	r, err := k.start(ctx, d, pass)
 	if err != nil {
 		k.close(d)
@@ -271,6 +275,11 @@ func (k *supervisor) serve(ctx context.Context, lead engine.Lead, d *disk, pass 
 	k.close(d)
 	if diverged, found := errors.AsType[*divergedError](err); found {
 		diverged.pass.Term = max(diverged.pass.Term, term) // it may have voted since
+		if neverShipped {
+			if err := k.moveFiles(k.placeGivenUp()); err != nil {
+				return err
+			}
+		}
 		return k.startOver(ctx, lead, diverged.pass)
 	}
 	return err
@@ -289,9 +298,9 @@ func (k *supervisor) startOver(ctx context.Context, lead engine.Lead, pass clust
 	return k.serve(ctx, lead, d, pass)
 }
 
-// leave drops a replica that has been removed.
-func (k *supervisor) leave() error {
-	if err := k.dropFiles(); err != nil {
+// leave ends a replica that has been removed, and moves its files to a directory.
+func (k *supervisor) leave(to string) error {
+	if err := k.moveFiles(to); err != nil {
 		return err
 	}
 	k.log.Info("the replica was removed from this node")
@@ -311,13 +320,21 @@ func (k *supervisor) close(d *disk) {
 	}
 }
 
+// placeGivenUp returns a new place for files that stay until an operator deletes them.
+func (k *supervisor) placeGivenUp() string {
+	dir := k.dir(fmt.Sprintf(givenUpDir, time.Now().UnixNano()))
+	k.log.Warn("keeping a replica that may have commits which the shard lacks; delete it when you are sure", "dir", dir)
+	return dir
+}
+
 // dropFiles moves the replica's files out of the way, for deleteDropped.
-func (k *supervisor) dropFiles() error {
-	dropped := k.dir(droppedDir)
-	if err := dirs.RemoveAll(context.Background(), dropped); err != nil {
+func (k *supervisor) dropFiles() error { return k.moveFiles(k.dir(droppedDir)) }
+
+func (k *supervisor) moveFiles(to string) error {
+	if err := dirs.RemoveAll(context.Background(), to); err != nil {
 		return err
 	}
-	if err := os.Rename(k.replicaDir(k.id), dropped); err != nil && !errors.Is(err, os.ErrNotExist) {
+	if err := os.Rename(k.replicaDir(k.id), to); err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
 	k.e.wal.Forget(raftlog.StreamDir(k.replicaDir(k.id)))
