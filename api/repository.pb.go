@@ -4614,6 +4614,7 @@ type GetTopologyResponse struct {
 	NowUnixMs     int64                  `protobuf:"varint,14,opt,name=now_unix_ms,json=nowUnixMs,proto3" json:"now_unix_ms,omitempty"`                                                                      // the time on the clock of the node that answered, or on the store's if that is clearly earlier
 	LeaderOf      map[uint32]string      `protobuf:"bytes,50,rep,name=leader_of,json=leaderOf,proto3" json:"leader_of,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // only in a brief reply, and only those that are known
 	Protocol      uint32                 `protobuf:"varint,67,opt,name=protocol,proto3" json:"protocol,omitempty"`                                                                                           // the one that the node speaks; 0 if that is the first
+	IssuesTickets bool                   `protobuf:"varint,70,opt,name=issues_tickets,json=issuesTickets,proto3" json:"issues_tickets,omitempty"`                                                            // whether TakeTicket is of any use
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4688,6 +4689,13 @@ func (x *GetTopologyResponse) GetProtocol() uint32 {
 		return x.Protocol
 	}
 	return 0
+}
+
+func (x *GetTopologyResponse) GetIssuesTickets() bool {
+	if x != nil {
+		return x.IssuesTickets
+	}
+	return false
 }
 
 // The typed detail on every error.
@@ -5160,7 +5168,7 @@ const file_repository_proto_rawDesc = "" +
 	"has_hidden\x18\x03 \x01(\bR\thasHidden\"B\n" +
 	"\x12GetTopologyRequest\x12\x14\n" +
 	"\x05brief\x182 \x01(\bR\x05brief\x12\x16\n" +
-	"\x06shards\x183 \x03(\rR\x06shards\"\xab\x02\n" +
+	"\x06shards\x183 \x03(\rR\x06shards\"\xd2\x02\n" +
 	"\x13GetTopologyResponse\x12\x1e\n" +
 	"\n" +
 	"repository\x18\x01 \x01(\tR\n" +
@@ -5169,7 +5177,8 @@ const file_repository_proto_rawDesc = "" +
 	"\aleaders\x18\x03 \x03(\tR\aleaders\x12\x1e\n" +
 	"\vnow_unix_ms\x18\x0e \x01(\x03R\tnowUnixMs\x12K\n" +
 	"\tleader_of\x182 \x03(\v2..tidemark.v1.GetTopologyResponse.LeaderOfEntryR\bleaderOf\x12\x1a\n" +
-	"\bprotocol\x18C \x01(\rR\bprotocol\x1a;\n" +
+	"\bprotocol\x18C \x01(\rR\bprotocol\x12%\n" +
+	"\x0eissues_tickets\x18F \x01(\bR\rissuesTickets\x1a;\n" +
 	"\rLeaderOfEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\";\n" +

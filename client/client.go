@@ -59,6 +59,9 @@ type Client struct {
 	refused     refusedRequests
 	// registrations has the RegisterHostRequest of each holder that Register has returned.
 	registrations sync.Map
+	// ledger serves the Hosts that have no journal. ledgers is the set of that one and those of the open journals.
+	ledger  *ledger
+	ledgers sync.Map
 
 	mu       sync.Mutex
 	pending  int // the number of unfinished requests that could leave a hold behind
@@ -79,7 +82,9 @@ func New(cfg Config) (*Client, error) {
 	if cfg.StoreHTTP == nil {
 		cfg.StoreHTTP = defaultStoreHTTP()
 	}
-	return &Client{rpc: rpc, store: cfg.StoreHTTP, resolved: make(chan struct{})}, nil
+	c := &Client{rpc: rpc, store: cfg.StoreHTTP, resolved: make(chan struct{})}
+	c.ledger = newLedger(c, nil, "", "a process with no journal")
+	return c, nil
 }
 
 // Raw returns the bare API and the admin API, with routing and retries but
@@ -197,6 +202,7 @@ func (c *Client) DeleteSnapshot(ctx context.Context, id string) error {
 
 // Close waits until every abandoned request and failed release has a final answer, or until ctx
 // ends. It does not release the holds that callers have, because their VMs may keep running.
+// It then hands back any tickets; see Journal.ReturnTickets.
 func (c *Client) Close(ctx context.Context) error {
 	defer c.store.CloseIdleConnections()
 	defer c.rpc.Close()
@@ -210,12 +216,18 @@ func (c *Client) Close(ctx context.Context) error {
 	case <-c.resolved:
 	case <-ctx.Done():
 	}
+	var unreturned error
+	for key := range c.ledgers.Range {
+		l := key.(*ledger)
+		unreturned = errors.Join(unreturned, l.returnTickets(ctx))
+		l.stop()
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.pending > 0 {
 		return fmt.Errorf("unanswered requests (%d) may have left holds; list the holder's holds and release them: %w", c.pending, ctx.Err())
 	}
-	return nil
+	return unreturned
 }
 
 const pageSize = 1000

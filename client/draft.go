@@ -10,6 +10,7 @@ import (
 	"io"
 	"maps"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -49,6 +50,8 @@ type Draft struct {
 	held
 	req     *api.AddLayersRequest
 	sources []Source
+	// successor takes over if the catalog loses the layers.
+	successor atomic.Pointer[Draft]
 
 	mu       sync.Mutex
 	uploaded []bool
@@ -62,7 +65,7 @@ type Draft struct {
 
 // Layers returns the new layers, in order, as they were granted. The caller
 // must not change them.
-func (d *Draft) Layers() []*api.Layer { return d.layers }
+func (d *Draft) Layers() []*api.Layer { return d.latest().layers }
 
 // Request returns the request that was granted, with its token. The caller
 // must not change it.
@@ -71,6 +74,7 @@ func (d *Draft) Request() *api.AddLayersRequest { return d.req }
 // PublishRequest returns the last Publish request that was sent, or nil if there was none. The
 // caller must not change it.
 func (d *Draft) PublishRequest() *api.PublishRequest {
+	d = d.latest()
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	return d.publish
@@ -81,6 +85,10 @@ const parallelUploads = 4
 // Upload stores the layers that are not stored yet. Seal and Publish do this
 // by themselves.
 func (d *Draft) Upload(ctx context.Context) error {
+	return d.outlastLoss(ctx, func(d *Draft) error { return d.uploadAll(ctx) })
+}
+
+func (d *Draft) uploadAll(ctx context.Context) error {
 	if d.released.Load() {
 		return ErrReleased
 	}
@@ -120,14 +128,18 @@ func (d *Draft) upload(ctx context.Context, i int) error {
 func (d *Draft) sign(ctx context.Context) (*api.Hold, *urls, error) {
 	req := proto.CloneOf(d.req)
 	req.Presign = true
-	req.Hold = d.ID()
+	req.Hold = d.held.ID()
 	resp, err := d.c.rpc.AddLayers(ctx, req)
 	return resp.GetHold(), &urls{layers: resp.GetLayers()}, err
 }
 
 // Seal uploads the layers and has them verified, so that Head can be pinned.
 func (d *Draft) Seal(ctx context.Context) error {
-	if err := d.Upload(ctx); err != nil {
+	return d.outlastLoss(ctx, func(d *Draft) error { return d.uploadAndSeal(ctx) })
+}
+
+func (d *Draft) uploadAndSeal(ctx context.Context) error {
+	if err := d.uploadAll(ctx); err != nil {
 		return err
 	}
 	return d.outlastDenials(ctx, func(ctx context.Context, uploaded bool) error {
@@ -265,7 +277,15 @@ func (d *Draft) began(o PublishOptions) int64 {
 
 // PublishWith is Publish with all of its options.
 func (d *Draft) PublishWith(ctx context.Context, o PublishOptions) (snapshot *api.Snapshot, err error) {
-	if err := d.Upload(ctx); err != nil {
+	err = d.outlastLoss(ctx, func(d *Draft) (err error) {
+		snapshot, err = d.uploadAndPublish(ctx, o)
+		return err
+	})
+	return snapshot, err
+}
+
+func (d *Draft) uploadAndPublish(ctx context.Context, o PublishOptions) (snapshot *api.Snapshot, err error) {
+	if err := d.uploadAll(ctx); err != nil {
 		return nil, err
 	}
 	err = d.outlastDenials(ctx, func(ctx context.Context, uploaded bool) (err error) {

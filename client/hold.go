@@ -164,7 +164,7 @@ func (h *Hold) PinAgain(ctx context.Context) (*Hold, error) {
 	if req == nil || n.foreign() || n.isEnded() {
 		return nil, ErrReleased
 	}
-	resp, err := grant(ctx, h.c, n, h.c.rpc.Pin, req)
+	resp, err := grant(ctx, h.c, n, h.c.ledgerOf(n).pin, req)
 	if grantedNothing(err) {
 		return nil, ErrReleased
 	}

@@ -71,7 +71,7 @@ func (h *Host) pin(ctx context.Context, req *api.PinRequest) (*Hold, error) {
 	req.Presign = true
 	req.PackUrls = true
 	n := h.note(req.Token)
-	resp, err := grant(ctx, h.c, n, h.c.rpc.Pin, req)
+	resp, err := grant(ctx, h.c, n, h.c.ledgerOf(n).pin, req)
 	if err != nil {
 		return nil, err
 	}
@@ -117,14 +117,18 @@ func (h *Host) addLayers(ctx context.Context, req *api.AddLayersRequest, sources
 		req.EncryptionKey = s.Key
 	}
 	n := h.note(req.Token)
-	resp, err := grant(ctx, h.c, n, h.c.rpc.AddLayers, req)
+	resp, err := grant(ctx, h.c, n, h.c.ledgerOf(n).addLayers, req)
 	if err != nil {
 		return nil, err
 	}
+	return h.c.newDraft(n, req, resp, sources), nil
+}
+
+func (c *Client) newDraft(n *note, req *api.AddLayersRequest, resp *api.AddLayersResponse, sources []Source) *Draft {
 	return &Draft{
-		held: held{c: h.c, note: n, hold: resp.Hold, layers: resp.Layers, key: req.EncryptionKey, urls: urls{layers: resp.Layers}},
+		held: held{c: c, note: n, hold: resp.Hold, layers: resp.Layers, key: req.EncryptionKey, urls: urls{layers: resp.Layers}},
 		req:  req, sources: sources, uploaded: make([]bool, len(sources)),
-	}, nil
+	}
 }
 
 // Holds lists the holder's active holds, on all shards.

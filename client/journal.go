@@ -32,6 +32,7 @@ type Journal struct {
 	c          *Client
 	repository string
 	file       *kvfile.File
+	ledger     *ledger
 
 	recovering sync.Mutex
 	inherited  map[string][]byte // the entries that Recover has not yet handled, by token
@@ -72,7 +73,12 @@ func (c *Client) OpenJournal(ctx context.Context, path string) (*Journal, error)
 	if err != nil {
 		return nil, fmt.Errorf("opening the journal: %w", err)
 	}
-	return &Journal{c: c, repository: topology.Repository, file: l, inherited: l.Entries()}, nil
+	j := &Journal{c: c, repository: topology.Repository, file: l, inherited: requestsIn(l.Entries())}
+	j.ledger = newLedger(c, l, topology.Repository, path)
+	if err := j.ledger.load(); err != nil {
+		return nil, fmt.Errorf("reading the journal: %w", errors.Join(err, j.Close()))
+	}
+	return j, nil
 }
 
 // JournalOwners returns the owners of the holds that the journal's writer still wanted. It takes no
@@ -83,7 +89,7 @@ func JournalOwners(path string) ([]string, error) {
 		return nil, err
 	}
 	var owners []string
-	for _, line := range lines {
+	for _, line := range requestsIn(lines) {
 		var e entry
 		if err := json.Unmarshal(line, &e); err != nil {
 			return nil, err
@@ -114,9 +120,12 @@ func (j *Journal) TakeOver() {
 // snapshot. Such a Draft protects nothing, and must still be released. Call this before Recover.
 func (j *Journal) KeepPublishes(isPublishing func(owner string) bool) { j.isPublishing = isPublishing }
 
-// Close unlocks the journal, and removes its file if no hold is left in it.
-// Close the Client first, so that the releases under way are noted.
-func (j *Journal) Close() error { return j.file.Close() }
+// Close unlocks the journal, and removes its file if no hold or ticket is left in it.
+// Close the Client first, so that the releases under way are noted, and the tickets are handed back.
+func (j *Journal) Close() error {
+	j.ledger.close()
+	return j.file.Close()
+}
 
 // Journalled returns the same holder, with its requests written to j first.
 // The owner says what they are for, such as a VM's name; Recover asks about it.
@@ -159,6 +168,7 @@ type Kept struct {
 func (j *Journal) Recover(ctx context.Context, running func(owner string) bool) ([]Kept, error) {
 	j.recovering.Lock()
 	defer j.recovering.Unlock()
+	j.ledger.resolveForeign(j.takenOver)
 	tokens := slices.Sorted(maps.Keys(j.inherited))
 	found := make([]*Kept, len(tokens))
 	failures := make([]error, len(tokens))
@@ -205,10 +215,12 @@ type note struct {
 	ended bool
 }
 
+// note begins the entry of a new request, and has the holder enrolled if it has no ticket.
 func (h *Host) note(token string) *note {
 	if h.journal == nil {
 		return nil
 	}
+	h.journal.ledger.enrol(h.id)
 	return &note{j: h.journal, token: token, entry: entry{Repository: h.journal.repository, Journal: h.journal.file.ID(), Owner: h.owner}}
 }
 
@@ -399,13 +411,13 @@ func (n *note) recoverForgotten(ctx context.Context, keep bool, repeated *held) 
 	}
 	if !keep {
 		n.releasing(n.entry.Hold)
-		return nil, n.j.c.releaseByID(ctx, n.entry.Hold)
+		return nil, n.j.c.releaseByID(ctx, n, n.entry.Hold)
 	}
 	doubtful := n.doubtful()
 	if doubtful == nil || repeated.hold == nil || repeated.hold.Released {
 		return doubtful, nil
 	}
-	if err := n.j.c.releaseByID(ctx, repeated.hold.Id); err != nil {
+	if err := n.j.c.releaseByID(ctx, n, repeated.hold.Id); err != nil {
 		doubtful.Hold.stopRenewing()
 		return nil, err
 	}
@@ -426,7 +438,7 @@ func (n *note) repeat(ctx context.Context) (*Kept, *held, error) {
 		if err := proto.Unmarshal(n.entry.Pin, req); err != nil {
 			return nil, nil, err
 		}
-		resp, err := c.rpc.Pin(ctx, req)
+		resp, err := n.j.ledger.pin(ctx, req)
 		kept.Hold = c.newHold(n, req, resp)
 		return kept, &kept.Hold.held, err
 	}
@@ -435,7 +447,7 @@ func (n *note) repeat(ctx context.Context) (*Kept, *held, error) {
 	if err := errors.Join(proto.Unmarshal(n.entry.AddLayers, req), proto.Unmarshal(n.entry.Publish, publish)); err != nil {
 		return nil, nil, err
 	}
-	resp, err := c.rpc.AddLayers(ctx, withoutUploadURLs(req))
+	resp, err := n.j.ledger.addLayers(ctx, withoutUploadURLs(req))
 	kept.Draft = &Draft{
 		held: held{c: c, note: n, hold: resp.GetHold(), layers: resp.GetLayers(), key: req.EncryptionKey},
 		req:  req, uploaded: slices.Repeat([]bool{true}, len(req.Layers)),

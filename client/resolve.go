@@ -133,15 +133,15 @@ func (c *Client) release(ctx context.Context, n *note, hold string) error {
 
 func (c *Client) sendRelease(ctx context.Context, n *note, hold string) error {
 	n.releasing(hold)
-	err := c.releaseByID(ctx, hold)
+	err := c.releaseByID(ctx, n, hold)
 	if err == nil {
 		n.end()
 	}
 	return err
 }
 
-func (c *Client) releaseByID(ctx context.Context, hold string) error {
-	_, err := c.rpc.Release(ctx, &api.ReleaseRequest{Hold: hold})
+func (c *Client) releaseByID(ctx context.Context, n *note, hold string) error {
+	err := c.ledgerOf(n).release(ctx, hold)
 	if api.ReasonOf(err) != api.PermissionDenied {
 		return err
 	}

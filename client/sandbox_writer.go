@@ -116,6 +116,7 @@ func (j *Journal) KeepWriters(isWriting func(SandboxWriter) bool) { j.isWriting 
 
 // Writer returns the place that a checkpoint with StayOpen has taken, or nil if the Draft has published none.
 func (d *Draft) Writer() *SandboxWriter {
+	d = d.latest()
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	return d.writer

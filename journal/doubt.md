@@ -12,7 +12,7 @@ The operator cannot know more than the shard does. The holders can.
 | Pause, and repeat all links, names and fences in rounds | It is what runs today. Every power cut needs an operator. |
 | Answer no grant early | It stays as `wait_for_store = "always"`. Pins then fail in an outage. |
 | A roster of holders on each shard | The model `tail` still has it. Each holder's first call on each shard would need the bucket. |
-| Tickets from shard 0, receipts, and a roll call | **Chosen.** It is behind `testing.doubt` until the SDKs and the agent take tickets. |
+| Tickets from shard 0, receipts, and a roll call | **Chosen.** It is behind `testing.doubt`. [The holders' side](tickets.md) came next. |
 
 [The log's page](../docs/internals/log.md#the-doubt) has the rules.
 

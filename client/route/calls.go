@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/transport/mux"
@@ -79,7 +81,15 @@ func (r *Router) Pin(ctx context.Context, req *api.PinRequest) (*api.PinResponse
 }
 
 func (r *Router) GetHold(ctx context.Context, req *api.GetHoldRequest) (*api.GetHoldResponse, error) {
-	return call(ctx, r, shardOf(req.GetHold()).in(renewals), (*mux.Client).GetHold, req)
+	to := shardOf(req.GetHold()).in(renewals)
+	if ticket := r.tickets.toRenew(req); ticket != nil {
+		sent := proto.CloneOf(req)
+		sent.Ticket = ticket
+		if reply, err := call(ctx, r, to, (*mux.Client).GetHold, sent); !api.InvalidTicket.In(err) {
+			return reply, err
+		}
+	}
+	return call(ctx, r, to, (*mux.Client).GetHold, req)
 }
 
 func (r *Router) Release(ctx context.Context, req *api.ReleaseRequest) (*api.ReleaseResponse, error) {
@@ -91,7 +101,15 @@ func (r *Router) ListHolds(ctx context.Context, req *api.ListHoldsRequest) (*api
 }
 
 func (r *Router) AddLayers(ctx context.Context, req *api.AddLayersRequest) (*api.AddLayersResponse, error) {
-	return call(ctx, r, shardOf(cmp.Or(req.GetHold(), req.GetBeside(), req.GetParent(), req.GetHolder())), (*mux.Client).AddLayers, req)
+	to := shardOf(cmp.Or(req.GetHold(), req.GetBeside(), req.GetParent(), req.GetHolder()))
+	if ticket := r.tickets.toRenew(req); ticket != nil {
+		sent := proto.CloneOf(req)
+		sent.Ticket = ticket
+		if reply, err := call(ctx, r, to, (*mux.Client).AddLayers, sent); !api.InvalidTicket.In(err) {
+			return reply, err
+		}
+	}
+	return call(ctx, r, to, (*mux.Client).AddLayers, req)
 }
 
 func (r *Router) Seal(ctx context.Context, req *api.SealRequest) (*api.SealResponse, error) {
@@ -131,7 +149,9 @@ func (r *Router) ListNames(ctx context.Context, req *api.ListNamesRequest) (*api
 }
 
 func (r *Router) GetTopology(ctx context.Context, req *api.GetTopologyRequest) (*api.GetTopologyResponse, error) {
-	return call(ctx, r, anyShard, (*mux.Client).GetTopology, req)
+	topology, err := call(ctx, r, anyShard, (*mux.Client).GetTopology, req)
+	r.tickets.learn(topology)
+	return topology, err
 }
 
 func (r *Router) GetStatus(ctx context.Context, req *api.GetStatusRequest) (*api.GetStatusResponse, error) {

@@ -28,11 +28,12 @@ var ErrClosed = errors.New("the client is closed")
 
 // A Router is a client of both services. It is safe for concurrent use.
 type Router struct {
-	http  *http.Client
-	seeds []string
-	life  context.Context
-	stop  context.CancelFunc
-	lanes sync.Map // target → *semaphore.Weighted
+	tickets tickets
+	http    *http.Client
+	seeds   []string
+	life    context.Context
+	stop    context.CancelFunc
+	lanes   sync.Map // target → *semaphore.Weighted
 
 	mu      sync.Mutex
 	known   map[string]*node // by URL

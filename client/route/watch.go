@@ -200,6 +200,7 @@ func (r *Router) question(now time.Time) *api.GetTopologyRequest {
 }
 
 func (r *Router) learn(topology *api.GetTopologyResponse) {
+	r.tickets.learn(topology)
 	if len(topology.Nodes) > 0 {
 		r.listed = time.Now()
 		r.setNodes(topology.Nodes)

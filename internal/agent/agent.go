@@ -177,6 +177,7 @@ func Serve(ctx context.Context, from supervisor.Inheritance, o Options) error {
 	}
 	stopCalls()
 	a.drainRequests()
+	a.manager.ReturnTicketsIfIdle()
 	return err
 }
 

@@ -53,6 +53,8 @@ type world struct {
 	downloaded atomic.Int64
 	// stall, if set, is taken by the next upload of a layer, which waits until it is closed.
 	stall atomic.Pointer[chan struct{}]
+	// While refusingHeads is set, no shard can ship its log.
+	refusingHeads atomic.Bool
 }
 
 func newWorld(t *testing.T, nodes int) *world { return startWorld(t, nodes, open) }
@@ -86,6 +88,10 @@ func startWorld(t *testing.T, nodes int, wants security, settings ...func(*confi
 	tap.Request = func(out http.ResponseWriter, r *http.Request, store http.Handler) {
 		if r.Method == http.MethodPut && storetap.Presigned(r) {
 			w.awaitStall()
+		}
+		if w.refusingHeads.Load() && r.Method == http.MethodPut && strings.Contains(r.URL.Path, "/owners/") {
+			http.Error(out, "the test says no", http.StatusServiceUnavailable)
+			return
 		}
 		store.ServeHTTP(out, r)
 	}

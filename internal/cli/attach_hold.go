@@ -43,6 +43,7 @@ func (a *attachment) address() (string, error) {
 // hold returns the hold to serve from. It prefers the hold that a dead run served at the same
 // address, because a name may have moved since, and the VM must get the same bytes as before.
 func (a *attachment) hold(ctx context.Context, target string) (*client.Hold, error) {
+	a.takesTickets = true
 	address, err := a.address()
 	if err != nil {
 		return nil, err
@@ -127,7 +128,7 @@ func (a *attachment) earlierAt(ctx context.Context, dir, address, target string)
 			releaseSpares(ctx, kept, found.Hold)
 			return found, nil
 		}
-		if err := errors.Join(err, journal.Close()); err != nil {
+		if err := errors.Join(err, journal.ReturnTickets(ctx), journal.Close()); err != nil {
 			return nil, err
 		}
 		foreign = cmp.Or(foreign, found)

@@ -83,6 +83,9 @@ func (r *remote) startJournal(ctx context.Context, dir string) (err error) {
 		// Retry if the new journal is in use. Another run may mistake it for a dead run's journal
 		// and lock it before we do.
 		r.journal, err = r.OpenJournal(ctx, filepath.Join(dir, newJournalName()))
+		if err == nil && !r.takesTickets {
+			r.journal.WithoutTickets()
+		}
 		if !errors.Is(err, client.ErrJournalInUse) {
 			return err
 		}
@@ -205,7 +208,7 @@ func (r *remote) recoverJournal(ctx context.Context, path string, running func(o
 	}
 	kept, err := journal.Recover(ctx, running)
 	kept = slices.DeleteFunc(kept, func(k client.Kept) bool { return k.Lost })
-	return kept, errors.Join(err, journal.Close())
+	return kept, errors.Join(err, journal.ReturnTickets(ctx), journal.Close())
 }
 
 func isVM(owner string) bool { return owner != "" }

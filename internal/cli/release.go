@@ -27,10 +27,14 @@ A hold of another holder than yours is refused while that holder sends heartbeat
 	evenIfAlive := cmd.Flags().Bool("even-if-alive", false, "release them although their holder may still use them")
 	newRemote(cmd, shortTimeout, func(ctx context.Context, r *remote, args []string) error {
 		own, _ := ids.ParseHolder(cmp.Or(*holder, os.Getenv("TIDEMARK_HOLDER"))) // Without one, every hold is another's.
+		topology, err := r.Raw().GetTopology(ctx, &api.GetTopologyRequest{Brief: true})
+		if err != nil {
+			return err
+		}
 		for _, hold := range args {
 			id, _ := ids.ParseHold(hold) // The node refuses an invalid ID.
 			forAnother := id.Holder != own.Number && !*evenIfAlive
-			resp, err := r.Raw().Release(ctx, &api.ReleaseRequest{Hold: hold, ForAnother: forAnother})
+			resp, err := r.Raw().Release(ctx, &api.ReleaseRequest{Hold: hold, ForAnother: forAnother, Durable: topology.IssuesTickets})
 			if err == nil {
 				r.row("released " + hold)
 				err = r.object(resp, map[string]any{"hold": hold})

@@ -43,6 +43,7 @@ type remote struct {
 	grant          string
 	cited          []string
 	journal        *client.Journal // set by ownHost
+	takesTickets   bool            // set by a command that stays to answer roll calls
 	yes            bool
 }
 

@@ -248,7 +248,7 @@ type Testing struct {
 	// Doubt has the node issue tickets and receipts, and follow an unclean stop with a roll call in place of the pause.
 	//
 	// Lost holds are then restored, and deletion resumes with no operator if all holders have tickets. It is off because
-	// the SDKs and the agent take no tickets yet. Turn it on, on all nodes, to test those. See journal/doubt.md.
+	// it has had no long fault test. Turn it on, on all nodes, for those. See journal/doubt.md and journal/tickets.md.
 	Doubt bool `toml:"doubt,omitempty"`
 }
 

@@ -76,8 +76,18 @@ func (s *Shard) showHold(ctx context.Context, id ids.Hold, req *api.GetHoldReque
 		if receipt != nil {
 			tx.Restore(*receipt)
 		}
-		return tx.ShowHold(id, caller)
+		hold, err := tx.ShowHold(id, caller)
+		confirmEnd(tx, hold, caller)
+		return hold, err
 	}))
+}
+
+// confirmEnd makes a durable answer that a hold has ended wait for the bucket. Its caller will discard
+// the receipt, but the end may be lost, and a deposed group knows none of its successors' holds.
+func confirmEnd(tx *catalog.Tx, hold schema.Hold, caller catalog.Caller) {
+	if hold.Released && caller.Durable {
+		tx.RestsOnItself()
+	}
 }
 
 func (s *Shard) renewal(hold ids.Hold, caller *api.Caller, chain []schema.Entry, receipt []byte) *api.Renewal {
@@ -136,11 +146,14 @@ func (s *Shard) renewUploads(ctx context.Context, req *api.AddLayersRequest, add
 	if receipt != nil {
 		s.setPayer(ctx, &add, grants.Permit{})
 	}
-	added, err := linking(ctx, s, add.Caller, early(func(tx *catalog.Tx) (catalog.Added, error) {
+	added, err := linking(ctx, s, add.Caller, early(func(tx *catalog.Tx) (added catalog.Added, err error) {
 		if receipt != nil {
-			return tx.AddAgain(*receipt, add)
+			added, err = tx.AddAgain(*receipt, add)
+		} else {
+			added, err = tx.AddedUnder(id, add)
 		}
-		return tx.AddedUnder(id, add)
+		confirmEnd(tx, added.Hold, add.Caller)
+		return added, err
 	}))
 	if err != nil {
 		return nil, err

@@ -144,6 +144,9 @@ func (h *holds) recoverSome(ctx context.Context, path string, adopted map[string
 		journal.OnRelease(h.noteRelease)
 		h.journal = journal
 		close(h.journalOpen)
+		h.tasks.start(func() {
+			_ = h.host.Load().Journalled(journal, "").TakeTicket(h.tasks.ctx) // the next pin tries again
+		})
 	}
 	return h.journal.Recover(ctx, running)
 }
@@ -365,6 +368,20 @@ func (h *holds) awaitReleases(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// ReturnTicketsIfIdle is for a process that is about to end, so that no roll call waits for a host that may not come
+// back. A host with volumes keeps its ticket, since its VMs are waiting for the next Manager.
+func (m *Manager) ReturnTicketsIfIdle() {
+	h := m.holds
+	if !isClosed(h.journalOpen) || len(m.Volumes())+len(m.Images()) > 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), checkTimeout)
+	defer cancel()
+	if err := h.journal.ReturnTickets(ctx); err != nil {
+		h.log.Warn("the host is still enrolled for roll calls", "error", err)
+	}
 }
 
 func (h *holds) close() error {

@@ -153,6 +153,13 @@ func (l *File) Set(key string, value []byte) {
 	}
 }
 
+// Intact reports whether every change so far would survive a crash of the process.
+func (l *File) Intact() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return !l.suspect
+}
+
 // Sync makes every earlier change durable. Callers that arrive during one
 // fsync share the next.
 func (l *File) Sync() (err error) {

@@ -113,6 +113,7 @@ func Main(ctx context.Context, in io.Reader, out io.Writer) error {
 	if err := w.connect(); err != nil {
 		return err
 	}
+	defer w.returnTickets(ctx)
 	if err := errors.Join(w.setUp(), reports.Encode(Report{})); err != nil {
 		return err
 	}
@@ -187,7 +188,10 @@ func (w *worker) setUp() error {
 	err := Each(w.ctx, len(w.hosts), setupCalls, func(ctx context.Context, i int) (err error) {
 		c := w.clients[i%len(w.clients)]
 		w.hosts[i], err = c.Register(ctx, w.scheduler.hostName(c, fmt.Sprintf("bench-%d", w.Index+i*w.Count)), boot)
-		return err
+		if err != nil {
+			return err
+		}
+		return w.hosts[i].TakeTicket(ctx)
 	})
 	if err != nil {
 		return fmt.Errorf("registering holders: %w", err)
@@ -303,6 +307,19 @@ func (w *worker) drain() {
 	w.watching.Wait()
 	_ = Each(w.ctx, len(w.lasting), setupCalls/8, func(_ context.Context, i int) error {
 		w.read(w.lasting[i]) // it records its own errors
+		return nil
+	})
+}
+
+// returnTickets leaves no holder for which a later roll call would wait.
+func (w *worker) returnTickets(ctx context.Context) {
+	if !w.clients[0].Raw().IssuesTickets() {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	_ = Each(ctx, len(w.clients), setupCalls, func(ctx context.Context, i int) error {
+		_ = w.clients[i].Close(ctx) // status names any holder that is left
 		return nil
 	})
 }

@@ -563,6 +563,8 @@ export interface GetTopologyResponse {
   leaderOf: Record<string, string>;
   /** the one that the node speaks; 0 if that is the first */
   protocol: number;
+  /** whether TakeTicket is of any use */
+  issuesTickets: boolean;
 }
 
 /** Heartbeats are optional. A holder that has sent one is expected to keep sending them, and becomes

@@ -527,6 +527,7 @@ const schema: Schema = {
     nowUnixMs: { type: "number" },
     leaderOf: { type: "string", shape: "map" },
     protocol: { type: "number" },
+    issuesTickets: { type: "boolean" },
   },
   HeartbeatRequest: {
     holder: { type: "string" },

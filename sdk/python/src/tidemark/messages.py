@@ -591,6 +591,8 @@ class GetTopologyResponse:
     """only in a brief reply, and only those that are known"""
     protocol: int = 0
     """the one that the node speaks; 0 if that is the first"""
+    issues_tickets: bool = False
+    """whether TakeTicket is of any use"""
 
 
 @dataclass(frozen=True, kw_only=True)
