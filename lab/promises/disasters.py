@@ -47,7 +47,7 @@ class Disasters(Faults):
             if self.run.postgres:
                 self.w.kill_database("database")
                 self.w.create_database()
-            operator.insist("backup", "restore", backup, "--config", config, "--discard-logs", "--yes", remote=False)
+            operator.insist("backup", "restore", backup, "--config", config, "--yes", "--discard-logs", remote=False)
             for node in self.w.nodes:
                 self.w.start(node)
             self.finish_runbook("--restored")
@@ -70,7 +70,7 @@ class Disasters(Faults):
             time.sleep(self.time + 2)
             for node in [self.other, *self.rest]:
                 self.w.kill(node)
-            self.note_loss(since, replica_survived=True, from_log=True)
+            self.note_loss(since, from_log=True)
             self.w.cut(self.around(self.node), on=False)
             self.w.start_without_disks([self.other, *self.rest])
             self.w.operator.recover()
@@ -99,7 +99,7 @@ class Disasters(Faults):
                 self.w.procs[node].send_signal(signal.SIGCONT)
             time.sleep(self.random.choice([1, 2, 4]))
             self.kill_nodes()
-            self.note_loss(since, replica_survived=True, from_log=True)
+            self.note_loss(since, from_log=True)
             self.show_commits()
             for node in self.w.nodes:
                 self.swap_disk(node, old=True)
@@ -119,7 +119,7 @@ class Disasters(Faults):
             time.sleep(self.random.choice([1, 2, 4]))
             self.w.kill_database("database")
             self.kill_nodes()  # or the records that they are trying to write would show the loss
-            self.note_loss(since)
+            self.note_loss(since, from_log=True)
             shutil.rmtree(self.run.path("database"))
             os.rename(self.run.path("standby"), self.run.path("database"))
             self.w.start("database")

@@ -69,3 +69,5 @@ run.threads.append(run.spawn(run.deliver_late))
 run.loop(8, 0.2, recycle)
 run.finish()
 purge_the_rest()
+if "recovery" in run.loads:  # a recovery may have undone a release
+    host.c.call("FenceHost", {"holder": host.id, "reason": "promise-check"})

@@ -65,10 +65,12 @@ class Operator:
         return "tidemark recover" in self.command("status", "--timeout", "10s").stdout
 
     def recover(self, limit=180):
-        """Recovers shards for as long as `status` says to and a shard does not answer."""
+        """Recovers shards for as long as `status` says to and a shard does not answer. A database is loaded once."""
+        if self.run.postgres:
+            self.insist("recover", "--config", self.run.path("node1.toml"), "--yes", remote=False)
         t0 = now()
         while not self.world.all_shards_answer() and now() < t0 + limit:
-            if self.is_told_to_recover():
+            if not self.run.postgres and self.is_told_to_recover():
                 self.command("recover", "--yes")
             time.sleep(1)
         self.world.waited(t0, "every shard to answer, with a recovery if `status` asks for one", self.world.all_shards_answer())
