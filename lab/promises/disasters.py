@@ -22,6 +22,7 @@ class Disasters(Faults):
         """Lets the load make what must survive."""
         well = self.w.wait_until_well()
         time.sleep(10)
+        self.load_does("open their volumes")  # No checkpoint saves one whose memory comes from a lost snapshot.
         return well
 
     def kill_nodes(self):

@@ -194,8 +194,9 @@ def checkpoint():
 
 
 def follow_runbooks():
+    """It starts once all volumes are open."""
     while not over():
-        for name, step in (("pin again", pin_again), ("checkpoint", checkpoint)):
+        for name, step in (("open their volumes", lambda: None), ("pin again", pin_again), ("checkpoint", checkpoint)):
             if os.path.exists(run.path("please " + name)):
                 step()
                 os.unlink(run.path("please " + name))
