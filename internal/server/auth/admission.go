@@ -173,6 +173,14 @@ func (v visit) endIfLookUp(reply any) {
 	}
 }
 
+// endFailedListing frees the place of a listing of snapshots that has no page to send. It has only waited, as for the bucket.
+// With a pause for that wait, the retries after an outage would time out behind each other for ever.
+func (v visit) endFailedListing() {
+	if v.call == api.RepositoryServiceListSnapshotsProcedure {
+		v.listing.End()
+	}
+}
+
 // expectedSize estimates the size of a request before it is read. It assumes that a compressed
 // request is large.
 func expectedSize(req *http.Request) int {

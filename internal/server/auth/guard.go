@@ -259,6 +259,7 @@ func (g *Guard) Intercept(next connect.UnaryFunc) connect.UnaryFunc {
 		err := g.run(ctx, v.who, req.Spec().Procedure, req.Any(), func() (_ any, err error) {
 			reply, err = next(ctx, req)
 			if err != nil {
+				v.endFailedListing()
 				return nil, err
 			}
 			return reply.Any(), nil

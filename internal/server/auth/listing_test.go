@@ -1,11 +1,16 @@
 package auth
 
 import (
+	"context"
+	"errors"
+	"log/slog"
 	"net/http/httptest"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"connectrpc.com/connect"
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/internal/security/certs"
@@ -44,4 +49,47 @@ func TestOnlyLongListingsArePaused(t *testing.T) {
 	if took := timeFor(1000); took < listings*each {
 		t.Errorf("long listings took %v, so they had more than a whole core", took)
 	}
+}
+
+type listingRequest struct{ connect.AnyRequest }
+
+func (listingRequest) Spec() connect.Spec {
+	return connect.Spec{Procedure: api.RepositoryServiceListSnapshotsProcedure}
+}
+
+func TestListingsThatTimedOutDelayNoLaterOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		o := &outside{}
+		g := New(Options{Catalog: o, Bucket: o, Dir: t.TempDir(), Log: slog.Default(), Peers: func() ([]Peer, error) { return nil, nil }})
+		g.Start(t.Context())
+		admit := func() (visit, *fair.Turn) {
+			v, listing, err := g.admitRequest(httptest.NewRequest("POST", api.RepositoryServiceListSnapshotsProcedure, nil), &certs.Identity{Role: certs.User, ID: "scheduler"})
+			if err != nil {
+				t.Error(err)
+			}
+			return v, listing
+		}
+		timeOut := g.Intercept(func(context.Context, connect.AnyRequest) (connect.AnyResponse, error) {
+			time.Sleep(2 * time.Second)
+			return nil, context.DeadlineExceeded
+		})
+		var group sync.WaitGroup
+		for range listingLimits.Places {
+			group.Go(func() {
+				v, listing := admit()
+				defer listing.EndWithIntervalAs(usualListingPlaces)
+				v.who = caller(certs.Admin, "admin") // so that no rule refuses the call
+				_, err := timeOut(context.WithValue(t.Context(), visitKey{}, v), listingRequest{connect.NewRequest(&api.ListSnapshotsRequest{})})
+				if !errors.Is(err, context.DeadlineExceeded) {
+					t.Errorf("the listing did not time out: %v", err)
+				}
+			})
+		}
+		group.Wait()
+		began := time.Now()
+		admit()
+		if waited := time.Since(began); waited > 0 {
+			t.Errorf("the next listing waited for %v", waited)
+		}
+	})
 }
