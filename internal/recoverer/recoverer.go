@@ -19,34 +19,6 @@ import (
 // rounds to cross a link, and a chain has at most one link for each layer.
 const maxRounds = 4 * schema.MaxDepth
 
-// Result fails until every shard has recovered. It then returns what each has dropped,
-// or nothing if no recovery is under way.
-func Result(ctx context.Context, peers api.PeerServiceClient) ([]*api.Dropped, error) {
-	shards, err := askAll(ctx, peers)
-	if i := slices.IndexFunc(shards, (*api.RecoverShardResponse).GetRecovering); i >= 0 {
-		err = api.Errorf(api.Unavailable, "shard %d is still settling, and needs the bucket and every other shard for that", i)
-	}
-	if err != nil || !slices.ContainsFunc(shards, (*api.RecoverShardResponse).GetUnderWay) {
-		return nil, err
-	}
-	var dropped []*api.Dropped
-	for _, shard := range shards {
-		dropped = append(dropped, shard.Dropped)
-	}
-	return dropped, nil
-}
-
-func askAll(ctx context.Context, peers api.PeerServiceClient) (shards []*api.RecoverShardResponse, _ error) {
-	for len(shards) == 0 || len(shards) < int(shards[0].Shards) {
-		reply, err := peers.RecoverShard(ctx, &api.RecoverShardRequest{Shard: uint32(len(shards))})
-		if err != nil {
-			return nil, err
-		}
-		shards = append(shards, reply)
-	}
-	return shards, nil
-}
-
 // rounds asks every shard for one pass after another, until a whole round changes nothing. It is
 // safe for several of them to run at once. Shard 0 goes last in each round, so that it passes on
 // the fences that the others have reported, and says how many shards the next round must have.

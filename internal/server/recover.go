@@ -2,15 +2,47 @@ package server
 
 import (
 	"context"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tidemark/tidemark/api"
-	"github.com/tidemark/tidemark/internal/recoverer"
 )
 
 // Settle returns what the shards have dropped, once they have recovered (I12).
 func (c calls) Settle(ctx context.Context, _ *api.SettleRequest) (*api.SettleResponse, error) {
-	dropped, err := recoverer.Result(ctx, c.Peers())
-	return &api.SettleResponse{Shards: dropped}, err
+	shards, err := recoveryProgress(ctx, c.Peers())
+	if err != nil {
+		return nil, err
+	}
+	if i := slices.IndexFunc(shards, (*api.RecoverShardResponse).GetRecovering); i >= 0 {
+		return nil, api.Errorf(api.Unavailable, "shard %d is still settling, and needs the bucket and every other shard for that", i)
+	}
+	reply := &api.SettleResponse{}
+	if slices.ContainsFunc(shards, (*api.RecoverShardResponse).GetUnderWay) {
+		for _, shard := range shards {
+			reply.Shards = append(reply.Shards, shard.Dropped)
+		}
+	}
+	return reply, nil
+}
+
+// recoveryProgress asks shard 0, and then all the others side by side, because each answer may wait for the bucket (W1).
+func recoveryProgress(ctx context.Context, peers api.PeerServiceClient) ([]*api.RecoverShardResponse, error) {
+	first, err := peers.RecoverShard(ctx, &api.RecoverShardRequest{})
+	if err != nil {
+		return nil, err
+	}
+	shards := make([]*api.RecoverShardResponse, max(first.Shards, 1))
+	shards[0] = first
+	var asking errgroup.Group
+	for i := 1; i < len(shards); i++ {
+		asking.Go(func() (err error) {
+			shards[i], err = peers.RecoverShard(ctx, &api.RecoverShardRequest{Shard: uint32(i)})
+			return err
+		})
+	}
+	return shards, asking.Wait()
 }
 
 func (c calls) RecoverShard(ctx context.Context, req *api.RecoverShardRequest) (*api.RecoverShardResponse, error) {
