@@ -613,3 +613,10 @@ func TestNothingIsForwardedToAnUnsettledShard(t *testing.T) {
 		must(p.shards[0].AddLayers(t.Context(), p.request("")))
 	}
 }
+
+func TestAPassWithNothingToTellTakesOneCall(t *testing.T) {
+	reply := must(newPair(t).RecoverShard(t.Context(), &api.RecoverShardRequest{Shard: 1, Repair: true}))
+	if len(reply.Next) > 0 {
+		t.Errorf("the pass stopped at %q", reply.Next)
+	}
+}

@@ -1,6 +1,7 @@
 package recoverer
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -96,7 +97,7 @@ func (s *Shard) repair(ctx context.Context, from []byte) (next []byte, err error
 		if !tx.State.Recovery.Scanned() {
 			return recovery.RepairPage{}, errors.New("it is still comparing its rows with the bucket")
 		}
-		return recovery.Repair(tx, from, s.Batch), nil
+		return repairUntilNews(tx, from, s.Batch), nil
 	})
 	if err != nil {
 		return nil, err
@@ -105,6 +106,20 @@ func (s *Shard) repair(ctx context.Context, from []byte) (next []byte, err error
 		s.Log.Warn("settling drops a snapshot whose chain is not whole", "snapshot", id)
 	}
 	return page.Next, s.resync(ctx, page, shards)
+}
+
+// repairUntilNews repairs a page. If that ends its table with nothing to tell, it goes on to the next table,
+// because each page costs two waits for the bucket (W1). It takes at most one page from each table.
+func repairUntilNews(tx *catalog.Tx, from []byte, limit int) recovery.RepairPage {
+	for {
+		page := recovery.Repair(tx, from, limit)
+		news := len(page.Links) + len(page.Reserves) + len(page.Lost) + len(page.Named) + len(page.Moved) + len(page.Fenced)
+		beginsTable := len(page.Next) == 1 && !bytes.HasPrefix(from, page.Next)
+		if news > 0 || !beginsTable {
+			return page
+		}
+		from = page.Next
+	}
 }
 
 // resync sends each other shard its part of a page. The caller must have locked repairing.
