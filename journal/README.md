@@ -136,6 +136,7 @@ Each bug has a file in [a folder of its own](bugs/), and [one table](../docs/evi
 - [The simulation](simulation.md)
 - [Testing upgrades](testing-upgrades.md)
 - [A review of the tests that the log and sandboxes replaced](replaced-tests.md)
+- [The promise check on the log in the bucket](checking-the-log-in-the-bucket.md)
 - [What the lab's tools share](lab-plumbing.md)
 - [The torture test](torture.md)
 - [Earlier runs of the torture test](torture-runs.md)
