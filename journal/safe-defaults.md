@@ -13,7 +13,7 @@ The rule since is that the dangerous case needs the flag.
 | 2 | `volume close` drops unsaved writes. | It is refused without `--discard`. |
 | 3 | `release` ends a live volume's hold. | It is refused while the holder sends heartbeats; see below. |
 | 4 | `fence --yes` fences a host that sends heartbeats. | The node refuses that without `--even-if-alive`; see below. |
-| 5 | There are no backups. | Unchanged. The log in the bucket is to take their place. |
+| 5 | There are no backups. | Each shard keeps its log and bases in the bucket, with nothing to set up, and `status` reports a shard that has no base. |
 | 6 | A sparse diff without `--diff` zeroes the rest of the file. | With `--parent`, it must be declared as whole or as a diff. |
 | 7 | `attach --listen` serves decrypted bytes to anybody. | Beyond loopback it needs `--insecure`. |
 | 8 | A stale host displaces the newest checkpoint. | Its checkpoints displace nothing that they do not descend from. A sandbox also has one writer, with a generation. |
@@ -23,7 +23,7 @@ The rule since is that the dangerous case needs the flag.
 | 12 | The caller's clock decides what keep-last deletes. | It matters only between pushes, and only for a bare caller that states its own beginning. |
 | 13 | Disks that all go back forget about a second. | Whatever cannot be made again is answered only once the bucket has it, and old disks stop their shard. The rest is for the log in the bucket to close. |
 | 14 | After an unclean stop, the bucket grows until an operator vouches for the disks. | It is left to the log in the bucket, with which holders answer for their own holds. |
-| 15 | A restore takes over a stopped cluster's bucket. | It is left to `recover`, which loads the log and so loses nothing even then. `backup restore` is as before. |
+| 15 | A restore takes over a stopped cluster's bucket. | It is left to `recover`, which loads the log and so loses nothing even then. `backup restore` is refused while the bucket has the logs. |
 | 16 | `gc resume` does not wait for hosts that the backup lacks. | It is left to `recover`, since the log has every host. After `backup restore` it is as before. |
 | 17 | `gc dry-run` leaves out what retention will delete after a restore. | It is left to `recover`, after which rules never go back. A least time in [the trash](trash.md) makes such a deletion undoable. |
 | 18 | A second restart stops the shards. | `node may-stop` checks that, and the service waits for it; see below. |
