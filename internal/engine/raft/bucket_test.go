@@ -242,12 +242,14 @@ func (c *testCluster) tryShipped(id ids.Shard, key, value string) error {
 	})
 }
 
-// awaitShippedVoters waits until shard 0's head has exactly these voters.
+// awaitShippedVoters waits until each shard's head has exactly these voters.
 func (c *testCluster) awaitShippedVoters(nodes ...*testNode) {
 	c.Helper()
 	c.eventually(func() error {
-		if got := slices.Sorted(maps.Values(c.bucket.get(0).head.Members.Voters)); !slices.Equal(got, urlsOf(nodes)) {
-			return fmt.Errorf("the head has the voters %v, want %v", got, urlsOf(nodes))
+		for id := range ids.Shard(c.config.Shards) {
+			if got := slices.Sorted(maps.Values(c.bucket.get(id).head.Members.Voters)); !slices.Equal(got, urlsOf(nodes)) {
+				return fmt.Errorf("shard %d's head has the voters %v, want %v", id, got, urlsOf(nodes))
+			}
 		}
 		return nil
 	})

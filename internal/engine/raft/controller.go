@@ -212,6 +212,10 @@ func (st *leaderController) change(s *shard, version uint64, c cluster.Change) {
 	if err == nil && st.log.Members().Version == version {
 		err = errors.New("another change was under way")
 	}
+	if err == nil {
+		// Until the head has the change, a cold start waits for a voter that was removed.
+		st.k.e.opts.Archive.Ship(st.k.shard)
+	}
 	st.k.log.Info("changing members", "action", c.Action, "node", c.URL, "replica", c.ID, "error", fmt.Sprint(err))
 }
 

@@ -30,6 +30,7 @@ func TestJoinReplaceAndAddShards(t *testing.T) {
 
 	// The replicas that joined restart, and new shards do without the lost founder.
 	rest := c.up()
+	c.awaitShippedVoters(rest...) // a cold start asks the head's voters (G2)
 	c.stop(rest...)
 	c.config.Shards = 3
 	c.start(rest...)
