@@ -25,6 +25,7 @@ import (
 
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/config"
+	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/local"
 )
 
@@ -193,6 +194,7 @@ func (a *audit) tryRoles(t *testing.T, hostsNeedGrants bool) {
 	var theirs fields
 	a.try(bearers["bob"].https, 5*time.Second, a.nodes[0], "TenantService/ListNamespaces", fields{"namespaces": []string{"ml"}}, &theirs)
 	a.expect("trespass", "a user lists another's namespace", theirs["namespaces"], nil)
+	a.trySandboxes(bearers, holder, hostsNeedGrants)
 	a.tryForgeries(bearers["vm2"], bearers["bob"], kept.Hold, holder)
 	a.tryOtherDoors(map[string]*http.Client{"nobody": nobody, "a host": bearers["vm"].https, "a user": bearers["ada"].https, "an admin": a.https})
 
@@ -200,6 +202,45 @@ func (a *audit) tryRoles(t *testing.T, hostsNeedGrants bool) {
 	if _, refused := a.command(nil, "certs", "issue", "user", "eve", "--namespace=ml/eve", "--dir", a.cluster.Authority()); refused == "" {
 		a.point("ml/eve/app:1", a.publish(holder, "ml/eve", nil))
 		a.expect("trespass", "a user of ml removes a name of ml/eve", a.answer(bearers["ada"].https, a.nodes[0], "SetName", fields{"token": token(), "name": "ml/eve/app:1"}), denied)
+	}
+}
+
+// trySandboxes checks who gets past the guard of SandboxService. Sandboxes are off, so those callers are
+// told that. TestSandboxesOfTenants, in package test, checks what the shards refuse when they are on.
+func (a *audit) trySandboxes(bearers map[string]bearer, holder string, hostsNeedGrants bool) {
+	const switchedOff = "invalid_argument"
+	hosts := []string{"vm", "vm2", "v", "ml"}
+	id := ids.Sandbox{Serial: 1}.String()
+	change := fields{"token": token(), "sandbox": id}
+	for _, row := range []struct {
+		method  string
+		req     fields
+		may     string // besides the admin
+		anyHost bool   // hosts may too, unless they need grants
+	}{
+		{"CreateSandbox", fields{"token": token(), "name": "ml/box"}, "ada", true},
+		{"GetSandbox", fields{"sandbox": id}, "ada bob", true},
+		{"ListSandboxes", fields{"namespace": "ml"}, "ada", false},
+		{"ListCheckpoints", fields{"sandbox": id}, "ada bob", false},
+		{"CloseSandbox", fields{"sandbox": id, "holder": holder}, "vm", false},
+		{"RollBackSandbox", change, "ada bob", false},
+		{"SetSandboxExpiry", change, "ada bob", false},
+		{"DeleteSandbox", change, "ada bob", false},
+		{"UndeleteSandbox", change, "ada bob", false},
+	} {
+		for who, b := range bearers {
+			asHost := row.anyHost && slices.Contains(hosts, who)
+			want := denied
+			switch {
+			case asHost && hostsNeedGrants:
+				want = "not_granted"
+			case asHost, who == "admin", slices.Contains(strings.Fields(row.may), who):
+				want = switchedOff
+			}
+			for _, node := range a.nodes {
+				a.expect("trespass", who+" calls "+row.method, a.answer(b.https, node, "SandboxService/"+row.method, row.req), want)
+			}
+		}
 	}
 }
 
@@ -267,6 +308,14 @@ func (a *audit) tryOtherDoors(callers map[string]*http.Client) {
 	doors["POST /tidemark.v1.TenantService/SetExpiry"] = "a user, an admin"
 	doors["POST /tidemark.v1.TenantService/BeginChange"] = "a user, an admin"
 	doors["POST /tidemark.v1.AccessService/GetCaller"] = bearers
+	// trySandboxes has the rows for these.
+	const sandboxes = "POST /tidemark.v1.SandboxService/"
+	doors[sandboxes+"CreateSandbox"] = bearers
+	doors[sandboxes+"GetSandbox"] = bearers
+	doors[sandboxes+"CloseSandbox"] = "a host, an admin"
+	for _, method := range []string{"ListCheckpoints", "RollBackSandbox", "SetSandboxExpiry", "DeleteSandbox", "UndeleteSandbox"} {
+		doors[sandboxes+method] = "a user, an admin"
+	}
 	posing := map[string]string{"Content-Type": "application/json", "Tidemark-From": a.nodes[1], "X-Forwarded-For": "127.0.0.1"}
 	for door, may := range doors {
 		method, path, _ := strings.Cut(door, " ")
