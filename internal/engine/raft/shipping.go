@@ -48,7 +48,9 @@ func (s *shard) View() (engine.View, error) {
 		return nil, err
 	}
 	v := &rowsView{breaker: s.r.breaker, rows: snapshot}
+	v.reads.Add(1)
 	err = v.breaker.Do(func() (err error) {
+		defer v.reads.Done()
 		v.point.At, v.point.Guard, err = snapshot.State()
 		return err
 	})
@@ -67,6 +69,7 @@ type rowsView struct {
 	point        engine.Point
 	breaker      *breaker.Breaker
 	stopWatching func() bool
+	reads        sync.WaitGroup // a read outlasts its caller if the breaker trips
 
 	mu   sync.Mutex
 	rows *rows.View // nil once it is released
@@ -99,7 +102,9 @@ func (v *rowsView) page(from []byte) (*engine.Batch, []byte, error) {
 		page *engine.Batch
 		next []byte
 	}
+	v.reads.Add(1)
 	read, err := breaker.Get(v.breaker, func() (read result, err error) {
+		defer v.reads.Done()
 		read.page, read.next, err = snapshot.Page(from)
 		return read, err
 	})
@@ -119,5 +124,8 @@ func (v *rowsView) release() error {
 	if snapshot == nil {
 		return nil
 	}
-	return snapshot.Close()
+	return v.breaker.Finish(func() error {
+		v.reads.Wait()
+		return snapshot.Close()
+	})
 }
