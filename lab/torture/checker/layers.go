@@ -198,7 +198,7 @@ func (c *checker) addRead(e *history.Event) {
 }
 
 // scratchKey matches the objects that nodes write only to delete them again.
-var scratchKey = regexp.MustCompile(`^tidemark/(probes/[A-Z2-7]{26}|ballast/([0-9]{2}-[0-9]{2}|whole|trial))$`)
+var scratchKey = regexp.MustCompile(`^tidemark/(probes/[A-Z2-7]{26}(-[A-Z2-7]{26})?|ballast/([0-9]{2}-[0-9]{2}|whole|trial))$`)
 
 // segmentKey matches a segment of a list of deletions, and captures its repository and the time at which it was written.
 var segmentKey = regexp.MustCompile(`^tidemark/([a-z0-9]+)/deleted/[0-9]+/([0-9]+)-[A-Z2-7]{26}$`)
