@@ -21,21 +21,21 @@ func TestALatePublishUnderARuleDeletesNothingNewer(t *testing.T) {
 	stage(t, o, func(ctx context.Context, r *run, stale *workload.Session) error {
 		const namespace = "ruled"
 		// prepare returns a publish that has yet to be sent. Its host keeps the hold, as a running VM does.
-		prepare := func(s *workload.Session) history.Event {
+		prepare := func(s *workload.Session, step int64) history.Event {
 			built, _ := s.Build(nil, 1)
 			s.Pin(built.Head)
 			request := s.Request(history.Publish, built.Head)
-			request.Name = namespace
+			request.Name, request.Writer, request.Step = namespace, "vm", step
 			return request
 		}
-		delayed := prepare(stale)
+		delayed := prepare(stale, 3)
 		successor := r.users.Session(ctx, stale.Register("successor", "scene"))
-		first := successor.Call(prepare(successor)).Live()
+		first := successor.Call(prepare(successor, 1)).Live()
 		if !r.injector.FailOver(ctx, r.cluster.Nodes()[0].Name) {
 			return errors.New("the cluster did not recover from the loss of a node")
 		}
 		time.Sleep(2 * time.Second) // clocks that differ by less than a second may both be right
-		second := successor.Call(prepare(successor)).Live()
+		second := successor.Call(prepare(successor, 2)).Live()
 		late := stale.Call(delayed).Live()
 		if first == "" || second == "" || late == "" {
 			return errors.New("a publish was refused")
@@ -46,7 +46,8 @@ func TestALatePublishUnderARuleDeletesNothingNewer(t *testing.T) {
 			r.record.Add(history.Event{Op: history.DeleteSnapshot, Snapshot: id, Start: r.record.Now(), Result: history.Unavailable})
 		}
 		tenants := api.NewTenantServiceClient(r.users.HTTP(), r.cluster.File().URLs()[0])
-		rule := &api.SetRetentionRequest{Token: ids.NewToken().String(), Namespace: namespace, Rule: &api.RetentionRule{KeepLast: 1}, SkipTrash: true}
+		keepOne := &api.RetentionRule{KeepLast: 1, AcrossLabels: true} // the workload gives each snapshot a label of its own
+		rule := &api.SetRetentionRequest{Token: ids.NewToken().String(), Namespace: namespace, Rule: keepOne, SkipTrash: true}
 		err := await(ctx, "the rule is set", func() bool {
 			_, err := tenants.BeginChange(ctx, &api.BeginChangeRequest{Token: rule.Token})
 			if err == nil {

@@ -123,6 +123,9 @@ type Event struct {
 	Altered bool `json:"altered,omitempty"`
 	// Uploaded marks a Seal or a Publish that says that the store has confirmed the uploads of its chain.
 	Uploaded bool `json:"uploaded,omitempty"`
+	// Writer and Step make a Publish a checkpoint of a running VM.
+	Writer string `json:"writer,omitempty"`
+	Step   int64  `json:"step,omitempty"`
 	// Settled marks a listing made after the cluster has had time to catch up.
 	Settled bool `json:"settled,omitempty"`
 

@@ -211,7 +211,7 @@ func (a *Answer) send(ctx context.Context, stub api.RepositoryServiceClient) (er
 		return err
 	case history.Publish:
 		r, err := stub.Publish(ctx, &api.PublishRequest{Token: a.Token, Holder: a.Holder, Head: a.Layer, Uploaded: a.Uploaded,
-			Namespace: a.Name, Labels: map[string]string{tokenLabel: a.Token}})
+			Namespace: a.Name, Labels: map[string]string{tokenLabel: a.Token}, Writer: a.Writer, Step: a.Step})
 		a.Things = []history.Thing{snapshotOf(r.GetSnapshot())}
 		return err
 	case history.GetSnapshot:
