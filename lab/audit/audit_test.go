@@ -57,6 +57,8 @@ type audit struct {
 	nodes       []string
 	sdk         *client.Client
 	distant     *client.Client // its pins are slow
+
+	beginning sync.Mutex // see beginMove
 }
 
 func TestAudit(t *testing.T) {

@@ -92,8 +92,16 @@ func (s slowPins) RoundTrip(req *http.Request) (*http.Response, error) {
 	return s.next.RoundTrip(req)
 }
 
+// beginMove begins one move at a time, so that the dates of their tokens tell the rules which was begun later.
+func (a *audit) beginMove() string {
+	a.beginning.Lock()
+	defer a.beginning.Unlock()
+	time.Sleep(time.Millisecond) // the unit of those dates
+	return a.begun("")
+}
+
 func (a *audit) moveName(name, to string) event {
-	e := event{Op: "set", Token: token(), Name: name, Snapshot: to}
+	e := event{Op: "set", Token: a.beginMove(), Name: name, Snapshot: to}
 	if rand.N(2) == 0 {
 		e.Expected = new(a.getName(name))
 	}
@@ -116,7 +124,7 @@ func (a *audit) setName(e event) event {
 }
 
 func (a *audit) point(name, to string) event {
-	return a.setName(event{Op: "set", Token: token(), Name: name, Snapshot: to})
+	return a.setName(event{Op: "set", Token: a.beginMove(), Name: name, Snapshot: to})
 }
 
 func (a *audit) getName(name string) string {
