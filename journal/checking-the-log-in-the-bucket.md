@@ -7,7 +7,7 @@ Descent retention, the trash, sandboxes, answers that wait for the bucket and `r
 ## The runs
 
 Up to nine ran at once on 10 to 20 shared cores, at a load average of 140 to 390. A commit took 0.1 to 1 s, and callers give up after 2.5 s.
-So a run saw up to about 3,500 snapshots where 10,000 are usual, and only one or two disasters. From 3156e558 on, the files were in memory.
+So most runs saw under 3,500 snapshots where 10,000 are usual, and only one or two disasters. From 3156e558 on, the files were in memory.
 
 | Commit | Configuration | Faults | Calls | Result |
 |---|---|--:|--:|---|
@@ -30,6 +30,8 @@ So a run saw up to about 3,500 snapshots where 10,000 are usual, and only one or
 | The same | `retention` | 60 | 40,253 | **Broke 37** twice |
 | The same | `rebuilds`, for 150 s with only rolled-back disks | 26 | 33,656 | Held |
 | The same | `growth` | 54 | 32,944 | Held |
+| The same | `moves` | 61 | 38,710 | Held |
+| The same | `lasting` | 73 | 62,188 | Held |
 
 A run that breaks 34 ends at once, so `pruned` also accused the lines that it had cut short (46 and 47).
 `plain` and `secure` were repeated at 3156e558 because the disk was saturated, and a mistake of the check had ended half of their faults.
@@ -40,7 +42,7 @@ The runs with the fixes had twice the cores, so they do not show what each fix g
 **Settling was too slow (34).** After an unclean stop, the shards took 80 s to over 180 s to agree about a few thousand rows, and refused deletions and retention meanwhile.
 Each round takes the shards in turn, each pass had at least seven pages, and each page now waits for the bucket at least twice.
 
-| Fix | What it gains by itself |
+| Fix (1ec0fcc6, 003b8be0, 52e9190c) | What it gains by itself |
 |---|---|
 | One step passes over the tables that have nothing to tell. | A pass with no news takes one call in place of seven. |
 | `Settle` asks the shards side by side. Before, `gc resume --timeout 5s` timed out even after they had settled. | Two waits in place of one for each shard |
