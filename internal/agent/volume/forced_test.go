@@ -34,10 +34,8 @@ func (r *repository) output(t *testing.T, args ...string) (string, error) {
 	return string(output), nil
 }
 
-// The only disk that is left has both snapshots, but neither the volumes' holds nor the checkpoint.
-// The bucket has the checkpoint, but not the idle volume's hold.
-func TestVolumesOutliveTheLossOfAMajority(t *testing.T) {
-	t.Parallel()
+// startReplicatedRepository starts three nodes. While the flag is set, their shard can ship nothing.
+func startReplicatedRepository(t *testing.T) (*repository, *atomic.Bool) {
 	var refusesHeads atomic.Bool
 	tap := &storetap.Tap{Request: func(reply http.ResponseWriter, req *http.Request, store http.Handler) {
 		if refusesHeads.Load() && req.Method == http.MethodPut && strings.Contains(req.URL.Path, "/owners/") {
@@ -58,6 +56,14 @@ func TestVolumesOutliveTheLossOfAMajority(t *testing.T) {
 		}
 		c.Stores[0].URL = tapURL
 	}})
+	return r, &refusesHeads
+}
+
+// The only disk that is left has both snapshots, but neither the volumes' holds nor the checkpoint.
+// The bucket has the checkpoint, but not the idle volume's hold.
+func TestVolumesOutliveTheLossOfAMajority(t *testing.T) {
+	t.Parallel()
+	r, refusesHeads := startReplicatedRepository(t)
 	h := newHost(t, r)
 	h.options = volume.WithCheckEvery(h.options, time.Second)
 	h.restart()
@@ -136,4 +142,40 @@ func TestAVolumeCanBeReadIfTheCatalogIsLostJustAfterACheckpoint(t *testing.T) {
 	publish(t, h, v)
 	r.Nodes()[0].Kill()
 	expect(t, v, want)
+}
+
+// The bucket's log has a volume's hold and not its release, so a recovery brings the hold back.
+func TestAReleaseThatARecoveryUndoesIsRepeated(t *testing.T) {
+	t.Parallel()
+	r, refusesHeads := startReplicatedRepository(t)
+	h := newHost(t, r)
+	h.options = volume.WithCheckEvery(h.options, time.Hour) // so that the test sees the hold come back
+	h.restart()
+	saved := func(name string) (*volume.Volume, string) {
+		v := create(t, h, name, map[string]int64{"disk": 0})
+		write(t, v, "disk", noise(block), 0)
+		return v, publish(t, h, v).Head
+	}
+	closed, closedHead := saved("closed")
+	h.awaitHolds(closedHead)
+	_, keptHead := saved("kept") // its publish ships the first hold too
+	h.awaitHolds(closedHead, keptHead)
+
+	refusesHeads.Store(true)
+	must(t, closed.Close(h.ctx()))
+	h.awaitHolds(keptHead)
+	for _, node := range r.Nodes() {
+		node.Kill()
+		must(t, os.RemoveAll(node.Dir))
+	}
+	refusesHeads.Store(false)
+	for _, node := range r.Nodes() {
+		must(t, node.Start())
+	}
+	eventually(t, func() error { return r.command(t, "recover", "--yes") })
+	h.awaitHolds(closedHead, keptHead)
+
+	h.options = volume.WithCheckEvery(h.options, time.Second)
+	h.restart()
+	h.awaitHolds(keptHead)
 }
