@@ -1,7 +1,6 @@
 package test
 
 import (
-	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -11,6 +10,7 @@ import (
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
 	"github.com/tidemark/tidemark/internal/config"
+	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/local"
 )
 
@@ -35,16 +35,16 @@ func TestALostDraftKeepsItsParentAndIsUploadedAgain(t *testing.T) {
 		c.Testing.Doubt = true
 		c.Testing.Sandboxes = true // for Beside
 	}})
-	first := w.host
-	near := w.publishDurably()
-	garbage := w.publishDurably()
-	for i := 0; w.host.ID()[:2] == first.ID()[:2]; i++ { // New chains begin on their holder's shard.
-		w.host = w.register(fmt.Sprint("other-", i), "first")
+	var onShard [2][]saved
+	for len(onShard[0]) < 2 || len(onShard[1]) < 2 { // A new chain may begin on any shard.
+		published := w.publishDurably()
+		shard, _ := ids.ShardOf(published.Id)
+		onShard[shard] = append(onShard[shard], published)
 	}
-	far := w.publishDurably()
-	farGarbage := w.publishDurably()
-	w.expect(far.Id[:2] != near.Id[:2], far)
-	w.host = first
+	near := onShard[0][0]
+	garbage := onShard[0][1]
+	far := onShard[1][0]
+	farGarbage := onShard[1][1]
 	host := w.enrolledHost()
 
 	w.stopRecords(refusing)
