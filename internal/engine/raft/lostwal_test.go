@@ -41,6 +41,9 @@ func crashAfterWrite(t *testing.T, replicas int) *testCluster {
 }
 
 func (c *testCluster) crashAll() {
+	// The nodes run on for a moment after their disks are copied, and must ship nothing of that.
+	wasDown := c.bucket.down.Swap(true)
+	defer c.bucket.down.Store(wasDown)
 	var resumes, restores []func()
 	for _, n := range c.nodes {
 		resumes = append(resumes, n.hangLog())

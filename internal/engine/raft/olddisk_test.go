@@ -172,6 +172,7 @@ func TestTheSurvivorsRealDiskReturnsAfterARecovery(t *testing.T) {
 			c.write(0, "k", "recovered")
 			c.start(c.others(survivor)...)
 			c.awaitBalance(3)
+			c.awaitShippedVoters(c.nodes...) // a cold start asks the head's voters (G2)
 
 			survivor.stop()
 			mount()
