@@ -52,3 +52,19 @@ The test's one connection no longer fills a shard, so `TestAShardThatIsFullOfPub
 - Pins and releases are still admitted by count and not by queueing delay, and releases do not go first.
 - The SDKs have no budget for retries, and abandoned tokens are not cancelled cheaply.
 - Raft has no CPU of its own, and a leader that is slow from its own load may still be moved.
+
+## The benchmark with pacing
+
+1eaaa134 and 76c33db6 ran in turn on 32 cores: `tidemark-lab bench --layers 200000 --working-set 30000 --rate 8000 --duration 20s`, with a local store and no tickets.
+All six runs held the rate, with no miss and no violation, so pacing refuses nothing there. The second commit also has the log in the bucket, which explains the publishes. Times are in ms.
+
+| Run | The cores waited for their host | Pin p99 | Add p99 | Publish p50 | Publish p99 | The nodes' CPU for a reference |
+|---|--:|--:|--:|--:|--:|--:|
+| Old 1 | 7 s | 14.0 | 18.4 | 23.9 | 48 | 1.24 |
+| New 1 | 11 s | 19.1 | 25.0 | 74.8 | 124 | 1.28 |
+| Old 2 | 19 s | 15.4 | 22.0 | 28.4 | 56 | 1.23 |
+| New 2 | 8 s | 14.3 | 20.4 | 67.1 | 105 | 1.26 |
+| Old 3 | 2 s | 12.7 | 18.0 | 24.7 | 45 | 1.16 |
+| New 3 | 8 s | 14.9 | 19.8 | 69.1 | 109 | 1.26 |
+
+By the medians, a pin's p99 rose by 6%, an add's by 11%, and a publish's median by 44 ms. The slowest pin rose from 24–46 to 70–92 ms. The aim is 10% and 60 ms with the store 20 ms away, which the benchmark cannot yet arrange.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
+	"github.com/tidemark/tidemark/internal/base/testreport"
 	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/ids"
 	"github.com/tidemark/tidemark/internal/local"
@@ -108,7 +109,7 @@ func TestOnlyAGroupThatShipsSaysDurablyThatAHoldHasEnded(t *testing.T) {
 func TestDeletionWaitsForAnAttachThatHasCrashed(t *testing.T) {
 	t.Parallel()
 	if _, err := exec.LookPath("qemu-img"); err != nil {
-		t.Skip(err)
+		testreport.CannotRun(t, err)
 	}
 	w, lose := startDoubting(t)
 	garbage := w.publishDurably()
