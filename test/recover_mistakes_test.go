@@ -2,9 +2,11 @@ package test
 
 import (
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -13,7 +15,7 @@ import (
 	"github.com/tidemark/tidemark/internal/engine/raft"
 	"github.com/tidemark/tidemark/internal/local"
 	"github.com/tidemark/tidemark/internal/local/localtest"
-	"github.com/tidemark/tidemark/lab/knownbug"
+	"github.com/tidemark/tidemark/lab/storetap"
 )
 
 func TestAShardThatHasLostItsHeadAndItsDisksIsNotFoundedAgain(t *testing.T) {
@@ -126,15 +128,34 @@ func TestFromDisksDiscardsNoLogThatIsWhole(t *testing.T) {
 
 func TestFsckFindsThatALogCannotBeLoaded(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.Open(t, "unwatched-log")
-	w := enter(t, startCluster(t, 1, 1, time.Hour))
-	w.publish("", 1)
+	var refusesBases atomic.Bool
+	tap := &storetap.Tap{Request: func(reply http.ResponseWriter, req *http.Request, store http.Handler) {
+		if refusesBases.Load() && req.Method == http.MethodPut && strings.Contains(req.URL.Path, ".part0") {
+			reply.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
+		store.ServeHTTP(reply, req)
+	}}
+	t.Cleanup(tap.Close)
+	w := enter(t, localtest.Start(t, local.Options{Nodes: 1, Shards: 1, Front: tap.Front}))
+	kept := w.publish("", 1)
+	w.cli(0, "fsck")
 	parts, _ := filepath.Glob(objectPath(w.store, "tidemark/*/log/0/*/*.part0"))
 	w.expect(len(parts) == 1, parts)
+	refusesBases.Store(true)
 	w.check(os.Remove(parts[0]))
-	if w.command(localtest.Binary(w), "fsck").Run() == nil {
-		bug.Fatalf("fsck finds nothing, although the shard's only base has lost its rows")
-	}
+	w.wantText(w.cli(5, "fsck"), filepath.Base(parts[0]), "it is missing")
+	w.wantText(w.cli(1, "status"), filepath.Base(parts[0]), "it is missing")
+
+	refusesBases.Store(false)
+	eventually(w, "a new base has mended the log", func() bool { return w.collector(0).Ownership.Problem == nil })
+	w.cli(0, "fsck")
+	node := w.cluster.Nodes()[0]
+	node.Kill()
+	w.check(os.RemoveAll(node.Dir))
+	w.start(node)
+	w.recover()
+	w.restore(kept)
 }
 
 func TestNodesAtNewAddressesRecoverWithTheOldFounders(t *testing.T) {

@@ -129,7 +129,7 @@ func (n *node) runEpoch(ctx context.Context, id ids.Shard, rows engine.Shard) er
 			owner.Tasks(), local.Tasks(collector.DefaultSizes.Batch), local.DoubtTasks(collector.DefaultSizes.Batch), local.Recoverer.Tasks(),
 			local.SandboxTasks(n.router.Clocks().Now, n.config.Collector.TokenWindow),
 			local.Collector.Tasks(), local.Scrubber.Tasks(), []task.Task{local.Collector.Brake(), local.Migration(), local.KeyScan(), local.LossReports()},
-			[]task.Task{local.Backup.EndReserves(local.Peers, &n.clock)},
+			[]task.Task{local.Backup.EndReserves(local.Peers, &n.clock), shipper.ReadBack()},
 		))
 		return nil
 	})

@@ -2,6 +2,7 @@ package ownership
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"time"
@@ -47,6 +48,12 @@ func (o *Owner) describeLog(reply *api.Ownership, state schema.State) {
 func (o *Owner) baseProblem(log shipper.Status) *api.Problem {
 	overdue := o.Shipper.Now().Sub(time.UnixMilli(log.Base.Taken)) > o.Shipper.BaseEvery+time.Hour
 	switch {
+	case log.Damage != nil:
+		return &api.Problem{
+			Kind:   "log_damaged",
+			What:   fmt.Sprintf("%v; it cannot be recovered from the bucket until its rows have been copied there again (%v)", log.Damage, baseProgress(log)),
+			Advice: "keep the nodes' disks, mend the store if the copy fails, and find out what changed the object, such as a lifecycle rule",
+		}
 	case log.Shipped.Index == 0, log.Age < roundTimeout: // A small shard's first base is not worth a report.
 	case log.Base.Name == "":
 		return &api.Problem{
@@ -62,6 +69,18 @@ func (o *Owner) baseProblem(log shipper.Status) *api.Problem {
 		}
 	}
 	return nil
+}
+
+// CheckLog reads back the shard's log, and reports the first damage that would stop a recovery. A nil owner has no log.
+func (o *Owner) CheckLog(ctx context.Context, report func(problem string)) error {
+	if o == nil || o.Shipper == nil {
+		return nil
+	}
+	damage, err := o.Shipper.Check(ctx)
+	if damage != nil {
+		report(fmt.Sprintf("%v; the shard is writing a new base, which mends the log", damage))
+	}
+	return err
 }
 
 func baseProgress(log shipper.Status) error {

@@ -310,7 +310,10 @@ func (l *Local) Check(ctx context.Context, req *api.CheckRequest) (*api.CheckRes
 	err = l.Scrubber.Sample(ctx, req, report)
 	// Whoever reads the report may publish on another shard at once. A shard that does not answer is told later.
 	_ = l.TellLosses(ctx)
-	return report, err
+	if err != nil {
+		return nil, err
+	}
+	return report, l.Owner.CheckLog(ctx, func(problem string) { collector.Note(report, problem) })
 }
 
 // Publish confirms a snapshot only once its date has passed, if descendants on other shards cannot learn that date.

@@ -28,7 +28,7 @@ func (s *Shipper) baseIsDue() bool {
 	}
 	base, found := d.head.Base()
 	switch {
-	case !found, base.At.Index < s.baseWanted, s.outgrown():
+	case !found, base.At.Index < s.baseWanted, s.outgrown(), s.finding.affects(d.head):
 		return true
 	}
 	return s.Now().Sub(time.UnixMilli(base.Taken)) >= s.BaseEvery
@@ -75,6 +75,7 @@ func (s *Shipper) stepBase(ctx context.Context) (finished bool, err error) {
 	job, due := s.baseJob, s.baseIsDue()
 	// Only a new base lets a log be trimmed, so without one it would use up a full bucket's ballast.
 	lineage, needed := s.draft.head.Lineage, s.draft.awaitsBase || s.outgrown()
+	needed = needed || s.finding.affects(s.draft.head)
 	s.baseJob, s.baseBusy = nil, true
 	s.mu.Unlock()
 	defer func() { s.putBack(job, err) }()

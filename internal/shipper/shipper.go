@@ -84,6 +84,7 @@ type Shipper struct {
 	baseBusy    bool     // a step has taken baseJob
 	baseWanted  uint64   // somebody has asked for a base at this index or later
 	baseFailure error    // why the last step of a base failed
+	finding     *finding // the latest damage that was found, which may have been mended
 	closed      bool
 }
 
@@ -134,6 +135,8 @@ type Status struct {
 	AwaitsBase  bool
 	BaseFailure error
 	Puts        Puts
+	// Damage is what would stop a recovery. It is nil again once a head names a base that mends it.
+	Damage *bucketlog.DamageError
 }
 
 // Status does not block.
@@ -146,6 +149,9 @@ func (s *Shipper) Status() Status {
 	if s.confirmed != nil {
 		status.Shipped = s.confirmed.End
 		status.Base, _ = s.confirmed.Base()
+		if s.finding.affects(*s.confirmed) {
+			status.Damage = s.finding.damage
+		}
 	}
 	return status
 }
