@@ -37,6 +37,24 @@ A killed replica may never have flushed those, so such files are kept too.
 | Tests of programs older than 1eaaa134, and of writers' rows | Gone with their code. |
 | Six planted bugs | Gone with their code. `rejoinsByIndex` stands for `abandonedDiskRuns`, and `descent.txt` for three about writers. |
 
+## Later changes
+
+Another model, which wrote none of these, read their diffs. Its verdicts are **model-labelled**, and rest on reading alone.
+
+| Change | Verdict |
+|---|---|
+| e52490c7: the twin founder does not see the mark `served` | As strict. The twin is to see the bucket from before the founding, and no assertion has changed. |
+| 32693509: `publishesShareWithPins` has a test in `internal/server` | As strict for that bug. **Weaker end to end:** the flood in `test` no longer fills a shard, and the new test sets each call's class itself. |
+| a2d85c8a: `TestFsckOnALosingHistoryReportsNoLoss` leaves the simulation | Stricter. The seed had come to prove nothing, and the new test also checks that the owner does report the loss. |
+| a2d85c8a: the idle volume opens last, `wantLogsLost`, `runACopyOfTheCatalog` | Stricter. They add a fault or a condition, and remove none. |
+| 44fac1c8: `TestJoinReplaceAndAddShards` waits until the new voters are shipped | **Weaker.** It fits G2, but in 1eaaa134 a crash just after a removal needed no operator, and now it can. That interval has no test. `awaitShippedVoters` is stricter. |
+| e43b8a69: the audit's roles for sandboxes | Right, since the calls are meant for those roles. It expects an exact answer for each call and credential. |
+| 7d539721: the audit begins its moves of names | The rules are as strict, and the moves still race. **The workload is narrower:** tokens never tie, and no two moves are begun at once. |
+| 6fa7c200: the probe's keys in the torture's checker | As strict. It admits one more shape of key, only under `tidemark/probes/`. |
+| 0c2ea4a2: the late publish names its writer | As strict under the new rule. The stale host has the highest step, and `across_labels` makes the snapshots compete. It no longer covers a host that names no writer. |
+| ccb5453e: `why` takes a snapshot | As strict. It checks the new answer, and still that another kind of ID is refused. |
+| f8ab3f8f: `TestTenantsAfterARestore` sets its rule with `SetRetentionNow` | As strict. That asks for the former behaviour, and no assertion has changed. |
+
 ## What stays weaker
 
 - **Disks that return after `recover --from-disks` are erased,** although they may have the only copy of acknowledged commits. A forced start kept them.

@@ -27,6 +27,9 @@ A listing does not prove that the bytes are there, so it also reads the end of
 each object of a random sample of layers. --sample all reads from every layer,
 and --whole reads and hashes every byte of those in the sample.
 
+It reads all that a recovery would load of each shard's log in the bucket. A
+shard mends any damage there by itself, with a new copy of its rows.
+
 After a restore or a recovery it first waits for the shards to settle.`,
 		Example: `  tidemark fsck
   tidemark fsck --sample all --whole
