@@ -8,8 +8,10 @@ import (
 	"github.com/tidemark/tidemark/internal/base/clock"
 	"github.com/tidemark/tidemark/internal/catalog"
 	"github.com/tidemark/tidemark/internal/catalog/catalogtest"
+	"github.com/tidemark/tidemark/internal/catalog/registry"
 	"github.com/tidemark/tidemark/internal/catalog/schema"
 	"github.com/tidemark/tidemark/internal/catalog/synthetic"
+	"github.com/tidemark/tidemark/internal/engine"
 	"github.com/tidemark/tidemark/internal/engine/memory"
 	"github.com/tidemark/tidemark/internal/ids"
 )
@@ -21,12 +23,16 @@ type steppedOrder struct {
 	t *testing.T
 }
 
-func beginStepped(t *testing.T) steppedOrder {
-	order, err := Begin(t.Context(), memory.New(), Settings{Clock: &clock.System{}, TokenWindow: time.Hour})
+func beginEpoch(t *testing.T, rows engine.Shard) steppedOrder {
+	order, err := Begin(t.Context(), rows, Settings{Clock: &clock.System{}, TokenWindow: time.Hour})
 	if err != nil {
 		t.Fatal(err)
 	}
-	o := steppedOrder{order, t}
+	return steppedOrder{order, t}
+}
+
+func beginStepped(t *testing.T) steppedOrder {
+	o := beginEpoch(t, memory.New())
 	o.commit(catalogtest.Own)
 	return o
 }
@@ -88,4 +94,33 @@ func TestALeaderIssuesNoMoreSerialsThanItsSuccessorSkips(t *testing.T) {
 	}
 	o.commit(func(*catalog.Tx) {})
 	o.commit(issueMost)
+}
+
+func TestALeaderRegistersNoNewHostUntilItsEpochIsShipped(t *testing.T) {
+	rows := memory.New()
+	var err error
+	register := func(host string) func(*catalog.Tx) {
+		return func(tx *catalog.Tx) { _, err = registry.Register(tx, host, "boot") }
+	}
+	ship := func(tx *catalog.Tx) { tx.State.Shipping.Below = tx.NewSerial() + 1 }
+	first := beginEpoch(t, rows)
+	first.commit(catalogtest.Own)
+	first.commit(func(tx *catalog.Tx) { tx.State.Shards = 1 })
+	first.commit(register("known"))
+	first.commit(ship)
+
+	next := beginEpoch(t, rows)
+	next.commit(register("known"))
+	if err != nil {
+		t.Errorf("a known boot needs no bucket, and got %v", err)
+	}
+	next.commit(register("new"))
+	if !errors.Is(err, schema.ErrNewEpoch) {
+		t.Errorf("the first leader may have given the next number to another host, and a new one got %v", err)
+	}
+	next.commit(ship)
+	next.commit(register("new"))
+	if err != nil {
+		t.Errorf("the epoch is shipped, and a new host got %v", err)
+	}
 }

@@ -36,6 +36,11 @@ func Register(tx *catalog.Tx, host, bootID string) (ids.Holder, error) {
 		tx.RestsOn(holder.Stamp)
 		return holder.ID, nil
 	}
+	// An earlier leader may have given the next number to another host, and never committed that. Its
+	// decisions can come back until this epoch is shipped, and nodes never forget a number's host (G10).
+	if !tx.State.EpochShipped() {
+		return ids.Holder{}, schema.ErrNewEpoch
+	}
 	// After a rollback of both catalog and bucket, a holder that was recalled may have the next number.
 	for tx.State.LastHolder < math.MaxUint32 && tx.HasHolder(tx.State.LastHolder+1) {
 		if _, due := tx.State.WantsHolders(); due {

@@ -90,6 +90,6 @@ var ErrUndeleted = errors.New("the snapshot has come back from the trash, and th
 var (
 	ErrFutureToken     = errors.New("the token is from the future; check the clocks of the caller and the nodes")
 	ErrOriginalUnknown = errors.New("the shard of the snapshot that is being copied has not answered")
-	ErrNewEpoch        = errors.New("nothing keeps that layer, so the shard's new leader pins it only once it has written to the bucket")
+	ErrNewEpoch        = errors.New("the shard's new leader must write to the bucket before it registers a host, or pins a layer that nothing keeps")
 	ErrUnchecked       = errors.New("the store has not said whether the layer's bytes are there")
 )
