@@ -45,6 +45,19 @@ func (w *world) shippingCopies() {
 	w.copies()
 }
 
+// trimmingCopies is the script of the family TrimmingCopies.
+func (w *world) trimmingCopies() {
+	w.shrinkLogs()
+	w.logSettings.BaseEvery = time.Second
+	w.logSettings.Keep = 0
+	w.withCopies(func() {
+		w.mix.Span = 40 * time.Second
+		w.mix.Pace = time.Second
+		w.mix.Faults.RecordLost = oneOf(w, 0.2, 0.4)
+		w.rivals()
+	})
+}
+
 // shrinkLogs makes a schedule long enough for many segments and bases, and for trimming.
 func (w *world) shrinkLogs() {
 	segment := oneOf(w, 500, 2000, 8000)

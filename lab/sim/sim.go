@@ -84,7 +84,9 @@ var (
 	// Doubts are EarlyGrants with tickets. Their holders must get every lost grant back, with no operator.
 	Doubts = Family{(*world).doubts, oldDisksRegrouped, gapsVoided + 1}
 	// ShippingCopies are Copies with such logs.
-	ShippingCopies = Family{(*world).shippingCopies, segmentReplayed, logTrimmedLate + 1}
+	ShippingCopies = Family{(*world).shippingCopies, segmentReplayed, logTrimmedLate}
+	// TrimmingCopies are ShippingCopies whose logs are trimmed while the faults last, and not mostly afterwards.
+	TrimmingCopies = Family{(*world).trimmingCopies, segmentReplayed, logTrimmedLate + 1}
 )
 
 // Run runs the schedule that a seed chooses.
