@@ -50,6 +50,7 @@ The second and third were faults in the rules. The first came from letting a ref
 | A retry of `AddLayers` shows its layers' present states. It showed an unshipped seal, and gave no URL for that layer. | The simulation, with seed 3 of `TestDoubts`, as "seal lost" | A retry rests on those seals. |
 | The floor was set as the counter entered its first block, which is not shipped at once. A shard that lost that commit took the objects of its lost adds for unaccounted. | The simulation, with seed 75 of `TestOnlyEarlyGrantsAreLost` | The reservation sets it. |
 | Two leaders share a block of holders' numbers, and G21 skips only serials. So both gave one number to different hosts, and the deposed leader's log then won. Neither host was answered, but `ListHosts` is early, and a node that had read it would take the number for the wrong host's until it restarted. | The simulation, with seed 1787 of `TestOnlyEarlyGrantsAreLost` at e30f069d | A leader registers no new host until its epoch is shipped (G10). That answer waits for the bucket anyway. A skip or a new block at each failover would use up the numbers, which are few. |
+| A claim of holders' numbers left out up to three blocks, unclaimed. If its commit was lost, the next history could take one of those. Nodes that had listed them as empty would refuse its new hosts until they restarted. | Reading, after the fault above; `TestHolderNumbersRiseThroughALossOfCommits` | The blocks that are left out are claimed too, for up to three more PUTs after a cold start. |
 | No schedule of `TestEachHistoryShipsALogOfItsOwn` had a late DELETE of the log. Of its 2,928 DELETEs, 2,851 were sent with no fault in force, and only 35 could be late, each with a chance of 3% or 12%. So it had reached that path by luck. | Its seeds 1 to 250, at e30f069d | `TestNoHistoryTrimsWhatAnotherNeeds` trims while the faults last. About half of its schedules have a late DELETE. |
 | Every reply had a flag that said whether its hold was early. A retry then differed from the first answer. | `TestThreeNodes/EveryCallOnEveryNode` | Only callers with a ticket are told. |
 | W3's commit came after every write of the head, also where all answers wait. Each call there took two commits and a PUT, in turn. | Tests on one node timed out, on a disk that was very busy | There the next answer's decision notes it. |

@@ -106,9 +106,14 @@ func (o *Owner) aboveAllObjects(ctx context.Context, lowest uint64) (uint64, err
 	}
 }
 
+// claimHolders also claims the blocks that it leaves out. Otherwise a history that has lost this
+// commit could take one of those, whose numbers the nodes have listed as having no host.
 func (o *Owner) claimHolders(ctx context.Context, lowest uint32) error {
-	lowest += uint32(o.RandomBelow(skippedHolderBlocks))
+	toLeaveOut := o.RandomBelow(skippedHolderBlocks)
 	block, err := o.Store.ClaimHolders(ctx, lowest)
+	for ; err == nil && toLeaveOut > 0; toLeaveOut-- {
+		block, err = o.Store.ClaimHolders(ctx, block+1)
+	}
 	if err != nil {
 		return err
 	}
