@@ -34,6 +34,15 @@ Once [the bucket has the log](../docs/internals/log.md), its head knows what was
 - **A late beat forgives a leader only the time that it lost.** It used to restart the whole wait for a quorum. On a starved machine, a leader that was cut off then led for over a minute, and so would never have consented.
 - **A node learns a head's member list only if it knows one of its nodes.** Otherwise a rehearsal on a copy of the bucket would join the real cluster.
 
+## A disk that is lost before a promotion is shipped
+
+`TestTheSurvivorsRealDiskReturnsAfterARecovery/in_a_cold_start` once waited for ever. It took a disk away 20 ms after the third voter's promotion, and restarted the others.
+A leader then asked for a change to be shipped only every 500 ms, so the head had two voters, and one was now empty. Holding the promotion back gives the same wait every time.
+
+G2 demands it. An early commit may be on the lost disk and the third voter alone, and a claim counts only the head's voters. Counting a list that is only on disks would
+be a new protocol, with no model. Shipping each change at once narrows the window, and cannot close it. So the set-up was wrong: `awaitBalance` now waits for the head's voters too.
+`TestADiskThatIsLostBeforeAPromotionIsShippedNeedsOneRecovery` keeps the other case, in which one `recover` goes on from the disks.
+
 ## What it costs
 
 A cold start under a head that is not final waits 3 s for the question. The wait that followed the election is skipped after a claim, so the sum is as before.

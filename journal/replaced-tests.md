@@ -58,11 +58,12 @@ Another model, which wrote none of these, read their diffs. Its verdicts are **m
 ## What stays weaker
 
 - **Disks that return after `recover --from-disks` are erased,** although they may have the only copy of acknowledged commits. A forced start kept them.
+  [They are now kept again](given-up-replicas.md), and a replica that diverges has a test.
 - **During an upgrade,** a list that is gone counts as never stored, and a learner that the list names is not waited for. Both used to hold a cold start.
   Keeping the files of a replica that diverges, and is not removed, has no test.
 - **An absent voter whose promotion is unshipped** is not waited for. Only early grants are at stake.
 - **A disk that is lost just after a promotion** can leave a cold start waiting for an operator. `TestTheSurvivorsRealDiskReturnsAfterARecovery/in_a_cold_start`
-  failed so in this review's one run of the engine's tests. The head probably still had two voters. Nothing is lost, and it is not fixed.
+  failed so in this review's one run of the engine's tests. The head probably still had two voters. Nothing is lost. [G2 demands that wait](regrouping.md#a-disk-that-is-lost-before-a-promotion-is-shipped).
 - **Retention need not delete a branch** unless the rule has `abandoned_after`. Its oracles had also let a script lose its checkpoint at its release, which 3fedd73b mended.
 - **A restore of a backup with shards of mixed formats** has no test. Nor has a squash during the server's steps of a deletion with names.
 - **The repair of a name's lost half, and a silent holder that shard 0 has forgotten,** lost their tests on real processes. A takeover can still cause both.

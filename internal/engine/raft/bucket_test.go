@@ -203,6 +203,15 @@ func (a testArchive) ship(s *shard) error {
 	return nil
 }
 
+// owesVoters reports whether a shard's head has other voters than a list, although this node could ship them.
+func (a testArchive) owesVoters(id ids.Shard, members cluster.Members) bool {
+	h := a.get(id)
+	if h.version == 0 || a.reach() != nil || a.headless.Load() {
+		return false
+	}
+	return !maps.Equal(h.head.Members.Voters, members.Voters)
+}
+
 // keepShipping plays the shipper for one term.
 func (n *testNode) keepShipping(ctx context.Context, s *shard) {
 	a := n.archive()

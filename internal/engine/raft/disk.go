@@ -31,7 +31,7 @@ import (
 //	shard-3/replica-2/refill   how far its log must get to count as a copy, if it began empty
 //	shard-3/replica-2/differs  the nodes whose rows differ from those, if any ever did
 //	shard-3/aside              a replica that was dropped, while its files are being deleted
-//	shard-3/given-up-TIME      a replica that may be of another history, until an operator deletes it
+//	shard-3/given-up-TIME      a replica that may be of another history, which is kept for an operator
 //	shard-3/loading            the rows that a recovery loads from the bucket
 const (
 	walDir       = "wal"
@@ -147,27 +147,6 @@ func (d *disk) has(commit Commit) (bool, error) {
 		value, found, err := d.rows.Get(commit.Key)
 		return found && commit.Shows(value), err
 	})
-}
-
-// mayBeOfEarlierFormat reports whether the files may be of a version that shipped no commits to the bucket.
-// Rows that were never flushed do not show their format.
-func (d *disk) mayBeOfEarlierFormat() bool {
-	status := d.status()
-	return status.Commit > 0 && status.Applied.Term == 0
-}
-
-// mayBeLastCopy reports whether a removed replica may have acknowledged commits that its shard and the bucket lack.
-// Two lists of one history rarely have no voter in common.
-func (d *disk) mayBeLastCopy(present cluster.Members) bool {
-	if !d.mayBeOfEarlierFormat() || d.log == nil {
-		return false
-	}
-	for id, url := range d.log.Members().Voters {
-		if present.Voters[id] == url {
-			return false
-		}
-	}
-	return true
 }
 
 func (d *disk) close() error {

@@ -337,7 +337,8 @@ func (n *testNode) awaitRow(key, want string) {
 }
 
 // awaitBalance waits until every shard has this many voters, all up and ready, and
-// replicas and leaders are even and known to all.
+// replicas and leaders are even and known to all. A leader that can ship must have shipped the
+// voters too, because a cold start counts those of the head (G2).
 func (c *testCluster) awaitBalance(voters int) {
 	c.Helper()
 	c.eventually(func() error {
@@ -363,6 +364,9 @@ func (c *testCluster) awaitBalance(voters int) {
 			}
 			if ready != voters {
 				return fmt.Errorf("shard %d has %d ready replicas", id, ready)
+			}
+			if lead.node.archive().owesVoters(id, up[0].engine.Load().peers.Members()[id]) {
+				return fmt.Errorf("shard %d's head has the voters %v", id, c.bucket.get(id).head.Members.Voters)
 			}
 		}
 		if slices.Max(replicas)-slices.Min(replicas) > 1 || slices.Max(leaders)-slices.Min(leaders) > 1 {

@@ -174,7 +174,7 @@ func (k *supervisor) loadedClaim() (cluster.Claim, uint64) {
 // install makes the loaded rows the node's replica, and opens it. The caller closes the disk even after
 // an error. If the node crashes before the log is written, the replica counts as an empty one.
 func (k *supervisor) install(claim cluster.Claim, id uint64) (*disk, error) {
-	if err := k.moveLoaded(claim.Runs[id], id); err != nil {
+	if err := k.moveLoaded(claim, id); err != nil {
 		return nil, fmt.Errorf("putting the loaded rows in place: %w", err)
 	}
 	k.e.peers.Learn(k.shard, claim.Head.Members)
@@ -188,13 +188,13 @@ func (k *supervisor) install(claim cluster.Claim, id uint64) (*disk, error) {
 	return d, d.log.Restore(claim.Loaded, claim.Head.End, claim.Head.Members)
 }
 
-func (k *supervisor) moveLoaded(run, id uint64) error {
+func (k *supervisor) moveLoaded(claim cluster.Claim, id uint64) error {
 	k.loads.files.Lock()
 	defer k.loads.files.Unlock()
-	if !k.loads.take(run) {
+	if !k.loads.take(claim.Runs[id]) {
 		return errRestart
 	}
-	if err := k.dropFiles(); err != nil {
+	if err := k.displaceFiles(claim.Head.Members); err != nil {
 		return err
 	}
 	k.id = id

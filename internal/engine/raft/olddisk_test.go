@@ -271,3 +271,33 @@ func TestTheLaterOfTwoRecoveriesHolds(t *testing.T) {
 	a.wantRebuilt("second")
 	c.want(0, "first", "acknowledged")
 }
+
+// The head lacks the third voter's promotion, and one of its two voters loses its disk. The other is no
+// majority of those (G2), and an early commit could have been on the lost disk and the third alone.
+func TestADiskThatIsLostBeforeAPromotionIsShippedNeedsOneRecovery(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 1, 3)
+	lost, second, third := c.nodes[0], c.nodes[1], c.nodes[2]
+	c.foundAndBackUp()
+	lost.start()
+	c.recover()
+	second.start()
+	c.awaitBalance(2)
+	c.writeShipped(0, "k", "shipped")
+	c.bucket.down.Store(true)
+	third.start()
+	c.awaitBalance(3)
+	c.write(0, "early", "acknowledged")
+	second.awaitRow("early", "acknowledged")
+	c.stop(c.nodes...)
+	c.bucket.down.Store(false)
+	c.awaitShippedVoters(lost, second)
+	lost.wipe()
+	c.start(c.nodes...)
+	second.wantStalled("most replicas have lost their logs")
+	if c.recover() {
+		t.Error("the shard was loaded")
+	}
+	c.want(0, "early", "acknowledged")
+	lost.wantRebuilt("shipped")
+}

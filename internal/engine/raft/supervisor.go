@@ -38,6 +38,7 @@ type supervisor struct {
 	id         uint64 // the ID of the replica on disk, or 0
 	runID      uint64 // see cluster.Replica.Run
 	damage     error  // why that replica must be rebuilt
+	past       past   // of its files, when they were last closed
 	failedAt   time.Time
 	hasDropped bool
 	served     time.Time // when it learned that the shard is past its founding, or zero
@@ -227,13 +228,10 @@ func (k *supervisor) live(ctx context.Context, lead engine.Lead, since time.Time
 		return k.serve(ctx, lead, d, pass)
 	}
 	obsolete := k.obsolete()
-	mayBeLastCopy := d.mayBeLastCopy(k.members())
 	k.close(d)
 	switch {
-	case obsolete && mayBeLastCopy:
-		return k.leave(k.placeGivenUp())
 	case obsolete:
-		return k.leave(k.dir(droppedDir))
+		return k.leave()
 	case err != nil || k.removed():
 		return err
 	}
@@ -260,7 +258,6 @@ func (k *supervisor) serve(ctx context.Context, lead engine.Lead, d *disk, pass 
 	// A run admits once (G4). So does a load, whose rows would lack what this replica is about to acknowledge.
 	k.runID = newRun()
 	k.hasDropped = k.loads.take(k.loads.run()) || k.hasDropped
-	neverShipped := d.mayBeOfEarlierFormat() // The first entry that is applied changes the format.
 	r, err := k.start(ctx, d, pass)
 	if err != nil {
 		k.close(d)
@@ -275,10 +272,8 @@ func (k *supervisor) serve(ctx context.Context, lead engine.Lead, d *disk, pass 
 	k.close(d)
 	if diverged, found := errors.AsType[*divergedError](err); found {
 		diverged.pass.Term = max(diverged.pass.Term, term) // it may have voted since
-		if neverShipped {
-			if err := k.moveFiles(k.placeGivenUp()); err != nil {
-				return err
-			}
+		if err := k.giveUpFiles(); err != nil {
+			return err
 		}
 		return k.startOver(ctx, lead, diverged.pass)
 	}
@@ -298,9 +293,9 @@ func (k *supervisor) startOver(ctx context.Context, lead engine.Lead, pass clust
 	return k.serve(ctx, lead, d, pass)
 }
 
-// leave ends a replica that has been removed, and moves its files to a directory.
-func (k *supervisor) leave(to string) error {
-	if err := k.moveFiles(to); err != nil {
+// leave ends a replica that has been removed.
+func (k *supervisor) leave() error {
+	if err := k.displaceFiles(k.members()); err != nil {
 		return err
 	}
 	k.log.Info("the replica was removed from this node")
@@ -315,16 +310,10 @@ func (k *supervisor) close(d *disk) {
 		return
 	}
 	k.enter(phase{state: cluster.Opening})
+	k.past = d.past()
 	if err := d.close(); err != nil {
 		k.log.Warn("the replica's files did not close cleanly", "error", err)
 	}
-}
-
-// placeGivenUp returns a new place for files that stay until an operator deletes them.
-func (k *supervisor) placeGivenUp() string {
-	dir := k.dir(fmt.Sprintf(givenUpDir, time.Now().UnixNano()))
-	k.log.Warn("keeping a replica that may have commits which the shard lacks; delete it when you are sure", "dir", dir)
-	return dir
 }
 
 // dropFiles moves the replica's files out of the way, for deleteDropped.
@@ -339,6 +328,7 @@ func (k *supervisor) moveFiles(to string) error {
 	}
 	k.e.wal.Forget(raftlog.StreamDir(k.replicaDir(k.id)))
 	k.damage = nil
+	k.past = past{}
 	k.failedAt = time.Time{}
 	k.hasDropped = true
 	k.kept.forget()

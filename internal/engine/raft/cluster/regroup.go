@@ -132,11 +132,16 @@ func (v View) Propose(shard ids.Shard, head Head, since time.Time) (Claim, error
 	return claim, v.checkCommitted(shard, best)
 }
 
+// unseenGroups is how many numbers a recovery skips. If the head is gone or has gone back, an absent disk may
+// be of a later group than anything in reach shows. It must not pass for the new group's, or outrank that.
+const unseenGroups = 1 << 10
+
 // ProposeOnOrder is Propose once an operator has vouched that the absent voters have stopped, and has
 // accepted the loss of early grants (G18).
 func (v View) ProposeOnOrder(shard ids.Shard, head Head) (Claim, error) {
 	consenting, absent := v.muster(shard, head.Members, time.Time{})
 	claim, err := v.propose(shard, head, consenting, absent)
+	claim.Head.Group += unseenGroups
 	claim.KeptSince = 0
 	return claim, err
 }
@@ -186,7 +191,7 @@ func (v View) nextGroup(shard ids.Shard, head Head) uint64 {
 func (v View) ProposeLoaded(shard ids.Shard, head Head, runs map[string]uint64) Claim {
 	claim := Claim{Head: head, Loaded: head.End, Runs: map[uint64]uint64{}}
 	next := &claim.Head
-	next.Group = v.nextGroup(shard, head)
+	next.Group = v.nextGroup(shard, head) + unseenGroups
 	next.End.Term = FirstTerm(next.Group)
 	next.Members = Members{Version: head.End.Index, Term: next.End.Term, Voters: map[uint64]string{}}.AsOf(next.End.Term)
 	for _, url := range sortedKeys(runs) { // one entry for each voter, so that each gets an ID of its own
