@@ -45,6 +45,7 @@ const UntrustedNode Cause = "untrusted_node"
 // Errorf is the package's Errorf for an error with this cause.
 func (c Cause) Errorf(r Reason, format string, args ...any) error {
 	err := connect.NewError(codes[r], errors.New(string(r)+": "+fmt.Sprintf(format, args...)))
+	err.Meta() // The first call makes the map, which would be a race once several calls share the error.
 	if detail, bad := connect.NewErrorDetail(&ErrorDetail{Reason: string(r), Cause: string(c)}); bad == nil {
 		err.AddDetail(detail)
 	}

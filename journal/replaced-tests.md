@@ -73,3 +73,8 @@ Another model, which wrote none of these, read their diffs. Its verdicts are **m
   and `killed-restore-mixes` have tests of less than was asked before. Pins are also refused after half of the nodes restart without the store.
 - **Most planted bugs that followed their code** apply, but have not been run again.
 - **The table of bugs** names about ninety tests that no longer exist.
+
+## The last changes
+
+These verdicts are model-labelled, and go by the authors' descriptions. `awaitBalance` (4338b490) only adds a condition, and the case that it avoids has a new test.
+`TestEachHistoryShipsALogOfItsOwn` (4497742a) hands one requirement of coverage to a new family, and runs the same schedules. Both are as strict as before.

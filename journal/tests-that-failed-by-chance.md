@@ -15,3 +15,10 @@ The removed node now starts first, and 180 runs of 180 passed. The neighbouring 
 
 **`TestTheft`** can run out of time on a busy machine. The first guess was the 3,276 large holds of `holdsWithoutEnd`, but they took 9 s of one run's 86 s, and `builtInQuotas` took 70 s.
 That sets 10,000 names, 64 at a time, and each takes two calls and a write to the bucket. It has not been profiled or fixed.
+
+**`TestTheft`, `TestPublishesThatWaitForTheStoreLeaveRoomForPins` and `TestAnOperatorResumesDeletionWhileLeadersKeepMoving`** fail when their nodes are starved. The race step at e30f069d ran at a load of 110 to 180, beside other work, and the first and third failed there.
+Answers that wait for the bucket made both slower: each of the thief's 10,000 names now waits for up to four writes, and a publish must be shipped before its leader is frozen again.
+[Pacing](pacing-calls-to-the-store.md) helps the second, but does not cure it. The three now run after the other tests, unchanged and still under the race detector.
+That is a change of the suite's order, and no fix of the product, which still serves badly on a starved machine.
+
+**`TestCertificatesRenewWithoutARestart`** showed a data race once. Two relayed calls shared one error, and `connect.Error.Meta` makes its map at the first call. Our errors now have that map from the start.
