@@ -22,3 +22,6 @@ Answers that wait for the bucket made both slower: each of the thief's 10,000 na
 That is a change of the suite's order, and no fix of the product, which still serves badly on a starved machine.
 
 **`TestCertificatesRenewWithoutARestart`** showed a data race once. Two relayed calls shared one error, and `connect.Error.Meta` makes its map at the first call. Our errors now have that map from the start.
+
+**`TestLossOfAMajority`** requires a layer that the recovery may forget. Late snapshots used to give it some, but those must now all survive, so it depended on an upload being under way at the crash.
+It failed once for want of one, with no violation. The fault now leaves an unpublished layer just before the crash. The test and its checker are unchanged.

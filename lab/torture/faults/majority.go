@@ -48,6 +48,7 @@ func (f *fault) loseMajority(stopUsers func()) (lost, survivors []*process) {
 	f.crash(survivors...)
 	f.users.Probe(f.ctx)
 	f.wait(3*time.Second, 8*time.Second) // less than replace_after
+	f.users.LeaveDraft(f.ctx)            // no snapshot can be lost, so only a late hold puts a layer at risk
 	f.keepsPause.Store(true)
 	f.crash(lost...)
 	stopUsers()

@@ -70,6 +70,15 @@ func (w *Workload) Probe(ctx context.Context) bool {
 	return ctx.Err() == nil
 }
 
+// LeaveDraft uploads a layer that only its hold keeps, and does not release that hold.
+func (w *Workload) LeaveDraft(ctx context.Context) {
+	s := w.Session(ctx, w.operator)
+	retry(ctx, func() bool {
+		d, ok := s.add(nil, 1)
+		return ok && s.fill(d, 1)
+	})
+}
+
 // Grants reports whether any shard confirms a new pin before ctx ends. The audit releases such pins.
 func (w *Workload) Grants(ctx context.Context) bool {
 	var probes sync.WaitGroup
