@@ -18,10 +18,11 @@ That sets 10,000 names, 64 at a time, and each takes two calls and a write to th
 
 **`TestTheft`, `TestPublishesThatWaitForTheStoreLeaveRoomForPins` and `TestAnOperatorResumesDeletionWhileLeadersKeepMoving`** fail when their nodes are starved. The race step at e30f069d ran at a load of 110 to 180, beside other work, and the first and third failed there.
 Answers that wait for the bucket made both slower: each of the thief's 10,000 names now waits for up to four writes, and a publish must be shipped before its leader is frozen again.
-[Pacing](pacing-calls-to-the-store.md) helps the second, but does not cure it. The three now run after the other tests, unchanged and still under the race detector.
+[Pacing](pacing-calls-to-the-store.md) helps the second, but does not cure it. The three, and `TestDeletionResumesAfterACrashWhileLeadersKeepMoving`, now run after the other tests, unchanged and still under the race detector.
 That is a change of the suite's order, and no fix of the product, which still serves badly on a starved machine.
 
 **`TestCertificatesRenewWithoutARestart`** showed a data race once. Two relayed calls shared one error, and `connect.Error.Meta` makes its map at the first call. Our errors now have that map from the start.
 
 **`TestLossOfAMajority`** requires a layer that the recovery may forget. Late snapshots used to give it some, but those must now all survive, so it depended on an upload being under way at the crash.
 It failed once for want of one, with no violation. The fault now leaves an unpublished layer just before the crash. The test and its checker are unchanged.
+The first version of that hung in one run of three. One call in eight is repeated late, and stopping the users waited for that repeat while all nodes were dead.

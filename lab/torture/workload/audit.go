@@ -72,6 +72,8 @@ func (w *Workload) Probe(ctx context.Context) bool {
 
 // LeaveDraft uploads a layer that only its hold keeps, and does not release that hold.
 func (w *Workload) LeaveDraft(ctx context.Context) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel() // or Stop would wait for the session's late repeats, which no node may be left to answer
 	s := w.Session(ctx, w.operator)
 	retry(ctx, func() bool {
 		d, ok := s.add(nil, 1)
