@@ -83,13 +83,16 @@ test-simulations:
 
 # Tests start the binary, which Go's test cache cannot see; hence -count=1. Many of them start a
 # cluster, which takes about a core under the race detector. With Go's default of one test for each
-# core in each package, the clusters starve each other. The longest packages start first.
-LONGEST := ./test ./internal/tenancy/retention ./internal/agent/... ./internal/engine/... ./test/sdk ./internal/store ./lab/bench ./volume/...
+# core in each package, the clusters starve each other. ./test alone nearly fills the machine, so only
+# a package that takes one core runs beside it. Of the others, the longest start first.
+FIRST := ./test ./internal/tenancy/retention
+LONGEST := ./internal/agent/... ./internal/engine/... ./test/sdk ./internal/store ./lab/bench ./volume/...
 # Each of these needs several cores, to flood a cluster or to outrun its freezes, so they run after the others.
 HUNGRY := ^Test(Theft|PublishesThatWaitForTheStoreLeaveRoomForPins|.*WhileLeadersKeepMoving)$$
 test-race:
-	go test -race -count=1 -timeout 60m -p $$((2 + $(CORES) / 10)) -parallel $$((2 + $(CORES) / 3)) -skip '$(HUNGRY)' \
-		$$(go list $(LONGEST) ./... | grep -Ev '/(sim|torture|audit|model/regroup)$$')
+	go test -race -count=1 -timeout 60m -parallel $$((2 + $(CORES) / 4)) -skip '$(HUNGRY)' $(FIRST)
+	go test -race -count=1 -timeout 60m -p $$((2 + $(CORES) / 32)) -parallel $$((2 + $(CORES) / 4)) \
+		$$(go list $(LONGEST) ./... | grep -Ev '/(tidemark/test|tenancy/retention|sim|torture|audit|model/regroup)$$')
 	go test -race -count=1 -timeout 30m -parallel $$((1 + $(CORES) / 16)) -run '$(HUNGRY)' ./test
 
 # These run five clusters, too many for the race detector on two cores.

@@ -26,3 +26,6 @@ That is a change of the suite's order, and no fix of the product, which still se
 **`TestLossOfAMajority`** requires a layer that the recovery may forget. Late snapshots used to give it some, but those must now all survive, so it depended on an upload being under way at the crash.
 It failed once for want of one, with no violation. The fault now leaves an unpublished layer just before the crash. The test and its checker are unchanged.
 The first version of that hung in one run of three. One call in eight is repeated late, and stopping the users waited for that repeat while all nodes were dead.
+
+**`TestHostsAndUsers/NamesUnderFire`** once made fewer than 16 moves of a name in a minute, at 97fc0615 and a load of over 200. Each move now waits for several writes to the bucket. Starvation is the guess, and a stall is not ruled out.
+The race step itself kept over 200 threads waiting for 32 cores, so it now runs fewer packages and tests at once. The test is unchanged.
