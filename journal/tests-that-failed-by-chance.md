@@ -29,3 +29,5 @@ The first version of that hung in one run of three. One call in eight is repeate
 
 **`TestHostsAndUsers/NamesUnderFire`** once made fewer than 16 moves of a name in a minute, at 97fc0615 and a load of over 200. Each move now waits for several writes to the bucket. Starvation is the guess, and a stall is not ruled out.
 The race step itself kept over 200 threads waiting for 32 cores, so it now runs fewer packages and tests at once. The test is unchanged.
+
+**`TestTrash`** showed a data race once. `MakeRoom` read the results of a decision for which it had stopped waiting. It now returns the error first.

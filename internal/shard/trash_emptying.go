@@ -74,8 +74,11 @@ func (s *Shard) MakeRoom(ctx context.Context, req *api.MakeRoomRequest) (*api.Ma
 			}
 			return &api.MakeRoomResponse{RoomMayCome: s.madeRoom.has(namespace, tx.Env.Uptime)}, nil
 		})
-		if more := dropped == emptyingBatch || purgedSandboxes; err != nil || !more {
-			return reply, err
+		if err != nil { // the decision may still be running, and writing those variables
+			return nil, err
+		}
+		if more := dropped == emptyingBatch || purgedSandboxes; !more {
+			return reply, nil
 		}
 	}
 }
