@@ -1,7 +1,7 @@
 // Sandboxes. A sandbox has a name, at most one writer, and a sequence of checkpoints, the last of which is its head.
 //
 // A host opens a sandbox with Pin, adds layers `beside` it, and saves them with the `checkpoint` of Publish.
-// The other calls are here. Only tidemark-lab answers any of them for now; see docs/how-to/sandboxes.md.
+// The other calls are here. See docs/how-to/sandboxes.md.
 //
 //   sandbox_taken    FailedPrecondition   another writer has it, or has had it since the generation that was given
 //   sandbox_moved    FailedPrecondition   its sequence or its expiry is not the one that was expected

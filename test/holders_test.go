@@ -34,7 +34,6 @@ func TestALostDraftKeepsItsParentAndIsUploadedAgain(t *testing.T) {
 	t.Parallel()
 	w, refusing := startRefusingRecords(t, local.Options{Nodes: 3, Shards: 2, Configure: func(_ int, c *config.Node) {
 		c.Testing.Doubt = true
-		c.Testing.Sandboxes = true // for Beside
 	}})
 	var onShard [2][]saved
 	for len(onShard[0]) < 2 || len(onShard[1]) < 2 { // A new chain may begin on any shard.

@@ -8,12 +8,11 @@ import (
 
 	"github.com/tidemark/tidemark/api"
 	"github.com/tidemark/tidemark/client"
-	"github.com/tidemark/tidemark/internal/config"
 	"github.com/tidemark/tidemark/internal/local"
 )
 
 func startOwnedWithSandboxes(t *testing.T) *world {
-	w, _ := startOwned(t, local.Options{Nodes: 1, Shards: sandboxShards, Configure: func(_ int, c *config.Node) { c.Testing.Sandboxes = true }})
+	w, _ := startOwned(t, local.Options{Nodes: 1, Shards: sandboxShards})
 	return w
 }
 

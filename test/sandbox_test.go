@@ -25,7 +25,6 @@ func startClusterWithSandboxes(t *testing.T, secure bool) *local.Cluster {
 	return localtest.Start(t, local.Options{Nodes: 3, Shards: sandboxShards, Secure: secure, Configure: func(_ int, c *config.Node) {
 		c.CacheMiB = 32
 		c.Collector.RetentionRest = 200 * time.Millisecond
-		c.Testing.Sandboxes = true
 	}})
 }
 

@@ -20,7 +20,6 @@ const sandboxShards = 2
 
 func withSandboxes(c *config.Node) {
 	c.Shards = sandboxShards
-	c.Testing.Sandboxes = true
 	c.Testing.RecordEvery = 0
 	c.Collector.RetentionRest = 200 * time.Millisecond
 }

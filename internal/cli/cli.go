@@ -25,7 +25,6 @@ var root = &cobra.Command{
 
 // Main runs the command that the arguments name, and exits.
 func Main() {
-	hideSandboxes()
 	arrangeHelp()
 	checkFlagValues(root)
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)

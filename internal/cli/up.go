@@ -73,7 +73,6 @@ func runUp(ctx context.Context, o local.Options, out io.Writer) error {
 	// Collect garbage often, because a local cluster is small and somebody is watching it.
 	o.Configure = func(_ int, c *config.Node) {
 		c.Testing.Filler = isLab // for tidemark-lab bench --cluster
-		c.Testing.Sandboxes = isLab
 		c.Collector.MarkRest = 10 * time.Second
 		c.Collector.ReconcileRest = 10 * time.Second
 	}

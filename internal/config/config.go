@@ -239,12 +239,6 @@ type Testing struct {
 	// Faults can then strike during a rebuild: at 64, rebuilds took from 5 s to over a minute. It is off because
 	// it leaves a shard short of a replica for that long. Set it only in fault tests. See journal/rebuilds.md.
 	RebuildKiB int `toml:"rebuild_kib,omitzero"`
-	// Sandboxes lets the node answer the calls about sandboxes.
-	//
-	// A sandbox gives a VM a name that always resumes its last checkpoint, and one writer. It is off because a restore
-	// or a forced start can still take a sandbox's sequence back, after which its VM could not checkpoint. Turn it on
-	// to test sandboxes. See journal/sandboxes.md.
-	Sandboxes bool `toml:"sandboxes,omitempty"`
 	// Doubt has the node issue tickets and receipts, and follow an unclean stop with a roll call in place of the pause.
 	//
 	// Lost holds are then restored, and deletion resumes with no operator if all holders have tickets. It is off because

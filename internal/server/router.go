@@ -142,9 +142,6 @@ func (m method[Req, Reply]) byID(ctx context.Context, c calls, field, id string,
 // on routes a call to a shard. Every call can be repeated, so it tries again
 // while the shard is between leaders.
 func (m method[Req, Reply]) on(ctx context.Context, c calls, to uint32, req *Req) (*Reply, error) {
-	if err := c.refuseSandboxes(req); err != nil {
-		return nil, err
-	}
 	if c.inbound && !c.called.Load() {
 		c.called.Store(true)
 	}

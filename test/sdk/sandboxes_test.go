@@ -33,7 +33,6 @@ func startSandboxFleet(t *testing.T, hosts int) *sandboxFleet {
 		c.CacheMiB = 32
 		c.Collector.MarkRest = time.Second
 		c.Collector.ReconcileRest = time.Second
-		c.Testing.Sandboxes = true
 	}})
 	for i := range hosts {
 		host := fmt.Sprint("vm-", i+1)

@@ -22,7 +22,7 @@ export interface DeleteSandboxOptions extends TokenOptions {
 type Resolve = (snapshot: string, options?: CallOptions) => Promise<string>;
 
 /**
- * It is Cluster.sandboxes. Only tidemark-lab serves these calls for now.
+ * It is Cluster.sandboxes.
  *
  * A call that changes a sandbox takes it as you last read it, and fails with "sandbox_taken" or "sandbox_moved"
  * if it has changed since. So it is safe to repeat after a crash. With the same token, the repeat succeeds too.

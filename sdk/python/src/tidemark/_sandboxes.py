@@ -12,7 +12,7 @@ from ._tokens import new_token
 
 
 class Sandboxes:
-    """It is `Cluster.sandboxes`. Only tidemark-lab serves these calls for now.
+    """It is `Cluster.sandboxes`.
 
     A call that changes a sandbox takes it as you last read it, and raises SandboxTakenError
     or SandboxMovedError if it has changed since. So it is safe to repeat after a crash.
