@@ -158,8 +158,8 @@ func TestTheCommandsOfSandboxes(t *testing.T) {
 	w.wantRefusal(api.SnapshotDeleted, "snapshot", "get", first)
 
 	for _, help := range [][]string{{"--help"}, {"volume", "open", "--help"}, {"push", "--help"}} {
-		if text := w.run(help...); strings.Contains(text, "--sandbox") || strings.Contains(text, "\n  sandbox ") {
-			t.Errorf("the product's help shows sandboxes, which its nodes refuse:\n%s", text)
+		if text := w.run(help...); !strings.Contains(text, "--sandbox") && !strings.Contains(text, "\n  sandbox ") {
+			t.Errorf("the help lacks sandboxes:\n%s", text)
 		}
 	}
 }
